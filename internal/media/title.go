@@ -1,0 +1,100 @@
+package media
+
+import (
+	"math"
+	"time"
+)
+
+// TitleID names a title in the catalogue and in URLs.
+type TitleID string
+
+// Title is one entry of the catalogue. Only its name and popularity ever change.
+type Title struct {
+	ID         TitleID `cbor:"1,keyasint"`
+	Name       string  `cbor:"2,keyasint,omitempty"`
+	Popularity float64 `cbor:"3,keyasint,omitempty"`
+	Plan       Plan    `cbor:"4,keyasint"`
+}
+
+// Plan fixes, at import, everything that a title's bytes depend on besides its id.
+// Boundaries fall on whole frames. Exactly one of StandIn and Source is set.
+type Plan struct {
+	Timescale     uint32 `cbor:"1,keyasint"` // ticks a second
+	FrameTicks    uint32 `cbor:"2,keyasint"` // ticks a frame
+	Frames        uint32 `cbor:"3,keyasint"` // in the whole title
+	SegmentFrames uint32 `cbor:"4,keyasint"` // in every segment but the last
+	// PartFrames is the length of a part: a run of frames that is encoded alone.
+	// A segment has one or two.
+	PartFrames uint32 `cbor:"5,keyasint"`
+	// Build names the encoder version that makes this title's bytes. No other may.
+	Build   string   `cbor:"6,keyasint"`
+	StandIn *StandIn `cbor:"7,keyasint,omitempty"`
+	Source  *Source  `cbor:"8,keyasint,omitempty"`
+}
+
+// StandIn is the profile of the stand-in encoder.
+type StandIn struct {
+	Burn       float64 `cbor:"1,keyasint"` // share of an encode's time that burns CPU
+	BytesScale float64 `cbor:"2,keyasint"` // multiplies bitrates
+}
+
+// StandInBuild is the Build of every title that the stand-in encoder makes.
+const StandInBuild = "stand-in/1"
+
+// Source is a media file as it was at import.
+type Source struct {
+	Location    string `cbor:"1,keyasint"` // a path that all nodes share, or an HTTP URL
+	Fingerprint string `cbor:"2,keyasint"` // changes when the file does
+	Recipe      []byte `cbor:"3,keyasint"` // the encoder's own notes on how to make each segment
+}
+
+// StandInPlan plans a title of the given length for the stand-in encoder, at 30 frames a second.
+func StandInPlan(length time.Duration, profile StandIn) Plan {
+	const fps = 30
+	return Plan{
+		Timescale:     90_000,
+		FrameTicks:    90_000 / fps,
+		Frames:        max(1, uint32(math.Round(length.Seconds()*fps))),
+		SegmentFrames: 4 * fps,
+		PartFrames:    2 * fps,
+		Build:         StandInBuild,
+		StandIn:       &profile,
+	}
+}
+
+// Span is a run of frames.
+type Span struct{ First, Count uint32 }
+
+// Segments counts the segments of one rendition.
+func (p *Plan) Segments() uint32 { return (p.Frames + p.SegmentFrames - 1) / p.SegmentFrames }
+
+// Segment gives the frames of a segment. The index must be below Segments.
+func (p *Plan) Segment(index uint32) Span {
+	first := index * p.SegmentFrames
+	return Span{first, min(p.SegmentFrames, p.Frames-first)}
+}
+
+// Parts counts the parts of a segment.
+func (p *Plan) Parts(index uint32) int {
+	return int((p.Segment(index).Count + p.PartFrames - 1) / p.PartFrames)
+}
+
+// Part gives the frames of one part of a segment.
+func (p *Plan) Part(index uint32, part int) Span {
+	whole, skip := p.Segment(index), uint32(part)*p.PartFrames
+	return Span{whole.First + skip, min(p.PartFrames, whole.Count-skip)}
+}
+
+// Time is the play time of so many frames.
+func (p *Plan) Time(frames uint32) time.Duration {
+	ticks, scale := time.Duration(frames)*time.Duration(p.FrameTicks), time.Duration(p.Timescale)
+	return ticks/scale*time.Second + ticks%scale*time.Second/scale
+}
+
+// Length is the play time of the whole title.
+func (p *Plan) Length() time.Duration { return p.Time(p.Frames) }
+
+// Price is the list price of encoding a span of frames.
+func (p *Plan) Price(r Rendition, s Span) time.Duration {
+	return time.Duration(float64(r.Price()) * float64(p.Time(s.Count)) / float64(SegmentLength))
+}
