@@ -1,0 +1,155 @@
+// Package api is the operators' HTTP API as its callers see it: the JSON types and a client.
+package api
+
+import "time"
+
+// Status is the cluster as one node knows it.
+type Status struct {
+	Node            string `json:"node"`
+	Coordinator     string `json:"coordinator"` // empty while there is none
+	Epoch           uint64 `json:"epoch"`
+	NodesUp         int    `json:"nodes_up"`
+	Nodes           int    `json:"nodes"`
+	Leases          int    `json:"leases"`
+	UnderReplicated int    `json:"under_replicated"`
+}
+
+// Segment is the ledger's word on one segment. An unsaved one has no other field.
+type Segment struct {
+	Saved   bool     `json:"saved"`
+	SHA256  string   `json:"sha256,omitempty"`
+	Size    int      `json:"size,omitempty"`
+	Epoch   uint64   `json:"epoch,omitempty"`
+	Holders []string `json:"holders,omitempty"`
+}
+
+// Title is one entry of the catalogue.
+type Title struct {
+	ID         string  `json:"id"`
+	Name       string  `json:"name"`
+	Duration   float64 `json:"duration"` // seconds
+	Popularity float64 `json:"popularity"`
+	Segments   int     `json:"segments"` // in each rendition
+	// Saved has, for each rendition, one character a segment: 1 if it is saved, else 0.
+	// Listings leave it out.
+	Saved map[string]string `json:"saved,omitempty"`
+}
+
+// TitlePage is a run of titles, most popular first.
+type TitlePage struct {
+	Titles []Title `json:"titles"`
+	Next   string  `json:"next"` // the value of "after" for the next page; empty on the last
+}
+
+// ImportRow is a title to add or update. A nil name or popularity leaves the present one.
+type ImportRow struct {
+	Line       int      `json:"line,omitempty"` // in the operator's file, for messages
+	ID         string   `json:"id"`
+	Name       *string  `json:"name,omitempty"`
+	Duration   float64  `json:"duration,omitempty"` // seconds
+	Popularity *float64 `json:"popularity,omitempty"`
+	Source     string   `json:"source,omitempty"`
+}
+
+// ImportRequest is one atomic import.
+type ImportRequest struct {
+	Titles []ImportRow `json:"titles"`
+}
+
+// ImportResult counts what an import did.
+type ImportResult struct {
+	Added     int `json:"added"`
+	Updated   int `json:"updated"`
+	Unchanged int `json:"unchanged"`
+}
+
+// ProgressType is the media type in which an import reports as it goes: one ImportEvent a line.
+const ProgressType = "application/x-ndjson"
+
+// ImportEvent is one line of an import's report. The last has Result or Error.
+type ImportEvent struct {
+	Probed  int           `json:"probed,omitempty"`
+	Sources int           `json:"sources,omitempty"`
+	Result  *ImportResult `json:"result,omitempty"`
+	Error   *Error        `json:"failure,omitempty"`
+}
+
+// WarmRequest puts titles at the head of prewarm.
+type WarmRequest struct {
+	IDs []string `json:"ids"`
+}
+
+// Cluster is the full picture: the status, and every node.
+type Cluster struct {
+	Node            string `json:"node"`
+	Coordinator     string `json:"coordinator"`
+	Epoch           uint64 `json:"epoch"`
+	NodesUp         int    `json:"nodes_up"`
+	Leases          int    `json:"leases"`
+	UnderReplicated int    `json:"under_replicated"`
+	Titles          int    `json:"titles"`
+	SavedSegments   uint64 `json:"saved_segments"`
+	PrewarmPaused   bool   `json:"prewarm_paused"`
+	// Warming lists the titles that are pinned at the head of prewarm and not yet whole.
+	Warming  []string  `json:"warming"`
+	Profile  Profile   `json:"profile"`
+	Queued   ByClass   `json:"queued"`
+	Nodes    []Node    `json:"nodes"`
+	Failures []Failure `json:"failures"`
+	// Partial says why the coordinator's part (slots, queues, faults, failures) is missing, if it is.
+	Partial string `json:"partial,omitempty"`
+}
+
+// Profile is the stand-in encoder's profile.
+type Profile struct {
+	Burn       float64 `json:"burn"`
+	BytesScale float64 `json:"bytes_scale"`
+}
+
+// ByClass is a count for each class of work.
+type ByClass struct {
+	Playback  int `json:"playback"`
+	Lookahead int `json:"lookahead"`
+	Prewarm   int `json:"prewarm"`
+}
+
+// Member says where a node is.
+type Member struct {
+	ID       string `json:"id"`
+	Host     string `json:"host"`
+	URL      string `json:"url"`
+	PeerAddr string `json:"peer_addr"`
+}
+
+// Node is a member and its state.
+type Node struct {
+	Member
+	Up       bool    `json:"up"`
+	Slots    int     `json:"slots"`
+	Busy     ByClass `json:"busy"`   // slots in use
+	Copies   uint64  `json:"copies"` // saved segments that it holds
+	Draining bool    `json:"draining,omitempty"`
+	Fault    string  `json:"fault,omitempty"`
+}
+
+// Failure is a segment that could not be made.
+type Failure struct {
+	Segment string `json:"segment"`
+	Reason  string `json:"reason"`
+}
+
+// Process describes the node that answers.
+type Process struct {
+	Node    string    `json:"node"`
+	Version string    `json:"version"`
+	Started time.Time `json:"started"`
+	Ready   bool      `json:"ready"`
+}
+
+// Error is the body of every refusal.
+type Error struct {
+	Status  int    `json:"status"`
+	Message string `json:"error"`
+}
+
+func (e *Error) Error() string { return e.Message }

@@ -1,0 +1,2 @@
+// Package local starts and stops the nodes of one machine.
+package local
