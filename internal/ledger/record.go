@@ -2,6 +2,8 @@
 package ledger
 
 import (
+	"strconv"
+
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
 )
@@ -57,3 +59,12 @@ const (
 	Unknown            // no such title or segment, or no record to move
 	Moved              // the holders are no longer From
 )
+
+var verdictNames = [...]string{"accepted", "stale epoch", "duplicate", "conflict", "bad copies", "unknown", "moved"}
+
+func (v Verdict) String() string {
+	if int(v) >= len(verdictNames) {
+		return "verdict " + strconv.Itoa(int(v))
+	}
+	return verdictNames[v]
+}

@@ -1,0 +1,241 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+// minCopies is how many nodes must hold a segment for it to count as saved.
+const minCopies = 2
+
+// Apply runs the log entry at index, which was written in the given term. Nil data stands for an
+// entry that is not a command. The result is a *Result. A malformed command changes nothing and is
+// no error; after an error this replica can't go on.
+func (l *Ledger) Apply(index member.LogIndex, term member.Epoch, data []byte) (any, error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	result, err := l.apply(index, term, data)
+	if err != nil {
+		return nil, fmt.Errorf("apply entry %d: %w", index, err)
+	}
+	return result, nil
+}
+
+func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*Result, error) {
+	if applied := l.Applied(); index <= applied {
+		return nil, fmt.Errorf("the ledger is already at %d", applied)
+	}
+	e, result := &entry{}, &Result{}
+	if len(data) > 0 {
+		switch decoded, err := decodeEntry(data); {
+		case errors.Is(err, ErrNewerFormat):
+			return nil, err
+		case err != nil:
+			result.Refused = "malformed command: " + err.Error()
+		default:
+			e = decoded
+		}
+	}
+
+	t := l.begin(index, term, e)
+	if err := t.run(e, result); err != nil {
+		return nil, err
+	}
+	t.batch.set([]byte{spaceTally}, t.tally.append(nil))
+	if err := t.batch.commit(); err != nil {
+		return nil, err
+	}
+	if t.change.Catalog {
+		l.titles.Store(newTitleCache())
+	}
+	next := t.state
+	l.state.Store(&next)
+	if len(data) > 0 {
+		l.announce(t.change)
+	}
+	return result, nil
+}
+
+// txn is one entry on its way into the store.
+type txn struct {
+	state  // as the entry leaves it
+	ledger *Ledger
+	term   member.Epoch
+	batch  batch
+	change Change
+
+	imported map[media.TitleID]uint32 // segment counts of new titles, if this entry's claims need them
+	written  map[media.Key]Record     // what this entry wrote, which the store can't show yet
+	key, val []byte                   // scratch
+}
+
+func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn {
+	const tallySize, recordSize = 1024, 64
+	t := &txn{state: *l.state.Load(), ledger: l, term: term, change: Change{Index: index}}
+	t.applied = index
+	writes := len(e.Claims) + len(e.Moves)
+	if writes > 0 {
+		t.held = slices.Clone(t.held)
+		t.written = make(map[media.Key]Record, writes)
+		t.imported = map[media.TitleID]uint32{}
+	}
+	t.batch = l.db.newBatch(tallySize + writes*recordSize + importSize(e))
+	return t
+}
+
+func (t *txn) run(e *entry, result *Result) (err error) {
+	t.noteBoots(e.Boots)
+	t.changeSettings(e.Settings)
+	if err := t.importTitles(e, result); err != nil {
+		return err
+	}
+	if result.Claims, err = judge(e.Claims, t.claim); err != nil {
+		return err
+	}
+	result.Moves, err = judge(e.Moves, t.move)
+	return err
+}
+
+func judge[T any](requests []T, rule func(*T) (Verdict, error)) ([]Verdict, error) {
+	verdicts := slices.Grow([]Verdict(nil), len(requests))
+	for i := range requests {
+		v, err := rule(&requests[i])
+		if err != nil {
+			return nil, err
+		}
+		verdicts = append(verdicts, v)
+	}
+	return verdicts, nil
+}
+
+func (t *txn) noteBoots(notes []BootNote) {
+	if len(notes) == 0 {
+		return
+	}
+	t.boots, t.change.Boots = maps.Clone(t.boots), true
+	for _, n := range notes {
+		last := t.boots[n.Node]
+		if n.Node == member.None || n.Boot == last.boot || (n.Seen != 0 && n.Seen < last.noted) {
+			continue
+		}
+		t.boots[n.Node] = bootEntry{n.Boot, t.applied}
+		t.batch.set(bootKey(n.Node), appendNumbers(nil, uint64(n.Boot), uint64(t.applied)))
+	}
+}
+
+func (t *txn) changeSettings(settings []Setting) {
+	if len(settings) == 0 {
+		return
+	}
+	t.settings, t.change.Settings = maps.Clone(t.settings), true
+	for _, s := range settings {
+		if s.Value == nil {
+			delete(t.settings, s.Name)
+			t.batch.remove(settingKey(s.Name))
+		} else {
+			t.settings[s.Name] = s.Value
+			t.batch.set(settingKey(s.Name), s.Value)
+		}
+	}
+}
+
+// claim is the rule that makes a segment saved. The epoch is checked here, against the term in
+// which the entry was committed, because nowhere else can the check and the write be one step.
+func (t *txn) claim(c *Claim) (Verdict, error) {
+	if c.Epoch != t.term {
+		return StaleEpoch, nil
+	}
+	segments, err := t.segments(c.Key.Title)
+	if err != nil || !c.Key.Rendition.Valid() || c.Key.Index >= segments {
+		return Unknown, err
+	}
+	if first, saved, err := t.record(c.Key); saved || err != nil {
+		if first.Digest == c.Digest {
+			return Duplicate, err
+		}
+		return Conflict, err
+	}
+	holders := t.addVouched(make([]member.ID, 0, minCopies), c.Receipts)
+	if len(holders) < minCopies {
+		return BadCopies, nil
+	}
+	t.write(c.Key, Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Holders: holders})
+	t.records++
+	t.change.Saved = append(t.change.Saved, c.Key)
+	return Accepted, nil
+}
+
+// move is a compare-and-swap of holders. It needs no epoch: it can't change a segment's bytes.
+func (t *txn) move(m *Move) (Verdict, error) {
+	r, saved, err := t.record(m.Key)
+	switch {
+	case err != nil || !saved:
+		return Unknown, err
+	case r.Digest != m.Digest:
+		return Conflict, nil
+	case !containsAll(r.Holders, m.From) || !containsAll(m.From, r.Holders):
+		return Moved, nil
+	case !containsAll(r.Holders, m.Keep):
+		return BadCopies, nil
+	}
+	kept := slices.DeleteFunc(slices.Clone(r.Holders), func(n member.ID) bool { return !slices.Contains(m.Keep, n) })
+	holders := t.addVouched(kept, m.Add)
+	if len(holders) < minCopies {
+		return BadCopies, nil
+	}
+	for _, n := range r.Holders {
+		*t.count(n)--
+	}
+	r.Holders = holders
+	t.write(m.Key, r)
+	t.change.Moved = append(t.change.Moved, m.Key)
+	return Accepted, nil
+}
+
+// addVouched adds to holders each further node that has a good receipt.
+func (t *txn) addVouched(holders []member.ID, receipts []Receipt) []member.ID {
+	for _, r := range receipts {
+		current, noted := t.boots[r.Node]
+		if noted && r.Boot == current.boot && t.applied <= r.Until && !slices.Contains(holders, r.Node) {
+			holders = append(holders, r.Node)
+		}
+	}
+	return holders
+}
+
+func containsAll(set, nodes []member.ID) bool {
+	return !slices.ContainsFunc(nodes, func(n member.ID) bool { return !slices.Contains(set, n) })
+}
+
+// segments counts the segments in one rendition of a title. An unknown title has none.
+func (t *txn) segments(id media.TitleID) (uint32, error) {
+	if n, ok := t.imported[id]; ok {
+		return n, nil
+	}
+	title, ok, err := t.ledger.Title(id)
+	if !ok {
+		return 0, err
+	}
+	return title.Plan.Segments(), nil
+}
+
+func (t *txn) record(key media.Key) (Record, bool, error) {
+	if r, ok := t.written[key]; ok {
+		return r, true, nil
+	}
+	return t.ledger.Record(key)
+}
+
+func (t *txn) write(key media.Key, r Record) {
+	for _, n := range r.Holders {
+		*t.count(n)++
+	}
+	t.written[key] = r
+	t.key, t.val = appendRecordKey(t.key[:0], key), appendRecord(t.val[:0], &r)
+	t.batch.set(t.key, t.val)
+}

@@ -1,0 +1,268 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/time/rate"
+)
+
+const (
+	cacheBytes = 16 << 20 // memtables included; taken only as blocks are read
+	// Every node applies the same writes, so equal memtables would make all nodes of a machine
+	// flush and compact at the same instant. Each gets a size from this range.
+	memtableBytes, memtableSpread = 3 << 20, 2 << 20
+
+	restoreTableBytes = 16 << 20
+	retryPause        = 100 * time.Millisecond
+)
+
+// pebbleStore keeps the ledger on disk. It has no write-ahead log: after a crash it holds some
+// prefix of its batches, and the Raft log supplies the rest.
+type pebbleStore struct {
+	db      *pebble.DB
+	options *pebble.Options
+	staging string // where replace builds tables
+
+	// Pebble panics if it is used after Close, so close waits for users and turns new ones away.
+	mu      sync.Mutex
+	closing chan struct{}
+	users   sync.WaitGroup
+}
+
+func openPebble(fs vfs.FS, dir string, log *slog.Logger) (*pebbleStore, error) {
+	complain := rate.Sometimes{Interval: 10 * time.Second}
+	options := &pebble.Options{
+		FS:                    fs,
+		Logger:                pebbleLog{log},
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		CacheSize:             cacheBytes,
+		MemTableSize:          memtableBytes + uint64(crc32.ChecksumIEEE([]byte(dir))%memtableSpread),
+		L0CompactionThreshold: 4,
+		L0StopWritesThreshold: 64,
+		DisableTableStats:     true,
+		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
+			complain.Do(func() { log.Error("the ledger cannot write to its disk", "err", err) })
+			time.Sleep(retryPause) // Pebble retries at once, which on a full disk would burn a core
+		}},
+	}
+	// The bulk of the ledger is digests, which don't compress.
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.ReadSamplingMultiplier = -1
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // it needs a write-ahead log
+	options.EnsureDefaults()
+
+	s := &pebbleStore{options: options, staging: fs.PathJoin(dir, "staging"), closing: make(chan struct{})}
+	var err error
+	if s.db, err = pebble.Open(dir, options); err != nil {
+		return nil, err
+	}
+	if err := fs.RemoveAll(s.staging); err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	return s, nil
+}
+
+// enter admits a user, who must call users.Done.
+func (s *pebbleStore) enter() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closed() {
+		return ErrClosed
+	}
+	s.users.Add(1)
+	return nil
+}
+
+func (s *pebbleStore) closed() bool {
+	select {
+	case <-s.closing:
+		return true
+	default:
+		return false
+	}
+}
+
+func (s *pebbleStore) close() error {
+	s.mu.Lock()
+	if s.closed() {
+		s.mu.Unlock()
+		return nil
+	}
+	close(s.closing)
+	s.mu.Unlock()
+	s.users.Wait()
+	return s.db.Close()
+}
+
+func (s *pebbleStore) get(key []byte) ([]byte, bool, error) {
+	if err := s.enter(); err != nil {
+		return nil, false, err
+	}
+	defer s.users.Done()
+	value, release, err := s.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, false, nil
+	} else if err != nil {
+		return nil, false, err
+	}
+	value = bytes.Clone(value)
+	return value, true, release.Close()
+}
+
+func (s *pebbleStore) flush() error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	done, err := s.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-done:
+		return nil
+	case <-s.closing:
+		return ErrClosed
+	}
+}
+
+func (s *pebbleStore) open(lo, hi []byte) (cursor, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	if err != nil {
+		s.users.Done()
+		return nil, err
+	}
+	return &pebbleCursor{store: s, it: it}, nil
+}
+
+type pebbleCursor struct {
+	store   *pebbleStore
+	it      *pebble.Iterator
+	started bool
+}
+
+func (c *pebbleCursor) next() (key, value []byte, ok bool) {
+	if c.started {
+		ok = c.it.Next()
+	} else {
+		ok, c.started = c.it.First(), true
+	}
+	if !ok {
+		return nil, nil, false
+	}
+	value, err := c.it.ValueAndErr() // the iterator keeps the error for close
+	return c.it.Key(), value, err == nil
+}
+
+func (c *pebbleCursor) close() error {
+	defer c.store.users.Done()
+	return c.it.Close()
+}
+
+func (s *pebbleStore) newBatch(size int) batch {
+	return pebbleBatch{s, s.db.NewBatchWithSize(size)}
+}
+
+// pebbleBatch is not indexed, and only an indexed batch can fail to take a write.
+type pebbleBatch struct {
+	store *pebbleStore
+	batch *pebble.Batch
+}
+
+func (b pebbleBatch) set(key, value []byte) { _ = b.batch.Set(key, value, nil) }
+func (b pebbleBatch) remove(key []byte)     { _ = b.batch.Delete(key, nil) }
+
+func (b pebbleBatch) commit() error {
+	if err := b.store.enter(); err != nil {
+		return err
+	}
+	defer b.store.users.Done()
+	return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close())
+}
+
+// replace writes the pairs straight into tables, which skips the memtable and every compaction,
+// and then has Pebble trade all that it holds for them in one step.
+func (s *pebbleStore) replace(fill func(put func(key, value []byte) error) error) (err error) {
+	fs := s.options.FS
+	if err := fs.MkdirAll(s.staging, 0o700); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, fs.RemoveAll(s.staging)) }()
+
+	tables := tableWriter{store: s}
+	if err := errors.Join(fill(tables.put), tables.finish()); err != nil {
+		return err
+	}
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.users.Done()
+	everything := pebble.KeyRange{Start: firstKey, End: lastKey}
+	_, err = s.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, everything)
+	return err
+}
+
+// tableWriter spreads ascending pairs over synced tables of a bounded size.
+type tableWriter struct {
+	store   *pebbleStore
+	paths   []string
+	current *sstable.Writer
+	size    int
+}
+
+func (w *tableWriter) put(key, value []byte) error {
+	if w.current == nil {
+		options := w.store.options
+		path := options.FS.PathJoin(w.store.staging, fmt.Sprintf("%06d.sst", len(w.paths)))
+		file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		w.paths = append(w.paths, path)
+		format := options.MakeWriterOptions(len(options.Levels)-1, options.FormatMajorVersion.MaxTableFormat())
+		w.current = sstable.NewWriter(objstorageprovider.NewFileWritable(file), format)
+	}
+	if err := w.current.Set(key, value); err != nil {
+		return err
+	}
+	if w.size += len(key) + len(value); w.size >= restoreTableBytes {
+		return w.finish()
+	}
+	return nil
+}
+
+func (w *tableWriter) finish() error {
+	table := w.current
+	if table == nil {
+		return nil
+	}
+	w.current, w.size = nil, 0
+	return table.Close()
+}
+
+type pebbleLog struct{ log *slog.Logger }
+
+func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
+func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+
+// Fatalf must not return: Pebble calls it when it can no longer tell what its disk holds.
+func (l pebbleLog) Fatalf(format string, args ...any) {
+	l.Errorf(format, args...)
+	panic("ledger: " + fmt.Sprintf(format, args...))
+}

@@ -1,0 +1,207 @@
+package ledger
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+const (
+	cachedTitles = 8192
+	scanPage     = 256
+)
+
+// An import replaces the whole cache, so a read that raced with it fills one that nobody uses.
+type titleCache = lru.Cache[media.TitleID, *media.Title]
+
+func newTitleCache() *titleCache { return must(lru.New[media.TitleID, *media.Title](cachedTitles)) }
+
+// Applied is the index of the last entry applied.
+func (l *Ledger) Applied() member.LogIndex { return l.state.Load().applied }
+
+// TitleCount counts the titles.
+func (l *Ledger) TitleCount() int { return int(l.state.Load().titles) }
+
+// CatalogVersion changes with each import.
+func (l *Ledger) CatalogVersion() uint64 { return l.state.Load().catalogVersion }
+
+// TotalPopularity is the sum of all titles' popularity.
+func (l *Ledger) TotalPopularity() float64 { return l.state.Load().popularity }
+
+// Records counts the saved segments.
+func (l *Ledger) Records() uint64 { return l.state.Load().records }
+
+// Held counts the records that name node as a holder.
+func (l *Ledger) Held(node member.ID) uint64 {
+	s := l.state.Load()
+	if i, ok := s.find(node); ok {
+		return s.held[i].records
+	}
+	return 0
+}
+
+// Boot is the node's last noted boot, or zero.
+func (l *Ledger) Boot(node member.ID) member.Boot { return l.state.Load().boots[node].boot }
+
+// Setting looks up a setting. The value is shared and must not be changed.
+func (l *Ledger) Setting(name string) ([]byte, bool) {
+	value, ok := l.state.Load().settings[name]
+	return value, ok
+}
+
+// Settings lists, by name, the settings whose names start with prefix. The values are shared.
+func (l *Ledger) Settings(prefix string) []Setting {
+	var list []Setting
+	for name, value := range l.state.Load().settings {
+		if strings.HasPrefix(name, prefix) {
+			list = append(list, Setting{Name: name, Value: value})
+		}
+	}
+	slices.SortFunc(list, func(a, b Setting) int { return cmp.Compare(a.Name, b.Name) })
+	return list
+}
+
+// Title looks up a title. It is shared and must not be changed.
+func (l *Ledger) Title(id media.TitleID) (*media.Title, bool, error) {
+	cache := l.titles.Load()
+	if t, ok := cache.Get(id); ok {
+		return t, true, nil
+	}
+	t, ok, err := l.readTitle(id)
+	if ok {
+		cache.Add(t.ID, t)
+	}
+	return t, ok, err
+}
+
+func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
+	stored, ok, err := l.storedTitle(id)
+	if !ok {
+		return nil, false, err
+	}
+	plan, err := parsePlan(stored.shape, stored.frames)
+	if err != nil {
+		return nil, false, fmt.Errorf("read title %s: %w", id, err)
+	}
+	id = media.TitleID(strings.Clone(string(id))) // the caller's may be a slice of a whole request
+	return &media.Title{ID: id, Name: stored.name, Popularity: stored.popularity, Plan: plan}, true, nil
+}
+
+func (l *Ledger) storedTitle(id media.TitleID) (storedTitle, bool, error) {
+	return lookup(l.db, appendTitleKey(nil, id), parseTitle)
+}
+
+// Record looks up a segment.
+func (l *Ledger) Record(key media.Key) (Record, bool, error) {
+	return lookup(l.db, appendRecordKey(make([]byte, 0, 32), key), parseRecord)
+}
+
+func lookup[T any](db store, key []byte, parse func([]byte) (T, error)) (v T, ok bool, err error) {
+	value, ok, err := db.get(key)
+	if ok && err == nil {
+		v, err = parse(value)
+	}
+	if err != nil {
+		return v, false, fmt.Errorf("read ledger key %q: %w", key, err)
+	}
+	return v, ok, nil
+}
+
+// TitlesByPopularity gives up to limit titles, most popular first and then by id, starting after
+// the given one or at the top. A walk that an import interrupts may miss or repeat titles whose
+// popularity changed; CatalogVersion tells.
+func (l *Ledger) TitlesByPopularity(after *media.Title, limit int) ([]*media.Title, error) {
+	if limit <= 0 {
+		return nil, nil
+	}
+	lo := []byte{spaceRank}
+	if after != nil {
+		lo = justAfter(appendRankKey(nil, after.Popularity, after.ID))
+	}
+	var page []*media.Title
+	err := each(l.db, lo, []byte{spaceRank + 1}, func(key, _ []byte) (bool, error) {
+		if len(key) <= rankPrefixLen {
+			return false, errCorrupt
+		}
+		t, ok, err := l.readTitle(media.TitleID(key[rankPrefixLen:])) // past the cache, which a walk would empty
+		if ok {
+			page = append(page, t)
+		}
+		return len(page) < limit, err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("list titles: %w", err)
+	}
+	return page, nil
+}
+
+// Saved says which of count segments, from first onward, have a record.
+func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
+	saved := make([]bool, count)
+	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
+	err := l.eachSaved(first, end, func(_ media.Rendition, index uint32) { saved[index-first.Index] = true })
+	if err != nil {
+		return nil, fmt.Errorf("read segments from %s/%d: %w", first.Title, first.Index, err)
+	}
+	return saved, nil
+}
+
+// eachSaved visits the saved segments of one title, from first up to end.
+func (l *Ledger) eachSaved(first, end media.Key, visit func(media.Rendition, uint32)) error {
+	return each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(key, _ []byte) (bool, error) {
+		title, r, index, err := splitRecordKey(key)
+		if err == nil && string(title) == string(first.Title) {
+			visit(r, index)
+		}
+		return true, err
+	})
+}
+
+// Scan visits records in order of title, rendition and index, starting after the given key or at
+// the first, until visit returns false. It holds nothing while visit runs, so visit may be slow,
+// and records that change meanwhile may be seen in either state.
+func (l *Ledger) Scan(after *media.Key, visit func(media.Key, Record) bool) error {
+	type item struct {
+		key    media.Key
+		record Record
+	}
+	lo := []byte{spaceRecord}
+	if after != nil {
+		lo = justAfter(appendRecordKey(nil, *after))
+	}
+	page := make([]item, 0, scanPage)
+	for {
+		var id media.TitleID
+		err := each(l.db, lo, []byte{spaceRecord + 1}, func(key, value []byte) (bool, error) {
+			title, r, index, err := splitRecordKey(key)
+			if err != nil {
+				return false, err
+			}
+			if string(title) != string(id) {
+				id = media.TitleID(title)
+			}
+			record, err := parseRecord(value)
+			page = append(page, item{media.Key{Title: id, Rendition: r, Index: index}, record})
+			return len(page) < scanPage, err
+		})
+		if err != nil {
+			return fmt.Errorf("scan records: %w", err)
+		}
+		for _, it := range page {
+			if !visit(it.key, it.record) {
+				return nil
+			}
+		}
+		if len(page) < scanPage {
+			return nil
+		}
+		lo, page = justAfter(appendRecordKey(nil, page[scanPage-1].key)), page[:0]
+	}
+}

@@ -1,0 +1,160 @@
+package ledger
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"math/bits"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+// The first byte of a key says what it holds. Numbers in keys are big-endian, so they sort.
+const (
+	spaceTally   = 'a' // the one tally, which starts with schemaVersion
+	spaceBoot    = 'b' // node -> boot, index of its note
+	spaceSetting = 'c' // name -> value
+	spaceRank    = 'p' // inverted popularity, title id -> nothing
+	spaceRecord  = 'r' // title id, 0, rendition, index -> digest, size, epoch, holders
+	spaceTitle   = 't' // title id -> popularity, frames, name, shape
+
+	schemaVersion = 1
+)
+
+var (
+	firstKey, lastKey = []byte{0x00}, []byte{0xff} // every key lies between them
+	errCorrupt        = errors.New("the ledger holds a damaged value")
+)
+
+func bootKey(node member.ID) []byte {
+	return binary.BigEndian.AppendUint32([]byte{spaceBoot}, uint32(node))
+}
+
+func settingKey(name string) []byte { return append([]byte{spaceSetting}, name...) }
+
+func appendTitleKey(b []byte, id media.TitleID) []byte { return append(append(b, spaceTitle), id...) }
+
+const rankPrefixLen = 1 + 8
+
+// appendRankKey orders titles by falling popularity, then id. The bits of a float that is not
+// negative sort as the number does.
+func appendRankKey(b []byte, popularity float64, id media.TitleID) []byte {
+	b = binary.BigEndian.AppendUint64(append(b, spaceRank), ^math.Float64bits(math.Abs(popularity)))
+	return append(b, id...)
+}
+
+const recordSuffixLen = 1 + 1 + 4
+
+func appendRecordKey(b []byte, k media.Key) []byte {
+	b = append(append(b, spaceRecord), k.Title...)
+	return binary.BigEndian.AppendUint32(append(b, 0, byte(k.Rendition)), k.Index)
+}
+
+// splitRecordKey undoes appendRecordKey. The title points into key.
+func splitRecordKey(key []byte) (title []byte, r media.Rendition, index uint32, err error) {
+	end := len(key) - recordSuffixLen
+	if end < 1 || !media.Rendition(key[end+1]).Valid() {
+		return nil, 0, 0, errCorrupt
+	}
+	return key[1:end], media.Rendition(key[end+1]), binary.BigEndian.Uint32(key[end+2:]), nil
+}
+
+// justAfter turns a key into the smallest key above it.
+func justAfter(key []byte) []byte { return append(key, 0) }
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+// fields reads a stored value piece by piece. After a short read it gives zeros and keeps the error.
+type fields struct {
+	rest []byte
+	err  error
+}
+
+func (f *fields) number() uint64 {
+	v, n := binary.Uvarint(f.rest)
+	if n <= 0 {
+		f.rest, f.err = nil, errCorrupt
+		return 0
+	}
+	f.rest = f.rest[n:]
+	return v
+}
+
+func (f *fields) bytes(n uint64) []byte {
+	if n > uint64(len(f.rest)) {
+		f.rest, f.err = nil, errCorrupt
+		return nil
+	}
+	b := f.rest[:n:n]
+	f.rest = f.rest[n:]
+	return b
+}
+
+// A float's low bytes are mostly zero, so it is shortest as a varint when they come first.
+func floatNumber(v float64) uint64 { return bits.ReverseBytes64(math.Float64bits(v)) }
+
+func (f *fields) float() float64 { return math.Float64frombits(bits.ReverseBytes64(f.number())) }
+
+func appendRecord(b []byte, r *Record) []byte {
+	b = appendNumbers(append(b, r.Digest[:]...), uint64(r.Size), uint64(r.Epoch))
+	for _, h := range r.Holders {
+		b = appendNumbers(b, uint64(h))
+	}
+	return b
+}
+
+func parseRecord(value []byte) (Record, error) {
+	f := fields{rest: value}
+	r := Record{Holders: make([]member.ID, 0, minCopies)}
+	copy(r.Digest[:], f.bytes(uint64(len(r.Digest))))
+	r.Size, r.Epoch = uint32(f.number()), member.Epoch(f.number())
+	for len(f.rest) > 0 {
+		r.Holders = append(r.Holders, member.ID(f.number()))
+	}
+	return r, f.err
+}
+
+// storedTitle is a title whose plan is still encoded, which is all that applying a command needs.
+type storedTitle struct {
+	popularity float64
+	frames     uint32
+	name       string
+	shape      []byte
+}
+
+func appendTitle(b []byte, t *storedTitle) []byte {
+	b = appendNumbers(b, floatNumber(t.popularity), uint64(t.frames), uint64(len(t.name)))
+	return append(append(b, t.name...), t.shape...)
+}
+
+func parseTitle(value []byte) (storedTitle, error) {
+	f := fields{rest: value}
+	t := storedTitle{popularity: f.float(), frames: uint32(f.number()), name: string(f.bytes(f.number()))}
+	t.shape = f.rest
+	return t, f.err
+}
+
+// parsePlan decodes a shape, and makes sure that no method of the plan can divide by zero.
+func parsePlan(shape []byte, frames uint32) (media.Plan, error) {
+	var p media.Plan
+	if err := decoding.Unmarshal(shape, &p); err != nil {
+		return p, fmt.Errorf("its plan is unreadable: %w", err)
+	}
+	p.Frames = frames
+	switch {
+	case p.Timescale == 0 || p.FrameTicks == 0 || p.SegmentFrames == 0 || p.PartFrames == 0:
+		return p, errors.New("its plan has no frame rate or no segment length")
+	case uint64(p.SegmentFrames) > 2*uint64(p.PartFrames):
+		return p, errors.New("its plan cuts a segment into more than two parts")
+	case p.Build == "" || (p.StandIn == nil) == (p.Source == nil):
+		return p, errors.New("its plan does not name exactly one encoder")
+	}
+	return p, nil
+}

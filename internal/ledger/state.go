@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+// state is the small part of the ledger that is kept in memory as well as in the store. Readers
+// share it without a lock, so a published state never changes: Apply copies what it must alter.
+type state struct {
+	tally
+	boots    map[member.ID]bootEntry
+	settings map[string][]byte
+}
+
+type bootEntry struct {
+	boot  member.Boot
+	noted member.LogIndex
+}
+
+// tally is the ledger's totals. It is written in the same batch as each entry's changes, so
+// whatever survives a crash says exactly which entries it holds.
+type tally struct {
+	applied        member.LogIndex
+	records        uint64
+	titles         uint64
+	catalogVersion uint64
+	popularity     float64
+	held           []holding // in order of node
+}
+
+type holding struct {
+	node    member.ID
+	records uint64
+}
+
+func newState() *state {
+	return &state{boots: map[member.ID]bootEntry{}, settings: map[string][]byte{}}
+}
+
+func (t *tally) find(node member.ID) (int, bool) {
+	return slices.BinarySearchFunc(t.held, node, func(h holding, n member.ID) int { return cmp.Compare(h.node, n) })
+}
+
+// count gives the place where a node's records are counted.
+func (t *tally) count(node member.ID) *uint64 {
+	i, ok := t.find(node)
+	if !ok {
+		t.held = slices.Insert(t.held, i, holding{node: node})
+	}
+	return &t.held[i].records
+}
+
+func (t *tally) append(b []byte) []byte {
+	b = appendNumbers(b, schemaVersion, uint64(t.applied), t.records, t.titles, t.catalogVersion, floatNumber(t.popularity))
+	for _, h := range t.held {
+		b = appendNumbers(b, uint64(h.node), h.records)
+	}
+	return b
+}
+
+// absorb takes in one stored pair, if it is of a kind that is kept in memory.
+func (s *state) absorb(key, value []byte) error {
+	f := fields{rest: value}
+	switch key[0] {
+	case spaceTally:
+		if version := f.number(); version > schemaVersion {
+			return fmt.Errorf("ledger format %d: %w", version, ErrNewerFormat)
+		}
+		s.tally = tally{
+			applied: member.LogIndex(f.number()), records: f.number(), titles: f.number(),
+			catalogVersion: f.number(), popularity: f.float(),
+		}
+		for len(f.rest) > 0 {
+			s.held = append(s.held, holding{member.ID(f.number()), f.number()})
+		}
+	case spaceBoot:
+		if len(key) != len(bootKey(0)) {
+			return errCorrupt
+		}
+		node := member.ID(binary.BigEndian.Uint32(key[1:]))
+		s.boots[node] = bootEntry{member.Boot(f.number()), member.LogIndex(f.number())}
+	case spaceSetting:
+		s.settings[string(key[1:])] = append([]byte{}, value...)
+	}
+	return f.err
+}
+
+func loadState(db store) (*state, error) {
+	s := newState()
+	return s, each(db, []byte{spaceTally}, []byte{spaceSetting + 1}, func(key, value []byte) (bool, error) {
+		return true, s.absorb(key, value)
+	})
+}
