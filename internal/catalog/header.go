@@ -1,0 +1,140 @@
+package catalog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+type column int
+
+const (
+	columnID column = iota
+	columnName
+	columnDuration
+	columnPopularity
+	columnSource
+	columnCount
+)
+
+var (
+	columnNames = [columnCount]string{"id", "name", "duration", "popularity", "source"}
+	separators  = []rune{',', ';', '\t', '|'}
+)
+
+// headerSearch is how many lines of titles and notes may stand above the header.
+const headerSearch = 20
+
+// header says how the rows below it are laid out.
+type header struct {
+	line      int
+	separator rune
+	cells     []string
+	width     int              // cells up to the last one that has a name
+	place     [columnCount]int // index into cells, or -1
+}
+
+// findHeader looks for the first line that names the required columns under some separator.
+// It returns the text below that line too.
+func findHeader(text string) (*header, string, error) {
+	var closest *header // for the message, if no line will do
+	number, tried, offset := 0, 0, 0
+	for line := range strings.Lines(text) {
+		number, offset = number+1, offset+len(line)
+		if trim(line) == "" {
+			continue
+		}
+		for _, separator := range separators {
+			h := readHeader(line, number, separator)
+			if h.has(columnID) && (h.has(columnDuration) || h.has(columnSource)) {
+				if err := h.check(); err != nil {
+					return nil, "", lineError(number, err)
+				}
+				return h, text[offset:], nil
+			}
+			if closest == nil || h.known() > closest.known() {
+				closest = h
+			}
+		}
+		if tried++; tried > headerSearch {
+			break
+		}
+	}
+	if closest == nil {
+		return nil, "", errors.New("the catalogue is empty")
+	}
+	return nil, "", lineError(closest.line, closest.lack())
+}
+
+func readHeader(line string, number int, separator rune) *header {
+	h := &header{line: number, separator: separator}
+	h.cells, _ = newReader(line, separator).Read() // a line that isn't CSV is just not the header
+	for i, cell := range h.cells {
+		if h.cells[i] = strings.ToLower(trim(cell)); h.cells[i] != "" {
+			h.width = i + 1
+		}
+	}
+	for c, name := range columnNames {
+		h.place[c] = slices.Index(h.cells, name)
+	}
+	if !h.has(columnName) {
+		h.place[columnName] = slices.Index(h.cells, "title")
+	}
+	return h
+}
+
+func (h *header) has(c column) bool { return h.place[c] >= 0 }
+
+func (h *header) known() (n int) {
+	for c := range columnCount {
+		if h.has(c) {
+			n++
+		}
+	}
+	return n
+}
+
+func (h *header) cell(cells []string, c column) string {
+	if !h.has(c) || h.place[c] >= len(cells) {
+		return ""
+	}
+	return cells[h.place[c]]
+}
+
+// lack says what keeps a line from being the header.
+func (h *header) lack() error {
+	found := quote(strings.Join(h.cells, string(h.separator)))
+	switch {
+	case h.known() == 0:
+		return fmt.Errorf("expected a CSV header such as id,name,duration,popularity, but found %s", found)
+	case !h.has(columnID):
+		return fmt.Errorf(`the header %s has no "id" column`, found)
+	}
+	return fmt.Errorf(`the header %s has neither a "duration" nor a "source" column`, found)
+}
+
+// check lets other columns pass, but not one that was plainly meant to be one of ours.
+func (h *header) check() error {
+	for i, cell := range h.cells {
+		for c, name := range columnNames {
+			switch {
+			case cell == name && i != h.place[c]:
+				return fmt.Errorf("the header has two %q columns", name)
+			case !h.has(column(c)) && oneSlipApart(cell, name):
+				return fmt.Errorf("the header has a column %s: if it means %q, spell it so, and otherwise rename it", quote(cell), name)
+			}
+		}
+	}
+	return nil
+}
+
+// oneSlipApart reports whether a letter that was dropped, added or swapped with the next turns a into b.
+// A replaced letter does not count: it makes other words, such as "game" from "name".
+func oneSlipApart(a, b string) bool {
+	for a != "" && b != "" && a[0] == b[0] {
+		a, b = a[1:], b[1:]
+	}
+	swapped := len(a) > 1 && len(b) > 1 && a[0] == b[1] && a[1] == b[0] && a[2:] == b[2:]
+	return swapped || (a != "" && a[1:] == b) || (b != "" && b[1:] == a)
+}
