@@ -1,0 +1,70 @@
+package fmp4
+
+// Sample is one picture, as NAL units that each follow a 4-byte length, or one AAC frame.
+type Sample struct {
+	Data     []byte
+	Duration uint32 // in ticks
+	Offset   uint32 // presentation time less decode time, in ticks
+	Sync     bool   // decoding can start here
+}
+
+// Run is consecutive samples of one track, in decode order.
+type Run struct {
+	Track   Track
+	Start   uint64 // the first sample's decode time, in ticks
+	Samples []Sample
+}
+
+const (
+	baseIsMoof = 0x020000
+	// A trun has a data offset, and each sample its duration, size, flags and offset.
+	trunFields  = 0x000f01
+	syncSample  = 0x02000000
+	otherSample = 0x01010000
+	version1    = 1 << 24
+)
+
+// Fragment is a moof box and its mdat. Sequence numbers start at 1 and rise through a title.
+func Fragment(sequence uint32, runs ...Run) []byte {
+	size := 32
+	for _, run := range runs {
+		size += 64
+		for _, s := range run.Samples {
+			size += 16 + len(s.Data)
+		}
+	}
+	w := writer{buf: make([]byte, 0, size)}
+	dataOffsets := make([]int, len(runs)) // where each is to be written, once known
+	w.box("moof", func() {
+		w.words("mfhd", 0, sequence)
+		for i, run := range runs {
+			w.box("traf", func() {
+				w.words("tfhd", baseIsMoof, uint32(run.Track))
+				w.words("tfdt", version1, uint32(run.Start>>32), uint32(run.Start))
+				w.full("trun", trunFields, func() {
+					w.u32(uint32(len(run.Samples)), 0)
+					dataOffsets[i] = len(w.buf) - 4
+					for _, s := range run.Samples {
+						w.u32(s.Duration, uint32(len(s.Data)), s.flags(), s.Offset)
+					}
+				})
+			})
+		}
+	})
+	w.box("mdat", func() {
+		for i, run := range runs {
+			w.patch(dataOffsets[i], len(w.buf))
+			for _, s := range run.Samples {
+				w.bytes(s.Data...)
+			}
+		}
+	})
+	return w.buf
+}
+
+func (s Sample) flags() uint32 {
+	if s.Sync {
+		return syncSample
+	}
+	return otherSample
+}
