@@ -1,0 +1,135 @@
+package standin
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"runtime"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// reportEvery is how many chunks each thread burns between reports of progress. It bounds what a
+// task loses when it moves on without waiting for a run's last report: 10 ms of one slot's work.
+const reportEvery = 40
+
+// Child is the body of an encoder's child process. It burns what in orders until in ends, which
+// it does when the node exits, however abruptly.
+func Child(in io.Reader, out io.Writer) error {
+	signal.Ignore(os.Interrupt) // a terminal's Ctrl-C is for the node, which then closes in
+	b := &burner{out: out, runs: map[uint64]*run{}}
+	orders, lowered := bufio.NewReader(in), false
+	for {
+		var o order
+		if err := readFrame(orders, o.words()); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read order: %w", err)
+		}
+		if o.Width > media.MaxWidth {
+			return fmt.Errorf("read order: width %d is over %d", o.Width, media.MaxWidth)
+		}
+		if o.Background != 0 && !lowered {
+			if err := lowerPriority(); err != nil {
+				return fmt.Errorf("lower priority: %w", err)
+			}
+			lowered = true
+		}
+		if o.Width == 0 {
+			b.stop(o.Run)
+		} else {
+			b.start(o)
+		}
+	}
+}
+
+// burner is the state of a child process.
+type burner struct {
+	out     io.Writer
+	threads atomic.Int64
+	spin    atomic.Uint64
+
+	mu   sync.Mutex // guards runs, all their fields, and out
+	runs map[uint64]*run
+}
+
+// run is an unbroken stretch of work at one width.
+type run struct {
+	order
+	next     uint64            // the first chunk that no thread has taken
+	done     progress          // the unbroken prefix of finished chunks
+	early    map[uint64]uint64 // results of finished chunks beyond done
+	reported uint64
+	threads  uint64
+	stopped  bool
+}
+
+func (b *burner) start(o order) {
+	r := &run{order: o, next: o.From.Chunks, done: o.From, early: map[uint64]uint64{}, reported: o.From.Chunks, threads: o.Width}
+	b.mu.Lock()
+	b.runs[o.Run] = r
+	b.mu.Unlock()
+	// With a processor to spare, the next order never waits for Go to preempt a burning thread.
+	if need := int(b.threads.Add(int64(o.Width))) + 1; need > runtime.GOMAXPROCS(0) {
+		runtime.GOMAXPROCS(2 * need)
+	}
+	for range o.Width {
+		go b.thread(r)
+	}
+}
+
+func (b *burner) stop(id uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r := b.runs[id]; r != nil {
+		r.stopped = true
+	}
+}
+
+func (b *burner) thread(r *run) {
+	defer b.threads.Add(-1)
+	for chunk, ok := b.take(r); ok; chunk, ok = b.take(r) {
+		result, spin := r.Work.burn(chunk, int(r.Width))
+		b.spin.Store(spin)
+		b.finish(r, chunk, result)
+	}
+}
+
+// take hands out the next chunk. When there is none, the last thread to ask ends the run.
+func (b *burner) take(r *run) (chunk uint64, ok bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !r.stopped && r.next < r.Work.chunks() {
+		r.next++
+		return r.next - 1, true
+	}
+	if r.threads--; r.threads == 0 {
+		delete(b.runs, r.Run)
+		b.send(report{Run: r.Run, Last: 1, Progress: r.done})
+	}
+	return 0, false
+}
+
+func (b *burner) finish(r *run, chunk, result uint64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	r.early[chunk] = result
+	for result, ok := r.early[r.done.Chunks]; ok; result, ok = r.early[r.done.Chunks] {
+		delete(r.early, r.done.Chunks)
+		r.done = r.done.then(result)
+	}
+	if grain := reportEvery * r.Width; r.done.Chunks >= r.reported+grain && r.done.Chunks+grain/2 < r.Work.chunks() {
+		r.reported = r.done.Chunks
+		b.send(report{Run: r.Run, Progress: r.done})
+	}
+}
+
+func (b *burner) send(r report) {
+	// A write fails only when the node is gone, and then its orders end too.
+	_, _ = b.out.Write(appendFrame(nil, r.words()))
+}

@@ -1,0 +1,144 @@
+package standin
+
+import (
+	"sync"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// task is the encode of one part. Its progress lives here, in the node, so it can move to the
+// other child at once. It finishes when its work is burnt and, if the profile burns only a share,
+// when it has also held its slots for the full price.
+type task struct {
+	encoder *Encoder
+	part    encode.Part
+	work    work
+	invalid error // why the part can't be encoded
+	done    func([]byte, error)
+
+	mu    sync.Mutex
+	pace  encode.Pace
+	ended bool
+
+	burnt  progress
+	child  *supervisor // runs the current run; nil when there is none
+	run    uint64
+	drawn  bool   // the work is burnt, and output is made or on its way
+	output []byte // the part's bytes
+
+	owed  time.Duration // list price for which slots must still be held, as of since
+	since time.Time
+	timer *time.Timer
+}
+
+// SetPace implements encode.Task.
+func (t *task) SetPace(pace encode.Pace) {
+	pace.Width = min(max(pace.Width, 0), media.MaxWidth)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.ended || pace == t.pace {
+		return
+	}
+	t.halt()
+	t.pace = pace
+	if pace.Width == 0 {
+		return
+	}
+	if t.invalid != nil {
+		t.end(nil, t.invalid)
+		return
+	}
+	if !t.drawn {
+		child := t.encoder.child(pace.Background)
+		t.child, t.run = child, child.start(t.work, t.burnt, pace.Width, func(run uint64, p progress, err error) {
+			t.hear(child, run, p, err)
+		})
+	}
+	t.since = time.Now()
+	if t.owed > 0 {
+		t.timer = time.AfterFunc(media.TimeAt(t.owed, pace.Width), t.timeUp)
+	}
+	t.finishIfDue()
+}
+
+// Cancel implements encode.Task.
+func (t *task) Cancel() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.halt()
+	t.ended = true
+}
+
+// halt stops the burn and the clock.
+func (t *task) halt() {
+	if t.child != nil {
+		t.child.stop(t.run)
+		t.child = nil
+	}
+	if t.timer != nil {
+		t.timer.Stop()
+		t.timer = nil
+		t.owed = t.stillOwed()
+	}
+}
+
+func (t *task) stillOwed() time.Duration {
+	held, whole := time.Since(t.since), media.TimeAt(t.owed, t.pace.Width)
+	if held >= whole {
+		return 0
+	}
+	return time.Duration(float64(t.owed) * float64(whole-held) / float64(whole))
+}
+
+// hear takes progress from any run, stopped ones too, but a failure only from the current one.
+func (t *task) hear(child *supervisor, run uint64, p progress, err error) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.ended || t.drawn:
+	case err != nil:
+		if child == t.child && run == t.run {
+			t.end(nil, err)
+		}
+	case p.Chunks == t.work.chunks():
+		t.drawn = true
+		go t.draw(p.Fold)
+	case p.Chunks > t.burnt.Chunks:
+		t.burnt = p
+	}
+}
+
+func (t *task) draw(result uint64) {
+	output, err := render(t.part, result)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if err != nil {
+		t.end(nil, err)
+		return
+	}
+	t.output = output
+	t.finishIfDue()
+}
+
+func (t *task) timeUp() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.finishIfDue()
+}
+
+func (t *task) finishIfDue() {
+	if t.output != nil && t.pace.Width > 0 && t.stillOwed() == 0 {
+		t.end(t.output, nil)
+	}
+}
+
+func (t *task) end(output []byte, err error) {
+	if t.ended {
+		return
+	}
+	t.halt()
+	t.ended, t.output = true, nil
+	go t.done(output, err)
+}
