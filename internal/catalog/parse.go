@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -124,6 +125,8 @@ func trim(cell string) string {
 	return strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || c == '\ufeff' || c == '\u200b' })
 }
 
+var sumRow = regexp.MustCompile(`^(?i:(sub)?totals?|sum)$`)
+
 type parser struct {
 	*header
 	decimal   decimalMark
@@ -140,6 +143,9 @@ func (p *parser) row(rec record) (row Row, err error) {
 	id := p.cell(rec.cells, columnID)
 	if err := CheckID(id); err != nil {
 		return row, err
+	}
+	if sumRow.MatchString(id) && p.has(columnName) && p.cell(rec.cells, columnName) == "" {
+		return row, fmt.Errorf("%s with no name looks like a spreadsheet's sum: delete the row, or give the title a name", quote(id))
 	}
 	row = Row{Line: rec.line, ID: media.TitleID(id)}
 	if line, seen := p.firstSeen[row.ID]; seen {
