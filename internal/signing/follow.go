@@ -1,0 +1,30 @@
+package signing
+
+import (
+	"sync"
+	"sync/atomic"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+)
+
+// Ledger holds the settings that name the keys.
+type Ledger interface {
+	Settings(prefix string) []ledger.Setting
+	Watch(func(ledger.Change))
+}
+
+// Follow returns a function that gives the ledger's present keyring. It is cheap to call.
+func Follow(l Ledger, derive func(purpose string) []byte) func() (Keyring, error) {
+	var present atomic.Pointer[func() (Keyring, error)]
+	forget := func() {
+		read := sync.OnceValues(func() (Keyring, error) { return NewKeyring(l.Settings(SettingPrefix), derive) })
+		present.Store(&read)
+	}
+	forget()
+	l.Watch(func(c ledger.Change) {
+		if c.Settings || c.Restored {
+			forget()
+		}
+	})
+	return func() (Keyring, error) { return (*present.Load())() }
+}
