@@ -19,7 +19,8 @@ import (
 // Gate holds one worker's leases.
 type Gate struct {
 	slots   int
-	epoch   member.Epoch
+	epoch   member.Epoch // the fence
+	obeyed  member.Epoch // of the last orders
 	leases  []*lease
 	lastID  TaskID
 	settled time.Time
@@ -31,12 +32,7 @@ type Gate struct {
 func New(slots int) *Gate { return &Gate{slots: slots} }
 
 // Observe raises the fence: from now on, orders of an earlier epoch are rejected.
-func (g *Gate) Observe(epoch member.Epoch) {
-	if epoch > g.epoch {
-		g.epoch = epoch
-		g.effects.Report = true
-	}
-}
+func (g *Gate) Observe(epoch member.Epoch) { g.epoch = max(g.epoch, epoch) }
 
 // Obey carries out a coordinator's orders, unless it has been deposed.
 func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
@@ -44,6 +40,9 @@ func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
 		return false
 	}
 	g.Observe(orders.Epoch)
+	if orders.Epoch > g.obeyed {
+		g.obeyed, g.effects.Report = orders.Epoch, true
+	}
 	g.settle(now)
 	for _, r := range orders.Releases {
 		if l := g.find(r.Key); l != nil && !l.newerThan(orders.Epoch, r.Serial) {
@@ -111,6 +110,7 @@ func (g *Gate) settle(now time.Time) {
 		for _, p := range l.parts {
 			if p.width > 0 {
 				g.used[l.grant.Terms.Class] += elapsed * time.Duration(p.width)
+				l.slotTime += elapsed * time.Duration(p.width)
 				l.work += float64(elapsed) * float64(time.Second) / float64(media.TimeAt(time.Second, p.width))
 			}
 		}

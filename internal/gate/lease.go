@@ -32,6 +32,7 @@ type lease struct {
 	claimed  time.Time
 
 	granted, began, encoded time.Time
+	slotTime                time.Duration
 	work                    float64       // nanoseconds that the parts would have run at width 1
 	price                   time.Duration // of the parts finished here
 	yielded                 bool          // it ran in the background, so work says nothing of its cost
@@ -146,7 +147,7 @@ func (g *Gate) Saved(now time.Time, task TaskID, claim ledger.Claim) {
 	}
 	claim.Key = l.grant.Key
 	l.saving = 0
-	l.result = &wire.Result{Claim: claim, Timing: wire.Timing{
+	l.result = &wire.Result{Claim: claim, SlotTime: l.slotTime, Timing: wire.Timing{
 		Queue: l.began.Sub(l.granted), Encode: l.encoded.Sub(l.began), Copy: now.Sub(l.encoded),
 	}}
 	if !l.yielded && l.price > 0 {

@@ -115,7 +115,9 @@ func catalogue(titles int) []media.Title {
 	return list
 }
 
-func film(index uint32) media.Key { return media.Key{Title: "film", Rendition: media.R720, Index: index} }
+func film(index uint32) media.Key {
+	return media.Key{Title: "film", Rendition: media.R720, Index: index}
+}
 
 func claim(key media.Key, body string, holders ...member.ID) Claim {
 	return Claim{Key: key, Epoch: term, Digest: media.Sum([]byte(body)), Size: uint32(len(body)), Receipts: receipts(holders...)}

@@ -17,8 +17,9 @@ type Channel uint8
 const (
 	Raft Channel = iota
 	Recovery
-	Dispatch
-	Demand
+	Uplink  // to the coordinator
+	Orders  // to a worker
+	Answers // to an origin
 )
 
 // MaxMessage is the size of the largest message that Send carries.

@@ -57,6 +57,15 @@ func (t *Tracker) Expect(now time.Time, key media.Key, due time.Duration) {
 	t.recent[next] = append(t.recent[next], now.Add(min(due, maxBuffer)+media.SegmentLength))
 }
 
+// Due is the time left until the viewer who last asked for a segment plays it.
+func (t *Tracker) Due(now time.Time, key media.Key) time.Duration {
+	plays := t.recent[position{key.Title, key.Index + 1}]
+	if len(plays) == 0 {
+		return 0
+	}
+	return max(0, plays[len(plays)-1].Sub(now)-media.SegmentLength)
+}
+
 func (t *Tracker) forget(now time.Time) {
 	age := now.Sub(t.turned)
 	if t.recent != nil && age < memory {

@@ -80,6 +80,8 @@ type Result struct {
 	// Cost is the time that the encode took over its list price, or 0 if it was not measured.
 	Cost   float64 `cbor:"3,keyasint,omitempty"`
 	Timing Timing  `cbor:"4,keyasint"`
+	// SlotTime is what the lease used of this node's slots.
+	SlotTime time.Duration `cbor:"5,keyasint,omitempty"`
 }
 
 // Failure says why a lease gave no segment.

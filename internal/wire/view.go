@@ -56,3 +56,9 @@ type JobState struct {
 	Class  Class
 	Worker member.ID // None while it is queued
 }
+
+// The coordinator's calls.
+const (
+	OverviewPath = "/v1/coordinator/overview" // nothing in, Overview out
+	JobsPath     = "/v1/coordinator/jobs"     // a title's id in, []JobState out
+)

@@ -1,0 +1,207 @@
+package queue
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/wire"
+)
+
+// dispatch leases jobs in order of need while workers have room. Room is judged for each tier as if
+// the lower tiers were not there, because a worker's gate suspends them.
+func (q *Queue) dispatch(now time.Time) {
+	for tier := range q.waiting {
+		for len(q.waiting[tier]) > 0 {
+			j := q.waiting[tier][0]
+			if j.lapsed(now) {
+				q.remove(j)
+			} else if !q.place(now, j) && !q.setAside(now, j) {
+				break
+			}
+		}
+	}
+}
+
+// setAside keeps a job that no worker can take from holding up others that one could.
+// It reports false if the cluster is simply full.
+func (q *Queue) setAside(now time.Time, j *job) bool {
+	able, room := false, false
+	for _, w := range q.workers {
+		if w.usable(now) {
+			able, room = able || w.builds(j), room || w.room(j.want.tier()) > 0
+		}
+	}
+	switch {
+	case able && !room:
+		return false
+	case able:
+		j.unserved = time.Time{}
+	case j.want.class == wire.Prewarm && len(j.waiters) == 0:
+		q.remove(j)
+		return true
+	case j.unserved.IsZero():
+		j.unserved = now
+	case now.Sub(j.unserved) >= unservedAfter:
+		q.settle(j, wire.Answer{Failure: fmt.Sprintf("no working node has the encoder %q", j.plan.Build)})
+		return true
+	}
+	q.park(now, j)
+	return true
+}
+
+// room is how many more slots a worker can be asked for by jobs of a tier.
+func (w *worker) room(tier int) int {
+	room := w.report.Slots - w.load[startTier]
+	if tier >= viewerTier {
+		room += overcommit - w.load[viewerTier]
+	}
+	if tier >= prewarmTier {
+		room -= w.load[prewarmTier]
+		if w.report.Tight {
+			return 0
+		}
+	}
+	return room
+}
+
+// place leases a job to the worker that suits it best, and reports whether any could take it.
+func (q *Queue) place(now time.Time, j *job) bool {
+	if j.want.urgent {
+		return q.placeStart(now, j)
+	}
+	var best *worker
+	var bestScore float64
+	tier := j.want.tier()
+	for _, w := range q.workers {
+		room := w.room(tier)
+		if room <= 0 {
+			continue
+		}
+		score := float64(room) / float64(w.report.Slots+overcommit)
+		if slices.Contains(j.failedOn, w.id) {
+			score -= 2
+		}
+		if (best == nil || score > bestScore) && j.fits(now, w) {
+			best, bestScore = w, score
+		}
+	}
+	if best == nil {
+		return false
+	}
+	q.grant(now, j, best, 1)
+	return true
+}
+
+// fits reports whether a worker may be given a job.
+func (j *job) fits(now time.Time, w *worker) bool {
+	return w.usable(now) && w.builds(j) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
+}
+
+// placeStart gives a start to the worker that would finish it first, or to the best two.
+func (q *Queue) placeStart(now time.Time, j *job) bool {
+	var best [2]*worker
+	var scores [2]time.Duration
+	spare, width := 0, q.width(j)
+	for _, w := range q.workers {
+		room := w.room(startTier)
+		if room <= 0 || !j.fits(now, w) {
+			continue
+		}
+		if w.load[startTier] == 0 {
+			spare++
+		}
+		// Among workers about as quick, take the one where the fewest other viewers' parts must wait.
+		score := q.timeAlone(j, w, width) + time.Duration(w.load[viewerTier]+2*w.load[startTier])*2*time.Millisecond
+		if slices.Contains(j.failedOn, w.id) {
+			score += time.Hour
+		}
+		switch {
+		case best[0] == nil || score < scores[0]:
+			best, scores = [2]*worker{w, best[0]}, [2]time.Duration{score, scores[0]}
+		case best[1] == nil || score < scores[1]:
+			best[1], scores[1] = w, score
+		}
+	}
+	lead, helper := best[0], best[1]
+	if lead == nil {
+		return false
+	}
+	if q.policy.Share && spare >= spareNodes && j.parts() == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
+		shared := min(q.widthOn(j, helper), lead.room(startTier), helper.room(startTier))
+		if q.encodeTime(j, helper, shared)+shareCost < q.timeAlone(j, lead, q.widthOn(j, lead)) {
+			q.grantShared(now, j, lead, helper, shared)
+			return true
+		}
+	}
+	q.grant(now, j, lead, q.widthAlone(j, lead))
+	return true
+}
+
+// shareCost is the time that two nodes must save to be worth sending a part between them.
+const shareCost = 25 * time.Millisecond
+
+// timeAlone is how long a start would take on one worker, at up to width slots a part.
+func (q *Queue) timeAlone(j *job, w *worker, width int) time.Duration {
+	each := w.room(startTier) / j.parts()
+	if each == 0 {
+		return q.encodeTime(j, w, 1) * time.Duration(j.parts())
+	}
+	return q.encodeTime(j, w, min(width, each))
+}
+
+// widthAlone is the width of a job's parts when one worker makes them all.
+func (q *Queue) widthAlone(j *job, w *worker) int {
+	return max(1, min(q.widthOn(j, w), w.report.Slots/j.parts()))
+}
+
+// width is the width that a job needs on a reference worker.
+func (q *Queue) width(j *job) int { return q.widthOn(j, &worker{cost: 1}) }
+
+// widthOn is the fewest slots on which a worker makes one part of a start in time. Width wastes
+// slot time, so when starts come in a flood each gets one slot a part.
+func (q *Queue) widthOn(j *job, w *worker) int {
+	if !j.want.urgent || q.urgent > max(4, len(q.workers)/2) {
+		return 1
+	}
+	width := 1
+	for width < media.MaxWidth && q.encodeTime(j, w, width) > q.policy.StartTime {
+		width++
+	}
+	return width
+}
+
+// encodeTime is how long a worker should take for a job's first part.
+func (q *Queue) encodeTime(j *job, w *worker, width int) time.Duration {
+	price := j.plan.Price(j.key.Rendition, j.plan.Part(j.key.Index, 0))
+	return media.TimeAt(time.Duration(float64(price)*w.cost*q.titleCost(j)), width)
+}
+
+// titleCost is how much dearer than the list price a title has proved to be.
+func (q *Queue) titleCost(j *job) float64 {
+	if j.plan.Source != nil {
+		if cost, ok := q.costs[j.key.Title]; ok {
+			return cost
+		}
+	}
+	return 1
+}
+
+// learn takes a measured cost. The stand-in's price is exact, so it measures the worker;
+// a real source's is not, so it measures the title.
+func (q *Queue) learn(j *job, w *worker, cost float64) {
+	if !(cost > 0) {
+		return
+	}
+	if j.plan.Source == nil {
+		// One stall must not mark a worker as slow.
+		w.cost += (min(max(cost, w.cost/2), w.cost*2) - w.cost) / 16
+		return
+	}
+	cost /= w.cost
+	if known, ok := q.costs[j.key.Title]; ok {
+		cost = known + (cost-known)/4
+	}
+	q.costs[j.key.Title] = cost
+}

@@ -1,0 +1,69 @@
+package queue
+
+import "time"
+
+// Policy holds the trade-offs between a start's speed and the work that it costs.
+type Policy struct {
+	// StartTime is what the encode of a start should take. It gets the fewest slots that achieve it.
+	StartTime time.Duration
+	// Share lets a start's two parts run on two nodes, while the cluster has nodes to spare.
+	Share bool
+	// Lookahead is how many segments are made ahead of a request, up to wire.MaxLookahead.
+	Lookahead int
+	// Hedge gives a late job to a second worker as well.
+	Hedge bool
+}
+
+// DefaultPolicy is the policy that wick runs with.
+func DefaultPolicy() Policy {
+	return Policy{StartTime: 300 * time.Millisecond, Share: true, Lookahead: 1, Hedge: true}
+}
+
+// Workers.
+const (
+	suspectAfter = 600 * time.Millisecond  // of silence, a worker gets no new lease
+	expireAfter  = 1500 * time.Millisecond // of silence, it loses those that it has
+	regrantAfter = 150 * time.Millisecond  // a grant that a report still lacks was lost
+	takeoverWait = 150 * time.Millisecond  // for reports, before a new coordinator dispatches
+	// overcommit is how many parts may wait on a worker, so that no slot idles for a round trip.
+	overcommit = 2
+	// spareNodes is how many workers must be free of starts for one start to take two of them.
+	spareNodes = 4
+)
+
+// Jobs.
+const (
+	// patience caps the deadline of a request. Players give up on one after 8 to 10 s.
+	patience      = 5 * time.Second
+	waitedFor     = 3 * time.Second  // a job outlives its last waiter by this much
+	lookaheadFor  = 12 * time.Second // and the request that it lies ahead of by this much
+	sweepEvery    = 250 * time.Millisecond
+	parkFor       = 100 * time.Millisecond
+	unservedAfter = 10 * time.Second // with no worker able to make it, a job fails
+)
+
+// Commits. Each one costs every node a disk sync, so claims share them.
+const (
+	commitEvery = 100 * time.Millisecond
+	// hurryPerNode, times the nodes, is the least time between commits when a start waits.
+	hurryPerNode = 40 * time.Microsecond
+)
+
+// Hedges.
+const (
+	ackWithin  = 150 * time.Millisecond
+	hedgeBurst = 64
+	hedgeShare = 0.1 // earned by each lease that a viewer needs
+	maxLeases  = 3   // of one job
+)
+
+// Failures.
+const (
+	sourceAttempts  = 2
+	encoderAttempts = 4
+	failedFor       = 30 * time.Second // a job that ran out of attempts is not tried again
+	maxFailed       = 1000
+	strikesToBench  = 3
+	crashBench      = 10 * time.Second
+	mismatchBench   = 10 * time.Minute
+)

@@ -1,0 +1,145 @@
+package queue
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/wire"
+)
+
+// Batch is the claims and moves of one log entry.
+type Batch struct {
+	Command ledger.Command
+	pending [2][]pending // for each claim, and for each move
+}
+
+type pending struct {
+	job      *job
+	worker   *worker
+	at       time.Time
+	timing   wire.Timing
+	slotTime time.Duration
+}
+
+// Result takes a worker's claim or failure.
+func (q *Queue) Result(now time.Time, from member.ID, r wire.Result) {
+	if r.Claim.Epoch != q.epoch {
+		q.effects.Counts.Stale++ // its lease is adopted at the next report, and then it claims again
+		return
+	}
+	j, w := q.jobs[r.Claim.Key], q.byID[from]
+	if j == nil || w == nil {
+		return
+	}
+	l := j.leaseOn(w)
+	switch {
+	case l == nil:
+	case r.Failure != nil:
+		q.fail(now, l, *r.Failure)
+	case j.expect != nil && *j.expect != r.Claim.Digest:
+		j.mismatched = append(j.mismatched, from)
+		q.effects.Counts.Mismatches++
+		q.fail(now, l, wire.Failure{
+			Cause: wire.BadEncoder, Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect),
+		})
+	case !j.claimed:
+		w.strikes = 0
+		q.vacate(l)
+		q.learn(j, w, r.Cost)
+		q.claim(now, l, r)
+	}
+}
+
+func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
+	j, c := l.job, r.Claim
+	r.Timing.Queue = max(0, now.Sub(j.asked)-r.Timing.Encode-r.Timing.Copy)
+	p := pending{job: j, worker: l.worker, at: now, timing: r.Timing, slotTime: r.SlotTime}
+	if l.shared {
+		p.slotTime *= 2
+	}
+	if j.expect == nil {
+		q.batch.Command.Claims = append(q.batch.Command.Claims, c)
+		q.batch.pending[0] = append(q.batch.pending[0], p)
+	} else {
+		record, _, err := q.ledger.Record(j.key)
+		if err != nil {
+			return // the worker claims again
+		}
+		q.batch.Command.Moves = append(q.batch.Command.Moves, ledger.Move{Key: j.key, Digest: c.Digest, From: record.Holders, Add: c.Receipts})
+		q.batch.pending[1] = append(q.batch.pending[1], p)
+	}
+	j.claimed = true
+	q.hurry = q.hurry || j.want.urgent || j.want.class == wire.Playback && j.want.due.Sub(now) < time.Second
+}
+
+// flush proposes the batch: at once if a viewer is waiting to watch, else when it has had time to fill.
+func (q *Queue) flush(now time.Time) {
+	if len(q.batch.pending[0])+len(q.batch.pending[1]) == 0 {
+		q.hurry = false
+		return
+	}
+	gap := min(commitEvery, time.Duration(q.members)*hurryPerNode)
+	if !q.hurry {
+		gap = min(commitEvery, 10*time.Millisecond+16*gap)
+	}
+	if wait := gap - now.Sub(q.committed); wait > 0 {
+		q.effects.Wake = wait
+		return
+	}
+	batch := q.batch
+	q.effects.Commit, q.batch, q.hurry, q.committed = &batch, Batch{}, false, now
+}
+
+// Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown.
+func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result) {
+	var verdicts [2][]ledger.Verdict
+	if result != nil {
+		verdicts = [2][]ledger.Verdict{result.Claims, result.Moves}
+	}
+	for kind, all := range b.pending {
+		for i, p := range all {
+			if q.jobs[p.job.key] != p.job {
+				continue
+			}
+			p.job.claimed = false
+			if i < len(verdicts[kind]) {
+				q.judge(now, p, verdicts[kind][i])
+			} else {
+				q.requeue(p.job) // if it still has its lease, the worker claims again
+			}
+		}
+	}
+}
+
+func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict) {
+	j := p.job
+	switch {
+	case verdict == ledger.Accepted && j.expect == nil:
+		q.effects.Counts.Saved++
+		q.effects.Counts.Price[j.began] += j.price()
+		q.effects.Counts.SlotTime[j.began] += p.slotTime
+	case verdict == ledger.Accepted:
+		q.effects.Counts.Rebuilt++
+		// Only now is it plain that the recorded bytes were right, and the other node's wrong.
+		for _, id := range slices.DeleteFunc(j.mismatched, func(id member.ID) bool { return id == p.worker.id }) {
+			q.bench(now, q.byID[id], j, mismatchBench, "its encoder made different bytes for "+j.key.String())
+		}
+	case verdict == ledger.Conflict:
+		q.effects.Counts.Mismatches++
+		q.alarm(p.worker.id, j.key, "its bytes differ from those recorded first")
+	case verdict == ledger.Duplicate, verdict == ledger.Moved:
+	default:
+		if l := j.leaseOn(p.worker); l != nil {
+			q.release(l)
+		}
+		q.requeue(j)
+		return
+	}
+	p.timing.Commit = now.Sub(p.at)
+	if !q.settleSaved(j, p.timing) {
+		q.remove(j) // its waiters ask again
+	}
+}

@@ -1,0 +1,141 @@
+package queue
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/wire"
+)
+
+type worker struct {
+	id     member.ID
+	report wire.Report
+	heard  time.Time
+	leases []*lease
+	load   [tiers]int // slots that its leases ask for
+	cost   float64    // time that its encodes take, over their list price
+	outbox int        // position of its pending orders in the effects, counting from 1
+
+	strikes      int // encodes in a row that failed
+	benchedUntil time.Time
+	benchedFor   string
+}
+
+func (w *worker) up(now time.Time) bool { return now.Sub(w.heard) < expireAfter }
+
+// fault says why a worker that is up gets no work.
+func (w *worker) fault(now time.Time) string {
+	if w.report.Fault == "" && now.Before(w.benchedUntil) {
+		return w.benchedFor
+	}
+	return w.report.Fault
+}
+
+func (w *worker) usable(now time.Time) bool {
+	return now.Sub(w.heard) < suspectAfter && w.fault(now) == "" && w.report.Slots > 0
+}
+
+// SetMembers tells the queue which nodes the cluster has.
+func (q *Queue) SetMembers(members []member.Member) {
+	q.members = len(members)
+	var present member.Set
+	for _, m := range members {
+		present.Add(m.ID)
+	}
+	for _, w := range q.workers {
+		if !present.Has(w.id) {
+			w.heard = time.Time{}
+		}
+	}
+}
+
+// Report renews a worker's leases, adopts those of earlier epochs, and repeats orders that were lost.
+func (q *Queue) Report(now time.Time, from member.ID, r *wire.Report) {
+	w := q.byID[from]
+	if w == nil {
+		w = &worker{id: from, cost: 1}
+		q.byID[from] = w
+		q.workers = append(q.workers, w)
+	}
+	w.report, w.heard = *r, now
+	w.report.Held = nil
+	for _, l := range w.leases {
+		l.acked = l.lead != member.None
+	}
+	for _, held := range r.Held {
+		j := q.jobs[held.Key]
+		if j == nil || j.leaseOn(w) == nil {
+			q.adopt(now, w, held)
+		} else if l := j.leaseOn(w); held.Epoch == q.epoch && held.Serial >= l.serial {
+			l.acked = true
+		}
+	}
+	for _, l := range w.leases {
+		if !l.acked && now.Sub(l.sent) >= regrantAfter {
+			q.send(now, l)
+		}
+	}
+}
+
+// adopt grants a worker what it already runs, or releases it if it is of no use.
+func (q *Queue) adopt(now time.Time, w *worker, held wire.Held) {
+	j := q.jobs[held.Key]
+	// A lease of this epoch that the queue has forgotten was released, expired or moved.
+	useful := held.Epoch < q.epoch && w.fault(now) == "" && int(held.Terms.Class) < len(wire.Classes)
+	if useful && j == nil {
+		j = q.openUnsaved(now, held.Key, want{
+			class: held.Terms.Class, urgent: held.Terms.Urgent, due: now.Add(held.Terms.Due), until: now.Add(lookaheadFor),
+		})
+	}
+	if !useful || j == nil || len(j.leases) >= maxLeases {
+		o := q.orders(w)
+		o.Releases = append(o.Releases, wire.Release{Key: held.Key, Serial: q.serial})
+		return
+	}
+	q.grant(now, j, w, max(held.Terms.Width, q.widthAlone(j, w)))
+}
+
+// watch moves the leases of a worker that is gone or faulty, and hedges those that are late.
+func (q *Queue) watch(now time.Time, w *worker) {
+	if len(w.leases) == 0 {
+		return
+	}
+	if !w.up(now) || w.fault(now) != "" {
+		for len(w.leases) > 0 {
+			l := w.leases[0]
+			q.release(l)
+			q.requeue(l.job)
+			q.effects.Counts.Expired++
+		}
+		return
+	}
+	if !q.policy.Hedge {
+		return
+	}
+	silent := !w.usable(now)
+	for _, l := range w.leases {
+		j := l.job
+		if j.want.class != wire.Playback || j.claimed || l.hedged || l.lead != member.None {
+			continue
+		}
+		unacked := j.want.urgent && !l.acked && now.Sub(l.termed) >= ackWithin
+		if (silent || unacked || now.After(l.late)) && q.hedges >= 1 && len(j.leases) < maxLeases && q.place(now, j) {
+			l.hedged = true
+			q.hedges--
+			q.effects.Counts.Hedges++
+		}
+	}
+}
+
+// capacity is the number of reference slots that can take work.
+func (q *Queue) capacity(now time.Time) (slots float64) {
+	for _, w := range q.workers {
+		if w.usable(now) {
+			slots += float64(w.report.Slots) / w.cost
+		}
+	}
+	return slots
+}
+
+func (w *worker) builds(j *job) bool { return slices.Contains(w.report.Builds, j.plan.Build) }
