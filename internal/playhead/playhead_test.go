@@ -1,0 +1,38 @@
+package playhead_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/playhead"
+)
+
+func TestFollow(t *testing.T) {
+	var tracker playhead.Tracker
+	for _, step := range []struct {
+		story     string
+		at        time.Duration
+		rendition media.Rendition
+		index     uint32
+		due       time.Duration
+		continues bool
+	}{
+		{"a start", 0, media.R720, 0, 0, false},
+		{"filling the buffer", time.Second, media.R720, 1, 3 * time.Second, true},
+		{"switching up", 2 * time.Second, media.R1080, 2, 6 * time.Second, true},
+		{"another viewer resumes where the first has been", 2 * time.Second, media.R720, 1, 0, false},
+		{"a stall", 14 * time.Second, media.R1080, 3, 0, true},
+		{"a seek", 15 * time.Second, media.R1080, 90, 0, false},
+		{"after a long pause", 10 * time.Minute, media.R1080, 91, 0, false},
+	} {
+		now, key := time.Unix(1000, 0).Add(step.at), media.Key{Title: "t", Rendition: step.rendition, Index: step.index}
+		due, continues := tracker.Follow(now, key)
+		require.Equal(t, step.continues, continues, step.story)
+		require.Equal(t, step.due, due, step.story)
+		tracker.Expect(now, key, due)
+		require.Equal(t, due, tracker.Due(now, key), step.story)
+	}
+}
