@@ -31,8 +31,8 @@ func Child(in io.Reader, out io.Writer) error {
 		} else if err != nil {
 			return fmt.Errorf("read order: %w", err)
 		}
-		if o.Width > media.MaxWidth {
-			return fmt.Errorf("read order: width %d is over %d", o.Width, media.MaxWidth)
+		if o.Width > media.MaxWidth || o.Threads > o.Width {
+			return fmt.Errorf("read order: %d threads on %d slots", o.Threads, o.Width)
 		}
 		if o.Background != 0 && !lowered {
 			if err := lowerPriority(); err != nil {
@@ -65,20 +65,20 @@ type run struct {
 	done     progress          // the unbroken prefix of finished chunks
 	early    map[uint64]uint64 // results of finished chunks beyond done
 	reported uint64
-	threads  uint64
+	busy     uint64 // threads that have not ended
 	stopped  bool
 }
 
 func (b *burner) start(o order) {
-	r := &run{order: o, next: o.From.Chunks, done: o.From, early: map[uint64]uint64{}, reported: o.From.Chunks, threads: o.Width}
+	r := &run{order: o, next: o.From.Chunks, done: o.From, early: map[uint64]uint64{}, reported: o.From.Chunks, busy: o.Threads}
 	b.mu.Lock()
 	b.runs[o.Run] = r
 	b.mu.Unlock()
 	// With a processor to spare, the next order never waits for Go to preempt a burning thread.
-	if need := int(b.threads.Add(int64(o.Width))) + 1; need > runtime.GOMAXPROCS(0) {
+	if need := int(b.threads.Add(int64(o.Threads))) + 1; need > runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(2 * need)
 	}
-	for range o.Width {
+	for range o.Threads {
 		go b.thread(r)
 	}
 }
@@ -108,7 +108,7 @@ func (b *burner) take(r *run) (chunk uint64, ok bool) {
 		r.next++
 		return r.next - 1, true
 	}
-	if r.threads--; r.threads == 0 {
+	if r.busy--; r.busy == 0 {
 		delete(b.runs, r.Run)
 		b.send(report{Run: r.Run, Last: 1, Progress: r.done})
 	}
@@ -123,7 +123,7 @@ func (b *burner) finish(r *run, chunk, result uint64) {
 		delete(r.early, r.done.Chunks)
 		r.done = r.done.then(result)
 	}
-	if grain := reportEvery * r.Width; r.done.Chunks >= r.reported+grain && r.done.Chunks+grain/2 < r.Work.chunks() {
+	if grain := reportEvery * r.Threads; r.done.Chunks >= r.reported+grain && r.done.Chunks+grain/2 < r.Work.chunks() {
 		r.reported = r.done.Chunks
 		b.send(report{Run: r.Run, Progress: r.done})
 	}

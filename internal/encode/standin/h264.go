@@ -2,9 +2,8 @@ package standin
 
 import (
 	"bytes"
-	"fmt"
-	"sync"
 
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -16,22 +15,13 @@ type format struct {
 	width, height int
 	level         uint32
 	cb, cr        int // the tint that tells renditions apart, in steps of 7
-	// bareBitrate is about the bitrate with no padding.
-	bareBitrate func() int
 }
 
-var formats [len(media.Ladder)]*format
-
-func init() {
-	formats = [...]*format{
-		media.R360:  {width: 640, height: 360, level: 30, cb: -2, cr: 3},
-		media.R480:  {width: 854, height: 480, level: 31, cb: 3, cr: 2},
-		media.R720:  {width: 1280, height: 720, level: 31, cb: -2, cr: -3},
-		media.R1080: {width: 1920, height: 1080, level: 40, cb: 3, cr: -2},
-	}
-	for _, r := range media.Ladder {
-		formats[r].bareBitrate = sync.OnceValue(func() int { return measureBare(r) })
-	}
+var formats = [len(media.Ladder)]*format{
+	media.R360:  {width: 640, height: 360, level: 30, cb: -2, cr: 3},
+	media.R480:  {width: 854, height: 480, level: 31, cb: 3, cr: 2},
+	media.R720:  {width: 1280, height: 720, level: 31, cb: -2, cr: -3},
+	media.R1080: {width: 1920, height: 1080, level: 40, cb: 3, cr: -2},
 }
 
 func (f *format) columns() int { return (f.width + 15) / 16 }
@@ -49,8 +39,8 @@ const (
 	headerSEI   = 0x06
 )
 
-func (f *format) codecs() string {
-	return fmt.Sprintf("avc1.%02x%02x%02x", profileBaseline, constrained, f.level)
+func (f *format) track(plan *media.Plan) fmp4.Video {
+	return fmp4.Video{Width: f.width, Height: f.height, Timescale: plan.Timescale, SPS: f.sps(plan), PPS: pps()}
 }
 
 func (f *format) sps(plan *media.Plan) []byte {

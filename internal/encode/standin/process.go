@@ -40,13 +40,13 @@ type process struct {
 
 // start orders a run and returns its number, which is never 0. The listener is called on
 // another goroutine.
-func (s *supervisor) start(w work, from progress, width int, hear listener) uint64 {
+func (s *supervisor) start(o order, hear listener) uint64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.lastRun++
-	o := order{Run: s.lastRun, Width: uint64(width), Work: w, From: from}
+	o.Run = s.lastRun
 	if s.closed {
-		go hear(o.Run, from, errClosed)
+		go hear(o.Run, progress{}, errClosed)
 		return o.Run
 	}
 	if s.background {

@@ -12,8 +12,9 @@ const protocolVersion = 1
 
 // order starts a run, or with Width 0 stops it. A child keeps nothing between runs.
 type order struct {
-	Run   uint64
-	Width uint64
+	Run     uint64
+	Width   uint64 // slots, which set the price
+	Threads uint64
 	// Background is 1 when the child must first drop to the lowest OS priority, for good.
 	Background uint64
 	Work       work
@@ -21,7 +22,7 @@ type order struct {
 }
 
 func (o *order) words() []*uint64 {
-	return []*uint64{&o.Run, &o.Width, &o.Background, &o.Work.Seed, &o.Work.Iterations, &o.From.Chunks, &o.From.Fold}
+	return []*uint64{&o.Run, &o.Width, &o.Threads, &o.Background, &o.Work.Seed, &o.Work.Iterations, &o.From.Chunks, &o.From.Fold}
 }
 
 // report tells how far a run has come.

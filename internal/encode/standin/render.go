@@ -3,39 +3,59 @@ package standin
 import (
 	"encoding/binary"
 	"math/rand/v2"
-	"slices"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // render makes a part: one closed GOP in one fragment, padded to the bitrate with noise that the
 // burn's result seeds.
-func render(p encode.Part, result uint64) ([]byte, error) {
+func render(p encode.Part, result uint64) []byte {
 	span := p.Plan.Part(p.Key.Index, p.Number)
 	frames := codeFrames(p, span)
 
-	bare := fragmentOverhead(len(frames))
+	bare := fragmentHeader
 	for _, frame := range frames {
-		bare += 4 + len(frame)
+		bare += sampleHeader + len(frame)
 	}
 	target := int(int64(paddedBitrate(p.Plan, p.Key.Rendition)) * int64(p.Plan.Time(span.Count)) / int64(8*time.Second))
 	padding := max(target-bare, leastPadding)
 	padded := min(max(padding/paddingGrain, 1), len(frames)) // how many frames carry it
 
 	noise := rand.NewPCG(result, workOf(p).Seed)
-	b := newFragment(len(frames), bare+padding)
+	data := make([]byte, 0, bare+padding)
+	samples := make([]fmp4.Sample, len(frames))
 	for i, frame := range frames {
+		start := len(data)
 		if i < padded {
 			share := padding / (padded - i)
-			b.bytes = appendPadding(b.bytes, share, noise)
+			data = appendPadding(data, share, noise)
 			padding -= share
 		}
-		b.bytes = append(binary.BigEndian.AppendUint32(b.bytes, uint32(len(frame))), frame...)
-		b.endSample()
+		data = append(binary.BigEndian.AppendUint32(data, uint32(len(frame))), frame...)
+		samples[i] = fmp4.Sample{Data: data[start:], Duration: p.Plan.FrameTicks, Sync: i == 0}
 	}
-	return b.finish(p.Plan, sequenceOf(p.Key, p.Number), span.First)
+	start := uint64(span.First) * uint64(p.Plan.FrameTicks)
+	return fmp4.Fragment(sequenceOf(p.Key, p.Number), fmp4.Run{Track: fmp4.VideoTrack, Start: start, Samples: samples})
+}
+
+// What a fragment holds besides its NAL units: once, and for each frame.
+const fragmentHeader, sampleHeader = 96, 16 + 4
+
+// sequenceOf numbers a rendition's fragments from 1.
+func sequenceOf(key media.Key, part int) uint32 { return 2*key.Index + uint32(part) + 1 }
+
+// isFragment reports whether b is one whole fragment with the given number.
+func isFragment(b []byte, sequence uint32) bool {
+	const sequenceAt = 20
+	if len(b) < sequenceAt+4 || binary.BigEndian.Uint32(b[sequenceAt:]) != sequence {
+		return false
+	}
+	moof := uint64(binary.BigEndian.Uint32(b))
+	return moof+8 <= uint64(len(b)) && moof+uint64(binary.BigEndian.Uint32(b[moof:])) == uint64(len(b))
 }
 
 // codeFrames gives the slice of each frame as a NAL unit.
@@ -67,12 +87,15 @@ func paddedBitrate(plan *media.Plan, r media.Rendition) int {
 	return int(float64(r.Bitrate()) * plan.StandIn.BytesScale)
 }
 
-// measureBare gives the bitrate of a typical part with no padding.
-func measureBare(r media.Rendition) int {
+// bareBitrates gives each rendition's bitrate with no padding, for a typical title.
+var bareBitrates = sync.OnceValue(func() (rates [len(media.Ladder)]int) {
 	plan := media.StandInPlan(media.SegmentLength, media.StandIn{})
-	part, _ := render(encode.Part{Plan: &plan, Key: media.Key{Title: "t00001", Rendition: r}}, 0)
-	return int(8 * float64(len(part)) / plan.Time(plan.PartFrames).Seconds())
-}
+	for _, r := range media.Ladder {
+		part := render(encode.Part{Plan: &plan, Key: media.Key{Title: "t00001", Rendition: r}}, 0)
+		rates[r] = int(8 * float64(len(part)) / plan.Time(plan.PartFrames).Seconds())
+	}
+	return rates
+})
 
 const (
 	paddingUUID  = "wick stand-in v1"
@@ -93,7 +116,6 @@ func appendPadding(b []byte, size int, noise *rand.PCG) []byte {
 	}
 	b = append(append(b, byte(payload%255)), paddingUUID...)
 	end := len(b) + payload - len(paddingUUID)
-	b = slices.Grow(b, payload)
 	for len(b) < end {
 		b = binary.LittleEndian.AppendUint64(b, noise.Uint64()|0x0101010101010101)
 	}

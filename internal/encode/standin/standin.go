@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -48,9 +49,9 @@ func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (encode.Variant, 
 		return encode.Variant{}, err
 	}
 	f := formats[r]
-	average := max(paddedBitrate(plan, r), f.bareBitrate())
+	average := max(paddedBitrate(plan, r), bareBitrates()[r])
 	return encode.Variant{
-		Width: f.width, Height: f.height, Codecs: f.codecs(),
+		Width: f.width, Height: f.height, Codecs: f.track(plan).Codec(),
 		Bandwidth: average + average/20, AverageBandwidth: average,
 	}, nil
 }
@@ -60,7 +61,7 @@ func (e *Encoder) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
 	if err := checkPlan(plan, r); err != nil {
 		return nil, err
 	}
-	return initSegment(plan, formats[r])
+	return fmp4.Init(formats[r].track(plan), nil), nil
 }
 
 // Prepare implements encode.Encoder.
@@ -107,7 +108,7 @@ func (e *Encoder) Builds(ctx context.Context) ([]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, testPatience)
 	defer cancel()
 	verdict := make(chan error, 1)
-	e.normal.start(testWork, progress{}, 1, func(_ uint64, p progress, err error) {
+	e.normal.start(order{Width: 1, Threads: 1, Work: testWork}, func(_ uint64, p progress, err error) {
 		if err == nil && p != testAnswer {
 			err = fmt.Errorf("the child computed %x, want %x", p.Fold, testAnswer.Fold)
 			e.normal.kill()
@@ -148,10 +149,17 @@ func checkPlan(plan *media.Plan, r media.Rendition) error {
 		return fmt.Errorf("the title needs encoder %q, and this is %q", plan.Build, media.StandInBuild)
 	case !r.Valid():
 		return fmt.Errorf("no rendition has number %d", uint8(r))
-	case !within(plan.StandIn.Burn, 1):
-		return fmt.Errorf("burn %v is outside 0 to 1", plan.StandIn.Burn)
-	case !within(plan.StandIn.BytesScale, maxBytesScale):
-		return fmt.Errorf("bytes scale %v is outside 0 to %d", plan.StandIn.BytesScale, maxBytesScale)
+	}
+	return CheckProfile(*plan.StandIn)
+}
+
+// CheckProfile says why the encoder can't work to a profile.
+func CheckProfile(p media.StandIn) error {
+	switch {
+	case !within(p.Burn, 1):
+		return fmt.Errorf("burn %v is outside 0 to 1", p.Burn)
+	case !within(p.BytesScale, maxBytesScale):
+		return fmt.Errorf("bytes scale %v is outside 0 to %d", p.BytesScale, maxBytesScale)
 	}
 	return nil
 }

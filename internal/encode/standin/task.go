@@ -52,7 +52,9 @@ func (t *task) SetPace(pace encode.Pace) {
 	}
 	if !t.drawn {
 		child := t.encoder.child(pace.Background)
-		t.child, t.run = child, child.start(t.work, t.burnt, pace.Width, func(run uint64, p progress, err error) {
+		threads := threadsFor(pace.Width, t.part.Plan.StandIn.Burn)
+		o := order{Width: uint64(pace.Width), Threads: uint64(threads), Work: t.work, From: t.burnt}
+		t.child, t.run = child, child.start(o, func(run uint64, p progress, err error) {
 			t.hear(child, run, p, err)
 		})
 	}
@@ -111,13 +113,9 @@ func (t *task) hear(child *supervisor, run uint64, p progress, err error) {
 }
 
 func (t *task) draw(result uint64) {
-	output, err := render(t.part, result)
+	output := render(t.part, result)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if err != nil {
-		t.end(nil, err)
-		return
-	}
 	t.output = output
 	t.finishIfDue()
 }

@@ -15,7 +15,7 @@ import (
 const (
 	// iterationsPerSecond turns the price list into iteration counts. It was calibrated once, by
 	// thread CPU time on the reference core. Changing it, or chain, changes every segment's bytes.
-	iterationsPerSecond = 420_000_000
+	iterationsPerSecond = 432_000_000
 	// chunkIterations, about a quarter of a millisecond, is the grain of suspension.
 	chunkIterations = 100_000
 )
@@ -36,13 +36,19 @@ func workOf(p encode.Part) work {
 
 func (w work) chunks() uint64 { return (w.Iterations + chunkIterations - 1) / chunkIterations }
 
-// burn computes one chunk on one of width threads, and then pays for being threaded: the thread
-// spins on until it has spent what media.TimeAt charges each slot. The spin's result is returned
+// burn computes one chunk of a part that runs on width slots, and then pays for being threaded:
+// it spins on until it has spent what media.TimeAt charges. The spin's result is returned
 // only so that the compiler must keep it.
 func (w work) burn(chunk uint64, width int) (result, spin uint64) {
 	count := min(chunkIterations, w.Iterations-chunk*chunkIterations)
 	result = chain((w.Seed+2*chunk)|1, count)
 	return result, chain(result, threadingCost(count, width))
+}
+
+// threadsFor is how many threads share the burn of a part on width slots. A small burn gets just
+// enough of them to be done in a quarter of the part's time, because waking a thread costs CPU too.
+func threadsFor(width int, burn float64) int {
+	return min(max(int(math.Ceil(4*burn*float64(width))), 1), width)
 }
 
 // threadingCost is the extra iterations that width threads spend on count useful ones:
