@@ -18,10 +18,15 @@ import (
 // task loses when it moves on without waiting for a run's last report: 10 ms of one slot's work.
 const reportEvery = 40
 
+// inlineChunks is the most work, about 2 ms, that a child burns before it reads its next order.
+// On a virtual machine, waking another thread for it would cost a good part of that again.
+const inlineChunks = 8
+
 // Child is the body of an encoder's child process. It burns what in orders until in ends, which
 // it does when the node exits, however abruptly.
 func Child(in io.Reader, out io.Writer) error {
 	signal.Ignore(os.Interrupt) // a terminal's Ctrl-C is for the node, which then closes in
+	runtime.GOMAXPROCS(1)       // raised as threads are needed
 	b := &burner{out: out, runs: map[uint64]*run{}}
 	orders, lowered := bufio.NewReader(in), false
 	for {
@@ -74,12 +79,19 @@ func (b *burner) start(o order) {
 	b.mu.Lock()
 	b.runs[o.Run] = r
 	b.mu.Unlock()
+	if o.Threads == 1 && o.Work.chunks()-o.From.Chunks <= inlineChunks {
+		b.thread(r)
+		return
+	}
 	// With a processor to spare, the next order never waits for Go to preempt a burning thread.
 	if need := int(b.threads.Add(int64(o.Threads))) + 1; need > runtime.GOMAXPROCS(0) {
 		runtime.GOMAXPROCS(2 * need)
 	}
 	for range o.Threads {
-		go b.thread(r)
+		go func() {
+			defer b.threads.Add(-1)
+			b.thread(r)
+		}()
 	}
 }
 
@@ -92,7 +104,6 @@ func (b *burner) stop(id uint64) {
 }
 
 func (b *burner) thread(r *run) {
-	defer b.threads.Add(-1)
 	for chunk, ok := b.take(r); ok; chunk, ok = b.take(r) {
 		result, spin := r.Work.burn(chunk, int(r.Width))
 		b.spin.Store(spin)
