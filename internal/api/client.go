@@ -13,6 +13,8 @@ import (
 	"time"
 )
 
+const jsonType = "application/json"
+
 // maxErrorBody bounds what is read of a refusal.
 const maxErrorBody = 64 << 10
 
@@ -79,8 +81,9 @@ func (c *Client) Warm(ctx context.Context, ids []string) error {
 }
 
 // Import adds or updates all the titles, or none. It calls progress, which may be nil, as sources are probed.
-func (c *Client) Import(ctx context.Context, titles []ImportRow, progress func(probed, sources int)) (result ImportResult, err error) {
-	err = c.exchange(ctx, http.MethodPost, "/api/v1/catalog", ProgressType, ImportRequest{titles}, func(body io.Reader) error {
+func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(probed, sources int)) (result ImportResult, err error) {
+	path := "/api/v1/catalog?base=" + url.QueryEscape(catalog.Base)
+	err = c.exchange(ctx, call{http.MethodPost, path, "text/csv", ProgressType, catalog.CSV}, func(body io.Reader) error {
 		for events := json.NewDecoder(body); ; {
 			var event ImportEvent
 			switch err := events.Decode(&event); {
@@ -101,7 +104,14 @@ func (c *Client) Import(ctx context.Context, titles []ImportRow, progress func(p
 
 // Call sends request, unless it is nil, as JSON, and reads the answer into reply, unless it is nil.
 func (c *Client) Call(ctx context.Context, method, path string, request, reply any) error {
-	return c.exchange(ctx, method, path, "application/json", request, func(body io.Reader) error {
+	var body []byte
+	if request != nil {
+		var err error
+		if body, err = json.Marshal(request); err != nil {
+			return err
+		}
+	}
+	return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, func(body io.Reader) error {
 		if reply == nil {
 			_, err := io.Copy(io.Discard, body)
 			return err
@@ -118,17 +128,15 @@ func get[Reply any](ctx context.Context, c *Client, path string) (reply Reply, e
 	return reply, err
 }
 
+type call struct {
+	method, path, bodyType, accept string
+	body                           []byte
+}
+
 // exchange makes one call, and repeats it while the node answers 503 and patience lasts.
-func (c *Client) exchange(ctx context.Context, method, path, accept string, request any, read func(io.Reader) error) error {
-	var body []byte
-	if request != nil {
-		var err error
-		if body, err = json.Marshal(request); err != nil {
-			return err
-		}
-	}
+func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) error) error {
 	for giveUp := time.Now().Add(c.Patience); ; {
-		err := c.once(ctx, method, path, accept, body, read)
+		err := c.once(ctx, call, read)
 		if !HasStatus(err, http.StatusServiceUnavailable) || !time.Now().Before(giveUp) {
 			return err
 		}
@@ -140,14 +148,14 @@ func (c *Client) exchange(ctx context.Context, method, path, accept string, requ
 	}
 }
 
-func (c *Client) once(ctx context.Context, method, path, accept string, body []byte, read func(io.Reader) error) error {
-	req, err := http.NewRequestWithContext(ctx, method, c.server+path, bytes.NewReader(body))
+func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error) error {
+	req, err := http.NewRequestWithContext(ctx, call.method, c.server+call.path, bytes.NewReader(call.body))
 	if err != nil {
 		return err
 	}
-	req.Header.Set("Accept", accept)
-	if body != nil {
-		req.Header.Set("Content-Type", "application/json")
+	req.Header.Set("Accept", call.accept)
+	if call.body != nil {
+		req.Header.Set("Content-Type", call.bodyType)
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)

@@ -41,19 +41,10 @@ type TitlePage struct {
 	Next   string  `json:"next"` // the value of "after" for the next page; empty on the last
 }
 
-// ImportRow is a title to add or update. A nil name or popularity leaves the present one.
-type ImportRow struct {
-	Line       int      `json:"line,omitempty"` // in the operator's file, for messages
-	ID         string   `json:"id"`
-	Name       *string  `json:"name,omitempty"`
-	Duration   float64  `json:"duration,omitempty"` // seconds
-	Popularity *float64 `json:"popularity,omitempty"`
-	Source     string   `json:"source,omitempty"`
-}
-
-// ImportRequest is one atomic import.
-type ImportRequest struct {
-	Titles []ImportRow `json:"titles"`
+// Catalog is a catalogue file to import.
+type Catalog struct {
+	CSV  []byte
+	Base string // the absolute path of the folder in which relative sources lie
 }
 
 // ImportResult counts what an import did.
@@ -91,11 +82,14 @@ type Cluster struct {
 	SavedSegments   uint64 `json:"saved_segments"`
 	PrewarmPaused   bool   `json:"prewarm_paused"`
 	// Warming lists the titles that are pinned at the head of prewarm and not yet whole.
-	Warming  []string  `json:"warming"`
-	Profile  Profile   `json:"profile"`
-	Queued   ByClass   `json:"queued"`
-	Nodes    []Node    `json:"nodes"`
-	Failures []Failure `json:"failures"`
+	Warming []string `json:"warming"`
+	Profile Profile  `json:"profile"`
+	Queued  ByClass  `json:"queued"`
+	// Claimed is the share of the live slots that admitted viewers need.
+	Claimed    float64   `json:"claimed"`
+	DoorClosed bool      `json:"door_closed"` // viewers who would add cold work are refused
+	Nodes      []Node    `json:"nodes"`
+	Failures   []Failure `json:"failures"`
 	// Partial says why the coordinator's part (slots, queues, faults, failures) is missing, if it is.
 	Partial string `json:"partial,omitempty"`
 }
@@ -124,18 +118,33 @@ type Member struct {
 // Node is a member and its state.
 type Node struct {
 	Member
-	Up       bool    `json:"up"`
-	Slots    int     `json:"slots"`
-	Busy     ByClass `json:"busy"`   // slots in use
-	Copies   uint64  `json:"copies"` // saved segments that it holds
-	Draining bool    `json:"draining,omitempty"`
-	Fault    string  `json:"fault,omitempty"`
+	Up        bool    `json:"up"`
+	Slots     int     `json:"slots"`
+	Busy      ByClass `json:"busy"`   // slots in use
+	Copies    uint64  `json:"copies"` // saved segments that it holds
+	Draining  bool    `json:"draining,omitempty"`
+	Leases    int     `json:"leases"`
+	Cost      float64 `json:"cost"`                 // time that its encodes take, over their list price
+	Fault     string  `json:"fault,omitempty"`      // why it gets no work
+	Notice    string  `json:"notice,omitempty"`     // why it lacks an encoder
+	DiskTight bool    `json:"disk_tight,omitempty"` // too full for prewarm
 }
 
 // Failure is a segment that could not be made.
 type Failure struct {
-	Segment string `json:"segment"`
-	Reason  string `json:"reason"`
+	Segment string  `json:"segment"`
+	Reason  string  `json:"reason"`
+	RetryIn float64 `json:"retry_in"` // seconds
+}
+
+// RotateRequest asks for a new admin token.
+type RotateRequest struct {
+	Grace float64 `json:"grace"` // seconds for which the present token stays good
+}
+
+// Token carries an admin token.
+type Token struct {
+	Token string `json:"token"`
 }
 
 // Process describes the node that answers.
@@ -150,6 +159,8 @@ type Process struct {
 type Error struct {
 	Status  int    `json:"status"`
 	Message string `json:"error"`
+	// TokenSalt comes with a 401. With the cluster file, it gives the present token.
+	TokenSalt string `json:"token_salt,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -52,7 +52,8 @@ type Error struct {
 
 const listedProblems = 20
 
-func (e *Error) add(line int, cause error) {
+// Add notes a problem. Calls must come in order of line.
+func (e *Error) Add(line int, cause error) {
 	if len(e.Problems) < listedProblems {
 		e.Problems = append(e.Problems, Problem{line, cause.Error()})
 	} else {

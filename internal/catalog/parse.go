@@ -38,7 +38,7 @@ func Parse(r io.Reader) ([]Row, error) {
 			return nil, lineError(rec.line, fmt.Errorf("one file may hold %d titles at most: split it", MaxTitles))
 		}
 		if row, err := p.row(rec); err != nil {
-			bad.add(rec.line, err)
+			bad.Add(rec.line, err)
 		} else {
 			rows = append(rows, row)
 		}

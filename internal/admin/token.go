@@ -1,0 +1,100 @@
+package admin
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/ledger"
+)
+
+const (
+	tokenSetting  = "token/v1"
+	maxTokenGrace = 30 * 24 * time.Hour
+)
+
+// tokenSalts says which tokens are good. The zero value is that of a new cluster.
+type tokenSalts struct {
+	Current       string    `json:"current"`
+	Previous      string    `json:"previous"`
+	PreviousUntil time.Time `json:"previous_until"`
+}
+
+func (h *Handler) salts() (salts tokenSalts, err error) {
+	if value, ok := h.Ledger.Setting(tokenSetting); ok {
+		if err := json.Unmarshal(value, &salts); err != nil {
+			return salts, fmt.Errorf("read the token setting: %w", err)
+		}
+	}
+	return salts, nil
+}
+
+// authorize checks the token. A node that lags would honour a revoked token and refuse a new one,
+// so it catches up before any change, and before it refuses. Reads need no majority, since an
+// operator needs them most when there is none.
+func (h *Handler) authorize(r *http.Request) error {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		token = ""
+	}
+	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	err := h.checkToken(token)
+	if token == "" || (reads && err == nil) {
+		return err
+	}
+	if stale := h.current(r.Context()); stale != nil {
+		if err != nil {
+			return err
+		}
+		return stale
+	}
+	return h.checkToken(token)
+}
+
+func (h *Handler) checkToken(token string) error {
+	salts, err := h.salts()
+	if err != nil {
+		return err
+	}
+	is := func(salt string) bool {
+		return subtle.ConstantTimeCompare([]byte(token), []byte(h.Cluster.Token(salt))) == 1
+	}
+	if is(salts.Current) || (time.Now().Before(salts.PreviousUntil) && is(salts.Previous)) {
+		return nil
+	}
+	refused := refusal(http.StatusUnauthorized, "the admin token is missing or wrong")
+	refused.TokenSalt = salts.Current
+	return refused
+}
+
+func (h *Handler) rotateToken(r *http.Request) (any, error) {
+	var req api.RotateRequest
+	if err := readJSON(r, &req); err != nil {
+		return nil, err
+	}
+	if req.Grace < 0 || req.Grace > maxTokenGrace.Seconds() {
+		return nil, refusal(http.StatusBadRequest, "the grace must be from 0 to %d days", maxTokenGrace/(24*time.Hour))
+	}
+	old, err := h.salts()
+	if err != nil {
+		return nil, err
+	}
+	next := tokenSalts{Current: rand.Text()}
+	if req.Grace > 0 { // without one, no node's clock has a say
+		next.Previous, next.PreviousUntil = old.Current, time.Now().Add(time.Duration(req.Grace*float64(time.Second)))
+	}
+	value, err := json.Marshal(next)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.set(r.Context(), ledger.Setting{Name: tokenSetting, Value: value}); err != nil {
+		return nil, err
+	}
+	h.Log.Info("admin token rotated", "grace_seconds", req.Grace)
+	return api.Token{Token: h.Cluster.Token(next.Current)}, nil
+}

@@ -1,0 +1,53 @@
+package clusterfile
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+// Token is the admin token that goes with a salt. A new cluster's salt is empty, and each
+// rotation draws another. Salts are public, so neither the ledger nor its backups hold a secret.
+func (f *File) Token(salt string) string {
+	return hex.EncodeToString(f.Secret.Derive("admin token " + salt))
+}
+
+// CurrentToken asks a node for the present salt, which comes with every 401, and gives its token.
+func (f *File) CurrentToken(ctx context.Context, server string) (string, error) {
+	_, err := api.New(server, "").Status(ctx)
+	refusal, ok := errors.AsType[*api.Error](err)
+	switch {
+	case ok && refusal.Status == http.StatusUnauthorized:
+		return f.Token(refusal.TokenSalt), nil
+	case err == nil:
+		return "", fmt.Errorf("%s is not a wick node", server)
+	}
+	return "", err
+}
+
+// FindReady gives the URL of a member that serves, or "" if none does before ctx ends.
+func FindReady(ctx context.Context, members []member.Member) string {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var (
+		probes sync.WaitGroup
+		first  sync.Once
+		found  string
+	)
+	for _, m := range members {
+		probes.Go(func() {
+			if api.New(m.URL, "").Ready(ctx) == nil {
+				first.Do(func() { found = m.URL })
+				cancel()
+			}
+		})
+	}
+	probes.Wait()
+	return found
+}
