@@ -147,7 +147,7 @@ func (s *Store) writeFile(dir, name string, body []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = f.Write(body); err == nil {
+	if _, err = f.WriteAt(body, 0); err == nil { // unlike Write, it may not modify body
 		err = f.Sync()
 	}
 	if err = cmp.Or(err, f.Close()); err == nil {
