@@ -35,7 +35,6 @@ type Hint struct {
 	Deadline    time.Duration
 	Buffer      time.Duration
 	HasDeadline bool
-	Background  bool // for Rebuild: no viewer waits
 }
 
 // Outcome is a saved segment.

@@ -33,7 +33,11 @@ func (c *Client) View() wire.View {
 }
 
 // Up reports whether a node was up when the coordinator last said. Before it has, all may be.
+// This node itself is up only while the coordinator hears it.
 func (c *Client) Up(id member.ID) bool {
+	if id == c.Net.Self() {
+		return c.View().Up.Has(id)
+	}
 	view := c.view.Load()
 	return view.Epoch == 0 || view.Up.Has(id)
 }

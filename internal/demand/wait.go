@@ -50,16 +50,22 @@ func (c *Client) Await(ctx context.Context, title *media.Title, key media.Key, h
 
 // Rebuild returns once a saved segment that no holder could give has other holders, or fresh copies.
 // A request that calls it has been reported by Seen or Await already.
-func (c *Client) Rebuild(ctx context.Context, _ *media.Title, key media.Key, hint Hint) (Outcome, error) {
+func (c *Client) Rebuild(ctx context.Context, _ *media.Title, key media.Key, _ Hint) (Outcome, error) {
+	return c.replace(ctx, key, wire.Rebuild)
+}
+
+// Restore is Rebuild as background work, for a segment that no viewer waits for.
+func (c *Client) Restore(ctx context.Context, _ *media.Title, key media.Key) error {
+	_, err := c.replace(ctx, key, wire.Restore)
+	return err
+}
+
+func (c *Client) replace(ctx context.Context, key media.Key, need wire.Need) (Outcome, error) {
 	record, _, err := c.Ledger.Record(key)
 	if err != nil {
 		return Outcome{}, fmt.Errorf("read record: %w", err)
 	}
-	ask := wire.Ask{Key: key, Need: wire.Rebuild, Holders: record.Holders, Again: true}
-	if hint.Background {
-		ask.Need = wire.Restore
-	}
-	return c.await(ctx, ask, hint)
+	return c.await(ctx, wire.Ask{Key: key, Need: need, Holders: record.Holders, Again: true}, Hint{})
 }
 
 func (c *Client) await(ctx context.Context, ask wire.Ask, hint Hint) (Outcome, error) {

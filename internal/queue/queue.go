@@ -148,7 +148,7 @@ func (q *Queue) answer(origin member.ID, a wire.Answer) {
 		all[last].Message.Answers = append(all[last].Message.Answers, a)
 		return
 	}
-	q.effects.Answers = append(all, Addressed[wire.Answers]{origin, wire.Answers{Epoch: q.epoch, Answers: []wire.Answer{a}}})
+	q.effects.Answers = append(q.effects.Answers, Addressed[wire.Answers]{origin, wire.Answers{Epoch: q.epoch, Answers: []wire.Answer{a}}})
 }
 
 func (q *Queue) alarm(node member.ID, key media.Key, reason string) {
