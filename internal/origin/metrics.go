@@ -1,0 +1,48 @@
+package origin
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+// waitBuckets, in seconds, have edges at the promised 1 s and 3 s.
+var waitBuckets = []float64{.001, .0025, .005, .01, .025, .05, .1, .2, .3, .35, .4, .5, .75, 1, 1.5, 2, 3, 5, 10, 30}
+
+type metrics struct {
+	// segments and starts are indexed by warmth.
+	segments, starts map[bool]prometheus.Observer
+	waiting          prometheus.Gauge
+	refusals         *prometheus.CounterVec
+}
+
+func newMetrics(registry prometheus.Registerer) *metrics {
+	factory := promauto.With(registry)
+	byWarmth := func(name, help string) map[bool]prometheus.Observer {
+		vec := factory.NewHistogramVec(prometheus.HistogramOpts{Name: name, Help: help, Buckets: waitBuckets}, []string{"start"})
+		return map[bool]prometheus.Observer{true: vec.WithLabelValues(temperature(true)), false: vec.WithLabelValues(temperature(false))}
+	}
+	m := &metrics{
+		segments: byWarmth("wick_origin_segment_seconds", "Time from a segment's request until its checked body is in hand."),
+		starts:   byWarmth("wick_origin_start_seconds", "Time from the request that begins a start or a seek until its checked body is in hand."),
+		waiting: factory.NewGauge(prometheus.GaugeOpts{
+			Name: "wick_origin_waiting_requests", Help: "Requests that wait for an encode.",
+		}),
+		refusals: factory.NewCounterVec(prometheus.CounterOpts{
+			Name: "wick_origin_refusals_total", Help: "Viewers' requests that got an error.",
+		}, []string{"reason"}),
+	}
+	// An alert on a rate misses the first event of a series that did not exist before.
+	for _, reason := range []string{"door", "no_majority", "timeout", "encode_failed", "internal", "not_found", "forbidden"} {
+		m.refusals.WithLabelValues(reason)
+	}
+	return m
+}
+
+func (m *metrics) delivered(warm, starts bool, wait time.Duration) {
+	m.segments[warm].Observe(wait.Seconds())
+	if starts {
+		m.starts[warm].Observe(wait.Seconds())
+	}
+}

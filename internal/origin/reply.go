@@ -1,0 +1,105 @@
+package origin
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Header values that every reply shares. Nothing may modify them in place.
+var (
+	playlistType = []string{"application/vnd.apple.mpegurl"}
+	videoType    = []string{"video/mp4"}
+
+	forAYear   = []string{"public, max-age=31536000, immutable"}
+	askFirst   = []string{"no-cache"}
+	neverStore = []string{"no-store"}
+
+	anySite    = []string{"*"}
+	byteRanges = []string{"bytes"}
+	exposed    = []string{"Content-Range, ETag, Link, Retry-After, Server-Timing, X-Wick-Start"}
+)
+
+const methods = "GET, HEAD, OPTIONS"
+
+// allowAnySite lets a player on any web page read the reply. Access rests on the URL alone, never
+// on cookies, and a fixed answer spares caches a Vary.
+func allowAnySite(h http.Header) {
+	h["Access-Control-Allow-Origin"] = anySite
+	h["Access-Control-Expose-Headers"] = exposed
+	h["Timing-Allow-Origin"] = anySite
+}
+
+func answerPreflight(w http.ResponseWriter) {
+	h := w.Header()
+	h.Set("Allow", methods)
+	h.Set("Access-Control-Allow-Methods", methods)
+	h.Set("Access-Control-Allow-Headers", "CMCD-Object, CMCD-Request, CMCD-Session, CMCD-Status, If-None-Match, If-Range, Range")
+	h.Set("Access-Control-Max-Age", "86400")
+	w.WriteHeader(http.StatusNoContent)
+}
+
+// caching says what a cache may do with a file.
+type caching bool
+
+const (
+	immutable  caching = true
+	revalidate caching = false // so that the door sees every viewer
+)
+
+// header lets no cache serve a signed URL for longer than the origin would.
+func (c caching) header(until time.Time) []string {
+	switch {
+	case c == revalidate:
+		return askFirst
+	case until.IsZero():
+		return forAYear
+	default:
+		return []string{"public, max-age=" + strconv.Itoa(max(0, int(time.Until(until)/time.Second))) + ", must-revalidate, immutable"}
+	}
+}
+
+// file is a whole body that is known to have the digest.
+type file struct {
+	contentType []string
+	caching     caching
+	digest      media.Digest
+	body        []byte
+}
+
+func newFile(contentType []string, caching caching, body []byte) file {
+	return file{contentType, caching, media.Sum(body), body}
+}
+
+// send answers with a file, or with the part of it that the request asks for.
+func (x *exchange) send(f file) {
+	w, r := x.w, x.r
+	h := w.Header()
+	h["Content-Type"] = f.contentType
+	h["Cache-Control"] = f.caching.header(x.until)
+	h["Etag"] = []string{`"` + f.digest.String() + `"`}
+	h["Accept-Ranges"] = byteRanges
+	h["Content-Length"] = []string{strconv.Itoa(len(f.body))}
+	limitSendTime(w, len(f.body))
+
+	switch {
+	case r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil:
+		http.ServeContent(uncachedErrors{w}, r, "", time.Time{}, bytes.NewReader(f.body))
+	case r.Method == http.MethodGet:
+		_, _ = w.Write(f.body) // a viewer that has gone needs no telling
+	}
+}
+
+// uncachedErrors keeps caches from storing the refusals of http.ServeContent.
+type uncachedErrors struct{ http.ResponseWriter }
+
+func (w uncachedErrors) WriteHeader(status int) {
+	if status >= http.StatusBadRequest {
+		w.Header()["Cache-Control"] = neverStore
+		w.Header().Del("Content-Length")
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
