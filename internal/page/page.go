@@ -1,0 +1,50 @@
+// Package page serves the operator's page: static files that need no build step. They hold no
+// secret; the page asks for the admin token and calls the API with it.
+package page
+
+import (
+	"bytes"
+	"embed"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+//go:embed static
+var static embed.FS
+
+// assetRoot starts the path of every file but the page itself.
+const assetRoot = "/page/"
+
+// policy lets the page run its own scripts and the pinned hls.js, and talk to this node alone.
+const policy = "default-src 'none'; script-src 'self' https://cdn.jsdelivr.net/npm/hls.js@1.7.5/dist/hls.min.js; " +
+	"style-src 'self'; img-src 'self' data:; connect-src 'self'; media-src 'self' blob:; worker-src blob:; " +
+	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+
+// Mount adds the page to a node's routes.
+func Mount(mux *http.ServeMux) {
+	mux.HandleFunc("GET /{$}", serve)
+	mux.HandleFunc("GET "+assetRoot+"{name}", serve)
+}
+
+func serve(w http.ResponseWriter, r *http.Request) {
+	name, isAsset := strings.CutPrefix(r.URL.Path, assetRoot)
+	if !isAsset {
+		name = "index.html"
+	}
+	h := w.Header()
+	body, err := static.ReadFile("static/" + name)
+	if err != nil {
+		h.Set("Cache-Control", "no-store")
+		http.NotFound(w, r)
+		return
+	}
+	h.Set("Cache-Control", "no-cache")
+	h.Set("ETag", `"`+media.Sum(body).String()+`"`)
+	h.Set("Content-Security-Policy", policy)
+	h.Set("Referrer-Policy", "no-referrer")
+	h.Set("X-Content-Type-Options", "nosniff")
+	http.ServeContent(w, r, name, time.Time{}, bytes.NewReader(body))
+}

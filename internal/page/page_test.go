@@ -1,0 +1,33 @@
+package page
+
+import (
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func get(path string) *httptest.ResponseRecorder {
+	mux, reply := http.NewServeMux(), httptest.NewRecorder()
+	Mount(mux)
+	mux.ServeHTTP(reply, httptest.NewRequest(http.MethodGet, path, nil))
+	return reply
+}
+
+func TestFilesHaveTheirTypes(t *testing.T) {
+	for path, want := range map[string]string{"/": "text/html", "/page/main.js": "javascript", "/page/style.css": "text/css"} {
+		reply := get(path)
+		require.Equal(t, http.StatusOK, reply.Code, path)
+		require.Contains(t, reply.Header().Get("Content-Type"), want)
+	}
+	for _, path := range []string{"/other", "/page/none.js", "/page/..%2fpage.go"} {
+		require.Equal(t, http.StatusNotFound, get(path).Code, path)
+	}
+}
+
+func TestPolicyAllowsThePinnedPlayer(t *testing.T) {
+	pinned := regexp.MustCompile(`https://[^"]+`).FindString(get("/page/player.js").Body.String())
+	require.Contains(t, get("/").Header().Get("Content-Security-Policy"), " "+pinned+";")
+}

@@ -1,0 +1,44 @@
+// The list of titles. The node searches, so the page never holds more than a screenful or two.
+
+import { search } from "./api.js";
+import { clock, count, find, make, say } from "./view.js";
+
+const TYPING_PAUSE_MS = 120;
+
+const field = find("search", HTMLInputElement);
+const list = find("titles", HTMLOListElement);
+let chosen = "";
+let typing = 0;
+
+field.addEventListener("input", () => {
+  clearTimeout(typing);
+  typing = window.setTimeout(showCatalog, TYPING_PAUSE_MS);
+});
+
+export async function showCatalog() {
+  const words = field.value;
+  try {
+    const { titles, matches } = await search(words);
+    if (words !== field.value) return;
+    list.replaceChildren(...titles.map(row));
+    say("matches", titles.length < matches ? `top ${titles.length} of ${count(matches)}` : `${matches} found`, false);
+    markChosen(chosen);
+  } catch (error) {
+    say("matches", error instanceof Error ? error.message : "", true);
+  }
+}
+
+/** @param {string} id */
+export function markChosen(id) {
+  chosen = id;
+  for (const link of list.querySelectorAll("a")) link.ariaCurrent = link.dataset.id === id ? "true" : null;
+}
+
+/** @param {import("./api.js").Title} title */
+function row(title) {
+  const details = make("small", "quiet", `${title.id} · ${clock(title.duration)}`);
+  const link = make("a", "", make("bdi", "", title.name || title.id), details);
+  link.href = `#${new URLSearchParams({ title: title.id })}`;
+  link.dataset.id = title.id;
+  return make("li", "", link);
+}

@@ -1,0 +1,59 @@
+// Wires the page. The URL's fragment holds its state: #title=ID, and once, token=TOKEN.
+
+import { session, signedIn, signIn, signOut } from "./api.js";
+import { markChosen, showCatalog } from "./catalog.js";
+import { watchCluster } from "./cluster.js";
+import { play } from "./player.js";
+import { mapTitle, watchSegments } from "./segments.js";
+import { watchStarts } from "./starts.js";
+import { find, say } from "./view.js";
+
+const form = find("sign-in", HTMLFormElement);
+const tokenField = find("token", HTMLInputElement);
+const signOutButton = find("sign-out", HTMLButtonElement);
+
+const fragment = () => new URLSearchParams(location.hash.slice(1));
+
+/** Takes a token out of the address bar, where it would be copied along with a link. */
+function takeToken() {
+  const state = fragment();
+  const token = state.get("token");
+  if (token === null) return false;
+  state.delete("token");
+  history.replaceState(null, "", `#${state}`);
+  signIn(token);
+  return true;
+}
+
+function showTitle() {
+  const id = fragment().get("title");
+  if (!id) return;
+  markChosen(id);
+  mapTitle(id);
+  play(id);
+}
+
+/** @param {string} [refusal] */
+function showSession(refusal) {
+  document.body.classList.toggle("signed-out", !signedIn());
+  form.hidden = signedIn();
+  signOutButton.hidden = !signedIn();
+  say("sign-in-error", refusal ?? "");
+  say("health", "");
+  if (signedIn()) showCatalog();
+  showTitle();
+}
+
+form.addEventListener("submit", (event) => {
+  event.preventDefault();
+  signIn(tokenField.value.trim());
+  form.reset();
+});
+signOutButton.addEventListener("click", () => signOut());
+session.addEventListener("change", (event) => showSession(event instanceof CustomEvent ? event.detail : ""));
+addEventListener("hashchange", () => takeToken() || showTitle());
+
+if (!takeToken()) showSession();
+watchCluster();
+watchSegments();
+watchStarts();

@@ -1,0 +1,122 @@
+// The map of a title's segments: a close view that follows the playhead, and the whole title.
+
+import { getJobs, getTitle, poll } from "./api.js";
+import { video } from "./player.js";
+import { clear, clock, colour, count, find, say } from "./view.js";
+
+/** @typedef {"cold" | "saved" | "queued" | "encoding"} State */
+
+const REFRESH_MS = 200;
+const RENDITIONS = ["1080p", "720p", "480p", "360p"];
+/** Where segments share a pixel, the later of these shows. @type {State[]} */
+const STATES = ["cold", "saved", "queued", "encoding"];
+const LABEL_WIDTH = 42;
+const AXIS_HEIGHT = 18;
+const CELL_WIDTH = 20;
+const CELLS_BEHIND = 6;
+
+const near = find("near", HTMLCanvasElement);
+const whole = find("whole", HTMLCanvasElement);
+let id = "";
+/** One row for each of RENDITIONS. @type {State[][]} */
+let rows = [];
+let secondsEach = 4;
+
+/** @param {string} chosen */
+export function mapTitle(chosen) {
+  id = chosen;
+  rows = [];
+  say("playing", id);
+  say("saved-share", "");
+  draw();
+}
+
+export function watchSegments() {
+  for (const canvas of [near, whole]) {
+    canvas.addEventListener("click", ({ offsetX }) => {
+      const { first, cell } = windowOf(canvas);
+      const index = first + Math.floor((offsetX - LABEL_WIDTH) / cell);
+      if (offsetX >= LABEL_WIDTH && index < segments()) video.currentTime = (index + 0.1) * secondsEach;
+    });
+  }
+  draw();
+  poll(REFRESH_MS, refresh, (reason) => say("saved-share", reason, true));
+}
+
+async function refresh() {
+  const asked = id;
+  if (!asked) return;
+  // Jobs are read first, so that one which ends in between shows as saved and not as cold.
+  const { jobs } = await getJobs(asked).catch(() => ({ jobs: [] }));
+  const title = await getTitle(asked);
+  if (asked !== id) return;
+
+  rows = RENDITIONS.map((name) => Array.from(title.saved[name] ?? "", (mark) => (mark === "1" ? "saved" : "cold")));
+  for (const job of jobs) {
+    const row = rows[RENDITIONS.indexOf(job.rendition)];
+    if (row?.[job.index] === "cold") row[job.index] = job.node ? "encoding" : "queued";
+  }
+  secondsEach = title.segment_duration;
+
+  const all = rows.flat();
+  const tally = (/** @type {State} */ state) => count(all.filter((s) => s === state).length);
+  const busy = `${tally("encoding")} encoding · ${tally("queued")} queued`;
+  say("playing", title.name || title.id);
+  say("saved-share", `${tally("saved")} of ${count(all.length)} saved · ${busy}`, false);
+  draw();
+}
+
+const segments = () => rows[0]?.length ?? 0;
+const playhead = () => video.currentTime / secondsEach;
+
+/**
+ * The segments that a canvas shows, and the width of each.
+ * @param {HTMLCanvasElement} canvas
+ */
+function windowOf(canvas) {
+  const room = canvas.clientWidth - LABEL_WIDTH;
+  const shown = Math.max(1, canvas === whole ? segments() : Math.floor(room / CELL_WIDTH));
+  const first = Math.max(0, Math.min(Math.floor(playhead()) - CELLS_BEHIND, segments() - shown));
+  return { first, shown, cell: room / shown };
+}
+
+function draw() {
+  drawMap(near, 2, 8);
+  drawMap(whole, 0, Math.ceil(segments() / 6));
+}
+
+/**
+ * @param {HTMLCanvasElement} canvas
+ * @param {number} gap pixels between segments
+ * @param {number} labelEvery segments between the labels of the time axis
+ */
+function drawMap(canvas, gap, labelEvery) {
+  const { pen, width, height } = clear(canvas);
+  const { first, shown, cell } = windowOf(canvas);
+  const rowHeight = (height - AXIS_HEIGHT) / RENDITIONS.length;
+  const xOf = (/** @type {number} */ index) => LABEL_WIDTH + (index - first) * cell;
+  const end = Math.min(first + shown, segments());
+
+  for (const state of STATES) {
+    pen.fillStyle = colour(state);
+    rows.forEach((row, line) => {
+      for (let index = first; index < end; index++) {
+        if (row[index] !== state) continue;
+        const [left, right] = [Math.round(xOf(index)), Math.round(xOf(index + 1))];
+        pen.fillRect(left, line * rowHeight, Math.max(1, right - left - gap), rowHeight - Math.max(1, gap));
+      }
+    });
+  }
+
+  pen.fillStyle = colour("quiet");
+  if (canvas === whole) pen.fillText("all", 0, 2 * rowHeight);
+  else for (const [line, name] of RENDITIONS.entries()) pen.fillText(name, 0, (line + 0.5) * rowHeight);
+  for (let index = first; index < end; index++) {
+    const fits = xOf(index) < width - LABEL_WIDTH;
+    if (index % labelEvery === 0 && fits) pen.fillText(clock(index * secondsEach), xOf(index), height - 8);
+  }
+
+  if (segments() === 0) return;
+  pen.fillStyle = colour("text");
+  pen.fillRect(xOf(playhead()) - 1, 0, 2, height - AXIS_HEIGHT + 2);
+}

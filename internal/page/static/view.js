@@ -1,0 +1,76 @@
+// Small helpers for drawing. Text only ever enters the page as text nodes.
+
+/**
+ * @template {HTMLElement} T
+ * @param {string} id
+ * @param {new () => T} type
+ * @returns {T}
+ */
+export function find(id, type) {
+  const found = document.getElementById(id);
+  if (!(found instanceof type)) throw new Error(`the page has no ${type.name} #${id}`);
+  return found;
+}
+
+/**
+ * Changes an element's text only if it differs, so that a screen reader does not repeat it.
+ * @param {string} id
+ * @param {string} text
+ * @param {boolean} [bad]
+ */
+export function say(id, text, bad) {
+  const element = find(id, HTMLElement);
+  if (element.textContent !== text) element.textContent = text;
+  if (bad !== undefined) element.classList.toggle("bad", bad);
+}
+
+/**
+ * @template {keyof HTMLElementTagNameMap} Tag
+ * @param {Tag} tag
+ * @param {string} className
+ * @param {(Node | string)[]} children
+ */
+export function make(tag, className, ...children) {
+  const element = document.createElement(tag);
+  if (className) element.className = className;
+  element.append(...children);
+  return element;
+}
+
+const palette = getComputedStyle(document.documentElement);
+
+/** @param {string} name */
+export const colour = (name) => palette.getPropertyValue(`--${name}`);
+
+/**
+ * Clears a canvas, and returns a pen whose unit is the CSS pixel.
+ * @param {HTMLCanvasElement} canvas
+ */
+export function clear(canvas) {
+  const { clientWidth: width, clientHeight: height } = canvas;
+  canvas.width = width * devicePixelRatio;
+  canvas.height = height * devicePixelRatio;
+  const pen = canvas.getContext("2d");
+  if (!pen) throw new Error("this browser can't draw on a canvas");
+  pen.scale(devicePixelRatio, devicePixelRatio);
+  pen.font = "11px system-ui, sans-serif";
+  pen.textBaseline = "middle";
+  return { pen, width, height };
+}
+
+/** @param {number} n */
+export const count = (n) => n.toLocaleString("en");
+
+/** @param {number} share */
+export const percent = (share) => `${Math.floor(share * 100)}%`;
+
+/** @param {number} seconds */
+export const wait = (seconds) => (seconds < 1 ? `${Math.round(seconds * 1000)} ms` : `${Number(seconds.toFixed(1))} s`);
+
+/** @param {number} seconds */
+export function clock(seconds) {
+  const whole = Math.floor(seconds);
+  const [hours, minutes] = [Math.floor(whole / 3600), Math.floor(whole / 60) % 60];
+  const pad = (/** @type {number} */ n) => String(n).padStart(2, "0");
+  return `${hours ? `${hours}:${pad(minutes)}` : minutes}:${pad(whole % 60)}`;
+}
