@@ -46,7 +46,7 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 	if err := t.run(e, result); err != nil {
 		return nil, err
 	}
-	t.batch.set([]byte{spaceTally}, t.tally.append(nil))
+	t.batch.set([]byte{spaceTally}, t.encodeTally())
 	if err := t.batch.commit(); err != nil {
 		return nil, err
 	}
@@ -80,7 +80,9 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 	t.applied = index
 	writes := len(e.Claims) + len(e.Moves)
 	if writes > 0 {
+		l.windows.turn()
 		t.held = slices.Clone(t.held)
+		t.change.Saved = make([]media.Key, 0, len(e.Claims))
 		t.written = make(map[media.Key]Record, writes)
 		t.imported = map[media.TitleID]uint32{}
 	}
@@ -90,6 +92,7 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 
 func (t *txn) run(e *entry, result *Result) (err error) {
 	t.noteBoots(e.Boots)
+	t.void(e.Voids)
 	t.changeSettings(e.Settings)
 	if err := t.importTitles(e, result); err != nil {
 		return err
@@ -114,18 +117,29 @@ func judge[T any](requests []T, rule func(*T) (Verdict, error)) ([]Verdict, erro
 }
 
 func (t *txn) noteBoots(notes []BootNote) {
-	if len(notes) == 0 {
-		return
-	}
-	t.boots, t.change.Boots = maps.Clone(t.boots), true
 	for _, n := range notes {
 		last := t.boots[n.Node]
-		if n.Node == member.None || n.Boot == last.boot || (n.Seen != 0 && n.Seen < last.noted) {
-			continue
+		if n.Node != member.None && n.Boot != last.boot && (n.Seen == 0 || n.Seen >= last.noted) {
+			t.writeBoot(n.Node, bootEntry{boot: n.Boot, noted: t.applied})
 		}
-		t.boots[n.Node] = bootEntry{n.Boot, t.applied}
-		t.batch.set(bootKey(n.Node), appendNumbers(nil, uint64(n.Boot), uint64(t.applied)))
 	}
+}
+
+func (t *txn) void(voids []Void) {
+	for _, v := range voids {
+		if b, noted := t.boots[v.Node]; noted && v.Boot == b.boot && v.Through > b.voided {
+			b.voided = v.Through
+			t.writeBoot(v.Node, b)
+		}
+	}
+}
+
+func (t *txn) writeBoot(node member.ID, b bootEntry) {
+	if !t.change.Boots {
+		t.boots, t.change.Boots = maps.Clone(t.boots), true
+	}
+	t.boots[node] = b
+	t.batch.set(bootKey(node), appendNumbers(nil, uint64(b.boot), uint64(b.noted), uint64(b.voided)))
 }
 
 func (t *txn) changeSettings(settings []Setting) {
@@ -150,11 +164,12 @@ func (t *txn) claim(c *Claim) (Verdict, error) {
 	if c.Epoch != t.term {
 		return StaleEpoch, nil
 	}
-	segments, err := t.segments(c.Key.Title)
-	if err != nil || !c.Key.Rendition.Valid() || c.Key.Index >= segments {
+	w, err := t.window(c.Key)
+	if w == nil {
 		return Unknown, err
 	}
-	if first, saved, err := t.record(c.Key); saved || err != nil {
+	if w.has(c.Key.Index) {
+		first, _, err := t.record(c.Key)
 		if first.Digest == c.Digest {
 			return Duplicate, err
 		}
@@ -165,6 +180,7 @@ func (t *txn) claim(c *Claim) (Verdict, error) {
 		return BadCopies, nil
 	}
 	t.write(c.Key, Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Holders: holders})
+	w.add(c.Key.Index)
 	t.records++
 	t.change.Saved = append(t.change.Saved, c.Key)
 	return Accepted, nil
@@ -201,7 +217,8 @@ func (t *txn) move(m *Move) (Verdict, error) {
 func (t *txn) addVouched(holders []member.ID, receipts []Receipt) []member.ID {
 	for _, r := range receipts {
 		current, noted := t.boots[r.Node]
-		if noted && r.Boot == current.boot && t.applied <= r.Until && !slices.Contains(holders, r.Node) {
+		expired := t.applied > r.Until || current.voided >= r.Until
+		if noted && r.Boot == current.boot && !expired && !slices.Contains(holders, r.Node) {
 			holders = append(holders, r.Node)
 		}
 	}
@@ -217,7 +234,7 @@ func (t *txn) segments(id media.TitleID) (uint32, error) {
 	if n, ok := t.imported[id]; ok {
 		return n, nil
 	}
-	title, ok, err := t.ledger.Title(id)
+	title, ok, err := t.ledger.readTitle(id)
 	if !ok {
 		return 0, err
 	}

@@ -14,14 +14,15 @@ import (
 	"github.com/wick-cluster/wick/internal/member"
 )
 
-// Command is one entry of the log. Its parts apply in the order boots, settings, titles, claims,
-// moves, each seeing those before it. A refused part does not hold back the others.
+// Command is one entry of the log. Its parts apply in the order boots, voids, settings, titles,
+// claims, moves, each seeing those before it. A refused part does not hold back the others.
 type Command struct {
 	Claims   []Claim       `cbor:"1,keyasint,omitempty"`
 	Moves    []Move        `cbor:"2,keyasint,omitempty"`
 	Boots    []BootNote    `cbor:"3,keyasint,omitempty"`
 	Titles   []media.Title `cbor:"4,keyasint,omitempty"` // one atomic import
 	Settings []Setting     `cbor:"5,keyasint,omitempty"`
+	Voids    []Void        `cbor:"6,keyasint,omitempty"`
 }
 
 // BootNote says that a node has started again, which voids the receipts of its earlier boots.
@@ -33,6 +34,15 @@ type BootNote struct {
 	// another boot of the node was noted after it, the note is ignored: a late copy of a dead
 	// process's note must not bring that process's receipts back to life.
 	Seen member.LogIndex
+}
+
+// Void withdraws the receipts of one boot of a node that are good until Through or earlier.
+// It lets a node sweep its unrecorded copies without waiting for an idle log to get that far.
+type Void struct {
+	_       struct{} `cbor:",toarray"`
+	Node    member.ID
+	Boot    member.Boot
+	Through member.LogIndex
 }
 
 // Setting is a small named value that every node keeps in memory. A nil Value deletes it.
@@ -69,6 +79,7 @@ type entry struct {
 	Titles   []titleRow `cbor:"4,keyasint,omitempty"` // in order of id
 	Settings []Setting  `cbor:"5,keyasint,omitempty"`
 	Shapes   [][]byte   `cbor:"6,keyasint,omitempty"` // each a media.Plan with no frames
+	Voids    []Void     `cbor:"7,keyasint,omitempty"`
 }
 
 type titleRow struct {
@@ -96,7 +107,7 @@ func must[T any](v T, err error) T {
 
 // Encode gives the bytes to put in the log.
 func (c Command) Encode() []byte {
-	e := entry{Claims: c.Claims, Moves: c.Moves, Boots: c.Boots, Settings: c.Settings}
+	e := entry{Claims: c.Claims, Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings}
 	e.Titles, e.Shapes = packTitles(c.Titles)
 	return append(append([]byte(commandMagic), commandVersion), must(encoding.Marshal(&e))...)
 }

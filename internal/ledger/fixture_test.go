@@ -57,8 +57,8 @@ func (f fixture) record(key media.Key) Record {
 	return r
 }
 
-func (f fixture) title(id media.TitleID) *media.Title {
-	t, _, err := f.Title(id)
+func (f fixture) filmTitle() *media.Title {
+	t, _, err := f.Title("film")
 	require.NoError(f.t, err)
 	return t
 }
@@ -76,7 +76,7 @@ func (f fixture) snapshot() []byte {
 func (f fixture) content() map[string]string {
 	s := *f.state.Load()
 	s.applied = 0
-	pairs := map[string]string{string(spaceTally): string(s.tally.append(nil))}
+	pairs := map[string]string{string(spaceTally): string(s.encodeTally())}
 	require.NoError(f.t, each(f.db, []byte{spaceTally + 1}, lastKey, func(key, value []byte) (bool, error) {
 		pairs[string(key)] = string(value)
 		return true, nil

@@ -13,7 +13,7 @@ import (
 // The ledger's own limits are only what its keys and sums need. They are part of the replicated
 // rules, so they can't change without a new command version; the catalogue's are tighter.
 const (
-	maxIDLength   = 255
+	maxIDLength   = 128
 	maxPopularity = 1e18
 	maxSegments   = 1 << 20
 )

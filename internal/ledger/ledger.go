@@ -22,6 +22,7 @@ type Ledger struct {
 	titles atomic.Pointer[titleCache]
 
 	writing  sync.Mutex // held by Apply and Restore, and guards what follows
+	windows  windowCache
 	watchers []func(Change)
 
 	flushed   atomic.Uint64 // an index through which the store is known to be durable
@@ -69,6 +70,7 @@ func newLedger(db store, s *state) *Ledger {
 
 // reset adopts a state that is already durable.
 func (l *Ledger) reset(s *state) {
+	l.windows = windowCache{}
 	l.titles.Store(newTitleCache())
 	l.flushed.Store(uint64(s.applied))
 	l.state.Store(s)

@@ -34,6 +34,10 @@ type pebbleStore struct {
 	options *pebble.Options
 	staging string // where replace builds tables
 
+	// Pebble drops the old tables a moment before it makes the new ones visible. Reads hold swap
+	// while they take their view, so that none finds the store empty.
+	swap sync.RWMutex
+
 	// Pebble panics if it is used after Close, so close waits for users and turns new ones away.
 	mu      sync.Mutex
 	closing chan struct{}
@@ -45,11 +49,12 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger) (*pebbleStore, error) {
 	options := &pebble.Options{
 		FS:                    fs,
 		Logger:                pebbleLog{log},
-		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		FormatMajorVersion:    pebble.FormatFlushableIngestExcises, // the last with row blocks, which compact faster
 		DisableWAL:            true,
 		CacheSize:             cacheBytes,
 		MemTableSize:          memtableBytes + uint64(crc32.ChecksumIEEE([]byte(dir))%memtableSpread),
-		L0CompactionThreshold: 4,
+		L0CompactionThreshold: 8,
+		LBaseMaxBytes:         16 << 20,
 		L0StopWritesThreshold: 64,
 		DisableTableStats:     true,
 		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
@@ -62,6 +67,9 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger) (*pebbleStore, error) {
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // it needs a write-ahead log
+	// The default is this scheduler plus a 100 ms ticker, which matters only if the limit on
+	// compactions varies, and costs 200 idle nodes half a core.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	options.EnsureDefaults()
 
 	s := &pebbleStore{options: options, staging: fs.PathJoin(dir, "staging"), closing: make(chan struct{})}
@@ -112,7 +120,9 @@ func (s *pebbleStore) get(key []byte) ([]byte, bool, error) {
 		return nil, false, err
 	}
 	defer s.users.Done()
+	s.swap.RLock()
 	value, release, err := s.db.Get(key)
+	s.swap.RUnlock()
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false, nil
 	} else if err != nil {
@@ -143,7 +153,9 @@ func (s *pebbleStore) open(lo, hi []byte) (cursor, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
+	s.swap.RLock()
 	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: lo, UpperBound: hi})
+	s.swap.RUnlock()
 	if err != nil {
 		s.users.Done()
 		return nil, err
@@ -209,10 +221,15 @@ func (s *pebbleStore) replace(fill func(put func(key, value []byte) error) error
 	if err := errors.Join(fill(tables.put), tables.finish()); err != nil {
 		return err
 	}
+	if err := s.flush(); err != nil { // or readers would wait for it below
+		return err
+	}
 	if err := s.enter(); err != nil {
 		return err
 	}
 	defer s.users.Done()
+	s.swap.Lock()
+	defer s.swap.Unlock()
 	everything := pebble.KeyRange{Start: firstKey, End: lastKey}
 	_, err = s.db.IngestAndExcise(context.Background(), tables.paths, nil, nil, everything)
 	return err

@@ -50,6 +50,9 @@ func (l *Ledger) Held(node member.ID) uint64 {
 // Boot is the node's last noted boot, or zero.
 func (l *Ledger) Boot(node member.ID) member.Boot { return l.state.Load().boots[node].boot }
 
+// Voided is the highest Until among the receipts that the node has withdrawn in its current boot.
+func (l *Ledger) Voided(node member.ID) member.LogIndex { return l.state.Load().boots[node].voided }
+
 // Setting looks up a setting. The value is shared and must not be changed.
 func (l *Ledger) Setting(name string) ([]byte, bool) {
 	value, ok := l.state.Load().settings[name]
@@ -145,20 +148,20 @@ func (l *Ledger) TitlesByPopularity(after *media.Title, limit int) ([]*media.Tit
 // Saved says which of count segments, from first onward, have a record.
 func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
-	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
-	err := l.eachSaved(first, end, func(_ media.Rendition, index uint32) { saved[index-first.Index] = true })
+	err := l.eachSaved(first, count, func(index uint32) { saved[index-first.Index] = true })
 	if err != nil {
 		return nil, fmt.Errorf("read segments from %s/%d: %w", first.Title, first.Index, err)
 	}
 	return saved, nil
 }
 
-// eachSaved visits the saved segments of one title, from first up to end.
-func (l *Ledger) eachSaved(first, end media.Key, visit func(media.Rendition, uint32)) error {
+// eachSaved visits the saved segments among count, from first onward.
+func (l *Ledger) eachSaved(first media.Key, count uint32, visit func(index uint32)) error {
+	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
 	return each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(key, _ []byte) (bool, error) {
-		title, r, index, err := splitRecordKey(key)
+		title, _, index, err := splitRecordKey(key)
 		if err == nil && string(title) == string(first.Title) {
-			visit(r, index)
+			visit(index)
 		}
 		return true, err
 	})

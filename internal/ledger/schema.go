@@ -14,7 +14,7 @@ import (
 // The first byte of a key says what it holds. Numbers in keys are big-endian, so they sort.
 const (
 	spaceTally   = 'a' // the one tally, which starts with schemaVersion
-	spaceBoot    = 'b' // node -> boot, index of its note
+	spaceBoot    = 'b' // node -> boot, index of its note, index voided
 	spaceSetting = 'c' // name -> value
 	spaceRank    = 'p' // inverted popularity, title id -> nothing
 	spaceRecord  = 'r' // title id, 0, rendition, index -> digest, size, epoch, holders

@@ -73,7 +73,7 @@ func (r *snapshotReader) Read(p []byte) (int, error) {
 }
 
 func (r *snapshotReader) nextFrame() {
-	frame := append(r.frame[:0], 0, 0, 0, 0)
+	frame := binary.BigEndian.AppendUint32(r.frame[:0], 0) // the length, filled in below
 	for r.pairs != nil && len(frame) < frameTarget {
 		if key, value, ok := r.pairs.next(); ok {
 			frame = appendNumbers(frame, uint64(len(key)), uint64(len(value)))

@@ -18,8 +18,9 @@ type state struct {
 }
 
 type bootEntry struct {
-	boot  member.Boot
-	noted member.LogIndex
+	boot   member.Boot
+	noted  member.LogIndex
+	voided member.LogIndex
 }
 
 // tally is the ledger's totals. It is written in the same batch as each entry's changes, so
@@ -55,8 +56,8 @@ func (t *tally) count(node member.ID) *uint64 {
 	return &t.held[i].records
 }
 
-func (t *tally) append(b []byte) []byte {
-	b = appendNumbers(b, schemaVersion, uint64(t.applied), t.records, t.titles, t.catalogVersion, floatNumber(t.popularity))
+func (t *tally) encodeTally() []byte {
+	b := appendNumbers(make([]byte, 0, 64+5*len(t.held)), schemaVersion, uint64(t.applied), t.records, t.titles, t.catalogVersion, floatNumber(t.popularity))
 	for _, h := range t.held {
 		b = appendNumbers(b, uint64(h.node), h.records)
 	}
@@ -83,7 +84,7 @@ func (s *state) absorb(key, value []byte) error {
 			return errCorrupt
 		}
 		node := member.ID(binary.BigEndian.Uint32(key[1:]))
-		s.boots[node] = bootEntry{member.Boot(f.number()), member.LogIndex(f.number())}
+		s.boots[node] = bootEntry{member.Boot(f.number()), member.LogIndex(f.number()), member.LogIndex(f.number())}
 	case spaceSetting:
 		s.settings[string(key[1:])] = append([]byte{}, value...)
 	}
