@@ -1,0 +1,112 @@
+package record
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Merge joins shards of one run. In the result, Segments is ordered by key and holds each body once,
+// and the other lists are ordered by time.
+func Merge(parts ...*Record) (*Record, error) {
+	if len(parts) == 0 {
+		return nil, errors.New("no record")
+	}
+	all := &Record{Run: parts[0].Run}
+	seen := map[int]bool{}
+	for _, p := range parts {
+		if p.Run.Began != all.Run.Began || p.Run.Script != all.Run.Script || len(p.Run.Nodes) != len(all.Run.Nodes) {
+			return nil, errors.New("the records are not of one run: shards need the same flags, seed, start time, nodes and catalogue")
+		}
+		for _, s := range p.Shards {
+			if seen[s.Number] {
+				return nil, fmt.Errorf("shard %d is given twice", s.Number)
+			}
+			seen[s.Number] = true
+		}
+		all.add(p)
+	}
+	all.sort()
+	return all, nil
+}
+
+func (r *Record) add(p *Record) {
+	r.Starts = append(r.Starts, p.Starts...)
+	r.Segments = append(r.Segments, p.Segments...)
+	r.Documents = append(r.Documents, p.Documents...)
+	r.Faults = append(r.Faults, p.Faults...)
+	r.Probes = append(r.Probes, p.Probes...)
+	r.Statuses = append(r.Statuses, p.Statuses...)
+	r.Health = append(r.Health, p.Health...)
+	r.Shards = append(r.Shards, p.Shards...)
+	r.Cluster = cmp.Or(r.Cluster, p.Cluster)
+	for a := range r.Viewing {
+		r.Viewing[a].Add(p.Viewing[a])
+	}
+}
+
+// Add adds w to v.
+func (v *Viewing) Add(w Viewing) {
+	v.Watched += w.Watched
+	v.Stalled += w.Stalled
+	v.Stalls += w.Stalls
+	v.Later += w.Later
+	v.LaterReady += w.LaterReady
+}
+
+func (r *Record) sort() {
+	slices.SortFunc(r.Segments, func(a, b Segment) int {
+		if a.Key != b.Key {
+			return compareKeys(a.Key, b.Key)
+		}
+		return cmp.Or(cmp.Compare(a.Body, b.Body), cmp.Compare(a.Size, b.Size), cmp.Compare(a.Served(), b.Served()))
+	})
+	r.Segments = slices.CompactFunc(r.Segments, func(a, b Segment) bool {
+		return a.Key == b.Key && a.Body == b.Body && a.Size == b.Size
+	})
+	sortBy(r.Starts, func(s Start) Time { return s.Began })
+	sortBy(r.Documents, func(d Document) Time { return d.Seen })
+	sortBy(r.Faults, func(f Fault) Time { return f.At })
+	sortBy(r.Probes, func(p Probe) Time { return p.At })
+	sortBy(r.Statuses, func(s Status) Time { return s.At })
+	sortBy(r.Health, func(h Health) Time { return h.At })
+}
+
+func sortBy[T any](list []T, at func(T) Time) {
+	slices.SortStableFunc(list, func(a, b T) int { return cmp.Compare(at(a), at(b)) })
+}
+
+func compareKeys(a, b media.Key) int {
+	return cmp.Or(cmp.Compare(a.Title, b.Title), cmp.Compare(a.Rendition, b.Rendition), cmp.Compare(a.Index, b.Index))
+}
+
+// Find gives a merged record's entry for a segment, or nil.
+func (r *Record) Find(k media.Key) *Segment {
+	i, ok := slices.BinarySearchFunc(r.Segments, k, func(s Segment, k media.Key) int { return compareKeys(s.Key, k) })
+	if !ok {
+		return nil
+	}
+	return &r.Segments[i]
+}
+
+// WasCold reports whether the segment of a start was unsaved when the start began.
+//
+// The reply's header speaks of the moment at which the last request arrived, which is later. So a start is
+// also cold if some viewer was still waiting for that segment's encode when it began, or if the start's own
+// earlier request to another node may have caused the encode.
+func (r *Record) WasCold(s *Start) bool {
+	if s.Cold {
+		return true
+	}
+	if r.Cluster != nil && r.Cluster.SavedBefore.Has(s.Key) {
+		return false
+	}
+	first := r.Find(s.Key)
+	if first == nil {
+		return true // it was never served
+	}
+	return first.Served() > s.Began && (first.Cold || s.Moves > 0 || s.Outcome != Played)
+}
