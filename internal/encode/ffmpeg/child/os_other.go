@@ -1,0 +1,20 @@
+//go:build !linux
+
+package child
+
+import (
+	"syscall"
+	"time"
+)
+
+// attributes can't tie a child to its node here. An orphan ends all the same: a running one at
+// its next write to the pipe, and a stopped one by the SIGHUP that an orphaned group is sent.
+func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+
+// cpuTime is unknown here, so a task that is not suspended runs unbraked.
+func cpuTime(int) (time.Duration, bool) { return 0, false }
+
+func ownPriority() int {
+	priority, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0) // 0 on failure
+	return priority
+}

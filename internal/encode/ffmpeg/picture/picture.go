@@ -1,0 +1,208 @@
+// Package picture encodes one part of a title's video: a closed GOP of H.264.
+package picture
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/child"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/recipe"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/tool"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	// Delay is by how many frames decoding runs ahead of showing, for the sake of B-frames.
+	Delay = 2
+	// BestCRF is the quality of every part that fits its bitrate.
+	BestCRF  = 23
+	worstCRF = 51
+
+	// x264 has no VBV here: with more than one thread, its bytes would depend on timing.
+	x264Params = "threads=6:lookahead-threads=2:mvrange-thread=56:cpu-independent=1:stitchable=1:" +
+		"keyint=infinite:scenecut=0:sar=1/1"
+	decoderThreads = 4
+)
+
+// Job is the frames to encode.
+type Job struct {
+	Plan      *media.Plan
+	Recipe    *recipe.Recipe
+	Rendition media.Rendition
+	Span      media.Span
+}
+
+// Bitrate is the average that a rendition is expected to have, in bits a second.
+func Bitrate(plan *media.Plan, r media.Rendition) int {
+	if plan.Time(32) < time.Second {
+		return r.Bitrate() * 3 / 2
+	}
+	return r.Bitrate()
+}
+
+// PeakBitrate is what no part exceeds.
+func PeakBitrate(plan *media.Plan, r media.Rendition) int { return 2 * Bitrate(plan, r) }
+
+// Encode encodes the job. A part that comes out over its peak bitrate is made again at a lower quality.
+func Encode(t tool.Tool, j Job) ([]fmp4.Sample, error) {
+	rung := j.Recipe.Rungs[j.Rendition]
+	g, err := Fit(t, j)
+	if err != nil {
+		return nil, err
+	}
+	if !bytes.Equal(g.SPS, rung.SPS) || !bytes.Equal(g.PPS, rung.PPS) {
+		return nil, errors.New("x264 wrote other parameter sets than those of the title's init segment")
+	}
+	return g.Samples, nil
+}
+
+// Fit encodes the job at the best quality, from its rung's own down, that keeps to the peak bitrate.
+func Fit(t tool.Tool, j Job) (*GOP, error) {
+	budget := int(j.Plan.Time(j.Plan.PartFrames).Seconds() * float64(PeakBitrate(j.Plan, j.Rendition)) / 8)
+	a := attempt{Job: j, crf: j.Recipe.Rungs[j.Rendition].CRF, threads: decoderThreads}
+	p := j.Recipe.Picture
+	point := min(j.due()-j.Plan.Time(1)/8, p.Last) - p.Lead
+	var g *GOP
+	err := tool.Seek(point, p.First+j.Plan.Time(1), func(from *time.Duration) error {
+		for {
+			g = &GOP{CRF: a.crf, job: j, budget: budget}
+			err := a.run(t, from, g)
+			switch {
+			case errors.Is(err, errDamaged):
+				a.threads = 1
+			case errors.Is(err, errOverBudget) && a.crf < worstCRF:
+				a.crf = min(worstCRF, a.crf+coarser(len(g.Samples), int(j.Span.Count)))
+			case errors.Is(err, errOverBudget):
+				return tool.Fault("the picture exceeds the bitrate of %s at any quality", j.Rendition)
+			default:
+				return err
+			}
+		}
+	})
+	return g, err
+}
+
+// coarser is what to add to the CRF when the budget lasted for only some of the frames.
+// Six steps halve the size.
+func coarser(fitted, frames int) int {
+	return 1 + int(math.Round(6*math.Log2(float64(frames+1)/float64(fitted+1))))
+}
+
+// due is the time before which a picture must lie to be shown in the part's first frame.
+func (j Job) due() time.Duration { return j.zero() + j.Plan.Time(1)/2 }
+
+// attempt is one run of ffmpeg.
+type attempt struct {
+	Job
+	crf     int
+	threads int // of the decoder
+}
+
+// A decoder's threads race in how they paper over damage, so a damaged stretch is decoded by one.
+var (
+	errDamaged = errors.New("the stream is damaged")
+	damage     = regexp.MustCompile(`(?i)error (while decoding MB|at MB|parsing NAL|splitting)|invalid (NAL|cbp|mb)|` +
+		`damaged|cu_qp_delta|CABAC_MAX_BIN|slice mismatch|overread|00 motion_type|skipped MB`)
+)
+
+func (a attempt) run(t tool.Tool, from *time.Duration, g *GOP) error {
+	var damaged, seen bool
+	var last time.Duration
+	err := t.FFmpeg(child.Command{
+		Args:      a.args(t, from),
+		Stdout:    g.read,
+		Complaint: func(line string) { damaged = damaged || damage.MatchString(line) },
+		Side: pictureTimes(func(at time.Duration) error {
+			if !seen && from != nil && at >= a.due() {
+				return tool.ErrLate
+			}
+			seen, last = true, max(at, last)
+			return nil
+		}),
+	})
+	end := a.Recipe.Origin + a.Plan.Time(a.Span.First+a.Span.Count)
+	switch {
+	case t.Group.Context().Err() != nil:
+		return err
+	case !seen && from != nil && (err == nil || errors.As(err, new(*child.ExitError))):
+		return tool.ErrLate
+	case damaged && a.threads > 1:
+		return errDamaged
+	case err != nil:
+		return err
+	case !seen || last < min(end, a.Recipe.Picture.Last)-time.Second:
+		return tool.Fault("the picture does not decode beyond %s", max(0, last-a.Recipe.Origin).Round(time.Millisecond))
+	}
+	return g.check()
+}
+
+func (a attempt) args(t tool.Tool, from *time.Duration) []string {
+	return slices.Concat(
+		[]string{"-threads", strconv.Itoa(a.threads), "-idct", "simple", "-filter_threads", "4"},
+		t.Input(a.Recipe.Format, from),
+		[]string{
+			"-map", fmt.Sprintf("0:%d", a.Recipe.Picture.Stream), "-map_metadata", "-1", "-map_chapters", "-1",
+			"-sws_flags", strings.TrimPrefix(exact, "flags="), "-vf", a.filters(),
+			"-fps_mode", "cfr", "-r", a.rate(), "-frames:v", fmt.Sprint(a.Span.Count),
+		},
+		x264(a.crf, a.Recipe.Picture.Colour))
+}
+
+func x264(crf int, colour recipe.Colour) []string {
+	return []string{
+		"-c:v", "libx264", "-preset", "veryfast", "-profile:v", "high", "-crf", strconv.Itoa(crf),
+		"-a53cc", "0", "-x264-params", x264Params + ":" + labels(colour), "-f", "flv", "pipe:1",
+	}
+}
+
+// SelfTest is the arguments that put a fixed picture through the deinterlacer, the scaler and x264.
+func SelfTest() []string {
+	graph := "testsrc2=size=240x136:rate=25:duration=0.4,bwdif=mode=send_frame," +
+		convert(recipe.BT709, recipe.Rung{Width: 192, Height: 108})
+	return append([]string{"-filter_complex_threads", "1", "-filter_complex", graph, "-bsf:v", "filter_units=remove_types=6"},
+		x264(BestCRF, recipe.BT709)...)
+}
+
+// First finds the time of the first picture that decodes.
+func First(t tool.Tool, format string, p recipe.Picture) (time.Duration, error) {
+	var first time.Duration
+	errFound := errors.New("found")
+	err := t.FFmpeg(child.Command{
+		Args: append(t.Input(format, nil),
+			"-map", fmt.Sprintf("0:%d", p.Stream), "-vf", entry(p), "-fps_mode", "passthrough", "-f", "null", "-"),
+		Stdout: child.Collect(new([]byte), 0),
+		Side: pictureTimes(func(at time.Duration) error {
+			first = at
+			return errFound
+		}),
+	})
+	switch {
+	case errors.Is(err, errFound):
+		return first, nil
+	case err == nil:
+		return 0, tool.Fault("no picture decodes")
+	}
+	return 0, err
+}
+
+// pictureTimes reads what the report filter writes.
+func pictureTimes(each func(time.Duration) error) func(io.Reader) error {
+	return func(r io.Reader) error {
+		return child.Lines(r, func(line string) error {
+			var number, micros int64
+			if n, _ := fmt.Sscanf(line, "frame:%d pts:%d", &number, &micros); n < 2 {
+				return nil
+			}
+			return each(time.Duration(micros) * time.Microsecond)
+		})
+	}
+}

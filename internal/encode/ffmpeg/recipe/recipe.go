@@ -1,0 +1,101 @@
+// Package recipe holds what an import learns about a source, so that any node can make any part
+// of the title alone. All its times are on the source's own clock.
+package recipe
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Version numbers this format, and every choice in the packages beside it that affects a title's
+// bytes. It is part of a build's name.
+const Version = 1
+
+// Recipe is the content of media.Source.Recipe.
+type Recipe struct {
+	Version int           `cbor:"1,keyasint"`
+	Format  string        `cbor:"2,keyasint"`           // ffmpeg's name for the container
+	Origin  time.Duration `cbor:"3,keyasint,omitempty"` // when the title's first frame is shown
+	Picture Picture       `cbor:"4,keyasint"`
+	Sound   *Sound        `cbor:"5,keyasint,omitempty"`
+
+	Rungs [len(media.Ladder)]Rung `cbor:"6,keyasint"`
+}
+
+// Picture describes the source's video stream.
+type Picture struct {
+	Stream int           `cbor:"1,keyasint,omitempty"`
+	First  time.Duration `cbor:"2,keyasint,omitempty"` // the first picture that decodes
+	Last   time.Duration `cbor:"3,keyasint"`
+	// Lead is how far before a picture to seek so as to land on the keyframe that it needs.
+	Lead time.Duration `cbor:"4,keyasint,omitempty"`
+	// Every is how many of the source's pictures fall in one frame, if more than one.
+	Every int `cbor:"5,keyasint,omitempty"`
+	// Recovers says that the decoder itself withholds pictures until it has met a point of entry.
+	Recovers    bool   `cbor:"6,keyasint,omitempty"`
+	Deinterlace bool   `cbor:"7,keyasint,omitempty"` // pictures that are marked as interlaced
+	Colour      Colour `cbor:"8,keyasint"`
+}
+
+// Colour is how the source's samples are to be understood.
+type Colour uint8
+
+// The colour systems. The first three are passed on, and the rest converted to BT709.
+const (
+	BT709 Colour = iota
+	BT601NTSC
+	BT601PAL
+	BT2020 // wide gamut, standard range
+	PQ
+	HLG
+)
+
+// Sound describes the source's chosen audio stream.
+type Sound struct {
+	Stream int           `cbor:"1,keyasint,omitempty"`
+	Rate   int           `cbor:"2,keyasint"` // samples a second
+	Start  time.Duration `cbor:"3,keyasint,omitempty"`
+	End    time.Duration `cbor:"4,keyasint"`
+	// The codec's frames end at sample Phase + n × Grid, whatever the container's rounded times say.
+	Grid  int64 `cbor:"5,keyasint"`
+	Phase int64 `cbor:"6,keyasint,omitempty"`
+}
+
+// Rung is one rendition of the title.
+type Rung struct {
+	_             struct{} `cbor:",toarray"`
+	Width, Height int
+	CRF           int // x264's quality setting for the first try at each part
+	SPS, PPS      []byte
+}
+
+// Encode is the stored form.
+func (r *Recipe) Encode() ([]byte, error) { return cbor.Marshal(r) }
+
+// Of reads a plan's recipe.
+func Of(plan *media.Plan) (*Recipe, error) {
+	if plan.Source == nil {
+		return nil, errors.New("the title has no source")
+	}
+	var r Recipe
+	if err := cbor.Unmarshal(plan.Source.Recipe, &r); err != nil {
+		return nil, fmt.Errorf("read recipe: %w", err)
+	}
+	if r.Version != Version {
+		return nil, fmt.Errorf("the title's recipe has version %d, and this wick knows only %d", r.Version, Version)
+	}
+	for _, rung := range r.Rungs {
+		if len(rung.SPS) < 4 || len(rung.PPS) == 0 {
+			return nil, errors.New("the title's recipe lacks parameter sets")
+		}
+	}
+	if r.Sound != nil && (r.Sound.Rate <= 0 || r.Sound.Grid <= 0) {
+		return nil, errors.New("the title's recipe lacks a sample rate")
+	}
+	return &r, nil
+}

@@ -1,0 +1,76 @@
+package ffmpeg
+
+import (
+	"sync"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/child"
+)
+
+// task is the encode of one part.
+type task struct {
+	encoder *Encoder
+	part    encode.Part
+	done    func([]byte, error)
+
+	mu    sync.Mutex
+	group *child.Group // of the current attempt
+	over  bool
+}
+
+// Prepare implements encode.Encoder.
+func (e *Encoder) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
+	return &task{encoder: e, part: p, done: done}
+}
+
+// SetPace implements encode.Task.
+func (t *task) SetPace(pace encode.Pace) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	switch {
+	case t.over, t.group == nil && pace.Width == 0:
+	case t.group == nil:
+		t.start(pace)
+	case !t.group.SetPace(pace):
+		t.group.Close()
+		t.start(pace)
+	}
+}
+
+func (t *task) start(pace encode.Pace) {
+	group, end := t.encoder.begin(pace, partLimit)
+	t.group = group
+	if group == nil {
+		t.over = true
+		go t.done(nil, errClosed)
+		return
+	}
+	go func() {
+		output, err := t.encoder.encodePart(group, t.part)
+		end()
+		if t.finish(group) {
+			t.done(output, err)
+		}
+	}()
+}
+
+// finish reports whether the attempt that ran in group is still the one that counts.
+func (t *task) finish(group *child.Group) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.over || t.group != group {
+		return false
+	}
+	t.over = true
+	return true
+}
+
+// Cancel implements encode.Task.
+func (t *task) Cancel() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.over = true
+	if t.group != nil {
+		t.group.Close()
+	}
+}

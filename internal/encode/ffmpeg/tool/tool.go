@@ -1,0 +1,92 @@
+// Package tool runs one installation of ffmpeg on one source.
+package tool
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/child"
+)
+
+// Formats are the containers that ffmpeg may read. None refers to other files, as playlists and
+// concatenation scripts do.
+const Formats = "mov,matroska,mpegts,mpeg,avi,flv,asf,ogg,mxf"
+
+// MaxPixels bounds a decoder's memory. It admits 8K.
+const MaxPixels = 8192 * 4352
+
+// Tool is ffmpeg and ffprobe, the source they read, and the group they run in.
+type Tool struct {
+	FFmpegPath, FFprobePath string
+	URL                     string // where the source is lent
+	Group                   *child.Group
+}
+
+// FFmpeg runs ffmpeg with the command's arguments.
+func (t Tool) FFmpeg(c child.Command) error {
+	c.Path = t.FFmpegPath
+	c.Args = slices.Concat([]string{"-nostdin", "-nostats", "-v", "error"}, c.Args)
+	return t.run(c)
+}
+
+// FFprobe runs ffprobe on the source.
+func (t Tool) FFprobe(c child.Command) error {
+	c.Path = t.FFprobePath
+	c.Args = slices.Concat([]string{"-v", "error"}, c.Args, t.open())
+	return t.run(c)
+}
+
+// run blames the source when the program gives up or passes a limit, and the node when it is
+// killed or can't be started.
+func (t Tool) run(c child.Command) error {
+	err := t.Group.Run(c)
+	if errors.As(err, new(*child.ExitError)) || errors.Is(err, child.ErrTimeLimit) || errors.Is(err, child.ErrOutputLimit) {
+		return Fault("%w", err)
+	}
+	return err
+}
+
+// Input is the arguments that make ffmpeg read the source, on the source's own clock, from its
+// start or from a point near from.
+func (t Tool) Input(format string, from *time.Duration) []string {
+	args := []string{"-copyts", "-max_error_rate", "1", "-flags", "+bitexact", "-f", format}
+	if from != nil {
+		args = append(args, "-seek_timestamp", "1", "-noaccurate_seek", "-ss", Seconds(*from))
+	}
+	return append(args, t.open()...)
+}
+
+func (t Tool) open() []string {
+	return []string{
+		"-protocol_whitelist", "http,tcp", "-format_whitelist", Formats,
+		"-max_pixels", strconv.Itoa(MaxPixels), "-i", t.URL,
+	}
+}
+
+// Seconds writes a time as ffmpeg reads it.
+func Seconds(d time.Duration) string { return strconv.FormatFloat(d.Seconds(), 'f', 6, 64) }
+
+// ErrLate says that a seek landed after what it sought.
+var ErrLate = errors.New("the seek landed too late")
+
+// Seek calls decode with ever earlier points, from the given one on, until it stops failing
+// with ErrLate. In place of a point at or before first, it passes nil: the source's start.
+func Seek(point, first time.Duration, decode func(from *time.Duration) error) error {
+	for step := time.Second; point > first; point, step = point-step, step*3 {
+		if err := decode(&point); !errors.Is(err, ErrLate) {
+			return err
+		}
+	}
+	return decode(nil)
+}
+
+// Fault is an error that lies in the source, and so matches encode.ErrSource.
+func Fault(format string, args ...any) error { return fault{fmt.Errorf(format, args...)} }
+
+type fault struct{ error }
+
+func (f fault) Unwrap() []error { return []error{f.error, encode.ErrSource} }
