@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/starts"
 	"github.com/wick-cluster/wick/internal/wire"
 )
 
@@ -57,6 +58,7 @@ type Config struct {
 	Commit      Committer
 	Coordinator Coordinator
 	Prober      Prober
+	Starts      func(context.Context) starts.Summary
 	Process     func() api.Process
 	Log         *slog.Logger
 }
@@ -77,6 +79,12 @@ func New(cfg Config) *Handler {
 	h.handle("GET /api/v1/segments/{id}/{rendition}/{index}", h.segment)
 	h.handle("GET /api/v1/titles", h.titles)
 	h.handle("GET /api/v1/titles/{id}", h.title)
+	h.handle("GET /api/v1/titles/{id}/jobs", h.jobs)
+	h.handle("GET /api/v1/search", (&searcher{ledger: cfg.Ledger}).search)
+	h.handle("GET /api/v1/starts", h.starts)
+	h.handle("POST /api/v1/sign", h.sign)
+	h.handle("GET /api/v1/keys", h.keys)
+	h.handle("POST /api/v1/keys/rotate", h.rotateKeys)
 	h.handle("POST /api/v1/warm", h.warm)
 	h.handle("POST /api/v1/token/rotate", h.rotateToken)
 	h.mux.HandleFunc("POST /api/v1/catalog", h.importCatalog)

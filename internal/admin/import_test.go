@@ -16,8 +16,8 @@ func TestImportUpdatesOnlyWhatIsGiven(t *testing.T) {
 	page, err := f.client.Titles(t.Context(), "", 2)
 	require.NoError(t, err)
 	require.Equal(t, []api.Title{
-		{ID: "a", Name: "First", Duration: 10, Popularity: 9, Segments: 3},
-		{ID: "b", Name: "Second", Duration: 20, Popularity: 6, Segments: 5},
+		{ID: "a", Name: "First", Duration: 10, Popularity: 9, Segments: 3, SegmentDuration: 4},
+		{ID: "b", Name: "Second", Duration: 20, Popularity: 6, Segments: 5, SegmentDuration: 4},
 	}, page.Titles)
 }
 

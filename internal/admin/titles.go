@@ -141,6 +141,7 @@ func describe(title *media.Title) api.Title {
 	return api.Title{
 		ID: string(title.ID), Name: title.Name, Popularity: title.Popularity,
 		Duration: title.Plan.Length().Seconds(), Segments: int(title.Plan.Segments()),
+		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(),
 	}
 }
 

@@ -39,6 +39,9 @@ func (c *Client) At(server string) *Client {
 	return &other
 }
 
+// Server is the URL of the node that the client calls.
+func (c *Client) Server() string { return c.server }
+
 // HasStatus reports whether err is a refusal with the given HTTP status.
 func HasStatus(err error, status int) bool {
 	refusal, ok := errors.AsType[*Error](err)

@@ -30,6 +30,8 @@ type Title struct {
 	Duration   float64 `json:"duration"` // seconds
 	Popularity float64 `json:"popularity"`
 	Segments   int     `json:"segments"` // in each rendition
+	// SegmentDuration is that of every segment but the last, in seconds.
+	SegmentDuration float64 `json:"segment_duration"`
 	// Saved has, for each rendition, one character a segment: 1 if it is saved, else 0.
 	// Listings leave it out.
 	Saved map[string]string `json:"saved,omitempty"`

@@ -70,8 +70,10 @@ type Config struct {
 	// Keys gives the keys of signed URLs, as signing.Follow does.
 	Keys func() (signing.Keyring, error)
 	// Public serves unsigned URLs too.
-	Public  bool
-	Limits  Limits
+	Public bool
+	Limits Limits
+	// OnStart, if set, hears how long each start or seek waited for its segment.
+	OnStart func(warm bool, wait time.Duration)
 	Log     *slog.Logger
 	Metrics prometheus.Registerer
 }

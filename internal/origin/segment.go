@@ -57,6 +57,9 @@ func (x *exchange) serveSegment(key media.Key) error {
 
 	total := time.Since(x.arrived)
 	x.metrics.delivered(d.warm, d.starts, total)
+	if d.starts && x.cfg.OnStart != nil {
+		x.cfg.OnStart(d.warm, total)
+	}
 	d.describe(x.w.Header(), total)
 	x.send(file{videoType, immutable, d.record.Digest, body})
 	return nil
@@ -115,11 +118,12 @@ func (d *delivery) order(ctx context.Context, ask func(context.Context, *media.T
 	// The coordinator's line counts its patience from now, but the viewer's began earlier.
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer time.AfterFunc(refuseWithin-time.Since(d.arrived), func() {
+	patience := time.AfterFunc(refuseWithin-time.Since(d.arrived), func() {
 		if d.cfg.Demand.View().Coordinator == member.None {
 			cancel(errNoMajority)
 		}
-	}).Stop()
+	})
+	defer patience.Stop()
 
 	d.metrics.waiting.Inc()
 	defer d.metrics.waiting.Dec()

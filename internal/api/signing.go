@@ -1,0 +1,62 @@
+package api
+
+import (
+	"context"
+	"net/http"
+	"time"
+)
+
+// The defaults of a SignRequest, which outlast a long film with pauses.
+const (
+	DefaultSignTTL    = 6 * time.Hour
+	DefaultSignWindow = time.Hour
+)
+
+// DefaultKeyGrace outlasts every URL that was signed with those defaults.
+const DefaultKeyGrace = 24 * time.Hour
+
+// SignRequest asks for a title's signed URL. Times are in seconds; zero takes the default.
+type SignRequest struct {
+	ID  string  `json:"id"`
+	TTL float64 `json:"ttl,omitempty"` // the least time for which it works
+	// Window is what the expiry is rounded up to. It is at most the TTL unless it is given.
+	Window float64 `json:"window,omitempty"`
+}
+
+// Signed is the path of a master playlist, good at every node.
+type Signed struct {
+	Path    string    `json:"path"`
+	Expires time.Time `json:"expires"`
+}
+
+// Keys lists the signing keys that work, the current one first.
+type Keys struct {
+	Keys []Key `json:"keys"`
+}
+
+// Key is one signing key.
+type Key struct {
+	ID      string    `json:"id"`
+	Secret  string    `json:"secret,omitempty"` // hex; only if asked for
+	Retires time.Time `json:"retires,omitzero"`
+}
+
+// Sign asks for a title's signed path.
+func (c *Client) Sign(ctx context.Context, request SignRequest) (signed Signed, err error) {
+	err = c.Call(ctx, http.MethodPost, "/api/v1/sign", request, &signed)
+	return signed, err
+}
+
+// Keys asks for the signing keys, with or without their secrets.
+func (c *Client) Keys(ctx context.Context, secrets bool) (Keys, error) {
+	if secrets {
+		return get[Keys](ctx, c, "/api/v1/keys?secrets=1")
+	}
+	return get[Keys](ctx, c, "/api/v1/keys")
+}
+
+// RotateKeys brings in a new signing key. The present ones work for the grace at most.
+func (c *Client) RotateKeys(ctx context.Context, grace time.Duration) (keys Keys, err error) {
+	err = c.Call(ctx, http.MethodPost, "/api/v1/keys/rotate", RotateRequest{Grace: grace.Seconds()}, &keys)
+	return keys, err
+}
