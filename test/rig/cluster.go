@@ -1,0 +1,252 @@
+//go:build linux
+
+package rig
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/local"
+)
+
+// Options shape a cluster. The zero value is three light nodes with prewarm off.
+type Options struct {
+	Nodes      int     // default 3; at most 32
+	Slots      int     // default 16
+	Burn       float64 // default 0.002
+	BytesScale float64 // default 0.005
+	Prewarm    bool
+	Catalog    string   // CSV; default Titles(200, 600)
+	Flags      []string // further flags of "wick up"
+}
+
+// Titles is a catalogue of t00001, t00002 and so on, in falling popularity, each so many seconds long.
+func Titles(count int, seconds float64) string {
+	var csv strings.Builder
+	csv.WriteString("id,duration,popularity\n")
+	for i := 1; i <= count; i++ {
+		fmt.Fprintf(&csv, "t%05d,%v,%d\n", i, seconds, 1_000_000/i)
+	}
+	return csv.String()
+}
+
+// Cluster is a running "wick up". It stops when the test ends, and a failed test shows its logs.
+// With RIG_KEEP set, its folder is kept.
+type Cluster struct {
+	Dir   string // its --data
+	Token string
+	Nodes []*Node
+
+	t       testing.TB
+	scratch string
+	port    int
+	argv    []string
+	up      *process
+	network *network // nil until Unbundle
+}
+
+// Up starts a cluster and waits until it is ready.
+func Up(t testing.TB, o Options) *Cluster {
+	t.Helper()
+	binary := Binary(t)
+	folder, err := os.MkdirTemp("", "wick-test-") //nolint:usetesting // it may be kept
+	require.NoError(t, err)
+	c := &Cluster{t: t, scratch: folder, Dir: filepath.Join(folder, "data"), port: Ports(t)}
+	t.Cleanup(c.cleanUp)
+	c.argv = append([]string{
+		binary, "up", "--data", c.Dir, "--port", strconv.Itoa(c.port),
+		"--nodes", strconv.Itoa(cmp.Or(o.Nodes, 3)), "--slots", strconv.Itoa(cmp.Or(o.Slots, 16)),
+		"--burn", fmt.Sprint(cmp.Or(o.Burn, 0.002)), "--bytes-scale", fmt.Sprint(cmp.Or(o.BytesScale, 0.005)),
+		"--prewarm", map[bool]string{true: "on", false: "off"}[o.Prewarm],
+		"--catalog", c.WriteFile("catalog.csv", cmp.Or(o.Catalog, Titles(200, 600))),
+	}, o.Flags...)
+	c.Start()
+	return c
+}
+
+// Manifest is the path of cluster.json.
+func (c *Cluster) Manifest() string { return filepath.Join(c.Dir, local.ManifestName) }
+
+// WriteFile writes a file that lasts as long as the cluster, and gives its path.
+func (c *Cluster) WriteFile(name, content string) string {
+	c.t.Helper()
+	path := filepath.Join(c.scratch, name)
+	require.NoError(c.t, os.WriteFile(path, []byte(content), 0o700))
+	return path
+}
+
+// Start runs "wick up" on the cluster's folder.
+func (c *Cluster) Start() {
+	c.t.Helper()
+	require.NoError(c.t, os.RemoveAll(c.Manifest()))
+	cmd := Command(c.argv[0], c.argv[1:]...)
+	cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM // so that it stops its nodes
+	c.up = startProcess(c.t, cmd, filepath.Join(c.scratch, "up.log"))
+	var manifest local.Manifest
+	Await(c.t, "cluster.json is written", func() bool {
+		require.False(c.t, c.up.ended(), "wick up ended")
+		var err error
+		manifest, err = local.ReadManifest(c.Manifest())
+		return err == nil
+	})
+	c.Token, c.Nodes = manifest.Token, nil
+	for _, listed := range manifest.Nodes {
+		n := &Node{Node: listed, API: api.New(listed.URL, c.Token), cluster: c}
+		n.API.HTTP = client
+		n.pid.Store(int64(listed.PID))
+		c.Nodes = append(c.Nodes, n)
+	}
+}
+
+// Stop ends "wick up" as an operator would, and the nodes that were started apart from it.
+func (c *Cluster) Stop() {
+	c.t.Helper()
+	for _, n := range c.Nodes {
+		if n.own != nil {
+			n.Kill()
+		} else if n.Running() {
+			n.Resume()
+		}
+	}
+	if c.up == nil {
+		return
+	}
+	_ = c.up.cmd.Process.Signal(syscall.SIGTERM)
+	select {
+	case <-c.up.done:
+		assert.NoError(c.t, c.up.err, "wick up")
+	case <-time.After(Patience):
+		c.t.Error("wick up did not stop")
+		_ = c.up.cmd.Process.Kill()
+	}
+	c.up = nil
+	for _, n := range c.Nodes {
+		if !assert.False(c.t, n.Running(), "%s outlived wick up", n.ID) {
+			n.Kill()
+		}
+	}
+}
+
+func (c *Cluster) cleanUp() {
+	c.Stop()
+	logs, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*"))
+	logs = append(logs, filepath.Join(c.scratch, "up.log"))
+	for _, path := range logs {
+		text, _ := os.ReadFile(path)
+		for _, alarm := range []string{"\npanic: ", "\nfatal error: ", "WARNING: DATA RACE"} {
+			if at := strings.Index("\n"+string(text), alarm); at >= 0 {
+				c.t.Errorf("%s:\n%.4000s", filepath.Base(path), text[at:])
+			}
+		}
+	}
+	if os.Getenv("RIG_KEEP") != "" && c.t.Failed() {
+		c.t.Logf("kept %s", c.scratch)
+		return
+	}
+	for _, path := range logs {
+		if text, _ := os.ReadFile(path); c.t.Failed() {
+			c.t.Logf("the end of %s:\n%s", filepath.Base(path), text[max(0, len(text)-3000):])
+		}
+	}
+	assert.NoError(c.t, os.RemoveAll(c.scratch))
+}
+
+// Node finds a node by its id.
+func (c *Cluster) Node(id string) *Node {
+	c.t.Helper()
+	at := slices.IndexFunc(c.Nodes, func(n *Node) bool { return n.ID == id })
+	require.GreaterOrEqual(c.t, at, 0, "no node %q", id)
+	return c.Nodes[at]
+}
+
+// Except lists the other nodes.
+func (c *Cluster) Except(nodes ...*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *Node) bool { return slices.Contains(nodes, n) })
+}
+
+// Coordinator waits until the given nodes, or all, are ready and name the same one of themselves
+// as the coordinator. It gives that node and its epoch.
+func (c *Cluster) Coordinator(among ...*Node) (coordinator *Node, epoch uint64) {
+	c.t.Helper()
+	if len(among) == 0 {
+		among = c.Nodes
+	}
+	Await(c.t, "the nodes agree on a coordinator", func() bool {
+		coordinator, epoch = nil, among[0].Status().Epoch
+		for _, n := range among {
+			status := n.Status()
+			if status.Coordinator == "" || status.Epoch != epoch || !n.Ready() {
+				return false
+			}
+			if status.Coordinator == n.ID {
+				coordinator = n
+			}
+		}
+		return coordinator != nil
+	})
+	return coordinator, epoch
+}
+
+// Wick runs a command that must succeed against the first running node, and gives its output.
+func (c *Cluster) Wick(args ...string) string {
+	c.t.Helper()
+	at := slices.IndexFunc(c.Nodes, (*Node).Running)
+	out, _ := Run(c.t, c.argv[0], append(args, "--server", c.Nodes[at].URL, "--token", c.Token)...)
+	return out
+}
+
+// Metric adds up a metric over the given nodes, or all.
+func (c *Cluster) Metric(series string, among ...*Node) (sum float64) {
+	c.t.Helper()
+	if len(among) == 0 {
+		among = c.Nodes
+	}
+	for _, n := range among {
+		sum += n.Metric(series)
+	}
+	return sum
+}
+
+// process is a child of the test.
+type process struct {
+	cmd  *exec.Cmd
+	done chan struct{}
+	err  error
+}
+
+func startProcess(t testing.TB, cmd *exec.Cmd, logPath string) *process {
+	t.Helper()
+	log, err := os.OpenFile(logPath, os.O_CREATE|os.O_WRONLY|os.O_APPEND, 0o600)
+	require.NoError(t, err)
+	defer log.Close()
+	cmd.Stdout, cmd.Stderr = log, log
+	require.NoError(t, cmd.Start())
+	p := &process{cmd: cmd, done: make(chan struct{})}
+	go func() {
+		p.err = cmd.Wait()
+		close(p.done)
+	}()
+	return p
+}
+
+func (p *process) ended() bool {
+	select {
+	case <-p.done:
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,129 @@
+//go:build linux
+
+package rig
+
+import (
+	"net"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// network stands between the nodes. It listens on each node's advertised peer address, finds out
+// which node dialled, and relays the bytes. A cut holds bytes back, as a dead link does: nothing
+// is refused or closed, and what was sent arrives late if the connection outlives the cut.
+type network struct {
+	nodes []*Node
+
+	mu      sync.Mutex
+	changed *sync.Cond
+	cuts    map[route]bool
+	closed  bool
+}
+
+type route struct{ from, to *Node }
+
+// Unbundle stops "wick up" and starts each node by itself, behind a network that can be cut.
+// It calls prepare, if given, while the nodes are down.
+func (c *Cluster) Unbundle(prepare func()) {
+	c.t.Helper()
+	c.Stop()
+	c.network = &network{nodes: c.Nodes, cuts: map[route]bool{}}
+	c.network.changed = sync.NewCond(&c.network.mu)
+	c.t.Cleanup(func() { c.network.change(func() { c.network.closed = true }) })
+	for i, n := range c.Nodes {
+		hidden := loopback(c.port + 2*len(c.Nodes) + i)
+		n.Argv = append(n.Argv, "--peer-listen", hidden)
+		l, err := net.Listen("tcp", n.PeerAddr)
+		require.NoError(c.t, err)
+		c.t.Cleanup(func() { l.Close() })
+		go c.network.serve(l, n, hidden)
+	}
+	if prepare != nil {
+		prepare()
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	c.Coordinator()
+}
+
+// Mute holds back all that some nodes send to others. The opposite direction still works.
+func (c *Cluster) Mute(from, to []*Node) {
+	c.network.change(func() {
+		for _, a := range from {
+			for _, b := range to {
+				c.network.cuts[route{a, b}] = true
+			}
+		}
+	})
+}
+
+// CutOff parts the nodes from the rest, both ways. Viewers still reach them.
+func (c *Cluster) CutOff(nodes ...*Node) {
+	c.Mute(nodes, c.Except(nodes...))
+	c.Mute(c.Except(nodes...), nodes)
+}
+
+// Heal ends every cut.
+func (c *Cluster) Heal() { c.network.change(func() { clear(c.network.cuts) }) }
+
+func (n *network) change(edit func()) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	edit()
+	n.changed.Broadcast()
+}
+
+func (n *network) awaitOpen(r route) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	for n.cuts[r] && !n.closed {
+		n.changed.Wait()
+	}
+}
+
+func (n *network) serve(l net.Listener, to *Node, hidden string) {
+	for {
+		caller, err := l.Accept()
+		if err != nil {
+			return
+		}
+		go n.connect(caller.(*net.TCPConn), to, hidden)
+	}
+}
+
+func (n *network) connect(caller *net.TCPConn, to *Node, hidden string) {
+	defer caller.Close()
+	from, ok := dialler(caller, n.nodes)
+	if !ok {
+		return
+	}
+	n.awaitOpen(route{from, to})
+	callee, err := net.DialTimeout("tcp", hidden, time.Second)
+	if err != nil {
+		return
+	}
+	defer callee.Close()
+	var both sync.WaitGroup
+	both.Go(func() { n.relay(route{from, to}, caller, callee.(*net.TCPConn)) })
+	both.Go(func() { n.relay(route{to, from}, callee.(*net.TCPConn), caller) })
+	both.Wait()
+}
+
+func (n *network) relay(r route, from, to *net.TCPConn) {
+	buffer := make([]byte, 32<<10)
+	for {
+		count, readErr := from.Read(buffer)
+		n.awaitOpen(r)
+		if _, err := to.Write(buffer[:count]); err != nil {
+			from.Close()
+			return
+		}
+		if readErr != nil {
+			_ = to.CloseWrite()
+			return
+		}
+	}
+}

@@ -1,0 +1,136 @@
+//go:build linux
+
+package rig
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/local"
+)
+
+// Node is one node of a Cluster. Start runs its Argv, which a test may change.
+type Node struct {
+	local.Node
+	API *api.Client
+
+	cluster *Cluster
+	pid     atomic.Int64 // 0 once it is known to be dead
+	own     *process     // nil while "wick up" is its parent
+}
+
+func (n *Node) String() string { return n.ID }
+
+// Start starts a node that is not running. It does not wait for it to be ready.
+func (n *Node) Start() {
+	n.cluster.t.Helper()
+	require.False(n.cluster.t, n.Running(), "%s is running", n.ID)
+	n.own = startProcess(n.cluster.t, Command(n.Argv[0], n.Argv[1:]...), n.logPath())
+	n.pid.Store(int64(n.own.cmd.Process.Pid))
+}
+
+// Kill ends the node with SIGKILL.
+func (n *Node) Kill() { Kill(n) }
+
+// Kill ends nodes with SIGKILL, all at once.
+func Kill(nodes ...*Node) {
+	for _, n := range nodes {
+		n.signal(syscall.SIGKILL)
+	}
+	for _, n := range nodes {
+		Await(n.cluster.t, n.ID+" is dead", func() bool { return !n.Running() })
+	}
+}
+
+// Pause stops the node's process, but not its encoders.
+func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
+
+// Resume undoes Pause.
+func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
+
+func (n *Node) signal(s syscall.Signal) {
+	if pid := int(n.pid.Load()); pid != 0 {
+		_ = syscall.Kill(pid, s) // it may have just ended
+	}
+}
+
+// Running reports whether the node's process exists.
+func (n *Node) Running() bool {
+	if pid := int(n.pid.Load()); pid != 0 && syscall.Kill(pid, 0) != nil {
+		n.pid.Store(0)
+	}
+	return n.pid.Load() != 0
+}
+
+// Children lists the process ids of the node's encoders.
+func (n *Node) Children() (pids []int) {
+	parent := strconv.FormatInt(n.pid.Load(), 10)
+	files, _ := filepath.Glob("/proc/[0-9]*/stat")
+	for _, file := range files {
+		line, _ := os.ReadFile(file)
+		fields := strings.Fields(string(line[strings.LastIndexByte(string(line), ')')+1:]))
+		if len(fields) > 1 && fields[1] == parent && parent != "0" {
+			pid, _ := strconv.Atoi(filepath.Base(filepath.Dir(file)))
+			pids = append(pids, pid)
+		}
+	}
+	return pids
+}
+
+// glance bounds a question to a node that may be paused.
+func glance() (context.Context, context.CancelFunc) {
+	return context.WithTimeout(context.Background(), 2*time.Second)
+}
+
+// Ready reports whether /readyz answers 200.
+func (n *Node) Ready() bool {
+	ctx, cancel := glance()
+	defer cancel()
+	return n.API.Ready(ctx) == nil
+}
+
+// Status is the node's status, or the zero value if it gives none.
+func (n *Node) Status() api.Status {
+	ctx, cancel := glance()
+	defer cancel()
+	status, _ := n.API.Status(ctx)
+	return status
+}
+
+// Metric adds up the samples of a metric. The series may end in labels: name{class="playback"}.
+func (n *Node) Metric(series string) (sum float64) {
+	t := n.cluster.t
+	t.Helper()
+	reply := n.Get("/metrics")
+	require.NoError(t, reply.Err)
+	found := false
+	for line := range strings.Lines(string(reply.Body)) {
+		if rest, ok := strings.CutPrefix(line, series); ok && (rest[0] == ' ' || rest[0] == '{') {
+			value, err := strconv.ParseFloat(strings.TrimSpace(rest[strings.LastIndexByte(rest, ' '):]), 64)
+			require.NoError(t, err)
+			sum, found = sum+value, true
+		}
+	}
+	require.True(t, found, "%s has no metric %s", n.ID, series)
+	return sum
+}
+
+func (n *Node) logPath() string {
+	return filepath.Join(n.cluster.Dir, "logs", fmt.Sprintf("%s.log", n.ID))
+}
+
+// Log is all that the node has logged, over all its lives.
+func (n *Node) Log() string {
+	text, _ := os.ReadFile(n.logPath())
+	return string(text)
+}

@@ -1,0 +1,163 @@
+//go:build linux
+
+// Package rig runs the wick binary for tests: clusters of real processes on free ports, the
+// faults that befall them, and the viewers and checker that judge them.
+package rig
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Patience bounds waits for things that must happen but have no promised time.
+const Patience = 60 * time.Second
+
+var scratch string // holds the binary
+
+// Main runs a package's tests. Call it from TestMain.
+func Main(m *testing.M) {
+	var err error
+	if scratch, err = os.MkdirTemp("", "wick-rig-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(scratch)
+	m.Run()
+}
+
+// Root is the repository's top folder.
+func Root() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..")
+}
+
+// With RIG_RACE set, the nodes run under the race detector too. They are then several times slower.
+var build = sync.OnceValues(func() (string, error) {
+	// Looking at the sources makes "go test" notice when they change.
+	for _, folder := range []string{"cmd", "internal"} {
+		if err := filepath.Walk(filepath.Join(Root(), folder), func(_ string, _ fs.FileInfo, err error) error { return err }); err != nil {
+			return "", err
+		}
+	}
+	binary := filepath.Join(scratch, "wick")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-race="+strconv.FormatBool(os.Getenv("RIG_RACE") != ""), "-o", binary, "./cmd/wick")
+	cmd.Dir = Root()
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build wick: %w\n%s", err, out)
+	}
+	return binary, nil
+})
+
+// Binary builds wick, once, and gives its path.
+func Binary(t testing.TB) string {
+	t.Helper()
+	require.NotEmpty(t, scratch, "TestMain must call rig.Main")
+	binary, err := build()
+	require.NoError(t, err)
+	return binary
+}
+
+// Need finds a program. Without it the test is skipped, or in CI fails.
+func Need(t testing.TB, program string) string {
+	t.Helper()
+	path, err := exec.LookPath(program)
+	if err != nil {
+		Lacks(t, program)
+	}
+	return path
+}
+
+// Lacks skips the test for want of something, or in CI fails it.
+func Lacks(t testing.TB, what string) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatalf("needs %s", what)
+	}
+	t.Skipf("needs %s", what)
+}
+
+// Command is a process that ends with the test process, even if that is killed.
+func Command(program string, args ...string) *exec.Cmd {
+	cmd := exec.Command(program, args...)
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	for _, variable := range os.Environ() {
+		if !strings.HasPrefix(variable, "WICK_") {
+			cmd.Env = append(cmd.Env, variable)
+		}
+	}
+	return cmd
+}
+
+// Run runs a program that must succeed, and returns its standard output and standard error.
+func Run(t testing.TB, program string, args ...string) (stdout, stderr string) {
+	t.Helper()
+	var out, errs bytes.Buffer
+	cmd := Command(program, args...)
+	cmd.Stdout, cmd.Stderr = &out, &errs
+	require.NoError(t, cmd.Run(), "%s %q\n%s%s", program, args, &out, &errs)
+	return out.String(), errs.String()
+}
+
+// Await polls until a condition holds, on the test's own goroutine.
+func Await(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for giveUp := time.Now().Add(Patience); !holds(); time.Sleep(20 * time.Millisecond) {
+		require.True(t, time.Now().Before(giveUp), "gave up waiting until %s", what)
+	}
+}
+
+// seats keeps so few clusters running that they don't starve each other past the promised times.
+var seats = make(chan struct{}, max(2, runtime.NumCPU()/3))
+
+// Parallel runs the test beside others, as far as the cores allow.
+func Parallel(t *testing.T) {
+	t.Parallel()
+	seats <- struct{}{}
+	t.Cleanup(func() { <-seats })
+}
+
+// Ports come in blocks from below Linux's ephemeral range, so that no outgoing connection takes
+// the port of a node that is down. A listener on a block's first port reserves it among processes.
+const firstBlock, lastBlock, blockSize = 26000, 32600, 100
+
+// Ports reserves 99 consecutive ports until the test ends, and gives the first.
+func Ports(t testing.TB) int {
+	t.Helper()
+	for block := firstBlock; block <= lastBlock; block += blockSize {
+		if lock, err := net.Listen("tcp", loopback(block)); err == nil {
+			if allFree(block+1, block+blockSize) {
+				t.Cleanup(func() { lock.Close() })
+				return block + 1
+			}
+			lock.Close()
+		}
+	}
+	require.FailNow(t, "no block of ports is free")
+	return 0
+}
+
+func allFree(from, to int) bool {
+	for port := from; port < to; port++ {
+		l, err := net.Listen("tcp", loopback(port))
+		if err != nil {
+			return false
+		}
+		l.Close()
+	}
+	return true
+}
+
+func loopback(port int) string { return "127.0.0.1:" + strconv.Itoa(port) }

@@ -1,0 +1,109 @@
+//go:build linux
+
+package rig
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// The promised times.
+const (
+	ColdLimit = 3 * time.Second // for a cold start, and for a refusal
+	WarmLimit = time.Second
+)
+
+var client = &http.Client{Timeout: Patience, Transport: &http.Transport{MaxIdleConnsPerHost: 64}}
+
+// Reply is the outcome of one request.
+type Reply struct {
+	URL    string
+	Status int
+	Header http.Header
+	Body   []byte
+	Took   time.Duration
+	Err    error // the request failed, or the body was cut short
+}
+
+// Get fetches a URL. It is safe on any goroutine.
+func Get(ctx context.Context, url string) (r Reply) {
+	r.URL = url
+	defer func(began time.Time) { r.Took = time.Since(began) }(time.Now())
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		r.Err = err
+		return r
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		r.Err = err
+		return r
+	}
+	defer response.Body.Close()
+	r.Status, r.Header = response.StatusCode, response.Header
+	r.Body, r.Err = io.ReadAll(response.Body)
+	return r
+}
+
+// Get fetches a path from the node.
+func (n *Node) Get(path string) Reply { return Get(context.Background(), n.URL+path) }
+
+// Path is where a segment is served.
+func Path(key media.Key) string { return "/titles/" + key.String() + ".m4s" }
+
+// Segment fetches a segment from the node.
+func (n *Node) Segment(key media.Key) Reply { return n.Get(Path(key)) }
+
+// Begin fetches a path in the background.
+func (n *Node) Begin(path string) <-chan Reply {
+	reply := make(chan Reply, 1)
+	go func() { reply <- n.Get(path) }()
+	return reply
+}
+
+// Record asks the node what the ledger says of a segment.
+func (n *Node) Record(key media.Key) api.Segment {
+	n.cluster.t.Helper()
+	patient := *n.API
+	patient.Patience = Patience
+	record, err := patient.Segment(context.Background(), string(key.Title), key.Rendition.String(), int(key.Index))
+	require.NoError(n.cluster.t, err)
+	return record
+}
+
+// Whole requires a whole segment that matches its ETag, and gives its SHA-256 in hex.
+func (r Reply) Whole(t testing.TB) string {
+	t.Helper()
+	require.NoError(t, r.Err, r.URL)
+	require.Equal(t, http.StatusOK, r.Status, "%s after %v: %.200s", r.URL, r.Took, r.Body)
+	digest := media.Sum(r.Body).String()
+	require.Equal(t, fmt.Sprintf("%q", digest), r.Header.Get("ETag"), r.URL)
+	require.Equal(t, strconv.Itoa(len(r.Body)), r.Header.Get("Content-Length"), r.URL)
+	return digest
+}
+
+// Within requires that the request took no longer than limit.
+func (r Reply) Within(t testing.TB, limit time.Duration) Reply {
+	t.Helper()
+	require.LessOrEqual(t, r.Took, limit, "%s answered %d late: %s", r.URL, r.Status, r.Header.Get("Server-Timing"))
+	return r
+}
+
+// Refused requires a prompt 503 with a retry hint.
+func (r Reply) Refused(t testing.TB) {
+	t.Helper()
+	require.NoError(t, r.Err, r.URL)
+	require.Equal(t, http.StatusServiceUnavailable, r.Status, r.URL)
+	require.NotEmpty(t, r.Header.Get("Retry-After"), r.URL)
+	r.Within(t, ColdLimit)
+}
