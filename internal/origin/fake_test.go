@@ -74,7 +74,7 @@ func segment(index uint32) media.Key {
 	return media.Key{Title: "film", Rendition: media.R720, Index: index}
 }
 
-func bodyOf(key media.Key) []byte { return bytes.Repeat([]byte(key.String()), 100) }
+func bodyOf(key media.Key) []byte { return bytes.Repeat([]byte(key.String()), 1000) }
 
 func (w *world) addTitle(id media.TitleID) {
 	w.titles[id] = &media.Title{ID: id, Plan: media.StandInPlan(90*time.Minute, media.StandIn{})}

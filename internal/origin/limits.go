@@ -15,6 +15,8 @@ type Limits struct {
 	ColdPerTitle int
 	// ColdPerAddress is the same over all titles.
 	ColdPerAddress int
+	// ReplyBytes is how much memory the segments that are being sent can hold.
+	ReplyBytes int64
 	// TrustedProxies are believed when they name a viewer in X-Forwarded-For.
 	TrustedProxies []netip.Prefix
 }
@@ -23,11 +25,13 @@ type Limits struct {
 const (
 	DefaultColdPerTitle   = 32
 	DefaultColdPerAddress = 1024
+	DefaultReplyBytes     = 512 << 20
 )
 
 func (l Limits) orDefaults() Limits {
 	l.ColdPerTitle = cmp.Or(l.ColdPerTitle, DefaultColdPerTitle)
 	l.ColdPerAddress = cmp.Or(l.ColdPerAddress, DefaultColdPerAddress)
+	l.ReplyBytes = cmp.Or(l.ReplyBytes, DefaultReplyBytes)
 	return l
 }
 

@@ -83,6 +83,7 @@ type Origin struct {
 	cfg       Config
 	playlists *playlists
 	allowance *allowance
+	outbox    outbox
 	metrics   *metrics
 }
 
@@ -93,6 +94,7 @@ func New(cfg Config) *Origin {
 		cfg:       cfg,
 		playlists: newPlaylists(),
 		allowance: newAllowance(cfg.Limits),
+		outbox:    outbox{newQuota[struct{}, media.Digest](cfg.Limits.ReplyBytes)},
 		metrics:   newMetrics(cfg.Metrics),
 	}
 }

@@ -50,10 +50,11 @@ func (x *exchange) serveSegment(key media.Key) error {
 	if err := d.awaitSaved(ctx); err != nil {
 		return err
 	}
-	body, err := d.fetch(ctx)
+	body, release, err := d.fetch(ctx)
 	if err != nil {
 		return err
 	}
+	defer release()
 
 	total := time.Since(x.arrived)
 	x.metrics.delivered(d.warm, d.starts, total)
@@ -61,6 +62,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 		x.cfg.OnStart(d.warm, total)
 	}
 	d.describe(x.w.Header(), total)
+	defer x.outbox.watch(x.w)()
 	x.send(file{videoType, immutable, d.record.Digest, body})
 	return nil
 }
@@ -79,22 +81,30 @@ func (d *delivery) awaitSaved(ctx context.Context) (err error) {
 	return err
 }
 
-// fetch gets the recorded bytes: from a holder, or failing that from a fresh encode.
-func (d *delivery) fetch(ctx context.Context) ([]byte, error) {
+// fetch gets the recorded bytes: from a holder, or failing that from a fresh encode. They take
+// up room in the outbox until release is called.
+func (d *delivery) fetch(ctx context.Context) (body []byte, release func(), err error) {
 	var tried []ledger.Record
 	for pause := time.Duration(0); ; {
 		began := time.Now()
-		body, err := d.cfg.Copies.Fetch(ctx, d.key, d.record)
+		if release, err = d.outbox.reserve(ctx, d.record); err != nil {
+			return nil, nil, err
+		}
+		body, err = d.cfg.Copies.Fetch(ctx, d.key, d.record)
 		d.fetching += time.Since(began)
+		if err == nil {
+			return body, release, nil
+		}
+		release()
 		if !errors.Is(err, copies.ErrUnreachable) {
-			return body, err
+			return nil, nil, err
 		}
 		tried = append(tried, d.record)
 
 		// Repair may have moved the copies since the record was read.
 		latest, found, err := d.cfg.Ledger.Record(d.key)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if found && !slices.ContainsFunc(tried, func(r ledger.Record) bool { return slices.Equal(r.Holders, latest.Holders) }) {
 			d.record = latest
@@ -105,10 +115,10 @@ func (d *delivery) fetch(ctx context.Context) ([]byte, error) {
 		case <-time.After(pause):
 			pause = rebuildPause
 		case <-ctx.Done():
-			return nil, ctx.Err()
+			return nil, nil, ctx.Err()
 		}
 		if _, err := d.order(ctx, d.cfg.Demand.Rebuild); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 }

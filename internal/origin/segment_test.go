@@ -43,7 +43,7 @@ func TestRangesAndConditions(t *testing.T) {
 	body, whole := bodyOf(segment(3)), w.get(third)
 	etag := whole.Header().Get("ETag")
 
-	for bytes, want := range map[string][]byte{"0-": body, "5-9": body[5:10], "-4": body[len(body)-4:], "1090-5000": body[1090:]} {
+	for bytes, want := range map[string][]byte{"0-": body, "5-9": body[5:10], "-4": body[len(body)-4:], "1090-50000": body[1090:]} {
 		reply := w.get(third, "Range", "bytes="+bytes, "If-Range", etag)
 		require.Equal(t, http.StatusPartialContent, reply.Code)
 		require.Equal(t, want, reply.Body.Bytes())

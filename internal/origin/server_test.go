@@ -114,3 +114,25 @@ func TestFullServerClosesIdleConnectionsAndNoBusyOne(t *testing.T) {
 		require.Equal(t, http.StatusOK, statusOn(t, busy))
 	})
 }
+
+func TestSlowReaderIsCutOffOnlyWhenItsMemoryIsNeeded(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.save(segment(3), 1)
+		w.save(segment(4), 1)
+		p := serveOnPipes(t, w, 0)
+
+		patient := p.dial(getText(third, ""))
+		time.Sleep(10 * time.Second)
+		require.Equal(t, http.StatusOK, statusOn(t, patient))
+
+		slow := p.dial(getText(third, ""))
+		synctest.Wait()
+		began := time.Now()
+		require.Equal(t, http.StatusOK, statusOn(t, p.dial(getText(third, ""))))
+		require.Zero(t, time.Since(began), "the same segment needs no more room")
+		require.Equal(t, http.StatusOK, statusOn(t, p.dial(getText(ofFilm(4), ""))))
+		require.Equal(t, 4*time.Second, time.Since(began))
+		_, err := slow.Read(make([]byte, 1))
+		require.ErrorIs(t, err, io.EOF)
+	}, func(c *Config) { c.Limits.ReplyBytes = int64(len(bodyOf(segment(3)))) })
+}
