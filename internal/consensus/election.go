@@ -1,0 +1,277 @@
+package consensus
+
+import (
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/wick-cluster/wick/internal/consensus/wal"
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+// Random timeouts don't elect a leader among hundreds of nodes: candidates collide, and with a
+// bare majority alive only the longest log can win. So nodes stand in a line that all can compute
+// (roster.turn), one turnGap apart. Whoever hears a candidate waits for it, and counts its own
+// turn from that candidate's; one that can't win therefore goes to the back. A candidate that is
+// refused for a short log hands its turn to the refuser with the longest.
+
+// election is a replica's view of who leads, and of when it should stand itself.
+type election struct {
+	heardAt  time.Time // from the leader
+	giveUpAt time.Time // on the leader
+	lostAt   time.Time // when the last leader was given up
+	standAt  time.Time
+	greetAt  time.Time
+}
+
+// campaign is one attempt to be elected: pre-votes first, and then votes.
+type campaign struct {
+	request  *message
+	answered map[member.ID]bool
+	granted  int
+	endsAt   time.Time
+	resendAt time.Time
+
+	better    member.ID // the refuser with the longest log
+	betterLog wal.Position
+	handOffAt time.Time
+}
+
+const (
+	// heirs is how many nodes at the front of the line keep connections to all the others, so
+	// that a campaign does not begin with a TLS handshake for every voter.
+	heirs    = 4
+	greeting = 10 * time.Second
+)
+
+// patience is how long one candidate is left alone.
+func (r *replica) patience() time.Duration {
+	return 250*time.Millisecond + time.Duration(len(r.roster().Members))*500*time.Microsecond
+}
+
+// queueBehind lines the node up after the candidate that has the given turn.
+func (r *replica) queueBehind(turn int) {
+	n := len(r.roster().Members)
+	ahead := (r.turn() + n - 1 - turn%n) % n
+	r.standAt = r.now.Add(r.patience() + time.Duration(ahead)*turnGap)
+}
+
+func (r *replica) turn() int { return r.roster().turn(r.state.Term, r.self) }
+
+// expect lets the given node stand, or go on leading, before any other stands.
+func (r *replica) expect(first member.ID) {
+	r.lostAt = r.now
+	r.queueBehind(r.roster().turn(r.state.Term, first))
+	if first == r.self {
+		r.standAt = r.now
+	}
+	r.giveUpAt = r.now.Add(silence)
+}
+
+// follow notes a message from the leader of the current term.
+func (r *replica) follow(leader member.ID, extra time.Duration) {
+	r.campaign, r.heardAt, r.giveUpAt = nil, r.now.Add(extra), r.now.Add(silence+extra)
+	r.setLeader(leader, r.state.Term)
+}
+
+func (r *replica) loseLeader() {
+	if id, _ := r.Leader(); id != member.None {
+		r.setLeader(member.None, 0)
+		r.lostAt = r.now
+	}
+	r.heardAt = time.Time{}
+	r.queueBehind(-1 + len(r.roster().Members))
+}
+
+// loyal reports whether the node has a leader that it should not help to depose.
+func (r *replica) loyal() bool { return r.leading != nil || r.now.Sub(r.heardAt) < loyalty }
+
+// overslept is called when the node itself was paused or starved. Its peers may have been too,
+// and what they sent may still be on its way in, so their silence means nothing yet.
+func (r *replica) overslept() {
+	r.giveUpAt = latest(r.giveUpAt, r.now.Add(2*heartbeat))
+	if r.leading != nil {
+		r.leading.excuse(r.now.Add(2 * heartbeat))
+	}
+}
+
+func (r *replica) actInElection() time.Time {
+	if r.leading != nil {
+		return r.now.Add(time.Hour)
+	}
+	if id, _ := r.Leader(); id != member.None {
+		if r.now.Before(r.giveUpAt) {
+			r.greet()
+			return r.giveUpAt
+		}
+		r.log.Info("the leader is silent", "leader", id, "epoch", r.state.Term)
+		r.loseLeader()
+		r.standAt = r.now.Add(time.Duration(r.turn()) * turnGap)
+	}
+	if r.campaign == nil && !r.now.Before(r.standAt) {
+		r.stand(r.turn())
+	}
+	c := r.campaign
+	switch {
+	case c == nil:
+		return r.standAt
+	case c.better != member.None && !r.now.Before(c.handOffAt):
+		r.send(c.better, &message{Kind: kindHandOff, Term: r.state.Term, Turn: c.request.Turn})
+		fallthrough
+	case !r.now.Before(c.endsAt):
+		r.campaign = nil
+		r.queueBehind(c.request.Turn)
+		return r.standAt
+	case !r.now.Before(c.resendAt):
+		r.canvass()
+	}
+	if c.better != member.None {
+		return c.handOffAt
+	}
+	return earliest(c.endsAt, c.resendAt)
+}
+
+func (r *replica) greet() {
+	if r.now.Before(r.greetAt) {
+		return
+	}
+	r.greetAt = r.now.Add(greeting)
+	// A new leader's first moments are busy enough.
+	if r.now.Sub(r.lostAt) < 2*time.Second {
+		r.greetAt = r.lostAt.Add(2 * time.Second)
+	} else if r.turn() < heirs {
+		r.broadcast(&message{Kind: kindHello}, nil)
+	}
+}
+
+// fit reports whether the node would make a good leader. After a while any leader is better than none.
+func (r *replica) fit() bool {
+	stuck := max(r.writes.busyFor(), r.tasks.busyFor()) > stall/2
+	return r.roster().votes(r.self) && !r.tail.last().Before(r.floor) && (!stuck || r.now.Sub(r.lostAt) > 3*stall)
+}
+
+func (r *replica) stand(turn int) {
+	r.queueBehind(turn)
+	if !r.fit() {
+		return
+	}
+	r.metrics.campaigns.Inc()
+	_ = r.raft.Campaign() // it fails for no reason that applies here
+	r.settle()
+	r.open(&message{Kind: kindPreVote, Term: r.state.Term + 1, At: r.tail.last(), Turn: turn}, r.patience())
+	r.count(r.self)
+}
+
+func (r *replica) open(request *message, life time.Duration) {
+	r.campaign = &campaign{request: request, answered: map[member.ID]bool{}, endsAt: r.now.Add(life)}
+	r.canvass()
+}
+
+// canvass asks the voters that have not answered.
+func (r *replica) canvass() {
+	c, roster := r.campaign, r.roster()
+	c.resendAt = r.now.Add(heartbeat)
+	r.broadcast(c.request, func(id member.ID) bool { return !c.answered[id] && roster.votes(id) })
+}
+
+func (r *replica) onCandidate(from member.ID, m *message) {
+	if !r.roster().has(from) {
+		r.onWho(from, &message{}) // it may not know that it was removed
+	}
+	if r.loyal() {
+		return
+	}
+	kind, answerKind := pb.MsgPreVote, kindPreVoted
+	if m.Kind == kindVote {
+		kind, answerKind = pb.MsgVote, kindVoted
+	}
+	if id, _ := r.Leader(); id != member.None {
+		r.loseLeader()
+	}
+	_ = r.raft.ForgetLeader() // as for Campaign
+	ballot := &message{Kind: answerKind, Term: r.state.Term, Reject: true}
+	if !m.At.Before(r.floor) {
+		answer := r.step(&pb.Message{Type: &kind, From: new(uint64(from)), Term: &m.Term, Index: &m.At.Index, LogTerm: &m.At.Term})
+		if answer != nil {
+			ballot.Term, ballot.Reject = answer.GetTerm(), answer.GetReject()
+		}
+	}
+	ballot.At = r.tail.last()
+	r.reply(from, ballot)
+
+	// Of two nodes that ask for pre-votes at once, the one that should win goes on.
+	if c := r.campaign; c != nil && c.request.Kind == kindPreVote && !ballot.Reject &&
+		(c.request.At != m.At || m.Turn < c.request.Turn || m.Turn == c.request.Turn && from < r.self) {
+		r.campaign = nil
+	}
+	r.queueBehind(m.Turn)
+}
+
+func (r *replica) onBallot(from member.ID, m *message) {
+	if m.Reject {
+		r.raiseTerm(m.Term)
+	}
+	c := r.campaign
+	if c == nil || m.Kind != c.request.Kind+1 || c.answered[from] || !r.roster().votes(from) {
+		return
+	}
+	switch {
+	case !m.Reject && m.Term == c.request.Term:
+		r.count(from)
+	case m.Reject && c.request.At.Before(m.At):
+		c.answered[from] = true
+		if c.request.Kind == kindPreVote && c.betterLog.Before(m.At) {
+			if c.better == member.None {
+				c.handOffAt = r.now.Add(turnGap)
+			}
+			c.better, c.betterLog = from, m.At
+		}
+	case m.Reject && m.Term == c.request.Term:
+		c.answered[from] = true
+		// It voted for another. The term may be split, and then holding on only delays the next.
+		c.endsAt = earliest(c.endsAt, r.now.Add(r.patience()))
+	}
+}
+
+// count adds a voter's grant to the campaign.
+func (r *replica) count(from member.ID) {
+	c := r.campaign
+	c.answered[from] = true
+	c.granted++
+	// The clock is read afresh: the process may have been paused since r.now.
+	if c.granted < r.roster().majority() || !c.answered[r.self] || time.Now().After(c.endsAt) {
+		return
+	}
+	term := c.request.Term
+	if c.request.Kind == kindVote {
+		r.campaign = nil
+		r.fromQuorum(pb.MsgVoteResp, term, 0)
+		r.lead()
+		return
+	}
+	r.fromQuorum(pb.MsgPreVoteResp, term, 0)
+	r.open(&message{Kind: kindVote, Term: term, At: r.tail.last(), Turn: r.turn()}, campaignLife)
+	c = r.campaign
+	r.write(write{then: func() {
+		r.call(0, func(now *replica) {
+			if now == r && r.campaign == c {
+				r.count(r.self)
+			}
+		})
+	}})
+}
+
+func (r *replica) onHandOff(m *message) {
+	if r.campaign == nil && !r.loyal() {
+		r.raiseTerm(m.Term)
+		r.loseLeader()
+		r.stand(m.Turn)
+	}
+}
+
+func (r *replica) onResign(m *message) {
+	if m.Term == r.state.Term && r.leading == nil {
+		r.loseLeader()
+		r.expect(m.Node)
+	}
+}
