@@ -6,6 +6,7 @@ import (
 	"os"
 	"strings"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 )
 
@@ -22,4 +23,38 @@ func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
+}
+
+// onOff is a flag whose values are "on" and "off".
+type onOff bool
+
+func (*onOff) Type() string { return "on|off" }
+
+func (v *onOff) String() string {
+	if *v {
+		return "on"
+	}
+	return "off"
+}
+
+func (v *onOff) Set(text string) error {
+	if text != "on" && text != "off" {
+		return errors.New("use on or off")
+	}
+	*v = text == "on"
+	return nil
+}
+
+// ifGiven is a flag's value, or nil if the flag was left out.
+func ifGiven[T any](flags *pflag.FlagSet, name string, value T) *T {
+	if !flags.Changed(name) {
+		return nil
+	}
+	return &value
+}
+
+func requireFlags(cmd *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(cmd.MarkFlagRequired(name)) // fails only for a flag that does not exist
+	}
 }

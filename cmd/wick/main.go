@@ -41,7 +41,10 @@ from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on.`,
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand()
+	root.AddCommand(
+		upCommand(), initCommand(), nodeCommand(), encodeChildCommand(),
+		catalogCommand(), warmCommand(), statusCommand(),
+	)
 	return root
 }
 
@@ -53,4 +56,14 @@ func buildVersion() string {
 		return info.Main.Version
 	}
 	return "(devel)"
+}
+
+// group is a command that only holds others. Cobra would answer a mistyped one with help and exit status 0.
+func group(name, short string, commands ...*cobra.Command) *cobra.Command {
+	cmd := &cobra.Command{
+		Use: name, Short: short, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return cmd.Help() },
+	}
+	cmd.AddCommand(commands...)
+	return cmd
 }

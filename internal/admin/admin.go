@@ -128,22 +128,21 @@ func (h *Handler) current(ctx context.Context) error {
 }
 
 // commit changes the ledger, and waits until this node shows the change.
-func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+func (h *Handler) commit(ctx context.Context, cmd ledger.Command) error {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	result, err := h.Commit.Commit(ctx, cmd)
 	if err != nil {
-		return nil, refusal(http.StatusServiceUnavailable, "the change may or may not have been made, and is safe to repeat: %v", err)
+		return refusal(http.StatusServiceUnavailable, "the change may or may not have been made, and is safe to repeat: %v", err)
 	}
 	if result.Refused != "" {
-		return nil, refusal(http.StatusConflict, "%s", result.Refused)
+		return refusal(http.StatusConflict, "%s", result.Refused)
 	}
 	_ = h.current(ctx) // the change is durable either way
-	return result, nil
+	return nil
 }
 
 // set changes settings.
 func (h *Handler) set(ctx context.Context, settings ...ledger.Setting) error {
-	_, err := h.commit(ctx, ledger.Command{Settings: settings})
-	return err
+	return h.commit(ctx, ledger.Command{Settings: settings})
 }

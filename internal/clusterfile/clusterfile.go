@@ -154,7 +154,7 @@ func ParseMember(m api.Member) (member.Member, error) {
 		return member.Member{}, fmt.Errorf("%s: ids end at %s", id, maxID)
 	}
 	if !plainName(m.Host) {
-		return member.Member{}, fmt.Errorf("%s: host %q must be letters, digits and . - _ :", id, m.Host)
+		return member.Member{}, fmt.Errorf("%s: host %q must be letters, digits, dots, colons, dashes and underscores", id, m.Host)
 	}
 	if !validAddress(m.PeerAddr) {
 		return member.Member{}, fmt.Errorf("%s: peer address %q is not a host and a port", id, m.PeerAddr)

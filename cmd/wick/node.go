@@ -1,0 +1,159 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"os"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/wick-cluster/wick/internal/clusterfile"
+	"github.com/wick-cluster/wick/internal/encode/standin"
+	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/node"
+)
+
+const (
+	maxSlots     = 1024
+	childCommand = "encode-child"
+	publicUsage  = "serve media to anyone, without signed URLs, even beyond loopback"
+)
+
+// nodeFlags are the flags of "wick node" that "wick up" takes too, and passes on.
+type nodeFlags struct {
+	set *pflag.FlagSet
+
+	prewarm             onOff
+	public              bool
+	bind                string
+	ffmpeg              []string
+	logLevel, logFormat string
+}
+
+func (f *nodeFlags) add(to *pflag.FlagSet) {
+	f.set, f.prewarm = pflag.NewFlagSet("node", pflag.ContinueOnError), true
+	f.set.Var(&f.prewarm, "prewarm", "encode popular titles in the background")
+	f.set.BoolVar(&f.public, "public", false, publicUsage)
+	f.set.StringVar(&f.bind, "bind", "", "`IP` address to listen on (default the node's own in the cluster file; for a name, every interface)")
+	f.set.StringArrayVar(&f.ffmpeg, "ffmpeg", nil, "ffmpeg `PROGRAM`; repeat it to keep older builds for older titles (default the one on PATH)")
+	f.set.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	f.set.StringVar(&f.logFormat, "log-format", "json", "json or text")
+	to.AddFlagSet(f.set)
+}
+
+// argv spells out the flags that were given.
+func (f *nodeFlags) argv() (args []string) {
+	f.set.VisitAll(func(flag *pflag.Flag) {
+		values := []string{flag.Value.String()}
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			values = list.GetSlice()
+		}
+		for _, value := range values {
+			if flag.Changed {
+				args = append(args, "--"+flag.Name+"="+value)
+			}
+		}
+	})
+	return args
+}
+
+func (f *nodeFlags) logger(out io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(f.logLevel)) != nil {
+		return nil, fmt.Errorf("--log-level %q: use debug, info, warn or error", f.logLevel)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); strings.ToLower(f.logFormat) {
+	case "json":
+		return slog.New(slog.NewJSONHandler(out, options)), nil
+	case "text":
+		return slog.New(slog.NewTextHandler(out, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format %q: use json or text", f.logFormat)
+}
+
+func nodeCommand() *cobra.Command {
+	var (
+		cfg                     node.Config
+		shared                  nodeFlags
+		clusterPath, id, listen string
+	)
+	cmd := &cobra.Command{
+		Use:   "node",
+		Short: "Run one node",
+		Long: `Run one member of a cluster that has been founded. The same command works on the node's own
+folder, on an older copy of it, and on an empty one: the node catches up before it votes.`,
+		Example: "  wick node --cluster wick.cluster --id n7 --data /var/lib/wick/n7",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&clusterPath, "cluster", "", "cluster `FILE`")
+	flags.StringVar(&id, "id", "", "this node's `ID` in the cluster file, such as n7")
+	flags.StringVar(&cfg.Dir, "data", "", "this node's folder, `DIR`")
+	flags.IntVar(&cfg.Slots, "slots", 0, "encodes to run at once (default one a core)")
+	flags.IntVar(&cfg.Procs, "procs", 0, "cores for the node's own work, encodes aside, unless it is the coordinator (default all)")
+	flags.StringVar(&listen, "listen", "", "`HOST:PORT` for viewers and operators, in place of the cluster file's and --bind")
+	flags.StringVar(&cfg.PeerListen, "peer-listen", "", "`HOST:PORT` for other nodes, in place of the cluster file's and --bind")
+	shared.add(flags)
+	requireFlags(cmd, "cluster", "id", "data")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if !flags.Changed("slots") {
+			cfg.Slots = min(runtime.GOMAXPROCS(0), maxSlots)
+		}
+		if err := checkSlots(cfg.Slots); err != nil {
+			return err
+		}
+		if cfg.Procs < 0 {
+			return fmt.Errorf("--procs is %d, and can't be negative", cfg.Procs)
+		}
+		if cfg.Log, err = shared.logger(cmd.ErrOrStderr()); err != nil {
+			return err
+		}
+		if cfg.Self, err = member.ParseID(id); err != nil {
+			return err
+		}
+		if cfg.Cluster, err = clusterfile.Load(clusterPath); err != nil {
+			return err
+		}
+		self, ok := cfg.Cluster.Member(cfg.Self)
+		if !ok {
+			return fmt.Errorf("%s lists no node %s", clusterPath, cfg.Self)
+		}
+		executable, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		listen = cmp.Or(listen, clusterfile.ListenAddress(strings.TrimPrefix(self.URL, "http://"), shared.bind))
+		if cfg.Listener, err = net.Listen("tcp", listen); err != nil {
+			return err
+		}
+		cfg.PeerListen = cmp.Or(cfg.PeerListen, clusterfile.ListenAddress(self.PeerAddr, shared.bind))
+		cfg.Public = shared.public || cfg.Cluster.Public || cfg.Listener.Addr().(*net.TCPAddr).IP.IsLoopback()
+		cfg.Prewarm, cfg.FFmpeg = bool(shared.prewarm), shared.ffmpeg
+		cfg.StandInChild = []string{executable, childCommand}
+		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
+		return node.Run(cmd.Context(), cfg)
+	}
+	return cmd
+}
+
+func checkSlots(slots int) error {
+	if slots < 1 || slots > maxSlots {
+		return fmt.Errorf("--slots is %d, and must be from 1 to %d", slots, maxSlots)
+	}
+	return nil
+}
+
+// encodeChildCommand is the process in which a node runs the stand-in encoder.
+func encodeChildCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: childCommand, Hidden: true, Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return standin.Child(cmd.InOrStdin(), cmd.OutOrStdout()) },
+	}
+}

@@ -1,0 +1,55 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"golang.org/x/term"
+)
+
+const (
+	barWidth = 30
+	// lineEvery spaces out progress where it can't be redrawn in place.
+	lineEvery = 2 * time.Second
+)
+
+// progress is a bar on a terminal, and a line now and then anywhere else.
+type progress struct {
+	out      io.Writer
+	unit     string
+	terminal bool
+	open     bool // the bar's line has not been ended
+	lastLine time.Time
+}
+
+func newProgress(out io.Writer, unit string) *progress {
+	f, ok := out.(*os.File)
+	return &progress{out: out, unit: unit, terminal: ok && term.IsTerminal(int(f.Fd()))}
+}
+
+func (p *progress) show(done, total int) {
+	text := fmt.Sprintf("%d of %d %s", done, total, p.unit)
+	if !p.terminal {
+		if done == total || time.Since(p.lastLine) >= lineEvery {
+			p.lastLine = time.Now()
+			fmt.Fprintln(p.out, text)
+		}
+		return
+	}
+	filled := min(barWidth, max(0, barWidth*done/max(1, total)))
+	fmt.Fprintf(p.out, "\r[%-*s] %s\x1b[K", barWidth, strings.Repeat("#", filled), text)
+	p.open = true
+	if done == total {
+		p.end()
+	}
+}
+
+func (p *progress) end() {
+	if p.open {
+		fmt.Fprintln(p.out)
+		p.open = false
+	}
+}

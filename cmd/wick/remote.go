@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/clusterfile"
+)
+
+const (
+	defaultServer = "http://127.0.0.1:8400"
+	// patience is how long a command waits out an election or a lost majority.
+	patience = 20 * time.Second
+	// probeTimeout is how long a node gets for an answer that needs no other node.
+	probeTimeout = 5 * time.Second
+)
+
+// remote holds the flags of every command that calls a running cluster.
+type remote struct{ server, token, clusterFile string }
+
+// remoteCommand adds those flags to cmd, and has it run with a client.
+func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []string, client *api.Client) error) *cobra.Command {
+	r := &remote{}
+	cmd.Flags().StringVar(&r.server, "server", "", "`URL` of any node (default "+defaultServer+", or a member of --cluster)")
+	cmd.Flags().StringVar(&r.token, "token", "", "admin token; prefer WICK_TOKEN, which other users can't see")
+	cmd.Flags().StringVar(&r.clusterFile, "cluster", "", "cluster `FILE`, in place of --server and --token")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		client, err := r.connect(cmd.Context())
+		if err == nil {
+			err = run(cmd, args, client)
+		}
+		if api.HasStatus(err, http.StatusUnauthorized) {
+			return fmt.Errorf(`%w: set WICK_TOKEN to the "token" of cluster.json, or give --cluster`, err)
+		}
+		return err
+	}
+	return cmd
+}
+
+func (r *remote) connect(ctx context.Context) (*api.Client, error) {
+	server, token := r.server, r.token
+	if server != "" {
+		if !strings.Contains(server, "://") {
+			server = "http://" + server
+		}
+		if u, err := url.Parse(server); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
+			return nil, fmt.Errorf("--server %q is not a URL such as %s", r.server, defaultServer)
+		}
+	}
+	if r.clusterFile != "" {
+		file, err := clusterfile.Load(r.clusterFile)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+		defer cancel()
+		if server == "" {
+			if server = clusterfile.FindReady(ctx, file.Members); server == "" {
+				return nil, errors.New("no node of " + r.clusterFile + " is ready")
+			}
+		}
+		if token == "" {
+			if token, err = file.CurrentToken(ctx, server); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if server == "" {
+		server = defaultServer
+	}
+	client := api.New(server, token)
+	client.Patience = patience
+	return client, nil
+}

@@ -1,0 +1,234 @@
+package main
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strings"
+	"text/tabwriter"
+	"unicode"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+)
+
+const (
+	// maxRows is the longest table or list that status prints unasked.
+	maxRows = 16
+	// maxNames is the longest list of names within a line.
+	maxNames = 8
+)
+
+func statusCommand() *cobra.Command {
+	var asJSON, everyNode bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster",
+		Long: `Show the cluster: its coordinator, load and storage, then anything that needs attention.
+A large cluster is shown by host.`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	cmd.Flags().BoolVar(&everyNode, "all", false, "list every node and problem, however many")
+	return remoteCommand(cmd, func(cmd *cobra.Command, _ []string, client *api.Client) error {
+		cluster, err := client.Cluster(cmd.Context())
+		if err != nil {
+			return err
+		}
+		if asJSON {
+			return printStatusJSON(cmd.OutOrStdout(), cluster)
+		}
+		printSummary(cmd.OutOrStdout(), cluster)
+		printProblems(cmd.OutOrStdout(), cluster, everyNode)
+		printTable(cmd.OutOrStdout(), cluster, everyNode)
+		return nil
+	})
+}
+
+// printStatusJSON gives every field of /api/v1/status its meaning there, so "nodes" is a count.
+func printStatusJSON(out io.Writer, c api.Cluster) error {
+	encoder := json.NewEncoder(out)
+	encoder.SetIndent("", "  ")
+	return encoder.Encode(struct {
+		api.Cluster
+		Nodes   int        `json:"nodes"`
+		Members []api.Node `json:"members"`
+	}{c, len(c.Nodes), c.Nodes})
+}
+
+// load is the sum over some nodes.
+type load struct {
+	nodes, up, slots int
+	busy             api.ByClass
+	copies           uint64
+}
+
+func sum(nodes []api.Node) (l load) {
+	for _, n := range nodes {
+		l.nodes++
+		l.copies += n.Copies
+		if n.Up {
+			l.up++
+			l.slots += n.Slots
+			l.busy.Playback += n.Busy.Playback
+			l.busy.Lookahead += n.Busy.Lookahead
+			l.busy.Prewarm += n.Busy.Prewarm
+		}
+	}
+	return l
+}
+
+func printSummary(out io.Writer, c api.Cluster) {
+	all := sum(c.Nodes)
+	line := func(label, format string, args ...any) {
+		fmt.Fprintf(out, "%-13s%s\n", label, fmt.Sprintf(format, args...))
+	}
+	line("Coordinator", "%s, epoch %d (as %s knows it)", cmp.Or(c.Coordinator, "none"), c.Epoch, c.Node)
+	if c.Partial == "" {
+		line("Nodes", "%d of %d up, on %s", c.NodesUp, len(c.Nodes), count(len(groupBy(c.Nodes, hostOf)), "host"))
+		line("Slots", "%d, running %s", all.slots, describeClasses(all.busy))
+		line("Queued", "%s; %s out", describeClasses(c.Queued), count(c.Leases, "lease"))
+		line("Viewers", "claim %.0f%% of the slots", 100*c.Claimed)
+	} else {
+		line("Nodes", "%d, in unknown state", len(c.Nodes))
+	}
+	line("Catalogue", "%s, %s saved", count(c.Titles, "title"), count(int(c.SavedSegments), "segment"))
+	if len(c.Warming) > 0 {
+		line("Warming", "%s", names(c.Warming, false))
+	}
+	if c.Profile != (api.Profile{Burn: 1, BytesScale: 1}) {
+		line("Emulated", "burn %v, bytes-scale %v", c.Profile.Burn, c.Profile.BytesScale)
+	}
+}
+
+func describeClasses(n api.ByClass) string {
+	return fmt.Sprintf("%d playback, %d lookahead, %d prewarm", n.Playback, n.Lookahead, n.Prewarm)
+}
+
+func printProblems(out io.Writer, c api.Cluster, all bool) {
+	var problems []string
+	note := func(applies bool, format string, args ...any) {
+		if applies {
+			problems = append(problems, printable(fmt.Sprintf(format, args...)))
+		}
+	}
+	note(c.Coordinator == "", "No coordinator: saved segments are served, and cold ones refused.")
+	note(c.Coordinator != "" && c.Partial != "", "The coordinator did not answer: %s", c.Partial)
+	note(c.DoorClosed, "Every slot is claimed: new viewers of cold titles are refused.")
+	note(c.UnderReplicated > 0, "Short of a copy: %s.", count(c.UnderReplicated, "segment"))
+	note(c.PrewarmPaused, "Prewarm is paused.")
+	for _, alike := range groupBy(c.Nodes, troubleOf) {
+		ids := make([]string, len(alike))
+		for i, n := range alike {
+			ids[i] = n.ID
+		}
+		note(troubleOf(alike[0]) != "" && c.Partial == "", "%s: %s", names(ids, all), troubleOf(alike[0]))
+	}
+	for _, f := range c.Failures {
+		note(true, "Segment %s fails: %s", f.Segment, f.Reason)
+	}
+	if len(problems) == 0 {
+		fmt.Fprintln(out, "\nNothing needs attention.")
+		return
+	}
+	if !all && len(problems) > maxRows {
+		problems = append(problems[:maxRows], fmt.Sprintf("and %d more (see --all)", len(problems)-maxRows))
+	}
+	fmt.Fprintf(out, "\nAttention:\n  %s\n", strings.Join(problems, "\n  "))
+}
+
+func troubleOf(n api.Node) string {
+	switch {
+	case !n.Up:
+		return "down"
+	case n.Fault != "":
+		return "takes no work: " + n.Fault
+	case n.Draining:
+		return "draining"
+	case n.DiskTight:
+		return "disk too full for prewarm"
+	}
+	return n.Notice
+}
+
+func printTable(out io.Writer, c api.Cluster, everyNode bool) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	const columns = "SLOTS\tPLAYBACK\tLOOKAHEAD\tPREWARM\tCOPIES"
+	cells := func(l load) string {
+		return fmt.Sprintf("%d\t%d\t%d\t%d\t%d", l.slots, l.busy.Playback, l.busy.Lookahead, l.busy.Prewarm, l.copies)
+	}
+	switch hosts := groupBy(c.Nodes, hostOf); {
+	case everyNode || len(c.Nodes) <= maxRows:
+		fmt.Fprintf(table, "\nNODE\tHOST\tSTATE\t%s\tURL\n", columns)
+		for _, n := range c.Nodes {
+			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", n.ID, n.Host, stateOf(c, n), cells(sum([]api.Node{n})), n.URL)
+		}
+	case len(hosts) <= maxRows:
+		fmt.Fprintf(table, "\nHOST\tUP\t%s\n", columns)
+		for _, nodes := range hosts {
+			l := sum(nodes)
+			fmt.Fprintf(table, "%s\t%d/%d\t%s\n", nodes[0].Host, l.up, l.nodes, cells(l))
+		}
+	default:
+		fmt.Fprintln(table, "\nAdd --all to list every node.")
+	}
+}
+
+func stateOf(c api.Cluster, n api.Node) string {
+	switch {
+	case c.Partial != "":
+		return "unknown"
+	case !n.Up:
+		return "down"
+	case n.Fault != "":
+		return "faulty"
+	case n.Draining:
+		return "draining"
+	case n.ID == c.Coordinator:
+		return "coordinator"
+	}
+	return "up"
+}
+
+func hostOf(n api.Node) string { return n.Host }
+
+// groupBy gathers the nodes that have the same key, in order of first appearance.
+func groupBy(nodes []api.Node, key func(api.Node) string) (groups [][]api.Node) {
+	places := map[string]int{}
+	for _, n := range nodes {
+		place, ok := places[key(n)]
+		if !ok {
+			place, places[key(n)] = len(groups), len(groups)
+			groups = append(groups, nil)
+		}
+		groups[place] = append(groups[place], n)
+	}
+	return groups
+}
+
+func names(list []string, all bool) string {
+	if all || len(list) <= maxNames {
+		return strings.Join(list, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(list[:maxNames], ", "), len(list)-maxNames)
+}
+
+func count(n int, noun string) string {
+	if n == 1 {
+		return "1 " + noun
+	}
+	return fmt.Sprintf("%d %ss", n, noun)
+}
+
+// printable keeps text that came from a media file or an encoder from steering the terminal.
+func printable(text string) string {
+	return strings.Map(func(c rune) rune {
+		if unicode.IsControl(c) {
+			return ' '
+		}
+		return c
+	}, text)
+}

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/local"
+)
+
+func upCommand() *cobra.Command {
+	var (
+		cfg                local.Config
+		nodes, hosts, port int
+		burn, bytesScale   float64
+		catalogPath        string
+		passed             nodeFlags
+	)
+	cmd := &cobra.Command{
+		Use:   "up",
+		Short: "Start a cluster on this machine",
+		Long: `Start a cluster on this machine, one process a node, and stay in the foreground until
+SIGINT or SIGTERM stops them all. A node that dies is not restarted. Run again on the same
+--data, it brings the same cluster back.
+
+With --cluster and --host, start this machine's nodes of a cluster that "wick init" described.`,
+		Example: `  wick up
+  wick up --nodes 200 --slots 10 --burn 0.002 --bytes-scale 0.005 --catalog titles.csv
+  wick up --cluster wick.cluster --host alpha --data /var/lib/wick`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.IntVar(&nodes, "nodes", local.DefaultNodes, "node processes")
+	flags.IntVar(&hosts, "hosts", 0, "spread the nodes over this many host labels, or failure domains (default one a node)")
+	flags.IntVar(&cfg.Slots, "slots", 0, "encodes that a node runs at once (default cores / nodes, at least 1)")
+	flags.StringVar(&cfg.Dir, "data", "./wick-data", "`DIR` that holds one folder a node, and cluster.json")
+	flags.IntVar(&port, "port", local.DefaultPort, "first port; each node takes two")
+	flags.StringVar(&catalogPath, "catalog", "", "import this `FILE` before reporting ready (default a demo catalogue, if there is none yet)")
+	addProfileFlags(flags, &burn, &bytesScale)
+	flags.StringVar(&cfg.ClusterFile, "cluster", "", "cluster `FILE` from \"wick init\"")
+	flags.StringVar(&cfg.Host, "host", "", "this machine's `NAME` in the cluster file")
+	flags.BoolVar(&cfg.Rejoin, "rejoin", false, "never found the cluster anew: this machine has lost its data")
+	passed.add(flags)
+	cmd.MarkFlagsRequiredTogether("cluster", "host")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if flags.Changed("slots") {
+			if err := checkSlots(cfg.Slots); err != nil {
+				return err
+			}
+		}
+		if cfg.Rejoin && cfg.Host == "" {
+			return errors.New("--rejoin needs --cluster and --host")
+		}
+		cfg.Shape = local.Shape{
+			Nodes: ifGiven(flags, "nodes", nodes), Hosts: ifGiven(flags, "hosts", hosts), Port: ifGiven(flags, "port", port),
+			Burn: ifGiven(flags, "burn", burn), BytesScale: ifGiven(flags, "bytes-scale", bytesScale),
+		}
+		if catalogPath != "" {
+			file, err := readCatalog(catalogPath, cmd.InOrStdin())
+			if err != nil {
+				return err
+			}
+			cfg.Catalog = &file
+		}
+		if cfg.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+		cfg.NodeFlags = passed.argv()
+		cfg.Notes = cmd.ErrOrStderr()
+		cfg.Progress = newProgress(cmd.ErrOrStderr(), "sources probed").show
+		cfg.Ready = func(manifest local.Manifest, client *api.Client) { announce(cmd, cfg, manifest, client) }
+		return local.Up(cmd.Context(), cfg)
+	}
+	return cmd
+}
+
+func announce(cmd *cobra.Command, cfg local.Config, manifest local.Manifest, client *api.Client) {
+	out, server, clusterFile := cmd.OutOrStdout(), manifest.Nodes[0].URL, cfg.ClusterFile
+	if clusterFile == "" {
+		clusterFile = filepath.Join(cfg.Dir, local.ClusterFileName)
+	}
+	fmt.Fprintf(out, "wick is ready, with %s here. Ctrl-C stops it.\n\n", count(len(manifest.Nodes), "node"))
+	if page, err := client.Titles(cmd.Context(), "", 1); err == nil && len(page.Titles) > 0 {
+		fmt.Fprintf(out, "  Play    %s/titles/%s/master.m3u8\n", server, page.Titles[0].ID)
+	}
+	fmt.Fprintf(out, "  Status  %s status --cluster %s\n", os.Args[0], clusterFile)
+	fmt.Fprintf(out, "  Token   in %s\n", filepath.Join(cfg.Dir, local.ManifestName))
+}

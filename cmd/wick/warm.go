@@ -1,0 +1,93 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+)
+
+const pollEvery = 250 * time.Millisecond
+
+func warmCommand() *cobra.Command {
+	var wait bool
+	cmd := &cobra.Command{
+		Use:   "warm ID...",
+		Short: "Put whole titles at the head of prewarm",
+		Long: `Put whole titles at the head of prewarm, as before a premiere. It works even with
+--prewarm off, and playback still goes first.`,
+		Example: "  wick warm t00001 t00002 --wait",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().BoolVar(&wait, "wait", false, "show progress, and return once every segment is saved")
+	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
+		if err := client.Warm(cmd.Context(), ids); err != nil {
+			return err
+		}
+		if !wait {
+			fmt.Fprintf(cmd.OutOrStdout(), "Warming %s.\n", count(len(ids), "title"))
+			return nil
+		}
+		bar := newProgress(cmd.ErrOrStderr(), "segments saved")
+		defer bar.end()
+		if err := awaitWarm(cmd.Context(), client, ids, bar); err != nil {
+			return fmt.Errorf("%w (the titles stay at the head of prewarm)", err)
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Saved %s.\n", count(len(ids), "title"))
+		return nil
+	})
+}
+
+// awaitWarm polls the titles that are not whole yet. It gives up on a segment that can't be made.
+func awaitWarm(ctx context.Context, client *api.Client, ids []string, bar *progress) error {
+	type tally struct{ saved, total int }
+	tallies := map[string]tally{}
+	for {
+		var all tally
+		for _, id := range ids {
+			t, seen := tallies[id]
+			if !seen || t.saved < t.total {
+				title, err := client.Title(ctx, id)
+				if err != nil {
+					return err
+				}
+				t = tally{}
+				for _, marks := range title.Saved {
+					t = tally{t.saved + strings.Count(marks, "1"), t.total + len(marks)}
+				}
+				tallies[id] = t
+			}
+			all = tally{all.saved + t.saved, all.total + t.total}
+		}
+		bar.show(all.saved, all.total)
+		if all.saved == all.total {
+			return nil
+		}
+		cluster, err := client.Cluster(ctx)
+		if err != nil {
+			return err
+		}
+		for _, failure := range cluster.Failures {
+			id, _, _ := strings.Cut(failure.Segment, "/")
+			if t := tallies[id]; t.saved < t.total {
+				return fmt.Errorf("segment %s can't be made: %s", failure.Segment, printable(failure.Reason))
+			}
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return err
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}

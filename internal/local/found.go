@@ -1,0 +1,83 @@
+package local
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wick-cluster/wick/internal/clusterfile"
+	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/node"
+)
+
+const (
+	// foundedName marks a data folder whose nodes must never be founded again.
+	foundedName = "founded"
+	// probeTimeout is how long other machines get to show that the cluster is running.
+	probeTimeout    = time.Second
+	parallelFolders = 16
+)
+
+// found makes the nodes' folders, the first time only. A machine that finds the cluster
+// running has lost its disk or is late. Either way its nodes join empty.
+func (m *machine) found(ctx context.Context) error {
+	if exists(m.path(foundedName)) {
+		return m.checkMajorityKept()
+	}
+	if !exists(m.ClusterFile) {
+		if err := m.cluster.Save(m.ClusterFile); err != nil {
+			return err
+		}
+	}
+	if m.Rejoin || m.runsElsewhere(ctx) {
+		fmt.Fprintln(m.Notes, "The cluster has been founded, so this machine's nodes copy the ledger from it.")
+	} else {
+		var folders errgroup.Group
+		folders.SetLimit(parallelFolders)
+		for _, self := range m.members {
+			folders.Go(func() error { return m.foundFolder(self) })
+		}
+		if err := folders.Wait(); err != nil {
+			return err
+		}
+	}
+	return clusterfile.WriteJSON(m.path(foundedName), map[string]int{"version": 1})
+}
+
+// foundFolder founds a node, unless its folder holds something already.
+func (m *machine) foundFolder(self member.Member) error {
+	folder := m.folder(self)
+	if entries, _ := os.ReadDir(folder); len(entries) > 0 {
+		return nil
+	}
+	return node.Found(folder, self.ID, m.cluster.Members)
+}
+
+// runsElsewhere reports whether a node on another machine serves.
+func (m *machine) runsElsewhere(ctx context.Context) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	others := slices.DeleteFunc(slices.Clone(m.cluster.Members), func(other member.Member) bool {
+		return slices.Contains(m.members, other)
+	})
+	return clusterfile.FindReady(ctx, others) != ""
+}
+
+// checkMajorityKept refuses to start a cluster that is all here and would wait for ever.
+func (m *machine) checkMajorityKept() error {
+	kept := 0
+	for _, self := range m.members {
+		if exists(m.folder(self)) {
+			kept++
+		}
+	}
+	if m.Host != "" || kept > len(m.members)/2 {
+		return nil
+	}
+	return fmt.Errorf(`only %d of the %d node folders in %s are left, which is no majority: see "wick recover --help", or delete the whole folder to begin again`,
+		kept, len(m.members), m.Dir)
+}

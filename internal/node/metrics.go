@@ -1,0 +1,45 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+// registerMetrics adds the metrics that belong to no one part, and gives the counter that the
+// worker and the coordinator share.
+func (n *node) registerMetrics() (staleEpoch prometheus.Counter) {
+	n.metrics.MustRegister(collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collectors.NewGoCollector())
+	add := promauto.With(n.metrics)
+	add.NewGauge(prometheus.GaugeOpts{
+		Name: "wick_build_info", Help: "Always 1. Its labels give the node's id and version.",
+		ConstLabels: prometheus.Labels{"node": n.Self.String(), "version": n.Version},
+	}).Set(1)
+
+	gauge := func(name, help string, value func() int) {
+		add.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	gauge("wick_ready", "1 if /readyz answers 200.", func() int { return oneIf(n.readiness.check() == nil) })
+	gauge("wick_has_coordinator", "1 if this node hears from a coordinator that has a majority.",
+		func() int { return oneIf(n.demand.View().Coordinator != member.None) })
+	gauge("wick_cluster_nodes", "Members of the cluster.", func() int { return len(n.consensus.Members()) })
+	gauge("wick_cluster_nodes_up", "Members that the coordinator hears from.", func() int { return n.demand.View().Up.Len() })
+	gauge("wick_cluster_under_replicated_segments", "Saved segments that lack a live copy.",
+		func() int { return n.demand.View().UnderReplicated })
+	gauge("wick_cluster_saved_segments", "Segments in the ledger.", func() int { return int(n.ledger.Records()) })
+	gauge("wick_cluster_titles", "Titles in the catalogue.", n.ledger.TitleCount)
+
+	return add.NewCounter(prometheus.CounterOpts{
+		Name: "wick_stale_epoch_rejections_total",
+		Help: "Orders and records that were refused because their epoch had been deposed.",
+	})
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

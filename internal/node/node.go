@@ -1,0 +1,236 @@
+// Package node wires the parts of one node together, and starts and stops them in order.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wick-cluster/wick/internal/clusterfile"
+	"github.com/wick-cluster/wick/internal/commit"
+	"github.com/wick-cluster/wick/internal/consensus"
+	"github.com/wick-cluster/wick/internal/coordinator"
+	"github.com/wick-cluster/wick/internal/copies"
+	"github.com/wick-cluster/wick/internal/demand"
+	"github.com/wick-cluster/wick/internal/dirlock"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
+	"github.com/wick-cluster/wick/internal/encode/standin"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/origin"
+	"github.com/wick-cluster/wick/internal/peer"
+	"github.com/wick-cluster/wick/internal/store"
+	"github.com/wick-cluster/wick/internal/worker"
+)
+
+// The parts of a node's folder.
+const (
+	logDir      = "raft"
+	ledgerDir   = "ledger"
+	segmentsDir = "segments"
+)
+
+const (
+	// resignTimeout is how long a stopping coordinator looks for a successor.
+	resignTimeout = time.Second
+	// replyGrace is how long replies that are under way get when the node stops.
+	replyGrace = 3 * time.Second
+)
+
+// Config describes one node.
+type Config struct {
+	Self    member.ID
+	Cluster *clusterfile.File
+	Dir     string
+
+	Listener   net.Listener // for viewers and operators; Run closes it
+	PeerListen string
+
+	Slots   int
+	Prewarm bool
+	Public  bool // serve media without signed URLs
+	Procs   int  // if set, the threads that run Go code while the node is not the coordinator
+
+	StandInChild []string // the argv that runs standin.Child
+	FFmpeg       []string // ffmpeg programs; empty means the one on PATH
+
+	Version string
+	Log     *slog.Logger
+}
+
+// node is a running node. Its parts are listed in the order in which they start.
+type node struct {
+	Config
+	started time.Time
+	boot    member.Boot
+	metrics *prometheus.Registry
+
+	ledger    *ledger.Ledger
+	store     *store.Store
+	net       *peer.Network
+	consensus *consensus.Node
+	commit    *commit.Client
+	demand    *demand.Client
+	copies    *copies.Service
+	ffmpeg    *ffmpeg.Encoder
+	encoder   encode.Encoder
+
+	readiness readiness
+	closers   []func() error
+}
+
+// Found makes dir the folder of one of a new cluster's members. It is done once in a cluster's
+// life: a node that later loses its folder starts with an empty one.
+func Found(dir string, self member.ID, members []member.Member) error {
+	lock, err := dirlock.Acquire(dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := consensus.Found(filepath.Join(dir, logDir), self, members); err != nil {
+		return fmt.Errorf("found %s: %w", self, err)
+	}
+	return nil
+}
+
+// Run runs a node until ctx ends or the node fails. It serves saved segments from the start,
+// while it catches up with the cluster.
+func Run(ctx context.Context, cfg Config) (err error) {
+	defer cfg.Listener.Close()
+	n := &node{Config: cfg, started: time.Now(), boot: newBoot(), metrics: prometheus.NewRegistry()}
+	defer func() { err = errors.Join(err, n.close()) }()
+	if err := n.open(); err != nil {
+		return err
+	}
+	n.startWork()
+
+	server := origin.NewServer(n.routes(), 0, n.Log)
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(cfg.Listener) }()
+	defer server.Close()
+	n.Log.Info("started", "version", n.Version, "listen", cfg.Listener.Addr().String(), "peer_listen", n.net.Addr(), "slots", n.Slots)
+
+	select {
+	case <-ctx.Done():
+		n.leave(server)
+		return nil
+	case err := <-served:
+		return fmt.Errorf("serve HTTP: %w", err)
+	case err := <-n.consensus.Failed():
+		return err
+	}
+}
+
+// open takes the node's folder and peer port, and begins to catch up.
+func (n *node) open() error {
+	lock, err := dirlock.Acquire(n.Dir)
+	if err != nil {
+		return err
+	}
+	n.onClose(lock.Close)
+
+	if n.ledger, err = ledger.Open(filepath.Join(n.Dir, ledgerDir), n.Log); err != nil {
+		return err
+	}
+	n.onClose(n.ledger.Close)
+
+	if n.store, err = store.Open(store.Config{Dir: filepath.Join(n.Dir, segmentsDir), Log: n.Log}); err != nil {
+		return err
+	}
+
+	if n.net, err = peer.Listen(peer.Config{Self: n.Self, Listen: n.PeerListen, Secret: n.Cluster.Secret, Log: n.Log}); err != nil {
+		return err
+	}
+	n.onClose(n.net.Close)
+
+	n.consensus, err = consensus.Start(consensus.Config{
+		Self: n.Self, Dir: filepath.Join(n.Dir, logDir), Seeds: n.Cluster.Members,
+		Net: n.net, Machine: n.ledger, Log: n.Log, Metrics: n.metrics,
+	})
+	if err != nil {
+		return err
+	}
+	n.onClose(n.consensus.Close)
+	n.commit = commit.New(n.consensus, n.net)
+	return nil
+}
+
+// startWork starts the parts that make and keep segments.
+func (n *node) startWork() {
+	staleEpoch := n.registerMetrics()
+	n.consensus.OnLeader(n.readiness.leaderChanged)
+	n.shareCores()
+
+	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Log: n.Log})
+	n.copies = copies.New(copies.Config{
+		Self: n.Self, Boot: n.boot, Store: n.store, Net: n.net, Ledger: n.ledger,
+		Up: n.demand.Up, Log: n.Log, Metrics: n.metrics,
+	})
+	n.onClose(func() error {
+		n.copies.Close()
+		return nil
+	})
+	n.ffmpeg = ffmpeg.New(ffmpeg.Config{Paths: n.FFmpeg, Log: n.Log})
+	n.encoder = encode.Mux{StandIn: standin.New(standin.Config{Command: n.StandInChild, Log: n.Log}), Source: n.ffmpeg}
+	n.onClose(n.encoder.Close)
+
+	coordinator.New(coordinator.Config{
+		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Prewarm: n.Prewarm,
+		Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
+	})
+	work := worker.New(worker.Config{
+		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies,
+		Ready: n.readiness.takesWork, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
+	})
+	n.spawn(n.keepBootNoted, n.demand.Run, work.Run)
+}
+
+// leave hands over what it can, so that viewers do not notice the node stop.
+func (n *node) leave(server *origin.Server) {
+	n.Log.Info("stopping")
+	n.readiness.leaving.Store(true)
+	if leader, _ := n.consensus.Leader(); leader == n.Self {
+		ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
+		defer cancel()
+		if err := n.consensus.Resign(ctx); err != nil {
+			n.Log.Info("found no successor", "error", err)
+		}
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), replyGrace)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		n.Log.Warn("cut off replies that were still under way")
+	}
+}
+
+// spawn runs each task on a goroutine until the node closes.
+func (n *node) spawn(tasks ...func(context.Context)) {
+	ctx, stop := context.WithCancel(context.Background())
+	var running sync.WaitGroup
+	for _, task := range tasks {
+		running.Go(func() { task(ctx) })
+	}
+	n.onClose(func() error {
+		stop()
+		running.Wait()
+		return nil
+	})
+}
+
+func (n *node) onClose(f func() error) { n.closers = append(n.closers, f) }
+
+func (n *node) close() (err error) {
+	for _, f := range slices.Backward(n.closers) {
+		err = errors.Join(err, f())
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/member"
+)
+
+const (
+	// electionGrace keeps a node ready through an election, which every node sees at once.
+	electionGrace = time.Second
+	bootTimeout   = 5 * time.Second
+)
+
+// The reasons for which a node is not ready.
+var (
+	errLeaving    = errors.New("stopping")
+	errCatchingUp = errors.New("catching up with the cluster")
+	errNoLeader   = errors.New("no coordinator is in reach")
+)
+
+// readiness says whether a node should be given viewers and work.
+type readiness struct {
+	noted      atomic.Bool // the ledger names this boot, so the node is current and its receipts count
+	leaving    atomic.Bool
+	leaderless atomic.Pointer[time.Time] // since when; nil while there is a leader
+}
+
+func (r *readiness) leaderChanged(leader member.ID, _ member.Epoch) {
+	if leader == member.None {
+		r.leaderless.CompareAndSwap(nil, new(time.Now()))
+	} else {
+		r.leaderless.Store(nil)
+	}
+}
+
+func (r *readiness) takesWork() bool { return r.noted.Load() && !r.leaving.Load() }
+
+// check says why the node is not ready, or nil if it is.
+func (r *readiness) check() error {
+	switch since := r.leaderless.Load(); {
+	case r.leaving.Load():
+		return errLeaving
+	case !r.noted.Load():
+		return errCatchingUp
+	case since != nil && time.Since(*since) > electionGrace:
+		return errNoLeader
+	}
+	return nil
+}
+
+func newBoot() member.Boot {
+	var b [8]byte
+	_, _ = rand.Read(b[:]) // documented never to fail
+	return member.Boot(binary.BigEndian.Uint64(b[:]) | 1)
+}
+
+// keepBootNoted puts this boot in the ledger, which voids the receipts of earlier ones: the disk
+// may have been wiped or rolled back since. It does so again if a late note displaces it.
+func (n *node) keepBootNoted(ctx context.Context) {
+	changed := make(chan struct{}, 1)
+	n.ledger.Watch(func(change ledger.Change) {
+		if change.Boots || change.Restored {
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		}
+	})
+	select {
+	case <-n.consensus.Ready():
+	case <-ctx.Done():
+	}
+	for ctx.Err() == nil {
+		noted := n.ledger.Boot(n.Self) == n.boot
+		if was := n.readiness.noted.Swap(noted); noted && !was {
+			n.Log.Info("ready", "after", time.Since(n.started).Round(time.Millisecond).String())
+		}
+		if !noted {
+			n.noteBoot(ctx)
+			continue
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (n *node) noteBoot(ctx context.Context) {
+	attempt, cancel := context.WithTimeout(ctx, bootTimeout)
+	defer cancel()
+	note := ledger.BootNote{Node: n.Self, Boot: n.boot, Seen: n.ledger.Applied()}
+	_, err := n.commit.Commit(attempt, ledger.Command{Boots: []ledger.BootNote{note}})
+	if err == nil {
+		err = n.consensus.Barrier(attempt)
+	}
+	if err != nil && ctx.Err() == nil {
+		n.Log.Warn("could not note this start in the ledger yet", "error", err)
+	}
+}

@@ -1,0 +1,56 @@
+package node
+
+import (
+	"fmt"
+	"net/http"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/wick-cluster/wick/internal/admin"
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/hls"
+	"github.com/wick-cluster/wick/internal/origin"
+	"github.com/wick-cluster/wick/internal/page"
+	"github.com/wick-cluster/wick/internal/signing"
+)
+
+// maxScrapes bounds the work that /metrics, which takes no token, can cause at once.
+const maxScrapes = 8
+
+// routes is everything that the node serves to viewers and operators.
+func (n *node) routes() http.Handler {
+	media := origin.New(origin.Config{
+		Ledger: n.ledger, Consensus: n.consensus, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
+		Keys: signing.Follow(n.ledger, n.Cluster.Secret.Derive), Public: n.Public,
+		Log: n.Log, Metrics: n.metrics,
+	})
+	mux := http.NewServeMux()
+	mux.Handle(hls.Root, media)
+	mux.Handle(signing.Root, media)
+	mux.Handle("/api/", admin.New(admin.Config{
+		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
+		Coordinator: n.demand, Prober: n.ffmpeg, Process: n.describe, Log: n.Log,
+	}))
+	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{
+		ErrorHandling:       promhttp.ContinueOnError,
+		DisableCompression:  true, // a compressor outweighs the few kilobytes that it would save
+		MaxRequestsInFlight: maxScrapes,
+	}))
+	mux.HandleFunc("GET /readyz", n.serveReady)
+	page.Mount(mux)
+	return mux
+}
+
+func (n *node) serveReady(w http.ResponseWriter, _ *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	if err := n.readiness.check(); err != nil {
+		w.Header().Set("Retry-After", "1")
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ready")
+}
+
+func (n *node) describe() api.Process {
+	return api.Process{Node: n.Self.String(), Version: n.Version, Started: n.started, Ready: n.readiness.check() == nil}
+}
