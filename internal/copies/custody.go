@@ -62,3 +62,37 @@ func (s *Service) Owes(c store.Copy) (ledger.Record, bool, error) {
 	r, saved, err := s.cfg.Ledger.Record(c.Key)
 	return r, saved && r.Digest == c.Digest && slices.Contains(r.Holders, s.cfg.Self), err
 }
+
+// Condemn begins a sweep of the given copies, in place of any earlier one. It returns what the
+// ledger must apply before Sweep deletes anything.
+func (s *Service) Condemn(strays []store.Copy) ledger.Void {
+	k := &s.custody
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.condemned = make(map[store.Copy]struct{}, len(strays))
+	for _, c := range strays {
+		k.condemned[c] = struct{}{}
+	}
+	k.floor = k.issued
+	return ledger.Void{Node: s.cfg.Self, Boot: s.cfg.Boot, Through: k.floor}
+}
+
+// Sweep deletes a condemned copy if that is safe by now, and reports whether it did.
+func (s *Service) Sweep(c store.Copy) (bool, error) {
+	k := &s.custody
+	k.locks[c.Digest[0]].Lock()
+	defer k.locks[c.Digest[0]].Unlock()
+	k.mu.Lock()
+	_, condemned := k.condemned[c]
+	floor := k.floor
+	k.mu.Unlock()
+	// The record is read last: only after the void is its silence final.
+	if !condemned || !s.Ready() || s.cfg.Ledger.Voided(s.cfg.Self) < floor {
+		return false, nil
+	}
+	if _, owed, err := s.Owes(c); owed || err != nil {
+		return false, err
+	}
+	err := s.cfg.Store.Remove(c)
+	return err == nil, err
+}

@@ -119,7 +119,10 @@ func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
 		if pair, ok := p.settled(); ok {
 			return p.finish(pair), nil
 		}
-		for len(p.pending) < min(maxAttempts, max(1, width-min(len(p.held), Wanted-1))) && p.launch(ctx) {
+		for len(p.pending) < width-min(len(p.held), Wanted-1) {
+			if !p.launch(ctx) {
+				break
+			}
 		}
 		if len(p.pending) == 0 {
 			return nil, fmt.Errorf("save %s: %w", p.name.Key, errors.Join(ErrNoRoom, p.failure))

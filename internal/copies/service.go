@@ -25,6 +25,7 @@ const defaultCacheBytes = 64 << 20
 type Ledger interface {
 	Applied() member.LogIndex
 	Boot(member.ID) member.Boot
+	Voided(member.ID) member.LogIndex
 	Record(media.Key) (ledger.Record, bool, error)
 	Setting(name string) ([]byte, bool)
 }

@@ -60,7 +60,10 @@ func (s *Service) tour(first []member.ID, visit func(member.Member) bool) {
 			return
 		}
 	}
-	for step := 1; step <= len(members) && visit(ring(step)); step++ {
+	for step := range members {
+		if !visit(ring(step + 1)) {
+			return
+		}
 	}
 }
 
