@@ -78,7 +78,7 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 	const tallySize, recordSize = 1024, 64
 	t := &txn{state: *l.state.Load(), ledger: l, term: term, change: Change{Index: index}}
 	t.applied = index
-	writes := len(e.Claims) + len(e.Moves)
+	writes := len(e.Claims) + len(e.Moves) + len(e.Adopt)
 	if writes > 0 {
 		l.windows.turn()
 		t.held = slices.Clone(t.held)
@@ -95,6 +95,9 @@ func (t *txn) run(e *entry, result *Result) (err error) {
 	t.void(e.Voids)
 	t.changeSettings(e.Settings)
 	if err := t.importTitles(e, result); err != nil {
+		return err
+	}
+	if result.Adopted, err = judge(e.Adopt, t.adopt); err != nil {
 		return err
 	}
 	if result.Claims, err = judge(e.Claims, t.claim); err != nil {
@@ -164,25 +167,41 @@ func (t *txn) claim(c *Claim) (Verdict, error) {
 	if c.Epoch != t.term {
 		return StaleEpoch, nil
 	}
-	w, err := t.window(c.Key)
+	holders := t.addVouched(make([]member.ID, 0, minCopies), c.Receipts)
+	return t.create(c.Key, Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Holders: holders})
+}
+
+func (t *txn) adopt(a *Adoption) (Verdict, error) {
+	r := a.Record
+	r.Holders = nil
+	for _, n := range a.Record.Holders {
+		if n != member.None && !slices.Contains(r.Holders, n) {
+			r.Holders = append(r.Holders, n)
+		}
+	}
+	return t.create(a.Key, r)
+}
+
+// create is the only way in which a segment gets a hash. The first one wins.
+func (t *txn) create(key media.Key, r Record) (Verdict, error) {
+	w, err := t.window(key)
 	if w == nil {
 		return Unknown, err
 	}
-	if w.has(c.Key.Index) {
-		first, _, err := t.record(c.Key)
-		if first.Digest == c.Digest {
+	if w.has(key.Index) {
+		first, _, err := t.record(key)
+		if first.Digest == r.Digest {
 			return Duplicate, err
 		}
 		return Conflict, err
 	}
-	holders := t.addVouched(make([]member.ID, 0, minCopies), c.Receipts)
-	if len(holders) < minCopies {
+	if len(r.Holders) < minCopies {
 		return BadCopies, nil
 	}
-	t.write(c.Key, Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Holders: holders})
-	w.add(c.Key.Index)
+	t.write(key, r)
+	w.add(key.Index)
 	t.records++
-	t.change.Saved = append(t.change.Saved, c.Key)
+	t.change.Saved = append(t.change.Saved, key)
 	return Accepted, nil
 }
 

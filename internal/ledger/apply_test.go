@@ -89,6 +89,22 @@ func TestVoidWithdrawsReceiptsOfOneBoot(t *testing.T) {
 	})
 }
 
+func TestAdoptionNeverReplacesAHash(t *testing.T) {
+	onBothStores(t, func(t *testing.T, f fixture) {
+		f.claim(claim(film(0), "newer", 1, 2))
+		old := Record{Digest: media.Sum([]byte("old")), Size: 3, Epoch: 2, Holders: []member.ID{8, 9}}
+		alone := old
+		alone.Holders = []member.ID{8, 8, 0}
+		result := f.run(Command{Adopt: []Adoption{
+			{Key: film(0), Record: old}, {Key: film(10), Record: old}, {Key: film(1), Record: alone},
+			{Key: film(1), Record: old}, {Key: film(1), Record: old},
+		}})
+		assert.Equal(t, []Verdict{Conflict, Unknown, BadCopies, Accepted, Duplicate}, result.Adopted)
+		assert.Equal(t, old, f.record(film(1)))
+		assert.Equal(t, []uint64{2, 1}, []uint64{f.Records(), f.Held(9)})
+	})
+}
+
 func TestMoveIsACompareAndSwap(t *testing.T) {
 	type nodes = []member.ID
 	onBothStores(t, func(t *testing.T, f fixture) {

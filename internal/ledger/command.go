@@ -15,7 +15,7 @@ import (
 )
 
 // Command is one entry of the log. Its parts apply in the order boots, voids, settings, titles,
-// claims, moves, each seeing those before it. A refused part does not hold back the others.
+// adoptions, claims, moves, each seeing those before it. A refused part does not hold back the others.
 type Command struct {
 	Claims   []Claim       `cbor:"1,keyasint,omitempty"`
 	Moves    []Move        `cbor:"2,keyasint,omitempty"`
@@ -23,6 +23,7 @@ type Command struct {
 	Titles   []media.Title `cbor:"4,keyasint,omitempty"` // one atomic import
 	Settings []Setting     `cbor:"5,keyasint,omitempty"`
 	Voids    []Void        `cbor:"6,keyasint,omitempty"`
+	Adopt    []Adoption    `cbor:"7,keyasint,omitempty"`
 }
 
 // BootNote says that a node has started again, which voids the receipts of its earlier boots.
@@ -59,6 +60,7 @@ type Result struct {
 	Added   int       `cbor:"3,keyasint,omitempty"` // new titles
 	Updated int       `cbor:"4,keyasint,omitempty"` // titles whose name or popularity changed
 	Refused string    `cbor:"5,keyasint,omitempty"` // why the import, or a malformed command, changed nothing
+	Adopted []Verdict `cbor:"6,keyasint,omitempty"` // one for each adoption
 }
 
 const (
@@ -80,6 +82,7 @@ type entry struct {
 	Settings []Setting  `cbor:"5,keyasint,omitempty"`
 	Shapes   [][]byte   `cbor:"6,keyasint,omitempty"` // each a media.Plan with no frames
 	Voids    []Void     `cbor:"7,keyasint,omitempty"`
+	Adopt    []Adoption `cbor:"8,keyasint,omitempty"`
 }
 
 type titleRow struct {
@@ -107,7 +110,7 @@ func must[T any](v T, err error) T {
 
 // Encode gives the bytes to put in the log.
 func (c Command) Encode() []byte {
-	e := entry{Claims: c.Claims, Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings}
+	e := entry{Claims: c.Claims, Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt}
 	e.Titles, e.Shapes = packTitles(c.Titles)
 	return append(append([]byte(commandMagic), commandVersion), must(encoding.Marshal(&e))...)
 }

@@ -46,7 +46,15 @@ type Move struct {
 	Add    []Receipt
 }
 
-// Verdict is the ledger's answer to a claim or a move.
+// Adoption puts back a record from a backup. It was saved once, so it needs no lease and no receipts:
+// its hash stands even if its copies have to be made again.
+type Adoption struct {
+	_      struct{} `cbor:",toarray"`
+	Key    media.Key
+	Record Record
+}
+
+// Verdict is the ledger's answer to a claim, a move or an adoption.
 type Verdict uint8
 
 // The verdicts. Only Accepted changes the ledger.
