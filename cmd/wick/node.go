@@ -34,6 +34,7 @@ type nodeFlags struct {
 	bind                string
 	ffmpeg              []string
 	logLevel, logFormat string
+	viewers             viewerFlags
 }
 
 func (f *nodeFlags) add(to *pflag.FlagSet) {
@@ -44,6 +45,7 @@ func (f *nodeFlags) add(to *pflag.FlagSet) {
 	f.set.StringArrayVar(&f.ffmpeg, "ffmpeg", nil, "ffmpeg `PROGRAM`; repeat it to keep older builds for older titles (default the one on PATH)")
 	f.set.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.set.StringVar(&f.logFormat, "log-format", "json", "json or text")
+	f.viewers.add(f.set)
 	to.AddFlagSet(f.set)
 }
 
@@ -112,6 +114,9 @@ folder, on an older copy of it, and on an empty one: the node catches up before 
 		if cfg.Procs < 0 {
 			return fmt.Errorf("--procs is %d, and can't be negative", cfg.Procs)
 		}
+		if err := shared.viewers.configure(&cfg, shared.public); err != nil {
+			return err
+		}
 		if cfg.Log, err = shared.logger(cmd.ErrOrStderr()); err != nil {
 			return err
 		}
@@ -134,7 +139,8 @@ folder, on an older copy of it, and on an empty one: the node catches up before 
 			return err
 		}
 		cfg.PeerListen = cmp.Or(cfg.PeerListen, clusterfile.ListenAddress(self.PeerAddr, shared.bind))
-		cfg.Public = shared.public || cfg.Cluster.Public || cfg.Listener.Addr().(*net.TCPAddr).IP.IsLoopback()
+		onLoopback := cfg.Listener.Addr().(*net.TCPAddr).IP.IsLoopback()
+		cfg.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public || onLoopback)
 		cfg.Prewarm, cfg.FFmpeg = bool(shared.prewarm), shared.ffmpeg
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)

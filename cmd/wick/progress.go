@@ -26,8 +26,12 @@ type progress struct {
 }
 
 func newProgress(out io.Writer, unit string) *progress {
+	return &progress{out: out, unit: unit, terminal: isTerminal(out)}
+}
+
+func isTerminal(out io.Writer) bool {
 	f, ok := out.(*os.File)
-	return &progress{out: out, unit: unit, terminal: ok && term.IsTerminal(int(f.Fd()))}
+	return ok && term.IsTerminal(int(f.Fd()))
 }
 
 func (p *progress) show(done, total int) {

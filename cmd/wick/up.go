@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"os"
 	"path/filepath"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/local"
+	"github.com/wick-cluster/wick/internal/node"
 )
 
 func upCommand() *cobra.Command {
@@ -53,6 +56,9 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 				return err
 			}
 		}
+		if err := passed.viewers.configure(&node.Config{}, passed.public); err != nil {
+			return err
+		}
 		if cfg.Rejoin && cfg.Host == "" {
 			return errors.New("--rejoin needs --cluster and --host")
 		}
@@ -85,9 +91,20 @@ func announce(cmd *cobra.Command, cfg local.Config, manifest local.Manifest, cli
 		clusterFile = filepath.Join(cfg.Dir, local.ClusterFileName)
 	}
 	fmt.Fprintf(out, "wick is ready, with %s here. Ctrl-C stops it.\n\n", count(len(manifest.Nodes), "node"))
+	state := url.Values{}
 	if page, err := client.Titles(cmd.Context(), "", 1); err == nil && len(page.Titles) > 0 {
-		fmt.Fprintf(out, "  Play    %s/titles/%s/master.m3u8\n", server, page.Titles[0].ID)
+		id := page.Titles[0].ID
+		state.Set("title", id)
+		if master := "/titles/" + id + "/master.m3u8"; api.HasStatus(client.Call(cmd.Context(), http.MethodHead, master, nil, nil), http.StatusForbidden) {
+			fmt.Fprintf(out, "  Play    the URL from: %s sign %s --cluster %s\n", os.Args[0], id, clusterFile)
+		} else {
+			fmt.Fprintf(out, "  Play    %s%s\n", server, master)
+		}
 	}
+	if isTerminal(out) { // and not a log
+		state.Set("token", manifest.Token)
+	}
+	fmt.Fprintf(out, "  Page    %s/#%s\n", server, state.Encode())
 	fmt.Fprintf(out, "  Status  %s status --cluster %s\n", os.Args[0], clusterFile)
 	fmt.Fprintf(out, "  Token   in %s\n", filepath.Join(cfg.Dir, local.ManifestName))
 }

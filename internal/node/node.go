@@ -60,6 +60,10 @@ type Config struct {
 	Public  bool // serve media without signed URLs
 	Procs   int  // if set, the threads that run Go code while the node is not the coordinator
 
+	Limits      origin.Limits
+	Connections int // HTTP connections at once
+	CacheBytes  int // of segments in memory
+
 	StandInChild []string // the argv that runs standin.Child
 	FFmpeg       []string // ffmpeg programs; empty means the one on PATH
 
@@ -113,7 +117,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	}
 	n.startWork()
 
-	server := origin.NewServer(n.routes(), 0, n.Log)
+	server := origin.NewServer(n.routes(), n.Connections, n.Log)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(cfg.Listener) }()
 	defer server.Close()
@@ -173,7 +177,7 @@ func (n *node) startWork() {
 	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Log: n.Log})
 	n.copies = copies.New(copies.Config{
 		Self: n.Self, Boot: n.boot, Store: n.store, Net: n.net, Ledger: n.ledger,
-		Up: n.demand.Up, Log: n.Log, Metrics: n.metrics,
+		Up: n.demand.Up, CacheBytes: n.CacheBytes, Log: n.Log, Metrics: n.metrics,
 	})
 	n.onClose(func() error {
 		n.copies.Close()

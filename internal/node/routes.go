@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/origin"
 	"github.com/wick-cluster/wick/internal/page"
 	"github.com/wick-cluster/wick/internal/signing"
+	"github.com/wick-cluster/wick/internal/starts"
 )
 
 // maxScrapes bounds the work that /metrics, which takes no token, can cause at once.
@@ -19,17 +20,18 @@ const maxScrapes = 8
 
 // routes is everything that the node serves to viewers and operators.
 func (n *node) routes() http.Handler {
+	history := starts.New(n.net, n.demand.Up)
 	media := origin.New(origin.Config{
 		Ledger: n.ledger, Consensus: n.consensus, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
 		Keys: signing.Follow(n.ledger, n.Cluster.Secret.Derive), Public: n.Public,
-		Log: n.Log, Metrics: n.metrics,
+		Limits: n.Limits, OnStart: history.Add, Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(hls.Root, media)
 	mux.Handle(signing.Root, media)
 	mux.Handle("/api/", admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
-		Coordinator: n.demand, Prober: n.ffmpeg, Process: n.describe, Log: n.Log,
+		Coordinator: n.demand, Prober: n.ffmpeg, Starts: history.Gather, Process: n.describe, Log: n.Log,
 	}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{
 		ErrorHandling:       promhttp.ContinueOnError,
@@ -37,6 +39,7 @@ func (n *node) routes() http.Handler {
 		MaxRequestsInFlight: maxScrapes,
 	}))
 	mux.HandleFunc("GET /readyz", n.serveReady)
+	page.Mount(mux)
 	page.Mount(mux)
 	return mux
 }

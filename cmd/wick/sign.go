@@ -1,0 +1,86 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+)
+
+func signCommand() *cobra.Command {
+	var (
+		ttl, window time.Duration
+		base        string
+	)
+	cmd := &cobra.Command{
+		Use:   "sign ID...",
+		Short: "Print signed, expiring URLs of titles",
+		Long: `Print a signed URL for each title. It works at every node, for all of the title's files, until
+it expires. The expiry is rounded up to --window, so that viewers share URLs and a CDN can cache.`,
+		Example: "  wick sign t00001 --ttl 3h --base https://cdn.example.com",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().DurationVar(&ttl, "ttl", api.DefaultSignTTL, "the least time for which the URL works")
+	cmd.Flags().DurationVar(&window, "window", 0, "round the expiry up to a multiple of this (default 1h, or --ttl if that is less)")
+	cmd.Flags().StringVar(&base, "base", "", "`URL` at which viewers reach the cluster (default the server's)")
+	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
+		if ttl < time.Second {
+			return fmt.Errorf("--ttl is %v, and must be at least 1s", ttl)
+		}
+		for _, id := range ids {
+			signed, err := client.Sign(cmd.Context(), api.SignRequest{ID: id, TTL: ttl.Seconds(), Window: window.Seconds()})
+			if err != nil {
+				return err
+			}
+			fmt.Fprintln(cmd.OutOrStdout(), cmp.Or(strings.TrimRight(base, "/"), client.Server())+signed.Path)
+		}
+		return nil
+	})
+}
+
+func keysCommand() *cobra.Command {
+	return group("keys", "List and rotate the keys that sign URLs", listKeysCommand(), rotateKeysCommand())
+}
+
+func listKeysCommand() *cobra.Command {
+	var secrets bool
+	cmd := &cobra.Command{Use: "list", Short: "List the signing keys that work, the current one first", Args: cobra.NoArgs}
+	cmd.Flags().BoolVar(&secrets, "secrets", false, "show each key's secret, for a service that signs URLs itself")
+	return remoteCommand(cmd, func(cmd *cobra.Command, _ []string, client *api.Client) error {
+		keys, err := client.Keys(cmd.Context(), secrets)
+		printKeys(cmd.OutOrStdout(), keys)
+		return err
+	})
+}
+
+func rotateKeysCommand() *cobra.Command {
+	var grace time.Duration
+	cmd := &cobra.Command{
+		Use:   "rotate",
+		Short: "Bring in a new signing key",
+		Long: `Bring in a new signing key on every node, with no restart. URLs that older keys signed work
+until they expire or --grace ends. After a leak, use --grace 0 and purge the CDN.`,
+		Args: cobra.NoArgs,
+	}
+	cmd.Flags().DurationVar(&grace, "grace", api.DefaultKeyGrace, "how long older keys go on working")
+	return remoteCommand(cmd, func(cmd *cobra.Command, _ []string, client *api.Client) error {
+		keys, err := client.RotateKeys(cmd.Context(), grace)
+		printKeys(cmd.OutOrStdout(), keys)
+		return err
+	})
+}
+
+func printKeys(out io.Writer, keys api.Keys) {
+	for _, key := range keys.Keys {
+		state := "current"
+		if !key.Retires.IsZero() {
+			state = "retires " + key.Retires.Format(time.RFC3339)
+		}
+		fmt.Fprintln(out, strings.TrimSpace(fmt.Sprintf("%s  %-28s  %s", key.ID, state, key.Secret)))
+	}
+}

@@ -1,0 +1,64 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+
+	"github.com/spf13/pflag"
+
+	"github.com/wick-cluster/wick/internal/node"
+	"github.com/wick-cluster/wick/internal/origin"
+)
+
+const (
+	defaultCacheMiB = 64
+	maxLimit        = 1 << 24
+)
+
+// viewerFlags are a node's flags on who may watch, and what a viewer may cost.
+type viewerFlags struct {
+	signed                       bool
+	proxies                      []string
+	coldPerTitle, coldPerAddress int
+	connections                  int
+	cacheMiB, replyMiB           int
+}
+
+func (f *viewerFlags) add(to *pflag.FlagSet) {
+	to.BoolVar(&f.signed, "signed", false, "serve signed URLs only, even on loopback, as behind a proxy on this machine")
+	to.StringSliceVar(&f.proxies, "trusted-proxy", nil, "believe X-Forwarded-For from these `NETWORKS`, such as 10.0.0.0/8")
+	to.IntVar(&f.coldPerTitle, "cold-per-title", origin.DefaultColdPerTitle, "encodes of one title that an address can wait for at once")
+	to.IntVar(&f.coldPerAddress, "cold-per-address", origin.DefaultColdPerAddress, "encodes in all that an address can wait for at once")
+	to.IntVar(&f.connections, "max-connections", origin.DefaultMaxConnections, "HTTP connections to keep open at once")
+	to.IntVar(&f.cacheMiB, "cache", defaultCacheMiB, "`MiB` of recently used segments to keep in memory")
+	to.IntVar(&f.replyMiB, "reply-memory", origin.DefaultReplyBytes>>20, "`MiB` that segments on their way to viewers can hold")
+}
+
+// configure checks the flags and puts them in cfg.
+func (f *viewerFlags) configure(cfg *node.Config, public bool) error {
+	if f.signed && public {
+		return errors.New("--signed and --public contradict each other")
+	}
+	for name, value := range map[string]int{
+		"cold-per-title": f.coldPerTitle, "cold-per-address": f.coldPerAddress,
+		"max-connections": f.connections, "cache": f.cacheMiB, "reply-memory": f.replyMiB,
+	} {
+		if value < 1 || value > maxLimit {
+			return fmt.Errorf("--%s is %d, and must be from 1 to %d", name, value, maxLimit)
+		}
+	}
+	cfg.Connections, cfg.CacheBytes = f.connections, f.cacheMiB<<20
+	cfg.Limits = origin.Limits{ColdPerTitle: f.coldPerTitle, ColdPerAddress: f.coldPerAddress, ReplyBytes: int64(f.replyMiB) << 20}
+	for _, text := range f.proxies {
+		network, err := netip.ParsePrefix(text)
+		if addr, bad := netip.ParseAddr(text); bad == nil {
+			network, err = addr.Prefix(addr.BitLen())
+		}
+		if err != nil {
+			return fmt.Errorf("--trusted-proxy %q is not an address, or a network such as 10.0.0.0/8", text)
+		}
+		cfg.Limits.TrustedProxies = append(cfg.Limits.TrustedProxies, network)
+	}
+	return nil
+}
