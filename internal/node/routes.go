@@ -40,7 +40,6 @@ func (n *node) routes() http.Handler {
 	}))
 	mux.HandleFunc("GET /readyz", n.serveReady)
 	page.Mount(mux)
-	page.Mount(mux)
 	return mux
 }
 
