@@ -64,6 +64,9 @@ func (n *Node) signal(s syscall.Signal) {
 	}
 }
 
+// ProcessID is that of the node's present life.
+func (n *Node) ProcessID() int { return int(n.pid.Load()) }
+
 // Running reports whether the node's process exists.
 func (n *Node) Running() bool {
 	if pid := int(n.pid.Load()); pid != 0 && syscall.Kill(pid, 0) != nil {

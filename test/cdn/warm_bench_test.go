@@ -1,0 +1,118 @@
+//go:build linux
+
+package cdn
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"runtime"
+	"slices"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// BenchmarkWarmServing has wrk fetch the same segments from a node and from nginx, in turn, each
+// server on one core. It reports the medians of requests for each second of the server's CPU time.
+//
+//	go test ./test/cdn -run '^$' -bench WarmServing -benchtime 5x
+func BenchmarkWarmServing(b *testing.B) {
+	for _, c := range []struct {
+		name       string
+		rendition  media.Rendition
+		segments   uint32
+		bytesScale float64
+		cacheMiB   int
+	}{
+		{"720p/in-memory", media.R720, 40, 1, 64},
+		{"360p/in-memory", media.R360, 140, 1, 64},
+		{"720p/in-large-memory", media.R720, 600, 1, 1024},
+		{"720p/from-disk", media.R720, 600, 1, 64},
+		{"tiny/in-memory", media.R720, 600, 0.005, 64},
+	} {
+		b.Run(c.name, func(b *testing.B) {
+			// With two nodes, each holds every segment.
+			cluster := rig.Up(b, rig.Options{
+				Nodes: 2, Slots: 128, BytesScale: c.bytesScale, Catalog: rig.Titles(1, 4*float64(c.segments)),
+				Flags: []string{"--cache", strconv.Itoa(c.cacheMiB)},
+			})
+			cluster.Wick("warm", "t00001", "--wait")
+			coordinator, _ := cluster.Coordinator()
+			node, first := cluster.Except(coordinator)[0], media.Key{Title: "t00001", Rendition: c.rendition}
+			files := serveCopies(b, node, first, c.segments)
+
+			// The node starts afresh on its core, so that Go's runtime knows that it has one.
+			core := strconv.Itoa(runtime.NumCPU() - 1)
+			node.Kill()
+			node.Argv = append([]string{rig.Need(b, "taskset"), "-c", core}, append(node.Argv, "--procs=1")...)
+			node.Start()
+			rig.Await(b, "the node is ready", node.Ready)
+			rig.Run(b, "taskset", "-pc", core, strconv.Itoa(files.pid))
+			script := cluster.WriteFile("wrk.lua", fmt.Sprintf(
+				`request = function() return wrk.format("GET", "/titles/t00001/%s/" .. math.random(0, %d) .. ".m4s") end
+				threads = 0
+				setup = function(thread) threads = threads + 1; thread:set("seed", threads) end
+				init = function() math.randomseed(seed) end`, c.rendition, c.segments-1))
+
+			var ours, theirs, ratios []float64
+			rate(b, script, node.URL, node.ProcessID())
+			for b.Loop() {
+				wick, nginx := rate(b, script, node.URL, node.ProcessID()), rate(b, script, files.url, files.pid)
+				ours, theirs, ratios = append(ours, wick), append(theirs, nginx), append(ratios, wick/nginx)
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(median(ours), "wick-req/core-s")
+			b.ReportMetric(median(theirs), "nginx-req/core-s")
+			b.ReportMetric(median(ratios), "ratio")
+			b.ReportMetric(number(b, `VmHWM:\s*(\d+)`, procFile(b, node.ProcessID(), "status"))/1024, "wick-peak-MiB")
+		})
+	}
+}
+
+// serveCopies starts nginx on files that hold the node's segments, with Debian's settings for speed.
+func serveCopies(b *testing.B, node *rig.Node, first media.Key, count uint32) nginx {
+	return startNginx(b, func(dir, listen string) string {
+		for index := range count {
+			reply, path := node.Segment(first.At(index)), filepath.Join(dir, "files", rig.Path(first.At(index)))
+			reply.Whole(b)
+			require.NoError(b, os.MkdirAll(filepath.Dir(path), 0o700))
+			require.NoError(b, os.WriteFile(path, reply.Body, 0o600))
+		}
+		return "sendfile on; tcp_nopush on; keepalive_requests 1000000; server { listen " + listen + "; root files; }"
+	})
+}
+
+func rate(b *testing.B, script, url string, pid int) float64 {
+	const ticksASecond = 100
+	ticks := func() float64 {
+		stat := procFile(b, pid, "stat")
+		return number(b, `\)(?: \S+){11} (\d+)`, stat) + number(b, `\)(?: \S+){12} (\d+)`, stat)
+	}
+	before := ticks()
+	others := fmt.Sprintf("0-%d", runtime.NumCPU()-2)
+	report, _ := rig.Run(b, "taskset", "-c", others, rig.Need(b, "wrk"), "-t4", "-c32", "-d3s", "-s", script, url)
+	require.NotRegexp(b, "Non-2xx|Socket errors", report)
+	return number(b, `(\d+) requests in`, report) * ticksASecond / (ticks() - before)
+}
+
+func procFile(b *testing.B, pid int, name string) string {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))
+	require.NoError(b, err)
+	return string(text)
+}
+
+func number(b *testing.B, pattern, text string) float64 {
+	match := regexp.MustCompile(pattern).FindStringSubmatch(text)
+	require.NotNil(b, match, "%s in %s", pattern, text)
+	value, err := strconv.ParseFloat(match[1], 64)
+	require.NoError(b, err)
+	return value
+}
+
+func median(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }

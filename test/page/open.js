@@ -1,0 +1,66 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { fileURLToPath } from "node:url";
+import { launch } from "../browser/chromium.js";
+
+/**
+ * Runs a visit to the page, and fails on any script error, dialog or breach of the page's policy.
+ * hls.js comes from npm, so the page's integrity hash must match the published package.
+ * @param {string} player "native", or "hls.js" for a browser with no HLS of its own
+ * @param {(page: import("playwright-core").Page) => Promise<void>} visit
+ */
+export async function withPage(player, visit) {
+  const browser = await launch();
+  try {
+    const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+    /** @type {string[]} */
+    const faults = [];
+    page.on("pageerror", (error) => faults.push(error.message));
+    page.on("dialog", (dialog) => faults.push(`dialog: ${dialog.message()}`));
+    page.on("console", (line) => /Content Security Policy|integrity/.test(line.text()) && faults.push(line.text()));
+
+    let fetchedLibrary = false;
+    await page.route("https://cdn.jsdelivr.net/npm/hls.js@*/dist/hls.min.js", (route) => {
+      fetchedLibrary = true;
+      const body = readFileSync(fileURLToPath(import.meta.resolve("hls.js/dist/hls.min.js")));
+      return route.fulfill({ body, contentType: "text/javascript", headers: { "Access-Control-Allow-Origin": "*" } });
+    });
+    if (player === "hls.js") {
+      await page.addInitScript(() => {
+        HTMLMediaElement.prototype.canPlayType = () => "";
+      });
+    }
+    const native = await page.evaluate(() => document.createElement("video").canPlayType("application/x-mpegurl"));
+
+    await visit(page).finally(() => assert.deepEqual(faults, []));
+    assert.equal(fetchedLibrary, player === "hls.js" || !native);
+  } finally {
+    await browser.close();
+  }
+}
+
+/**
+ * Waits until the video has played past some time, at the given height if there is one.
+ * @param {import("playwright-core").Page} page
+ * @param {number} seconds
+ * @param {number} [height]
+ */
+export async function playsPast(page, seconds, height) {
+  for (const giveUp = Date.now() + 30_000; ; await page.waitForTimeout(100)) {
+    const now = await page.locator("video").evaluate((/** @type {HTMLVideoElement} */ video) => ({
+      time: video.currentTime,
+      height: video.videoHeight,
+      going: !video.paused && video.readyState >= video.HAVE_FUTURE_DATA,
+    }));
+    if (now.going && now.time > seconds && now.height === (height ?? now.height)) return;
+    assert.ok(Date.now() < giveUp, `${JSON.stringify(now)}: ${await page.locator("#start").innerText()}`);
+  }
+}
+
+/**
+ * Waits until an element shows some text.
+ * @param {import("playwright-core").Page} page
+ * @param {string} selector
+ * @param {string | RegExp} hasText
+ */
+export const shows = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
