@@ -43,6 +43,7 @@ from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on.`,
 	})
 	root.AddCommand(
 		upCommand(), initCommand(), nodeCommand(), encodeChildCommand(),
+		benchCommand(), checkCommand(),
 		catalogCommand(), warmCommand(), signCommand(), keysCommand(), statusCommand(),
 	)
 	return root

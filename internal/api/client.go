@@ -73,6 +73,11 @@ func (c *Client) Title(ctx context.Context, id string) (Title, error) {
 	return get[Title](ctx, c, "/api/v1/titles/"+url.PathEscape(id))
 }
 
+// StaleTitle is Title from the node's own ledger, which may be a little behind. It costs the coordinator nothing.
+func (c *Client) StaleTitle(ctx context.Context, id string) (Title, error) {
+	return get[Title](ctx, c, "/api/v1/titles/"+url.PathEscape(id)+"?stale=1")
+}
+
 // Titles asks for up to limit titles that follow the one named by after, or for the first if it is empty.
 func (c *Client) Titles(ctx context.Context, after string, limit int) (TitlePage, error) {
 	return get[TitlePage](ctx, c, fmt.Sprintf("/api/v1/titles?after=%s&limit=%d", url.QueryEscape(after), limit))

@@ -56,6 +56,8 @@ type Premiere struct {
 	Over    time.Duration
 	// Title is the crowd's title. If it is empty, a new one is imported seconds before.
 	Title media.TitleID
+	// Roams makes the crowd resume and seek like other viewers, as on a title that trends.
+	Roams bool
 }
 
 // Limits of one script.

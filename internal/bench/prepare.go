@@ -144,10 +144,9 @@ func readSaved(ctx context.Context, client *api.Client, cluster api.Cluster, ses
 	group.SetLimit(16)
 	for i, id := range slices.Collect(maps.Keys(ids)) {
 		group.Go(func() error {
-			var t api.Title
 			call, cancel := context.WithTimeout(ctx, askTimeout)
 			defer cancel()
-			err := client.At(nodes[i%len(nodes)].URL).Call(call, http.MethodGet, "/api/v1/titles/"+string(id)+"?stale=1", nil, &t)
+			t, err := client.At(nodes[i%len(nodes)].URL).StaleTitle(call, string(id))
 			if err != nil {
 				t, err = client.Title(ctx, string(id))
 			}

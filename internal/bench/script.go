@@ -109,7 +109,11 @@ func (s *script) sessions() iter.Seq[*session] {
 		for i := range s.Premiere.Viewers {
 			random := s.random(crowdStream + int64(i))
 			at := s.Ramp + s.Premiere.At + time.Duration(random.Float64()*float64(s.Premiere.Over))
-			legs := s.legs(random, s.premiere, at, s.length(random), 0, 0)
+			first, seeks := 0, 0.0
+			if s.Premiere.Roams {
+				first, seeks = s.firstSegment(random, s.premiere), s.Seeks
+			}
+			legs := s.legs(random, s.premiere, at, s.length(random), first, seeks)
 			if !yield(&session{number: number + i, title: s.premiere, legs: legs, audience: record.Crowd, node: uint32(i)}) {
 				return
 			}
@@ -167,12 +171,14 @@ func (s *script) ordinary(number int, random *rand.Rand, at time.Duration) *sess
 		rank %= s.Fold
 	}
 	t, node := &s.titles[rank], random.Uint32()
-	resumes, position := random.Float64() < s.Resume, random.Float64()
-	if !resumes {
-		position = 0
+	return &session{number: number, title: t, legs: s.legs(random, t, at, length, s.firstSegment(random, t), s.Seeks), node: node}
+}
+
+func (s *script) firstSegment(random *rand.Rand, t *title) int {
+	if random.Float64() >= s.Resume {
+		return 0
 	}
-	legs := s.legs(random, t, at, length, int(position*float64(t.segments)), s.Seeks)
-	return &session{number: number, title: t, legs: legs, node: node}
+	return int(random.Float64() * float64(t.segments))
 }
 
 func (s *script) length(random *rand.Rand) time.Duration {

@@ -22,8 +22,9 @@ type Starts struct {
 	ColdShare       float64           `json:"cold_share"`
 	// Breakdown is where the time of the cold starts that played went.
 	Breakdown map[string]Spread `json:"cold_breakdown"`
-	// Admitted leaves out those who were turned away at the door.
+	// ColdAdmitted and WarmAdmitted leave out those who were turned away at the door.
 	ColdAdmitted Spread `json:"cold_admitted"`
+	WarmAdmitted Spread `json:"warm_admitted"`
 	TurnedAway   Spread `json:"turned_away"` // time to the 503
 	Refused      int    `json:"refused"`
 	Failed       int    `json:"failed"`
@@ -52,17 +53,17 @@ func partsOf(s *record.Start) [len(parts)]record.Time {
 
 // tally sorts start times into groups.
 type tally struct {
-	cold, warm               group
-	crowd, coldCrowd         sample
-	coldAdmitted, turnedAway sample
-	breakdown                [len(parts)]sample
-	refused, failed          int
-	slowest                  []Slow
+	cold, warm       group
+	crowd, coldCrowd sample
+	turnedAway       sample
+	breakdown        [len(parts)]sample
+	refused, failed  int
+	slowest          []Slow
 }
 
 type group struct {
-	all, seeks sample
-	renditions [len(media.Ladder)]sample
+	all, seeks, admitted sample
+	renditions           [len(media.Ladder)]sample
 }
 
 func (g *group) byRendition() map[string]Spread {
@@ -88,7 +89,8 @@ func SummarizeStarts(runs ...*record.Record) Starts {
 		Warm: t.warm.all.spread(), WarmByRendition: t.warm.byRendition(), WarmSeeks: t.warm.seeks.spread(),
 		Premiere: t.crowd.spread(), PremiereCold: t.coldCrowd.spread(),
 		ColdShare: ratio(len(t.cold.all), len(t.cold.all)+len(t.warm.all)), Breakdown: map[string]Spread{},
-		ColdAdmitted: t.coldAdmitted.spread(), TurnedAway: t.turnedAway.spread(), Refused: t.refused, Failed: t.failed, Slowest: t.slowest,
+		ColdAdmitted: t.cold.admitted.spread(), WarmAdmitted: t.warm.admitted.spread(),
+		TurnedAway: t.turnedAway.spread(), Refused: t.refused, Failed: t.failed, Slowest: t.slowest,
 	}
 	for i, name := range parts {
 		out.Breakdown[name] = t.breakdown[i].spread()
@@ -123,8 +125,8 @@ func (t *tally) add(r *record.Record, s *record.Start) {
 	if s.Seek {
 		g.seeks = append(g.seeks, took)
 	}
-	if cold && s.Outcome != record.TurnedAway {
-		t.coldAdmitted = append(t.coldAdmitted, took)
+	if s.Outcome != record.TurnedAway {
+		g.admitted = append(g.admitted, took)
 	}
 	if s.Cold && s.Outcome == record.Played {
 		for i, part := range partsOf(s) {

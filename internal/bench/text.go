@@ -47,18 +47,18 @@ func (s *Starts) String() string {
 			fmt.Fprintf(&b, columns, name, s.Count, s.P50, s.P90, s.P99, s.Max)
 		}
 	}
-	rows := func(name string, all Spread, renditions map[string]Spread, seeks Spread) {
+	rows := func(name string, all Spread, renditions map[string]Spread, seeks, admitted Spread) {
 		row(name, all)
 		for _, r := range media.Ladder {
 			row("  "+r.String(), renditions[r.String()])
 		}
 		row("  seeks", seeks)
+		if admitted.Count < all.Count {
+			row("  admitted", admitted)
+		}
 	}
-	rows("cold", s.Cold, s.ColdByRendition, s.ColdSeeks)
-	if s.TurnedAway.Count > 0 {
-		row("  admitted", s.ColdAdmitted)
-	}
-	rows("warm", s.Warm, s.WarmByRendition, s.WarmSeeks)
+	rows("cold", s.Cold, s.ColdByRendition, s.ColdSeeks, s.ColdAdmitted)
+	rows("warm", s.Warm, s.WarmByRendition, s.WarmSeeks, s.WarmAdmitted)
 	row("premiere", s.Premiere)
 	row("  cold", s.PremiereCold)
 	row("turned away", s.TurnedAway)

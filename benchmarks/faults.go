@@ -1,0 +1,57 @@
+//go:build linux
+
+package main
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"syscall"
+	"time"
+)
+
+const (
+	faultAt   = 5 * time.Second // into the window
+	faultLast = 30 * time.Second
+)
+
+func aroundFault(o *setup) { o.Duration = faultAt + faultLast + 10*time.Second }
+
+func killCoordinator(ctx context.Context, o setup, c *cluster, window time.Time) error {
+	return kill(ctx, o, c, window, 1)
+}
+
+func killHalf(ctx context.Context, o setup, c *cluster, window time.Time) error {
+	return kill(ctx, o, c, window, (len(c.Nodes)-1)/2)
+}
+
+// kill ends the coordinator and random others, count in all.
+func kill(ctx context.Context, o setup, c *cluster, window time.Time, count int) error {
+	if err := sleep(ctx, window.Add(faultAt)); err != nil {
+		return err
+	}
+	coordinator, others, err := c.coordinator(ctx)
+	if err != nil {
+		return err
+	}
+	rand.New(rand.NewPCG(o.Seed, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	c.api = c.client(others[len(others)-1])
+	for _, n := range append(others[:count-1], coordinator) {
+		err = errors.Join(err, syscall.Kill(n.PID, syscall.SIGKILL))
+	}
+	return err
+}
+
+func pauseCoordinator(ctx context.Context, _ setup, c *cluster, window time.Time) error {
+	if err := sleep(ctx, window.Add(faultAt)); err != nil {
+		return err
+	}
+	coordinator, _, err := c.coordinator(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(
+		syscall.Kill(coordinator.PID, syscall.SIGSTOP),
+		sleep(ctx, time.Now().Add(faultLast)),
+		syscall.Kill(coordinator.PID, syscall.SIGCONT))
+}
