@@ -35,6 +35,7 @@ type nodeFlags struct {
 	ffmpeg              []string
 	logLevel, logFormat string
 	viewers             viewerFlags
+	disk                diskFlags
 }
 
 func (f *nodeFlags) add(to *pflag.FlagSet) {
@@ -46,6 +47,7 @@ func (f *nodeFlags) add(to *pflag.FlagSet) {
 	f.set.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.set.StringVar(&f.logFormat, "log-format", "json", "json or text")
 	f.viewers.add(f.set)
+	f.disk.add(f.set)
 	to.AddFlagSet(f.set)
 }
 
@@ -142,6 +144,7 @@ folder, on an older copy of it, and on an empty one: the node catches up before 
 		onLoopback := cfg.Listener.Addr().(*net.TCPAddr).IP.IsLoopback()
 		cfg.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public || onLoopback)
 		cfg.Prewarm, cfg.FFmpeg = bool(shared.prewarm), shared.ffmpeg
+		shared.disk.apply(&cfg)
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
 		return node.Run(cmd.Context(), cfg)

@@ -26,7 +26,7 @@ func newMetrics(reg prometheus.Registerer, disk *store.Store) *metrics {
 		func() float64 { return float64(disk.Health().Free) })
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "wick_disk_fault", Help: "1 while the disk is full, stalled or failing."},
 		func() float64 { return float64(min(len(disk.Health().Fault), 1)) })
-	return &metrics{
+	m := &metrics{
 		saveSeconds: auto.NewHistogram(prometheus.HistogramOpts{
 			Name: "wick_copy_save_seconds", Help: "Time to sync both copies of a segment, background work aside.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
@@ -42,4 +42,11 @@ func newMetrics(reg prometheus.Registerer, disk *store.Store) *metrics {
 			Name: "wick_copy_fetches_total", Help: "Fetches of saved segments, by where the bytes came from.",
 		}, []string{"source"}),
 	}
+	for _, operation := range []string{"save", "fetch"} {
+		m.hedges.WithLabelValues(operation)
+	}
+	for _, source := range []string{"memory", "disk", "holder", "relay", "unreachable"} {
+		m.fetches.WithLabelValues(source)
+	}
+	return m
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/origin"
 	"github.com/wick-cluster/wick/internal/peer"
+	"github.com/wick-cluster/wick/internal/repair"
 	"github.com/wick-cluster/wick/internal/store"
 	"github.com/wick-cluster/wick/internal/worker"
 )
@@ -63,6 +64,9 @@ type Config struct {
 	Limits      origin.Limits
 	Connections int // HTTP connections at once
 	CacheBytes  int // of segments in memory
+
+	Repair       repair.Limits
+	PrewarmFloor uint64 // free bytes below which prewarm stops; zero picks a share of the disk
 
 	StandInChild []string // the argv that runs standin.Child
 	FFmpeg       []string // ffmpeg programs; empty means the one on PATH
@@ -147,7 +151,7 @@ func (n *node) open() error {
 	}
 	n.onClose(n.ledger.Close)
 
-	if n.store, err = store.Open(store.Config{Dir: filepath.Join(n.Dir, segmentsDir), Log: n.Log}); err != nil {
+	if n.store, err = store.Open(store.Config{Dir: filepath.Join(n.Dir, segmentsDir), PrewarmFloor: n.PrewarmFloor, Log: n.Log}); err != nil {
 		return err
 	}
 
@@ -191,11 +195,15 @@ func (n *node) startWork() {
 		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Prewarm: n.Prewarm,
 		Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
+	mender := repair.New(repair.Config{
+		Self: n.Self, Net: n.net, Ledger: n.ledger, Store: n.store, Copies: n.copies, Commit: n.commit, Demand: n.demand,
+		Limits: n.Repair, Log: n.Log, Metrics: n.metrics,
+	})
 	work := worker.New(worker.Config{
-		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies,
+		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, UnderReplicated: mender.UnderReplicated,
 		Ready: n.readiness.takesWork, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
-	n.spawn(n.keepBootNoted, n.demand.Run, work.Run)
+	n.spawn(n.keepBootNoted, n.demand.Run, work.Run, mender.Run)
 }
 
 // leave hands over what it can, so that viewers do not notice the node stop.

@@ -56,6 +56,13 @@ type Coordinator interface {
 	Restore(context.Context, *media.Title, media.Key) error
 }
 
+// Limits are what an operator may tune.
+type Limits struct {
+	Grace     time.Duration // how long a node may be down before its copies are replaced
+	Rate      int           // bytes a second that this node copies
+	ScrubRate int           // bytes a second that it reads back to find rot
+}
+
 // Config describes one node's repair.
 type Config struct {
 	Self   member.ID
@@ -66,9 +73,7 @@ type Config struct {
 	Commit Committer
 	Demand Coordinator
 
-	Grace      time.Duration // how long a node may be down before its copies are replaced
-	Rate       int           // bytes a second that this node copies
-	ScrubRate  int           // bytes a second that it reads back to find rot
+	Limits
 	SweepAfter time.Duration // how long a copy may wait for its record
 	Poll       time.Duration // how often it looks at who is up
 
@@ -109,6 +114,9 @@ func New(cfg Config) *Service {
 	auto.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "wick_node_under_replicated", Help: "This node's share of the segments that have fewer than two live copies.",
 	}, func() float64 { return float64(s.UnderReplicated()) })
+	for a := range nothing {
+		s.repaired.WithLabelValues(a.String())
+	}
 	s.wiped.Store(isEmpty(cfg.Store))
 	return s
 }

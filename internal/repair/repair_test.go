@@ -70,7 +70,7 @@ func (c *cluster) start(id member.ID) {
 	n := c.Node(id)
 	cfg := repair.Config{
 		Self: id, Net: c.Peers.Net(id), Ledger: c.Ledger, Store: n.Store, Copies: n.Service, Commit: c, Demand: line{c, id},
-		Grace: 50 * time.Millisecond, SweepAfter: 200 * time.Millisecond, Poll: poll, Metrics: n.Metrics,
+		Limits: repair.Limits{Grace: 50 * time.Millisecond}, SweepAfter: 200 * time.Millisecond, Poll: poll, Metrics: n.Metrics,
 	}
 	if c.tune != nil {
 		c.tune(&cfg)

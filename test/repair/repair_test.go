@@ -1,0 +1,155 @@
+// Package repair_test checks that real nodes restore their copies, by looking at their disks.
+package repair_test
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+// library is a cluster in which one title is saved whole.
+type library struct {
+	*rig.Cluster
+	t      *testing.T
+	hashes map[media.Key]string
+}
+
+func newLibrary(t *testing.T, nodes int, flags ...string) *library {
+	rig.Parallel(t)
+	const segments = 10
+	c := rig.Up(t, rig.Options{Nodes: nodes, Catalog: rig.Titles(1, 4*segments), Flags: append(flags, "--repair-grace=2s")})
+	c.Wick("warm", "t00001", "--wait")
+	l := &library{Cluster: c, t: t, hashes: map[media.Key]string{}}
+	for _, rendition := range media.Ladder {
+		for index := range uint32(segments) {
+			key := media.Key{Title: "t00001", Rendition: rendition, Index: index}
+			l.hashes[key] = c.Nodes[0].Record(key).SHA256
+		}
+	}
+	return l
+}
+
+// soundFiles is the set of hashes of the files in a node's store.
+func (l *library) soundFiles(n *rig.Node) map[string]bool {
+	sound := map[string]bool{}
+	for _, file := range l.files(n) {
+		if body, err := os.ReadFile(file); err == nil {
+			sound[media.Sum(body).String()] = true
+		}
+	}
+	return sound
+}
+
+func (l *library) files(n *rig.Node) []string {
+	files, err := filepath.Glob(filepath.Join(n.Data, "segments", "v1", "*", "t00001.*"))
+	require.NoError(l.t, err)
+	return files
+}
+
+// awaitRepair waits until every segment has its first bytes on two hosts among the given nodes.
+func (l *library) awaitRepair(live ...*rig.Node) {
+	l.t.Helper()
+	asked, _ := l.Coordinator(live...)
+	rig.Await(l.t, "two sound copies of every segment", func() bool {
+		disks := map[string]map[string]bool{}
+		for _, n := range live {
+			disks[n.ID] = l.soundFiles(n)
+		}
+		for key, hash := range l.hashes {
+			record := asked.Record(key)
+			require.Equal(l.t, hash, record.SHA256)
+			a, b := record.Holders[0], record.Holders[1]
+			if !disks[a][hash] || !disks[b][hash] || l.Node(a).Host == l.Node(b).Host {
+				return false
+			}
+		}
+		return asked.Status().UnderReplicated == 0
+	})
+}
+
+func (l *library) holders(key media.Key) (nodes []*rig.Node) {
+	for _, id := range l.Nodes[0].Record(key).Holders {
+		nodes = append(nodes, l.Node(id))
+	}
+	return nodes
+}
+
+var opening = media.Key{Title: "t00001"}
+
+func TestTheCountIsExactWhileNothingCanBeRepaired(t *testing.T) {
+	l := newLibrary(t, 5)
+	l.Unbundle(func() {
+		for _, n := range l.Nodes {
+			n.Argv = append(n.Argv, "--repair-grace=1h")
+		}
+	})
+	lost, want := l.holders(opening), 0
+	for key := range l.hashes {
+		if slices.ContainsFunc(l.holders(key), func(n *rig.Node) bool { return slices.Contains(lost, n) }) {
+			want++
+		}
+	}
+	rig.Kill(lost...)
+	asked := l.Except(lost...)[0]
+	rig.Await(t, "the exact count", func() bool { return asked.Status().UnderReplicated == want })
+	for _, n := range lost {
+		n.Start()
+	}
+	l.awaitRepair(l.Nodes...)
+	require.Zero(t, l.Metric("wick_repairs_total"))
+}
+
+func TestBothHoldersOfASegmentAreLost(t *testing.T) {
+	l := newLibrary(t, 5)
+	lost := l.holders(opening)
+	rig.Kill(lost...)
+	l.awaitRepair(l.Except(lost...)...)
+}
+
+func TestBothHoldersComeBackEmpty(t *testing.T) {
+	l := newLibrary(t, 5)
+	lost := l.holders(opening)
+	rig.Kill(lost...)
+	for _, n := range lost {
+		require.NoError(t, os.RemoveAll(n.Data))
+		n.Start()
+	}
+	l.awaitRepair(l.Nodes...)
+}
+
+func TestADiskThatRottedAllOverIsRewritten(t *testing.T) {
+	l := newLibrary(t, 3)
+	rotten := l.holders(opening)[0]
+	rotten.Kill()
+	for _, file := range l.files(rotten) {
+		body, err := os.ReadFile(file)
+		require.NoError(t, err)
+		body[len(body)/2] ^= 1
+		require.NoError(t, os.WriteFile(file, body, 0o600))
+	}
+	rotten.Start()
+	l.awaitRepair(l.Nodes...)
+}
+
+func TestCopiesSpreadAgainWhenTheOtherHostReturns(t *testing.T) {
+	l := newLibrary(t, 3, "--hosts=2")
+	alone := l.Nodes[slices.IndexFunc(l.Nodes, func(n *rig.Node) bool {
+		others := l.Except(n)
+		return others[0].Host == others[1].Host
+	})]
+	alone.Kill()
+	rig.Await(t, "both copies on the one host left", func() bool {
+		return len(l.files(l.Except(alone)[0])) == len(l.hashes) && len(l.files(l.Except(alone)[1])) == len(l.hashes) &&
+			!slices.Contains(l.Except(alone)[0].Record(opening).Holders, alone.ID)
+	})
+	alone.Start()
+	l.awaitRepair(l.Nodes...)
+}
