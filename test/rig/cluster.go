@@ -50,12 +50,13 @@ type Cluster struct {
 	Token string
 	Nodes []*Node
 
-	t       testing.TB
-	scratch string
-	port    int
-	argv    []string
-	up      *process
-	network *network // nil until Unbundle
+	t        testing.TB
+	scratch  string
+	port     int
+	argv     []string
+	up       *process
+	imported int      // titles made by NewTitles
+	network  *network // nil until Unbundle
 }
 
 // Up starts a cluster and waits until it is ready.
@@ -200,12 +201,26 @@ func (c *Cluster) Coordinator(among ...*Node) (coordinator *Node, epoch uint64) 
 	return coordinator, epoch
 }
 
-// Wick runs a command that must succeed against the first running node, and gives its output.
+// Wick runs a command that must succeed against a node that is ready, and gives its output.
 func (c *Cluster) Wick(args ...string) string {
 	c.t.Helper()
-	at := slices.IndexFunc(c.Nodes, (*Node).Running)
-	out, _ := Run(c.t, c.argv[0], append(args, "--server", c.Nodes[at].URL, "--token", c.Token)...)
+	out, _ := Run(c.t, c.argv[0], append(args, c.address()...)...)
 	return out
+}
+
+func (c *Cluster) address() []string {
+	var at int
+	Await(c.t, "a node is ready", func() bool {
+		at = slices.IndexFunc(c.Nodes, func(n *Node) bool { return !n.paused.Load() && n.Ready() })
+		return at >= 0
+	})
+	return []string{"--server", c.Nodes[at].URL, "--token", c.Token}
+}
+
+// Note puts a step of the test in its log, with the time, to be read beside the nodes' logs.
+func (c *Cluster) Note(format string, args ...any) {
+	c.t.Helper()
+	c.t.Logf("%s %s", time.Now().Format(time.StampMilli), fmt.Sprintf(format, args...))
 }
 
 // Metric adds up a metric over the given nodes, or all.

@@ -60,10 +60,16 @@ func (c *Cluster) Mute(from, to []*Node) {
 	})
 }
 
-// CutOff parts the nodes from the rest, both ways. Viewers still reach them.
+// CutOff parts the nodes from the rest, both ways, in place of any earlier cut. Viewers still reach them.
 func (c *Cluster) CutOff(nodes ...*Node) {
-	c.Mute(nodes, c.Except(nodes...))
-	c.Mute(c.Except(nodes...), nodes)
+	c.network.change(func() {
+		clear(c.network.cuts)
+		for _, a := range nodes {
+			for _, b := range c.Except(nodes...) {
+				c.network.cuts[route{a, b}], c.network.cuts[route{b, a}] = true, true
+			}
+		}
+	})
 }
 
 // Heal ends every cut.

@@ -5,6 +5,7 @@ package rig
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/local"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Node is one node of a Cluster. Start runs its Argv, which a test may change.
@@ -26,7 +28,8 @@ type Node struct {
 
 	cluster *Cluster
 	pid     atomic.Int64 // 0 once it is known to be dead
-	own     *process     // nil while "wick up" is its parent
+	paused  atomic.Bool
+	own     *process // nil while "wick up" is its parent
 }
 
 func (n *Node) String() string { return n.ID }
@@ -59,6 +62,7 @@ func (n *Node) Pause() { n.signal(syscall.SIGSTOP) }
 func (n *Node) Resume() { n.signal(syscall.SIGCONT) }
 
 func (n *Node) signal(s syscall.Signal) {
+	n.paused.Store(s == syscall.SIGSTOP)
 	if pid := int(n.pid.Load()); pid != 0 {
 		_ = syscall.Kill(pid, s) // it may have just ended
 	}
@@ -90,6 +94,15 @@ func (n *Node) Children() (pids []int) {
 	return pids
 }
 
+// SignalEncoders sends a signal to the node's child processes, and gives their number.
+func (n *Node) SignalEncoders(s syscall.Signal) int {
+	children := n.Children()
+	for _, pid := range children {
+		_ = syscall.Kill(pid, s) // it may have just ended
+	}
+	return len(children)
+}
+
 // glance bounds a question to a node that may be paused.
 func glance() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), 2*time.Second)
@@ -108,6 +121,35 @@ func (n *Node) Status() api.Status {
 	defer cancel()
 	status, _ := n.API.Status(ctx)
 	return status
+}
+
+// Sees gives what this node's cluster page says of another, or the zero value if it gives none.
+func (n *Node) Sees(other *Node) (state api.Node) {
+	ctx, cancel := glance()
+	defer cancel()
+	cluster, _ := n.API.Cluster(ctx)
+	for _, listed := range cluster.Nodes {
+		if listed.ID == other.ID && cluster.Partial == "" {
+			state = listed
+		}
+	}
+	return state
+}
+
+// AwaitWorker waits until a segment is being encoded, and gives the node that does it.
+func (n *Node) AwaitWorker(key media.Key) (worker *Node) {
+	n.cluster.t.Helper()
+	Await(n.cluster.t, key.String()+" is leased", func() bool {
+		var jobs api.Jobs
+		_ = n.API.Call(context.Background(), http.MethodGet, "/api/v1/titles/"+string(key.Title)+"/jobs", nil, &jobs)
+		for _, job := range jobs.Jobs {
+			if job.Rendition == key.Rendition.String() && job.Index == int(key.Index) && job.Node != "" {
+				worker = n.cluster.Node(job.Node)
+			}
+		}
+		return worker != nil
+	})
+	return worker
 }
 
 // Metric adds up the samples of a metric. The series may end in labels: name{class="playback"}.

@@ -1,0 +1,63 @@
+import Hls from "hls.js";
+
+/** @typedef {{time: number, height: number, frames: number, audioBytes: number}} Moment */
+
+/**
+ * Plays a title as a viewer would: it starts, seeks, switches rendition and watches to the end.
+ * Any error of hls.js or of the decoder rejects the promise, even one that they would recover from.
+ * @param {string} url the multivariant playlist
+ * @param {number} seekTo seconds
+ * @returns {Promise<Record<string, Moment>>}
+ */
+export async function watch(url, seekTo) {
+  const video = document.body.appendChild(document.createElement("video"));
+  const hls = new Hls({ autoStartLoad: false, maxBufferLength: 4, maxMaxBufferLength: 4, enableWorker: false });
+  /** @type {Error | undefined} */
+  let failure;
+  hls.on(Hls.Events.ERROR, (_, { details, error }) => {
+    // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
+    if (details !== Hls.ErrorDetails.BUFFER_STALLED_ERROR && details !== Hls.ErrorDetails.INTERNAL_ABORTED) {
+      failure = new Error(`hls.js: ${details}: ${error.message}`);
+    }
+  });
+  video.addEventListener("error", () => {
+    failure = new Error(`decoder: ${video.error?.message}`);
+  });
+
+  /**
+   * @param {string} what
+   * @param {() => boolean} holds
+   * @returns {Promise<Moment>}
+   */
+  async function until(what, holds) {
+    const giveUp = Date.now() + 45_000;
+    while (!failure && !holds()) {
+      if (Date.now() > giveUp) throw new Error(`gave up at ${video.currentTime} s, waiting until ${what}`);
+      await new Promise((wake) => setTimeout(wake, 20));
+    }
+    if (failure) throw failure;
+    return {
+      time: video.currentTime,
+      height: video.videoHeight,
+      frames: video.getVideoPlaybackQuality().totalVideoFrames,
+      audioBytes: Reflect.get(video, "webkitAudioDecodedByteCount"),
+    };
+  }
+
+  /** @param {number} height */
+  const level = (height) => hls.levels.findIndex((l) => l.height === height);
+
+  hls.attachMedia(video);
+  hls.loadSource(url);
+  await until("the playlist is read", () => hls.levels.length > 0);
+  hls.startLevel = hls.loadLevel = level(360);
+  hls.startLoad();
+  void video.play();
+  const started = await until("a join has played", () => video.currentTime > 4.5);
+  video.currentTime = seekTo;
+  const sought = await until("it plays after the seek", () => !video.seeking && video.currentTime > seekTo + 0.5);
+  hls.currentLevel = level(1080);
+  const switched = await until("it plays 1080p", () => video.videoHeight === 1080);
+  const ended = await until("it ends", () => video.ended);
+  return { started, sought, switched, ended };
+}

@@ -1,0 +1,104 @@
+//go:build linux
+
+// Package play_test plays titles from whole clusters, with real players.
+package play_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+// film is a title that nobody has transcoded, on three nodes.
+type film struct {
+	*rig.Cluster
+	fps   int
+	sound bool
+}
+
+const filmSeconds = 22
+
+func (f film) master(node int) string { return f.Nodes[node].URL + "/titles/film/master.m3u8" }
+
+func eachFilm(t *testing.T, play func(*testing.T, film)) {
+	t.Parallel()
+	t.Run("stand-in", func(t *testing.T) {
+		rig.Parallel(t)
+		catalog := fmt.Sprintf("id,duration\nfilm,%d\n", filmSeconds)
+		play(t, film{Cluster: rig.Up(t, rig.Options{Slots: 8, Burn: 0.05, BytesScale: 1, Catalog: catalog}), fps: 30})
+	})
+	t.Run("mp4", func(t *testing.T) {
+		rig.Parallel(t)
+		catalog := "id,source\nfilm," + rig.Clip(t, "1920x1080", filmSeconds) + "\n"
+		play(t, film{Cluster: rig.Up(t, rig.Options{Slots: 2, Catalog: catalog}), fps: 24, sound: true})
+	})
+}
+
+func TestFFmpegPlaysAColdTitle(t *testing.T) {
+	ffmpeg := rig.Need(t, "ffmpeg")
+	eachFilm(t, func(t *testing.T, f film) {
+		require.False(t, f.Nodes[0].Record(media.Key{Title: "film"}).Saved)
+		// It decodes every stream of every variant, and lists each frame.
+		frames, complaints := rig.Run(t, ffmpeg, "-v", "warning", "-xerror", "-err_detect", "explode",
+			"-i", f.master(1), "-map", "0", "-fps_mode", "passthrough", "-f", "framecrc", "-")
+		assert.Empty(t, complaints)
+
+		var heights []int
+		for line := range strings.Lines(frames) {
+			var stream, width, height int
+			if _, err := fmt.Sscanf(line, "#dimensions %d: %dx%d", &stream, &width, &height); err == nil {
+				heights = append(heights, height)
+				assert.Equal(t, filmSeconds*f.fps, strings.Count(frames, fmt.Sprintf("\n%d,", stream)), "frames at %dp", height)
+			}
+		}
+		assert.ElementsMatch(t, []int{360, 480, 720, 1080}, heights)
+		assert.Equal(t, f.sound, strings.Contains(frames, ": audio\n"))
+	})
+}
+
+// moment is the Moment of player.js.
+type moment struct {
+	Time       float64 `json:"time"`
+	Height     int     `json:"height"`
+	Frames     int     `json:"frames"`
+	AudioBytes int     `json:"audioBytes"`
+}
+
+func TestBrowserPlaysSeeksAndSwitches(t *testing.T) {
+	hlsJS := filepath.Join(rig.Root(), "node_modules", "hls.js", "dist", "hls.mjs")
+	eachFilm(t, func(t *testing.T, f film) {
+		// The page has an origin of its own, so that CORS is tested too.
+		site := http.NewServeMux()
+		site.HandleFunc("/{$}", func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, `<!doctype html><script type="importmap">{"imports": {"hls.js": "/hls.mjs"}}</script><body>`)
+		})
+		site.HandleFunc("/hls.mjs", func(w http.ResponseWriter, r *http.Request) { http.ServeFile(w, r, hlsJS) })
+		site.Handle("/player.js", http.FileServer(http.Dir(".")))
+		server := httptest.NewServer(site)
+		t.Cleanup(server.Close)
+
+		var seen map[string]moment
+		require.NoError(t, json.Unmarshal([]byte(rig.Browser(t, "watch.js", server.URL, f.master(2), "17")), &seen))
+		t.Logf("%+v", seen)
+
+		assert.Equal(t, 360, seen["started"].Height)
+		assert.GreaterOrEqual(t, seen["started"].Frames, 4*f.fps)
+		assert.Greater(t, seen["sought"].Frames, seen["started"].Frames)
+		assert.Equal(t, 1080, seen["ended"].Height)
+		assert.Greater(t, seen["ended"].Frames, seen["switched"].Frames)
+		assert.InDelta(t, filmSeconds, seen["ended"].Time, 0.1)
+		assert.Equal(t, f.sound, seen["ended"].AudioBytes > 0)
+	})
+}

@@ -1,0 +1,94 @@
+//go:build linux
+
+package rig
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/record"
+)
+
+// Audience is a running "wick bench".
+type Audience struct {
+	cluster *Cluster
+	bench   *process
+	record  string
+	outages [][2]time.Time
+}
+
+// leadIn is how long viewers play before a test's first fault, and again after its last.
+const leadIn = 3 * time.Second
+
+// Watch starts viewers, and returns once they have played for a while. By default about five start
+// or seek each second, nearly all cold, so that every moment of a fault has starts in it.
+// The flags go to "wick bench", after the defaults.
+func (c *Cluster) Watch(flags ...string) *Audience {
+	c.t.Helper()
+	folder := c.t.TempDir()
+	a := &Audience{cluster: c, record: filepath.Join(folder, "bench.rec")}
+	log := filepath.Join(folder, "bench.log")
+	a.bench = startProcess(c.t, Command(c.argv[0], slices.Concat([]string{
+		"bench", "--seed", "1", "--viewers", "16", "--session", "6s", "--seeks", "1", "--buffer", "8s",
+		"--ramp", "0s", "--duration", "5m", "--record", a.record,
+	}, flags, c.address())...), log)
+	c.t.Cleanup(func() {
+		_ = a.bench.cmd.Process.Kill()
+		<-a.bench.done
+		text, _ := os.ReadFile(log)
+		c.t.Logf("wick bench:\n%s", text)
+	})
+	Await(c.t, "the viewers begin", func() bool {
+		require.False(c.t, a.bench.ended(), "wick bench ended")
+		text, _ := os.ReadFile(log)
+		return strings.Contains(string(text), "seed ")
+	})
+	time.Sleep(leadIn)
+	return a
+}
+
+// NoMajority says that from now until end is called no majority can work together, although most
+// nodes answer viewers. Refusals are right then, and for as long afterwards as a cold start may take.
+func (a *Audience) NoMajority() (end func()) {
+	from := time.Now()
+	return func() { a.outages = append(a.outages, [2]time.Time{from, time.Now().Add(ColdLimit)}) }
+}
+
+// Judge lets the viewers play on for a while, stops them, and requires that "wick check" finds
+// every promise kept, in their record and in the cluster as it is now.
+func (a *Audience) Judge() *record.Record {
+	c := a.cluster
+	c.t.Helper()
+	calm := time.Now()
+	for _, outage := range a.outages {
+		if outage[1].After(calm) {
+			calm = outage[1]
+		}
+	}
+	time.Sleep(time.Until(calm.Add(leadIn)))
+	require.NoError(c.t, a.bench.cmd.Process.Signal(syscall.SIGINT))
+	Await(c.t, "wick bench ends", a.bench.ended)
+	require.NoError(c.t, a.bench.err, "wick bench")
+	rec, err := record.Load(a.record)
+	require.NoError(c.t, err)
+
+	args, began := []string{"check", a.record}, time.UnixMicro(rec.Run.Began)
+	for _, outage := range a.outages {
+		args = append(args, "--no-majority", outage[0].Sub(began).String()+"-"+outage[1].Sub(began).String())
+	}
+	c.t.Logf("the viewers began at %s", began.Format(time.StampMilli))
+	c.t.Logf("wick check:\n%s", c.Wick(args...))
+
+	// A run in which nobody got in would pass the checker too.
+	resumed := slices.ContainsFunc(rec.Starts, func(s record.Start) bool {
+		return s.Outcome == record.Played && began.Add(s.Began.Duration()).After(calm)
+	})
+	require.True(c.t, resumed, "no viewer started after the last fault")
+	return rec
+}

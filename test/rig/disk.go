@@ -1,0 +1,154 @@
+//go:build linux
+
+package rig
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Disk is a small ext4 file system on a loop device, mounted on one node's folder.
+type Disk struct {
+	node  *Node
+	image string
+}
+
+// MountDisks is Unbundle, with each node's folder moved onto a disk of its own. It needs root.
+func (c *Cluster) MountDisks() map[*Node]*Disk {
+	c.t.Helper()
+	disks := map[*Node]*Disk{}
+	c.Unbundle(func() {
+		for _, n := range c.Nodes {
+			disks[n] = n.mountDisk()
+		}
+	})
+	return disks
+}
+
+func (n *Node) mountDisk() *Disk {
+	t := n.cluster.t
+	t.Helper()
+	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
+		Lacks(t, "root and loop devices")
+	}
+	d := &Disk{node: n, image: filepath.Join(t.TempDir(), "disk")}
+	Run(t, Need(t, "mkfs.ext4"), "-q", "-m", "0", "-b", "4096", "-E", "nodiscard", "-d", n.Data, d.image, "512M")
+	d.mount()
+
+	// The janitor thaws and unmounts when its input ends, so it does that even if the test is killed.
+	janitor := Command("sh", "-c", `trap '' INT; cat; fsfreeze -u "$0"; umount -l "$0"`, n.Data)
+	janitor.SysProcAttr = nil
+	hold, err := janitor.StdinPipe()
+	require.NoError(t, err)
+	require.NoError(t, janitor.Start())
+	t.Cleanup(func() {
+		hold.Close()
+		_ = janitor.Wait() // its thaw fails unless the disk is frozen
+	})
+	return d
+}
+
+func (d *Disk) mount() { Run(d.node.cluster.t, "mount", "-o", "loop,noatime", d.image, d.node.Data) }
+
+// Freeze makes every write wait until Thaw.
+func (d *Disk) Freeze() { Run(d.node.cluster.t, "fsfreeze", "-f", d.node.Data) }
+
+// Thaw undoes Freeze.
+func (d *Disk) Thaw() { Run(d.node.cluster.t, "fsfreeze", "-u", d.node.Data) }
+
+// Fill takes all the free space but so many bytes, until free is called.
+func (d *Disk) Fill(spare int64) (free func()) {
+	t := d.node.cluster.t
+	t.Helper()
+	ballast, err := os.Create(filepath.Join(d.node.Data, "ballast"))
+	require.NoError(t, err)
+	defer ballast.Close()
+	var usage unix.Statfs_t
+	require.NoError(t, unix.Statfs(d.node.Data, &usage))
+	size := int64(usage.Bavail)*usage.Bsize - spare
+	if spare == 0 {
+		size += 64 << 20 // asking for too much takes all there is
+	}
+	if err := unix.Fallocate(int(ballast.Fd()), 0, 0, size); err != nil {
+		require.ErrorIs(t, err, unix.ENOSPC)
+	}
+	return func() { require.NoError(t, os.Remove(ballast.Name())) }
+}
+
+// CutPower stops the disks' nodes at one moment and drops all that they have not synced.
+// The nodes stay down.
+func CutPower(disks map[*Node]*Disk) {
+	const shutdown, withoutFlush = 0x8004587d, 2 // EXT4_IOC_SHUTDOWN, EXT4_GOING_FLAGS_NOLOGFLUSH
+	for _, d := range disks {
+		d.node.Pause()
+	}
+	for _, d := range disks {
+		t := d.node.cluster.t
+		top, err := os.Open(d.node.Data)
+		require.NoError(t, err)
+		require.NoError(t, unix.IoctlSetPointerInt(int(top.Fd()), shutdown, withoutFlush))
+		require.NoError(t, top.Close())
+	}
+	for _, d := range disks {
+		d.node.Kill()
+		Await(d.node.cluster.t, "the disk is unmounted", func() bool { return unix.Unmount(d.node.Data, 0) == nil })
+		d.mount()
+	}
+}
+
+// Wipe deletes the folder of a node that is down.
+func (n *Node) Wipe() { require.NoError(n.cluster.t, os.RemoveAll(n.Data)) }
+
+// Backup copies the node's folder as it is at one moment. Restore puts it back while the node is down.
+func (n *Node) Backup() (restore func()) {
+	t := n.cluster.t
+	t.Helper()
+	backup := filepath.Join(t.TempDir(), n.ID)
+	n.Pause()
+	defer n.Resume()
+	Run(t, "cp", "-a", n.Data, backup)
+	return func() {
+		n.Wipe()
+		require.NoError(t, os.Rename(backup, n.Data))
+	}
+}
+
+// Files lists the node's files under a folder of its own, such as "segments".
+func (n *Node) Files(folder string) (paths []string) {
+	_ = filepath.WalkDir(filepath.Join(n.Data, folder), func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() {
+			paths = append(paths, path)
+		}
+		return nil // files come and go under a running node
+	})
+	return paths
+}
+
+// GoodCopies counts a segment's recorded holders that have its very bytes on disk, as this node sees it.
+func (n *Node) GoodCopies(key media.Key) (count int) {
+	record := n.Record(key)
+	for _, holder := range record.Holders {
+		if n.cluster.Node(holder).Holds(key, record.SHA256) {
+			count++
+		}
+	}
+	return count
+}
+
+// Holds reports whether the node has a segment's very bytes on disk.
+func (n *Node) Holds(key media.Key, digest string) bool {
+	body, err := os.ReadFile(n.CopyPath(key, digest))
+	return err == nil && media.Sum(body).String() == digest
+}
+
+// CopyPath is where the node would keep a segment.
+func (n *Node) CopyPath(key media.Key, digest string) string {
+	return filepath.Join(n.Data, "segments", "v1", digest[:2], strings.ReplaceAll(key.String(), "/", ".")+"."+digest)
+}

@@ -1,0 +1,90 @@
+//go:build linux
+
+package rig
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Saved is segments that were served, with their SHA-256 in hex.
+type Saved map[media.Key]string
+
+// NewTitle imports a ten-minute title that the viewers don't know, and gives its first segment at 1080p.
+func (c *Cluster) NewTitle() media.Key {
+	c.t.Helper()
+	return c.NewTitles(1)[0]
+}
+
+// NewTitles is NewTitle for several at once.
+func (c *Cluster) NewTitles(count int) (keys []media.Key) {
+	c.t.Helper()
+	csv := "id,duration\n"
+	for range count {
+		c.imported++
+		key := media.Key{Title: media.TitleID(fmt.Sprint("extra", c.imported)), Rendition: media.R1080}
+		keys, csv = append(keys, key), csv+string(key.Title)+",600\n"
+	}
+	c.Wick("catalog", "import", c.WriteFile("extra.csv", csv))
+	return keys
+}
+
+// BeginAll asks the nodes for the segments, in turn and all at once.
+func BeginAll(keys []media.Key, nodes ...*Node) (replies []<-chan Reply) {
+	for i, key := range keys {
+		replies = append(replies, nodes[i%len(nodes)].Begin(Path(key)))
+	}
+	return replies
+}
+
+// Save has so many new segments made, through the given nodes or all.
+func (c *Cluster) Save(count int, through ...*Node) Saved {
+	c.t.Helper()
+	if len(through) == 0 {
+		through = c.Nodes
+	}
+	saved, keys := Saved{}, c.NewTitles(count)
+	for i := range keys {
+		keys[i].Rendition = media.R360
+	}
+	for i, reply := range BeginAll(keys, through...) {
+		saved[keys[i]] = (<-reply).Whole(c.t)
+	}
+	return saved
+}
+
+// Keys lists the segments.
+func (s Saved) Keys() []media.Key { return slices.Collect(maps.Keys(s)) }
+
+// ServedBy requires that each node serves each segment with the same bytes as before.
+func (s Saved) ServedBy(nodes ...*Node) {
+	keys := s.Keys()
+	for _, n := range nodes {
+		n.cluster.t.Helper()
+		for i, reply := range BeginAll(keys, n) {
+			require.Equal(n.cluster.t, s[keys[i]], (<-reply).Whole(n.cluster.t), "%s from %s", keys[i], n)
+		}
+	}
+}
+
+// AwaitRepair waits until each segment has two good copies on its recorded holders, as n sees them.
+func (s Saved) AwaitRepair(n *Node) {
+	n.cluster.t.Helper()
+	for key := range s {
+		Await(n.cluster.t, key.String()+" has two good copies", func() bool { return n.GoodCopies(key) >= 2 })
+	}
+}
+
+// Holders gives the nodes that hold a segment, as n sees it.
+func (n *Node) Holders(key media.Key) (holders []*Node) {
+	n.cluster.t.Helper()
+	for _, id := range n.Record(key).Holders {
+		holders = append(holders, n.cluster.Node(id))
+	}
+	return holders
+}
