@@ -1,0 +1,53 @@
+# The ledger: what a record costs when every node applies it
+
+## The problem
+
+Every node votes and applies the whole log, so any cost of a record is paid 200 times over. At the fleet's 1,450 records a second, each microsecond of apply is 0.29 of a core when 200 nodes share a machine. An import of 40,000 titles is 8 million title writes there, with 5 s allowed.
+
+The rules are written once over a small key-value interface. Pebble is behind it on a node, and a B-tree in tests and the simulation. One test gives the same log to both, cuts the disk's power at random, and compares their snapshots byte for byte.
+
+## Proving that a segment has no record
+
+The first hash wins, so each claim needs a lookup, and nearly every lookup is for a key that is absent. That is the dearest kind for a log-structured store, since it visits every level.
+
+Method: `go test ./internal/ledger -run '^$' -bench Apply -benchtime 24000x`. That is 20 minutes of peak: 1.7 million records in batches of 72, from 5,800 viewers over 40,000 titles. The figure is the process's CPU time, flushes and compactions included. One run each, on a 32-core AMD EPYC virtual machine that had other work.
+
+| option | CPU a record |
+|---|---|
+| A point lookup for each claim (commit 645433d) | 19.7 µs |
+| The same with 10-bit Bloom filters (that commit plus one option) | 12.8 µs |
+| A 256-segment bitmap, read once and then kept up to date by apply | 7.1 µs |
+| Bitmaps, and row blocks in place of Pebble's columnar ones | 5.3 µs |
+| Those, compacting at 8 level-0 layers in place of 4, into a 16 MB base level (kept) | 4.3 µs |
+
+I had guessed 2 to 5 µs for a point lookup. It was 9 µs, and looking up the title was most of another 2. Bitmaps work because claims come in runs along a title. A window also carries the title's segment count, so a hit touches the store only to write.
+
+The cache has one trap. While an entry is being applied, a window knows of records that the store can't show yet. If it were evicted and read again in that time, it would forget them and later accept a second hash. So the cache turns over only between entries, and a test fills it in the middle of one.
+
+I did not build a bitmap of the whole catalogue. It would be only 27 MB for 40,000 titles, but it must either be rebuilt by a scan at each start or be written beside every record.
+
+## No write-ahead log
+
+The Raft log is already synced, so Pebble runs without its own. The applied index and all totals are one value, written in the same batch as each entry's changes. Whatever prefix survives a crash says exactly where it ends, and nothing is counted by a scan at start.
+
+## Imports
+
+Every node receives and syncs the entry, so its size is multiplied too. Plans differ only in length, so an entry holds each distinct rest of a plan once: 38 bytes a title, against 81 for plain CBOR.
+
+| titles | CPU on each node, until flushed | the same import again |
+|---|---|---|
+| 40,000 | 53 ms | 89 ms |
+| 200,000 | 229 ms | 379 ms |
+
+Method: `-bench Import -benchtime 3x`. A process that imported 40,000 titles grew by 12 MB.
+
+## Commands that a node can't read
+
+A malformed command changes nothing, on every node alike. A command of a newer version is different: newer nodes will apply it, so an older node that skipped it would hold a different ledger without knowing. It stops with an error that says to upgrade.
+
+A late boot note is a hazard too. A dead process's note, committed after its successor's, would make its receipts good again, though the disk may have been wiped. So a note says how much of the log its writer had seen, and is ignored if another boot was noted since.
+
+## What failed
+
+- **Restore was not atomic for readers.** It writes a snapshot straight into tables and has Pebble swap them in with `IngestAndExcise`, which I took for one step. A test that reads a record throughout 30 restores passed, and failed on its next run: the record was absent for an instant. A node would have answered that a saved segment was not saved. Reads now share a lock that the swap takes, and the test then passed 300 runs in a row.
+- **An idle store used 2.8 ms of CPU a second**, which is over half a core for 200 nodes. Pebble's default compaction scheduler has a 100 ms ticker, needed only when the limit on compactions varies. wick uses the same scheduler without it.
