@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
@@ -15,17 +14,19 @@ import (
 
 func catalogCommand() *cobra.Command {
 	return group("catalog", "Change the catalogue", remoteCommand(&cobra.Command{
-		Use:   "import FILE",
+		Use:   "import FILE|FOLDER",
 		Short: "Add titles, or update their name and popularity",
 		Long: `Add the titles of a CSV file, or update their name and popularity. Any other change to a
 title is refused. Either every row goes in or none does, and exit status 0 means that they are durable.
 
 The header names the columns: id and duration (seconds, or H:MM:SS), and optionally name,
 popularity and source (a media file's path or URL, which makes duration optional). A relative
-path starts at the CSV file's folder. A FILE of - is standard input.`,
+path starts at the CSV file's folder. A FILE of - is standard input.
+
+A FOLDER stands for the videos in and below it, named as "wick catalog scan" shows.`,
 		Example: "  wick catalog import titles.csv --server http://127.0.0.1:8400",
 		Args:    cobra.ExactArgs(1),
-	}, runImport))
+	}, runImport), scanCommand())
 }
 
 func runImport(cmd *cobra.Command, args []string, client *api.Client) error {
@@ -47,7 +48,7 @@ func runImport(cmd *cobra.Command, args []string, client *api.Client) error {
 func readCatalog(path string, stdin io.Reader) (file api.Catalog, err error) {
 	in := stdin
 	if path != "-" {
-		f, err := os.Open(path)
+		f, err := openCatalog(path)
 		if err != nil {
 			return file, err
 		}

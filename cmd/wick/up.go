@@ -42,7 +42,7 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 	flags.IntVar(&cfg.Slots, "slots", 0, "encodes that a node runs at once (default cores / nodes, at least 1)")
 	flags.StringVar(&cfg.Dir, "data", "./wick-data", "`DIR` that holds one folder a node, and cluster.json")
 	flags.IntVar(&port, "port", local.DefaultPort, "first port; each node takes two")
-	flags.StringVar(&catalogPath, "catalog", "", "import this `FILE` before reporting ready (default a demo catalogue, if there is none yet)")
+	flags.StringVar(&catalogPath, "catalog", "", "import this CSV `FILE`, or folder of videos, before reporting ready (default a demo catalogue, if there is none yet)")
 	addProfileFlags(flags, &burn, &bytesScale)
 	flags.StringVar(&cfg.ClusterFile, "cluster", "", "cluster `FILE` from \"wick init\"")
 	flags.StringVar(&cfg.Host, "host", "", "this machine's `NAME` in the cluster file")

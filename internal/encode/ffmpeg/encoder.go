@@ -130,6 +130,16 @@ func (e *Encoder) Probe(ctx context.Context, location string) (plan media.Plan, 
 	return plan, err
 }
 
+// Unchanged reports whether a source is still as it was imported. It is far quicker than Probe.
+func (e *Encoder) Unchanged(ctx context.Context, imported *media.Source) bool {
+	s, err := source.Open(ctx, imported.Location)
+	if err != nil {
+		return false
+	}
+	defer s.Close()
+	return s.Match(imported.Fingerprint) == nil
+}
+
 // withSource lends a source to the tool for the length of work. The work fails, whatever it says
 // itself, if any read failed or the source changed meanwhile. Errors name the source.
 func withSource(t tool.Tool, location string, work func(tool.Tool, *source.Source) error) (err error) {
