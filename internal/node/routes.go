@@ -40,6 +40,7 @@ func (n *node) routes() http.Handler {
 	}))
 	mux.HandleFunc("GET /readyz", n.serveReady)
 	page.Mount(mux)
+	mux.HandleFunc("/", page.NotFound)
 	return mux
 }
 

@@ -20,7 +20,7 @@ const (
 	// close first and never send a request into a closing one.
 	idleTimeout = 75 * time.Second
 	// stallTimeout ends a connection whose client takes no bytes at all.
-	stallTimeout = 30 * time.Second
+	stallTimeout = time.Minute
 
 	// A reply must be taken within sendGrace plus its time at slowestRate, in bytes a second,
 	// which is a third of what the lowest rendition needs.

@@ -29,6 +29,12 @@ func Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+assetRoot+"{name}", serve)
 }
 
+// NotFound is a 404 that no cache may keep.
+func NotFound(w http.ResponseWriter, r *http.Request) {
+	w.Header().Set("Cache-Control", "no-store")
+	http.NotFound(w, r)
+}
+
 func serve(w http.ResponseWriter, r *http.Request) {
 	name, isAsset := strings.CutPrefix(r.URL.Path, assetRoot)
 	if !isAsset {
@@ -37,8 +43,7 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	h := w.Header()
 	body, err := static.ReadFile("static/" + name)
 	if err != nil {
-		h.Set("Cache-Control", "no-store")
-		http.NotFound(w, r)
+		NotFound(w, r)
 		return
 	}
 	h.Set("Cache-Control", "no-cache")

@@ -11,6 +11,9 @@ const RENDITIONS = ["1080p", "720p", "480p", "360p"];
 /** Where segments share a pixel, the later of these shows. @type {State[]} */
 const STATES = ["cold", "saved", "queued", "encoding"];
 const LABEL_WIDTH = 42;
+/** Round numbers of seconds between the labels of a time axis. */
+const LABEL_STEPS = [4, 20, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 86400];
+const LABEL_SPACING = 70;
 const AXIS_HEIGHT = 18;
 const CELL_WIDTH = 20;
 const CELLS_BEHIND = 6;
@@ -81,16 +84,15 @@ function windowOf(canvas) {
 }
 
 function draw() {
-  drawMap(near, 2, 8);
-  drawMap(whole, 0, Math.ceil(segments() / 6));
+  drawMap(near, 2);
+  drawMap(whole, 0);
 }
 
 /**
  * @param {HTMLCanvasElement} canvas
  * @param {number} gap pixels between segments
- * @param {number} labelEvery segments between the labels of the time axis
  */
-function drawMap(canvas, gap, labelEvery) {
+function drawMap(canvas, gap) {
   const { pen, width, height } = clear(canvas);
   const { first, shown, cell } = windowOf(canvas);
   const rowHeight = (height - AXIS_HEIGHT) / RENDITIONS.length;
@@ -111,9 +113,10 @@ function drawMap(canvas, gap, labelEvery) {
   pen.fillStyle = colour("quiet");
   if (canvas === whole) pen.fillText("all", 0, 2 * rowHeight);
   else for (const [line, name] of RENDITIONS.entries()) pen.fillText(name, 0, (line + 0.5) * rowHeight);
-  for (let index = first; index < end; index++) {
-    const fits = xOf(index) < width - LABEL_WIDTH;
-    if (index % labelEvery === 0 && fits) pen.fillText(clock(index * secondsEach), xOf(index), height - 8);
+  const every = LABEL_STEPS.find((seconds) => (seconds / secondsEach) * cell >= LABEL_SPACING) ?? Infinity;
+  for (let time = Math.ceil((first * secondsEach) / every) * every; time < end * secondsEach; time += every) {
+    const x = xOf(time / secondsEach);
+    if (x < width - LABEL_WIDTH) pen.fillText(clock(time), x, height - 8);
   }
 
   if (segments() === 0) return;

@@ -22,8 +22,8 @@ export function watchStarts() {
 
 /** @param {Starts} starts */
 function show(starts) {
-  const missing = starts.nodes_missing > 0 ? `, less ${starts.nodes_missing} silent nodes` : "";
-  say("start-count", `${count(starts.cold.count + starts.warm.count)} starts and seeks${missing}`, false);
+  const missing = starts.nodes_missing > 0 ? ` · nodes not counted: ${starts.nodes_missing}` : "";
+  say("start-count", `starts and seeks: ${count(starts.cold.count + starts.warm.count)}${missing}`, false);
   for (const [name] of SERIES) {
     const { count: n, p50, p99 } = starts[name];
     say(`${name}-starts`, n > 0 ? `${name} p50 ${wait(p50)}, p99 ${wait(p99)}` : `no ${name} start`);
