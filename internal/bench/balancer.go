@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"sync"
@@ -15,10 +16,11 @@ import (
 const (
 	// A node with a request this old gets a health check: a cold request may rightly be held for long,
 	// so only the check tells a busy node from a silent one.
-	suspectAfter = 250 * time.Millisecond
-	checkEvery   = 500 * time.Millisecond
-	checkTimeout = 400 * time.Millisecond
-	balancerTick = 50 * time.Millisecond
+	suspectAfter     = 250 * time.Millisecond
+	checkEvery       = 500 * time.Millisecond
+	checkTimeout     = 400 * time.Millisecond
+	silencesToBeGone = 3
+	balancerTick     = 50 * time.Millisecond
 )
 
 // A balancer stands for the load balancer in front of the nodes.
@@ -38,6 +40,8 @@ type backend struct {
 	suspect     bool
 	checking    bool
 	checked     time.Time
+	heard       time.Time
+	silences    int // checks in a row
 	unreachable bool
 }
 
@@ -112,7 +116,7 @@ func (n *backend) due(now time.Time) bool {
 	if n.checking || now.Sub(n.checked) < checkEvery {
 		return false
 	}
-	due := n.suspect || n.unreachable || n.out.Load()
+	due := n.suspect || n.silences > 0 || n.unreachable || n.out.Load()
 	for f := range n.flights {
 		if due = due || now.Sub(f.sent) >= suspectAfter; due {
 			break
@@ -124,26 +128,50 @@ func (n *backend) due(now time.Time) bool {
 	return due
 }
 
+// check takes a node out of rotation, or puts it back.
+//
+// Moving requests adds load, so on a saturated machine a hasty balancer would feed on itself. A node that is merely
+// slow therefore stays in, and so does one that is no worse than another.
 func (b *balancer) check(ctx context.Context, n *backend) {
+	sent := time.Now()
 	err := n.ready(ctx)
 	unready := api.HasStatus(err, http.StatusServiceUnavailable)
-	// When no node is ready, there is nowhere better to go.
-	out := err != nil && (!unready || n.out.Load() || b.other(n).ready(ctx) == nil)
+	timedOut := errors.Is(err, context.DeadlineExceeded)
+	dead := err != nil && !unready && !timedOut
+	silent := timedOut && !n.heardSince(sent.Add(-suspectAfter))
+	out := dead || (err != nil && n.out.Load()) || ((unready || silent) && b.other(n).ready(ctx) == nil)
 	if ctx.Err() != nil {
 		return
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.checking = false
-	if was := n.out.Swap(out); out && (!was || !unready) {
+	if was := n.out.Swap(out); out && !was {
 		for f := range n.flights {
 			f.abort()
 		}
 	}
-	if unreachable := err != nil && (!unready || n.unreachable); unreachable != n.unreachable {
+	if n.silences++; !silent {
+		n.silences = 0
+	}
+	// The checker excuses refusals while most nodes are unreachable, so this takes firmer evidence.
+	if unreachable := dead || n.silences >= silencesToBeGone || (err != nil && n.unreachable); unreachable != n.unreachable {
 		n.unreachable = unreachable
 		b.log.health(n.number, !unreachable)
 	}
+}
+
+// answered notes a sign of life.
+func (n *backend) answered() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.heard = time.Now()
+}
+
+func (n *backend) heardSince(t time.Time) bool {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.heard.After(t)
 }
 
 func (n *backend) ready(ctx context.Context) error {

@@ -103,7 +103,10 @@ func (v *viewer) get(ctx context.Context, q request) (reply, error) {
 }
 
 // turnsAway reports whether the node's 503 was the door's answer, and not a sign that the node is unwell.
-func (v *viewer) turnsAway(ctx context.Context) bool { return v.node.ready(ctx) == nil }
+func (v *viewer) turnsAway(ctx context.Context) bool {
+	err := v.node.ready(ctx)
+	return err == nil || errors.Is(err, context.DeadlineExceeded)
+}
 
 func (v *viewer) try(ctx context.Context, q request) (reply, error) {
 	ctx, landed := v.node.track(ctx)
@@ -131,6 +134,7 @@ func (v *viewer) try(ctx context.Context, q request) (reply, error) {
 		return reply{}, err
 	}
 	defer resp.Body.Close()
+	v.node.answered()
 	switch {
 	case resp.StatusCode != http.StatusOK:
 		return reply{}, v.readRefusal(q, resp)

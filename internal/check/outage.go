@@ -7,9 +7,9 @@ import (
 	"github.com/wick-cluster/wick/internal/record"
 )
 
-// The generator notices a silent node within about a second, and a majority that is back needs an election.
+// The generator notices a silent node within about two seconds, and a majority that is back needs an election.
 const (
-	noticed   = record.Time(2 * time.Second / time.Microsecond)
+	noticed   = record.Time(3 * time.Second / time.Microsecond)
 	recovered = record.Time(3 * time.Second / time.Microsecond)
 	forever   = record.Time(math.MaxInt64 / 2)
 )
@@ -23,7 +23,11 @@ func downtimes(rec *record.Record, gone func(down map[uint32]bool) bool) (times 
 		}
 		now := gone(down)
 		if now && !open {
-			times = append(times, record.Interval{From: h.At - noticed, To: forever})
+			from := h.At - noticed
+			if last := len(times) - 1; last >= 0 && from <= times[last].To {
+				from, times = times[last].From, times[:last]
+			}
+			times = append(times, record.Interval{From: from, To: forever})
 		}
 		if open && !now {
 			times[len(times)-1].To = h.At + recovered

@@ -41,7 +41,7 @@ func (j *judge) record() {
 		j.note("only %d of the run's %d shards were checked", len(rec.Shards), rec.Run.Shards)
 	}
 	for _, o := range j.outages {
-		j.note("no majority from %s to %s: refusals are allowed then", o.From, min(o.To, rec.Run.Window.To))
+		j.note("no majority from %s to %s: refusals are allowed then", o.From, min(o.To, max(o.From, rec.Run.Window.To)))
 	}
 }
 
