@@ -37,12 +37,12 @@ func eachFilm(t *testing.T, play func(*testing.T, film)) {
 	t.Run("stand-in", func(t *testing.T) {
 		rig.Parallel(t)
 		catalog := fmt.Sprintf("id,duration\nfilm,%d\n", filmSeconds)
-		play(t, film{Cluster: rig.Up(t, rig.Options{Slots: 8, Burn: 0.05, BytesScale: 1, Catalog: catalog}), fps: 30})
+		play(t, film{Cluster: rig.Up(t, rig.Options{OnDisk: true, Slots: 8, Burn: 0.05, BytesScale: 1, Catalog: catalog}), fps: 30})
 	})
 	t.Run("mp4", func(t *testing.T) {
 		rig.Parallel(t)
 		catalog := "id,source\nfilm," + rig.Clip(t, "1920x1080", filmSeconds) + "\n"
-		play(t, film{Cluster: rig.Up(t, rig.Options{Slots: 2, Catalog: catalog}), fps: 24, sound: true})
+		play(t, film{Cluster: rig.Up(t, rig.Options{OnDisk: true, Slots: 2, Catalog: catalog}), fps: 24, sound: true})
 	})
 }
 

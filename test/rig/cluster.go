@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/local"
@@ -31,6 +32,18 @@ type Options struct {
 	Prewarm    bool
 	Catalog    string   // CSV; default Titles(200, 600)
 	Flags      []string // further flags of "wick up"
+	// OnDisk keeps the data in the temporary folder. By default it is in memory, where there is
+	// room, so that another program's disk writes don't add a stall that the test did not plan.
+	OnDisk bool
+}
+
+func (o Options) parent() string {
+	const memory, room = "/dev/shm", 4 << 30
+	var usage unix.Statfs_t
+	if o.OnDisk || unix.Statfs(memory, &usage) != nil || usage.Bavail*uint64(usage.Bsize) < room || usage.Flags&unix.ST_NOEXEC != 0 {
+		return os.TempDir()
+	}
+	return memory
 }
 
 // Titles is a catalogue of t00001, t00002 and so on, in falling popularity, each so many seconds long.
@@ -63,7 +76,7 @@ type Cluster struct {
 func Up(t testing.TB, o Options) *Cluster {
 	t.Helper()
 	binary := Binary(t)
-	folder, err := os.MkdirTemp("", "wick-test-") //nolint:usetesting // it may be kept
+	folder, err := os.MkdirTemp(o.parent(), "wick-test-") //nolint:usetesting // it may be kept
 	require.NoError(t, err)
 	c := &Cluster{t: t, scratch: folder, Dir: filepath.Join(folder, "data"), port: Ports(t)}
 	t.Cleanup(c.cleanUp)

@@ -38,7 +38,7 @@ func (n *Node) mountDisk() *Disk {
 	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
 		Lacks(t, "root and loop devices")
 	}
-	d := &Disk{node: n, image: filepath.Join(t.TempDir(), "disk")}
+	d := &Disk{node: n, image: filepath.Join(n.cluster.scratch, n.ID+".ext4")}
 	Run(t, Need(t, "mkfs.ext4"), "-q", "-m", "0", "-b", "4096", "-E", "nodiscard", "-d", n.Data, d.image, "512M")
 	d.mount()
 
@@ -110,7 +110,7 @@ func (n *Node) Wipe() { require.NoError(n.cluster.t, os.RemoveAll(n.Data)) }
 func (n *Node) Backup() (restore func()) {
 	t := n.cluster.t
 	t.Helper()
-	backup := filepath.Join(t.TempDir(), n.ID)
+	backup := filepath.Join(n.cluster.scratch, n.ID+".backup")
 	n.Pause()
 	defer n.Resume()
 	Run(t, "cp", "-a", n.Data, backup)
