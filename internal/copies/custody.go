@@ -1,6 +1,7 @@
 package copies
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -36,11 +37,27 @@ type custody struct {
 // may yet be recorded, and this one's can't be.
 func (s *Service) Ready() bool { return s.cfg.Ledger.Boot(s.cfg.Self) == s.cfg.Boot }
 
-// Hold syncs a copy to this node's disk, in place of any damaged one, and vouches for it.
-func (s *Service) Hold(c store.Copy, body []byte) (ledger.Receipt, error) {
+// Hold syncs a copy to this node's disk in the background, in place of any damaged one, and
+// vouches for it.
+func (s *Service) Hold(ctx context.Context, c store.Copy, body []byte) (ledger.Receipt, error) {
+	return s.hold(ctx, c, body, true)
+}
+
+func (s *Service) hold(ctx context.Context, c store.Copy, body []byte, background bool) (receipt ledger.Receipt, err error) {
 	if !s.Ready() {
-		return ledger.Receipt{}, errStarting
+		return receipt, errStarting
 	}
+	if s.cfg.Store.Stalled() { // then the wait for a turn has no end
+		return receipt, store.ErrStalled
+	}
+	err = s.priority.write(ctx, background, len(body), func() error {
+		receipt, err = s.writeAndVouch(c, body)
+		return err
+	})
+	return receipt, err
+}
+
+func (s *Service) writeAndVouch(c store.Copy, body []byte) (ledger.Receipt, error) {
 	k := &s.custody
 	k.locks[c.Digest[0]].RLock()
 	defer k.locks[c.Digest[0]].RUnlock()

@@ -21,6 +21,8 @@ const (
 	// A relay may itself be waiting for the segment.
 	fetchHedge = 30 * time.Millisecond
 	relayHedge = 250 * time.Millisecond
+	// After this long it does so whatever the budget says.
+	fetchOverdue = 200 * time.Millisecond
 
 	// How long it may hear nothing before its callers are told to encode the segment again.
 	patienceIfUp       = 700 * time.Millisecond
@@ -183,12 +185,14 @@ func (q *search) await(ctx context.Context, patience func() time.Duration) ([]by
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	for {
-		if len(q.untried) > 0 && (len(q.pending) == 0 || q.silence() >= q.hedgeDelay()) {
+		if len(q.untried) > 0 && (len(q.pending) == 0 || q.mayHedge()) {
 			q.askNext(ctx)
 		}
 		wait := q.hedgeDelay()
 		if len(q.untried) == 0 {
 			wait = patience()
+		} else if q.silence() >= wait { // the budget is spent
+			wait = max(wait, fetchOverdue)
 		}
 		if len(q.pending) == 0 || (len(q.untried) == 0 && q.silence() >= wait) {
 			return nil, fmt.Errorf("fetch %s: %w (%w)", q.name.Key, ErrUnreachable, cmp.Or(q.failure, errSilent))
@@ -220,6 +224,11 @@ func (q *search) hedgeDelay() time.Duration {
 		least = relayHedge
 	}
 	return max(least, 3*q.getTime.get())
+}
+
+func (q *search) mayHedge() bool {
+	silence := q.silence()
+	return silence >= q.hedgeDelay() && (silence >= fetchOverdue || q.fetchHedges.Allow())
 }
 
 func (q *search) patience() time.Duration {

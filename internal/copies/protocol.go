@@ -55,7 +55,7 @@ func parseRequest(w http.ResponseWriter, r *http.Request) (c store.Copy, mode tr
 
 func (s *Service) put(ctx context.Context, to member.ID, c store.Copy, body []byte, background bool) (receipt ledger.Receipt, err error) {
 	if to == s.cfg.Self {
-		return s.Hold(c, body)
+		return s.hold(ctx, c, body, background)
 	}
 	mode := modeDirect
 	if background {
@@ -91,7 +91,7 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	receipt, err := s.Hold(c, body)
+	receipt, err := s.hold(r.Context(), c, body, mode == modeBackground)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

@@ -21,6 +21,12 @@ const (
 	// hedgeBytesPerSecond is the slowest transfer that is not worth a hedge.
 	hedgeBytesPerSecond = 100 << 20
 
+	// After this long a save is hedged whatever the budget says.
+	overdue             = 500 * time.Millisecond
+	overdueInBackground = 2 * time.Second
+	// After this long, another host no longer counts as one that can take a copy.
+	giveUpOnHost = 2 * time.Second
+
 	maxAttempts = 8 // at once
 	putTimeout  = 20 * time.Second
 
@@ -99,15 +105,11 @@ type attempt struct {
 }
 
 func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
-	if p.opts.Background {
-		select {
-		case p.priority.saves <- struct{}{}:
-			defer func() { <-p.priority.saves }()
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+	end, err := p.priority.beginSave(ctx, p.opts.Background)
+	if err != nil {
+		return nil, err
 	}
-	defer p.priority.begin(ctx, p.opts.Background)()
+	defer end()
 	ctx, cancel := context.WithTimeout(ctx, putTimeout)
 	defer cancel()
 	p.results = make(chan attempt, maxAttempts)
@@ -115,11 +117,11 @@ func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
 	delay := p.hedgeDelay()
 	hedge := time.NewTimer(delay)
 	defer hedge.Stop()
-	for width := Wanted; ; {
+	for width, widened := Wanted, time.Now(); ; {
 		if pair, ok := p.settled(); ok {
 			return p.finish(pair), nil
 		}
-		for len(p.pending) < width-min(len(p.held), Wanted-1) {
+		for p.underWay() < width {
 			if !p.launch(ctx) {
 				break
 			}
@@ -131,9 +133,9 @@ func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
 		case result := <-p.results:
 			p.record(ctx, result)
 		case <-hedge.C:
-			if width < maxAttempts {
+			if width < maxAttempts && p.underWay() >= width && p.mayHedge(time.Since(widened)) {
 				p.metrics.hedges.WithLabelValues("save").Inc()
-				width, delay = width+1, delay*3/2
+				width, widened = width+1, time.Now()
 			}
 			hedge.Reset(delay)
 		case <-ctx.Done():
@@ -142,6 +144,10 @@ func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
 	}
 }
 
+// underWay counts the attempts in progress, and the first copy in hand. A second in hand that
+// has not settled the save is on the same host, and so does not count.
+func (p *placement) underWay() int { return len(p.pending) + min(len(p.held), 1) }
+
 func (p *placement) hedgeDelay() time.Duration {
 	least := ordinaryHedge
 	if p.opts.Urgent {
@@ -149,7 +155,21 @@ func (p *placement) hedgeDelay() time.Duration {
 	} else if p.opts.Background {
 		least = backgroundHedge
 	}
-	return max(least+time.Duration(len(p.body))*time.Second/hedgeBytesPerSecond, 3*p.putTime.get())
+	return max(least+atRate(len(p.body), hedgeBytesPerSecond), 3*p.putTime.get())
+}
+
+// mayHedge keeps half of the budget for viewers who wait.
+func (p *placement) mayHedge(waited time.Duration) bool {
+	switch {
+	case slices.ContainsFunc(p.pending, func(a attempt) bool { return a.node.ID != p.cfg.Self && !p.cfg.Up(a.node.ID) }):
+		return true
+	case p.opts.Background:
+		return waited >= overdueInBackground
+	case waited >= overdue:
+		return true
+	default:
+		return (p.opts.Urgent || p.saveHedges.Tokens() > hedgeBurst/2) && p.saveHedges.Allow()
+	}
 }
 
 // settled returns two copies that will do, if there are any yet.
@@ -166,7 +186,9 @@ func (p *placement) settled() ([Wanted]attempt, bool) {
 }
 
 func (p *placement) awaitsOtherThan(host string) bool {
-	return slices.ContainsFunc(p.pending, func(a attempt) bool { return a.node.Host != host && p.standing(a.node.ID) != unfit })
+	return slices.ContainsFunc(p.pending, func(a attempt) bool {
+		return a.node.Host != host && p.standing(a.node.ID) != unfit && (p.opts.Background || time.Since(a.began) < giveUpOnHost)
+	})
 }
 
 // pick chooses the best node not yet tried, and says whether it is a fit one off the given host.

@@ -111,6 +111,6 @@ func TestAReceiptDiesWithItsBoot(t *testing.T) {
 	receipts, old := c.Hold(s, 1, 2), c.Node(2)
 	c.Restart(2, storetest.NewDisk())
 	require.Equal(t, ledger.BadCopies, c.Claim(s, receipts))
-	_, err := old.Hold(s.Copy, s.Body)
+	_, err := old.Hold(t.Context(), s.Copy, s.Body)
 	require.Error(t, err)
 }

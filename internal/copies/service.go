@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -59,16 +60,19 @@ type Service struct {
 	shunned  shunned
 	priority *priority
 	// How long a copy takes to store, and a holder to begin its answer.
-	putTime, getTime typicalTime
+	putTime, getTime        typicalTime
+	saveHedges, fetchHedges *rate.Limiter
 }
 
 // New starts to answer other nodes.
 func New(cfg Config) *Service {
 	s := &Service{
-		cfg:      cfg,
-		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		cache:    newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
-		priority: newPriority(),
+		cfg:         cfg,
+		log:         cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		cache:       newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
+		priority:    newPriority(),
+		saveHedges:  newHedgeBudget(),
+		fetchHedges: newHedgeBudget(),
 	}
 	s.damage.complain.Interval = time.Second
 	s.metrics = newMetrics(cfg.Metrics, cfg.Store)
@@ -81,11 +85,11 @@ func New(cfg Config) *Service {
 // Close abandons the fetches in progress.
 func (s *Service) Close() { s.stop() }
 
-// Health gives the reason why this node's disk takes no copies, if any, and whether it is
-// past the watermark at which prewarm stops.
+// Health gives the reason why this node's disk takes no copies, if any, and whether prewarm
+// should stop: the disk is past its watermark, or can't keep up. It never blocks.
 func (s *Service) Health() (fault string, tight bool) {
 	h := s.cfg.Store.Health()
-	return h.Fault, h.Tight
+	return h.Fault, h.Tight || s.priority.behind()
 }
 
 // Draining reports whether an operator has asked for a node to be emptied.

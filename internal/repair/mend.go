@@ -147,7 +147,7 @@ func (r *round) transfer(ctx context.Context, c store.Copy, a action) error {
 		return err
 	}
 	if a == refetch && !pic.draining.Has(pic.self) {
-		if _, err := r.cfg.Copies.Hold(c, body); err == nil {
+		if _, err := r.cfg.Copies.Hold(ctx, c, body); err == nil {
 			r.succeed(a)
 			return nil
 		} // and otherwise this disk is in no state to be a holder

@@ -34,6 +34,13 @@ type Health struct {
 // Health never waits for the disk. A fault clears by itself, provided that Health is polled.
 func (s *Store) Health() Health { return s.disk.health() }
 
+// Stalled reports whether some operation has been waiting on the disk for too long.
+func (s *Store) Stalled() bool {
+	s.disk.mu.Lock()
+	defer s.disk.mu.Unlock()
+	return s.disk.stalled()
+}
+
 // monitor judges a disk by the operations that pass through it, and has no timer of its own.
 type monitor struct {
 	store        *Store
@@ -76,10 +83,7 @@ func (m *monitor) watch(operation func() error) error {
 }
 
 func (m *monitor) write(operation func() error) error {
-	m.mu.Lock()
-	stalled := m.stalled()
-	m.mu.Unlock()
-	if stalled {
+	if m.store.Stalled() {
 		return ErrStalled
 	}
 	return m.watch(func() error {

@@ -147,7 +147,7 @@ func NewSegment(index, size int) Segment {
 func (c *Cluster) Hold(s Segment, holders ...member.ID) (receipts []ledger.Receipt) {
 	c.t.Helper()
 	for _, id := range holders {
-		receipt, err := c.Node(id).Hold(s.Copy, s.Body)
+		receipt, err := c.Node(id).Hold(c.t.Context(), s.Copy, s.Body)
 		require.NoError(c.t, err)
 		receipts = append(receipts, receipt)
 	}

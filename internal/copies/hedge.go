@@ -1,43 +1,25 @@
 package copies
 
 import (
-	"context"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/wick-cluster/wick/internal/member"
 )
 
+// A hedge helps when one node is slow, and harms when all are. So a node may hedge a burst of
+// saves and of fetches at once, and only a few a second after that.
 const (
-	backgroundSaves = 4
-	// Background work waits for a gap in the foreground, but not for ever: a viewer may have
-	// come to need it meanwhile, and repair must finish on a node that is always busy.
-	maxYield  = 100 * time.Millisecond
-	yieldPoll = 2 * time.Millisecond
+	hedgeBurst      = 16
+	hedgesPerSecond = 2
 
 	shunFor = 2 * time.Second
 )
 
-// priority makes background transfers yield this node's disk and network to playback.
-type priority struct {
-	foreground atomic.Int32
-	saves      chan struct{} // a token for each background save in progress
-}
-
-func newPriority() *priority { return &priority{saves: make(chan struct{}, backgroundSaves)} }
-
-// begin admits a transfer. The caller runs the result when the transfer ends.
-func (p *priority) begin(ctx context.Context, background bool) (end func()) {
-	if !background {
-		p.foreground.Add(1)
-		return func() { p.foreground.Add(-1) }
-	}
-	for start := time.Now(); p.foreground.Load() > 0 && time.Since(start) < maxYield && ctx.Err() == nil; {
-		time.Sleep(yieldPoll)
-	}
-	return func() {}
-}
+func newHedgeBudget() *rate.Limiter { return rate.NewLimiter(hedgesPerSecond, hedgeBurst) }
 
 // typicalTime is a moving average. Hedges wait for a multiple of it, so that they don't
 // double the load on a cluster that is slow all over.
