@@ -1,7 +1,9 @@
 // Package playhead infers where viewers are from their requests, which name no viewer.
 //
 // A request for a segment continues a stream if some earlier request for the segment before it,
-// in any rendition, has not been continued yet. Any other request is a start or a seek.
+// in the same rendition, has not been continued yet. Any other request is a start, a seek or a
+// switch. A switch is treated as a start: nothing was made ahead for it, and it can't be told from
+// a second viewer who resumes at that place.
 package playhead
 
 import (
@@ -17,13 +19,8 @@ const (
 	maxBuffer = 10 * time.Minute
 )
 
-type position struct {
-	title media.TitleID
-	index uint32
-}
-
-// streams holds, for each position, when the streams that will ask for it next will play it.
-type streams map[position][]time.Time
+// streams holds, for each segment, when the streams that will ask for it next will play it.
+type streams map[media.Key][]time.Time
 
 // Tracker follows streams. The zero value is ready to use.
 type Tracker struct {
@@ -35,15 +32,14 @@ type Tracker struct {
 // the segment. It reports false for a start or a seek.
 func (t *Tracker) Follow(now time.Time, key media.Key) (due time.Duration, continues bool) {
 	t.forget(now)
-	at := position{key.Title, key.Index}
 	// A recent stream is less likely to have been abandoned.
 	for _, s := range [...]streams{t.recent, t.older} {
-		plays := s[at]
+		plays := s[key]
 		if len(plays) == 0 {
 			continue
 		}
-		if s[at] = plays[1:]; len(plays) == 1 {
-			delete(s, at)
+		if s[key] = plays[1:]; len(plays) == 1 {
+			delete(s, key)
 		}
 		return max(0, plays[0].Sub(now)), true
 	}
@@ -53,13 +49,13 @@ func (t *Tracker) Follow(now time.Time, key media.Key) (due time.Duration, conti
 // Expect notes a request for a segment that plays after due, so that the next one continues it.
 func (t *Tracker) Expect(now time.Time, key media.Key, due time.Duration) {
 	t.forget(now)
-	next := position{key.Title, key.Index + 1}
+	next := key.At(key.Index + 1)
 	t.recent[next] = append(t.recent[next], now.Add(min(due, maxBuffer)+media.SegmentLength))
 }
 
 // Due is the time left until the viewer who last asked for a segment plays it.
 func (t *Tracker) Due(now time.Time, key media.Key) time.Duration {
-	plays := t.recent[position{key.Title, key.Index + 1}]
+	plays := t.recent[key.At(key.Index + 1)]
 	if len(plays) == 0 {
 		return 0
 	}

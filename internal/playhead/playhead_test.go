@@ -22,9 +22,10 @@ func TestFollow(t *testing.T) {
 	}{
 		{"a start", 0, media.R720, 0, 0, false},
 		{"filling the buffer", time.Second, media.R720, 1, 3 * time.Second, true},
-		{"switching up", 2 * time.Second, media.R1080, 2, 6 * time.Second, true},
+		{"filling it further", 2 * time.Second, media.R720, 2, 6 * time.Second, true},
+		{"another viewer resumes just ahead, in another rendition", 2 * time.Second, media.R1080, 3, 0, false},
 		{"another viewer resumes where the first has been", 2 * time.Second, media.R720, 1, 0, false},
-		{"a stall", 14 * time.Second, media.R1080, 3, 0, true},
+		{"a stall", 14 * time.Second, media.R720, 3, 0, true},
 		{"a seek", 15 * time.Second, media.R1080, 90, 0, false},
 		{"after a long pause", 10 * time.Minute, media.R1080, 91, 0, false},
 	} {

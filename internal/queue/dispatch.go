@@ -27,8 +27,9 @@ func (q *Queue) dispatch(now time.Time) {
 // setAside keeps a job that no worker can take from holding up others that one could.
 // It reports false if the cluster is simply full.
 func (q *Queue) setAside(now time.Time, j *job) bool {
-	able, room := false, false
+	equipped, able, room := false, false, false
 	for _, w := range q.workers {
+		equipped = equipped || w.builds(j)
 		if w.usable(now) {
 			able, room = able || w.builds(j), room || w.room(j.want.tier()) > 0
 		}
@@ -36,15 +37,15 @@ func (q *Queue) setAside(now time.Time, j *job) bool {
 	switch {
 	case able && !room:
 		return false
-	case able:
-		j.unserved = time.Time{}
-	case j.want.class == wire.Prewarm && len(j.waiters) == 0:
+	case !able && j.want.class == wire.Prewarm && len(j.waiters) == 0:
 		q.remove(j)
 		return true
+	case equipped: // a worker that is busy, faulty or gone may come back
+		j.unserved = time.Time{}
 	case j.unserved.IsZero():
 		j.unserved = now
 	case now.Sub(j.unserved) >= unservedAfter:
-		q.settle(j, wire.Answer{Failure: fmt.Sprintf("no working node has the encoder %q", j.plan.Build)})
+		q.settle(j, wire.Answer{Failure: fmt.Sprintf("no node has the encoder %q", j.plan.Build)})
 		return true
 	}
 	q.park(now, j)

@@ -16,7 +16,7 @@ type Policy struct {
 
 // DefaultPolicy is the policy that wick runs with.
 func DefaultPolicy() Policy {
-	return Policy{StartTime: 300 * time.Millisecond, Share: true, Lookahead: 1, Hedge: true}
+	return Policy{StartTime: 250 * time.Millisecond, Share: true, Lookahead: 1, Hedge: true}
 }
 
 // Workers.
@@ -39,7 +39,7 @@ const (
 	lookaheadFor  = 12 * time.Second // and the request that it lies ahead of by this much
 	sweepEvery    = 250 * time.Millisecond
 	parkFor       = 100 * time.Millisecond
-	unservedAfter = 10 * time.Second // with no worker able to make it, a job fails
+	unservedAfter = 10 * time.Second // if no worker has its encoder, a job fails
 )
 
 // Commits. Each one costs every node a disk sync, so claims share them.

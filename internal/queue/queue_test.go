@@ -30,7 +30,7 @@ func TestPremiereIsOneJobAndOneAnswerAnOrigin(t *testing.T) {
 }
 
 func TestWidthOfAStart(t *testing.T) {
-	for rendition, want := range map[media.Rendition][]int{media.R360: {1}, media.R480: {2}, media.R720: {3}, media.R1080: {8, 8}} {
+	for rendition, want := range map[media.Rendition][]int{media.R360: {1}, media.R480: {2}, media.R720: {4}, media.R1080: {8, 8}} {
 		r := newRig(t, 20, 10)
 		r.ask(1, need(media.Key{Title: "t", Rendition: rendition}))
 		var widths []int
@@ -155,4 +155,18 @@ func TestDoor(t *testing.T) {
 	r.pass(13 * time.Second)
 	require.False(t, r.View(r.now).DoorClosed)
 	require.Zero(t, r.Overview(r.now).Queued, "lookahead lapses when its viewers leave")
+}
+
+func TestViewerIsHeldWhileEveryWorkerIsOutOfService(t *testing.T) {
+	r, k := newRig(t, 2, 4), key("t", 0)
+	r.fault = "the disk is stalled"
+	for range 20 {
+		r.pass(time.Second)
+		r.ask(1, need(k))
+	}
+	require.Empty(t, r.answers)
+	require.Empty(t, r.grants)
+	r.fault = ""
+	r.pass(200 * time.Millisecond)
+	require.Len(t, r.holders(k), 1)
 }

@@ -38,6 +38,7 @@ type rig struct {
 	slots   int
 	held    []map[media.Key]wire.Held // by node
 	silent  member.Set
+	fault   string
 	grants  []queue.Addressed[wire.Grant]
 	answers []queue.Addressed[wire.Answer]
 	counts  queue.Counts
@@ -58,7 +59,7 @@ func newRig(t *testing.T, nodes, slots int) *rig {
 
 func (r *rig) report() {
 	for id := member.ID(1); int(id) < len(r.held); id++ {
-		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild}}
+		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild}, Fault: r.fault}
 		for _, held := range r.held[id] {
 			report.Held = append(report.Held, held)
 		}
