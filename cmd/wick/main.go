@@ -41,11 +41,18 @@ from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on.`,
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
 	})
-	root.AddCommand(
-		upCommand(), initCommand(), nodeCommand(), encodeChildCommand(),
-		benchCommand(), checkCommand(),
-		catalogCommand(), warmCommand(), signCommand(), keysCommand(), statusCommand(),
-	)
+	section := func(title string, commands ...*cobra.Command) {
+		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
+		for _, cmd := range commands {
+			cmd.GroupID = title
+		}
+		root.AddCommand(commands...)
+	}
+	cobra.EnableCommandSorting = false
+	section("Run", upCommand(), initCommand(), joinCommand(), nodeCommand(), encodeChildCommand())
+	section("Serve titles", catalogCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand())
+	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), ledgerCommand(), recoverCommand(), tokenCommand())
+	section("Measure", benchCommand(), checkCommand())
 	return root
 }
 

@@ -2,6 +2,8 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -67,6 +69,18 @@ func (f *nodeFlags) argv() (args []string) {
 	return args
 }
 
+// configure checks the flags and puts them in cfg.
+func (f *nodeFlags) configure(cfg *node.Config, log io.Writer) (err error) {
+	if f.bind != "" && net.ParseIP(f.bind) == nil {
+		return fmt.Errorf("--bind %q is not an IP address", f.bind)
+	}
+	cfg.Prewarm, cfg.FFmpeg = bool(f.prewarm), f.ffmpeg
+	if cfg.Log, err = f.logger(log); err != nil {
+		return err
+	}
+	return f.viewers.configure(cfg, f.public)
+}
+
 func (f *nodeFlags) logger(out io.Writer) (*slog.Logger, error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(f.logLevel)) != nil {
@@ -116,10 +130,7 @@ folder, on an older copy of it, and on an empty one: the node catches up before 
 		if cfg.Procs < 0 {
 			return fmt.Errorf("--procs is %d, and can't be negative", cfg.Procs)
 		}
-		if err := shared.viewers.configure(&cfg, shared.public); err != nil {
-			return err
-		}
-		if cfg.Log, err = shared.logger(cmd.ErrOrStderr()); err != nil {
+		if err := shared.configure(&cfg, cmd.ErrOrStderr()); err != nil {
 			return err
 		}
 		if cfg.Self, err = member.ParseID(id); err != nil {
@@ -137,17 +148,24 @@ folder, on an older copy of it, and on an empty one: the node catches up before 
 			return err
 		}
 		listen = cmp.Or(listen, clusterfile.ListenAddress(strings.TrimPrefix(self.URL, "http://"), shared.bind))
-		if cfg.Listener, err = net.Listen("tcp", listen); err != nil {
+		port, err := openSocket(listen)
+		if err != nil {
 			return err
 		}
+		defer context.AfterFunc(cmd.Context(), func() { _ = port.spare.Close() })()
+		cfg.Listener = port
 		cfg.PeerListen = cmp.Or(cfg.PeerListen, clusterfile.ListenAddress(self.PeerAddr, shared.bind))
-		onLoopback := cfg.Listener.Addr().(*net.TCPAddr).IP.IsLoopback()
-		cfg.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public || onLoopback)
-		cfg.Prewarm, cfg.FFmpeg = bool(shared.prewarm), shared.ffmpeg
+		cfg.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public || port.onLoopback())
 		shared.disk.apply(&cfg)
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
-		return node.Run(cmd.Context(), cfg)
+		if err = node.Run(cmd.Context(), cfg); !errors.Is(err, node.ErrRestart) {
+			return err
+		}
+		if cmd.Context().Err() != nil {
+			return nil
+		}
+		return port.restartInPlace(executable)
 	}
 	return cmd
 }

@@ -118,6 +118,7 @@ func printProblems(out io.Writer, c api.Cluster, all bool) {
 	note(c.Coordinator != "" && c.Partial != "", "The coordinator did not answer: %s", c.Partial)
 	note(c.DoorClosed, "Every slot is claimed: new viewers of cold titles are refused.")
 	note(c.UnderReplicated > 0, "Short of a copy: %s.", count(c.UnderReplicated, "segment"))
+	note(c.Restoring, "A ledger restore is running. If it was cut short, run it again.")
 	note(c.PrewarmPaused, "Prewarm is paused.")
 	for _, alike := range groupBy(c.Nodes, troubleOf) {
 		ids := make([]string, len(alike))
@@ -143,10 +144,10 @@ func troubleOf(n api.Node) string {
 	switch {
 	case !n.Up:
 		return "down"
-	case n.Fault != "":
-		return "takes no work: " + n.Fault
 	case n.Draining:
 		return "draining"
+	case n.Fault != "":
+		return "takes no work: " + n.Fault
 	case n.DiskTight:
 		return "disk too full for prewarm"
 	}
@@ -183,10 +184,10 @@ func stateOf(c api.Cluster, n api.Node) string {
 		return "unknown"
 	case !n.Up:
 		return "down"
-	case n.Fault != "":
-		return "faulty"
 	case n.Draining:
 		return "draining"
+	case n.Fault != "":
+		return "faulty"
 	case n.ID == c.Coordinator:
 		return "coordinator"
 	}

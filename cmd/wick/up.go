@@ -3,25 +3,60 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os"
 	"path/filepath"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/local"
 	"github.com/wick-cluster/wick/internal/node"
 )
 
+// runFlags are the flags of the commands that run this machine's nodes.
+type runFlags struct {
+	cfg    local.Config
+	passed nodeFlags
+}
+
+func (f *runFlags) add(flags *pflag.FlagSet) {
+	flags.IntVar(&f.cfg.Slots, "slots", 0, "encodes that a node runs at once (default cores / nodes, at least 1)")
+	flags.StringVar(&f.cfg.Dir, "data", "./wick-data", "`DIR` that holds one folder a node, and cluster.json")
+	flags.StringVar(&f.cfg.ClusterFile, "cluster", "", "cluster `FILE` from \"wick init\"")
+	flags.StringVar(&f.cfg.Host, "host", "", "this machine's `NAME` in the cluster file")
+	f.passed.add(flags)
+}
+
+// config checks the flags, so that a bad one is reported once and not by every node.
+func (f *runFlags) config(cmd *cobra.Command) (cfg local.Config, err error) {
+	cfg = f.cfg
+	if cmd.Flags().Changed("slots") {
+		if err := checkSlots(cfg.Slots); err != nil {
+			return cfg, err
+		}
+	}
+	if err := f.passed.configure(&node.Config{}, io.Discard); err != nil {
+		return cfg, err
+	}
+	cfg.NodeFlags = f.passed.argv()
+	cfg.Notes = cmd.ErrOrStderr()
+	cfg.Progress = newProgress(cmd.ErrOrStderr(), "sources probed").show
+	cfg.Ready = func(manifest local.Manifest, client *api.Client) { announce(cmd, f.cfg, manifest, client) }
+	cfg.Executable, err = os.Executable()
+	return cfg, err
+}
+
 func upCommand() *cobra.Command {
 	var (
-		cfg                local.Config
+		run                runFlags
 		nodes, hosts, port int
 		burn, bytesScale   float64
 		catalogPath        string
-		passed             nodeFlags
+		rejoin             bool
 	)
 	cmd := &cobra.Command{
 		Use:   "up",
@@ -39,27 +74,19 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 	flags := cmd.Flags()
 	flags.IntVar(&nodes, "nodes", local.DefaultNodes, "node processes")
 	flags.IntVar(&hosts, "hosts", 0, "spread the nodes over this many host labels, or failure domains (default one a node)")
-	flags.IntVar(&cfg.Slots, "slots", 0, "encodes that a node runs at once (default cores / nodes, at least 1)")
-	flags.StringVar(&cfg.Dir, "data", "./wick-data", "`DIR` that holds one folder a node, and cluster.json")
 	flags.IntVar(&port, "port", local.DefaultPort, "first port; each node takes two")
 	flags.StringVar(&catalogPath, "catalog", "", "import this CSV `FILE`, or folder of videos, before reporting ready (default a demo catalogue, if there is none yet)")
 	addProfileFlags(flags, &burn, &bytesScale)
-	flags.StringVar(&cfg.ClusterFile, "cluster", "", "cluster `FILE` from \"wick init\"")
-	flags.StringVar(&cfg.Host, "host", "", "this machine's `NAME` in the cluster file")
-	flags.BoolVar(&cfg.Rejoin, "rejoin", false, "never found the cluster anew: this machine has lost its data")
-	passed.add(flags)
+	flags.BoolVar(&rejoin, "rejoin", false, "never found the cluster anew: this machine has lost its data")
+	run.add(flags)
 	cmd.MarkFlagsRequiredTogether("cluster", "host")
 
-	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		if flags.Changed("slots") {
-			if err := checkSlots(cfg.Slots); err != nil {
-				return err
-			}
-		}
-		if err := passed.viewers.configure(&node.Config{}, passed.public); err != nil {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		cfg, err := run.config(cmd)
+		if err != nil {
 			return err
 		}
-		if cfg.Rejoin && cfg.Host == "" {
+		if cfg.Rejoin = rejoin; rejoin && cfg.Host == "" {
 			return errors.New("--rejoin needs --cluster and --host")
 		}
 		cfg.Shape = local.Shape{
@@ -73,13 +100,6 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 			}
 			cfg.Catalog = &file
 		}
-		if cfg.Executable, err = os.Executable(); err != nil {
-			return err
-		}
-		cfg.NodeFlags = passed.argv()
-		cfg.Notes = cmd.ErrOrStderr()
-		cfg.Progress = newProgress(cmd.ErrOrStderr(), "sources probed").show
-		cfg.Ready = func(manifest local.Manifest, client *api.Client) { announce(cmd, cfg, manifest, client) }
 		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd

@@ -59,8 +59,14 @@ type Config struct {
 	Coordinator Coordinator
 	Prober      Prober
 	Starts      func(context.Context) starts.Summary
-	Process     func() api.Process
-	Log         *slog.Logger
+	Roster      Roster
+	Scratch     string // a folder in which to unpack a backup
+
+	Process    func() api.Process
+	Restart    func() // has the node stop once its replies are done, and start again
+	AcceptLoss func() // lets the node's recovery go on without a majority of folders
+
+	Log *slog.Logger
 }
 
 // Handler serves the API to those who have the token.
@@ -88,6 +94,18 @@ func New(cfg Config) *Handler {
 	h.handle("POST /api/v1/warm", h.warm)
 	h.handle("POST /api/v1/token/rotate", h.rotateToken)
 	h.mux.HandleFunc("POST /api/v1/catalog", h.importCatalog)
+
+	h.handle("POST /api/v1/prewarm/pause", h.pausePrewarm(true))
+	h.handle("POST /api/v1/prewarm/resume", h.pausePrewarm(false))
+	h.handle("POST /api/v1/node/restart", h.restart)
+	h.handle("POST /api/v1/nodes", h.addNode)
+	h.handle("PUT /api/v1/nodes/{id}/drain", h.changeNode(Roster.Drain))
+	h.handle("DELETE /api/v1/nodes/{id}/drain", h.changeNode(Roster.Undrain))
+	h.handle("DELETE /api/v1/nodes/{id}", h.removeNode)
+	h.mux.HandleFunc("GET /api/v1/ledger", h.sendBackup)
+	h.mux.HandleFunc("POST /api/v1/ledger", h.restoreBackup)
+	h.handle("GET "+recoveryPath, h.recoveryState)
+	h.handle("POST "+recoveryPath, h.acceptLoss)
 
 	h.mux.Handle("GET /api/debug/pprof/", http.StripPrefix("/api", http.HandlerFunc(pprof.Index)))
 	h.mux.HandleFunc("GET /api/debug/pprof/profile", pprof.Profile)
@@ -128,21 +146,26 @@ func (h *Handler) current(ctx context.Context) error {
 }
 
 // commit changes the ledger, and waits until this node shows the change.
-func (h *Handler) commit(ctx context.Context, cmd ledger.Command) error {
+func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	result, err := h.Commit.Commit(ctx, cmd)
 	if err != nil {
-		return refusal(http.StatusServiceUnavailable, "the change may or may not have been made, and is safe to repeat: %v", err)
+		return nil, outcomeUnknown(err)
 	}
 	if result.Refused != "" {
-		return refusal(http.StatusConflict, "%s", result.Refused)
+		return nil, refusal(http.StatusConflict, "%s", result.Refused)
 	}
 	_ = h.current(ctx) // the change is durable either way
-	return nil
+	return result, nil
+}
+
+func outcomeUnknown(err error) error {
+	return refusal(http.StatusServiceUnavailable, "the change may or may not have been made, and is safe to repeat: %v", err)
 }
 
 // set changes settings.
 func (h *Handler) set(ctx context.Context, settings ...ledger.Setting) error {
-	return h.commit(ctx, ledger.Command{Settings: settings})
+	_, err := h.commit(ctx, ledger.Command{Settings: settings})
+	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -79,9 +80,9 @@ func TestWarmPinsAllTitlesOrNone(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\na,10\nb,10\n")
 	requireRefusal(t, f.client.Warm(t.Context(), []string{"a", "typo"}), http.StatusNotFound, `"typo"`)
-	require.Empty(t, f.leader.Settings(warmPrefix))
+	require.Empty(t, f.leader.Settings(ledger.WarmPrefix))
 	require.NoError(t, f.client.Warm(t.Context(), []string{"b", "a"}))
-	pins := f.leader.Settings(warmPrefix)
+	pins := f.leader.Settings(ledger.WarmPrefix)
 	require.Len(t, pins, 2)
 	require.Greater(t, pins[0].Value, pins[1].Value, "a was named after b")
 }

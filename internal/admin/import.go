@@ -73,7 +73,7 @@ func (h *Handler) runImport(r *http.Request, progress func(probed, sources int))
 	if err != nil || len(changed) == 0 {
 		return result, err
 	}
-	if err := h.commit(ctx, ledger.Command{Titles: changed}); err != nil {
+	if _, err := h.commit(ctx, ledger.Command{Titles: changed}); err != nil {
 		return result, err
 	}
 	h.Log.Info("catalogue imported", "added", result.Added, "updated", result.Updated, "unchanged", result.Unchanged)

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/clusterfile"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/wire"
 )
@@ -47,7 +48,8 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	if err != nil {
 		overview = wire.Overview{View: h.Coordinator.View()}
 	}
-	_, paused := h.Ledger.Setting(pausedSetting)
+	_, paused := h.Ledger.Setting(ledger.PrewarmPaused)
+	_, restoring := h.Ledger.Setting(ledger.Restoring)
 	status := h.statusFrom(overview.View)
 	reply := api.Cluster{
 		Node: status.Node, Coordinator: status.Coordinator, Epoch: status.Epoch,
@@ -55,6 +57,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 		Titles:        h.Ledger.TitleCount(),
 		SavedSegments: h.Ledger.Records(),
 		PrewarmPaused: paused,
+		Restoring:     restoring,
 		Warming:       []string{},
 		Profile:       api.Profile(h.Cluster.Profile),
 		Queued:        byClass(overview.Queued),
@@ -66,8 +69,8 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	if err != nil {
 		reply.Partial = err.Error()
 	}
-	for _, pin := range h.Ledger.Settings(warmPrefix) {
-		reply.Warming = append(reply.Warming, strings.TrimPrefix(pin.Name, warmPrefix))
+	for _, pin := range h.Ledger.Settings(ledger.WarmPrefix) {
+		reply.Warming = append(reply.Warming, strings.TrimPrefix(pin.Name, ledger.WarmPrefix))
 	}
 	for _, f := range overview.Failures {
 		reply.Failures = append(reply.Failures, api.Failure{Segment: f.Key.String(), Reason: f.Reason, RetryIn: f.RetryIn.Seconds()})
@@ -83,7 +86,7 @@ func (h *Handler) nodes(overview wire.Overview) []api.Node {
 	nodes := []api.Node{}
 	for _, m := range h.Consensus.Members() {
 		state := states[m.ID]
-		_, draining := h.Ledger.Setting(drainPrefix + m.ID.String())
+		_, draining := h.Ledger.Setting(ledger.DrainPrefix + m.ID.String())
 		nodes = append(nodes, api.Node{
 			Member: clusterfile.Describe(m),
 			Up:     overview.View.Up.Has(m.ID), Slots: state.Slots, Busy: byClass(state.Running), Leases: state.Leases,

@@ -18,13 +18,6 @@ const (
 	maxWarmIDs  = 10_000
 )
 
-// Settings that the coordinator and repair act on.
-const (
-	warmPrefix    = "warm/"
-	drainPrefix   = "drain/"
-	pausedSetting = "prewarm-paused"
-)
-
 // findTitle answers 404 only once this node is known to be current.
 func (h *Handler) findTitle(ctx context.Context, id string) (*media.Title, error) {
 	title, ok, err := h.Ledger.Title(media.TitleID(id))
@@ -160,7 +153,7 @@ func (h *Handler) warm(r *http.Request) (any, error) {
 		if _, err := h.findTitle(r.Context(), id); err != nil {
 			return nil, err
 		}
-		pins[i] = ledger.Setting{Name: warmPrefix + id, Value: binary.BigEndian.AppendUint64(nil, now+uint64(i))}
+		pins[i] = ledger.Setting{Name: ledger.WarmPrefix + id, Value: binary.BigEndian.AppendUint64(nil, now+uint64(i))}
 	}
 	return req, h.set(r.Context(), pins...)
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -38,32 +39,39 @@ func (h *Handler) salts() (salts tokenSalts, err error) {
 // so it catches up before any change, and before it refuses. Reads need no majority, since an
 // operator needs them most when there is none.
 func (h *Handler) authorize(r *http.Request) error {
-	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		token = ""
+	token := bearer(r)
+	if r.URL.Path == recoveryPath {
+		return h.authorizeRecovery(token)
 	}
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
-	err := h.checkToken(token)
-	if token == "" || (reads && err == nil) {
+	if err := h.checkToken(token); token == "" || (reads && err == nil) {
 		return err
 	}
-	if stale := h.current(r.Context()); stale != nil {
-		if err != nil {
-			return err
-		}
-		return stale
-	}
-	return h.checkToken(token)
+	return h.authorizeAfresh(r)
 }
+
+// authorizeAfresh passes only if the node is current and the token is good.
+func (h *Handler) authorizeAfresh(r *http.Request) error {
+	stale := h.current(r.Context())
+	return cmp.Or(h.checkToken(bearer(r)), stale)
+}
+
+func bearer(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return token
+}
+
+func sameToken(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), []byte(b)) == 1 }
 
 func (h *Handler) checkToken(token string) error {
 	salts, err := h.salts()
 	if err != nil {
 		return err
 	}
-	is := func(salt string) bool {
-		return subtle.ConstantTimeCompare([]byte(token), []byte(h.Cluster.Token(salt))) == 1
-	}
+	is := func(salt string) bool { return sameToken(token, h.Cluster.Token(salt)) }
 	if is(salts.Current) || (time.Now().Before(salts.PreviousUntil) && is(salts.Previous)) {
 		return nil
 	}

@@ -13,7 +13,10 @@ import (
 	"time"
 )
 
-const jsonType = "application/json"
+const (
+	jsonType   = "application/json"
+	binaryType = "application/octet-stream"
+)
 
 // maxErrorBody bounds what is read of a refusal.
 const maxErrorBody = 64 << 10
@@ -91,7 +94,7 @@ func (c *Client) Warm(ctx context.Context, ids []string) error {
 // Import adds or updates all the titles, or none. It calls progress, which may be nil, as sources are probed.
 func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(probed, sources int)) (result ImportResult, err error) {
 	path := "/api/v1/catalog?base=" + url.QueryEscape(catalog.Base)
-	err = c.exchange(ctx, call{http.MethodPost, path, "text/csv", ProgressType, catalog.CSV}, func(body io.Reader) error {
+	err = c.exchange(ctx, call{http.MethodPost, path, "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
 		for events := json.NewDecoder(body); ; {
 			var event ImportEvent
 			switch err := events.Decode(&event); {
@@ -112,14 +115,20 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 
 // Call sends request, unless it is nil, as JSON, and reads the answer into reply, unless it is nil.
 func (c *Client) Call(ctx context.Context, method, path string, request, reply any) error {
-	var body []byte
+	var body Content
 	if request != nil {
-		var err error
-		if body, err = json.Marshal(request); err != nil {
+		text, err := json.Marshal(request)
+		if err != nil {
 			return err
 		}
+		body = bytes.NewReader(text)
 	}
-	return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, func(body io.Reader) error {
+	return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, c.into(reply))
+}
+
+// into reads an answer as JSON, or discards it if reply is nil.
+func (c *Client) into(reply any) func(io.Reader) error {
+	return func(body io.Reader) error {
 		if reply == nil {
 			_, err := io.Copy(io.Discard, body)
 			return err
@@ -128,7 +137,7 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 			return fmt.Errorf("read the answer of %s: %w", c.server, err)
 		}
 		return nil
-	})
+	}
 }
 
 func get[Reply any](ctx context.Context, c *Client, path string) (reply Reply, err error) {
@@ -136,9 +145,15 @@ func get[Reply any](ctx context.Context, c *Client, path string) (reply Reply, e
 	return reply, err
 }
 
+// Content is a request's body, which can be sent more than once.
+type Content interface {
+	io.ReaderAt
+	Size() int64
+}
+
 type call struct {
 	method, path, bodyType, accept string
-	body                           []byte
+	body                           Content
 }
 
 // exchange makes one call, and repeats it while the node answers 503 and patience lasts.
@@ -157,13 +172,14 @@ func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) e
 }
 
 func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error) error {
-	req, err := http.NewRequestWithContext(ctx, call.method, c.server+call.path, bytes.NewReader(call.body))
+	req, err := http.NewRequestWithContext(ctx, call.method, c.server+call.path, nil)
 	if err != nil {
 		return err
 	}
 	req.Header.Set("Accept", call.accept)
 	if call.body != nil {
 		req.Header.Set("Content-Type", call.bodyType)
+		req.Body, req.ContentLength = io.NopCloser(io.NewSectionReader(call.body, 0, call.body.Size())), call.body.Size()
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)
@@ -183,3 +199,6 @@ func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error
 	refusal.Status = resp.StatusCode
 	return refusal
 }
+
+// Token is the token that the client sends.
+func (c *Client) Token() string { return c.token }

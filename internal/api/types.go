@@ -83,6 +83,7 @@ type Cluster struct {
 	Titles          int    `json:"titles"`
 	SavedSegments   uint64 `json:"saved_segments"`
 	PrewarmPaused   bool   `json:"prewarm_paused"`
+	Restoring       bool   `json:"restoring"` // a backup is being merged in, or was cut short
 	// Warming lists the titles that are pinned at the head of prewarm and not yet whole.
 	Warming []string `json:"warming"`
 	Profile Profile  `json:"profile"`
@@ -155,6 +156,23 @@ type Process struct {
 	Version string    `json:"version"`
 	Started time.Time `json:"started"`
 	Ready   bool      `json:"ready"`
+}
+
+// Remains is what one node has of the ledger.
+type Remains struct {
+	Process
+	LogIndex      uint64 `json:"log_index"`
+	Titles        int    `json:"titles"`
+	SavedSegments uint64 `json:"saved_segments"`
+}
+
+// RestoreResult counts what a backup added.
+type RestoreResult struct {
+	Titles   int `json:"titles"`
+	Segments int `json:"segments"`
+	Present  int `json:"present"` // segments that the cluster had, with the same hash
+	// Conflicts counts segments that the cluster has saved with another hash, which it keeps.
+	Conflicts int `json:"conflicts"`
 }
 
 // Error is the body of every refusal.

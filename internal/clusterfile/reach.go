@@ -18,6 +18,9 @@ func (f *File) Token(salt string) string {
 	return hex.EncodeToString(f.Secret.Derive("admin token " + salt))
 }
 
+// RecoveryKey is the credential for recovering from the loss of most nodes' folders.
+func (f *File) RecoveryKey() string { return hex.EncodeToString(f.Secret.Derive("recovery key")) }
+
 // CurrentToken asks a node for the present salt, which comes with every 401, and gives its token.
 func (f *File) CurrentToken(ctx context.Context, server string) (string, error) {
 	_, err := api.New(server, "").Status(ctx)

@@ -2,16 +2,20 @@ package local
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/clusterfile"
 )
 
 const (
 	pollEvery   = 25 * time.Millisecond
 	pollTimeout = 2 * time.Second
+	rollEvery   = 2 * time.Second
 	noteEvery   = 15 * time.Second
 	// patience is how long a call to the new cluster is repeated while it elects a coordinator.
 	patience = time.Minute
@@ -21,13 +25,20 @@ const (
 // and gives a client that carries it.
 func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Client, error) {
 	defer http.DefaultClient.CloseIdleConnections()
-	lastNote := time.Now()
-	for waiting := manifest.Nodes; len(waiting) > 0; {
-		next := waiting[0]
-		token, err := m.serves(ctx, next)
+	lastNote, lastRoll := time.Now(), time.Now()
+	for ready := 0; ready < len(manifest.Nodes); {
+		next := manifest.Nodes[ready]
+		token, err := m.serves(ctx, next, len(manifest.Nodes))
 		if err == nil {
-			manifest.Token, waiting = token, waiting[1:]
+			manifest.Token = token
+			ready++
 			continue
+		}
+		if time.Since(lastRoll) > rollEvery {
+			if m.dropRemoved(ctx, manifest) {
+				ready = 0
+			}
+			lastRoll = time.Now()
 		}
 		if time.Since(lastNote) > noteEvery {
 			lastNote = time.Now()
@@ -41,6 +52,9 @@ func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Clie
 			return nil, ctx.Err()
 		}
 	}
+	if len(manifest.Nodes) == 0 {
+		return nil, errors.New(`every node of this machine has been removed from the cluster; "wick join" adds new ones`)
+	}
 	client := api.New(manifest.Nodes[0].URL, manifest.Token)
 	client.Patience = patience
 	return client, nil
@@ -48,7 +62,7 @@ func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Clie
 
 // serves checks that a node is ready and that the coordinator has heard from as many nodes as run
 // here. Only a node of this cluster takes the token, so a stranger on the port is not mistaken for it.
-func (m *machine) serves(ctx context.Context, node Node) (token string, err error) {
+func (m *machine) serves(ctx context.Context, node Node, running int) (token string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if err := api.New(node.URL, "").Ready(ctx); err != nil {
@@ -58,8 +72,36 @@ func (m *machine) serves(ctx context.Context, node Node) (token string, err erro
 		return "", err
 	}
 	status, err := api.New(node.URL, token).Status(ctx)
-	if err == nil && status.NodesUp < len(m.members) {
+	if err == nil && status.NodesUp < running {
 		err = fmt.Errorf("it sees %d of %d nodes up", status.NodesUp, status.Nodes)
 	}
 	return token, err
+}
+
+// dropRemoved stops waiting for nodes that the cluster file lists and the cluster does not.
+func (m *machine) dropRemoved(ctx context.Context, manifest *Manifest) (dropped bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
+	defer cancel()
+	server := clusterfile.FindReady(ctx, m.cluster.Members)
+	if server == "" {
+		return false
+	}
+	token, err := m.cluster.CurrentToken(ctx, server)
+	if err != nil {
+		return false
+	}
+	cluster, err := api.New(server, token).Cluster(ctx)
+	if err != nil {
+		return false
+	}
+	manifest.Nodes = slices.DeleteFunc(manifest.Nodes, func(node Node) bool {
+		if slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == node.ID }) {
+			return false
+		}
+		fmt.Fprintf(m.Notes, "%s has been removed from the cluster, and stays down.\n", node.ID)
+		m.nodes.dismiss(node)
+		dropped = true
+		return true
+	})
+	return dropped
 }

@@ -26,7 +26,8 @@ const (
 // running has lost its disk or is late. Either way its nodes join empty.
 func (m *machine) found(ctx context.Context) error {
 	if exists(m.path(foundedName)) {
-		return m.checkMajorityKept()
+		m.noteLostMajority()
+		return nil
 	}
 	if !exists(m.ClusterFile) {
 		if err := m.cluster.Save(m.ClusterFile); err != nil {
@@ -67,17 +68,17 @@ func (m *machine) runsElsewhere(ctx context.Context) bool {
 	return clusterfile.FindReady(ctx, others) != ""
 }
 
-// checkMajorityKept refuses to start a cluster that is all here and would wait for ever.
-func (m *machine) checkMajorityKept() error {
+// noteLostMajority explains why a cluster that is all here is about to wait.
+func (m *machine) noteLostMajority() {
 	kept := 0
 	for _, self := range m.members {
 		if exists(m.folder(self)) {
 			kept++
 		}
 	}
-	if m.Host != "" || kept > len(m.members)/2 {
-		return nil
+	if m.Host == "" && 2*kept < len(m.members) {
+		fmt.Fprintf(m.Notes, `Only %d of the %d node folders are left, so the cluster waits. To go on from what is left,
+leave this running and run "wick recover --cluster %s". To begin again, stop it and delete %s.
+`, kept, len(m.members), m.ClusterFile, m.Dir)
 	}
-	return fmt.Errorf(`only %d of the %d node folders in %s are left, which is no majority: see "wick recover --help", or delete the whole folder to begin again`,
-		kept, len(m.members), m.Dir)
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -70,6 +71,11 @@ func (p *processes) start(node *Node) error {
 		}
 	})
 	return nil
+}
+
+// dismiss ends one node.
+func (p *processes) dismiss(node Node) {
+	_ = p.children[slices.Index(p.folders, node.Data)].Signal(syscall.SIGTERM) // it may have ended
 }
 
 // stop ends every node, including those that were started again from their argv.

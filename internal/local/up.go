@@ -42,8 +42,8 @@ type Config struct {
 	NodeFlags []string // further flags of "wick node"
 
 	// Catalog is imported once the nodes serve. Without one, an empty cluster that is all here gets the demo.
-	Catalog *api.Catalog
-	Progress          func(probed, sources int)
+	Catalog  *api.Catalog
+	Progress func(probed, sources int)
 
 	Ready func(Manifest, *api.Client) // called once cluster.json is written
 	Notes io.Writer                   // for what the operator should know meanwhile

@@ -38,13 +38,7 @@ const (
 	logDir      = "raft"
 	ledgerDir   = "ledger"
 	segmentsDir = "segments"
-)
-
-const (
-	// resignTimeout is how long a stopping coordinator looks for a successor.
-	resignTimeout = time.Second
-	// replyGrace is how long replies that are under way get when the node stops.
-	replyGrace = 3 * time.Second
+	scratchDir  = "scratch"
 )
 
 // Config describes one node.
@@ -93,6 +87,7 @@ type node struct {
 	encoder   encode.Encoder
 
 	readiness readiness
+	requests  chan request
 	closers   []func() error
 }
 
@@ -114,7 +109,7 @@ func Found(dir string, self member.ID, members []member.Member) error {
 // while it catches up with the cluster.
 func Run(ctx context.Context, cfg Config) (err error) {
 	defer cfg.Listener.Close()
-	n := &node{Config: cfg, started: time.Now(), boot: newBoot(), metrics: prometheus.NewRegistry()}
+	n := &node{Config: cfg, started: time.Now(), boot: newBoot(), metrics: prometheus.NewRegistry(), requests: make(chan request, 1)}
 	defer func() { err = errors.Join(err, n.close()) }()
 	if err := n.open(); err != nil {
 		return err
@@ -131,9 +126,20 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	case <-ctx.Done():
 		n.leave(server)
 		return nil
+	case asked := <-n.requests:
+		n.leave(server)
+		if asked == rescue {
+			return n.rescue()
+		}
+		return ErrRestart
 	case err := <-served:
 		return fmt.Errorf("serve HTTP: %w", err)
 	case err := <-n.consensus.Failed():
+		if errors.Is(err, consensus.ErrRemoved) {
+			n.Log.Info("removed from the cluster; the node's folder can be deleted", "folder", n.Dir)
+			n.leave(server)
+			return nil
+		}
 		return err
 	}
 }
@@ -201,27 +207,9 @@ func (n *node) startWork() {
 	})
 	work := worker.New(worker.Config{
 		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, UnderReplicated: mender.UnderReplicated,
-		Ready: n.readiness.takesWork, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
+		Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.spawn(n.keepBootNoted, n.demand.Run, work.Run, mender.Run)
-}
-
-// leave hands over what it can, so that viewers do not notice the node stop.
-func (n *node) leave(server *origin.Server) {
-	n.Log.Info("stopping")
-	n.readiness.leaving.Store(true)
-	if leader, _ := n.consensus.Leader(); leader == n.Self {
-		ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
-		defer cancel()
-		if err := n.consensus.Resign(ctx); err != nil {
-			n.Log.Info("found no successor", "error", err)
-		}
-	}
-	ctx, cancel := context.WithTimeout(context.Background(), replyGrace)
-	defer cancel()
-	if server.Shutdown(ctx) != nil {
-		n.Log.Warn("cut off replies that were still under way")
-	}
 }
 
 // spawn runs each task on a goroutine until the node closes.
@@ -244,5 +232,6 @@ func (n *node) close() (err error) {
 	for _, f := range slices.Backward(n.closers) {
 		err = errors.Join(err, f())
 	}
+	n.closers = nil
 	return err
 }

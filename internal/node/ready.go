@@ -40,7 +40,18 @@ func (r *readiness) leaderChanged(leader member.ID, _ member.Epoch) {
 	}
 }
 
-func (r *readiness) takesWork() bool { return r.noted.Load() && !r.leaving.Load() }
+// unavailable says why the node takes no encodes, or "" if it does.
+func (n *node) unavailable() string {
+	switch {
+	case n.readiness.leaving.Load():
+		return errLeaving.Error()
+	case !n.readiness.noted.Load():
+		return errCatchingUp.Error()
+	case n.copies.Draining(n.Self):
+		return "draining"
+	}
+	return ""
+}
 
 // check says why the node is not ready, or nil if it is.
 func (r *readiness) check() error {

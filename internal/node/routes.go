@@ -3,6 +3,7 @@ package node
 import (
 	"fmt"
 	"net/http"
+	"path/filepath"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/hls"
 	"github.com/wick-cluster/wick/internal/origin"
 	"github.com/wick-cluster/wick/internal/page"
+	"github.com/wick-cluster/wick/internal/roster"
 	"github.com/wick-cluster/wick/internal/signing"
 	"github.com/wick-cluster/wick/internal/starts"
 )
@@ -31,7 +33,10 @@ func (n *node) routes() http.Handler {
 	mux.Handle(signing.Root, media)
 	mux.Handle("/api/", admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
-		Coordinator: n.demand, Prober: n.ffmpeg, Starts: history.Gather, Process: n.describe, Log: n.Log,
+		Coordinator: n.demand, Prober: n.ffmpeg, Starts: history.Gather, Log: n.Log,
+		Roster:  roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View}),
+		Scratch: filepath.Join(n.Dir, scratchDir),
+		Process: n.describe, Restart: func() { n.ask(restart) }, AcceptLoss: func() { n.ask(rescue) },
 	}))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{
 		ErrorHandling:       promhttp.ContinueOnError,

@@ -37,8 +37,8 @@ type Config struct {
 	Consensus Leadership
 	Encoder   encode.Encoder
 	Copies    Copies
-	// Ready, if set, says whether the node has caught up and may take work.
-	Ready func() bool
+	// Unavailable, if set, says why the node may take no work, or "" if it may.
+	Unavailable func() string
 	// UnderReplicated, if set, is this node's share of the segments that lack a live copy.
 	UnderReplicated func() int
 	Log             *slog.Logger
@@ -151,10 +151,11 @@ func (w *Worker) report(now time.Time) *wire.Report {
 	case r.Fault != "":
 	case len(r.Builds) == 0:
 		r.Fault = "no encoder works: " + w.builds.problem
-	case w.Ready != nil && !w.Ready():
-		r.Fault = "catching up"
 	default:
 		r.Notice = w.builds.problem
+		if w.Unavailable != nil {
+			r.Fault = w.Unavailable()
+		}
 	}
 	if w.UnderReplicated != nil {
 		r.UnderReplicated = w.UnderReplicated()

@@ -1,0 +1,89 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/backup"
+)
+
+func ledgerCommand() *cobra.Command {
+	return group("ledger", "Back up and restore the record of titles and saved segments",
+		remoteCommand(&cobra.Command{
+			Use:   "backup FILE",
+			Short: "Write the ledger to a file",
+			Long: `Write the ledger to a file while the cluster runs: every title, and each saved segment's hash
+and holders, but not its bytes. FILE is replaced only once the new backup has been read back whole.`,
+			Args: cobra.ExactArgs(1),
+		}, runBackup),
+		remoteCommand(&cobra.Command{
+			Use:   "restore FILE",
+			Short: "Add a backup's titles and segments to the ledger",
+			Long: `Add to a running cluster the titles and segment records that it lacks. Nothing is removed or
+changed, so it is safe to repeat. A segment whose copies are gone is encoded again, and served
+only if it matches the hash in the backup.`,
+			Args: cobra.ExactArgs(1),
+		}, runRestore))
+}
+
+func runBackup(cmd *cobra.Command, args []string, client *api.Client) error {
+	folder := filepath.Dir(args[0])
+	file, err := renameio.NewPendingFile(args[0], renameio.WithTempDir(folder), renameio.WithPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer file.Cleanup() //nolint:errcheck // it only removes a backup that failed
+	err = client.Backup(cmd.Context(), func(body io.Reader) error {
+		_, err := io.Copy(file, body)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	check, err := backup.Read(bufio.NewReader(file), file.Name()+".check")
+	if err != nil {
+		return err
+	}
+	defer check.Close()
+	if err := file.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s: %s, %s.\n", args[0], count(check.TitleCount(), "title"), count(int(check.Records()), "segment"))
+	return nil
+}
+
+func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
+	file, err := os.Open(args[0])
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	if !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", args[0])
+	}
+	result, err := client.Restore(cmd.Context(), io.NewSectionReader(file, 0, info.Size()))
+	if err != nil {
+		return fmt.Errorf("%s: %w", args[0], err)
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "Restored %s and %s; the cluster had %d more already.\n",
+		count(result.Titles, "title"), count(result.Segments, "segment"), result.Present)
+	if result.Conflicts > 0 {
+		return fmt.Errorf("the cluster has other bytes for %s of the backup, and keeps them: purge any cache that has the old ones",
+			count(result.Conflicts, "segment"))
+	}
+	return nil
+}

@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+)
+
+func drainCommand() *cobra.Command {
+	var cancel bool
+	cmd := &cobra.Command{
+		Use:   "drain ID...",
+		Short: "Move nodes' copies and work to the others",
+		Long: `Give the nodes no more encodes or copies, move the copies that they hold to the others, and
+return once they hold none. They stay members, and go on serving viewers.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().BoolVar(&cancel, "cancel", false, "put the nodes back in service")
+	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
+		if cancel {
+			return forEach(cmd, ids, "%s is back in service.\n", client.Undrain)
+		}
+		if err := drain(cmd, client, ids); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "Drained %s.\n", names(ids, true))
+		return nil
+	})
+}
+
+func removeCommand() *cobra.Command {
+	var force bool
+	cmd := &cobra.Command{
+		Use:   "remove ID...",
+		Short: "Drain nodes, then take them out of the cluster",
+		Long: `Drain the nodes, dead or alive, and take them out of the cluster once they hold no copy.
+A removed node stops, and its folder can then be deleted. Its id is never used again.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	cmd.Flags().BoolVar(&force, "force", false, "remove nodes that are down at once; repair replaces their copies afterwards")
+	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
+		client, err := avoid(cmd.Context(), client, ids)
+		if err != nil {
+			return err
+		}
+		if !force {
+			if err := drain(cmd, client, ids); err != nil {
+				return err
+			}
+		}
+		return forEach(cmd, ids, "Removed %s.\n", func(ctx context.Context, id string) error { return client.RemoveNode(ctx, id, force) })
+	})
+}
+
+func forEach(cmd *cobra.Command, ids []string, done string, change func(context.Context, string) error) error {
+	for _, id := range ids {
+		if err := change(cmd.Context(), id); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), done, id)
+	}
+	return nil
+}
+
+// avoid gives a client of a live node that is not among ids, if there is one.
+func avoid(ctx context.Context, client *api.Client, ids []string) (*api.Client, error) {
+	cluster, err := client.Cluster(ctx)
+	if err != nil || !slices.Contains(ids, cluster.Node) {
+		return client, err
+	}
+	for _, n := range cluster.Nodes {
+		if n.Up && !slices.Contains(ids, n.ID) {
+			return client.At(n.URL), nil
+		}
+	}
+	return client, nil
+}
+
+// drain marks the nodes, and waits until they hold nothing and run nothing.
+func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
+	ctx := cmd.Context()
+	for i, id := range ids {
+		if err := client.Drain(ctx, id); err != nil {
+			if i > 0 {
+				return fmt.Errorf(`%w (draining so far: %s; "wick drain --cancel" undoes that)`, err, names(ids[:i], true))
+			}
+			return err
+		}
+	}
+	bar := newProgress(cmd.ErrOrStderr(), "copies moved")
+	defer bar.end()
+	for most := 0; ; {
+		cluster, err := client.Cluster(ctx)
+		if err != nil {
+			return err
+		}
+		copies, leases := 0, 0
+		for _, n := range cluster.Nodes {
+			if !slices.Contains(ids, n.ID) {
+				continue
+			}
+			if !n.Draining {
+				return fmt.Errorf("the drain of %s was cancelled", n.ID)
+			}
+			copies, leases = copies+int(n.Copies), leases+n.Leases
+		}
+		if most = max(most, copies); copies == 0 && leases == 0 && cluster.Partial == "" {
+			bar.show(most, most)
+			return nil
+		}
+		if copies > 0 {
+			bar.show(most-copies, most)
+		}
+		if err := sleep(ctx, pollEvery); err != nil {
+			return fmt.Errorf("%w (the drain goes on)", err)
+		}
+	}
+}

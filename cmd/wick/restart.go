@@ -1,0 +1,117 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/api"
+)
+
+func restartCommand() *cobra.Command {
+	var timeout time.Duration
+	cmd := &cobra.Command{
+		Use:   "restart [ID...]",
+		Short: "Restart nodes in turn, while viewers keep watching",
+		Long: `Restart the given nodes, or all that are up, one at a time and the coordinator last. Each must
+serve again before the next one stops.
+
+A node restarts in place, with the same process id and flags, and runs whatever binary is now at
+its path. To upgrade, replace the binary on every machine and then run this.`,
+	}
+	cmd.Flags().DurationVar(&timeout, "timeout", 2*time.Minute, "how long one node may take to come back")
+	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
+		cluster, err := client.Cluster(cmd.Context())
+		if err != nil {
+			return err
+		}
+		order, err := restartOrder(cluster, ids)
+		if err != nil {
+			return err
+		}
+		for i, n := range order {
+			ctx, cancel := context.WithTimeout(cmd.Context(), timeout)
+			began := time.Now()
+			process, err := restartNode(ctx, client.At(n.URL), n.ID)
+			cancel()
+			if err != nil {
+				return fmt.Errorf("%s: %w (%s not touched)", n.ID, err, count(len(order)-i-1, "later node"))
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "%d/%d %s is back after %.1f s, running %s.\n",
+				i+1, len(order), n.ID, time.Since(began).Seconds(), process.Version)
+		}
+		return nil
+	})
+}
+
+func restartOrder(c api.Cluster, ids []string) (order []api.Node, err error) {
+	if c.Partial != "" {
+		return nil, errors.New("the coordinator does not answer, so no node can be spared")
+	}
+	for _, id := range ids {
+		if !slices.ContainsFunc(c.Nodes, func(n api.Node) bool { return n.ID == id && n.Up }) {
+			return nil, fmt.Errorf("%s is not a member that is up", id)
+		}
+	}
+	var last []api.Node
+	for _, n := range c.Nodes {
+		switch {
+		case !n.Up || (len(ids) > 0 && !slices.Contains(ids, n.ID)):
+		case n.ID == c.Coordinator:
+			last = append(last, n)
+		default:
+			order = append(order, n)
+		}
+	}
+	return append(order, last...), nil
+}
+
+// restartNode restarts a node if the rest are a majority, and waits until it takes work again.
+func restartNode(ctx context.Context, node *api.Client, id string) (api.Process, error) {
+	var status api.Status
+	err := poll(ctx, func() (err error) {
+		if status, err = node.Status(ctx); err == nil && status.Coordinator == "" {
+			err = errors.New("it knows no coordinator")
+		}
+		return err
+	})
+	if err != nil {
+		return api.Process{}, err
+	}
+	if status.NodesUp-1 <= status.Nodes/2 {
+		return api.Process{}, fmt.Errorf("with %d of %d nodes up, its restart would leave no majority", status.NodesUp, status.Nodes)
+	}
+	old, err := node.Restart(ctx)
+	if err != nil {
+		return old, err
+	}
+	var process api.Process
+	err = poll(ctx, func() (err error) {
+		if process, err = node.Process(ctx); err != nil {
+			return err
+		}
+		if !process.Ready || process.Started.Equal(old.Started) {
+			return errors.New("it is not ready again")
+		}
+		cluster, err := node.Cluster(ctx)
+		if err == nil && !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == id && n.Up && (n.Fault == "" || n.Draining) }) {
+			err = errors.New("it takes no work")
+		}
+		return err
+	})
+	return process, err
+}
+
+// poll repeats check until it passes. If ctx ends first, it gives the last failure.
+func poll(ctx context.Context, check func() error) error {
+	for {
+		err := check()
+		if err == nil || sleep(ctx, pollEvery) != nil {
+			return err
+		}
+	}
+}

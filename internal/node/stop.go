@@ -1,0 +1,94 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"path/filepath"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/consensus"
+	"github.com/wick-cluster/wick/internal/origin"
+	"github.com/wick-cluster/wick/internal/wire"
+)
+
+const (
+	// resignTimeout is how long a stopping coordinator looks for a successor.
+	resignTimeout = time.Second
+	// notice is how long a stopping node goes on as before, once it has said that it stops: time
+	// for the coordinator to hear it, and for a start that is being encoded here to finish.
+	notice = 3 * wire.ReportEvery
+	// lastCall lets connections that were just accepted send their requests, which a server
+	// that is shutting down would drop.
+	lastCall = 50 * time.Millisecond
+	// replyGrace is how long replies that are under way get.
+	replyGrace = 5 * time.Second
+)
+
+// ErrRestart is Run's result when an operator asked for a restart. The node has stopped cleanly,
+// and the caller starts it again.
+var ErrRestart = errors.New("asked to restart")
+
+// request is why an operator stops a node that is to start again.
+type request uint8
+
+const (
+	restart request = iota
+	// rescue restarts the node as the one from which a cluster that lost most of its folders goes on.
+	rescue
+)
+
+// ask has Run act on a request, unless it has one already.
+func (n *node) ask(r request) {
+	select {
+	case n.requests <- r:
+	default:
+	}
+}
+
+// leave hands over what it can, so that viewers do not notice the node stop.
+func (n *node) leave(server *origin.Server) {
+	n.Log.Info("stopping")
+	n.readiness.leaving.Store(true)
+	n.resign()
+	time.Sleep(notice)
+	n.resign() // another that stops may have handed over to this one
+	_ = n.Listener.Close()
+	time.Sleep(lastCall)
+	ctx, cancel := context.WithTimeout(context.Background(), replyGrace)
+	defer cancel()
+	if server.Shutdown(ctx) != nil {
+		n.Log.Warn("cut off replies that were still under way")
+	}
+}
+
+func (n *node) resign() {
+	if leader, _ := n.consensus.Leader(); leader != n.Self {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), resignTimeout)
+	defer cancel()
+	if err := n.consensus.Resign(ctx); err != nil {
+		n.Log.Info("found no successor", "error", err)
+	}
+}
+
+// rescue stops the node and marks its log as the one to go on from. A node that has no log
+// founds the cluster anew, over whatever ledger it has.
+func (n *node) rescue() (err error) {
+	if err := n.close(); err != nil {
+		return err
+	}
+	dir := filepath.Join(n.Dir, logDir)
+	if applied := n.ledger.Applied(); applied > 0 {
+		err = consensus.FoundRestored(dir, n.Self, n.Cluster.Members, applied)
+	} else {
+		err = consensus.Found(dir, n.Self, n.Cluster.Members)
+	}
+	if err != nil && !errors.Is(err, consensus.ErrFounded) {
+		return err
+	}
+	if err := consensus.Rescue(dir); err != nil {
+		return err
+	}
+	return ErrRestart
+}
