@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"net"
-	"strings"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -45,7 +43,6 @@ A machine that takes over a dead one's name and addresses needs no joining: run 
 	requireFlags(cmd, "cluster", "host")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		ctx := cmd.Context()
 		cfg, err := run.config(cmd)
 		if err != nil {
 			return err
@@ -54,69 +51,63 @@ A machine that takes over a dead one's name and addresses needs no joining: run 
 		if err != nil {
 			return err
 		}
-		if err := checkFree(newcomers, run.passed.bind); err != nil {
-			return err
-		}
-		client, err := (&remote{server: server, clusterFile: cfg.ClusterFile}).connect(ctx)
+		file, err := clusterfile.Load(cfg.ClusterFile)
 		if err != nil {
 			return err
 		}
-		for _, id := range replace {
-			if err := client.RemoveNode(ctx, id, true); err != nil {
+		// Nodes that have joined start without asking: the cluster may need them for its majority.
+		if !listsAll(file, newcomers) || slices.ContainsFunc(file.Members, func(m member.Member) bool { return slices.Contains(replace, m.ID.String()) }) {
+			if err := local.CheckPorts(newcomers, cfg.Bind); err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "Removed %s.\n", id)
-		}
-		for _, m := range newcomers {
-			request := clusterfile.Describe(m)
-			request.ID = ""
-			added, err := client.AddNode(ctx, request)
+			client, err := (&remote{server: server, clusterFile: cfg.ClusterFile}).connect(cmd.Context())
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%s is a member, at %s.\n", added.ID, added.URL)
-		}
-		if err := refreshMembers(ctx, client, cfg.ClusterFile); err != nil {
-			return err
+			if file.Members, err = enrol(cmd, client, newcomers, replace); err != nil {
+				return err
+			}
+			if err := file.Save(cfg.ClusterFile); err != nil {
+				return err
+			}
 		}
 		cfg.Rejoin = true
-		return local.Up(ctx, cfg)
+		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd
 }
 
-// checkFree keeps a mistyped address or a taken port from adding a member that can't start.
-func checkFree(nodes []member.Member, bind string) error {
-	for _, m := range nodes {
-		for _, advertised := range []string{strings.TrimPrefix(m.URL, "http://"), m.PeerAddr} {
-			_, unknown := net.ResolveTCPAddr("tcp", advertised)
-			listener, err := net.Listen("tcp", clusterfile.ListenAddress(advertised, bind))
-			if err == nil {
-				err = listener.Close()
-			}
-			if err := errors.Join(unknown, err); err != nil {
-				return err
-			}
+func listsAll(file *clusterfile.File, newcomers []member.Member) bool {
+	for _, m := range newcomers {
+		if !slices.ContainsFunc(file.Members, func(listed member.Member) bool { return listed.Host == m.Host && listed.PeerAddr == m.PeerAddr }) {
+			return false
 		}
 	}
-	return nil
+	return true
 }
 
-// refreshMembers writes the cluster's present members into a cluster file.
-func refreshMembers(ctx context.Context, client *api.Client, path string) error {
-	cluster, err := client.Cluster(ctx)
+// enrol removes the dead nodes, adds the new ones, and gives the members that the cluster then has.
+func enrol(cmd *cobra.Command, client *api.Client, newcomers []member.Member, dead []string) ([]member.Member, error) {
+	err := forEach(cmd, dead, "Removed %s.\n", func(ctx context.Context, id string) error { return client.RemoveNode(ctx, id, true) })
 	if err != nil {
-		return err
+		return nil, err
 	}
-	file, err := clusterfile.Load(path)
+	for _, m := range newcomers {
+		added, err := client.AddNode(cmd.Context(), api.Member{Host: m.Host, URL: m.URL, PeerAddr: m.PeerAddr})
+		if err != nil {
+			return nil, err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is a member, at %s.\n", added.ID, added.URL)
+	}
+	cluster, err := client.Cluster(cmd.Context())
 	if err != nil {
-		return err
+		return nil, err
 	}
-	file.Members = make([]member.Member, len(cluster.Nodes))
+	members := make([]member.Member, len(cluster.Nodes))
 	for i, n := range cluster.Nodes {
-		if file.Members[i], err = clusterfile.ParseMember(n.Member); err != nil {
-			return err
+		if members[i], err = clusterfile.ParseMember(n.Member); err != nil {
+			return nil, err
 		}
 	}
-	return file.Save(path)
+	return members, nil
 }

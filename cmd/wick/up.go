@@ -42,7 +42,7 @@ func (f *runFlags) config(cmd *cobra.Command) (cfg local.Config, err error) {
 	if err := f.passed.configure(&node.Config{}, io.Discard); err != nil {
 		return cfg, err
 	}
-	cfg.NodeFlags = f.passed.argv()
+	cfg.NodeFlags, cfg.Bind = f.passed.argv(), f.passed.bind
 	cfg.Notes = cmd.ErrOrStderr()
 	cfg.Progress = newProgress(cmd.ErrOrStderr(), "sources probed").show
 	cfg.Ready = func(manifest local.Manifest, client *api.Client) { announce(cmd, f.cfg, manifest, client) }

@@ -3,8 +3,10 @@ package local
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +31,9 @@ func (m *machine) found(ctx context.Context) error {
 		m.noteLostMajority()
 		return nil
 	}
+	if err := CheckPorts(m.members, m.Bind); err != nil {
+		return err
+	}
 	if !exists(m.ClusterFile) {
 		if err := m.cluster.Save(m.ClusterFile); err != nil {
 			return err
@@ -47,6 +52,23 @@ func (m *machine) found(ctx context.Context) error {
 		}
 	}
 	return clusterfile.WriteJSON(m.path(foundedName), map[string]int{"version": 1})
+}
+
+// CheckPorts tries the nodes' addresses, so that none is fixed for good that can't be used.
+func CheckPorts(nodes []member.Member, bind string) error {
+	for _, m := range nodes {
+		for _, advertised := range []string{strings.TrimPrefix(m.URL, "http://"), m.PeerAddr} {
+			if _, err := net.ResolveTCPAddr("tcp", advertised); err != nil {
+				return err
+			}
+			listener, err := net.Listen("tcp", clusterfile.ListenAddress(advertised, bind))
+			if err != nil {
+				return fmt.Errorf("%w (see --port and --bind)", err)
+			}
+			_ = listener.Close()
+		}
+	}
+	return nil
 }
 
 // foundFolder founds a node, unless its folder holds something already.

@@ -40,6 +40,7 @@ type Config struct {
 
 	Slots     int      // for each node; 0 shares out the cores
 	NodeFlags []string // further flags of "wick node"
+	Bind      string   // the value of --bind among them
 
 	// Catalog is imported once the nodes serve. Without one, an empty cluster that is all here gets the demo.
 	Catalog  *api.Catalog

@@ -1,0 +1,104 @@
+//go:build linux
+
+package lifecycle
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// wipe kills nodes, deletes the given part of their folders ("" for all), and starts them again.
+func wipe(t *testing.T, nodes []*rig.Node, parts ...string) {
+	rig.Kill(nodes...)
+	for _, n := range nodes {
+		for _, part := range parts {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Data, part)))
+		}
+		n.Start()
+	}
+	for _, n := range nodes {
+		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
+	}
+}
+
+func TestRecoverFromAWipedMajority(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 5})
+	saved := c.Save(10)
+	recoverArgs := []string{"recover", "--cluster", clusterFile(c)}
+	require.Contains(t, refused(t, append(recoverArgs, "--accept-loss")...), "needs no recovery")
+	_, epoch := c.Coordinator()
+
+	lost, survivors := c.Nodes[:3], c.Nodes[3:]
+	wipe(t, lost, "")
+	rig.Await(t, "the survivors notice", func() bool { return !survivors[0].Ready() && !survivors[1].Ready() })
+	require.Contains(t, refused(t, recoverArgs...), "nothing was changed")
+	err := lost[0].API.AcceptLoss(t.Context())
+	require.True(t, api.HasStatus(err, http.StatusForbidden), "the admin token is not enough: %v", err)
+	survivors[1].Kill()
+	require.Contains(t, refused(t, append(recoverArgs, "--accept-loss")...), "n5 may have the best ledger")
+	survivors[1].Start()
+	rig.Await(t, "n5 answers", func() bool { return survivors[1].Get("/readyz").Err == nil })
+
+	t.Log(wick(t, append(recoverArgs, "--accept-loss")...))
+	_, later := c.Coordinator()
+	require.Greater(t, later, epoch)
+	viewers := c.Watch()
+	saved.ServedBy(c.Nodes...)
+	saved.AwaitRepair(lost[0])
+	requireNoFailedPlayback(t, viewers.Judge())
+}
+
+func TestBackUpAndRestoreUnderLoad(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	earlier := c.Save(6)
+	viewers := c.Watch()
+	file := filepath.Join(t.TempDir(), "ledger.backup")
+	c.Wick("ledger", "backup", file)
+	later := c.Save(6)
+	require.Contains(t, c.Wick("ledger", "restore", file), "Restored 0 titles and 0 segments")
+	earlier.ServedBy(c.Nodes...)
+	for key, digest := range later {
+		require.Equal(t, digest, c.Nodes[0].Record(key).SHA256, "a restore forgets nothing")
+	}
+
+	whole, err := os.ReadFile(file)
+	require.NoError(t, err)
+	cut := c.WriteFile("cut.backup", string(whole[:len(whole)-9]))
+	require.Contains(t, refused(t, "ledger", "restore", cut, "--cluster", clusterFile(c)), "not a whole backup")
+	requireNoFailedPlayback(t, viewers.Judge())
+
+	other := rig.Up(t, rig.Options{Catalog: rig.Titles(1, 33)})
+	require.Contains(t, refused(t, "ledger", "restore", file, "--cluster", clusterFile(other)), "t00001 has other media")
+	require.EqualValues(t, 1, other.Nodes[0].Metric("wick_cluster_titles"))
+}
+
+func TestRestoreAfterEveryLedgerIsLost(t *testing.T) {
+	for name, parts := range map[string][]string{"with the segments": {""}, "but not the segments": {"raft", "ledger"}} {
+		t.Run(name, func(t *testing.T) {
+			rig.Parallel(t)
+			c := rig.Up(t, rig.Options{})
+			saved := c.Save(8)
+			file := filepath.Join(t.TempDir(), "ledger.backup")
+			c.Wick("ledger", "backup", file)
+
+			wipe(t, c.Nodes, parts...)
+			wick(t, "recover", "--accept-loss", "--cluster", clusterFile(c))
+			require.Contains(t, c.Wick("ledger", "restore", file), "Restored 208 titles and ")
+			for key, digest := range saved {
+				require.Equal(t, digest, c.Nodes[1].Record(key).SHA256)
+			}
+			saved.AwaitRepair(c.Nodes[0]) // with no viewer to ask for them
+			saved.ServedBy(c.Nodes...)
+			require.Equal(t, parts[0] == "", c.Metric("wick_segments_rebuilt_total") > 0, "only lost segments are encoded again")
+		})
+	}
+}

@@ -1,0 +1,145 @@
+//go:build linux
+
+package lifecycle
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/local"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// join adds a machine of so many nodes, with its own copy of the cluster file.
+func join(t *testing.T, c *rig.Cluster, nodes int, flags ...string) (*machine, []string) {
+	text, err := os.ReadFile(clusterFile(c))
+	require.NoError(t, err)
+	args := append([]string{
+		"join", "--cluster", c.WriteFile("copy.cluster", string(text)), "--host", "newcomer", "--address", "127.0.0.1",
+		"--nodes", fmt.Sprint(nodes), "--port", fmt.Sprint(rig.Ports(t)),
+	}, flags...)
+	m := newMachine(t)
+	m.start(args...)
+	return m, args
+}
+
+func TestJoinMoreNodesThanThereWere(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	saved := c.Save(4)
+	viewers := c.Watch()
+
+	m, args := join(t, c, 4)
+	newcomers := m.await().Nodes
+	everyone := []string{"n1", "n2", "n3", "n4", "n5", "n6", "n7"}
+	require.Equal(t, everyone, members(t, c.Nodes[0].API))
+	for key, digest := range saved {
+		require.Equal(t, digest, rig.Get(t.Context(), newcomers[3].URL+rig.Path(key)).Whole(t))
+	}
+	rig.Await(t, "a newcomer holds copies", func() bool {
+		return c.Nodes[0].Sees(&rig.Node{Node: newcomers[0]}).Copies > 0
+	})
+	requireNoFailedPlayback(t, viewers.Judge())
+
+	require.NoError(t, m.stop(syscall.SIGTERM))
+	m.start(args...)
+	require.Equal(t, "n4", m.await().Nodes[0].ID, "joining again starts the same nodes")
+	require.Equal(t, everyone, members(t, c.Nodes[0].API))
+}
+
+func TestRemoveTheCoordinator(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 4})
+	saved := c.Save(16)
+	viewers := c.Watch()
+	leaving, _ := c.Coordinator()
+	rest := c.Except(leaving)
+
+	c.Wick("drain", leaving.ID)
+	require.Zero(t, rest[0].Sees(leaving).Copies)
+	require.Contains(t, c.Wick("status"), leaving.ID+": draining")
+	c.Wick("drain", "--cancel", leaving.ID)
+	rig.Await(t, "the node holds copies again", func() bool { return rest[0].Sees(leaving).Copies > 0 })
+
+	wick(t, "remove", leaving.ID, "--server", leaving.URL, "--token", c.Token)
+	rig.Await(t, "the removed node stops", func() bool { return !leaving.Running() })
+	require.NoError(t, os.RemoveAll(leaving.Data))
+	for key := range saved {
+		require.Equal(t, 2, rest[0].GoodCopies(key), "%s", key)
+	}
+	requireNoFailedPlayback(t, viewers.Judge())
+	require.Zero(t, c.Metric("wick_segments_rebuilt_total", rest...), "copies moved; none was encoded again")
+
+	c.Stop()
+	c.Start()
+	require.Len(t, c.Nodes, 3, "wick up leaves the removed node down")
+	saved.ServedBy(c.Nodes...)
+	c.Wick("remove", c.Nodes[2].ID)
+	require.Contains(t, refused(t, "remove", c.Nodes[1].ID, "--cluster", clusterFile(c)), "join another first")
+}
+
+func TestReplaceADeadNode(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	saved := c.Save(12)
+	viewers := c.Watch()
+	dead, witness := c.Nodes[2], c.Nodes[0]
+	require.Contains(t, refused(t, "remove", "--force", dead.ID, "--cluster", clusterFile(c)), "is up")
+	dead.Kill()
+	require.NoError(t, os.RemoveAll(dead.Data))
+	rig.Await(t, "the node is seen to be down", func() bool { return witness.Status().NodesUp == 2 })
+
+	m, _ := join(t, c, 1, "--replace", dead.ID)
+	m.await()
+	require.Equal(t, []string{"n1", "n2", "n4"}, members(t, witness.API))
+	awaitHolders(t, saved, witness, dead.ID)
+	requireNoFailedPlayback(t, viewers.Judge())
+
+	// The newcomer votes: with it, the cluster survives the loss of another node.
+	c.Nodes[1].Kill()
+	witness.Segment(c.NewTitle()).Whole(t)
+	saved.ServedBy(witness)
+}
+
+func TestFormAcrossMachinesAndReplaceOne(t *testing.T) {
+	rig.Parallel(t)
+	file := filepath.Join(t.TempDir(), local.ClusterFileName)
+	hosts := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4"}
+	initArgs := append([]string{
+		"init", "--cluster", file, "--nodes-per-host", "2", "--port", fmt.Sprint(rig.Ports(t)), "--burn", "0.002", "--bytes-scale", "0.005",
+	}, hosts...)
+	wick(t, initArgs...)
+	require.Contains(t, refused(t, initArgs...), "exists")
+	var machines []*machine
+	for _, host := range hosts {
+		machines = append(machines, newMachine(t))
+		machines[len(machines)-1].start("up", "--cluster", file, "--host", host)
+	}
+	first, last := machines[0].await(), machines[2].await()
+	client := api.New(first.Nodes[0].URL, first.Token)
+	_, err := client.Import(t.Context(), api.Catalog{CSV: []byte(rig.Titles(1, 12))}, nil)
+	require.NoError(t, err)
+	wick(t, "warm", "t00001", "--wait", "--cluster", file)
+
+	require.Error(t, machines[2].stop(syscall.SIGKILL))
+	rig.Await(t, "the machine's nodes die with it", func() bool {
+		status, err := client.Status(t.Context())
+		return err == nil && status.NodesUp == 4
+	})
+	replacement := newMachine(t)
+	replacement.start("up", "--cluster", file, "--host", hosts[2])
+	require.Equal(t, last.Nodes[1].URL, replacement.await().Nodes[1].URL)
+	for _, rendition := range media.Ladder {
+		record, err := client.Segment(t.Context(), "t00001", rendition.String(), 2)
+		require.NoError(t, err)
+		reply := rig.Get(t.Context(), last.Nodes[1].URL+rig.Path(media.Key{Title: "t00001", Rendition: rendition, Index: 2}))
+		require.Equal(t, record.SHA256, reply.Whole(t))
+	}
+}
