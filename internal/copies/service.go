@@ -94,6 +94,6 @@ func (s *Service) Health() (fault string, tight bool) {
 
 // Draining reports whether an operator has asked for a node to be emptied.
 func (s *Service) Draining(id member.ID) bool {
-	_, ok := s.cfg.Ledger.Setting("drain/" + id.String())
+	_, ok := s.cfg.Ledger.Setting(ledger.DrainPrefix + id.String())
 	return ok
 }

@@ -274,11 +274,11 @@ func TestTheSweepSparesWhatABackupMayYetRecord(t *testing.T) {
 	foreign.Key.Title = "not-imported"
 	c.Hold(stray, 1)
 	c.Hold(foreign, 1)
-	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: "restoring", Value: []byte{1}}}})
+	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: ledger.Restoring, Value: []byte{1}}}})
 	c.startAll()
 	swept := func() bool { return c.Node(1).Count("wick_swept_copies_total") > 0 }
 	require.Never(t, swept, 100*poll, poll)
-	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: "restoring"}}})
+	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: ledger.Restoring}}})
 	require.Eventually(t, swept, patience, poll)
 	c.stops[1]()
 	_, err := c.Node(1).Store.Get(foreign.Copy)

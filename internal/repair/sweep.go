@@ -60,7 +60,7 @@ func (s *Service) sweepAway(ctx context.Context, strays []store.Copy) error {
 
 // restoring reports whether records are arriving from a backup, which needs no receipts.
 func (s *Service) restoring() bool {
-	_, ok := s.cfg.Ledger.Setting("restoring")
+	_, ok := s.cfg.Ledger.Setting(ledger.Restoring)
 	return ok
 }
 

@@ -127,7 +127,7 @@ func (c *Cluster) Apply(command ledger.Command) *ledger.Result {
 
 // Drain marks a node as one to be emptied.
 func (c *Cluster) Drain(id member.ID) {
-	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: "drain/" + id.String(), Value: []byte{1}}}})
+	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: ledger.DrainPrefix + id.String(), Value: []byte{1}}}})
 }
 
 // Segment is a body and its name.
