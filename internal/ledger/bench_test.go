@@ -16,7 +16,6 @@ import (
 const (
 	fleetNodes  = 200
 	fleetTitles = 40_000
-	fleetBatch  = 72 // 50 ms of 1,450 records a second
 )
 
 // audience makes claims as a fleet does: many viewers, each working through a stretch of a title.
@@ -37,8 +36,8 @@ func (a *audience) start() media.Key {
 	return media.Key{Title: numbered(a.random.IntN(fleetTitles)), Rendition: media.Rendition(a.random.IntN(4)), Index: a.random.Uint32N(1000)}
 }
 
-func (a *audience) batch() []byte {
-	claims := make([]Claim, fleetBatch)
+func (a *audience) batch(size int) []byte {
+	claims := make([]Claim, size)
 	for i := range claims {
 		at := &a.playheads[a.random.IntN(len(a.playheads))]
 		if at.Index++; a.random.IntN(75) == 0 {
@@ -56,24 +55,36 @@ func cpuTime() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-// BenchmarkApply gives the cost of a record to each node, with flushes and compactions. An
-// operation is one batch: -benchtime 24000x is 20 minutes of the fleet's peak.
-func BenchmarkApply(b *testing.B) {
-	f := onDisk(b, vfs.Default, b.TempDir())
-	f.run(Command{Boots: boots(fleetNodes), Titles: catalogue(fleetTitles)})
+// BenchmarkApply gives the cost of a record to a node, with flushes and compactions. An operation
+// is one batch: -benchtime 24000x is 20 minutes of the fleet's peak.
+func BenchmarkApply(b *testing.B) { benchmarkApply(b, 1, 72) }
+
+// BenchmarkCrowdedApply is closer to many nodes on one machine: batches are as small as waiting
+// viewers make them, and each replica finds the processor's caches filled by the others.
+// -benchtime 8000x is nearly three minutes of peak.
+func BenchmarkCrowdedApply(b *testing.B) { benchmarkApply(b, 32, 29) }
+
+func benchmarkApply(b *testing.B, replicas, batch int) {
+	first := Command{Boots: boots(fleetNodes), Titles: catalogue(fleetTitles)}.Encode()
+	fleet := make([]fixture, replicas)
+	for i := range fleet {
+		fleet[i] = onDisk(b, vfs.Default, b.TempDir())
+		fleet[i].raw(first)
+	}
 	a, entries := newAudience(), make([][]byte, b.N)
 	for i := range entries {
-		entries[i] = a.batch()
+		entries[i] = a.batch(batch)
 	}
 	b.ReportAllocs()
 	b.ResetTimer()
 	before := cpuTime()
 	for _, data := range entries {
-		f.raw(data)
+		for _, f := range fleet {
+			f.raw(data)
+		}
 	}
-	records := float64(b.N * fleetBatch)
-	b.ReportMetric(float64(cpuTime()-before)/records, "cpu-ns/record")
-	b.ReportMetric(float64(len(entries[0]))/fleetBatch, "log-B/record")
+	b.ReportMetric(float64(cpuTime()-before)/float64(b.N*batch*replicas), "cpu-ns/record")
+	b.ReportMetric(float64(len(entries[0]))/float64(batch), "log-B/record")
 }
 
 // BenchmarkImport gives the cost of an import to each node, until it is durable.
