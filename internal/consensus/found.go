@@ -19,7 +19,7 @@ const rescueLeap = 1000
 // Found makes dir the folder of one founder of a new cluster. Every founder is given the same
 // members. It must be done once in a cluster's life: a node that lost its folder starts on an empty one.
 func Found(dir string, self member.ID, members []member.Member) error {
-	return found(vfs.Default, dir, self, members, 0)
+	return found(vfs.Default, dir, self, members, 0, defaultLimits)
 }
 
 // FoundRestored founds a new cluster over a state machine that was restored from a backup and has
@@ -29,10 +29,10 @@ func FoundRestored(dir string, self member.ID, members []member.Member, applied 
 	if applied == 0 {
 		return errors.New("the restored state machine is empty")
 	}
-	return found(vfs.Default, dir, self, members, uint64(applied))
+	return found(vfs.Default, dir, self, members, uint64(applied), defaultLimits)
 }
 
-func found(fs vfs.FS, dir string, self member.ID, members []member.Member, applied uint64) error {
+func found(fs vfs.FS, dir string, self member.ID, members []member.Member, applied uint64, limits limits) error {
 	founders, err := newRoster(0, members, nil)
 	if err != nil {
 		return err
@@ -46,7 +46,7 @@ func found(fs vfs.FS, dir string, self member.ID, members []member.Member, appli
 		b.State.Term, b.State.Commit, b.State.Rescue = applied+rescueLeap, applied, true
 		b.Prev, b.Reset = wal.Position{Index: applied, Term: b.State.Term}, true
 	}
-	return amend(fs, dir, func(old wal.State) (wal.Batch, error) {
+	return amend(fs, dir, limits, func(old wal.State) (wal.Batch, error) {
 		if old.Self != member.None {
 			return b, fmt.Errorf("%s: %w", dir, ErrFounded)
 		}
@@ -61,7 +61,7 @@ func found(fs vfs.FS, dir string, self member.ID, members []member.Member, appli
 func Rescue(dir string) error { return rescue(vfs.Default, dir) }
 
 func rescue(fs vfs.FS, dir string) error {
-	return amend(fs, dir, func(state wal.State) (wal.Batch, error) {
+	return amend(fs, dir, defaultLimits, func(state wal.State) (wal.Batch, error) {
 		if state.Self == member.None {
 			return wal.Batch{}, fmt.Errorf("%s holds no log: choose a node that kept its folder", dir)
 		}
@@ -71,8 +71,8 @@ func rescue(fs vfs.FS, dir string) error {
 }
 
 // amend writes one batch to the log of a stopped node.
-func amend(fs vfs.FS, dir string, change func(wal.State) (wal.Batch, error)) error {
-	log, err := wal.Open(fs, dir, defaultLimits.segment)
+func amend(fs vfs.FS, dir string, limits limits, change func(wal.State) (wal.Batch, error)) error {
+	log, err := wal.Open(fs, dir, limits.segment)
 	if err != nil {
 		return err
 	}

@@ -138,7 +138,7 @@ func (l *leader) enlist() {
 		delete(old, id)
 	}
 	for id := range old {
-		l.send(id, &message{Kind: kindKnown, Roster: r})
+		l.reply(id, &message{Kind: kindKnown, Roster: r})
 	}
 	l.recount = true
 }

@@ -94,6 +94,10 @@ func (n *Node) RemoveMember(ctx context.Context, id member.ID) error {
 func (n *Node) changeMembers(ctx context.Context, change func(*leader, func(any, error)) error) error {
 	for {
 		err := n.command(ctx, change)
+		if err == nil {
+			// Its caller may now destroy a node that this one, restarted without the change, would need.
+			return n.storeState(ctx)
+		}
 		if !errors.Is(err, errChanging) {
 			return err
 		}

@@ -177,7 +177,7 @@ func (v *recovery) ask() {
 // onWho tells a node who leads, and who the members are if it has an older list.
 func (n *Node) onWho(from member.ID, m *message) {
 	leader, _ := n.Leader()
-	n.send(from, &message{Kind: kindKnown, Node: leader, Roster: n.roster().ifNewer(m.Index)})
+	n.reply(from, &message{Kind: kindKnown, Node: leader, Roster: n.roster().ifNewer(m.Index)})
 }
 
 func (v *recovery) onAdmitted(leader member.ID, m *message) {

@@ -247,15 +247,6 @@ func (r *replica) commit(after uint64) (mustStore bool) {
 	return mustStore
 }
 
-// reply sends a message once everything written so far is durable.
-func (r *replica) reply(to member.ID, m *message) {
-	if r.writes.backlog() == 0 {
-		r.send(to, m)
-	} else {
-		r.write(write{to: to, reply: m})
-	}
-}
-
 // backedUp reports whether the disk or the state machine has all the work that it may queue.
 func (r *replica) backedUp() bool {
 	return r.writes.backlog() > maxBacklog || r.tasks.backlog() > maxBacklog

@@ -59,18 +59,7 @@ func (n *Node) awaitStored(ctx context.Context, index uint64, patience time.Dura
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if n.applied.wait(ctx, index) == nil && n.disk.State().Commit < index {
-		stored := make(chan struct{})
-		n.call(0, func(r *replica) {
-			if r == nil {
-				close(stored)
-				return
-			}
-			r.write(write{batch: r.batch(), then: func() { close(stored) }})
-		})
-		select {
-		case <-stored:
-		case <-ctx.Done():
-		}
+		_ = n.storeState(ctx) // checked below
 	}
 	if n.ctx.Err() != nil || min(n.applied.get(), n.disk.State().Commit) < index {
 		return fmt.Errorf("entry %d is not committed here yet", index)

@@ -36,11 +36,40 @@ func (n *Node) batch() *wal.Batch {
 	return b
 }
 
+// reply sends a message once everything written so far is durable.
+func (n *Node) reply(to member.ID, m *message) {
+	if n.writes.backlog() == 0 {
+		n.send(to, m)
+	} else {
+		n.write(write{to: to, reply: m})
+	}
+}
+
 // writeAndWait returns once b and everything before it are durable.
 func (n *Node) writeAndWait(b *wal.Batch) error {
 	done := make(chan struct{})
 	n.write(write{batch: b, then: func() { close(done) }})
 	return n.await(done)
+}
+
+// storeState makes the replica's commit index and roster durable. Any goroutine may call it.
+func (n *Node) storeState(ctx context.Context) error {
+	done := make(chan error, 1)
+	n.call(0, func(r *replica) {
+		if r == nil {
+			done <- ErrDeposed
+			return
+		}
+		r.write(write{batch: r.batch(), then: func() { done <- nil }})
+	})
+	select {
+	case err := <-done:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	case <-n.ctx.Done():
+		return ErrClosed
+	}
 }
 
 func (n *Node) await(done <-chan struct{}) error {
