@@ -34,7 +34,7 @@ type copyRequest struct {
 }
 
 type frame struct {
-	Roster   *roster      `cbor:"1,keyasint,omitempty"`
+	Roster   *roster      `cbor:"1,keyasint,omitempty"` // after the chunks
 	Snapshot bool         `cbor:"2,keyasint,omitempty"` // chunks follow, until a frame has none
 	Chunk    []byte       `cbor:"3,keyasint,omitempty"`
 	At       wal.Position `cbor:"4,keyasint,omitzero"` // before Entries; after the chunks, the snapshot's
@@ -87,15 +87,13 @@ func (n *Node) copyOnce(source member.ID, through uint64) error {
 		if err = decoder.Decode(&f); errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
+		if err == nil && f.Roster != nil {
+			err = f.Roster.check()
+		}
 		return f, err
 	}
 	for {
 		f, err := next()
-		if err == nil && f.Roster != nil {
-			if err = f.Roster.check(); err == nil {
-				n.adopt(f.Roster)
-			}
-		}
 		switch {
 		case err != nil || f.End:
 		case f.Snapshot:
@@ -116,8 +114,11 @@ func (n *Node) restore(source member.ID, chunks *chunkReader) error {
 	if err != nil {
 		return fmt.Errorf("restore a snapshot: %w", err)
 	}
+	if _, err = io.Copy(io.Discard, chunks); err == nil {
+		n.adopt(chunks.end.Roster)
+	}
 	n.applied.set(uint64(index))
-	if _, err := io.Copy(io.Discard, chunks); err != nil {
+	if err != nil {
 		return err
 	}
 	at := chunks.end.At
@@ -126,7 +127,6 @@ func (n *Node) restore(source member.ID, chunks *chunkReader) error {
 	}
 	n.metrics.snapshots.Inc()
 	n.log.Info("copied a snapshot", "index", index, "took", time.Since(began))
-	n.adopt(chunks.end.Roster)
 	b := n.commitCopied(at)
 	// Entries that follow the snapshot in this node's own log may have been acknowledged.
 	b.Prev, b.Reset = at, !n.disk.Holds(at)

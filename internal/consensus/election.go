@@ -163,6 +163,7 @@ func (r *replica) stand(turn int) {
 }
 
 func (r *replica) open(request *message, life time.Duration) {
+	request.Index = r.roster().version()
 	r.campaign = &campaign{request: request, answered: map[member.ID]bool{}, endsAt: r.now.Add(life)}
 	r.canvass()
 }
@@ -175,8 +176,11 @@ func (r *replica) canvass() {
 }
 
 func (r *replica) onCandidate(from member.ID, m *message) {
-	if !r.roster().has(from) {
-		r.onWho(from, &message{}) // it may not know that it was removed
+	// The node that has to win may not know that it has a vote; one that was removed may not know that.
+	if version := r.roster().version(); version > m.Index {
+		r.onWho(from, m)
+	} else if version < m.Index {
+		r.send(from, &message{Kind: kindWho, Index: version})
 	}
 	if r.loyal() {
 		return

@@ -67,6 +67,10 @@ func (r *replica) lead() {
 			r.beginLeading(ctx, epoch)
 		}
 	}}
+	// After a crash the machine may be ahead of the commit index. A leader's log has all that the
+	// machine applied, so it can give snapshots to the very nodes that it needs to commit anything.
+	applied := min(r.applied.get(), first-1)
+	r.write(write{then: func() { r.proven.Store(applied) }})
 	l.enlist()
 	r.leading = l
 	r.confirmed.Store(&l.began)

@@ -22,7 +22,7 @@ const (
 	kindAck                      // Index (matched), Stamp, Applied; or Reject and At (a hint)
 	kindBehind                   // Index (to copy through), Nodes (to copy from)
 	kindResign                   // Node (the successor)
-	kindPreVote                  // At (the candidate's last), Turn
+	kindPreVote                  // At (the candidate's last), Turn, Index (of its roster)
 	kindPreVoted                 // Reject, At (the voter's last)
 	kindVote                     // as kindPreVote
 	kindVoted                    // as kindPreVoted

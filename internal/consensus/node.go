@@ -101,6 +101,7 @@ type Node struct {
 	writes    *mailbox[write]
 	tasks     *mailbox[task]
 	applied   watermark
+	proven    atomic.Uint64 // see replica.lead
 	compact   chan struct{}
 	compactAt atomic.Int64
 	snapshots chan struct{} // a token for each snapshot being sent

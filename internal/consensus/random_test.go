@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -166,12 +167,14 @@ func TestRandomChangesOfMembers(t *testing.T) {
 					n := s.claimant()
 					return n != nil && change(ctx, n) == nil
 				}
+				var attempts sync.WaitGroup
 				for range 3 {
 					s.randomFault()
-					go attempt()
+					attempts.Go(func() { attempt() })
 					s.sleepUpTo([]time.Duration{5 * time.Millisecond, time.Second}[s.rng.IntN(2)])
 				}
 				s.heal()
+				attempts.Wait() // or a late one could undo the next change
 				s.eventually(30*time.Second, "the change", attempt)
 				if !add {
 					s.crash(leaver)

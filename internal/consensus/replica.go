@@ -134,8 +134,8 @@ func (r *replica) handle(from member.ID, m *message) {
 	case kindWho:
 		r.onWho(from, m)
 	case kindKnown:
-		if m.Roster != nil && !m.Roster.has(r.self) && r.leading == nil {
-			r.adopt(m.Roster)
+		if r.leading == nil && r.adopt(m.Roster) {
+			r.write(write{batch: r.batch()})
 		}
 	case kindRollCall:
 		r.onRollCall(from, m)

@@ -190,7 +190,7 @@ func (v *recovery) endRound() {
 	best := v.self
 	for id, m := range c.answers {
 		term = max(term, m.Term)
-		if floor.Before(m.At) {
+		if v.roster().votes(id) && floor.Before(m.At) { // only a voter can stand
 			floor, best = m.At, id
 		}
 	}
@@ -202,7 +202,7 @@ func (v *recovery) endRound() {
 	case term > c.request.Term: // an election or another roll call got in between
 		v.holdOff(loyalty)
 	default:
-		if c.answers[v.self].At == floor {
+		if c.answers[v.self].At == floor && v.roster().votes(v.self) {
 			best = v.self // it is connected to everyone already
 		}
 		v.log.Info("roll call complete", "present", len(c.present), "epoch", term, "best_log", floor.Index, "held_by", best)

@@ -25,7 +25,7 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	needsSnapshot := request.After.Index <= n.disk.State().Commit && !n.disk.Holds(request.After)
+	needsSnapshot := request.After.Index <= n.committedOnDisk() && !n.disk.Holds(request.After)
 	if needsSnapshot {
 		select {
 		case n.snapshots <- struct{}{}:
@@ -54,14 +54,17 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
+// committedOnDisk is the index through which the log on disk is known to be committed.
+func (n *Node) committedOnDisk() uint64 { return max(n.disk.State().Commit, n.proven.Load()) }
+
 // awaitStored returns once the node has applied an index, and its disk knows it to be committed.
 func (n *Node) awaitStored(ctx context.Context, index uint64, patience time.Duration) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	if n.applied.wait(ctx, index) == nil && n.disk.State().Commit < index {
+	if n.applied.wait(ctx, index) == nil && n.committedOnDisk() < index {
 		_ = n.storeState(ctx) // checked below
 	}
-	if n.ctx.Err() != nil || min(n.applied.get(), n.disk.State().Commit) < index {
+	if n.ctx.Err() != nil || min(n.applied.get(), n.committedOnDisk()) < index {
 		return fmt.Errorf("entry %d is not committed here yet", index)
 	}
 	return nil
@@ -104,7 +107,7 @@ func (n *Node) sendEntries(at wal.Position, send func(frame) error) error {
 	f, size := frame{At: at}, 0
 	for full := true; full; {
 		full = false
-		through := n.disk.State().Commit
+		through := n.committedOnDisk()
 		if at.Index >= through {
 			break
 		}

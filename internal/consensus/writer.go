@@ -155,7 +155,7 @@ func (n *Node) runCompactor() {
 		}
 		flushed, err := n.machine.Flush()
 		// The longer the history, the dearer a snapshot, and the more log is worth keeping.
-		keep := min(max(int(flushed)*keptPerEntry, n.limits.log), 32*n.limits.log)
+		keep := n.limits.log * int(min(1+flushed>>16, 32))
 		if err == nil {
 			err = n.disk.Compact(uint64(flushed), keep)
 		}
@@ -165,8 +165,6 @@ func (n *Node) runCompactor() {
 		n.scheduleCompaction()
 	}
 }
-
-const keptPerEntry = 128
 
 // scheduleCompaction picks a random size, or all nodes would flush their machines at once.
 func (n *Node) scheduleCompaction() {

@@ -178,7 +178,7 @@ func (l *Log) advance() error {
 		l.spare = next
 		go func() { next <- l.prepare(current.number+1, l.segmentSize) }()
 	}
-	if current.size < l.allocated-l.allocated/64 {
+	if l.unsure || current.size < l.allocated-l.allocated/64 {
 		return nil
 	}
 	select {

@@ -30,6 +30,7 @@ type Log struct {
 	// Only the writer uses these.
 	file      vfs.File // the last segment's
 	allocated int
+	unsure    bool       // a write failed, and the next must cover whatever it left
 	spare     chan spare // not nil while the next segment is prepared or waits to be used
 	buf       bytes.Buffer
 
@@ -118,7 +119,7 @@ func (l *Log) Write(batches ...Batch) error {
 	if err == nil {
 		err = l.file.SyncData()
 	}
-	if err != nil {
+	if l.unsure = err != nil; l.unsure {
 		return fmt.Errorf("write the log: %w", err)
 	}
 
