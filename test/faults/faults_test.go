@@ -67,8 +67,10 @@ func (x *trial) hit(victims ...*rig.Node) {
 }
 
 // mend lets the fault run its length, undoes it, and waits until every node is back.
-func (x *trial) mend() {
-	time.Sleep(time.Until(x.struck.Add(faultLength)))
+func (x *trial) mend() { x.mendAfter(faultLength) }
+
+func (x *trial) mendAfter(length time.Duration) {
+	time.Sleep(time.Until(x.struck.Add(length)))
 	x.Note("mended")
 	if x.answers {
 		x.Heal()

@@ -1,0 +1,183 @@
+//go:build linux
+
+// Package encoders_test runs faults against titles that ffmpeg makes, and breaks ffmpeg itself.
+package encoders_test
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+const titles = 40
+
+// studio is a cluster of titles with a source. Each node runs ffmpeg through a script of its own.
+type studio struct {
+	*rig.Cluster
+	t      *testing.T
+	ffmpeg string
+	used   int
+}
+
+// The tests run one at a time, because these encodes are real.
+func newStudio(t *testing.T, nodes int) *studio {
+	clip, catalog := rig.Clip(t, "320x180", 16), "id,source\n"
+	for i := range titles {
+		catalog += fmt.Sprintf("film%d,%s\n", i, clip)
+	}
+	s := &studio{Cluster: rig.Up(t, rig.Options{Nodes: nodes, Slots: 4, Catalog: catalog}), t: t, ffmpeg: rig.Need(t, "ffmpeg")}
+	s.Unbundle(func() {
+		for _, n := range s.Nodes {
+			s.install(n, "")
+			s.misbehave(n, "")
+			require.NoError(t, os.Symlink(rig.Need(t, "ffprobe"), filepath.Join(s.Dir, "ffprobe-"+n.ID)))
+			n.Argv = append(n.Argv, "--ffmpeg", s.script(n))
+		}
+	})
+	return s
+}
+
+func (s *studio) script(n *rig.Node) string { return filepath.Join(s.Dir, "ffmpeg-"+n.ID) }
+
+func (s *studio) replace(path, content string) {
+	rig.Run(s.t, "sh", "-c", `printf %s "$1" >"$0.new" && chmod +x "$0.new" && mv "$0.new" "$0"`, path, content)
+}
+
+// install replaces a node's ffmpeg, as an upgrade would, with one that runs some shell code first.
+func (s *studio) install(n *rig.Node, code string) {
+	s.replace(s.script(n), fmt.Sprintf("#!/bin/bash\n%s\n[[ $* == *http://* ]] && . \"$0.hook\"\nexec %s \"$@\"\n", code, s.ffmpeg))
+}
+
+// misbehave runs some shell code before each encode of a source. The program looks unchanged, and passes its test.
+func (s *studio) misbehave(n *rig.Node, code string) { s.replace(s.script(n)+".hook", code) }
+
+const otherBytes = `set -- "${@/#veryfast/superfast}"`
+
+// cold gives segments that no one has asked for, if the viewers keep to 360p.
+func (s *studio) cold(count int) (keys []media.Key) {
+	for range count {
+		keys = append(keys, media.Key{Title: media.TitleID(fmt.Sprint("film", s.used)), Rendition: media.R480, Index: 3})
+		s.used++
+	}
+	return keys
+}
+
+func (s *studio) watch() *rig.Audience {
+	return s.Watch("--viewers", "4", "--session", "4s", "--mix", "1,0,0,0", "--switches", "0", "--buffer", "4s", "--zipf", "0.3")
+}
+
+func TestFaultsWithRealEncodes(t *testing.T) {
+	s := newStudio(t, 5)
+	audience := s.watch()
+	saved := rig.Saved{}
+
+	coordinator, _ := s.Coordinator()
+	key, origin := s.cold(1)[0], s.Except(coordinator)[0]
+	reply := origin.Begin(rig.Path(key))
+	origin.AwaitWorker(key)
+	children := coordinator.Children()
+	coordinator.Kill()
+	saved[key] = (<-reply).Within(t, rig.ColdLimit).Whole(t)
+	for _, pid := range children {
+		state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		assert.NotRegexp(t, `State:\s+[RST]`, string(state), "an encoder outlived its node")
+	}
+	coordinator.Start()
+	s.Coordinator()
+
+	// Another node makes the very same bytes when both holders are gone.
+	holders := origin.Holders(key)
+	s.CutOff(holders...)
+	stranger := s.Except(append(holders, origin)...)[0]
+	require.Equal(t, saved[key], stranger.Segment(key).Within(t, rig.ColdLimit).Whole(t))
+	s.Heal()
+	s.Coordinator()
+	saved.ServedBy(s.Nodes...)
+	audience.Judge()
+}
+
+func TestBrokenEncoderTakesOnlyItsNodeOutOfService(t *testing.T) {
+	for name, spoil := range map[string]func(*studio, *rig.Node){
+		"it crashes":              func(s *studio, n *rig.Node) { s.misbehave(n, "kill -KILL $$") },
+		"it fails":                func(s *studio, n *rig.Node) { s.misbehave(n, "echo broken >&2; exit 1") },
+		"it hangs":                func(s *studio, n *rig.Node) { s.misbehave(n, "exec sleep 600") },
+		"another build is put in": func(s *studio, n *rig.Node) { s.install(n, otherBytes) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStudio(t, 3)
+			audience := s.watch()
+			coordinator, _ := s.Coordinator()
+			victim := s.Except(coordinator)[0]
+			honest := coordinator.Segment(s.cold(1)[0]).Whole(t)
+
+			s.Note("spoiling %s", victim)
+			spoil(s, victim)
+			for shown := false; !shown; shown = coordinator.Sees(victim).Fault != "" {
+				require.Less(t, s.used, titles-3, "the fault never showed")
+				for _, reply := range rig.BeginAll(s.cold(3), s.Nodes...) {
+					// The titles share a source, so like segments have like bytes.
+					require.Equal(t, honest, (<-reply).Within(t, rig.ColdLimit).Whole(t))
+				}
+				time.Sleep(time.Second)
+			}
+			s.Note("%s: %s", victim, coordinator.Sees(victim).Fault)
+			assert.Empty(t, coordinator.Sees(coordinator).Fault)
+			audience.Judge()
+		})
+	}
+}
+
+// loseAllCopies saves some segments, and restarts the cluster without their copies and with some
+// nodes' encoders making other bytes.
+func (s *studio) loseAllCopies(count int, liars ...*rig.Node) rig.Saved {
+	saved := rig.Saved{}
+	for _, key := range s.cold(count) {
+		saved[key] = s.Nodes[0].Segment(key).Whole(s.t)
+	}
+	rig.Kill(s.Nodes...)
+	for _, n := range liars {
+		s.misbehave(n, otherBytes)
+	}
+	for _, n := range s.Nodes {
+		require.NoError(s.t, os.RemoveAll(filepath.Join(n.Data, "segments")))
+		n.Start()
+	}
+	s.Coordinator()
+	return saved
+}
+
+func TestNodeThatMakesOtherBytesIsFoundOut(t *testing.T) {
+	s := newStudio(t, 3)
+	liar, honest := s.Nodes[0], s.Nodes[1]
+	saved := s.loseAllCopies(9, liar)
+
+	saved.ServedBy(s.Nodes...)
+	saved.AwaitRepair(honest)
+	assert.Contains(t, honest.Sees(liar).Fault, "different bytes")
+	assert.Empty(t, honest.Sees(honest).Fault)
+}
+
+func TestOtherBytesAreNeverServed(t *testing.T) {
+	s := newStudio(t, 3)
+	for key, digest := range s.loseAllCopies(1, s.Nodes...) {
+		for _, n := range s.Nodes {
+			reply := n.Segment(key)
+			require.NoError(t, reply.Err)
+			require.GreaterOrEqual(t, reply.Status, http.StatusInternalServerError)
+			assert.Equal(t, digest, n.Record(key).SHA256)
+		}
+		coordinator, _ := s.Coordinator()
+		assert.Regexp(t, `"ERROR".*a re-encode gave \w+, but `+digest, coordinator.Log(), "the alarm")
+	}
+}
