@@ -127,7 +127,10 @@ func (e *Encoder) Probe(ctx context.Context, location string) (plan media.Plan, 
 			return err
 		})
 	})
-	return plan, err
+	if err != nil {
+		return media.Plan{}, fmt.Errorf("%s: %w", source.Redact(location), err)
+	}
+	return plan, nil
 }
 
 // Unchanged reports whether a source is still as it was imported. It is far quicker than Probe.
@@ -141,13 +144,8 @@ func (e *Encoder) Unchanged(ctx context.Context, imported *media.Source) bool {
 }
 
 // withSource lends a source to the tool for the length of work. The work fails, whatever it says
-// itself, if any read failed or the source changed meanwhile. Errors name the source.
-func withSource(t tool.Tool, location string, work func(tool.Tool, *source.Source) error) (err error) {
-	defer func() {
-		if err != nil {
-			err = fmt.Errorf("%s: %w", source.Redact(location), err)
-		}
-	}()
+// itself, if any read failed or the source changed meanwhile.
+func withSource(t tool.Tool, location string, work func(tool.Tool, *source.Source) error) error {
 	s, err := source.Open(t.Group.Context(), location)
 	if err != nil {
 		return tool.Fault("%w", err)

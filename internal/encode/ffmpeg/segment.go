@@ -1,8 +1,8 @@
 package ffmpeg
 
 import (
-	"errors"
 	"fmt"
+	"path"
 	"sync"
 
 	"github.com/fxamacker/cbor/v2"
@@ -55,7 +55,8 @@ func (e *Encoder) encodePart(group *child.Group, p encode.Part) ([]byte, error) 
 		return soundErr
 	})
 	if err != nil {
-		return nil, err
+		// Viewers see this, so it gives the file's name but not its place.
+		return nil, fmt.Errorf("source %s: %w", path.Base(source.Redact(p.Plan.Source.Location)), err)
 	}
 	return cbor.Marshal(out)
 }
@@ -85,7 +86,7 @@ func (e *Encoder) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte,
 		return fmp4.Fragment(key.Index+1, video), nil
 	}
 	if _, count := sound.Frames(plan, key.Index); int64(len(audio.Samples)) != count {
-		return nil, errors.New(key.String() + " lacks some of its sound")
+		return nil, fmt.Errorf("%s lacks some of its sound", key)
 	}
 	return fmp4.Fragment(key.Index+1, video, audio), nil
 }

@@ -1,8 +1,9 @@
 // Package child runs the processes of one task, and holds them to the task's pace.
 //
-// x264's bytes may depend on its number of threads, so that number is fixed. A task is held to
-// its slots instead by stopping it whenever it has used more CPU time than they earned. That
-// keeps its progress, and a wider pace takes effect at once.
+// x264's bytes may depend on its number of threads, so that number is fixed. A task with one slot
+// is held to one core instead by stopping it whenever it has used more CPU time than has passed.
+// That keeps its progress, and a wider pace takes effect at once. Only a viewer's start is given
+// more slots, and it runs unbraked, on whatever cores it finds.
 package child
 
 import (
@@ -18,10 +19,8 @@ import (
 
 const (
 	tick = 20 * time.Millisecond
-	// burst is for how long unused slots are saved up.
+	// burst is the most unused CPU time that is saved up.
 	burst = 100 * time.Millisecond
-	// fullWidth is about as many cores as an encode's threads keep busy, so it needs no brake.
-	fullWidth = 4
 	// backgroundPatience stretches the time limit for work that others may starve.
 	backgroundPatience = 10
 	lowestPriority     = 19
@@ -84,8 +83,8 @@ func (g *Group) SetPace(pace encode.Pace) bool {
 			}
 		}
 	}
-	if pace.Width > g.pace.Width {
-		g.credit = max(g.credit, 0)
+	if pace.Width > 1 {
+		g.credit = 0
 	}
 	g.pace = pace
 	g.signal()
@@ -125,16 +124,14 @@ func (g *Group) account() {
 	if g.left < 0 {
 		g.cancel(ErrTimeLimit)
 	}
-	width := time.Duration(g.pace.Width)
-	g.credit += width * tick
+	g.credit = min(g.credit, burst) + tick
 	for p, before := range g.processes {
 		if now, ok := cpuTime(p.Pid); ok {
 			g.credit -= now - before
 			g.processes[p] = now
 		}
 	}
-	g.credit = min(g.credit, width*burst)
-	if g.pace.Width >= fullWidth {
+	if g.pace.Width > 1 {
 		g.credit = 0
 	}
 	g.signal()

@@ -33,9 +33,19 @@ func (j Job) filters() string {
 		fmt.Sprintf("fps=%s:start_time=0", j.rate()),
 	}
 	if p.Deinterlace {
-		chain = append(chain, "bwdif=mode=send_frame:deint=interlaced")
+		// The scaler does nothing, until the pictures change size, which bwdif can't take.
+		chain = append(chain, "scale=iw:ih:interl=-1:"+exact, "bwdif=mode=send_frame:deint=interlaced")
 	}
-	return strings.Join(append(chain, convert(p.Colour, rung), "format=yuv420p", "setsar=1"), ",")
+	if p.Turn&recipe.Transpose != 0 {
+		rung.Width, rung.Height = rung.Height, rung.Width
+	}
+	chain = append(chain, convert(p.Colour, rung), "format=yuv420p")
+	for i, step := range []string{"transpose=cclock_flip", "hflip", "vflip"} {
+		if p.Turn&(1<<i) != 0 {
+			chain = append(chain, step)
+		}
+	}
+	return strings.Join(append(chain, "setsar=1"), ",")
 }
 
 // zero is the source's time that maps to the part's first frame. Frames take pictures by rounding,

@@ -17,12 +17,16 @@ var errOverBudget = errors.New("over the peak bitrate")
 type GOP struct {
 	Samples  []fmp4.Sample
 	SPS, PPS []byte
-	CRF      int
-	Size     int // of the samples, in bytes
 
-	job    Job
-	budget int           // for Size
-	start  time.Duration // the first sample's time in the stream
+	job   Job
+	crf   int
+	size  int           // of the samples, in bytes
+	start time.Duration // the first sample's time in the stream
+}
+
+// SafeCRF is the best quality at which parts like this one would have a third of their peak bitrate to spare.
+func (g *GOP) SafeCRF() int {
+	return min(worstCRF, g.crf+steps(1.5*float64(g.size)/float64(g.job.budget())))
 }
 
 // read takes the GOP from x264's output, and gives up as soon as it is too large.
@@ -47,7 +51,7 @@ func (g *GOP) add(packet flv.Packet) error {
 	if err != nil {
 		return err
 	}
-	if g.Size += len(data); g.Size > g.budget {
+	if g.size += len(data); g.size > g.job.budget() {
 		return errOverBudget
 	}
 	if len(g.Samples) == 0 {

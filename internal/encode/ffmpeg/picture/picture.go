@@ -67,20 +67,19 @@ func Encode(t tool.Tool, j Job) ([]fmp4.Sample, error) {
 
 // Fit encodes the job at the best quality, from its rung's own down, that keeps to the peak bitrate.
 func Fit(t tool.Tool, j Job) (*GOP, error) {
-	budget := int(j.Plan.Time(j.Plan.PartFrames).Seconds() * float64(PeakBitrate(j.Plan, j.Rendition)) / 8)
 	a := attempt{Job: j, crf: j.Recipe.Rungs[j.Rendition].CRF, threads: decoderThreads}
 	p := j.Recipe.Picture
 	point := min(j.due()-j.Plan.Time(1)/8, p.Last) - p.Lead
 	var g *GOP
 	err := tool.Seek(point, p.First+j.Plan.Time(1), func(from *time.Duration) error {
 		for {
-			g = &GOP{CRF: a.crf, job: j, budget: budget}
+			g = &GOP{crf: a.crf, job: j}
 			err := a.run(t, from, g)
 			switch {
 			case errors.Is(err, errDamaged):
 				a.threads = 1
 			case errors.Is(err, errOverBudget) && a.crf < worstCRF:
-				a.crf = min(worstCRF, a.crf+coarser(len(g.Samples), int(j.Span.Count)))
+				a.crf = min(worstCRF, a.crf+1+steps(float64(j.Span.Count+1)/float64(len(g.Samples)+1)))
 			case errors.Is(err, errOverBudget):
 				return tool.Fault("the picture exceeds the bitrate of %s at any quality", j.Rendition)
 			default:
@@ -91,11 +90,13 @@ func Fit(t tool.Tool, j Job) (*GOP, error) {
 	return g, err
 }
 
-// coarser is what to add to the CRF when the budget lasted for only some of the frames.
-// Six steps halve the size.
-func coarser(fitted, frames int) int {
-	return 1 + int(math.Round(6*math.Log2(float64(frames+1)/float64(fitted+1))))
+// budget is the most bytes that a part may take.
+func (j Job) budget() int {
+	return int(j.Plan.Time(j.Plan.PartFrames).Seconds() * float64(PeakBitrate(j.Plan, j.Rendition)) / 8)
 }
+
+// steps is what to add to the CRF to divide a size by a ratio. Six halve it.
+func steps(ratio float64) int { return max(0, int(math.Round(6*math.Log2(ratio)))) }
 
 // due is the time before which a picture must lie to be shown in the part's first frame.
 func (j Job) due() time.Duration { return j.zero() + j.Plan.Time(1)/2 }
@@ -148,6 +149,8 @@ func (a attempt) run(t tool.Tool, from *time.Duration, g *GOP) error {
 func (a attempt) args(t tool.Tool, from *time.Duration) []string {
 	return slices.Concat(
 		[]string{"-threads", strconv.Itoa(a.threads), "-idct", "simple", "-filter_threads", "4"},
+		// ffmpeg would otherwise make new filters when the pictures change size, and lose those in the old ones.
+		[]string{"-noautorotate", "-reinit_filter", "0"},
 		t.Input(a.Recipe.Format, from),
 		[]string{
 			"-map", fmt.Sprintf("0:%d", a.Recipe.Picture.Stream), "-map_metadata", "-1", "-map_chapters", "-1",

@@ -57,7 +57,7 @@ func Plan(t tool.Tool, size int64) (media.Plan, *recipe.Recipe, error) {
 	}
 	plan, err := timeline(r, packets, video)
 	if err == nil {
-		err = planRungs(t, &plan, r, video.shape())
+		err = planRungs(t, &plan, r, video.shape(), size)
 	}
 	return plan, r, err
 }
@@ -69,6 +69,7 @@ func describePicture(h *header, video *stream, packets *scan) recipe.Picture {
 		// A broadcast may turn interlaced at any point.
 		Deinterlace: (video.FieldOrder != "progressive" || !h.indexed()) && min(video.Width, video.Height) >= 16,
 		Colour:      video.colour(),
+		Turn:        video.turn(),
 	}
 	switch {
 	case !h.indexed():

@@ -2,6 +2,7 @@ package probe
 
 import (
 	"math"
+	"slices"
 
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/picture"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/recipe"
@@ -10,16 +11,25 @@ import (
 )
 
 // planRungs sizes each rendition, and encodes a frame of it to learn its parameter sets.
-func planRungs(t tool.Tool, plan *media.Plan, r *recipe.Recipe, shape float64) error {
-	for _, rendition := range media.Ladder {
+//
+// A part that passes its peak bitrate is encoded twice. So for a source rich enough that most
+// parts might, a whole one from the middle is tried, and the title's quality set to suit it.
+func planRungs(t tool.Tool, plan *media.Plan, r *recipe.Recipe, shape float64, size int64) error {
+	rich := float64(8*size)/plan.Length().Seconds() > float64(picture.PeakBitrate(plan, media.R1080))
+	for _, rendition := range slices.Backward(media.Ladder[:]) {
 		rung := &r.Rungs[rendition]
 		rung.Width, rung.Height = fit(shape, rendition)
 		rung.CRF = picture.BestCRF
-		gop, err := picture.Fit(t, picture.Job{Plan: plan, Recipe: r, Rendition: rendition, Span: media.Span{Count: 1}})
+		job := picture.Job{Plan: plan, Recipe: r, Rendition: rendition, Span: media.Span{Count: 1}}
+		if rich {
+			job.Span = plan.Part((plan.Segments()-1)/2, 0)
+		}
+		gop, err := picture.Fit(t, job)
 		if err != nil {
 			return err
 		}
-		rung.SPS, rung.PPS = gop.SPS, gop.PPS
+		rung.SPS, rung.PPS, rung.CRF = gop.SPS, gop.PPS, gop.SafeCRF()
+		rich = rich && rung.CRF > picture.BestCRF
 	}
 	return nil
 }

@@ -44,9 +44,9 @@ type stream struct {
 	Channels      int
 	Disposition   map[string]int
 	SideData      []struct {
-		Rotation      float64
-		DolbyProfile  int `json:"dv_profile"`
-		DolbyFallback int `json:"dv_bl_signal_compatibility_id"`
+		Matrix        string `json:"displaymatrix"`
+		DolbyProfile  int    `json:"dv_profile"`
+		DolbyFallback int    `json:"dv_bl_signal_compatibility_id"`
 	} `json:"side_data_list"`
 }
 
@@ -168,12 +168,30 @@ func (s *stream) shape() float64 {
 	if s.PixelShape > 0 {
 		shape *= float64(s.PixelShape)
 	}
-	for _, side := range s.SideData {
-		if math.Abs(math.Mod(math.Abs(side.Rotation), 180)-90) < 1 {
-			return 1 / shape
-		}
+	if s.turn()&recipe.Transpose != 0 {
+		return 1 / shape
 	}
 	return shape
+}
+
+// turn reads the display matrix, which puts the pixel at (x, y) at (ax + cy, bx + dy).
+func (s *stream) turn() (turn recipe.Turn) {
+	for _, side := range s.SideData {
+		var a, b, c, d, unused float64
+		if _, err := fmt.Sscanf(side.Matrix, "\n00000000: %f %f %f\n00000001: %f %f", &a, &b, &unused, &c, &d); err != nil {
+			continue
+		}
+		if math.Abs(b) > math.Abs(a) {
+			turn, a, d = recipe.Transpose, c, b
+		}
+		if a < 0 {
+			turn |= recipe.MirrorAcross
+		}
+		if d < 0 {
+			turn |= recipe.MirrorDown
+		}
+	}
+	return turn
 }
 
 // colour goes by the stream's labels, and for want of any by its size, as players do.

@@ -40,7 +40,18 @@ type Picture struct {
 	Recovers    bool   `cbor:"6,keyasint,omitempty"`
 	Deinterlace bool   `cbor:"7,keyasint,omitempty"` // pictures that are marked as interlaced
 	Colour      Colour `cbor:"8,keyasint"`
+	Turn        Turn   `cbor:"9,keyasint,omitempty"`
 }
+
+// Turn is the steps that set a picture upright, in the order below.
+type Turn uint8
+
+// The steps of a Turn.
+const (
+	Transpose Turn = 1 << iota
+	MirrorAcross
+	MirrorDown
+)
 
 // Colour is how the source's samples are to be understood.
 type Colour uint8
