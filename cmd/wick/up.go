@@ -28,6 +28,7 @@ func (f *runFlags) add(flags *pflag.FlagSet) {
 	flags.StringVar(&f.cfg.Dir, "data", "./wick-data", "`DIR` that holds one folder a node, and cluster.json")
 	flags.StringVar(&f.cfg.ClusterFile, "cluster", "", "cluster `FILE` from \"wick init\"")
 	flags.StringVar(&f.cfg.Host, "host", "", "this machine's `NAME` in the cluster file")
+	flags.BoolVar(&f.cfg.NoStart, "no-start", false, "only prepare the folders, for a supervisor to run \"wick node\"")
 	f.passed.add(flags)
 }
 
@@ -80,6 +81,7 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 	flags.BoolVar(&rejoin, "rejoin", false, "never found the cluster anew: this machine has lost its data")
 	run.add(flags)
 	cmd.MarkFlagsRequiredTogether("cluster", "host")
+	cmd.MarkFlagsMutuallyExclusive("catalog", "no-start")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		cfg, err := run.config(cmd)

@@ -47,6 +47,7 @@ type Coordinator interface {
 // Prober plans a title from its media file.
 type Prober interface {
 	Probe(ctx context.Context, location string) (media.Plan, error)
+	Unchanged(ctx context.Context, imported *media.Source) bool
 }
 
 // Config is what the API acts on.

@@ -34,6 +34,7 @@ type follower struct {
 	log           [][]byte
 	cutOff        bool
 	fingerprint   string
+	probes        int
 }
 
 func newFollower(t *testing.T) *follower {
@@ -98,9 +99,16 @@ func (f *follower) Probe(_ context.Context, location string) (media.Plan, error)
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.probes++
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
 	plan.Build, plan.StandIn, plan.Source = "real/1", nil, &media.Source{Location: location, Fingerprint: f.fingerprint}
 	return plan, nil
+}
+
+func (f *follower) Unchanged(_ context.Context, imported *media.Source) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return imported.Fingerprint == f.fingerprint
 }
 
 func (f *follower) importCSV(t *testing.T, text string) (api.ImportResult, error) {

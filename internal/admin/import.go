@@ -102,7 +102,7 @@ func (h *Handler) plan(ctx context.Context, rows []catalog.Row, base string, pro
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			plans[i], causes[i] = h.probe(ctx, rows[i].Source, base)
+			plans[i], causes[i] = h.probe(ctx, rows[i], base)
 			mu.Lock()
 			defer mu.Unlock()
 			probed++
@@ -116,12 +116,18 @@ func (h *Handler) plan(ctx context.Context, rows []catalog.Row, base string, pro
 	return plans, badRows(http.StatusBadRequest, rows, causes)
 }
 
-func (h *Handler) probe(ctx context.Context, location, base string) (media.Plan, error) {
+func (h *Handler) probe(ctx context.Context, row catalog.Row, base string) (media.Plan, error) {
+	location := row.Source
 	if !strings.Contains(location, "://") && !filepath.IsAbs(location) {
 		if !filepath.IsAbs(base) {
 			return media.Plan{}, fmt.Errorf("source %q is relative, and the request names no base folder", location)
 		}
 		location = filepath.Join(base, location)
+	}
+	if old, known, _ := h.Ledger.Title(row.ID); known { // compare reads it again, and reports an error
+		if source := old.Plan.Source; source != nil && source.Location == location && h.Prober.Unchanged(ctx, source) {
+			return old.Plan, nil
+		}
 	}
 	return h.Prober.Probe(ctx, location)
 }

@@ -51,6 +51,13 @@ func TestImportReportsEachProbe(t *testing.T) {
 	require.Equal(t, [][2]int{{1, 2}, {2, 2}}, reports)
 }
 
+func TestUnchangedSourcesAreNotProbedAgain(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,source\nfilm,film.mp4\n")
+	require.Equal(t, api.ImportResult{Updated: 1}, f.mustImport(t, "id,name,source\nfilm,Named,/library/film.mp4\n"))
+	f.change(func() { require.Equal(t, 1, f.probes) })
+}
+
 func TestImportWithoutAMajorityIsRefused(t *testing.T) {
 	f := newFollower(t)
 	f.change(func() { f.cutOff = true })

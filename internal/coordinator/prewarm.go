@@ -13,8 +13,6 @@ import (
 )
 
 const (
-	pinPrefix = "warm/"
-	pausedKey = "prewarm-paused"
 	feedEvery = 40 * time.Millisecond
 	pinsEvery = 5 // feeds
 )
@@ -66,7 +64,7 @@ func (r *reign) feedPrewarm() {
 		if feeds%pinsEvery == 0 {
 			r.unpin(planner.Pin(r.pins()))
 		}
-		_, paused := r.Ledger.Setting(pausedKey)
+		_, paused := r.Ledger.Setting(ledger.PrewarmPaused)
 		keys, err := planner.Next(time.Now(), room, paused || !r.Prewarm)
 		if err != nil {
 			r.Log.Warn("could not plan prewarm", "error", err)
@@ -79,10 +77,10 @@ func (r *reign) feedPrewarm() {
 
 // pins lists the titles that an operator wants warm, in the order asked.
 func (r *reign) pins() (ids []media.TitleID) {
-	settings := slices.Clone(r.Ledger.Settings(pinPrefix))
+	settings := slices.Clone(r.Ledger.Settings(ledger.WarmPrefix))
 	slices.SortStableFunc(settings, func(a, b ledger.Setting) int { return bytes.Compare(a.Value, b.Value) })
 	for _, s := range settings {
-		ids = append(ids, media.TitleID(strings.TrimPrefix(s.Name, pinPrefix)))
+		ids = append(ids, media.TitleID(strings.TrimPrefix(s.Name, ledger.WarmPrefix)))
 	}
 	return ids
 }
@@ -91,7 +89,7 @@ func (r *reign) pins() (ids []media.TitleID) {
 func (r *reign) unpin(ids []media.TitleID) {
 	var command ledger.Command
 	for _, id := range ids {
-		command.Settings = append(command.Settings, ledger.Setting{Name: pinPrefix + string(id)})
+		command.Settings = append(command.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(id)})
 	}
 	if len(ids) > 0 {
 		r.Consensus.Submit(r.epoch, command.Encode(), func(any, error) {})

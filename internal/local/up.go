@@ -37,6 +37,8 @@ type Config struct {
 	Shape             Shape
 	// Rejoin says that the cluster has been founded, whatever Dir holds.
 	Rejoin bool
+	// NoStart ends Up once the folders are prepared, for a supervisor to run the nodes.
+	NoStart bool
 
 	Slots     int      // for each node; 0 shares out the cores
 	NodeFlags []string // further flags of "wick node"
@@ -78,6 +80,12 @@ func Up(ctx context.Context, cfg Config) error {
 	}
 	if err := m.found(ctx); err != nil {
 		return err
+	}
+	if m.NoStart {
+		for _, self := range m.members {
+			fmt.Fprintf(m.Notes, "%s is ready to start in %s\n", self.ID, m.folder(self))
+		}
+		return nil
 	}
 
 	m.nodes = newProcesses(m.path("logs"), m.Notes)

@@ -24,6 +24,7 @@ func (n *node) registerMetrics() (staleEpoch prometheus.Counter) {
 	gauge("wick_ready", "1 if /readyz answers 200.", func() int { return oneIf(n.readiness.check() == nil) })
 	gauge("wick_has_coordinator", "1 if this node hears from a coordinator that has a majority.",
 		func() int { return oneIf(n.demand.View().Coordinator != member.None) })
+	gauge("wick_is_coordinator", "1 on the coordinator.", func() int { return oneIf(n.demand.View().Coordinator == n.Self) })
 	gauge("wick_cluster_nodes", "Members of the cluster.", func() int { return len(n.consensus.Members()) })
 	gauge("wick_cluster_nodes_up", "Members that the coordinator hears from.", func() int { return n.demand.View().Up.Len() })
 	gauge("wick_cluster_under_replicated_segments", "Saved segments that lack a live copy.",
