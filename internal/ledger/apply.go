@@ -46,9 +46,10 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 	if err := t.run(e, result); err != nil {
 		return nil, err
 	}
-	t.batch.set([]byte{spaceTally}, t.encodeTally())
-	if err := t.batch.commit(); err != nil {
-		return nil, err
+	if t.batch != nil {
+		if err := l.write(t.batch, &t.state); err != nil {
+			return nil, err
+		}
 	}
 	if t.change.Catalog {
 		l.titles.Store(newTitleCache())
@@ -66,27 +67,24 @@ type txn struct {
 	state  // as the entry leaves it
 	ledger *Ledger
 	term   member.Epoch
-	batch  batch
+	batch  batch // nil if the entry can wait among the recent records
 	change Change
 
 	imported map[media.TitleID]uint32 // segment counts of new titles, if this entry's claims need them
-	written  map[media.Key]Record     // what this entry wrote, which the store can't show yet
 	key, val []byte                   // scratch
 }
 
 func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn {
-	const tallySize, recordSize = 1024, 64
 	t := &txn{state: *l.state.Load(), ledger: l, term: term, change: Change{Index: index}}
 	t.applied = index
-	writes := len(e.Claims) + len(e.Moves) + len(e.Adopt)
-	if writes > 0 {
-		l.windows.turn()
+	if len(e.Claims)+len(e.Moves)+len(e.Adopt) > 0 {
 		t.held = slices.Clone(t.held)
 		t.change.Saved = make([]media.Key, 0, len(e.Claims))
-		t.written = make(map[media.Key]Record, writes)
 		t.imported = map[media.TitleID]uint32{}
 	}
-	t.batch = l.db.newBatch(tallySize + writes*recordSize + importSize(e))
+	if len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Titles) > 0 || l.recent.full() {
+		t.batch = l.newBatch(importSize(e))
+	}
 	return t
 }
 
@@ -189,7 +187,7 @@ func (t *txn) create(key media.Key, r Record) (Verdict, error) {
 		return Unknown, err
 	}
 	if w.has(key.Index) {
-		first, _, err := t.record(key)
+		first, _, err := t.ledger.Record(key)
 		if first.Digest == r.Digest {
 			return Duplicate, err
 		}
@@ -207,7 +205,7 @@ func (t *txn) create(key media.Key, r Record) (Verdict, error) {
 
 // move is a compare-and-swap of holders. It needs no epoch: it can't change a segment's bytes.
 func (t *txn) move(m *Move) (Verdict, error) {
-	r, saved, err := t.record(m.Key)
+	r, saved, err := t.ledger.Record(m.Key)
 	switch {
 	case err != nil || !saved:
 		return Unknown, err
@@ -260,18 +258,9 @@ func (t *txn) segments(id media.TitleID) (uint32, error) {
 	return title.Plan.Segments(), nil
 }
 
-func (t *txn) record(key media.Key) (Record, bool, error) {
-	if r, ok := t.written[key]; ok {
-		return r, true, nil
-	}
-	return t.ledger.Record(key)
-}
-
 func (t *txn) write(key media.Key, r Record) {
 	for _, n := range r.Holders {
 		*t.count(n)++
 	}
-	t.written[key] = r
-	t.key, t.val = appendRecordKey(t.key[:0], key), appendRecord(t.val[:0], &r)
-	t.batch.set(t.key, t.val)
+	t.ledger.recent.put(key, r)
 }

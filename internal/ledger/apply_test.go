@@ -16,7 +16,9 @@ func TestTheFirstHashWins(t *testing.T) {
 		first, same, other := claim(film(0), "first", 1, 2), claim(film(0), "first", 3, 4), claim(film(0), "other", 3, 4)
 		assert.Equal(t, []Verdict{Accepted, Duplicate, Conflict}, f.claim(first, same, other), "within one entry")
 		assert.Equal(t, []Verdict{Duplicate, Conflict}, f.claim(same, other), "in a later entry")
-		f.windows = windowCache{}
+		_, err := f.Flush()
+		require.NoError(t, err)
+		f.windows = newWindowCache()
 		assert.Equal(t, []Verdict{Duplicate, Conflict}, f.claim(same, other), "with nothing cached")
 
 		assert.Equal(t, Record{Digest: first.Digest, Size: 5, Epoch: term, Holders: []member.ID{1, 2}}, f.record(film(0)))

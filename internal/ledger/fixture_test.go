@@ -74,6 +74,8 @@ func (f fixture) snapshot() []byte {
 
 // content is everything stored except the applied index.
 func (f fixture) content() map[string]string {
+	_, err := f.catchUpStore()
+	require.NoError(f.t, err)
 	s := *f.state.Load()
 	s.applied = 0
 	pairs := map[string]string{string(spaceTally): string(s.encodeTally())}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"hash/crc32"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -20,8 +21,10 @@ type Ledger struct {
 	db     store
 	state  atomic.Pointer[state]
 	titles atomic.Pointer[titleCache]
+	recent recent
 
-	writing  sync.Mutex // held by Apply and Restore, and guards what follows
+	writing  sync.Mutex      // held to write to the store, and guards what follows
+	stored   member.LogIndex // the last entry that the store has
 	windows  windowCache
 	watchers []func(Change)
 
@@ -40,6 +43,12 @@ type Change struct {
 	Restored bool // anything may have changed, and the lists above are empty
 }
 
+// staggered gives a size from three quarters to five quarters of the usual one. Every node applies
+// the same writes, so with equal buffers all nodes of a machine would empty them at the same instant.
+func staggered(dir string, usual int) int {
+	return usual*3/4 + int(crc32.ChecksumIEEE([]byte(dir))%uint32(usual/2))
+}
+
 // Open opens the ledger in dir, or makes an empty one.
 func Open(dir string, log *slog.Logger) (*Ledger, error) { return open(vfs.Default, dir, log) }
 
@@ -56,28 +65,29 @@ func open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 		_ = db.close()
 		return nil, fmt.Errorf("open ledger %s: %w", dir, err)
 	}
-	return newLedger(db, s), nil
+	return newLedger(db, s, staggered(dir, recentRecords)), nil
 }
 
 // OpenMemory makes an empty ledger that follows the same rules with no disk and no goroutine.
-func OpenMemory() *Ledger { return newLedger(&memoryStore{tree: newTree()}, newState()) }
+func OpenMemory() *Ledger { return newLedger(&memoryStore{tree: newTree()}, newState(), 8) }
 
-func newLedger(db store, s *state) *Ledger {
-	l := &Ledger{db: db}
+func newLedger(db store, s *state, recentLimit int) *Ledger {
+	l := &Ledger{db: db, recent: recent{records: map[media.Key]Record{}, limit: recentLimit}}
 	l.reset(s)
 	return l
 }
 
 // reset adopts a state that is already durable.
 func (l *Ledger) reset(s *state) {
-	l.windows = windowCache{}
+	l.recent.clear()
+	l.stored, l.windows = s.applied, newWindowCache()
 	l.titles.Store(newTitleCache())
 	l.flushed.Store(uint64(s.applied))
 	l.state.Store(s)
 }
 
 // Watch has f called after each command or restore, in order, once its effects can be read.
-// f may read the ledger. It holds up the log, so it must not block.
+// f may look things up, but not Scan. It holds up the log, so it must not block.
 func (l *Ledger) Watch(f func(Change)) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
@@ -90,14 +100,47 @@ func (l *Ledger) announce(c Change) {
 	}
 }
 
+func (l *Ledger) newBatch(extra int) batch {
+	const tallySize, recordSize = 4096, 64
+	return l.db.newBatch(tallySize + len(l.recent.records)*recordSize + extra)
+}
+
+// write brings the store up to state s, with a batch that holds what else has changed.
+func (l *Ledger) write(b batch, s *state) error {
+	l.recent.writeTo(b)
+	b.set([]byte{spaceTally}, s.encodeTally())
+	if err := b.commit(); err != nil {
+		return err
+	}
+	l.stored = s.applied
+	l.recent.clear()
+	l.windows.turn()
+	return nil
+}
+
+// writeApplied brings the store up to the last entry applied.
+func (l *Ledger) writeApplied() error {
+	if s := l.state.Load(); s.applied != l.stored {
+		return l.write(l.newBatch(0), s)
+	}
+	return nil
+}
+
+// catchUpStore is writeApplied for those who don't hold the lock. It says how far the store now is.
+func (l *Ledger) catchUpStore() (member.LogIndex, error) {
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	return l.Applied(), l.writeApplied()
+}
+
 // Flush makes everything applied so far durable, and says through which index. The log may be
 // compacted up to there and no further.
 func (l *Ledger) Flush() (member.LogIndex, error) {
-	applied := l.Applied()
-	if uint64(applied) == l.flushed.Load() {
-		return applied, nil
+	applied, err := l.catchUpStore()
+	if err == nil && uint64(applied) != l.flushed.Load() {
+		err = l.db.flush()
 	}
-	if err := l.db.flush(); err != nil {
+	if err != nil {
 		return 0, fmt.Errorf("flush ledger: %w", err)
 	}
 	l.flushed.Store(uint64(applied))

@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"maps"
 	"math/rand/v2"
@@ -66,15 +65,14 @@ func TestReplicasAgreeWithAModel(t *testing.T) {
 			fs = fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: rand.New(rand.NewPCG(5, 6))})
 			disk = onDisk(t, fs, "ledger")
 		}
+		disk.recent.limit = 100
 		for _, data := range log[disk.Applied():] {
 			disk.raw(data)
 		}
 	}
 	require.Equal(t, memory.snapshot(), disk.snapshot())
 
-	keys := slices.SortedFunc(maps.Keys(model), func(a, b media.Key) int {
-		return cmp.Or(cmp.Compare(a.Title, b.Title), cmp.Compare(a.Rendition, b.Rendition), cmp.Compare(a.Index, b.Index))
-	})
+	keys := slices.SortedFunc(maps.Keys(model), compareKeys)
 	for _, f := range []fixture{memory, disk} {
 		var scanned []media.Key
 		held := map[member.ID]uint64{}

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"log/slog"
 	"sync"
 	"time"
@@ -18,10 +17,8 @@ import (
 )
 
 const (
-	cacheBytes = 16 << 20 // memtables included; taken only as blocks are read
-	// Every node applies the same writes, so equal memtables would make all nodes of a machine
-	// flush and compact at the same instant. Each gets a size from this range.
-	memtableBytes, memtableSpread = 3 << 20, 2 << 20
+	cacheBytes    = 16 << 20 // memtables included; taken only as blocks are read
+	memtableBytes = 4 << 20
 
 	restoreTableBytes = 16 << 20
 	retryPause        = 100 * time.Millisecond
@@ -52,7 +49,7 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger) (*pebbleStore, error) {
 		FormatMajorVersion:    pebble.FormatFlushableIngestExcises, // the last with row blocks, which compact faster
 		DisableWAL:            true,
 		CacheSize:             cacheBytes,
-		MemTableSize:          memtableBytes + uint64(crc32.ChecksumIEEE([]byte(dir))%memtableSpread),
+		MemTableSize:          uint64(staggered(dir, memtableBytes)),
 		L0CompactionThreshold: 8,
 		LBaseMaxBytes:         16 << 20,
 		L0StopWritesThreshold: 64,

@@ -103,6 +103,9 @@ func (l *Ledger) storedTitle(id media.TitleID) (storedTitle, bool, error) {
 
 // Record looks up a segment.
 func (l *Ledger) Record(key media.Key) (Record, bool, error) {
+	if r, ok := l.recent.get(key); ok {
+		return r, true, nil
+	}
 	return lookup(l.db, appendRecordKey(make([]byte, 0, 32), key), parseRecord)
 }
 
@@ -148,6 +151,7 @@ func (l *Ledger) TitlesByPopularity(after *media.Title, limit int) ([]*media.Tit
 // Saved says which of count segments, from first onward, have a record.
 func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
+	l.recent.mark(first, saved)
 	err := l.eachSaved(first, count, func(index uint32) { saved[index-first.Index] = true })
 	if err != nil {
 		return nil, fmt.Errorf("read segments from %s/%d: %w", first.Title, first.Index, err)
@@ -155,7 +159,7 @@ func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	return saved, nil
 }
 
-// eachSaved visits the saved segments among count, from first onward.
+// eachSaved visits the segments that the store has, among count, from first onward.
 func (l *Ledger) eachSaved(first media.Key, count uint32, visit func(index uint32)) error {
 	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
 	return each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(key, _ []byte) (bool, error) {
@@ -174,6 +178,9 @@ func (l *Ledger) Scan(after *media.Key, visit func(media.Key, Record) bool) erro
 	type item struct {
 		key    media.Key
 		record Record
+	}
+	if _, err := l.catchUpStore(); err != nil {
+		return fmt.Errorf("scan records: %w", err)
 	}
 	lo := []byte{spaceRecord}
 	if after != nil {

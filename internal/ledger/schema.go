@@ -102,7 +102,7 @@ func floatNumber(v float64) uint64 { return bits.ReverseBytes64(math.Float64bits
 
 func (f *fields) float() float64 { return math.Float64frombits(bits.ReverseBytes64(f.number())) }
 
-func appendRecord(b []byte, r *Record) []byte {
+func appendRecord(b []byte, r Record) []byte {
 	b = appendNumbers(append(b, r.Digest[:]...), uint64(r.Size), uint64(r.Epoch))
 	for _, h := range r.Holders {
 		b = appendNumbers(b, uint64(h))

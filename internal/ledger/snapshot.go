@@ -38,6 +38,9 @@ var (
 func (l *Ledger) Snapshot() (member.LogIndex, io.ReadCloser, error) {
 	l.writing.Lock()
 	defer l.writing.Unlock()
+	if err := l.writeApplied(); err != nil {
+		return 0, nil, fmt.Errorf("snapshot ledger: %w", err)
+	}
 	c, err := l.db.open(firstKey, lastKey)
 	if err != nil {
 		return 0, nil, fmt.Errorf("snapshot ledger: %w", err)

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
 )
 
@@ -126,17 +127,47 @@ func TestReadersNeverMissARecordDuringRestores(t *testing.T) {
 	})
 }
 
+func TestReadersNeverMissARecordOnItsWayToTheStore(t *testing.T) {
+	onBothStores(t, func(t *testing.T, f fixture) {
+		const segments = 3000
+		f.recent.limit = 3
+		f.run(Command{Titles: []media.Title{title("long", segments*media.SegmentLength, 1)}})
+		var newest atomic.Pointer[media.Key]
+		var stop atomic.Bool
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			for !stop.Load() {
+				if key := newest.Load(); key != nil {
+					_, found, _ := f.Record(*key)
+					if saved, err := f.Saved(*key, 1); err != nil || !found || !saved[0] {
+						t.Errorf("%v: found %v, saved %v, %v", key, found, saved, err)
+						return
+					}
+				}
+			}
+		})
+		for index := range uint32(segments) {
+			key := media.Key{Title: "long", Index: index}
+			f.claim(claim(key, "body", 1, 2))
+			newest.Store(&key)
+		}
+		stop.Store(true)
+		readers.Wait()
+	})
+}
+
 func TestCloseEndsSnapshotsAndReads(t *testing.T) {
 	f := onDisk(t, vfs.Default, t.TempDir()).seeded()
 	_, stream, err := f.Snapshot()
 	require.NoError(t, err)
+	f.raw(nil) // so that there is something to flush
 	require.NoError(t, f.Close())
 
 	_, err = io.ReadAll(stream)
 	require.Error(t, err)
 	_, _, err = f.Record(film(0))
 	require.ErrorIs(t, err, ErrClosed)
-	_, err = f.Apply(9, term, nil)
+	_, err = f.Apply(9, term, Command{Boots: boots(6)}.Encode())
 	require.ErrorIs(t, err, ErrClosed)
 	_, err = f.Flush()
 	require.ErrorIs(t, err, ErrClosed)

@@ -21,27 +21,29 @@ func (w *window) add(index uint32)      { w.bits[index%windowSize/8] |= 1 << (in
 
 // windowCache holds windows by the key of their first segment. It forgets those that go unused for a turn.
 type windowCache struct {
-	recent, older map[media.Key]*window
+	newer, older map[media.Key]*window
 }
 
-// turn may run only between entries. During one, a window knows of records that the store can't
-// show yet, and would lose them if it were dropped and read again.
+func newWindowCache() windowCache { return windowCache{newer: map[media.Key]*window{}} }
+
+// turn may run only when the store has every record. Otherwise a window that was dropped and read
+// again would lose some, and then let in a second hash.
 func (c *windowCache) turn() {
-	if c.recent == nil || len(c.recent) >= windowsPerTurn {
-		c.recent, c.older = map[media.Key]*window{}, c.recent
+	if len(c.newer) >= windowsPerTurn {
+		c.newer, c.older = map[media.Key]*window{}, c.newer
 	}
 }
 
 // window gives the window around a segment, or nil if the catalogue has no such segment.
 func (t *txn) window(key media.Key) (w *window, err error) {
 	cache, first := &t.ledger.windows, key.At(key.Index-key.Index%windowSize)
-	if w = cache.recent[first]; w == nil {
+	if w = cache.newer[first]; w == nil {
 		if w = cache.older[first]; w == nil {
 			if w, err = t.readWindow(first); w == nil {
 				return nil, err
 			}
 		}
-		cache.recent[first] = w
+		cache.newer[first] = w
 	}
 	if key.Index >= w.segments {
 		return nil, nil
