@@ -9,20 +9,14 @@ import (
 	"github.com/wick-cluster/wick/internal/demand"
 )
 
-const (
-	// maxClaim bounds the deadline and the buffer that a player may claim.
-	maxClaim = 10 * time.Minute
-	// maxSession is the longest session id that CMCD allows.
-	maxSession = 64
-)
+// maxClaim bounds the deadline and the buffer that a player may claim.
+const maxClaim = 10 * time.Minute
 
 // readHint reads the Common Media Client Data (CTA-5004) that a player may send in headers or in
 // the query. It is advice, so whatever is malformed is ignored.
 func readHint(r *http.Request) (hint demand.Hint) {
-	for _, name := range [...]string{"Cmcd-Request", "Cmcd-Session"} {
-		for _, pairs := range r.Header[name] {
-			readPairs(&hint, pairs)
-		}
+	for _, pairs := range r.Header["Cmcd-Request"] {
+		readPairs(&hint, pairs)
 	}
 	if strings.Contains(r.URL.RawQuery, "CMCD=") {
 		readPairs(&hint, r.URL.Query().Get("CMCD"))
@@ -41,10 +35,6 @@ func readPairs(hint *demand.Hint, pairs string) {
 			hint.Deadline, hint.HasDeadline = readMillis(value)
 		case "bl":
 			hint.Buffer, _ = readMillis(value)
-		case "sid":
-			if id, err := strconv.Unquote(value); err == nil && len(id) <= maxSession {
-				hint.Session = id
-			}
 		}
 	}
 }

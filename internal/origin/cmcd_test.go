@@ -13,7 +13,7 @@ import (
 
 func TestHints(t *testing.T) {
 	for pairs, want := range map[string]demand.Hint{
-		`bl=2100,br=3200,dl=1800,sid="6e2f",su`: {Session: "6e2f", Startup: true, Buffer: 2100 * time.Millisecond, Deadline: 1800 * time.Millisecond, HasDeadline: true},
+		`bl=2100,br=3200,dl=1800,sid="6e2f",su`: {Startup: true, Buffer: 2100 * time.Millisecond, Deadline: 1800 * time.Millisecond, HasDeadline: true},
 		`dl=0`:                                  {HasDeadline: true},
 		`dl=-5, bl=9223372036854775807`:         {HasDeadline: true, Buffer: maxClaim},
 		`dl=soon,bl=,su=?0,sid=bare`:            {},
@@ -30,7 +30,6 @@ func FuzzHintsAreClamped(f *testing.F) {
 	f.Fuzz(func(t *testing.T, pairs string) {
 		var hint demand.Hint
 		readPairs(&hint, pairs)
-		require.LessOrEqual(t, len(hint.Session), maxSession)
 		for _, claim := range []time.Duration{hint.Deadline, hint.Buffer} {
 			require.True(t, claim >= 0 && claim <= maxClaim)
 		}

@@ -33,7 +33,7 @@ func startNginx(t testing.TB, config func(dir, listen string) string) nginx {
 	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
 	program, dir, listen := rig.Need(t, "nginx"), t.TempDir(), fmt.Sprintf("127.0.0.1:%d", rig.Ports(t))
 	var text strings.Builder
-	text.WriteString("daemon off; master_process off; pid nginx.pid; events {}\nhttp {\naccess_log off;\n")
+	text.WriteString("daemon off; master_process off; pid nginx.pid; events {}\nhttp {\naccess_log off; log_not_found off;\n")
 	for _, use := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		fmt.Fprintf(&text, "%s_temp_path %s;\n", use, use)
 	}
@@ -48,7 +48,7 @@ func startNginx(t testing.TB, config func(dir, listen string) string) nginx {
 		_ = cmd.Wait()
 	})
 	n := nginx{t, "http://" + listen, cmd.Process.Pid}
-	rig.Await(t, "nginx listens", func() bool { return rig.Get(t.Context(), n.url).Err == nil })
+	rig.Await(t, "nginx listens", func() bool { return rig.Get(t.Context(), n.url+"/ready").Err == nil })
 	return n
 }
 

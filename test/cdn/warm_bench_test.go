@@ -32,9 +32,9 @@ func BenchmarkWarmServing(b *testing.B) {
 	}{
 		{"720p/in-memory", media.R720, 40, 1, 64},
 		{"360p/in-memory", media.R360, 140, 1, 64},
-		{"720p/in-large-memory", media.R720, 600, 1, 1024},
-		{"720p/from-disk", media.R720, 600, 1, 64},
-		{"tiny/in-memory", media.R720, 600, 0.005, 64},
+		{"720p/in-large-memory", media.R720, 300, 1, 512},
+		{"720p/from-disk", media.R720, 300, 1, 64},
+		{"tiny/in-memory", media.R720, 300, 0.005, 64},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			// With two nodes, each holds every segment.
@@ -42,7 +42,6 @@ func BenchmarkWarmServing(b *testing.B) {
 				Nodes: 2, Slots: 128, BytesScale: c.bytesScale, Catalog: rig.Titles(1, 4*float64(c.segments)),
 				Flags: []string{"--cache", strconv.Itoa(c.cacheMiB)},
 			})
-			cluster.Wick("warm", "t00001", "--wait")
 			coordinator, _ := cluster.Coordinator()
 			node, first := cluster.Except(coordinator)[0], media.Key{Title: "t00001", Rendition: c.rendition}
 			files := serveCopies(b, node, first, c.segments)
@@ -78,11 +77,18 @@ func BenchmarkWarmServing(b *testing.B) {
 // serveCopies starts nginx on files that hold the node's segments, with Debian's settings for speed.
 func serveCopies(b *testing.B, node *rig.Node, first media.Key, count uint32) nginx {
 	return startNginx(b, func(dir, listen string) string {
-		for index := range count {
-			reply, path := node.Segment(first.At(index)), filepath.Join(dir, "files", rig.Path(first.At(index)))
-			reply.Whole(b)
-			require.NoError(b, os.MkdirAll(filepath.Dir(path), 0o700))
-			require.NoError(b, os.WriteFile(path, reply.Body, 0o600))
+		const atOnce = 10
+		for index := uint32(0); index < count; index += atOnce {
+			replies := map[string]<-chan rig.Reply{}
+			for i := index; i < min(index+atOnce, count); i++ {
+				replies[rig.Path(first.At(i))] = node.Begin(rig.Path(first.At(i)))
+			}
+			for path, pending := range replies {
+				reply, file := <-pending, filepath.Join(dir, "files", path)
+				reply.Whole(b)
+				require.NoError(b, os.MkdirAll(filepath.Dir(file), 0o700))
+				require.NoError(b, os.WriteFile(file, reply.Body, 0o600))
+			}
 		}
 		return "sendfile on; tcp_nopush on; keepalive_requests 1000000; server { listen " + listen + "; root files; }"
 	})
