@@ -110,7 +110,7 @@ func (l *leader) answerQuestions() {
 			continue
 		}
 		if f := l.followers[q.from]; f != nil {
-			f.wants = l.state.Commit
+			f.wants, l.sendAt = l.state.Commit, l.now
 		}
 		l.send(q.from, answer)
 	}

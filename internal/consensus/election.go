@@ -17,11 +17,15 @@ import (
 
 // election is a replica's view of who leads, and of when it should stand itself.
 type election struct {
-	heardAt  time.Time // from the leader
-	giveUpAt time.Time // on the leader
-	lostAt   time.Time // when the last leader was given up
-	standAt  time.Time
-	greetAt  time.Time
+	heardAt   time.Time // from the leader
+	giveUpAt  time.Time // on the leader
+	bulkUntil time.Time // a large append may keep the leader's messages away until then
+	lostAt    time.Time // when the last leader was given up
+	standAt   time.Time
+	greetAt   time.Time
+
+	waitsFor member.ID // the candidate that this node last queued behind
+	unheard  bool      // nobody answered its last request
 }
 
 // campaign is one attempt to be elected: pre-votes first, and then votes.
@@ -49,11 +53,16 @@ func (r *replica) patience() time.Duration {
 	return 250*time.Millisecond + time.Duration(len(r.roster().Members))*500*time.Microsecond
 }
 
+// nobody is the turn before the first.
+const nobody = -1
+
 // queueBehind lines the node up after the candidate that has the given turn.
-func (r *replica) queueBehind(turn int) {
+func (r *replica) queueBehind(turn int) { r.queueAfter(turn, r.patience()) }
+
+func (r *replica) queueAfter(turn int, wait time.Duration) {
 	n := len(r.roster().Members)
 	ahead := (r.turn() + n - 1 - turn%n) % n
-	r.standAt = r.now.Add(r.patience() + time.Duration(ahead)*turnGap)
+	r.standAt, r.waitsFor = r.now.Add(wait+time.Duration(ahead)*turnGap), member.None
 }
 
 func (r *replica) turn() int { return r.roster().turn(r.state.Term, r.self) }
@@ -69,8 +78,8 @@ func (r *replica) expect(first member.ID) {
 }
 
 // follow notes a message from the leader of the current term.
-func (r *replica) follow(leader member.ID, extra time.Duration) {
-	r.campaign, r.heardAt, r.giveUpAt = nil, r.now.Add(extra), r.now.Add(silence+extra)
+func (r *replica) follow(leader member.ID) {
+	r.campaign, r.unheard, r.heardAt, r.giveUpAt = nil, false, r.now, r.now.Add(silence)
 	r.setLeader(leader, r.state.Term)
 }
 
@@ -79,12 +88,14 @@ func (r *replica) loseLeader() {
 		r.setLeader(member.None, 0)
 		r.lostAt = r.now
 	}
-	r.heardAt = time.Time{}
-	r.queueBehind(-1 + len(r.roster().Members))
+	r.heardAt, r.bulkUntil = time.Time{}, time.Time{}
+	r.queueBehind(nobody)
 }
 
 // loyal reports whether the node has a leader that it should not help to depose.
-func (r *replica) loyal() bool { return r.leading != nil || r.now.Sub(r.heardAt) < loyalty }
+func (r *replica) loyal() bool {
+	return r.leading != nil || r.now.Sub(r.heardAt) < loyalty || r.now.Before(r.bulkUntil)
+}
 
 // overslept is called when the node itself was paused or starved. Its peers may have been too,
 // and what they sent may still be on its way in, so their silence means nothing yet.
@@ -100,13 +111,13 @@ func (r *replica) actInElection() time.Time {
 		return r.now.Add(time.Hour)
 	}
 	if id, _ := r.Leader(); id != member.None {
-		if r.now.Before(r.giveUpAt) {
+		if giveUpAt := latest(r.giveUpAt, r.bulkUntil); r.now.Before(giveUpAt) {
 			r.greet()
-			return r.giveUpAt
+			return giveUpAt
 		}
 		r.log.Info("the leader is silent", "leader", id, "epoch", r.state.Term)
 		r.loseLeader()
-		r.standAt = r.now.Add(time.Duration(r.turn()) * turnGap)
+		r.queueAfter(nobody, 0)
 	}
 	if r.campaign == nil && !r.now.Before(r.standAt) {
 		r.stand(r.turn())
@@ -172,6 +183,8 @@ func (r *replica) open(request *message, life time.Duration) {
 func (r *replica) canvass() {
 	c, roster := r.campaign, r.roster()
 	c.resendAt = r.now.Add(heartbeat)
+	c.request.Reject = r.unheard && c.request.Kind == kindPreVote
+	r.unheard = len(c.answered) <= 1
 	r.broadcast(c.request, func(id member.ID) bool { return !c.answered[id] && roster.votes(id) })
 }
 
@@ -203,15 +216,26 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 	ballot.At = r.tail.last()
 	r.reply(from, ballot)
 
+	// A candidate that can't hear must not hold the line up. It stands again and again.
+	if m.Reject {
+		if r.waitsFor == from {
+			r.queueAfter(m.Turn, 0)
+		}
+		return
+	}
 	// Of two nodes that ask for pre-votes at once, the one that should win goes on.
 	if c := r.campaign; c != nil && c.request.Kind == kindPreVote && !ballot.Reject &&
 		(c.request.At != m.At || m.Turn < c.request.Turn || m.Turn == c.request.Turn && from < r.self) {
 		r.campaign = nil
 	}
 	r.queueBehind(m.Turn)
+	if m.Kind == kindPreVote {
+		r.waitsFor = from
+	}
 }
 
 func (r *replica) onBallot(from member.ID, m *message) {
+	r.unheard = false
 	if m.Reject {
 		r.raiseTerm(m.Term)
 	}
@@ -276,6 +300,8 @@ func (r *replica) onHandOff(m *message) {
 func (r *replica) onResign(m *message) {
 	if m.Term == r.state.Term && r.leading == nil {
 		r.loseLeader()
-		r.expect(m.Node)
+		if r.expect(m.Node); m.Node == member.None {
+			r.queueAfter(nobody, 0)
+		}
 	}
 }

@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -65,6 +66,19 @@ func TestABareMajorityElectsALeader(t *testing.T) {
 				s.crash(append(s.pick(28, without(s.all(), leader)), leader)...)
 			}), 2*time.Second)
 			s.converge()
+		})
+	})
+}
+
+func TestNodesThatCanNotHearDoNotHoldUpAnElection(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateRunning(t, seed, 7, func(s *sim) {
+			leader := s.commit(1)
+			deaf := append(s.pick(2, without(s.all(), leader)), leader)
+			s.sleepUpTo(time.Second)
+			require.Less(t, s.failover(func() {
+				s.cut(func(_, to member.ID) bool { return slices.Contains(deaf, to) })
+			}), isolation+silence)
 		})
 	})
 }

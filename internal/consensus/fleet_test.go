@@ -12,6 +12,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -104,6 +105,15 @@ func runFleetNode() error {
 		return err
 	}
 	tell := func(r report) { _ = json.NewEncoder(os.Stdout).Encode(r) }
+	// As under wick up, only the leader may use every core.
+	cores := runtime.GOMAXPROCS(2)
+	n.OnLeader(func(leader member.ID, _ member.Epoch) {
+		if leader == n.self {
+			runtime.GOMAXPROCS(cores)
+		} else {
+			runtime.GOMAXPROCS(2)
+		}
+	})
 	n.OnLead(func(context.Context, member.Epoch) { tell(report{Leads: true}) })
 	go func() { <-n.Ready(); tell(report{Ready: true}) }()
 	for orders.Decode(&o) == nil {

@@ -33,6 +33,7 @@ type leader struct {
 	line      []*follower // in order of turn
 	builtFor  *roster
 	fanOut
+	scratch []uint64
 
 	recount      bool  // an answer has come since the last count
 	vouched      stamp // a majority has answered a message that was sent at or after it
@@ -96,12 +97,12 @@ func (l *leader) resign(why string) {
 	l.log.Info("stepping down", "epoch", l.state.Term, "because", why)
 	var successor *follower
 	for _, f := range l.line {
-		if f.votes && f.answers(l.now) && (successor == nil || f.next > successor.next ||
+		if f.votes && l.now.Sub(f.heardAt) < loyalty && (successor == nil || f.next > successor.next ||
 			f.next == successor.next && f.match > successor.match) {
 			successor = f
 		}
 	}
-	notice := &message{Kind: kindResign, Term: l.state.Term, Node: l.line0()}
+	notice := &message{Kind: kindResign, Term: l.state.Term}
 	if successor != nil {
 		notice.Node = successor.id
 	}
@@ -113,14 +114,6 @@ func (l *leader) resign(why string) {
 	l.queueBehind(l.turn())
 }
 
-// line0 is the follower that stands first in line.
-func (l *leader) line0() member.ID {
-	if len(l.line) == 0 {
-		return member.None
-	}
-	return l.line[0].id
-}
-
 // enlist brings the followers into line with the roster.
 func (l *leader) enlist() {
 	r, old := l.roster(), l.followers
@@ -128,23 +121,24 @@ func (l *leader) enlist() {
 		return
 	}
 	l.builtFor, l.followers, l.line = r, make(map[member.ID]*follower, len(r.Members)), nil
-	for _, id := range r.line(l.state.Term) {
+	for turn, id := range r.line(l.state.Term) {
 		if id == l.self {
 			continue
 		}
 		f := old[id]
 		if f == nil {
 			last := l.tail.last().Index
-			f = &follower{id: id, from: last - 1, next: last, prompt: true}
+			f = &follower{id: id, from: last - 1, next: last, prompt: true, directUntil: l.now.Add(directFor)}
 		}
-		f.votes = r.votes(id)
+		f.votes, f.heir = r.votes(id), turn < heirs
 		l.followers[id], l.line = f, append(l.line, f)
 		delete(old, id)
 	}
 	for id := range old {
 		l.reply(id, &message{Kind: kindKnown, Roster: r})
 	}
-	l.recount = true
+	l.regroup()
+	l.recount, l.sendAt = true, l.now
 }
 
 func (l *leader) stamp() stamp {
@@ -173,6 +167,7 @@ func (l *leader) committed(index uint64) func(any, error) {
 	p, ok := l.proposals[index]
 	if ok {
 		delete(l.proposals, index)
+		smooth(&l.commitTime, min(l.now.Sub(p.at), heartbeat))
 		l.metrics.commit.Observe(l.now.Sub(p.at).Seconds())
 	}
 	return p.done
@@ -218,28 +213,35 @@ func (l *leader) act() time.Time {
 	return earliest(l.checkAt, l.replicate())
 }
 
-// majorityHas is the highest value that a majority of the voters has reached, given this node's own.
-func (l *leader) majorityHas(own uint64, of func(*follower) uint64) uint64 {
-	values := append(l.scratch[:0], own)
+// majorityHas is the highest value that a majority of the voters has reached, given this node's
+// own and one that is known to be reached.
+func (l *leader) majorityHas(known, own uint64, of func(*follower) uint64) uint64 {
+	l.scratch = l.scratch[:0]
+	if own > known {
+		l.scratch = append(l.scratch, own)
+	}
 	for _, f := range l.line {
-		if f.votes {
-			values = append(values, of(f))
+		if value := of(f); f.votes && value > known {
+			l.scratch = append(l.scratch, value)
 		}
 	}
-	slices.Sort(values)
-	l.scratch = values
-	return values[(len(values)-1)/2]
+	spare := len(l.scratch) - l.builtFor.majority()
+	if spare < 0 {
+		return known
+	}
+	slices.Sort(l.scratch)
+	return l.scratch[spare]
 }
 
 // count works out what a majority has synced and has answered.
 func (l *leader) count() {
 	l.recount = false
 	if l.state.Commit < l.tail.last().Index {
-		if synced := l.majorityHas(l.durable, func(f *follower) uint64 { return f.match }); synced > l.state.Commit {
+		if synced := l.majorityHas(l.state.Commit, l.durable, func(f *follower) uint64 { return f.match }); synced > l.state.Commit {
 			l.fromQuorum(pb.MsgAppResp, l.state.Term, synced)
 		}
 	}
-	if vouched := stamp(l.majorityHas(uint64(l.stamp()), func(f *follower) uint64 { return uint64(f.stamp) })); vouched > l.vouched {
+	if vouched := stamp(l.majorityHas(uint64(l.vouched), uint64(l.stamp()), func(f *follower) uint64 { return uint64(f.stamp) })); vouched > l.vouched {
 		l.vouched = vouched
 		l.confirmed.Store(new(l.timeOf(vouched)))
 	}
@@ -254,7 +256,7 @@ func (l *leader) unfit() string {
 	applied := l.applied.get()
 	slack := allowance(l.tail.bytes(min(applied, l.durable), math.MaxUint64))
 	slowDisk := l.slowDisk.lasted(l.now, l.durable, l.state.Commit)
-	slowMachine := l.slowMachine.lasted(l.now, applied, l.majorityHas(applied, func(f *follower) uint64 { return f.applied }))
+	slowMachine := l.slowMachine.lasted(l.now, applied, l.majorityHas(applied, applied, func(f *follower) uint64 { return f.applied }))
 	switch {
 	case l.now.Before(l.excusedUntil):
 		return ""

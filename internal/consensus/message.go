@@ -18,11 +18,11 @@ type kind uint8
 
 // The kinds of message, with the fields that each uses besides Term. The numbers are on the wire.
 const (
-	kindAppend   kind = iota + 1 // At (before Entries), Entries, Index (commit), Stamp, Size; a heartbeat if empty
-	kindAck                      // Index (matched), Stamp, Applied; or Reject and At (a hint)
+	kindAppend   kind = iota + 1 // At (before Entries), Entries, Index (commit), Stamp; a heartbeat if empty
+	kindAck                      // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
 	kindBehind                   // Index (to copy through), Nodes (to copy from)
 	kindResign                   // Node (the successor)
-	kindPreVote                  // At (the candidate's last), Turn, Index (of its roster)
+	kindPreVote                  // At (the candidate's last), Turn, Index (of its roster), Reject (nobody answers)
 	kindPreVoted                 // Reject, At (the voter's last)
 	kindVote                     // as kindPreVote
 	kindVoted                    // as kindPreVoted
@@ -37,6 +37,9 @@ const (
 	kindPresent                  // Nonce, Round, At, Boot, Witness, Rescue, Index, Roster
 	kindVerdict                  // Boot, At (the floor), Node (the first candidate), Roster
 	kindHello                    // keeps a connection open
+	kindBulk                     // Size (of the next append, which may take a while to arrive)
+	kindRelay                    // Parcels, Nodes (to pass them to)
+	kindParcels                  // Parcels
 	kindEnd
 )
 
@@ -47,10 +50,9 @@ type message struct {
 	Entries []wal.Entry  `cbor:"4,keyasint,omitempty"`
 	Index   uint64       `cbor:"5,keyasint,omitempty"`
 	// Stamp is the leader's clock when it sent an append. Acks echo it.
-	Stamp   stamp  `cbor:"6,keyasint,omitempty"`
-	Applied uint64 `cbor:"7,keyasint,omitempty"`
-	Reject  bool   `cbor:"8,keyasint,omitempty"`
-	// Size announces that the next append is this large, and may take a while to arrive.
+	Stamp   stamp       `cbor:"6,keyasint,omitempty"`
+	Applied uint64      `cbor:"7,keyasint,omitempty"`
+	Reject  bool        `cbor:"8,keyasint,omitempty"`
 	Size    int         `cbor:"9,keyasint,omitempty"`
 	Node    member.ID   `cbor:"10,keyasint,omitempty"`
 	Nodes   []member.ID `cbor:"11,keyasint,omitempty"`
@@ -61,10 +63,11 @@ type message struct {
 	Witness bool        `cbor:"16,keyasint,omitempty"`
 	Rescue  bool        `cbor:"17,keyasint,omitempty"`
 	Roster  *roster     `cbor:"18,keyasint,omitempty"`
+	Parcels []parcel    `cbor:"19,keyasint,omitempty"`
 }
 
 func (m *message) encode() []byte {
-	buf := bytes.NewBuffer(make([]byte, 0, 64+sizeOf(m.Entries)))
+	buf := bytes.NewBuffer(make([]byte, 0, 64))
 	buf.WriteByte(wireVersion)
 	if err := cbor.MarshalToBuffer(m, buf); err != nil {
 		panic(err) // the type has nothing that CBOR can't hold

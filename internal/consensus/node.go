@@ -65,14 +65,15 @@ type Config struct {
 	Metrics prometheus.Registerer // optional
 }
 
-// limits are sizes in bytes.
+// limits are sizes that tests make small.
 type limits struct {
-	segment int // of a log file
-	log     int // the least that compaction leaves on disk
-	tail    int // of applied entries kept in memory for followers
+	segment   int // bytes in a log file
+	log       int // the least bytes that compaction leaves on disk
+	tail      int // bytes of applied entries kept in memory for followers
+	relayFrom int // the number of followers from which a leader uses relays
 }
 
-var defaultLimits = limits{segment: 1 << 20, log: 8 << 20, tail: 1 << 20}
+var defaultLimits = limits{segment: 1 << 20, log: 8 << 20, tail: 1 << 20, relayFrom: 256}
 
 // maxBacklog bounds the bytes that wait for a stalled disk, state machine or majority.
 const maxBacklog = 32 << 20
@@ -110,19 +111,12 @@ type Node struct {
 	leader  atomic.Pointer[leadership]
 	watchers
 	reads
+	relay
 
 	// Only the goroutine of live uses these. The disk follows them.
 	state        wal.State
 	storedRoster *roster
 	floor        wal.Position // see verdict
-}
-
-// event is a message from a peer, or a call to run on the node's own goroutine. The replica is
-// nil while the node has none.
-type event struct {
-	from    member.ID
-	message *message
-	call    func(*replica)
 }
 
 // Start opens the node's log and returns. Recovery runs behind it; see Ready.
@@ -188,7 +182,11 @@ func (n *Node) run() {
 		n.log.Error("consensus stopped", "error", err)
 		n.failed <- err
 	}
-	n.refuse(n.inbox.close())
+	for _, e := range n.inbox.close() {
+		if e.call != nil {
+			e.call(nil)
+		}
+	}
 	workers.Wait()
 	for _, t := range n.tasks.close() {
 		if t.done != nil {
@@ -224,53 +222,6 @@ func (n *Node) live() error {
 		}
 	}
 	return err
-}
-
-// refuse disposes of events while there is no replica.
-func (n *Node) refuse(events []event) {
-	for _, e := range events {
-		if e.call != nil {
-			e.call(nil)
-		}
-	}
-}
-
-func (n *Node) receive(from member.ID, data []byte) {
-	if n.deaf.Load() || n.inbox.backlog() > maxBacklog || from == n.self {
-		return
-	}
-	m, err := decodeMessage(data)
-	if err != nil {
-		n.log.Warn("dropped a message", "from", from, "error", err)
-		return
-	}
-	if m.Kind != kindHello {
-		n.inbox.put(event{from: from, message: m}, len(data)+entryOverhead)
-	}
-}
-
-// call runs f on the node's goroutine, or with no replica if the node has stopped.
-func (n *Node) call(size int, f func(*replica)) {
-	if !n.inbox.put(event{call: f}, size) {
-		go f(nil)
-	}
-}
-
-func (n *Node) send(to member.ID, m *message) { n.sendBytes(to, m.encode()) }
-
-func (n *Node) sendBytes(to member.ID, data []byte) {
-	n.metrics.sentBytes.Add(float64(len(data)))
-	n.net.Send(to, peer.Raft, data)
-}
-
-// broadcast sends m to every other member, or those that include accepts.
-func (n *Node) broadcast(m *message, include func(member.ID) bool) {
-	data := m.encode()
-	for _, to := range n.roster().Members {
-		if to.ID != n.self && (include == nil || include(to.ID)) {
-			n.sendBytes(to.ID, data)
-		}
-	}
 }
 
 // Ready is closed once the node has recovered, and applied all that was committed before it started.

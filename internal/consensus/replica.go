@@ -65,7 +65,7 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 			if e.call != nil {
 				e.call(r)
 			} else {
-				r.handle(e.from, e.message)
+				r.handle(e)
 			}
 		}
 		n.inbox.done()
@@ -113,10 +113,15 @@ func (n *Node) newReplica() (*replica, error) {
 // lead followers that lack them.
 const reloadedEntries = 256
 
-func (r *replica) handle(from member.ID, m *message) {
-	switch m.Kind {
+func (r *replica) handle(e event) {
+	switch from, m := e.from, e.message; m.Kind {
 	case kindAppend:
-		r.onAppend(from, m)
+		r.onAppend(from, e.via, m)
+	case kindBulk:
+		if m.Term == r.state.Term {
+			r.follow(from)
+			r.bulkUntil = r.now.Add(allowance(m.Size))
+		}
 	case kindBehind:
 		if m.Term == r.state.Term && m.Index > r.state.Commit && r.leading == nil && !r.backedUp() {
 			r.behind = m
@@ -245,54 +250,4 @@ func (r *replica) commit(after uint64) (mustStore bool) {
 		r.state.Rescue, mustStore = false, true
 	}
 	return mustStore
-}
-
-// backedUp reports whether the disk or the state machine has all the work that it may queue.
-func (r *replica) backedUp() bool {
-	return r.writes.backlog() > maxBacklog || r.tasks.backlog() > maxBacklog
-}
-
-func (r *replica) onAppend(from member.ID, m *message) {
-	if m.Term < r.state.Term {
-		r.send(from, &message{Kind: kindAck, Term: r.state.Term, Reject: true})
-		return
-	}
-	// A node whose disk is stuck still says that it follows. Were the disk shared by a majority,
-	// a new leader would be no cure.
-	stuck := r.writes.busyFor() > heartbeat/2 || r.backedUp()
-	entries := m.Entries
-	if r.backedUp() {
-		entries = nil
-	}
-	answer := r.step(&pb.Message{
-		Type: pb.MsgApp.Enum(), From: new(uint64(from)), Term: &m.Term,
-		Index: &m.At.Index, LogTerm: &m.At.Term, Entries: toLibrary(entries), Commit: &m.Index,
-	})
-	if answer == nil {
-		return
-	}
-	r.follow(from, allowance(m.Size))
-	ack := &message{Kind: kindAck, Term: m.Term, Stamp: m.Stamp, Applied: r.applied.get()}
-	if stuck {
-		r.send(from, ack)
-	}
-	if answer.GetReject() {
-		ack.Reject, ack.At = true, wal.Position{Index: answer.GetRejectHint(), Term: answer.GetLogTerm()}
-	} else {
-		ack.Index = answer.GetIndex()
-	}
-	if !r.backedUp() || len(entries) > 0 {
-		r.reply(from, ack)
-	}
-	if r.state.Commit >= m.Index {
-		r.noteCaughtUp()
-	}
-}
-
-// noteCaughtUp is called when the node's commit index has reached its leader's.
-func (r *replica) noteCaughtUp() {
-	if !r.caughtUp && r.tail.at(r.state.Commit).Term == r.state.Term {
-		r.caughtUp = true
-		r.afterApplying(r.isReady)
-	}
 }

@@ -26,7 +26,7 @@ import (
 const simDir = "/raft"
 
 // simLimits are small, so that short tests compact their logs and need snapshots.
-var simLimits = limits{segment: 1 << 10, log: 2 << 10, tail: 1 << 10}
+var simLimits = limits{segment: 1 << 10, log: 2 << 10, tail: 1 << 10, relayFrom: 6}
 
 // sim runs real nodes on simulated time, disks and links. The seed fixes the faults and delays,
 // though not the order in which Go runs goroutines that wake together.

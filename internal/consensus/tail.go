@@ -35,6 +35,8 @@ func (t *tail) at(index uint64) wal.Position {
 	return t.entries[index-t.base.Index-1].Position()
 }
 
+func (t *tail) addedAt(index uint64) time.Time { return t.marks[index-t.base.Index-1].added }
+
 // bytes is the size of the entries after one index and through another, as far as the tail has them.
 func (t *tail) bytes(after, through uint64) int {
 	offset := func(index uint64) int {

@@ -115,7 +115,7 @@ const maxBatches = 1 << 16
 func supersedes(next, w write) bool {
 	a, b := w.reply, next.reply
 	return b != nil && next.to == w.to && a.Kind == kindAck && b.Kind == kindAck &&
-		a.Term == b.Term && !a.Reject && !b.Reject && a.Index <= b.Index
+		a.Term == b.Term && a.Node == b.Node && !a.Reject && !b.Reject && a.Index <= b.Index
 }
 
 // persist keeps trying, so that a full disk is only a stalled one. It is false if the node stopped.

@@ -104,8 +104,8 @@ func TestAWriteSurvivesWholeOrNotAtAll(t *testing.T) {
 			failing.Store(rng.IntN(4) == 0)
 			err := l.Write(b)
 			require.Equal(t, failing.Swap(false), err != nil)
-			switch {
-			case rng.IntN(4) == 0:
+			switch then := rng.IntN(4); {
+			case then == 0:
 				require.NoError(t, l.Close())
 				mem = mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(101), RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))})
 				if l = open(); err != nil && want.matches(t, l, compacted) {
@@ -113,7 +113,7 @@ func TestAWriteSurvivesWholeOrNotAtAll(t *testing.T) {
 				}
 			case err != nil:
 				require.NoError(t, l.Write(b))
-			case rng.IntN(4) == 0:
+			case then == 1:
 				through := rng.Uint64N(next.last() + 5)
 				require.NoError(t, l.Compact(through, rng.IntN(20_000)))
 				compacted = max(compacted, min(through, next.state.Commit))
