@@ -84,7 +84,7 @@ func (r *reign) tick(now time.Time) {
 	r.queue.Tick(now)
 	r.view = r.queue.View(now)
 	r.view.Coordinator = r.Self
-	r.feeder.setRoom(r.queue.PrewarmRoom(now))
+	r.feeder.setRoom(r.queue.PrewarmRoom())
 }
 
 // post runs an event on the reign's goroutine, unless the reign ends first.

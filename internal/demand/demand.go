@@ -23,6 +23,9 @@ import (
 // ErrNoMajority means that no coordinator with a majority behind it has been heard from.
 var ErrNoMajority = errors.New("no majority of nodes is reachable")
 
+// ErrNoWorker means that every node that could make a segment is out of service.
+var ErrNoWorker = errors.New("no worker is in service")
+
 // FailedError means that the cluster tried to make a segment and gave up for now.
 type FailedError struct{ Reason string }
 
@@ -30,7 +33,6 @@ func (e *FailedError) Error() string { return "the segment can't be made: " + e.
 
 // Hint is what a player said of a request, clamped.
 type Hint struct {
-	Session     string
 	Startup     bool // playback starts with this segment
 	Deadline    time.Duration
 	Buffer      time.Duration

@@ -43,7 +43,7 @@ func (c *Client) Seen(title *media.Title, key media.Key, hint Hint) (starts bool
 }
 
 // Await returns once a segment that this node's ledger lacks is saved.
-// Its errors are ErrNoMajority, *FailedError and that of ctx.
+// Its errors are ErrNoMajority, ErrNoWorker, *FailedError and that of ctx.
 func (c *Client) Await(ctx context.Context, title *media.Title, key media.Key, hint Hint) (Outcome, error) {
 	return c.await(ctx, wire.Ask{Key: key, Need: wire.Segment, Ahead: c.ahead(title, key)}, hint)
 }
@@ -76,6 +76,9 @@ func (c *Client) await(ctx context.Context, ask wire.Ask, hint Hint) (Outcome, e
 	for {
 		select {
 		case <-w.done:
+			if w.answer.Retry {
+				return Outcome{}, fmt.Errorf("%w: %s", ErrNoWorker, w.answer.Failure)
+			}
 			if w.answer.Failure != "" {
 				return Outcome{}, &FailedError{w.answer.Failure}
 			}

@@ -44,6 +44,8 @@ func refusalFor(err error) *refusal {
 		return &refusal{http.StatusForbidden, "forbidden", err.Error(), ""}
 	case errors.Is(err, demand.ErrNoMajority):
 		return errNoMajority
+	case errors.Is(err, demand.ErrNoWorker):
+		return &refusal{http.StatusServiceUnavailable, "no_worker", err.Error(), errNoMajority.retryAfter}
 	case errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return errTimeout
 	default:

@@ -133,8 +133,8 @@ func (q *Queue) Prewarm(now time.Time, keys []media.Key) {
 
 // PrewarmRoom is how many more segments Prewarm should be given. Only a fraction of a second's
 // work is queued, so that a change in popularity shows at once.
-func (q *Queue) PrewarmRoom(now time.Time) int {
-	return max(0, 4+int(q.capacity(now))/8-len(q.waiting[prewarmTier])-len(q.parked))
+func (q *Queue) PrewarmRoom() int {
+	return max(0, 4+q.slots/8-len(q.waiting[prewarmTier])-len(q.parked))
 }
 
 // settle answers a job's waiters and forgets it.

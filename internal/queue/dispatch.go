@@ -1,7 +1,6 @@
 package queue
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -27,9 +26,8 @@ func (q *Queue) dispatch(now time.Time) {
 // setAside keeps a job that no worker can take from holding up others that one could.
 // It reports false if the cluster is simply full.
 func (q *Queue) setAside(now time.Time, j *job) bool {
-	equipped, able, room := false, false, false
+	able, room := false, false
 	for _, w := range q.workers {
-		equipped = equipped || w.builds(j)
 		if w.usable(now) {
 			able, room = able || w.builds(j), room || w.room(j.want.tier()) > 0
 		}
@@ -37,15 +35,15 @@ func (q *Queue) setAside(now time.Time, j *job) bool {
 	switch {
 	case able && !room:
 		return false
-	case !able && j.want.class == wire.Prewarm && len(j.waiters) == 0:
+	case able:
+		j.unserved = time.Time{}
+	case j.want.class == wire.Prewarm && len(j.waiters) == 0:
 		q.remove(j)
 		return true
-	case equipped: // a worker that is busy, faulty or gone may come back
-		j.unserved = time.Time{}
 	case j.unserved.IsZero():
 		j.unserved = now
 	case now.Sub(j.unserved) >= unservedAfter:
-		q.settle(j, wire.Answer{Failure: fmt.Sprintf("no node has the encoder %q", j.plan.Build)})
+		q.settle(j, q.whyUnserved(now, j))
 		return true
 	}
 	q.park(now, j)
@@ -69,8 +67,13 @@ func (w *worker) room(tier int) int {
 
 // place leases a job to the worker that suits it best, and reports whether any could take it.
 func (q *Queue) place(now time.Time, j *job) bool {
+	// A worker that failed the job gets it again only when all others have too.
+	avoid := j.failedOn
+	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(now, w, avoid) }) {
+		avoid = nil
+	}
 	if j.want.urgent {
-		return q.placeStart(now, j)
+		return q.placeStart(now, j, avoid)
 	}
 	var best *worker
 	var bestScore float64
@@ -81,10 +84,7 @@ func (q *Queue) place(now time.Time, j *job) bool {
 			continue
 		}
 		score := float64(room) / float64(w.report.Slots+overcommit)
-		if slices.Contains(j.failedOn, w.id) {
-			score -= 2
-		}
-		if (best == nil || score > bestScore) && j.fits(now, w) {
+		if (best == nil || score > bestScore) && j.fits(now, w, avoid) {
 			best, bestScore = w, score
 		}
 	}
@@ -96,18 +96,18 @@ func (q *Queue) place(now time.Time, j *job) bool {
 }
 
 // fits reports whether a worker may be given a job.
-func (j *job) fits(now time.Time, w *worker) bool {
-	return w.usable(now) && w.builds(j) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
+func (j *job) fits(now time.Time, w *worker, avoid []*worker) bool {
+	return w.usable(now) && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
 }
 
 // placeStart gives a start to the worker that would finish it first, or to the best two.
-func (q *Queue) placeStart(now time.Time, j *job) bool {
+func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 	var best [2]*worker
 	var scores [2]time.Duration
 	spare, width := 0, q.width(j)
 	for _, w := range q.workers {
 		room := w.room(startTier)
-		if room <= 0 || !j.fits(now, w) {
+		if room <= 0 || !j.fits(now, w, avoid) {
 			continue
 		}
 		if w.load[startTier] == 0 {
@@ -115,9 +115,6 @@ func (q *Queue) placeStart(now time.Time, j *job) bool {
 		}
 		// Among workers about as quick, take the one where the fewest other viewers' parts must wait.
 		score := q.timeAlone(j, w, width) + time.Duration(w.load[viewerTier]+2*w.load[startTier])*2*time.Millisecond
-		if slices.Contains(j.failedOn, w.id) {
-			score += time.Hour
-		}
 		switch {
 		case best[0] == nil || score < scores[0]:
 			best, scores = [2]*worker{w, best[0]}, [2]time.Duration{score, scores[0]}
@@ -161,13 +158,13 @@ func (q *Queue) widthAlone(j *job, w *worker) int {
 func (q *Queue) width(j *job) int { return q.widthOn(j, &worker{cost: 1}) }
 
 // widthOn is the fewest slots on which a worker makes one part of a start in time. Width wastes
-// slot time, so when starts come in a flood each gets one slot a part.
+// slot time, so starts that come in a flood get less: together, a small cluster or half a large one.
 func (q *Queue) widthOn(j *job, w *worker) int {
-	if !j.want.urgent || q.urgent > max(4, len(q.workers)/2) {
+	if !j.want.urgent {
 		return 1
 	}
-	width := 1
-	for width < media.MaxWidth && q.encodeTime(j, w, width) > q.policy.StartTime {
+	width, most := 1, min(media.MaxWidth, max(q.slots/2, min(q.slots, smallCluster))/(2*q.urgent))
+	for width < most && q.encodeTime(j, w, width) > q.policy.StartTime {
 		width++
 	}
 	return width

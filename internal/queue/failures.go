@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
@@ -23,34 +25,28 @@ func (q *Queue) failure(key media.Key) string {
 	return ""
 }
 
+// A suspect is a worker that did not make a job's segment. If another then does, the fault was its own.
+type suspect struct {
+	worker   *worker
+	reason   string
+	mismatch bool // it made bytes other than those recorded
+}
+
 // fail ends a lease that gave no segment. The job moves to another worker until its attempts run out.
-func (q *Queue) fail(now time.Time, l *lease, f wire.Failure) {
+func (q *Queue) fail(now time.Time, l *lease, f wire.Failure, mismatch bool) {
 	j, w := l.job, l.worker
 	q.release(l)
 	q.alarm(w.id, j.key, f.Reason)
-	again := slices.Contains(j.failedOn, w.id)
+	again := slices.Contains(j.failedOn, w)
 	if !again {
-		j.failedOn = append(j.failedOn, w.id)
+		j.failedOn = append(j.failedOn, w)
 	}
-	attempts := encoderAttempts
-	switch f.Cause {
-	case wire.BadSource:
-		attempts = sourceAttempts
-		j.attempts++
-	case wire.BadEncoder:
-		j.attempts++
-		// A segment that fails everywhere says nothing about the worker.
-		if j.attempts == 1 {
-			w.strikes++
-		}
-		if w.strikes >= strikesToBench && q.othersUsable(now, w) {
-			q.bench(now, w, j, crashBench, "its encoder keeps failing: "+f.Reason)
-		}
-	case wire.NoCopies:
+	if !f.NoCopies {
+		j.suspects = append(j.suspects, suspect{w, f.Reason, mismatch})
 	}
 	switch {
 	case len(j.leases) > 0 || j.claimed:
-	case j.attempts >= attempts:
+	case len(j.suspects) >= attempts:
 		q.failed = append(q.failed[max(0, len(q.failed)+1-maxFailed):], failure{j.key, f.Reason, now.Add(failedFor)})
 		q.effects.Counts.Failed++
 		q.settle(j, wire.Answer{Failure: f.Reason})
@@ -61,12 +57,37 @@ func (q *Queue) fail(now time.Time, l *lease, f wire.Failure) {
 	}
 }
 
-func (q *Queue) othersUsable(now time.Time, w *worker) bool {
-	return slices.ContainsFunc(q.workers, func(other *worker) bool { return other != w && other.usable(now) })
+// blame takes out of service, for a while, the workers that keep failing where others succeed.
+// The next tick moves their leases.
+func (q *Queue) blame(now time.Time, j *job, winner *worker) {
+	for _, l := range j.leases {
+		if l.hedged && now.After(l.late) {
+			j.suspects = append(j.suspects, suspect{worker: l.worker, reason: "it hangs"})
+		}
+	}
+	for _, s := range j.suspects {
+		w := s.worker
+		if w == winner {
+			continue
+		}
+		switch w.strikes++; {
+		case s.mismatch:
+			w.benchedUntil, w.benchedFor = now.Add(mismatchBench), "its encoder made different bytes for "+j.key.String()
+		case w.strikes >= strikesToBench && !now.Before(w.benchedUntil):
+			w.benchedUntil, w.benchedFor = now.Add(crashBench), "its encoder keeps failing: "+s.reason
+		default:
+			continue
+		}
+		q.alarm(w.id, j.key, "out of service: "+w.benchedFor)
+	}
 }
 
-// bench takes a worker out of service for a while. The next tick moves its leases.
-func (q *Queue) bench(now time.Time, w *worker, j *job, period time.Duration, reason string) {
-	w.benchedUntil, w.benchedFor = now.Add(period), reason
-	q.alarm(w.id, j.key, "out of service: "+reason)
+// whyUnserved is the answer for a job that no worker can take.
+func (q *Queue) whyUnserved(now time.Time, j *job) wire.Answer {
+	for _, w := range q.workers {
+		if w.builds(j) || w.fault(now) != "" {
+			return wire.Answer{Retry: true, Failure: fmt.Sprintf("%s: %s", w.id, cmp.Or(w.fault(now), "it does not answer"))}
+		}
+	}
+	return wire.Answer{Retry: len(q.workers) < q.members, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
 }

@@ -38,9 +38,8 @@ type job struct {
 	retryAt  time.Time // while parked
 	unserved time.Time // since when no live worker could make it
 
-	attempts   int
-	failedOn   []member.ID
-	mismatched []member.ID
+	failedOn []*worker
+	suspects []suspect
 }
 
 // want is how badly a segment is needed.

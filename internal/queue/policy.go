@@ -28,7 +28,8 @@ const (
 	// overcommit is how many parts may wait on a worker, so that no slot idles for a round trip.
 	overcommit = 2
 	// spareNodes is how many workers must be free of starts for one start to take two of them.
-	spareNodes = 4
+	spareNodes   = 4
+	smallCluster = 64 // slots
 )
 
 // Jobs.
@@ -39,7 +40,7 @@ const (
 	lookaheadFor  = 12 * time.Second // and the request that it lies ahead of by this much
 	sweepEvery    = 250 * time.Millisecond
 	parkFor       = 100 * time.Millisecond
-	unservedAfter = 10 * time.Second // if no worker has its encoder, a job fails
+	unservedAfter = 2 * time.Second // with no worker able to make it, a job is refused
 )
 
 // Commits. Each one costs every node a disk sync, so claims share them.
@@ -59,11 +60,10 @@ const (
 
 // Failures.
 const (
-	sourceAttempts  = 2
-	encoderAttempts = 4
-	failedFor       = 30 * time.Second // a job that ran out of attempts is not tried again
-	maxFailed       = 1000
-	strikesToBench  = 3
-	crashBench      = 10 * time.Second
-	mismatchBench   = 10 * time.Minute
+	attempts       = 3                // on different workers, if there are that many
+	failedFor      = 30 * time.Second // a job that ran out of attempts is not tried again
+	maxFailed      = 1000
+	strikesToBench = 3
+	crashBench     = 10 * time.Second
+	mismatchBench  = 10 * time.Minute
 )

@@ -41,6 +41,7 @@ type Queue struct {
 	workers []*worker // in order of first report, so that every walk is repeatable
 	byID    map[member.ID]*worker
 	members int
+	slots   int // of the workers that are usable
 	serial  wire.Serial
 	leases  int
 	urgent  int     // jobs, queued or leased
@@ -104,6 +105,7 @@ func (q *Queue) Tick(now time.Time) {
 		}
 	}
 	q.ticked = now
+	q.countSlots(now)
 	for _, w := range q.workers {
 		q.watch(now, w)
 	}

@@ -103,21 +103,21 @@ func TestSuccessorAdoptsRunningWork(t *testing.T) {
 func TestBadSourceFailsClearlyAndIsLeftAlone(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 0)
 	r.ask(1, need(k))
-	for range 2 {
+	for range 3 {
 		r.Result(r.now, r.holders(k)[0], wire.Result{
-			Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Cause: wire.BadSource, Reason: "truncated"},
+			Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Reason: "truncated"},
 		})
 		r.step()
 	}
 	r.ask(2, need(k))
-	require.Len(t, r.grants, 2)
-	require.NotEqual(t, r.grants[0].To, r.grants[1].To)
+	require.Len(t, r.grants, 3)
+	require.ElementsMatch(t, []member.ID{1, 2, 3}, []member.ID{r.grants[0].To, r.grants[1].To, r.grants[2].To})
 	require.Equal(t, []string{"truncated", "truncated"}, []string{r.answers[0].Message.Failure, r.answers[1].Message.Failure})
 	require.Len(t, r.Overview(r.now).Failures, 1)
 
 	r.pass(31 * time.Second)
 	r.ask(1, need(k))
-	require.Len(t, r.grants, 3)
+	require.Len(t, r.grants, 4)
 }
 
 func TestRebuildThatDiffersBenchesOnlyItsWorker(t *testing.T) {
@@ -157,16 +157,29 @@ func TestDoor(t *testing.T) {
 	require.Zero(t, r.Overview(r.now).Queued, "lookahead lapses when its viewers leave")
 }
 
-func TestViewerIsHeldWhileEveryWorkerIsOutOfService(t *testing.T) {
+func TestViewerIsToldToRetryWhileEveryWorkerIsOutOfService(t *testing.T) {
 	r, k := newRig(t, 2, 4), key("t", 0)
 	r.fault = "the disk is stalled"
-	for range 20 {
-		r.pass(time.Second)
-		r.ask(1, need(k))
-	}
-	require.Empty(t, r.answers)
-	require.Empty(t, r.grants)
+	r.pass(time.Second)
+	r.ask(1, need(k))
+	r.pass(2500 * time.Millisecond)
+	require.Equal(t, wire.Answer{Key: k, Retry: true, Failure: "n1: the disk is stalled"}, r.answers[0].Message)
 	r.fault = ""
-	r.pass(200 * time.Millisecond)
+	r.pass(100 * time.Millisecond)
+	r.ask(1, need(k))
 	require.Len(t, r.holders(k), 1)
+}
+
+func TestWorkerThatFailsWhereOthersSucceedIsBenched(t *testing.T) {
+	r := newRig(t, 2, 4)
+	for index := range uint32(3) {
+		k := key("t", index*10)
+		r.ask(1, need(k))
+		require.Equal(t, []member.ID{1}, r.holders(k))
+		r.Result(r.now, 1, wire.Result{Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed"}})
+		r.pass(100 * time.Millisecond)
+		r.finish(2, k, "bytes")
+	}
+	nodes := r.Overview(r.now).Nodes
+	require.Equal(t, []string{"its encoder keeps failing: crashed", ""}, []string{nodes[0].Fault, nodes[1].Fault})
 }

@@ -2,7 +2,6 @@ package queue
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -38,13 +37,12 @@ func (q *Queue) Result(now time.Time, from member.ID, r wire.Result) {
 	switch {
 	case l == nil:
 	case r.Failure != nil:
-		q.fail(now, l, *r.Failure)
+		q.fail(now, l, *r.Failure, false)
 	case j.expect != nil && *j.expect != r.Claim.Digest:
-		j.mismatched = append(j.mismatched, from)
 		q.effects.Counts.Mismatches++
 		q.fail(now, l, wire.Failure{
-			Cause: wire.BadEncoder, Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect),
-		})
+			Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect),
+		}, true)
 	case !j.claimed:
 		w.strikes = 0
 		q.vacate(l)
@@ -123,10 +121,6 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict) {
 		q.effects.Counts.SlotTime[j.began] += p.slotTime
 	case verdict == ledger.Accepted:
 		q.effects.Counts.Rebuilt++
-		// Only now is it plain that the recorded bytes were right, and the other node's wrong.
-		for _, id := range slices.DeleteFunc(j.mismatched, func(id member.ID) bool { return id == p.worker.id }) {
-			q.bench(now, q.byID[id], j, mismatchBench, "its encoder made different bytes for "+j.key.String())
-		}
 	case verdict == ledger.Conflict:
 		q.effects.Counts.Mismatches++
 		q.alarm(p.worker.id, j.key, "its bytes differ from those recorded first")
@@ -137,6 +131,9 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict) {
 		}
 		q.requeue(j)
 		return
+	}
+	if verdict == ledger.Accepted {
+		q.blame(now, j, p.worker)
 	}
 	p.timing.Commit = now.Sub(p.at)
 	if !q.settleSaved(j, p.timing) {

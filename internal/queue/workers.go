@@ -17,7 +17,7 @@ type worker struct {
 	cost   float64    // time that its encodes take, over their list price
 	outbox int        // position of its pending orders in the effects, counting from 1
 
-	strikes      int // encodes in a row that failed
+	strikes      int // segments in a row that it failed to make, and another worker made
 	benchedUntil time.Time
 	benchedFor   string
 }
@@ -54,6 +54,7 @@ func (q *Queue) SetMembers(members []member.Member) {
 func (q *Queue) Report(now time.Time, from member.ID, r *wire.Report) {
 	w := q.byID[from]
 	if w == nil {
+		q.slots += r.Slots
 		w = &worker{id: from, cost: 1}
 		q.byID[from] = w
 		q.workers = append(q.workers, w)
@@ -124,6 +125,15 @@ func (q *Queue) watch(now time.Time, w *worker) {
 			l.hedged = true
 			q.hedges--
 			q.effects.Counts.Hedges++
+		}
+	}
+}
+
+func (q *Queue) countSlots(now time.Time) {
+	q.slots = 0
+	for _, w := range q.workers {
+		if w.usable(now) {
+			q.slots += w.report.Slots
 		}
 	}
 }

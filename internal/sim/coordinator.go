@@ -46,7 +46,7 @@ func (r *reign) tick() {
 	}
 	r.queue.Tick(r.now())
 	if r.ticks++; r.ticks%2 == 0 && r.world.prewarm {
-		keys, err := r.planner.Next(r.now(), r.queue.PrewarmRoom(r.now()), false)
+		keys, err := r.planner.Next(r.now(), r.queue.PrewarmRoom(), false)
 		r.world.must(err)
 		r.after(time.Millisecond, func() { r.event(func(now time.Time) { r.queue.Prewarm(now, keys) }) })
 	}

@@ -110,7 +110,7 @@ func (p *process) save(s gate.Save) {
 		}
 		if n == copyAttempts {
 			over = true
-			p.worker.gate.Failed(p.now(), s.Task, wire.Failure{Cause: wire.NoCopies, Reason: "no second copy"})
+			p.worker.gate.Failed(p.now(), s.Task, wire.Failure{NoCopies: true, Reason: "no second copy"})
 			p.carryOut(false)
 			return
 		}

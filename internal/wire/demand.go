@@ -75,4 +75,5 @@ type Answer struct {
 	Warm    bool          `cbor:"3,keyasint,omitempty"` // it was saved before the first ask
 	Timing  Timing        `cbor:"4,keyasint"`
 	Failure string        `cbor:"5,keyasint,omitempty"`
+	Retry   bool          `cbor:"6,keyasint,omitempty"` // the failure is the cluster's, and will pass
 }

@@ -86,19 +86,10 @@ type Result struct {
 
 // Failure says why a lease gave no segment.
 type Failure struct {
-	Cause  Cause  `cbor:"1,keyasint"`
-	Reason string `cbor:"2,keyasint"`
+	Reason string `cbor:"1,keyasint"`
+	// NoCopies says that the bytes were made, but two disks did not take them.
+	NoCopies bool `cbor:"2,keyasint,omitempty"`
 }
-
-// Cause is where a failure lies.
-type Cause uint8
-
-// The causes.
-const (
-	BadEncoder Cause = iota // another node may do better
-	BadSource               // no node is likely to
-	NoCopies                // the bytes were made, but two disks did not take them
-)
 
 // Timing is where the time to save a segment went.
 type Timing struct {

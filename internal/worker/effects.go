@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/copies"
@@ -51,7 +50,7 @@ func (w *Worker) task(p gate.Pace) encode.Task {
 			w.event(func(now time.Time) {
 				delete(w.tasks, p.Task)
 				if err != nil {
-					w.failed(now, p.Task, p.Key, blame(err), err)
+					w.failed(now, p.Task, p.Key, wire.Failure{Reason: err.Error()})
 				} else {
 					w.gate.Encoded(now, p.Task, output)
 				}
@@ -61,22 +60,15 @@ func (w *Worker) task(p gate.Pace) encode.Task {
 	return w.tasks[p.Task]
 }
 
-func blame(err error) wire.Cause {
-	if errors.Is(err, encode.ErrSource) {
-		return wire.BadSource
-	}
-	return wire.BadEncoder
-}
-
-func (w *Worker) failed(now time.Time, task gate.TaskID, key media.Key, cause wire.Cause, err error) {
-	w.Log.Warn("could not make a segment", "segment", key, "error", err)
-	w.gate.Failed(now, task, wire.Failure{Cause: cause, Reason: err.Error()})
+func (w *Worker) failed(now time.Time, task gate.TaskID, key media.Key, f wire.Failure) {
+	w.Log.Warn("could not make a segment", "segment", key, "error", f.Reason)
+	w.gate.Failed(now, task, f)
 }
 
 func (w *Worker) save(s gate.Save) {
 	body, err := w.Encoder.Join(s.Plan, s.Key, s.Parts)
 	if err != nil {
-		w.event(func(now time.Time) { w.failed(now, s.Task, s.Key, blame(err), err) })
+		w.event(func(now time.Time) { w.failed(now, s.Task, s.Key, wire.Failure{Reason: err.Error()}) })
 		return
 	}
 	ctx, cancel := context.WithTimeout(w.ctx, saveWithin)
@@ -87,7 +79,7 @@ func (w *Worker) save(s gate.Save) {
 	})
 	w.event(func(now time.Time) {
 		if err != nil {
-			w.failed(now, s.Task, s.Key, wire.NoCopies, err)
+			w.failed(now, s.Task, s.Key, wire.Failure{Reason: err.Error(), NoCopies: true})
 		} else {
 			w.gate.Saved(now, s.Task, claim)
 		}
