@@ -83,6 +83,11 @@ func (a *Audience) Judge() *record.Record {
 		args = append(args, "--no-majority", outage[0].Sub(began).String()+"-"+outage[1].Sub(began).String())
 	}
 	c.t.Logf("the viewers began at %s", began.Format(time.StampMilli))
+	for _, s := range rec.Starts {
+		if s.Took.Duration() > ColdLimit || !s.Cold && s.Took.Duration() > WarmLimit {
+			c.t.Logf("%s a slow start: %+v", began.Add(s.Began.Duration()).Format(time.StampMilli), s)
+		}
+	}
 	c.t.Logf("wick check:\n%s", c.Wick(args...))
 
 	// A run in which nobody got in would pass the checker too.

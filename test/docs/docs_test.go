@@ -1,0 +1,60 @@
+// Package docs_test keeps the documentation's references true.
+package docs_test
+
+import (
+	"io/fs"
+	"os"
+	"path"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+var repository = os.DirFS("../..")
+
+// matches gives, by file, the first group of each match of a pattern in the files with a suffix.
+func matches(t *testing.T, suffix, pattern string) map[string][]string {
+	found, expression := map[string][]string{}, regexp.MustCompile(pattern)
+	require.NoError(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && (name == "node_modules" || name == ".git" || name == "wick-data") {
+			return fs.SkipDir
+		}
+		if err != nil || !strings.HasSuffix(name, suffix) {
+			return err
+		}
+		text, err := fs.ReadFile(repository, name)
+		for _, match := range expression.FindAllSubmatch(text, -1) {
+			found[name] = append(found[name], string(match[1]))
+		}
+		return err
+	}))
+	require.NotEmpty(t, found)
+	return found
+}
+
+func TestNamedTestsExist(t *testing.T) {
+	declared := map[string]bool{}
+	for _, names := range matches(t, "_test.go", `(?m)^func (Test\w+)`) {
+		for _, name := range names {
+			declared[name] = true
+		}
+	}
+	for page, names := range matches(t, ".md", "`(Test[A-Z]\\w+)`") {
+		for _, name := range names {
+			// The journal tells of the past, and may name tests that are gone.
+			assert.True(t, declared[name] || path.Dir(page) == "journal", "%s names %s", page, name)
+		}
+	}
+}
+
+func TestLinksLeadSomewhere(t *testing.T) {
+	for page, targets := range matches(t, ".md", `\]\(([^):#]+)[)#]`) {
+		for _, target := range targets {
+			_, err := fs.Stat(repository, path.Join(path.Dir(page), target))
+			assert.NoError(t, err, "a link in %s", page)
+		}
+	}
+}
