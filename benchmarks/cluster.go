@@ -25,6 +25,7 @@ type cluster struct {
 	dir     string
 	up      *exec.Cmd
 	exited  chan struct{}
+	loose   []*exec.Cmd   // nodes that run without it
 	started time.Duration // how long it took to be ready
 }
 
@@ -76,6 +77,11 @@ func withCluster(ctx context.Context, o setup, use func(*cluster) error) (err er
 		return err
 	}
 	c.started = time.Since(began)
+	if o.cuttable {
+		if err := c.unbundle(ctx); err != nil {
+			return err
+		}
+	}
 	return use(c)
 }
 
@@ -106,6 +112,10 @@ func (c *cluster) client(n local.Node) *api.Client {
 func (c *cluster) stop() {
 	_ = c.up.Process.Signal(syscall.SIGTERM) // fails only if it has ended
 	<-c.exited
+	for _, node := range c.loose {
+		_ = node.Process.Kill() // its folder is about to go
+		_ = node.Wait()
+	}
 }
 
 // coordinator returns the coordinator and the other nodes, and points c.api at one of those.

@@ -35,6 +35,7 @@ var scenarios = []scenario{
 		func(o *setup) { o.Load = 0.5 }, prewarm},
 	{"kill", "fleet", "The coordinator is killed at peak", aroundFault, playing(killCoordinator)},
 	{"pause", "fleet", "The coordinator is paused for 30 s at peak", aroundFault, playing(pauseCoordinator)},
+	{"cut-off", "fleet", "The coordinator is cut off from its peers for 30 s at peak; needs root, ip and nft", aroundFault, cutOff},
 	{"kill-half", "fleet", "The coordinator and as many others as leave a bare majority are killed at once",
 		func(o *setup) {
 			aroundFault(o)

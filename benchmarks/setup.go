@@ -21,6 +21,7 @@ type setup struct {
 	tier, wick, data, keep, prewarm string
 	nodes, slots, titles, port      int
 	burn, bytesScale                float64
+	cuttable                        bool // see unbundle
 	upFlags                         []string
 	loads                           []float64
 	out                             io.Writer
@@ -36,7 +37,7 @@ var tiers = map[string]func(*setup){
 	// Real CPU and real bitrates. Short sessions make more cold starts of the same load.
 	"machine": func(o *setup) {
 		o.nodes, o.slots, o.burn, o.bytesScale = 3, 8, 1, 1
-		o.Session, o.Ramp, o.Duration = time.Minute, 30*time.Second, 20*time.Minute
+		o.Session, o.Ramp, o.Duration = time.Minute, time.Minute, 20*time.Minute
 	},
 }
 

@@ -96,8 +96,12 @@ func (rep *Report) account(r *record.Record) {
 		g.Requests, g.Moves, g.Cores = g.Requests+s.Requests, g.Moves+s.Moves, g.Cores+s.Cores
 		g.LateP99, g.LateMax = max(g.LateP99, millis(s.LateP99)), max(g.LateMax, millis(s.LateMax))
 		if s.CutShort {
-			warn("shard %d was interrupted, so loads and averages are wrong", s.Number)
+			warn("shard %d was interrupted", s.Number)
 		}
+	}
+	// Buffers take about that long to fill at the steady rate of requests.
+	if run := r.Run; rep.OfferedLoad > 0.5 && run.Window.From < min(run.Session, 3*run.Buffer) {
+		warn("the ramp was short for this load, so the window may have begun with a backlog")
 	}
 	if g.LateP99 > tooLate {
 		warn("the generator could not keep its schedule (%s late at p99), which inflates start times: give it more cores or shards", g.LateP99)

@@ -156,8 +156,20 @@ func (r *run) play(ctx context.Context, sessions []*session, slots int) (*record
 	if importErr != nil {
 		return nil, importErr
 	}
-	shard.CutShort = ctx.Err() != nil
+	if shard.CutShort = ctx.Err() != nil; shard.CutShort {
+		r.endWindow(time.Since(r.log.began))
+	}
 	return r.log.close(shard)
+}
+
+// endWindow makes the figures of an interrupted run cover only the time that it lasted.
+func (r *run) endWindow(at time.Duration) {
+	s, rec := r.script, &r.log.record
+	s.Duration = min(s.Duration, max(0, at-s.Ramp))
+	rec.Run.Window.To = record.TimeOf(s.end())
+	if rec.Cluster != nil {
+		rec.Cluster.Offered = s.offered(rec.Cluster.SavedBefore)
+	}
 }
 
 // ownCores measures this process's CPU use over the window.

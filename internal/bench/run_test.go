@@ -94,7 +94,9 @@ func TestViewersLeaveANodeThatFails(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			rec := runAgainst(t, shortRun(), func(node int, w http.ResponseWriter, r *http.Request) bool {
+			c := shortRun()
+			c.Ramp, c.Premiere = 0, Premiere{Viewers: 9, Title: "t0"} // on every node, before any health check
+			rec := runAgainst(t, c, func(node int, w http.ResponseWriter, r *http.Request) bool {
 				if node == 1 {
 					fail(w, r)
 				}
@@ -206,5 +208,8 @@ func TestAnInterruptedRunKeepsItsRecord(t *testing.T) {
 	require.NoError(t, err)
 	assert.NotEmpty(t, rec.Starts)
 	assert.Empty(t, rec.Faults)
-	assert.Contains(t, Summarize(rec).String(), "was interrupted")
+	report := Summarize(rec)
+	assert.Contains(t, report.String(), "was interrupted")
+	assert.Less(t, report.Seconds, 10.0)
+	assert.InEpsilon(t, benchtest.Nodes*benchtest.Slots, report.LiveSlots, 0.5)
 }

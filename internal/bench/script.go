@@ -126,13 +126,15 @@ func (s *script) sessions() iter.Seq[*session] {
 // A newcomer fills its buffer at once, so an audience that came evenly through the ramp would ask for far more
 // than it does later. The ramp's extra arrivals therefore die away at the pace at which buffers fill, which keeps
 // the rate of requests near its steady value, and they add up to a full audience at the ramp's end.
+// They begin gently, since no real cluster goes from no connection at all to its peak in an instant.
 func (s *script) arrivals() iter.Seq[time.Duration] {
 	stay, ramp := s.meanStay(), s.Ramp.Seconds()
 	fade := 1.25 * (s.Buffer + media.SegmentLength/2).Seconds()
+	extra := func(t float64) float64 { return min(1, 15*t/ramp) * math.Exp(-t/fade) }
 	const step = 0.01 // seconds
-	survivors := 0.0  // of a rate that starts at 1, weighted by the share still there after the ramp
+	survivors := 0.0  // extra arrivals who are still there after the ramp
 	for t := step / 2; t < ramp; t += step {
-		survivors += step * math.Exp(-t/fade-(ramp-t)/stay)
+		survivors += step * extra(t) * math.Exp(-(ramp-t)/stay)
 	}
 	return func(yield func(time.Duration) bool) {
 		random := s.random(arrivalStream)
@@ -140,7 +142,7 @@ func (s *script) arrivals() iter.Seq[time.Duration] {
 		for tick := 0; s.viewers > 0 && float64(tick)*step < s.end().Seconds(); tick++ {
 			t, rate := float64(tick)*step, s.viewers/stay
 			if t+step/2 < ramp {
-				rate += s.viewers * math.Exp(-ramp/stay-t/fade) / survivors
+				rate += s.viewers * math.Exp(-ramp/stay) * extra(t+step/2) / survivors
 			}
 			for ; gap < rate*step; gap += random.ExpFloat64() {
 				if !yield(seconds(t + gap/rate)) {

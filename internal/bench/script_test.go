@@ -74,7 +74,7 @@ func TestRampFillsTheAudienceWithoutABurst(t *testing.T) {
 	steady := asked[len(asked)-1]
 	for i := range asked {
 		assert.Less(t, asked[i], 1.1*steady, "a burst at %s", time.Duration(i)*step)
-		assert.Greater(t, asked[i], 0.75*steady, "a lull at %s", time.Duration(i)*step)
+		assert.Greater(t, asked[i], 0.5*steady, "a lull at %s", time.Duration(i)*step)
 		if time.Duration(i)*step >= s.Ramp {
 			assert.InEpsilon(t, 25_000, watching[i], 0.03)
 			assert.InEpsilon(t, steady, asked[i], 0.04)

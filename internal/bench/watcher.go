@@ -102,7 +102,7 @@ func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
 		}
 		cancel()
 	}
-	after := w.scrapeAll(ctx)
+	after := w.scrapeAll(context.WithoutCancel(ctx))
 	scraping.Wait()
 	for i := range after {
 		c.Growth = append(c.Growth, growth(before[i], after[i]))

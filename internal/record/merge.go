@@ -42,6 +42,7 @@ func (r *Record) add(p *Record) {
 	r.Statuses = append(r.Statuses, p.Statuses...)
 	r.Health = append(r.Health, p.Health...)
 	r.Shards = append(r.Shards, p.Shards...)
+	r.Run.Window.To = max(r.Run.Window.To, p.Run.Window.To)
 	r.Cluster = cmp.Or(r.Cluster, p.Cluster)
 	for a := range r.Viewing {
 		r.Viewing[a].Add(p.Viewing[a])
