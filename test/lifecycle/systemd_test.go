@@ -1,0 +1,60 @@
+//go:build linux
+
+package lifecycle
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// unitIn is the shipped unit, with its paths moved to a folder of the test.
+func unitIn(t *testing.T, dir string) string {
+	unit, err := os.ReadFile(filepath.Join(rig.Root(), "deploy", "wick@.service"))
+	require.NoError(t, err)
+	return strings.NewReplacer("/usr/local/bin/wick", rig.Binary(t), "/etc/wick", dir, "/var/lib/wick", dir).Replace(string(unit))
+}
+
+func TestSystemdAcceptsTheUnit(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/systemd-analyze"); err != nil {
+		t.Skip("this system has no systemd")
+	}
+	dir := t.TempDir()
+	path := filepath.Join(dir, "wick@.service")
+	require.NoError(t, os.WriteFile(path, []byte(unitIn(t, dir)), 0o600))
+	_, warnings := rig.Run(t, "/usr/bin/systemd-analyze", "verify", path)
+	require.NotRegexp(t, `wick@.*\.service:`, warnings)
+}
+
+func TestTheUnitsCommandRunsAPreparedNode(t *testing.T) {
+	rig.Parallel(t)
+	dir := t.TempDir()
+	file := filepath.Join(dir, "wick.cluster")
+	wick(t, "init", "127.0.0.1", "--nodes-per-host", "3", "--cluster", file, "--port", fmt.Sprint(rig.Ports(t)))
+	wick(t, "up", "--cluster", file, "--host", "127.0.0.1", "--data", dir, "--no-start")
+
+	command := regexp.MustCompile(`(?m)^ExecStart=(.*)$`).FindStringSubmatch(unitIn(t, dir))[1]
+	for _, id := range []string{"n1", "n2", "n3"} {
+		argv := strings.Fields(strings.ReplaceAll(command, "%i", id))
+		node := rig.Command(argv[0], argv[1:]...)
+		node.Env = append(node.Env, "WICK_SLOTS=7")
+		require.NoError(t, node.Start())
+		t.Cleanup(func() {
+			assert.NoError(t, node.Process.Signal(syscall.SIGTERM))
+			assert.NoError(t, node.Wait())
+		})
+	}
+	rig.Await(t, "three nodes of 7 slots are up", func() bool {
+		out, _ := rig.Command(rig.Binary(t), "status", "--cluster", file).Output()
+		return regexp.MustCompile(`Slots +21,`).Match(out)
+	})
+}
