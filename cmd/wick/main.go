@@ -38,9 +38,7 @@ from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on.`,
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
 	}
-	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
-		return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
-	})
+	root.SetFlagErrorFunc(pointToHelp)
 	section := func(title string, commands ...*cobra.Command) {
 		root.AddGroup(&cobra.Group{ID: title, Title: title + ":"})
 		for _, cmd := range commands {
@@ -53,7 +51,25 @@ from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on.`,
 	section("Serve titles", catalogCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand())
 	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), ledgerCommand(), recoverCommand(), tokenCommand())
 	section("Measure", benchCommand(), checkCommand())
+	explainArgs(root)
 	return root
+}
+
+func pointToHelp(cmd *cobra.Command, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w (see %s --help)", err, cmd.CommandPath())
+}
+
+// explainArgs has every command below parent point to its help when its arguments are wrong.
+func explainArgs(parent *cobra.Command) {
+	for _, cmd := range parent.Commands() {
+		if check := cmd.Args; check != nil {
+			cmd.Args = func(cmd *cobra.Command, args []string) error { return pointToHelp(cmd, check(cmd, args)) }
+		}
+		explainArgs(cmd)
+	}
 }
 
 func buildVersion() string {

@@ -167,7 +167,7 @@ func printTable(out io.Writer, c api.Cluster, everyNode bool) {
 		for _, n := range c.Nodes {
 			fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", n.ID, n.Host, stateOf(c, n), cells(sum([]api.Node{n})), n.URL)
 		}
-	case len(hosts) <= maxRows:
+	case len(hosts) <= maxRows && c.Partial == "":
 		fmt.Fprintf(table, "\nHOST\tUP\t%s\n", columns)
 		for _, nodes := range hosts {
 			l := sum(nodes)

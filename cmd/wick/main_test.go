@@ -1,0 +1,92 @@
+package main
+
+import (
+	"io"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func execute(args ...string) (string, error) {
+	var out strings.Builder
+	root := rootCommand()
+	root.SetArgs(args)
+	root.SetOut(&out)
+	root.SetErr(io.Discard)
+	err := root.Execute()
+	return out.String(), err
+}
+
+func TestConventions(t *testing.T) {
+	for args, want := range map[string]string{
+		"--help":                  "Usage:",
+		"help ledger backup":      "wick ledger backup FILE",
+		"--version":               "wick version ",
+		"completion bash":         "__start_wick",
+		"completion zsh":          "#compdef wick",
+		"__complete up --byt":     "--bytes-scale",
+		"__complete ledger resto": "restore",
+	} {
+		out, err := execute(strings.Fields(args)...)
+		require.NoError(t, err, args)
+		assert.Contains(t, out, want)
+	}
+	for args, cause := range map[string]string{
+		"stat":                          "Did you mean this?",
+		"catalog improt":                "unknown command",
+		"status --jsno":                 "see wick status --help",
+		"warm":                          "see wick warm --help",
+		"node":                          "required flag",
+		"status --server ftp://nowhere": "is not a URL",
+	} {
+		_, err := execute(strings.Fields(args)...)
+		assert.ErrorContains(t, err, cause)
+	}
+}
+
+func TestFlagsComeFromTheEnvironmentUnlessGiven(t *testing.T) {
+	t.Setenv("WICK_BYTES_SCALE", "0.5")
+	t.Setenv("WICK_NODES", "5")
+	flags := upCommand().Flags()
+	require.NoError(t, flags.Parse([]string{"--nodes", "7"}))
+	require.NoError(t, flagsFromEnvironment(flags))
+	require.Equal(t, "0.5", flags.Lookup("bytes-scale").Value.String())
+	require.Equal(t, "7", flags.Lookup("nodes").Value.String())
+
+	t.Setenv("WICK_SLOTS", "many")
+	require.ErrorContains(t, flagsFromEnvironment(flags), "WICK_SLOTS")
+}
+
+func TestUpPassesOnOnlyTheNodeFlagsThatWereGiven(t *testing.T) {
+	var passed nodeFlags
+	flags := pflag.NewFlagSet("up", pflag.ContinueOnError)
+	passed.add(flags)
+	require.NoError(t, flags.Parse([]string{"--prewarm", "off", "--ffmpeg", "/a,b/ffmpeg", "--ffmpeg", "/c d/ffmpeg"}))
+	require.Equal(t, []string{"--ffmpeg=/a,b/ffmpeg", "--ffmpeg=/c d/ffmpeg", "--prewarm=off"}, passed.argv())
+}
+
+func TestTheReferenceNamesEveryCommandAndNodeFlag(t *testing.T) {
+	text, err := os.ReadFile("../../docs/commands.md")
+	require.NoError(t, err)
+	mentions := func(name string) {
+		assert.True(t, strings.Contains(string(text), "`"+name), "docs/commands.md lacks %s", name)
+	}
+	var visit func(*cobra.Command)
+	visit = func(cmd *cobra.Command) {
+		if !cmd.Hidden {
+			mentions(cmd.CommandPath())
+		}
+		for _, sub := range cmd.Commands() {
+			visit(sub)
+		}
+	}
+	visit(rootCommand())
+	for _, cmd := range []*cobra.Command{upCommand(), initCommand(), joinCommand(), nodeCommand()} {
+		cmd.Flags().VisitAll(func(f *pflag.Flag) { mentions("--" + f.Name) })
+	}
+}
