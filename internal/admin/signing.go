@@ -50,11 +50,8 @@ func (h *Handler) sign(r *http.Request) (any, error) {
 }
 
 func (h *Handler) keys(r *http.Request) (any, error) {
-	if err := h.current(r.Context()); err != nil {
-		return nil, err
-	}
 	// A token that was revoked while this node lagged must not read the keys that followed.
-	if err := h.authorize(r); err != nil {
+	if err := h.authorizeAfresh(r); err != nil {
 		return nil, err
 	}
 	return h.liveKeys(r.URL.Query().Get("secrets") == "1")

@@ -26,7 +26,7 @@ type warmth struct {
 // and no node as up.
 func (c *Client) View() wire.View {
 	view := *c.view.Load()
-	if c.unconfirmedFor() >= holdFor {
+	if c.UnconfirmedFor() >= holdFor {
 		return wire.View{Epoch: view.Epoch}
 	}
 	return view
@@ -42,7 +42,8 @@ func (c *Client) Up(id member.ID) bool {
 	return view.Epoch == 0 || view.Up.Has(id)
 }
 
-func (c *Client) unconfirmedFor() time.Duration {
+// UnconfirmedFor is the time since a majority last followed a coordinator that hears this node.
+func (c *Client) UnconfirmedFor() time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return time.Since(c.confirmed)

@@ -86,7 +86,7 @@ func (c *Client) await(ctx context.Context, ask wire.Ask, hint Hint) (Outcome, e
 		case <-ctx.Done():
 			return Outcome{}, ctx.Err()
 		case <-timer.C:
-			left := holdFor - c.unconfirmedFor()
+			left := holdFor - c.UnconfirmedFor()
 			if left <= 0 {
 				return Outcome{}, ErrNoMajority
 			}

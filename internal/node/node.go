@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -86,9 +87,10 @@ type node struct {
 	ffmpeg    *ffmpeg.Encoder
 	encoder   encode.Encoder
 
-	readiness readiness
-	requests  chan request
-	closers   []func() error
+	noted    atomic.Bool // the ledger names this boot, so the node is current and its receipts count
+	leaving  atomic.Bool
+	requests chan request
+	closers  []func() error
 }
 
 // Found makes dir the folder of one of a new cluster's members. It is done once in a cluster's
@@ -181,7 +183,6 @@ func (n *node) open() error {
 // startWork starts the parts that make and keep segments.
 func (n *node) startWork() {
 	staleEpoch := n.registerMetrics()
-	n.consensus.OnLeader(n.readiness.leaderChanged)
 	n.shareCores()
 
 	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Log: n.Log})

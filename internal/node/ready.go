@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -13,8 +12,9 @@ import (
 )
 
 const (
-	// electionGrace keeps a node ready through an election, which every node sees at once.
-	electionGrace = time.Second
+	// electionGrace keeps a node ready through most elections, which every node sees at once. It
+	// leaves a viewer of a node that is cut off the time to start on another.
+	electionGrace = 1300 * time.Millisecond
 	bootTimeout   = 5 * time.Second
 )
 
@@ -25,27 +25,12 @@ var (
 	errNoLeader   = errors.New("no coordinator is in reach")
 )
 
-// readiness says whether a node should be given viewers and work.
-type readiness struct {
-	noted      atomic.Bool // the ledger names this boot, so the node is current and its receipts count
-	leaving    atomic.Bool
-	leaderless atomic.Pointer[time.Time] // since when; nil while there is a leader
-}
-
-func (r *readiness) leaderChanged(leader member.ID, _ member.Epoch) {
-	if leader == member.None {
-		r.leaderless.CompareAndSwap(nil, new(time.Now()))
-	} else {
-		r.leaderless.Store(nil)
-	}
-}
-
 // unavailable says why the node takes no encodes, or "" if it does.
 func (n *node) unavailable() string {
 	switch {
-	case n.readiness.leaving.Load():
+	case n.leaving.Load():
 		return errLeaving.Error()
-	case !n.readiness.noted.Load():
+	case !n.noted.Load():
 		return errCatchingUp.Error()
 	case n.copies.Draining(n.Self):
 		return "draining"
@@ -53,14 +38,14 @@ func (n *node) unavailable() string {
 	return ""
 }
 
-// check says why the node is not ready, or nil if it is.
-func (r *readiness) check() error {
-	switch since := r.leaderless.Load(); {
-	case r.leaving.Load():
+// unready says why the node should get no viewers, or nil if it should.
+func (n *node) unready() error {
+	switch {
+	case n.leaving.Load():
 		return errLeaving
-	case !r.noted.Load():
+	case !n.noted.Load():
 		return errCatchingUp
-	case since != nil && time.Since(*since) > electionGrace:
+	case n.demand.UnconfirmedFor() > electionGrace:
 		return errNoLeader
 	}
 	return nil
@@ -90,7 +75,7 @@ func (n *node) keepBootNoted(ctx context.Context) {
 	}
 	for ctx.Err() == nil {
 		noted := n.ledger.Boot(n.Self) == n.boot
-		if was := n.readiness.noted.Swap(noted); noted && !was {
+		if was := n.noted.Swap(noted); noted && !was {
 			n.Log.Info("ready", "after", time.Since(n.started).Round(time.Millisecond).String())
 		}
 		if !noted {

@@ -51,7 +51,7 @@ func (n *node) routes() http.Handler {
 
 func (n *node) serveReady(w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
-	if err := n.readiness.check(); err != nil {
+	if err := n.unready(); err != nil {
 		w.Header().Set("Retry-After", "1")
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -60,5 +60,5 @@ func (n *node) serveReady(w http.ResponseWriter, _ *http.Request) {
 }
 
 func (n *node) describe() api.Process {
-	return api.Process{Node: n.Self.String(), Version: n.Version, Started: n.started, Ready: n.readiness.check() == nil}
+	return api.Process{Node: n.Self.String(), Version: n.Version, Started: n.started, Ready: n.unready() == nil}
 }

@@ -48,7 +48,7 @@ func (n *node) ask(r request) {
 // leave hands over what it can, so that viewers do not notice the node stop.
 func (n *node) leave(server *origin.Server) {
 	n.Log.Info("stopping")
-	n.readiness.leaving.Store(true)
+	n.leaving.Store(true)
 	n.resign()
 	time.Sleep(notice)
 	n.resign() // another that stops may have handed over to this one
