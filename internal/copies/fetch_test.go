@@ -31,7 +31,7 @@ func TestOneSoundHolderIsEnough(t *testing.T) {
 	type cluster = *copiestest.Cluster
 	s := copiestest.NewSegment(0, 5000)
 	for name, fault := range map[string]func(*testing.T, cluster, member.ID){
-		"corrupt": func(t *testing.T, c cluster, id member.ID) { require.NoError(t, c.Node(id).Disk.Rot(s.String())) },
+		"corrupt": func(t *testing.T, c cluster, id member.ID) { require.NoError(t, c.Node(id).Disk.Rot(s.Body)) },
 		"missing": func(t *testing.T, c cluster, id member.ID) { require.NoError(t, c.Node(id).Store.Remove(s.Copy)) },
 		"stalled": func(t *testing.T, c cluster, id member.ID) { t.Cleanup(c.Node(id).Disk.Stall()) },
 		"dead":    func(t *testing.T, c cluster, id member.ID) { require.NoError(t, c.Peers.Net(id).Close()) },
@@ -57,7 +57,7 @@ func TestOneSoundHolderIsEnough(t *testing.T) {
 func TestACorruptCopyIsReportedUntilItIsReplaced(t *testing.T) {
 	c, s := copiestest.New(t, "a", "b"), copiestest.NewSegment(0, 100)
 	r := c.Place(s, 1, 2)
-	require.NoError(t, c.Node(1).Disk.Rot(s.String()))
+	require.NoError(t, c.Node(1).Disk.Rot(s.Body))
 	_, err := c.Node(1).Check(t.Context(), s.Copy)
 	require.ErrorIs(t, err, store.ErrCorrupt)
 	assertFetches(t, c.Node(1), s, r)

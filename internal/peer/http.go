@@ -18,7 +18,7 @@ const (
 	maxIdleConns        = 256
 	maxIdleConnsPerPeer = 16
 	// The caller closes an idle connection first, so that no request races the server's close.
-	clientIdleTimeout = 45 * time.Second
+	clientIdleTimeout = 10 * time.Minute
 	serverIdleTimeout = 2 * clientIdleTimeout
 	httpBufferSize    = 1 << 10 // holds the headers; bodies bypass it
 )

@@ -37,7 +37,7 @@ const (
 	// A survey runs at least this many polls apart when all is well, and never so often that
 	// it takes more than a restRatio-th of the time.
 	restPolls = 60
-	restRatio = 100
+	restRatio = 400
 	// Under load, the arrival of new copies can hide the loss of a few from a survey's count.
 	inventoryEvery = 6 * time.Hour
 )

@@ -136,10 +136,16 @@ func (c *cluster) awaitHealth() {
 	}, patience, poll)
 }
 
-// awaitTidiness waits until a node has no file but those that the ledger names.
+// awaitTidiness waits until a node has no copy but those that the ledger names.
 func (c *cluster) awaitTidiness(id member.ID) {
 	c.t.Helper()
-	require.Eventually(c.t, func() bool { return len(c.Node(id).Disk.Files()) == int(c.Ledger.Held(id)) }, patience, poll)
+	require.Eventually(c.t, func() bool {
+		stored := uint64(0)
+		for range c.Node(id).Store.All() {
+			stored++
+		}
+		return stored == c.Ledger.Held(id) && (stored > 0 || len(c.Node(id).Disk.Files()) == 0)
+	}, patience, poll)
 }
 
 func (c *cluster) heldByAny(ids ...member.ID) (n int) {
@@ -207,10 +213,10 @@ func TestDamageThatNobodyReadsIsFound(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.startAll()
 	rotten, deleted, both := c.segments[0], c.segments[1], c.segments[2]
-	require.NoError(t, c.Node(1).Disk.Rot(rotten.String()))
+	require.NoError(t, c.Node(1).Disk.Rot(rotten.Body))
 	require.NoError(t, c.Node(2).Store.Remove(deleted.Copy))
-	require.NoError(t, c.Node(1).Disk.Rot(both.String()))
-	require.NoError(t, c.Node(2).Disk.Rot(both.String()))
+	require.NoError(t, c.Node(1).Disk.Rot(both.Body))
+	require.NoError(t, c.Node(2).Disk.Rot(both.Body))
 	c.awaitHealth()
 }
 

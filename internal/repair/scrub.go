@@ -2,13 +2,18 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/copies"
+	"github.com/wick-cluster/wick/internal/store"
 )
 
-// minScrubCharge is what a small file counts for, since opening it costs more than reading it.
-const minScrubCharge = 40 << 10
+// minScrubCharge is what a small copy counts for, since finding it costs more than reading it.
+const minScrubCharge = 160 << 10
+
+// alarmedPace speeds up the rest of a pass that has met damage, since there is seldom only one.
+const alarmedPace = 10
 
 // scrub reads every copy back, over and over, to find rot that no viewer does.
 func (s *Service) scrub(ctx context.Context) {
@@ -22,6 +27,7 @@ func (s *Service) scrub(ctx context.Context) {
 // scrubOnce reports whether ctx outlasted the pass.
 func (s *Service) scrubOnce(ctx context.Context) bool {
 	var owed time.Duration
+	rate := s.cfg.ScrubRate
 	for c, err := range s.cfg.Store.All() {
 		if err != nil {
 			continue // the survey reports it
@@ -32,10 +38,11 @@ func (s *Service) scrubOnce(ctx context.Context) bool {
 				return false
 			}
 		}
-		// A bad file is charged nothing, so that a disk that has rotted all over is found out fast.
 		if size, err := s.cfg.Copies.Check(ctx, c); err == nil {
 			s.scrubbed.Add(float64(size))
-			owed += time.Duration(max(size, minScrubCharge)) * time.Second / time.Duration(s.cfg.ScrubRate)
+			owed += time.Duration(max(size, minScrubCharge)) * time.Second / time.Duration(rate)
+		} else if errors.Is(err, store.ErrCorrupt) {
+			rate = alarmedPace * s.cfg.ScrubRate
 		}
 		if owed >= s.cfg.Poll {
 			sleep(ctx, owed)

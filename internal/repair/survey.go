@@ -85,6 +85,7 @@ type surveyor struct {
 func (s *Service) survey(ctx context.Context, pic *picture, exact bool) *findings {
 	start := time.Now()
 	v := &surveyor{Service: s, pic: pic, damaged: map[store.Copy]bool{}, worked: start}
+	v.ok(s.cfg.Store.Compact())
 	before := s.cfg.Ledger.Held(s.cfg.Self)
 	accounted := v.noteDamage() + v.walkDisk(ctx)
 	steady := accounted == before && before == s.cfg.Ledger.Held(s.cfg.Self)

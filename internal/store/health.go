@@ -10,7 +10,8 @@ import (
 )
 
 const (
-	stallAfter = 2 * time.Second
+	// stallAfter is far beyond a disk that is merely slow, which hedges get around.
+	stallAfter = 5 * time.Second
 	probeEvery = time.Second
 	probeName  = "probe"
 	probeSize  = 4 << 10
@@ -32,13 +33,13 @@ type Health struct {
 }
 
 // Health never waits for the disk. A fault clears by itself, provided that Health is polled.
-func (s *Store) Health() Health { return s.disk.health() }
+func (s *Store) Health() Health { return s.monitor.health() }
 
 // Stalled reports whether some operation has been waiting on the disk for too long.
 func (s *Store) Stalled() bool {
-	s.disk.mu.Lock()
-	defer s.disk.mu.Unlock()
-	return s.disk.stalled()
+	s.monitor.mu.Lock()
+	defer s.monitor.mu.Unlock()
+	return s.monitor.stalled()
 }
 
 // monitor judges a disk by the operations that pass through it, and has no timer of its own.
@@ -108,7 +109,7 @@ func (m *monitor) write(operation func() error) error {
 
 // measure reads the free space, and reports whether there is room for copies.
 func (m *monitor) measure() bool {
-	usage, _ := m.store.fs.GetDiskUsage(m.store.root) // if unknown, writes will tell
+	usage, _ := m.store.disk.GetDiskUsage(m.store.files.root) // if unknown, writes will tell
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.free, m.total = usage.AvailBytes, usage.TotalBytes
@@ -165,10 +166,10 @@ func (m *monitor) probe(failed bool) {
 	m.measure()
 	if s := m.store; failed {
 		_ = m.write(func() error { // which keeps the result
-			if err := s.makeDir(s.root); err != nil {
+			if err := s.disk.makeDir(s.files.root); err != nil {
 				return err
 			}
-			return s.writeFile(s.root, probeName, make([]byte, probeSize))
+			return s.files.write(s.files.root, probeName, make([]byte, probeSize))
 		})
 	}
 	m.mu.Lock()

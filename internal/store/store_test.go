@@ -1,10 +1,13 @@
 package store_test
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -12,6 +15,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -39,84 +43,164 @@ func list(t *testing.T, s *store.Store) (all []store.Copy) {
 	return all
 }
 
-func TestCopiesOnARealDisk(t *testing.T) {
-	dir := filepath.Join(t.TempDir(), "segments")
-	s, err := store.Open(store.Config{Dir: dir})
-	require.NoError(t, err)
-	first, body := segment("../odd.title", "one encode")
-	second, other := segment("../odd.title", "another, with different bytes")
-	require.NoError(t, s.Put(first, body))
-	require.NoError(t, s.Put(second, other))
-	require.ErrorIs(t, s.Put(first, other), store.ErrCorrupt)
-	require.ElementsMatch(t, []store.Copy{first, second}, list(t, s))
-
-	got, err := s.Get(first)
-	require.NoError(t, err)
-	require.Equal(t, body, got)
-	for size, want := range map[int]bool{len(body): true, len(body) + 1: false} {
-		has, err := s.Has(first, uint32(size))
-		require.NoError(t, err)
-		require.Equal(t, want, has)
-	}
-
-	require.NoError(t, s.Remove(first))
-	_, err = s.Get(first)
-	require.ErrorIs(t, err, store.ErrMissing)
-
-	require.NoError(t, os.RemoveAll(dir))
-	require.Empty(t, list(t, s))
-	require.NoError(t, s.Put(second, other), "the folder is made again")
+// bothWays runs a test with bodies that go in packs, and with bodies that get files.
+func bothWays(t *testing.T, test func(t *testing.T, padding string)) {
+	t.Run("packs", func(t *testing.T) { test(t, strings.Repeat(".", 5_000)) })
+	t.Run("files", func(t *testing.T) { test(t, strings.Repeat(".", 70_000)) })
 }
 
-func TestRotIsNeverReturned(t *testing.T) {
-	disk := storetest.NewDisk()
-	s := open(t, disk)
-	c, body := segment("film", "body")
-	require.NoError(t, s.Put(c, body))
-	require.NoError(t, disk.Rot(c.String()))
-	_, err := s.Get(c)
-	require.ErrorIs(t, err, store.ErrCorrupt)
-	require.NoError(t, s.Put(c, body))
-	_, err = s.Get(c)
-	require.NoError(t, err)
+func requireSound(t *testing.T, s *store.Store, copies ...store.Copy) {
+	t.Helper()
+	for _, c := range copies {
+		_, err := s.Get(c)
+		require.NoError(t, err)
+	}
+}
+
+func TestCopiesOnARealDisk(t *testing.T) {
+	bothWays(t, func(t *testing.T, padding string) {
+		dir := filepath.Join(t.TempDir(), "segments")
+		s, err := store.Open(store.Config{Dir: dir})
+		require.NoError(t, err)
+		first, body := segment("../odd.title", "one encode"+padding)
+		second, other := segment("../odd.title", "another, with different bytes"+padding)
+		require.NoError(t, s.Put(first, body))
+		require.NoError(t, s.Put(second, other))
+		require.NoError(t, s.Put(second, other))
+		require.ErrorIs(t, s.Put(first, other), store.ErrCorrupt)
+		require.ElementsMatch(t, []store.Copy{first, second}, list(t, s))
+
+		got, err := s.Get(first)
+		require.NoError(t, err)
+		require.Equal(t, body, got)
+		for size, want := range map[int]bool{len(body): true, len(body) + 1: false} {
+			has, err := s.Has(first, uint32(size))
+			require.NoError(t, err)
+			require.Equal(t, want, has)
+		}
+
+		require.NoError(t, s.Remove(first))
+		_, err = s.Get(first)
+		require.ErrorIs(t, err, store.ErrMissing)
+
+		require.NoError(t, os.RemoveAll(dir))
+		require.NoError(t, s.Put(first, body), "the folder is made again")
+		require.NoError(t, s.Compact())
+		require.Equal(t, []store.Copy{first}, list(t, s))
+		s, err = store.Open(store.Config{Dir: dir})
+		require.NoError(t, err)
+		requireSound(t, s, first)
+	})
+}
+
+func TestRotIsNeverReturnedAndSparesItsNeighbours(t *testing.T) {
+	bothWays(t, func(t *testing.T, padding string) {
+		disk := storetest.NewDisk()
+		s := open(t, disk)
+		c, body := segment("film", "first"+padding)
+		neighbour, other := segment("film", "second"+padding)
+		require.NoError(t, s.Put(c, body))
+		require.NoError(t, s.Put(neighbour, other))
+		require.NoError(t, disk.Rot(body))
+		_, err := s.Get(c)
+		require.ErrorIs(t, err, store.ErrCorrupt)
+
+		s = open(t, disk)
+		_, err = s.Get(c)
+		require.Error(t, err)
+		require.NoError(t, s.Put(c, body))
+		requireSound(t, s, c, neighbour)
+		requireSound(t, open(t, disk), c, neighbour)
+	})
 }
 
 // The power fails before every single operation, and keeps none or some of the unsynced data.
 func TestAPowerCutKeepsEveryAcknowledgedCopy(t *testing.T) {
-	type crash struct {
-		disk  *vfs.MemFS
-		acked []store.Copy
-	}
-	var (
-		mem     = vfs.NewCrashableMem()
-		random  = rand.New(rand.NewPCG(1, 2))
-		acked   []store.Copy
-		crashes []crash
-	)
-	cut := func(errorfs.Op) error {
-		for _, kept := range []int{0, 50} {
-			crashes = append(crashes, crash{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), acked})
+	bothWays(t, func(t *testing.T, padding string) {
+		type crash struct {
+			disk  *vfs.MemFS
+			acked []store.Copy
 		}
-		return nil
-	}
-	s := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(cut)))
-	for i := range 12 {
-		c, body := segment("film", strings.Repeat("x", 9000+i%8)) // the last four are rewrites
-		require.NoError(t, s.Put(c, body))
-		acked = append(acked, c)
-	}
-	require.NoError(t, cut(errorfs.Op{}))
+		var (
+			mem     = vfs.NewCrashableMem()
+			random  = rand.New(rand.NewPCG(1, 2))
+			acked   []store.Copy
+			crashes []crash
+		)
+		cut := func(errorfs.Op) error {
+			for _, kept := range []int{0, 50} {
+				crashes = append(crashes, crash{mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: kept, RNG: random}), acked})
+			}
+			return nil
+		}
+		s := open(t, errorfs.Wrap(mem, errorfs.InjectorFunc(cut)))
+		for i := range 12 {
+			c, body := segment("film", fmt.Sprint(i%8, padding)) // the last four are rewrites
+			require.NoError(t, s.Put(c, body))
+			acked = append(acked, c)
+		}
+		removed := acked[4:8]
+		acked = acked[:4]
+		for _, c := range removed {
+			require.NoError(t, s.Remove(c))
+		}
+		require.NoError(t, s.Compact())
+		require.NoError(t, cut(errorfs.Op{}))
 
-	for _, crash := range crashes {
-		s := open(t, crash.disk)
-		listed := list(t, s)
-		require.Subset(t, listed, crash.acked)
-		for _, c := range listed {
-			_, err := s.Get(c)
-			require.NoError(t, err)
+		for _, crash := range crashes {
+			s := open(t, crash.disk)
+			listed := list(t, s)
+			require.Subset(t, listed, crash.acked)
+			requireSound(t, s, listed...)
+			for _, file := range (&storetest.Disk{Mem: crash.disk}).Files() {
+				require.NotContains(t, file, ".tmp")
+			}
 		}
-		require.Len(t, (&storetest.Disk{Mem: crash.disk}).Files(), len(listed), "unfinished files are gone")
+		require.ElementsMatch(t, acked, list(t, open(t, mem)), "what was removed has left the disk")
+	})
+}
+
+func TestAFailedSyncIsNotAcknowledged(t *testing.T) {
+	bothWays(t, func(t *testing.T, padding string) {
+		disk := storetest.NewDisk()
+		s := open(t, disk)
+		c, body := segment("film", padding)
+		require.NoError(t, s.Put(c, body))
+		disk.FailSyncs(syscall.EIO)
+		require.ErrorIs(t, s.Put(c, body), syscall.EIO)
+		requireSound(t, s, c)
+		disk.FailSyncs(nil)
+		require.NoError(t, s.Put(c, body))
+	})
+}
+
+// Each writer owns its copies, so it knows what every read must find, whatever Compact is doing.
+func TestCompactionRacesWithEverythingElse(t *testing.T) {
+	disk := storetest.NewDisk()
+	s := open(t, disk)
+	kept := make([][]store.Copy, 4)
+	var writers sync.WaitGroup
+	for w := range kept {
+		writers.Go(func() {
+			for i := range 240 {
+				c, body := segment("film", fmt.Sprint(w, "/", i, strings.Repeat(".", 30_000)))
+				assert.NoError(t, s.Put(c, body))
+				if kept[w] = append(kept[w], c); i%4 != 0 {
+					assert.NoError(t, s.Remove(kept[w][0]))
+					kept[w] = kept[w][1:]
+				}
+				_, err := s.Get(kept[w][i%len(kept[w])])
+				assert.NoError(t, err)
+				if w == 0 {
+					assert.NoError(t, s.Compact())
+				}
+			}
+		})
 	}
+	writers.Wait()
+	all := slices.Concat(kept...)
+	require.ElementsMatch(t, all, list(t, s))
+	requireSound(t, open(t, disk.Mem.CrashClone(vfs.CrashCloneCfg{})), all...)
 }
 
 func TestFaultsShowAndClearByThemselves(t *testing.T) {
@@ -141,7 +225,7 @@ func TestFaultsShowAndClearByThemselves(t *testing.T) {
 				s := open(t, disk)
 				c, body := segment("film", "body")
 				faultAfterAWhile := func() (fault string) {
-					for range 4 {
+					for range 7 {
 						time.Sleep(time.Second)
 						fault = s.Health().Fault
 						synctest.Wait()
@@ -153,10 +237,11 @@ func TestFaultsShowAndClearByThemselves(t *testing.T) {
 				go func() { _ = s.Put(c, body) }()
 				require.Contains(t, faultAfterAWhile(), want)
 				require.Error(t, s.Put(c, body))
-				require.Empty(t, disk.Files(), "a failed write leaves nothing behind")
 				cure()
 				require.Empty(t, faultAfterAWhile())
 				require.NoError(t, s.Put(c, body))
+				require.NoError(t, s.Compact())
+				require.LessOrEqual(t, len(disk.Files()), 2, "failed writes leave nothing beside the copy and the probe")
 			})
 		})
 	}

@@ -2,6 +2,8 @@
 package storetest
 
 import (
+	"bytes"
+	"io"
 	"io/fs"
 	"path"
 	"sync"
@@ -20,9 +22,9 @@ type Disk struct {
 	Mem  *vfs.MemFS // the same files, without the faults
 	Free atomic.Uint64
 
-	mu      sync.Mutex
-	failure error
-	resumed chan struct{} // nil unless stalled
+	mu       sync.Mutex
+	failures map[errorfs.OpKind]error
+	resumed  chan struct{} // nil unless stalled
 }
 
 // NewDisk makes an empty and healthy disk.
@@ -35,15 +37,12 @@ func NewDisk() *Disk {
 
 func (d *Disk) inject(op errorfs.Op) error {
 	d.mu.Lock()
-	failure, resumed := d.failure, d.resumed
+	failures, resumed := d.failures, d.resumed
 	d.mu.Unlock()
 	if resumed != nil {
 		<-resumed
 	}
-	if op.Kind == errorfs.OpFileWriteAt {
-		return failure
-	}
-	return nil
+	return failures[op.Kind]
 }
 
 // GetDiskUsage reports Free.
@@ -52,10 +51,17 @@ func (d *Disk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 // FailWrites makes every write return err, or none if it is nil.
-func (d *Disk) FailWrites(err error) {
+func (d *Disk) FailWrites(err error) { d.fail(map[errorfs.OpKind]error{errorfs.OpFileWriteAt: err}) }
+
+// FailSyncs is FailWrites for syncs.
+func (d *Disk) FailSyncs(err error) {
+	d.fail(map[errorfs.OpKind]error{errorfs.OpFileSync: err, errorfs.OpFileSyncData: err})
+}
+
+func (d *Disk) fail(failures map[errorfs.OpKind]error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.failure = err
+	d.failures = failures
 }
 
 // Stall blocks every operation until the result is called.
@@ -83,23 +89,33 @@ func (d *Disk) filesUnder(dir string) (files []string) {
 	return files
 }
 
-// Rot flips one bit of the file with the given base name.
-func (d *Disk) Rot(name string) error {
+// Rot flips one bit of body, wherever it is stored.
+func (d *Disk) Rot(body []byte) error {
+	err := fs.ErrNotExist
 	for _, file := range d.Files() {
-		if path.Base(file) != name {
-			continue
+		data, readErr := d.read(file)
+		if at := bytes.Index(data, body); readErr == nil && at >= 0 {
+			err = d.overwrite(file, int64(at), body[0]^1)
 		}
-		f, err := d.Mem.OpenReadWrite(file, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
-		defer f.Close()
-		first := make([]byte, 1)
-		if _, err := f.ReadAt(first, 0); err != nil {
-			return err
-		}
-		_, err = f.WriteAt([]byte{first[0] ^ 1}, 0)
+	}
+	return err
+}
+
+func (d *Disk) overwrite(file string, at int64, b byte) error {
+	f, err := d.Mem.OpenReadWrite(file, vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
-	return fs.ErrNotExist
+	defer f.Close()
+	_, err = f.WriteAt([]byte{b}, at)
+	return err
+}
+
+func (d *Disk) read(file string) ([]byte, error) {
+	f, err := d.Mem.Open(file)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return io.ReadAll(f)
 }
