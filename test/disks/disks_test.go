@@ -107,18 +107,22 @@ func flipByte(t *testing.T, path string) {
 }
 
 func TestDamagedCopies(t *testing.T) {
+	t.Parallel()
+	t.Run("in packs", func(t *testing.T) { damageCopies(t, rig.Options{Nodes: 5}) })
+	t.Run("in files", func(t *testing.T) { damageCopies(t, rig.Options{Nodes: 5, BytesScale: rig.FileScale}) })
+}
+
+func damageCopies(t *testing.T, options rig.Options) {
 	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{Nodes: 5})
+	c := rig.Up(t, options)
 	audience := c.Watch()
-	damages := []func(path string){
-		func(path string) { flipByte(t, path) },
-		func(path string) { require.NoError(t, os.Truncate(path, 100)) },
-		func(path string) { require.NoError(t, os.Remove(path)) },
-	}
+	damages := []func(rig.Copy){rig.Copy.Flip, rig.Copy.Cut, rig.Copy.Delete}
 	saved, number := c.Save(12), 0
 	for key, digest := range saved {
 		for _, holder := range c.Nodes[0].Holders(key)[:1+number%2] { // one copy, or both
-			damages[number%len(damages)](holder.CopyPath(key, digest))
+			stored, ok := holder.Copy(key, digest)
+			require.True(t, ok)
+			damages[number%len(damages)](stored)
 		}
 		number++
 	}

@@ -150,17 +150,14 @@ func requireOneHashEach(t *testing.T, c *rig.Cluster) {
 		cluster, err := c.Nodes[0].API.Cluster(t.Context())
 		return err == nil && len(cluster.Warming) == 0
 	})
-	digests, copies := map[string]string{}, 0
+	digests, copies := map[media.Key]media.Digest{}, 0
 	for _, n := range c.Nodes {
-		for _, path := range n.Files("segments") {
-			name := filepath.Base(path)
-			if digest := filepath.Ext(name); len(digest) == 65 {
-				segment := strings.TrimSuffix(name, digest)
-				if copies++; digests[segment] != "" {
-					require.Equal(t, digests[segment], digest, segment)
-				}
-				digests[segment] = digest
+		for _, stored := range n.Copies() {
+			copies++
+			if first, seen := digests[stored.Key]; seen {
+				require.Equal(t, first, stored.Digest, stored.Key)
 			}
+			digests[stored.Key] = stored.Digest
 		}
 	}
 	require.GreaterOrEqual(t, len(digests), warmTitles*150*len(media.Ladder))

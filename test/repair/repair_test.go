@@ -2,8 +2,8 @@
 package repair_test
 
 import (
+	"fmt"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -37,21 +37,15 @@ func newLibrary(t *testing.T, nodes int, flags ...string) *library {
 	return l
 }
 
-// soundFiles is the set of hashes of the files in a node's store.
-func (l *library) soundFiles(n *rig.Node) map[string]bool {
+// soundHashes is the set of hashes of what a node's disk really holds.
+func soundHashes(n *rig.Node) map[string]bool {
 	sound := map[string]bool{}
-	for _, file := range l.files(n) {
-		if body, err := os.ReadFile(file); err == nil {
-			sound[media.Sum(body).String()] = true
+	for _, c := range n.Copies() {
+		if c.Sound() {
+			sound[c.Digest.String()] = true
 		}
 	}
 	return sound
-}
-
-func (l *library) files(n *rig.Node) []string {
-	files, err := filepath.Glob(filepath.Join(n.Data, "segments", "v1", "*", "t00001.*"))
-	require.NoError(l.t, err)
-	return files
 }
 
 // awaitRepair waits until every segment has its first bytes on two hosts among the given nodes.
@@ -61,7 +55,7 @@ func (l *library) awaitRepair(live ...*rig.Node) {
 	rig.Await(l.t, "two sound copies of every segment", func() bool {
 		disks := map[string]map[string]bool{}
 		for _, n := range live {
-			disks[n.ID] = l.soundFiles(n)
+			disks[n.ID] = soundHashes(n)
 		}
 		for key, hash := range l.hashes {
 			record := asked.Record(key)
@@ -126,17 +120,20 @@ func TestBothHoldersComeBackEmpty(t *testing.T) {
 }
 
 func TestADiskThatRottedAllOverIsRewritten(t *testing.T) {
-	l := newLibrary(t, 3)
-	rotten := l.holders(opening)[0]
-	rotten.Kill()
-	for _, file := range l.files(rotten) {
-		body, err := os.ReadFile(file)
-		require.NoError(t, err)
-		body[len(body)/2] ^= 1
-		require.NoError(t, os.WriteFile(file, body, 0o600))
+	t.Parallel()
+	for name, flags := range map[string][]string{"packs": nil, "files": {fmt.Sprint("--bytes-scale=", rig.FileScale)}} {
+		t.Run(name, func(t *testing.T) {
+			l := newLibrary(t, 3, flags...)
+			rotten := l.holders(opening)[0]
+			rotten.Kill()
+			for _, c := range rotten.Copies() {
+				require.Equal(t, name == "files", c.Offset == 0)
+				c.Flip()
+			}
+			rotten.Start()
+			l.awaitRepair(l.Nodes...)
+		})
 	}
-	rotten.Start()
-	l.awaitRepair(l.Nodes...)
 }
 
 func TestCopiesSpreadAgainWhenTheOtherHostReturns(t *testing.T) {
@@ -147,7 +144,7 @@ func TestCopiesSpreadAgainWhenTheOtherHostReturns(t *testing.T) {
 	})]
 	alone.Kill()
 	rig.Await(t, "both copies on the one host left", func() bool {
-		return len(l.files(l.Except(alone)[0])) == len(l.hashes) && len(l.files(l.Except(alone)[1])) == len(l.hashes) &&
+		return len(l.Except(alone)[0].Copies()) == len(l.hashes) && len(l.Except(alone)[1].Copies()) == len(l.hashes) &&
 			!slices.Contains(l.Except(alone)[0].Record(opening).Holders, alone.ID)
 	})
 	alone.Start()

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -140,15 +139,4 @@ func (n *Node) GoodCopies(key media.Key) (count int) {
 		}
 	}
 	return count
-}
-
-// Holds reports whether the node has a segment's very bytes on disk.
-func (n *Node) Holds(key media.Key, digest string) bool {
-	body, err := os.ReadFile(n.CopyPath(key, digest))
-	return err == nil && media.Sum(body).String() == digest
-}
-
-// CopyPath is where the node would keep a segment.
-func (n *Node) CopyPath(key media.Key, digest string) string {
-	return filepath.Join(n.Data, "segments", "v1", digest[:2], strings.ReplaceAll(key.String(), "/", ".")+"."+digest)
 }
