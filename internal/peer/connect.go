@@ -47,7 +47,7 @@ func (n *Network) dial(ctx context.Context, id member.ID, proto string) (*tls.Co
 		return nil, err
 	}
 	config := n.tls.Clone()
-	config.ServerName, config.NextProtos = serverName(id), []string{proto}
+	config.ServerName, config.NextProtos = id.String(), []string{proto}
 	conn := tls.Client(raw, config)
 	if err := handshake(ctx, conn); err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 	"crypto/x509/pkix"
 	"fmt"
 	"math/big"
-	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/member"
@@ -19,8 +18,6 @@ const (
 	protoMessages = "wick-messages/1"
 	protoHTTP     = "wick-http/1"
 )
-
-const domain = ".wick.invalid"
 
 // certificateTime is the one instant at which certificates are issued and checked. Trust
 // comes from the secret, so a node whose clock is years off must still be let in.
@@ -42,7 +39,7 @@ func newTLSConfig(secret Secret, self member.ID) (*tls.Config, error) {
 		return nil, fmt.Errorf("draw node key: %w", err)
 	}
 	leaf := certificateTemplate(self.String())
-	leaf.DNSNames = []string{"*" + domain}
+	leaf.DNSNames = []string{self.String()}
 	leaf.KeyUsage = x509.KeyUsageDigitalSignature
 	leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
 	if leaf, err = issue(leaf, ca, key, caKey); err != nil {
@@ -51,47 +48,18 @@ func newTLSConfig(secret Secret, self member.ID) (*tls.Config, error) {
 
 	roots := x509.NewCertPool()
 	roots.AddCert(ca)
-	config := &tls.Config{
-		MinVersion:         tls.VersionTLS13,
-		Certificates:       []tls.Certificate{{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}},
-		RootCAs:            roots,
-		ClientCAs:          roots,
-		ClientAuth:         tls.RequireAndVerifyClientCert,
-		NextProtos:         []string{protoMessages, protoHTTP},
-		CurvePreferences:   []tls.CurveID{tls.X25519},
-		Time:               certificateTime,
-		ClientSessionCache: &anySession{},
-		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			if hello.ServerName != serverName(self) {
-				return nil, fmt.Errorf("this is %s, but the caller wants %q: check the members' addresses", self, hello.ServerName)
-			}
-			return nil, nil
-		},
-	}
-	config.SetSessionTicketKeys([][32]byte{[32]byte(secret.Derive("peer session tickets"))})
-	return config, nil
+	return &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}},
+		RootCAs:                roots,
+		ClientCAs:              roots,
+		ClientAuth:             tls.RequireAndVerifyClientCert,
+		NextProtos:             []string{protoMessages, protoHTTP},
+		CurvePreferences:       []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled: true,
+		Time:                   certificateTime,
+	}, nil
 }
-
-// anySession offers the last session to whichever node is dialled next. All nodes can open each
-// other's tickets, so only a node's first handshake pays for certificates. A ticket names its
-// bearer but not its issuer, which is why the node that answers checks that it is the one wanted.
-type anySession struct {
-	last atomic.Pointer[tls.ClientSessionState]
-}
-
-func (s *anySession) Get(string) (*tls.ClientSessionState, bool) {
-	last := s.last.Load()
-	return last, last != nil
-}
-
-// Put is given nil after a failed handshake, which says nothing against the session elsewhere.
-func (s *anySession) Put(_ string, session *tls.ClientSessionState) {
-	if session != nil {
-		s.last.Store(session)
-	}
-}
-
-func serverName(id member.ID) string { return id.String() + domain }
 
 func certificateTemplate(name string) *x509.Certificate {
 	return &x509.Certificate{

@@ -169,6 +169,6 @@ func TestOnlyTheRightNodeOfTheRightClusterAnswers(t *testing.T) {
 		return caller.Call(t.Context(), 2, "/ping", 0, nil)
 	}
 	require.ErrorContains(t, callAsN2(listen(2, peer.NewSecret())), "unknown authority")
-	require.ErrorContains(t, callAsN2(listen(3, secret)), "internal error")
+	require.ErrorContains(t, callAsN2(listen(3, secret)), "valid for n3, not n2")
 	require.NoError(t, callAsN2(listen(2, secret)))
 }
