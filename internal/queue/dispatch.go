@@ -126,7 +126,11 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 	if lead == nil {
 		return false
 	}
-	if q.policy.Share && spare >= spareNodes && j.parts() == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
+	// Two of a few nodes are too many to take when another start may soon need one. A real encode
+	// loses little to width, so it has them regardless.
+	mayShare := spare >= spareNodes || spare >= 2 && (j.plan.Source != nil || now.Sub(q.started) >= quietAfter)
+	q.started = now
+	if q.policy.Share && mayShare && j.parts() == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
 		shared := min(q.widthOn(j, helper), lead.room(startTier), helper.room(startTier))
 		if q.encodeTime(j, helper, shared)+shareCost < q.timeAlone(j, lead, q.widthOn(j, lead)) {
 			q.grantShared(now, j, lead, helper, shared)
@@ -163,7 +167,10 @@ func (q *Queue) widthOn(j *job, w *worker) int {
 	if !j.want.urgent {
 		return 1
 	}
-	width, most := 1, min(media.MaxWidth, max(q.slots/2, min(q.slots, smallCluster))/(2*q.urgent))
+	width, most := 1, media.MaxWidth
+	if j.plan.Source == nil {
+		most = min(most, max(q.slots/2, min(q.slots, smallCluster))/(2*q.urgent))
+	}
 	for width < most && q.encodeTime(j, w, width) > q.policy.StartTime {
 		width++
 	}
@@ -182,6 +189,7 @@ func (q *Queue) titleCost(j *job) float64 {
 		if cost, ok := q.costs[j.key.Title]; ok {
 			return cost
 		}
+		return unknownCost
 	}
 	return 1
 }

@@ -29,7 +29,8 @@ const (
 	overcommit = 2
 	// spareNodes is how many workers must be free of starts for one start to take two of them.
 	spareNodes   = 4
-	smallCluster = 64 // slots
+	quietAfter   = 10 * time.Second // with no start, any two will do
+	smallCluster = 64               // slots
 )
 
 // Jobs.
@@ -57,6 +58,9 @@ const (
 	hedgeShare = 0.1 // earned by each lease that a viewer needs
 	maxLeases  = 3   // of one job
 )
+
+// unknownCost is taken for a title with a source until one of its segments has been measured.
+const unknownCost = 3
 
 // Failures.
 const (

@@ -52,6 +52,7 @@ type Queue struct {
 	hurry     bool // a start waits for the batch
 	committed time.Time
 
+	started             time.Time // when a start was last placed
 	born, ticked, swept time.Time
 	effects             Effects
 }

@@ -33,18 +33,19 @@ func TestWidthOfAStart(t *testing.T) {
 	for rendition, want := range map[media.Rendition][]int{media.R360: {1}, media.R480: {2}, media.R720: {4}, media.R1080: {8, 8}} {
 		r := newRig(t, 20, 10)
 		r.ask(1, need(media.Key{Title: "t", Rendition: rendition}))
-		var widths []int
-		for _, g := range r.grants {
-			widths = append(widths, g.Message.Terms.Width)
-		}
-		require.Equal(t, want, widths, rendition)
+		require.Equal(t, want, r.widths, rendition)
 	}
 }
 
-func TestStartsDoNotCollideWhileNodesAreFree(t *testing.T) {
+func TestSmallClusterSharesAStartOnlyWhenQuiet(t *testing.T) {
 	r := newRig(t, 3, 8)
+	r.ask(1, need(key("first", 0)))
+	require.Equal(t, []int{8, 8}, r.widths)
+	r.finish(r.grants[0].To, key("first", 0), "bytes")
+	r.grants, r.widths = nil, nil
 	r.ask(1, need(key("a", 0)), need(key("b", 7)), need(key("c", 0)))
 	require.ElementsMatch(t, []member.ID{1, 2, 3}, []member.ID{r.grants[0].To, r.grants[1].To, r.grants[2].To})
+	require.Equal(t, []int{4, 4, 4}, r.widths)
 }
 
 func TestRequestsMovedBetweenOriginsAreStillOneStream(t *testing.T) {

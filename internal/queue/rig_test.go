@@ -40,6 +40,7 @@ type rig struct {
 	silent  member.Set
 	fault   string
 	grants  []queue.Addressed[wire.Grant]
+	widths  []int // of all grants, those of a single part too
 	answers []queue.Addressed[wire.Answer]
 	counts  queue.Counts
 }
@@ -78,8 +79,9 @@ func (r *rig) step() {
 			delete(r.held[o.To], release.Key)
 		}
 		for _, g := range o.Message.Grants {
-			r.grants = append(r.grants, queue.Addressed[wire.Grant]{To: o.To, Message: g})
+			r.widths = append(r.widths, g.Terms.Width)
 			if g.For == member.None {
+				r.grants = append(r.grants, queue.Addressed[wire.Grant]{To: o.To, Message: g})
 				r.held[o.To][g.Key] = wire.Held{Key: g.Key, Epoch: epoch, Serial: g.Serial, Terms: g.Terms}
 			}
 		}
