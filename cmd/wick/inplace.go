@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/wick-cluster/wick/internal/dirlock"
 )
 
 // A node restarts in place: it executes its own command line again, and so picks up a new binary at
@@ -45,7 +47,12 @@ func openSocket(address string) (socket, error) {
 func inheritOrListen(address string) (net.Listener, error) {
 	fd, err := strconv.Atoi(os.Getenv(inheritedSocket))
 	if err != nil {
-		return net.Listen("tcp", address)
+		var listener net.Listener
+		err := dirlock.Outwait(func() (err error) {
+			listener, err = net.Listen("tcp", address)
+			return err
+		})
+		return listener, err
 	}
 	file := os.NewFile(uintptr(fd), "inherited socket")
 	listener, err := net.FileListener(file)

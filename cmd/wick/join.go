@@ -72,6 +72,7 @@ A machine that takes over a dead one's name and addresses needs no joining: run 
 			}
 		}
 		cfg.Rejoin = true
+		surviveClosedPipes()
 		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd

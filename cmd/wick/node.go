@@ -159,6 +159,7 @@ folder, on an older copy of it, and on an empty one: the node catches up before 
 		shared.disk.apply(&cfg)
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
+		surviveClosedPipes()
 		if err = node.Run(cmd.Context(), cfg); !errors.Is(err, node.ErrRestart) {
 			return err
 		}

@@ -46,6 +46,8 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 }
 
 func (r *remote) connect(ctx context.Context) (*api.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
 	server, token := r.server, r.token
 	if server != "" {
 		if !strings.Contains(server, "://") {
@@ -60,11 +62,9 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 		if err != nil {
 			return nil, err
 		}
-		ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-		defer cancel()
 		if server == "" {
-			if server = clusterfile.FindReady(ctx, file.Members); server == "" {
-				return nil, errors.New("no node of " + r.clusterFile + " is ready")
+			if server = findNode(ctx, file); server == "" {
+				return nil, errors.New("no node of " + r.clusterFile + " answers")
 			}
 		}
 		if token == "" {
@@ -77,6 +77,18 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 		server = defaultServer
 	}
 	client := api.New(server, token)
+	// A node that is paused would otherwise hold the command for ever. One that is not ready will do.
+	if silent, ok := errors.AsType[*url.Error](client.Ready(ctx)); ok {
+		return nil, fmt.Errorf("no node answers at %s (see --server): %w", server, silent.Err)
+	}
 	client.Patience = patience
 	return client, nil
+}
+
+// findNode prefers a node that is ready, but settles for any: status matters most when none is.
+func findNode(ctx context.Context, file *clusterfile.File) string {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
+	defer cancel()
+	server, _ := clusterfile.FindNode(ctx, file.Members)
+	return server
 }

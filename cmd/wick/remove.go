@@ -3,12 +3,15 @@ package main
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/api"
 )
+
+const removeRounds = 3
 
 func drainCommand() *cobra.Command {
 	var cancel bool
@@ -47,12 +50,23 @@ A removed node stops, and its folder can then be deleted. Its id is never used a
 		if err != nil {
 			return err
 		}
-		if !force {
-			if err := drain(cmd, client, ids); err != nil {
+		// A copy that was on its way as the drain ended holds up the removal for another round.
+		for round := 1; ; round++ {
+			if !force {
+				if err := drain(cmd, client, ids); err != nil {
+					return err
+				}
+			}
+			for ; len(ids) > 0; ids = ids[1:] {
+				if err = client.RemoveNode(cmd.Context(), ids[0], force); err != nil {
+					break
+				}
+				fmt.Fprintf(cmd.OutOrStdout(), "Removed %s.\n", ids[0])
+			}
+			if force || round == removeRounds || !api.HasStatus(err, http.StatusConflict) {
 				return err
 			}
 		}
-		return forEach(cmd, ids, "Removed %s.\n", func(ctx context.Context, id string) error { return client.RemoveNode(ctx, id, force) })
 	})
 }
 

@@ -102,6 +102,7 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 			}
 			cfg.Catalog = &file
 		}
+		surviveClosedPipes()
 		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd

@@ -3,6 +3,7 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/clusterfile"
+	"github.com/wick-cluster/wick/internal/commit"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
@@ -151,6 +153,9 @@ func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Resul
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	result, err := h.Commit.Commit(ctx, cmd)
+	if errors.Is(err, commit.ErrTooLarge) {
+		return nil, refusal(http.StatusRequestEntityTooLarge, "%v", err)
+	}
 	if err != nil {
 		return nil, outcomeUnknown(err)
 	}

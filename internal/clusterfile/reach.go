@@ -34,23 +34,28 @@ func (f *File) CurrentToken(ctx context.Context, server string) (string, error) 
 	return "", err
 }
 
-// FindReady gives the URL of a member that serves, or "" if none does before ctx ends.
-func FindReady(ctx context.Context, members []member.Member) string {
+// FindNode gives the URL of a member that is ready. If none is before ctx ends, it gives that of
+// one that answers, or "".
+func FindNode(ctx context.Context, members []member.Member) (server string, ready bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (
 		probes sync.WaitGroup
-		first  sync.Once
-		found  string
+		mu     sync.Mutex
 	)
 	for _, m := range members {
 		probes.Go(func() {
-			if api.New(m.URL, "").Ready(ctx) == nil {
-				first.Do(func() { found = m.URL })
+			err := api.New(m.URL, "").Ready(ctx)
+			mu.Lock()
+			defer mu.Unlock()
+			if !ready && (err == nil || api.HasStatus(err, http.StatusServiceUnavailable)) {
+				server, ready = m.URL, err == nil
+			}
+			if ready {
 				cancel()
 			}
 		})
 	}
 	probes.Wait()
-	return found
+	return server, ready
 }

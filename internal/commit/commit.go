@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/consensus"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/peer"
@@ -18,6 +19,9 @@ const (
 	// retryAfter spaces out attempts on a leader that has not been replaced yet.
 	retryAfter = 200 * time.Millisecond
 )
+
+// ErrTooLarge means that a command does not fit in one entry of the log. Nothing was done.
+var ErrTooLarge = errors.New("the change is too large to make at once")
 
 var errNoLeader = errors.New("there is no coordinator")
 
@@ -56,6 +60,9 @@ func New(log Consensus, net *peer.Network) *Client {
 // is then that of the second time: a claim is a Duplicate, and titles are not counted as added.
 func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (result *ledger.Result, err error) {
 	data := cmd.Encode()
+	if len(data) > consensus.MaxCommand {
+		return nil, fmt.Errorf("%w: it takes %d MiB, and the limit is %d", ErrTooLarge, len(data)>>20, consensus.MaxCommand>>20)
+	}
 	err = c.AtLeader(ctx, func(ctx context.Context, leader member.ID) (err error) {
 		if leader == c.net.Self() {
 			result, err = c.propose(ctx, data)

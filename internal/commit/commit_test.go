@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/consensus"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/peer/peertest"
@@ -95,4 +96,10 @@ func TestCommitWithoutALeaderSaysSo(t *testing.T) {
 	_, err := firstOfThree(t, &election{}).Commit(ctx, ledger.Command{})
 	require.ErrorIs(t, err, errNoLeader)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
+}
+
+func TestOversizedCommandIsRefusedAtOnce(t *testing.T) {
+	cmd := ledger.Command{Settings: []ledger.Setting{{Name: "huge", Value: make([]byte, consensus.MaxCommand)}}}
+	_, err := firstOfThree(t, &election{}).Commit(t.Context(), cmd)
+	require.ErrorIs(t, err, ErrTooLarge)
 }

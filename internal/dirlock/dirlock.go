@@ -2,11 +2,11 @@
 package dirlock
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,15 +23,26 @@ func Acquire(dir string) (io.Closer, error) {
 	if err != nil {
 		return nil, err
 	}
-	err = unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK})
+	err = Outwait(func() error { return unix.FcntlFlock(f.Fd(), unix.F_SETLK, &unix.Flock_t{Type: unix.F_WRLCK}) })
 	if err == nil {
 		return f, nil
 	}
 	f.Close()
-	if errors.Is(err, unix.EAGAIN) || errors.Is(err, unix.EACCES) {
-		return nil, fmt.Errorf("%s is in use by process %d", dir, Holder(dir))
+	if pid := Holder(dir); pid != 0 {
+		return nil, fmt.Errorf("%s is in use by process %d", dir, pid)
 	}
 	return nil, fmt.Errorf("lock %s: %w", dir, err)
+}
+
+// Outwait repeats take for as long as a process that was just killed may need to let go of its
+// locks and ports. It gives the last error.
+func Outwait(take func() error) error {
+	const dying, pause = 2 * time.Second, 10 * time.Millisecond
+	for giveUp := time.Now().Add(dying); ; time.Sleep(pause) {
+		if err := take(); err == nil || time.Now().After(giveUp) {
+			return err
+		}
+	}
 }
 
 // Holder is the process that holds a folder, or 0. A process must not ask about a folder that it

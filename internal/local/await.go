@@ -80,10 +80,10 @@ func (m *machine) serves(ctx context.Context, node Node, running int) (token str
 
 // dropRemoved stops waiting for nodes that the cluster file lists and the cluster does not.
 func (m *machine) dropRemoved(ctx context.Context, manifest *Manifest) (dropped bool) {
-	ctx, cancel := context.WithTimeout(ctx, 2*pollTimeout)
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	server := clusterfile.FindReady(ctx, m.cluster.Members)
-	if server == "" {
+	server, ready := clusterfile.FindNode(ctx, m.cluster.Members)
+	if !ready {
 		return false
 	}
 	token, err := m.cluster.CurrentToken(ctx, server)

@@ -87,7 +87,8 @@ func (m *machine) runsElsewhere(ctx context.Context) bool {
 	others := slices.DeleteFunc(slices.Clone(m.cluster.Members), func(other member.Member) bool {
 		return slices.Contains(m.members, other)
 	})
-	return clusterfile.FindReady(ctx, others) != ""
+	_, ready := clusterfile.FindNode(ctx, others)
+	return ready
 }
 
 // noteLostMajority explains why a cluster that is all here is about to wait.

@@ -75,6 +75,9 @@ func Up(ctx context.Context, cfg Config) error {
 		return err
 	}
 	defer lock.Close()
+	if err := dirlock.Outwait(m.checkStopped); err != nil {
+		return err
+	}
 	if err := os.Remove(m.path(ManifestName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -94,6 +97,16 @@ func Up(ctx context.Context, cfg Config) error {
 		return err
 	}
 	<-ctx.Done()
+	return nil
+}
+
+// checkStopped keeps Up from meddling with nodes that a supervisor or an operator runs.
+func (m *machine) checkStopped() error {
+	for _, self := range m.members {
+		if pid := dirlock.Holder(m.folder(self)); pid != 0 {
+			return fmt.Errorf("%s is running already, as process %d", self.ID, pid)
+		}
+	}
 	return nil
 }
 

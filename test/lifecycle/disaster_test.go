@@ -39,6 +39,7 @@ func TestRecoverFromAWipedMajority(t *testing.T) {
 	lost, survivors := c.Nodes[:3], c.Nodes[3:]
 	wipe(t, lost, "")
 	rig.Await(t, "the survivors notice", func() bool { return !survivors[0].Ready() && !survivors[1].Ready() })
+	require.Contains(t, wick(t, "status", "--cluster", clusterFile(c)), "No coordinator")
 	require.Contains(t, refused(t, recoverArgs...), "nothing was changed")
 	err := lost[0].API.AcceptLoss(t.Context())
 	require.True(t, api.HasStatus(err, http.StatusForbidden), "the admin token is not enough: %v", err)

@@ -85,6 +85,20 @@ func TestRemoveTheCoordinator(t *testing.T) {
 	require.Contains(t, refused(t, "remove", c.Nodes[1].ID, "--cluster", clusterFile(c)), "join another first")
 }
 
+func TestRemoveADeadNodeMovesItsCopiesFirst(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Flags: []string{"--repair-grace", "1h"}})
+	saved := c.Save(12)
+	viewers := c.Watch()
+	c.Nodes[2].Kill()
+	c.Wick("remove", "n3")
+	require.Equal(t, []string{"n1", "n2"}, members(t, c.Nodes[0].API))
+	for key := range saved {
+		require.ElementsMatch(t, []string{"n1", "n2"}, c.Nodes[0].Record(key).Holders)
+	}
+	requireNoFailedPlayback(t, viewers.Judge())
+}
+
 func TestReplaceADeadNode(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
@@ -128,6 +142,7 @@ func TestFormAcrossMachinesAndReplaceOne(t *testing.T) {
 	require.NoError(t, err)
 	wick(t, "warm", "t00001", "--wait", "--cluster", file)
 
+	wick(t, "restart", "n6", "--cluster", file) // it must stay tied to its parent
 	require.Error(t, machines[2].stop(syscall.SIGKILL))
 	rig.Await(t, "the machine's nodes die with it", func() bool {
 		status, err := client.Status(t.Context())

@@ -57,4 +57,6 @@ func TestTheUnitsCommandRunsAPreparedNode(t *testing.T) {
 		out, _ := rig.Command(rig.Binary(t), "status", "--cluster", file).Output()
 		return regexp.MustCompile(`Slots +21,`).Match(out)
 	})
+	require.Contains(t, refused(t, "up", "--cluster", file, "--host", "127.0.0.1", "--data", dir), "n1 is running already")
+	require.Contains(t, wick(t, "status", "--cluster", file), "3 of 3 up")
 }
