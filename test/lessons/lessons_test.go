@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptrace"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -90,7 +91,7 @@ func TestDeadWorkersJobMovesAmidElections(t *testing.T) {
 	origin := c.Except(coordinator)[0]
 	var key media.Key
 	worker := origin
-	for worker == origin || worker == coordinator {
+	for worker == nil || worker == origin || worker == coordinator {
 		key = c.NewTitle()
 		origin.Begin(rig.Path(key))
 		worker = origin.AwaitWorker(key)
@@ -222,11 +223,9 @@ func TestWorkerVanishesDuringHandOff(t *testing.T) {
 
 	c.CutOff(victim) // the coordinator can't know yet, and eight starts need every worker
 	replies := rig.BeginAll(cold, c.Except(victim)...)
-	handed := false
-	for _, key := range cold {
-		handed = handed || coordinator.AwaitWorker(key) == victim
-	}
-	require.True(t, handed, "no start was handed to the worker that had gone")
+	rig.Await(t, "a start is handed to the worker that has gone", func() bool {
+		return slices.ContainsFunc(cold, func(key media.Key) bool { return coordinator.Worker(key) == victim })
+	})
 	for _, reply := range replies {
 		(<-reply).Within(t, rig.ColdLimit).Whole(t)
 	}

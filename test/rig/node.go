@@ -136,18 +136,24 @@ func (n *Node) Sees(other *Node) (state api.Node) {
 	return state
 }
 
-// AwaitWorker waits until a segment is being encoded, and gives the node that does it.
+// Worker gives the node that has the lease on a segment, or nil.
+func (n *Node) Worker(key media.Key) *Node {
+	var jobs api.Jobs
+	_ = n.API.Call(context.Background(), http.MethodGet, "/api/v1/titles/"+string(key.Title)+"/jobs", nil, &jobs)
+	for _, job := range jobs.Jobs {
+		if job.Rendition == key.Rendition.String() && job.Index == int(key.Index) && job.Node != "" {
+			return n.cluster.Node(job.Node)
+		}
+	}
+	return nil
+}
+
+// AwaitWorker waits until a segment is leased and gives its worker, or nil if it is saved already.
 func (n *Node) AwaitWorker(key media.Key) (worker *Node) {
 	n.cluster.t.Helper()
 	Await(n.cluster.t, key.String()+" is leased", func() bool {
-		var jobs api.Jobs
-		_ = n.API.Call(context.Background(), http.MethodGet, "/api/v1/titles/"+string(key.Title)+"/jobs", nil, &jobs)
-		for _, job := range jobs.Jobs {
-			if job.Rendition == key.Rendition.String() && job.Index == int(key.Index) && job.Node != "" {
-				worker = n.cluster.Node(job.Node)
-			}
-		}
-		return worker != nil
+		worker = n.Worker(key)
+		return worker != nil || n.Record(key).Saved
 	})
 	return worker
 }

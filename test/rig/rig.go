@@ -30,6 +30,7 @@ var scratch string // holds the binary
 
 // Main runs a package's tests. Call it from TestMain.
 func Main(m *testing.M) {
+	defer takeTurn()()
 	var err error
 	if scratch, err = os.MkdirTemp("", "wick-rig-"); err != nil {
 		panic(err)
@@ -117,16 +118,6 @@ func Await(t testing.TB, what string, holds func() bool) {
 	for giveUp := time.Now().Add(Patience); !holds(); time.Sleep(20 * time.Millisecond) {
 		require.True(t, time.Now().Before(giveUp), "gave up waiting until %s", what)
 	}
-}
-
-// seats keeps so few clusters running that they don't starve each other past the promised times.
-var seats = make(chan struct{}, max(2, runtime.NumCPU()/3))
-
-// Parallel runs the test beside others, as far as the cores allow.
-func Parallel(t *testing.T) {
-	t.Parallel()
-	seats <- struct{}{}
-	t.Cleanup(func() { <-seats })
 }
 
 // Ports come in blocks from below Linux's ephemeral range, so that no outgoing connection takes

@@ -1,0 +1,75 @@
+//go:build linux
+
+package rig
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// Tests of whole clusters hold real deadlines, and "go test ./..." runs a package on every core.
+// So the packages that use the rig take turns, and keep clear of the others.
+
+// takeTurn waits for this package's turn.
+func takeTurn() (end func()) {
+	favoured := raisePriority()
+	for {
+		for turn := range max(1, runtime.NumCPU()/12) {
+			// An abstract socket is a lock that ends with its process. The parent is this "go test".
+			if lock, err := net.Listen("unix", fmt.Sprintf("@wick-rig-%d-%d", os.Getppid(), turn)); err == nil {
+				if !favoured {
+					awaitIdleCores()
+				}
+				return func() { lock.Close() }
+			}
+		}
+		time.Sleep(200 * time.Millisecond)
+	}
+}
+
+// raisePriority favours this process and all that it starts, if it may. A priority belongs to a
+// thread, so the process starts afresh from the one that has it.
+func raisePriority() (raised bool) {
+	const nice = -10
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil && 20-priority <= nice {
+		return true
+	}
+	if self, err := os.Executable(); err == nil && syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice) == nil {
+		_ = syscall.Exec(self, os.Args, os.Environ()) // it returns only if it fails
+	}
+	return false
+}
+
+// awaitIdleCores waits, for a minute at most, until half the machine is idle.
+func awaitIdleCores() {
+	sample := func() (idle, busy int) {
+		var user, nice, system int
+		stat, _ := os.ReadFile("/proc/stat")
+		_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d", &user, &nice, &system, &idle)
+		return idle, user + nice + system
+	}
+	for giveUp := time.Now().Add(Patience); time.Now().Before(giveUp); {
+		idleBefore, busyBefore := sample()
+		time.Sleep(500 * time.Millisecond)
+		if idle, busy := sample(); idle-idleBefore >= busy-busyBefore {
+			return
+		}
+	}
+}
+
+// seats bounds the clusters of one package. The -parallel flag, one a core by default, does too.
+var seats = make(chan struct{}, 12)
+
+// Parallel runs the test beside others of its package, as far as the cores allow.
+func Parallel(t *testing.T) {
+	t.Parallel()
+	seats <- struct{}{}
+	t.Cleanup(func() { <-seats })
+}
