@@ -7,4 +7,5 @@ linters:
 formatters:
   enable: [gofmt, goimports]
 run:
+  build-tags: [install]
   allow-parallel-runners: true
