@@ -78,6 +78,7 @@ func (v *viewer) get(ctx context.Context, q request) (reply, error) {
 		if tries > 0 || v.node.out.Load() {
 			v.node = v.balancer.other(v.node)
 		}
+		sent := time.Now()
 		r, err := v.try(ctx, q)
 		_, refused := errors.AsType[refusal](err)
 		if refused {
@@ -92,6 +93,9 @@ func (v *viewer) get(ctx context.Context, q request) (reply, error) {
 			return r, err
 		case refused && q.door && v.turnsAway(ctx):
 			return r, err
+		}
+		if !refused || v.node.out.Load() {
+			v.lost += time.Since(sent)
 		}
 		v.node.doubt()
 		v.moves++

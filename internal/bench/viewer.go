@@ -19,7 +19,8 @@ type viewer struct {
 	*session
 	node  *backend
 	moves int
-	asked time.Time // when it first asked for what it now waits for
+	lost  time.Duration // on nodes that failed
+	asked time.Time     // when it first asked for what it now waits for
 
 	master  document
 	tracks  [len(media.Ladder)]document // media playlists whose init segment is loaded too
@@ -65,7 +66,7 @@ func (v *viewer) start(ctx context.Context, l *leg, seek bool) bool {
 	for {
 		began := time.Now()
 		s := record.Start{Key: v.key(l, l.first), Audience: v.audience, Seek: seek, Began: v.log.at(began)}
-		v.moves = 0
+		v.moves, v.lost = 0, 0
 		var r reply
 		err := v.open(ctx, l.rendition)
 		if err == nil {
@@ -77,7 +78,7 @@ func (v *viewer) start(ctx context.Context, l *leg, seek bool) bool {
 			return false
 		}
 		s.Took, s.Cold, s.Timing = record.TimeOf(time.Since(began)), r.cold, r.timing
-		s.Moves, s.Node = uint8(min(v.moves, 255)), v.node.number
+		s.Moves, s.Lost, s.Node = uint8(min(v.moves, 255)), record.TimeOf(v.lost), v.node.number
 		hint, refused := errors.AsType[refusal](err)
 		switch {
 		case refused && v.master.Playlist == nil:

@@ -89,11 +89,13 @@ func TestEachBreachIsFoundUnderItsPromiseAlone(t *testing.T) {
 			"listed segment is missing": fault(record.NotFound),
 		},
 		StartsInTime: {
-			"slow cold start": func(r *record.Record) { r.Starts[0].Took++ },
-			"slow warm start": func(r *record.Record) { r.Starts[1].Took++ },
-			"slow refusal":    func(r *record.Record) { r.Starts[2].Took = 4 * second },
-			"no answer":       func(r *record.Record) { r.Starts[0].Outcome = record.Failed },
-			"no retry hint":   fault(record.NoRetryHint),
+			"slow cold start":   func(r *record.Record) { r.Starts[0].Took++ },
+			"slow warm start":   func(r *record.Record) { r.Starts[1].Took++ },
+			"slow after a move": func(r *record.Record) { r.Starts[1].Took, r.Starts[1].Lost = 2*second+1, second },
+			"slow re-encode":    func(r *record.Record) { r.Starts[1].Took, r.Starts[1].Timing.Encode = 3*second+1, second },
+			"slow refusal":      func(r *record.Record) { r.Starts[2].Took = 4 * second },
+			"no answer":         func(r *record.Record) { r.Starts[0].Outcome = record.Failed },
+			"no retry hint":     fault(record.NoRetryHint),
 			"slow with a minority down": func(r *record.Record) {
 				r.Starts[0].Took++
 				down(0, 60*second, 1)(r)
@@ -148,6 +150,17 @@ func TestALostMajorityExcusesRefusalsAndNothingElse(t *testing.T) {
 
 func TestCopiesMayShareTheOnlyLiveHost(t *testing.T) {
 	assert.Empty(t, judged(t, Options{}, down(15*second, 60*second, 1), func(r *record.Record) { r.Probes[0].Holders = []string{"n1", "n3"} }).Broken())
+}
+
+func TestExcusedDelaysAreCounted(t *testing.T) {
+	for note, delay := range map[string]func(*record.Record){
+		"1 of them over 3s, the slowest 4.000s": func(r *record.Record) { r.Starts[1].Took, r.Starts[1].Lost = 4*second, 3*second },
+		"encoded again: the slowest 3.000s":     func(r *record.Record) { r.Starts[1].Took, r.Starts[1].Timing.Encode = 3*second, second },
+	} {
+		result := judged(t, Options{}, delay)
+		assert.True(t, result.OK(), result)
+		assert.Contains(t, result.String(), note)
+	}
 }
 
 func TestServersTextCannotSteerTheTerminal(t *testing.T) {

@@ -177,31 +177,62 @@ func (j *judge) faults() {
 	}
 }
 
+// starts holds each start to its limit. The promise binds the nodes that are up, so time lost on one
+// that failed is not charged. A saved segment that had to be encoded again has a cold one's limit.
+// Starts that are in time only by these two rules are counted in the notes.
 func (j *judge) starts() {
-	turnedAway := 0
+	var turnedAway int
+	var moved, reencoded overruns
 	for i := range j.rec.Starts {
 		s := &j.rec.Starts[i]
 		j.Of(StartsInTime).Checked++
 		if j.inOutage(s.Began, s.Began+s.Took) {
 			continue
 		}
-		kind, limit := "warm", j.opts.Warm
+		kind, promised, limit := "warm", j.opts.Warm, j.opts.Warm
 		if j.rec.WasCold(s) {
-			kind, limit = "cold", j.opts.Cold
+			kind, promised, limit = "cold", j.opts.Cold, j.opts.Cold
+		} else if s.Timing.Encode > 0 {
+			kind, limit = "re-encoded", j.opts.Cold
 		}
 		switch {
 		case s.Outcome == record.Refused:
 			j.violate(PlaybackKept, "a viewer who was let in at %s was refused %s with a majority up", s.Began, s.Key)
 		case s.Outcome == record.Failed:
 			j.violate(StartsInTime, "the start of %s at %s got neither its segment nor a retry hint in %s", s.Key, s.Began, s.Took)
-		case s.Took.Duration() > limit:
+		case (s.Took - s.Lost).Duration() > limit:
 			j.violate(StartsInTime, "a %s start of %s at %s took %s (on %s, after %d moves)", kind, s.Key, s.Began, s.Took, j.node(s.Node), s.Moves)
 		case s.Outcome == record.TurnedAway:
 			turnedAway++
+		case s.Took.Duration() > limit:
+			moved.add(s.Took, j.opts)
+		case s.Took.Duration() > promised:
+			reencoded.add(s.Took, j.opts)
 		}
+	}
+	if moved.count > 0 {
+		j.note("%d starts were late counting the time lost on a node that failed: %d of them over %s, the slowest %s",
+			moved.count, moved.overCold, j.opts.Cold, moved.slowest)
+	}
+	if reencoded.count > 0 {
+		j.note("%d starts of saved segments took over %s, because no copy was in reach and they were encoded again: the slowest %s",
+			reencoded.count, j.opts.Warm, reencoded.slowest)
 	}
 	if turnedAway > 0 {
 		j.note("%d viewers were turned away at the door, with a retry hint", turnedAway)
+	}
+}
+
+// overruns counts starts that were late for the viewer, but broke no promise.
+type overruns struct {
+	count, overCold int
+	slowest         record.Time
+}
+
+func (o *overruns) add(took record.Time, opts Options) {
+	o.count, o.slowest = o.count+1, max(o.slowest, took)
+	if took.Duration() > opts.Cold {
+		o.overCold++
 	}
 }
 

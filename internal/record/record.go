@@ -135,6 +135,7 @@ type Start struct {
 	Began    Time
 	Took     Time // up to the last byte of the segment, or the last refusal
 	Lead     Time // the part of Took before the segment's request
+	Lost     Time // the part of Took spent on nodes that died, or that failed their health check
 	Outcome  Outcome
 	Cold     bool   // as the reply said
 	Moves    uint8  // times that the viewer changed node

@@ -52,8 +52,8 @@ func TestReadRefusesBadFiles(t *testing.T) {
 		_, err := Read(bytes.NewReader(good.Bytes()[:cut]))
 		assert.Error(t, err, "cut at %d", cut)
 	}
-	_, err := Read(strings.NewReader("wick record 2\n"))
-	assert.ErrorContains(t, err, `format "2"`)
+	_, err := Read(strings.NewReader("wick record 9\n"))
+	assert.ErrorContains(t, err, `format "9"`)
 	require.NoError(t, shard(0, Segment{Node: 1}).Write(&stranger))
 	_, err = Read(&stranger)
 	assert.ErrorContains(t, err, "does not exist")

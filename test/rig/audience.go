@@ -84,7 +84,7 @@ func (a *Audience) Judge() *record.Record {
 	}
 	c.t.Logf("the viewers began at %s", began.Format(time.StampMilli))
 	for _, s := range rec.Starts {
-		if s.Took.Duration() > ColdLimit || !s.Cold && s.Took.Duration() > WarmLimit {
+		if took := (s.Took - s.Lost).Duration(); took > ColdLimit || !s.Cold && took > WarmLimit {
 			c.t.Logf("%s a slow start: %+v", began.Add(s.Began.Duration()).Format(time.StampMilli), s)
 		}
 	}
