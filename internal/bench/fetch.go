@@ -182,8 +182,9 @@ func (v *viewer) readSegment(q request, resp *http.Response) (r reply, err error
 	if etag := resp.Header.Get("Etag"); etag != `"`+r.digest.String()+`"` {
 		return r, v.fault(record.WrongBody, q.path, fmt.Sprintf("%d bytes hash to %s, and the ETag is %.70s", r.size, r.digest, etag))
 	}
-	if r.cold = resp.Header.Get("X-Wick-Start") != "warm"; r.cold {
-		r.timing = parseTiming(resp.Header.Get("Server-Timing"))
+	r.cold = resp.Header.Get("X-Wick-Start") != "warm"
+	if timing := resp.Header.Get("Server-Timing"); r.cold || strings.Contains(timing, "encode") { // a saved segment may be encoded again
+		r.timing = parseTiming(timing)
 	}
 	return r, nil
 }
