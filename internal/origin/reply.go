@@ -89,7 +89,7 @@ func (x *exchange) send(f file) {
 	case r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil:
 		http.ServeContent(uncachedErrors{w}, r, "", time.Time{}, bytes.NewReader(f.body))
 	case r.Method == http.MethodGet:
-		_, _ = w.Write(f.body) // a viewer that has gone needs no telling
+		writeBody(w, r, f.body)
 	}
 }
 

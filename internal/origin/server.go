@@ -52,6 +52,7 @@ func NewServer(handler http.Handler, connections int, log *slog.Logger) *Server 
 		ReadTimeout:       bodyTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+		ConnContext:       withConn,
 		ConnState: func(_ net.Conn, state http.ConnState) {
 			if state == http.StateClosed || state == http.StateHijacked {
 				<-s.places
@@ -75,24 +76,26 @@ func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ct
 // Close ends every connection at once.
 func (s *Server) Close() error { return s.http.Close() }
 
-// listener makes a connection wait for a place. The connection itself is not wrapped, since that
-// would hide sendfile from net/http.
+// listener makes a connection wait for a place.
 type listener struct {
 	net.Listener
 	server *Server
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
+	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
 	if !l.server.awaitPlace() {
-		_ = conn.Close()
+		_ = accepted.Close()
 		return nil, net.ErrClosed
 	}
-	limitStall(conn, stallTimeout)
-	return conn, nil
+	if tcp, ok := accepted.(*net.TCPConn); ok {
+		limitStall(tcp, stallTimeout)
+		return &conn{TCPConn: tcp}, nil
+	}
+	return accepted, nil
 }
 
 func (l listener) Close() error {

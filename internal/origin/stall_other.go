@@ -8,4 +8,4 @@ import (
 )
 
 // limitStall does nothing here; write deadlines still hold.
-func limitStall(net.Conn, time.Duration) {}
+func limitStall(*net.TCPConn, time.Duration) {}

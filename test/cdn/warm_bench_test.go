@@ -30,6 +30,7 @@ func BenchmarkWarmServing(b *testing.B) {
 		bytesScale float64
 		cacheMiB   int
 	}{
+		{"1080p/in-memory", media.R1080, 24, 1, 64},
 		{"720p/in-memory", media.R720, 40, 1, 64},
 		{"360p/in-memory", media.R360, 140, 1, 64},
 		{"720p/in-large-memory", media.R720, 300, 1, 512},

@@ -1,0 +1,39 @@
+package origin
+
+import (
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"strconv"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestJoinedWritesKeepEveryByteInOrder(t *testing.T) {
+	noise := make([]byte, 8<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		size, _ := strconv.Atoi(r.URL.RawQuery)
+		w.Header().Set("Content-Length", r.URL.RawQuery)
+		writeBody(w, r, noise[:size])
+	}), 1, slog.New(slog.DiscardHandler))
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	go func() { assert.NoError(t, server.Serve(l)) }()
+	defer server.Close()
+
+	for _, size := range []int{len(noise), 0, joinFrom, 1, joinFrom - 1, joinFrom + 1, 400_000, 4096} {
+		reply, err := http.Get("http://" + l.Addr().String() + "/?" + strconv.Itoa(size))
+		require.NoError(t, err)
+		body, err := io.ReadAll(reply.Body)
+		require.NoError(t, err)
+		require.NoError(t, reply.Body.Close())
+		require.Equal(t, media.Sum(noise[:size]), media.Sum(body), "%d bytes", size)
+	}
+}
