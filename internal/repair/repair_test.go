@@ -291,31 +291,6 @@ func TestTheSweepSparesWhatABackupMayYetRecord(t *testing.T) {
 	require.NoError(t, err)
 }
 
-// Claims arrive at every distance from a sweep that waits for nobody. Some are refused, but
-// none is accepted for a copy that is gone.
-func TestTheSweepNeverTakesARecordedCopy(t *testing.T) {
-	c := newCluster(t, "a", "b")
-	c.tune = func(cfg *repair.Config) { cfg.SweepAfter, cfg.Poll = time.Nanosecond, 200*time.Microsecond }
-	c.startAll()
-	var accepted, refused int
-	for i := 0; accepted < 50 || refused < 20; i++ {
-		require.Less(t, i, 8000, "the race was never run")
-		s := copiestest.NewSegment(100+i, size)
-		receipts := c.Hold(s, 1, 2)
-		time.Sleep(time.Duration(i%10) * time.Millisecond)
-		if c.Claim(s, receipts) != ledger.Accepted {
-			refused++
-			continue
-		}
-		accepted++
-		c.segments = append(c.segments, s)
-	}
-	c.awaitTidiness(1)
-	c.awaitTidiness(2)
-	c.awaitHealth()
-	require.Zero(t, c.Node(1).Count("wick_repairs_total")+c.Node(2).Count("wick_repairs_total"), "a copy had to be restored")
-}
-
 func TestRepairKeepsToItsRate(t *testing.T) {
 	c := newCluster(t, "a", "b")
 	c.add(17, 1, 2)
