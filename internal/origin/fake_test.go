@@ -33,7 +33,8 @@ type world struct {
 	fetchTime  time.Duration
 	noMajority bool
 	doorClosed bool
-	down       member.ID // a holder that can't be reached
+	down       member.ID     // a holder that can't be reached
+	silence    time.Duration // how long it takes to find that out
 	onBarrier  func()
 	onFetch    func()
 	ring       signing.Keyring
@@ -183,7 +184,11 @@ func (w *world) encode(ctx context.Context, key media.Key, count *int) (demand.O
 
 func (w *world) Fetch(ctx context.Context, key media.Key, record ledger.Record) ([]byte, error) {
 	w.onFetch()
-	if err := sleep(ctx, w.fetchTime); err != nil {
+	wait := w.fetchTime
+	if record.Holders[0] == w.down {
+		wait += w.silence
+	}
+	if err := sleep(ctx, wait); err != nil {
 		return nil, err
 	}
 	if record.Holders[0] == w.down {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/demand"
 	"github.com/wick-cluster/wick/internal/encode"
@@ -84,6 +85,7 @@ type Origin struct {
 	playlists *playlists
 	allowance *allowance
 	outbox    outbox
+	hedges    *rate.Limiter
 	metrics   *metrics
 }
 
@@ -95,6 +97,7 @@ func New(cfg Config) *Origin {
 		playlists: newPlaylists(),
 		allowance: newAllowance(cfg.Limits),
 		outbox:    outbox{newQuota[struct{}, media.Digest](cfg.Limits.ReplyBytes)},
+		hedges:    rate.NewLimiter(hedgeRate, hedgeBurst),
 		metrics:   newMetrics(cfg.Metrics),
 	}
 }

@@ -50,7 +50,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	if err := d.awaitSaved(ctx); err != nil {
 		return err
 	}
-	body, release, err := d.fetch(ctx)
+	body, release, err := d.fetchHedged(ctx)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func (d *delivery) awaitSaved(ctx context.Context) (err error) {
 		return nil
 	}
 	outcome, err := d.order(ctx, d.cfg.Demand.Await)
-	d.warm, d.starts = outcome.Warm, outcome.Start
+	d.record, d.making, d.warm, d.starts = outcome.Record, outcome.Timing, outcome.Warm, outcome.Start
 	return err
 }
 
@@ -117,13 +117,16 @@ func (d *delivery) fetch(ctx context.Context) (body []byte, release func(), err 
 		case <-ctx.Done():
 			return nil, nil, ctx.Err()
 		}
-		if _, err := d.order(ctx, d.cfg.Demand.Rebuild); err != nil {
+		outcome, err := d.order(ctx, d.cfg.Demand.Rebuild)
+		if err != nil {
 			return nil, nil, err
 		}
+		d.record, d.making = outcome.Record, outcome.Timing
 	}
 }
 
 // order asks the coordinator for an encode, within the viewer's allowance, and waits for its record.
+// It leaves the delivery as it is, so it may run beside a fetch.
 func (d *delivery) order(ctx context.Context, ask func(context.Context, *media.Title, media.Key, demand.Hint) (demand.Outcome, error)) (demand.Outcome, error) {
 	// The coordinator's line counts its patience from now, but the viewer's began earlier.
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -149,8 +152,7 @@ func (d *delivery) order(ctx context.Context, ask func(context.Context, *media.T
 	if err != nil {
 		return outcome, cmp.Or(context.Cause(ctx), err)
 	}
-	d.record, d.making = outcome.Record, outcome.Timing
-	d.making.Queue += delayed
+	outcome.Timing.Queue += delayed
 	return outcome, nil
 }
 
