@@ -74,9 +74,15 @@ func turned(graph string, a, b, c, d int32) func(*testing.T) string {
 }
 
 // hdr grades the pattern with its white at 203 cd/m².
-func hdr(transfer string) string {
-	return videotest.Pattern("30", 135) + ",scale=320:180:flags=neighbor,setsar=1,format=gbrpf32le," +
+func hdr(name, transfer string) func(*testing.T) string {
+	graph := videotest.Pattern("30", 135) + ",scale=320:180:flags=neighbor,setsar=1,format=gbrpf32le," +
 		"zscale=tin=bt709:pin=bt709:npl=203:t=" + transfer + ":p=bt2020:m=bt2020nc:r=tv,format=yuv420p10le"
+	return func(t *testing.T) string {
+		if !bytes.Contains(videotest.FFmpeg(t, "-filters"), []byte("zscale")) {
+			t.Skip("this ffmpeg has no zscale to make the source with")
+		}
+		return videotest.Make(t, name, hevc+"-color_trc "+transfer+aac, graph, tone)
+	}
 }
 
 const hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:keyint=50 -color_primaries bt2020 -colorspace bt2020nc "
@@ -132,8 +138,8 @@ var library = []specimen{
 		name: "anamorphic 720×480", rungs: true,
 		make: file("a.mp4", h264+aac, picture("720:480", "30", 135)+",setsar=32/27", tone),
 	},
-	{name: "10-bit PQ HEVC", make: file("a.mp4", hevc+"-color_trc smpte2084"+aac, hdr("smpte2084"), tone)},
-	{name: "10-bit HLG HEVC with open GOPs in MPEG-TS", make: file("a.ts", hevc+"-color_trc arib-std-b67"+aac, hdr("arib-std-b67"), tone), colours: lively},
+	{name: "10-bit PQ HEVC", make: hdr("a.mp4", "smpte2084")},
+	{name: "10-bit HLG HEVC with open GOPs in MPEG-TS", make: hdr("a.ts", "arib-std-b67"), colours: lively},
 	{name: "no sound", mute: true, make: file("a.mp4", h264, small)},
 	{name: "AC-3 5.1 with side channels", make: file("a.mkv", h264+"-c:a ac3", small, tone+",pan=5.1(side)|FC=c0")},
 	{
@@ -166,7 +172,7 @@ var library = []specimen{
 	{
 		// The fields are of different moments, so a picture that was not deinterlaced has no clean number.
 		name: "interlaced MPEG-2 from a DVD", rate: 25, frames: 113, shape: 4.0 / 3, number: func(frame int) int { return 3 * frame },
-		make: file("a.vob", "-c:v mpeg2video -q:v 2 -bf 2 -flags +ildct+ilme -top 1 -aspect 4:3 -c:a ac3",
+		make: file("a.vob", "-c:v mpeg2video -q:v 2 -bf 2 -vf setfield=tff -flags +ildct+ilme -aspect 4:3 -c:a ac3",
 			picture("352:288", "50", 339)+",select='lt(mod(n,3),2)',setpts=N,tinterlace=interleave_top", tone),
 	},
 	{name: "MPEG-4 and MP3 in AVI", make: file("a.avi", "-c:v mpeg4 -q:v 2 -bf 2 -c:a libmp3lame", small, sound(44_100, 4.5))},

@@ -99,7 +99,7 @@ func TestOnlyTheTitlesBuildMakesItsBytes(t *testing.T) {
 
 func TestBuildsSaysWhyOneIsMissing(t *testing.T) {
 	builds, err := newEncoder(t, wrapped(t, `set -- "${@/libx264/absent}"`), "ffmpeg").Builds(t.Context())
-	require.ErrorContains(t, err, "Unknown encoder")
+	require.ErrorContains(t, err, "failed its test encode")
 	require.Len(t, builds, 1)
 
 	e := newEncoder(t)

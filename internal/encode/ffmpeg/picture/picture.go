@@ -28,9 +28,9 @@ const (
 	worstCRF = 51
 
 	// x264 has no VBV here: with more than one thread, its bytes would depend on timing.
-	x264Params = "threads=6:lookahead-threads=2:mvrange-thread=56:cpu-independent=1:stitchable=1:" +
+	x264Params = "threads=6:lookahead-threads=4:mvrange-thread=56:cpu-independent=1:stitchable=1:" +
 		"keyint=infinite:scenecut=0:sar=1/1"
-	decoderThreads = 4
+	decoderThreads = 8
 )
 
 // Job is the frames to encode.

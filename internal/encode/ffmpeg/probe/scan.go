@@ -53,20 +53,26 @@ func parsePacket(line string) (packet, bool) {
 // extent is the time that some packets cover.
 type extent struct {
 	start, end time.Duration
+	last       time.Duration // when the latest packet starts
 	any        bool
 }
 
 func (e *extent) cover(at, length time.Duration) {
 	if !e.any {
-		*e = extent{at, at, true}
+		*e = extent{start: at, last: at, any: true}
 	}
-	e.start, e.end = min(e.start, at), max(e.end, at+length)
+	e.start = min(e.start, at)
+	// Only the latest packet's length counts: with B-frames, that of a still can land on another picture.
+	if at >= e.last {
+		e.last, e.end = at, at+length
+	}
 }
 
 // scan is what a file's packets tell.
 type scan struct {
 	video, audio         int // stream numbers
-	all, picture, sound  extent
+	picture, sound       extent
+	end                  time.Duration   // of all streams
 	shown, decoded       []time.Duration // the pictures' times
 	lastKey, longestGOP  time.Duration
 	longestStep, maxBack time.Duration // between pictures in decode order
@@ -133,7 +139,7 @@ func (s *scan) add(p packet) {
 	if at == never {
 		return
 	}
-	s.all.cover(at, p.length)
+	s.end = max(s.end, at+p.length)
 	switch p.stream {
 	case s.audio:
 		s.sound.cover(at, p.length)
@@ -179,7 +185,7 @@ func (s *scan) times(first time.Duration) []time.Duration {
 
 // whole says why the file is not one complete recording.
 func (s *scan) whole(h *header, video *stream) error {
-	promised, found := h.length(video), s.all.end-min(0, s.all.start)
+	promised, found := h.length(video), s.end-min(0, s.picture.start, s.sound.start)
 	switch {
 	case !s.picture.any:
 		return tool.Fault("truncated: it has a header but no pictures")
