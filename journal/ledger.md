@@ -22,13 +22,26 @@ Method: `go test ./internal/ledger -run '^$' -bench Apply -benchtime 24000x`. Th
 
 I had guessed 2 to 5 µs for a point lookup. It was 9 µs, and looking up the title was most of another 2. Bitmaps work because claims come in runs along a title. A window also carries the title's segment count, so a hit touches the store only to write.
 
-The cache has one trap. While an entry is being applied, a window knows of records that the store can't show yet. If it were evicted and read again in that time, it would forget them and later accept a second hash. So the cache turns over only between entries, and a test fills it in the middle of one.
+The cache has one trap. A window knows of records that the store can't show yet. If it were evicted and read again in that time, it would forget them and later accept a second hash. So the cache turns over only just after a write to the store, and a test fills it in the middle of an entry.
 
 I did not build a bitmap of the whole catalogue. It would be only 27 MB for 40,000 titles, but it must either be rebuilt by a scan at each start or be written beside every record.
 
+## The benchmark was too kind
+
+A profile of eight nodes in a fleet of 200, 25 to a machine, put apply at 14 ms a second: about 10 µs a record at 1,450 a second, where the benchmark said 3. A third of it was walking Pebble's skip list. The benchmark's one ledger stayed in the processor's caches, while a real node wakes to find them filled by its neighbours.
+
+`-bench Crowded -benchtime 8000x` gives each small batch to 32 ledgers in turn, and comes closer:
+
+| option | CPU a record, crowded |
+|---|---|
+| Each entry is written to the store as it is applied (commit 47d1cbd) | 7.1 µs |
+| Records wait in a map, and about 4,000 at a time go to the store in order (kept) | 5.0 µs |
+
+With warm caches the two are level, at 4.3 and 4.4 µs. What remains is spread thin: 1.0 µs reading windows, 0.9 writing to the store, 0.9 decoding CBOR, 0.8 flushing and compacting, and 1.1 in two maps. A hand-written decoder might save 0.6 µs, or 0.2 of a core across the fleet, which does not pay for another parser.
+
 ## No write-ahead log
 
-The Raft log is already synced, so Pebble runs without its own. The applied index and all totals are one value, written in the same batch as each entry's changes. Whatever prefix survives a crash says exactly where it ends, and nothing is counted by a scan at start.
+The Raft log is already synced, so Pebble runs without its own. The applied index and all totals are one value, written in the same batch as the changes that they count. Whatever prefix survives a crash says exactly where it ends, and nothing is counted by a scan at start.
 
 ## Imports
 
@@ -50,4 +63,4 @@ A late boot note is a hazard too. A dead process's note, committed after its suc
 ## What failed
 
 - **Restore was not atomic for readers.** It writes a snapshot straight into tables and has Pebble swap them in with `IngestAndExcise`, which I took for one step. A test that reads a record throughout 30 restores passed, and failed on its next run: the record was absent for an instant. A node would have answered that a saved segment was not saved. Reads now share a lock that the swap takes, and the test then passed 300 runs in a row.
-- **An idle store used 2.8 ms of CPU a second**, which is over half a core for 200 nodes. Pebble's default compaction scheduler has a 100 ms ticker, needed only when the limit on compactions varies. wick uses the same scheduler without it.
+- **An idle store used 2.8 ms of CPU a second**, which is over half a core for 200 nodes. Pebble's default compaction scheduler has a 100 ms ticker, needed only when the limit on compactions varies. wick uses the same scheduler without it, and idles at 0.05 ms a second.

@@ -23,7 +23,7 @@ type bootEntry struct {
 	voided member.LogIndex
 }
 
-// tally is the ledger's totals. It is written in the same batch as each entry's changes, so
+// tally is the ledger's totals. It is written in the same batch as the changes that it counts, so
 // whatever survives a crash says exactly which entries it holds.
 type tally struct {
 	applied        member.LogIndex

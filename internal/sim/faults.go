@@ -15,7 +15,7 @@ const faultsFor = 10 * time.Second
 type fault func(w *world, n *node, length time.Duration) (undo func())
 
 var faults = []fault{
-	crash, crashAndWipe, destroy, pause, cutOff, split, storm, depose, jumpClock, slowEncoder, crashEncoder, corruptEncoder, fillDisk,
+	crash, crashAndWipe, destroy, pause, cutOff, split, storm, depose, jumpClock, slowEncoder, crashEncoder, corruptEncoder, fillDisk, crowdDisk,
 }
 
 // drawOneFault sets up a cluster with room to spare and one fault, which no start may feel for long.
@@ -180,13 +180,19 @@ func crashEncoder(w *world, n *node, _ time.Duration) func() {
 
 func corruptEncoder(w *world, n *node, _ time.Duration) func() {
 	w.note(n.id, "FAULT encoder makes wrong bytes")
-	w.sick = true
+	w.sick, w.corrupted = true, true
 	return raise(&n.wrongBytes)
 }
 
 func fillDisk(w *world, n *node, _ time.Duration) func() {
 	w.note(n.id, "FAULT disk is full")
 	return raise(&n.diskFull)
+}
+
+// crowdDisk leaves room for what viewers need, but not for prewarm.
+func crowdDisk(w *world, n *node, _ time.Duration) func() {
+	w.note(n.id, "FAULT disk is tight")
+	return raise(&n.diskTight)
 }
 
 func raise(faults *int) (lower func()) {

@@ -20,6 +20,7 @@ type node struct {
 	slowness   float64 // of its encoder
 	crashing   int     // faults that make its encoder fail
 	wrongBytes int     // faults that make its encoder differ from the others
+	diskTight  int
 	diskFull   int
 }
 

@@ -40,6 +40,7 @@ var plantedBugs = []struct{ name, file, from, to string }{
 	{"a commit of unknown fate is awaited for ever", "queue/results.go", "p.job.claimed = false", "p.job.claimed = result == nil"},
 	{"an expired lease's job is dropped", "queue/workers.go", "q.requeue(l.job)", ""},
 	{"a lost grant is not repeated", "queue/workers.go", "!l.acked && now.Sub(l.sent) >= regrantAfter", "false"},
+	{"a released lease still counts as load", "queue/lease.go", "w.load[l.tier] -= l.slots\n\n\to := q.orders(w)", "o := q.orders(w)"},
 	{"leases expire after 30 s", "queue/policy.go", "1500 * time.Millisecond", "30 * time.Second"},
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/wire"
 )
 
 // The rules that a Violation can name.
@@ -23,6 +24,7 @@ const (
 	answered     = "each viewer is answered"
 	startsInTime = "one fault costs no start its 3 s"
 	noLeak       = "no lease outlives the work"
+	fullStrength = "faults leave no slot idle for good"
 	noCrash      = "no crash"
 )
 
@@ -32,6 +34,7 @@ const (
 	// failuresLast is how long the queue may go on refusing what sick encoders could not make.
 	failuresLast = 45 * time.Second
 	startWithin  = 3 * time.Second
+	benchLasts   = 15 * time.Second
 	drainWithin  = 40 * time.Second
 )
 
@@ -173,6 +176,35 @@ func (r *referee) leftover() string {
 		}
 	}
 	return ""
+}
+
+// probeCapacity gives an idle cluster more prewarm than it can take. A coordinator that has lost
+// count of a worker's load, and nothing else, would leave some of its slots empty.
+func (r *referee) probeCapacity() {
+	w := r.world
+	defer func(before Stats) { w.stats = before }(w.stats)
+	reign := w.log.leader.reign
+	// A worker that was slow or failing may sit out a while. Only wrong bytes may cost it more.
+	benched := func(n wire.NodeState) bool { return n.Fault != "" }
+	for limit := w.now + benchLasts; w.now < limit && slices.ContainsFunc(reign.queue.Overview(reign.now()).Nodes, benched); {
+		w.runUntil(w.now + time.Second)
+	}
+	keys := make([]media.Key, 2*w.slots())
+	probe := media.Title{ID: "probe", Plan: media.StandInPlan(time.Duration(len(keys))*media.SegmentLength, media.StandIn{})}
+	for i := range keys {
+		keys[i] = media.Key{Title: probe.ID, Rendition: media.R1080, Index: uint32(i)}
+	}
+	reign.learn(w.log.term, reign.id, w.commit(ledger.Command{Titles: []media.Title{probe}}))
+	states := reign.queue.Overview(reign.now()).Nodes
+	reign.event(func(now time.Time) { reign.queue.Prewarm(now, keys) })
+	w.runUntil(w.now + 100*time.Millisecond)
+	for _, state := range states {
+		if p := w.node(state.ID).process; p != nil && (!benched(state) || !w.corrupted) {
+			if running := p.worker.gate.Running()[wire.Prewarm]; running != p.slots {
+				w.fail(fullStrength, "%v runs %d parts on %d slots: %+v", p.id, running, p.slots, state)
+			}
+		}
+	}
 }
 
 func (r *referee) compareReplicas() {

@@ -81,6 +81,7 @@ type world struct {
 	destroyed int
 	victim    *node // if set, the only node that is ever at fault
 	sick      bool  // some encoder was made to fail or to give wrong bytes
+	corrupted bool  // some encoder was made to give wrong bytes
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
@@ -138,6 +139,7 @@ func (w *world) finish() {
 		}
 	}
 	w.referee.compareReplicas()
+	w.referee.probeCapacity()
 }
 
 // Violation is a broken promise.

@@ -98,6 +98,7 @@ var builds = []string{media.StandInBuild}
 
 func (p *process) report() *wire.Report {
 	r := &wire.Report{Slots: p.slots, Builds: builds, Held: p.worker.gate.Held(p.now()), Running: p.worker.gate.Running()}
+	r.Tight = p.diskTight > 0
 	if p.diskFull > 0 {
 		r.Fault = "disk full"
 	} else if !p.ready() {
