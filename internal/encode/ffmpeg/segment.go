@@ -130,6 +130,6 @@ func tracks(plan *media.Plan, rendition media.Rendition) (video fmp4.Video, audi
 	rung := r.Rungs[rendition]
 	return fmp4.Video{
 		Width: rung.Width, Height: rung.Height, SPS: rung.SPS, PPS: rung.PPS,
-		Timescale: plan.Timescale, Delay: picture.Delay * plan.FrameTicks,
+		Timescale: plan.Timescale,
 	}, audio, nil
 }

@@ -4,11 +4,10 @@ package fmp4
 type Sample struct {
 	Data     []byte
 	Duration uint32 // in ticks
-	Offset   uint32 // presentation time less decode time, in ticks
 	Sync     bool   // decoding can start here
 }
 
-// Run is consecutive samples of one track, in decode order.
+// Run is consecutive samples of one track.
 type Run struct {
 	Track   Track
 	Start   uint64 // the first sample's decode time, in ticks
@@ -17,7 +16,7 @@ type Run struct {
 
 const (
 	baseIsMoof = 0x020000
-	// A trun has a data offset, and each sample its duration, size, flags and offset.
+	// A trun has a data offset, and each sample its duration, size, flags and composition offset, which is 0.
 	trunFields  = 0x000f01
 	syncSample  = 0x02000000
 	otherSample = 0x01010000
@@ -45,7 +44,7 @@ func Fragment(sequence uint32, runs ...Run) []byte {
 					w.u32(uint32(len(run.Samples)), 0)
 					dataOffsets[i] = len(w.buf) - 4
 					for _, s := range run.Samples {
-						w.u32(s.Duration, uint32(len(s.Data)), s.flags(), s.Offset)
+						w.u32(s.Duration, uint32(len(s.Data)), s.flags(), 0)
 					}
 				})
 			})

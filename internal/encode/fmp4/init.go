@@ -11,13 +11,11 @@ const (
 	AudioTrack Track = 2
 )
 
-// Video describes an 8-bit 4:2:0 H.264 track with square pixels.
+// Video describes an 8-bit 4:2:0 H.264 track with square pixels and no B-frames.
 type Video struct {
 	Width, Height int
 	Timescale     uint32
 	SPS, PPS      []byte // NAL units, without start codes; the SPS has at least four bytes
-	// Delay is the Offset of the first picture, which an edit list takes away again.
-	Delay uint32
 }
 
 // Codec is the track's RFC 6381 name.
@@ -66,12 +64,12 @@ func Init(video Video, audio *Audio) []byte {
 
 // track is what differs between the trak boxes of picture and sound.
 type track struct {
-	id               Track
-	handler          string
-	timescale, delay uint32
-	width, height    uint32
-	volume           uint16
-	header, entry    func(*writer)
+	id            Track
+	handler       string
+	timescale     uint32
+	width, height uint32
+	volume        uint16
+	header, entry func(*writer)
 }
 
 func (t track) write(w *writer) {
@@ -83,9 +81,6 @@ func (t track) write(w *writer) {
 			w.u32(identityMatrix...)
 			w.u32(t.width*one, t.height*one)
 		})
-		if t.delay > 0 {
-			w.box("edts", func() { w.words("elst", 0, 1, 0, t.delay, one) })
-		}
 		w.box("mdia", func() {
 			w.words("mdhd", 0, 0, 0, t.timescale, 0, undetermined<<16)
 			w.full("hdlr", 0, func() {
@@ -118,7 +113,7 @@ func (t track) write(w *writer) {
 
 func (v Video) track() track {
 	return track{
-		id: VideoTrack, handler: "vide", timescale: v.Timescale, delay: v.Delay,
+		id: VideoTrack, handler: "vide", timescale: v.Timescale,
 		width: uint32(v.Width), height: uint32(v.Height),
 		header: func(w *writer) { w.words("vmhd", 1, 0, 0) },
 		entry:  v.entry,

@@ -1,5 +1,5 @@
 // Package flv reads the H.264 and AAC packets that ffmpeg writes as FLV: of its containers,
-// the simplest that streams through a pipe and keeps the order in which pictures are shown.
+// the simplest that streams through a pipe.
 package flv
 
 import (
@@ -9,14 +9,12 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"time"
 )
 
 // Packet is a picture, an AAC frame, or the configuration that precedes them.
 type Packet struct {
 	Data   []byte
-	Config bool          // Data is an AVCDecoderConfigurationRecord or an AudioSpecificConfig
-	Shown  time.Duration // a picture's presentation time, to the millisecond
+	Config bool // Data is an AVCDecoderConfigurationRecord or an AudioSpecificConfig
 	Key    bool
 }
 
@@ -61,8 +59,8 @@ func readTag(in io.Reader) (_ Packet, isPacket bool, _ error) {
 	if _, err := io.ReadFull(in, header[:]); err != nil {
 		return Packet{}, false, err
 	}
-	size := uint24(header[1:])
-	body := make([]byte, size+4) // the tag's size follows it
+	size := binary.BigEndian.Uint32(header[:]) & 0xffffff // after the kind
+	body := make([]byte, size+4)                          // the tag's size follows it
 	if _, err := io.ReadFull(in, body); err != nil {
 		return Packet{}, false, err
 	}
@@ -71,15 +69,10 @@ func readTag(in io.Reader) (_ Packet, isPacket bool, _ error) {
 	case header[0] == audioTag && size >= 2:
 		return Packet{Data: body[2:], Config: body[1] == 0, Key: true}, true, nil
 	case header[0] == videoTag && size >= 5 && body[1] != endOfSequence:
-		decoded := int32(uint32(header[7])<<24 | uint24(header[4:]))
-		offset := int32(uint24(body[2:])<<8) >> 8
-		shown := time.Duration(decoded+offset) * time.Millisecond
-		return Packet{Data: body[5:], Config: body[1] == 0, Shown: shown, Key: body[0]>>4 == 1}, true, nil
+		return Packet{Data: body[5:], Config: body[1] == 0, Key: body[0]>>4 == 1}, true, nil
 	}
 	return Packet{}, false, nil
 }
-
-func uint24(b []byte) uint32 { return uint32(b[0])<<16 | uint32(b[1])<<8 | uint32(b[2]) }
 
 // ParameterSets takes the one SPS and the one PPS from an AVCDecoderConfigurationRecord.
 func ParameterSets(config []byte) (sps, pps []byte, err error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -19,8 +18,8 @@ var (
 		[]byte("FLV\x01\x05\x00\x00\x00\x09\x00\x00\x00\x00"),
 		tag(18, 0, 'x'),
 		tag(videoTag, 0, append([]byte{0x17, 0, 0, 0, 0}, config...)...),
-		tag(videoTag, 10, 0x17, 1, 0, 0, 67, 'I'),
-		tag(videoTag, 43, 0x27, 1, 0xff, 0xff, 0xfd, 'B'),
+		tag(videoTag, 10, 0x17, 1, 0, 0, 0, 'I'),
+		tag(videoTag, 43, 0x27, 1, 0, 0, 0, 'P'),
 		tag(audioTag, 0, 0xaf, 1, 'A'),
 		tag(videoTag, 43, 0x17, endOfSequence, 0, 0, 0))
 )
@@ -40,8 +39,8 @@ func TestPackets(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, []Packet{
 		{Data: config, Config: true, Key: true},
-		{Data: []byte("I"), Shown: 77 * time.Millisecond, Key: true},
-		{Data: []byte("B"), Shown: 40 * time.Millisecond},
+		{Data: []byte("I"), Key: true},
+		{Data: []byte("P")},
 		{Data: []byte("A"), Key: true},
 	}, packets)
 

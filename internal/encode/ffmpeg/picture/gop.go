@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/flv"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
@@ -18,10 +17,9 @@ type GOP struct {
 	Samples  []fmp4.Sample
 	SPS, PPS []byte
 
-	job   Job
-	crf   int
-	size  int           // of the samples, in bytes
-	start time.Duration // the first sample's time in the stream
+	job  Job
+	crf  int
+	size int // of the samples, in bytes
 }
 
 // SafeCRF is the best quality at which parts like this one would have a third of their peak bitrate to spare.
@@ -54,34 +52,17 @@ func (g *GOP) add(packet flv.Packet) error {
 	if g.size += len(data); g.size > g.job.budget() {
 		return errOverBudget
 	}
-	if len(g.Samples) == 0 {
-		g.start = packet.Shown
+	g.Samples = append(g.Samples, fmp4.Sample{Data: data, Duration: g.job.Plan.FrameTicks, Sync: packet.Key})
+	if len(g.Samples) > int(g.job.Span.Count) {
+		return g.check()
 	}
-	plan := g.job.Plan
-	frame := plan.Time(1)
-	offset := int((packet.Shown-g.start+frame/2)/frame) - len(g.Samples) + Delay
-	if offset < 0 || len(g.Samples) == int(g.job.Span.Count) {
-		return errors.New("x264 wrote a frame out of turn")
-	}
-	g.Samples = append(g.Samples, fmp4.Sample{
-		Data: data, Duration: plan.FrameTicks, Offset: uint32(offset) * plan.FrameTicks, Sync: packet.Key,
-	})
 	return nil
 }
 
-// check fails unless the GOP opens with a keyframe and shows each of the job's frames once.
+// check fails unless the GOP opens with a keyframe and has the job's number of frames.
 func (g *GOP) check() error {
-	count := int(g.job.Span.Count)
-	if len(g.Samples) != count || !g.Samples[0].Sync {
+	if count := int(g.job.Span.Count); len(g.Samples) != count || !g.Samples[0].Sync {
 		return fmt.Errorf("ffmpeg wrote %d frames in place of a GOP of %d", len(g.Samples), count)
-	}
-	shown := make([]bool, count)
-	for i, s := range g.Samples {
-		at := i + int(s.Offset/s.Duration) - Delay
-		if at < 0 || at >= count || shown[at] {
-			return errors.New("ffmpeg wrote frames at the wrong times")
-		}
-		shown[at] = true
 	}
 	return nil
 }

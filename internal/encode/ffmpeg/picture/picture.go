@@ -21,15 +21,14 @@ import (
 )
 
 const (
-	// Delay is by how many frames decoding runs ahead of showing, for the sake of B-frames.
-	Delay = 2
 	// BestCRF is the quality of every part that fits its bitrate.
 	BestCRF  = 23
 	worstCRF = 51
 
-	// x264 has no VBV here: with more than one thread, its bytes would depend on timing.
+	// x264 has no VBV here: with more than one thread, its bytes would depend on timing. Nor has it
+	// B-frames: they cost 40% more time, and players disagree on how to take away the delay that they add.
 	x264Params = "threads=6:lookahead-threads=4:mvrange-thread=56:cpu-independent=1:stitchable=1:" +
-		"keyint=infinite:scenecut=0:sar=1/1"
+		"bframes=0:keyint=infinite:scenecut=0:sar=1/1"
 	decoderThreads = 8
 )
 

@@ -67,7 +67,7 @@ func Watch(t testing.TB, input string) Viewing {
 	return v
 }
 
-// readIndex returns the pictures' times in order. Audio packets must follow each other exactly.
+// readIndex returns the pictures' times. Audio packets must follow each other exactly.
 func (v *Viewing) readIndex(t testing.TB, index string) (times []float64, hasSound bool) {
 	var scale [2]float64
 	var nextSample int64
@@ -89,7 +89,6 @@ func (v *Viewing) readIndex(t testing.TB, index string) (times []float64, hasSou
 			hasSound, v.SoundAt, nextSample = true, float64(pts)/scale[1], pts+1024
 		}
 	}
-	slices.Sort(times)
 	return times, hasSound
 }
 
