@@ -147,7 +147,8 @@ func (c *Client) resolve(a wire.Answer) {
 
 // follow fills in where a request's viewer is, from the player's own word or from earlier requests.
 func (c *Client) follow(now time.Time, ask *wire.Ask, hint Hint) {
-	due, continues := c.playheads.Follow(now, ask.Key)
+	early := c.waits[waitKey{ask.Key.At(ask.Key.Index - 1), wire.Segment}] != nil
+	stream := c.playheads.Follow(now, ask.Key, early)
 	switch {
 	case hint.HasDeadline && hint.Deadline > 0:
 		ask.Start, ask.Due = wire.Continues, hint.Deadline
@@ -155,10 +156,11 @@ func (c *Client) follow(now time.Time, ask *wire.Ask, hint Hint) {
 		ask.Start, ask.Due = wire.Continues, hint.Buffer
 	case hint.Startup:
 		ask.Start = wire.Starts
-	case continues:
-		ask.Start, ask.Due = wire.Continues, due
+	case stream.Continues:
+		ask.Start, ask.Due = wire.Continues, stream.Due
 	}
-	c.playheads.Expect(now, ask.Key, ask.Due)
+	stream.Due = ask.Due
+	c.playheads.Expect(now, ask.Key, stream)
 }
 
 // recall is what follow made of a request that came a moment ago.

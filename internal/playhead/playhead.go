@@ -19,8 +19,20 @@ const (
 	maxBuffer = 10 * time.Minute
 )
 
-// streams holds, for each segment, when the streams that will ask for it next will play it.
-type streams map[media.Key][]time.Time
+// Stream is what a request shows of its viewer.
+type Stream struct {
+	Continues bool          // the request is no start, seek or switch
+	Due       time.Duration // until the viewer's playhead reaches the segment
+	eager     bool          // the player asks for a segment before it has the last
+}
+
+// expected is a stream that will ask for a segment next.
+type expected struct {
+	plays time.Time
+	eager bool
+}
+
+type streams map[media.Key][]expected
 
 // Tracker follows streams. The zero value is ready to use.
 type Tracker struct {
@@ -28,38 +40,43 @@ type Tracker struct {
 	turned        time.Time
 }
 
-// Follow ends the stream that a request continues, and returns how long its viewer can wait for
-// the segment. It reports false for a start or a seek.
-func (t *Tracker) Follow(now time.Time, key media.Key) (due time.Duration, continues bool) {
+// Follow finds the stream that a request continues, if any.
+//
+// Early says that the segment before is still awaited. Most players would not ask yet, so this is
+// taken for a seek that happens to land there, unless the stream has done the same before.
+func (t *Tracker) Follow(now time.Time, key media.Key, early bool) Stream {
 	t.forget(now)
 	// A recent stream is less likely to have been abandoned.
 	for _, s := range [...]streams{t.recent, t.older} {
-		plays := s[key]
-		if len(plays) == 0 {
+		next := s[key]
+		if len(next) == 0 {
 			continue
 		}
-		if s[key] = plays[1:]; len(plays) == 1 {
+		if early && !next[0].eager {
+			return Stream{eager: true}
+		}
+		if s[key] = next[1:]; len(next) == 1 {
 			delete(s, key)
 		}
-		return max(0, plays[0].Sub(now)), true
+		return Stream{Continues: true, Due: max(0, next[0].plays.Sub(now)), eager: next[0].eager}
 	}
-	return 0, false
+	return Stream{}
 }
 
-// Expect notes a request for a segment that plays after due, so that the next one continues it.
-func (t *Tracker) Expect(now time.Time, key media.Key, due time.Duration) {
+// Expect notes a request, so that the next one continues it.
+func (t *Tracker) Expect(now time.Time, key media.Key, s Stream) {
 	t.forget(now)
 	next := key.At(key.Index + 1)
-	t.recent[next] = append(t.recent[next], now.Add(min(due, maxBuffer)+media.SegmentLength))
+	t.recent[next] = append(t.recent[next], expected{now.Add(min(s.Due, maxBuffer) + media.SegmentLength), s.eager})
 }
 
 // Due is the time left until the viewer who last asked for a segment plays it.
 func (t *Tracker) Due(now time.Time, key media.Key) time.Duration {
-	plays := t.recent[key.At(key.Index + 1)]
-	if len(plays) == 0 {
+	next := t.recent[key.At(key.Index+1)]
+	if len(next) == 0 {
 		return 0
 	}
-	return max(0, plays[len(plays)-1].Sub(now)-media.SegmentLength)
+	return max(0, next[len(next)-1].plays.Sub(now)-media.SegmentLength)
 }
 
 func (t *Tracker) forget(now time.Time) {

@@ -30,10 +30,22 @@ func TestFollow(t *testing.T) {
 		{"after a long pause", 10 * time.Minute, media.R1080, 91, 0, false},
 	} {
 		now, key := time.Unix(1000, 0).Add(step.at), media.Key{Title: "t", Rendition: step.rendition, Index: step.index}
-		due, continues := tracker.Follow(now, key)
-		require.Equal(t, step.continues, continues, step.story)
-		require.Equal(t, step.due, due, step.story)
-		tracker.Expect(now, key, due)
-		require.Equal(t, due, tracker.Due(now, key), step.story)
+		stream := tracker.Follow(now, key, false)
+		require.Equal(t, step.continues, stream.Continues, step.story)
+		require.Equal(t, step.due, stream.Due, step.story)
+		tracker.Expect(now, key, stream)
+		require.Equal(t, step.due, tracker.Due(now, key), step.story)
 	}
+}
+
+func TestEarlyRequestIsASeekOnlyOnce(t *testing.T) {
+	var tracker playhead.Tracker
+	var continues []bool
+	for index := range uint32(4) {
+		now, key := time.Unix(1000, 0), media.Key{Title: "t", Index: index}
+		stream := tracker.Follow(now, key, index > 0)
+		tracker.Expect(now, key, stream)
+		continues = append(continues, stream.Continues)
+	}
+	require.Equal(t, []bool{false, false, true, true}, continues)
 }

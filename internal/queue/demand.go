@@ -7,6 +7,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/playhead"
 	"github.com/wick-cluster/wick/internal/wire"
 )
 
@@ -50,21 +51,22 @@ func (q *Queue) follow(now time.Time, ask wire.Ask) (due time.Duration, starts b
 		}
 		return ask.Due, ask.Start != wire.Continues
 	}
-	continues := false
+	var stream playhead.Stream
 	if ask.Start != wire.Starts {
-		due, continues = q.playheads.Follow(now, ask.Key)
+		before := q.jobs[ask.Key.At(ask.Key.Index-1)]
+		stream = q.playheads.Follow(now, ask.Key, ask.Start == wire.Unsure && before != nil && before.expect == nil)
 	}
 	if ask.Start == wire.Continues {
-		due, continues = max(due, ask.Due), true
+		stream.Continues, stream.Due = true, max(stream.Due, ask.Due)
 	}
-	q.playheads.Expect(now, ask.Key, due)
-	if !continues {
+	q.playheads.Expect(now, ask.Key, stream)
+	if !stream.Continues {
 		q.effects.Plays = append(q.effects.Plays, ask.Key.Title)
 		if ask.Key.Index == 0 {
 			q.door.knock(ask.Key.Title)
 		}
 	}
-	return due, !continues
+	return stream.Due, !stream.Continues
 }
 
 // need answers an origin now if it can, and otherwise makes it wait for the segment's job.

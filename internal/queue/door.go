@@ -2,6 +2,7 @@ package queue
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -12,8 +13,11 @@ const (
 	// claimFor is how long a viewer who asks for no further segment still counts.
 	claimFor = 8 * time.Second
 	// The door closes when viewers claim closeAt of the slots and work has been queueing,
-	// which shows that the claims are not just a burst. It opens when either passes.
-	closeAt    = 0.97
+	// which shows that the claims are not just a burst. It opens when either passes. The few
+	// viewers of a small cluster come and go by chance, and buffers ride that out, so it gets
+	// leeway in proportion to that noise.
+	closeAt    = 0.94
+	leeway     = 0.3
 	backlogFor = 1500 * time.Millisecond
 	// A title is crowded once crowd viewers have tried to start it within a window.
 	crowd       = 20
@@ -75,5 +79,5 @@ func (q *Queue) decideDoor(now time.Time) {
 	}
 	slots := max(q.capacity(now), 1)
 	d.need = claimed.Seconds() / media.SegmentLength.Seconds() / slots
-	d.closed = d.need >= closeAt && backlog.Seconds()/slots >= backlogFor.Seconds()
+	d.closed = d.need >= closeAt+leeway/math.Sqrt(slots) && backlog.Seconds()/slots >= backlogFor.Seconds()
 }

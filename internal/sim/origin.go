@@ -28,12 +28,13 @@ type wait struct {
 func (p *process) request(v *viewer) {
 	w, now := p.world, p.now()
 	ask := wire.Ask{Key: v.key}
-	if due, continues := p.origin.playheads.Follow(now, v.key); v.starting && w.chance(0.3) {
+	stream := p.origin.playheads.Follow(now, v.key, false)
+	if v.starting && w.chance(0.3) {
 		ask.Start = wire.Starts // as a player with CMCD says
-	} else if continues {
-		ask.Start, ask.Due = wire.Continues, due
+	} else if stream.Continues {
+		ask.Start, ask.Due = wire.Continues, stream.Due
 	}
-	p.origin.playheads.Expect(now, v.key, ask.Due)
+	p.origin.playheads.Expect(now, v.key, stream)
 	ahead, err := p.ledger.Saved(v.key.At(v.key.Index+1), min(wire.MaxLookahead, v.title.Plan.Segments()-1-v.key.Index))
 	w.must(err)
 	for n, saved := range ahead {
