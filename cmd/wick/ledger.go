@@ -34,10 +34,13 @@ only if it matches the hash in the backup.`,
 }
 
 func runBackup(cmd *cobra.Command, args []string, client *api.Client) error {
+	if info, err := os.Stat(args[0]); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s is not a regular file", args[0])
+	}
 	folder := filepath.Dir(args[0])
 	file, err := renameio.NewPendingFile(args[0], renameio.WithTempDir(folder), renameio.WithPermissions(0o600))
 	if err != nil {
-		return err
+		return fmt.Errorf("can't write in %s: %w", folder, err)
 	}
 	defer file.Cleanup() //nolint:errcheck // it only removes a backup that failed
 	err = client.Backup(cmd.Context(), func(body io.Reader) error {

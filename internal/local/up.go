@@ -23,7 +23,7 @@ import (
 )
 
 // followerProcs bounds the threads on which a node runs Go code, when many nodes share the cores.
-// Idle threads spin in search of work, and each holds memory of its own.
+// Idle threads spin in search of work.
 const followerProcs = 2
 
 // Config describes the nodes to run.
