@@ -53,6 +53,15 @@ func parseRequest(w http.ResponseWriter, r *http.Request) (c store.Copy, mode tr
 	return c, transferMode(query.Get("mode")), err == nil
 }
 
+// carrier picks how a segment travels. A large one gets a connection to itself, so that it holds
+// up no other, and its progress can be watched.
+func (s *Service) carrier(size int) func(context.Context, member.ID, string, string, []byte) (*http.Response, error) {
+	if size <= peer.MaxExchange {
+		return s.cfg.Net.Exchange
+	}
+	return s.cfg.Net.Do
+}
+
 func (s *Service) put(ctx context.Context, to member.ID, c store.Copy, body []byte, background bool) (receipt ledger.Receipt, err error) {
 	if to == s.cfg.Self {
 		return s.hold(ctx, c, body, background)
@@ -61,7 +70,7 @@ func (s *Service) put(ctx context.Context, to member.ID, c store.Copy, body []by
 	if background {
 		mode = modeBackground
 	}
-	resp, err := s.cfg.Net.Do(ctx, to, http.MethodPut, copyPath(c, mode), body)
+	resp, err := s.carrier(len(body))(ctx, to, http.MethodPut, copyPath(c, mode), body)
 	if err != nil {
 		return receipt, err
 	}
@@ -105,7 +114,7 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request) {
 // get reads a segment from another node, and calls hear whenever some of it arrives.
 func (s *Service) get(ctx context.Context, from source, c store.Copy, size uint32, hear func()) ([]byte, error) {
 	start := time.Now()
-	resp, err := s.cfg.Net.Do(ctx, from.node, http.MethodGet, copyPath(c, from.mode), nil)
+	resp, err := s.carrier(int(size))(ctx, from.node, http.MethodGet, copyPath(c, from.mode), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +173,6 @@ func (s *Service) serveGet(w http.ResponseWriter, r *http.Request) {
 			return
 		}
 	}
-	w.Header().Set("Content-Type", "application/octet-stream")
 	w.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	sent, _ := w.Write(body) // the asker notices a short reply
 	s.metrics.servedBytes.Add(float64(sent))

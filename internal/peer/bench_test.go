@@ -4,6 +4,9 @@ package peer
 
 import (
 	"context"
+	"errors"
+	"io"
+	"net/http"
 	"runtime"
 	"syscall"
 	"testing"
@@ -38,10 +41,22 @@ func memory() float64 {
 	return float64(m.HeapAlloc + m.StackInuse)
 }
 
-func serveSegment(nets []*Network) {
+type carrier func(*Network, context.Context, member.ID, string, string, []byte) (*http.Response, error)
+
+func fetch(b *testing.B, carry carrier, from, to *Network) {
+	resp, err := carry(from, b.Context(), to.self, http.MethodGet, "/segment", nil)
+	require.NoError(b, err)
+	_, err = io.Copy(io.Discard, resp.Body)
+	require.NoError(b, errors.Join(err, resp.Body.Close()))
+}
+
+func serveSegment(nets ...*Network) {
 	segment := make([]byte, 6000)
 	for _, n := range nets {
-		HandleCall(n, "/segment", func(context.Context, member.ID, int) ([]byte, error) { return segment, nil })
+		n.Mux().HandleFunc("GET /segment", func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Length", "6000")
+			_, _ = w.Write(segment)
+		})
 	}
 }
 
@@ -51,29 +66,28 @@ func BenchmarkBroadcast(b *testing.B) {
 	ping(hub, others)
 	perConn := (memory() - before) / float64(len(others))
 	loop(b, len(others), func() { ping(hub, others) })
-	b.ReportMetric(perConn/1000, "kB/conn")
+	b.ReportMetric(perConn/1000, "kB/pair")
 }
 
-func BenchmarkCall(b *testing.B) {
-	hub, others := star(b, 200)
-	serveSegment(others)
-	callAll := func() {
-		for _, n := range others {
-			require.NoError(b, hub.Call(b.Context(), n.self, "/segment", 0, nil))
-		}
+// BenchmarkFetch has one node and each of 200 others fetch 6 kB from each other.
+func BenchmarkFetch(b *testing.B) {
+	for name, carry := range map[string]carrier{"http": (*Network).Do, "exchange": (*Network).Exchange} {
+		b.Run(name, func(b *testing.B) {
+			hub, others := star(b, 200)
+			serveSegment(append(others, hub)...)
+			fetchAll := func() {
+				for _, n := range others {
+					fetch(b, carry, hub, n)
+					fetch(b, carry, n, hub)
+				}
+			}
+			before, start := memory(), cpuTime()
+			fetchAll()
+			first := cpuTime() - start
+			perPair := (memory() - before) / float64(len(others))
+			loop(b, 2*len(others), fetchAll)
+			b.ReportMetric(perPair/1000, "kB/pair")
+			b.ReportMetric(float64(first.Microseconds())/float64(len(others)), "first-cpu-µs/pair")
+		})
 	}
-	before := memory()
-	callAll()
-	perConn := (memory() - before) / float64(len(others))
-	loop(b, len(others), callAll)
-	b.ReportMetric(perConn/1000, "kB/conn")
-}
-
-func BenchmarkCallOnANewConnection(b *testing.B) {
-	hub, others := star(b, 1)
-	serveSegment(others)
-	loop(b, 1, func() {
-		require.NoError(b, hub.Call(b.Context(), others[0].self, "/segment", 0, nil))
-		hub.calls.client.CloseIdleConnections()
-	})
 }

@@ -63,10 +63,10 @@ func handshake(ctx context.Context, conn *tls.Conn) error {
 		conn.NetConn().Close()
 		return fmt.Errorf("handshake with %s: %w", conn.RemoteAddr(), err)
 	}
-	if conn.ConnectionState().NegotiatedProtocol == protoMessages {
-		setAckTimeout(conn.NetConn(), messageAckTimeout)
-	} else {
+	if conn.ConnectionState().NegotiatedProtocol == protoHTTP {
 		setAckTimeout(conn.NetConn(), httpAckTimeout)
+	} else {
+		setAckTimeout(conn.NetConn(), messageAckTimeout)
 	}
 	return nil
 }
@@ -111,6 +111,9 @@ func (n *Network) admit(raw net.Conn) error {
 	case protoMessages:
 		n.link(from).attach(conn, false)
 		return nil
+	case protoExchanges:
+		_, err := n.sessions.attach(conn, from)
+		return err
 	case protoHTTP:
 		return n.calls.admit(conn, from)
 	default:

@@ -13,10 +13,11 @@ import (
 	"github.com/wick-cluster/wick/internal/member"
 )
 
-// The two protocols on the port, as ALPN names. The number is the wire format's version.
+// The protocols on the port, as ALPN names. The number is the wire format's version.
 const (
-	protoMessages = "wick-messages/1"
-	protoHTTP     = "wick-http/1"
+	protoMessages  = "wick-messages/1"
+	protoExchanges = "wick-exchanges/1"
+	protoHTTP      = "wick-http/1"
 )
 
 // certificateTime is the one instant at which certificates are issued and checked. Trust
@@ -49,15 +50,16 @@ func newTLSConfig(secret Secret, self member.ID) (*tls.Config, error) {
 	roots := x509.NewCertPool()
 	roots.AddCert(ca)
 	return &tls.Config{
-		MinVersion:             tls.VersionTLS13,
-		Certificates:           []tls.Certificate{{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}},
-		RootCAs:                roots,
-		ClientCAs:              roots,
-		ClientAuth:             tls.RequireAndVerifyClientCert,
-		NextProtos:             []string{protoMessages, protoHTTP},
-		CurvePreferences:       []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled: true,
-		Time:                   certificateTime,
+		MinVersion:                  tls.VersionTLS13,
+		Certificates:                []tls.Certificate{{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}},
+		RootCAs:                     roots,
+		ClientCAs:                   roots,
+		ClientAuth:                  tls.RequireAndVerifyClientCert,
+		NextProtos:                  []string{protoMessages, protoExchanges, protoHTTP},
+		CurvePreferences:            []tls.CurveID{tls.X25519},
+		SessionTicketsDisabled:      true,
+		DynamicRecordSizingDisabled: true, // a write for each 16 kB, from the first
+		Time:                        certificateTime,
 	}, nil
 }
 

@@ -1,7 +1,8 @@
 // Package peer connects the nodes of a cluster over mutual TLS, on one port a node.
 //
-// Two kinds of traffic share the port but never a connection, so that a segment in transit
-// can't delay a heartbeat: one-way messages (Send), and HTTP for calls and bulk (Do, Call).
+// Three kinds of traffic share the port but never a connection, so that a segment in transit
+// can't delay a heartbeat: one-way messages (Send), HTTP for calls and bulk (Do, Call), and
+// small requests to the same handlers that are frequent between all pairs (Exchange).
 package peer
 
 import (
@@ -42,6 +43,7 @@ type Network struct {
 	book     atomic.Pointer[[]member.Member] // sorted by id
 	handlers [1 << 8]atomic.Pointer[handler]
 	calls    *calls
+	sessions sessions
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -77,7 +79,7 @@ func Listen(cfg Config) (*Network, error) {
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.SetMembers(nil)
-	n.calls = newCalls(n)
+	n.calls, n.sessions.net = newCalls(n), n
 	n.spawn(n.calls.serve)
 	n.spawn(n.accept)
 	n.spawn(n.retireIdle)
