@@ -28,8 +28,12 @@ func assertFetches(t *testing.T, n *copiestest.Node, s copiestest.Segment, r led
 }
 
 func TestOneSoundHolderIsEnough(t *testing.T) {
+	t.Run("small", func(t *testing.T) { fetchPastOneBadHolder(t, copiestest.NewSegment(0, 5000)) })
+	t.Run("large", func(t *testing.T) { fetchPastOneBadHolder(t, copiestest.NewSegment(0, 100_000)) })
+}
+
+func fetchPastOneBadHolder(t *testing.T, s copiestest.Segment) {
 	type cluster = *copiestest.Cluster
-	s := copiestest.NewSegment(0, 5000)
 	for name, fault := range map[string]func(*testing.T, cluster, member.ID){
 		"corrupt": func(t *testing.T, c cluster, id member.ID) { require.NoError(t, c.Node(id).Disk.Rot(s.Body)) },
 		"missing": func(t *testing.T, c cluster, id member.ID) { require.NoError(t, c.Node(id).Store.Remove(s.Copy)) },

@@ -53,13 +53,13 @@ func parseRequest(w http.ResponseWriter, r *http.Request) (c store.Copy, mode tr
 	return c, transferMode(query.Get("mode")), err == nil
 }
 
-// carrier picks how a segment travels. A large one gets a connection to itself, so that it holds
-// up no other, and its progress can be watched.
-func (s *Service) carrier(size int) func(context.Context, member.ID, string, string, []byte) (*http.Response, error) {
+// request is about a segment of the given size. A large one gets a connection to itself, so that
+// it holds up no other, and its progress can be watched.
+func (s *Service) request(ctx context.Context, to member.ID, method, path string, body []byte, size int) (*http.Response, error) {
 	if size <= peer.MaxExchange {
-		return s.cfg.Net.Exchange
+		return s.cfg.Net.Exchange(ctx, to, method, path, body)
 	}
-	return s.cfg.Net.Do
+	return s.cfg.Net.Do(ctx, to, method, path, body)
 }
 
 func (s *Service) put(ctx context.Context, to member.ID, c store.Copy, body []byte, background bool) (receipt ledger.Receipt, err error) {
@@ -70,7 +70,7 @@ func (s *Service) put(ctx context.Context, to member.ID, c store.Copy, body []by
 	if background {
 		mode = modeBackground
 	}
-	resp, err := s.carrier(len(body))(ctx, to, http.MethodPut, copyPath(c, mode), body)
+	resp, err := s.request(ctx, to, http.MethodPut, copyPath(c, mode), body, len(body))
 	if err != nil {
 		return receipt, err
 	}
@@ -114,7 +114,7 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request) {
 // get reads a segment from another node, and calls hear whenever some of it arrives.
 func (s *Service) get(ctx context.Context, from source, c store.Copy, size uint32, hear func()) ([]byte, error) {
 	start := time.Now()
-	resp, err := s.carrier(int(size))(ctx, from.node, http.MethodGet, copyPath(c, from.mode), nil)
+	resp, err := s.request(ctx, from.node, http.MethodGet, copyPath(c, from.mode), nil, int(size))
 	if err != nil {
 		return nil, err
 	}

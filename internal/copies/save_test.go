@@ -19,7 +19,7 @@ import (
 // save has n1 save and record a segment, and returns its holders.
 func save(t *testing.T, c *copiestest.Cluster, index int, opts copies.SaveOptions) []member.ID {
 	t.Helper()
-	s := copiestest.NewSegment(index, 2000)
+	s := copiestest.NewSegment(index, []int{2000, 2000, 100_000}[index%3])
 	receipts, err := c.Node(1).Save(t.Context(), s.Key, s.Body, s.Digest, opts)
 	require.NoError(t, err)
 	require.Equal(t, ledger.Accepted, c.Claim(s, receipts))
@@ -63,7 +63,7 @@ func TestSaveChoosesHolders(t *testing.T) {
 				tc.fault(t, c)
 			}
 			// A background save hedges late, so a busy machine does not change the outcome.
-			require.ElementsMatch(t, tc.want, save(t, c, 0, copies.SaveOptions{Prefer: tc.prefer, Background: true}))
+			require.ElementsMatch(t, tc.want, save(t, c, len(name), copies.SaveOptions{Prefer: tc.prefer, Background: true}))
 		})
 	}
 }

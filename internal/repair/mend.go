@@ -24,7 +24,7 @@ const (
 
 	// Small segments cost syncs and log entries rather than bytes. The cluster makes about
 	// clusterPace copies a second between all its nodes, within these bounds for each.
-	clusterPace = 2000
+	clusterPace = 1000
 	minPace     = 5
 	maxPace     = 400
 

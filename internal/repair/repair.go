@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -34,10 +35,13 @@ const (
 )
 
 const (
-	// A survey runs at least this many polls apart when all is well, and never so often that
-	// it takes more than a restRatio-th of the time.
-	restPolls = 60
-	restRatio = 400
+	// When all is well, surveys are at least this many polls apart, and work for at most a
+	// restRatio-th of the time. While something is amiss, it is a retryRatio-th.
+	restPolls  = 60
+	restRatio  = 1500
+	retryRatio = 100
+	// All nodes learn of a failure at once. They begin to act on it about this far apart.
+	stagger = 10 * time.Millisecond
 	// Under load, the arrival of new copies can hide the loss of a few from a survey's count.
 	inventoryEvery = 6 * time.Hour
 )
@@ -159,6 +163,11 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
+		sleep(ctx, rand.N(stagger*time.Duration(len(s.cfg.Net.Members())+1)))
+		select {
+		case <-wake: // this survey answers it too
+		default:
+		}
 		pic := s.picture.Load()
 		if pic == nil {
 			continue
@@ -177,9 +186,9 @@ func (s *Service) Run(ctx context.Context) {
 			rest.Reset(retry)
 		case found.unsettled():
 			retry = min(2*retry, restPolls*s.cfg.Poll/4)
-			rest.Reset(max(retry, 4*found.took))
+			rest.Reset(max(retry, retryRatio*found.worked))
 		default:
-			rest.Reset(max(restPolls*s.cfg.Poll, restRatio*found.took))
+			rest.Reset(max(restPolls*s.cfg.Poll, restRatio*found.worked))
 		}
 		sleep(ctx, s.cfg.Poll) // lets this node's replica apply the moves
 	}

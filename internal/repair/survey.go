@@ -14,23 +14,18 @@ import (
 	"github.com/wick-cluster/wick/internal/store"
 )
 
-const (
-	// sampleSize bounds what a survey remembers of each kind. The next one finds the rest.
-	sampleSize = 1 << 15
-	// A survey works for a slice, then rests for idleSlices of them.
-	slice      = 5 * time.Millisecond
-	idleSlices = 3
-)
+// sampleSize bounds what a survey remembers of each kind. The next one finds the rest.
+const sampleSize = 1 << 15
 
 // findings is the result of a survey.
 type findings struct {
-	short    int
-	lostHere int // copies that the ledger names and this disk lacks
-	todo     [nothing]sample
-	strays   sample // files that the ledger does not name
-	awaited  bool   // a node that is down holds something
-	err      error  // the first
-	took     time.Duration
+	short        int
+	lostHere     int // copies that the ledger names and this disk lacks
+	todo         [nothing]sample
+	strays       sample        // files that the ledger does not name
+	awaited      bool          // a node that is down holds something
+	err          error         // the first
+	took, worked time.Duration // with and without its rests
 }
 
 func (f *findings) note(c store.Copy, d duty) {
@@ -76,15 +71,14 @@ type surveyor struct {
 	findings
 	pic     *picture
 	damaged map[store.Copy]bool
-	worked  time.Time // when this slice began
+	pacer   *pacer
 }
 
 // survey holds the disk against the ledger. The disk is the index of what this node holds, so
 // it reads the whole ledger only if the two counts differ, or to look for segments that have no
 // live holder. With exact set, counts that moved during the walk are not trusted to agree.
 func (s *Service) survey(ctx context.Context, pic *picture, exact bool) *findings {
-	start := time.Now()
-	v := &surveyor{Service: s, pic: pic, damaged: map[store.Copy]bool{}, worked: start}
+	v := &surveyor{Service: s, pic: pic, damaged: map[store.Copy]bool{}, pacer: newPacer(pic.up.Len())}
 	v.ok(s.cfg.Store.Compact())
 	before := s.cfg.Ledger.Held(s.cfg.Self)
 	accounted := v.noteDamage() + v.walkDisk(ctx)
@@ -96,17 +90,8 @@ func (s *Service) survey(ctx context.Context, pic *picture, exact bool) *finding
 	if orphans := absent >= copies.Wanted && pic.keeper() == pic.self; inventory || orphans {
 		v.scanLedger(ctx, inventory)
 	}
-	v.took = time.Since(start)
+	v.took, v.worked = v.pacer.times()
 	return &v.findings
-}
-
-// pace reports whether to go on.
-func (v *surveyor) pace(ctx context.Context) bool {
-	if time.Since(v.worked) < slice {
-		return true
-	}
-	defer func() { v.worked = time.Now() }()
-	return sleep(ctx, idleSlices*slice)
 }
 
 func (v *surveyor) ok(err error) bool {
@@ -127,7 +112,7 @@ func (v *surveyor) noteDamage() (owed uint64) {
 
 func (v *surveyor) walkDisk(ctx context.Context) (owed uint64) {
 	for c, err := range v.cfg.Store.All() {
-		if !v.pace(ctx) {
+		if !v.pacer.step(ctx) {
 			break
 		}
 		if !v.ok(err) || v.damaged[c] {
@@ -176,7 +161,7 @@ func (v *surveyor) scanLedger(ctx context.Context, inventory bool) {
 		} else if inventory && !v.damaged[c] {
 			v.takeStock(c, r.Size, r.Holders)
 		}
-		return v.pace(ctx)
+		return v.pacer.step(ctx)
 	}))
 }
 

@@ -54,7 +54,7 @@ func BenchmarkSurvey(b *testing.B) {
 		pic.up.Add(id)
 	}
 	start := func() *surveyor {
-		return &surveyor{Service: New(Config{Self: 1, Ledger: book, Store: disk, Copies: service}), pic: pic, worked: time.Now().Add(time.Hour)}
+		return &surveyor{Service: New(Config{Self: 1, Ledger: book, Store: disk, Copies: service}), pic: pic, pacer: &pacer{resumed: time.Now().Add(time.Hour)}}
 	}
 	b.Run("walk-the-disk", func(b *testing.B) {
 		for b.Loop() {

@@ -1,0 +1,32 @@
+package repair
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestASurveysShareOfACore(t *testing.T) {
+	for _, tc := range []struct {
+		nodes int
+		work  time.Duration
+		share float64
+	}{
+		{3, 100 * time.Millisecond, maxShare},
+		{200, 20 * time.Millisecond, minShare},
+		{200, 5 * time.Minute, maxShare},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			p := newPacer(tc.nodes)
+			for range tc.work / time.Millisecond {
+				time.Sleep(time.Millisecond)
+				require.True(t, p.step(t.Context()))
+			}
+			took, worked := p.times()
+			require.Equal(t, tc.work, worked)
+			require.InEpsilon(t, tc.share, float64(worked)/float64(took), 0.05)
+		})
+	}
+}
