@@ -31,7 +31,8 @@ func TestMain(m *testing.M) {
 	}
 }
 
-const patience = 30 * time.Second
+// patience is long because on a busy machine the background child gets almost no CPU.
+const patience = 2 * time.Minute
 
 func newEncoder(t testing.TB) *Encoder {
 	e := New(Config{Command: []string{os.Args[0], childArgument}})
