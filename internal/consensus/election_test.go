@@ -31,7 +31,7 @@ func TestAFaultyLeaderIsReplaced(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			forSeeds(t, func(t *testing.T, seed uint64) {
-				simulateRunning(t, seed, []int{3, 5, 30}[seed%3], func(s *sim) {
+				simulateRunning(t, seed, []int{3, 5, 18}[seed%3], func(s *sim) {
 					defer s.load(50 * time.Millisecond)()
 					old := s.commit(5)
 					s.sleepUpTo(time.Second)

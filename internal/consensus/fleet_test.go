@@ -333,10 +333,10 @@ func BenchmarkFleet(b *testing.B) {
 	gap := time.Second / time.Duration(*fleetRate)
 	f.measure("commit", order{Commands: int(*fleetTime / gap), Size: *fleetSize, Gap: gap}, 0)
 	if rounds := *fleetRounds; rounds > 0 {
-		signal := func(s syscall.Signal) func(member.ID) {
+		send := func(s syscall.Signal) func(member.ID) {
 			return func(id member.ID) { require.NoError(b, f.nodes[id].Process.Signal(s)) }
 		}
-		f.failover("paused", rounds, signal(syscall.SIGSTOP), signal(syscall.SIGCONT))
+		f.failover("paused", rounds, send(syscall.SIGSTOP), send(syscall.SIGCONT))
 		var dead []member.ID
 		f.failover("half-killed", rounds, func(leader member.ID) {
 			others := without(ids, leader)

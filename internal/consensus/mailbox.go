@@ -29,11 +29,18 @@ func (b *mailbox[T]) put(item T, size int) bool {
 		return false
 	}
 	b.items, b.size = append(b.items, item), b.size+size+1
+	b.ring()
+	return true
+}
+
+// ring wakes the consumer.
+func (b *mailbox[T]) ring() { signal(b.bell) }
+
+func signal(c chan struct{}) {
 	select {
-	case b.bell <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
-	return true
 }
 
 // take empties the queue. The items count as backlog until done is called.
@@ -120,10 +127,8 @@ func (w *watermark) wait(ctx context.Context, index uint64) error {
 
 // sleep waits for d, and reports false if ctx ended first.
 func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
+	timed, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	<-timed.Done()
+	return ctx.Err() == nil
 }

@@ -70,7 +70,7 @@ type limits struct {
 	segment   int // bytes in a log file
 	log       int // the least bytes that compaction leaves on disk
 	tail      int // bytes of applied entries kept in memory for followers
-	relayFrom int // the number of followers from which a leader uses relays
+	relayFrom int // the number of followers from which all groups have relays
 }
 
 var defaultLimits = limits{segment: 1 << 20, log: 8 << 20, tail: 1 << 20, relayFrom: 256}

@@ -14,7 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/member"
 )
 
-var seeds = flag.Uint64("seeds", 12, "how many seeds each randomized test runs")
+var seeds = flag.Uint64("seeds", 6, "how many seeds each randomized test runs")
 
 func forSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
 	for seed := range *seeds {

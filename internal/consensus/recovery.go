@@ -66,14 +66,11 @@ func (n *Node) comeBack() (first member.ID, err error) {
 	if r := n.roster(); len(r.Members) == 1 {
 		v.conveneAt = v.now
 	}
-	timer := time.NewTimer(0)
+	timer := time.AfterFunc(0, n.inbox.ring)
 	defer timer.Stop()
 	for !v.done {
-		select {
-		case <-n.inbox.bell:
-		case <-timer.C:
-		case <-n.ctx.Done():
-			return member.None, context.Cause(n.ctx)
+		if err := n.await(n.inbox.bell); err != nil {
+			return member.None, err
 		}
 		for _, e := range n.inbox.take() {
 			v.now = time.Now()

@@ -9,7 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/member"
 )
 
-// In a large cluster the leader reaches its followers in groups. It sends an append once to a
+// The leader may reach its followers in groups. It sends an append once to a
 // group's relay, which passes it on and gathers the acks. A relay keeps no state that matters: to
 // both ends it is one more link that may lose messages.
 const (
@@ -34,6 +34,7 @@ type parcel struct {
 // group is some followers that share a relay.
 type group struct {
 	followers []*follower
+	host      string    // empty if they are on several
 	relay     *follower // nil while there is none
 }
 
@@ -51,19 +52,25 @@ func (l *leader) regroup() {
 			size = len(l.groups[len(l.groups)-1].followers)
 		}
 		if size == maxGroup || size >= minGroup && m.Host != members[i-1].Host {
-			l.groups = append(l.groups, &group{})
+			l.groups = append(l.groups, &group{host: m.Host})
 		}
 		g := l.groups[len(l.groups)-1]
 		g.followers = append(g.followers, l.followers[m.ID])
+		if m.Host != g.host {
+			g.host = ""
+		}
 	}
 }
 
-// reroute decides who is reached through a relay, and through which.
+// reroute decides who is reached through a relay, and through which. The extra hop pays if it
+// saves crossings of the network, or if the leader would otherwise be the bottleneck.
 func (l *leader) reroute() {
-	if len(l.line) < l.limits.relayFrom {
-		return
-	}
+	own, _ := l.builtFor.find(l.self)
 	for _, g := range l.groups {
+		elsewhere := len(g.followers) >= minGroup && g.host != "" && g.host != l.builtFor.Members[own].Host
+		if !elsewhere && len(l.line) < l.limits.relayFrom {
+			continue
+		}
 		for _, f := range g.followers {
 			if l.now.Sub(f.heardAt) > relayPatience && l.now.After(f.bulkUntil) {
 				f.directUntil = l.now.Add(directFor)

@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"context"
 	"fmt"
 	"io"
 	"log"
@@ -48,14 +47,11 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 			r.leading.end()
 		}
 	}()
-	timer, armed := time.NewTimer(0), r.now
+	timer, armed := time.AfterFunc(0, n.inbox.ring), r.now
 	defer timer.Stop()
 	for r.behind == nil {
-		select {
-		case <-n.inbox.bell:
-		case <-timer.C:
-		case <-n.ctx.Done():
-			return nil, context.Cause(n.ctx)
+		if err := n.await(n.inbox.bell); err != nil {
+			return nil, err
 		}
 		r.now = time.Now()
 		if r.now.Sub(armed) > heartbeat {

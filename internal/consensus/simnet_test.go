@@ -16,14 +16,15 @@ import (
 
 // simNet is a network in simulated time. Like peer's, it keeps each link's messages in order.
 type simNet struct {
-	mu    sync.Mutex
-	rng   *rand.Rand
-	delay time.Duration // of one hop, at most; it is at least half of that
-	loss  float64
-	cut   func(from, to member.ID) bool
-	ends  map[member.ID]*simEnd
-	links map[[2]member.ID]*simLink
-	sent  map[member.ID]traffic
+	mu      sync.Mutex
+	rng     *rand.Rand
+	delay   time.Duration // of one hop, at most; it is at least half of that
+	loss    float64
+	perByte time.Duration // of a node's uplink, which its connections share
+	cut     func(from, to member.ID) bool
+	ends    map[member.ID]*simEnd
+	links   map[[2]member.ID]*simLink
+	sent    map[member.ID]traffic
 }
 
 type traffic struct{ messages, bytes int }
@@ -41,6 +42,8 @@ type simEnd struct {
 	id     member.ID
 	mux    *http.ServeMux
 	handle func(member.ID, []byte)
+
+	busyUntil time.Time
 }
 
 func (s *simNet) change(f func()) {
@@ -78,6 +81,10 @@ func (e *simEnd) Send(to member.ID, _ peer.Channel, msg []byte) {
 		s.links[[2]member.ID{e.id, to}] = link
 	}
 	link.lastAt = latest(link.lastAt, time.Now().Add(s.delay/2+time.Duration(s.rng.Int64N(int64(s.delay/2)))))
+	if len(msg) >= bulkSize { // small messages on other connections slip past
+		e.busyUntil = latest(e.busyUntil, time.Now()).Add(time.Duration(len(msg)) * s.perByte)
+		link.lastAt = latest(link.lastAt, e.busyUntil)
+	}
 	go func(at time.Time) {
 		time.Sleep(time.Until(at))
 		link.mu.Lock()

@@ -129,10 +129,7 @@ func (n *Node) persist(batches []wal.Batch) bool {
 				n.log.Info("the log is writable again")
 			}
 			if n.disk.Size() > int(n.compactAt.Load()) {
-				select {
-				case n.compact <- struct{}{}:
-				default:
-				}
+				signal(n.compact)
 			}
 			return true
 		}
