@@ -120,6 +120,9 @@ func (q *Queue) watch(now time.Time, w *worker) {
 		if j.want.class != wire.Playback || j.claimed || l.hedged || l.lead != member.None {
 			continue
 		}
+		if len(j.suspects) >= attempts {
+			continue // a job fails only with its last lease, so one hedge after another would keep it for ever
+		}
 		unacked := j.want.urgent && !l.acked && now.Sub(l.termed) >= ackWithin
 		if (silent || unacked || now.After(l.late)) && q.hedges >= 1 && len(j.leases) < maxLeases && q.place(now, j) {
 			l.hedged = true

@@ -80,3 +80,22 @@ func (w *world) soundDigest(key media.Key) media.Digest {
 	}
 	return media.Sum(body)
 }
+
+// Each attempt is late, and so is hedged before it fails. The job then always has a lease left.
+func TestASegmentThatFailsSlowlyEverywhereIsGivenUp(t *testing.T) {
+	w := newWorld(1, nil)
+	require.NoError(t, w.play(func() {
+		policy := queue.DefaultPolicy()
+		policy.Lookahead = 0
+		w.found(setup{slots: slices.Repeat([]int{8}, 4), titles: 1, segments: 10, policy: policy})
+		for _, n := range w.nodes {
+			crashEncoder(w, n, 0)
+			n.slowness = 4
+		}
+		w.addViewer(watchAfterCalm - time.Millisecond).key = media.Key{Title: w.catalogue[0].ID, Rendition: media.R720}
+		w.runUntil(watchAfterCalm + answerWithin + time.Second)
+	}))
+	assert.False(t, w.watching())
+	assert.Positive(t, w.stats.Hedges)
+	assert.LessOrEqual(t, w.stats.Encodes, 6)
+}
