@@ -29,4 +29,5 @@ By extrapolation, a whole catalogue's 200 million records take 18 minutes on thr
 - **A joined machine could not start again.** `wick join` always asked the cluster first, and after four nodes had joined three, the three were no majority without them. It now asks only if the file does not list its nodes.
 - **The demo blocked the first real import.** Its ids were `t00001` and so on, like those in the examples, and a title's duration can't change. They are now `demo-01`.
 - **`wick up` could stop a supervisor's nodes.** It stops whatever holds its node folders, so that nodes restarted from `argv` end with it. Run by mistake beside systemd, it would have failed to listen and then stopped the real ones. It now refuses folders that are in use.
+- **A removed node kept its viewers.** It learned of its removal only when consensus stopped, and one start took 1.4 s while a host of five nodes was removed under load. It now turns unready 2 s before.
 - **Readiness followed the leader's heartbeats.** Under random faults, a node that heard the leader but was not heard stayed ready, and its viewers took 3.0 to 3.4 s to start elsewhere. It now needs the coordinator's confirmation, which takes both directions.

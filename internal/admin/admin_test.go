@@ -120,3 +120,19 @@ func TestRotationKeepsTheOldTokenForItsGraceOnly(t *testing.T) {
 	require.False(t, works(second))
 	require.True(t, works(third))
 }
+
+func TestALaggingNodeNeitherRefusesANewTokenNorActsOnARevokedOne(t *testing.T) {
+	f := newFollower(t)
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{{Name: tokenSetting, Value: []byte(`{"current":"next"}`)}}})
+	require.NoError(t, err)
+	fresh := api.New(f.url, f.file.Token("next"))
+
+	f.change(func() { f.cutOff = true })
+	_, err = fresh.Status(t.Context())
+	requireRefusal(t, err, http.StatusServiceUnavailable, "can't confirm")
+	requireRefusal(t, f.client.PausePrewarm(t.Context(), true), http.StatusServiceUnavailable, "can't confirm")
+
+	f.change(func() { f.cutOff = false })
+	requireRefusal(t, f.client.Backup(t.Context(), nil), http.StatusUnauthorized, "token")
+	require.NoError(t, fresh.PausePrewarm(t.Context(), true))
+}

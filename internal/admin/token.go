@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -52,8 +51,10 @@ func (h *Handler) authorize(r *http.Request) error {
 
 // authorizeAfresh passes only if the node is current and the token is good.
 func (h *Handler) authorizeAfresh(r *http.Request) error {
-	stale := h.current(r.Context())
-	return cmp.Or(h.checkToken(bearer(r)), stale)
+	if err := h.current(r.Context()); err != nil {
+		return err
+	}
+	return h.checkToken(bearer(r))
 }
 
 func bearer(r *http.Request) string {

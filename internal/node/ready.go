@@ -9,6 +9,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/roster"
 )
 
 const (
@@ -21,6 +22,7 @@ const (
 // The reasons for which a node is not ready.
 var (
 	errLeaving    = errors.New("stopping")
+	errRemoved    = errors.New("being removed from the cluster")
 	errCatchingUp = errors.New("catching up with the cluster")
 	errNoLeader   = errors.New("no coordinator is in reach")
 )
@@ -43,6 +45,8 @@ func (n *node) unready() error {
 	switch {
 	case n.leaving.Load():
 		return errLeaving
+	case roster.Leaving(n.ledger, n.Self):
+		return errRemoved
 	case !n.noted.Load():
 		return errCatchingUp
 	case n.demand.UnconfirmedFor() > electionGrace:

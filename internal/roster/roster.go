@@ -6,10 +6,12 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/commit"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -20,8 +22,19 @@ import (
 
 const changePath = "/v1/roster"
 
-// A removed node's id is never given out again, in case its disk comes back.
+// removedPrefix marks a node from just before its removal, for good: its id is never given out
+// again, in case its disk comes back.
 const removedPrefix = "removed/"
+
+// notice is the time between that mark and the removal, in which the node is unready but still
+// works. Afterwards it can't get a viewer a cold segment.
+const notice = 2 * time.Second
+
+// Leaving reports whether a node is about to be removed, or has been.
+func Leaving(l *ledger.Ledger, id member.ID) bool {
+	_, marked := l.Setting(removedPrefix + id.String())
+	return marked
+}
 
 // Consensus holds the membership.
 type Consensus interface {
@@ -150,26 +163,30 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 		if !s.has(id) {
 			return outcome{Refusal: unknown(id)}, nil
 		}
-		return outcome{}, r.mark(ctx, ledger.DrainPrefix, id, false)
+		// A removal that was cut short has left its mark.
+		return outcome{}, errors.Join(r.mark(ctx, removedPrefix, id, false), r.mark(ctx, ledger.DrainPrefix, id, false))
 	case remove, forceRemove:
 		if refusal := s.mayRemove(id, r.Ledger.Held(id), c.Action == forceRemove); refusal != "" {
 			return outcome{Refusal: refusal}, nil
 		}
-		return outcome{}, r.remove(ctx, id, s.has(id))
+		return outcome{}, r.remove(ctx, id, s)
 	}
 	return outcome{Refusal: "the coordinator runs an older version that does not know this change"}, nil
 }
 
-func (r *Roster) remove(ctx context.Context, id member.ID, stillMember bool) error {
+func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
 	if id == r.Net.Self() {
 		if err := r.Consensus.Resign(ctx); err != nil {
 			return err
 		}
 		return fmt.Errorf("%s has handed over to another coordinator", id)
 	}
-	if stillMember {
+	if s.has(id) {
 		if err := r.mark(ctx, removedPrefix, id, true); err != nil {
 			return err
+		}
+		if s.up.Has(id) {
+			time.Sleep(notice)
 		}
 		if err := r.Consensus.RemoveMember(ctx, id); err != nil {
 			return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -68,7 +69,13 @@ func TestRemoveTheCoordinator(t *testing.T) {
 	c.Wick("drain", "--cancel", leaving.ID)
 	rig.Await(t, "the node holds copies again", func() bool { return rest[0].Sees(leaving).Copies > 0 })
 
-	wick(t, "remove", leaving.ID, "--server", leaving.URL, "--token", c.Token)
+	remove := rig.Command(rig.Binary(t), "remove", leaving.ID, "--server", leaving.URL, "--token", c.Token)
+	remove.Stderr = t.Output()
+	require.NoError(t, remove.Start())
+	rig.Await(t, "the node warns its viewers", func() bool {
+		return strings.Contains(string(leaving.Get("/readyz").Body), "being removed")
+	})
+	require.NoError(t, remove.Wait())
 	rig.Await(t, "the removed node stops", func() bool { return !leaving.Running() })
 	require.NoError(t, os.RemoveAll(leaving.Data))
 	for key := range saved {
