@@ -35,7 +35,7 @@ const (
 	failuresLast = 45 * time.Second
 	startWithin  = 3 * time.Second
 	benchLasts   = 15 * time.Second
-	drainWithin  = 40 * time.Second
+	drainWithin  = 20 * time.Second
 )
 
 // referee knows what really happened. It reads the ledger's verdicts, but keeps its own books.

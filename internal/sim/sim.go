@@ -131,7 +131,11 @@ func (w *world) finish() {
 	}
 	w.prewarm = false
 	for limit := w.now + drainWithin; ; {
-		w.runUntil(w.now + 500*time.Millisecond)
+		// A backlog may take a small cluster long, but it must keep shrinking.
+		saved := w.stats.Saved
+		if w.runUntil(w.now + 500*time.Millisecond); w.stats.Saved > saved {
+			limit = w.now + drainWithin
+		}
 		if left := w.referee.leftover(); left == "" {
 			break
 		} else if w.now > limit {
