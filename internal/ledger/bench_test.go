@@ -21,11 +21,12 @@ const (
 // audience makes claims as a fleet does: many viewers, each working through a stretch of a title.
 type audience struct {
 	random    *rand.Rand
+	titles    int
 	playheads []media.Key
 }
 
-func newAudience() *audience {
-	a := &audience{random: rand.New(rand.NewPCG(1, 2)), playheads: make([]media.Key, 5800)}
+func newAudience(scale int) *audience {
+	a := &audience{random: rand.New(rand.NewPCG(1, 2)), titles: scale * fleetTitles, playheads: make([]media.Key, scale*5800)}
 	for i := range a.playheads {
 		a.playheads[i] = a.start()
 	}
@@ -33,7 +34,7 @@ func newAudience() *audience {
 }
 
 func (a *audience) start() media.Key {
-	return media.Key{Title: numbered(a.random.IntN(fleetTitles)), Rendition: media.Rendition(a.random.IntN(4)), Index: a.random.Uint32N(1000)}
+	return media.Key{Title: numbered(a.random.IntN(a.titles)), Rendition: media.Rendition(a.random.IntN(4)), Index: a.random.Uint32N(1000)}
 }
 
 func (a *audience) batch(size int) []byte {
@@ -57,21 +58,24 @@ func cpuTime() time.Duration {
 
 // BenchmarkApply gives the cost of a record to a node, with flushes and compactions. An operation
 // is one batch: -benchtime 24000x is 20 minutes of the fleet's peak.
-func BenchmarkApply(b *testing.B) { benchmarkApply(b, 1, 72) }
+func BenchmarkApply(b *testing.B) { benchmarkApply(b, 1, 72, 1) }
 
 // BenchmarkCrowdedApply is closer to many nodes on one machine: batches are as small as waiting
 // viewers make them, and each replica finds the processor's caches filled by the others.
 // -benchtime 8000x is nearly three minutes of peak.
-func BenchmarkCrowdedApply(b *testing.B) { benchmarkApply(b, 32, 29) }
+func BenchmarkCrowdedApply(b *testing.B) { benchmarkApply(b, 32, 29, 1) }
 
-func benchmarkApply(b *testing.B, replicas, batch int) {
-	first := Command{Boots: boots(fleetNodes), Titles: catalogue(fleetTitles)}.Encode()
+// BenchmarkFivefoldApply has five times the titles, viewers and rate. -benchtime 8000x is as long.
+func BenchmarkFivefoldApply(b *testing.B) { benchmarkApply(b, 8, 145, 5) }
+
+func benchmarkApply(b *testing.B, replicas, batch, scale int) {
+	first := Command{Boots: boots(fleetNodes), Titles: catalogue(scale * fleetTitles)}.Encode()
 	fleet := make([]fixture, replicas)
 	for i := range fleet {
 		fleet[i] = onDisk(b, vfs.Default, b.TempDir())
 		fleet[i].raw(first)
 	}
-	a, entries := newAudience(), make([][]byte, b.N)
+	a, entries := newAudience(scale), make([][]byte, b.N)
 	for i := range entries {
 		entries[i] = a.batch(batch)
 	}
