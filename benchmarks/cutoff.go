@@ -23,6 +23,9 @@ import (
 const firstGroup = 60_000
 
 func cutOff(ctx context.Context, o setup) error {
+	if _, err := exec.LookPath("nft"); err != nil {
+		return fmt.Errorf("%w (Debian has it in nftables)", err)
+	}
 	if !inFreshNamespace() {
 		again := exec.CommandContext(ctx, "/proc/self/exe", os.Args[1:]...)
 		again.Stdout, again.Stderr = o.out, os.Stderr

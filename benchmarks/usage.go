@@ -15,9 +15,9 @@ import (
 // usage is what the operating system says of a cluster at one moment.
 type usage struct {
 	at        time.Time
-	cpu       float64   // seconds, of nodes and their encoders
-	machine   float64   // busy seconds of all cores
-	megabytes []float64 // resident, of each node with its encoders, ascending
+	cpu       map[int]float64 // seconds, of each node with its encoders
+	machine   float64         // busy seconds of all cores
+	megabytes []float64       // resident, of each node with its encoders, ascending
 }
 
 func (c *cluster) usage() (u usage, err error) {
@@ -39,7 +39,7 @@ func (c *cluster) usage() (u usage, err error) {
 	for i, n := range c.Nodes {
 		places[n.PID] = i
 	}
-	u.megabytes = make([]float64, len(c.Nodes))
+	u.cpu, u.megabytes = map[int]float64{}, make([]float64, len(c.Nodes))
 	for _, p := range processes {
 		s, err := p.Stat()
 		if err != nil {
@@ -48,7 +48,7 @@ func (c *cluster) usage() (u usage, err error) {
 		for _, pid := range []int{s.PID, s.PPID} {
 			if i, ours := places[pid]; ours {
 				const ticksASecond = 100
-				u.cpu += s.CPUTime() + float64(s.CUTime+s.CSTime)/ticksASecond
+				u.cpu[i] += s.CPUTime() + float64(s.CUTime+s.CSTime)/ticksASecond
 				u.megabytes[i] += float64(s.ResidentMemory()) / 1e6
 			}
 		}
@@ -76,6 +76,10 @@ func (c *cluster) watchUsage(ctx context.Context, from time.Time, length time.Du
 	}
 	first, last := seen[0], seen[readings-1]
 	seconds := last.at.Sub(first.at).Seconds()
+	cpu := 0.0 // of the nodes that lived to the end
+	for node, used := range last.cpu {
+		cpu += used - first.cpu[node]
+	}
 	return fmt.Sprintf("%.1f of %d cores busy, %.2f by wick; MB a node over time: median %v, largest %v",
-		(last.machine-first.machine)/seconds, runtime.NumCPU(), max(0, last.cpu-first.cpu)/seconds, medians, largest), nil
+		(last.machine-first.machine)/seconds, runtime.NumCPU(), cpu/seconds, medians, largest), nil
 }

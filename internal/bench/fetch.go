@@ -94,7 +94,8 @@ func (v *viewer) get(ctx context.Context, q request) (reply, error) {
 		case refused && q.door && v.turnsAway(ctx):
 			return r, err
 		}
-		if !refused || v.node.out.Load() {
+		// A node that is up and drops a connection is as answerable for the time as one that refuses.
+		if v.node.out.Load() || (!refused && v.node.ready(ctx) != nil) {
 			v.lost += time.Since(sent)
 		}
 		v.node.doubt()

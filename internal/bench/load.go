@@ -88,23 +88,13 @@ func (s *script) solve(slots int) error {
 	if s.Load == 0 {
 		return s.fits()
 	}
-	load := func() float64 { return s.offered(nil) / (float64(slots) * s.Duration.Seconds()) }
+	slotTime := float64(slots) * s.Duration.Seconds()
 	if s.Viewers > 0 {
-		if err := s.fits(); err != nil {
-			return err
-		}
-		if most := load(); most < s.Load {
-			return fmt.Errorf("%.0f viewers offer %d slots a load of %.2f at most: give more viewers, or leave their number to be solved", s.Viewers, slots, most)
-		}
-		s.head = int(bisect(float64(len(s.titles)), float64(s.Fold), s.Load, func(head float64) float64 {
-			s.head = int(head)
-			return load()
-		}))
-		return nil
+		return s.solveHead(slotTime, slots)
 	}
 	at := func(viewers float64) float64 {
 		s.viewers = viewers
-		return load()
+		return s.offered(nil) / slotTime
 	}
 	enough := float64(slots) * s.Load * 4
 	for ; at(enough) < s.Load; enough *= 2 {
@@ -113,6 +103,30 @@ func (s *script) solve(slots int) error {
 		}
 	}
 	s.viewers = bisect(0, enough, s.Load, at)
+	return nil
+}
+
+// solveHead prices every title in one pass, and leaves cold as long a tail as makes up the load.
+// The head changes how long sessions last, and so the arrivals, which takes a second pass.
+func (s *script) solveHead(slotTime float64, slots int) error {
+	if err := s.fits(); err != nil {
+		return err
+	}
+	for range 2 {
+		s.stay, s.head = s.meanStay(), s.Fold
+		d, prices := s.newDemand(nil), map[*title]float64{}
+		for v := range s.sessions() {
+			before := d.price
+			d.add(v)
+			prices[v.title] += d.price - before
+		}
+		if most := d.price / slotTime; most < s.Load {
+			return fmt.Errorf("%.0f viewers offer %d slots a load of %.2f at most: give more viewers, or leave their number to be solved", s.Viewers, slots, most)
+		}
+		for excess := d.price - s.Load*slotTime; s.head < len(s.titles) && excess > prices[&s.titles[s.head]]/2; s.head++ {
+			excess -= prices[&s.titles[s.head]]
+		}
+	}
 	return nil
 }
 
@@ -136,7 +150,7 @@ func bisect(under, over, want float64, f func(x float64) float64) (best float64)
 }
 
 func (s *script) fits() error {
-	if sessions := s.viewers * (1 + s.end().Seconds()/s.meanStay()); sessions > maxSessions {
+	if sessions := s.viewers * (1 + s.end().Seconds()/s.stay); sessions > maxSessions {
 		return fmt.Errorf("the script would have %.0f sessions, and the limit is %d", sessions, maxSessions)
 	}
 	return nil

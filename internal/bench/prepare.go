@@ -24,6 +24,7 @@ const (
 	premierePrefix = "bench-premiere-"
 	premiereLength = 90 * time.Minute
 	premiereNotice = 3 * time.Second
+	titlesAPage    = 25_000
 	// stuckAfter is how long warming may go without saving a segment.
 	stuckAfter = 2 * time.Minute
 )
@@ -58,7 +59,7 @@ func titleOf(t api.Title) title {
 func readCatalogue(ctx context.Context, client *api.Client, limit int) ([]title, error) {
 	var titles []title
 	for after := ""; ; {
-		page, err := client.Titles(ctx, after, 1000)
+		page, err := client.Titles(ctx, after, min(limit, titlesAPage))
 		if err != nil {
 			return nil, fmt.Errorf("list titles: %w", err)
 		}
@@ -141,7 +142,7 @@ func readSaved(ctx context.Context, client *api.Client, cluster api.Cluster, ses
 	saved := record.Saved{}
 	var mu sync.Mutex
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(16)
+	group.SetLimit(min(8*len(nodes), 256))
 	for i, id := range slices.Collect(maps.Keys(ids)) {
 		group.Go(func() error {
 			call, cancel := context.WithTimeout(ctx, askTimeout)

@@ -71,6 +71,7 @@ type script struct {
 	premiere *title
 	viewers  float64
 	head     int
+	stay     float64 // see meanStay
 }
 
 func newScript(c *Config, titles []title, premiere *title) *script {
@@ -80,6 +81,7 @@ func newScript(c *Config, titles []title, premiere *title) *script {
 		sum += math.Pow(float64(rank+1), -c.Zipf)
 		s.ranks = append(s.ranks, sum)
 	}
+	s.stay = s.meanStay()
 	return s
 }
 
@@ -128,7 +130,7 @@ func (s *script) sessions() iter.Seq[*session] {
 // the rate of requests near its steady value, and they add up to a full audience at the ramp's end.
 // They begin gently, since no real cluster goes from no connection at all to its peak in an instant.
 func (s *script) arrivals() iter.Seq[time.Duration] {
-	stay, ramp := s.meanStay(), s.Ramp.Seconds()
+	stay, ramp := s.stay, s.Ramp.Seconds()
 	fade := 1.25 * (s.Buffer + media.SegmentLength/2).Seconds()
 	extra := func(t float64) float64 { return min(1, 15*t/ramp) * math.Exp(-t/fade) }
 	const step = 0.01 // seconds

@@ -178,13 +178,10 @@ func (v *viewer) fetch(ctx context.Context, l *leg, cmcd string) (reply, error) 
 	if err != nil {
 		return r, err
 	}
-	now, t := time.Now(), r.timing
+	now := time.Now()
 	s := record.Segment{
 		Key: v.key(l, v.next), Body: record.FingerprintOf(r.digest), Size: uint32(r.size), Millis: uint32(track.Duration(v.next).Milliseconds()),
 		Asked: v.log.at(v.asked), Wait: record.TimeOf(now.Sub(v.asked)), Cold: r.cold, Node: v.node.number,
-	}
-	if t.Encode > 0 {
-		s.Work = t.Encode + t.Copy + t.Commit + t.Fetch
 	}
 	if v.log.segment(s) && r.cold {
 		v.watcher.probe(s.Key, v.node)

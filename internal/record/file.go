@@ -17,7 +17,7 @@ import (
 // A file is this line, then a Record as gzipped CBOR.
 const (
 	magic   = "wick record "
-	version = "2\n"
+	version = "3\n"
 )
 
 // maxSize bounds a record once it is unpacked. An hour of 125,000 viewers is about 1 GiB.

@@ -7,21 +7,11 @@ func (i Interval) Length() Time { return i.To - i.From }
 
 // LongestSaveGap is the longest time that touches the given interval and throughout which
 // some viewer waited for a cold segment and none got one.
-func (r *Record) LongestSaveGap(within Interval) Interval {
-	return r.longestGap(within, func(s *Segment) (Time, bool) { return s.Served(), s.Cold })
-}
-
-// LongestDispatchGap is the longest time that touches the given interval and throughout which
-// some viewer waited for an encode to start and none did. Only encodes that a viewer waited for are seen.
-func (r *Record) LongestDispatchGap(within Interval) Interval {
-	return r.longestGap(within, func(s *Segment) (Time, bool) { return s.Served() - s.Work, s.Cold && s.Work > 0 })
-}
-
-func (r *Record) longestGap(within Interval, event func(*Segment) (at Time, happened bool)) (longest Interval) {
+func (r *Record) LongestSaveGap(within Interval) (longest Interval) {
 	var waits []Interval
-	for i := range r.Segments {
-		if at, ok := event(&r.Segments[i]); ok {
-			waits = append(waits, Interval{r.Segments[i].Asked, at})
+	for _, s := range r.Segments {
+		if s.Cold {
+			waits = append(waits, Interval{s.Asked, s.Served()})
 		}
 	}
 	sortBy(waits, func(w Interval) Time { return w.To })
@@ -32,9 +22,34 @@ func (r *Record) longestGap(within Interval, event func(*Segment) (at Time, happ
 		if i > 0 {
 			gap.From = max(gap.From, waits[i-1].To)
 		}
-		if gap.To >= within.From && gap.From < within.To && gap.Length() > longest.Length() {
-			longest = gap
+		longest = longer(longest, gap, within)
+	}
+	return longest
+}
+
+// LongestDispatchGap is the longest time that touches the given interval, from the request of a cold start until
+// the encode of that start, or of a later one, began. Later segments say nothing here: theirs may have begun before.
+func (r *Record) LongestDispatchGap(within Interval) (longest Interval) {
+	var waits []Interval
+	for _, s := range r.Starts {
+		t := s.Timing
+		wait := Interval{s.Began + s.Lead, s.Began + s.Took - t.Fetch - t.Commit - t.Copy - t.Encode}
+		if s.Cold && t.Encode > 0 && wait.Length() >= 0 {
+			waits = append(waits, wait)
 		}
+	}
+	sortBy(waits, func(w Interval) Time { return w.From })
+	dispatched := Time(math.MaxInt64)
+	for i := len(waits) - 1; i >= 0; i-- {
+		dispatched = min(dispatched, waits[i].To)
+		longest = longer(longest, Interval{waits[i].From, dispatched}, within)
+	}
+	return longest
+}
+
+func longer(longest, gap, within Interval) Interval {
+	if gap.To >= within.From && gap.From < within.To && gap.Length() > longest.Length() {
+		return gap
 	}
 	return longest
 }

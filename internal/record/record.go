@@ -135,7 +135,7 @@ type Start struct {
 	Began    Time
 	Took     Time // up to the last byte of the segment, or the last refusal
 	Lead     Time // the part of Took before the segment's request
-	Lost     Time // the part of Took spent on nodes that died, or that failed their health check
+	Lost     Time // the part of Took spent on nodes that then failed a health check
 	Outcome  Outcome
 	Cold     bool   // as the reply said
 	Moves    uint8  // times that the viewer changed node
@@ -159,7 +159,6 @@ type Segment struct {
 	Millis uint32 // play time
 	Asked  Time
 	Wait   Time // from Asked to the last byte
-	Work   Time // from the start of its encode to the last byte; 0 if not known
 	Cold   bool
 	Node   uint32
 }

@@ -80,16 +80,27 @@ func TestWasCold(t *testing.T) {
 	assert.False(t, r.WasCold(&Start{Key: key.At(1), Began: 90, Moves: 1}))
 }
 
-func TestGapsCountOnlyWhileSomeoneWaits(t *testing.T) {
+func TestASaveGapCountsOnlyWhileSomeoneWaits(t *testing.T) {
 	r := shard(0,
-		Segment{Asked: 0, Wait: 10, Work: 8, Cold: true},
-		Segment{Asked: 500, Wait: 100, Work: 30, Cold: true}, // nobody waited from 10 to 500
-		Segment{Asked: 505, Wait: 15, Work: 10, Cold: true},
+		Segment{Asked: 0, Wait: 10, Cold: true},
+		Segment{Asked: 500, Wait: 100, Cold: true}, // nobody waited from 10 to 500
+		Segment{Asked: 505, Wait: 15, Cold: true},
 		Segment{Asked: 550, Wait: 1}, // warm
 	)
 	assert.Equal(t, Interval{520, 600}, r.LongestSaveGap(Interval{0, 1000}))
-	assert.Equal(t, Interval{510, 570}, r.LongestDispatchGap(Interval{0, 1000}))
 	assert.Equal(t, Interval{0, 10}, r.LongestSaveGap(Interval{0, 100}))
+}
+
+func TestADispatchGapEndsWithAnyLaterStartsEncode(t *testing.T) {
+	start := func(began, took Time) Start {
+		return Start{Began: began, Took: took, Cold: true, Timing: Timing{Encode: 25, Commit: 5}}
+	}
+	r := &Record{Starts: []Start{
+		start(90, 100),  // was dispatched before the failure at 100, and only its reply was held up
+		start(110, 200), // is dispatched at 280
+		start(150, 90),  // at 210
+	}}
+	assert.Equal(t, Interval{110, 210}, r.LongestDispatchGap(Interval{0, 1000}))
 }
 
 func FuzzRead(f *testing.F) {
