@@ -176,6 +176,8 @@ var library = []specimen{
 			picture("352:288", "50", 339)+",select='lt(mod(n,3),2)',setpts=N,tinterlace=interleave_top", tone),
 	},
 	{name: "MPEG-4 and MP3 in AVI", make: file("a.avi", "-c:v mpeg4 -q:v 2 -bf 2 -c:a libmp3lame", small, sound(44_100, 4.5))},
+	{name: "H.264 with B-frames in AVI", make: file("a.avi", h264+"-c:a pcm_s16le", small, tone)},
+	{name: "a recording that starts in mid-GOP", frames: 165, number: func(frame int) int { return max(frame+30, 75) }, make: tunedIn},
 	{name: "VP9 and Opus in WebM", make: file("a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50 -c:a libopus", small, tone)},
 	{name: "TrueHD in Matroska", make: file("a.mkv", h264+"-c:a truehd -strict -2 -ac 2", small, tone)},
 	{name: "full-range Motion JPEG with 8 kHz PCM", make: file("a.mov", "-c:v mjpeg -q:v 2 -c:a pcm_s16le", small, sound(8000, 4.5))},
@@ -213,6 +215,12 @@ func broadcast(t *testing.T) string {
 	second := videotest.Make(t, "b.ts", options,
 		picture("640:360", "25", 200)+",trim=start_frame=72", sound(48_000, 8)+",atrim=start=2.88,pan=5.1|FC=c0")
 	return written(t, "c.ts", append(contents(t, first), contents(t, second)...))
+}
+
+// tunedIn lacks its first second. Its first picture that decodes is number 75.
+func tunedIn(t *testing.T) string {
+	whole := file("a.ts", h264+"-bf 0 -sc_threshold 0 -c:a s302m -strict -2 -ac 2", picture("320:180", "30", 195), sound(48_000, 6.5))
+	return remuxed(whole, "", "b.ts", "-copyinkf -ss 1")(t)
 }
 
 // lively accepts any grading that is neither washed out nor dark.

@@ -94,11 +94,14 @@ func timeline(r *recipe.Recipe, packets *scan, video *stream) (media.Plan, error
 	r.Origin = r.Picture.First
 	end := packets.picture.end
 	if s := r.Sound; s != nil {
-		if early := r.Origin - s.Start; early > overhang {
+		if r.Format == "avi" { // it has no times of showing, so B-frames delay every picture
+			s.Lag = min(max(0, r.Origin-packets.picture.start), plan.Time(uint32(video.Reordering)))
+		}
+		if early := r.Origin - s.Lag - s.Start; early > overhang {
 			r.Origin -= plan.Time(uint32(frames(min(early, catalog.MaxDuration))))
 		}
 		if s.End > end+overhang {
-			end = s.End
+			end = s.End + s.Lag
 		}
 	}
 	if length := max(end, r.Picture.Last) - r.Origin; length > catalog.MaxDuration {

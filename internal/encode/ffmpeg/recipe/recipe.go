@@ -75,6 +75,8 @@ type Sound struct {
 	// The codec's frames end at sample Phase + n × Grid, whatever the container's rounded times say.
 	Grid  int64 `cbor:"5,keyasint"`
 	Phase int64 `cbor:"6,keyasint,omitempty"`
+	// Lag is by how much the video decoder makes pictures late, and the sound must be late too.
+	Lag time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
 // Rung is one rendition of the title.

@@ -75,7 +75,7 @@ func Encode(t tool.Tool, r *recipe.Recipe, first, count int64) ([]fmp4.Sample, e
 	// The resampler must start where the two rates' samples coincide, or its phase differs by segment.
 	unit := Rate / gcd(Rate, rate)
 	aligned := from - mod(from, unit)
-	start := samples(r.Origin, rate) + aligned*rate/Rate
+	start := samples(r.Origin-r.Sound.Lag, rate) + aligned*rate/Rate
 	pcm, err := window(t, r, start, (to-aligned)*rate/Rate)
 	if err != nil {
 		return nil, err
