@@ -27,7 +27,7 @@ const (
 
 	// x264 has no VBV here: with more than one thread, its bytes would depend on timing. Nor has it
 	// B-frames: they cost 40% more time, and players disagree on how to take away the delay that they add.
-	x264Params = "threads=12:lookahead-threads=4:mvrange-thread=56:cpu-independent=1:stitchable=1:" +
+	x264Params = "threads=6:lookahead-threads=4:mvrange-thread=56:cpu-independent=1:stitchable=1:" +
 		"bframes=0:keyint=infinite:scenecut=0:sar=1/1"
 	decoderThreads = 8
 )

@@ -119,5 +119,5 @@ func clock(r rate) media.Plan {
 		r = rate{usualTimescale, usualTimescale * r.seconds / r.frames}
 	}
 	part := uint32(math.Round(media.SegmentLength.Seconds() / 2 * r.value()))
-	return media.Plan{Timescale: uint32(r.frames), FrameTicks: uint32(r.seconds), PartFrames: 2 * part, SegmentFrames: 2 * part}
+	return media.Plan{Timescale: uint32(r.frames), FrameTicks: uint32(r.seconds), PartFrames: part, SegmentFrames: 2 * part}
 }
