@@ -15,7 +15,10 @@ import (
 // node's replica may lag; a sweep voids receipts rather than outwait them.
 const receiptLife = 1 << 20
 
-var errStarting = errors.New("still starting")
+var (
+	errStarting = errors.New("still starting")
+	errTight    = errors.New("too little disk space for prewarm")
+)
 
 // custody keeps the promise behind a receipt: while the ledger could accept the receipt, or
 // names this node as a holder, the copy is not deleted.
@@ -40,17 +43,20 @@ func (s *Service) Ready() bool { return s.cfg.Ledger.Boot(s.cfg.Self) == s.cfg.B
 // Hold syncs a copy to this node's disk in the background, in place of any damaged one, and
 // vouches for it.
 func (s *Service) Hold(ctx context.Context, c store.Copy, body []byte) (ledger.Receipt, error) {
-	return s.hold(ctx, c, body, true)
+	return s.hold(ctx, c, body, modeBackground)
 }
 
-func (s *Service) hold(ctx context.Context, c store.Copy, body []byte, background bool) (receipt ledger.Receipt, err error) {
+func (s *Service) hold(ctx context.Context, c store.Copy, body []byte, mode transferMode) (receipt ledger.Receipt, err error) {
 	if !s.Ready() {
 		return receipt, errStarting
 	}
 	if s.cfg.Store.Stalled() { // then the wait for a turn has no end
 		return receipt, store.ErrStalled
 	}
-	err = s.priority.write(ctx, background, len(body), func() error {
+	if mode == modePrewarm && s.cfg.Store.Health().Tight {
+		return receipt, errTight
+	}
+	err = s.priority.write(ctx, mode.background(), len(body), func() error {
 		receipt, err = s.writeAndVouch(c, body)
 		return err
 	})

@@ -24,6 +24,9 @@ const (
 	briskBytesPerSecond = 50 << 20
 	restFactor          = 3
 	maxRest             = 500 * time.Millisecond
+
+	// noRoomPause is how long prewarm stops after a save that too few nodes would take.
+	noRoomPause = 30 * time.Second
 )
 
 // tokens limits how many do a thing at once. Waiters are served in order.
@@ -42,10 +45,11 @@ func (t tokens) give() { <-t }
 
 // priority makes background transfers yield this node's disk and network to playback.
 type priority struct {
-	foreground atomic.Int32 // transfers in progress
-	backlog    atomic.Int32 // background saves, waiting or in progress
-	saves      tokens       // of the background
-	writes     map[bool]tokens
+	foreground atomic.Int32    // transfers in progress
+	backlog    atomic.Int32    // background saves, waiting or in progress
+	saves      tokens          // of the background
+	writes     map[bool]tokens // by whether they are background
+	noRoom     atomic.Pointer[time.Time]
 }
 
 func newPriority() *priority {
@@ -85,7 +89,12 @@ func (p *priority) beginSave(ctx context.Context, background bool) (end func(), 
 }
 
 // behind reports whether background segments are made faster than they can be stored.
-func (p *priority) behind() bool { return p.backlog.Load() > 2*backgroundSaves }
+func (p *priority) behind() bool {
+	noRoom := p.noRoom.Load()
+	return p.backlog.Load() > 2*backgroundSaves || (noRoom != nil && time.Since(*noRoom) < noRoomPause)
+}
+
+func (p *priority) noteNoRoom() { p.noRoom.Store(new(time.Now())) }
 
 // write runs a write of so many bytes in its turn.
 func (p *priority) write(ctx context.Context, background bool, size int, write func() error) error {

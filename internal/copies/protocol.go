@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -33,7 +34,10 @@ const (
 	modeOrRefer    transferMode = "or-refer"   // the holder may name a relay instead
 	modeRelayed    transferMode = "relayed"    // from memory, or from a fetch in progress
 	modeBackground transferMode = "background" // yields to playback
+	modePrewarm    transferMode = "prewarm"    // yields too, and a tight disk refuses it
 )
+
+func (m transferMode) background() bool { return m == modeBackground || m == modePrewarm }
 
 // referral is a holder's answer that a segment is hot, and that another node has it.
 type referral struct{ to member.ID }
@@ -56,19 +60,19 @@ func parseRequest(w http.ResponseWriter, r *http.Request) (c store.Copy, mode tr
 // request is about a segment of the given size. A large one gets a connection to itself, so that
 // it holds up no other, and its progress can be watched.
 func (s *Service) request(ctx context.Context, to member.ID, method, path string, body []byte, size int) (*http.Response, error) {
-	if size <= peer.MaxExchange {
+	if size > peer.MaxExchange {
+		return s.cfg.Net.Do(ctx, to, method, path, body)
+	}
+	resp, err := s.cfg.Net.Exchange(ctx, to, method, path, body)
+	if errors.Is(err, net.ErrClosed) { // the connection may have been one to the node's last boot
 		return s.cfg.Net.Exchange(ctx, to, method, path, body)
 	}
-	return s.cfg.Net.Do(ctx, to, method, path, body)
+	return resp, err
 }
 
-func (s *Service) put(ctx context.Context, to member.ID, c store.Copy, body []byte, background bool) (receipt ledger.Receipt, err error) {
+func (s *Service) put(ctx context.Context, to member.ID, c store.Copy, body []byte, mode transferMode) (receipt ledger.Receipt, err error) {
 	if to == s.cfg.Self {
-		return s.hold(ctx, c, body, background)
-	}
-	mode := modeDirect
-	if background {
-		mode = modeBackground
+		return s.hold(ctx, c, body, mode)
 	}
 	resp, err := s.request(ctx, to, http.MethodPut, copyPath(c, mode), body, len(body))
 	if err != nil {
@@ -94,18 +98,18 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, fmt.Sprintf("a segment needs a length of at most %d bytes", store.MaxSegment), http.StatusRequestEntityTooLarge)
 		return
 	}
-	defer s.priority.begin(r.Context(), mode == modeBackground)()
+	defer s.priority.begin(r.Context(), mode.background())()
 	body := make([]byte, r.ContentLength)
 	if _, err := io.ReadFull(r.Body, body); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
-	receipt, err := s.hold(r.Context(), c, body, mode == modeBackground)
+	receipt, err := s.hold(r.Context(), c, body, mode)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	if mode != modeBackground {
+	if !mode.background() {
 		s.cache.add(c, body)
 	}
 	_ = cbor.NewEncoder(w).Encode(receipt) // the sender notices a short reply
@@ -156,7 +160,7 @@ func (s *Service) serveGet(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	defer s.priority.begin(r.Context(), mode == modeBackground)()
+	defer s.priority.begin(r.Context(), mode.background())()
 	body, err := s.find(r.Context(), c, mode)
 	if errors.Is(err, store.ErrMissing) {
 		http.Error(w, err.Error(), http.StatusNotFound)
@@ -188,7 +192,7 @@ func (s *Service) find(ctx context.Context, c store.Copy, mode transferMode) ([]
 		return f.wait(ctx)
 	}
 	body, err := s.readOwn(c)
-	if err == nil && mode != modeBackground {
+	if err == nil && !mode.background() {
 		s.cache.add(c, body)
 	}
 	return body, err

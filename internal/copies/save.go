@@ -42,7 +42,7 @@ var ErrNoRoom = errors.New("too few nodes can take a copy")
 type SaveOptions struct {
 	Prefer     member.ID // the viewer's origin: it gets the second copy if it may
 	Urgent     bool      // a viewer waits
-	Background bool      // prewarm or repair
+	Background bool      // prewarm: it yields, and stays off tight disks
 }
 
 // Save syncs two copies, here and on another host, and returns their receipts. It goes around
@@ -53,15 +53,23 @@ func (s *Service) Save(ctx context.Context, key media.Key, body []byte, digest m
 	if media.Sum(body) != digest {
 		return nil, fmt.Errorf("save %s: %w", key, store.ErrCorrupt)
 	}
+	mode := modeDirect
+	if opts.Background {
+		mode = modePrewarm
+	}
 	for {
-		p := placement{Service: s, name: c, body: body, opts: opts, first: []member.ID{s.cfg.Self, opts.Prefer}, worst: unfit}
+		p := placement{Service: s, name: c, body: body, mode: mode, urgent: opts.Urgent, first: []member.ID{s.cfg.Self, opts.Prefer}, worst: unfit}
 		receipts, err := p.run(ctx)
 		if err == nil && !opts.Background {
 			s.cache.add(c, body)
 			s.metrics.saveSeconds.Observe(time.Since(start).Seconds())
 		}
-		if !errors.Is(err, ErrNoRoom) || time.Since(start) > saveRetryFor {
+		if !errors.Is(err, ErrNoRoom) {
 			return receipts, err
+		}
+		if time.Since(start) > saveRetryFor {
+			s.priority.noteNoRoom()
+			return nil, err
 		}
 		time.Sleep(saveRetry)
 	}
@@ -70,7 +78,7 @@ func (s *Service) Save(ctx context.Context, key media.Key, body []byte, digest m
 // Replicate makes, in the background, the copies that a segment lacks beside those on keep,
 // and returns their receipts. With spread set, it fails rather than leave them on one host.
 func (s *Service) Replicate(ctx context.Context, c store.Copy, body []byte, keep []member.ID, spread bool) ([]ledger.Receipt, error) {
-	p := placement{Service: s, name: c, body: body, opts: SaveOptions{Background: true}, worst: doubtful, spread: spread}
+	p := placement{Service: s, name: c, body: body, mode: modeBackground, worst: doubtful, spread: spread}
 	for _, id := range keep {
 		m, _ := s.cfg.Net.Member(id)
 		p.held = append(p.held, attempt{node: m, kept: true})
@@ -84,7 +92,8 @@ type placement struct {
 	*Service
 	name   store.Copy
 	body   []byte
-	opts   SaveOptions
+	mode   transferMode
+	urgent bool
 	first  []member.ID
 	worst  standing
 	spread bool
@@ -105,7 +114,7 @@ type attempt struct {
 }
 
 func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
-	end, err := p.priority.beginSave(ctx, p.opts.Background)
+	end, err := p.priority.beginSave(ctx, p.mode.background())
 	if err != nil {
 		return nil, err
 	}
@@ -150,9 +159,9 @@ func (p *placement) underWay() int { return len(p.pending) + min(len(p.held), 1)
 
 func (p *placement) hedgeDelay() time.Duration {
 	least := ordinaryHedge
-	if p.opts.Urgent {
+	if p.urgent {
 		least = urgentHedge
-	} else if p.opts.Background {
+	} else if p.mode.background() {
 		least = backgroundHedge
 	}
 	return max(least+atRate(len(p.body), hedgeBytesPerSecond), 3*p.putTime.get())
@@ -163,12 +172,12 @@ func (p *placement) mayHedge(waited time.Duration) bool {
 	switch {
 	case slices.ContainsFunc(p.pending, func(a attempt) bool { return a.node.ID != p.cfg.Self && !p.cfg.Up(a.node.ID) }):
 		return true
-	case p.opts.Background:
+	case p.mode.background():
 		return waited >= overdueInBackground
 	case waited >= overdue:
 		return true
 	default:
-		return (p.opts.Urgent || p.saveHedges.Tokens() > hedgeBurst/2) && p.saveHedges.Allow()
+		return (p.urgent || p.saveHedges.Tokens() > hedgeBurst/2) && p.saveHedges.Allow()
 	}
 }
 
@@ -187,7 +196,7 @@ func (p *placement) settled() ([Wanted]attempt, bool) {
 
 func (p *placement) awaitsOtherThan(host string) bool {
 	return slices.ContainsFunc(p.pending, func(a attempt) bool {
-		return a.node.Host != host && p.standing(a.node.ID) != unfit && (p.opts.Background || time.Since(a.began) < giveUpOnHost)
+		return a.node.Host != host && p.standing(a.node.ID) != unfit && (p.mode.background() || time.Since(a.began) < giveUpOnHost)
 	})
 }
 
@@ -237,7 +246,7 @@ func (p *placement) launch(ctx context.Context) bool {
 	p.tried.Add(node.ID)
 	p.pending = append(p.pending, a)
 	go func() {
-		a.receipt, a.err = p.put(ctx, node.ID, p.name, p.body, p.opts.Background)
+		a.receipt, a.err = p.put(ctx, node.ID, p.name, p.body, p.mode)
 		p.results <- a
 	}()
 	return true
@@ -248,7 +257,7 @@ func (p *placement) record(ctx context.Context, result attempt) {
 	switch {
 	case result.err == nil:
 		p.held = append(p.held, result)
-		if !p.opts.Background && result.node.ID != p.cfg.Self {
+		if !p.mode.background() && result.node.ID != p.cfg.Self {
 			p.putTime.observe(time.Since(result.began))
 		}
 	case ctx.Err() == nil:

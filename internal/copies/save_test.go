@@ -99,6 +99,21 @@ func TestSaveFailsWithOneCopy(t *testing.T) {
 	require.ErrorContains(t, err, "disk full")
 }
 
+func TestATightPeerTakesPlaybackAndRepairButNotPrewarm(t *testing.T) {
+	c, s := copiestest.New(t, "a", "b"), copiestest.NewSegment(100, 100)
+	c.Node(2).Disk.Free.Store(storetest.Capacity / 50)
+	save(t, c, 0, copies.SaveOptions{})
+
+	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, s.Digest, copies.SaveOptions{Background: true})
+	require.ErrorIs(t, err, copies.ErrNoRoom)
+	_, tight := c.Node(1).Health()
+	require.True(t, tight, "prewarm stops where it can't be saved")
+
+	receipts, err := c.Node(1).Replicate(t.Context(), s.Copy, s.Body, []member.ID{1}, false)
+	require.NoError(t, err)
+	require.Len(t, receipts, 1)
+}
+
 func TestSaveRefusesBytesThatDoNotMatch(t *testing.T) {
 	c, s := copiestest.New(t, "a", "b"), copiestest.NewSegment(0, 100)
 	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body[1:], s.Digest, copies.SaveOptions{})

@@ -20,7 +20,9 @@ const (
 	// a healed network sooner than the kernel's own doubling would.
 	dialTimeout      = 1500 * time.Millisecond
 	handshakeTimeout = 10 * time.Second
-	acceptRetry      = 50 * time.Millisecond
+	// keepAlive is long because 1,000 nodes have half a million connections, mostly silent.
+	keepAlive   = 2 * time.Minute
+	acceptRetry = 50 * time.Millisecond
 
 	// A connection is dropped once the peer's kernel has left data unacknowledged for this long.
 	// HTTP gets longer because a reader that is busy with its disk closes the window too.
@@ -29,7 +31,7 @@ const (
 )
 
 func dialTCP(ctx context.Context, to member.Member) (net.Conn, error) {
-	dialer := net.Dialer{Timeout: dialTimeout}
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: keepAlive}
 	return dialer.DialContext(ctx, "tcp", to.PeerAddr)
 }
 

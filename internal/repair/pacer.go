@@ -21,7 +21,6 @@ const (
 type pacer struct {
 	share          float64 // at the start
 	began, resumed time.Time
-	worked         time.Duration // until resumed
 }
 
 func newPacer(liveNodes int) *pacer {
@@ -39,10 +38,6 @@ func (p *pacer) step(ctx context.Context) bool {
 	busy = min(busy, 2*slice)
 	share := min(maxShare, max(p.share, maxShare*float64(time.Since(p.began))/float64(rampUp)))
 	ok := sleep(ctx, time.Duration(float64(busy)*(1/share-1)))
-	p.worked, p.resumed = p.worked+busy, time.Now()
+	p.resumed = time.Now()
 	return ok
-}
-
-func (p *pacer) times() (took, worked time.Duration) {
-	return time.Since(p.began), p.worked + min(time.Since(p.resumed), 2*slice)
 }

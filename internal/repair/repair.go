@@ -35,11 +35,11 @@ const (
 )
 
 const (
-	// When all is well, surveys are at least this many polls apart, and work for at most a
-	// restRatio-th of the time. While something is amiss, it is a retryRatio-th.
-	restPolls  = 60
-	restRatio  = 1500
-	retryRatio = 100
+	// When all is well, surveys are at least restPolls apart, and a poll for each restLookups
+	// that the last one made. While something is amiss, it is a poll for each retryLookups.
+	restPolls    = 60
+	restLookups  = 30
+	retryLookups = 500
 	// All nodes learn of a failure at once. They begin to act on it about this far apart.
 	stagger = 10 * time.Millisecond
 	// Under load, the arrival of new copies can hide the loss of a few from a survey's count.
@@ -108,7 +108,7 @@ func New(cfg Config) *Service {
 	s := &Service{
 		cfg:     cfg,
 		log:     cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		toSweep: make(chan []store.Copy),
+		toSweep: make(chan []store.Copy, 1),
 		repaired: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "wick_repairs_total", Help: "Segments that this node mended, by what was done.",
 		}, []string{"action"}),
@@ -186,9 +186,9 @@ func (s *Service) Run(ctx context.Context) {
 			rest.Reset(retry)
 		case found.unsettled():
 			retry = min(2*retry, restPolls*s.cfg.Poll/4)
-			rest.Reset(max(retry, retryRatio*found.worked))
+			rest.Reset(max(retry, s.cfg.Poll*time.Duration(found.lookups()/retryLookups)))
 		default:
-			rest.Reset(max(restPolls*s.cfg.Poll, restRatio*found.worked))
+			rest.Reset(s.cfg.Poll * time.Duration(max(restPolls, found.lookups()/restLookups)))
 		}
 		sleep(ctx, s.cfg.Poll) // lets this node's replica apply the moves
 	}
@@ -205,11 +205,12 @@ func (s *Service) publish(ctx context.Context, found *findings) {
 		s.log.Info("segments are short of copies", "segments", found.short, "lost_here", found.lostHere)
 	}
 	s.wiped.Store(false)
+	select {
+	case <-s.toSweep: // an earlier list that is still waiting
+	default:
+	}
 	if len(found.strays.items) > 0 {
-		select {
-		case s.toSweep <- found.strays.items:
-		default: // a sweep is under way, and the next survey finds these again
-		}
+		s.toSweep <- found.strays.items
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -31,12 +30,12 @@ const (
 // cluster runs repair on every node. Its coordinator encodes a segment again on request.
 type cluster struct {
 	*copiestest.Cluster
-	t         *testing.T
-	tune      func(*repair.Config)
-	segments  []copiestest.Segment
-	services  map[member.ID]*repair.Service
-	stops     map[member.ID]func()
-	reencoded atomic.Int64
+	t        *testing.T
+	tune     func(*repair.Config)
+	segments []copiestest.Segment
+	services map[member.ID]*repair.Service
+	stops    map[member.ID]func()
+	asked    sync.Map // the index of each segment that was asked to be encoded again
 }
 
 // newCluster saves a few segments on each pair of nodes that are on different hosts.
@@ -98,7 +97,7 @@ func (l line) View() (view wire.View) {
 }
 
 func (l line) Restore(ctx context.Context, _ *media.Title, key media.Key) error {
-	l.reencoded.Add(1)
+	l.asked.Store(key.Index, true)
 	s := copiestest.NewSegment(int(key.Index), size)
 	record, _, readErr := l.Ledger.Record(key)
 	receipts, err := l.Node(l.self).Save(ctx, key, s.Body, s.Digest, copies.SaveOptions{Background: true})
@@ -106,6 +105,14 @@ func (l line) Restore(ctx context.Context, _ *media.Title, key media.Key) error 
 		_, err = l.Commit(ctx, ledger.Command{Moves: []ledger.Move{{Key: key, Digest: s.Digest, From: record.Holders, Add: receipts}}})
 	}
 	return errors.Join(readErr, err)
+}
+
+// reencoded lists a segment once, since a round that ends withdraws its requests and the next repeats them.
+func (c *cluster) reencoded() (indexes []uint32) {
+	for index := range c.asked.Range {
+		indexes = append(indexes, index.(uint32))
+	}
+	return indexes
 }
 
 func (c *cluster) reported() (sum int) {
@@ -163,7 +170,7 @@ func TestALostNodesCopiesAreReplacedAndSweptWhenItReturns(t *testing.T) {
 	c.SetDown(2)
 	c.awaitHealth()
 	require.Zero(t, c.Ledger.Held(2))
-	require.Zero(t, c.reencoded.Load())
+	require.Empty(t, c.reencoded())
 	c.SetDown()
 	c.awaitTidiness(2)
 	c.awaitHealth()
@@ -187,7 +194,7 @@ func TestOnlySegmentsWithNoCopyLeftAreEncodedAgain(t *testing.T) {
 	c.SetDown(1, 2)
 	c.startAll()
 	c.awaitHealth()
-	require.EqualValues(t, 3, c.reencoded.Load())
+	require.ElementsMatch(t, []uint32{0, 1, 2}, c.reencoded(), "those on n1 and n2")
 }
 
 func TestAWipedDiskIsRefilled(t *testing.T) {
@@ -198,7 +205,7 @@ func TestAWipedDiskIsRefilled(t *testing.T) {
 	require.Equal(t, 6, c.services[1].UnderReplicated(), "known before any survey")
 	c.SetDown()
 	c.awaitHealth()
-	require.Zero(t, c.reencoded.Load())
+	require.Empty(t, c.reencoded())
 }
 
 func TestBothHoldersWiped(t *testing.T) {

@@ -19,13 +19,14 @@ const sampleSize = 1 << 15
 
 // findings is the result of a survey.
 type findings struct {
-	short        int
-	lostHere     int // copies that the ledger names and this disk lacks
-	todo         [nothing]sample
-	strays       sample        // files that the ledger does not name
-	awaited      bool          // a node that is down holds something
-	err          error         // the first
-	took, worked time.Duration // with and without its rests
+	short           int
+	lostHere        int // copies that the ledger names and this disk lacks
+	todo            [nothing]sample
+	strays          sample // files that the ledger does not name
+	awaited         bool   // a node that is down holds something
+	err             error  // the first
+	walked, scanned int    // copies on the disk, and records in the ledger
+	took            time.Duration
 }
 
 func (f *findings) note(c store.Copy, d duty) {
@@ -43,6 +44,9 @@ func (f *findings) tasks() (n int) {
 	}
 	return n
 }
+
+// lookups is the survey's cost. One lookup takes as long as scanning a few dozen records.
+func (f *findings) lookups() int { return f.walked + f.scanned/32 }
 
 // unsettled reports whether another survey is due soon, even if the picture stays the same.
 func (f *findings) unsettled() bool { return f.short > 0 || f.tasks() > 0 || f.awaited || f.err != nil }
@@ -90,7 +94,7 @@ func (s *Service) survey(ctx context.Context, pic *picture, exact bool) *finding
 	if orphans := absent >= copies.Wanted && pic.keeper() == pic.self; inventory || orphans {
 		v.scanLedger(ctx, inventory)
 	}
-	v.took, v.worked = v.pacer.times()
+	v.took = time.Since(v.pacer.began)
 	return &v.findings
 }
 
@@ -112,7 +116,7 @@ func (v *surveyor) noteDamage() (owed uint64) {
 
 func (v *surveyor) walkDisk(ctx context.Context) (owed uint64) {
 	for c, err := range v.cfg.Store.All() {
-		if !v.pacer.step(ctx) {
+		if v.walked++; !v.pacer.step(ctx) {
 			break
 		}
 		if !v.ok(err) || v.damaged[c] {
@@ -161,6 +165,7 @@ func (v *surveyor) scanLedger(ctx context.Context, inventory bool) {
 		} else if inventory && !v.damaged[c] {
 			v.takeStock(c, r.Size, r.Holders)
 		}
+		v.scanned++
 		return v.pacer.step(ctx)
 	}))
 }

@@ -55,7 +55,7 @@ func (s *Service) sweepAway(ctx context.Context, strays []store.Copy) error {
 			break
 		}
 	}
-	return nil
+	return s.cfg.Store.Compact()
 }
 
 // restoring reports whether records are arriving from a backup, which needs no receipts.
