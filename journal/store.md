@@ -1,9 +1,9 @@
-# Store: one file a copy, named by its hash
+# Store: files named by their hash, and packs for small copies
 
 ## The problem
 A segment is served only after two copies are synced, so the way a copy reaches the disk is on every cold start. The fleet writes 2,900 copies a second. Emulated on one machine, those are 3 to 10 kB each and share one disk; real ones are 0.4 to 2.5 MB.
 
-## Options
+## First round: time for one save
 `BenchmarkSyncWays` (commit 7de0fc4, since removed) offers three seconds of saves at a fixed rate, so a slow way can't hide by slowing its own load. The machine is a 32-core AMD EPYC VM with ext4, without a journal, on a write-back virtual disk. Other builds were running. Each cell gives two runs.
 
 | way | syncs | 6 kB at 2,900/s over 200 stores: p50 ms | p99 ms | CPU µs a copy | 1.6 MB at 40/s: p50 ms |
@@ -17,8 +17,7 @@ A segment is served only after two copies are synced, so the way a copy reaches 
 
 The last column comes from an earlier, quieter run of the same code. In the later one every synced way took 5.4 to 7.1 ms.
 
-## The choice
-Sync, rename, sync the folder, in 256 folders chosen by the digest's first byte.
+I chose files. Sync, rename, sync the folder, in 256 folders chosen by the digest's first byte.
 
 - Every safe way is within about 2 ms of the best, against 300 ms of encode. Speed did not decide this.
 - Renaming first saves half a millisecond, but two saves of one segment can overlap (a hedge, a repair, a re-encode). The second would put an unsynced file over one whose receipt is already out, and a power cut would then lose a saved copy.
@@ -29,6 +28,37 @@ The digest is in the file's name. Two encodes that disagree therefore can't over
 
 `TestAPowerCutKeepsEveryAcknowledgedCopy` cuts the power before every file operation of twelve saves.
 
+## What that missed
+The first run of 200 nodes with 25,000 viewers on one disk collapsed. About 7,000 threads were blocked on the disk, 5,255 of them in the kernel's writeback throttle, and nodes declared it stalled 1,021 times. There were two causes.
+
+1. **Hedges had no budget.** A slow save tried up to eight nodes, which all had the same disk. Commit 1241468 gave hedges a budget, limited a node to five writes at once, and made prewarm back off.
+2. **The disk was near its ceiling.** With the first fixed, it still stood at 23,500 write requests a second, with hundreds of threads waiting. The benchmark had the disk to itself. In a cluster, 200 Raft logs sync there too.
+
+## Second round: the most that the disk can sync
+`BenchmarkSyncCeiling` (commit a8228e2, since removed) has 200 stores save 6 kB as fast as they can, for a second each way, in turn, three times.
+
+| way | saves a second |
+|---|---|
+| a file: sync, rename, sync the folder | 6,756, 5,544, 7,203 |
+| a file with one sync (safe on some file systems only) | 10,781, 10,883, 11,365 |
+| append to a pack | 11,937, 11,383, 11,885 |
+| **overwrite zeros in a pack** | 18,082, 18,571, 20,389 |
+| the same with `O_DIRECT` | 28,911, 30,859, 30,228 |
+
+A plain append is no better than one sync of a new file, because both write an inode. The gain comes from writing over blocks that the file has already. So a pack is extended with 256 kB of zeros whenever an entry passes its end.
+
+| also considered | why not |
+|---|---|
+| `O_DIRECT` | Every read of a fresh copy would then go to the disk. |
+| a journal, with files written lazily behind it | The files' writes still happen, in bursts, and a checkpoint needs `syncfs`, which flushes every node on the disk. |
+| small copies in Pebble | It treats a full disk or a rotten block as fatal, and here those must cost one copy. |
+| packs for every size | Real segments would be written twice, zeros first, to save about 1 ms. |
+
+Copies up to 64 kB go in packs (commit 6532bd2). That is the emulated fleet, and the last segment of some real titles. The index is in memory and is rebuilt at each start, so packs stop at 1 GiB a node.
+
+In profiles of 200 nodes under load, `Put` fell from 16% of a node's CPU to 5%. The two runs had different loads, so that is only a rough guide.
+
 ## Wrong guesses
+- I judged by latency at the target rate, when the question was how much room that rate leaves.
 - The first run showed each way slower than the one before it, from 435 to 1,472 µs of CPU, with three syncs beating two. The benchmark deleted its 8,700 files between ways. With the deletion moved to the end, the trend vanished. The likely cause is that ext4 without a journal steps over recently freed inodes, so a benchmark that starts right after a cluster's folder was deleted pays for it.
 - The store writes through Pebble's `vfs`, for its crashable file system. Its `Write` is allowed to modify the caller's buffer, and the in-memory one does so under `-race`. The second copy's hash check refused the body, which is how this was found. The store uses `WriteAt`.
