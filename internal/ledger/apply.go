@@ -70,8 +70,7 @@ type txn struct {
 	batch  batch // nil if the entry can wait among the recent records
 	change Change
 
-	imported map[media.TitleID]uint32 // segment counts of new titles, if this entry's claims need them
-	key, val []byte                   // scratch
+	key, val []byte // scratch
 }
 
 func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn {
@@ -80,7 +79,6 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 	if len(e.Claims)+len(e.Moves)+len(e.Adopt) > 0 {
 		t.held = slices.Clone(t.held)
 		t.change.Saved = make([]media.Key, 0, len(e.Claims))
-		t.imported = map[media.TitleID]uint32{}
 	}
 	if len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Titles) > 0 || l.recent.full() {
 		t.batch = l.newBatch(importSize(e))
@@ -182,11 +180,15 @@ func (t *txn) adopt(a *Adoption) (Verdict, error) {
 
 // create is the only way in which a segment gets a hash. The first one wins.
 func (t *txn) create(key media.Key, r Record) (Verdict, error) {
-	w, err := t.window(key)
-	if w == nil {
+	saved, err := t.ledger.coverageOf(key.Title)
+	if saved == nil {
 		return Unknown, err
 	}
-	if w.has(key.Index) {
+	place, exists := saved.place(key.Rendition, key.Index)
+	if !exists {
+		return Unknown, nil
+	}
+	if saved.has(place) {
 		first, _, err := t.ledger.Record(key)
 		if first.Digest == r.Digest {
 			return Duplicate, err
@@ -197,7 +199,7 @@ func (t *txn) create(key media.Key, r Record) (Verdict, error) {
 		return BadCopies, nil
 	}
 	t.write(key, r)
-	w.add(key.Index)
+	saved.add(place)
 	t.records++
 	t.change.Saved = append(t.change.Saved, key)
 	return Accepted, nil
@@ -244,18 +246,6 @@ func (t *txn) addVouched(holders []member.ID, receipts []Receipt) []member.ID {
 
 func containsAll(set, nodes []member.ID) bool {
 	return !slices.ContainsFunc(nodes, func(n member.ID) bool { return !slices.Contains(set, n) })
-}
-
-// segments counts the segments in one rendition of a title. An unknown title has none.
-func (t *txn) segments(id media.TitleID) (uint32, error) {
-	if n, ok := t.imported[id]; ok {
-		return n, nil
-	}
-	title, ok, err := t.ledger.readTitle(id)
-	if !ok {
-		return 0, err
-	}
-	return title.Plan.Segments(), nil
 }
 
 func (t *txn) write(key media.Key, r Record) {

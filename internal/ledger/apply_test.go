@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -18,7 +19,7 @@ func TestTheFirstHashWins(t *testing.T) {
 		assert.Equal(t, []Verdict{Duplicate, Conflict}, f.claim(same, other), "in a later entry")
 		_, err := f.Flush()
 		require.NoError(t, err)
-		f.windows = newWindowCache()
+		clear(f.coverage)
 		assert.Equal(t, []Verdict{Duplicate, Conflict}, f.claim(same, other), "with nothing cached")
 
 		assert.Equal(t, Record{Digest: first.Digest, Size: 5, Epoch: term, Holders: []member.ID{1, 2}}, f.record(film(0)))
@@ -133,18 +134,26 @@ func TestMoveIsACompareAndSwap(t *testing.T) {
 	})
 }
 
-func TestWindowsOutliveAnEntryThatFillsTheCache(t *testing.T) {
-	f := fixture{OpenMemory(), t}.seeded()
-	titles := catalogue(2*windowsPerTurn/len(media.Ladder) + 1)
-	claims := []Claim{claim(film(0), "first", 1, 2)}
-	for _, title := range titles {
-		for _, r := range media.Ladder {
-			claims = append(claims, claim(media.Key{Title: title.ID, Rendition: r}, "body", 1, 2))
+func TestClaimsSeeTheirEntrysImport(t *testing.T) {
+	onBothStores(t, func(t *testing.T, f fixture) {
+		c := Command{Titles: catalogue(1), Claims: []Claim{claim(media.Key{Title: numbered(0)}, "body", 1, 2)}}
+		assert.Equal(t, []Verdict{Accepted}, f.run(c).Claims)
+		c.Titles[0].Name = "Renamed"
+		assert.Equal(t, []Verdict{Duplicate}, f.run(c).Claims, "an update of a title keeps its coverage")
+	})
+}
+
+func TestCoverageFillsIntoOneRun(t *testing.T) {
+	const places = 200
+	c, added := coverage{}, map[uint32]bool{}
+	for _, place := range rand.New(rand.NewPCG(1, 2)).Perm(places) {
+		c.add(uint32(place))
+		added[uint32(place)] = true
+		for other := range uint32(places + 1) {
+			require.Equal(t, added[other], c.has(other))
 		}
 	}
-	claims = append(claims, claim(film(1), "next", 1, 2))
-	assert.NotContains(t, f.run(Command{Titles: titles, Claims: claims}).Claims, Unknown, "claims see their entry's import")
-	assert.Equal(t, []Verdict{Conflict}, f.claim(claim(film(0), "other", 1, 2)))
+	assert.Equal(t, []run{{0, places}}, c.runs)
 }
 
 func TestSettings(t *testing.T) {

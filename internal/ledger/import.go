@@ -150,7 +150,7 @@ func (t *txn) writeTitle(row *titleRow, shape []byte, s step) {
 	t.key = appendTitleKey(t.key[:0], row.ID)
 	t.val = appendTitle(t.val[:0], &storedTitle{row.Popularity, row.Frames, row.Name, shape})
 	t.batch.set(t.key, t.val)
-	if t.imported != nil {
-		t.imported[row.ID] = s.segments
+	if !s.known {
+		t.ledger.coverage[row.ID] = &coverage{segments: s.segments}
 	}
 }

@@ -25,7 +25,7 @@ type Ledger struct {
 
 	writing  sync.Mutex      // held to write to the store, and guards what follows
 	stored   member.LogIndex // the last entry that the store has
-	windows  windowCache
+	coverage map[media.TitleID]*coverage
 	watchers []func(Change)
 
 	flushed   atomic.Uint64 // an index through which the store is known to be durable
@@ -80,7 +80,7 @@ func newLedger(db store, s *state, recentLimit int) *Ledger {
 // reset adopts a state that is already durable.
 func (l *Ledger) reset(s *state) {
 	l.recent.clear()
-	l.stored, l.windows = s.applied, newWindowCache()
+	l.stored, l.coverage = s.applied, map[media.TitleID]*coverage{}
 	l.titles.Store(newTitleCache())
 	l.flushed.Store(uint64(s.applied))
 	l.state.Store(s)
@@ -114,7 +114,6 @@ func (l *Ledger) write(b batch, s *state) error {
 	}
 	l.stored = s.applied
 	l.recent.clear()
-	l.windows.turn()
 	return nil
 }
 

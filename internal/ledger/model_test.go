@@ -21,7 +21,7 @@ import (
 func TestReplicasAgreeWithAModel(t *testing.T) {
 	random := rand.New(rand.NewPCG(3, 4))
 	ids := []media.TitleID{"a", "a-", "ab"} // prefixes of each other
-	const segments = windowSize + 44
+	const segments = 300
 	someKey := func() media.Key {
 		return media.Key{Title: ids[random.IntN(len(ids))], Rendition: media.Rendition(random.IntN(4)), Index: random.Uint32N(segments)}
 	}

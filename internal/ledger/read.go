@@ -152,20 +152,20 @@ func (l *Ledger) TitlesByPopularity(after *media.Title, limit int) ([]*media.Tit
 func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
 	l.recent.mark(first, saved)
-	err := l.eachSaved(first, count, func(index uint32) { saved[index-first.Index] = true })
+	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
+	err := l.eachStored(first, end, func(_ media.Rendition, index uint32) { saved[index-first.Index] = true })
 	if err != nil {
 		return nil, fmt.Errorf("read segments from %s/%d: %w", first.Title, first.Index, err)
 	}
 	return saved, nil
 }
 
-// eachSaved visits the segments that the store has, among count, from first onward.
-func (l *Ledger) eachSaved(first media.Key, count uint32, visit func(index uint32)) error {
-	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
+// eachStored visits the segments of one title that the store has, from first up to end.
+func (l *Ledger) eachStored(first, end media.Key, visit func(media.Rendition, uint32)) error {
 	return each(l.db, appendRecordKey(nil, first), appendRecordKey(nil, end), func(key, _ []byte) (bool, error) {
-		title, _, index, err := splitRecordKey(key)
+		title, r, index, err := splitRecordKey(key)
 		if err == nil && string(title) == string(first.Title) {
-			visit(index)
+			visit(r, index)
 		}
 		return true, err
 	})

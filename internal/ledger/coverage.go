@@ -1,0 +1,77 @@
+package ledger
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// coverage says which segments of a title have a record.
+//
+// Nearly every claim is for a segment with none, and proving a key absent costs the store a read
+// at each of its levels, on every node. So Apply keeps each title's coverage in memory, from its
+// import or from the first claim after a start. Segments are saved in runs, which makes that
+// small. It is never dropped: read again, it would lack the records that the store is yet to get.
+type coverage struct {
+	segments uint32 // in one rendition
+	runs     []run  // in order, and not touching
+}
+
+// run is the places from first up to end. The renditions' segments are numbered one after another.
+type run struct{ first, end uint32 }
+
+// place numbers a segment, and reports whether the title has it.
+func (c *coverage) place(r media.Rendition, index uint32) (uint32, bool) {
+	return uint32(r)*c.segments + index, r.Valid() && index < c.segments
+}
+
+// after is the position of the first run that ends beyond a place.
+func (c *coverage) after(place uint32) int {
+	return sort.Search(len(c.runs), func(i int) bool { return c.runs[i].end > place })
+}
+
+func (c *coverage) has(place uint32) bool {
+	i := c.after(place)
+	return i < len(c.runs) && c.runs[i].first <= place
+}
+
+// add takes a place that it does not have.
+func (c *coverage) add(place uint32) {
+	i := c.after(place)
+	follows, precedes := i > 0 && c.runs[i-1].end == place, i < len(c.runs) && c.runs[i].first == place+1
+	switch {
+	case follows && precedes:
+		c.runs[i-1].end = c.runs[i].end
+		c.runs = slices.Delete(c.runs, i, i+1)
+	case follows:
+		c.runs[i-1].end++
+	case precedes:
+		c.runs[i].first--
+	default:
+		c.runs = slices.Insert(c.runs, i, run{place, place + 1})
+	}
+}
+
+// coverageOf needs Ledger.writing. It gives nil for an unknown title.
+func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
+	if c := l.coverage[id]; c != nil {
+		return c, nil
+	}
+	title, known, err := l.readTitle(id)
+	if !known {
+		return nil, err
+	}
+	c := &coverage{segments: title.Plan.Segments()}
+	first, end := media.Key{Title: id}, media.Key{Title: id, Rendition: media.Rendition(len(media.Ladder))}
+	err = l.eachStored(first, end, func(r media.Rendition, index uint32) {
+		if place, ok := c.place(r, index); ok {
+			c.add(place)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	l.coverage[title.ID] = c
+	return c, nil
+}
