@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"runtime"
+	"strconv"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -50,12 +52,18 @@ func fetch(b *testing.B, carry carrier, from, to *Network) {
 	require.NoError(b, errors.Join(err, resp.Body.Close()))
 }
 
+var (
+	segmentSizes = []int{2500, 3500, 7000, 7000, 12_500, 12_500, 12_500} // the emulated fleet's
+	padding      = make([]byte, 12_500)
+)
+
 func serveSegment(nets ...*Network) {
-	segment := make([]byte, 6000)
 	for _, n := range nets {
+		var served atomic.Int32
 		n.Mux().HandleFunc("GET /segment", func(w http.ResponseWriter, _ *http.Request) {
-			w.Header().Set("Content-Length", "6000")
-			_, _ = w.Write(segment)
+			size := segmentSizes[int(served.Add(1))%len(segmentSizes)]
+			w.Header().Set("Content-Length", strconv.Itoa(size))
+			_, _ = w.Write(padding[:size])
 		})
 	}
 }
@@ -69,7 +77,7 @@ func BenchmarkBroadcast(b *testing.B) {
 	b.ReportMetric(perConn/1000, "kB/pair")
 }
 
-// BenchmarkFetch has one node and each of 200 others fetch 6 kB from each other.
+// BenchmarkFetch has one node and each of 200 others fetch small segments from each other.
 func BenchmarkFetch(b *testing.B) {
 	for name, carry := range map[string]carrier{"http": (*Network).Do, "exchange": (*Network).Exchange} {
 		b.Run(name, func(b *testing.B) {
@@ -84,9 +92,8 @@ func BenchmarkFetch(b *testing.B) {
 			before, start := memory(), cpuTime()
 			fetchAll()
 			first := cpuTime() - start
-			perPair := (memory() - before) / float64(len(others))
 			loop(b, 2*len(others), fetchAll)
-			b.ReportMetric(perPair/1000, "kB/pair")
+			b.ReportMetric((memory()-before)/float64(len(others))/1000, "kB/pair")
 			b.ReportMetric(float64(first.Microseconds())/float64(len(others)), "first-cpu-µs/pair")
 		})
 	}
