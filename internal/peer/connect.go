@@ -50,7 +50,7 @@ func (n *Network) dial(ctx context.Context, id member.ID, proto string) (*tls.Co
 	}
 	config := n.tls.Clone()
 	config.ServerName, config.NextProtos = id.String(), []string{proto}
-	conn := tls.Client(&socket{Conn: raw}, config)
+	conn := tls.Client(raw, config)
 	if err := handshake(ctx, conn); err != nil {
 		return nil, err
 	}
@@ -66,9 +66,9 @@ func handshake(ctx context.Context, conn *tls.Conn) error {
 		return fmt.Errorf("handshake with %s: %w", conn.RemoteAddr(), err)
 	}
 	if conn.ConnectionState().NegotiatedProtocol == protoHTTP {
-		setAckTimeout(conn.NetConn().(*socket).Conn, httpAckTimeout)
+		setAckTimeout(conn.NetConn(), httpAckTimeout)
 	} else {
-		setAckTimeout(conn.NetConn().(*socket).Conn, messageAckTimeout)
+		setAckTimeout(conn.NetConn(), messageAckTimeout)
 	}
 	return nil
 }
@@ -101,7 +101,7 @@ func (n *Network) accept() {
 
 // admit authenticates a connection and hands it to the protocol that it asked for.
 func (n *Network) admit(raw net.Conn) error {
-	conn := tls.Server(&socket{Conn: raw}, n.tls)
+	conn := tls.Server(raw, n.tls)
 	if err := handshake(n.ctx, conn); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ func (s *session) write(ctx context.Context, f *frame) {
 		return
 	}
 	_ = s.conn.SetWriteDeadline(time.Now().Add(writeTimeout)) // if this fails, so does the write
-	if err := writeMessages(smallRecords{s.conn}, f.encode()); err != nil {
+	if err := writeMessages(s.conn, f.encode()); err != nil {
 		s.end(err)
 	}
 }
