@@ -9,23 +9,27 @@ Any node may need any other: Raft and leases go to the coordinator, second copie
 | | CPU each | CPU for a pair's first use, both ways | memory a pair |
 |---|---|---|---|
 | a message, in a broadcast to 200 nodes | 20 µs | | 26 kB |
-| fetching 6 kB by HTTP | 238 µs | 3.9 ms | 101 kB |
-| fetching 6 kB by exchange | 170 µs | 1.7 ms | 46 kB |
+| fetching 2.5 to 12.5 kB by HTTP | 90 µs | 2.6 ms | 119 kB |
+| the same by exchange | 92 µs | 1.5 ms | 67 kB |
 
-A request costs about ten messages, and a handshake about ten requests. So Raft, leases and demand go as messages, and connections are made lazily but kept.
+A request costs four or five messages, and a handshake over ten requests. So Raft, leases and demand go as messages, and connections are made lazily but kept.
 
 ## All pairs
-Reads go from any node to any holder, so all pairs connect within seconds of the first viewers. Over HTTP that is two connections a pair: 77 core-seconds at 200 nodes, by the table. Warm starts took 1 to 1.5 s in the first second of a fleet run, and a node had over 400 sockets.
+Reads go from any node to any holder, so all pairs connect within seconds of the first viewers. Over HTTP that is two connections a pair: 52 core-seconds at 200 nodes, by the table. Warm starts took 1 to 1.5 s in the first second of a fleet run, and a node had over 400 sockets.
 
 | option | result |
 |---|---|
 | Resume one TLS session with every node, under a shared ticket key (commit 452fdfa, reverted) | A request on a new connection fell from 1.62 to 1.26 ms, medians of three. I had guessed that certificates were half of the cost; they are under a quarter. It also took a node's own name out of its certificate. |
-| **Exchanges: one connection a pair, used by both ends, with HTTP's handlers but not its framing** (commit fd0600d) | Under half of the handshakes' CPU and of the memory. A request is only a quarter cheaper, since system calls and wake-ups are most of it. |
+| **Exchanges: one connection a pair, used by both ends, with HTTP's handlers but not its framing** (commit fd0600d) | Half the handshakes and sockets, and a little over half the memory. I expected a request to be several times cheaper too. It was 170 against 238 µs on a busy machine and no cheaper on a calmer one: system calls and wake-ups are most of it. |
+| TLS records of 3.5 kB on exchanges, since a reader's buffer grows to the largest record (commit cb9e46b, reverted) | 52 against 67 kB a pair. Not worth a layer under TLS. |
 | Connect all pairs in advance | Not built. An idle cluster would pay for it. |
 
 Exchanges carry segments up to 64 kB, which is the emulated fleet. Real segments keep HTTP: they are far fewer for each machine, and the reasons below apply to them.
 
-At 1,000 nodes, by the same table, a node's 999 exchange connections take 23 MB, and making them all costs each node 0.85 s of CPU once. HTTP keeps at most 256 idle connections, so three in four reads of a real segment would pay for a handshake. A candidate spends up to 0.85 s of CPU to reach every voter, since message connections between followers are not kept. These are extrapolations, not measurements.
+At 1,000 nodes, by the same table, a node's 999 exchange connections take 33 MB, and making them costs it 0.7 s of CPU once. A candidate spends about as much to reach every voter, since idle message connections between followers are closed. These are extrapolations, not measurements.
+
+## A premiere's holders
+Twenty nodes were each asked for the same cold 1080p segment at real size, at once, ten times over. Without referrals the busier holder sent it 9 or 10 times. With them no node sent it more than 4 times, and the total stayed at 18.
 
 ## Choices
 Only the chosen side of each was built. The others were rejected by reasoning, not by measurement.
