@@ -94,6 +94,7 @@ func Lacks(t testing.TB, what string) {
 func Command(program string, args ...string) *exec.Cmd {
 	cmd := exec.Command(program, args...)
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	cmd.Env = []string{"GORACE=atexit_sleep_ms=0"} // or else a race build lingers for a second
 	for _, variable := range os.Environ() {
 		if !strings.HasPrefix(variable, "WICK_") {
 			cmd.Env = append(cmd.Env, variable)
