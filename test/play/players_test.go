@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -24,25 +25,31 @@ func TestMain(m *testing.M) { rig.Main(m) }
 // film is a title that nobody has transcoded, on three nodes.
 type film struct {
 	*rig.Cluster
-	fps   int
-	sound bool
+	frames, fps int
+	sound       bool
 }
-
-const filmSeconds = 22
 
 func (f film) master(node int) string { return f.Nodes[node].URL + "/titles/film/master.m3u8" }
 
 func eachFilm(t *testing.T, play func(*testing.T, film)) {
 	t.Parallel()
+	from := func(t *testing.T, source string) *rig.Cluster {
+		return rig.Up(t, rig.Options{OnDisk: true, Slots: 2, Catalog: "id,source\nfilm," + source + "\n"})
+	}
 	t.Run("stand-in", func(t *testing.T) {
 		rig.Parallel(t)
-		catalog := fmt.Sprintf("id,duration\nfilm,%d\n", filmSeconds)
-		play(t, film{Cluster: rig.Up(t, rig.Options{OnDisk: true, Slots: 8, Burn: 0.05, BytesScale: 1, Catalog: catalog}), fps: 30})
+		c := rig.Up(t, rig.Options{OnDisk: true, Slots: 8, Burn: 0.05, BytesScale: 1, Catalog: "id,duration\nfilm,22\n"})
+		play(t, film{Cluster: c, frames: 22 * 30, fps: 30})
 	})
 	t.Run("mp4", func(t *testing.T) {
 		rig.Parallel(t)
-		catalog := "id,source\nfilm," + rig.Clip(t, "1920x1080", filmSeconds) + "\n"
-		play(t, film{Cluster: rig.Up(t, rig.Options{OnDisk: true, Slots: 2, Catalog: catalog}), fps: 24, sound: true})
+		play(t, film{Cluster: from(t, rig.Clip(t, "1920x1080", 22)), frames: 22 * 24, fps: 24, sound: true})
+	})
+	t.Run("surround sound and a last segment of one frame", func(t *testing.T) {
+		rig.Parallel(t)
+		source := videotest.Make(t, "film.mkv", "-c:v libx264 -preset ultrafast -c:a ac3",
+			videotest.Picture("1920:1080", "30", 601), videotest.Sound(48000, 20)+",pan=5.1(side)|FC=c0")
+		play(t, film{Cluster: from(t, source), frames: 601, fps: 30, sound: true})
 	})
 }
 
@@ -60,7 +67,7 @@ func TestFFmpegPlaysAColdTitle(t *testing.T) {
 			var stream, width, height int
 			if _, err := fmt.Sscanf(line, "#dimensions %d: %dx%d", &stream, &width, &height); err == nil {
 				heights = append(heights, height)
-				assert.Equal(t, filmSeconds*f.fps, strings.Count(frames, fmt.Sprintf("\n%d,", stream)), "frames at %dp", height)
+				assert.Equal(t, f.frames, strings.Count(frames, fmt.Sprintf("\n%d,", stream)), "frames at %dp", height)
 			}
 		}
 		assert.ElementsMatch(t, []int{360, 480, 720, 1080}, heights)
@@ -98,7 +105,7 @@ func TestBrowserPlaysSeeksAndSwitches(t *testing.T) {
 		assert.Greater(t, seen["sought"].Frames, seen["started"].Frames)
 		assert.Equal(t, 1080, seen["ended"].Height)
 		assert.Greater(t, seen["ended"].Frames, seen["switched"].Frames)
-		assert.InDelta(t, filmSeconds, seen["ended"].Time, 0.1)
+		assert.InDelta(t, float64(f.frames)/float64(f.fps), seen["ended"].Time, 0.1)
 		assert.Equal(t, f.sound, seen["ended"].AudioBytes > 0)
 	})
 }
