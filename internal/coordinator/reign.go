@@ -112,7 +112,7 @@ func (r *reign) handle(now time.Time, from member.ID, m *wire.Uplink) {
 		if r.view.Epoch != 0 && r.queue.Informed(now.Add(-queue.TickEvery)) {
 			reply.View = &r.view
 		}
-		r.Net.Send(from, peer.Answers, wire.Encode(reply))
+		r.Net.SendSoon(from, peer.Answers, wire.Encode(reply))
 	}
 }
 
@@ -127,7 +127,11 @@ func (r *reign) carryOut(e queue.Effects) {
 		})
 	}
 	for _, o := range e.Orders {
-		r.Net.Send(o.To, peer.Orders, wire.Encode(o.Message))
+		send := r.Net.SendSoon
+		if slices.ContainsFunc(o.Message.Grants, func(g wire.Grant) bool { return g.Terms.Urgent }) {
+			send = r.Net.Send
+		}
+		send(o.To, peer.Orders, wire.Encode(o.Message))
 	}
 	for _, a := range e.Alarms {
 		r.Log.Error("a segment went wrong", "worker", a.Node, "segment", a.Key, "reason", a.Reason)

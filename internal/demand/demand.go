@@ -99,29 +99,38 @@ func (c *Client) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			c.restate()
+			c.restate(false)
 		}
 	}
 }
 
-// restate repeats every open request, and asks for a view.
-func (c *Client) restate() {
+// restate repeats the open requests, and asks for a view. Those of viewers with something in their
+// buffer are repeated less often, since an overloaded coordinator has the most of them.
+func (c *Client) restate(newEpoch bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	now := time.Now()
 	for _, w := range c.waits {
+		if !newEpoch && w.ask.Start == wire.Continues && now.Sub(w.stated) < time.Second {
+			continue
+		}
+		w.stated = now
 		ask := w.ask
 		ask.Again, ask.Due = true, max(0, w.due.Sub(now))
 		c.pending.Asks = append(c.pending.Asks, ask)
 	}
 	c.pending.Sent = now.Sub(c.born)
-	c.flush()
+	c.flush(newEpoch)
 }
 
 // flush sends what is pending. With no coordinator it is dropped, and restated later if it matters.
-func (c *Client) flush() {
+func (c *Client) flush(hurry bool) {
+	send := c.Net.SendSoon
+	if hurry {
+		send = c.Net.Send
+	}
 	if leader, _ := c.Consensus.Leader(); leader != member.None {
-		c.Net.Send(leader, peer.Uplink, wire.Encode(wire.Uplink{Demand: &c.pending}))
+		send(leader, peer.Uplink, wire.Encode(wire.Uplink{Demand: &c.pending}))
 	}
 	c.pending = wire.Demand{Asks: c.pending.Asks[:0]}
 }
@@ -146,7 +155,7 @@ func (c *Client) receive(from member.ID, data []byte) {
 	}
 	if m.Epoch > c.epoch {
 		c.epoch = m.Epoch
-		go c.restate()
+		go c.restate(true)
 	}
 	if m.View != nil {
 		c.view.Store(m.View)

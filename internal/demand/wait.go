@@ -23,6 +23,7 @@ type waitKey struct {
 type wait struct {
 	ask     wire.Ask
 	due     time.Time
+	stated  time.Time
 	viewers int
 	done    chan struct{}
 	answer  wire.Answer
@@ -37,7 +38,7 @@ func (c *Client) Seen(title *media.Title, key media.Key, hint Hint) (starts bool
 	c.follow(time.Now(), &ask, hint)
 	c.pending.Asks = append(c.pending.Asks, ask)
 	if ask.Ahead&0b11 != 0 || len(c.pending.Asks) >= 1024 {
-		c.flush()
+		c.flush(false)
 	}
 	return ask.Start != wire.Continues
 }
@@ -109,12 +110,12 @@ func (c *Client) join(ask *wire.Ask, hint Hint) *wait {
 	due := now.Add(ask.Due)
 	w := c.waits[waitKey{ask.Key, ask.Need}]
 	if w == nil {
-		w = &wait{ask: *ask, due: due, done: make(chan struct{})}
+		w = &wait{ask: *ask, due: due, stated: now, done: make(chan struct{})}
 		c.waits[waitKey{ask.Key, ask.Need}] = w
-		c.flush()
+		c.flush(ask.Start != wire.Continues)
 	} else if w.due.Sub(due) > time.Second || w.ask.Start == wire.Continues && ask.Start != wire.Continues {
 		w.ask, w.due = *ask, due
-		c.flush()
+		c.flush(ask.Start != wire.Continues)
 	}
 	w.viewers++
 	return w
@@ -147,8 +148,7 @@ func (c *Client) resolve(a wire.Answer) {
 
 // follow fills in where a request's viewer is, from the player's own word or from earlier requests.
 func (c *Client) follow(now time.Time, ask *wire.Ask, hint Hint) {
-	early := c.waits[waitKey{ask.Key.At(ask.Key.Index - 1), wire.Segment}] != nil
-	stream := c.playheads.Follow(now, ask.Key, early)
+	stream := c.playheads.Follow(now, ask.Key, false) // the coordinator knows best what is early
 	switch {
 	case hint.HasDeadline && hint.Deadline > 0:
 		ask.Start, ask.Due = wire.Continues, hint.Deadline

@@ -19,6 +19,7 @@ type Effects struct {
 	Saves    []Save
 	Results  []wire.Result // for the coordinator
 	Report   bool          // the coordinator should hear at once what is held
+	Hurry    bool          // a start waits for one of the results
 	Wake     time.Duration // if set, call Tick after this long
 	Started  int           // segments whose encode began
 }

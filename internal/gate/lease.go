@@ -159,6 +159,7 @@ func (g *Gate) Saved(now time.Time, task TaskID, claim ledger.Claim) {
 // claim sends a result under the epoch of the lease's latest grant.
 func (g *Gate) claim(now time.Time, l *lease) {
 	l.claimed, l.result.Claim.Epoch = now, l.epoch
+	g.effects.Hurry = g.effects.Hurry || l.grant.Terms.Urgent
 	g.effects.Results = append(g.effects.Results, *l.result)
 }
 
@@ -171,6 +172,7 @@ func (g *Gate) Failed(now time.Time, task TaskID, failure wire.Failure) {
 	g.settle(now)
 	g.drop(l)
 	if l.grant.For == member.None {
+		g.effects.Hurry = true
 		g.effects.Results = append(g.effects.Results, wire.Result{
 			Claim: ledger.Claim{Key: l.grant.Key, Epoch: l.epoch}, Failure: &failure,
 		})

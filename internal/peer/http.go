@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	maxIdleConns        = 256
+	maxIdleConns        = 1024
 	maxIdleConnsPerPeer = 16
 	// The caller closes an idle connection first, so that no request races the server's close.
 	clientIdleTimeout = 10 * time.Minute

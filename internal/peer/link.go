@@ -44,7 +44,8 @@ type link struct {
 	queue       []message
 	queuedBytes int
 	draining    bool
-	current     *stream // the one to write on, or nil
+	linger      *time.Timer // set while the queue waits for company
+	current     *stream     // the one to write on, or nil
 	streams     []*stream
 	opened      uint64 // streams so far
 
@@ -69,7 +70,7 @@ func (n *Network) link(id member.ID) *link {
 	return n.links[id]
 }
 
-func (l *link) send(m message) {
+func (l *link) send(m message, within time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.queue) >= maxQueuedMessages || l.queuedBytes+len(m.body) > maxQueuedBytes {
@@ -77,6 +78,24 @@ func (l *link) send(m message) {
 	}
 	l.queue = append(l.queue, m)
 	l.queuedBytes += len(m.body)
+	switch {
+	case l.draining:
+	case within == 0:
+		l.startDraining()
+	case l.linger == nil:
+		l.linger = time.AfterFunc(within, func() {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.startDraining()
+		})
+	}
+}
+
+func (l *link) startDraining() {
+	if l.linger != nil {
+		l.linger.Stop()
+		l.linger = nil
+	}
 	if !l.draining {
 		l.draining = true
 		l.net.spawn(l.drain)

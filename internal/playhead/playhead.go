@@ -23,7 +23,7 @@ const (
 type Stream struct {
 	Continues bool          // the request is no start, seek or switch
 	Due       time.Duration // until the viewer's playhead reaches the segment
-	eager     bool          // the player asks for a segment before it has the last
+	Eager     bool          // the player has asked for a segment before it had the last
 }
 
 // expected is a stream that will ask for a segment next.
@@ -53,12 +53,12 @@ func (t *Tracker) Follow(now time.Time, key media.Key, early bool) Stream {
 			continue
 		}
 		if early && !next[0].eager {
-			return Stream{eager: true}
+			return Stream{Eager: true}
 		}
 		if s[key] = next[1:]; len(next) == 1 {
 			delete(s, key)
 		}
-		return Stream{Continues: true, Due: max(0, next[0].plays.Sub(now)), eager: next[0].eager}
+		return Stream{Continues: true, Due: max(0, next[0].plays.Sub(now)), Eager: next[0].eager}
 	}
 	return Stream{}
 }
@@ -67,7 +67,7 @@ func (t *Tracker) Follow(now time.Time, key media.Key, early bool) Stream {
 func (t *Tracker) Expect(now time.Time, key media.Key, s Stream) {
 	t.forget(now)
 	next := key.At(key.Index + 1)
-	t.recent[next] = append(t.recent[next], expected{now.Add(min(s.Due, maxBuffer) + media.SegmentLength), s.eager})
+	t.recent[next] = append(t.recent[next], expected{now.Add(min(s.Due, maxBuffer) + media.SegmentLength), s.Eager})
 }
 
 // Due is the time left until the viewer who last asked for a segment plays it.

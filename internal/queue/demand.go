@@ -54,9 +54,9 @@ func (q *Queue) follow(now time.Time, ask wire.Ask) (due time.Duration, starts b
 	var stream playhead.Stream
 	if ask.Start != wire.Starts {
 		before := q.jobs[ask.Key.At(ask.Key.Index-1)]
-		stream = q.playheads.Follow(now, ask.Key, ask.Start == wire.Unsure && before != nil && before.expect == nil)
+		stream = q.playheads.Follow(now, ask.Key, before != nil && before.expect == nil)
 	}
-	if ask.Start == wire.Continues {
+	if ask.Start == wire.Continues && (stream.Continues || !stream.Eager) {
 		stream.Continues, stream.Due = true, max(stream.Due, ask.Due)
 	}
 	q.playheads.Expect(now, ask.Key, stream)

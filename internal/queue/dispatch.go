@@ -28,8 +28,8 @@ func (q *Queue) dispatch(now time.Time) {
 func (q *Queue) setAside(now time.Time, j *job) bool {
 	able, room := false, false
 	for _, w := range q.workers {
-		if w.usable(now) {
-			able, room = able || w.builds(j), room || w.room(j.want.tier()) > 0
+		if w.usable {
+			able, room = able || w.builds(j), room || q.room(w, j.want.tier()) > 0
 		}
 	}
 	switch {
@@ -51,10 +51,10 @@ func (q *Queue) setAside(now time.Time, j *job) bool {
 }
 
 // room is how many more slots a worker can be asked for by jobs of a tier.
-func (w *worker) room(tier int) int {
+func (q *Queue) room(w *worker, tier int) int {
 	room := w.report.Slots - w.load[startTier]
 	if tier >= viewerTier {
-		room += overcommit - w.load[viewerTier]
+		room += overcommit + q.members/nodesPerOvercommit - w.load[viewerTier]
 	}
 	if tier >= prewarmTier {
 		room -= w.load[prewarmTier]
@@ -69,7 +69,7 @@ func (w *worker) room(tier int) int {
 func (q *Queue) place(now time.Time, j *job) bool {
 	// A worker that failed the job gets it again only when all others have too.
 	avoid := j.failedOn
-	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(now, w, avoid) }) {
+	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, avoid) }) {
 		avoid = nil
 	}
 	if j.want.urgent {
@@ -79,12 +79,12 @@ func (q *Queue) place(now time.Time, j *job) bool {
 	var bestScore float64
 	tier := j.want.tier()
 	for _, w := range q.workers {
-		room := w.room(tier)
+		room := q.room(w, tier)
 		if room <= 0 {
 			continue
 		}
 		score := float64(room) / float64(w.report.Slots+overcommit)
-		if (best == nil || score > bestScore) && j.fits(now, w, avoid) {
+		if (best == nil || score > bestScore) && j.fits(w, avoid) {
 			best, bestScore = w, score
 		}
 	}
@@ -96,8 +96,8 @@ func (q *Queue) place(now time.Time, j *job) bool {
 }
 
 // fits reports whether a worker may be given a job.
-func (j *job) fits(now time.Time, w *worker, avoid []*worker) bool {
-	return w.usable(now) && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
+func (j *job) fits(w *worker, avoid []*worker) bool {
+	return w.usable && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
 }
 
 // placeStart gives a start to the worker that would finish it first, or to the best two.
@@ -106,8 +106,8 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 	var scores [2]time.Duration
 	spare, width := 0, q.width(j)
 	for _, w := range q.workers {
-		room := w.room(startTier)
-		if room <= 0 || !j.fits(now, w, avoid) {
+		room := q.room(w, startTier)
+		if room <= 0 || !j.fits(w, avoid) {
 			continue
 		}
 		if w.load[startTier] == 0 {
@@ -131,7 +131,7 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 	mayShare := spare >= spareNodes || spare >= 2 && (j.plan.Source != nil || now.Sub(q.started) >= quietAfter)
 	q.started = now
 	if q.policy.Share && mayShare && j.parts() == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
-		shared := min(q.widthOn(j, helper), lead.room(startTier), helper.room(startTier))
+		shared := min(q.widthOn(j, helper), q.room(lead, startTier), q.room(helper, startTier))
 		if q.encodeTime(j, helper, shared)+shareCost < q.timeAlone(j, lead, q.widthOn(j, lead)) {
 			q.grantShared(now, j, lead, helper, shared)
 			return true
@@ -146,7 +146,7 @@ const shareCost = 25 * time.Millisecond
 
 // timeAlone is how long a start would take on one worker, at up to width slots a part.
 func (q *Queue) timeAlone(j *job, w *worker, width int) time.Duration {
-	each := w.room(startTier) / j.parts()
+	each := q.room(w, startTier) / j.parts()
 	if each == 0 {
 		return q.encodeTime(j, w, 1) * time.Duration(j.parts())
 	}

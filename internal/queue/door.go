@@ -77,7 +77,7 @@ func (q *Queue) decideDoor(now time.Time) {
 	for _, j := range slices.Concat(q.waiting[startTier], q.waiting[viewerTier]) {
 		backlog += q.realPrice(j)
 	}
-	slots := max(q.capacity(now), 1)
+	slots := max(q.capacity(), 1)
 	d.need = claimed.Seconds() / media.SegmentLength.Seconds() / slots
 	d.closed = d.need >= closeAt+leeway/math.Sqrt(slots) && backlog.Seconds()/slots >= backlogFor.Seconds()
 }

@@ -78,6 +78,7 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 		default:
 			continue
 		}
+		q.assess(now, w)
 		q.alarm(w.id, j.key, "out of service: "+w.benchedFor)
 	}
 }

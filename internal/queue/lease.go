@@ -21,6 +21,7 @@ type lease struct {
 	tier, slots int // what it adds to the worker's load
 
 	termed, sent, late time.Time
+	tried              time.Time // to hedge it
 	acked, hedged      bool
 }
 

@@ -26,7 +26,9 @@ const (
 	regrantAfter = 150 * time.Millisecond  // a grant that a report still lacks was lost
 	takeoverWait = 150 * time.Millisecond  // for reports, before a new coordinator dispatches
 	// overcommit is how many parts may wait on a worker, so that no slot idles for a round trip.
-	overcommit = 2
+	// Round trips are longer in a large cluster, where messages wait to share packets.
+	overcommit         = 2
+	nodesPerOvercommit = 400
 	// spareNodes is how many workers must be free of starts for one start to take two of them.
 	spareNodes   = 4
 	quietAfter   = 10 * time.Second // with no start, any two will do
@@ -55,7 +57,7 @@ const (
 const (
 	ackWithin  = 150 * time.Millisecond
 	hedgeBurst = 64
-	hedgeShare = 0.1 // earned by each lease that a viewer needs
+	hedgeShare = 0.1 // earned by each lease that a viewer needs, and by each tick
 	maxLeases  = 3   // of one job
 )
 

@@ -106,7 +106,10 @@ func (q *Queue) Tick(now time.Time) {
 		}
 	}
 	q.ticked = now
-	q.countSlots(now)
+	for _, w := range q.workers {
+		q.assess(now, w)
+	}
+	q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
 	for _, w := range q.workers {
 		q.watch(now, w)
 	}

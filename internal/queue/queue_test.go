@@ -184,3 +184,11 @@ func TestWorkerThatFailsWhereOthersSucceedIsBenched(t *testing.T) {
 	nodes := r.Overview(r.now).Nodes
 	require.Equal(t, []string{"its encoder keeps failing: crashed", ""}, []string{nodes[0].Fault, nodes[1].Fault})
 }
+
+func TestSeekJustPastAnAbandonedRequestIsAStart(t *testing.T) {
+	r := newRig(t, 3, 8)
+	for index := range uint32(2) {
+		r.ask(1, wire.Ask{Key: key("t", index), Need: wire.Segment, Start: wire.Continues, Due: 8 * time.Second})
+	}
+	require.Equal(t, []bool{false, true}, []bool{r.grants[0].Message.Terms.Urgent, r.grants[1].Message.Terms.Urgent})
+}

@@ -9,13 +9,15 @@ import (
 )
 
 type worker struct {
-	id     member.ID
-	report wire.Report
-	heard  time.Time
-	leases []*lease
-	load   [tiers]int // slots that its leases ask for
-	cost   float64    // time that its encodes take, over their list price
-	outbox int        // position of its pending orders in the effects, counting from 1
+	usable  bool
+	counted int // its share of the queue's slots
+	id      member.ID
+	report  wire.Report
+	heard   time.Time
+	leases  []*lease
+	load    [tiers]int // slots that its leases ask for
+	cost    float64    // time that its encodes take, over their list price
+	outbox  int        // position of its pending orders in the effects, counting from 1
 
 	strikes      int // segments in a row that it failed to make, and another worker made
 	benchedUntil time.Time
@@ -32,8 +34,14 @@ func (w *worker) fault(now time.Time) string {
 	return w.report.Fault
 }
 
-func (w *worker) usable(now time.Time) bool {
-	return now.Sub(w.heard) < suspectAfter && w.fault(now) == "" && w.report.Slots > 0
+// assess decides whether a worker can be given work.
+func (q *Queue) assess(now time.Time, w *worker) {
+	q.slots -= w.counted
+	w.usable, w.counted = now.Sub(w.heard) < suspectAfter && w.fault(now) == "" && w.report.Slots > 0, 0
+	if w.usable {
+		w.counted = w.report.Slots
+	}
+	q.slots += w.counted
 }
 
 // SetMembers tells the queue which nodes the cluster has.
@@ -54,13 +62,13 @@ func (q *Queue) SetMembers(members []member.Member) {
 func (q *Queue) Report(now time.Time, from member.ID, r *wire.Report) {
 	w := q.byID[from]
 	if w == nil {
-		q.slots += r.Slots
 		w = &worker{id: from, cost: 1}
 		q.byID[from] = w
 		q.workers = append(q.workers, w)
 	}
 	w.report, w.heard = *r, now
 	w.report.Held = nil
+	q.assess(now, w)
 	for _, l := range w.leases {
 		l.acked = l.lead != member.None
 	}
@@ -114,7 +122,7 @@ func (q *Queue) watch(now time.Time, w *worker) {
 	if !q.policy.Hedge {
 		return
 	}
-	silent := !w.usable(now)
+	silent := !w.usable
 	for _, l := range w.leases {
 		j := l.job
 		if j.want.class != wire.Playback || j.claimed || l.hedged || l.lead != member.None {
@@ -124,27 +132,26 @@ func (q *Queue) watch(now time.Time, w *worker) {
 			continue // a job fails only with its last lease, so one hedge after another would keep it for ever
 		}
 		unacked := j.want.urgent && !l.acked && now.Sub(l.termed) >= ackWithin
-		if (silent || unacked || now.After(l.late)) && q.hedges >= 1 && len(j.leases) < maxLeases && q.place(now, j) {
-			l.hedged = true
+		if !silent && !unacked && !now.After(l.late) || q.hedges < 1 || len(j.leases) >= maxLeases {
+			continue
+		}
+		// Each try looks at every worker, so one that finds no room is not repeated at once, nor free.
+		if now.Sub(l.tried) < parkFor {
+			continue
+		}
+		l.tried = now
+		q.hedges -= hedgeShare
+		if l.hedged = q.place(now, j); l.hedged {
 			q.hedges--
 			q.effects.Counts.Hedges++
 		}
 	}
 }
 
-func (q *Queue) countSlots(now time.Time) {
-	q.slots = 0
-	for _, w := range q.workers {
-		if w.usable(now) {
-			q.slots += w.report.Slots
-		}
-	}
-}
-
 // capacity is the number of reference slots that can take work.
-func (q *Queue) capacity(now time.Time) (slots float64) {
+func (q *Queue) capacity() (slots float64) {
 	for _, w := range q.workers {
-		if w.usable(now) {
+		if w.usable {
 			slots += float64(w.report.Slots) / w.cost
 		}
 	}

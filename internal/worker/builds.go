@@ -33,7 +33,7 @@ func (w *Worker) testEncoder() {
 				w.Log.Warn("the encoders' test changed its result", "working", names, "problem", next.problem)
 			}
 			w.builds = next
-			w.tell(now, nil, true)
+			w.tell(now, nil, true, false)
 		})
 		wait := testEvery
 		if len(names) == 0 {

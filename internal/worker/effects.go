@@ -41,7 +41,7 @@ func (w *Worker) carryOut(now time.Time, e gate.Effects) {
 		time.AfterFunc(e.Wake, func() { w.event(w.gate.Tick) })
 	}
 	w.encodes.Add(float64(e.Started))
-	w.tell(now, e.Results, e.Report)
+	w.tell(now, e.Results, e.Report, e.Report || e.Hurry)
 }
 
 func (w *Worker) task(p gate.Pace) encode.Task {

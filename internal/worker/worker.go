@@ -99,9 +99,8 @@ func (w *Worker) tick() {
 	defer w.mu.Unlock()
 	now := time.Now()
 	w.gate.Tick(now)
-	effects := w.gate.Effects()
-	effects.Report = true
-	w.carryOut(now, effects)
+	w.carryOut(now, w.gate.Effects())
+	w.tell(now, nil, true, false)
 }
 
 // event gives the gate one event and carries out its effects.
@@ -133,14 +132,18 @@ func (w *Worker) obey(from member.ID, data []byte) {
 }
 
 // tell sends results, and a report if one is called for, to the coordinator.
-func (w *Worker) tell(now time.Time, results []wire.Result, report bool) {
+func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) {
 	leader, _ := w.Consensus.Leader()
 	m := wire.Uplink{Results: results}
 	if report && w.builds.tested {
 		m.Report = w.report(now)
 	}
-	if leader != member.None && (m.Report != nil || len(results) > 0) {
+	switch {
+	case leader == member.None, m.Report == nil && len(results) == 0:
+	case hurry:
 		w.Net.Send(leader, peer.Uplink, wire.Encode(m))
+	default:
+		w.Net.SendSoon(leader, peer.Uplink, wire.Encode(m))
 	}
 }
 
