@@ -36,7 +36,7 @@ type campaign struct {
 	endsAt   time.Time
 	resendAt time.Time
 
-	better    member.ID // the refuser with the longest log
+	better    member.ID // the refuser with the longest log, and of those the first in line
 	betterLog wal.Position
 	handOffAt time.Time
 }
@@ -44,7 +44,7 @@ type campaign struct {
 const (
 	// heirs is how many nodes at the front of the line keep connections to all the others, so
 	// that a campaign does not begin with a TLS handshake for every voter.
-	heirs    = 4
+	heirs    = 8
 	greeting = 10 * time.Second
 )
 
@@ -80,6 +80,10 @@ func (r *replica) expect(first member.ID) {
 // follow notes a message from the leader of the current term.
 func (r *replica) follow(leader member.ID) {
 	r.campaign, r.unheard, r.heardAt, r.giveUpAt = nil, false, r.now, r.now.Add(silence)
+	if known, _ := r.Leader(); known != leader {
+		// The line is new with each term. Its first moments are busy enough without greetings.
+		r.greetAt = r.now.Add(time.Second + time.Duration(min(r.turn(), heirs))*2*heartbeat)
+	}
 	r.setLeader(leader, r.state.Term)
 }
 
@@ -147,10 +151,7 @@ func (r *replica) greet() {
 		return
 	}
 	r.greetAt = r.now.Add(greeting)
-	// A new leader's first moments are busy enough.
-	if r.now.Sub(r.lostAt) < 2*time.Second {
-		r.greetAt = r.lostAt.Add(2 * time.Second)
-	} else if r.turn() < heirs {
+	if r.turn() < heirs {
 		r.broadcast(&message{Kind: kindHello}, nil)
 	}
 }
@@ -167,6 +168,7 @@ func (r *replica) stand(turn int) {
 		return
 	}
 	r.metrics.campaigns.Inc()
+	r.log.Debug("standing", "epoch", r.state.Term+1, "turn", turn, "own_turn", r.turn(), "last", r.tail.last().Index)
 	_ = r.raft.Campaign() // it fails for no reason that applies here
 	r.settle()
 	r.open(&message{Kind: kindPreVote, Term: r.state.Term + 1, At: r.tail.last(), Turn: turn}, r.patience())
@@ -248,7 +250,8 @@ func (r *replica) onBallot(from member.ID, m *message) {
 		r.count(from)
 	case m.Reject && c.request.At.Before(m.At):
 		c.answered[from] = true
-		if c.request.Kind == kindPreVote && c.betterLog.Before(m.At) {
+		if c.request.Kind == kindPreVote && (c.betterLog.Before(m.At) ||
+			c.betterLog == m.At && shuffle(r.state.Term, from) < shuffle(r.state.Term, c.better)) {
 			if c.better == member.None {
 				c.handOffAt = r.now.Add(turnGap)
 			}
@@ -277,6 +280,7 @@ func (r *replica) count(from member.ID) {
 		r.lead()
 		return
 	}
+	r.log.Debug("asking for votes", "epoch", term)
 	r.fromQuorum(pb.MsgPreVoteResp, term, 0)
 	r.open(&message{Kind: kindVote, Term: term, At: r.tail.last(), Turn: r.turn()}, campaignLife)
 	c = r.campaign

@@ -137,7 +137,7 @@ func (s *sim) start(ids ...member.ID) {
 		n.syncTime.Store(int64(time.Millisecond))
 		cfg := Config{Self: id, Dir: simDir, Seeds: s.members, Net: s.net.attach(id), Machine: n.disk.machine}
 		if os.Getenv("WICK_TEST_LOG") != "" {
-			cfg.Log = slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("node", id)
+			cfg.Log = slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", id)
 		}
 		var started atomic.Bool
 		var err error
