@@ -24,8 +24,11 @@ type election struct {
 	standAt   time.Time
 	greetAt   time.Time
 
-	waitsFor member.ID // the candidate that this node last queued behind
-	unheard  bool      // nobody answered its last request
+	waitsFor    member.ID // the candidate that this node last queued behind
+	unheard     bool      // nobody answered its last request
+	failedAt    time.Time // when a majority last failed to answer it; zero since it last had a leader
+	scouting    bool      // it has asked the heirs, and stands at standAt unless they object
+	canvassedAt time.Time // when it last queued behind a candidate
 }
 
 // campaign is one attempt to be elected: pre-votes first, and then votes.
@@ -41,13 +44,6 @@ type campaign struct {
 	handOffAt time.Time
 }
 
-const (
-	// heirs is how many nodes at the front of the line keep connections to all the others, so
-	// that a campaign does not begin with a TLS handshake for every voter.
-	heirs    = 8
-	greeting = 10 * time.Second
-)
-
 // patience is how long one candidate is left alone.
 func (r *replica) patience() time.Duration {
 	return 250*time.Millisecond + time.Duration(len(r.roster().Members))*500*time.Microsecond
@@ -62,7 +58,7 @@ func (r *replica) queueBehind(turn int) { r.queueAfter(turn, r.patience()) }
 func (r *replica) queueAfter(turn int, wait time.Duration) {
 	n := len(r.roster().Members)
 	ahead := (r.turn() + n - 1 - turn%n) % n
-	r.standAt, r.waitsFor = r.now.Add(wait+time.Duration(ahead)*turnGap), member.None
+	r.standAt, r.waitsFor, r.scouting = r.now.Add(wait+time.Duration(ahead)*turnGap), member.None, false
 }
 
 func (r *replica) turn() int { return r.roster().turn(r.state.Term, r.self) }
@@ -79,7 +75,8 @@ func (r *replica) expect(first member.ID) {
 
 // follow notes a message from the leader of the current term.
 func (r *replica) follow(leader member.ID) {
-	r.campaign, r.unheard, r.heardAt, r.giveUpAt = nil, false, r.now, r.now.Add(silence)
+	r.campaign, r.heardAt, r.giveUpAt = nil, r.now, r.now.Add(silence)
+	r.unheard, r.failedAt = false, time.Time{}
 	if known, _ := r.Leader(); known != leader {
 		// The line is new with each term. Its first moments are busy enough without greetings.
 		r.greetAt = r.now.Add(time.Second + time.Duration(min(r.turn(), heirs))*2*heartbeat)
@@ -124,7 +121,7 @@ func (r *replica) actInElection() time.Time {
 		r.queueAfter(nobody, 0)
 	}
 	if r.campaign == nil && !r.now.Before(r.standAt) {
-		r.stand(r.turn())
+		r.takeTurn()
 	}
 	c := r.campaign
 	switch {
@@ -134,6 +131,9 @@ func (r *replica) actInElection() time.Time {
 		r.send(c.better, &message{Kind: kindHandOff, Term: r.state.Term, Turn: c.request.Turn})
 		fallthrough
 	case !r.now.Before(c.endsAt):
+		if c.better == member.None && len(c.answered) < r.roster().majority() {
+			r.failedAt = r.now
+		}
 		r.campaign = nil
 		r.queueBehind(c.request.Turn)
 		return r.standAt
@@ -144,16 +144,6 @@ func (r *replica) actInElection() time.Time {
 		return c.handOffAt
 	}
 	return earliest(c.endsAt, c.resendAt)
-}
-
-func (r *replica) greet() {
-	if r.now.Before(r.greetAt) {
-		return
-	}
-	r.greetAt = r.now.Add(greeting)
-	if r.turn() < heirs {
-		r.broadcast(&message{Kind: kindHello}, nil)
-	}
 }
 
 // fit reports whether the node would make a good leader. After a while any leader is better than none.
@@ -185,7 +175,7 @@ func (r *replica) open(request *message, life time.Duration) {
 func (r *replica) canvass() {
 	c, roster := r.campaign, r.roster()
 	c.resendAt = r.now.Add(heartbeat)
-	c.request.Reject = r.unheard && c.request.Kind == kindPreVote
+	c.request.Reject = (r.unheard || !r.failedAt.IsZero()) && c.request.Kind == kindPreVote
 	r.unheard = len(c.answered) <= 1
 	r.broadcast(c.request, func(id member.ID) bool { return !c.answered[id] && roster.votes(id) })
 }
@@ -218,8 +208,10 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 	ballot.At = r.tail.last()
 	r.reply(from, ballot)
 
-	// A candidate that can't hear must not hold the line up. It stands again and again.
-	if m.Reject {
+	// Candidates that can't hear a majority stand again and again, and must not hold the line up. Only
+	// a node that has failed too waits for them, and for no longer than a whole line takes.
+	wholeLine := time.Duration(len(r.roster().Members)) * (r.patience() + turnGap)
+	if m.Reject && r.now.Sub(r.failedAt) > wholeLine {
 		if r.waitsFor == from {
 			r.queueAfter(m.Turn, 0)
 		}
@@ -231,6 +223,7 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 		r.campaign = nil
 	}
 	r.queueBehind(m.Turn)
+	r.canvassedAt = r.now
 	if m.Kind == kindPreVote {
 		r.waitsFor = from
 	}
@@ -280,6 +273,7 @@ func (r *replica) count(from member.ID) {
 		r.lead()
 		return
 	}
+	r.failedAt = time.Time{}
 	r.log.Debug("asking for votes", "epoch", term)
 	r.fromQuorum(pb.MsgPreVoteResp, term, 0)
 	r.open(&message{Kind: kindVote, Term: term, At: r.tail.last(), Turn: r.turn()}, campaignLife)

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/member"
@@ -83,6 +84,26 @@ func TestNodesThatCanNotHearDoNotHoldUpAnElection(t *testing.T) {
 	})
 }
 
+// Deaf nodes that still hear each other take turns among themselves, for as long as the fault lasts.
+func TestAGroupThatCanNotHearTheRestDoesNotHoldUpAnElection(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		size := []int{5, 7, 21}[seed%3]
+		simulateRunning(t, seed, size, func(s *sim) {
+			leader := s.commit(1)
+			deaf := append(s.pick(size/2-1, without(s.all(), leader)), leader)
+			if seed%2 == 0 { // first every node stands in vain
+				s.cut(func(member.ID, member.ID) bool { return true })
+				time.Sleep(5 * time.Second)
+			}
+			s.sleepUpTo(time.Second)
+			took := s.failover(func() {
+				s.cut(func(from, to member.ID) bool { return slices.Contains(deaf, to) && !slices.Contains(deaf, from) })
+			})
+			require.Less(t, took, 3*time.Second+time.Duration(1-seed%2)*time.Duration(size)*300*time.Millisecond)
+		})
+	})
+}
+
 func TestAStallThatAllNodesShareCausesNoElection(t *testing.T) {
 	simulateRunning(t, 1, 5, func(s *sim) {
 		defer s.load(20 * time.Millisecond)()
@@ -150,6 +171,28 @@ func TestElectionsSucceedOnSlowDisks(t *testing.T) {
 			}
 			require.Less(t, s.failover(func() { s.crash(leader) }), 3*time.Second)
 		})
+	})
+}
+
+func TestNodesThatMissHeartbeatsDoNotCampaignWhileTheHeirsHearTheLeader(t *testing.T) {
+	simulateRunning(t, 1, 41, func(s *sim) {
+		leader := s.node(s.commit(1))
+		_, epoch := leader.Leader()
+		line := leader.roster().line(uint64(epoch))
+		starved := without(without(line[heirs:], leader.self), 1)[:15] // n1 stood at the start
+		s.cut(func(from, to member.ID) bool {
+			return slices.Contains(starved, to) && (from == leader.self || !slices.Contains(line[:heirs], from))
+		})
+		s.inspect(leader.self, func(l *lead) { // or an heir might relay to them
+			l.limits.relayFrom = 100
+			l.groups = []*group{{followers: l.line}}
+		})
+		time.Sleep(10 * time.Second)
+		for _, id := range starved {
+			known, _ := s.node(id).Leader()
+			require.Equal(t, member.None, known)
+			require.Zero(t, testutil.ToFloat64(s.node(id).metrics.campaigns))
+		}
 	})
 }
 

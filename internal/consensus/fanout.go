@@ -27,7 +27,7 @@ type follower struct {
 	match   uint64 // synced there, and the same as the leader's
 	applied uint64
 	told    uint64 // the commit index that it can have learned
-	wants   uint64 // it waits in Barrier for this commit index
+	wants   uint64 // it waits for this commit index, in Barrier or to give a copy
 
 	stamp     stamp // the latest that it echoed
 	rewoundAt stamp // refusals of appends sent before this are stale
@@ -88,7 +88,7 @@ func (l *leader) rewind(f *follower, agreed uint64) {
 		f.sentAt, l.sendAt = time.Time{}, l.now
 		return
 	}
-	l.send(f.id, &message{Kind: kindBehind, Term: l.state.Term, Index: l.tail.base.Index, Nodes: l.sources(f.id, false)})
+	l.send(f.id, &message{Kind: kindBehind, Term: l.state.Term, Index: l.tail.base.Index, Nodes: l.sources(f.id, l.tail.base.Index)})
 }
 
 // review runs now and then. It finds how much of the tail must be kept.
@@ -151,7 +151,7 @@ func (l *leader) replicateTo(g *group, w *sweep) {
 		beat = beat || !l.now.Before(f.sentAt.Add(heartbeat))
 	}
 	for _, f := range g.followers {
-		direct := g.relay == nil || l.now.Before(f.directUntil)
+		direct := g.direct(f, l.now)
 		s := l.unsent(f)
 		size := l.tail.bytes(s.after, s.through)
 		if size >= bulkSize && w.budget <= 0 && (direct || relayed[s] == nil) {

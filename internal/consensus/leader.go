@@ -3,7 +3,6 @@ package consensus
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -95,9 +94,14 @@ func (l *leader) end() {
 // resign ends the term, and tells the followers so that they need not wait out a silence.
 func (l *leader) resign(why string) {
 	l.log.Info("stepping down", "epoch", l.state.Term, "because", why)
+	// Without a majority, those who still answer share this node's trouble and make poor successors.
+	isolated := l.now.Sub(l.timeOf(l.vouched)) > isolation
+	if isolated {
+		l.failedAt = l.now
+	}
 	var successor *follower
 	for _, f := range l.line {
-		if f.votes && l.now.Sub(f.heardAt) < loyalty && (successor == nil || f.next > successor.next ||
+		if !isolated && f.votes && l.now.Sub(f.heardAt) < loyalty && (successor == nil || f.next > successor.next ||
 			f.next == successor.next && f.match > successor.match) {
 			successor = f
 		}
@@ -282,39 +286,4 @@ func (g *lag) lasted(now time.Time, own, majority uint64) time.Duration {
 		g.target, g.since = majority, now
 	}
 	return now.Sub(g.since)
-}
-
-// admit answers nodes that are coming back, once an entry that was appended after they asked is
-// committed. They take no part until then, so a majority vouches for this leader without them, and
-// all that they ever acknowledged lies before that entry.
-func (l *leader) admit() {
-	asked, term, index := l.admissions, l.state.Term, l.tail.last().Index+1
-	l.admissions = map[member.ID]*message{}
-	// If the log is busy, they ask again.
-	_ = l.propose(nil, func(_ any, err error) {
-		l.call(0, func(r *replica) {
-			if err != nil || r == nil || r.leading != l {
-				return
-			}
-			for id, m := range asked {
-				l.send(id, &message{
-					Kind: kindAdmitted, Term: term, Nonce: m.Nonce, Index: index,
-					Nodes: l.sources(id, m.At.Index >= l.tail.base.Index), Roster: l.roster().ifNewer(m.Index),
-				})
-			}
-		})
-	})
-}
-
-// sources lists nodes to copy the log from. The leader comes last unless the copy is small.
-func (l *leader) sources(asker member.ID, small bool) (ids []member.ID) {
-	for _, i := range rand.Perm(len(l.line)) {
-		if f := l.line[i]; f.id != asker && f.answers(l.now) && f.applied >= l.tail.base.Index && len(ids) < 3 {
-			ids = append(ids, f.id)
-		}
-	}
-	if small {
-		return slices.Insert(ids, 0, l.self)
-	}
-	return append(ids, l.self)
 }

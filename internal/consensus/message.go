@@ -22,14 +22,14 @@ const (
 	kindAck                      // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
 	kindBehind                   // Index (to copy through), Nodes (to copy from)
 	kindResign                   // Node (the successor)
-	kindPreVote                  // At (the candidate's last), Turn, Index (of its roster), Reject (nobody answers)
+	kindPreVote                  // At (the candidate's last), Turn, Index (of its roster), Reject (too few answer it)
 	kindPreVoted                 // Reject, At (the voter's last)
 	kindVote                     // as kindPreVote
 	kindVoted                    // as kindPreVoted
 	kindHandOff                  // Turn
 	kindRead                     // Nonce
 	kindReadAt                   // Nonce, Index
-	kindAdmit                    // Nonce (the boot), At (its last), Index (of the asker's roster)
+	kindAdmit                    // Nonce (the boot), Index (of the asker's roster)
 	kindAdmitted                 // Nonce, Index (to copy through), Nodes, Roster
 	kindWho                      // Index (of the asker's roster)
 	kindKnown                    // Node (the leader), Roster
@@ -40,6 +40,8 @@ const (
 	kindBulk                     // Size (of the next append, which may take a while to arrive)
 	kindRelay                    // Parcels, Nodes (to pass them to)
 	kindParcels                  // Parcels
+	kindScout                    // asks whether a campaign is wanted
+	kindScouted                  // Reject
 	kindEnd
 )
 

@@ -27,7 +27,7 @@ func (l *leader) choosePrompt() {
 		case !f.votes || !f.answers(l.now) || f.prompt && f.match < l.reviewed:
 			return time.Hour
 		case f.heir: // it should have the longest log when its turn comes
-			return 0
+			return f.delay / 2
 		case f.prompt: // changing costs a message of its own
 			return f.delay * 7 / 8
 		}

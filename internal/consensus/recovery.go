@@ -157,8 +157,7 @@ func (v *recovery) ask() {
 	version := v.roster().version()
 	switch members := v.Members(); {
 	case v.now.Sub(v.leaderAt) < silence && v.roster().has(v.self):
-		_, last := v.disk.Bounds()
-		v.send(v.leaderID, &message{Kind: kindAdmit, Nonce: v.boot, At: last, Index: version})
+		v.send(v.leaderID, &message{Kind: kindAdmit, Nonce: v.boot, Index: version})
 	case v.now.Sub(v.leaderAt) < silence:
 		v.send(v.leaderID, &message{Kind: kindWho, Index: version})
 	case len(members) > 0 && !v.roster().has(v.self):

@@ -72,11 +72,16 @@ func (l *leader) reroute() {
 			continue
 		}
 		for _, f := range g.followers {
-			if l.now.Sub(f.heardAt) > relayPatience && l.now.After(f.bulkUntil) {
-				f.directUntil = l.now.Add(directFor)
+			if l.now.Sub(f.heardAt) <= relayPatience || l.now.Before(f.bulkUntil) {
+				continue
 			}
+			if l.now.After(f.directUntil) {
+				f.sentAt, l.sendAt = time.Time{}, l.now
+			}
+			f.directUntil = l.now.Add(directFor)
 		}
-		if g.relay != nil && l.now.After(g.relay.directUntil) {
+		// A relay that was merely slow is kept, since a new one has to connect to the whole group.
+		if g.relay != nil && l.now.Sub(g.relay.heardAt) < directFor {
 			continue
 		}
 		g.relay = nil
@@ -84,6 +89,10 @@ func (l *leader) reroute() {
 			g.relay = g.followers[i]
 		}
 	}
+}
+
+func (g *group) direct(f *follower, now time.Time) bool {
+	return g.relay == nil || now.Before(f.directUntil) || now.Before(g.relay.directUntil)
 }
 
 // relay is a node's part in passing messages on. It runs on the network's goroutines, so that it

@@ -130,6 +130,10 @@ func (r *replica) handle(e event) {
 		r.onBallot(from, m)
 	case kindHandOff:
 		r.onHandOff(m)
+	case kindScout:
+		r.onScout(from)
+	case kindScouted:
+		r.onScouted(m)
 	case kindReadAt:
 		r.onReadAt(m)
 	case kindWho:

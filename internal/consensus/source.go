@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -40,7 +41,7 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 	defer func() { _ = control.SetWriteDeadline(time.Time{}) }()
 	send := func(f frame) error {
 		_ = control.SetWriteDeadline(time.Now().Add(copyPatience)) // a pin must not last for ever
-		return errors.Join(encoder.Encode(f), control.Flush(), context.Cause(n.ctx))
+		return cmp.Or(encoder.Encode(f), control.Flush(), context.Cause(n.ctx))
 	}
 	at, err := request.After, send(frame{Snapshot: needsSnapshot})
 	if err == nil && needsSnapshot {
