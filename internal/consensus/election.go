@@ -207,7 +207,11 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 	}
 	ballot.At = r.tail.last()
 	r.reply(from, ballot)
+	r.makeWay(from, m, !ballot.Reject)
+}
 
+// makeWay decides how long the node leaves a candidate alone.
+func (r *replica) makeWay(from member.ID, m *message, granted bool) {
 	// Candidates that can't hear a majority stand again and again, and must not hold the line up. Only
 	// a node that has failed too waits for them, and for no longer than a whole line takes.
 	wholeLine := time.Duration(len(r.roster().Members)) * (r.patience() + turnGap)
@@ -218,9 +222,12 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 		return
 	}
 	// Of two nodes that ask for pre-votes at once, the one that should win goes on.
-	if c := r.campaign; c != nil && c.request.Kind == kindPreVote && !ballot.Reject &&
+	if c := r.campaign; c != nil && c.request.Kind == kindPreVote && granted &&
 		(c.request.At != m.At || m.Turn < c.request.Turn || m.Turn == c.request.Turn && from < r.self) {
 		r.campaign = nil
+	}
+	if m.Kind == kindPreVote && r.waitsFor == from && r.now.Sub(r.canvassedAt) < r.patience() {
+		return // it repeats itself, which earns it no more time
 	}
 	r.queueBehind(m.Turn)
 	r.canvassedAt = r.now
