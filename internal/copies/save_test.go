@@ -41,11 +41,14 @@ func TestSaveChoosesHolders(t *testing.T) {
 		fault  func(*testing.T, cluster)
 		want   []member.ID
 	}{
-		"the viewer's origin":              {[]string{"a", "b", "c", "d"}, 3, nil, []member.ID{1, 3}},
-		"not an origin on the same host":   {[]string{"a", "a", "b"}, 2, nil, []member.ID{1, 3}},
-		"one host is all there is":         {[]string{"a", "a"}, 0, nil, []member.ID{1, 2}},
-		"the other host is down":           {[]string{"a", "a", "b"}, 3, func(_ *testing.T, c cluster) { c.SetDown(3) }, []member.ID{1, 2}},
-		"the other host died just now":     {[]string{"a", "a", "b", "b"}, 3, func(_ *testing.T, c cluster) { c.Peers.Partition(3, 4) }, []member.ID{1, 2}},
+		"the viewer's origin":            {[]string{"a", "b", "c", "d"}, 3, nil, []member.ID{1, 3}},
+		"not an origin on the same host": {[]string{"a", "a", "b"}, 2, nil, []member.ID{1, 3}},
+		"one host is all there is":       {[]string{"a", "a"}, 0, nil, []member.ID{1, 2}},
+		"the other host is down":         {[]string{"a", "a", "b"}, 3, func(_ *testing.T, c cluster) { c.SetDown(3) }, []member.ID{1, 2}},
+		"the other host is only said to be down": {[]string{"a", "a", "b"}, 0, func(_ *testing.T, c cluster) {
+			c.SetDown(3)
+			c.Peers.Heal()
+		}, []member.ID{1, 3}},
 		"around a full peer":               {[]string{"a", "b", "c"}, 2, func(_ *testing.T, c cluster) { c.Node(2).Disk.Free.Store(0) }, []member.ID{1, 3}},
 		"around a stalled peer":            {[]string{"a", "b", "c"}, 2, func(t *testing.T, c cluster) { stall(t, c, 2) }, []member.ID{1, 3}},
 		"around a draining peer":           {[]string{"a", "b", "c"}, 2, func(_ *testing.T, c cluster) { c.Drain(2) }, []member.ID{1, 3}},
@@ -66,6 +69,14 @@ func TestSaveChoosesHolders(t *testing.T) {
 			require.ElementsMatch(t, tc.want, save(t, c, len(name), copies.SaveOptions{Prefer: tc.prefer, Background: true}))
 		})
 	}
+}
+
+func TestOnlyPlaybackFallsBackToOneHostWhileAnotherSeemsLive(t *testing.T) {
+	c, s := copiestest.New(t, "a", "a", "b", "b"), copiestest.NewSegment(100, 100)
+	c.Peers.Partition(3, 4)
+	require.ElementsMatch(t, []member.ID{1, 2}, save(t, c, 0, copies.SaveOptions{Prefer: 3}))
+	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, s.Digest, copies.SaveOptions{Background: true})
+	require.ErrorIs(t, err, copies.ErrNoRoom)
 }
 
 func TestAnUrgentSaveGetsPastSeveralStalledPeers(t *testing.T) {

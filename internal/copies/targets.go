@@ -31,6 +31,13 @@ func (s *Service) standing(id member.ID) standing {
 	}
 }
 
+func (s *Service) otherHostLive() bool {
+	self, _ := s.cfg.Net.Member(s.cfg.Self)
+	return slices.ContainsFunc(s.cfg.Net.Members(), func(m member.Member) bool {
+		return m.Host != self.Host && s.standing(m.ID) != unfit
+	})
+}
+
 // tour visits the members in this node's order of preference, until visit returns false:
 // first the given ones, then its partners on other hosts in random order, then all.
 func (s *Service) tour(first []member.ID, visit func(member.Member) bool) {
