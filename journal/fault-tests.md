@@ -38,6 +38,20 @@ No run found a wrong byte, a lost segment or two hashes. Each defect cost time, 
 | every encoder crashes once | A job hedged onto three nodes used up its attempts at one stroke, and 3,000 waiters got 500. |
 | every disk frozen | Cold requests got 500 after 10 s, and after a first fix 503 after 7.2 s. |
 
+## Whether they can fail
+
+Seven bugs were planted, one at a time, by editing the source.
+
+| planted bug | caught by |
+|---|---|
+| packs are not synced | `TestPowerCutRightAfterSaved` |
+| the Raft log is not synced | `TestPowerCutRightAfterSaved` |
+| files are not synced | nothing at first, since small test segments all go into packs. That test now runs at both sizes. |
+| 404 without confirming that the node is current | `TestPausedNodeGivesNoStale404` |
+| the ledger ignores epochs | `TestOldEpochsRecordWithOtherBytes` |
+| workers ignore epochs | `TestCoordinatorPausedWith2000Leases` |
+| reads don't check the hash | `TestDamagedCopies` |
+
 ## What the tests got wrong
 
 **The first full run failed 20 of 30 cases for a reason that no test had planned.** A benchmark was using

@@ -118,8 +118,14 @@ func TestDeadWorkersJobMovesAmidElections(t *testing.T) {
 
 // etcd 14370: a write was acknowledged before it was durable.
 func TestPowerCutRightAfterSaved(t *testing.T) {
+	t.Parallel()
+	t.Run("in packs", func(t *testing.T) { cutPower(t, rig.Options{}) })
+	t.Run("in files", func(t *testing.T) { cutPower(t, rig.Options{BytesScale: rig.FileScale}) })
+}
+
+func cutPower(t *testing.T, options rig.Options) {
 	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{})
+	c := rig.Up(t, options)
 	disks := c.MountDisks()
 	audience := c.Watch()
 	for range 3 {
