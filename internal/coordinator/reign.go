@@ -108,7 +108,7 @@ func (r *reign) handle(now time.Time, from member.ID, m *wire.Uplink) {
 	}
 	r.queue.Demand(now, from, m.Demand)
 	if m.Demand.Sent > 0 {
-		reply := wire.Answers{Epoch: r.epoch, Confirmed: max(1, m.Demand.Sent-r.Consensus.QuorumAge())}
+		reply := wire.Answers{Epoch: r.epoch, Confirmed: max(1, m.Demand.Sent-max(r.Consensus.QuorumAge(), r.queue.Stalled(now)))}
 		if r.view.Epoch != 0 && r.queue.Informed(now.Add(-queue.TickEvery)) {
 			reply.View = &r.view
 		}

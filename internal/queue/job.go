@@ -38,8 +38,9 @@ type job struct {
 	retryAt  time.Time // while parked
 	unserved time.Time // since when no live worker could make it
 
-	failedOn []*worker
-	suspects []suspect
+	firstFailed time.Time
+	failedOn    []*worker
+	suspects    []suspect
 }
 
 // want is how badly a segment is needed.
@@ -86,6 +87,7 @@ func (q *Queue) create(now time.Time, key media.Key, plan *media.Plan, w want) *
 	q.jobs[key] = j
 	if w.urgent {
 		q.urgent++
+		q.probe = q.probe || len(q.proposed) == 0
 	}
 	if w.class != wire.Prewarm {
 		q.claimSlots(now, j)

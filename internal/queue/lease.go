@@ -20,9 +20,9 @@ type lease struct {
 
 	tier, slots int // what it adds to the worker's load
 
-	termed, sent, late time.Time
-	tried              time.Time // to hedge it
-	acked, hedged      bool
+	born, termed, sent, late time.Time
+	tried                    time.Time // to hedge it
+	acked, hedged            bool
 }
 
 // grant leases a whole job to a worker.
@@ -39,7 +39,7 @@ func (q *Queue) grantShared(now time.Time, j *job, lead, helper *worker, width i
 func (q *Queue) add(now time.Time, l *lease, width int) {
 	j := l.job
 	q.dequeue(j)
-	j.unserved = time.Time{}
+	l.born, j.unserved = now, time.Time{}
 	if l.lead != member.None {
 		j.helper = l
 	} else {
@@ -74,7 +74,8 @@ func (q *Queue) setTerms(now time.Time, l *lease, width int) {
 	if j.want.urgent {
 		l.late = now.Add(2*expected + 300*time.Millisecond)
 	} else {
-		l.late = now.Add(3*expected + 2*time.Second)
+		// Its viewer may be seeking after all, and is then owed the segment within 3 s.
+		l.late = now.Add(expected*5/4 + 500*time.Millisecond)
 	}
 	q.serial++
 	l.serial, l.termed, l.acked = q.serial, now, false

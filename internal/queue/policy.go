@@ -49,6 +49,8 @@ const (
 // Commits. Each one costs every node a disk sync, so claims share them.
 const (
 	commitEvery = 100 * time.Millisecond
+	// probeAfter this long without a commit, a start causes an empty one.
+	probeAfter = 200 * time.Millisecond
 	// hurryPerNode, times the nodes, is the least time between commits when a start waits.
 	hurryPerNode = 40 * time.Microsecond
 )

@@ -50,7 +50,9 @@ type Queue struct {
 
 	batch     Batch
 	hurry     bool // a start waits for the batch
+	probe     bool // a start has come, and should learn soon if the log can't grow
 	committed time.Time
+	proposed  []*Batch // oldest first
 
 	started             time.Time // when a start was last placed
 	born, ticked, swept time.Time

@@ -192,3 +192,13 @@ func TestSeekJustPastAnAbandonedRequestIsAStart(t *testing.T) {
 	}
 	require.Equal(t, []bool{false, true}, []bool{r.grants[0].Message.Terms.Urgent, r.grants[1].Message.Terms.Urgent})
 }
+
+func TestStartShowsThatTheLogIsStuck(t *testing.T) {
+	r := newRig(t, 3, 8)
+	r.Demand(r.now, 1, &wire.Demand{Asks: []wire.Ask{need(key("t", 0))}})
+	probe := r.Step(r.now).Commit
+	require.NotNil(t, probe)
+	require.Equal(t, time.Second, r.Stalled(r.now.Add(time.Second)))
+	r.Committed(r.now, probe, nil)
+	require.Zero(t, r.Stalled(r.now.Add(time.Second)))
+}

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -12,6 +13,7 @@ import (
 // Batch is the claims and moves of one log entry.
 type Batch struct {
 	Command ledger.Command
+	at      time.Time
 	pending [2][]pending // for each claim, and for each move
 }
 
@@ -76,7 +78,10 @@ func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 // flush proposes the batch: at once if a viewer is waiting to watch, else when it has had time to fill.
 func (q *Queue) flush(now time.Time) {
 	if len(q.batch.pending[0])+len(q.batch.pending[1]) == 0 {
-		q.hurry = false
+		if q.probe && now.Sub(q.committed) >= probeAfter {
+			q.propose(now)
+		}
+		q.hurry, q.probe = false, false
 		return
 	}
 	gap := min(commitEvery, time.Duration(q.members)*hurryPerNode)
@@ -87,12 +92,28 @@ func (q *Queue) flush(now time.Time) {
 		q.effects.Wake = wait
 		return
 	}
+	q.propose(now)
+}
+
+func (q *Queue) propose(now time.Time) {
 	batch := q.batch
-	q.effects.Commit, q.batch, q.hurry, q.committed = &batch, Batch{}, false, now
+	batch.at = now
+	q.effects.Commit, q.proposed = &batch, append(q.proposed, &batch)
+	q.batch, q.hurry, q.probe, q.committed = Batch{}, false, false, now
+}
+
+// Stalled is how long the oldest unanswered batch has waited. A majority that answers but can't
+// write is of no use to a viewer, so an origin counts this time as spent without one.
+func (q *Queue) Stalled(now time.Time) time.Duration {
+	if len(q.proposed) == 0 {
+		return 0
+	}
+	return now.Sub(q.proposed[0].at)
 }
 
 // Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown.
 func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result) {
+	q.proposed = slices.DeleteFunc(q.proposed, func(other *Batch) bool { return other == b })
 	var verdicts [2][]ledger.Verdict
 	if result != nil {
 		verdicts = [2][]ledger.Verdict{result.Claims, result.Moves}

@@ -124,6 +124,7 @@ func (r *rig) ask(origin member.ID, asks ...wire.Ask) {
 }
 
 func (r *rig) finish(worker member.ID, key media.Key, body string) {
+	r.now = r.now.Add(time.Millisecond)
 	r.Result(r.now, worker, wire.Result{Claim: ledger.Claim{Key: key, Epoch: epoch, Digest: media.Sum([]byte(body))}})
 	r.step()
 }
