@@ -16,15 +16,11 @@ Method: `go test ./internal/ledger -run '^$' -bench Apply -benchtime 24000x`. Th
 |---|---|
 | A point lookup for each claim (commit 645433d) | 19.7 µs |
 | The same with 10-bit Bloom filters (that commit plus one option) | 12.8 µs |
-| A 256-segment bitmap, read once and then kept up to date by apply | 7.1 µs |
-| Bitmaps, and row blocks in place of Pebble's columnar ones | 5.3 µs |
-| Those, compacting at 8 level-0 layers in place of 4, into a 16 MB base level (kept) | 4.3 µs |
+| A cache of windows: bitmaps of 256 segments, read once and then kept up to date by apply | 7.1 µs |
+| Windows, and row blocks in place of Pebble's columnar ones | 5.3 µs |
+| Those, compacting at 8 level-0 layers in place of 4, into a 16 MB base level | 4.3 µs |
 
-I had guessed 2 to 5 µs for a point lookup. It was 9 µs, and looking up the title was most of another 2. Bitmaps work because claims come in runs along a title. A window also carries the title's segment count, so a hit touches the store only to write.
-
-The cache has one trap. A window knows of records that the store can't show yet. If it were evicted and read again in that time, it would forget them and later accept a second hash. So the cache turns over only just after a write to the store, and a test fills it in the middle of an entry.
-
-I did not build a bitmap of the whole catalogue. It would be only 27 MB for 40,000 titles, but it must either be rebuilt by a scan at each start or be written beside every record.
+I had guessed 2 to 5 µs for a point lookup. It was 9 µs, and looking up the title was most of another 2. Windows worked because claims come in runs along a title. The store's settings were kept; the windows were not, as the next sections tell.
 
 ## The benchmark was too kind
 
@@ -37,7 +33,24 @@ A profile of eight nodes in a fleet of 200, 25 to a machine, put apply at 14 ms 
 | Each entry is written to the store as it is applied (commit 47d1cbd) | 7.1 µs |
 | Records wait in a map, and about 4,000 at a time go to the store in order (kept) | 5.0 µs |
 
-With warm caches the two are level, at 4.3 and 4.4 µs. What remains is spread thin: 1.0 µs reading windows, 0.9 writing to the store, 0.9 decoding CBOR, 0.8 flushing and compacting, and 1.1 in two maps. A hand-written decoder might save 0.6 µs, or 0.2 of a core across the fleet, which does not pay for another parser.
+With warm caches the two are level, at 4.3 and 4.4 µs. What remained was spread thin: 1.0 µs reading windows, 0.9 writing to the store, 0.9 decoding CBOR, 0.8 flushing and compacting, and 1.1 in two maps. A hand-written decoder might save 0.6 µs, or 0.2 of a core across the fleet, which does not pay for another parser.
+
+## The cache did not scale
+
+I stopped there, and that was wrong. On 1,000 nodes at 7,500 records a second, apply was 61% of a follower's CPU, and over half of that was reading windows and titles. The cache held 16,384 to 32,768 windows, about as many as there were viewers to follow, and warming a title's opening used each window for only two records.
+
+A larger cache would move the cliff. Instead each title keeps its saved segments as a sorted list of runs, for good. A title that is wholly saved is one run. A title gets its list at import, or after a restart at its first claim, so nothing is scanned at a start. A claim then reads nothing from the store, unless it is a duplicate.
+
+| option | crowded, 40,000 titles | `-bench Fivefold -benchtime 8000x`, 200,000 titles |
+|---|---|---|
+| A cache of windows (commit 8aa87db) | 6.7 µs | 19.3 µs |
+| Runs for every title (kept) | 5.5 µs | 6.8 µs |
+
+All four ran side by side on a machine that was much busier than for the tables above, so compare only within this one. The price is memory that grows with the catalogue: after 1.7 million records the ledger's live heap was 5 MB with 40,000 titles and 17 MB with 200,000.
+
+It is also safer. A window knew of records that the store did not have yet, so evicting one at the wrong moment would have let in a second hash. Now nothing is evicted.
+
+I did not build the other way out, in which the coordinator vouches that a segment is new. The check at apply is the last defence against a coordinator that is wrong.
 
 ## No write-ahead log
 
@@ -52,7 +65,7 @@ Every node receives and syncs the entry, so its size is multiplied too. Plans di
 | 40,000 | 53 ms | 89 ms |
 | 200,000 | 229 ms | 379 ms |
 
-Method: `-bench Import -benchtime 3x`. A process that imported 40,000 titles grew by 12 MB.
+Method: `-bench Import -benchtime 3x`, before titles kept their runs. With them, on a busier machine, a first import took 72 and 467 ms. Pebble keeps an import's batch in memory for a while after it is flushed: the live heap was then 9 and 43 MB.
 
 ## Commands that a node can't read
 

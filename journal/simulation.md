@@ -28,7 +28,7 @@ Each is one edit, compiled in through `go test -overlay`, so the product has no 
 | a record after one copy | 2 | two real copies behind each record |
 | one node counts as two | 3 | two real copies behind each record |
 | the last hash wins | 32 | one hash a segment |
-| a window forgets a record | 32 | one hash a segment |
+| coverage forgets a record | 32 | one hash a segment |
 | a receipt outlives its boot | 145 | two real copies behind each record |
 | a receipt never expires | 19 | two real copies behind each record |
 | a voided receipt counts | 3 | two real copies behind each record |
@@ -60,6 +60,12 @@ The first version missed two of these in 3,000 seeds, and both were holes in the
 - **A holder must remember its longest receipt, not its last.** With receipts of varying length, the model's sweep deleted a copy that an earlier receipt then got recorded. That was the model's mistake, and the product keeps the maximum, but it shows how little the rule forgives.
 
 I expected more from the first thousands of seeds. The queue and the gate passed them as written. Workers and origins restate everything a few times a second, which turns most lost or repeated messages into a delay.
+
+## The long run
+
+At commit 7b42ff4, seeds 1 to 200,000 passed, in 284 s on 8 cores. They held 576,000 elections, 17.9 million saved segments, 163,000 rebuilds and 1.3 million swept copies. Workers rejected 407,000 stale orders. The ledger rejected 52,000 stale claims, 282 of them with different bytes, and 346,000 claims without two good receipts. The longest wait after faults ended was 17.1 s, against a limit of 20 s that allows for a cluster of three slow slots.
+
+Twice the referee was wrong. It took a slow worker's 10 s out of service for lost slots, and a two-slot cluster's backlog of prewarm for a leak. It now waits for the first to end, and requires the second to keep shrinking.
 
 ## The paused coordinator
 
