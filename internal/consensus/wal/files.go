@@ -103,7 +103,6 @@ func (l *Log) loadSegment(number uint64) (rotten bool, err error) {
 	}
 	if opened {
 		l.segments[len(l.segments)-1].size, l.allocated = end, len(data)
-		l.partial = slices.Clone(data[end-end%blockSize : end])
 	}
 	return rotten, err
 }
@@ -115,9 +114,8 @@ func (l *Log) reopen(rotten bool) (err error) {
 	if l.file, err = l.fs.OpenReadWrite(l.path(current.number), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
-	defer bypassCache(l.file, true)
 	if rotten { // good records beyond the damage must not come back to life
-		if err := fill(l.file, roundUp(current.size), l.allocated); err != nil {
+		if err := fill(l.file, current.size, l.allocated); err != nil {
 			return err
 		}
 	}
@@ -201,7 +199,7 @@ func (l *Log) use(number uint64, next spare) error {
 	if l.file != nil {
 		_ = l.file.Close() // everything in it is synced
 	}
-	l.file, l.allocated, l.partial = next.file, next.size, nil
+	l.file, l.allocated = next.file, next.size
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, segment{number: number})
@@ -216,7 +214,6 @@ func (l *Log) prepare(number uint64, size int) spare {
 	if err != nil {
 		return spare{err: err}
 	}
-	bypassCache(file, true)
 	if err = fill(file, 0, size); err == nil {
 		err = errors.Join(file.Sync(), l.syncDir(l.dir))
 	}
@@ -231,9 +228,9 @@ func (l *Log) prepare(number uint64, size int) spare {
 }
 
 func fill(file vfs.File, from, to int) error {
-	zeros := aligned(zeroChunk)
+	zeros := make([]byte, zeroChunk)
 	for ; from < to; from += zeroChunk {
-		if err := writeBlocks(file, zeros[:roundUp(min(zeroChunk, to-from))], from); err != nil {
+		if _, err := file.WriteAt(zeros[:min(zeroChunk, to-from)], int64(from)); err != nil {
 			return err
 		}
 	}

@@ -33,8 +33,6 @@ type Log struct {
 	unsure    bool       // a write failed, and the next must cover whatever it left
 	spare     chan spare // not nil while the next segment is prepared or waits to be used
 	buf       bytes.Buffer
-	blocks    []byte // aligned, for reuse
-	partial   []byte // what the last segment has in its last block
 
 	mu       sync.Mutex // never held across I/O
 	segments []segment
@@ -114,9 +112,12 @@ func (l *Log) Write(batches ...Batch) error {
 		return err
 	}
 	size := l.buf.Len()
-	err := l.appendBlocks(l.buf.Bytes(), current.size)
+	_, err := l.file.WriteAt(l.buf.Bytes(), int64(current.size))
 	if size > l.segmentSize {
 		l.buf = bytes.Buffer{}
+	}
+	if err == nil {
+		err = l.file.SyncData()
 	}
 	if l.unsure = err != nil; l.unsure {
 		return fmt.Errorf("write the log: %w", err)
