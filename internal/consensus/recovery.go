@@ -30,6 +30,13 @@ func (n *Node) replay() error {
 		b.Reset = true
 		return n.writeAndWait(b)
 	}
+	if _, last := n.disk.Bounds(); n.state.Rescue && n.applied.get() > last.Index {
+		// The logs that had the machine's last entries may be gone, so the machine is the truth.
+		n.state.Commit = n.applied.get()
+		b := n.batch()
+		b.Prev, b.Reset = wal.Position{Index: n.state.Commit, Term: n.state.Term}, true
+		return n.writeAndWait(b)
+	}
 	err := n.disk.Read(min(n.applied.get(), n.state.Commit), n.state.Commit, func(e wal.Entry) error {
 		if _, err := n.applyEntry(e); err != nil {
 			return err
@@ -200,6 +207,11 @@ func (v *recovery) onAdmitted(leader member.ID, m *message) {
 // lacks, all of them within the floor. Rather than copy them, it refuses its vote to any log that
 // is less up to date, its own included, and the next leader brings it the entries.
 func (v *recovery) onVerdict(m *message) {
+	if applied := v.applied.get(); applied > m.At.Index {
+		v.stop(fmt.Errorf("this node applied entry %d, but the best log ends at %d: too many nodes lost data. "+
+			"Rescue the cluster from this node, or empty its folder", applied, m.At.Index))
+		return
+	}
 	v.floor = m.At
 	v.spendVote(m.Term, v.self)
 	if _, last := v.disk.Bounds(); !last.Before(v.floor) {

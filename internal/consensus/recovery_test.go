@@ -1,13 +1,12 @@
 package consensus
 
 import (
-	"context"
-	"errors"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
@@ -200,6 +199,47 @@ func TestAWipedMajorityNeedsARescue(t *testing.T) {
 	})
 }
 
+func TestARescueKeepsWhatOnlyTheSurvivorsMachineHas(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		survivor := s.commit(1)
+		s.node(survivor).diskGate.shut()
+		s.commit(3)
+		ahead := s.node(survivor).disk.machine.survivor(true)
+		want, behind := ahead.commands(), s.disks[survivor].fs.CrashClone(vfs.CrashCloneCfg{})
+		s.crash(s.all()...)
+		s.wipe(s.all()...)
+		s.disks[survivor] = disk{behind, ahead}
+
+		require.NoError(t, rescue(behind, simDir))
+		s.start(s.all()...)
+		s.converge()
+		for _, id := range s.all() {
+			require.Subset(t, s.node(id).disk.machine.commands(), want)
+		}
+	})
+}
+
+// Beyond what recovery assumes, a node that can see the loss stops rather than differ from the others.
+func TestANodeStopsIfNoLogHasWhatItApplied(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		old := map[member.ID]disk{}
+		for _, id := range s.all() {
+			old[id] = s.backup(id)
+		}
+		id := s.commit(3)
+		old[id] = disk{old[id].fs, s.node(id).disk.machine.survivor(true)}
+		s.crash(s.all()...)
+		s.disks = old
+		for _, d := range old {
+			d.machine.history = &history{entries: slices.Clone(d.machine.entries)}
+		}
+		s.start(s.all()...)
+		time.Sleep(2 * rollCallGrace)
+		require.Len(t, s.node(id).Failed(), 1)
+		require.ErrorContains(t, <-s.node(id).Failed(), "too many nodes lost data")
+	})
+}
+
 func TestEmptyFoldersNeverFoundACluster(t *testing.T) {
 	simulate(t, 1, 3, func(s *sim) {
 		s.wipe(s.all()...)
@@ -271,13 +311,8 @@ func TestChangesOfMembersAreChecked(t *testing.T) {
 		require.NoError(t, leader.RemoveMember(ctx, others[0]))
 		require.NoError(t, leader.RemoveMember(ctx, others[0]))
 		s.start(others[0])
-		wait, cancel := context.WithTimeout(ctx, 5*time.Second)
-		defer cancel()
-		select {
-		case err := <-s.node(others[0]).Failed():
-			require.ErrorIs(t, err, ErrRemoved)
-		case <-wait.Done():
-			require.NoError(t, errors.New("the removed node goes on"))
-		}
+		failed := s.node(others[0]).Failed()
+		s.eventually(5*time.Second, "the removed node to stop", func() bool { return len(failed) > 0 })
+		require.ErrorIs(t, <-failed, ErrRemoved)
 	})
 }

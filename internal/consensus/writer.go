@@ -19,10 +19,13 @@ type write struct {
 	then  func()
 }
 
+// writeOverhead is about what a write takes in memory besides its entries.
+const writeOverhead = 512
+
 func (n *Node) write(w write) {
-	size := 0
+	size := writeOverhead
 	if w.batch != nil {
-		size = sizeOf(w.batch.Entries)
+		size += sizeOf(w.batch.Entries)
 	}
 	n.writes.put(w, size)
 }
