@@ -1,0 +1,144 @@
+package main
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const frame = 0.05 // seconds: a duration may be rounded to whole frames
+
+func (c *checker) savedSegments() {
+	audited, owner := map[string]bool{}, map[string]string{}
+	for _, e := range c.events {
+		h := c.segments[e.Key]
+		hash, size, saved := claim(e)
+		if saved {
+			c.expect(SameBytes, hash == h.hash && size == h.size, "%s has %.12s, but %s had %.12s", e, hash, h.proof, h.hash)
+			if owner[hash] == "" {
+				owner[hash] = e.Key
+			}
+			c.expect(RightSegment, owner[hash] == e.Key, "%s has the bytes of %s", e, owner[hash])
+		}
+		if e.Kind == Lookup && e.ok() && c.savedBy(e.Key, e.Sent) {
+			c.expect(StaysSaved, saved, "%s says unsaved after %s", e, h.proof)
+		}
+		if e.Kind == Lookup && saved {
+			c.expect(TwoHolders, c.spread(e.Answer.Holders), "%s names %v", e, e.Answer.Holders)
+		}
+		if e.Kind == Segment && saved && c.savedBy(e.Key, e.Sent) {
+			c.expect(WarmLabel, e.Header["X-Wick-Start"] == "warm", "%s is not called warm after %s", e, h.proof)
+		}
+		if e.Audit && !e.ok() {
+			c.expect(StillServed, false, "%s", e)
+		}
+		audited[e.Key] = audited[e.Key] || e.Audit && e.Kind == Segment && saved
+	}
+	for _, key := range slices.Sorted(maps.Keys(c.segments)) {
+		c.expect(StillServed, audited[key], "%s was not served in the audit", key)
+	}
+}
+
+// spread reports whether these are two members or more, on two hosts. One host will do if it has a
+// majority of the nodes, because only then can it be the only one live when a segment is saved.
+func (c *checker) spread(holders []string) bool {
+	nodes, hosts := map[string]bool{}, map[string]bool{}
+	for _, n := range holders {
+		if host := c.host[n]; host != "" {
+			nodes[n], hosts[host] = true, true
+		}
+	}
+	there := 0
+	for _, host := range c.host {
+		if hosts[host] {
+			there++
+		}
+	}
+	return len(nodes) >= 2 && (len(hosts) >= 2 || 2*there > len(c.nodes))
+}
+
+// censuses looks on the disks for every segment that was saved before each census began.
+func (c *checker) censuses() {
+	began, holders := map[string]Time{}, map[string]map[string][]string{}
+	for _, e := range c.events {
+		if e.Kind != Census {
+			continue
+		}
+		if holders[e.Path] == nil {
+			began[e.Path], holders[e.Path] = e.Sent, map[string][]string{}
+		}
+		for _, hash := range e.Found {
+			holders[e.Path][hash] = append(holders[e.Path][hash], e.Node)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(began)) {
+		for _, key := range slices.Sorted(maps.Keys(c.segments)) {
+			if h := c.segments[key]; c.savedBy(key, began[name]) {
+				found := holders[name][short(h.hash)]
+				c.expect(TwoCopies, c.spread(found), "census %q found %s on %v, after %s", name, key, found, h.proof)
+			}
+		}
+	}
+}
+
+func (c *checker) playlists() {
+	first := map[string]*Event{}
+	for _, e := range c.events {
+		if !e.ok() || e.Kind != Master && e.Kind != Playlist && e.Kind != Init {
+			continue
+		}
+		if first[e.Path] == nil {
+			first[e.Path] = e
+		}
+		c.expect(FixedLists, e.Hash == first[e.Path].Hash, "%s differs from %s", e, first[e.Path])
+		switch l := e.Listing; e.Kind {
+		case Master:
+			c.expect(FixedLists, l != nil && l.Entries == len(renditions), "%s lists %+v", e, l)
+		case Playlist:
+			c.expect(FixedLists, l != nil && l.Ended && l.InOrder && math.Abs(l.Seconds-l.Planned) < frame, "%s lists %+v", e, l)
+		}
+	}
+}
+
+func isMedia(e *Event) bool {
+	return slices.Contains([]Kind{Master, Playlist, Init, Segment, Partial}, e.Kind)
+}
+
+// replies checks what each reply must get right by itself.
+func (c *checker) replies() {
+	for _, e := range c.events {
+		if e.Code == 0 {
+			continue
+		}
+		switch {
+		case e.Kind == NoToken:
+			c.expect(Guarded, e.Code == 401 || e.Code == 503, "%s", e)
+		case e.Kind == Unknown:
+			c.expect(True404, e.Code == 404 || e.Code == 503, "%s", e)
+		case isMedia(e) || e.Kind == Lookup:
+			c.expect(True404, e.Code != 404, "%s, though its import was confirmed", e)
+		}
+		if !isMedia(e) {
+			continue
+		}
+		caching := "immutable"
+		if e.Code >= 400 {
+			caching = "no-store"
+		} else if e.Kind == Master {
+			caching = "no-cache"
+		}
+		c.expect(Caching, strings.Contains(e.Header["Cache-Control"], caching), "%s lacks %s", e, caching)
+		switch {
+		case e.Err != "":
+			c.expect(WholeReplies, e.Header["Content-Length"] != "" && !c.always(c.alive[e.Node], e.Sent, e.ended()), "%s was cut off", e)
+		case e.Kind == Partial && e.Code < 500 && e.Code != 404:
+			c.expect(Parts, e.Want != nil && *e.Want == Want{e.Code, e.Hash, e.Header["ETag"]}, "%s is not %+v", e, e.Want)
+		case e.Kind == Segment && e.ok():
+			whole := e.Header["ETag"] == `"`+e.Hash+`"` && e.Header["Content-Length"] == strconv.Itoa(e.Length)
+			c.expect(WholeReplies, whole, "%s has %d bytes with hash %s, and %v", e, e.Length, e.Hash, e.Header)
+			c.expect(RightSegment, e.Position != nil && math.Abs(e.Position.Actual-e.Position.Listed) < frame, "%s begins at %+v", e, e.Position)
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package main
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"time"
+)
+
+const (
+	coldLimit     = 3 * time.Second
+	warmLimit     = time.Second
+	takeoverLimit = 60 * time.Second
+	unreadyLimit  = 1300*time.Millisecond + grain
+	learningTime  = 2 * time.Second // a sound node knows of a saved segment after this long
+)
+
+// service checks who was served, who was refused, and how quickly.
+func (c *checker) service() {
+	for _, e := range c.events {
+		if !isMedia(e) && e.Kind != Lookup && e.Kind != Unknown && e.Kind != Import {
+			continue
+		}
+		if e.Code == 503 {
+			seconds, err := strconv.Atoi(e.Header["Retry-After"])
+			c.expect(Refusals, err == nil && seconds >= 0, "%s has no retry hint", e)
+		}
+		if !isMedia(e) || e.Code == 404 {
+			continue
+		}
+		served := e.Err == "" && (e.Code == 200 || e.Code == 206 || e.Code == 304)
+		began := cmp.Or(e.Began, e.Sent)
+		// A fault that comes after a start's time is up excuses nothing.
+		if e.Began != 0 && e.Kind == Segment && !e.Audit && (served || e.Took > coldLimit) {
+			c.startTime(e)
+		}
+		switch {
+		case c.always(c.sound[e.Node], began, e.ended()):
+			c.expect(NeverDropped, served, "%s, on a node that had a majority", e)
+		case c.always(c.alive[e.Node], e.Sent, e.ended()):
+			c.withoutMajority(e, served)
+		}
+	}
+}
+
+// startTime times a start from its first playlist request to the last byte of its first segment.
+func (c *checker) startTime(e *Event) {
+	promise, limit, took := ColdInTime, coldLimit, e.ended()-e.Began
+	if c.savedBy(e.Key, e.Began) || e.Header["X-Wick-Start"] == "warm" {
+		promise, limit = WarmInTime, warmLimit
+		if reencoded(e) && !c.holderInReach(e) {
+			promise, limit = RebuiltInTime, coldLimit
+		}
+	}
+	if c.always(c.sound[e.Node], e.Began, e.Began+min(took, limit)) {
+		c.expect(promise, took <= limit, "a start took %s: %s", took.Round(time.Millisecond), e)
+		c.measure("start: "+string(promise), took)
+		if promise == RebuiltInTime && took > warmLimit {
+			c.measure("start: saved, yet over 1 s", took)
+		}
+	}
+}
+
+// withoutMajority judges a live node that lacked a majority, or was catching up, during the request.
+func (c *checker) withoutMajority(e *Event, served bool) {
+	// A request that began with a majority may be held until that is lost.
+	from := e.Sent
+	for from < e.ended() && c.always(c.sound[e.Node], from, from) {
+		from += tick
+	}
+	if waited := e.ended() - from; !served || !c.ever(c.sound[e.Node], from, from+coldLimit) {
+		c.expect(Refusals, (served || e.Code == 503) && waited <= coldLimit, "%s", e)
+		if !served {
+			c.measure("refusal", waited)
+		}
+	}
+	if c.savedBy(e.Key, e.Sent) {
+		saved := c.segments[e.Key].proof.ended()
+		knows := c.always(c.sound[e.Node], saved, saved+learningTime) && c.always(c.loaded[e.Node], saved, e.ended())
+		if knows && c.holderInReach(e) {
+			c.expect(ServesAlone, served, "%s, though a holder was in reach", e)
+		}
+	}
+}
+
+// holderInReach reports whether a holder that was named before the request has been alive ever since,
+// so that it can't have lost its folder, and was in reach of the node throughout the request.
+func (c *checker) holderInReach(e *Event) bool {
+	h := c.segments[e.Key]
+	if h == nil {
+		return false
+	}
+	for _, record := range slices.Backward(h.records) {
+		if record.ended() > e.Sent {
+			continue
+		}
+		return slices.ContainsFunc(record.Answer.Holders, func(n string) bool {
+			return c.always(c.loaded[n], h.proof.ended(), e.ended()) && !c.ever(c.link(e.Node, n), e.Sent, e.ended())
+		})
+	}
+	return false
+}
+
+// epochs checks that epochs have one coordinator each and only rise, and that they fence. A segment
+// that was unsaved after epoch E began can only be saved under E or later.
+func (c *checker) epochs() {
+	coordinators, last := map[uint64]*Event{}, map[string]*Event{}
+	for _, e := range c.events {
+		if e.Kind != Status || !e.ok() || e.Answer == nil || e.Answer.Coordinator == "" {
+			continue
+		}
+		if first := coordinators[e.Answer.Epoch]; first == nil || first.Answer.Coordinator == e.Answer.Coordinator && e.ended() < first.ended() {
+			coordinators[e.Answer.Epoch] = e
+		}
+		first, before := coordinators[e.Answer.Epoch], cmp.Or(last[e.Node], e)
+		c.expect(OneLeader, first.Answer.Coordinator == e.Answer.Coordinator, "%s says %+v, but %s said %+v", e, e.Answer, first, first.Answer)
+		c.expect(OneLeader, e.Answer.Epoch >= before.Answer.Epoch, "%s went from %+v to %+v", e, before.Answer, e.Answer)
+		last[e.Node] = e
+	}
+	c.notes = append(c.notes, strconv.Itoa(len(coordinators))+" epochs had a coordinator")
+	for _, e := range c.events {
+		h := c.segments[e.Key]
+		if e.Kind != Lookup || !e.ok() || e.Answer == nil || h == nil || h.records == nil {
+			continue
+		}
+		recorded := h.records[0].Answer.Epoch
+		if e.Answer.Saved {
+			c.expect(Fenced, e.Answer.Epoch == recorded, "%s has epoch %d, and had %d", e, e.Answer.Epoch, recorded)
+		} else if !c.savedBy(e.Key, e.Sent) {
+			var current uint64
+			for epoch, seen := range coordinators {
+				if seen.ended() <= e.Sent {
+					current = max(current, epoch)
+				}
+			}
+			c.expect(Fenced, recorded >= current, "%s was unsaved in epoch %d, and then saved under %d", e, current, recorded)
+		}
+	}
+}
+
+// takeovers measures how long a connected majority went without saving a segment for a viewer.
+func (c *checker) takeovers() {
+	working, lastViewer := make(track, c.ticks), 0
+	for _, e := range c.events {
+		if e.Kind == Segment && e.ok() && c.segments[e.Key].proof == e && e.Header["X-Wick-Start"] == "cold" {
+			working[c.at(e.ended())] = true
+		}
+		if e.Kind == Master && !e.Audit {
+			lastViewer = c.at(e.Sent)
+		}
+	}
+	c.stretches(func(i int) bool { return i < lastViewer && !working[i] && c.anyOf(c.connected, i) }, func(from, to Time) {
+		c.expect(Takeover, to-from <= takeoverLimit, "nothing was saved from %s to %s", stamp(from), stamp(to))
+		c.measure("gap between saves", to-from)
+	})
+}
+
+// readiness checks that a node turns unready when it is cut off, and ready when it is back.
+func (c *checker) readiness() {
+	for _, e := range c.events {
+		from := e.Sent - unreadyLimit
+		if e.Kind == Ready && c.always(c.alive[e.Node], from, e.ended()) && !c.ever(c.connected[e.Node], from, e.ended()+grain) {
+			c.expect(Readiness, !e.ok(), "%s, with no majority in reach", e)
+		}
+	}
+	for _, n := range c.nodes {
+		c.stretches(func(i int) bool { return c.connected[n][i] && !c.sound[n][i] }, func(from, to Time) {
+			c.expect(Readiness, to-from <= takeoverLimit, "%s was not back from %s to %s", n, stamp(from), stamp(to))
+			c.measure("catching up", to-from)
+		})
+	}
+}

@@ -1,0 +1,245 @@
+package main
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+)
+
+const second = time.Second
+
+// story is the record of a faultless cluster of three, whose events have names so that a test can
+// spoil one. n1 is cut off from 20 s to 30 s, and n1 and n2, the holders, are dead from 40 s to 45 s.
+type story map[string]*Event
+
+func soundStory() story {
+	immutable := func(more ...string) map[string]string {
+		header := map[string]string{"Cache-Control": "immutable"}
+		for pair := range slices.Chunk(more, 2) {
+			header[pair[0]] = pair[1]
+		}
+		return header
+	}
+	segment := func(node, key string, sent Time, label string) *Event {
+		return &Event{
+			Kind: Segment, Node: node, Key: key, Began: sent, Sent: sent, Took: tick, Code: 200, Length: 9, Hash: "#" + key,
+			Header:   immutable("ETag", `"#`+key+`"`, "Content-Length", "9", "X-Wick-Start", label),
+			Position: &Position{8, 8},
+		}
+	}
+	lookup := func(sent Time, a Answer) *Event {
+		return &Event{Kind: Lookup, Node: "n2", Key: "a", Sent: sent, Code: 200, Answer: &a}
+	}
+	status := func(node string, sent Time, coordinator string, epoch uint64) *Event {
+		return &Event{Kind: Status, Node: node, Sent: sent, Code: 200, Answer: &Answer{Coordinator: coordinator, Epoch: epoch}}
+	}
+	list := func(sent Time) *Event {
+		return &Event{Kind: Playlist, Node: "n3", Path: "p", Sent: sent, Code: 200, Hash: "p", Header: immutable(), Listing: &Listing{3, true, true, 10, 10}}
+	}
+	master := func(sent Time) *Event {
+		return &Event{Kind: Master, Node: "n3", Path: "m", Sent: sent, Code: 200, Header: map[string]string{"Cache-Control": "no-cache"}, Listing: &Listing{Entries: 4}}
+	}
+	saved := Answer{Saved: true, SHA256: "#a", Size: 9, Epoch: 2, Holders: []string{"n1", "n2"}}
+	s := story{
+		"status": status("n1", second, "n1", 2), "status 2": status("n2", second, "n1", 2), "status 3": status("n2", 25*second, "n3", 3),
+		"master": master(second), "last master": master(100 * second), "playlist": list(second), "playlist 2": list(2 * second),
+		"unsaved": lookup(2*second, Answer{}), "cold": segment("n1", "a", 3*second, "cold"),
+		"saved": lookup(8*second, saved), "saved 2": lookup(9*second, saved), "warm": segment("n2", "a", 10*second, "warm"),
+		"part":    {Kind: Partial, Node: "n3", Key: "a", Sent: 11 * second, Code: 304, Header: immutable("ETag", "e"), Want: &Want{Code: 304, ETag: "e"}},
+		"unknown": {Kind: Unknown, Node: "n3", Sent: 12 * second, Code: 404},
+		"token":   {Kind: NoToken, Node: "n3", Sent: 12 * second, Code: 401},
+		"copy 1":  {Kind: Census, Node: "n1", Sent: 13 * second, Found: []string{"#a"}},
+		"copy 2":  {Kind: Census, Node: "n2", Sent: 13 * second, Found: []string{"#a"}},
+		"cut":     {Kind: Reach, Host: "h1", Sent: 30 * second, Code: 200, Silence: map[string]Time{"h2": 10 * second, "h3": 10 * second}},
+		"refused": segment("n1", "c", 22*second, ""), "alone": segment("n1", "a", 23*second, "warm"),
+		"later": segment("n3", "b", 50*second, "cold"), "rebuilt": segment("n3", "a", 52*second, "warm"),
+		"audit": segment("n3", "a", 110*second, "warm"), "audit 2": segment("n3", "b", 110*second, "warm"),
+	}
+	refuse(s["refused"])
+	s["rebuilt"].Took, s["rebuilt"].Header["Server-Timing"] = 2*second, "encode;dur=300"
+	s["audit"].Audit, s["audit 2"].Audit = true, true
+	for _, n := range []string{"n1", "n2", "n3"} {
+		s[n] = &Event{Kind: Member, Node: n, Host: "h" + n[1:]}
+		for at := Time(0); at < 120*second; at += second {
+			probe := &Event{Kind: Ready, Node: n, Sent: at, Code: 200}
+			if dead := at > 40*second && at < 45*second; dead && n != "n3" {
+				probe.Code = 0
+			} else if dead || n == "n1" && at > 20*second && at <= 30*second {
+				probe.Code = 503
+			}
+			s[n+" at "+at.String()] = probe
+		}
+	}
+	return s
+}
+
+func refuse(e *Event) {
+	e.Code, e.Header = 503, map[string]string{"Retry-After": "1", "Cache-Control": "no-store"}
+}
+
+func (s story) check(t *testing.T) *verdict {
+	t.Helper()
+	var events []*Event
+	for _, e := range s {
+		events = append(events, e)
+	}
+	sortEvents(events)
+	v, err := check(events)
+	must(t, err)
+	return v
+}
+
+func TestASoundRecordTestsEveryPromiseAndBreaksNone(t *testing.T) {
+	v := soundStory().check(t)
+	for _, p := range promises {
+		if v.cases[p] == 0 || v.breaches[p] != nil {
+			t.Errorf("%s: %d cases, breaches %q", p, v.cases[p], v.breaches[p])
+		}
+	}
+}
+
+var breaches = map[Promise]map[string]func(story){
+	SameBytes: {
+		"other bytes under their own ETag": func(s story) { s["warm"].Hash, s["warm"].Header["ETag"] = "x", `"x"` },
+		"other bytes in the audit":         func(s story) { s["audit"].Hash, s["audit"].Header["ETag"] = "x", `"x"` },
+		"another hash on record":           func(s story) { s["saved"].Answer.SHA256 = "x" },
+		"another size on record":           func(s story) { s["saved"].Answer.Size++ },
+	},
+	StaysSaved: {"served, then unsaved": func(s story) { s["saved"].Answer = &Answer{} }},
+	TwoHolders: {
+		"one holder":     func(s story) { s["saved"].Answer.Holders = []string{"n1"} },
+		"the same twice": func(s story) { s["saved"].Answer.Holders = []string{"n1", "n1"} },
+		"a stranger":     func(s story) { s["saved"].Answer.Holders = []string{"n1", "n9"} },
+	},
+	TwoCopies: {
+		"a copy is not on disk": func(s story) { s["copy 2"].Found = nil },
+		"both on one disk":      func(s story) { s["copy 2"].Node = "n1" },
+	},
+	StillServed: {"missing from the audit": func(s story) { delete(s, "audit") }},
+	FixedLists: {
+		"changed":        func(s story) { s["playlist 2"].Hash = "x" },
+		"out of order":   func(s story) { s["playlist"].Listing.InOrder = false },
+		"open-ended":     func(s story) { s["playlist"].Listing.Ended = false },
+		"short":          func(s story) { s["playlist"].Listing.Seconds -= 2 },
+		"three variants": func(s story) { s["master"].Listing.Entries = 3 },
+	},
+	WholeReplies: {
+		"wrong ETag": func(s story) { s["warm"].Header["ETag"] = `"x"` },
+		"no length":  func(s story) { delete(s["warm"].Header, "Content-Length") },
+	},
+	RightSegment: {
+		"from another time": func(s story) { s["warm"].Position.Actual += 4 },
+		"another segment's bytes": func(s story) {
+			for _, e := range []*Event{s["later"], s["audit 2"]} {
+				e.Hash, e.Header["ETag"] = "#a", `"#a"`
+			}
+		},
+	},
+	True404: {
+		"an imported title is unknown": func(s story) { refuse(s["playlist"]); s["playlist"].Code = 404 },
+		"an unknown title is served":   func(s story) { s["unknown"].Code = 200 },
+	},
+	ColdInTime: {
+		"late":                  func(s story) { s["cold"].Took = coldLimit + 1 },
+		"late by its playlists": func(s story) { s["cold"].Began, s["cold"].Took = second, 2*second },
+		"late while another is cut off": func(s story) {
+			s["later"].Began, s["later"].Sent, s["later"].Took = 19*second, 19*second, 4*second
+			s["last master"].Sent = 60 * second
+		},
+		"late before the fault came": func(s story) { s["later"].Began, s["later"].Sent, s["later"].Took = 36*second, 36*second, 5*second },
+	},
+	WarmInTime: {
+		"late":                             func(s story) { s["warm"].Took = warmLimit + 1 },
+		"encoded again beside its holders": func(s story) { s["warm"].Took, s["warm"].Header["Server-Timing"] = 2*second, "encode" },
+	},
+	RebuiltInTime: {"late": func(s story) { s["rebuilt"].Took = coldLimit + 1 }},
+	Refusals: {
+		"no hint": func(s story) { delete(s["refused"].Header, "Retry-After") },
+		"slow":    func(s story) { s["refused"].Took = coldLimit + 1 },
+		"a 500":   func(s story) { s["refused"].Code = 500 },
+	},
+	ServesAlone: {"a holder refuses its own copy": func(s story) { refuse(s["alone"]) }},
+	Takeover:    {"no saves for over a minute": func(s story) { s["last master"].Sent = 115 * second }},
+	OneLeader: {
+		"two in one epoch": func(s story) { s["status 2"].Answer.Coordinator = "n2" },
+		"an epoch falls":   func(s story) { s["status 3"].Answer.Epoch = 1 },
+	},
+	Fenced: {
+		"saved under a deposed epoch": func(s story) { s["saved"].Answer.Epoch, s["saved 2"].Answer.Epoch = 1, 1 },
+		"a record's epoch changes":    func(s story) { s["saved 2"].Answer.Epoch = 3 },
+	},
+	NeverDropped: {
+		"refused with a majority": func(s story) { refuse(s["warm"]) },
+		"refused while unready for no reason": func(s story) {
+			refuse(s["warm"])
+			s["n2 at 9s"].Code, s["n2 at 10s"].Code, s["n2 at 11s"].Code = 503, 503, 503
+		},
+		"redirected": func(s story) { s["warm"].Code = 307 },
+		"hung up on": func(s story) { s["warm"].Code, s["warm"].Err = 0, "EOF" },
+	},
+	WarmLabel: {"called cold": func(s story) { s["warm"].Header["X-Wick-Start"] = "cold" }},
+	Caching:   {"a refusal may be cached": func(s story) { s["refused"].Header["Cache-Control"] = "immutable" }},
+	Parts:     {"other bytes": func(s story) { s["part"].Hash = "x" }},
+	Readiness: {"ready while cut off": func(s story) { s["n1 at 25s"].Code = 200 }},
+	Guarded:   {"open": func(s story) { s["token"].Code = 200 }},
+}
+
+func TestEachBreachIsFoundUnderItsPromiseAlone(t *testing.T) {
+	for _, p := range promises {
+		if len(breaches[p]) == 0 {
+			t.Errorf("no record breaks %s", p)
+		}
+		for name, spoil := range breaches[p] {
+			s := soundStory()
+			spoil(s)
+			if v := s.check(t); !slices.Equal(v.broken(), []Promise{p}) {
+				t.Errorf("%s, %s: found %q", p, name, v.breaches)
+			}
+		}
+	}
+}
+
+func TestOnlyANodeThatWentAwayMayCutAReply(t *testing.T) {
+	for sent, excused := range map[Time]bool{10 * second: false, 40 * second: true} {
+		s := soundStory()
+		s["warm"].Began, s["warm"].Sent, s["warm"].Err = sent, sent, "unexpected EOF"
+		if v := s.check(t); slices.Contains(v.broken(), WholeReplies) == excused {
+			t.Errorf("at %s: found %q", sent, v.breaches)
+		}
+	}
+}
+
+func TestRecordsThatCannotBeJudgedAreRefused(t *testing.T) {
+	for _, text := range []string{"", "witness record 2\n", recordHeader + `{"Kind":`} {
+		if _, err := readEvents(strings.NewReader(text)); err == nil {
+			t.Errorf("read %q", text)
+		}
+	}
+	if _, err := check(nil); err == nil {
+		t.Error("an empty record passed")
+	}
+}
+
+const fragment = "\x00\x00\x00\x09moofx\x00\x00\x00\x0amdatyz"
+
+func TestCarveFindsWholeSegmentsOnly(t *testing.T) {
+	if !slices.Contains(carve([]byte("frame"+fragment+fragment+"frame")), hashOf([]byte(fragment+fragment))) {
+		t.Error("missed a segment of two fragments")
+	}
+	if found := carve([]byte(fragment[:len(fragment)-1])); found != nil {
+		t.Errorf("found %v in a copy that is cut short", found)
+	}
+}
+
+func FuzzFormats(f *testing.F) {
+	f.Add([]byte(fragment + "tfdt\x01\x00\x00\x00mdhd"))
+	f.Add([]byte("#EXT-X-MAP:URI=\"init.mp4\"\n#EXTINF:4,\n0.m4s\n#EXT-X-ENDLIST\n"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		carve(b)
+		firstTime(b, timescale(b))
+		if p := parsePlaylist("/a/b", b); len(p.paths) != p.Entries || len(p.begins) != p.Entries {
+			t.Errorf("%+v", p)
+		}
+	})
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"context"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+// The rig only starts the processes and makes the faults. Its viewers and checker take no part.
+func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {
+	c := rig.Up(t, rig.Options{Nodes: 5, Slots: 32})
+	c.Unbundle(nil)
+	path := filepath.Join(t.TempDir(), "run.witness")
+	out, err := createJournal(path)
+	must(t, err)
+	ctx, stop := context.WithCancel(t.Context())
+	done := make(chan error, 1)
+	go func() { done <- newRecorder(out, c.Token, 1).record(ctx, c.Nodes[0].URL, 8, 0) }()
+
+	// Each fault hits the coordinator and so many others, for longer than any start may take.
+	fault := func(others int, do, undo func(*rig.Node)) {
+		time.Sleep(2 * time.Second)
+		coordinator, _ := c.Coordinator()
+		victims := append([]*rig.Node{coordinator}, c.Except(coordinator)[:others]...)
+		for _, n := range victims {
+			do(n)
+		}
+		time.Sleep(coldLimit + time.Second)
+		for _, n := range victims {
+			undo(n)
+		}
+	}
+	census := func(name string) {
+		for _, n := range c.Nodes {
+			must(t, takeCensus(out, name, []string{n.Data}))
+		}
+	}
+	restore := map[*rig.Node]func(){}
+	fault(1, (*rig.Node).Pause, (*rig.Node).Resume)
+	for _, n := range c.Nodes {
+		restore[n] = n.Backup()
+	}
+	fault(2, (*rig.Node).Pause, (*rig.Node).Resume)
+	fault(2, (*rig.Node).Kill, (*rig.Node).Start)
+	fault(4, (*rig.Node).Kill, (*rig.Node).Start)
+	census("before any folder is lost")
+	fault(1, (*rig.Node).Kill, func(n *rig.Node) { n.Wipe(); n.Start() })
+	fault(1, (*rig.Node).Kill, func(n *rig.Node) { restore[n](); n.Start() })
+	c.Coordinator()
+	stop()
+	must(t, <-done)
+	must(t, out.close())
+
+	events, err := readRecords([]string{path})
+	must(t, err)
+	v, err := check(events)
+	must(t, err)
+	var report strings.Builder
+	v.print(&report, 10)
+	t.Log("\n" + report.String())
+	if broken := v.broken(); len(broken) > 0 {
+		t.Errorf("broken: %v", broken)
+	}
+	for _, p := range []Promise{TwoCopies, StillServed, ColdInTime, WarmInTime, Refusals, Fenced, NeverDropped} {
+		if v.cases[p] == 0 {
+			t.Errorf("the run never tested %s", p)
+		}
+	}
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

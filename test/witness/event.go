@@ -1,0 +1,172 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+	"time"
+)
+
+const recordHeader = "witness record 1\n"
+
+// Kind says what an event's request asked for.
+type Kind string
+
+// The kinds of event.
+const (
+	Member   Kind = "member"   // no request: names a node and its host
+	Ready    Kind = "ready"    // GET /readyz
+	Status   Kind = "status"   // GET /api/v1/status
+	Reach    Kind = "reach"    // a lookout's report
+	Import   Kind = "import"   // POST /api/v1/catalog
+	Master   Kind = "master"   // the multivariant playlist
+	Playlist Kind = "playlist" // a media playlist
+	Init     Kind = "init"     // an initialization segment
+	Segment  Kind = "segment"  // a whole segment
+	Partial  Kind = "partial"  // a Range, HEAD or If-None-Match request for a segment
+	Lookup   Kind = "lookup"   // GET /api/v1/segments/…
+	Unknown  Kind = "unknown"  // a title that was never imported
+	NoToken  Kind = "notoken"  // an API request without the token
+	Census   Kind = "census"   // no request: the segments found in one node's folder
+)
+
+// Time is nanoseconds since 1970 on the recorder's clock.
+type Time = time.Duration
+
+// Event is one request and what came back. The recorder judges nothing.
+type Event struct {
+	Kind  Kind
+	Node  string `json:",omitempty"`
+	Host  string `json:",omitempty"`
+	Path  string `json:",omitempty"`
+	Key   string `json:",omitempty"` // title/rendition/index
+	Audit bool   `json:",omitempty"`
+
+	Began Time `json:",omitempty"` // if this request is part of a start, when the start's first was sent
+	Sent  Time
+	Took  time.Duration `json:",omitempty"`
+
+	Code   int               `json:",omitempty"`
+	Err    string            `json:",omitempty"` // with a Code, the body was cut off
+	Header map[string]string `json:",omitempty"`
+	Length int               `json:",omitempty"`
+	Hash   string            `json:",omitempty"`
+	Text   string            `json:",omitempty"` // the start of a refusal's body
+
+	Answer   *Answer                  `json:",omitempty"`
+	Listing  *Listing                 `json:",omitempty"`
+	Position *Position                `json:",omitempty"`
+	Want     *Want                    `json:",omitempty"`
+	Silence  map[string]time.Duration `json:",omitempty"` // Reach: time since each host's last echo
+	Found    []string                 `json:",omitempty"` // Census: short hashes
+}
+
+// Answer is the JSON of a Status or a Lookup.
+type Answer struct {
+	Coordinator string   `json:"coordinator,omitempty"`
+	Epoch       uint64   `json:"epoch,omitempty"`
+	Saved       bool     `json:"saved,omitempty"`
+	SHA256      string   `json:"sha256,omitempty"`
+	Size        int      `json:"size,omitempty"`
+	Holders     []string `json:"holders,omitempty"`
+}
+
+// Listing sums up a playlist.
+type Listing struct {
+	Entries          int
+	Ended, InOrder   bool
+	Seconds, Planned float64 // the sum of the entries, and the duration that was imported
+}
+
+// Position is where a segment begins in its title, in seconds, by the playlist and by its own bytes.
+type Position struct{ Listed, Actual float64 }
+
+// Want is the reply to a Partial request that the whole segment, fetched earlier, implies.
+type Want struct {
+	Code       int
+	Hash, ETag string
+}
+
+func (e *Event) ended() Time { return e.Sent + e.Took }
+
+// ok reports a whole reply with status 200.
+func (e *Event) ok() bool { return e.Code == 200 && e.Err == "" }
+
+func stamp(t Time) string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000") }
+
+func (e *Event) String() string {
+	return fmt.Sprintf("%s %s %s %s: %d in %s %q", stamp(e.Sent), e.Node, e.Kind, e.Path, e.Code,
+		e.Took.Round(time.Millisecond), e.Err+e.Text+e.Header["Server-Timing"])
+}
+
+// journal appends events to a record, a line of JSON each.
+type journal struct {
+	mu   sync.Mutex
+	file *os.File
+	err  error
+}
+
+func createJournal(path string) (*journal, error) {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o644)
+	if err != nil {
+		return nil, err
+	}
+	_, err = file.WriteString(recordHeader)
+	return &journal{file: file, err: err}, nil
+}
+
+func (j *journal) add(e *Event) {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if j.err == nil {
+		j.err = json.NewEncoder(j.file).Encode(e)
+	}
+}
+
+func (j *journal) close() error { return errors.Join(j.err, j.file.Close()) }
+
+func readEvents(r io.Reader) ([]*Event, error) {
+	in := bufio.NewReader(r)
+	if line, _ := in.ReadString('\n'); line != recordHeader {
+		return nil, errors.New("not a witness record of version 1")
+	}
+	var events []*Event
+	for decoder := json.NewDecoder(in); ; {
+		e := new(Event)
+		if err := decoder.Decode(e); errors.Is(err, io.EOF) {
+			return events, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("event %d: %w", len(events)+1, err)
+		}
+		events = append(events, e)
+	}
+}
+
+// readRecords merges records, in the order in which the requests were sent.
+func readRecords(paths []string) ([]*Event, error) {
+	var all []*Event
+	for _, path := range paths {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		events, err := readEvents(file)
+		file.Close()
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		all = append(all, events...)
+	}
+	sortEvents(all)
+	return all, nil
+}
+
+func sortEvents(events []*Event) {
+	slices.SortStableFunc(events, func(a, b *Event) int { return cmp.Compare(a.Sent, b.Sent) })
+}
