@@ -26,7 +26,7 @@ func (n *node) routes() http.Handler {
 	media := origin.New(origin.Config{
 		Ledger: n.ledger, Consensus: n.consensus, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
 		Keys: signing.Follow(n.ledger, n.Cluster.Secret.Derive), Public: n.Public,
-		Limits: n.Limits, OnStart: history.Add, Log: n.Log, Metrics: n.metrics,
+		Limits: n.Limits, ShelfBytes: int64(n.CacheBytes), OnStart: history.Add, Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(hls.Root, media)

@@ -2,18 +2,20 @@ package origin
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
+	"os"
 )
 
-// joinFrom is the size of body from which its reply is sent in one system call.
+// joinFrom is the size of body from which it is worth joining to its header.
 const joinFrom = 16 << 10
 
-// conn is a connection that can join two writes. net/http sends the header and the first 4 kB
-// of a body apart from the rest, which costs a packet and wakes the client for nothing.
+// conn is a connection that can join a write to the next. net/http sends a header apart from a
+// large body, which costs a packet and wakes the client for nothing.
 type conn struct {
 	*net.TCPConn
-	joining bool
+	joining bool // the next write is to be held
 	held    []byte
 }
 
@@ -37,16 +39,31 @@ func (c *conn) Write(p []byte) (int, error) {
 	return max(0, int(n)-held), err
 }
 
-// writeBody sends a whole body. It reports no error: a viewer that has gone needs no telling.
-func writeBody(w http.ResponseWriter, r *http.Request, body []byte) {
-	c, ok := r.Context().Value(connKey{}).(*conn)
-	if !ok || len(body) < joinFrom {
-		_, _ = w.Write(body)
-		return
+// ReadFrom sends a section of a file with sendfile. Unlike package net, it leaves the file's
+// position alone, so many connections can send one file at once.
+func (c *conn) ReadFrom(r io.Reader) (int64, error) {
+	if section, ok := r.(*io.SectionReader); ok {
+		outer, start, size := section.Outer()
+		if file, ok := outer.(*os.File); ok {
+			done, _ := section.Seek(0, io.SeekCurrent) // can't fail
+			header := c.held
+			c.held = nil
+			return sendFile(c.TCPConn, header, file, start+done, size-done)
+		}
 	}
-	c.joining = true
-	_, _ = w.Write(body)
-	if c.joining = false; c.held != nil { // no second write came
-		_, _ = c.Write(nil)
+	return io.Copy(struct{ io.Writer }{c}, r)
+}
+
+// writeBody sends a whole body. It reports no error: a viewer that has gone needs no telling.
+func writeBody(w http.ResponseWriter, r *http.Request, b body) {
+	if c, ok := r.Context().Value(connKey{}).(*conn); ok && b.size() >= joinFrom {
+		c.joining = true
+		_ = http.NewResponseController(w).Flush()
+		c.joining = false
+	}
+	if b.shelved != nil {
+		_, _ = io.Copy(w, b.reader())
+	} else {
+		_, _ = w.Write(b.bytes)
 	}
 }

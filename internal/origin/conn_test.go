@@ -15,13 +15,25 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func TestJoinedWritesKeepEveryByteInOrder(t *testing.T) {
+func TestBodiesArriveWholeAndInOrder(t *testing.T) {
+	t.Run("from the heap", func(t *testing.T) { testBodies(t, func(b []byte) body { return body{bytes: b} }) })
+	t.Run("from the shelf", func(t *testing.T) {
+		needSeals(t)
+		testBodies(t, func(b []byte) body {
+			file, err := seal(b)
+			assert.NoError(t, err)
+			return body{shelved: &shelved{size: int64(len(b)), file: file}}
+		})
+	})
+}
+
+func testBodies(t *testing.T, hold func([]byte) body) {
 	noise := make([]byte, 8<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	server := NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		size, _ := strconv.Atoi(r.URL.RawQuery)
 		w.Header().Set("Content-Length", r.URL.RawQuery)
-		writeBody(w, r, noise[:size])
+		writeBody(w, r, hold(noise[:size]))
 	}), 1, slog.New(slog.DiscardHandler))
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -31,9 +43,9 @@ func TestJoinedWritesKeepEveryByteInOrder(t *testing.T) {
 	for _, size := range []int{len(noise), 0, joinFrom, 1, joinFrom - 1, joinFrom + 1, 400_000, 4096} {
 		reply, err := http.Get("http://" + l.Addr().String() + "/?" + strconv.Itoa(size))
 		require.NoError(t, err)
-		body, err := io.ReadAll(reply.Body)
+		got, err := io.ReadAll(reply.Body)
 		require.NoError(t, err)
 		require.NoError(t, reply.Body.Close())
-		require.Equal(t, media.Sum(noise[:size]), media.Sum(body), "%d bytes", size)
+		require.Equal(t, media.Sum(noise[:size]), media.Sum(got), "%d bytes", size)
 	}
 }

@@ -75,7 +75,13 @@ func segment(index uint32) media.Key {
 	return media.Key{Title: "film", Rendition: media.R720, Index: index}
 }
 
-func bodyOf(key media.Key) []byte { return bytes.Repeat([]byte(key.String()), 1000) }
+// bodyOf makes the segments of 1080p large enough for the shelf.
+func bodyOf(key media.Key) []byte {
+	if key.Rendition == media.R1080 {
+		return bytes.Repeat([]byte(key.String()), 50_000)
+	}
+	return bytes.Repeat([]byte(key.String()), 1000)
+}
 
 func (w *world) addTitle(id media.TitleID) {
 	w.titles[id] = &media.Title{ID: id, Plan: media.StandInPlan(90*time.Minute, media.StandIn{})}

@@ -26,7 +26,7 @@ func (rebuilt) Error() string { return "the segment was encoded again" }
 
 // fetchHedged is fetch, but a viewer who is starting does not wait for silent holders to be given
 // up on: the segment is encoded again meanwhile, and whichever comes first is served.
-func (d *delivery) fetchHedged(ctx context.Context) (body []byte, release func(), err error) {
+func (d *delivery) fetchHedged(ctx context.Context) (b body, release func(), err error) {
 	if !d.starts || !d.warm {
 		return d.fetch(ctx)
 	}
@@ -42,12 +42,12 @@ func (d *delivery) fetchHedged(ctx context.Context) (body []byte, release func()
 	})
 	defer overdue.Stop()
 
-	if body, release, err = d.fetch(race); err == nil {
-		return body, release, nil
+	if b, release, err = d.fetch(race); err == nil {
+		return b, release, nil
 	}
 	hedge, won := errors.AsType[rebuilt](context.Cause(race))
 	if !won {
-		return nil, nil, err
+		return body{}, nil, err
 	}
 	d.record, d.making = hedge.Record, hedge.Timing
 	return d.fetch(ctx)

@@ -73,6 +73,8 @@ type Config struct {
 	// Public serves unsigned URLs too.
 	Public bool
 	Limits Limits
+	// ShelfBytes is the memory for segments that are sent again and again.
+	ShelfBytes int64
 	// OnStart, if set, hears how long each start or seek waited for its segment.
 	OnStart func(warm bool, wait time.Duration)
 	Log     *slog.Logger
@@ -85,6 +87,7 @@ type Origin struct {
 	playlists *playlists
 	allowance *allowance
 	outbox    outbox
+	shelf     *shelf
 	hedges    *rate.Limiter
 	metrics   *metrics
 }
@@ -97,6 +100,7 @@ func New(cfg Config) *Origin {
 		playlists: newPlaylists(),
 		allowance: newAllowance(cfg.Limits),
 		outbox:    outbox{newQuota[struct{}, media.Digest](cfg.Limits.ReplyBytes)},
+		shelf:     newShelf(cfg.ShelfBytes),
 		hedges:    rate.NewLimiter(hedgeRate, hedgeBurst),
 		metrics:   newMetrics(cfg.Metrics),
 	}

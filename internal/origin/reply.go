@@ -2,6 +2,7 @@ package origin
 
 import (
 	"bytes"
+	"io"
 	"net/http"
 	"strconv"
 	"time"
@@ -67,11 +68,31 @@ type file struct {
 	contentType []string
 	caching     caching
 	digest      media.Digest
-	body        []byte
+	body        body
 }
 
-func newFile(contentType []string, caching caching, body []byte) file {
-	return file{contentType, caching, media.Sum(body), body}
+// body is bytes on the heap, or else on the shelf.
+type body struct {
+	bytes   []byte
+	shelved *shelved
+}
+
+func (b body) size() int {
+	if b.shelved != nil {
+		return int(b.shelved.size)
+	}
+	return len(b.bytes)
+}
+
+func (b body) reader() io.ReadSeeker {
+	if b.shelved != nil {
+		return io.NewSectionReader(b.shelved.file, 0, b.shelved.size)
+	}
+	return bytes.NewReader(b.bytes)
+}
+
+func newFile(contentType []string, caching caching, content []byte) file {
+	return file{contentType, caching, media.Sum(content), body{bytes: content}}
 }
 
 // send answers with a file, or with the part of it that the request asks for.
@@ -82,12 +103,12 @@ func (x *exchange) send(f file) {
 	h["Cache-Control"] = f.caching.header(x.until)
 	h["Etag"] = []string{`"` + f.digest.String() + `"`}
 	h["Accept-Ranges"] = byteRanges
-	h["Content-Length"] = []string{strconv.Itoa(len(f.body))}
-	limitSendTime(w, len(f.body))
+	h["Content-Length"] = []string{strconv.Itoa(f.body.size())}
+	limitSendTime(w, f.body.size())
 
 	switch {
 	case r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil:
-		http.ServeContent(uncachedErrors{w}, r, "", time.Time{}, bytes.NewReader(f.body))
+		http.ServeContent(uncachedErrors{w}, r, "", time.Time{}, f.body.reader())
 	case r.Method == http.MethodGet:
 		writeBody(w, r, f.body)
 	}

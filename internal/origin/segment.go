@@ -50,7 +50,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	if err := d.awaitSaved(ctx); err != nil {
 		return err
 	}
-	body, release, err := d.fetchHedged(ctx)
+	content, release, err := d.fetchHedged(ctx)
 	if err != nil {
 		return err
 	}
@@ -63,7 +63,8 @@ func (x *exchange) serveSegment(key media.Key) error {
 	}
 	d.describe(x.w.Header(), total)
 	defer x.outbox.watch(x.w)()
-	x.send(file{videoType, immutable, d.record.Digest, body})
+	x.send(file{videoType, immutable, d.record.Digest, content})
+	x.shelf.sent(d.record.Digest, content.bytes)
 	return nil
 }
 
@@ -81,30 +82,34 @@ func (d *delivery) awaitSaved(ctx context.Context) (err error) {
 	return err
 }
 
-// fetch gets the recorded bytes: from a holder, or failing that from a fresh encode. They take
-// up room in the outbox until release is called.
-func (d *delivery) fetch(ctx context.Context) (body []byte, release func(), err error) {
+// fetch gets the recorded bytes: from the shelf or a holder, or failing that from a fresh encode.
+// They take up room in the outbox until release is called.
+func (d *delivery) fetch(ctx context.Context) (b body, release func(), err error) {
 	var tried []ledger.Record
 	for pause := time.Duration(0); ; {
 		began := time.Now()
 		if release, err = d.outbox.reserve(ctx, d.record); err != nil {
-			return nil, nil, err
+			return body{}, nil, err
 		}
-		body, err = d.cfg.Copies.Fetch(ctx, d.key, d.record)
+		if b.shelved = d.shelf.take(d.record.Digest); b.shelved != nil {
+			unreserve, shelved := release, b.shelved
+			return b, func() { shelved.release(); unreserve() }, nil
+		}
+		b.bytes, err = d.cfg.Copies.Fetch(ctx, d.key, d.record)
 		d.fetching += time.Since(began)
 		if err == nil {
-			return body, release, nil
+			return b, release, nil
 		}
 		release()
 		if !errors.Is(err, copies.ErrUnreachable) {
-			return nil, nil, err
+			return body{}, nil, err
 		}
 		tried = append(tried, d.record)
 
 		// Repair may have moved the copies since the record was read.
 		latest, found, err := d.cfg.Ledger.Record(d.key)
 		if err != nil {
-			return nil, nil, err
+			return body{}, nil, err
 		}
 		if found && !slices.ContainsFunc(tried, func(r ledger.Record) bool { return slices.Equal(r.Holders, latest.Holders) }) {
 			d.record = latest
@@ -115,11 +120,11 @@ func (d *delivery) fetch(ctx context.Context) (body []byte, release func(), err 
 		case <-time.After(pause):
 			pause = rebuildPause
 		case <-ctx.Done():
-			return nil, nil, ctx.Err()
+			return body{}, nil, ctx.Err()
 		}
 		outcome, err := d.order(ctx, d.cfg.Demand.Rebuild)
 		if err != nil {
-			return nil, nil, err
+			return body{}, nil, err
 		}
 		d.record, d.making = outcome.Record, outcome.Timing
 	}
