@@ -40,7 +40,7 @@ func testBodies(t *testing.T, hold func([]byte) body) {
 	go func() { assert.NoError(t, server.Serve(l)) }()
 	defer server.Close()
 
-	for _, size := range []int{len(noise), 0, joinFrom, 1, joinFrom - 1, joinFrom + 1, 400_000, 4096} {
+	for _, size := range []int{len(noise), 0, joinFrom, 1, joinFrom - 1, joinFrom + 1, 400_000, 4096, 1_400_000, 2_500_000} {
 		reply, err := http.Get("http://" + l.Addr().String() + "/?" + strconv.Itoa(size))
 		require.NoError(t, err)
 		got, err := io.ReadAll(reply.Body)

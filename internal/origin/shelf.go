@@ -18,7 +18,18 @@ const (
 	leastShelved = 64 << 10
 	// mostShelved bounds the shelf's file descriptors.
 	mostShelved = 8192
+
+	hugePage = 2 << 20
 )
+
+// footprint is the memory that a shelved segment takes: one that fills most of its last huge page
+// is given all of it.
+func footprint(size int64) int64 {
+	if tail := size % hugePage; tail > hugePage/2 {
+		return size - tail + hugePage
+	}
+	return size
+}
 
 // shelf keeps the segments that are in most demand in sealed memory files, which the kernel sends
 // without copying them. A copy on disk could be sent so too, but it might change between its check
@@ -40,7 +51,7 @@ type shelved struct {
 func newShelf(limit int64) *shelf {
 	s := &shelf{limit: limit}
 	s.recent, _ = simplelru.NewLRU(mostShelved, func(_ media.Digest, e *shelved) { // the size is valid
-		s.bytes -= e.size
+		s.bytes -= footprint(e.size)
 		if e.file != nil {
 			e.release()
 		}
@@ -69,7 +80,7 @@ func (e *shelved) release() {
 // sent counts a send of a checked body, and shelves it if it is in demand.
 func (s *shelf) sent(digest media.Digest, body []byte) {
 	size := int64(len(body))
-	if size < leastShelved || size > s.limit {
+	if size < leastShelved || footprint(size) > s.limit {
 		return
 	}
 	e, due := s.count(digest, size)
@@ -97,7 +108,7 @@ func (s *shelf) count(digest media.Digest, size int64) (e *shelved, due bool) {
 	if !ok {
 		e = &shelved{size: size}
 		s.recent.Add(digest, e)
-		for s.bytes += size; s.bytes > s.limit; {
+		for s.bytes += footprint(size); s.bytes > s.limit; {
 			s.recent.RemoveOldest()
 		}
 	}

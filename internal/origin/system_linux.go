@@ -8,6 +8,7 @@ import (
 	"os"
 	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -30,12 +31,32 @@ func seal(body []byte) (*os.File, error) {
 	}
 	file := os.NewFile(uintptr(fd), "segment")
 	if _, err = file.Write(body); err == nil {
+		useHugePages(fd, footprint(int64(len(body))))
 		_, err = unix.FcntlInt(uintptr(fd), unix.F_ADD_SEALS, unix.F_SEAL_WRITE|unix.F_SEAL_SHRINK|unix.F_SEAL_GROW|unix.F_SEAL_SEAL)
 	}
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return file, nil
+}
+
+// useHugePages grows a memory file to size and moves it to huge pages, which sendfile looks up
+// once each and not 512 times. It is only a saving, so a kernel that can't is no error.
+func useHugePages(fd int, size int64) {
+	if size < hugePage || unix.Ftruncate(fd, size) != nil {
+		return
+	}
+	// Only an aligned mapping can hold huge pages, so the file is mapped inside a larger reservation.
+	huge := uintptr(size) &^ (hugePage - 1)
+	space, err := unix.MmapPtr(-1, 0, nil, huge+hugePage, unix.PROT_NONE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return
+	}
+	defer func() { _ = unix.MunmapPtr(space, huge+hugePage) }()
+	aligned := unsafe.Add(space, -uintptr(space)%hugePage)
+	if _, err := unix.MmapPtr(fd, 0, aligned, huge, unix.PROT_READ, unix.MAP_SHARED|unix.MAP_FIXED); err == nil {
+		_ = unix.Madvise(unsafe.Slice((*byte)(aligned), huge), unix.MADV_COLLAPSE)
+	}
 }
 
 // sendFile sends header, and then size bytes of file from start. It counts only the file's bytes.

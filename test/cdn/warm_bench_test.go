@@ -4,12 +4,14 @@ package cdn
 
 import (
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"regexp"
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -23,19 +25,20 @@ import (
 //
 //	go test ./test/cdn -run '^$' -bench WarmServing -benchtime 5x
 func BenchmarkWarmServing(b *testing.B) {
+	only := func(r media.Rendition) []media.Rendition { return []media.Rendition{r} }
 	for _, c := range []struct {
 		name       string
-		rendition  media.Rendition
-		segments   uint32
+		renditions []media.Rendition // asked for by their shares of a standard audience
+		segments   uint32            // of each
 		bytesScale float64
 		cacheMiB   int
 	}{
-		{"1080p/in-memory", media.R1080, 24, 1, 64},
-		{"720p/in-memory", media.R720, 40, 1, 64},
-		{"360p/in-memory", media.R360, 140, 1, 64},
-		{"720p/in-large-memory", media.R720, 300, 1, 512},
-		{"720p/from-disk", media.R720, 300, 1, 64},
-		{"tiny/in-memory", media.R720, 300, 0.005, 64},
+		{"mix", media.Ladder[:], 40, 1, 256},
+		{"1080p", only(media.R1080), 40, 1, 256},
+		{"720p", only(media.R720), 40, 1, 256},
+		{"360p", only(media.R360), 40, 1, 256},
+		{"tiny", only(media.R720), 40, 0.005, 256},
+		{"uncached", media.Ladder[:], 100, 1, 16},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			// With two nodes, each holds every segment.
@@ -44,8 +47,16 @@ func BenchmarkWarmServing(b *testing.B) {
 				Flags: []string{"--cache", strconv.Itoa(c.cacheMiB)},
 			})
 			coordinator, _ := cluster.Coordinator()
-			node, first := cluster.Except(coordinator)[0], media.Key{Title: "t00001", Rendition: c.rendition}
-			files := serveCopies(b, node, first, c.segments)
+			node := cluster.Except(coordinator)[0]
+			var paths, weighted []string
+			for _, r := range c.renditions {
+				for index := range c.segments {
+					path := rig.Path(media.Key{Title: "t00001", Rendition: r, Index: index})
+					paths = append(paths, path)
+					weighted = append(weighted, slices.Repeat([]string{strconv.Quote(path)}, int(math.Round(20*r.Share())))...)
+				}
+			}
+			files := serveCopies(b, node, paths)
 
 			// The node starts afresh on its core, so that Go's runtime knows that it has one.
 			core := strconv.Itoa(runtime.NumCPU() - 1)
@@ -55,10 +66,11 @@ func BenchmarkWarmServing(b *testing.B) {
 			rig.Await(b, "the node is ready", node.Ready)
 			rig.Run(b, "taskset", "-pc", core, strconv.Itoa(files.pid))
 			script := cluster.WriteFile("wrk.lua", fmt.Sprintf(
-				`request = function() return wrk.format("GET", "/titles/t00001/%s/" .. math.random(0, %d) .. ".m4s") end
+				`paths = {%s}
+				request = function() return wrk.format("GET", paths[math.random(#paths)]) end
 				threads = 0
 				setup = function(thread) threads = threads + 1; thread:set("seed", threads) end
-				init = function() math.randomseed(seed) end`, c.rendition, c.segments-1))
+				init = function() math.randomseed(seed) end`, strings.Join(weighted, ",")))
 
 			var ours, theirs, ratios []float64
 			rate(b, script, node.URL, node.ProcessID())
@@ -70,19 +82,18 @@ func BenchmarkWarmServing(b *testing.B) {
 			b.ReportMetric(median(ours), "wick-req/core-s")
 			b.ReportMetric(median(theirs), "nginx-req/core-s")
 			b.ReportMetric(median(ratios), "ratio")
-			b.ReportMetric(number(b, `VmHWM:\s*(\d+)`, procFile(b, node.ProcessID(), "status"))/1024, "wick-peak-MiB")
+			b.ReportMetric(memory(b, node.ProcessID())/(1<<20), "wick-MiB")
 		})
 	}
 }
 
 // serveCopies starts nginx on files that hold the node's segments, with Debian's settings for speed.
-func serveCopies(b *testing.B, node *rig.Node, first media.Key, count uint32) nginx {
+func serveCopies(b *testing.B, node *rig.Node, paths []string) nginx {
 	return startNginx(b, func(dir, listen string) string {
-		const atOnce = 10
-		for index := uint32(0); index < count; index += atOnce {
+		for batch := range slices.Chunk(paths, 10) {
 			replies := map[string]<-chan rig.Reply{}
-			for i := index; i < min(index+atOnce, count); i++ {
-				replies[rig.Path(first.At(i))] = node.Begin(rig.Path(first.At(i)))
+			for _, path := range batch {
+				replies[path] = node.Begin(path)
 			}
 			for path, pending := range replies {
 				reply, file := <-pending, filepath.Join(dir, "files", path)
@@ -106,6 +117,19 @@ func rate(b *testing.B, script, url string, pid int) float64 {
 	report, _ := rig.Run(b, "taskset", "-c", others, rig.Need(b, "wrk"), "-t4", "-c32", "-d3s", "-s", script, url)
 	require.NotRegexp(b, "Non-2xx|Socket errors", report)
 	return number(b, `(\d+) requests in`, report) * ticksASecond / (ticks() - before)
+}
+
+// memory is a node's peak resident bytes, and those of its memory files, which are not counted there.
+func memory(b *testing.B, pid int) float64 {
+	bytes := 1024 * number(b, `VmHWM:\s*(\d+)`, procFile(b, pid, "status"))
+	links, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fd/*", pid))
+	for _, link := range links {
+		target, _ := os.Readlink(link)
+		if info, err := os.Stat(link); err == nil && strings.HasPrefix(target, "/memfd:") {
+			bytes += float64(info.Size())
+		}
+	}
+	return bytes
 }
 
 func procFile(b *testing.B, pid int, name string) string {
