@@ -91,7 +91,7 @@ func (q *Queue) place(now time.Time, j *job) bool {
 	if best == nil {
 		return false
 	}
-	q.grant(now, j, best, 1)
+	q.grant(now, j, best, q.widthAlone(j, best))
 	return true
 }
 
@@ -163,15 +163,18 @@ func (q *Queue) width(j *job) int { return q.widthOn(j, &worker{cost: 1}) }
 
 // widthOn is the fewest slots on which a worker makes one part of a start in time. Width wastes
 // slot time, so starts that come in a flood get less: together, a small cluster or half a large one.
+// Other work gets one slot, unless its source has proved so dear that its viewer would then fall behind.
 func (q *Queue) widthOn(j *job, w *worker) int {
-	if !j.want.urgent {
+	width, most, within := 1, media.MaxWidth, q.policy.StartTime
+	switch {
+	case !j.want.urgent && (q.costs[j.key.Title] == 0 || j.want.class == wire.Prewarm):
 		return 1
-	}
-	width, most := 1, media.MaxWidth
-	if j.plan.Source == nil {
+	case !j.want.urgent:
+		within = keepUp
+	case j.plan.Source == nil:
 		most = min(most, max(q.slots/2, min(q.slots, smallCluster))/(2*q.urgent))
 	}
-	for width < most && q.encodeTime(j, w, width) > q.policy.StartTime {
+	for width < most && q.encodeTime(j, w, width) > within {
 		width++
 	}
 	return width
@@ -196,7 +199,7 @@ func (q *Queue) titleCost(j *job) float64 {
 
 // learn takes a measured cost. The stand-in's price is exact, so it measures the worker;
 // a real source's is not, so it measures the title.
-func (q *Queue) learn(j *job, w *worker, cost float64) {
+func (q *Queue) learn(now time.Time, j *job, w *worker, cost float64) {
 	if !(cost > 0) {
 		return
 	}
@@ -210,4 +213,12 @@ func (q *Queue) learn(j *job, w *worker, cost float64) {
 		cost = known + (cost-known)/4
 	}
 	q.costs[j.key.Title] = cost
+	// The next segment may have been leased while the cost was only a guess.
+	if next := q.jobs[j.key.At(j.key.Index+1)]; next != nil {
+		for _, l := range next.leases {
+			if width := q.widthAlone(next, l.worker); width > l.width {
+				q.setTerms(now, l, width)
+			}
+		}
+	}
 }

@@ -1,6 +1,10 @@
 package queue
 
-import "time"
+import (
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
 
 // Policy holds the trade-offs between a start's speed and the work that it costs.
 type Policy struct {
@@ -65,6 +69,10 @@ const (
 
 // unknownCost is taken for a title with a source until one of its segments has been measured.
 const unknownCost = 3
+
+// keepUp is how long a part of such a title may take while a viewer plays it. It has room to
+// spare, since a cost that was measured on many slots comes out low.
+const keepUp = media.SegmentLength * 3 / 5
 
 // Failures.
 const (

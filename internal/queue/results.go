@@ -48,7 +48,7 @@ func (q *Queue) Result(now time.Time, from member.ID, r wire.Result) {
 	case !j.claimed:
 		w.strikes = 0
 		q.vacate(l)
-		q.learn(j, w, r.Cost)
+		q.learn(now, j, w, r.Cost)
 		q.claim(now, l, r)
 	}
 }

@@ -17,11 +17,15 @@ const epoch = 5
 
 var plan = media.StandInPlan(time.Hour, media.StandIn{Burn: 1, BytesScale: 1})
 
-// books is a ledger that knows every title.
+// books is a ledger that knows every title. The one called film has a source.
 type books map[media.Key]ledger.Record
 
 func (books) Title(id media.TitleID) (*media.Title, bool, error) {
-	return &media.Title{ID: id, Plan: plan}, true, nil
+	title := &media.Title{ID: id, Plan: plan}
+	if id == "film" {
+		title.Plan.StandIn, title.Plan.Source = nil, &media.Source{}
+	}
+	return title, true, nil
 }
 
 func (b books) Record(key media.Key) (ledger.Record, bool, error) {

@@ -2,8 +2,8 @@
 //
 // x264's bytes may depend on its number of threads, so that number is fixed. A task with one slot
 // is held to one core instead by stopping it whenever it has used more CPU time than has passed.
-// That keeps its progress, and a wider pace takes effect at once. Only a viewer's start is given
-// more slots, and it runs unbraked, on whatever cores it finds.
+// That keeps its progress, and a wider pace takes effect at once. More slots are given only when a
+// viewer would wait otherwise, so such a task runs unbraked, on whatever cores it finds.
 package child
 
 import (
