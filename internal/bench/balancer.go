@@ -30,10 +30,10 @@ type balancer struct {
 }
 
 type backend struct {
-	number uint32
-	url    string
-	api    *api.Client
-	out    atomic.Bool // of rotation
+	number  uint32
+	id, url string
+	api     *api.Client
+	out     atomic.Bool // of rotation
 
 	mu          sync.Mutex
 	flights     map[*flight]struct{}
@@ -54,7 +54,7 @@ type flight struct {
 func newBalancer(nodes []record.Node, client *api.Client, log *logbook) *balancer {
 	b := &balancer{log: log}
 	for i, n := range nodes {
-		b.backends = append(b.backends, &backend{number: uint32(i), url: n.URL, api: client.At(n.URL), flights: map[*flight]struct{}{}})
+		b.backends = append(b.backends, &backend{number: uint32(i), id: n.ID, url: n.URL, api: client.At(n.URL), flights: map[*flight]struct{}{}})
 	}
 	return b
 }

@@ -110,7 +110,7 @@ func (rep *Report) account(r *record.Record) {
 		warn("this is %d of %d shards: give all their records to wick bench report", len(r.Shards), r.Run.Shards)
 	}
 	if w := rep.Work; w != nil && w.Nodes < rep.Nodes {
-		warn("slot time and encodes are from the %d of %d nodes that answered at both ends of the window", w.Nodes, rep.Nodes)
+		warn("slot time and encodes are from the %d of %d nodes that could be read throughout", w.Nodes, rep.Nodes)
 	}
 	if rep.Faults > 0 {
 		warn("%d replies were wrong or withheld: run wick check on the record", rep.Faults)

@@ -91,6 +91,8 @@ func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
 
 	window, cancel := context.WithDeadline(ctx, w.log.began.Add(w.script.end()))
 	defer cancel()
+	// The coordinator counts the whole cluster's saves, so it is read often in case it dies.
+	lastSeen := map[uint32]map[string]float64{}
 	for counted := w.log.window.From; window.Err() == nil; {
 		pause(window, slotsEvery)
 		now := w.log.now()
@@ -99,13 +101,28 @@ func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
 		call, cancel := context.WithTimeout(window, slotsEvery)
 		if cluster, err := w.balancer.other(nil).api.Cluster(call); err == nil && cluster.Partial == "" {
 			slots, c.PeakLeases = liveSlots(cluster), max(c.PeakLeases, cluster.Leases)
+			w.scrapeNode(call, cluster.Coordinator, lastSeen)
 		}
 		cancel()
 	}
 	after := w.scrapeAll(context.WithoutCancel(ctx))
 	scraping.Wait()
 	for i := range after {
+		if after[i] == nil {
+			after[i] = lastSeen[uint32(i)]
+		}
 		c.Growth = append(c.Growth, growth(before[i], after[i]))
+	}
+}
+
+func (w *watcher) scrapeNode(ctx context.Context, id string, into map[uint32]map[string]float64) {
+	for _, n := range w.balancer.backends {
+		if n.id != id {
+			continue
+		}
+		if samples, err := scrape(ctx, w.client, n.url); err == nil {
+			into[n.number] = samples
+		}
 	}
 }
 
@@ -135,9 +152,7 @@ func (w *watcher) scrapeAll(ctx context.Context) []map[string]float64 {
 	group.SetLimit(16)
 	for i, n := range w.balancer.backends {
 		group.Go(func() error {
-			if !n.out.Load() {
-				all[i], _ = Scrape(ctx, w.client, n.url) // the report says how many nodes answered
-			}
+			all[i], _ = scrape(ctx, w.client, n.url) // the report says how many nodes answered
 			return nil
 		})
 	}
@@ -145,9 +160,9 @@ func (w *watcher) scrapeAll(ctx context.Context) []map[string]float64 {
 	return all
 }
 
-// Scrape reads a node's own counters, and its CPU time and memory. A labelled sample is
+// scrape reads a node's own counters, and its CPU time and memory. A labelled sample is
 // named like wick_encodes_total{a,b}, by its label values alone.
-func Scrape(ctx context.Context, client *http.Client, nodeURL string) (map[string]float64, error) {
+func scrape(ctx context.Context, client *http.Client, nodeURL string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, nodeURL+"/metrics", nil)
