@@ -56,7 +56,14 @@ A plain append is no better than one sync of a new file, because both write an i
 
 Copies up to 64 kB go in packs (commit 6532bd2). That is the emulated fleet, and the last segment of some real titles. The index is in memory and is rebuilt at each start, so packs stop at 1 GiB a node.
 
-In profiles of 200 nodes under load, `Put` fell from 16% of a node's CPU to 5%. The two runs had different loads, so that is only a rough guide.
+The fleet at 80% load, from `go run ./benchmarks peak --seed 1 --fold 2` on an otherwise idle 32-core machine with one disk, one run each:
+
+| commit | both copies, p50 / p99 | commit of the record | cold start | warm start |
+|---|---|---|---|---|
+| 8156b70, files | 549 / 1,500 ms | 222 / 527 ms | 1,157 / 4,788 ms | 23 / 2,756 ms |
+| 90904d2, packs | 2 / 16 ms | 12 / 33 ms | 278 / 373 ms | 3.6 / 33 ms |
+
+Packs are not the only difference. The hedge budget, exchanges and fewer Raft syncs came in between, and the ramp was 45 s in the first run and 90 s in the second. In profiles, also under different loads, `Put` fell from 16% of a node's CPU to 5%.
 
 ## Wrong guesses
 - I judged by latency at the target rate, when the question was how much room that rate leaves.

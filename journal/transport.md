@@ -38,7 +38,7 @@ Only the chosen side of each was built. The others were rejected by reasoning, n
 |---|---|---|
 | One connection a pair, or several kinds? | Messages and requests share a port, told apart by ALPN, but never a connection. | gRPC or HTTP/2 on one connection: a 2.5 MB segment is 20 ms of a 1 Gbit/s link, and one lost packet of it holds up every heartbeat behind it. |
 | How is a hedge's loser stopped? | HTTP/1.1 closes its connection, which also discards a dead one. | With multiplexing, the next request goes down the same dead connection. |
-| How is a dead connection noticed? | `TCP_USER_TIMEOUT` of 1.5 s on all but HTTP's connections. Dials start over every 1.5 s, so a heal is found within a second. | Pings: they cost CPU on idle links, and on saturated cores they take a late process for a dead one and add handshakes to the overload. |
+| How is a dead connection noticed? | `TCP_USER_TIMEOUT` of 1.5 s on all but HTTP's connections. Dials start over every 1.5 s, which leaves at most a second between SYNs. | Pings: they cost CPU on idle links, and on saturated cores they take a late process for a dead one and add handshakes to the overload. |
 | Who is trusted? | One secret. Each node derives the authority from it and signs itself a fresh key at start. | A certificate file a node: more to hand out and to renew, for nodes that all have the same rights. |
 | Clocks | Certificates are issued and checked at one fixed instant. | Real validity periods would expel a node whose clock jumps. |
 | Both ends dial at once | Each keeps writing on its own connection, and reads both. | Closing one by a tie-break drops the first messages of an election, which is when it happens. |
