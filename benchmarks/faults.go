@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"syscall"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/local"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 	faultLast = 30 * time.Second
 )
 
-func aroundFault(o *setup) { o.Duration = faultAt + faultLast + 10*time.Second }
+func aroundFault(o *setup) { o.faulty, o.Duration = true, faultAt+faultLast+10*time.Second }
 
 func killCoordinator(ctx context.Context, o setup, c *cluster, window time.Time) error {
 	return kill(ctx, o, c, window, 1)
@@ -50,8 +52,21 @@ func pauseCoordinator(ctx context.Context, _ setup, c *cluster, window time.Time
 	if err != nil {
 		return err
 	}
-	return errors.Join(
-		syscall.Kill(coordinator.PID, syscall.SIGSTOP),
-		sleep(ctx, time.Now().Add(faultLast)),
-		syscall.Kill(coordinator.PID, syscall.SIGCONT))
+	return pause(ctx, coordinator, faultLast)
+}
+
+// pauseWorkers keeps one node after another paused throughout the window.
+func pauseWorkers(ctx context.Context, o setup, c *cluster, window time.Time) error {
+	if err := sleep(ctx, window); err != nil {
+		return err
+	}
+	_, others, err := c.coordinator(ctx)
+	for turn := 0; err == nil && time.Since(window) < o.Duration; turn++ {
+		err = pause(ctx, others[turn%len(others)], 2*time.Second)
+	}
+	return err
+}
+
+func pause(ctx context.Context, n local.Node, length time.Duration) error {
+	return errors.Join(syscall.Kill(n.PID, syscall.SIGSTOP), sleep(ctx, time.Now().Add(length)), syscall.Kill(n.PID, syscall.SIGCONT))
 }

@@ -51,8 +51,9 @@ func play(ctx context.Context, o setup, during event) (*bench.Report, error) {
 		if err = errors.Join(err, beside.Wait()); err != nil {
 			return err
 		}
-		if verdict, err = check.Audit(ctx, c.api, rec, check.Options{Sample: 10_000}); err != nil {
-			verdict = check.Record(rec, check.Options{})
+		opts := check.Options{Sample: 10_000, Strict: !o.faulty}
+		if verdict, err = check.Audit(ctx, c.api, rec, opts); err != nil {
+			verdict = check.Record(rec, opts)
 		}
 		return err
 	})

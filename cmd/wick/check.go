@@ -56,6 +56,7 @@ The exit status is 0 only if every promise held.`,
 	})
 	flags := cmd.Flags()
 	flags.BoolVar(&offline, "offline", false, "check the record alone, with no audit of the cluster")
+	flags.BoolVar(&opts.Strict, "strict", false, "for a run with no fault: excuse no late start, whatever the cause")
 	flags.IntVar(&opts.Sample, "sample", check.DefaultSample, "most `segments` that the audit looks up")
 	flags.StringSliceVar(&noMajority, "no-majority", nil, "`FROM-TO`, such as 40s-55s: a time of the run in which a partition left no majority")
 	flags.BoolVar(&asJSON, "json", false, "print the verdict as JSON")

@@ -37,6 +37,9 @@ type Options struct {
 	// NoMajority lists times, from the run's beginning, at which the cluster had no majority although
 	// most nodes answered, as in a partition. Times at which most did not answer are found in the record.
 	NoMajority []record.Interval
+	// Strict excuses nothing that the record alone suggests: not time lost on a node that failed, nor
+	// a second encode, nor a majority that seemed lost. It suits a run in which no fault was injected.
+	Strict bool
 	// Sample is the most segments that an audit looks up. Zero means DefaultSample.
 	Sample int
 }

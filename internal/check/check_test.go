@@ -141,6 +141,7 @@ func TestALostMajorityExcusesRefusalsAndNothingElse(t *testing.T) {
 	refuse := func(r *record.Record) { r.Starts[0].Outcome = record.Refused }
 	lost := down(19*second, 45*second, 1, 2)
 	assert.Empty(t, judged(t, Options{}, lost, refuse, fault(record.Shed)).Broken())
+	assert.NotEmpty(t, judged(t, Options{Strict: true}, lost, refuse).Broken())
 	assert.Empty(t, judged(t, Options{NoMajority: []record.Interval{{From: 19 * second, To: 21 * second}}}, refuse).Broken())
 	assert.NotEmpty(t, judged(t, Options{}, down(5*second, 10*second, 1, 2), refuse).Broken(), "the majority was long back")
 	for _, kind := range []record.FaultKind{record.WrongBody, record.NotFound, record.NoRetryHint, record.BadStatus} {
@@ -160,6 +161,7 @@ func TestExcusedDelaysAreCounted(t *testing.T) {
 		result := judged(t, Options{}, delay)
 		assert.True(t, result.OK(), result)
 		assert.Contains(t, result.String(), note)
+		assert.Equal(t, []Promise{StartsInTime}, judged(t, Options{Strict: true}, delay).Broken())
 	}
 }
 

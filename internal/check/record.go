@@ -51,6 +51,9 @@ func newJudge(rec *record.Record, opts Options) *judge {
 		Result: &Result{Version: 1, Notes: []string{}}, rec: rec, opts: opts, outages: append(outages(rec), opts.NoMajority...),
 		loneHost: oneHostTimes(rec), hosts: map[string]string{}, epochs: map[uint32][]record.Status{},
 	}
+	if opts.Strict {
+		j.outages = opts.NoMajority
+	}
 	for i := range j.Findings {
 		j.Findings[i] = Finding{Promise: Promise(i + 1), Examples: []string{}}
 	}
@@ -195,12 +198,16 @@ func (j *judge) starts() {
 		} else if s.Timing.Encode > 0 {
 			kind, limit = "re-encoded", j.opts.Cold
 		}
+		charged := s.Took - s.Lost
+		if j.opts.Strict {
+			charged, limit = s.Took, promised
+		}
 		switch {
 		case s.Outcome == record.Refused:
 			j.violate(PlaybackKept, "a viewer who was let in at %s was refused %s with a majority up", s.Began, s.Key)
 		case s.Outcome == record.Failed:
 			j.violate(StartsInTime, "the start of %s at %s got neither its segment nor a retry hint in %s", s.Key, s.Began, s.Took)
-		case (s.Took - s.Lost).Duration() > limit:
+		case charged.Duration() > limit:
 			j.violate(StartsInTime, "a %s start of %s at %s took %s (on %s, after %d moves)", kind, s.Key, s.Began, s.Took, j.node(s.Node), s.Moves)
 		case s.Outcome == record.TurnedAway:
 			turnedAway++
@@ -215,7 +222,7 @@ func (j *judge) starts() {
 			moved.count, moved.overCold, j.opts.Cold, moved.slowest)
 	}
 	if reencoded.count > 0 {
-		j.note("%d starts of saved segments took over %s, because no copy was in reach and they were encoded again: the slowest %s",
+		j.note("%d starts of saved segments took over %s, because no copy came in time and they were encoded again: the slowest %s",
 			reencoded.count, j.opts.Warm, reencoded.slowest)
 	}
 	if turnedAway > 0 {
