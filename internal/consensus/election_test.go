@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"flag"
 	"math"
 	"slices"
 	"testing"
@@ -12,6 +13,8 @@ import (
 
 	"github.com/wick-cluster/wick/internal/member"
 )
+
+var voters = flag.Int("voters", 60, "the size of the cluster in TestABareMajorityElectsALeader")
 
 // The limits in these tests are in simulated time, so they hold on any machine.
 
@@ -57,15 +60,24 @@ func TestAFaultyLeaderIsReplaced(t *testing.T) {
 // With a bare majority left, only the longest log can win, and every vote is needed.
 func TestABareMajorityElectsALeader(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
-		simulateRunning(t, seed, 60, func(s *sim) {
+		simulateRunning(t, seed, *voters, func(s *sim) {
 			defer s.load(20 * time.Millisecond)()
 			s.net.change(func() { s.net.delay, s.net.loss = 5*time.Millisecond, 0.02 }) // so that logs differ
 			time.Sleep(500 * time.Millisecond)
 			leader := s.commit(1)
-			require.Less(t, s.failover(func() {
+			took := s.failover(func() {
 				s.net.change(func() { s.net.loss = 0 })
-				s.crash(append(s.pick(28, without(s.all(), leader)), leader)...)
-			}), 2*time.Second)
+				others := s.pick(*voters-1, without(s.all(), leader))
+				if seed%2 == 0 { // the leader's last entry reaches only two survivors
+					s.cut(func(_, to member.ID) bool { return !slices.Contains(others[len(others)-2:], to) })
+					s.stopRelaying(leader)
+					s.try(4 * minHedge)
+				}
+				s.crash(append(others[:(*voters-1)/2-1], leader)...)
+				s.cut(nil)
+			})
+			t.Log("failover in ms:", took.Milliseconds())
+			require.Less(t, took, 2*time.Second)
 			s.converge()
 		})
 	})
@@ -183,10 +195,7 @@ func TestNodesThatMissHeartbeatsDoNotCampaignWhileTheHeirsHearTheLeader(t *testi
 		s.cut(func(from, to member.ID) bool {
 			return slices.Contains(starved, to) && (from == leader.self || !slices.Contains(line[:heirs], from))
 		})
-		s.inspect(leader.self, func(l *lead) { // or an heir might relay to them
-			l.limits.relayFrom = 100
-			l.groups = []*group{{followers: l.line}}
-		})
+		s.stopRelaying(leader.self)
 		time.Sleep(10 * time.Second)
 		for _, id := range starved {
 			known, _ := s.node(id).Leader()

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -21,6 +22,10 @@ func (s *sim) inspect(id member.ID, f func(*leader)) {
 		done(nil, nil)
 		return nil
 	}))
+}
+
+func (s *sim) stopRelaying(id member.ID) {
+	s.inspect(id, func(l *leader) { l.limits.relayFrom, l.groups = math.MaxInt, []*group{{followers: l.line}} })
 }
 
 // stream commits a command every 20 ms, and returns the slowest commit and what each node sent.

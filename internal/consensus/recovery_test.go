@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/consensus/wal"
 	"github.com/wick-cluster/wick/internal/member"
 )
 
@@ -77,6 +78,54 @@ func TestACandidateDiscardsOldVotes(t *testing.T) {
 		time.Sleep(2 * campaignLife)
 		_, after := candidate.Leader()
 		require.Equal(t, before, after)
+	})
+}
+
+func TestACommitNeedsAMajorityOfDisks(t *testing.T) {
+	for _, leaderStalls := range []bool{false, true} {
+		simulateRunning(t, 1, 3, func(s *sim) {
+			leader := s.commit(1)
+			stalled := without(s.all(), leader)
+			if leaderStalls {
+				stalled[0] = leader
+			}
+			for _, id := range stalled {
+				s.node(id).diskGate.shut()
+			}
+			require.Equal(t, member.None, s.try(stall/2))
+			s.node(stalled[1]).diskGate.open()
+			require.Equal(t, leader, s.try(stall/4))
+		})
+	}
+}
+
+// An old leader may hold acknowledgements, and an old candidate votes, that the node has forgotten.
+func TestARollCallEndsTheOldTermAndSpendsTheVote(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		leader := s.commit(1)
+		_, epoch := s.node(leader).Leader()
+		others := without(s.all(), leader)
+		s.net.change(func() { s.net.drop = func(m *message) bool { return m.Kind == kindPreVote } })
+		s.partition(leader)
+		s.crash(others[0])
+		s.start(others[0])
+		time.Sleep(2 * rollCallGrace)
+		for _, id := range others {
+			require.Equal(t, uint64(epoch)+1, s.node(id).Node.disk.State().Term)
+		}
+
+		ballots := make(chan *message, 1)
+		s.net.change(func() {
+			s.net.drop = func(m *message) bool {
+				if m.Kind == kindVoted {
+					ballots <- m
+				}
+				return true
+			}
+		})
+		request := &message{Kind: kindVote, Term: uint64(epoch) + 1, At: wal.Position{Index: 99, Term: uint64(epoch)}}
+		s.node(others[0]).receive(others[1], request.encode())
+		require.True(t, (<-ballots).Reject)
 	})
 }
 

@@ -21,6 +21,7 @@ type simNet struct {
 	delay   time.Duration // of one hop, at most; it is at least half of that
 	loss    float64
 	perByte time.Duration // of a node's uplink, which its connections share
+	drop    func(*message) bool
 	cut     func(from, to member.ID) bool
 	ends    map[member.ID]*simEnd
 	links   map[[2]member.ID]*simLink
@@ -74,6 +75,11 @@ func (e *simEnd) Send(to member.ID, _ peer.Channel, msg []byte) {
 	s.sent[e.id] = traffic{s.sent[e.id].messages + 1, s.sent[e.id].bytes + len(msg)}
 	if s.ends[e.id] != e || s.ends[to] == nil || !s.open(e.id, to) || s.rng.Float64() < s.loss {
 		return
+	}
+	if s.drop != nil {
+		if m, err := decodeMessage(msg); err == nil && s.drop(m) {
+			return
+		}
 	}
 	link := s.links[[2]member.ID{e.id, to}]
 	if link == nil {
