@@ -70,9 +70,18 @@ func (r *reign) feedPrewarm() {
 			r.Log.Warn("could not plan prewarm", "error", err)
 		}
 		if len(keys) > 0 {
-			r.post(func(now time.Time) { r.queue.Prewarm(now, keys) })
+			r.offer(keys)
 		}
 	}
+}
+
+// offer returns once the queue has the keys, so that the next figure for its room counts them.
+func (r *reign) offer(keys []media.Key) {
+	_, _ = inspect(r.ctx, r.Coordinator, func(r *reign, now time.Time) struct{} { // fails only as the reign ends
+		r.queue.Prewarm(now, keys)
+		r.feeder.setRoom(r.queue.PrewarmRoom())
+		return struct{}{}
+	})
 }
 
 // pins lists the titles that an operator wants warm, in the order asked.

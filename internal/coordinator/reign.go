@@ -16,6 +16,10 @@ import (
 // eventsPerStep bounds how long a start can wait behind other events.
 const eventsPerStep = 256
 
+// nodesPerSlot is how many nodes cost the coordinator one of its own slots. Without cores to
+// spare it would fall behind, and with it every start.
+const nodesPerSlot = 250
+
 // A reign is one epoch of one coordinator. One goroutine owns its queue.
 //
 // It never checks that it still leads before it acts, since that could change a moment later.
@@ -101,6 +105,9 @@ func (r *reign) handle(now time.Time, from member.ID, m *wire.Uplink) {
 		r.queue.Result(now, from, result)
 	}
 	if m.Report != nil {
+		if from == r.Self {
+			m.Report.Slots = max(0, m.Report.Slots-len(r.Net.Members())/nodesPerSlot)
+		}
 		r.queue.Report(now, from, m.Report)
 	}
 	if m.Demand == nil {

@@ -135,3 +135,17 @@ func TestClosedDoorAdmitsWarmAndCrowdedTitles(t *testing.T) {
 		require.Equal(t, want, r.Admit(&media.Title{ID: id, Plan: title.Plan}), id)
 	}
 }
+
+func TestSegmentThatALaggingNodeLacksIsWarm(t *testing.T) {
+	r := newRig(t, wire.View{})
+	r.leader.Store(0)
+	go func() {
+		time.Sleep(100 * time.Millisecond)
+		r.leader.Store(2)
+		<-r.asks[2]
+		r.send(2, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}})
+	}()
+	outcome, err := r.Await(t.Context(), title, key, demand.Hint{})
+	require.NoError(t, err)
+	require.True(t, outcome.Warm)
+}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/wire"
 )
 
@@ -25,6 +26,8 @@ type wait struct {
 	due     time.Time
 	stated  time.Time
 	viewers int
+	// unheard says that the first ask had no coordinator to go to, so a restatement stands for it.
+	unheard bool
 	done    chan struct{}
 	answer  wire.Answer
 }
@@ -36,6 +39,9 @@ func (c *Client) Seen(title *media.Title, key media.Key, hint Hint) (starts bool
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.follow(time.Now(), &ask, hint)
+	if ask.Start == wire.Continues && ask.Ahead == 0 {
+		return false // most requests, and nothing follows from them
+	}
 	c.pending.Asks = append(c.pending.Asks, ask)
 	if ask.Ahead&0b11 != 0 || len(c.pending.Asks) >= 1024 {
 		c.flush(false)
@@ -111,6 +117,8 @@ func (c *Client) join(ask *wire.Ask, hint Hint) *wait {
 	w := c.waits[waitKey{ask.Key, ask.Need}]
 	if w == nil {
 		w = &wait{ask: *ask, due: due, stated: now, done: make(chan struct{})}
+		leader, _ := c.Consensus.Leader()
+		w.unheard = leader == member.None || now.Sub(c.confirmed) > time.Second
 		c.waits[waitKey{ask.Key, ask.Need}] = w
 		c.flush(ask.Start != wire.Continues)
 	} else if w.due.Sub(due) > time.Second || w.ask.Start == wire.Continues && ask.Start != wire.Continues {
@@ -141,6 +149,7 @@ func (c *Client) resolve(a wire.Answer) {
 			continue
 		}
 		w.answer = a
+		w.answer.Warm = a.Warm || lookedUp && w.unheard
 		close(w.done)
 		delete(c.waits, at)
 	}

@@ -159,7 +159,7 @@ func (b *body) whole() bool { return !b.ended.IsZero() && !b.missed }
 func (p *Planner) advance(now time.Time, b *body, keys []media.Key) ([]media.Key, error) {
 	stretch := uint32(64)
 	if b.missed {
-		stretch = 8
+		stretch = 2 // a small cluster should not be given a minute of work at once
 	}
 	count := min(stretch, b.title.Plan.Segments()-b.next)
 	more, err := p.unsaved(b.title.ID, b.next, count, keys)

@@ -29,6 +29,7 @@ const (
 	expireAfter  = 1500 * time.Millisecond // of silence, it loses those that it has
 	regrantAfter = 150 * time.Millisecond  // a grant that a report still lacks was lost
 	takeoverWait = 150 * time.Millisecond  // for reports, before a new coordinator dispatches
+	watchEvery   = 5                       // ticks, the leases of a worker that has no start are looked over
 	// overcommit is how many parts may wait on a worker, so that no slot idles for a round trip.
 	// Round trips are longer in a large cluster, where messages wait to share packets.
 	overcommit         = 2

@@ -55,6 +55,7 @@ type Queue struct {
 	proposed  []*Batch // oldest first
 
 	started             time.Time // when a start was last placed
+	ticks               int
 	born, ticked, swept time.Time
 	effects             Effects
 }
@@ -112,8 +113,11 @@ func (q *Queue) Tick(now time.Time) {
 		q.assess(now, w)
 	}
 	q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
-	for _, w := range q.workers {
-		q.watch(now, w)
+	q.ticks++
+	for i, w := range q.workers {
+		if w.load[startTier] > 0 || (q.ticks+i)%watchEvery == 0 {
+			q.watch(now, w)
+		}
 	}
 	q.unpark(now)
 	if now.Sub(q.swept) >= sweepEvery {
