@@ -202,3 +202,15 @@ func TestStartShowsThatTheLogIsStuck(t *testing.T) {
 	r.Committed(r.now, probe, nil)
 	require.Zero(t, r.Stalled(r.now.Add(time.Second)))
 }
+
+func TestStartAvoidsAWorkerThatIsSlowToAnswer(t *testing.T) {
+	r := newRig(t, 2, 8)
+	first, second := media.Key{Title: "a"}, media.Key{Title: "b"}
+	r.ask(1, need(first))
+	require.Equal(t, []member.ID{1}, r.holders(first))
+	r.now = r.now.Add(40 * time.Millisecond)
+	r.report()
+	r.finish(1, first, "bytes")
+	r.ask(1, need(second))
+	require.Equal(t, []member.ID{2}, r.holders(second))
+}
