@@ -114,7 +114,7 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 			spare++
 		}
 		// Among workers about as quick, take the one where the fewest other viewers' parts must wait.
-		score := q.timeAlone(j, w, width) + time.Duration(w.load[viewerTier]+2*w.load[startTier])*2*time.Millisecond
+		score := q.timeAlone(j, w, width) + w.lag + time.Duration(w.load[viewerTier]+2*w.load[startTier])*2*time.Millisecond
 		switch {
 		case best[0] == nil || score < scores[0]:
 			best, scores = [2]*worker{w, best[0]}, [2]time.Duration{score, scores[0]}

@@ -22,6 +22,7 @@ type lease struct {
 
 	born, termed, sent, late time.Time
 	tried                    time.Time // to hedge it
+	timed                    bool      // it awaits an acknowledgement that its worker sends at once
 	acked, hedged            bool
 }
 
@@ -79,6 +80,7 @@ func (q *Queue) setTerms(now time.Time, l *lease, width int) {
 	}
 	q.serial++
 	l.serial, l.termed, l.acked = q.serial, now, false
+	l.timed = j.want.urgent
 	q.send(now, l)
 }
 

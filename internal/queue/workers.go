@@ -15,9 +15,10 @@ type worker struct {
 	report  wire.Report
 	heard   time.Time
 	leases  []*lease
-	load    [tiers]int // slots that its leases ask for
-	cost    float64    // time that its encodes take, over their list price
-	outbox  int        // position of its pending orders in the effects, counting from 1
+	load    [tiers]int    // slots that its leases ask for
+	cost    float64       // time that its encodes take, over their list price
+	lag     time.Duration // that it takes to acknowledge a start
+	outbox  int           // position of its pending orders in the effects, counting from 1
 
 	strikes      int // segments in a row that it failed to make, and another worker made
 	benchedUntil time.Time
@@ -78,8 +79,12 @@ func (q *Queue) Report(now time.Time, from member.ID, r *wire.Report) {
 			q.adopt(now, w, held)
 		} else if l := j.leaseOn(w); held.Epoch == q.epoch && held.Serial >= l.serial {
 			l.acked = true
+			if l.timed {
+				l.timed, w.lag = false, w.lag+(min(now.Sub(l.termed), ackWithin)-w.lag)/2
+			}
 		}
 	}
+	w.lag -= w.lag / 256 // so that one who was slow is tried again
 	for _, l := range w.leases {
 		if !l.acked && now.Sub(l.sent) >= regrantAfter {
 			q.send(now, l)
