@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"testing"
 	"time"
 
@@ -21,6 +22,10 @@ import (
 func TestMain(m *testing.M) { rig.Main(m) }
 
 const titles = 40
+
+// roomy says that the machine can make real encodes for the viewers too, which takes about five cores.
+// If not, they watch stand-in titles, and only the test's own requests are real.
+var roomy = runtime.NumCPU() >= 12
 
 // studio is a cluster of titles with a source. Each node runs ffmpeg through a script of its own.
 type studio struct {
@@ -37,6 +42,9 @@ func newStudio(t *testing.T, nodes int) *studio {
 		catalog += fmt.Sprintf("film%d,%s\n", i, clip)
 	}
 	s := &studio{Cluster: rig.Up(t, rig.Options{Nodes: nodes, Slots: 4, Catalog: catalog}), t: t, ffmpeg: rig.Need(t, "ffmpeg")}
+	if !roomy {
+		s.Wick("catalog", "import", s.WriteFile("stand-ins.csv", rig.Titles(5000, 600)))
+	}
 	s.Unbundle(func() {
 		for _, n := range s.Nodes {
 			s.install(n, "")
