@@ -73,6 +73,7 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 		if w == winner {
 			continue
 		}
+		w.struckBuild = j.plan.Build
 		switch w.strikes++; {
 		case s.mismatch:
 			w.benchedUntil, w.benchedFor = now.Add(mismatchBench), "its encoder made different bytes for "+j.key.String()

@@ -72,12 +72,12 @@ func (q *Queue) setTerms(now time.Time, l *lease, width int) {
 	// Starts ahead of it on the worker delay a lease without any fault.
 	rounds := (w.load[startTier] + w.report.Slots) / max(1, w.report.Slots+1)
 	expected := q.encodeTime(j, w, l.width) * time.Duration(max(1, rounds))
+	// The hedge must come early enough to finish within 3 s, even if the viewer is seeking unnoticed.
+	allowed := expected*5/4 + 500*time.Millisecond
 	if j.want.urgent {
-		l.late = now.Add(2*expected + 300*time.Millisecond)
-	} else {
-		// Its viewer may be seeking after all, and is then owed the segment within 3 s.
-		l.late = now.Add(expected*5/4 + 500*time.Millisecond)
+		allowed = min(allowed, 2*expected+300*time.Millisecond)
 	}
+	l.late = now.Add(allowed)
 	q.serial++
 	l.serial, l.termed, l.acked = q.serial, now, false
 	l.timed = j.want.urgent

@@ -185,6 +185,28 @@ func TestWorkerThatFailsWhereOthersSucceedIsBenched(t *testing.T) {
 	require.Equal(t, []string{"its encoder keeps failing: crashed", ""}, []string{nodes[0].Fault, nodes[1].Fault})
 }
 
+func TestASoundEncoderDoesNotHideABrokenOne(t *testing.T) {
+	r := newRig(t, 2, 4)
+	for index := range uint32(3) {
+		standIn, film := key("t", index*10), key("film", index*10)
+		r.ask(1, need(standIn))
+		require.Equal(t, []member.ID{1}, r.holders(standIn))
+		r.finish(1, standIn, "bytes")
+		r.ask(1, need(film))
+		r.Result(r.now, 1, wire.Result{Claim: ledger.Claim{Key: film, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed"}})
+		r.pass(100 * time.Millisecond)
+		r.finish(2, film, "bytes")
+	}
+	require.Equal(t, "its encoder keeps failing: crashed", r.Overview(r.now).Nodes[0].Fault)
+}
+
+func TestSlowStartIsHedgedInTimeToFinish(t *testing.T) {
+	r, k := newRig(t, 3, 1), key("t", 0) // each half takes a second
+	r.ask(1, need(k))
+	r.pass(1900 * time.Millisecond)
+	require.Len(t, r.holders(k), 2)
+}
+
 func TestSeekJustPastAnAbandonedRequestIsAStart(t *testing.T) {
 	r := newRig(t, 3, 8)
 	for index := range uint32(2) {

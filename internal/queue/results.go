@@ -46,7 +46,9 @@ func (q *Queue) Result(now time.Time, from member.ID, r wire.Result) {
 			Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect),
 		}, true)
 	case !j.claimed:
-		w.strikes = 0
+		if j.plan.Build == w.struckBuild { // a node may have one sound encoder and one broken
+			w.strikes = 0
+		}
 		q.vacate(l)
 		q.learn(now, j, w, r.Cost)
 		q.claim(now, l, r)

@@ -13,7 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/wire"
 )
 
-const epoch = 5
+const epoch, filmBuild = 5, "ffmpeg/1"
 
 var plan = media.StandInPlan(time.Hour, media.StandIn{Burn: 1, BytesScale: 1})
 
@@ -23,7 +23,7 @@ type books map[media.Key]ledger.Record
 func (books) Title(id media.TitleID) (*media.Title, bool, error) {
 	title := &media.Title{ID: id, Plan: plan}
 	if id == "film" {
-		title.Plan.StandIn, title.Plan.Source = nil, &media.Source{}
+		title.Plan.StandIn, title.Plan.Source, title.Plan.Build = nil, &media.Source{}, filmBuild
 	}
 	return title, true, nil
 }
@@ -64,7 +64,7 @@ func newRig(t *testing.T, nodes, slots int) *rig {
 
 func (r *rig) report() {
 	for id := member.ID(1); int(id) < len(r.held); id++ {
-		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild}, Fault: r.fault}
+		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild, filmBuild}, Fault: r.fault}
 		for _, held := range r.held[id] {
 			report.Held = append(report.Held, held)
 		}

@@ -20,7 +20,8 @@ type worker struct {
 	lag     time.Duration // that it takes to acknowledge a start
 	outbox  int           // position of its pending orders in the effects, counting from 1
 
-	strikes      int // segments in a row that it failed to make, and another worker made
+	strikes      int    // segments in a row that it failed to make, and another worker made
+	struckBuild  string // the build of the last of those
 	benchedUntil time.Time
 	benchedFor   string
 }

@@ -115,22 +115,14 @@ func TestWorkerInMidEncode(t *testing.T) {
 	eachFault(t, rig.Options{Nodes: 5}, func(t *testing.T, x *trial) {
 		audience := x.Watch()
 		coordinator, _ := x.Coordinator()
-		origin := x.Except(coordinator)[0]
-		for _, key := range x.NewTitles(30) {
-			reply := origin.Begin(rig.Path(key))
-			worker := origin.AwaitWorker(key)
-			if worker == nil || worker == origin || worker == coordinator || len(reply) > 0 {
-				(<-reply).Whole(t)
-				continue
-			}
-			x.hit(worker)
-			saved := rig.Saved{key: (<-reply).Within(t, rig.ColdLimit).Whole(t)}
-			x.mend()
-			saved.ServedBy(x.Nodes...)
-			audience.Judge()
-			return
-		}
-		t.Fatal("no start ran on a third node")
+		start := x.CatchWorker(x.Except(coordinator)[0], coordinator)
+
+		x.hit(start.Worker)
+		saved := rig.Saved{start.Key: (<-start.Reply).Within(t, rig.ColdLimit).Whole(t)}
+
+		x.mend()
+		saved.ServedBy(x.Nodes...)
+		audience.Judge()
 	})
 }
 

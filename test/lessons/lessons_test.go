@@ -89,13 +89,8 @@ func TestDeadWorkersJobMovesAmidElections(t *testing.T) {
 	audience := c.Watch()
 	coordinator, epoch := c.Coordinator()
 	origin := c.Except(coordinator)[0]
-	var key media.Key
-	worker := origin
-	for worker == nil || worker == origin || worker == coordinator {
-		key = c.NewTitle()
-		origin.Begin(rig.Path(key))
-		worker = origin.AwaitWorker(key)
-	}
+	start := c.CatchWorker(origin, coordinator)
+	key, worker := start.Key, start.Worker
 	worker.Kill()
 	require.False(t, origin.Record(key).Saved, "the encode ended before the fault")
 

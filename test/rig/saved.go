@@ -42,6 +42,34 @@ func BeginAll(keys []media.Key, nodes ...*Node) (replies []<-chan Reply) {
 	return replies
 }
 
+// Encoding is a start that is under way.
+type Encoding struct {
+	Key    media.Key
+	Worker *Node
+	Reply  <-chan Reply
+}
+
+// CatchWorker asks the origin for new segments, until one is being encoded on a node that is
+// neither the origin nor the coordinator. It asks for three at a time, so that they must spread.
+func (c *Cluster) CatchWorker(origin, coordinator *Node) (caught Encoding) {
+	c.t.Helper()
+	Await(c.t, "a start runs on a third node", func() bool {
+		keys := c.NewTitles(3)
+		replies := BeginAll(keys, origin)
+		for i, key := range keys {
+			if worker := origin.AwaitWorker(key); worker != nil && worker != origin && worker != coordinator && len(replies[i]) == 0 {
+				caught = Encoding{key, worker, replies[i]}
+				return true
+			}
+		}
+		for _, reply := range replies {
+			(<-reply).Whole(c.t)
+		}
+		return false
+	})
+	return caught
+}
+
 // Save has so many new segments made, through the given nodes or all.
 func (c *Cluster) Save(count int, through ...*Node) Saved {
 	c.t.Helper()
