@@ -113,8 +113,9 @@ func (p *Planner) review(now time.Time) {
 		return
 	}
 	p.reviewed, p.trends = now, p.plays.rank(now)
+	pinned := slices.Sorted(slices.Values(p.pins))
 	for id := range p.bodies {
-		if p.plays.counts[id] == 0 && !slices.Contains(p.pins, id) {
+		if _, ok := slices.BinarySearch(pinned, id); !ok && p.plays.counts[id] == 0 {
 			delete(p.bodies, id)
 		}
 	}
