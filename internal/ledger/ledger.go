@@ -30,6 +30,7 @@ type Ledger struct {
 
 	flushed   atomic.Uint64 // an index through which the store is known to be durable
 	snapshots sync.Map      // the *snapshotReader values that are still open
+	damaged   <-chan struct{}
 }
 
 // Change tells a watcher what an entry or a restore did.
@@ -49,23 +50,40 @@ func staggered(dir string, usual int) int {
 	return usual*3/4 + int(crc32.ChecksumIEEE([]byte(dir))%uint32(usual/2))
 }
 
-// Open opens the ledger in dir, or makes an empty one.
+// Open opens the ledger in dir, or makes an empty one. See ErrDamaged.
 func Open(dir string, log *slog.Logger) (*Ledger, error) { return open(vfs.Default, dir, log) }
 
 func open(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	if log == nil {
 		log = slog.New(slog.DiscardHandler)
 	}
-	db, err := openPebble(fs, dir, log)
+	l, err := load(fs, dir, log)
+	if isDamage(err) {
+		err = fmt.Errorf("%w: %w", ErrDamaged, err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open ledger %s: %w", dir, err)
+	}
+	return l, nil
+}
+
+func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
+	alarm := newDamageAlarm(fs, dir)
+	if alarm.raisedBefore() {
+		return nil, ErrDamaged
+	}
+	db, err := openPebble(fs, dir, log, alarm.raise)
+	if err != nil {
+		return nil, err
 	}
 	s, err := loadState(db)
 	if err != nil {
 		_ = db.close()
-		return nil, fmt.Errorf("open ledger %s: %w", dir, err)
+		return nil, err
 	}
-	return newLedger(db, s, staggered(dir, recentRecords)), nil
+	l := newLedger(db, s, staggered(dir, recentRecords))
+	l.damaged = alarm.raised
+	return l, nil
 }
 
 // OpenMemory makes an empty ledger that follows the same rules with no disk and no goroutine.

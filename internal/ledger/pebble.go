@@ -41,7 +41,7 @@ type pebbleStore struct {
 	users   sync.WaitGroup
 }
 
-func openPebble(fs vfs.FS, dir string, log *slog.Logger) (*pebbleStore, error) {
+func openPebble(fs vfs.FS, dir string, log *slog.Logger, onDamage func()) (*pebbleStore, error) {
 	complain := rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
 		FS:                    fs,
@@ -54,10 +54,16 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger) (*pebbleStore, error) {
 		LBaseMaxBytes:         16 << 20,
 		L0StopWritesThreshold: 64,
 		DisableTableStats:     true,
-		EventListener: &pebble.EventListener{BackgroundError: func(err error) {
-			complain.Do(func() { log.Error("the ledger cannot write to its disk", "err", err) })
-			time.Sleep(retryPause) // Pebble retries at once, which on a full disk would burn a core
-		}},
+		EventListener: &pebble.EventListener{
+			BackgroundError: func(err error) {
+				complain.Do(func() { log.Error("the ledger cannot write to its disk", "err", err) })
+				time.Sleep(retryPause) // Pebble retries at once, which on a full disk would burn a core
+			},
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				complain.Do(func() { log.Error("the ledger has rotted", "file", info.Path, "err", info.Details) })
+				onDamage()
+			},
+		},
 	}
 	// The bulk of the ledger is digests, which don't compress.
 	options.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }

@@ -39,6 +39,7 @@ const (
 	logDir      = "raft"
 	ledgerDir   = "ledger"
 	segmentsDir = "segments"
+	damagedDir  = "ledger.damaged"
 	scratchDir  = "scratch"
 )
 
@@ -136,7 +137,13 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return ErrRestart
 	case err := <-served:
 		return fmt.Errorf("serve HTTP: %w", err)
+	case <-n.ledger.Damaged():
+		n.leave(server)
+		return ErrRestart
 	case err := <-n.consensus.Failed():
+		if n.ledgerDamaged() {
+			return ErrRestart
+		}
 		if errors.Is(err, consensus.ErrRemoved) {
 			n.Log.Info("removed from the cluster; the node's folder can be deleted", "folder", n.Dir)
 			n.leave(server)
@@ -154,7 +161,7 @@ func (n *node) open() error {
 	}
 	n.onClose(lock.Close)
 
-	if n.ledger, err = ledger.Open(filepath.Join(n.Dir, ledgerDir), n.Log); err != nil {
+	if n.ledger, err = n.openLedger(); err != nil {
 		return err
 	}
 	n.onClose(n.ledger.Close)

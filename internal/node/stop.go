@@ -24,8 +24,8 @@ const (
 	replyGrace = 5 * time.Second
 )
 
-// ErrRestart is Run's result when an operator asked for a restart. The node has stopped cleanly,
-// and the caller starts it again.
+// ErrRestart is Run's result when an operator asked for a restart, or the ledger has to be replaced.
+// The node has stopped, and the caller starts it again.
 var ErrRestart = errors.New("asked to restart")
 
 // request is why an operator stops a node that is to start again.

@@ -136,8 +136,7 @@ func damageCopies(t *testing.T, options rig.Options) {
 	audience.Judge()
 }
 
-// A node whose log or ledger has rotted may refuse to start, but it never answers wrongly, and
-// emptying its folder brings it back.
+// A node whose log or ledger has rotted never answers wrongly, and mends itself.
 func TestRottenLogAndLedger(t *testing.T) {
 	t.Parallel()
 	for _, folder := range []string{"raft", "ledger"} {
@@ -160,17 +159,16 @@ func TestRottenLogAndLedger(t *testing.T) {
 			require.NotZero(t, damaged)
 
 			victim.Start()
-			rig.Await(t, "it is ready or has given up", func() bool { return victim.Ready() || !victim.Running() })
+			rig.Await(t, "it is ready", victim.Ready)
 			for key, digest := range saved {
 				if reply := victim.Segment(key); reply.Err == nil && reply.Status != 503 {
 					require.Equal(t, digest, reply.Whole(t))
 				}
 			}
-			if !victim.Running() {
-				c.Note("%s gave up", victim)
-				victim.Wipe()
-				victim.Start()
-			}
+			rig.Await(t, "it can list every title", func() bool {
+				page, err := victim.API.Titles(t.Context(), "", 40_000)
+				return err == nil && len(page.Titles) == 40_000
+			})
 			c.Coordinator()
 			saved.ServedBy(c.Nodes...)
 			audience.Judge()
