@@ -186,6 +186,16 @@ func TestElectionsSucceedOnSlowDisks(t *testing.T) {
 	})
 }
 
+func TestElectionsSucceedOverLongLinks(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateRunning(t, seed, 5, func(s *sim) {
+			s.net.change(func() { s.net.delay = 60 * time.Millisecond })
+			leader := s.commit(5)
+			require.Less(t, s.failover(func() { s.crash(leader) }), 2*time.Second)
+		})
+	})
+}
+
 func TestNodesThatMissHeartbeatsDoNotCampaignWhileTheHeirsHearTheLeader(t *testing.T) {
 	simulateRunning(t, 1, 41, func(s *sim) {
 		leader := s.node(s.commit(1))
