@@ -28,7 +28,7 @@ I did not find out why BBR hurts `sendfile` so on loopback. Every later decision
 | the same in huge pages | 0.83 | 0.70 | 0.54 | d8bfec7 |
 
 The last two were also run alternately by hand, six rounds each at 720p: 0.73 without huge pages and
-0.96 with them. nginx was slower in that sitting (4,400 to 4,900 against 6,600), which is how far
+0.99 with them. nginx was slower in that sitting (3,900 to 5,500 against 6,600), which is how far
 this machine's noise goes.
 
 - **Sealed files alone disappointed.** `perf` put 16% of the time in `filemap_get_entry`: shared

@@ -47,3 +47,13 @@ func TestKeysRotateWithoutARefusedViewer(t *testing.T) {
 	everywhere(http.StatusForbidden, first, second)
 	require.Equal(t, 1, strings.Count(c.Wick("keys", "list"), "\n"))
 }
+
+func TestBeyondLoopbackOnlyAPublicServiceIsUnsigned(t *testing.T) {
+	for flag, status := range map[string]int{"--public=false": http.StatusForbidden, "--public": ok} {
+		t.Run(flag, func(t *testing.T) {
+			c := rig.Up(t, rig.Options{Nodes: 2, Flags: []string{"--bind", "0.0.0.0", flag}})
+			require.Equal(t, status, c.Nodes[1].Get(title+"360p/0.m4s").Status)
+			require.Equal(t, ok, rig.Get(t.Context(), strings.TrimSpace(c.Wick("sign", "t00001"))).Status)
+		})
+	}
+}
