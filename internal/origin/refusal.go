@@ -26,7 +26,7 @@ var (
 	errNoTitle    = &refusal{http.StatusNotFound, "not_found", "no such title", ""}
 	errNoSegment  = &refusal{http.StatusNotFound, "not_found", "the title ends before this segment", ""}
 	errDoor       = &refusal{http.StatusServiceUnavailable, "door", "every encoder is busy with other viewers", "5"}
-	errNoMajority = &refusal{http.StatusServiceUnavailable, "no_majority", "this node can't reach a majority of the cluster", "2"}
+	errNoMajority = &refusal{http.StatusServiceUnavailable, "no_majority", "this node can't reach a coordinator that has a majority", "2"}
 	errTimeout    = &refusal{http.StatusServiceUnavailable, "timeout", "the segment was not ready in time", "1"}
 	errInternal   = &refusal{http.StatusServiceUnavailable, "internal", "this node failed to answer; its log has the cause", "1"}
 )
