@@ -127,8 +127,9 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 		return false
 	}
 	// Two of a few nodes are too many to take when another start may soon need one. A real encode
-	// loses little to width, so it has them regardless.
-	mayShare := spare >= spareNodes || spare >= 2 && (j.plan.Source != nil || now.Sub(q.started) >= quietAfter)
+	// loses little to width, so it has them regardless, and so does a start whose parts would run in turn.
+	cheap := j.plan.Source != nil || q.room(lead, startTier) < j.parts()
+	mayShare := spare >= spareNodes || spare >= 2 && (cheap || now.Sub(q.started) >= quietAfter)
 	q.started = now
 	if q.policy.Share && mayShare && j.parts() == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
 		shared := min(q.widthOn(j, helper), q.room(lead, startTier), q.room(helper, startTier))

@@ -48,6 +48,16 @@ func TestSmallClusterSharesAStartOnlyWhenQuiet(t *testing.T) {
 	require.Equal(t, []int{4, 4, 4}, r.widths)
 }
 
+func TestNodesOfOneSlotAlwaysShareAStart(t *testing.T) {
+	r := newRig(t, 3, 1)
+	for _, title := range []string{"first", "second"} {
+		r.grants, r.widths = nil, nil
+		r.ask(1, need(key(title, 0)))
+		require.Equal(t, []int{1, 1}, r.widths)
+		r.finish(r.grants[0].To, key(title, 0), "bytes")
+	}
+}
+
 func TestRequestsMovedBetweenOriginsAreStillOneStream(t *testing.T) {
 	r := newRig(t, 3, 8)
 	r.ask(1, wire.Ask{Key: key("t", 4), Ahead: 0xff})
