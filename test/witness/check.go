@@ -11,10 +11,11 @@ import (
 
 // history is what the record says of one segment.
 type history struct {
-	proof   *Event   // the first reply that showed it to be saved
-	hash    string   // by that reply
-	size    int      // likewise
-	records []*Event // lookups that said saved, in the order sent
+	proof    *Event   // the first reply that showed it to be saved
+	hash     string   // by that reply
+	size     int      // likewise
+	records  []*Event // lookups that said saved, in the order sent
+	lastCold Time     // when the last request that had to wait for the save was sent
 }
 
 type checker struct {
@@ -74,6 +75,8 @@ func (c *checker) readHistories() {
 		}
 		if e.Kind == Lookup {
 			h.records = append(h.records, e)
+		} else if e.Header["X-Wick-Start"] == "cold" {
+			h.lastCold = e.Sent
 		}
 	}
 }

@@ -46,7 +46,9 @@ func (c *checker) service() {
 // startTime times a start from its first playlist request to the last byte of its first segment.
 func (c *checker) startTime(e *Event) {
 	promise, limit, took := ColdInTime, coldLimit, e.ended()-e.Began
-	if c.savedBy(e.Key, e.Began) || e.Header["X-Wick-Start"] == "warm" {
+	// The label tells of the segment's request. The save may have come while the playlists loaded.
+	labelled := e.ok() && e.Header["X-Wick-Start"] == "warm" && c.segments[e.Key].lastCold < e.Began
+	if c.savedBy(e.Key, e.Began) || labelled {
 		promise, limit = WarmInTime, warmLimit
 		if reencoded(e) && !c.holderInReach(e) {
 			promise, limit = RebuiltInTime, coldLimit

@@ -150,8 +150,9 @@ var breaches = map[Promise]map[string]func(story){
 		"late before the fault came": func(s story) { s["later"].Began, s["later"].Sent, s["later"].Took = 36*second, 36*second, 5*second },
 	},
 	WarmInTime: {
-		"late":                             func(s story) { s["warm"].Took = warmLimit + 1 },
-		"encoded again beside its holders": func(s story) { s["warm"].Took, s["warm"].Header["Server-Timing"] = 2*second, "encode" },
+		"late":                              func(s story) { s["warm"].Took = warmLimit + 1 },
+		"late, and warm by its label alone": func(s story) { s["later"].Took, s["later"].Header["X-Wick-Start"] = 2*second, "warm" },
+		"encoded again beside its holders":  func(s story) { s["warm"].Took, s["warm"].Header["Server-Timing"] = 2*second, "encode" },
 	},
 	RebuiltInTime: {"late": func(s story) { s["rebuilt"].Took = coldLimit + 1 }},
 	Refusals: {
@@ -197,6 +198,14 @@ func TestEachBreachIsFoundUnderItsPromiseAlone(t *testing.T) {
 				t.Errorf("%s, %s: found %q", p, name, v.breaches)
 			}
 		}
+	}
+}
+
+func TestAStartThatBeganBeforeTheSaveIsCold(t *testing.T) {
+	s := soundStory()
+	s["warm"].Began, s["warm"].Sent = s["cold"].Sent-tick, s["cold"].Sent+2*second
+	if v := s.check(t); len(v.broken()) > 0 {
+		t.Errorf("found %q", v.breaches)
 	}
 }
 
