@@ -16,14 +16,14 @@ import (
 
 var wide = encode.Pace{Width: 4}
 
-func newEncoder(t *testing.T, paths ...string) *ffmpeg.Encoder {
+func newEncoder(t testing.TB, paths ...string) *ffmpeg.Encoder {
 	videotest.Need(t)
 	e := ffmpeg.New(ffmpeg.Config{Paths: paths})
 	t.Cleanup(func() { require.NoError(t, e.Close()) })
 	return e
 }
 
-func probe(t *testing.T, e *ffmpeg.Encoder, location string) *media.Plan {
+func probe(t testing.TB, e *ffmpeg.Encoder, location string) *media.Plan {
 	t.Helper()
 	plan, err := e.Probe(t.Context(), location)
 	require.NoError(t, err)

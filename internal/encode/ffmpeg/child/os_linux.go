@@ -1,15 +1,32 @@
 package child
 
 import (
+	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
 )
 
-// attributes give a child its own process group, through which all its threads are reniced at once.
-func attributes() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+// launching guards the process's setting for huge pages, which children inherit.
+var launching sync.Mutex
+
+// launch starts a child that dies with its parent. It has its own process group, through which
+// all its threads are reniced at once.
+//
+// It gets no transparent huge pages. x264 asks for them, but an encode is too short to gain, and on
+// a virtual machine that hands idle memory back to its host, fresh ones added 0.3 s to a start.
+func launch(cmd *exec.Cmd) error {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
+	launching.Lock()
+	defer launching.Unlock()
+	if disabled, err := unix.PrctlRetInt(unix.PR_GET_THP_DISABLE, 0, 0, 0, 0); err == nil && disabled == 0 {
+		disable := func(yes uintptr) { _ = unix.Prctl(unix.PR_SET_THP_DISABLE, yes, 0, 0, 0) } // only saves time
+		disable(1)
+		defer disable(0)
+	}
+	return cmd.Start()
 }
 
 // cpuTime reads the clock that clock_getcpuclockid(3) names.

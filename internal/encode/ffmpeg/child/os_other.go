@@ -3,13 +3,17 @@
 package child
 
 import (
+	"os/exec"
 	"syscall"
 	"time"
 )
 
-// attributes can't tie a child to its node here. An orphan ends all the same: a running one at
+// launch can't tie a child to its node here. An orphan ends all the same: a running one at
 // its next write to the pipe, and a stopped one by the SIGHUP that an orphaned group is sent.
-func attributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
+func launch(cmd *exec.Cmd) error {
+	cmd.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	return cmd.Start()
+}
 
 // cpuTime is unknown here, so a task that is not suspended runs unbraked.
 func cpuTime(int) (time.Duration, bool) { return 0, false }

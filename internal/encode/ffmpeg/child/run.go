@@ -40,7 +40,7 @@ func (g *Group) Run(c Command) error {
 	ctx, kill := context.WithCancel(g.ctx)
 	defer kill()
 	cmd := exec.CommandContext(ctx, c.Path, c.Args...)
-	cmd.Stdin, cmd.Env, cmd.SysProcAttr = c.Stdin, environment(), attributes()
+	cmd.Stdin, cmd.Env = c.Stdin, environment()
 	said := lastWords{hear: c.Complaint}
 	readers := []func(io.Reader) error{c.Stdout, said.read}
 	if c.Side != nil {
@@ -101,7 +101,7 @@ func start(cmd *exec.Cmd, count int) (outputs []*os.File, err error) {
 		outputs, ends = append(outputs, r), append(ends, w)
 	}
 	cmd.Stdout, cmd.Stderr, cmd.ExtraFiles = ends[0], ends[1], ends[2:]
-	return outputs, cmd.Start()
+	return outputs, launch(cmd)
 }
 
 // environment withholds the node's secrets, and variables such as http_proxy that change what ffmpeg does.
