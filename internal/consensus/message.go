@@ -42,6 +42,11 @@ const (
 	kindParcels                  // Parcels
 	kindScout                    // asks whether a campaign is wanted
 	kindScouted                  // Reject
+	kindStranded                 // Node (which has no leader)
+	kindSurvey                   // asks whom the receiver reaches
+	kindSurveyed                 // Reached
+	kindPing                     // asks for a kindPong
+	kindPong                     // answers a kindPing
 	kindEnd
 )
 
@@ -66,6 +71,7 @@ type message struct {
 	Rescue  bool        `cbor:"17,keyasint,omitempty"`
 	Roster  *roster     `cbor:"18,keyasint,omitempty"`
 	Parcels []parcel    `cbor:"19,keyasint,omitempty"`
+	Reached member.Set  `cbor:"20,keyasint,omitempty"`
 }
 
 func (m *message) encode() []byte {

@@ -29,6 +29,7 @@ type replica struct {
 	leading  *leader   // nil unless this node leads
 	campaign *campaign // nil unless this node is a candidate
 	election
+	bridge
 
 	caughtUp bool     // it has handed over all that was committed before it started
 	behind   *message // ends the replica, so that the node can copy what it lacks
@@ -125,15 +126,23 @@ func (r *replica) handle(e event) {
 	case kindResign:
 		r.onResign(m)
 	case kindPreVote, kindVote:
+		r.reportStranded(from)
 		r.onCandidate(from, m)
 	case kindPreVoted, kindVoted:
 		r.onBallot(from, m)
 	case kindHandOff:
 		r.onHandOff(m)
 	case kindScout:
+		r.reportStranded(from)
 		r.onScout(from)
 	case kindScouted:
 		r.onScouted(m)
+	case kindSurvey:
+		r.onSurvey()
+	case kindPing:
+		r.send(from, &message{Kind: kindPong})
+	case kindPong:
+		r.onPong(from)
 	case kindReadAt:
 		r.onReadAt(m)
 	case kindWho:
@@ -156,7 +165,7 @@ func (r *replica) handle(e event) {
 
 // act does whatever is due, and returns when something next will be.
 func (r *replica) act() time.Time {
-	next := r.actInElection()
+	next := earliest(r.actInElection(), r.endSurvey())
 	next = earliest(next, r.askForReads())
 	keep := min(r.applied.get(), r.state.Commit)
 	if r.leading != nil {
