@@ -106,6 +106,9 @@ func (x *exchange) send(f file) {
 	h["Content-Length"] = []string{strconv.Itoa(f.body.size())}
 	limitSendTime(w, f.body.size())
 
+	if r.Header.Get("Range") == "bytes=-0" { // ServeContent would send a range that ends before it starts
+		r.Header.Set("Range", "bytes="+strconv.Itoa(f.body.size())+"-")
+	}
 	switch {
 	case r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil:
 		http.ServeContent(uncachedErrors{w}, r, "", time.Time{}, f.body.reader())

@@ -51,6 +51,7 @@ func TestRangesAndConditions(t *testing.T) {
 	}
 	requireWhole(t, w.get(third, "Range", "bytes=5-9", "If-Range", `"stale"`))
 	requireRefusal(t, http.StatusRequestedRangeNotSatisfiable, w.get(third, "Range", "bytes=99999-"))
+	requireRefusal(t, http.StatusRequestedRangeNotSatisfiable, w.get(third, "Range", "bytes=-0"))
 	requireRefusal(t, http.StatusPreconditionFailed, w.get(third, "If-Match", `"stale"`))
 	require.Equal(t, http.StatusNotModified, w.get(third, "If-None-Match", etag).Code)
 
