@@ -137,7 +137,11 @@ func TestAnEndlessFileIsRefused(t *testing.T) {
 	assert.ErrorContains(t, err, "over the limit of 32 MiB")
 }
 
-func TestDemo(t *testing.T) { assert.Len(t, Demo(), 24) }
+func TestDemo(t *testing.T) {
+	rows, err := Parse(strings.NewReader(DemoCSV))
+	require.NoError(t, err)
+	assert.Len(t, rows, 24)
+}
 
 // FuzzParse checks that whatever is accepted is within the limits, and reads the same when written out cleanly.
 func FuzzParse(f *testing.F) {

@@ -72,7 +72,7 @@ func TestReplicasAgreeWithAModel(t *testing.T) {
 	}
 	require.Equal(t, memory.snapshot(), disk.snapshot())
 
-	keys := slices.SortedFunc(maps.Keys(model), compareKeys)
+	keys := slices.SortedFunc(maps.Keys(model), media.Key.Compare)
 	for _, f := range []fixture{memory, disk} {
 		var scanned []media.Key
 		held := map[member.ID]uint64{}

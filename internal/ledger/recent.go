@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"sync"
@@ -52,7 +51,7 @@ func (r *recent) full() bool { return len(r.records) >= r.limit }
 
 func (r *recent) writeTo(b batch) {
 	var key, value []byte
-	for _, k := range slices.SortedFunc(maps.Keys(r.records), compareKeys) {
+	for _, k := range slices.SortedFunc(maps.Keys(r.records), media.Key.Compare) {
 		key, value = appendRecordKey(key[:0], k), appendRecord(value[:0], r.records[k])
 		b.set(key, value)
 	}
@@ -62,11 +61,4 @@ func (r *recent) clear() {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	clear(r.records)
-}
-
-func compareKeys(a, b media.Key) int {
-	if a.Title != b.Title {
-		return cmp.Compare(a.Title, b.Title)
-	}
-	return cmp.Or(cmp.Compare(a.Rendition, b.Rendition), cmp.Compare(a.Index, b.Index))
 }

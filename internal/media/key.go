@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
@@ -20,6 +21,14 @@ func (k Key) String() string { return fmt.Sprintf("%s/%s/%d", k.Title, k.Renditi
 func (k Key) At(index uint32) Key {
 	k.Index = index
 	return k
+}
+
+// Compare orders keys by title, rendition and index.
+func (k Key) Compare(other Key) int {
+	if k.Title != other.Title {
+		return cmp.Compare(k.Title, other.Title)
+	}
+	return cmp.Or(cmp.Compare(k.Rendition, other.Rendition), cmp.Compare(k.Index, other.Index))
 }
 
 // Digest is the SHA-256 of a segment's bytes.

@@ -63,8 +63,6 @@ func (q *Queue) Jobs(id media.TitleID) []wire.JobState {
 			jobs = append(jobs, state)
 		}
 	}
-	slices.SortFunc(jobs, func(a, b wire.JobState) int {
-		return cmp.Or(cmp.Compare(a.Key.Rendition, b.Key.Rendition), cmp.Compare(a.Key.Index, b.Key.Index))
-	})
+	slices.SortFunc(jobs, func(a, b wire.JobState) int { return a.Key.Compare(b.Key) })
 	return jobs
 }

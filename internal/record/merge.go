@@ -61,7 +61,7 @@ func (v *Viewing) Add(w Viewing) {
 func (r *Record) sort() {
 	slices.SortFunc(r.Segments, func(a, b Segment) int {
 		if a.Key != b.Key {
-			return compareKeys(a.Key, b.Key)
+			return a.Key.Compare(b.Key)
 		}
 		return cmp.Or(cmp.Compare(a.Body, b.Body), cmp.Compare(a.Size, b.Size), cmp.Compare(a.Served(), b.Served()))
 	})
@@ -80,13 +80,9 @@ func sortBy[T any](list []T, at func(T) Time) {
 	slices.SortStableFunc(list, func(a, b T) int { return cmp.Compare(at(a), at(b)) })
 }
 
-func compareKeys(a, b media.Key) int {
-	return cmp.Or(cmp.Compare(a.Title, b.Title), cmp.Compare(a.Rendition, b.Rendition), cmp.Compare(a.Index, b.Index))
-}
-
 // Find gives a merged record's entry for a segment, or nil.
 func (r *Record) Find(k media.Key) *Segment {
-	i, ok := slices.BinarySearchFunc(r.Segments, k, func(s Segment, k media.Key) int { return compareKeys(s.Key, k) })
+	i, ok := slices.BinarySearchFunc(r.Segments, k, func(s Segment, k media.Key) int { return s.Key.Compare(k) })
 	if !ok {
 		return nil
 	}
