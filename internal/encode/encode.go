@@ -12,7 +12,7 @@ import (
 // never on the node, the pace, or pauses.
 type Encoder interface {
 	// Variant describes a rendition for the multivariant playlist. It is cheap and needs no child process.
-	Variant(plan *media.Plan, r media.Rendition) (Variant, error)
+	Variant(plan *media.Plan, r media.Rendition) (media.Variant, error)
 	// Init is the fMP4 initialization segment. It is cheap and needs no child process.
 	Init(plan *media.Plan, r media.Rendition) ([]byte, error)
 	// Prepare returns a suspended task, at once. The task calls done exactly once, on another
@@ -46,14 +46,6 @@ type Task interface {
 type Pace struct {
 	Width      int  // slots, up to media.MaxWidth; 0 suspends
 	Background bool // run at the lowest OS priority
-}
-
-// Variant is what a playlist declares about a rendition.
-type Variant struct {
-	Width, Height    int
-	Codecs           string
-	Bandwidth        int // peak, in bits a second
-	AverageBandwidth int
 }
 
 // ErrSource marks a failure that lies in the title's source, not in the node that met it.

@@ -18,7 +18,7 @@ func (m Mux) of(plan *media.Plan) Encoder {
 }
 
 // Variant implements Encoder.
-func (m Mux) Variant(plan *media.Plan, r media.Rendition) (Variant, error) {
+func (m Mux) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
 	return m.of(plan).Variant(plan, r)
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -38,7 +37,7 @@ func TestMasterText(t *testing.T) {
 	plan := media.Plan{Timescale: 24000, FrameTicks: 1001}
 	var variants Variants
 	for _, r := range media.Ladder {
-		variants[r] = encode.Variant{Width: r.Height() * 2, Height: r.Height(), Codecs: "avc1.640028,mp4a.40.2", Bandwidth: 20 + int(r), AverageBandwidth: 10 + int(r)}
+		variants[r] = media.Variant{Width: r.Height() * 2, Height: r.Height(), Codecs: "avc1.640028,mp4a.40.2", Bandwidth: 20 + int(r), AverageBandwidth: 10 + int(r)}
 	}
 	require.Equal(t, `#EXTM3U
 #EXT-X-VERSION:6

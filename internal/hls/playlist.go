@@ -10,12 +10,11 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Variants describes each rendition of a title, indexed by rendition.
-type Variants [len(media.Ladder)]encode.Variant
+type Variants [len(media.Ladder)]media.Variant
 
 // listed is the order of the multivariant playlist. Some players start on the first entry,
 // so it is one from the middle of the ladder.

@@ -69,3 +69,11 @@ func (r Rendition) Share() float64 { return rungs[r].share }
 func TimeAt(price time.Duration, width int) time.Duration {
 	return price/5 + price*4/5/time.Duration(width)
 }
+
+// Variant is what a playlist declares about a rendition.
+type Variant struct {
+	Width, Height    int
+	Codecs           string
+	Bandwidth        int // peak, in bits a second
+	AverageBandwidth int
+}

@@ -15,7 +15,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/copies"
 	"github.com/wick-cluster/wick/internal/demand"
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
@@ -203,8 +202,8 @@ func (w *world) Fetch(ctx context.Context, key media.Key, record ledger.Record) 
 	return bodyOf(key), nil
 }
 
-func (*world) Variant(_ *media.Plan, r media.Rendition) (encode.Variant, error) {
-	return encode.Variant{Height: r.Height()}, nil
+func (*world) Variant(_ *media.Plan, r media.Rendition) (media.Variant, error) {
+	return media.Variant{Height: r.Height()}, nil
 }
 
 func (*world) Init(_ *media.Plan, r media.Rendition) ([]byte, error) {

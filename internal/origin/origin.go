@@ -18,7 +18,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/demand"
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/hls"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -57,7 +56,7 @@ type Copies interface {
 
 // Encoder gives what can be known of a title without encoding it.
 type Encoder interface {
-	Variant(*media.Plan, media.Rendition) (encode.Variant, error)
+	Variant(*media.Plan, media.Rendition) (media.Variant, error)
 	Init(*media.Plan, media.Rendition) ([]byte, error)
 }
 

@@ -101,13 +101,13 @@ func (e *Encoder) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
 }
 
 // Variant implements encode.Encoder.
-func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (encode.Variant, error) {
+func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
 	const boxBitrate = 16_000 // the sample tables, at 60 frames a second with sound
 	video, audio, err := tracks(plan, r)
 	if err != nil {
-		return encode.Variant{}, err
+		return media.Variant{}, err
 	}
-	v := encode.Variant{
+	v := media.Variant{
 		Width: video.Width, Height: video.Height, Codecs: video.Codec(),
 		Bandwidth: picture.PeakBitrate(plan, r) + boxBitrate, AverageBandwidth: picture.Bitrate(plan, r),
 	}

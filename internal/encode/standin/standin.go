@@ -44,13 +44,13 @@ func (e *Encoder) child(background bool) *supervisor {
 }
 
 // Variant implements encode.Encoder.
-func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (encode.Variant, error) {
+func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
 	if err := checkPlan(plan, r); err != nil {
-		return encode.Variant{}, err
+		return media.Variant{}, err
 	}
 	f := formats[r]
 	average := max(paddedBitrate(plan, r), bareBitrates()[r])
-	return encode.Variant{
+	return media.Variant{
 		Width: f.width, Height: f.height, Codecs: f.track(plan).Codec(),
 		Bandwidth: average + average/20, AverageBandwidth: average,
 	}, nil
