@@ -5,11 +5,15 @@ import (
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/member"
 )
 
 func execute(args ...string) (string, error) {
@@ -89,4 +93,12 @@ func TestTheReferenceNamesEveryCommandAndNodeFlag(t *testing.T) {
 	for _, cmd := range []*cobra.Command{upCommand(), initCommand(), joinCommand(), nodeCommand()} {
 		cmd.Flags().VisitAll(func(f *pflag.Flag) { mentions("--" + f.Name) })
 	}
+}
+
+func TestLogsNameThingsAsUsersDo(t *testing.T) {
+	var out strings.Builder
+	log, err := (&nodeFlags{logLevel: "info", logFormat: "json"}).logger(&out)
+	require.NoError(t, err)
+	log.Info("x", "leader", member.ID(3), "segment", media.Key{Title: "t", Index: 7}, "took", 1500100*time.Microsecond)
+	require.Contains(t, out.String(), `"leader":"n3","segment":"t/360p/7","took":"1.5s"`)
 }

@@ -11,12 +11,14 @@ import (
 	"os"
 	"runtime"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/wick-cluster/wick/internal/clusterfile"
 	"github.com/wick-cluster/wick/internal/encode/standin"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/node"
 )
@@ -86,13 +88,25 @@ func (f *nodeFlags) logger(out io.Writer) (*slog.Logger, error) {
 	if level.UnmarshalText([]byte(f.logLevel)) != nil {
 		return nil, fmt.Errorf("--log-level %q: use debug, info, warn or error", f.logLevel)
 	}
-	switch options := (&slog.HandlerOptions{Level: level}); strings.ToLower(f.logFormat) {
+	switch options := (&slog.HandlerOptions{Level: level, ReplaceAttr: readable}); strings.ToLower(f.logFormat) {
 	case "json":
 		return slog.New(slog.NewJSONHandler(out, options)), nil
 	case "text":
 		return slog.New(slog.NewTextHandler(out, options)), nil
 	}
 	return nil, fmt.Errorf("--log-format %q: use json or text", f.logFormat)
+}
+
+// readable logs nodes, segments and durations as they are written everywhere else. JSON would
+// otherwise give n3 as 3, and a duration in nanoseconds.
+func readable(_ []string, a slog.Attr) slog.Attr {
+	switch value := a.Value.Any().(type) {
+	case member.ID, media.Key:
+		return slog.String(a.Key, fmt.Sprint(value))
+	case time.Duration:
+		return slog.String(a.Key, value.Round(time.Millisecond).String())
+	}
+	return a
 }
 
 func nodeCommand() *cobra.Command {

@@ -80,7 +80,7 @@ func (n *node) keepBootNoted(ctx context.Context) {
 	for ctx.Err() == nil {
 		noted := n.ledger.Boot(n.Self) == n.boot
 		if was := n.noted.Swap(noted); noted && !was {
-			n.Log.Info("ready", "after", time.Since(n.started).Round(time.Millisecond).String())
+			n.Log.Info("ready", "after", time.Since(n.started))
 		}
 		if !noted {
 			n.noteBoot(ctx)
