@@ -5,7 +5,7 @@ A viewer presses play, resumes or seeks on a title of which no transcoded copy e
 within a second. The customer has 40,000 titles, 25,000 viewers at peak and 200 nodes of 10 slots.
 
 ## The target
-One number decides between designs: **cold-start p99 at peak with prewarm on**. The brief allows 3 s.
+One number decides between designs: **cold-start p99 at peak with prewarm on**. The promise is 3 s.
 The goal is 0.4 s on the fleet, where the price list's floor for 1080p is 0.3 s. Next comes cold
 viewers a slot, whose ceiling is 2.9. No gain in either may cost one of the five promises.
 

@@ -27,9 +27,9 @@ I did not find out why BBR hurts `sendfile` so on loopback. Every later decision
 | `sendfile` from a sealed memory file | | 0.48 | 0.58 | d4259f7 |
 | the same in huge pages | 0.83 | 0.70 | 0.54 | d8bfec7 |
 
-The last two were also run alternately by hand, six rounds each at 720p: 0.73 without huge pages and
+The last two were also run alternately, six rounds each at 720p: 0.73 without huge pages and
 0.99 with them. nginx was slower in that sitting (3,900 to 5,500 against 6,600), which is how far
-this machine's noise goes.
+the test machine's noise goes.
 
 - **Sealed files alone disappointed.** `perf` put 16% of the time in `filemap_get_entry`: shared
   memory is looked up a page at a time, while nginx's files are read in batches. `MADV_COLLAPSE`

@@ -82,7 +82,7 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", args[0], err)
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "Restored %s and %s; the cluster had %d more already.\n",
+	fmt.Fprintf(cmd.OutOrStdout(), "Restored %s and %s; %d segments were there already.\n",
 		count(result.Titles, "title"), count(result.Segments, "segment"), result.Present)
 	if result.Conflicts > 0 {
 		return fmt.Errorf("the cluster has other bytes for %s of the backup, and keeps them: purge any cache that has the old ones",

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ func warmCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&wait, "wait", false, "show progress, and return once every segment is saved")
 	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
+		ids = distinct(ids)
 		if err := client.Warm(cmd.Context(), ids); err != nil {
 			return err
 		}
@@ -39,6 +41,16 @@ func warmCommand() *cobra.Command {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Saved %s.\n", count(len(ids), "title"))
 		return nil
+	})
+}
+
+// distinct drops repeats, and keeps the order.
+func distinct(ids []string) []string {
+	seen := map[string]bool{}
+	return slices.DeleteFunc(ids, func(id string) bool {
+		repeated := seen[id]
+		seen[id] = true
+		return repeated
 	})
 }
 

@@ -62,7 +62,11 @@ func (p *processes) start(node *Node) error {
 	p.children, p.folders = append(p.children, cmd.Process), append(p.folders, node.Data)
 	id := node.ID
 	p.running.Go(func() {
-		if err := cmd.Wait(); err != nil && !p.stopping.Load() {
+		switch err := cmd.Wait(); {
+		case p.stopping.Load():
+		case err == nil:
+			fmt.Fprintf(p.notes, "%s has stopped. Its log is %s\n", id, path)
+		default:
 			fmt.Fprintf(p.notes, "%s ended (%v), and stays down. Its log is %s\n", id, err, path)
 			select {
 			case p.failed <- fmt.Errorf("%s did not start: %s", id, lastLine(path)):
