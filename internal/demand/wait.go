@@ -3,11 +3,9 @@ package demand
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/experiment"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/wire"
@@ -54,16 +52,6 @@ func (c *Client) Seen(title *media.Title, key media.Key, hint Hint) (starts bool
 // Await returns once a segment that this node's ledger lacks is saved.
 // Its errors are ErrNoMajority, ErrNoWorker, *FailedError and that of ctx.
 func (c *Client) Await(ctx context.Context, title *media.Title, key media.Key, hint Hint) (Outcome, error) {
-	if experiment.Name == "no-coalescing" {
-		// Jobs are keyed by segment throughout, so each request's own job is another unsaved segment at the same price.
-		own := media.Key{Title: media.TitleID(fmt.Sprintf("t%06d", 1+rand.IntN(40_000))), Rendition: key.Rendition, Index: uint32(rand.IntN(800))}
-		done := make(chan struct{})
-		go func() {
-			_, _ = c.await(ctx, wire.Ask{Key: own, Need: wire.Segment}, hint)
-			close(done)
-		}()
-		defer func() { <-done }()
-	}
 	return c.await(ctx, wire.Ask{Key: key, Need: wire.Segment, Ahead: c.ahead(title, key)}, hint)
 }
 

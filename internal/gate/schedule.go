@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/experiment"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
 	"github.com/wick-cluster/wick/internal/wire"
@@ -29,10 +28,7 @@ func (l *lease) tier() int {
 
 // schedule deals out the slots afresh, in order of rank, which suspends whatever comes too late.
 func (g *Gate) schedule(now time.Time) {
-	gates := experiment.Name != "no-gates" && experiment.Name != "no-gates-flood"
-	if gates {
-		slices.SortStableFunc(g.leases, compare)
-	}
+	slices.SortStableFunc(g.leases, compare)
 	var grown []Pace
 	free := g.slots
 	for _, l := range g.leases {
@@ -50,7 +46,7 @@ func (g *Gate) schedule(now time.Time) {
 			// A segment is as late as its slowest part, so its parts share what is free evenly.
 			width := min(max(1, l.grant.Terms.Width), media.MaxWidth, (free+waiting-1)/waiting)
 			free, waiting = free-width, waiting-1
-			background := gates && l.grant.Terms.Class == wire.Prewarm
+			background := l.grant.Terms.Class == wire.Prewarm
 			switch {
 			case width < p.width:
 				g.effects.Paces = append(g.effects.Paces, g.pace(now, l, i, width, background))

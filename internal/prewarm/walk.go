@@ -3,7 +3,6 @@ package prewarm
 import (
 	"time"
 
-	"github.com/wick-cluster/wick/internal/experiment"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -22,7 +21,6 @@ func (w *walk) peek(now time.Time, l Ledger) (*media.Title, error) {
 	if w.missed && !w.ended.IsZero() && now.Sub(w.ended) >= retryAfter {
 		*w = walk{}
 	}
-	w.bodies = w.bodies || experiment.Name == "whole-titles"
 	for len(w.page) == 0 && w.ended.IsZero() {
 		page, err := l.TitlesByPopularity(w.last, pageSize)
 		switch {

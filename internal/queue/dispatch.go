@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/experiment"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/wire"
 )
@@ -59,9 +58,6 @@ func (q *Queue) room(w *worker, tier int) int {
 	}
 	if tier >= prewarmTier {
 		room -= w.load[prewarmTier]
-		if experiment.Name == "no-gates-flood" {
-			return room + 16*w.report.Slots // prewarm is not held to the idle slots either
-		}
 		if w.report.Tight {
 			return 0
 		}

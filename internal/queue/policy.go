@@ -3,7 +3,6 @@ package queue
 import (
 	"time"
 
-	"github.com/wick-cluster/wick/internal/experiment"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -21,18 +20,7 @@ type Policy struct {
 
 // DefaultPolicy is the policy that wick runs with.
 func DefaultPolicy() Policy {
-	p := Policy{StartTime: 250 * time.Millisecond, Share: true, Lookahead: 1, Hedge: true}
-	switch experiment.Name {
-	case "start-300", "start-400", "start-1000":
-		p.StartTime, _ = time.ParseDuration(experiment.Name[len("start-"):] + "ms")
-	case "no-share":
-		p.Share = false
-	case "lookahead-0", "lookahead-2", "lookahead-4":
-		p.Lookahead = int(experiment.Name[len("lookahead-")] - '0')
-	case "no-hedge":
-		p.Hedge = false
-	}
-	return p
+	return Policy{StartTime: 250 * time.Millisecond, Share: true, Lookahead: 1, Hedge: true}
 }
 
 // Workers.
