@@ -5,7 +5,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -16,8 +15,9 @@ import (
 type usage struct {
 	at        time.Time
 	cpu       map[int]float64 // seconds, of each node with its encoders
-	machine   float64         // busy seconds of all cores
-	megabytes []float64       // resident, of each node with its encoders, ascending
+	cores     int
+	machine   float64   // busy seconds of all cores
+	megabytes []float64 // resident, of each node with its encoders, ascending
 }
 
 func (c *cluster) usage() (u usage, err error) {
@@ -31,6 +31,7 @@ func (c *cluster) usage() (u usage, err error) {
 	}
 	all := stat.CPUTotal
 	u.at, u.machine = time.Now(), all.User+all.Nice+all.System+all.IRQ+all.SoftIRQ
+	u.cores = len(stat.CPU)
 	processes, err := fs.AllProcs()
 	if err != nil {
 		return u, err
@@ -81,5 +82,5 @@ func (c *cluster) watchUsage(ctx context.Context, from time.Time, length time.Du
 		cpu += used - first.cpu[node]
 	}
 	return fmt.Sprintf("%.1f of %d cores busy, %.2f by wick; MB a node over time: median %v, largest %v",
-		(last.machine-first.machine)/seconds, runtime.NumCPU(), cpu/seconds, medians, largest), nil
+		(last.machine-first.machine)/seconds, last.cores, cpu/seconds, medians, largest), nil
 }
