@@ -29,7 +29,7 @@ A relay passes appends to up to 32 nodes and returns their acks in bundles. It k
 | direct, one run | 4,767 Mbit/s | 1.61 | 0.56 | 90 / 401 ms |
 | **relays**, five runs | 278 to 557 Mbit/s | 0.33 to 0.48 | 0.13 to 0.18 | 75 to 173 / 238 to 603 ms |
 
-These commit times measure a machine with no idle core, not the design. So does the spread in traffic: starved followers fall back to the direct path.
+These commit times measure a machine with no idle core, not the design. So does the spread in traffic: starved followers fall back to the direct path. A later run that began with 70% of the machine idle had a p50 of 13 ms and a p99 of 206 ms.
 
 Relays were first used only from 256 nodes, because on one machine the extra hop buys nothing. But on eight machines of 25 nodes, every packet between them cost CPU that the nodes needed. Now any other host with eight nodes or more gets a relay.
 
