@@ -44,10 +44,15 @@ func (n *Network) dial(ctx context.Context, id member.ID, proto string) (*tls.Co
 	if !ok {
 		return nil, ErrUnknownMember
 	}
-	raw, err := n.dialTCP(ctx, to)
+	raw, err := n.reach(ctx, to, ackTimeoutFor(proto))
 	if err != nil {
 		return nil, err
 	}
+	return n.secure(ctx, raw, id, proto)
+}
+
+// secure closes raw if it fails.
+func (n *Network) secure(ctx context.Context, raw net.Conn, id member.ID, proto string) (*tls.Conn, error) {
 	config := n.tls.Clone()
 	config.ServerName, config.NextProtos = id.String(), []string{proto}
 	conn := tls.Client(raw, config)
@@ -65,12 +70,15 @@ func handshake(ctx context.Context, conn *tls.Conn) error {
 		conn.NetConn().Close()
 		return fmt.Errorf("handshake with %s: %w", conn.RemoteAddr(), err)
 	}
-	if conn.ConnectionState().NegotiatedProtocol == protoHTTP {
-		setAckTimeout(conn.NetConn(), httpAckTimeout)
-	} else {
-		setAckTimeout(conn.NetConn(), messageAckTimeout)
-	}
+	setAckTimeout(conn.NetConn(), ackTimeoutFor(conn.ConnectionState().NegotiatedProtocol))
 	return nil
+}
+
+func ackTimeoutFor(proto string) time.Duration {
+	if proto == protoHTTP {
+		return httpAckTimeout
+	}
+	return messageAckTimeout
 }
 
 func (n *Network) accept() {
@@ -116,6 +124,10 @@ func (n *Network) admit(raw net.Conn) error {
 	case protoExchanges:
 		_, err := n.sessions.attach(conn, from)
 		return err
+	case protoTunnel:
+		n.goBetween(conn)
+		raw.Close()
+		return nil
 	case protoHTTP:
 		return n.calls.admit(conn, from)
 	default:

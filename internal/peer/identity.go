@@ -17,6 +17,7 @@ import (
 const (
 	protoMessages  = "wick-messages/1"
 	protoExchanges = "wick-exchanges/1"
+	protoTunnel    = "wick-tunnel/1"
 	protoHTTP      = "wick-http/1"
 )
 
@@ -55,7 +56,7 @@ func newTLSConfig(secret Secret, self member.ID) (*tls.Config, error) {
 		RootCAs:                     roots,
 		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{protoMessages, protoExchanges, protoHTTP},
+		NextProtos:                  []string{protoMessages, protoExchanges, protoHTTP, protoTunnel},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // a write for each 16 kB, from the first

@@ -44,6 +44,8 @@ type Network struct {
 	handlers [1 << 8]atomic.Pointer[handler]
 	calls    *calls
 	sessions sessions
+	detours  *detours
+	tunnels  atomic.Int32 // of others, through this node
 
 	ctx     context.Context // ends with Close
 	stop    context.CancelFunc
@@ -72,6 +74,7 @@ func Listen(cfg Config) (*Network, error) {
 		tls:      tlsConfig,
 		dialTCP:  cfg.Dial,
 		listener: listener,
+		detours:  newDetours(),
 		links:    map[member.ID]*link{},
 	}
 	if n.dialTCP == nil {
