@@ -31,8 +31,28 @@ At 1,000 nodes, by the same table, a node's 999 exchange connections take 33 MB,
 ## A premiere's holders
 Twenty nodes were each asked for the same cold 1080p segment at real size, at once, ten times over. Without referrals the busier holder sent it 9 or 10 times. With them no node sent it more than 4 times, and the total stayed at 18.
 
+## A dead link between live hosts
+Random faults on five machines cut two pairs of them from each other, while the fifth saw all. Every node still reached a majority, so the coordinator rightly stayed. The nodes that could not reach it refused every cold request until the heal.
+
+Relaying messages alone would have left copies and calls stuck. So the fix is in the dial, which all traffic shares. When TCP has been silent for 250 ms, a node also asks nodes on three other hosts to pipe the connection, and remembers which one could.
+
+| detail | why |
+|---|---|
+| A slow handshake starts no search. | It means a busy or paused process, and searches would add handshakes to an overload. |
+| One search a second for a host, three in all. | A lost machine looks just like a dead link. |
+| A tunnel closes when a direct dial works again, not after a fixed time. | A snapshot may outlast any fixed time. |
+
+To test it, five hosts of three nodes ran in network namespaces, and for 15 s `nft` dropped all packets except between neighbours in a ring. No node then sees all the others, so no choice of coordinator helps. Five cold requests a second went to all nodes in turn. There was one run each.
+
+| | requests during the cut | failed | slowest in its first 5 s | slowest in the other 10 s |
+|---|---|---|---|---|
+| without tunnels | 75 | 25 | 2.70 s, refused | 2.72 s, refused |
+| with them | 75 | 0 | 2.07 s | 0.69 s |
+
+Neither had a failure in the 42 s after the heal.
+
 ## Choices
-Only the chosen side of each was built. The others were rejected by reasoning, not by measurement.
+Of these, only the chosen side was built. The others were rejected by reasoning, not by measurement.
 
 | question | chosen | rejected, and why |
 |---|---|---|
