@@ -160,6 +160,9 @@ func (n *node) open() error {
 		return err
 	}
 	n.onClose(lock.Close)
+	if err := n.claimFolder(); err != nil {
+		return err
+	}
 
 	if n.ledger, err = n.openLedger(); err != nil {
 		return err

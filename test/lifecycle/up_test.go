@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/local"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -70,6 +71,19 @@ func TestUpGuardsItsFolder(t *testing.T) {
 	m.await()
 	saved.ServedBy(c.Nodes...)
 	require.EqualValues(t, 202, c.Nodes[0].Metric("wick_cluster_titles"), "no demo titles join a catalogue")
+}
+
+// Two young clusters have logs with the same indexes and terms, so Raft alone would mix them.
+func TestNodeRefusesAnotherClustersFolder(t *testing.T) {
+	rig.Parallel(t)
+	var nodes []local.Node
+	for range 2 {
+		m := newMachine(t)
+		m.start("up", "--port", fmt.Sprint(rig.Ports(t)))
+		nodes = append(nodes, m.await().Nodes[0])
+		require.NoError(t, m.stop(syscall.SIGINT))
+	}
+	require.Contains(t, refused(t, append(nodes[1].Argv[1:], "--data", nodes[0].Data)...), "belongs to another cluster")
 }
 
 func TestUpStopsPausedAndRestartedNodes(t *testing.T) {

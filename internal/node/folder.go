@@ -1,0 +1,59 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+)
+
+// markPrefix begins the name of an empty file that says which cluster a folder belongs to. A name,
+// unlike a file's content, is written in one step and does not rot.
+const markPrefix = "cluster-"
+
+// claimFolder marks the folder as this cluster's, unless it is another's. Two clusters' logs can
+// agree in every index and term, so consensus would take the one for an old copy of the other.
+func (n *node) claimFolder() error {
+	mark := fmt.Sprintf("%s%.8x", markPrefix, n.Cluster.Secret.Derive("folder"))
+	entries, err := os.ReadDir(n.Dir)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if name := entry.Name(); len(name) == len(mark) && strings.HasPrefix(name, markPrefix) && name != mark {
+			return fmt.Errorf("%s belongs to another cluster: give that cluster's file, or an empty folder", n.Dir)
+		}
+	}
+	file, err := os.OpenFile(filepath.Join(n.Dir, mark), os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// openLedger sets a damaged ledger aside and starts an empty one, which consensus then fills from
+// the log or from a peer. The node keeps its copies of segments.
+func (n *node) openLedger() (*ledger.Ledger, error) {
+	dir, aside := filepath.Join(n.Dir, ledgerDir), filepath.Join(n.Dir, damagedDir)
+	l, damage := ledger.Open(dir, n.Log)
+	if !errors.Is(damage, ledger.ErrDamaged) {
+		return l, damage
+	}
+	if err := errors.Join(os.RemoveAll(aside), os.Rename(dir, aside)); err != nil {
+		return nil, fmt.Errorf("%w, and can't be set aside: %w", damage, err)
+	}
+	n.Log.Error("set a damaged ledger aside; it can be deleted once this node is ready", "folder", aside, "error", damage)
+	return ledger.Open(dir, n.Log)
+}
+
+func (n *node) ledgerDamaged() bool {
+	select {
+	case <-n.ledger.Damaged():
+		return true
+	default:
+		return false
+	}
+}
