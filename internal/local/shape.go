@@ -39,6 +39,9 @@ func (m *machine) describeCluster() (err error) {
 		return err
 	}
 	if m.Host == "" && !exists(m.ClusterFile) {
+		if exists(m.path(foundedName)) {
+			return fmt.Errorf("%s is gone, and with it this cluster's secret: put it back, or delete %s to begin again", m.ClusterFile, m.Dir)
+		}
 		m.cluster, err = m.Shape.newCluster()
 	} else if m.cluster, err = clusterfile.Load(m.ClusterFile); err == nil {
 		err = m.Shape.matches(m.cluster, m.ClusterFile)

@@ -66,6 +66,10 @@ func TestUpGuardsItsFolder(t *testing.T) {
 		require.Regexp(t, "this cluster has "+name+" [0-9.]+, not "+value, refused(t, "up", "--data", c.Dir, flag))
 	}
 
+	require.NoError(t, os.Rename(clusterFile(c), clusterFile(c)+".away"))
+	require.Contains(t, refused(t, "up", "--data", c.Dir), "wick.cluster is gone")
+	require.NoError(t, os.Rename(clusterFile(c)+".away", clusterFile(c)))
+
 	m := &machine{t: t, data: c.Dir}
 	m.start("up")
 	m.await()
