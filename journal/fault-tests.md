@@ -35,6 +35,8 @@ No run found a wrong byte, a lost segment or two hashes. Each defect cost time, 
 | one node's ffmpeg crashes | It always had free slots, so it got all of a job's attempts within 250 ms, and the viewer got 500. |
 | one node's ffmpeg exits 1, or hangs | The source was blamed, or hedges hid it. The node was never named. |
 | one node's ffmpeg hangs | A seek that was taken for ordinary playback was hedged late, and took 3.16 s. |
+| the same, on a busy machine | The hedge needed a free slot, and later starts took each one as it came free, two nodes at a time. The oldest start waited up to 7 s. |
+| one node's ffmpeg crashes, and viewers watch stand-in titles | Each good stand-in segment cleared the node's strikes, so it was never named. |
 | every encoder crashes once | A job hedged onto three nodes used up its attempts at one stroke, and 3,000 waiters got 500. |
 | every disk frozen | Cold requests got 500 after 10 s, and after a first fix 503 after 7.2 s. |
 

@@ -127,8 +127,9 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 		return false
 	}
 	// Two of a few nodes are too many to take when another start may soon need one. A real encode
-	// loses little to width, so it has them regardless, and so does a start whose parts would run in turn.
-	cheap := j.plan.Source != nil || q.room(lead, startTier) < j.parts()
+	// loses little to width, so it has them unless another waits already, and so does a start whose parts
+	// would run in turn.
+	cheap := j.plan.Source != nil && len(q.waiting[startTier]) <= 1 || q.room(lead, startTier) < j.parts()
 	mayShare := spare >= spareNodes || spare >= 2 && (cheap || now.Sub(q.started) >= quietAfter)
 	q.started = now
 	if q.policy.Share && mayShare && j.parts() == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
@@ -140,6 +141,20 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 	}
 	q.grant(now, j, lead, q.widthAlone(j, lead))
 	return true
+}
+
+// squeezeIn gives a start to the worker with the fewest, though it is full. Its gate runs the earliest first.
+func (q *Queue) squeezeIn(now time.Time, j *job) bool {
+	var best *worker
+	for _, w := range q.workers {
+		if j.fits(w, j.failedOn) && (best == nil || q.room(w, startTier) > q.room(best, startTier)) {
+			best = w
+		}
+	}
+	if best != nil {
+		q.grant(now, j, best, q.widthAlone(j, best))
+	}
+	return best != nil
 }
 
 // shareCost is the time that two nodes must save to be worth sending a part between them.

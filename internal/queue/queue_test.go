@@ -217,6 +217,39 @@ func TestSlowStartIsHedgedInTimeToFinish(t *testing.T) {
 	require.Len(t, r.holders(k), 2)
 }
 
+func TestStartOnAHungWorkerDoesNotWaitBehindLaterStarts(t *testing.T) {
+	r := newRig(t, 2, 2)
+	r.ask(1, need(key("t", 0)), need(key("t", 10)), need(key("t", 20)), need(key("t", 30)))
+	stuck := r.grants[0]
+	for range 5 { // the other node finishes a start every half second, and is given the next at once
+		r.pass(500 * time.Millisecond)
+		r.ask(1, need(key("t", uint32(100+10*len(r.grants)))))
+		for k := range r.held[3-stuck.To] {
+			if k != stuck.Message.Key {
+				r.finish(3-stuck.To, k, "bytes")
+				break
+			}
+		}
+	}
+	require.Len(t, r.holders(stuck.Message.Key), 2)
+}
+
+func TestRealStartsThatWaitTogetherTakeANodeEach(t *testing.T) {
+	r := newRig(t, 2, 4)
+	r.ask(1, need(key("t", 0)))
+	r.finish(r.holders(key("t", 0))[0], key("t", 0), "bytes")
+	r.ask(1, need(key("film", 0)), need(key("film", 10)))
+	require.ElementsMatch(t, []member.ID{1, 2}, append(r.holders(key("film", 0)), r.holders(key("film", 10))...))
+}
+
+func TestHelperOfAHungWorkerTakesTheHedge(t *testing.T) {
+	r, k := newRig(t, 2, 4), key("film", 0)
+	r.ask(1, need(k))
+	require.Len(t, r.widths, 2, "the start is shared")
+	r.pass(2500 * time.Millisecond)
+	require.Len(t, r.holders(k), 2)
+}
+
 func TestSeekJustPastAnAbandonedRequestIsAStart(t *testing.T) {
 	r := newRig(t, 3, 8)
 	for index := range uint32(2) {

@@ -46,6 +46,7 @@ func (q *Queue) Result(now time.Time, from member.ID, r wire.Result) {
 			Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect),
 		}, true)
 	case !j.claimed:
+		w.finished = now
 		if j.plan.Build == w.struckBuild { // a node may have one sound encoder and one broken
 			w.strikes = 0
 		}

@@ -20,8 +20,9 @@ type worker struct {
 	lag     time.Duration // that it takes to acknowledge a start
 	outbox  int           // position of its pending orders in the effects, counting from 1
 
-	strikes      int    // segments in a row that it failed to make, and another worker made
-	struckBuild  string // the build of the last of those
+	finished     time.Time // its last segment
+	strikes      int       // segments in a row that it failed to make, and another worker made
+	struckBuild  string    // the build of the last of those
 	benchedUntil time.Time
 	benchedFor   string
 }
@@ -147,7 +148,12 @@ func (q *Queue) watch(now time.Time, w *worker) {
 		}
 		l.tried = now
 		q.hedges -= hedgeShare
-		if l.hedged = q.place(now, j); l.hedged {
+		if l.shared && j.helper != nil && now.After(l.late) {
+			q.release(j.helper) // its part is made by now, and its slots may be the only ones for a hedge
+		}
+		// Later starts take each slot as it comes free, so a start whose worker seems stuck can't wait for one.
+		stuck := j.want.urgent && now.After(l.late) && w.finished.Before(l.born)
+		if l.hedged = q.place(now, j) || stuck && q.squeezeIn(now, j); l.hedged {
 			q.hedges--
 			q.effects.Counts.Hedges++
 		}
