@@ -1,0 +1,80 @@
+# Real video: the same bytes from any node
+
+Any node must make any segment of a real file alone, with the same bytes, and the segments must
+join without a click or a lost picture. Figures are from ffmpeg 5.1.9 on a shared 32-core AMD EPYC
+virtual machine. The sources are described in [Real video](../docs/real-video.md#speed).
+
+## Rate control
+
+A playlist declares a peak bitrate, and x264's way to keep one is VBV. The same 2 s of 1080p was
+encoded eight times in each way:
+
+| x264 | different outputs |
+|---|---|
+| VBV, 6 frame threads | 5 |
+| VBV, 6 slice threads | 1 |
+| CRF alone, 6 frame threads | 1 |
+
+VBV on one thread would repeat, but a start then takes 2.7 s where threads take 0.85 s. Slice threads
+were slower than frame threads (1.06 s against 0.85 s) and made 1.5% more bytes, and eight runs are
+little to rest a promise on. So wick uses CRF alone and keeps the peak itself: it stops ffmpeg at the
+first frame past the budget and starts again coarser. That frame is the same on every node.
+
+The retry is dear for grainy film, where every part would need it. A noisy 40 Mbit/s source gave
+9.2 MB a part at CRF 23, against a budget of 2.5 MB. An import therefore tries one part of a rich
+source and fixes the title's CRF. That import took 8.2 s of CPU time where an ordinary one takes 2.2 s.
+
+**A wrong guess.** With `mvrange-thread` and `lookahead-threads` fixed, 2, 4, 8 and 12 threads gave one
+hash on a test pattern, so threads could have followed the gate's width. On camera footage 2, 4 and 6
+threads gave three hashes. The count is fixed, and a one-slot task is held to one core by SIGSTOP.
+Afterwards 200 encodes of two parts, under random suspensions and priorities, gave one hash each.
+
+## Sound at the joins
+
+The plan was to seek, encode a few spare AAC frames on each side, and drop them. That is enough for
+MP4. Matroska rounds times to a millisecond, so two seeks put the same sample up to 48 samples apart.
+The measure is the worst distance from one fitted tone across a join, over the tone's amplitude. One
+lost sample would give 0.029.
+
+| how samples are placed | AAC at 44.1 kHz in Matroska | Opus in WebM |
+|---|---|---|
+| by the first frame's time | 0.16 | 4.95 |
+| on the codec's frame grid, resampled from anywhere | 0.024 | under 0.02 |
+| on the grid, resampled from where both rates' samples meet | 0.002 | 0.010 |
+
+So one ffmpeg decodes, wick places the samples, and another encodes. Each costs about 0.1 s of CPU
+time, mostly loading libraries, beside the picture and off the critical path.
+
+## HDR
+
+ffmpeg's usual chain, `zscale` and `tonemap`, gave other bytes under Valgrind, whose virtual processor
+lacks AVX-512, than on the real one. `-cpuflags 0` does not reach the library behind `zscale`. A chain of
+integer tables (`lutrgb`, `colorchannelmixer`) gave the same bytes on both. It is quicker too: 1.1 s of
+CPU time for 60 frames of 1080p against 2.1 s. It maps each primary alone, so bright colours pale.
+
+## Damaged files
+
+Ten H.264 files with 30 flipped bytes were each decoded five times. With 8 decoder threads, eight of
+the files varied; with one thread, none did. When ffmpeg reports damage, wick decodes the part again
+on one thread.
+
+That failed for HEVC: two of six damaged files varied even on one thread, and four drew no message
+at all. The test that expected HEVC to repeat was narrowed to H.264 and MPEG-2, and the docs state the limit.
+
+## How ffmpeg reads a source
+
+ffmpeg takes a failed read for the end of the file and exits with 0, and the padding filters would
+then give a whole segment with a frozen picture. It also follows playlists and redirects. So the node
+reads the source and lends it over loopback HTTP, for paths and URLs alike. Both parts took 0.85 s
+straight from the file, and 0.92 s lent and with their sound.
+
+A keyframe index would make seeks exact, but the recipe goes into every lease, and a film has
+thousands of keyframes. Instead ffmpeg reports each picture's time, and a seek that lands late is
+tried again from further back.
+
+## What the tests found
+
+- When a broadcast changed its picture size, ffmpeg rebuilt its filters and lost the two pictures in
+  them. It now keeps them, which means that wick has to turn rotated pictures itself.
+- H.264 with B-frames in AVI had its sound 66 ms early.
+- With ffmpeg 9, a 3 s still lent its length to a later picture, and a 7 s title came out as 9.3 s.
