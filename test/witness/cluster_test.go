@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"flag"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/wick-cluster/wick/test/rig"
 )
+
+var partial = flag.Bool("partial", false, "add a partial partition that no tunnel gets round, which can break P3")
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
@@ -46,6 +49,9 @@ func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {
 	for _, n := range c.Nodes {
 		restore[n] = n.Backup()
 	}
+	if *partial {
+		cutPartly(c)
+	}
 	fault(2, (*rig.Node).Pause, (*rig.Node).Resume)
 	fault(2, (*rig.Node).Kill, (*rig.Node).Start)
 	fault(4, (*rig.Node).Kill, (*rig.Node).Start)
@@ -72,6 +78,18 @@ func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {
 			t.Errorf("the run never tested %s", p)
 		}
 	}
+}
+
+// cutPartly parts two pairs. The fifth node reaches both, so all have a majority and owe every promise.
+func cutPartly(c *rig.Cluster) {
+	time.Sleep(2 * time.Second)
+	coordinator, _ := c.Coordinator()
+	others := c.Except(coordinator)
+	near, far := []*rig.Node{coordinator, others[0]}, others[1:3]
+	c.Mute(near, far)
+	c.Mute(far, near)
+	time.Sleep(2 * coldLimit)
+	c.Heal()
 }
 
 func must(t *testing.T, err error) {

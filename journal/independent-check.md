@@ -1,0 +1,105 @@
+# The independent check
+
+This is an independent check by a model that wrote none of wick's code. It worked from the brief, the
+design and the docs, and read the code only to explain a breach or to review the checker's change below.
+
+## Method
+[`test/witness`](../test/witness/README.md) lists 23 promises and how each is checked. Its client and
+checker share no code with `wick bench` or `wick check`. Each promise has spoiled records that the
+checker must reject under that promise alone. Three choices set it apart:
+
+| choice | why |
+|---|---|
+| No load balancer and no retries. | A viewer who moves hides what the first node did. |
+| Partitions are measured by UDP echoes between the machines. | `/readyz` is the word of the system under test. |
+| It searches the disks for each saved segment's bytes. | The encoder is deterministic, so a re-encode hides a lost copy from every client. |
+
+## Separate machines
+Commit d965ecb ran as 15 nodes of 64 slots on five 4-core VMs, emulated with `--burn 0.002
+--bytes-scale 0.03` and prewarm off. At that scale 1080p copies are files and the rest go in packs.
+A sixth VM ran the witness at 12 new viewers a second, and `wick bench` with about 200 viewers: a
+tenth of the slots. The VMs' traffic is tunnelled and their speeds vary. It was one run of 19 minutes.
+
+| fault | how |
+|---|---|
+| power loss, with unsynced writes dropped | Two machines at once, then all five, twice, amid saves. The disks were searched before the restart. An unsynced control file came back empty. |
+| partitions | Two machines from three: twice both ways, three times one way. |
+| no majority | Three sides, both ways and one way; three machines paused. |
+| slow disks | One machine at 20 operations a second, two at 100, all at 1,000. |
+| clock jumps | Two machines an hour ahead and three 400 days behind, with a power loss meanwhile. |
+| a destroyed machine | Replaced by an empty one after 38 s. |
+| 10 minutes of random faults | 49 in all: power losses, wiped machines, pauses, partitions, three disks at 100 operations a second, packet loss, clock jumps. Seven were *partial* partitions: two pairs of machines lost each other, and the fifth reached both. |
+
+| promise | cases | broken |
+|---|---|---|
+| P1: the same bytes; never unsaved again; two holders | 105,363; 45,202; 45,446 | 0 |
+| P1: on two hosts' disks, after three power losses and at the end | 16,982 | 0 |
+| P1: served identically in the final audit | 14,461 | 0 |
+| P2: fixed playlists; whole replies; the right segment; no stale 404 | 241,093; 59,917; 165,280; 269,621 | 0 |
+| P3: cold in 3 s (median 256 ms, p99 803 ms, longest 2,860 ms) | 13,664 | 0 |
+| P3: warm in 1 s (median 10 ms, p99 49 ms, longest 2,325 ms) | 17,612 | **2** |
+| P3: saved with no holder in reach, in 3 s | 232 | 0, but **17** took over 1 s |
+| P3: refusals in 3 s with a hint (longest 2,784 ms); serving without a majority | 5,588; 214 | 0 |
+| P4: one coordinator an epoch, over 29 epochs; fencing | 99,926; 50,647 | 0 |
+| P4: a connected majority went at most 1.5 s without a save | 2,187 | 0 |
+| P5: playback is never dropped | 207,770 | **188** |
+| `X-Wick-Start` is `warm` for a saved segment | 37,634 | **59** |
+| `Cache-Control`; `Range`, `HEAD` and 304; `/readyz`; the token | 217,576; 11,976; 7,255; 601 | 0 |
+
+A node that came back was ready within 1.2 s. Slow disks on a minority hardly showed. With three of
+five slow, the median cold start went from 252 ms to between 400 and 442 ms.
+
+## What it found
+**A partial partition broke P3 and P5.** All 188 refusals and both late warm starts fell in the four
+partial partitions in which the coordinator was not on the machine that saw both sides. It kept its
+majority, so nothing deposed it. The six nodes across the cut each reached 9 of 15, yet answered 503
+for as long as it lasted. In one of the other three, `wick check` saw a cold start of 3.6 s. No wrong
+byte was served.
+
+wick gained two remedies: the leader hands over to a follower that reaches more nodes (426a236), and
+a silent link is tunnelled through a third node (a7ae69d). The tunnel has not had this check:
+the test rig's relays accept connections, so they start none. With the hand-over alone, on one machine
+(`go test ./test/witness -run Cluster -args -partial`), no node with a majority refused a viewer, but
+two of four runs at 8114779 still broke a promise:
+
+| breach | explanation |
+|---|---|
+| A saved start took 1.7 s, and in an earlier run 3.3 s. | It waited for holders across the cut, and was encoded again. |
+| Two segments were called cold, about 2 ms after another node had served them. | The node was across the cut. |
+| One refusal took 3.13 s. | The majority was paused as the request arrived. The origin looked only once, at 2.75 s, for a lost coordinator. This needs no partition. |
+| Without a majority, one saved segment was refused although a holder seemed to be in reach. | Not explained. The holders may have changed during the cut, unseen by the witness. |
+
+**A node that was catching up called saved segments cold.** Its own ledger lacked the record, and the
+coordinator never answered "warm" to a repeated demand. On one machine, 5 of 9,358 labels were wrong;
+after a20c223, none of 7,044 under the same kinds of fault.
+
+**The 1 s does not hold for a saved segment with no holder in reach.** The docs say so, and give it
+3 s. It is still a retreat from P3 as first stated: the 17 such starts took up to 2.8 s.
+
+## One machine
+Seven nodes ran with both clients, through random kills, pauses, and wiped and old folders, of a
+minority or a majority: 28 faults at 269795a and 21 at a9703df. Only the label above broke.
+`go test ./test/witness` holds a shorter run.
+
+## The two checkers, compared
+`wick check` passed the directed faults. It raised two alarms that this check judges false:
+
+| alarm | explanation |
+|---|---|
+| P4, 7 times in the random faults: 4 segments "recorded under" an old epoch | It infers "unsaved" from `X-Wick-Start: cold`. All four were asked for while every machine was down, and restarted nodes gave wrong labels. The witness infers it from the segment API, and found no such case. It had not asked for these four. |
+| P3, twice on one machine | Six of seven nodes were paused for 2.3 s, which is too short for it to see an outage. |
+
+It also excuses more. In that run it inferred 81 s without a majority where the witness measured 45 s.
+
+The commit "Time a start from its arrival at a node that is up" made `wick check` less strict. Not
+charging time spent on a dead node is fair. But it also excuses a connected node that turns unready,
+with no cap on the total, and it gives 3 s to any saved start that shows an encode, without checking
+that the holders were out of reach. `wick check --strict`, added afterwards, excuses neither.
+
+## The witness's own mistakes
+- Its first run blamed wick for 99 wrong `Range` replies. It had asked for the next segment by a race of its own.
+- It called 7 starts late that were saved only while their playlists loaded, and so were cold. It now overrules a `warm` label where another request proves that. The table is by the corrected rule.
+
+## Not covered
+Real encodes, prewarm, overload, and more than 15 nodes. The stand-in encoder always makes the same
+bytes, so fencing was judged by the epochs on record, and not by a race between two bodies.
