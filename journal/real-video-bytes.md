@@ -15,7 +15,7 @@ encoded eight times in each way:
 | VBV, 6 slice threads | 1 |
 | CRF alone, 6 frame threads | 1 |
 
-VBV on one thread would repeat, but a start then takes 2.7 s where threads take 0.85 s. Slice threads
+VBV on one thread would repeat, but with one thread a part a start took 2.7 s, against 0.85 s. Slice threads
 were slower than frame threads (1.06 s against 0.85 s) and made 1.5% more bytes, and eight runs are
 little to rest a promise on. So wick uses CRF alone and keeps the peak itself: it stops ffmpeg at the
 first frame past the budget and starts again coarser. That frame is the same on every node.
@@ -58,7 +58,7 @@ Ten H.264 files with 30 flipped bytes were each decoded five times. With 8 decod
 the files varied; with one thread, none did. When ffmpeg reports damage, wick decodes the part again
 on one thread.
 
-That failed for HEVC: two of six damaged files varied even on one thread, and four drew no message
+That failed for HEVC: two of six damaged files varied even on one thread, and three drew no message
 at all. The test that expected HEVC to repeat was narrowed to H.264 and MPEG-2, and the docs state the limit.
 
 ## How ffmpeg reads a source
