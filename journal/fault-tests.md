@@ -37,7 +37,7 @@ No run found a wrong byte, a lost segment or two hashes. Each defect cost time, 
 | one node's ffmpeg hangs | A seek that was taken for ordinary playback was hedged late, and took 3.16 s. |
 | the same, on a busy machine | The hedge needed a free slot, and later starts took each one as it came free, two nodes at a time. The oldest start waited up to 7 s. |
 | one node's ffmpeg crashes, and viewers watch stand-in titles | Each good stand-in segment cleared the node's strikes, so it was never named. |
-| every encoder crashes once | A job hedged onto three nodes used up its attempts at one stroke, and 3,000 waiters got 500. |
+| every encoder crashes once | A job hedged onto three nodes used up its attempts at one stroke, and 3,000 waiters got 500. After a first fix it still did when the crashes came 90 ms apart. |
 | every disk frozen | Cold requests got 500 after 10 s, and after a first fix 503 after 7.2 s. |
 
 ## Whether they can fail

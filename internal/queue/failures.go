@@ -47,9 +47,13 @@ func (q *Queue) fail(now time.Time, l *lease, f wire.Failure, mismatch bool) {
 	if !f.NoCopies {
 		j.suspects = append(j.suspects, suspect{w, f.Reason, mismatch})
 	}
+	limit := attempts
+	if f.Crashed {
+		limit = crashAttempts
+	}
 	switch {
 	case len(j.leases) > 0 || j.claimed:
-	case len(j.suspects) >= attempts && !l.born.Before(j.firstFailed): // attempts that overlap may share one mishap
+	case len(j.suspects) >= limit && !l.born.Before(j.firstFailed): // attempts that overlap may share one mishap
 		q.failed = append(q.failed[max(0, len(q.failed)+1-maxFailed):], failure{j.key, f.Reason, now.Add(failedFor)})
 		q.effects.Counts.Failed++
 		q.settle(j, wire.Answer{Failure: f.Reason})

@@ -78,6 +78,7 @@ const keepUp = media.SegmentLength * 3 / 5
 // Failures.
 const (
 	attempts       = 3                // on different workers, if there are that many
+	crashAttempts  = 6                // one mishap can end the encoders of several nodes in turn
 	failedFor      = 30 * time.Second // a job that ran out of attempts is not tried again
 	maxFailed      = 1000
 	strikesToBench = 3

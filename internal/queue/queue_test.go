@@ -242,6 +242,19 @@ func TestRealStartsThatWaitTogetherTakeANodeEach(t *testing.T) {
 	require.ElementsMatch(t, []member.ID{1, 2}, append(r.holders(key("film", 0)), r.holders(key("film", 10))...))
 }
 
+func TestJobOutlivesOneCrashOnEachNodeButNotTwo(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("t", 0)
+	r.ask(1, need(k))
+	for range 6 {
+		require.Empty(t, r.answers)
+		r.Result(r.now, r.holders(k)[0], wire.Result{
+			Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Reason: "killed", Crashed: true},
+		})
+		r.pass(200 * time.Millisecond)
+	}
+	require.Equal(t, "killed", r.answers[0].Message.Failure)
+}
+
 func TestHelperOfAHungWorkerTakesTheHedge(t *testing.T) {
 	r, k := newRig(t, 2, 4), key("film", 0)
 	r.ask(1, need(k))

@@ -140,7 +140,7 @@ func (p *process) finishTask(t *task) {
 	p.worker.tasks = slices.DeleteFunc(p.worker.tasks, func(other *task) bool { return other == t })
 	switch output := partBytes(t.Key, t.Part); {
 	case p.crashing > 0:
-		p.worker.gate.Failed(p.now(), t.Task, wire.Failure{Reason: "the encoder crashed"})
+		p.worker.gate.Failed(p.now(), t.Task, wire.Failure{Reason: "the encoder crashed", Crashed: true})
 	case p.wrongBytes > 0:
 		p.worker.gate.Encoded(p.now(), t.Task, fmt.Appendf(output, "~%v", p.id))
 	default:

@@ -89,6 +89,8 @@ type Failure struct {
 	Reason string `cbor:"1,keyasint"`
 	// NoCopies says that the bytes were made, but two disks did not take them.
 	NoCopies bool `cbor:"2,keyasint,omitempty"`
+	// Crashed says that the encoder failed without blaming the source, so it may not fail again.
+	Crashed bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Timing is where the time to save a segment went.

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/copies"
@@ -50,7 +51,7 @@ func (w *Worker) task(p gate.Pace) encode.Task {
 			w.event(func(now time.Time) {
 				delete(w.tasks, p.Task)
 				if err != nil {
-					w.failed(now, p.Task, p.Key, wire.Failure{Reason: err.Error()})
+					w.failed(now, p.Task, p.Key, wire.Failure{Reason: err.Error(), Crashed: !errors.Is(err, encode.ErrSource)})
 				} else {
 					w.gate.Encoded(now, p.Task, output)
 				}
