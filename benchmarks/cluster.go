@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/local"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 // cluster is a running "wick up".
@@ -135,9 +136,6 @@ func (c *cluster) coordinator(ctx context.Context) (local.Node, []local.Node, er
 
 // sleep waits until the given moment, or until ctx ends.
 func sleep(ctx context.Context, until time.Time) error {
-	select {
-	case <-time.After(time.Until(until)):
-	case <-ctx.Done():
-	}
+	nap.For(ctx, time.Until(until))
 	return ctx.Err()
 }

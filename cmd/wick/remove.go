@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 const removeRounds = 3
@@ -129,8 +130,8 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 		if copies > 0 {
 			bar.show(most-copies, most)
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
-			return fmt.Errorf("%w (the drain goes on)", err)
+		if !nap.For(ctx, pollEvery) {
+			return fmt.Errorf("%w (the drain goes on)", context.Cause(ctx))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 func restartCommand() *cobra.Command {
@@ -110,7 +111,7 @@ func restartNode(ctx context.Context, node *api.Client, id string) (api.Process,
 func poll(ctx context.Context, check func() error) error {
 	for {
 		err := check()
-		if err == nil || sleep(ctx, pollEvery) != nil {
+		if err == nil || !nap.For(ctx, pollEvery) {
 			return err
 		}
 	}

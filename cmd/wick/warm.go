@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 const pollEvery = 250 * time.Millisecond
@@ -89,17 +90,8 @@ func awaitWarm(ctx context.Context, client *api.Client, ids []string, bar *progr
 				return fmt.Errorf("segment %s can't be made: %s", failure.Segment, printable(failure.Reason))
 			}
 		}
-		if err := sleep(ctx, pollEvery); err != nil {
-			return err
+		if !nap.For(ctx, pollEvery) {
+			return context.Cause(ctx)
 		}
-	}
-}
-
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
 	}
 }

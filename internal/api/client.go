@@ -11,6 +11,8 @@ import (
 	"net/url"
 	"strings"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 const (
@@ -160,12 +162,7 @@ type call struct {
 func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) error) error {
 	for giveUp := time.Now().Add(c.Patience); ; {
 		err := c.once(ctx, call, read)
-		if !HasStatus(err, http.StatusServiceUnavailable) || !time.Now().Before(giveUp) {
-			return err
-		}
-		select {
-		case <-time.After(250 * time.Millisecond):
-		case <-ctx.Done():
+		if !HasStatus(err, http.StatusServiceUnavailable) || !time.Now().Before(giveUp) || !nap.For(ctx, 250*time.Millisecond) {
 			return err
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/api"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/record"
 )
 
@@ -99,7 +100,7 @@ func (n *backend) doubt() {
 func (b *balancer) run(ctx context.Context) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
-	for pause(ctx, balancerTick) {
+	for nap.For(ctx, balancerTick) {
 		now := time.Now()
 		for _, n := range b.backends {
 			if n.due(now) {
@@ -178,17 +179,4 @@ func (n *backend) ready(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	return n.api.Ready(ctx)
-}
-
-// pause waits, and reports whether the context is still live.
-func pause(ctx context.Context, d time.Duration) bool {
-	if d > 0 {
-		timer := time.NewTimer(d)
-		defer timer.Stop()
-		select {
-		case <-timer.C:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
 }

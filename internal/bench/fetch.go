@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bench/playlist"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/record"
 )
 
@@ -101,7 +102,7 @@ func (v *viewer) get(ctx context.Context, q request) (reply, error) {
 		v.node.doubt()
 		v.moves++
 		v.log.moves.Add(1)
-		if tries >= 5 && !pause(ctx, retryPause) {
+		if tries >= 5 && !nap.For(ctx, retryPause) {
 			return r, ctx.Err()
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/record"
 )
 
@@ -36,7 +37,7 @@ func survey(ctx context.Context, client *api.Client) (api.Cluster, error) {
 		if err != nil || (cluster.Partial == "" && liveSlots(cluster) > 0) {
 			return cluster, err
 		}
-		if time.Now().After(giveUp) || !pause(ctx, 200*time.Millisecond) {
+		if time.Now().After(giveUp) || !nap.For(ctx, 200*time.Millisecond) {
 			return cluster, fmt.Errorf("the cluster reports no live slots %s", cluster.Partial)
 		}
 	}
@@ -113,7 +114,7 @@ func Warm(ctx context.Context, client *api.Client, c Config) error {
 			said = time.Now()
 			c.say("warming the top %d titles: %d segments to go", len(ids), left)
 		}
-		if !pause(ctx, 500*time.Millisecond) {
+		if !nap.For(ctx, 500*time.Millisecond) {
 			return ctx.Err()
 		}
 	}
@@ -183,7 +184,7 @@ func premiereTitle(c *Config, titles []title) (*title, error) {
 func (r *run) importPremiere(ctx context.Context) error {
 	s := r.script
 	if s.Premiere.Viewers == 0 || s.Premiere.Title != "" ||
-		!pause(ctx, time.Until(r.log.began.Add(s.Ramp+s.Premiere.At-premiereNotice))) {
+		!nap.For(ctx, time.Until(r.log.began.Add(s.Ramp+s.Premiere.At-premiereNotice))) {
 		return nil
 	}
 	rows := api.Catalog{CSV: fmt.Appendf(nil, "id,duration\n%s,%.0f\n", s.premiere.id, premiereLength.Seconds())}
@@ -192,7 +193,7 @@ func (r *run) importPremiere(ctx context.Context) error {
 		call, cancel := context.WithTimeout(ctx, time.Second)
 		_, err = r.balancer.other(nil).api.Import(call, rows, nil)
 		cancel()
-		if err == nil || !pause(ctx, retryPause) {
+		if err == nil || !nap.For(ctx, retryPause) {
 			return nil
 		}
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/api"
 	"github.com/wick-cluster/wick/internal/bench/playlist"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/record"
 )
 
@@ -140,7 +141,7 @@ func (r *run) play(ctx context.Context, sessions []*session, slots int) (*record
 			continue
 		}
 		due := r.log.began.Add(s.legs[0].from)
-		if !pause(ctx, time.Until(due)) {
+		if !nap.For(ctx, time.Until(due)) {
 			break
 		}
 		v := &viewer{run: r, session: s, node: r.balancer.backends[int(s.node)%len(r.balancer.backends)]}
@@ -179,9 +180,9 @@ func (r *run) ownCores(ctx context.Context) float64 {
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on a bad argument
 		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 	}
-	pause(ctx, time.Until(r.log.began.Add(r.script.Ramp)))
+	nap.For(ctx, time.Until(r.log.began.Add(r.script.Ramp)))
 	from, before := time.Now(), used()
-	pause(ctx, time.Until(r.log.began.Add(r.script.end())))
+	nap.For(ctx, time.Until(r.log.began.Add(r.script.end())))
 	return (used() - before).Seconds() / max(time.Since(from), time.Millisecond).Seconds()
 }
 
@@ -189,8 +190,8 @@ func (r *run) ownCores(ctx context.Context) float64 {
 func (r *run) narrate(ctx context.Context) {
 	const every = 10 * time.Second
 	var requests int64
-	pause(ctx, time.Until(r.log.began))
-	for told := 0; pause(ctx, every); {
+	nap.For(ctx, time.Until(r.log.began))
+	for told := 0; nap.For(ctx, every); {
 		var starts []record.Start
 		var faults int
 		r.log.write(func(rec *record.Record) { starts, faults = rec.Starts[told:], len(rec.Faults) })

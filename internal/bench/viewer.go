@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bench/playlist"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/record"
 )
 
@@ -91,7 +92,7 @@ func (v *viewer) start(ctx context.Context, l *leg, seek bool) bool {
 		v.log.start(s)
 		// Only the ramp's viewers try again, so that the audience is full when the figures begin.
 		wait := max(hint.retryAfter, time.Second)
-		if !refused || time.Since(v.log.began)+wait > min(l.to, v.script.Ramp) || !pause(ctx, wait) {
+		if !refused || time.Since(v.log.began)+wait > min(l.to, v.script.Ramp) || !nap.For(ctx, wait) {
 			return err == nil
 		}
 	}
@@ -121,7 +122,7 @@ func (v *viewer) watch(ctx context.Context, l *leg, dropsBuffer bool) bool {
 		if legCtx.Err() == nil && !errors.Is(err, errWrong) {
 			_ = v.fault(record.Shed, v.key(l, v.next).String(), err.Error())
 		}
-		pause(legCtx, time.Second)
+		nap.For(legCtx, time.Second)
 	}
 	<-legCtx.Done()
 	now := time.Now()
@@ -144,7 +145,7 @@ func (v *viewer) more() bool {
 
 func (v *viewer) sleepUntil(ctx context.Context, t time.Time) bool {
 	wait := time.Until(t)
-	live := pause(ctx, wait)
+	live := nap.For(ctx, wait)
 	if live && wait > 0 {
 		v.log.late(t)
 	}

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/record"
 )
 
@@ -60,7 +61,7 @@ func (w *watcher) followEpochs(ctx context.Context) {
 	nodes := w.balancer.backends
 	last := make([]record.Status, len(nodes))
 	asking := make([]sync.Mutex, len(nodes)) // one call a node, so that answers stay in order
-	for turn := 0; pause(ctx, statusEvery); turn++ {
+	for turn := 0; nap.For(ctx, statusEvery); turn++ {
 		n := nodes[turn%len(nodes)]
 		if !asking[n.number].TryLock() {
 			continue
@@ -82,7 +83,7 @@ func (w *watcher) followEpochs(ctx context.Context) {
 
 // measure fills in what the cluster says of the window: its live slot time, and the growth of its metrics.
 func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
-	if !pause(ctx, time.Until(w.log.began.Add(w.script.Ramp))) {
+	if !nap.For(ctx, time.Until(w.log.began.Add(w.script.Ramp))) {
 		return
 	}
 	var before []map[string]float64
@@ -94,7 +95,7 @@ func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
 	// The coordinator counts the whole cluster's saves, so it is read often in case it dies.
 	lastSeen := map[uint32]map[string]float64{}
 	for counted := w.log.window.From; window.Err() == nil; {
-		pause(window, slotsEvery)
+		nap.For(window, slotsEvery)
 		now := w.log.now()
 		c.SlotSeconds += float64(slots) * w.log.window.Overlap(counted, now).Seconds()
 		counted = now

@@ -124,11 +124,3 @@ func (w *watermark) wait(ctx context.Context, index uint64) error {
 		}
 	}
 }
-
-// sleep waits for d, and reports false if ctx ended first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	timed, cancel := context.WithTimeout(ctx, d)
-	defer cancel()
-	<-timed.Done()
-	return ctx.Err() == nil
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 var errChanging = errors.New("another change of members is under way")
@@ -101,7 +102,7 @@ func (n *Node) changeMembers(ctx context.Context, change func(*leader, func(any,
 		if !errors.Is(err, errChanging) {
 			return err
 		}
-		if !sleep(ctx, turnGap) {
+		if !nap.For(ctx, turnGap) {
 			return ctx.Err()
 		}
 	}

@@ -21,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 const simDir = "/raft"
@@ -235,7 +236,7 @@ func (s *sim) wipe(ids ...member.ID) {
 // pause stops a node's own goroutine, which is most of what a paused process stops.
 func (s *sim) pause(id member.ID, d time.Duration) {
 	n := s.node(id)
-	n.call(0, func(*replica) { sleep(n.ctx, d) })
+	n.call(0, func(*replica) { nap.For(n.ctx, d) })
 }
 
 func (s *sim) cut(cut func(from, to member.ID) bool) { s.net.change(func() { s.net.cut = cut }) }
@@ -335,13 +336,13 @@ func (s *sim) load(gap time.Duration) (stop func()) {
 	var clients sync.WaitGroup
 	for client := range 2 {
 		clients.Go(func() {
-			for sleep(ctx, 2*gap+time.Duration(client)) {
+			for nap.For(ctx, 2*gap+time.Duration(client)) {
 				s.try(300 * time.Millisecond)
 			}
 		})
 	}
 	clients.Go(func() {
-		for i := 0; sleep(ctx, 10*gap); i++ {
+		for i := 0; nap.For(ctx, 10*gap); i++ {
 			if up := s.up(); len(up) > 0 {
 				if n := s.node(up[i%len(up)]); n != nil {
 					_ = s.read(n, 200*time.Millisecond) // it may fail, but not be stale

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/consensus/wal"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 // write is a change to the log on disk, and what may happen only once it and all earlier
@@ -140,7 +141,7 @@ func (n *Node) persist(batches []wal.Batch) bool {
 		if !failed {
 			n.log.Error("can't write the log; retrying until it works", "error", err)
 		}
-		if !sleep(n.ctx, resend) {
+		if !nap.For(n.ctx, resend) {
 			return false
 		}
 	}

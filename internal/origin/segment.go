@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/wire"
 )
 
@@ -116,12 +117,10 @@ func (d *delivery) fetch(ctx context.Context) (b body, release func(), err error
 			continue
 		}
 
-		select {
-		case <-time.After(pause):
-			pause = rebuildPause
-		case <-ctx.Done():
+		if !nap.For(ctx, pause) {
 			return body{}, nil, ctx.Err()
 		}
+		pause = rebuildPause
 		outcome, err := d.order(ctx, d.cfg.Demand.Rebuild)
 		if err != nil {
 			return body{}, nil, err

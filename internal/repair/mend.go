@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/copies"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/store"
 )
 
@@ -57,7 +58,7 @@ func (s *Service) mend(ctx context.Context, pic *picture, found *findings) int {
 	defer stop()
 	go func() {
 		// The first wait keeps a flapping node from turning all work into surveys.
-		for wait := found.took; sleep(working, max(wait, s.cfg.Poll)); wait = 0 {
+		for wait := found.took; nap.For(working, max(wait, s.cfg.Poll)); wait = 0 {
 			if s.picture.Load() != pic {
 				stop()
 			}
@@ -139,7 +140,7 @@ func (r *round) transfer(ctx context.Context, c store.Copy, a action) error {
 		return err
 	}
 	// Not the limiter's Wait, which fails early if the round ends first.
-	if !sleep(ctx, r.flow.ReserveN(time.Now(), int(record.Size+1023)/1024).Delay()) {
+	if !nap.For(ctx, r.flow.ReserveN(time.Now(), int(record.Size+1023)/1024).Delay()) {
 		return nil
 	}
 	body, err := r.cfg.Copies.FetchInBackground(ctx, c.Key, record)

@@ -3,6 +3,8 @@ package repair
 import (
 	"context"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 // A failure sets off a survey on every node, and nodes may share machines. So between them they
@@ -37,7 +39,7 @@ func (p *pacer) step(ctx context.Context) bool {
 	// Time beyond two slices was spent waiting, for a core or the disk, or paused.
 	busy = min(busy, 2*slice)
 	share := min(maxShare, max(p.share, maxShare*float64(time.Since(p.began))/float64(rampUp)))
-	ok := sleep(ctx, time.Duration(float64(busy)*(1/share-1)))
+	ok := nap.For(ctx, time.Duration(float64(busy)*(1/share-1)))
 	p.resumed = time.Now()
 	return ok
 }

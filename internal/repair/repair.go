@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/store"
 	"github.com/wick-cluster/wick/internal/wire"
 )
@@ -163,7 +164,7 @@ func (s *Service) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		sleep(ctx, rand.N(stagger*time.Duration(len(s.cfg.Net.Members())+1)))
+		nap.For(ctx, rand.N(stagger*time.Duration(len(s.cfg.Net.Members())+1)))
 		select {
 		case <-wake: // this survey answers it too
 		default:
@@ -190,7 +191,7 @@ func (s *Service) Run(ctx context.Context) {
 		default:
 			rest.Reset(s.cfg.Poll * time.Duration(max(restPolls, found.lookups()/restLookups)))
 		}
-		sleep(ctx, s.cfg.Poll) // lets this node's replica apply the moves
+		nap.For(ctx, s.cfg.Poll) // lets this node's replica apply the moves
 	}
 }
 
@@ -211,15 +212,5 @@ func (s *Service) publish(ctx context.Context, found *findings) {
 	}
 	if len(found.strays.items) > 0 {
 		s.toSweep <- found.strays.items
-	}
-}
-
-// sleep reports whether ctx outlasted the wait.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/copies"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/store"
 )
 
@@ -18,7 +19,7 @@ const alarmedPace = 10
 // scrub reads every copy back, over and over, to find rot that no viewer does.
 func (s *Service) scrub(ctx context.Context) {
 	for s.scrubOnce(ctx) {
-		if !sleep(ctx, restPolls*s.cfg.Poll) {
+		if !nap.For(ctx, restPolls*s.cfg.Poll) {
 			return
 		}
 	}
@@ -34,7 +35,7 @@ func (s *Service) scrubOnce(ctx context.Context) bool {
 		}
 		// Damage is remembered only once the ledger is current, and while there is room.
 		for !s.cfg.Copies.Ready() || s.cfg.Copies.DamageCount() >= copies.MaxDamaged {
-			if !sleep(ctx, s.cfg.Poll) {
+			if !nap.For(ctx, s.cfg.Poll) {
 				return false
 			}
 		}
@@ -45,7 +46,7 @@ func (s *Service) scrubOnce(ctx context.Context) bool {
 			rate = alarmedPace * s.cfg.ScrubRate
 		}
 		if owed >= s.cfg.Poll {
-			sleep(ctx, owed)
+			nap.For(ctx, owed)
 			owed = 0
 		}
 		if ctx.Err() != nil {

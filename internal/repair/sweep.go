@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/nap"
 	"github.com/wick-cluster/wick/internal/store"
 )
 
@@ -27,7 +28,7 @@ func (s *Service) sweep(ctx context.Context) {
 func (s *Service) sweepAway(ctx context.Context, strays []store.Copy) error {
 	void := s.cfg.Copies.Condemn(strays)
 	defer s.cfg.Copies.Condemn(nil)
-	if !sleep(ctx, s.cfg.SweepAfter) {
+	if !nap.For(ctx, s.cfg.SweepAfter) {
 		return nil
 	}
 	strays = slices.DeleteFunc(strays, func(c store.Copy) bool {
@@ -51,7 +52,7 @@ func (s *Service) sweepAway(ctx context.Context, strays []store.Copy) error {
 		if swept {
 			s.swept.Inc()
 		}
-		if (i+1)%maxPace == 0 && !sleep(ctx, s.cfg.Poll) {
+		if (i+1)%maxPace == 0 && !nap.For(ctx, s.cfg.Poll) {
 			break
 		}
 	}
@@ -76,7 +77,7 @@ func (s *Service) applyVoid(ctx context.Context, void ledger.Void) error {
 		return err
 	}
 	for !applied() {
-		if !sleep(ctx, s.cfg.Poll) {
+		if !nap.For(ctx, s.cfg.Poll) {
 			return ctx.Err()
 		}
 	}

@@ -5,13 +5,14 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/member"
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 // watch keeps the picture current, and calls for a survey when it changes or a read meets damage.
 func (s *Service) watch(ctx context.Context, wake chan<- struct{}) {
 	downSince := map[member.ID]time.Time{}
 	damaged := 0
-	for ok := true; ok; ok = sleep(ctx, s.cfg.Poll) {
+	for ok := true; ok; ok = nap.For(ctx, s.cfg.Poll) {
 		pic := s.look(downSince)
 		changed := !pic.equal(s.picture.Load())
 		if changed {

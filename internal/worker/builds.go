@@ -3,6 +3,8 @@ package worker
 import (
 	"context"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 const (
@@ -39,9 +41,6 @@ func (w *Worker) testEncoder() {
 		if len(names) == 0 {
 			wait = retestAfter
 		}
-		select {
-		case <-w.ctx.Done():
-		case <-time.After(wait):
-		}
+		nap.For(w.ctx, wait)
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+
+	"github.com/wick-cluster/wick/internal/nap"
 )
 
 const (
@@ -95,9 +97,7 @@ func (r *remote) fetch(start int64) ([]byte, version, error) {
 		if !errors.As(err, new(transientError)) || try == remoteTries {
 			return block, v, err
 		}
-		select {
-		case <-time.After(time.Duration(try) * 50 * time.Millisecond):
-		case <-r.ctx.Done():
+		if !nap.For(r.ctx, time.Duration(try)*50*time.Millisecond) {
 			return nil, version{}, r.ctx.Err()
 		}
 	}
