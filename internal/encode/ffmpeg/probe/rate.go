@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/recipe"
 )
 
 const (
@@ -40,7 +42,7 @@ func chooseRate(times []time.Duration, declared string) (_ rate, every int) {
 		lowest = smoothRate
 	}
 	r.frames *= int64(math.Ceil(lowest / r.value()))
-	common := gcd(r.frames, r.seconds)
+	common := recipe.GCD(r.frames, r.seconds)
 	return rate{r.frames / common, r.seconds / common}, every
 }
 
@@ -88,11 +90,4 @@ func onGrid(times []time.Duration, r rate) bool {
 	return !slices.ContainsFunc(times, func(at time.Duration) bool {
 		return math.Abs(math.Remainder((at-times[0]).Seconds(), frame)) > 0.02
 	})
-}
-
-func gcd(a, b int64) int64 {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
 }

@@ -112,3 +112,11 @@ func Of(plan *media.Plan) (*Recipe, error) {
 	}
 	return &r, nil
 }
+
+// GCD is the greatest common divisor, which gives the grid that two rates share.
+func GCD(a, b int64) int64 {
+	for b != 0 {
+		a, b = b, a%b
+	}
+	return a
+}

@@ -62,7 +62,7 @@ func findGrid(frames []frame, rate int64) (grid, phase int64) {
 		}
 	}
 	for i := 1; i < len(longest.frames)-1; i++ {
-		grid = gcd(grid, longest.frames[i].samples())
+		grid = recipe.GCD(grid, longest.frames[i].samples())
 	}
 	whole := max(1, grid)
 	for grid = min(whole, max(1, samples(coarsestGrid, rate))); whole%grid != 0; {

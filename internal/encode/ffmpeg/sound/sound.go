@@ -73,7 +73,7 @@ func Encode(t tool.Tool, r *recipe.Recipe, first, count int64) ([]fmp4.Sample, e
 	rate := int64(r.Sound.Rate)
 	from, to := (first-spareFrames)*frameSamples, (first+count+spareFrames)*frameSamples
 	// The resampler must start where the two rates' samples coincide, or its phase differs by segment.
-	unit := Rate / gcd(Rate, rate)
+	unit := Rate / recipe.GCD(Rate, rate)
 	aligned := from - mod(from, unit)
 	start := samples(r.Origin-r.Sound.Lag, rate) + aligned*rate/Rate
 	pcm, err := window(t, r, start, (to-aligned)*rate/Rate)
@@ -127,10 +127,3 @@ func duration(samples, rate int64) time.Duration {
 
 // mod is never negative.
 func mod(a, b int64) int64 { return (a%b + b) % b }
-
-func gcd(a, b int64) int64 {
-	for b != 0 {
-		a, b = b, a%b
-	}
-	return a
-}
