@@ -78,7 +78,7 @@ func (s *Service) readOwn(c store.Copy) ([]byte, error) {
 	}
 	if _, owed, _ := s.Owes(c); owed && s.damage.add(c) {
 		s.metrics.damaged.Inc()
-		s.damage.complain.Do(func() { s.log.Warn("a copy is damaged and will be replaced", "err", err) })
+		s.damage.complain.Do(func() { s.log.Warn("a copy is damaged and will be replaced", "error", err) })
 	}
 	return nil, err
 }

@@ -56,11 +56,11 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger, onDamage func()) (*pebb
 		DisableTableStats:     true,
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) {
-				complain.Do(func() { log.Error("the ledger cannot write to its disk", "err", err) })
+				complain.Do(func() { log.Error("the ledger cannot write to its disk", "error", err) })
 				time.Sleep(retryPause) // Pebble retries at once, which on a full disk would burn a core
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
-				complain.Do(func() { log.Error("the ledger has rotted", "file", info.Path, "err", info.Details) })
+				complain.Do(func() { log.Error("the ledger has rotted", "file", info.Path, "error", info.Details) })
 				onDamage()
 			},
 		},

@@ -92,7 +92,7 @@ func (n *Network) accept() {
 			return
 		}
 		if err != nil { // out of descriptors, most likely
-			complain.Do(func() { n.log.Warn("can't accept a peer", "err", err) })
+			complain.Do(func() { n.log.Warn("can't accept a peer", "error", err) })
 			time.Sleep(acceptRetry)
 			continue
 		}
@@ -100,7 +100,7 @@ func (n *Network) accept() {
 			if err := n.admit(raw); err != nil {
 				raw.Close()
 				if isRefusal(err) {
-					complain.Do(func() { n.log.Warn("refused a peer: has it the cluster's secret?", "err", err) })
+					complain.Do(func() { n.log.Warn("refused a peer: has it the cluster's secret?", "error", err) })
 				}
 			}
 		})

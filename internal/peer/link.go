@@ -105,7 +105,7 @@ func (l *link) startDraining() {
 func (l *link) drain() {
 	for batch := l.take(); len(batch) > 0; batch = l.take() {
 		if err := l.write(batch); err != nil {
-			l.net.log.Debug("dropped messages", "to", l.id, "count", len(batch), "err", err)
+			l.net.log.Debug("dropped messages", "to", l.id, "count", len(batch), "error", err)
 			l.redial = min(max(2*l.redial, minRedial), maxRedial)
 			l.awaitRedial()
 		} else {

@@ -200,7 +200,7 @@ func (s *Service) publish(ctx context.Context, found *findings) {
 		return
 	}
 	if found.err != nil {
-		s.log.Error("the survey of copies is incomplete", "err", found.err)
+		s.log.Error("the survey of copies is incomplete", "error", found.err)
 	}
 	if was := s.short.Swap(int64(found.short)); was <= 0 && found.short > 0 {
 		s.log.Info("segments are short of copies", "segments", found.short, "lost_here", found.lostHere)

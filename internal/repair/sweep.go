@@ -17,7 +17,7 @@ func (s *Service) sweep(ctx context.Context) {
 		select {
 		case strays := <-s.toSweep:
 			if err := s.sweepAway(ctx, strays); err != nil && ctx.Err() == nil {
-				s.log.Warn("the sweep of unrecorded copies failed, and will be tried again", "err", err)
+				s.log.Warn("the sweep of unrecorded copies failed, and will be tried again", "error", err)
 			}
 		case <-ctx.Done():
 			return

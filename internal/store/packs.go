@@ -74,7 +74,7 @@ func openPacks(d disk, dir string, log *slog.Logger) (*packs, error) {
 		}
 		p.next = max(p.next, number+1)
 		if err := p.load(&pack{path: filepath.Join(dir, name)}); err != nil {
-			log.Warn("can't read a pack of copies", "pack", name, "err", err)
+			log.Warn("can't read a pack of copies", "pack", name, "error", err)
 		}
 	}
 	return p, nil
