@@ -102,3 +102,8 @@ func TestLogsNameThingsAsUsersDo(t *testing.T) {
 	log.Info("x", "leader", member.ID(3), "segment", media.Key{Title: "t", Index: 7}, "took", 1500100*time.Microsecond)
 	require.Contains(t, out.String(), `"leader":"n3","segment":"t/360p/7","took":"1.5s"`)
 }
+
+func TestOfflineCheckNeedsNoCluster(t *testing.T) {
+	_, err := execute("check", "--offline", "--server", "not a URL", "missing.rec")
+	require.ErrorContains(t, err, "missing.rec")
+}

@@ -33,6 +33,9 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 	cmd.Flags().StringVar(&r.token, "token", "", "admin token; prefer WICK_TOKEN, which other users can't see")
 	cmd.Flags().StringVar(&r.clusterFile, "cluster", "", "cluster `FILE`, in place of --server and --token")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if offline, _ := cmd.Flags().GetBool("offline"); offline { // most commands have no such flag
+			return run(cmd, args, nil)
+		}
 		client, err := r.connect(cmd.Context())
 		if err == nil {
 			err = run(cmd, args, client)

@@ -24,6 +24,8 @@ import (
 
 // world is the rest of the cluster, as an origin sees it. It has the titles "film" and "other".
 type world struct {
+	lossShows time.Time // when the view stops naming a coordinator, if there is no majority
+
 	*Origin
 	registry *prometheus.Registry
 
@@ -145,7 +147,7 @@ func (w *world) Barrier(ctx context.Context) error {
 }
 
 func (w *world) View() wire.View {
-	if w.noMajority {
+	if w.noMajority && !time.Now().Before(w.lossShows) {
 		return wire.View{}
 	}
 	return wire.View{Coordinator: 1}

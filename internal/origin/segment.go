@@ -25,6 +25,8 @@ const (
 	hold = 30 * time.Second
 	// rebuildPause spaces the rebuilds of a segment whose new holders are out of reach too.
 	rebuildPause = 250 * time.Millisecond
+	// majorityPoll is how often a request that is past refuseWithin looks for a coordinator.
+	majorityPoll = 100 * time.Millisecond
 )
 
 // delivery is one request's way to its segment.
@@ -136,9 +138,12 @@ func (d *delivery) order(ctx context.Context, ask func(context.Context, *media.T
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	patience := time.AfterFunc(refuseWithin-time.Since(d.arrived), func() {
-		if d.cfg.Demand.View().Coordinator == member.None {
-			cancel(errNoMajority)
+		for d.cfg.Demand.View().Coordinator != member.None {
+			if !nap.For(ctx, majorityPoll) {
+				return
+			}
 		}
+		cancel(errNoMajority)
 	})
 	defer patience.Stop()
 

@@ -85,6 +85,17 @@ func TestNoMajorityIsRefusedWithinThreeSeconds(t *testing.T) {
 	})
 }
 
+func TestMajorityLostJustAfterArrivalIsRefusedWithinThreeSeconds(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		began := time.Now()
+		w.noMajority, w.down, w.fetchTime = true, 1, 800*time.Millisecond
+		w.lossShows = began.Add(refuseWithin + 50*time.Millisecond)
+		w.save(segment(4), 1)
+		requireRefusal(t, http.StatusServiceUnavailable, w.get("/titles/film/720p/4.m4s"))
+		require.Less(t, time.Since(began), 3*time.Second)
+	})
+}
+
 func TestUnreachableCopies(t *testing.T) {
 	t.Run("that repair has moved are followed", func(t *testing.T) {
 		w := newWorld(t)

@@ -72,6 +72,11 @@ func (q *Queue) place(now time.Time, j *job) bool {
 	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, avoid) }) {
 		avoid = nil
 	}
+	// Copies that an origin could not reach are best made again where it is sure to reach them.
+	if w := q.byID[j.want.origin]; j.expect != nil && w != nil && j.fits(w, avoid) && q.room(w, j.want.tier()) >= j.parts() {
+		q.grant(now, j, w, q.widthAlone(j, w))
+		return true
+	}
 	if j.want.urgent {
 		return q.placeStart(now, j, avoid)
 	}

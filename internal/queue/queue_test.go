@@ -292,3 +292,10 @@ func TestStartAvoidsAWorkerThatIsSlowToAnswer(t *testing.T) {
 	r.ask(1, need(second))
 	require.Equal(t, []member.ID{2}, r.holders(second))
 }
+
+func TestRebuildRunsOnTheOriginThatAsks(t *testing.T) {
+	r, k := newRig(t, 6, 8), key("t", 0)
+	r.books[k] = ledger.Record{Holders: []member.ID{1, 2}}
+	r.ask(5, wire.Ask{Key: k, Need: wire.Rebuild, Again: true, Holders: []member.ID{1, 2}})
+	require.Equal(t, []member.ID{5}, r.holders(k))
+}
