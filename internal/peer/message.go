@@ -16,11 +16,10 @@ type Channel uint8
 
 // The channels. Their numbers are part of the wire format.
 const (
-	Raft Channel = iota
-	Recovery
-	Uplink  // to the coordinator
-	Orders  // to a worker
-	Answers // to an origin
+	Raft    Channel = iota
+	Uplink          // to the coordinator
+	Orders          // to a worker
+	Answers         // to an origin
 )
 
 // MaxMessage is the size of the largest message that Send carries.
