@@ -1,6 +1,6 @@
 # The independent check
 
-This is an independent check by a model that wrote none of wick's code. It worked from the brief, the
+This is an independent check by a model that wrote none of wick's code. It worked from the promises, the
 design and the docs, and read the code only to explain a breach or to review the checker's change below.
 
 ## Method
