@@ -14,8 +14,8 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
+// It runs alone, because the players' real encodes would take all the cores of a small machine.
 func TestPremiereEncodesEachSegmentOnce(t *testing.T) {
-	rig.Parallel(t)
 	const viewers, arrivals, segments = 3000, 10 * time.Second, 3
 	c := rig.Up(t, rig.Options{Nodes: 5})
 	c.Wick("catalog", "import", c.WriteFile("premiere.csv", "id,duration\npremiere,12\n"))
