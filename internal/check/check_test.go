@@ -149,6 +149,12 @@ func TestALostMajorityExcusesRefusalsAndNothingElse(t *testing.T) {
 	}
 }
 
+func TestANodeThatCameBackMayCallASavedSegmentCold(t *testing.T) {
+	oldEpoch := func(r *record.Record) { r.Probes[0].Epoch = 2 }
+	assert.Empty(t, judged(t, Options{}, oldEpoch, down(15*second, 20*second, 0)).Broken())
+	assert.NotEmpty(t, judged(t, Options{}, oldEpoch, down(15*second, 20*second, 1)).Broken(), "another node came back")
+}
+
 func TestCopiesMayShareTheOnlyLiveHost(t *testing.T) {
 	assert.Empty(t, judged(t, Options{}, down(15*second, 60*second, 1), func(r *record.Record) { r.Probes[0].Holders = []string{"n1", "n3"} }).Broken())
 }

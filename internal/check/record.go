@@ -130,7 +130,9 @@ func (j *judge) epochKnownBefore(s *record.Segment) (epoch uint64) {
 		return 0
 	}
 	for _, status := range j.epochs[s.Node] {
-		if status.At+catchUp <= s.Asked {
+		// A node that went away in between may have come back with an older ledger.
+		away := func(h record.Health) bool { return h.Node == s.Node && status.At <= h.At && h.At <= s.Served()+noticed }
+		if status.At+catchUp <= s.Asked && !slices.ContainsFunc(j.rec.Health, away) {
 			epoch = status.Epoch
 		}
 	}
