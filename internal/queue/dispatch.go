@@ -96,7 +96,11 @@ func (q *Queue) place(now time.Time, j *job) bool {
 	if best == nil {
 		return false
 	}
-	q.grant(now, j, best, q.widthAlone(j, best))
+	width := q.widthAlone(j, best)
+	if j.want.class == wire.Playback && j.want.due.Sub(now) < q.encodeTime(j, best, width) {
+		q.door.stalled = now
+	}
+	q.grant(now, j, best, width)
 	return true
 }
 

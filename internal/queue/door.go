@@ -19,6 +19,10 @@ const (
 	closeAt    = 0.94
 	leeway     = 0.3
 	backlogFor = 1500 * time.Millisecond
+	// Claims leave out what starts and abandoned buffers cost, which is much when sessions are short.
+	// So from strainedAt on, the door also closes for stallFor when a viewer's segment will be late.
+	strainedAt = 0.75
+	stallFor   = 4 * time.Second
 	// A title is crowded once crowd viewers have tried to start it within a window.
 	crowd       = 20
 	crowdWindow = 5 * time.Second
@@ -29,9 +33,10 @@ const (
 type door struct {
 	// claims holds the newest job of each stream of unsaved segments. Viewers who share an encode
 	// share a claim.
-	claims map[media.Key]claim
-	need   float64 // share of the slots that is claimed
-	closed bool
+	claims  map[media.Key]claim
+	need    float64 // share of the slots that is claimed
+	closed  bool
+	stalled time.Time // when a job was last leased too late for its viewer
 
 	knocks  [2]map[media.TitleID]int // in this window and the last
 	turned  time.Time
@@ -79,5 +84,6 @@ func (q *Queue) decideDoor(now time.Time) {
 	}
 	slots := max(q.capacity(), 1)
 	d.need = claimed.Seconds() / media.SegmentLength.Seconds() / slots
-	d.closed = d.need >= closeAt+leeway/math.Sqrt(slots) && backlog.Seconds()/slots >= backlogFor.Seconds()
+	full := d.need >= closeAt+leeway/math.Sqrt(slots) || d.need >= strainedAt && now.Sub(d.stalled) < stallFor
+	d.closed = full && backlog.Seconds()/slots >= backlogFor.Seconds()
 }

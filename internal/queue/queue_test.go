@@ -299,3 +299,14 @@ func TestRebuildRunsOnTheOriginThatAsks(t *testing.T) {
 	r.ask(5, wire.Ask{Key: k, Need: wire.Rebuild, Again: true, Holders: []member.ID{1, 2}})
 	require.Equal(t, []member.ID{5}, r.holders(k))
 }
+
+func TestDoorClosesEarlierOnceViewersStall(t *testing.T) {
+	for due, closes := range map[time.Duration]bool{20 * time.Second: false, 0: true} {
+		r := newRig(t, 2, 4)
+		for v := range 14 {
+			r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", v), 1), Need: wire.Segment, Start: wire.Continues, Due: due, Ahead: 1})
+		}
+		r.pass(300 * time.Millisecond)
+		require.Equal(t, closes, r.View(r.now).DoorClosed, due)
+	}
+}
