@@ -58,6 +58,17 @@ With the threshold at 97% and 130% offered on 200 nodes, admitted cold p99 was 3
 lost machine. It is now 94%, plus 30% over the square root of the slots. Claims understate offered
 load: 80% offered is 69% claimed, because viewers fetch 30 s that they never watch.
 
+On 24 slots with 60 s sessions that was not enough, since claims leave out what starts and abandoned buffers
+cost. The door now also closes for 4 s, from 75% claimed, when a waited-for job is leased too late for its viewer.
+Emulated, at 130%, seeds 1 to 3, side by side:
+
+| | stalls | turned away | turned away at 80% |
+|---|---|---|---|
+| claims alone | 0.10, 0.53, 0.22% | 1, 0, 5 | none |
+| and late jobs | 0.03, 0.02, 0.05% | 7, 9, 17 | none |
+
+A lower threshold would have been simpler, but by our estimate chance alone would then close the door at 80%.
+
 ## Blame
 A worker whose encoder crashes always has room, so at first it was given all of a job's attempts within
 250 ms. Counting failures against a worker is wrong too, since a bad source fails everywhere. A
