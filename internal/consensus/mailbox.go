@@ -124,3 +124,26 @@ func (w *watermark) wait(ctx context.Context, index uint64) error {
 		}
 	}
 }
+
+// An alarm rings a mailbox's bell at a set time.
+type alarm struct {
+	*time.Timer
+	ring func()
+}
+
+// newAlarm returns an alarm that has just rung.
+func (b *mailbox[T]) newAlarm() alarm {
+	b.ring()
+	return alarm{time.AfterFunc(time.Hour, b.ring), b.ring}
+}
+
+// set never arms a timer that is due already. Under synctest, Go 1.26 runs such a timer on the
+// caller's thread, and two at once crash the race detector.
+func (a alarm) set(at time.Time) {
+	if wait := time.Until(at); wait > 0 {
+		a.Reset(wait)
+		return
+	}
+	a.Stop()
+	a.ring()
+}

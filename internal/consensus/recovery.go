@@ -73,7 +73,7 @@ func (n *Node) comeBack() (first member.ID, err error) {
 	if r := n.roster(); len(r.Members) == 1 {
 		v.conveneAt = v.now
 	}
-	timer := time.AfterFunc(0, n.inbox.ring)
+	timer := n.inbox.newAlarm()
 	defer timer.Stop()
 	for !v.done {
 		if err := n.await(n.inbox.bell); err != nil {
@@ -89,7 +89,7 @@ func (n *Node) comeBack() (first member.ID, err error) {
 		}
 		n.inbox.done()
 		if v.now = time.Now(); !v.done {
-			timer.Reset(time.Until(v.act()))
+			timer.set(v.act())
 		}
 	}
 	return v.first, nil

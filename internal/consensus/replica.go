@@ -48,7 +48,7 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 			r.leading.end()
 		}
 	}()
-	timer, armed := time.AfterFunc(0, n.inbox.ring), r.now
+	timer, armed := n.inbox.newAlarm(), r.now
 	defer timer.Stop()
 	for r.behind == nil {
 		if err := n.await(n.inbox.bell); err != nil {
@@ -68,7 +68,7 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 		n.inbox.done()
 		if next := r.act(); next.Before(armed) || !armed.After(r.now) {
 			armed = next
-			timer.Reset(time.Until(next))
+			timer.set(next)
 		}
 	}
 	return r.behind, nil
