@@ -60,7 +60,9 @@ func summarizeWork(r *record.Record, fetchedPrice float64) *Work {
 	forViewers := sum(spent, "playback", "lookahead")
 	unfetched := max(0, sum(savedPrice, "playback", "lookahead")-fetchedPrice)
 	w.FetchedShare = min(1, max(0, ratio(sum(savedTime, "playback", "lookahead")-unfetched, forViewers)))
-	w.PrewarmYield = ratio(sum(savedPrice, "prewarm"), live-forViewers)
+	if idle := live - forViewers; idle >= live/100 { // below that, the window's edges decide the ratio
+		w.PrewarmYield = ratio(sum(savedPrice, "prewarm"), idle)
+	}
 
 	w.Encodes, w.Saved = w.Counters["wick_encodes_total"], w.Counters["wick_segments_saved_total"]
 	w.StaleRejections, w.Cores = w.Counters["wick_stale_epoch_rejections_total"], ratio(w.Counters[cpuMetric], window)
