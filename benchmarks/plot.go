@@ -12,7 +12,7 @@ import (
 // The plot's frame, in pixels, and the range of its logarithmic axis, in milliseconds.
 const (
 	width, height            = 720, 420
-	left, right, top, bottom = 70, 620, 50, 360
+	left, right, top, bottom = 84, 620, 50, 360
 	fastest, slowest         = 1, 10_000
 )
 
