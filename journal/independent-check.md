@@ -57,8 +57,8 @@ for as long as it lasted. In one of the other three, `wick check` saw a cold sta
 byte was served.
 
 wick gained two remedies: the leader hands over to a follower that reaches more nodes (426a236), and
-a silent link is tunnelled through a third node (a7ae69d). The tunnel has not had this check:
-the test rig's relays accept connections, so they start none. With the hand-over alone, on one machine
+a silent link is tunnelled through a third node (a7ae69d). [The second run](#the-second-run) tried both.
+The test rig's relays accept connections, so they start no tunnel. With the hand-over alone, on one machine
 (`go test ./test/witness -run Cluster -args -partial`), no node with a majority refused a viewer, but
 two of four runs at 8114779 still broke a promise:
 
@@ -75,6 +75,36 @@ after a20c223, none of 7,044 under the same kinds of fault.
 
 **The 1 s does not hold for a saved segment with no holder in reach.** The docs say so, and give it
 3 s. It is still a retreat from P3 as first stated: the 17 such starts took up to 2.8 s.
+
+## The second run
+Commit a22fef2, with the remedies, ran for 12 minutes in the same way: seven partial partitions, a
+shorter list of the directed faults with a wiped machine for the destroyed one, and 33 random faults,
+three of them partial partitions.
+
+| promise | cases | broken |
+|---|---|---|
+| P1: the same bytes; on two hosts' disks; the final audit | 69,203; 14,194; 9,586 | 0 |
+| the rest of P1, and all of P2 and P4, over 33 epochs | | 0 |
+| P3: cold in 3 s (median 255 ms, p99 1,357 ms, longest 4,126 ms) | 9,012 | **4** |
+| P3: warm in 1 s (median 7 ms, p99 80 ms, longest 2,840 ms) | 11,342 | **16** |
+| P3: saved with no holder in reach, in 3 s | 130 | 0, but **9** took over 1 s |
+| P3: refusals in 3 s with a hint (longest 2,864 ms) | 4,425 | 0 |
+| P5: playback is never dropped | 135,508 | **23** |
+| `X-Wick-Start` is `warm` for a saved segment | 24,584 | **6**, all in partial partitions |
+
+`wick check` passed this run, with notes on four late starts. The breaches are of two kinds, and both
+were open when it ended:
+
+| when | refused | late | explanation |
+|---|---|---|---|
+| The first 2.6 s of a partial partition | 5 | 14 | Noticing the dead link and going round it takes about as long as a request is held. After that nothing broke, even in a cut of 45 s. |
+| A second fault, within 5 s of a partition's end | 18 | 6 | **A regression.** A tunnel outlives its partition by 20 to 40 s, so links between healthy nodes fail with the go-between. |
+
+The logs showed tunnels opening in the instant of a heal, when the direct dial was already lost. The
+next cut took their go-betweens, and the election took 1.9 s, against 0.4 s for the one before. The same
+sequence of cuts broke nothing in the first run. In the worst case the machine that had been the bridge
+was paused, and one healthy node refused for the whole 8 s. The other cases are put down to tunnels by
+their timing alone. The remedy to try is to drop a tunnel as soon as the direct link answers.
 
 ## One machine
 Seven nodes ran with both clients, through random kills, pauses, and wiped and old folders, of a
