@@ -30,8 +30,9 @@ const (
 	searchesPerSecond = 3
 	searchBurst       = 8
 
-	// healCheck is how often a tunnel's caller looks whether the direct link is back.
-	healCheck = 20 * time.Second
+	// healCheck is how often a tunnel's caller looks whether the direct link is back. A tunnel that
+	// outlives the cut makes two healthy nodes depend on a third.
+	healCheck = 250 * time.Millisecond
 )
 
 // detours remembers, by host, who could reach it when this node could not.
@@ -194,7 +195,10 @@ func (n *Network) tunnelTo(ctx context.Context, via, to member.Member, ackTimeou
 			case <-n.ctx.Done():
 				return
 			}
-			if direct, err := n.dialTCP(n.ctx, to); err == nil {
+			probe, cancel := context.WithTimeout(n.ctx, silentAfter) // TCP's own retries come ever later
+			direct, err := n.dialTCP(probe, to)
+			cancel()
+			if err == nil {
 				direct.Close()
 				n.detours.note(to.Host, member.None, false)
 				return
