@@ -104,7 +104,29 @@ The logs showed tunnels opening in the instant of a heal, when the direct dial w
 next cut took their go-betweens, and the election took 1.9 s, against 0.4 s for the one before. The same
 sequence of cuts broke nothing in the first run. In the worst case the machine that had been the bridge
 was paused, and one healthy node refused for the whole 8 s. The other cases are put down to tunnels by
-their timing alone. The remedy to try is to drop a tunnel as soon as the direct link answers.
+their timing alone.
+
+## The third run
+A tunnel now looks for the direct link two to four times a second, and ends when it answers. The
+same witness then ran on the same machines for 4.5 minutes, started by the author of that change.
+There were 21 faults, 3 to 8 s apart: nine partitions like those that had broken, four partial ones
+each followed by a pause or power loss of its bridge, a lost majority, and power losses of two
+machines, of all five, and of one with its disk wiped. The disks were not inspected this time.
+
+| promise | cases | broken |
+|---|---|---|
+| P1, P2 and P4, over 23 epochs; the final audit | 3,363 audited | 0 |
+| P5: playback is never dropped | 46,426 | 0 |
+| P3: cold in 3 s (longest 2,287 ms) | 3,006 | 0 |
+| P3: warm in 1 s | 3,886 | **1**, of 1,272 ms |
+| P3: saved with no holder in reach, in 3 s | 46 | 0, but **3** took over 1 s |
+| a saved segment is served with no majority | 283 | **1** |
+| `X-Wick-Start` is `warm` for a saved segment | 8,908 | **5** |
+
+The regression is gone. The late warm start and the five labels were all at the first instant of a
+partial partition, for segments first served at most 230 ms earlier, which the node had not heard of.
+The refused segment may be the same thing; that was not traced. The run is too short to show that the
+onset of a partial partition no longer refuses anyone.
 
 ## One machine
 Seven nodes ran with both clients, through random kills, pauses, and wiped and old folders, of a
