@@ -67,6 +67,9 @@ Emulated, at 130%, seeds 1 to 3, side by side:
 | claims alone | 0.10, 0.53, 0.22% | 1, 0, 5 | none |
 | and late jobs | 0.03, 0.02, 0.05% | 7, 9, 17 | none |
 
+At full burn, the first rule alone had let viewers stall for 4.8% of their time, on cores 1.25 times slower than the
+reference. With both it was 0.14% on reference cores; the slower ones were not tried again.
+
 A lower threshold would have been simpler, but by our estimate chance alone would then close the door at 80%.
 
 ## Blame
