@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -65,42 +64,4 @@ func (t *txn) forgetReads() {
 		}
 	}
 	t.changeSettings(spent)
-}
-
-// firstPlan has the fields of a plan of version 1, and never changes. Any field that is added to
-// media.Plan thus needs a higher version, without anyone having to remember to say so.
-type firstPlan struct {
-	Timescale     uint32 `cbor:"1,keyasint"`
-	FrameTicks    uint32 `cbor:"2,keyasint"`
-	Frames        uint32 `cbor:"3,keyasint"`
-	SegmentFrames uint32 `cbor:"4,keyasint"`
-	PartFrames    uint32 `cbor:"5,keyasint"`
-	Build         string `cbor:"6,keyasint"`
-	StandIn       *struct {
-		Burn       float64 `cbor:"1,keyasint"`
-		BytesScale float64 `cbor:"2,keyasint"`
-	} `cbor:"7,keyasint"`
-	Source *struct {
-		Location    string `cbor:"1,keyasint"`
-		Fingerprint string `cbor:"2,keyasint"`
-		Recipe      []byte `cbor:"3,keyasint"`
-	} `cbor:"8,keyasint"`
-}
-
-// lowestVersion is the lowest version that can express the entry.
-func (e *entry) lowestVersion() member.Version {
-	if len(e.Edits)+len(e.Relocate)+len(e.Delete)+len(e.Erase)+len(e.Nonce)+len(e.Evict)+len(e.Checksums) > 0 ||
-		slices.ContainsFunc(e.Titles, func(row titleRow) bool { return row.ID != row.ID.Base() }) ||
-		slices.ContainsFunc(e.Shapes, func(shape []byte) bool { return shapeVersion(shape) > member.Version1 }) ||
-		slices.ContainsFunc(e.Adopt, func(a Adoption) bool { return a.Record.Facts != Facts{} }) {
-		return member.Version2
-	}
-	return member.Version1
-}
-
-func shapeVersion(shape []byte) member.Version {
-	if decoding.Unmarshal(shape, new(firstPlan)) != nil {
-		return member.Version2
-	}
-	return member.Version1
 }

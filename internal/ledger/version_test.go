@@ -29,14 +29,16 @@ func TestTheVersionRisesAndIsKept(t *testing.T) {
 	onBothStores(t, func(t *testing.T, f fixture) {
 		f.run(f.NoteBoot(1, 501))
 		f.run(Command{Version: member.Version2})
+		require.Equal(t, member.Newest, f.Reads(1), "a rise to less than a node reads forgets nothing")
+		f.run(Command{Version: member.Newest})
 		f.claim(claim(film(0), "a", 2, 3))
-		require.Equal(t, member.Version2, f.Version())
+		require.Equal(t, member.Newest, f.Version())
 		require.Empty(t, f.Settings(""))
 
 		other := OpenMemory()
 		_, err := other.Restore(bytes.NewReader(f.snapshot()))
 		require.NoError(t, err)
-		require.Equal(t, member.Version2, other.Version())
+		require.Equal(t, member.Newest, other.Version())
 	})
 }
 
@@ -45,6 +47,17 @@ func TestANewFieldOfAPlanNeedsVersion2(t *testing.T) {
 	listed.Plan.Listed = listed.Plan.Tracks()
 	require.Equal(t, member.Version1, VersionOf(Command{Titles: []media.Title{plain}}.Encode()))
 	require.Equal(t, member.Version2, VersionOf(Command{Titles: []media.Title{plain, listed}}.Encode()))
+}
+
+func TestALaterRecipeOrAnUnknownFieldNeedsVersion3(t *testing.T) {
+	for recipe, want := range map[int]member.Version{1: member.Version1, 2: member.Version2, 3: member.Version3} {
+		film := title("a", time.Minute, 1)
+		film.Plan.StandIn, film.Plan.Source = nil, &media.Source{Recipe: must(encoding.Marshal(map[int]any{1: recipe, 2: "more"}))}
+		require.Equal(t, want, VersionOf(Command{Titles: []media.Title{film}}.Encode()))
+	}
+	for _, shape := range []map[int]any{{99: true}, {8: map[int]any{99: true}}, {9: []map[int]any{{99: true}}}} {
+		require.Equal(t, member.Version3, shapeVersion(must(encoding.Marshal(shape))))
+	}
 }
 
 func TestAnUnknownFieldStopsTheNode(t *testing.T) {

@@ -8,7 +8,8 @@ type Version uint8
 const (
 	Version1 Version = iota + 1 // the first release
 	Version2
+	Version3
 
 	// Newest is the highest version that this program reads.
-	Newest = Version2
+	Newest = Version3
 )
