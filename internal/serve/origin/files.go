@@ -38,11 +38,12 @@ func (x *exchange) serveOpening() error {
 	if err != nil {
 		return err
 	}
+	contentType, write := playlistType, hls.Master
 	if x.file.Kind == hls.Manifest {
-		x.send(newFile(manifestType, caching, dash.Manifest(tracks)))
-	} else {
-		x.send(newFile(playlistType, caching, hls.Master(tracks)))
+		contentType, write = manifestType, dash.Manifest
 	}
+	text := write(tracks)
+	x.sendPlaylist(contentType, caching, media.Sum(text), func() []byte { return text })
 	return nil
 }
 

@@ -159,7 +159,8 @@ func (x *exchange) serve() error {
 	case hls.MasterPlaylist, hls.Manifest:
 		return x.serveOpening()
 	case hls.MediaPlaylist:
-		x.send(x.playlists.choose(x.w.Header(), x.r, hls.TimelineOf(&x.title.Plan, file.Key.Rendition)))
+		timeline := hls.TimelineOf(&x.title.Plan, file.Key.Rendition)
+		x.sendPlaylist(playlistType, immutable, timeline, timeline.Playlist)
 		return nil
 	case hls.Init:
 		return x.serveInit()

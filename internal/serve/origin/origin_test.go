@@ -56,25 +56,32 @@ func TestPlaylistsAndInitNeedNoEncodeNorMajority(t *testing.T) {
 	require.Zero(t, w.orders)
 }
 
-func TestMediaPlaylistIsGzippedForThoseWhoAsk(t *testing.T) {
+func TestPlaylistsAreGzippedForThoseWhoAsk(t *testing.T) {
 	w := newWorld(t)
-	const path = "/titles/film/720p/index.m3u8"
-	plain := w.get(path)
-	require.Equal(t, 1350, strings.Count(plain.Body.String(), "#EXTINF"))
-	require.Equal(t, "Accept-Encoding", plain.Header().Get("Vary"))
-	for accept, want := range map[string]bool{"gzip": true, "br, GZIP;q=0.5": true, "gzip;q=0": false, "gzip; q=0.0": false, "br": false} {
-		reply := w.get(path, "Accept-Encoding", accept)
-		requireWhole(t, reply)
-		require.Equal(t, want, reply.Header().Get("Content-Encoding") == "gzip", accept)
-		if want {
-			unzip, err := gzip.NewReader(reply.Body)
-			require.NoError(t, err)
-			text, err := io.ReadAll(unzip)
-			require.NoError(t, err)
-			require.Equal(t, plain.Body.Bytes(), text)
+	plan := &w.titles["film"].Plan
+	plan.Listed = plan.Tracks()[:3] // so that its short ladder has the same text, and is cached differently
+	require.Equal(t, 1350, strings.Count(w.get("/titles/film/720p/index.m3u8").Body.String(), "#EXTINF"))
+	for _, name := range []string{"720p/index.m3u8", "master-720p.m3u8", "master.m3u8", "master-360p.m3u8", "manifest.mpd"} {
+		path := "/titles/film/" + name
+		plain := w.get(path)
+		require.Equal(t, "Accept-Encoding", plain.Header().Get("Vary"))
+		for accept, want := range map[string]bool{"gzip": true, "br, GZIP;q=0.5": true, "gzip;q=0": false, "gzip; q=0.0": false, "br": false} {
+			reply := w.get(path, "Accept-Encoding", accept)
+			requireWhole(t, reply)
+			require.Equal(t, want, reply.Header().Get("Content-Encoding") == "gzip", accept)
+			for _, header := range []string{"Cache-Control", "Content-Type"} {
+				require.Equal(t, plain.Header().Get(header), reply.Header().Get(header), name)
+			}
+			if want {
+				unzip, err := gzip.NewReader(reply.Body)
+				require.NoError(t, err)
+				text, err := io.ReadAll(unzip)
+				require.NoError(t, err)
+				require.Equal(t, plain.Body.Bytes(), text)
+			}
 		}
+		require.Equal(t, plain.Body.Bytes(), w.get(path, "Accept-Encoding", "gzip", "Range", "bytes=0-").Body.Bytes())
 	}
-	require.Equal(t, plain.Body.Bytes(), w.get(path, "Accept-Encoding", "gzip", "Range", "bytes=0-").Body.Bytes())
 }
 
 func TestAdmissionTurnsAwayOnlyNewViewers(t *testing.T) {

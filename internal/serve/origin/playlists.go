@@ -3,44 +3,44 @@ package origin
 import (
 	"bytes"
 	"compress/gzip"
-	"net/http"
 	"strconv"
 	"strings"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-
-	"github.com/wick-cluster/wick/internal/serve/hls"
 )
 
 // playlistsKept bounds the cache. A feature film's entry takes about 4 kB.
-const playlistsKept = 512
+const playlistsKept = 1024
 
-// playlists serves media playlists. Compressing one costs many times more than writing it, so
+// playlists serves playlists of every kind. Compressing one costs many times more than writing it, so
 // only the compressed form is kept.
 type playlists struct {
-	zipped  *lru.Cache[hls.Timeline, file]
+	zipped  *lru.Cache[any, file]
 	zippers sync.Pool
 }
 
 func newPlaylists() *playlists {
-	zipped, _ := lru.New[hls.Timeline, file](playlistsKept) // fails only for a size below 1
+	zipped, _ := lru.New[any, file](playlistsKept) // fails only for a size below 1
 	return &playlists{zipped: zipped}
 }
 
-// choose gives a playlist in the encoding that suits the request, and says so in the reply's header.
-func (p *playlists) choose(reply http.Header, r *http.Request, timeline hls.Timeline) file {
+// sendPlaylist answers with a playlist in the encoding that suits the request. Equal keys stand for equal texts.
+func (x *exchange) sendPlaylist(contentType []string, caching caching, key any, write func() []byte) {
+	reply, request := x.w.Header(), x.r.Header
 	reply.Add("Vary", "Accept-Encoding")
-	if r.Header["Range"] != nil || r.Header["If-Match"] != nil || !acceptsGzip(r.Header.Get("Accept-Encoding")) {
-		return newFile(playlistType, immutable, timeline.Playlist())
+	if request["Range"] != nil || request["If-Match"] != nil || !acceptsGzip(request.Get("Accept-Encoding")) {
+		x.send(newFile(contentType, caching, write()))
+		return
 	}
-	zipped, ok := p.zipped.Get(timeline)
+	zipped, ok := x.playlists.zipped.Get(key)
 	if !ok {
-		zipped = newFile(playlistType, immutable, p.zip(timeline.Playlist()))
-		p.zipped.Add(timeline, zipped)
+		zipped = newFile(contentType, caching, x.playlists.zip(write()))
+		x.playlists.zipped.Add(key, zipped)
 	}
+	zipped.caching = caching // a short ladder may have the text of a whole one
 	reply.Set("Content-Encoding", "gzip")
-	return zipped
+	x.send(zipped)
 }
 
 func (p *playlists) zip(text []byte) []byte {
