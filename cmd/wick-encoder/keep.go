@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
-
-	"github.com/wick-cluster/wick/internal/encode/engine"
 )
 
 // A line of ldd's has a library's name, unless it is the loader, and its path.
@@ -24,7 +22,7 @@ exec "$lib/loader" --library-path "$lib" "$lib/wick-encoder" "$@"
 
 // keep copies this program and all that it loads into a new folder, where no upgrade changes them.
 func keep(folder string) error {
-	build, err := engine.Build()
+	build, err := newest()
 	if err != nil {
 		return err
 	}

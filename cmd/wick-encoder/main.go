@@ -17,7 +17,7 @@ import (
 
 const usage = `wick starts wick-encoder by itself. By hand, it has these commands:
 
-  wick-encoder build       print the name of this build
+  wick-encoder build       print the name of the build that plans new titles
   wick-encoder keep DIR    copy this program and its libraries to DIR, before an upgrade`
 
 func main() {
@@ -35,7 +35,7 @@ func run(args []string) error {
 		}
 		return engine.Serve(wire.NewConn(os.Stdin, os.Stdout))
 	case len(args) == 1 && args[0] == "build":
-		build, err := engine.Build()
+		build, err := newest()
 		if err == nil {
 			fmt.Println(build)
 		}
@@ -44,4 +44,13 @@ func run(args []string) error {
 		return keep(args[1])
 	}
 	return errors.New(usage)
+}
+
+// newest names the build that plans new titles. Its name covers the self-tests of the older ones too.
+func newest() (string, error) {
+	builds, err := engine.Builds()
+	if err != nil {
+		return "", err
+	}
+	return builds[len(builds)-1], nil
 }

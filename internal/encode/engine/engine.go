@@ -24,23 +24,33 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Build names this program with the libraries that it has loaded: by the recipe's version, FFmpeg's
-// release, and what it makes of fixed pictures and sound.
-func Build() (string, error) {
+// selfTests lists, for each version of recipe, tests of what it uses of the libraries beyond the version before.
+var selfTests = [recipe.Version + 1][]func(io.Writer) error{
+	2: {picture.SelfTest, sound.SelfTest},
+}
+
+// Builds names this program with the libraries that it has loaded, once for each version of recipe,
+// oldest first: by that version, FFmpeg's release, and what it makes of fixed pictures and sound.
+func Builds() (builds []string, _ error) {
 	hash := sha256.New()
-	if err := errors.Join(picture.SelfTest(hash), sound.SelfTest(hash)); err != nil {
-		return "", fmt.Errorf("the test encode failed: %w", err)
+	for version := recipe.Oldest; version <= recipe.Version; version++ {
+		for _, test := range selfTests[version] {
+			if err := test(hash); err != nil {
+				return nil, fmt.Errorf("the test encode failed: %w", err)
+			}
+		}
+		builds = append(builds, fmt.Sprintf("%s%d/%s/%.6x", recipe.BuildPrefix, version, libav.Release(), hash.Sum(nil)))
 	}
-	return fmt.Sprintf("%s%d/%s/%.6x", recipe.BuildPrefix, recipe.Version, libav.Release(), hash.Sum(nil)), nil
+	return builds, nil
 }
 
 // Serve does a node's jobs until it hangs up.
 func Serve(conn *wire.Conn) error {
-	build, err := Build()
+	builds, err := Builds()
 	if err != nil {
 		return err
 	}
-	if err := conn.Send(wire.Message{Hello: &wire.Hello{Version: wire.Version, Build: build}}); err != nil {
+	if err := conn.Send(wire.Message{Hello: &wire.Hello{Version: wire.Version, Build: builds[0], Newer: builds[1:]}}); err != nil {
 		return err
 	}
 	e := engine{conn: conn}
@@ -79,6 +89,9 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 	}
 	source := remote{e.conn, job.Size}
 	if job.Plan == nil {
+		if job.Reads < recipe.Version {
+			return result, errors.New("wick-encoder is newer than this node's wick, which could not read its plans: upgrade wick")
+		}
 		result.Plan, result.Notes, err = probe.Plan(source, job.Sidecars)
 		return result, err
 	}

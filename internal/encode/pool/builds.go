@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/child"
 )
@@ -16,7 +17,7 @@ func (p *pool) start(group *child.Group, n int) (*process, error) {
 	}
 	build := ""
 	if err == nil {
-		build = w.build
+		build = w.newest()
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -26,6 +27,8 @@ func (p *pool) start(group *child.Group, n int) (*process, error) {
 	p.builds[n] = build
 	return w, err
 }
+
+func (p *process) newest() string { return p.builds[len(p.builds)-1] }
 
 func (p *pool) known() []string {
 	p.mu.Lock()
@@ -42,10 +45,10 @@ func (p *pool) startBuild(group *child.Group, build string) (*process, error) {
 		w, err := p.start(group, n)
 		switch {
 		case err != nil:
-		case w.build == build:
+		case w.has(build):
 			return w, nil
 		default:
-			err = fmt.Errorf("%s is %s", p.programs[n], w.build)
+			err = fmt.Errorf("%s is %s", p.programs[n], strings.Join(w.builds, " and "))
 			w.end()
 		}
 		if found != nil {
@@ -66,7 +69,7 @@ func (p *pool) newest(group *child.Group) (string, error) {
 		return "", err
 	}
 	p.put(w, false)
-	return w.build, nil
+	return w.newest(), nil
 }
 
 // test starts each program anew, since it or its libraries may have been replaced, and lists their builds.
@@ -80,7 +83,11 @@ func (p *pool) test(group *child.Group) (builds []string, _ error) {
 			}
 			continue
 		}
-		builds = append(builds, w.build)
+		for _, build := range slices.Backward(w.builds) {
+			if !slices.Contains(builds, build) {
+				builds = append(builds, build)
+			}
+		}
 		w.end()
 	}
 	return builds, errors.Join(faults...)

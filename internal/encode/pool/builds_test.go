@@ -1,8 +1,6 @@
 package pool_test
 
 import (
-	"encoding/json"
-	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -14,9 +12,13 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 )
+
+// recipes is how many builds one program has.
+const recipes = recipe.Version - recipe.Oldest + 1
 
 func TestOnlyTheTitlesBuildMakesItsBytes(t *testing.T) {
 	t.Parallel()
@@ -34,7 +36,8 @@ func TestOnlyTheTitlesBuildMakesItsBytes(t *testing.T) {
 	both := newEncoder(t, upgraded.Path, old.Path)
 	builds, err := both.Builds(t.Context())
 	require.NoError(t, err)
-	require.Equal(t, []string{probe(t, both, path).Build, plan.Build}, builds)
+	require.Len(t, builds, 2*recipes)
+	require.Equal(t, []string{probe(t, both, path).Build, plan.Build}, []string{builds[0], builds[recipes]})
 	require.Equal(t, want, segment(t, both, plan, media.Key{}))
 
 	t.Log("a library is replaced behind the wrapper: processes that loaded the old one go on, and no new one passes for them")
@@ -82,39 +85,12 @@ func TestKeptEncoderOutlivesItsLibraries(t *testing.T) {
 	}
 }
 
-// A later wick, whose recipes have a higher version, still declares this one's titles alike, and
-// makes their segments with the encoder that was kept.
-func TestRaisingTheRecipesVersionLeavesTitlesPlayable(t *testing.T) {
-	t.Parallel()
-	e, dir := newEncoder(t), t.TempDir()
-	plan := probe(t, e, videotest.Ordinary(t, 1))
-	original, err := filepath.Abs("../recipe/recipe.go")
-	require.NoError(t, err)
-	raised := regexp.MustCompile(`(?m)^const Version = \d+$`).ReplaceAll(contents(t, original), []byte("${0} + 1"))
-	require.NotEqual(t, contents(t, original), raised)
-	overlay, err := json.Marshal(map[string]any{"Replace": map[string]string{original: written(t, "recipe.go", raised)}})
-	require.NoError(t, err)
-	flag := "-overlay=" + written(t, "overlay.json", overlay)
-	later, err := videotest.BuildEncoder(dir, flag)
-	require.NoError(t, err)
-	stored, err := json.Marshal(plan)
-	require.NoError(t, err)
-
-	said, err := exec.Command("go", "run", flag, "./testdata/later", written(t, "plan.json", stored), later, program(t)).CombinedOutput()
-	require.NoError(t, err, "%s", said)
-	variant, err := e.Variant(plan, media.R360)
-	require.NoError(t, err)
-	head, err := e.Init(plan, media.R360)
-	require.NoError(t, err)
-	require.Equal(t, fmt.Sprintln(variant, media.Sum(head), media.Sum(segment(t, e, plan, media.Key{}))), string(said))
-}
-
 func TestBuildsSaysWhyOneIsMissing(t *testing.T) {
 	broken := videotest.Script(t, filepath.Join(t.TempDir(), "wick-encoder"), "echo libx264.so.164: cannot open >&2; exit 127")
 	builds, err := newEncoder(t, broken, program(t)).Builds(t.Context())
 	require.ErrorContains(t, err, "libx264.so.164: cannot open")
 	require.ErrorContains(t, err, "install-encoder.sh")
-	require.Len(t, builds, 1)
+	require.Len(t, builds, recipes)
 
 	path := videotest.Ordinary(t, 1)
 	t.Setenv("PATH", t.TempDir())

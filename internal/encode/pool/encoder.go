@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
 	"github.com/wick-cluster/wick/internal/encode/wire"
@@ -100,7 +101,7 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		if err != nil {
 			return err
 		}
-		result, err := e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars})
+		result, err := e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Reads: recipe.Version})
 		if err = cmp.Or(s.Err(), err); err != nil {
 			return err
 		}

@@ -47,7 +47,7 @@ type pool struct {
 	log      *slog.Logger
 
 	mu       sync.Mutex
-	builds   []string   // of each program, as last seen
+	builds   []string   // the newest of each program, as last seen
 	idle     []*process // the longest idle comes first
 	wide     *process   // idle or not
 	isWarm   bool
@@ -105,7 +105,7 @@ func (p *pool) take(build string, job *wire.Job, priority media.Priority, wide b
 	const isNext, isWide, ahead, hasFiles, free, inUse, unfit = 0, 1, 2, reach + 3, reach + 4, reach + 5, reach + 6
 	rank := func(w *process) uint32 {
 		switch {
-		case w.build != build, w.Lowered() && !priority.Background(), w == p.wide && !wide, w.ended():
+		case !w.has(build), w.Lowered() && !priority.Background(), w == p.wide && !wide, w.ended():
 			return unfit
 		case video && w.reel == job.Source && w.next == span.First:
 			return isNext
@@ -164,7 +164,7 @@ func (p *pool) change(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change()
-	if w := p.wide; w != nil && (w.ended() || w.build != p.builds[0]) {
+	if w := p.wide; w != nil && (w.ended() || !w.has(p.builds[0])) {
 		p.wide = nil
 	}
 	wanted := 0
@@ -174,7 +174,7 @@ func (p *pool) change(change func()) {
 	for i, w := range slices.Backward(p.idle) {
 		switch {
 		case w == p.wide:
-		case !w.ended() && wanted > 0 && w.build == p.builds[0] && !w.Lowered() && !w.awaits():
+		case !w.ended() && wanted > 0 && w.has(p.builds[0]) && !w.Lowered() && !w.awaits():
 			wanted--
 		case w.ended() || time.Since(w.since) > linger:
 			p.drop(i)

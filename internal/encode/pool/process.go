@@ -39,12 +39,12 @@ func find(name string) (string, error) {
 	return path, err
 }
 
-// process is one wick-encoder. Its build is the one that it found in its own test, with the very
+// process is one wick-encoder. Its builds are those that it found in its own test, with the very
 // libraries that it has loaded, so no upgrade can change a title's bytes unnoticed.
 type process struct {
 	*child.Process
 	conn   *wire.Conn
-	build  string
+	builds []string // oldest first
 	buffer []byte
 
 	// What it keeps, and since when it has been idle.
@@ -80,9 +80,12 @@ func start(group *child.Group, name string) (*process, error) {
 		p.end()
 		return nil, err
 	}
-	p.build = greeting.Hello.Build
+	p.builds = append([]string{greeting.Hello.Build}, greeting.Hello.Newer...)
 	return p, nil
 }
+
+// has reports whether the process makes the titles of a build.
+func (p *process) has(build string) bool { return slices.Contains(p.builds, build) }
 
 // end kills the process, and waits for it.
 func (p *process) end() {

@@ -18,12 +18,13 @@ import (
 // Version numbers this format, and every choice in the engine that affects a title's bytes. It is
 // part of a build's name. Version 1 is that of package ffmpeg.
 //
-// When it rises, Of must go on reading the older versions, and their init segments and variants
-// must stay as they are. An older wick-encoder that was kept then makes their segments.
-const Version = 2
+// An import writes the newest version, but the engine follows every version from Oldest on, and a
+// title's segments, init segments and variants never change. So new behaviour is a new field, whose
+// zero value asks for the old.
+const Version = 3
 
-// oldest is the lowest version that Of reads.
-const oldest = 2
+// Oldest is the lowest version that Of reads.
+const Oldest = 2
 
 // Recipe is the content of media.Source.Recipe.
 type Recipe struct {
@@ -50,8 +51,8 @@ func Of(plan *media.Plan) (*Recipe, error) {
 	if err := cbor.Unmarshal(plan.Source.Recipe, &r); err != nil {
 		return nil, fmt.Errorf("read recipe: %w", err)
 	}
-	if r.Version < oldest || r.Version > Version {
-		return nil, fmt.Errorf("the title's recipe has version %d, and this wick knows %d to %d", r.Version, oldest, Version)
+	if r.Version < Oldest || r.Version > Version {
+		return nil, fmt.Errorf("the title's recipe has version %d, and this wick knows %d to %d", r.Version, Oldest, Version)
 	}
 	for _, rung := range r.Rungs {
 		if len(rung.SPS) < 4 || len(rung.PPS) == 0 {

@@ -46,6 +46,9 @@ type Job struct {
 
 	// Reserve, if set, is all that is asked: to touch so many bytes of heap, for later jobs.
 	Reserve int `cbor:"9,keyasint,omitempty"`
+
+	// Reads is the newest version of recipe that the node can read. Only a probe needs it.
+	Reads int `cbor:"10,keyasint,omitempty"`
 }
 
 // Goal is a part of the job's segment.
@@ -68,10 +71,11 @@ type Message struct {
 	Done     *Result `cbor:"4,keyasint,omitempty"`
 }
 
-// Hello names the build of the very process that sends it, which has just tested itself.
+// Hello names the builds of the very process that sends it, which has just tested itself.
 type Hello struct {
-	Version int    `cbor:"1,keyasint"`
-	Build   string `cbor:"2,keyasint"`
+	Version int      `cbor:"1,keyasint"`
+	Build   string   `cbor:"2,keyasint"`           // for the oldest version of recipe, which any node reads
+	Newer   []string `cbor:"3,keyasint,omitempty"` // for each later one, in order
 }
 
 // Range is some bytes of the source.
