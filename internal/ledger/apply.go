@@ -225,7 +225,7 @@ func (t *txn) create(key media.Key, r Record) (Verdict, error) {
 		return BadCopies, nil
 	}
 	t.write(key, r)
-	saved.add(place)
+	t.ledger.coverage.add(saved, place)
 	t.records++
 	t.change.Saved = append(t.change.Saved, key)
 	return Accepted, nil

@@ -19,7 +19,7 @@ func TestTheFirstHashWins(t *testing.T) {
 		assert.Equal(t, []Verdict{Duplicate, Conflict}, f.claim(same, other), "in a later entry")
 		_, err := f.Flush()
 		require.NoError(t, err)
-		clear(f.coverage)
+		f.coverage.clear()
 		assert.Equal(t, []Verdict{Duplicate, Conflict}, f.claim(same, other), "with nothing cached")
 
 		assert.Equal(t, Record{Digest: first.Digest, Size: 5, Epoch: term, Holders: []member.ID{1, 2}}, f.record(film(0)))

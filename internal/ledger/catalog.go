@@ -90,9 +90,7 @@ func (t *txn) changeCatalog(e *entry, result *Result) error {
 	}
 	*t = trial
 	for id, c := range d.coverage {
-		if t.ledger.coverage[id] = c; c == nil {
-			delete(t.ledger.coverage, id)
-		}
+		t.ledger.coverage.set(id, c)
 	}
 	t.catalogVersion++
 	t.change.Catalog = true

@@ -3,15 +3,16 @@ package ledger
 import (
 	"slices"
 	"sort"
+	"sync"
 
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // coverage says which segments of a title have a record.
 //
-// Nearly every claim is for a segment with none, and proving a key absent costs the store a read
-// at each of its levels, on every node. So Apply keeps each title's coverage in memory, from its
-// import or from the first claim after a start. Segments are saved in runs, which makes that
+// Nearly every claim, and every cold request, is for a segment with none, and proving a key absent costs
+// the store a read at each of its levels. So each title's coverage is kept in memory, from its
+// import or from its first use after a start. Segments are saved in runs, which makes that
 // small. It is never dropped: read again, it would lack the records that the store is yet to get.
 type coverage struct {
 	tracks   []media.Track
@@ -59,9 +60,58 @@ func (c *coverage) add(place uint32) {
 	}
 }
 
+// coverages holds the coverage of each title that has one in memory. A change needs Ledger.writing,
+// whose holder may therefore read without the lock.
+type coverages struct {
+	mu     sync.RWMutex
+	titles map[media.TitleID]*coverage
+}
+
+// mark sets saved[i] if the segment i places after first has a record, and reports whether it knows the title.
+func (cs *coverages) mark(first media.Key, saved []bool) (known bool) {
+	cs.mu.RLock()
+	defer cs.mu.RUnlock()
+	c := cs.titles[first.Title]
+	if c == nil {
+		return false
+	}
+	from, exists := c.place(first.Rendition, first.Index)
+	if !exists {
+		return true
+	}
+	end := from + min(uint32(len(saved)), c.segments-first.Index)
+	for i := c.after(from); i < len(c.runs) && c.runs[i].first < end; i++ {
+		for place := max(from, c.runs[i].first); place < min(end, c.runs[i].end); place++ {
+			saved[place-from] = true
+		}
+	}
+	return true
+}
+
+func (cs *coverages) add(c *coverage, place uint32) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	c.add(place)
+}
+
+// set takes nil for a title that is deleted.
+func (cs *coverages) set(id media.TitleID, c *coverage) {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	if cs.titles[id] = c; c == nil {
+		delete(cs.titles, id)
+	}
+}
+
+func (cs *coverages) clear() {
+	cs.mu.Lock()
+	defer cs.mu.Unlock()
+	cs.titles = map[media.TitleID]*coverage{}
+}
+
 // coverageOf needs Ledger.writing. It gives nil for an unknown title.
 func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
-	if c := l.coverage[id]; c != nil {
+	if c := l.coverage.titles[id]; c != nil {
 		return c, nil
 	}
 	title, known, err := l.readTitle(id)
@@ -78,6 +128,6 @@ func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.coverage[title.ID] = c
+	l.coverage.set(title.ID, c)
 	return c, nil
 }

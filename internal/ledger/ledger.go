@@ -18,14 +18,14 @@ import (
 // Its content is a pure function of the log: no rule reads a clock, a map's order or anything else
 // that differs between nodes. Whatever Applied covers is visible to every later read.
 type Ledger struct {
-	db     store
-	state  atomic.Pointer[state]
-	titles *titleCache
-	recent recent
+	db       store
+	state    atomic.Pointer[state]
+	titles   *titleCache
+	recent   recent
+	coverage coverages
 
 	writing  sync.Mutex      // held to write to the store, and guards what follows
 	stored   member.LogIndex // the last entry that the store has
-	coverage map[media.TitleID]*coverage
 	watchers []func(Change)
 
 	flushed   atomic.Uint64 // an index through which the store is known to be durable
@@ -100,7 +100,8 @@ func newLedger(db store, s *state, recentLimit int) *Ledger {
 // reset adopts a state that is already durable.
 func (l *Ledger) reset(s *state) {
 	l.recent.clear()
-	l.stored, l.coverage = s.applied, map[media.TitleID]*coverage{}
+	l.stored = s.applied
+	l.coverage.clear()
 	l.titles.forget(nil, true)
 	l.flushed.Store(uint64(s.applied))
 	l.state.Store(s)
@@ -172,5 +173,8 @@ func (l *Ledger) Close() error {
 		_ = r.(*snapshotReader).Close()
 		return true
 	})
+	l.writing.Lock()
+	defer l.writing.Unlock()
+	l.coverage.clear()
 	return l.db.close()
 }

@@ -54,7 +54,8 @@ func (l *Ledger) Settings(prefix string) []Setting {
 
 // Record looks up a segment.
 func (l *Ledger) Record(key media.Key) (Record, bool, error) {
-	if l.hidden(key.Title) {
+	var saved [1]bool
+	if l.hidden(key.Title) || l.coverage.mark(key, saved[:]) && !saved[0] {
 		return Record{}, false, nil
 	}
 	if r, ok := l.recent.get(key); ok {
@@ -77,8 +78,12 @@ func lookup[T any](db reader, key []byte, parse func([]byte) (T, error)) (v T, o
 // Saved says which of count segments, from first onward, have a record.
 func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
-	if l.hidden(first.Title) {
+	if l.hidden(first.Title) || l.coverage.mark(first, saved) {
 		return saved, nil
+	}
+	if l.writing.TryLock() { // a reader never waits for the log
+		_, _ = l.coverageOf(first.Title) // it is for the next call, and the read below meets any error too
+		l.writing.Unlock()
 	}
 	l.recent.mark(first, saved)
 	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))

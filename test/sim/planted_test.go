@@ -21,7 +21,7 @@ var plantedBugs = []struct{ name, file, from, to string }{
 	{"a record after one copy", "ledger/apply.go", "const minCopies = 2", "const minCopies = 1"},
 	{"one node counts as two", "ledger/apply.go", " && !slices.Contains(holders, r.Node)", ""},
 	{"the last hash wins", "ledger/apply.go", "if saved.has(place) {", "if false {"},
-	{"coverage forgets a record", "ledger/apply.go", "saved.add(place)", ""},
+	{"coverage forgets a record", "ledger/apply.go", "t.ledger.coverage.add(saved, place)", ""},
 	{"a receipt outlives its boot", "ledger/apply.go", "noted && r.Boot == current.boot && !expired", "noted && !expired"},
 	{"a sweep does not wait for its void", "storage/copies/custody.go", " && voided >= k.voiding", ""},
 	{"a new receipt does not pardon its copy", "storage/copies/custody.go", "delete(k.condemned, c)", ""},
