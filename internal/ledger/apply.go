@@ -59,6 +59,7 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 	}
 	if t.change.Catalog {
 		l.titles.forget(t.change.Titles, false)
+		l.changes.add(t.catalogVersion, t.change.Titles)
 	}
 	next := t.state
 	l.state.Store(&next)

@@ -23,6 +23,7 @@ type Ledger struct {
 	titles   *titleCache
 	recent   recent
 	coverage coverages
+	changes  changeLog
 
 	writing  sync.Mutex      // held to write to the store, and guards what follows
 	stored   member.LogIndex // the last entry that the store has
@@ -103,6 +104,7 @@ func (l *Ledger) reset(s *state) {
 	l.stored = s.applied
 	l.coverage.clear()
 	l.titles.forget(nil, true)
+	l.changes.restart(s.catalogVersion)
 	l.flushed.Store(uint64(s.applied))
 	l.state.Store(s)
 }

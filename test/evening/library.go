@@ -81,8 +81,8 @@ func (l *Library) TitleCount() int { return len(l.rows) }
 // TotalPopularity implements prewarm.Ledger.
 func (l *Library) TotalPopularity() float64 { return l.total }
 
-// CatalogVersion implements prewarm.Ledger.
-func (l *Library) CatalogVersion() uint64 { return 1 }
+// ChangedSince implements prewarm.Ledger.
+func (l *Library) ChangedSince(uint64) ([]media.TitleID, uint64, bool) { return nil, 1, true }
 
 // Saved implements prewarm.Ledger.
 func (l *Library) Saved(first media.Key, count uint32) ([]bool, error) {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
@@ -45,6 +46,7 @@ type feeder struct {
 	mu    sync.Mutex
 	room  batch[int]
 	heard news
+	needs atomic.Pointer[[]prewarm.Need] // as the planner last listed them
 }
 
 func (f *feeder) setRoom(q *queue.Queue) {
@@ -85,6 +87,7 @@ func (t *term) feedPrewarm() {
 		t.set(planner.Keep(time.Now()))
 		if feeds%pinsEvery == 0 {
 			t.unpin(planner.Pin(t.pins()))
+			t.feeder.needs.Store(new(planner.Needs()))
 		}
 		if _, paused := t.Ledger.Setting(ledger.PrewarmPaused); paused || !t.Prewarm {
 			room.rest = 0

@@ -1,11 +1,15 @@
 package prewarm
 
 import (
+	"cmp"
 	"container/heap"
+	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/audience"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -14,65 +18,65 @@ const (
 	pageSize = 512
 	// restPerTitle spaces the passes over all titles, so that a large catalogue takes no larger share of a core.
 	restPerTitle = 100 * time.Microsecond
-	// A change that adds no title and moves no weight waits for so many such rests, since sources may bring one
-	// every few seconds.
-	restsForSmallChange = 15
 )
 
-// catalogue is the planner's copy of the titles. It is read a page at a time, and again when it has changed.
+// catalogue is the planner's copy of the titles. It is read a page at a time, and from then on only where it changes.
 type catalogue struct {
 	titles   map[media.TitleID]*title // by the catalogue's id
 	unopened []*title                 // whose openings have not been offered
+	builds   map[string]*Need
 
-	listed  bool // a whole walk has ended
-	walking bool
-	walks   int
-	version uint64 // as the last walk began, like size
-	size    size
-	last    *media.Title
-	walked  time.Time
+	follower ledger.Follower
+	listed   bool // a whole walk has ended
+	walks    int
+	weight   float64 // of the whole catalogue, when all titles were last ranked
 }
 
-type size struct {
-	titles int
-	weight float64
+// Need is the titles that one build of an encoder makes.
+type Need struct {
+	Build   string
+	Titles  int
+	Example media.TitleID
 }
 
 // pause is how long to leave between two passes over all titles.
 func (k *catalogue) pause() time.Duration { return time.Duration(len(k.titles)) * restPerTitle }
 
-// list reads the next page of the catalogue, if there is one to read.
+// list reads the next page of the catalogue or of its changes, if there is one to read.
 func (p *Planner) list(c *call) {
-	if !p.walking {
-		version, present, pause := p.ledger.CatalogVersion(), size{p.ledger.TitleCount(), p.ledger.TotalPopularity()}, p.pause()
-		if present == p.size {
-			pause *= restsForSmallChange
-		}
-		if p.listed && (version == p.version || c.now.Sub(p.walked) < pause) {
-			return
-		}
-		p.walking, p.walks, p.version, p.size, p.last = true, p.walks+1, version, present, nil
-		p.popularity.Catalogue(present.titles, present.weight)
-	}
-	var page []*media.Title
-	if page, c.err = p.ledger.TitlesByPopularity(p.last, pageSize); c.err != nil {
+	var news ledger.News
+	if news, c.err = p.follower.Next(p.ledger, pageSize); c.err != nil || news.UpToDate {
 		return
 	}
-	for _, p.last = range page {
-		p.enter(c.now, p.last)
+	if news.WalkBegan {
+		p.walks++
 	}
-	if len(page) == pageSize {
-		return
+	weight := p.ledger.TotalPopularity()
+	p.popularity.Catalogue(p.ledger.TitleCount(), weight)
+	for _, row := range news.Titles {
+		p.enter(c.now, row)
 	}
-	p.walking, p.listed, p.walked, p.fitted = false, true, c.now, time.Time{}
-	for _, t := range slices.Clone(p.ranked) {
-		if t.listing == p.walks {
-			continue
+	if news.WalkEnded {
+		p.listed = true
+		for _, t := range p.ranked {
+			if t.listing == p.walks {
+				continue
+			}
+			if _, ok, err := p.ledger.Current(t.id); !ok && err == nil { // a walk misses a title that moves meanwhile
+				news.Gone = append(news.Gone, t.id.Base())
+			}
 		}
-		if _, ok, err := p.ledger.Current(t.id); !ok && err == nil { // a walk misses a title that moves meanwhile
+	}
+	for _, id := range news.Gone {
+		if t := p.titles[id]; t != nil {
 			heap.Remove(&p.ranked, t.at)
-			delete(p.titles, t.id.Base())
+			p.countBuild(t, nil)
+			delete(p.titles, id)
 		}
+	}
+	// Every title's share rests on the catalogue's whole weight.
+	if news.WalkEnded || math.Abs(weight-p.weight) > newsShare*p.weight {
+		p.weight, p.fitted = weight, time.Time{}
 	}
 }
 
@@ -84,11 +88,44 @@ func (p *Planner) enter(now time.Time, row *media.Title) *title {
 		p.titles[row.ID.Base()] = t
 		heap.Push(&p.ranked, t)
 	}
+	p.countBuild(t, row)
 	t.follow(row)
 	t.Withdrawn, t.listing = !row.Warmable(now), p.walks
 	p.popularity.List(now, &t.Interest, row)
 	p.rank(t)
 	return t
+}
+
+// countBuild counts a title for its row's build, or for none if it has no row.
+func (k *catalogue) countBuild(t *title, row *media.Title) {
+	if was := t.need; was != nil {
+		if was.Titles--; was.Example.Base() == t.id.Base() {
+			was.Example = ""
+		}
+	}
+	if t.need = nil; row == nil {
+		return
+	}
+	if k.builds[row.Plan.Build] == nil {
+		k.builds[row.Plan.Build] = &Need{Build: row.Plan.Build}
+	}
+	t.need = k.builds[row.Plan.Build]
+	t.need.Titles, t.need.Example = t.need.Titles+1, cmp.Or(t.need.Example, row.ID)
+}
+
+// Needs lists, by name, the builds that the titles which have been read so far need.
+func (p *Planner) Needs() (needs []Need) {
+	for _, build := range slices.Sorted(maps.Keys(p.builds)) {
+		need := p.builds[build]
+		if need.Titles == 0 {
+			continue
+		}
+		if need.Example == "" {
+			need.Example = p.ranked[slices.IndexFunc(p.ranked, func(t *title) bool { return t.need == need })].id
+		}
+		needs = append(needs, *need)
+	}
+	return needs
 }
 
 // refresh reads a title's row again, since the walk may be behind, and reports whether it may be warmed.

@@ -23,6 +23,7 @@ type library struct {
 	now    time.Time
 	saved  map[media.Key]bool
 	random *rand.Rand
+	read   int // titles
 }
 
 func id(rank int) media.TitleID { return media.TitleID(fmt.Sprint("t", rank)) }
@@ -126,4 +127,15 @@ func of(title media.TitleID) func(media.Key) bool {
 
 func in(r media.Rendition) func(media.Key) bool {
 	return func(k media.Key) bool { return k.Rendition == r }
+}
+
+func (l *library) TitlesByPopularity(after *media.Title, limit int) ([]*media.Title, error) {
+	page, err := l.Ledger.TitlesByPopularity(after, limit)
+	l.read += len(page)
+	return page, err
+}
+
+func (l *library) Current(id media.TitleID) (*media.Title, bool, error) {
+	l.read++
+	return l.Ledger.Current(id)
 }

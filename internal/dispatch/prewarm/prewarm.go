@@ -33,11 +33,9 @@ const (
 // Ledger is what the planner reads of the replicated state.
 type Ledger interface {
 	audience.Settings
-	Current(media.TitleID) (*media.Title, bool, error)
-	TitlesByPopularity(after *media.Title, limit int) ([]*media.Title, error)
+	ledger.Catalogue
 	TitleCount() int
 	TotalPopularity() float64
-	CatalogVersion() uint64
 	Saved(first media.Key, count uint32) ([]bool, error)
 }
 
@@ -70,7 +68,7 @@ func (c *call) more() bool { return c.err == nil && len(c.keys) < c.room && c.lo
 // New returns a planner that knows what earlier ones have kept in the ledger.
 func New(now time.Time, l Ledger) *Planner {
 	return &Planner{
-		ledger: l, rests: map[media.TitleID]time.Time{}, catalogue: catalogue{titles: map[media.TitleID]*title{}},
+		ledger: l, rests: map[media.TitleID]time.Time{}, catalogue: catalogue{titles: map[media.TitleID]*title{}, builds: map[string]*Need{}},
 		learner: learner{
 			popularity: audience.NewPopularity(now, l), tally: audience.NewTally(now, l),
 			profiles: map[uint32]*audience.Profile{}, kept: now,

@@ -195,6 +195,23 @@ func TestASourcesRungsAreOfferedTogether(t *testing.T) {
 }
 
 // BenchmarkRanking is the pass over all titles, which comes every 20 s at most in a catalogue of this size.
+func TestAChangeOfTheCatalogueCostsOnlyItsTitles(t *testing.T) {
+	l := newLibrary(t, 2000, 10)
+	l.wait(time.Minute)
+	other := standIn(10)
+	other.Build = "other/1"
+	l.read = 0
+	l.apply(ledger.Command{Titles: []media.Title{{ID: "new", Popularity: 9, Plan: other}}, Delete: []ledger.Deletion{{ID: id(1), Whole: true}}})
+	l.wait(time.Minute)
+	require.Equal(t, 2, l.read)
+	require.Equal(t, []prewarm.Need{
+		{Build: "other/1", Titles: 1, Example: "new"}, {Build: media.StandInBuild, Titles: 1999, Example: id(2)},
+	}, l.Needs())
+	openings := l.warm(2000*openingKeys, false)
+	require.Positive(t, share(openings, of("new")))
+	require.Zero(t, share(openings, of(id(1))))
+}
+
 func BenchmarkRanking(b *testing.B) {
 	const titles = 200_000
 	l := newLibrary(b, titles, 1350)

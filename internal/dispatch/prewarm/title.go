@@ -27,6 +27,7 @@ type title struct {
 	rungs    int // how many of the tracks are video
 	segments uint32
 	sourced  bool
+	need     *Need // under which it is counted
 
 	demand  float64 // of its most wanted segment that is left
 	at      int     // its place in the ranking

@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"cmp"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -28,14 +30,14 @@ const (
 type searcher struct {
 	ledger *ledger.Ledger
 
-	mu      sync.Mutex
-	index   []searchEntry // most popular first
-	version uint64
+	mu       sync.Mutex
+	index    map[media.TitleID]searchEntry // by the catalogue's id
+	follower ledger.Follower
 }
 
 type searchEntry struct {
-	id   media.TitleID
-	text string // folded
+	popularity float64
+	text       string // folded
 }
 
 func (s *searcher) search(r *http.Request) (any, error) {
@@ -57,24 +59,9 @@ func (s *searcher) find(query string) (titles []*media.Title, matches int, err e
 		titles, err = s.ledger.TitlesByPopularity(nil, searchResults)
 		return titles, s.ledger.TitleCount(), err
 	}
-	index, err := s.current()
-	if err != nil {
-		return nil, 0, err
-	}
-	words := strings.Fields(fold(query))
-	var ids []media.TitleID
-	for _, entry := range index {
-		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(entry.text, word) }) {
-			continue
-		}
-		if matches++; string(entry.id.Base()) == query {
-			ids = slices.Insert(ids, 0, entry.id)
-		} else if len(ids) < searchResults {
-			ids = append(ids, entry.id)
-		}
-	}
-	for _, id := range ids[:min(len(ids), searchResults)] {
-		title, ok, err := s.ledger.Title(id)
+	ids, matches, err := s.match(query)
+	for _, id := range ids {
+		title, ok, err := s.ledger.Current(id)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -82,38 +69,60 @@ func (s *searcher) find(query string) (titles []*media.Title, matches int, err e
 			titles = append(titles, title)
 		}
 	}
-	return titles, matches, nil
+	return titles, matches, err
 }
 
-// current gives the index, which it builds again after an import.
-func (s *searcher) current() ([]searchEntry, error) {
+func (s *searcher) match(query string) (best []media.TitleID, matches int, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	version := s.ledger.CatalogVersion()
-	if s.index != nil && s.version == version {
-		return s.index, nil
+	if err := s.catchUp(); err != nil {
+		return nil, 0, err
 	}
-	index := make([]searchEntry, 0, s.ledger.TitleCount())
-	for after := (*media.Title)(nil); ; {
-		page, err := s.ledger.TitlesByPopularity(after, indexPage)
-		if err != nil {
-			return nil, err
+	rank := func(id media.TitleID) float64 {
+		if string(id) == query {
+			return math.Inf(1)
 		}
-		for _, title := range page {
-			index = append(index, searchEntry{title.ID, fold(string(title.ID.Base()) + " " + title.Name)})
-		}
-		if len(page) < indexPage {
-			break
-		}
-		after = page[len(page)-1]
+		return s.index[id].popularity
 	}
-	s.index, s.version = index, version
-	time.AfterFunc(indexFor, func() {
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.index = nil
-	})
-	return index, nil
+	order := func(a, b media.TitleID) int { return cmp.Or(cmp.Compare(rank(b), rank(a)), cmp.Compare(a, b)) }
+	words := strings.Fields(fold(query))
+	for id, entry := range s.index {
+		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(entry.text, word) }) {
+			continue
+		}
+		if matches++; len(best) < searchResults || order(id, best[searchResults-1]) < 0 {
+			at, _ := slices.BinarySearchFunc(best, id, order)
+			best = slices.Insert(best[:min(len(best), searchResults-1)], at, id)
+		}
+	}
+	return best, matches, nil
+}
+
+// catchUp builds the index if there is none, and otherwise reads the titles that changed.
+func (s *searcher) catchUp() error {
+	if s.index == nil {
+		s.index = map[media.TitleID]searchEntry{}
+		time.AfterFunc(indexFor, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.index, s.follower = nil, ledger.Follower{}
+		})
+	}
+	for {
+		news, err := s.follower.Next(s.ledger, indexPage)
+		if err != nil || news.UpToDate {
+			return err
+		}
+		if news.WalkBegan {
+			clear(s.index)
+		}
+		for _, title := range news.Titles {
+			s.index[title.ID.Base()] = searchEntry{title.Popularity, fold(string(title.ID.Base()) + " " + title.Name)}
+		}
+		for _, id := range news.Gone {
+			delete(s.index, id)
+		}
+	}
 }
 
 // fold drops the differences of case and accents that people do not type.
