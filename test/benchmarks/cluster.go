@@ -89,8 +89,8 @@ func runCluster(ctx context.Context, o setup, dir string, titles []api.Title, us
 		return err
 	}
 	c.started = time.Since(began)
-	if o.cuttable {
-		if err := c.unbundle(ctx); err != nil {
+	if o.filter != nil {
+		if err := c.unbundle(ctx, o.filter); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/test/harness"
 )
 
 // partRules lose what the nodes of another machine send to those of this one. Viewers still reach both.
@@ -47,10 +48,10 @@ func partMachines(ctx context.Context, o setup, c *cluster, window time.Time) er
 	if err != nil {
 		return err
 	}
-	if err := command(fmt.Sprintf(partRules, address, peerPorts(c.members...)), "nft", "-f", "-"); err != nil {
+	if err := harness.Run(fmt.Sprintf(partRules, address, peerPorts(c.members...)), "nft", "-f", "-"); err != nil {
 		return err
 	}
-	return errors.Join(sleepUntil(ctx, time.Now().Add(faultLast)), command("", "nft", "delete", "table", "ip", "wick_part"))
+	return errors.Join(sleepUntil(ctx, time.Now().Add(faultLast)), harness.Run("", "nft", "delete", "table", "ip", "wick_part"))
 }
 
 func peerPorts(members ...api.Member) string {

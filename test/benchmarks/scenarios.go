@@ -76,7 +76,8 @@ var scenarios = []scenario{
 		func(o *setup) { o.Load = 0.5 }, comparePrewarm},
 	{"kill", "fleet", "The coordinator is killed at peak", aroundFault, playing(killCoordinator)},
 	{"pause", "fleet", "The coordinator is paused for 30 s at peak", aroundFault, playing(pauseCoordinator)},
-	{"cut-off", "fleet", "The coordinator is cut off from its peers for 30 s at peak; needs root, ip and nft", aroundFault, cutOff},
+	{"cut-off", "fleet", "The coordinator is cut off from its peers for 30 s at peak; needs root, ip and nft", aroundFault, losing(100)},
+	{"lossy", "fleet", "The coordinator loses a quarter of its packets for 30 s at peak; needs root, ip and nft", aroundFault, losing(25)},
 	{"pause-workers", "fleet", "One node after another is paused for 2 s at peak", aroundFault, playing(pauseWorkers)},
 	{"kill-half", "fleet", "The coordinator and as many others as leave a bare majority are killed at once",
 		func(o *setup) {

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/test/harness"
 )
 
 // setup is a cluster and its audience.
@@ -25,7 +26,7 @@ type setup struct {
 	tier, wick, data, keep, prewarm string
 	nodes, slots, titles, port      int
 	burn, bytesScale                float64
-	cuttable                        bool // see unbundle
+	filter                          *harness.Filter // see losing
 	hosts, tries                    int
 	scale, timeScale                float64
 	clusterFile, host               string // of a cluster on separate machines

@@ -32,6 +32,11 @@ var scratch string // holds the binary
 
 // Main runs a package's tests. Call it from TestMain.
 func Main(m *testing.M) {
+	if scratch = os.Getenv(parentScratch); scratch != "" {
+		build = func() (string, error) { return filepath.Join(scratch, "wick"), nil }
+		m.Run()
+		return
+	}
 	defer takeTurn()()
 	var err error
 	if scratch, err = os.MkdirTemp("", "wick-rig-"); err != nil {
