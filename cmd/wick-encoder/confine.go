@@ -2,12 +2,17 @@
 
 package main
 
-import "golang.org/x/sys/unix"
+import (
+	"github.com/landlock-lsm/go-landlock/landlock"
+	"golang.org/x/sys/unix"
+)
 
 // maxMemory is ample for 8K on all of a decoder's threads.
 const maxMemory = 12 << 30
 
 // confine bounds the process's memory, and takes away its power to write to files or to leave a core dump.
+// Its source comes through a pipe that is already open, so Landlock is given no exception: every thread
+// loses all files, sockets and other processes, as far as the kernel can enforce that.
 func confine() error {
 	for resource, most := range map[int]uint64{unix.RLIMIT_DATA: maxMemory, unix.RLIMIT_FSIZE: 0, unix.RLIMIT_CORE: 0} {
 		var limit unix.Rlimit
@@ -18,5 +23,5 @@ func confine() error {
 			return err
 		}
 	}
-	return nil
+	return landlock.V11.BestEffort().Restrict()
 }

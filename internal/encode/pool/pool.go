@@ -228,7 +228,14 @@ func (p *pool) startSpares() {
 	p.change(func() { p.starting = false })
 }
 
-func (p *pool) warm() { p.change(func() { p.isWarm = true }) }
+func (p *pool) warm() {
+	p.change(func() {
+		if !p.isWarm && child.Landlock() == 0 {
+			p.log.Warn("this kernel has no Landlock, so " + Program + " can read whatever the node's user can")
+		}
+		p.isWarm = true
+	})
+}
 
 func (p *pool) close() {
 	var last []*process

@@ -11,22 +11,52 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// shim stands before x264. Whenever an encode opens, it runs a hook and does as its exit status says.
+// shim stands before x264. Whenever an encode opens, it has a hook run and does as its exit status says.
+// An encoder that has confined itself can start no program, so a runner that was forked before starts the hooks.
 const shim = `
 #include <dlfcn.h>
+#include <fcntl.h>
 #include <stdint.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
 #include <time.h>
+#include <unistd.h>
 #include <x264.h>
 #define QUOTE(name) #name
 #define NAME(name) QUOTE(name)
+enum { CALLS = 256 };
+static struct call { int height; _Atomic int status; } *calls; // shared with the runner
+static int bell[2];
+__attribute__((constructor)) static void start_runner(void) {
+	unsetenv("LD_PRELOAD");
+	calls = mmap(NULL, CALLS * sizeof *calls, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+	int encoder = getpid();
+	if (pipe(bell) || fork()) return;
+	close(bell[1]);
+	for (int fd = 0, null = open("/dev/null", O_RDWR); fd < 3; fd++) dup2(null, fd);
+	for (struct call *c; read(bell[0], &c, sizeof c) > 0;) {
+		while (waitpid(-1, NULL, WNOHANG) > 0);
+		if (fork()) continue;
+		char command[64];
+		sprintf(command, "ENCODER=%d exec \"$HOOK\" %d", encoder, c->height);
+		c->status = WEXITSTATUS(system(command));
+		break;
+	}
+	_exit(0);
+}
+static int hook(int height) {
+	static _Atomic unsigned count;
+	struct call *c = &calls[count++ % CALLS];
+	c->height = height, c->status = -1;
+	for (write(bell[1], &c, sizeof c); c->status < 0;) usleep(1000);
+	return c->status;
+}
 int av_get_cpu_flags(void) { return getenv("SCALAR") ? 0 : ((int (*)(void))dlsym(RTLD_NEXT, "av_get_cpu_flags"))(); }
 x264_t *x264_encoder_open(x264_param_t *p) {
 	if (getenv("SCALAR")) p->cpu = 0;
-	char command[64];
-	sprintf(command, "exec \"$HOOK\" %d", p->i_height);
-	switch (WEXITSTATUS(system(command))) {
+	switch (hook(p->i_height)) {
 	case 1: return NULL;
 	case 2: p->analyse.i_subpel_refine = p->analyse.i_luma_deadzone[0] = p->analyse.i_luma_deadzone[1] = 0; break;
 	case 3: {
@@ -45,8 +75,8 @@ const (
 	Fail       = "exit 1"
 	OtherBytes = "exit 2" // under the same parameter sets, as a new release might
 	Toil       = "exit 3" // for two seconds
-	Crash      = "kill -KILL $PPID"
-	Hang       = "while kill -0 $PPID; do sleep 0.2; done"
+	Crash      = "kill -KILL $ENCODER"
+	Hang       = "while kill -0 $ENCODER; do sleep 0.2; done"
 )
 
 // Tampered is a wick-encoder, behind a script, whose x264 is under a test's control.
@@ -55,14 +85,21 @@ type Tampered struct {
 	t    testing.TB
 }
 
+// Library compiles C code for LD_PRELOAD.
+func Library(t testing.TB, path, code string) string {
+	t.Helper()
+	gcc := exec.Command("gcc", "-shared", "-fPIC", "-D_GNU_SOURCE", "-o", path, "-xc", "-")
+	gcc.Stdin = strings.NewReader(code)
+	said, err := gcc.CombinedOutput()
+	require.NoError(t, err, "%s", said)
+	return path
+}
+
 // Tamper wraps a wick-encoder. It behaves until it is told otherwise.
 func Tamper(t testing.TB, program string) Tampered {
 	t.Helper()
 	e := Tampered{filepath.Join(t.TempDir(), "wick-encoder"), t}
-	gcc := exec.Command("gcc", "-shared", "-fPIC", "-D_GNU_SOURCE", "-o", e.Path+".so", "-xc", "-")
-	gcc.Stdin = strings.NewReader(shim)
-	said, err := gcc.CombinedOutput()
-	require.NoError(t, err, "%s", said)
+	Library(t, e.Path+".so", shim)
 	Script(t, e.Path, fmt.Sprintf(`HOOK=$(<"$0.which") LD_PRELOAD=$0.so exec %q "$@"`, program))
 	Script(t, e.Path+".upgraded", OtherBytes)
 	require.NoError(t, os.WriteFile(e.Path+".which", []byte(e.Path+".hook"), 0o600))
