@@ -101,6 +101,7 @@ type node struct {
 	worker    *worker.Worker
 	encoder   encode.Encoder
 
+	present
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count
 	leaving atomic.Bool
 	halted  chan error
@@ -199,6 +200,7 @@ func (n *node) open(ctx context.Context) error {
 func (n *node) startWork() {
 	staleEpoch := n.registerMetrics()
 	n.shareCores()
+	n.followPresent()
 
 	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Log: n.Log})
 	archive := n.openArchive()

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
-	"net/http"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -66,19 +65,6 @@ func (n *node) unready() error {
 		return errLagging
 	}
 	return nil
-}
-
-// unlessSuperseded keeps a node whose history the cluster has left from serving what it saved in it.
-func (n *node) unlessSuperseded(media http.Handler) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !n.consensus.Superseded() {
-			media.ServeHTTP(w, r)
-			return
-		}
-		w.Header().Set("Cache-Control", "no-store, private, max-age=0")
-		w.Header().Set("Retry-After", "1")
-		http.Error(w, "this node is out of service", http.StatusServiceUnavailable)
-	})
 }
 
 func (n *node) describe() api.Process {

@@ -23,13 +23,13 @@ const maxScrapes = 8
 func (n *node) routes() http.Handler {
 	history := starts.New(n.net, n.demand.Up)
 	media := origin.New(origin.Config{
-		Ledger: n.ledger, Consensus: n.consensus, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
+		Ledger: n.ledger, Consensus: n.consensus, Present: n.vouchForMedia, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
 		Keys: n.signingKeys(), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
 		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()
-	mux.Handle(hls.Root, n.unlessSuperseded(media))
-	mux.Handle(signing.Root, n.unlessSuperseded(media))
+	mux.Handle(hls.Root, media)
+	mux.Handle(signing.Root, media)
 	operators := admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
 		Coordinator: n.demand, Sources: n.probePool(), List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,

@@ -46,7 +46,7 @@ func (v *rejoiner) found() {
 		v.stop(err)
 		return
 	}
-	if !v.setLineage(lineage{}.branch(0)) {
+	if !v.setLineage(lineage{ID: member.NewHistory(false)}) {
 		return
 	}
 	v.adopt(founders)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -26,9 +25,9 @@ type lineage struct {
 	Fork   uint64         `cbor:"3,keyasint,omitempty"` // it shares the parent's entries through this one
 }
 
-// branch draws a new history that keeps this one's entries through an index.
+// branch draws the history of a recovery, which keeps this one's entries through an index.
 func (l lineage) branch(fork uint64) lineage {
-	return lineage{ID: member.History(rand.Uint64() | 1), Parent: l.ID, Fork: fork}
+	return lineage{ID: member.NewHistory(false), Parent: l.ID, Fork: fork}
 }
 
 // markFormat names an empty file beside the log. It describes the state machine too, so it must
@@ -87,6 +86,12 @@ func writeLineage(fs vfs.FS, dir string, next lineage) error {
 // History is the history that the node follows. It is the cluster's once the node is ready, and
 // changes only before the first entry of another is applied.
 func (n *Node) History() member.History { return n.lineage.Load().ID }
+
+// Fork names the history that the node's own was recovered from, and the last entry that they share.
+func (n *Node) Fork() (member.History, member.LogIndex) {
+	l := n.lineage.Load()
+	return l.Parent, member.LogIndex(l.Fork)
+}
 
 func (n *Node) setLineage(next lineage) bool {
 	if err := writeLineage(n.fs, n.dir, next); err != nil {

@@ -67,6 +67,7 @@ func (n *Node) setLeader(id member.ID, term uint64) {
 	}
 	if id != member.None {
 		n.split.superseded.Store(false)
+		n.standing.outdated.Store(true)
 	}
 	n.watchMu.Lock()
 	defer n.watchMu.Unlock()

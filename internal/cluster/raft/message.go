@@ -33,7 +33,7 @@ const (
 	kindReadmitted                       // Nonce, Index (to copy through), Nodes, Membership
 	kindWho                              // Index (of the asker's membership), New (it agrees to a founding)
 	kindKnown                            // Node (the leader), Membership
-	kindRollCall                         // Nonce (the call), Round, Index (of the membership), Reject (nobody answers)
+	kindRollCall                         // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), At (the best log, once enough do)
 	kindPresent                          // Nonce, Round, At, Boot, Witness, Forced, Index, Membership
 	kindVerdict                          // Boot, At (the best log), Node (the first candidate), Membership
 	kindHello                            // keeps a connection open

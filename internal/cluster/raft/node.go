@@ -117,10 +117,11 @@ type Node struct {
 	compactAt atomic.Int64
 	snapshots chan struct{} // a token for each snapshot being sent
 
-	lineage atomic.Pointer[lineage]
-	split   split
-	members atomic.Pointer[membership]
-	leader  atomic.Pointer[leadership]
+	lineage  atomic.Pointer[lineage]
+	split    split
+	standing standing
+	members  atomic.Pointer[membership]
+	leader   atomic.Pointer[leadership]
 	watchers
 	reads
 	relay

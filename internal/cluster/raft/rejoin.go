@@ -74,6 +74,9 @@ func (n *Node) rejoin() (first member.ID, err error) {
 	if r := n.membership(); len(r.Members) == 1 {
 		v.conveneAt = v.now
 	}
+	if err := v.listen(); err != nil {
+		return member.None, fmt.Errorf("read the end of the log: %w", err)
+	}
 	timer := n.inbox.newAlarm()
 	defer timer.Stop()
 	for !v.done {
@@ -150,6 +153,7 @@ func (v *rejoiner) heardOf(leader member.ID) {
 		v.askAt = v.now
 	}
 	v.leaderID, v.leaderAt = leader, v.now
+	v.standing.outdated.Store(true)
 	v.holdOff(silence)
 }
 
@@ -227,6 +231,7 @@ func (v *rejoiner) onVerdict(m *message) {
 		return
 	}
 	v.bestLog = m.At
+	v.measureAgainst(m.At)
 	v.spendVote(m.Term, v.self)
 	if _, last := v.disk.Bounds(); !last.Before(v.bestLog) {
 		v.state.Witness = true

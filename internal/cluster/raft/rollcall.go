@@ -63,6 +63,7 @@ func (v *rejoiner) onRollCall(from member.ID, m *message) {
 		v.send(from, &message{Kind: kindWho})
 		return
 	}
+	v.measureAgainst(m.At)
 	v.answerRollCall(from, m, v.boot)
 }
 
@@ -142,6 +143,10 @@ func (v *rejoiner) actInRollCall() time.Time {
 		return v.now
 	case !v.now.Before(c.resendAt):
 		c.request.Reject = len(c.present) <= 1
+		if v.enough(c.present) {
+			c.request.At, _ = v.bestOf(c.present)
+			v.measureAgainst(c.request.At)
+		}
 		v.callOut()
 		if c.answers[v.self] == nil {
 			v.answerRollCall(v.self, &c.request, v.boot)
@@ -184,17 +189,24 @@ func (v *rejoiner) enough(answers map[member.ID]*message) bool {
 	return false
 }
 
-func (v *rejoiner) endRound() {
-	c := v.rollCall
-	var term uint64
-	var bestLog wal.Position
-	best := v.self
-	for id, m := range c.answers {
-		term = max(term, m.Term)
-		if v.membership().votes(id) && bestLog.Before(m.At) { // only a voter can stand
+// bestOf finds the most up-to-date log of a voter, since only a voter can stand.
+func (v *rejoiner) bestOf(answers map[member.ID]*message) (bestLog wal.Position, best member.ID) {
+	best = v.self
+	for id, m := range answers {
+		if v.membership().votes(id) && bestLog.Before(m.At) {
 			bestLog, best = m.At, id
 		}
 	}
+	return bestLog, best
+}
+
+func (v *rejoiner) endRound() {
+	c := v.rollCall
+	var term uint64
+	for _, m := range c.answers {
+		term = max(term, m.Term)
+	}
+	bestLog, best := v.bestOf(c.answers)
 	switch {
 	case c.request.Round == roundNames:
 		v.beginRound(roundTerms, 0)

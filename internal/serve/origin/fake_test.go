@@ -41,6 +41,8 @@ type world struct {
 	silence    time.Duration // how long it takes to fail
 	onBarrier  func()
 	onFetch    func()
+	unvouched  error
+	unsettled  *ledger.Unsettled
 	ring       signing.Keyring
 
 	mu       sync.Mutex
@@ -66,7 +68,7 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	w.addTitle("film")
 	w.addTitle("other")
 	cfg := Config{
-		Ledger: w, Consensus: w, Demand: w, Copies: w, Encoder: w, Access: Access{Public: true}, Metrics: w.registry,
+		Ledger: w, Consensus: w, Present: w.present, Demand: w, Copies: w, Encoder: w, Access: Access{Public: true}, Metrics: w.registry,
 		Keys: func() (signing.Keyring, error) { return w.ring, nil },
 		Log:  slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}
@@ -75,6 +77,10 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	}
 	w.Origin = New(cfg)
 	return w
+}
+
+func (w *world) present(context.Context, time.Time) (*ledger.Unsettled, error) {
+	return w.unsettled, w.unvouched
 }
 
 func segment(index uint32) media.Key {

@@ -1,8 +1,9 @@
 // Package origin answers viewers: playlists at once, and segments as soon as they are saved.
 //
-// It keeps three rules. A segment's reply starts only when the whole body is in hand and matches
-// the ledger's hash. A 404 is given only by a node that knows it is current. And once a viewer is
-// admitted, at master.m3u8 or manifest.mpd, load makes a request wait but does not refuse it.
+// It keeps four rules. It answers only from a ledger that its node can vouch for. A segment's reply
+// starts only when the whole body is in hand and matches the ledger's hash. A 404 is given only by
+// a node that knows it is current. And once a viewer is admitted, at master.m3u8 or manifest.mpd,
+// load makes a request wait but does not refuse it.
 package origin
 
 import (
@@ -61,6 +62,7 @@ type Encoder interface {
 type Config struct {
 	Ledger    Ledger
 	Consensus Consensus
+	Present   Present
 	Demand    Demand
 	Copies    Copies
 	Encoder   Encoder
@@ -73,8 +75,10 @@ type Config struct {
 	OnStart func(warm bool, wait time.Duration)
 	// OnSetback, if set, hears of each request that the cluster refused, failed or started late.
 	OnSetback func(cause string, id media.TitleID)
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// OnDescribe, if set, hears of each revision of which a playlist or an init segment is asked for. It must not block.
+	OnDescribe func(media.TitleID)
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Origin is the http.Handler for the paths under hls.Root and signing.Root.
@@ -155,6 +159,9 @@ func (x *exchange) serve() error {
 	if x.title.Plan.Track(file.Key.Rendition) == nil {
 		return errNoTrack
 	}
+	if x.cfg.OnDescribe != nil && file.Kind != hls.Segment {
+		x.cfg.OnDescribe(x.title.ID)
+	}
 	switch file.Kind {
 	case hls.MasterPlaylist, hls.Manifest:
 		return x.serveOpening()
@@ -179,9 +186,9 @@ func (x *exchange) authorize() (file hls.File, err error) {
 		}
 		return file, nil
 	}
-	err = x.lookUp(signing.ErrUnknownKey, func() (bool, error) {
+	err = x.lookUp(signing.ErrUnknownKey, func(unsettled *ledger.Unsettled) (bool, error) {
 		ring, err := x.cfg.Keys()
-		if err != nil {
+		if err != nil || unsettled.Changes(signing.SettingPrefix) {
 			return false, err
 		}
 		if file, x.until, err = ring.Check(path, x.arrived); errors.Is(err, signing.ErrUnknownKey) {
@@ -190,23 +197,4 @@ func (x *exchange) authorize() (file hls.File, err error) {
 		return true, err
 	})
 	return file, err
-}
-
-// lookUp runs a search of the local ledger, and returns missing if it finds nothing. The ledger
-// may be behind an import or a new key, so a miss counts only after a barrier.
-func (x *exchange) lookUp(missing error, search func() (found bool, err error)) error {
-	if found, err := search(); found || err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(x.r.Context(), demand.RefuseAfter-time.Since(x.arrived))
-	defer cancel()
-	current := x.cfg.Consensus.Barrier(ctx) == nil
-	switch found, err := search(); {
-	case found || err != nil:
-		return err
-	case current:
-		return missing
-	default:
-		return errNoMajority
-	}
 }

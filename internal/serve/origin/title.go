@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 )
@@ -15,9 +16,9 @@ func (x *exchange) findTitle() error {
 	if (x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest) && x.file.Rungs == 0 && id == id.Base() {
 		find = x.cfg.Ledger.Current
 	}
-	err := x.lookUp(errNoTitle, func() (bool, error) {
+	err := x.lookUp(errNoTitle, func(unsettled *ledger.Unsettled) (bool, error) {
 		title, found, err := find(id)
-		if found = found && title.Plays(time.Now()); found {
+		if found = found && plays(title, unsettled); found {
 			x.title = title
 		}
 		return found, err
@@ -31,10 +32,21 @@ func (x *exchange) findTitle() error {
 	return nil
 }
 
+func plays(title *media.Title, unsettled *ledger.Unsettled) bool {
+	now := time.Now()
+	return title.Plays(now) && !unsettled.Stops(title, now)
+}
+
+// lastLook is how long a request that has waited once may wait for its node to catch up.
+const lastLook = 500 * time.Millisecond
+
 // stillPlays refuses a title that was withdrawn or deleted while the request waited.
 func (x *exchange) stillPlays() error {
-	title, found, err := x.cfg.Ledger.Title(x.title.ID)
-	if err == nil && (!found || !title.Plays(time.Now())) {
+	found, err := x.atPresent(time.Now().Add(lastLook), func(unsettled *ledger.Unsettled) (bool, error) {
+		title, found, err := x.cfg.Ledger.Title(x.title.ID)
+		return found && plays(title, unsettled), err
+	})
+	if err == nil && !found {
 		return errNoTitle
 	}
 	return err

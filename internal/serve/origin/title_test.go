@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
@@ -105,4 +106,42 @@ func TestOnlyANodeThatIsOutOfTouchHandsARequestBack(t *testing.T) {
 			require.Equal(t, handBackAfter, time.Since(began))
 		}
 	})
+}
+
+func TestNothingIsAnsweredFromALedgerInDoubt(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.save(segment(3), 1)
+		signed := w.ring.Sign("film", time.Now().Add(time.Hour))
+		w.unvouched = ErrCatchingUp
+		for _, path := range []string{master, third, signed, "/titles/unknown/master.m3u8"} {
+			requireRefusal(t, http.StatusServiceUnavailable, w.get(path))
+		}
+
+		w.unvouched, w.onFetch = nil, func() { w.unvouched = ErrAwaitsRestore }
+		requireRefusal(t, http.StatusServiceUnavailable, w.get(third))
+		w.unvouched, w.onBarrier = nil, func() { w.addTitle("new"); w.unvouched = ErrAwaitsRestore }
+		requireRefusal(t, http.StatusServiceUnavailable, w.get("/titles/new/master.m3u8"))
+	})
+}
+
+func TestAnUnsettledRestrictionWins(t *testing.T) {
+	soon := media.DateOf(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)) // the world begins in 2000
+	for name, c := range map[string]struct {
+		ledger.Command
+		plain, signed int
+	}{
+		"withdrawal":   {ledger.Command{Edits: []ledger.Edit{{ID: "film", Withdrawn: new(true)}}}, 503, 503},
+		"embargo":      {ledger.Command{Edits: []ledger.Edit{{ID: "film", From: &soon}}}, 503, 503},
+		"later expiry": {ledger.Command{Edits: []ledger.Edit{{ID: "film", Until: &soon}}}, 200, 200},
+		"deletion":     {ledger.Command{Delete: []ledger.Deletion{{ID: "film~2", Whole: true}}}, 503, 503},
+		"another's":    {ledger.Command{Delete: []ledger.Deletion{{ID: "other", Whole: true}}}, 200, 200},
+		"rotation":     {ledger.Command{Settings: []ledger.Setting{{Name: "signing/0000000b"}}}, 200, 503},
+	} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.noMajority, w.unsettled = true, ledger.ReadUnsettled([][]byte{c.Encode()})
+			const playlist = "360p/index.m3u8"
+			require.Equal(t, c.plain, w.get("/titles/film/"+playlist).Code, name)
+			require.Equal(t, c.signed, w.get(strings.Replace(w.ring.Sign("film", time.Now().Add(time.Hour)), "master.m3u8", playlist, 1)).Code, name)
+		})
+	}
 }

@@ -1,0 +1,91 @@
+package raft
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+)
+
+// Standing says how far a node that has started can vouch for its state machine.
+//
+// Replaying a log leads through every past state, and the folder may be old. So the machine speaks
+// for the present only once the node has caught up, or once it has listened and found nobody who
+// knows more. A node that has heard of more waits for it, however long that takes.
+type Standing uint8
+
+// The standings.
+const (
+	Behind  Standing = iota // it replays its log, listens for the others, or knows that they have more
+	Adrift                  // it hears of nothing newer, but its folder has lost some of what it knew
+	Alone                   // it hears of nothing newer than its own log, which may end in Unsettled commands
+	Current                 // it has applied all that was committed before it started
+)
+
+// listenFor is how long a node waits for news after its turn to call the roll.
+const listenFor = time.Second
+
+type standing struct {
+	own      atomic.Pointer[ownLog] // nil until the log is replayed
+	outdated atomic.Bool
+}
+
+type ownLog struct {
+	whole     bool
+	unsettled [][]byte
+	aloneAt   time.Time
+}
+
+// Standing is the node's standing now.
+func (n *Node) Standing() Standing {
+	select {
+	case <-n.ready:
+		return Current
+	default:
+	}
+	switch own := n.standing.own.Load(); {
+	case own == nil || n.standing.outdated.Load() || time.Now().Before(own.aloneAt):
+		return Behind
+	case !own.whole:
+		return Adrift
+	}
+	return Alone
+}
+
+// Unsettled gives a node that is Alone the commands at the end of its log that it has not applied.
+// A commit index is stored only with later entries, so they may well have been committed.
+func (n *Node) Unsettled() [][]byte { return n.standing.own.Load().unsettled }
+
+// listen follows the replay of the log.
+func (v *rejoiner) listen() error {
+	own := &ownLog{whole: v.state.Witness, aloneAt: v.conveneAt.Add(listenFor)}
+	base, last := v.disk.Bounds()
+	err := v.disk.Read(max(base.Index, v.applied.get()), last.Index, func(e wal.Entry) error {
+		if command := payload(e, entryCommand); command != nil {
+			own.unsettled = append(own.unsettled, command)
+		}
+		return nil
+	})
+	if err == nil {
+		v.standing.own.Store(own)
+	}
+	return err
+}
+
+// measureAgainst compares the node's log with the best that enough nodes of a roll call have. That
+// spares one whose log is as good the wait for absent nodes, and for the election.
+func (v *rejoiner) measureAgainst(best wal.Position) {
+	if _, last := v.disk.Bounds(); last.Before(best) {
+		v.standing.outdated.Store(true)
+	} else if own := *v.standing.own.Load(); best.Index > 0 && v.now.Before(own.aloneAt) {
+		own.aloneAt = v.now
+		v.standing.own.Store(&own)
+	}
+}
+
+// Trails reports whether the node knows of a leader, and has lagged behind it for so long.
+func (n *Node) Trails(by time.Duration) bool {
+	leader, _ := n.Leader()
+	return leader != member.None && n.Lag() > by
+}

@@ -1,0 +1,53 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/serve/demand"
+)
+
+// Present returns once the node can vouch that its ledger holds what operators have decided, but
+// for what is unsettled. If it can't by a time, it fails with one of the errors below.
+type Present func(ctx context.Context, until time.Time) (*ledger.Unsettled, error)
+
+// The reasons for which a node can't vouch for its ledger.
+var (
+	ErrCatchingUp    error = &refusal{http.StatusServiceUnavailable, "catching_up", "this node is catching up with the cluster", "1"}
+	ErrSuperseded    error = &refusal{http.StatusServiceUnavailable, "superseded", "this node is out of service", "1"}
+	ErrAwaitsRestore error = &refusal{http.StatusServiceUnavailable, "awaits_restore", "the cluster was recovered, and waits for its backup; wick status has the cause", "10"}
+)
+
+// search looks for something in the local ledger.
+type search func(*ledger.Unsettled) (found bool, err error)
+
+// atPresent is the only way in which a request learns what it may have.
+func (x *exchange) atPresent(until time.Time, look search) (found bool, err error) {
+	unsettled, err := x.cfg.Present(x.r.Context(), until)
+	if err != nil {
+		return false, err
+	}
+	return look(unsettled)
+}
+
+// lookUp returns missing if a search finds nothing. The ledger may be behind an import or a new
+// key, so a miss counts only after a barrier.
+func (x *exchange) lookUp(missing error, look search) error {
+	until := x.arrived.Add(demand.RefuseAfter)
+	if found, err := x.atPresent(until, look); found || err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(x.r.Context(), until)
+	defer cancel()
+	current := x.cfg.Consensus.Barrier(ctx) == nil
+	switch found, err := x.atPresent(until, look); {
+	case found || err != nil:
+		return err
+	case current:
+		return missing
+	default:
+		return errNoMajority
+	}
+}

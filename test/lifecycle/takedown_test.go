@@ -1,0 +1,157 @@
+//go:build linux
+
+package lifecycle
+
+import (
+	"context"
+	"net/http"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// shelf is a cluster with a saved segment of each of a few titles, which are named for their fates.
+type shelf struct {
+	*rig.Cluster
+	t     *testing.T
+	saved map[string]string
+}
+
+const shelved = "id,duration\nkept,8\nreleased,8\nwithdrawn,8\ndeleted,8\nexpired,8\n"
+
+var takenDown = []string{"withdrawn", "deleted", "expired"}
+
+func opening(id string) media.Key { return media.Key{Title: media.TitleID(id)} }
+
+func newShelf(t *testing.T) *shelf {
+	rig.Parallel(t)
+	s := &shelf{Cluster: rig.Up(t, rig.Options{Catalog: shelved, BytesScale: 0.01}), t: t, saved: map[string]string{}}
+	for _, id := range append([]string{"kept", "released"}, takenDown...) {
+		s.saved[id] = s.Nodes[0].Segment(opening(id)).Whole(t)
+	}
+	return s
+}
+
+// takeDown leaves a log in which every title but one is at some point in the wrong state.
+func (s *shelf) takeDown() {
+	s.Wick("catalog", "withdraw", "released")
+	s.Wick("catalog", "import", s.WriteFile("many.csv", rig.Titles(20_000, 600))) // so that a replay takes a while
+	s.Wick("catalog", "release", "released")
+	s.Wick("catalog", "delete", "deleted", "--yes")
+	s.Wick("catalog", "import", s.WriteFile("dated.csv", "id,duration,available_until\nexpired,8,2020-01-01\n"))
+	s.Wick("catalog", "withdraw", "withdrawn")
+}
+
+// pester asks a node for every title without a pause while do runs. No answer may be wrong.
+func (s *shelf) pester(n *rig.Node, do func()) {
+	ctx, stop := context.WithCancel(s.t.Context())
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer stop()
+	for id := range s.saved {
+		right := http.StatusNotFound
+		if id == "kept" || id == "released" {
+			right = http.StatusOK
+		}
+		for _, path := range []string{rig.Path(opening(id)), "/titles/" + id + "/360p/index.m3u8"} {
+			asking.Go(func() {
+				for sleep.For(ctx, time.Millisecond) {
+					if r := rig.Get(ctx, n.URL+path); r.Err == nil && !assert.Contains(s.t, []int{right, http.StatusServiceUnavailable}, r.Status, r.URL) {
+						return
+					}
+				}
+			})
+		}
+	}
+	do()
+}
+
+func (s *shelf) requireDecisionsHold(nodes ...*rig.Node) {
+	s.t.Helper()
+	for _, n := range nodes {
+		n.Record(media.Key{Title: "kept", Index: 1}) // to find none takes a barrier
+		for _, id := range []string{"kept", "released"} {
+			require.Equal(s.t, s.saved[id], n.Segment(opening(id)).Whole(s.t))
+		}
+		for _, id := range takenDown {
+			require.Equal(s.t, http.StatusNotFound, n.Segment(opening(id)).Status, "%s on %s", id, n.ID)
+		}
+	}
+}
+
+func awaitAnswer(t *testing.T, nodes ...*rig.Node) {
+	for _, n := range nodes {
+		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
+	}
+}
+
+func TestANodeThatCatchesUpAnswersOnlyFromThePresent(t *testing.T) {
+	s := newShelf(t)
+	n := s.Nodes[2]
+	n.Kill()
+	s.takeDown()
+	for _, folder := range []func(){func() {}, n.Wipe, func() {}} { // an old one, none, and a current one
+		folder()
+		s.pester(n, func() {
+			n.Start()
+			rig.Await(t, "it is ready", n.Ready)
+		})
+		s.requireDecisionsHold(n)
+		n.Kill()
+	}
+}
+
+func TestANodeThatWasFrozenAnswersOnlyFromThePresent(t *testing.T) {
+	s := newShelf(t)
+	n := s.Nodes[2]
+	n.Pause()
+	s.takeDown()
+	time.Sleep(2 * time.Second)
+	s.pester(n, func() {
+		time.Sleep(100 * time.Millisecond) // the requests wait in its socket
+		n.Resume()
+		rig.Await(t, "it is ready", n.Ready)
+	})
+	s.requireDecisionsHold(n)
+}
+
+func TestAfterAPowerCutAnOldNodeWaitsAndACurrentOneDoesNot(t *testing.T) {
+	s := newShelf(t)
+	current, old := s.Nodes[0], s.Nodes[2]
+	old.Kill()
+	s.takeDown()
+	rig.Kill(current, s.Nodes[1])
+
+	// The roll call waits 2 s for the third node, and a start may not.
+	s.pester(old, func() {
+		current.Start()
+		old.Start()
+		awaitAnswer(t, current, old)
+		require.Equal(t, http.StatusOK, current.Get("/titles/kept/360p/index.m3u8").Within(t, rig.WarmLimit).Status)
+		s.Coordinator(current, old)
+	})
+	s.requireDecisionsHold(current, old)
+}
+
+func TestWithoutAMajorityANodeServesWhatItsNewestStateAllows(t *testing.T) {
+	s := newShelf(t)
+	s.takeDown()
+	n := s.Nodes[0].Holders(opening("kept"))[0]
+	require.NoError(t, n.API.Release(t.Context(), []string{"withdrawn"}))
+	require.NoError(t, n.API.Withdraw(t.Context(), []string{"withdrawn"})) // no later entry says that this one is committed
+	rig.Kill(s.Nodes...)
+
+	s.pester(n, func() {
+		n.Start()
+		awaitAnswer(t, n)
+		require.Equal(t, s.saved["kept"], n.Segment(opening("kept")).Whole(t))
+		n.Segment(opening("withdrawn")).Refused(t)
+	})
+}
