@@ -46,6 +46,8 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 		return nil, err
 	} else if repeat {
 		e = &entry{}
+	} else if !l.state.Load().meets(e.If) {
+		e, result.Refused = &entry{Nonce: e.Nonce}, Unmet
 	}
 
 	t := l.begin(index, term, e)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -11,6 +12,9 @@ import (
 type listing struct {
 	Revision     int                `cbor:"1,keyasint"` // the newest; if that is deleted, the whole title is
 	Availability media.Availability `cbor:"2,keyasint"`
+	// The rest is kept from version 3.
+	Decided   Decisions `cbor:"3,keyasint,omitzero"`
+	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
 }
 
 var firstListing = listing{Revision: 1}
@@ -48,14 +52,15 @@ type draft struct {
 	*txn
 	written  map[string][]byte           // nil for a key that was removed
 	coverage map[media.TitleID]*coverage // nil for a title that was deleted
-	blank    bool                        // the store has never had a title, so it need not be asked
+	stored   reader
+	decided  member.LogIndex
 }
 
 func (d *draft) get(key []byte) ([]byte, bool, error) {
-	if value, ok := d.written[string(key)]; ok || d.blank {
+	if value, ok := d.written[string(key)]; ok {
 		return value, value != nil, nil
 	}
-	return d.ledger.db.get(key)
+	return d.stored.get(key)
 }
 
 // set takes over the value.
@@ -74,12 +79,19 @@ func (t *txn) changeCatalog(e *entry, result *Result) error {
 	if !e.changesCatalog() {
 		return nil
 	}
+	stored, err := newSweep(t.ledger.db)
+	if err != nil {
+		return err
+	}
 	trial := *t
 	d := &draft{
 		txn: &trial, written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
-		blank: t.catalogVersion == 0,
+		stored: stored, decided: t.decidedAt(e),
 	}
-	err := d.run(e, result)
+	err = d.run(e, result)
+	if err := stored.close(); err != nil {
+		return err
+	}
 	if refused, ok := errors.AsType[refusal](err); ok && !errors.Is(refused.error, ErrNewerFormat) {
 		*result, t.batch = Result{Refused: refused.Error()}, t.ledger.newBatch(0)
 		return nil
@@ -106,7 +118,7 @@ func (d *draft) run(e *entry, result *Result) (err error) {
 			return err
 		}
 	}
-	if result.Relocated, err = judge(e.Relocate, d.relocate); err != nil {
+	if result.Relocated, err = judge(e.Relocate, func(r *Relocation) (Verdict, error) { return d.relocate(r, e.Decided) }); err != nil {
 		return err
 	}
 	return d.deleteTitles(e.Delete)

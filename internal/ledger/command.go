@@ -31,6 +31,11 @@ type Command struct {
 	Erase    []media.TitleID `cbor:"11,keyasint,omitempty"` // deleted revisions, of whose records some are to go
 	Evict    []Eviction      `cbor:"13,keyasint,omitempty"`
 
+	// Decided, if set, is the index at which the change of the catalogue was decided. Later decisions stand.
+	Decided member.LogIndex `cbor:"14,keyasint,omitempty"`
+	// If has the whole command refused as Unmet, unless these settings have these values.
+	If []Setting `cbor:"15,keyasint,omitempty"`
+
 	// Nonce, if set, has the command applied only once, however often it is sent.
 	Nonce []byte `cbor:"12,keyasint,omitempty"`
 	// Version is the lowest version of a cluster that may get the command. Only a setting that an
@@ -104,6 +109,9 @@ type entry struct {
 	// Checksums has one for each claim, if any has one. Every node decodes every claim, and Claim's
 	// own form would have it read each of them twice.
 	Checksums []media.Checksum `cbor:"15,keyasint,omitempty"`
+
+	Decided member.LogIndex `cbor:"16,keyasint,omitempty"`
+	If      []Setting       `cbor:"17,keyasint,omitempty"`
 }
 
 func (e *entry) changesCatalog() bool {
@@ -142,7 +150,7 @@ func must[T any](v T, err error) T {
 func (c Command) Encode() []byte {
 	e := entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
-		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
+		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict, Decided: c.Decided, If: c.If,
 	}
 	for _, claim := range c.Claims {
 		e.Claims, e.Checksums = append(e.Claims, plainClaim(claim)), append(e.Checksums, claim.Checksum)

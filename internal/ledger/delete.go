@@ -53,11 +53,16 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 		return refuse(id.Base(), fmt.Errorf("revision %d has not been replaced: delete the whole title instead", id.Revision()))
 	case !deletion.Whole:
 		if id.Revision() > l.Revision {
-			d.writeListing(id, listing{Revision: id.Revision()})
+			d.writeListing(id, listing{Revision: id.Revision(), Decided: l.Decided, HadSource: l.HadSource})
 		}
 		return d.bury(id)
 	case listed:
 		d.unrank(id.At(l.Revision), current.popularity)
+		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
+		l.HadSource = plan.Source != nil
+	}
+	if l.Decided.Media = d.decided; d.decided != 0 {
+		d.writeListing(id, l)
 	}
 	for revision := 1; revision <= l.Revision && err == nil; revision++ {
 		err = d.bury(id.At(revision))

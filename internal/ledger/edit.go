@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -47,12 +48,14 @@ func (d *draft) edit(e *Edit) error {
 		return refuse(e.ID, errNoTitle)
 	}
 	t := media.Title{Name: was.name, Popularity: was.popularity, Availability: l.Availability}
+	listed := l
+	listed.Decided.Decide(e, d.decided)
 	e.Apply(&t)
 	if err := checkPopularity(t.Popularity); err != nil {
 		return refuse(e.ID, err)
 	}
-	if t.Availability != l.Availability {
-		d.writeListing(id, listing{l.Revision, t.Availability})
+	if listed.Availability = t.Availability; listed != l {
+		d.writeListing(id, listed)
 	}
 	d.describe(id, &was, t.Name, t.Popularity, true)
 	return nil
@@ -90,7 +93,8 @@ func (r Relocation) withoutRecipes() Relocation {
 	return r
 }
 
-func (d *draft) relocate(r *Relocation) (Verdict, error) {
+// relocate is a decision only if it comes from an import, which says when it was decided.
+func (d *draft) relocate(r *Relocation, decided member.LogIndex) (Verdict, error) {
 	stored, known, err := storedTitleOf(d, r.ID)
 	if !known {
 		return Unknown, err
@@ -102,6 +106,14 @@ func (d *draft) relocate(r *Relocation) (Verdict, error) {
 	shapeAt := func(s *media.Source) []byte { return must(encoding.Marshal(plan.Relocated(s))) }
 	if r.From != nil && !bytes.Equal(shapeAt(r.From), shapeAt(plan.Source)) {
 		return Moved, nil
+	}
+	if decided != 0 {
+		listed, err := listingOf(d, r.ID)
+		if err != nil || listed.Decided.Media > decided {
+			return Moved, err
+		}
+		listed.Decided.Media = decided
+		d.writeListing(r.ID, listed)
 	}
 	stored.shape = shapeAt(&r.To)
 	d.writeTitle(r.ID, &stored)

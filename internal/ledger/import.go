@@ -40,14 +40,14 @@ func (d *draft) importTitles(e *entry, result *Result) error {
 		if err != nil {
 			return refuse(row.ID, err)
 		}
-		if err := d.importTitle(row, e.Shapes[row.Shape], empty, result); err != nil {
+		if err := d.importTitle(row, e.Shapes[row.Shape], plans[row.Shape].Source != nil, empty, result); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *draft) importTitle(row *titleRow, shape []byte, empty *coverage, result *Result) error {
+func (d *draft) importTitle(row *titleRow, shape []byte, sourced bool, empty *coverage, result *Result) error {
 	was, known, err := storedTitleOf(d, row.ID)
 	if err != nil {
 		return err
@@ -61,7 +61,7 @@ func (d *draft) importTitle(row *titleRow, shape []byte, empty *coverage, result
 	if !known {
 		result.Added++
 		d.coverage[row.ID] = empty
-		return d.addRevision(row.ID, &storedTitle{row.Popularity, row.Frames, row.Name, shape}, listed)
+		return d.addRevision(row.ID, &storedTitle{row.Popularity, row.Frames, row.Name, shape}, sourced, listed)
 	}
 	if err := checkSamePlan(&was, shape, row.Frames); err != nil {
 		return refuse(row.ID, err)
@@ -73,7 +73,10 @@ func (d *draft) importTitle(row *titleRow, shape []byte, empty *coverage, result
 }
 
 // addRevision makes a revision the current one, unless there is a newer, as when a backup is merged in.
-func (d *draft) addRevision(id media.TitleID, t *storedTitle, listed listing) error {
+func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced bool, listed listing) error {
+	if listed.Decided.Media > d.decided {
+		return refuse(id.Base(), ErrOvertaken)
+	}
 	if d.deletions > 0 {
 		if deleted, err := isDeleted(d, id); err != nil {
 			return err
@@ -92,10 +95,15 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, listed listing) er
 		} else {
 			listed.Availability = media.Availability{} // that was a deleted title's
 		}
-		d.writeListing(id, listing{id.Revision(), listed.Availability})
 	}
-	if id.Revision() >= listed.Revision {
-		d.rank(id, t.popularity)
+	if id.Revision() < listed.Revision {
+		return nil
+	}
+	d.rank(id, t.popularity)
+	// A first stand-in is not worth a listing: there can be very many, and a source may replace one.
+	if id.Revision() > listed.Revision || sourced && d.decided != 0 {
+		listed.Revision, listed.Decided.Media, listed.HadSource = id.Revision(), d.decided, false
+		d.writeListing(id, listed)
 	}
 	return nil
 }

@@ -79,7 +79,8 @@ func fits[Older, T any](values []T) bool {
 func (e *entry) lowestVersion() member.Version {
 	version := member.Version1
 	switch {
-	case !fits[secondRelocation](e.Relocate) || !fits[secondEdit](e.Edits) || !fits[secondDeletion](e.Delete):
+	case e.Decided != 0, len(e.If) > 0,
+		!fits[secondRelocation](e.Relocate) || !fits[secondEdit](e.Edits) || !fits[secondDeletion](e.Delete):
 		return member.Version3
 	case len(e.Edits)+len(e.Relocate)+len(e.Delete)+len(e.Erase)+len(e.Nonce)+len(e.Evict)+len(e.Checksums) > 0,
 		slices.ContainsFunc(e.Titles, func(row titleRow) bool { return row.ID != row.ID.Base() }),

@@ -70,6 +70,12 @@ func (c *memoryCursor) next() (key, value []byte, ok bool) {
 	return key, value, ok
 }
 
+func (c *memoryCursor) seek(key []byte) ([]byte, bool, error) {
+	c.lo = justAfter(append(c.lo[:0], key...))
+	p, ok := c.tree.Get(pair{key: key})
+	return p.value, ok, nil
+}
+
 func (c *memoryCursor) close() error { return nil }
 
 type memoryBatch struct {

@@ -182,6 +182,14 @@ func (c *pebbleCursor) next() (key, value []byte, ok bool) {
 	return c.it.Key(), value, err == nil
 }
 
+func (c *pebbleCursor) seek(key []byte) ([]byte, bool, error) {
+	if c.started = true; !c.it.SeekGE(key) || !bytes.Equal(c.it.Key(), key) {
+		return nil, false, c.it.Error()
+	}
+	value, err := c.it.ValueAndErr()
+	return value, err == nil, err
+}
+
 func (c *pebbleCursor) close() error {
 	defer c.store.users.Done()
 	return c.it.Close()

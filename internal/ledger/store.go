@@ -1,6 +1,9 @@
 package ledger
 
-import "errors"
+import (
+	"bytes"
+	"errors"
+)
 
 // ErrClosed is returned by a ledger that was closed.
 var ErrClosed = errors.New("the ledger is closed")
@@ -25,6 +28,8 @@ type store interface {
 // cursor walks pairs in order. A pair is good until the next call.
 type cursor interface {
 	next() (key, value []byte, ok bool)
+	// seek moves to a key, and gives its value if it is there. A key soon after the last costs little.
+	seek(key []byte) (value []byte, ok bool, err error)
 	// close reports any error that ended the walk early.
 	close() error
 }
@@ -50,4 +55,33 @@ func each(db store, lo, hi []byte, visit func(key, value []byte) (more bool, err
 		more, err = visit(key, value)
 	}
 	return errors.Join(err, c.close())
+}
+
+// sweep reads the catalogue's keys through one cursor a space. In order of id, that is several
+// times as quick as the store's get, which searches every level anew.
+type sweep map[byte]cursor
+
+// newSweep opens the spaces in the order in which a title comes and goes.
+func newSweep(db store) (sweep, error) {
+	s := sweep{}
+	for _, space := range []byte{spaceListing, spaceTitle, spaceDeleted} {
+		c, err := db.open([]byte{space}, []byte{space + 1})
+		if err != nil {
+			return nil, errors.Join(err, s.close())
+		}
+		s[space] = c
+	}
+	return s, nil
+}
+
+func (s sweep) get(key []byte) ([]byte, bool, error) {
+	value, ok, err := s[key[0]].seek(key)
+	return bytes.Clone(value), ok, err
+}
+
+func (s sweep) close() (err error) {
+	for _, c := range s {
+		err = errors.Join(err, c.close())
+	}
+	return err
 }

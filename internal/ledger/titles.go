@@ -89,18 +89,8 @@ func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
 // NextRevision is the id under which new media for a title would be imported. It is the
 // catalogue's own id only if that has never been used.
 func (l *Ledger) NextRevision(id media.TitleID) (media.TitleID, error) {
-	listed, err := listingOf(l.db, id)
-	if err != nil || listed.Revision > 1 {
-		return id.At(listed.Revision + 1), err
-	}
-	_, used, err := l.Title(id.Base())
-	if !used && err == nil {
-		used, err = isDeleted(l.db, id.Base())
-	}
-	if used {
-		return id.At(2), err
-	}
-	return id.Base(), err
+	standing, err := standingOf(l.db, id)
+	return standing.Next, err
 }
 
 func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
@@ -108,19 +98,24 @@ func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
 	if !ok {
 		return nil, false, err
 	}
-	plan, err := parsePlan(stored.shape, stored.frames)
-	if err != nil {
-		return nil, false, fmt.Errorf("read title %s: %w", id, err)
-	}
 	listed, err := listingOf(l.db, id)
 	if err != nil {
 		return nil, false, err
 	}
+	title, err := stored.title(id, listed)
+	return title, err == nil, err
+}
+
+func (t *storedTitle) title(id media.TitleID, listed listing) (*media.Title, error) {
+	plan, err := parsePlan(t.shape, t.frames)
+	if err != nil {
+		return nil, fmt.Errorf("read title %s: %w", id, err)
+	}
 	return &media.Title{
 		ID:   media.TitleID(strings.Clone(string(id))), // the caller's may be a slice of a whole request
-		Name: stored.name, Popularity: stored.popularity, Plan: plan,
+		Name: t.name, Popularity: t.popularity, Plan: plan,
 		Availability: listed.Availability, Replaced: id.Revision() < listed.Revision,
-	}, true, nil
+	}, nil
 }
 
 // TitlesByPopularity gives the current revisions of up to limit titles, most popular first and
