@@ -58,7 +58,7 @@ paths:
     put:
       operationId: putTitle
       summary: Add or change a title
-      description: It needs `source`, or `duration` for a stand-in, and answers once the source has been probed.
+      description: It needs `source`, and answers once that has been probed. With `duration` alone, the admin token makes a stand-in.
       requestBody: {$ref: "#/components/requestBodies/TitleChange"}
       responses:
         "200": {$ref: "#/components/responses/Title"}
@@ -137,6 +137,7 @@ paths:
         - {name: base, in: query, allowEmptyValue: true, schema: {type: string}, description: The folder in which relative sources lie.}
         - {name: prefix, in: query, schema: {type: string}, description: An s3 URL whose videos are imported in place of a body.}
         - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
+        - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
       requestBody: {$ref: "#/components/requestBodies/Catalog"}
       responses:
@@ -150,6 +151,7 @@ paths:
     post:
       operationId: startImport
       summary: Import a catalogue in the background
+      description: Whatever is decided about a title after this request stands. The import fails if its token is revoked meanwhile.
       parameters: *importParameters
       requestBody: {$ref: "#/components/requestBodies/Catalog"}
       responses:
@@ -269,17 +271,19 @@ components:
             properties:
               name: {type: string}
               popularity: {type: number, minimum: 0}
-              source: {type: string, description: "An absolute path that every node can read, or an http, https or s3 URL."}
+              source: {type: string, description: "An absolute path that every node can read, or an http, https or s3 URL. For a token for titles, it must lie below a `--source-prefix`."}
               duration: {type: number, description: The seconds of a stand-in title.}
               available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
               available_until: {type: string, nullable: true, example: "2031-12-31", description: A day alone is the last on which it plays.}
               withdrawn: {type: boolean}
               replace: {type: boolean, description: Other media becomes a new revision. Without this it is refused with 409.}
+              undelete: {type: boolean, description: A deleted id comes back as a new revision. Without this it is refused with 409.}
   responses:
     Refusal:
       description: >
-        400 or 413 for a bad request, 401 for a wrong token, 404 for no such title, 409 for a change that is
-        not allowed, and 503 with `Retry-After` from a node that reaches no majority.
+        400 or 413 for a bad request, 401 for a wrong or revoked token, 403 for a source or a stand-in that the token
+        may not import, 404 for no such title, 409 for a change that is not allowed, and 503 with `Retry-After` from
+        a node that reaches no majority or whose imports hold as many rows as it allows.
       content:
         application/json: {schema: {$ref: "#/components/schemas/Refusal"}}
     Title:

@@ -22,13 +22,14 @@ func catalogCommand() *cobra.Command {
 }
 
 func importCommand() *cobra.Command {
-	var replace, skipBad bool
+	var replace, undelete, skipBad bool
 	cmd := &cobra.Command{
 		Use:   "import FILE|FOLDER|s3://BUCKET/PREFIX",
 		Short: "Add titles, or update them",
 		Long: `Add the titles of a CSV file, or update their name, popularity, dates, and where the same source
-now lies. Other media under a known id is refused, unless --replace makes it a new revision. Either
-every row goes in or none does, unless --skip-bad is given. Exit status 0 means that they are durable.
+now lies. Other media under a known id is refused, unless --replace makes it a new revision. Only
+--undelete brings back a deleted id. One bad row refuses them all, unless --skip-bad is given. Exit
+status 0 means that they are durable.
 
 The header names the columns: id and duration (seconds, or H:MM:SS), and optionally name, popularity,
 available_from, available_until and source (a media file's path or URL, which makes duration optional).
@@ -39,13 +40,14 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().BoolVar(&replace, "replace", false, "make other media under a known id a new revision, to which new viewers go")
+	cmd.Flags().BoolVar(&undelete, "undelete", false, "bring deleted ids back, as new revisions")
 	cmd.Flags().BoolVar(&skipBad, "skip-bad", false, "import the good rows, and list the rest")
 	return remoteCommand(cmd, func(cmd *cobra.Command, args []string, client *api.Client) error {
 		in, err := readCatalog(args[0], cmd.InOrStdin(), skipBad)
 		if err != nil {
 			return err
 		}
-		in.Replace, in.SkipBad = replace, skipBad
+		in.Replace, in.Undelete, in.SkipBad = replace, undelete, skipBad
 		bar := newProgress(cmd.ErrOrStderr(), "sources probed")
 		result, err := client.Import(cmd.Context(), in.Catalog, bar.show)
 		bar.end()

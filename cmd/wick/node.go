@@ -38,6 +38,7 @@ type nodeFlags struct {
 	public              bool
 	bind                string
 	encoders, ffmpeg    []string
+	sourcePrefixes      []string
 	logLevel, logFormat string
 	viewers             viewerFlags
 	disk                diskFlags
@@ -51,6 +52,7 @@ func (f *nodeFlags) add(to *pflag.FlagSet) {
 	f.set.StringVar(&f.bind, "bind", "", "`IP` address to listen on (default the node's own in the cluster file; for a name, every interface)")
 	f.set.StringArrayVar(&f.encoders, "encoder", nil, "wick-encoder `PROGRAM`; repeat it to keep older builds for older titles (default the one beside wick, or on PATH)")
 	f.set.StringArrayVar(&f.ffmpeg, "ffmpeg", nil, "ffmpeg `PROGRAM` for titles that the first release imported; repeatable (default the one on PATH)")
+	f.set.StringArrayVar(&f.sourcePrefixes, "source-prefix", nil, "`FOLDER` or URL below which a token for titles may import; repeatable (default nowhere)")
 	f.set.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	f.set.StringVar(&f.logFormat, "log-format", "json", "json or text")
 	f.viewers.add(f.set)
@@ -80,7 +82,10 @@ func (f *nodeFlags) configure(cfg *node.Config, log io.Writer) (err error) {
 		return fmt.Errorf("--bind %q is not an IP address", f.bind)
 	}
 	cfg.Prewarm, cfg.Encoders, cfg.FFmpeg = bool(f.prewarm), f.encoders, f.ffmpeg
-	cfg.EncodeMemory = int64(f.memory)
+	cfg.EncodeMemory, cfg.SourcePrefixes = int64(f.memory), f.sourcePrefixes
+	if err := cfg.SourcePrefixes.Check(); err != nil {
+		return fmt.Errorf("--source-prefix %w", err)
+	}
 	if cfg.Log, err = f.logger(log); err != nil {
 		return err
 	}

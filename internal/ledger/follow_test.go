@@ -62,7 +62,7 @@ func TestAFollowerEndsWithTheCatalogueWhateverChangesMeanwhile(t *testing.T) {
 			id, popularity := media.TitleID(fmt.Sprint("t", rapid.IntRange(0, 7).Draw(r, "id"))), rapid.Float64Range(0, 9).Draw(r, "popularity")
 			switch rapid.IntRange(0, 9).Draw(r, "deed") {
 			case 0, 1, 2:
-				f.run(Command{Titles: []media.Title{title(must(f.NextRevision(id)), time.Minute, popularity)}})
+				f.run(Command{Titles: []media.Title{title(f.next(id), time.Minute, popularity)}})
 			case 3, 4:
 				f.run(Command{Edits: []Edit{{ID: id, Popularity: &popularity}}})
 			case 5:

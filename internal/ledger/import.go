@@ -84,7 +84,6 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced bool, list
 			return refuse(id, errDeleted)
 		}
 	}
-	d.writeTitle(id, t)
 	if id.Revision() > listed.Revision {
 		previous, known, err := storedTitleOf(d, id.At(listed.Revision))
 		if err != nil {
@@ -92,11 +91,17 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced bool, list
 		}
 		if known {
 			d.unrank(id.At(listed.Revision), previous.popularity)
+			if listed.Decided.Name > d.decided {
+				t.name = previous.name
+			}
+			if listed.Decided.Popularity > d.decided {
+				t.popularity = previous.popularity
+			}
 		} else {
 			listed.Availability = media.Availability{} // that was a deleted title's
 		}
 	}
-	if id.Revision() < listed.Revision {
+	if d.writeTitle(id, t); id.Revision() < listed.Revision {
 		return nil
 	}
 	d.rank(id, t.popularity)

@@ -86,13 +86,6 @@ func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
 	return l.Title(id.At(listed.Revision))
 }
 
-// NextRevision is the id under which new media for a title would be imported. It is the
-// catalogue's own id only if that has never been used.
-func (l *Ledger) NextRevision(id media.TitleID) (media.TitleID, error) {
-	standing, err := standingOf(l.db, id)
-	return standing.Next, err
-}
-
 func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
 	stored, ok, err := storedTitleOf(l.db, id)
 	if !ok {

@@ -73,6 +73,8 @@ type Config struct {
 	PrewarmFloor uint64 // free bytes below which prewarm stops; zero picks a share of the disk
 	Archive      string // s3://BUCKET/PREFIX; without it nothing is evicted
 
+	SourcePrefixes source.Prefixes // where a title token may import from
+
 	StandInChild []string // the argv that runs standin.Child
 	Encoders     []string // builds of wick-encoder; empty means the one beside wick
 	FFmpeg       []string // ffmpeg programs; empty means the one on PATH

@@ -34,7 +34,7 @@ func (n *node) routes() http.Handler {
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
 		Coordinator: n.demand, Sources: n.probePool(), List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster:  roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View}),
-		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions,
+		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
 		Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: func() { n.halt(errRescue) },
 	})
 	mux.Handle("/api/", operators)

@@ -5,6 +5,7 @@ package catalog_test
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -35,7 +36,7 @@ type week struct {
 
 func TestACataloguesWeek(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{Nodes: 5, Prewarm: true, BytesScale: rig.FileScale, Catalog: rig.Titles(12, 40)})
+	c := rig.Up(t, rig.Options{Nodes: 5, Prewarm: true, BytesScale: rig.FileScale, Catalog: rig.Titles(12, 40), Flags: []string{"--source-prefix", os.TempDir()}})
 	c.Unbundle(nil)
 	w := &week{Cluster: c, t: t, backup: filepath.Join(t.TempDir(), "ledger.backup")}
 	w.cms = api.New(c.Nodes[0].URL, strings.TrimSpace(c.Wick("token", "create", "cms")))
@@ -140,7 +141,9 @@ func (w *week) withdrawal() {
 	// A title that comes in withdrawn gets none of the prewarm that a less popular one does.
 	for id, title := range map[string]api.TitleChange{"held": {Withdrawn: new(true), Popularity: new(2e9)}, "free": {Popularity: new(1e9)}} {
 		title.Duration = new(8.0)
-		_, err := w.cms.PutTitle(w.t.Context(), id, title)
+		admin := *w.Nodes[0].API
+		admin.Patience = rig.Patience
+		_, err := admin.PutTitle(w.t.Context(), id, title)
 		require.NoError(w.t, err)
 	}
 	rig.Await(w.t, "a title that plays is prewarmed", func() bool { return w.title("free").SavedSegments == 2*len(media.Ladder) })

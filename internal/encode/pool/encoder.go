@@ -92,7 +92,7 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		if err != nil {
 			return err
 		}
-		s, err := e.runner.Sources.Examine(group.Context(), location)
+		s, err := e.runner.Sources.Examine(source.Confine(group.Context(), source.Confinement(ctx)), location)
 		if err != nil {
 			return err
 		}

@@ -31,6 +31,9 @@ type file struct {
 }
 
 func (f file) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
+	if prefixes := Confinement(ctx); prefixes != nil {
+		f.open = prefixes.open
+	}
 	return onMount(ctx, f.mounts, f.path, silence, func() (piece, error) {
 		p, err := f.readNow(offset, count)
 		return p, f.blame(err)
@@ -83,7 +86,7 @@ func versionOf(f File) (version, error) {
 }
 
 var lastingErrors = []error{
-	errIrregular, syscall.ENOENT, syscall.EACCES, syscall.EPERM, syscall.ENOTDIR, syscall.ELOOP,
+	errIrregular, ErrOutside, syscall.ENOENT, syscall.EACCES, syscall.EPERM, syscall.ENOTDIR, syscall.ELOOP,
 	syscall.ENAMETOOLONG, syscall.ENXIO, syscall.EINVAL,
 }
 

@@ -23,7 +23,7 @@ func newClient() *http.Client {
 }
 
 func sameOrigin(next *http.Request, earlier []*http.Request) error {
-	if first := earlier[0].URL; next.URL.Scheme != first.Scheme || next.URL.Host != first.Host || len(earlier) > 5 {
+	if first := earlier[0].URL; next.URL.Scheme != first.Scheme || next.URL.Host != first.Host || len(earlier) > 5 || !mayFollow(next.Context(), next.URL) {
 		return http.ErrUseLastResponse
 	}
 	return nil

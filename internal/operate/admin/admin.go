@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
@@ -64,6 +65,8 @@ type Config struct {
 	Setbacks    func(context.Context) starts.Setbacks
 	Roster      Roster
 	Scratch     string // a folder in which to unpack a backup
+	// SourcePrefixes is where a title token may import from.
+	SourcePrefixes source.Prefixes
 	// RememberDeletions gives the ledger the deletions that only this node's disk still knows of.
 	RememberDeletions func(context.Context) error
 
@@ -90,7 +93,7 @@ func New(cfg Config) *Handler {
 	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.current, Commit: h.commit}
 	h.serveImportsToPeers()
 	for pattern, serve := range h.titleRoutes() {
-		h.mux.HandleFunc(pattern, serve)
+		h.mux.HandleFunc(pattern, asCaller(serve))
 		h.aboutTitles[pattern] = true
 	}
 
@@ -188,7 +191,10 @@ func (h *Handler) current(ctx context.Context) error {
 func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	result, err := h.Commit.Commit(ctx, cmd)
+	result, err := h.commitAsCaller(ctx, cmd)
+	if refused, ok := errors.AsType[*api.Error](err); ok {
+		return nil, refused
+	}
 	if errors.Is(err, commit.ErrTooLarge) {
 		return nil, refusal(http.StatusRequestEntityTooLarge, "%v", err)
 	}

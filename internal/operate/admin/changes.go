@@ -118,11 +118,12 @@ func (h *Handler) findWholeTitle(ctx context.Context, id string) (*media.Title, 
 	return h.findTitle(ctx, id)
 }
 
-// deleteTitle passes over what is deleted already, so that it is safe to repeat.
+// deleteTitle is safe to repeat. A repeat is a decision too, which no import that began earlier undoes.
 func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Command) error {
 	asked := media.TitleID(id)
 	title, err := h.findTitle(ctx, id)
 	if api.HasStatus(err, http.StatusNotFound) && h.wasDeleted(asked) {
+		cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: asked.At(asked.Revision()), Whole: asked == asked.Base()})
 		return nil
 	} else if err != nil {
 		return err
@@ -178,8 +179,12 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 	if !hasMedia {
 		return false, refusal(http.StatusBadRequest, `a title needs a "source", or a "duration" for a stand-in`)
 	}
-	req := importer.Request{Catalogue: catalog.Catalogue{Rows: []catalog.Row{row}}, Replace: change.Replace, Withdrawn: change.Withdrawn}
-	result, err := h.runImport(r.Context(), req, func(int, int) {})
+	im, err := h.beginImport(r)
+	if err != nil {
+		return false, err
+	}
+	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
+	result, err := h.runImport(r.Context(), im, func(int, int) {})
 	return result.Added > 0, err
 }
 

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,8 @@ type follower struct {
 	failures      []wire.FailedSegment // nil if the coordinator does not answer
 	probes        int
 	maxCommand    int
+	// Each of these runs once: during the next probe, and just before the next change of the catalogue.
+	onProbe, onCommit atomic.Pointer[func()]
 }
 
 func newFollower(t *testing.T) *follower {
@@ -56,14 +59,23 @@ func newFollower(t *testing.T) *follower {
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},
+		SourcePrefixes:    source.Prefixes{"/library", "https://masters.example", "s3://masters/new/"},
 		RememberDeletions: func(context.Context) error { return nil },
 		Process:           func() api.Process { return api.Process{} },
 		Scratch:           filepath.Join(t.TempDir(), "scratch"),
 		Log:               slog.New(slog.DiscardHandler),
 	}))
 	t.Cleanup(server.Close)
+	_, err = f.Commit(t.Context(), ledger.Command{Version: member.Newest})
+	require.NoError(t, err)
 	f.url, f.client = server.URL, api.New(server.URL, f.file.Token(""))
 	return f
+}
+
+func runOnce(hook *atomic.Pointer[func()]) {
+	if run := hook.Swap(nil); run != nil {
+		(*run)()
+	}
 }
 
 func (f *follower) change(edit func()) {
@@ -73,6 +85,9 @@ func (f *follower) change(edit func()) {
 }
 
 func (f *follower) Commit(_ context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if !cmd.Repeatable() {
+		runOnce(&f.onCommit)
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.maxCommand > 0 && len(cmd.Encode()) > f.maxCommand {
@@ -117,6 +132,7 @@ func (f *follower) Overview(context.Context) (wire.Overview, error) {
 func (*follower) Jobs(context.Context, media.TitleID) ([]wire.JobState, error) { return nil, nil }
 
 func (f *follower) Probe(_ context.Context, location string) (media.Plan, []string, error) {
+	runOnce(&f.onProbe)
 	if !strings.Contains(location, ".mp4") {
 		return media.Plan{}, nil, errors.New("not media")
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"io"
 	"net/http"
 	"strings"
 
@@ -27,9 +28,9 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	var result api.ImportResult
-	req, err := h.readImport(r)
+	im, err := h.readImport(r)
 	if err == nil {
-		result, err = h.runImport(r.Context(), req, func(probed, sources int) {
+		result, err = h.runImport(r.Context(), im, func(probed, sources int) {
 			if streams {
 				send(api.ImportEvent{Probed: probed, Sources: sources})
 			}
@@ -47,53 +48,100 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// readImport takes the rows from the request's body, or from the prefix of a bucket that it names.
-func (h *Handler) readImport(r *http.Request) (req importer.Request, err error) {
-	if r.ContentLength > catalog.MaxBytes {
-		return req, tooLarge(catalog.MaxBytes)
+// beginImport gives an import that keeps to what the caller's token allows.
+func (h *Handler) beginImport(r *http.Request) (*importer.Import, error) {
+	im, err := h.importer.Begin(r.Context())
+	if _, named := titleTokenName(bearer(r)); err == nil && named {
+		im.Confined = &h.SourcePrefixes
 	}
-	query := r.URL.Query()
-	req.Base = query.Get("base")
-	if req.Replace, err = flag(r, "replace"); err != nil {
-		return req, err
-	}
-	if req.SkipBad, err = flag(r, "skip_bad"); err != nil {
-		return req, err
-	}
-	if prefix := query.Get("prefix"); prefix != "" {
-		req.Catalogue, err = h.listPrefix(r.Context(), prefix)
-	} else {
-		req.Catalogue, err = catalog.Read(r.Body)
-	}
-	if err != nil {
-		return req, refusal(http.StatusBadRequest, "%v", err)
-	}
-	return req, nil
+	return im, err
 }
 
-func (h *Handler) listPrefix(ctx context.Context, prefix string) (c catalog.Catalogue, err error) {
+// readImport begins an import of the request's body, or of the prefix of a bucket that it names.
+func (h *Handler) readImport(r *http.Request) (*importer.Import, error) {
+	if r.ContentLength > catalog.MaxBytes {
+		return nil, tooLarge(catalog.MaxBytes)
+	}
+	im, err := h.beginImport(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.readRows(r, im); err != nil {
+		im.End()
+		_, _ = io.CopyN(io.Discard, r.Body, catalog.MaxBytes) // or the caller may see a broken connection, and not why
+		return nil, err
+	}
+	return im, nil
+}
+
+// readRows holds the most memory that each step could take before it takes it.
+func (h *Handler) readRows(r *http.Request, im *importer.Import) (err error) {
+	for name, set := range map[string]*bool{"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad} {
+		if *set, err = flag(r, name); err != nil {
+			return err
+		}
+	}
+	prefix, size := r.URL.Query().Get("prefix"), int(r.ContentLength)
+	if im.Base = r.URL.Query().Get("base"); prefix != "" || size < 0 {
+		size = catalog.MaxBytes
+	}
+	if prefix != "" && im.Confined != nil {
+		if err := im.Confined.Allow(prefix); err != nil {
+			return refusal(http.StatusForbidden, "%v", err)
+		}
+	}
+	if err := im.Hold(0, size); err != nil {
+		return err
+	}
+	var listing catalog.Listing
+	if prefix != "" {
+		listing, err = h.listPrefix(r.Context(), prefix)
+	} else {
+		listing.CSV, err = io.ReadAll(io.LimitReader(r.Body, catalog.MaxBytes+1))
+	}
+	if err != nil {
+		return refusal(http.StatusBadRequest, "%v", err)
+	}
+	text := listing.CSV
+	if len(text) > catalog.MaxBytes {
+		return tooLarge(catalog.MaxBytes)
+	}
+	if err := im.Hold(catalog.MostRows(text), len(text)); err != nil {
+		return err
+	}
+	if im.Catalogue, err = catalog.Read(bytes.NewReader(text)); err != nil {
+		return refusal(http.StatusBadRequest, "%v", err)
+	}
+	for i := 0; prefix != "" && i < len(im.Rows); i++ {
+		im.Rows[i].Line = 0 // nobody has the file
+	}
+	im.Bad = append(listing.Bad, im.Bad...)
+	return im.Hold(len(im.Rows)+len(im.Bad), len(text))
+}
+
+func (h *Handler) listPrefix(ctx context.Context, prefix string) (catalog.Listing, error) {
 	prefix = strings.TrimSuffix(prefix, "/") + "/"
 	if _, _, err := bucket.Parse(prefix); err != nil {
-		return c, err
+		return catalog.Listing{}, err
 	}
 	locations, err := h.List(ctx, prefix)
 	if err != nil {
-		return c, err
+		return catalog.Listing{}, err
 	}
-	listing, err := catalog.FromPrefix(prefix, locations)
-	if err != nil {
-		return c, err
-	}
-	c, err = catalog.Read(bytes.NewReader(listing.CSV))
-	for i := range c.Rows {
-		c.Rows[i].Line = 0 // nobody has the file
-	}
-	c.Bad = append(listing.Bad, c.Bad...)
-	return c, err
+	return catalog.FromPrefix(prefix, locations)
 }
 
-func (h *Handler) runImport(ctx context.Context, req importer.Request, progress func(probed, sources int)) (api.ImportResult, error) {
-	result, err := h.importer.Run(ctx, req, progress)
+// runImport runs an import and ends it. It probes no further once the caller's token is revoked.
+func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress func(probed, sources int)) (api.ImportResult, error) {
+	defer im.End()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	result, err := im.Run(ctx, func(probed, sources int) {
+		if err := h.checkToken(callerOf(ctx)); err != nil {
+			stop(err)
+		}
+		progress(probed, sources)
+	})
 	if result.Added+result.Updated+result.Replaced+result.Skipped > 0 {
 		h.Log.Info("catalogue imported", "added", result.Added, "updated", result.Updated, "replaced", result.Replaced,
 			"unchanged", result.Unchanged, "left_out", result.Skipped)

@@ -39,7 +39,7 @@ func TestRefusedImportNamesTheLineAndChangesNothing(t *testing.T) {
 		{films + "other,notes.txt", "line 3: title other: not media", http.StatusBadRequest},
 		{standIns + "plain,11", "line 3: title plain: the import would change its duration from 10.000 s to 11.000 s", http.StatusConflict},
 		{films + "plain,film.mp4", "line 3: title plain: the import would change whether it has a source", http.StatusConflict},
-		{standIns + "film,60", "line 3: title film: the import would change whether it has a source", http.StatusConflict},
+		{standIns + "film,60", "line 3: title film: the title has a source and the row has none", http.StatusConflict},
 		{films + "film,/library/film.mp4", "line 3: title film: the import would change the content of its source", http.StatusConflict},
 	} {
 		_, err := f.importCSV(t, c.text+"\n")
@@ -134,9 +134,11 @@ func TestADeletedTitleComesBackOnlyAsANewRevision(t *testing.T) {
 		require.NoError(t, f.client.Delete(t.Context(), []string{"a"}))
 	}
 	requireRefusal(t, f.client.Delete(t.Context(), []string{"never"}), http.StatusNotFound, "no title")
-	_, err := f.importCSV(t, text)
-	requireRefusal(t, err, http.StatusConflict, "it was deleted")
-	require.Equal(t, api.ImportResult{Added: 1}, f.importWith(t, api.Catalog{Replace: true}, text))
+	for _, replace := range []bool{false, true} {
+		_, err := f.client.Import(t.Context(), api.Catalog{CSV: []byte(text), Replace: replace}, nil)
+		requireRefusal(t, err, http.StatusConflict, "--undelete")
+	}
+	require.Equal(t, api.ImportResult{Added: 1}, f.importWith(t, api.Catalog{Undelete: true}, text))
 	title := f.mustTitle(t, "a")
 	require.Equal(t, []any{2, api.Available}, []any{title.Revision, title.State})
 }

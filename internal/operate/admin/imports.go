@@ -67,7 +67,7 @@ func (h *Handler) serveImportsToPeers() {
 
 // startImport reads the rows, and imports them after it has answered.
 func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
-	req, err := h.readImport(r)
+	im, err := h.readImport(r)
 	if err != nil {
 		h.refuse(w, r, err)
 		return
@@ -75,11 +75,12 @@ func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
 	started := api.Import{ID: h.Self.String() + "-" + strings.ToLower(rand.Text()), State: api.ImportRunning}
 	state := new(started)
 	if !h.imports.add(state) {
+		im.End()
 		h.refuse(w, r, refusal(http.StatusServiceUnavailable, "%s runs %d imports already", h.Self, maxRunningImports))
 		return
 	}
 	go func() {
-		result, err := h.runImport(h.Life, req, func(probed, sources int) {
+		result, err := h.runImport(withCaller(h.Life, r), im, func(probed, sources int) {
 			h.imports.change(func() { state.Probed, state.Sources = probed, sources })
 		})
 		h.imports.change(func() {

@@ -126,8 +126,8 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	assert.Contains(t, c.call(200, "GET /segments/film/360p/0", ""), `"saved":true`)
 
 	f.change(func() { f.fingerprint = "corrected" })
-	c.call(409, "PUT /titles/film", `{"source": "/film.mp4"}`)
-	film = c.title(200, "PUT /titles/film", `{"source": "/film.mp4", "replace": true}`)
+	c.call(409, "PUT /titles/film", `{"source": "/library/film.mp4"}`)
+	film = c.title(200, "PUT /titles/film", `{"source": "/library/film.mp4", "replace": true}`)
 	assert.Equal(t, []any{[]int{1, 2}, "Фильм", 0}, []any{film.Revisions, film.Name, film.SavedSegments})
 	assert.Contains(t, c.call(200, "GET /segments/film~1/360p/0", ""), `"saved":true`)
 	assert.Contains(t, c.call(200, "GET /search?q=фильм", ""), `"revision":2`)
@@ -162,6 +162,9 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	c.call(200, "POST /catalog/delete", `{"ids": ["clip", "film~1"]}`)
 	assert.Contains(t, c.call(404, "GET /titles/clip", ""), "it was deleted")
 	assert.Contains(t, c.call(200, "GET /catalog/deletions", ""), `"revisions":2`)
+	c.call(409, "PUT /titles/clip", `{"source": "/library/clip.mp4", "replace": true}`)
+	c.call(201, "PUT /titles/clip", `{"source": "/library/clip.mp4", "undelete": true}`)
+	c.call(403, "POST /catalog?undelete=true", "id,source\nclip,/elsewhere/clip.mp4\n")
 	assert.Contains(t, c.call(200, "GET /titles?limit=1", ""), `"next":"film"`)
 	c.call(200, "GET /status", "")
 

@@ -19,12 +19,15 @@ const titleTokenPrefix = "token/titles/"
 
 const maxTitleTokens = 1000
 
-func (h *Handler) isTitleToken(token string) bool {
+// titleTokenName tells a title token by its form: the admin's has no dot.
+func titleTokenName(token string) (name string, ok bool) {
 	dot := strings.LastIndexByte(token, '.')
-	if dot < 0 {
-		return false
-	}
-	kept, _ := h.Ledger.Setting(titleTokenPrefix + token[:dot])
+	return token[:max(0, dot)], dot >= 0
+}
+
+func (h *Handler) isTitleToken(token string) bool {
+	name, _ := titleTokenName(token)
+	kept, _ := h.Ledger.Setting(titleTokenPrefix + name)
 	hash := sha256.Sum256([]byte(token))
 	return subtle.ConstantTimeCompare(kept, hash[:]) == 1
 }

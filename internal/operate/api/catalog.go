@@ -89,6 +89,7 @@ type TitleChange struct {
 	AvailableUntil Date     `json:"available_until,omitempty"`
 	Withdrawn      *bool    `json:"withdrawn,omitempty"`
 	Replace        bool     `json:"replace,omitempty"`
+	Undelete       bool     `json:"undelete,omitempty"`
 }
 
 // Date is a date as a catalogue has it. In JSON, null is the same as "none".
@@ -124,8 +125,9 @@ type Catalog struct {
 	Base   string // the absolute path of the folder in which relative sources lie
 	Prefix string
 
-	Replace bool // other media under a known id becomes a new revision
-	SkipBad bool // bad rows are left out, and the rest go in
+	Replace  bool // other media under a known id becomes a new revision
+	Undelete bool // so does any media under a deleted id
+	SkipBad  bool // bad rows are left out, and the rest go in
 }
 
 // ImportResult says what an import did. Its lists end at 10,000.
@@ -243,7 +245,7 @@ func (c Catalog) query() string {
 	if c.Prefix != "" {
 		query.Set("prefix", c.Prefix)
 	}
-	for name, set := range map[string]bool{"replace": c.Replace, "skip_bad": c.SkipBad} {
+	for name, set := range map[string]bool{"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad} {
 		if set {
 			query.Set(name, "true")
 		}

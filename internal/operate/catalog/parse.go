@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/csv"
 	"errors"
@@ -41,6 +42,7 @@ func Read(r io.Reader) (c Catalogue, err error) {
 	if err != nil {
 		return c, err
 	}
+	c.Rows = make([]Row, 0, p.rows)
 	for rec := range h.records(body) {
 		if row, err := p.row(rec); err != nil {
 			c.Bad = append(c.Bad, Problem{Line: rec.line, ID: row.ID, Cause: err.Error()})
@@ -49,6 +51,11 @@ func Read(r io.Reader) (c Catalogue, err error) {
 		}
 	}
 	return c, nil
+}
+
+// MostRows is quick, and never less than the rows that Read finds in a catalogue.
+func MostRows(text []byte) int {
+	return 1 + bytes.Count(text, []byte("\n")) + bytes.Count(text, []byte("\r")) - bytes.Count(text, []byte("\r\n"))
 }
 
 var errLongRow = fmt.Errorf("the row is over the limit of %d KiB: is a quotation mark never closed?", MaxRowBytes>>10)
@@ -146,6 +153,7 @@ var sumRow = regexp.MustCompile(`^(?i:(sub)?totals?|sum)$`)
 type parser struct {
 	*header
 	decimal   decimalMark
+	rows      int
 	sourced   bool // some row has a source
 	firstSeen map[media.TitleID]int
 }
@@ -154,9 +162,8 @@ type parser struct {
 func newParser(h *header, body string) (*parser, error) {
 	p := &parser{header: h, firstSeen: map[media.TitleID]int{}}
 	var stray error
-	rows := 0
 	for rec := range h.records(body) {
-		if rows++; rows > MaxTitles {
+		if p.rows++; p.rows > MaxTitles {
 			return nil, lineError(rec.line, fmt.Errorf("one file may hold %d titles at most: split it", MaxTitles))
 		}
 		if errors.Is(rec.err, errLongRow) {
@@ -172,7 +179,7 @@ func newParser(h *header, body string) (*parser, error) {
 		}
 	}
 	switch {
-	case rows == 0:
+	case p.rows == 0:
 		return nil, lineError(h.line, errors.New("the header has no titles below it"))
 	case !p.sourced && stray != nil:
 		return nil, lineError(h.line, stray)

@@ -1,21 +1,29 @@
 package importer
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 var (
-	errMeanwhile = errors.New("it was changed while its source was being read: import it again")
-	errDeleted   = errors.New("it was deleted: remove its row or file, or bring it back as a new revision with --replace")
+	errMeanwhile   = errors.New("it was changed while its source was being read: import it again")
+	errDeleted     = errors.New("it was deleted: remove its row or file, or bring it back as a new revision with --undelete")
+	errLacksSource = errors.New(`the title has a source and the row has none, and a stand-in never replaces a source: give its "source"`)
+	errNoStandIns  = errors.New(`a token for titles makes no stand-in title: give its "source"`)
 )
 
 // change is what some rows do to the ledger.
@@ -23,60 +31,90 @@ type change struct {
 	ledger.Command
 	api.ImportResult
 	bad    []catalog.Problem
-	status int // with which to refuse them
+	status int           // with which to refuse them
+	took   time.Duration // to commit
 }
 
-func (r *run) compare(findings []finding) (*change, error) {
+func (c *change) changed() int { return c.Added + c.Updated + c.Replaced }
+
+// compare reads the ledger in order of id, and rests for as long as it works, so that viewers keep their share of the node.
+func (r *Import) compare(ctx context.Context, findings []finding) (*change, error) {
+	slices.SortFunc(findings, func(a, b finding) int { return cmp.Compare(a.ID, b.ID) })
 	c := &change{status: http.StatusConflict}
-	for i := range findings {
-		f := &findings[i]
-		// In this order, a title that another import adds in between does not look as if it had been deleted.
-		next, err := r.Ledger.NextRevision(f.ID)
+	var rest time.Duration
+	for some := range slices.Chunk(findings, batch) {
+		if rest > 0 && !sleep.For(ctx, rest) {
+			return nil, interrupted(ctx)
+		}
+		began, ids := time.Now(), make([]media.TitleID, len(some))
+		for i := range some {
+			ids[i] = some[i].ID
+		}
+		standings, err := r.Ledger.Standings(ids)
 		if err != nil {
 			return nil, err
 		}
-		old, _, err := r.Ledger.Current(f.ID)
-		if err != nil {
-			return nil, err
+		for i := range some {
+			r.judge(c, some[i], &standings[i])
 		}
-		cause := f.err
-		if cause != nil {
-			c.status = http.StatusBadRequest
-		} else {
-			cause = r.decide(c, f, old, next)
+		if c.changed() > maxAtOnce { // it is only being checked, and goes in in steps
+			c.Command, c.Taken = ledger.Command{}, nil
 		}
-		if cause != nil {
-			c.bad = append(c.bad, catalog.Problem{Line: f.Line, ID: f.ID, Cause: cause.Error()})
-		}
+		rest = time.Since(began)
 	}
 	return c, nil
 }
 
-// decide adds a row's part to a change, or says why it can't. Old is nil if there is no such title.
-func (r *run) decide(c *change, f *finding, old *media.Title, next media.TitleID) error {
-	var title media.Title
-	if old != nil {
-		title = *old
+func (r *Import) judge(c *change, f finding, standing *ledger.Standing) {
+	if f.Source == "" {
+		f.plan = new(media.StandInPlan(f.Duration, r.Profile))
 	}
-	edit := EditOf(f.Row, r.Withdrawn)
+	cause := f.err
+	if cause == nil {
+		cause = r.decide(c, &f, standing)
+	}
+	switch {
+	case cause == nil:
+		return
+	case errors.Is(cause, source.ErrOutside), errors.Is(cause, errNoStandIns):
+		c.status = http.StatusForbidden
+	case f.err != nil && c.status == http.StatusConflict:
+		c.status = http.StatusBadRequest
+	}
+	c.bad = append(c.bad, catalog.Problem{Line: f.Line, ID: f.ID, Cause: cause.Error()})
+}
+
+// decide adds a row's part to a change, or says why it can't.
+func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error {
+	old, next := standing.Current, standing.Next
+	var was media.Title
+	if old != nil {
+		was = *old
+	}
+	if f.Source == "" && (was.Plan.Source != nil || standing.HadSource && r.Undelete) {
+		return errLacksSource
+	}
+	overtaken := standing.Decided.Media > r.decided
+	title, edit := was, EditOf(f.Row, r.Withdrawn)
+	standing.Decided.Decide(&edit, r.decided)
 	edit.Apply(&title)
 	if err := catalog.CheckAvailability(title.Availability); err != nil {
 		return err
 	}
-	if old != nil {
-		difference, err := f.difference(old)
-		switch {
-		case err != nil:
-			return err
-		case difference == "":
-			r.update(c, f, old, &title, edit)
-			return nil
-		case !r.Replace:
-			return fmt.Errorf("the import would change %s, and a title's media can't change: make it a new revision with --replace, or give it a new id", difference)
-		}
-	}
+	difference, err := f.difference(old)
 	switch {
-	case next != f.ID && !r.Replace:
+	case old != nil && err == nil && difference == "":
+		r.update(c, f, old, &title, edit, overtaken)
+		return nil
+	case overtaken:
+		return ledger.ErrOvertaken
+	case err != nil:
+		return err
+	case f.Source == "" && r.Confined != nil:
+		return errNoStandIns
+	case old != nil && !r.Replace:
+		return fmt.Errorf("the import would change %s, and a title's media can't change: make it a new revision with --replace, or give it a new id", difference)
+	case old == nil && next != f.ID && !r.Undelete:
 		return errDeleted
 	case f.plan == nil:
 		return errMeanwhile
@@ -90,7 +128,7 @@ func (r *run) decide(c *change, f *finding, old *media.Title, next media.TitleID
 	} else {
 		c.Replaced++
 	}
-	if old == nil && title.Availability != (media.Availability{}) || old != nil && title.Availability != old.Availability {
+	if old != nil || title.Availability != was.Availability {
 		c.Edits = append(c.Edits, edit)
 	}
 	if f.plan.Source != nil {
@@ -115,6 +153,9 @@ func EditOf(row *catalog.Row, withdrawn *bool) ledger.Edit {
 // A title keeps its first plan, so without a new probe a newer encoder makes no difference, and
 // neither does the cluster's stand-in profile.
 func (f *finding) difference(old *media.Title) (string, error) {
+	if old == nil {
+		return "", nil
+	}
 	plan := old.Plan
 	switch compared := f.comparedTo == old.ID; {
 	case compared && f.same == nil:
@@ -132,21 +173,22 @@ func (f *finding) difference(old *media.Title) (string, error) {
 }
 
 // update brings a title up to date with a row that has the same media.
-func (r *run) update(c *change, f *finding, old, title *media.Title, edit ledger.Edit) {
-	moved := f.comparedTo == old.ID && !reflect.DeepEqual(f.same, old.Plan.Source)
+func (r *Import) update(c *change, f *finding, old, title *media.Title, edit ledger.Edit, overtaken bool) {
+	moved := !overtaken && f.comparedTo == old.ID && !reflect.DeepEqual(f.same, old.Plan.Source)
 	if moved {
 		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, To: *f.same})
 	}
-	switch described := title.Name != old.Name || title.Popularity != old.Popularity; {
-	case title.Availability != old.Availability, described && r.Ledger.Version() > member.Version1:
-		c.Edits = append(c.Edits, edit)
-	case described: // in the way that every node reads
+	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
+	if edited && r.Ledger.Version() == member.Version1 && title.Availability == old.Availability { // in the way that every node reads
 		c.Titles = append(c.Titles, *title)
-	case !moved:
-		c.Unchanged++
-		return
+	} else if edited || edit.Withdrawn != nil { // to say it again is a decision too
+		c.Edits = append(c.Edits, edit)
 	}
-	c.Updated++
+	if moved || edited {
+		c.Updated++
+	} else {
+		c.Unchanged++
+	}
 }
 
 var (

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
@@ -20,7 +21,7 @@ type finding struct {
 	*catalog.Row
 	err error // the source can't be used
 
-	plan  *media.Plan // nil if there was no need to probe the source
+	plan  *media.Plan // nil if there was no need to probe a source
 	notes []string
 
 	// If the title had a source, these say whether the row's has the same content, and where it is.
@@ -28,23 +29,22 @@ type finding struct {
 	same       *media.Source
 }
 
-func (r *run) examine(ctx context.Context, rows []catalog.Row) ([]finding, error) {
+func (r *Import) examine(ctx context.Context, rows []catalog.Row) ([]finding, error) {
 	findings := make([]finding, len(rows))
 	var looking errgroup.Group
 	looking.SetLimit(r.Sources.Width())
 	for i := range rows {
 		f := &findings[i]
 		if f.Row = &rows[i]; f.Source == "" {
-			f.plan = new(media.StandInPlan(f.Duration, r.Profile))
 			continue
 		}
 		if ctx.Err() != nil {
 			break
 		}
 		looking.Go(func() error {
-			f.err = r.look(ctx, f)
-			r.mu.Lock()
-			defer r.mu.Unlock()
+			f.err = r.look(source.Confine(ctx, r.Confined), f)
+			r.counting.Lock()
+			defer r.counting.Unlock()
 			r.probed++
 			r.progress(r.probed, r.sources)
 			return nil
@@ -52,13 +52,21 @@ func (r *run) examine(ctx context.Context, rows []catalog.Row) ([]finding, error
 	}
 	_ = looking.Wait() // each finding has its own error
 	if ctx.Err() != nil {
-		return nil, refusal(http.StatusServiceUnavailable, errors.New("the import was interrupted: repeat it, and it goes on from where it was"))
+		return nil, interrupted(ctx)
 	}
 	return findings, nil
 }
 
+// interrupted gives the refusal that ended a context, if one did.
+func interrupted(ctx context.Context) error {
+	if refused, ok := errors.AsType[*api.Error](context.Cause(ctx)); ok {
+		return refused
+	}
+	return refusal(http.StatusServiceUnavailable, errors.New("the import was interrupted: repeat it, and it goes on from where it was"))
+}
+
 // look probes a source only if it may become a new revision.
-func (r *run) look(ctx context.Context, f *finding) error {
+func (r *Import) look(ctx context.Context, f *finding) error {
 	location := f.Source
 	if !source.IsURL(location) && !filepath.IsAbs(location) {
 		if !filepath.IsAbs(r.Base) {
@@ -66,11 +74,17 @@ func (r *run) look(ctx context.Context, f *finding) error {
 		}
 		location = filepath.Join(r.Base, location)
 	}
-	old, known, err := r.Ledger.Current(f.ID)
+	if r.Confined != nil {
+		if err := r.Confined.Allow(location); err != nil {
+			return err
+		}
+	}
+	standings, err := r.Ledger.Standings([]media.TitleID{f.ID})
 	if err != nil {
 		return err
 	}
-	if known && old.Plan.Source != nil {
+	old := standings[0].Current
+	if old != nil && old.Plan.Source != nil {
 		f.comparedTo = old.ID
 		if same, err := r.Sources.Recognize(ctx, old.Plan.Source, location); err == nil {
 			f.same = &same
@@ -78,7 +92,7 @@ func (r *run) look(ctx context.Context, f *finding) error {
 			return fmt.Errorf("%s: %w", source.Redact(location), err)
 		}
 	}
-	if !r.Replace && (known || r.Ledger.Deleted(f.ID)) {
+	if old != nil && !r.Replace || old == nil && standings[0].Next != f.ID && !r.Undelete {
 		return nil
 	}
 	plan, notes, err := r.Sources.Probe(ctx, location)

@@ -1,7 +1,7 @@
 // Package importer turns a catalogue's rows into changes of the ledger.
 //
-// It looks at the rows' sources first, which can take hours, and only then compares what it found
-// with the ledger, which may have changed meanwhile.
+// An import is decided when it begins. It then looks at the rows' sources, which can take hours, and
+// only then compares what it found with the ledger. Whatever was decided meanwhile stands.
 package importer
 
 import (
@@ -10,22 +10,29 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const (
-	// batch is how many rows go in at a time when the import need not be whole. What has gone in
-	// stays if the import is cut short.
+	// batch is how many rows go in at a time when the import need not be whole, or is too large to be.
+	// What has gone in stays if the import is cut short.
 	batch = 2000
+	// maxAtOnce is the most titles that one entry of the log changes. Viewers' records wait behind it on every node.
+	maxAtOnce = 50_000
 	// maxListed bounds each list of a result.
 	maxListed = 10_000
 )
 
-// Sources looks at media files.
+// Sources looks at media files. It keeps to the prefixes that a context has, as package source does.
 type Sources interface {
 	Probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error)
 	// Recognize gives what to record of a source that has the old one's content, or source.ErrChanged.
@@ -44,36 +51,67 @@ type Importer struct {
 	// Commit fails with a status of 409 if the ledger refuses, and of 413 if the command is too large.
 	Commit func(context.Context, ledger.Command) (*ledger.Result, error)
 
-	turn sync.Mutex
+	mu   sync.Mutex
+	held int // rows, by all imports under way
 }
 
-// Request is one import.
+// Request is what to import, and how.
 type Request struct {
 	catalog.Catalogue
-	Base    string // the folder in which relative sources lie
-	Replace bool   // other media under a known id becomes a new revision
-	SkipBad bool   // bad rows are left out, and the rest go in
+	Base     string // the folder in which relative sources lie
+	Replace  bool   // other media under a known id becomes a new revision
+	Undelete bool   // so does any media under a deleted id
+	SkipBad  bool   // bad rows are left out, and the rest go in
 	// Withdrawn, if set, withdraws or releases the titles in the same step.
 	Withdrawn *bool
+	// Confined, if set, is where all sources must lie. Such a request makes no stand-in.
+	Confined *source.Prefixes
 }
 
-// Run imports all the rows or none, unless the request skips bad ones. It calls progress, one call
-// at a time, as sources are looked at.
-func (im *Importer) Run(ctx context.Context, req Request, progress func(probed, sources int)) (api.ImportResult, error) {
-	r := &run{Importer: im, Request: req, progress: progress}
+// Import is one import, from the moment at which it is decided.
+type Import struct {
+	*Importer
+	Request
+	decided member.LogIndex
+	holds   int // rows
+	total   api.ImportResult
+
+	counting        sync.Mutex
+	probed, sources int
+	progress        func(probed, sources int)
+}
+
+// Begin gives an import a place of its own in the log, after every decision so far and before any
+// that follows. The caller fills in the Request, and must call End.
+func (im *Importer) Begin(ctx context.Context) (*Import, error) {
+	if _, err := im.Commit(ctx, ledger.Command{}); err != nil {
+		return nil, err
+	}
+	if err := im.Current(ctx); err != nil {
+		return nil, err
+	}
+	return &Import{Importer: im, decided: im.Ledger.Applied()}, nil
+}
+
+// Run imports the rows. One bad row refuses them all, unless the request skips bad ones. It calls
+// progress, one call at a time, as sources are looked at.
+func (r *Import) Run(ctx context.Context, progress func(probed, sources int)) (api.ImportResult, error) {
 	size := batch
-	if !req.SkipBad {
-		if err := catalog.Refuse(req.Bad); err != nil {
+	if r.progress = progress; !r.SkipBad {
+		if err := catalog.Refuse(r.Bad); err != nil {
 			return api.ImportResult{}, refusal(http.StatusBadRequest, err)
 		}
-		size = max(1, len(req.Rows))
+		size = max(1, len(r.Rows))
 	}
-	for _, row := range req.Rows {
+	for _, row := range r.Rows {
 		if row.Source != "" {
 			r.sources++
 		}
 	}
-	for rows := range slices.Chunk(req.Rows, size) {
+	if r.sources == 0 { // sources are probed in the order given
+		slices.SortFunc(r.Rows, func(a, b catalog.Row) int { return cmp.Compare(a.ID, b.ID) })
+	}
+	for rows := range slices.Chunk(r.Rows, size) {
 		findings, err := r.examine(ctx, rows)
 		if err == nil {
 			err = r.take(ctx, findings)
@@ -82,17 +120,21 @@ func (im *Importer) Run(ctx context.Context, req Request, progress func(probed, 
 			return r.total, err
 		}
 	}
-	slices.SortStableFunc(r.Bad, func(a, b catalog.Problem) int { return cmp.Compare(a.Line, b.Line) })
 	r.total.Skipped = len(r.Bad)
-	for _, p := range r.Bad[:min(len(r.Bad), maxListed)] {
+	for _, p := range byLine(r.Bad)[:min(len(r.Bad), maxListed)] {
 		r.total.LeftOut = append(r.total.LeftOut, api.BadRow{Line: p.Line, ID: string(p.ID), Cause: p.Cause})
 	}
 	return r.total, nil
 }
 
+func byLine(problems []catalog.Problem) []catalog.Problem {
+	slices.SortStableFunc(problems, func(a, b catalog.Problem) int { return cmp.Compare(a.Line, b.Line) })
+	return problems
+}
+
 // take commits findings, and adds them to the total. Rows that are all good, and yet too many for
 // one entry of the log, go in in steps: to refuse them would throw hours of probing away.
-func (r *run) take(ctx context.Context, findings []finding) error {
+func (r *Import) take(ctx context.Context, findings []finding) error {
 	c, err := r.commit(ctx, findings)
 	if api.HasStatus(err, http.StatusRequestEntityTooLarge) && len(findings) > 1 {
 		for some := range slices.Chunk(findings, min(batch, (len(findings)+1)/2)) {
@@ -107,41 +149,35 @@ func (r *run) take(ctx context.Context, findings []finding) error {
 	t := &r.total
 	t.Added, t.Updated, t.Unchanged, t.Replaced = t.Added+c.Added, t.Updated+c.Updated, t.Unchanged+c.Unchanged, t.Replaced+c.Replaced
 	t.Taken, r.Bad = append(t.Taken, c.Taken[:min(len(c.Taken), maxListed-len(t.Taken))]...), append(r.Bad, c.bad...)
+	if len(findings) < len(r.Rows) && c.took > 0 {
+		sleep.For(ctx, commit.Rest(c.took))
+	}
 	return nil
 }
 
-// run is an import under way.
-type run struct {
-	*Importer
-	Request
-	total api.ImportResult
-
-	mu              sync.Mutex
-	probed, sources int
-	progress        func(probed, sources int)
-}
-
-// commit makes the change that the findings call for. If another node's import gets in between, the
+// commit makes the change that the findings call for. If another decision gets in between, the
 // ledger refuses it, and it is worked out once more.
-func (r *run) commit(ctx context.Context, findings []finding) (c *change, err error) {
-	r.turn.Lock()
-	defer r.turn.Unlock()
+func (r *Import) commit(ctx context.Context, findings []finding) (c *change, err error) {
 	for again := true; ; again = false {
 		if err := r.Current(ctx); err != nil {
 			return nil, err
 		}
 		seen := r.Ledger.CatalogVersion()
-		if c, err = r.compare(findings); err != nil {
+		if c, err = r.compare(ctx, findings); err != nil {
 			return nil, err
 		}
 		if len(c.bad) > 0 && !r.SkipBad {
-			return nil, refusal(c.status, catalog.Refuse(c.bad))
+			return nil, refusal(c.status, catalog.Refuse(byLine(c.bad)))
 		}
-		if c.Added+c.Updated+c.Replaced == 0 {
-			return c, nil
+		if err := r.checkSize(c); err != nil || c.Repeatable() { // as a command that changes nothing is
+			return c, err
 		}
+		if r.Ledger.Version() >= member.Version3 {
+			c.Decided = r.decided
+		}
+		began := time.Now()
 		_, err = r.Commit(ctx, c.Command)
-		if !again || !api.HasStatus(err, http.StatusConflict) || r.Current(ctx) != nil || r.Ledger.CatalogVersion() == seen {
+		if c.took = time.Since(began); !again || !api.HasStatus(err, http.StatusConflict) || r.Current(ctx) != nil || r.Ledger.CatalogVersion() == seen {
 			return c, err
 		}
 	}

@@ -7,6 +7,7 @@ package probes
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 
@@ -22,6 +23,8 @@ import (
 const (
 	probePath     = "/v1/import/probe"
 	recognizePath = "/v1/import/recognize"
+	// A confined request has paths of its own, so that a node which would pass over its prefixes never takes it.
+	confinedPath = "/confined"
 
 	// rememberedBytes bounds a node's memory of plans, and overhead is what one takes besides its recipe.
 	rememberedBytes = 128 << 20
@@ -62,8 +65,9 @@ type Pool struct {
 }
 
 type probeRequest struct {
-	Location string `cbor:"1,keyasint"`
-	Build    string `cbor:"2,keyasint"`
+	Location string           `cbor:"1,keyasint"`
+	Build    string           `cbor:"2,keyasint"`
+	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
 }
 
 type probed struct {
@@ -75,24 +79,34 @@ type probed struct {
 func (p probed) weight() int { return overhead + len(p.Plan.Source.Recipe) }
 
 type recognizeRequest struct {
-	Location string       `cbor:"1,keyasint"`
-	Old      media.Source `cbor:"2,keyasint"`
+	Location string           `cbor:"1,keyasint"`
+	Old      media.Source     `cbor:"2,keyasint"`
+	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
 }
 
 // New returns a pool, and answers other nodes' calls.
 func New(cfg Config) *Pool {
 	p := &Pool{cfg: cfg, turns: make(chan struct{}, cfg.Width)}
 	p.known, _ = simplelru.NewLRU(rememberedBytes/overhead, func(_ string, gone probed) { p.weight -= gone.weight() }) // the size is valid
-	peer.HandleCall(cfg.Nodes.Net, probePath, func(ctx context.Context, _ member.ID, req probeRequest) (probed, error) {
-		if req.Build != p.build(ctx) {
-			return probed{}, errors.New("this node plans for another build")
-		}
-		return p.probeHere(ctx, req)
-	})
-	peer.HandleCall(cfg.Nodes.Net, recognizePath, func(ctx context.Context, _ member.ID, req recognizeRequest) (media.Source, error) {
-		return p.recognizeHere(ctx, req)
-	})
+	for _, suffix := range []string{"", confinedPath} {
+		peer.HandleCall(cfg.Nodes.Net, probePath+suffix, func(ctx context.Context, _ member.ID, req probeRequest) (probed, error) {
+			if req.Build != p.build(ctx) {
+				return probed{}, errors.New("this node plans for another build")
+			}
+			return p.probeHere(source.Confine(ctx, req.Confined), req)
+		})
+		peer.HandleCall(cfg.Nodes.Net, recognizePath+suffix, func(ctx context.Context, _ member.ID, req recognizeRequest) (media.Source, error) {
+			return p.recognizeHere(source.Confine(ctx, req.Confined), req)
+		})
+	}
 	return p
+}
+
+func pathFor(ctx context.Context, path string) string {
+	if source.Confinement(ctx) != nil {
+		return path + confinedPath
+	}
+	return path
 }
 
 // Width is enough calls to keep every node busy, though sources fall to them by chance.
@@ -100,13 +114,15 @@ func (p *Pool) Width() int { return 4 * p.cfg.Width * len(p.cfg.Nodes.Net.Member
 
 // Probe plans a title for this node's build.
 func (p *Pool) Probe(ctx context.Context, location string) (media.Plan, []string, error) {
-	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), probePath, probeRequest{location, p.build(ctx)}, p.probeHere)
+	req := probeRequest{location, p.build(ctx), source.Confinement(ctx)}
+	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, probePath), req, p.probeHere)
 	return found.Plan, found.Notes, err
 }
 
 // Recognize is the library's.
 func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string) (media.Source, error) {
-	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), recognizePath, recognizeRequest{location, *old}, p.recognizeHere)
+	req := recognizeRequest{location, *old, source.Confinement(ctx)}
+	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, recognizePath), req, p.recognizeHere)
 }
 
 func (p *Pool) build(ctx context.Context) string {
@@ -142,6 +158,7 @@ func (p *Pool) probeHere(ctx context.Context, req probeRequest) (found probed, e
 	defer done()
 	// The stamp is taken first, so that a file that changes during its probe is probed again.
 	stamp, unstamped := p.cfg.Library.Stamp(ctx, req.Location)
+	stamp += fmt.Sprint(req.Confined) // which can keep a probe from a sidecar
 	if found, ok := p.recall(req.Location); ok && unstamped == nil && found.stamp == stamp && found.Plan.Build == req.Build {
 		return found, nil
 	}

@@ -1,0 +1,47 @@
+package importer
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+
+	"github.com/wick-cluster/wick/internal/operate/catalog"
+)
+
+const (
+	// MaxHeld is the rows that a node's imports may hold in memory: one catalogue of the largest size, and small ones beside it.
+	MaxHeld = 600_000
+	// MaxTitles is the most titles that imports give a cluster. Every node may become the coordinator, which keeps them all in memory.
+	MaxTitles = 1_000_000
+	// rowBytes of a catalogue's text count as one row.
+	rowBytes = 64
+)
+
+// Hold takes the import's share of the node's memory, in place of what it held before, or refuses at once.
+func (r *Import) Hold(rows, bytes int) error {
+	rows = max(min(rows, catalog.MaxTitles), bytes/rowBytes)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if others := r.held - r.holds; others+rows > MaxHeld {
+		return refusal(http.StatusServiceUnavailable,
+			fmt.Errorf("this node's other imports hold %d rows, and its limit is %d at once: repeat this one when they have ended", others, MaxHeld))
+	}
+	r.held, r.holds = r.held-r.holds+rows, rows
+	return nil
+}
+
+// End gives the import's share back.
+func (r *Import) End() {
+	r.Request = Request{}
+	_ = r.Hold(0, 0) // nothing always fits
+}
+
+func (r *Import) checkSize(c *change) error {
+	if titles := r.Ledger.TitleCount(); c.Added > 0 && titles+c.Added > MaxTitles {
+		return refusal(http.StatusConflict, fmt.Errorf("the cluster has %d titles and can't take %d more, since its limit is %d", titles, c.Added, MaxTitles))
+	}
+	if c.changed() > maxAtOnce {
+		return refusal(http.StatusRequestEntityTooLarge, errors.New("too many titles change at once"))
+	}
+	return nil
+}
