@@ -40,14 +40,16 @@ type File struct {
 	// Rungs, from 1 to 3, makes a MasterPlaylist or a Manifest one that has only so many of the
 	// lowest variants. With 0 it has the whole ladder, and is where a viewer begins.
 	Rungs int
+	// Based makes a short Manifest one whose URLs name its revision's folder. The other never changes either.
+	Based bool
 }
 
 // openings are the files at the top of a title's folder, by name.
 var openings = func() map[string]File {
 	files := map[string]File{}
 	for rungs := range len(media.Ladder) {
-		for _, kind := range []Kind{MasterPlaylist, Manifest} {
-			f := File{Kind: kind, Rungs: rungs}
+		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: rungs > 0}} {
+			f.Rungs = rungs
 			files[f.Name()] = f
 		}
 	}
@@ -109,6 +111,9 @@ func (f File) Name() string {
 	case MasterPlaylist:
 		return "master" + short + ".m3u8"
 	case Manifest:
+		if f.Based {
+			return "based-manifest" + short + ".mpd"
+		}
 		return "manifest" + short + ".mpd"
 	case MediaPlaylist:
 		return mediaName

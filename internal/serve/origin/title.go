@@ -53,6 +53,7 @@ func (x *exchange) stillPlays() error {
 }
 
 // openingOf is the relative URL of the requested opening in another revision.
-func (x *exchange) openingOf(id media.TitleID) string {
-	return "../" + url.PathEscape(string(id)) + "/" + x.file.Name()
-}
+func (x *exchange) openingOf(id media.TitleID) string { return folderOf(id) + x.file.Name() }
+
+// folderOf is the URL of a revision's folder, relative to that of any revision.
+func folderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id)) + "/" }

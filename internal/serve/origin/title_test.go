@@ -27,6 +27,10 @@ func TestNewViewersAreLedToTheNewestRevision(t *testing.T) {
 				require.Equal(t, neverStore, reply.Header()["Cache-Control"])
 				requireWhole(t, w.get(root+"film~2/"+name))
 			}
+			for _, name := range []string{"manifest.mpd", "based-manifest-480p.mpd"} {
+				require.Contains(t, w.get(root+"film~2/"+name).Body.String(), `media="../film~2/$RepresentationID$/`)
+			}
+			require.Contains(t, w.get(root+"film~2/manifest-480p.mpd").Body.String(), `media="$RepresentationID$/`, "which caches hold")
 			requireWhole(t, w.get(root+"film/master-480p.m3u8"))
 			for _, id := range []string{"film", "film~2"} {
 				reply := w.get(root + id + "/720p/3.m4s")
