@@ -68,6 +68,7 @@ warm head that is solved for. With neither, the load is 0.5.`,
 	flags.Float64Var(&c.Switches, "switches", c.Switches, "mean rendition switches a session")
 	flags.StringVar((*string)(&c.Players), "players", string(c.Players), "how viewers choose renditions: fixed, or adapting like hls.js, shaka, or mixed for half of each")
 	flags.Float64Var(&c.Line, "line", c.Line, "an adapting viewer's line, as a multiple of the bitrate that it wants")
+	flags.Float64Var(&c.Impatient, "impatient", 0, "share of viewers who give up any request after 4 s, drop that variant, and fail when none is left")
 	flags.StringVar(&c.Front, "front", "", "send viewers through the load balancer or cache at this `URL`")
 	flags.BoolVar(&c.CMCD, "cmcd", false, "send CMCD headers")
 	flags.IntVar(&c.Premiere.Viewers, "premiere", 0, "`viewers` in a crowd that starts one title")

@@ -40,8 +40,13 @@ type Config struct {
 	CMCD      bool    // tell the cluster about buffers and deadlines
 	Players   Players
 	Line      float64 // an adapting viewer's line, as a multiple of the peak bitrate of the rendition that it wants
+	// Impatient is the share of viewers who give up any request after 4 s.
+	Impatient float64
 
 	Premiere Premiere
+	// Flood is how many newcomers arrive in the window's first 10 s, in the place of all other arrivals after the ramp.
+	// Each starts a title of its own, from the least popular up.
+	Flood int
 
 	// Shard, from 0, is this process's place among the Shards that share the script.
 	Shard, Shards int
@@ -105,7 +110,7 @@ func (c *Config) Validate() error {
 	}
 	need(mix > 0, "the mix is empty")
 	need(c.Viewers > 0 || c.Load > 0 || c.Premiere.Viewers > 0, "nobody would watch: give viewers, a load or a premiere")
-	need(within(c.Viewers, maxViewers) && within(float64(c.Premiere.Viewers), maxViewers), "viewers must be 0 to %d", maxViewers)
+	need(within(c.Viewers, maxViewers) && within(float64(c.Premiere.Viewers), maxViewers) && within(float64(c.Flood), maxViewers), "viewers must be 0 to %d", maxViewers)
 	need(within(c.Load, 10), "the load must be 0 to 10, where 0.8 means 80%%")
 	need(c.Fold >= 0 && c.Head >= 0, "the fold and the head can't be negative")
 	need(c.Fold > 0 || c.Head == 0, "a head needs a fold of at least one title")
@@ -120,6 +125,7 @@ func (c *Config) Validate() error {
 	need(c.Rise >= 0 && c.Rise <= c.end(), "the rise must end within the run")
 	need(c.Players.valid(), "the players must be fixed, hls.js, shaka or mixed")
 	need(c.Line >= 1 && c.Line <= 1000, "the line must be 1 to 1000 times a viewer's bitrate")
+	need(within(c.Impatient, 1), "the share of impatient viewers must be 0 to 1")
 	need(within(c.Resume, 1), "the share that resumes must be 0 to 1")
 	need(within(c.Seeks, 100) && within(c.Switches, 100), "seeks and switches must be 0 to 100 a session")
 	need(c.Premiere.Viewers == 0 || (c.Premiere.At >= 0 && c.Premiere.Over >= 0 && c.Premiere.At+c.Premiere.Over <= c.Duration),

@@ -76,11 +76,35 @@ var errWrong = errors.New("wrong reply")
 // errGone is an errWrong that says that the title is not there, so that the viewer leaves.
 var errGone = fmt.Errorf("%w: not found", errWrong)
 
-// get asks the viewer's node, and moves to another if that one is dead, silent or refuses.
+// get waits for an answer for as long as the viewer's patience lasts, and logs the wait.
 func (l *lane) get(ctx context.Context, q request) (reply, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+	began, limit, cause := time.Now(), patience, context.DeadlineExceeded
+	if l.script.impatient(l.number) {
+		limit, cause = giveUpAfter, errGaveUp
+	}
+	ctx, cancel := context.WithTimeoutCause(ctx, limit, cause)
 	defer cancel()
-	for tries, refusals := 0, 0; ; tries++ {
+	r, refusals, err := l.ask(ctx, q)
+	w := record.Waiting{Longest: record.TimeOf(time.Since(began))}
+	if w.Longest.Duration() > record.LongWait {
+		w.Slow++
+	}
+	if errors.Is(err, errGaveUp) {
+		w.GivenUp++
+	}
+	switch l.stage {
+	case watching:
+		w.RefusedLater = refusals
+	case seeking:
+		w.RefusedSeeks = refusals
+	}
+	l.log.waiting(began, w)
+	return r, err
+}
+
+// ask asks the viewer's node, and moves to another if that one is dead, silent or refuses.
+func (l *lane) ask(ctx context.Context, q request) (_ reply, refusals int64, _ error) {
+	for tries := 0; ; tries++ {
 		if l.balancer.front == nil && (tries > 0 || l.node.out.Load()) {
 			l.node = l.balancer.other(l.node)
 		}
@@ -93,19 +117,19 @@ func (l *lane) get(ctx context.Context, q request) (reply, error) {
 		}
 		switch {
 		case err == nil:
-			return r, nil
+			return r, refusals, nil
 		case ctx.Err() != nil:
-			return r, ctx.Err()
+			return r, refusals, context.Cause(ctx)
 		case errors.Is(err, errWrong), refusals == maxRefusals:
-			return r, err
+			return r, refusals, err
 		case refused && q.admission && l.turnsAway(ctx):
-			return r, err
+			return r, refusals, err
 		}
 		l.node.doubt()
 		l.moves++
 		l.log.moves.Add(1)
 		if tries >= 5 && !sleep.For(ctx, retryPause) {
-			return r, ctx.Err()
+			return r, refusals, context.Cause(ctx)
 		}
 	}
 }

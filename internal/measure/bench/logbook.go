@@ -66,6 +66,10 @@ func (l *logbook) spread(i record.Interval, of func(record.Time) record.Moment) 
 	l.write(func(r *record.Record) { r.Timeline.Spread(i, of) })
 }
 
+func (l *logbook) waiting(since time.Time, w record.Waiting) {
+	l.write(func(r *record.Record) { r.Waits.Add(l.at(since), w) })
+}
+
 func (l *logbook) health(node uint32, up bool) {
 	l.write(func(r *record.Record) { r.Health = append(r.Health, record.Health{At: l.now(), Node: node, Up: up}) })
 }

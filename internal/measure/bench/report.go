@@ -31,6 +31,7 @@ type Report struct {
 	FetchedLoad      float64 `json:"fetched_load"`
 
 	Starts
+	Waits *Waits `json:"waits"` // nil for a record that did not keep them
 
 	Quality Quality `json:"quality"`
 	Course  Course  `json:"course"`
@@ -40,7 +41,9 @@ type Report struct {
 	Stalls         int64   `json:"stalls"`
 	LaterReady     float64 `json:"later_ready"`
 
-	Work *Work `json:"work"` // nil without the nodes' metrics
+	// These are nil without the nodes' metrics.
+	Work        *Work        `json:"work"`
+	Coordinator *Coordinator `json:"coordinator"`
 
 	Elections   int    `json:"elections"`
 	SaveGap     Millis `json:"save_gap_ms"`
@@ -73,6 +76,7 @@ func Summarize(r *record.Record) *Report {
 		RampSeconds: run.Window.From.Seconds(), Seconds: window, SessionSeconds: run.Session.Seconds(), BufferSeconds: run.Buffer.Seconds(),
 		Starts: SummarizeStarts(r), Faults: len(r.Faults), Elections: elections(r), Warnings: []string{},
 		Players: cmp.Or(run.Players, string(Fixed)), Quality: QualityIn(r, run.Window), Course: courseOf(r),
+		Waits: WaitsIn(r, run.Window), Coordinator: CoordinatorIn(r, run.Window),
 	}
 	var all record.Viewing
 	for _, v := range r.Viewing {

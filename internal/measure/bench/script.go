@@ -102,6 +102,7 @@ const (
 	crowdStream   = 2 << 40
 	sampleStream  = 3 << 40
 	rankStream    = 4 << 40
+	floodStream   = 5 << 40
 )
 
 func (s *script) random(stream int64) *rand.Rand {
@@ -110,12 +111,25 @@ func (s *script) random(stream int64) *rand.Rand {
 	return rand.New(rand.NewPCG(s.Seed^spread, spread))
 }
 
-// sessions yields every session in order of arrival, and then the premiere's.
+const floodOver = 10 * time.Second
+
+// sessions yields every session in order of arrival, and then the flood's and the premiere's.
 func (s *script) sessions() iter.Seq[*session] {
 	return func(yield func(*session) bool) {
 		number := 0
 		for at := range s.arrivals() {
+			if s.Flood > 0 && at >= s.Ramp {
+				break
+			}
 			if !yield(s.ordinary(number, s.random(int64(number)), at)) {
+				return
+			}
+			number++
+		}
+		for i := range s.Flood {
+			random, t := s.random(floodStream+int64(i)), &s.titles[len(s.titles)-1-i%len(s.titles)]
+			legs := s.legs(random, t, s.Ramp+time.Duration(random.Float64()*float64(floodOver)), s.length(random), 0, 0)
+			if !yield(&session{number: number, title: t, legs: legs, audience: record.Crowd, node: uint32(i)}) {
 				return
 			}
 			number++

@@ -176,3 +176,22 @@ func TestValidate(t *testing.T) {
 		assert.ErrorContains(t, c.Validate(), want)
 	}
 }
+
+func TestAFloodTakesThePlaceOfLaterArrivals(t *testing.T) {
+	c := Standard()
+	c.Viewers, c.Flood = 50, 30
+	var titles []title
+	for i := range 40 {
+		titles = append(titles, title{id: media.TitleID(fmt.Sprint("t", i)), segments: 900, length: time.Hour})
+	}
+	flooded := map[*title]bool{}
+	for v := range newScript(&c, titles, nil).sessions() {
+		newcomer := v.legs[0].from >= c.Ramp
+		require.Equal(t, newcomer, v.audience == record.Crowd)
+		if newcomer {
+			flooded[v.title] = true
+			assert.Zero(t, v.legs[0].first)
+		}
+	}
+	assert.Len(t, flooded, c.Flood)
+}

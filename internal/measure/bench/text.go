@@ -21,6 +21,9 @@ func (r *Report) String() string {
 	}
 	line("load", "%.1f%% offered, %.1f%% fetched", 100*r.OfferedLoad, 100*r.FetchedLoad)
 	b.WriteString(r.Starts.String())
+	if r.Waits != nil {
+		line("waits", "%s", r.Waits)
+	}
 	if r.Quality.Wanted > 0 {
 		line("quality", "%s", r.Quality)
 	}
@@ -31,6 +34,9 @@ func (r *Report) String() string {
 			100*w.Playback, 100*w.Lookahead, 100*w.FetchedShare, 100*w.Prewarm, 100*w.PrewarmYield)
 		line("encodes", "%.0f for %.0f saved (%.3f a segment); %.0f stale epochs rejected", w.Encodes, w.Saved, ratio(w.Encodes, w.Saved), w.StaleRejections)
 		line("nodes", "%.2f cores, most on %s (%.2f); memory grew by up to %.0f MB", w.Cores, w.Busiest, w.BusiestCores, w.MemoryGrowth/1e6)
+	}
+	if r.Coordinator != nil {
+		line("leader", "%s", r.Coordinator)
 	}
 	line("elections", "%d; longest gap in dispatch %s, in saves %s; up to %d leases", r.Elections, r.DispatchGap, r.SaveGap, r.PeakLeases)
 	g := r.Generator
@@ -63,7 +69,7 @@ func (s *Starts) String() string {
 	}
 	rows("cold", s.Cold, s.ColdByRendition, s.ColdSeeks, s.ColdAdmitted)
 	rows("warm", s.Warm, s.WarmByRendition, s.WarmSeeks, s.WarmAdmitted)
-	row("premiere", s.Premiere)
+	row("crowd", s.Premiere)
 	row("  cold", s.PremiereCold)
 	row("turned away", s.TurnedAway)
 	fmt.Fprintf(&b, "starts     %.1f%% cold; %d turned away, %d refused later, %d failed\n", 100*s.ColdShare, s.TurnedAway.Count, s.Refused, s.Failed)

@@ -27,7 +27,18 @@ type viewer struct {
 	master   document
 	revision media.TitleID // the id under which the title's present revision is served
 	next     int           // the first segment that is not in the buffer
+	stage    stage
+	dropped  []playlist.Track // the video of the variants that it has given up
 }
+
+// A stage is what a viewer's requests are for.
+type stage uint8
+
+const (
+	starting stage = iota
+	seeking
+	watching
+)
 
 // A lane fetches one kind of track for a viewer, one request at a time.
 type lane struct {
@@ -59,7 +70,11 @@ func (v *viewer) play(ctx context.Context) {
 			return
 		}
 		last := i == len(v.legs)-1 || v.legs[i+1].from >= v.script.end()
-		if !v.watch(ctx, &l, last || !v.legs[i+1].switched) {
+		if err := v.watch(ctx, &l, last || !v.legs[i+1].switched); err != nil {
+			if errors.Is(err, errGaveUp) {
+				v.legs[i].from = time.Since(v.log.began)
+				v.miss(v.legs[i:])
+			}
 			return
 		}
 	}
@@ -101,19 +116,25 @@ func (v *viewer) tryStart(ctx context.Context, l *leg, seek bool) (s record.Star
 	began, turnedAway := time.Now(), false
 	v.next, v.video.moves, v.sound.moves, v.video.tries, v.sound.tries = l.first, 0, 0, nil, nil
 	s = record.Start{Wanted: l.rendition, Audience: v.audience, Seek: seek, Began: v.log.at(began)}
-	s.Key.Rendition = l.rendition
+	if s.Key.Rendition = l.rendition; seek {
+		v.stage = seeking
+	}
 	if v.master.Playlist == nil {
 		v.video.asked = began
 		turnedAway, err = v.video.enter(ctx)
 	}
-	if err == nil {
-		variant := v.master.Variants[v.player.Choose(v.state(l))]
+	for again := err == nil; again; {
+		variant := v.choose(v.player.Choose(v.state(l)))
 		s.Key.Rendition, s.Sound, s.Rungs = variant.Video.Rendition, variant.Sound.Rendition, uint8(len(v.master.Variants))
 		s.Key.Title, s.Key.Index = v.revision, uint32(v.next)
 		defer v.watcher.lookUp(s, v.video.node)()
 		if got, err = v.download(ctx, variant, "su"); !got.sent.IsZero() {
 			s.Lead = record.TimeOf(got.sent.Sub(began))
 		}
+		again = errors.Is(err, errGaveUp) && v.drop(variant)
+	}
+	if errors.Is(err, errGaveUp) {
+		v.log.waiting(v.video.asked, record.Waiting{Failed: 1})
 	}
 	s.Key.Title, s.Key.Index = v.revision, uint32(v.next)
 	s.Took, s.Cold, s.Timing = record.TimeOf(time.Since(began)), got.cold, got.timing
@@ -132,41 +153,41 @@ func (v *viewer) tryStart(ctx context.Context, l *leg, seek bool) (s record.Star
 	return s, got, err
 }
 
-// watch keeps the buffer full until the leg ends, and reports whether the viewer is still there.
-func (v *viewer) watch(ctx context.Context, l *leg, dropsBuffer bool) (stays bool) {
+// watch keeps the buffer full until the leg ends. An error says why the viewer has left.
+func (v *viewer) watch(ctx context.Context, l *leg, dropsBuffer bool) (left error) {
 	from, end := time.Now(), v.log.began.Add(min(l.to, v.script.end()))
 	legCtx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
-	stays = true
-	for stays && v.more() && v.sleepUntil(legCtx, v.buffer.dry.Add(-v.script.Buffer)) {
+	v.stage = watching
+	for left == nil && v.more() && v.sleepUntil(legCtx, v.buffer.dry.Add(-v.script.Buffer)) {
 		v.video.tries, v.sound.tries = v.video.tries[:0], v.sound.tries[:0]
-		switch err := v.fetchNext(legCtx, l); {
-		case errors.Is(err, errGone):
-			stays = false
+		err := v.fetchNext(legCtx, l)
+		if err != nil && legCtx.Err() == nil && !errors.Is(err, errWrong) {
+			_ = v.video.fault(record.Shed, media.Key{Title: v.revision, Rendition: l.rendition, Index: uint32(v.next)}.String(), err.Error())
+		}
+		if errors.Is(err, errGone) || errors.Is(err, errGaveUp) {
+			left = err
 			cancel()
-		case err != nil:
-			if legCtx.Err() == nil && !errors.Is(err, errWrong) {
-				_ = v.video.fault(record.Shed, media.Key{Title: v.revision, Rendition: l.rendition, Index: uint32(v.next)}.String(), err.Error())
-			}
+		} else if err != nil {
 			sleep.For(legCtx, time.Second)
 		}
 	}
 	<-legCtx.Done()
 	now := time.Now()
 	v.buffer.viewing.Watched += v.log.window.Overlap(v.log.at(from), v.log.at(now))
-	if stays = stays && ctx.Err() == nil; dropsBuffer || !stays {
+	if left = cmp.Or(left, ctx.Err()); dropsBuffer || left != nil {
 		if v.more() {
 			v.buffer.stallUntil(now, l.rendition)
 		}
 		v.buffer.drop(now)
 	}
-	return stays
+	return left
 }
 
-// fetchNext adds a segment to the buffer, unless the player gives it up for a lower rung.
+// fetchNext adds a segment to the buffer, unless the player gives it up for another rung.
 func (v *viewer) fetchNext(ctx context.Context, l *leg) error {
 	state, waiting := v.state(l), ctx
-	variant := v.master.Variants[v.player.Choose(state)]
+	variant := v.choose(v.player.Choose(state))
 	patience := v.player.Patience(state)
 	if patience > 0 {
 		var cancel context.CancelFunc
@@ -177,6 +198,12 @@ func (v *viewer) fetchNext(ctx context.Context, l *leg) error {
 	if errors.Is(err, context.DeadlineExceeded) && waiting.Err() != nil && ctx.Err() == nil {
 		v.player.GaveUp(v.state(l), patience)
 		return nil
+	}
+	if errors.Is(err, errGaveUp) {
+		if v.drop(variant) {
+			return nil
+		}
+		v.log.waiting(v.video.asked, record.Waiting{Failed: 1})
 	}
 	if err != nil {
 		return err
@@ -265,7 +292,7 @@ func (v *viewer) receive(ctx context.Context, l *leg, got arrival) bool {
 		}
 		v.player.Loaded(state, d)
 	}
-	v.buffer.add(got.length, got.rendition, l.rendition)
+	v.buffer.add(got.length, min(got.rendition, l.rendition), l.rendition) // its screen shows no more
 	v.next++
 	return true
 }

@@ -125,7 +125,8 @@ func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
 	window, cancel := context.WithDeadline(ctx, w.log.began.Add(w.script.end()))
 	defer cancel()
 	// The coordinator counts the whole cluster's saves, so it is read often in case it dies.
-	lastSeen := map[uint32]map[string]float64{}
+	var lastSeen map[uint32]map[string]float64
+	scraping.Go(func() { lastSeen = w.readCoordinators(window, c) })
 	for counted, open := w.log.window.From, true; open; {
 		open = sleep.For(window, slotsEvery) // so the last stretch counts, however the window ends
 		now := w.log.now()
@@ -134,7 +135,6 @@ func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
 		call, cancel := context.WithTimeout(window, slotsEvery)
 		if cluster, err := w.balancer.other(nil).api.Cluster(call); err == nil && cluster.Partial == "" {
 			slots, c.PeakLeases = liveSlots(cluster), max(c.PeakLeases, cluster.Leases)
-			w.scrapeNode(call, cluster.Coordinator, lastSeen)
 		}
 		cancel()
 	}
@@ -145,17 +145,6 @@ func (w *watcher) measure(ctx context.Context, c *record.Cluster, slots int) {
 			after[i] = lastSeen[uint32(i)]
 		}
 		c.Growth = append(c.Growth, growth(before[i], after[i]))
-	}
-}
-
-func (w *watcher) scrapeNode(ctx context.Context, id string, into map[uint32]map[string]float64) {
-	for _, n := range w.balancer.backends {
-		if n.id != id {
-			continue
-		}
-		if samples, err := scrape(ctx, w.client, n.url); err == nil {
-			into[n.number] = samples
-		}
 	}
 }
 
@@ -172,7 +161,7 @@ func growth(before, after map[string]float64) map[string]float64 {
 		if !restarted {
 			after[name] -= before[name]
 		}
-		if after[name] == 0 {
+		if after[name] == 0 || strings.HasPrefix(name, lagMetric) {
 			delete(after, name)
 		}
 	}
@@ -185,7 +174,7 @@ func (w *watcher) scrapeAll(ctx context.Context) []map[string]float64 {
 	group.SetLimit(16)
 	for i, n := range w.balancer.backends {
 		group.Go(func() error {
-			all[i], _ = scrape(ctx, w.client, n.url) // the report says how many nodes answered
+			all[i], _ = Scrape(ctx, w.client, n.url) // the report says how many nodes answered
 			return nil
 		})
 	}
@@ -193,9 +182,9 @@ func (w *watcher) scrapeAll(ctx context.Context) []map[string]float64 {
 	return all
 }
 
-// scrape reads a node's own counters, and its CPU time and memory. A labelled sample is
+// Scrape reads a node's own counters, its CPU time and memory, and its lag if it leads. A labelled sample is
 // named like wick_encodes_total{a,b}, by its label values alone.
-func scrape(ctx context.Context, client *http.Client, nodeURL string) (map[string]float64, error) {
+func Scrape(ctx context.Context, client *http.Client, nodeURL string) (map[string]float64, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, nodeURL+"/metrics", nil)
@@ -215,7 +204,7 @@ func scrape(ctx context.Context, client *http.Client, nodeURL string) (map[strin
 	samples := map[string]float64{}
 	for name, family := range families {
 		ownCounter := strings.HasPrefix(name, "wick_") && strings.HasSuffix(name, "_total")
-		if !ownCounter && name != cpuMetric && name != memoryMetric {
+		if !ownCounter && name != cpuMetric && name != memoryMetric && name != lagMetric {
 			continue
 		}
 		for _, m := range family.GetMetric() {

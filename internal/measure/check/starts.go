@@ -2,6 +2,7 @@ package check
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/media"
@@ -15,10 +16,7 @@ func (j *judge) starts() {
 	for i := range j.rec.Starts {
 		s := &j.rec.Starts[i]
 		j.Of(StartsInTime).Checked++
-		kind, limit := "warm", j.opts.Warm
-		if j.rec.WasCold(s) {
-			kind, limit = "cold", j.opts.Cold
-		}
+		kind, limit := j.limit(s)
 		end := s.Began + s.Took
 		majority, held := !touches(j.outages(), s.Began, end), slices.IndexFunc(s.Tries, j.heldTooLong)
 		unproven := s.Outcome == record.Played && kind == "cold" && !j.provenCold(s)
@@ -54,6 +52,27 @@ func (j *judge) starts() {
 	if turnedAway > 0 {
 		j.note("%d viewers were turned away, with a retry hint", turnedAway)
 	}
+}
+
+func (j *judge) limit(s *record.Start) (kind string, limit time.Duration) {
+	if j.rec.WasCold(s) {
+		return "cold", j.opts.Cold
+	}
+	return "warm", j.opts.Warm
+}
+
+// Late lists the starts of a record's window that took longer than promised, outside its stated faults, to play or to be refused.
+func Late(rec *record.Record) (late []record.Start) {
+	j := newJudge(rec, Options{})
+	for _, s := range rec.Starts {
+		if !rec.Run.Window.Has(s.Began) {
+			continue
+		}
+		if _, limit := j.limit(&s); j.charged(&s, s.Began).Duration() > limit {
+			late = append(late, s)
+		}
+	}
+	return late
 }
 
 // provenCold reports whether a lookup that was sent after a start began found its segment or its sound unsaved.

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bufio"
+	"cmp"
 	"compress/gzip"
 	"errors"
 	"fmt"
@@ -126,6 +127,9 @@ func (r *Record) inRange() bool {
 	}
 	for _, h := range r.Health {
 		see(h.Node, 0, true)
+	}
+	for _, l := range cmp.Or(r.Cluster, &Cluster{}).Leading {
+		see(l.Node, 0, true)
 	}
 	return ok
 }

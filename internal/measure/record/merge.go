@@ -44,7 +44,13 @@ func (r *Record) add(p *Record) {
 	r.Health = append(r.Health, p.Health...)
 	r.Stated = append(r.Stated, p.Stated...)
 	for step, m := range p.Timeline {
-		r.Timeline.at(step).Add(m)
+		stepOf(&r.Timeline, step).Add(m)
+	}
+	for step, w := range p.Waits {
+		stepOf(&r.Waits, step).Add(w)
+	}
+	for name, values := range p.Figures {
+		r.Figures.Add(name, values...)
 	}
 	r.Shards = append(r.Shards, p.Shards...)
 	r.Run.Window.To = max(r.Run.Window.To, p.Run.Window.To)

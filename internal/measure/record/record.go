@@ -59,7 +59,9 @@ type Record struct {
 	Health    []Health
 	Viewing   [Audiences]Viewing
 	Timeline  Timeline
+	Waits     Waits
 	Stated    []Stated
+	Figures   Figures
 	Shards    []Shard
 	Cluster   *Cluster // from shard 0 alone
 }
@@ -82,6 +84,17 @@ type Run struct {
 	Buffer   Time
 	Players  string
 	Premiere media.TitleID
+}
+
+// Figures is what whoever made the run measured beside the viewers, by name. No check reads it.
+type Figures map[string][]float64
+
+// Add keeps more values under a name.
+func (f *Figures) Add(name string, values ...float64) {
+	if *f == nil {
+		*f = Figures{}
+	}
+	(*f)[name] = append((*f)[name], values...)
 }
 
 // Name gives the id of the node in a place, or says that it is the front's.
@@ -116,7 +129,7 @@ type Audience uint8
 const (
 	WarmViewer Audience = iota // asks only for what was warmed or asked for before
 	ColdViewer                 // is the first to ask for some unsaved segment
-	Crowd                      // watches the premiere
+	Crowd                      // comes for the premiere, or in the flood
 	Audiences
 )
 
@@ -297,7 +310,18 @@ type Cluster struct {
 	PeakLeases  int
 	SavedBefore Saved
 	// Growth has, for each node, how much each metric grew in the window; nil if the node did not answer.
-	Growth []map[string]float64
+	Growth  []map[string]float64
+	Leading []Leading
+}
+
+// Leading is a reading of the metrics of the node that was taken for the coordinator.
+type Leading struct {
+	_    struct{} `cbor:",toarray"`
+	At   Time
+	Node uint32
+	CPU  float64            // seconds that its process has used
+	Busy map[string]float64 // seconds that each of its loops has been busy
+	Lag  Time               // of the loop that lags most
 }
 
 // Saved lists saved segments: for each title and rendition, the indexes at which the state flips,

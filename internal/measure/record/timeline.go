@@ -28,22 +28,23 @@ type Timeline []Moment
 // Spread adds to each moment what of gives for the time that it shares with the interval.
 func (t *Timeline) Spread(i Interval, of func(shared Time) Moment) {
 	for step := max(0, i.From) / Step; step*Step < i.To; step++ {
-		t.at(int(step)).Add(of(i.Overlap(step*Step, (step+1)*Step)))
+		stepOf(t, int(step)).Add(of(i.Overlap(step*Step, (step+1)*Step)))
 	}
-}
-
-func (t *Timeline) at(step int) *Moment {
-	for len(*t) <= step {
-		*t = append(*t, Moment{})
-	}
-	return &(*t)[step]
 }
 
 // Sum adds up the moments that begin in the interval.
-func (t Timeline) Sum(i Interval) (sum Moment) {
-	for step, m := range t {
+func (t Timeline) Sum(i Interval) Moment { return sumSteps(t, i, (*Moment).Add) }
+
+// stepOf gives a step's entry, and makes the list long enough for it.
+func stepOf[List ~[]T, T any](list *List, step int) *T {
+	*list = append(*list, make([]T, max(0, step+1-len(*list)))...)
+	return &(*list)[step]
+}
+
+func sumSteps[T any](list []T, i Interval, add func(*T, T)) (sum T) {
+	for step, entry := range list {
 		if i.Has(Time(step) * Step) {
-			sum.Add(m)
+			add(&sum, entry)
 		}
 	}
 	return sum
