@@ -3,15 +3,20 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/harness"
@@ -23,6 +28,16 @@ type cluster struct {
 	members []api.Member
 	api     *api.Client
 	started time.Duration // how long it took to be ready
+
+	mu      sync.Mutex
+	figures record.Figures
+}
+
+// note keeps a figure for the record, where a goal finds those of all machines.
+func (c *cluster) note(name string, value float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.figures.Add(name, value)
 }
 
 func titleID(rank int) string { return fmt.Sprintf("t%06d", rank) }
@@ -36,9 +51,62 @@ func catalogue(titles int) (all []api.Title) {
 	return all
 }
 
-// withCluster starts a fresh cluster, or this machine's part of one, calls use, and removes it.
+// csvOf lists titles for an import. If there are sources, the titles take them in turn.
+func (o *setup) csvOf(titles []api.Title) ([]byte, error) {
+	rows := [][]string{{"id", "duration", "popularity"}}
+	for i, t := range titles {
+		media := fmt.Sprintf("%.1f", t.Duration)
+		if len(o.sources) > 0 {
+			path, err := filepath.Abs(o.sources[i%len(o.sources)])
+			if err != nil {
+				return nil, err
+			}
+			rows[0][1], media = "source", path
+		}
+		rows = append(rows, []string{t.ID, media, fmt.Sprint(t.Popularity)})
+	}
+	var text bytes.Buffer
+	err := csv.NewWriter(&text).WriteAll(rows)
+	return text.Bytes(), err
+}
+
+// withCluster starts a fresh cluster, or this machine's part of one, calls use, and removes it. The first machine imports the titles.
 func withCluster(ctx context.Context, o setup, use func(*cluster) error) error {
-	return inFolder(o, func(dir string) error { return runCluster(ctx, o, dir, catalogue(o.titles), use) })
+	var titles []api.Title
+	if o.Shard == 0 {
+		titles = catalogue(o.titles)
+	}
+	return inFolder(o, func(dir string) error {
+		return runCluster(ctx, o, dir, titles, func(c *cluster) error {
+			if err := c.awaitTitles(ctx, o); err != nil {
+				return err
+			}
+			return use(c)
+		})
+	})
+}
+
+// beforeTheStart is a context that ends when the viewers of separate machines begin.
+func (o *setup) beforeTheStart(ctx context.Context) (context.Context, context.CancelFunc) {
+	if o.StartAt.IsZero() {
+		return context.WithCancel(ctx)
+	}
+	return context.WithDeadline(ctx, o.StartAt)
+}
+
+// awaitTitles waits until the node that c calls has the whole catalogue.
+func (c *cluster) awaitTitles(ctx context.Context, o setup) error {
+	ctx, cancel := o.beforeTheStart(ctx)
+	defer cancel()
+	for {
+		seen, err := c.api.Cluster(ctx)
+		if err == nil && seen.Titles >= o.titles {
+			return nil
+		}
+		if !sleep.For(ctx, 500*time.Millisecond) {
+			return errors.Join(fmt.Errorf("the cluster had %d of %d titles at --start-at", seen.Titles, o.titles), err)
+		}
+	}
 }
 
 func inFolder(o setup, use func(dir string) error) error {
@@ -57,11 +125,9 @@ func runCluster(ctx context.Context, o setup, dir string, titles []api.Title, us
 		Flags: slices.Concat([]string{"--prewarm", o.prewarm, fmt.Sprint("--slots=", o.slots)}, o.shape(), o.upFlags),
 	}}
 	if len(titles) > 0 {
-		path, csv := filepath.Join(dir, "titles.csv"), []byte("id,duration,popularity\n")
-		for _, t := range titles {
-			csv = fmt.Appendf(csv, "%s,%.1f,%g\n", t.ID, t.Duration, t.Popularity)
-		}
-		if err := os.WriteFile(path, csv, 0o600); err != nil {
+		path := filepath.Join(dir, "titles.csv")
+		rows, err := o.csvOf(titles)
+		if err := cmp.Or(err, os.WriteFile(path, rows, 0o600)); err != nil {
 			return err
 		}
 		c.Flags = append(c.Flags, "--catalog", path)
@@ -138,17 +204,19 @@ func (c *cluster) client(url string) *api.Client {
 	return client
 }
 
-// coordinator returns the coordinator and the other members.
-func (c *cluster) coordinator(ctx context.Context) (api.Member, []api.Member, error) {
-	status, err := c.api.Status(ctx)
-	if err != nil {
-		return api.Member{}, nil, err
+// coordinator returns the coordinator. It waits out an election.
+func (c *cluster) coordinator(ctx context.Context) (api.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, 10*time.Second)
+	defer cancel()
+	for {
+		status, err := c.api.Status(ctx)
+		if i := slices.IndexFunc(c.members, func(n api.Member) bool { return n.ID == status.Coordinator }); i >= 0 {
+			return c.members[i], nil
+		}
+		if !sleep.For(ctx, 100*time.Millisecond) {
+			return api.Member{}, errors.Join(errors.New("the cluster has no coordinator before the fault"), err)
+		}
 	}
-	i := slices.IndexFunc(c.members, func(n api.Member) bool { return n.ID == status.Coordinator })
-	if i < 0 {
-		return api.Member{}, nil, errors.New("the cluster has no coordinator before the fault")
-	}
-	return c.members[i], slices.Delete(slices.Clone(c.members), i, i+1), nil
 }
 
 // sleepUntil waits until the given moment, or until ctx ends.

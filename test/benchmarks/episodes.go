@@ -4,7 +4,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/measure/bench"
@@ -35,19 +37,26 @@ func (o *setup) episodesTake() (sum time.Duration) {
 	return sum
 }
 
-// eachEpisode runs their events, each with its own part as the window.
+// eachEpisode runs their events, each with its own part as the window. One that overruns or fails does not
+// hold up the next, which every machine must begin at the same moment.
 func eachEpisode(ctx context.Context, o setup, c *cluster, window time.Time) error {
 	window = window.Add(o.Duration - o.episodesTake())
 	o.startsEmpty = false // the peak has come
-	for _, e := range o.episodes {
-		if o.Duration = e.lasts; e.event != nil {
-			if err := e.event(ctx, o, c, window); err != nil {
-				return fmt.Errorf("%s: %w", e.name, err)
-			}
+	var events sync.WaitGroup
+	failures := make([]error, len(o.episodes))
+	for i, e := range o.episodes {
+		if own, opens := o, window; e.event != nil && sleepUntil(ctx, window.Add(-time.Second)) == nil {
+			own.Duration = e.lasts
+			events.Go(func() {
+				if err := e.event(ctx, own, c, opens); err != nil {
+					failures[i] = fmt.Errorf("%s: %w", e.name, err)
+				}
+			})
 		}
 		window = window.Add(e.lasts)
 	}
-	return nil
+	events.Wait()
+	return errors.Join(failures...)
 }
 
 // within is a record whose figures cover only a part of the run.
@@ -79,5 +88,11 @@ func (o *setup) printPart(name string, part *record.Record, goals []goal) {
 	o.printf("\n%s, from %.0f to %.0f s", name, q.From, q.To)
 	o.printf("admitted   cold %s; warm %s", spread(s.ColdAdmitted), spread(s.WarmAdmitted))
 	o.printf("viewers    %.0f played, with %.3f%% of stalls, and %d starts missed; %s", q.Playing, 100*q.StallRatio, q.Missed, q)
+	if waits := bench.WaitsIn(part, part.Run.Window); waits != nil {
+		o.printf("waits      %s", waits)
+	}
+	if leader := bench.CoordinatorIn(part, part.Run.Window); leader != nil {
+		o.printf("leader     %s", leader)
+	}
 	o.printGoals(part, goals)
 }

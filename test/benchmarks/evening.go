@@ -11,9 +11,13 @@ import (
 	"github.com/wick-cluster/wick/internal/measure/bench"
 )
 
+// impatientShare of the viewers give up a request after 4 s.
+const impatientShare = 0.25
+
 // unfolded makes every play one of the title that the viewer chose, on a cluster that has saved nothing.
 func unfolded(o *setup) {
 	o.Fold, o.Viewers, o.Players, o.startsEmpty, o.Duration = 0, 0, bench.Mixed, true, 5*time.Minute
+	o.Impatient = impatientShare
 }
 
 // evening is the brief's audience of 12.5 viewers a slot, which comes in 20 minutes and stays for 10.
@@ -23,24 +27,31 @@ func evening(o *setup) {
 }
 
 var (
-	eveningGoals  = []goal{noRefusal, stallsUnder(0.1), halfGetTheWholeLadder, mostOfTheBitrate, quickStarts}
-	premiereGoals = []goal{noRefusal, noStartOver3s, crowdGetsTheWholeLadder, quickStarts}
+	eveningGoals  = []goal{noRefusal, stallsUnder(0.1), coldP99AtMost(400), mostOfTheBitrate, halfGetTheWholeLadder, everyWaitBounded}
+	premiereGoals = []goal{noRefusal, noStartLate, noStartOver3s, crowdGetsTheWholeLadder, quickStarts}
+	// In overload newcomers may be turned away, and nobody else may notice.
+	overloadGoals = []goal{no503ToWatchers, noneLate("admitted start", isStart), noneLate("seek", isSeek)}
 )
 
-// longEvening keeps the audience at its peak after the evening's half hour.
+// longEvening keeps the audience at its peak after the evening's half hour. Each episode leaves some
+// seconds after its fault, in which a cluster that has not recovered misses its goals.
 func longEvening(o *setup) {
 	evening(o)
 	o.Premiere.Viewers = 3000
+	const importing = faultAt + 20*time.Second
 	o.add(
-		episode{"a premiere, and a pause of the coordinator", 90 * time.Second, pauseCoordinator, premiereGoals},
-		aBurst,
-		episode{"half of the nodes lost", 5 * time.Minute, killHalf, []goal{survivorsCarry, quickStarts}},
+		episode{"an import of as many titles again", importing, importAsMany, []goal{importEndedInItsEpisode, noRefusal, noStartLate, everyWaitBounded}},
+		episode{"a premiere, and a pause of the coordinator", faultAt + faultLast + 5*time.Second, pauseCoordinator, premiereGoals},
+		episode{"25% packet loss on the coordinator", faultAt + lossLasts + 5*time.Second, losePackets, []goal{packetsWereLost, noRefusal, noStartLate}},
+		episode{aBurst.name, aBurst.lasts, burst, append([]goal{burstInTime}, overloadGoals...)},
+		episode{"half of the nodes lost", faultAt + 55*time.Second, loseHalf, append([]goal{survivorsAreBusy, survivorsCarry}, overloadGoals...)},
 	)
+	o.derive = func(o *setup) { o.Premiere.At = o.Duration - o.episodesTake() + importing }
 }
 
-func playLongEvening(ctx context.Context, o setup) error {
-	o.Premiere.At = o.Duration - o.episodesTake()
-	return playing(eachEpisode)(ctx, o)
+func eveningKill(o *setup) {
+	evening(o)
+	o.add(episode{"the coordinator killed", faultAt + 25*time.Second, killCoordinator, []goal{noRefusal, noStartLate, quickStarts, loopBusyAtMost(50)}})
 }
 
 // mishaps are what a cluster at 80% load should take without a refusal.

@@ -29,22 +29,28 @@ func (c *cluster) choose(ctx context.Context, o setup, window time.Time) (coordi
 	if err := sleepUntil(ctx, at.Add(-time.Second)); err != nil {
 		return coordinator, nil, err
 	}
-	if coordinator, others, err = c.coordinator(ctx); err != nil {
+	if coordinator, err = c.coordinator(ctx); err != nil {
 		return coordinator, nil, err
 	}
-	rand.New(rand.NewPCG(o.Seed, 0)).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	return coordinator, others, sleepUntil(ctx, at)
+	// Machines that disagree on the coordinator still agree on the order of the rest.
+	all := slices.Clone(c.members)
+	rand.New(rand.NewPCG(o.Seed, 0)).Shuffle(len(all), func(i, j int) { all[i], all[j] = all[j], all[i] })
+	return coordinator, slices.DeleteFunc(all, func(n api.Member) bool { return n == coordinator }), sleepUntil(ctx, at)
 }
 
 // setDown states that members are down or back, and gives those of them that run on this machine.
-func (c *cluster) setDown(victims []api.Member, down bool) (own []*harness.Node) {
+func (c *cluster) setDown(victims []api.Member, down bool) []*harness.Node {
 	for _, victim := range victims {
 		c.Faults.Set(record.Down, victim.ID, down)
-		if i := slices.IndexFunc(c.Nodes, func(n *harness.Node) bool { return n.ID == victim.ID }); i >= 0 {
-			own = append(own, c.Nodes[i])
-		}
 	}
-	return own
+	return c.own(victims...)
+}
+
+// own gives those of some members that run on this machine.
+func (c *cluster) own(members ...api.Member) []*harness.Node {
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(n *harness.Node) bool {
+		return !slices.ContainsFunc(members, func(m api.Member) bool { return m.ID == n.ID })
+	})
 }
 
 func (c *cluster) kill(victims ...api.Member) error {

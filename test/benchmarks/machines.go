@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -59,7 +60,8 @@ func peerPorts(members ...api.Member) string {
 	for _, n := range members {
 		ports = append(ports, n.PeerAddr[strings.LastIndexByte(n.PeerAddr, ':')+1:])
 	}
-	return strings.Join(ports, ", ")
+	slices.Sort(ports)
+	return strings.Join(slices.Compact(ports), ", ")
 }
 
 // mountDisk gives a node a filesystem of its own, in memory, so that it can fill while its neighbours' does not.

@@ -34,6 +34,18 @@ func openings(ctx context.Context, o setup) error {
 	})
 }
 
+// awaitEveryOpening must end before the viewers begin.
+func (c *cluster) awaitEveryOpening(ctx context.Context, o setup) error {
+	ctx, cancel := o.beforeTheStart(ctx)
+	defer cancel()
+	began := time.Now()
+	if err := c.awaitOpenings(ctx, 1, o.titles); err != nil {
+		return fmt.Errorf("wait for every opening (on separate machines, give a later --start-at): %w", err)
+	}
+	o.printf("openings   of all %d titles were saved after %.0f s", o.titles, time.Since(began).Seconds())
+	return nil
+}
+
 // awaitOpenings asks after the last rank first, so that waiting costs the cluster next to nothing.
 func (c *cluster) awaitOpenings(ctx context.Context, from, to int) error {
 	if err := c.awaitOpening(ctx, max(1, to)); err != nil {

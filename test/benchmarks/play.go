@@ -39,10 +39,12 @@ func playOn(ctx context.Context, o setup, during event, lend func(use func(*clus
 		usage   string
 	)
 	err := lend(func(c *cluster) (err error) {
-		if rec, usage, err = c.watch(ctx, o, during); err != nil {
-			return err
+		var eventErr error // a failed event does not cost the record
+		if rec, usage, eventErr = c.watch(ctx, o, during); rec == nil || ctx.Err() != nil {
+			return eventErr
 		}
 		c.Faults.State(rec)
+		rec.Figures = c.figures
 		opts := check.Options{Sample: 10_000}
 		if len(o.viewerHosts) > 0 { // it fetches real bytes, within realAuditTime
 			opts.Sample = 1 + 1000/o.Shards
@@ -53,7 +55,7 @@ func playOn(ctx context.Context, o setup, during event, lend func(use func(*clus
 		if o.Shards > 1 && len(c.Nodes) > 0 { // the other machines' audits need this one's nodes
 			_ = sleepUntil(ctx, o.StartAt.Add(o.Ramp+o.Duration+auditTime))
 		}
-		return err
+		return errors.Join(eventErr, err)
 	})
 	if verdict == nil {
 		return nil, err
@@ -70,7 +72,12 @@ func (c *cluster) watch(ctx context.Context, o setup, during event) (rec *record
 	runCtx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	beside, besideCtx := errgroup.WithContext(runCtx)
-	holdsPrewarm := o.startsEmpty && o.Shard == 0 // so that it gets no head start
+	if o.opened && o.Shard == 0 {
+		if err := c.awaitEveryOpening(ctx, o); err != nil {
+			return nil, "", err
+		}
+	}
+	holdsPrewarm := (o.startsEmpty || o.opened) && o.Shard == 0 // so that it gets no head start
 	if holdsPrewarm {
 		if err := c.api.PausePrewarm(ctx, true); err != nil {
 			return nil, "", err
@@ -82,6 +89,9 @@ func (c *cluster) watch(ctx context.Context, o setup, during event) (rec *record
 	o.Progress = func(line string) { fmt.Fprintln(os.Stderr, line) }
 	client := c.api
 	o.OnBegin = func(began time.Time) {
+		if !o.StartAt.IsZero() {
+			o.printf("ready      %.0f s before --start-at", time.Until(began).Seconds())
+		}
 		window := began.Add(o.Ramp)
 		beside.Go(func() (err error) {
 			usage, err = c.watchUsage(besideCtx, window, o.Duration)

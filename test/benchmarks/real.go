@@ -130,21 +130,14 @@ func warmHead(ctx context.Context, o setup, dir string) error {
 	})
 }
 
-// visit makes c a cluster that has no node on this machine, and waits for its last title.
+// visit makes c a cluster that has no node on this machine, and waits for its titles.
 func (c *cluster) visit(ctx context.Context, o setup) error {
-	ctx, cancel := context.WithDeadline(ctx, o.StartAt)
-	defer cancel()
 	c.Token = o.file.Token("")
 	c.api = c.client(o.file.Members[0].URL)
-	for {
-		_, err := c.api.Title(ctx, titleID(o.titles))
-		if err == nil {
-			return c.awaitAll(ctx)
-		}
-		if !sleep.For(ctx, 500*time.Millisecond) {
-			return fmt.Errorf("the cluster was not ready at --start-at: %w", err)
-		}
+	if err := c.awaitTitles(ctx, o); err != nil {
+		return err
 	}
+	return c.awaitAll(ctx)
 }
 
 // forgetCopies keeps this machine's copies out of its page cache.

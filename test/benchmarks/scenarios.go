@@ -28,8 +28,15 @@ func with(defaults func(*setup), goals ...goal) func(*setup) {
 
 var scenarios = []scenario{
 	{"evening", "fleet", "An empty cluster, whose audience grows for 20 minutes to 25,000 and holds for 10", with(evening, eveningGoals...), playing(nil)},
-	{"long-evening", "fleet", "That evening, and then the premiere with a pause, a burst, and the loss of all but a bare majority",
-		with(longEvening, eveningGoals...), playLongEvening},
+	{"long-evening", "fleet", "That evening, and then an import, the premiere with a pause, packet loss, a burst, and the loss of all but a bare majority",
+		with(longEvening, eveningGoals...), playWithLoss},
+	{"evening-prewarmed", "fleet", "That evening, once prewarm has saved every title's opening",
+		with(func(o *setup) {
+			evening(o)
+			o.opened = true
+		}, eveningGoals...), playing(nil)},
+	{"evening-kill", "fleet", "That evening, and then the coordinator is killed; --scale 5 makes it 1,000 nodes",
+		with(eveningKill, noRefusal, quickStarts, loopBusyAtMost(25)), playing(eachEpisode)},
 	{"evening-premiere", "fleet", "That evening, with a premiere of 3,000 and a 30 s pause of the coordinator at its peak",
 		with(func(o *setup) {
 			evening(o)
@@ -48,6 +55,8 @@ var scenarios = []scenario{
 			unfolded(o)
 			o.hosts = 8
 		}, noRefusal, stallsUnder(0.5), quickStarts), playing(killMachines)},
+	{"flood", "machine", "Three nodes with every opening saved, half busy with viewers, and then newcomers who want three times the slots (--flood)",
+		flood, playing(nil)},
 	{"mishaps", "fleet", "That load, with a deletion, full disks, a partial partition and a burst before the loss; needs root and nft",
 		with(mishaps, allGetTheWholeLadder, noRefusal, quickStarts), playing(eachEpisode)},
 	{"audiences", "fleet", "The evening with many audiences, on a simulated clock and ideal slots", evening, tryAudiences},

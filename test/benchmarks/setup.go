@@ -36,6 +36,12 @@ type setup struct {
 	startAt                         int64
 	mix                             []float64
 	startsEmpty                     bool // nothing is saved when the viewers begin
+	opened                          bool // but for every title's opening
+	filters                         bool // this machine can lose packets
+	hold                            time.Duration
+	flood                           float64
+	sources                         []string
+	derive                          func(*setup) // sets what follows from the flags
 	endsAtMiss                      bool
 	goals                           []goal
 	episodes                        []episode
@@ -87,6 +93,10 @@ func (o *setup) addFlags(f *pflag.FlagSet) {
 	f.DurationVar(&o.Ramp, "ramp", o.Ramp, "time left out of the figures")
 	f.DurationVar(&o.Duration, "duration", o.Duration, "time measured")
 	f.DurationVar(&o.Rise, "rise", o.Rise, "time in which the audience grows from nobody")
+	f.DurationVar(&o.hold, "hold", o.hold, "time at the peak between the rise and the episodes; it sets the duration")
+	f.Float64Var(&o.flood, "flood", o.flood, "what a flood's newcomers want at list price, as a multiple of the slots")
+	f.StringSliceVar(&o.sources, "source", o.sources, "video `FILES` that the titles take in turn (default the stand-in encoder)")
+	f.Float64Var(&o.Impatient, "impatient", o.Impatient, "as for wick bench")
 	f.DurationVar(&o.Buffer, "buffer", o.Buffer, "as for wick bench")
 	f.Float64Var(&o.Seeks, "seeks", o.Seeks, "as for wick bench")
 	f.Float64Var(&o.Zipf, "zipf", o.Zipf, "as for wick bench")
@@ -133,10 +143,17 @@ func resolve(s scenario, asked *setup, given *pflag.FlagSet) (setup, error) {
 	if o.mix != nil && copy(o.Mix[:], o.mix) != max(len(o.Mix), len(o.mix)) {
 		return o, errors.New("--mix takes four weights")
 	}
-	if o.Duration < o.episodesTake() {
-		return o, fmt.Errorf("--duration includes the episodes, which take %s", o.episodesTake())
+	risen := max(0, o.Rise-o.Ramp)
+	if given.Changed("hold") {
+		o.Duration = risen + o.hold + o.episodesTake()
 	}
-	return o, cmp.Or(err, o.takeShard())
+	if o.Duration < risen+o.episodesTake() {
+		return o, fmt.Errorf("--duration includes the rise of %s and the episodes, which take %s", risen, o.episodesTake())
+	}
+	if err = cmp.Or(err, o.takeShard()); o.derive != nil {
+		o.derive(&o)
+	}
+	return o, err
 }
 
 func (o *setup) shrink(size, pace float64) error {

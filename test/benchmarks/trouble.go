@@ -30,7 +30,7 @@ func troubled(name string, e event) episode {
 }
 
 // aBurst may get others turned away for as long as it lasts, but not made late.
-var aBurst = episode{"a burst of cold starts", troubleLasts, burst, []goal{noRefusal, stallsUnder(0.1), quickStarts}}
+var aBurst = episode{"a burst of cold starts", troubleLasts, burst, []goal{burstInTime, noRefusal, stallsUnder(0.1), quickStarts}}
 
 func troubles(o *setup) {
 	o.Duration = 0
@@ -88,22 +88,35 @@ func burst(ctx context.Context, o setup, c *cluster, window time.Time) error {
 		return err
 	}
 	defer c.Faults.Begin(record.NoRoom, "")()
-	starts := trouble.Burst(ctx, c.target(o, len(c.members)*o.slots*120/35))
-	var played, late, failed int
-	var slowest time.Duration
-	for _, s := range starts {
-		switch slowest = max(slowest, s.Took); {
+	for _, s := range trouble.Burst(ctx, c.target(o, len(c.members)*o.slots*120/35)) {
+		switch {
 		case s.Err != nil:
-			failed++
-		case s.Took > 3*time.Second:
-			late++
-		case !s.TurnedAway:
-			played++
+			c.note(burstFailed, s.Took.Seconds())
+		case s.TurnedAway:
+			c.note(burstTurnedAway, s.Took.Seconds())
+		default:
+			c.note(burstPlayed, s.Took.Seconds())
 		}
 	}
-	o.printGoal("the burst is served or turned away within 3 s",
-		fmt.Sprintf("of %d, %d played in time, %d were late and %d failed; the slowest answer took %.2f s", len(starts), played, late, failed, slowest.Seconds()), late+failed == 0)
 	return sleepUntil(ctx, window.Add(faultAt+3*time.Second)) // as long on every machine
+}
+
+// These figures have the seconds that each start of the burst took.
+const (
+	burstPlayed     = "burst: played"
+	burstTurnedAway = "burst: turned away"
+	burstFailed     = "burst: failed"
+)
+
+func burstInTime(rec *record.Record) (what, got string, met bool) {
+	played, turnedAway, failed := rec.Figures[burstPlayed], rec.Figures[burstTurnedAway], rec.Figures[burstFailed]
+	late := func(took []float64) int {
+		return len(slices.DeleteFunc(slices.Clone(took), func(seconds float64) bool { return seconds <= 3 }))
+	}
+	slowest := slices.Max(slices.Concat(played, turnedAway, failed, []float64{0}))
+	return "the burst is served or turned away within 3 s",
+		fmt.Sprintf("%d played, %d of them late; %d were turned away, %d of them late; %d failed; the slowest answer took %.2f s",
+			len(played), late(played), len(turnedAway), late(turnedAway), len(failed), slowest), slowest <= 3 && len(failed) == 0
 }
 
 // loseHolders pauses both holders of one saved segment after another, and asks a third node for it at once.
@@ -120,7 +133,7 @@ func loseHolders(ctx context.Context, o setup, c *cluster, window time.Time) err
 		}
 		first, path := c.members[turn%len(c.members)], fmt.Sprintf("/titles/%s/1080p/500.m4s", id)
 		// Its origin holds a copy. The worst case is a coordinator that falls silent before others know of the record.
-		if coordinator, _, err := c.coordinator(ctx); err == nil && turn%2 == 0 {
+		if coordinator, err := c.coordinator(ctx); err == nil && turn%2 == 0 {
 			first = coordinator
 		}
 		if err := c.client(first.URL).Call(ctx, http.MethodHead, path, nil, nil); err != nil {

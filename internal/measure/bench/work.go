@@ -2,6 +2,9 @@ package bench
 
 import "github.com/wick-cluster/wick/internal/measure/record"
 
+// SlotTimeMetric counts the seconds for which a node's slots were busy, by class of work.
+const SlotTimeMetric = "wick_encode_slot_seconds_total"
+
 // Work is what the nodes' metrics say of the window.
 type Work struct {
 	Nodes int `json:"nodes"` // that answered
@@ -51,7 +54,7 @@ func summarizeWork(r *record.Record, fetchedPrice float64) *Work {
 		}
 		return total
 	}
-	const spent, savedTime, savedPrice = "wick_encode_slot_seconds_total", "wick_saved_slot_seconds_total", "wick_saved_price_seconds_total"
+	const spent, savedTime, savedPrice = SlotTimeMetric, "wick_saved_slot_seconds_total", "wick_saved_price_seconds_total"
 	live := r.Cluster.SlotSeconds
 	w.Playback, w.Lookahead, w.Prewarm = ratio(sum(spent, "playback"), live), ratio(sum(spent, "lookahead"), live), ratio(sum(spent, "prewarm"), live)
 
