@@ -77,7 +77,7 @@ warm head that is solved for. With neither, the load is 0.5.`,
 	flags.StringVar((*string)(&c.Premiere.Title), "premiere-title", "", "the crowd's title `ID` (default: import a new one, which stays)")
 	flags.BoolVar(&c.Premiere.Roams, "premiere-roams", false, "the crowd resumes and seeks like other viewers")
 	flags.StringVar(&f.shard, "shard", "0/1", "play share `i/n` of the script, from 0; needs --seed and --start-at")
-	flags.StringVar(&f.startAt, "start-at", "", "begin the ramp at this `TIME`, in Unix seconds or RFC 3339")
+	flags.StringVar(&f.startAt, "start-at", "", "begin the ramp at this `TIME`, in Unix seconds or RFC 3339; shards go by the nodes' clocks")
 	flags.BoolVar(&f.warmOnly, "warm-only", false, "warm the fold and stop")
 	flags.StringVar(&f.out, "record", "", "write the record to `FILE` (default wick-bench-SEED-SHARD.rec)")
 	flags.BoolVar(&f.asJSON, "json", false, "print the figures as JSON")

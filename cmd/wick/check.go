@@ -29,7 +29,8 @@ state them with --down, --cut-off and --no-majority, as times since the run bega
 catalogue with --withdrawn and --replaced: each must hold on every connected node within 2 s.
 
 A start gets a cold start's 3 s only if a lookup found its segment unsaved. Where the record can't tell
-whether a start was late, the verdict is UNDECIDED. The exit status is 1 if a promise was broken.`,
+whether a start was late, or which of two shards' events came first, the verdict is UNDECIDED.
+The exit status is 1 if a promise was broken.`,
 		Args: cobra.MinimumNArgs(1),
 	}, func(cmd *cobra.Command, paths []string, client *api.Client) error {
 		if opts.Sample < 1 {

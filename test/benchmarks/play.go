@@ -44,6 +44,13 @@ func playOn(ctx context.Context, o setup, during event, lend func(use func(*clus
 			return eventErr
 		}
 		c.Faults.State(rec)
+		for i := range rec.Stated { // they were noted by this machine's clock
+			if s := &rec.Stated[i]; s.To == record.Forever {
+				s.From -= rec.Shards[0].Ahead
+			} else {
+				s.From, s.To = s.From-rec.Shards[0].Ahead, s.To-rec.Shards[0].Ahead
+			}
+		}
 		rec.Figures = c.figures
 		opts := check.Options{Sample: 10_000}
 		if len(o.viewerHosts) > 0 { // it fetches real bytes, within realAuditTime

@@ -51,6 +51,7 @@ type Config struct {
 	// Shard, from 0, is this process's place among the Shards that share the script.
 	Shard, Shards int
 	// StartAt is when the ramp begins. The zero value means as soon as all is ready.
+	// Several shards go by the nodes' clocks, since their own may differ.
 	StartAt time.Time
 
 	// Front, if set, is the URL of a load balancer or cache through which viewers send every request.

@@ -29,6 +29,7 @@ type run struct {
 	playlists *lru.Cache[parsed, *playlist.Playlist]
 	balancer  *balancer
 	watcher   *watcher
+	clocks    *clocks // nil with one shard
 	log       *logbook
 }
 
@@ -52,6 +53,10 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	if r.playlists, err = lru.New[parsed, *playlist.Playlist](cachedPlaylists); err != nil {
 		return nil, err
 	}
+	if c.Shards > 1 {
+		r.clocks = readClocks(ctx, r.client, cluster.Nodes, c.StartAt)
+		defer r.clocks.stop()
+	}
 	pooled := *client
 	pooled.HTTP = r.client
 
@@ -66,12 +71,9 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 		}
 		measured = &record.Cluster{SavedBefore: saved, Offered: s.offered(saved)}
 	}
-	began := time.Now()
-	if !c.StartAt.IsZero() {
-		if c.StartAt.Before(began) {
-			return nil, fmt.Errorf("ready %s after the start time: warm the fold beforehand, or start later", began.Sub(c.StartAt).Round(time.Second))
-		}
-		began = began.Add(time.Until(c.StartAt)) // keeps the monotonic clock
+	began, err := r.beginning(ctx)
+	if err != nil {
+		return nil, err
 	}
 	header := s.header(cluster, fingerprint, began)
 	r.log = newLogbook(began, header)
@@ -83,6 +85,23 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 		c.OnBegin(began)
 	}
 	return r.play(ctx, sessions, liveSlots(cluster))
+}
+
+// beginning is the moment at which the ramp begins.
+func (r *run) beginning(ctx context.Context) (time.Time, error) {
+	at := r.script.StartAt
+	if at.IsZero() {
+		return time.Now(), nil
+	}
+	if r.clocks != nil {
+		at = r.clocks.agree(ctx)
+		r.script.say("this machine's clock is %s ahead of the nodes'", r.clocks.shift)
+	}
+	now := time.Now()
+	if at.Before(now) {
+		return at, fmt.Errorf("ready %s after the start time: warm the fold beforehand, or start later", now.Sub(at).Round(time.Second))
+	}
+	return now.Add(at.Sub(now)), nil // keeps the monotonic clock
 }
 
 func writeScript(ctx context.Context, client *api.Client, c *Config, slots int) (*script, error) {
@@ -162,6 +181,9 @@ func (r *run) play(ctx context.Context, sessions []*session, slots int) (*record
 	}
 	if shard.CutShort = ctx.Err() != nil; shard.CutShort {
 		r.endWindow(<-interrupted)
+	}
+	if r.clocks != nil {
+		r.clocks.close(&shard)
 	}
 	return r.log.close(shard)
 }

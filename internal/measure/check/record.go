@@ -35,13 +35,12 @@ func (j *judge) record() {
 		}
 	}
 	for _, l := range rec.Lookups {
-		if j.namesItsRevision(l.Key, l.Answered) && !j.withdrawn(l.Key.Title, l.Asked, l.Answered) {
+		if j.counts(l) {
 			j.lookups[l.Key] = append(j.lookups[l.Key], l)
-			if !l.Saved && j.expect(SavedForever, j.knownSaved(l.Key) > l.Asked) {
-				j.violate(SavedForever, "%s had been seen saved, and %s said at %s that it is not", l.Key, j.node(l.Node), l.Asked)
-			}
 		}
 	}
+	j.staleLookups()
+	j.clocks()
 	j.catalogue()
 	j.documents()
 	j.faults()

@@ -28,6 +28,9 @@ func Merge(parts ...*Record) (*Record, error) {
 			seen[s.Number] = true
 		}
 		all.add(p)
+		if all.Parts = append(all.Parts, p.Parts...); p.Parts == nil && len(parts) > 1 {
+			all.Parts = append(all.Parts, p)
+		}
 	}
 	all.sort()
 	return all, nil

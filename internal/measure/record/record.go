@@ -64,6 +64,8 @@ type Record struct {
 	Figures   Figures
 	Shards    []Shard
 	Cluster   *Cluster // from shard 0 alone
+	// Parts are the records that were merged into this one, if there were several. Each has its own clock.
+	Parts []*Record `cbor:"-"`
 }
 
 // Run is what all shards of a run agree on.
@@ -120,6 +122,9 @@ type Shard struct {
 	LateP99  Time    // how long after their scripted moment it sent requests
 	LateMax  Time
 	CutShort bool // it was interrupted
+	// Ahead is how far its machine's clock was ahead of the nodes'. Its times are corrected by that.
+	Ahead  Time
+	Clocks []Clock // of the same nodes in every shard
 }
 
 // Audience sorts viewers by the work that they cause.
