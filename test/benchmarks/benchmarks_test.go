@@ -108,6 +108,7 @@ func TestOneSlowTroubleMissesTheGoal(t *testing.T) {
 	const apart = 100 * time.Millisecond
 	o := resolved(t, scenario{tier: "fleet", defaults: troubles})
 	rec := &record.Record{Run: record.Run{Window: record.Interval{To: record.TimeOf(o.Duration)}, Nodes: make([]record.Node, 1)}}
+	rec.Figures.Add(burstPlayed, 1)
 	for at := time.Duration(0); at < o.Duration; at += apart {
 		rec.Starts = append(rec.Starts, record.Start{Began: record.TimeOf(at), Took: 1000, Cold: true, Rungs: 4})
 	}
@@ -122,4 +123,46 @@ func TestOneSlowTroubleMissesTheGoal(t *testing.T) {
 		rec.Starts[int(troubleLasts/apart)+i].Took = record.Step
 	}
 	assert.Equal(t, 1, misses())
+}
+
+func TestAShortRiseLeavesSessionsAndEpisodesAlone(t *testing.T) {
+	s := scenario{tier: "fleet", defaults: longEvening}
+	whole, short := resolved(t, s), resolved(t, s, "--rise", "4m", "--hold", "1m")
+	assert.Equal(t, 5*time.Minute+whole.episodesTake(), short.Duration)
+	assert.Equal(t, whole.Session, short.Session)
+	assert.Equal(t, 5*time.Minute+short.episodes[0].lasts, short.Premiere.At)
+}
+
+func TestAFloodIsAMultipleOfTheSlots(t *testing.T) {
+	o := resolved(t, scenario{tier: "machine", defaults: flood}, "--slots", "4", "--flood", "2.5")
+	assert.Equal(t, []int{60, 12}, []int{o.Flood, int(o.Viewers)}, "a viewer of 1080p takes half a slot")
+	assert.Greater(t, o.titles, o.Flood)
+}
+
+func TestLateStartsAndSeeksAreJudgedApart(t *testing.T) {
+	const second = record.Step
+	rec := &record.Record{Run: record.Run{Window: record.Interval{To: 90 * second}, Nodes: []record.Node{{ID: "n1"}}}}
+	met := func(starts ...record.Start) (all []bool) {
+		rec.Starts = starts
+		for _, g := range []goal{noneLate("start", isStart), noneLate("seek", isSeek), noStartLate} {
+			_, _, ok := g(rec)
+			all = append(all, ok)
+		}
+		return all
+	}
+	assert.Equal(t, []bool{true, true, true}, met(record.Start{Took: 3 * second}, record.Start{Outcome: record.TurnedAway}))
+	assert.Equal(t, []bool{false, true, false}, met(record.Start{Took: 3*second + 1}))
+	assert.Equal(t, []bool{false, true, false}, met(record.Start{Outcome: record.Refused}))
+	assert.Equal(t, []bool{true, false, false}, met(record.Start{Took: 3*second + 1, Seek: true}))
+	assert.Equal(t, []bool{true, true, false}, met(record.Start{Took: 3*second + 1, Outcome: record.TurnedAway}))
+	rec.Segments = []record.Segment{{}}
+	assert.Equal(t, []bool{false, true, false}, met(record.Start{Took: second + 1}), "it was warm")
+}
+
+func TestWhatWasNotMeasuredIsNoGoalMet(t *testing.T) {
+	rec := &record.Record{Run: record.Run{Window: record.Interval{To: 90 * record.Step}}, Shards: make([]record.Shard, 1)}
+	for _, g := range []goal{packetsWereLost, importEndedInItsEpisode, burstInTime, survivorsAreBusy, watchersStallLittle, loopBusyAtMost(25)} {
+		what, _, met := g(rec)
+		assert.False(t, met, what)
+	}
 }

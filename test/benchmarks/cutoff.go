@@ -52,10 +52,10 @@ func againInOwnNetwork(ctx context.Context, o setup) error {
 	again.Stdout, again.Stderr = o.out, os.Stderr
 	again.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWNET}
 	again.Cancel = func() error { return again.Process.Signal(syscall.SIGTERM) }
-	if err := again.Run(); err != nil {
-		return fmt.Errorf("in its own network namespace, which takes root: %w", err)
+	if err := again.Start(); err != nil {
+		return fmt.Errorf("make a network namespace, which takes root: %w", err)
 	}
-	return nil
+	return again.Wait()
 }
 
 // unbundle stops "wick up", and starts each node again under a group id of its own.

@@ -116,7 +116,7 @@ func burstInTime(rec *record.Record) (what, got string, met bool) {
 	slowest := slices.Max(slices.Concat(played, turnedAway, failed, []float64{0}))
 	return "the burst is served or turned away within 3 s",
 		fmt.Sprintf("%d played, %d of them late; %d were turned away, %d of them late; %d failed; the slowest answer took %.2f s",
-			len(played), late(played), len(turnedAway), late(turnedAway), len(failed), slowest), slowest <= 3 && len(failed) == 0
+			len(played), late(played), len(turnedAway), late(turnedAway), len(failed), slowest), slowest > 0 && slowest <= 3 && len(failed) == 0
 }
 
 // loseHolders pauses both holders of one saved segment after another, and asks a third node for it at once.
