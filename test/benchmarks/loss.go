@@ -138,7 +138,7 @@ func addDialled(table string, pid int, members []api.Member) error {
 		return err
 	}
 	files, filesErr := process.FileDescriptorTargets()
-	sockets, err := fs.NetTCP()
+	sockets, err := fs.NetTCP() //nolint:staticcheck // its successor is raw netlink, for tables larger than a machine has here
 	if err := errors.Join(filesErr, err); err != nil {
 		return err
 	}
