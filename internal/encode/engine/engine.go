@@ -27,6 +27,7 @@ import (
 // selfTests lists, for each version of recipe, tests of what it uses of the libraries beyond the version before.
 var selfTests = [recipe.Version + 1][]func(io.Writer) error{
 	2: {picture.SelfTest, sound.SelfTest},
+	3: {subtitles.SelfTest},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each version of recipe,
@@ -126,13 +127,10 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 	if key.Rendition.Kind() == media.Sound {
 		out.Samples, err = sound.Encode(&e.files, job.Plan, r, key)
 	} else {
-		var sidecar []byte
-		if len(job.Sidecars) > 0 {
-			sidecar = job.Sidecars[0].Text
-		}
-		out.Text, err = subtitles.Encode(&e.files, job.Plan, r, key, sidecar)
+		out.Text, result.Cues, err = subtitles.Encode(&e.files, r, job)
 	}
-	return wire.Result{Outputs: []wire.Output{out}}, err
+	result.Outputs, result.Whole = []wire.Output{out}, job.Whole
+	return result, err
 }
 
 // remote is the source of whichever job is being done, as the node reads it.

@@ -185,11 +185,7 @@ func (e *Encoder) make(group *child.Group, s *source.Source, p encode.Part, goal
 	e.Warm()
 	plan := *p.Plan
 	plan.Source = &media.Source{Recipe: p.Plan.Source.Recipe} // a location may hold a password
-	sidecars, err := sidecarFor(p, s)
-	if err != nil {
-		return nil, err
-	}
-	result, err := e.pool.do(group, plan.Build, s, &wire.Job{Source: identity(p), Plan: &plan, Index: p.Key.Index, Goals: goals, Sidecars: sidecars})
+	result, err := e.do(group, s, p, &wire.Job{Source: identity(p), Plan: &plan, Index: p.Key.Index, Goals: goals})
 	if err != nil {
 		return nil, err
 	}

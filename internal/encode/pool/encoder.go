@@ -46,15 +46,16 @@ type Config struct {
 
 // Encoder implements encode.Encoder for titles with a source.
 type Encoder struct {
-	runner  *task.Runner
-	pool    *pool
-	batches batches
+	runner   *task.Runner
+	pool     *pool
+	batches  batches
+	sidecars *sidecars
 }
 
 // New returns an Encoder. It starts no process.
 func New(config Config) *Encoder {
 	runner := task.NewRunner(config.Sources)
-	return &Encoder{runner: runner, pool: newPool(config, runner), batches: batches{waiting: map[stretch][]*member{}}}
+	return &Encoder{runner: runner, pool: newPool(config, runner), batches: batches{waiting: map[stretch][]*member{}}, sidecars: newSidecars()}
 }
 
 // Close implements encode.Encoder.
@@ -97,11 +98,11 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 			return err
 		}
 		defer s.Close()
-		sidecars, unread, err := sidecarsOf(s)
-		if err != nil {
+		var result *wire.Result
+		unread, err := e.withSidecars(group, s, func(sidecars []recipe.Sidecar) (err error) {
+			result, err = e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Reads: recipe.Version})
 			return err
-		}
-		result, err := e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Reads: recipe.Version})
+		})
 		if err = cmp.Or(s.Err(), err); err != nil {
 			return err
 		}

@@ -219,7 +219,7 @@ func compareSound(t *testing.T, r *recipe.Recipe, stream recipe.Stream, source, 
 
 // compareCues requires each of ffmpeg's cues in the segment where it starts, with the same letters.
 func compareCues(t *testing.T, plan *media.Plan, r *recipe.Recipe, stream recipe.Stream, source string, segments []string) {
-	want, _ := cue.Parse(tolerant(t, "-i", source, "-map", mapOf(&r.Container, stream), "-f", "srt", "-")) // it may have none
+	want, _ := cue.Parse2(tolerant(t, "-i", source, "-map", mapOf(&r.Container, stream), "-f", "srt", "-")) // it may have none
 	markup := regexp.MustCompile(`<[^>]*>|\s`)
 	for _, c := range want {
 		if index := int(max(0, c.Start-r.Origin) / plan.Time(plan.SegmentFrames)); c.Start-r.Origin < plan.Length() && c.End > r.Origin {

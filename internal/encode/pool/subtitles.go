@@ -1,14 +1,27 @@
 package pool
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
+)
+
+// The limits on one source's sidecars.
+const (
+	maxSidecar      = 16 << 20 // admits an ASS file with fonts in it
+	maxSidecarBytes = 32 << 20
+	maxSidecars     = 4 * media.MaxTracks
+	// fewSidecarBytes is what any number of imports may hold at once. Those with more take turns.
+	fewSidecarBytes = 4 << 20
 )
 
 // subtitles is a track of WebVTT, whose segments are plain text.
@@ -25,34 +38,78 @@ func (subtitles) join(key media.Key, parts []wire.Output) ([]byte, error) {
 	return parts[0].Text, nil
 }
 
-// sidecarsOf reads the files of subtitles beside a source. The notes name those that it never can. A
-// fault that may pass fails the import, since a title can't be given a track later.
-func sidecarsOf(s *source.Source) (sidecars []recipe.Sidecar, notes []string, _ error) {
-	suffixes, err := s.Sidecars()
+// withSidecars reads the files of subtitles near a source, and passes them to use. The notes name those that
+// it never can. A fault that may pass fails the import, since a title can't be given a track later.
+func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]recipe.Sidecar) error) (notes []string, _ error) {
+	sidecars, err := s.Sidecars()
 	if errors.Is(err, encode.ErrSource) {
-		return nil, []string{fmt.Sprintf("Any subtitles beside it are left out, since its folder can't be listed: %v.", err)}, nil
-	}
-	for i := 0; i < len(suffixes) && err == nil; i++ {
-		sidecar := recipe.Sidecar{Suffix: suffixes[i]}
-		if !sidecar.Pictures() {
-			sidecar.Text, err = s.Sidecar(sidecar.Suffix)
-		}
-		if errors.Is(err, encode.ErrSource) {
-			notes, err = append(notes, fmt.Sprintf("Subtitles are left out: %v.", err)), nil
-		} else {
-			sidecars = append(sidecars, sidecar)
-		}
-	}
-	return sidecars, notes, err
-}
-
-// sidecarFor reads the file that a part is made of, if it has one.
-func sidecarFor(p encode.Part, s *source.Source) ([]recipe.Sidecar, error) {
-	t, err := trackOf(p.Plan, p.Key.Rendition)
-	track, ok := t.(subtitles)
-	if !ok || track.Sidecar == "" {
+		notes = append(notes, fmt.Sprintf("Any subtitles in a folder that can't be listed are left out: %v.", err))
+	} else if err != nil {
 		return nil, err
 	}
-	text, err := s.Sidecar(track.Sidecar)
-	return []recipe.Sidecar{{Suffix: track.Sidecar, Text: text}}, err
+	if len(sidecars) > maxSidecars {
+		notes = append(notes, fmt.Sprintf("Subtitle files from %s on are left out: wick looks at %d at most.", sidecars[maxSidecars], maxSidecars))
+		sidecars = sidecars[:maxSidecars]
+	}
+	sizes, causes := map[string]int64{}, map[string]string{}
+	read := func(sidecar recipe.Sidecar, most int64) (source.Text, error) {
+		text, err := s.Sidecar(sidecar.Name, most)
+		if errors.Is(err, encode.ErrSource) {
+			causes[sidecar.Name], err = err.Error(), nil
+		}
+		return text, err
+	}
+	for _, sidecar := range sidecars {
+		if sidecar.Pictures() {
+			causes[sidecar.Name] = recipe.OnlyText
+			continue
+		}
+		head, err := read(sidecar, 1)
+		if sizes[sidecar.Name] = head.Size; err != nil {
+			return nil, err
+		}
+	}
+	total := ration(sizes, causes)
+	if total > fewSidecarBytes {
+		leave, err := e.sidecars.imports.enter(group.Context())
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+	}
+	var whole []recipe.Sidecar
+	for _, sidecar := range sidecars {
+		if size := sizes[sidecar.Name]; causes[sidecar.Name] == "" {
+			text, err := read(sidecar, size+1)
+			if err != nil {
+				return nil, err
+			} else if text.Size != size && causes[sidecar.Name] == "" {
+				return nil, fmt.Errorf("%w: the file %s is being written", encode.ErrSourceUnavailable, sidecar)
+			}
+			sidecar.Text = text.Data
+		}
+		if cause := causes[sidecar.Name]; cause != "" {
+			notes = append(notes, fmt.Sprintf("Subtitle file %s is left out: %s.", sidecar, cause))
+		} else {
+			whole = append(whole, sidecar)
+		}
+	}
+	return notes, use(whole)
+}
+
+// ration gives a cause against each file that is past the limits, and the size of the rest. The largest go first.
+func ration(sizes map[string]int64, causes map[string]string) (total int64) {
+	names := slices.Sorted(maps.Keys(sizes))
+	slices.SortStableFunc(names, func(a, b string) int { return cmp.Compare(sizes[a], sizes[b]) })
+	for _, name := range names {
+		switch size := sizes[name]; {
+		case size > maxSidecar:
+			causes[name] = fmt.Sprintf("it is larger than %d MiB", maxSidecar>>20)
+		case total+size > maxSidecarBytes:
+			causes[name] = fmt.Sprintf("a title's files of subtitles may come to %d MiB in all", maxSidecarBytes>>20)
+		default:
+			total += size
+		}
+	}
+	return total
 }

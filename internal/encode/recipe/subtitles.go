@@ -1,7 +1,9 @@
 package recipe
 
 import (
+	"encoding/binary"
 	"path"
+	"strconv"
 	"strings"
 	"time"
 )
@@ -9,22 +11,90 @@ import (
 // Subtitles says how to make one track of subtitles, of a stream or of a file beside the source.
 type Subtitles struct {
 	Stream Stream `cbor:"1,keyasint"`
-	// Longest is how far before a segment a stream is searched for cues that still show.
+	// Longest is how far before a segment recipe 2 searches a stream for cues that still show.
 	Longest time.Duration `cbor:"2,keyasint,omitempty"`
 
-	// Sidecar is what the file's name has in place of the source's extension, such as ".en.srt".
+	// Sidecar is the Name of the file.
 	Sidecar string `cbor:"3,keyasint,omitempty"`
 	Sum     uint64 `cbor:"4,keyasint,omitempty"` // of the file's cues
+
+	// Format is that of a stream's packets.
+	Format string `cbor:"5,keyasint,omitempty"`
+	// Part tells the track from others in its stream or file: it is a channel of captions, or a class of SAMI.
+	Part string `cbor:"6,keyasint,omitempty"`
+	// Runs lead to every cue of a stream that its container's index does not.
+	Runs Runs `cbor:"7,keyasint,omitempty"`
+	// Final is the time of a stream's last packet, which no other ends.
+	Final time.Duration `cbor:"8,keyasint,omitempty"`
+	// FrameRate is the source's, for a file that counts time in frames.
+	FrameRate float64 `cbor:"9,keyasint,omitempty"`
 }
 
-// Sidecar is a file of subtitles beside a source.
-type Sidecar struct {
-	Suffix string
-	Text   []byte
+// Run says that some cues show between two times, and where they lie in the file. A packet's place is the
+// time of the last keyframe before it, so a seek to First comes to them. All four are in milliseconds.
+type Run struct{ From, To, First, Last int64 }
+
+// MaxRuns bounds the Runs of all of a title's tracks together, to about 4 KB.
+const MaxRuns = 384
+
+// Runs is a list of runs, each as its distances from the last one's start.
+type Runs []byte
+
+// NewRuns lists runs, which must be in order of From.
+func NewRuns(list []Run) (runs Runs) {
+	var before int64
+	for _, r := range list {
+		for _, n := range []int64{r.From - before, r.To - r.From, r.First - r.From, r.Last - r.First} {
+			runs = binary.AppendVarint(runs, n)
+		}
+		before = r.From
+	}
+	return runs
 }
+
+// List gives the runs back.
+func (runs Runs) List() (list []Run) {
+	next := func() int64 {
+		n, size := binary.Varint(runs)
+		if size <= 0 {
+			size = len(runs)
+		}
+		runs = runs[size:]
+		return n
+	}
+	for r := (Run{}); len(runs) > 0; list = append(list, r) {
+		r.From += next()
+		r.To, r.First = r.From+next(), r.From+next()
+		r.Last = r.First + next()
+	}
+	return list
+}
+
+// Sidecar is a file of subtitles near a source.
+type Sidecar struct {
+	// Name is what the file's name has in place of the source's extension, such as ".en.srt". If it has
+	// a slash, it is the file's path from the source's folder instead.
+	Name string `cbor:"Suffix"`
+	// Remark is what the name says of the track, such as ".en.forced".
+	Remark string `cbor:",omitempty"`
+	// Doubtful says that the file is the source's only if its Remark is just a language and roles.
+	Doubtful bool `cbor:",omitempty"`
+	Text     []byte
+}
+
+// String names the file for an operator.
+func (s Sidecar) String() string {
+	if strings.Contains(s.Name, "/") {
+		return strconv.Quote(strings.TrimPrefix(s.Name, "./"))
+	}
+	return strconv.Quote("*" + s.Name)
+}
+
+// OnlyText is why subtitles of pictures are left out.
+const OnlyText = "it is pictures, and wick takes only text"
 
 // Pictures reports whether the file is of pictures, and so not worth reading.
 func (s Sidecar) Pictures() bool {
-	extension := strings.ToLower(path.Ext(s.Suffix))
+	extension := strings.ToLower(path.Ext(s.Name))
 	return extension == ".sup" || extension == ".idx"
 }

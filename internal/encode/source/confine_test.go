@@ -80,9 +80,14 @@ func TestLinksAreFollowedOnlyBelowAPrefix(t *testing.T) {
 
 	film, err := examine("film.mp4")
 	require.NoError(t, err)
-	_, err = film.Sidecar(".de.srt")
+	_, err = film.Sidecar(".de.srt", 100)
 	assert.NoError(t, err)
-	_, err = film.Sidecar(".en.srt")
+	_, err = film.Sidecar(".en.srt", 100)
+	assert.ErrorIs(t, err, source.ErrOutside)
+	_, err = film.Sidecars()
+	assert.NoError(t, err)
+	require.NoError(t, os.Symlink(t.TempDir(), at("mount/Subs")))
+	_, err = film.Sidecars()
 	assert.ErrorIs(t, err, source.ErrOutside)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 )
 
@@ -35,10 +36,10 @@ func TestBucket(t *testing.T) {
 		requireContent(t, s)
 		sidecars, err := s.Sidecars()
 		require.NoError(t, err)
-		require.Equal(t, []string{".en.srt"}, sidecars)
-		text, err := s.Sidecar(".en.srt")
+		require.Equal(t, []recipe.Sidecar{{Name: ".en.srt", Remark: ".en"}}, sidecars)
+		text, err := s.Sidecar(".en.srt", 100)
 		require.NoError(t, err)
-		require.Equal(t, "text", string(text))
+		require.Equal(t, "text", string(text.Data))
 
 		server.Put("films/Été 100% #1?.mp4", edited(unsampled))
 		_, err = readAll(open(t, newLibrary(t), record))
@@ -83,10 +84,10 @@ func TestSidecarsOfAPath(t *testing.T) {
 	s := open(t, newLibrary(t), examine(t, p.name))
 	sidecars, err := s.Sidecars()
 	require.NoError(t, err)
-	require.Equal(t, []string{".de.forced.ASS", ".srt"}, sidecars)
-	text, err := s.Sidecar(".srt")
+	require.Equal(t, []recipe.Sidecar{{Name: ".de.forced.ASS", Remark: ".de.forced"}, {Name: ".srt"}}, sidecars)
+	text, err := s.Sidecar(".srt", 100)
 	require.NoError(t, err)
-	require.Equal(t, "film.srt", string(text))
-	_, err = s.Sidecar(".fr.srt")
+	require.Equal(t, "film.srt", string(text.Data))
+	_, err = s.Sidecar(".fr.srt", 100)
 	require.ErrorIs(t, err, encode.ErrSource)
 }

@@ -18,14 +18,14 @@ func (l *Library) Stamp(ctx context.Context, location string) (string, error) {
 	}
 	s := l.newSource(ctx, k, newCache(privateBlocks))
 	defer s.Close()
-	suffixes, err := s.Sidecars()
+	sidecars, err := s.Sidecars()
 	stamp := fmt.Sprintln(f.String(), hashMark(f.version))
-	for _, suffix := range suffixes {
+	for _, sidecar := range sidecars {
 		var head piece
-		if at, err := l.storeAt(siblingOf(location, suffix)); err == nil {
+		if at, err := l.storeAt(siblingOf(location, sidecar.Name)); err == nil {
 			head, _ = fetch(ctx, at, 0, 1) // one that can't be read has no version until it can
 		}
-		stamp += fmt.Sprintln(suffix, head.size, hashMark(head.version))
+		stamp += fmt.Sprintln(sidecar.Name, head.size, hashMark(head.version))
 	}
 	return stamp, err
 }

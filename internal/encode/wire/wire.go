@@ -15,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
@@ -43,6 +44,8 @@ type Job struct {
 
 	// Sidecars are all the files of subtitles beside the source for a probe, and else the track's own.
 	Sidecars []recipe.Sidecar `cbor:"8,keyasint,omitempty"`
+	// Whole asks for all the cues of a sidecar's track, as well as the segment.
+	Whole bool `cbor:"20,keyasint,omitempty"`
 
 	// Reserve, if set, is all that is asked: to touch so many bytes of heap, for later jobs.
 	Reserve int `cbor:"9,keyasint,omitempty"`
@@ -93,6 +96,9 @@ type Result struct {
 
 	Plan  *media.Plan `cbor:"4,keyasint,omitempty"` // of a probe
 	Notes []string    `cbor:"5,keyasint,omitempty"`
+
+	Whole bool       `cbor:"20,keyasint,omitempty"` // the job's was heeded
+	Cues  cue.Packed `cbor:"21,keyasint,omitempty"`
 }
 
 // Output is a part of a segment. It also goes between nodes, on its way to be joined.

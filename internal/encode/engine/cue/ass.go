@@ -1,6 +1,7 @@
 package cue
 
 import (
+	"iter"
 	"regexp"
 	"strconv"
 	"strings"
@@ -12,33 +13,41 @@ type Styles map[string]style
 // row is a line of one of a script's tables, by its columns' names in lower case.
 type row map[string]string
 
+const (
+	wholeLine    = "," // is no column's name
+	eventColumns = "layer,start,end,style,name,marginl,marginr,marginv,effect,text"
+)
+
 // rows gives the lines of a script that start with a word such as "style". The columns are those of
 // the Format line before them, or else the usual ones.
-func rows(script, kind, usual string) (found []row) {
-	format := usual
-	for line := range strings.Lines(script) {
-		word, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-		switch word = strings.ToLower(word); {
-		case strings.HasPrefix(word, "["):
-			format = usual
-		case word == "format":
-			format = strings.ToLower(rest)
-		case word == kind:
-			columns, r := strings.Split(format, ","), row{}
-			for i, cell := range strings.SplitN(rest, ",", len(columns)) {
-				r[strings.TrimSpace(columns[i])] = strings.TrimSpace(cell)
+func rows(script, kind, usual string) iter.Seq[row] {
+	return func(yield func(row) bool) {
+		format := usual
+		for line := range strings.Lines(script) {
+			word, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
+			switch word = strings.ToLower(word); {
+			case strings.HasPrefix(word, "["):
+				format = usual
+			case word == "format":
+				format = strings.ToLower(rest)
+			case word == kind:
+				columns, r := strings.Split(format, ","), row{}
+				for i, cell := range strings.SplitN(rest, ",", len(columns)) {
+					r[strings.TrimSpace(columns[i])] = strings.TrimSpace(cell)
+				}
+				if r[wholeLine] = line; !yield(r) {
+					return
+				}
 			}
-			found = append(found, r)
 		}
 	}
-	return found
 }
 
 // StylesIn reads a script's header. A style's boldness is left out: it is mostly there to suit a font.
 func StylesIn(script string) Styles {
 	old := strings.Contains(strings.ToLower(script), "[v4 styles]")
 	styles := Styles{}
-	for _, r := range rows(script, "style", "name") {
+	for r := range rows(script, "style", "name") {
 		var s style
 		s.face.set("i", r["italic"] != "" && r["italic"] != "0")
 		s.face.set("u", r["underline"] != "" && r["underline"] != "0")
@@ -59,24 +68,24 @@ var (
 	assTag    = regexp.MustCompile(`^(an|a|b|i|u|p)(\d*)\s*$`)
 )
 
-func (s Styles) cue(name, text string) Cue {
-	w := writer{style: s[strings.TrimLeft(name, "* ")]}
+// write writes the text of an event in the style with the given name.
+func (s Styles) write(name, text string) *writer {
+	w := &writer{style: s[strings.TrimLeft(name, "* ")]}
 	w.base = w.style
 	scan(text, assMarkup, w.text, func(m []string) {
 		w.override(m[1])
 		w.text(assCodes[m[2]])
 	})
-	return w.cue()
+	return w
 }
 
-// Packet reads a cue as Matroska holds it.
-func (s Styles) Packet(data string) Cue {
+// packetCells reads an event as Matroska holds it.
+func packetCells(data string) (style, text string) {
 	const styleColumn, columns = 2, 9
-	cells := strings.SplitN(data, ",", columns)
-	if len(cells) < columns {
-		return Cue{}
+	if cells := strings.SplitN(data, ",", columns); len(cells) == columns {
+		return cells[styleColumn], cells[columns-1]
 	}
-	return s.cue(cells[styleColumn], cells[columns-1])
+	return "", ""
 }
 
 // override follows the tags between a pair of braces.
@@ -95,19 +104,9 @@ func (w *writer) override(tags string) {
 		case "a":
 			w.place = keypad(n)
 		case "p":
-			w.shape = n > 0
+			w.hidden = n > 0
 		default:
 			w.face.set(m[1], n == 1 || n > 500) // boldness may be a weight
 		}
 	}
-}
-
-func parseASS(script string) (cues []Cue) {
-	styles := StylesIn(script)
-	for _, r := range rows(script, "dialogue", "layer,start,end,style,name,marginl,marginr,marginv,effect,text") {
-		c := styles.cue(r["style"], r["text"])
-		c.Start, c.End = parseClock(r["start"]), parseClock(r["end"])
-		cues = append(cues, c)
-	}
-	return cues
 }

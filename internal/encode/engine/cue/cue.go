@@ -1,6 +1,6 @@
 // Package cue reads text subtitles, and writes them as segments of WebVTT.
 //
-// Of all markup it keeps bold, italics, underlining and the place on the screen. Whatever else a
+// Of all markup it keeps bold, italics, underlining, ruby and the place on the screen. Whatever else a
 // cue holds is either markup of its own format, and dropped, or text, and shown as it is.
 package cue
 
@@ -22,8 +22,8 @@ type Cue struct {
 
 const (
 	header = "WEBVTT\nX-TIMESTAMP-MAP=MPEGTS:0,LOCAL:00:00:00.000\n\n"
-	// maxSegment is far more than anybody can read. Only animation that is made of text comes near it.
-	maxSegment = 256 << 10
+	// MaxSegment is far more than anybody can read. Only animation that is made of text comes near it.
+	MaxSegment = 256 << 10
 )
 
 // Segment writes the cues that show at any time between from and to. Each keeps its whole length,
@@ -40,7 +40,7 @@ func Segment(cues []Cue, from, to time.Duration) []byte {
 	slices.SortStableFunc(shown, func(a, b Cue) int { return cmp.Compare(a.Start, b.Start) })
 	text := []byte(header)
 	for _, c := range shown {
-		if len(text)+len(c.Payload) < maxSegment {
+		if len(text)+len(c.Payload) < MaxSegment {
 			timing := strings.TrimSpace(clock(c.Start) + " --> " + clock(c.End) + " " + c.Settings)
 			text = fmt.Appendf(text, "%s\n%s\n\n", timing, c.Payload)
 		}

@@ -24,11 +24,14 @@ func (f *face) set(letter string, on bool) {
 // writer builds a payload whose tags are balanced, whatever those of its input are.
 type writer struct {
 	style        // for what is written next
+	ruby   int   // how many of rubyTags it lies within
 	base   style // what \r goes back to
-	shape  bool  // ASS is drawing, so text is a path
-	out    strings.Builder
-	open   face
-	spaces string // are written only if text follows
+	hidden bool  // text is not for reading, such as the path of a drawing
+
+	out      strings.Builder
+	open     face
+	openRuby int
+	spaces   string // are written only if text follows
 }
 
 type style struct {
@@ -39,7 +42,7 @@ type style struct {
 var escapes = map[rune]string{'&': "&amp;", '<': "&lt;", '>': "&gt;"}
 
 func (w *writer) text(s string) {
-	if w.shape {
+	if w.hidden {
 		return
 	}
 	for _, r := range s {
@@ -52,8 +55,8 @@ func (w *writer) text(s string) {
 			}
 		case unicode.IsControl(r) || r == '\uFEFF':
 		default:
-			if w.open != w.face {
-				w.close()
+			if w.open != w.face || w.openRuby != w.ruby {
+				w.close(w.ruby)
 			}
 			if w.out.Len() > 0 {
 				w.out.WriteString(w.spaces)
@@ -69,7 +72,12 @@ func (w *writer) text(s string) {
 	}
 }
 
+var rubyTags = [...]string{"ruby", "rt"}
+
 func (w *writer) reopen() {
+	for ; w.openRuby < w.ruby; w.openRuby++ {
+		w.out.WriteString("<" + rubyTags[w.openRuby] + ">")
+	}
 	for n := range faceTags {
 		if w.face&^w.open&(1<<n) != 0 {
 			w.out.WriteString("<" + faceTags[n:n+1] + ">")
@@ -78,17 +86,20 @@ func (w *writer) reopen() {
 	w.open = w.face
 }
 
-func (w *writer) close() {
+// close ends all styles, and all but so many of rubyTags.
+func (w *writer) close(ruby int) {
 	for n := len(faceTags) - 1; n >= 0; n-- {
 		if w.open&(1<<n) != 0 {
 			w.out.WriteString("</" + faceTags[n:n+1] + ">")
 		}
 	}
-	w.open = 0
+	for w.open = 0; w.openRuby > ruby; w.openRuby-- {
+		w.out.WriteString("</" + rubyTags[w.openRuby-1] + ">")
+	}
 }
 
 func (w *writer) cue() Cue {
-	w.close()
+	w.close(0)
 	c := Cue{Payload: w.out.String()}
 	if w.place >= 1 && w.place <= 9 {
 		row, column := [...]string{"", "line:50%", "line:0"}, [...]string{" align:left", "", " align:right"}
@@ -100,36 +111,73 @@ func (w *writer) cue() Cue {
 // scan passes each match of markup in s, with its groups, to tag, and what lies between to text.
 func scan(s string, markup *regexp.Regexp, text func(string), tag func(groups []string)) {
 	at := 0
-	for _, span := range markup.FindAllStringIndex(s, -1) {
-		text(s[at:span[0]])
-		tag(markup.FindStringSubmatch(s[span[0]:span[1]]))
-		at = span[1]
+	if strings.ContainsAny(s, `<{\`) { // most cues have no markup, and a search for it is slow
+		for _, span := range markup.FindAllStringIndex(s, -1) {
+			text(s[at:span[0]])
+			tag(markup.FindStringSubmatch(s[span[0]:span[1]]))
+			at = span[1]
+		}
 	}
 	text(s[at:])
 }
 
-var subRipMarkup = regexp.MustCompile(`(?i)<(/?)(b|i|u|s|br|font)\s*/?>|<font\s[^<>]*>|\{(\\[a-z][^{}]*)\}`)
+var (
+	// Other words in angle brackets, such as a speaker's name, are text.
+	subRipMarkup = regexp.MustCompile(`(?i)<(/?)(b|i|u|s|br|em|strong|ruby|rt|rp|rb|c|v|font|span)\s*/?>|<(?:font\s|span\s|c\.|v\s)[^<>]*>|\{(\\\d?[a-z][^{}]*)\}`)
+	webVTTMarkup = regexp.MustCompile(`(?i)<(/?)(b|i|u|br|em|strong|ruby|rt|rp|rb|c|v|lang|font|span)(?:[. \t][^<>]*|/)?>|<[\d:]+\.\d+>`)
+	// entity needs its semicolon, or else "R&D&copy" would not stay as it is.
+	entity = regexp.MustCompile(`&#?\w+;`)
+)
 
-// SubRip reads the text of a cue of SRT, which borrows some tags from HTML and some from ASS.
+// tag follows a tag of HTML, whose name is in lower case.
+func (w *writer) tag(name string, opens bool) {
+	switch name {
+	case "br":
+		w.text("\n")
+	case "em":
+		w.face.set("i", opens)
+	case "strong":
+		w.face.set("b", opens)
+	case "rp": // brackets, for those who can't show a reading above its word
+		w.hidden = opens
+	case "ruby", "rt":
+		w.hidden = false
+		switch {
+		case name == "ruby" && opens:
+			w.ruby = 1
+		case name == "ruby":
+			w.ruby = 0
+		case w.ruby > 0 && opens:
+			w.ruby = 2
+		case w.ruby > 0:
+			w.ruby = 1
+		}
+	default:
+		w.face.set(name, opens)
+	}
+}
+
+// SubRip reads the text of a cue of SRT, which borrows tags and entities from HTML, and some codes from ASS.
 func SubRip(text string) Cue {
 	var w writer
-	scan(text, subRipMarkup, w.text, func(m []string) {
-		name := strings.ToLower(m[2])
-		if name == "br" {
-			w.text("\n")
+	scan(text, subRipMarkup, func(s string) {
+		if s = subRipCodes.Replace(s); strings.Contains(s, "&") {
+			s = entity.ReplaceAllStringFunc(s, html.UnescapeString)
 		}
-		w.face.set(name, m[1] == "")
+		w.text(s)
+	}, func(m []string) {
+		w.tag(strings.ToLower(m[2]), m[1] == "")
 		w.override(m[3])
 	})
 	return w.cue()
 }
 
-var webVTTMarkup = regexp.MustCompile(`<(/?)(b|i|u|c|v|lang|ruby|rt)([. \t][^<>]*)?>|<[\d:]+\.\d+>`)
+var subRipCodes = strings.NewReplacer(`\N`, "\n", `\h`, "\u00a0")
 
 // WebVTT reads the text and the settings of a cue of WebVTT.
 func WebVTT(text, settings string) Cue {
 	var w writer
-	scan(text, webVTTMarkup, func(s string) { w.text(html.UnescapeString(s)) }, func(m []string) { w.face.set(m[2], m[1] == "") })
+	scan(text, webVTTMarkup, func(s string) { w.text(html.UnescapeString(s)) }, func(m []string) { w.tag(strings.ToLower(m[2]), m[1] == "") })
 	c := w.cue()
 	c.Settings = settingsIn(settings)
 	return c

@@ -2,6 +2,7 @@ package cue
 
 import (
 	"encoding/binary"
+	"iter"
 
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
@@ -34,4 +35,31 @@ func TimedText(sample []byte) Cue {
 		w.text(string(r))
 	}
 	return w.cue()
+}
+
+// Boxed reads a sample of WebVTT in MP4, which has a box for each cue that shows.
+func Boxed(sample []byte) (cues []Cue) {
+	for name, body := range boxesIn(sample) {
+		if name != "vttc" {
+			continue
+		}
+		parts := map[string]string{}
+		for name, text := range boxesIn(body) {
+			parts[name] = string(text)
+		}
+		cues = append(cues, WebVTT(parts["payl"], parts["sttg"]))
+	}
+	return cues
+}
+
+func boxesIn(data []byte) iter.Seq2[string, []byte] {
+	return func(yield func(string, []byte) bool) {
+		for len(data) >= 8 {
+			size := min(max(8, int(binary.BigEndian.Uint32(data))), len(data))
+			if !yield(string(data[4:8]), data[8:size]) {
+				return
+			}
+			data = data[size:]
+		}
+	}
 }

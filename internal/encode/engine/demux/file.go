@@ -52,6 +52,7 @@ type File struct {
 	container *recipe.Container
 	marks     []recipe.Mark
 	streams   []recipe.Stream
+	listed    map[recipe.Stream][]recipe.Run
 
 	fresh bool          // nothing has been read or sought
 	near  time.Duration // a time near that of the next packet

@@ -58,6 +58,8 @@ type Track struct {
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
 
+	Captioned bool // its packets carry closed captions
+
 	latest, near, lastKey time.Duration
 	lastPosition          int64
 }
@@ -102,6 +104,7 @@ func Examine(source Source) (*Scan, error) {
 	s.index(in, layout)
 	s.Container.Opening = s.opening()
 	s.frame(layout)
+	s.label(layout)
 	s.weigh(in)
 	return s, nil
 }
@@ -219,6 +222,9 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	}
 	if t.Kind != libav.Video {
 		return
+	}
+	if !t.Captioned {
+		_, t.Captioned = Captions(p)
 	}
 	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key})
 	if t.lastKey != libav.Never {

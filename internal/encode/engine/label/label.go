@@ -16,10 +16,17 @@ import (
 
 const maxName = 80 // characters
 
+// customs are codes that sites of subtitles have made up, or that people take from a country's.
+var customs = map[string]string{
+	"pob": "pt-BR", "pb": "pt-BR", "ptbr": "pt-BR", "spl": "es-419", "chs": "zh-Hans", "zhs": "zh-Hans", "cht": "zh-Hant", "zht": "zh-Hant",
+	"scc": "sr", "jp": "ja", "cz": "cs", "dk": "da", "gr": "el", "farsi": "fa", "norwegian": "no",
+}
+
 // Language gives the BCP 47 tag for a code of two or three letters, a tag, or a language's name in
 // English or in itself. It is empty if the text is none of those.
 func Language(text string) string {
-	if tag, err := language.All.Parse(strings.TrimSpace(text)); err == nil {
+	text = strings.TrimSpace(text)
+	if tag, err := language.All.Parse(cmp.Or(customs[strings.ToLower(text)], text)); err == nil {
 		// Nearly any three letters are the code of some language.
 		if base, sure := tag.Base(); sure == language.Exact && display.English.Languages().Name(base) != "" && base.String() != "zxx" {
 			if tag.String() == "nb" || len(tag.String()) > maxName {

@@ -41,7 +41,7 @@ func Open(file io.ReaderAt, size int64, format string, options Options) (*Input,
 	C.wick_confine(context)
 	d := options.dictionary()
 	defer func() { C.av_dict_free(&d) }()
-	C.av_dict_set(&d, text("format_whitelist"), text(formats), 0)
+	C.av_dict_set(&d, text("format_whitelist"), text(formats), C.AV_DICT_DONT_OVERWRITE)
 	if err := check(C.avformat_open_input(&context, text(""), C.av_find_input_format(text(format)), &d)); err != nil {
 		in.Close()
 		return nil, err

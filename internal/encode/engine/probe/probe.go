@@ -57,7 +57,10 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar) (plan *media.Plan, not
 	if plan.Listed, err = planRungs(scan, plan, r, film); err != nil {
 		return nil, nil, err
 	}
-	texts, textTracks, textNotes := subtitles.Plan(scan, sidecars)
+	texts, textTracks, textNotes, err := subtitles.Plan(scan, sidecars)
+	if err != nil {
+		return nil, nil, err
+	}
 	r.Subtitles, plan.Listed = texts, slices.Concat(plan.Listed, soundTracks, textTracks)
 	plan.Source = &media.Source{}
 	plan.Source.Recipe, err = r.Encode()

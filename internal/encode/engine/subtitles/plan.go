@@ -3,8 +3,11 @@
 package subtitles
 
 import (
+	"cmp"
 	"fmt"
-	"path"
+	"maps"
+	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -16,34 +19,31 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-const (
-	price = 20 * time.Millisecond
-	// A cue that outlasts the search for it is in the segments where it begins, and a player keeps it
-	// from those. The search is never under usualLongest, since an import may only sample a file.
-	usualLongest = 10 * time.Second
-	maxLongest   = 2 * time.Minute
-)
+const price = 20 * time.Millisecond
 
 var bitmaps = map[string]bool{"dvd_subtitle": true, "dvb_subtitle": true, "hdmv_pgs_subtitle": true, "xsub": true}
 
 // candidate is subtitles that become a track, unless there is a cause against it.
 type candidate struct {
 	mention, cause string
+	flaws          []string // what the track lacks
 	recipe         recipe.Subtitles
 	track          media.Track
+
+	stream *libav.Stream
+	runs   []recipe.Run
 }
 
 // Plan lists a source's tracks of subtitles, and says what it left out.
-func Plan(scan *demux.Scan, sidecars []recipe.Sidecar) (recipes []recipe.Subtitles, tracks []media.Track, notes []string) {
-	var candidates []candidate
-	for _, t := range scan.Beside {
-		if t.Kind == libav.Subtitles {
-			candidates = append(candidates, embedded(scan, t))
-		}
+func Plan(scan *demux.Scan, sidecars []recipe.Sidecar) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
+	candidates, err := embedded(scan)
+	if err != nil {
+		return nil, nil, nil, err
 	}
 	for _, s := range sidecars {
-		candidates = append(candidates, beside(s))
+		candidates = append(candidates, beside(s, scan.Picture.FrameRate.Value())...)
 	}
+	var runs [][]recipe.Run
 	hasDefault := false
 	for _, c := range candidates {
 		if c.cause == "" && len(tracks) == media.MaxTracks {
@@ -53,60 +53,138 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar) (recipes []recipe.Subtitl
 			notes = append(notes, fmt.Sprintf("Subtitle %s is left out: %s.", c.mention, c.cause))
 			continue
 		}
+		for _, flaw := range c.flaws {
+			notes = append(notes, fmt.Sprintf("Subtitle %s %s.", c.mention, flaw))
+		}
+		if c.stream != nil {
+			c.track = trackOf(c.stream, &c.recipe)
+		}
 		c.track.Rendition, c.track.Price = media.Subtitles.Track(len(tracks)), price
 		c.track.Default, hasDefault = c.track.Default && !hasDefault, hasDefault || c.track.Default
-		recipes, tracks = append(recipes, c.recipe), append(tracks, c.track)
+		recipes, tracks, runs = append(recipes, c.recipe), append(tracks, c.track), append(runs, c.runs)
 	}
-	return recipes, tracks, notes
+	condense(runs)
+	for i := range recipes {
+		recipes[i].Runs = recipe.NewRuns(runs[i])
+	}
+	return recipes, tracks, notes, nil
 }
 
-const onlyText = "it is pictures, and wick takes only text"
-
-func embedded(scan *demux.Scan, t *demux.Track) candidate {
-	c := candidate{
-		mention: label.Mention(&t.Stream), track: label.Of(&t.Stream, media.Subtitles),
-		recipe: recipe.Subtitles{Stream: demux.Name(t.Stream), Longest: min(max(t.Longest, usualLongest), maxLongest)},
-	}
-	switch {
-	case bitmaps[t.Codec]:
-		c.cause = onlyText
-	case readerOf(t.Stream) == nil:
-		c.cause = "wick reads SRT, ASS, WebVTT and mov_text"
-	case t.Encrypted:
-		c.cause = "it is encrypted"
-	case t.Packets == 0 && scan.Whole:
-		c.cause = "it is empty"
-	}
-	return c
-}
-
-// beside labels a file by the words in its name, as in Film.en.forced.srt.
-func beside(s recipe.Sidecar) candidate {
-	c := candidate{mention: fmt.Sprintf("file %q", "*"+s.Suffix)}
-	if s.Pictures() {
-		c.cause = onlyText
-		return c
-	}
-	cues, err := cue.Parse(s.Text)
-	if err != nil {
-		c.cause = err.Error()
-	}
-	c.recipe = recipe.Subtitles{Sidecar: s.Suffix, Sum: sum(cues)}
-	var language, title string
-	for word := range strings.FieldsFuncSeq(strings.TrimSuffix(s.Suffix, path.Ext(s.Suffix)), func(r rune) bool { return r == '.' || r == '_' }) {
-		switch lower := strings.ToLower(word); {
-		case lower == "forced" || lower == "foreign":
-			c.track.Forced = true
-		case lower == "default":
-			c.track.Default = true
-		case lower == "sdh" || lower == "cc" || lower == "hi" && language != "": // alone, that is Hindi
-			c.track.Role = media.Captions
-		case language == "" && label.Language(word) != "":
-			language = word
+// embedded lists what the source itself has, in the order of its streams. Captions in the picture come last.
+func embedded(scan *demux.Scan) (candidates []candidate, _ error) {
+	var unread []candidate
+	for _, t := range scan.Beside {
+		c := candidate{mention: label.Mention(&t.Stream), stream: &t.Stream, recipe: recipe.Subtitles{Stream: demux.Name(t.Stream), Format: formatOf(&t.Stream)}}
+		switch {
+		case t.Metadata["data_type"] == "vbi_vanc_smpte_436M":
+			c.cause = "it is ancillary data, and wick reads no captions from that"
+		case t.Kind != libav.Subtitles && c.recipe.Format == "":
+			continue
+		case bitmaps[t.Codec]:
+			c.cause = recipe.OnlyText
+		case c.recipe.Format == "":
+			c.cause = "wick reads SRT, ASS, WebVTT, mov_text, TTML and CEA-608"
+		case t.Encrypted:
+			c.cause = "it is encrypted"
 		default:
-			title += " " + word
+			unread = append(unread, c)
+			continue
+		}
+		candidates = append(candidates, c)
+	}
+	if p := scan.Picture; p.Captioned {
+		c := candidate{
+			mention: fmt.Sprintf("data in stream %d (closed captions)", p.Index), stream: &libav.Stream{Index: len(scan.Tracks)},
+			recipe: recipe.Subtitles{Stream: scan.Container.Picture, Format: inPicture},
+		}
+		untimed := slices.ContainsFunc(p.Pictures, func(p demux.Picture) bool { return p.PTS == libav.Never })
+		if untimed && p.Reordering > 0 && p.Codec != "mpeg2video" {
+			c.cause = "the container does not say in what order the pictures are shown"
+			candidates = append(candidates, c)
+		} else {
+			unread = append(unread, c)
 		}
 	}
-	label.Complete(&c.track, media.Subtitles, language, title)
-	return c
+	together := len(unread)
+	if demux.SeeksByAnyStream(&scan.Container) { // each is its own guide
+		together = 1
+	}
+	for some := range slices.Chunk(unread, max(1, together)) {
+		surveyed, err := survey(scan, some)
+		if err != nil {
+			return nil, err
+		}
+		candidates = append(candidates, surveyed...)
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return a.stream.Index - b.stream.Index })
+	return candidates, nil
+}
+
+// trackOf labels a stream's track. A stream's language is that of its first channel of captions.
+func trackOf(s *libav.Stream, r *recipe.Subtitles) media.Track {
+	if r.Part == "" {
+		return label.Of(s, media.Subtitles)
+	}
+	t, language := media.Track{Role: media.Captions}, s.Metadata["language"]
+	if r.Part != "CC1" {
+		language = ""
+	}
+	if label.Complete(&t, media.Subtitles, language, ""); t.Language == "" {
+		t.Name = r.Part
+	}
+	return t
+}
+
+var numbered = regexp.MustCompile(`^\W*\d`)
+
+// beside gives the tracks of a file.
+func beside(s recipe.Sidecar, frameRate float64) (candidates []candidate) {
+	mention := "file " + s.String()
+	named := label.Named(s.Remark)
+	// A number may be that of a sequel or an episode.
+	if s.Doubtful && (named.Name != "" || named == media.Track{} || numbered.MatchString(s.Remark)) {
+		return []candidate{{mention: mention, cause: "it may be another film's: give it this one's name, and then a dot and its language"}}
+	}
+	tracks, err := parse(s.Text, frameRate)
+	if err != nil {
+		return []candidate{{mention: mention, cause: err.Error()}}
+	}
+	for _, t := range tracks {
+		c := candidate{mention: mention, flaws: crowded(t.Cues)}
+		c.recipe = recipe.Subtitles{Sidecar: s.Name, Sum: sum(t.Cues), Part: t.Part, FrameRate: frameRate}
+		if len(t.Unread) > 0 {
+			fault := fmt.Sprintf("the times on line %d are not like 00:01:02,500 --> 00:01:04,000", t.Unread[0])
+			if c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault)); len(t.Cues) == 0 {
+				c.cause = fault
+			}
+		}
+		if c.track = named; strings.HasPrefix(t.Part, "CC") {
+			c.track.Role = media.Captions
+		}
+		// Programs write a language into a file without asking, so its name knows better, unless it has several.
+		if len(tracks) > 1 && t.Language != "" {
+			c.track.Language = ""
+		}
+		label.Complete(&c.track, media.Subtitles, cmp.Or(c.track.Language, t.Language), named.Name)
+		candidates = append(candidates, c)
+	}
+	return candidates
+}
+
+// crowded gives the flaw of cues that are more than a segment can hold, if they are.
+func crowded(cues []cue.Cue) []string {
+	const timesLine = 32
+	changes := map[int64]int{} // in the bytes that show, by segment
+	for _, c := range cues {
+		changes[int64(c.Start/media.SegmentLength)] += timesLine + len(c.Payload)
+		changes[int64((c.End-1)/media.SegmentLength)+1] -= timesLine + len(c.Payload)
+	}
+	showing := 0
+	for _, segment := range slices.Sorted(maps.Keys(changes)) {
+		if showing += changes[segment]; showing > cue.MaxSegment {
+			at := time.Duration(segment) * media.SegmentLength
+			return []string{fmt.Sprintf("has more than the %d KiB of text that a segment holds, first at %s, and the rest is left out", cue.MaxSegment>>10, at)}
+		}
+	}
+	return nil
 }

@@ -1,0 +1,121 @@
+package cue
+
+import (
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+)
+
+const clockForm = `(?:(\d{1,4}):)?(\d{1,2}):(\d{1,2})(?:[,.:](\d{1,9}))?`
+
+var (
+	clockParts = regexp.MustCompile(`^` + clockForm + `$`)
+	timing     = regexp.MustCompile(`^(-?\d[\d:,.\s-]*?)(--+|[-–—]) ?>\s*(-?\d+(?:\s*[:,.]\s*-?\d+)*)(\s.*)?$`)
+	// nearTiming is a line that was meant to give a cue's times.
+	nearTiming = regexp.MustCompile(`^\s*(\S+:\S+:\S+\s*-->|\S*\s*-->\s*\S+:\S+:)`)
+	// aside starts a block of WebVTT that is no cue.
+	aside = regexp.MustCompile(`^(NOTE|STYLE|REGION)(\s|$)`)
+)
+
+// parseTimed reads SRT and WebVTT, in both of which a line of times starts a cue.
+func parseTimed(text string) (t Track) {
+	lines, web := strings.Split(text, "\n"), strings.HasPrefix(text, "WEBVTT")
+	var starts []int
+	for i, line := range lines {
+		if !strings.Contains(line, ">") {
+			continue
+		}
+		c, ok := timesIn(strings.TrimSpace(line))
+		if !ok && nearTiming.MatchString(line) {
+			ok, t.Unread = true, append(t.Unread, i+1)
+		}
+		if ok {
+			starts, t.Cues = append(starts, i), append(t.Cues, c)
+		}
+	}
+	starts = append(starts, len(lines))
+	for n, timed := range t.Cues {
+		body, last := lines[starts[n]+1:starts[n+1]], n+1 == len(t.Cues)
+		if web {
+			t.Cues[n] = WebVTT(strings.Join(ownLines(body, last), "\n"), timed.Settings)
+		} else {
+			for i := range body {
+				body[i] = strings.TrimSpace(body[i])
+			}
+			t.Cues[n] = SubRip(strings.Join(withoutCounter(body, last), "\n"))
+		}
+		t.Cues[n].Start, t.Cues[n].End = timed.Start, timed.End
+	}
+	return t
+}
+
+// timesIn reads a line of times, with the settings after them.
+func timesIn(line string) (Cue, bool) {
+	m := timing.FindStringSubmatch(line)
+	if m == nil || m[2] == "-" && strings.Count(m[1], ":") < 2 { // as in a timetable
+		return Cue{}, false
+	}
+	start, hasStart := looseClock(m[1])
+	end, hasEnd := looseClock(m[3])
+	if !hasStart || !hasEnd {
+		return Cue{}, false
+	}
+	return Cue{Start: start, End: end, Settings: m[4]}, true
+}
+
+// ownLines gives the text of a cue of WebVTT, of the lines that follow its times. An empty line ends it. A
+// line of spaces is part of it, unless what follows is a comment or the next cue's name.
+func ownLines(body []string, last bool) []string {
+	for i, line := range body {
+		if strings.TrimSpace(line) != "" {
+			continue
+		}
+		if rest := body[i+1:]; line == "" || len(rest) == 1 && !last || len(rest) > 0 && aside.MatchString(strings.TrimSpace(rest[0])) {
+			return body[:i]
+		}
+	}
+	return body
+}
+
+// withoutCounter drops the next cue's number from the lines that follow a cue's times. A number that is
+// said has an empty line after it, and none before.
+func withoutCounter(body []string, last bool) []string {
+	end := len(body) - 1
+	for end >= 0 && body[end] == "" {
+		end--
+	}
+	if last || end < 0 || strings.Trim(body[end], "0123456789") != "" {
+		return body
+	}
+	if end == len(body)-1 || end > 0 && body[end-1] == "" {
+		return body[:end]
+	}
+	return body
+}
+
+// looseClock reads a time that may have spaces in it. A tool that shifts a cue to before the start puts
+// a minus on the whole or on its parts.
+func looseClock(text string) (time.Duration, bool) {
+	bare := strings.Join(strings.FieldsFunc(text, func(r rune) bool { return r == ' ' || r == '\t' || r == '-' }), "")
+	d := parseClock(bare)
+	valid := d > 0 || clockParts.MatchString(bare)
+	if strings.Contains(text, "-") {
+		d = 0
+	}
+	return d, valid
+}
+
+// parseClock gives 0 for what is no time.
+func parseClock(text string) (d time.Duration) {
+	m := clockParts.FindStringSubmatch(text)
+	if m == nil {
+		return 0
+	}
+	m[4] = (m[4] + "000")[:3]
+	for i, unit := range []time.Duration{time.Hour, time.Minute, time.Second, time.Millisecond} {
+		n, _ := strconv.Atoi(m[i+1]) // the hours may be missing
+		d += time.Duration(n) * unit
+	}
+	return d
+}

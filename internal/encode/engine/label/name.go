@@ -1,0 +1,86 @@
+package label
+
+import (
+	"cmp"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// varieties are the words by which people name a region or a script beside a language.
+var varieties = map[string]string{
+	"brazil": "BR", "brazilian": "BR", "brasil": "BR", "portugal": "PT", "spain": "ES", "castilian": "ES", "españa": "ES",
+	"latinamerica": "419", "latinamerican": "419", "latino": "419", "latinoamérica": "419", "mexico": "MX", "mexican": "MX",
+	"canada": "CA", "canadian": "CA", "british": "GB", "american": "US", "simplified": "Hans", "traditional": "Hant",
+}
+
+var (
+	fields       = regexp.MustCompile(`[^._()\[\],]+`)
+	words        = regexp.MustCompile(`[^._()\[\],\s-]+`)
+	twoWords     = regexp.MustCompile(`(?i)\b(latin|hearing|non|not)[ -](american?|impaired|forced)\b`)
+	regionOrKind = regexp.MustCompile(`^([A-Za-z]{2}|419|(?i:hans|hant|latn|cyrl))$`)
+)
+
+// naming is what the words of a file's name have said so far.
+type naming struct {
+	media.Track
+	variety string
+	hi      int // how often it has that word, which is Hindi if there is no other language, and else "hearing impaired"
+	ends    int // where the language's word does
+}
+
+// Named labels a file of subtitles by what its name adds to the film's, such as ".en.forced" or " - English".
+// The track's Name is whatever words are left over. Pass it to Complete.
+func Named(remark string) media.Track {
+	var n naming
+	var left []string
+	for _, field := range fields.FindAllStringIndex(strings.ReplaceAll(remark, " - ", " , "), -1) {
+		// A field's words count only if all are known: in "Notes to the film", "to" is not Tongan.
+		text, tried := remark[field[0]:field[1]], n
+		joined := twoWords.ReplaceAllString(text, "$1$2")
+		if slices.ContainsFunc(words.FindAllStringIndex(joined, -1), func(at []int) bool {
+			return !tried.take(joined[at[0]:at[1]], field[0]+at[0], remark)
+		}) {
+			left = append(left, strings.Trim(text, " -"))
+		} else {
+			n = tried
+		}
+	}
+	if n.hi > 0 && n.Language == "" {
+		n.Language, n.hi = "hi", n.hi-1
+	}
+	if n.hi > 0 {
+		n.Role = media.Captions
+	}
+	base, _, _ := strings.Cut(n.Language, "-")
+	n.Language = cmp.Or(Language(strings.TrimSuffix(n.Language+"-"+n.variety, "-")), Language(n.Language), base)
+	n.Name = strings.Join(left, " ")
+	return n.Track
+}
+
+// take reports whether it knows a word, which starts at a place in the remark.
+func (n *naming) take(word string, at int, remark string) bool {
+	switch lower := strings.ToLower(word); {
+	case lower == "forced" || lower == "foreign":
+		n.Forced = true
+	case lower == "default":
+		n.Default = true
+	case lower == "sdh" || lower == "cc" || lower == "hearingimpaired":
+		n.Role = media.Captions
+	case lower == "hi":
+		n.hi++
+	case varieties[lower] != "":
+		n.variety = varieties[lower]
+	// In ".en.fr" and "en - fr" there are two languages, but not in "pt_br" or ".pt.BR".
+	case n.Language != "" && regionOrKind.MatchString(word) && at <= n.ends+2 && (word != lower || at == n.ends+1 && (remark[n.ends] != '.' || lower == "br")):
+		n.Language, n.ends = n.Language+"-"+word, at+len(word)
+	case strings.Trim(lower, "0123456789") == "" || lower == "nonforced" || lower == "notforced" || lower == "full":
+	case n.Language == "" && Language(word) != "":
+		n.Language, n.ends = Language(word), at+len(word)
+	default:
+		return false
+	}
+	return true
+}

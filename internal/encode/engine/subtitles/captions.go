@@ -1,0 +1,219 @@
+//go:build libav
+
+package subtitles
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math/bits"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+)
+
+// CEA-608 is a stream of commands that draw on a screen, two bytes at a time. FFmpeg follows them. This file
+// parts the four channels for it, makes a cue of each state of the screen, and notes from which command on
+// a decoder must have listened to come to that state.
+
+const (
+	// glance is the least time that a state of the screen is worth. Live captions come letter by letter.
+	glance = 250 * time.Millisecond
+	// timeout clears a caption that nothing else does, as television sets do.
+	timeout = 16 * time.Second
+)
+
+// The commands, which follow a first byte of 0x14 or 0x15.
+const (
+	load, rollUp2, rollUp4, paint, textRestart, textResume, erase, flip = 0x20, 0x25, 0x27, 0x29, 0x2a, 0x2b, 0x2c, 0x2f
+)
+
+type pair struct {
+	at            time.Duration
+	first, last   int64 // the places of the packets that it needs
+	field, hi, lo byte  // without their parity
+}
+
+func (p pair) command() byte {
+	if p.hi&^9 == 0x14 && p.lo >= load && p.lo <= flip {
+		return p.lo
+	}
+	return 0
+}
+
+// captions decodes CEA-608.
+type captions struct {
+	inPicture bool
+	pairs     []pair
+	held      []pair // of a picture whose time is not yet known
+	others    bool   // there are captions of another kind
+}
+
+func (d *captions) add(p *libav.Packet, place int64) {
+	triplets := p.Data()
+	if d.inPicture {
+		var some bool
+		triplets, some = demux.Captions(p)
+		d.others = d.others || some && len(triplets) == 0
+	}
+	// MPEG-PS may not say when a picture is shown that others refer to. It is when the next such is decoded.
+	if p.PTS != p.DTS {
+		for _, held := range d.held {
+			held.at, held.last = p.DTS, place
+			d.pairs = append(d.pairs, held)
+		}
+		d.held = nil
+	}
+	pairs := &d.pairs
+	if p.PTS == libav.Never {
+		pairs = &d.held
+	}
+	for t := range slices.Chunk(triplets[:len(triplets)/3*3], 3) {
+		const valid, digital = 4, 2
+		switch hi, lo := t[1]&0x7f, t[2]&0x7f; {
+		case t[0]&valid == 0 || hi|lo == 0:
+		case t[0]&digital != 0:
+			d.others = true
+		case t[1] == withParity(hi) && t[2] == withParity(lo):
+			*pairs = append(*pairs, pair{p.Time(), place, place, t[0] & 1, hi, lo})
+		}
+	}
+}
+
+func withParity(b byte) byte { return b | byte(1-bits.OnesCount8(b)%2)<<7 }
+
+func (d *captions) size() int { return 32 * (len(d.pairs) + len(d.held)) }
+
+func (d *captions) parts() []string {
+	return slices.DeleteFunc([]string{"CC1", "CC2", "CC3", "CC4"}, func(part string) bool { return len(d.channel(part)) == 0 })
+}
+
+// channel gives one channel's pairs in the order that they are shown, as if it were the first. A field's
+// pairs belong to the channel of its last code, unless they are a service of text or of data.
+func (d *captions) channel(part string) (pairs []pair) {
+	slices.SortStableFunc(d.pairs, func(a, b pair) int { return cmp.Compare(a.at, b.at) })
+	number := part[len(part)-1] - '1'
+	own, text := false, false
+	for _, p := range d.pairs {
+		if p.field != number/2 {
+			continue
+		}
+		if p.hi > 0 && p.hi < 0x20 {
+			own = p.hi >= 0x10 && p.hi>>3&1 == number%2
+			p.hi &^= 8
+		}
+		if c := p.command(); own && (c == load || c >= rollUp2 && c <= textResume && c != rollUp4+1) {
+			text = c >= textRestart
+		}
+		if own && !text {
+			pairs = append(pairs, p)
+		}
+	}
+	return pairs
+}
+
+// screen is what shows from one pair on. To draw it takes the pairs from needs to there.
+type screen struct {
+	cue.Cue
+	needs, last int
+}
+
+func (d *captions) cues(part string, _ bool, take func(found)) error {
+	pairs := d.channel(part)
+	screens, err := draw(pairs)
+	for i, s := range screens {
+		s.End = s.Start + timeout
+		last := s.last
+		if i+1 < len(screens) && screens[i+1].Start < s.End {
+			s.End, last = screens[i+1].Start, screens[i+1].last
+		}
+		if s.Payload == "" {
+			continue
+		}
+		f := found{[]cue.Cue{s.Cue}, pairs[last].first, pairs[last].last}
+		for _, p := range pairs[s.needs:last] {
+			f.first, f.last = min(f.first, p.first), max(f.last, p.last)
+		}
+		take(f)
+	}
+	return err
+}
+
+// draw gives the last state of the screen in each glance.
+func draw(pairs []pair) (screens []screen, _ error) {
+	decoder, err := libav.NewTextDecoder(closedCaptions, libav.Options{"real_time": "1", "real_time_latency_msec": "0", "data_field": "first"})
+	if err != nil {
+		return nil, err
+	}
+	defer decoder.Close()
+	send := func(hi, lo byte) (string, bool) { return decoder.Decode([]byte{0xfc, withParity(hi), withParity(lo)}) }
+	send(0x14, load) // or else what is loaded would show at once
+	send(0x17, 0x2d) // which means nothing, but keeps the next command from passing for a repeat
+
+	const mostRows, mostPairs = 5, 4096 // that a screen goes back to
+	loading, rows := -1, []int(nil)     // the pairs at which the hidden caption and the rows that show were begun
+	for i, p := range pairs {
+		needs := i
+		switch c := p.command(); {
+		case i > 0 && c != 0 && c == pairs[i-1].command(): // each is sent twice
+		case c == flip:
+			if loading >= 0 {
+				needs = loading
+			}
+			loading, rows = -1, nil
+		case c == erase:
+			rows = rows[max(0, len(rows)-1):]
+		case c >= rollUp2 && c <= rollUp4 || c == paint:
+			loading, rows = -1, append(rows[max(0, len(rows)-mostRows+1):], i)
+		case loading < 0:
+			loading = i
+		}
+		if len(rows) > 0 {
+			needs = rows[0]
+		}
+		same := len(screens) > 0 && screens[len(screens)-1].Start.Truncate(glance) == p.at.Truncate(glance)
+		if event, changed := send(p.hi, p.lo); changed {
+			if same {
+				screens = screens[:len(screens)-1]
+			}
+			screens = append(screens, screen{captionOf(event, p.at), max(needs, i-mostPairs), i})
+		} else if same {
+			screens[len(screens)-1].last = i
+		}
+	}
+	return screens, nil
+}
+
+// captionOf reads FFmpeg's event, which has the place of each row, and spaces that indent it.
+func captionOf(event string, at time.Duration) cue.Cue {
+	c := plainScript.Packet(strings.ReplaceAll(event, `\h`, " ")).Cue
+	c.Start, c.Settings = at, ""
+	if _, place, ok := strings.Cut(event, `\pos(`); ok {
+		const middle = 120
+		var x, y int
+		if _, err := fmt.Sscanf(place, "%d,%d", &x, &y); err == nil && y < middle {
+			c.Settings = "line:0"
+		}
+	}
+	return c
+}
+
+var plainScript = cue.ScriptIn("")
+
+// SelfTest writes what FFmpeg draws of fixed captions.
+func SelfTest(w io.Writer) error {
+	var pairs []pair
+	const sent = "\x14\x20\x11\x4eHi\x11\x37\x14\x2f\x14\x25\x14\x2d\x14\x70a*\x14\x2d\x14\x2c"
+	for i := range len(sent) / 2 {
+		pairs = append(pairs, pair{at: time.Duration(i) * glance, hi: sent[2*i], lo: sent[2*i+1]})
+	}
+	screens, err := draw(pairs)
+	for _, s := range screens {
+		fmt.Fprintf(w, "%d %q %q\n", s.Start, s.Settings, s.Payload)
+	}
+	return err
+}

@@ -1,0 +1,174 @@
+//go:build libav
+
+package subtitles
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+// The formats of a stream's packets, as a recipe names them.
+const (
+	subRip         = "subrip"
+	webVTT         = "webvtt"
+	ass            = "ass"
+	timedText      = "mov_text"
+	boxedWebVTT    = "wvtt"
+	ttml           = "ttml"
+	closedCaptions = "eia_608"
+	inPicture      = "a53" // closed captions in the packets of video
+)
+
+// formatOf is empty for a stream that is not of a known kind of text.
+func formatOf(s *libav.Stream) string {
+	return cmp.Or(map[string]string{"stpp": ttml, "dfxp": ttml, "wvtt": boxedWebVTT}[s.Tag], map[string]string{
+		subRip: subRip, "srt": subRip, "text": subRip, webVTT: webVTT, ass: ass, "ssa": ass,
+		timedText: timedText, ttml: ttml, closedCaptions: closedCaptions,
+	}[s.Codec])
+}
+
+// found is some cues that are made together, and the places of all the packets that they need.
+type found struct {
+	cues        []cue.Cue
+	first, last int64
+}
+
+func (f found) run() recipe.Run {
+	return recipe.Run{
+		From: f.cues[0].Start.Milliseconds(), To: (f.cues[len(f.cues)-1].End + time.Millisecond - 1).Milliseconds(),
+		First: f.first, Last: f.last,
+	}
+}
+
+// decoder collects a stream's packets, in the order of the file.
+type decoder interface {
+	add(p *libav.Packet, place int64)
+	// size is about the bytes that it holds.
+	size() int
+	// parts names the tracks that it has met.
+	parts() []string
+	// cues passes on those of one part. Unless the stream has ended, one whose end is not yet known is left out.
+	cues(part string, ended bool, take func(found)) error
+}
+
+func newDecoder(format string, s libav.Stream) decoder {
+	switch format {
+	case closedCaptions, inPicture:
+		return &captions{inPicture: format == inPicture}
+	case ass:
+		return &texts{format: format, script: cue.ScriptIn(string(s.Extradata))}
+	}
+	return &texts{format: format}
+}
+
+// texts decodes the formats whose packets each hold whole cues.
+type texts struct {
+	format string
+	script *cue.Script
+
+	events  []cue.Event
+	places  [][2]int64
+	open    int // how many of the last events show until the next packet
+	bytes   int
+	garbled bool // some text is not UTF-8
+	err     error
+}
+
+// maxPacket bounds what every segment may have to parse. One document of TTML may hold a whole film.
+const maxPacket = 2 << 20
+
+func (d *texts) add(p *libav.Packet, place int64) {
+	start, end := p.Time(), p.Time()+p.Duration
+	for ; d.open > 0; d.open-- {
+		i := len(d.events) - d.open
+		d.events[i].End, d.places[i][1] = min(d.events[i].End, start), place
+	}
+	if p.Duration == 0 && d.format != ass { // as with the last sample of each fragment of an MP4
+		end = unknown
+	}
+	for _, e := range d.decode(p) {
+		if d.format != ttml { // whose cues have times of their own, within those of their packet
+			e.Start, e.End = start, end
+		}
+		if e.Start, e.End = max(e.Start, start), min(e.End, end); e.Payload != "" && e.End > e.Start {
+			const overhead = 200
+			d.events, d.places, d.bytes = append(d.events, e), append(d.places, [2]int64{place, place}), d.bytes+overhead+len(e.Payload)
+			if end == unknown {
+				d.open++
+			}
+		}
+	}
+}
+
+const unknown = time.Duration(1<<63 - 1)
+
+func (d *texts) decode(p *libav.Packet) (events []cue.Event) {
+	data := p.Data()
+	var cues []cue.Cue
+	switch d.format {
+	case ass:
+		events = []cue.Event{d.script.Packet(string(data))}
+	case subRip:
+		cues = []cue.Cue{cue.SubRip(string(data))}
+	case webVTT:
+		settings, _, _ := strings.Cut(p.CueSettings()+p.Addition(), "\n")
+		cues = []cue.Cue{cue.WebVTT(string(data), settings)}
+	case timedText:
+		cues = []cue.Cue{cue.TimedText(data)}
+	case boxedWebVTT:
+		cues = cue.Boxed(data)
+	case ttml:
+		if len(data) > maxPacket {
+			d.err = fmt.Errorf("it has a document of more than %d MiB", maxPacket>>20)
+			break
+		}
+		document, err := cue.ParseTTML(string(data))
+		cues, d.err = document.Cues, cmp.Or(d.err, err)
+	}
+	for _, c := range cues {
+		events = append(events, cue.Event{Cue: c})
+	}
+	for _, e := range events {
+		d.garbled = d.garbled || strings.ContainsRune(e.Payload, utf8.RuneError)
+	}
+	return events
+}
+
+func (d *texts) size() int       { return d.bytes }
+func (d *texts) parts() []string { return []string{""} }
+
+// gap says that the next packet is not the one that follows the last.
+func (d *texts) gap(ended bool) {
+	for ; d.open > 0; d.open-- {
+		if e := &d.events[len(d.events)-d.open]; e.End == unknown && ended {
+			e.End = e.Start + cue.Unended
+		} else if !ended {
+			e.End = e.Start
+		}
+	}
+}
+
+func (d *texts) cues(_ string, ended bool, take func(found)) error {
+	if d.gap(ended); d.format == ass {
+		return d.script.Arrange(d.events, func(members []int, cues []cue.Cue) {
+			f := found{cues, d.places[members[0]][0], d.places[members[0]][1]}
+			for _, i := range members {
+				f.first, f.last = min(f.first, d.places[i][0]), max(f.last, d.places[i][1])
+			}
+			take(f)
+		})
+	}
+	for i, e := range d.events {
+		if e.End > e.Start {
+			take(found{[]cue.Cue{e.Cue}, d.places[i][0], d.places[i][1]})
+		}
+	}
+	return d.err
+}

@@ -1,0 +1,101 @@
+//go:build libav
+
+package subtitles
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+// maxHeld bounds what an import holds of the streams that it reads together. It is about a million cues.
+const maxHeld = 256 << 20
+
+// survey reads through the streams of some candidates, which have one guide. It gives a candidate for each
+// track that they turn out to have.
+func survey(scan *demux.Scan, candidates []candidate) (surveyed []candidate, _ error) {
+	streams := []recipe.Stream{guideOf(&scan.Container, &candidates[0].recipe)}
+	decoders := make([]decoder, len(candidates))
+	for i, c := range candidates {
+		streams, decoders[i] = append(streams, c.recipe.Stream), newDecoder(c.recipe.Format, *c.stream)
+	}
+	f, err := demux.Open(scan.Source, &scan.Container, streams...)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	f.Listed(streams[0])
+	if err := f.Rewind(); err != nil {
+		return nil, err
+	}
+	held := 0
+	_, err = walk(f, func(p *libav.Packet, stream int, place int64) bool {
+		i := slices.Index(streams[1:], streams[stream])
+		if i < 0 || decoders[i] == nil {
+			return true
+		}
+		held -= decoders[i].size()
+		decoders[i].add(p, place)
+		candidates[i].recipe.Final, held = p.Time(), held+decoders[i].size()
+		if held > maxHeld {
+			held -= dropLargest(decoders)
+		}
+		// Where the index finds the cues, it is enough to see that there are some.
+		return !inOrder(&scan.Container, &candidates[i].recipe) || held == 0
+	})
+	for i, c := range candidates {
+		if decoders[i] == nil {
+			c.cause = fmt.Sprintf("the source's subtitles take more than %d MiB to read", maxHeld>>20)
+			surveyed = append(surveyed, c)
+		} else {
+			surveyed = append(surveyed, tracksOf(scan, c, decoders[i], f.Listed(c.recipe.Stream))...)
+		}
+		decoders[i] = nil
+	}
+	return surveyed, err
+}
+
+func dropLargest(decoders []decoder) (size int) {
+	largest := 0
+	for i, d := range decoders {
+		if d != nil && d.size() > size {
+			largest, size = i, d.size()
+		}
+	}
+	decoders[largest] = nil
+	return size
+}
+
+func tracksOf(scan *demux.Scan, whole candidate, d decoder, listed []recipe.Run) (tracks []candidate) {
+	for _, part := range d.parts() {
+		c := whole
+		var cues []cue.Cue
+		err := d.cues(part, true, func(f found) { cues, c.runs = append(cues, f.cues...), append(c.runs, f.run()) })
+		if err != nil {
+			c.cause = err.Error()
+		} else if len(cues) == 0 {
+			continue
+		}
+		if c.runs = unlisted(c.runs, listed); inOrder(&scan.Container, &c.recipe) {
+			c.runs, c.recipe.Final = nil, libav.Never
+		}
+		c.recipe.Part, c.flaws = part, crowded(cues)
+		if text, ok := d.(*texts); ok && text.garbled {
+			c.flaws = append(c.flaws, "has text that is not UTF-8, which shows as \uFFFD")
+		}
+		tracks = append(tracks, c)
+	}
+	switch other, _ := d.(*captions); {
+	case len(tracks) > 0:
+		return tracks
+	case other != nil && other.others:
+		whole.cause = "wick reads only CEA-608, and in a picture only as ATSC A/53 carries it"
+	default:
+		whole.cause = "it is empty"
+	}
+	return []candidate{whole}
+}

@@ -1,0 +1,151 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// A small sidecar is parsed for each segment. A large one is parsed once, and the node cuts segments from its
+// cues. That parse is the wait for a slow source: it holds no slot, and only one runs at a time, so large
+// files take one core at most, and delay only each other.
+
+const (
+	// smallSidecar is parsed within a segment's price.
+	smallSidecar = 256 << 10
+	keptCues     = 96 << 20
+	keptFault    = 30 * time.Second
+	parseLimit   = 2 * time.Minute
+)
+
+// turns lets one caller in at a time.
+type turns chan struct{}
+
+func (t turns) enter(ctx context.Context) (leave func(), _ error) {
+	select {
+	case t <- struct{}{}:
+		return func() { <-t }, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// sidecars bounds what large files of subtitles take of a node.
+type sidecars struct {
+	imports, parses turns
+
+	mu    sync.Mutex
+	kept  *simplelru.LRU[parsedKey, parsed]
+	bytes int
+}
+
+type parsedKey struct {
+	source, version string
+	rendition       media.Rendition
+}
+
+// parsed is a track's cues, or why this version of its file no longer has them.
+type parsed struct {
+	cues cue.Packed
+	err  error
+	when time.Time
+}
+
+func (p parsed) size() int { return 1<<10 + cap(p.cues) }
+
+func newSidecars() *sidecars {
+	all := &sidecars{imports: make(turns, 1), parses: make(turns, 1)}
+	all.kept, _ = simplelru.NewLRU(math.MaxInt, func(_ parsedKey, p parsed) { all.bytes -= p.size() }) // only a size below 1 fails
+	return all
+}
+
+func (all *sidecars) get(key parsedKey) (parsed, bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	p, ok := all.kept.Get(key)
+	if ok && p.err != nil && time.Since(p.when) > keptFault {
+		return parsed{}, !all.kept.Remove(key)
+	}
+	return p, ok
+}
+
+// keep must be called in the turn in which get found nothing.
+func (all *sidecars) keep(key parsedKey, p parsed) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.kept.Add(key, p)
+	for all.bytes += p.size(); all.bytes > keptCues; {
+		all.kept.RemoveOldest()
+	}
+}
+
+// do has a process do the job of a part, unless the node has its cues.
+func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *wire.Job) (result *wire.Result, err error) {
+	t, err := trackOf(p.Plan, p.Key.Rendition)
+	if err != nil {
+		return nil, err
+	}
+	track, ok := t.(subtitles)
+	if !ok || track.Sidecar == "" {
+		return e.pool.do(group, p.Plan.Build, s, job)
+	}
+	ask := func(group *child.Group, text source.Text) (*wire.Result, error) {
+		job.Sidecars = []recipe.Sidecar{{Name: track.Sidecar, Text: text.Data}}
+		return e.pool.do(group, p.Plan.Build, s, job)
+	}
+	text, err := s.Sidecar(track.Sidecar, smallSidecar)
+	if err != nil {
+		return nil, err
+	} else if text.Size <= smallSidecar {
+		return ask(group, text)
+	}
+
+	key := parsedKey{job.Source, text.Version, p.Key.Rendition}
+	whole, ok := e.sidecars.get(key)
+	if !ok {
+		err = s.Await(func() error {
+			leave, err := e.sidecars.parses.enter(group.Context())
+			if err != nil {
+				return err
+			}
+			defer leave()
+			if whole, ok = e.sidecars.get(key); ok {
+				return nil
+			}
+			if text, err = s.Sidecar(track.Sidecar, maxSidecar); err != nil {
+				return err
+			}
+			// In a group of its own, nothing can suspend it while others wait for their turn.
+			job.Whole = true
+			err = e.runner.Within(group.Context(), encode.Pace{Width: 1, Priority: media.Playback}, parseLimit, func(own *child.Group) (err error) {
+				result, err = ask(own, text)
+				return err
+			})
+			switch {
+			case err == nil && result.Whole: // an older encoder that was kept gives only the segment
+				e.sidecars.keep(key, parsed{cues: result.Cues})
+			case errors.Is(err, encode.ErrSource) && s.Err() == nil && key.version != "":
+				e.sidecars.keep(key, parsed{err: err, when: time.Now()})
+			}
+			return err
+		})
+	}
+	if !ok {
+		return result, err
+	}
+	span := p.Plan.Segment(p.Key.Index)
+	segment := whole.cues.Segment(p.Plan.Time(span.First), p.Plan.Time(span.First+span.Count))
+	return &wire.Result{Outputs: []wire.Output{{Rendition: p.Key.Rendition, First: span.First, Text: segment}}}, whole.err
+}

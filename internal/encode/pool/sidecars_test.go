@@ -1,0 +1,156 @@
+package pool_test
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestSidecarsInOtherPlacesAndNames(t *testing.T) {
+	server := buckettest.Start(t)
+	server.Setenv()
+	film, e := contents(t, videotest.Make(t, "a.mp4", h264, reel)), newEncoder(t)
+	for name, c := range map[string]struct{ files, languages, leftOut string }{
+		"among other films": {
+			files: "Film-en.srt|Film - French.srt|film.it.srt|Film (de).srt|Subs/Film.es.srt|Subs/Film/2_Dutch.srt|subtitles/Film_pt_BR.srt|" +
+				"Film - Part 2.mkv|Film - Part 2.ru.srt|Subs/Film - Part 2.ru.srt|Subs/Russian.srt|Film 3.ru.srt|Film - Returns.srt|._Film.srt|Film.usf|Film.idx|Film.sub",
+			languages: "de fr en it es nl pt-BR", leftOut: "* - Returns.srt|* 3.ru.srt|*.idx|*.usf",
+		},
+		"alone":      {files: "English.srt|Other.srt|Subs/3_Danish.srt|Subs/02.ru.srt", languages: "en da", leftOut: "Other.srt|Subs/02.ru.srt"},
+		"an episode": {files: "Subs/Film.en.srt|Subs/French.srt", languages: "en"},
+	} {
+		folder := t.TempDir()
+		for _, file := range strings.Split(c.files+"|Film.mp4", "|") {
+			data := []byte(cmp.Or(map[string]string{"Film.mp4": string(film), "Film.usf": "<USFSubtitles/>"}[file], subRip))
+			require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, file)), 0o700))
+			require.NoError(t, os.WriteFile(filepath.Join(folder, file), data, 0o600))
+			server.Put(name+"/"+file, data)
+		}
+		for _, location := range []string{folder + "/Film.mp4", "s3://masters/" + name + "/Film.mp4"} {
+			plan, notes, err := e.Probe(t.Context(), location)
+			require.NoError(t, err)
+			var languages, leftOut []string
+			for n, track := range labels(&plan, media.Subtitles) {
+				languages = append(languages, track.Language)
+				assert.Equal(t, cuesBySegment, cues(t, e, &plan, n), "track %d of %s", n, location)
+			}
+			for _, note := range notes {
+				if strings.Contains(note, "left out") {
+					leftOut = append(leftOut, strings.Split(note, `"`)[1])
+				}
+			}
+			assert.Equal(t, c.languages, strings.Join(languages, " "), location)
+			assert.ElementsMatch(t, strings.FieldsFunc(c.leftOut, func(r rune) bool { return r == '|' }), leftOut, location)
+		}
+	}
+}
+
+func TestSidecarsInOtherFormats(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan, notes, err := e.Probe(t.Context(), beside(t, map[string]string{
+		".da.sub":  "{25}{225}Hi\n{9000}{9001}a\n{9002}{9003}b\n", // by the film's frames
+		".de.sbv":  "0:00:01.000,0:00:09.000\nHi\n",
+		".en.scc":  scenarist,
+		".es.srt":  "1\n00:00:01,000 --> 00:00:09,000\nHi\n\n2\n00:00:1O,000 --> 00:00:11,000\nLost\n",
+		".fr.dfxp": `<tt xml:lang="en"><body><p begin="1s" end="9s">Hi</p></body></tt>`,
+		".smi":     "<SAMI><STYLE>.A { lang: ko-KR } .B { lang: ja }</STYLE><SYNC Start=1000><P Class=A>Hi<P Class=B>Hi<SYNC Start=9000><P Class=A><P Class=B>",
+	}))
+	require.NoError(t, err)
+	var languages []string
+	for n, track := range labels(&plan, media.Subtitles) {
+		languages = append(languages, track.Language)
+		requireCues(t, e, &plan, n, []cue.Cue{{Start: time.Second, End: 9 * time.Second, Payload: "Hi"}})
+	}
+	assert.Equal(t, []string{"da", "de", "en", "es", "fr", "ko-KR", "ja"}, languages)
+	assert.Contains(t, notes, `Subtitle file "*.es.srt" lacks 1 of its cues: the times on line 6 are not like 00:01:02,500 --> 00:01:04,000.`)
+}
+
+func TestSidecarsPastTheLimitsAreNamedAndNotRead(t *testing.T) {
+	t.Parallel()
+	film := beside(t, map[string]string{".sv.srt": subRip})
+	for n := range 65 {
+		path := fmt.Sprintf("%s.%02d.srt", strings.TrimSuffix(film, ".mp4"), n)
+		require.NoError(t, os.WriteFile(path, []byte(subRip), 0o600))
+		require.NoError(t, os.Truncate(path, int64(15+n/64*2)<<20))
+	}
+	plan, notes, err := newEncoder(t).Probe(t.Context(), film)
+	require.NoError(t, err)
+	tracks, said := labels(&plan, media.Subtitles), strings.Join(notes, "\n")
+	require.Len(t, tracks, 3)
+	assert.Equal(t, "sv", tracks[2].Language)
+	assert.Equal(t, 62, strings.Count(said, "is left out: a title's files of subtitles may come to 32 MiB in all."))
+	assert.Contains(t, said, `"*.64.srt" is left out: it is larger than 16 MiB.`)
+}
+
+func TestLargeSidecarIsParsedOnce(t *testing.T) {
+	t.Parallel()
+	film, text := written(t, "words.mkv", contents(t, "testdata/words.mkv")), contents(t, "testdata/words.en.srt")
+	path := strings.TrimSuffix(film, ".mkv") + ".en.srt"
+	save := func(text []byte) { require.NoError(t, os.WriteFile(path, text, 0o600)) }
+	save(text)
+	plain := newEncoder(t)
+	current := probe(t, plain, film)
+	var titles map[string]*released
+	require.NoError(t, json.Unmarshal(contents(t, "testdata/recipe2.json"), &titles))
+	older := titles["testdata/words.mkv"].Plan.Relocated(current.Source)
+	builds, err := plain.Builds(t.Context())
+	require.NoError(t, err)
+	older.Build = builds[0]
+
+	for _, plan := range []*media.Plan{&older, current} {
+		r, err := recipe.Of(plan)
+		require.NoError(t, err)
+		var keys []media.Key
+		for index := range 4 * plan.Segments() {
+			n := slices.IndexFunc(r.Subtitles, func(s recipe.Subtitles) bool { return s.Sidecar == ".en.srt" })
+			keys = append(keys, media.Key{Rendition: media.Subtitles.Track(n), Index: index % plan.Segments()})
+		}
+		all := func(e *pool.Encoder) (bodies [][]byte) {
+			for some := range slices.Chunk(keys, int(plan.Segments())) {
+				bodies = append(bodies, videotest.Together(t, e, plan, videotest.Wide, some...)...)
+			}
+			return bodies
+		}
+		save(text)
+		want := all(plain)
+
+		// With more empty lines it has the same cues, so it is still the title's file.
+		const size = 2 << 20
+		padding := bytes.Repeat([]byte("\n"), size)
+		save(slices.Concat(text, padding))
+		time.Sleep(50 * time.Millisecond) // until its time of change tells it from the next
+		tapped := filepath.Join(t.TempDir(), "wick-encoder")
+		videotest.Script(t, tapped, fmt.Sprintf(`exec %q "$@" < <(exec tee -a "$0.jobs")`, program(t)))
+		e := newEncoder(t, tapped)
+		assert.Equal(t, want, all(e), "recipe %d", r.Version)
+		assert.Equal(t, 1, len(contents(t, tapped+".jobs"))/size, "how often an encoder was sent the file")
+
+		save(slices.Concat(text, []byte("changed"), padding))
+		time.Sleep(50 * time.Millisecond)
+		for _, key := range keys {
+			_, err := tryPart(e, plan, key, 0)
+			require.ErrorIs(t, err, encode.ErrSource)
+			require.ErrorContains(t, err, "has changed")
+		}
+		assert.Equal(t, 2, len(contents(t, tapped+".jobs"))/size, "nor is a changed file parsed for each")
+	}
+}
