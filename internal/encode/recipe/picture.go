@@ -34,10 +34,24 @@ type Picture struct {
 	// Step is the usual time between pictures.
 	Step time.Duration `cbor:"19,keyasint"`
 
+	Tuning Tuning `cbor:"20,keyasint,omitempty"`
+	// Steered says that some parts were never measured, so that each must watch its own size.
+	Steered bool `cbor:"21,keyasint,omitempty"`
+
 	// The rest only says what an encode will take.
 	Bytes  int           `cbor:"17,keyasint"` // of the largest picture, decoded
 	Decode time.Duration `cbor:"18,keyasint"` // the CPU time to decode a second
 }
+
+// Tuning names the settings of the encoder.
+type Tuning uint8
+
+// The tunings.
+const (
+	Tapered Tuning = iota // that of version 2, whose pictures get coarser towards a part's end
+	Even                  // all pictures are about as fine
+	Flat                  // for drawings and text
+)
 
 // Clock says where a picture's time comes from.
 type Clock uint8
@@ -95,8 +109,18 @@ type Colour struct {
 type Rung struct {
 	_             struct{} `cbor:",toarray"`
 	Width, Height int
-	Quantizer     int // of the first try at each part
+	Quantizer     int // of every picture outside the hard scenes
 	Budget        int // the most bytes for each of a part's frames, on average
 	Peak, Average int // bits a second
 	SPS, PPS      []byte
 }
+
+// Scene is some frames that are too hard for a rung's bitrate at its own quantizer.
+type Scene struct {
+	_            struct{} `cbor:",toarray"`
+	First, Count uint32
+	Steps        []uint8 // by which each rung is coarser there
+}
+
+// MaxScenes bounds a title's scenes to about 1.5 KB.
+const MaxScenes = 128

@@ -8,6 +8,7 @@ package recipe
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -37,6 +38,8 @@ type Recipe struct {
 	// The nth of these makes the nth track of its kind.
 	Sounds    []Sound     `cbor:"6,keyasint,omitempty"`
 	Subtitles []Subtitles `cbor:"7,keyasint,omitempty"`
+
+	Scenes []Scene `cbor:"8,keyasint,omitempty"` // none overlaps another
 }
 
 // Encode is the stored form.
@@ -58,6 +61,9 @@ func Of(plan *media.Plan) (*Recipe, error) {
 		if len(rung.SPS) < 4 || len(rung.PPS) == 0 {
 			return nil, errors.New("the title's recipe lacks parameter sets")
 		}
+	}
+	if r.Picture.Tuning > Flat || slices.ContainsFunc(r.Scenes, func(s Scene) bool { return len(s.Steps) != len(r.Rungs) }) {
+		return nil, errors.New("the title's recipe has an unknown tuning or scene")
 	}
 	var count [media.Subtitles + 1]int
 	for _, t := range plan.Tracks() {

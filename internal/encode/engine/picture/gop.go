@@ -5,6 +5,7 @@ package picture
 import (
 	"fmt"
 	"math"
+	"slices"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/colour"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
@@ -13,56 +14,66 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// x264 has no rate control here. With one, its bytes would depend on its number of threads or on
-// their timing, and the lookahead that it needs costs a quarter of the time. Nor has it B-frames,
-// since players disagree on how to take away the delay that they add. The two ratios only widen the
-// range of the quantizers that pictures may be given.
+// x264 has no lookahead here, which would cost a quarter of the time. Nor has it B-frames, since
+// players disagree on how to take away the delay that they add.
 const (
 	preset   = "veryfast"
 	settings = "me=dia:partitions=i8x8,i4x4:weightp=0:bframes=0:keyint=infinite:scenecut=0:rc-lookahead=0:sync-lookahead=0:" +
-		"dct-decimate=0:chroma-qp-offset=-3:ipratio=4:pbratio=4:mvrange-thread=56:cpu-independent=1:stitchable=1:sar=1/1"
+		"dct-decimate=0:chroma-qp-offset=-3:mvrange-thread=56:cpu-independent=1:stitchable=1:sar=1/1"
 )
+
+// tuning is what a recipe.Tuning stands for. None may change once it is released.
+type tuning struct {
+	settings string
+	key      int // how much finer a keyframe is
+	// x264 keeps pictures within some steps of the quantizer that it opens with, which the ratios
+	// in the settings widen to 12 or 19. It opens with this much more than a part's finest.
+	opening int
+}
+
+var tunings = [...]tuning{
+	recipe.Tapered: {"ipratio=4:pbratio=4", 4, 0},
+	// A narrower dead zone keeps detail from fading between keyframes, and so from leaping back at each.
+	recipe.Even: {"ipratio=10:pbratio=10:deadzone-inter=13", 3, 16},
+	// Most blocks are skipped at once, so it costs little to look harder at the few with edges. What
+	// scrolls by half a line is whole again two pictures on.
+	recipe.Flat: {"ipratio=10:pbratio=10:partitions=p8x8,i8x8,i4x4:trellis=1:ref=2:subme=4", 5, 14},
+}
 
 // gop is one rung's part.
 type gop struct {
-	job       *Job
-	span      media.Span
-	rung      *recipe.Rung
-	quantizer int
+	job  *Job
+	span media.Span
+	rung *recipe.Rung
+
+	quantizers []int // of each picture, as planned for this try
+	steered    []int // what was added to each so far
 
 	samples  []fmp4.Sample
 	size     int
 	sps, pps []byte
 }
 
-// over reports whether the GOP has passed its budget. A title's last part may be too short to
-// make up for its keyframe, so the import measures that one, and it has no budget.
-func (g *gop) over() bool {
-	plan, span := g.job.Plan, g.span
-	short := span.First+span.Count == plan.Frames && span.Count < plan.PartFrames
-	return g.rung.Budget > 0 && !short && g.size > g.rung.Budget*int(span.Count)
+func newGOP(j *Job, p Part) *gop {
+	return &gop{job: j, span: p.Span, rung: &j.Recipe.Rungs[p.Rendition], quantizers: Quantizers(j.Recipe, p)}
 }
 
-// quantizerOf spends more on the pictures whose detail later ones inherit: on the keyframe and on every
-// fourth, and less towards the GOP's end. That gains much of what a lookahead would.
-func (g *gop) quantizerOf(n int) int {
-	if g.quantizer == WorstQuantizer {
-		return WorstQuantizer
+// budget is the most bytes that the GOP may have, or 0 for any. A title's last part may be too short
+// to make up for its keyframe, so the import measures that one, and it has no budget.
+func (g *gop) budget() int {
+	if plan, span := g.job.Plan, g.span; span.First+span.Count == plan.Frames && span.Count < plan.PartFrames {
+		return 0
 	}
-	if n == 0 {
-		return g.quantizer - 4
-	}
-	const coarsest = 40 // beyond it, a picture that is made coarser may fail to show what has changed
-	count := int(g.span.Count)
-	tail := count / 7
-	return min(max(coarsest, g.quantizer), g.quantizer+[...]int{-1, 2, 1, 2}[n%4]+4*max(0, n+1+tail-count)/max(1, tail))
+	return g.rung.Budget * int(g.span.Count)
 }
+
+func (g *gop) over() bool { return g.budget() > 0 && g.size > g.budget() }
 
 // encode takes the lane's pictures, and gives up at the first that takes the GOP over its budget.
 func (g *gop) encode(l *lane) error {
 	defer l.close()
 	g.samples, g.size = nil, 0
-	x264, err := openX264(g.job.Plan, &g.job.Recipe.Picture, g.rung, g.quantizer, g.job.threads().x264)
+	x264, err := openX264(g.job.Plan, &g.job.Recipe.Picture, g.rung, slices.Min(g.quantizers), g.job.threads().x264)
 	if err != nil {
 		return err
 	}
@@ -70,29 +81,34 @@ func (g *gop) encode(l *lane) error {
 	g.sps, g.pps = x264.ParameterSets()
 	for n := 0; !g.over(); n++ {
 		f, err := l.take()
-		var slices []byte
+		var data []byte
 		switch {
 		case err != nil:
 		case f != nil:
-			slices, err = x264.Encode(f, g.quantizerOf(n))
+			data, err = x264.Encode(f, g.quantizerOf(n))
 		default:
-			slices, err = x264.Drain()
+			data, err = x264.Drain()
 		}
-		if err != nil || f == nil && slices == nil {
+		if err != nil || f == nil && data == nil {
 			return err
 		}
-		if slices != nil {
-			g.samples = append(g.samples, fmp4.Sample{Data: slices, Duration: g.job.Plan.FrameTicks, Sync: g.size == 0})
-			g.size += len(slices)
+		if data != nil {
+			g.samples = append(g.samples, fmp4.Sample{Data: data, Duration: g.job.Plan.FrameTicks, Sync: g.size == 0})
+			g.size += len(data)
 		}
 	}
 	return nil
 }
 
 // openX264 opens the encoder. Any number of threads from two up gives the same bytes.
-func openX264(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung, quantizer, threads int) (*libav.X264, error) {
-	return libav.NewX264(rung.Width, rung.Height, preset, fmt.Sprintf("%s:%s:fps=%d/%d:level=%d:qp=%d:threads=%d",
-		settings, colour.Labels(p.Output), plan.Timescale, plan.FrameTicks, level(rung, plan.FrameRate()), quantizer, threads))
+func openX264(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung, finest, threads int) (*libav.X264, error) {
+	if p.Steered {
+		threads = min(threads, lag)
+	}
+	t := tunings[p.Tuning]
+	return libav.NewX264(rung.Width, rung.Height, preset, fmt.Sprintf("%s:%s:%s:fps=%d/%d:level=%d:qp=%d:threads=%d",
+		settings, t.settings, colour.Labels(p.Output), plan.Timescale, plan.FrameTicks, level(rung, plan.FrameRate()),
+		min(WorstQuantizer, finest+t.opening), threads))
 }
 
 // ParameterSets gives those of a rung, which depend on neither its pictures nor its quantizer.

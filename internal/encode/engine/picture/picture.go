@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -24,9 +23,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
-
-// WorstQuantizer is x264's coarsest. Past H.264's 51 it drops ever more detail, and at last all.
-const WorstQuantizer = 69
 
 // LeastBudget is the bytes a frame that any pictures of a rung keep to at the worst quantizer.
 func LeastBudget(plan *media.Plan, rung *recipe.Rung) int {
@@ -54,8 +50,7 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 	defer libav.Listen(r.Hear)()
 	gops := make([]*gop, len(j.Parts))
 	for i, part := range j.Parts {
-		rung := &j.Recipe.Rungs[part.Rendition]
-		gops[i] = &gop{job: &j, span: part.Span, rung: rung, quantizer: rung.Quantizer}
+		gops[i] = newGOP(&j, part)
 	}
 	mode := reel.Mode{Threads: j.threads().decoder, Hurried: j.threads().leadIn}
 	for pending := slices.Clone(gops); len(pending) > 0; {
@@ -67,8 +62,8 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 			mode.Thorough, mode.Hurried = true, 0
 			r.Stop()
 			// What came of the damaged pictures says nothing sure of the quantizer that they need.
-			for _, g := range gops {
-				g.quantizer = g.rung.Quantizer
+			for i, part := range j.Parts {
+				gops[i] = newGOP(&j, part)
 			}
 			pending = slices.Clone(gops)
 			continue
@@ -79,10 +74,9 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 		}
 		pending = slices.DeleteFunc(pending, func(g *gop) bool { return !g.over() })
 		for _, g := range pending {
-			if g.quantizer == WorstQuantizer {
+			if !g.coarsen() {
 				return nil, encode.Fault("the picture exceeds its bitrate at any quality")
 			}
-			g.quantizer = min(WorstQuantizer, g.quantizer+1+Steps(float64(g.span.Count)/float64(len(g.samples))))
 		}
 	}
 	all := make([][]fmp4.Sample, len(gops))
@@ -94,9 +88,6 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 	}
 	return all, nil
 }
-
-// Steps is what to add to a quantizer to divide a size by a ratio. Six halve it.
-func Steps(ratio float64) int { return max(0, int(math.Round(6*math.Log2(ratio)))) }
 
 // try makes each GOP once, or as much of it as fits its budget. The decoder goes on to the next
 // span while the encoders finish the last.

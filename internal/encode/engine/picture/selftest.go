@@ -11,9 +11,13 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// SelfTest puts fixed pictures through the deinterlacer, the scaler, the tone map and x264, and
-// writes what comes out.
-func SelfTest(w io.Writer) error {
+// SelfTest gives a test that puts fixed pictures through the deinterlacer, the scaler, the tone map
+// and x264, and writes what comes out.
+func SelfTest(tuning recipe.Tuning) func(io.Writer) error {
+	return func(w io.Writer) error { return selfTest(w, tuning) }
+}
+
+func selfTest(w io.Writer, tuning recipe.Tuning) error {
 	const width, height, pictures, pq = 176, 240, 4, 16
 	var shots [pictures + 2]*reel.Shot // with nothing before the first, or after the last
 	for n := range pictures {
@@ -36,10 +40,11 @@ func SelfTest(w io.Writer) error {
 	j := &Job{
 		Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1,
 		Recipe: &recipe.Recipe{Picture: recipe.Picture{
-			Scan: recipe.FramePerField, Order: recipe.TopFirst, Shape: [2]int{width, height}, Output: standard,
+			Scan: recipe.FramePerField, Order: recipe.TopFirst, Shape: [2]int{width, height}, Output: standard, Tuning: tuning,
 		}},
 	}
-	g := &gop{job: j, span: media.Span{Count: 2 * pictures}, rung: &recipe.Rung{Width: 144, Height: 196}, quantizer: 24}
+	j.Recipe.Rungs[0] = recipe.Rung{Width: 144, Height: 196, Quantizer: 24}
+	g := newGOP(j, Part{Span: media.Span{Count: 2 * pictures}})
 	l, encoded := newLane(j, g.rung), make(chan error)
 	go func() { encoded <- g.encode(l) }()
 	d := deinterlacer{p: &j.Recipe.Picture, threads: 1}

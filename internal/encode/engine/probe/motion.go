@@ -39,9 +39,11 @@ func mayBeInterlaced(g libav.Geometry) bool { return g.Height <= 1152 && min(g.W
 
 // motionMeter compares the fields of each picture with those of the one before.
 type motionMeter struct {
-	scaler *libav.Scaler
-	last   *libav.Frame
-	pairs  int
+	grey  greyer
+	last  *libav.Frame
+	pairs int
+
+	combed bool // some picture shows its fields
 
 	// How badly a top field fits with the bottom one of its own picture, of the one before, and of the one after.
 	own, before, after float64
@@ -50,29 +52,23 @@ type motionMeter struct {
 }
 
 func (m *motionMeter) close() {
-	if m.last.Free(); m.scaler != nil {
-		m.scaler.Close()
-	}
+	m.last.Free()
+	m.grey.close()
 }
 
-func (m *motionMeter) add(f *libav.Frame) (err error) {
-	g := f.Geometry()
-	narrow := libav.Geometry{Width: min(g.Width, 480), Height: g.Height, Format: libav.YUV420}
-	if m.scaler == nil {
-		if m.scaler, err = libav.NewScaler(g, false, 1, narrow); err != nil {
-			return err
-		}
-	}
-	now, err := m.scaler.Scale(f)
+func (m *motionMeter) add(f *libav.Frame) error {
+	now, err := m.grey.of(f, 480)
 	if err != nil {
 		return err
 	}
+	g := now.Geometry()
+	m.combed = m.combed || hasComb(now)
 	last := m.last
 	defer last.Free()
 	if m.last = now; last == nil {
 		return nil
 	}
-	row := func(f *libav.Frame, y int) []byte { return f.Row(0, y)[:narrow.Width] }
+	row := func(f *libav.Frame, y int) []byte { return f.Row(0, y)[:g.Width] }
 	for y := 1; y+1 < g.Height; y += 2 {
 		m.own += misfit(row(now, y-1), row(now, y), row(now, y+1))
 		m.before += misfit(row(now, y-1), row(last, y), row(now, y+1))
@@ -135,14 +131,7 @@ func repeat(change [cycle]float64) int {
 
 // scan decides what becomes of interlaced pictures, and with that the title's rate.
 func (f *film) scan(glimpses []glimpse, p *recipe.Picture) {
-	count := func(is func(g glimpse) bool) (n int) {
-		for _, g := range glimpses {
-			if is(g) {
-				n++
-			}
-		}
-		return n
-	}
+	count := func(is func(g glimpse) bool) int { return count(glimpses, is) }
 	combed := func(g glimpse) bool { return g.motion.kind >= interlaced }
 	order := recipe.TopFirst
 	if 2*count(func(g glimpse) bool { return combed(g) && g.motion.order == recipe.BottomFirst }) > count(combed) {
@@ -171,8 +160,13 @@ func (f *film) scan(glimpses []glimpse, p *recipe.Picture) {
 	}
 	whole := marked(func(g glimpse) bool { return g.motion.kind == progressive })
 	if p.Order != recipe.AsMarked || marked(combed) > 0 || marked(func(glimpse) bool { return true }) > 2*whole {
-		if p.Scan = recipe.FramePerField; 2*f.rate.value() < maxRate {
-			f.rate = f.rate.times(2, 1)
-		}
+		f.showFields(p)
+	}
+}
+
+// showFields gives the title a frame for each field.
+func (f *film) showFields(p *recipe.Picture) {
+	if p.Scan = recipe.FramePerField; 2*f.rate.value() < maxRate {
+		f.rate = f.rate.times(2, 1)
 	}
 }

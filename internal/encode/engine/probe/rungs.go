@@ -3,55 +3,60 @@
 package probe
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 const (
-	// bestQuantizer is that of a title whose pictures fit the ladder's bitrates at it.
-	bestQuantizer = 25
 	// finer is taken off for each rung that the source is too small to make larger than the last.
 	finer = 2
 	// margin is how much harder than the hardest sample a part may be, and keep its quality.
 	margin = 1.15
 )
 
+// bestQuantizer is that of a title whose pictures fit the ladder's bitrates at it.
+var bestQuantizer = map[recipe.Tuning]int{recipe.Even: 27, recipe.Flat: 28}
+
 // planRungs sizes each rung, and encodes samples of the title to fix its quality and its bitrates.
 func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([]media.Track, error) {
+	var best quantizers
 	for i, rendition := range media.Ladder {
 		rung := &r.Rungs[i]
 		rung.Width, rung.Height = fit(f.look, rendition)
-		if rung.Quantizer = bestQuantizer; i > 0 && rung.Width == r.Rungs[i-1].Width && rung.Height == r.Rungs[i-1].Height {
-			rung.Quantizer = r.Rungs[i-1].Quantizer - finer
+		if best[i] = bestQuantizer[r.Picture.Tuning]; i > 0 && rung.Width == r.Rungs[i-1].Width && rung.Height == r.Rungs[i-1].Height {
+			best[i] = best[i-1] - finer
 		}
+		rung.Quantizer = best[i]
 		var err error
 		if rung.SPS, rung.PPS, err = picture.ParameterSets(plan, &r.Picture, rung); err != nil {
 			return nil, err
 		}
 	}
-	t := trial{plan: plan, recipe: r, reel: reel.New(scan.Source, &r.Container, &r.Picture), sizes: map[trialKey]int{}}
+	t := newTrial(scan, plan, r)
 	defer t.reel.Close()
 	s := chooseSamples(scan, plan, r)
 	// One part comes near the quantizer of a grainy title, at less cost than all of them.
-	for _, spans := range [][]media.Span{s.even[len(s.even)/2:][:1], s.all()} {
-		if err := t.settle(spans); err != nil {
-			return nil, err
-		}
+	middle := s.even[len(s.even)/2]
+	if t.settle([]media.Span{middle}, best); t.err == nil && r.Picture.Tuning == recipe.Flat && t.mostlyKeyframe(middle) {
+		plan.PartFrames = plan.SegmentFrames
+		s = chooseSamples(scan, plan, r)
 	}
-	if err := t.encode(s.short, media.Ladder[:]); err != nil {
-		return nil, err
+	t.settle(s.even, best)
+	t.keepOrder(s.even)
+	measured := t.findScenes(s)
+	if t.encode(s.short, media.Ladder[:]); t.err != nil {
+		return nil, t.err
 	}
+	r.Picture.Steered = len(measured) < len(s.parts)
 	for i, rendition := range media.Ladder {
-		t.declare(rendition, s)
+		t.declare(rendition, s, measured)
 		if i > 0 { // players tell variants apart by their peaks
 			r.Rungs[i].Peak = max(r.Rungs[i].Peak, r.Rungs[i-1].Peak+1000)
 		}
@@ -59,13 +64,15 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 	return prices(scan, plan, r, f), nil
 }
 
-// fit is the largest picture of a source's shape that fits in a rung's 16:9 frame, and is no larger than the source.
+// fit is the largest picture of a source's shape that fits in a rung's 16:9 frame, and is no larger
+// than the source. The frame stands upright if the source does.
 func fit(source picture.Look, r media.Rendition) (width, height int) {
 	const least = 16
 	full := float64(r.Height())
-	scale := min(1, full/source.Height, float64(picture.Even(full*16/9))/source.Width)
-	if short := min(source.Width, source.Height); short < least { // few decoders take less
-		scale = min(2*least/short, full/max(source.Width, source.Height))
+	short, long := min(source.Width, source.Height), max(source.Width, source.Height)
+	scale := min(1, full/short, float64(picture.Even(full*16/9))/long)
+	if short < least { // few decoders take less
+		scale = min(2*least/short, full/long)
 	}
 	size := func(whole float64) int {
 		return max(least, min(picture.Even(whole*scale), int(whole*max(1, scale)+0.7)&^1))
@@ -81,88 +88,55 @@ func ceiling(plan *media.Plan, r media.Rendition) float64 {
 	return float64(r.Bitrate())
 }
 
-// trial encodes samples of a title.
-type trial struct {
-	plan   *media.Plan
-	recipe *recipe.Recipe
-	reel   *reel.Reel
-	sizes  map[trialKey]int
+// mostlyKeyframe reports whether a part spends so much on its keyframe that segments should have only one.
+func (t *trial) mostlyKeyframe(span media.Span) bool {
+	const negligible = 8 << 10
+	key := t.sizesOf(span, media.R1080)[0]
+	return key > negligible && 4*key > t.bytes(span, media.R1080)
 }
 
-type trialKey struct {
-	span      media.Span
-	rendition media.Rendition
-	quantizer int
+// settle gives each rung the finest quantizer, from its best on, at which the typical part keeps to its ceiling.
+func (t *trial) settle(spans []media.Span, best quantizers) {
+	const halfStep = 1.06
+	var start quantizers
+	for r, rung := range t.recipe.Rungs {
+		start[r] = rung.Quantizer
+	}
+	t.search(spans, best, start,
+		func(r media.Rendition, quantizer int) { t.recipe.Rungs[r].Quantizer = quantizer },
+		func(r media.Rendition) float64 { return t.typical(spans, r) / (halfStep * ceiling(t.plan, r)) })
 }
 
-func (t *trial) key(span media.Span, r media.Rendition) trialKey {
-	return trialKey{span, r, t.recipe.Rungs[r].Quantizer}
-}
-
-// encode learns the sizes of some parts at the rungs' present quantizers.
-func (t *trial) encode(spans []media.Span, renditions []media.Rendition) error {
-	for _, span := range spans {
-		job := picture.Job{Plan: t.plan, Recipe: t.recipe, Width: 2}
-		for _, r := range renditions {
-			if t.sizes[t.key(span, r)] == 0 {
-				job.Parts = append(job.Parts, picture.Part{Span: span, Rendition: r})
-			}
-		}
-		gops, err := picture.Encode(t.reel, job)
-		if err != nil {
-			return err
-		}
-		for i, gop := range gops {
-			for _, sample := range gop {
-				t.sizes[t.key(span, job.Parts[i].Rendition)] += len(sample.Data)
-			}
+// keepOrder refines each rung that would look worse than the one below, even past its ceiling. That
+// happens with grain, which scaling takes out of the lower rung for nothing. A larger picture is the
+// better one if its quantizer is only a little coarser, or if its pixels get nearly as many bits each.
+func (t *trial) keepOrder(spans []media.Span) {
+	for _, r := range media.Ladder[1:] {
+		rung, below := &t.recipe.Rungs[r], &t.recipe.Rungs[r-1]
+		larger := float64(rung.Width*rung.Height) / float64(below.Width*below.Height)
+		for t.err == nil && rung.Quantizer > below.Quantizer+int(2*math.Log2(larger)) &&
+			t.typical(spans, r) < t.typical(spans, r-1)*math.Pow(larger, 0.75) {
+			rung.Quantizer--
+			t.encode(spans, []media.Rendition{r})
 		}
 	}
-	return nil
-}
-
-// bitrates gives the mean and the highest of some parts that have been encoded, in bits a second.
-func (t *trial) bitrates(spans []media.Span, r media.Rendition) (mean, highest float64) {
-	var bits, seconds float64
-	for _, span := range spans {
-		b, s := float64(8*t.sizes[t.key(span, r)]), t.plan.Time(span.Count).Seconds()
-		bits, seconds, highest = bits+b, seconds+s, max(highest, b/s)
-	}
-	return bits / seconds, highest
-}
-
-// settle coarsens each rung until the parts keep under its ceiling on average, and each under twice that.
-func (t *trial) settle(spans []media.Span) error {
-	for pending := slices.Clone(media.Ladder[:]); len(pending) > 0; {
-		if err := t.encode(spans, pending); err != nil {
-			return err
-		}
-		pending = slices.DeleteFunc(pending, func(r media.Rendition) bool {
-			mean, highest := t.bitrates(spans, r)
-			if len(spans) == 1 { // it may be the title's hardest, or too short to make up for its keyframe
-				mean, highest = 0, highest*min(1, float64(spans[0].Count)/float64(t.plan.PartFrames))
-			}
-			over, rung := max(mean, highest/2)/ceiling(t.plan, r), &t.recipe.Rungs[r]
-			if over <= 1 || rung.Quantizer == picture.WorstQuantizer {
-				return true
-			}
-			// Grain falls away faster than detail does, so this goes only most of the way.
-			rung.Quantizer = min(picture.WorstQuantizer, rung.Quantizer+max(1, picture.Steps(over)*2/3))
-			return false
-		})
-	}
-	return nil
 }
 
 // declare sets a rung's budget and the bitrates that playlists state.
-func (t *trial) declare(r media.Rendition, s samples) {
+func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 	plan, rung := t.plan, &t.recipe.Rungs[r]
-	mean, _ := t.bitrates(s.even, r)
-	_, highest := t.bitrates(s.all(), r)
-	if !s.whole {
+	var mean, highest float64
+	for _, span := range s.even {
+		mean += t.bitrate(span, r) / float64(len(s.even))
+	}
+	for _, span := range measured {
+		highest = max(highest, t.bitrate(span, r))
+	}
+	if t.recipe.Picture.Steered {
 		highest *= margin
-		if s.blind { // a harder stretch may lie anywhere
-			highest = max(highest, ceiling(plan, r)/4*float64(rung.Width*rung.Height)/(float64(r.Height()*r.Height())*16/9))
+		if s.blind { // a harder stretch may lie anywhere, and the likelier the longer the title is
+			share := min(1, max(0.25, plan.Length().Minutes()/10))
+			highest = max(highest, share*ceiling(plan, r)*float64(rung.Width*rung.Height)/(float64(r.Height()*r.Height())*16/9))
 		}
 	}
 	rung.Budget = max(int(highest/8/plan.FrameRate())+1, picture.LeastBudget(plan, rung))
@@ -171,8 +145,11 @@ func (t *trial) declare(r media.Rendition, s samples) {
 	size := func(index uint32) (bytes int) {
 		key := media.Key{Rendition: r, Index: index}
 		for n := range plan.Parts(key) {
-			span := plan.Part(key, n)
-			bytes += cmp.Or(t.sizes[t.key(span, r)], rung.Budget*int(span.Count))
+			if span := plan.Part(key, n); t.recipe.Picture.Steered && !slices.Contains(s.short, span) {
+				bytes += rung.Budget * int(span.Count)
+			} else {
+				bytes += t.bytes(span, r)
+			}
 		}
 		return bytes + fmp4.Overhead(int(plan.Segment(index).Count))
 	}

@@ -14,16 +14,18 @@ import (
 
 // samples are the parts of a title that an import encodes.
 type samples struct {
+	parts   []media.Span // all that are of full length, in order
+	weights map[media.Span]float64
+
 	even  []media.Span // spread through it
 	heavy []media.Span // where the source has the most bytes
 	short []media.Span // its last part, if that is shorter than the others
-	whole bool         // they are all its parts
 	blind bool         // the source has much the same bitrate throughout, so heavy says little
 }
 
-// all lists the samples of full length, in order.
-func (s samples) all() []media.Span {
-	return slices.SortedFunc(slices.Values(slices.Concat(s.even, s.heavy)), func(a, b media.Span) int { return cmp.Compare(a.First, b.First) })
+// byWeight lists the parts, the heaviest first.
+func (s samples) byWeight() []media.Span {
+	return slices.SortedStableFunc(slices.Values(s.parts), func(a, b media.Span) int { return cmp.Compare(s.weights[b], s.weights[a]) })
 }
 
 // chooseSamples takes more of a long title, and of a small picture, since that costs less.
@@ -40,23 +42,28 @@ func chooseSamples(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) (s samp
 	}
 	top := r.Rungs[media.R1080]
 	count := min(12, max(3, 3*1280*720/(top.Width*top.Height))+int(plan.Length()/(15*time.Minute)))
+	s.parts, s.weights = parts, weigh(scan, r, parts, plan)
 	if len(parts) <= count {
-		s.even, s.whole = parts, true
+		s.even = parts
 		return s
 	}
+	parts = s.byWeight()
+	usual := s.weights[parts[len(parts)/2]]
+	s.blind = s.weights[parts[0]] < 1.5*usual
+
 	spread := (count + 1) / 2
 	for i := range spread {
-		s.even = append(s.even, parts[len(parts)*(2*i+1)/(2*spread)])
+		// A rare, heavy scene must not stand for its whole share of the title.
+		share := s.parts[len(parts)*(2*i+1)/(2*spread) : len(parts)*(i+1)/spread]
+		s.even = append(s.even, share[max(0, slices.IndexFunc(share, func(p media.Span) bool { return s.weights[p] <= 2*usual }))])
 	}
-
-	weights := weigh(scan, r, parts, plan)
-	slices.SortStableFunc(parts, func(a, b media.Span) int { return cmp.Compare(weights[b], weights[a]) })
-	s.blind = weights[parts[0]] < 1.5*weights[parts[len(parts)/2]]
+	// The heaviest are apt to be of one scene, so each must lie apart from the others.
+	apart := plan.Frames / uint32(8*count)
+	if s.blind {
+		apart = plan.Frames / uint32(count-spread+1)
+	}
 	for _, part := range parts {
-		// The heaviest are apt to be of one scene, so each must lie apart from the others.
-		near := func(other media.Span) bool {
-			return max(part.First, other.First)-min(part.First, other.First) < plan.Frames/uint32(8*count)
-		}
+		near := func(other media.Span) bool { return max(part.First, other.First)-min(part.First, other.First) < apart }
 		if len(s.heavy) < count-spread && !slices.Contains(s.even, part) && !slices.ContainsFunc(s.heavy, near) {
 			s.heavy = append(s.heavy, part)
 		}

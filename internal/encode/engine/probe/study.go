@@ -38,6 +38,7 @@ type glimpse struct {
 	size   libav.Geometry
 	marked recipe.FieldOrder // if they are marked as interlaced
 	motion motion
+	flat   bool
 }
 
 // steady lists the codecs whose pictures depend on nothing before their keyframe. Others may keep
@@ -80,7 +81,7 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	}
 
 	var glimpses []glimpse
-	for _, at := range glimpseTimes(t, p) {
+	for _, at := range glimpseTimes(t, p, maxGlimpses) {
 		g, err := look(pictures, p, at)
 		if err != nil {
 			return nil, err
@@ -89,10 +90,31 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	}
 	f.frame(glimpses, p)
 	f.scan(glimpses, p)
+	// Film that is marked as interlaced may have video in it, and MPEG-2 marks each picture by itself.
+	marked := t.Codec == "mpeg2video" || count(glimpses, func(g glimpse) bool { return g.marked != recipe.AsMarked }) > 0
+	if marked && p.Scan == recipe.FramePerPicture && 2*f.rate.value() < maxRate {
+		if found, err := findComb(pictures, t, p, f.pixels); err != nil {
+			return nil, err
+		} else if found {
+			f.showFields(p)
+		}
+	}
+	if p.Tuning = recipe.Even; 3*count(glimpses, func(g glimpse) bool { return g.flat }) >= 2*len(glimpses) {
+		p.Tuning = recipe.Flat
+	}
 	if err := colour.Check(f.look.System); err != nil {
 		return nil, encode.Fault("%w", err)
 	}
 	return f, nil
+}
+
+func count(glimpses []glimpse, is func(glimpse) bool) (n int) {
+	for _, g := range glimpses {
+		if is(g) {
+			n++
+		}
+	}
+	return n
 }
 
 func clockOf(scan *demux.Scan) recipe.Clock {
@@ -165,11 +187,11 @@ func inDecodeOrder(t *demux.Track) bool {
 }
 
 // glimpseTimes spreads times through a film. They lie just after keyframes, if it has enough.
-func glimpseTimes(t *demux.Track, p *recipe.Picture) (times []time.Duration) {
+func glimpseTimes(t *demux.Track, p *recipe.Picture, most int) (times []time.Duration) {
 	length := p.Last - p.First
-	count := min(maxGlimpses, 1+length/time.Second)
+	count := min(time.Duration(most), 1+length/time.Second)
 	for i := range count {
-		at := p.First + length*(2*i+1)/(2*count)
+		at := p.First + length/(2*count)*(2*i+1)
 		k, _ := slices.BinarySearchFunc(t.Keys, at, func(m recipe.Mark, at time.Duration) int { return cmp.Compare(m.At, at+1) })
 		if at -= 8 * p.Step; k > 0 && (len(t.Keys) > 2 || length > time.Minute) {
 			at = t.Keys[k-1].At + p.Lag
@@ -189,6 +211,9 @@ func look(pictures *reel.Reel, p *recipe.Picture, at time.Duration) (g glimpse, 
 		return g, err
 	}
 	g.look, g.size = picture.LookOf(current.Frame, p), current.Geometry()
+	if g.flat, err = isFlat(current.Frame); err != nil {
+		return g, err
+	}
 	var meter motionMeter
 	defer meter.close()
 	start := current.At
@@ -205,20 +230,18 @@ func look(pictures *reel.Reel, p *recipe.Picture, at time.Duration) (g glimpse, 
 			return g, err
 		}
 	}
-	g.motion = meter.verdict(current.At - start)
+	// Text that scrolls can move as fields do, so it takes a comb to overrule the marks.
+	if g.motion = meter.verdict(current.At - start); g.motion.kind == interlaced && g.marked == recipe.AsMarked && !meter.combed {
+		g.motion.kind = unsure
+	}
 	return g, nil
 }
 
 // frame gives the title the shape and the colours that most of it has.
 func (f *film) frame(glimpses []glimpse, p *recipe.Picture) {
 	shape := func(g glimpse) float64 { return g.look.Width / g.look.Height }
-	share := func(g glimpse) (n int) {
-		for _, other := range glimpses {
-			if picture.SameShape(shape(g), shape(other)) {
-				n++
-			}
-		}
-		return n
+	share := func(g glimpse) int {
+		return count(glimpses, func(other glimpse) bool { return picture.SameShape(shape(g), shape(other)) })
 	}
 	best := slices.MaxFunc(glimpses, func(a, b glimpse) int {
 		return cmp.Or(cmp.Compare(share(a), share(b)), cmp.Compare(a.look.Width*a.look.Height, b.look.Width*b.look.Height))

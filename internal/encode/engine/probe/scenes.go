@@ -1,0 +1,123 @@
+//go:build libav
+
+package probe
+
+import (
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// maxHard is how many hard parts an import encodes. It judges further ones by the source's bytes.
+const maxHard = 10
+
+// limits is, for each rung, the bytes a frame above which a part is hard.
+type limits [len(media.Ladder)]float64
+
+// findScenes lists the title's hard scenes in the recipe, and gives the parts that it has encoded.
+// Beyond the samples, each hard part leads to those beside it, and to the heaviest that is left.
+func (t *trial) findScenes(s samples) (measured []media.Span) {
+	var limit limits
+	for _, r := range media.Ladder {
+		limit[r] = 2 * max(ceiling(t.plan, r), t.typical(s.even, r)) / 8 / t.plan.FrameRate()
+	}
+	left, queue := s.byWeight(), slices.Concat(s.even, s.heavy)
+	var lightest hardPart
+	for given := len(queue); len(queue) > 0 && t.err == nil; queue = queue[1:] {
+		span := queue[0]
+		if slices.Contains(measured, span) || len(measured) >= given && len(t.recipe.Scenes) >= maxHard {
+			continue
+		}
+		measured, left = append(measured, span), slices.DeleteFunc(left, func(p media.Span) bool { return p == span })
+		part, hard := t.tame(span, limit)
+		if !hard {
+			continue
+		}
+		if part.weight = s.weights[span]; lightest.steps == nil || part.weight < lightest.weight {
+			lightest = part
+		}
+		i := slices.Index(s.parts, span)
+		queue = slices.Concat(queue, s.parts[max(0, i-1):min(i+2, len(s.parts))])
+		if next := slices.IndexFunc(left, func(p media.Span) bool { return !slices.Contains(queue, p) }); next >= 0 {
+			queue = append(queue, left[next])
+		}
+	}
+	if len(t.recipe.Scenes) >= maxHard && !s.blind {
+		t.infer(lightest, left, s.weights)
+	}
+	return measured
+}
+
+// hardPart is what was learnt of one.
+type hardPart struct {
+	weight float64
+	over   limits // by what factor each rung passed its limit
+	steps  []uint8
+}
+
+// tame encodes a part. If it is hard, it adds a scene for the frames that make it so, and finds how much coarser they must be.
+func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
+	t.encode([]media.Span{span}, media.Ladder[:])
+	first, end := int(span.Count), 0
+	for _, r := range media.Ladder {
+		if part.over[r] = float64(t.bytes(span, r)) / limit[r] / float64(span.Count); part.over[r] <= 1 {
+			continue
+		}
+		for n, size := range t.sizesOf(span, r) {
+			if n > 0 && float64(size) > limit[r] { // a keyframe is large in any scene
+				first, end = min(first, n), max(end, n+1)
+			}
+		}
+	}
+	if slices.Max(part.over[:]) <= 1 || span.Count < t.plan.PartFrames {
+		return part, false
+	}
+	if first <= 3 { // the pictures just after a fine keyframe are small in any scene
+		first = 0
+	}
+	for _, r := range media.Ladder { // the other frames must leave the scene at least half of its share
+		sizes := t.sizesOf(span, r)
+		if first >= end || float64(sum(sizes)-sum(sizes[first:end])) > limit[r]*(float64(span.Count)-float64(end-first)/2) {
+			first, end = 0, int(span.Count)
+		}
+	}
+	part.steps = make([]uint8, len(media.Ladder))
+	t.recipe.Scenes = append(t.recipe.Scenes, recipe.Scene{First: span.First + uint32(first), Count: uint32(end - first), Steps: part.steps})
+
+	var own, start quantizers
+	for r, rung := range t.recipe.Rungs {
+		own[r], start[r] = rung.Quantizer, rung.Quantizer
+		if scenes := t.recipe.Scenes; len(scenes) > 1 && part.over[r] > 1 { // it is likely to be like the last
+			start[r] += int(scenes[len(scenes)-2].Steps[r])
+		}
+	}
+	t.search([]media.Span{span}, own, start,
+		func(r media.Rendition, quantizer int) { part.steps[r] = uint8(quantizer - own[r]) },
+		func(r media.Rendition) float64 {
+			if t.err != nil || part.over[r] <= 1 {
+				return 0
+			}
+			// The scene keeps to the limit by itself too, so that it is as coarse in each of its parts.
+			within := float64(sum(t.sizesOf(span, r)[first:end])) / float64(max(end-first, int(span.Count)/4))
+			return max(within, float64(t.bytes(span, r))/float64(span.Count)) / limit[r]
+		})
+	return part, true
+}
+
+// infer adds scenes for the parts, heaviest first, that are likely to be hard, going by one that is.
+func (t *trial) infer(known hardPart, parts []media.Span, weights map[media.Span]float64) {
+	for _, span := range parts {
+		steps := make([]uint8, len(media.Ladder))
+		for r, over := range known.over {
+			if over *= weights[span] / max(1, known.weight); over > 1 {
+				steps[r] = uint8(min(int(known.steps[r])+picture.Steps(over/known.over[r]), 1+picture.Steps(over), picture.WorstQuantizer))
+			}
+		}
+		if slices.Max(steps) == 0 || len(t.recipe.Scenes) == recipe.MaxScenes {
+			break
+		}
+		t.recipe.Scenes = append(t.recipe.Scenes, recipe.Scene{First: span.First, Count: span.Count, Steps: steps})
+	}
+}
