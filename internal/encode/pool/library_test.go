@@ -241,7 +241,7 @@ func faithful(t *testing.T, f videotest.Frame) {
 func TestLibrary(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	for _, s := range slices.Concat(library, kinds) {
+	for _, s := range slices.Concat(library, kinds, broadcasts) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			s.fill()
@@ -270,6 +270,10 @@ func TestLibrary(t *testing.T) {
 
 // checkRecipeSize matters because the recipe goes into every lease.
 func checkRecipeSize(t *testing.T, plan *media.Plan) {
+	if legs := len(recipeOf(t, plan).Container.Legs); legs > 0 { // each has a few seconds of index too
+		assert.Less(t, len(plan.Source.Recipe), 450+20*legs)
+		return
+	}
 	assert.Less(t, len(plan.Source.Recipe), 450)
 	r, err := recipe.Of(plan)
 	require.NoError(t, err)

@@ -14,7 +14,19 @@ type Container struct {
 	Index Index `cbor:"4,keyasint,omitempty"`
 	// Opening is what is read to open the file, so that all of it can be fetched at once.
 	Opening []Range `cbor:"5,keyasint,omitempty"`
+	// Legs lists, in order, those of each stream whose PID changes.
+	Legs []Leg `cbor:"6,keyasint,omitempty"`
 }
+
+// Leg is a stretch of a transport stream in which one PID carries a stream.
+type Leg struct {
+	_        struct{} `cbor:",toarray"`
+	Of, ID   int      // the PID by which the stream is known, and the one that it has here
+	From, To int64    // the bytes to read, with the tables before its first packet; To is 0 for the last
+}
+
+// MaxLegs bounds those of one stream.
+const MaxLegs = 64
 
 // Range is the bytes from one up to another.
 type Range struct {

@@ -16,13 +16,26 @@ import (
 // cover or a still. Among such it takes the default or else the largest.
 func (s *Scan) choose(in *libav.Input) error {
 	s.grow(in)
-	var videos []*Track
-	var most int
-	var longest time.Duration
 	for _, t := range s.Tracks {
 		encrypted := t.Encrypted
 		t.Stream = in.Stream(t.Index)
 		t.Encrypted = t.Encrypted || encrypted
+	}
+	programs := in.Programs()
+	if s.format == transport {
+		owners := s.join()
+		for _, streams := range programs {
+			for i, index := range streams {
+				if owner, joined := owners[index]; joined {
+					streams[i] = owner
+				}
+			}
+		}
+	}
+	var videos []*Track
+	var most int
+	var longest time.Duration
+	for _, t := range s.Tracks {
 		if t.Kind == libav.Video && !t.Disposition.Has(libav.Cover) {
 			videos, most, longest = append(videos, t), max(most, t.Packets), max(longest, t.latest-t.Start)
 		}
@@ -36,7 +49,6 @@ func (s *Scan) choose(in *libav.Input) error {
 	}
 	s.Picture = slices.MaxFunc(videos, func(a, b *Track) int { return slices.Compare(rank(a), rank(b)) })
 
-	programs := in.Programs()
 	own := slices.IndexFunc(programs, func(streams []int) bool { return slices.Contains(streams, s.Picture.Index) })
 	s.Beside = slices.DeleteFunc(slices.Clone(s.Tracks), func(t *Track) bool {
 		return t == s.Picture || own >= 0 && !slices.Contains(programs[own], t.Index)
@@ -82,7 +94,9 @@ func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
 	}
 	cut := end-start < promised-max(time.Second, promised/50)
 	switch s.format {
-	case transport, program:
+	case transport:
+		return cmp.Or(s.reused(in), s.Picture.continuous())
+	case program:
 		return s.Picture.continuous()
 	case mp4:
 		cut = layout.cut || slices.ContainsFunc(s.Tracks, func(t *Track) bool { return s.overruns(in, t) })
@@ -126,11 +140,13 @@ func (s *Scan) frame(layout mp4Layout) {
 	var c recipe.Crop
 	var shownWidth, shownHeight int
 	var shaped bool
+	earlier := slices.DeleteFunc(slices.Clone(s.Tracks), func(t *Track) bool { return t.Kind != libav.Video || t.Index >= p.Index })
 	switch s.format {
+	case exchange:
+		c, shownWidth, shownHeight = mxfCrop(s.Source, len(earlier), p.Width, p.Height)
 	case mp4:
 		c, shaped = layout.crop(s.Source, p.Index, p.Width, p.Height)
 	case matroska:
-		earlier := slices.DeleteFunc(slices.Clone(s.Tracks[:p.Index]), func(t *Track) bool { return t.Kind != libav.Video })
 		c, shownWidth, shownHeight = matroskaCrop(s.Source, len(earlier))
 	}
 	s.PixelShape = p.PixelShape

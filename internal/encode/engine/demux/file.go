@@ -5,6 +5,7 @@
 package demux
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"math"
@@ -32,6 +33,7 @@ const (
 	program   = "mpeg"
 	flash     = "flv"
 	avi       = "avi"
+	exchange  = "mxf"
 )
 
 // streamed reports whether a container can be entered at any byte. Its clock wraps, its streams
@@ -45,7 +47,7 @@ func Name(s libav.Stream) recipe.Stream {
 
 // File reads some of a source's streams.
 type File struct {
-	// Input changes with a Seek, and with it the numbers of streams. Take them from packets.
+	// Input changes with a Seek or a leg, and with it the numbers of streams. Take them from packets.
 	*libav.Input
 
 	source    Source
@@ -53,6 +55,9 @@ type File struct {
 	marks     []recipe.Mark
 	streams   []recipe.Stream
 	listed    map[recipe.Stream][]recipe.Run
+
+	legs []recipe.Leg // of the first stream
+	leg  int          // the one that is open
 
 	fresh bool          // nothing has been read or sought
 	near  time.Duration // a time near that of the next packet
@@ -62,19 +67,20 @@ type File struct {
 // Open opens a source at its start. Of MP4 and Matroska it reads only the header, so it knows no
 // more of a stream than the header says.
 func Open(source Source, c *recipe.Container, streams ...recipe.Stream) (*File, error) {
-	f := &File{source: source, container: c, marks: c.Index.Marks(), streams: streams}
+	f := &File{source: source, container: c, marks: c.Index.Marks(), streams: streams, legs: legsOf(c, cmp.Or(streams...))}
 	for _, r := range c.Opening {
 		source.Prefetch(r.From, r.To-r.From)
 	}
-	if err := f.open(0); err != nil {
+	if err := f.open(0, 0); err != nil {
 		return nil, err
 	}
 	return f, nil
 }
 
-// open opens the source anew. A fragmented MP4 is entered at the fragment that starts at from.
-func (f *File) open(from int64) error {
-	var file io.ReaderAt = f.source
+// open opens a leg anew. A fragmented MP4 is entered at the fragment that starts at from.
+func (f *File) open(leg int, from int64) error {
+	size := cmp.Or(f.legs[leg].To, f.source.Size()) - f.legs[leg].From
+	var file io.ReaderAt = io.NewSectionReader(f.source, f.legs[leg].From, size)
 	format, options := f.container.Format, options()
 	if format == mp4 && len(f.marks) > 0 {
 		options["fflags"] = "+ignidx" // or it would read every fragment's header first
@@ -82,7 +88,7 @@ func (f *File) open(from int64) error {
 			file = skipping{f.source, f.marks[0].Position, from}
 		}
 	}
-	in, err := libav.Open(file, f.source.Size(), format, options)
+	in, err := libav.Open(file, size, format, options)
 	if err != nil {
 		return err
 	}
@@ -92,7 +98,7 @@ func (f *File) open(from int64) error {
 	if f.Input != nil {
 		f.Close()
 	}
-	f.Input, f.fresh, f.near, f.from = in, from == 0, f.container.Start, from
+	f.Input, f.leg, f.fresh, f.near, f.from = in, leg, leg == 0 && from == 0, f.container.Start, from
 	switch format {
 	case mp4:
 		for n := range in.Count() {
@@ -120,7 +126,7 @@ func options() libav.Options {
 func (f *File) is(n int, s recipe.Stream) bool {
 	switch kind, id := f.Identity(n); {
 	case streamed(f.container.Format):
-		return id == s.ID
+		return f.carries(id, s)
 	case f.container.Format == flash: // it has one of each kind, numbered as they are met
 		return int(kind) == s.Kind
 	}
@@ -146,10 +152,20 @@ func (f *File) Next() (*libav.Packet, error) { return f.NextBefore(math.MaxInt64
 
 // NextBefore is Next, but also gives io.EOF once the picture has reached limit. That bounds the
 // search for a stream that has ended, or that has a gap.
-func (f *File) NextBefore(limit time.Duration) (*libav.Packet, error) {
+func (f *File) NextBefore(limit time.Duration) (*libav.Packet, error) { return f.next(limit, true) }
+
+// NextInLeg is Next, but gives io.EOF at the end of a leg, and so leaves Input as it is.
+func (f *File) NextInLeg() (*libav.Packet, error) { return f.next(math.MaxInt64, false) }
+
+func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 	f.fresh = false
 	for {
 		p, err := read(f.Input)
+		if errors.Is(err, io.EOF) && onward {
+			if err = f.NextLeg(); err == nil {
+				continue
+			}
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -194,7 +210,7 @@ func (f *File) Rewind() error {
 	if f.fresh {
 		return nil
 	}
-	return f.open(0)
+	return f.open(0, 0)
 }
 
 // Seek goes to a point at or before a time, as well as the container knows, and reports whether
@@ -205,9 +221,10 @@ func (f *File) Seek(to time.Duration) (start bool, err error) {
 	case to <= f.container.Start || len(f.marks) > 0 && mark <= 0:
 		return true, f.Rewind()
 	case len(f.marks) > 0 && format == mp4:
-		return false, f.open(f.marks[mark].Position)
+		return false, f.open(0, f.marks[mark].Position)
 	case len(f.marks) > 0 && streamed(format):
-		f.fresh, f.near, err = false, f.marks[mark].At, f.SeekByte(f.marks[mark].Position)
+		err = f.seekByte(f.marks[mark].Position)
+		f.fresh, f.near = false, f.marks[mark].At
 	default:
 		f.fresh, f.near, err = false, to, f.SeekTime(f.guide(), to)
 	}

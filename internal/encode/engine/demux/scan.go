@@ -62,6 +62,8 @@ type Track struct {
 
 	latest, near, lastKey time.Duration
 	lastPosition          int64
+	runs                  []run // only of a transport stream
+	previous              time.Duration
 }
 
 // Picture is a packet of video.
@@ -97,7 +99,7 @@ func Examine(source Source) (*Scan, error) {
 	if s.Picture.Index < len(labels) {
 		s.Labels = labels[s.Picture.Index]
 	}
-	s.Container = recipe.Container{Format: s.format, Picture: Name(s.Picture.Stream), Start: s.Picture.Start}
+	s.Container.Format, s.Container.Picture, s.Container.Start = s.format, Name(s.Picture.Stream), s.Picture.Start
 	if err := s.complete(in, layout); err != nil {
 		return nil, err
 	}
@@ -212,6 +214,9 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 		unwrap(p, &t.near)
 	}
 	at := p.Time()
+	if s.format == transport {
+		t.extend(at)
+	}
 	if t.Packets++; t.Packets == 1 {
 		t.Start, t.latest = at, at
 	}

@@ -113,21 +113,35 @@ func (r *Reel) enter(s Stretch, point time.Duration, start bool, mode Mode) erro
 	if r.planHurry(s.From, mode); r.hurry != libav.Never {
 		mode.Threads = max(mode.Threads, mode.Hurried)
 	}
-
-	r.file.SetReordering(key.Stream, r.p.Reordering)
-	// Film grain that a decoder adds is noise to an encoder, and some add it in floating point.
-	options := libav.Options{"export_side_data": "+film_grain", "max_frame_delay": strconv.Itoa(min(mode.Threads, 8))}
-	if r.codec == "h264" { // or it loses the last pictures of a stream that it entered at an open GOP
-		options["flags2"] = "+showall"
+	r.threads = mode.Threads
+	if err := r.startDecoder(key.Stream); err != nil {
+		return err
 	}
-	var err error
-	if r.decoder, err = r.file.Decoder(key.Stream, mode.Threads, options); err != nil {
-		return encode.Fault("its picture does not decode: %w", err)
-	}
-	if _, _, _, err = r.At(s.From); !opening && (errors.Is(err, ErrEmpty) || err == nil && !r.Holds(s)) {
+	_, _, _, err := r.At(s.From)
+	if !opening && (errors.Is(err, ErrEmpty) || err == nil && !r.Holds(s)) {
 		return demux.ErrLate
 	}
 	return err
+}
+
+// startDecoder gives the reel a new one, in place of any that it has.
+func (r *Reel) startDecoder(stream int) error {
+	r.codec = r.file.Stream(stream).Codec
+	r.file.SetReordering(stream, r.p.Reordering)
+	// Film grain that a decoder adds is noise to an encoder, and some add it in floating point.
+	options := libav.Options{"export_side_data": "+film_grain", "max_frame_delay": strconv.Itoa(min(r.threads, 8))}
+	if r.codec == "h264" { // or it loses the last pictures of a stream that it entered at an open GOP
+		options["flags2"] = "+showall"
+	}
+	decoder, err := r.file.Decoder(stream, r.threads, options)
+	if err != nil {
+		return encode.Fault("its picture does not decode: %w", err)
+	}
+	if r.decoder != nil {
+		r.decoder.Close()
+	}
+	r.decoder = decoder
+	return nil
 }
 
 // fill reads packets into the queue until one is shown after a time. That leaves out none that an
@@ -135,7 +149,7 @@ func (r *Reel) enter(s Stretch, point time.Duration, start bool, mode Mode) erro
 func (r *Reel) fill(t time.Duration) error {
 	after := func(p *libav.Packet) bool { return !p.Hidden && r.timeOf(p) > t }
 	for done := slices.ContainsFunc(r.queue, after); !done; {
-		p, err := r.file.Next()
+		p, err := r.file.NextInLeg()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

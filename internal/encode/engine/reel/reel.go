@@ -47,10 +47,12 @@ type Reel struct {
 	file    *demux.File
 	decoder *libav.Decoder
 	codec   string
+	threads int
 	queue   []*libav.Packet // read but not yet sent
 	sent    time.Duration   // the latest time of a packet that was
 	hurry   time.Duration   // pictures before this time are of no interest
 	entry   time.Duration   // pictures before this time lack what they refer to
+	seam    time.Duration   // the same, in a leg that the reel has come into from another
 	unshown []time.Duration // pictures that an edit list hides, which the decoder of AV1 gives out all the same
 
 	shots      []*Shot
@@ -84,7 +86,7 @@ func (r *Reel) Stop() {
 	r.dropPackets(len(r.queue))
 	r.dropShots(len(r.shots))
 	r.decoder, r.ended, r.hurried, r.disordered, r.sent = nil, false, false, false, libav.Never
-	r.unshown = nil
+	r.unshown, r.seam = nil, libav.Never
 	r.damaged.Store(false)
 }
 
@@ -178,8 +180,13 @@ func (r *Reel) decode() error {
 			}
 			continue
 		case errors.Is(err, io.EOF):
-			r.ended = true
-			return nil
+			if err = r.nextLeg(); err == nil {
+				continue
+			}
+			if r.ended = true; errors.Is(err, io.EOF) {
+				return nil
+			}
+			return err
 		case errors.Is(err, libav.ErrAgain):
 			if err = r.send(); errors.Is(err, io.EOF) {
 				r.ended = true
@@ -194,9 +201,29 @@ func (r *Reel) decode() error {
 	}
 }
 
+// nextLeg starts a new decoder at the first keyframe of the stream's next leg, or gives io.EOF.
+func (r *Reel) nextLeg() error {
+	for err := r.file.NextLeg(); ; {
+		if err != nil {
+			return err
+		}
+		var p *libav.Packet
+		switch p, err = r.file.NextInLeg(); {
+		case errors.Is(err, io.EOF):
+			err = r.file.NextLeg()
+		case err != nil:
+		case p.Key:
+			r.queue, r.seam = append(r.queue, p), r.timeOf(p)
+			return r.startDecoder(p.Stream)
+		default:
+			p.Free()
+		}
+	}
+}
+
 func (r *Reel) send() error {
 	if len(r.queue) == 0 {
-		p, err := r.file.Next()
+		p, err := r.file.NextInLeg()
 		if errors.Is(err, io.EOF) {
 			return r.decoder.Send(nil)
 		} else if err != nil {
@@ -236,6 +263,10 @@ func (r *Reel) take(f *libav.Frame) bool {
 	}
 	if at == libav.Never || r.p.Clock == recipe.Unstamped {
 		at = f.DTS()
+	}
+	if at != libav.Never && at < r.seam {
+		f.Free()
+		return false
 	}
 	if n := len(r.shots); n == 0 {
 		guessed := !r.hidden && !f.Intra() && slices.Contains(guessers, r.codec)
