@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command realvideo times real video, from outside: cold starts and seeks, and the CPU time of watching
-// and of warming. It takes turns among the wick binaries and other HLS servers that it is given.
+// and of warming. It scores the picture too. It takes turns among the wick binaries and other HLS servers that it is given.
 package main
 
 import (
@@ -25,7 +25,8 @@ var (
 	folder = pflag.String("folder", "", "the `DIR` that those servers serve")
 	pause  = pflag.Duration("pause", 0, "time after each run on such a server, for its other machines to fall idle")
 	places = pflag.StringSlice("from", []string{"file"}, "where clusters read the source: file, or an HTTP server's time to first byte, such as 100ms")
-	asked  = pflag.StringSlice("cases", []string{"start", "seek"}, "any of start, seek, crowd, titles, watch, warm and read")
+	asked  = pflag.StringSlice("cases", []string{"start", "seek"}, "any of start, seek, crowd, titles, watch, warm, read and picture")
+	vmaf   = pflag.String("vmaf", "", "libvmaf's `PROGRAM`, to score the picture by VMAF as well as SSIM")
 	rounds = pflag.Int("rounds", 3, "runs of each case")
 	nodes  = pflag.Int("nodes", 4, "nodes of a cluster")
 	slots  = pflag.Int("slots", 8, "slots a node")
@@ -51,8 +52,13 @@ func compare(ctx context.Context, source string) (err error) {
 	if source, err = filepath.Abs(source); err != nil {
 		return err
 	}
-	titles := 0
-	for _, name := range *asked {
+	timed := slices.DeleteFunc(slices.Clone(*asked), func(name string) bool { return name == "picture" })
+	var scoredRungs []int
+	if len(timed) < len(*asked) {
+		scoredRungs = []int{480, 1080}
+	}
+	titles := len(scoredRungs)
+	for _, name := range timed {
 		if cases[name].run == nil {
 			return fmt.Errorf("there is no case %q", name)
 		}
@@ -72,7 +78,12 @@ func compare(ctx context.Context, source string) (err error) {
 			systems = append(systems, c)
 		}
 	}
-	for _, name := range *asked {
+	for _, height := range scoredRungs {
+		if err := scorePicture(ctx, source, systems, height); err != nil {
+			return err
+		}
+	}
+	for _, name := range timed {
 		figures := make([][]float64, len(systems))
 		for range *rounds {
 			for i, s := range systems {
