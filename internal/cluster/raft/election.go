@@ -29,6 +29,9 @@ type election struct {
 	failedAt    time.Time // when a majority last failed to answer it; zero since it last had a leader
 	scouting    bool      // it has asked the standbys, and stands at standAt unless they object
 	canvassedAt time.Time // when it last queued behind a candidate
+
+	jury    *jury // nil unless it is on one
+	ousting ousting
 }
 
 // campaign is one attempt to be elected: pre-votes first, and then votes.
@@ -80,6 +83,9 @@ func (r *replica) follow(leader member.ID) {
 	if known, _ := r.Leader(); known != leader {
 		// The line is new with each term. Its first moments are busy enough without greetings.
 		r.greetAt = r.now.Add(time.Second + time.Duration(min(r.turn(), standbys))*2*heartbeat)
+		if r.jury == nil || r.jury.term != r.state.Term {
+			r.jury = r.empanel(leader)
+		}
 	}
 	r.setLeader(leader, r.state.Term)
 }
@@ -250,7 +256,7 @@ func (r *replica) onBallot(from member.ID, m *message) {
 		r.count(from)
 	case m.Reject && c.request.At.Before(m.At):
 		c.answered[from] = true
-		if c.request.Kind == kindPreVote && (c.betterLog.Before(m.At) ||
+		if c.request.Kind == kindPreVote && !r.sharesTheTrouble(from) && (c.betterLog.Before(m.At) ||
 			c.betterLog == m.At && shuffle(r.state.Term, from) < shuffle(r.state.Term, c.better)) {
 			if c.better == member.None {
 				c.handOffAt = r.now.Add(turnGap)
@@ -303,7 +309,7 @@ func (r *replica) onHandOff(m *message) {
 }
 
 func (r *replica) onResign(m *message) {
-	if m.Term == r.state.Term && r.leading == nil {
+	if m.Term == r.state.Term && r.leading == nil && !r.deserted() {
 		r.loseLeader()
 		if r.expect(m.Node); m.Node == member.None {
 			r.queueAfter(nobody, 0)

@@ -110,8 +110,12 @@ func (l *leader) resign(why string) {
 	if successor != nil {
 		resignation.Node = successor.id
 	}
-	l.log.Info("stepping down", "epoch", l.state.Term, "because", why)
 	l.broadcast(resignation, nil)
+	l.stepDown(why)
+}
+
+func (l *leader) stepDown(why string) {
+	l.log.Info("stepping down", "epoch", l.state.Term, "because", why)
 	// The library steps down at its second check of the quorum without an answer in between.
 	for range 2 {
 		l.step(&pb.Message{Type: pb.MsgCheckQuorum.Enum(), From: new(etcdraft.LocalAppendThread)})

@@ -18,31 +18,32 @@ type kind uint8
 
 // The kinds of message, with the fields that each uses besides Term. The numbers are on the wire.
 const (
-	kindAppend     kind       = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp; a heartbeat if empty
-	kindAck                              // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
-	kindBehind                           // Index (to copy through), Nodes (to copy from), At (needless for a log that has it)
-	kindResign                           // Node (the successor)
-	kindPreVote                          // At (the candidate's last), Turn, Index (of its membership), Reject (too few answer it)
-	kindPreVoted                         // Reject, At (the voter's last)
-	kindVote                             // as kindPreVote
-	kindVoted                            // as kindPreVoted
-	kindHandOff                          // Turn
-	kindRead                             // Nonce
-	kindReadAt                           // Nonce, Index
-	kindReadmit                          // Nonce (the boot), Index (of the asker's membership)
-	kindReadmitted                       // Nonce, Index (to copy through), Nodes, Membership
-	kindWho                              // Index (of the asker's membership), New (it agrees to a founding)
-	kindKnown                            // Node (the leader), Membership
-	kindRollCall                         // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), At (the best log, once enough do)
-	kindPresent                          // Nonce, Round, At, Boot, Witness, Forced, Index, Membership
-	kindVerdict                          // Boot, At (the best log), Node (the first candidate), Membership
-	kindHello                            // keeps a connection open
-	kindBulk                             // Size (of the next append, which may take a while to arrive)
-	kindRelay                            // Parcels, Nodes (to pass them to)
-	kindParcels                          // Parcels
-	kindScout                            // asks whether a campaign is wanted
-	kindScouted                          // Reject
-	kindEnd        = iota + 6            // the five before it were used by the first release, and are ignored
+	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp; a heartbeat if empty
+	kindAck                        // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
+	kindBehind                     // Index (to copy through), Nodes (to copy from), At (needless for a log that has it)
+	kindResign                     // Node (the successor); in a verdict also Nodes (the leader) and Turn (verdicts in vain)
+	kindPreVote                    // At (the candidate's last), Turn, Index (of its membership), Reject (too few answer it)
+	kindPreVoted                   // Reject, At (the voter's last)
+	kindVote                       // as kindPreVote
+	kindVoted                      // as kindPreVoted
+	kindHandOff                    // Turn
+	kindRead                       // Nonce
+	kindReadAt                     // Nonce, Index
+	kindReadmit                    // Nonce (the boot), Index (of the asker's membership)
+	kindReadmitted                 // Nonce, Index (to copy through), Nodes, Membership
+	kindWho                        // Index (of the asker's membership), New (it agrees to a founding)
+	kindKnown                      // Node (the leader), Membership
+	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), At (the best log, once enough do)
+	kindPresent                    // Nonce, Round, At, Boot, Witness, Forced, Index, Membership
+	kindVerdict                    // Boot, At (the best log), Node (the first candidate), Membership
+	kindHello                      // keeps a connection open; with a Stamp it is a juror's ping, and Reject its complaint
+	kindBulk                       // Size (of the next append, which may take a while to arrive)
+	kindRelay                      // Parcels, Nodes (to pass them to)
+	kindParcels                    // Parcels
+	kindScout                      // asks whether a campaign is wanted
+	kindScouted                    // Reject
+	kindPong       kind = iota + 6 // Stamp; the five before it were used by the first release, and are ignored
+	kindEnd
 )
 
 type message struct {

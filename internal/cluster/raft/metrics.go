@@ -6,8 +6,8 @@ import (
 )
 
 type metrics struct {
-	sync, commit                                 prometheus.Histogram
-	campaigns, writeErrors, snapshots, sentBytes prometheus.Counter
+	sync, commit                                           prometheus.Histogram
+	campaigns, oustings, writeErrors, snapshots, sentBytes prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer, n *Node) metrics {
@@ -31,6 +31,7 @@ func newMetrics(registry prometheus.Registerer, n *Node) metrics {
 		sync:        histogram("sync_seconds", "Time to write and sync one batch of the log."),
 		commit:      histogram("commit_seconds", "On the leader, time from appending a command until a majority has synced it."),
 		campaigns:   counter("campaigns_total", "Times that this node asked for pre-votes."),
+		oustings:    counter("oustings_total", "Times that this node called for an election because the leader answered late."),
 		writeErrors: counter("write_errors_total", "Failed attempts to write the log."),
 		snapshots:   counter("snapshots_restored_total", "Snapshots that this node copied from a peer."),
 		sentBytes:   counter("sent_bytes_total", "Bytes of consensus messages sent, without snapshots."),

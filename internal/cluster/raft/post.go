@@ -16,7 +16,7 @@ type event struct {
 
 func (n *Node) receive(from member.ID, data []byte) {
 	switch m := n.decode(from, data); {
-	case m == nil || m.Kind == kindHello:
+	case m == nil || m.Kind == kindHello && m.Stamp == 0:
 	case m.Kind == kindRelay:
 		n.passOn(from, m)
 	case m.Kind == kindParcels:

@@ -36,7 +36,7 @@ func (s *sim) victim() member.ID {
 }
 
 func (s *sim) heal() {
-	s.net.change(func() { s.net.cut, s.net.loss, s.net.delay = nil, 0, time.Millisecond })
+	s.net.change(func() { s.net.cut, s.net.holdUp, s.net.loss, s.net.delay = nil, nil, 0, time.Millisecond })
 	for _, id := range s.up() {
 		n := s.node(id)
 		n.diskGate.open()

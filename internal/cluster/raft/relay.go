@@ -18,7 +18,7 @@ const (
 	maxGroup = 32
 	// gatherFor is how long a relay holds an ack for others to join it.
 	gatherFor = 2 * time.Millisecond
-	// A follower that has not answered for relayPatience is reached directly for directFor,
+	// A follower that has answered nothing from the last relayPatience is reached directly for directFor,
 	// well before it would give the leader up.
 	relayPatience = 300 * time.Millisecond
 	directFor     = time.Second
@@ -72,7 +72,7 @@ func (l *leader) reroute() {
 			continue
 		}
 		for _, f := range g.followers {
-			if l.now.Sub(f.heardAt) <= relayPatience || l.now.Before(f.bulkUntil) {
+			if l.now.Sub(l.timeOf(f.stamp)) <= relayPatience || l.now.Before(f.bulkUntil) {
 				continue
 			}
 			if l.now.After(f.directUntil) {

@@ -111,20 +111,35 @@ func (n *Node) newReplica() (*replica, error) {
 const reloadedEntries = 256
 
 func (r *replica) handle(e event) {
-	switch from, m := e.from, e.message; m.Kind {
+	from, m := e.from, e.message
+	if (m.Kind == kindAppend || m.Kind == kindBulk) && m.Term == r.state.Term && r.deserted() {
+		return
+	}
+	switch m.Kind {
 	case kindAppend:
 		r.onAppend(from, e.via, m)
 	case kindBulk:
 		if m.Term == r.state.Term {
 			r.follow(from)
 			r.bulkUntil = r.now.Add(allowance(m.Size))
+			if r.jury != nil {
+				r.jury.excusedUntil = latest(r.jury.excusedUntil, r.bulkUntil)
+			}
 		}
 	case kindBehind:
 		if m.Term == r.state.Term && m.Index > r.state.Commit && r.leading == nil && !r.holds(m.At) && !r.backedUp() {
 			r.behind = m
 		}
 	case kindResign:
-		r.onResign(m)
+		if len(m.Nodes) > 0 {
+			r.onVerdict(m)
+		} else {
+			r.onResign(m)
+		}
+	case kindHello:
+		r.onPing(from, m)
+	case kindPong:
+		r.onPong(from, m)
 	case kindPreVote, kindVote:
 		r.onCandidate(from, m)
 	case kindPreVoted, kindVoted:
@@ -157,7 +172,8 @@ func (r *replica) handle(e event) {
 
 // act does whatever is due, and returns when something next will be.
 func (r *replica) act() time.Time {
-	next := earliest(r.actInElection(), r.askForReads())
+	next := r.sit()
+	next = earliest(next, earliest(r.actInElection(), r.askForReads()))
 	r.measureLag()
 	keep := min(r.applied.get(), r.state.Commit)
 	if r.leading != nil {

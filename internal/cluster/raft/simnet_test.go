@@ -23,6 +23,7 @@ type simNet struct {
 	perByte time.Duration // of a node's uplink, which its connections share
 	drop    func(*message) bool
 	cut     func(from, to member.ID) bool
+	holdUp  func(from, to member.ID) time.Duration // of one message, and so of those behind it
 	ends    map[member.ID]*simEnd
 	links   map[[2]member.ID]*simLink
 	sent    map[member.ID]traffic
@@ -87,6 +88,9 @@ func (e *simEnd) Send(to member.ID, _ peer.Channel, msg []byte) {
 		s.links[[2]member.ID{e.id, to}] = link
 	}
 	link.lastAt = latest(link.lastAt, time.Now().Add(s.delay/2+time.Duration(s.rng.Int64N(int64(s.delay/2)))))
+	if s.holdUp != nil {
+		link.lastAt = latest(link.lastAt, time.Now().Add(s.holdUp(e.id, to)))
+	}
 	if len(msg) >= bulkSize { // small messages on other connections slip past
 		e.busyUntil = latest(e.busyUntil, time.Now()).Add(time.Duration(len(msg)) * s.perByte)
 		link.lastAt = latest(link.lastAt, e.busyUntil)

@@ -15,13 +15,13 @@ const (
 	greeting = 10 * time.Second
 )
 
-// greet keeps a standby's connections open.
+// greet keeps a standby's or a juror's connections open.
 func (r *replica) greet() {
 	if r.now.Before(r.greetAt) {
 		return
 	}
 	r.greetAt = r.now.Add(greeting)
-	if r.turn() < standbys {
+	if r.turn() < standbys || r.jury != nil {
 		r.broadcast(&message{Kind: kindHello}, nil)
 	}
 }

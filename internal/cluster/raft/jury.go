@@ -1,0 +1,244 @@
+package raft
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+)
+
+// A leader that half works keeps its majority, and can't tell its own trouble from everybody's. So a few
+// followers judge it. Each pings the leader and the other jurors alike, and an answer has to pass the
+// node's links, its goroutine and its disk. The leader is ousted once most of them have found it late,
+// and far later than each other, for as long as it may be silent. That needs nothing of the leader.
+//
+// The verdict only starts an election, so no mistake here can cost more than time.
+const (
+	jurySize = 5
+	// late is the least wait for an answer that counts against a leader.
+	late = 2 * heartbeat
+	// worseBy is how many times longer than the other jurors it must have taken.
+	worseBy = 3
+	// memory is how long a wait is remembered.
+	memory = 2 * time.Second
+	// probation is how long a leader must be on time before earlier verdicts are forgotten.
+	probation = 10 * time.Second
+)
+
+// jury is a juror's part in judging the leader of one term.
+type jury struct {
+	term      uint64
+	began     time.Time
+	defendant *pinged
+	jurors    []*pinged // the others
+	own       complaint
+	round     int
+
+	pingAt       time.Time
+	lateAt       time.Time // when the leader last was, even if that was no cause for complaint
+	excusedUntil time.Time // a large append may hold the leader's answers up until then
+}
+
+// pinged is what a juror knows of the leader or of another juror.
+type pinged struct {
+	id       member.ID
+	answered time.Time                         // when the latest ping that it answered was sent
+	waits    [memory / heartbeat]time.Duration // the longest in each of the last rounds
+	complaint
+}
+
+// complaint is a spell in which a juror has found the leader late again and again.
+type complaint struct{ first, last time.Time }
+
+func (c *complaint) stands(now time.Time) bool { return now.Sub(c.last) < memory/2 }
+
+func (c *complaint) renew(now time.Time) {
+	if !c.stands(now) {
+		c.first = now
+	}
+	c.last = now
+}
+
+// ousting is what a node keeps of the last verdict.
+type ousting struct {
+	term   uint64
+	leader member.ID
+	at     time.Time
+	// inVain counts the verdicts since a leader was last on time. Each doubles what is late, since a
+	// successor that is no better shows that it is the leader's work that makes a node slow.
+	inVain int
+}
+
+// jurors are the first voters in line, taken from one host after another, so that those who share a
+// bad link to the rest don't make a majority.
+func (m *membership) jurors(term uint64, leader member.ID) []member.ID {
+	ids := slices.DeleteFunc(m.line(term), func(id member.ID) bool { return id == leader || !m.votes(id) })
+	seen, rank := map[string]int{}, map[member.ID]int{}
+	for _, id := range ids {
+		rank[id] = seen[m.host(id)]
+		seen[m.host(id)]++
+	}
+	slices.SortStableFunc(ids, func(a, b member.ID) int { return rank[a] - rank[b] })
+	return ids[:min(len(ids), jurySize)]
+}
+
+func (m *membership) host(id member.ID) string {
+	if i, ok := m.find(id); ok {
+		return m.Members[i].Host
+	}
+	return ""
+}
+
+// empanel gives the node its jury for the term, or nil if it is not on it.
+func (r *replica) empanel(leader member.ID) *jury {
+	ids := r.membership().jurors(r.state.Term, leader)
+	if len(ids) < 2 || !slices.Contains(ids, r.self) {
+		return nil
+	}
+	j := &jury{term: r.state.Term, began: r.now, lateAt: r.now, defendant: &pinged{id: leader}}
+	for _, id := range ids {
+		if id != r.self {
+			j.jurors = append(j.jurors, &pinged{id: id})
+		}
+	}
+	return j
+}
+
+func (j *jury) all() []*pinged { return append(slices.Clip(j.jurors), j.defendant) }
+
+func (j *jury) find(id member.ID) *pinged {
+	for _, p := range j.all() {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+// wait is the age of the node's oldest unanswered ping. It is zero until it has answered one, which older releases never do.
+func (p *pinged) wait(now time.Time) time.Duration {
+	if p.answered.IsZero() {
+		return 0
+	}
+	return now.Sub(p.answered) - heartbeat
+}
+
+// slowest is the longest wait for the node in memory.
+func (p *pinged) slowest() time.Duration {
+	if p.answered.IsZero() {
+		return math.MaxInt64
+	}
+	return slices.Max(p.waits[:])
+}
+
+// sit sends a round of pings if one is due, and returns when the next will be.
+func (r *replica) sit() time.Time {
+	j := r.jury
+	if j == nil || j.term != r.state.Term || r.now.Sub(r.giveUpAt) > silence || r.deserted() {
+		return r.now.Add(time.Hour)
+	}
+	if r.now.Before(j.pingAt) {
+		return j.pingAt
+	}
+	j.round, j.pingAt = (j.round+1)%len(j.defendant.waits), r.now.Add(heartbeat)
+	for _, p := range j.all() {
+		p.waits[j.round] = p.wait(r.now)
+	}
+	ping := &message{Kind: kindHello, Term: j.term, Stamp: stamp(r.now.Sub(j.began).Microseconds()) + 1}
+	r.judge()
+	ping.Reject = r.now.Sub(j.own.last) < heartbeat
+	for _, p := range j.all() {
+		r.send(p.id, ping)
+	}
+	return j.pingAt
+}
+
+func (r *replica) onPing(from member.ID, m *message) {
+	pong := &message{Kind: kindPong, Term: m.Term, Stamp: m.Stamp}
+	if r.writes.backlog() < bulkSize {
+		r.reply(from, pong)
+	} else { // the leader writes a large entry before anyone else does
+		r.send(from, pong)
+	}
+	if j := r.jury; j != nil && j.term == m.Term && m.Reject {
+		if p := j.find(from); p != nil {
+			p.renew(r.now)
+		}
+	}
+}
+
+func (r *replica) onPong(from member.ID, m *message) {
+	j := r.jury
+	if j == nil || j.term != m.Term || j.term != r.state.Term {
+		return
+	}
+	p, sent := j.find(from), j.began.Add(time.Duration(m.Stamp)*time.Microsecond)
+	if p == nil || sent.Sub(r.now) > time.Millisecond {
+		return
+	}
+	p.waits[j.round] = max(p.waits[j.round], p.wait(r.now))
+	if p == j.defendant {
+		r.judge()
+	}
+	p.answered = latest(p.answered, sent)
+}
+
+// judge complains if the leader is late now, and ousts it if most of the jury has long done so.
+func (r *replica) judge() {
+	j := r.jury
+	wait := j.defendant.wait(r.now)
+	if wait >= late {
+		j.lateAt = r.now
+	} else if r.now.Sub(j.lateAt) > probation {
+		r.ousting.inVain = 0
+	}
+	if wait>>r.ousting.inVain < late || r.now.Before(j.excusedUntil) || r.deserted() {
+		return
+	}
+	size, prompt, complaining, since := len(j.jurors)+1, 1, 1, r.now
+	for _, p := range j.jurors {
+		if p.slowest() < wait/worseBy {
+			if prompt++; p.stands(r.now) {
+				complaining, since = complaining+1, earliest(since, p.first)
+			}
+		}
+	}
+	if prompt <= size/2 {
+		return
+	}
+	j.own.renew(r.now)
+	// A node that has given the leader up as silent is in an election already.
+	if id, _ := r.Leader(); id != member.None && complaining > size/2 && r.now.Sub(earliest(since, j.own.first)) >= silence-late {
+		r.log.Warn("ousting a leader that answers late", "leader", id, "epoch", j.term, "wait", wait, "complaints", complaining)
+		r.metrics.oustings.Inc()
+		verdict := &message{Kind: kindResign, Term: j.term, Node: r.self, Nodes: []member.ID{id}, Turn: r.ousting.inVain + 1}
+		r.broadcast(verdict, nil)
+		r.onVerdict(verdict)
+	}
+}
+
+// onVerdict ends the term for this node, whether it leads or follows.
+func (r *replica) onVerdict(m *message) {
+	if m.Term != r.state.Term || r.deserted() {
+		return
+	}
+	if r.leading != nil {
+		r.leading.stepDown("a jury found that it answers late")
+	} else {
+		r.onResign(m)
+	}
+	r.ousting = ousting{term: m.Term, leader: m.Nodes[0], at: r.now, inVain: m.Turn}
+}
+
+// deserted reports whether the node ignores the leader of its term, so that the logs hold still for an election.
+func (r *replica) deserted() bool {
+	return r.ousting.term == r.state.Term && r.now.Sub(r.ousting.at) < stall
+}
+
+// sharesTheTrouble reports whether a node is the leader that was just ousted, or is on that host while this one is not.
+func (r *replica) sharesTheTrouble(id member.ID) bool {
+	m := r.membership()
+	beside := func(id member.ID) bool { return m.host(id) == m.host(r.ousting.leader) }
+	return r.deserted() && (id == r.ousting.leader || beside(id) && !beside(r.self))
+}
