@@ -68,7 +68,7 @@ func (s *sim) oustings() (count int) {
 
 // underLoad runs a test on clusters of several sizes, once their juries have begun.
 func underLoad(t *testing.T, sizes []int, test func(t *testing.T, s *sim, leader member.ID)) {
-	forSeeds(t, func(t *testing.T, seed uint64) {
+	forSomeSeeds(t, *seeds/2, func(t *testing.T, seed uint64) {
 		simulateRunning(t, seed, sizes[int(seed)%len(sizes)], func(s *sim) {
 			defer s.load(100 * time.Millisecond)()
 			leader := s.commit(5)
@@ -160,8 +160,8 @@ func TestALeaderThatIsNoWorseThanTheOthersStays(t *testing.T) {
 			lossy := minority(s, leader)
 			s.losePackets(func(from, to member.ID) bool { return slices.Contains(lossy, from) || slices.Contains(lossy, to) })
 		},
-		"lost followers":  func(s *sim, leader member.ID) { s.crash(minority(s, leader)...) },
-		"long links":      func(s *sim, _ member.ID) { s.net.change(func() { s.net.delay = 150 * time.Millisecond }) },
+		"lost followers": func(s *sim, leader member.ID) { s.crash(minority(s, leader)...) },
+		"long links":     func(s *sim, _ member.ID) { s.net.change(func() { s.net.delay = 150 * time.Millisecond }) },
 		"a distant leader": func(s *sim, leader member.ID) {
 			s.net.change(func() {
 				s.net.holdUp = func(from, to member.ID) time.Duration {

@@ -16,8 +16,10 @@ import (
 
 var seeds = flag.Uint64("seeds", 6, "how many seeds each randomized test runs")
 
-func forSeeds(t *testing.T, test func(t *testing.T, seed uint64)) {
-	for seed := range *seeds {
+func forSeeds(t *testing.T, test func(t *testing.T, seed uint64)) { forSomeSeeds(t, *seeds, test) }
+
+func forSomeSeeds(t *testing.T, count uint64, test func(t *testing.T, seed uint64)) {
+	for seed := range count {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, seed)
