@@ -3,6 +3,7 @@ package media
 import (
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -155,4 +156,31 @@ type Variant struct {
 	Width, Height int     // of video
 	FrameRate     float64 // of video
 	Channels      int     // of sound
+
+	Edition Edition
+}
+
+// Edition numbers the ways to write a title's playlists, since a title keeps its own for ever.
+type Edition uint8
+
+// The editions.
+const (
+	// OneGroup has all sound in one group, and no language where none is known.
+	OneGroup Edition = iota
+	// ByChannels has a group for each count of channels, and calls an unknown language und. A track
+	// of surround sound comes right after the stereo of the same mix.
+	ByChannels
+)
+
+// Peak is a track's highest bitrate as HLS reckons it, from the bytes of each segment. One of under
+// half the usual length counts with the one before.
+func (p *Plan) Peak(size func(index uint32) int) (peak int) {
+	for index := range p.Segments() {
+		bytes, frames := size(index), p.Segment(index).Count
+		if index > 0 && 2*frames < p.SegmentFrames {
+			bytes, frames = bytes+size(index-1), frames+p.SegmentFrames
+		}
+		peak = max(peak, int(math.Ceil(float64(8*bytes)/p.Time(frames).Truncate(time.Millisecond).Seconds()*1.001)))
+	}
+	return peak
 }

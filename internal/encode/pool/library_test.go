@@ -274,9 +274,9 @@ func checkRecipeSize(t *testing.T, plan *media.Plan) {
 		assert.Less(t, len(plan.Source.Recipe), 450+20*legs)
 		return
 	}
-	assert.Less(t, len(plan.Source.Recipe), 450)
 	r, err := recipe.Of(plan)
 	require.NoError(t, err)
+	assert.Less(t, len(plan.Source.Recipe), 400+50*max(1, len(r.Sounds)))
 	r.Sounds, r.Subtitles = nil, nil
 	bare, err := r.Encode()
 	require.NoError(t, err)

@@ -24,14 +24,22 @@ func (s sound) header() fmp4.Audio {
 func (s sound) init() []byte { return s.header().CMAF() }
 
 func (s sound) variant() media.Variant {
+	rates := s.Measured
+	if rates == nil {
+		rates = s.limits()
+	}
+	return media.Variant{
+		Codecs: s.header().Codec(), Bandwidth: rates.Peak, AverageBandwidth: rates.Average, Timescale: recipe.SoundRate, Channels: s.Channels(),
+	}
+}
+
+// limits gives the bitrates that the encoder keeps to, with their boxes.
+func (s sound) limits() *recipe.Bitrates {
 	const framesInSecond = recipe.SoundRate/recipe.SoundFrame + 1
 	boxes := 8 * fmp4.Overhead(framesInSecond)
 	_, count := recipe.SoundFrames(s.plan, 0) // the first segment has none before it to be counted with
 	first := math.Ceil(8 * float64(s.Budget(count)+fmp4.Overhead(int(count))) / s.plan.Time(s.plan.Segment(0).Count).Seconds())
-	return media.Variant{
-		Codecs: s.header().Codec(), Bandwidth: max(s.Peak()+boxes, int(first)), AverageBandwidth: s.Bitrate() + boxes,
-		Timescale: recipe.SoundRate, Channels: s.Channels(),
-	}
+	return &recipe.Bitrates{Peak: max(s.Peak()+boxes, int(first)), Average: s.Bitrate() + boxes}
 }
 
 func (s sound) cost(media.Span) encode.Cost { return encode.Cost{Serial: 1, Memory: processMemory} }

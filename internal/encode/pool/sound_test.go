@@ -92,39 +92,42 @@ func TestSoundIsUnbrokenAndTheSameEverywhere(t *testing.T) {
 	t.Parallel()
 	usual, cd := sound(48_000, 13), sound(44_100, 13)
 	for name, source := range map[string]func(*testing.T) string{
-		"AC-3 on a DVD":           file("a.vob", mpeg2+"-ac 2 -c:a ac3 -f dvd", reel, usual),
-		"PCM on a DVD":            file("a.vob", mpeg2+"-ac 2 -c:a pcm_dvd -sample_fmt s16 -f dvd", reel, usual),
-		"DTS on a DVD":            file("a.vob", mpeg2+"-ac 2 -c:a dca -strict -2 -b:a 768k -f dvd", reel, usual),
-		"MP2 in a program stream": file("a.mpg", mpeg2+"-c:a mp2", reel, cd),
-		"a slow clock":            file("a.mkv", h264+aac, reel, drifting(47_904)),
-		"a fast clock":            file("a.mkv", h264+aac, reel, drifting(48_120)),
-		"a slow clock in MP4":     file("a.mp4", h264+aac, reel, drifting(47_904)),
-		"a slow clock in TS":      file("a.ts", h264+"-c:a mp2", reel, drifting(47_950)),
-		"times that jitter":       file("a.mkv", h264+"-c:a pcm_s16le", reel, usual+",asetnsamples=1024,asetpts=PTS+(random(0)-0.5)*0.016/TB"),
-		"AAC in TS":               file("a.ts", h264+aac, reel, cd),
-		"LATM in TS":              file("a.ts", h264+aac+"-mpegts_flags latm", reel, usual),
-		"E-AC-3 in TS":            file("a.ts", h264+"-c:a eac3", reel, usual),
-		"TS whose clock wraps":    file("a.ts", h264+"-c:a ac3 -output_ts_offset 95437", reel, usual),
-		"Vorbis in Matroska":      file("a.mkv", h264+"-c:a libvorbis -q:a 6", reel, cd),
-		"Opus in Matroska":        file("a.mkv", h264+"-c:a libopus -b:a 128k", reel, usual),
-		"FLAC at 96 kHz":          file("a.mkv", h264+"-c:a flac", reel, sound(96_000, 13)),
-		"TrueHD":                  file("a.mkv", h264+"-ac 2 -c:a truehd -strict -2", reel, usual),
-		"Matroska with no index":  file("a.mkv", h264+aac+"-live 1", reel, cd),
-		"fragmented MP4":          file("a.mp4", h264+aac+"-movflags frag_keyframe+delay_moov", reel, cd),
-		"ALAC":                    file("a.mov", h264+"-c:a alac", reel, cd),
-		"MP3 in FLV":              file("a.flv", "-c:v flv -q:v 3 -c:a libmp3lame -b:a 128k", reel, cd),
-		"MP3 in AVI":              file("a.avi", "-c:v mpeg4 -q:v 3 -c:a libmp3lame -q:a 2", reel, cd),
-		"ADPCM in AVI":            file("a.avi", "-c:v mpeg4 -q:v 3 -c:a adpcm_ms", reel, sound(22_050, 13)),
-		"WMA":                     file("a.wmv", "-c:v wmv2 -q:v 3 -c:a wmav2 -b:a 160k", reel, cd),
-		"Vorbis in Ogg":           file("a.ogv", "-c:v libtheora -q:v 7 -c:a libvorbis -q:a 6", reel, cd),
-		"PCM in MXF at 29.97":     file("a.mxf", mpeg2+"-c:a pcm_s24le", picture("320:180", "30000/1001", 389), usual),
+		"AC-3 on a DVD":                        file("a.vob", mpeg2+"-ac 2 -c:a ac3 -f dvd", reel, usual),
+		"PCM on a DVD":                         file("a.vob", mpeg2+"-ac 2 -c:a pcm_dvd -sample_fmt s16 -f dvd", reel, usual),
+		"DTS on a DVD":                         file("a.vob", mpeg2+"-ac 2 -c:a dca -strict -2 -b:a 768k -f dvd", reel, usual),
+		"MP2 in a program stream":              file("a.mpg", mpeg2+"-c:a mp2", reel, cd),
+		"a slow clock":                         file("a.mkv", h264+aac, reel, drifting(47_904)),
+		"a fast clock":                         file("a.mkv", h264+aac, reel, drifting(48_120)),
+		"a slow clock in MP4":                  file("a.mp4", h264+aac, reel, drifting(47_904)),
+		"a slow clock in TS":                   file("a.ts", h264+"-c:a mp2", reel, drifting(47_950)),
+		"times that jitter":                    file("a.mkv", h264+"-c:a pcm_s16le", reel, usual+",asetnsamples=1024,asetpts=PTS+(random(0)-0.5)*0.016/TB"),
+		"AAC in TS":                            file("a.ts", h264+aac, reel, cd),
+		"AAC whose first frame has its layout": file("a.ts", h264+aac, reel, usual+",pan=5.1(side)|FR=c0"),
+		"LATM in TS":                           file("a.ts", h264+aac+"-mpegts_flags latm", reel, usual),
+		"E-AC-3 in TS":                         file("a.ts", h264+"-c:a eac3", reel, usual),
+		"TS whose clock wraps":                 file("a.ts", h264+"-c:a ac3 -output_ts_offset 95437", reel, usual),
+		"Vorbis in Matroska":                   file("a.mkv", h264+"-c:a libvorbis -q:a 6", reel, cd),
+		"Opus in Matroska":                     file("a.mkv", h264+"-c:a libopus -b:a 128k", reel, usual),
+		"FLAC at 96 kHz":                       file("a.mkv", h264+"-c:a flac", reel, sound(96_000, 13)),
+		"TrueHD":                               file("a.mkv", h264+"-ac 2 -c:a truehd -strict -2", reel, usual),
+		"Matroska with no index":               file("a.mkv", h264+aac+"-live 1", reel, cd),
+		"fragmented MP4":                       file("a.mp4", h264+aac+"-movflags frag_keyframe+delay_moov", reel, cd),
+		"ALAC":                                 file("a.mov", h264+"-c:a alac", reel, cd),
+		"MP3 in FLV":                           file("a.flv", "-c:v flv -q:v 3 -c:a libmp3lame -b:a 128k", reel, cd),
+		"MP3 in AVI":                           file("a.avi", "-c:v mpeg4 -q:v 3 -c:a libmp3lame -q:a 2", reel, cd),
+		"ADPCM in AVI":                         file("a.avi", "-c:v mpeg4 -q:v 3 -c:a adpcm_ms", reel, sound(22_050, 13)),
+		"WMA":                                  file("a.wmv", "-c:v wmv2 -q:v 3 -c:a wmav2 -b:a 160k", reel, cd),
+		"Vorbis in Ogg":                        file("a.ogv", "-c:v libtheora -q:v 7 -c:a libvorbis -q:a 6", reel, cd),
+		"PCM in MXF at 29.97":                  file("a.mxf", mpeg2+"-c:a pcm_s24le", picture("320:180", "30000/1001", 389), usual),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			plan := probe(t, e, source(t))
-			requireTone(t, hear(t, e, plan, 0)[1], 0.1, 12.9)
-			requireSameBytes(t, e, plan, media.Sound.Track(0))
+			plan, notes, err := e.Probe(t.Context(), source(t))
+			require.NoError(t, err)
+			require.NotContains(t, fmt.Sprint(notes), "gaps")
+			requireTone(t, hear(t, e, &plan, 0)[1], 0.1, 12.9)
+			requireSameBytes(t, e, &plan, media.Sound.Track(0))
 		})
 	}
 }
@@ -236,6 +239,16 @@ func TestNoChannelIsLostOrMisplaced(t *testing.T) {
 		"5.1 in E-AC-3":                {mix("a.mp4", h264+"-c:a eac3", fiveOne), "LRB-LR", "012345"},
 		"5.1 in AAC":                   {mix("a.mp4", h264+aac, "FL+FR+FC+LFE+BL+BR"), "LRB-LR", "012345"},
 		"5.1 in Opus":                  {mix("a.mkv", h264+"-c:a libopus", "FL+FR+FC+LFE+BL+BR"), "LRB-LR", "012345"},
+		"5.1(side) in AAC in TS":       {mix("a.ts", h264+aac, fiveOne), "LRB-LR", "012345"},
+		"5.1(side) in AAC in MP4":      {mix("a.mp4", h264+aac, fiveOne), "LRB-LR", "012345"},
+		"2/2 in AC-3":                  {mix("a.mkv", h264+"-c:a ac3", "FL+FR+SL+SR"), "LRLR", "0145"},
+		"2/2 in AAC":                   {mix("a.ts", h264+aac, "FL+FR+SL+SR"), "LRLR", "0145"},
+		"quad in AAC":                  {mix("a.ts", h264+aac, "FL+FR+BL+BR"), "LRLR", "0145"},
+		"7.1 in AAC":                   {mix("a.ts", h264+aac, "FL+FR+FC+LFE+BL+BR+SL+SR"), "LRB-LRLR", "01234545"},
+		"2.1 in AAC":                   {mix("a.ts", h264+aac, "FL+FR+LFE"), "LR-", ""},
+		"six tracks in Matroska":       {mix("a.mkv", pcm, monos(6)...), "LRB-LR", "012345"},
+		"titled tracks in Matroska":    {mix("a.mkv", pcm+" -metadata:s:1 title=Right -metadata:s:2 title=Left", monos(2)...), "RL", ""},
+		"numbered tracks in QuickTime": {mix("a.mov", pcm+" -metadata:s:1 title=A1 -metadata:s:2 title=A2", monos(2)...), "LR", ""},
 		"7.1":                          {mix("a.mkv", h264+"-c:a flac", "FL+FR+FC+LFE+BL+BR+SL+SR"), "LRB-LRLR", "01234545"},
 		"three in front":               {mix("a.mkv", h264+"-c:a flac", "FL+FR+FC"), "LRB", ""},
 		"six channels with no label":   {mix("a.mkv", pcm, "6 channels"), "LRB-LR", "012345"},
@@ -330,6 +343,12 @@ func TestTheRightSoundPlaysUnasked(t *testing.T) {
 		"the first does not decode": {renamed(twice("a.mkv", "-c:a:0 ac3 -c:a:1 aac"), "b.mkv", "A_AC3", "A_DTS"), 1, "does not decode"},
 		"the second is the default": {twice("a.mkv", aac+"-disposition:a:0 0 -disposition:a:1 default"), 2, ""},
 		"the first is a commentary": {twice("a.mkv", aac+"-disposition:a:0 default+comment -disposition:a:1 0"), 2, ""},
+		"the first is disabled":     {renamed(twice("a.mkv", aac+"-metadata:s:a:0 title=QQ -write_crc32 0"), "b.mkv", "\x53\x6e\x82QQ", "\xb9\x83\x00\x00\x00"), 2, ""},
+		"the first is narrated":     {twice("a.ts", aac+"-metadata:s:a:0 language=nar -metadata:s:a:1 language=eng"), 2, ""},
+		"the same in French":        {twice("a.mkv", aac+"-metadata:s:a:0 language=qad -metadata:s:a:1 language=fre"), 2, ""},
+		"its frames say so":         {twice("a.mkv", "-c:a ac3 -audio_service_type:a:0 vi"), 2, ""},
+		"the first has no speech":   {twice("a.ts", aac+"-metadata:s:a language=eng -disposition:a:0 clean_effects"), 2, ""},
+		"its title says so":         {twice("a.mov", aac+"-metadata:s:a:0 title=M&E"), 2, ""},
 		"the first is described":    {twice("a.ts", aac+"-metadata:s:a language=eng -disposition:a:0 visual_impaired"), 2, ""},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -31,6 +31,10 @@ func trackOf(plan *media.Plan, rendition media.Rendition) (track, error) {
 	if err != nil {
 		return nil, err
 	}
+	return trackIn(plan, r, rendition)
+}
+
+func trackIn(plan *media.Plan, r *recipe.Recipe, rendition media.Rendition) (track, error) {
 	if plan.Track(rendition) == nil {
 		return nil, fmt.Errorf("the title has no track %s", rendition)
 	}
@@ -45,12 +49,18 @@ func trackOf(plan *media.Plan, rendition media.Rendition) (track, error) {
 }
 
 // Variant implements encode.Encoder.
-func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
-	t, err := trackOf(plan, r)
+func (e *Encoder) Variant(plan *media.Plan, rendition media.Rendition) (media.Variant, error) {
+	r, err := recipe.Of(plan)
 	if err != nil {
 		return media.Variant{}, err
 	}
-	return t.variant(), nil
+	t, err := trackIn(plan, r, rendition)
+	if err != nil {
+		return media.Variant{}, err
+	}
+	v := t.variant()
+	v.Edition = r.Edition
+	return v, nil
 }
 
 // Init implements encode.Encoder.

@@ -39,7 +39,8 @@ type Recipe struct {
 	Sounds    []Sound     `cbor:"6,keyasint,omitempty"`
 	Subtitles []Subtitles `cbor:"7,keyasint,omitempty"`
 
-	Scenes []Scene `cbor:"8,keyasint,omitempty"` // none overlaps another
+	Scenes  []Scene       `cbor:"8,keyasint,omitempty"`  // none overlaps another
+	Edition media.Edition `cbor:"10,keyasint,omitempty"` // of its playlists
 }
 
 // Encode is the stored form.

@@ -17,6 +17,14 @@ type Sound struct {
 	// Feeds are mixed together. There are several where a master has one channel a stream.
 	Feeds    []Feed `cbor:"1,keyasint"`
 	Surround bool   `cbor:"2,keyasint,omitempty"` // 5.1, not stereo
+	// Measured is set if the import has made every segment.
+	Measured *Bitrates `cbor:"3,keyasint,omitempty"`
+}
+
+// Bitrates are those of whole segments, in bits a second.
+type Bitrates struct {
+	_             struct{} `cbor:",toarray"`
+	Peak, Average int
 }
 
 // Feed is one of the source's streams of sound.
@@ -30,7 +38,35 @@ type Feed struct {
 	// The stream has no packet outside these times. If both are zero, they are not known.
 	Start time.Duration `cbor:"5,keyasint,omitempty"`
 	End   time.Duration `cbor:"6,keyasint,omitempty"`
+	// Checked has a segment fail if its sound does not decode, unless that lies in one of the Gaps.
+	// If End is known too, the import has heard sound at all other times from Start to End less Slack.
+	Checked bool      `cbor:"7,keyasint,omitempty"`
+	Gaps    []Stretch `cbor:"8,keyasint,omitempty"`
+	Primers []Primer  `cbor:"9,keyasint,omitempty"`
 }
+
+// Slack is how far a feed's End lies past its last sound, since not every packet says how long it is.
+const Slack = time.Second
+
+// Stretch is the time from one moment to another.
+type Stretch struct {
+	_        struct{} `cbor:",toarray"`
+	From, To time.Duration
+}
+
+// Primer is a packet without which a decoder can't make out those after it.
+type Primer struct {
+	_      struct{} `cbor:",toarray"`
+	At     time.Duration
+	Packet []byte
+}
+
+// The bounds of a feed.
+const (
+	MaxGaps        = 32
+	MaxPrimers     = 4
+	MaxPrimerBytes = 6 << 10 // a frame of AAC with eight channels
+)
 
 // Speaker is a channel's place. The first six are in the order of 5.1.
 type Speaker uint8

@@ -4,6 +4,7 @@ import (
 	"math"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -66,25 +67,38 @@ func TestMasterText(t *testing.T) {
 `, master(t, &plan, muxed{}, 0))
 }
 
+var byChannels = offertest.Encoder{Edition: media.ByChannels}
+
 func TestMasterTextOfAWholeTitle(t *testing.T) {
-	want, err := os.ReadFile("testdata/whole.m3u8")
-	require.NoError(t, err)
-	require.Equal(t, string(want), master(t, offertest.Whole(), offertest.Encoder{}, 0))
+	for file, encoder := range map[string]offertest.Encoder{"whole.m3u8": {}, "by-channels.m3u8": byChannels} {
+		want, err := os.ReadFile("testdata/" + file)
+		require.NoError(t, err)
+		require.Equal(t, string(want), master(t, offertest.Whole(), encoder, 0))
+	}
+}
+
+func TestAnUnknownLanguageIsUnd(t *testing.T) {
+	text := master(t, offertest.Film([]media.Track{{}}, []media.Track{{Language: `e"n`}}), byChannels, 0)
+	require.Contains(t, text, `GROUP-ID="stereo",NAME="Sound",LANGUAGE="und",DEFAULT=YES`)
+	require.Contains(t, text, `GROUP-ID="subtitles",NAME="Subtitles",LANGUAGE="und",`)
+	require.Equal(t, len(media.Ladder), strings.Count(text, "#EXT-X-STREAM-INF"), "stereo alone is one group")
 }
 
 func TestShortLaddersLeaveOutOnlyTheHigherVariants(t *testing.T) {
-	whole := master(t, offertest.Whole(), offertest.Encoder{}, 0)
-	for rungs, want := range map[int][]string{1: {"360p"}, 2: {"480p", "360p"}, 3: {"720p", "360p", "480p"}} {
-		text := master(t, offertest.Whole(), offertest.Encoder{}, rungs)
-		var got []string
-		for line := range strings.Lines(text) {
-			require.Contains(t, whole, line)
-			if rendition, ok := strings.CutSuffix(line, "/index.m3u8\n"); ok {
-				got = append(got, rendition)
+	for encoder, groups := range map[offertest.Encoder]int{{}: 1, byChannels: 2} {
+		whole := master(t, offertest.Whole(), encoder, 0)
+		for rungs, want := range map[int][]string{1: {"360p"}, 2: {"480p", "360p"}, 3: {"720p", "360p", "480p"}} {
+			text := master(t, offertest.Whole(), encoder, rungs)
+			var got []string
+			for line := range strings.Lines(text) {
+				require.Contains(t, whole, line)
+				if rendition, ok := strings.CutSuffix(line, "/index.m3u8\n"); ok {
+					got = append(got, rendition)
+				}
 			}
+			require.Equal(t, slices.Repeat(want, groups), got)
+			require.Equal(t, strings.Count(whole, "#EXT-X-MEDIA:"), strings.Count(text, "#EXT-X-MEDIA:"))
 		}
-		require.Equal(t, want, got)
-		require.Equal(t, strings.Count(whole, "#EXT-X-MEDIA:"), strings.Count(text, "#EXT-X-MEDIA:"))
 	}
 }
 

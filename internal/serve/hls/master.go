@@ -9,24 +9,68 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/offer"
 )
 
-// Master writes the multivariant playlist. All sound is one group, so each rung is one variant.
+// Master writes the multivariant playlist. Each rung is one variant for each group of sound.
 func Master(o offer.Offer) []byte {
-	out := append(make([]byte, 0, 768), header...)
-	out = appendGroup(out, "AUDIO", o.Sound)
-	out = appendGroup(out, "SUBTITLES", o.Subtitles)
+	out, groups := append(make([]byte, 0, 768), header...), soundGroups(o)
+	for _, g := range groups {
+		out = appendGroup(out, "AUDIO", g)
+	}
+	out = appendGroup(out, "SUBTITLES", group{id: "subtitles", tracks: o.Subtitles})
+	for _, g := range groups {
+		out = appendVariants(out, o, g)
+	}
+	return out
+}
 
+// group is the tracks among which a viewer chooses.
+type group struct {
+	id     string
+	tracks []offer.Track
+	// instead has the track that plays in the place of one of those, and under its attributes.
+	instead map[int]offer.Track
+}
+
+func (g group) plays(i int) offer.Track {
+	if t, ok := g.instead[i]; ok {
+		return t
+	}
+	return g.tracks[i]
+}
+
+// soundGroups gives at least one group. HLS wants the same members in all, so a mix that has no surround
+// is in that group with its stereo, and a player that changes groups keeps its viewer's choice.
+func soundGroups(o offer.Offer) []group {
+	if o.Edition == media.OneGroup {
+		return []group{{id: "audio", tracks: o.Sound}}
+	}
+	stereo, surround := group{id: "stereo"}, map[int]offer.Track{}
+	for _, t := range o.Sound {
+		if t.Channels <= 2 {
+			stereo.tracks = append(stereo.tracks, t)
+		} else {
+			surround[len(stereo.tracks)-1] = t
+		}
+	}
+	if len(surround) == 0 {
+		return []group{stereo}
+	}
+	return []group{stereo, {"surround", stereo.tracks, surround}}
+}
+
+func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 	// A variant declares the dearest sound that can play with it.
 	var peak, average int
 	var codecs []string
-	for _, t := range o.Sound {
+	for i := range sound.tracks {
+		t := sound.plays(i)
 		peak, average = max(peak, t.Bandwidth), max(average, t.AverageBandwidth)
 		if !slices.Contains(codecs, t.Codecs) {
 			codecs = append(codecs, t.Codecs)
 		}
 	}
 	groups := ""
-	if len(o.Sound) > 0 {
-		groups += `,AUDIO="audio"`
+	if len(sound.tracks) > 0 {
+		groups += fmt.Sprintf(",AUDIO=%q", sound.id)
 	}
 	if len(o.Subtitles) > 0 {
 		groups += `,SUBTITLES="subtitles"`
@@ -55,28 +99,28 @@ var characteristics = map[media.Role]string{
 // take for a tag or a variable.
 var quotable = strings.NewReplacer(`"`, "”", `\`, "⧵", "#EXT", "#\u2060EXT", "{$", "{\u2060$")
 
-func appendGroup(out []byte, kind string, tracks []offer.Track) []byte {
+func appendGroup(out []byte, kind string, g group) []byte {
 	taken := map[string]bool{}
-	for i, t := range tracks {
+	for i, t := range g.tracks {
 		name := quotable.Replace(t.Name)
 		for taken[name] { // two names that differed only in look-alikes
 			name += "\u2060"
 		}
 		taken[name] = true
-		out = fmt.Appendf(out, `#EXT-X-MEDIA:TYPE=%s,GROUP-ID="%s",NAME="%s"`, kind, strings.ToLower(kind), name)
+		out = fmt.Appendf(out, `#EXT-X-MEDIA:TYPE=%s,GROUP-ID="%s",NAME="%s"`, kind, g.id, name)
 		if t.Language != "" {
 			out = fmt.Appendf(out, ",LANGUAGE=%q", t.Language)
 		}
-		out = fmt.Appendf(out, ",DEFAULT=%s,AUTOSELECT=%s", yesNo(t.Default), yesNo(automatic(tracks, i)))
+		out = fmt.Appendf(out, ",DEFAULT=%s,AUTOSELECT=%s", yesNo(t.Default), yesNo(automatic(g.tracks, i)))
 		if t.Rendition.Kind() == media.Subtitles {
 			out = fmt.Appendf(out, ",FORCED=%s", yesNo(t.Forced))
 		} else {
-			out = fmt.Appendf(out, `,CHANNELS="%d"`, t.Channels)
+			out = fmt.Appendf(out, `,CHANNELS="%d"`, g.plays(i).Channels)
 		}
 		if c := characteristics[t.Role]; c != "" {
 			out = fmt.Appendf(out, ",CHARACTERISTICS=%q", c)
 		}
-		out = fmt.Appendf(out, ",URI=\"%s/%s\"\n", t.Rendition, mediaName)
+		out = fmt.Appendf(out, ",URI=\"%s/%s\"\n", g.plays(i).Rendition, mediaName)
 	}
 	return out
 }

@@ -28,6 +28,7 @@ type Track struct {
 type Offer struct {
 	Plan                    *media.Plan
 	Video, Sound, Subtitles []Track
+	Edition                 media.Edition
 }
 
 // Encoder describes the tracks of picture and sound.
@@ -59,6 +60,13 @@ func Of(plan *media.Plan, encoder Encoder, rungs int) (o Offer, err error) {
 	}
 	name(o.Sound, "Sound")
 	name(o.Subtitles, "Subtitles")
+	if o.Edition = o.Video[0].Edition; o.Edition != media.OneGroup {
+		for _, tracks := range [][]Track{o.Sound, o.Subtitles} {
+			for i := range tracks {
+				tracks[i].Language = cmp.Or(tracks[i].Language, "und")
+			}
+		}
+	}
 	if chooseDefault(o.Sound) < 0 && len(o.Sound) > 0 {
 		o.Sound[max(0, slices.IndexFunc(o.Sound, func(t Track) bool { return t.Role == media.Main && t.Channels <= 2 }))].Default = true
 	}

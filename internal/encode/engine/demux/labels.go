@@ -12,6 +12,7 @@ import (
 
 const (
 	idTrackType     = "\x83"
+	idEnabled       = "\xb9"
 	idCodec         = "\x86"
 	idLanguageBCP47 = "\x22\xb5\x9d"
 )
@@ -29,6 +30,9 @@ func (s *Scan) label(layout mp4Layout) {
 		t := s.Tracks[n]
 		if tag := textOf(s.Source, element(s.Source, entry, idLanguageBCP47)); tag != "" && tag != "und" {
 			t.Metadata["language"] = tag
+		}
+		if flag := bodyOf(s.Source, element(s.Source, entry, idEnabled)); flag != "" && number([]byte(flag)) == 0 {
+			t.Disposition = t.Disposition&^libav.Default | libav.Disabled
 		}
 		if textOf(s.Source, element(s.Source, entry, idCodec)) == "S_TEXT/WEBVTT" {
 			t.Codec = "webvtt"

@@ -5,7 +5,10 @@ package libav
 // #include "libav.h"
 import "C"
 
-import "unsafe"
+import (
+	"errors"
+	"unsafe"
+)
 
 // NewSound allocates so many samples of each channel of a layout, such as stereo, as planes of floats.
 func NewSound(layout string, rate, samples int) (*Frame, error) {
@@ -37,6 +40,39 @@ func (f *Frame) Layout() string { return describe(&f.c.ch_layout) }
 func (f *Frame) Channel(n int) []float32 {
 	planes := unsafe.Slice(f.c.extended_data, f.Channels())
 	return unsafe.Slice((*float32)(unsafe.Pointer(planes[n])), f.Samples())
+}
+
+// Prime has a decoder learn what it can from a packet's data, whose sound is dropped.
+func (d *Decoder) Prime(data []byte) error {
+	p := &Packet{PTS: Never, DTS: Never, c: C.av_packet_alloc()}
+	defer p.Free()
+	if err := check(C.av_new_packet(p.c, C.int(len(data)))); err != nil {
+		return err
+	}
+	copy(p.Data(), data)
+	if err := d.Decode(p, (*Frame).Free); errors.Is(err, ErrMemory) {
+		return err
+	}
+	return nil
+}
+
+// Aside marks sound that is not the whole programme for all listeners, but has no role of its own.
+const Aside Disposition = C.AV_DISPOSITION_CLEAN_EFFECTS | C.AV_DISPOSITION_KARAOKE | C.AV_DISPOSITION_DEPENDENT | HearingImpaired
+
+// Disabled marks a track that is not to be played unasked. libavformat has no mark for that.
+const Disabled Disposition = 1 << 30
+
+// Service is what the last frame of sound said of its purpose, as those of AC-3 do.
+func (d *Decoder) Service() Disposition {
+	switch d.c.audio_service_type {
+	case C.AV_AUDIO_SERVICE_TYPE_MAIN:
+		return 0
+	case C.AV_AUDIO_SERVICE_TYPE_VISUALLY_IMPAIRED:
+		return VisualImpaired
+	case C.AV_AUDIO_SERVICE_TYPE_COMMENTARY:
+		return Comment
+	}
+	return Aside
 }
 
 // SoundEncoder compresses frames from NewSound.

@@ -27,7 +27,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar) (plan *media.Plan, not
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container}
+	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
 	film, err := study(scan, r)
 	if err != nil {
 		return nil, nil, err
@@ -55,6 +55,9 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar) (plan *media.Plan, not
 	plan.Frames = uint32(max(lastFrame+1, film.frames(end-r.Origin)))
 
 	if plan.Listed, err = planRungs(scan, plan, r, film); err != nil {
+		return nil, nil, err
+	}
+	if err := sound.Measure(source, plan, r); err != nil {
 		return nil, nil, err
 	}
 	texts, textTracks, textNotes, err := subtitles.Plan(scan, sidecars)

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -22,9 +21,6 @@ const (
 	// skew is how far sound may lie in a file from the pictures that it goes with. It bounds the
 	// search for a stream that has a gap.
 	skew = 15 * time.Second
-
-	minRate, maxRate = 1000, 384_000
-	maxChannels      = 64
 	// maxDecoded bounds what is kept of a stream whose times stand still.
 	maxDecoded = time.Minute
 )
@@ -32,21 +28,30 @@ const (
 // reader decodes one feed between two times. Its decoder is new, and starts at a packet that those
 // times alone pick, since some codecs draw noise from a generator that runs on from packet to packet.
 type reader struct {
-	feed     *recipe.Feed
-	track    *recipe.Sound
-	decoder  *libav.Decoder
-	at       time.Duration // of the last packet that had a time
-	past     int           // packets in a row that were beyond the end
+	ear
+	feed  *recipe.Feed
+	track *recipe.Sound
+	pass  pass
+
+	past     int // packets in a row that were beyond the end
 	frames   []frame
 	decoded  time.Duration
-	names    []string // of the channels of the widest frame
-	channels int      // the most that were mixed together
-	dvd      bool     // it is a DVD's PCM
-	split    int      // packets that end within a sample
+	channels int  // the most that were mixed together
+	dvd      bool // it is a DVD's PCM
+	split    int  // packets that end within a sample
+}
+
+// pass is one way through a stretch of a file.
+type pass struct {
+	from, to time.Duration
+	// thorough decodes from wherever a seek lands, and not only from the first packet that is wanted.
+	thorough bool
+	// verdict, if set, may reject what was read from a point, with demux.ErrLate.
+	verdict func(readers []*reader, point time.Duration) error
 }
 
 // decode gives a reader for each feed of a track, with its frames between two times.
-func decode(files *demux.Files, c *recipe.Container, track *recipe.Sound, from, to time.Duration) (readers []*reader, _ error) {
+func decode(files *demux.Files, c *recipe.Container, track *recipe.Sound, way pass) (readers []*reader, _ error) {
 	var streams []recipe.Stream
 	for _, feed := range track.Feeds {
 		streams = append(streams, feed.Stream)
@@ -55,30 +60,39 @@ func decode(files *demux.Files, c *recipe.Container, track *recipe.Sound, from, 
 	if err != nil {
 		return nil, err
 	}
-	err = f.Approach(from-settle-reach/2, func(point time.Duration, start bool) error {
-		f.Expect(point, to+reach)
+	err = f.Approach(way.from-settle-reach/2, func(point time.Duration, start bool) error {
+		f.Expect(point, way.to+reach)
 		readers = nil
 		for i := range track.Feeds {
-			readers = append(readers, &reader{feed: &track.Feeds[i], track: track, at: libav.Never})
+			readers = append(readers, &reader{ear: newEar(), feed: &track.Feeds[i], track: track, pass: way})
 		}
-		defer func() {
-			for _, r := range readers {
-				r.finish()
-			}
-		}()
-		return readAll(f, readers, from, to, start || point < from-skew)
+		err := readAll(f, readers, way, start || point < way.from-skew)
+		for _, r := range readers {
+			r.close(r.keep)
+		}
+		if err == nil && !start && way.verdict != nil {
+			return way.verdict(readers, point)
+		}
+		return err
 	})
 	return readers, err
 }
 
 // readAll fails with demux.ErrLate if the file may have packets to decode before where it is.
-func readAll(f *demux.File, readers []*reader, from, to time.Duration, early bool) error {
+func readAll(f *demux.File, readers []*reader, way pass, early bool) error {
 	late := func(r *reader, first time.Duration) bool {
 		opens := r.feed.End != 0 && first <= r.feed.Start
-		return !early && !opens && first > from-settle
+		return !early && !opens && first > way.from-settle
+	}
+	c := tape{File: f, limit: way.to + skew}
+	if way.thorough && readers[0].feed.End != 0 { // the import has heard the sound, so it lies somewhere
+		c.limit = forever
+	}
+	for _, r := range readers {
+		c.ears = append(c.ears, &r.ear)
 	}
 	for slices.ContainsFunc(readers, func(r *reader) bool { return r.past < neighbours }) {
-		p, err := f.NextBefore(to + skew)
+		p, err := c.next()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {
@@ -88,7 +102,7 @@ func readAll(f *demux.File, readers []*reader, from, to time.Duration, early boo
 		if r.at == libav.Never && p.Time() != libav.Never && late(r, p.Time()) {
 			err = demux.ErrLate
 		} else {
-			err = r.take(f, p, from, to)
+			err = r.take(f, p)
 		}
 		p.Free()
 		if err != nil {
@@ -101,35 +115,62 @@ func readAll(f *demux.File, readers []*reader, from, to time.Duration, early boo
 	return nil
 }
 
-func (r *reader) take(f *demux.File, p *libav.Packet, from, to time.Duration) (err error) {
-	if p.Time() != libav.Never {
-		r.at, p.PTS = p.Time(), p.Time()
+func (r *reader) take(f *demux.File, p *libav.Packet) error {
+	if r.failing > 0 && r.at == libav.Never && r.feed.End == 0 { // the seek has landed in damage
+		r.failed.add(r.pass.from, p.Time(), 0)
 	}
-	if r.past >= neighbours || r.decoder == nil && (r.at == libav.Never || r.at+p.Duration < from) {
+	r.meet(p)
+	if r.past >= neighbours || r.decoder == nil && !r.pass.thorough && (r.at == libav.Never || r.at+p.Duration < r.pass.from) {
 		return nil
 	}
 	// One stray time must not end the reading.
-	if r.past++; r.at <= to && r.decoded < maxDecoded {
+	if r.past++; r.at <= r.pass.to && r.decoded < maxDecoded {
 		r.past = 0
 	}
 	if r.decoder == nil {
 		r.dvd = f.Stream(p.Stream).Codec == "pcm_dvd"
-		if r.decoder, err = f.Decoder(p.Stream, 1, nil); err != nil {
-			return encode.Fault("its sound does not decode: %w", err)
+		if err := r.open(f, p, r.feed.Primers); err != nil {
+			return err
 		}
 	}
 	if r.dvd && splitsSample(p.Data()) {
 		r.split++
 	}
 	before := len(r.frames)
-	switch err := r.decoder.Decode(p, r.keep); {
-	case errors.Is(err, libav.ErrMemory):
-		return err
-	case err != nil && before > 0 && len(r.frames) == before: // damage is silent, and takes its time
-		last := r.frames[before-1]
-		r.append(frame{p.PTS, last.rate, silence(len(last.pcm), int(last.samples()))})
+	failed, err := r.decode(p, r.keep)
+	if failed && before > 0 && len(r.frames) == before {
+		r.bridge(p.PTS)
 	}
-	return nil
+	return err
+}
+
+// bridge has a damaged packet take its time. Brief damage sounds like the frame before it, played
+// backwards so that the two meet. The rest is silent.
+func (r *reader) bridge(at time.Duration) {
+	last := r.frames[len(r.frames)-1]
+	filling := silence(len(last.pcm), int(last.samples()))
+	if r.feed.Checked && r.at < r.until+brief {
+		for c := range filling {
+			copy(filling[c], last.pcm[c])
+			slices.Reverse(filling[c])
+		}
+	}
+	r.append(frame{at, last.rate, filling})
+}
+
+// lost gives the times in a stretch at which the feed gave no sound, though the import knows of no gap there.
+func (r *reader) lost(bounds recipe.Stretch) (lost stretches) {
+	if !r.feed.Checked {
+		return nil
+	}
+	var expected, known stretches
+	if r.feed.End != 0 {
+		expected.add(r.feed.Start, r.feed.End-recipe.Slack, 0)
+	}
+	for _, gap := range r.feed.Gaps {
+		known.add(gap.From-brief, gap.To+brief, 0)
+	}
+	return r.missed(expected...).without(known, 0).within(bounds)
 }
 
 // splitsSample reports whether a packet of a DVD's PCM ends within a sample. The standard forbids that, and
@@ -156,23 +197,12 @@ func (r *reader) outruns() bool {
 	return r.decoded > time.Second+(slices.MaxFunc(timed, byTime).at-slices.MinFunc(timed, byTime).at)*3/2
 }
 
-func (r *reader) finish() {
-	if r.decoder != nil {
-		_ = r.decoder.Decode(nil, r.keep) // what it has given out is good
-		r.decoder.Close()
-	}
-}
-
 // keep mixes a frame into the track's channels.
 func (r *reader) keep(f *libav.Frame) {
-	defer f.Free()
-	if f.Samples() <= 0 || f.SampleRate() < minRate || f.SampleRate() > maxRate || f.Channels() > maxChannels || r.decoded > maxDecoded {
+	if r.decoded > maxDecoded || r.pass.thorough && r.until < r.pass.from {
 		return
 	}
 	names := f.ChannelNames()
-	if len(names) > len(r.names) {
-		r.names = names
-	}
 	speakers, sources := speakersOf(names), len(names)
 	if placed := r.feed.Speakers; placed != nil {
 		speakers, sources = placed[:min(len(placed), len(names))], 0

@@ -14,6 +14,7 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
@@ -67,7 +68,7 @@ func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w wind
 	if !slices.ContainsFunc(track.Feeds, func(f recipe.Feed) bool { return f.End == 0 || f.Start < to && f.End > from }) {
 		return mixed, nil
 	}
-	readers, err := decode(files, c, track, from, to)
+	readers, err := decodeChecked(files, c, track, pass{from: from, to: to}, w)
 	if err != nil {
 		return nil, err
 	}
@@ -82,6 +83,36 @@ func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w wind
 		limit(mixed)
 	}
 	return mixed, nil
+}
+
+// decodeChecked is decode, but never gives silence for sound that the import did not find missing. A
+// demuxer or a decoder that starts in mid-stream may lose its way, so it tries from ever earlier points.
+// From the start of the file it does just what the import did.
+func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound, way pass, w window) ([]*reader, error) {
+	lost := func(readers []*reader) (all stretches) {
+		for _, r := range readers {
+			all = append(all, r.lost(recipe.Stretch{From: w.time(w.first), To: w.time(w.first + w.count)})...)
+		}
+		return all.joined(0)
+	}
+	readers, err := decode(files, c, track, way)
+	if err != nil || lost(readers) == nil {
+		return readers, err
+	}
+	way.thorough, way.verdict = true, func(readers []*reader, point time.Duration) error {
+		if heardAll := track.Feeds[0].End != 0; lost(readers) != nil && (heardAll || point > way.from-skew) {
+			return demux.ErrLate
+		}
+		return nil
+	}
+	if readers, err = decode(files, c, track, way); err != nil {
+		return nil, err
+	}
+	if l := lost(readers); l.length() > brief {
+		return nil, encode.Fault("its sound does not decode %s, and the import did not find that: "+
+			"repair the file with ffmpeg -i FILE -map 0 -c copy -c:a flac NEW.mkv, and import that with --replace", l.words(w.origin))
+	}
+	return readers, nil
 }
 
 // compress encodes whole frames, and gives at least as many.

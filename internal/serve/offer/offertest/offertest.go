@@ -8,17 +8,17 @@ import (
 )
 
 // Encoder describes tracks with figures that tell them apart. The second track of sound is 5.1.
-type Encoder struct{}
+type Encoder struct{ Edition media.Edition }
 
 // Variant implements offer.Encoder.
-func (Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
+func (e Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
 	switch {
 	case r == media.Sound.Track(1):
 		return media.Variant{Codecs: "mp4a.40.2", Bandwidth: 400, AverageBandwidth: 300, Timescale: 48000, Channels: 6}, nil
 	case r.Kind() == media.Sound:
 		return media.Variant{Codecs: "mp4a.40.2", Bandwidth: 200, AverageBandwidth: 100, Timescale: 48000, Channels: 2}, nil
 	}
-	v := media.Variant{Codecs: "avc1.640028", Width: 2 * r.Height(), Height: r.Height(), Bandwidth: 2000 * r.Height(), AverageBandwidth: 1000 * r.Height()}
+	v := media.Variant{Codecs: "avc1.640028", Width: 2 * r.Height(), Height: r.Height(), Bandwidth: 2000 * r.Height(), AverageBandwidth: 1000 * r.Height(), Edition: e.Edition}
 	if r == media.R1080 {
 		v.FrameRate, v.Timescale = 2*plan.FrameRate(), 2*plan.Timescale
 	}

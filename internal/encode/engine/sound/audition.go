@@ -1,0 +1,194 @@
+//go:build libav
+
+package sound
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+const (
+	// A file that the scan only sampled is heard at so many points, for so long at each.
+	samplePoints = 9
+	sampleLength = 2 * time.Second
+	// lasting is how long a layout must be heard in all, since damage can pass for any.
+	lasting = 500 * time.Millisecond
+)
+
+// audition is what an import learns by decoding a stream.
+type audition struct {
+	ear
+	whole   bool // it has decoded every packet
+	lost    bool // a sample of it has lacked sound
+	service libav.Disposition
+	primers []recipe.Primer
+	err     error // why no decoder opens
+
+	layouts map[string]*layout
+	layout  *layout       // of the last frame
+	primed  *layout       // of the last primer
+	turn    recipe.Primer // the last packet, if the layout changed there
+}
+
+// layout is a set of channels, and for how long a stream has it.
+type layout struct {
+	names  []string
+	length time.Duration
+}
+
+// auditionAll decodes all of some streams if the scan read all of the file, or if samples of them show damage.
+func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) ([]*audition, error) {
+	if len(tracks) == 0 {
+		return nil, nil
+	}
+	var names []recipe.Stream
+	for _, t := range tracks {
+		names = append(names, demux.Name(t.Stream))
+	}
+	f, err := files.Open(&scan.Container, names...)
+	if err != nil {
+		return nil, err
+	}
+	begin := func(whole bool) (auditions []*audition) {
+		for range tracks {
+			auditions = append(auditions, &audition{ear: newEar(), whole: whole, layouts: map[string]*layout{}})
+		}
+		return auditions
+	}
+	if !scan.Whole {
+		auditions, film := begin(false), scan.Picture
+		for i := range time.Duration(samplePoints) {
+			at := film.Start + (film.End-film.Start-sampleLength)/(samplePoints-1)*i
+			if err := listen(f, auditions, at, at+sampleLength); err != nil {
+				return nil, err
+			}
+		}
+		if !slices.ContainsFunc(auditions, func(a *audition) bool { return a.lost && len(a.heard) > 0 }) {
+			return auditions, nil
+		}
+	}
+	auditions := begin(true)
+	return auditions, listen(f, auditions, libav.Never, forever)
+}
+
+// listen decodes a file's open streams from about one time to another, with new decoders.
+func listen(f *demux.File, auditions []*audition, from, to time.Duration) error {
+	if _, err := f.Seek(from); err != nil {
+		return err
+	}
+	c := tape{File: f, limit: to}
+	for _, a := range auditions {
+		c.ears = append(c.ears, &a.ear)
+		defer a.rest()
+	}
+	for {
+		p, err := c.next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		a := auditions[f.Which(p.Stream)]
+		past := p.Time() > to && (a.failing == 0 || a.at > to)
+		if !past && a.err == nil {
+			err = a.take(f, p)
+		}
+		if p.Free(); past || err != nil {
+			return err
+		}
+	}
+}
+
+func (a *audition) take(f *demux.File, p *libav.Packet) error {
+	if a.meet(p); a.decoder == nil {
+		if a.err = a.open(f, p, a.primers); errors.Is(a.err, encode.ErrSource) && !errors.Is(a.err, libav.ErrMemory) {
+			return nil
+		} else if a.err != nil {
+			return a.err
+		}
+	}
+	before := a.layout
+	if _, err := a.decode(p, a.keep); err != nil {
+		return err
+	}
+	if a.layout != before {
+		// Of all codecs, only AAC may state its layout once and for all in a packet.
+		if a.layout != a.primed && len(a.primers) < recipe.MaxPrimers && len(p.Data()) <= recipe.MaxPrimerBytes && strings.HasPrefix(f.Stream(p.Stream).Codec, "aac") {
+			a.turn = recipe.Primer{At: a.at, Packet: bytes.Clone(p.Data())}
+		}
+		a.service = a.decoder.Service()
+	} else if a.turn.Packet != nil {
+		if !a.standsAlone(f, p) {
+			a.primers, a.primed = append(a.primers, a.turn), a.layout
+		}
+		a.turn = recipe.Primer{}
+	}
+	return nil
+}
+
+// standsAlone reports whether a decoder that starts at a packet finds the layout that the audition's has.
+func (a *audition) standsAlone(f *demux.File, p *libav.Packet) (same bool) {
+	cold := newEar()
+	cold.meet(p)
+	if cold.open(f, p, a.primers) == nil {
+		_, _ = cold.decode(p, func(frame *libav.Frame) { same = a.layouts[frame.Layout()] == a.layout })
+		cold.close(func(*libav.Frame) {})
+	}
+	return same
+}
+
+func (a *audition) keep(f *libav.Frame) {
+	name := f.Layout()
+	if a.layouts[name] == nil {
+		a.layouts[name] = &layout{names: f.ChannelNames()}
+	}
+	a.layout = a.layouts[name]
+	a.layout.length += duration(int64(f.Samples()), int64(f.SampleRate()))
+}
+
+// rest ends a stretch of listening.
+func (a *audition) rest() {
+	a.close(a.keep)
+	if !a.whole {
+		a.lost = a.lost || a.missed().length() > warmUp
+		a.ear, a.turn = ear{at: libav.Never, until: libav.Never, heard: a.heard}, recipe.Primer{}
+	}
+}
+
+// richest names the channels of the layout that has most to offer, of those that last.
+func (a *audition) richest() []string {
+	rank := func(name string) []int {
+		l := a.layouts[name]
+		return []int{int(min(l.length, lasting).Milliseconds()), one(surrounds(speakersOf(l.names))), len(l.names)}
+	}
+	return a.layouts[slices.MaxFunc(slices.Sorted(maps.Keys(a.layouts)), func(x, y string) int { return slices.Compare(rank(x), rank(y)) })].names
+}
+
+// extent is from the first packet to the end of the last, as far as is known.
+func (a *audition) extent() recipe.Stretch {
+	offered := a.offered.joined(forever / 2)
+	if len(offered) == 0 {
+		return a.heard.joined(forever / 2)[0]
+	}
+	if a.until > offered[0].To {
+		offered[0].To = a.until
+	}
+	return offered[0]
+}
+
+func one(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,37 @@
+//go:build libav
+
+package sound
+
+import (
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// maxMeasured is the most segments that an import makes to learn a title's bitrates. A longer title declares
+// the encoder's limit, which some segment of any but the plainest sound comes near.
+const maxMeasured = 8
+
+// Measure makes all the sound of a short title, and notes its bitrates in the recipe.
+func Measure(source demux.Source, plan *media.Plan, r *recipe.Recipe) error {
+	if plan.Segments() > maxMeasured {
+		return nil
+	}
+	files := &demux.Files{Source: source}
+	defer files.Close()
+	for n := range r.Sounds {
+		sizes, total := make([]int, plan.Segments()), 0
+		for index := range plan.Segments() {
+			frames, err := Encode(files, plan, r, media.Key{Rendition: media.Sound.Track(n), Index: index})
+			if err != nil {
+				return err
+			}
+			sizes[index] = len(fmp4.Fragment(index+1, fmp4.Run{Track: fmp4.SoleTrack, Samples: frames}))
+			total += sizes[index]
+		}
+		peak := plan.Peak(func(index uint32) int { return sizes[index] })
+		r.Sounds[n].Measured = &recipe.Bitrates{Peak: peak, Average: min(peak, int(float64(8*total)/plan.Length().Seconds()))}
+	}
+	return nil
+}

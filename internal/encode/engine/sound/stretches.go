@@ -1,0 +1,82 @@
+//go:build libav
+
+package sound
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+// stretches is a set of times. All methods but add need it in order and apart, as joined leaves it.
+type stretches []recipe.Stretch
+
+// add takes a stretch in, and joins it to the last if it starts no further than near after that.
+func (s *stretches) add(from, to, near time.Duration) {
+	if last := len(*s) - 1; last >= 0 && (*s)[last].From <= from && from <= (*s)[last].To+near {
+		(*s)[last].To = max((*s)[last].To, to)
+	} else if from <= to {
+		*s = append(*s, recipe.Stretch{From: from, To: to})
+	}
+}
+
+// joined sorts the stretches, and fills what lies between those that are so near.
+func (s stretches) joined(near time.Duration) (all stretches) {
+	for _, x := range slices.SortedFunc(slices.Values(s), func(a, b recipe.Stretch) int { return cmp.Compare(a.From, b.From) }) {
+		all.add(x.From, x.To, near)
+	}
+	return all
+}
+
+// without gives the pieces that the others leave, if they are longer than least.
+func (s stretches) without(others stretches, least time.Duration) (left stretches) {
+	keep := func(from, to time.Duration) {
+		if to-from > least {
+			left = append(left, recipe.Stretch{From: from, To: to})
+		}
+	}
+	for _, x := range s {
+		for ; len(others) > 0 && others[0].From < x.To; others = others[1:] {
+			keep(x.From, others[0].From)
+			if x.From = max(x.From, others[0].To); x.From >= x.To {
+				break
+			}
+		}
+		keep(x.From, x.To)
+	}
+	return left
+}
+
+// within gives the pieces that lie in a stretch.
+func (s stretches) within(bounds recipe.Stretch) (inside stretches) {
+	for _, x := range s {
+		if from, to := max(x.From, bounds.From), min(x.To, bounds.To); from < to {
+			inside.add(from, to, 0)
+		}
+	}
+	return inside
+}
+
+func (s stretches) length() (total time.Duration) {
+	for _, x := range s {
+		total += x.To - x.From
+	}
+	return total
+}
+
+// words says where the first few stretches lie in a title that starts at origin.
+func (s stretches) words(origin time.Duration) string {
+	const named = 3
+	var places []string
+	for _, x := range s[:min(len(s), named)] {
+		places = append(places, fmt.Sprintf("for %s at %s", (x.To-x.From).Round(time.Millisecond), max(0, x.From-origin).Round(10*time.Millisecond)))
+	}
+	if rest := s[len(places):]; len(rest) > 0 {
+		places = append(places, fmt.Sprintf("and %d more of %s in all", len(rest), rest.length().Round(time.Millisecond)))
+	}
+	return strings.Join(places, ", ")
+}

@@ -1,0 +1,184 @@
+package pool_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// requireNoSilence requires sound in every 10 ms between two times.
+func requireNoSilence(t *testing.T, v videotest.Viewing, from, to float64) {
+	t.Helper()
+	for at := from; at < to; at += 0.01 {
+		require.Greater(t, slices.Max(v.Sound[int(at*videotest.Rate):][:videotest.Rate/100]), 0.02, "silence at %.2f s", at)
+	}
+}
+
+// Each frame of this tone is the same, and holds what looks like a header. A parser that starts
+// within one keeps to the false headers for seconds.
+func TestAParserThatLosesItsWayAfterASeekLosesNoSound(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, videotest.Make(t, "a.mpg", mpeg2+"-ac 2 -c:a mp2", "testsrc2=s=320x180:r=25:d=48", "sine=1000:r=48000:d=48"))
+	requireNoSilence(t, hear(t, e, plan, 0)[0], 0.1, 47.9)
+	requireSameBytes(t, e, plan, media.Sound.Track(0))
+}
+
+// sampled pads a file until an import reads only samples of it.
+func sampled(t *testing.T, path string) string {
+	require.NoError(t, os.Truncate(path, 257<<20))
+	return path
+}
+
+// spoilt is a film of 62 s whose packets of sound hold noise between two times. A sampling import
+// hears 2 s in every 7.5 s, from the start on.
+func spoilt(t *testing.T, name, codec string, from, to float64) string {
+	const packets = 48_000.0 / 1152 // in a second
+	return videotest.Make(t, name, fmt.Sprintf(`%s -g 5 -ac 2 -c:a %s -frame_size 1152 -movflags faststart -bsf:a noise=amount=between(n\,%g\,%g)`,
+		h264, codec, from*packets, to*packets), picture("96:54", "5", 310), sound(48_000, 62))
+}
+
+func TestImportNamesTheSoundThatDoesNotDecode(t *testing.T) {
+	t.Parallel()
+	for name, source := range map[string]func(*testing.T) string{
+		"MP2 in Matroska":    func(t *testing.T) string { return spoilt(t, "a.mkv", "mp2", 15.5, 20) },
+		"FLAC in Matroska":   func(t *testing.T) string { return spoilt(t, "a.mkv", "flac", 15.5, 20) },
+		"MP2 in a large MP4": func(t *testing.T) string { return sampled(t, spoilt(t, "a.mp4", "mp2", 15.5, 20)) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan, notes, err := e.Probe(t.Context(), source(t))
+			require.NoError(t, err)
+			assert.Regexp(t, `has gaps of silence, where it is missing or does not decode: for 4\.[45]\d*s at 15\.[456]\d*s\.`, fmt.Sprint(notes))
+			heard := hear(t, e, &plan, 0)[0]
+			requireTone(t, heard, 0, 15.4)
+			requireSilence(t, heard, 15.8, 20)
+			requireTone(t, heard, 20.2, 61)
+		})
+	}
+}
+
+func TestDamageThatTheImportDidNotFindIsNeverSilence(t *testing.T) {
+	t.Parallel()
+	zeroed := func(t *testing.T) string { // from about 18.5 s to 19.5 s
+		data := contents(t, videotest.Make(t, "a.mkv", h264+"-g 5 -c:a ac3", picture("96:54", "5", 310), sound(48_000, 62)))
+		clear(data[len(data)*185/620 : len(data)*195/620])
+		return written(t, "b.mkv", data)
+	}
+	for name, source := range map[string]func(*testing.T) string{
+		"packets in MP4":      func(t *testing.T) string { return spoilt(t, "a.mp4", "mp2", 18.5, 19.5) },
+		"Matroska's own data": zeroed,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan, key := probe(t, e, sampled(t, source(t))), media.Key{Rendition: media.Sound.Track(0)}
+			_, err := tryPart(e, plan, key.At(4), 0)
+			require.ErrorIs(t, err, encode.ErrSource)
+			assert.Regexp(t, `does not decode for [\d.]+m?s at 18\.\d+s, .*repair the file`, err.Error())
+			for _, index := range []uint32{3, 6} {
+				segment(t, e, plan, key.At(index))
+			}
+		})
+	}
+	t.Run("two frames are bridged", func(t *testing.T) {
+		t.Parallel()
+		e := newEncoder(t)
+		plan := probe(t, e, sampled(t, spoilt(t, "a.mp4", "mp2", 19, 19.05)))
+		requireNoSilence(t, hear(t, e, plan, 0)[0], 0.1, 61.9)
+	})
+}
+
+func TestSurroundThatBeginsLateIsOffered(t *testing.T) {
+	t.Parallel()
+	for _, s := range []struct {
+		name, codec string
+		seconds     int
+	}{{"a.ts", "ac3", 16}, {"a.ts", "aac", 16}, {"a.vob", "ac3", 16}, {"large.mkv", "eac3", 40}} {
+		t.Run(s.codec+" in "+s.name, func(t *testing.T) {
+			t.Parallel()
+			var stream []byte
+			for _, graph := range []string{sound(48_000, 8) + ",pan=stereo|FL=c0", sound(48_000, float64(s.seconds-8)) + ",pan=5.1(side)|SR=c0"} {
+				stream = append(stream, contents(t, videotest.Make(t, "a."+s.codec, "", graph))...)
+			}
+			path := filepath.Join(t.TempDir(), s.name)
+			videotest.FFmpeg(t, slices.Concat([]string{"-f", "lavfi", "-i", picture("96:54", "25", 25*s.seconds), "-i", written(t, "b."+s.codec, stream)},
+				strings.Fields(mpeg2+"-c:a copy"), []string{path})...)
+			if s.name == "large.mkv" {
+				sampled(t, path)
+			}
+			e := newEncoder(t)
+			plan, end := probe(t, e, path), float64(s.seconds)-0.1
+			for track, sides := range [][2]int{{0, 1}, {0, 5}} {
+				heard := hear(t, e, plan, track)
+				requireNoSilence(t, heard[sides[0]], 0.1, 7.9)
+				requireSilence(t, heard[sides[0]], 8.1, end)
+				requireNoSilence(t, heard[sides[1]], 8.2, end)
+			}
+		})
+	}
+}
+
+func TestMonoMixesAreTracksOfTheirOwn(t *testing.T) {
+	t.Parallel()
+	const pcm = mpeg2 + "-c:a pcm_s16le -metadata:s:a language=eng "
+	for name, s := range map[string]struct {
+		file, options string
+		count         int
+	}{
+		"two in Matroska":      {"a.mkv", "", 2},
+		"three in Matroska":    {"a.mkv", "", 3},
+		"two in AVI":           {"a.avi", "", 2},
+		"titled, in QuickTime": {"a.mov", "-metadata:s:1 title=Original -metadata:s:2 title=Restored", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan, notes, err := e.Probe(t.Context(), mix(s.file, pcm+s.options, slices.Repeat([]string{"FC"}, s.count)...)(t))
+			require.NoError(t, err)
+			assert.Contains(t, fmt.Sprint(notes), "are each a track")
+			require.Len(t, labels(&plan, media.Sound), s.count)
+			for n := range s.count {
+				for _, side := range hear(t, e, &plan, n) {
+					assert.InDelta(t, 1, strength(side, pitch(n))/quiet, 0.1)
+					assert.Less(t, strength(side, pitch((n+1)%s.count))/quiet, 0.05)
+				}
+			}
+		})
+	}
+}
+
+func TestSoundDeclaresItsPeakWithinATenth(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]struct {
+		graph   string
+		seconds int
+	}{
+		"a short title's tone":    {sound(48_000, 13) + ",pan=5.1|FC=c0", 13},
+		"a short title's silence": {"anullsrc=r=48000:d=13", 13},
+		"a longer title's noise":  {"anoisesrc=c=pink:seed=1:d=40", 40},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan := probe(t, e, videotest.Make(t, "a.mkv", h264+"-c:a flac", picture("96:54", "5", 5*s.seconds), s.graph))
+			for n := range labels(plan, media.Sound) {
+				_, peak := track(t, e, plan, media.Sound.Track(n), 0)
+				variant, err := e.Variant(plan, media.Sound.Track(n))
+				require.NoError(t, err)
+				assert.InEpsilon(t, peak, variant.Bandwidth, 0.1)
+			}
+		})
+	}
+}
