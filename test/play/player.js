@@ -45,7 +45,7 @@ export async function watch(url, seekTo) {
   }
 
   /** @param {number} height */
-  const level = (height) => hls.levels.findIndex((l) => l.height === height);
+  const level = (height) => hls.levels.findLastIndex((l) => l.height === height);
 
   hls.attachMedia(video);
   hls.loadSource(url);

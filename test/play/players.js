@@ -4,6 +4,7 @@
  * @typedef {object} Player
  * @property {(language: string) => void} hear
  * @property {(language: string) => void} read
+ * @property {() => void} surround chooses 5.1, as a home cinema does
  * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void) => Promise<Player>} Opener
  */
 
@@ -34,7 +35,14 @@ export const players = {
       hls.on(Hls.Events.ERROR, (_, { details, error }) => harmless.includes(details) || fail(`${details}: ${error}`));
       hls.attachMedia(video);
       hls.loadSource(url);
-      return { hear: (lang) => hls.setAudioOption({ lang }), read: (lang) => hls.setSubtitleOption({ lang }) };
+      return {
+        hear: (lang) => hls.setAudioOption({ lang }),
+        read: (lang) => hls.setSubtitleOption({ lang }),
+        surround() {
+          hls.autoLevelCapping = hls.levels.findLastIndex((level) => level.hasAudioGroup("surround"));
+          hls.setAudioOption({ channels: "6" });
+        },
+      };
     };
   },
 
@@ -50,6 +58,10 @@ export const players = {
       return {
         hear: (language) => player.selectAudioTrack(find(player.getAudioTracks(), language)),
         read: (language) => player.selectTextTrack(find(player.getTextTracks(), language)),
+        surround: () =>
+          player.selectAudioTrack(
+            player.getAudioTracks().find((/** @type {any} */ track) => track.channelsCount === 6),
+          ),
       };
     };
   },
@@ -66,6 +78,10 @@ export const players = {
           for (const track of player.getTracksFor("audio")) if (track.lang === language) player.setCurrentTrack(track);
         },
         read: (language) => player.setTextTrack(player.getTracksFor("text").findIndex(({ lang }) => lang === language)),
+        surround() {
+          const track = player.getTracksFor("audio").find((t) => t.audioChannelConfiguration?.[0]?.value === "6");
+          if (track) player.setCurrentTrack(track);
+        },
       };
     };
   },

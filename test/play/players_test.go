@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,7 +28,7 @@ func TestMain(m *testing.M) { rig.Main(m) }
 type film struct {
 	*rig.Cluster
 	frames, fps int
-	sound       bool
+	groups      int // of sound
 }
 
 func (f film) master(node int) string { return f.Nodes[node].URL + "/titles/film/master.m3u8" }
@@ -45,13 +46,13 @@ func eachFilm(t *testing.T, play func(*testing.T, film)) {
 	})
 	t.Run("mp4", func(t *testing.T) {
 		rig.Parallel(t)
-		play(t, film{Cluster: from(t, rig.Clip(t, "1920x1080", 22)), frames: 22 * 24, fps: 24, sound: true})
+		play(t, film{Cluster: from(t, rig.Clip(t, "1920x1080", 22)), frames: 22 * 24, fps: 24, groups: 1})
 	})
 	t.Run("surround sound and a last segment of one frame", func(t *testing.T) {
 		rig.Parallel(t)
 		source := videotest.Make(t, "film.mkv", "-c:v libx264 -preset ultrafast -c:a ac3",
 			videotest.Picture("1920:1080", "30", 601), videotest.Sound(48000, 20)+",pan=5.1(side)|FC=c0")
-		play(t, film{Cluster: from(t, source), frames: 601, fps: 30, sound: true})
+		play(t, film{Cluster: from(t, source), frames: 601, fps: 30, groups: 2})
 	})
 }
 
@@ -72,8 +73,8 @@ func TestFFmpegPlaysAColdTitle(t *testing.T) {
 				assert.Equal(t, f.frames, strings.Count(frames, fmt.Sprintf("\n%d,", stream)), "frames at %dp", height)
 			}
 		}
-		assert.ElementsMatch(t, []int{360, 480, 720, 1080}, heights)
-		assert.Equal(t, f.sound, strings.Contains(frames, ": audio\n"))
+		assert.ElementsMatch(t, slices.Repeat([]int{360, 480, 720, 1080}, max(1, f.groups)), heights)
+		assert.Equal(t, f.groups, strings.Count(frames, ": audio\n"))
 	})
 }
 
@@ -114,6 +115,6 @@ func TestBrowserPlaysSeeksAndSwitches(t *testing.T) {
 		assert.Equal(t, 1080, seen["ended"].Height)
 		assert.Greater(t, seen["ended"].Frames, seen["switched"].Frames)
 		assert.InDelta(t, float64(f.frames)/float64(f.fps), seen["ended"].Time, 0.1)
-		assert.Equal(t, f.sound, seen["ended"].AudioBytes > 0)
+		assert.Equal(t, f.groups > 0, seen["ended"].AudioBytes > 0)
 	})
 }

@@ -82,6 +82,35 @@ export async function changeTracks(name, url) {
 }
 
 /**
+ * Plays a film like that of changeTracks, whose English has 5.1 too. It lists the tracks of sound that the
+ * player had fetched before the viewer chose 5.1, and those that it fetched after a seek with that choice.
+ * @param {string} name
+ * @param {string} url
+ */
+export async function chooseSurround(name, url) {
+  const { video, player, until } = await start(name, url, 0);
+  const pitch = listen(video);
+  const fetched = () => {
+    const names = performance
+      .getEntriesByType("resource")
+      .map((entry) => /audio\d+(?=.\d+\.m4s)/.exec(entry.name)?.[0]);
+    return [...new Set(names.filter(Boolean))];
+  };
+
+  await until(() => video.currentTime > 4.5 && pitch() === 400);
+  const unasked = fetched();
+  player.surround();
+  await until(() => fetched().length > unasked.length);
+  performance.clearResourceTimings();
+  video.currentTime = 30;
+  await until(() => !video.seeking && video.currentTime > 30.5 && pitch() === 400);
+  const chosen = fetched();
+  player.hear("fr");
+  await until(() => pitch() === 1000);
+  return { unasked, chosen };
+}
+
+/**
  * Plays until 1080p has lasted for 12 s, and says when the first picture came and when that run began.
  * @param {string} name
  * @param {string} url

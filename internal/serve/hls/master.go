@@ -28,6 +28,9 @@ type group struct {
 	tracks []offer.Track
 	// instead has the track that plays in the place of one of those, and under its attributes.
 	instead map[int]offer.Track
+	// preferred has its variants say that they need no HDCP. That is true of all, but hls.js ranks by it
+	// first. It would otherwise take surround for a step up, and drop its sound at each change of group.
+	preferred bool
 }
 
 func (g group) plays(i int) offer.Track {
@@ -54,7 +57,8 @@ func soundGroups(o offer.Offer) []group {
 	if len(surround) == 0 {
 		return []group{stereo}
 	}
-	return []group{stereo, {"surround", stereo.tracks, surround}}
+	stereo.preferred = true
+	return []group{stereo, {id: "surround", tracks: stereo.tracks, instead: surround}}
 }
 
 func appendVariants(out []byte, o offer.Offer, sound group) []byte {
@@ -69,6 +73,9 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 		}
 	}
 	groups := ""
+	if sound.preferred {
+		groups += ",HDCP-LEVEL=NONE"
+	}
 	if len(sound.tracks) > 0 {
 		groups += fmt.Sprintf(",AUDIO=%q", sound.id)
 	}

@@ -66,7 +66,8 @@ function attachLibrary(Hls, { video, url, quality, from, signal, troubled, faile
   const hls = new Hls({ autoStartLoad: false });
   signal.addEventListener("abort", () => hls.destroy());
   hls.on(Hls.Events.MANIFEST_PARSED, () => {
-    const level = hls.levels.findIndex(({ uri }) => uri.endsWith(`/${quality}/index.m3u8`));
+    // A rung is listed once for each group of sound, and stereo ranks last.
+    const level = hls.levels.findLastIndex(({ uri }) => uri.endsWith(`/${quality}/index.m3u8`));
     if (level >= 0) hls.startLevel = hls.loadLevel = level;
     hls.startLoad(from);
   });
