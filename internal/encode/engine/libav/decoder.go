@@ -25,6 +25,9 @@ func (in *Input) Decoder(stream, threads int, options Options) (*Decoder, error)
 	if err == nil {
 		d.c.pkt_timebase, d.c.thread_count, d.c.max_pixels, d.c.idct_algo = nanoseconds, C.int(threads), MaxPixels, C.FF_IDCT_SIMPLE
 		d.c.flags |= C.AV_CODEC_FLAG_BITEXACT | C.AV_CODEC_FLAG_UNALIGNED
+		err = check(C.wick_mind_gaps(d.c))
+	}
+	if err == nil {
 		err = openCodec(d.c, codec, options)
 	}
 	if err != nil {
@@ -36,12 +39,12 @@ func (in *Input) Decoder(stream, threads int, options Options) (*Decoder, error)
 
 func openCodec(c *C.AVCodecContext, codec *C.AVCodec, options Options) error {
 	d := options.dictionary()
-	err := check(C.avcodec_open2(c, codec, &d))
+	err := check(C.wick_open(c, codec, &d))
 	C.av_dict_free(&d)
 	return err
 }
 
-func freeCodec(c *C.AVCodecContext) { C.avcodec_free_context(&c) }
+func freeCodec(c *C.AVCodecContext) { C.wick_close(c) }
 
 // Close frees the decoder.
 func (d *Decoder) Close() { freeCodec(d.c) }
@@ -49,19 +52,19 @@ func (d *Decoder) Close() { freeCodec(d.c) }
 // Send takes a packet, which stays the caller's, or nil at the end. Receive must have asked for it.
 func (d *Decoder) Send(p *Packet) error {
 	if p == nil {
-		return check(C.avcodec_send_packet(d.c, nil))
+		return check(C.wick_send(d.c, nil))
 	}
 	if p.c.size == 0 { // it would pass for the end
 		return nil
 	}
 	p.c.pts, p.c.dts, p.c.duration = C.int64_t(p.PTS), C.int64_t(p.DTS), C.int64_t(p.Duration)
-	return check(C.avcodec_send_packet(d.c, p.c))
+	return check(C.wick_send(d.c, p.c))
 }
 
 // Receive gives the next frame, ErrAgain or io.EOF. Any other error is that of one packet.
 func (d *Decoder) Receive() (*Frame, error) {
 	f := newFrame()
-	return f.or(check(C.avcodec_receive_frame(d.c, f.c)))
+	return f.or(check(C.wick_receive(d.c, f.c)))
 }
 
 // Decode sends a packet, or nil at the end, and passes each frame that is ready to take, which must free it.

@@ -1,0 +1,124 @@
+//go:build libav
+
+// The decoder of HEVC hides no damage. Where a slice ends early it leaves the rest of it as it found the
+// memory, and often says nothing. So a decoder on several threads gets pictures with a pattern in each
+// block, which shows a gap by surviving. A decoder on one thread gets known memory, and so is repeatable.
+
+#include "libav.h"
+#include <pthread.h>
+#ifdef __GLIBC__
+#include <malloc.h>
+#endif
+
+enum { BLOCK = 16, INSET = 4 }; // the filters of a block's neighbours reach 3 samples in
+enum { MOST_THREADS = 64 };
+
+static const uint8_t pattern[8] = {0x13, 0xe7, 0x02, 0xfb, 0xd9, 0x2c, 0xf1, 0x08};
+
+// Unchecked has the pictures that were begun, in order. One that is shown late, or never, may be
+// referred to by one that is shown now.
+typedef struct {
+	pthread_mutex_t lock;
+	AVFrame *pictures[MOST_THREADS + 1];
+	int count;
+} Unchecked;
+
+// each_pattern writes the patterns, or counts those that are there.
+static int each_pattern(const AVFrame *f, int write) {
+	int found = 0, width = av_image_get_linesize(f->format, f->width, 0);
+	for (int y = INSET; y < f->height; y += BLOCK) {
+		uint8_t *row = f->data[0] + (size_t)y * f->linesize[0];
+		for (int x = INSET; x + (int)sizeof pattern <= width; x += BLOCK) {
+			if (write) memcpy(row + x, pattern, sizeof pattern);
+			else found += !memcmp(row + x, pattern, sizeof pattern);
+		}
+	}
+	return found;
+}
+
+// check looks at the first pictures, which must be finished, and lets them go.
+static void check(Unchecked *u, int count) {
+	for (int i = 0; i < count; i++) {
+		if (each_pattern(u->pictures[i], 0)) av_log(NULL, AV_LOG_WARNING, "a picture is damaged: part of it was not decoded\n");
+		av_frame_free(&u->pictures[i]);
+	}
+	u->count -= count;
+	memmove(u->pictures, u->pictures + count, u->count * sizeof *u->pictures);
+}
+
+static int on_patterned(AVCodecContext *c, AVFrame *f, int flags) {
+	int err = avcodec_default_get_buffer2(c, f, flags);
+	if (err < 0) return err;
+	each_pattern(f, 1);
+	AVFrame *kept = av_frame_clone(f);
+	if (!kept) return AVERROR(ENOMEM);
+	Unchecked *u = c->opaque;
+	pthread_mutex_lock(&u->lock);
+	check(u, u->count > FFMIN(c->thread_count, MOST_THREADS)); // no thread can still be at the oldest
+	u->pictures[u->count++] = kept;
+	pthread_mutex_unlock(&u->lock);
+	return 0;
+}
+
+static int on_grey(AVCodecContext *c, AVFrame *f, int flags) {
+	int err = avcodec_default_get_buffer2(c, f, flags);
+	if (err < 0) return err;
+	int depth = av_pix_fmt_desc_get(f->format)->comp[0].depth;
+	uint16_t grey = depth > 8 ? 1 << (depth - 1) : 0x8080;
+	for (int plane = 0; plane < AV_NUM_DATA_POINTERS && f->buf[plane]; plane++)
+		for (size_t i = 0; i < f->buf[plane]->size / 2; i++) ((uint16_t *)f->buf[plane]->data)[i] = grey;
+	return 0;
+}
+
+int wick_mind_gaps(AVCodecContext *c) {
+	if (c->codec_id != AV_CODEC_ID_HEVC) return 0;
+#if LIBAVCODEC_VERSION_MAJOR < 60
+#pragma GCC diagnostic ignored "-Wdeprecated-declarations"
+	c->thread_safe_callbacks = 1;
+#endif
+	c->get_buffer2 = c->thread_count == 1 ? on_grey : on_patterned;
+	Unchecked *u = c->opaque = av_mallocz(sizeof *u);
+	return u ? AVERROR(pthread_mutex_init(&u->lock, NULL)) : AVERROR(ENOMEM);
+}
+
+// zero_new_memory is for the decoder's own tables, which it reads for the blocks beside a gap.
+static void zero_new_memory(const AVCodecContext *c, int on) {
+#ifdef __GLIBC__
+	if (c->get_buffer2 == on_grey) mallopt(M_PERTURB, on ? 0xff : 0);
+#endif
+}
+
+int wick_open(AVCodecContext *c, const AVCodec *codec, AVDictionary **options) {
+	zero_new_memory(c, 1);
+	int err = avcodec_open2(c, codec, options);
+	zero_new_memory(c, 0);
+	return err;
+}
+
+int wick_send(AVCodecContext *c, const AVPacket *p) {
+	zero_new_memory(c, 1);
+	int err = avcodec_send_packet(c, p);
+	zero_new_memory(c, 0);
+	return err;
+}
+
+int wick_receive(AVCodecContext *c, AVFrame *f) {
+	zero_new_memory(c, 1);
+	int err = avcodec_receive_frame(c, f);
+	zero_new_memory(c, 0);
+	Unchecked *u = c->opaque;
+	if (err < 0 || !u) return err;
+	pthread_mutex_lock(&u->lock);
+	int count = u->count;
+	while (count > 0 && u->pictures[count - 1]->buf[0]->buffer != f->buf[0]->buffer) count--;
+	check(u, count);
+	pthread_mutex_unlock(&u->lock);
+	return 0;
+}
+
+void wick_close(AVCodecContext *c) {
+	Unchecked *u = c->opaque;
+	avcodec_free_context(&c);
+	while (u && u->count > 0) av_frame_free(&u->pictures[--u->count]);
+	av_free(u);
+}
