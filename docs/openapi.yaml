@@ -377,6 +377,7 @@ components:
         unchanged: {type: integer}
         replaced: {type: integer}
         skipped: {type: integer}
+        unverified: {type: integer, description: Updated or unchanged titles whose sources are not yet known to have the same content.}
         left_out:
           type: array
           items:

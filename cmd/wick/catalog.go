@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
@@ -129,6 +130,10 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 		fmt.Fprintf(out, ", %d left out", skipped)
 	}
 	fmt.Fprintln(out)
+	if result.Unverified > 0 {
+		fmt.Fprintf(out, "Not verified: %s. wick checks the content before it uses any, and \"wick status\" names what differs. "+
+			"For another cut, import with --replace.\n", attention.Count(result.Unverified, "source"))
+	}
 }
 
 // printTaken says what each new revision has of its source, and what it lacks.

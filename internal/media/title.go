@@ -56,7 +56,8 @@ type Source struct {
 	Fingerprint string `cbor:"2,keyasint"`           // its size, its time or ETag, and a hash of three samples
 	Recipe      []byte `cbor:"3,keyasint"`           // the encoder's own notes on how to make each segment
 	Digest      []byte `cbor:"4,keyasint,omitempty"` // hashes of all its content, once that has been read
-	Mark        uint64 `cbor:"5,keyasint,omitempty"` // stands for the version of the file that Digest was made of
+	Mark        uint64 `cbor:"5,keyasint,omitempty"` // stands for the version of the file that was last found to be the title's
+	Version     string `cbor:"6,keyasint,omitempty"` // a bucket's own id of that version
 }
 
 // StandInPlan plans a title of the given length for the stand-in encoder, at 30 frames a second.

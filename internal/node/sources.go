@@ -27,6 +27,7 @@ func (n *node) openSources() (startRenewal func()) {
 			Nodes: n.owners(), Ledger: n.ledger, Commit: n.commit.Commit, Library: n.sources, Encoder: n.encoder,
 			Width: max(1, n.Slots/2), Log: n.Log,
 		})
+		n.encoder = renewer.Watch(n.encoder)
 		n.spawn(renewer.Run)
 	}
 }

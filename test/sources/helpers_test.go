@@ -3,10 +3,12 @@
 package sources_test
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -26,6 +28,15 @@ func film(t *testing.T) []byte {
 	content, err := os.ReadFile(rig.Clip(t, "426x240", 32))
 	require.NoError(t, err)
 	return content
+}
+
+// corrected has a film's size, start, middle and end, but other pictures in some segments.
+func corrected(content []byte, segments ...float64) []byte {
+	edited := bytes.Clone(content)
+	for _, index := range segments {
+		clear(edited[int(max(0.1, (index+0.3)/8)*float64(len(edited))):][:20_000])
+	}
+	return edited
 }
 
 func put(t *testing.T, path string, content []byte) string {
@@ -69,6 +80,23 @@ func play(t *testing.T, n *rig.Node, key media.Key) (reply rig.Reply) {
 		return reply.Status != http.StatusServiceUnavailable
 	})
 	return reply
+}
+
+func health(t *testing.T, n *rig.Node, id string) string {
+	title, err := n.API.Title(t.Context(), id)
+	require.NoError(t, err)
+	return title.Health.State
+}
+
+func awaitHealth(t *testing.T, n *rig.Node, id, state string) {
+	t.Helper()
+	rig.Await(t, id+" is "+state, func() bool { return health(t, n, id) == state })
+}
+
+// says reports whether "wick status" prints a line that matches.
+func says(c *rig.Cluster, pattern string) bool {
+	status, _ := c.Try("status") // its text is all that counts
+	return regexp.MustCompile(pattern).MatchString(status)
 }
 
 // requireNoBlame requires that no worker was taken out of service.

@@ -3,7 +3,6 @@
 package sources_test
 
 import (
-	"bytes"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -39,24 +38,15 @@ func newLibrary(t *testing.T) *library {
 	return l
 }
 
-// edit has the film's size, start, middle and end, but other pictures in its first segment and in the late one.
-func (l *library) edit() []byte {
-	edited := bytes.Clone(l.content)
-	for _, share := range []float64{0.1, (late + 0.3) / 8} {
-		clear(edited[int(share*float64(len(edited))):][:20_000])
-	}
-	return edited
-}
-
 // disturb does to each source what its id says, and gives the new locations of those that have one.
 func (l *library) disturb() (moved map[string]string) {
 	t := l.t
 	require.NoError(t, os.Chtimes(l.locations["touched"], time.Time{}, time.Now()))
 	require.NoError(t, os.Rename(filepath.Join(l.folder, "moved"), filepath.Join(l.folder, "mount")))
 	require.NoError(t, os.RemoveAll(filepath.Join(l.folder, "copied")))
-	put(t, l.locations["edited"], l.edit())
+	put(t, l.locations["edited"], corrected(l.content, 0, late))
 	put(t, filepath.Join(l.folder, "served", "retagged.mp4"), l.content)
-	put(t, filepath.Join(l.folder, "served", "uploaded.mp4"), l.edit())
+	put(t, filepath.Join(l.folder, "served", "uploaded.mp4"), corrected(l.content, 0, late))
 	l.store.Suffer(sources.Refuse(http.StatusForbidden, func(r *http.Request) bool { return r.RequestURI == "/expired.mp4?signature=first" }))
 	return map[string]string{
 		"moved":   filepath.Join(l.folder, "mount", "film.mp4"),
@@ -102,7 +92,7 @@ func (l *library) playsOn(c *rig.Cluster, moved map[string]string, saved rig.Sav
 	}
 
 	// If an import can't tell, it takes the location, and nothing is made from it.
-	other := put(t, filepath.Join(l.folder, "other", "film.mp4"), l.edit())
+	other := put(t, filepath.Join(l.folder, "other", "film.mp4"), corrected(l.content, 0, late))
 	said, err := c.Try("catalog", "import", catalogue(c, map[string]string{"swapped": other}))
 	if reply := play(t, n, segment("swapped", late)); err != nil {
 		assert.Contains(t, said, "the content of its source")

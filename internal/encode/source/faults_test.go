@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -96,6 +97,79 @@ func TestFaultsAreToldApart(t *testing.T) {
 			require.NotContains(t, err.Error(), "hush")
 		})
 	}
+}
+
+func TestWholeFileIsTakenForARangeThatCoversIt(t *testing.T) {
+	small := content[:50_000]
+	for _, statesLength := range []bool{true, false} {
+		server := newServer(t)
+		server.put(small)
+		server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			var first, last int
+			if _, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); first > 0 || last < len(small)-1 {
+				return false
+			}
+			if w.Header().Set("ETag", server.tag); statesLength {
+				w.Header().Set("Content-Length", fmt.Sprint(len(small)))
+			}
+			_, _ = w.Write(small)
+			return true
+		})
+		data, err := readAll(open(t, newLibrary(t), examine(t, server.url)))
+		require.NoError(t, err)
+		require.Equal(t, small, data)
+	}
+}
+
+// claim answers any range of a file of zeros that it says has some size.
+func claim(size int64) interceptor {
+	zeros := make([]byte, mib)
+	return func(w http.ResponseWriter, r *http.Request) bool {
+		var first, last int64
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+		w.Header().Set("Content-Range", fmt.Sprintf("bytes %d-%d/%d", first, last, size))
+		w.WriteHeader(http.StatusPartialContent)
+		_, _ = w.Write(zeros[:last-first+1])
+		return true
+	}
+}
+
+func TestStatedSizeSetsNoAllocation(t *testing.T) {
+	server := newServer(t)
+	for cause, fault := range map[string]interceptor{
+		"larger than 16 TiB": claim(math.MaxInt64),
+		"larger than 16":     claim(16<<40 + 1),
+		"empty": func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("Content-Range", "bytes */-5000000000")
+			return answer(http.StatusRequestedRangeNotSatisfiable)(w, r)
+		},
+		"does not serve byte ranges": func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("Content-Length", fmt.Sprint(int64(1<<50)))
+			return answer(http.StatusOK)(w, r)
+		},
+	} {
+		server.intercept(fault)
+		_, err := newLibrary(t).Examine(t.Context(), server.url)
+		require.ErrorIs(t, err, encode.ErrSource)
+		require.ErrorContains(t, err, cause)
+	}
+
+	// The largest file that is allowed is read for a while.
+	ctx, stop := context.WithCancel(t.Context())
+	var requests atomic.Int64
+	largest := claim(16 << 40)
+	server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		if requests.Add(1) == 10 {
+			stop()
+		}
+		return largest(w, r)
+	})
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := newLibrary(t).Examine(ctx, server.url)
+	runtime.ReadMemStats(&after)
+	require.ErrorIs(t, err, context.Canceled)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(64*mib))
 }
 
 func TestMissingFileAndMissingFolder(t *testing.T) {

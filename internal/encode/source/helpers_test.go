@@ -116,6 +116,14 @@ func (p path) put(data []byte) {
 	require.NoError(p.t, os.Chtimes(p.name, time.Time{}, time.Unix(puts.Add(1), 0)))
 }
 
+// patch writes over the file, and keeps its time.
+func (p path) patch(data []byte) {
+	info, err := os.Stat(p.name)
+	require.NoError(p.t, err)
+	p.put(data)
+	require.NoError(p.t, os.Chtimes(p.name, time.Time{}, info.ModTime()))
+}
+
 // server serves one file, and counts the bytes that it is asked for.
 type server struct {
 	url  string

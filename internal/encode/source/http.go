@@ -3,6 +3,7 @@ package source
 import (
 	"context"
 	"crypto/tls"
+	"encoding/xml"
 	"errors"
 	"fmt"
 	"io"
@@ -10,12 +11,20 @@ import (
 	"time"
 )
 
-// longestRequest ends a reply that trickles.
-const longestRequest = time.Minute
+const (
+	// longestRequest ends a reply that trickles.
+	longestRequest = time.Minute
+	// maxHeader bounds a reply's header, of which the cache keeps a part with each block.
+	maxHeader  = 64 << 10
+	maxRefusal = 16 << 10
+	// maxVersionID is S3's own limit.
+	maxVersionID = 1024
+)
 
 func newClient() *http.Client {
 	transport := http.DefaultTransport.(*http.Transport).Clone()
 	transport.MaxIdleConns, transport.MaxIdleConnsPerHost = 4*readsAtOnce, 2*readsAtOnce
+	transport.MaxResponseHeaderBytes = maxHeader
 	// HTTP/2 would put all reads on one connection, at one connection's speed.
 	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil
 	transport.Protocols.SetHTTP1(true)
@@ -57,15 +66,36 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 		return piece{}, brief("%v", err)
 	}
 	defer reply.Body.Close()
+	body := watched{reply.Body, watchdog, silence}
+	if reply.StatusCode == http.StatusOK {
+		return whole(reply, body, offset, count)
+	}
 	size, err := sizeOf(reply, offset, count)
 	if err != nil {
 		return piece{}, err
 	}
 	data := make([]byte, max(0, min(count, size-offset)))
-	if _, err := io.ReadFull(watched{reply.Body, watchdog, silence}, data); err != nil {
+	if _, err := io.ReadFull(body, data); err != nil {
 		return piece{}, brief("the server broke off its reply: %v", err)
 	}
 	return piece{data: data, version: versionIn(reply.Header, size)}, nil
+}
+
+// whole takes a reply with all of a file, which a server may send if the range covers it.
+func whole(reply *http.Response, body io.Reader, offset, count int64) (piece, error) {
+	errNoRanges := lasting("the server does not serve byte ranges")
+	if reply.ContentLength > count || offset > 0 && reply.ContentLength != 0 {
+		return piece{}, errNoRanges
+	}
+	data, err := io.ReadAll(io.LimitReader(body, count+1))
+	switch size := int64(len(data)); {
+	case err != nil:
+		return piece{}, brief("the server broke off its reply: %v", err)
+	case size > count:
+		return piece{}, errNoRanges
+	default:
+		return piece{data: data, version: versionIn(reply.Header, size)}, nil
+	}
 }
 
 // watched is a body that winds a watchdog back with each read.
@@ -93,28 +123,45 @@ func sizeOf(reply *http.Response, offset, count int64) (size int64, _ error) {
 		return size, nil
 	case code == http.StatusRequestedRangeNotSatisfiable:
 		_, _ = fmt.Sscanf(span, "bytes */%d", &size) // not every server says how much shorter it is
-		return min(size, offset), nil
-	case code == http.StatusOK && reply.ContentLength == 0:
-		return 0, nil
-	case code == http.StatusOK:
-		return 0, lasting("the server does not serve byte ranges")
-	case code/100 == 3:
-		return 0, lasting("the server redirects elsewhere: import the final URL")
+		return max(0, min(size, offset)), nil
 	}
-	blame := lasting
-	if briefStatus(code) {
-		blame = brief
-	}
-	return 0, blame("the server answered %d %s", code, http.StatusText(code))
+	r := refusal{status: code, Region: reply.Header.Get("X-Amz-Bucket-Region")}
+	_ = xml.NewDecoder(io.LimitReader(reply.Body, maxRefusal)).Decode(&r) // only a bucket explains itself so
+	return 0, r.blame()
 }
 
-func briefStatus(code int) bool {
-	return code/100 == 5 || code == http.StatusTooManyRequests || code == http.StatusRequestTimeout
+// refusal is a server's answer that has none of the file, with the reason if it gave one as S3 does.
+type refusal struct {
+	status                int
+	Code, Message, Region string
+}
+
+func (r refusal) Error() string {
+	text := fmt.Sprintf("the server answered %d %s", r.status, http.StatusText(r.status))
+	if r.Code != "" {
+		text += fmt.Sprintf(": %.60s: %.300s", r.Code, r.Message)
+	} else if r.status/100 == 3 {
+		text = "the server redirects elsewhere: import the final URL"
+	}
+	if r.Region != "" {
+		text += fmt.Sprintf(" (the bucket is in %.40s)", r.Region)
+	}
+	return text
+}
+
+func (r refusal) blame() error {
+	if r.status/100 == 5 || r.status == http.StatusTooManyRequests || r.status == http.StatusRequestTimeout || r.Code == "RequestTimeout" {
+		return brief("%w", r)
+	}
+	return lasting("%w", r)
 }
 
 func versionIn(header http.Header, size int64) version {
 	tag, modified := header.Get("ETag"), header.Get("Last-Modified")
 	v := version{size: size, stamp: "undated", mark: tag + modified}
+	if id := header.Get("X-Amz-Version-Id"); len(id) <= maxVersionID {
+		v.id = id
+	}
 	if tag != "" {
 		v.stamp = fmt.Sprintf("ETag %.100s", tag)
 	} else if at, err := http.ParseTime(modified); err == nil {

@@ -6,6 +6,7 @@ import (
 	"encoding/hex"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -24,6 +25,29 @@ func undigested(t *testing.T, location string) media.Source {
 	return record
 }
 
+// unread is a source as an import leaves it once the node's allowance is spent.
+func unread(t *testing.T, location string) media.Source {
+	s, err := spent(t).Examine(t.Context(), location)
+	require.NoError(t, err)
+	require.Empty(t, s.Record().Digest)
+	return s.Record()
+}
+
+func spent(t *testing.T) *source.Library {
+	l := newLibrary(t)
+	l.SpendAllowance()
+	return l
+}
+
+// recognize requires that a file is not found to differ from a title's.
+func recognize(t *testing.T, l *source.Library, record media.Source, location string, unknown bool) media.Source {
+	t.Helper()
+	found, err := l.Recognize(t.Context(), &record, location, false)
+	require.NoError(t, err)
+	require.Equal(t, unknown, found.Unknown, "whether it is unknown")
+	return found.Record
+}
+
 func requireChanged(t *testing.T, err error) {
 	t.Helper()
 	require.ErrorIs(t, err, source.ErrChanged)
@@ -33,13 +57,12 @@ func requireChanged(t *testing.T, err error) {
 // renewer counts touches, and gives one verdict on every proof.
 type renewer struct {
 	touches atomic.Int64
-	record  media.Source
 	err     error
 }
 
 func (r *renewer) Touched(media.TitleID) { r.touches.Add(1) }
 
-func (r *renewer) Prove(context.Context, media.TitleID) (media.Source, error) { return r.record, r.err }
+func (r *renewer) Prove(context.Context, media.TitleID) error { return r.err }
 
 func TestStoredFormsStay(t *testing.T) {
 	p := newPath(t)
@@ -85,7 +108,7 @@ func TestEditAwayFromTheSamplesIsNeverRead(t *testing.T) {
 		_, err = s.ReadAt(rest, unsampled)
 		requireChanged(t, err)
 		requireChanged(t, s.Err())
-		_, err = l.Recognize(t.Context(), &record, p.location())
+		_, err = l.Recognize(t.Context(), &record, p.location(), false)
 		requireChanged(t, err)
 		_, err = l.Renew(t.Context(), &record, unpaced)
 		requireChanged(t, err)
@@ -98,11 +121,8 @@ func TestEditAwayFromTheSamplesIsNeverRead(t *testing.T) {
 func TestEditThatKeepsTheTimeIsNeverRead(t *testing.T) {
 	p := newPath(t)
 	record := examine(t, p.name)
-	info, err := os.Stat(p.name)
-	require.NoError(t, err)
-	p.put(edited(unsampled))
-	require.NoError(t, os.Chtimes(p.name, time.Time{}, info.ModTime()))
-	_, err = readAll(open(t, newLibrary(t), record))
+	p.patch(edited(unsampled))
+	_, err := readAll(open(t, newLibrary(t), record))
 	requireChanged(t, err)
 }
 
@@ -155,21 +175,19 @@ func TestMovedSourceIsRecognized(t *testing.T) {
 		l, first := newLibrary(t), newPlace(t)
 		record := examine(t, first.location())
 		record.Recipe = []byte("recipe")
-		same, err := l.Recognize(t.Context(), &record, first.location())
-		require.NoError(t, err)
+		same := recognize(t, l, record, first.location(), false)
 		require.Equal(t, record, same)
 
 		for _, newOther := range places {
 			other := newOther(t)
-			moved, err := l.Recognize(t.Context(), &record, other.location())
-			require.NoError(t, err)
+			moved := recognize(t, l, record, other.location(), false)
 			require.Equal(t, other.location(), moved.Location)
 			require.Equal(t, record.Recipe, moved.Recipe)
 			requireContent(t, open(t, l, moved))
 
 			for _, at := range []int{0, unsampled} {
 				other.put(edited(at))
-				_, err = l.Recognize(t.Context(), &record, other.location())
+				_, err := l.Recognize(t.Context(), &record, other.location(), false)
 				requireChanged(t, err)
 			}
 		}
@@ -180,8 +198,7 @@ func TestFreshSignatureCostsNoReadingThrough(t *testing.T) {
 	server := newServer(t)
 	for _, record := range []media.Source{examine(t, server.url+"?sig=old"), undigested(t, server.url+"?sig=old")} {
 		server.sent.Store(0)
-		moved, err := newLibrary(t).Recognize(t.Context(), &record, server.url+"?sig=new")
-		require.NoError(t, err)
+		moved := recognize(t, newLibrary(t), record, server.url+"?sig=new", false)
 		require.Less(t, server.sent.Load(), int64(mib))
 		require.Equal(t, server.url+"?sig=new", moved.Location)
 		requireContent(t, open(t, newLibrary(t), moved))
@@ -200,9 +217,8 @@ func TestSourceWithoutADigest(t *testing.T) {
 		// A touch and an edit look alike.
 		for _, data := range [][]byte{content, edited(unsampled)} {
 			p.put(data)
-			moved, err := newLibrary(t).Recognize(t.Context(), &record, p.location())
-			require.NoError(t, err)
-			_, err = readAll(open(t, newLibrary(t), moved))
+			moved := recognize(t, newLibrary(t), record, p.location(), true)
+			_, err := readAll(open(t, newLibrary(t), moved))
 			require.ErrorIs(t, err, encode.ErrSourceUnavailable)
 			_, err = newLibrary(t).Renew(t.Context(), &moved, unpaced)
 			require.ErrorIs(t, err, source.ErrUnproven)
@@ -214,7 +230,7 @@ func TestSourceWithoutADigest(t *testing.T) {
 	})
 }
 
-func TestTouchedSourceWithoutADigestIsReadOnceProved(t *testing.T) {
+func TestTouchedSourceWithoutADigestIsReadOnlyUnderItsNewRecord(t *testing.T) {
 	eachPlace(t, func(t *testing.T, newPlace func(testing.TB) place) {
 		p := newPlace(t)
 		record := undigested(t, p.location())
@@ -222,14 +238,102 @@ func TestTouchedSourceWithoutADigestIsReadOnceProved(t *testing.T) {
 		proved, err := newLibrary(t).Restamp(t.Context(), &record)
 		require.NoError(t, err)
 		judged := func(r *renewer) *source.Source { return open(t, libraryWith(t, source.Config{Renewer: r}), record) }
-		requireContent(t, judged(&renewer{record: proved}))
+		_, err = readAll(judged(&renewer{}))
+		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
 		_, err = readAll(judged(&renewer{err: encode.Fault("%w", source.ErrChanged)}))
 		requireChanged(t, err)
+		requireContent(t, open(t, newLibrary(t), proved))
+
+		digested, err := newLibrary(t).Renew(t.Context(), &proved, unpaced)
+		require.NoError(t, err)
+		require.Equal(t, proved.Fingerprint, digested.Fingerprint)
+		recognize(t, newLibrary(t), digested, p.location(), false)
+		found, err := newLibrary(t).Recognize(t.Context(), &digested, p.location(), true)
+		require.NoError(t, err)
+		require.True(t, found.Unknown, "nothing shows that it is the file that was imported")
 
 		p.put(edited(unsampled))
-		_, err = readAll(judged(&renewer{record: proved}))
+		_, err = readAll(open(t, newLibrary(t), proved))
 		require.ErrorIs(t, err, source.ErrUnproven, "the proof was of an earlier version")
 	})
+}
+
+func TestEditThatKeepsTheTimeIsSeenWithoutADigest(t *testing.T) {
+	for name, imported := range map[string]func(string) media.Source{
+		"imported now": func(path string) media.Source { return unread(t, path) },
+		"imported by an earlier release, and marked since": func(path string) media.Source {
+			record := undigested(t, path)
+			marked, err := newLibrary(t).Restamp(t.Context(), &record)
+			require.NoError(t, err)
+			require.Equal(t, record.Fingerprint, marked.Fingerprint)
+			return marked
+		},
+	} {
+		p, l := newPath(t), newLibrary(t)
+		record := imported(p.name)
+		requireContent(t, open(t, l, record))
+		require.Equal(t, record, recognize(t, l, record, p.name, false), name)
+
+		p.patch(edited(unsampled))
+		for _, reader := range []*source.Library{l, newLibrary(t)} {
+			_, err := readAll(open(t, reader, record))
+			require.ErrorIs(t, err, source.ErrUnproven, name)
+		}
+		_, err := l.Renew(t.Context(), &record, unpaced)
+		require.ErrorIs(t, err, source.ErrUnproven, name)
+		require.Equal(t, record, recognize(t, l, record, p.name, true), name)
+		now, err := l.Restamp(t.Context(), &record)
+		require.NoError(t, err)
+		require.NotEqual(t, record.Fingerprint, now.Fingerprint, "work under the old record must end")
+	}
+}
+
+func TestEditDuringTheDigestGivesNone(t *testing.T) {
+	p := newPath(t)
+	record := unread(t, p.name)
+	patch := sync.OnceFunc(func() { p.patch(edited(unsampled)) })
+	_, err := newLibrary(t).Renew(t.Context(), &record, func(context.Context) error { patch(); return nil })
+	require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+}
+
+func TestFileThatIsNotReadThroughIsNotTakenForTheSame(t *testing.T) {
+	eachPlace(t, func(t *testing.T, newPlace func(testing.TB) place) {
+		first := newPlace(t)
+		record := examine(t, first.location())
+		for _, p := range []place{first, newPlace(t)} {
+			p.put(edited(unsampled))
+			kept := recognize(t, spent(t), record, p.location(), true)
+			require.Equal(t, []any{record.Digest, uint64(0)}, []any{kept.Digest, kept.Mark})
+			_, err := spent(t).Recognize(t.Context(), &kept, p.location(), true)
+			requireChanged(t, err)
+
+			p.put(content)
+			found, err := spent(t).Recognize(t.Context(), &kept, p.location(), true)
+			require.NoError(t, err)
+			require.Equal(t, source.Recognition{Record: examine(t, p.location())}, found)
+		}
+	})
+}
+
+func TestSourceWhoseServerDoesNotSayIsAlwaysDigested(t *testing.T) {
+	server := newServer(t)
+	server.putTagged(content, "")
+	s, err := spent(t).Examine(t.Context(), server.url)
+	require.NoError(t, err)
+	require.Equal(t, examine(t, newPath(t).name).Digest, s.Record().Digest)
+	_, err = newLibrary(t).Stamp(t.Context(), server.url)
+	require.Error(t, err, "or its probe would be remembered")
+}
+
+func TestChangedFileIsReadThroughOnce(t *testing.T) {
+	server, l := newServer(t), newLibrary(t)
+	record := examine(t, server.url)
+	server.put(edited(unsampled))
+	for range 5 {
+		_, err := l.Renew(t.Context(), &record, unpaced)
+		requireChanged(t, err)
+	}
+	require.Less(t, server.sent.Load(), int64(3*len(content)))
 }
 
 func TestImportDoesNotWaitForAHugeFile(t *testing.T) {

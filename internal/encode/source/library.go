@@ -14,10 +14,8 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/minio/minio-go/v7"
 	"golang.org/x/time/rate"
 
-	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -43,27 +41,25 @@ type Config struct {
 
 // Renewer keeps the records of sources up to date.
 type Renewer interface {
-	// Touched hears of a source that was touched after its digest was made. It must not block.
+	// Touched hears of a source that is not the version that its record vouches for. It must not block.
 	Touched(media.TitleID)
-	// Prove gives the new record of a source that was touched before it had a digest. It fails with
+	// Prove gives a new record to a source that was touched before it had a digest. It fails with
 	// encode.ErrSource if the file has other content.
-	Prove(context.Context, media.TitleID) (media.Source, error)
+	Prove(context.Context, media.TitleID) error
 }
 
 type noRenewer struct{}
 
 func (noRenewer) Touched(media.TitleID) {}
 
-func (noRenewer) Prove(context.Context, media.TitleID) (media.Source, error) {
-	return media.Source{}, ErrUnproven
-}
+func (noRenewer) Prove(context.Context, media.TitleID) error { return ErrUnproven }
 
 // Library is one node's access to all sources.
 type Library struct {
 	heardWithin time.Duration
 	config      Config
 	client      *http.Client
-	s3          func() (*minio.Client, error)
+	s3          signer
 	mounts      *mounts
 	cache       *cache
 	allowance   *rate.Limiter // for reading whole files
@@ -85,7 +81,7 @@ func NewLibrary(config Config) *Library {
 	}
 	l := &Library{
 		heardWithin: heardWithin,
-		config:      config, client: newClient(), s3: sync.OnceValues(bucket.FromEnvironment), mounts: newMounts(),
+		config:      config, client: newClient(), mounts: newMounts(),
 		cache:     newCache(max(privateBlocks, cmp.Or(config.CacheBytes, DefaultCacheBytes)/blockSize)),
 		allowance: rate.NewLimiter(allowanceRate/blockSize, allowanceBurst/blockSize),
 	}
@@ -119,13 +115,13 @@ func (l *Library) Open(ctx context.Context, title media.TitleID, plan *media.Pla
 }
 
 type identity struct {
-	location, fingerprint, digest string
-	mark                          uint64
+	location, fingerprint, digest, version string
+	mark                                   uint64
 }
 
 // recall gives what the node has learnt about a source so far.
 func (l *Library) recall(record *media.Source) (*known, error) {
-	key := identity{record.Location, record.Fingerprint, string(record.Digest), record.Mark}
+	key := identity{record.Location, record.Fingerprint, string(record.Digest), record.Version, record.Mark}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if k, ok := l.known.Get(key); ok {

@@ -18,7 +18,7 @@ type known struct {
 	record media.Source
 	store  store
 	fingerprint
-	digest *digest // or nil
+	digest digest // or nil
 
 	// serial names its blocks in caches. It is replaced to disown them.
 	serial atomic.Uint64
@@ -28,7 +28,14 @@ type known struct {
 
 	mu      sync.Mutex
 	sums    map[int64][]uint64 // the hashes of the blocks of each stretch that has matched the digest
-	sampled *version           // the last one that was proved, if there is no digest
+	sampled *version           // the last one that was proved, if the record has only a stamp to go by
+	refuted *refutation
+}
+
+// refutation is a version that was read through, and found to differ.
+type refutation struct {
+	version
+	cause error
 }
 
 var serials atomic.Uint64
@@ -40,10 +47,14 @@ func (l *Library) newKnown(record media.Source) (k *known, err error) {
 	if k.fingerprint, err = parseFingerprint(record.Fingerprint); err != nil {
 		return nil, err
 	}
-	if k.digest, err = parseDigest(record.Digest, record.Mark, k.size); err != nil {
+	if k.digest, err = parseDigest(record.Digest, k.size); err != nil {
 		return nil, err
 	}
 	k.store, err = l.storeAt(record.Location)
+	if o, ok := k.store.(object); ok {
+		o.version = record.Version
+		k.store = o
+	}
 	return k, err
 }
 
@@ -62,12 +73,23 @@ func (k *known) fetch(ctx context.Context, number int64) (piece, error) {
 	return fetch(ctx, k.store, number*blockSize, blockSize)
 }
 
+// byStamp reports whether the record knows its version only by the fingerprint's stamp.
+func (k *known) byStamp() bool { return k.digest == nil && k.record.Mark == 0 }
+
+// recorded reports whether the record was made of this very version, as far as the store can say.
+func (k *known) recorded(v version) bool {
+	if k.byStamp() {
+		return v.size == k.size && v.stamp == k.stamp
+	}
+	return v.size == k.size && k.record.Mark != 0 && k.record.Mark == hashMark(v)
+}
+
 // describes reports whether a version needs no further proof.
 func (k *known) describes(v version) bool {
-	if k.digest == nil {
+	if k.byStamp() {
 		return k.hasSampled(v)
 	}
-	return v.size == k.size && k.digest.vouchesFor(v)
+	return k.recorded(v)
 }
 
 // prove fails unless a block has the bytes that were imported.
@@ -82,16 +104,20 @@ func (s *Source) prove(number int64, b *block) error {
 	case k.digest == nil:
 		err = s.proveByFingerprint(b.version)
 	default:
-		k.touched.Store(true)
-		if s.title != "" && b.mark != "" {
-			s.library.config.Renewer.Touched(s.title)
-		}
+		s.touched(b.version)
 		err = s.proveByDigest(number, b)
 	}
 	if err != nil && s.ctx.Err() == nil {
 		k.serial.Store(serials.Add(1)) // the file may be put right
 	}
 	return err
+}
+
+func (s *Source) touched(v version) {
+	s.known.touched.Store(true)
+	if s.title != "" && v.mark != "" {
+		s.library.config.Renewer.Touched(s.title)
+	}
 }
 
 func (k *known) hasSampled(v version) bool {
@@ -102,7 +128,7 @@ func (k *known) hasSampled(v version) bool {
 
 func (s *Source) proveByFingerprint(v version) error {
 	err := s.sample()
-	if err == nil && !s.known.hasSampled(v) {
+	if err == nil && !s.known.describes(v) {
 		return errUnsteady
 	}
 	return err
@@ -115,9 +141,9 @@ func (s *Source) sample() error {
 	if err == nil {
 		err = k.sameSamples(now)
 	}
-	if err == nil && now.stamp != k.stamp {
-		k.touched.Store(true)
-		err = s.proveBySegments(now)
+	if err == nil && !k.recorded(v) {
+		s.touched(v)
+		err = s.awaitSuccessor()
 	}
 	if err == nil && steady {
 		k.mu.Lock()
@@ -127,18 +153,17 @@ func (s *Source) sample() error {
 	return err
 }
 
-// proveBySegments waits for the record of a file that was touched before it had a digest to be renewed.
-func (s *Source) proveBySegments(now fingerprint) error {
+// awaitSuccessor waits for the verdict on a file that was touched before it had a digest. It fails even
+// if the file is taken: what has been read under the old record may be of another cut, so the work
+// must start over under the new one.
+func (s *Source) awaitSuccessor() error {
 	if s.title == "" {
 		return errUnsteady
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
-	switch renewed, err := s.library.config.Renewer.Prove(ctx, s.title); {
-	case errors.Is(err, encode.ErrSource):
+	if err := s.library.config.Renewer.Prove(ctx, s.title); errors.Is(err, encode.ErrSource) {
 		return err
-	case err == nil && renewed.Fingerprint == now.String():
-		return nil
 	}
 	return passing("%w, so it is used only once it has given the title's saved segments again", ErrUnproven)
 }
@@ -150,12 +175,17 @@ func (f fingerprint) sameSamples(now fingerprint) error {
 	return nil
 }
 
+func (f fingerprint) differsIn(stretch int64) error {
+	length := stretchOf(f.size) * blockSize
+	return changed("it differs between bytes %d and %d", stretch*length, min((stretch+1)*length, f.size))
+}
+
 func (s *Source) proveByDigest(number int64, b *block) error {
 	k := s.known
 	length := stretchOf(k.size)
 	stretch, first := number/length, number/length*length
 	end := min(first+length, blocksIn(k.size))
-	differs := changed("it differs between bytes %d and %d", first*blockSize, min(end*blockSize, k.size))
+	differs := k.differsIn(stretch)
 
 	k.mu.Lock()
 	sums := k.sums[stretch]
@@ -173,7 +203,7 @@ func (s *Source) proveByDigest(number int64, b *block) error {
 		if err != nil {
 			return err
 		}
-		if hashStretch(sums) != k.digest.stretches[stretch] {
+		if hashStretch(sums) != k.digest[stretch] {
 			return differs
 		}
 		k.mu.Lock()

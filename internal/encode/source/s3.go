@@ -2,75 +2,135 @@ package source
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"net/url"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 
 	"github.com/wick-cluster/wick/internal/bucket"
+	"github.com/wick-cluster/wick/internal/encode"
 )
 
 const (
 	// signatureLife allows for a node whose clock is behind.
 	signatureLife = time.Hour
 	listPatience  = 10 * time.Minute
-	// maxListed is far more objects than a catalogue has titles.
-	maxListed = 2_000_000
+	// maxListed is far more objects than a catalogue has titles, and maxListedBytes is for their names.
+	maxListed      = 2_000_000
+	maxListedBytes = 256 << 20
 )
+
+// keyFaults are the refusals that are about who asks, and not about the object.
+var keyFaults = []string{
+	"ExpiredToken", "InvalidToken", "TokenRefreshRequired", "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed",
+}
+
+// signer has the node's client for S3. It is made when it is needed, and anew once its keys have failed.
+type signer struct {
+	mu     sync.Mutex
+	client *minio.Client
+}
+
+func (s *signer) get() (_ *minio.Client, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.client == nil {
+		if s.client, err = bucket.FromEnvironment(); err != nil {
+			return nil, unauthorized("%w", err)
+		}
+	}
+	return s.client, nil
+}
+
+// blame says of an error of the client's, or of a request that it signed, whether it will last.
+func (s *signer) blame(err error) error {
+	said := minio.ToErrorResponse(err)
+	r := refusal{said.StatusCode, said.Code, said.Message, said.Region}
+	switch answered := errors.As(err, &r) || r.status != 0; {
+	case said.Code == minio.InvalidArgument && strings.Contains(said.Message, "anonymous credentials"):
+		return unauthorized("the node's credentials file has no keys for S3")
+	case slices.Contains(keyFaults, r.Code):
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.client = nil
+		return unauthorized("the node's keys for S3 fail: %w", r)
+	case answered:
+		return r.blame()
+	case err == nil, errors.As(err, new(fault)):
+		return err
+	}
+	return brief("%v", err)
+}
 
 // object is the store at an s3 location. The client signs each read, which then goes as any other
 // URL's does, with the same patience and checks.
 type object struct {
-	s3          *minio.Client
+	s3          *signer
 	client      *http.Client
 	bucket, key string
+
+	// version, if set, is read in place of whatever the key has now, unless the bucket refuses that.
+	version string
 }
 
 func (l *Library) objectAt(location string) (o object, err error) {
 	if o.bucket, o.key, err = bucket.Parse(location); err != nil {
 		return o, lasting("%w", err)
 	}
-	// Not the source's fault: a node that has keys can read it.
-	o.s3, err = l.s3()
-	o.client = l.client
-	return o, err
+	o.s3, o.client = &l.s3, l.client
+	return o, nil
 }
 
 func (o object) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
-	signing, cancel := context.WithTimeout(ctx, silence)
-	defer cancel()
-	signed, err := o.s3.PresignedGetObject(signing, o.bucket, o.key, signatureLife, nil)
-	if err != nil {
-		return piece{}, blameS3(err)
-	}
-	return remote{o.client, signed.String()}.read(ctx, offset, count, silence)
-}
-
-func blameS3(err error) error {
-	if status := minio.ToErrorResponse(err).StatusCode; status != 0 && !briefStatus(status) {
-		return lasting("the store answered %d: %w", status, err)
-	}
-	return brief("%v", err)
-}
-
-// keys lists the keys that start with a prefix: all, or those that have no slash after it.
-func (o object) keys(ctx context.Context, prefix string, all bool) (keys []string, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
-	defer cancel()
-	for found := range o.s3.ListObjectsIter(ctx, o.bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: all}) {
-		switch {
-		case found.Err != nil:
-			return nil, blameS3(found.Err)
-		case len(keys) == maxListed:
-			return nil, lasting("it has over %d objects", maxListed)
-		case !strings.HasSuffix(found.Key, "/"):
-			keys = append(keys, found.Key)
+	// Old versions expire, and take a permission of their own.
+	if o.version != "" {
+		if p, err := o.get(ctx, url.Values{"versionId": {o.version}}, offset, count, silence); !errors.Is(err, encode.ErrSource) {
+			return p, err
 		}
 	}
-	slices.Sort(keys)
-	return keys, ctx.Err()
+	return o.get(ctx, nil, offset, count, silence)
+}
+
+func (o object) get(ctx context.Context, query url.Values, offset, count int64, silence time.Duration) (piece, error) {
+	s3, err := o.s3.get()
+	if err != nil {
+		return piece{}, err
+	}
+	signing, cancel := context.WithTimeout(ctx, silence)
+	defer cancel()
+	signed, err := s3.PresignedGetObject(signing, o.bucket, o.key, signatureLife, query)
+	if err != nil {
+		return piece{}, o.s3.blame(err)
+	}
+	p, err := remote{o.client, signed.String()}.read(ctx, offset, count, silence)
+	return p, o.s3.blame(err)
+}
+
+// each visits the keys that a listing gives, for as long as visit wants more.
+func (o object) each(ctx context.Context, listing minio.ListObjectsOptions, visit func(key string) (more bool)) error {
+	ctx, cancel := context.WithTimeout(ctx, listPatience)
+	defer cancel()
+	s3, err := o.s3.get()
+	if err != nil {
+		return err
+	}
+	count, bytes := 0, 0
+	for found := range s3.ListObjectsIter(ctx, o.bucket, listing) {
+		switch count, bytes = count+1, bytes+len(found.Key); {
+		case found.Err != nil:
+			return o.s3.blame(found.Err)
+		case count > maxListed || bytes > maxListedBytes:
+			return lasting("it has over %d objects, or %d MiB of names", maxListed, maxListedBytes>>20)
+		case !visit(found.Key):
+			return nil
+		}
+	}
+	return ctx.Err()
 }
 
 // List gives the location of every object in or below an s3 prefix, in order.
@@ -82,9 +142,13 @@ func (l *Library) List(ctx context.Context, prefix string) ([]string, error) {
 	if o.key != "" && !strings.HasSuffix(o.key, "/") {
 		o.key += "/"
 	}
-	keys, err := o.keys(ctx, o.key, true)
-	for i, key := range keys {
-		keys[i] = bucket.Scheme + o.bucket + "/" + key
-	}
-	return keys, err
+	var locations []string
+	err = o.each(ctx, minio.ListObjectsOptions{Prefix: o.key, Recursive: true}, func(key string) bool {
+		if !strings.HasSuffix(key, "/") {
+			locations = append(locations, bucket.Scheme+o.bucket+"/"+key)
+		}
+		return true
+	})
+	slices.Sort(locations)
+	return locations, err
 }

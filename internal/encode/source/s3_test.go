@@ -1,10 +1,17 @@
 package source_test
 
 import (
+	"errors"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
@@ -47,9 +54,31 @@ func TestBucket(t *testing.T) {
 	})
 	t.Run("a library moves to a bucket", func(t *testing.T) {
 		record := examine(t, newPath(t).name)
-		moved, err := newLibrary(t).Recognize(t.Context(), &record, server.Put("moved.mp4", content))
-		require.NoError(t, err)
+		moved := recognize(t, newLibrary(t), record, server.Put("moved.mp4", content), false)
 		requireContent(t, open(t, newLibrary(t), moved))
+	})
+	t.Run("a title stays with its version", func(t *testing.T) {
+		require.NoError(t, server.Client.EnableVersioning(t.Context(), buckettest.Bucket))
+		location := server.Put("versioned.mp4", content)
+		record, later := examine(t, location), unread(t, location)
+		require.NotEmpty(t, record.Version)
+		server.Put("versioned.mp4", edited(0))
+		requireContent(t, open(t, newLibrary(t), record))
+		renewed, err := newLibrary(t).Renew(t.Context(), &later, unpaced)
+		require.NoError(t, err)
+		require.Equal(t, record, renewed)
+		_, err = newLibrary(t).Recognize(t.Context(), &record, location, false)
+		requireChanged(t, err)
+
+		expire := minio.RemoveObjectOptions{VersionID: record.Version}
+		require.NoError(t, server.Client.RemoveObject(t.Context(), buckettest.Bucket, "versioned.mp4", expire))
+		_, err = readAll(open(t, newLibrary(t), record))
+		requireChanged(t, err)
+		server.Put("versioned.mp4", content)
+		requireContent(t, open(t, newLibrary(t), record))
+
+		record.Version = "" // as an earlier release left it
+		require.Equal(t, examine(t, location).Version, recognize(t, newLibrary(t), record, location, false).Version)
 	})
 	t.Run("refusals give their cause", func(t *testing.T) {
 		for location, cause := range map[string]string{
@@ -74,6 +103,78 @@ func TestBucket(t *testing.T) {
 		_, err = newLibrary(t).Examine(t.Context(), film)
 		require.ErrorContains(t, err, "no keys")
 	})
+}
+
+// mockBucket leads the library to a server that has the content under every key, and checks no signature.
+// The keys are in a file.
+func mockBucket(t *testing.T) (_ *server, keysFile string) {
+	server, keysFile := newServer(t), filepath.Join(t.TempDir(), "credentials")
+	require.NoError(t, os.WriteFile(keysFile, []byte(keys), 0o600))
+	for name, value := range map[string]string{
+		"AWS_ENDPOINT_URL_S3": strings.TrimSuffix(server.url, "/film.mp4"), "AWS_REGION": "us-east-1", "AWS_PROFILE": "",
+		"AWS_ACCESS_KEY_ID": "", "AWS_ACCESS_KEY": "", "AWS_SECRET_ACCESS_KEY": "", "AWS_SECRET_KEY": "",
+		"AWS_SHARED_CREDENTIALS_FILE": keysFile, "AWS_CONFIG_FILE": keysFile + ".none",
+	} {
+		t.Setenv(name, value)
+	}
+	return server, keysFile
+}
+
+const keys, mocked = "[default]\naws_access_key_id=a\naws_secret_access_key=b\n", "s3://masters/film.mp4"
+
+func refuse(status int, code, message string) interceptor {
+	return func(w http.ResponseWriter, _ *http.Request) bool {
+		if code == "PermanentRedirect" {
+			w.Header().Set("X-Amz-Bucket-Region", "eu-west-1")
+		}
+		w.WriteHeader(status)
+		fmt.Fprintf(w, `<?xml version="1.0" encoding="UTF-8"?><Error><Code>%s</Code><Message>%s</Message></Error>`, code, message)
+		return true
+	}
+}
+
+func TestKeysThatAreBeingReplacedAreWaitedFor(t *testing.T) {
+	server, keysFile := mockBucket(t)
+	record, used := examine(t, mocked), newLibrary(t)
+	_, err := open(t, used, record).ReadAt(make([]byte, 1), 0)
+	require.NoError(t, err)
+
+	for _, l := range []*source.Library{used, newLibrary(t)} {
+		require.NoError(t, os.WriteFile(keysFile, nil, 0o600))
+		_, err = readAll(open(t, l, record))
+		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+		require.ErrorContains(t, err, "no keys")
+		time.AfterFunc(100*time.Millisecond, func() { _ = os.WriteFile(keysFile, []byte(keys), 0o600) }) // the read tells
+		requireContent(t, open(t, l, record))
+	}
+
+	var requests atomic.Int64
+	server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		return requests.Add(1) == 1 && refuse(400, "ExpiredToken", "The provided token has expired.")(w, r)
+	})
+	requireContent(t, open(t, newLibrary(t), record))
+}
+
+func TestBucketsReasonIsGiven(t *testing.T) {
+	server, _ := mockBucket(t)
+	record := examine(t, mocked)
+	for _, c := range []struct {
+		status      int
+		code, shown string
+		kind        error
+	}{
+		{403, "InvalidObjectState", "403 Forbidden: InvalidObjectState: its words", encode.ErrSource},
+		{403, "AccessDenied", "AccessDenied", encode.ErrSource},
+		{301, "PermanentRedirect", "PermanentRedirect: its words (the bucket is in eu-west-1)", encode.ErrSource},
+		{400, "ExpiredToken", "keys for S3 fail: the server answered 400 Bad Request: ExpiredToken", encode.ErrSourceUnavailable},
+		{403, "InvalidAccessKeyId", "InvalidAccessKeyId", encode.ErrSourceUnavailable},
+	} {
+		server.intercept(refuse(c.status, c.code, "its words"))
+		_, err := readAll(open(t, newLibrary(t), record))
+		require.ErrorContains(t, err, c.shown)
+		require.ErrorIs(t, err, c.kind)
+		require.NotEqual(t, errors.Is(err, encode.ErrSource), errors.Is(err, encode.ErrSourceUnavailable))
+	}
 }
 
 func TestSidecarsOfAPath(t *testing.T) {

@@ -65,7 +65,7 @@ func (l *Library) shared(k *known, number int64) *block {
 // others may come to wait for it.
 func (l *Library) own(k *known, number int64) *block {
 	return l.cache.start(blockKey{k.serial.Load(), number, false}, func() (piece, error) {
-		if k.digest == nil { // beside the first read, so that the proof costs no round trip
+		if k.byStamp() { // beside the first read, so that the proof costs no round trip
 			var sampling sync.WaitGroup
 			defer sampling.Wait()
 			sampling.Go(func() { k.firstSample.Do(func() { _ = l.newSource(l.ctx, k, l.cache).sample() }) }) // a reader tries again

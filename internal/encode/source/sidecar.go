@@ -149,27 +149,24 @@ func (f file) neighbours(ctx context.Context, folder, _ string) ([]string, bool,
 
 func (o object) neighbours(ctx context.Context, folder, prefix string) (names []string, whole bool, _ error) {
 	const page = 1000 // what one request lists
-	ctx, cancel := context.WithTimeout(ctx, listPatience)
-	defer cancel()
 	parent, _ := path.Split(o.key)
 	if folder != "." {
 		parent += folder + "/"
 	}
 	for _, start := range []string{"", prefix} {
 		names = nil
-		for found := range o.s3.ListObjectsIter(ctx, o.bucket, minio.ListObjectsOptions{Prefix: parent + start}) {
-			if found.Err != nil {
-				return nil, false, blameS3(found.Err)
-			}
-			if names = append(names, path.Base(found.Key)); start == "" && len(names) == page || len(names) == maxListed {
-				break
-			}
+		err := o.each(ctx, minio.ListObjectsOptions{Prefix: parent + start}, func(key string) bool {
+			names = append(names, path.Base(key))
+			return start != "" || len(names) < page
+		})
+		if err != nil {
+			return nil, false, err
 		}
 		if whole = start == ""; len(names) < page {
 			break
 		}
 	}
-	return names, whole, ctx.Err()
+	return names, whole, nil
 }
 
 // Text is the start of a sidecar.

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"fmt"
 )
 
@@ -12,6 +13,9 @@ func (l *Library) Stamp(ctx context.Context, location string) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	if !f.marked() {
+		return "", errors.New("its store does not say when it changes")
+	}
 	k, err := l.newKnown(f.record(nil))
 	if err != nil {
 		return "", err
@@ -19,7 +23,7 @@ func (l *Library) Stamp(ctx context.Context, location string) (string, error) {
 	s := l.newSource(ctx, k, newCache(privateBlocks))
 	defer s.Close()
 	sidecars, err := s.Sidecars()
-	stamp := fmt.Sprintln(f.String(), hashMark(f.version))
+	stamp := fmt.Sprintln(f.String(), hashMark(f.version), f.version.id)
 	for _, sidecar := range sidecars {
 		var head piece
 		if at, err := l.storeAt(siblingOf(location, sidecar.Name)); err == nil {

@@ -12,8 +12,13 @@ const (
 	// blockSize is the unit of reads, of the cache and of digests, whose format it is part of.
 	blockSize = 1 << 20
 
+	// maxSize is more than a day of any master. No store's word can make a node keep more than a
+	// few mebibytes of hashes.
+	maxSize = 16 << 40
+
 	// patience is how long a read goes on starting new tries.
-	patience = 10 * time.Second
+	patience     = 10 * time.Second
+	keysPatience = time.Second
 	// firstSilence is how long a first try waits for a sign of life. It doubles with each that waited in vain.
 	firstSilence = 2 * time.Second
 	firstPause   = 20 * time.Millisecond
@@ -45,6 +50,8 @@ type version struct {
 	// young is set while the file could still be written without changing its mark, since the
 	// store's clock has not ticked yet. It is the length of a tick.
 	young time.Duration
+	// id, if a bucket gives one, still leads to this version once the key is overwritten.
+	id string
 }
 
 // fetch reads from a store, and waits out brief faults.
@@ -56,7 +63,10 @@ func fetch(ctx context.Context, from store, offset, count int64) (piece, error) 
 		if ctx.Err() != nil {
 			return piece{}, ctx.Err()
 		}
-		if !isBrief(err) || time.Since(began) > patience {
+		if err == nil && p.size > maxSize {
+			return piece{}, lasting("it is larger than %d TiB", maxSize>>40)
+		}
+		if time.Since(began) >= patienceWith(err) {
 			return p, err
 		}
 		if time.Since(tried) >= silence {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
@@ -125,6 +126,9 @@ func (h *Handler) troubles(ctx context.Context) (map[media.TitleID]string, error
 	troubles := map[media.TitleID]string{}
 	for _, f := range slices.Backward(overview.Failures) {
 		troubles[f.Key.Title] = f.Reason
+	}
+	for _, f := range renew.Broken(h.Ledger) {
+		troubles[f.Title] = f.Reason
 	}
 	return troubles, nil
 }

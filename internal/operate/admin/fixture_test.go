@@ -144,15 +144,15 @@ func (f *follower) Probe(_ context.Context, location string) (media.Plan, []stri
 	return plan, []string{"Stream 3 is left out."}, nil
 }
 
-func (f *follower) Recognize(_ context.Context, old *media.Source, location string) (media.Source, error) {
+func (f *follower) Recognize(_ context.Context, old *media.Source, location string, _ bool) (source.Recognition, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if old.Fingerprint != f.fingerprint {
-		return media.Source{}, source.ErrChanged
+		return source.Recognition{}, source.ErrChanged
 	}
 	moved := *old
 	moved.Location = location
-	return moved, nil
+	return source.Recognition{Record: moved}, nil
 }
 
 func (*follower) Width() int { return 2 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
@@ -105,6 +106,9 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	}
 	for _, f := range overview.Failures {
 		reply.Failures = append(reply.Failures, api.Failure{Segment: f.Key.String(), Reason: f.Reason, RetryIn: f.RetryIn.Seconds()})
+	}
+	for _, f := range renew.Broken(h.Ledger) {
+		reply.Broken = append(reply.Broken, api.BrokenTitle{ID: string(f.Title), Node: f.Node.String(), Reason: f.Reason})
 	}
 	if health {
 		addHealth(&reply, setbacks)

@@ -139,6 +139,8 @@ type ImportResult struct {
 	Skipped   int      `json:"skipped"`
 	LeftOut   []BadRow `json:"left_out,omitempty"`
 	Taken     []Taken  `json:"taken,omitempty"`
+	// Unverified counts the updated and unchanged titles whose source may have other content than before.
+	Unverified int `json:"unverified,omitempty"`
 }
 
 // BadRow is a row that was left out.

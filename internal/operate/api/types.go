@@ -54,6 +54,8 @@ type Cluster struct {
 	Ladders  map[string]int `json:"ladders"`
 	Nodes    []Node         `json:"nodes"`
 	Failures []Failure      `json:"failures"`
+	// Broken lists the titles whose sources have failed, and are not proved mended.
+	Broken []BrokenTitle `json:"broken,omitempty"`
 	// Unready, History and Apart are the answering node's, as in Process.
 	Unready string   `json:"unready,omitempty"`
 	History string   `json:"history"`
@@ -66,6 +68,13 @@ type Cluster struct {
 	Setbacks  []Setback `json:"setbacks,omitempty"`
 	Unreached []string  `json:"unreached,omitempty"` // nodes that the answering one can't reach
 	Attention []string  `json:"attention,omitempty"` // all that is wrong, gravest first
+}
+
+// BrokenTitle is a revision, and the lasting fault that a node met in its source.
+type BrokenTitle struct {
+	ID     string `json:"id"`
+	Node   string `json:"node"`
+	Reason string `json:"reason"`
 }
 
 // Room is what the disks can still take.

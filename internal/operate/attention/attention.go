@@ -57,6 +57,10 @@ func List(c api.Cluster, all bool) []string {
 	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < c.NewestVersion })
 	note(len(older) > 0, "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
 	note(c.PrewarmPaused, "Prewarm is paused.")
+	for i, t := range c.Broken {
+		note(all || i < maxNames, "Title %s is broken, as %s found: %s", t.ID, t.Node, t.Reason)
+	}
+	note(!all && len(c.Broken) > maxNames, "%d more titles are broken.", len(c.Broken)-maxNames)
 	for _, f := range c.Failures {
 		note(true, "Segment %s fails: %s", f.Segment, f.Reason)
 	}

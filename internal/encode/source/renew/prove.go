@@ -1,6 +1,7 @@
 package renew
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,16 +30,17 @@ type verdict struct {
 	Differs string       `cbor:"2,keyasint,omitempty"`
 }
 
-func verdictOf(v verdict, err error) (media.Source, error) {
-	if err == nil && v.Differs != "" {
-		err = encode.Fault("%w: %s", source.ErrChanged, v.Differs)
+func (v verdict) err() error {
+	if v.Differs == "" {
+		return nil
 	}
-	return v.Record, err
+	return encode.Fault("%w: %s", source.ErrChanged, v.Differs)
 }
 
 // Prove implements source.Renewer.
-func (r *Renewer) Prove(ctx context.Context, id media.TitleID) (media.Source, error) {
-	return verdictOf(rendezvous.Ask(ctx, r.cfg.Nodes, string(id), provePath, id, r.proveHere))
+func (r *Renewer) Prove(ctx context.Context, id media.TitleID) error {
+	v, err := rendezvous.Ask(ctx, r.cfg.Nodes, string(id), provePath, id, r.proveHere)
+	return cmp.Or(err, v.err())
 }
 
 func (r *Renewer) proveHere(ctx context.Context, id media.TitleID) (verdict, error) {
@@ -64,7 +66,7 @@ func (r *Renewer) prove(ctx context.Context, id media.TitleID) (verdict, error) 
 	}
 	now, err := r.cfg.Library.Restamp(ctx, old)
 	if err != nil || now.Fingerprint == old.Fingerprint {
-		return verdict{Record: now}, err
+		return verdict{Record: *old}, err
 	}
 	tried := version{id, now.Location, now.Fingerprint}
 	r.mu.Lock()

@@ -184,6 +184,9 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	} else if edited || edit.Withdrawn != nil { // to say it again is a decision too
 		c.Edits = append(c.Edits, edit)
 	}
+	if f.unverified {
+		c.Unverified++
+	}
 	if moved || edited {
 		c.Updated++
 	} else {

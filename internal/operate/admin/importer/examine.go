@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -27,6 +28,7 @@ type finding struct {
 	// If the title had a source, these say whether the row's has the same content, and where it is.
 	comparedTo media.TitleID
 	same       *media.Source
+	unverified bool // it was only not found to differ
 }
 
 func (r *Import) examine(ctx context.Context, rows []catalog.Row) ([]finding, error) {
@@ -86,10 +88,15 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	old := standings[0].Current
 	if old != nil && old.Plan.Source != nil {
 		f.comparedTo = old.ID
-		if same, err := r.Sources.Recognize(ctx, old.Plan.Source, location); err == nil {
-			f.same = &same
-		} else if !errors.Is(err, source.ErrChanged) {
+		switch found, err := r.Sources.Recognize(ctx, old.Plan.Source, location, r.Replace); {
+		case errors.Is(err, source.ErrChanged), found.Unknown && r.Replace: // unknown is not the same
+		case err != nil:
 			return fmt.Errorf("%s: %w", source.Redact(location), err)
+		default:
+			f.same, f.unverified = &found.Record, found.Unknown
+			if r.Ledger.Version() < member.Version3 {
+				f.same.Version = ""
+			}
 		}
 	}
 	if old != nil && !r.Replace || old == nil && standings[0].Next != f.ID && !r.Undelete {

@@ -35,8 +35,8 @@ const (
 // Sources looks at media files. It keeps to the prefixes that a context has, as package source does.
 type Sources interface {
 	Probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error)
-	// Recognize gives what to record of a source that has the old one's content, or source.ErrChanged.
-	Recognize(ctx context.Context, old *media.Source, location string) (media.Source, error)
+	// Recognize gives what to record of a source that may have the old one's content, or source.ErrChanged.
+	Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (source.Recognition, error)
 	// Width is how many calls it can work on at once.
 	Width() int
 }
@@ -148,6 +148,7 @@ func (r *Import) take(ctx context.Context, findings []finding) error {
 	}
 	t := &r.total
 	t.Added, t.Updated, t.Unchanged, t.Replaced = t.Added+c.Added, t.Updated+c.Updated, t.Unchanged+c.Unchanged, t.Replaced+c.Replaced
+	t.Unverified += c.Unverified
 	t.Taken, r.Bad = append(t.Taken, c.Taken[:min(len(c.Taken), maxListed-len(t.Taken))]...), append(r.Bad, c.bad...)
 	if len(findings) < len(r.Rows) && c.took > 0 {
 		sleep.For(ctx, commit.Rest(c.took))

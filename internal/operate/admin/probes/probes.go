@@ -22,7 +22,7 @@ import (
 
 const (
 	probePath     = "/v1/import/probe"
-	recognizePath = "/v1/import/recognize"
+	recognizePath = "/v2/import/recognize"
 	// A confined request has paths of its own, so that a node which would pass over its prefixes never takes it.
 	confinedPath = "/confined"
 
@@ -40,7 +40,7 @@ type Prober interface {
 
 // Library reads sources on this node.
 type Library interface {
-	Recognize(ctx context.Context, old *media.Source, location string) (media.Source, error)
+	Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (source.Recognition, error)
 	// Stamp changes whenever the file does, or one that is imported with it.
 	Stamp(ctx context.Context, location string) (string, error)
 }
@@ -82,6 +82,7 @@ type recognizeRequest struct {
 	Location string           `cbor:"1,keyasint"`
 	Old      media.Source     `cbor:"2,keyasint"`
 	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
+	Thorough bool             `cbor:"4,keyasint,omitempty"`
 }
 
 // New returns a pool, and answers other nodes' calls.
@@ -95,7 +96,7 @@ func New(cfg Config) *Pool {
 			}
 			return p.probeHere(source.Confine(ctx, req.Confined), req)
 		})
-		peer.HandleCall(cfg.Nodes.Net, recognizePath+suffix, func(ctx context.Context, _ member.ID, req recognizeRequest) (media.Source, error) {
+		peer.HandleCall(cfg.Nodes.Net, recognizePath+suffix, func(ctx context.Context, _ member.ID, req recognizeRequest) (source.Recognition, error) {
 			return p.recognizeHere(source.Confine(ctx, req.Confined), req)
 		})
 	}
@@ -120,8 +121,8 @@ func (p *Pool) Probe(ctx context.Context, location string) (media.Plan, []string
 }
 
 // Recognize is the library's.
-func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string) (media.Source, error) {
-	req := recognizeRequest{location, *old, source.Confinement(ctx)}
+func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (source.Recognition, error) {
+	req := recognizeRequest{location, *old, source.Confinement(ctx), thorough}
 	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, recognizePath), req, p.recognizeHere)
 }
 
@@ -141,13 +142,13 @@ func (p *Pool) awaitTurn(ctx context.Context) (done func(), err error) {
 	}
 }
 
-func (p *Pool) recognizeHere(ctx context.Context, req recognizeRequest) (media.Source, error) {
+func (p *Pool) recognizeHere(ctx context.Context, req recognizeRequest) (source.Recognition, error) {
 	done, err := p.awaitTurn(ctx)
 	if err != nil {
-		return media.Source{}, err
+		return source.Recognition{}, err
 	}
 	defer done()
-	return p.cfg.Library.Recognize(ctx, &req.Old, req.Location)
+	return p.cfg.Library.Recognize(ctx, &req.Old, req.Location, req.Thorough)
 }
 
 func (p *Pool) probeHere(ctx context.Context, req probeRequest) (found probed, err error) {

@@ -1,0 +1,125 @@
+package source
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// leastBatch is how many blocks a digest reads, at least, before it looks at what it has.
+const leastBatch = 256
+
+var errUnsteady = passing("the file changed while it was being read")
+
+// found is a file as it is now.
+type found struct {
+	location string
+	store    store
+	version  version
+	fingerprint
+	digest digest // or nil
+	steady bool   // every read of it met the same version
+}
+
+// marked reports whether the store will say so when the file is no longer this version.
+func (f *found) marked() bool { return f.steady && f.version.mark != "" && f.version.young == 0 }
+
+func (f *found) record(recipe []byte) media.Source {
+	record := media.Source{Location: f.location, Fingerprint: f.String(), Recipe: recipe}
+	if f.digest != nil {
+		record.Digest = f.digest.encode()
+	}
+	// A server's stamp is its word on the content. A file's can be set back.
+	if f.marked() && (f.digest != nil || !IsURL(f.location)) {
+		record.Mark = hashMark(f.version)
+	}
+	if _, versioned := f.store.(object); versioned && f.steady {
+		record.Version = f.version.id
+	}
+	return record
+}
+
+// find looks at whatever is at a location now.
+func (l *Library) find(ctx context.Context, location string) (*found, error) {
+	at, err := l.storeAt(location)
+	if err != nil {
+		return nil, err
+	}
+	return findIn(ctx, at, location)
+}
+
+func findIn(ctx context.Context, at store, location string) (*found, error) {
+	head, err := fetch(ctx, at, 0, 1)
+	if err == nil && head.young > 0 && sleep.For(ctx, head.young) {
+		head, err = fetch(ctx, at, 0, 1)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if head.size == 0 {
+		return nil, lasting("the file is empty")
+	}
+	f := &found{location: location, store: at}
+	f.fingerprint, f.version, f.steady, err = takeFingerprint(ctx, at, head.size)
+	f.steady = f.steady && head.same(f.version)
+	return f, err
+}
+
+func (v version) same(other version) bool { return v.size == other.size && v.mark == other.mark }
+
+// takeFingerprint samples a file of a known size. It also gives the version that it met, if it met but one.
+func takeFingerprint(ctx context.Context, from store, size int64) (_ fingerprint, _ version, steady bool, _ error) {
+	var samples [3]piece
+	err := inParallel(ctx, 0, int64(len(samples)), func(ctx context.Context, i int64) (err error) {
+		samples[i], err = fetch(ctx, from, sampleOffsets(size)[i], sampleSize)
+		return err
+	})
+	v := samples[0].version
+	return fingerprint{size: v.size, stamp: v.stamp, sample: hashSamples(samples)}, v, v.same(samples[1].version) && v.same(samples[2].version), err
+}
+
+func unpaced(context.Context) error { return nil }
+
+// digestAll reads the whole file, and calls pace before each block. It stops where the file departs
+// from the wanted digest. With none to hold it to, it stops if the file's version changes.
+func (f *found) digestAll(ctx context.Context, wanted digest, pace func(context.Context) error) error {
+	var (
+		made     digest
+		unsteady atomic.Bool
+	)
+	blocks, stretch := blocksIn(f.size), stretchOf(f.size)
+	batch := stretch * max(1, leastBatch/stretch)
+	for first := int64(0); first < blocks; first += batch {
+		sums := make([]uint64, min(batch, blocks-first))
+		err := inParallel(ctx, 0, int64(len(sums)), func(ctx context.Context, n int64) error {
+			if err := pace(ctx); err != nil {
+				return err
+			}
+			p, err := fetch(ctx, f.store, (first+n)*blockSize, blockSize)
+			if err == nil && !f.version.same(p.version) {
+				if unsteady.Store(true); wanted == nil {
+					return errUnsteady
+				}
+			}
+			sums[n] = xxhash.Sum64(p.data)
+			return err
+		})
+		if err != nil {
+			return err
+		}
+		for part := range slices.Chunk(sums, int(stretch)) {
+			sum := hashStretch(part)
+			if wanted != nil && wanted[len(made)] != sum {
+				return f.differsIn(int64(len(made)))
+			}
+			made = append(made, sum)
+		}
+	}
+	f.digest, f.steady = made, f.steady && !unsteady.Load()
+	return nil
+}

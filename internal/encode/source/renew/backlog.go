@@ -1,0 +1,155 @@
+package renew
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/google/btree"
+	"golang.org/x/time/rate"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+const (
+	changeCheck = 200 * time.Millisecond
+	// The backlog is gone through again every so often, since a source may have come back or fallen to this
+	// node. The first few rounds come sooner, since nodes that have just started disagree on who is up.
+	firstRound = time.Second
+	roundEvery = 5 * time.Minute
+	retryAfter = 30 * time.Second // a ledger that could not be read
+)
+
+// catalogue is what a backlog reads of the ledger.
+type catalogue interface {
+	ChangedSince(version uint64) (ids []media.TitleID, now uint64, ok bool)
+	EachTitle(visit func(*media.Title) bool) error
+	Title(media.TitleID) (*media.Title, bool, error)
+}
+
+// chore is a source that has yet to be read through.
+type chore struct {
+	id         media.TitleID
+	popularity float64
+	// unmarked says that an earlier release imported a file, and noted only a time that can be set back.
+	// Marking it takes a moment, so all of those come before any reading.
+	unmarked bool
+}
+
+func (c chore) before(other chore) bool {
+	if c.unmarked != other.unmarked {
+		return c.unmarked
+	}
+	return cmp.Or(cmp.Compare(other.popularity, c.popularity), cmp.Compare(c.id, other.id)) < 0
+}
+
+// backlog has every node's chores. It walks the catalogue once, and then looks only at what changes.
+type backlog struct {
+	version uint64
+	all     map[media.TitleID]chore
+	untried *btree.BTreeG[chore] // in this round
+}
+
+func newBacklog() *backlog {
+	return &backlog{all: map[media.TitleID]chore{}, untried: btree.NewG(16, chore.before)}
+}
+
+func (b *backlog) follow(c catalogue) error {
+	ids, now, known := c.ChangedSince(b.version)
+	if !known || b.version == 0 && now > 0 {
+		ids = nil
+		*b = *newBacklog()
+		if err := c.EachTitle(func(t *media.Title) bool { b.add(t); return true }); err != nil {
+			return err
+		}
+	}
+	for _, id := range ids {
+		title, exists, err := c.Title(id)
+		if err != nil {
+			return err
+		}
+		if b.remove(id); exists {
+			b.add(title)
+		}
+	}
+	b.version = now
+	return nil
+}
+
+func (b *backlog) add(t *media.Title) {
+	if s := t.Plan.Source; s != nil && (s.Digest == nil || s.Mark == 0) {
+		b.put(chore{t.ID, t.Popularity, s.Digest == nil && s.Mark == 0 && !source.IsURL(s.Location)})
+	}
+}
+
+func (b *backlog) put(c chore) {
+	b.all[c.id] = c
+	b.untried.ReplaceOrInsert(c)
+}
+
+func (b *backlog) remove(id media.TitleID) {
+	if c, ok := b.all[id]; ok {
+		b.untried.Delete(c)
+		delete(b.all, id)
+	}
+}
+
+func (b *backlog) newRound() {
+	for _, c := range b.all {
+		b.untried.ReplaceOrInsert(c)
+	}
+}
+
+// digestAll does this node's share of the chores.
+func (r *Renewer) digestAll(ctx context.Context) {
+	slow, chores := rate.NewLimiter(nodeRate, nodeRate), newBacklog()
+	began, round := time.Now(), firstRound
+	for pause := changeCheck; sleep.For(ctx, pause); {
+		if pause = changeCheck; r.cfg.Ledger.Version() == member.Version1 {
+			continue
+		}
+		if err := chores.follow(r.cfg.Ledger); err != nil {
+			r.cfg.Log.Warn("can't look for sources that have no digest", "error", err)
+			pause = retryAfter
+			continue
+		}
+		if time.Since(began) > round && (round < roundEvery || chores.untried.Len() == 0) {
+			began, round = time.Now(), min(2*round, roundEvery)
+			chores.newRound()
+		}
+		for c, ok := chores.untried.DeleteMin(); ok; c, ok = chores.untried.DeleteMin() {
+			if r.cfg.Nodes.Owner(string(c.id)) == r.cfg.Nodes.Net.Self() {
+				slow.SetLimit(min(nodeRate, clusterRate/rate.Limit(len(r.cfg.Nodes.Net.Members()))))
+				r.do(ctx, chores, c, slow)
+				pause = 0
+				break
+			}
+		}
+	}
+}
+
+// do tries a chore. One that fails waits for the next round, or for a change of its title.
+func (r *Renewer) do(ctx context.Context, chores *backlog, c chore, pace *rate.Limiter) {
+	if !c.unmarked {
+		if r.note(c.id, r.renew(ctx, c.id, pace)) {
+			chores.remove(c.id)
+		}
+		return
+	}
+	err := r.update(ctx, c.id, func(old *media.Source) (media.Source, error) {
+		now, err := r.cfg.Library.Restamp(ctx, old)
+		if old.Digest != nil || now.Fingerprint != old.Fingerprint {
+			return *old, err
+		}
+		return now, err
+	})
+	if !errors.Is(err, encode.ErrSourceUnavailable) { // the reading will report any other fault
+		c.unmarked = false
+		chores.put(c)
+	}
+}

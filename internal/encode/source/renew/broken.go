@@ -1,0 +1,195 @@
+package renew
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// A title is broken from a lasting fault of its source until the node that met the fault has made the
+// segment that failed, and has found the whole file to be the imported one. Time alone mends nothing.
+// The record only informs: viewers' requests are tried whatever it says.
+
+const (
+	// brokenPrefix and a revision's id name the setting that has its Fault.
+	brokenPrefix = "broken/"
+	// MaxBroken is how many faults the ledger keeps.
+	MaxBroken = 1000
+
+	// A broken title is checked ever less often, and at once when its record changes. The checks of one
+	// title take about one part in checkShare of the time.
+	firstCheck   = time.Second
+	lastCheck    = 30 * time.Second
+	checkShare   = 20
+	longestWait  = 10 * time.Minute
+	checksAtOnce = 4
+)
+
+// Fault is why a title is broken. Its fields are only ever added to.
+type Fault struct {
+	Title   media.TitleID `cbor:"-"`
+	Reason  string        `cbor:"1,keyasint"`
+	Node    member.ID     `cbor:"2,keyasint"`           // that met it
+	Segment *media.Key    `cbor:"3,keyasint,omitempty"` // that failed, if one did
+}
+
+// Broken lists the faults that are not known to be mended, in order of title. It leaves out those of
+// revisions that were replaced or deleted.
+func Broken(l *ledger.Ledger) (faults []Fault) {
+	for _, f := range faultsIn(l) {
+		if title, exists, err := l.Title(f.Title); err != nil || exists && !title.Replaced {
+			faults = append(faults, f)
+		}
+	}
+	return faults
+}
+
+func faultsIn(l *ledger.Ledger) (faults []Fault) {
+	for _, s := range l.Settings(brokenPrefix) {
+		f := Fault{Title: media.TitleID(strings.TrimPrefix(s.Name, brokenPrefix))}
+		if err := cbor.Unmarshal(s.Value, &f); err != nil {
+			f.Reason = "its fault can't be read: " + err.Error()
+		}
+		faults = append(faults, f)
+	}
+	return faults
+}
+
+// Watch gives an encoder whose sources' lasting faults are recorded.
+func (r *Renewer) Watch(e encode.Encoder) encode.Encoder { return watched{e, r} }
+
+type watched struct {
+	encode.Encoder
+	r *Renewer
+}
+
+func (w watched) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
+	if p.Plan.Source == nil {
+		return w.Encoder.Prepare(p, done)
+	}
+	return w.Encoder.Prepare(p, func(output []byte, err error) {
+		if errors.Is(err, encode.ErrSource) {
+			offer(w.r.faults, Fault{Title: p.Key.Title, Reason: err.Error(), Segment: &p.Key})
+		}
+		done(output, err)
+	})
+}
+
+// Join refuses parts whose source has had a successor since they were begun. They may have been suspended
+// for long, and be of a cut that the proof saw nothing of.
+func (w watched) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error) {
+	if s := plan.Source; s != nil && s.Digest == nil {
+		if title, err := w.r.title(key.Title); err == nil && title.Plan.Source.Fingerprint != s.Fingerprint {
+			return nil, fmt.Errorf("%w: it was touched while the segment was being made", encode.ErrSourceUnavailable)
+		}
+	}
+	return w.Encoder.Join(plan, key, parts)
+}
+
+// markBroken keeps a title's first fault. If that fails, the title's next failure tries again.
+func (r *Renewer) markBroken(ctx context.Context, f Fault) {
+	name := brokenPrefix + string(f.Title)
+	_, marked := r.cfg.Ledger.Setting(name)
+	if title, err := r.title(f.Title); marked || err != nil || title.Replaced || len(r.cfg.Ledger.Settings(brokenPrefix)) >= MaxBroken {
+		return
+	}
+	f.Node, f.Reason = r.cfg.Nodes.Net.Self(), fmt.Sprintf("%.500s", strings.ToValidUTF8(f.Reason, "?"))
+	value, _ := cbor.Marshal(f) // it is plain data
+	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{{Name: name, Value: value}}}); err == nil {
+		r.cfg.Log.Warn("a title is broken", "title", f.Title, "reason", f.Reason)
+	}
+}
+
+// vigil is this node's watch over one broken title.
+type vigil struct {
+	place      string // of the source, when it was last checked
+	since, due time.Time
+	busy       bool
+}
+
+// watchBroken checks the faults that this node met, and its share of those whose node is down.
+func (r *Renewer) watchBroken(ctx context.Context, pace *rate.Limiter) {
+	var (
+		checks sync.WaitGroup
+		mu     sync.Mutex
+		busy   int
+		vigils map[media.TitleID]*vigil
+	)
+	defer checks.Wait()
+	for self := r.cfg.Nodes.Net.Self(); sleep.For(ctx, firstCheck); {
+		mu.Lock()
+		before := vigils
+		vigils = map[media.TitleID]*vigil{}
+		for _, f := range faultsIn(r.cfg.Ledger) {
+			if f.Node != self && (r.cfg.Nodes.Up(f.Node) || r.cfg.Nodes.Owner(string(f.Title)) != self) {
+				continue
+			}
+			v, place := before[f.Title], r.placeOf(f.Title)
+			if v == nil || v.place != place && !v.busy {
+				v = &vigil{place: place, since: time.Now()}
+			}
+			if vigils[f.Title] = v; v.busy || busy == checksAtOnce || time.Now().Before(v.due) {
+				continue
+			}
+			v.busy, busy = true, busy+1
+			checks.Go(func() {
+				began := time.Now()
+				r.check(ctx, f, pace)
+				mu.Lock()
+				defer mu.Unlock()
+				v.due = time.Now().Add(min(time.Since(v.since)/4, lastCheck) + min(checkShare*time.Since(began), longestWait))
+				v.busy, busy = false, busy-1
+			})
+		}
+		mu.Unlock()
+	}
+}
+
+// placeOf changes whenever an import or a renewal may have mended a title. It is empty once the title's
+// fault no longer matters.
+func (r *Renewer) placeOf(id media.TitleID) string {
+	title, exists, err := r.cfg.Ledger.Title(id)
+	switch {
+	case err != nil:
+		return err.Error()
+	case !exists || title.Replaced || title.Plan.Source == nil:
+		return ""
+	}
+	return fmt.Sprint(title.Plan.Source.Location, title.Plan.Source.Mark)
+}
+
+// check forgets a fault that is mended, or no longer matters.
+func (r *Renewer) check(ctx context.Context, f Fault, pace *rate.Limiter) {
+	if r.placeOf(f.Title) != "" && r.proveMended(ctx, f, pace) != nil {
+		return
+	}
+	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{{Name: brokenPrefix + string(f.Title)}}}); err == nil {
+		r.cfg.Log.Info("a title is no longer broken", "title", f.Title)
+	}
+}
+
+func (r *Renewer) proveMended(ctx context.Context, f Fault, pace *rate.Limiter) error {
+	title, err := r.title(f.Title)
+	if err == nil && f.Segment != nil {
+		_, err = encode.Segment(ctx, r.cfg.Encoder, &title.Plan, *f.Segment, encode.Pace{Width: 1, Priority: media.Prewarm})
+	}
+	switch {
+	case err != nil:
+		return err
+	case title.Plan.Source.Digest == nil:
+		return r.Prove(ctx, f.Title)
+	}
+	return r.renew(ctx, f.Title, pace)
+}
