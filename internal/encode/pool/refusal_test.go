@@ -187,11 +187,10 @@ func TestSourceOverHTTP(t *testing.T) {
 	require.NotContains(t, err.Error(), "hush")
 }
 
-// HEVC is absent: on damaged data, its decoder gives other pictures from run to run even on one thread.
 func TestDamagedSourceGivesTheSameBytes(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	for name, options := range map[string]string{"h264.mp4": h264, "mpeg2.mov": "-c:v mpeg2video -bf 2 -q:v 3 "} {
+	for name, options := range map[string]string{"h264.mp4": h264, "hevc.mp4": hevc, "deep-hevc.ts": hevc + "-pix_fmt yuv420p10le ", "mpeg2.mov": "-c:v mpeg2video -bf 2 -q:v 3 "} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			plan := probe(t, e, damaged(file(name, options, "testsrc2=size=640x360:rate=30:duration=4"))(t))

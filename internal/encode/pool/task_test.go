@@ -84,11 +84,12 @@ func TestBytesAreTheSameAloneInSequenceAndBesideOtherRungs(t *testing.T) {
 	t.Parallel()
 	const moving = "testsrc2=size=960x540:rate=25:duration=9"
 	for name, make := range map[string]func(*testing.T) string{
-		"long GOPs":  file("a.mp4", h264+"-g 200", moving),
-		"open GOPs":  file("a.mkv", hevc, "testsrc2=size=640x360:rate=25:duration=9"),
-		"interlaced": file("a.ts", "-c:v mpeg2video -q:v 4 -bf 2 -flags +ildct+ilme", "testsrc2=size=352x288:rate=50:duration=9,interlace"),
-		"telecined":  file("a.mkv", h264, "testsrc2=size=352x240:rate=24000/1001:duration=9,telecine"),
-		"damaged":    damaged(file("a.mp4", h264, "testsrc2=size=640x360:rate=25:duration=9")),
+		"long GOPs":    file("a.mp4", h264+"-g 200", moving),
+		"open GOPs":    file("a.mkv", hevc, "testsrc2=size=640x360:rate=25:duration=9"),
+		"interlaced":   file("a.ts", "-c:v mpeg2video -q:v 4 -bf 2 -flags +ildct+ilme", "testsrc2=size=352x288:rate=50:duration=9,interlace"),
+		"telecined":    file("a.mkv", h264, "testsrc2=size=352x240:rate=24000/1001:duration=9,telecine"),
+		"damaged HEVC": damaged(file("a.mkv", hevc, "testsrc2=size=640x360:rate=25:duration=9")),
+		"damaged":      damaged(file("a.mp4", h264, "testsrc2=size=640x360:rate=25:duration=9")),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
