@@ -113,15 +113,15 @@ func (w watched) Read(p []byte) (int, error) {
 // sizeOf gives the whole file's size, if the reply is the one that was asked for.
 func sizeOf(reply *http.Response, offset, count int64) (size int64, _ error) {
 	code, span := reply.StatusCode, reply.Header.Get("Content-Range")
-	switch {
-	case code == http.StatusPartialContent:
+	switch code {
+	case http.StatusPartialContent:
 		var first, last int64
 		_, err := fmt.Sscanf(span, "bytes %d-%d/%d", &first, &last, &size)
 		if err != nil || first != offset || size <= offset || last != min(offset+count, size)-1 {
 			return 0, lasting("the server sent another range than the one asked for")
 		}
 		return size, nil
-	case code == http.StatusRequestedRangeNotSatisfiable:
+	case http.StatusRequestedRangeNotSatisfiable:
 		_, _ = fmt.Sscanf(span, "bytes */%d", &size) // not every server says how much shorter it is
 		return max(0, min(size, offset)), nil
 	}
