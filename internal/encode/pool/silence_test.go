@@ -182,3 +182,27 @@ func TestSoundDeclaresItsPeakWithinATenth(t *testing.T) {
 		})
 	}
 }
+
+func TestEachStreamOfSoundIsFollowedAcrossAChangeOfPIDAndCodec(t *testing.T) {
+	t.Parallel()
+	const options = h264 + "-bf 0 -map 0 -map 1 -map 1 -metadata:s:1 language=eng -metadata:s:2 language=fra -copyts -output_ts_offset 10 "
+	first := videotest.Make(t, "a.ts", options+"-c:a mp2", picture("96:54", "25", 144), sound(48_000, 5.76))
+	second := videotest.Make(t, "b.ts", options+"-c:a:0 mp2 -c:a:1 ac3 -streamid 2:300",
+		picture("96:54", "25", 325)+",trim=start_frame=144", sound(48_000, 13)+",atrim=start=5.76")
+	e := newEncoder(t)
+	plan := probe(t, e, written(t, "c.ts", append(contents(t, first), contents(t, second)...)))
+	require.Len(t, labels(plan, media.Sound), 2)
+	for n := range 2 {
+		heard := hear(t, e, plan, n)[0]
+		requireTone(t, heard, 0, 5.7)
+		requireTone(t, heard, 5.9, 12.9)
+	}
+}
+
+// libavformat goes on looking for MP2 in it, and gives no more packets.
+func TestImportNamesSoundThatChangesItsCodecUnderOnePID(t *testing.T) {
+	t.Parallel()
+	_, notes, err := newEncoder(t).Probe(t.Context(), legs(h264+"-c:a mp2", modern)(t))
+	require.NoError(t, err)
+	assert.Regexp(t, `has gaps of silence.*: for 5\.[678]\d*s at 5\.[78]\d*s\.`, fmt.Sprint(notes))
+}

@@ -11,7 +11,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -46,8 +45,31 @@ type layout struct {
 	length time.Duration
 }
 
-// auditionAll decodes all of some streams if the scan read all of the file, or if samples of them show damage.
-func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) ([]*audition, error) {
+// auditionAll hears streams in one pass, but for those whose PIDs change: a File follows only one such.
+func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) (map[*demux.Track]*audition, error) {
+	passes := [][]*demux.Track{nil}
+	for _, t := range tracks {
+		if slices.ContainsFunc(scan.Container.Legs, func(l recipe.Leg) bool { return l.Of == t.ID }) {
+			passes = append(passes, []*demux.Track{t})
+		} else {
+			passes[0] = append(passes[0], t)
+		}
+	}
+	all := map[*demux.Track]*audition{}
+	for _, together := range passes {
+		auditions, err := auditionTogether(files, scan, together)
+		if err != nil {
+			return nil, err
+		}
+		for i, t := range together {
+			all[t] = auditions[i]
+		}
+	}
+	return all, nil
+}
+
+// auditionTogether decodes all of some streams if the scan read all of the file, or if samples of them show damage.
+func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) ([]*audition, error) {
 	if len(tracks) == 0 {
 		return nil, nil
 	}
@@ -110,12 +132,11 @@ func listen(f *demux.File, auditions []*audition, from, to time.Duration) error 
 }
 
 func (a *audition) take(f *demux.File, p *libav.Packet) error {
-	if a.meet(p); a.decoder == nil {
-		if a.err = a.open(f, p, a.primers); errors.Is(a.err, encode.ErrSource) && !errors.Is(a.err, libav.ErrMemory) {
-			return nil
-		} else if a.err != nil {
-			return a.err
-		}
+	a.meet(p)
+	if a.err = a.open(f, p, a.primers, a.keep); errors.Is(a.err, libav.ErrMemory) {
+		return a.err
+	} else if a.err != nil {
+		return nil
 	}
 	before := a.layout
 	if _, err := a.decode(p, a.keep); err != nil {
@@ -140,7 +161,7 @@ func (a *audition) take(f *demux.File, p *libav.Packet) error {
 func (a *audition) standsAlone(f *demux.File, p *libav.Packet) (same bool) {
 	cold := newEar()
 	cold.meet(p)
-	if cold.open(f, p, a.primers) == nil {
+	if cold.open(f, p, a.primers, nil) == nil {
 		_, _ = cold.decode(p, func(frame *libav.Frame) { same = a.layouts[frame.Layout()] == a.layout })
 		cold.close(func(*libav.Frame) {})
 	}

@@ -129,9 +129,9 @@ func (r *reader) take(f *demux.File, p *libav.Packet) error {
 	}
 	if r.decoder == nil {
 		r.dvd = f.Stream(p.Stream).Codec == "pcm_dvd"
-		if err := r.open(f, p, r.feed.Primers); err != nil {
-			return err
-		}
+	}
+	if err := r.open(f, p, r.feed.Primers, r.keep); err != nil {
+		return err
 	}
 	if r.dvd && splitsSample(p.Data()) {
 		r.split++

@@ -31,6 +31,7 @@ const (
 // so what one finds missing can be held against the other's.
 type ear struct {
 	decoder *libav.Decoder
+	leg     int           // that the decoder is for
 	at      time.Duration // of the last packet that had a time, or libav.Never
 	until   time.Duration // the end of the last frame, or libav.Never
 	failing int           // for how many more packets the time that passes counts as failed
@@ -82,8 +83,14 @@ func (e *ear) meet(p *libav.Packet) {
 	}
 }
 
-// open gives the ear a decoder for a packet's stream, which has seen the last primer before that packet.
-func (e *ear) open(f *demux.File, p *libav.Packet, primers []recipe.Primer) (err error) {
+// open sees that the ear has a decoder for a packet's leg. A new one has seen the last primer before
+// the packet, and keep gets what the old one held.
+func (e *ear) open(f *demux.File, p *libav.Packet, primers []recipe.Primer, keep func(*libav.Frame)) (err error) {
+	if e.decoder != nil && e.leg == f.Leg() {
+		return nil
+	}
+	e.close(keep)
+	e.leg = f.Leg()
 	if e.decoder, err = f.Decoder(p.Stream, 1, nil); err != nil {
 		return encode.Fault("its sound does not decode: %w", err)
 	}

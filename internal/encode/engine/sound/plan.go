@@ -99,9 +99,9 @@ func usable(scan *demux.Scan) (streams []*stream, notes []string, _ error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	for i, t := range tracks {
-		s := newStream(t, auditions[i].service)
-		gaps, err := s.learn(files, &scan.Container, auditions[i])
+	for _, t := range tracks {
+		s := newStream(t, auditions[t].service)
+		gaps, err := s.learn(files, scan, auditions[t])
 		if errors.Is(err, encode.ErrSource) {
 			reject(t, err)
 			continue
@@ -144,7 +144,7 @@ func newStream(t *demux.Track, service libav.Disposition) *stream {
 }
 
 // learn fills in a stream's channels and its feed, and gives the gaps in it.
-func (s *stream) learn(files *demux.Files, c *recipe.Container, found *audition) (gaps stretches, _ error) {
+func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *audition) (gaps stretches, _ error) {
 	heard := found.heard.joined(brief)
 	switch {
 	case found.err != nil:
@@ -164,13 +164,16 @@ func (s *stream) learn(files *demux.Files, c *recipe.Container, found *audition)
 		for near := brief; len(s.feed.Gaps) > recipe.MaxGaps; near += near / 4 {
 			s.feed.Gaps = gaps.joined(near)
 		}
+		// Data that a parser can't make out gives no packets, so a late start or an early end may be damage too.
+		film := stretches{{From: scan.Picture.Start, To: scan.Picture.End}}
+		gaps = slices.Concat(gaps, film.without(stretches{extent}, recipe.Slack)).joined(0)
 	}
 
 	defer libav.Portable()()
 	from := slices.MaxFunc(heard, func(a, b recipe.Stretch) int {
 		return cmp.Compare(min(a.To-a.From, opening), min(b.To-b.From, opening))
 	}).From
-	readers, err := decode(files, c, &recipe.Sound{Feeds: []recipe.Feed{s.feed}}, pass{from: from, to: from + opening})
+	readers, err := decode(files, &scan.Container, &recipe.Sound{Feeds: []recipe.Feed{s.feed}}, pass{from: from, to: from + opening})
 	if err != nil {
 		return nil, err
 	}
