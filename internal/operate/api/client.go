@@ -137,9 +137,16 @@ func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error
 		return err
 	}
 	req.Header.Set("Accept", call.accept)
+	// A node that stops closes its idle connections, perhaps just as a call goes out on one. Every call
+	// is safe to repeat, and this has net/http do so on another connection. The header is not sent.
+	req.Header["Idempotency-Key"] = nil
 	if call.body != nil {
 		req.Header.Set("Content-Type", call.bodyType)
-		req.Body, req.ContentLength = io.NopCloser(io.NewSectionReader(call.body, 0, call.body.Size())), call.body.Size()
+		req.GetBody = func() (io.ReadCloser, error) {
+			return io.NopCloser(io.NewSectionReader(call.body, 0, call.body.Size())), nil
+		}
+		req.Body, _ = req.GetBody()
+		req.ContentLength = call.body.Size()
 	}
 	if c.token != "" {
 		req.Header.Set("Authorization", "Bearer "+c.token)

@@ -1,0 +1,28 @@
+package api
+
+import (
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestACallOutlivesTheClosingOfAnIdleConnection(t *testing.T) {
+	var calls atomic.Int32
+	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if calls.Add(1) == 2 { // to the client, this is a close that crossed its request
+			panic(http.ErrAbortHandler)
+		}
+		_, _ = io.Copy(w, r.Body)
+	}))
+	defer node.Close()
+	client := New(node.URL, "")
+	for _, word := range []string{"first", "second"} {
+		var echo string
+		require.NoError(t, client.Call(t.Context(), http.MethodPost, "/", word, &echo))
+		require.Equal(t, word, echo)
+	}
+}
