@@ -30,10 +30,13 @@ FILE is replaced only once the new backup has been read back whole, and only if 
 	return group("ledger", "Back up and restore the record of titles and saved segments", backUp,
 		remoteCommand(&cobra.Command{
 			Use:   "restore FILE",
-			Short: "Add a backup's titles and segments to the ledger",
-			Long: `Add to a running cluster the titles and segment records that it lacks. Nothing is removed or
-changed, so it is safe to repeat. A segment whose copies are gone is encoded again, and served
-only if it matches the hash in the backup.`,
+			Short: "Merge a backup into the ledger",
+			Long: `Add to a running cluster the titles and segment records that it lacks. What the backup has taken
+down or revoked is so in the cluster too, unless the cluster is known to have decided otherwise since.
+It is safe to repeat. A segment whose copies are gone is encoded again, and served only if it
+matches the hash in the backup.
+
+A cluster that has waited for its backup since "wick recover" then serves media again.`,
 			Args: cobra.ExactArgs(1),
 		}, runRestore))
 }
@@ -117,14 +120,20 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Restored %s and %s; %d segments were there already.\n",
 		count(result.Titles, "title"), count(result.Segments, "segment"), result.Present)
-	if len(result.Sealed) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "The backup was made with another cluster file, so these titles lack their sources' passwords or signatures. Import them again: %s.\n",
-			names(result.Sealed, true))
+	say := func(applies bool, format string, args ...any) {
+		if applies {
+			fmt.Fprintf(cmd.OutOrStdout(), format+"\n", args...)
+		}
 	}
-	if len(result.Playing) > 0 {
-		fmt.Fprintf(cmd.OutOrStdout(), "These titles are withdrawn or deleted in the backup, but not in the cluster, and were left as they are: %s.\n",
-			names(result.Playing, true))
-	}
+	list := func(ids []string, what string) { say(len(ids) > 0, "%s: %s.", what, names(ids, true)) }
+	list(result.Sealed, "The backup was made with another cluster file, so these titles lack their sources' passwords or signatures. Import them again")
+	list(result.Restricted, "Withdrawn, deleted or dated as in the backup")
+	say(result.Foreign, "The backup is not known to be this cluster's, so it left tokens and keys alone, and only withdrew what it has deleted.")
+	list(result.Renumbered, "The backup has other media under a revision of these titles. That revision is deleted, and they go on under another")
+	list(result.Revoked, "Revoked, since the backup lacks them, are the title tokens")
+	say(result.NewToken, `The admin token is now the backup's: "wick token show" gives it.`)
+	say(result.NewKeys, `The signing keys are now the backup's: "wick keys list --secrets" gives them.`)
+	say(result.Reopened, "The cluster serves media again.")
 	if result.Conflicts > 0 {
 		return fmt.Errorf("the cluster has other bytes for %s of the backup, and keeps them: purge any cache that has the old ones",
 			count(result.Conflicts, "segment"))

@@ -15,7 +15,10 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
-const recoverTimeout = 10 * time.Minute
+const (
+	recoverTimeout = 10 * time.Minute
+	awaitsRestore  = `It serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`
+)
 
 // remnant is what one member answered.
 type remnant struct {
@@ -27,9 +30,9 @@ type remnant struct {
 
 func recoverCommand() *cobra.Command {
 	var (
-		path   string
-		accept bool
-		gone   []string
+		path             string
+		accept, noBackup bool
+		gone             []string
 	)
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -39,7 +42,9 @@ because the survivors may lack segments that were saved.
 
 Start every node, the lost ones on empty folders, and run this to see what is left. With
 --accept-loss, the cluster goes on from the best surviving ledger, or from nothing if none survives.
-"wick ledger restore" can then add what a backup holds.
+
+It then serves no media until "wick ledger restore", since that ledger may lack withdrawals, deletions
+and revocations. If there is no backup, say so with --no-backup, now or later.
 
 This also founds a new cluster while some of its machines are missing: name their nodes in --without.`,
 		Args: cobra.NoArgs,
@@ -47,6 +52,7 @@ This also founds a new cluster while some of its machines are missing: name thei
 	cmd.Flags().StringVar(&path, "cluster", "", "cluster `FILE`")
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "give up whatever only the lost folders held")
 	cmd.Flags().StringSliceVar(&gone, "without", nil, "go on without these nodes, by `ID`; they may only return with empty folders")
+	cmd.Flags().BoolVar(&noBackup, "no-backup", false, "serve media again without a restore")
 	requireFlags(cmd, "cluster")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -56,6 +62,14 @@ This also founds a new cluster while some of its machines are missing: name thei
 		}
 		nodes, members := askMembers(cmd.Context(), file, gone)
 		printRemnants(cmd.OutOrStdout(), nodes)
+		ctx, cancel := context.WithTimeout(cmd.Context(), recoverTimeout)
+		defer cancel()
+		if i := slices.IndexFunc(nodes, func(n *remnant) bool { return n.remains.Ready && n.remains.AwaitsRestore }); i >= 0 {
+			if !noBackup {
+				return errors.New("the cluster is recovered already. " + awaitsRestore)
+			}
+			return reopen(ctx, cmd.OutOrStdout(), nodes[i], nodes)
+		}
 		best, err := bestSurvivor(nodes, members)
 		if err != nil {
 			return err
@@ -63,8 +77,11 @@ This also founds a new cluster while some of its machines are missing: name thei
 		if !accept {
 			return fmt.Errorf("nothing was changed: add --accept-loss to go on from the ledger of %s", best.ID)
 		}
-		ctx, cancel := context.WithTimeout(cmd.Context(), recoverTimeout)
-		defer cancel()
+		for _, n := range nodes { // an older one would serve media before the restore
+			if err := n.client.Require(ctx, 3); err != nil {
+				return err
+			}
+		}
 		if err := best.client.AcceptLoss(ctx); err != nil {
 			return err
 		}
@@ -73,10 +90,36 @@ This also founds a new cluster while some of its machines are missing: name thei
 				return fmt.Errorf("%s has not caught up: %w", n.ID, err)
 			}
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), "The cluster serves again.")
+		if founding := !slices.ContainsFunc(nodes, func(n *remnant) bool { return !n.remains.New }); founding || noBackup {
+			return reopen(ctx, cmd.OutOrStdout(), best, nodes)
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), "The cluster is recovered.", awaitsRestore)
 		return nil
 	}
 	return cmd
+}
+
+// reopen returns once every node that is ready serves media.
+func reopen(ctx context.Context, out io.Writer, through *remnant, nodes []*remnant) error {
+	through.client.Patience = patience
+	if err := through.client.Reopen(ctx); err != nil {
+		return err
+	}
+	for _, n := range nodes {
+		err := poll(ctx, func() error {
+			ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+			defer cancel()
+			if remains, _ := n.client.Remains(ctx); remains.Ready && remains.AwaitsRestore { // one that is silent serves nothing
+				return fmt.Errorf("%s has not caught up", n.ID)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	fmt.Fprintln(out, "The cluster serves again.")
+	return nil
 }
 
 // askMembers asks the members what they have. The cluster file may be out of date, so the best
@@ -143,7 +186,7 @@ func bestSurvivor(nodes []*remnant, members int) (*remnant, error) {
 			return nil, fmt.Errorf("%s is ready, so the cluster needs no recovery", n.ID)
 		}
 		if min(n.remains.LogIndex, best.remains.LogIndex) > 0 && n.remains.History != best.remains.History {
-			return nil, fmt.Errorf("%s and %s have different histories, or versions of wick: name the nodes to give up in --without", best.ID, n.ID)
+			return nil, fmt.Errorf("%s and %s have different histories: name the nodes to give up in --without", best.ID, n.ID)
 		}
 		if n.remains.LogIndex > best.remains.LogIndex {
 			best = n

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -35,7 +34,7 @@ the file has it, and restart the nodes in turn. Copy the file to the other machi
 the new secret never travels under the old one.
 
 The admin token and the signing keys derive from the secret, so they change too. If the command
-is interrupted, run it again.`,
+is interrupted, run it again: every run ends with a secret that it drew itself.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error { return r.run() },
 	}
@@ -54,12 +53,18 @@ func (r *rotation) run() (err error) {
 	if r.file, err = clusterfile.Load(r.path); err != nil {
 		return err
 	}
-	resumed, err := r.spread()
-	if err == nil && !resumed && !r.file.Rotating() {
+	// A secret that an earlier run drew may be the one that leaked. If no node uses it yet, it is
+	// dropped. Otherwise all must use it before they can learn the next.
+	if r.file.Rotating() {
+		err = r.reachAll()
+	} else {
+		err = r.spread()
+	}
+	if err == nil {
 		r.file.Prepare()
 		err = r.step("Step 1 of 2: nodes learn the new secret.")
 	}
-	if err == nil && r.file.Rotating() {
+	if err == nil {
 		r.file.Switch(time.Now(), r.grace)
 		err = r.step("Step 2 of 2: nodes stop using the old secret.")
 	}
@@ -86,26 +91,37 @@ func (r *rotation) step(what string) error {
 		return err
 	}
 	r.say("%s", what)
-	_, err := r.spread()
+	return r.spread()
+}
+
+func (r *rotation) connect() (*api.Client, error) {
+	return (&remote{clusterFile: r.path}).connect(r.cmd.Context())
+}
+
+// reachAll fails unless every node that is up honours the file's secret.
+func (r *rotation) reachAll() error {
+	client, err := r.connect()
+	if err == nil {
+		_, _, err = r.look(r.cmd.Context(), client)
+	}
 	return err
 }
 
-// spread has every node that is up run with the file's secrets, and reports whether any did not.
-func (r *rotation) spread() (bool, error) {
+// spread has every node that is up run with the file's secrets, and keep them on its disk.
+func (r *rotation) spread() error {
 	ctx := r.cmd.Context()
-	client, err := (&remote{clusterFile: r.path}).connect(ctx)
+	client, err := r.connect()
 	if err != nil {
-		return false, err
+		return err
 	}
-	asked := ""
-	for behind := false; ; behind = true {
+	for asked := ""; ; {
 		stale, lacking, err := r.look(ctx, client)
 		switch {
-		case err != nil || len(stale) == 0:
-			return behind, err
+		case err != nil || len(stale)+len(lacking) == 0:
+			return err
 		case len(lacking) == 0:
 			if err := restartInTurn(r.cmd, client, stale, r.timeout); err != nil {
-				return true, err
+				return err
 			}
 		default:
 			if ids := strings.Join(lacking, ", "); ids != asked {
@@ -113,7 +129,7 @@ func (r *rotation) spread() (bool, error) {
 				r.say("Copy %s over the cluster file of %s. Waiting for that.", r.path, ids)
 			}
 			if !sleep.For(ctx, time.Second) {
-				return true, ctx.Err()
+				return ctx.Err()
 			}
 		}
 	}
@@ -138,12 +154,10 @@ func (r *rotation) look(ctx context.Context, client *api.Client) (stale []api.No
 	}
 	for _, n := range up {
 		process, err := client.At(n.URL).Process(ctx)
-		switch {
-		case err != nil:
+		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", n.ID, err)
-		case process.Secrets == "":
-			return nil, nil, errors.New(n.ID + " runs a version of wick that can't change its secret: upgrade it first")
-		case process.Secrets != r.file.Fingerprint():
+		}
+		if process.Secrets != r.file.Fingerprint() {
 			stale = append(stale, n)
 		}
 		if process.SecretsOnDisk != r.file.Fingerprint() {

@@ -89,7 +89,7 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 		t.held = slices.Clone(t.held)
 		t.change.Saved = make([]media.Key, 0, len(e.Claims))
 	}
-	if len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Erase)+len(e.Nonce) > 0 || e.changesCatalog() || e.version > t.version || l.recent.full() {
+	if len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Erase)+len(e.Nonce)+len(e.Spent) > 0 || e.changesCatalog() || e.version > t.version || l.recent.full() {
 		t.batch = l.newBatch(importSize(e))
 	}
 	return t
@@ -101,6 +101,9 @@ func (t *txn) run(e *entry, result *Result) (err error) {
 		return err
 	}
 	if err := t.erase(e.Erase); err != nil {
+		return err
+	}
+	if err := t.spend(e.Spent); err != nil {
 		return err
 	}
 	t.noteBoots(e.Boots)

@@ -3,6 +3,7 @@ package ledger
 import (
 	"io"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -10,10 +11,24 @@ import (
 // the whole in a form that only the cluster can read.
 type Seal func(id media.TitleID, location string) (shown string, sealed []byte)
 
-// Backup is Snapshot with the sources' locations sealed.
-func (l *Ledger) Backup(seal Seal) (io.ReadCloser, error) {
-	_, r, err := l.snapshot(func(pairs cursor) cursor { return &sealer{cursor: pairs, seal: seal} })
+// Origin says whose a backup is. It gives no secret away.
+type Origin struct {
+	Cluster string         `cbor:"1,keyasint"`
+	History member.History `cbor:"2,keyasint"`
+}
+
+// Backup is Snapshot with the sources' locations sealed, and its origin added.
+func (l *Ledger) Backup(origin Origin, seal Seal) (io.ReadCloser, error) {
+	_, r, err := l.snapshot(func(pairs cursor) cursor { return &sealer{cursor: pairs, seal: seal, origin: origin} })
 	return r, err
+}
+
+// Origin is a backup's origin. Backups from before cluster version 3 have none.
+func (l *Ledger) Origin() (Origin, bool, error) {
+	return lookup(l.db, []byte{spaceOrigin}, func(value []byte) (o Origin, err error) {
+		err = decode(value, &o)
+		return o, err
+	})
 }
 
 // Sealed is the sealed location of a revision's source in a backup, or nil.
@@ -22,10 +37,12 @@ func (l *Ledger) Sealed(id media.TitleID) ([]byte, error) {
 	return sealed, err
 }
 
-// sealer rewrites titles as they pass, and puts what it sealed after the last of them, which keeps the keys in order.
+// sealer rewrites titles as they pass, and puts what it sealed and the origin after the last of them,
+// which keeps the keys in order.
 type sealer struct {
 	cursor
 	seal    Seal
+	origin  Origin
 	waiting []pair
 	past    bool // the last title
 	ended   bool
@@ -40,6 +57,7 @@ func (s *sealer) next() (key, value []byte, ok bool) {
 			value, s.err = s.rewrite(media.TitleID(key[1:]), value)
 			return key, value, s.err == nil
 		}
+		s.waiting = append(s.waiting, pair{[]byte{spaceOrigin}, must(encoding.Marshal(s.origin))})
 		if s.past, s.ended = true, !ok; ok {
 			s.waiting = append(s.waiting, copyPair(key, value))
 		}

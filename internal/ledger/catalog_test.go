@@ -178,7 +178,6 @@ func TestAnOldRevisionIsDeletedAlone(t *testing.T) {
 func TestARecordKeepsItsFacts(t *testing.T) {
 	onBothStores(t, func(t *testing.T, f fixture) {
 		record := Record{Digest: media.Sum(nil), Size: 3, Epoch: 2, Holders: []member.ID{1, 2}}
-		require.Equal(t, member.Version1, VersionOf(Command{Adopt: []Adoption{{Key: film(0), Record: record}}}.Encode()))
 		record.Facts = Facts{Checksum: 99, Archived: true}
 		f.must(Command{Adopt: []Adoption{{Key: film(0), Record: record}}})
 		require.Equal(t, member.Version2, f.Version())

@@ -35,6 +35,8 @@ type Command struct {
 	Decided member.LogIndex `cbor:"14,keyasint,omitempty"`
 	// If has the whole command refused as Unmet, unless these settings have these values.
 	If []Setting `cbor:"15,keyasint,omitempty"`
+	// Spent says which ids lost ledgers gave out.
+	Spent []Spent `cbor:"16,keyasint,omitempty"`
 
 	// Nonce, if set, has the command applied only once, however often it is sent.
 	Nonce []byte `cbor:"12,keyasint,omitempty"`
@@ -112,6 +114,7 @@ type entry struct {
 
 	Decided member.LogIndex `cbor:"16,keyasint,omitempty"`
 	If      []Setting       `cbor:"17,keyasint,omitempty"`
+	Spent   []Spent         `cbor:"18,keyasint,omitempty"`
 }
 
 func (e *entry) changesCatalog() bool {
@@ -150,7 +153,7 @@ func must[T any](v T, err error) T {
 func (c Command) Encode() []byte {
 	e := entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
-		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict, Decided: c.Decided, If: c.If,
+		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict, Decided: c.Decided, If: c.If, Spent: c.Spent,
 	}
 	for _, claim := range c.Claims {
 		e.Claims, e.Checksums = append(e.Claims, plainClaim(claim)), append(e.Checksums, claim.Checksum)

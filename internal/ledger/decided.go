@@ -66,6 +66,8 @@ type Standing struct {
 	Next      media.TitleID
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
+
+	spent []Spent
 }
 
 // Standings looks ids up, past the cache of titles. That is quickest if they are in order. A change that
@@ -91,6 +93,9 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 		return s, err
 	}
 	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided}
+	if s.spent, err = spentOf(db, id); err != nil {
+		return s, err
+	}
 	stored, used, err := storedTitleOf(db, id.At(listed.Revision))
 	if used {
 		s.Current, err = stored.title(id.At(listed.Revision), listed)

@@ -23,8 +23,10 @@ const (
 	spaceResult  = 'o' // nonce -> result
 	spaceRank    = 'p' // inverted popularity, current revision -> nothing
 	spaceRecord  = 'r' // revision, 0, rendition, index -> digest, size, epoch, holders, and perhaps 0, facts
+	spaceSpent   = 's' // catalogue id -> the revisions that lost ledgers gave out
 	spaceTitle   = 't' // revision -> popularity, frames, name, shape
 	spaceSealed  = 'u' // only in a backup: revision -> the sealed location of its source
+	spaceOrigin  = 'v' // only in a backup: the one Origin
 	spaceDeleted = 'x' // deleted revision -> the count of deletions with it
 )
 

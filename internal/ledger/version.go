@@ -21,9 +21,8 @@ func newerVersion(version uint64) error {
 	return fmt.Errorf("the cluster has version %d and this program reads up to %d: %w", version, member.Newest, ErrNewerFormat)
 }
 
-// readsPrefix begins the settings in which a boot of a node says which version it reads. They are
-// settings because a node of version 1 keeps those without knowing what they mean. They name the
-// boot so that a node which goes back to an older program no longer counts.
+// readsPrefix begins the settings in which a boot of a node says which version it reads. They name
+// the boot so that a node which goes back to an older program no longer counts.
 const readsPrefix = "reads/"
 
 func readsName(node member.ID, boot member.Boot) string {
@@ -40,7 +39,7 @@ func (l *Ledger) Reads(node member.ID) member.Version {
 	if said := s.settings[readsName(node, s.boots[node].boot)]; len(said) == 1 {
 		return max(s.version, member.Version(said[0]))
 	}
-	return s.version
+	return max(s.version, member.Oldest)
 }
 
 // NoteBoot is the command by which a node says that it has started, and which version it reads.

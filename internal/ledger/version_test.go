@@ -13,15 +13,15 @@ import (
 
 func TestANodeReadsWhatItsPresentBootSaid(t *testing.T) {
 	onBothStores(t, func(t *testing.T, f fixture) {
-		require.Equal(t, member.Version1, f.Reads(1))
+		require.Equal(t, member.Oldest, f.Reads(1))
 		note := f.NoteBoot(1, 501)
-		require.Equal(t, member.Version1, VersionOf(note.Encode()), "an older node must be able to apply it")
+		require.Equal(t, member.Oldest, VersionOf(note.Encode()), "an older node must be able to apply it")
 		f.run(note)
 		require.Equal(t, member.Newest, f.Reads(1))
-		require.Equal(t, member.Version1, f.Version())
+		require.Equal(t, member.Oldest, f.Version())
 
-		f.run(Command{Boots: []BootNote{{Node: 1, Boot: 502}}}) // as the first release notes a start
-		require.Equal(t, member.Version1, f.Reads(1))
+		f.run(Command{Boots: []BootNote{{Node: 1, Boot: 502}}}) // as an older program notes a start
+		require.Equal(t, member.Oldest, f.Reads(1))
 	})
 }
 
@@ -42,21 +42,14 @@ func TestTheVersionRisesAndIsKept(t *testing.T) {
 	})
 }
 
-func TestANewFieldOfAPlanNeedsVersion2(t *testing.T) {
-	plain, listed := title("a", time.Minute, 1), title("b", time.Minute, 1)
-	listed.Plan.Listed = listed.Plan.Tracks()
-	require.Equal(t, member.Version1, VersionOf(Command{Titles: []media.Title{plain}}.Encode()))
-	require.Equal(t, member.Version2, VersionOf(Command{Titles: []media.Title{plain, listed}}.Encode()))
-}
-
 func TestALaterRecipeOrAnUnknownFieldNeedsVersion3(t *testing.T) {
-	for recipe, want := range map[int]member.Version{1: member.Version1, 2: member.Version2, 3: member.Version3} {
+	for recipe, want := range map[int]member.Version{1: member.Version2, 2: member.Version2, 3: member.Version3} {
 		film := title("a", time.Minute, 1)
 		film.Plan.StandIn, film.Plan.Source = nil, &media.Source{Recipe: must(encoding.Marshal(map[int]any{1: recipe, 2: "more"}))}
 		require.Equal(t, want, VersionOf(Command{Titles: []media.Title{film}}.Encode()))
 	}
 	for _, shape := range []map[int]any{{99: true}, {8: map[int]any{99: true}}, {9: []map[int]any{{99: true}}}} {
-		require.Equal(t, member.Version3, shapeVersion(must(encoding.Marshal(shape))))
+		require.True(t, needsVersion3(must(encoding.Marshal(shape))))
 	}
 }
 
@@ -69,10 +62,9 @@ func TestAnUnknownFieldStopsTheNode(t *testing.T) {
 	}
 }
 
-func TestAClaimWithAChecksumNeedsVersion2(t *testing.T) {
-	for checksum, version := range map[media.Checksum]member.Version{0: member.Version1, 1 << 63: member.Version2} {
+func TestAClaimKeepsItsChecksum(t *testing.T) {
+	for _, checksum := range []media.Checksum{0, 1 << 63} {
 		claim := Claim{Key: media.Key{Title: "a"}, Epoch: 1, Size: 2, Receipts: []Receipt{{Node: 3}}, Checksum: checksum}
-		require.Equal(t, version, VersionOf(Command{Claims: []Claim{claim}}.Encode()))
 		var read Claim
 		require.NoError(t, decoding.Unmarshal(must(encoding.Marshal(claim)), &read))
 		require.Equal(t, claim, read)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -125,7 +126,9 @@ func (n *node) keepBootNoted(ctx context.Context) {
 func (n *node) noteBoot(ctx context.Context) {
 	attempt, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
-	_, err := n.commit.Commit(attempt, n.ledger.NoteBoot(n.Self, n.boot))
+	note := n.ledger.NoteBoot(n.Self, n.boot)
+	note.Settings = append(note.Settings, admin.SecretsNote(n.Self, n.Cluster.Secrets))
+	_, err := n.commit.Commit(attempt, note)
 	if err == nil {
 		err = n.consensus.Barrier(attempt)
 	}

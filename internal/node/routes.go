@@ -25,7 +25,7 @@ func (n *node) routes() http.Handler {
 	media := origin.New(origin.Config{
 		Ledger: n.ledger, Consensus: n.consensus, Present: n.vouchForMedia, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
 		Keys: n.signingKeys(), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
-		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
+		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, OnDescribe: n.noteDescribed(), Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(hls.Root, media)
@@ -35,7 +35,7 @@ func (n *node) routes() http.Handler {
 		Coordinator: n.demand, Sources: n.probePool(), List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster:  roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View}),
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
-		Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: func() { n.halt(errRescue) },
+		Vouch: n.vouchForTokens, IsNew: n.isNew, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: func() { n.halt(errRescue) },
 	})
 	mux.Handle("/api/", operators)
 	n.net.Mux().Handle("/api/", operators) // for commands that have the cluster file

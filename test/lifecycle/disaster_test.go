@@ -23,9 +23,7 @@ func wipe(t *testing.T, nodes []*rig.Node, parts ...string) {
 		}
 		n.Start()
 	}
-	for _, n := range nodes {
-		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
-	}
+	awaitAnswer(t, nodes...)
 }
 
 func TestRecoverFromAWipedMajority(t *testing.T) {
@@ -48,7 +46,7 @@ func TestRecoverFromAWipedMajority(t *testing.T) {
 	survivors[1].Start()
 	rig.Await(t, "n5 answers", func() bool { return survivors[1].Get("/readyz").Err == nil })
 
-	t.Log(wick(t, append(recoverArgs, "--accept-loss")...))
+	t.Log(wick(t, append(recoverArgs, "--accept-loss", "--no-backup")...))
 	_, later := c.Coordinator()
 	require.Greater(t, later, epoch)
 	viewers := c.Watch()
@@ -68,7 +66,7 @@ func TestRecoverKnowsTheMembersBetterThanTheClusterFile(t *testing.T) {
 	require.Contains(t, refused(t, "recover", "--cluster", clusterFile(c)), "go on from the ledger of n3")
 
 	wipe(t, []*rig.Node{removed}, "")
-	require.NotContains(t, wick(t, "recover", "--accept-loss", "--cluster", clusterFile(c)), removed.ID)
+	require.NotContains(t, wick(t, "recover", "--accept-loss", "--no-backup", "--cluster", clusterFile(c)), removed.ID)
 	saved.ServedBy(c.Nodes[:3]...)
 }
 

@@ -66,6 +66,7 @@ func TestAnOperatorFoundsAClusterThatLacksAMachine(t *testing.T) {
 		rig.Await(t, "the node answers", func() bool { return readyz(t, m.URL) != "" })
 	}
 	wick(t, "recover", "--cluster", path, "--accept-loss", "--without", "n1")
+	require.NotContains(t, wick(t, "status", "--cluster", path), "serves no media", "a new cluster has no backup to wait for")
 	startNode(t, path, "n1", t.TempDir())
 	rig.Await(t, "the late node is ready", func() bool { return readyz(t, file.Members[0].URL) == "ready\n" })
 }

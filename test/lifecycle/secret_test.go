@@ -107,7 +107,7 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 
 	cold := c.NewTitles(2)
 	for i, step := range []string{"Step 1", "Step 2"} {
-		cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", clusterFile(c), "--grace", "0")
+		cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", clusterFile(c))
 		out, err := cmd.StdoutPipe()
 		require.NoError(t, err)
 		cmd.Stderr = cmd.Stdout
@@ -123,14 +123,24 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 			rig.Await(t, n.ID+" is ready", n.Ready)
 		}
 		c.Nodes[0].Segment(cold[i]).Whole(t)
+		require.Contains(t, wick(t, "status", "--cluster", clusterFile(c)), "A rotation of the secret is unfinished")
 	}
-	said := wick(t, "secret", "rotate", "--cluster", clusterFile(c))
-	require.NotContains(t, said, "Step 1")
+
+	// Some nodes are a step behind, and all that the file holds has leaked.
+	leaked, leakedToken := copyOfClusterFile(t, c, "leaked.cluster"), strings.TrimSpace(wick(t, "token", "show", "--cluster", clusterFile(c)))
+	said := wick(t, "secret", "rotate", "--cluster", clusterFile(c), "--grace", "0")
 	require.Contains(t, said, "no longer work")
 	require.Contains(t, said, "for being down: n5")
+	for _, n := range c.Except(down) {
+		require.Contains(t, refused(t, "status", "--cluster", leaked, "--server", n.URL), "peer port")
+		for _, token := range []string{c.Token, leakedToken} {
+			require.Contains(t, refused(t, "status", "--server", n.URL, "--token", token), "token is missing or wrong")
+		}
+	}
 
 	c.Stop()
 	c.Start()
+	rig.Await(t, "status calls the rotation finished", func() bool { return !strings.Contains(c.Wick("status"), "rotation") })
 	saved.ServedBy(c.Nodes...)
 	c.Wick("ledger", "restore", backup)
 }

@@ -15,7 +15,7 @@ import (
 )
 
 // recoverWith stops every node, lets damage change their folders, and accepts the loss.
-func recoverWith(t *testing.T, c *rig.Cluster, damage func()) {
+func recoverWith(t *testing.T, c *rig.Cluster, damage func(), flags ...string) {
 	t.Helper()
 	rig.Kill(c.Nodes...)
 	damage()
@@ -25,7 +25,7 @@ func recoverWith(t *testing.T, c *rig.Cluster, damage func()) {
 	for _, n := range c.Nodes {
 		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
 	}
-	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
+	rig.Run(t, rig.Binary(t), append([]string{"recover", "--accept-loss", "--cluster", filepath.Join(c.Dir, local.ClusterFileName)}, flags...)...)
 	c.Coordinator()
 }
 
@@ -61,7 +61,7 @@ func TestCopiesOutliveEveryLedger(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	saved := saveOpenings(t, c, 0, 8)
-	recoverWith(t, c, func() { loseLedgers(t, c.Nodes...) })
+	recoverWith(t, c, func() { loseLedgers(t, c.Nodes...) }, "--no-backup")
 	rig.Await(t, "the copies are counted", func() bool { return c.Metric("wick_unproven_copies") >= 16 })
 	rig.Await(t, "the log says so", func() bool { return strings.Contains(c.Nodes[0].Log(), "keeping copies that have no record") })
 
@@ -82,7 +82,7 @@ func TestCopiesOutliveALedgerThatIsBehind(t *testing.T) {
 	c.Nodes = c.Except(behind)
 	saved := saveOpenings(t, c, 0, 8)
 	c.Nodes = all
-	recoverWith(t, c, func() { loseLedgers(t, c.Except(behind)...) })
+	recoverWith(t, c, func() { loseLedgers(t, c.Except(behind)...) }, "--no-backup")
 	requireRecordedAgain(t, c, saved)
 }
 

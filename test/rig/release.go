@@ -13,20 +13,26 @@ import (
 	"github.com/wick-cluster/wick/internal/need"
 )
 
-// release is the commit of the first release.
-const release = "8f390b0"
+// FirstRelease builds release 0.1 from the repository's history. Its data must open, but its
+// processes never run beside today's.
+func FirstRelease(t *testing.T) string { return buildRelease(t, "8f390b0", "./cmd/wick") }
 
-// FirstRelease builds the first release from the repository's history.
-func FirstRelease(t *testing.T) string {
-	if exec.Command("git", "-C", Root(), "cat-file", "-e", release+"^{commit}").Run() != nil {
-		need.Missing(t, "the repository's history back to "+release+": run git fetch --unshallow")
+// LastRelease builds the release that a rolling upgrade begins with. Its wick-encoder lies beside it.
+func LastRelease(t *testing.T) string {
+	Encoder(t) // for its libraries
+	return buildRelease(t, "5efda83", "-tags=libav", "./cmd/wick", "./cmd/wick-encoder")
+}
+
+func buildRelease(t *testing.T, commit string, args ...string) string {
+	if exec.Command("git", "-C", Root(), "cat-file", "-e", commit+"^{commit}").Run() != nil {
+		need.Missing(t, "the repository's history back to "+commit+": run git fetch --unshallow")
 	}
 	folder := t.TempDir()
-	archive, binary := filepath.Join(folder, "source.tar"), filepath.Join(folder, "wick")
-	Run(t, "git", "-C", Root(), "archive", "-o", archive, release)
+	archive := filepath.Join(folder, "source.tar")
+	Run(t, "git", "-C", Root(), "archive", "-o", archive, commit)
 	Run(t, "tar", "-C", folder, "-xf", archive)
-	Run(t, "go", "build", "-C", folder, "-trimpath", "-buildvcs=false", "-o", binary, "./cmd/wick")
-	return binary
+	Run(t, "go", append([]string{"build", "-C", folder, "-trimpath", "-buildvcs=false", "-o", folder}, args...)...)
+	return filepath.Join(folder, "wick")
 }
 
 // Install puts a program in place as the manual says: by renaming it over the old one.

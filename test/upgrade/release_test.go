@@ -1,6 +1,6 @@
 //go:build linux
 
-// Package upgrade holds today's build to what the first release served and stored.
+// Package upgrade holds today's build to what earlier releases served and stored.
 package upgrade
 
 import (

@@ -4,7 +4,7 @@ package upgrade
 
 import (
 	"fmt"
-	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -31,14 +31,14 @@ func today(t *testing.T, n *rig.Node, args ...string) (string, error) {
 }
 
 func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
-	old, program, clip := rig.FirstRelease(t), filepath.Join(t.TempDir(), "wick"), rig.Clip(t, "256x144", 6)
+	old, program, clip := rig.LastRelease(t), filepath.Join(t.TempDir(), "wick"), rig.Clip(t, "256x144", 6)
 	rig.Install(t, old, program)
-	rig.Install(t, rig.Encoder(t), program+"-encoder")
+	rig.Install(t, old+"-encoder", program+"-encoder")
 	c := rig.Up(t, rig.Options{Nodes: 4, Binary: program})
 	audience := c.Watch()
 
 	// The viewers know none of these. Those with a number are first played at that step.
-	titles := "id,duration\nplain,10\nsigned,6\n"
+	titles := "id,duration\nplain,10\nsigned,6\nwithdrawn,4\ndeleted,4\n"
 	clips := "id,source\nclip," + clip + "\n"
 	for step := range len(c.Nodes) + 2 {
 		titles, clips = titles+fmt.Sprintf("plain%d,5\n", step), clips+fmt.Sprintf("clip%d,%s\n", step, clip)
@@ -47,6 +47,8 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 	c.Wick("catalog", "import", c.WriteFile("clips.csv", clips))
 	_, err := c.Nodes[0].API.RotateKeys(t.Context(), time.Hour)
 	require.NoError(t, err)
+	c.Wick("catalog", "withdraw", "withdrawn")
+	c.Wick("catalog", "delete", "deleted", "--yes")
 	released := served{}
 	released.crawl(t, c.Nodes[0], master("plain"), everything)
 	released.crawl(t, c.Nodes[1], master("clip"), everything)
@@ -55,6 +57,8 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 	c.Wick("ledger", "backup", backup)
 	all := served{}
 	all.crawlSigned(t, c.Nodes[2], "signed")
+
+	rig.Install(t, rig.Encoder(t), program+"-encoder")
 
 	// One node goes there and back, and then the coordinator goes early, so that each program leads the other.
 	coordinator, _ := c.Coordinator()
@@ -72,6 +76,7 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 		}
 		released.unchangedOn(t, c.Nodes...)
 		all.unchangedOn(t, c.Nodes...)
+		staysDown(t, c.Nodes...)
 		if i == len(steps)-2 {
 			inMidUpgrade(t, c, rest[0], rest[1], old, clip)
 		}
@@ -84,20 +89,9 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 		}
 	}
 
-	c.Note("every copy is lost")
-	c.Stop()
-	for _, n := range c.Nodes {
-		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "segments")))
-	}
-	c.Start()
-	released.unchangedOn(t, c.Nodes[0])
-	all.unchangedOn(t, c.Nodes[1])
-	assert.Positive(t, c.Metric("wick_segments_rebuilt_total"))
-	assert.Zero(t, c.Metric("wick_hash_mismatches_total"))
+	loseEveryCopy(t, c, released, all)
 
-	moveToTheNewFormat(t, c, clip, released)
-
-	c.Note("the first release starts on a folder of a later version")
+	c.Note("the last release starts on a folder of a later version")
 	late := c.Nodes[3]
 	late.Kill()
 	out, err := rig.Command(old, late.Argv[1:]...).CombinedOutput()
@@ -108,41 +102,52 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 	fresh := rig.Up(t, rig.Options{})
 	fresh.Wick("ledger", "restore", backup)
 	released.unchangedOn(t, fresh.Nodes[0])
+	staysDown(t, fresh.Nodes[0])
 }
 
-// moveToTheNewFormat makes a new revision of a title of the first release, from the same file.
-func moveToTheNewFormat(t *testing.T, c *rig.Cluster, clip string, released served) {
-	c.Note("a title moves to the new format")
-	n, file := c.Nodes[0], c.WriteFile("same.csv", "id,source\nclip,"+clip+"\n")
-	for _, step := range []struct{ flag, want string }{{"--replace=false", " unchanged\n"}, {"--replace", "1 replaced"}, {"--replace", "1 unchanged\n"}} {
-		out, err := today(t, n, "catalog", "import", file, step.flag)
-		require.NoError(t, err, out)
-		require.Contains(t, out, step.want)
+func staysDown(t *testing.T, nodes ...*rig.Node) {
+	for _, n := range nodes {
+		for _, id := range []string{"withdrawn", "deleted"} {
+			assert.Equal(t, http.StatusNotFound, n.Get(master(id)).Status, "%s on %s", id, n.ID)
+		}
 	}
-	assert.Contains(t, string(n.Get(master("clip")).Body), "TYPE=AUDIO", "new viewers get sound as a track of its own")
-	served{}.crawl(t, n, master("clip~2"), everything)
-	old := maps.Clone(released)
-	delete(old, master("clip"))
-	old.unchangedOn(t, c.Nodes[1])
 }
 
-// inMidUpgrade runs while one node is left on the first release.
+// loseEveryCopy has today's program make again all that was served.
+func loseEveryCopy(t *testing.T, c *rig.Cluster, lists ...served) {
+	c.Note("every copy is lost")
+	c.Stop()
+	for _, n := range c.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "segments")))
+	}
+	c.Start()
+	for i, list := range lists {
+		list.unchangedOn(t, c.Nodes[i])
+	}
+	assert.Positive(t, c.Metric("wick_segments_rebuilt_total"))
+	assert.Zero(t, c.Metric("wick_hash_mismatches_total"))
+}
+
+// inMidUpgrade runs while one node is left on the last release.
 func inMidUpgrade(t *testing.T, c *rig.Cluster, left, upgraded *rig.Node, old, clip string) {
-	require.Equal(t, member.Version1, version(t, upgraded), "a node that went back must hold the version down")
+	require.Equal(t, member.Version2, version(t, upgraded), "a node that went back must hold the version down")
 	status, err := today(t, upgraded, "status")
 	require.NoError(t, err)
 	assert.Regexp(t, "An upgrade is unfinished.*: "+left.ID+`\.`, status)
 
-	// What the old node would pass over is refused: it would go on serving the title.
-	for _, args := range [][]string{
-		{"catalog", "withdraw", "plain"}, {"catalog", "delete", "plain", "--yes"}, {"token", "create", "cms"},
-		{"catalog", "import", c.WriteFile("dated.csv", "id,duration,available_from\nlater,4,2999-01-01\n")},
-		{"catalog", "import", c.WriteFile("new.csv", "id,source\nnew,"+clip+"\n")},
-	} {
-		out, err := today(t, upgraded, args...)
-		require.Error(t, err, out)
-		assert.Contains(t, out, "start every node with the new program")
+	out, err := today(t, upgraded, "catalog", "import", c.WriteFile("new.csv", "id,source\nnew,"+clip+"\n"))
+	require.Error(t, err, "the old node could not make its segments: %s", out)
+	assert.Contains(t, out, "start every node with the new program")
+
+	// Through the old node, a command does all that it was asked to, or fails.
+	out, err = today(t, left, "catalog", "import", c.WriteFile("dated.csv", "id,duration,available_from\nlater,4,2999-01-01\n"))
+	require.NoError(t, err, out)
+	for _, n := range c.Nodes {
+		assert.Equal(t, http.StatusNotFound, n.Get(master("later")).Status, n.ID)
 	}
+	out, err = today(t, left, "catalog", "import", c.WriteFile("again.csv", "id,duration\ndeleted,4\n"), "--replace")
+	require.Error(t, err, "it would take --replace for --undelete: %s", out)
+	staysDown(t, c.Nodes...)
 
 	// Both programs take what the other's command sends, and keep the same ledger.
 	for i, n := range []*rig.Node{left, upgraded} {
@@ -159,6 +164,10 @@ func inMidUpgrade(t *testing.T, c *rig.Cluster, left, upgraded *rig.Node, old, c
 		assert.InDelta(t, 4, title.Popularity, 0, n.ID)
 	}
 
-	// A backup from now is still one that the first release reads.
-	rig.Run(t, old, "ledger", "backup", filepath.Join(t.TempDir(), "mixed.backup"), "--server", upgraded.URL, "--token", c.Token)
+	// A backup from now is still one that the last release reads. But it would restore no restriction.
+	backup := filepath.Join(t.TempDir(), "mixed.backup")
+	rig.Run(t, old, "ledger", "backup", backup, "--server", upgraded.URL, "--token", c.Token)
+	out, err = today(t, left, "ledger", "restore", backup)
+	require.Error(t, err, out)
+	assert.Contains(t, out, "runs an older wick")
 }

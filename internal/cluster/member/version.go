@@ -10,6 +10,8 @@ const (
 	Version2
 	Version3
 
+	// Oldest is the lowest version that a running node may have. Data of every version is read.
+	Oldest = Version2
 	// Newest is the highest version that this program reads.
 	Newest = Version3
 )

@@ -135,9 +135,6 @@ func (n *Network) admit(raw net.Conn) error {
 	case protoMessages:
 		n.link(from).attach(conn, false)
 		return nil
-	case protoExchanges:
-		n.answerExchanges(conn, from)
-		return nil
 	case protoTunnel:
 		n.goBetween(conn)
 		raw.Close()

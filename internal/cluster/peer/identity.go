@@ -15,10 +15,9 @@ import (
 
 // The protocols on the port, as ALPN names. The number is the wire format's version.
 const (
-	protoMessages  = "wick-messages/1"
-	protoExchanges = "wick-exchanges/1"
-	protoTunnel    = "wick-tunnel/1"
-	protoHTTP      = "wick-http/1"
+	protoMessages = "wick-messages/1"
+	protoTunnel   = "wick-tunnel/1"
+	protoHTTP     = "wick-http/1"
 )
 
 // certificateTime is the one instant at which certificates are issued and checked. Trust
@@ -84,7 +83,7 @@ func newTLSConfig(secret, next Secret, self member.ID) (*tls.Config, error) {
 		RootCAs:                     roots,
 		ClientCAs:                   roots,
 		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{protoMessages, protoExchanges, protoHTTP, protoTunnel},
+		NextProtos:                  []string{protoMessages, protoHTTP, protoTunnel},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // a write for each 16 kB, from the first

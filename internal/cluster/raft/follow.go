@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"cmp"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -36,7 +35,7 @@ func (r *replica) onAppend(from, via member.ID, m *message) {
 	}
 	r.follow(from)
 	if r.target.at.IsZero() {
-		r.target = sighting{cmp.Or(m.Applied, m.Index), r.now} // a leader of the first release gives no Applied
+		r.target = sighting{m.Applied, r.now}
 	}
 	bulk := sizeOf(m.Entries) >= bulkSize
 	if bulk {

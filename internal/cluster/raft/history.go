@@ -27,7 +27,7 @@ type lineage struct {
 
 // branch draws the history of a recovery, which keeps this one's entries through an index.
 func (l lineage) branch(fork uint64) lineage {
-	return lineage{ID: member.NewHistory(false), Parent: l.ID, Fork: fork}
+	return lineage{ID: member.NewHistory(true), Parent: l.ID, Fork: fork}
 }
 
 // markFormat names an empty file beside the log. It describes the state machine too, so it must

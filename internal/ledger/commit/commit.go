@@ -59,12 +59,12 @@ func New(log Consensus, net *peer.Network, l *ledger.Ledger) *Client {
 // not have yet. Commit keeps trying until ctx ends, and then the outcome is unknown.
 //
 // An attempt that seemed to fail may have succeeded. A command that changes settings or the
-// catalogue is still applied only once, from version 2 of the cluster. Any other can be applied
+// catalogue is still applied only once. Any other can be applied
 // twice, and the result is then that of the second time: a claim is a Duplicate.
 //
 // A command that needs a higher version than the cluster has fails with ErrUpgrading.
 func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	if !cmd.Repeatable() && c.ledger.Version() >= member.Version2 {
+	if !cmd.Repeatable() {
 		cmd.Nonce = []byte(rand.Text())
 	}
 	data := cmd.Encode()

@@ -22,7 +22,7 @@ var ErrUpgrading = errors.New(`start every node with the new program, or remove 
 
 // AwaitVersion returns nil once the cluster has a version, or soon fails with ErrUpgrading.
 func (c *Client) AwaitVersion(ctx context.Context, need member.Version) error {
-	for began := time.Now(); c.ledger.Version() < need; {
+	for began := time.Now(); max(c.ledger.Version(), member.Oldest) < need; {
 		if time.Since(began) > versionPatience || !sleep.For(ctx, versionPoll) {
 			return fmt.Errorf("this needs cluster version %d, and the cluster still has version %d: %w", need, c.ledger.Version(), ErrUpgrading)
 		}
@@ -31,10 +31,14 @@ func (c *Client) AwaitVersion(ctx context.Context, need member.Version) error {
 }
 
 // Raise lifts the cluster's version to the highest that all these members read, if that is higher.
+// A member that this ledger has never seen start has no say, or one that a founding or a recovery
+// went on without would hold the version down.
 func (c *Client) Raise(ctx context.Context, members []member.Member) error {
 	common := c.ledger.Reads(c.net.Self())
 	for _, m := range members {
-		common = min(common, c.ledger.Reads(m.ID))
+		if c.ledger.Boot(m.ID) != 0 {
+			common = min(common, c.ledger.Reads(m.ID))
+		}
 	}
 	if common <= c.ledger.Version() {
 		return nil

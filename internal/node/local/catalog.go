@@ -8,14 +8,14 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// importCatalog fails only for a cluster that has no titles yet. One that has is never kept from
-// serving them by what has become of the files since.
+// importCatalog fails only for a cluster that has never had titles. One that has is never kept from
+// serving them, or from taking its backup, by what has become of the files since.
 func (m *machine) importCatalog(ctx context.Context, client *api.Client) error {
-	page, err := client.Titles(ctx, "", 1)
+	cluster, err := client.Cluster(ctx)
 	if err != nil {
 		return err
 	}
-	catalog, serves := *m.Catalog, len(page.Titles) > 0
+	catalog, serves := *m.Catalog, cluster.Titles > 0 || cluster.Recovered
 	catalog.SkipBad = catalog.SkipBad || serves
 	result, err := client.Import(ctx, catalog, m.Progress)
 	if err == nil && m.Imported != nil {

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"strconv"
 	"sync"
 	"time"
 
@@ -35,6 +36,8 @@ type Consensus interface {
 	Barrier(ctx context.Context) error
 	Leader() (member.ID, member.Epoch)
 	Members() []member.Member
+	History() member.History
+	Fork() (member.History, member.LogIndex)
 }
 
 // Committer changes the ledger by way of the leader.
@@ -67,8 +70,12 @@ type Config struct {
 	Scratch     string // a folder in which to unpack a backup
 	// SourcePrefixes is where a title token may import from.
 	SourcePrefixes source.Prefixes
-	// RememberDeletions gives the ledger the deletions that only this node's disk still knows of.
+	// RememberDeletions gives the ledger the deletions and revisions that only this node's disk still knows of.
 	RememberDeletions func(context.Context) error
+
+	// Vouch reports whether the node, by a time, knows of no ledger that is ahead of its own.
+	Vouch func(ctx context.Context, until time.Time) bool
+	IsNew func() bool // the node shows no trace of any cluster
 
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
@@ -85,13 +92,15 @@ type Handler struct {
 	importer    *importer.Importer
 	imports     imports
 	restoring   sync.Mutex
+	recalled    recalled
 }
 
 // New returns the API's handler.
 func New(cfg Config) *Handler {
 	h := &Handler{Config: cfg, mux: http.NewServeMux(), aboutTitles: map[string]bool{}}
-	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.current, Commit: h.commit}
+	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.recall, Commit: h.commit}
 	h.serveImportsToPeers()
+	h.serveRecallToPeers()
 	for pattern, serve := range h.titleRoutes() {
 		h.mux.HandleFunc(pattern, asCaller(serve))
 		h.aboutTitles[pattern] = true
@@ -120,6 +129,7 @@ func New(cfg Config) *Handler {
 	h.mux.HandleFunc("POST /api/v1/ledger", h.restoreBackup)
 	h.handle("GET "+recoveryPath, h.recoveryState)
 	h.handle("POST "+recoveryPath, h.acceptLoss)
+	h.handle("POST "+reopenPath, h.reopen)
 
 	h.mux.Handle("GET /api/debug/pprof/", http.StripPrefix("/api", http.HandlerFunc(pprof.Index)))
 	h.mux.HandleFunc("GET /api/debug/pprof/profile", pprof.Profile)
@@ -154,6 +164,7 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
+	w.Header().Set(api.ReadsHeader, strconv.Itoa(int(member.Newest)))
 	if err := h.authorize(r); err != nil {
 		h.refuse(w, r, err)
 		return

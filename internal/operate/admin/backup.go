@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"time"
@@ -17,7 +18,7 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, r, err)
 		return
 	}
-	snapshot, err := h.Ledger.Backup(h.backupKey().Seal)
+	snapshot, err := h.Ledger.Backup(h.origin(), h.backupKey().Seal)
 	if err != nil {
 		h.refuse(w, r, err)
 		return
@@ -50,27 +51,46 @@ func (h *Handler) mergeBackup(r *http.Request) (any, error) {
 	defer b.Close()
 	// Once begun, a merge runs to its end, so that the cluster is not left marked as restoring.
 	ctx := context.WithoutCancel(r.Context())
-	if err := h.current(ctx); err != nil {
+	if err := h.recall(ctx); err != nil {
 		return nil, err
 	}
-	if err := h.RememberDeletions(ctx); err != nil {
-		return nil, err
-	}
-	if err := b.Check(h.Ledger); err != nil {
-		if _, clash := errors.AsType[*backup.ClashError](err); clash {
-			return nil, refusal(http.StatusConflict, "%v", err)
-		}
+	cluster := h.asTarget(ctx)
+	merge, err := b.Into(cluster)
+	if _, clash := errors.AsType[*backup.ClashError](err); clash {
+		return nil, refusal(http.StatusConflict, "%v", err)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := h.set(ctx, ledger.Switch(ledger.Restoring, true)); err != nil {
 		return nil, err
 	}
-	result, err := b.Merge(ctx, h.Ledger, h.backupKey(), h.commit)
+	result, err := merge.Run()
+	var last []ledger.Setting
+	if err == nil && merge.Own && merge.News { // the caller's own token may go, so this waits until nothing else can fail
+		last, err = h.revocations(b.Ledger, &result)
+	}
 	if err != nil {
 		return nil, err
 	}
+	result.Foreign, result.Reopened = !merge.Own, h.awaitsRestore()
+	last = append(append(last, merge.Known.Settings()...), ledger.Reopen(cluster.Origin.History), ledger.Switch(ledger.Restoring, false))
+	if err := h.set(ctx, last...); err != nil {
+		return nil, err
+	}
 	h.Log.Info("backup restored", "titles", result.Titles, "segments", result.Segments, "conflicts", result.Conflicts)
-	return result, h.set(ctx, ledger.Switch(ledger.Restoring, false))
+	return result, nil
+}
+
+func (h *Handler) origin() ledger.Origin {
+	return ledger.Origin{Cluster: fmt.Sprintf("%.8x", h.Cluster.Every()[0].Secret.Derive("backup origin")), History: h.Consensus.History()}
+}
+
+func (h *Handler) asTarget(ctx context.Context) backup.Cluster {
+	parent, fork := h.Consensus.Fork()
+	return backup.Cluster{
+		Ledger: h.Ledger, Origin: h.origin(), Parent: parent, Fork: fork, Key: h.backupKey(),
+		Commit: func(cmd ledger.Command) (*ledger.Result, error) { return h.commit(ctx, cmd) },
+	}
 }
 
 func (h *Handler) backupKey() backup.Key {

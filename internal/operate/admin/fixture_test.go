@@ -61,6 +61,7 @@ func newFollower(t *testing.T) *follower {
 		},
 		SourcePrefixes:    source.Prefixes{"/library", "https://masters.example", "s3://masters/new/"},
 		RememberDeletions: func(context.Context) error { return nil },
+		Vouch:             func(context.Context, time.Time) bool { return true },
 		Process:           func() api.Process { return api.Process{} },
 		Scratch:           filepath.Join(t.TempDir(), "scratch"),
 		Log:               slog.New(slog.DiscardHandler),
@@ -113,6 +114,10 @@ func (f *follower) Barrier(context.Context) error {
 }
 
 func (*follower) Leader() (member.ID, member.Epoch) { return 1, 7 }
+
+func (*follower) History() member.History { return 1 }
+
+func (*follower) Fork() (member.History, member.LogIndex) { return 0, 0 }
 
 func (f *follower) Members() []member.Member { return f.file.Members }
 

@@ -4,13 +4,17 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
 // recoveryPath takes a key of its own in place of the admin token. A node that has lost its ledger
 // does not know which tokens have been revoked, and this call can discard saved segments.
-const recoveryPath = "/api/v1/recovery"
+const (
+	recoveryPath = "/api/v1/recovery"
+	reopenPath   = recoveryPath + "/reopen"
+)
 
 func (h *Handler) authorizeRecovery(token string) error {
 	if !slices.ContainsFunc(h.Cluster.RecoveryKeys(), func(key string) bool { return sameToken(token, key) }) {
@@ -21,6 +25,7 @@ func (h *Handler) authorizeRecovery(token string) error {
 
 func (h *Handler) recoveryState(*http.Request) (any, error) {
 	remains := api.Remains{Process: h.Process(), LogIndex: uint64(h.Ledger.Applied()), Titles: h.Ledger.TitleCount(), SavedSegments: h.Ledger.Records()}
+	remains.New, remains.AwaitsRestore = h.IsNew(), h.awaitsRestore()
 	for _, m := range h.Consensus.Members() {
 		remains.Members = append(remains.Members, clusterfile.Describe(m))
 	}
@@ -34,4 +39,16 @@ func (h *Handler) acceptLoss(*http.Request) (any, error) {
 	h.Log.Warn("the operator accepts the loss of whatever no surviving folder holds")
 	h.AcceptLoss()
 	return done{}, nil
+}
+
+func (h *Handler) awaitsRestore() bool { return h.Ledger.AwaitsRestore(h.Consensus.History()) }
+
+// reopen takes the operator's word that there is no backup to wait for.
+func (h *Handler) reopen(r *http.Request) (any, error) {
+	if err := h.recall(r.Context()); err != nil {
+		return nil, err
+	}
+	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
+	cluster := h.asTarget(r.Context())
+	return done{}, h.set(r.Context(), append(cluster.Known().Settings(), ledger.Reopen(cluster.Origin.History))...)
 }

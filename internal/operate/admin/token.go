@@ -24,10 +24,11 @@ type tokenSalts struct {
 	Current       string    `json:"current"`
 	Previous      string    `json:"previous"`
 	PreviousUntil time.Time `json:"previous_until"`
+	Rotated       time.Time `json:"rotated,omitzero"` // orders the rotations of two ledgers
 }
 
-func (h *Handler) salts() (salts tokenSalts, err error) {
-	if value, ok := h.Ledger.Setting(tokenSetting); ok {
+func saltsOf(l *ledger.Ledger) (salts tokenSalts, err error) {
+	if value, ok := l.Setting(tokenSetting); ok {
 		if err := json.Unmarshal(value, &salts); err != nil {
 			return salts, fmt.Errorf("read the token setting: %w", err)
 		}
@@ -35,13 +36,21 @@ func (h *Handler) salts() (salts tokenSalts, err error) {
 	return salts, nil
 }
 
+func (s tokenSalts) setting() ledger.Setting {
+	value, _ := json.Marshal(s) // fails only past the year 9999
+	return ledger.Setting{Name: tokenSetting, Value: value}
+}
+
 // authorize checks the token. A node that lags would honour a revoked token and refuse a new one,
 // so it catches up before any change, and before it refuses. Reads need no majority, since an
 // operator needs them most when there is none.
 func (h *Handler) authorize(r *http.Request) error {
 	token := bearer(r)
-	if r.URL.Path == recoveryPath {
+	if r.URL.Path == recoveryPath || r.URL.Path == reopenPath {
 		return h.authorizeRecovery(token)
+	}
+	if !h.Vouch(r.Context(), time.Now().Add(barrierTimeout)) && token != "" {
+		return refusal(http.StatusServiceUnavailable, "%s is catching up with the cluster", h.Self)
 	}
 	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
 	if err := h.checkToken(r); token == "" || (reads && err == nil) {
@@ -70,7 +79,7 @@ func sameToken(a, b string) bool { return subtle.ConstantTimeCompare([]byte(a), 
 
 func (h *Handler) checkToken(r *http.Request) error {
 	token := bearer(r)
-	salts, err := h.salts()
+	salts, err := saltsOf(h.Ledger)
 	if err != nil {
 		return err
 	}
@@ -82,6 +91,9 @@ func (h *Handler) checkToken(r *http.Request) error {
 		}
 	}
 	if h.isTitleToken(token) {
+		if h.awaitsRestore() { // which may show that it was revoked
+			return refusal(http.StatusServiceUnavailable, "the cluster was recovered, and waits for its backup")
+		}
 		if _, pattern := h.mux.Handler(r); h.aboutTitles[pattern] {
 			return nil
 		}
@@ -100,19 +112,18 @@ func (h *Handler) rotateToken(r *http.Request) (any, error) {
 	if req.Grace < 0 || req.Grace > maxTokenGrace.Seconds() {
 		return nil, refusal(http.StatusBadRequest, "the grace must be from 0 to %d days", maxTokenGrace/(24*time.Hour))
 	}
-	old, err := h.salts()
+	old, err := saltsOf(h.Ledger)
 	if err != nil {
 		return nil, err
 	}
-	next := tokenSalts{Current: rand.Text()}
+	next := tokenSalts{Current: rand.Text(), Rotated: time.Now().UTC()}
+	if !next.Rotated.After(old.Rotated) {
+		next.Rotated = old.Rotated.Add(time.Nanosecond)
+	}
 	if req.Grace > 0 { // without one, no node's clock has a say
 		next.Previous, next.PreviousUntil = old.Current, time.Now().Add(time.Duration(req.Grace*float64(time.Second)))
 	}
-	value, err := json.Marshal(next)
-	if err != nil {
-		return nil, err
-	}
-	if err := h.set(r.Context(), ledger.Setting{Name: tokenSetting, Value: value}); err != nil {
+	if err := h.set(r.Context(), next.setting()); err != nil {
 		return nil, err
 	}
 	h.Log.Info("admin token rotated", "grace_seconds", req.Grace)

@@ -257,6 +257,13 @@ func (c Catalog) query() string {
 
 // Import adds or updates titles. It calls progress, which may be nil, as sources are probed.
 func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(probed, sources int)) (result ImportResult, err error) {
+	version := 2 // for dates
+	if catalog.Replace || catalog.Undelete {
+		version = 3 // to tell the two apart
+	}
+	if err := c.Require(ctx, version); err != nil {
+		return result, err
+	}
 	err = c.exchange(ctx, call{http.MethodPost, "/api/v1/catalog" + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
 		for events := json.NewDecoder(body); ; {
 			var event ImportEvent

@@ -66,8 +66,11 @@ func (c *Client) Backup(ctx context.Context, read func(io.Reader) error) error {
 	return c.exchange(ctx, call{method: http.MethodGet, path: "/api/v1/ledger", accept: binaryType}, read)
 }
 
-// Restore adds a backup's titles and records to the ledger.
+// Restore merges a backup into the ledger.
 func (c *Client) Restore(ctx context.Context, backup Content) (result RestoreResult, err error) {
+	if err := c.Require(ctx, 3); err != nil { // or the backup's restrictions would be passed over
+		return result, err
+	}
 	err = c.exchange(ctx, call{http.MethodPost, "/api/v1/ledger", binaryType, jsonType, backup}, c.into(&result))
 	return result, err
 }
@@ -80,4 +83,9 @@ func (c *Client) Remains(ctx context.Context) (Remains, error) {
 // AcceptLoss lets the node recover without a majority of folders. It takes the recovery key as its token.
 func (c *Client) AcceptLoss(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPost, "/api/v1/recovery", nil, nil)
+}
+
+// Reopen has a recovered cluster serve media without a backup. It takes the recovery key as its token.
+func (c *Client) Reopen(ctx context.Context) error {
+	return c.Call(ctx, http.MethodPost, "/api/v1/recovery/reopen", nil, nil)
 }

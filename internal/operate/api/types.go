@@ -37,6 +37,11 @@ type Cluster struct {
 	SavedSegments   uint64 `json:"saved_segments"`
 	PrewarmPaused   bool   `json:"prewarm_paused"`
 	Restoring       bool   `json:"restoring"` // a backup is being merged in, or was cut short
+	// Recovered says that the cluster went on after a loss, and AwaitsRestore that it serves no media yet.
+	Recovered     bool `json:"recovered,omitempty"`
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	// HalfRotated says that a rotation of the secret is under way, was cut short, or left a node out.
+	HalfRotated bool `json:"half_rotated,omitempty"`
 	// Version is that of the formats that the cluster writes. It rises once every node reads a
 	// higher one. NewestVersion is the highest that the answering node reads.
 	Version       int `json:"version"`
@@ -171,6 +176,9 @@ type Remains struct {
 	Titles        int      `json:"titles"`
 	SavedSegments uint64   `json:"saved_segments"`
 	Members       []Member `json:"members"` // as this node knows them
+	// New says that the node shows no trace of any cluster.
+	New           bool `json:"new,omitempty"`
+	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 }
 
 // RestoreResult counts what a backup added.
@@ -181,10 +189,19 @@ type RestoreResult struct {
 	// Conflicts counts segments that the cluster has saved with another hash, which it keeps.
 	Conflicts int `json:"conflicts"`
 	// Sealed lists the restored titles whose sources need a password or signature that only another
-	// cluster file unseals. Playing lists the titles that the backup has withdrawn or deleted, and
-	// the cluster has not. Each list ends at 1,000.
-	Sealed  []string `json:"sealed,omitempty"`
-	Playing []string `json:"playing,omitempty"`
+	// cluster file unseals. Restricted lists the cluster's titles that the backup withdrew, deleted or
+	// dated. Renumbered lists those that lost a revision, whose id had other media in the backup.
+	// Revoked lists the title tokens that the backup did not have. Each list ends at 1,000.
+	Sealed     []string `json:"sealed,omitempty"`
+	Restricted []string `json:"restricted,omitempty"`
+	Renumbered []string `json:"renumbered,omitempty"`
+	Revoked    []string `json:"revoked,omitempty"`
+	// NewToken and NewKeys say that the backup had later rotations.
+	NewToken bool `json:"new_token,omitempty"`
+	NewKeys  bool `json:"new_keys,omitempty"`
+	// Foreign says that the backup is not known to be this cluster's, so it deleted and revoked nothing.
+	Foreign  bool `json:"foreign,omitempty"`
+	Reopened bool `json:"reopened,omitempty"` // the cluster had waited for it
 }
 
 // Error is the body of every refusal.

@@ -29,6 +29,7 @@ func List(c api.Cluster, all bool) []string {
 		}
 	}
 	note(len(c.Apart) > 0, "The cluster is split: %s follows history %s, and these nodes another: %s.", c.Node, c.History, Names(c.Apart, all))
+	note(c.AwaitsRestore, `The cluster was recovered, and serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`)
 	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(c.Unreached) >= len(c.Nodes)
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Coordinator == "", "No coordinator: saved segments are served, and cold ones refused.")
@@ -54,6 +55,7 @@ func List(c api.Cluster, all bool) []string {
 	lasts := time.Duration(c.Room.Lasts) * time.Second
 	note(lasts > 0 && lasts < roomWarning, "At the viewers' pace, the disks are full in %s.", Span(lasts))
 	note(c.Restoring, "A ledger restore is running. If it was cut short, run it again.")
+	note(c.HalfRotated, `A rotation of the secret is unfinished, so the old one may still work: run "wick secret rotate" again, and give every node its file.`)
 	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < c.NewestVersion })
 	note(len(older) > 0, "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
 	note(c.PrewarmPaused, "Prewarm is paused.")

@@ -43,7 +43,7 @@ func (s Secrets) Every() []OldSecret {
 // Rotating reports whether Prepare was called, and Switch not yet.
 func (s Secrets) Rotating() bool { return s.Next != peer.Secret{} }
 
-// Prepare draws the next secret.
+// Prepare draws the next secret, in the place of any that was drawn before.
 func (s *Secrets) Prepare() { s.Next = peer.NewSecret() }
 
 // Switch makes the next secret the cluster's. What earlier ones signed works for grace at most.

@@ -46,10 +46,7 @@ func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 		if err != nil {
 			return nil, err
 		}
-		// A node of version 1 is asked again each time, since it may be upgraded between two calls.
-		if way = found; found != http.DefaultTransport {
-			t.ways.Store(r.URL.Host, way)
-		}
+		way, _ = t.ways.LoadOrStore(r.URL.Host, found)
 	}
 	return way.(http.RoundTripper).RoundTrip(r)
 }
@@ -60,23 +57,13 @@ func (t *transport) find(ctx context.Context, server string) (http.RoundTripper,
 	if err != nil {
 		return nil, err
 	}
-	way := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+	return &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
 		conn, err := peer.DialAsOperator(ctx, t.file.Secret, node)
 		if err != nil {
 			return nil, fmt.Errorf("reach %s on its peer port, with this cluster file's secret: %w", node.ID, err)
 		}
 		return conn, nil
-	}}
-	status, _, err := knock(ctx, way, server)
-	if err != nil {
-		return nil, err
-	}
-	if status == http.StatusNotFound {
-		// The node itself has said that it is of version 1, and has its API on the other port alone.
-		way.CloseIdleConnections()
-		return http.DefaultTransport, nil
-	}
-	return way, nil
+	}}, nil
 }
 
 // identify finds the node at a URL: in the file, or by asking, as for a balancer or a node that joined later.
@@ -84,7 +71,7 @@ func (t *transport) identify(ctx context.Context, server string) (member.Member,
 	if i := slices.IndexFunc(t.file.Members, func(m member.Member) bool { return m.URL == server }); i >= 0 {
 		return t.file.Members[i], nil
 	}
-	_, says, err := knock(ctx, http.DefaultTransport, server)
+	says, err := knock(ctx, server)
 	if err != nil {
 		return member.Member{}, err
 	}
@@ -96,15 +83,15 @@ func (t *transport) identify(ctx context.Context, server string) (member.Member,
 	return member.Member{ID: id, PeerAddr: address}, nil
 }
 
-// knock calls the API with no token, and gives the reply's status and PeerHeader.
-func knock(ctx context.Context, way http.RoundTripper, server string) (status int, says string, err error) {
+// knock calls the API with no token, and gives the reply's PeerHeader.
+func knock(ctx context.Context, server string) (says string, err error) {
 	r, err := http.NewRequestWithContext(ctx, http.MethodGet, server+"/api/v1/status", nil)
 	if err != nil {
-		return 0, "", err
+		return "", err
 	}
-	resp, err := way.RoundTrip(r)
+	resp, err := http.DefaultTransport.RoundTrip(r)
 	if err != nil {
-		return 0, "", err
+		return "", err
 	}
-	return resp.StatusCode, resp.Header.Get(PeerHeader), resp.Body.Close()
+	return resp.Header.Get(PeerHeader), resp.Body.Close()
 }

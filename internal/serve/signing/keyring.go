@@ -165,6 +165,6 @@ func (ring Keyring) Rotate(now time.Time, grace time.Duration) []ledger.Setting 
 	if grace == 0 {
 		retires = revoked
 	}
-	value, _ := json.Marshal(rotation{rotationVersion, ring[0].rotation.Serial + 1, retires}) // fails only past the year 9999
-	return []ledger.Setting{{Name: SettingPrefix + hex.EncodeToString(id), Value: value}}
+	key := Key{ID: KeyID(hex.EncodeToString(id)), rotation: rotation{rotationVersion, ring[0].rotation.Serial + 1, retires}}
+	return []ledger.Setting{key.setting()}
 }

@@ -26,10 +26,7 @@ var ErrNoRoom = errors.New("too few nodes can take a copy")
 // slow, full or dead, this one included. The copies share a host only when no node of another can
 // take one. body must not be modified afterwards.
 func (s *Service) Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (claim ledger.Claim, err error) {
-	claim = ledger.Claim{Key: key, Digest: media.Sum(body), Size: uint32(len(body))}
-	if s.cfg.Ledger.Version() >= member.Version2 {
-		claim.Checksum = media.ChecksumOf(body)
-	}
+	claim = ledger.Claim{Key: key, Digest: media.Sum(body), Size: uint32(len(body)), Checksum: media.ChecksumOf(body)}
 	first := []member.ID{s.cfg.Self, origin}
 	if origin == member.None || priority == media.Lookahead && origin == s.homeOf(key.At(key.Index-1)) {
 		first = []member.ID{s.homeOf(key), s.cfg.Self} // so that it has its copy even if they share a host

@@ -29,7 +29,6 @@ type Ledger interface {
 	provenance.Catalog
 	Settings(prefix string) []ledger.Setting
 	Deleted(media.TitleID) bool
-	Version() member.Version
 	Applied() member.LogIndex
 	Boot(member.ID) member.Boot
 	Voided(member.ID) member.LogIndex

@@ -1,5 +1,5 @@
 // Package provenance remembers, beside a node's copies, under which history and plan they were made,
-// and which titles were deleted.
+// and which titles were deleted. The next ledger learns from it which ids are taken.
 //
 // A ledger's silence proves that a copy was never saved only if the copy was written in that ledger's
 // history. When the history changes, every title on the disk is therefore in doubt, and stays so
@@ -20,6 +20,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
@@ -115,19 +116,28 @@ func (b *Book) Survivors() (ids []media.TitleID) {
 
 // MadeBy reports whether all copies of the title here were made by its present plan.
 func (b *Book) MadeBy(title *media.Title) bool {
-	digest := digestOf(title.Plan)
+	digest := ledger.PlanDigest(title.Plan)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.plans[title.ID].digest == digest
 }
 
-// digestOf leaves out where the source lies, and what is learnt of it after the import.
-func digestOf(p media.Plan) string {
-	if p.Source != nil {
-		p.Source = &media.Source{Fingerprint: p.Source.Fingerprint, Recipe: p.Source.Recipe}
+// Given lists the revisions that this node has stored or described, with their plans.
+func (b *Book) Given() (given []ledger.Spent) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for id, p := range b.plans {
+		given = append(given, ledger.Spent{ID: id, Plan: p.digest})
 	}
-	data, _ := cbor.Marshal(p) // a plan is plain data
-	return fmt.Sprintf("%.12x", [32]byte(media.Sum(data)))
+	return given
+}
+
+// Noted reports whether Given has a revision.
+func (b *Book) Noted(id media.TitleID) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	_, noted := b.plans[id]
+	return noted
 }
 
 // Note must precede the writing of a copy. It costs no I/O for a title that was noted before.
@@ -155,7 +165,7 @@ func (b *Book) Note(id media.TitleID) error {
 	was, digest := b.plans[id].digest, mixed
 	b.mu.Unlock()
 	if known {
-		digest = digestOf(title.Plan)
+		digest = ledger.PlanDigest(title.Plan)
 	}
 	if m.doubts(id) && digest != was {
 		digest = mixed

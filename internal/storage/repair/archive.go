@@ -31,10 +31,9 @@ func (s *Service) excess() uint64 {
 	return s.cfg.Copies.Disk().Excess(s.cfg.Copies.Room().Sharers[s.cfg.Self])
 }
 
-// mustEvict reports whether this node has an excess and somewhere to put it. No node of version 1
-// could read an eviction.
+// mustEvict reports whether this node has an excess and somewhere to put it.
 func (s *Service) mustEvict() bool {
-	return s.excess() > 0 && s.cfg.Archive.Writable() && s.cfg.Ledger.Version() >= member.Version2
+	return s.excess() > 0 && s.cfg.Archive.Writable()
 }
 
 // partner is the live node that has the other copy, or None.

@@ -20,8 +20,8 @@ type deletionsNote struct {
 }
 
 // RememberDeletions keeps deletions on the disk as well as in the ledger, and gives each what only the
-// other has. So a title stays deleted when every ledger is lost, and the backup is from before.
-// The ledger must be current.
+// other has. So a title stays deleted when every ledger is lost, and the backup is from before. After
+// a recovery it also tells the ledger which ids the lost one gave out. The ledger must be current.
 func (s *Service) RememberDeletions(ctx context.Context) error {
 	n := &s.deletions
 	n.mu.Lock()
@@ -34,6 +34,11 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	if err := s.markDeleted(ctx, noted); err != nil {
 		return fmt.Errorf("give the ledger the deletions that outlived it: %w", err)
 	}
+	if history.Recovered() && (!n.current || n.history != history) {
+		if err := s.markSpent(ctx); err != nil {
+			return fmt.Errorf("give the ledger the revisions that outlived it: %w", err)
+		}
+	}
 	count := s.cfg.Ledger.Deletions()
 	deleted, err := s.cfg.Ledger.AllDeleted()
 	if err == nil && !slices.Equal(deleted, noted) {
@@ -44,18 +49,31 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 }
 
 func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID) error {
-	marks, err := s.cfg.Ledger.LackedMarks(ids)
+	marks, err := s.cfg.Ledger.LackedDeletions(ids)
 	if err != nil {
 		return err
 	}
 	for some := range slices.Chunk(marks, batchSize) {
 		shows := func() bool {
-			return !slices.ContainsFunc(some, func(d ledger.Deletion) bool { return !s.cfg.Ledger.Deleted(d.ID) })
+			return !slices.ContainsFunc(some, func(d ledger.Deletion) bool { return !d.Whole && !s.cfg.Ledger.Deleted(d.ID) })
 		}
 		if err := s.apply(ctx, ledger.Command{Delete: some}, shows); err != nil {
 			return err
 		}
 		s.log.Info("marked titles as deleted, as they were before the ledger was lost", "revisions", len(some))
+	}
+	return nil
+}
+
+func (s *Service) markSpent(ctx context.Context) error {
+	for given := range slices.Chunk(s.cfg.Copies.Provenance.Given(), batchSize) {
+		some, err := s.cfg.Ledger.LackedSpent(given)
+		if len(some) > 0 {
+			_, err = s.commit(ctx, ledger.Command{Spent: some})
+		}
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }

@@ -2,7 +2,8 @@ package backup
 
 import (
 	"bytes"
-	"context"
+	"crypto/rand"
+	"errors"
 	"io"
 	"path/filepath"
 	"testing"
@@ -16,29 +17,67 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-type cluster struct{ *ledger.Ledger }
+type cluster struct {
+	*ledger.Ledger
+	origin ledger.Origin
+	parent member.History
+	fork   member.LogIndex
+}
 
-func (c cluster) commit(_ context.Context, cmd ledger.Command) (*ledger.Result, error) {
+// empty is a new cluster, which is no other one's kin.
+func empty() cluster {
+	return cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: rand.Text(), History: member.NewHistory(false)}}
+}
+
+// recovered goes on from a snapshot of the cluster, or from nothing.
+func (c cluster) recovered(t *testing.T, from []byte) cluster {
+	next := cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: c.origin.Cluster, History: member.NewHistory(true)}, parent: c.origin.History}
+	if from != nil {
+		var err error
+		next.fork, err = next.Restore(bytes.NewReader(from))
+		require.NoError(t, err)
+	}
+	return next
+}
+
+func (c cluster) target(key Key) Cluster {
+	return Cluster{Ledger: c.Ledger, Origin: c.origin, Parent: c.parent, Fork: c.fork, Key: key, Commit: c.commit}
+}
+
+func (c cluster) commit(cmd ledger.Command) (*ledger.Result, error) {
 	result, err := c.Apply(c.Applied()+1, 1, cmd.Encode())
+	if refused := result.(*ledger.Result).Refused; refused != "" {
+		err = errors.New(refused)
+	}
 	return result.(*ledger.Result), err
 }
 
 // newCluster has one title, whose first segments are saved with the given bodies.
 func newCluster(t *testing.T, length time.Duration, bodies ...string) cluster {
-	c := cluster{ledger.OpenMemory()}
+	c := empty()
 	cmd := ledger.Command{Titles: []media.Title{{ID: "a", Plan: media.StandInPlan(length, media.StandIn{Burn: 1, BytesScale: 1})}}}
 	for i, body := range bodies {
 		record := ledger.Record{Digest: media.Sum([]byte(body)), Size: 1, Epoch: 1, Holders: []member.ID{1, 2}}
 		cmd.Adopt = append(cmd.Adopt, ledger.Adoption{Key: media.Key{Title: "a", Index: uint32(i)}, Record: record})
 	}
-	_, err := c.commit(t.Context(), cmd)
+	_, err := c.commit(cmd)
 	require.NoError(t, err)
 	require.EqualValues(t, len(bodies), c.Records())
 	return c
 }
 
 func (c cluster) backUp(t *testing.T) []byte {
-	stream, err := c.Backup(keyOf(1).Seal)
+	stream, err := c.Backup(c.origin, keyOf(1).Seal)
+	require.NoError(t, err)
+	defer stream.Close()
+	data, err := io.ReadAll(stream)
+	require.NoError(t, err)
+	return data
+}
+
+// snapshot is also a backup as releases before cluster version 3 wrote it.
+func (c cluster) snapshot(t *testing.T) []byte {
+	_, stream, err := c.Snapshot()
 	require.NoError(t, err)
 	defer stream.Close()
 	data, err := io.ReadAll(stream)
@@ -55,21 +94,16 @@ func read(t *testing.T, data []byte) *Backup {
 
 func TestMergeFillsAnEmptyLedgerOverManyEntries(t *testing.T) {
 	const segments = 2*batch + 1
-	b := read(t, newCluster(t, 10*time.Hour, make([]string, segments)...).backUp(t))
-	live := cluster{ledger.OpenMemory()}
+	data, live := newCluster(t, 10*time.Hour, make([]string, segments)...).backUp(t), empty()
 	for _, want := range []api.RestoreResult{{Titles: 1, Segments: segments}, {Present: segments}} {
-		result, err := b.Merge(t.Context(), live.Ledger, keyOf(1), live.commit)
-		require.NoError(t, err)
-		require.Equal(t, want, result)
+		require.Equal(t, want, live.merge(t, data, keyOf(1)))
 	}
 	require.EqualValues(t, segments, live.Held(2))
 }
 
 func TestMergeNeverChangesAHash(t *testing.T) {
-	b := read(t, newCluster(t, time.Minute, "same", "old", "lost").backUp(t))
 	live := newCluster(t, time.Minute, "same", "new")
-	result, err := b.Merge(t.Context(), live.Ledger, keyOf(1), live.commit)
-	require.NoError(t, err)
+	result := live.merge(t, newCluster(t, time.Minute, "same", "old", "lost").backUp(t), keyOf(1))
 	require.Equal(t, api.RestoreResult{Segments: 1, Present: 1, Conflicts: 1}, result)
 	record, _, err := live.Record(media.Key{Title: "a", Index: 1})
 	require.NoError(t, err)
@@ -78,7 +112,8 @@ func TestMergeNeverChangesAHash(t *testing.T) {
 
 func TestOtherMediaUnderOneIDIsAClash(t *testing.T) {
 	b := read(t, newCluster(t, time.Minute, "body").backUp(t))
-	require.Equal(t, &ClashError{"a"}, b.Check(newCluster(t, time.Hour).Ledger))
+	_, err := b.Into(newCluster(t, time.Hour).target(keyOf(1)))
+	require.Equal(t, &ClashError{"a"}, err)
 }
 
 func TestDamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
@@ -98,17 +133,18 @@ func keyOf(secret byte) Key {
 }
 
 func (c cluster) must(t *testing.T, cmd ledger.Command) cluster {
-	result, err := c.commit(t.Context(), cmd)
+	result, err := c.commit(cmd)
 	require.NoError(t, err)
 	require.Empty(t, result.Refused)
 	return c
 }
 
 func (c cluster) merge(t *testing.T, data []byte, key Key) api.RestoreResult {
-	b := read(t, data)
-	require.NoError(t, b.Check(c.Ledger))
-	result, err := b.Merge(t.Context(), c.Ledger, key, c.commit)
+	m, err := read(t, data).Into(c.target(key))
 	require.NoError(t, err)
+	result, err := m.Run()
+	require.NoError(t, err)
+	c.must(t, ledger.Command{Settings: m.Known.Settings()})
 	return result
 }
 
@@ -132,7 +168,7 @@ func TestABackupHoldsNoSecretAndStillRestoresIt(t *testing.T) {
 		for _, secret := range []string{"lantern", "hunter2", "swordfish"} {
 			require.NotContains(t, string(data), secret)
 		}
-		same, other := cluster{ledger.OpenMemory()}, cluster{ledger.OpenMemory()}
+		same, other := empty(), empty()
 		require.Empty(t, same.merge(t, data, keyOf(1)).Sealed)
 		require.Equal(t, titles[2].Plan, same.current(t, "signed").Plan)
 		require.Equal(t, titles[0].Plan, same.current(t, "open").Plan)
@@ -146,7 +182,7 @@ func TestABackupBringsNoDeletedTitleBack(t *testing.T) {
 	live := newCluster(t, time.Minute, "body")
 	before := live.backUp(t)
 	after := live.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).backUp(t)
-	fresh := cluster{ledger.OpenMemory()}
+	fresh := empty()
 	fresh.merge(t, after, keyOf(1))
 	for _, c := range []cluster{live, fresh} {
 		require.Zero(t, c.merge(t, before, keyOf(1)))
@@ -154,15 +190,78 @@ func TestABackupBringsNoDeletedTitleBack(t *testing.T) {
 	}
 
 	other := newCluster(t, time.Minute)
-	require.Equal(t, []string{"a"}, other.merge(t, after, keyOf(1)).Playing)
-	require.NotNil(t, other.current(t, "a"), "a restore deletes nothing")
+	require.Equal(t, []string{"a"}, other.merge(t, after, keyOf(1)).Restricted)
+	require.True(t, other.current(t, "a").Withdrawn, "another cluster's backup deletes nothing")
+}
+
+func TestTheClustersOwnBackupDeletesWhatASurvivorStillHas(t *testing.T) {
+	for name, c := range map[string]struct {
+		later   []ledger.Command
+		current media.TitleID
+	}{
+		"deleted":              {[]ledger.Command{{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}}, ""},
+		"replaced and deleted": {[]ledger.Command{{Titles: []media.Title{sourced("a~2", "/a")}, Delete: []ledger.Deletion{{ID: "a", Whole: true}}}}, ""},
+		"its old cut deleted":  {[]ledger.Command{{Titles: []media.Title{sourced("a~2", "/a")}, Delete: []ledger.Deletion{{ID: "a"}}}}, "a~2"},
+		"undeleted":            {[]ledger.Command{{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}, {Titles: []media.Title{sourced("a~2", "/a")}}}, "a~2"},
+	} {
+		lost := newCluster(t, time.Minute, "body")
+		survivor := lost.recovered(t, lost.snapshot(t))
+		for _, cmd := range c.later {
+			lost.must(t, cmd)
+		}
+		survivor.merge(t, lost.backUp(t), keyOf(1))
+		require.True(t, survivor.Deleted("a"), name)
+		require.Equal(t, lost.Deletions(), survivor.Deletions(), name)
+		require.Equal(t, lost.current(t, "a"), survivor.current(t, "a"), name)
+		require.Equal(t, c.current != "", survivor.TitleCount() == 1, name)
+	}
+}
+
+func TestARestrictionWinsUnlessTheClusterIsKnownToBeLater(t *testing.T) {
+	set := func(c cluster, a media.Availability) cluster {
+		return c.must(t, ledger.Command{Edits: []ledger.Edit{{ID: "a", Withdrawn: &a.Withdrawn, From: &a.From, Until: &a.Until}}})
+	}
+	lost := newCluster(t, time.Minute)
+	first := set(lost, media.Availability{Withdrawn: true}).backUp(t)
+	second := set(lost, media.Availability{From: 5, Until: 9}).snapshot(t)
+	third := set(lost, media.Availability{From: 3, Until: 7}).backUp(t)
+	require.Empty(t, lost.merge(t, first, keyOf(1)).Restricted)
+
+	survivor := lost.recovered(t, second)
+	require.Empty(t, survivor.merge(t, first, keyOf(1)).Restricted)
+	require.Equal(t, []string{"a"}, survivor.merge(t, third, keyOf(1)).Restricted)
+	require.Equal(t, media.Availability{From: 5, Until: 7}, survivor.current(t, "a").Availability)
+
+	again := survivor.recovered(t, set(survivor, media.Availability{}).snapshot(t))
+	for _, data := range [][]byte{first, third} {
+		require.Empty(t, again.merge(t, data, keyOf(1)).Restricted, "it has been through that, two histories ago")
+	}
+}
+
+func TestABackupThatNamesNoClusterIsTheOneThatARecoveryWaitsFor(t *testing.T) {
+	lost := newCluster(t, time.Minute)
+	survivor := lost.recovered(t, nil).must(t, ledger.Command{Titles: []media.Title{*lost.current(t, "a")}})
+	survivor.merge(t, lost.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).snapshot(t), keyOf(1))
+	require.True(t, survivor.Deleted("a"))
+}
+
+func TestAnIDThatHasHadTwoContentsGivesNeither(t *testing.T) {
+	lost := newCluster(t, time.Minute, "body").must(t, ledger.Command{Titles: []media.Title{sourced("a~2", "/a")}})
+	for want, imported := range map[media.TitleID]media.Plan{"a~2": sourced("", "/a").Plan, "a~3": media.StandInPlan(time.Hour, media.StandIn{})} {
+		c := lost.recovered(t, nil).must(t, ledger.Command{Titles: []media.Title{{ID: "a", Plan: imported}}})
+		require.Equal(t, []string{"a"}, c.merge(t, lost.backUp(t), keyOf(1)).Renumbered)
+		require.True(t, c.Deleted("a"))
+		require.Zero(t, c.Records())
+		require.Equal(t, media.Title{ID: want, Plan: imported}, *c.current(t, "a"))
+		require.Zero(t, c.merge(t, lost.backUp(t), keyOf(1)))
+	}
 }
 
 func TestARevisionWhoseSuccessorWasDeletedStopsNoRestore(t *testing.T) {
 	old := newCluster(t, time.Minute, "body").must(t, ledger.Command{
 		Titles: []media.Title{sourced("b", "/b.mp4")}, Edits: []ledger.Edit{{ID: "a", Withdrawn: new(true)}},
 	})
-	fresh := cluster{ledger.OpenMemory()}.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a~2"}}})
+	fresh := empty().must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a~2"}}})
 	require.Equal(t, 1, fresh.merge(t, old.backUp(t), keyOf(1)).Titles)
 	require.NotNil(t, fresh.current(t, "b"))
 	_, restored, err := fresh.Title("a")
@@ -176,7 +275,7 @@ func TestARestoredTitleKeepsItsRevisionsAndStaysWithdrawn(t *testing.T) {
 		c.must(t, ledger.Command{Titles: []media.Title{sourced(media.TitleID("a").At(revision), "/a.mp4")}})
 	}
 	c.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a~3"}}, Edits: []ledger.Edit{{ID: "a", Withdrawn: new(true), Until: new(media.Date(7))}}})
-	fresh := cluster{ledger.OpenMemory()}
+	fresh := empty()
 	require.Equal(t, api.RestoreResult{Titles: 10, Segments: 1}, fresh.merge(t, c.backUp(t), keyOf(1)))
 	require.Equal(t, c.current(t, "a"), fresh.current(t, "a"))
 	require.Equal(t, 1, fresh.TitleCount())
@@ -192,7 +291,7 @@ func TestWhatALaterBackupLacks(t *testing.T) {
 			newCluster(t, time.Minute).must(t, gone).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}),
 		},
 		{Segments: 1}:                          {newCluster(t, time.Minute, "one").must(t, gone), newCluster(t, time.Minute, "other", "two", "three").must(t, gone)},
-		{Titles: 1, Segments: 2, Deletions: 1}: {{ledger.OpenMemory()}, newCluster(t, time.Hour)},
+		{Titles: 1, Segments: 2, Deletions: 1}: {empty(), newCluster(t, time.Hour)},
 	} {
 		for _, c := range later {
 			lack, err := read(t, c.backUp(t)).Lacks(read(t, earlier.backUp(t)))

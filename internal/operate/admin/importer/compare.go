@@ -10,7 +10,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -118,7 +117,8 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 		return errDeleted
 	case f.plan == nil:
 		return errMeanwhile
-	case next.Revision() == 0:
+	}
+	if next = standing.IDFor(f.plan); next.Revision() == 0 {
 		return fmt.Errorf("it has had all of its %d revisions: give it a new id", media.MaxRevision)
 	}
 	title.ID, title.Plan = next, *f.plan
@@ -179,9 +179,7 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, To: *f.same})
 	}
 	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
-	if edited && r.Ledger.Version() == member.Version1 && title.Availability == old.Availability { // in the way that every node reads
-		c.Titles = append(c.Titles, *title)
-	} else if edited || edit.Withdrawn != nil { // to say it again is a decision too
+	if edited || edit.Withdrawn != nil { // to say it again is a decision too
 		c.Edits = append(c.Edits, edit)
 	}
 	if f.unverified {

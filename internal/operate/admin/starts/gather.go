@@ -2,12 +2,10 @@ package starts
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
 )
 
 const callTimeout = 1500 * time.Millisecond
@@ -42,9 +40,7 @@ func askAll[T any](ctx context.Context, h *History, path string, own []T) (all [
 			lists[i], answered[i] = own, true
 		} else if h.up(m.ID) || alone {
 			calls.Go(func() {
-				err := h.net.Call(ctx, m.ID, path, struct{}{}, &lists[i])
-				_, older := errors.AsType[*peer.RemoteError](err) // it does not know the call
-				answered[i] = err == nil || older
+				answered[i] = h.net.Call(ctx, m.ID, path, struct{}{}, &lists[i]) == nil
 			})
 		}
 	}

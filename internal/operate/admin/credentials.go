@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"bytes"
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/serve/signing"
+)
+
+// revocations gives the settings by which the cluster takes in what its own backup knows of tokens
+// and keys, and says in the result what they change. Nothing that either has revoked works afterwards.
+func (h *Handler) revocations(backup *ledger.Ledger, result *api.RestoreResult) ([]ledger.Setting, error) {
+	ring, ringErr := h.keyring()
+	saved, savedErr := signing.NewKeyring(backup.Settings(signing.SettingPrefix), h.Cluster.Secret.Derive)
+	salts, saltsErr := saltsOf(h.Ledger)
+	savedSalts, err := saltsOf(backup)
+	if err := errors.Join(ringErr, savedErr, saltsErr, err); err != nil {
+		return nil, err
+	}
+	settings := ring.Merge(saved)
+	result.NewKeys = len(settings) > 0
+
+	if merged := salts.merge(savedSalts); merged != salts {
+		settings, result.NewToken = append(settings, merged.setting()), merged.Current != salts.Current
+	}
+	// A revocation leaves no trace, so a title token holds only if both have it.
+	for _, token := range h.Ledger.Settings(titleTokenPrefix) {
+		if hash, _ := backup.Setting(token.Name); !bytes.Equal(hash, token.Value) {
+			settings = append(settings, ledger.Setting{Name: token.Name})
+			result.Revoked = append(result.Revoked, strings.TrimPrefix(token.Name, titleTokenPrefix))
+		}
+	}
+	return settings, nil
+}
+
+// merge keeps the later rotation. If that is the cluster's, its grace holds only for the backup's current token.
+func (s tokenSalts) merge(backup tokenSalts) tokenSalts {
+	switch {
+	case backup.Current == "" || backup.Current == s.Current:
+		return s
+	case !s.Rotated.After(backup.Rotated):
+		return backup
+	case s.Previous != backup.Current:
+		s.Previous, s.PreviousUntil = "", time.Time{}
+	}
+	return s
+}

@@ -1,0 +1,28 @@
+package admin
+
+import (
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+)
+
+const secretsPrefix = "secrets/"
+
+// SecretsNote is the setting by which a node says which secrets it runs with. It reveals nothing of them.
+func SecretsNote(node member.ID, secrets clusterfile.Secrets) ledger.Setting {
+	return ledger.Setting{Name: secretsPrefix + node.String(), Value: []byte(secrets.Fingerprint())}
+}
+
+// halfRotated reports whether this node stands between two steps of a rotation, or some member runs with other secrets.
+func (h *Handler) halfRotated(own api.Process) bool {
+	if h.Cluster.Rotating() || own.SecretsOnDisk != "" && own.SecretsOnDisk != own.Secrets {
+		return true
+	}
+	for _, m := range h.Consensus.Members() {
+		if said, ok := h.Ledger.Setting(secretsPrefix + m.ID.String()); ok && string(said) != own.Secrets {
+			return true
+		}
+	}
+	return false
+}

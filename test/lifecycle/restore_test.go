@@ -1,0 +1,268 @@
+//go:build linux
+
+package lifecycle
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/node"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func backUp(t *testing.T, c *rig.Cluster) string {
+	file := filepath.Join(t.TempDir(), "ledger.backup")
+	c.Wick("ledger", "backup", file)
+	return file
+}
+
+func recoverAll(t *testing.T, c *rig.Cluster, flags ...string) string {
+	awaitAnswer(t, c.Nodes...)
+	rig.Await(t, "any survivor notices", func() bool { return !slices.ContainsFunc(c.Nodes, (*rig.Node).Ready) })
+	return wick(t, append([]string{"recover", "--accept-loss", "--cluster", clusterFile(c)}, flags...)...)
+}
+
+// restore has the test go on with whichever token is then the cluster's.
+func restore(t *testing.T, c *rig.Cluster, file string) string {
+	said := wick(t, "ledger", "restore", file, "--cluster", clusterFile(c))
+	useToken(c, wick(t, "token", "show", "--cluster", clusterFile(c)))
+	return said
+}
+
+func useToken(c *rig.Cluster, token string) {
+	c.Token = strings.TrimSpace(token)
+	for _, n := range c.Nodes {
+		n.API = api.New(n.URL, c.Token)
+	}
+}
+
+// upAgain stops the cluster, removes parts of every node's folder, and runs "wick up" with a catalogue.
+func upAgain(t *testing.T, c *rig.Cluster, catalog string, parts ...string) *machine {
+	c.Stop()
+	for _, n := range c.Nodes {
+		for _, part := range parts {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Data, part)))
+		}
+	}
+	m := &machine{t: t, data: c.Dir}
+	m.start("up", "--catalog", c.WriteFile("again.csv", catalog))
+	return m
+}
+
+// credentials are one of each kind.
+type credentials struct{ admin, titles, signed string }
+
+func (s *shelf) issue(name string) (c credentials) {
+	n := s.Nodes[0]
+	signed, err := n.API.Sign(s.t.Context(), api.SignRequest{ID: "kept"})
+	require.NoError(s.t, err)
+	titles, err := n.API.CreateTitleToken(s.t.Context(), name)
+	require.NoError(s.t, err)
+	return credentials{s.Token, titles, signed.Path}
+}
+
+func (s *shelf) revoke(name string) {
+	s.Wick("token", "revoke", name)
+	s.Wick("keys", "rotate", "--grace", "0")
+	token, err := s.Nodes[0].API.RotateToken(s.t.Context(), 0)
+	require.NoError(s.t, err)
+	useToken(s.Cluster, token)
+}
+
+func (s *shelf) requireRevoked(old credentials) {
+	for _, n := range s.Nodes {
+		require.Equal(s.t, http.StatusForbidden, n.Get(old.signed).Status, n.ID)
+		for _, token := range []string{old.admin, old.titles} {
+			_, err := api.New(n.URL, token).Status(s.t.Context())
+			require.True(s.t, api.HasStatus(err, http.StatusUnauthorized), "%s: %v", n.ID, err)
+		}
+	}
+}
+
+func (s *shelf) requireClosed() {
+	for _, n := range s.Nodes {
+		for id := range s.saved {
+			n.Segment(opening(id)).Refused(s.t)
+			n.Get("/titles/" + id + "/master.m3u8").Refused(s.t)
+		}
+	}
+	require.Contains(s.t, wick(s.t, "status", "--cluster", clusterFile(s.Cluster)), "serves no media")
+}
+
+func TestWhatOnlyTheBackupKnowsStaysDownAndRevoked(t *testing.T) {
+	s := newShelf(t)
+	old, survivor := s.issue("leaked"), s.Nodes[2]
+	older := backUp(t, s.Cluster)
+	s.Wick("restart", survivor.ID) // after which its folder surely has all that
+	survivor.Kill()
+	s.takeDown()
+	s.revoke("leaked")
+	fresh, backup := s.issue("fresh"), backUp(t, s.Cluster)
+
+	wipe(t, s.Except(survivor), "")
+	survivor.Start()
+	require.Contains(t, recoverAll(t, s.Cluster), "serves no media until")
+	s.requireClosed()
+	_, err := api.New(survivor.URL, old.titles).Status(t.Context())
+	require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), "a title token must wait too: %v", err)
+	rig.Kill(s.Nodes...)
+	for _, n := range s.Nodes {
+		n.Start()
+	}
+	awaitAnswer(t, s.Nodes...)
+	s.requireClosed()
+
+	require.Contains(t, restore(t, s.Cluster, backup), "as in the backup: deleted, expired, withdrawn.")
+	for _, file := range []string{older, backup} { // which bring nothing back, and take nothing more
+		s.requireDecisionsHold(s.Nodes...)
+		s.requireRevoked(old)
+		require.Equal(t, fresh.admin, s.Token)
+		require.Equal(t, http.StatusOK, survivor.Get(fresh.signed).Status)
+		require.NotContains(t, restore(t, s.Cluster, file), "as in the backup")
+	}
+	require.Contains(t, s.Refuses("catalog", "release", "deleted"), "deleted")
+}
+
+func TestABackupRestrictsACatalogueThatWasImportedAgain(t *testing.T) {
+	s := newShelf(t)
+	old := s.issue("leaked")
+	s.takeDown()
+	s.revoke("leaked")
+	backup := backUp(t, s.Cluster)
+
+	require.NoError(t, os.Remove(filepath.Join(s.Dir, node.FoundedName))) // only the cluster file is left
+	upAgain(t, s.Cluster, shelved, "").await()
+	restore(t, s.Cluster, backup)
+	s.requireDecisionsHold(s.Nodes...)
+	s.requireRevoked(old)
+}
+
+func TestAnOldBackupUndoesNoLaterDecision(t *testing.T) {
+	s := newShelf(t)
+	s.Wick("catalog", "withdraw", "released")
+	old, backup := s.issue("leaked"), backUp(t, s.Cluster)
+	s.takeDown()
+	s.revoke("leaked")
+	fresh := s.issue("fresh")
+
+	for _, mishap := range []func(){func() {}, func() { wipe(t, s.Nodes[:2], ""); recoverAll(t, s.Cluster) }} {
+		mishap()
+		restore(t, s.Cluster, backup)
+		s.requireDecisionsHold(s.Nodes...)
+		s.requireRevoked(old)
+		_, err := api.New(s.Nodes[0].URL, fresh.titles).Status(t.Context())
+		require.NoError(t, err)
+	}
+}
+
+func TestTheOperatorSaysThatThereIsNoBackup(t *testing.T) {
+	s := newShelf(t)
+	s.takeDown()
+	s.requireDecisionsHold(s.Nodes...)
+	for _, later := range []bool{false, true} { // each recovery needs the word again
+		wipe(t, s.Nodes[:2], "")
+		if later {
+			recoverAll(t, s.Cluster)
+			s.requireClosed()
+			wick(t, "recover", "--no-backup", "--cluster", clusterFile(s.Cluster))
+		} else {
+			recoverAll(t, s.Cluster, "--no-backup")
+		}
+		s.requireDecisionsHold(s.Nodes...)
+	}
+}
+
+// cuts is a cluster whose titles have been replaced, and a cache that holds what it has served.
+// Only the playlists of "unplayed" were ever asked for.
+type cuts struct {
+	*rig.Cluster
+	t     *testing.T
+	cache map[string]string
+}
+
+func cut(seconds string) string {
+	return "id,duration\nfilm," + seconds + "\nunplayed," + seconds + "\n"
+}
+
+func (c *cuts) replace(seconds string) {
+	c.Wick("catalog", "import", c.WriteFile("cut.csv", cut(seconds)), "--replace")
+}
+
+// look requires that every URL gives its first bytes or an error, and that new viewers get a cut of some length.
+func (c *cuts) look(seconds float64) {
+	c.t.Helper()
+	for _, id := range []string{"film", "unplayed"} {
+		title, err := c.Nodes[0].API.Title(c.t.Context(), id)
+		require.NoError(c.t, err)
+		require.InDelta(c.t, seconds, title.Duration, 0.1)
+		require.Equal(c.t, http.StatusOK, c.Nodes[0].Get("/titles/"+id+"/master.m3u8").Status)
+	}
+	for _, revision := range []string{"", "~2", "~3", "~4"} {
+		for _, path := range []string{"film" + revision + "/360p/0.m4s", "film" + revision + "/360p/index.m3u8", "unplayed" + revision + "/360p/index.m3u8"} {
+			if r := c.Nodes[0].Get("/titles/" + path); r.Status == http.StatusOK {
+				if first, cached := c.cache[path]; cached {
+					require.Equal(c.t, first, r.Digest.String(), path)
+				}
+				c.cache[path] = r.Digest.String()
+			}
+		}
+	}
+}
+
+func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
+	loseLedgers := func(c *cuts, flags ...string) {
+		wipe(c.t, c.Nodes, "raft", "ledger")
+		recoverAll(c.t, c.Cluster, flags...)
+	}
+	for name, story := range map[string]func(c *cuts, first, second string){
+		"an import": func(c *cuts, _, _ string) {
+			loseLedgers(c, "--no-backup")
+			c.Wick("catalog", "import", c.WriteFile("cut.csv", cut("2")))
+			c.look(2)
+			require.Equal(c.t, http.StatusOK, c.Nodes[0].Segment(opening("film~2")).Status, "the same media has its old URLs")
+			c.replace("3")
+			c.look(3)
+		},
+		"an older backup and another replacement": func(c *cuts, first, _ string) {
+			loseLedgers(c)
+			restore(c.t, c.Cluster, first)
+			c.look(1)
+			c.replace("3")
+			c.look(3)
+		},
+		"wick up with the catalogue": func(c *cuts, _, second string) {
+			m := upAgain(c.t, c.Cluster, cut("2")+"deleted,4\n", "raft", "ledger")
+			recoverAll(c.t, c.Cluster)
+			m.await()
+			restore(c.t, c.Cluster, second)
+			c.look(2)
+			require.Equal(c.t, http.StatusOK, c.Nodes[0].Segment(opening("film")).Status, "the backup is whole")
+		},
+		"the same with no disk left": func(c *cuts, _, second string) {
+			m := upAgain(c.t, c.Cluster, cut("3"), "")
+			recoverAll(c.t, c.Cluster)
+			m.await()
+			require.Contains(c.t, restore(c.t, c.Cluster, second), "go on under another: film, unplayed.")
+			c.look(3)
+			require.Equal(c.t, http.StatusNotFound, c.Nodes[0].Segment(opening("film")).Status)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			rig.Parallel(t)
+			c := &cuts{rig.Up(t, rig.Options{Catalog: cut("1") + "deleted,4\n"}), t, map[string]string{}}
+			c.Wick("catalog", "delete", "deleted", "--yes")
+			c.look(1)
+			first := backUp(t, c.Cluster)
+			c.replace("2")
+			c.look(2)
+			story(c, first, backUp(t, c.Cluster))
+		})
+	}
+}
