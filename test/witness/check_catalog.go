@@ -98,6 +98,8 @@ func (c *checker) absences() {
 			c.expect(StaysDeleted, gone, "%s", e)
 		} else if must && sound {
 			c.expect(Stopped, gone, "%s", e)
+		} else if must && e.Kind != Lookup && e.Code != 0 && (c.couldAsk(e.Node, e.Sent-reachLimit, e.ended()) || c.always(c.caughtUp[e.Node], e.Sent, e.ended())) {
+			c.expect(StaysDown, !served, "%s, on a node that was coming back", e)
 		} else if may && sound {
 			c.expect(NeverDropped, gone || served, "%s, on a node that had a majority", e)
 		}

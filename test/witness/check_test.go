@@ -74,7 +74,8 @@ func soundStory() story {
 	return s
 }
 
-// addLife has a film withdrawn from 60 s to 65 s, and replaced at 70 s. Its first revision is deleted at 80 s.
+// addLife has a film withdrawn from 60 s to 65 s, and replaced at 70 s. Its first revision is deleted at 80 s,
+// and n3 restarts at 94 s.
 func (s story) addLife() {
 	change := func(sent Time, deed Deed, subject string) *Event {
 		return &Event{Kind: Change, Node: "n2", Sent: sent, Took: tick, Code: 200, Edit: &Edit{Deed: deed, Subject: subject}}
@@ -95,6 +96,8 @@ func (s story) addLife() {
 	s["old viewer"], s["new viewer"] = old(75*second), ask(85*second, Master, "film/master.m3u8", 302)
 	s["new viewer"].Header["Location"] = "../film~2/master.m3u8"
 	s["deleted"] = ask(85*second, Segment, "film/360p/0.m4s", 410)
+	s["restart"] = &Event{Kind: Ready, Node: "n3", Sent: 94*second + 5*tick}
+	s["replaying"] = ask(94*second+7*tick, Glance, "film/360p/0.m4s", 503)
 	s["cleared"] = &Event{Kind: Deletions, Node: "n1", Sent: 86 * second, Code: 200, Answer: &Answer{}}
 	for _, n := range []string{"n1", "n2"} {
 		s["last copies on "+n] = &Event{Kind: Census, Node: n, Path: "last", Sent: 90 * second, Found: []string{"#a", "#b"}}
@@ -232,7 +235,14 @@ var breaches = map[Promise]map[string]func(story){
 		"served after its date": func(s story) { s["stop"].Sent, s["stop"].Edit.At, s["withdrawn"].Code = 55*second, 60*second, 200 },
 	},
 	StaysDeleted: {"it is back": func(s story) { s["deleted"].Kind, s["deleted"].Code = Glance, 200 }},
-	NoCopyLeft:   {"a copy is on disk": func(s story) { s["last copies on n1"].Found = []string{"#a", "#b", "#f"} }},
+	StaysDown: {
+		"a node replays its past": func(s story) { s["replaying"].Code = 200 },
+		"a recovery forgot": func(s story) {
+			s["recovery"] = &Event{Kind: Recovery, Sent: 84 * second, Took: 2 * second}
+			s["deleted"].Kind, s["deleted"].Code = Glance, 200
+		},
+	},
+	NoCopyLeft: {"a copy is on disk": func(s story) { s["last copies on n1"].Found = []string{"#a", "#b", "#f"} }},
 	Revisions: {
 		"the old one":        func(s story) { s["new viewer"].Header["Location"] = "../film/master.m3u8" },
 		"one that never was": func(s story) { s["new viewer"].Header["Location"] = "../film~3/master.m3u8" },

@@ -4,6 +4,7 @@ import (
 	"context"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -16,8 +17,7 @@ func TestMain(m *testing.M) { rig.Main(m) }
 func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {
 	c := rig.Up(t, rig.Options{Nodes: 5, Slots: 32})
 	c.Unbundle(nil)
-	path := filepath.Join(t.TempDir(), "run.witness")
-	out, err := createJournal(path)
+	out, err := createJournal(filepath.Join(t.TempDir(), "run.witness"))
 	must(t, err)
 	ctx, stop := context.WithCancel(t.Context())
 	done := make(chan error, 1)
@@ -62,9 +62,56 @@ func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {
 	c.Coordinator()
 	stop()
 	must(t, <-done)
-	must(t, out.close())
+	judge(t, out, TwoCopies, StillServed, ColdInTime, WarmInTime, Refusals, Fenced, NeverDropped, Stopped, StaysDeleted, StaysDown, NoCopyLeft, Revisions)
+}
 
-	events, err := readRecords([]string{path})
+// The survivor was down while the titles were taken down, so only the backup knows.
+func TestTakedownsOutliveARecovery(t *testing.T) {
+	c := rig.Up(t, rig.Options{})
+	out, err := createJournal(filepath.Join(t.TempDir(), "run.witness"))
+	must(t, err)
+	r := newRecorder(out, c.Token, 1)
+	must(t, r.meet(c.Nodes[0].URL))
+	ctx, stop := context.WithCancel(t.Context())
+	var watcher sync.WaitGroup
+	watcher.Go(func() { r.watch(ctx, 0) })
+
+	withdrawn, deleted, survivor := r.newTitle("withdrawn", false), r.newTitle("deleted", false), c.Nodes[2]
+	if !r.add(withdrawn) || !r.add(deleted) {
+		t.Fatal("an import failed")
+	}
+	c.Wick("restart", survivor.ID) // after which its folder surely has them
+	survivor.Kill()
+	r.end(ctx, withdrawn, Stop)
+	r.end(ctx, deleted, Delete)
+	backup, file := filepath.Join(t.TempDir(), "ledger.backup"), filepath.Join(c.Dir, "wick.cluster")
+	c.Wick("ledger", "backup", backup)
+	time.Sleep(reachLimit)
+
+	rig.Kill(c.Except(survivor)...)
+	recovery := &Event{Kind: Recovery, Sent: r.now()}
+	for _, n := range c.Except(survivor) {
+		n.Wipe()
+	}
+	for _, n := range c.Nodes {
+		n.Start()
+		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
+	}
+	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--cluster", file)
+	time.Sleep(10 * tick)
+	c.Wick("ledger", "restore", backup)
+	recovery.Took = r.now() - recovery.Sent
+	out.add(recovery)
+	time.Sleep(reachLimit + 10*tick)
+	stop()
+	watcher.Wait()
+	judge(t, out, Stopped, StaysDeleted, StaysDown)
+}
+
+// judge closes a record, which must break no promise, and must have put the given ones to the test.
+func judge(t *testing.T, out *journal, tested ...Promise) {
+	must(t, out.close())
+	events, err := readRecords([]string{out.file.Name()})
 	must(t, err)
 	v, err := check(events)
 	must(t, err)
@@ -74,7 +121,7 @@ func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {
 	if broken := v.broken(); len(broken) > 0 {
 		t.Errorf("broken: %v", broken)
 	}
-	for _, p := range []Promise{TwoCopies, StillServed, ColdInTime, WarmInTime, Refusals, Fenced, NeverDropped, Stopped, StaysDeleted, NoCopyLeft, Revisions} {
+	for _, p := range tested {
 		if v.cases[p] == 0 {
 			t.Errorf("the run never tested %s", p)
 		}

@@ -43,11 +43,6 @@ func base(id string) string {
 // edit takes a title through its life for as long as ctx lasts. After each step it has viewers try
 // every revision on every node, at once and when the step must hold everywhere.
 func (r *recorder) edit(ctx context.Context, opening spot, toTheEnd bool) {
-	select {
-	case <-r.upgraded:
-	case <-ctx.Done():
-		return
-	}
 	opening.rendition = renditions[0] // the smallest, so that these crowds do not slow the recorder
 	id, spots := opening.id, []spot{opening}
 	var viewers sync.WaitGroup
@@ -61,17 +56,14 @@ func (r *recorder) edit(ctx context.Context, opening spot, toTheEnd bool) {
 		}
 	}
 	step := func(edit Edit, method, subject, body string) bool {
-		q := request{Event: Event{Kind: Change, Path: "/api/v1/titles/" + subject, Edit: &edit}, method: method, body: body}
-		for ; ctx.Err() == nil; time.Sleep(tick) {
-			if e, _ := r.send(r.anyNode(), q); e.ok() {
-				visit()
-				time.Sleep(max(0, edit.At-r.now()) + reachLimit)
-				visit()
-				time.Sleep(5 * tick)
-				return true
-			}
+		if !r.change(ctx, edit, method, subject, body) {
+			return false
 		}
-		return false
+		visit()
+		time.Sleep(max(0, edit.At-r.now()) + reachLimit)
+		visit()
+		time.Sleep(5 * tick)
+		return true
 	}
 	step(Edit{Deed: Stop, Subject: id}, http.MethodPatch, id, `{"withdrawn": true}`)
 	step(Edit{Deed: Resume, Subject: id}, http.MethodPatch, id, `{"withdrawn": false}`)
@@ -95,6 +87,48 @@ func (r *recorder) edit(ctx context.Context, opening spot, toTheEnd bool) {
 		step(Edit{Deed: Delete, Subject: id}, http.MethodDelete, id, "")
 	}
 	r.send(r.anyNode(), request{Event: Event{Kind: Deletions, Path: "/api/v1/catalog/deletions"}, read: readAnswer})
+}
+
+// change repeats a request until some node confirms it.
+func (r *recorder) change(ctx context.Context, edit Edit, method, subject, body string) bool {
+	q := request{Event: Event{Kind: Change, Path: "/api/v1/titles/" + subject, Edit: &edit}, method: method, body: body}
+	for ; ctx.Err() == nil; time.Sleep(tick) {
+		if e, _ := r.send(r.anyNode(), q); e.ok() {
+			return true
+		}
+	}
+	return false
+}
+
+// takeDown imports a title, and withdraws or deletes it for good.
+func (r *recorder) takeDown(ctx context.Context, id string, deed Deed) {
+	if t := r.newTitle(id, false); r.add(t) {
+		r.end(ctx, t, deed)
+	}
+}
+
+func (r *recorder) end(ctx context.Context, t title, deed Deed) {
+	method, body := http.MethodPatch, `{"withdrawn": true}`
+	if deed == Delete {
+		method, body = http.MethodDelete, ""
+	}
+	if r.change(ctx, Edit{Deed: deed, Subject: t.id}, method, t.id, body) {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.down = append(r.down, spot{t, renditions[0], 0})
+	}
+}
+
+// haunt asks for a title that is down. A node that replays its log is in each past state for only a
+// moment, so this is done often, and for a playlist, which it could give at once.
+func (r *recorder) haunt(n node) {
+	r.mu.Lock()
+	down := r.down
+	r.mu.Unlock()
+	if len(down) > 0 {
+		s := down[r.draw(len(down))]
+		r.send(n, request{Event: Event{Kind: Glance, Path: "/titles/" + s.id + "/" + s.rendition + "/index.m3u8"}, method: http.MethodHead})
+	}
 }
 
 // glance asks for a segment as a player does that has its playlist already, and so is stopped by no missing playlist.

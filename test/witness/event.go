@@ -27,7 +27,7 @@ const (
 	Import    Kind = "import"    // POST /api/v1/catalog
 	Change    Kind = "change"    // an Edit of a title
 	Deletions Kind = "deletions" // GET /api/v1/catalog/deletions
-	Glance    Kind = "glance"    // HEAD for a segment of a title that is being edited
+	Glance    Kind = "glance"    // HEAD for a file of a title that is being edited, or is down
 	Master    Kind = "master"    // the multivariant playlist
 	Playlist  Kind = "playlist"  // a media playlist
 	Init      Kind = "init"      // an initialization segment
@@ -38,6 +38,7 @@ const (
 	NoToken   Kind = "notoken"   // an API request without the token
 	Census    Kind = "census"    // no request: the segments found in one node's folder, or in the bucket
 	Full      Kind = "full"      // no request: whoever makes the run offers more than the slots can take
+	Recovery  Kind = "recovery"  // no request: whoever makes the run recovers the cluster, and restores its backup
 )
 
 // Time is nanoseconds since 1970 on the recorder's clock.

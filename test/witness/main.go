@@ -19,6 +19,7 @@ import (
 const usage = `usage:
   witness record -server URL -out FILE [-duration D] [-rate N] [-seed N] [-lookout PORT] [SOURCE=SECONDS...]
   witness full -duration D -out FILE
+  witness recovering -out FILE
   witness lookout -lookout PORT HOST...
   witness census -name NAME -out FILE FOLDER|BUCKET-URL...
   witness check [-examples N] FILE...
@@ -70,6 +71,13 @@ func run(ctx context.Context, args []string) error {
 			j.add(&Event{Kind: Full, Sent: Time(time.Now().UnixNano()), Took: *duration})
 			return nil
 		})
+	case args[0] == "recovering":
+		return writing(*out, func(j *journal) error {
+			began := time.Now()
+			<-ctx.Done()
+			j.add(&Event{Kind: Recovery, Sent: Time(began.UnixNano()), Took: time.Since(began)})
+			return nil
+		})
 	case args[0] == "lookout" && *port != 0:
 		return lookout(ctx, *port, flags.Args())
 	case args[0] == "census":
@@ -109,7 +117,6 @@ func (r *recorder) record(ctx context.Context, server string, rate float64, look
 	watching, stop := context.WithCancel(context.Background())
 	var watcher sync.WaitGroup
 	watcher.Go(func() { r.watch(watching, lookoutPort) })
-	watcher.Go(func() { r.awaitUpgrade(watching) })
 	r.play(ctx, rate)
 	r.audit()
 	stop()

@@ -36,21 +36,18 @@ type recorder struct {
 	client *http.Client
 	origin time.Time
 
-	upgraded chan struct{} // closed once every node knows of revisions
-	naming   sync.RWMutex  // held by lookups that name a title for its first revision
-
 	mu      sync.Mutex
 	sources []title // real media that no title has yet
 	random  *rand.Rand
 	titles  []title
 	played  []spot // every segment that was served or called saved
 	known   map[spot]bool
+	down    []spot // of the titles that are down for good
 }
 
 func newRecorder(out *journal, token string, seed uint64) *recorder {
 	return &recorder{
 		out: out, token: token, origin: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), known: map[spot]bool{},
-		upgraded: make(chan struct{}),
 		client: &http.Client{
 			Transport:     &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 5 * time.Second, DisableCompression: true},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
@@ -168,24 +165,6 @@ func (r *recorder) meet(server string) error {
 	return nil
 }
 
-// awaitUpgrade waits until no node runs release 0.1, which can neither edit titles nor name a revision.
-func (r *recorder) awaitUpgrade(ctx context.Context) {
-	for _, n := range r.nodes {
-		for q := (request{}); q.Code != http.StatusOK; {
-			if ctx.Err() != nil {
-				return
-			}
-			q = request{Event: Event{Path: "/api/v1/catalog/deletions"}, patience: probePatience}
-			if _, err := r.exchange(n, &q); err != nil || q.Code != http.StatusOK {
-				time.Sleep(tick)
-			}
-		}
-	}
-	r.naming.Lock()
-	defer r.naming.Unlock()
-	close(r.upgraded)
-}
-
 // watch probes every node, and every host's lookout if they have a port, until ctx ends.
 func (r *recorder) watch(ctx context.Context, lookoutPort int) {
 	var probes sync.WaitGroup
@@ -196,6 +175,7 @@ func (r *recorder) watch(ctx context.Context, lookoutPort int) {
 	hosts := map[string]bool{}
 	for _, n := range r.nodes {
 		poll(n, tick, request{Event: Event{Kind: Ready, Path: "/readyz"}})
+		probes.Go(func() { every(ctx, tick/4, func() { r.haunt(n) }) })
 		poll(n, 3*tick, request{Event: Event{Kind: Status, Path: "/api/v1/status"}, read: readAnswer})
 		if lookoutPort != 0 && !hosts[n.Host] {
 			hosts[n.Host] = true

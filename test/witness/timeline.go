@@ -28,7 +28,8 @@ type timeline struct {
 	alive     map[string]track // answers probes
 	loaded    map[string]track // alive, and has been ready since it last was not
 	connected map[string]track // alive, and reaches a majority that is
-	sound     map[string]track // connected and caught up, and reaches a majority that is
+	caughtUp  map[string]track // connected and caught up, and reaches a majority that is
+	sound     map[string]track // caught up, and no recovery is under way
 }
 
 func newTimeline(events []*Event) (*timeline, error) {
@@ -41,7 +42,7 @@ func newTimeline(events []*Event) (*timeline, error) {
 			}
 			t.nodes, t.host[e.Node] = append(t.nodes, e.Node), e.Host
 		}
-		if e.Kind != Census && e.Kind != Full {
+		if e.Kind != Census && e.Kind != Full && e.Kind != Recovery {
 			end = max(end, e.ended())
 		}
 	}
@@ -51,7 +52,17 @@ func newTimeline(events []*Event) (*timeline, error) {
 	t.ticks = int((end-t.begin)/tick) + 1
 	ready := t.readProbes(events)
 	t.loaded, t.connected = t.since(ready, t.alive), t.withMajority(t.alive)
-	t.sound = t.withMajority(t.since(ready, t.connected))
+	t.caughtUp, t.sound = t.withMajority(t.since(ready, t.connected)), map[string]track{}
+	for n, k := range t.caughtUp {
+		t.sound[n] = slices.Clone(k)
+	}
+	for _, e := range events {
+		for _, k := range t.sound {
+			if e.Kind == Recovery {
+				t.set(k, e.Sent, e.ended(), false)
+			}
+		}
+	}
 	return t, nil
 }
 
@@ -151,6 +162,18 @@ func (t *timeline) withMajority(state map[string]track) map[string]track {
 		}
 	}
 	return out
+}
+
+// couldAsk reports whether a node, had it asked, would have reached enough others that have caught up
+// to make a majority, throughout some time. Its own state does not matter.
+func (t *timeline) couldAsk(n string, from, to Time) bool {
+	others := 0
+	for _, other := range t.nodes {
+		if other != n && t.always(t.loaded[other], from, to) && !t.ever(t.link(n, other), from, to) {
+			others++
+		}
+	}
+	return 2*(others+1) > len(t.nodes)
 }
 
 // stretches calls do for each longest run of ticks at which holds.

@@ -33,6 +33,7 @@ const (
 	WholeLadder  Promise = "P5 whole-ladder"
 	Stopped      Promise = "catalogue withdrawn"
 	StaysDeleted Promise = "catalogue deleted"
+	StaysDown    Promise = "catalogue stays-down"
 	NoCopyLeft   Promise = "catalogue no-copy-left"
 	Revisions    Promise = "catalogue revisions"
 	WarmLabel    Promise = "HTTP warm-label"
@@ -45,7 +46,7 @@ const (
 var promises = []Promise{
 	SameBytes, StaysSaved, TwoHolders, TwoCopies, StillServed, FixedLists, WholeReplies, RightSegment, True404,
 	ColdInTime, WarmInTime, Refusals, ServesAlone, Takeover, OneLeader, Fenced, NeverDropped, WholeLadder,
-	Stopped, StaysDeleted, NoCopyLeft, Revisions, WarmLabel, Caching, Parts, Readiness, Guarded,
+	Stopped, StaysDeleted, StaysDown, NoCopyLeft, Revisions, WarmLabel, Caching, Parts, Readiness, Guarded,
 }
 
 // verdict counts the cases in which each promise applied, and keeps those in which it broke.

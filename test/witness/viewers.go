@@ -44,6 +44,9 @@ func (r *recorder) play(ctx context.Context, rate float64) {
 		if arrivals%20 == 1 {
 			id := fmt.Sprintf("w%x-%d", r.origin.UnixMilli(), arrivals)
 			nth := arrivals / 20
+			if nth%3 == 1 {
+				all.Go(func() { r.takeDown(ctx, id+"-down", []Deed{Stop, Delete}[nth%2]) })
+			}
 			all.Go(func() {
 				if opening, ok := r.release(r.newTitle(id, nth%4 == 1)); ok && nth%3 == 0 {
 					r.edit(ctx, opening, nth%2 == 0)
@@ -90,14 +93,18 @@ func (r *recorder) newTitle(id string, wantReal bool) title {
 	return t
 }
 
-// release imports a title and, the moment that is confirmed, has a viewer start it on every node.
-func (r *recorder) release(t title) (opening spot, ok bool) {
-	id, rows := t.id, fmt.Sprintf("id,duration\n%s,%g\n", t.id, t.seconds)
+func (r *recorder) add(t title) bool {
+	rows := fmt.Sprintf("id,duration\n%s,%g\n", t.id, t.seconds)
 	if t.source != "" {
 		rows = fmt.Sprintf("id,source\n%s,%s\n", t.id, t.source)
 	}
 	e, _ := r.send(r.anyNode(), request{Event: Event{Kind: Import, Path: "/api/v1/catalog"}, method: http.MethodPost, body: rows})
-	if !e.ok() {
+	return e.ok()
+}
+
+// release imports a title and, the moment that is confirmed, has a viewer start it on every node.
+func (r *recorder) release(t title) (opening spot, ok bool) {
+	if !r.add(t) {
 		return opening, false
 	}
 	r.offer(t)
@@ -106,7 +113,7 @@ func (r *recorder) release(t title) (opening spot, ok bool) {
 	for _, n := range r.nodes {
 		crowd.Go(func() { r.start(n, opening, false) })
 	}
-	r.send(r.anyNode(), request{Event: Event{Kind: Unknown, Path: "/titles/no-" + id + "/master.m3u8"}})
+	r.send(r.anyNode(), request{Event: Event{Kind: Unknown, Path: "/titles/no-" + t.id + "/master.m3u8"}})
 	r.send(r.anyNode(), request{Event: Event{Kind: NoToken, Path: "/api/v1/status"}})
 	crowd.Wait()
 	return opening, true
@@ -128,7 +135,7 @@ func (r *recorder) view(s spot) {
 		return
 	}
 	s = p.spot
-	if r.isUpgraded() && r.draw(10) == 0 {
+	if r.draw(10) == 0 {
 		asides.Go(func() {
 			r.send(r.anyNode(), request{Event: Event{Kind: Master, Path: "/titles/" + base(s.id) + "/manifest.mpd"}})
 		})
@@ -239,23 +246,8 @@ func (p *player) fetch(s spot, began Time) []byte {
 	return body
 }
 
-func (r *recorder) isUpgraded() bool {
-	select {
-	case <-r.upgraded:
-		return true
-	default:
-		return false
-	}
-}
-
 func (r *recorder) lookUp(n node, s spot, audit bool) {
-	r.naming.RLock()
-	defer r.naming.RUnlock()
-	id := s.id
-	if r.isUpgraded() {
-		id = exact(id)
-	}
-	e, _ := r.send(n, request{Event: Event{Kind: Lookup, Path: fmt.Sprintf("/api/v1/segments/%s/%s/%d", id, s.rendition, s.index), Key: s.key(), Audit: audit}, read: readAnswer})
+	e, _ := r.send(n, request{Event: Event{Kind: Lookup, Path: fmt.Sprintf("/api/v1/segments/%s/%s/%d", exact(s.id), s.rendition, s.index), Key: s.key(), Audit: audit}, read: readAnswer})
 	if e.ok() && e.Answer != nil && e.Answer.Saved {
 		r.remember(s)
 	}
