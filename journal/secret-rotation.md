@@ -20,4 +20,5 @@ I first thought that only the peer port was at stake. But a service that signs U
 
 ## What this gives up
 - Two rolling restarts, one node at a time.
-- A cluster of two nodes can't restart one and keep a majority. Its operator restarts both by hand when the command stops, and runs it again.
+- A cluster of two nodes can't restart one and keep a majority. The command refuses before it changes the file.
+- A second run does not resume the first. It used to, and so kept the first run's grace, and a secret that might have leaked since. Finishing and then rotating again costs up to one more round of restarts.

@@ -35,3 +35,9 @@ After d34fb07 a plan listed its tracks, and I took the ladder to be out of the r
 
 - It used to skip when the history lacked that commit, so a shallow clone would have passed without it. It now fails in CI.
 - Once admission could shorten the ladder, the test reported a changed `master.m3u8` on two of four nodes, while the viewers offered a third of the load. The test's client follows redirects, and it opens many cold titles without playing them. I took that for a redirect to a shorter ladder, without having logged one. The test now asks until a path gives its own content.
+
+## Dropping 0.1's processes
+
+Rolling upgrades now begin at 5efda83, so every command is at least of version 2. That removed the frozen copy of the first plan, the commands without a nonce, the frames for small segments, and the fallback to the API's plain port. A node of 0.1 stops at the first such command, with its folder whole.
+
+The ledger's version guards the log, but not the API: a node of 0.1 took a row with an embargo, dropped the column and said "1 added". A command now asks the node which version it reads before any call that an older one would carry out in part.

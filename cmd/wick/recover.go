@@ -17,7 +17,7 @@ import (
 
 const (
 	recoverTimeout = 10 * time.Minute
-	awaitsRestore  = `It serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`
+	awaitsRestore  = `serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup`
 )
 
 // remnant is what one member answered.
@@ -66,7 +66,7 @@ This also founds a new cluster while some of its machines are missing: name thei
 		defer cancel()
 		if i := slices.IndexFunc(nodes, func(n *remnant) bool { return n.remains.Ready && n.remains.AwaitsRestore }); i >= 0 {
 			if !noBackup {
-				return errors.New("the cluster is recovered already. " + awaitsRestore)
+				return errors.New("the cluster is recovered already, and " + awaitsRestore)
 			}
 			return reopen(ctx, cmd.OutOrStdout(), nodes[i], nodes)
 		}
@@ -93,7 +93,7 @@ This also founds a new cluster while some of its machines are missing: name thei
 		if founding := !slices.ContainsFunc(nodes, func(n *remnant) bool { return !n.remains.New }); founding || noBackup {
 			return reopen(ctx, cmd.OutOrStdout(), best, nodes)
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), "The cluster is recovered.", awaitsRestore)
+		fmt.Fprintf(cmd.OutOrStdout(), "The cluster is recovered. It %s.\n", awaitsRestore)
 		return nil
 	}
 	return cmd

@@ -55,9 +55,7 @@ func (r *rotation) run() (err error) {
 	}
 	// A secret that an earlier run drew may be the one that leaked. If no node uses it yet, it is
 	// dropped. Otherwise all must use it before they can learn the next.
-	if r.file.Rotating() {
-		err = r.reachAll()
-	} else {
+	if err = r.check(); err == nil && !r.file.Rotating() {
 		err = r.spread()
 	}
 	if err == nil {
@@ -98,13 +96,18 @@ func (r *rotation) connect() (*api.Client, error) {
 	return (&remote{clusterFile: r.path}).connect(r.cmd.Context())
 }
 
-// reachAll fails unless every node that is up honours the file's secret.
-func (r *rotation) reachAll() error {
+// check fails, before anything is changed, unless every node that is up honours the file's secret, and one can be spared.
+func (r *rotation) check() error {
 	client, err := r.connect()
 	if err == nil {
 		_, _, err = r.look(r.cmd.Context(), client)
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(r.cmd.Context(), r.timeout)
+	defer cancel()
+	return awaitSpare(ctx, client)
 }
 
 // spread has every node that is up run with the file's secrets, and keep them on its disk.

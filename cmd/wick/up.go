@@ -134,6 +134,9 @@ func announce(cmd *cobra.Command, cfg local.Config, manifest local.Manifest, cli
 		clusterFile = filepath.Join(cfg.Dir, local.ClusterFileName)
 	}
 	fmt.Fprintf(out, "wick is ready, with %s here. Ctrl-C stops it.\n\n", count(len(manifest.Nodes), "node"))
+	if cluster, err := client.Cluster(cmd.Context()); err == nil && cluster.AwaitsRestore {
+		fmt.Fprintf(out, "It was recovered, and %s.\n\n", awaitsRestore)
+	}
 	state := url.Values{}
 	if page, err := client.Titles(cmd.Context(), "", 1); err == nil && len(page.Titles) > 0 {
 		id := page.Titles[0].ID

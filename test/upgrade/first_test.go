@@ -5,6 +5,7 @@ package upgrade
 import (
 	"maps"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,8 +35,14 @@ func TestAStoppedClusterOfTheFirstReleaseStartsWhole(t *testing.T) {
 	assert.Contains(t, out, "runs an older wick")
 	require.EqualValues(t, 3, c.Nodes[0].Metric("wick_cluster_titles"))
 
-	c.Stop()
+	// To roll all the same stops an old node, and loses nothing.
 	rig.Install(t, rig.Binary(t), program)
+	c.Nodes[0].Kill()
+	c.Nodes[0].Start()
+	rig.Await(t, "an old node says why it stops", func() bool {
+		return strings.Contains(c.Nodes[1].Log()+c.Nodes[2].Log(), "written by a newer version of wick")
+	})
+	c.Stop()
 	c.Start()
 	released.unchangedOn(t, c.Nodes...)
 	assert.Zero(t, c.Metric("wick_encodes_total"))

@@ -94,13 +94,14 @@ func (c *checker) absences() {
 		subject, sound := subjectOf(e), c.always(c.sound[e.Node], e.Sent-reachLimit, e.ended())
 		may, must := c.catalogue.absence(subject, e.Sent, e.ended(), deeds...)
 		gone, served := e.Code == 404 || e.Code == 410, e.Code >= 200 && e.Code < 400
-		if _, deleted := c.catalogue.absence(subject, e.Sent, e.ended(), Delete); deleted && sound {
+		switch _, deleted := c.catalogue.absence(subject, e.Sent, e.ended(), Delete); {
+		case deleted && sound:
 			c.expect(StaysDeleted, gone, "%s", e)
-		} else if must && sound {
+		case must && sound:
 			c.expect(Stopped, gone, "%s", e)
-		} else if must && e.Kind != Lookup && e.Code != 0 && (c.couldAsk(e.Node, e.Sent-reachLimit, e.ended()) || c.always(c.caughtUp[e.Node], e.Sent, e.ended())) {
+		case must && e.Kind != Lookup && e.Code != 0 && (c.couldAsk(e.Node, e.Sent-reachLimit, e.ended()) || c.always(c.caughtUp[e.Node], e.Sent, e.ended())):
 			c.expect(StaysDown, !served, "%s, on a node that was coming back", e)
-		} else if may && sound {
+		case may && sound:
 			c.expect(NeverDropped, gone || served, "%s, on a node that had a majority", e)
 		}
 		if may && gone && isMedia(e) {
