@@ -112,6 +112,8 @@ func TestWhatOnlyTheBackupKnowsStaysDownAndRevoked(t *testing.T) {
 	s.requireClosed()
 	_, err := api.New(survivor.URL, old.titles).Status(t.Context())
 	require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), "a title token must wait too: %v", err)
+	_, err = api.New(survivor.URL, old.admin).RotateToken(t.Context(), 0)
+	require.True(t, api.HasStatus(err, http.StatusConflict), "or a revoked token could outlast the restore: %v", err)
 	rig.Kill(s.Nodes...)
 	for _, n := range s.Nodes {
 		n.Start()

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -42,6 +44,14 @@ func (h *Handler) acceptLoss(*http.Request) (any, error) {
 }
 
 func (h *Handler) awaitsRestore() bool { return h.Ledger.AwaitsRestore(h.Consensus.History()) }
+
+// mayRotate keeps a token that the awaited backup has revoked from drawing credentials that would outlast the restore.
+func (h *Handler) mayRotate(r *http.Request) error {
+	if h.awaitsRestore() && peer.Caller(r) == member.None {
+		return refusal(http.StatusConflict, "the cluster waits for its backup, which may revoke this token: restore it first, or give --cluster")
+	}
+	return nil
+}
 
 // reopen takes the operator's word that there is no backup to wait for.
 func (h *Handler) reopen(r *http.Request) (any, error) {

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -106,7 +107,7 @@ func (h *Handler) checkToken(r *http.Request) error {
 
 func (h *Handler) rotateToken(r *http.Request) (any, error) {
 	var req api.RotateRequest
-	if err := readJSON(r, &req); err != nil {
+	if err := cmp.Or(h.mayRotate(r), readJSON(r, &req)); err != nil {
 		return nil, err
 	}
 	if req.Grace < 0 || req.Grace > maxTokenGrace.Seconds() {
