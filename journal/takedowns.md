@@ -15,7 +15,15 @@ Only the chosen option was built. The times of the others follow from the protoc
 | A barrier for every request. | A round trip to the leader on the warm path, and no service in an election. |
 | **Its own log, if it hears of nothing newer.** | One more field in the roll call. |
 
-Once enough nodes have answered, the roll call says where the best log ends. A node whose log is as good serves at once, about 0.6 s after its start. One that hears of a better log, or of a leader, waits until it has caught up. One that hears nothing serves after 1.3 s. Requests are held meanwhile, not refused.
+Once enough nodes have answered, the roll call says where the best log ends. A node whose log is as good serves at once. One that hears of a better log, or of a leader, waits until it has caught up. One that hears nothing serves a second after its turn to call the roll. Requests are held meanwhile, not refused.
+
+These are the times from starting a process to its first playlist, over five starts each. The three nodes had the demo catalogue, on ten cores of a machine that was shared and busy. The median of 20 cold starts of stand-in titles was 249 ms with both.
+
+| the other two nodes | 5efda83 | now |
+|---|---|---|
+| are up | 0.04 to 0.08 s | 0.10 to 0.12 s |
+| one starts too, and one is absent | 0.05 to 0.07 s | 0.55 to 0.57 s |
+| are absent | 0.05 to 0.07 s | 1.34 to 1.36 s |
 
 Syncing the commit index after each takedown would leave a gap between the answer and the followers' syncs. So the commands at the end of the log count as if they were committed, but only where they restrict.
 
