@@ -8,7 +8,6 @@ import (
 	"math"
 	"strings"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -52,11 +51,9 @@ func (d *draft) importTitle(row *titleRow, shape []byte, sourced bool, empty *co
 	if err != nil {
 		return err
 	}
-	listed := firstListing
-	if d.version > member.Version1 {
-		if listed, err = listingOf(d, row.ID); err != nil {
-			return err
-		}
+	listed, err := listingOf(d, row.ID)
+	if err != nil {
+		return err
 	}
 	if !known {
 		result.Added++

@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strings"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -53,7 +52,7 @@ func (h *Handler) createTitleToken(r *http.Request) (any, error) {
 	}
 	token := name + "." + rand.Text()
 	hash := sha256.Sum256([]byte(token))
-	_, err := h.commit(r.Context(), ledger.Command{Version: member.Version2, Settings: []ledger.Setting{{Name: titleTokenPrefix + name, Value: hash[:]}}})
+	err := h.set(r.Context(), ledger.Setting{Name: titleTokenPrefix + name, Value: hash[:]})
 	if err == nil {
 		h.Log.Info("title token created", "name", name)
 	}

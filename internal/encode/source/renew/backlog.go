@@ -9,7 +9,6 @@ import (
 	"github.com/google/btree"
 	"golang.org/x/time/rate"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
@@ -110,9 +109,7 @@ func (r *Renewer) digestAll(ctx context.Context) {
 	slow, chores := rate.NewLimiter(nodeRate, nodeRate), newBacklog()
 	began, round := time.Now(), firstRound
 	for pause := changeCheck; sleep.For(ctx, pause); {
-		if pause = changeCheck; r.cfg.Ledger.Version() == member.Version1 {
-			continue
-		}
+		pause = changeCheck
 		if err := chores.follow(r.cfg.Ledger); err != nil {
 			r.cfg.Log.Warn("can't look for sources that have no digest", "error", err)
 			pause = retryAfter
