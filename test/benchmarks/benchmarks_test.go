@@ -161,7 +161,7 @@ func TestLateStartsAndSeeksAreJudgedApart(t *testing.T) {
 
 func TestWhatWasNotMeasuredIsNoGoalMet(t *testing.T) {
 	rec := &record.Record{Run: record.Run{Window: record.Interval{To: 90 * record.Step}}, Shards: make([]record.Shard, 1)}
-	for _, g := range []goal{packetsWereLost, importEndedInItsEpisode, burstInTime, survivorsAreBusy, watchersStallLittle, loopBusyAtMost(25)} {
+	for _, g := range []goal{everyOpeningWasSaved, packetsWereLost, importEndedInItsEpisode, burstInTime, survivorsAreBusy, watchersStallLittle, loopBusyAtMost(25)} {
 		what, _, met := g(rec)
 		assert.False(t, met, what)
 	}

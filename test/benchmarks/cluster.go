@@ -63,6 +63,9 @@ func (o *setup) csvOf(titles []api.Title) ([]byte, error) {
 			}
 			rows[0][1], media = "source", path
 		}
+		if o.evenly {
+			t.Popularity = 1e6 - float64(i) // which keeps their order
+		}
 		rows = append(rows, []string{t.ID, media, fmt.Sprint(t.Popularity)})
 	}
 	var text bytes.Buffer
@@ -86,17 +89,17 @@ func withCluster(ctx context.Context, o setup, use func(*cluster) error) error {
 	})
 }
 
-// beforeTheStart is a context that ends when the viewers of separate machines begin.
-func (o *setup) beforeTheStart(ctx context.Context) (context.Context, context.CancelFunc) {
+// beforeTheStart is a context that ends some time before the viewers of separate machines begin.
+func (o *setup) beforeTheStart(ctx context.Context, by time.Duration) (context.Context, context.CancelFunc) {
 	if o.StartAt.IsZero() {
 		return context.WithCancel(ctx)
 	}
-	return context.WithDeadline(ctx, o.StartAt)
+	return context.WithDeadline(ctx, o.StartAt.Add(-by))
 }
 
 // awaitTitles waits until the node that c calls has the whole catalogue.
 func (c *cluster) awaitTitles(ctx context.Context, o setup) error {
-	ctx, cancel := o.beforeTheStart(ctx)
+	ctx, cancel := o.beforeTheStart(ctx, 0)
 	defer cancel()
 	for {
 		seen, err := c.api.Cluster(ctx)

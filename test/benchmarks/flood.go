@@ -14,13 +14,14 @@ import (
 // watchersLoad is the share of the slots that those who are watching want before a flood.
 const watchersLoad = 0.5
 
-// flood is the hardest case for admission: every opening is saved, so a start says nothing of what its viewer
-// will cost. Everybody wants 1080p and stays.
+// flood is the hardest case for admission: more than a buffer of every title is saved, so a newcomer's first requests
+// say nothing of what it will cost. Everybody wants 1080p and stays.
 func flood(o *setup) {
 	o.flood, o.opened, o.Impatient, o.mix = 3, true, impatientShare, []float64{0, 0, 0, 1}
+	o.opening, o.evenly = 10, true
 	o.Viewers, o.Load, o.Fold, o.titles = 0, 0, 0, 0
-	o.Session, o.Ramp, o.Duration = 24*time.Hour, 45*time.Second, 90*time.Second
-	o.goals = []goal{noneLate("admitted start", isStart), watchersStallLittle, no503ToWatchers, everyWaitBounded}
+	o.Session, o.Ramp, o.FloodOver, o.Duration = 24*time.Hour, 45*time.Second, time.Second, 90*time.Second
+	o.goals = []goal{everyOpeningWasSaved, noneLate("admitted start", isStart), watchersStallLittle, no503ToWatchers, everyWaitBounded}
 	o.derive = func(o *setup) {
 		viewersAFullLoad := float64(o.nodes*o.slots) / o.slotsAViewer()
 		o.Flood = int(math.Round(o.flood * viewersAFullLoad))
@@ -28,7 +29,7 @@ func flood(o *setup) {
 			o.Viewers = watchersLoad * viewersAFullLoad
 		}
 		if o.titles == 0 {
-			o.titles = o.Flood + 2*int(o.Viewers)
+			o.titles = o.Flood + int(o.Viewers)
 		}
 	}
 }

@@ -9,10 +9,9 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-)
 
-// opening is the first two segments, as the API marks them when they are saved.
-const opening = "11"
+	"github.com/wick-cluster/wick/internal/measure/record"
+)
 
 // openings follows the warm front down the ranks, and confirms every title behind it.
 func openings(ctx context.Context, o setup) error {
@@ -24,7 +23,7 @@ func openings(ctx context.Context, o setup) error {
 		var times []string
 		for step := 1; step <= steps; step++ {
 			from, to := o.titles*(step-1)/steps+1, o.titles*step/steps
-			if err := c.awaitOpenings(ctx, from, to); err != nil {
+			if err := c.awaitOpenings(ctx, o.opening, from, to); err != nil {
 				return fmt.Errorf("ranks %d to %d, after %v: %w", from, to, times, err)
 			}
 			times = append(times, fmt.Sprintf("%.0f", time.Since(began).Seconds()))
@@ -34,32 +33,43 @@ func openings(ctx context.Context, o setup) error {
 	})
 }
 
-// awaitEveryOpening must end before the viewers begin.
-func (c *cluster) awaitEveryOpening(ctx context.Context, o setup) error {
-	ctx, cancel := o.beforeTheStart(ctx)
+const openingsTook = "openings: seconds"
+
+// awaitEveryOpening gives up shortly before the viewers of separate machines begin, since those will not wait.
+func (c *cluster) awaitEveryOpening(ctx context.Context, o setup) {
+	const toPrepare = 20 * time.Second
+	ctx, cancel := o.beforeTheStart(ctx, toPrepare)
 	defer cancel()
 	began := time.Now()
-	if err := c.awaitOpenings(ctx, 1, o.titles); err != nil {
-		return fmt.Errorf("wait for every opening (on separate machines, give a later --start-at): %w", err)
+	if err := c.awaitOpenings(ctx, o.opening, 1, o.titles); err != nil {
+		o.printf("openings   were NOT all saved after %.0f s: %v", time.Since(began).Seconds(), err)
+		return
 	}
-	o.printf("openings   of all %d titles were saved after %.0f s", o.titles, time.Since(began).Seconds())
-	return nil
+	c.note(openingsTook, time.Since(began).Seconds())
+}
+
+func everyOpeningWasSaved(rec *record.Record) (what, got string, met bool) {
+	got = "no; give a later --start-at"
+	if took := rec.Figures[openingsTook]; len(took) > 0 {
+		got, met = fmt.Sprintf("in %.0f s", total(took)), true
+	}
+	return "prewarm had saved every opening beforehand", got, met
 }
 
 // awaitOpenings asks after the last rank first, so that waiting costs the cluster next to nothing.
-func (c *cluster) awaitOpenings(ctx context.Context, from, to int) error {
-	if err := c.awaitOpening(ctx, max(1, to)); err != nil {
+func (c *cluster) awaitOpenings(ctx context.Context, segments, from, to int) error {
+	if err := c.awaitOpening(ctx, segments, max(1, to)); err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(16)
 	for rank := from; rank < to; rank++ {
-		group.Go(func() error { return c.awaitOpening(ctx, rank) })
+		group.Go(func() error { return c.awaitOpening(ctx, segments, rank) })
 	}
 	return group.Wait()
 }
 
-func (c *cluster) awaitOpening(ctx context.Context, rank int) error {
+func (c *cluster) awaitOpening(ctx context.Context, segments, rank int) error {
 	// Long runs of ranks go to one node, to keep its connections warm.
 	client := c.client(c.Nodes[rank/500%len(c.Nodes)].URL)
 	for {
@@ -69,7 +79,7 @@ func (c *cluster) awaitOpening(ctx context.Context, rank int) error {
 		}
 		warm := len(title.Saved) > 0
 		for _, marks := range title.Saved {
-			warm = warm && strings.HasPrefix(marks, opening)
+			warm = warm && !strings.Contains(marks[:min(segments, len(marks))], "0")
 		}
 		if warm {
 			return nil

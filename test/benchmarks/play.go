@@ -80,9 +80,7 @@ func (c *cluster) watch(ctx context.Context, o setup, during event) (rec *record
 	defer cancel()
 	beside, besideCtx := errgroup.WithContext(runCtx)
 	if o.opened && o.Shard == 0 {
-		if err := c.awaitEveryOpening(ctx, o); err != nil {
-			return nil, "", err
-		}
+		c.awaitEveryOpening(ctx, o)
 	}
 	holdsPrewarm := (o.startsEmpty || o.opened) && o.Shard == 0 // so that it gets no head start
 	if holdsPrewarm {

@@ -34,7 +34,7 @@ var scenarios = []scenario{
 		with(func(o *setup) {
 			evening(o)
 			o.opened = true
-		}, eveningGoals...), playing(nil)},
+		}, append([]goal{everyOpeningWasSaved}, eveningGoals...)...), playing(nil)},
 	{"evening-kill", "fleet", "That evening, and then the coordinator is killed; --scale 5 makes it 1,000 nodes",
 		with(eveningKill, noRefusal, quickStarts, loopBusyAtMost(25)), playing(eachEpisode)},
 	{"evening-premiere", "fleet", "That evening, with a premiere of 3,000 and a 30 s pause of the coordinator at its peak",

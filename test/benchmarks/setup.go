@@ -38,6 +38,8 @@ type setup struct {
 	startsEmpty                     bool // nothing is saved when the viewers begin
 	opened                          bool // but for every title's opening
 	filters                         bool // this machine can lose packets
+	opening                         int  // segments
+	evenly                          bool // the catalogue calls all titles about as popular
 	hold                            time.Duration
 	flood                           float64
 	sources                         []string
@@ -95,6 +97,8 @@ func (o *setup) addFlags(f *pflag.FlagSet) {
 	f.DurationVar(&o.Rise, "rise", o.Rise, "time in which the audience grows from nobody")
 	f.DurationVar(&o.hold, "hold", o.hold, "time at the peak between the rise and the episodes; it sets the duration")
 	f.Float64Var(&o.flood, "flood", o.flood, "what a flood's newcomers want at list price, as a multiple of the slots")
+	f.DurationVar(&o.FloodOver, "flood-over", o.FloodOver, "time in which they come")
+	f.IntVar(&o.opening, "opening", o.opening, "`SEGMENTS` of each title that prewarm must have saved, where a scenario waits for that")
 	f.StringSliceVar(&o.sources, "source", o.sources, "video `FILES` that the titles take in turn (default the stand-in encoder)")
 	f.Float64Var(&o.Impatient, "impatient", o.Impatient, "as for wick bench")
 	f.DurationVar(&o.Buffer, "buffer", o.Buffer, "as for wick bench")
@@ -117,7 +121,7 @@ func (o *setup) addFlags(f *pflag.FlagSet) {
 
 // resolve applies the tier, then the scenario, then the scales, then the flags that were given.
 func resolve(s scenario, asked *setup, given *pflag.FlagSet) (setup, error) {
-	o := setup{Config: bench.Standard(), tier: cmp.Or(asked.tier, s.tier), wick: "./wick", prewarm: "on", titles: 40_000, port: 8400, tries: 5, warmGB: 2.5}
+	o := setup{Config: bench.Standard(), tier: cmp.Or(asked.tier, s.tier), wick: "./wick", prewarm: "on", titles: 40_000, port: 8400, tries: 5, opening: 2, warmGB: 2.5}
 	o.Load = 0.8
 	size, ok := tiers[o.tier]
 	if !ok {

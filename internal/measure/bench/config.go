@@ -44,9 +44,10 @@ type Config struct {
 	Impatient float64
 
 	Premiere Premiere
-	// Flood is how many newcomers arrive in the window's first 10 s, in the place of all other arrivals after the ramp.
-	// Each starts a title of its own, from the least popular up.
-	Flood int
+	// Flood is how many newcomers arrive in the window's first FloodOver. Each starts a title of its own, from the
+	// least popular up. Before them exactly Viewers arrive, in the first third of the ramp, and nobody else does.
+	Flood     int
+	FloodOver time.Duration
 
 	// Shard, from 0, is this process's place among the Shards that share the script.
 	Shard, Shards int
@@ -131,6 +132,7 @@ func (c *Config) Validate() error {
 	need(within(c.Seeks, 100) && within(c.Switches, 100), "seeks and switches must be 0 to 100 a session")
 	need(c.Premiere.Viewers == 0 || (c.Premiere.At >= 0 && c.Premiere.Over >= 0 && c.Premiere.At+c.Premiere.Over <= c.Duration),
 		"the premiere's crowd must arrive within the duration")
+	need(c.Flood == 0 || (c.FloodOver >= 0 && c.FloodOver < c.Duration), "the flood must arrive within the duration")
 	need(c.Shard >= 0 && c.Shard < c.Shards, "the shard must be i/n with i from 0 to n-1")
 	need(c.Shards <= 1 || !c.StartAt.IsZero(), "shards need a common start time")
 	return errors.Join(problems...)

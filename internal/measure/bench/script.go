@@ -111,16 +111,11 @@ func (s *script) random(stream int64) *rand.Rand {
 	return rand.New(rand.NewPCG(s.Seed^spread, spread))
 }
 
-const floodOver = 10 * time.Second
-
 // sessions yields every session in order of arrival, and then the flood's and the premiere's.
 func (s *script) sessions() iter.Seq[*session] {
 	return func(yield func(*session) bool) {
 		number := 0
 		for at := range s.arrivals() {
-			if s.Flood > 0 && at >= s.Ramp {
-				break
-			}
 			if !yield(s.ordinary(number, s.random(int64(number)), at)) {
 				return
 			}
@@ -128,7 +123,7 @@ func (s *script) sessions() iter.Seq[*session] {
 		}
 		for i := range s.Flood {
 			random, t := s.random(floodStream+int64(i)), &s.titles[len(s.titles)-1-i%len(s.titles)]
-			legs := s.legs(random, t, s.Ramp+time.Duration(random.Float64()*float64(floodOver)), s.length(random), 0, 0)
+			legs := s.legs(random, t, s.Ramp+time.Duration(random.Float64()*float64(s.FloodOver)), s.length(random), 0, 0)
 			if !yield(&session{number: number, title: t, legs: legs, audience: record.Crowd, node: uint32(i)}) {
 				return
 			}
@@ -158,6 +153,9 @@ func (s *script) sessions() iter.Seq[*session] {
 //
 // With a rise, arrivals instead make up for those who leave, and add the same number of viewers each second.
 func (s *script) arrivals() iter.Seq[time.Duration] {
+	if s.Flood > 0 {
+		return s.beforeAFlood
+	}
 	stay, ramp := s.stay, s.Ramp.Seconds()
 	fade := 1.25 * (s.Buffer + media.SegmentLength/2).Seconds()
 	extra := func(t float64) float64 { return min(1, 15*t/ramp) * math.Exp(-t/fade) }
@@ -182,6 +180,15 @@ func (s *script) arrivals() iter.Seq[time.Duration] {
 				}
 			}
 			gap -= rate * step
+		}
+	}
+}
+
+// beforeAFlood yields an exact number of arrivals, since chance would decide the load on a small cluster.
+func (s *script) beforeAFlood(yield func(time.Duration) bool) {
+	for i := range int(s.viewers) {
+		if !yield(seconds(s.Ramp.Seconds() / 3 * float64(i) / s.viewers)) {
+			return
 		}
 	}
 }

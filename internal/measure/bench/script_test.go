@@ -184,14 +184,15 @@ func TestAFloodTakesThePlaceOfLaterArrivals(t *testing.T) {
 	for i := range 40 {
 		titles = append(titles, title{id: media.TitleID(fmt.Sprint("t", i)), segments: 900, length: time.Hour})
 	}
-	flooded := map[*title]bool{}
+	flooded, all := map[*title]bool{}, 0
 	for v := range newScript(&c, titles, nil).sessions() {
 		newcomer := v.legs[0].from >= c.Ramp
 		require.Equal(t, newcomer, v.audience == record.Crowd)
-		if newcomer {
+		if all++; newcomer {
 			flooded[v.title] = true
 			assert.Zero(t, v.legs[0].first)
 		}
 	}
 	assert.Len(t, flooded, c.Flood)
+	assert.Equal(t, 80, all)
 }
