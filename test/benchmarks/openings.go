@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -11,6 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
 // openings follows the warm front down the ranks, and confirms every title behind it.
@@ -69,6 +72,22 @@ func (c *cluster) awaitOpenings(ctx context.Context, segments, from, to int) err
 	return group.Wait()
 }
 
+// hasOpening reports whether two segments of every rendition are saved, and so many of the highest, which prewarm takes further first.
+func hasOpening(title api.Title, segments int) bool {
+	has := func(marks string, segments int) bool {
+		return !strings.Contains(marks[:min(segments, len(marks))], "0")
+	}
+	var highest string
+	for _, r := range media.Ladder {
+		highest = cmp.Or(title.Saved[r.String()], highest)
+	}
+	warm := highest != "" && has(highest, segments)
+	for _, marks := range title.Saved {
+		warm = warm && has(marks, 2)
+	}
+	return warm
+}
+
 func (c *cluster) awaitOpening(ctx context.Context, segments, rank int) error {
 	// Long runs of ranks go to one node, to keep its connections warm.
 	client := c.client(c.Nodes[rank/500%len(c.Nodes)].URL)
@@ -77,11 +96,7 @@ func (c *cluster) awaitOpening(ctx context.Context, segments, rank int) error {
 		if err != nil {
 			return err
 		}
-		warm := len(title.Saved) > 0
-		for _, marks := range title.Saved {
-			warm = warm && !strings.Contains(marks[:min(segments, len(marks))], "0")
-		}
-		if warm {
+		if hasOpening(title, segments) {
 			return nil
 		}
 		if err := sleepUntil(ctx, time.Now().Add(250*time.Millisecond)); err != nil {

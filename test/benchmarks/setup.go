@@ -98,7 +98,7 @@ func (o *setup) addFlags(f *pflag.FlagSet) {
 	f.DurationVar(&o.hold, "hold", o.hold, "time at the peak between the rise and the episodes; it sets the duration")
 	f.Float64Var(&o.flood, "flood", o.flood, "what a flood's newcomers want at list price, as a multiple of the slots")
 	f.DurationVar(&o.FloodOver, "flood-over", o.FloodOver, "time in which they come")
-	f.IntVar(&o.opening, "opening", o.opening, "`SEGMENTS` of each title that prewarm must have saved, where a scenario waits for that")
+	f.IntVar(&o.opening, "opening", o.opening, "`SEGMENTS` of each title's highest rendition that prewarm must have saved, where a scenario waits for that")
 	f.StringSliceVar(&o.sources, "source", o.sources, "video `FILES` that the titles take in turn (default the stand-in encoder)")
 	f.Float64Var(&o.Impatient, "impatient", o.Impatient, "as for wick bench")
 	f.DurationVar(&o.Buffer, "buffer", o.Buffer, "as for wick bench")
