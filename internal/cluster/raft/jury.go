@@ -37,7 +37,7 @@ type jury struct {
 
 	pingAt       time.Time
 	lateAt       time.Time // when the leader last was, even if that was no cause for complaint
-	excusedUntil time.Time // a large append may hold the leader's answers up until then
+	excusedUntil time.Time // a term's first work, or a large append, would hold any leader up until then
 }
 
 // pinged is what a juror knows of the leader or of another juror.
@@ -96,7 +96,7 @@ func (r *replica) empanel(leader member.ID) *jury {
 	if len(ids) < 2 || !slices.Contains(ids, r.self) {
 		return nil
 	}
-	j := &jury{term: r.state.Term, began: r.now, lateAt: r.now, defendant: &pinged{id: leader}}
+	j := &jury{term: r.state.Term, began: r.now, lateAt: r.now, excusedUntil: r.now.Add(memory), defendant: &pinged{id: leader}}
 	for _, id := range ids {
 		if id != r.self {
 			j.jurors = append(j.jurors, &pinged{id: id})

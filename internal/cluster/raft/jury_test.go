@@ -72,7 +72,7 @@ func underLoad(t *testing.T, sizes []int, test func(t *testing.T, s *sim, leader
 		simulateRunning(t, seed, sizes[int(seed)%len(sizes)], func(s *sim) {
 			defer s.load(100 * time.Millisecond)()
 			leader := s.commit(5)
-			time.Sleep(time.Second)
+			time.Sleep(memory)
 			s.sleepUpTo(time.Second)
 			test(s.t, s, leader)
 		})
