@@ -8,7 +8,7 @@ import { players } from "./players.js";
  * @param {string} url
  * @param {number} from seconds
  */
-async function start(name, url, from) {
+export async function start(name, url, from) {
   const open = await players[name]?.();
   if (!open) throw new Error(`no player ${name}`);
   const video = document.body.appendChild(Object.assign(document.createElement("video"), { autoplay: true }));

@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
@@ -251,6 +252,47 @@ func TestClosedCaptionsBecomeTracks(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestLiveCaptionsAreTheSameFromWhereverTheyAreRead(t *testing.T) {
+	t.Parallel()
+	const frames = 5000
+	l, random := line21{}, rand.New(rand.NewPCG(3, 4))
+	var rows []string
+	for frame := 0; frame < frames-400; frame += 20 + random.IntN(40) + 300*(random.IntN(12)/11) {
+		rows = append(rows, fmt.Sprintf("Row %d of what is said", len(rows)))
+		if row := rows[len(rows)-1]; frame/1000%3 == 1 {
+			l.send(0, frame, "\x14\x20", "\x14\x2e", "\x14\x60", row, "\x14\x2f")
+		} else {
+			l.send(0, frame, "\x14\x27", "\x14\x2d", "\x14\x60", row)
+		}
+	}
+	e := newEncoder(t)
+	plan := probe(t, e, muxed(t, "a.ts", h264+"-g 12", l.captioned(t, frames)))
+	all, err := cue.Parse("WEBVTT\n\n" + strings.Join(cues(t, e, plan, 0), ""))
+	require.NoError(t, err)
+	shown, text := slices.Compact(all[0].Cues), ""
+	for i, c := range shown {
+		require.True(t, i == 0 || shown[i-1].End <= c.Start, "%v follows %v", c, shown[max(0, i-1)])
+		text += c.Payload + "\n"
+	}
+	requireCues(t, e, plan, 0, shown)
+	for _, row := range rows {
+		assert.Contains(t, text, row+"\n")
+	}
+}
+
+func TestCueThatATrimCutsInto(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	data := contents(t, subtitled(t, "a.mp4", h264+"-map 1 -c:s mov_text -video_track_timescale 1000 -time_base:s 1:1000", reel, subRip))
+	for _, list := range bytes.Split(data, []byte("elst"))[1:] { // each has one edit: its length, and where it starts
+		binary.BigEndian.PutUint32(list[8:], binary.BigEndian.Uint32(list[8:])-4000)
+		binary.BigEndian.PutUint32(list[12:], binary.BigEndian.Uint32(list[12:])+4000)
+	}
+	plan := probe(t, e, written(t, "a.mp4", data))
+	const ms = time.Millisecond
+	requireCues(t, e, plan, 0, []cue.Cue{{End: 5250 * ms, Payload: "A long one"}, {Start: 8200 * ms, End: 8800 * ms, Payload: "終"}})
 }
 
 const scenarist = "Scenarist_SCC V1.0\n\n00:00:01:00\t9420 9420 94e0 94e0 c8e9 942f 942f\n\n00:00:09:00\t942c 942c\n\n00:00:11:00\t942c 942c\n\n"

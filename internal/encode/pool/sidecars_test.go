@@ -69,10 +69,10 @@ func TestSidecarsInOtherFormats(t *testing.T) {
 	plan, notes, err := e.Probe(t.Context(), beside(t, map[string]string{
 		".da.sub":  "{25}{225}Hi\n{9000}{9001}a\n{9002}{9003}b\n", // by the film's frames
 		".de.sbv":  "0:00:01.000,0:00:09.000\nHi\n",
-		".en.scc":  scenarist,
+		".en.scc":  strings.ReplaceAll(scenarist, ":00\t", ";00\t"),
 		".es.srt":  "1\n00:00:01,000 --> 00:00:09,000\nHi\n\n2\n00:00:1O,000 --> 00:00:11,000\nLost\n",
 		".fr.dfxp": `<tt xml:lang="en"><body><p begin="1s" end="9s">Hi</p></body></tt>`,
-		".smi":     "<SAMI><STYLE>.A { lang: ko-KR } .B { lang: ja }</STYLE><SYNC Start=1000><P Class=A>Hi<P Class=B>Hi<SYNC Start=9000><P Class=A><P Class=B>",
+		".smi":     "<SAMI><STYLE>.B { lang: ja-JP }</STYLE><SYNC Start=1000><P Class=KRCC>Hi<P Class=B>Hi<SYNC Start=9000><P Class=KRCC><P Class=B>",
 	}))
 	require.NoError(t, err)
 	var languages []string
@@ -80,8 +80,17 @@ func TestSidecarsInOtherFormats(t *testing.T) {
 		languages = append(languages, track.Language)
 		requireCues(t, e, &plan, n, []cue.Cue{{Start: time.Second, End: 9 * time.Second, Payload: "Hi"}})
 	}
-	assert.Equal(t, []string{"da", "de", "en", "es", "fr", "ko-KR", "ja"}, languages)
+	assert.Equal(t, []string{"da", "de", "en", "es", "fr", "ko", "ja-JP"}, languages)
 	assert.Contains(t, notes, `Subtitle file "*.es.srt" lacks 1 of its cues: the times on line 6 are not like 00:01:02,500 --> 00:01:04,000.`)
+}
+
+func TestTimecodesOfSidecars(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan, notes, err := e.Probe(t.Context(), beside(t, map[string]string{".en.scc": scenarist, ".fr.scc": strings.ReplaceAll(scenarist, "\n00:", "\n01:")}))
+	require.NoError(t, err)
+	requireCues(t, e, &plan, 0, []cue.Cue{{Start: 1001 * time.Millisecond, End: 9009 * time.Millisecond, Payload: "Hi"}}) // it drops no frames
+	assert.Contains(t, notes, `Subtitle file "*.fr.scc" shows nothing in the first 13s: its times must count from the title's start.`)
 }
 
 func TestSidecarsPastTheLimitsAreNamedAndNotRead(t *testing.T) {

@@ -16,6 +16,9 @@ type Container struct {
 	Opening []Range `cbor:"5,keyasint,omitempty"`
 	// Legs lists, in order, those of each stream whose PID changes.
 	Legs []Leg `cbor:"6,keyasint,omitempty"`
+
+	// Trimmed is that of the subtitles for which the source is being opened.
+	Trimmed bool `cbor:"-"`
 }
 
 // Leg is a stretch of a transport stream in which one PID carries a stream.

@@ -28,6 +28,9 @@ type Subtitles struct {
 	Final time.Duration `cbor:"8,keyasint,omitempty"`
 	// FrameRate is the source's, for a file that counts time in frames.
 	FrameRate float64 `cbor:"9,keyasint,omitempty"`
+	// Trimmed says that an MP4's edit list only cuts off the stream's ends. libavformat is then told to just shift
+	// its times. Otherwise it moves the cut to the end of a cue, and all later cues with it.
+	Trimmed bool `cbor:"10,keyasint,omitempty"`
 }
 
 // Run says that some cues show between two times, and where they lie in the file. A packet's place is the

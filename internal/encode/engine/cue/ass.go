@@ -22,16 +22,16 @@ const (
 // the Format line before them, or else the usual ones.
 func rows(script, kind, usual string) iter.Seq[row] {
 	return func(yield func(row) bool) {
-		format := usual
+		columns := strings.Split(usual, ",")
 		for line := range strings.Lines(script) {
 			word, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
 			switch word = strings.ToLower(word); {
 			case strings.HasPrefix(word, "["):
-				format = usual
+				columns = strings.Split(usual, ",")
 			case word == "format":
-				format = strings.ToLower(rest)
+				columns = strings.Split(strings.ToLower(rest), ",")
 			case word == kind:
-				columns, r := strings.Split(format, ","), row{}
+				r := row{}
 				for i, cell := range strings.SplitN(rest, ",", len(columns)) {
 					r[strings.TrimSpace(columns[i])] = strings.TrimSpace(cell)
 				}

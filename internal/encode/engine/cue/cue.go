@@ -1,6 +1,6 @@
 // Package cue reads text subtitles, and writes them as segments of WebVTT.
 //
-// Of all markup it keeps bold, italics, underlining, ruby and the place on the screen. Whatever else a
+// Of all markup it keeps bold, italics, underlining and the place on the screen. Whatever else a
 // cue holds is either markup of its own format, and dropped, or text, and shown as it is.
 package cue
 

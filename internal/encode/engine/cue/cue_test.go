@@ -13,6 +13,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
 )
 
 const (
@@ -130,16 +131,16 @@ func TestWhatAGoodPlayerShows(t *testing.T) {
 	const ruby = "<ruby>漢<rt>かん</rt>字<rt>じ</rt></ruby>だ"
 	for file, shown := range map[string]string{
 		vtt + " \none\n \ntwo\n\nNOTE no": times + "one\ntwo",
-		vtt + ruby:                        times + ruby,
-		srt + ruby:                        times + ruby,
-		vtt + "<i><ruby>漢<rp>(</rp><rt>かん<rp>)</ruby></i> <rt>a":   times + "<ruby><i>漢</i><rt><i>かん</i></rt></ruby> a",
+		vtt + ruby:                        times + "漢(かん)字(じ)だ",
+		srt + ruby:                        times + "漢(かん)字(じ)だ",
+		vtt + "<i><ruby>漢<rp>(</rp><rt>かん<rp>)</ruby></i> <rt>a":   times + "<i>漢(かん)</i> (a)",
 		srt + `It&#39;s R&D&copy &lt;i&gt;\N<em>so</em>{\1c&HFF&}`: times + "It's R&amp;D&amp;copy &lt;i&gt;\n<i>so</i>",
 		srt + "10:30 -> 11:00, then 2.5 --> 3\n10:30 -> 11:00":     times + "10:30 -&gt; 11:00, then 2.5 --&gt; 3\n10:30 -&gt; 11:00",
 		"1\n-00:00:01,000 --> 00:00:02,000\na":                     "00:00:00.000 --> 00:00:02.000\na",
 		"1\n00:00:-1,-500 --> 00:00:02,000\na":                     "00:00:00.000 --> 00:00:02.000\na",
 		"1\n-00:00:03,000 --> -00:00:02,000\ngone\n\n" + srt + "a": times + "a",
 		`<tt><head><region xml:id="r" origin="10% 5%" extent="80% 20%"/></head><p region="r" begin="1s" end="2s"><span ruby="container">
-		<span ruby="base">漢</span> <span ruby="text">かん</span></span></p></tt>`: "00:00:01.000 --> 00:00:02.000 line:0\n<ruby>漢<rt>かん</rt></ruby>",
+		<span ruby="base">漢</span> <span ruby="text">かん</span></span></p></tt>`: "00:00:01.000 --> 00:00:02.000 line:0\n漢(かん)",
 		`<tt timeBase="smpte" frameRate="24" frameRateMultiplier="1000 1001"><p begin="01:00:00:00" end="01:00:01:06">a</p></tt>`: "01:00:03.600 --> 01:00:04.851\na",
 	} {
 		assert.Equal(t, header+shown+"\n\n", converted(t, file), file)
@@ -205,6 +206,12 @@ func TestStyleAndPlace(t *testing.T) {
 	assert.Equal(t, "é <i>b</i>", cue.TimedText([]byte("\x00\x04é b\x00\x00\x00\x16styl\x00\x01\x00\x02\x00\x03\x00\x01\x02\x10\xff\xff\xff\xff")).Payload)
 }
 
+func TestWebVTTInMP4(t *testing.T) {
+	sample := fmp4.CuesSample(1, []fmp4.Cue{{Settings: "line:0", Payload: "<c.red>a</c>"}, {Payload: "b &amp; c"}})
+	assert.Equal(t, []cue.Cue{{Settings: "line:0", Payload: "a"}, {Payload: "b &amp; c"}}, cue.Boxed(sample.Data))
+	assert.Empty(t, cue.Boxed(fmp4.CuesSample(1, nil).Data))
+}
+
 func TestSegmentRepeatsACueWhole(t *testing.T) {
 	cues := cuesOf(t, clean)
 	assert.Equal(t, header+"00:00:03.500 --> 00:00:05.250\n1984\n\n", string(cue.Segment(cues, 4*time.Second, 8*time.Second)))
@@ -215,7 +222,7 @@ func FuzzOutputIsPlainWebVTT(f *testing.F) {
 	for _, seed := range []string{clean, script, want, "<sami><sync start=1><p class=a>b", "<tt><p end='1s' style='a'>b</p></tt>", "\x00\x01a\x00\x00\x00\x00styl\x00\x01"} {
 		f.Add(seed)
 	}
-	untagged := strings.NewReplacer("<b>", "", "</b>", "", "<i>", "", "</i>", "", "<u>", "", "</u>", "", "<ruby>", "", "</ruby>", "", "<rt>", "", "</rt>", "")
+	untagged := strings.NewReplacer("<b>", "", "</b>", "", "<i>", "", "</i>", "", "<u>", "", "</u>", "")
 	f.Fuzz(func(t *testing.T, input string) {
 		tracks, _ := parse(input)
 		cues := cue.Boxed([]byte(input))

@@ -16,7 +16,9 @@ const Unended = 10 * time.Second
 
 var (
 	samiLanguage = regexp.MustCompile(`(?i)\.([\w-]+)\s*\{[^{}]*?\blang\s*:\s*["']?([\w-]+)`)
-	whiteSpace   = strings.NewReplacer("\n", " ")
+	// samiTag makes a language of the usual names of classes, such as ENCC and KRCC.
+	samiTag    = strings.NewReplacer("cc", "", "kr", "ko")
+	whiteSpace = strings.NewReplacer("\n", " ")
 )
 
 // parseSAMI gives a track for each class of paragraph, which is how SAMI keeps languages apart. A cue
@@ -36,7 +38,7 @@ func parseSAMI(text string) (tracks []Track) {
 			return &writer{}
 		}
 		if m.class < 0 {
-			m.class, tracks = len(tracks), append(tracks, Track{Part: class, Language: languages[class]})
+			m.class, tracks = len(tracks), append(tracks, Track{Part: class, Language: samiTag.Replace(cmp.Or(languages[class], class))})
 		}
 		if writers[m] == nil {
 			writers[m], moments = &writer{}, append(moments, m)

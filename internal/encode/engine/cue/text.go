@@ -23,15 +23,14 @@ func (f *face) set(letter string, on bool) {
 
 // writer builds a payload whose tags are balanced, whatever those of its input are.
 type writer struct {
-	style        // for what is written next
-	ruby   int   // how many of rubyTags it lies within
-	base   style // what \r goes back to
-	hidden bool  // text is not for reading, such as the path of a drawing
+	style         // for what is written next
+	base    style // what \r goes back to
+	hidden  bool  // text is not for reading, such as the path of a drawing
+	reading bool  // text is ruby
 
-	out      strings.Builder
-	open     face
-	openRuby int
-	spaces   string // are written only if text follows
+	out    strings.Builder
+	open   face
+	spaces string // are written only if text follows
 }
 
 type style struct {
@@ -55,8 +54,8 @@ func (w *writer) text(s string) {
 			}
 		case unicode.IsControl(r) || r == '\uFEFF':
 		default:
-			if w.open != w.face || w.openRuby != w.ruby {
-				w.close(w.ruby)
+			if w.open != w.face {
+				w.close()
 			}
 			if w.out.Len() > 0 {
 				w.out.WriteString(w.spaces)
@@ -72,12 +71,7 @@ func (w *writer) text(s string) {
 	}
 }
 
-var rubyTags = [...]string{"ruby", "rt"}
-
 func (w *writer) reopen() {
-	for ; w.openRuby < w.ruby; w.openRuby++ {
-		w.out.WriteString("<" + rubyTags[w.openRuby] + ">")
-	}
 	for n := range faceTags {
 		if w.face&^w.open&(1<<n) != 0 {
 			w.out.WriteString("<" + faceTags[n:n+1] + ">")
@@ -86,20 +80,19 @@ func (w *writer) reopen() {
 	w.open = w.face
 }
 
-// close ends all styles, and all but so many of rubyTags.
-func (w *writer) close(ruby int) {
+func (w *writer) close() {
 	for n := len(faceTags) - 1; n >= 0; n-- {
 		if w.open&(1<<n) != 0 {
 			w.out.WriteString("</" + faceTags[n:n+1] + ">")
 		}
 	}
-	for w.open = 0; w.openRuby > ruby; w.openRuby-- {
-		w.out.WriteString("</" + rubyTags[w.openRuby-1] + ">")
-	}
+	w.open = 0
 }
 
 func (w *writer) cue() Cue {
-	w.close(0)
+	w.hidden = false
+	w.setReading(false)
+	w.close()
 	c := Cue{Payload: w.out.String()}
 	if w.place >= 1 && w.place <= 9 {
 		row, column := [...]string{"", "line:50%", "line:0"}, [...]string{" align:left", "", " align:right"}
@@ -129,6 +122,14 @@ var (
 	entity = regexp.MustCompile(`&#?\w+;`)
 )
 
+// setReading puts ruby in brackets after its word. With ruby's own tags, Shaka and ffmpeg run the two together.
+func (w *writer) setReading(on bool) {
+	if on != w.reading {
+		w.text(map[bool]string{true: "(", false: ")"}[on])
+	}
+	w.reading = on
+}
+
 // tag follows a tag of HTML, whose name is in lower case.
 func (w *writer) tag(name string, opens bool) {
 	switch name {
@@ -138,20 +139,11 @@ func (w *writer) tag(name string, opens bool) {
 		w.face.set("i", opens)
 	case "strong":
 		w.face.set("b", opens)
-	case "rp": // brackets, for those who can't show a reading above its word
+	case "rp":
 		w.hidden = opens
 	case "ruby", "rt":
 		w.hidden = false
-		switch {
-		case name == "ruby" && opens:
-			w.ruby = 1
-		case name == "ruby":
-			w.ruby = 0
-		case w.ruby > 0 && opens:
-			w.ruby = 2
-		case w.ruby > 0:
-			w.ruby = 1
-		}
+		w.setReading(name == "rt" && opens)
 	default:
 		w.face.set(name, opens)
 	}

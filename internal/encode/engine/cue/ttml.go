@@ -30,7 +30,7 @@ type element struct {
 	name       string
 	start, end time.Duration
 	face       face
-	ruby       int
+	ruby       string // the part that it plays in ruby, if any
 	place      int
 	hidden     bool
 	preserve   bool // line ends count
@@ -108,6 +108,7 @@ func (t *ttml) open(token xml.StartElement) (err error) {
 		t.paragraph, t.from, t.to = &writer{}, forever, 0
 	case "br":
 		if t.paragraph != nil {
+			t.paragraph.setReading(false)
 			t.paragraph.text("\n")
 		}
 	}
@@ -153,7 +154,7 @@ func (e *element) follow(styles map[string]string) {
 	if s := styles["textDecoration"]; s != "" {
 		e.face.set("u", slices.Contains(strings.Fields(s), "underline"))
 	}
-	e.ruby = cmp.Or(map[string]int{"container": 1, "text": 2}[styles["ruby"]], e.ruby)
+	e.ruby = cmp.Or(styles["ruby"], e.ruby)
 	e.hidden = e.hidden || styles["ruby"] == "delimiter"
 	var left, top, width, height float64
 	if n, _ := fmt.Sscanf(styles["origin"]+" "+styles["extent"], "%f%% %f%% %f%% %f%%", &left, &top, &width, &height); n >= 2 {
@@ -209,10 +210,11 @@ func (t *ttml) write(text string) {
 	}
 	if strings.TrimSpace(text) != "" {
 		t.from, t.to, w.place = min(t.from, e.start), max(t.to, e.end), e.place
-	} else if e.ruby > 0 { // it only lays out the document
+	} else if e.ruby != "" { // it only lays out the document
 		return
 	}
-	w.face, w.ruby = e.face, e.ruby
+	w.setReading(e.ruby == "text")
+	w.face = e.face
 	w.text(text)
 }
 

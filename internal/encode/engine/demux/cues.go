@@ -5,6 +5,7 @@ package demux
 import (
 	"bytes"
 	"math"
+	"slices"
 	"sort"
 	"time"
 
@@ -17,6 +18,30 @@ const usualCue = 10 * time.Second
 
 // SeeksByAnyStream reports whether the container has a whole index of each stream.
 func SeeksByAnyStream(c *recipe.Container) bool { return c.Format == mp4 && len(c.Index) == 0 }
+
+// Trimmed reports whether a stream of an MP4 has just one edit that shows anything, and that starts within it.
+func (s *Scan) Trimmed(stream int) bool {
+	if !SeeksByAnyStream(&s.Container) {
+		return false
+	}
+	tracks := readMP4(s.Source).tracks
+	if stream >= len(tracks) {
+		return false
+	}
+	const listHeader, rateSize = 8, 4
+	list := []byte(bodyOf(s.Source, child(s.Source, tracks[stream], "edts", "elst")))
+	if len(list) < listHeader {
+		return false
+	}
+	size := 4 << (list[0] & 1) // of an edit's length, and of its start
+	var starts []int64
+	for edit := range slices.Chunk(list[listHeader:], 2*size+rateSize) {
+		if len(edit) > 2*size && edit[size] != 0xff { // or else it is a pause
+			starts = append(starts, number(edit[size:2*size]))
+		}
+	}
+	return len(starts) == 1 && starts[0] > 0
+}
 
 // Listed gives a run for each cue of a stream that Matroska's index lists, in order. An index may leave
 // cues out, so only an import that has read them all can say what else is needed. The first call must

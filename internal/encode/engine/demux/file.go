@@ -88,6 +88,9 @@ func (f *File) open(leg int, from int64) error {
 			file = skipping{f.source, f.marks[0].Position, from}
 		}
 	}
+	if f.container.Trimmed {
+		options["advanced_editlist"] = "0"
+	}
 	in, err := libav.Open(file, size, format, options)
 	if err != nil {
 		return err

@@ -55,8 +55,8 @@ func matroskaTracks(source Source) (entries []box) {
 }
 
 // toolsName matches the names that programs give a track's handler when nobody has named the track.
-var toolsName = regexp.MustCompile(`(?i)handler|core media|iso ?media|gpac|bento4|l-smash|mainconcept|lavf|apple|produced by|[#@:/\\]|\.\w{3}$|` +
-	`^\W*((mp4|aac|alias|data|timed|media|track|sound|audio|video|text|subtitles?|mono|stereo|surround|soun|sbtl|subt)[\W\d]*)*$`)
+var toolsName = regexp.MustCompile(`(?i)handle|core media|iso ?media|gpac|bento4|l-smash|lavf|apple|produced by|[#@:/\\]|\.\w{3}$|` +
+	`^\W*((mp4|timed|media|track|text|subtitles?|sbtl|subt)[\W\d]*)*$`)
 
 func labelMP4(file io.ReaderAt, track box, s *libav.Stream) {
 	const fullHeader, listHeader, entryHeader = 4, 8, 8
@@ -65,7 +65,8 @@ func labelMP4(file io.ReaderAt, track box, s *libav.Stream) {
 	if tag := textOf(file, language); tag != "" && tag != "und" {
 		s.Metadata["language"] = tag
 	}
-	if name := s.Metadata["handler_name"]; s.Metadata["name"] == "" && !toolsName.MatchString(name) {
+	// Cameras put their own names on sound, so only that of subtitles can be believed.
+	if name := s.Metadata["handler_name"]; s.Kind != libav.Audio && s.Metadata["name"] == "" && !toolsName.MatchString(name) {
 		s.Metadata["name"] = name
 	}
 	extras := child(file, track, "udta")

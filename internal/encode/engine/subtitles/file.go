@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"regexp"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
@@ -28,6 +29,9 @@ func parse(data []byte, frameRate float64) ([]cue.Track, error) {
 	}
 	return tracks, err
 }
+
+// nonDrop is a file of SCC whose timecode counts 30 frames to the second, of the 29.97 that there are.
+var nonDrop = regexp.MustCompile(`\AScenarist.*\s+\d+:\d+:\d+:`)
 
 // demuxed reads the formats that are left to FFmpeg.
 func demuxed(text string, frameRate float64) (tracks []cue.Track, _ error) {
@@ -58,6 +62,11 @@ func demuxed(text string, frameRate float64) (tracks []cue.Track, _ error) {
 	}
 	if cues = cue.Visible(cues); len(cues) > 0 {
 		return []cue.Track{{Cues: cues}}, nil
+	}
+	if nonDrop.MatchString(text) { // FFmpeg takes its seconds for true ones
+		for i := range d.pairs {
+			d.pairs[i].at += d.pairs[i].at / 1000
+		}
 	}
 	for _, part := range d.parts() {
 		t := cue.Track{Part: part}

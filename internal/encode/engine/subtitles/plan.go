@@ -41,7 +41,7 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar) (recipes []recipe.Subtitl
 		return nil, nil, nil, err
 	}
 	for _, s := range sidecars {
-		candidates = append(candidates, beside(s, scan.Picture.FrameRate.Value())...)
+		candidates = append(candidates, beside(s, scan.Picture)...)
 	}
 	var runs [][]recipe.Run
 	hasDefault := false
@@ -87,6 +87,7 @@ func embedded(scan *demux.Scan) (candidates []candidate, _ error) {
 		case t.Encrypted:
 			c.cause = "it is encrypted"
 		default:
+			c.recipe.Trimmed = scan.Trimmed(t.Index)
 			unread = append(unread, c)
 			continue
 		}
@@ -138,8 +139,8 @@ func trackOf(s *libav.Stream, r *recipe.Subtitles) media.Track {
 var numbered = regexp.MustCompile(`^\W*\d`)
 
 // beside gives the tracks of a file.
-func beside(s recipe.Sidecar, frameRate float64) (candidates []candidate) {
-	mention := "file " + s.String()
+func beside(s recipe.Sidecar, film *demux.Track) (candidates []candidate) {
+	mention, frameRate := "file "+s.String(), film.FrameRate.Value()
 	named := label.Named(s.Remark)
 	// A number may be that of a sequel or an episode.
 	if s.Doubtful && (named.Name != "" || named == media.Track{} || numbered.MatchString(s.Remark)) {
@@ -157,6 +158,10 @@ func beside(s recipe.Sidecar, frameRate float64) (candidates []candidate) {
 			if c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault)); len(t.Cues) == 0 {
 				c.cause = fault
 			}
+		}
+		// A master's timecode often starts at one hour, or at ten.
+		if early := min(film.End-film.Start, 58*time.Minute); c.cause == "" && !named.Forced && !slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.Start < early }) {
+			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", early.Round(time.Second)))
 		}
 		if c.track = named; strings.HasPrefix(t.Part, "CC") {
 			c.track.Role = media.Captions

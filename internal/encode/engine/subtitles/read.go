@@ -24,6 +24,12 @@ func guideOf(c *recipe.Container, track *recipe.Subtitles) recipe.Stream {
 	return c.Picture
 }
 
+func openedFor(c *recipe.Container, track *recipe.Subtitles) *recipe.Container {
+	own := *c
+	own.Trimmed = track.Trimmed
+	return &own
+}
+
 // inOrder reports whether the container's index alone finds a track's cues: they lie in packets that
 // follow each other in time, and need no other.
 func inOrder(c *recipe.Container, track *recipe.Subtitles) bool {
@@ -54,7 +60,7 @@ func walk(f *demux.File, take func(p *libav.Packet, stream int, place int64) boo
 // read gives at least the cues of a stream that show between two times.
 func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, from, to time.Duration) (cues []cue.Cue, _ error) {
 	streams := slices.Compact([]recipe.Stream{guideOf(c, track), track.Stream})
-	f, err := files.Open(c, streams...)
+	f, err := files.Open(openedFor(c, track), streams...)
 	if err != nil {
 		return nil, err
 	}

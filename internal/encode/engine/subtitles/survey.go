@@ -12,8 +12,8 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// maxHeld bounds what an import holds of the streams that it reads together. It is about a million cues.
-const maxHeld = 256 << 20
+// maxHeld bounds what an import holds of the streams that it reads together. It is about half a million cues.
+const maxHeld = 128 << 20
 
 // survey reads through the streams of some candidates, which have one guide. It gives a candidate for each
 // track that they turn out to have.
@@ -23,7 +23,7 @@ func survey(scan *demux.Scan, candidates []candidate) (surveyed []candidate, _ e
 	for i, c := range candidates {
 		streams, decoders[i] = append(streams, c.recipe.Stream), newDecoder(c.recipe.Format, *c.stream)
 	}
-	f, err := demux.Open(scan.Source, &scan.Container, streams...)
+	f, err := demux.Open(scan.Source, openedFor(&scan.Container, &candidates[0].recipe), streams...)
 	if err != nil {
 		return nil, err
 	}
