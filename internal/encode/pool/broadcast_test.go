@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -20,6 +21,7 @@ func legs(options ...string) func(*testing.T) string {
 	return func(t *testing.T) string {
 		var all []byte
 		for i, own := range options {
+			own = strings.Replace(own, afresh, fmt.Sprint("-output_ts_offset ", 10-float64(i)*seconds, " "), 1)
 			all = append(all, contents(t, videotest.Make(t, "a.ts", "-copyts -output_ts_offset 10 -mpegts_flags initial_discontinuity "+own,
 				picture("320:180", "25", (i+1)*pictures)+fmt.Sprint(",trim=start_frame=", i*pictures),
 				sound(48_000, float64(i+1)*seconds)+fmt.Sprint(",atrim=start=", float64(i)*seconds)))...)
@@ -31,12 +33,15 @@ func legs(options ...string) func(*testing.T) string {
 const (
 	modern = h264 + "-c:a ac3 "
 	older  = broadcastVideo + "-c:a mp2 "
+	afresh = "AFRESH " // the clock starts again
 	moved  = "-mpegts_start_pid 512 "
 )
 
 var broadcasts = []specimen{
 	{name: "PIDs that change", rate: 25, frames: 288, make: legs(modern, modern+moved)},
 	{name: "PIDs that change, and change back", rate: 25, frames: 432, make: legs(older, older+moved, older)},
+	{name: "PIDs that change with the clock", rate: 25, frames: 432, make: legs(modern, modern+moved+afresh, modern+afresh)},
+	{name: "a PID of video that changes with the clock", rate: 25, frames: 288, make: legs(modern, modern+afresh+"-streamid 0:300")},
 	{name: "a service that changes", rate: 25, frames: 288, make: legs(modern, modern+moved+"-mpegts_service_id 7 -mpegts_pmt_start_pid 4100")},
 	{name: "a PID of sound that changes", rate: 25, frames: 288, make: legs(modern, modern+"-streamid 1:300")},
 	{name: "codecs that change with their PIDs", rate: 25, frames: 288, make: legs(broadcastVideo+"-c:a ac3 ", modern+moved)},

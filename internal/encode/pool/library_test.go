@@ -271,7 +271,7 @@ func TestLibrary(t *testing.T) {
 // checkRecipeSize matters because the recipe goes into every lease.
 func checkRecipeSize(t *testing.T, plan *media.Plan) {
 	if legs := len(recipeOf(t, plan).Container.Legs); legs > 0 { // each has a few seconds of index too
-		assert.Less(t, len(plan.Source.Recipe), 450+20*legs)
+		assert.Less(t, len(plan.Source.Recipe), 450+30*legs)
 		return
 	}
 	r, err := recipe.Of(plan)

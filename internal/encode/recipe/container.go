@@ -23,9 +23,10 @@ type Container struct {
 
 // Leg is a stretch of a transport stream in which one PID carries a stream.
 type Leg struct {
-	_        struct{} `cbor:",toarray"`
-	Of, ID   int      // the PID by which the stream is known, and the one that it has here
-	From, To int64    // the bytes to read, with the tables before its first packet; To is 0 for the last
+	_        struct{}      `cbor:",toarray"`
+	Of, ID   int           // the PID by which the stream is known, and the one that it has here
+	From, To int64         // the bytes to read, with the tables before its first packet; To is 0 for the last
+	Shift    time.Duration // is added to its times, where the clock starts afresh with it
 }
 
 // MaxLegs bounds those of one stream.

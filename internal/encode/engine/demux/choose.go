@@ -118,6 +118,8 @@ func (s *Scan) overruns(in *libav.Input, t *Track) bool {
 	return last.Position+int64(last.Size) > s.Source.Size()
 }
 
+func jumps(from, to time.Duration) bool { return to < from-time.Second || to > from+time.Minute }
+
 // continuous says why a stream is not on one clock.
 func (t *Track) continuous() error {
 	last := libav.Never
@@ -125,7 +127,7 @@ func (t *Track) continuous() error {
 		if p.DTS == libav.Never {
 			continue
 		}
-		if last != libav.Never && (p.DTS < last-time.Second || p.DTS > last+time.Minute) {
+		if last != libav.Never && jumps(last, p.DTS) {
 			return encode.Fault("its clock jumps, as in recordings that were joined: remux it with ffmpeg -i FILE -c copy NEW.mkv")
 		}
 		last = p.DTS

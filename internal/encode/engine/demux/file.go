@@ -174,6 +174,8 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 		}
 		wanted, picture := f.Which(p.Stream) >= 0, f.is(p.Stream, f.container.Picture)
 		if streamed(f.container.Format) && (wanted || picture) {
+			shift := f.legs[f.leg].Shift
+			p.PTS, p.DTS = shifted(p.PTS, shift), shifted(p.DTS, shift)
 			unwrap(p, &f.near)
 		}
 		if wanted && (p.Position >= f.from || p.Position < 0) {

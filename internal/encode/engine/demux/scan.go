@@ -215,7 +215,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	}
 	at := p.Time()
 	if s.format == transport {
-		t.extend(at)
+		defer t.extend(at, p.Duration)
 	}
 	if t.Packets++; t.Packets == 1 {
 		t.Start, t.latest = at, at

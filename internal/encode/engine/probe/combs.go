@@ -55,7 +55,7 @@ func findComb(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, pixels int
 
 // hasComb reports whether, in some block, lines fit those of the other field far worse than those of their own.
 func hasComb(f *libav.Frame) bool {
-	const block, visible = 16, 12 // levels between the fields
+	const block, visible = 16, 2 // levels between the fields
 	g := f.Geometry()
 	for top := 2; top+block+2 <= g.Height; top += block {
 		for left := 0; left+block <= g.Width; left += block {
@@ -70,7 +70,7 @@ func hasComb(f *libav.Frame) bool {
 			for y := top; y < top+block; y++ {
 				own += misfit(row(y-2), row(y), row(y+2))
 			}
-			if other > 3*own {
+			if other > 8*own {
 				return true
 			}
 		}

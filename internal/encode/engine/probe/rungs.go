@@ -5,7 +5,6 @@ package probe
 import (
 	"math"
 	"slices"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
@@ -26,28 +25,22 @@ var bestQuantizer = map[recipe.Tuning]int{recipe.Even: 27, recipe.Flat: 28}
 
 // planRungs sizes each rung, and encodes samples of the title to fix its quality and its bitrates.
 func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([]media.Track, error) {
-	var best quantizers
 	for i, rendition := range media.Ladder {
-		rung := &r.Rungs[i]
-		rung.Width, rung.Height = fit(f.look, rendition)
-		if best[i] = bestQuantizer[r.Picture.Tuning]; i > 0 && rung.Width == r.Rungs[i-1].Width && rung.Height == r.Rungs[i-1].Height {
-			best[i] = best[i-1] - finer
-		}
-		rung.Quantizer = best[i]
-		var err error
-		if rung.SPS, rung.PPS, err = picture.ParameterSets(plan, &r.Picture, rung); err != nil {
-			return nil, err
-		}
+		r.Rungs[i].Width, r.Rungs[i].Height = fit(f.look, rendition)
 	}
 	t := newTrial(scan, plan, r)
 	defer t.reel.Close()
 	s := chooseSamples(scan, plan, r)
-	// One part comes near the quantizer of a grainy title, at less cost than all of them.
-	middle := s.even[len(s.even)/2]
-	if t.settle([]media.Span{middle}, best); t.err == nil && r.Picture.Tuning == recipe.Flat && t.mostlyKeyframe(middle) {
-		plan.PartFrames = plan.SegmentFrames
-		s = chooseSamples(scan, plan, r)
+	tuning := recipe.Even
+	if f.flat && t.gainsByFlat(s.middle()) {
+		if tuning = recipe.Flat; t.mostlyKeyframe(s.middle()) {
+			plan.PartFrames = plan.SegmentFrames
+			s = chooseSamples(scan, plan, r)
+		}
 	}
+	best := t.tune(tuning)
+	// One part comes near the quantizer of a grainy title, at less cost than all of them.
+	t.settle([]media.Span{s.middle()}, best)
 	t.settle(s.even, best)
 	t.keepOrder(s.even)
 	measured := t.findScenes(s)
@@ -88,11 +81,37 @@ func ceiling(plan *media.Plan, r media.Rendition) float64 {
 	return float64(r.Bitrate())
 }
 
+// tune gives the recipe a tuning, and each rung its best quantizer in that.
+func (t *trial) tune(tuning recipe.Tuning) (best quantizers) {
+	t.recipe.Picture.Tuning = tuning
+	for i := range t.recipe.Rungs {
+		rung, below := &t.recipe.Rungs[i], &t.recipe.Rungs[max(0, i-1)]
+		if best[i] = bestQuantizer[tuning]; i > 0 && rung.Width == below.Width && rung.Height == below.Height {
+			best[i] = best[i-1] - finer
+		}
+		if rung.Quantizer = best[i]; t.err == nil {
+			rung.SPS, rung.PPS, t.err = picture.ParameterSets(t.plan, &t.recipe.Picture, rung)
+		}
+	}
+	return best
+}
+
+// gainsByFlat reports whether the tuning for drawings and text saves enough of the top rung to be worth its time.
+func (t *trial) gainsByFlat(span media.Span) bool {
+	size := func(tuning recipe.Tuning) int {
+		t.tune(tuning)
+		t.encode([]media.Span{span}, []media.Rendition{media.R1080})
+		return t.bytes(span, media.R1080)
+	}
+	even, flat := size(recipe.Even), size(recipe.Flat)
+	return 5*flat < 4*even || t.mostlyKeyframe(span)
+}
+
 // mostlyKeyframe reports whether a part spends so much on its keyframe that segments should have only one.
 func (t *trial) mostlyKeyframe(span media.Span) bool {
 	const negligible = 8 << 10
-	key := t.sizesOf(span, media.R1080)[0]
-	return key > negligible && 4*key > t.bytes(span, media.R1080)
+	sizes := t.sizesOf(span, media.R1080)
+	return len(sizes) > 0 && sizes[0] > negligible && 4*sizes[0] > sum(sizes)
 }
 
 // settle gives each rung the finest quantizer, from its best on, at which the typical part keeps to its ceiling.
@@ -133,15 +152,14 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		highest = max(highest, t.bitrate(span, r))
 	}
 	if t.recipe.Picture.Steered {
-		highest *= margin
-		if s.blind { // a harder stretch may lie anywhere, and the likelier the longer the title is
-			share := min(1, max(0.25, plan.Length().Minutes()/10))
-			highest = max(highest, share*ceiling(plan, r)*float64(rung.Width*rung.Height)/(float64(r.Height()*r.Height())*16/9))
+		if s.blind { // a harder stretch may lie anywhere, and be the harder the more the samples differ
+			area := float64(rung.Width*rung.Height) / (float64(r.Height()*r.Height()) * 16 / 9)
+			highest = max(highest, min(highest*highest/mean, 2*ceiling(plan, r)), area*ceiling(plan, r)/4/margin)
 		}
+		highest *= margin
 	}
 	rung.Budget = max(int(highest/8/plan.FrameRate())+1, picture.LeastBudget(plan, rung))
 
-	// A peak is that of a segment, and one of under half the usual length counts with the one before.
 	size := func(index uint32) (bytes int) {
 		key := media.Key{Rendition: r, Index: index}
 		for n := range plan.Parts(key) {
@@ -153,12 +171,6 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		}
 		return bytes + fmp4.Overhead(int(plan.Segment(index).Count))
 	}
-	for index := range plan.Segments() {
-		bytes, frames := size(index), plan.Segment(index).Count
-		if index > 0 && 2*frames < plan.SegmentFrames {
-			bytes, frames = bytes+size(index-1), frames+plan.SegmentFrames
-		}
-		rung.Peak = max(rung.Peak, int(math.Ceil(float64(8*bytes)/plan.Time(frames).Truncate(time.Millisecond).Seconds()*1.001)))
-	}
+	rung.Peak = plan.Peak(size)
 	rung.Average = min(rung.Peak, int(mean+float64(8*fmp4.Overhead(int(plan.SegmentFrames)))/plan.Time(plan.SegmentFrames).Seconds()))
 }

@@ -23,6 +23,8 @@ type samples struct {
 	blind bool         // the source has much the same bitrate throughout, so heavy says little
 }
 
+func (s samples) middle() media.Span { return s.even[len(s.even)/2] }
+
 // byWeight lists the parts, the heaviest first.
 func (s samples) byWeight() []media.Span {
 	return slices.SortedStableFunc(slices.Values(s.parts), func(a, b media.Span) int { return cmp.Compare(s.weights[b], s.weights[a]) })

@@ -27,6 +27,7 @@ type film struct {
 	end    time.Duration // of its last picture
 	look   picture.Look  // of most of it, at its largest
 	mixed  bool          // some of it has another shape
+	flat   bool          // most of it is like a drawing or text
 	pixels int           // of its largest picture
 }
 
@@ -99,9 +100,7 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 			f.showFields(p)
 		}
 	}
-	if p.Tuning = recipe.Even; 3*count(glimpses, func(g glimpse) bool { return g.flat }) >= 2*len(glimpses) {
-		p.Tuning = recipe.Flat
-	}
+	f.flat = 3*count(glimpses, func(g glimpse) bool { return g.flat }) >= 2*len(glimpses)
 	if err := colour.Check(f.look.System); err != nil {
 		return nil, encode.Fault("%w", err)
 	}

@@ -32,7 +32,7 @@ func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) *trial {
 
 // key is the same for two encodes only if their bytes are.
 func (t *trial) key(span media.Span, r media.Rendition) string {
-	return fmt.Sprint(span, r, picture.Quantizers(t.recipe, picture.Part{Span: span, Rendition: r}))
+	return fmt.Sprint(span, r, t.recipe.Picture.Tuning, picture.Quantizers(t.recipe, picture.Part{Span: span, Rendition: r}))
 }
 
 // encode learns the sizes of some parts.
