@@ -35,7 +35,7 @@ func TestSidecarsInOtherPlacesAndNames(t *testing.T) {
 			languages: "de fr en it es nl pt-BR", leftOut: "* - Returns.srt|* 3.ru.srt|*.idx|*.usf",
 		},
 		"alone":      {files: "English.srt|Other.srt|Subs/3_Danish.srt|Subs/02.ru.srt", languages: "en da", leftOut: "Other.srt|Subs/02.ru.srt"},
-		"an episode": {files: "Subs/Film.en.srt|Subs/French.srt", languages: "en"},
+		"an episode": {files: "Film._de.srt|Subs/Film.en.srt|Subs/French.srt", languages: "de en"},
 	} {
 		folder := t.TempDir()
 		for _, file := range strings.Split(c.files+"|Film.mp4", "|") {

@@ -25,8 +25,11 @@ var subtitleExtensions = strings.Fields(".ass .cap .dfxp .idx .itt .mcc .mks .mp
 var subtitleFolders = []string{"Subs", "subs", "Subtitles", "subtitles", "Sub", "sub", "SUBS"}
 
 func isSubtitles(name string) bool {
-	return slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(name))) && !strings.HasPrefix(path.Base(name), "._") // macOS's own
+	return slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(name)))
 }
+
+// passedOver is true of a name that is not of subtitles, or is of what macOS keeps about a file.
+func passedOver(name string) bool { return !isSubtitles(name) || strings.HasPrefix(name, "._") }
 
 // folder lists a folder, given by its path from the source's. Of a vast one it may list only the names that
 // start with a prefix, and then says so.
@@ -66,7 +69,7 @@ func (s *Source) Sidecars() (sidecars []recipe.Sidecar, _ error) {
 		sidecars = append(sidecars, f.among(sub, inner)...)
 		if own := path.Join(sub, stem); slices.Contains(inner, stem) {
 			inner, _, err = list(s.ctx, own, "")
-			for _, name := range slices.DeleteFunc(inner, func(name string) bool { return !isSubtitles(name) }) {
+			for _, name := range slices.DeleteFunc(inner, passedOver) {
 				remark, _ := remarkAfter(name, stem)
 				sidecars = append(sidecars, recipe.Sidecar{Name: path.Join(own, name), Remark: remark})
 			}
@@ -93,7 +96,7 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 	slices.Sort(names)
 	for _, name := range names {
 		// Film.Extras.en.srt is not Film.mp4's if there is a Film.Extras.mp4.
-		if !isSubtitles(name) || slices.ContainsFunc(f.longer, func(other string) bool { _, its := remarkAfter(name, other); return its }) {
+		if passedOver(name) || slices.ContainsFunc(f.longer, func(other string) bool { _, its := remarkAfter(name, other); return its }) {
 			continue
 		}
 		if _, paired := slices.BinarySearch(names, withoutExtension(name)+".idx"); paired && path.Ext(name) == ".sub" {
