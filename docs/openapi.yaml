@@ -215,6 +215,18 @@ paths:
                   revisions: {type: integer}
                   nodes: {type: array, items: {type: string}, description: Those that may still have copies.}
                   archive: {type: boolean, description: The archive may still have copies.}
+                  working: {type: boolean, description: Absent once all is erased but the `remains`.}
+                  remains:
+                    type: array
+                    description: What could not be erased from each folder of the archive. wick goes on trying.
+                    items:
+                      type: object
+                      required: [folder, objects, reason]
+                      properties:
+                        folder: {type: string}
+                        revisions: {type: array, items: {type: string}, description: Absent if it may be any that was deleted.}
+                        objects: {type: integer, description: "Those that were seen, with their old versions."}
+                        reason: {type: string}
         default: {$ref: "#/components/responses/Refusal"}
   /api/v1/status:
     get:
@@ -282,8 +294,8 @@ components:
     Refusal:
       description: >
         400 or 413 for a bad request, 401 for a wrong or revoked token, 403 for a source or a stand-in that the token
-        may not import, 404 for no such title, 409 for a change that is not allowed, and 503 with `Retry-After` from
-        a node that reaches no majority or whose imports hold as many rows as it allows.
+        may not import, 404 for no such title, 409 for a change that is not allowed, 429 from a node whose imports
+        hold as many rows as it allows, and 503 from one that reaches no majority. The last two have `Retry-After`.
       content:
         application/json: {schema: {$ref: "#/components/schemas/Refusal"}}
     Title:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -58,7 +59,7 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 	}
 	cmd.Flags().BoolVar(&yes, "yes", false, "confirm that this can't be undone")
 	cmd.Flags().BoolVar(&old, "old-revisions", false, "delete only the revisions that have been replaced")
-	cmd.Flags().BoolVar(&wait, "wait", false, "return once no node has a copy")
+	cmd.Flags().BoolVar(&wait, "wait", false, "return once no copy is left, or fail and say what is left and why")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if !yes {
 			return errors.New(`a deletion can't be undone: add --yes, or use "wick catalog withdraw", which can`)
@@ -84,7 +85,7 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 		if !wait {
 			return nil
 		}
-		return awaitDeletion(cmd, client)
+		return awaitDeletion(cmd, client, ids)
 	})
 }
 
@@ -103,17 +104,17 @@ func oldRevisions(ctx context.Context, client *api.Client, ids []string) (old []
 	return old, nil
 }
 
-func awaitDeletion(cmd *cobra.Command, client *api.Client) error {
+// awaitDeletion waits until all is erased that can be. It fails only for what is left of the given titles.
+func awaitDeletion(cmd *cobra.Command, client *api.Client, ids []string) error {
 	for said := ""; ; {
-		cluster, err := client.Cluster(cmd.Context())
+		left, err := client.Deletions(cmd.Context())
 		if err != nil {
 			return err
 		}
-		if cluster.Deleting == nil {
-			fmt.Fprintln(cmd.OutOrStdout(), "The last copy is gone.")
-			return nil
+		if left.Revisions == 0 && !left.Archive || len(left.Remains) > 0 && !left.Working {
+			return reportRemains(cmd, left.Remains, ids)
 		}
-		if state := describeDeleting(cluster.Deleting, false); state != said {
+		if state := describeDeleting(&left, false); state != said {
 			said = state
 			fmt.Fprintln(cmd.ErrOrStderr(), "Deleting", state)
 		}
@@ -121,6 +122,22 @@ func awaitDeletion(cmd *cobra.Command, client *api.Client) error {
 			return context.Cause(cmd.Context())
 		}
 	}
+}
+
+func reportRemains(cmd *cobra.Command, remains []api.Leftover, ids []string) error {
+	var lines []string
+	for _, r := range remains {
+		if r.Revisions == nil || slices.ContainsFunc(r.Revisions, func(revision string) bool {
+			return slices.Contains(ids, revision) || slices.Contains(ids, string(media.TitleID(revision).Base()))
+		}) {
+			lines = append(lines, printable(attention.Leftover(r, true)))
+		}
+	}
+	if len(lines) > 0 {
+		return fmt.Errorf("no node has a copy, but the archive is not clear, and wick goes on trying:\n%s", strings.Join(lines, "\n"))
+	}
+	fmt.Fprintln(cmd.OutOrStdout(), "The last copy is gone.")
+	return nil
 }
 
 func describeDeleting(d *api.Deleting, all bool) string {

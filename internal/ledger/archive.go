@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"math"
 	"strings"
 
@@ -45,13 +46,54 @@ func (l *Ledger) Evicted() uint64 {
 	return s.records - min(s.records, s.copies()/minCopies)
 }
 
-const archivePrefix = "archive/"
+const archivePrefix, remainsPrefix = "archive/", "archive-left/v1/"
 
 // Archive is a folder in a bucket to which the cluster has evicted segments, or may.
 type Archive struct {
 	Folder string // an s3:// location that ends in a slash
 	// Cleared says that the folder has nothing of a revision that was deleted when Deletions had this value.
 	Cleared uint64
+	Left    Remains
+}
+
+// Clean is Cleared, for a borrowed folder too.
+func (a Archive) Clean() uint64 {
+	if a.Cleared == Borrowed {
+		return a.Left.Clean
+	}
+	return a.Cleared
+}
+
+// Remains is what the last try left of deleted titles in a folder.
+type Remains struct {
+	Through uint64 `cbor:"1,keyasint,omitempty"` // the value of Deletions that it covered
+	Clean   uint64 `cbor:"2,keyasint,omitempty"` // and that up to which it left nothing
+	Reason  string `cbor:"3,keyasint,omitempty"` // empty if nothing is left
+	Objects int    `cbor:"4,keyasint,omitempty"` // those that were seen, with their old versions
+	// Titles is nil if they are too many to name. It may then be any that was deleted after Clean.
+	Titles []media.TitleID `cbor:"5,keyasint,omitempty"`
+}
+
+const maxRemains = 1000
+
+// Add notes a revision of which something is or may be left. The first reason stands for all.
+func (r *Remains) Add(id media.TitleID, why error) {
+	switch {
+	case r.Reason == "":
+		r.Reason, r.Titles = fmt.Sprintf("%.500s", why), []media.TitleID{id}
+	case len(r.Titles) == maxRemains:
+		r.Titles = nil
+	case r.Titles != nil:
+		r.Titles = append(r.Titles, id)
+	}
+}
+
+// Holds reports whether a try that covered so many deletions has failed.
+func (r Remains) Holds(deletions uint64) bool { return r.Reason != "" && r.Through >= deletions }
+
+// Setting is what keeps a folder's remains in the ledger.
+func (r Remains) Setting(folder string) Setting {
+	return Setting{Name: remainsPrefix + folder, Value: must(encoding.Marshal(r))}
 }
 
 // Borrowed is the Cleared of a folder that a backup named. It may be another cluster's, so it is only read.
@@ -65,7 +107,11 @@ func (a Archive) Setting() Setting {
 // Archives lists every folder that the cluster has used.
 func (l *Ledger) Archives() (list []Archive) {
 	for _, s := range l.Settings(archivePrefix) {
-		list = append(list, Archive{strings.TrimPrefix(s.Name, archivePrefix), (&fields{rest: s.Value}).number()})
+		a := Archive{Folder: strings.TrimPrefix(s.Name, archivePrefix), Cleared: (&fields{rest: s.Value}).number()}
+		if value, tried := l.Setting(remainsPrefix + a.Folder); tried {
+			_ = decode(value, &a.Left) // without it, the folder is tried again
+		}
+		list = append(list, a)
 	}
 	return list
 }

@@ -61,6 +61,10 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
 		l.HadSource = plan.Source != nil
 	}
+	spent, err := spentOf(d, id)
+	for _, s := range spent { // a lost ledger's revisions still have copies
+		l.Revision = max(l.Revision, s.ID.Revision())
+	}
 	if l.Decided.Media = d.decided; d.decided != 0 {
 		d.writeListing(id, l)
 	}

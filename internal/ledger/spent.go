@@ -86,6 +86,9 @@ func (l *Ledger) AllSpent() (all []Spent, err error) {
 	return all, err
 }
 
+// Outlived reports whether a lost ledger knew the title, so that it may have copies.
+func (s *Standing) Outlived() bool { return len(s.spent) > 0 }
+
 // IDFor is Next, unless lost ledgers gave that out. It is then the id that the plan had there, or one after them all.
 func (s *Standing) IDFor(plan *media.Plan) media.TitleID {
 	if len(s.spent) == 0 || s.Next.Revision() == 0 {

@@ -33,6 +33,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/origin"
+	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/repair"
@@ -96,6 +97,7 @@ type node struct {
 	consensus *raft.Node
 	commit    *commit.Client
 	demand    *demand.Client
+	archive   *archive.Archive
 	copies    *copies.Service
 	sources   *source.Library
 	pool      *pool.Encoder
@@ -205,9 +207,9 @@ func (n *node) startWork() {
 	n.followPresent()
 
 	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Log: n.Log})
-	archive := n.openArchive()
+	n.archive = n.openArchive()
 	n.copies = copies.New(copies.Config{
-		Archive: archive,
+		Archive: n.archive,
 		Join: func(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error) {
 			return n.encoder.Join(plan, key, parts)
 		},
@@ -234,7 +236,7 @@ func (n *node) startWork() {
 	})
 	n.mender = repair.New(repair.Config{
 		Self: n.Self, Net: n.net, Ledger: n.ledger, Store: n.store, Copies: n.copies, Commit: n.commit, Demand: n.demand,
-		Archive: archive, Limits: n.Repair, Log: n.Log, Metrics: n.metrics,
+		Archive: n.archive, Limits: n.Repair, Log: n.Log, Metrics: n.metrics,
 	})
 	n.worker = worker.New(worker.Config{
 		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, UnderReplicated: n.mender.UnderReplicated,

@@ -35,7 +35,8 @@ func (n *node) routes() http.Handler {
 		Coordinator: n.demand, Sources: n.probePool(), List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster:  roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View}),
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
-		Vouch: n.vouchForTokens, IsNew: n.isNew, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: func() { n.halt(errRescue) },
+		UnlistedFolder: n.archive.Unlisted,
+		Vouch:          n.vouchForTokens, IsNew: n.isNew, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: func() { n.halt(errRescue) },
 	})
 	mux.Handle("/api/", operators)
 	n.net.Mux().Handle("/api/", operators) // for commands that have the cluster file

@@ -58,11 +58,7 @@ type evening struct {
 }
 
 func begin(t *testing.T) *evening {
-	e := &evening{t: t, bucket: buckettest.Start(t).Front(t, latency), saved: rig.Saved{}, leastFree: allDisks}
-	for _, variable := range e.bucket.Env() {
-		name, value, _ := strings.Cut(variable, "=")
-		t.Setenv(name, value)
-	}
+	e := &evening{t: t, bucket: newBucket(t, latency), saved: rig.Saved{}, leastFree: allDisks}
 	e.Cluster = rig.Up(t, rig.Options{Flags: []string{"--archive", "s3://" + buckettest.Bucket + "/wick"}})
 	e.disks = e.MountDisksOf(fmt.Sprint(diskMiB, "M"))
 	e.titles = e.NewTitles(12)

@@ -2,6 +2,7 @@ package buckettest
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -20,13 +21,15 @@ import (
 // Fault is how a Front misbehaves.
 type Fault int32
 
-// The faults. The last two spare what lies in a folder whose name starts with a dot.
+// The faults. Garbling and Dropping spare what lies in a folder whose name starts with a dot.
 const (
-	Sound    Fault = iota
-	Refusing       // it answers 503
-	Hanging        // it answers nothing until the fault ends
-	Garbling       // it flips a bit of what is read
-	Dropping       // it acknowledges writes, and stores nothing
+	Sound     Fault = iota
+	Refusing        // it answers 503
+	Hanging         // it answers nothing until the fault ends
+	Garbling        // it flips a bit of what is read
+	Dropping        // it acknowledges writes, and stores nothing
+	Keeping         // it denies deletes
+	Secretive       // it denies questions about versions
 )
 
 // Front stands before a Server, as a bucket that is far away and can fail.
@@ -66,6 +69,11 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		switch {
 		case f.has(Refusing):
 			w.WriteHeader(http.StatusServiceUnavailable)
+		case f.has(Keeping) && (r.Method == http.MethodDelete || r.URL.Query().Has("delete")),
+			f.has(Secretive) && (r.URL.Query().Has("versions") || r.URL.Query().Has("versioning")):
+			refuse(w, http.StatusForbidden, minio.AccessDenied, "Access Denied")
+		case !strings.HasPrefix(r.URL.Path, "/"+Bucket): // SeaweedFS would make it
+			refuse(w, http.StatusNotFound, minio.NoSuchBucket, "The specified bucket does not exist")
 		case suffers(r, Dropping, http.MethodPut):
 			_, _ = io.Copy(io.Discard, r.Body) // the sender notices if this fails
 		default:
@@ -78,6 +86,11 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	})
 	f.URL = server.URL
 	return f
+}
+
+func refuse(w http.ResponseWriter, status int, code, message string) {
+	w.WriteHeader(status)
+	fmt.Fprintf(w, "<Error><Code>%s</Code><Message>%s</Message></Error>", code, message)
 }
 
 func (f *Front) has(fault Fault) bool { return Fault(f.fault.Load()) == fault }

@@ -68,6 +68,8 @@ type Config struct {
 	Setbacks    func(context.Context) starts.Setbacks
 	Roster      Roster
 	Scratch     string // a folder in which to unpack a backup
+	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
+	UnlistedFolder func() *ledger.Archive
 	// SourcePrefixes is where a title token may import from.
 	SourcePrefixes source.Prefixes
 	// RememberDeletions gives the ledger the deletions and revisions that only this node's disk still knows of.

@@ -121,8 +121,11 @@ func (h *Handler) findWholeTitle(ctx context.Context, id string) (*media.Title, 
 // deleteTitle is safe to repeat. A repeat is a decision too, which no import that began earlier undoes.
 func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Command) error {
 	asked := media.TitleID(id)
+	if len(cmd.Delete) == 0 {
+		h.retryErasures(cmd)
+	}
 	title, err := h.findTitle(ctx, id)
-	if api.HasStatus(err, http.StatusNotFound) && h.wasDeleted(asked) {
+	if api.HasStatus(err, http.StatusNotFound) && (h.wasDeleted(asked) || h.outlived(asked)) {
 		cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: asked.At(asked.Revision()), Whole: asked == asked.Base()})
 		return nil
 	} else if err != nil {
@@ -138,6 +141,12 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID)})
 	}
 	return nil
+}
+
+// outlived reports whether only a lost ledger knew a title. A failed read counts as no.
+func (h *Handler) outlived(id media.TitleID) bool {
+	standings, err := h.Ledger.Standings([]media.TitleID{id.Base()})
+	return err == nil && id == id.Base() && standings[0].Outlived()
 }
 
 // putTitle imports one title. With PATCH, the title must exist, and its media may be left out.

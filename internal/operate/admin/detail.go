@@ -2,7 +2,6 @@ package admin
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -148,36 +147,4 @@ func (h *Handler) brokenTitles(ctx context.Context) (api.TitlePage, error) {
 		}
 	}
 	return page, err
-}
-
-func (h *Handler) deletions(r *http.Request) (any, error) {
-	if err := h.current(r.Context()); err != nil {
-		return nil, err
-	}
-	left, err := h.deleting()
-	return cmp.Or(left, &api.Deleting{Nodes: []string{}}), err
-}
-
-// deleting says what is left of the titles that were deleted, or nil if nothing is.
-func (h *Handler) deleting() (*api.Deleting, error) {
-	left, cleared := &api.Deleting{Nodes: []string{}}, h.Ledger.Deletions()
-	for _, m := range h.Consensus.Members() {
-		if through := h.Ledger.Cleared(m.ID); through < h.Ledger.Deletions() {
-			left.Nodes, cleared = append(left.Nodes, m.ID.String()), min(cleared, through)
-		}
-	}
-	for _, a := range h.Ledger.Archives() {
-		if a.Cleared < h.Ledger.Deletions() {
-			left.Archive, cleared = true, min(cleared, a.Cleared)
-		}
-	}
-	erasing := h.Ledger.Erasing()
-	if len(left.Nodes)+len(erasing) == 0 && !left.Archive {
-		return nil, nil
-	}
-	return left, h.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
-		if _, hasRecords := slices.BinarySearch(erasing, id); hasRecords || serial > cleared {
-			left.Revisions++
-		}
-	})
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"strings"
@@ -142,6 +143,11 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 		}
 		progress(probed, sources)
 	})
+	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
+		refused := *h.explain(callerOf(ctx), err)
+		refused.Message += fmt.Sprintf("\n%d of its titles had gone in by then", went)
+		err = &refused
+	}
 	if result.Added+result.Updated+result.Replaced+result.Skipped > 0 {
 		h.Log.Info("catalogue imported", "added", result.Added, "updated", result.Updated, "replaced", result.Replaced,
 			"unchanged", result.Unchanged, "left_out", result.Skipped)

@@ -160,7 +160,7 @@ func TestImportsPastTheNodesLimitAreRefusedUntilOthersEnd(t *testing.T) {
 
 	large := "id,duration\nlarge,5" + strings.Repeat("\n", 100_000)
 	_, err = f.importCSV(t, large)
-	requireRefusal(t, err, http.StatusServiceUnavailable, "its limit is 600000")
+	requireRefusal(t, err, http.StatusTooManyRequests, "its limit is 600000")
 	require.Equal(t, 1, f.mustImport(t, "id,duration\nsmall,5\n").Added)
 	require.NoError(t, upload.Close())
 	require.NoError(t, <-first)

@@ -32,7 +32,7 @@ func (h *Handler) explain(r *http.Request, err error) *api.Error {
 func (h *Handler) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	reply := h.explain(r, err)
 	switch reply.Status {
-	case http.StatusServiceUnavailable:
+	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Bearer realm="wick"`)

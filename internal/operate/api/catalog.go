@@ -112,13 +112,6 @@ type IDs struct {
 	IDs []string `json:"ids"`
 }
 
-// Deleting is what is left of deleted titles.
-type Deleting struct {
-	Revisions int      `json:"revisions"`
-	Nodes     []string `json:"nodes"`             // those that may still have copies
-	Archive   bool     `json:"archive,omitempty"` // it may too
-}
-
 // Catalog is something to import: a catalogue file, or the videos under a prefix of a bucket.
 type Catalog struct {
 	CSV    []byte

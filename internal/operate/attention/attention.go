@@ -52,6 +52,11 @@ func List(c api.Cluster, all bool) []string {
 	}
 	note(c.UnderReplicated > 0, "Short of a copy: %s.", Count(c.UnderReplicated, "segment"))
 	note(c.Room.ArchiveFault != "", "The archive fails on %s", c.Room.ArchiveFault)
+	if c.Deleting != nil {
+		for _, r := range c.Deleting.Remains {
+			note(true, "%s", Leftover(r, all))
+		}
+	}
 	lasts := time.Duration(c.Room.Lasts) * time.Second
 	note(lasts > 0 && lasts < roomWarning, "At the viewers' pace, the disks are full in %s.", Span(lasts))
 	note(c.Restoring, "A ledger restore is running. If it was cut short, run it again.")

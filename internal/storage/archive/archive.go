@@ -38,7 +38,11 @@ const (
 	probes      = ".probes/" // no title's id starts with a dot
 )
 
-var errDeleted = errors.New("the title was deleted")
+var (
+	errDeleted    = errors.New("the title was deleted")
+	errNoLocation = errors.New("the node has no --archive")
+	probe         = []byte("wick\n")
+)
 
 // Ledger is what an archive reads of this node's replica.
 type Ledger interface {
@@ -126,6 +130,21 @@ func (a *Archive) Owns(folder string) bool {
 	return ok && a.cfg.Location != "" && strings.Count(name, "/") == 1
 }
 
+// InUse reports whether some node may write to a folder, in whichever location.
+func (a *Archive) InUse(folder string) bool {
+	return strings.HasSuffix(folder, "-"+a.cfg.History().String()+"/")
+}
+
+// Unlisted stands for this node's location while the ledger lacks its folder, or else is nil. Until
+// then nobody has looked there for what a lost ledger left.
+func (a *Archive) Unlisted() *ledger.Archive {
+	if a.cfg.Location == "" || slices.Contains(a.folders(), a.Folder()) {
+		return nil
+	}
+	_, fault := a.State()
+	return &ledger.Archive{Folder: a.cfg.Location, Left: ledger.Remains{Reason: fault}}
+}
+
 // State says whether this node evicts, and why the archive fails if it does.
 func (a *Archive) State() (evicts bool, fault string) {
 	if f := a.fault.Load(); f != nil {
@@ -187,7 +206,7 @@ func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
 	if a.cfg.Ledger.Deleted(c.Key.Title) {
 		return errDeleted
 	}
-	err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest)
+	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest)
 	if err != nil {
 		a.report(ctx, err)
 		return fmt.Errorf("archive %s: %w", c.Key, err)
@@ -217,7 +236,6 @@ func (a *Archive) Recalls() <-chan disk.Copy { return a.recalls }
 func (a *Archive) Probe(ctx context.Context) {
 	tick := time.NewTicker(probeEvery)
 	defer tick.Stop()
-	probe := []byte("wick\n")
 	for n := 0; ; {
 		switch {
 		case len(a.folders()) == 0:
@@ -226,7 +244,7 @@ func (a *Archive) Probe(ctx context.Context) {
 			a.report(ctx, err)
 		case slices.Contains(a.folders(), a.Folder()):
 			if n++; n%soundProbes == 1 || a.fault.Load() != nil {
-				a.report(ctx, a.upload(ctx, a.Folder()+probes+a.cfg.Net.Self().String(), probe, media.Sum(probe)))
+				_ = a.Try(ctx) // which reports a fault
 			}
 		}
 		select {
@@ -236,6 +254,18 @@ func (a *Archive) Probe(ctx context.Context) {
 		}
 	}
 }
+
+// Try writes to this node's folder and reads that back.
+func (a *Archive) Try(ctx context.Context) error {
+	if a.cfg.Location == "" {
+		return errNoLocation
+	}
+	_, err := a.upload(ctx, a.probeIn(a.Folder()), probe, media.Sum(probe))
+	a.report(ctx, err)
+	return err
+}
+
+func (a *Archive) probeIn(folder string) string { return folder + probes + a.cfg.Net.Self().String() }
 
 func (a *Archive) report(ctx context.Context, err error) {
 	switch {

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -20,7 +19,6 @@ const (
 	// A transfer fails after leastTimeout, plus the time that it takes at slowestRate.
 	leastTimeout = 5 * time.Second
 	slowestRate  = 256 << 10 // bytes a second
-	eraseTimeout = 10 * time.Minute
 )
 
 func titleIn(folder string, id media.TitleID) string {
@@ -41,22 +39,23 @@ func timeout(size int) time.Duration {
 }
 
 // upload writes an object in one request, so that a crash leaves no parts, and reads it back.
-func (a *Archive) upload(ctx context.Context, location string, body []byte, digest media.Digest) error {
+func (a *Archive) upload(ctx context.Context, location string, body []byte, digest media.Digest) (version string, _ error) {
 	client, name, key, err := a.locate(location)
 	if err != nil {
-		return err
+		return "", err
 	}
 	writing, cancel := context.WithTimeout(ctx, timeout(len(body)))
 	defer cancel()
 	// With the hash in the request, the bucket refuses damaged bytes instead of laying them over a good object.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
-	if _, err := client.PutObject(writing, name, key, bytes.NewReader(body), int64(len(body)), "", digest.String(), options); err != nil {
-		return fmt.Errorf("write to %s: %w", name, err)
+	written, err := client.PutObject(writing, name, key, bytes.NewReader(body), int64(len(body)), "", digest.String(), options)
+	if err != nil {
+		return "", fmt.Errorf("write to %s: %w", name, err)
 	}
 	if _, err := a.download(ctx, location, digest, len(body), nil); err != nil {
-		return fmt.Errorf("read back from %s: %w", name, err)
+		return "", fmt.Errorf("read back from %s: %w", name, err)
 	}
-	return nil
+	return written.VersionID, nil
 }
 
 func (a *Archive) download(ctx context.Context, location string, digest media.Digest, size int, hear func()) ([]byte, error) {
@@ -91,30 +90,4 @@ func (a *Archive) download(ctx context.Context, location string, digest media.Di
 		return nil, disk.ErrCorrupt
 	}
 	return body, nil
-}
-
-// Erase deletes every object of a revision from a folder, and counts them.
-func (a *Archive) Erase(ctx context.Context, folder string, id media.TitleID) (erased int, err error) {
-	client, name, prefix, err := a.locate(titleIn(folder, id))
-	if err != nil {
-		return 0, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, eraseTimeout)
-	defer cancel()
-	var listErr error
-	results, err := client.RemoveObjectsWithIter(ctx, name, func(yield func(minio.ObjectInfo) bool) {
-		for object := range client.ListObjectsIter(ctx, name, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
-			if listErr = object.Err; listErr != nil || !yield(object) {
-				return
-			}
-			erased++
-		}
-	}, minio.RemoveObjectsOptions{})
-	if err != nil {
-		return 0, err
-	}
-	for result := range results {
-		err = cmp.Or(err, result.Err)
-	}
-	return erased, cmp.Or(err, listErr, ctx.Err())
 }

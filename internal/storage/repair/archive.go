@@ -148,38 +148,3 @@ func (r *round) recall(ctx context.Context, t task) error {
 	}
 	return r.replicate(ctx, t, body, copies.Homes{Here: true})
 }
-
-// tendArchive keeps this node's folder listed in the ledger, and deleted titles out of every folder.
-func (s *Service) tendArchive(ctx context.Context) {
-	begun := map[string]uint64{}
-	for rest := s.cfg.Poll; sleep.For(ctx, rest); {
-		pic := s.picture.Load()
-		if rest = s.cfg.Poll; pic == nil {
-			continue
-		}
-		err := s.listFolders(ctx)
-		if err == nil && pic.keeper() == pic.self {
-			err = s.eraseArchived(ctx, pic, begun)
-		}
-		if err != nil && ctx.Err() == nil {
-			s.log.Warn("could not bring the archive up to date yet", "error", err)
-			rest *= 10
-		}
-	}
-}
-
-// listFolders lists this node's own, and takes over those from a backup that its cluster made there.
-func (s *Service) listFolders(ctx context.Context) error {
-	own := ledger.Archive{Folder: s.cfg.Archive.Folder(), Cleared: s.cfg.Ledger.Deletions()}
-	listed := own.Folder == ""
-	for _, a := range s.cfg.Ledger.Archives() {
-		listed = listed || a.Folder == own.Folder
-		if a.Cleared == ledger.Borrowed && s.cfg.Archive.Owns(a.Folder) {
-			return s.set(ctx, ledger.Archive{Folder: a.Folder}.Setting())
-		}
-	}
-	if listed {
-		return nil
-	}
-	return s.set(ctx, own.Setting())
-}

@@ -39,6 +39,7 @@ func TestArchive(t *testing.T) {
 		"lost holders need no encode":             lostHoldersNeedNoEncode,
 		"a silent bucket calls for an encode":     silentBucket,
 		"deletion reaches the bucket":             deletionReachesTheBucket,
+		"a missing bucket holds nothing up":       missingBucket,
 		"a backup's folder may be another's":      borrowedFolders,
 		"survivors outlive a lost object":         survivorsOutliveLostObjects,
 		"survivors outlive a retired bucket":      survivorsOutliveTheBucket,
@@ -53,6 +54,10 @@ func TestArchive(t *testing.T) {
 			c.Connect = c.bucket.Connect
 			c.Apply(ledger.Command{Version: member.Version2})
 			c.moveTo(t.Name())
+			// SeaweedFS stalls writes for a while after its start.
+			require.Eventually(t, func() bool {
+				return c.Node(1).Archive.Writable() && c.Node(2).Archive.Writable() && c.Node(3).Archive.Writable()
+			}, patience, poll)
 			test(t, c)
 		})
 	}
@@ -233,6 +238,15 @@ func deletionReachesTheBucket(t *testing.T, c archived) {
 	require.Eventually(t, c.cleared, patience, poll)
 	require.Empty(t, c.objects())
 	require.True(t, c.Node(1).Store.Empty())
+}
+
+// A ledger of version 2 lists every location that a node was ever given.
+func missingBucket(t *testing.T, c archived) {
+	c.Apply(ledger.Command{Settings: []ledger.Setting{ledger.Archive{Folder: "s3://a-mistake/wick/"}.Setting()}})
+	c.evictAll()
+	c.deleteTitle()
+	require.Eventually(t, c.cleared, patience, poll)
+	require.Empty(t, c.objects())
 }
 
 func borrowedFolders(t *testing.T, c archived) {

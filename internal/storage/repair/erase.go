@@ -2,13 +2,9 @@ package repair
 
 import (
 	"context"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/media"
 )
 
 // A pack that took longer than this to rewrite met a stall, which is no reason to rest for minutes.
@@ -73,58 +69,4 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 	}
 	s.cfg.Archive.AwaitUploads()
 	return s.apply(ctx, ledger.NoteCleared(s.cfg.Self, deletions), func() bool { return s.cfg.Ledger.Cleared(s.cfg.Self) >= deletions })
-}
-
-// eraseArchived goes over each deleted title twice: at once, and again when every node has said that
-// it is clear of the title, and so uploads no more of it. begun says how far the first pass is.
-func (s *Service) eraseArchived(ctx context.Context, pic *picture, begun map[string]uint64) error {
-	deletions := s.cfg.Ledger.Deletions()
-	settled := deletions
-	for _, m := range pic.members {
-		settled = min(settled, s.cfg.Ledger.Cleared(m.ID))
-	}
-	for _, a := range s.cfg.Ledger.Archives() {
-		done := a.Cleared
-		if settled <= a.Cleared {
-			done = max(done, begun[a.Folder])
-		}
-		if done >= deletions {
-			continue
-		}
-		var ids []media.TitleID
-		err := s.cfg.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
-			if serial > done {
-				ids = append(ids, id)
-			}
-		})
-		if err == nil {
-			err = s.eraseFrom(ctx, a.Folder, ids)
-		}
-		if err == nil && settled > a.Cleared {
-			err = s.set(ctx, ledger.Archive{Folder: a.Folder, Cleared: settled}.Setting())
-		}
-		if err != nil {
-			return err
-		}
-		begun[a.Folder] = deletions
-	}
-	return nil
-}
-
-func (s *Service) eraseFrom(ctx context.Context, folder string, ids []media.TitleID) error {
-	var erased atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(transfers)
-	for _, id := range ids {
-		group.Go(func() error {
-			n, err := s.cfg.Archive.Erase(ctx, folder, id)
-			erased.Add(int64(n))
-			return err
-		})
-	}
-	err := group.Wait()
-	if err == nil && erased.Load() > 0 {
-		s.log.Info("deleted the archived segments of deleted titles", "segments", erased.Load(), "folder", folder)
-	}
-	return err
 }

@@ -23,7 +23,7 @@ func (r *Import) Hold(rows, bytes int) error {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if others := r.held - r.holds; others+rows > MaxHeld {
-		return refusal(http.StatusServiceUnavailable,
+		return refusal(http.StatusTooManyRequests,
 			fmt.Errorf("this node's other imports hold %d rows, and its limit is %d at once: repeat this one when they have ended", others, MaxHeld))
 	}
 	r.held, r.holds = r.held-r.holds+rows, rows

@@ -1,0 +1,74 @@
+package admin
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func (h *Handler) deletions(r *http.Request) (any, error) {
+	if err := h.current(r.Context()); err != nil {
+		return nil, err
+	}
+	left, err := h.deleting()
+	return cmp.Or(left, &api.Deleting{Nodes: []string{}}), err
+}
+
+// deleting says what is left of the titles that were deleted, or nil if nothing is.
+func (h *Handler) deleting() (*api.Deleting, error) {
+	deletions, erasing := h.Ledger.Deletions(), h.Ledger.Erasing()
+	left, cleared := &api.Deleting{Nodes: []string{}}, deletions
+	for _, m := range h.Consensus.Members() {
+		if through := h.Ledger.Cleared(m.ID); through < deletions {
+			left.Nodes, cleared = append(left.Nodes, m.ID.String()), min(cleared, through)
+		}
+	}
+	folders := h.Ledger.Archives()
+	if h.UnlistedFolder != nil {
+		if own := h.UnlistedFolder(); own != nil {
+			own.Left.Through = deletions
+			folders = append(folders, *own)
+		}
+	}
+	left.Working = len(left.Nodes)+len(erasing) > 0
+	var stuck []media.TitleID
+	for _, a := range folders {
+		if a.Clean() >= deletions {
+			continue
+		}
+		if left.Archive = true; !a.Left.Holds(deletions) || a.Left.Titles == nil {
+			cleared = min(cleared, a.Clean())
+		}
+		if !a.Left.Holds(deletions) {
+			left.Working = true
+			continue
+		}
+		remains := api.Leftover{Folder: a.Folder, Objects: a.Left.Objects, Reason: a.Left.Reason}
+		for _, id := range a.Left.Titles {
+			remains.Revisions = append(remains.Revisions, id.Exact())
+		}
+		left.Remains, stuck = append(left.Remains, remains), append(stuck, a.Left.Titles...)
+	}
+	if !left.Working && !left.Archive {
+		return nil, nil
+	}
+	named := slices.Sorted(slices.Values(append(stuck, erasing...)))
+	return left, h.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
+		if _, isNamed := slices.BinarySearch(named, id); isNamed || serial > cleared {
+			left.Revisions++
+		}
+	})
+}
+
+// retryErasures has a deletion forget why earlier ones failed, so that they are tried again at once.
+func (h *Handler) retryErasures(cmd *ledger.Command) {
+	for _, a := range h.Ledger.Archives() {
+		if a.Left.Reason != "" {
+			cmd.Settings = append(cmd.Settings, ledger.Remains{Clean: a.Left.Clean}.Setting(a.Folder))
+		}
+	}
+}

@@ -1,0 +1,27 @@
+package api
+
+import "context"
+
+// Deleting is what is left of deleted titles.
+type Deleting struct {
+	Revisions int      `json:"revisions"`
+	Nodes     []string `json:"nodes"`             // those that may still have copies
+	Archive   bool     `json:"archive,omitempty"` // it may too
+	// Working is false once all is erased but the Remains.
+	Working bool       `json:"working,omitempty"`
+	Remains []Leftover `json:"remains,omitempty"`
+}
+
+// Leftover is what could not be erased from one folder of the archive.
+type Leftover struct {
+	Folder string `json:"folder"`
+	// Revisions is left out if it may be any that was deleted.
+	Revisions []string `json:"revisions,omitempty"`
+	Objects   int      `json:"objects"` // those that were seen, with their old versions
+	Reason    string   `json:"reason"`
+}
+
+// Deletions asks what is left of deleted titles.
+func (c *Client) Deletions(ctx context.Context) (Deleting, error) {
+	return get[Deleting](ctx, c, "/api/v1/catalog/deletions")
+}

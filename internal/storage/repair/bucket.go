@@ -1,0 +1,147 @@
+package repair
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/storage/archive"
+)
+
+// What could not be erased is tried again after so many polls, and so many times as long as the last try took.
+const retryShare = 10
+
+// erasure is how far this node has come with one folder of the archive.
+type erasure struct {
+	begun   uint64 // the deletions that a first pass has covered
+	retryAt time.Time
+}
+
+// tendArchive keeps this node's folder listed in the ledger, and deleted titles out of every folder.
+// No folder's trouble holds up another.
+func (s *Service) tendArchive(ctx context.Context) {
+	progress := map[string]erasure{}
+	for rest := s.cfg.Poll; sleep.For(ctx, rest); {
+		pic := s.picture.Load()
+		if rest = s.cfg.Poll; pic == nil {
+			continue
+		}
+		err := s.listFolders(ctx)
+		for _, a := range s.cfg.Ledger.Archives() {
+			if e := progress[a.Folder]; pic.keeper() == pic.self {
+				err = cmp.Or(s.eraseArchived(ctx, pic, a, &e), err)
+				progress[a.Folder] = e
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			s.log.Warn("could not bring the archive up to date yet", "error", err)
+			rest *= retryShare
+		}
+	}
+}
+
+// listFolders takes over the folders from a backup that this cluster made in the node's location. It lists
+// the node's own only once that has worked, so that a mistyped location leaves no trace.
+func (s *Service) listFolders(ctx context.Context) error {
+	for _, a := range s.cfg.Ledger.Archives() {
+		if a.Cleared == ledger.Borrowed && s.cfg.Archive.Owns(a.Folder) {
+			return s.set(ctx, ledger.Archive{Folder: a.Folder}.Setting())
+		}
+	}
+	if s.cfg.Archive.Unlisted() == nil || s.cfg.Archive.Try(ctx) != nil { // which reports the fault
+		return nil
+	}
+	return s.listFolder(ctx, s.cfg.Archive.Folder())
+}
+
+func (s *Service) listFolder(ctx context.Context, folder string) error {
+	listed := func() bool {
+		return slices.ContainsFunc(s.cfg.Ledger.Archives(), func(a ledger.Archive) bool { return a.Folder == folder })
+	}
+	if listed() {
+		return nil
+	}
+	return s.apply(ctx, ledger.Command{Settings: []ledger.Setting{ledger.Archive{Folder: folder}.Setting()}}, listed)
+}
+
+// eraseArchived goes over each deleted title twice: at once, and again when every node has said that
+// it is clear of the title, and so uploads no more of it. It tells the ledger what it could not erase.
+func (s *Service) eraseArchived(ctx context.Context, pic *picture, a ledger.Archive, e *erasure) error {
+	deletions := s.cfg.Ledger.Deletions()
+	settled, done := deletions, a.Clean()
+	for _, m := range pic.members {
+		settled = min(settled, s.cfg.Ledger.Cleared(m.ID))
+	}
+	if settled <= done {
+		done = max(done, e.begun)
+	}
+	if done >= deletions || a.Left.Holds(deletions) && time.Now().Before(e.retryAt) {
+		return nil
+	}
+	erasures, err := s.erasuresSince(done, a.Folder)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	left := s.cfg.Archive.Erase(ctx, a, erasures)
+	if a.Folder == s.cfg.Archive.Folder() && left.Reason == "" {
+		if err := s.listLostFolders(ctx); err != nil {
+			for _, erased := range erasures {
+				left.Add(erased.ID, fmt.Errorf("the folders from before any lost ledger can't be listed: %w", err))
+			}
+		}
+	}
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	if left.Through, left.Clean = deletions, a.Clean(); left.Reason != "" {
+		e.retryAt = time.Now().Add(retryShare * max(s.cfg.Poll, time.Since(began)))
+		if left.Reason != a.Left.Reason {
+			s.log.Error("deleted titles are left in the archive", "folder", a.Folder, "objects", left.Objects, "reason", left.Reason)
+		}
+		return s.set(ctx, left.Setting(a.Folder))
+	}
+	if left.Clean = max(left.Clean, settled); a.Cleared != ledger.Borrowed {
+		if err := s.set(ctx, ledger.Archive{Folder: a.Folder, Cleared: left.Clean}.Setting()); err != nil {
+			return err
+		}
+	}
+	if err = s.set(ctx, left.Setting(a.Folder)); err == nil {
+		e.begun = deletions
+	}
+	return err
+}
+
+// listLostFolders finds those of this cluster that only a lost ledger knew.
+func (s *Service) listLostFolders(ctx context.Context) error {
+	folders, err := s.cfg.Archive.Folders(ctx)
+	for _, folder := range folders {
+		err = cmp.Or(err, s.listFolder(ctx, folder))
+	}
+	return err
+}
+
+// erasuresSince lists what was deleted after so many deletions. A title that is deleted whole takes with
+// it the revisions that the ledger never knew, but not where an --undelete could be putting new ones.
+func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.Erasure, err error) {
+	var ids []media.TitleID
+	err = s.cfg.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
+		if serial > done {
+			ids = append(ids, id)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	standings, err := s.cfg.Ledger.Standings(ids)
+	for i, standing := range standings {
+		last := standing.Current == nil && standing.Next.Revision() == ids[i].Revision()+1
+		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: last && !s.cfg.Archive.InUse(folder)})
+	}
+	return erasures, err
+}
