@@ -20,7 +20,7 @@ func flood(o *setup) {
 	o.flood, o.opened, o.Impatient, o.mix = 3, true, impatientShare, []float64{0, 0, 0, 1}
 	o.opening, o.evenly = 10, true
 	o.Viewers, o.Load, o.Fold, o.titles = 0, 0, 0, 0
-	o.Session, o.Ramp, o.FloodOver, o.Duration = 24*time.Hour, 45*time.Second, time.Second, 90*time.Second
+	o.Session, o.Ramp, o.FloodOver, o.Duration = 24*time.Hour, 45*time.Second, time.Second, 4*time.Minute // well past the saved part
 	o.goals = []goal{everyOpeningWasSaved, noneLate("admitted start", isStart), watchersStallLittle, no503ToWatchers, everyWaitBounded}
 	o.derive = func(o *setup) {
 		viewersAFullLoad := float64(o.nodes*o.slots) / o.slotsAViewer()
