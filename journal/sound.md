@@ -24,7 +24,7 @@ I tried them in that order, and each of the middle two looked like the answer fo
 Both failures at a bitrate came only with signals so plain that bits were left over. My reading is that the rate control then picks steps too fine to reach the note's height. Noise uses those bits up: ±0.0003 was too little, and ±0.001 was enough at 60, 441 and 3,000 Hz. It is added only around frames that pass 0.3, and depends on the frame's number alone, so neighbours agree. The 0.03 that remains at a height of 0.98 comes with every level of noise.
 
 ## Which streams are one mix
-A master may hold 5.1 as six mono streams, as three pairs, or as a mixture. Two compressed mono streams are more likely two languages. The rule is that labels decide where there are any, and that uncompressed mono streams without labels belong together. The first version gathered only mono streams, so a master in pairs played its left and right with no dialogue. Unlabelled pairs stay separate tracks, since nothing tells 5.1 in three pairs from three languages.
+A master may hold 5.1 as six mono streams, as three pairs, or as a mixture. Two compressed mono streams are more likely two languages. The rule is that labels decide where there are any, and that uncompressed mono streams without labels belong together only in a master's container, or when there are six. Joining them everywhere put two mono mixes in Matroska into one ear each. The first version gathered only mono streams, so a master in pairs played its left and right with no dialogue. Unlabelled pairs stay separate tracks, since nothing tells 5.1 in three pairs from three languages.
 
 ## What could not be made right
 FFmpeg writes 24-bit PCM into a DVD's packets without regard to where samples end. A decoder that starts in mid-file then gives noise at full scale, from about every other packet. One segment in four did so in a test. The import now refuses such a stream by name.
@@ -33,18 +33,3 @@ Of 407 public sample files, one more was silently wrong: an AVI whose header mak
 
 ## Subtitles
 FFmpeg's own path turns every format into ASS and back, and text is parsed as markup on the way. wick reads the four formats itself, keeps three styles and a position, and escapes all else. A sidecar is known by a hash of its cues, not of its bytes, so saving it again with other line ends changes nothing. Text that is not UTF-8 or marked UTF-16 is refused with the fix, since a guess at a code page would be wrong for ever.
-
-## The rules that came out of this
-
-Sound is AAC at 48 kHz: stereo at 128 kbit/s, and 5.1 at 320 kbit/s beside it where the source has surround channels. A track has the source's language, name and role (commentary, audio description or dub). The source's default track plays unasked, unless it is a commentary or a description.
-
-| the source has | the title has |
-|---|---|
-| surround sound | A stereo mix with speech at 0.57 of its level in each side, and a limiter in place of clipping. |
-| pieces of one mix in several streams, as masters do | One track. Labels place the channels. Uncompressed mono streams without labels are taken in the order L, R, C, LFE, Ls, Rs. |
-| channels without labels, other than 1, 2 or 6 | A stereo mix in which every channel is heard. |
-| several stereo streams | A track for each. |
-| sound that starts late, ends early or has gaps | Silence there. |
-| timestamps that jitter or drift | Unbroken sound, stretched to stay in step. |
-| several programmes | The sound of the picture's programme. |
-| a stream that does not decode | The other streams. If there is no other, the file is refused. |

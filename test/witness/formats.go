@@ -43,6 +43,7 @@ func parsePlaylist(at string, body []byte) playlist {
 			variants = true
 		case tag == "#EXT-X-ENDLIST":
 			p.Ended = true
+		case variants && slices.Contains(p.paths, path.Join(path.Dir(at), line)): // a rung comes once for each group of sound
 		case line != "" && line[0] != '#':
 			p.InOrder = p.InOrder && line == strconv.Itoa(p.Entries)+".m4s"
 			p.paths, p.begins = append(p.paths, path.Join(path.Dir(at), line)), append(p.begins, p.Seconds)
