@@ -116,6 +116,12 @@ groups:
         labels: {severity: ticket, promise: P4}
         annotations:
           summary: "{{ $value }} elections in 15 minutes."
+      - alert: WickCoordinatorIsOverloaded
+        expr: max by (job) (rate(wick_coordinator_busy_seconds_total[2m])) > 0.7 or max by (job) (avg_over_time(wick_coordinator_lag_seconds[2m])) > 0.25
+        for: 1m
+        labels: {severity: page, promise: P3}
+        annotations:
+          summary: "The coordinator can hardly keep up. Once it can't, it refuses new viewers of cold titles."
       - alert: WickDeposedCoordinatorKeepsAssigning
         expr: sum by (job) (rate(wick_stale_epoch_rejections_total[2m])) > 0
         for: 5m

@@ -48,8 +48,9 @@ type Cost struct {
 	LeadIn time.Duration
 	Serial float64 // the share of Price that more slots don't shorten
 	Memory int64   // the bytes that it holds from its first pace to its end, suspended or not
-	// Exact says that Price is known. If it is only a guess, the scheduler corrects it for each title.
-	Exact bool
+	// Sure is how far Price can be trusted. At 1 it is exact. At 0 a title may be far from it, and one
+	// stretch of a title may cost twice what the rest does.
+	Sure float64
 }
 
 // Speed is how many times faster the part is made on width slots than on one.

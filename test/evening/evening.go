@@ -1,37 +1,49 @@
-// Package evening plays an audience against the real admission rules, the real planner and ideal slots, on a simulated clock.
-// Half an hour of a large cluster takes seconds, so a policy can be tried on many audiences.
+// Package evening plays an audience against the real scheduler on a simulated clock. Half an hour of a
+// small cluster takes seconds, so a rule can be tried on many audiences.
 //
-// The viewers are those of package bench. Slots are one pool that works by deadline, with starts first and
-// one segment of lookahead. Time that is left goes to prewarm.
+// The viewers are those of package bench. The inbox, the queue, admission, the planner, and every node's gate
+// and demand are the real code. Encodes take their list price, the ledger is one table that all nodes
+// see at once, and messages, copies and commits take fixed times.
 package evening
 
 import (
 	"container/heap"
-	"math"
+	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
-	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
-	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/measure/bench"
+	"github.com/wick-cluster/wick/internal/measure/bench/abr"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
+// The times that are not the scheduler's doing.
 const (
-	step     = 100 * time.Millisecond
-	patience = 5 * time.Second // the furthest deadline of a request, as in the queue
+	transit  = time.Millisecond
+	copying  = 15 * time.Millisecond
+	logging  = 15 * time.Millisecond
+	approach = 20 * time.Millisecond // from a verdict to the request for a segment
+	failover = 600 * time.Millisecond
 )
 
 // Config describes an evening.
 type Config struct {
 	bench.Config
 	Catalogue []api.Title // the most popular first
-	Slots     float64
+	Slots     float64     // on nodes of about ten, of which there are at least three
 	NoPrewarm bool
-	// At FaultAt, if it is set, the coordinator is replaced and the share Lost of the slots goes.
+	Opened    uint32 // segments that are saved beforehand, at the start of every rung of every title
+	// At FaultAt, if it is set, the coordinator is replaced and the share Lost of the nodes goes.
 	FaultAt time.Duration
 	Lost    float64
+	// At BurstAt, so many viewers each start one of the least popular titles, and leave once they have.
+	BurstAt time.Duration
+	Burst   int
+	// From SlowAt on, the coordinator takes Toil for each thing that it hears or says.
+	SlowAt, Toil time.Duration
 }
 
 // Minute is what happened in one minute, or in several.
@@ -40,6 +52,14 @@ type Minute struct {
 	Got, Wanted     float64                  // bits
 	Played, Stalled float64                  // seconds
 	Slots, Busy     float64                  // slot seconds: all, and those for viewers
+	Toiled          float64                  // seconds of the coordinator's
+	Saved           int                      // segments
+
+	Cold            []time.Duration // the times of cold starts and seeks
+	Late, LateSeeks int             // starts and seeks that broke the promise, or were refused a segment
+	LateRefusals    int             // new viewers who were refused only after the promised time
+	Shed            int             // refusals of viewers who were watching
+	Requests, Slow  int             // for segments: all, and those that waited for over 3 s
 }
 
 // Sum adds minutes up.
@@ -49,7 +69,9 @@ func Sum(minutes []Minute) (sum Minute) {
 			sum.Arrivals[rungs] += n
 		}
 		sum.Got, sum.Wanted, sum.Played, sum.Stalled = sum.Got+m.Got, sum.Wanted+m.Wanted, sum.Played+m.Played, sum.Stalled+m.Stalled
-		sum.Slots, sum.Busy = sum.Slots+m.Slots, sum.Busy+m.Busy
+		sum.Slots, sum.Busy, sum.Toiled, sum.Saved = sum.Slots+m.Slots, sum.Busy+m.Busy, sum.Toiled+m.Toiled, sum.Saved+m.Saved
+		sum.Cold, sum.Late, sum.LateSeeks = append(sum.Cold, m.Cold...), sum.Late+m.Late, sum.LateSeeks+m.LateSeeks
+		sum.LateRefusals, sum.Shed, sum.Requests, sum.Slow = sum.LateRefusals+m.LateRefusals, sum.Shed+m.Shed, sum.Requests+m.Requests, sum.Slow+m.Slow
 	}
 	return sum
 }
@@ -69,57 +91,41 @@ func (m Minute) Bitrate() float64 { return m.Got / m.Wanted }
 // Stalls is the share of viewers' time with an empty buffer.
 func (m Minute) Stalls() float64 { return m.Stalled / (m.Played + m.Stalled) }
 
-type segment struct {
-	*title
-	rung  media.Rendition
-	index int
-}
-
-func (s segment) key() media.Key {
-	return media.Key{Title: s.id, Rendition: s.rung, Index: uint32(s.index)}
-}
-
-func (s segment) isSaved() bool { return s.saved[s.rung] != nil && s.saved[s.rung][s.index] }
-
-func (s segment) save() {
-	if s.saved[s.rung] == nil {
-		s.saved[s.rung] = make([]bool, s.segments)
+// ColdAt is the time within which a share of the cold starts came.
+func (m Minute) ColdAt(share float64) time.Duration {
+	if len(m.Cold) == 0 {
+		return 0
 	}
-	s.saved[s.rung][s.index] = true
+	return slices.Sorted(slices.Values(m.Cold))[int(share*float64(len(m.Cold)-1))]
 }
 
-type job struct {
-	segment
-	due     time.Duration // below zero for a start
-	place   int           // in the line, or -1 once it runs
-	waiters []func()
+type event struct {
+	at    time.Duration
+	order int
+	run   func()
 }
 
-type line []*job
+type events []event
 
-func (l line) Len() int           { return len(l) }
-func (l line) Less(i, j int) bool { return l[i].due < l[j].due }
-func (l line) Swap(i, j int)      { l[i], l[j], l[i].place, l[j].place = l[j], l[i], j, i }
-func (l *line) Push(j any)        { j.(*job).place, *l = len(*l), append(*l, j.(*job)) }
-func (l *line) Pop() any {
-	last := (*l)[len(*l)-1]
-	last.place, *l = -1, (*l)[:len(*l)-1]
-	return last
+func (e events) Len() int      { return len(e) }
+func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
+func (e events) Less(i, j int) bool {
+	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
 }
+func (e *events) Push(any) {} // at has appended it
+func (e *events) Pop() any { *e = (*e)[:len(*e)-1]; return nil }
 
 type world struct {
 	Config
 	*Library
-	now        time.Duration
-	events     map[time.Duration][]func() // by step
-	jobs       map[segment]*job
-	line       line
-	free       float64 // slot seconds of this step
-	planner    *prewarm.Planner
-	warming    []media.Key // queued
-	controller *admission.Controller
-	arrivals   []*viewer
-	minutes    []Minute
+	random  *rand.Rand
+	now     time.Duration
+	events  events
+	order   int
+	nodes   []*node // those that are alive first
+	alive   int
+	leader  *coordinator // nil in a failover
+	minutes []Minute
 }
 
 // Run plays an evening, and reports on each of its minutes.
@@ -129,123 +135,67 @@ func Run(c Config) ([]Minute, error) {
 		return nil, err
 	}
 	end := c.Ramp + c.Duration
-	w := &world{Config: c, events: map[time.Duration][]func(){}, jobs: map[segment]*job{}, minutes: make([]Minute, (end+time.Minute-1)/time.Minute)}
-	w.Library = NewLibrary(c.Catalogue)
-	w.planner = prewarm.New(w.clock(), w.Library)
-	w.controller = admission.New(w.clock(), w.openings)
+	w := &world{
+		Config: c, Library: NewLibrary(c.Catalogue), random: rand.New(rand.NewPCG(c.Seed, 0)), now: -time.Second,
+		alive: max(3, int(c.Slots/10)), minutes: make([]Minute, (end+time.Minute-1)/time.Minute),
+	}
+	for i := range w.alive {
+		w.nodes = append(w.nodes, w.newNode(member.ID(i+1), (int(c.Slots)+i)/w.alive))
+	}
+	for _, row := range w.rows {
+		for i := range c.Opened * uint32(admission.Whole) {
+			w.Save(media.Key{Title: row.ID, Rendition: media.Ladder[i/c.Opened], Index: i % c.Opened})
+		}
+	}
+	w.lead(1)
+	for _, row := range w.rows[len(w.rows)-c.Burst:] {
+		visits = append(visits, bench.Visit{Title: row.ID, Player: abr.Fixed{}, Legs: []bench.Leg{{From: c.BurstAt, To: c.BurstAt, Rendition: media.R1080}}})
+	}
 	for _, visit := range visits {
-		w.at(visit.Legs[0].From, (&viewer{world: w, Visit: visit, title: w.titles[visit.Title]}).arrive)
+		w.at(visit.Legs[0].From, func() { w.newViewer(visit).arrive() })
 	}
 	if c.FaultAt > 0 {
 		w.at(c.FaultAt, w.fail)
 	}
-	for ; w.now < end; w.now += step {
-		for i := 0; i < len(w.events[w.now]); i++ {
-			w.events[w.now][i]()
-		}
-		delete(w.events, w.now)
-		for _, d := range w.controller.Decide(w.clock()) {
-			w.arrivals[d.Verdict.Number-1].admitted(d.Verdict.Rungs)
-		}
-		w.work()
+	for w.events[0].at < end {
+		next := w.events[0]
+		heap.Pop(&w.events)
+		w.now = next.at
+		next.run()
 	}
 	return w.minutes, nil
 }
 
-func (w *world) clock() time.Time { return time.Unix(0, 0).Add(w.now) }
+func (w *world) clock() time.Time { return time.Unix(1e9, 0).Add(w.now) }
 
 func (w *world) minute() *Minute { return &w.minutes[w.now/time.Minute] }
 
-// at runs an event in the first step from a moment on, and not in this one.
-func (w *world) at(t time.Duration, event func()) {
-	t = max(w.now+step, (t + step - 1).Truncate(step))
-	w.events[t] = append(w.events[t], event)
+func (w *world) at(t time.Duration, run func()) {
+	w.order++
+	w.events = append(w.events, event{max(t, w.now), w.order, run})
+	heap.Push(&w.events, nil)
 }
+
+func (w *world) in(d time.Duration, run func()) { w.at(w.now+d, run) }
+
+// every repeats something for as long as it says so, from a moment of its own.
+func (w *world) every(period time.Duration, run func() bool) {
+	var again func()
+	again = func() {
+		if run() {
+			w.in(period, again)
+		}
+	}
+	w.in(time.Duration(w.random.Int64N(int64(period))), again)
+}
+
+func (w *world) anyNode() *node { return w.nodes[w.random.IntN(w.alive)] }
 
 func (w *world) fail() {
-	var view wire.View
-	w.controller.Describe(w.clock(), &view)
-	w.Slots *= 1 - w.Lost
-	w.planner = prewarm.New(w.clock(), w.Library)
-	w.controller = admission.New(w.clock(), w.openings)
-	if w.controller.Load.Slots = w.Slots; view.Ration != nil {
-		w.controller.Inherit(w.clock(), *view.Ration)
+	epoch := w.leader.epoch
+	w.leader, w.alive, w.lost = nil, w.alive-int(w.Lost*float64(w.alive)+0.5), w.Lost*w.Lost
+	for _, n := range w.nodes[w.alive:] {
+		n.die()
 	}
-}
-
-func (w *world) openings(id media.TitleID) (openings [admission.Whole]admission.Opening) {
-	for _, r := range media.Ladder {
-		if s := (segment{w.titles[id], r, 0}); !s.isSaved() && w.jobs[s] == nil {
-			openings[r] = admission.Opening{Price: r.Price(), Time: media.TimeAt(r.Price()/2, media.MaxWidth)}
-		}
-	}
-	return openings
-}
-
-// need has a segment made by a deadline, and returns its job, or nil if it is saved.
-func (w *world) need(s segment, due time.Duration) *job {
-	j := w.jobs[s]
-	switch {
-	case s.isSaved():
-		return nil
-	case j == nil:
-		j = &job{segment: s, due: due}
-		w.jobs[s] = j
-		w.planner.Missed(s.key())
-		heap.Push(&w.line, j)
-	case due < j.due && j.place >= 0:
-		j.due = due
-		heap.Fix(&w.line, j.place)
-	}
-	return j
-}
-
-// work spends one step of slot time.
-func (w *world) work() {
-	all, busy := w.Slots*step.Seconds(), 0.0
-	for w.free += all; w.free > 0 && len(w.line) > 0; {
-		j, width := heap.Pop(&w.line).(*job), 1
-		for j.due < 0 && width < media.MaxWidth && media.TimeAt(j.rung.Price()/2, width) > 250*time.Millisecond {
-			width++
-		}
-		took := media.TimeAt(j.rung.Price()/2, width)
-		w.controller.Placed(w.clock(), j.due >= 0 && len(j.waiters) > 0 && j.due < w.now+took)
-		w.free -= 2 * float64(width) * took.Seconds()
-		w.at(w.now+took, func() {
-			j.save()
-			delete(w.jobs, j.segment)
-			for _, wake := range j.waiters {
-				wake()
-			}
-		})
-	}
-	busy = all - max(0, w.free)
-	w.minute().Slots += all
-	w.minute().Busy += busy
-	w.prewarm()
-
-	load := admission.Load{Slots: w.Slots, Busy: busy / all}
-	for _, j := range w.line {
-		if load.Queued += j.rung.Price(); j.due < 0 {
-			load.Starting += j.rung.Price()
-		}
-	}
-	w.controller.Load = load
-	w.controller.Review(w.clock())
-}
-
-func (w *world) prewarm() {
-	room := int(math.Ceil(w.free / media.R360.Price().Seconds()))
-	if w.NoPrewarm {
-		room = 0
-	}
-	keys, _ := w.planner.Next(w.clock(), room-len(w.warming)) // a Library never fails
-	w.Set(w.planner.Keep(w.clock()))
-	for w.warming = append(w.warming, keys...); w.free > 0 && len(w.warming) > 0; w.warming = w.warming[1:] {
-		if s := w.segment(w.warming[0]); !s.isSaved() && w.jobs[s] == nil {
-			s.save()
-			w.free -= s.rung.Price().Seconds()
-		}
-	}
-	w.free = min(0, w.free)
+	w.in(failover, func() { w.lead(epoch + 1) })
 }

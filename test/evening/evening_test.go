@@ -1,3 +1,6 @@
+//go:build !race
+
+// These run on one goroutine each, where the race detector would only make them ten times as slow.
 package evening_test
 
 import (
@@ -47,6 +50,7 @@ func TestOverloadCostsQualityAndNoViewer(t *testing.T) {
 			all, peak := evening.Sum(minutes), evening.Sum(minutes[20:])
 			assert.Zero(t, all.Arrivals[0], "refusals")
 			assert.Less(t, all.Stalls(), 0.001)
+			assert.Zero(t, all.Late+all.LateSeeks+all.Shed, "broken promises")
 			assert.Greater(t, peak.Busy/peak.Slots, 0.97, "slots idle while ladders are short")
 			assert.Greater(t, peak.Share(admission.Whole), 0.25)
 			best := 0.0 // at a steady peak ever more is saved, so quality should only rise
@@ -127,4 +131,62 @@ func TestFloodIsNotLetInBeforeItsNeedShows(t *testing.T) {
 	assert.Less(t, minutes[0].Stalls(), 0.03, "in the minute in which they offer six times the slots")
 	assert.Less(t, minutes[2].Stalls(), 0.005)
 	assert.Greater(t, all.Busy/all.Slots, 0.95)
+}
+
+// Prewarm has saved the openings, so the cost of these viewers shows only once they are all in.
+func TestFloodIsJudgedByWhatItWillCost(t *testing.T) {
+	for _, opened := range []uint32{2, 16, 30} {
+		t.Run(fmt.Sprint(opened), func(t *testing.T) {
+			c := small()
+			c.Slots, c.Opened, c.Zipf, c.Viewers, c.Players = 24, opened, 0, 210, bench.Fixed
+			c.Rise, c.Ramp, c.Duration = 0, 20*time.Second, 280*time.Second
+			all := evening.Sum(run(t, c))
+			assert.Less(t, all.Stalls(), 0.001)
+			assert.Zero(t, all.Late+all.LateRefusals+all.Shed, "broken promises")
+			assert.Greater(t, all.Busy/all.Slots, 0.8)
+		})
+	}
+}
+
+// peak is a fifth of the fleet, full from its fourth minute on, with a burst as its sixth begins.
+func peak() evening.Config {
+	c := small()
+	c.Slots, c.Viewers, c.Rise, c.Duration, c.Burst, c.BurstAt = 400, 2800, 3*time.Minute, 8*time.Minute, 1371, 5*time.Minute
+	for rank := len(c.Catalogue) + 1; rank <= 8000; rank++ {
+		c.Catalogue = append(c.Catalogue, api.Title{ID: fmt.Sprint("t", rank), Duration: 5400, Segments: 1350, Popularity: 1 / float64(rank)})
+	}
+	return c
+}
+
+func TestBurstDoesNotOverrunACoordinatorThatIsNearlyFull(t *testing.T) {
+	c := peak()
+	c.SlowAt, c.Toil = 4*time.Minute, 290*time.Microsecond
+	minutes := run(t, c)
+	all, before := evening.Sum(minutes), minutes[4]
+	require.Greater(t, before.Toiled, 0.88*60, "the coordinator's load")
+	assert.Zero(t, all.Late+all.LateSeeks+all.LateRefusals+all.Shed, "broken promises")
+	assert.Greater(t, minutes[5].Saved, before.Saved*9/10)
+	assert.Zero(t, evening.Sum(minutes[6:]).Arrivals[0], "refusals after the burst")
+	assert.Less(t, all.Stalls(), 0.001)
+}
+
+func TestCoordinatorWithThriceTooMuchWorkKeepsItsPaceAndRefusesTheRestInTime(t *testing.T) {
+	c := peak()
+	c.SlowAt, c.Toil = 4*time.Minute, 3*290*time.Microsecond
+	minutes := run(t, c)
+	all := evening.Sum(minutes)
+	assert.Zero(t, all.Late+all.LateRefusals+all.Shed, "broken promises")
+	for _, m := range minutes[4:] {
+		assert.Greater(t, m.Saved, minutes[3].Saved*3/10)
+	}
+}
+
+func TestBurstAndTheLossOfHalfTheNodesRefuseNobodyWhoIsWatching(t *testing.T) {
+	c := peak()
+	c.FaultAt, c.Lost = c.BurstAt+20*time.Second, 0.475
+	minutes := run(t, c)
+	all, after := evening.Sum(minutes), evening.Sum(minutes[5:])
+	assert.Zero(t, all.Shed+all.LateRefusals)
+	assert.Zero(t, all.Late, "admitted starts")
+	assert.Greater(t, after.Busy/after.Slots, 0.95)
 }

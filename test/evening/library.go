@@ -1,9 +1,11 @@
 package evening
 
 import (
+	"hash/crc32"
 	"math"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -16,6 +18,9 @@ type Library struct {
 	titles   map[media.TitleID]*title
 	total    float64
 	settings map[string][]byte
+	// Once nodes are lost, so is a share of the segments that were saved by then, until they are made again.
+	lost  float64
+	since map[media.Key]bool
 }
 
 type title struct {
@@ -27,7 +32,7 @@ type title struct {
 
 // NewLibrary takes a catalogue whose most popular title is first, and saves nothing.
 func NewLibrary(catalogue []api.Title) *Library {
-	l := &Library{titles: map[media.TitleID]*title{}, settings: map[string][]byte{}}
+	l := &Library{titles: map[media.TitleID]*title{}, settings: map[string][]byte{}, since: map[media.Key]bool{}}
 	for rank, listed := range catalogue {
 		length := time.Duration(math.Round(listed.Duration)) * time.Second
 		row := &media.Title{ID: media.TitleID(listed.ID), Popularity: listed.Popularity, Plan: media.StandInPlan(length, media.StandIn{Burn: 1, BytesScale: 1})}
@@ -38,15 +43,36 @@ func NewLibrary(catalogue []api.Title) *Library {
 	return l
 }
 
-func (l *Library) segment(key media.Key) segment {
-	return segment{l.titles[key.Title], key.Rendition, int(key.Index)}
+// Has reports whether a segment is saved.
+func (l *Library) Has(key media.Key) bool {
+	saved := l.titles[key.Title].saved[key.Rendition]
+	return saved != nil && saved[key.Index]
 }
 
-// Has reports whether a segment is saved.
-func (l *Library) Has(key media.Key) bool { return l.segment(key).isSaved() }
-
 // Save saves a segment.
-func (l *Library) Save(key media.Key) { l.segment(key).save() }
+func (l *Library) Save(key media.Key) {
+	t := l.titles[key.Title]
+	if t.saved[key.Rendition] == nil {
+		t.saved[key.Rendition] = make([]bool, t.segments)
+	}
+	if t.saved[key.Rendition][key.Index] = true; l.lost > 0 {
+		l.since[key] = true
+	}
+}
+
+// The holders of a segment that is within reach, and of one that is not.
+var reached, gone = []member.ID{1, 2}, []member.ID{0}
+
+// Record implements demand.Ledger.
+func (l *Library) Record(key media.Key) (ledger.Record, bool, error) {
+	if l.lost > 0 && !l.since[key] && float64(crc32.ChecksumIEEE([]byte(key.String()))) < l.lost*math.MaxUint32 {
+		return ledger.Record{Holders: gone}, l.Has(key), nil
+	}
+	return ledger.Record{Holders: reached}, l.Has(key), nil
+}
+
+// Title implements inbox.Ledger.
+func (l *Library) Title(id media.TitleID) (*media.Title, bool, error) { return l.Current(id) }
 
 // Set changes settings.
 func (l *Library) Set(settings []ledger.Setting) {
@@ -88,7 +114,7 @@ func (l *Library) ChangedSince(uint64) ([]media.TitleID, uint64, bool) { return 
 func (l *Library) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
 	if all := l.titles[first.Title].saved[first.Rendition]; all != nil {
-		copy(saved, all[first.Index:])
+		copy(saved, all[min(int(first.Index), len(all)):])
 	}
 	return saved, nil
 }

@@ -1,6 +1,7 @@
 package evening
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/audience"
@@ -8,71 +9,110 @@ import (
 	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/internal/measure/bench/abr"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
 )
+
+// The promised times of a start.
+const warmLimit, coldLimit = time.Second, 3 * time.Second
 
 // A viewer plays one visit. Its quality counts when a segment arrives, and not when it plays.
 type viewer struct {
 	*world
 	bench.Visit
-	title   *title
-	rungs   int
-	wants   media.Rendition
-	turn    int // counts the legs, so that what an earlier one asked for is ignored
-	next    int
-	last    media.Rendition
-	playing bool
-	dry     time.Duration // when the buffer runs out
+	number int
+	title  *media.Title
+	node   *node
+	rungs  int
+	wants  media.Rendition
+	next   uint32
+	dry    time.Duration // when the buffer runs out
+
+	leg      int  // the next of its legs
+	starting bool // it has nothing to watch, since began
+	seeks    bool
+	began    time.Duration
+
+	turn   int // counts its requests, so that what comes of an earlier one is ignored
+	waiter *demand.Waiter
+	retry  func() // what it waits for at its node
+}
+
+func (w *world) newViewer(visit bench.Visit) *viewer {
+	w.order++
+	title, _, _ := w.Title(visit.Title) // a Library never fails
+	return &viewer{world: w, Visit: visit, number: w.order, title: title, node: w.anyNode(), began: w.now, starting: true}
+}
+
+// ask begins a request, at another node if its own has died.
+func (v *viewer) ask(retry func()) {
+	if v.hangUp(); v.node.dead {
+		v.node = v.anyNode()
+	}
+	v.retry, v.node.waiting[v.number] = retry, v
+}
+
+func (v *viewer) hangUp() {
+	if v.waiter != nil {
+		v.node.table.Leave(v.waiter)
+	}
+	v.turn, v.waiter, v.retry = v.turn+1, nil, func() {}
+	delete(v.node.waiting, v.number)
+}
+
+// after runs something in a while, unless the viewer has moved on.
+func (v *viewer) after(d time.Duration, run func()) {
+	turn := v.turn
+	v.in(d, func() {
+		if turn == v.turn {
+			run()
+		}
+	})
 }
 
 func (v *viewer) arrive() {
-	v.arrivals = append(v.arrivals, v)
-	unsaved := &wire.Unsaved{1, 1, 1, 1}
-	habits, popularity := audience.ReadHabits(v.Library), v.rows[v.title.rank].Popularity/max(v.total, 1e-9)
-	for r, saved := range v.title.saved {
-		if saved != nil {
-			unsaved[r] = habits.Unsaved(saved)
+	v.ask(v.arrive)
+	v.node.table.Admit(v.clock(), v.title, demand.ArrivalAt(v.Library, v.title, audience.ReadHabits(v.Library)), func(verdict wire.Verdict) {
+		v.hangUp()
+		m := v.minute()
+		m.Arrivals[verdict.Rungs]++
+		if v.rungs = verdict.Rungs; v.rungs > 0 {
+			v.in(approach, v.nextLeg)
+			return
 		}
-	}
-	v.controller.Arrive(v.clock(), 1, wire.Arrival{Title: v.Title, Number: uint64(len(v.arrivals)), Popularity: popularity, Unsaved: unsaved})
-}
-
-func (v *viewer) admitted(rungs int) {
-	if v.rungs = rungs; rungs > 0 {
-		v.planner.Arrived(v.clock(), v.Title, rungs)
-	}
-	v.minute().Arrivals[rungs]++
-	for i, l := range v.Legs {
-		switch {
-		case rungs == 0:
+		if v.now-v.began > coldLimit {
+			m.LateRefusals++
+		}
+		for _, l := range v.Legs {
 			for t := l.From; t < l.To && t < v.Ramp+v.Duration; t += media.SegmentLength {
 				v.minutes[t/time.Minute].Wanted += bits(l.Rendition)
 			}
-		case i == 0:
-			v.begin(l)
-		default:
-			v.at(l.From, func() { v.begin(l) })
 		}
-	}
-	v.at(v.Legs[len(v.Legs)-1].To, v.stop)
+	})
 }
 
 func bits(r media.Rendition) float64 { return float64(r.Bitrate()) * media.SegmentLength.Seconds() }
 
-func (v *viewer) begin(l bench.Leg) {
-	if v.wants = l.Rendition; !l.Switched {
-		v.stop()
-		v.next = l.First
-		v.fetch()
+// nextLeg starts, seeks, switches or leaves. A start outlasts its leg if need be, so that none is hidden.
+func (v *viewer) nextLeg() {
+	if v.leg < len(v.Legs) && v.Legs[v.leg].Switched {
+		v.wants, v.leg = v.Legs[v.leg].Rendition, v.leg+1
+		v.at(v.Legs[v.leg-1].To, v.nextLeg)
+		return
 	}
-}
-
-func (v *viewer) stop() {
 	v.stall()
-	v.turn, v.playing, v.dry = v.turn+1, false, 0
+	if v.hangUp(); v.leg == len(v.Legs) {
+		return
+	}
+	l := v.Legs[v.leg]
+	if v.seeks = v.leg > 0; v.seeks {
+		v.began = v.now
+	}
+	v.leg, v.wants, v.next, v.starting, v.dry = v.leg+1, l.Rendition, uint32(l.First), true, 0
+	v.fetch()
 }
 
 func (v *viewer) stall() {
-	if v.playing && v.next < v.title.segments {
+	if v.dry > 0 && v.next < v.title.Plan.Segments() {
 		v.minute().Stalled += max(0, v.now-v.dry).Seconds()
 	}
 }
@@ -93,58 +133,86 @@ func (v *viewer) state() abr.State {
 }
 
 func (v *viewer) fetch() {
-	if v.next >= v.title.segments {
+	if v.next >= v.title.Plan.Segments() {
 		return
 	}
-	state, turn, sent := v.state(), v.turn, v.now
-	s := segment{v.title, media.Rendition(v.Player.Choose(state)), v.next}
-	continues := v.playing && s.rung == v.last
-	due := v.now + min(state.Buffer, patience)
-	newest := v.need(s, due)
-	admitted := false
-	if !continues {
-		_, admitted = v.controller.Start(v.clock(), s.key())
-		newest = v.need(s, v.now-24*time.Hour)
+	state := v.state()
+	r := demand.Request{Title: v.title, Key: media.Key{Title: v.title.ID, Rendition: media.Rendition(v.Player.Choose(state)), Index: v.next}}
+	if v.CMCD {
+		r.Hint = demand.Hint{Startup: v.starting, Buffer: state.Buffer}
 	}
-	receive := func() {
-		if turn == v.turn {
-			v.receive(s.rung, sent)
-		}
-	}
-	if newest == nil {
-		receive()
-	} else {
-		newest.waiters = append(newest.waiters, receive)
-	}
-	if s.index++; s.index < s.segments && !s.isSaved() {
-		newest = v.need(s, due+media.SegmentLength)
-	}
-	if newest != nil && (continues || admitted) {
-		v.controller.Watch(v.clock(), newest.key(), newest.rung.Price())
+	v.request(r, v.now)
+	if patience := v.Player.Patience(state); patience > 0 && v.waiter != nil {
+		v.after(patience, func() {
+			v.Player.GaveUp(v.state(), patience)
+			v.fetch()
+		})
 	}
 }
 
-func (v *viewer) receive(rung media.Rendition, sent time.Duration) {
-	state, turn := v.state(), v.turn
-	d := abr.Download{Bits: bits(rung), Sent: v.clock().Add(sent - v.now), Wait: v.now - sent}
-	d.Transfer = time.Duration(d.Bits / state.Line * float64(time.Second))
-	v.at(v.now+d.Transfer, func() {
-		if turn != v.turn {
-			return
-		}
+// request does what package origin does with one.
+func (v *viewer) request(r demand.Request, sent time.Duration) {
+	v.ask(func() { v.request(r, sent) })
+	r.Arrived = v.clock()
+	record, saved, _ := v.Record(r.Key)
+	wake := func(_ demand.Outcome, err error) {
+		v.waiter = nil
+		v.after(0, func() { v.answered(r, sent, saved, err) })
+	}
+	table, around := v.node.table, demand.Around(v.Library, r, !saved)
+	if !saved {
+		v.waiter = table.Await(r.Arrived, r, around, wake)
+		return
+	}
+	priority := media.Playback
+	if table.Seen(r.Arrived, r, around) {
+		priority = media.Start
+	}
+	if slices.Equal(record.Holders, gone) {
+		v.waiter = table.Rebuild(r.Arrived, r, record, priority, wake)
+	} else {
+		v.answered(r, sent, true, nil)
+	}
+}
+
+func (v *viewer) answered(r demand.Request, sent time.Duration, warm bool, err error) {
+	v.hangUp()
+	m := v.minute()
+	if m.Requests++; v.now-sent > coldLimit {
+		m.Slow++
+	}
+	if v.starting {
+		v.started(m, warm, err)
+	} else if err != nil && v.dry > 0 {
+		m.Shed++
+	}
+	if err != nil {
+		v.after(time.Second, v.fetch)
+		return
+	}
+	d := abr.Download{Bits: bits(r.Key.Rendition), Sent: v.clock().Add(sent - v.now), Wait: v.now - sent}
+	d.Transfer = time.Duration(d.Bits / v.state().Line * float64(time.Second))
+	v.after(d.Transfer, func() {
 		v.Player.Loaded(v.state(), d)
 		v.stall()
 		m := v.minute()
-		m.Played, m.Got, m.Wanted = m.Played+media.SegmentLength.Seconds(), m.Got+bits(rung), m.Wanted+bits(v.wants)
-		v.playing, v.last, v.next, v.dry = true, rung, v.next+1, max(v.dry, v.now)+media.SegmentLength
-		if v.dry-v.Buffer <= v.now {
-			v.fetch()
-			return
-		}
-		v.at(v.dry-v.Buffer, func() {
-			if turn == v.turn {
-				v.fetch()
-			}
-		})
+		m.Played, m.Got, m.Wanted = m.Played+media.SegmentLength.Seconds(), m.Got+d.Bits, m.Wanted+bits(v.wants)
+		v.next, v.dry = v.next+1, max(v.dry, v.now)+media.SegmentLength
+		v.after(v.dry-v.Buffer-v.now, v.fetch)
 	})
+}
+
+func (v *viewer) started(m *Minute, warm bool, err error) {
+	took, limit, late := v.now-v.began, warmLimit, &m.Late
+	if !warm {
+		limit, m.Cold = coldLimit, append(m.Cold, took)
+	}
+	if v.seeks {
+		late = &m.LateSeeks
+	}
+	if took > limit || err != nil {
+		*late++
+	}
+	v.starting = false
+	v.at(v.Legs[v.leg-1].To, v.nextLeg)
 }

@@ -52,6 +52,8 @@ tests:
       - {series: 'wick_has_coordinator{job="all-dead"}', values: 1x10 stale}
       - {series: 'up{job="all-dead"}', values: 1x10 0x80}
       - {series: 'wick_raft_term{job="w"}', values: 0+1x90}
+      - {series: 'wick_coordinator_busy_seconds_total{job="w"}', values: 0+50x90}
+      - {series: 'wick_coordinator_lag_seconds{job="lags"}', values: 0.5x90}
       - {series: 'wick_readable_version{job="w"}', values: 2x90}
       - {series: 'wick_cluster_version{job="w"}', values: 1x90}
       - {series: 'wick_stale_epoch_rejections_total{job="w"}', values: 0+1x90}
@@ -76,5 +78,6 @@ tests:
           - {labels: '{alertname="WickUpgradeIsUnfinished"}', value: 1}
           - {labels: '{alertname="WickHasNoCoordinator"}', value: 2}
           - {labels: '{alertname="WickCoordinatorKeepsChanging"}', value: 1}
+          - {labels: '{alertname="WickCoordinatorIsOverloaded"}', value: 2}
           - {labels: '{alertname="WickDeposedCoordinatorKeepsAssigning"}', value: 1}
           - {labels: '{alertname="WickPlaybackIsRefused"}', value: 1}

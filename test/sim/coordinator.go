@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -15,6 +16,7 @@ import (
 type coordinator struct {
 	*process
 	epoch   member.Epoch
+	inbox   *inbox.Inbox
 	queue   *queue.Queue
 	planner *prewarm.Planner
 	ticks   int
@@ -22,8 +24,8 @@ type coordinator struct {
 }
 
 func (p *process) lead(epoch member.Epoch) {
-	r := &coordinator{process: p, epoch: epoch, planner: prewarm.New(p.now(), p.ledger)}
-	r.queue = queue.New(p.now(), queue.Config{Self: p.id, Epoch: epoch, Ledger: p.ledger, Cost: cost, Policy: p.world.policy})
+	r := &coordinator{process: p, epoch: epoch, inbox: inbox.New(p.now(), epoch, p.ledger, cost), planner: prewarm.New(p.now(), p.ledger)}
+	r.queue = queue.New(p.now(), queue.Config{Self: p.id, Epoch: epoch, Policy: p.world.policy})
 	p.coordinator = r
 	r.queue.SetMembers(p.world.members())
 	for _, n := range p.world.nodes {
@@ -46,11 +48,12 @@ func (r *coordinator) tick() {
 	if !r.lasts() {
 		return
 	}
-	r.queue.Tick(r.now())
+	r.inbox.Publish(r.queue.Tick(r.now()))
 	if r.ticks++; r.ticks%2 == 0 && r.world.prewarm {
 		keys, err := r.planner.Next(r.now(), r.queue.PrewarmRoom(media.Prewarm))
 		r.world.must(err)
-		r.after(time.Millisecond, func() { r.event(func(now time.Time) { r.queue.Prewarm(now, media.Prewarm, keys) }) })
+		segments := r.inbox.Look(r.now(), keys)
+		r.after(time.Millisecond, func() { r.event(func(now time.Time) { r.queue.Prewarm(now, media.Prewarm, segments) }) })
 	}
 	r.step()
 	r.after(queue.TickEvery, r.tick)
@@ -69,24 +72,37 @@ func (p *process) uplink(m wire.Uplink) {
 		return
 	}
 	p.send(p.leader, func(to *process) {
-		to.coordinator.event(func(now time.Time) {
+		r := to.coordinator
+		if r == nil {
+			return
+		}
+		if m.Demand != nil && m.Demand.Sent > 0 {
 			quorumAge := time.Hour
 			if log := &p.world.log; log.leader == to {
 				quorumAge = p.world.now - log.led
 			}
-			to.coordinator.queue.Uplink(now, p.id, &m, quorumAge)
-		})
+			reply := r.inbox.Heartbeat(to.now(), m.Demand, quorumAge)
+			to.send(p.id, func(origin *process) { origin.hear(reply) })
+		}
+		// What the inbox read of the ledger may be out of date by the time that the queue hears it.
+		if r.inbox.Put(to.now(), p.id, &m) {
+			to.after(p.world.between(0, 2*time.Millisecond), func() { r.event(func(time.Time) {}) })
+		}
 	})
 }
 
 func (r *coordinator) step() {
+	round := r.inbox.Take(r.now())
+	if r.queue.Take(r.now(), round); round.More {
+		r.after(0, func() { r.event(func(time.Time) {}) })
+	}
 	w, e := r.world, r.queue.Step(r.now())
 	for _, a := range e.Answers {
 		r.send(a.To, func(to *process) { to.hear(a.Message) })
 	}
 	if batch := e.Commit; batch != nil {
 		r.propose(batch.Command, func(result *ledger.Result) {
-			r.event(func(now time.Time) { r.queue.Committed(now, batch, result) })
+			r.event(func(now time.Time) { r.queue.Committed(now, batch, result, r.inbox.Look(now, batch.Keys())) })
 		})
 	}
 	for _, o := range e.Orders {

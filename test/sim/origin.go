@@ -18,12 +18,12 @@ func (p *process) request(v *viewer) {
 	r.Hint.Startup = v.starting && w.chance(0.3) // as a player with CMCD says
 	record, saved, err := p.ledger.Record(v.key)
 	w.must(err)
-	if ahead := demand.Ahead(p.ledger, r); saved {
-		p.origin.Seen(p.now(), r, ahead)
+	if around := demand.Around(p.ledger, r, !saved); saved {
+		p.origin.Seen(p.now(), r, around)
 		p.serve(v, r, record)
 	} else {
 		w.note(p.id, "asks for %v", v.key)
-		v.waiter = p.origin.Await(p.now(), r, ahead, p.wake(v, r))
+		v.waiter = p.origin.Await(p.now(), r, around, p.wake(v, r))
 	}
 }
 

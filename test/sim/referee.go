@@ -196,7 +196,7 @@ func (r *referee) probeCapacity() {
 	}
 	leader.learn(w.log.term, leader.id, w.commit(ledger.Command{Titles: []media.Title{probe}}))
 	states := leader.queue.Overview(leader.now()).Nodes
-	leader.event(func(now time.Time) { leader.queue.Prewarm(now, media.Prewarm, keys) })
+	leader.event(func(now time.Time) { leader.queue.Prewarm(now, media.Prewarm, leader.inbox.Look(now, keys)) })
 	w.runUntil(w.now + 100*time.Millisecond)
 	for _, state := range states {
 		if p := w.node(state.ID).process; p != nil && (!benched(state) || !w.corrupted) {

@@ -1,8 +1,8 @@
 package admission
 
 import (
-	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/audience"
@@ -13,66 +13,64 @@ import (
 // Whole is the number of rungs in the whole ladder.
 const Whole = len(media.Ladder)
 
-// sharedWithin, times the rate at which viewers come to a rung of a title, is about how many of them will
-// fetch one segment soon. Only a crowd makes that large: of a title that is merely popular, much is saved.
-const sharedWithin = 30 * time.Second
+// SlightShare is the most of a ladder's price that a viewer may add for even a full cluster to give it.
+const SlightShare = 0.1
 
-// byLadder is a number for each ladder, from the shortest.
-type byLadder [Whole]float64
+// Slight reports whether so much of a title is saved that any viewer gets the whole ladder.
+func Slight(a *wire.Arrival) bool { return !a.Cold && slices.Max(a.Unsaved[:]) <= SlightShare }
 
-// standard weighs the rungs. The mix that viewers really want ranks titles hardly better.
-var standard = audience.Assumed()
-
-func mean(of func(r media.Rendition, share float64) float64) (means byLadder) {
-	for i := range means {
-		shares := standard.Shares(i + 1)
-		for _, r := range media.Ladder[:i+1] {
-			means[i] += shares[r] * of(r, shares[r])
-		}
-	}
-	return means
-}
-
+// The standard mix weighs the rungs of each ladder. The mix that viewers really want ranks titles hardly better.
 var (
-	bitrates = mean(func(r media.Rendition, _ float64) float64 { return float64(r.Bitrate()) })
-	prices   = mean(func(r media.Rendition, _ float64) float64 { return r.Price().Seconds() })
-	// bitPrice is the price of a bit a second in the top rung of a title that is neither saved nor shared.
-	bitPrice = (prices[Whole-1] - prices[Whole-2]) / (bitrates[Whole-1] - bitrates[Whole-2])
+	shares = func() (shares [Whole][Whole]float64) {
+		for top := range shares {
+			shares[top] = audience.Assumed().Shares(top + 1)
+		}
+		return shares
+	}()
+	// bitPrice is what the standard list asks for a bit a second, in the top rung.
+	bitPrice = float64(media.R1080.Price()-media.R720.Price()) / float64(media.R1080.Bitrate()-media.R720.Bitrate())
 )
 
-// cost is the price that a viewer is expected to add for each segment that it fetches.
+// cost is what one more viewer costs with each ladder, from the shortest. A segment costs nothing if it
+// is saved, and otherwise its title's own price is divided among the crowd that will fetch it.
 type cost struct {
-	byLadder
-	// luck is fixed for a title, and near 1. Without it, all cold titles would change ladders at one limit.
-	luck float64
+	adds    [Whole]time.Duration // for each segment that it fetches
+	alone   [Whole]time.Duration // likewise, if nothing were saved or shared
+	opening [Whole]time.Duration // at most, for its first segment, which may be anywhere and in any rung
 }
 
-// costOf prices a viewer whose title draws so many others a second. A segment costs nothing if it is saved,
-// and otherwise its price is divided among all who will soon fetch it.
-func costOf(a wire.Arrival, others float64) (c cost) {
-	c.luck = 1 - 0.05*float64(crc32.ChecksumIEEE([]byte(a.Title)))/math.MaxUint32
-	if a.Unsaved != nil {
-		c.byLadder = mean(func(r media.Rendition, share float64) float64 {
-			return r.Price().Seconds() * a.Unsaved[r] / (1 + others*share*sharedWithin.Seconds())
-		})
+func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
+	crowd, _ := c.crowds.Get(now, a.Title)
+	others := max(0, crowd.read(now, crowdFor)-1)
+	for top := range Whole {
+		for r, share := range shares[top][:top+1] {
+			price := float64(a.Prices[r]) / (1 + others*share)
+			cost.adds[top] += time.Duration(share * price * a.Unsaved[r])
+			cost.alone[top] += time.Duration(share * float64(a.Prices[r]))
+			if a.Cold || a.Unsaved[r] > SlightShare {
+				cost.opening[top] = max(cost.opening[top], time.Duration(price))
+			}
+		}
 	}
-	return c
+	return cost
 }
 
-// rungs is the ladder whose bitrate exceeds its cost by the most, when bitrate is worth limit times its
-// price in a cold title. At a limit of 1 every title has the whole ladder.
-func (c *cost) rungs(limit float64) (best int) {
-	if limit >= 1 || c.slight(Whole) {
-		return Whole
-	}
+// rungs is the ladder whose bits are worth the most over their cost, if they are worth limit times their
+// standard price. At a limit of 1 it is the whole ladder. A full cluster gives only one that adds next to nothing.
+func (c cost) rungs(limit float64, full bool) (best int) {
 	gain := math.Inf(-1)
-	for i := range c.byLadder {
-		if g := limit*bitPrice*bitrates[i] - c.luck*c.byLadder[i]; g >= gain {
-			best, gain = i+1, g
+	for top := Whole - 1; top >= 0; top-- {
+		slight := float64(c.adds[top]) <= SlightShare*float64(c.alone[top])
+		if slight && (full || top == Whole-1) || limit >= 1 && !full {
+			return top + 1
+		}
+		worth := 0.0
+		for r, share := range shares[top] {
+			worth += limit * bitPrice * share * float64(media.Ladder[r].Bitrate())
+		}
+		if g := worth - float64(c.adds[top]); g > gain && !full {
+			best, gain = top+1, g
 		}
 	}
 	return best
 }
-
-// slight reports whether a ladder adds so little that even a full cluster gives it.
-func (c *cost) slight(rungs int) bool { return c.byLadder[rungs-1] <= coldShare*prices[rungs-1] }

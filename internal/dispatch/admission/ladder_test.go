@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/audience"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -18,56 +18,71 @@ import (
 var began = time.Unix(1e9, 0)
 
 // unsaved is a feature film of which the given number of each rung's first segments is saved.
-func unsaved(saved ...int) *wire.Unsaved {
+func unsaved(saved ...int) wire.Unsaved {
 	var u wire.Unsaved
 	for r, count := range saved {
-		u[r] = standard.Unsaved(append(slices.Repeat([]bool{true}, count), make([]bool, film-count)...))
+		u[r] = audience.Assumed().Unsaved(append(slices.Repeat([]bool{true}, count), make([]bool, film-count)...))
 	}
-	return &u
+	return u
 }
 
 const film = 1350
 
+var listed = [Whole]time.Duration{media.R360.Price(), media.R480.Price(), media.R720.Price(), media.R1080.Price()}
+
+// costAfter is that of a viewer who comes with so many others.
+func costAfter(others int, u wire.Unsaved, prices [Whole]time.Duration) cost {
+	c, a := New(began), &Arrival{Arrival: wire.Arrival{Title: "t", Unsaved: u}, Prices: prices}
+	for range others + 1 {
+		c.Arrive(began, a)
+	}
+	return c.costOf(began, a)
+}
+
 func TestLadderGoesByWhatTheViewerWouldAdd(t *testing.T) {
-	rationed := wire.View{Ration: &wire.Ration{Budget: 0.5, Limit: 0.6}, Arrivals: 80}
-	full := wire.View{Full: true, Arrivals: 80}
 	for name, c := range map[string]struct {
-		arrival        wire.Arrival
-		rationed, full int
+		unsaved                wire.Unsaved
+		others, rationed, full int
 	}{
-		"cold":                  {wire.Arrival{Unsaved: unsaved(0, 0, 0, 0)}, 1, 0},
-		"only its opening":      {wire.Arrival{Unsaved: unsaved(2, 2, 2, 2)}, 1, 0},
-		"saved":                 {wire.Arrival{Unsaved: unsaved(film, film, film, film)}, 4, 4},
-		"saved up to 720p":      {wire.Arrival{Unsaved: unsaved(film, film, film, 0)}, 3, 3},
-		"saved in 360p":         {wire.Arrival{Unsaved: unsaved(film, 0, 0, 0)}, 1, 1},
-		"its first 17 minutes":  {wire.Arrival{Unsaved: unsaved(256, 256, 256, 256)}, 4, 0},
-		"cold, and the top one": {wire.Arrival{Unsaved: unsaved(0, 0, 0, 0), Popularity: 0.1}, 4, 1},
-		"cold, and everybody's": {wire.Arrival{Unsaved: unsaved(0, 0, 0, 0), Popularity: 0.9}, 4, 4},
+		"cold":                  {unsaved(0, 0, 0, 0), 0, 1, 0},
+		"only its opening":      {unsaved(2, 2, 2, 2), 0, 1, 0},
+		"saved":                 {unsaved(film, film, film, film), 0, 4, 4},
+		"saved up to 720p":      {unsaved(film, film, film, 0), 0, 3, 3},
+		"saved in 360p":         {unsaved(film, 0, 0, 0), 0, 1, 1},
+		"its first 17 minutes":  {unsaved(256, 256, 256, 256), 0, 4, 0},
+		"cold, and asked twice": {unsaved(0, 0, 0, 0), 1, 1, 0},
+		"cold, with a few":      {unsaved(0, 0, 0, 0), 8, 4, 0},
+		"cold, with a crowd":    {unsaved(0, 0, 0, 0), 100, 4, 4},
 	} {
-		assert.Equal(t, Whole, NewOrigin(began).Presume(began, &wire.View{}, c.arrival).Rungs, name)
-		assert.Equal(t, c.rationed, NewOrigin(began).Presume(began, &rationed, c.arrival).Rungs, "%s, rationed", name)
-		assert.Equal(t, c.full, NewOrigin(began).Presume(began, &full, c.arrival).Rungs, "%s, full", name)
+		cost := costAfter(c.others, c.unsaved, listed)
+		assert.Equal(t, Whole, cost.rungs(1, false), name)
+		assert.Equal(t, c.rationed, cost.rungs(0.6, false), "%s, rationed", name)
+		assert.Equal(t, c.full, cost.rungs(0, true), "%s, full", name)
+	}
+}
+
+func TestLaddersRankByATitlesOwnPrices(t *testing.T) {
+	const ms = time.Millisecond
+	for prices, want := range map[[Whole]time.Duration]int{
+		listed: 1,
+		{2400 * ms, 2500 * ms, 2700 * ms, 4000 * ms}: 3, // every rung pays for the decode
+		{100 * ms, 140 * ms, 240 * ms, 400 * ms}:     4,
+	} {
+		assert.Equal(t, want, costAfter(0, unsaved(0, 0, 0, 0), prices).rungs(0.6, false), prices)
 	}
 }
 
 func TestHigherLimitNeverShortensALadder(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
-	for i := range 2000 {
-		u := &wire.Unsaved{random.Float64(), random.Float64(), random.Float64(), random.Float64()}
-		c, last := costOf(wire.Arrival{Title: media.TitleID(fmt.Sprint(i)), Unsaved: u}, random.ExpFloat64()/100), 1
+	for range 2000 {
+		u := wire.Unsaved{random.Float64(), random.Float64(), random.Float64(), random.Float64()}
+		c, last := costAfter(random.IntN(3), u, listed), 1
 		for limit := 0.0; limit < 1.05; limit += 0.05 {
-			require.GreaterOrEqual(t, c.rungs(limit), last, "%+v at %g", u, limit)
-			last = c.rungs(limit)
+			require.GreaterOrEqual(t, c.rungs(limit, false), last, "%+v at %g", u, limit)
+			last = c.rungs(limit, false)
 		}
 		require.Equal(t, Whole, last)
 	}
-}
-
-func coldOpenings(media.TitleID) (openings [Whole]Opening) {
-	for _, r := range media.Ladder {
-		openings[r] = Opening{Price: r.Price(), Time: media.TimeAt(r.Price()/2, media.MaxWidth)}
-	}
-	return openings
 }
 
 // A rush is arrivals, one every gap, who each start in the best rung that they get.
@@ -89,15 +104,13 @@ func burstOf(viewers int) (r rush) {
 
 // play counts the viewers by their rungs, and says when the last segment is made, from when its viewer set out.
 func (r rush) play(t *testing.T, c *Controller) (counts [Whole + 1]int, slowest time.Duration) {
-	made, within := map[media.TitleID]bool{}, AnswerWithin(false)
-	if r.waits {
-		within = RefuseAfter
-	}
+	made, within := map[media.TitleID]bool{}, Patience(r.waits)+gatherFor
 	asks := map[time.Time][]Decision{}
 	for now, next, decided := began, 0, 0; decided < len(r.titles) || len(asks) > 0; now = now.Add(time.Millisecond) {
 		waited := func(d Decision) time.Duration { return now.Sub(began) - time.Duration(d.Verdict.Number-1)*r.gap }
 		for ; next < len(r.titles) && now.Sub(began) >= time.Duration(next)*r.gap; next++ {
-			c.Arrive(now, 1, wire.Arrival{Title: r.titles[next], Number: uint64(next + 1), Unsaved: unsaved(0, 0, 0, 0), Cold: r.waits, Waits: r.waits})
+			a := wire.Arrival{Title: r.titles[next], Number: uint64(next + 1), Unsaved: unsaved(0, 0, 0, 0), Cold: r.waits, Waits: r.waits}
+			c.Arrive(now, &Arrival{Arrival: a, Origin: 1, At: now, Prices: listed})
 		}
 		c.Load.Starting = max(0, c.Load.Starting-time.Duration((1-r.lost)*c.Load.Slots*float64(time.Millisecond)))
 		for _, d := range c.Decide(now) {
@@ -108,7 +121,7 @@ func (r rush) play(t *testing.T, c *Controller) (counts [Whole + 1]int, slowest 
 			}
 		}
 		for _, d := range asks[now] {
-			c.Start(now, media.Key{Title: d.Title})
+			c.Admitted(now, 1, media.Key{Title: d.Title}, 1, false)
 			if !made[d.Title] {
 				c.Load.Starting, made[d.Title] = c.Load.Starting+media.Ladder[d.Verdict.Rungs-1].Price(), true
 			}
@@ -120,7 +133,7 @@ func (r rush) play(t *testing.T, c *Controller) (counts [Whole + 1]int, slowest 
 }
 
 func withSlots(slots float64) *Controller {
-	c := New(began, coldOpenings)
+	c := New(began)
 	c.Load.Slots = slots
 	return c
 }
@@ -131,7 +144,7 @@ func TestBurstLosesQualityBeforeViewers(t *testing.T) {
 			r := burstOf(viewers)
 			r.waits = waits
 			counts, slowest := r.play(t, withSlots(35))
-			assert.LessOrEqual(t, slowest, StartWithin+map[bool]time.Duration{true: lineGrace}[waits])
+			assert.LessOrEqual(t, slowest, wire.AnswerWithin)
 			return counts
 		}
 		assert.Equal(t, 35, burst(35)[Whole])
@@ -153,60 +166,33 @@ func TestBurstIsInTimeWhenTheForecastIsWrong(t *testing.T) {
 	}
 }
 
-func TestBurstIsHeldToWhatOneCoordinatorRecordsInTime(t *testing.T) {
-	reads := 0
-	c := New(began, func(id media.TitleID) [Whole]Opening {
-		reads++
-		return coldOpenings(id)
-	})
-	c.Load.Slots = 10_000
-	for i := range 3 * maxStarts {
-		c.Arrive(began, 1, wire.Arrival{Title: media.TitleID(fmt.Sprint("t", i)), Number: uint64(i + 1), Unsaved: &wire.Unsaved{1, 1, 1, 1}, Cold: true})
-	}
-	c.Decide(began.Add(gatherFor))
-	assert.Equal(t, maxStarts, reads, "only those who are let in cost a read of the ledger")
-	given := c.Given(began.Add(gatherFor))
-	assert.InDelta(t, maxStarts, given[Whole], 0.5)
-	assert.InDelta(t, 2*maxStarts, given[0], 0.5)
-}
-
-func TestOriginWithoutVerdictsLetsInOnlyItsShare(t *testing.T) {
-	o, view, risked := NewOrigin(began), &wire.View{}, 0
-	for id := range member.ID(100) {
-		view.Up.Add(id + 1)
-	}
-	for i := range 100 {
-		if o.Risk(began, view, media.TitleID(fmt.Sprint("t", i))) {
-			risked++
-		}
-	}
-	assert.Equal(t, maxStarts/100, risked)
-	assert.True(t, o.Risk(began, view, "t0"), "a crowd shares one encode")
-	assert.True(t, o.Risk(began.Add(StartWithin), view, "t99"))
-}
-
 func TestEvenTheFirstOfACrowdGetsTheWholeLadder(t *testing.T) {
 	c := withSlots(2000)
-	c.Inherit(began, wire.Ration{Budget: 0.4, Limit: 0.4})
+	c.ration.limit = 0.4
 	counts, slowest := rush{titles: append(slices.Repeat([]media.TitleID{"premiere"}, 300), "other"), gap: 3 * time.Millisecond}.play(t, c)
-	assert.LessOrEqual(t, slowest, StartWithin)
+	assert.LessOrEqual(t, slowest, wire.AnswerWithin)
 	assert.Equal(t, [Whole + 1]int{1: 1, Whole: 300}, counts)
 }
 
-func TestOnlyANewCoordinatorInheritsARation(t *testing.T) {
-	for age, inherits := range map[time.Duration]bool{0: true, time.Minute: false} {
-		c, view := New(began, coldOpenings), wire.View{}
-		c.Inherit(began.Add(age), wire.Ration{Budget: 0.4, Limit: 0.4})
-		c.Describe(began.Add(age), &view)
-		assert.Equal(t, inherits, view.Ration != nil, age)
+func TestQueueThatLagsLetsNobodyIn(t *testing.T) {
+	for _, waits := range []bool{false, true} {
+		c, r, view := withSlots(2000), burstOf(10), wire.View{}
+		c.Load.Lag, r.waits = 1500*time.Millisecond, waits
+		counts, _ := r.play(t, c)
+		assert.Equal(t, 10, counts[0])
+		c.Describe(&view)
+		assert.Zero(t, view.Credit)
 	}
 }
 
-func TestOriginKeepsACrowdsLadderThroughAnElection(t *testing.T) {
-	o, view := NewOrigin(began), &wire.View{Ration: &wire.Ration{Budget: 0.3}}
-	a := wire.Arrival{Title: "premiere", Unsaved: unsaved(8, 8, 8, 8)}
-	require.Equal(t, 1, o.Presume(began, view, a).Rungs)
-	o.Heard(began, a.Title, wire.Verdict{Rungs: Whole})
-	assert.Equal(t, Whole, o.Presume(began.Add(3*time.Second), view, a).Rungs)
-	assert.Equal(t, 1, o.Presume(began.Add(time.Minute), view, a).Rungs)
+func TestCrawlerOfPlaylistsKeepsNobodyOut(t *testing.T) {
+	c := withSlots(24)
+	for i := range 500 { // for 5 s, and none asks for a segment
+		now := began.Add(time.Duration(i) * 10 * time.Millisecond)
+		a := wire.Arrival{Title: media.TitleID(fmt.Sprint("t", i)), Number: uint64(i + 1), Unsaved: unsaved(0, 0, 0, 0), Cold: true, Waits: true}
+		c.Arrive(now, &Arrival{Arrival: a, At: now, Prices: listed})
+		if decided := c.Decide(now); i > 400 {
+			require.Equal(t, []Decision{{Title: a.Title, Verdict: wire.Verdict{Number: a.Number, Rungs: Whole}}}, decided)
+		}
+	}
 }

@@ -4,104 +4,49 @@ import (
 	"math"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Pressure is the share of the slots that viewers' work needs, with enough on top to clear its backlog in clearWithin.
+// Ladders shorten by the backlog, and viewers are refused by the wait. Both are in seconds of all slots, and
+// both count the work that is still to come: need beyond fullNeed adds what it would in foresight.
 const (
-	smoothing   = 10 * time.Second
-	clearWithin = 20 * time.Second
-	// heldAt is above 1, so that no slot idles while a ladder is short. Lookahead hides so small a backlog.
-	heldAt = 1.03
-	// The budget falls by gain times the excess of pressure, and by as much again in each resetTime that it lasts.
-	gain      = 5.0
-	resetTime = 90 * time.Second
+	fullNeed  = 0.85
+	foresight = 15.0
+	// The limit falls from 1 to 0 as the backlog grows by shortenOver. It begins to at shortenAt, and noise over the
+	// root of the slots, since the few viewers of a small cluster come and go by chance, and buffers ride that out.
+	shortenAt   = 0.5
+	noise       = 10.0
+	shortenOver = 5.0
+	// A refusal makes room only as far as the need is that of new viewers, who came in about the last freshFor.
+	// The cluster is therefore full at a wait of mostWait, less twice the time that a segment for each of them takes,
+	// but never below leastWait. Until then it is better to let players that adapt step down.
+	leastWait, mostWait = 1.7, 4.0
+	freshFor            = 90 * time.Second
 )
 
-const (
-	// The limit is solved every solveEvery, for the last sampled arrivals, once there are leastSample.
-	solveEvery  = 500 * time.Millisecond
-	sampled     = 512
-	leastSample = 16
-)
-
-// rationer decides how short ladders must be, in two steps. Pressure sets a budget, which is the share
-// that new viewers may add of what they would with whole ladders. The budget then sets a limit, by what recent
-// viewers cost. The first step therefore behaves alike for every audience.
-type rationer struct {
-	*wire.Ration // nil while everybody gets the whole ladder
-
-	busy, backlog float64 // smoothed: a share of the slots, and seconds
-	cut           float64 // the lasting part of the budget's negative logarithm
-	least         float64 // budget that the shortest ladders take
-	sample        []cost
-	seen          int
-	solved        time.Time
+// ration is how short new viewers' ladders are.
+type ration struct {
+	limit    float64
+	full     bool
+	fresh    float64
+	reviewed time.Time
 }
 
-// note takes the cost of an arrival.
-func (r *rationer) note(c cost) {
-	switch r.seen++; {
-	case r.Ration == nil:
-	case len(r.sample) < sampled:
-		r.sample = append(r.sample, c)
-	default:
-		r.sample[r.seen%sampled] = c
-	}
-}
+// newRation is that of a new coordinator, which must assume that all viewers are new.
+func newRation(now time.Time) ration { return ration{limit: 1, fresh: mostWait / 2, reviewed: now} }
 
-// adopt goes on from a ration that is already in force.
-func (r *rationer) adopt(ration wire.Ration) {
-	r.Ration, r.cut, r.least, r.sample = &ration, -math.Log(ration.Budget), min(ration.Budget, prices[0]/prices[Whole-1]), nil
-}
+// Wait is how long all slots would take for the requests that wait for one.
+func (c *Controller) Wait() time.Duration { return c.spread(c.Load.Awaited) }
 
-// review takes the share of the slots that is busy for viewers, and the seconds of their work that wait.
-// Rationing begins only once the cluster is behind.
-func (r *rationer) review(now time.Time, elapsed time.Duration, busy, backlog, leastPressure float64, behind bool) {
-	follow(&r.busy, busy, elapsed, smoothing)
-	follow(&r.backlog, backlog, elapsed, smoothing)
-	pressure := max(leastPressure, r.busy+(backlog-r.backlog)/smoothing.Seconds()+r.backlog/clearWithin.Seconds())
-	if r.Ration == nil && behind {
-		r.adopt(wire.Ration{Budget: 1, Limit: 1})
-	}
-	if r.Ration == nil {
-		return
-	}
-	excess := gain * (pressure - heldAt)
-	r.cut = min(max(0, r.cut+excess*elapsed.Seconds()/resetTime.Seconds()), -math.Log(r.least))
-	if now.Sub(r.solved) < solveEvery {
-		return
-	}
-	// Views share the old value, so it is replaced and not changed.
-	budget := min(1, math.Exp(-r.cut-excess))
-	if r.solved = now; budget == 1 && r.cut == 0 && !behind {
-		r.Ration = nil
-	} else {
-		r.Ration = &wire.Ration{Budget: max(budget, r.least), Limit: r.solve(budget)}
-	}
-}
-
-// solve finds the highest limit under which the sample keeps to a budget.
-func (r *rationer) solve(budget float64) (limit float64) {
-	whole := r.spent(1)
-	if len(r.sample) < leastSample || whole == 0 {
-		return min(r.Limit, budget)
-	}
-	if r.least = max(0.01, r.spent(0)/whole); budget == 1 {
-		return 1
-	}
-	for step := 0.5; step > 0.001 && budget > r.least; step /= 2 {
-		if r.spent(limit+step) <= budget*whole {
-			limit += step
-		}
-	}
-	return limit
-}
-
-func (r *rationer) spent(limit float64) (sum float64) {
-	for i := range r.sample {
-		c := &r.sample[i]
-		sum += c.byLadder[c.rungs(limit)-1]
-	}
-	return sum
+// Review works out afresh how short ladders must be, and whether the cluster is full.
+func (c *Controller) Review(now time.Time) {
+	c.streams.expire(now)
+	r, need, present := &c.ration, c.Need(), c.share(c.streams.price[0])
+	r.fresh, r.reviewed = tally{r.fresh, r.reviewed}.read(now, freshFor), now
+	// A viewer has one segment asked for and one made ahead. Any more is a burst of starts, which passes.
+	each := need * media.SegmentLength.Seconds()
+	backlog := min(c.spread(c.Load.Queued).Seconds(), 2*each) + foresight*max(0, need-fullNeed)
+	wait := min(c.Wait().Seconds(), each) + foresight*max(0, need-max(present, fullNeed))
+	excess := backlog - shortenAt - noise/math.Sqrt(max(1, c.Load.Slots))
+	r.limit, r.full = min(1, max(0, 1-excess/shortenOver)), wait >= max(leastWait, mostWait-2*r.fresh)
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
-	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -27,12 +27,13 @@ type Consensus interface {
 	OnLead(func(ctx context.Context, epoch member.Epoch))
 	Submit(epoch member.Epoch, data []byte, done func(result any, err error))
 	QuorumAge() time.Duration
+	Resign(context.Context) error
 	Members() []member.Member
 }
 
 // Ledger is what the coordinator reads of the replicated state.
 type Ledger interface {
-	queue.Ledger
+	inbox.Ledger
 	prewarm.Ledger
 	Setting(name string) ([]byte, bool)
 	Settings(prefix string) []ledger.Setting
@@ -84,7 +85,7 @@ func (c *Coordinator) lead(ctx context.Context, epoch member.Epoch) {
 	c.Log.Info("no longer the coordinator", "epoch", epoch)
 }
 
-// receive decodes on the sender's connection, which keeps that work off the term's one goroutine.
+// receive does all that needs no decision on the sender's connection, which keeps it off the term's one goroutine.
 func (c *Coordinator) receive(from member.ID, data []byte) {
 	t := c.term.Load()
 	if t == nil {
@@ -95,9 +96,15 @@ func (c *Coordinator) receive(from member.ID, data []byte) {
 		c.Log.Warn("dropped a message to the coordinator", "from", from, "error", err)
 		return
 	}
-	select {
-	case t.events <- func(now time.Time) { t.handle(now, from, &m) }:
-	default: // the sender restates whatever matters
+	now := time.Now()
+	if m.Demand != nil && m.Demand.Sent > 0 {
+		c.Net.SendSoon(from, peer.Answers, wire.Encode(t.inbox.Heartbeat(now, m.Demand, c.Consensus.QuorumAge())))
+	}
+	if m.Report != nil && from == c.Self {
+		m.Report.Slots = max(0, m.Report.Slots-len(c.Net.Members())/nodesPerSlot)
+	}
+	if t.inbox.Put(now, from, &m) {
+		t.wake()
 	}
 }
 

@@ -1,6 +1,9 @@
 package coordinator
 
 import (
+	"sync/atomic"
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -11,6 +14,8 @@ import (
 type metrics struct {
 	saved, rebuilt, stale, hedges, expired, mismatches, failed prometheus.Counter
 	price, slotTime                                            [len(wire.Classes)]prometheus.Counter
+	busy                                                       prometheus.Counter
+	worst                                                      *atomic.Pointer[lag]
 	unbuilt                                                    prometheus.Gauge
 }
 
@@ -26,10 +31,16 @@ func newMetrics(registry prometheus.Registerer, stale prometheus.Counter) metric
 		expired:    counter("wick_leases_expired_total", "Leases taken from workers that were silent or faulty."),
 		mismatches: counter("wick_hash_mismatches_total", "Encodes whose bytes differed from the recorded ones."),
 		failed:     counter("wick_segments_failed_total", "Segments given up on after repeated failures."),
+		busy:       counter("wick_coordinator_busy_seconds_total", "Time that the coordinator's one goroutine spent working. Its rate can't pass 1."),
+		worst:      new(atomic.Pointer[lag]),
 		unbuilt: promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 			Name: "wick_titles_without_encoder", Help: "Titles whose encoder no live node has. Only the coordinator counts them.",
 		}),
 	}
+	m.worst.Store(&lag{})
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "wick_coordinator_lag_seconds", Help: "The longest that the coordinator has left a request unread, in the last two seconds.",
+	}, func() float64 { return m.worst.Load().at(time.Now()).Seconds() })
 	for _, class := range wire.Classes {
 		labelled := promauto.With(prometheus.WrapRegistererWith(prometheus.Labels{"class": class.String()}, registry))
 		m.price[class] = labelled.NewCounter(prometheus.CounterOpts{
@@ -40,6 +51,25 @@ func newMetrics(registry prometheus.Registerer, stale prometheus.Counter) metric
 		})
 	}
 	return m
+}
+
+// lag is the longest of late, so that it does not fall between two scrapes a second apart.
+type lag struct {
+	of   time.Duration
+	seen time.Time
+}
+
+func (l *lag) at(now time.Time) time.Duration {
+	if now.Sub(l.seen) > 2*time.Second {
+		return 0
+	}
+	return l.of
+}
+
+func (m *metrics) lagged(now time.Time, by time.Duration) {
+	if by > m.worst.Load().at(now) {
+		m.worst.Store(&lag{by, now})
+	}
 }
 
 func (m *metrics) add(c queue.Counts) {

@@ -105,9 +105,10 @@ func (t *term) feedPrewarm() {
 
 // offer returns once the queue has the keys, so that the next figure for its room counts them.
 func (t *term) offer(keys batch[[]media.Key]) {
+	pinned, rest := t.inbox.Look(time.Now(), keys.pinned), t.inbox.Look(time.Now(), keys.rest)
 	_, _ = inspect(t.ctx, t.Coordinator, func(t *term, now time.Time) struct{} { // fails only as the term ends
-		t.queue.Prewarm(now, media.Pinned, keys.pinned)
-		t.queue.Prewarm(now, media.Prewarm, keys.rest)
+		t.queue.Prewarm(now, media.Pinned, pinned)
+		t.queue.Prewarm(now, media.Prewarm, rest)
 		t.feeder.setRoom(t.queue)
 		return struct{}{}
 	})

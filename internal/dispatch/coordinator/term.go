@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -10,27 +11,17 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
-
-// eventsPerStep bounds how long a start can wait behind other events.
-const eventsPerStep = 256
-
-// behindAt is how many events of each member wait when the queue counts as behind.
-const behindAt = 5
 
 // nodesPerSlot is how many nodes cost the coordinator one of its own slots. Without cores to
 // spare it would fall behind, and with it every start.
 const nodesPerSlot = 250
-
-// The failures that are logged: a burst, and then one now and then.
-const (
-	alarmBurst = 20
-	alarmEvery = 10 * time.Second
-)
 
 // A term is one epoch of one coordinator. One goroutine owns its queue.
 //
@@ -38,56 +29,96 @@ const (
 // Workers and the ledger check the epoch.
 type term struct {
 	*Coordinator
-	ctx    context.Context
-	epoch  member.Epoch
-	events chan func(now time.Time)
-	queue  *queue.Queue
-	feeder *feeder
-	builds map[string]needed
+	ctx     context.Context
+	epoch   member.Epoch
+	inbox   *inbox.Inbox
+	mail    chan struct{} // says that the inbox has something that should not wait for a tick
+	events  chan func(now time.Time)
+	outbox  chan queue.Effects
+	queue   *queue.Queue
+	feeder  *feeder
+	builds  map[string]needed
+	members []member.Member
 	// A library that has gone fails title after title, so only some failures are logged.
 	alarms   *rate.Limiter
 	unlogged int
 }
 
 func newTerm(ctx context.Context, c *Coordinator, epoch member.Epoch) *term {
+	now := time.Now()
 	return &term{
-		Coordinator: c, ctx: ctx, epoch: epoch, events: make(chan func(time.Time), 16384),
-		queue:  queue.New(time.Now(), queue.Config{Self: c.Self, Epoch: epoch, Ledger: c.Ledger, Cost: c.Cost, Policy: queue.DefaultPolicy()}),
-		feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(alarmEvery), alarmBurst),
+		Coordinator: c, ctx: ctx, epoch: epoch, inbox: inbox.New(now, epoch, c.Ledger, c.Cost), mail: make(chan struct{}, 1),
+		events: make(chan func(time.Time), 64), outbox: make(chan queue.Effects, 64),
+		queue:  queue.New(now, queue.Config{Self: c.Self, Epoch: epoch, Policy: queue.DefaultPolicy()}),
+		feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(10*time.Second), 20),
 	}
 }
 
 func (t *term) run() {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	defer close(t.outbox)
 	wg.Go(t.feedPrewarm)
 	wg.Go(t.listBuilds)
+	wg.Go(t.watchdog)
+	wg.Go(func() {
+		for effects := range t.outbox {
+			t.carryOut(effects)
+		}
+	})
 	t.announce()
-	ticker, wake := time.NewTicker(queue.TickEvery), time.NewTimer(0)
-	defer ticker.Stop()
+	wake := time.NewTimer(0)
 	defer wake.Stop()
-	for ticks := 0; ; {
+	for tick := time.Now(); ; {
+		event := func(time.Time) {}
 		select {
 		case <-t.ctx.Done():
 			return
 		case <-wake.C:
-		case <-ticker.C:
-			if ticks++; ticks%10 == 0 {
-				t.queue.SetMembers(t.Consensus.Members())
-			}
-			t.tick(time.Now())
-		case event := <-t.events:
-			t.queue.Behind = len(t.events) > behindAt*len(t.Net.Members())
-			event(time.Now())
-			for range min(len(t.events), eventsPerStep) {
-				(<-t.events)(time.Now())
-			}
+		case <-t.mail:
+		case event = <-t.events:
 		}
-		effects := t.queue.Step(time.Now())
-		t.carryOut(effects)
-		if effects.Wake > 0 {
-			wake.Reset(effects.Wake)
+		now := time.Now()
+		event(now)
+		for range len(t.events) {
+			(<-t.events)(time.Now())
 		}
+		round := t.inbox.Take(now)
+		if t.queue.Take(now, round); round.More {
+			t.wake()
+		}
+		t.metrics.lagged(now, round.Lag)
+		if !now.Before(tick) {
+			tick = now.Add(queue.TickEvery)
+			t.tick(now)
+		}
+		effects := t.queue.Step(now)
+		if effects.Any() {
+			t.outbox <- effects
+		}
+		ended := time.Now()
+		wake.Reset(min(tick.Sub(ended), cmp.Or(effects.Wake, queue.TickEvery)))
+		t.metrics.busy.Add(ended.Sub(now).Seconds())
+	}
+}
+
+func (t *term) wake() {
+	select {
+	case t.mail <- struct{}{}:
+	default:
+	}
+}
+
+// watchdog hands the cluster to another node if the queue hangs while consensus works.
+func (t *term) watchdog() {
+	// After a pause of the whole process, the queue needs a moment to show that it lives.
+	for was := false; sleep.For(t.ctx, inbox.HungAfter/4); {
+		hung := t.inbox.Hung(time.Now())
+		if hung && was {
+			t.Log.Error("the coordinator's queue hangs, so this node resigns")
+			_ = t.Consensus.Resign(t.ctx) // if there is no successor, it is tried again
+		}
+		was = hung
 	}
 }
 
@@ -103,7 +134,11 @@ func (t *term) announce() {
 }
 
 func (t *term) tick(now time.Time) {
-	t.queue.Tick(now)
+	if members := t.Consensus.Members(); !slices.Equal(members, t.members) {
+		t.members = members
+		t.queue.SetMembers(members)
+	}
+	t.inbox.Publish(t.queue.Tick(now))
 	t.feeder.setRoom(t.queue)
 }
 
@@ -115,29 +150,18 @@ func (t *term) post(event func(now time.Time)) {
 	}
 }
 
-func (t *term) handle(now time.Time, from member.ID, m *wire.Uplink) {
-	if m.Report != nil && from == t.Self {
-		m.Report.Slots = max(0, m.Report.Slots-len(t.Net.Members())/nodesPerSlot)
-	}
-	var quorumAge time.Duration
-	if m.Demand != nil && m.Demand.Sent > 0 {
-		quorumAge = t.Consensus.QuorumAge()
-	}
-	t.queue.Uplink(now, from, m, quorumAge)
-}
-
+// carryOut encodes and sends, on a goroutine of its own.
 func (t *term) carryOut(e queue.Effects) {
 	for _, a := range e.Answers {
-		send := t.Net.SendSoon
-		if len(a.Message.Answers)+len(a.Message.Verdicts) > 0 {
-			send = t.Net.Send
-		}
-		send(a.To, peer.Answers, wire.Encode(a.Message))
+		t.Net.Send(a.To, peer.Answers, wire.Encode(a.Message))
 	}
 	if batch := e.Commit; batch != nil {
 		t.Consensus.Submit(t.epoch, batch.Command.Encode(), func(result any, _ error) {
 			verdicts, _ := result.(*ledger.Result) // nil after an error
-			go t.post(func(now time.Time) { t.queue.Committed(now, batch, verdicts) })
+			go func() {
+				after := t.inbox.Look(time.Now(), batch.Keys())
+				t.post(func(now time.Time) { t.queue.Committed(now, batch, verdicts, after) })
+			}()
 		})
 	}
 	for _, o := range e.Orders {

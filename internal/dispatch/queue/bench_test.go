@@ -19,13 +19,13 @@ func BenchmarkBurst(b *testing.B) {
 		each := func(demand func(viewer int, id media.TitleID) wire.Demand) {
 			for v := range viewers {
 				d := demand(v, media.TitleID(fmt.Sprint("t", v)))
-				if r.Demand(r.now, member.ID(1+v%nodes), &d); v%20 == 0 {
+				if r.demand(member.ID(1+v%nodes), &d); v%20 == 0 {
 					r.step()
 				}
 			}
 		}
 		each(func(v int, id media.TitleID) wire.Demand {
-			return wire.Demand{Arrivals: []wire.Arrival{{Title: id, Number: uint64(v + 1), Unsaved: &wire.Unsaved{1, 1, 1, 1}}}}
+			return wire.Demand{Arrivals: []wire.Arrival{{Title: id, Number: uint64(v + 1), Unsaved: wire.Unsaved{1, 1, 1, 1}}}}
 		})
 		r.pass(100 * time.Millisecond)
 		each(func(_ int, id media.TitleID) wire.Demand {

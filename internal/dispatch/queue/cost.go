@@ -4,13 +4,24 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // An encode takes its encoder's price, times a factor for the title, times a factor for the worker.
-// Both factors are learnt from results. A title whose price is exact has none, and one that has had
+// Both factors are learnt from results, the title's only as far as its price is unsure. A title that has had
 // no result yet has the usual factor of its build's titles.
+
+const (
+	// keepUp is how long a part may take while a viewer plays it. It has room to
+	// spare, since a cost that was measured on many slots comes out low.
+	keepUp = media.SegmentLength * 3 / 5
+	// A start that is running out of time aims no lower than leastEncode, or it would only make others late too.
+	leastEncode = 600 * time.Millisecond
+	// Starts divide a cluster of up to smallCluster slots between them, or half of a larger one.
+	smallCluster = 64
+)
 
 // track is the renditions of a title that are dear or cheap together. With no title, it stands for all of a build's.
 type track struct {
@@ -25,42 +36,36 @@ func trackOf(plan *media.Plan, key media.Key) track {
 
 func (t track) usual() track { return track{build: t.build, kind: t.kind} }
 
+func (q *Queue) factor(t track) float64 {
+	if len(q.factors) == 0 {
+		return 1
+	}
+	return cmp.Or(q.factors[t], q.factors[t.usual()], 1)
+}
+
 // costOf is that of each part of a segment, with the lead-in spread over them unless an encoder is about to reach it.
-func (q *Queue) costOf(plan *media.Plan, key media.Key) encode.Cost {
-	cost := q.cost(encode.Part{Plan: plan, Key: key})
-	if before := key.At(key.Index - 1); cost.LeadIn > 0 && q.jobs[before] == nil && !q.made.Contains(before) {
-		cost.Price += cost.LeadIn / time.Duration(plan.Parts(key))
+func (q *Queue) costOf(now time.Time, key media.Key, f inbox.Facts) encode.Cost {
+	cost := f.Cost
+	if before := key.At(key.Index - 1); cost.LeadIn > 0 && q.jobs[before] == nil && q.maker(now, before) == nil {
+		cost.Price += cost.LeadIn / time.Duration(f.Plan.Parts(key))
 	}
 	return cost
 }
 
-// corrected is an encoder's cost with the title's factor in it, and whether its price can be trusted.
-func (q *Queue) corrected(t track, cost encode.Cost) encode.Cost {
-	if !cost.Exact {
-		if factor := cmp.Or(q.factors[t], q.factors[t.usual()]); factor > 0 {
-			cost.Price, cost.Exact = scale(cost.Price, factor), true
-		}
-	}
-	return cost
-}
-
-// price is what a whole segment takes of one reference slot.
+// price is what a job takes of one reference slot.
 func (q *Queue) price(j *job) time.Duration {
-	return q.corrected(j.track(), j.cost).Price * time.Duration(j.parts())
+	return scale(j.cost.Price*time.Duration(j.parts), q.factor(j.track()))
 }
 
-// watchedPrice is what a viewer takes for each segment. That of a source is more than its price, since
-// each seek, each switch and each move to another worker decodes from a keyframe again.
-func (q *Queue) watchedPrice(j *job) time.Duration {
-	if j.cost.Exact {
-		return q.price(j)
-	}
-	return scale(q.price(j), 1.25)
+// segmentPrice is what a viewer takes for each segment. About one in ten is decoded from a keyframe
+// again, after a seek, a switch or a move to another worker.
+func (q *Queue) segmentPrice(key media.Key, f inbox.Facts) time.Duration {
+	return scale(f.Cost.Price*time.Duration(f.Plan.Parts(key))+f.Cost.LeadIn/10, q.factor(trackOf(f.Plan, key)))
 }
 
 // encodeTime is how long a worker should take for one of a job's parts.
 func (q *Queue) encodeTime(j *job, w *worker, width int) time.Duration {
-	return scale(q.corrected(j.track(), j.cost).Time(width), w.factor)
+	return scale(j.cost.Time(width), q.factor(j.track())*w.factor)
 }
 
 // learn takes the time that an encode took, over its list price.
@@ -68,20 +73,16 @@ func (q *Queue) learn(now time.Time, j *job, w *worker, overList float64) {
 	if !(overList > 0) || j.cost.Price <= 0 {
 		return
 	}
-	expected := q.corrected(j.track(), j.cost)
-	took := overList * float64(j.plan.Price(j.key.Rendition, j.plan.Part(j.key, 0)))
-	surprise := took / float64(expected.Price) / w.factor
 	t := j.track()
-	first := !j.cost.Exact && q.factors[t] == 0
-	if !j.cost.Exact {
-		factor := took / float64(j.cost.Price) / w.factor
+	seen := overList * float64(j.plan.Price(j.key.Rendition, j.plan.Part(j.key, 0))) / float64(j.cost.Price) / w.factor
+	surprise, factor := seen/q.factor(t), j.cost.Sure+(1-j.cost.Sure)*seen
+	first := factor != 1 && q.factors[t] == 0
+	if factor != 1 {
 		q.factors[t], q.factors[t.usual()] = blend(q.factors[t], factor, 0.25), blend(q.factors[t.usual()], factor, 1.0/16)
 	}
 	if !first { // one stall must not mark a worker as slow
 		w.factor *= 1 + (min(max(surprise, 0.5), 2)-1)/16
-	}
-	// The next segment may have been leased while the price was only a guess.
-	if next := q.jobs[j.key.At(j.key.Index+1)]; next != nil && first {
+	} else if next := q.jobs[j.key.At(j.key.Index+1)]; next != nil { // it was leased while the price was only a guess
 		for _, l := range next.leases {
 			if width := q.widthOf(now, l); width != l.width {
 				q.setTerms(now, l, width)
@@ -95,51 +96,40 @@ func blend(average, value, weight float64) float64 {
 	return value + (cmp.Or(average, value)-value)*(1-weight)
 }
 
-// fewest is the least width on which a worker makes one part in time, or gains no more by another slot.
-func (q *Queue) fewest(j *job, w *worker, within time.Duration) int {
-	width := 1
-	for width < media.MaxWidth && j.cost.Serial < 1 && q.encodeTime(j, w, width) > within {
-		width++
-	}
-	return width
-}
-
-// width is how many slots each of a job's parts gets: the fewest that make it in time. Width wastes
-// slot time, so beyond what its deadline needs, a start gets no more than its share.
+// width is how many slots each of a job's parts gets: the fewest that make it in time. Width wastes slot
+// time, so beyond that, a start gets only its share of the cluster, and other work only slots that are spare.
 func (q *Queue) width(now time.Time, j *job, w *worker) int {
-	switch {
-	case j.want.priority.Background():
+	if j.want.priority.Background() || j.cost.Serial >= 1 {
 		return 1
-	case j.want.priority != media.Start && q.hurries(now, j):
-		return q.fewest(j, w, leastEncode)
-	case j.want.priority != media.Start:
-		return q.fewest(j, w, keepUp)
-	case j.expect != nil: // a warm start has little time to spare, but in a flood of them width only adds to the wait
-		return max(q.fewest(j, w, leastEncode), min(q.fewest(j, w, q.policy.StartTime), q.shareAmong(q.starting.rebuilds)/j.parts()))
-	case j.want.watching:
-		return q.fewest(j, w, rescueWithin/2)
 	}
-	left, aim := max(j.asked.Add(startDeadline-j.want.held).Sub(now), leastEncode), q.policy.StartTime
-	if !j.cost.Exact { // this stretch of a source may cost twice what the rest does, or lie further from a keyframe
-		left, aim = left/2, aim/2
+	slowness, doubt := q.factor(j.track())*w.factor, 2-j.cost.Sure
+	fewest := func(within time.Duration) (width int) {
+		for width = 1; width < media.MaxWidth && scale(j.cost.Time(width), slowness) > within; {
+			width++
+		}
+		return width
 	}
-	return max(q.fewest(j, w, left), min(q.fewest(j, w, aim), q.share(j)/j.parts()))
-}
-
-// hurries reports whether slots are plenty, and a source's viewer has next to no buffer. One who resumes near
-// the end of a segment needs the next at once, and that one too must be decoded from a keyframe.
-func (q *Queue) hurries(now time.Time, j *job) bool {
-	const plentyBelow = 0.3 // of the slots, that viewers need
-	thin := media.SegmentLength
-	if j.want.priority == media.Lookahead {
-		thin *= 2
+	least, share := fewest(keepUp), q.spare()/2
+	if j.want.priority == media.Start {
+		least = fewest(scale(max(j.want.by.Sub(now)-q.policy.StartTime, leastEncode), 1/doubt))
+		rivals := q.admission.Expected()
+		if j.want.haste == warm {
+			rivals = 0
+		}
+		for _, count := range q.hasty[max(allowed, j.want.haste):] {
+			rivals += count
+		}
+		share = max(q.slots/2, min(q.slots, smallCluster)) / max(1, rivals)
 	}
-	return !j.cost.Exact && j.want.due.Sub(now) < thin && q.admission.Need() < plentyBelow && q.admission.Load.Queued == 0
+	if j.want.haste == none {
+		return least
+	}
+	return max(least, min(fewest(scale(q.policy.StartTime, 1/doubt)), share/j.parts))
 }
 
 // widthAlone is the width of a job's parts when one worker makes them all.
 func (q *Queue) widthAlone(now time.Time, j *job, w *worker) int {
-	return max(1, min(q.width(now, j, w), w.report.Slots/j.parts()))
+	return max(1, min(q.width(now, j, w), w.report.Slots/j.parts))
 }
 
 func (q *Queue) widthOf(now time.Time, l *lease) int {

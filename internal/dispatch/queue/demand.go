@@ -5,167 +5,139 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/dispatch/playhead"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Demand takes what an origin's viewers asked for.
-func (q *Queue) Demand(now time.Time, origin member.ID, d *wire.Demand) {
-	if d.Ration != nil {
-		q.admission.Inherit(now, *d.Ration)
-	}
-	for _, a := range d.Arrivals {
-		q.admission.Arrive(now, origin, a)
-		q.earn(a.Title)
-	}
-	for _, key := range d.Left {
-		q.leave(now, origin, key)
-	}
-	for _, ask := range d.Asks {
-		if q.Behind && q.renew(now, origin, ask) {
-			continue
-		}
-		if ask.Need == wire.RebuildLater {
-			if j := q.await(now, origin, ask); j != nil {
-				j.background = j.background.and(now, want{priority: media.Restore, due: now})
-				q.rank(now, j)
-			}
-			continue
-		}
-		w := q.classify(now, origin, ask)
-		if ask.Need == wire.Nothing {
-			q.playheads.Served(now, ask.Key)
-		} else if j := q.await(now, origin, ask); j != nil {
-			q.request(now, j, ask, w)
-			if !w.watching {
-				q.tellHoldUp(now, origin, j)
-			}
-			if j.alone && !j.behind.IsZero() {
-				continue // its player is far ahead already
-			}
-		}
-		q.lookAhead(now, ask, w)
-	}
-}
+// soundAhead times as much sound as picture is made ahead. A player fetches its first segments of sound
+// in quick succession, and Shaka picks a rendition for the next 20 s by how fast they come.
+const soundAhead = 3
 
-// renew keeps a restated request alive at the least cost, and reports whether it was known.
-func (q *Queue) renew(now time.Time, origin member.ID, ask wire.Ask) bool {
-	j := q.jobs[ask.Key]
-	if !ask.Again || j == nil || !j.request.live(now) || !slices.Contains(j.waiters, origin) {
-		return false
-	}
-	j.request.until = now.Add(waitedFor)
-	return true
-}
-
-// classify says how badly a request needs its segment. An origin knows the viewers that stay with it,
-// even across a takeover, and its word holds unless a new viewer is due there. Those that a load balancer moves about are followed here.
-func (q *Queue) classify(now time.Time, origin member.ID, ask wire.Ask) want {
-	w := want{priority: media.Playback, origin: origin, due: now, until: now.Add(waitedFor)}
-	stream := playhead.Stream{Continues: ask.Start == wire.Continues, Due: ask.Due}
-	switch j := q.jobs[ask.Key]; {
-	case ask.Start == wire.Probes:
-		w.due = now.Add(playhead.MaxBuffer)
-		return w
-	case ask.Start == wire.Unsure && ask.Again && j != nil && j.request.live(now): // the first ask settled it
-		w.priority, w.due, w.watching, w.admitted = j.request.priority, j.request.due, j.request.watching, j.request.admitted
-		return w
-	case ask.Again:
-	case ask.Need == wire.Segment && q.admission.Expects(origin, ask.Key.Title): // it may resume just behind another viewer
-		stream = q.playheads.Follow(now, ask.Key, &playhead.Stream{})
-	case ask.Start == wire.Unsure:
-		stream = q.playheads.Follow(now, ask.Key, nil)
+// ask takes what an origin has said of a segment.
+func (q *Queue) ask(now time.Time, a *inbox.Ask) {
+	switch {
+	case a.Left:
+		q.leave(now, a.From, a.Key)
+	case a.In > 0:
+		q.admission.Watch(now, a.Key, a.In, q.segmentPrice(a.Key, a.Facts))
+		q.earned.Put(now, a.Key.Title, struct{}{})
+	case a.Need == wire.Nothing:
+		w, playsOn := q.classify(now, a)
+		q.lookAhead(now, a, w, playsOn)
 	default:
-		q.playheads.Follow(now, ask.Key, &stream)
+		q.request(now, a)
 	}
-	if stream.Continues {
-		q.earn(ask.Key.Title)
-		w.due, w.watching = now.Add(min(stream.Due, patience)), true
-	}
-	// Other tracks come with a picture, are far cheaper, and must not wait for it. Viewers of all rungs
-	// share them, so even one that seems to continue may be a seek's.
-	if ask.Key.Rendition.Kind() != media.Video {
-		if w.due = now.Add(-2 * patience); !stream.Continues {
-			w.priority = media.Start
+}
+
+// request answers an origin now if it can, and otherwise makes it wait for the segment's job.
+func (q *Queue) request(now time.Time, a *inbox.Ask) {
+	j, answer, ok := q.jobFor(now, a)
+	if ok {
+		if q.answer(a.From, answer); a.Need == wire.Segment && !a.Again && answer.Failure == "" {
+			a.Need = wire.Nothing
+			q.ask(now, a)
 		}
-		return w
+		return
 	}
-	if stream.Continues {
-		return w
+	known := slices.Contains(j.waiters, a.From)
+	if !known {
+		j.waiters = append(j.waiters, a.From)
 	}
-	if ask.Need == wire.Rebuild {
-		w.priority, w.due = media.Start, now.Add(-wire.WarmLead)
-		return w
-	}
-	if !ask.Again {
-		w.held, w.admitted = q.admission.Start(now, ask.Key)
-	}
-	if w.admitted || q.hasSpare(now, ask) {
-		w.priority = media.Start
-	}
-	return w
-}
-
-// hasSpare reports whether a start that was not admitted may rank as one. When nodes are lost, their viewers
-// flood the others and all look like seeks, as do those who step down. So a request that may only go on from
-// the segment before gets half of the time, and true seeks find the rest free.
-func (q *Queue) hasSpare(now time.Time, ask wire.Ask) bool {
-	used := q.admission.Unadmitted()
-	if !q.tookOver(now) { // only some workers' slots are known yet
-		used *= float64(len(q.workers)) / float64(q.members)
-	}
-	if used <= 0.5 || used > 1 || ask.Start == wire.Starts || ask.Key.Index == 0 {
-		return used <= 1
-	}
-	_, follows, _ := q.ledger.Record(ask.Key.At(ask.Key.Index - 1))
-	return !follows && !q.admission.Streaming(ask.Key)
-}
-
-// request adds a viewer's request to its job.
-func (q *Queue) request(now time.Time, j *job, ask wire.Ask, w want) {
-	first := !j.request.live(now)
-	if first {
-		j.behind = time.Time{}
-	}
-	j.alone = (first || j.alone && ask.Again) && ask.Start != wire.Starts && !w.admitted
-	if !w.watching && w.priority == media.Start && !ask.Again && ask.Key.Rendition.Kind() == media.Video {
-		j.earned = j.earned || w.admitted || q.spend(ask.Key.Title)
-	}
-	j.request = j.request.and(now, w)
-	if first {
-		q.lineUp(now, j.key)
-	} else {
+	switch first := !j.request.live(now); {
+	case a.Need == wire.RebuildLater:
+		j.background = j.background.and(now, want{priority: media.Restore, due: now})
 		q.rank(now, j)
+	case a.Again && known && !first:
+		j.request.until = now.Add(waitedFor)
+		q.rank(now, j)
+		q.watchOn(now, a, j)
+	default:
+		w, playsOn := q.classify(now, a)
+		j.alone = (first && a.Requests <= 1 || j.alone && a.Again) && a.Start != wire.Starts && (w.by.IsZero() || !playsOn)
+		if j.request = j.request.and(now, w); first {
+			j.behind = time.Time{}
+			q.lineUp(now, j)
+		} else {
+			q.rank(now, j)
+		}
+		if !j.alone || j.behind.IsZero() { // or else its player is far ahead already
+			q.lookAhead(now, a, w, playsOn)
+		}
 	}
+	if a.Again {
+		q.tellState(now, a.From, j)
+	}
+}
+
+// jobFor finds or opens the job that an ask must wait for, unless there is an answer already.
+func (q *Queue) jobFor(now time.Time, a *inbox.Ask) (j *job, answer wire.Answer, answered bool) {
+	if j = q.jobs[a.Key]; j != nil && (j.expect == nil || a.Need != wire.Segment) {
+		return j, answer, false
+	}
+	record := q.record(now, a.Key, a.Facts)
+	if record != nil && (a.Need == wire.Segment || !slices.Equal(record.Holders, a.Holders)) {
+		return nil, wire.Answer{Key: a.Key, Record: *record, Warm: !a.Again && a.Record != nil, Age: q.age(now, a.Key)}, true
+	}
+	if j != nil {
+		return j, answer, false
+	}
+	if failure, failed := q.failure(now, a.Key, a.Plan, a.Need == wire.RebuildLater); failed {
+		return nil, failure, true
+	}
+	j = q.newJob(now, a.Key, a.Facts)
+	if j.expect = record; record == nil && a.Start != wire.Probes {
+		q.effects.Missed = append(q.effects.Missed, a.Key)
+	}
+	return j, answer, false
+}
+
+// record is a segment's, which this queue may have had saved since the ledger was read.
+func (q *Queue) record(now time.Time, key media.Key, f inbox.Facts) *ledger.Record {
+	if m, ok := q.made.Get(now, key); ok && !m.at.Before(f.Read) {
+		return m.record
+	}
+	return f.Record
 }
 
 // lookAhead wishes for the segments after a request's. Many who start never play on, so until a viewer
-// was admitted or has continued, that work comes after all other viewers', and admission ignores it.
-func (q *Queue) lookAhead(now time.Time, ask wire.Ask, w want) {
-	due := now.Add(playhead.MaxBuffer)
-	if w.watching || w.admitted {
-		due = now.Add(max(0, w.due.Sub(now)))
+// was admitted or has been served, that work is a guess, and admission puts no price on it.
+func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
+	ahead := want{priority: media.Lookahead, origin: w.origin, due: w.due, until: now.Add(soon), haste: w.haste}
+	depth, kind := q.policy.Lookahead, a.Key.Rendition.Kind()
+	if !playsOn {
+		ahead.due = now.Add(guess)
+	} else if kind != media.Video {
+		ahead.due = now
 	}
-	newest, depth, isSound := ask.Key, q.policy.Lookahead, ask.Key.Rendition.Kind() == media.Sound
-	if isSound {
+	if kind == media.Sound {
 		depth *= soundAhead
 	}
 	for n := range depth {
-		if ask.Ahead&(1<<n) != 0 {
-			newest = ask.Key.At(ask.Key.Index + uint32(n) + 1)
-			ahead := want{
-				priority: media.Lookahead, origin: w.origin,
-				due: due.Add(time.Duration(n+1) * media.SegmentLength), until: now.Add(lookaheadFor),
+		ahead.due = ahead.due.Add(media.SegmentLength)
+		if key := a.Key.At(a.Key.Index + uint32(n) + 1); a.Ahead&(1<<n) != 0 && a.Plan.Has(key) {
+			next := ahead
+			if n == 0 && kind == media.Sound && w.priority == media.Start { // it is asked for before the picture comes, which would suspend it
+				next.priority, next.due = w.priority, w.due
 			}
-			if n == 0 && isSound && w.priority == media.Start { // it is asked for before the picture comes, which would suspend it
-				ahead.priority, ahead.due = w.priority, w.due
-			}
-			q.wish(now, newest, ahead)
+			q.wish(now, inbox.Segment{Key: key, Facts: a.Next}, next)
 		}
+		ahead.haste = none
 	}
-	if j := q.jobs[newest]; j != nil && (w.watching || w.admitted) {
-		q.admission.Watch(now, newest, q.watchedPrice(j))
+	if a.Ahead&1 != 0 || a.Need == wire.Rebuild {
+		var price time.Duration
+		if playsOn {
+			price = q.segmentPrice(a.Key, a.Facts)
+		}
+		q.admission.Watch(now, a.Key.At(a.Key.Index+1), 0, price)
+	}
+}
+
+// watchOn keeps a viewer counted while it waits for a segment.
+func (q *Queue) watchOn(now time.Time, a *inbox.Ask, j *job) {
+	if next := j.key.At(j.key.Index + 1); j.want.by.IsZero() && j.want.believed(now) && q.jobs[next] != nil {
+		q.admission.Watch(now, next, 0, q.segmentPrice(a.Key, a.Facts))
 	}
 }
 
@@ -179,64 +151,28 @@ func (q *Queue) leave(now time.Time, origin member.ID, key media.Key) {
 	if j.waiters = slices.DeleteFunc(j.waiters, func(id member.ID) bool { return id == origin }); len(j.waiters) > 0 {
 		return
 	}
-	q.admission.Leave(key)
 	j.request = want{}
-	j.ahead = want{priority: media.Lookahead, origin: origin, due: now.Add(playhead.MaxBuffer), until: now.Add(min(now.Sub(j.asked), waitedFor))}
+	j.ahead = want{priority: media.Lookahead, origin: origin, due: now.Add(guess), until: now.Add(min(now.Sub(j.asked), waitedFor))}
 	q.rank(now, j)
+	q.admission.Leave(key.At(key.Index + 1))
 	if next := q.jobs[key.At(key.Index+1)]; next != nil {
 		next.ahead = want{}
 		q.rank(now, next)
 	}
 }
 
-// await answers an origin now if it can. Otherwise it makes the origin wait for the job that it
-// returns, which the caller must rank.
-func (q *Queue) await(now time.Time, origin member.ID, ask wire.Ask) *job {
-	j := q.jobs[ask.Key]
-	if j == nil || j.expect != nil && ask.Need == wire.Segment {
-		record, saved, err := q.ledger.Record(ask.Key)
-		if err != nil {
-			return nil // the origin asks again
-		}
-		if saved && (ask.Need == wire.Segment || !slices.Equal(record.Holders, ask.Holders)) {
-			q.playheads.Served(now, ask.Key)
-			q.answer(origin, wire.Answer{Key: ask.Key, Record: record, Warm: !ask.Again, Age: q.age(now, ask.Key)})
-			return nil
-		}
-		if failure, failed := q.failure(now, ask.Key, ask.Need == wire.RebuildLater); failed {
-			q.answer(origin, failure)
-			return nil
-		}
-		if j = q.open(ask.Key); j == nil {
-			return nil
-		}
-		if saved {
-			j.expect = &record
-		} else if ask.Start != wire.Probes {
-			q.effects.Missed = append(q.effects.Missed, ask.Key)
-		}
-	}
-	if !slices.Contains(j.waiters, origin) {
-		j.waiters = append(j.waiters, origin)
-	}
-	return j
-}
-
 // wish asks for a segment that nobody waits for, and returns its job, if it has one.
-func (q *Queue) wish(now time.Time, key media.Key, w want) *job {
-	j := q.jobs[key]
+func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
+	j := q.jobs[s.Key]
 	if j == nil {
-		if _, failed := q.failure(now, key, w.priority.Background()); failed {
+		if s.Plan == nil || q.record(now, s.Key, s.Facts) != nil {
 			return nil
 		}
-		if _, saved, err := q.ledger.Record(key); err != nil || saved {
+		if _, failed := q.failure(now, s.Key, s.Plan, w.priority.Background()); failed {
 			return nil
 		}
-		if j = q.open(key); j == nil {
-			return nil
-		}
-		if !w.priority.Background() {
-			q.effects.Missed = append(q.effects.Missed, key)
+		if j = q.newJob(now, s.Key, s.Facts); !w.priority.Background() {
+			q.effects.Missed = append(q.effects.Missed, s.Key)
 		}
 	}
 	switch {
@@ -251,50 +187,38 @@ func (q *Queue) wish(now time.Time, key media.Key, w want) *job {
 	return j
 }
 
-// open adds the job of a segment, if there is such a segment. It is queued once it is ranked.
-func (q *Queue) open(key media.Key) *job {
-	title, ok, err := q.ledger.Title(key.Title)
-	if err != nil || !ok || !title.Plan.Has(key) {
-		return nil
-	}
+// newJob adds the job of a segment. It is queued once it is ranked.
+func (q *Queue) newJob(now time.Time, key media.Key, f inbox.Facts) *job {
 	q.serial++
-	q.jobs[key] = &job{key: key, plan: &title.Plan, cost: q.costOf(&title.Plan, key), order: q.serial}
-	return q.jobs[key]
+	j := &job{key: key, plan: f.Plan, parts: f.Plan.Parts(key), cost: q.costOf(now, key, f), order: q.serial}
+	if t := q.troubles[key.Title]; t != nil {
+		j.failedOn = slices.Clone(t.unfit)
+	}
+	q.jobs[key] = j
+	return j
 }
 
 // Prewarm queues work of the priority Pinned or Prewarm, most valuable first.
-func (q *Queue) Prewarm(now time.Time, priority media.Priority, keys []media.Key) {
-	for _, key := range keys {
-		q.wish(now, key, want{priority: priority, due: now})
+func (q *Queue) Prewarm(now time.Time, priority media.Priority, segments []inbox.Segment) {
+	for _, s := range segments {
+		q.wish(now, s, want{priority: priority, due: now})
 	}
 }
 
 // PrewarmRoom is how many more segments of a priority Prewarm should be given. Only a fraction of a
-// second's work is queued, so that a change in popularity shows at once.
+// second's work is queued, so that a change in popularity shows at once, and none while the queue lags.
 func (q *Queue) PrewarmRoom(priority media.Priority) int {
-	if q.disks.Refusal != "" {
+	if q.disks.Refusal != "" || q.admission.Load.Lag > turn {
 		return 0
 	}
-	room := 4 + q.slots/8 - len(q.waiting[priority])
-	for _, j := range q.parked {
-		if j.want.priority.Background() {
-			room--
-		}
-	}
-	return max(0, room)
+	return max(0, 4+q.slots/8-q.queued[priority])
 }
 
 // settle answers a job's waiters and forgets it.
 func (q *Queue) settle(j *job, a wire.Answer) {
-	q.answerWaiters(j, a)
-	q.remove(j)
-}
-
-// answerWaiters ends the wait of a job's origins, until they ask again.
-func (q *Queue) answerWaiters(j *job, a wire.Answer) {
 	a.Key = j.key
 	for _, origin := range j.waiters {
 		q.answer(origin, a)
 	}
-	j.waiters = nil
+	q.remove(j)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -19,8 +18,8 @@ func (q *Queue) dispatch(now time.Time) {
 			} else if failure, resting := q.resting(now, j.key); resting && j.want.priority.Background() {
 				q.settle(j, failure)
 			} else if q.trails(j) {
-				q.park(j, now.Add(parkFor))
-			} else if !q.place(now, j) && !q.setAside(now, j) {
+				q.park(j, now.Add(keepUp))
+			} else if !q.offer(now, j) {
 				break
 			}
 		}
@@ -41,43 +40,33 @@ func (q *Queue) trails(j *job) bool {
 	return q.encodeTime(before, l.worker, l.width) <= keepUp // or else it takes two encoders to keep up
 }
 
-// setAside keeps a job that no worker can take from holding up others that one could.
-// It reports false if the cluster is simply full.
-func (q *Queue) setAside(now time.Time, j *job) bool {
-	able, room := false, false
-	for _, w := range q.workers {
-		if w.usable && q.disks.Refusal == "" {
-			able, room = able || w.builds(j), room || q.room(w, j) > 0
-		}
-	}
+// offer leases a job, or sets it aside so that it does not hold up others. It reports false if the cluster is simply full.
+func (q *Queue) offer(now time.Time, j *job) bool {
 	switch {
-	case able:
-		if j.unserved = (time.Time{}); !room {
-			return false
+	case q.disks.Refusal == "" && q.builders[j.plan.Build] > 0:
+		j.unserved = time.Time{}
+		if placed, room := q.place(now, j); placed || !room {
+			return placed
 		}
-	case j.want.priority.Background() && len(j.waiters) == 0:
-		q.remove(j)
+	case j.want.priority.Background():
+		q.settle(j, q.whyUnserved(now, j))
 		return true
-	case j.unserved.IsZero(): // a disk that has just recovered has yet to say so
+	case j.unserved.IsZero():
 		j.unserved = now
-	case now.Sub(j.unserved) >= wire.UnservedAfter: // the job stays, so that a later request is not kept waiting twice
-		q.answerWaiters(j, q.whyUnserved(now, j))
 	}
-	q.park(j, now.Add(parkFor))
+	q.park(j, now.Add(turn))
 	return true
 }
 
-// room is how many more slots a worker can be asked for by a job of this one's tier.
-func (q *Queue) room(w *worker, j *job) int {
-	tier, room := j.want.tier(), w.report.Slots
+// room is how many more slots a worker can be asked for in a tier.
+func (q *Queue) room(w *worker, tier media.Priority) int {
+	room := w.report.Slots
 	switch {
 	case tier == media.Prewarm && w.report.Tight,
 		tier == media.Pinned && (q.disks.NoRepair.Has(w.id) || w.report.Tight && len(w.leases) >= 2*room): // some wait to be stored
 		return 0
-	case j.slight():
-		return room
 	case tier != media.Start, len(q.waiting[media.Start]) > len(q.workers): // a lone start had better wait for the first free slot
-		room += overcommit + q.members/nodesPerOvercommit
+		room += q.overcommit()
 	}
 	for _, load := range w.load[:tier+1] {
 		room -= load
@@ -85,85 +74,12 @@ func (q *Queue) room(w *worker, j *job) int {
 	return room
 }
 
+func (q *Queue) overcommit() int { return overcommit + len(q.hosts)/nodesPerOvercommit }
+
 // slight reports whether a job is the sound or subtitles of a start. It is over so soon that it needs
 // no room, and takes none from the picture.
 func (j *job) slight() bool {
 	return j.want.priority == media.Start && j.key.Rendition.Kind() != media.Video
-}
-
-// place leases a job to the worker that suits it best, and reports whether any could take it.
-func (q *Queue) place(now time.Time, j *job) bool {
-	if q.disks.Refusal != "" {
-		return false
-	}
-	// A worker that failed the job gets it again only when all others have too.
-	avoid := j.failedOn
-	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, avoid) }) {
-		avoid = nil
-	}
-	best := q.favourite(j)
-	switch {
-	case best != nil && j.fits(best, avoid):
-	case j.want.priority == media.Start && !j.slight():
-		return q.placeStart(now, j, avoid)
-	default:
-		if best = q.emptiest(j, avoid); best == nil || q.room(best, j) <= 0 {
-			return false
-		}
-	}
-	width := q.widthAlone(now, j, best)
-	if !j.want.priority.Background() && j.key.Rendition.Kind() == media.Video {
-		q.admission.Placed(now, j.want.watching && j.want.due.Sub(now) < q.encodeTime(j, best, width))
-	}
-	q.grant(now, j, best, width)
-	return true
-}
-
-// favourite is the worker that has a head start on a job, if it has the slots.
-func (q *Queue) favourite(j *job) *worker {
-	// Copies that an origin could not reach are best made again where it is sure to reach them.
-	if w := q.byID[j.want.origin]; j.expect != nil && w != nil && q.room(w, j) >= j.parts() {
-		return w
-	}
-	// In the background, one decode serves all the rungs of a segment that a worker has, with or without slots.
-	if j.cost.Memory > 0 && j.want.priority.Background() && j.key.Rendition.Kind() == media.Video {
-		for _, rung := range j.plan.Ladder() {
-			if other := q.jobs[media.Key{Title: j.key.Title, Rendition: rung.Rendition, Index: j.key.Index}]; other != nil && len(other.leases) > 0 && other.want.priority.Background() {
-				return other.leases[0].worker
-			}
-		}
-	}
-	// An encoder that holds memory for a title may have kept it from the segment before.
-	last, _ := q.made.Peek(j.key.At(j.key.Index - 1))
-	w := last.by
-	if w == nil || j.cost.Memory == 0 || j.want.priority == media.Start {
-		return nil
-	}
-	free := j.parts() + overcommit
-	if q.room(w, j) >= free {
-		return w
-	}
-	// A job that would wait for slots anywhere waits a little longer there, once its turn has come.
-	if other := q.emptiest(j, nil); other != nil && q.room(other, j) > 0 && q.room(other, j) < free && q.room(w, j) > -j.parts()*2 && !j.want.priority.Background() {
-		return w
-	}
-	return nil
-}
-
-// emptiest is the worker that has the largest share of its slots free for a job, even if that is none.
-func (q *Queue) emptiest(j *job, avoid []*worker) (best *worker) {
-	var bestScore float64
-	for _, w := range q.workers {
-		room := q.room(w, j)
-		if j.slight() {
-			room -= w.load[media.Start] + w.load[media.Playback]
-		}
-		score := float64(room) / float64(w.report.Slots+overcommit)
-		if (best == nil || score > bestScore) && j.fits(w, avoid) {
-			best, bestScore = w, score
-		}
-	}
-	return best
 }
 
 // fits reports whether a worker may be given a job.
@@ -171,16 +87,99 @@ func (j *job) fits(w *worker, avoid []*worker) bool {
 	return w.usable && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
 }
 
+// shortlist finds a few workers that have room for a job, or any few if it needs none. It also reports
+// whether any has room at all, even if it can't make this job.
+func (q *Queue) shortlist(j *job, avoid []*worker, anyhow bool, list []*worker) (_ []*worker, room bool) {
+	tier := j.want.tier()
+	for at := range q.open[tier].from(q.cursor, len(q.workers), anyhow) {
+		if w := q.workers[at]; anyhow || q.room(w, tier) > 0 {
+			if room = true; j.fits(w, avoid) {
+				list = append(list, w)
+			}
+		}
+		if len(list) == candidates {
+			q.cursor = at + 1
+			break
+		}
+	}
+	return list, room
+}
+
+// place leases a job to the worker that suits it best, and reports whether any could take it.
+func (q *Queue) place(now time.Time, j *job) (placed, room bool) {
+	// A worker that failed the job gets it again only when all others have too.
+	avoid := j.failedOn
+	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, avoid) }) {
+		avoid = nil
+	}
+	list, room := q.shortlist(j, avoid, j.slight(), make([]*worker, 0, candidates))
+	best := q.emptiest(j, list)
+	if w := q.favourite(now, j, best); w != nil && j.fits(w, avoid) {
+		best = w
+	} else if best != nil && j.want.priority == media.Start && !j.slight() {
+		q.placeStart(now, j, list)
+		return true, true
+	}
+	if best != nil {
+		q.grant(now, j, best, q.widthAlone(now, j, best))
+	}
+	return best != nil, room
+}
+
+// emptiest is the worker that has the largest share of its slots free for a job.
+func (q *Queue) emptiest(j *job, list []*worker) (best *worker) {
+	var bestScore float64
+	for _, w := range list {
+		room := q.room(w, j.want.tier())
+		if j.slight() {
+			room -= w.load[media.Playback]
+		}
+		if score := float64(room) / float64(w.report.Slots+overcommit); best == nil || score > bestScore {
+			best, bestScore = w, score
+		}
+	}
+	return best
+}
+
+// favourite is the worker that has a head start on a job, if it has about as much room as the emptiest.
+func (q *Queue) favourite(now time.Time, j *job, emptiest *worker) *worker {
+	tier := j.want.tier()
+	// Copies that an origin could not reach are best made again where it is sure to reach them.
+	if j.expect != nil {
+		if w := q.byID[j.want.origin]; w != nil && q.room(w, tier) >= j.parts {
+			return w
+		}
+	}
+	if j.cost.Memory == 0 || tier == media.Start {
+		return nil
+	}
+	// In the background, one decode serves all the rungs of a segment that a worker has, with or without slots.
+	if tier.Background() && j.key.Rendition.Kind() == media.Video {
+		for _, rung := range j.plan.Ladder() {
+			if other := q.jobs[media.Key{Title: j.key.Title, Rendition: rung.Rendition, Index: j.key.Index}]; other != nil && len(other.leases) > 0 && other.want.priority.Background() {
+				return other.leases[0].worker
+			}
+		}
+	}
+	// An encoder that holds memory for a title may have kept it from the segment before.
+	// A job that would wait for slots anywhere waits a little longer there, once its turn has come.
+	w, free := q.maker(now, j.key.At(j.key.Index-1)), j.parts+overcommit
+	if w == nil || emptiest == nil {
+		return nil
+	}
+	if room := q.room(w, tier); room >= free || q.room(emptiest, tier) < free && room > -2*j.parts && !tier.Background() {
+		return w
+	}
+	return nil
+}
+
 // placeStart follows the rule of the earliest finish. A start goes to the worker that would end it
-// first, and to the best two if that gains more than the second is worth to others.
-func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
+// first, and to the best two if that gains more than the second is worth to other starts.
+func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 	var best [2]*worker
 	var finish [2]time.Duration
 	spare, width := 0, q.width(now, j, &worker{factor: 1})
-	for _, w := range q.workers {
-		if q.room(w, j) <= 0 || !j.fits(w, avoid) {
-			continue
-		}
+	for _, w := range list {
 		if w.load[media.Start] == 0 {
 			spare++
 		}
@@ -194,38 +193,23 @@ func (q *Queue) placeStart(now time.Time, j *job, avoid []*worker) bool {
 		}
 	}
 	lead, helper := best[0], best[1]
-	if lead == nil {
-		return false
-	}
-	worth := q.secondWorkerWorth(now, spare)
-	q.started = now
-	if q.policy.Share && helper != nil && j.parts() == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
-		shared := min(q.width(now, j, helper), q.room(lead, j), q.room(helper, j))
-		if q.timeAlone(j, lead, q.width(now, j, lead))-q.encodeTime(j, helper, shared) > worth {
+	// Sending a part between two nodes costs about a tenth of a start.
+	others := min(len(q.waiting[media.Start])-1, candidates)
+	if q.policy.Share && helper != nil && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
+		shared := min(q.width(now, j, helper), q.room(lead, media.Start), q.room(helper, media.Start))
+		if q.timeAlone(j, lead, q.width(now, j, lead))-q.encodeTime(j, helper, shared) > q.policy.StartTime/10 {
 			q.grantShared(now, j, lead, helper, shared)
-			return true
+			return
 		}
 	}
 	q.grant(now, j, lead, q.widthAlone(now, j, lead))
-	return true
-}
-
-// secondWorkerWorth is the time that a start must gain to take two of the workers that have no start.
-func (q *Queue) secondWorkerWorth(now time.Time, spare int) time.Duration {
-	switch waiting := len(q.waiting[media.Start]) - 1; {
-	case spare < 2+waiting:
-		return time.Hour // another start needs it now
-	case spare < spareNodes && now.Sub(q.started) < quietAfter:
-		return q.policy.StartTime // one may need it soon, and would wait about this long
-	}
-	return shareCost
 }
 
 // timeAlone is how long a start would take on one worker, at up to width slots a part.
 func (q *Queue) timeAlone(j *job, w *worker, width int) time.Duration {
-	each := q.room(w, j) / j.parts()
+	each := q.room(w, media.Start) / j.parts
 	if each == 0 {
-		return q.encodeTime(j, w, 1) * time.Duration(j.parts())
+		return q.encodeTime(j, w, 1) * time.Duration(j.parts)
 	}
 	return q.encodeTime(j, w, min(width, each))
 }

@@ -11,92 +11,111 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// failure is a segment that is not tried again for a while.
+// trouble is a title that lately gave no segment, here or there. It gets no background work for a time that
+// doubles with each failure. Viewers may still ask, since a fault may lie in one stretch, and any success ends the rest.
+type trouble struct {
+	source *media.Source // the trouble ends if it moves
+	last   failure       // its until is the end of the rest
+	rest   time.Duration
+	failed map[media.Key]failure // segments that are not tried again for a while
+	unfit  []*worker             // could not make what another could
+	noted  time.Time
+}
+
 type failure struct {
 	answer wire.Answer
 	until  time.Time
-	source *media.Source // the failure ends if it moves
 }
 
-// trouble is a title that lately gave no segment. It gets no background work for a time that doubles with
-// each failure. Viewers may still ask, since a fault may lie in one stretch, and any success ends the trouble.
-type trouble struct {
-	failure
-	rest time.Duration
+func (q *Queue) troubleOf(now time.Time, j *job) *trouble {
+	t := q.troubles[j.key.Title]
+	if t == nil {
+		t = &trouble{source: j.plan.Source, failed: map[media.Key]failure{}}
+		q.troubles[j.key.Title] = t
+	}
+	t.noted = now
+	return t
 }
 
 // failure says why a segment is not being tried, if it is not.
-func (q *Queue) failure(now time.Time, key media.Key, background bool) (a wire.Answer, failed bool) {
-	if t := q.troubles[key.Title]; t != nil && q.moved(key.Title, t.source) != nil {
+func (q *Queue) failure(now time.Time, key media.Key, plan *media.Plan, background bool) (a wire.Answer, failed bool) {
+	t := q.troubles[key.Title]
+	switch {
+	case t == nil:
+		return a, false
+	case moved(t.source, plan):
 		delete(q.troubles, key.Title)
-	}
-	q.failed = slices.DeleteFunc(q.failed, func(f failure) bool { return f.answer.Key.Title == key.Title && q.moved(key.Title, f.source) != nil })
-	if i := slices.IndexFunc(q.failed, func(f failure) bool { return f.answer.Key == key }); i >= 0 {
-		return q.failed[i].answer, true
+		return a, false
+	case now.Before(t.failed[key].until):
+		return t.failed[key].answer, true
 	}
 	a, resting := q.resting(now, key)
 	return a, resting && background
 }
 
-// moved is a title's plan if an import has put its source elsewhere, and otherwise nil.
-func (q *Queue) moved(id media.TitleID, from *media.Source) *media.Plan {
-	title, ok, _ := q.ledger.Title(id) // if it can't be read, the plan in hand will do
-	if !ok || from == nil || title.Plan.Source.Location == from.Location && title.Plan.Source.Fingerprint == from.Fingerprint {
-		return nil
-	}
-	return &title.Plan
+// moved reports whether an import has put a title's source elsewhere.
+func moved(from *media.Source, now *media.Plan) bool {
+	return from != nil && (now.Source.Location != from.Location || now.Source.Fingerprint != from.Fingerprint)
 }
 
 // resting says why a segment's title gets no background work, if it gets none.
 func (q *Queue) resting(now time.Time, key media.Key) (a wire.Answer, resting bool) {
-	if t := q.troubles[key.Title]; t != nil && now.Before(t.until) {
-		return wire.Answer{Key: key, Failure: t.answer.Failure, Retry: true}, true
+	if t := q.troubles[key.Title]; t != nil && now.Before(t.last.until) {
+		return wire.Answer{Key: key, Failure: t.last.answer.Failure, Retry: true}, true
 	}
 	return a, false
 }
 
 // backOff rests a title. Failures that come during a rest are of the same fault, and don't lengthen it.
 func (q *Queue) backOff(now time.Time, j *job, a wire.Answer, least time.Duration) {
-	t := q.troubles[a.Key.Title]
-	if t == nil {
-		t = &trouble{failure: failure{source: j.plan.Source}}
-		q.troubles[a.Key.Title] = t
-	}
-	if t.answer = a; !now.Before(t.until) {
+	t := q.troubleOf(now, j)
+	if t.last.answer = a; !now.Before(t.last.until) {
 		t.rest = min(max(least, 2*t.rest), longestRest)
-		t.until = now.Add(t.rest)
-		q.effects.Rests = append(q.effects.Rests, Rest{a.Key.Title, t.until})
+		t.last.until = now.Add(t.rest)
+		q.effects.Rests = append(q.effects.Rests, Rest{a.Key.Title, t.last.until})
 	}
 }
 
-// forgive forgets failures that are old.
+// mended notes that a title has given a segment.
+func (q *Queue) mended(id media.TitleID) {
+	if t := q.troubles[id]; t != nil {
+		t.last, t.rest = failure{}, 0
+	}
+	delete(q.unreadable, id)
+}
+
+// forgive forgets troubles that are old.
 func (q *Queue) forgive(now time.Time) {
-	q.failed = slices.DeleteFunc(q.failed, func(f failure) bool { return now.After(f.until) })
-	if now.Sub(q.forgiven) >= failedFor {
-		q.forgiven = now
-		maps.DeleteFunc(q.troubles, func(_ media.TitleID, t *trouble) bool { return now.Sub(t.until) > longestRest })
+	if now.Sub(q.forgiven) < failedFor {
+		return
 	}
+	q.forgiven = now
+	maps.DeleteFunc(q.troubles, func(_ media.TitleID, t *trouble) bool {
+		maps.DeleteFunc(t.failed, func(_ media.Key, f failure) bool { return now.After(f.until) })
+		return now.Sub(t.noted) > t.rest+longestRest
+	})
 }
 
-// A suspect is a worker that did not make a job's segment. If another then does, the fault was its own.
+// A suspect is a worker that did not make a job's segment. If another then does, it is unfit for that title.
 type suspect struct {
 	worker   *worker
 	reason   string
+	broke    bool // its encoder crashed or hung, and did not blame the source
 	mismatch bool // it made bytes other than those recorded
 }
 
 // fail ends a lease that gave no segment. The job moves to another worker until its attempts run out.
 // A source that is only unavailable uses up none: it is tried for as long as a viewer waits.
-func (q *Queue) fail(now time.Time, l *lease, f wire.Failure, mismatch bool) {
+func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, mismatch bool) {
 	j, w := l.job, l.worker
 	q.release(l)
-	if _, known, err := q.ledger.Title(j.key.Title); err == nil && !known { // it was deleted
+	if plan == nil { // it was deleted
 		q.remove(j)
 		return
 	}
-	if plan := q.moved(j.key.Title, j.plan.Source); plan != nil {
+	if moved(j.plan.Source, plan) {
 		j.plan, j.failedOn, j.suspects = plan, nil, nil
-		q.requeue(j)
+		q.enqueue(j)
 		return
 	}
 	reachedFloor := f.NoCopies && j.want.priority == media.Prewarm // which is how prewarm ends
@@ -112,55 +131,62 @@ func (q *Queue) fail(now time.Time, l *lease, f wire.Failure, mismatch bool) {
 	}
 	// Wrong bytes from two workers may be either's. The next attempt is by one alone.
 	if !f.NoCopies && !f.Unavailable && (!l.shared || !mismatch) {
-		j.suspects = append(j.suspects, suspect{w, f.Reason, mismatch})
+		j.suspects = append(j.suspects, suspect{w, f.Reason, f.Crashed, mismatch})
 	}
 	limit := attempts
-	if f.Crashed {
-		limit = crashAttempts
+	if f.Crashed { // one mishap can end the encoders of several nodes in turn
+		limit *= 2
 	}
 	// A saved segment is not lost while a holder or the archive may come back.
 	kept := j.expect != nil && (j.expect.Facts.Archived || slices.ContainsFunc(j.expect.Holders, q.isMember))
 	answer := wire.Answer{Key: j.key, Failure: f.Reason, Retry: f.Unavailable || kept}
 	if f.Unavailable {
-		q.backOff(now, j, answer, unavailableRest)
+		q.backOff(now, j, answer, 2*sourcePatience)
 	}
 	switch {
 	case len(j.leases) > 0 || j.claimed:
 	case f.Unavailable && !j.want.priority.Awaited():
 		q.settle(j, answer)
 	case f.Unavailable:
-		q.park(j, now.Add(unavailablePause))
+		q.park(j, now.Add(2*turn))
 	case len(j.suspects) >= limit && !l.born.Before(j.firstFailed): // attempts that overlap may share one mishap
-		q.failed = append(q.failed[max(0, len(q.failed)+1-maxFailed):], failure{answer, now.Add(failedFor), j.plan.Source})
+		q.troubleOf(now, j).failed[j.key] = failure{answer, now.Add(failedFor)}
 		q.effects.Counts.Failed++
 		q.backOff(now, j, answer, failedFor)
 		q.settle(j, answer)
 	case again:
-		q.park(j, now.Add(parkFor))
+		q.park(j, now.Add(turn))
 	default:
-		q.requeue(j)
+		q.enqueue(j)
 	}
 }
 
-// blame takes out of service, for a while, the workers that keep failing where others succeed.
-// The next tick moves their leases.
+// blame keeps a title from the workers that failed where another succeeded. One title may be at fault itself, so
+// a worker is taken out of service only if its encoder goes wrong on several. The next tick moves its leases.
 func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 	for _, l := range j.leases {
 		if l.hedged && !l.stuck.IsZero() {
-			j.suspects = append(j.suspects, suspect{worker: l.worker, reason: "it hangs"})
+			j.suspects = append(j.suspects, suspect{worker: l.worker, reason: "it hangs", broke: true})
 		}
 	}
 	for _, s := range j.suspects {
-		w := s.worker
+		w, id := s.worker, j.key.Title
 		if w == winner {
 			continue
 		}
-		w.struckBuild = j.plan.Build
-		switch w.strikes++; {
+		t := q.troubleOf(now, j)
+		t.unfit = append(slices.DeleteFunc(t.unfit, func(other *worker) bool { return other == w || other == winner }), w)
+		if s.broke && !slices.Contains(w.strikes, id) {
+			w.strikes, w.struckBuild = append(w.strikes, id), j.plan.Build
+		}
+		switch {
+		case s.mismatch && w.differed != "" && w.differed != id:
+			w.benchedUntil, w.benchedFor = now.Add(longestRest), "its encoder made different bytes for "+j.key.String()
 		case s.mismatch:
-			w.benchedUntil, w.benchedFor = now.Add(mismatchBench), "its encoder made different bytes for "+j.key.String()
-		case w.strikes >= strikesToBench && !now.Before(w.benchedUntil):
-			w.benchedUntil, w.benchedFor = now.Add(crashBench), "its encoder keeps failing: "+s.reason
+			w.differed = id
+			continue
+		case s.broke && len(w.strikes) >= attempts && !now.Before(w.benchedUntil):
+			w.benchedUntil, w.benchedFor = now.Add(failedFor/attempts), "its encoder keeps failing: "+s.reason
 		default:
 			continue
 		}
@@ -172,12 +198,12 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 // whyUnserved is the answer for a job that no worker can take.
 func (q *Queue) whyUnserved(now time.Time, j *job) wire.Answer {
 	if q.disks.Refusal != "" {
-		return wire.Answer{Retry: true, Failure: q.disks.Refusal}
+		return wire.Answer{Key: j.key, Retry: true, Failure: q.disks.Refusal}
 	}
 	for _, w := range q.workers {
 		if w.builds(j) || w.fault(now) != "" {
-			return wire.Answer{Retry: true, Failure: fmt.Sprintf("%s: %s", w.id, cmp.Or(w.fault(now), "it does not answer"))}
+			return wire.Answer{Key: j.key, Retry: true, Failure: fmt.Sprintf("%s: %s", w.id, cmp.Or(w.fault(now), "it does not answer"))}
 		}
 	}
-	return wire.Answer{Retry: len(q.workers) < q.members || j.expect != nil, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
+	return wire.Answer{Key: j.key, Retry: len(q.workers) < len(q.hosts) || j.expect != nil, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
 }

@@ -13,7 +13,7 @@ import (
 
 func TestADeletedTitlesJobIsNotTriedAgain(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 0)
-	r.Prewarm(r.now, media.Prewarm, []media.Key{k})
+	r.prewarm(media.Prewarm, []media.Key{k})
 	r.pass(time.Second)
 	r.books[media.Key{Title: "deleted t"}] = ledger.Record{}
 	r.fail(k, wire.Failure{Reason: "the title was deleted", NoCopies: true})
@@ -24,7 +24,7 @@ func TestADeletedTitlesJobIsNotTriedAgain(t *testing.T) {
 
 func TestNoRoomIsAnAlarmUnlessItIsPrewarms(t *testing.T) {
 	r, early, watched := newRig(t, 3, 8), key("t", 0), key("u", 0)
-	r.Prewarm(r.now, media.Prewarm, []media.Key{early})
+	r.prewarm(media.Prewarm, []media.Key{early})
 	r.pass(time.Second)
 	r.fail(early, wire.Failure{Reason: "no room", NoCopies: true})
 	require.Zero(t, r.alarms)

@@ -40,7 +40,7 @@ func TestSeekDuringABurstOfNewViewersIsStillAStart(t *testing.T) {
 	r, seek := newRig(t, 3, 8), key("seek", 500)
 	for i := range 20 {
 		first := key(fmt.Sprint("t", i), 0)
-		r.Demand(r.now, 1, &wire.Demand{Arrivals: []wire.Arrival{{Title: first.Title}}})
+		r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{{Title: first.Title}}})
 		r.ask(1, need(first))
 	}
 	r.ask(2, need(seek))
@@ -54,7 +54,7 @@ func TestFloodOfRebuildsIsNarrow(t *testing.T) {
 	r := newRig(t, 20, 10)
 	r.pass(time.Second)
 	for i := range 60 {
-		r.Demand(r.now, 1, &wire.Demand{Asks: []wire.Ask{r.lose(key(fmt.Sprint("t", i), 7), wire.Rebuild)}})
+		r.demand(1, &wire.Demand{Asks: []wire.Ask{r.lose(key(fmt.Sprint("t", i), 7), wire.Rebuild)}})
 	}
 	r.step()
 	require.Equal(t, 2, r.widths[0], "the least that makes 1080p in 0.6 s")
@@ -65,7 +65,7 @@ func TestNewViewerWhoResumesBehindAnotherIsAStart(t *testing.T) {
 	for _, rung := range media.Ladder {
 		r.books[media.Key{Title: "t", Rendition: rung}] = ledger.Record{}
 	}
-	r.Demand(r.now, 2, &wire.Demand{Arrivals: []wire.Arrival{{Title: "t"}}})
+	r.demand(2, &wire.Demand{Arrivals: []wire.Arrival{{Title: "t"}}})
 	taken := func(origin member.ID, k media.Key) media.Priority {
 		r.ask(origin, wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues, Due: time.Minute})
 		return r.grants[len(r.grants)-1].Message.Terms.Priority
@@ -84,10 +84,10 @@ func TestBurstThatResumesPastSavedOpeningsIsAdmittedOnlyAsFarAsItFits(t *testing
 			for _, rung := range media.Ladder {
 				r.books[media.Key{Title: title(number), Rendition: rung}] = ledger.Record{}
 			}
-			arrival := wire.Arrival{Title: title(number), Number: number, Unsaved: &wire.Unsaved{unsaved, unsaved, unsaved, unsaved}}
-			r.Demand(r.now, 1, &wire.Demand{Arrivals: []wire.Arrival{arrival}})
+			arrival := wire.Arrival{Title: title(number), Number: number, Unsaved: wire.Unsaved{unsaved, unsaved, unsaved, unsaved}}
+			r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{arrival}})
 		}
-		r.pass(admission.AnswerWithin(true) - 2*queue.TickEvery)
+		r.pass(admission.Patience(false) + queue.TickEvery)
 		require.Len(t, r.verdicts, 400, "before origins go by their own")
 		for _, v := range r.verdicts {
 			if v.Rungs > 0 {
@@ -97,15 +97,14 @@ func TestBurstThatResumesPastSavedOpeningsIsAdmittedOnlyAsFarAsItFits(t *testing
 		if all {
 			require.Equal(t, 400*media.R1080.Price(), work, "titles that are nearly all saved")
 		} else {
-			require.LessOrEqual(t, work/35, admission.StartWithin)
+			require.LessOrEqual(t, work/35, wire.AnswerWithin)
 			require.Greater(t, admitted, 120)
 		}
 	}
 }
 
-func TestQueueThatIsBehindKeepsRequestsAndMakesNothingTwice(t *testing.T) {
+func TestRestatementKeepsARequestAndMakesNothingTwice(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 5)
-	r.Behind = true
 	ask := wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues, Ahead: 1}
 	r.ask(1, ask)
 	r.finish(r.holders(k.At(6))[0], k.At(6), "bytes")

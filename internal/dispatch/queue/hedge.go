@@ -4,22 +4,34 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// watch moves the leases of a worker that is gone or faulty, and hedges those that make no progress.
+const (
+	// Where every machine is overloaded, every lease looks stuck, and hedges would only add to that.
+	hedgeBurst = 64
+	hedgeShare = 0.1 // earned by each lease that a viewer needs, and by each tick
+	// sourcePatience is how long a source may be silent before that counts.
+	sourcePatience = time.Second
+)
+
+// watch moves the leases of a worker that is gone or faulty, hedges those that make no progress, and ends those that have lapsed.
 func (q *Queue) watch(now time.Time, w *worker) {
+	q.assess(now, w)
 	if !w.up(now) || w.fault(now) != "" {
 		for len(w.leases) > 0 {
 			l := w.leases[0]
 			q.release(l)
-			q.requeue(l.job)
+			q.enqueue(l.job)
 			q.effects.Counts.Expired++
 		}
 		return
 	}
-	for _, l := range w.leases {
-		if q.policy.Hedge && q.hedges >= 1 && l.mayHedge(now) && l.stalled(now) {
+	for i := len(w.leases) - 1; i >= 0; i = min(i, len(w.leases)) - 1 {
+		if l := w.leases[i]; !l.job.want.live(now) {
+			q.rank(now, l.job)
+		} else if q.policy.Hedge && q.hedges >= 1 && l.stalled(now) && l.mayHedge(now) {
 			q.hedge(now, l)
 		}
 	}
@@ -37,28 +49,29 @@ func (l *lease) stalled(now time.Time) bool {
 	case !l.waiting.IsZero(): // one more try shows whether only this node can't reach the source
 		return now.Sub(l.waiting) >= sourcePatience && len(l.job.leases) == 1
 	}
-	return !l.stuck.IsZero() && (start || now.Sub(l.stuck) >= bufferedPatience)
+	return !l.stuck.IsZero() && (start || now.Sub(l.stuck) >= wire.SlightHoldUp)
 }
 
 func (l *lease) mayHedge(now time.Time) bool {
 	j := l.job
-	return j.want.priority.Awaited() && j.want.soon(now) && !j.claimed && !l.hedged && l.lead == member.None &&
-		len(j.leases) < maxLeases && now.Sub(l.tried) >= parkFor &&
+	return j.want.priority.Awaited() && j.want.believed(now) && !j.claimed && !l.hedged && l.lead == member.None &&
+		len(j.leases) < attempts && now.Sub(l.tried) >= turn &&
 		len(j.suspects) < attempts // a job fails only with its last lease, so endless hedges would keep it for ever
 }
 
 func (q *Queue) hedge(now time.Time, l *lease) {
 	j := l.job
-	// Each try looks at every worker, so one that finds no room is not repeated at once, nor free.
-	l.tried = now
-	q.hedges -= hedgeShare
+	if l.tried = now; q.disks.Refusal != "" {
+		return
+	}
 	if l.shared && j.helper != nil && !l.stuck.IsZero() {
 		q.release(j.helper) // its slots may be the only ones for a hedge
 	}
-	l.hedged = q.place(now, j)
+	l.hedged, _ = q.place(now, j)
 	// Later starts take each slot as it comes free, so a stuck one can't wait for room. Gates run the earliest first.
 	if !l.hedged && !l.stuck.IsZero() && j.want.priority == media.Start {
-		if w := q.emptiest(j, j.failedOn); w != nil {
+		list, _ := q.shortlist(j, j.failedOn, true, nil)
+		if w := q.emptiest(j, list); w != nil {
 			q.grant(now, j, w, q.widthAlone(now, j, w))
 			l.hedged = true
 		}

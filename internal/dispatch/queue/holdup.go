@@ -10,37 +10,26 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A job is steady while its encode makes progress, or waits its turn for the first time. Anything else is
-// a hold-up, whatever its cause. Origins refuse the starts that a hold-up would make late.
+// A newcomer may be kept past its deadline only by its own encode. Anything else is a hold-up, whatever
+// its cause, and its origin refuses it unless it hears that there was none.
 
-const (
-	// A title counts as unreadable once a viewer's lease has waited silentAfter for its source,
-	// and until none has waited for silentFor.
-	silentAfter   = 2500 * time.Millisecond
-	silentFor     = time.Second
-	maxUnreadable = 64 // each is in every view
-)
-
-// heldUp is when a job was last held up, or zero if it never was. Its steadiest lease speaks for it.
-func (j *job) heldUp(now time.Time) time.Time {
-	if !j.begun {
-		return time.Time{}
+// tellState answers a restated ask.
+func (q *Queue) tellState(now time.Time, origin member.ID, j *job) {
+	if !j.unserved.IsZero() && now.Sub(j.unserved) >= slack { // a disk that has just recovered has yet to say so
+		q.answer(origin, q.whyUnserved(now, j))
+		return
 	}
-	last := now
-	for _, l := range j.leases {
-		if l.worker.usable {
-			last = minTime(last, l.heldUp)
+	steady := guess // all others wait their turn, however long it takes
+	if j.want.priority == media.Start && j.want.newcomer {
+		steady = 0
+		for _, l := range j.leases { // its steadiest lease speaks for it
+			if l.worker.usable {
+				steady = max(steady, now.Sub(l.heldUp))
+			}
 		}
 	}
-	return last
-}
-
-// tellHoldUp tells an origin whose viewer is starting how lately the job was held up.
-func (q *Queue) tellHoldUp(now time.Time, origin member.ID, j *job) {
-	if at := j.heldUp(now); !at.IsZero() {
-		answers := q.answers(origin)
-		answers.HoldUps = append(answers.HoldUps, wire.HoldUp{Key: j.key, Ago: now.Sub(at)})
-	}
+	answers := q.answers(origin)
+	answers.HoldUps = append(answers.HoldUps, wire.HoldUp{Key: j.key, Ago: steady})
 }
 
 // noteHoldUp marks a lease that has stood still for a while, and the title whose source keeps it waiting.
@@ -53,14 +42,14 @@ func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 	if l.waiting.IsZero() || !j.want.priority.Awaited() {
 		return
 	}
-	// Only a job that is needed soon has been tried on a second node.
-	if _, known := q.unreadable[j.key.Title]; known || lasted(l.waiting, silentAfter) && j.want.soon(now) && len(q.unreadable) < maxUnreadable {
+	// Only a job that is believed has been tried on a second node.
+	if _, known := q.unreadable[j.key.Title]; known || lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now) && len(q.unreadable) < maxListed {
 		q.unreadable[j.key.Title] = now
 	}
 }
 
 // unreadableTitles lists those whose sources keep viewers waiting.
 func (q *Queue) unreadableTitles(now time.Time) []media.TitleID {
-	maps.DeleteFunc(q.unreadable, func(_ media.TitleID, last time.Time) bool { return now.Sub(last) >= silentFor })
+	maps.DeleteFunc(q.unreadable, func(_ media.TitleID, last time.Time) bool { return now.Sub(last) >= sourcePatience })
 	return slices.Sorted(maps.Keys(q.unreadable))
 }

@@ -7,18 +7,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // restate repeats a request for a while, as its origin would, and gives the last word on its hold-ups.
-func (r *rig) restate(ask wire.Ask, d time.Duration) (told []wire.HoldUp) {
+func (r *rig) restate(ask wire.Ask, d time.Duration) (ago time.Duration) {
 	ask.Again = true
 	for end := r.now.Add(d); r.now.Before(end); {
 		r.pass(100 * time.Millisecond)
 		r.holdUps = nil
 		r.ask(1, ask)
 	}
-	return r.holdUps
+	if len(r.holdUps) == 0 {
+		return -1
+	}
+	return r.holdUps[0].Ago
 }
 
 func TestWhatHoldsAStartUp(t *testing.T) {
@@ -41,27 +45,38 @@ func TestWhatHoldsAStartUp(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 3, 8)
 			r.ask(1, need(k))
-			require.Empty(t, r.restate(need(k), time.Second))
+			require.Equal(t, time.Second, r.restate(need(k), time.Second))
 			c.fault(r)
 			told := r.restate(need(k), 1500*time.Millisecond)
 			if c.ago < 0 {
-				require.Empty(t, told)
+				require.Equal(t, 2500*time.Millisecond, told.Truncate(wire.SlightHoldUp), "since its lease began")
 				return
 			}
-			require.Len(t, told, 1)
-			require.LessOrEqual(t, told[0].Ago, c.ago)
-			require.Empty(t, r.restate(wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues}, time.Second), "a viewer who is watching waits on")
+			require.GreaterOrEqual(t, told, time.Duration(0))
+			require.LessOrEqual(t, told, c.ago)
 		})
 	}
 }
 
-func TestWaitingInLineIsNoHoldUp(t *testing.T) {
+func TestOnlyANewcomerIsEverHeldUp(t *testing.T) {
+	r := newRig(t, 3, 8)
+	r.stalled, r.books[key("film", 19)] = "film", ledger.Record{}
+	for name, ask := range map[string]wire.Ask{
+		"a viewer who is watching": {Key: key("film", 5), Need: wire.Segment, Start: wire.Continues},
+		"one who may have moved":   {Key: media.Key{Title: "film", Rendition: media.R360, Index: 20}, Need: wire.Segment},
+	} {
+		r.ask(1, ask)
+		require.Greater(t, r.restate(ask, 2*time.Second), time.Minute, name)
+	}
+}
+
+func TestRequestsBeyondTheAllowanceWaitTheirTurn(t *testing.T) {
 	r := newRig(t, 1, 1)
 	last := key("t", 90)
 	for index := uint32(0); index <= last.Index; index += 10 {
 		r.ask(1, need(last.At(index)))
 	}
-	require.Empty(t, r.restate(need(last), 2*time.Second))
+	require.Greater(t, r.restate(need(last), 2*time.Second), time.Minute)
 	require.Empty(t, r.holders(last))
 }
 

@@ -15,29 +15,29 @@ import (
 // tiers is the size of an array that wire.Tier indexes.
 const tiers = media.Prewarm + 1
 
-// A job is the wish for one segment. It is in a heap, parked, leased, or claimed and being committed.
+// A job is the wish for one segment. It is in a heap, leased, or claimed and being committed.
 type job struct {
-	key  media.Key
-	plan *media.Plan
-	cost encode.Cost // of its first part
+	key   media.Key
+	plan  *media.Plan
+	parts int
+	cost  encode.Cost // of its first part
 	needs
-	want     want       // the first of its needs, when it was last ranked
-	began    wire.Class // of its first lease
-	starting starting   // its part of the queue's
+	want  want       // the first of its needs, when it was last ranked
+	began wire.Class // of its first lease
 	// expect is the record, when the job replaces lost copies of a saved segment.
 	expect *ledger.Record
+	counted
 
 	waiters []member.ID
 	leases  []*lease
 	helper  *lease // makes the second part for leases[0]
 	claimed bool
-	earned  bool // a viewer is known to be starting with it
-	begun   bool // it has had a lease
 
-	heapAt   int // position in its tier's heap, counting from 1
+	heap     *jobHeap // that it is in
+	heapAt   int
+	next     time.Time // orders that heap: its deadline, or when it is offered again
 	order    wire.Serial
 	asked    time.Time // when it became as important as it is
-	retryAt  time.Time // while parked
 	unserved time.Time // since when no live worker could make it
 
 	firstFailed time.Time
@@ -45,7 +45,11 @@ type job struct {
 	suspects    []suspect
 }
 
-func (j *job) parts() int { return j.plan.Parts(j.key) }
+// counted is what a job adds to the queue's running totals.
+type counted struct {
+	starting, queued, awaited time.Duration
+	claim                     haste
+}
 
 func (j *job) track() track { return trackOf(j.plan, j.key) }
 
@@ -56,65 +60,91 @@ func (j *job) leaseOn(w *worker) *lease {
 	return nil
 }
 
+// recount brings the totals in line with a job. A start counts until it is saved, unless it waits for its source.
+func (q *Queue) recount(j *job) {
+	var c counted
+	waitsForSource := j.heap == &q.parked || len(j.leases) > 0 && !j.leases[len(j.leases)-1].waiting.IsZero()
+	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource {
+		c.starting, c.claim = q.price(j), j.want.haste
+	}
+	if j.heap != nil && j.heap != &q.parked && j.want.believed(q.ticked) {
+		if c.queued = q.price(j); j.want.priority.Awaited() {
+			c.awaited = c.queued
+		}
+	}
+	q.admission.Load.Starting += c.starting - j.starting
+	q.admission.Load.Queued += c.queued - j.queued
+	q.admission.Load.Awaited += c.awaited - j.awaited
+	q.hasty[j.claim]--
+	q.hasty[c.claim]++
+	j.counted = c
+}
+
 // remove forgets a job and releases its leases.
 func (q *Queue) remove(j *job) {
 	q.dequeue(j)
 	for len(j.leases) > 0 {
 		q.release(j.leases[0])
 	}
-	delete(q.starts, j)
-	q.weigh(q.ticked, j)
+	j.want = want{}
+	q.recount(j)
 	delete(q.jobs, j.key)
 }
 
-func (q *Queue) enqueue(j *job) { heap.Push(&q.waiting[j.want.tier()], j) }
-
-// dequeue takes a job out of its heap or the parked list, and reports whether it was in either.
-func (q *Queue) dequeue(j *job) bool {
-	switch {
-	case j.heapAt > 0:
-		heap.Remove(&q.waiting[j.want.tier()], j.heapAt-1)
-	case !j.retryAt.IsZero():
-		j.retryAt = time.Time{}
-		q.parked = slices.DeleteFunc(q.parked, func(p *job) bool { return p == j })
-	default:
-		return false
-	}
-	return true
+func (q *Queue) push(j *job, h *jobHeap, next time.Time) {
+	q.dequeue(j)
+	j.heap, j.next = h, next
+	heap.Push(h, j)
+	q.queued[j.want.priority]++
+	q.recount(j)
 }
 
-// requeue queues a job again if nothing else will finish it.
-func (q *Queue) requeue(j *job) {
+// dequeue takes a job out of its heap, if it is in one.
+func (q *Queue) dequeue(j *job) {
+	if j.heap != nil {
+		heap.Remove(j.heap, j.heapAt)
+		j.heap = nil
+		q.queued[j.want.priority]--
+	}
+}
+
+// enqueue offers a job to the workers, if nothing else will finish it.
+func (q *Queue) enqueue(j *job) {
 	if len(j.leases) == 0 && !j.claimed {
+		q.push(j, &q.waiting[j.want.tier()], j.want.due)
+	}
+}
+
+func (q *Queue) park(j *job, until time.Time) { q.push(j, &q.parked, until) }
+
+func (q *Queue) unpark(now time.Time) {
+	for len(q.parked) > 0 && !now.Before(q.parked[0].next) {
+		j := q.parked[0]
 		q.dequeue(j)
 		q.enqueue(j)
 	}
 }
 
-func (q *Queue) park(j *job, until time.Time) {
-	q.dequeue(j)
-	j.retryAt = until
-	q.parked = append(q.parked, j)
-}
-
-func (q *Queue) unpark(now time.Time) {
-	q.parked = slices.DeleteFunc(q.parked, func(j *job) bool {
-		if now.Before(j.retryAt) {
-			return false
+// sweep looks at a few of the waiting jobs, for those that nobody needs any more.
+func (q *Queue) sweep(now time.Time) {
+	waiting := &q.waiting[media.Playback]
+	for range min(len(*waiting), candidates+len(q.workers)/candidates) {
+		if q.swept++; q.swept >= len(*waiting) {
+			q.swept = 0
 		}
-		j.retryAt = time.Time{}
-		q.enqueue(j)
-		return true
-	})
+		if j := (*waiting)[q.swept]; !j.want.live(now) {
+			q.rank(now, j)
+		}
+	}
 }
 
-// jobHeap yields the earliest deadline, and among equals the oldest job.
+// jobHeap yields the earliest, and among equals the oldest job.
 type jobHeap []*job
 
 func (h jobHeap) Len() int { return len(h) }
 
 func (h jobHeap) Less(a, b int) bool {
-	if c := h[a].want.due.Compare(h[b].want.due); c != 0 {
+	if c := h[a].next.Compare(h[b].next); c != 0 {
 		return c < 0
 	}
 	return h[a].order < h[b].order
@@ -122,19 +152,17 @@ func (h jobHeap) Less(a, b int) bool {
 
 func (h jobHeap) Swap(a, b int) {
 	h[a], h[b] = h[b], h[a]
-	h[a].heapAt, h[b].heapAt = a+1, b+1
+	h[a].heapAt, h[b].heapAt = a, b
 }
 
 func (h *jobHeap) Push(x any) {
 	j := x.(*job)
-	*h = append(*h, j)
-	j.heapAt = len(*h)
+	j.heapAt, *h = len(*h), append(*h, j)
 }
 
 func (h *jobHeap) Pop() any {
 	last := len(*h) - 1
 	j := (*h)[last]
-	(*h)[last], j.heapAt = nil, 0
-	*h = (*h)[:last]
+	(*h)[last], *h = nil, (*h)[:last]
 	return j
 }

@@ -23,7 +23,7 @@ type lease struct {
 
 	born, termed, sent     time.Time
 	stuck, hung, waiting   time.Time // since when its worker has said so
-	heldUp                 time.Time // when it last stood still, or began again what another had begun
+	heldUp                 time.Time // when it began, or last stood still
 	tried                  time.Time // to hedge it
 	timed                  bool      // it awaits an acknowledgement that its worker sends at once
 	acked, hedged, encoded bool
@@ -43,17 +43,14 @@ func (q *Queue) grantShared(now time.Time, j *job, lead, helper *worker, width i
 func (q *Queue) add(now time.Time, l *lease, width int) {
 	j := l.job
 	q.dequeue(j)
-	l.born, j.unserved = now, time.Time{}
+	l.born, l.heldUp, j.unserved = now, now, time.Time{}
 	if l.lead != member.None {
 		j.helper = l
 	} else {
 		if len(j.leases) == 0 {
 			j.began = wire.ClassOf(j.want.priority)
 		}
-		if j.begun {
-			l.heldUp = now
-		}
-		j.leases, j.begun = append(j.leases, l), true
+		j.leases = append(j.leases, l)
 		q.leases++
 	}
 	l.worker.leases = append(l.worker.leases, l)
@@ -75,17 +72,24 @@ func (q *Queue) setTerms(now time.Time, l *lease, width int) {
 // count brings a worker's load in line with one of its leases. A lease takes no room once its encode has
 // ended, nor while it waits for its source, unless it is background work, which would pile up without end.
 func (q *Queue) count(l *lease) {
-	j, w := l.job, l.worker
-	w.load[l.tier] -= l.slots
-	l.tier, l.slots = j.want.tier(), l.width
+	j, slots := l.job, l.width
 	switch {
 	case l.encoded, j.slight(), !l.waiting.IsZero() && !j.want.priority.Background():
-		l.slots = 0
+		slots = 0
 	case !l.shared && l.lead == member.None:
-		l.slots *= j.parts()
+		slots *= j.parts
 	}
-	w.load[l.tier] += l.slots
-	q.weigh(q.ticked, j)
+	q.occupy(l, slots)
+	q.recount(j)
+}
+
+// occupy sets the slots that a lease asks for, in its job's tier.
+func (q *Queue) occupy(l *lease, slots int) {
+	w := l.worker
+	w.load[l.tier], q.load[l.tier] = w.load[l.tier]-l.slots, q.load[l.tier]-l.slots
+	l.tier, l.slots = l.job.want.tier(), slots
+	w.load[l.tier], q.load[l.tier] = w.load[l.tier]+slots, q.load[l.tier]+slots
+	q.reopen(w)
 }
 
 func (q *Queue) send(now time.Time, l *lease) {
@@ -108,7 +112,7 @@ func (q *Queue) release(l *lease) {
 		q.leases--
 	}
 	w.leases = slices.DeleteFunc(w.leases, func(other *lease) bool { return other == l })
-	w.load[l.tier] -= l.slots
+	q.occupy(l, 0)
 
 	o := q.orders(w)
 	o.Grants = slices.DeleteFunc(o.Grants, func(g wire.Grant) bool { return g.Key == j.key })

@@ -1,13 +1,24 @@
 package queue
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/dispatch/playhead"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
+)
+
+// guess is the deadline of work that no viewer is known to need. It comes after all that one does.
+const guess = 10 * time.Minute
+
+// haste is a claim to slots for being quicker than the deadline. A start shares them only with those whose claim is as good.
+type haste uint8
+
+const (
+	none    haste = iota
+	allowed       // nobody vouches for its viewer
+	vouched
+	warm // it was promised in a third of the time
 )
 
 // want is how badly a segment is needed. The zero value has lapsed.
@@ -16,18 +27,18 @@ type want struct {
 	due      time.Time
 	until    time.Time // when it lapses; never, in the background
 	origin   member.ID
-	watching bool          // its viewer is playing, and will stall if it is late
-	admitted bool          // its viewer has just passed admission
-	held     time.Duration // that this took, which is gone from the start's time
+	by       time.Time // if set, its viewer has nothing to watch, and must have it by then
+	haste    haste
+	newcomer bool // its viewer can't be one who is watching
 }
 
-func (w want) tier() media.Priority { return wire.Tier(w.priority) }
+func (w *want) tier() media.Priority { return wire.Tier(w.priority) }
 
-func (w want) live(now time.Time) bool { return w.priority.Background() || now.Before(w.until) }
+func (w *want) live(now time.Time) bool { return w.priority.Background() || now.Before(w.until) }
 
-// soon reports whether a viewer needs the segment now, unlike a guess or a download's hundredth request.
-func (w want) soon(now time.Time) bool {
-	return !w.priority.Background() && w.due.Sub(now) <= lookaheadFor
+// believed reports whether a viewer needs the segment now, unlike a guess or a download's hundredth request.
+func (w *want) believed(now time.Time) bool {
+	return !w.priority.Background() && w.due.Sub(now) <= soon
 }
 
 // and is the want that satisfies both.
@@ -35,15 +46,10 @@ func (w want) and(now time.Time, other want) want {
 	if !w.live(now) {
 		return other
 	}
-	if other.priority < w.priority {
+	if other.priority < w.priority || other.priority == w.priority && other.due.Before(w.due) {
 		w, other = other, w
 	}
-	if other.priority == w.priority {
-		w.due = minTime(w.due, other.due)
-		w.watching, w.admitted = w.watching || other.watching, w.admitted || other.admitted
-		w.held = max(w.held, other.held)
-	}
-	if other.until.After(w.until) {
+	if w.haste, w.newcomer = max(w.haste, other.haste), w.newcomer || other.newcomer; other.until.After(w.until) {
 		w.until = other.until
 	}
 	return w
@@ -78,25 +84,25 @@ func (q *Queue) rank(now time.Time, j *job) {
 			q.remove(j)
 		}
 		return
-	case !old.due.IsZero() && w.priority == old.priority && old.due.Sub(w.due).Abs() < time.Second:
+	case !old.due.IsZero() && w.priority == old.priority && w.haste == old.haste && old.due.Sub(w.due).Abs() < time.Second:
 		w.due = old.due
 		j.want = w
 		return
 	}
-	queued := q.dequeue(j)
-	delete(q.starts, j)
+	q.dequeue(j)
 	j.want, j.asked = w, now
 	if w.priority == media.Start {
-		q.starts[j] = true
 		q.hurry = q.hurry || j.claimed
 		q.probe = q.probe || len(q.proposed) == 0
 	}
-	q.weigh(now, j)
-	if queued || old.due.IsZero() {
-		q.enqueue(j)
-	}
+	q.recount(j)
+	q.enqueue(j)
 	for _, l := range j.leases {
-		q.setTerms(now, l, q.widthOf(now, l))
+		width := q.widthOf(now, l)
+		if w.priority.Awaited() && w.believed(now) { // a segment that was hurried stays so once it is asked for
+			width = max(width, l.width)
+		}
+		q.setTerms(now, l, width)
 	}
 	if j.helper != nil && w.priority != media.Start {
 		q.release(j.helper)
@@ -105,54 +111,20 @@ func (q *Queue) rank(now time.Time, j *job) {
 
 // lineUp ranks a run of requests for consecutive segments in the order of play, in whatever order and at
 // whichever origins they came. A download thus counts as one viewer with a long buffer.
-func (q *Queue) lineUp(now time.Time, key media.Key) {
-	awaited := func(index uint32) *job {
-		if j := q.jobs[key.At(index)]; j != nil && j.request.live(now) {
+func (q *Queue) lineUp(now time.Time, j *job) {
+	awaited := func(of *job, step int) *job {
+		if j := q.jobs[of.key.At(of.key.Index+uint32(step))]; j != nil && j.request.live(now) {
 			return j
 		}
 		return nil
 	}
-	for index := key.Index; ; index++ {
-		j, before := awaited(index), awaited(index-1)
-		if j == nil {
-			return
-		}
+	for steps := 0; j != nil; j, steps = awaited(j, 1), steps+1 {
 		was := j.want.due
-		if before != nil && awaited(index-2) != nil {
-			j.behind = minTime(before.want.due.Add(media.SegmentLength), now.Add(playhead.MaxBuffer))
+		if before := awaited(j, -1); before != nil && awaited(j, -2) != nil {
+			j.behind = minTime(before.want.due.Add(media.SegmentLength), now.Add(guess))
 		}
-		if q.rank(now, j); index >= key.Index+2 && j.want.due.Equal(was) {
+		if q.rank(now, j); steps >= 2 && j.want.due.Equal(was) {
 			return
-		}
-	}
-}
-
-// rescue lets the viewers who are about to stall go before a flood of starts.
-func (q *Queue) rescue(now time.Time, j *job) {
-	if w := j.want; w.priority == media.Playback && w.watching && w.due.Sub(now) < rescueWithin && !j.claimed {
-		j.request.priority, j.request.due = media.Start, w.due.Add(-rescueLead)
-		q.rank(now, j)
-	}
-}
-
-// sweep drops what nobody needs any more, and rescues viewers if starts have taken their slots.
-func (q *Queue) sweep(now time.Time) {
-	jobs := slices.Concat(q.waiting[media.Start], q.waiting[media.Playback], q.parked)
-	for _, w := range q.workers {
-		for _, l := range w.leases {
-			jobs = append(jobs, l.job)
-		}
-	}
-	// If viewers need more than every slot, no rescue can save them, and rescues would take every slot from starts.
-	flood := q.starting.slots >= q.slots/2 && !q.admission.Overcommitted(now) &&
-		(q.starting.left-q.starting.rescued >= scale(leastFlood, q.admission.Load.Slots) || q.startsHeld >= 0.5)
-	for _, j := range jobs {
-		switch {
-		case q.jobs[j.key] != j:
-		case !j.want.live(now):
-			q.rank(now, j)
-		case flood && q.starting.rescued < scale(rescuesMayTake, q.admission.Load.Slots):
-			q.rescue(now, j)
 		}
 	}
 }

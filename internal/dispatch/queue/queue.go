@@ -1,84 +1,66 @@
 // Package queue is the coordinator's mind: one job a segment, leased to workers in order of need.
 //
-// It is a pure state machine that lives for one epoch. Its caller gives it events with the time,
-// then calls Step and carries out the Effects. It holds nothing that a successor can't learn again
-// from workers' reports and origins' demand, and nothing here is trusted: the ledger decides what
-// is saved.
+// It is a pure state machine that lives for one epoch. Its caller gives it rounds from the inbox with the
+// time, then calls Step and carries out the Effects. It holds nothing that a successor can't learn again
+// from workers' reports and origins' demand, and nothing here is trusted: the ledger decides what is saved.
+//
+// What an event costs it must not grow with the backlog, or falling behind would feed on itself.
 package queue
 
 import (
 	"time"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
-	"github.com/wick-cluster/wick/internal/dispatch/playhead"
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
-
-// TickEvery is how often the caller should call Tick.
-const TickEvery = 20 * time.Millisecond
-
-// Ledger is what the queue reads of the replicated state.
-type Ledger interface {
-	Title(media.TitleID) (*media.Title, bool, error)
-	Record(media.Key) (ledger.Record, bool, error)
-}
 
 // Config describes an epoch.
 type Config struct {
 	Self   member.ID
 	Epoch  member.Epoch
-	Ledger Ledger
-	Cost   func(encode.Part) encode.Cost
 	Policy Policy
 }
 
 // Queue holds the jobs and leases of one epoch.
 type Queue struct {
-	// Behind is the caller's word that many events are waiting. The queue then spends the least on restatements,
-	// since origins refuse their viewers if it lags for long, and the retries would keep it there.
-	Behind bool
-
 	self   member.ID
 	epoch  member.Epoch
-	ledger Ledger
-	cost   func(encode.Part) encode.Cost
 	policy Policy
 
-	jobs      map[media.Key]*job
-	waiting   [tiers]jobHeap
-	parked    []*job // no worker could take them just now
-	made      *simplelru.LRU[media.Key, made]
-	earned    *simplelru.LRU[media.TitleID, struct{}]
-	playheads playhead.Tracker
-	factors   map[track]float64
-	failed    []failure
-	troubles  map[media.TitleID]*trouble
+	jobs    map[media.Key]*job
+	waiting [tiers]jobHeap
+	parked  jobHeap                // no worker could take them just now
+	queued  [media.Prewarm + 1]int // in either, by priority
+	swept   int                    // the place in the heap of playback that was last looked at
+	made    fading.Map[media.Key, *made]
 
+	admission *admission.Controller
+	earned    fading.Map[media.TitleID, struct{}]
+	allowance time.Duration // slot time for starts that nobody vouches for
+	hasty     [warm + 1]int // counts the starts by their haste, but for none
+
+	factors    map[track]float64
+	troubles   map[media.TitleID]*trouble
 	unreadable map[media.TitleID]time.Time // when a lease last waited for the source
 
-	admission  *admission.Controller
-	starts     map[*job]bool // that have a start's priority
-	starting   starting
-	startsHeld float64 // of the slots, lately
-	earnedHeld float64 // likewise, by earned starts alone
-
-	workers []*worker // in order of first report, so that every walk is repeatable
-	byID    map[member.ID]*worker
-	hosts   map[member.ID]string // of every member
-	members int
-	slots   int // of the workers that are usable
-	disks   room.Outlook
-	view    *wire.View // as of the last tick; nil until it can be believed
-	serial  wire.Serial
-	leases  int
-	hedges  float64 // that may still be spent
+	workers  []*worker // in order of first report, so that every walk is repeatable
+	byID     map[member.ID]*worker
+	open     [tiers]places // of the workers that may have room
+	cursor   int           // the place at which the next search for room begins
+	builders map[string]int
+	hosts    map[member.ID]string // of every member
+	slots    int                  // of the workers that are usable
+	load     [tiers]int           // slots that leases ask for
+	disks    room.Outlook
+	view     *wire.View // as of the last tick; nil until it can be believed
+	serial   wire.Serial
+	leases   int
+	hedges   float64 // that may still be spent
 
 	batch     Batch
 	hurry     bool // a start waits for the batch
@@ -86,10 +68,10 @@ type Queue struct {
 	committed time.Time
 	proposed  []*Batch // oldest first
 
-	started                       time.Time // when a start was last placed
-	ticks                         int
-	born, ticked, swept, forgiven time.Time
-	effects                       Effects
+	ticks                  int
+	born, ticked, forgiven time.Time
+	effects                Effects
+	answering              map[member.ID]int // places in the effects' answers
 }
 
 // Effects are what the caller must do.
@@ -103,6 +85,11 @@ type Effects struct {
 	Alarms   []Alarm
 	Counts   Counts
 	Wake     time.Duration // if set, call Step after this long
+}
+
+// Any reports whether there is anything to do but wake.
+func (e *Effects) Any() bool {
+	return len(e.Orders)+len(e.Answers)+len(e.Missed)+len(e.Admitted)+len(e.Rests)+len(e.Alarms) > 0 || e.Commit != nil || e.Counts != Counts{}
 }
 
 // Addressed is a message with its receiver.
@@ -134,73 +121,70 @@ type Counts struct {
 
 // New returns the queue of an epoch that has just begun.
 func New(now time.Time, c Config) *Queue {
-	q := &Queue{
-		self: c.Self, epoch: c.Epoch, ledger: c.Ledger, cost: c.Cost, policy: c.Policy,
-		jobs: map[media.Key]*job{}, starts: map[*job]bool{}, factors: map[track]float64{}, troubles: map[media.TitleID]*trouble{},
-		byID: map[member.ID]*worker{}, hosts: map[member.ID]string{}, hedges: hedgeBurst, born: now, ticked: now, swept: now,
-	}
-	q.playheads.AcrossOrigins, q.unreadable = true, map[media.TitleID]time.Time{}
-	q.made, _ = simplelru.NewLRU[media.Key, made](madeRemembered, nil) // fails only for a size below 1
-	q.earned, _ = simplelru.NewLRU[media.TitleID, struct{}](earnedRemembered, nil)
-	q.admission = admission.New(now, q.openings)
-	return q
-}
-
-// Uplink takes a node's message. quorumAge is the time since a majority last followed this coordinator.
-func (q *Queue) Uplink(now time.Time, from member.ID, m *wire.Uplink, quorumAge time.Duration) {
-	// A report may come with the result that ends one of its leases, so results go first.
-	for _, result := range m.Results {
-		q.Result(now, from, result)
-	}
-	if m.Report != nil {
-		q.Report(now, from, m.Report)
-	}
-	if m.Demand == nil {
-		return
-	}
-	q.Demand(now, from, m.Demand)
-	if m.Demand.Sent > 0 {
-		answers := q.answers(from)
-		answers.View, answers.Confirmed = q.view, max(1, m.Demand.Sent-max(quorumAge, q.Stalled(now)))
+	return &Queue{
+		self: c.Self, epoch: c.Epoch, policy: c.Policy, admission: admission.New(now),
+		jobs: map[media.Key]*job{}, factors: map[track]float64{}, troubles: map[media.TitleID]*trouble{},
+		unreadable: map[media.TitleID]time.Time{}, byID: map[member.ID]*worker{}, builders: map[string]int{},
+		hosts: map[member.ID]string{}, answering: map[member.ID]int{}, hedges: hedgeBurst, born: now, ticked: now,
 	}
 }
 
-// Tick expires, hedges and retries.
-func (q *Queue) Tick(now time.Time) {
-	// After a pause of its own, the coordinator must not take the workers for dead.
-	if gap := now.Sub(q.ticked); gap > suspectAfter/2 {
-		for _, w := range q.workers {
-			w.heard = minTime(w.heard.Add(gap), now)
-		}
+// Take hears a round of the inbox.
+func (q *Queue) Take(now time.Time, r inbox.Round) {
+	q.admission.Load.Lag = r.Lag
+	for i := range r.Results {
+		q.result(now, &r.Results[i])
 	}
-	for _, w := range q.workers {
-		q.assess(now, w)
+	for i := range r.Reports {
+		q.report(now, &r.Reports[i])
 	}
-	q.weighStarts(now, now.Sub(q.ticked))
-	q.ticked = now
-	q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
-	q.ticks++
+	for _, a := range r.Arrivals {
+		q.arrive(now, a)
+	}
+	for _, a := range r.Asks {
+		q.ask(now, a)
+	}
+}
+
+// Tick expires, hedges and retries, and returns what heartbeats should now be answered with.
+func (q *Queue) Tick(now time.Time) inbox.Pulse {
+	const ticksPerTurn = int(turn / TickEvery)
+	elapsed := now.Sub(q.ticked)
+	q.ticked, q.ticks = now, q.ticks+1
 	for i, w := range q.workers {
-		if w.load[media.Start] > 0 || (q.ticks+i)%watchEvery == 0 {
+		if elapsed > suspectAfter/2 { // after a pause of its own, the coordinator must not take the workers for dead
+			w.heard = minTime(w.heard.Add(elapsed), now)
+		}
+		if w.load[media.Start] > 0 || (q.ticks+i)%ticksPerTurn == 0 {
 			q.watch(now, w)
 		}
 	}
+	q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
+	q.refill(elapsed)
 	q.unpark(now)
-	if now.Sub(q.swept) >= sweepEvery {
-		q.swept = now
-		q.sweep(now)
+	q.sweep(now)
+	if q.ticks%ticksPerTurn == 0 {
 		q.forgive(now)
 		q.assessDisks(now)
-		q.review(now)
+		// Work that waits through an outage says nothing of how many viewers the slots can carry.
+		if q.slots > 0 && (len(q.proposed) == 0 || now.Sub(q.proposed[0].at) < expireAfter) {
+			q.admission.Review(now)
+		}
 	}
 	if q.Informed(now) {
 		q.view = new(q.View(now))
 	}
+	pulse := inbox.Pulse{At: now, View: q.view}
+	if len(q.proposed) > 0 {
+		pulse.Proposed = q.proposed[0].at
+	}
+	return pulse
 }
 
 // Step dispatches what it can, and returns what the events since the last call ask for.
 func (q *Queue) Step(now time.Time) Effects {
-	if q.tookOver(now) {
+	// Workers first get the time to say what they already run.
+	if members := len(q.hosts); len(q.workers) >= members-members/20 || now.Sub(q.born) >= ackWithin {
 		q.dispatch(now)
 		q.admit(now)
 	}
@@ -210,12 +194,10 @@ func (q *Queue) Step(now time.Time) Effects {
 	for _, o := range effects.Orders {
 		q.byID[o.To].outbox = 0
 	}
+	for _, a := range effects.Answers {
+		delete(q.answering, a.To)
+	}
 	return effects
-}
-
-// tookOver reports whether the workers have had time to say what they already run.
-func (q *Queue) tookOver(now time.Time) bool {
-	return len(q.workers) >= q.members-q.members/20 || now.Sub(q.born) >= takeoverWait
 }
 
 // orders is the message that the next Step will send to a worker.
@@ -229,10 +211,12 @@ func (q *Queue) orders(w *worker) *wire.Orders {
 
 // answers is the message that the next Step will send to an origin.
 func (q *Queue) answers(origin member.ID) *wire.Answers {
-	if last := len(q.effects.Answers) - 1; last < 0 || q.effects.Answers[last].To != origin {
+	at, ok := q.answering[origin]
+	if !ok {
+		at, q.answering[origin] = len(q.effects.Answers), len(q.effects.Answers)
 		q.effects.Answers = append(q.effects.Answers, Addressed[wire.Answers]{origin, wire.Answers{Epoch: q.epoch}})
 	}
-	return &q.effects.Answers[len(q.effects.Answers)-1].Message
+	return &q.effects.Answers[at].Message
 }
 
 func (q *Queue) answer(origin member.ID, a wire.Answer) {

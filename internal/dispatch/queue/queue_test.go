@@ -60,27 +60,36 @@ func TestNodesOfOneSlotAlwaysShareAStart(t *testing.T) {
 }
 
 func TestRequestsMovedBetweenOriginsAreStillOneStream(t *testing.T) {
-	r := newRig(t, 3, 8)
-	r.ask(3, wire.Ask{Key: key("t", 3)})
-	r.ask(1, wire.Ask{Key: key("t", 4), Ahead: 0xff})
-	require.Equal(t, media.Lookahead, r.grants[0].Message.Terms.Priority)
-	r.ask(2, need(key("t", 5)))
-	promoted := r.grants[len(r.grants)-1]
-	require.Equal(t, r.grants[0].To, promoted.To)
-	require.Equal(t, wire.Terms{Priority: media.Playback, Due: 4 * time.Second, Width: 1}, promoted.Message.Terms)
+	for name, first := range map[string]wire.Need{"from a saved segment": wire.Nothing, "from a seek": wire.Segment} {
+		r := newRig(t, 3, 8)
+		r.ask(1, wire.Ask{Key: key("t", 4), Need: first, Ahead: 0xff})
+		ahead := r.grants[len(r.grants)-1]
+		require.Equal(t, media.Lookahead, ahead.Message.Terms.Priority, name)
+		r.ask(2, need(key("t", 5)))
+		promoted := r.grants[len(r.grants)-1]
+		require.Equal(t, ahead.To, promoted.To, name)
+		require.Equal(t, wire.Terms{Priority: media.Playback, Due: 2 * time.Second, Width: ahead.Message.Terms.Width}, promoted.Message.Terms, name)
+	}
 }
 
-func TestSeekThatLandsBehindAnotherViewerIsAStart(t *testing.T) {
-	r := newRig(t, 3, 8)
+// It may be a seek that landed there, so it goes before those who are sure to have a buffer.
+func TestSwitchOfRungIsDueAtOnceAndIsNoStart(t *testing.T) {
+	r, lower := newRig(t, 3, 8), media.Key{Title: "t", Rendition: media.R720, Index: 5}
 	r.ask(1, wire.Ask{Key: key("t", 4), Start: wire.Continues, Due: 30 * time.Second, Ahead: 0xff})
-	r.ask(2, need(key("t", 5)))
-	require.Equal(t, media.Start, r.grants[len(r.grants)-1].Message.Terms.Priority)
+	r.ask(1, need(lower))
+	require.Equal(t, wire.Terms{Priority: media.Playback, Width: 1}, r.held[r.holders(lower)[0]][lower].Terms)
+}
+
+func TestEveryRequestIsDueWithinThePromisedTime(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("t", 5)
+	r.ask(1, wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues, Due: time.Minute})
+	require.Less(t, r.grants[0].Message.Terms.Due, wire.AnswerWithin)
 }
 
 func TestPrewarmLeavesRoomForPlayback(t *testing.T) {
 	r := newRig(t, 2, 4)
 	for index := range uint32(100) {
-		r.Prewarm(r.now, media.Prewarm, []media.Key{key("top", index)})
+		r.prewarm(media.Prewarm, []media.Key{key("top", index)})
 	}
 	r.step()
 	require.Len(t, r.grants, 6)
@@ -110,7 +119,7 @@ func TestSuccessorAdoptsRunningWork(t *testing.T) {
 		r.held[2][k] = wire.Held{Key: k, Epoch: epoch - 1, Serial: 900, Terms: wire.Terms{Priority: media.Lookahead, Width: 1}}
 	}
 	r.ask(1, wire.Ask{Key: key("other", 0)})
-	r.Result(r.now, 2, wire.Result{Claim: ledger.Claim{Key: running, Epoch: epoch - 1}})
+	r.result(2, wire.Result{Claim: ledger.Claim{Key: running, Epoch: epoch - 1}})
 	r.pass(100 * time.Millisecond)
 	r.ask(1, need(running))
 	require.Equal(t, 1, r.counts.Stale)
@@ -124,7 +133,7 @@ func TestBadSourceFailsClearlyAndIsLeftAlone(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 0)
 	r.ask(1, need(k))
 	for range 3 {
-		r.Result(r.now, r.holders(k)[0], wire.Result{
+		r.result(r.holders(k)[0], wire.Result{
 			Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Reason: "truncated"},
 		})
 		r.step()
@@ -140,31 +149,40 @@ func TestBadSourceFailsClearlyAndIsLeftAlone(t *testing.T) {
 	require.Len(t, r.grants, 4)
 }
 
-func TestRebuildThatDiffersBenchesOnlyItsWorker(t *testing.T) {
-	r, k := newRig(t, 3, 8), key("t", 0)
-	r.books[k] = ledger.Record{Digest: media.Sum([]byte("right")), Holders: []member.ID{8, 9}}
-	r.ask(1, wire.Ask{Key: k, Need: wire.Rebuild, Again: true, Holders: []member.ID{8, 9}})
-	bad := r.holders(k)[0]
-	r.finish(bad, k, "wrong")
-	require.Empty(t, r.answers)
-	r.finish(r.holders(k)[0], k, "right")
-	require.Equal(t, ledger.Record{Digest: media.Sum([]byte("right")), Holders: []member.ID{2, 3}}, r.answers[0].Message.Record)
-	for _, node := range r.Overview(r.now).Nodes {
-		require.Equal(t, node.ID == bad, node.Fault != "", node.ID)
+// One title's bytes may differ by its own fault.
+func TestRebuildsThatDifferInTwoTitlesBenchOnlyTheirWorker(t *testing.T) {
+	const bad = 2
+	r := newRig(t, 3, 8)
+	for turn, k := range []media.Key{key("t", 0), key("t", 10), key("u", 0)} {
+		require.Empty(t, r.benched())
+		r.ask(bad, r.lose(k, wire.Rebuild))
+		if turn == 1 {
+			require.NotContains(t, r.holders(k), member.ID(bad), "it is kept from that title")
+		} else {
+			r.finish(bad, k, "wrong")
+		}
+		require.Len(t, r.answers, turn)
+		r.pass(100 * time.Millisecond)
+		r.finish(r.holders(k)[0], k, "right")
+		require.Equal(t, ledger.Record{Digest: media.Sum([]byte("right")), Holders: []member.ID{2, 3}}, r.answers[turn].Message.Record)
+		r.pass(100 * time.Millisecond)
 	}
+	require.Equal(t, []member.ID{bad}, r.benched())
 }
 
 func TestFullCluster(t *testing.T) {
 	r := newRig(t, 2, 4)
-	watch := func(viewers int) {
+	watch := func(viewers int, need wire.Need) {
 		for v := range viewers {
-			r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", v), 1), Start: wire.Continues, Due: 20 * time.Second, Ahead: 1})
+			r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", v), 1), Need: need, Start: wire.Continues, Due: 20 * time.Second, Ahead: 1})
 		}
 		r.pass(300 * time.Millisecond)
 	}
-	watch(13)
+	watch(13, wire.Nothing)
 	require.False(t, r.View(r.now).Full, "8 slots carry 16 viewers of 1080p")
-	watch(20)
+	watch(20, wire.Nothing)
+	require.NotNil(t, r.View(r.now).Ration)
+	watch(20, wire.Segment)
 	require.True(t, r.View(r.now).Full)
 
 	r.pass(13 * time.Second)
@@ -177,7 +195,7 @@ func TestViewerIsToldToRetryWhileEveryWorkerIsOutOfService(t *testing.T) {
 	r.fault = "the disk is stalled"
 	r.pass(time.Second)
 	r.ask(1, need(k))
-	r.pass(2500 * time.Millisecond)
+	r.restate(need(k), 2*time.Second)
 	require.Equal(t, wire.Answer{Key: k, Retry: true, Failure: "n1: the disk is stalled"}, r.answers[0].Message)
 	r.fault = ""
 	r.pass(100 * time.Millisecond)
@@ -185,13 +203,13 @@ func TestViewerIsToldToRetryWhileEveryWorkerIsOutOfService(t *testing.T) {
 	require.Len(t, r.holders(k), 1)
 }
 
-func TestWorkerThatFailsWhereOthersSucceedIsBenched(t *testing.T) {
+func TestWorkerThatCrashesWhereOthersSucceedIsBenched(t *testing.T) {
 	r := newRig(t, 2, 4)
 	for index := range uint32(3) {
-		k := key("t", index*10)
+		k := key(fmt.Sprint("t", index), 0)
 		r.ask(1, need(k))
 		require.Equal(t, []member.ID{1}, r.holders(k))
-		r.Result(r.now, 1, wire.Result{Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed"}})
+		r.result(1, wire.Result{Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed", Crashed: true}})
 		r.pass(100 * time.Millisecond)
 		r.finish(2, k, "bytes")
 	}
@@ -199,15 +217,32 @@ func TestWorkerThatFailsWhereOthersSucceedIsBenched(t *testing.T) {
 	require.Equal(t, []string{"its encoder keeps failing: crashed", ""}, []string{nodes[0].Fault, nodes[1].Fault})
 }
 
+func TestSourcesThatOnlyOneNodeCanReadTakeNoWorkerOutOfService(t *testing.T) {
+	const reader = 3
+	r := newRig(t, 3, 4)
+	for title := range 5 {
+		k := key(fmt.Sprint("film", title), 0)
+		for r.ask(1, need(k)); r.holders(k)[0] != reader; r.pass(100 * time.Millisecond) {
+			r.fail(k, wire.Failure{Reason: "no such file"})
+		}
+		r.finish(reader, k, "bytes")
+		r.pass(100 * time.Millisecond)
+		r.ask(1, need(k.At(20)))
+		require.Equal(t, []member.ID{reader}, r.holders(k.At(20)))
+		r.finish(reader, k.At(20), "bytes")
+	}
+	require.Empty(t, r.benched())
+}
+
 func TestASoundEncoderDoesNotHideABrokenOne(t *testing.T) {
 	r := newRig(t, 2, 4)
 	for index := range uint32(3) {
-		standIn, film := key("t", index*10), key("film", index*10)
+		standIn, film := key("t", index*10), key(fmt.Sprint("film", index), 0)
 		r.ask(1, need(standIn))
 		require.Equal(t, []member.ID{1}, r.holders(standIn))
 		r.finish(1, standIn, "bytes")
 		r.ask(1, need(film))
-		r.Result(r.now, 1, wire.Result{Claim: ledger.Claim{Key: film, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed"}})
+		r.result(1, wire.Result{Claim: ledger.Claim{Key: film, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed", Crashed: true}})
 		r.pass(100 * time.Millisecond)
 		r.finish(2, film, "bytes")
 	}
@@ -255,7 +290,7 @@ func TestJobOutlivesOneCrashOnEachNodeButNotTwo(t *testing.T) {
 	r.ask(1, need(k))
 	for range 6 {
 		require.Empty(t, r.answers)
-		r.Result(r.now, r.holders(k)[0], wire.Result{
+		r.result(r.holders(k)[0], wire.Result{
 			Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &wire.Failure{Reason: "killed", Crashed: true},
 		})
 		r.pass(200 * time.Millisecond)
@@ -282,12 +317,12 @@ func TestSeekJustPastAnAbandonedRequestIsAStart(t *testing.T) {
 
 func TestStartShowsThatTheLogIsStuck(t *testing.T) {
 	r := newRig(t, 3, 8)
-	r.Demand(r.now, 1, &wire.Demand{Asks: []wire.Ask{need(key("t", 0))}})
+	r.demand(1, &wire.Demand{Asks: []wire.Ask{need(key("t", 0))}})
 	probe := r.Step(r.now).Commit
 	require.NotNil(t, probe)
-	require.Equal(t, time.Second, r.Stalled(r.now.Add(time.Second)))
-	r.Committed(r.now, probe, nil)
-	require.Zero(t, r.Stalled(r.now.Add(time.Second)))
+	require.Equal(t, r.now, r.Tick(r.now.Add(time.Second)).Proposed)
+	r.Committed(r.now, probe, nil, nil)
+	require.Zero(t, r.Tick(r.now.Add(time.Second)).Proposed)
 }
 
 func TestStartAvoidsAWorkerThatIsSlowToAnswer(t *testing.T) {
@@ -309,13 +344,14 @@ func TestRebuildRunsOnTheOriginThatAsks(t *testing.T) {
 	require.Equal(t, []member.ID{5}, r.holders(k))
 }
 
-func TestClusterIsFullEarlierOnceViewersStall(t *testing.T) {
-	for due, closes := range map[time.Duration]bool{20 * time.Second: false, 0: true} {
+func TestViewersInSavedStretchesCountBeforeTheyGetThere(t *testing.T) {
+	for in, full := range map[int]bool{8: true, wire.Horizon - 1: true, 0: false} {
 		r := newRig(t, 2, 4)
-		for v := range 14 {
-			r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", v), 1), Need: wire.Segment, Start: wire.Continues, Due: due, Ahead: 1})
+		for v := range 30 {
+			r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: key(fmt.Sprint("t", v), 100), In: in}}})
 		}
 		r.pass(300 * time.Millisecond)
-		require.Equal(t, closes, r.View(r.now).Full, due)
+		require.Equal(t, full, r.View(r.now).Full, in)
+		require.Empty(t, r.grants)
 	}
 }

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -18,6 +19,17 @@ type Batch struct {
 	pending [2][]pending // for each claim, and for each move
 }
 
+// Keys lists the segments of the claims, and then those of the moves.
+func (b *Batch) Keys() (keys []media.Key) {
+	for _, c := range b.Command.Claims {
+		keys = append(keys, c.Key)
+	}
+	for _, m := range b.Command.Moves {
+		keys = append(keys, m.Key)
+	}
+	return keys
+}
+
 type pending struct {
 	job      *job
 	worker   *worker
@@ -26,13 +38,13 @@ type pending struct {
 	slotTime time.Duration
 }
 
-// Result takes a worker's claim or failure.
-func (q *Queue) Result(now time.Time, from member.ID, r wire.Result) {
+// result takes a worker's claim or failure.
+func (q *Queue) result(now time.Time, r *inbox.Result) {
 	if r.Claim.Epoch != q.epoch {
 		q.effects.Counts.Stale++ // its lease is adopted at the next report, and then it claims again
 		return
 	}
-	j, w := q.jobs[r.Claim.Key], q.byID[from]
+	j, w := q.jobs[r.Claim.Key], q.byID[r.From]
 	if j == nil || w == nil {
 		return
 	}
@@ -40,19 +52,19 @@ func (q *Queue) Result(now time.Time, from member.ID, r wire.Result) {
 	switch {
 	case l == nil:
 	case r.Failure != nil:
-		q.fail(now, l, *r.Failure, false)
+		q.fail(now, l, r.Plan, *r.Failure, false)
 	case j.expect != nil && j.expect.Digest != r.Claim.Digest:
 		q.effects.Counts.Mismatches++
-		q.fail(now, l, wire.Failure{
+		q.fail(now, l, j.plan, wire.Failure{
 			Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect.Digest),
 		}, true)
 	case !j.claimed:
 		if j.plan.Build == w.struckBuild { // a node may have one sound encoder and one broken
-			w.strikes = 0
+			w.strikes = nil
 		}
 		q.vacate(l)
 		q.learn(now, j, w, r.Cost)
-		q.claim(now, l, r)
+		q.claim(now, l, r.Result)
 	}
 }
 
@@ -67,29 +79,25 @@ func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 		q.batch.Command.Claims = append(q.batch.Command.Claims, c)
 		q.batch.pending[0] = append(q.batch.pending[0], p)
 	} else {
-		record, _, err := q.ledger.Record(j.key)
-		if err != nil {
-			return // the worker claims again
-		}
-		q.batch.Command.Moves = append(q.batch.Command.Moves, ledger.Move{Key: j.key, Digest: c.Digest, From: record.Holders, Add: c.Receipts})
+		q.batch.Command.Moves = append(q.batch.Command.Moves, ledger.Move{Key: j.key, Digest: c.Digest, From: j.expect.Holders, Add: c.Receipts})
 		q.batch.pending[1] = append(q.batch.pending[1], p)
 	}
 	j.claimed = true
-	q.hurry = q.hurry || j.want.priority.Awaited() && j.want.due.Sub(now) < time.Second
+	q.hurry = q.hurry || j.want.priority.Awaited() && j.want.due.Sub(now) < slack/2
 }
 
 // flush proposes the batch: at once if a viewer is waiting to watch, else when it has had time to fill.
 func (q *Queue) flush(now time.Time) {
 	if len(q.batch.pending[0])+len(q.batch.pending[1]) == 0 {
-		if q.probe && now.Sub(q.committed) >= probeAfter {
+		if q.probe && now.Sub(q.committed) >= 2*turn {
 			q.propose(now)
 		}
 		q.hurry, q.probe = false, false
 		return
 	}
-	gap := min(commitEvery, time.Duration(q.members)*hurryPerNode)
+	gap := min(turn, time.Duration(len(q.hosts))*hurryPerNode)
 	if !q.hurry {
-		gap = min(commitEvery, 10*time.Millisecond+16*gap)
+		gap = min(turn, 10*time.Millisecond+16*gap)
 	}
 	if wait := gap - now.Sub(q.committed); wait > 0 {
 		q.effects.Wake = wait
@@ -105,17 +113,8 @@ func (q *Queue) propose(now time.Time) {
 	q.batch, q.hurry, q.probe, q.committed = Batch{}, false, false, now
 }
 
-// Stalled is how long the oldest unanswered batch has waited. A majority that answers but can't
-// write is of no use to a viewer, so an origin counts this time as spent without one.
-func (q *Queue) Stalled(now time.Time) time.Duration {
-	if len(q.proposed) == 0 {
-		return 0
-	}
-	return now.Sub(q.proposed[0].at)
-}
-
-// Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown.
-func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result) {
+// Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown, and then its facts for the batch's Keys.
+func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result, after []inbox.Segment) {
 	q.proposed = slices.DeleteFunc(q.proposed, func(other *Batch) bool { return other == b })
 	var verdicts [2][]ledger.Verdict
 	if result != nil {
@@ -128,15 +127,15 @@ func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result) {
 			}
 			p.job.claimed = false
 			if i < len(verdicts[kind]) {
-				q.judge(now, p, verdicts[kind][i])
+				q.judge(now, p, verdicts[kind][i], after[kind*len(b.pending[0])+i].Record)
 			} else {
-				q.requeue(p.job) // if it still has its lease, the worker claims again
+				q.enqueue(p.job) // if it still has its lease, the worker claims again
 			}
 		}
 	}
 }
 
-func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict) {
+func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *ledger.Record) {
 	j := p.job
 	switch {
 	case verdict == ledger.Accepted && j.expect == nil:
@@ -156,39 +155,44 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict) {
 		if l := j.leaseOn(p.worker); l != nil {
 			q.release(l)
 		}
-		q.requeue(j)
+		q.enqueue(j)
 		return
 	}
+	q.mended(j.key.Title)
 	if verdict == ledger.Accepted {
 		q.blame(now, j, p.worker)
 	}
-	q.made.Add(j.key, made{p.worker, now})
-	q.playheads.Served(now, j.key)
-	delete(q.troubles, j.key.Title)
-	delete(q.unreadable, j.key.Title)
-	p.timing.Commit = now.Sub(p.at)
-	var record ledger.Record
-	if saved := len(j.waiters) == 0; !saved {
-		if record, saved, _ = q.ledger.Record(j.key); !saved {
-			j.waiters = nil // they ask again
-		}
+	if record == nil { // its waiters ask again
+		q.remove(j)
+		return
 	}
-	q.settle(j, wire.Answer{Record: record, Timing: p.timing})
+	q.made.Put(now, j.key, &made{p.worker, now, record})
+	p.timing.Commit = now.Sub(p.at)
+	q.settle(j, wire.Answer{Record: *record, Timing: p.timing})
+	if next := q.jobs[j.key.At(j.key.Index+1)]; next != nil && next.heap == &q.parked { // it may have trailed this one
+		q.enqueue(next)
+	}
 }
 
 // made says who made a segment, and when it was recorded.
 type made struct {
-	by *worker
-	at time.Time
+	by     *worker
+	at     time.Time
+	record *ledger.Record
+}
+
+// maker is the worker that made a segment lately, or nil.
+func (q *Queue) maker(now time.Time, key media.Key) *worker {
+	if m, ok := q.made.Get(now, key); ok {
+		return m.by
+	}
+	return nil
 }
 
 // age is at least how long ago a saved segment was recorded.
 func (q *Queue) age(now time.Time, key media.Key) time.Duration {
-	if m, ok := q.made.Peek(key); ok {
+	if m, ok := q.made.Get(now, key); ok {
 		return now.Sub(m.at)
 	}
-	if _, oldest, _ := q.made.GetOldest(); q.made.Len() == madeRemembered {
-		return now.Sub(oldest.at)
-	}
-	return now.Sub(q.born)
+	return min(fading.Memory, now.Sub(q.born))
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
@@ -45,11 +46,19 @@ func (b books) Record(key media.Key) (ledger.Record, bool, error) {
 	return record, ok, nil
 }
 
+func (b books) Saved(first media.Key, count uint32) (saved []bool, _ error) {
+	for n := range count {
+		_, ok := b[first.At(first.Index+n)]
+		saved = append(saved, ok)
+	}
+	return saved, nil
+}
+
 // cost is the stand-in's price list, which for the film is only a guess.
 func cost(p encode.Part) encode.Cost {
 	c := new(standin.Encoder).Cost(p)
 	if p.Plan.Source != nil {
-		c.Price, c.Exact, c.Memory = 3*c.Price, false, 1<<28
+		c.Price, c.Sure, c.Memory = 3*c.Price, 0, 1<<28
 	}
 	if p.Key.Title == "film-long-gops" && p.Key.Index > 0 {
 		c.LeadIn = 4 * c.Price
@@ -64,6 +73,8 @@ func cost(p encode.Part) encode.Cost {
 type rig struct {
 	testing.TB
 	*queue.Queue
+	inbox    *inbox.Inbox
+	pulse    inbox.Pulse
 	now      time.Time
 	books    books
 	slots    int
@@ -86,7 +97,8 @@ type rig struct {
 
 func newRig(t testing.TB, nodes, slots int) *rig {
 	r := &rig{TB: t, now: time.Unix(1000, 0), books: books{}, slots: slots, held: make([]map[media.Key]wire.Held, nodes+1)}
-	r.Queue = queue.New(r.now, queue.Config{Self: 1, Epoch: epoch, Ledger: r.books, Cost: cost, Policy: queue.DefaultPolicy()})
+	r.Queue = queue.New(r.now, queue.Config{Self: 1, Epoch: epoch, Policy: queue.DefaultPolicy()})
+	r.inbox = inbox.New(r.now, epoch, r.books, cost)
 	var members []member.Member
 	for id := 1; id <= nodes; id++ {
 		r.held[id] = map[media.Key]wire.Held{}
@@ -95,6 +107,26 @@ func newRig(t testing.TB, nodes, slots int) *rig {
 	r.SetMembers(members)
 	r.report()
 	return r
+}
+
+// hear passes a message through the inbox to the queue.
+func (r *rig) hear(from member.ID, m wire.Uplink) {
+	r.inbox.Put(r.now, from, &m)
+	for more := true; more; {
+		round := r.inbox.Take(r.now)
+		r.Take(r.now, round)
+		more = round.More
+	}
+}
+
+func (r *rig) result(from member.ID, result wire.Result) {
+	r.hear(from, wire.Uplink{Results: []wire.Result{result}})
+}
+
+func (r *rig) demand(from member.ID, d *wire.Demand) { r.hear(from, wire.Uplink{Demand: d}) }
+
+func (r *rig) prewarm(p media.Priority, keys []media.Key) {
+	r.Prewarm(r.now, p, r.inbox.Look(r.now, keys))
 }
 
 func (r *rig) report() {
@@ -111,7 +143,7 @@ func (r *rig) report() {
 			}
 		}
 		if !r.silent.Has(id) {
-			r.Report(r.now, id, &report)
+			r.hear(id, wire.Uplink{Report: &report})
 		}
 	}
 }
@@ -153,7 +185,7 @@ func (r *rig) step() {
 			r.books[m.Key] = ledger.Record{Digest: m.Digest, Holders: []member.ID{2, 3}}
 			result.Moves = append(result.Moves, ledger.Accepted)
 		}
-		r.Committed(r.now, e.Commit, &result)
+		r.Committed(r.now, e.Commit, &result, r.inbox.Look(r.now, e.Commit.Keys()))
 		r.step()
 	}
 }
@@ -162,13 +194,13 @@ func (r *rig) pass(d time.Duration) {
 	for end := r.now.Add(d); r.now.Before(end); {
 		r.now = r.now.Add(queue.TickEvery)
 		r.report()
-		r.Tick(r.now)
+		r.pulse = r.Tick(r.now)
 		r.step()
 	}
 }
 
 func (r *rig) ask(origin member.ID, asks ...wire.Ask) {
-	r.Demand(r.now, origin, &wire.Demand{Asks: asks})
+	r.demand(origin, &wire.Demand{Asks: asks})
 	r.step()
 }
 
@@ -179,7 +211,7 @@ func (r *rig) finish(worker member.ID, key media.Key, body string) {
 }
 
 func (r *rig) claim(worker member.ID, key media.Key, body string) {
-	r.Result(r.now, worker, wire.Result{Claim: ledger.Claim{Key: key, Epoch: epoch, Digest: media.Sum([]byte(body))}})
+	r.result(worker, wire.Result{Claim: ledger.Claim{Key: key, Epoch: epoch, Digest: media.Sum([]byte(body))}})
 }
 
 // holders lists the workers that hold a lease on a segment.

@@ -20,7 +20,7 @@ func TestDearSourceGetsTheSlotsToKeepUp(t *testing.T) {
 	for cost, want := range map[float64]int{2: 1, 3.5: 2, 5.5: 4} {
 		r := newRig(t, 1, 8)
 		r.ask(1, wire.Ask{Key: key("film", 0), Need: wire.Segment, Ahead: 0xff})
-		r.Result(r.now, 1, wire.Result{Claim: ledger.Claim{Key: key("film", 0), Epoch: epoch}, Cost: cost})
+		r.result(1, wire.Result{Claim: ledger.Claim{Key: key("film", 0), Epoch: epoch}, Cost: cost})
 		r.step()
 		ahead := r.grants[len(r.grants)-1].Message
 		require.Equal(t, key("film", 1), ahead.Key)
@@ -32,7 +32,7 @@ func TestDearSourceGetsTheSlotsToKeepUp(t *testing.T) {
 // made has a segment of the film encoded, at so many times its list price.
 func (r *rig) made(k media.Key, cost float64) {
 	r.ask(1, wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues, Due: 4 * time.Second})
-	r.Result(r.now, r.holders(k)[0], wire.Result{Claim: ledger.Claim{Key: k, Epoch: epoch}, Cost: cost})
+	r.result(r.holders(k)[0], wire.Result{Claim: ledger.Claim{Key: k, Epoch: epoch}, Cost: cost})
 	r.step()
 }
 
@@ -42,8 +42,8 @@ func TestUnseenFilmsAreAdmittedAtWhatOthersCost(t *testing.T) {
 	r.made(key("film", 0), dear)
 	r.pass(time.Second)
 	for v := range 40 {
-		r.Demand(r.now, 1, &wire.Demand{Arrivals: []wire.Arrival{
-			{Title: media.TitleID(fmt.Sprint("film", v)), Number: uint64(v + 1), Cold: true, Unsaved: &wire.Unsaved{1, 1, 1, 1}},
+		r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{
+			{Title: media.TitleID(fmt.Sprint("film", v)), Number: uint64(v + 1), Cold: true, Unsaved: wire.Unsaved{1, 1, 1, 1}},
 		}})
 	}
 	r.pass(100 * time.Millisecond)

@@ -1,127 +1,117 @@
 package queue
 
 import (
-	"math"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// starting is what the jobs with a start's priority ask of the slots. Those that wait for their source ask nothing.
-type starting struct {
-	left         time.Duration // of their work
-	unadmitted   time.Duration // the part of that for viewers who were not admitted just now
-	rescued      time.Duration // the part for viewers who are watching
-	count, slots int           // of the starts and seeks among them, without sound and rescued viewers
-	rebuilds     int           // of that count
+// Requests name no viewer, so whether one is a start is a guess. A wrong guess costs only speed: a request
+// that seems to continue is still due within the promised time, and starts go first only as far as
+// something bounds them. Admission bounds new viewers. A viewer opens a title or plays on before it seeks,
+// which a crawler does not, so each of those earns the title one start. All others draw on one allowance.
+const (
+	// The allowance grows by allowedShare of the slots, up to allowedBurst of them all.
+	allowedShare = 1.0 / 3
+	allowedBurst = time.Second
+	// A request that continues is due after slack, unless its player says that it has less.
+	slack = 2 * time.Second
+)
 
-	earned, earnedSlots int // of that count, and of those slots
-}
-
-// weigh brings the total of the starts in line with one job.
-func (q *Queue) weigh(now time.Time, j *job) {
-	was := j.starting
-	j.starting = q.startingOf(now, j)
-	q.starting.left += j.starting.left - was.left
-	q.starting.unadmitted += j.starting.unadmitted - was.unadmitted
-	q.starting.rescued += j.starting.rescued - was.rescued
-	q.starting.count += j.starting.count - was.count
-	q.starting.rebuilds += j.starting.rebuilds - was.rebuilds
-	q.starting.earned += j.starting.earned - was.earned
-	q.starting.earnedSlots += j.starting.earnedSlots - was.earnedSlots
-	q.starting.slots += j.starting.slots - was.slots
-	load := &q.admission.Load
-	load.Starting, load.Unadmitted, load.Starts = q.starting.left, q.starting.unadmitted, q.starting.count
-}
-
-func (q *Queue) startingOf(now time.Time, j *job) (s starting) {
-	if !q.starts[j] {
-		return s
+// classify says how badly a request needs its segment, and whether its viewer can be counted on to play on.
+func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
+	w = want{priority: media.Playback, origin: a.From, due: a.At, until: now.Add(waitedFor)}
+	if a.Start == wire.Probes {
+		w.due = now.Add(guess)
+		return w, false
 	}
-	cost, slots := q.trusted(j.track(), j.cost), j.parts()
-	left := cost.Price
-	if len(j.leases) > 0 {
-		l := j.leases[len(j.leases)-1]
-		if l.slots == 0 {
-			return s
+	if a.Key.Rendition.Kind() != media.Video {
+		// It comes with a picture, is far cheaper, and must not wait for it.
+		if w.due = now.Add(-soon); a.Start != wire.Continues {
+			w.priority, w.newcomer = media.Start, !a.Follows
 		}
-		slots *= l.width
-		left = max(0, cost.Time(l.width)-max(0, now.Sub(l.termed)))
+		return w, true
 	}
-	if s.left = left * time.Duration(slots); !j.want.watching && j.key.Rendition.Kind() == media.Video {
-		if s.count, s.slots = 1, slots; j.expect != nil {
-			s.rebuilds = 1
-		}
-		if j.earned {
-			s.earned, s.earnedSlots = 1, slots
+	continues, patience := a.Start == wire.Continues, min(a.Due, slack)
+	if a.Start == wire.Unsure {
+		// One in another rung may be a switch or a seek. Neither has had anything made ahead.
+		var inRung bool
+		if inRung, continues = q.admission.Awaits(a.Key); inRung {
+			patience = slack
 		}
 	}
-	if j.want.watching {
-		s.rescued = s.left
-	} else if !j.want.admitted {
-		s.unadmitted = s.left
-	}
-	return s
-}
-
-// trusted is a cost for which a viewer may be refused. A guess counts for half.
-func (q *Queue) trusted(t track, cost encode.Cost) encode.Cost {
-	if cost = q.corrected(t, cost); !cost.Exact {
-		cost.Price /= 2
-	}
-	return cost
-}
-
-// share is the slots that a start may take to be quicker than it must. Starts divide a small cluster
-// between them, or half a large one. Those that nobody admitted get none while starts have lately held
-// the slots that watching viewers need, as they do under a crawler. An earned start counts only earned ones.
-func (q *Queue) share(j *job) int {
-	starts, held := q.starting.count, q.startsHeld
-	if j.earned {
-		starts, held = q.starting.earned, q.earnedHeld
-	}
-	if !j.want.admitted && held > max(startsMayHold, 1-watchersNeed*q.admission.Need()) {
-		return 0
-	}
-	return q.shareAmong(starts + q.admission.Expected())
-}
-
-func (q *Queue) shareAmong(starts int) int {
-	return max(q.slots/2, min(q.slots, smallCluster)) / max(1, starts)
-}
-
-// weighStarts takes their progress off the starts, and keeps a moving average of the share of the slots that they hold.
-func (q *Queue) weighStarts(now time.Time, elapsed time.Duration) {
-	for j := range q.starts {
-		q.weigh(now, j)
-	}
-	follow := func(average *float64, slots int) {
-		held := min(1, float64(slots)/float64(max(1, q.slots)))
-		*average += (held - *average) * -math.Expm1(-elapsed.Seconds()/startsHeldOver.Seconds())
-	}
-	follow(&q.startsHeld, q.starting.slots)
-	follow(&q.earnedHeld, q.starting.earnedSlots)
-}
-
-// openings lists the first segments of a title that are not on their way.
-func (q *Queue) openings(id media.TitleID) (openings [admission.Whole]admission.Opening) {
-	title, ok, err := q.ledger.Title(id)
-	if err != nil || !ok {
-		return openings
-	}
-	for r, rung := range title.Plan.Ladder() {
-		key := media.Key{Title: id, Rendition: rung.Rendition}
-		if j := q.jobs[key]; j != nil && j.want.priority == media.Start {
-			continue
+	came, admitted := a.At, false
+	if !continues || a.Need == wire.Segment { // a new viewer may resume just behind another
+		if at, ok := q.admission.Admitted(now, a.From, a.Key, a.Requests, continues); ok {
+			came, admitted = at, true
 		}
-		_, saved, _ := q.ledger.Record(key) // unreadable is not saved
-		cost := q.trusted(trackOf(&title.Plan, key), q.costOf(&title.Plan, key))
-		openings[r] = admission.Opening{Price: cost.Price * time.Duration(title.Plan.Parts(key)), Time: cost.Time(media.MaxWidth), Saved: saved}
 	}
-	return openings
+	if continues && !admitted {
+		q.earned.Put(now, a.Key.Title, struct{}{})
+		if w.due = w.due.Add(patience); a.Start == wire.Continues && a.Due < slack {
+			w.haste = allowed
+		}
+		return w, true
+	}
+	w.by, w.haste, w.newcomer = came.Add(wire.AnswerWithin), vouched, admitted || a.Start == wire.Starts || !a.Follows
+	if a.Need != wire.Nothing && (admitted || q.vouch(now, a, &w)) {
+		w.priority = media.Start
+	}
+	if a.Need == wire.Rebuild && w.priority == media.Start {
+		w.due, w.by, w.haste = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warm
+	}
+	return w, admitted || a.Need == wire.Nothing
+}
+
+// vouch reports whether a start that was not admitted goes first. The upper half of the allowance pays for
+// width. It is also all that those get who may only have moved here, as thousands do when nodes are lost.
+func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
+	if j := q.jobs[a.Key]; j != nil && j.want.live(now) && j.want.priority == media.Start { // it is paid for
+		w.haste = j.want.haste
+		return true
+	}
+	if _, earned := q.earned.Get(now, a.Key.Title); earned && w.newcomer {
+		q.earned.Delete(a.Key.Title)
+		return true
+	}
+	price := q.segmentPrice(a.Key, a.Facts)
+	switch w.haste = allowed; {
+	case q.spare() > 0:
+	case q.allowance > q.allowed()/2:
+		q.allowance -= 2 * price
+	case q.allowance > 0 && w.newcomer:
+		q.allowance, w.haste = q.allowance-price, none
+	case w.newcomer: // a flood of them takes every other turn
+		w.due = w.due.Add(max(0, 2*q.admission.Wait()-slack))
+		return false
+	default:
+		return false
+	}
+	return true
+}
+
+// spare is how far viewers' work is from taking half of the slots. Until it does, nobody need be sparing.
+func (q *Queue) spare() int {
+	return q.slots/2 - q.load[media.Start] - q.load[media.Playback] - media.MaxWidth*len(q.waiting[media.Start])
+}
+
+func (q *Queue) allowed() time.Duration { return allowedBurst * time.Duration(q.slots) }
+
+func (q *Queue) refill(elapsed time.Duration) {
+	q.allowance = min(q.allowed(), q.allowance+scale(elapsed, allowedShare*float64(q.slots)))
+}
+
+// arrive passes a new viewer on to admission, with its title's own prices.
+func (q *Queue) arrive(now time.Time, a inbox.Arrival) {
+	arrival := &admission.Arrival{Arrival: a.Arrival, Origin: a.From, At: a.At}
+	for r, s := range a.Openings {
+		arrival.Prices[r] = q.segmentPrice(s.Key, s.Facts)
+	}
+	q.admission.Arrive(now, arrival)
+	q.earned.Put(now, a.Title, struct{}{})
 }
 
 // admit passes on admission's verdicts.
@@ -134,28 +124,5 @@ func (q *Queue) admit(now time.Time) {
 			answers := q.answers(d.Origin)
 			answers.Verdicts = append(answers.Verdicts, d.Verdict)
 		}
-	}
-}
-
-// review tells admission how much of viewers' work is running, and how much is queued.
-func (q *Queue) review(now time.Time) {
-	q.admission.Load.Queued = 0
-	for _, jobs := range q.waiting[:media.Lookahead] {
-		for _, j := range jobs {
-			if j.want.soon(now) {
-				q.admission.Load.Queued += q.price(j)
-			}
-		}
-	}
-	running := 0
-	for _, w := range q.workers {
-		if w.usable {
-			running += w.report.Running[wire.Playback] + w.report.Running[wire.Lookahead]
-		}
-	}
-	q.admission.Load.Busy = float64(running) / float64(max(1, q.slots))
-	// Work that waits through an outage says nothing of how many viewers the slots can carry.
-	if q.admission.Load.Slots >= 1 && q.Stalled(now) < time.Second {
-		q.admission.Review(now)
 	}
 }

@@ -20,7 +20,7 @@ func (r *rig) lose(k media.Key, need wire.Need) wire.Ask {
 }
 
 func (r *rig) fail(k media.Key, f wire.Failure) {
-	r.Result(r.now, r.holders(k)[0], wire.Result{Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &f})
+	r.result(r.holders(k)[0], wire.Result{Claim: ledger.Claim{Key: k, Epoch: epoch}, Failure: &f})
 	r.step()
 }
 
@@ -37,7 +37,7 @@ func TestRestoreRunsOnDisksThatAreTooTightForPrewarm(t *testing.T) {
 	r, lost, fresh := newRig(t, 3, 8), key("t", 0), key("t", 1)
 	r.tight = true
 	r.pass(time.Second)
-	r.Prewarm(r.now, media.Prewarm, []media.Key{fresh})
+	r.prewarm(media.Prewarm, []media.Key{fresh})
 	r.ask(1, r.lose(lost, wire.RebuildLater))
 	require.Empty(t, r.holders(fresh))
 	require.Equal(t, media.Restore, r.grants[0].Message.Terms.Priority)
@@ -50,11 +50,11 @@ func TestPinnedWorkRunsOnDisksThatAreTooTightForPrewarm(t *testing.T) {
 	r.tight = true
 	r.pass(time.Second)
 	for index := range uint32(r.PrewarmRoom(media.Prewarm)) {
-		r.Prewarm(r.now, media.Prewarm, []media.Key{key("t", index)})
+		r.prewarm(media.Prewarm, []media.Key{key("t", index)})
 	}
 	require.Zero(t, r.PrewarmRoom(media.Prewarm))
 	require.Positive(t, r.PrewarmRoom(media.Pinned))
-	r.Prewarm(r.now, media.Pinned, []media.Key{pinned})
+	r.prewarm(media.Pinned, []media.Key{pinned})
 	r.pass(20 * time.Millisecond)
 	require.Len(t, r.grants, 1)
 
@@ -130,7 +130,7 @@ func TestUnavailableSourceIsTriedWhileAViewerWaitsAndIsNoWorkersFault(t *testing
 func TestTitleThatFailsRestsForLongerEachTime(t *testing.T) {
 	r, tries := newRig(t, 1, 1), 0
 	for range 10 * 60 {
-		r.Prewarm(r.now, media.Prewarm, []media.Key{key("film", 0), key("film", 1), key("film", 2), key("film", 3)})
+		r.prewarm(media.Prewarm, []media.Key{key("film", 0), key("film", 1), key("film", 2), key("film", 3)})
 		for r.step(); len(r.held[1]) > 0; tries++ {
 			for k := range r.held[1] {
 				r.fail(k, wire.Failure{Reason: "no such folder", Unavailable: true})
@@ -148,24 +148,21 @@ func TestAbandonedRequestGivesUpItsClaim(t *testing.T) {
 	r.ask(1, wire.Ask{Key: k, Need: wire.Segment, Ahead: 1})
 	r.ask(2, need(k))
 	r.pass(100 * time.Millisecond)
-	r.Demand(r.now, 1, &wire.Demand{Left: []media.Key{k}})
+	r.demand(1, &wire.Demand{Left: []media.Key{k}})
 	r.pass(100 * time.Millisecond)
 	require.Equal(t, media.Start, r.held[r.holders(k)[0]][k].Terms.Priority, "another origin still waits")
-	r.Demand(r.now, 2, &wire.Demand{Left: []media.Key{k}})
+	r.demand(2, &wire.Demand{Left: []media.Key{k}})
 	r.pass(400 * time.Millisecond)
 	require.Zero(t, r.View(r.now).Leases)
 }
 
-func TestViewerAboutToStallGoesBeforeAFloodOfStarts(t *testing.T) {
-	r, k := newRig(t, 3, 2), key("watched", 5)
-	for i := range 6 {
+func TestViewerWhoIsWatchingDoesNotWaitOutAFloodOfStarts(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("watched", 5)
+	for i := range 120 { // 10 s of all slots
 		r.ask(1, need(key(fmt.Sprint("flood", i), 0)))
 	}
 	r.ask(1, wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues, Due: time.Second})
-	r.pass(200 * time.Millisecond)
-	terms := r.held[r.holders(k)[0]][k].Terms
-	require.Equal(t, media.Start, terms.Priority)
-	require.Less(t, terms.Due, -time.Second)
+	require.Contains(t, r.finishAll()[:36], k, "among the work of the first 3 s")
 }
 
 func TestSoundOfAStartTakesNoSlotFromItsPicture(t *testing.T) {
@@ -239,10 +236,11 @@ func TestJobThatNoWorkerCanTakeIsRefusedAnewUntilOneCan(t *testing.T) {
 	r.pass(time.Second)
 	r.ask(1, need(k))
 	r.pass(2200 * time.Millisecond)
+	again := wire.Ask{Key: k, Need: wire.Segment, Again: true}
+	r.ask(1, again)
 	require.Len(t, r.answers, 1)
 
-	again := wire.Ask{Key: k, Need: wire.Segment, Again: true} // for a request that came later
-	r.ask(1, again)
+	r.ask(1, again) // for a request that came later
 	r.pass(200 * time.Millisecond)
 	require.Len(t, r.answers, 2, "a second wait would outlast the promised time")
 	require.True(t, r.answers[1].Message.Retry)
@@ -271,32 +269,9 @@ func TestViewersKeepTheirWidthUnderCrawlers(t *testing.T) {
 	}
 	require.Equal(t, 1, width(key("crawled", 0)))
 
-	r.Demand(r.now, 2, &wire.Demand{Arrivals: []wire.Arrival{{Title: "opened"}}})
+	r.demand(2, &wire.Demand{Arrivals: []wire.Arrival{{Title: "opened"}}})
 	require.Greater(t, width(key("opened", 100)), 1, "a viewer who resumes")
 	r.ask(2, wire.Ask{Key: key("played", 5), Start: wire.Continues, Due: 20 * time.Second})
 	require.Greater(t, width(key("played", 100)), 1, "a viewer who seeks")
 	require.Equal(t, 1, width(key("played", 200)), "a scrubber")
-}
-
-func TestRescuesLeaveAStartItsTime(t *testing.T) {
-	const viewers, slots = 56, 32 // they need 7/8 of the slots, and have no buffer
-	for starts, most := range map[int]time.Duration{1: 0, 16: time.Second} {
-		r := newRig(t, 4, slots/4)
-		for v := range starts {
-			r.ask(1, need(key(fmt.Sprint("new", v), 0)))
-		}
-		for v := range viewers {
-			r.ask(1, wire.Ask{Key: key(fmt.Sprint("watched", v), 5), Need: wire.Segment, Start: wire.Continues})
-		}
-		r.pass(200 * time.Millisecond)
-		var rescued time.Duration
-		for _, held := range r.held {
-			for k, h := range held {
-				if k.Index == 5 && h.Terms.Priority == media.Start {
-					rescued += k.Rendition.Price()
-				}
-			}
-		}
-		require.LessOrEqual(t, rescued/slots, most, "the wait that they add to %d starts", starts)
-	}
 }

@@ -20,13 +20,13 @@ func (q *Queue) View(now time.Time) wire.View {
 			v.UnderReplicated += w.report.UnderReplicated
 		}
 	}
-	q.admission.Describe(now, &v)
+	q.admission.Describe(&v)
 	return v
 }
 
 // Informed reports whether every live worker has had time to report, so that View can be believed.
 func (q *Queue) Informed(now time.Time) bool {
-	return len(q.workers) >= q.members || now.Sub(q.born) >= suspectAfter
+	return len(q.workers) >= len(q.hosts) || now.Sub(q.born) >= suspectAfter
 }
 
 // Overview describes the workers that have reported in this epoch, the queue, and what has failed.
@@ -41,10 +41,8 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 		o.Nodes = append(o.Nodes, node)
 	}
 	slices.SortFunc(o.Nodes, func(a, b wire.NodeState) int { return cmp.Compare(a.ID, b.ID) })
-	for _, j := range q.jobs {
-		if j.heapAt > 0 || !j.retryAt.IsZero() {
-			o.Queued[wire.ClassOf(j.want.priority)]++
-		}
+	for priority, count := range q.queued {
+		o.Queued[wire.ClassOf(media.Priority(priority))] += count
 	}
 	o.Failures = q.failures(now)
 	return o
@@ -64,15 +62,18 @@ func (q *Queue) failures(now time.Time) (all []wire.FailedSegment) {
 			}
 		}
 	}
-	for _, f := range q.failed {
-		list(f.answer.Key, f.answer.Failure, f.until.Sub(now))
-	}
 	for _, id := range slices.Sorted(maps.Keys(q.troubles)) {
-		if t := q.troubles[id]; !listed[id] && now.Sub(t.until) < troubleShown && len(all) < maxFailed {
-			list(t.answer.Key, t.answer.Failure, t.until.Sub(now))
+		t := q.troubles[id]
+		for _, key := range slices.SortedFunc(maps.Keys(t.failed), media.Key.Compare) {
+			if f := t.failed[key]; now.Before(f.until) {
+				list(key, f.answer.Failure, f.until.Sub(now))
+			}
+		}
+		if !listed[id] && now.Sub(t.last.until) < soon {
+			list(t.last.answer.Key, t.last.answer.Failure, t.last.until.Sub(now))
 		}
 	}
-	return all
+	return all[:min(len(all), 1000)]
 }
 
 // Builds reports whether some node that is up has an encoder.

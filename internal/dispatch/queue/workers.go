@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/room"
@@ -12,9 +13,11 @@ import (
 
 type worker struct {
 	usable  bool
-	counted int     // its share of the queue's slots
-	worth   float64 // and of its reference slots
+	counted int      // its share of the queue's slots
+	worth   float64  // and of its reference slots
+	offers  []string // the builds that it is counted for
 	id      member.ID
+	place   int // among the queue's workers
 	report  wire.Report
 	heard   time.Time
 	leases  []*lease
@@ -23,8 +26,9 @@ type worker struct {
 	lag     time.Duration // that it takes to acknowledge a start
 	outbox  int           // position of its pending orders in the effects, counting from 1
 
-	strikes      int    // segments in a row that it failed to make, and another worker made
-	struckBuild  string // the build of the last of those
+	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
+	struckBuild  string          // the build of the last of those
+	differed     media.TitleID   // the last for which it made wrong bytes
 	benchedUntil time.Time
 	benchedFor   string
 }
@@ -39,21 +43,37 @@ func (w *worker) fault(now time.Time) string {
 	return w.report.Fault
 }
 
-// assess decides whether a worker can be given work.
+// assess decides whether a worker can be given work, and brings the queue's totals in line.
 func (q *Queue) assess(now time.Time, w *worker) {
-	q.slots -= w.counted
-	w.usable, w.counted = now.Sub(w.heard) < suspectAfter && w.fault(now) == "" && w.report.Slots > 0, 0
-	if w.usable {
-		w.counted = w.report.Slots
+	slots, offers := 0, []string(nil)
+	if w.usable = now.Sub(w.heard) < suspectAfter && w.fault(now) == "" && w.report.Slots > 0; w.usable {
+		slots, offers = w.report.Slots, w.report.Builds
 	}
-	q.slots += w.counted
-	worth := float64(w.counted) / w.factor
-	q.admission.Load.Slots, w.worth = q.admission.Load.Slots+worth-w.worth, worth
+	if !slices.Equal(offers, w.offers) {
+		for _, build := range w.offers {
+			q.builders[build]--
+		}
+		for _, build := range offers {
+			q.builders[build]++
+		}
+	}
+	worth := float64(slots) / w.factor
+	q.slots, q.admission.Load.Slots = q.slots+slots-w.counted, q.admission.Load.Slots+worth-w.worth
+	w.counted, w.worth, w.offers = slots, worth, offers
+	q.reopen(w)
+}
+
+// reopen notes in which tiers a worker may have room.
+func (q *Queue) reopen(w *worker) {
+	room := w.report.Slots + q.overcommit()
+	for tier, load := range w.load {
+		room -= load
+		q.open[tier].set(w.place, w.usable && room > 0 && (media.Priority(tier) != media.Prewarm || !w.report.Tight))
+	}
 }
 
 // SetMembers tells the queue which nodes the cluster has.
 func (q *Queue) SetMembers(members []member.Member) {
-	q.members = len(members)
 	clear(q.hosts)
 	for _, m := range members {
 		q.hosts[m.ID] = m.Host
@@ -70,35 +90,34 @@ func (q *Queue) isMember(id member.ID) bool {
 	return ok
 }
 
-// Report renews a worker's leases, adopts those of earlier epochs, and repeats orders that were lost.
-func (q *Queue) Report(now time.Time, from member.ID, r *wire.Report) {
-	w := q.byID[from]
+// report renews a worker's leases, adopts those of earlier epochs, and repeats orders that were lost.
+func (q *Queue) report(now time.Time, r *inbox.Report) {
+	w := q.byID[r.From]
 	if w == nil {
-		w = &worker{id: from, factor: 1}
-		q.byID[from] = w
-		q.workers = append(q.workers, w)
+		w = &worker{id: r.From, place: len(q.workers), factor: 1}
+		q.byID[r.From], q.workers = w, append(q.workers, w)
+		q.allowance += allowedBurst * time.Duration(r.Slots)
 	}
-	w.report, w.heard = *r, now
+	w.report, w.heard = *r.Report, r.At
 	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting = nil, nil, nil, nil
 	q.assess(now, w)
 	for _, l := range w.leases {
 		l.acked = l.lead != member.None
 	}
 	for _, held := range r.Held {
-		j := q.jobs[held.Key]
-		if j == nil || j.leaseOn(w) == nil {
-			q.adopt(now, w, held)
-		} else if l := j.leaseOn(w); held.Epoch == q.epoch && held.Serial >= l.serial {
+		if l := w.lease(held.Key); l == nil {
+			q.adopt(now, w, held, r.Inherited[held.Key])
+		} else if held.Epoch == q.epoch && held.Serial >= l.serial {
 			l.acked = true
 			if l.timed {
-				l.timed, w.lag = false, w.lag+(min(now.Sub(l.termed), ackWithin)-w.lag)/2
+				l.timed, w.lag = false, w.lag+(min(r.At.Sub(l.termed), ackWithin)-w.lag)/2
 			}
 		}
 	}
 	w.lag -= w.lag / 256 // so that one who was slow is tried again
 	for _, l := range w.leases {
-		q.progress(now, l, r)
-		if !l.acked && now.Sub(l.sent) >= regrantAfter {
+		q.progress(now, l, r.Report)
+		if !l.acked && r.At.Sub(l.sent) >= ackWithin {
 			q.send(now, l)
 		}
 	}
@@ -124,14 +143,15 @@ func (q *Queue) progress(now time.Time, l *lease, r *wire.Report) {
 }
 
 // adopt grants a worker what it already runs, or releases it if it is of no use.
-func (q *Queue) adopt(now time.Time, w *worker, held wire.Held) {
+func (q *Queue) adopt(now time.Time, w *worker, held wire.Held, facts inbox.Facts) {
 	j := q.jobs[held.Key]
 	// A lease of this epoch that the queue has forgotten was released, expired or moved.
 	useful := held.Epoch < q.epoch && w.fault(now) == ""
 	if useful && j == nil {
-		j = q.wish(now, held.Key, want{priority: held.Terms.Priority, due: now.Add(held.Terms.Due), until: now.Add(lookaheadFor)})
+		j = q.wish(now, inbox.Segment{Key: held.Key, Facts: facts},
+			want{priority: held.Terms.Priority, due: now.Add(held.Terms.Due), until: now.Add(soon)})
 	}
-	if !useful || j == nil || len(j.leases) >= maxLeases {
+	if !useful || j == nil || len(j.leases) >= attempts {
 		o := q.orders(w)
 		o.Releases = append(o.Releases, wire.Release{Key: held.Key, Serial: q.serial})
 		return
@@ -151,6 +171,16 @@ func (q *Queue) assessDisks(now time.Time) {
 		q.disks = room.Assess(nodes)
 		q.admission.Load.NoRoom = q.disks.Closed
 	}
+}
+
+// lease is the one on a whole segment, if the worker has it.
+func (w *worker) lease(key media.Key) *lease {
+	for _, l := range w.leases {
+		if l.job.key == key && l.lead == member.None {
+			return l
+		}
+	}
+	return nil
 }
 
 func (w *worker) builds(j *job) bool { return slices.Contains(w.report.Builds, j.plan.Build) }

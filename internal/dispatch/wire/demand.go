@@ -1,7 +1,7 @@
 package wire
 
 import (
-	"slices"
+	"iter"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -12,8 +12,9 @@ import (
 // DemandEvery is how often an origin restates what its viewers wait for.
 const DemandEvery = 250 * time.Millisecond
 
-// UnservedAfter is how long a job, and each request for it, waits for a failure of the cluster to pass.
-const UnservedAfter = 2 * time.Second
+// AnswerWithin is the one deadline of a request. It leaves half a second of the promised 3 s for playlists
+// and the reply. The queue aims to have every segment saved by then, and an origin refuses nothing sooner.
+const AnswerWithin = 2500 * time.Millisecond
 
 // MaxLookahead is how many of the following segments an Ask describes.
 const MaxLookahead = 8
@@ -26,19 +27,40 @@ type Demand struct {
 	// Left lists the segments that the origin's viewers have stopped waiting for.
 	Left     []media.Key `cbor:"4,keyasint,omitempty"`
 	Arrivals []Arrival   `cbor:"5,keyasint,omitempty"`
-	// Ration tells a new coordinator of the last one's.
-	Ration *Ration `cbor:"6,keyasint,omitempty"`
+	Nearing  []Nearing   `cbor:"7,keyasint,omitempty"`
+}
+
+// Horizon is how many segments ahead of a viewer an origin looks for work to come.
+const Horizon = 64
+
+// Nearing says that a viewer will reach an unsaved segment after so many saved ones.
+type Nearing struct {
+	_   struct{} `cbor:",toarray"`
+	Key media.Key
+	In  int
+}
+
+// InEachRung yields a segment of picture in every rung. A segment of another track has only itself.
+func InEachRung(key media.Key) iter.Seq[media.Key] {
+	return func(yield func(media.Key) bool) {
+		if key.Rendition.Kind() != media.Video {
+			yield(key)
+			return
+		}
+		for _, key.Rendition = range media.Ladder {
+			if !yield(key) {
+				return
+			}
+		}
+	}
 }
 
 // Arrival is a viewer who asks for a title's multivariant playlist.
 type Arrival struct {
 	Title media.TitleID `cbor:"1,keyasint"`
 	// Number calls for a Verdict. It is 0 if the origin has admitted the viewer on credit.
-	Number uint64 `cbor:"2,keyasint,omitempty"`
-	// Popularity is the title's share of the catalogue's.
-	Popularity float64 `cbor:"4,keyasint,omitempty"`
-	// Unsaved is left out when no verdict could depend on it.
-	Unsaved *Unsaved `cbor:"5,keyasint,omitempty"`
+	Number  uint64  `cbor:"2,keyasint,omitempty"`
+	Unsaved Unsaved `cbor:"5,keyasint"`
 	// Cold says that a first segment is unsaved, as far as the origin knows.
 	Cold bool `cbor:"6,keyasint,omitempty"`
 	// Waits says that nothing of the title is saved, so that the viewer has a cold start's time to wait in line.
@@ -47,9 +69,6 @@ type Arrival struct {
 
 // Unsaved is, for each rung, the share of a viewer's requests that will find nothing saved.
 type Unsaved [len(media.Ladder)]float64
-
-// Wholly reports whether nothing is saved.
-func (u *Unsaved) Wholly() bool { return slices.Min(u[:]) > 1-1e-9 }
 
 // Verdict admits or refuses an Arrival.
 type Verdict struct {
@@ -117,10 +136,10 @@ type Answers struct {
 	HoldUps   []HoldUp      `cbor:"6,keyasint,omitempty"`
 }
 
-// SlightHoldUp is the time that a start can lose to a fault, and still be counted on to come in time.
+// SlightHoldUp is the time that a start can lose, and still be counted on to come in time.
 const SlightHoldUp = 500 * time.Millisecond
 
-// HoldUp says how long ago a fault last kept a segment from being made.
+// HoldUp answers a restated ask. It says how long ago anything but its own encode last kept a start waiting.
 type HoldUp struct {
 	_   struct{} `cbor:",toarray"`
 	Key media.Key

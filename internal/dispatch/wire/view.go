@@ -18,21 +18,18 @@ type View struct {
 	// Full says that the viewers who are watching need every slot.
 	Full bool `cbor:"6,keyasint,omitempty"`
 	// Credit is the price of the first segments for which each origin may admit viewers without asking,
-	// until the next view. A coordinator that gives none gives no verdicts either.
-	Credit *time.Duration `cbor:"8,keyasint,omitempty"`
-	Room   room.Outlook   `cbor:"9,keyasint"`
+	// until the next view. It is 0 while viewers wait in line.
+	Credit time.Duration `cbor:"8,keyasint"`
+	Room   room.Outlook  `cbor:"9,keyasint"`
 	// Ration is set while slots are too short for everybody to get the whole ladder.
-	Ration   *Ration `cbor:"10,keyasint,omitempty"`
-	Arrivals float64 `cbor:"11,keyasint,omitempty"` // new viewers a second
+	Ration *Ration `cbor:"10,keyasint,omitempty"`
 	// Unreadable lists titles whose sources keep viewers waiting.
 	Unreadable []media.TitleID `cbor:"20,keyasint,omitempty"`
 }
 
-// Ration says how short new viewers' ladders are. Both numbers are 1 for whole ladders.
+// Ration says how short new viewers' ladders are.
 type Ration struct {
-	// Budget is the share that new viewers may add of the work that they would with whole ladders.
-	Budget float64 `cbor:"1,keyasint"`
-	// Limit is about the most of a rung's price that a viewer may add, and still get that rung.
+	// Limit is the most that a viewer may add for a rung's bits, over their price in the standard list.
 	Limit float64 `cbor:"2,keyasint"`
 }
 

@@ -66,7 +66,7 @@ func (e *Encoder) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
 
 // Cost implements encode.Encoder. It is the price list, of which media.TimeAt makes a fifth serial.
 func (e *Encoder) Cost(p encode.Part) encode.Cost {
-	return encode.Cost{Price: p.Plan.Price(p.Key.Rendition, p.Plan.Part(p.Key, p.Number)), Serial: 0.2, Exact: true}
+	return encode.Cost{Price: p.Plan.Price(p.Key.Rendition, p.Plan.Part(p.Key, p.Number)), Serial: 0.2, Sure: 1}
 }
 
 // Prepare implements encode.Encoder.

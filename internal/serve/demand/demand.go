@@ -11,11 +11,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
+	"github.com/wick-cluster/wick/internal/dispatch/audience"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -27,8 +26,8 @@ var ErrNoMajority = errors.New("no majority of nodes is reachable")
 // ErrNoWorker means that no node can make a segment just now, for a cause that may pass.
 var ErrNoWorker = errors.New("no worker is in service")
 
-// ErrHeldUp means that a fault has kept a start from coming in time. Its segment is still being made.
-var ErrHeldUp = errors.New("a fault has held the start up")
+// ErrHeldUp means that something else than its own encode has kept a start from coming in time. Its segment is still being made.
+var ErrHeldUp = errors.New("the start was held up")
 
 // FailedError means that the cluster tried to make a segment and gave up for now.
 type FailedError struct{ Reason string }
@@ -65,7 +64,6 @@ type Outcome struct {
 type Ledger interface {
 	Record(media.Key) (ledger.Record, bool, error)
 	Saved(first media.Key, count uint32) ([]bool, error)
-	TotalPopularity() float64
 	Setting(name string) ([]byte, bool)
 }
 
@@ -87,22 +85,16 @@ type Config struct {
 // Client runs a Table for one node's viewers, on the network and the clock.
 type Client struct {
 	Config
-	view     atomic.Pointer[wire.View]
-	coverage *lru.Cache[media.TitleID, coverage]
+	view atomic.Pointer[wire.View]
 
-	mu       sync.Mutex
-	table    *Table
-	origin   *admission.Origin
-	credit   time.Duration // left of the last view's
-	arrivals uint64
-	verdicts map[uint64]chan<- wire.Verdict // that arrivals wait for
+	mu    sync.Mutex
+	table *Table
 }
 
 // New returns a client, which works once Run is called.
 func New(config Config) *Client {
-	c := &Client{Config: config, origin: admission.NewOrigin(time.Now()), verdicts: map[uint64]chan<- wire.Verdict{}}
+	c := &Client{Config: config}
 	c.table = NewTable(time.Now(), c.send)
-	c.coverage, _ = lru.New[media.TitleID, coverage](coverageCached) // fails only for a size below 1
 	c.view.Store(&wire.View{})
 	c.Net.Handle(peer.Answers, c.receive)
 	return c
@@ -122,30 +114,48 @@ func (c *Client) Run(ctx context.Context) {
 	}
 }
 
+// Admit is Table.Admit.
+func (c *Client) Admit(ctx context.Context, title *media.Title) wire.Verdict {
+	arrival, answer := ArrivalAt(c.Ledger, title, audience.ReadHabits(c.Ledger)), make(chan wire.Verdict, 1)
+	c.locked(func(now time.Time) { c.table.Admit(now, title, arrival, func(v wire.Verdict) { answer <- v }) })
+	if len(answer) == 0 { // a warm start has no time to wait for the next tick as well
+		defer time.AfterFunc(VerdictWithin(false), func() { c.locked(c.table.Tick) }).Stop()
+	}
+	select {
+	case verdict := <-answer:
+		return verdict
+	case <-ctx.Done():
+		return wire.Verdict{Refusal: wire.NoSlots}
+	}
+}
+
 // Seen is Table.Seen.
 func (c *Client) Seen(r Request) (starts bool) {
-	ahead := Ahead(c.Ledger, r)
-	c.locked(func(now time.Time) { starts = c.table.Seen(now, r, ahead) })
+	around := Around(c.Ledger, r, false)
+	c.locked(func(now time.Time) { starts = c.table.Seen(now, r, around) })
 	return starts
 }
 
 // Await returns once a segment that this node's ledger lacks is saved.
 // Its errors are ErrNoMajority, ErrNoWorker, ErrHeldUp, *FailedError and that of ctx.
 func (c *Client) Await(ctx context.Context, r Request) (Outcome, error) {
-	ahead := Ahead(c.Ledger, r)
-	return c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter { return c.table.Await(now, r, ahead, wake) })
+	around := Around(c.Ledger, r, true)
+	return c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter { return c.table.Await(now, r, around, wake) })
 }
 
 // Rebuild returns once a saved segment has other holders than those that failed, or fresh copies.
 // A request that calls it has been reported by Seen or Await already.
 //
 // The coordinator may be one of the holders, so a start waits for neither the lease nor the commit:
-// this node begins the job at once, and the recorded hash decides whether its bytes are right.
+// this node begins the job at once, and the recorded hash decides whether its bytes are right. That goes
+// before all other work, so it is left to the coordinator once many segments are out of reach.
 func (c *Client) Rebuild(ctx context.Context, r Request, failed ledger.Record, p media.Priority) (Outcome, error) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	own := make(chan Outcome, 1)
-	if p == media.Start && c.Remake != nil {
+	var rare bool
+	c.locked(func(time.Time) { rare = c.table.lost < admission.SlightShare })
+	if p == media.Start && c.Remake != nil && rare {
 		began, made := time.Now(), c.Remake(ctx, &r.Title.Plan, r.Key)
 		go func() {
 			select {
@@ -224,20 +234,8 @@ func (c *Client) receive(from member.ID, data []byte) {
 		return
 	}
 	c.locked(func(now time.Time) {
-		if !c.table.Hear(now, &m) {
-			return
-		}
-		for _, v := range m.Verdicts {
-			if answer := c.verdicts[v.Number]; answer != nil {
-				answer <- v
-				delete(c.verdicts, v.Number)
-			}
-		}
-		if m.View != nil {
+		if c.table.Hear(now, &m) && m.View != nil {
 			c.view.Store(m.View)
-			if m.View.Credit != nil {
-				c.credit = *m.View.Credit
-			}
 		}
 	})
 }

@@ -31,10 +31,9 @@ func request() demand.Request { return demand.Request{Title: title, Key: key, Ar
 // rig is an origin on node 1, with a coordinator that the test plays on node 2 or 3.
 type rig struct {
 	*demand.Client
-	peers   *peertest.Cluster
-	leader  atomic.Uint32
-	asks    [4]chan wire.Ask
-	rations chan *wire.Ration
+	peers  *peertest.Cluster
+	leader atomic.Uint32
+	asks   [4]chan wire.Ask
 }
 
 func (r *rig) Leader() (member.ID, member.Epoch) { return member.ID(r.leader.Load()), 1 }
@@ -50,12 +49,10 @@ func (*rig) Saved(first media.Key, count uint32) ([]bool, error) {
 	return saved, nil
 }
 
-func (*rig) TotalPopularity() float64 { return 0 }
-
 func (*rig) Setting(string) ([]byte, bool) { return nil, false }
 
 func newRig(t *testing.T, view wire.View) *rig {
-	r := &rig{peers: peertest.New(t, 3), rations: make(chan *wire.Ration, 10)}
+	r := &rig{peers: peertest.New(t, 3)}
 	r.leader.Store(2)
 	for id := member.ID(2); id <= 3; id++ {
 		r.asks[id] = make(chan wire.Ask, 10_000)
@@ -64,9 +61,6 @@ func newRig(t *testing.T, view wire.View) *rig {
 			assert.NoError(t, wire.Decode(data, &m))
 			for _, ask := range m.Demand.Asks {
 				r.asks[id] <- ask
-			}
-			if m.Demand.Ration != nil {
-				r.rations <- m.Demand.Ration
 			}
 			r.send(id, wire.Answers{View: &view, Confirmed: m.Demand.Sent})
 		})
@@ -113,7 +107,9 @@ func TestRequestIsHeldOnlyWhileThereIsAMajority(t *testing.T) {
 	r := newRig(t, wire.View{Coordinator: 2})
 	refused := make(chan error)
 	go func() {
-		_, err := r.Await(t.Context(), request())
+		watching := request()
+		watching.Hint.Buffer = time.Second
+		_, err := r.Await(t.Context(), watching)
 		refused <- err
 	}()
 	select {
@@ -136,28 +132,6 @@ func TestRebuildWaitsForMoreThanTheOldRecord(t *testing.T) {
 	outcome, err := r.Rebuild(t.Context(), request(), record, media.Playback)
 	require.NoError(t, err)
 	require.Equal(t, moved, outcome.Record)
-}
-
-func TestFullClusterAdmitsWarmAndCrowdedTitles(t *testing.T) {
-	r := newRig(t, wire.View{Coordinator: 2, Full: true})
-	require.Eventually(t, func() bool { return r.View().Full }, 10*time.Second, 10*time.Millisecond)
-	for range 20 {
-		r.Admit(t.Context(), &media.Title{ID: "premiere", Plan: title.Plan})
-	}
-	for id, want := range map[media.TitleID]bool{"cold": false, "warm": true, "premiere": true} {
-		require.Equal(t, want, r.Admit(t.Context(), &media.Title{ID: id, Plan: title.Plan}).Refusal == wire.Admitted, id)
-	}
-}
-
-func TestRationOutlivesItsCoordinator(t *testing.T) {
-	ration := &wire.Ration{Budget: 0.4, Limit: 0.5}
-	r := newRig(t, wire.View{Coordinator: 2, Ration: ration, Credit: new(time.Minute)})
-	require.Eventually(t, func() bool { return r.View().Ration != nil }, 10*time.Second, 10*time.Millisecond)
-	for id, want := range map[media.TitleID]int{"cold": 1, "warm": 4} {
-		require.Equal(t, wire.Verdict{Rungs: want}, r.Admit(t.Context(), &media.Title{ID: id, Plan: title.Plan}), "%s, with no answer", id)
-	}
-	r.leader.Store(3)
-	require.Equal(t, ration, <-r.rations)
 }
 
 func TestSegmentThatALaggingNodeLacksIsWarm(t *testing.T) {
@@ -188,10 +162,14 @@ func TestStartThatAnOutageHasDelayedIsRefusedInTime(t *testing.T) {
 		table := demand.NewTable(r.Arrived.Add(-time.Second), func(*wire.Demand, bool) bool { return true })
 		table.Hear(r.Arrived, &wire.Answers{Confirmed: time.Second})
 		var failure error
-		table.Await(r.Arrived, r, 0, func(_ demand.Outcome, err error) { failure = err })
+		table.Await(r.Arrived, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { failure = err })
 		for waited := time.Duration(0); waited <= 2600*time.Millisecond; waited += demand.TickEvery {
-			if waited >= outage {
-				table.Hear(r.Arrived.Add(waited), &wire.Answers{Confirmed: time.Second + waited})
+			if waited >= outage { // its lease begins when the outage ends, and takes 1.2 s
+				word := wire.Answers{Confirmed: time.Second + waited, HoldUps: []wire.HoldUp{{Key: key, Ago: waited - outage}}}
+				if waited >= outage+1200*time.Millisecond {
+					word.Answers = []wire.Answer{{Key: key, Record: record}}
+				}
+				table.Hear(r.Arrived.Add(waited), &word)
 			}
 			table.Tick(r.Arrived.Add(waited))
 		}
@@ -205,7 +183,7 @@ func TestLookedUpSegmentIsWarmIfItsRecordIsOlderThanTheRequest(t *testing.T) {
 		table := demand.NewTable(r.Arrived.Add(-time.Second), func(*wire.Demand, bool) bool { return true })
 		table.Hear(r.Arrived, &wire.Answers{Confirmed: time.Second})
 		outcome := demand.Outcome{Warm: !warm}
-		table.Await(r.Arrived, r, 0, func(o demand.Outcome, _ error) { outcome = o })
+		table.Await(r.Arrived, r, demand.Surroundings{}, func(o demand.Outcome, _ error) { outcome = o })
 		table.Hear(r.Arrived.Add(time.Second), &wire.Answers{Answers: []wire.Answer{{Key: key, Record: record, Age: age}}})
 		require.Equal(t, warm, outcome.Warm, age)
 	}
@@ -221,14 +199,14 @@ func TestEachRequestOutwaitsAPassingFailureByItself(t *testing.T) {
 			})
 			var failures []error
 			await := func(at time.Time) {
-				table.Await(at, demand.Request{Title: title, Key: key, Hint: hint, Arrived: at}, 0, func(_ demand.Outcome, err error) { failures = append(failures, err) })
+				table.Await(at, demand.Request{Title: title, Key: key, Hint: hint, Arrived: at}, demand.Surroundings{}, func(_ demand.Outcome, err error) { failures = append(failures, err) })
 			}
 			answer := wire.Answer{Key: key, Failure: "disk stalled", Retry: true}
-			late := began.Add(wire.UnservedAfter)
+			late := began.Add(demand.RefuseAfter)
 			await(began)
 			await(late)
-			asked = false
-			table.Hear(late, &wire.Answers{Answers: []wire.Answer{answer}})
+			table.Hear(late, &wire.Answers{Answers: []wire.Answer{answer}, Confirmed: late.Sub(began)})
+			table.Tick(late)
 			require.Len(t, failures, 1, "only the first has waited")
 			require.ErrorIs(t, failures[0], demand.ErrNoWorker)
 

@@ -12,23 +12,25 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
-func TestOnlyAStartThatAFaultWouldMakeLateIsRefused(t *testing.T) {
+func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		hint        demand.Hint
 		from, until time.Duration // of the fault
-		failover    bool
+		silent      bool          // the coordinator says nothing of the job meanwhile
+		follows     bool          // the segment before is saved
 		refused     bool
 	}{
-		"a slow encode":                    {},
-		"a slight hold-up":                 {until: 400 * ms},
-		"one that ends too late":           {until: time.Second, refused: true},
-		"one that lasts":                   {until: time.Hour, refused: true},
-		"one after the promised time":      {from: 4 * time.Second, until: time.Hour},
-		"a viewer who is watching":         {hint: demand.Hint{Buffer: time.Second}, until: time.Hour},
-		"a failover":                       {hint: demand.Hint{Startup: true}, until: time.Second, failover: true, refused: true},
-		"a failover if it may be watching": {until: time.Second, failover: true},
-		"a failover while watching":        {hint: demand.Hint{Buffer: time.Second}, until: time.Second, failover: true},
+		"a slow encode":                         {},
+		"a slight hold-up":                      {until: 400 * ms},
+		"one that ends too late":                {until: time.Second, refused: true},
+		"one that lasts":                        {until: time.Hour, refused: true},
+		"one after the promised time":           {from: 4 * time.Second, until: time.Hour},
+		"a viewer who is watching":              {hint: demand.Hint{Buffer: time.Second}, until: time.Hour},
+		"a coordinator that is silent":          {until: time.Hour, silent: true, refused: true},
+		"and a player that says that it starts": {hint: demand.Hint{Startup: true}, follows: true, until: time.Hour, silent: true, refused: true},
+		"and one who may be watching":           {follows: true, until: time.Hour, silent: true},
+		"and one who is watching":               {hint: demand.Hint{Buffer: time.Second}, until: time.Hour, silent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, born := request(), time.Now().Add(-time.Second)
@@ -39,17 +41,19 @@ func TestOnlyAStartThatAFaultWouldMakeLateIsRefused(t *testing.T) {
 			})
 			table.Hear(r.Arrived, &wire.Answers{Confirmed: r.Arrived.Sub(born)})
 			var waited, refusedAfter time.Duration
-			table.Await(r.Arrived, r, 0, func(_ demand.Outcome, err error) {
+			table.Await(r.Arrived, r, demand.Surroundings{Follows: c.follows}, func(_ demand.Outcome, err error) {
 				require.ErrorIs(t, err, demand.ErrHeldUp)
 				refusedAfter = waited
 			})
 			for ; waited < 10*time.Second; waited += demand.TickEvery {
 				now := r.Arrived.Add(waited)
 				word := wire.Answers{Confirmed: now.Sub(born)}
-				if faulty := waited >= c.from && waited < c.until; faulty && c.failover {
-					word.Confirmed = 0
-				} else if faulty {
-					word.HoldUps = []wire.HoldUp{{Key: key}}
+				ago, faulty := waited, waited >= c.from && waited < c.until
+				if waited >= c.from {
+					ago = max(0, waited-c.until)
+				}
+				if !faulty || !c.silent {
+					word.HoldUps = []wire.HoldUp{{Key: key, Ago: ago}}
 				}
 				table.Hear(now, &word)
 				table.Tick(now)
@@ -85,21 +89,16 @@ func TestStartIsRebuiltWithoutACoordinatorIfTheBytesAreRight(t *testing.T) {
 	}
 }
 
-func TestManyWaitingStartsAreRestatedLessOften(t *testing.T) {
-	for starts, each := range map[uint32]int{1: 8, 100: 1} {
-		r, restated := request(), 0
-		table := demand.NewTable(r.Arrived, func(d *wire.Demand, _ bool) bool {
-			restated += len(d.Asks)
-			return true
-		})
-		for i := range starts {
-			r.Key.Index = 2 * i
-			table.Await(r.Arrived, r, 0, func(demand.Outcome, error) {})
-		}
-		restated = 0
-		for waited := demand.TickEvery; waited <= time.Second; waited += demand.TickEvery {
-			table.Tick(r.Arrived.Add(waited))
-		}
-		require.Equal(t, int(starts)*each, restated)
+func TestAWaitIsRestatedEachSecondAndOnceMoreForItsDeadline(t *testing.T) {
+	r, restated := request(), 0
+	table := demand.NewTable(r.Arrived, func(d *wire.Demand, _ bool) bool {
+		restated += len(d.Asks)
+		return true
+	})
+	table.Await(r.Arrived, r, demand.Surroundings{}, func(demand.Outcome, error) {})
+	restated = 0
+	for waited := demand.TickEvery; waited < demand.RefuseAfter; waited += demand.TickEvery {
+		table.Tick(r.Arrived.Add(waited))
 	}
+	require.Equal(t, 3, restated)
 }

@@ -7,29 +7,21 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/dispatch/playhead"
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 const (
-	// RefuseAfter is how long a request is held in an outage. It leaves half a second of the promised 3 s.
-	RefuseAfter = 2400 * time.Millisecond
-	// lastCall is how long a start may wait once anything else has held it up. That did not delay its playlists too.
-	lastCall = 2600 * time.Millisecond
-	// After tooLate a refusal keeps no promise, so a start that got that far waits for its segment.
-	tooLate = 2900 * time.Millisecond
+	// RefuseAfter is how long a request is held before it is refused, if it is to be.
+	RefuseAfter = wire.AnswerWithin
 	// outageAfter is the time without a sign of a majority that makes an outage. It outlasts a failover.
 	outageAfter = 1500 * time.Millisecond
 	// TickEvery is how often the owner of a Table calls Tick.
 	TickEvery = wire.DemandEvery / 2
-	// restateEvery is for viewers with something in their buffer, of whom an overloaded coordinator has the most.
+	// restateEvery is how often a wait is restated. Messages are lost only with their connection.
 	restateEvery = time.Second
-	// briskWaits is how many waits an origin restates at every tick. With more it takes that much longer, or a
-	// coordinator that has fallen behind would get ever more to read.
-	briskWaits = 8
-	maxPending = 1024
 )
 
 // Table holds the requests of one origin that wait for the coordinator. It is a pure state machine:
@@ -38,16 +30,14 @@ type Table struct {
 	// send reports false if there is no coordinator. What matters is restated later.
 	send func(d *wire.Demand, hurry bool) bool
 
-	born      time.Time
-	ticks     int
-	playheads playhead.Tracker
-	waits     map[media.Key][]*wait
-	pending   wire.Demand
-	epoch     member.Epoch // the highest heard from
-	ration    *wire.Ration // in its last view
-	confirmed time.Time    // when a majority last followed a coordinator that hears this node
-	outage    time.Time    // when there last was one
-	heldUp    time.Time    // when word of a majority was last overdue, as in a failover
+	born, beat time.Time
+	served     fading.Map[media.Key, int] // requests that have not been continued
+	waits      map[media.Key][]*wait
+	pending    wire.Demand
+	epoch      member.Epoch // the highest heard from
+	view       *wire.View   // its last
+	confirmed  time.Time    // when a majority last followed a coordinator that hears this node
+	door
 }
 
 // wait is the requests that need the same of one segment.
@@ -55,78 +45,113 @@ type wait struct {
 	ask     wire.Ask
 	due     time.Time
 	stated  time.Time
-	heldUp  time.Time // when the segment's job last was
 	waiters []*Waiter
 	// unheard says that the first ask had no coordinator to go to, so a restatement stands for it.
 	unheard bool
+
+	// The coordinator's last word, and when it came.
+	told    time.Time
+	heldUp  time.Time // when the segment's job last was
+	failure error     // which may pass
 }
 
 // Waiter is one request that waits.
 type Waiter struct {
-	Starts  bool // it begins playback, as far as this node can tell
-	wait    *wait
-	arrived time.Time
-	wake    func(Outcome, error)
+	Starts   bool // it begins playback, as far as this node can tell
+	newcomer bool // it can't be that of a viewer who is watching
+	wait     *wait
+	arrived  time.Time
+	wake     func(Outcome, error)
 }
 
 // NewTable returns a table with nothing in it.
 func NewTable(now time.Time, send func(d *wire.Demand, hurry bool) bool) *Table {
-	return &Table{send: send, born: now, waits: map[media.Key][]*wait{}}
+	return &Table{send: send, born: now, waits: map[media.Key][]*wait{}, view: &wire.View{}}
 }
 
-// Seen takes a warm hit, so that the coordinator can follow the viewer and encode ahead.
+// Seen takes a warm hit, so that the coordinator can count the viewer and encode ahead.
 // It says whether the request began playback, as far as this node can tell.
-func (t *Table) Seen(now time.Time, r Request, ahead uint8) (starts bool) {
-	ask := t.follow(now, r, ahead)
-	t.playheads.Served(now, r.Key)
-	if starts = startsPlayback(ask); starts || ask.Ahead != 0 { // from most requests, nothing follows
+func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
+	ask := t.follow(now, r, s)
+	t.serve(now, r.Key)
+	t.lost -= t.lost / lostMemory
+	if starts = startsPlayback(ask); starts || ask.Ahead&nearAhead(r.Key) != 0 { // from most requests, nothing follows
 		t.pending.Asks = append(t.pending.Asks, ask)
 	}
-	if ask.Ahead&0b11 != 0 || len(t.pending.Asks) >= maxPending {
+	if ask.Ahead&1 != 0 {
 		t.flush(false)
 	}
 	return starts
 }
 
+// nearAhead masks the segments after a key that the coordinator may make ahead.
+func nearAhead(key media.Key) uint8 {
+	if key.Rendition.Kind() == media.Sound {
+		return 0xff
+	}
+	return 1
+}
+
 // Await calls wake once a segment that this node's ledger lacks is saved, or can't be.
-func (t *Table) Await(now time.Time, r Request, ahead uint8, wake func(Outcome, error)) *Waiter {
-	ask := t.follow(now, r, ahead)
+func (t *Table) Await(now time.Time, r Request, s Surroundings, wake func(Outcome, error)) *Waiter {
+	ask := t.follow(now, r, s)
 	ask.Need = wire.Segment
-	return t.join(now, ask, r.Arrived, wake)
+	waiter := t.join(now, ask, r.Arrived, wake)
+	waiter.newcomer = waiter.Starts && (ask.Start == wire.Starts || !s.Follows)
+	return waiter
 }
 
 // Rebuild calls wake once a saved segment has other holders than those that failed, or fresh copies.
 func (t *Table) Rebuild(now time.Time, r Request, failed ledger.Record, p media.Priority, wake func(Outcome, error)) *Waiter {
-	ask := wire.Ask{Key: r.Key, Need: wire.Rebuild, Holders: failed.Holders, Again: true, Start: wire.Continues, Due: media.SegmentLength}
-	if p == media.Start {
-		ask.Start, ask.Due = wire.Starts, 0
-	} else if p.Background() {
+	ask := wire.Ask{Key: r.Key, Need: wire.Rebuild, Holders: failed.Holders, Start: wire.Continues, Due: media.SegmentLength}
+	switch {
+	case p.Background():
 		ask.Need = wire.RebuildLater
+	case p == media.Start && r.Hint.Startup:
+		ask.Start, ask.Due = wire.Starts, 0
+	case p == media.Start:
+		ask.Start, ask.Due = wire.Unsure, 0
 	}
-	return t.join(now, ask, r.Arrived, func(o Outcome, err error) {
+	if !p.Background() {
+		t.lost = min(1, t.lost+1.0/lostMemory)
+	}
+	waiter := t.join(now, ask, r.Arrived, func(o Outcome, err error) {
 		if err == nil && o.Record.Digest != failed.Digest {
 			err = fmt.Errorf("rebuild %s: the coordinator has the hash %s, and this node %s", r.Key, o.Record.Digest, failed.Digest)
 		}
 		wake(o, err)
 	})
+	waiter.newcomer = waiter.Starts && (r.Hint.Startup || r.Key.Index == 0)
+	return waiter
 }
 
-// follow says where a request's viewer is, from the player's own word or from earlier requests.
-func (t *Table) follow(now time.Time, r Request, ahead uint8) wire.Ask {
-	ask := wire.Ask{Key: r.Key, Ahead: ahead}
-	var told *playhead.Stream
+func (t *Table) serve(now time.Time, key media.Key) {
+	count, _ := t.served.Get(now, key)
+	t.served.Put(now, key, count+1)
+}
+
+// follow classifies a request. The player's own word holds, and otherwise one that follows a segment served here continues.
+func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Ask {
+	ask, before := wire.Ask{Key: r.Key, Ahead: s.Ahead, Start: wire.Continues}, r.Key.At(r.Key.Index-1)
 	switch hint := r.Hint; {
 	case hint.Probe:
 		return wire.Ask{Key: r.Key, Start: wire.Probes}
 	case hint.HasDeadline && hint.Deadline > 0:
-		told = &playhead.Stream{Continues: true, Due: hint.Deadline}
+		ask.Due = hint.Deadline
 	case hint.Buffer > 0:
-		told = &playhead.Stream{Continues: true, Due: hint.Buffer}
+		ask.Due = hint.Buffer
 	case hint.Startup:
-		told, ask.Start = &playhead.Stream{}, wire.Starts
+		ask.Start = wire.Starts
+	default:
+		if count, _ := t.served.Get(now, before); count > 0 {
+			t.served.Put(now, before, count-1)
+			ask.Due = media.SegmentLength
+		} else {
+			ask.Start = wire.Unsure
+		}
 	}
-	if stream := t.playheads.Follow(now, r.Key, told); stream.Continues {
-		ask.Start, ask.Due = wire.Continues, stream.Due
+	if s.In > 0 {
+		t.pending.Nearing = append(t.pending.Nearing, wire.Nearing{Key: r.Key.At(r.Key.Index + 1 + uint32(s.In)), In: s.In})
 	}
 	return ask
 }
@@ -183,67 +208,58 @@ func (t *Table) prune(key media.Key) {
 	}
 }
 
-// Arrive tells the coordinator of a new viewer, and reports whether there is one to tell.
-func (t *Table) Arrive(a wire.Arrival) bool {
-	t.pending.Arrivals = append(t.pending.Arrivals, a)
-	return t.flush(a.Number != 0)
-}
+// lastCall is when the coordinator is asked how a request's job stands, in time for its deadline.
+func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(RefuseAfter - 3*TickEvery) }
 
-// Probe keeps a segment's job alive for a while, although no request waits for it.
-func (t *Table) Probe(key media.Key) {
-	t.pending.Asks = append(t.pending.Asks, wire.Ask{Key: key, Need: wire.Segment, Start: wire.Probes})
-}
-
-// refusal is the rule for a request that waits. A start may outlast its promised time only for encodes that
-// make progress: its own, and those of the viewers before it. One that a fault has held up is refused in
-// time, even if the fault has ended. A viewer who is watching is refused only for want of a majority.
+// refusal is the rule for a request at its deadline. Any is refused while there is no majority, or no node can make its
+// segment. A newcomer is refused whatever the cause, unless the coordinator says that only its own encode keeps it.
+// After the promised time a refusal keeps no promise, so one that got that far is like a viewer who is watching.
 func (t *Table) refusal(now time.Time, waiter *Waiter) error {
-	waited := now.Sub(waiter.arrived)
-	lost := func(until time.Time) bool { return waiter.Starts && until.Sub(waiter.arrived) > wire.SlightHoldUp }
-	// Only the coordinator can tell a seek from a viewer who moves between origins, and a new one can't yet.
-	sure := waiter.wait.ask.Key.Index == 0 || waiter.wait.ask.Start == wire.Starts && waiter.wait.ask.Need == wire.Segment
+	w, late := waiter.wait, now.Sub(waiter.arrived)-RefuseAfter
+	told := !w.told.Before(waiter.lastCall())
 	switch {
-	case waited >= RefuseAfter && (t.outage.Equal(now) || lost(t.outage)):
+	case late < 0:
+		return nil
+	case t.UnconfirmedFor(now) >= outageAfter:
 		return ErrNoMajority
-	case waited >= lastCall && waited <= tooLate && (sure && lost(t.heldUp) || lost(waiter.wait.heldUp)):
+	case told && w.failure != nil:
+		return w.failure
+	case late >= wire.SlightHoldUp:
+		return nil
+	case told && waiter.Starts && w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp, !told && waiter.newcomer:
 		return ErrHeldUp
 	}
 	return nil
 }
 
-// Tick refuses the requests that have waited too long, and restates the others.
-func (t *Table) Tick(now time.Time) {
-	t.ticks++
-	t.restate(now, false)
-}
+// Tick refuses the requests that have waited too long, restates the others, and sends what could wait.
+func (t *Table) Tick(now time.Time) { t.restate(now, false) }
 
 func (t *Table) restate(now time.Time, newEpoch bool) {
 	var refused []*Waiter
-	hurry, brisk := newEpoch, min(restateEvery, time.Duration((len(t.waits)-1)/briskWaits)*TickEvery)
-	if t.UnconfirmedFor(now) >= outageAfter {
-		t.outage = now
-	} else if t.UnconfirmedFor(now) >= wire.DemandEvery+wire.SlightHoldUp {
-		t.heldUp = now
-	}
+	hurry := newEpoch
 	for _, key := range slices.SortedFunc(maps.Keys(t.waits), media.Key.Compare) {
 		for _, w := range t.waits[key] {
+			lastCall := false
 			for _, waiter := range w.waiters {
 				if t.refusal(now, waiter) != nil {
 					refused = append(refused, waiter)
 				}
+				lastCall = lastCall || w.stated.Before(waiter.lastCall()) && !now.Before(waiter.lastCall())
 			}
-			if starts := startsPlayback(w.ask); newEpoch || now.Sub(w.stated) >= restateEvery || starts && now.Sub(w.stated) >= brisk {
+			if newEpoch || lastCall || w.failure != nil || now.Sub(w.stated) >= restateEvery {
 				ask := w.ask
 				ask.Again, ask.Due = true, max(0, w.due.Sub(now))
-				t.pending.Asks, w.stated, hurry = append(t.pending.Asks, ask), now, hurry || starts
+				t.pending.Asks, w.stated, hurry = append(t.pending.Asks, ask), now, hurry || lastCall && startsPlayback(ask)
 			}
 		}
 	}
-	if newEpoch || t.ticks%2 == 0 {
-		t.pending.Sent = max(1, now.Sub(t.born))
+	t.tickDoor(now, newEpoch)
+	if newEpoch || now.Sub(t.beat) > wire.DemandEvery-TickEvery/2 {
+		t.beat, t.pending.Sent = now, max(1, now.Sub(t.born))
 	}
-	if hurry || t.pending.Sent > 0 {
-		t.flush(newEpoch)
+	if t.pending.Sent > 0 || len(t.pending.Asks) > 0 {
+		t.flush(hurry)
 	}
 	for _, waiter := range refused {
 		t.remove(waiter) // the coordinator is not told, so the job goes on and a retry finds it
@@ -266,24 +282,26 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 			t.resolve(now, m.Epoch, a)
 		}
 	}
+	if !current {
+		return false
+	}
 	for _, h := range m.HoldUps {
 		for _, w := range t.waits[h.Key] {
-			if at := now.Add(-h.Ago); current && at.After(w.heldUp) {
-				w.heldUp = at
-			}
+			w.told, w.heldUp, w.failure = now, now.Add(-h.Ago), nil
 		}
 	}
-	if at := t.born.Add(m.Confirmed); current && m.Confirmed > 1 && at.After(t.confirmed) && !at.After(now) {
+	if at := t.born.Add(m.Confirmed); m.Confirmed > 1 && at.After(t.confirmed) && !at.After(now) {
 		t.confirmed = at
 	}
+	t.hearVerdicts(m.Verdicts)
 	if m.Epoch > t.epoch {
-		t.epoch, t.pending.Ration = m.Epoch, t.ration
+		t.epoch = m.Epoch
 		t.restate(now, true)
 	}
-	if current && m.View != nil {
-		t.ration = m.View.Ration
+	if m.View != nil {
+		t.view, t.credit = m.View, m.View.Credit
 	}
-	return current
+	return true
 }
 
 // UnconfirmedFor is the time since a majority last followed a coordinator that hears this node.
@@ -292,20 +310,17 @@ func (t *Table) UnconfirmedFor(now time.Time) time.Duration { return now.Sub(t.c
 // resolve wakes the requests that an answer satisfies.
 func (t *Table) resolve(now time.Time, epoch member.Epoch, a wire.Answer) {
 	var err error
-	switch {
-	case a.Retry:
+	if a.Retry {
 		err = fmt.Errorf("%w: %s", ErrNoWorker, a.Failure)
-	case a.Failure != "":
+	} else if a.Failure != "" {
 		err = &FailedError{a.Failure}
-	default:
-		t.playheads.Served(now, a.Key)
 	}
 	var woken []*Waiter
 	lookedUp := err == nil && a.Timing == wire.Timing{}
 	for _, w := range t.waits[a.Key] {
 		switch {
-		case a.Retry && w.ask.Need != wire.RebuildLater:
-			woken = append(woken, w.outwaited(now)...)
+		case a.Retry && w.ask.Need != wire.RebuildLater: // each request gives it until its own deadline to pass
+			w.told, w.failure = now, err
 		// A record that was merely looked up is no help to those who found its holders wanting.
 		case w.ask.Need == wire.Segment || !lookedUp || !slices.Equal(a.Record.Holders, w.ask.Holders):
 			woken, w.waiters = append(woken, w.waiters...), nil
@@ -313,39 +328,10 @@ func (t *Table) resolve(now time.Time, epoch member.Epoch, a wire.Answer) {
 	}
 	t.prune(a.Key)
 	for _, waiter := range woken {
+		if err == nil && waiter.wait.ask.Need != wire.RebuildLater && waiter.wait.ask.Start != wire.Probes {
+			t.serve(now, a.Key)
+		}
 		warm := lookedUp && (a.Warm || a.Age > now.Sub(waiter.arrived) || waiter.wait.unheard && a.Record.Epoch < epoch)
 		waiter.wake(Outcome{Record: a.Record, Warm: warm, Start: waiter.Starts, Timing: a.Timing}, err)
 	}
-}
-
-// outwaited takes out the requests that have given a failure time to pass. The coordinator's word may be
-// older than the others, so they ask again at the next tick.
-func (w *wait) outwaited(now time.Time) (refused []*Waiter) {
-	w.stated = time.Time{}
-	w.waiters = slices.DeleteFunc(w.waiters, func(waiter *Waiter) bool {
-		over := now.Sub(waiter.arrived) >= wire.UnservedAfter
-		if over {
-			refused = append(refused, waiter)
-		}
-		return over
-	})
-	return refused
-}
-
-// Ahead marks which of the segments after a request's are not saved.
-func Ahead(l Ledger, r Request) (unsaved uint8) {
-	count := min(wire.MaxLookahead, r.Title.Plan.Segments()-1-r.Key.Index)
-	if count == 0 {
-		return 0
-	}
-	saved, err := l.Saved(r.Key.At(r.Key.Index+1), count)
-	if err != nil {
-		return 0 // lookahead is only a saving
-	}
-	for n, is := range saved {
-		if !is {
-			unsaved |= 1 << n
-		}
-	}
-	return unsaved
 }

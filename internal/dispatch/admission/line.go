@@ -1,0 +1,170 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// A forecast of seconds is often wrong. So a viewer who can wait goes in only when the starts before it are
+// nearly done, and whatever slows them, even the coordinator itself, shows as a line that moves more slowly.
+// One who may start warm has no time for that, and goes by the forecast.
+const (
+	// keptBusy is the backlog of starts that leaves no slot idle while the next viewer fetches its playlists.
+	keptBusy = 400 * time.Millisecond
+	// Nobody waits in line for longer than these, by whether it can wait.
+	warmPatience, coldPatience = 250 * time.Millisecond, 2 * time.Second
+	// expectFor is how long an admitted viewer may take to ask for its first segment.
+	expectFor = time.Second
+)
+
+// Patience is the longest that a viewer waits for its verdict.
+func Patience(waits bool) time.Duration {
+	if waits {
+		return coldPatience
+	}
+	return warmPatience
+}
+
+type inLine struct {
+	*Arrival
+	rungs int
+}
+
+func (c *Controller) queueUp(now time.Time, a *Arrival, rungs int) {
+	switch {
+	case c.costOf(now, a).opening[rungs-1] == 0:
+		c.give(now, a, wire.Verdict{Rungs: rungs})
+	case a.Waits:
+		c.lines[1] = append(c.lines[1], inLine{a, rungs})
+	default:
+		c.lines[0] = append(c.lines[0], inLine{a, rungs})
+	}
+}
+
+// startWait is how long a start would wait if its viewer went in now. It crosses the queue twice.
+func (c *Controller) startWait() time.Duration {
+	return c.spread(c.Load.Starting+c.expected.weigh(c.expected.openings)) + 2*c.Load.Lag
+}
+
+func (c *Controller) moveLines(now time.Time) {
+	for i := range c.lines {
+		for ; len(c.lines[i]) > 0; c.lines[i] = c.lines[i][1:] {
+			v, ok := c.first(now, c.lines[i][0])
+			if !ok {
+				break
+			}
+			c.give(now, c.lines[i][0].Arrival, v)
+		}
+	}
+}
+
+// first judges the viewer at the head of a line, or reports that it had better wait.
+func (c *Controller) first(now time.Time, a inLine) (v wire.Verdict, ok bool) {
+	opening, wait, waited := c.costOf(now, a.Arrival).opening, c.startWait(), now.Sub(a.At)
+	if wait > keptBusy/2 && waited < gatherFor { // it may be the first of many
+		return v, false
+	}
+	// A viewer's way here is not seen, and is taken to be as long as its way on to the segment.
+	way := c.expected.way
+	// fits reports whether so many first segments of a ladder would be made in time.
+	fits := func(rungs, viewers int) bool {
+		price := opening[rungs-1]
+		return way+waited+max(wait, way)+c.spread(time.Duration(viewers)*price)+media.TimeAt(price/2, media.MaxWidth) <= wire.AnswerWithin
+	}
+	// Each gets the ladder with which all who wait would fit. On a quiet cluster, even one that alone takes too long goes in.
+	for v.Rungs = a.rungs; v.Rungs > 1 && !fits(v.Rungs, len(c.lines[0])+len(c.lines[1])) && fits(1, 0); {
+		v.Rungs--
+	}
+	quiet, last := wait <= keptBusy+opening[v.Rungs-1]/2, waited >= Patience(a.Waits)
+	if fits(v.Rungs, 1) && (quiet || last || !a.Waits) || wait <= keptBusy && waited < warmPatience {
+		return v, true
+	}
+	return wire.Verdict{Refusal: wire.NoSlots}, last
+}
+
+// credit is each origin's share of the starts that may go in unasked before the next view.
+func (c *Controller) credit(origins int) time.Duration {
+	free := keptBusy - c.startWait()
+	if free <= 0 || len(c.lines[0])+len(c.lines[1]) > 0 {
+		return 0
+	}
+	return max(1, time.Duration(float64(free)*c.Load.Slots/float64(max(1, origins))))
+}
+
+// expected is the viewers who were admitted just now. Each holds slot time until it asks for a segment.
+type expected struct {
+	all            []*reservation // oldest first
+	byTitle        map[media.TitleID][]*reservation
+	count          int // of those who hold any
+	openings, adds time.Duration
+	// used is the share of them that lately did ask, so that a crawler of playlists holds next to nothing.
+	used float64
+	// way is the time that those who waited in line lately took to ask. Origins are in no hurry to tell of the others.
+	way time.Duration
+}
+
+type reservation struct {
+	title         media.TitleID
+	origin        member.ID
+	came, given   time.Time
+	opening, adds time.Duration
+	waits         bool
+	key           *media.Key // that its viewer asked for
+}
+
+func (e *expected) weigh(work time.Duration) time.Duration {
+	return time.Duration(e.used * float64(work))
+}
+
+func (e *expected) add(r *reservation) {
+	e.all, e.byTitle[r.title] = append(e.all, r), append(e.byTitle[r.title], r)
+	e.hold(r, 1)
+}
+
+func (e *expected) hold(r *reservation, sign int) {
+	if r.opening > 0 {
+		e.count += sign
+	}
+	e.openings, e.adds = e.openings+time.Duration(sign)*r.opening, e.adds+time.Duration(sign)*r.adds
+}
+
+func (e *expected) end(r *reservation, used float64) {
+	e.hold(r, -1)
+	e.used += (used - e.used) / 32
+}
+
+func (e *expected) expire(now time.Time) {
+	for ; len(e.all) > 0 && now.Sub(e.all[0].given) > expectFor; e.all = e.all[1:] {
+		r := e.all[0]
+		if r.key == nil {
+			e.end(r, 0)
+		}
+		if e.byTitle[r.title] = e.byTitle[r.title][1:]; len(e.byTitle[r.title]) == 0 {
+			delete(e.byTitle, r.title)
+		}
+	}
+}
+
+// Expected counts the admitted viewers who have yet to ask for a first segment that may be cold.
+func (c *Controller) Expected() int { return c.expected.count }
+
+// Admitted takes some requests for a segment. It reports whether one is that of a viewer who was admitted
+// just now, and when that viewer came. Requests that seem to continue count only at the viewer's own origin.
+func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, requests int, continues bool) (came time.Time, ok bool) {
+	for _, r := range c.expected.byTitle[key.Title] {
+		if r.key == nil && requests > 0 && (!continues || r.origin == origin) {
+			requests--
+			r.key = new(key)
+			if c.expected.end(r, 1); r.waits {
+				c.expected.way += (min(now.Sub(r.given), expectFor/2) - c.expected.way) / 8
+			}
+		}
+		if r.key != nil && *r.key == key && !ok {
+			came, ok = r.came, true
+		}
+	}
+	return came, ok
+}

@@ -1,0 +1,88 @@
+package inbox
+
+import (
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Ask is all that one origin has said of one segment since the queue last heard.
+type Ask struct {
+	wire.Ask
+	Facts
+	Next     Facts // stands for the segments in Ahead
+	From     member.ID
+	At       time.Time // when the first of them came
+	Requests int       // that are new
+	// Follows says that the segment before is saved in some rung, as it is for every viewer who is watching.
+	Follows bool
+	// In, if set, says only that a viewer will reach this unsaved segment after so many saved ones.
+	In int
+	// Left says only that the origin's viewers have stopped waiting.
+	Left bool
+
+	gone bool
+}
+
+// entry is what the inbox holds only one of.
+type entry struct {
+	from          member.ID
+	key           media.Key
+	need          wire.Need
+	nearing, left bool
+}
+
+func (a *Ask) entry() entry { return entry{a.From, a.Key, a.Need, a.In > 0, a.Left} }
+
+// The lines in which asks wait. Each is served only when those before it are empty.
+const (
+	starting = iota
+	waiting
+	hint
+)
+
+func (a *Ask) line() int {
+	switch starts := a.Start == wire.Starts || a.Start == wire.Unsure; {
+	case a.Left:
+		return starting
+	case a.In > 0, a.Need == wire.RebuildLater, a.Start == wire.Probes, a.Need == wire.Nothing && !starts:
+		return hint
+	case a.Need != wire.Nothing && starts:
+		return starting
+	}
+	return waiting
+}
+
+func (in *Inbox) putAsk(a *Ask) {
+	if a.Left {
+		for _, need := range [...]wire.Need{wire.Segment, wire.Rebuild, wire.RebuildLater} {
+			in.drop(entry{from: a.From, key: a.Key, need: need})
+		}
+	} else if a.Need != wire.Nothing {
+		in.drop(entry{from: a.From, key: a.Key, left: true})
+	}
+	held := in.asks[a.entry()]
+	if held == nil {
+		in.asks[a.entry()], in.lines[a.line()] = a, append(in.lines[a.line()], a)
+		return
+	}
+	a.At, a.Requests, a.Again = held.At, a.Requests+held.Requests, a.Again && held.Again
+	switch was := held.line(); {
+	case a.line() < was:
+		in.lines[a.line()] = append(in.lines[a.line()], held)
+	case a.line() > was, held.Start == wire.Starts:
+		a.Start, a.Due = held.Start, held.Due
+	default:
+		a.Due = min(a.Due, held.Due)
+	}
+	*held = *a
+}
+
+func (in *Inbox) drop(e entry) {
+	if a := in.asks[e]; a != nil {
+		a.gone = true
+		delete(in.asks, e)
+	}
+}

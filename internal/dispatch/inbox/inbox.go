@@ -1,0 +1,151 @@
+// Package inbox stands between the nodes and the coordinator's queue, so that a queue which falls behind
+// is given no more to do for that.
+//
+// It holds state, not events: each worker's latest report, one result for each lease, and one ask for each
+// segment that an origin wants. Whatever needs no decision is done by the goroutine that brings a message:
+// it reads the ledger and prices, which the queue never does, and answers heartbeats.
+package inbox
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	// perRound bounds the asks of a round, and its arrivals, so that a result or a start never waits long behind them.
+	perRound = 32
+	// HungAfter this long without a round, the queue counts as hung, and the coordinator as gone.
+	HungAfter = time.Second
+)
+
+// Inbox holds what the queue of one epoch has yet to hear. It is safe for concurrent use.
+type Inbox struct {
+	epoch  member.Epoch
+	ledger Ledger
+	cost   func(encode.Part) encode.Cost
+	pulse  atomic.Pointer[Pulse]
+
+	mu      sync.Mutex
+	round   Round             // without its asks
+	reports map[member.ID]int // places in the round
+	results map[entry]int
+	asks    map[entry]*Ask
+	lines   [hint + 1][]*Ask // oldest first, with asks that were taken or withdrawn
+}
+
+// Round is what the queue takes at once, in the order of the fields: it finishes work before it takes more.
+type Round struct {
+	Results  []Result
+	Reports  []Report
+	Arrivals []Arrival
+	Asks     []*Ask
+	// Lag is how long the oldest ask or arrival had waited, whether it is in this round or not.
+	Lag time.Duration
+	// More says that some of those are left.
+	More bool
+}
+
+// Pulse is what heartbeats are answered with.
+type Pulse struct {
+	At   time.Time
+	View *wire.View // nil until it can be believed
+	// Proposed is when the oldest unanswered commit was, if there is one.
+	Proposed time.Time
+}
+
+// New returns an empty inbox.
+func New(now time.Time, epoch member.Epoch, ledger Ledger, cost func(encode.Part) encode.Cost) *Inbox {
+	in := &Inbox{epoch: epoch, ledger: ledger, cost: cost, reports: map[member.ID]int{}, results: map[entry]int{}, asks: map[entry]*Ask{}}
+	in.Publish(Pulse{At: now})
+	return in
+}
+
+// Publish takes the queue's sign of life.
+func (in *Inbox) Publish(p Pulse) { in.pulse.Store(&p) }
+
+// Hung reports whether the queue has given no sign of life for too long.
+func (in *Inbox) Hung(now time.Time) bool { return now.Sub(in.pulse.Load().At) >= HungAfter }
+
+// Heartbeat answers a demand that calls for a view. quorumAge is the time since a majority last followed this
+// coordinator. A majority that can't write, or whose queue hangs, is of no use to a viewer, and counts as none.
+func (in *Inbox) Heartbeat(now time.Time, d *wire.Demand, quorumAge time.Duration) wire.Answers {
+	p := in.pulse.Load()
+	if !p.Proposed.IsZero() {
+		quorumAge = max(quorumAge, now.Sub(p.Proposed))
+	}
+	return wire.Answers{Epoch: in.epoch, View: p.View, Confirmed: max(1, d.Sent-max(quorumAge, now.Sub(p.At)))}
+}
+
+// Put takes a node's message, and reports whether any of it should not wait for the queue's next tick.
+func (in *Inbox) Put(now time.Time, from member.ID, m *wire.Uplink) (pressing bool) {
+	read := in.read(now, from, m)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, r := range read.Results {
+		in.round.Results = replace(in.round.Results, in.results, entry{from: from, key: r.Claim.Key}, r)
+	}
+	for _, r := range read.Reports {
+		in.round.Reports = replace(in.round.Reports, in.reports, from, r)
+	}
+	in.round.Arrivals = append(in.round.Arrivals, read.Arrivals...)
+	for _, a := range read.Asks {
+		in.putAsk(a)
+		pressing = pressing || a.line() < hint
+	}
+	return pressing || len(read.Results)+len(read.Arrivals) > 0 || m.Report != nil && len(m.Report.Stuck)+len(m.Report.Waiting) > 0
+}
+
+// replace puts a value in the place of the last one with its key, or else at the end.
+func replace[K comparable, V any](all []V, places map[K]int, key K, value V) []V {
+	if at, ok := places[key]; ok {
+		all[at] = value
+		return all
+	}
+	places[key] = len(all)
+	return append(all, value)
+}
+
+// Take empties the inbox of all but what must wait for a later round.
+func (in *Inbox) Take(now time.Time) Round {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	r := in.round
+	in.round = Round{}
+	if len(r.Arrivals) > perRound {
+		r.Arrivals, in.round.Arrivals, r.More = r.Arrivals[:perRound:perRound], r.Arrivals[perRound:], true
+	}
+	if len(r.Arrivals) > 0 {
+		r.Lag = now.Sub(r.Arrivals[0].At)
+	}
+	for _, result := range r.Results {
+		delete(in.results, entry{from: result.From, key: result.Claim.Key})
+	}
+	for _, report := range r.Reports {
+		delete(in.reports, report.From)
+	}
+	for i, line := range in.lines {
+		for ; len(line) > 0; line[0], line = nil, line[1:] {
+			a := line[0]
+			if a.gone {
+				continue
+			}
+			// A viewer whom nobody keeps waiting has said something newer by now.
+			stale := a.Need == wire.Nothing && !a.Left && now.Sub(a.At) > media.SegmentLength
+			if r.Lag = max(r.Lag, now.Sub(a.At)); !stale && len(r.Asks) == perRound {
+				r.More = true
+				break
+			}
+			if in.drop(a.entry()); !stale {
+				r.Asks = append(r.Asks, a)
+			}
+		}
+		in.lines[i] = line
+	}
+	return r
+}

@@ -1,0 +1,183 @@
+package inbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Ledger is what the inbox reads of the replicated state.
+type Ledger interface {
+	Title(media.TitleID) (*media.Title, bool, error)
+	Record(media.Key) (ledger.Record, bool, error)
+	Coverage
+}
+
+// Coverage says which of some segments are saved.
+type Coverage interface {
+	Saved(first media.Key, count uint32) ([]bool, error)
+}
+
+// Facts are what the ledger said of a segment. One that could not be read is like one that does not
+// exist: whoever wants it asks again.
+type Facts struct {
+	Plan   *media.Plan    // nil if there is no such segment
+	Record *ledger.Record // nil if it is not saved
+	Cost   encode.Cost    // of its first part
+	Read   time.Time      // no later than when the ledger said so
+}
+
+// Segment is a key with its facts.
+type Segment struct {
+	Key media.Key
+	Facts
+}
+
+// Result is a worker's claim or failure.
+type Result struct {
+	wire.Result
+	From member.ID
+	Plan *media.Plan // after a failure, as it is now
+}
+
+// Report is a worker's report.
+type Report struct {
+	*wire.Report
+	From member.ID
+	At   time.Time
+	// Inherited has the facts of the leases that it holds from earlier epochs.
+	Inherited map[media.Key]Facts
+}
+
+// Arrival is a new viewer.
+type Arrival struct {
+	wire.Arrival
+	From     member.ID
+	At       time.Time
+	Openings [len(media.Ladder)]Segment // without their records
+}
+
+// Look reads the facts of some segments.
+func (in *Inbox) Look(now time.Time, keys []media.Key) []Segment {
+	segments := make([]Segment, len(keys))
+	for i, key := range keys {
+		segments[i] = Segment{key, in.facts(now, key)}
+	}
+	return segments
+}
+
+// priced gives a segment's facts, but for its record.
+func (in *Inbox) priced(now time.Time, key media.Key) Facts {
+	title, ok, _ := in.ledger.Title(key.Title)
+	if !ok || !title.Plan.Has(key) {
+		return Facts{Read: now}
+	}
+	return Facts{Plan: &title.Plan, Cost: in.cost(encode.Part{Plan: &title.Plan, Key: key}), Read: now}
+}
+
+func (in *Inbox) facts(now time.Time, key media.Key) Facts {
+	f := in.priced(now, key)
+	switch record, saved, err := in.ledger.Record(key); {
+	case err != nil:
+		f.Plan = nil
+	case saved:
+		f.Record = new(record)
+	}
+	return f
+}
+
+// read adds to a message all that the queue will need to know of the ledger.
+func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
+	for _, result := range m.Results {
+		read := Result{Result: result, From: from}
+		if result.Failure != nil {
+			read.Plan = in.priced(now, result.Claim.Key).Plan
+		}
+		r.Results = append(r.Results, read)
+	}
+	if m.Report != nil {
+		r.Reports = []Report{in.readReport(now, from, m.Report)}
+	}
+	d := m.Demand
+	if d == nil {
+		return r
+	}
+	for _, a := range d.Arrivals {
+		read := Arrival{Arrival: a, From: from, At: now}
+		for i, rung := range media.Ladder {
+			key := media.Key{Title: a.Title, Rendition: rung}
+			read.Openings[i] = Segment{key, in.priced(now, key)}
+		}
+		if !slices.ContainsFunc(read.Openings[:], func(s Segment) bool { return s.Plan == nil }) {
+			r.Arrivals = append(r.Arrivals, read)
+		}
+	}
+	for _, key := range d.Left {
+		r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: key}, From: from, At: now, Left: true})
+	}
+	for _, n := range d.Nearing {
+		if facts := in.priced(now, n.Key); facts.Plan != nil && n.In > 0 {
+			r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: n.Key}, Facts: facts, From: from, At: now, In: n.In})
+		}
+	}
+	for _, ask := range d.Asks {
+		if a := in.readAsk(now, from, ask); a.Plan != nil {
+			r.Asks = append(r.Asks, a)
+		}
+	}
+	return r
+}
+
+func (in *Inbox) readReport(now time.Time, from member.ID, report *wire.Report) Report {
+	r := Report{Report: report, From: from, At: now}
+	for _, held := range report.Held {
+		if held.Epoch < in.epoch {
+			if r.Inherited == nil {
+				r.Inherited = map[media.Key]Facts{}
+			}
+			r.Inherited[held.Key] = in.facts(now, held.Key)
+		}
+	}
+	return r
+}
+
+func (in *Inbox) readAsk(now time.Time, from member.ID, ask wire.Ask) *Ask {
+	a := &Ask{Ask: ask, From: from, At: now}
+	if !ask.Again {
+		a.Requests = 1
+	}
+	if ask.Need == wire.Nothing {
+		a.Facts = in.priced(now, ask.Key)
+	} else {
+		a.Facts = in.facts(now, ask.Key)
+		a.Follows = ask.Start == wire.Continues || Follows(in.ledger, ask.Key)
+	}
+	if ask.Ahead != 0 { // the origin's ledger may lag
+		saved, _ := in.ledger.Saved(ask.Key.At(ask.Key.Index+1), wire.MaxLookahead) // at worst, one is made twice
+		for n, is := range saved {
+			if is {
+				a.Ahead &^= 1 << n
+			}
+		}
+		a.Next = in.priced(now, ask.Key.At(ask.Key.Index+1))
+	}
+	return a
+}
+
+// Follows reports whether the segment before a key is saved in some rung, or may be.
+func Follows(l Coverage, key media.Key) bool {
+	if key.Index == 0 {
+		return false
+	}
+	for before := range wire.InEachRung(key.At(key.Index - 1)) {
+		if saved, err := l.Saved(before, 1); err != nil || saved[0] {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,129 @@
+package demand
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/dispatch/admission"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	// mayRisk is how many titles an origin lets viewers start in one deadline's time, when no verdict comes.
+	// More than that don't come by chance in a failover.
+	mayRisk = 10
+	// lostMemory is the number of requests over which the share of segments that are out of reach is averaged.
+	lostMemory = 64
+)
+
+// door is the origin's side of admission.
+type door struct {
+	credit   time.Duration // left of the last view's
+	arrivals uint64
+	knocking []*knock // oldest first
+	risked   []media.TitleID
+	riskedAt time.Time
+	// lost is the share of saved segments that lately had to be made again. To a new viewer, those are unsaved.
+	lost float64
+}
+
+// knock is a viewer who waits for a verdict.
+type knock struct {
+	wire.Arrival
+	at   time.Time
+	wake func(wire.Verdict)
+}
+
+// Admit calls wake with the verdict on a new viewer, now or later. It asks the coordinator unless the viewer is
+// due the whole ladder, and adds next to nothing or has a first segment whose price this node's credit covers.
+func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake func(wire.Verdict)) {
+	v, top := t.view, title.Plan.Ladder()[admission.Whole-1].Rendition
+	if a.Cold && slices.Contains(v.Unreadable, a.Title) {
+		// The cluster goes on trying the source, so that a viewer who comes back finds the opening made.
+		for _, track := range title.Plan.Tracks() {
+			t.pending.Asks = append(t.pending.Asks, wire.Ask{Key: media.Key{Title: a.Title, Rendition: track.Rendition}, Need: wire.Segment, Start: wire.Probes})
+		}
+		wake(wire.Verdict{Refusal: wire.NoSource})
+		return
+	}
+	saved := a.Unsaved == wire.Unsaved{}
+	for r, unsaved := range a.Unsaved {
+		if !v.Room.Closed { // a lost segment takes no more room than it did
+			a.Unsaved[r] = unsaved + (1-unsaved)*t.lost
+		}
+	}
+	switch price := title.Plan.Price(top, title.Plan.Segment(0)); {
+	case v.Room.Closed && !saved:
+		wake(wire.Verdict{Refusal: wire.NoRoom})
+	case admission.Slight(&a):
+		t.letIn(a, wake)
+	case !v.Full && v.Ration == nil && t.credit > 0:
+		t.credit -= price
+		t.letIn(a, wake)
+	default:
+		t.arrivals++
+		k := &knock{a, now, wake}
+		k.Number = t.arrivals
+		t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
+		if t.flush(true); t.UnconfirmedFor(now) >= outageAfter {
+			t.presume(now, k)
+		} else {
+			t.knocking = append(t.knocking, k)
+		}
+	}
+}
+
+// letIn gives a viewer the whole ladder, and tells the coordinator.
+func (t *Table) letIn(a wire.Arrival, wake func(wire.Verdict)) {
+	a.Number = 0
+	t.pending.Arrivals = append(t.pending.Arrivals, a)
+	t.flush(false)
+	wake(wire.Verdict{Rungs: admission.Whole})
+}
+
+func (t *Table) hearVerdicts(verdicts []wire.Verdict) {
+	for _, v := range verdicts {
+		if at := slices.IndexFunc(t.knocking, func(k *knock) bool { return k.Number == v.Number }); at >= 0 {
+			k := t.knocking[at]
+			t.knocking = slices.Delete(t.knocking, at, at+1)
+			k.wake(v)
+		}
+	}
+}
+
+// hasLine reports whether viewers wait in line, so that a verdict which takes long is not lost.
+func (t *Table) hasLine() bool { return t.view.Epoch != 0 && t.view.Credit == 0 }
+
+// VerdictWithin is how long a viewer waits for a verdict that may be lost.
+func VerdictWithin(inLine bool) time.Duration { return admission.Patience(inLine) + TickEvery }
+
+// tickDoor ends the waits that have lasted too long, and tells a new coordinator of the others.
+func (t *Table) tickDoor(now time.Time, newEpoch bool) {
+	t.knocking = slices.DeleteFunc(t.knocking, func(k *knock) bool {
+		over := now.Sub(k.at) >= VerdictWithin(k.Waits && t.hasLine())
+		if over {
+			t.presume(now, k)
+		} else if newEpoch {
+			t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
+		}
+		return over
+	})
+}
+
+// presume goes by the last view when no verdict comes. Unless that showed a line or a full cluster, the
+// coordinator is probably failing over, and the few who come meanwhile can't do much harm.
+func (t *Table) presume(now time.Time, k *knock) {
+	if now.Sub(t.riskedAt) >= RefuseAfter {
+		t.risked, t.riskedAt = t.risked[:0], now
+	}
+	if len(t.risked) < mayRisk && !slices.Contains(t.risked, k.Title) {
+		t.risked = append(t.risked, k.Title)
+	}
+	// Without a majority nothing is encoded, so a viewer can only play what is saved.
+	if outage := t.UnconfirmedFor(now) >= outageAfter; outage && !k.Cold || !t.view.Full && !t.hasLine() && slices.Contains(t.risked, k.Title) {
+		t.letIn(k.Arrival, k.wake)
+	} else {
+		k.wake(wire.Verdict{Refusal: wire.NoSlots})
+	}
+}

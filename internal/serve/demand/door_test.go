@@ -1,0 +1,99 @@
+package demand_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
+)
+
+// porch is a table whose coordinator sends one view over and over, and no verdict.
+type porch struct {
+	*demand.Table
+	born, now time.Time
+	view      wire.View
+	told      []wire.Arrival
+	verdicts  []wire.Verdict
+}
+
+func newPorch(view wire.View) *porch {
+	p := &porch{born: time.Unix(1000, 0), now: time.Unix(1001, 0), view: view}
+	p.view.Epoch = 1
+	p.Table = demand.NewTable(p.born, func(d *wire.Demand, _ bool) bool {
+		p.told = append(p.told, d.Arrivals...)
+		return true
+	})
+	p.pass(demand.TickEvery)
+	return p
+}
+
+func (p *porch) pass(d time.Duration) {
+	for end := p.now.Add(d); p.now.Before(end); p.Tick(p.now) {
+		p.now = p.now.Add(demand.TickEvery)
+		p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch, View: &p.view, Confirmed: p.now.Sub(p.born)})
+	}
+}
+
+func (p *porch) knock(id media.TitleID, unsaved float64) {
+	a := wire.Arrival{Title: id, Unsaved: wire.Unsaved{unsaved, unsaved, unsaved, unsaved}, Cold: unsaved == 1, Waits: unsaved == 1}
+	p.Admit(p.now, title, a, func(v wire.Verdict) {
+		p.verdicts = append(p.verdicts, wire.Verdict{Rungs: v.Rungs, Refusal: v.Refusal})
+	})
+}
+
+var whole, refused = wire.Verdict{Rungs: len(media.Ladder)}, wire.Verdict{Refusal: wire.NoSlots}
+
+func TestOriginAsksOnlyOnceItsCreditIsSpent(t *testing.T) {
+	p := newPorch(wire.View{Credit: 2 * media.R1080.Price()})
+	for range 3 {
+		p.knock("cold", 1)
+	}
+	require.Equal(t, []wire.Verdict{whole, whole}, p.verdicts)
+	p.Hear(p.now, &wire.Answers{Epoch: 1, Verdicts: []wire.Verdict{{Number: p.told[2].Number, Rungs: 2}}})
+	require.Equal(t, wire.Verdict{Rungs: 2}, p.verdicts[2])
+}
+
+func TestFullClusterAdmitsSavedTitlesUnlessTheirSegmentsAreOutOfReach(t *testing.T) {
+	p := newPorch(wire.View{Full: true, Credit: time.Minute})
+	p.knock("saved", 0)
+	p.knock("cold", 1)
+	p.pass(time.Second)
+	require.Equal(t, []wire.Verdict{whole, refused}, p.verdicts)
+	for range 20 {
+		p.Leave(p.Rebuild(p.now, request(), record, media.Playback, nil))
+	}
+	p.knock("saved", 0)
+	p.pass(time.Second)
+	require.Equal(t, refused, p.verdicts[2])
+}
+
+func TestOriginWithoutVerdictsLetsInOnlyAFewTitles(t *testing.T) {
+	p := newPorch(wire.View{Ration: &wire.Ration{Limit: 0.5}, Credit: time.Minute})
+	for i := range 100 {
+		p.knock(media.TitleID(fmt.Sprint("t", i)), 1)
+	}
+	p.knock("t0", 1) // a crowd shares one encode
+	p.pass(500 * time.Millisecond)
+	admitted := 0
+	for _, v := range p.verdicts {
+		admitted += min(1, v.Rungs)
+	}
+	require.Len(t, p.verdicts, 101)
+	require.Equal(t, 11, admitted)
+}
+
+func TestViewerInLineOutlivesItsCoordinatorAndIsRefusedInTime(t *testing.T) {
+	p := newPorch(wire.View{})
+	p.knock("cold", 1)
+	p.view.Epoch++
+	p.pass(2 * time.Second)
+	require.Len(t, p.told, 2)
+	require.Empty(t, p.verdicts)
+	p.pass(250 * time.Millisecond)
+	require.Equal(t, []wire.Verdict{refused}, p.verdicts)
+}

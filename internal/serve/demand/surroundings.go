@@ -1,0 +1,54 @@
+package demand
+
+import (
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/dispatch/audience"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Surroundings is what this node's ledger says of the segments around a request's.
+type Surroundings struct {
+	Ahead uint8 // has bit n set if the segment n+1 places on is not saved
+	// In is how many saved segments of picture come before the next unsaved one, if any do and that is within sight.
+	In int
+	// Follows says that the segment before is saved in some rung. It is read only for a segment that is not saved itself.
+	Follows bool
+}
+
+// Around reads the surroundings of a request.
+func Around(l Ledger, r Request, cold bool) (s Surroundings) {
+	s.Follows = cold && inbox.Follows(l, r.Key)
+	sight := uint32(wire.MaxLookahead)
+	if r.Key.Rendition.Kind() == media.Video {
+		sight = wire.Horizon
+	}
+	saved, _ := l.Saved(r.Key.At(r.Key.Index+1), min(sight, r.Title.Plan.Segments()-1-r.Key.Index)) // looking ahead is only a saving
+	for n, is := range saved[:min(len(saved), wire.MaxLookahead)] {
+		if !is {
+			s.Ahead |= 1 << n
+		}
+	}
+	if sight == wire.Horizon {
+		s.In = max(0, slices.Index(saved, false))
+	}
+	return s
+}
+
+// ArrivalAt describes a new viewer of a title, by what this node's ledger has of it.
+func ArrivalAt(l Ledger, title *media.Title, habits *audience.Habits) wire.Arrival {
+	a := wire.Arrival{Title: title.ID, Waits: true}
+	for r, rung := range title.Plan.Ladder() {
+		saved, err := l.Saved(media.Key{Title: title.ID, Rendition: rung.Rendition}, title.Plan.Segments())
+		if err != nil || !slices.Contains(saved, true) { // unreadable is not saved
+			a.Unsaved[r], a.Cold = 1, true
+			continue
+		}
+		if a.Waits, a.Cold = false, a.Cold || !saved[0]; slices.Contains(saved, false) {
+			a.Unsaved[r] = habits.Unsaved(saved)
+		}
+	}
+	return a
+}
