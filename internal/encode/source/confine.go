@@ -31,12 +31,13 @@ func (p Prefixes) Check() error {
 	return nil
 }
 
-// Allow judges a location by its name alone, which tells nothing of what exists.
+// Allow judges a location by its name alone, which tells nothing of what exists. A prefix itself passes only with its slash.
 func (p Prefixes) Allow(location string) error {
 	at, ok := placeOf(location)
 	if !ok || !slices.ContainsFunc(p, func(prefix string) bool {
 		folder, ok := placeOf(prefix)
-		return ok && len(folder) <= len(at) && slices.Equal(folder, at[:len(folder)])
+		below := len(at) > len(folder) || len(at) == len(folder) && strings.HasSuffix(location, "/")
+		return ok && below && slices.Equal(folder, at[:len(folder)])
 	}) {
 		return ErrOutside
 	}
@@ -96,16 +97,16 @@ func mayFollow(ctx context.Context, to *url.URL) bool {
 }
 
 // open leaves it to os.Root to stay below a prefix, so that no link can be swapped in after a check.
-// That follows no absolute link, so the path is first tried with its links resolved.
+// That follows no absolute link, so the path is first tried with its links resolved. It may be a prefix itself.
 func (p Prefixes) open(path string) (File, error) {
 	if resolved, err := filepath.EvalSymlinks(path); err == nil {
 		for _, prefix := range p {
-			if folder, err := filepath.EvalSymlinks(prefix); err == nil && (Prefixes{folder}).Allow(resolved) == nil {
+			if folder, err := filepath.EvalSymlinks(prefix); err == nil && (Prefixes{folder}).Allow(resolved+"/") == nil {
 				return openBelow(folder, resolved)
 			}
 		}
 	}
-	if at := slices.IndexFunc(p, func(prefix string) bool { return Prefixes{prefix}.Allow(path) == nil }); at >= 0 {
+	if at := slices.IndexFunc(p, func(prefix string) bool { return Prefixes{prefix}.Allow(path+"/") == nil }); at >= 0 {
 		return openBelow(p[at], path)
 	}
 	return nil, ErrOutside

@@ -28,7 +28,7 @@ func TestAPrefixAllowsOnlyWhatIsNamedBelowIt(t *testing.T) {
 	}
 	for _, location := range []string{
 		"/mnt/films-old/a.mp4", "/mnt/films.mp4", "/mnt/films/../a.mp4", "mnt/films/a.mp4", "file:///mnt/films/a.mp4",
-		"s3://masters/inner/a.mp4", "s3://masters/in/../a.mp4", "s3://masters2/in/a.mp4", "s3://masters//in/a.mp4",
+		"s3://masters/in", "s3://masters/inner/a.mp4", "s3://masters/in/../a.mp4", "s3://masters2/in/a.mp4", "s3://masters//in/a.mp4",
 		"http://masters.example/in/a.mp4", "https://masters.example:8443/in/a.mp4", "https://masters.example/inner.mp4",
 		"http://all.example@other.example/a.mp4", "http://all.example.other.example/a.mp4", "http://other.example#@all.example/",
 		"https://masters.example?/in/a.mp4", "https://masters.example/in/../a.mp4", "https://masters.example/in/%2e%2E/a.mp4",

@@ -87,7 +87,7 @@ func (h *Handler) readRows(r *http.Request, im *importer.Import) (err error) {
 		size = catalog.MaxBytes
 	}
 	if prefix != "" && im.Confined != nil {
-		if err := im.Confined.Allow(prefix); err != nil {
+		if err := im.Confined.Allow(strings.TrimSuffix(prefix, "/") + "/"); err != nil {
 			return refusal(http.StatusForbidden, "%v", err)
 		}
 	}
