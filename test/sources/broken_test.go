@@ -19,11 +19,19 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
+	"github.com/wick-cluster/wick/test/sources"
 )
 
-func TestOverwrittenKeyIsBrokenUntilItIsMended(t *testing.T) {
-	content := film(t)
-	server, _ := newBucket(t, 4, content)
+// The cases share a bucket, which is slow to start.
+func TestTroubleWithABucket(t *testing.T) {
+	content := silentFilm(t)
+	server, store := newBucket(t, 4, content)
+	t.Run("faults of the keys give no viewer an error", func(t *testing.T) { keysFail(t, store) })
+	store.Suffer(nil)
+	t.Run("an overwritten key is broken until it is mended", func(t *testing.T) { keyIsOverwritten(t, server, content) })
+}
+
+func keyIsOverwritten(t *testing.T, server *buckettest.Server, content []byte) {
 	c := rig.Up(t, rig.Options{Slots: 4})
 	c.Wick("catalog", "import", prefix)
 	n, other := c.Nodes[0], corrected(content, late)
@@ -32,9 +40,6 @@ func TestOverwrittenKeyIsBrokenUntilItIsMended(t *testing.T) {
 	for _, id := range overwritten {
 		server.Put("films/"+id+".mp4", other)
 	}
-	c.Stop() // and so no node has the old bytes in its cache
-	c.Start()
-	n = c.Nodes[0]
 	for _, id := range overwritten {
 		assert.Equal(t, http.StatusInternalServerError, play(t, n, segment(id, late)).Status)
 		rig.Await(t, "status names "+id, func() bool { return says(c, "Title "+id+" is broken.*has changed since it was imported") })
@@ -71,9 +76,8 @@ func TestOverwrittenKeyIsBrokenUntilItIsMended(t *testing.T) {
 	requireNoBlame(t, c)
 }
 
-func TestFaultsOfTheKeysGiveNoViewerAnError(t *testing.T) {
-	const films, keys = 6, "[default]\naws_access_key_id=" + buckettest.AccessKey + "\naws_secret_access_key=" + buckettest.SecretKey + "\n"
-	_, store := newBucket(t, films, film(t))
+func keysFail(t *testing.T, store *sources.Store) {
+	const keys = "[default]\naws_access_key_id=" + buckettest.AccessKey + "\naws_secret_access_key=" + buckettest.SecretKey + "\n"
 	keysFile := put(t, t.TempDir()+"/credentials", []byte(keys))
 	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", keysFile)
 	t.Setenv("AWS_ACCESS_KEY_ID", "")
@@ -81,8 +85,6 @@ func TestFaultsOfTheKeysGiveNoViewerAnError(t *testing.T) {
 	c := rig.Up(t, rig.Options{Slots: 4})
 	c.Wick("catalog", "import", prefix)
 	want := play(t, c.Nodes[0], segment("film0", late)).Whole(t)
-	c.Stop() // the films are alike, so the nodes would have each other's blocks
-	c.Start()
 
 	put(t, keysFile, nil)
 	reply := c.Nodes[0].Begin(rig.Path(segment("film1", late)))
@@ -106,7 +108,7 @@ func TestFaultsOfTheKeysGiveNoViewerAnError(t *testing.T) {
 	c.Note("the token stays expired")
 	expired.Store(1 << 40)
 	assert.Equal(t, http.StatusServiceUnavailable, c.Nodes[2].Segment(segment("film3", late)).Status)
-	assert.True(t, says(c, "ExpiredToken"))
+	rig.Await(t, "status gives the reason", func() bool { return says(c, "ExpiredToken") })
 	expired.Store(0)
 	assert.Equal(t, want, play(t, c.Nodes[2], segment("film3", late)).Whole(t))
 	requireNoBlame(t, c)

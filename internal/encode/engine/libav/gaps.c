@@ -21,6 +21,7 @@ typedef struct {
 	pthread_mutex_t lock;
 	AVFrame *pictures[MOST_THREADS + 1];
 	int count;
+	int gaps; // that were found, and not yet told of
 } Unchecked;
 
 // each_pattern writes the patterns, or counts those that are there.
@@ -39,7 +40,7 @@ static int each_pattern(const AVFrame *f, int write) {
 // check looks at the first pictures, which must be finished, and lets them go.
 static void check(Unchecked *u, int count) {
 	for (int i = 0; i < count; i++) {
-		if (each_pattern(u->pictures[i], 0)) av_log(NULL, AV_LOG_WARNING, "a picture is damaged: part of it was not decoded\n");
+		u->gaps |= each_pattern(u->pictures[i], 0);
 		av_frame_free(&u->pictures[i]);
 	}
 	u->count -= count;
@@ -112,6 +113,9 @@ int wick_receive(AVCodecContext *c, AVFrame *f) {
 	int count = u->count;
 	while (count > 0 && u->pictures[count - 1]->buf[0]->buffer != f->buf[0]->buffer) count--;
 	check(u, count);
+	// Only now is somebody sure to listen: the threads go on between jobs.
+	if (u->gaps) av_log(c, AV_LOG_WARNING, "a picture is damaged: part of it was not decoded\n");
+	u->gaps = 0;
 	pthread_mutex_unlock(&u->lock);
 	return 0;
 }

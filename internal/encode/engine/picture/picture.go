@@ -79,6 +79,9 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 			}
 		}
 	}
+	if mode == reel.Careful { // it does not tell of all damage, so no later job may go on with it
+		r.Stop()
+	}
 	all := make([][]fmp4.Sample, len(gops))
 	for i, g := range gops {
 		if !bytes.Equal(g.sps, g.rung.SPS) || !bytes.Equal(g.pps, g.rung.PPS) {
