@@ -159,6 +159,9 @@ func TestNoRungIsWorseThanTheOneBelow(t *testing.T) {
 		score := mean(scores(t, made, source))
 		assert.GreaterOrEqual(t, score, below, "%s", r)
 		below = score
+		v, err := e.Variant(plan, r)
+		require.NoError(t, err)
+		assert.Less(t, v.AverageBandwidth, 3*r.Bitrate()/2, "the bitrate of %s", r)
 	}
 }
 

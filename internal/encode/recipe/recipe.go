@@ -39,8 +39,10 @@ type Recipe struct {
 	Sounds    []Sound     `cbor:"6,keyasint,omitempty"`
 	Subtitles []Subtitles `cbor:"7,keyasint,omitempty"`
 
-	Scenes  []Scene       `cbor:"8,keyasint,omitempty"`  // none overlaps another
-	Edition media.Edition `cbor:"10,keyasint,omitempty"` // of its playlists
+	Scenes []Scene `cbor:"8,keyasint,omitempty"` // none overlaps another
+	// Soft lists the rungs whose pictures are scaled to the next smaller size and back, to take out grain.
+	Soft    []media.Rendition `cbor:"9,keyasint,omitempty"`
+	Edition media.Edition     `cbor:"10,keyasint,omitempty"` // of its playlists
 }
 
 // Encode is the stored form.

@@ -60,22 +60,34 @@ type view struct {
 
 // fitter makes views into a rung's pictures.
 type fitter struct {
-	p    *recipe.Picture
-	rung *recipe.Rung
+	p     *recipe.Picture
+	rung  *recipe.Rung
+	sieve *recipe.Rung // if set, pictures pass through its size on the way
 
-	scaler  *libav.Scaler
+	first, back scaler
+}
+
+// scaler keeps libav's for as long as the pictures are alike.
+type scaler struct {
+	kept    *libav.Scaler
 	scaling scaling
 }
 
 type scaling struct {
 	from, to  libav.Geometry
 	fullRange bool
+	matrix    int
 }
 
 func (f *fitter) close() {
-	if f.scaler != nil {
-		f.scaler.Close()
-		f.scaler = nil
+	f.first.close()
+	f.back.close()
+}
+
+func (s *scaler) close() {
+	if s.kept != nil {
+		s.kept.Close()
+		s.kept = nil
 	}
 }
 
@@ -105,27 +117,34 @@ func (f *fitter) fit(v view) (*libav.Frame, error) {
 	if f.p.Turn&recipe.Transpose != 0 {
 		to.Width, to.Height = to.Height, to.Width
 	}
+	full := to
+	if f.sieve != nil {
+		to.Width, to.Height = Even(float64(to.Width*f.sieve.Width/f.rung.Width)), Even(float64(to.Height*f.sieve.Width/f.rung.Width))
+	}
 	convert := !colour.Alike(v.System, f.p.Output)
 	if convert {
 		to.Format = libav.YUV420Deep
 	}
 	step(err == nil && (frame.Geometry() != to || v.FullRange), func(in *libav.Frame) (*libav.Frame, error) {
-		return f.scale(in, scaling{in.Geometry(), to, v.FullRange})
+		return f.first.scale(in, scaling{in.Geometry(), to, v.FullRange, f.p.Output.Matrix})
 	})
 	step(convert, func(in *libav.Frame) (*libav.Frame, error) { return recolour(in, v.System, f.p.Output) })
+	step(f.sieve != nil, func(in *libav.Frame) (*libav.Frame, error) {
+		return f.back.scale(in, scaling{from: in.Geometry(), to: full})
+	})
 	step(place, func(in *libav.Frame) (*libav.Frame, error) { return centre(in, f.p.Turn, whole) })
 	return frame, err
 }
 
-func (f *fitter) scale(in *libav.Frame, s scaling) (_ *libav.Frame, err error) {
-	if f.scaler == nil || f.scaling != s {
-		f.close()
-		if f.scaler, err = libav.NewScaler(s.from, s.fullRange, f.p.Output.Matrix, s.to); err != nil {
+func (s *scaler) scale(in *libav.Frame, how scaling) (_ *libav.Frame, err error) {
+	if s.kept == nil || s.scaling != how {
+		s.close()
+		if s.kept, err = libav.NewScaler(how.from, how.fullRange, how.matrix, how.to); err != nil {
 			return nil, encode.Fault("%w", err)
 		}
-		f.scaling = s
+		s.scaling = how
 	}
-	return f.scaler.Scale(in)
+	return s.kept.Scale(in)
 }
 
 func recolour(in *libav.Frame, from, to recipe.Colour) (*libav.Frame, error) {

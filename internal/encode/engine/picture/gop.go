@@ -42,9 +42,10 @@ var tunings = [...]tuning{
 
 // gop is one rung's part.
 type gop struct {
-	job  *Job
-	span media.Span
-	rung *recipe.Rung
+	job       *Job
+	span      media.Span
+	rendition media.Rendition
+	rung      *recipe.Rung
 
 	quantizers []int // of each picture, as planned for this try
 	steered    []int // what was added to each so far
@@ -55,7 +56,7 @@ type gop struct {
 }
 
 func newGOP(j *Job, p Part) *gop {
-	return &gop{job: j, span: p.Span, rung: &j.Recipe.Rungs[p.Rendition], quantizers: Quantizers(j.Recipe, p)}
+	return &gop{job: j, span: p.Span, rendition: p.Rendition, rung: &j.Recipe.Rungs[p.Rendition], quantizers: Quantizers(j.Recipe, p)}
 }
 
 // budget is the most bytes that the GOP may have, or 0 for any. A title's last part may be too short

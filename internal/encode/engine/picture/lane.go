@@ -3,8 +3,11 @@
 package picture
 
 import (
+	"slices"
+
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // lane carries views to one rung's encoder, in order, and fits several at once on the way.
@@ -20,11 +23,18 @@ type fitted struct {
 	err   error
 }
 
-func newLane(j *Job, rung *recipe.Rung) *lane {
+func newLane(j *Job, r media.Rendition) *lane {
+	rung := &j.Recipe.Rungs[r]
+	var sieve *recipe.Rung
+	for i, lower := range j.Recipe.Rungs[:r] {
+		if lower.Width < rung.Width && slices.Contains(j.Recipe.Soft, r) {
+			sieve = &j.Recipe.Rungs[i]
+		}
+	}
 	n := j.threads().fitter
 	l := &lane{fitters: make(chan *fitter, n), coming: make(chan chan fitted, n), closed: make(chan struct{})}
 	for range n {
-		l.fitters <- &fitter{p: &j.Recipe.Picture, rung: rung}
+		l.fitters <- &fitter{p: &j.Recipe.Picture, rung: rung, sieve: sieve}
 	}
 	return l
 }

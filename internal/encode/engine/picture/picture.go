@@ -104,7 +104,7 @@ func (j *Job) try(r *reel.Reel, mode reel.Mode, gops []*gop) (err error) {
 		var lanes []*lane
 		span := gops[0].span
 		for ; len(gops) > 0 && gops[0].span == span; gops = gops[1:] {
-			g, l := gops[0], newLane(j, gops[0].rung)
+			g, l := gops[0], newLane(j, gops[0].rendition)
 			lanes = append(lanes, l)
 			encoding.Go(func() error { return g.encode(l) })
 		}

@@ -45,7 +45,7 @@ func selfTest(w io.Writer, tuning recipe.Tuning) error {
 	}
 	j.Recipe.Rungs[0] = recipe.Rung{Width: 144, Height: 196, Quantizer: 24}
 	g := newGOP(j, Part{Span: media.Span{Count: 2 * pictures}})
-	l, encoded := newLane(j, g.rung), make(chan error)
+	l, encoded := newLane(j, g.rendition), make(chan error)
 	go func() { encoded <- g.encode(l) }()
 	d := deinterlacer{p: &j.Recipe.Picture, threads: 1}
 	defer d.close()

@@ -30,6 +30,7 @@ func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film)
 		{p.Scan == recipe.FramePerField, "deinterlaced"},
 		{p.Scan == recipe.Telecine, "with its telecine undone"},
 		{!colour.Alike(f.look.System, p.Output), "converted to BT.709"},
+		{r.Soft != nil, "with its grain softened"},
 		{f.mixed, "with bars where its shape changes"},
 	} {
 		if step.taken {

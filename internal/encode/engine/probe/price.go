@@ -3,6 +3,7 @@
 package probe
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/colour"
@@ -50,6 +51,9 @@ func prices(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) (trac
 			second += deinterlacing.of(from, 0)
 		}
 		if from != to || p.Bytes != f.pixels*3/2 {
+			second += scalingFrom.of(from, 0) + scalingTo.of(to, 0)
+		}
+		if slices.Contains(r.Soft, media.Ladder[i]) {
 			second += scalingFrom.of(from, 0) + scalingTo.of(to, 0)
 		}
 		if !colour.Alike(f.look.System, p.Output) {

@@ -40,9 +40,9 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 	}
 	best := t.tune(tuning)
 	// One part comes near the quantizer of a grainy title, at less cost than all of them.
-	t.settle([]media.Span{s.middle()}, best)
-	t.settle(s.even, best)
-	t.keepOrder(s.even)
+	t.settle([]media.Span{s.middle()}, best, media.Ladder[:])
+	t.settle(s.even, best, media.Ladder[:])
+	t.keepOrder(s.even, best)
 	measured := t.findScenes(s)
 	if t.encode(s.short, media.Ladder[:]); t.err != nil {
 		return nil, t.err
@@ -114,31 +114,49 @@ func (t *trial) mostlyKeyframe(span media.Span) bool {
 	return len(sizes) > 0 && sizes[0] > negligible && 4*sizes[0] > sum(sizes)
 }
 
-// settle gives each rung the finest quantizer, from its best on, at which the typical part keeps to its ceiling.
-func (t *trial) settle(spans []media.Span, best quantizers) {
+// settle gives some rungs each the finest quantizer, from its best on, at which the typical part keeps to its ceiling.
+func (t *trial) settle(spans []media.Span, best quantizers, rungs []media.Rendition) {
 	const halfStep = 1.06
 	var start quantizers
 	for r, rung := range t.recipe.Rungs {
 		start[r] = rung.Quantizer
 	}
-	t.search(spans, best, start,
+	t.search(spans, rungs, best, start,
 		func(r media.Rendition, quantizer int) { t.recipe.Rungs[r].Quantizer = quantizer },
 		func(r media.Rendition) float64 { return t.typical(spans, r) / (halfStep * ceiling(t.plan, r)) })
 }
 
-// keepOrder refines each rung that would look worse than the one below, even past its ceiling. That
-// happens with grain, which scaling takes out of the lower rung for nothing. A larger picture is the
-// better one if its quantizer is only a little coarser, or if its pixels get nearly as many bits each.
-func (t *trial) keepOrder(spans []media.Span) {
+// keepOrder mends each rung that would look worse than the one below. That happens with grain, which
+// scaling takes out of the lower rung for nothing. A larger picture is the better one if its quantizer is
+// only a little coarser, or if its pixels get nearly as many bits each and those don't go on grain.
+//
+// So grain is taken out of the largest size too. A rung that still falls short is refined, even past its ceiling.
+func (t *trial) keepOrder(spans []media.Span, best quantizers) {
+	const nearly = 0.7
+	rungs := &t.recipe.Rungs
 	for _, r := range media.Ladder[1:] {
-		rung, below := &t.recipe.Rungs[r], &t.recipe.Rungs[r-1]
+		rung, below := &rungs[r], &rungs[r-1]
 		larger := float64(rung.Width*rung.Height) / float64(below.Width*below.Height)
-		for t.err == nil && rung.Quantizer > below.Quantizer+int(2*math.Log2(larger)) &&
-			t.typical(spans, r) < t.typical(spans, r-1)*math.Pow(larger, 0.75) {
+		coarse := func() bool { return t.err == nil && rung.Quantizer > below.Quantizer+int(2*math.Log2(larger)) }
+		if coarse() && rung.Width == rungs[media.R1080].Width && rung.Width > rungs[media.R360].Width && t.grainy(spans, r) {
+			t.recipe.Soft = append(t.recipe.Soft, r)
+			t.settle(spans, best, media.Ladder[r:][:1])
+		}
+		for coarse() && t.typical(spans, r) < nearly*larger*t.typical(spans, r-1) {
 			rung.Quantizer--
-			t.encode(spans, []media.Rendition{r})
+			t.encode(spans, media.Ladder[r:][:1])
 		}
 	}
+}
+
+// grainy reports whether a rung's size leaps at the next finer quantizer. With detail it rises by about an eighth.
+func (t *trial) grainy(spans []media.Span, r media.Rendition) bool {
+	const leap = 1.3
+	rung, bitrate := &t.recipe.Rungs[r], t.typical(spans, r)
+	rung.Quantizer--
+	defer func() { rung.Quantizer++ }()
+	t.encode(spans, media.Ladder[r:][:1])
+	return t.typical(spans, r) > leap*bitrate
 }
 
 // declare sets a rung's budget and the bitrates that playlists state.

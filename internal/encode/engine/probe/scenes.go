@@ -93,7 +93,7 @@ func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
 			start[r] += int(scenes[len(scenes)-2].Steps[r])
 		}
 	}
-	t.search([]media.Span{span}, own, start,
+	t.search([]media.Span{span}, media.Ladder[:], own, start,
 		func(r media.Rendition, quantizer int) { part.steps[r] = uint8(quantizer - own[r]) },
 		func(r media.Rendition) float64 {
 			if t.err != nil || part.over[r] <= 1 {

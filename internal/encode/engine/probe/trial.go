@@ -32,7 +32,7 @@ func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) *trial {
 
 // key is the same for two encodes only if their bytes are.
 func (t *trial) key(span media.Span, r media.Rendition) string {
-	return fmt.Sprint(span, r, t.recipe.Picture.Tuning, picture.Quantizers(t.recipe, picture.Part{Span: span, Rendition: r}))
+	return fmt.Sprint(span, r, t.recipe.Picture.Tuning, slices.Contains(t.recipe.Soft, r), picture.Quantizers(t.recipe, picture.Part{Span: span, Rendition: r}))
 }
 
 // encode learns the sizes of some parts.
@@ -85,15 +85,17 @@ func (t *trial) typical(spans []media.Span, r media.Rendition) float64 {
 	return float64(8*sizes[(len(sizes)-1)/2]) / t.plan.Time(t.plan.PartFrames).Seconds()
 }
 
-// search sets each rung to the finest quantizer, from its best on, at which some parts are not over
+// search sets some rungs each to the finest quantizer, from its best on, at which some parts are not over
 // their limit by a factor above 1. The rungs go in step, so that they share each decode.
-func (t *trial) search(spans []media.Span, best, start quantizers, set func(media.Rendition, int), over func(media.Rendition) float64) {
+func (t *trial) search(
+	spans []media.Span, rungs []media.Rendition, best, start quantizers, set func(media.Rendition, int), over func(media.Rendition) float64,
+) {
 	// The answer lies between these. The coarsest must do, whether it fits or not.
 	finest, coarsest, now := best, quantizers{}, start
 	for r := range coarsest {
 		coarsest[r] = picture.WorstQuantizer
 	}
-	for pending := slices.Clone(media.Ladder[:]); len(pending) > 0 && t.err == nil; {
+	for pending := slices.Clone(rungs); len(pending) > 0 && t.err == nil; {
 		for _, r := range pending {
 			set(r, now[r])
 		}
