@@ -4,18 +4,20 @@ The import fixes these choices for a title, so that every node makes the same by
 
 | the source has | the title has |
 |---|---|
-| any size or pixel shape | The same shape, fitted into each rendition's 16:9 frame and enlarged only if a side is under 16 pixels. Where two renditions come to one size, the higher has the finer quality. |
+| any size or pixel shape | The same shape, fitted into each rendition's 16:9 frame, which stands upright if the source does, and enlarged only if a side is under 16 pixels. Where two renditions come to one size, the higher has the finer quality. |
 | a crop, a rotation or a mirror flag | Cropped and upright pictures. |
 | stretches of different shapes | The commonest shape, with bars for the others. |
 | a steady frame rate | That rate, divided evenly if it is above 60. |
 | a variable frame rate | The rate of its quickest stretch. |
 | interlaced pictures | A frame for each field, so 50 or 60 a second. The import looks at the motion, not only at the marks. |
+| film that is marked as interlaced | A frame for each field if any picture that the import decodes has a comb, however small. |
+| PIDs that change | One track for the streams of a kind that take turns in the file. |
 | film that went through telecine | The film's own frames. |
 | HDR (PQ or HLG), BT.2020 or P3 | BT.709. Light up to half of reference white is kept, and the rest rolled off. |
 | a clock that starts late or wraps, or an edit list | A clock from 0. |
 | several programmes, stills or previews | The film, and the tracks of its programme. |
 
-Each rendition has one quantizer for the whole title, the finest from 24 up that keeps the samples near the ladder's bitrate. `BANDWIDTH` is 15% above the hardest sample. A GOP that would pass it is encoded again more coarsely, so the figure always holds.
+`steady-picture.md` says how each rendition's quality is set.
 
 ## What an encoder may do
 

@@ -30,7 +30,8 @@ type released struct {
 }
 
 // A title keeps its bytes and playlists for ever, and the newest encoder alone must make them. Commit
-// 5efda83 wrote recipe2.json. If this fails, undo the change, or have a new field of the recipe ask for it.
+// 5efda83 wrote recipe2.json, whose last title has a third of its budget, so that parts are made again.
+// If this fails, undo the change, or have a new field of the recipe ask for it.
 func TestReleasedTitlesKeepTheirBytes(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
