@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -82,8 +83,8 @@ func (h *Handler) readRows(r *http.Request, im *importer.Import) (err error) {
 			return err
 		}
 	}
-	prefix, size := r.URL.Query().Get("prefix"), int(r.ContentLength)
-	if im.Base = r.URL.Query().Get("base"); prefix != "" || size < 0 {
+	prefix, size := r.URL.Query().Get("prefix"), max(0, int(r.ContentLength))
+	if im.Base = r.URL.Query().Get("base"); prefix != "" {
 		size = catalog.MaxBytes
 	}
 	if prefix != "" && im.Confined != nil {
@@ -98,9 +99,11 @@ func (h *Handler) readRows(r *http.Request, im *importer.Import) (err error) {
 	if prefix != "" {
 		listing, err = h.listPrefix(r.Context(), prefix)
 	} else {
-		listing.CSV, err = io.ReadAll(io.LimitReader(r.Body, catalog.MaxBytes+1))
+		listing.CSV, err = io.ReadAll(&heldBody{Reader: io.LimitReader(r.Body, catalog.MaxBytes+1), im: im, stated: size})
 	}
-	if err != nil {
+	if api.HasStatus(err, http.StatusTooManyRequests) {
+		return err
+	} else if err != nil {
 		return refusal(http.StatusBadRequest, "%v", err)
 	}
 	text := listing.CSV
@@ -118,6 +121,19 @@ func (h *Handler) readRows(r *http.Request, im *importer.Import) (err error) {
 	}
 	im.Bad = append(listing.Bad, im.Bad...)
 	return im.Hold(len(im.Rows)+len(im.Bad), len(text))
+}
+
+// heldBody holds memory for a body of no stated length as that arrives.
+type heldBody struct {
+	io.Reader
+	im           *importer.Import
+	stated, read int
+}
+
+func (b *heldBody) Read(p []byte) (int, error) {
+	n, err := b.Reader.Read(p)
+	b.read += n
+	return n, cmp.Or(b.im.Hold(0, max(b.stated, b.read)), err)
 }
 
 func (h *Handler) listPrefix(ctx context.Context, prefix string) (catalog.Listing, error) {

@@ -158,7 +158,7 @@ func TestImportsPastTheNodesLimitAreRefusedUntilOthersEnd(t *testing.T) {
 	_, err = upload.Write(make([]byte, catalog.MaxBytes)) // more than the sockets hold, so the node is reading it
 	require.NoError(t, err)
 
-	large := "id,duration\nlarge,5" + strings.Repeat("\n", 100_000)
+	large := "id,duration\nlarge,5" + strings.Repeat("\n", 500_000)
 	_, err = f.importCSV(t, large)
 	requireRefusal(t, err, http.StatusTooManyRequests, "its limit is 600000")
 	require.Equal(t, 1, f.mustImport(t, "id,duration\nsmall,5\n").Added)
