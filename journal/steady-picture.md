@@ -23,14 +23,17 @@ The phone clip at 480p:
 What jump a flat quantizer leaves comes from x264's dead zone, which lets detail fade between keyframes. Narrowing it was free. A still camera is the price: there a fine keyframe really pays, and SSIM now wants a fifth more bits than before. A keyframe at −6 won most of that back, and three quarters of the jump with it. Finer fourth pictures were left out because they would make grain flicker.
 
 ## Drawings and text
-Most of their blocks are skipped, so a harder look at the rest is cheap. Three things paid, each on other clips:
+Most of their blocks are skipped, so a harder look at the rest is cheap. A few things paid, each on other clips:
 
 | 1080p, by SSIM | text that scrolls 4 lines a frame | 6.5 lines | a drawing |
 |---|---|---|---|
 | recipe 2 | 2.15 | 5.77 | 2.02 |
 | one keyframe a segment | 1.50 | | 2.24 |
 | and small partitions, with trellis | 1.52 | 4.80 | 1.85 |
-| and two references, with finer subpixels | 1.16 | 2.25 | 1.64 |
+| **and three references** | 1.51 | 2.31 | 1.66 |
+| or two, with finer subpixels | 1.16 | 2.25 | 1.64 |
+
+Finer subpixels with three references were built too (0d212df). A drawing then took 1.26 of recipe 2's CPU time and 1.18 of its time to start. Without them it takes 1.05 and about the same.
 
 I first saw no gain from more references, because I tried them on text that moved by whole lines. Text that moves by half a line is whole again two pictures on. A third reference came from a clip that I had held back: 3 lines at 1080p are 1⅓ at 480p. Text that moves by ninths of a line still takes 2 to 3 times the bits. Only B-frames helped there.
 

@@ -26,8 +26,8 @@ import (
 
 // selfTests lists, for each version of recipe, tests of what it uses of the libraries beyond the version before.
 var selfTests = [recipe.Version + 1][]func(io.Writer) error{
-	2: {picture.SelfTest(recipe.Tapered), sound.SelfTest},
-	3: {picture.SelfTest(recipe.Even), picture.SelfTest(recipe.Flat), subtitles.SelfTest},
+	2: {picture.SelfTest, sound.SelfTest},
+	3: {picture.TuningTest, subtitles.SelfTest},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each version of recipe,

@@ -3,6 +3,7 @@
 package picture
 
 import (
+	"errors"
 	"io"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
@@ -11,16 +12,43 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// SelfTest gives a test that puts fixed pictures through the deinterlacer, the scaler, the tone map
-// and x264, and writes what comes out.
-func SelfTest(tuning recipe.Tuning) func(io.Writer) error {
-	return func(w io.Writer) error { return selfTest(w, tuning) }
+const testPictures, testWidth, testHeight = 4, 144, 196
+
+var standard = recipe.Colour{Matrix: 1, Primaries: 1, Transfer: 1}
+
+// SelfTest puts fixed pictures through the deinterlacer, the scaler, the tone map and x264, and
+// writes what comes out.
+func SelfTest(w io.Writer) error {
+	const width, height, pq = 176, 240, 16
+	p := recipe.Picture{Scan: recipe.FramePerField, Order: recipe.TopFirst, Shape: [2]int{width, height}, Output: standard}
+	d := deinterlacer{p: &p, threads: 1}
+	defer d.close()
+	return selfTest(w, p, 2*testPictures, func(shots []*reel.Shot, n int, v *view) (err error) {
+		if n >= testPictures {
+			v.System = recipe.Colour{Matrix: 9, Primaries: 9, Transfer: pq}
+		}
+		v.Frame, err = d.field(shots[n/2], shots[n/2+1], shots[n/2+2], n%2 == 1)
+		return err
+	})
 }
 
-func selfTest(w io.Writer, tuning recipe.Tuning) error {
-	const width, height, pictures, pq = 176, 240, 4, 16
-	var shots [pictures + 2]*reel.Shot // with nothing before the first, or after the last
-	for n := range pictures {
+// TuningTest is SelfTest for x264 alone, in the tunings of recipe 3.
+func TuningTest(w io.Writer) (err error) {
+	for _, tuning := range []recipe.Tuning{recipe.Even, recipe.Flat} {
+		p := recipe.Picture{Shape: [2]int{testWidth, testHeight}, Output: standard, Tuning: tuning}
+		err = errors.Join(err, selfTest(w, p, testPictures, func(shots []*reel.Shot, n int, v *view) error {
+			v.Frame = shots[n+1].Frame
+			return nil
+		}))
+	}
+	return err
+}
+
+// selfTest encodes so many frames, each of which show makes of some pictures of the recipe's shape.
+func selfTest(w io.Writer, p recipe.Picture, frames int, show func(shots []*reel.Shot, n int, v *view) error) error {
+	width, height := p.Shape[0], p.Shape[1]
+	shots := make([]*reel.Shot, testPictures+2) // with nothing before the first, or after the last
+	for n := range testPictures {
 		f, err := libav.NewPicture(libav.Geometry{Width: width, Height: height, Format: libav.YUV420})
 		if err != nil {
 			return err
@@ -36,26 +64,15 @@ func selfTest(w io.Writer, tuning recipe.Tuning) error {
 		}
 		shots[n+1] = &reel.Shot{Frame: f}
 	}
-	standard := recipe.Colour{Matrix: 1, Primaries: 1, Transfer: 1}
-	j := &Job{
-		Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1,
-		Recipe: &recipe.Recipe{Picture: recipe.Picture{
-			Scan: recipe.FramePerField, Order: recipe.TopFirst, Shape: [2]int{width, height}, Output: standard, Tuning: tuning,
-		}},
-	}
-	j.Recipe.Rungs[0] = recipe.Rung{Width: 144, Height: 196, Quantizer: 24}
-	g := newGOP(j, Part{Span: media.Span{Count: 2 * pictures}})
+	j := &Job{Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1, Recipe: &recipe.Recipe{Picture: p}}
+	j.Recipe.Rungs[0] = recipe.Rung{Width: testWidth, Height: testHeight, Quantizer: 24}
+	g := newGOP(j, Part{Span: media.Span{Count: uint32(frames)}})
 	l, encoded := newLane(j, g.rendition), make(chan error)
 	go func() { encoded <- g.encode(l) }()
-	d := deinterlacer{p: &j.Recipe.Picture, threads: 1}
-	defer d.close()
 	var err error
-	for n := 0; n < 2*pictures && err == nil; n++ {
-		v := &view{Look: Look{Width: width, Height: height, System: standard}}
-		if n >= pictures {
-			v.System = recipe.Colour{Matrix: 9, Primaries: 9, Transfer: pq}
-		}
-		if v.Frame, err = d.field(shots[n/2], shots[n/2+1], shots[n/2+2], n%2 == 1); err == nil {
+	for n := 0; n < frames && err == nil; n++ {
+		v := &view{Look: Look{Width: float64(width), Height: float64(height), System: standard}}
+		if err = show(shots, n, v); err == nil {
 			l.put(v)
 		}
 	}
