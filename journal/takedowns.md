@@ -49,4 +49,6 @@ A setting would come one entry too late, since followers answer from the moment 
 Fresh revision numbers after each recovery would need no memory, but would orphan every copy on the disks. The disks already noted the plan behind each copy. They now note playlists too, and tell the new ledger before anything is imported. If no disk is left, only the backup can show that an id has had two contents. That revision is then deleted, since a ledger can't change a plan.
 
 ## What is still lost
+A survivor that was down during a takedown serves the title until the recovery, as any node without a majority goes by its own log. The witness found that window, and at first called it a breach, because the wipe of the other two had fallen between its probes.
+
 A withdrawal or a rotation that no ledger and no backup has. Each disk could keep those as it keeps deletions, but a disk that was away would then undo later releases.

@@ -51,16 +51,20 @@ func newTimeline(events []*Event) (*timeline, error) {
 	}
 	t.ticks = int((end-t.begin)/tick) + 1
 	ready := t.readProbes(events)
+	recoveries := slices.DeleteFunc(slices.Clone(events), func(e *Event) bool { return e.Kind != Recovery })
+	for _, e := range recoveries { // a wipe can fall between two probes, so every node must catch up anew
+		for _, k := range t.alive {
+			t.set(k, e.Sent, e.Sent, false)
+		}
+	}
 	t.loaded, t.connected = t.since(ready, t.alive), t.withMajority(t.alive)
 	t.caughtUp, t.sound = t.withMajority(t.since(ready, t.connected)), map[string]track{}
 	for n, k := range t.caughtUp {
 		t.sound[n] = slices.Clone(k)
 	}
-	for _, e := range events {
+	for _, e := range recoveries {
 		for _, k := range t.sound {
-			if e.Kind == Recovery {
-				t.set(k, e.Sent, e.ended(), false)
-			}
+			t.set(k, e.Sent, e.ended(), false)
 		}
 	}
 	return t, nil
