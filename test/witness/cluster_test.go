@@ -65,8 +65,9 @@ func TestClusterThroughKillsPausesAndLostFolders(t *testing.T) {
 	judge(t, out, TwoCopies, StillServed, ColdInTime, WarmInTime, Refusals, Fenced, NeverDropped, Stopped, StaysDeleted, StaysDown, NoCopyLeft, Revisions)
 }
 
-// The survivor was down while the titles were taken down, so only the backup knows.
-func TestTakedownsOutliveARecovery(t *testing.T) {
+// One node is down while titles are taken down. It returns on its old folder twice: to a running
+// cluster, and as the only survivor.
+func TestTakedownsOutliveARestartAndARecovery(t *testing.T) {
 	c := rig.Up(t, rig.Options{})
 	out, err := createJournal(filepath.Join(t.TempDir(), "run.witness"))
 	must(t, err)
@@ -82,13 +83,17 @@ func TestTakedownsOutliveARecovery(t *testing.T) {
 	}
 	c.Wick("restart", survivor.ID) // after which its folder surely has them
 	survivor.Kill()
+	rollBack := survivor.Backup()
 	r.end(ctx, withdrawn, Stop)
 	r.end(ctx, deleted, Delete)
 	backup, file := filepath.Join(t.TempDir(), "ledger.backup"), filepath.Join(c.Dir, "wick.cluster")
 	c.Wick("ledger", "backup", backup)
-	time.Sleep(reachLimit)
+	time.Sleep(reachLimit + 5*tick)
+	survivor.Start()
+	c.Coordinator()
 
-	rig.Kill(c.Except(survivor)...)
+	rig.Kill(c.Nodes...)
+	rollBack()
 	recovery := &Event{Kind: Recovery, Sent: r.now()}
 	for _, n := range c.Except(survivor) {
 		n.Wipe()

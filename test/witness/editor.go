@@ -100,10 +100,14 @@ func (r *recorder) change(ctx context.Context, edit Edit, method, subject, body 
 	return false
 }
 
-// takeDown imports a title, and withdraws or deletes it for good.
+// takeDown imports a title, and later withdraws or deletes it for good. Meanwhile a folder may be copied, or a node die.
 func (r *recorder) takeDown(ctx context.Context, id string, deed Deed) {
 	if t := r.newTitle(id, false); r.add(t) {
-		r.end(ctx, t, deed)
+		select {
+		case <-time.After(10 * time.Second):
+			r.end(ctx, t, deed)
+		case <-ctx.Done():
+		}
 	}
 }
 
@@ -119,15 +123,19 @@ func (r *recorder) end(ctx context.Context, t title, deed Deed) {
 	}
 }
 
-// haunt asks for a title that is down. A node that replays its log is in each past state for only a
+// haunt asks for a few of the titles that are down. A node that replays its log is in each past state for only a
 // moment, so this is done often, and for a playlist, which it could give at once.
 func (r *recorder) haunt(n node) {
 	r.mu.Lock()
 	down := r.down
 	r.mu.Unlock()
-	if len(down) > 0 {
-		s := down[r.draw(len(down))]
-		r.send(n, request{Event: Event{Kind: Glance, Path: "/titles/" + s.id + "/" + s.rendition + "/index.m3u8"}, method: http.MethodHead})
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for i, first := 0, r.draw(len(down)+1); i < min(len(down), 4); i++ {
+		s := down[(first+i)%len(down)]
+		asking.Go(func() {
+			r.send(n, request{Event: Event{Kind: Glance, Path: "/titles/" + s.id + "/" + s.rendition + "/index.m3u8"}, method: http.MethodHead})
+		})
 	}
 }
 
