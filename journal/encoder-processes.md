@@ -26,6 +26,9 @@ suspended with a signal, and x264 would put all of wick under the GPL.
 
 The price is a second program, cgo, and a setup step that 0.1 did not need.
 
+## Landlock
+An encoder reads through its node, so it needs no file at all once its libraries are loaded, and its rules are empty. It confines itself with go-landlock, which reaches threads that began before Go did: by the kernel's own flag where there is one, and else through libpsx. Only the first way was run. Namespaces or seccomp were not tried: the first are often forbidden in containers, and the second needs a list of calls for each C library. On a kernel without Landlock the encoder runs unconfined, since to refuse would stop real video at an upgrade.
+
 ## go-astiav, or a binding of our own
 
 The prototype used go-astiav v0.42, which works only with FFmpeg 8.0. Debian 12 has 5.1, and the release for that

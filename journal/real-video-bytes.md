@@ -59,7 +59,28 @@ the files varied; with one thread, none did. When ffmpeg reports damage, wick de
 on one thread.
 
 That failed for HEVC: two of six damaged files varied even on one thread, and three drew no message
-at all. The test that expected HEVC to repeat was narrowed to H.264 and MPEG-2, and the docs state the limit.
+at all. The cause was found later. Where a slice ends early, the decoder leaves the rest of it as it found
+the memory. So a decoder on several threads now gets pictures with a pattern in each block, and a pattern that
+survives counts as damage. The decoder on one thread gets grey pictures and zeroed tables. The pattern's cost
+was lost in the noise: six decodes of 4 s at 1080p took 1.1 to 1.6 CPU-seconds without it, and 1.1 to 1.4 with it.
+
+These files are generated test patterns from x265, with 1 to 60 flipped bytes, on a machine that was overloaded by other work.
+
+| design | files whose segments varied |
+|---|---|
+| no pattern (5efda83), each file made four times in order | 14 of 24 |
+| the pattern, checked in each picture that is shown | 2 of 24, both with three slices a picture |
+| checked in each picture that is decoded (1ac5aeb), one slice a picture | 0 of 35 |
+| the same, and also made backwards | 11 of 28 |
+| and the careful decoder is dropped after its job (3521b19) | 0 of 24 |
+
+The fourth row was found by a test on a cluster. The careful decoder has no pattern to tell it of a gap, so the next part went on with it.
+
+Pictures of several slices can still vary. It seems that a damaged slice runs on into the next one, which then
+rewrites rows that another thread has been told it may read. That leaves no gap and no message. Of 200 such files with one flipped byte, 29 varied
+unnoticed. With `err_detect=explode` 27 did, and with a looser match of the pattern 25. On one thread none varied. But
+one thread took 1.35 s for 4 s of 1080p where eight took 0.51 s, and every start of every healthy title of that kind would pay that,
+to spare a damaged segment an error after the loss of both its copies. So the docs state the limit.
 
 ## How ffmpeg reads a source
 

@@ -17,6 +17,26 @@ These were weighed, not measured. A file that is touched before its turn can't b
 
 The library's own tests passed throughout, and the first run on a cluster still failed. A job kept the plan that it was opened with, and went on reading the old path for as long as a viewer asked. A segment's failure outlived the import that mended it by 30 s. After the first fix of that, it failed again in one run of two, because a success elsewhere in the title erased the note of which source had failed.
 
+## Unknown is not the same
+That design had two holes, both in the hours or days before a large file has its digest. The file was known by its modification time, which a patch can keep. And an import that could not compare two files called them the same, so a corrected master was "updated" and never played.
+
+A record without a digest now names the file's version, which includes the time of its last change. No program can set that back. The price is that `chmod` or `mv` on such a file now takes the proof by saved segments. Files of earlier releases get their version first thing, on trust, since to prove them all would encode the whole store again.
+
+An import now has three answers: the same, other, and unknown.
+
+| when it is unknown | why not, or why |
+|---|---|
+| Always read the file through. | It is simplest. But to move a library would take as long as to read it, and its titles would be broken meanwhile. Nor can it help a title with no digest. |
+| Refuse the row. | One `chmod -R` would stop every nightly import. |
+| Read through only for `--replace`, and make a revision of what stays unknown. Otherwise say "not verified", and hold every read to the old record. | Chosen. |
+
+These were weighed, not measured. I first let a reader go on once the proof had passed. But it may already hold blocks of the old cut, and so would mix two cuts within one segment. It now fails, and the work starts over under the new record. A part that was suspended through the whole proof is refused when it is joined. A gap remains: a segment that is joined just before the proof ends, and recorded just after. To close it, a claim would have to name its source's record.
+
+A bucket's version is asked for only once the key gives another. The first design always asked for it, which doubled every request under a policy that grants only `s3:GetObject`.
+
+## Broken until it is mended
+The coordinator forgot a failure after 77 s, and any success in the title ended it. A longer memory would still die with the coordinator, and would never notice a mend that no viewer tested. So the fault is a setting in the ledger, and the node that met it makes the failed segment again from time to time. If the title's owner did that, a file that only some nodes can read would go back and forth between broken and mended.
+
 ## Reading once
 Sound is interleaved with the picture, so a node that makes only the sound still needs every block. Parts on two nodes both need the lead-in. A cache in each node can't help with either. The table has the bytes that the store sent, over the bytes of the stretch that one viewer played, on 3 nodes.
 

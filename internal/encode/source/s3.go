@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -75,25 +76,35 @@ type object struct {
 	bucket, key string
 
 	// version, if set, is read in place of whatever the key has now, unless the bucket refuses that.
-	version string
+	version    string
+	superseded *atomic.Bool // the key had another version when it was last read
 }
 
 func (l *Library) objectAt(location string) (o object, err error) {
 	if o.bucket, o.key, err = bucket.Parse(location); err != nil {
 		return o, lasting("%w", err)
 	}
-	o.s3, o.client = &l.s3, l.client
+	o.s3, o.client, o.superseded = &l.s3, l.client, new(atomic.Bool)
 	return o, nil
 }
 
-func (o object) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
-	// Old versions expire, and take a permission of their own.
-	if o.version != "" {
-		if p, err := o.get(ctx, url.Values{"versionId": {o.version}}, offset, count, silence); !errors.Is(err, encode.ErrSource) {
+// read asks for the version only once the key has failed to give it, since that takes a permission of its own.
+func (o object) read(ctx context.Context, offset, count int64, silence time.Duration) (p piece, err error) {
+	if !o.superseded.Load() {
+		p, err = o.get(ctx, nil, offset, count, silence)
+		if o.version == "" || p.id == o.version || errors.Is(err, encode.ErrSourceUnavailable) {
 			return p, err
 		}
 	}
-	return o.get(ctx, nil, offset, count, silence)
+	old, oldErr := o.get(ctx, url.Values{"versionId": {o.version}}, offset, count, silence)
+	gone := errors.Is(oldErr, encode.ErrSource)
+	switch o.superseded.Store(!gone); {
+	case !gone:
+		return old, oldErr
+	case p.data == nil && err == nil: // the key was not asked
+		return o.get(ctx, nil, offset, count, silence)
+	}
+	return p, err
 }
 
 func (o object) get(ctx context.Context, query url.Values, offset, count int64, silence time.Duration) (piece, error) {

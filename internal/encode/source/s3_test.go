@@ -155,6 +155,27 @@ func TestKeysThatAreBeingReplacedAreWaitedFor(t *testing.T) {
 	requireContent(t, open(t, newLibrary(t), record))
 }
 
+func TestVersionIsNotAskedForWhileTheKeyHasIt(t *testing.T) {
+	server, _ := mockBucket(t)
+	var asked atomic.Int64
+	denyVersions := func(current string) {
+		server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			w.Header().Set("X-Amz-Version-Id", current)
+			return r.URL.Query().Has("versionId") && asked.Add(1) > 0 && refuse(403, "AccessDenied", "")(w, r)
+		})
+	}
+	denyVersions("first")
+	record := examine(t, mocked)
+	require.Equal(t, "first", record.Version)
+	requireContent(t, open(t, newLibrary(t), record))
+	require.Zero(t, asked.Load())
+
+	denyVersions("second")
+	server.put(content)
+	requireContent(t, open(t, newLibrary(t), record))
+	require.Positive(t, asked.Load())
+}
+
 func TestBucketsReasonIsGiven(t *testing.T) {
 	server, _ := mockBucket(t)
 	record := examine(t, mocked)
