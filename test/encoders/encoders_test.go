@@ -207,6 +207,30 @@ func TestNodeThatMakesOtherBytesIsFoundOut(t *testing.T) {
 	assert.Empty(t, honest.Sees(honest).Fault)
 }
 
+// So it is with a damaged source that decodes differently from run to run.
+func TestTitleThatGivesOtherBytesTakesNoNodeOutOfService(t *testing.T) {
+	s := newStudio(t, 3)
+	s.Wick("catalog", "import", s.WriteFile("odd.csv", "id,source\nodd,"+rig.Clip(t, "426x240", 32)+"\n"))
+	honest, saved := s.Nodes[0], rig.Saved{}
+	for index := range uint32(8) {
+		key := media.Key{Title: "odd", Index: index}
+		saved[key] = honest.Segment(key).Whole(t)
+	}
+	for _, n := range s.Except(honest) {
+		s.encoders[n].Misbehave("(($1 == 240)) || exit 0; " + videotest.OtherBytes)
+	}
+	s.restartWithoutCopies()
+	saved.AwaitRepair(honest)
+	saved.ServedBy(s.Nodes...)
+
+	coordinator, _ := s.Coordinator()
+	require.Contains(t, coordinator.Log(), "a re-encode gave", "the fault was met")
+	for _, n := range s.Nodes {
+		assert.Empty(t, honest.Sees(n).Fault, n.ID)
+		assert.NotContains(t, n.Log(), "out of service")
+	}
+}
+
 func TestOtherBytesAreNeverServed(t *testing.T) {
 	s := newStudio(t, 3)
 	for key, digest := range s.loseAllCopies(1, s.Nodes...) {
