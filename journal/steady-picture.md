@@ -31,13 +31,13 @@ Most of their blocks are skipped, so a harder look at the rest is cheap. A few t
 | one keyframe a segment | 1.50 | | 2.24 |
 | and small partitions, with trellis | 1.52 | 4.80 | 1.85 |
 | **and three references** | 1.51 | 2.31 | 1.66 |
-| or two, with finer subpixels | 1.16 | 2.25 | 1.64 |
+| or two, and **finer subpixels** | 1.16 | 2.25 | 1.64 |
 
-Finer subpixels with three references were built too (0d212df). A drawing then took 1.26 of recipe 2's CPU time and 1.18 of its time to start. Without them it takes 1.05 and about the same.
+Finer subpixels for all such titles (0d212df) took a drawing to 1.26 of recipe 2's CPU time, against 1.05 without. So I dropped them. Then a clip of credits that I had held back lost 15 dB within each segment, because x264 skipped blocks that still held traces of letters. The import now tries both, and takes finer subpixels where they save 15% of the bytes after the keyframe.
 
 I first saw no gain from more references, because I tried them on text that moved by whole lines. Text that moves by half a line is whole again two pictures on. A third reference came from a clip that I had held back: 3 lines at 1080p are 1⅓ at 480p. Text that moves by ninths of a line still takes 2 to 3 times the bits. Only B-frames helped there.
 
-The look of a picture does not tell whether this is worth its time: FFmpeg's `testsrc2` looks flat, and gained little. So the import encodes a part both ways. A segment becomes one part only if its keyframe is a quarter of its bytes.
+The look of a picture does not tell whether this is worth its time: FFmpeg's `testsrc2` looks flat, and gained little. So the import encodes a part each way. A segment becomes one part only if its keyframe is a quarter of its bytes.
 
 ## Hard scenes
 | option | |

@@ -191,7 +191,7 @@ func TestScrollingTextTakesFewBits(t *testing.T) {
 			fineBytes, fine := anchor("20")
 			coarseBytes, coarse := anchor("32")
 			over := math.Exp(bytes - coarseBytes - (fineBytes-coarseBytes)*(score-coarse)/(fine-coarse))
-			assert.Less(t, over, 1.8, "its bits over those of x264's medium preset at the same score")
+			assert.Less(t, over, 1.5, "its bits over those of x264's medium preset at the same score")
 		})
 	}
 }

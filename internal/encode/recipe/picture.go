@@ -48,9 +48,10 @@ type Tuning uint8
 
 // The tunings.
 const (
-	Tapered Tuning = iota // that of version 2, whose pictures get coarser towards a part's end
-	Even                  // all pictures are about as fine
-	Flat                  // for drawings and text
+	Tapered   Tuning = iota // that of version 2, whose pictures get coarser towards a part's end
+	Even                    // all pictures are about as fine
+	Flat                    // for drawings and text
+	Scrolling               // Flat, for text that would leave traces as it moves
 )
 
 // Clock says where a picture's time comes from.

@@ -65,7 +65,7 @@ func Of(plan *media.Plan) (*Recipe, error) {
 			return nil, errors.New("the title's recipe lacks parameter sets")
 		}
 	}
-	if r.Picture.Tuning > Flat || slices.ContainsFunc(r.Scenes, func(s Scene) bool { return len(s.Steps) != len(r.Rungs) }) {
+	if r.Picture.Tuning > Scrolling || slices.ContainsFunc(r.Scenes, func(s Scene) bool { return len(s.Steps) != len(r.Rungs) }) {
 		return nil, errors.New("the title's recipe has an unknown tuning or scene")
 	}
 	var count [media.Subtitles + 1]int

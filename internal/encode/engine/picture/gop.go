@@ -38,6 +38,8 @@ var tunings = [...]tuning{
 	// Most blocks are skipped at once, so it costs little to look harder at the few with edges. What
 	// scrolls by a half or a third of a line is whole again two or three pictures on.
 	recipe.Flat: {"ipratio=10:pbratio=10:partitions=p8x8,i8x8,i4x4:trellis=1:ref=3", 5, 14},
+	// With finer subpixels, x264 looks at a block before it skips it. That takes a third more time.
+	recipe.Scrolling: {"ipratio=10:pbratio=10:partitions=p8x8,i8x8,i4x4:trellis=1:ref=3:subme=4", 5, 14},
 }
 
 // gop is one rung's part.

@@ -32,9 +32,9 @@ func SelfTest(w io.Writer) error {
 	})
 }
 
-// TuningTest is SelfTest for x264 alone, in the tunings of recipe 3.
+// TuningTest is SelfTest for x264 alone, in the tunings of recipe 3. Flat uses nothing that Scrolling does not.
 func TuningTest(w io.Writer) (err error) {
-	for _, tuning := range []recipe.Tuning{recipe.Even, recipe.Flat} {
+	for _, tuning := range []recipe.Tuning{recipe.Even, recipe.Scrolling} {
 		p := recipe.Picture{Shape: [2]int{testWidth, testHeight}, Output: standard, Tuning: tuning}
 		err = errors.Join(err, selfTest(w, p, testPictures, func(shots []*reel.Shot, n int, v *view) error {
 			v.Frame = shots[n+1].Frame

@@ -21,7 +21,7 @@ const (
 )
 
 // bestQuantizer is that of a title whose pictures fit the ladder's bitrates at it.
-var bestQuantizer = map[recipe.Tuning]int{recipe.Even: 27, recipe.Flat: 28}
+var bestQuantizer = map[recipe.Tuning]int{recipe.Even: 27, recipe.Flat: 28, recipe.Scrolling: 28}
 
 // planRungs sizes each rung, and encodes samples of the title to fix its quality and its bitrates.
 func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([]media.Track, error) {
@@ -32,13 +32,14 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 	defer t.reel.Close()
 	s := chooseSamples(scan, plan, r)
 	tuning := recipe.Even
-	if f.flat && t.gainsByFlat(s.middle()) {
-		if tuning = recipe.Flat; t.mostlyKeyframe(s.middle()) {
-			plan.PartFrames = plan.SegmentFrames
-			s = chooseSamples(scan, plan, r)
-		}
+	if f.flat {
+		tuning = t.flatTuning(s.middle())
 	}
 	best := t.tune(tuning)
+	if tuning != recipe.Even && t.mostlyKeyframe(s.middle()) {
+		plan.PartFrames = plan.SegmentFrames
+		s = chooseSamples(scan, plan, r)
+	}
 	// One part comes near the quantizer of a grainy title, at less cost than all of them.
 	t.settle([]media.Span{s.middle()}, best, media.Ladder[:])
 	t.settle(s.even, best, media.Ladder[:])
@@ -96,15 +97,24 @@ func (t *trial) tune(tuning recipe.Tuning) (best quantizers) {
 	return best
 }
 
-// gainsByFlat reports whether the tuning for drawings and text saves enough of the top rung to be worth its time.
-func (t *trial) gainsByFlat(span media.Span) bool {
-	size := func(tuning recipe.Tuning) int {
+// flatTuning picks one for a title that looks flat. A slower one must save enough of the top rung to be worth its time.
+func (t *trial) flatTuning(span media.Span) recipe.Tuning {
+	size := func(tuning recipe.Tuning) (whole, afterKeyframe int) {
 		t.tune(tuning)
 		t.encode([]media.Span{span}, []media.Rendition{media.R1080})
-		return t.bytes(span, media.R1080)
+		sizes := t.sizesOf(span, media.R1080)
+		return sum(sizes), sum(sizes[min(1, len(sizes)):])
 	}
-	even, flat := size(recipe.Even), size(recipe.Flat)
-	return 5*flat < 4*even || t.mostlyKeyframe(span)
+	even, _ := size(recipe.Even)
+	_, flat := size(recipe.Flat)
+	tuning := recipe.Flat
+	if _, scrolling := size(recipe.Scrolling); 100*scrolling < 85*flat {
+		tuning = recipe.Scrolling
+	}
+	if whole, _ := size(tuning); 5*whole < 4*even || t.mostlyKeyframe(span) {
+		return tuning
+	}
+	return recipe.Even
 }
 
 // mostlyKeyframe reports whether a part spends so much on its keyframe that segments should have only one.
