@@ -33,10 +33,12 @@ The leader's own checks stay. They cover a stuck ledger, and a cluster with too 
 | also, with the jury | result |
 |---|---|
 | A real CPU quota of 1% and of 4%, three tries each | gave way in 0.5 to 0.8 s; no harm |
+| 25% loss with segments of real size, one cluster at a time, six tries | gave way in 0.56 to 0.95 s; no harm |
 | 10% loss, six tries | gave way in 1.0 to 4.6 s, and once not in 5 s; no harm |
 | 25% loss on a follower, nine tries | no election and no harm |
 | 40 emulated nodes and 5,000 viewers (`lossy --scale 0.2`), one run each, the first on a busier machine | The slowest start fell from 1.9 to 0.7 s, and viewers turned away from 1 to 0. |
-| Those 40 nodes on four cores, so starved that starts took up to 15 s | no verdict while viewers played |
+| 100 emulated nodes on four host labels and 1,500 viewers, with the six cores 95% busy, one run | one election, no refusal; the slowest start took 0.7 s |
+| The 40 nodes on four cores, so starved that starts took up to 15 s | no verdict while viewers played |
 | Three imports of 400,000 titles, three nodes on two cores | no verdict |
 | 5%, 15% and 25% loss on every node, 20 s each | no verdict, though the older rules caused 0, 2 and 6 elections |
 
@@ -46,6 +48,8 @@ The leader's own checks stay. They cover a stuck ledger, and a cluster with too 
 - Forty nodes that started on six cores ousted their first leader while it shook hands with them all. A term's first 2 s are now excused.
 - A lossy relay made its group lose the leader in 17 of 30 simulated seeds. Its late acks looked like fresh ones. The leader now goes by the age of what was answered, and 60 seeds pass.
 - The rig first filtered segments of real size in packets of 1,500 bytes, three clusters at once. That saturated the six cores, copies took 2 s, and all 18 tries did harm. The jurors were slow too, so the verdict took 0.8 to 2.8 s. With two clusters at once, ten tries of ten did no harm.
+
+200 nodes could not be tried on six cores. Their founding starved, slow handshakes were taken for dead links, and the detours' own handshakes kept the cores full for the ten minutes that were watched. That began before there was a leader, and is not mended.
 
 ## What this gives up
 - On a machine that is starved as well, a lossy leader is found later.
