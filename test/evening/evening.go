@@ -40,8 +40,9 @@ type Config struct {
 	FaultAt time.Duration
 	Lost    float64
 	// At BurstAt, so many viewers each start one of the least popular titles, and leave once they have.
-	BurstAt time.Duration
-	Burst   int
+	BurstAt  time.Duration
+	Burst    int
+	Crawlers int // who each fetch one random segment of 1080p after another, and no playlist
 	// From SlowAt on, the coordinator takes Toil for each thing that it hears or says.
 	SlowAt, Toil time.Duration
 }
@@ -153,6 +154,9 @@ func Run(c Config) ([]Minute, error) {
 	}
 	for _, visit := range visits {
 		w.at(visit.Legs[0].From, func() { w.newViewer(visit).arrive() })
+	}
+	for range c.Crawlers {
+		w.at(0, w.crawl)
 	}
 	if c.FaultAt > 0 {
 		w.at(c.FaultAt, w.fail)

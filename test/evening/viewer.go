@@ -216,3 +216,13 @@ func (v *viewer) started(m *Minute, warm bool, err error) {
 	v.starting = false
 	v.at(v.Legs[v.leg-1].To, v.nextLeg)
 }
+
+func (w *world) crawl() {
+	title := w.rows[w.random.IntN(len(w.rows))]
+	r := demand.Request{Title: title, Key: media.Key{Title: title.ID, Rendition: media.R1080, Index: w.random.Uint32N(title.Plan.Segments())}, Arrived: w.clock()}
+	if w.Has(r.Key) {
+		w.in(transit, w.crawl)
+		return
+	}
+	w.anyNode().table.Await(r.Arrived, r, demand.Around(w.Library, r, true), func(demand.Outcome, error) { w.in(transit, w.crawl) })
+}
