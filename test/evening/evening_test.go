@@ -191,11 +191,11 @@ func TestBurstAndTheLossOfHalfTheNodesRefuseNobodyWhoIsWatching(t *testing.T) {
 	assert.Greater(t, after.Busy/after.Slots, 0.95)
 }
 
-func TestCrawlersCostViewersNeitherLadderNorSpeed(t *testing.T) {
+func TestCrawlersCostViewersLittleLadderAndNoSpeed(t *testing.T) {
 	c := small()
 	c.Slots, c.Crawlers = 400, 16
 	all := evening.Sum(run(t, offering(t, c, 0.8)))
-	assert.InDelta(t, 1, all.Share(admission.Whole), 0)
+	assert.Greater(t, all.Share(admission.Whole), 0.9, "they add a tenth to the load")
 	assert.Less(t, all.ColdAt(0.99), 500*time.Millisecond)
 	assert.Zero(t, all.Stalled)
 }

@@ -32,6 +32,7 @@ func TestLab(t *testing.T) {
 		f    func(*C)
 	}{
 		{"evening", 20, func(c *C) { c.Duration = 28 * M }},
+		{"1080", 20, func(c *C) { c.Mix, c.Players = [4]float64{3: 1}, bench.Fixed }},
 		{"long", 12, func(c *C) { c.Session, c.Viewers, c.Duration = 40*M, 800, 22*M }},
 		{"room", 0, func(c *C) { c.Slots = 24; *c = offering(t, *c, 0.85) }},
 		{"crawlers", 0, func(c *C) { c.Slots, c.Crawlers = 80, 16; *c = offering(t, *c, 0.7) }},

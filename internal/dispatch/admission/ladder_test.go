@@ -121,7 +121,7 @@ func (r rush) play(t *testing.T, c *Controller) (counts [Whole + 1]int, slowest 
 			}
 		}
 		for _, d := range asks[now] {
-			c.Admitted(now, 1, media.Key{Title: d.Title}, 1, false)
+			c.Admitted(now, 1, media.Key{Title: d.Title}, 1, false, false)
 			if !made[d.Title] {
 				c.Load.Starting, made[d.Title] = c.Load.Starting+media.Ladder[d.Verdict.Rungs-1].Price(), true
 			}

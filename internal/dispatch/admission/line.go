@@ -16,8 +16,8 @@ const (
 	keptBusy = 400 * time.Millisecond
 	// Nobody waits in line for longer than these, by whether it can wait.
 	warmPatience, coldPatience = 250 * time.Millisecond, 2 * time.Second
-	// expectFor is how long an admitted viewer may take to ask for its first segment.
-	expectFor = time.Second
+	// ExpectFor is how long an admitted viewer may take to ask for its first segment.
+	ExpectFor = time.Second
 )
 
 // Patience is the longest that a viewer waits for its verdict.
@@ -111,8 +111,10 @@ type reservation struct {
 	origin        member.ID
 	came, given   time.Time
 	opening, adds time.Duration
-	waits         bool
-	key           *media.Key // that its viewer asked for
+	asked, waits  bool
+	// The segments that were taken for its viewer's first, at its own origin and at another. A balancer may send the viewer
+	// to any node, but a request there may as well be somebody else's.
+	here, elsewhere media.Key
 }
 
 func (e *expected) weigh(work time.Duration) time.Duration {
@@ -137,9 +139,9 @@ func (e *expected) end(r *reservation, used float64) {
 }
 
 func (e *expected) expire(now time.Time) {
-	for ; len(e.all) > 0 && now.Sub(e.all[0].given) > expectFor; e.all = e.all[1:] {
+	for ; len(e.all) > 0 && now.Sub(e.all[0].given) > ExpectFor; e.all = e.all[1:] {
 		r := e.all[0]
-		if r.key == nil {
+		if !r.asked {
 			e.end(r, 0)
 		}
 		if e.byTitle[r.title] = e.byTitle[r.title][1:]; len(e.byTitle[r.title]) == 0 {
@@ -153,18 +155,32 @@ func (c *Controller) Expected() int { return c.expected.count }
 
 // Admitted takes some requests for a segment. It reports whether one is that of a viewer who was admitted
 // just now, and when that viewer came. Requests that seem to continue count only at the viewer's own origin.
-func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, requests int, continues bool) (came time.Time, ok bool) {
+// A warm one needs nothing, so it only frees the slot time: the viewer's true request may yet come.
+func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, requests int, continues, warm bool) (came time.Time, ok bool) {
 	for _, r := range c.expected.byTitle[key.Title] {
-		if r.key == nil && requests > 0 && (!continues || r.origin == origin) {
-			requests--
-			r.key = new(key)
-			if c.expected.end(r, 1); r.waits {
-				c.expected.way += (min(now.Sub(r.given), expectFor/2) - c.expected.way) / 8
-			}
+		place, free := &r.elsewhere, !continues && r.here.Title == ""
+		if r.origin == origin {
+			place, free = &r.here, true
 		}
-		if r.key != nil && *r.key == key && !ok {
+		if requests > 0 && free && place.Title == "" && (!warm || !r.asked) {
+			if requests--; !warm {
+				*place = key
+			}
+			c.expected.hear(now, r)
+		}
+		if (r.here == key || r.elsewhere == key) && !ok {
 			came, ok = r.came, true
 		}
 	}
 	return came, ok
+}
+
+func (e *expected) hear(now time.Time, r *reservation) {
+	if r.asked {
+		return
+	}
+	if r.asked = true; r.waits {
+		e.way += (min(now.Sub(r.given), ExpectFor/2) - e.way) / 8
+	}
+	e.end(r, 1)
 }

@@ -15,8 +15,8 @@ const (
 	// The limit falls from 1 to 0 as the backlog grows by shortenOver. It begins to at shortenAt, and noise over the
 	// root of the slots, since the few viewers of a small cluster come and go by chance, and buffers ride that out.
 	shortenAt   = 0.5
-	noise       = 10.0
-	shortenOver = 5.0
+	noise       = 8.0
+	shortenOver = 4.0
 	// A refusal makes room only as far as the need is that of new viewers, who came in about the last freshFor.
 	// The cluster is therefore full at a wait of mostWait, less twice the time that a segment for each of them takes,
 	// but never below leastWait. Until then it is better to let players that adapt step down.

@@ -53,9 +53,9 @@ func (q *Queue) failure(now time.Time, key media.Key, plan *media.Plan, backgrou
 	return a, resting && background
 }
 
-// moved reports whether an import has put a title's source elsewhere.
+// moved reports whether an import or a proof has changed where or what a title's source is.
 func moved(from *media.Source, now *media.Plan) bool {
-	return from != nil && (now.Source.Location != from.Location || now.Source.Fingerprint != from.Fingerprint)
+	return from != nil && (now.Source.Location != from.Location || now.Source.Fingerprint != from.Fingerprint || now.Source.Mark != from.Mark || now.Source.Version != from.Version)
 }
 
 // resting says why a segment's title gets no background work, if it gets none.

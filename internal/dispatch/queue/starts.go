@@ -36,16 +36,16 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 		return w, true
 	}
 	continues, patience := a.Start == wire.Continues, min(a.Due, slack)
-	if a.Start == wire.Unsure {
-		// One in another rung may be a switch or a seek. Neither has had anything made ahead.
-		var inRung bool
-		if inRung, continues = q.admission.Awaits(a.Key); inRung {
+	if playsOn = continues || a.Need == wire.Nothing; a.Start == wire.Unsure {
+		// It may be a seek that landed on a stream, so the guess is made only while it is harmless.
+		inRung, awaited := q.admission.Awaits(a.Key)
+		if playsOn, continues = playsOn || awaited, awaited && q.admission.Wait() < slack; inRung {
 			patience = slack
 		}
 	}
 	came, admitted := a.At, false
 	if !continues || a.Need == wire.Segment { // a new viewer may resume just behind another
-		if at, ok := q.admission.Admitted(now, a.From, a.Key, a.Requests, continues); ok {
+		if at, ok := q.admission.Admitted(now, a.From, a.Key, a.Requests, continues, a.Need == wire.Nothing); ok {
 			came, admitted = at, true
 		}
 	}
@@ -63,26 +63,26 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	if a.Need == wire.Rebuild && w.priority == media.Start {
 		w.due, w.by, w.haste = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warm
 	}
-	return w, admitted || a.Need == wire.Nothing
+	return w, playsOn || admitted
 }
 
-// vouch reports whether a start that was not admitted goes first. The upper half of the allowance pays for
-// width. It is also all that those get who may only have moved here, as thousands do when nodes are lost.
+// vouch reports whether a start that was not admitted goes first. The top third of the allowance buys width, dearly.
+// The last third is kept from those who may only have moved here, as thousands do when nodes are lost.
 func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
 	if j := q.jobs[a.Key]; j != nil && j.want.live(now) && j.want.priority == media.Start { // it is paid for
 		w.haste = j.want.haste
 		return true
 	}
-	if _, earned := q.earned.Get(now, a.Key.Title); earned && w.newcomer {
+	if _, earned := q.earned.Get(now, a.Key.Title); earned {
 		q.earned.Delete(a.Key.Title)
 		return true
 	}
 	price := q.segmentPrice(a.Key, a.Facts)
 	switch w.haste = allowed; {
 	case q.spare() > 0:
-	case q.allowance > q.allowed()/2:
-		q.allowance -= 2 * price
-	case q.allowance > 0 && w.newcomer:
+	case q.allowance > q.allowed()*2/3:
+		q.allowance -= media.MaxWidth * price
+	case q.allowance > q.allowed()/3, q.allowance > 0 && w.newcomer:
 		q.allowance, w.haste = q.allowance-price, none
 	case w.newcomer: // a flood of them takes every other turn
 		w.due = w.due.Add(max(0, 2*q.admission.Wait()-slack))

@@ -255,12 +255,16 @@ func TestJobThatNoWorkerCanTakeIsRefusedAnewUntilOneCan(t *testing.T) {
 
 func TestViewersKeepTheirWidthUnderCrawlers(t *testing.T) {
 	r := newRig(t, 10, 10)
-	var crawlers []wire.Ask
-	for i := range 30 {
-		crawlers = append(crawlers, need(key(fmt.Sprint("crawled", i), 0)))
+	for turn := range 20 { // each second, 20 crawlers get a segment and ask for another
+		for _, g := range r.grants {
+			r.finish(g.To, g.Message.Key, "bytes")
+		}
+		r.pass(time.Second)
+		r.grants = nil
+		for i := range 20 {
+			r.ask(1, need(key(fmt.Sprint("crawled", i), uint32(10*turn))))
+		}
 	}
-	r.ask(1, crawlers...)
-	r.pass(2 * time.Second)
 	width := func(k media.Key) int {
 		r.ask(2, need(k))
 		width := r.held[r.holders(k)[0]][k].Terms.Width

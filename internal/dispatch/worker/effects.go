@@ -90,7 +90,7 @@ func (w *Worker) failed(now time.Time, task gate.TaskID, key media.Key, f wire.F
 func (w *Worker) save(s gate.Save) {
 	body, err := w.Encoder.Join(s.Plan, s.Key, s.Parts)
 	if err != nil {
-		w.event(func(now time.Time) { w.failed(now, s.Task, s.Key, wire.Failure{Reason: err.Error()}) })
+		w.event(func(now time.Time) { w.failed(now, s.Task, s.Key, failureOf(err)) })
 		return
 	}
 	w.handOver(s.Key, body)

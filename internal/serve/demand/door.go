@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -21,7 +22,8 @@ const (
 type door struct {
 	credit   time.Duration // left of the last view's
 	arrivals uint64
-	knocking []*knock // oldest first
+	knocking []*knock                             // oldest first
+	admitted fading.Map[media.TitleID, time.Time] // until a request begins the title, which a new coordinator could not tell
 	risked   []media.TitleID
 	riskedAt time.Time
 	// lost is the share of saved segments that lately had to be made again. To a new viewer, those are unsaved.
@@ -57,10 +59,10 @@ func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake fu
 	case v.Room.Closed && !saved:
 		wake(wire.Verdict{Refusal: wire.NoRoom})
 	case admission.Slight(&a):
-		t.letIn(a, wake)
+		t.letIn(now, a, wake)
 	case !v.Full && v.Ration == nil && t.credit > 0:
 		t.credit -= price
-		t.letIn(a, wake)
+		t.letIn(now, a, wake)
 	default:
 		t.arrivals++
 		k := &knock{a, now, wake}
@@ -75,21 +77,33 @@ func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake fu
 }
 
 // letIn gives a viewer the whole ladder, and tells the coordinator.
-func (t *Table) letIn(a wire.Arrival, wake func(wire.Verdict)) {
+func (t *Table) letIn(now time.Time, a wire.Arrival, wake func(wire.Verdict)) {
+	t.admitted.Put(now, a.Title, now)
 	a.Number = 0
 	t.pending.Arrivals = append(t.pending.Arrivals, a)
 	t.flush(false)
 	wake(wire.Verdict{Rungs: admission.Whole})
 }
 
-func (t *Table) hearVerdicts(verdicts []wire.Verdict) {
+func (t *Table) hearVerdicts(now time.Time, verdicts []wire.Verdict) {
 	for _, v := range verdicts {
 		if at := slices.IndexFunc(t.knocking, func(k *knock) bool { return k.Number == v.Number }); at >= 0 {
 			k := t.knocking[at]
 			t.knocking = slices.Delete(t.knocking, at, at+1)
-			k.wake(v)
+			if k.wake(v); v.Rungs > 0 {
+				t.admitted.Put(now, k.Title, now)
+			}
 		}
 	}
+}
+
+// expects reports whether a request for a title's picture is the first since a viewer was admitted to it just now.
+func (t *Table) expects(now time.Time, key media.Key) bool {
+	at, ok := t.admitted.Get(now, key.Title)
+	if ok = ok && key.Rendition.Kind() == media.Video; ok {
+		t.admitted.Delete(key.Title)
+	}
+	return ok && now.Sub(at) <= admission.ExpectFor
 }
 
 // hasLine reports whether viewers wait in line, so that a verdict which takes long is not lost.
@@ -122,7 +136,7 @@ func (t *Table) presume(now time.Time, k *knock) {
 	}
 	// Without a majority nothing is encoded, so a viewer can only play what is saved.
 	if outage := t.UnconfirmedFor(now) >= outageAfter; outage && !k.Cold || !t.view.Full && !t.hasLine() && slices.Contains(t.risked, k.Title) {
-		t.letIn(k.Arrival, k.wake)
+		t.letIn(now, k.Arrival, k.wake)
 	} else {
 		k.wake(wire.Verdict{Refusal: wire.NoSlots})
 	}

@@ -97,7 +97,7 @@ func (t *Table) Await(now time.Time, r Request, s Surroundings, wake func(Outcom
 	ask := t.follow(now, r, s)
 	ask.Need = wire.Segment
 	waiter := t.join(now, ask, r.Arrived, wake)
-	waiter.newcomer = waiter.Starts && (ask.Start == wire.Starts || !s.Follows)
+	waiter.newcomer = waiter.Starts && (r.Hint.Startup || !s.Follows)
 	return waiter
 }
 
@@ -146,8 +146,8 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Ask {
 		if count, _ := t.served.Get(now, before); count > 0 {
 			t.served.Put(now, before, count-1)
 			ask.Due = media.SegmentLength
-		} else {
-			ask.Start = wire.Unsure
+		} else if ask.Start = wire.Unsure; t.expects(now, r.Key) {
+			ask.Start = wire.Starts
 		}
 	}
 	if s.In > 0 {
@@ -293,7 +293,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	if at := t.born.Add(m.Confirmed); m.Confirmed > 1 && at.After(t.confirmed) && !at.After(now) {
 		t.confirmed = at
 	}
-	t.hearVerdicts(m.Verdicts)
+	t.hearVerdicts(now, m.Verdicts)
 	if m.Epoch > t.epoch {
 		t.epoch = m.Epoch
 		t.restate(now, true)
