@@ -53,7 +53,7 @@ The first version passed every unit test and confined no link on a real cluster,
 
 ## A replaced title in ffmpeg
 
-ffmpeg resolves a DASH manifest's URLs against the URL before the redirect, which is the first revision's folder. A later revision's manifest now names its own folder. I first gave that manifest a new name, so that no URL's text would change. The independent checker then took it for a short ladder's, as a CDN's rule for `manifest.mpd` would have. So only the short manifests, which caches keep, have new names.
+ffmpeg resolves a DASH manifest's URLs against the URL before the redirect, which is the first revision's folder. A later revision's manifest now names its own folder. I first gave that manifest a new name, so that no URL's text would change. The independent checker then took it for a short ladder's, as a CDN's rule for `manifest.mpd` would have. So for a while only the short manifests, which caches keep, had new names. But a later revision's `manifest.mpd` then changed its text at the upgrade, and no URL may. The redirect now leads to `based-manifest.mpd`, which says that it must not be cached.
 
 ## Gone from the archive
 

@@ -14,7 +14,7 @@ import (
 
 var (
 	renditions = []string{"360p", "480p", "720p", "1080p"}
-	openings   = []string{"master.m3u8", "manifest.mpd"}
+	openings   = []string{"master.m3u8", "manifest.mpd", "based-manifest.mpd"}
 )
 
 // lookUpAfter is the age at which a start has its segment looked up, as evidence that it is cold.

@@ -161,6 +161,7 @@ func TestParsePath(t *testing.T) {
 		"/titles/t1/master.m3u8":             {MasterPlaylist, title, 0, false},
 		"/titles/t1/master-360p.m3u8":        {MasterPlaylist, title, 1, false},
 		"/titles/t1/manifest.mpd":            {Manifest, title, 0, false},
+		"/titles/t1/based-manifest.mpd":      {Manifest, title, 0, true},
 		"/titles/t1/based-manifest-360p.mpd": {Manifest, title, 1, true},
 		"/titles/t1/manifest-720p.mpd":       {Manifest, title, 3, false},
 		"/titles/t1/720p/index.m3u8":         {MediaPlaylist, key, 0, false},

@@ -40,7 +40,7 @@ type File struct {
 	// Rungs, from 1 to 3, makes a MasterPlaylist or a Manifest one that has only so many of the
 	// lowest variants. With 0 it has the whole ladder, and is where a viewer begins.
 	Rungs int
-	// Based makes a short Manifest one whose URLs name its revision's folder. The other never changes either.
+	// Based makes a Manifest one whose URLs name its revision's folder. It has a name of its own, so that no URL's text changes.
 	Based bool
 }
 
@@ -48,7 +48,7 @@ type File struct {
 var openings = func() map[string]File {
 	files := map[string]File{}
 	for rungs := range len(media.Ladder) {
-		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: rungs > 0}} {
+		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: true}} {
 			f.Rungs = rungs
 			files[f.Name()] = f
 		}

@@ -5,7 +5,6 @@ import (
 	"io"
 	"net/http"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/dash"
@@ -16,11 +15,9 @@ import (
 // serveOpening serves a multivariant playlist or a DASH manifest. The one with the whole ladder is
 // where viewers are admitted. A short ladder's is for those who were, so caches may keep it.
 func (x *exchange) serveOpening() error {
-	caching, based := immutable, x.file.Based
+	caching := immutable
 	if x.file.Rungs == 0 {
 		caching = revalidate
-		// A viewer may have been redirected here from the first revision's folder.
-		based = x.file.Kind == hls.Manifest && x.title.ID.Revision() > 1 && x.cfg.Ledger.Version() >= member.Version3
 		verdict := x.cfg.Demand.Admit(x.r.Context(), x.title)
 		switch verdict.Refusal {
 		case wire.Admitted:
@@ -33,7 +30,7 @@ func (x *exchange) serveOpening() error {
 		}
 		x.metrics.admitted[verdict.Rungs-1].Inc()
 		if verdict.Rungs < len(x.title.Plan.Ladder()) {
-			x.redirect(hls.File{Kind: x.file.Kind, Rungs: verdict.Rungs, Based: based}.Name())
+			x.redirect(hls.File{Kind: x.file.Kind, Rungs: verdict.Rungs, Based: x.file.Based}.Name())
 			return nil
 		}
 	}
@@ -45,7 +42,7 @@ func (x *exchange) serveOpening() error {
 	if x.file.Kind == hls.Manifest {
 		contentType, write = manifestType, dash.Manifest
 	}
-	if based {
+	if x.file.Based {
 		write = func(o offer.Offer) []byte { return dash.ManifestIn(folderOf(x.title.ID), o) }
 	}
 	text := write(tracks)

@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/hls"
@@ -52,8 +53,13 @@ func (x *exchange) stillPlays() error {
 	return err
 }
 
-// openingOf is the relative URL of the requested opening in another revision.
-func (x *exchange) openingOf(id media.TitleID) string { return folderOf(id) + x.file.Name() }
+// openingOf is the relative URL of the requested opening in another revision. A manifest that is reached
+// from another folder must name its own, and every node knows of such manifests from version 3 on.
+func (x *exchange) openingOf(id media.TitleID) string {
+	file := x.file
+	file.Based = file.Kind == hls.Manifest && x.cfg.Ledger.Version() >= member.Version3
+	return folderOf(id) + file.Name()
+}
 
 // folderOf is the URL of a revision's folder, relative to that of any revision.
 func folderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id)) + "/" }

@@ -20,17 +20,19 @@ func TestNewViewersAreLedToTheNewestRevision(t *testing.T) {
 		w.addTitle("film~2")
 		signed := strings.TrimSuffix(w.ring.Sign("film", time.Now().Add(time.Hour)), "film/master.m3u8")
 		for _, root := range []string{"/titles/", signed} {
-			for _, name := range []string{"master.m3u8", "manifest.mpd"} {
+			for name, target := range map[string]string{"master.m3u8": "master.m3u8", "manifest.mpd": "based-manifest.mpd"} {
 				reply := w.get(root + "film/" + name)
 				require.Equal(t, http.StatusFound, reply.Code)
-				require.Equal(t, "../film~2/"+name, reply.Header().Get("Location"))
+				require.Equal(t, "../film~2/"+target, reply.Header().Get("Location"))
 				require.Equal(t, neverStore, reply.Header()["Cache-Control"])
-				requireWhole(t, w.get(root+"film~2/"+name))
+				requireWhole(t, w.get(root+"film~2/"+target))
 			}
-			for _, name := range []string{"manifest.mpd", "based-manifest-480p.mpd"} {
+			for _, name := range []string{"based-manifest.mpd", "based-manifest-480p.mpd"} {
 				require.Contains(t, w.get(root+"film~2/"+name).Body.String(), `media="../film~2/$RepresentationID$/`)
 			}
-			require.Contains(t, w.get(root+"film~2/manifest-480p.mpd").Body.String(), `media="$RepresentationID$/`, "which caches hold")
+			for _, name := range []string{"manifest.mpd", "manifest-480p.mpd"} {
+				require.Contains(t, w.get(root+"film~2/"+name).Body.String(), `media="$RepresentationID$/`, "as it always has")
+			}
 			requireWhole(t, w.get(root+"film/master-480p.m3u8"))
 			for _, id := range []string{"film", "film~2"} {
 				reply := w.get(root + id + "/720p/3.m4s")
