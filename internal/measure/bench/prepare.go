@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,6 +29,8 @@ const (
 	titlesAPage    = 25_000
 	// stuckAfter is how long warming may go without saving a segment.
 	stuckAfter = 2 * time.Minute
+	// expiryMargin allows for the warming before a run, and the audit after it.
+	expiryMargin = time.Hour
 )
 
 // awaitSlots waits for a picture of the cluster that includes its slots.
@@ -56,16 +59,22 @@ func titleOf(t api.Title) title {
 	return title{id: media.TitleID(t.ID), segments: max(1, t.Segments), length: seconds(t.Duration)}
 }
 
-// readCatalogue lists up to limit titles, most popular first.
-func readCatalogue(ctx context.Context, client *api.Client, limit int) ([]title, error) {
+// plays reports whether viewers may watch a title from now until a time.
+func plays(t api.Title, until time.Time) bool {
+	return t.State == api.Available && (t.AvailableUntil.IsZero() || t.AvailableUntil.After(until))
+}
+
+// readCatalogue lists up to limit of the titles that play throughout a run, most popular first.
+func readCatalogue(ctx context.Context, client *api.Client, c *Config, limit int) ([]title, error) {
 	var titles []title
+	end := cmp.Or(c.StartAt, time.Now()).Add(c.Ramp + c.Duration + expiryMargin)
 	for after := ""; ; {
 		page, err := client.Titles(ctx, after, min(limit, titlesAPage))
 		if err != nil {
 			return nil, fmt.Errorf("list titles: %w", err)
 		}
 		for _, t := range page.Titles {
-			if !strings.HasPrefix(t.ID, premierePrefix) && len(titles) < limit {
+			if plays(t, end) && !strings.HasPrefix(t.ID, premierePrefix) && len(titles) < limit {
 				titles = append(titles, titleOf(t))
 			}
 		}
@@ -74,7 +83,7 @@ func readCatalogue(ctx context.Context, client *api.Client, limit int) ([]title,
 		}
 	}
 	if len(titles) == 0 {
-		return nil, errors.New("the catalogue is empty")
+		return nil, errors.New("the catalogue has no title that plays")
 	}
 	return titles, nil
 }
@@ -85,7 +94,7 @@ func Warm(ctx context.Context, client *api.Client, c Config) error {
 	if c.Fold <= 0 {
 		return nil
 	}
-	fold, err := readCatalogue(ctx, client, c.Fold)
+	fold, err := readCatalogue(ctx, client, &c, c.Fold)
 	if err != nil {
 		return err
 	}
@@ -177,7 +186,7 @@ func premiereTitle(c *Config, titles []title) (*title, error) {
 	}
 	i := slices.IndexFunc(titles, func(t title) bool { return t.id == c.Premiere.Title })
 	if i < 0 {
-		return nil, fmt.Errorf("the premiere's title %q is not in the catalogue", c.Premiere.Title)
+		return nil, fmt.Errorf("the premiere's title %q is not in the catalogue, or does not play", c.Premiere.Title)
 	}
 	return &titles[i], nil
 }

@@ -105,7 +105,7 @@ func (r *run) beginning(ctx context.Context) (time.Time, error) {
 }
 
 func writeScript(ctx context.Context, client *api.Client, c *Config, slots int) (*script, error) {
-	titles, err := readCatalogue(ctx, client, math.MaxInt)
+	titles, err := readCatalogue(ctx, client, c, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"strings"
 	"sync/atomic"
@@ -15,6 +16,8 @@ import (
 	"github.com/wick-cluster/wick/internal/measure/bench/benchtest"
 	"github.com/wick-cluster/wick/internal/measure/check"
 	"github.com/wick-cluster/wick/internal/measure/record"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
 // unhurried keeps the speed of the test machine out of a verdict.
@@ -62,6 +65,32 @@ func TestRunOnASoundCluster(t *testing.T) {
 	assert.InDelta(t, 1, report.Quality.GotShare, 1e-9)
 	assert.InDelta(t, 1, report.Quality.WholeLadder, 1e-9)
 	assert.Contains(t, report.String(), "the top 10 ranks, folded onto 2 warmed titles")
+}
+
+func TestViewersPickOnlyTitlesThatPlay(t *testing.T) {
+	t.Parallel()
+	cluster := benchtest.New(t)
+	page := api.TitlePage{Titles: []api.Title{
+		{ID: "t0", State: api.Withdrawn},
+		{ID: "t1", State: api.Embargoed},
+		{ID: "t2", State: api.Expired},
+		{ID: "t3", State: api.Available, AvailableUntil: time.Now().Add(time.Second)},
+		{ID: "t4", State: api.Available, AvailableUntil: time.Now().Add(24 * time.Hour)},
+		{ID: "t5", State: api.Available},
+	}}
+	for i := range page.Titles {
+		page.Titles[i].Segments, page.Titles[i].Duration = benchtest.Segments, 4*benchtest.Segments
+	}
+	cluster.Break(func(_ int, w http.ResponseWriter, r *http.Request) bool {
+		return r.URL.Path == "/api/v1/titles" && json.NewEncoder(w).Encode(page) == nil
+	})
+	rec, err := Run(t.Context(), cluster.Client(), shortRun())
+	require.NoError(t, err)
+	picked := map[media.TitleID]bool{}
+	for _, s := range rec.Starts {
+		picked[s.Key.Title] = true
+	}
+	assert.Equal(t, map[media.TitleID]bool{"t4": true, "t5": true}, picked)
 }
 
 func TestShardsPlayTheScriptOnceBetweenThem(t *testing.T) {

@@ -101,7 +101,11 @@ func TestAStartLastsUntilItsSoundHasCome(t *testing.T) {
 		require.NotNil(t, sound)
 		assert.Equal(t, media.Sound, sound.Key.Rendition.Kind())
 	}
-	assert.Positive(t, Summarize(rec).FetchedLoad)
+	rec.Run.Window.To += 60 * second // takes in the segments that a starved machine made late
+	load := Summarize(rec).FetchedLoad
+	assert.Positive(t, load)
+	rec.Segments = slices.DeleteFunc(rec.Segments, func(s record.Segment) bool { return s.Key.Rendition.Kind() == media.Sound })
+	assert.Equal(t, load, Summarize(rec).FetchedLoad, "sound has no list price")
 }
 
 func TestAdaptingViewersStepDownFromASlowRendition(t *testing.T) {

@@ -142,8 +142,11 @@ func (c *Cluster) routeAPI(mux *http.ServeMux, node int) {
 	answer := func(pattern string, reply func(r *http.Request) any) {
 		mux.HandleFunc("/api/v1/"+pattern, func(w http.ResponseWriter, r *http.Request) { _ = json.NewEncoder(w).Encode(reply(r)) })
 	}
-	title := func(id string) api.Title { return api.Title{ID: id, Segments: Segments, Duration: 4 * Segments} }
+	title := func(id string) api.Title {
+		return api.Title{ID: id, State: api.Available, Segments: Segments, Duration: 4 * Segments}
+	}
 	answer("status", func(*http.Request) any { return api.Status{Node: fmt.Sprint("n", node+1), Coordinator: "n1", Epoch: 2} })
+	answer("catalog/deletions", func(*http.Request) any { return struct{}{} }) // by which a client tells the version
 	answer("catalog", func(*http.Request) any { return api.ImportEvent{Result: &api.ImportResult{Added: 1}} })
 	answer("cluster", func(*http.Request) any {
 		var cluster api.Cluster
