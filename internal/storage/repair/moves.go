@@ -77,7 +77,9 @@ func (r *round) commitBatch(ctx context.Context, batch []move) {
 	var command ledger.Command
 	var moves, evicted []move
 	for _, m := range batch {
-		if m.action == evict {
+		if m.action == evict && m.lost && r.regainedCopy(m) {
+			continue
+		} else if m.action == evict {
 			command.Evict = append(command.Evict, ledger.Eviction{Key: m.Key, Digest: m.Digest, From: m.From})
 			evicted = append(evicted, m)
 		} else {
@@ -92,6 +94,14 @@ func (r *round) commitBatch(ctx context.Context, batch []move) {
 	}
 	r.count(ctx, moves, result.Moves)
 	r.count(ctx, evicted, result.Evicted)
+}
+
+// regainedCopy reports whether this node has a sound copy after all. While a move waits for its turn, the
+// other holder may leave the segment to the archive, and a viewer bring it back to the same two nodes.
+// The ledger compares only holders, so it would not see that.
+func (r *round) regainedCopy(m move) bool {
+	_, err := r.cfg.Store.Get(disk.Copy{Key: m.Key, Digest: m.Digest})
+	return err == nil
 }
 
 func (r *round) count(ctx context.Context, batch []move, verdicts []ledger.Verdict) {
