@@ -47,7 +47,7 @@ func TestATitleTokenImportsOnlyFromBelowItsPrefixOnWhicheverNodeProbes(t *testin
 	for _, row := range result.LeftOut {
 		assert.Contains(t, row.Cause, "--source-prefix")
 	}
-	assert.Regexp(t, `en\.srt" is left out.*--source-prefix`, result.Taken[0].Notes)
+	assert.Regexp(t, `en\.srt" is left out: a token for titles .*--source-prefix`, result.Taken[0].Notes)
 	assert.Equal(t, http.StatusNotFound, c.Nodes[1].Get("/titles/good/subtitles1/index.m3u8").Status)
 	c.Nodes[1].Segment(media.Key{Title: "good"}).Whole(t)
 }

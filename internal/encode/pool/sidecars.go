@@ -3,6 +3,7 @@ package pool
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"sync"
 	"time"
@@ -105,7 +106,14 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 		job.Sidecars = []recipe.Sidecar{{Name: track.Sidecar, Text: text.Data}}
 		return e.pool.do(group, p.Plan.Build, s, job)
 	}
-	text, err := s.Sidecar(track.Sidecar, smallSidecar)
+	read := func(most int64) (source.Text, error) {
+		text, err := s.Sidecar(track.Sidecar, most)
+		if err != nil {
+			err = fmt.Errorf("the %s file beside it: %w", track.Sidecar, err)
+		}
+		return text, err
+	}
+	text, err := read(smallSidecar)
 	if err != nil {
 		return nil, err
 	} else if text.Size <= smallSidecar {
@@ -124,7 +132,7 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 			if whole, ok = e.sidecars.get(key); ok {
 				return nil
 			}
-			if text, err = s.Sidecar(track.Sidecar, maxSidecar); err != nil {
+			if text, err = read(maxSidecar); err != nil {
 				return err
 			}
 			// In a group of its own, nothing can suspend it while others wait for their turn.

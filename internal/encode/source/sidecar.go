@@ -192,9 +192,6 @@ func (s *Source) Sidecar(name string, most int64) (Text, error) {
 		return Text{}, err
 	}
 	p, err := fetch(s.ctx, at, 0, most)
-	if err != nil && !errors.Is(err, context.Canceled) {
-		err = fmt.Errorf("the %s file beside it: %w", name, err)
-	}
 	t := Text{Data: p.data, Size: p.size}
 	if p.young == 0 {
 		t.Version = p.mark
