@@ -59,6 +59,8 @@ type File struct {
 	legs []recipe.Leg // of the first stream
 	leg  int          // the one that is open
 
+	opened []coding // of each of the streams, before anything was read
+
 	fresh bool          // nothing has been read or sought
 	near  time.Duration // a time near that of the next packet
 	from  int64         // packets before this byte are left out
@@ -102,6 +104,7 @@ func (f *File) open(leg int, from int64) error {
 		f.Close()
 	}
 	f.Input, f.leg, f.fresh, f.near, f.from = in, leg, leg == 0 && from == 0, f.container.Start, from
+	f.opened = f.codings()
 	switch format {
 	case mp4:
 		for n := range in.Count() {

@@ -17,16 +17,39 @@ type Files struct {
 	kept   []*File // the last used comes last
 }
 
+// coding is what a decoder is told of a stream, and a parser may change as it reads.
+type coding struct {
+	codec, layout string
+	rate          int
+}
+
+func (f *File) codings() []coding {
+	all := make([]coding, len(f.streams))
+	for i, name := range f.streams {
+		if n := f.find(name); n >= 0 {
+			s := f.Stream(n)
+			all[i] = coding{s.Codec, s.Layout, s.SampleRate}
+		}
+	}
+	return all
+}
+
 // Open gives a demuxer for some streams. It may be at any point of the file, and must not be closed.
-func (fs *Files) Open(c *recipe.Container, streams ...recipe.Stream) (*File, error) {
-	var f *File
+// One whose parser has changed a stream's coding is not used again, or a segment's bytes would depend
+// on which was made before it.
+func (fs *Files) Open(c *recipe.Container, streams ...recipe.Stream) (f *File, err error) {
 	if i := slices.IndexFunc(fs.kept, func(f *File) bool { return slices.Equal(f.streams, streams) }); i >= 0 {
 		f = fs.kept[i]
 		fs.kept = slices.Delete(fs.kept, i, i+1)
-	} else if opened, err := Open(fs.Source, c, streams...); err != nil {
-		return nil, err
-	} else {
-		f = opened
+		if !slices.Equal(f.opened, f.codings()) {
+			f.Close()
+			f = nil
+		}
+	}
+	if f == nil {
+		if f, err = Open(fs.Source, c, streams...); err != nil {
+			return nil, err
+		}
 	}
 	if fs.kept = append(fs.kept, f); len(fs.kept) > maxKept {
 		fs.kept[0].Close()
