@@ -69,6 +69,28 @@ func TestImportNamesTheSoundThatDoesNotDecode(t *testing.T) {
 	}
 }
 
+// The import makes all the sound of a short title, so it meets damage that lies between its samples.
+func TestImportNamesAGapAnywhereInAShortLargeFile(t *testing.T) {
+	t.Parallel()
+	path := videotest.Make(t, "a.mp4", h264+` -g 5 -ac 2 -c:a mp2 -movflags faststart -bsf:a noise=amount=between(n\,115\,130)`,
+		picture("96:54", "5", 160), sound(48_000, 32))
+	e := newEncoder(t)
+	plan, notes, err := e.Probe(t.Context(), sampled(t, path))
+	require.NoError(t, err)
+	assert.Regexp(t, `has gaps of silence.*: for 4\d\dms at 2\.7\d*s\.`, fmt.Sprint(notes))
+	requireTone(t, hear(t, e, &plan, 0)[0], 3.3, 31)
+}
+
+// MP4 calls MP2 MP3. Damage makes the parser correct that, and each has its own decoder.
+func TestSoundIsTheSameWhateverItsEncoderReadBefore(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan, key := probe(t, e, spoilt(t, "a.mp4", "mp2", 2.75, 3.1)), media.Key{Rendition: media.Sound.Track(0)}
+	first := media.Sum(segment(t, e, plan, key.At(6)))
+	segment(t, e, plan, key.At(0))
+	assert.Equal(t, first, media.Sum(segment(t, e, plan, key.At(6))))
+}
+
 func TestDamageThatTheImportDidNotFindIsNeverSilence(t *testing.T) {
 	t.Parallel()
 	zeroed := func(t *testing.T) string { // from about 18.5 s to 19.5 s

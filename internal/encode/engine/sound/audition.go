@@ -68,7 +68,8 @@ func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) (m
 	return all, nil
 }
 
-// auditionTogether decodes all of some streams if the scan read all of the file, or if samples of them show damage.
+// auditionTogether decodes all of some streams if the scan read all of the file, if the title is short, or if
+// samples of them show damage.
 func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) ([]*audition, error) {
 	if len(tracks) == 0 {
 		return nil, nil
@@ -87,7 +88,7 @@ func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Trac
 		}
 		return auditions
 	}
-	if !scan.Whole {
+	if !scan.Whole && !short(scan) {
 		auditions, film := begin(false), scan.Picture
 		for i := range time.Duration(samplePoints) {
 			at := film.Start + (film.End-film.Start-sampleLength)/(samplePoints-1)*i
