@@ -77,14 +77,15 @@ func (r *round) commitBatch(ctx context.Context, batch []move) {
 	var command ledger.Command
 	var moves, evicted []move
 	for _, m := range batch {
-		if m.action == evict && m.lost && r.regainedCopy(m) {
-			continue
-		} else if m.action == evict {
+		if m.action != evict {
+			command.Moves, moves = append(command.Moves, m.Move), append(moves, m)
+		} else if !m.lost || !r.regainedCopy(m) {
 			command.Evict = append(command.Evict, ledger.Eviction{Key: m.Key, Digest: m.Digest, From: m.From})
 			evicted = append(evicted, m)
-		} else {
-			command.Moves, moves = append(command.Moves, m.Move), append(moves, m)
 		}
+	}
+	if len(moves)+len(evicted) == 0 {
+		return
 	}
 	result, err := r.commit(ctx, command)
 	if err != nil {
