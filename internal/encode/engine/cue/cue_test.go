@@ -169,6 +169,28 @@ func TestKaraokeBecomesLines(t *testing.T) {
 		converted(t, "[Events]\n"+fmt.Sprintf(line+line, 1, 3, `{\pos(10,280)}ki`, 2, 3, `{\move(30,280,30,0)}mi`)))
 }
 
+func TestKaraokeThatFliesInAndOutKeepsItsLine(t *testing.T) {
+	for _, way := range [][2]string{
+		{`\move(%[1]d,0,%[1]d,30,0,200)`, `\move(%[1]d,30,%[1]d,60)`},
+		{`\move(500,%[1]d,%[1]d,30)\fad(200,0)`, `\move(%[1]d,30,0,%[1]d,0,200)\fad(0,200)`},
+	} {
+		file := "[Events]\n"
+		for i, text := range []string{"ki", "mi ", "no"} {
+			for n, tags := range []string{way[0], `\pos(%d,30)`, way[1]} {
+				times := []int{1, 2 + i, 3 + i, 6}
+				file += fmt.Sprintf("Dialogue: 0,0:00:0%d.00,0:00:0%d.00,Song,,0,0,0,,{%s}%s\n", times[n], times[n+1], fmt.Sprintf(tags, 100+50*i), text)
+			}
+		}
+		assert.Equal(t, header+"00:00:01.000 --> 00:00:06.000 line:0\nkimi no\n\n", converted(t, file), way)
+	}
+}
+
+func TestSpacesInTimesAndTags(t *testing.T) {
+	for _, arrow := range []string{" - -> ", " - - > ", " -- > ", "\u00a0-->\u00a0", "\u3000-->\t", " → "} {
+		assert.Equal(t, header+"00:00:07.000 --> 00:00:08.000\n<i>a</i> b\n\n", converted(t, "1\n00:00:07,000"+arrow+"00:00:08,000\n< i >a</ i > {y:b}b\n"), arrow)
+	}
+}
+
 func TestKaraokeThatGrowsWithoutBoundIsRefused(t *testing.T) {
 	var file strings.Builder
 	for i := range 3000 {

@@ -3,6 +3,7 @@ package cue
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -50,7 +51,8 @@ type syllable struct {
 var (
 	assComments   = regexp.MustCompile(`\A(\s*;.*\n)+`)
 	assResolution = regexp.MustCompile(`(?im)^PlayRes([XY]):\s*(\d+)`)
-	assPosition   = regexp.MustCompile(`\\(?:pos|move)\(\s*(-?[\d.]+)\s*,\s*(-?[\d.]+)`)
+	assPosition   = regexp.MustCompile(`\\(?:pos|move)\(\s*(-?[\d.]+\s*,\s*-?[\d.]+[^)\\}]*)`)
+	assFade       = regexp.MustCompile(`\\fad\(([^)\\}]*)`)
 	assBraces     = regexp.MustCompile(`\{[^{}]*\}`)
 )
 
@@ -89,8 +91,7 @@ func (s *Script) event(style, text string) Event {
 		c := w.cue()
 		return Event{Cue: c, group: c.Settings + "\n" + c.Payload}
 	}
-	x, _ := strconv.ParseFloat(m[1], 64)
-	y, _ := strconv.ParseFloat(m[2], 64)
+	x, y := restingPlace(numbers(m[1]), text)
 	w.place = 7 - 3*third(y, s.height) + third(x, s.width) // its alignment says only which corner is at that point
 	e := Event{Cue: w.cue()}
 	e.group = e.Settings + "\n" + e.Payload
@@ -100,6 +101,29 @@ func (s *Script) event(style, text string) Event {
 		e.syllable = syllable{int(min(max(-1e6, x), 1e6)), plain, [2]bool{strings.HasPrefix(typed, " "), strings.HasSuffix(typed, " ")}}
 	}
 	return e
+}
+
+// restingPlace picks the end of a move at which its text is read, since a syllable flies in to its line
+// and out from it. One that is coming fades in, or else moves as soon as it appears and then stops.
+func restingPlace(move []float64, text string) (x, y float64) {
+	coming := len(move) == 6 && move[4] == 0 && move[5] > 0
+	if m := assFade.FindStringSubmatch(text); m != nil {
+		if fade := numbers(m[1]); len(fade) == 2 && (fade[0] == 0) != (fade[1] == 0) {
+			coming = fade[1] == 0
+		}
+	}
+	if coming && len(move) >= 4 {
+		return move[2], move[3]
+	}
+	return move[0], move[1]
+}
+
+func numbers(list string) (all []float64) {
+	for cell := range strings.SplitSeq(list, ",") {
+		n, _ := strconv.ParseFloat(strings.TrimSpace(cell), 64)
+		all = append(all, n)
+	}
+	return all
 }
 
 // third says in which third of a length a point lies.
@@ -158,7 +182,9 @@ func (s *Script) lines(events []Event, members []int, room *int) (cues []Cue) {
 		by int
 	}
 	var changes []change
+	typed := false
 	for _, i := range members {
+		typed = typed || events[i].spaces != [2]bool{}
 		changes = append(changes, change{events[i].Start, events[i].syllable, 1}, change{events[i].End, events[i].syllable, -1})
 	}
 	slices.SortStableFunc(changes, func(a, b change) int { return cmp.Compare(a.at, b.at) })
@@ -169,7 +195,7 @@ func (s *Script) lines(events []Event, members []int, room *int) (cues []Cue) {
 			delete(showing, c.syllable)
 		}
 		if end := changes[i+1].at; end > c.at && *room >= 0 {
-			line := s.join(showing)
+			line := s.join(showing, typed)
 			*room -= len(line) + len(showing)
 			if last := len(cues) - 1; last >= 0 && cues[last].Payload == line {
 				cues[last].End = end
@@ -183,13 +209,8 @@ func (s *Script) lines(events []Event, members []int, room *int) (cues []Cue) {
 
 // join writes syllables from left to right. Spaces go where the lyrics have them, or else where they were
 // typed, or else between all syllables of a script that has spaces.
-func (s *Script) join(showing map[syllable]int) string {
-	var row []syllable
-	typed := false
-	for p := range showing {
-		row, typed = append(row, p), typed || p.spaces != [2]bool{}
-	}
-	slices.SortFunc(row, func(a, b syllable) int { return cmp.Or(a.x-b.x, strings.Compare(a.text, b.text)) })
+func (s *Script) join(showing map[syllable]int, typed bool) string {
+	row := slices.SortedFunc(maps.Keys(showing), func(a, b syllable) int { return cmp.Or(a.x-b.x, strings.Compare(a.text, b.text)) })
 	spaced := make([]bool, len(row)+1) // before each
 	var kept []string
 	for i, p := range row {

@@ -116,7 +116,8 @@ func scan(s string, markup *regexp.Regexp, text func(string), tag func(groups []
 
 var (
 	// Other words in angle brackets, such as a speaker's name, are text.
-	subRipMarkup = regexp.MustCompile(`(?i)<(/?)(b|i|u|s|br|em|strong|ruby|rt|rp|rb|c|v|font|span)\s*/?>|<(?:font\s|span\s|c\.|v\s)[^<>]*>|\{(\\\d?[a-z][^{}]*)\}`)
+	subRipMarkup = regexp.MustCompile(`(?i)< ?(/?) ?(b|i|u|s|br|em|strong|ruby|rt|rp|rb|c|v|font|span)\s*/?>|<(?:font\s|span\s|c\.|v\s)[^<>]*>|` +
+		`\{(\\\d?[a-z][^{}]*)\}|\{[cfosy]:[^{}\s]*\}`)
 	webVTTMarkup = regexp.MustCompile(`(?i)<(/?)(b|i|u|br|em|strong|ruby|rt|rp|rb|c|v|lang|font|span)(?:[. \t][^<>]*|/)?>|<[\d:]+\.\d+>`)
 	// entity needs its semicolon, or else "R&D&copy" would not stay as it is.
 	entity = regexp.MustCompile(`&#?\w+;`)
@@ -149,7 +150,7 @@ func (w *writer) tag(name string, opens bool) {
 	}
 }
 
-// SubRip reads the text of a cue of SRT, which borrows tags and entities from HTML, and some codes from ASS.
+// SubRip reads the text of a cue of SRT, which borrows tags and entities from HTML, and some codes from ASS and MicroDVD.
 func SubRip(text string) Cue {
 	var w writer
 	scan(text, subRipMarkup, func(s string) {

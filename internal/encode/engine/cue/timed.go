@@ -11,7 +11,7 @@ const clockForm = `(?:(\d{1,4}):)?(\d{1,2}):(\d{1,2})(?:[,.:](\d{1,9}))?`
 
 var (
 	clockParts = regexp.MustCompile(`^` + clockForm + `$`)
-	timing     = regexp.MustCompile(`^(-?\d[\d:,.\s-]*?)(--+|[-–—]) ?>\s*(-?\d+(?:\s*[:,.]\s*-?\d+)*)(\s.*)?$`)
+	timing     = regexp.MustCompile(`^(-?\d[\d:,.\s-]*?)([-–—](?: ?[-–—])* ?>|→)\s*(-?\d+(?:\s*[:,.]\s*-?\d+)*)(\s.*)?$`)
 	// nearTiming is a line that was meant to give a cue's times.
 	nearTiming = regexp.MustCompile(`^\s*(\S+:\S+:\S+\s*-->|\S*\s*-->\s*\S+:\S+:)`)
 	// aside starts a block of WebVTT that is no cue.
@@ -23,10 +23,10 @@ func parseTimed(text string) (t Track) {
 	lines, web := strings.Split(text, "\n"), strings.HasPrefix(text, "WEBVTT")
 	var starts []int
 	for i, line := range lines {
-		if !strings.Contains(line, ">") {
+		if !strings.ContainsAny(line, ">→") {
 			continue
 		}
-		c, ok := timesIn(strings.TrimSpace(line))
+		c, ok := timesIn(strings.Join(strings.Fields(line), " "))
 		if !ok && nearTiming.MatchString(line) {
 			ok, t.Unread = true, append(t.Unread, i+1)
 		}
@@ -53,7 +53,7 @@ func parseTimed(text string) (t Track) {
 // timesIn reads a line of times, with the settings after them.
 func timesIn(line string) (Cue, bool) {
 	m := timing.FindStringSubmatch(line)
-	if m == nil || m[2] == "-" && strings.Count(m[1], ":") < 2 { // as in a timetable
+	if m == nil || (m[2] == "→" || strings.Count(m[2], "-") == 1) && strings.Count(m[1], ":") < 2 { // as in a timetable
 		return Cue{}, false
 	}
 	start, hasStart := looseClock(m[1])

@@ -18,7 +18,7 @@ const maxName = 80 // characters
 
 // customs are codes that sites of subtitles have made up, or that people take from a country's.
 var customs = map[string]string{
-	"pob": "pt-BR", "pb": "pt-BR", "ptbr": "pt-BR", "spl": "es-419", "chs": "zh-Hans", "zhs": "zh-Hans", "cht": "zh-Hant", "zht": "zh-Hant",
+	"pob": "pt-BR", "pb": "pt-BR", "ptbr": "pt-BR", "spl": "es-419", "es-la": "es-419", "chs": "zh-Hans", "zhs": "zh-Hans", "cht": "zh-Hant", "zht": "zh-Hant",
 	"scc": "sr", "jp": "ja", "cz": "cs", "dk": "da", "gr": "el", "farsi": "fa", "norwegian": "no",
 }
 

@@ -19,7 +19,7 @@ func TestWhatAFilesNameSays(t *testing.T) {
 		{Language: "pt-BR"}:                    {".pob", ".pb", ".pt_BR", ".pt-br", ".pt.BR", ".pt.br", ".por-BR", " - Portuguese (Brazil)", ".Brazilian Portuguese", ".ptBR"},
 		{Language: "zh-Hans"}:                  {".chs", ".zh_Hans", ".zh-hans", ".Simplified Chinese", ".chi.Simplified"},
 		{Language: "zh-Hant-TW"}:               {".zh-Hant-TW"},
-		{Language: "es-419"}:                   {".es-419", ".es_419", ".Spanish (Latin America)", ".spa.latino"},
+		{Language: "es-419"}:                   {".es-419", ".es_419", ".Spanish (Latin America)", ".spa.latino", ".es-LA"},
 		{Language: "fr-CA"}:                    {".fr_CA", ".fre.Canadian"},
 		{Language: "no"}:                       {".no", ".nor", ".Norwegian"},
 		{Language: "hi", Role: media.Captions}: {".hi.hi", ".hin.sdh", ".hi.cc"},
@@ -27,6 +27,11 @@ func TestWhatAFilesNameSays(t *testing.T) {
 		{Language: "en", Name: "Notes to the film"}: {".Notes to the film.en", ".en.Notes to the film"},
 		{Language: "en", Name: "Signs"}:             {".en.Signs", " - English - Signs", ".English (Signs)"},
 		{Language: "en", Name: "fr"}:                {".en.fr"},
+		{Language: "es-ES"}:                         {".European Spanish", ".Spanish (European)", ".es_ES"},
+		{Language: "zh-Hant"}:                       {".cht", ".zho.cht"},
+		{Language: "en-US"}:                         {".English (United States)", ".en_US"},
+		{Language: "de"}:                            {".de2", ".de-orig"},
+		{Language: "en", Name: "track3"}:            {".track3.eng"},
 		{Name: "Part Two"}:                          {" - Part Two"},
 	} {
 		for _, remark := range remarks {

@@ -14,12 +14,16 @@ var varieties = map[string]string{
 	"brazil": "BR", "brazilian": "BR", "brasil": "BR", "portugal": "PT", "spain": "ES", "castilian": "ES", "españa": "ES",
 	"latinamerica": "419", "latinamerican": "419", "latino": "419", "latinoamérica": "419", "mexico": "MX", "mexican": "MX",
 	"canada": "CA", "canadian": "CA", "british": "GB", "american": "US", "simplified": "Hans", "traditional": "Hant",
+	"chs": "Hans", "cht": "Hant", "unitedstates": "US", "unitedkingdom": "GB", "france": "FR", "taiwan": "TW", "hongkong": "HK", "european": european,
 }
+
+// european stands for the country whose code is the language's.
+const european = "*"
 
 var (
 	fields       = regexp.MustCompile(`[^._()\[\],]+`)
-	words        = regexp.MustCompile(`[^._()\[\],\s-]+`)
-	twoWords     = regexp.MustCompile(`(?i)\b(latin|hearing|non|not)[ -](american?|impaired|forced)\b`)
+	words        = regexp.MustCompile(`\d+|[^._()\[\],\s\d-]+`)
+	twoWords     = regexp.MustCompile(`(?i)\b(latin|hearing|non|not|united|hong)[ -](american?|impaired|forced|states|kingdom|kong)\b`)
 	regionOrKind = regexp.MustCompile(`^([A-Za-z]{2}|419|(?i:hans|hant|latn|cyrl))$`)
 )
 
@@ -55,6 +59,9 @@ func Named(remark string) media.Track {
 		n.Role = media.Captions
 	}
 	base, _, _ := strings.Cut(n.Language, "-")
+	if n.variety == european {
+		n.variety = base
+	}
 	n.Language = cmp.Or(Language(strings.TrimSuffix(n.Language+"-"+n.variety, "-")), Language(n.Language), base)
 	n.Name = strings.Join(left, " ")
 	return n.Track
@@ -72,11 +79,11 @@ func (n *naming) take(word string, at int, remark string) bool {
 	case lower == "hi":
 		n.hi++
 	case varieties[lower] != "":
-		n.variety = varieties[lower]
+		n.Language, n.variety = cmp.Or(n.Language, Language(word)), varieties[lower]
 	// In ".en.fr" and "en - fr" there are two languages, but not in "pt_br" or ".pt.BR".
 	case n.Language != "" && regionOrKind.MatchString(word) && at <= n.ends+2 && (word != lower || at == n.ends+1 && (remark[n.ends] != '.' || lower == "br")):
 		n.Language, n.ends = n.Language+"-"+word, at+len(word)
-	case strings.Trim(lower, "0123456789") == "" || lower == "nonforced" || lower == "notforced" || lower == "full":
+	case strings.Trim(lower, "0123456789") == "" || lower == "nonforced" || lower == "notforced" || lower == "full" || lower == "orig":
 	case n.Language == "" && Language(word) != "":
 		n.Language, n.ends = Language(word), at+len(word)
 	default:
