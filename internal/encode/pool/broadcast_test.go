@@ -70,12 +70,18 @@ func TestD10ShowsOnlyItsDisplayedArea(t *testing.T) {
 		"-qmax 12 -flags +ildct+low_delay -intra_vlc 1 -non_linear_quant 1 -top 1 -aspect "
 	e := newEncoder(t)
 	for aspect, width := range map[string]int{"4:3": 768, "16:9": 1024} {
-		plan := probe(t, e, videotest.Make(t, "a.mxf", d10+aspect, "color=black:size=720x576:rate=25:duration=0.4,pad=720:608:0:32:white"))
-		v, err := e.Variant(plan, media.R1080)
-		require.NoError(t, err)
-		assert.Equal(t, [2]int{width, 576}, [2]int{v.Width, v.Height})
-		path, _ := track(t, e, plan, media.R1080, 0)
-		assert.Less(t, slices.Max(videotest.FFmpeg(t, "-i", path, "-pix_fmt", "gray", "-f", "rawvideo", "-")), byte(32), "no white line is left")
+		master := videotest.Make(t, "a.mxf", d10+aspect, "color=black:size=720x576:rate=25:duration=0.4,pad=720:608:0:32:white")
+		for _, rewrapped := range []string{"", ".mov", ".mkv"} {
+			if rewrapped != "" {
+				videotest.FFmpeg(t, "-i", master, "-c", "copy", master+rewrapped)
+			}
+			plan := probe(t, e, master+rewrapped)
+			v, err := e.Variant(plan, media.R1080)
+			require.NoError(t, err)
+			assert.Equal(t, [2]int{width, 576}, [2]int{v.Width, v.Height}, rewrapped)
+			path, _ := track(t, e, plan, media.R1080, 0)
+			assert.Less(t, slices.Max(videotest.FFmpeg(t, "-i", path, "-pix_fmt", "gray", "-f", "rawvideo", "-")), byte(32), "no white line is left")
+		}
 	}
 }
 

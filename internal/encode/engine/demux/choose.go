@@ -135,6 +135,15 @@ func (t *Track) continuous() error {
 	return nil
 }
 
+// blanking counts the lines above the picture of D-10, which is MPEG-2 of keyframes alone, in sizes of its own.
+// Only MXF is sure to mention them.
+func blanking(p *Track) int {
+	if p.Codec != "mpeg2video" || p.Width != 720 || len(p.Keys) < len(p.Pictures) {
+		return 0
+	}
+	return map[int]int{608: 608 - 576, 512: 512 - 486}[p.Height]
+}
+
 // frame learns what the container says of the picture's edges and shape. Only some releases of
 // libavformat tell of cropping, so that is read here.
 func (s *Scan) frame(layout mp4Layout) {
@@ -152,6 +161,11 @@ func (s *Scan) frame(layout mp4Layout) {
 		c, shownWidth, shownHeight = matroskaCrop(s.Source, len(earlier))
 	}
 	s.PixelShape = p.PixelShape
+	if lines := blanking(p); c == (recipe.Crop{}) && lines > 0 { // the codec's own shape is of what is left
+		s.Crop.Top = lines
+		s.PixelShape = libav.Ratio{Num: p.PixelShape.Num * (p.Height - lines), Den: p.PixelShape.Den * p.Height}
+		return
+	}
 	width, height := p.Width-c.Left-c.Right, p.Height-c.Top-c.Bottom
 	if c == (recipe.Crop{}) || min(c.Left, c.Top, c.Right, c.Bottom, width-2, height-2) < 0 {
 		return
