@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"encoding/json"
+	"fmt"
 	"maps"
 	"path/filepath"
 	"slices"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
@@ -30,8 +32,10 @@ type released struct {
 }
 
 // A title keeps its bytes and playlists for ever, and the newest encoder alone must make them. Commit
-// 5efda83 wrote recipe2.json, whose last title has a third of its budget, so that parts are made again.
-// If this fails, undo the change, or have a new field of the recipe ask for it.
+// 5efda83 wrote recipe2.json. Some recipes were edited before their digests were taken, to reach what
+// small files don't: second tries, steering, hard scenes, softening and each tuning.
+//
+// If this fails, undo the change, or have a new field in a new version of the recipe ask for it.
 func TestReleasedTitlesKeepTheirBytes(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
@@ -40,11 +44,17 @@ func TestReleasedTitlesKeepTheirBytes(t *testing.T) {
 	if !strings.Contains(builds[0], debian12) { // only the release decides this: other settings must fail
 		need.Missing(t, "the libraries of Debian 12")
 	}
+	for version := recipe.Oldest; version <= recipe.Version; version++ {
+		checkReleased(t, e, builds, version)
+	}
+}
+
+func checkReleased(t *testing.T, e *pool.Encoder, builds []string, version int) {
 	var titles map[string]*released
-	require.NoError(t, json.Unmarshal(contents(t, "testdata/recipe2.json"), &titles))
+	require.NoError(t, json.Unmarshal(contents(t, fmt.Sprintf("testdata/recipe%d.json", version)), &titles))
 	require.NotEmpty(t, titles)
 	for _, name := range slices.Sorted(maps.Keys(titles)) {
-		t.Run(filepath.Base(name), func(t *testing.T) {
+		t.Run(fmt.Sprint(filepath.Base(name), " in recipe ", version), func(t *testing.T) {
 			t.Parallel()
 			title := titles[name]
 			require.Contains(t, builds, title.Plan.Build)
