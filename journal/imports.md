@@ -35,9 +35,9 @@ I had expected the reading to make starts late, and first made that cheaper: row
 |---|---|
 | A quicker apply | It is now about 4 µs a new title, so 400,000 would still hold the log for 1.6 s. |
 | Stage the rows in the ledger, seal them, and roll forward | It would stay all or nothing, but needs a new format, a collector of unsealed stages, and an answer for conflicts after the seal. Not built. |
-| **Check every row, and then commit in steps** beyond 50,000 changes | An import of that size which is cut short has gone in in part, as one of over 60 MiB already could. |
+| **Check every row, and then commit in steps** | An import of that size which is cut short has gone in in part, as one of over 60 MiB already could. |
 
-The bound keeps a whole catalogue of 40,000 titles in one entry, which takes about 0.2 s of CPU on each node.
+The bound was first 50,000, to keep a whole catalogue of 40,000 titles in one entry, which takes about 0.2 s of CPU on each node. At the emulated fleet's peak, with 15 nodes on a machine, that entry cost an election, 338 refusals to viewers who were watching, and 9 new viewers. The bound is now the size of a step.
 
 ## Memory
 

@@ -56,7 +56,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 		for i := range some {
 			r.judge(c, some[i], &standings[i])
 		}
-		if c.changed() > maxAtOnce { // it is only being checked, and goes in in steps
+		if c.changed() > batch { // it is only being checked, and goes in in steps
 			c.Command, c.Taken = ledger.Command{}, nil
 		}
 		rest = time.Since(began)

@@ -23,11 +23,9 @@ import (
 )
 
 const (
-	// batch is how many rows go in at a time when the import need not be whole, or is too large to be.
-	// What has gone in stays if the import is cut short.
+	// batch is the most titles that one entry of the log changes. Viewers' records wait behind it on every node.
+	// What has gone in stays if an import is cut short.
 	batch = 2000
-	// maxAtOnce is the most titles that one entry of the log changes. Viewers' records wait behind it on every node.
-	maxAtOnce = 50_000
 	// maxListed bounds each list of a result.
 	maxListed = 10_000
 )
