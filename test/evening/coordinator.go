@@ -108,8 +108,10 @@ func (c *coordinator) round() {
 	if e.Any() {
 		c.at(c.free, func() { c.carryOut(&e) })
 	}
-	if c.wake(c.tick); r.More || e.Wake > 0 {
-		c.wake(c.now + e.Wake*time.Duration(1-min(1, len(r.Asks))))
+	if c.wake(c.tick); r.More {
+		c.wake(c.now)
+	} else if e.Wake > 0 {
+		c.wake(c.now + e.Wake)
 	}
 }
 

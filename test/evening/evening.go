@@ -57,7 +57,8 @@ type Minute struct {
 	Saved           int                      // segments
 
 	Cold            []time.Duration // the times of cold starts and seeks
-	Late, LateSeeks int             // starts and seeks that broke the promise, or were refused a segment
+	Late, LateSeeks int             // starts and seeks that had no answer in the promised time
+	Dropped         int             // and those that were refused their segment within it
 	LateRefusals    int             // new viewers who were refused only after the promised time
 	Shed            int             // refusals of viewers who were watching
 	Requests, Slow  int             // for segments: all, and those that waited for over 3 s
@@ -72,6 +73,7 @@ func Sum(minutes []Minute) (sum Minute) {
 		sum.Got, sum.Wanted, sum.Played, sum.Stalled = sum.Got+m.Got, sum.Wanted+m.Wanted, sum.Played+m.Played, sum.Stalled+m.Stalled
 		sum.Slots, sum.Busy, sum.Toiled, sum.Saved = sum.Slots+m.Slots, sum.Busy+m.Busy, sum.Toiled+m.Toiled, sum.Saved+m.Saved
 		sum.Cold, sum.Late, sum.LateSeeks = append(sum.Cold, m.Cold...), sum.Late+m.Late, sum.LateSeeks+m.LateSeeks
+		sum.Dropped += m.Dropped
 		sum.LateRefusals, sum.Shed, sum.Requests, sum.Slow = sum.LateRefusals+m.LateRefusals, sum.Shed+m.Shed, sum.Requests+m.Requests, sum.Slow+m.Slow
 	}
 	return sum

@@ -50,7 +50,7 @@ func TestOverloadCostsQualityAndNoViewer(t *testing.T) {
 			all, peak := evening.Sum(minutes), evening.Sum(minutes[20:])
 			assert.Zero(t, all.Arrivals[0], "refusals")
 			assert.Less(t, all.Stalls(), 0.001)
-			assert.Zero(t, all.Late+all.LateSeeks+all.Shed, "broken promises")
+			assert.Zero(t, all.Late+all.LateSeeks+all.Dropped+all.Shed, "broken promises")
 			assert.Greater(t, peak.Busy/peak.Slots, 0.97, "slots idle while ladders are short")
 			assert.Greater(t, peak.Share(admission.Whole), 0.25)
 			best := 0.0 // at a steady peak ever more is saved, so quality should only rise
@@ -142,7 +142,7 @@ func TestFloodIsJudgedByWhatItWillCost(t *testing.T) {
 			c.Rise, c.Ramp, c.Duration = 0, 20*time.Second, 280*time.Second
 			all := evening.Sum(run(t, c))
 			assert.Less(t, all.Stalls(), 0.001)
-			assert.Zero(t, all.Late+all.LateRefusals+all.Shed, "broken promises")
+			assert.Zero(t, all.Late+all.Dropped+all.LateRefusals+all.Shed, "broken promises")
 			assert.Greater(t, all.Busy/all.Slots, 0.8)
 		})
 	}
@@ -164,7 +164,7 @@ func TestBurstDoesNotOverrunACoordinatorThatIsNearlyFull(t *testing.T) {
 	minutes := run(t, c)
 	all, before := evening.Sum(minutes), minutes[4]
 	require.Greater(t, before.Toiled, 0.88*60, "the coordinator's load")
-	assert.Zero(t, all.Late+all.LateSeeks+all.LateRefusals+all.Shed, "broken promises")
+	assert.Zero(t, all.Late+all.LateSeeks+all.Dropped+all.LateRefusals+all.Shed, "broken promises")
 	assert.Greater(t, minutes[5].Saved, before.Saved*9/10)
 	assert.Zero(t, evening.Sum(minutes[6:]).Arrivals[0], "refusals after the burst")
 	assert.Less(t, all.Stalls(), 0.001)
@@ -186,7 +186,7 @@ func TestBurstAndTheLossOfHalfTheNodesRefuseNobodyWhoIsWatching(t *testing.T) {
 	c.FaultAt, c.Lost = c.BurstAt+20*time.Second, 0.475
 	minutes := run(t, c)
 	all, after := evening.Sum(minutes), evening.Sum(minutes[5:])
-	assert.Zero(t, all.Shed+all.LateRefusals)
+	assert.Zero(t, all.Shed+all.Dropped+all.LateRefusals)
 	assert.Zero(t, all.Late, "admitted starts")
 	assert.Greater(t, after.Busy/after.Slots, 0.95)
 }

@@ -24,6 +24,7 @@ type node struct {
 	busy    time.Duration // slot time for viewers, when it was last counted
 	link    [2]time.Duration
 	waiting map[int]*viewer // by their numbers
+	remakes map[media.Key][]func()
 	dead    bool
 }
 
@@ -38,7 +39,10 @@ type task struct {
 var builds = []string{media.StandInBuild}
 
 func (w *world) newNode(id member.ID, slots int) *node {
-	n := &node{world: w, id: id, gate: gate.New(gate.Config{Slots: slots, Cost: cost}), tasks: map[gate.TaskID]*task{}, waiting: map[int]*viewer{}}
+	n := &node{
+		world: w, id: id, gate: gate.New(gate.Config{Slots: slots, Cost: cost}), tasks: map[gate.TaskID]*task{}, waiting: map[int]*viewer{},
+		remakes: map[media.Key][]func(){},
+	}
 	n.table = demand.NewTable(w.clock(), func(d *wire.Demand, hurry bool) bool {
 		n.uplink(hurry, &wire.Uplink{Demand: d})
 		return w.leader != nil
@@ -122,7 +126,12 @@ func (n *node) carryOut(report bool) {
 		to.later(transit, func(now time.Time) { to.gate.Arrived(now, d.Key, nil) })
 	}
 	for _, s := range e.Saves {
-		n.later(copying, func(now time.Time) { n.gate.Saved(now, s.Task, ledger.Claim{}) })
+		for _, serve := range n.remakes[s.Key] {
+			n.in(0, serve)
+		}
+		if delete(n.remakes, s.Key); !s.Local {
+			n.later(copying, func(now time.Time) { n.gate.Saved(now, s.Task, ledger.Claim{}) })
+		}
 	}
 	if e.Wake > 0 {
 		n.later(e.Wake, n.gate.Tick)
@@ -156,6 +165,12 @@ func (n *node) pace(p gate.Pace) {
 			n.gate.Encoded(now, p.Task, nil)
 		}
 	})
+}
+
+// remake has the node make a lost segment for a start of its own.
+func (n *node) remake(r demand.Request, serve func()) {
+	n.remakes[r.Key] = append(n.remakes[r.Key], serve)
+	n.later(0, func(now time.Time) { n.gate.Remake(now, r.Key, &r.Title.Plan) })
 }
 
 // die sends the viewers who wait here to other nodes.

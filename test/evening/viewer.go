@@ -169,6 +169,14 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 		priority = media.Start
 	}
 	if slices.Equal(record.Holders, gone) {
+		if priority == media.Start && table.MayRemake() {
+			turn := v.turn
+			v.node.remake(r, func() {
+				if turn == v.turn {
+					v.answered(r, sent, true, nil)
+				}
+			})
+		}
 		v.waiter = table.Rebuild(r.Arrived, r, record, priority, wake)
 	} else {
 		v.answered(r, sent, true, nil)
@@ -210,8 +218,10 @@ func (v *viewer) started(m *Minute, warm bool, err error) {
 	if v.seeks {
 		late = &m.LateSeeks
 	}
-	if took > limit || err != nil {
+	if took > limit {
 		*late++
+	} else if err != nil {
+		m.Dropped++
 	}
 	v.starting = false
 	v.at(v.Legs[v.leg-1].To, v.nextLeg)

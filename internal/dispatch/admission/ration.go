@@ -16,7 +16,7 @@ const (
 	// root of the slots, since the few viewers of a small cluster come and go by chance, and buffers ride that out.
 	shortenAt   = 0.5
 	noise       = 8.0
-	shortenOver = 4.0
+	shortenOver = 3.0
 	// A refusal makes room only as far as the need is that of new viewers, who came in about the last freshFor.
 	// The cluster is therefore full at a wait of mostWait, less twice the time that a segment for each of them takes,
 	// but never below leastWait. Until then it is better to let players that adapt step down.

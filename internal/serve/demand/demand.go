@@ -13,7 +13,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/dispatch/audience"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -147,14 +146,13 @@ func (c *Client) Await(ctx context.Context, r Request) (Outcome, error) {
 // A request that calls it has been reported by Seen or Await already.
 //
 // The coordinator may be one of the holders, so a start waits for neither the lease nor the commit:
-// this node begins the job at once, and the recorded hash decides whether its bytes are right. That goes
-// before all other work, so it is left to the coordinator once many segments are out of reach.
+// this node begins the job at once, and the recorded hash decides whether its bytes are right.
 func (c *Client) Rebuild(ctx context.Context, r Request, failed ledger.Record, p media.Priority) (Outcome, error) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
 	own := make(chan Outcome, 1)
 	var rare bool
-	c.locked(func(time.Time) { rare = c.table.lost < admission.SlightShare })
+	c.locked(func(time.Time) { rare = c.table.MayRemake() })
 	if p == media.Start && c.Remake != nil && rare {
 		began, made := time.Now(), c.Remake(ctx, &r.Title.Plan, r.Key)
 		go func() {

@@ -106,6 +106,10 @@ func (t *Table) expects(now time.Time, key media.Key) bool {
 	return ok && now.Sub(at) <= admission.ExpectFor
 }
 
+// MayRemake reports whether a start's origin should make a lost segment itself. That goes before all other
+// work, so it is left to the coordinator once many segments are out of reach.
+func (t *Table) MayRemake() bool { return t.lost < admission.SlightShare }
+
 // hasLine reports whether viewers wait in line, so that a verdict which takes long is not lost.
 func (t *Table) hasLine() bool { return t.view.Epoch != 0 && t.view.Credit == 0 }
 
