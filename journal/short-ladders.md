@@ -123,6 +123,8 @@ For comparison, 8f390b0 on the warm fleet held a cold p99 of 347, 355, 419 and 4
 
 ## The rule that came out of this
 
+[A simpler one](fewer-rules.md) has since replaced the budget and the tests for a full cluster.
+
 New viewers are admitted at `master.m3u8` and `manifest.mpd`, and after that nothing is refused for load. When slots run short, prewarm gives way first, then new viewers' quality, and then new viewers.
 
 | when | a new viewer gets |

@@ -51,9 +51,9 @@ To reproduce it, I ran `long-evening --scale 0.2 --viewers 2800` with a rise of 
 
 So the collapse comes later, and is not cured. I don't know which column the fleet is in. About 45 viewers were also refused at the pause in nearly every run, which I did not trace. The catalogue is now read more slowly for its encoders, which is a guess and unmeasured.
 
-`wick check` also reported P1 17 times in that run: one machine had seen a premiere's first segment when a node told another that it was unsaved. The eight reports that I read lay within 35 ms for each segment, and no machine's own record that I looked at had one, so I take it for the machines' clocks. The check now allows 100 ms between machines.
+`wick check` also reported P1 17 times in that run: one machine had seen a premiere's first segment when a node told another that it was unsaved. The eight reports that I read lay within 35 ms for each segment, and no machine's own record that I looked at had one, so I take it for the machines' clocks. The check now [measures their offsets](clocks-of-shards.md).
 
-The cause remains: one goroutine does work for every segment of every viewer. Taking the ledger's reads off it is the next step.
+The cause remains: one goroutine does work for every segment of every viewer. [The inbox](inbox.md) cured it, and [fewer rules](fewer-rules.md) replaced most of those above.
 
 ## Machines
 
