@@ -8,8 +8,10 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/node"
@@ -144,6 +146,32 @@ func TestABackupRestrictsACatalogueThatWasImportedAgain(t *testing.T) {
 	restore(t, s.Cluster, backup)
 	s.requireDecisionsHold(s.Nodes...)
 	s.requireRevoked(old)
+}
+
+// A cluster that has lost every folder forms anew, and is open while the backup's titles return.
+func TestARestoreRevokesKeysBeforeItBringsTitlesBack(t *testing.T) {
+	s := newShelf(t)
+	old := s.issue("stolen")
+	s.revoke("stolen")
+	backup := backUp(t, s.Cluster)
+	require.NoError(t, os.Remove(filepath.Join(s.Dir, node.FoundedName)))
+	wipe(t, s.Nodes, "")
+	rig.Await(t, "a new cluster forms", func() bool { return len(slices.DeleteFunc(slices.Clone(s.Nodes), (*rig.Node).Ready)) == 0 })
+
+	var viewers sync.WaitGroup
+	for _, n := range slices.Repeat(s.Nodes, 4) {
+		viewers.Go(func() {
+			for operator := api.New(n.URL, old.admin); t.Context().Err() == nil; {
+				if _, err := operator.Title(t.Context(), "kept"); !api.HasStatus(err, http.StatusNotFound) {
+					break
+				}
+			}
+			assert.Equal(t, http.StatusForbidden, n.Get(old.signed).Status, n.ID)
+		})
+	}
+	t.Cleanup(viewers.Wait)
+	restore(t, s.Cluster, backup)
+	viewers.Wait()
 }
 
 func TestAnOldBackupUndoesNoLaterDecision(t *testing.T) {

@@ -61,17 +61,25 @@ func (h *Handler) mergeBackup(r *http.Request) (any, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := h.set(ctx, ledger.Switch(ledger.Restoring, true)); err != nil {
+	var first []ledger.Setting
+	revokes := merge.Own && merge.News
+	if revokes { // a revoked key must not open the titles that return
+		if first, err = h.revokedKeys(b.Ledger); err != nil {
+			return nil, err
+		}
+	}
+	if err := h.set(ctx, append(first, ledger.Switch(ledger.Restoring, true))...); err != nil {
 		return nil, err
 	}
 	result, err := merge.Run()
 	var last []ledger.Setting
-	if err == nil && merge.Own && merge.News { // the caller's own token may go, so this waits until nothing else can fail
-		last, err = h.revocations(b.Ledger, &result)
+	if err == nil && revokes { // the caller's own token may go, so this waits until nothing else can fail
+		last, err = h.revokedTokens(b.Ledger, &result)
 	}
 	if err != nil {
 		return nil, err
 	}
+	result.NewKeys = len(first) > 0
 	result.Foreign, result.Reopened = !merge.Own, h.awaitsRestore()
 	last = append(append(last, merge.Known.Settings()...), ledger.Reopen(cluster.Origin.History), ledger.Switch(ledger.Restoring, false))
 	if err := h.set(ctx, last...); err != nil {

@@ -11,19 +11,24 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
-// revocations gives the settings by which the cluster takes in what its own backup knows of tokens
-// and keys, and says in the result what they change. Nothing that either has revoked works afterwards.
-func (h *Handler) revocations(backup *ledger.Ledger, result *api.RestoreResult) ([]ledger.Setting, error) {
+// revokedKeys gives the settings by which the cluster takes in what its own backup knows of signing keys.
+// Nothing that either has revoked works afterwards.
+func (h *Handler) revokedKeys(backup *ledger.Ledger) ([]ledger.Setting, error) {
 	ring, ringErr := h.keyring()
-	saved, savedErr := signing.NewKeyring(backup.Settings(signing.SettingPrefix), h.Cluster.Secret.Derive)
-	salts, saltsErr := saltsOf(h.Ledger)
-	savedSalts, err := saltsOf(backup)
-	if err := errors.Join(ringErr, savedErr, saltsErr, err); err != nil {
+	saved, err := signing.NewKeyring(backup.Settings(signing.SettingPrefix), h.Cluster.Secret.Derive)
+	if err := errors.Join(ringErr, err); err != nil {
 		return nil, err
 	}
-	settings := ring.Merge(saved)
-	result.NewKeys = len(settings) > 0
+	return ring.Merge(saved), nil
+}
 
+// revokedTokens does the same for tokens, and says in the result what the settings change.
+func (h *Handler) revokedTokens(backup *ledger.Ledger, result *api.RestoreResult) (settings []ledger.Setting, _ error) {
+	salts, saltsErr := saltsOf(h.Ledger)
+	savedSalts, err := saltsOf(backup)
+	if err := errors.Join(saltsErr, err); err != nil {
+		return nil, err
+	}
 	if merged := salts.merge(savedSalts); merged != salts {
 		settings, result.NewToken = append(settings, merged.setting()), merged.Current != salts.Current
 	}
