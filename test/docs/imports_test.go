@@ -16,8 +16,8 @@ const module = "github.com/wick-cluster/wick/"
 
 // pure lists the packages of rules, which the simulation runs without sockets or processes.
 var pure = []string{
-	"internal/dispatch/audience", "internal/dispatch/gate", "internal/dispatch/playhead", "internal/dispatch/prewarm", "internal/dispatch/queue",
-	"internal/dispatch/wire", "internal/ledger", "internal/operate/catalog", "internal/serve/hls",
+	"internal/dispatch/admission", "internal/dispatch/audience", "internal/dispatch/fading", "internal/dispatch/gate", "internal/dispatch/inbox",
+	"internal/dispatch/prewarm", "internal/dispatch/queue", "internal/dispatch/wire", "internal/ledger", "internal/operate/catalog", "internal/serve/hls",
 }
 
 // outside lists all that the packages under measure may know of wick.

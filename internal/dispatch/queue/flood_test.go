@@ -103,6 +103,23 @@ func TestBurstThatResumesPastSavedOpeningsIsAdmittedOnlyAsFarAsItFits(t *testing
 	}
 }
 
+func TestWorkersThatAreStillCatchingUpShortenNoLadder(t *testing.T) {
+	r := newTerm(t, 5, 4)
+	r.fault = "catching up with the cluster"
+	r.report()
+	for number := uint64(1); number <= 4; number++ {
+		arrival := wire.Arrival{Title: media.TitleID(fmt.Sprint("t", number)), Number: number, Unsaved: wire.Unsaved{1, 1, 1, 1}}
+		r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{arrival}})
+	}
+	r.step()
+	r.fault = ""
+	r.pass(admission.Patience(false))
+	require.Len(t, r.verdicts, 4)
+	for _, v := range r.verdicts {
+		require.Equal(t, len(media.Ladder), v.Rungs)
+	}
+}
+
 func TestRestatementKeepsARequestAndMakesNothingTwice(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 5)
 	ask := wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues, Ahead: 1}

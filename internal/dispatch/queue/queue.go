@@ -186,7 +186,9 @@ func (q *Queue) Step(now time.Time) Effects {
 	// Workers first get the time to say what they already run.
 	if members := len(q.hosts); len(q.workers) >= members-members/20 || now.Sub(q.born) >= ackWithin {
 		q.dispatch(now)
-		q.admit(now)
+		if q.slots > 0 || now.Sub(q.born) >= suspectAfter { // nodes that have just started may still be catching up
+			q.admit(now)
+		}
 	}
 	q.flush(now)
 	effects := q.effects

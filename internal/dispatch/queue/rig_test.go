@@ -96,6 +96,13 @@ type rig struct {
 }
 
 func newRig(t testing.TB, nodes, slots int) *rig {
+	r := newTerm(t, nodes, slots)
+	r.report()
+	return r
+}
+
+// newTerm is a rig whose workers have yet to report.
+func newTerm(t testing.TB, nodes, slots int) *rig {
 	r := &rig{TB: t, now: time.Unix(1000, 0), books: books{}, slots: slots, held: make([]map[media.Key]wire.Held, nodes+1)}
 	r.Queue = queue.New(r.now, queue.Config{Self: 1, Epoch: epoch, Policy: queue.DefaultPolicy()})
 	r.inbox = inbox.New(r.now, epoch, r.books, cost)
@@ -105,7 +112,6 @@ func newRig(t testing.TB, nodes, slots int) *rig {
 		members = append(members, member.Member{ID: member.ID(id)})
 	}
 	r.SetMembers(members)
-	r.report()
 	return r
 }
 

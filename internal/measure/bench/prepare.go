@@ -59,9 +59,9 @@ func titleOf(t api.Title) title {
 	return title{id: media.TitleID(t.ID), segments: max(1, t.Segments), length: seconds(t.Duration)}
 }
 
-// plays reports whether viewers may watch a title from now until a time.
+// plays reports whether viewers may watch a title from now until a time. A release without takedowns gives no state.
 func plays(t api.Title, until time.Time) bool {
-	return t.State == api.Available && (t.AvailableUntil.IsZero() || t.AvailableUntil.After(until))
+	return cmp.Or(t.State, api.Available) == api.Available && (t.AvailableUntil.IsZero() || t.AvailableUntil.After(until))
 }
 
 // readCatalogue lists up to limit of the titles that play throughout a run, most popular first.
