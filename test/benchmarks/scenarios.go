@@ -59,7 +59,7 @@ var scenarios = []scenario{
 		flood, playing(nil)},
 	{"mishaps", "fleet", "That load, with a deletion, full disks, a partial partition and a burst before the loss; needs root and nft",
 		with(mishaps, allGetTheWholeLadder, noRefusal, quickStarts), playing(eachEpisode)},
-	{"audiences", "fleet", "The evening with many audiences, on a simulated clock and ideal slots", evening, tryAudiences},
+	{"audiences", "fleet", "The evening with many audiences, on a simulated clock", evening, tryAudiences},
 	{"sizes", "fleet", "The evening on fewer and more nodes, in the same model", evening, trySizes},
 	{"planner", "fleet", "Slot time and disk that prewarm takes until the peak offers 80% (--loads), on a simulated clock",
 		func(o *setup) {
