@@ -229,3 +229,39 @@ disk. The later runs logged no such failure.
 Sources in object storage, subtitles, signed URLs, a front, clock jumps, packet loss and more than five nodes. The
 witness still counts a node as dead while it takes over 1 s to answer a probe. Every absence in runs 2 and 3 matched a fault or
 a restart that was made.
+
+## The check of takedowns and of the new scheduler
+A third model that wrote none of the code checked builds from e1df323 to a9d2617, alone and mixed with 5efda83.
+
+### Method
+Everything ran as real processes on 8 shared cores of one machine, emulated with `--burn 0.002 --bytes-scale 0.01`. Its own
+scripts played the operator: restarts on old and empty folders, recoveries, restores, interrupted rotations, racing imports,
+edited masters, and a mock of S3. The witness watched five nodes, each in a network namespace, for three runs of 2.5 minutes.
+They had 47 faults: kills, pauses, wiped folders, whole and one-way cuts, a paused majority and a kill of all five. Two runs
+began on 5efda83 and were upgraded amid the faults. `wick bench` offered three nodes of 8 slots five times what they can encode.
+
+| promise | cases | broken |
+|---|---|---|
+| P1: same bytes; on two disks; audit | 14,017; 1,545; 1,810 | 0 |
+| P2: fixed playlists; whole replies | 36,280; 8,343 | 0 |
+| P3: cold; warm; refusals | 1,262; 3,389; 1,114 | 0 |
+| P4: epochs; fencing | 13,064; 7,529 | 0 |
+| P5: never dropped; the whole ladder | 37,352; 9,531 | 0; **1**, in a cluster's first second |
+| withdrawn; deleted | 91,151; 98,884 | 0 |
+| down on a node that comes back | 27,127 | **10**, all on nodes of 5efda83 |
+| starts in overload: new nodes; a new coordinator among old ones | 1,602; 866 | 0 |
+| starts in overload: an old coordinator among new ones; old nodes alone | 1,623; 1,637 | **218**; **48** |
+
+### What it found
+| breach | state when the check ended |
+|---|---|
+| A later revision's `manifest.mpd` changed its text at the upgrade. The other 200s among 124 URLs did not. | Fixed in 6f4024a. |
+| After the loss of every folder, a revoked signature played titles while the restore ran. | Fixed in a9d2617. |
+| An old coordinator in overload had the late starts above, and refused 46 seeks. New origins tell it that every player without CMCD has 4 s of buffer. | Open. Telling it 20 s left 26 of 1,114 late. |
+| While a source was silent, a seek without CMCD to just after a saved segment was refused after 30 s. 5efda83 took 2.6 s. | Open. |
+| A new node on an old folder served a withdrawn title for a second, while its peers ran 5efda83 and had no leader yet. | Open. With new peers, none of 3,227 requests was served. |
+
+The witness also raised 16 false alarms, for connections that a node refused while it was being stopped.
+
+### Not covered
+Power cuts, a real bucket, a front, real encoding costs in overload, and more than five nodes. The masters of 9 GiB were mostly a sparse tail.
