@@ -22,10 +22,21 @@ import (
 // subtitleExtensions include those of formats that wick can't read, so that an import can name such files.
 var subtitleExtensions = strings.Fields(".ass .cap .dfxp .idx .itt .mcc .mks .mpl .pac .sami .sbv .scc .smi .srt .ssa .stl .sub .sup .ttml .usf .vtt .webvtt")
 
+// vagueExtensions are of subtitles only in a name that adds something to the film's, as Film.en.xml does.
+var vagueExtensions = []string{".txt", ".xml"}
+
+// subtitleFolders may be in any case, but in a folder too vast to list only these are tried.
 var subtitleFolders = []string{"Subs", "subs", "Subtitles", "subtitles", "Sub", "sub", "SUBS"}
 
+// maxLanguageFolders bounds the listings for one of the subtitleFolders. More are named for films, not for languages.
+const maxLanguageFolders = 64
+
+func isVague(name string) bool {
+	return slices.Contains(vagueExtensions, strings.ToLower(path.Ext(name)))
+}
+
 func isSubtitles(name string) bool {
-	return slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(name)))
+	return slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(name))) || isVague(name)
 }
 
 // passedOver is true of a name that is not of subtitles, or is of what macOS keeps about a file.
@@ -36,7 +47,8 @@ func passedOver(name string) bool { return !isSubtitles(name) || strings.HasPref
 type folder func(ctx context.Context, path, prefix string) (names []string, whole bool, _ error)
 
 // Sidecars lists the files of subtitles that are, or may be, the source's. They lie beside it, or in a
-// folder such as Subs, or in one with the source's name within that. An HTTP server lists none.
+// folder such as Subs, or in one within that which is named for the source or for a language.
+// An HTTP server lists none.
 func (s *Source) Sidecars() (sidecars []recipe.Sidecar, _ error) {
 	var list folder
 	switch at := s.known.store.(type) {
@@ -52,7 +64,7 @@ func (s *Source) Sidecars() (sidecars []recipe.Sidecar, _ error) {
 	if err != nil {
 		return nil, err
 	}
-	f := film{stem: stem, alone: whole}
+	f := film{stem: stem, extension: path.Ext(s.known.record.Location), alone: whole}
 	for _, name := range names {
 		if other := withoutExtension(name); IsVideo(name) && other != stem && !strings.HasPrefix(name, ".") {
 			if f.alone = false; len(other) > len(stem) && strings.EqualFold(other[:len(stem)], stem) {
@@ -61,17 +73,27 @@ func (s *Source) Sidecars() (sidecars []recipe.Sidecar, _ error) {
 		}
 	}
 	sidecars = f.among(".", names)
-	for _, sub := range subtitleFolders {
-		if whole && !slices.Contains(names, sub) {
-			continue
-		}
+	subs := subtitleFolders
+	if whole {
+		subs = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(subtitleFolders, strings.ToLower(name)) })
+	}
+	for _, sub := range subs {
 		inner, _, err := list(s.ctx, sub, stem)
 		sidecars = append(sidecars, f.among(sub, inner)...)
 		if own := path.Join(sub, stem); slices.Contains(inner, stem) {
 			inner, _, err = list(s.ctx, own, "")
 			for _, name := range slices.DeleteFunc(inner, passedOver) {
-				remark, _ := remarkAfter(name, stem)
-				sidecars = append(sidecars, recipe.Sidecar{Name: path.Join(own, name), Remark: remark})
+				if remark, named := remarkAfter(name, stem); named || !isVague(name) {
+					sidecars = append(sidecars, recipe.Sidecar{Name: path.Join(own, name), Remark: remark})
+				}
+			}
+		} else if inner = slices.DeleteFunc(inner, func(name string) bool { return !languageFolder.MatchString(name) }); len(inner) <= maxLanguageFolders {
+			for _, language := range inner {
+				files, _, _ := list(s.ctx, path.Join(sub, language), stem) // it may be no folder
+				for _, found := range (film{stem: stem, longer: f.longer}).among(path.Join(sub, language), files) {
+					found.Remark += "." + language
+					sidecars = append(sidecars, found)
+				}
 			}
 		}
 		if err != nil {
@@ -83,12 +105,16 @@ func (s *Source) Sidecars() (sidecars []recipe.Sidecar, _ error) {
 
 // film is what decides whether a file is a source's.
 type film struct {
-	stem   string   // its name, less the extension
-	alone  bool     // its folder has no other video
-	longer []string // the stems of other videos that start with its own
+	stem      string // its name, less the extension
+	extension string
+	alone     bool     // its folder has no other video
+	longer    []string // the stems of other videos that start with its own
 }
 
-var numbering = regexp.MustCompile(`^\d+_`)
+var (
+	numbering      = regexp.MustCompile(`^\d+_`)
+	languageFolder = regexp.MustCompile(`^\pL[\pL _()-]+$`)
+)
 
 // among picks the film's files from those of a folder.
 func (f film) among(folder string, names []string) []recipe.Sidecar {
@@ -103,6 +129,12 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 			continue // it holds the pictures that the other lists
 		}
 		remark, named := remarkAfter(name, f.stem)
+		if f.extension != "" && strings.HasPrefix(remark+".", f.extension+".") { // as in Film.mkv.srt
+			remark = remark[len(f.extension):]
+		}
+		if isVague(name) && (!named || !strings.HasPrefix(remark, ".")) {
+			continue
+		}
 		s := recipe.Sidecar{Name: folder + "/" + name, Remark: remark, Doubtful: !named || strings.IndexAny(remark+".", "._") != 0}
 		if suffix, ok := strings.CutPrefix(name, f.stem); ok && named && folder == "." {
 			s.Name = suffix
