@@ -20,6 +20,8 @@ The CPU for all of it would be bearable, but not the bytes: 40,000 films of 5 GB
 
 The price is that damage between the samples is first met by a viewer. One bad frame should not end a film, so up to 0.1 s is bridged with the frame before it. More fails the segment, where it used to be silent.
 
+That price was too high for a file that could cheaply be heard. In three films of 290 MB, with 4 KiB zeroed, 1 MiB zeroed and 0.3 s scrambled, one segment failed for good where the release had played under a second of silence, and only rewriting the file helped. So an import also hears all of a file that its allowance has let it read for the digest, and of one that replaces a title. It keeps the samples' plan if they missed nothing, or else `--replace` would make a new revision of a faultless file. A first import of a whole library is still mostly sampled.
+
 A segment's own CPU did not change beyond the noise: 99 ms before and 102 ms after, for AC-3 in TS, as means of four runs side by side on one core.
 
 ## What the first version missed

@@ -1,6 +1,8 @@
 package pool_test
 
 import (
+	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -34,9 +37,28 @@ func TestAParserThatLosesItsWayAfterASeekLosesNoSound(t *testing.T) {
 	requireSameBytes(t, e, plan, media.Sound.Track(0))
 }
 
-// sampled pads a file until an import reads only samples of it.
-func sampled(t *testing.T, path string) string {
-	require.NoError(t, os.Truncate(path, 257<<20))
+// sampled pads a file until an import reads only samples of it, being too large to digest at once.
+func sampled(t *testing.T, path string) string { return padded(t, path, 9<<30) }
+
+func padded(t *testing.T, path string, size int64) string {
+	data := contents(t, path)
+	require.NoError(t, os.Truncate(path, size))
+	if filepath.Ext(path) != ".mkv" {
+		return path
+	}
+	// A demuxer would search Matroska's padding, unless it is void elements in the segment. It skips 2 GiB at most.
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	defer file.Close()
+	element := func(id string, from, to int64) {
+		_, err := file.WriteAt(binary.BigEndian.AppendUint64([]byte(id), uint64(1<<56+to-from-int64(len(id))-8)), from)
+		require.NoError(t, err)
+	}
+	const segment, void = "\x18\x53\x80\x67", "\xec"
+	element(segment, int64(bytes.Index(data, []byte(segment))), size)
+	for at := int64(len(data)); at < size; at += 1 << 30 {
+		element(void, at, min(at+1<<30, size))
+	}
 	return path
 }
 
@@ -119,6 +141,32 @@ func TestDamageThatTheImportDidNotFindIsNeverSilence(t *testing.T) {
 		e := newEncoder(t)
 		plan := probe(t, e, sampled(t, spoilt(t, "a.mp4", "mp2", 19, 19.05)))
 		requireNoSilence(t, hear(t, e, plan, 0)[0], 0.1, 61.9)
+	})
+}
+
+func TestThoroughImportHearsWhatLiesBetweenItsSamples(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		size int64
+		told bool
+	}{"a file that it digests": {257 << 20, false}, "a replacement": {9 << 30, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan, notes, err := e.Probe(source.Thoroughly(t.Context(), c.told), padded(t, spoilt(t, "a.mp4", "mp2", 18.5, 19.5), c.size))
+			require.NoError(t, err)
+			assert.Regexp(t, `has gaps of silence.*: for [\d.]+m?s at 18\.[45]\d*s\.`, fmt.Sprint(notes))
+			heard := hear(t, e, &plan, 0)[0]
+			requireTone(t, heard, 0, 18.4)
+			requireTone(t, heard, 19.7, 61)
+		})
+	}
+	t.Run("a faultless file has one plan", func(t *testing.T) {
+		t.Parallel()
+		e, path := newEncoder(t), sampled(t, spoilt(t, "a.mp4", "mp2", 99, 99))
+		plan, _, err := e.Probe(source.Thoroughly(t.Context(), true), path)
+		require.NoError(t, err)
+		assert.Equal(t, probe(t, e, path), &plan)
 	})
 }
 

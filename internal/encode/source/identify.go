@@ -52,6 +52,28 @@ func (l *Library) Examine(ctx context.Context, location string) (*Source, error)
 	return s, nil
 }
 
+// thoroughBytes is the largest file that an import can be sure to read within its time.
+const thoroughBytes = 64 << 30
+
+type thoroughKey struct{}
+
+// Thoroughly has the imports that are made with the context spare no reading, whatever the allowance.
+func Thoroughly(ctx context.Context, on bool) context.Context {
+	return context.WithValue(ctx, thoroughKey{}, on)
+}
+
+// Thoroughness gives what Thoroughly was given.
+func Thoroughness(ctx context.Context) bool {
+	on, _ := ctx.Value(thoroughKey{}).(bool)
+	return on
+}
+
+// Thorough reports whether an import should read a source through rather than sample it: if it has
+// done so for the digest, or was told to.
+func (s *Source) Thorough(ctx context.Context) bool {
+	return s.Size() <= thoroughBytes && (Thoroughness(ctx) || s.Record().Digest != nil)
+}
+
 // Recognition is what to record of a file that was not found to differ from a title's.
 type Recognition struct {
 	Record media.Source `cbor:"1,keyasint"`

@@ -1,6 +1,7 @@
 //go:build libav
 
-// Package probe examines a source and plans its title. The same file and build always give the same plan.
+// Package probe examines a source and plans its title. The same file and build always give the
+// same plan, unless a thorough probe hears something that samples miss.
 package probe
 
 import (
@@ -22,7 +23,7 @@ const overhang = 90 * time.Millisecond
 
 // Plan examines a source. The plan has no build, and of its source only the recipe. The notes say
 // what was taken and what was left out.
-func Plan(source demux.Source, sidecars []recipe.Sidecar) (plan *media.Plan, notes []string, _ error) {
+func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *media.Plan, notes []string, _ error) {
 	scan, err := demux.Examine(source)
 	if err != nil {
 		return nil, nil, err
@@ -32,7 +33,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar) (plan *media.Plan, not
 	if err != nil {
 		return nil, nil, err
 	}
-	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan)
+	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan, thorough)
 	if err != nil {
 		return nil, nil, err
 	}

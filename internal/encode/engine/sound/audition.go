@@ -46,7 +46,7 @@ type layout struct {
 }
 
 // auditionAll hears streams in one pass, but for those whose PIDs change: a File follows only one such.
-func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) (map[*demux.Track]*audition, error) {
+func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track, thorough bool) (map[*demux.Track]*audition, error) {
 	passes := [][]*demux.Track{nil}
 	for _, t := range tracks {
 		if slices.ContainsFunc(scan.Container.Legs, func(l recipe.Leg) bool { return l.Of == t.ID }) {
@@ -57,7 +57,7 @@ func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) (m
 	}
 	all := map[*demux.Track]*audition{}
 	for _, together := range passes {
-		auditions, err := auditionTogether(files, scan, together)
+		auditions, err := auditionTogether(files, scan, together, thorough)
 		if err != nil {
 			return nil, err
 		}
@@ -69,8 +69,9 @@ func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) (m
 }
 
 // auditionTogether decodes all of some streams if the scan read all of the file, if the title is short, or if
-// samples of them show damage.
-func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) ([]*audition, error) {
+// samples of them show damage. So it does if it is thorough, but then it keeps to the samples unless they have
+// missed something, so that a faultless file has one plan.
+func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track, thorough bool) ([]*audition, error) {
 	if len(tracks) == 0 {
 		return nil, nil
 	}
@@ -88,6 +89,7 @@ func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Trac
 		}
 		return auditions
 	}
+	var sampled []*audition
 	if !scan.Whole && !short(scan) {
 		auditions, film := begin(false), scan.Picture
 		for i := range time.Duration(samplePoints) {
@@ -97,11 +99,25 @@ func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Trac
 			}
 		}
 		if !slices.ContainsFunc(auditions, func(a *audition) bool { return a.lost && len(a.heard) > 0 }) {
-			return auditions, nil
+			sampled = auditions
 		}
 	}
+	if sampled != nil && !thorough {
+		return sampled, nil
+	}
 	auditions := begin(true)
-	return auditions, listen(f, auditions, libav.Never, forever)
+	if err := listen(f, auditions, libav.Never, forever); err != nil || !slices.EqualFunc(sampled, auditions, (*audition).missesNothingOf) {
+		return auditions, err
+	}
+	return sampled, nil
+}
+
+// missesNothingOf reports whether an audition of samples makes as good a track as one of the whole stream.
+func (a *audition) missesNothingOf(whole *audition) bool {
+	if len(a.heard) == 0 || len(whole.heard) == 0 {
+		return len(a.heard) == len(whole.heard)
+	}
+	return len(whole.missed(whole.extent())) == 0 && slices.Equal(a.richest(), whole.richest()) && len(a.primers) == len(whole.primers)
 }
 
 // listen decodes a file's open streams from about one time to another, with new decoders.

@@ -40,8 +40,8 @@ type mix []*stream
 
 // Plan lists a source's tracks of sound, the default first, and says what it left out. The times are
 // those between which the default has sound.
-func Plan(scan *demux.Scan) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
-	streams, notes, err := usable(scan)
+func Plan(scan *demux.Scan, thorough bool) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
+	streams, notes, err := usable(scan, thorough)
 	if err != nil || len(streams) == 0 {
 		return nil, nil, 0, 0, notes, err
 	}
@@ -73,7 +73,7 @@ func Plan(scan *demux.Scan) (recipes []recipe.Sound, tracks []media.Track, start
 }
 
 // usable tries each stream of sound. A source that has some, but none that can be used, is refused.
-func usable(scan *demux.Scan) (streams []*stream, notes []string, _ error) {
+func usable(scan *demux.Scan, thorough bool) (streams []*stream, notes []string, _ error) {
 	var causes []string
 	reject := func(t *demux.Track, cause any) {
 		notes = append(notes, fmt.Sprintf("Sound %s is left out: %v.", label.Mention(&t.Stream), cause))
@@ -95,7 +95,7 @@ func usable(scan *demux.Scan) (streams []*stream, notes []string, _ error) {
 	}
 	files := &demux.Files{Source: scan.Source}
 	defer files.Close()
-	auditions, err := auditionAll(files, scan, tracks)
+	auditions, err := auditionAll(files, scan, tracks, thorough)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -110,7 +110,8 @@ func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound,
 	}
 	if l := lost(readers); l.length() > brief {
 		return nil, encode.Fault("its sound does not decode %s, and the import did not find that: "+
-			"repair the file with ffmpeg -i FILE -map 0 -c copy -c:a flac NEW.mkv, and import that with --replace", l.words(w.origin))
+			"import it again with --replace, which hears all of a file of up to 64 GiB, "+
+			"or first repair the file with ffmpeg -i FILE -map 0 -c copy -c:a flac NEW.mkv", l.words(w.origin))
 	}
 	return readers, nil
 }

@@ -102,7 +102,8 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if old != nil && !r.Replace || old == nil && standings[0].Next != f.ID && !r.Undelete {
 		return nil
 	}
-	plan, notes, err := r.Sources.Probe(ctx, location)
+	// A replacement must never know less of a file than the revision before it did.
+	plan, notes, err := r.Sources.Probe(source.Thoroughly(ctx, old != nil), location)
 	f.plan, f.notes = &plan, notes
 	return cmp.Or(err, plan.CheckTracks())
 }

@@ -68,6 +68,7 @@ type probeRequest struct {
 	Location string           `cbor:"1,keyasint"`
 	Build    string           `cbor:"2,keyasint"`
 	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
+	Thorough bool             `cbor:"4,keyasint,omitempty"`
 }
 
 type probed struct {
@@ -115,7 +116,7 @@ func (p *Pool) Width() int { return 4 * p.cfg.Width * len(p.cfg.Nodes.Net.Member
 
 // Probe plans a title for this node's build.
 func (p *Pool) Probe(ctx context.Context, location string) (media.Plan, []string, error) {
-	req := probeRequest{location, p.build(ctx), source.Confinement(ctx)}
+	req := probeRequest{location, p.build(ctx), source.Confinement(ctx), source.Thoroughness(ctx)}
 	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, probePath), req, p.probeHere)
 	return found.Plan, found.Notes, err
 }
@@ -159,11 +160,11 @@ func (p *Pool) probeHere(ctx context.Context, req probeRequest) (found probed, e
 	defer done()
 	// The stamp is taken first, so that a file that changes during its probe is probed again.
 	stamp, unstamped := p.cfg.Library.Stamp(ctx, req.Location)
-	stamp += fmt.Sprint(req.Confined) // which can keep a probe from a sidecar
+	stamp += fmt.Sprint(req.Confined, req.Thorough) // which decide how much a probe sees
 	if found, ok := p.recall(req.Location); ok && unstamped == nil && found.stamp == stamp && found.Plan.Build == req.Build {
 		return found, nil
 	}
-	if found.Plan, found.Notes, err = p.cfg.Prober.Probe(ctx, req.Location); err == nil && unstamped == nil {
+	if found.Plan, found.Notes, err = p.cfg.Prober.Probe(source.Thoroughly(ctx, req.Thorough), req.Location); err == nil && unstamped == nil {
 		found.stamp, found.Notes = stamp, slices.Clip(found.Notes)
 		p.remember(req.Location, found)
 	}
