@@ -112,6 +112,16 @@ func TestEveryCueIsInEverySegmentThatItOverlaps(t *testing.T) {
 	}
 }
 
+func TestAZeroEndsTheTextOfACue(t *testing.T) {
+	t.Parallel()
+	film, e := videotest.Make(t, "a.mp4", h264, reel), newEncoder(t)
+	text := saved(t, []cue.Cue{{Start: time.Second, End: 2 * time.Second, Payload: "Said@stale"}})
+	for _, codec := range []string{"srt", "ass", "webvtt"} {
+		data := bytes.Replace(contents(t, muxed(t, "a.mkv", "-c:s "+codec, film, text)), []byte("Said@"), []byte("Said\x00"), 1)
+		requireCues(t, e, probe(t, e, written(t, "b.mkv", data)), 0, []cue.Cue{{Start: time.Second, End: 2 * time.Second, Payload: "Said"}})
+	}
+}
+
 func TestRecipeStaysSmallWhereNothingListsTheCues(t *testing.T) {
 	t.Parallel()
 	const length = 40 * time.Minute

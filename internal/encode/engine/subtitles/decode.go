@@ -111,15 +111,16 @@ const unknown = time.Duration(1<<63 - 1)
 
 func (d *texts) decode(p *libav.Packet) (events []cue.Event) {
 	data := p.Data()
+	text, _, _ := strings.Cut(string(data), "\x00") // Matroska lets a zero end a text
 	var cues []cue.Cue
 	switch d.format {
 	case ass:
-		events = []cue.Event{d.script.Packet(string(data))}
+		events = []cue.Event{d.script.Packet(text)}
 	case subRip:
-		cues = []cue.Cue{cue.SubRip(string(data))}
+		cues = []cue.Cue{cue.SubRip(text)}
 	case webVTT:
 		settings, _, _ := strings.Cut(p.CueSettings()+p.Addition(), "\n")
-		cues = []cue.Cue{cue.WebVTT(string(data), settings)}
+		cues = []cue.Cue{cue.WebVTT(text, settings)}
 	case timedText:
 		cues = []cue.Cue{cue.TimedText(data)}
 	case boxedWebVTT:
