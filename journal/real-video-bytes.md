@@ -76,11 +76,13 @@ These files are generated test patterns from x265, with 1 to 60 flipped bytes, o
 
 The fourth row was found by a test on a cluster. The careful decoder has no pattern to tell it of a gap, so the next part went on with it.
 
-Pictures of several slices can still vary. It seems that a damaged slice runs on into the next one, which then
+Pictures of several slices still varied. A damaged slice runs on into the next one, which then
 rewrites rows that another thread has been told it may read. That leaves no gap and no message. Of 200 such files with one flipped byte, 29 varied
 unnoticed. With `err_detect=explode` 27 did, and with a looser match of the pattern 25. On one thread none varied. But
 one thread took 1.35 s for 4 s of 1080p where eight took 0.51 s, and every start of every healthy title of that kind would pay that,
-to spare a damaged segment an error after the loss of both its copies. So the docs state the limit.
+to spare a damaged segment an error after the loss of both its copies.
+
+The decoder has no callback for a slice, but it runs each through the context's `execute`, which a caller may replace, and the result is the block at which the slice ended. Comparing that with the next slice's start would need a parser of headers. Encoders part their pictures alike, though, so an end that differs from the last picture's is enough. With three slices and one flipped byte, 39 of 200 files varied unnoticed before, and none does now. Nor did any of 4,000 more, with one to five slices and noise. A healthy stream whose slices vary is taken for damaged, which costs only time. All of these are x265's, decoded by FFmpeg 5.1.
 
 ## How ffmpeg reads a source
 

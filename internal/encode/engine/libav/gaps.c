@@ -3,6 +3,8 @@
 // The decoder of HEVC hides no damage. Where a slice ends early it leaves the rest of it as it found the
 // memory, and often says nothing. So a decoder on several threads gets pictures with a pattern in each
 // block, which shows a gap by surviving. A decoder on one thread gets known memory, and so is repeatable.
+// A slice that runs on into the next leaves no gap, and the next rewrites rows that other threads may be reading.
+// That shows by where it ends, since encoders part their pictures alike. One that doesn't only costs time.
 
 #include "libav.h"
 #include <pthread.h>
@@ -11,7 +13,7 @@
 #endif
 
 enum { BLOCK = 16, INSET = 4 }; // the filters of a block's neighbours reach 3 samples in
-enum { MOST_THREADS = 64 };
+enum { MOST_THREADS = 64, MOST_SLICES = 600 };
 
 static const uint8_t pattern[8] = {0x13, 0xe7, 0x02, 0xfb, 0xd9, 0x2c, 0xf1, 0x08};
 
@@ -21,8 +23,11 @@ typedef struct {
 	pthread_mutex_t lock;
 	AVFrame *pictures[MOST_THREADS + 1];
 	int count;
-	int gaps; // that were found, and not yet told of
+	int gaps;              // that were found, and not yet told of
+	int ends[MOST_SLICES]; // the block at which each slice of a picture last ended
 } Unchecked;
+
+static _Thread_local int slices_done; // of this thread's picture
 
 // each_pattern writes the patterns, or counts those that are there.
 static int each_pattern(const AVFrame *f, int write) {
@@ -51,6 +56,7 @@ static int on_patterned(AVCodecContext *c, AVFrame *f, int flags) {
 	int err = avcodec_default_get_buffer2(c, f, flags);
 	if (err < 0) return err;
 	each_pattern(f, 1);
+	slices_done = 0;
 	AVFrame *kept = av_frame_clone(f);
 	if (!kept) return AVERROR(ENOMEM);
 	Unchecked *u = c->opaque;
@@ -59,6 +65,19 @@ static int on_patterned(AVCodecContext *c, AVFrame *f, int flags) {
 	u->pictures[u->count++] = kept;
 	pthread_mutex_unlock(&u->lock);
 	return 0;
+}
+
+// on_slice is given the decoding of each slice, whose result is the block at which it ended.
+static int on_slice(AVCodecContext *c, int (*decode)(AVCodecContext *, void *), void *arg, int *results, int count, int size) {
+	int err = avcodec_default_execute(c, decode, arg, results, count, size);
+	if (!results) return err;
+	Unchecked *u = c->opaque;
+	pthread_mutex_lock(&u->lock);
+	int *end = &u->ends[slices_done++ % MOST_SLICES];
+	u->gaps |= *end && *end != results[0];
+	*end = results[0];
+	pthread_mutex_unlock(&u->lock);
+	return err;
 }
 
 static int on_grey(AVCodecContext *c, AVFrame *f, int flags) {
@@ -78,6 +97,7 @@ int wick_mind_gaps(AVCodecContext *c) {
 	c->thread_safe_callbacks = 1;
 #endif
 	c->get_buffer2 = c->thread_count == 1 ? on_grey : on_patterned;
+	if (c->thread_count != 1) c->execute = on_slice;
 	Unchecked *u = c->opaque = av_mallocz(sizeof *u);
 	return u ? AVERROR(pthread_mutex_init(&u->lock, NULL)) : AVERROR(ENOMEM);
 }
@@ -114,7 +134,7 @@ int wick_receive(AVCodecContext *c, AVFrame *f) {
 	while (count > 0 && u->pictures[count - 1]->buf[0]->buffer != f->buf[0]->buffer) count--;
 	check(u, count);
 	// Only now is somebody sure to listen: the threads go on between jobs.
-	if (u->gaps) av_log(c, AV_LOG_WARNING, "a picture is damaged: part of it was not decoded\n");
+	if (u->gaps) av_log(c, AV_LOG_WARNING, "a picture may be damaged: a slice ended early or late\n");
 	u->gaps = 0;
 	pthread_mutex_unlock(&u->lock);
 	return 0;
