@@ -22,6 +22,8 @@ const (
 	TickEvery = wire.DemandEvery / 2
 	// restateEvery is how often a wait is restated. Messages are lost only with their connection.
 	restateEvery = time.Second
+	// usualBuffer is what a player that doesn't say is taken to have, so that it never passes for one about to stall.
+	usualBuffer = 5 * media.SegmentLength
 )
 
 // Table holds the requests of one origin that wait for the coordinator. It is a pure state machine:
@@ -145,7 +147,7 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Ask {
 	default:
 		if count, _ := t.served.Get(now, before); count > 0 {
 			t.served.Put(now, before, count-1)
-			ask.Due = media.SegmentLength
+			ask.Due = usualBuffer
 		} else if ask.Start = wire.Unsure; t.expects(now, r.Key) {
 			ask.Start = wire.Starts
 		}
