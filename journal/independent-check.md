@@ -259,7 +259,7 @@ began on 5efda83 and were upgraded amid the faults. `wick bench` offered three n
 | After the loss of every folder, a revoked signature played titles while the restore ran. | Fixed in a9d2617. |
 | An old coordinator in overload had the late starts above, and refused 46 seeks. New origins tell it that every player without CMCD has 4 s of buffer. | They now tell it 20 s, which left 26 of 1,114 late. |
 | While a source was silent, a seek without CMCD to just after a saved segment was refused after 30 s. 5efda83 took 2.6 s. | Open. |
-| A new node on an old folder served a withdrawn title for a second, while its peers ran 5efda83 and had no leader yet. | Open. With new peers, none of 3,227 requests was served. |
+| A new node on an old folder served a withdrawn title for a second, while its peers ran 5efda83 and had no leader yet. | Left, since only the old peers fail to say how far their logs go. With new peers, none of 3,227 requests was served. |
 
 The witness also raised 16 false alarms, for connections that a node refused while it was being stopped.
 
