@@ -59,7 +59,7 @@ type evening struct {
 
 func begin(t *testing.T) *evening {
 	e := &evening{t: t, bucket: newBucket(t, latency), saved: rig.Saved{}, leastFree: allDisks}
-	e.Cluster = rig.Up(t, rig.Options{Flags: []string{"--archive", "s3://" + buckettest.Bucket + "/wick"}})
+	e.Cluster = rig.Up(t, rig.Options{Flags: []string{"--archive", "s3://" + buckettest.Bucket + "/wick"}, Env: e.bucket.Env()})
 	e.disks = e.MountDisksOf(fmt.Sprint(diskMiB, "M"))
 	e.titles = e.NewTitles(12)
 	// SeaweedFS stalls writes for a while after its start.
@@ -195,6 +195,7 @@ func (e *evening) requireNothingLost() {
 }
 
 func TestACatalogueFiveTimesTheDisks(t *testing.T) {
+	rig.Parallel(t)
 	e := begin(t)
 	audience := e.Watch("--viewers", "8", "--mix", "1,0,0,0", "--duration", "15m")
 	e.play(1*allDisks, func() { e.cutPower(audience) })
@@ -230,6 +231,7 @@ func TestACatalogueFiveTimesTheDisks(t *testing.T) {
 }
 
 func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
+	rig.Parallel(t)
 	e := begin(t)
 	e.play(allDisks, func() {})
 	keys := e.evicted(9)

@@ -30,16 +30,11 @@ type shelf struct {
 const location = "s3://" + buckettest.Bucket + "/wick"
 
 func newBucket(t *testing.T, latency time.Duration) *buckettest.Front {
-	bucket := buckettest.Start(t).Front(t, latency)
-	for _, variable := range bucket.Env() {
-		name, value, _ := strings.Cut(variable, "=")
-		t.Setenv(name, value)
-	}
-	return bucket
+	return buckettest.Start(t).Front(t, latency)
 }
 
 func newShelf(t *testing.T, bucket *buckettest.Front, location string) shelf {
-	return shelf{rig.Up(t, rig.Options{Catalog: rig.Titles(9, 8), Flags: []string{"--archive", location}}), t, bucket}
+	return shelf{rig.Up(t, rig.Options{Catalog: rig.Titles(9, 8), Flags: []string{"--archive", location}, Env: bucket.Env()}), t, bucket}
 }
 
 // folder waits for the one that the cluster makes besides those that are known.
@@ -87,6 +82,7 @@ func (s shelf) fails(id, pattern string) {
 }
 
 func TestGoneMeansGone(t *testing.T) {
+	rig.Parallel(t)
 	s := newShelf(t, newBucket(t, 0), "s3://mistyped/wick")
 	s.fails("t00001", "s3://mistyped/wick/ may still have objects.*bucket does not exist")
 	rig.Kill(s.Nodes...)
@@ -140,6 +136,7 @@ func TestGoneMeansGone(t *testing.T) {
 }
 
 func TestAClusterSaysWhatIsLeftInTheFolderOfAnother(t *testing.T) {
+	rig.Parallel(t)
 	original := newShelf(t, newBucket(t, 0), location)
 	theirs, backup := original.folder(), filepath.Join(t.TempDir(), "ledger.backup")
 	original.stock(theirs, "t00001")

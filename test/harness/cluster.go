@@ -28,6 +28,7 @@ type Cluster struct {
 	Binary string
 	Dir    string   // its --data
 	Flags  []string // the others
+	Env    []string // is added to that of every node
 	Log    string   // the file for its output
 	Faults FaultLog
 
@@ -47,6 +48,7 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 		return err
 	}
 	cmd := Command(c.Binary, slices.Concat([]string{"up", "--data", c.Dir}, c.Flags)...)
+	cmd.Env = append(cmd.Env, c.Env...)
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM // so that it stops its nodes
 	if c.up, err = Start(cmd, c.Log); err != nil {
 		return err

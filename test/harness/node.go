@@ -37,6 +37,7 @@ func (n *Node) Start() error {
 		return fmt.Errorf("%s is running", n.ID)
 	}
 	cmd := Command(n.Argv[0], n.Argv[1:]...)
+	cmd.Env = append(cmd.Env, n.cluster.Env...)
 	if n.Group != 0 {
 		cmd.SysProcAttr.Credential = &syscall.Credential{Gid: n.Group}
 	}

@@ -31,6 +31,7 @@ type Options struct {
 	Prewarm    bool
 	Catalog    string   // CSV; default Titles(200, 600)
 	Flags      []string // further flags of "wick up"
+	Env        []string // further variables of the nodes
 	// Binary is the wick that the nodes run. The default is RIG_WICK if that is set, or else this checkout's.
 	// The viewers and the checker are always this checkout's.
 	Binary string
@@ -80,7 +81,7 @@ func Up(t testing.TB, o Options) *Cluster {
 	folder, err := os.MkdirTemp(o.parent(), "wick-test-") //nolint:usetesting // it may be kept
 	require.NoError(t, err)
 	c := &Cluster{t: t, scratch: folder, Dir: filepath.Join(folder, "data"), port: Ports(t)}
-	c.up = &harness.Cluster{Binary: binary, Dir: c.Dir, Log: filepath.Join(folder, "up.log")}
+	c.up = &harness.Cluster{Binary: binary, Dir: c.Dir, Env: o.Env, Log: filepath.Join(folder, "up.log")}
 	t.Cleanup(c.cleanUp)
 	c.up.Flags = append([]string{
 		"--port", strconv.Itoa(c.port),

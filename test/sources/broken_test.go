@@ -24,15 +24,16 @@ import (
 
 // The cases share a bucket, which is slow to start.
 func TestTroubleWithABucket(t *testing.T) {
-	content := silentFilm(t)
+	rig.Parallel(t)
+	content := film(t)
 	server, store := newBucket(t, 4, content)
 	t.Run("faults of the keys give no viewer an error", func(t *testing.T) { keysFail(t, store) })
 	store.Suffer(nil)
-	t.Run("an overwritten key is broken until it is mended", func(t *testing.T) { keyIsOverwritten(t, server, content) })
+	t.Run("an overwritten key is broken until it is mended", func(t *testing.T) { keyIsOverwritten(t, server, store, content) })
 }
 
-func keyIsOverwritten(t *testing.T, server *buckettest.Server, content []byte) {
-	c := rig.Up(t, rig.Options{Slots: 4})
+func keyIsOverwritten(t *testing.T, server *buckettest.Server, store *sources.Store, content []byte) {
+	c := rig.Up(t, rig.Options{Slots: 4, Env: through(store)})
 	c.Wick("catalog", "import", prefix)
 	n, other := c.Nodes[0], corrected(content, late)
 	want := play(t, n, segment("film0", late)).Whole(t)
@@ -79,10 +80,7 @@ func keyIsOverwritten(t *testing.T, server *buckettest.Server, content []byte) {
 func keysFail(t *testing.T, store *sources.Store) {
 	const keys = "[default]\naws_access_key_id=" + buckettest.AccessKey + "\naws_secret_access_key=" + buckettest.SecretKey + "\n"
 	keysFile := put(t, t.TempDir()+"/credentials", []byte(keys))
-	t.Setenv("AWS_SHARED_CREDENTIALS_FILE", keysFile)
-	t.Setenv("AWS_ACCESS_KEY_ID", "")
-	t.Setenv("AWS_SECRET_ACCESS_KEY", "")
-	c := rig.Up(t, rig.Options{Slots: 4})
+	c := rig.Up(t, rig.Options{Slots: 4, Env: append(through(store), "AWS_SHARED_CREDENTIALS_FILE="+keysFile, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=")})
 	c.Wick("catalog", "import", prefix)
 	want := play(t, c.Nodes[0], segment("film0", late)).Whole(t)
 

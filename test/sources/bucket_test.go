@@ -28,7 +28,7 @@ import (
 
 const prefix = "s3://" + buckettest.Bucket + "/films"
 
-// newBucket starts a bucket with so many copies of a film, and leads the nodes to it through a store.
+// newBucket starts a bucket with so many copies of a film, and a store in front of it.
 func newBucket(t testing.TB, films int, content []byte) (*buckettest.Server, *sources.Store) {
 	server := buckettest.Start(t)
 	var puts errgroup.Group
@@ -52,12 +52,14 @@ func newBucket(t testing.TB, films int, content []byte) (*buckettest.Server, *so
 	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 1024}
 	store := sources.NewStore(proxy)
 	t.Cleanup(store.Close)
-	server.Setenv()
-	t.Setenv("AWS_ENDPOINT_URL_S3", store.URL)
 	return server, store
 }
 
+// through is the environment that leads nodes to a bucket through its store.
+func through(store *sources.Store) []string { return (&buckettest.Server{URL: store.URL}).Env() }
+
 func TestPrefixImportsLikeAFolder(t *testing.T) {
+	rig.Parallel(t)
 	const films = 12
 	content := film(t)
 	server, store := newBucket(t, films, content)
@@ -65,7 +67,7 @@ func TestPrefixImportsLikeAFolder(t *testing.T) {
 	server.Put("films/series/Été #1.fr.srt", []byte("1\n00:00:01,000 --> 00:00:02,000\nDéjà\n"))
 	server.Put("films/notes.txt", []byte("no video"))
 	server.Put("films-old/other.mp4", content)
-	c := rig.Up(t, rig.Options{Slots: 4})
+	c := rig.Up(t, rig.Options{Slots: 4, Env: through(store)})
 
 	c.Note("the store refuses one film, and the import is repeated")
 	store.Suffer(sources.Refuse(http.StatusForbidden, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/film3.mp4") }))
@@ -135,7 +137,7 @@ func BenchmarkImport(b *testing.B) {
 			return true
 		})
 	}
-	c := rig.Up(b, rig.Options{Nodes: *benchNodes, Slots: 8})
+	c := rig.Up(b, rig.Options{Nodes: *benchNodes, Slots: 8, Env: through(store)})
 	for b.Loop() {
 		said, err := c.Try("catalog", "import", prefix) // which has no time limit
 		require.NoError(b, err, "%s", said[max(0, len(said)-2000):])
@@ -148,9 +150,10 @@ func BenchmarkImport(b *testing.B) {
 }
 
 func TestImportOutlivesANode(t *testing.T) {
+	rig.Parallel(t)
 	const films = 24
 	_, store := newBucket(t, films, film(t))
-	c := rig.Up(t, rig.Options{Slots: 4})
+	c := rig.Up(t, rig.Options{Slots: 4, Env: through(store)})
 	halfway := make(chan struct{})
 	reach := sync.OnceFunc(func() { close(halfway) })
 	store.Suffer(func(http.ResponseWriter, *http.Request) bool {

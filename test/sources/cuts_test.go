@@ -40,7 +40,7 @@ func patch(t *testing.T, path string, content []byte) {
 
 func TestMasterThatIsNotDigestedGivesOneCut(t *testing.T) {
 	rig.Parallel(t)
-	content, c := silentFilm(t), rig.Up(t, rig.Options{Slots: 4})
+	content, c := film(t), rig.Up(t, rig.Options{Slots: 4})
 	n, both, lateOnly := c.Nodes[0], corrected(content, 0, late), corrected(content, late)
 	locations := map[string]string{"reference": put(t, t.TempDir()+"/film.mp4", both)}
 	for _, id := range []string{"replaced", "touched", "renamed", "patched", "unwatched"} {

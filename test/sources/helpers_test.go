@@ -30,15 +30,6 @@ func film(t *testing.T) []byte {
 	return content
 }
 
-// silentFilm has no sound, whose damage an import would refuse.
-func silentFilm(t *testing.T) []byte {
-	path := filepath.Join(t.TempDir(), "film.mp4")
-	rig.Run(t, "ffmpeg", "-i", rig.Clip(t, "426x240", 32), "-an", "-c", "copy", path)
-	content, err := os.ReadFile(path)
-	require.NoError(t, err)
-	return content
-}
-
 // corrected has a film's size, start, middle and end, but other pictures in some segments.
 func corrected(content []byte, segments ...float64) []byte {
 	edited := bytes.Clone(content)
