@@ -36,10 +36,10 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 		return w, true
 	}
 	continues, patience := a.Start == wire.Continues, min(a.Due, slack)
-	if playsOn = continues || a.Need == wire.Nothing; a.Start == wire.Unsure {
+	if a.Start == wire.Unsure {
 		// It may be a seek that landed on a stream, so the guess is made only while it is harmless.
 		inRung, awaited := q.admission.Awaits(a.Key)
-		if playsOn, continues = playsOn || awaited, awaited && q.admission.Wait() < slack; inRung {
+		if continues = awaited && q.admission.Wait() < slack; inRung {
 			patience = slack
 		}
 	}
@@ -63,7 +63,7 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	if a.Need == wire.Rebuild && w.priority == media.Start {
 		w.due, w.by, w.haste = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warm
 	}
-	return w, playsOn || admitted
+	return w, admitted || a.Need == wire.Nothing
 }
 
 // vouch reports whether a start that was not admitted goes first. The top third of the allowance buys width, dearly.
