@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -25,13 +26,11 @@ func unitIn(t *testing.T, dir string) string {
 }
 
 func TestSystemdAcceptsTheUnit(t *testing.T) {
-	if _, err := os.Stat("/usr/bin/systemd-analyze"); err != nil {
-		t.Skip("this system has no systemd")
-	}
+	analyze := need.Program(t, "systemd-analyze")
 	dir := t.TempDir()
 	path := filepath.Join(dir, "wick@.service")
 	require.NoError(t, os.WriteFile(path, []byte(unitIn(t, dir)), 0o600))
-	_, warnings := rig.Run(t, "/usr/bin/systemd-analyze", "verify", path)
+	_, warnings := rig.Run(t, analyze, "verify", path)
 	require.NotRegexp(t, `wick@.*\.service:`, warnings)
 }
 

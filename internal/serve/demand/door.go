@@ -135,7 +135,8 @@ func (t *Table) presume(now time.Time, k *knock) {
 	if now.Sub(t.riskedAt) >= RefuseAfter {
 		t.risked, t.riskedAt = t.risked[:0], now
 	}
-	if len(t.risked) < mayRisk && !slices.Contains(t.risked, k.Title) {
+	// A silence that outlasts a whole deadline is no failover.
+	if len(t.risked) < mayRisk && t.UnconfirmedFor(now) < RefuseAfter && !slices.Contains(t.risked, k.Title) {
 		t.risked = append(t.risked, k.Title)
 	}
 	// Without a majority nothing is encoded, so a viewer can only play what is saved.
