@@ -35,11 +35,17 @@ type knock struct {
 	wire.Arrival
 	at   time.Time
 	wake func(wire.Verdict)
+	// again is set while the viewer waits for room on the disks, since the view may trail their recovery.
+	again func(now time.Time)
 }
 
 // Admit calls wake with the verdict on a new viewer, now or later. It asks the coordinator unless the viewer is
 // due the whole ladder, and adds next to nothing or has a first segment whose price this node's credit covers.
 func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake func(wire.Verdict)) {
+	t.admit(now, now, title, a, wake)
+}
+
+func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, wake func(wire.Verdict)) {
 	v, top := t.view, title.Plan.Ladder()[admission.Whole-1].Rendition
 	if a.Cold && slices.Contains(v.Unreadable, a.Title) {
 		// The cluster goes on trying the source, so that a viewer who comes back finds the opening made.
@@ -57,7 +63,7 @@ func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake fu
 	}
 	switch price := title.Plan.Price(top, title.Plan.Segment(0)); {
 	case v.Room.Closed && !saved:
-		wake(wire.Verdict{Refusal: wire.NoRoom})
+		t.knocking = append(t.knocking, &knock{a, came, wake, func(now time.Time) { t.admit(now, came, title, a, wake) }})
 	case admission.Slight(&a):
 		t.letIn(now, a, wake)
 	case !v.Full && v.Ration == nil && t.credit > 0:
@@ -65,7 +71,7 @@ func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake fu
 		t.letIn(now, a, wake)
 	default:
 		t.arrivals++
-		k := &knock{a, now, wake}
+		k := &knock{Arrival: a, at: came, wake: wake}
 		k.Number = t.arrivals
 		t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
 		if t.flush(true); t.UnconfirmedFor(now) >= outageAfter {
@@ -118,15 +124,23 @@ func VerdictWithin(inLine bool) time.Duration { return admission.Patience(inLine
 
 // tickDoor ends the waits that have lasted too long, and tells a new coordinator of the others.
 func (t *Table) tickDoor(now time.Time, newEpoch bool) {
-	t.knocking = slices.DeleteFunc(t.knocking, func(k *knock) bool {
-		over := now.Sub(k.at) >= VerdictWithin(k.Waits && t.hasLine())
-		if over {
+	knocking := t.knocking
+	t.knocking = nil
+	for _, k := range knocking {
+		forRoom := k.again != nil
+		switch over := now.Sub(k.at) >= VerdictWithin(k.Waits && (forRoom || t.hasLine())); {
+		case forRoom && !t.view.Room.Closed:
+			k.again(now)
+		case forRoom && over:
+			k.wake(wire.Verdict{Refusal: wire.NoRoom})
+		case over:
 			t.presume(now, k)
-		} else if newEpoch {
-			t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
+		default:
+			if t.knocking = append(t.knocking, k); newEpoch && !forRoom {
+				t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
+			}
 		}
-		return over
-	})
+	}
 }
 
 // presume goes by the last view when no verdict comes. Unless that showed a line or a full cluster, the

@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
+	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
 // porch is a table whose coordinator sends one view over and over, and no verdict.
@@ -47,6 +48,21 @@ func (p *porch) knock(id media.TitleID, unsaved float64) {
 }
 
 var whole, refused = wire.Verdict{Rungs: len(media.Ladder)}, wire.Verdict{Refusal: wire.NoSlots}
+
+func TestViewerWaitsItsPatienceForRoomOnTheDisks(t *testing.T) {
+	p := newPorch(wire.View{Credit: time.Minute, Room: room.Outlook{Closed: true}})
+	p.knock("saved", 0)
+	p.knock("early", 1)
+	require.Equal(t, []wire.Verdict{whole}, p.verdicts)
+	p.pass(demand.VerdictWithin(true))
+	require.Equal(t, []wire.Verdict{whole, {Refusal: wire.NoRoom}}, p.verdicts)
+
+	p.knock("just before the disks recover", 1)
+	p.pass(wire.DemandEvery)
+	p.view.Room.Closed = false
+	p.pass(demand.TickEvery)
+	require.Equal(t, []wire.Verdict{whole}, p.verdicts[2:])
+}
 
 func TestOriginAsksOnlyOnceItsCreditIsSpent(t *testing.T) {
 	p := newPorch(wire.View{Credit: 2 * media.R1080.Price()})
