@@ -101,12 +101,12 @@ func (q *Queue) record(now time.Time, key media.Key, f inbox.Facts) *ledger.Reco
 	return f.Record
 }
 
-// lookAhead wishes for the segments after a request's. Many who start never play on, so until a viewer
-// was admitted or has been served, that work is a guess, and admission puts no price on it.
+// lookAhead wishes for the segments after a request's. Many who start never play on, so admission puts no
+// price on one that it did not admit until it does. The work is a guess, too, until it has been served.
 func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 	ahead := want{priority: media.Lookahead, origin: w.origin, due: w.due, until: now.Add(soon), haste: w.haste}
 	depth, kind := q.policy.Lookahead, a.Key.Rendition.Kind()
-	if !playsOn {
+	if !playsOn && a.Need != wire.Nothing {
 		ahead.due = now.Add(guess)
 	} else if kind != media.Video {
 		ahead.due = now

@@ -103,6 +103,29 @@ func TestBurstThatResumesPastSavedOpeningsIsAdmittedOnlyAsFarAsItFits(t *testing
 	}
 }
 
+func TestFetchesOfSavedOpeningsShortenNoLadderUntilTheyPlayOn(t *testing.T) {
+	for start, whole := range map[wire.Start]bool{wire.Unsure: true, wire.Continues: false} {
+		r := newRig(t, 3, 8)
+		r.pass(time.Second)
+		for i := range 100 {
+			r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", i), 0), Start: start, Ahead: 1})
+		}
+		r.pass(time.Second)
+		require.Equal(t, whole, r.View(r.now).Ration == nil)
+	}
+}
+
+func TestFetchesInSavedStretchesShortenNoLadderUntilTheyComeNearer(t *testing.T) {
+	r := newRig(t, 3, 8)
+	for _, in := range []int{5, 5, 4} {
+		for i := range 100 {
+			r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: key(fmt.Sprint("t", i), 6), In: in}}})
+		}
+		r.pass(time.Second)
+		require.Equal(t, in == 5, r.View(r.now).Ration == nil)
+	}
+}
+
 func TestWorkersThatAreStillCatchingUpShortenNoLadder(t *testing.T) {
 	r := newTerm(t, 5, 4)
 	r.fault = "catching up with the cluster"

@@ -63,7 +63,7 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	if a.Need == wire.Rebuild && w.priority == media.Start {
 		w.due, w.by, w.haste = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warm
 	}
-	return w, admitted || a.Need == wire.Nothing
+	return w, admitted
 }
 
 // vouch reports whether a start that was not admitted goes first. The top third of the allowance buys width, dearly.
