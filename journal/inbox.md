@@ -55,4 +55,6 @@ The queue's time is mostly misses of the cache, in maps and the heap, since it w
 
 That run also showed that the loop was not the only thing that a step could hold up. [An import of 40,000 titles](imports.md) was one entry of the log, and cost an election and 338 refusals.
 
+In the whole evening the import went in steps, and cost nothing. The queue stayed under 50% busy through every fault, and never collapsed. What broke was the loss of half the nodes, in two ways. The slots that were left could not carry those who were watching, and nothing but a long wait tells a player to step down. And after 40 s the new coordinator lagged by 0.7 s and was replaced, while origins refused 10,090 requests. With 101 of 200 nodes every commit needs every survivor, so one slow node may be enough, but I gave the machines back before reading their logs.
+
 Three things look worth trying before the queue is split. A restated ask of a viewer who is watching needs no answer, and gets one. Each such ask also renews its stream, in a map of its own. And results could wait for the tick when no start is among them.
