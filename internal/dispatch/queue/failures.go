@@ -161,6 +161,14 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 	}
 }
 
+// A craft is what a worker may be broken at. It may have several encoders, and one may still make sound, but no picture.
+type craft struct {
+	build string
+	kind  media.Kind
+}
+
+func (j *job) craft() craft { return craft{j.plan.Build, j.key.Rendition.Kind()} }
+
 // blame keeps a title from the workers that failed where another succeeded. One title may be at fault itself, so
 // a worker is taken out of service only if its encoder goes wrong on several. The next tick moves its leases.
 func (q *Queue) blame(now time.Time, j *job, winner *worker) {
@@ -177,7 +185,7 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 		t := q.troubleOf(now, j)
 		t.unfit = append(slices.DeleteFunc(t.unfit, func(other *worker) bool { return other == w || other == winner }), w)
 		if s.broke && !slices.Contains(w.strikes, id) {
-			w.strikes, w.struckBuild = append(w.strikes, id), j.plan.Build
+			w.strikes, w.struckAt = append(w.strikes, id), j.craft()
 		}
 		switch {
 		case s.mismatch && w.differed != "" && w.differed != id:

@@ -235,18 +235,20 @@ func TestSourcesThatOnlyOneNodeCanReadTakeNoWorkerOutOfService(t *testing.T) {
 }
 
 func TestASoundEncoderDoesNotHideABrokenOne(t *testing.T) {
-	r := newRig(t, 2, 4)
-	for index := range uint32(3) {
-		standIn, film := key("t", index*10), key(fmt.Sprint("film", index), 0)
-		r.ask(1, need(standIn))
-		require.Equal(t, []member.ID{1}, r.holders(standIn))
-		r.finish(1, standIn, "bytes")
-		r.ask(1, need(film))
-		r.result(1, wire.Result{Claim: ledger.Claim{Key: film, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed", Crashed: true}})
-		r.pass(100 * time.Millisecond)
-		r.finish(2, film, "bytes")
+	for _, working := range []media.Key{key("t", 0), {Title: "film-dubbed", Rendition: media.Sound.Track(0)}} {
+		r := newRig(t, 2, 4)
+		for index := range uint32(3) {
+			other, film := working.At(index*10), key(fmt.Sprint("film", index), 0)
+			r.ask(1, need(other))
+			require.Equal(t, []member.ID{1}, r.holders(other))
+			r.finish(1, other, "bytes")
+			r.ask(1, need(film))
+			r.result(1, wire.Result{Claim: ledger.Claim{Key: film, Epoch: epoch}, Failure: &wire.Failure{Reason: "crashed", Crashed: true}})
+			r.pass(100 * time.Millisecond)
+			r.finish(2, film, "bytes")
+		}
+		require.Equal(t, "its encoder keeps failing: crashed", r.Overview(r.now).Nodes[0].Fault, working)
 	}
-	require.Equal(t, "its encoder keeps failing: crashed", r.Overview(r.now).Nodes[0].Fault)
 }
 
 func TestStartIsHedgedOnlyOnceItMakesNoProgress(t *testing.T) {

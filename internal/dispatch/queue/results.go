@@ -59,7 +59,7 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 			Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect.Digest),
 		}, true)
 	case !j.claimed:
-		if j.plan.Build == w.struckBuild { // a node may have one sound encoder and one broken
+		if j.craft() == w.struckAt {
 			w.strikes = nil
 		}
 		q.vacate(l)

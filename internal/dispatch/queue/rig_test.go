@@ -34,7 +34,7 @@ func (b books) Title(id media.TitleID) (*media.Title, bool, error) {
 	if strings.HasPrefix(string(id), "film") {
 		title.Plan.StandIn, title.Plan.Source, title.Plan.Build = nil, &media.Source{Location: b[whereabouts].Digest.String()}, filmBuild
 	}
-	if id == "dubbed" {
+	if strings.HasSuffix(string(id), "dubbed") {
 		title.Plan.Listed = append(slices.Clone(plan.Tracks()), media.Track{Rendition: media.Sound.Track(0), Price: 50 * time.Millisecond})
 	}
 	_, deleted := b[media.Key{Title: "deleted " + id}]

@@ -27,7 +27,7 @@ type worker struct {
 	outbox  int           // position of its pending orders in the effects, counting from 1
 
 	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
-	struckBuild  string          // the build of the last of those
+	struckAt     craft           // that of the last of those
 	differed     media.TitleID   // the last for which it made wrong bytes
 	benchedUntil time.Time
 	benchedFor   string
