@@ -33,17 +33,22 @@ type expiry struct {
 	until time.Time
 }
 
-// Watch notes that a viewer will reach an unsaved segment after so many saved ones. In a saved stretch
-// it costs nothing until it has come nearer, as many who fetch a segment never play on.
+// Watch notes that a viewer will reach an unsaved segment after so many saved ones.
 func (c *Controller) Watch(now time.Time, key media.Key, in int, price time.Duration) {
 	s, next := &c.streams, stream{price, min(in, wire.Horizon), now.Add(streamFor)}
-	if old := s.at[key]; in > 0 && old.price == 0 && old.in <= next.in {
-		next.price = 0
-	}
 	s.drop(key.At(key.Index - 1))
 	s.drop(key)
 	s.at[key], s.expires = next, append(s.expires, expiry{key, next.until})
-	s.price[next.in] += next.price
+	s.price[next.in] += price
+}
+
+// Near is Watch for a viewer in a saved stretch. Many who fetch a segment never play on, so unless
+// its origin is sure of it, it costs nothing until it has come nearer.
+func (c *Controller) Near(now time.Time, key media.Key, in int, price time.Duration, sure bool) {
+	if old := c.streams.at[key]; !sure && old.price == 0 && old.in <= in {
+		price = 0
+	}
+	c.Watch(now, key, in, price)
 }
 
 // Awaits reports whether a viewer who is watching is about to ask for a segment, in this rung or any.

@@ -16,6 +16,8 @@ type Ask struct {
 	From     member.ID
 	At       time.Time // when the first of them came
 	Requests int       // that are new
+	// Sure is that of a wire.Nearing.
+	Sure bool
 	// Follows says that the segment before is saved in some rung, as it is for every viewer who is watching.
 	Follows bool
 	// In, if set, says only that a viewer will reach this unsaved segment after so many saved ones.
@@ -69,6 +71,7 @@ func (in *Inbox) putAsk(a *Ask) {
 		return
 	}
 	a.At, a.Requests, a.Again = held.At, a.Requests+held.Requests, a.Again && held.Again
+	a.Sure = a.Sure || held.Sure || a.In < held.In
 	switch was := held.line(); {
 	case a.line() < was:
 		in.lines[a.line()] = append(in.lines[a.line()], held)

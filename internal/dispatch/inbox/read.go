@@ -122,7 +122,7 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 	}
 	for _, n := range d.Nearing {
 		if facts := in.priced(now, n.Key); facts.Plan != nil && n.In > 0 {
-			r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: n.Key}, Facts: facts, From: from, At: now, In: n.In})
+			r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: n.Key}, Facts: facts, From: from, At: now, In: n.In, Sure: n.Sure})
 		}
 	}
 	for _, ask := range d.Asks {

@@ -21,7 +21,7 @@ func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	case a.Left:
 		q.leave(now, a.From, a.Key)
 	case a.In > 0:
-		q.admission.Watch(now, a.Key, a.In, q.segmentPrice(a.Key, a.Facts))
+		q.admission.Near(now, a.Key, a.In, q.segmentPrice(a.Key, a.Facts), a.Sure)
 		q.earned.Put(now, a.Key.Title, struct{}{})
 	case a.Need == wire.Nothing:
 		w, playsOn := q.classify(now, a)

@@ -126,6 +126,16 @@ func TestFetchesInSavedStretchesShortenNoLadderUntilTheyComeNearer(t *testing.T)
 	}
 }
 
+func TestViewersWhoFillTheirBuffersWithinOneMessageCount(t *testing.T) {
+	r := newRig(t, 3, 8)
+	for i := range 100 {
+		k := key(fmt.Sprint("t", i), 10)
+		r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: k, In: 9}, {Key: k, In: 8}}})
+	}
+	r.pass(time.Second)
+	require.NotNil(t, r.View(r.now).Ration)
+}
+
 func TestWorkersThatAreStillCatchingUpShortenNoLadder(t *testing.T) {
 	r := newTerm(t, 5, 4)
 	r.fault = "catching up with the cluster"

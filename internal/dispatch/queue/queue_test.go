@@ -349,10 +349,8 @@ func TestRebuildRunsOnTheOriginThatAsks(t *testing.T) {
 func TestViewersInSavedStretchesCountBeforeTheyGetThere(t *testing.T) {
 	for in, full := range map[int]bool{8: true, wire.Horizon - 1: true, 0: false} {
 		r := newRig(t, 2, 4)
-		for _, in := range []int{in + 1, in} {
-			for v := range 30 {
-				r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: key(fmt.Sprint("t", v), 100), In: in}}})
-			}
+		for v := range 30 {
+			r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: key(fmt.Sprint("t", v), 100), In: in, Sure: true}}})
 		}
 		r.pass(300 * time.Millisecond)
 		require.Equal(t, full, r.View(r.now).Full, in)

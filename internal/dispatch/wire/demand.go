@@ -38,6 +38,8 @@ type Nearing struct {
 	_   struct{} `cbor:",toarray"`
 	Key media.Key
 	In  int
+	// Sure says that the viewer was admitted or has played on, where any other may have fetched only this.
+	Sure bool
 }
 
 // InEachRung yields a segment of picture in every rung. A segment of another track has only itself.

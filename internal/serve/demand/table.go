@@ -153,7 +153,7 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Ask {
 		}
 	}
 	if s.In > 0 {
-		t.pending.Nearing = append(t.pending.Nearing, wire.Nearing{Key: r.Key.At(r.Key.Index + 1 + uint32(s.In)), In: s.In})
+		t.pending.Nearing = append(t.pending.Nearing, wire.Nearing{Key: r.Key.At(r.Key.Index + 1 + uint32(s.In)), In: s.In, Sure: ask.Start != wire.Unsure})
 	}
 	return ask
 }
