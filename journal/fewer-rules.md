@@ -86,7 +86,7 @@ Five showed no gain, and stay for what this model lacks.
 Crawlers still cost something. Sixteen of them add a tenth to 400 slots at 80% load, and 7% of viewers then get a short ladder. It was 44% while width cost them only twice their price. A smaller allowance cured that too, but made 16 seeks late when nodes were lost.
 
 ## Who counts
-At first any fetch of a saved segment counted as a viewer for 6 s. A test that read 120 saved openings on an idle cluster then shortened three ladders. It had passed only while no viewer came in that second. A fetch that was not admitted now counts once it plays on, which a player does at once. Counting a request that was only *taken* for a start was a mistake of the same kind: each of a download's 128 connections became a viewer, and 25 to 40 others were turned away.
+At first any fetch of a saved segment counted as a viewer for 6 s. A test that read 120 saved openings on an idle cluster then shortened three ladders. It had passed only while no viewer came in that second. A fetch that was not admitted now counts once it plays on, which a player does at once. My first try had the coordinator look for a second report. The model passed, but the inbox merges reports, so a running cluster admitted 47 of a flood of 48. The origin now says when it is sure. Counting a request that was only *taken* for a start was a mistake of the same kind: each of a download's 128 connections became a viewer, and 25 to 40 others were turned away.
 
 ## What came of it
 Those five parts and the new inbox have 58 constants. With prewarm's model of the audience, the gate, the worker and the messages, which were left alone, the count went from 199 to 127, against a goal of half. The lines are as many as before: the inbox took what the rules gave up.

@@ -74,7 +74,7 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		k := &knock{Arrival: a, at: came, wake: wake}
 		k.Number = t.arrivals
 		t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
-		if t.flush(true); t.UnconfirmedFor(now) >= outageAfter {
+		if t.flush(true); t.UnconfirmedFor(now) >= outageAfter && (!k.Cold || t.mayBeFailover(now)) {
 			t.presume(now, k)
 		} else {
 			t.knocking = append(t.knocking, k)
@@ -143,14 +143,18 @@ func (t *Table) tickDoor(now time.Time, newEpoch bool) {
 	}
 }
 
+// mayBeFailover reports whether this node has listened in vain for less than a whole deadline.
+func (t *Table) mayBeFailover(now time.Time) bool {
+	return min(t.UnconfirmedFor(now), now.Sub(t.born)) < RefuseAfter
+}
+
 // presume goes by the last view when no verdict comes. Unless that showed a line or a full cluster, the
 // coordinator is probably failing over, and the few who come meanwhile can't do much harm.
 func (t *Table) presume(now time.Time, k *knock) {
 	if now.Sub(t.riskedAt) >= RefuseAfter {
 		t.risked, t.riskedAt = t.risked[:0], now
 	}
-	// A silence that outlasts a whole deadline is no failover.
-	if len(t.risked) < mayRisk && t.UnconfirmedFor(now) < RefuseAfter && !slices.Contains(t.risked, k.Title) {
+	if len(t.risked) < mayRisk && t.mayBeFailover(now) && !slices.Contains(t.risked, k.Title) {
 		t.risked = append(t.risked, k.Title)
 	}
 	// Without a majority nothing is encoded, so a viewer can only play what is saved.

@@ -64,6 +64,17 @@ func TestViewerWaitsItsPatienceForRoomOnTheDisks(t *testing.T) {
 	require.Equal(t, []wire.Verdict{whole}, p.verdicts[2:])
 }
 
+func TestOriginWithNoCoordinatorRisksColdViewersOnlyAtFirst(t *testing.T) {
+	born := time.Unix(1000, 0)
+	p := &porch{now: born.Add(time.Second), Table: demand.NewTable(born, func(*wire.Demand, bool) bool { return false })}
+	p.knock("just after its start", 1)
+	p.now = born.Add(demand.RefuseAfter)
+	p.knock("later", 1)
+	require.Equal(t, []wire.Verdict{whole}, p.verdicts, "a node that has just woken may yet hear of one")
+	p.Tick(p.now.Add(demand.VerdictWithin(false)))
+	require.Equal(t, []wire.Verdict{whole, refused}, p.verdicts)
+}
+
 func TestOriginAsksOnlyOnceItsCreditIsSpent(t *testing.T) {
 	p := newPorch(wire.View{Credit: 2 * media.R1080.Price()})
 	for range 3 {
