@@ -158,6 +158,7 @@ func (v *rejoiner) heardOf(leader member.ID) {
 }
 
 func (v *rejoiner) act() time.Time {
+	v.forgetSilentLeader()
 	if !v.now.Before(v.askAt) {
 		v.askAt = v.now.Add(resend)
 		v.ask()

@@ -12,7 +12,7 @@ import (
 //
 // Replaying a log leads through every past state, and the folder may be old. So the machine speaks
 // for the present only once the node has caught up, or once it has listened and found nobody who
-// knows more. A node that has heard of more waits for it, however long that takes.
+// knows more. A node that has heard of more waits for it, and never serves from its own log.
 type Standing uint8
 
 // The standings.
@@ -81,6 +81,15 @@ func (v *rejoiner) measureAgainst(best wal.Position) {
 	} else if own := *v.standing.own.Load(); best.Index > 0 && v.now.Before(own.aloneAt) {
 		own.aloneAt = v.now
 		v.standing.own.Store(&own)
+	}
+}
+
+// forgetSilentLeader leaves a node that has lost its folder Adrift once the leader that it heard of is gone,
+// as if it had started a moment later. If a majority lost theirs, no other will come until an operator acts.
+func (v *rejoiner) forgetSilentLeader() {
+	if v.leaderID != member.None && v.now.Sub(v.leaderAt) >= silence+listenFor && !v.standing.own.Load().whole {
+		v.leaderID = member.None
+		v.standing.outdated.Store(false)
 	}
 }
 
