@@ -6,13 +6,14 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
-// The types here have the fields that version 2 knew, and never change. A field that is
+// The types here have the fields that versions 2 and 3 knew, and never change. A field that is
 // added to a plan, a source or an edit thus needs a higher version, without anyone having to
 // remember to say so. A field that is added to the entry itself must be named in lowestVersion.
 
-type secondPlan struct {
+type secondPlan[Source any] struct {
 	Timescale     uint32 `cbor:"1,keyasint"`
 	FrameTicks    uint32 `cbor:"2,keyasint"`
 	Frames        uint32 `cbor:"3,keyasint"`
@@ -23,7 +24,7 @@ type secondPlan struct {
 		Burn       float64 `cbor:"1,keyasint"`
 		BytesScale float64 `cbor:"2,keyasint"`
 	} `cbor:"7,keyasint"`
-	Source secondSource  `cbor:"8,keyasint"`
+	Source Source        `cbor:"8,keyasint"`
 	Listed []secondTrack `cbor:"9,keyasint"`
 }
 
@@ -33,6 +34,11 @@ type secondSource struct {
 	Recipe      []byte `cbor:"3,keyasint"`
 	Digest      []byte `cbor:"4,keyasint"`
 	Mark        uint64 `cbor:"5,keyasint"`
+}
+
+type thirdSource struct {
+	secondSource
+	Version string `cbor:"6,keyasint"`
 }
 
 type secondTrack struct {
@@ -45,10 +51,10 @@ type secondTrack struct {
 	Forced    bool   `cbor:"7,keyasint"`
 }
 
-type secondRelocation struct {
-	ID   string       `cbor:"1,keyasint"`
-	From secondSource `cbor:"2,keyasint"`
-	To   secondSource `cbor:"3,keyasint"`
+type secondRelocation[Source any] struct {
+	ID   string `cbor:"1,keyasint"`
+	From Source `cbor:"2,keyasint"`
+	To   Source `cbor:"3,keyasint"`
 }
 
 type secondEdit struct {
@@ -72,21 +78,30 @@ func fits[Older, T any](values []T) bool {
 
 // lowestVersion is the lowest version of a running cluster that can express the entry.
 func (e *entry) lowestVersion() member.Version {
-	if e.Decided != 0 || len(e.If)+len(e.Spent) > 0 || slices.ContainsFunc(e.Shapes, needsVersion3) ||
-		!fits[secondRelocation](e.Relocate) || !fits[secondEdit](e.Edits) || !fits[secondDeletion](e.Delete) {
+	switch {
+	case !plansFit[thirdSource](e, 3) || !fits[secondEdit](e.Edits) || !fits[secondDeletion](e.Delete):
+		return member.Version4
+	case !plansFit[secondSource](e, 2) || e.Decided != 0 || len(e.If)+len(e.Spent) > 0:
 		return member.Version3
 	}
 	return member.Oldest
 }
 
-func needsVersion3(shape []byte) bool {
-	var plan secondPlan
-	if decoding.Unmarshal(shape, &plan) != nil {
-		return true
-	}
+// plansFit reports whether a release with this kind of source, and recipes up to this one, reads the entry's plans.
+func plansFit[Source any](e *entry, lastRecipe int) bool {
+	return fits[secondRelocation[Source]](e.Relocate) && !slices.ContainsFunc(e.Shapes, func(shape []byte) bool {
+		return decoding.Unmarshal(shape, new(secondPlan[Source])) != nil || recipeOf(shape) > lastRecipe
+	})
+}
+
+// recipeOf is the version of a shape's recipe, or 0 for a stand-in.
+func recipeOf(shape []byte) int {
+	var plan media.Plan
 	var recipe struct {
 		Version int `cbor:"1,keyasint"`
 	}
-	_ = cbor.Unmarshal(plan.Source.Recipe, &recipe) // a stand-in has none
-	return recipe.Version > 2
+	if decoding.Unmarshal(shape, &plan) == nil && plan.Source != nil {
+		_ = cbor.Unmarshal(plan.Source.Recipe, &recipe) // no encoder could follow one that does not decode
+	}
+	return recipe.Version
 }

@@ -42,14 +42,19 @@ func TestTheVersionRisesAndIsKept(t *testing.T) {
 	})
 }
 
-func TestALaterRecipeOrAnUnknownFieldNeedsVersion3(t *testing.T) {
-	for recipe, want := range map[int]member.Version{1: member.Version2, 2: member.Version2, 3: member.Version3} {
+func TestALaterRecipeOrAnUnknownFieldNeedsALaterVersion(t *testing.T) {
+	for recipe, want := range map[int]member.Version{1: member.Version2, 2: member.Version2, 3: member.Version3, 4: member.Version4} {
 		film := title("a", time.Minute, 1)
 		film.Plan.StandIn, film.Plan.Source = nil, &media.Source{Recipe: must(encoding.Marshal(map[int]any{1: recipe, 2: "more"}))}
 		require.Equal(t, want, VersionOf(Command{Titles: []media.Title{film}}.Encode()))
 	}
 	for _, shape := range []map[int]any{{99: true}, {8: map[int]any{99: true}}, {9: []map[int]any{{99: true}}}} {
-		require.True(t, needsVersion3(must(encoding.Marshal(shape))))
+		require.Equal(t, member.Version4, (&entry{Shapes: [][]byte{must(encoding.Marshal(shape))}}).lowestVersion())
+	}
+	for version, want := range map[string]member.Version{"": member.Version2, "a bucket's": member.Version3} {
+		source := media.Source{Location: "s3://films/a", Version: version}
+		require.Equal(t, want, VersionOf(Command{Relocate: []Relocation{{ID: "a", To: source}}}.Encode()))
+		require.Equal(t, want, VersionOf(Command{Titles: []media.Title{{ID: "a", Plan: media.Plan{Source: &source}}}}.Encode()))
 	}
 }
 

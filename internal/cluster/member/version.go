@@ -9,9 +9,10 @@ const (
 	Version1 Version = iota + 1 // the first release
 	Version2
 	Version3
+	Version4
 
 	// Oldest is the lowest version that a running node may have. Data of every version is read.
 	Oldest = Version2
 	// Newest is the highest version that this program reads.
-	Newest = Version3
+	Newest = Version4
 )
