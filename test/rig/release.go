@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/need"
 )
 
@@ -17,10 +18,13 @@ import (
 // processes never run beside today's.
 func FirstRelease(t *testing.T) string { return buildRelease(t, "8f390b0", "./cmd/wick") }
 
-// LastRelease builds the release that a rolling upgrade begins with. Its wick-encoder lies beside it.
-func LastRelease(t *testing.T) string {
+// Releases has, by its cluster version, the commit of each release that a rolling upgrade may begin with.
+var Releases = map[member.Version]string{member.Version2: "5efda83", member.Version3: "4d0abc7"}
+
+// Release builds one of the Releases. Its wick-encoder lies beside it.
+func Release(t *testing.T, version member.Version) string {
 	Encoder(t) // for its libraries
-	return buildRelease(t, "5efda83", "-tags=libav", "./cmd/wick", "./cmd/wick-encoder")
+	return buildRelease(t, Releases[version], "-tags=libav", "./cmd/wick", "./cmd/wick-encoder")
 }
 
 func buildRelease(t *testing.T, commit string, args ...string) string {

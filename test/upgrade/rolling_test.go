@@ -31,7 +31,13 @@ func today(t *testing.T, n *rig.Node, args ...string) (string, error) {
 }
 
 func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
-	old, program, clip := rig.LastRelease(t), filepath.Join(t.TempDir(), "wick"), rig.Clip(t, "256x144", 6)
+	for from, commit := range rig.Releases {
+		t.Run(commit, func(t *testing.T) { rollingUpgrade(t, from) })
+	}
+}
+
+func rollingUpgrade(t *testing.T, from member.Version) {
+	old, program, clip := rig.Release(t, from), filepath.Join(t.TempDir(), "wick"), rig.Clip(t, "256x144", 6)
 	rig.Install(t, old, program)
 	rig.Install(t, old+"-encoder", program+"-encoder")
 	c := rig.Up(t, rig.Options{Nodes: 4, Binary: program})
@@ -78,7 +84,7 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 		all.unchangedOn(t, c.Nodes...)
 		staysDown(t, c.Nodes...)
 		if i == len(steps)-2 {
-			inMidUpgrade(t, c, rest[0], rest[1], old, clip)
+			inMidUpgrade(t, c, from, rest[0], rest[1], old, clip)
 		}
 	}
 	rig.Await(t, "the version rises", func() bool { return version(t, rest[1]) == member.Newest })
@@ -129,15 +135,21 @@ func loseEveryCopy(t *testing.T, c *rig.Cluster, lists ...served) {
 }
 
 // inMidUpgrade runs while one node is left on the last release.
-func inMidUpgrade(t *testing.T, c *rig.Cluster, left, upgraded *rig.Node, old, clip string) {
-	require.Equal(t, member.Version2, version(t, upgraded), "a node that went back must hold the version down")
+func inMidUpgrade(t *testing.T, c *rig.Cluster, from member.Version, left, upgraded *rig.Node, old, clip string) {
+	require.Equal(t, from, version(t, upgraded), "a node that went back must hold the version down")
 	status, err := today(t, upgraded, "status")
 	require.NoError(t, err)
 	assert.Regexp(t, "An upgrade is unfinished.*: "+left.ID+`\.`, status)
 
 	out, err := today(t, upgraded, "catalog", "import", c.WriteFile("new.csv", "id,source\nnew,"+clip+"\n"))
-	require.Error(t, err, "the old node could not make its segments: %s", out)
-	assert.Contains(t, out, "start every node with the new program")
+	if from == member.Version2 || err != nil {
+		require.Error(t, err, "the old node could not make its segments: %s", out)
+		assert.Contains(t, out, "start every node with the new program")
+	} else {
+		made := served{}
+		made.crawl(t, left, master("new"), everything)
+		made.unchangedOn(t, c.Nodes...)
+	}
 
 	// Through the old node, a command does all that it was asked to, or fails.
 	out, err = today(t, left, "catalog", "import", c.WriteFile("dated.csv", "id,duration,available_from\nlater,4,2999-01-01\n"))
@@ -164,10 +176,12 @@ func inMidUpgrade(t *testing.T, c *rig.Cluster, left, upgraded *rig.Node, old, c
 		assert.InDelta(t, 4, title.Popularity, 0, n.ID)
 	}
 
-	// A backup from now is still one that the last release reads. But it would restore no restriction.
+	// A backup from now is still one that the last release reads. But 0.2 would restore no restriction.
 	backup := filepath.Join(t.TempDir(), "mixed.backup")
 	rig.Run(t, old, "ledger", "backup", backup, "--server", upgraded.URL, "--token", c.Token)
-	out, err = today(t, left, "ledger", "restore", backup)
-	require.Error(t, err, out)
-	assert.Contains(t, out, "runs an older wick")
+	if from == member.Version2 {
+		out, err = today(t, left, "ledger", "restore", backup)
+		require.Error(t, err, out)
+		assert.Contains(t, out, "runs an older wick")
+	}
 }
