@@ -23,6 +23,14 @@ func (n *Node) Members() []member.Member {
 	return n.seeds
 }
 
+// Membership is the newest list of members that the node knows to be committed, with or without a
+// leader. Of two lists in one History, the one with the higher version is the newer. A node that knows
+// no cluster gives version zero and no members. The slice is shared and must not be modified.
+func (n *Node) Membership() (version uint64, members []member.Member) {
+	r := n.membership()
+	return r.version(), r.Members
+}
+
 // Joining lists the members that were added and don't vote yet, because they have not caught up.
 func (n *Node) Joining() []member.ID { return slices.Clone(n.membership().Joining) }
 
