@@ -3,9 +3,8 @@ package ledger
 import (
 	"slices"
 
-	"github.com/fxamacker/cbor/v2"
-
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -101,7 +100,7 @@ func recipeOf(shape []byte) int {
 		Version int `cbor:"1,keyasint"`
 	}
 	if decoding.Unmarshal(shape, &plan) == nil && plan.Source != nil {
-		_ = cbor.Unmarshal(plan.Source.Recipe, &recipe) // no encoder could follow one that does not decode
+		_ = codec.Unmarshal(plan.Source.Recipe, &recipe) // no encoder could follow one that does not decode
 	}
 	return recipe.Version
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/codec"
 )
 
 const (
@@ -17,9 +18,6 @@ const (
 	MaxCall      = 256 << 20
 	maxErrorText = 1 << 10
 )
-
-// callDecoder lifts the library's limit on lists, which a large catalogue passes.
-var callDecoder, _ = cbor.DecOptions{MaxArrayElements: MaxCall, MaxMapPairs: MaxCall}.DecMode()
 
 // RemoteError is a failure that the other node reported. Any other error from a call leaves
 // it unknown whether the handler ran.
@@ -92,5 +90,5 @@ func decodeCall(r io.Reader, into any) error {
 	if len(body) > MaxCall {
 		return fmt.Errorf("over the limit of %d bytes", MaxCall)
 	}
-	return callDecoder.Unmarshal(body, into)
+	return codec.Unmarshal(body, into)
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+	"github.com/wick-cluster/wick/internal/codec"
 )
 
 // A node that lacks more than the leader has in memory copies it over HTTP, from a follower if
@@ -81,7 +82,7 @@ func (n *Node) copyOnce(source member.ID, through uint64) error {
 	if resp.StatusCode != http.StatusOK {
 		return peer.ResponseError(source, resp)
 	}
-	decoder := cbor.NewDecoder(resp.Body)
+	decoder := codec.NewDecoder(resp.Body)
 	next := func() (f frame, err error) {
 		watchdog.Reset(copyPatience / 3)
 		defer watchdog.Stop()

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+	"github.com/wick-cluster/wick/internal/codec"
 )
 
 // membership is the cluster's membership. It is never modified once built. A membership takes effect
@@ -57,7 +58,7 @@ func (r *membership) encode() []byte {
 
 func decodeMembership(data []byte) (*membership, error) {
 	r := new(membership)
-	if err := cbor.Unmarshal(data, r); err != nil {
+	if err := codec.Unmarshal(data, r); err != nil {
 		return nil, fmt.Errorf("read the membership: %w", err)
 	}
 	return r, r.check()

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+	"github.com/wick-cluster/wick/internal/codec"
 )
 
 // wireVersion is the first byte of every message.
@@ -85,7 +86,7 @@ func decodeMessage(data []byte) (*message, error) {
 		return nil, fmt.Errorf("the message is not of version %d", wireVersion)
 	}
 	m := new(message)
-	if err := cbor.Unmarshal(data[1:], m); err != nil {
+	if err := codec.Unmarshal(data[1:], m); err != nil {
 		return nil, err
 	}
 	switch {

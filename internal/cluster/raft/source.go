@@ -12,12 +12,13 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+	"github.com/wick-cluster/wick/internal/codec"
 )
 
 // serveCopy is the source's side of copy.go.
 func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 	var request copyRequest
-	if err := cbor.NewDecoder(io.LimitReader(r.Body, 1<<10)).Decode(&request); err != nil {
+	if err := codec.NewDecoder(io.LimitReader(r.Body, 1<<10)).Decode(&request); err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}

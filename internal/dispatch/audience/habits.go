@@ -12,6 +12,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -97,7 +98,7 @@ func ReadHabits(s Settings) *Habits {
 // read reports whether a setting is there and can be decoded. One that can't is learnt again.
 func read(s Settings, name string, into any) bool {
 	value, ok := s.Setting(name)
-	return ok && cbor.Unmarshal(value, into) == nil
+	return ok && codec.Unmarshal(value, into) == nil
 }
 
 // Shares is the share of viewers who watch each rung, among those who are offered only so many.

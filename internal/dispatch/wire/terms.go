@@ -5,6 +5,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -83,7 +84,7 @@ func (t Terms) MarshalCBOR() ([]byte, error) {
 // UnmarshalCBOR implements cbor.Unmarshaler.
 func (t *Terms) UnmarshalCBOR(data []byte) error {
 	var sent sentTerms
-	err := cbor.Unmarshal(data, &sent)
+	err := codec.Unmarshal(data, &sent)
 	*t = Terms{Priority: media.Prewarm, Due: sent.Due, Width: sent.Width}
 	switch {
 	case sent.Start:

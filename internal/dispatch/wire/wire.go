@@ -9,6 +9,8 @@ import (
 	"fmt"
 
 	"github.com/fxamacker/cbor/v2"
+
+	"github.com/wick-cluster/wick/internal/codec"
 )
 
 // version leads every message. Fields can be added to the numbered structs without changing it.
@@ -28,7 +30,7 @@ func Decode(data []byte, msg any) error {
 	if len(data) == 0 || data[0] != version {
 		return errors.New("unknown message version")
 	}
-	return cbor.Unmarshal(data[1:], msg)
+	return codec.Unmarshal(data[1:], msg)
 }
 
 // Uplink is a message to the coordinator.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/picture"
@@ -71,7 +72,7 @@ func (e *Encoder) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte,
 	audio := fmp4.Run{Track: fmp4.AudioTrack, Start: sound.Start(plan, key.Index)}
 	for i, part := range parts {
 		var out output
-		if err := cbor.Unmarshal(part, &out); err != nil {
+		if err := codec.Unmarshal(part, &out); err != nil {
 			return nil, fmt.Errorf("read part %d of %s: %w", i, key, err)
 		}
 		if out.Version != recipe.Version || plan.Part(key, i) != (media.Span{First: out.First, Count: uint32(len(out.Picture))}) {

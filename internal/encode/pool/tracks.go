@@ -4,8 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/fxamacker/cbor/v2"
-
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -93,7 +92,7 @@ func (e *Encoder) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte,
 	}
 	outputs := make([]wire.Output, len(parts))
 	for i, part := range parts {
-		if err := cbor.Unmarshal(part, &outputs[i]); err != nil {
+		if err := codec.Unmarshal(part, &outputs[i]); err != nil {
 			return nil, fmt.Errorf("read part %d of %s: %w", i, key, err)
 		}
 		if outputs[i].Rendition != key.Rendition || outputs[i].First != plan.Part(key, i).First {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -54,7 +55,7 @@ func Of(plan *media.Plan) (*Recipe, error) {
 		return nil, errors.New("the title has no source")
 	}
 	var r Recipe
-	if err := cbor.Unmarshal(plan.Source.Recipe, &r); err != nil {
+	if err := codec.Unmarshal(plan.Source.Recipe, &r); err != nil {
 		return nil, fmt.Errorf("read recipe: %w", err)
 	}
 	if r.Version < Oldest || r.Version > Version {

@@ -11,6 +11,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -109,7 +110,7 @@ func (l *Library) serveBlock(w http.ResponseWriter, r *http.Request) {
 	var k *known
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxBlockRequest))
 	if err == nil {
-		err = cbor.Unmarshal(body, &req)
+		err = codec.Unmarshal(body, &req)
 	}
 	if err == nil {
 		k, err = l.recall(&req.Record)

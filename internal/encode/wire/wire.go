@@ -15,6 +15,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -142,7 +143,7 @@ func (c *Conn) Receive(value any) error {
 	if _, err := io.ReadFull(c.in, body); err != nil {
 		return err
 	}
-	return cbor.Unmarshal(body, value)
+	return codec.Unmarshal(body, value)
 }
 
 // ErrRead says that the node could not read the source. It knows why.

@@ -15,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/buffer"
@@ -89,7 +90,7 @@ func (s *Service) putAt(ctx context.Context, to member.ID, path string, body []b
 	}
 	reply, err := io.ReadAll(io.LimitReader(resp.Body, maxReceipt))
 	if err == nil {
-		err = cbor.Unmarshal(reply, &receipt)
+		err = codec.Unmarshal(reply, &receipt)
 	}
 	return receipt, err
 }

@@ -12,7 +12,6 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +19,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
@@ -32,9 +32,6 @@ const (
 
 	mixed = "mixed" // in place of a digest: the title's copies may be of any plan
 )
-
-// decoding takes notes about any number of titles.
-var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 
 // mark says that all copies were written under History, except those of the titles in doubt.
 type mark struct {
@@ -220,7 +217,7 @@ func (b *Book) readChecked(name string, into any) bool {
 	data, _ := b.store.ReadNote(name)
 	var sum media.Digest
 	body := data[copy(sum[:], data):]
-	return media.Sum(body) == sum && decoding.Unmarshal(body, into) == nil
+	return media.Sum(body) == sum && codec.Unmarshal(body, into) == nil
 }
 
 func (b *Book) writeChecked(name string, value any) error {

@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/codec"
 )
 
 // Position names one entry. Two logs that share a position agree on everything up to it.
@@ -138,7 +139,7 @@ func scanSegment(segment uint64, data []byte, visit func(Batch) error) (end int,
 		}
 		rest = rest[frameSize+len(payload):]
 		var batches []Batch
-		if err := cbor.Unmarshal(payload, &batches); err != nil {
+		if err := codec.Unmarshal(payload, &batches); err != nil {
 			return end, false, err
 		}
 		for _, b := range batches {

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -59,7 +60,7 @@ func Broken(l *ledger.Ledger) (faults []Fault) {
 func faultsIn(l *ledger.Ledger) (faults []Fault) {
 	for _, s := range l.Settings(brokenPrefix) {
 		f := Fault{Title: media.TitleID(strings.TrimPrefix(s.Name, brokenPrefix))}
-		if err := cbor.Unmarshal(s.Value, &f); err != nil {
+		if err := codec.Unmarshal(s.Value, &f); err != nil {
 			f.Reason = "its fault can't be read: " + err.Error()
 		}
 		faults = append(faults, f)
