@@ -10,9 +10,13 @@ import (
 
 func TestARecipeKeepsASidecarsNameInAnyEncoding(t *testing.T) {
 	const name = ".Fran\xe7ais.srt"
-	stored, err := (&Recipe{Version: Version, Subtitles: []Subtitles{{Sidecar: name}}}).Encode()
+	r, tracks := Recipe{Version: Version, Subtitles: []Subtitles{{Sidecar: name}}}, []media.Track{{Rendition: media.Subtitles.Track(0)}}
+	for i, rendition := range media.Ladder {
+		r.Rungs[i], tracks = Rung{SPS: make([]byte, 4), PPS: []byte{1}}, append(tracks, media.Track{Rendition: rendition})
+	}
+	stored, err := r.Encode()
 	require.NoError(t, err)
-	read, err := Of(&media.Plan{Source: &media.Source{Recipe: stored}, Listed: []media.Track{{Rendition: media.Subtitles.Track(0)}}})
+	read, err := Of(&media.Plan{Source: &media.Source{Recipe: stored}, Listed: tracks})
 	require.NoError(t, err)
 	require.Equal(t, name, read.Subtitles[0].Sidecar)
 }
