@@ -28,6 +28,7 @@ const (
 type Load struct {
 	Slots    float64       // reference slots that can take work
 	Starting time.Duration // the price of the starts that are not yet saved
+	Idle     int           // slots that no start has or waits for
 	Queued   time.Duration // and of what viewers need soon, and no worker has taken
 	Awaited  time.Duration // the part of that which viewers wait for already
 	Lag      time.Duration // that asks wait for the queue itself

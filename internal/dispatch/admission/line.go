@@ -16,6 +16,8 @@ const (
 	keptBusy = 400 * time.Millisecond
 	// Nobody waits in line for longer than these, by whether it can wait.
 	warmPatience, coldPatience = 250 * time.Millisecond, 2 * time.Second
+	// startSlots is what a start takes when slots are short: one for each part.
+	startSlots = 2
 	// ExpectFor is how long an admitted viewer may take to ask for its first segment.
 	ExpectFor = time.Second
 )
@@ -74,12 +76,16 @@ func (c *Controller) first(now time.Time, a inLine) (v wire.Verdict, ok bool) {
 		price := opening[rungs-1]
 		return way+waited+max(wait, way)+c.spread(time.Duration(viewers)*price)+media.TimeAt(price/2, media.MaxWidth) <= wire.AnswerWithin
 	}
+	// The work of a few dear starts says nothing of the slots that they leave idle, on which this one would begin at once.
+	atOnce := func(rungs int) bool {
+		return a.Waits && c.Load.Idle > startSlots*c.expected.count && 2*(way+c.Load.Lag)+waited+opening[rungs-1]/startSlots <= wire.AnswerWithin
+	}
 	// Each gets the ladder with which all who wait would fit. On a quiet cluster, even one that alone takes too long goes in.
-	for v.Rungs = a.rungs; v.Rungs > 1 && !fits(v.Rungs, len(c.lines[0])+len(c.lines[1])) && fits(1, 0); {
+	for v.Rungs = a.rungs; v.Rungs > 1 && !fits(v.Rungs, len(c.lines[0])+len(c.lines[1])) && (fits(1, 0) || atOnce(1)); {
 		v.Rungs--
 	}
 	quiet, last := wait <= keptBusy+opening[v.Rungs-1]/2, waited >= Patience(a.Waits)
-	if fits(v.Rungs, 1) && (quiet || last || !a.Waits) || wait <= keptBusy && waited < warmPatience {
+	if atOnce(v.Rungs) || fits(v.Rungs, 1) && (quiet || last || !a.Waits) || wait <= keptBusy && waited < warmPatience {
 		return v, true
 	}
 	return wire.Verdict{Refusal: wire.NoSlots}, last

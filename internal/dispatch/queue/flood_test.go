@@ -169,3 +169,25 @@ func TestRestatementKeepsARequestAndMakesNothingTwice(t *testing.T) {
 	require.Len(t, r.answers, 2)
 	require.Len(t, r.grants, 2)
 }
+
+// Thirteen starts in 1080p are much work, but take only 26 of the 35 slots.
+func TestTheLineMovesWhileSlotsAreIdle(t *testing.T) {
+	r := newRig(t, 5, 7)
+	r.pass(time.Second)
+	var early wire.Demand
+	for i := range 13 {
+		first := key(fmt.Sprint("early", i), 0)
+		early.Arrivals, early.Asks = append(early.Arrivals, wire.Arrival{Title: first.Title}), append(early.Asks, need(first))
+	}
+	r.demand(1, &early)
+	r.step()
+	for number := uint64(1); number <= 100; number++ {
+		arrival := wire.Arrival{Title: media.TitleID(fmt.Sprint("t", number)), Number: number, Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true, Waits: true}
+		r.demand(1, &wire.Demand{Arrivals: []wire.Arrival{arrival}})
+	}
+	r.pass(200 * time.Millisecond)
+	require.Len(t, r.verdicts, 5, "two parts each, for the nine slots")
+	for _, v := range r.verdicts {
+		require.Positive(t, v.Rungs)
+	}
+}

@@ -116,6 +116,9 @@ func (q *Queue) arrive(now time.Time, a inbox.Arrival) {
 
 // admit passes on admission's verdicts.
 func (q *Queue) admit(now time.Time) {
+	if q.admission.Load.Idle = q.slots - q.load[media.Start]; len(q.waiting[media.Start]) > 0 {
+		q.admission.Load.Idle = 0
+	}
 	for _, d := range q.admission.Decide(now) {
 		if d.Verdict.Rungs > 0 {
 			q.effects.Admitted = append(q.effects.Admitted, admission.Viewer{Title: d.Title, Rungs: d.Verdict.Rungs})
