@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"strconv"
 	"syscall"
 	"testing"
 	"time"
@@ -79,6 +81,18 @@ func (s *studio) watch() *rig.Audience {
 	return s.Watch("--viewers", "4", "--session", "4s", "--mix", "1,0,0,0", "--switches", "0", "--buffer", "4s", "--zipf", "0.3")
 }
 
+// deadOrKilled reports whether a process will run none of its code again. One that was killed stays
+// runnable until the kernel next gives it a core, and that can take long at a low priority.
+func deadOrKilled(pid int) bool {
+	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	alive := regexp.MustCompile(`(?s)State:\s+[RST].*ShdPnd:\s+(\w+)`).FindSubmatch(status)
+	if alive == nil {
+		return true
+	}
+	pending, _ := strconv.ParseUint(string(alive[1]), 16, 64)
+	return pending&(1<<(syscall.SIGKILL-1)) != 0
+}
+
 func TestFaultsWithRealEncodes(t *testing.T) {
 	s := newStudio(t, 5)
 	audience := s.watch()
@@ -92,8 +106,7 @@ func TestFaultsWithRealEncodes(t *testing.T) {
 	coordinator.Kill()
 	saved[key] = (<-reply).Within(t, rig.ColdLimit).Whole(t)
 	for _, pid := range children {
-		state, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		assert.NotRegexp(t, `State:\s+[RST]`, string(state), "an encoder outlived its node")
+		assert.True(t, deadOrKilled(pid), "an encoder outlived its node")
 	}
 	coordinator.Start()
 	s.Coordinator()

@@ -32,7 +32,10 @@ func today(t *testing.T, n *rig.Node, args ...string) (string, error) {
 
 func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 	for from, commit := range rig.Releases {
-		t.Run(commit, func(t *testing.T) { rollingUpgrade(t, from) })
+		t.Run(commit, func(t *testing.T) {
+			rig.Parallel(t)
+			rollingUpgrade(t, from)
+		})
 	}
 }
 
