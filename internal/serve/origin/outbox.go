@@ -34,6 +34,7 @@ type outbox struct {
 	open    map[media.Digest]*parcel // those that a new reply can share
 	waiting queue                    // for room
 	filling queue                    // being fetched
+	stalled queue                    // their holders send nothing, so they take no room
 	held    queue                    // in memory, least recently opened first
 	leaving queue                    // on their way to the spool
 	// newest says which end of waiting has the next turn. The ends take turns, so that nobody
@@ -90,8 +91,8 @@ func newOutbox(limit int64, spool *spool) *outbox {
 }
 
 // get returns a segment's parcel, which the caller closes. Unless another reply has filled it, get
-// waits for room and then calls fill.
-func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, fill func() (content, error)) (*parcel, error) {
+// waits for room and then calls fill, which gives the room back by stall if no bytes are coming.
+func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, fill func(stall func()) (content, error)) (*parcel, error) {
 	p := o.join(digest, size)
 	select {
 	case <-p.admitted:
@@ -102,14 +103,14 @@ func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, fill 
 	if p.with(func(content) error { return nil }) == nil {
 		return p, nil
 	}
-	c, err := fill()
+	c, err := fill(func() { o.stall(p) })
 	if err != nil {
 		o.close(p)
 		return nil, err
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if p.queue != &o.filling { // another reply was quicker
+	if p.queue != &o.filling && p.queue != &o.stalled { // another reply was quicker
 		c.release()
 		return p, nil
 	}
@@ -117,6 +118,16 @@ func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, fill 
 	p.moveTo(&o.held)
 	o.balance()
 	return p, nil
+}
+
+func (o *outbox) stall(p *parcel) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if p.queue == &o.filling {
+		o.withhold(p) // a reply that comes later may find its bytes, and needs room for them
+		p.moveTo(&o.stalled)
+		o.balance()
+	}
 }
 
 func (o *outbox) join(digest media.Digest, size int64) *parcel {
@@ -141,9 +152,7 @@ func (o *outbox) close(p *parcel) {
 	p.users--
 	last := p.users == 0
 	if last {
-		if o.open[p.digest] == p {
-			delete(o.open, p.digest)
-		}
+		o.withhold(p)
 		close(p.closed)
 		p.moveTo(nil)
 		o.balance()
@@ -151,6 +160,13 @@ func (o *outbox) close(p *parcel) {
 	o.mu.Unlock()
 	if last {
 		p.replace(nil)
+	}
+}
+
+// withhold keeps new replies from sharing a parcel.
+func (o *outbox) withhold(p *parcel) {
+	if o.open[p.digest] == p {
+		delete(o.open, p.digest)
 	}
 }
 
@@ -174,7 +190,7 @@ func (o *outbox) balance() {
 		if !needed && (o.held.bytes <= o.limit/2 || time.Since(p.opened) < quickReply) {
 			break
 		}
-		delete(o.open, p.digest)
+		o.withhold(p)
 		p.moveTo(&o.leaving)
 		go o.evict(p)
 	}

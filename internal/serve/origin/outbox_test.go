@@ -100,3 +100,20 @@ func TestWithAFullDiskASlowReaderIsCutOffOnlyWhenItsMemoryIsNeeded(t *testing.T)
 		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	}, roomForOne(t, func() uint64 { return 0 }))
 }
+
+func TestRepliesThatWaitForAnEncodeHoldNoMemory(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.down, w.silence, w.encodeTime = 1, time.Hour, 20*time.Second
+		p, began := serveOnPipes(t, w, 0), time.Now()
+		waiting := dawdle(w, p, 1, "")
+		near, path := large(2)
+		w.save(near, 2)
+		requireSegmentOn(t, p.dial(getText(path, "")), 2, 0)
+		require.Equal(t, stuckAfter, time.Since(began))
+
+		requireSegmentOn(t, waiting, 1, 0)
+		synctest.Wait()
+		require.Zero(t, w.outbox.held.bytes+w.outbox.stalled.bytes+w.outbox.filling.bytes)
+		require.Empty(t, w.outbox.open)
+	}, roomForOne(t, plenty))
+}

@@ -28,37 +28,48 @@ type remade struct{ demand.Outcome }
 
 func (remade) Error() string { return "the segment was encoded again" }
 
-// read gets a saved segment's bytes. An encode is the source after the last holder: it begins when no
-// holder makes progress, and whichever gives the recorded bytes first wins.
-func (d *delivery) read(ctx context.Context) (*buffer.Buffer, error) {
+// fetch puts a saved segment in the outbox. Each record that it tries waits for room of its own.
+func (d *delivery) fetch(ctx context.Context) (*parcel, error) {
 	for tried := []ledger.Record{d.record}; ; tried = append(tried, d.record) {
-		race, end := context.WithCancelCause(ctx)
-		next := sync.OnceFunc(func() {
-			go func(d delivery) { end(d.remake(race, tried)) }(*d)
+		p, err := d.outbox.get(ctx, d.record.Digest, int64(d.record.Size), func(stall func()) (content, error) {
+			bytes, err := d.read(ctx, tried, stall)
+			return heap{bytes}, err
 		})
-		if d.hurried {
-			next()
-		}
-		bytes, err := d.cfg.Copies.Read(race, d.key, d.record, next)
-		if errors.Is(err, copies.ErrUnreachable) {
-			next()
-			<-race.Done()
-		}
-		if err != nil && race.Err() != nil {
-			err = context.Cause(race)
-		}
-		end(nil)
-		won, ok := errors.AsType[remade](err)
+		moved, ok := errors.AsType[remade](err)
 		if !ok {
-			return bytes, err
+			return p, err
 		}
-		if d.making = won.Timing; won.Bytes != nil {
-			bytes = buffer.Of(won.Bytes)
-			d.cfg.Copies.Remember(d.key, d.record, bytes)
-			return bytes, nil
-		}
-		d.record = won.Record
+		d.record = moved.Record
 	}
+}
+
+// read gets a saved segment's bytes, or a remade with other holders. An encode is the source after the last
+// holder: it begins when no holder makes progress, and whichever gives the recorded bytes first wins.
+func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()) (*buffer.Buffer, error) {
+	race, end := context.WithCancelCause(ctx)
+	defer end(nil)
+	encode := sync.OnceFunc(func() {
+		go func(d delivery) { end(d.remake(race, tried)) }(*d)
+	})
+	stuck := func() { stall(); encode() }
+	if d.hurried {
+		encode()
+	}
+	bytes, err := d.cfg.Copies.Read(race, d.key, d.record, stuck)
+	if errors.Is(err, copies.ErrUnreachable) {
+		stuck()
+		<-race.Done()
+	}
+	if err != nil && race.Err() != nil {
+		err = context.Cause(race)
+	}
+	if won, ok := errors.AsType[remade](err); ok {
+		if d.making = won.Timing; won.Bytes != nil {
+			bytes, err = buffer.Of(won.Bytes), nil
+			d.cfg.Copies.Remember(d.key, d.record, bytes)
+		}
+	}
+	return bytes, err
 }
 
 // remake returns a remade, or why there is none.

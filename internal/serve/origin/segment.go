@@ -73,10 +73,7 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 		return body{}, nil, cmp.Or(context.Cause(ctx), err)
 	}
 	began := time.Now()
-	p, err := d.outbox.get(ctx, d.record.Digest, int64(d.record.Size), func() (content, error) {
-		bytes, err := d.read(ctx)
-		return heap{bytes}, err
-	})
+	p, err := d.fetch(ctx)
 	if d.fetching = time.Since(began); err != nil {
 		return body{}, nil, cmp.Or(context.Cause(ctx), err)
 	}
