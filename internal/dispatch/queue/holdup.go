@@ -20,10 +20,10 @@ func (q *Queue) tellState(now time.Time, origin member.ID, j *job) {
 		return
 	}
 	steady := guess // all others wait their turn, however long it takes
-	if j.want.priority == media.Start && j.want.newcomer {
+	if j.want.newcomer {
 		steady = 0
-		for _, l := range j.leases { // its steadiest lease speaks for it
-			if l.worker.usable {
+		for _, l := range j.leases { // its steadiest lease speaks for it, unless that waits behind other work
+			if l.worker.usable && j.want.priority == media.Start {
 				steady = max(steady, now.Sub(l.heldUp))
 			}
 		}

@@ -70,13 +70,13 @@ func TestOnlyANewcomerIsEverHeldUp(t *testing.T) {
 	}
 }
 
-func TestRequestsBeyondTheAllowanceWaitTheirTurn(t *testing.T) {
+func TestAStartThatWaitsItsTurnIsHeldUp(t *testing.T) {
 	r := newRig(t, 1, 1)
 	last := key("t", 90)
 	for index := uint32(0); index <= last.Index; index += 10 {
 		r.ask(1, need(last.At(index)))
 	}
-	require.Greater(t, r.restate(need(last), 2*time.Second), time.Minute)
+	require.Zero(t, r.restate(need(last), 2*time.Second))
 	require.Empty(t, r.holders(last))
 }
 

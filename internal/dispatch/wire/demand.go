@@ -88,6 +88,7 @@ const (
 	NoSlots
 	NoRoom // on disks
 	NoSource
+	NoVerdict // an origin's own, when no coordinator answered
 )
 
 // Need is what a request needs from the coordinator.

@@ -36,6 +36,7 @@ func (e *FailedError) Error() string { return "the segment can't be made: " + e.
 // Hint is what a player said of a request, clamped.
 type Hint struct {
 	Startup     bool // playback starts with this segment
+	Starved     bool // its buffer has run dry while it played
 	Deadline    time.Duration
 	Buffer      time.Duration
 	HasDeadline bool

@@ -33,8 +33,9 @@ type door struct {
 // knock is a viewer who waits for a verdict.
 type knock struct {
 	wire.Arrival
-	at   time.Time
-	wake func(wire.Verdict)
+	at    time.Time
+	asked time.Time // of the present coordinator
+	wake  func(wire.Verdict)
 	// again is set while the viewer waits for room on the disks, since the view may trail their recovery.
 	again func(now time.Time)
 }
@@ -63,7 +64,7 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 	}
 	switch price := title.Plan.Price(top, title.Plan.Segment(0)); {
 	case v.Room.Closed && !saved:
-		t.knocking = append(t.knocking, &knock{a, came, wake, func(now time.Time) { t.admit(now, came, title, a, wake) }})
+		t.knocking = append(t.knocking, &knock{a, came, now, wake, func(now time.Time) { t.admit(now, came, title, a, wake) }})
 	case admission.Slight(&a):
 		t.letIn(now, a, wake)
 	case !v.Full && v.Ration == nil && t.credit > 0:
@@ -71,12 +72,11 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		t.letIn(now, a, wake)
 	default:
 		t.arrivals++
-		k := &knock{Arrival: a, at: came, wake: wake}
+		k := &knock{Arrival: a, at: came, asked: came, wake: wake}
 		k.Number = t.arrivals
 		t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
-		if t.flush(true); t.UnconfirmedFor(now) >= outageAfter && (!k.Cold || t.mayBeFailover(now)) {
-			t.presume(now, k)
-		} else {
+		t.flush(true)
+		if inVain := t.UnconfirmedFor(now) >= outageAfter && (!k.Cold || t.mayBeFailover(now)); !inVain || !t.presume(now, k) {
 			t.knocking = append(t.knocking, k)
 		}
 	}
@@ -128,13 +128,15 @@ func (t *Table) tickDoor(now time.Time, newEpoch bool) {
 	t.knocking = nil
 	for _, k := range knocking {
 		forRoom := k.again != nil
-		switch over := now.Sub(k.at) >= VerdictWithin(k.Waits && (forRoom || t.hasLine())); {
+		if newEpoch && !forRoom {
+			k.asked = now
+		}
+		switch over := now.Sub(k.asked) >= VerdictWithin(k.Waits && (forRoom || t.hasLine())) || k.outOfTime(now); {
 		case forRoom && !t.view.Room.Closed:
 			k.again(now)
 		case forRoom && over:
 			k.wake(wire.Verdict{Refusal: wire.NoRoom})
-		case over:
-			t.presume(now, k)
+		case over && t.presume(now, k):
 		default:
 			if t.knocking = append(t.knocking, k); newEpoch && !forRoom {
 				t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
@@ -143,6 +145,8 @@ func (t *Table) tickDoor(now time.Time, newEpoch bool) {
 	}
 }
 
+func (k *knock) outOfTime(now time.Time) bool { return now.Sub(k.at) >= VerdictWithin(true) }
+
 // mayBeFailover reports whether this node has listened in vain for less than a whole deadline.
 func (t *Table) mayBeFailover(now time.Time) bool {
 	return min(t.UnconfirmedFor(now), now.Sub(t.born)) < RefuseAfter
@@ -150,17 +154,25 @@ func (t *Table) mayBeFailover(now time.Time) bool {
 
 // presume goes by the last view when no verdict comes. Unless that showed a line or a full cluster, the
 // coordinator is probably failing over, and the few who come meanwhile can't do much harm.
-func (t *Table) presume(now time.Time, k *knock) {
+// Any other viewer waits for the next coordinator while it has time, and presume reports false.
+func (t *Table) presume(now time.Time, k *knock) (answered bool) {
 	if now.Sub(t.riskedAt) >= RefuseAfter {
 		t.risked, t.riskedAt = t.risked[:0], now
 	}
 	if len(t.risked) < mayRisk && t.mayBeFailover(now) && !slices.Contains(t.risked, k.Title) {
 		t.risked = append(t.risked, k.Title)
 	}
-	// Without a majority nothing is encoded, so a viewer can only play what is saved.
-	if outage := t.UnconfirmedFor(now) >= outageAfter; outage && !k.Cold || !t.view.Full && !t.hasLine() && slices.Contains(t.risked, k.Title) {
+	outage, passedOver := t.UnconfirmedFor(now) >= outageAfter, t.confirmed.Sub(k.asked) > admission.Patience(false)
+	switch {
+	case outage && !k.Cold, // without a majority nothing is encoded, so a viewer can only play what is saved
+		!t.view.Full && !t.hasLine() && slices.Contains(t.risked, k.Title):
 		t.letIn(now, k.Arrival, k.wake)
-	} else {
+	case passedOver && !outage:
 		k.wake(wire.Verdict{Refusal: wire.NoSlots})
+	case t.mayBeFailover(now) && !k.outOfTime(now):
+		return false
+	default:
+		k.wake(wire.Verdict{Refusal: wire.NoVerdict})
 	}
+	return true
 }

@@ -72,7 +72,29 @@ func TestOriginWithNoCoordinatorRisksColdViewersOnlyAtFirst(t *testing.T) {
 	p.knock("later", 1)
 	require.Equal(t, []wire.Verdict{whole}, p.verdicts, "a node that has just woken may yet hear of one")
 	p.Tick(p.now.Add(demand.VerdictWithin(false)))
-	require.Equal(t, []wire.Verdict{whole, refused}, p.verdicts)
+	require.Equal(t, []wire.Verdict{whole, {Refusal: wire.NoVerdict}}, p.verdicts)
+}
+
+// The premiere's own crowd has used up the credit, and its opening is saved.
+func TestANewViewerIsHeldThroughAnElection(t *testing.T) {
+	for election, want := range map[time.Duration]wire.Verdict{time.Second: whole, time.Hour: {Refusal: wire.NoVerdict}} {
+		p := newPorch(wire.View{})
+		p.Admit(p.now, title, wire.Arrival{Title: "premiere", Unsaved: wire.Unsaved{1, 1, 1, 1}, Cold: true}, func(v wire.Verdict) {
+			p.verdicts = append(p.verdicts, wire.Verdict{Rungs: v.Rungs, Refusal: v.Refusal})
+		})
+		came := p.now
+		for ; p.now.Sub(came) < election && len(p.verdicts) == 0; p.Tick(p.now) {
+			p.now = p.now.Add(demand.TickEvery)
+		}
+		if len(p.verdicts) == 0 {
+			p.view.Epoch++
+			p.pass(demand.TickEvery)
+			require.Len(t, p.told, 2)
+			p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch, Verdicts: []wire.Verdict{{Number: p.told[1].Number, Rungs: whole.Rungs}}})
+		}
+		require.Equal(t, []wire.Verdict{want}, p.verdicts)
+		require.WithinRange(t, p.now, came.Add(time.Second), came.Add(demand.RefuseAfter))
+	}
 }
 
 func TestOriginAsksOnlyOnceItsCreditIsSpent(t *testing.T) {

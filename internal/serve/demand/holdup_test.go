@@ -21,16 +21,18 @@ func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 		follows     bool          // the segment before is saved
 		refused     bool
 	}{
-		"a slow encode":                         {},
-		"a slight hold-up":                      {until: 400 * ms},
-		"one that ends too late":                {until: time.Second, refused: true},
-		"one that lasts":                        {until: time.Hour, refused: true},
-		"one after the promised time":           {from: 4 * time.Second, until: time.Hour},
-		"a viewer who is watching":              {hint: demand.Hint{Buffer: time.Second}, until: time.Hour},
-		"a coordinator that is silent":          {until: time.Hour, silent: true, refused: true},
-		"and a player that says that it starts": {hint: demand.Hint{Startup: true}, follows: true, until: time.Hour, silent: true, refused: true},
-		"and one who may be watching":           {follows: true, until: time.Hour, silent: true},
-		"and one who is watching":               {hint: demand.Hint{Buffer: time.Second}, until: time.Hour, silent: true},
+		"a slow encode":               {},
+		"a slight hold-up":            {until: 400 * ms},
+		"one that ends too late":      {until: time.Second, refused: true},
+		"one that lasts":              {until: time.Hour, refused: true},
+		"one after the promised time": {from: 4 * time.Second, until: time.Hour},
+		"a viewer who is watching":    {hint: demand.Hint{Buffer: time.Second}, until: time.Hour},
+		"one who may be watching, beside a stranger's start": {follows: true, until: time.Hour},
+		"one who has stalled":                                {hint: demand.Hint{Startup: true, Starved: true}, follows: true, until: time.Hour},
+		"a coordinator that is silent":                       {until: time.Hour, silent: true, refused: true},
+		"and a player that says that it starts":              {hint: demand.Hint{Startup: true}, follows: true, until: time.Hour, silent: true, refused: true},
+		"and one who may be watching":                        {follows: true, until: time.Hour, silent: true},
+		"and one who is watching":                            {hint: demand.Hint{Buffer: time.Second}, until: time.Hour, silent: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r, born := request(), time.Now().Add(-time.Second)

@@ -99,8 +99,15 @@ func (t *Table) Await(now time.Time, r Request, s Surroundings, wake func(Outcom
 	ask := t.follow(now, r, s)
 	ask.Need = wire.Segment
 	waiter := t.join(now, ask, r.Arrived, wake)
-	waiter.newcomer = waiter.Starts && (r.Hint.Startup || !s.Follows)
+	waiter.newcomer = waiter.Starts && t.isNewcomer(now, r, s.Follows)
 	return waiter
+}
+
+// isNewcomer reports whether a request that seems to begin playback is known to, and so may be refused. Either nobody
+// can be playing on to it, or its player says so. A player also says so after a stall, and is then still watching.
+func (t *Table) isNewcomer(now time.Time, r Request, follows bool) bool {
+	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
+	return !follows || r.Hint.Startup && !r.Hint.Starved && justServed == 0
 }
 
 // Rebuild calls wake once a saved segment has other holders than those that failed, or fresh copies.
@@ -123,7 +130,7 @@ func (t *Table) Rebuild(now time.Time, r Request, failed ledger.Record, p media.
 		}
 		wake(o, err)
 	})
-	waiter.newcomer = waiter.Starts && (r.Hint.Startup || r.Key.Index == 0)
+	waiter.newcomer = waiter.Starts && t.isNewcomer(now, r, r.Key.Index > 0)
 	return waiter
 }
 
@@ -228,7 +235,7 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 		return w.failure
 	case late >= wire.SlightHoldUp:
 		return nil
-	case told && waiter.Starts && w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp, !told && waiter.newcomer:
+	case waiter.newcomer && (!told || w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp):
 		return ErrHeldUp
 	}
 	return nil

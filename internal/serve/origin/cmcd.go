@@ -15,8 +15,10 @@ const maxHint = 10 * time.Minute
 // readHint reads the Common Media Client Data (CTA-5004) that a player may send in headers or in
 // the query. It is advice, so whatever is malformed is ignored.
 func readHint(r *http.Request) (hint demand.Hint) {
-	for _, pairs := range r.Header["Cmcd-Request"] {
-		readPairs(&hint, pairs)
+	for _, header := range [...]string{"Cmcd-Request", "Cmcd-Status"} {
+		for _, pairs := range r.Header[header] {
+			readPairs(&hint, pairs)
+		}
 	}
 	if strings.Contains(r.URL.RawQuery, "CMCD=") {
 		readPairs(&hint, r.URL.Query().Get("CMCD"))
@@ -31,6 +33,8 @@ func readPairs(hint *demand.Hint, pairs string) {
 		switch key, value, _ := strings.Cut(strings.TrimSpace(pair), "="); key {
 		case "su":
 			hint.Startup = value == "" || value == "?1"
+		case "bs":
+			hint.Starved = value == "" || value == "?1"
 		case "dl":
 			hint.Deadline, hint.HasDeadline = readMillis(value)
 		case "bl":

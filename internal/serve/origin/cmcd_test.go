@@ -14,6 +14,7 @@ import (
 func TestHints(t *testing.T) {
 	for pairs, want := range map[string]demand.Hint{
 		`bl=2100,br=3200,dl=1800,sid="6e2f",su`: {Startup: true, Buffer: 2100 * time.Millisecond, Deadline: 1800 * time.Millisecond, HasDeadline: true},
+		`bs,su`:                                 {Startup: true, Starved: true},
 		`dl=0`:                                  {HasDeadline: true},
 		`dl=-5, bl=9223372036854775807`:         {HasDeadline: true, Buffer: maxHint},
 		`dl=soon,bl=,su=?0,sid=bare`:            {},

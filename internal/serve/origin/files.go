@@ -25,6 +25,8 @@ func (x *exchange) serveOpening() error {
 			return errNoRoom
 		case wire.NoSource:
 			return errNoSource
+		case wire.NoVerdict:
+			return errNoMajority
 		default:
 			return errNoSlots
 		}
