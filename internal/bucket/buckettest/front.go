@@ -23,20 +23,27 @@ type Fault int32
 
 // The faults. Garbling and Dropping spare what lies in a folder whose name starts with a dot.
 const (
-	Sound     Fault = iota
-	Refusing        // it answers 503
-	Hanging         // it answers nothing until the fault ends
-	Garbling        // it flips a bit of what is read
-	Dropping        // it acknowledges writes, and stores nothing
-	Keeping         // it denies deletes
-	Secretive       // it denies questions about versions
+	Sound       Fault = iota
+	Refusing          // it answers 503
+	Hanging           // it answers nothing until the fault ends
+	Garbling          // it flips a bit of what is read
+	Dropping          // it acknowledges writes, and stores nothing
+	Keeping           // it denies deletes
+	Secretive         // it denies questions about versions
+	Suspended         // likewise, and it gives each write the version "null"
+	Versionless       // it gives each write a version, and has no call to list any
+	Locking           // it takes no write without a checksum
+	Narrow            // writes share a link, which takes narrowWrite for each
 )
+
+const narrowWrite = 300 * time.Millisecond
 
 // Front stands before a Server, as a bucket that is far away and can fail.
 type Front struct {
 	*Server // its Client does not pass through the front
 	URL     string
 	fault   atomic.Int32
+	writing atomic.Int64 // over the narrow link
 }
 
 // Front starts one for the length of a test. It delays every request by latency.
@@ -51,6 +58,9 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 64}
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
 	proxy.ModifyResponse = func(reply *http.Response) error {
+		if version := map[Fault]string{Suspended: "null", Versionless: "7"}[Fault(f.fault.Load())]; version != "" {
+			reply.Header.Set("X-Amz-Version-Id", version)
+		}
 		if !suffers(reply.Request, Garbling, http.MethodGet) || reply.ContentLength <= 0 {
 			return nil
 		}
@@ -66,11 +76,19 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		for time.Sleep(latency); f.has(Hanging) && r.Context().Err() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
+		if suffers(r, Narrow, http.MethodPut) && !f.crossNarrowLink(r) {
+			return
+		}
+		aboutVersions := r.URL.Query().Has("versions") || r.URL.Query().Has("versioning")
 		switch {
+		case f.has(Versionless) && aboutVersions:
+			refuse(w, http.StatusNotImplemented, minio.NotImplemented, "Not implemented")
+		case f.has(Locking) && r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "":
+			refuse(w, http.StatusBadRequest, "InvalidRequest", "Content-MD5 is required")
 		case f.has(Refusing):
 			w.WriteHeader(http.StatusServiceUnavailable)
 		case f.has(Keeping) && (r.Method == http.MethodDelete || r.URL.Query().Has("delete")),
-			f.has(Secretive) && (r.URL.Query().Has("versions") || r.URL.Query().Has("versioning")):
+			(f.has(Secretive) || f.has(Suspended)) && aboutVersions:
 			refuse(w, http.StatusForbidden, minio.AccessDenied, "Access Denied")
 		case !strings.HasPrefix(r.URL.Path, "/"+Bucket): // SeaweedFS would make it
 			refuse(w, http.StatusNotFound, minio.NoSuchBucket, "The specified bucket does not exist")
@@ -86,6 +104,19 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	})
 	f.URL = server.URL
 	return f
+}
+
+// crossNarrowLink reports whether a write got through before its sender gave up.
+func (f *Front) crossNarrowLink(r *http.Request) bool {
+	const step = 10 * time.Millisecond
+	body, _ := io.ReadAll(r.Body) // only then does the server notice a hang-up; the bucket refuses a short one
+	r.Body = io.NopCloser(bytes.NewReader(body))
+	f.writing.Add(1)
+	defer f.writing.Add(-1)
+	for left := narrowWrite; left > 0 && r.Context().Err() == nil; left -= step / time.Duration(f.writing.Load()) {
+		time.Sleep(step)
+	}
+	return r.Context().Err() == nil
 }
 
 func refuse(w http.ResponseWriter, status int, code, message string) {

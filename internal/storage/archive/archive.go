@@ -31,6 +31,8 @@ import (
 
 const (
 	maxRecalls = 256
+	// lateUpload is how long a bucket may take to store an upload that its sender has given up.
+	lateUpload = time.Minute
 
 	// The bucket is tried this often while it fails, and every soundProbes times as long while it works.
 	probeEvery  = 500 * time.Millisecond
@@ -69,14 +71,15 @@ type Config struct {
 
 // Archive is safe for concurrent use.
 type Archive struct {
-	cfg     Config
-	stem    string // begins the folder of each of this cluster's histories
-	log     *slog.Logger
-	client  func() (*minio.Client, error)
-	fault   atomic.Pointer[string]
-	uploads sync.RWMutex // shared by each
-	recalls chan disk.Copy
-	uses    *uses
+	cfg        Config
+	stem       string // begins the folder of each of this cluster's histories
+	log        *slog.Logger
+	client     func() (*minio.Client, error)
+	fault      atomic.Pointer[string]
+	uploads    sync.RWMutex // shared by each
+	unanswered sync.Map     // by title, when an upload last ended with no answer
+	recalls    chan disk.Copy
+	uses       *uses
 
 	written, read prometheus.Counter
 }
@@ -207,6 +210,9 @@ func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
 		return errDeleted
 	}
 	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest)
+	if errors.Is(err, errUnanswered) {
+		a.unanswered.Store(c.Key.Title, time.Now())
+	}
 	if err != nil {
 		a.report(ctx, err)
 		return fmt.Errorf("archive %s: %w", c.Key, err)
@@ -215,10 +221,19 @@ func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
 	return nil
 }
 
-// AwaitUploads returns once this node can add nothing more of a title that it knows to be deleted.
-func (a *Archive) AwaitUploads() {
+// AwaitUploads returns nil once this node can add nothing more of a title that it knows to be deleted.
+// It fails while the bucket may yet store an upload that it did not answer.
+func (a *Archive) AwaitUploads() (err error) {
 	a.uploads.Lock()
 	defer a.uploads.Unlock()
+	for id, at := range a.unanswered.Range {
+		if time.Since(at.(time.Time)) > lateUpload {
+			a.unanswered.Delete(id)
+		} else if a.cfg.Ledger.Deleted(id.(media.TitleID)) {
+			err = fmt.Errorf("the bucket did not answer an upload of %s, and may still store it", id)
+		}
+	}
+	return err
 }
 
 // Recall asks for a segment to be brought back to the nodes. If too many wait, its next viewer asks again.
@@ -260,12 +275,22 @@ func (a *Archive) Try(ctx context.Context) error {
 	if a.cfg.Location == "" {
 		return errNoLocation
 	}
-	_, err := a.upload(ctx, a.probeIn(a.Folder()), probe, media.Sum(probe))
+	_, err := a.probeIn(ctx, a.Folder())
 	a.report(ctx, err)
 	return err
 }
 
-func (a *Archive) probeIn(folder string) string { return folder + probes + a.cfg.Net.Self().String() }
+// probeIn writes an object to a folder and reads it back. It gives the object's version, if the bucket named one.
+func (a *Archive) probeIn(ctx context.Context, folder string) (version string, err error) {
+	location := folder + probes + a.cfg.Net.Self().String()
+	version, err = a.upload(ctx, location, probe, media.Sum(probe))
+	if client, name, key, _ := a.locate(location); version != "" { // or the versions would pile up
+		ctx, cancel := context.WithTimeout(ctx, leastTimeout)
+		defer cancel()
+		_ = client.RemoveObject(ctx, name, key, minio.RemoveObjectOptions{VersionID: version}) // the keys need not allow it
+	}
+	return version, err
+}
 
 func (a *Archive) report(ctx context.Context, err error) {
 	switch {

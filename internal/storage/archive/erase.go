@@ -117,9 +117,10 @@ func (a *Archive) visit(ctx context.Context, folder ledger.Archive) (v *visit, e
 		if config, err := v.client.GetBucketVersioning(v.ctx, v.bucket); err == nil || v.borrowed {
 			return config.Status != "", nil
 		}
-		// Keys that may not ask can still see whether a new object gets a version.
-		version, err := a.upload(v.ctx, a.probeIn(folder.Folder), probe, media.Sum(probe))
-		return version != "" && version != "null", err
+		// Keys that may not ask can still see whether a new object gets a version. That is "null" if
+		// versioning is suspended, and the bucket then still has those from before.
+		version, err := a.probeIn(v.ctx, folder.Folder)
+		return version != "", err
 	})
 	return v, func() {
 		v.watchdog.Stop()
@@ -181,7 +182,7 @@ func (v *visit) count(prefix string) (count int, withVersions bool, err error) {
 			versions++
 		}
 	}
-	if unlisted != nil {
+	if unlisted != nil && minio.ToErrorResponse(unlisted).StatusCode != http.StatusNotImplemented { // some buckets have no such thing
 		if versioned, err := v.versioned(); versioned || err != nil {
 			return count, false, fmt.Errorf("the bucket may keep old versions, and they can't be listed: %w", unlisted)
 		}

@@ -3,8 +3,12 @@ package archive
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
+	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
+	"net/http"
 	"net/url"
 	"time"
 
@@ -21,6 +25,8 @@ const (
 	slowestRate  = 256 << 10 // bytes a second
 )
 
+var errUnanswered = errors.New("it may yet be stored")
+
 func titleIn(folder string, id media.TitleID) string {
 	return folder + url.QueryEscape(string(id)) + "/"
 }
@@ -34,7 +40,8 @@ func (a *Archive) locate(location string) (client minio.Core, name, key string, 
 	return client, name, key, err
 }
 
-func timeout(size int) time.Duration {
+// Timeout is how long one transfer of a segment may take.
+func Timeout(size int) time.Duration {
 	return leastTimeout + time.Duration(size)*time.Second/slowestRate
 }
 
@@ -44,16 +51,19 @@ func (a *Archive) upload(ctx context.Context, location string, body []byte, dige
 	if err != nil {
 		return "", err
 	}
-	writing, cancel := context.WithTimeout(ctx, timeout(len(body)))
+	writing, cancel := context.WithTimeout(ctx, Timeout(len(body)))
 	defer cancel()
 	// With the hash in the request, the bucket refuses damaged bytes instead of laying them over a good object.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
-	written, err := client.PutObject(writing, name, key, bytes.NewReader(body), int64(len(body)), "", digest.String(), options)
-	if err != nil {
+	sum := md5.Sum(body) // a bucket with Object Lock takes nothing without it
+	written, err := client.PutObject(writing, name, key, bytes.NewReader(body), int64(len(body)), base64.StdEncoding.EncodeToString(sum[:]), digest.String(), options)
+	if status := minio.ToErrorResponse(err).StatusCode; err != nil && (status == 0 || status == http.StatusGatewayTimeout) {
+		return "", fmt.Errorf("write to %s: %w (%w)", name, err, errUnanswered)
+	} else if err != nil {
 		return "", fmt.Errorf("write to %s: %w", name, err)
 	}
 	if _, err := a.download(ctx, location, digest, len(body), nil); err != nil {
-		return "", fmt.Errorf("read back from %s: %w", name, err)
+		return written.VersionID, fmt.Errorf("read back from %s: %w", name, err)
 	}
 	return written.VersionID, nil
 }
@@ -63,7 +73,7 @@ func (a *Archive) download(ctx context.Context, location string, digest media.Di
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout(size))
+	ctx, cancel := context.WithTimeout(ctx, Timeout(size))
 	defer cancel()
 	object, info, _, err := client.GetObject(ctx, name, key, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {

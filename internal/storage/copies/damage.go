@@ -91,6 +91,9 @@ func (s *Service) readOwn(c disk.Copy, quick media.Checksum) (*buffer.Buffer, er
 
 // noteRead leaves a damaged file where it is: a fresh copy replaces it, or the sweep takes it.
 func (s *Service) noteRead(c disk.Copy, err error) {
+	if err == nil {
+		s.damage.forget(c) // its fault has passed
+	}
 	if err == nil || errors.Is(err, disk.ErrStalled) || disk.OutOfFiles(err) {
 		return
 	}

@@ -70,14 +70,14 @@ func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error
 	h := &s.holding
 	h.locks[c.Digest[0]].RLock()
 	defer h.locks[c.Digest[0]].RUnlock()
+	if s.cfg.Ledger.Deleted(c.Key.Title) { // asked under the lock, for which AwaitWrites waits
+		return ledger.Receipt{}, errDeleted
+	}
 	if err := s.Provenance.Note(c.Key.Title); err != nil {
 		return ledger.Receipt{}, err
 	}
 	if err := s.cfg.Store.Put(c, body); err != nil {
 		return ledger.Receipt{}, err
-	}
-	if s.cfg.Ledger.Deleted(c.Key.Title) { // asked after the write, which the eraser's walk may have missed
-		return ledger.Receipt{}, errors.Join(errDeleted, s.cfg.Store.Remove(c))
 	}
 	s.metrics.storedBytes.Add(float64(len(body)))
 	s.damage.forget(c)
@@ -86,6 +86,16 @@ func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.custody.Vouch(c, s.cfg.Ledger.Applied()+receiptLife), nil
+}
+
+// AwaitWrites returns once this node's disk can get nothing more of a title that it knows to be deleted.
+func (s *Service) AwaitWrites() {
+	for i := range s.holding.locks {
+		func() {
+			s.holding.locks[i].Lock()
+			defer s.holding.locks[i].Unlock()
+		}()
+	}
 }
 
 // Verdict is what the ledger makes of a copy on this node.

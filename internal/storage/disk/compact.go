@@ -12,7 +12,7 @@ import (
 // those that are gone.
 func (p *packs) compact(waste float64, watch func(func() error) error, rest func(time.Duration) error) error {
 	p.mu.Lock()
-	all := slices.Collect(maps.Keys(p.all))
+	all := slices.Collect(maps.Values(p.all))
 	p.mu.Unlock()
 
 	var errs []error
@@ -34,19 +34,20 @@ func (p *packs) sparse(k *pack, waste float64) bool {
 	return k.live == 0 && k.arriving == 0 || float64(k.used-k.live) > waste*float64(k.used)
 }
 
-// residents lists the copies in a sealed pack, and reports false if more are on their way,
-// or the pack has been dropped.
+// residents lists the copies in a sealed pack once the last has arrived, and reports false if the pack has been dropped.
 func (p *packs) residents(k *pack) (map[Copy]extent, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	for k.arriving > 0 {
+		p.settled.Wait()
+	}
 	found := map[Copy]extent{}
 	for c, at := range p.index {
 		if at.pack == k {
 			found[c] = at.extent
 		}
 	}
-	_, listed := p.all[k]
-	return found, listed && k.arriving == 0
+	return found, p.all[k.path] == k
 }
 
 // evacuate deletes a pack once its copies are durable in another. Those that have rotted are
@@ -55,8 +56,8 @@ func (p *packs) evacuate(k *pack) error {
 	p.compacting.Lock()
 	defer p.compacting.Unlock()
 	p.seal(k)
-	residents, settled := p.residents(k)
-	if !settled {
+	residents, listed := p.residents(k)
+	if !listed {
 		return nil
 	}
 	old, err := p.disk.salvage(k.path)
@@ -94,6 +95,6 @@ func (p *packs) drop(k *pack, residents map[Copy]extent) {
 			p.unset(c)
 		}
 	}
-	delete(p.all, k)
+	delete(p.all, k.path)
 	p.used -= int64(k.used)
 }

@@ -72,11 +72,23 @@ func (f *files) write(dir, name string, body []byte) error {
 	return f.disk.syncDir(dir)
 }
 
+// UnlistedError stands in a walk for a folder that could not be listed. Its files may still be readable.
+type UnlistedError struct {
+	error
+	shard byte
+	all   bool
+}
+
+func (e *UnlistedError) Unwrap() error { return e.error }
+
+// Hides reports whether a copy's file would lie in the folder.
+func (e *UnlistedError) Hides(c Copy) bool { return e.all || c.Digest[0] == e.shard }
+
 // walk holds one shard's names in memory at a time, and deletes the unfinished files of
 // earlier processes as it meets them.
 func (f *files) walk(yield func(Copy, error) bool) {
 	folders, err := f.disk.list(f.root)
-	if err != nil && !yield(Copy{}, err) {
+	if err != nil && !yield(Copy{}, &UnlistedError{error: err, all: true}) {
 		return
 	}
 	for _, i := range rand.Perm(len(folders)) {
@@ -90,7 +102,7 @@ func (f *files) walkShard(shard byte, yield func(Copy, error) bool) bool {
 	dir := f.shardDir(shard)
 	names, err := f.disk.list(dir)
 	if err != nil {
-		return yield(Copy{}, err)
+		return yield(Copy{}, &UnlistedError{error: err, shard: shard})
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, tempSuffix) && !strings.HasPrefix(name, f.tempPrefix) {

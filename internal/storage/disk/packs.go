@@ -41,10 +41,11 @@ type packs struct {
 
 	compacting sync.Mutex
 
-	mu    sync.Mutex // never held during I/O
-	index map[Copy]place
-	all   map[*pack]struct{}
-	used  int64
+	mu      sync.Mutex // never held during I/O
+	index   map[Copy]place
+	all     map[string]*pack // by path
+	settled *sync.Cond       // when an append has ended
+	used    int64
 }
 
 type pack struct {
@@ -60,36 +61,59 @@ type place struct {
 
 // openPacks skips what it can't read: repair finds those copies missing, and replaces them.
 func openPacks(d disk, dir string, log *slog.Logger) (*packs, error) {
-	p := &packs{disk: d, dir: dir, index: map[Copy]place{}, all: map[*pack]struct{}{}}
-	names, err := d.list(dir)
-	if err != nil {
+	p := &packs{disk: d, dir: dir, index: map[Copy]place{}, all: map[string]*pack{}}
+	p.settled = sync.NewCond(&p.mu)
+	if _, err := d.list(dir); err != nil {
 		return nil, err
 	}
-	slices.Sort(names)
-	for _, name := range names {
-		digits, ok := strings.CutSuffix(name, packSuffix)
-		number, err := strconv.ParseUint(digits, 10, 63)
-		if !ok || err != nil {
-			continue
-		}
-		p.next = max(p.next, number+1)
-		if err := p.load(&pack{path: filepath.Join(dir, name)}); err != nil {
-			log.Warn("can't read a pack of copies", "pack", name, "error", err)
-		}
+	if err := p.discover(func(read func() error) error { return read() }); err != nil {
+		log.Warn("can't read a pack of copies", "error", err)
 	}
 	return p, nil
 }
 
+// discover loads the packs in the folder that are not listed, the newest first.
+func (p *packs) discover(watch func(func() error) error) error {
+	p.compacting.Lock() // or a pack that was just dropped could still be there
+	defer p.compacting.Unlock()
+	var names []string
+	errs := []error{watch(func() (err error) { names, err = p.disk.list(p.dir); return err })}
+	slices.Sort(names)
+	for _, name := range slices.Backward(names) {
+		digits, ok := strings.CutSuffix(name, packSuffix)
+		number, err := strconv.ParseUint(digits, 10, 63)
+		if path := filepath.Join(p.dir, name); ok && err == nil && !p.knows(path, number) {
+			errs = append(errs, watch(func() error { return p.load(&pack{path: path}) }))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+// knows reports whether a pack is listed, and sees to it that no new one takes its number.
+func (p *packs) knows(path string, number uint64) bool {
+	p.appending.Lock() // which covers a new pack until it is listed
+	defer p.appending.Unlock()
+	p.next = max(p.next, number+1)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.all[path] != nil
+}
+
+// load leaves a copy that another pack has where it is.
 func (p *packs) load(k *pack) error {
 	data, err := p.disk.salvage(k.path)
 	if err != nil {
-		return err
+		return fmt.Errorf("read the pack %s: %w", filepath.Base(k.path), err)
 	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	for c, e := range entries(data) {
-		p.set(c, place{k, e})
+		if at, known := p.index[c]; !known || at.pack == k {
+			p.set(c, place{k, e})
+		}
 		k.used = e.end()
 	}
-	p.all[k] = struct{}{}
+	p.all[k.path] = k
 	p.used += int64(k.used)
 	return nil
 }
@@ -171,6 +195,7 @@ func (p *packs) append(data []byte, index func(k *pack, start int32)) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	k.arriving--
+	p.settled.Broadcast()
 	if err == nil {
 		index(k, start)
 	}
@@ -197,7 +222,7 @@ func (p *packs) write(data []byte) (k *pack, w *packWriter, start int32, err err
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.all[k] = struct{}{}
+	p.all[k.path] = k
 	if err == nil {
 		k.arriving++
 		k.used += int32(len(data))

@@ -171,6 +171,12 @@ func (s *Store) Empty() bool {
 	return true
 }
 
+// Rediscover takes up the packs that the store does not know of, such as those in a folder that was
+// away for a while. It fails if there is one that it can't read.
+func (s *Store) Rediscover() error {
+	return s.packs.discover(s.monitor.watch)
+}
+
 // Compact frees the space of removed copies in packs, and notices packs that have vanished.
 // It is cheap when there is nothing to do.
 func (s *Store) Compact() error { return s.compact(0.5, func(time.Duration) error { return nil }) }

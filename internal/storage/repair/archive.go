@@ -11,6 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
@@ -19,7 +20,7 @@ const (
 	// Evictions wait for a distant bucket more than for the disk, so many run at once.
 	evictions     = 64
 	evictionBytes = 32 << 20
-	// Only the next survey frees the room, so evictions stop after so many times as long as this one took.
+	// Only the next walk frees the room, so evictions stop after so many times as long as this one took.
 	evictionShare = 4
 
 	// recallPolls is how long one round of recalls lasts. It brings a segment back only once.
@@ -45,17 +46,40 @@ func (p *picture) partner(holders []member.ID) member.ID {
 }
 
 // evictIdlest follows a walk that took so long. Copies that wait for the sweep count as gone.
-func (v *surveyor) evictIdlest(ctx context.Context, walk time.Duration) {
+func (v *surveyor) evictIdlest(ctx context.Context, idlest *archive.Idlest, walk time.Duration) {
 	excess := v.excess()
-	if v.idlest == nil || excess <= v.leaving {
+	if excess <= v.leaving {
 		return
 	}
-	picked := v.idlest.Pick(ctx, excess-v.leaving)
+	picked := idlest.Pick(ctx, excess-v.leaving)
 	starting, cancel := context.WithTimeout(ctx, evictionShare*max(walk, v.cfg.Poll))
 	defer cancel()
 	v.manyAtOnce(starting, picked, func(c disk.Copy) {
 		v.fail(ctx, v.evict(ctx, task{Copy: c, duty: duty{action: evict}}))
 	})
+}
+
+// crowding says by how much fewer transfers must run at once than a fast link to the bucket allows. On a slow
+// one, many would all time out together. They widen again for as long as they end early.
+type crowding struct {
+	mu    sync.Mutex
+	fewer float64 // than evictions
+}
+
+func (c *crowding) read() float64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return evictions / (evictions - c.fewer)
+}
+
+func (c *crowding) learn(slow bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if slow {
+		c.fewer += (evictions - 1 - c.fewer) / 2
+	} else {
+		c.fewer = max(0, c.fewer-1)
+	}
 }
 
 // manyAtOnce does work that waits for the bucket on each of this node's copies, until starting ends.
@@ -64,13 +88,16 @@ func (s *Service) manyAtOnce(starting context.Context, names []disk.Copy, do fun
 	defer running.Wait()
 	memory := semaphore.NewWeighted(evictionBytes)
 	for _, c := range names {
-		weight := min(max(int64(s.sizeHere(c)), evictionBytes/evictions), evictionBytes)
+		size := int(s.sizeHere(c))
+		weight := min(int64(float64(max(size, evictionBytes/evictions))*s.crowding.read()), evictionBytes)
 		if memory.Acquire(starting, weight) != nil {
 			return
 		}
 		running.Go(func() {
 			defer memory.Release(weight)
+			began := time.Now()
 			do(c)
+			s.crowding.learn(time.Since(began) > archive.Timeout(size)/3)
 		})
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
 	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
+	"github.com/wick-cluster/wick/internal/storage/repair"
 )
 
 // archived is a cluster of three hosts with a prefix of its own in a real bucket.
@@ -46,6 +47,12 @@ func TestArchive(t *testing.T) {
 		"a clone erases only its own":             cloneErasesOnlyItsOwn,
 		"a clone evicts to its own folder":        cloneEvictsToItsOwnFolder,
 		"a recovered cluster erases its own":      recoveredClusterErases,
+		"a slow repair holds up no eviction":      evictionBesideASlowRepair,
+		"a slow link sets the pace":               evictionOverASlowLink,
+		"a bucket with locks takes uploads":       lockingBucket,
+		"an unanswered upload may yet land":       unansweredUpload,
+		"suspended versioning may keep a film":    suspendedVersioning,
+		"a version's id need not mean versions":   versionlessBucket,
 		"nothing is evicted without the location": nothingWithoutLocation,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -209,10 +216,6 @@ func silentBucket(t *testing.T, c archived) {
 	require.Equal(t, s.Body, body.Bytes())
 }
 
-func (c archived) deleteTitle() {
-	require.Empty(c.t, c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: c.segments[0].Key.Title, Whole: true}}}).Refused)
-}
-
 func (c archived) cleared() bool {
 	return !slices.ContainsFunc(c.Ledger.Archives(), func(a ledger.Archive) bool { return a.Cleared < c.Ledger.Deletions() })
 }
@@ -351,6 +354,74 @@ func nothingWithoutLocation(t *testing.T, c archived) {
 	c.recallAll()
 	c.leave(0, 1, 2, 3)
 	never(t, func() bool { return c.Ledger.Evicted() > 0 }, 200*poll)
+}
+
+func evictionBesideASlowRepair(t *testing.T, c archived) {
+	c.add(40, 1, 2)
+	c.add(40, 1, 3)
+	c.tune = func(cfg *repair.Config) { cfg.Rate = 1 }
+	c.SetDown(3)
+	c.moveTo(t.Name())
+	require.Eventually(t, func() bool { return c.reported() > 0 }, patience, poll)
+	time.Sleep(100 * poll) // past the grace
+	c.leave(0, 1)
+	require.Eventually(t, func() bool { return c.Ledger.Held(1) == 0 && c.Node(1).Store.Empty() }, patience, poll)
+}
+
+func evictionOverASlowLink(t *testing.T, c archived) {
+	c.add(200, 1, 2)
+	c.bucket.Fail(buckettest.Narrow)
+	c.leave(0, 1, 2)
+	require.Eventually(t, func() bool { return c.Ledger.Evicted() >= 10 }, patience, poll)
+}
+
+func lockingBucket(_ *testing.T, c archived) {
+	c.bucket.Fail(buckettest.Locking)
+	c.evictAll()
+}
+
+func unansweredUpload(t *testing.T, c archived) {
+	s := c.segments[0]
+	c.bucket.Fail(buckettest.Hanging)
+	brief, cancel := context.WithTimeout(t.Context(), 10*poll)
+	defer cancel()
+	require.Error(t, c.Node(1).Archive.Put(brief, s.Copy, s.Body))
+	c.bucket.Fail(buckettest.Sound)
+	c.deleteTitle()
+	c.awaitCleared(2)
+	c.awaitCleared(3)
+	require.Eventually(t, c.Node(1).Store.Empty, patience, poll)
+	never(t, c.cleared, 200*poll)
+}
+
+func suspendedVersioning(t *testing.T, c archived) {
+	c.evictAll()
+	c.bucket.Fail(buckettest.Suspended)
+	c.deleteTitle()
+	require.Eventually(t, func() bool { return c.cleared() || c.Ledger.Archives()[0].Left.Reason != "" }, patience, poll)
+	require.Contains(t, c.Ledger.Archives()[0].Left.Reason, "may keep old versions")
+}
+
+func versionlessBucket(t *testing.T, c archived) {
+	c.evictAll()
+	c.bucket.Fail(buckettest.Versionless)
+	c.deleteTitle()
+	require.Eventually(t, c.cleared, patience, poll)
+	require.Empty(t, c.objects())
+}
+
+func TestProbesOfTheArchiveLeaveNoVersions(t *testing.T) {
+	t.Parallel()
+	server := buckettest.Start(t)
+	require.NoError(t, server.Client.EnableVersioning(t.Context(), buckettest.Bucket))
+	c := newCluster(t, "a")
+	c.Connect, c.Location = server.Front(t, 0).Connect, "s3://"+buckettest.Bucket+"/probed"
+	c.Restart(1, c.Node(1).Disk)
+	for range 5 {
+		require.Eventually(t, func() bool { return c.Node(1).Archive.Try(t.Context()) == nil }, patience, poll)
+	}
+	versions := slices.Collect(server.Client.ListObjectsIter(t.Context(), buckettest.Bucket, minio.ListObjectsOptions{Recursive: true, WithVersions: true}))
+	require.Less(t, len(versions), 5)
 }
 
 // fetch reads a segment as a viewer's origin does, but gives silent holders up where that would encode it.

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -44,16 +45,15 @@ func (s *Service) eraseDeleted(ctx context.Context) {
 
 func (s *Service) erase(ctx context.Context, deletions uint64) error {
 	pacer, erased := newPacer(len(s.cfg.Net.Members())), 0
+	s.cfg.Copies.AwaitWrites()
+	failure := s.cfg.Store.Rediscover() // one bad folder or file is no reason to leave the rest
 	for c, err := range s.cfg.Store.All() {
 		if err == nil && s.cfg.Ledger.Deleted(c.Key.Title) {
 			err = s.cfg.Store.Remove(c)
 			s.cfg.Archive.Forget(c)
 			erased++
 		}
-		if err != nil {
-			return err
-		}
-		if !pacer.step(ctx) {
+		if failure = cmp.Or(failure, err); !pacer.step(ctx) {
 			return ctx.Err()
 		}
 	}
@@ -64,9 +64,11 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 		pacer.rest(ctx, min(took, maxPurgeCharge))
 		return ctx.Err()
 	})
-	if err != nil || deletions <= s.cfg.Ledger.Cleared(s.cfg.Self) {
+	if err = cmp.Or(failure, err); err != nil || deletions <= s.cfg.Ledger.Cleared(s.cfg.Self) {
 		return err
 	}
-	s.cfg.Archive.AwaitUploads()
+	if err := s.cfg.Archive.AwaitUploads(); err != nil {
+		return err
+	}
 	return s.apply(ctx, ledger.NoteCleared(s.cfg.Self, deletions), func() bool { return s.cfg.Ledger.Cleared(s.cfg.Self) >= deletions })
 }

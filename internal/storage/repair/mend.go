@@ -52,6 +52,7 @@ type round struct {
 	regained              atomic.Int64          // of the copies that this disk had lost
 	scanned               atomic.Int64          // records, in search of orphans
 	failing               atomic.Int64          // failures since the last success
+	onlyEncodes           atomic.Bool           // all its other work is done
 	failure, trouble      atomic.Pointer[error] // the first of a task, and of the survey
 }
 
@@ -90,6 +91,7 @@ func (r *round) run(ctx, working context.Context, find func()) {
 	find()
 	close(r.toCopy)
 	copying.Wait()
+	r.onlyEncodes.Store(true)
 	close(r.toEncode)
 	encoding.Wait()
 	close(r.moves)
@@ -163,7 +165,12 @@ func (r *round) transfer(ctx context.Context, t task) error {
 	} else if err != nil {
 		return err
 	}
-	if t.action == refetch && !r.pic.draining.Has(r.pic.self) {
+	return r.place(ctx, t, record, body)
+}
+
+// place does a task for a segment that names this node as a holder, once its bytes are in hand.
+func (r *round) place(ctx context.Context, t task, record ledger.Record, body []byte) error {
+	if (t.action == refetch || t.action == reencode) && !r.pic.draining.Has(r.pic.self) {
 		if _, err := r.cfg.Copies.Hold(ctx, t.Copy, body); err == nil {
 			r.succeed(t.duty)
 			return nil
@@ -196,9 +203,12 @@ func (r *round) reencode(ctx context.Context, t task) error {
 	if err != nil || record.Evicted() || slices.ContainsFunc(record.Holders, r.pic.away.Has) {
 		return err
 	}
-	// A holder may have come back, or a viewer's request may have had it encoded meanwhile.
+	// A holder may have come back, or a viewer's request may have had it encoded meanwhile, or left it in memory.
 	if slices.ContainsFunc(record.Holders, r.pic.up.Has) {
-		if _, err := r.cfg.Copies.FetchInBackground(ctx, t.Key, record); !errors.Is(err, copies.ErrUnreachable) {
+		body, err := r.cfg.Copies.FetchInBackground(ctx, t.Key, record)
+		if err == nil && slices.Contains(record.Holders, r.pic.self) {
+			return r.place(ctx, t, record, body)
+		} else if !errors.Is(err, copies.ErrUnreachable) {
 			return err
 		}
 	}
@@ -206,6 +216,8 @@ func (r *round) reencode(ctx context.Context, t task) error {
 	if _, err := r.cfg.Archive.Get(ctx, t.Copy, record.Size, nil); err == nil {
 		r.leaveToArchive(t, record)
 		return nil
+	} else if ctx.Err() != nil {
+		return err
 	}
 	title, known, err := r.cfg.Ledger.Title(t.Key.Title)
 	if !known {

@@ -99,16 +99,18 @@ type Service struct {
 	scrubbed prometheus.Counter
 	swept    prometheus.Counter
 
-	picture  atomic.Pointer[picture] // nil while this node can't tell who is up
-	wake     chan struct{}           // calls for a survey
-	lost     atomic.Int64            // copies that this node owes and lacks
-	orphans  atomic.Pointer[orphanCount]
-	unproven atomic.Int64
-	wiped    atomic.Bool // the disk was empty at the start, and no survey has finished
-	toSweep  chan []stray
-	toErase  chan struct{}
-	sweeping atomic.Bool
-	lastLost int // as the last survey found
+	picture    atomic.Pointer[picture] // nil while this node can't tell who is up
+	wake       chan struct{}           // calls for a survey
+	lost       atomic.Int64            // copies that this node owes and lacks
+	orphans    atomic.Pointer[orphanCount]
+	unproven   atomic.Int64
+	wiped      atomic.Bool // the disk was empty at the start, and no survey has finished
+	toSweep    chan []stray
+	toErase    chan struct{}
+	toMakeRoom chan struct{}
+	crowding   crowding
+	sweeping   atomic.Bool
+	lastLost   int // as the last survey found
 }
 
 // New prepares a service. Nothing happens until Run.
@@ -118,11 +120,12 @@ func New(cfg Config) *Service {
 	cfg.SweepAfter = cmp.Or(cfg.SweepAfter, defaultSweepAfter)
 	auto := promauto.With(cfg.Metrics)
 	s := &Service{
-		cfg:     cfg,
-		log:     cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		toSweep: make(chan []stray, 1),
-		toErase: make(chan struct{}, 1),
-		wake:    make(chan struct{}, 1),
+		cfg:        cfg,
+		log:        cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
+		toSweep:    make(chan []stray, 1),
+		toErase:    make(chan struct{}, 1),
+		toMakeRoom: make(chan struct{}, 1),
+		wake:       make(chan struct{}, 1),
 		repaired: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "wick_repairs_total", Help: "Segments that this node mended, by what was done.",
 		}, []string{"action"}),
@@ -154,7 +157,7 @@ func (s *Service) Run(ctx context.Context) {
 	defer parts.Wait()
 	for _, part := range []func(context.Context){
 		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.eraseDeleted,
-		s.tendArchive, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
+		s.makeRoom, s.tendArchive, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
 		parts.Go(func() { part(ctx) })
 	}
@@ -190,48 +193,60 @@ func (s *Service) Run(ctx context.Context) {
 		}
 		justShed = v.shedding > 0 || justShed && !complete
 
-		lookups := v.lookups + int(v.scanned.Load())/recordsPerLookup
+		lookups := v.cost()
 		switch absent, _ := s.absentCopies(pic); {
 		case v.mended.Load() > 0:
 			retry = s.cfg.Poll
 			rest.Reset(retry)
-		case v.tasks.Load() > 0 || s.lost.Load() > 0 || absent > 0 || pic.short || v.idlest != nil || !complete:
+		case v.tasks.Load() > 0 || s.lost.Load() > 0 || absent > 0 || pic.short || !complete:
 			retry = min(2*retry, restPolls*s.cfg.Poll/4)
 			rest.Reset(max(retry, s.cfg.Poll*time.Duration(lookups/retryLookups)))
 		default:
-			rest.Reset(s.cfg.Poll * time.Duration(max(restPolls, lookups/restLookups)))
+			rest.Reset(s.restAfter(lookups))
 		}
 		sleep.For(ctx, s.cfg.Poll) // lets this node's replica apply the moves
 	}
 }
 
+// restAfter is the time between surveys of some cost, when all is well.
+func (s *Service) restAfter(lookups int) time.Duration {
+	return s.cfg.Poll * time.Duration(max(restPolls, lookups/restLookups))
+}
+
 // surveyAndMend stops early when the picture changes, since other segments may then be in more danger.
+// Its encodes wait for slots, which can take hours, so they hold up no survey that is called for or due.
+// Their jobs go on, and the next survey waits for them again.
 func (s *Service) surveyAndMend(ctx context.Context, pic *picture, exact, mayShed bool) (v *surveyor, complete bool) {
 	working, stop := context.WithCancel(ctx)
 	defer stop()
+	v = s.newSurveyor(pic)
 	go func() {
-		for sleep.For(working, s.cfg.Poll) {
+		for busy := time.Now(); sleep.For(working, s.cfg.Poll); {
+			if !v.onlyEncodes.Load() {
+				busy = time.Now()
+			} else if len(s.wake) > 0 || time.Since(busy) > s.restAfter(v.cost()) {
+				stop()
+			}
 			if s.picture.Load() != pic {
 				stop()
 			}
 		}
 	}()
-	v = &surveyor{round: s.newRound(pic), pacer: newPacer(pic.up.Len()), damaged: map[disk.Copy]bool{}, unrecorded: map[media.TitleID]bool{}}
 	if mayShed {
 		v.toShed = int64(s.cfg.Store.Health().PlaybackShare() / 2)
 	}
-	if s.mustEvict() && !pic.restoring {
-		v.idlest = s.cfg.Archive.Idlest(maxStrays)
-	}
 	v.run(ctx, working, func() {
-		began := time.Now()
 		v.survey(working, exact)
 		if complete = working.Err() == nil; complete {
 			v.publish()
-			v.evictIdlest(working, time.Since(began))
 		}
 	})
+	return v, v.report(ctx) && complete
+}
 
+// report logs how a round went, and says whether its survey saw everything.
+func (v *surveyor) report(ctx context.Context) (complete bool) {
+	s, complete := v.Service, true
 	if trouble := v.trouble.Load(); trouble != nil && ctx.Err() == nil {
 		complete = false
 		s.log.Error("the survey of copies is incomplete", "error", *trouble)
@@ -241,7 +256,7 @@ func (s *Service) surveyAndMend(ctx context.Context, pic *picture, exact, mayShe
 	} else if v.mended.Load() > 0 {
 		s.log.Info("repaired segments", "mended", v.mended.Load()-v.evicted.Load(), "evicted", v.evicted.Load())
 	}
-	return v, complete
+	return complete
 }
 
 // publish takes the findings of a survey that reached its end.
@@ -256,6 +271,10 @@ func (v *surveyor) publish() {
 		v.log.Warn("keeping copies that have no record and may have been saved before a recovery or an upgrade; after a recovery, import their titles or restore a backup",
 			"copies", v.unproven, "titles", len(v.unrecorded))
 	}
+	v.handToSweep()
+}
+
+func (v *surveyor) handToSweep() {
 	if len(v.strays) > 0 && !v.pic.restoring && v.sweeping.CompareAndSwap(false, true) {
 		v.toSweep <- v.strays
 	}

@@ -35,6 +35,7 @@ type cluster struct {
 	services  map[member.ID]*repair.Service
 	stops     map[member.ID]func()
 	noEncoder bool
+	noSlots   bool     // so an encode never ends
 	asked     sync.Map // the index of each segment that was asked to be encoded again
 }
 
@@ -108,7 +109,10 @@ func (l line) Restore(ctx context.Context, _ *media.Title, key media.Key) error 
 	if l.noEncoder {
 		return errors.New("no node has the build")
 	}
-	l.asked.Store(key.Index, true)
+	if l.asked.Store(key.Index, true); l.noSlots {
+		<-ctx.Done()
+		return ctx.Err()
+	}
 	s := copiestest.NewSegment(int(key.Index), size)
 	record, _, readErr := l.Ledger.Record(key)
 	claim, err := l.Node(l.self).Save(ctx, key, s.Body, media.Restore, member.None)

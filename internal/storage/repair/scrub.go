@@ -19,8 +19,11 @@ const alarmedPace = 10
 // scrub reads every copy back, over and over, to find rot that no viewer does.
 func (s *Service) scrub(ctx context.Context) {
 	for s.scrubOnce(ctx) {
-		if !sleep.For(ctx, restPolls*s.cfg.Poll) {
-			return
+		// A disk that begins to refuse writes may have lost its copies too.
+		for rested, sound := 0, s.cfg.Store.Health().Fault == ""; rested < restPolls && (!sound || s.cfg.Store.Health().Fault == ""); rested++ {
+			if !sleep.For(ctx, s.cfg.Poll) {
+				return
+			}
 		}
 	}
 }

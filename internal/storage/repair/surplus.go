@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -13,93 +13,139 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// confirmSurplus decides about copies whose records name other nodes. A record can be wrong about
-// its holders, above all one from a backup, so such a copy goes only if both say that they have
-// theirs. If one lacks it or is gone, this node takes its place. If one is silent, the copy stays.
-// An evicted segment has no holders to ask, so the sweep asks the archive.
-func (v *surveyor) confirmSurplus(ctx context.Context) {
-	records, byHolder := map[disk.Copy]ledger.Record{}, map[member.ID][]disk.Copy{}
-	for _, c := range v.surplus {
-		r, verdict, err := v.cfg.Copies.Judge(c)
-		if v.check(err) && verdict == copies.Surplus && !slices.ContainsFunc(r.Holders, v.pic.away.Has) {
-			records[c] = r
+// archiveSilence without an answer ends a sweep's questions to the archive.
+const archiveSilence = 30 * time.Second
+
+// A record can be wrong about its holders or the archive, above all one from a backup, and they can fail
+// at any time. So a copy whose record names others goes only when they have just shown that they have theirs.
+
+// spareCopy is a surplus copy, and those of its record's holders that have theirs.
+type spareCopy struct {
+	ledger.Record
+	have []member.ID
+}
+
+func (c *spareCopy) held() bool { return len(c.have) == len(c.Holders) }
+
+// askHolders leaves out the copies that are no longer surplus, and those that have a silent holder.
+func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.Copy) map[disk.Copy]*spareCopy {
+	answers, byHolder := map[disk.Copy]*spareCopy{}, map[member.ID][]disk.Copy{}
+	for _, c := range surplus {
+		r, verdict, _ := s.cfg.Copies.Judge(c) // after an error, it is not Surplus
+		if verdict == copies.Surplus && !slices.ContainsFunc(r.Holders, pic.away.Has) {
+			answers[c] = &spareCopy{Record: r}
 			for _, id := range r.Holders {
 				byHolder[id] = append(byHolder[id], c)
 			}
 		}
 	}
-	v.surplus = nil
-
-	have := map[disk.Copy][]member.ID{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup // side by side, so that no answer grows old while another holder is silent
 	for id, asked := range byHolder {
-		if v.pic.gone(id) {
+		if pic.gone(id) {
 			continue
 		}
-		sizes, err := v.cfg.Copies.Sizes(ctx, id, asked)
-		for i, c := range asked {
-			if err != nil {
-				delete(records, c)
-			} else if sizes[i] == records[c].Size {
-				have[c] = append(have[c], id)
+		asking.Go(func() {
+			sizes, err := s.cfg.Copies.Sizes(ctx, id, asked)
+			mu.Lock()
+			defer mu.Unlock()
+			for i, c := range asked {
+				if answer := answers[c]; err != nil {
+					delete(answers, c)
+				} else if answer != nil && sizes[i] == answer.Size {
+					answer.have = append(answer.have, id)
+				}
 			}
-		}
+		})
 	}
-	for c, r := range records {
-		if len(have[c]) == len(r.Holders) {
-			v.strays = append(v.strays, stray{c, copies.Surplus, r.Evicted()})
-		} else {
-			v.submit(ctx, task{Copy: c, duty: duty{action: reinstate}, from: r.Holders, keep: have[c]})
-		}
-	}
+	asking.Wait()
+	return answers
 }
 
-// confirmEvicted takes out the copies of evicted segments that the archive does not give back. A
-// record can be as wrong about the archive as about holders.
-func (s *Service) confirmEvicted(ctx context.Context, strays []stray) (confirmed []stray, needed []disk.Copy) {
-	var evicted []disk.Copy
+// confirmSurplus leaves to the sweep the copies whose holders have theirs. If one lacks it or is gone,
+// this node takes its place. If one is silent, the copy stays.
+func (v *surveyor) confirmSurplus(ctx context.Context) {
+	for c, answer := range v.askHolders(ctx, v.pic, v.surplus) {
+		if answer.held() {
+			v.strays = append(v.strays, stray{c, copies.Surplus})
+		} else {
+			v.submit(ctx, task{Copy: c, duty: duty{action: reinstate}, from: answer.Holders, keep: answer.have})
+		}
+	}
+	v.surplus = nil
+}
+
+// proveSpare gives the strays that may be deleted now, and those that their segments need after all.
+// The archive takes long, so it is asked before the holders.
+func (s *Service) proveSpare(ctx context.Context, strays []stray) (spare []stray, needed []disk.Copy) {
+	var surplus, evicted []disk.Copy
 	for _, c := range strays {
-		if c.evicted {
+		if c.verdict != copies.Surplus {
+			spare = append(spare, c)
+		} else if surplus = append(surplus, c.Copy); s.isEvicted(c.Copy) {
 			evicted = append(evicted, c.Copy)
 		}
 	}
+	archived, pic := s.askArchive(ctx, evicted), s.picture.Load()
+	if pic == nil {
+		return spare, nil
+	}
+	for c, answer := range s.askHolders(ctx, pic, surplus) {
+		given, asked := archived[c]
+		switch {
+		case answer.Evicted() && !asked: // it was evicted just now
+		case answer.Evicted() && !given, !answer.held():
+			needed = append(needed, c)
+		default:
+			spare = append(spare, stray{c, copies.Surplus})
+		}
+	}
+	return spare, needed
+}
+
+func (s *Service) isEvicted(c disk.Copy) bool {
+	record, _, _ := s.cfg.Ledger.Record(c.Key) // what can't be read is not
+	return record.Evicted()
+}
+
+// askArchive says of each copy whether the archive gave it back.
+func (s *Service) askArchive(ctx context.Context, evicted []disk.Copy) map[disk.Copy]bool {
 	asking, giveUp := context.WithCancel(ctx)
 	defer giveUp()
-	var archived sync.Map
-	var failing atomic.Int64
+	silence := time.AfterFunc(archiveSilence, giveUp)
+	defer silence.Stop()
+	var mu sync.Mutex
+	archived, failing := map[disk.Copy]bool{}, 0
+	for _, c := range evicted {
+		archived[c] = false
+	}
 	s.manyAtOnce(asking, evicted, func(c disk.Copy) {
 		record, _, err := s.cfg.Ledger.Record(c.Key)
 		if err == nil {
 			err = s.cfg.Archive.Confirm(asking, c, record.Size)
 		}
-		if err == nil {
-			archived.Store(c, true)
-			failing.Store(0)
-		} else if !errors.Is(err, disk.ErrMissing) && failing.Add(1) >= hopeless {
+		mu.Lock()
+		defer mu.Unlock()
+		if archived[c] = err == nil; err == nil || errors.Is(err, disk.ErrMissing) {
+			failing = 0
+			silence.Reset(archiveSilence)
+		} else if failing++; failing >= hopeless {
 			giveUp()
 		}
 	})
-	for _, c := range strays {
-		if _, ok := archived.Load(c.Copy); ok || !c.evicted {
-			confirmed = append(confirmed, c)
-		} else {
-			needed = append(needed, c.Copy)
-		}
-	}
-	return confirmed, needed
+	return archived
 }
 
-// reinstateEvicted gives holders again to the segments that confirmEvicted took out.
-func (s *Service) reinstateEvicted(ctx context.Context, needed []disk.Copy) {
-	pic := s.picture.Load()
+// reinstateEvicted gives holders again to the evicted segments whose copies a sweep kept. The next survey sees to the others.
+func (s *Service) reinstateEvicted(ctx context.Context, kept []disk.Copy) {
+	pic, needed := s.picture.Load(), slices.DeleteFunc(slices.Clone(kept), func(c disk.Copy) bool { return !s.isEvicted(c) })
 	if len(needed) == 0 || pic == nil || ctx.Err() != nil {
 		return
 	}
 	r := s.newRound(pic)
 	r.run(ctx, ctx, func() {
 		for _, c := range needed {
-			if record, _, _ := s.cfg.Ledger.Record(c.Key); record.Evicted() { // an error leaves it to the next survey
-				r.submit(ctx, task{Copy: c, duty: duty{action: reinstate}})
-			}
+			r.submit(ctx, task{Copy: c, duty: duty{action: reinstate}})
 		}
 	})
 	s.log.Warn("kept copies of evicted segments that the archive did not give back", "copies", len(needed), "recorded_again", r.mended.Load())

@@ -2,13 +2,13 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
@@ -22,10 +22,10 @@ type surveyor struct {
 	*round
 	pacer   *pacer
 	damaged map[disk.Copy]bool
-	toShed  int64           // bytes
-	idlest  *archive.Idlest // nil unless the node must evict
-	leaving uint64          // bytes of surplus copies
+	toShed  int64  // bytes
+	leaving uint64 // bytes of surplus copies
 
+	unlisted   []*disk.UnlistedError  // the folders that the walk missed
 	lookups    int                    // the survey's cost
 	lostHere   int                    // copies that it counted as lost
 	strays     []stray                // for the sweep
@@ -33,6 +33,13 @@ type surveyor struct {
 	unrecorded map[media.TitleID]bool // the titles of copies that are in doubt
 	unproven   int                    // and how many such copies there are
 }
+
+func (s *Service) newSurveyor(pic *picture) *surveyor {
+	return &surveyor{round: s.newRound(pic), pacer: newPacer(pic.up.Len()), damaged: map[disk.Copy]bool{}, unrecorded: map[media.TitleID]bool{}}
+}
+
+// cost is that of a survey that has ended, in lookups.
+func (v *surveyor) cost() int { return v.lookups + int(v.scanned.Load())/recordsPerLookup }
 
 // survey holds the disk against the ledger. The disk is the index of what this node holds, so it
 // reads the whole ledger only if the two counts differ, or to look for segments that have no live
@@ -44,6 +51,7 @@ func (v *surveyor) survey(ctx context.Context, exact bool) {
 		scanning.Go(func() { v.findOrphans(ctx) })
 	}
 
+	_ = v.cfg.Store.Rediscover() // the copies in a pack that can't be read show as missing
 	v.check(v.cfg.Store.Compact())
 	before := v.cfg.Ledger.Held(v.cfg.Self)
 	v.noteDamage(ctx)
@@ -65,9 +73,6 @@ func (v *surveyor) assign(ctx context.Context, c disk.Copy, r ledger.Record, sou
 	d := v.pic.judge(r.Holders, sound)
 	if d.lost {
 		v.lostHere++
-	}
-	if v.idlest != nil && sound && (d.action == nothing || d.action == shed) {
-		v.idlest.Offer(c, r.Size, v.pic.partner(r.Holders))
 	}
 	if d.action == shed {
 		if v.toShed <= 0 || v.shedding == maxStrays {
@@ -94,48 +99,77 @@ func (v *surveyor) noteDamage(ctx context.Context) {
 	}
 }
 
-// walkDisk returns how many of the copies that this node owes are there.
-func (v *surveyor) walkDisk(ctx context.Context) (sound uint64) {
-	lift, whole, noted := v.cfg.Copies.Provenance.Review(), true, time.Now()
-	titles := map[media.TitleID]bool{}
+// found is a copy on the disk, and what the ledger makes of it.
+type found struct {
+	disk.Copy
+	record  ledger.Record
+	verdict copies.Verdict
+}
+
+// walk visits each copy on the disk, and reports whether it missed none.
+func (v *surveyor) walk(ctx context.Context, visit func(found)) (whole bool) {
 	var bytes uint64
+	whole = true
 	for c, err := range v.cfg.Store.All() {
 		if v.lookups++; !v.pacer.step(ctx) {
-			return sound
+			return false
 		}
-		if time.Since(noted) > restPolls*v.cfg.Poll { // damage does not wait for a long walk to end
-			v.noteDamage(ctx)
-			noted = time.Now()
+		if unlisted, ok := errors.AsType[*disk.UnlistedError](err); ok {
+			v.unlisted = append(v.unlisted, unlisted)
 		}
 		if whole = v.check(err) && whole; err != nil {
 			continue
 		}
 		r, verdict, err := v.cfg.Copies.Judge(c)
-		if v.check(err) && verdict == copies.Surplus {
+		v.check(err)
+		switch verdict {
+		case copies.Deleted: // an old folder has come back
+			signal(v.toErase)
+		case copies.Surplus:
 			v.leaving += uint64(r.Size)
+		case copies.Owed:
+			bytes += uint64(r.Size)
+		case copies.Unproven:
+			bytes += uint64(v.sizeHere(c))
+		}
+		visit(found{c, r, verdict})
+	}
+	if whole {
+		v.cfg.Store.Recount(bytes + v.leaving)
+	}
+	return whole
+}
+
+// walkDisk returns how many of the copies that this node owes are there.
+func (v *surveyor) walkDisk(ctx context.Context) (sound uint64) {
+	lift, noted := v.cfg.Copies.Provenance.Review(), time.Now()
+	titles := map[media.TitleID]bool{}
+	whole := v.walk(ctx, func(c found) {
+		if time.Since(noted) > restPolls*v.cfg.Poll { // damage does not wait for a long walk to end
+			v.noteDamage(ctx)
+			noted = time.Now()
 		}
 		switch {
-		case v.damaged[c]:
-		case verdict == copies.Deleted: // an old folder has come back
-			signal(v.toErase)
-		case verdict == copies.Owed:
-			sound, bytes, titles[c.Key.Title] = sound+1, bytes+uint64(r.Size), true
-			v.assign(ctx, c, r, true)
-		case verdict == copies.Unproven:
+		case v.damaged[c.Copy], c.verdict == copies.Deleted:
+		case c.verdict == copies.Owed:
+			sound, titles[c.Key.Title] = sound+1, true
+			v.assign(ctx, c.Copy, c.record, true)
+		case c.verdict == copies.Unproven:
 			v.unproven, v.unrecorded[c.Key.Title] = v.unproven+1, true
-			bytes += uint64(v.sizeHere(c))
 		case len(v.strays) >= maxStrays:
-		case verdict == copies.Unsaved:
-			v.strays = append(v.strays, stray{Copy: c, verdict: verdict})
+		case c.verdict == copies.Unsaved:
+			v.strays = append(v.strays, stray{c.Copy, c.verdict})
 		default:
-			if v.surplus = append(v.surplus, c); len(v.surplus) == batchSize {
+			if v.surplus = append(v.surplus, c.Copy); len(v.surplus) == batchSize {
 				v.confirmSurplus(ctx)
 			}
 		}
+	})
+	if ctx.Err() != nil {
+		return sound
 	}
 	v.confirmSurplus(ctx)
 	if whole {
-		v.cfg.Store.Recount(bytes + v.leaving)
 		v.check(lift(v.unrecorded))
 		for id := range titles { // some were stored before this node knew their plans
 			v.check(v.cfg.Copies.Provenance.Note(id))
@@ -144,13 +178,16 @@ func (v *surveyor) walkDisk(ctx context.Context) (sound uint64) {
 	return sound
 }
 
-// takeStock finds the copies that the ledger names and this disk lacks.
+// takeStock finds the copies that the ledger names and the walk did not meet: those that this disk
+// lacks, and those in a folder that can't be listed.
 func (v *surveyor) takeStock(ctx context.Context) {
 	scanned := 0
 	v.check(v.cfg.Ledger.Scan(nil, func(key media.Key, r ledger.Record) bool {
-		// A file that can't even be looked at is as good as lost.
-		if c := (disk.Copy{Key: key, Digest: r.Digest}); slices.Contains(r.Holders, v.cfg.Self) && !v.damaged[c] && v.sizeHere(c) != r.Size {
-			v.assign(ctx, c, r, false)
+		if c := (disk.Copy{Key: key, Digest: r.Digest}); slices.Contains(r.Holders, v.cfg.Self) && !v.damaged[c] {
+			there := v.sizeHere(c) == r.Size // a file that can't even be looked at is as good as lost
+			if !there || slices.ContainsFunc(v.unlisted, func(folder *disk.UnlistedError) bool { return folder.Hides(c) }) {
+				v.assign(ctx, c, r, there)
+			}
 		}
 		scanned++
 		return v.pacer.step(ctx)

@@ -18,7 +18,6 @@ const hastyPolls = 2
 type stray struct {
 	disk.Copy
 	verdict copies.Verdict
-	evicted bool // it goes on the archive's account, which is yet to be asked
 }
 
 // sweep deletes the losers of a hedge, the work of a deposed lease, and what was moved away.
@@ -36,6 +35,7 @@ func (s *Service) sweep(ctx context.Context) {
 			s.sweeping.Store(false)
 			if len(strays) >= maxStrays || len(needed) > 0 || s.shortOfRoom() {
 				signal(s.wake)
+				signal(s.toMakeRoom)
 			}
 		case <-ctx.Done():
 			return
@@ -48,51 +48,55 @@ func (s *Service) shortOfRoom() bool {
 	return pic != nil && pic.short || s.excess() > 0
 }
 
-// sweepAway asks the archive while it waits, and returns the copies that must stay for want of its answer.
+// sweepAway returns the copies that must stay, since their holders or the archive did not show theirs.
 func (s *Service) sweepAway(ctx context.Context, strays []stray) (needed []disk.Copy, err error) {
 	names := make([]disk.Copy, len(strays))
 	for i, c := range strays {
 		names[i] = c.Copy
 	}
-	void := s.cfg.Copies.Condemn(names)
+	void, began := s.cfg.Copies.Condemn(names), time.Now()
 	defer s.cfg.Copies.Condemn(nil)
-	began := time.Now()
-	strays, needed = s.confirmEvicted(ctx, strays)
-	return needed, s.deleteCondemned(ctx, strays, void, began)
-}
-
-func (s *Service) deleteCondemned(ctx context.Context, strays []stray, void ledger.Void, began time.Time) error {
 	hasty := hastyPolls * max(s.cfg.Poll, time.Duration(len(s.cfg.Net.Members()))*entryGap) // which outlasts a batch of moves
 	for time.Since(began) < s.cfg.SweepAfter && (!s.shortOfRoom() || time.Since(began) < hasty) {
 		if !sleep.For(ctx, s.cfg.Poll) {
-			return nil
+			return nil, nil
 		}
 	}
 	if !slices.ContainsFunc(strays, func(c stray) bool {
 		_, verdict, _ := s.cfg.Copies.Judge(c.Copy) // Sweep looks again, and reports an error
 		return verdict == c.verdict
 	}) {
-		return nil
+		return nil, nil
 	}
 	if voided := func() bool { return s.cfg.Ledger.Voided(s.cfg.Self) >= void.Through }; !voided() {
 		if err := s.apply(ctx, ledger.Command{Voids: []ledger.Void{void}}, voided); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	if err := s.deleteAll(ctx, strays); err != nil {
-		return err
+	// Anything may happen during a wait, so each batch is proved to be spare after the last one.
+	for i, batch := range slices.Collect(slices.Chunk(strays, batchSize)) {
+		if i > 0 && !sleep.For(ctx, s.cfg.Poll) {
+			break
+		}
+		spare, kept := s.proveSpare(ctx, batch)
+		if needed = append(needed, kept...); ctx.Err() != nil {
+			break
+		}
+		if err := s.deleteAll(spare); err != nil {
+			return needed, err
+		}
 	}
-	return s.cfg.Store.Compact()
+	return needed, s.cfg.Store.Compact()
 }
 
-func (s *Service) deleteAll(ctx context.Context, strays []stray) error {
+func (s *Service) deleteAll(strays []stray) error {
 	surplus := 0
 	defer func() {
 		if surplus > 0 {
 			s.log.Info("deleted surplus copies, whose holders or archive have theirs", "copies", surplus)
 		}
 	}()
-	for i, c := range strays {
+	for _, c := range strays {
 		swept, err := s.cfg.Copies.Sweep(c.Copy, c.verdict)
 		if err != nil {
 			return err
@@ -105,9 +109,6 @@ func (s *Service) deleteAll(ctx context.Context, strays []stray) error {
 			} else {
 				s.log.Info("deleted a copy that was never saved", "copy", c.String())
 			}
-		}
-		if (i+1)%batchSize == 0 && !sleep.For(ctx, s.cfg.Poll) {
-			break
 		}
 	}
 	return nil

@@ -9,8 +9,8 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// watch keeps the picture current, and calls for a survey when it changes, a read meets
-// damage, or the disk becomes crowded.
+// watch keeps the picture current. It calls for a survey when that changes or a read meets
+// damage, and for room when the disk becomes crowded.
 func (s *Service) watch(ctx context.Context) {
 	downSince := map[member.ID]time.Time{}
 	damaged, crowded := 0, false
@@ -21,8 +21,11 @@ func (s *Service) watch(ctx context.Context) {
 			s.picture.Store(pic)
 		}
 		wasDamaged, wasCrowded := damaged, crowded
-		if damaged, crowded = s.cfg.Copies.DamageCount(), s.mustEvict(); changed || damaged > wasDamaged || crowded && !wasCrowded {
+		if damaged = s.cfg.Copies.DamageCount(); changed || damaged > wasDamaged {
 			signal(s.wake)
+		}
+		if crowded = s.mustMakeRoom(); crowded && !wasCrowded {
+			signal(s.toMakeRoom)
 		}
 	}
 }

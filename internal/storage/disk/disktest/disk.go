@@ -61,6 +61,22 @@ func (d *Disk) FailSyncs(err error) {
 	d.fail(map[errorfs.OpKind]error{errorfs.OpFileSync: err, errorfs.OpFileSyncData: err})
 }
 
+// FailReads is FailWrites for reads.
+func (d *Disk) FailReads(err error) { d.fail(map[errorfs.OpKind]error{errorfs.OpFileReadAt: err}) }
+
+// FailListings is FailWrites for the listing of folders.
+func (d *Disk) FailListings(err error) { d.fail(map[errorfs.OpKind]error{errorfs.OpList: err}) }
+
+// Die makes every read and write fail.
+func (d *Disk) Die() {
+	d.fail(map[errorfs.OpKind]error{errorfs.OpFileReadAt: syscall.EIO, errorfs.OpFileWriteAt: syscall.EIO})
+}
+
+// Holds reports whether any file has these bytes.
+func (d *Disk) Holds(body []byte) bool {
+	return d.find(body, func(string, int64) error { return nil }) == nil
+}
+
 func (d *Disk) fail(failures map[errorfs.OpKind]error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
