@@ -27,7 +27,7 @@ paths:
                 required: [titles, next]
                 properties:
                   titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
-                  next: {type: string, description: Empty on the last page.}
+                  next: {type: string, description: Empty on the last page. A walk lists once each title that does not change meanwhile.}
         default: {$ref: "#/components/responses/Refusal"}
   /api/v1/search:
     get:
@@ -161,7 +161,7 @@ paths:
     get:
       operationId: getImport
       summary: Follow an import through any node
-      description: After a 404, its node has restarted. Start it again, and other nodes keep what they have probed.
+      description: After a 404, its node has restarted. Start it again, and other nodes keep what they have probed. A node forgets an import that has ended only once later ones, and the titles that their results list, number 1,000,000.
       parameters: [{name: id, in: path, required: true, schema: {type: string}}]
       responses:
         "200": {$ref: "#/components/responses/Import"}

@@ -28,7 +28,7 @@ type viewerFlags struct {
 
 func (f *viewerFlags) add(to *pflag.FlagSet) {
 	to.BoolVar(&f.signed, "signed", false, "serve signed URLs only, even on loopback, as behind a proxy on this machine")
-	to.StringSliceVar(&f.origins, "allow-origin", nil, "on loopback, serve unsigned URLs to pages and proxies at these `ORIGINS` too, such as http://localhost:3000")
+	to.StringSliceVar(&f.origins, "allow-origin", nil, "let pages at these `ORIGINS`, such as http://localhost:3000, send cookies, and on loopback fetch unsigned URLs")
 	to.StringSliceVar(&f.proxies, "trusted-proxy", nil, "believe X-Forwarded-For from these `NETWORKS`, such as 10.0.0.0/8")
 	to.StringVar(&f.certFile, "tls-cert", "", "serve HTTPS too on the HTTP port, with the certificate chain in this PEM `FILE`")
 	to.StringVar(&f.keyFile, "tls-key", "", "PEM `FILE` with the key of --tls-cert")
@@ -43,9 +43,6 @@ func (f *viewerFlags) add(to *pflag.FlagSet) {
 func (f *viewerFlags) configure(cfg *node.Config, public bool) error {
 	if f.signed && public {
 		return errors.New("--signed and --public contradict each other")
-	}
-	if f.signed && len(f.origins) > 0 {
-		return errors.New("--signed and --allow-origin contradict each other: any page can read a signed URL")
 	}
 	for name, value := range map[string]int{
 		"cold-per-title": f.coldPerTitle, "cold-per-address": f.coldPerAddress,

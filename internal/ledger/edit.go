@@ -16,6 +16,10 @@ type Edit struct {
 	Withdrawn  *bool         `cbor:"4,keyasint,omitzero"`
 	From       *media.Date   `cbor:"5,keyasint,omitzero"`
 	Until      *media.Date   `cbor:"6,keyasint,omitzero"`
+	// Media, if set, is the revision that an import's row adds, or found to have its media already. Either is a
+	// decision. The command is refused if the revision is no longer new, or no longer current. A revision that
+	// it adds to a title takes over the title's name and popularity, which only the edit changes.
+	Media media.TitleID `cbor:"7,keyasint,omitempty"`
 }
 
 // Apply changes a title as the ledger will.
@@ -33,7 +37,10 @@ func assign[T any](field, value *T) {
 	}
 }
 
-var errNoTitle = errors.New("there is no such title")
+var (
+	errNoTitle   = errors.New("there is no such title")
+	errMeanwhile = errors.New("another import changed it at the same moment: import it again")
+)
 
 func (d *draft) edit(e *Edit) error {
 	l, err := listingOf(d, e.ID)
@@ -49,6 +56,12 @@ func (d *draft) edit(e *Edit) error {
 	}
 	t := media.Title{Name: was.name, Popularity: was.popularity, Availability: l.Availability}
 	listed := l
+	if e.Media != "" && l.Decided.Media <= d.decided {
+		if e.Media != id {
+			return refuse(e.ID, errMeanwhile)
+		}
+		listed.Decided.Media = d.decided
+	}
 	listed.Decided.Decide(e, d.decided)
 	e.Apply(&t)
 	if err := checkPopularity(t.Popularity); err != nil {

@@ -33,20 +33,25 @@ func importSize(e *entry) (size int) {
 
 func (d *draft) importTitles(e *entry, result *Result) error {
 	plans := make([]*media.Plan, len(e.Shapes))
+	edited := map[media.TitleID]bool{}
+	for i := range e.Edits {
+		edited[e.Edits[i].Media] = true
+	}
 	for i := range e.Titles {
 		row := &e.Titles[i]
 		empty, err := checkRow(e, i, plans)
 		if err != nil {
 			return refuse(row.ID, err)
 		}
-		if err := d.importTitle(row, e.Shapes[row.Shape], plans[row.Shape].Source != nil, empty, result); err != nil {
+		if err := d.importTitle(row, e.Shapes[row.Shape], plans[row.Shape].Source != nil, edited[row.ID], empty, result); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *draft) importTitle(row *titleRow, shape []byte, sourced bool, empty *coverage, result *Result) error {
+// importTitle is told whether an edit has the row as its Media.
+func (d *draft) importTitle(row *titleRow, shape []byte, sourced, edited bool, empty *coverage, result *Result) error {
 	was, known, err := storedTitleOf(d, row.ID)
 	if err != nil {
 		return err
@@ -58,7 +63,10 @@ func (d *draft) importTitle(row *titleRow, shape []byte, sourced bool, empty *co
 	if !known {
 		result.Added++
 		d.coverage[row.ID] = empty
-		return d.addRevision(row.ID, &storedTitle{row.Popularity, row.Frames, row.Name, shape}, sourced, listed)
+		return d.addRevision(row.ID, &storedTitle{row.Popularity, row.Frames, row.Name, shape}, sourced, edited, listed)
+	}
+	if edited {
+		return refuse(row.ID, errMeanwhile)
 	}
 	if err := checkSamePlan(&was, shape, row.Frames); err != nil {
 		return refuse(row.ID, err)
@@ -70,7 +78,7 @@ func (d *draft) importTitle(row *titleRow, shape []byte, sourced bool, empty *co
 }
 
 // addRevision makes a revision the current one, unless there is a newer, as when a backup is merged in.
-func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced bool, listed listing) error {
+func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bool, listed listing) error {
 	if listed.Decided.Media > d.decided {
 		return refuse(id.Base(), ErrOvertaken)
 	}
@@ -88,10 +96,10 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced bool, list
 		}
 		if known {
 			d.unrank(id.At(listed.Revision), previous.popularity)
-			if listed.Decided.Name > d.decided {
+			if edited || listed.Decided.Name > d.decided {
 				t.name = previous.name
 			}
-			if listed.Decided.Popularity > d.decided {
+			if edited || listed.Decided.Popularity > d.decided {
 				t.popularity = previous.popularity
 			}
 		} else {

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"sync"
@@ -150,7 +151,8 @@ func (l *Ledger) titlePage(lo []byte, prefixLen, limit int) (page []*media.Title
 			return false, errCorrupt
 		}
 		t, ok, err := l.readTitle(media.TitleID(key[prefixLen:]))
-		if ok {
+		// A title that has left this place meanwhile would send the walk on from its new one.
+		if ok && (lo[0] != spaceRank || bytes.Equal(key, appendRankKey(nil, t.Popularity, t.ID))) {
 			page = append(page, t)
 		}
 		return len(page) < limit, err

@@ -18,6 +18,9 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
+// lastDate is the last moment that RFC 3339 can write. The end of 9999-12-31, which stands for "never", lies just beyond it.
+var lastDate = media.DateOf(time.Date(10000, time.January, 1, 0, 0, 0, 0, time.UTC)) - 1
+
 func describe(title *media.Title) api.Title {
 	described := api.Title{
 		ID: string(title.ID.Base()), Revision: title.ID.Revision(), Name: title.Name, Popularity: title.Popularity,
@@ -25,10 +28,10 @@ func describe(title *media.Title) api.Title {
 		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(), State: stateOf(title, time.Now()),
 	}
 	if title.From != 0 {
-		described.AvailableFrom = title.From.Time()
+		described.AvailableFrom = min(title.From, lastDate).Time()
 	}
 	if title.Until != 0 {
-		described.AvailableUntil = title.Until.Time()
+		described.AvailableUntil = min(title.Until, lastDate).Time()
 	}
 	return described
 }

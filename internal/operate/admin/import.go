@@ -30,7 +30,7 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	var result api.ImportResult
-	im, err := h.readImport(r)
+	im, err := h.readImport(w, r)
 	if err == nil {
 		result, err = h.runImport(r.Context(), im, func(probed, sources int) {
 			if streams {
@@ -60,7 +60,7 @@ func (h *Handler) beginImport(r *http.Request) (*importer.Import, error) {
 }
 
 // readImport begins an import of the request's body, or of the prefix of a bucket that it names.
-func (h *Handler) readImport(r *http.Request) (*importer.Import, error) {
+func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.Import, error) {
 	if r.ContentLength > catalog.MaxBytes {
 		return nil, tooLarge(catalog.MaxBytes)
 	}
@@ -68,7 +68,7 @@ func (h *Handler) readImport(r *http.Request) (*importer.Import, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := h.readRows(r, im); err != nil {
+	if err := h.readRows(r, newUpload(w, r.Body), im); err != nil {
 		im.End()
 		_, _ = io.CopyN(io.Discard, r.Body, catalog.MaxBytes) // or the caller may see a broken connection, and not why
 		return nil, err
@@ -77,7 +77,7 @@ func (h *Handler) readImport(r *http.Request) (*importer.Import, error) {
 }
 
 // readRows holds the most memory that each step could take before it takes it.
-func (h *Handler) readRows(r *http.Request, im *importer.Import) (err error) {
+func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
 	for name, set := range map[string]*bool{"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad} {
 		if *set, err = flag(r, name); err != nil {
 			return err
@@ -99,7 +99,7 @@ func (h *Handler) readRows(r *http.Request, im *importer.Import) (err error) {
 	if prefix != "" {
 		listing, err = h.listPrefix(r.Context(), prefix)
 	} else {
-		listing.CSV, err = io.ReadAll(&heldBody{Reader: io.LimitReader(r.Body, catalog.MaxBytes+1), im: im, stated: size})
+		listing.CSV, err = io.ReadAll(&heldBody{Reader: io.LimitReader(body, catalog.MaxBytes+1), im: im, stated: size})
 	}
 	if api.HasStatus(err, http.StatusTooManyRequests) {
 		return err

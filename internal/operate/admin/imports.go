@@ -16,31 +16,52 @@ import (
 
 const (
 	importPath = "/v1/import/state"
-	// A node runs so many imports in the background, and remembers so many in all.
+	// maxRunningImports is how many a node runs in the background.
 	maxRunningImports = 8
-	maxKeptImports    = 64
+	// maxRemembered bounds the imports that have ended and the titles that their results list, together.
+	maxRemembered = 1_000_000
 )
 
 // imports are those that this node runs, or ran, in the background. Their ids begin with the node's.
 type imports struct {
-	mu   sync.Mutex
-	list []*api.Import // oldest first
+	mu         sync.Mutex
+	byID       map[string]*api.Import
+	ended      []*api.Import // oldest first
+	remembered int
 }
-
-func isRunning(i *api.Import) bool { return i.State == api.ImportRunning }
 
 func (s *imports) add(i *api.Import) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(slices.DeleteFunc(slices.Clone(s.list), func(i *api.Import) bool { return !isRunning(i) })) >= maxRunningImports {
+	if len(s.byID)-len(s.ended) >= maxRunningImports {
 		return false
 	}
-	if len(s.list) >= maxKeptImports {
-		oldest := slices.IndexFunc(s.list, func(i *api.Import) bool { return !isRunning(i) })
-		s.list = slices.Delete(s.list, oldest, oldest+1)
+	if s.byID == nil {
+		s.byID = map[string]*api.Import{}
 	}
-	s.list = append(s.list, i)
+	s.byID[i.ID] = i
 	return true
+}
+
+// end notes how an import ended, and forgets the oldest if there is no room for them.
+func (s *imports) end(i *api.Import, result *api.ImportResult, failure *api.Error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if i.State, i.Result = api.ImportDone, result; failure != nil {
+		i.State, i.Result, i.Error = api.ImportFailed, nil, failure
+	}
+	for s.remembered += weight(i); s.remembered > maxRemembered && len(s.ended) > 0; s.ended[0], s.ended = nil, s.ended[1:] {
+		s.remembered -= weight(s.ended[0])
+		delete(s.byID, s.ended[0].ID)
+	}
+	s.ended = append(s.ended, i)
+}
+
+func weight(i *api.Import) int {
+	if i.Result == nil {
+		return 1 + strings.Count(i.Error.Message, "\n")
+	}
+	return 1 + len(i.Result.Taken) + len(i.Result.LeftOut)
 }
 
 func (s *imports) change(edit func()) {
@@ -53,8 +74,8 @@ func (s *imports) change(edit func()) {
 func (s *imports) find(id string) api.Import {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if at := slices.IndexFunc(s.list, func(i *api.Import) bool { return i.ID == id }); at >= 0 {
-		return *s.list[at]
+	if i := s.byID[id]; i != nil {
+		return *i
 	}
 	return api.Import{}
 }
@@ -67,7 +88,7 @@ func (h *Handler) serveImportsToPeers() {
 
 // startImport reads the rows, and imports them after it has answered.
 func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
-	im, err := h.readImport(r)
+	im, err := h.readImport(w, r)
 	if err != nil {
 		h.refuse(w, r, err)
 		return
@@ -83,11 +104,11 @@ func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
 		result, err := h.runImport(withCaller(h.Life, r), im, func(probed, sources int) {
 			h.imports.change(func() { state.Probed, state.Sources = probed, sources })
 		})
-		h.imports.change(func() {
-			if state.State, state.Result = api.ImportDone, &result; err != nil {
-				state.State, state.Result, state.Error = api.ImportFailed, nil, h.explain(r, err)
-			}
-		})
+		if err != nil {
+			h.imports.end(state, nil, h.explain(r, err))
+		} else {
+			h.imports.end(state, &result, nil)
+		}
 	}()
 	w.Header().Set("Location", "/api/v1/imports/"+started.ID)
 	writeJSON(w, http.StatusAccepted, started)
@@ -107,7 +128,7 @@ func (h *Handler) importState(r *http.Request) (any, error) {
 		}
 	}
 	if state.ID == "" {
-		return nil, refusal(http.StatusNotFound, "there is no import %.100q: if its node has restarted, start it again", id)
+		return nil, refusal(http.StatusNotFound, "there is no import %.100q: if it is not one that ended long ago, its node has restarted, so start it again", id)
 	}
 	return state, nil
 }

@@ -165,7 +165,7 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	c.call(409, "PUT /titles/clip", `{"source": "/library/clip.mp4", "replace": true}`)
 	c.call(201, "PUT /titles/clip", `{"source": "/library/clip.mp4", "undelete": true}`)
 	c.call(403, "POST /catalog?undelete=true", "id,source\nclip,/elsewhere/clip.mp4\n")
-	assert.Contains(t, c.call(200, "GET /titles?limit=1", ""), `"next":"film"`)
+	assert.Contains(t, c.call(200, "GET /titles?limit=1", ""), `"next":"film~2@`)
 	c.call(200, "GET /status", "")
 
 	f.change(func() { f.cutOff = true })

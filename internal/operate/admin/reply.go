@@ -43,10 +43,16 @@ func (h *Handler) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	writeJSON(w, reply.Status, reply)
 }
 
+// writeJSON encodes a reply before its status goes out.
 func writeJSON(w http.ResponseWriter, status int, reply any) {
+	text, err := json.Marshal(reply)
+	if err != nil {
+		writeJSON(w, http.StatusInternalServerError, refusal(http.StatusInternalServerError, "encode the answer: %v", err))
+		return
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(reply) // fails only if the caller has gone
+	_, _ = w.Write(append(text, '\n')) // fails only if the caller has gone
 }
 
 // readJSON decodes a request's body. An empty one leaves into as it is.

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"golang.org/x/text/cases"
 	"golang.org/x/text/unicode/norm"
@@ -20,7 +21,7 @@ import (
 
 const (
 	searchResults = 50
-	maxQueryBytes = 400
+	maxQuery      = 400 // characters
 	// indexFor is how long the index is kept, so that a node nobody searches on holds none.
 	indexFor  = 5 * time.Minute
 	indexPage = 2000
@@ -42,8 +43,8 @@ type searchEntry struct {
 
 func (s *searcher) search(r *http.Request) (any, error) {
 	query := r.URL.Query().Get("q")
-	if len(query) > maxQueryBytes {
-		return nil, refusal(http.StatusBadRequest, "a search is at most %d bytes", maxQueryBytes)
+	if utf8.RuneCountInString(query) > maxQuery {
+		return nil, refusal(http.StatusBadRequest, "a search is at most %d characters", maxQuery)
 	}
 	titles, matches, err := s.find(strings.TrimSpace(query))
 	found := api.Found{Titles: []api.Title{}, Matches: matches}

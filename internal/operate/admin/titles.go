@@ -1,10 +1,15 @@
 package admin
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"math"
 	"net/http"
 	"strconv"
+	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -34,13 +39,17 @@ func (h *Handler) findTitle(ctx context.Context, id string) (*media.Title, error
 	if err := h.current(ctx); err != nil {
 		return nil, err
 	}
-	switch title, ok, err = h.lookUp(media.TitleID(id)); {
-	case ok || err != nil:
+	if title, ok, err = h.lookUp(media.TitleID(id)); ok || err != nil {
 		return title, err
-	case h.wasDeleted(media.TitleID(id)):
-		return nil, refusal(http.StatusNotFound, "there is no title %.100q: it was deleted", id)
 	}
-	return nil, refusal(http.StatusNotFound, "there is no title %.100q", id)
+	return nil, h.noTitle(id)
+}
+
+func (h *Handler) noTitle(id string) error {
+	if h.wasDeleted(media.TitleID(id)) {
+		return refusal(http.StatusNotFound, "there is no title %.100q: it was deleted", id)
+	}
+	return refusal(http.StatusNotFound, "there is no title %.100q", id)
 }
 
 func (h *Handler) segment(r *http.Request) (any, error) {
@@ -48,9 +57,12 @@ func (h *Handler) segment(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refusal(http.StatusNotFound, "%v", err)
 	}
-	title, err := h.findTitle(r.Context(), r.PathValue("id"))
-	if err != nil {
-		return nil, err
+	// Which revision an id means may be stale, and so may the lack of a record. A record that is here
+	// is true for good, if perhaps not its holders, so it is given even without a majority.
+	stale := h.current(r.Context())
+	title, known, err := h.lookUp(media.TitleID(r.PathValue("id")))
+	if !known {
+		return nil, cmp.Or(err, stale, h.noTitle(r.PathValue("id")))
 	}
 	if title.Plan.Track(rendition) == nil {
 		return nil, refusal(http.StatusNotFound, "%s has no %s", title.ID, rendition)
@@ -59,17 +71,9 @@ func (h *Handler) segment(r *http.Request) (any, error) {
 	if err != nil || uint32(index) >= title.Plan.Segments() {
 		return nil, refusal(http.StatusNotFound, "%s has segments 0 to %d", title.ID, title.Plan.Segments()-1)
 	}
-	// A record that is here is true for good, if perhaps not its holders. Its absence may be stale.
-	key := media.Key{Title: title.ID, Rendition: rendition, Index: uint32(index)}
-	record, saved, err := h.Ledger.Record(key)
-	if !saved && err == nil {
-		if err := h.current(r.Context()); err != nil {
-			return nil, err
-		}
-		record, saved, err = h.Ledger.Record(key)
-	}
+	record, saved, err := h.Ledger.Record(media.Key{Title: title.ID, Rendition: rendition, Index: uint32(index)})
 	if !saved {
-		return api.Segment{}, err
+		return api.Segment{}, cmp.Or(err, stale)
 	}
 	reply := api.Segment{Saved: true, SHA256: record.Digest.String(), Size: int(record.Size), Epoch: uint64(record.Epoch), Archived: record.Facts.Archived}
 	for _, holder := range record.Holders {
@@ -105,11 +109,9 @@ func (h *Handler) titles(r *http.Request) (_ any, err error) {
 	default:
 		return nil, refusal(http.StatusBadRequest, "titles can be listed by health=broken alone")
 	}
-	var after *media.Title
-	if id := query.Get("after"); id != "" {
-		if after, err = h.findTitle(r.Context(), id); err != nil {
-			return nil, err
-		}
+	after, err := h.placeOf(r.Context(), query.Get("after"))
+	if err != nil {
+		return nil, err
 	}
 	titles, err := h.Ledger.TitlesByPopularity(after, limit+1)
 	if err != nil {
@@ -117,10 +119,35 @@ func (h *Handler) titles(r *http.Request) (_ any, err error) {
 	}
 	page := api.TitlePage{Titles: []api.Title{}}
 	if len(titles) > limit {
-		titles, page.Next = titles[:limit], string(titles[limit-1].ID.Base())
+		titles, page.Next = titles[:limit], h.cursorOf(titles[limit-1])
 	}
 	for _, title := range titles {
 		page.Titles = append(page.Titles, describe(title))
 	}
 	return page, nil
+}
+
+// cursorOf holds a title's place in the list, so that the walk goes on there whatever becomes of the title.
+// A node of an earlier version takes only an id.
+func (h *Handler) cursorOf(title *media.Title) string {
+	if h.Ledger.Version() < member.Version4 {
+		return string(title.ID.Base())
+	}
+	return fmt.Sprintf("%s@%x", title.ID, math.Float64bits(title.Popularity))
+}
+
+// placeOf reads a cursor. An id alone stands for that title's present place.
+func (h *Handler) placeOf(ctx context.Context, cursor string) (*media.Title, error) {
+	if cursor == "" {
+		return nil, nil
+	}
+	id, popularity, placed := strings.Cut(cursor, "@")
+	if !placed {
+		return h.findTitle(ctx, id)
+	}
+	bits, err := strconv.ParseUint(popularity, 16, 64)
+	if err != nil {
+		return nil, refusal(http.StatusBadRequest, `"after" must be the "next" of a page`)
+	}
+	return &media.Title{ID: media.TitleID(id), Popularity: math.Float64frombits(bits)}, nil
 }

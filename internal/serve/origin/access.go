@@ -17,6 +17,7 @@ type Access struct {
 	// loopback. A browser there also runs other sites' pages, and those are kept out.
 	Local bool
 	// Origins, such as https://dev.example:8443, are as welcome as the node's own under Local.
+	// Their pages may always send credentials, which a front may ask for.
 	Origins []string
 }
 
@@ -24,6 +25,8 @@ var (
 	anySite    = []string{"*"}
 	ownOrigin  = []string{"same-origin"}
 	anyOrigin  = []string{"cross-origin"}
+	whichSite  = []string{"Origin"}
+	granted    = []string{"true"}
 	whoIsAsker = []string{"Origin, Referer, Sec-Fetch-Site"}
 	exposed    = []string{"Content-Range, ETag, Link, Retry-After, Server-Timing, X-Wick-Start"}
 )
@@ -35,10 +38,28 @@ func shareWith(h http.Header, origin []string) {
 	h["Timing-Allow-Origin"] = origin
 }
 
+// shareWithSite also lets the page send cookies, which a browser refuses under a star.
+func shareWithSite(h http.Header, site string) {
+	shareWith(h, []string{site})
+	h["Access-Control-Allow-Credentials"] = granted
+}
+
+// shareWithAll lets any page read the reply. Unless sites are named, the answer is fixed, which spares caches a Vary.
+func (a Access) shareWithAll(h http.Header, r *http.Request) {
+	if len(a.Origins) > 0 {
+		h["Vary"] = whichSite
+	}
+	if site := r.Header.Get("Origin"); slices.Contains(a.Origins, site) {
+		shareWithSite(h, site)
+	} else {
+		shareWith(h, anySite)
+	}
+}
+
 // check judges a request for an unsigned URL, and sets the headers that hold a browser to the answer.
 func (a Access) check(h http.Header, r *http.Request) error {
 	if a.Public || !a.Local {
-		shareWith(h, anySite) // a fixed answer spares caches a Vary
+		a.shareWithAll(h, r)
 		if a.Public {
 			return nil
 		}
@@ -50,7 +71,7 @@ func (a Access) check(h http.Header, r *http.Request) error {
 	}
 	// A video element names its page only as the referrer.
 	if page := originOf(cmp.Or(r.Header.Get("Origin"), r.Referer())); slices.Contains(a.Origins, page) {
-		shareWith(h, []string{page})
+		shareWithSite(h, page)
 		h["Cross-Origin-Resource-Policy"] = anyOrigin // or a 304 would leave a stricter one in the browser's cache
 		return nil
 	}

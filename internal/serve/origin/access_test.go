@@ -63,3 +63,26 @@ func TestParseOrigin(t *testing.T) {
 		}
 	}
 }
+
+func TestANamedSiteMaySendCredentials(t *testing.T) {
+	const site = "https://watch.example"
+	for _, access := range []Access{{Local: true}, {Public: true}, {}} {
+		access.Origins = []string{site}
+		w := newWorld(t, func(c *Config) { c.Access = access })
+		for _, path := range []string{master, w.ring.Sign("film", time.Now().Add(time.Hour))} {
+			ask := func(method, origin string) http.Header {
+				r := request(method, path, "Origin", origin)
+				r.Host = "localhost"
+				return w.do(r).Header()
+			}
+			for _, method := range []string{http.MethodOptions, http.MethodGet} {
+				named, other := ask(method, site), ask(method, "https://other.example")
+				require.Equal(t, []string{site, "true"}, []string{named.Get("Access-Control-Allow-Origin"), named.Get("Access-Control-Allow-Credentials")})
+				require.Empty(t, other.Get("Access-Control-Allow-Credentials"))
+				require.Contains(t, named.Get("Vary"), "Origin")
+				require.Contains(t, other.Get("Vary"), "Origin")
+			}
+			require.Regexp(t, "Authorization.*Content-Type", ask(http.MethodOptions, site).Get("Access-Control-Allow-Headers"))
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/quiet"
 )
@@ -26,6 +27,7 @@ type conn struct {
 	*net.TCPConn
 	open    *atomic.Int64 // counts the server's connections
 	unsent  int           // the limit that the socket has
+	stall   time.Duration // likewise, if it is over stallTimeout
 	joining bool          // the next write is to be held
 	held    []byte
 }
@@ -51,6 +53,15 @@ func (c *conn) Write(p []byte) (int, error) {
 	c.held = nil
 	n, err := both.WriteTo(c.TCPConn)
 	return max(0, int(n)-held), err
+}
+
+// SetWriteDeadline keeps the kernel from giving up on the client any sooner.
+func (c *conn) SetWriteDeadline(at time.Time) error {
+	if left := time.Until(at); left > max(stallTimeout, c.stall) {
+		c.stall = left + time.Second
+		limitStall(c.TCPConn, c.stall)
+	}
+	return c.TCPConn.SetWriteDeadline(at)
 }
 
 // takeShare keeps the socket within a factor of two of its share of unsentBudget.

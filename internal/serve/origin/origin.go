@@ -114,7 +114,7 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	x := exchange{Origin: o, w: w, r: r, arrived: time.Now()}
 	var err error
 	if strings.HasPrefix(r.URL.Path, signing.Root) {
-		shareWith(w.Header(), anySite) // access rests on the URL alone, never on cookies
+		o.cfg.Access.shareWithAll(w.Header(), r) // access rests on the URL alone, never on cookies
 	} else {
 		err = o.cfg.Access.check(w.Header(), r)
 	}

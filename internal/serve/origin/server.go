@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,7 +25,7 @@ const (
 	// idleTimeout outlasts the 600 s for which Google's load balancer keeps a connection, so that
 	// a proxy closes first and never sends a request into a closing one.
 	idleTimeout = 620 * time.Second
-	// stallTimeout ends a connection whose client takes no bytes at all.
+	// stallTimeout ends a connection whose client takes no bytes at all, unless its reply may take longer.
 	stallTimeout = time.Minute
 
 	// A reply must be taken within sendGrace plus its time at slowestRate, in bytes a second,
@@ -86,7 +87,7 @@ func NewServer(handler http.Handler, cfg ServerConfig) *Server {
 		handler = keepTokensPrivate(handler)
 	}
 	s.http = http.Server{
-		Handler:           handler,
+		Handler:           s.distrustBodies(handler),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
@@ -163,6 +164,8 @@ func (s *Server) track(c net.Conn, state http.ConnState) {
 	case http.StateNew:
 		s.places[c] = s.idle.PushBack(idleConn{c, time.Now().Add(firstWord)})
 		s.open.Add(1)
+	case stateDistrusted:
+		s.places[c] = s.idle.PushBack(idleConn{c, time.Now().Add(firstWord)})
 	case http.StateIdle:
 		s.places[c] = s.idle.PushBack(idleConn{c, time.Now()})
 	default:
@@ -173,6 +176,34 @@ func (s *Server) track(c net.Conn, state http.ConnState) {
 	case s.vacant <- struct{}{}:
 	default:
 	}
+}
+
+// distrustBodies counts a connection whose request has a body as idle, until the handler reads that. A
+// handler reads only the bodies of those it trusts, but net/http waits for any other before it replies.
+func (s *Server) distrustBodies(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.ContentLength != 0 {
+			c := r.Context().Value(connKey{}).(net.Conn)
+			s.track(c, stateDistrusted)
+			r = new(*r) // net/http must find its own body in the original
+			r.Body = wantedBody{r.Body, sync.OnceFunc(func() { s.track(c, http.StateActive) })}
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// stateDistrusted is that of a connection whose request has a body that nobody has asked for.
+const stateDistrusted http.ConnState = -1
+
+// wantedBody says when it is read.
+type wantedBody struct {
+	io.ReadCloser
+	wanted func()
+}
+
+func (b wantedBody) Read(p []byte) (int, error) {
+	b.wanted()
+	return b.ReadCloser.Read(p)
 }
 
 func (s *Server) awaitPlace() bool {

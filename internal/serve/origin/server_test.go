@@ -44,7 +44,7 @@ func (p *pipes) dial(text string) net.Conn {
 	return client
 }
 
-func serveOnPipes(t *testing.T, w *world, connections int) *pipes {
+func serveOnPipes(t *testing.T, w http.Handler, connections int) *pipes {
 	p := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
 	server := NewServer(w, ServerConfig{Connections: connections, Log: slog.New(slog.DiscardHandler)})
 	go func() { assert.NoError(t, server.Serve(p)) }()
@@ -82,7 +82,7 @@ func TestSlowClientsGiveUpTheirPlace(t *testing.T) {
 	}{
 		"sends nothing":         {"", firstWord},
 		"sends half a header":   {"GET / HTTP/1.1\r\n", firstWord},
-		"never sends its body":  {getText(master, "Content-Length: 5\r\n"), bodyTimeout},
+		"never sends its body":  {getText(master, "Content-Length: 5\r\n"), firstWord},
 		"never reads the reply": {getText(master, ""), sendGrace},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -112,5 +112,17 @@ func TestFullServerClosesIdleConnectionsAndNoBusyOne(t *testing.T) {
 		_, err := idle.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
 		require.Equal(t, http.StatusOK, statusOn(t, busy))
+	})
+}
+
+func TestAnUploadThatIsBeingReadKeepsItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := serveOnPipes(t, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { _, _ = io.Copy(io.Discard, r.Body) }), 1)
+		upload := p.dial(getText(master, "Content-Length: 1\r\n"))
+		defer p.dial(getText(master, "")).Close()
+		time.Sleep(bodyTimeout / 2)
+		_, err := io.WriteString(upload, "x")
+		require.NoError(t, err)
+		require.Equal(t, http.StatusOK, statusOn(t, upload))
 	})
 }

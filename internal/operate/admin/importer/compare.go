@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -34,7 +35,8 @@ type change struct {
 	took   time.Duration // to commit
 }
 
-func (c *change) changed() int { return c.Added + c.Updated + c.Replaced }
+// decided counts the good rows. One that changes nothing is a decision too, which no earlier import undoes.
+func (c *change) decided() int { return c.Added + c.Updated + c.Replaced + c.Unchanged }
 
 // compare reads the ledger in order of id, and rests for as long as it works, so that viewers keep their share of the node.
 func (r *Import) compare(ctx context.Context, findings []finding) (*change, error) {
@@ -56,7 +58,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 		for i := range some {
 			r.judge(c, some[i], &standings[i])
 		}
-		if c.changed() > batch { // it is only being checked, and goes in in steps
+		if c.decided() > batch { // it is only being checked, and goes in in steps
 			c.Command, c.Taken = ledger.Command{}, nil
 		}
 		rest = time.Since(began)
@@ -128,13 +130,19 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	} else {
 		c.Replaced++
 	}
-	if old != nil || title.Availability != was.Availability {
-		c.Edits = append(c.Edits, edit)
-	}
+	r.note(c, edit, next)
 	if f.plan.Source != nil {
 		c.Taken = append(c.Taken, api.Taken{ID: string(f.ID), Revision: next.Revision(), Tracks: Describe(f.plan), Notes: f.notes})
 	}
 	return nil
+}
+
+// note adds what a row decides: the values that it gives, and that a revision has its media.
+func (r *Import) note(c *change, edit ledger.Edit, revision media.TitleID) {
+	if r.Ledger.Version() >= member.Version4 {
+		edit.Media = revision
+	}
+	c.Edits = append(c.Edits, edit)
 }
 
 // EditOf has the values that a row gives. An empty cell keeps the present one.
@@ -179,9 +187,7 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, To: *f.same})
 	}
 	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
-	if edited || edit.Withdrawn != nil { // to say it again is a decision too
-		c.Edits = append(c.Edits, edit)
-	}
+	r.note(c, edit, old.ID)
 	if f.unverified {
 		c.Unverified++
 	}

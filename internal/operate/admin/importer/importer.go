@@ -23,11 +23,13 @@ import (
 )
 
 const (
-	// batch is the most titles that one entry of the log changes. Viewers' records wait behind it on every node.
+	// batch is the most titles that one entry of the log decides. Viewers' records wait behind it on every node.
 	// What has gone in stays if an import is cut short.
 	batch = 2000
 	// maxListed bounds each list of a result.
 	maxListed = 10_000
+	// maxAttempts is how often a change is worked out while other imports keep getting in before it.
+	maxAttempts = 10
 )
 
 // Sources looks at media files. It keeps to the prefixes that a context has, as package source does.
@@ -155,9 +157,9 @@ func (r *Import) take(ctx context.Context, findings []finding) error {
 }
 
 // commit makes the change that the findings call for. If another decision gets in between, the
-// ledger refuses it, and it is worked out once more.
+// ledger refuses it, and it is worked out again.
 func (r *Import) commit(ctx context.Context, findings []finding) (c *change, err error) {
-	for again := true; ; again = false {
+	for attempt := 1; ; attempt++ {
 		if err := r.Current(ctx); err != nil {
 			return nil, err
 		}
@@ -176,7 +178,7 @@ func (r *Import) commit(ctx context.Context, findings []finding) (c *change, err
 		}
 		began := time.Now()
 		_, err = r.Commit(ctx, c.Command)
-		if c.took = time.Since(began); !again || !api.HasStatus(err, http.StatusConflict) || r.Current(ctx) != nil || r.Ledger.CatalogVersion() == seen {
+		if c.took = time.Since(began); attempt == maxAttempts || !api.HasStatus(err, http.StatusConflict) || r.Current(ctx) != nil || r.Ledger.CatalogVersion() == seen {
 			return c, err
 		}
 	}

@@ -40,7 +40,7 @@ func (r *Import) checkSize(c *change) error {
 	if titles := r.Ledger.TitleCount(); c.Added > 0 && titles+c.Added > MaxTitles {
 		return refusal(http.StatusConflict, fmt.Errorf("the cluster has %d titles and can't take %d more, since its limit is %d", titles, c.Added, MaxTitles))
 	}
-	if c.changed() > batch {
+	if c.decided() > batch {
 		return refusal(http.StatusRequestEntityTooLarge, errors.New("too many titles change at once"))
 	}
 	return nil

@@ -1,0 +1,56 @@
+package admin
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func TestALaterImportThatChangesNothingIsADecisionToo(t *testing.T) {
+	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
+		meanwhile(func() {
+			f.change(func() { f.fingerprint = "first" })
+			assert.Equal(t, 1, f.mustImport(t, "id,source\nfilm,film.mp4\n").Unchanged)
+			f.change(func() { f.fingerprint = "corrected" })
+		})
+		_, err := f.client.PutTitle(t.Context(), "film", corrected)
+		requireRefusal(t, err, http.StatusConflict, "after this import began")
+	})
+	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
+		const expired = "id,source,available_until\nexpired,old.mp4,2020-01-01\n"
+		f.mustImport(t, expired)
+		meanwhile(func() { assert.Equal(t, 1, f.mustImport(t, expired).Unchanged) })
+		f.mustImport(t, "id,source,available_until\nexpired,old.mp4,none\nnew,new.mp4,\n")
+		require.Equal(t, api.Expired, f.mustTitle(t, "expired").State)
+	})
+}
+
+func TestATitleThatIsMadeDuringAnImportKeepsItsValues(t *testing.T) {
+	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
+		meanwhile(func() {
+			_, err := f.client.PutTitle(t.Context(), "new", api.TitleChange{Source: new("/library/new.mp4"), Name: new("Later")})
+			assert.NoError(t, err)
+		})
+		result := f.mustImport(t, "id,source,name,popularity\nnew,new.mp4,Earlier,7\n")
+		title := f.mustTitle(t, "new")
+		require.Equal(t, []any{0, "Later", 7.0}, []any{result.Added, title.Name, title.Popularity})
+	})
+}
+
+func TestAReplacementKeepsWhatAnEarlierImportSetsJustBeforeIt(t *testing.T) {
+	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
+		earlier := f.leader.Applied()
+		meanwhile(func() {
+			_, err := f.Commit(t.Context(), ledger.Command{Decided: earlier, Edits: []ledger.Edit{{ID: "film", Name: new("Renamed"), Popularity: new(7.0)}}})
+			assert.NoError(t, err)
+		})
+		title, err := f.client.PutTitle(t.Context(), "film", api.TitleChange{Source: new("/library/film.mp4"), Replace: true})
+		require.NoError(t, err)
+		require.Equal(t, []any{2, "Renamed", 7.0}, []any{title.Revision, title.Name, title.Popularity})
+	})
+}
