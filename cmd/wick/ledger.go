@@ -12,9 +12,10 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
 func ledgerCommand() *cobra.Command {
@@ -24,19 +25,21 @@ func ledgerCommand() *cobra.Command {
 		Long: `Write the ledger to a file while the cluster runs: every title, and each saved segment's hash
 and holders, but not its bytes. Sources' passwords and signatures are sealed with the cluster file's secret.
 
-FILE is replaced only once the new backup has been read back whole, and only if that knows all that FILE does.`,
+FILE is replaced only once the new backup has been read back whole, and only if FILE is empty, or is
+a backup of this cluster that knows nothing more. A cluster that waits for its backup makes none.`,
 		Args: cobra.ExactArgs(1),
 	}, runBackup)
 	return group("ledger", "Back up and restore the record of titles and saved segments", backUp,
 		remoteCommand(&cobra.Command{
 			Use:   "restore FILE",
 			Short: "Merge a backup into the ledger",
-			Long: `Add to a running cluster the titles and segment records that it lacks. What the backup has taken
-down or revoked is so in the cluster too, unless the cluster is known to have decided otherwise since.
+			Long: `Add to a running cluster the titles and segment records that it lacks. Where the two have decided
+differently, the later decision stands. If their order can't be proved, the restriction does.
 It is safe to repeat. A segment whose copies are gone is encoded again, and served only if it
 matches the hash in the backup.
 
-A cluster that has waited for its backup since "wick recover" then serves media again.`,
+A cluster that has waited for its backup since "wick recover" takes it only with --cluster,
+and then serves media again.`,
 			Args: cobra.ExactArgs(1),
 		}, runRestore))
 }
@@ -72,12 +75,22 @@ func runBackup(cmd *cobra.Command, args []string, client *api.Client) error {
 	if err := file.CloseAtomicallyReplace(); err != nil {
 		return err
 	}
+	if err := syncFolder(folder); err != nil {
+		return fmt.Errorf("%s is written, but may not outlast a power cut: %w", args[0], err)
+	}
 	fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s: %s, %s.\n", args[0], count(check.TitleCount(), "title"), count(int(check.Records()), "segment"))
 	return nil
 }
 
-// checkNothingIsLost keeps a nightly job from replacing the last good backup with that of a cluster
-// which has just lost its ledger.
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Sync(), folder.Close())
+}
+
+// checkNothingIsLost passes only if the file is missing, empty, or an older backup of the same cluster.
 func checkNothingIsLost(path string, next *backup.Backup, scratch string) error {
 	file, err := os.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -86,19 +99,22 @@ func checkNothingIsLost(path string, next *backup.Backup, scratch string) error 
 		return err
 	}
 	defer file.Close()
-	earlier, err := backup.Read(bufio.NewReader(file), scratch)
-	if errors.Is(err, ledger.ErrBadSnapshot) {
-		return nil // nothing could be restored from it
-	} else if err != nil {
-		return fmt.Errorf("%s was kept, because it can't be compared with the new backup: %w", path, err)
-	}
-	defer earlier.Close()
-	lack, err := next.Lacks(earlier)
-	if err != nil || lack == (backup.Lack{}) {
+	if info, err := file.Stat(); err != nil || info.Size() == 0 {
 		return err
 	}
-	return fmt.Errorf(`%s was kept, because it knows %s, %s and %s that the cluster does not: restore it with "wick ledger restore", or back up to another file`,
-		path, count(lack.Titles, "title"), count(lack.Segments, "segment"), count(lack.Deletions, "deletion"))
+	var lack backup.Lack
+	earlier, err := backup.Read(bufio.NewReader(file), scratch)
+	if err == nil {
+		defer earlier.Close()
+		lack, err = next.Lacks(earlier, admin.TokenPrefix, signing.SettingPrefix)
+	}
+	if err != nil {
+		return fmt.Errorf("%s was kept (%w): move it away, or back up to another file", path, err)
+	} else if lack == (backup.Lack{}) {
+		return nil
+	}
+	return fmt.Errorf(`%s was kept, because it knows %s, %s, %s and %s that the cluster does not: restore it with "wick ledger restore", or back up to another file`,
+		path, count(lack.Titles, "title"), count(lack.Segments, "segment"), count(lack.Deletions, "deletion"), count(lack.Decisions, "other decision"))
 }
 
 func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
@@ -127,8 +143,8 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	}
 	list := func(ids []string, what string) { say(len(ids) > 0, "%s: %s.", what, names(ids, true)) }
 	list(result.Sealed, "The backup was made with another cluster file, so these titles lack their sources' passwords or signatures. Import them again")
-	list(result.Restricted, "Withdrawn, deleted or dated as in the backup")
-	say(result.Foreign, "The backup is not known to be this cluster's, so it left tokens and keys alone, and only withdrew what it has deleted.")
+	list(result.Restricted, "Withdrawn, released, deleted or dated as in the backup")
+	say(result.Foreign, "The backup is not known to be this cluster's, so it only withdrew what it has deleted.")
 	list(result.Renumbered, "The backup has other media under a revision of these titles. That revision is deleted, and they go on under another")
 	list(result.Revoked, "Revoked, since the backup lacks them, are the title tokens")
 	say(result.NewToken, `The admin token is now the backup's: "wick token show" gives it.`)

@@ -22,6 +22,8 @@ const eraseStep = 2048
 type Deletion struct {
 	ID    media.TitleID `cbor:"1,keyasint"`
 	Whole bool          `cbor:"2,keyasint,omitempty"`
+	// Alone lets the revision be the current one, or a later. The title then has none until one is added.
+	Alone bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (d *draft) deleteTitles(deletions []Deletion) error {
@@ -49,6 +51,12 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 	switch {
 	case err != nil:
 		return err
+	case deletion.Alone && listed && id.Revision() >= l.Revision:
+		d.unrank(id.At(l.Revision), current.popularity)
+		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
+		l.Revision, l.Decided.Media, l.HadSource = id.Revision(), 0, plan.Source != nil
+		d.writeListing(id, l)
+		return d.bury(id)
 	case !deletion.Whole && listed && id.Revision() >= l.Revision:
 		return refuse(id.Base(), fmt.Errorf("revision %d has not been replaced: delete the whole title instead", id.Revision()))
 	case !deletion.Whole:
@@ -164,22 +172,6 @@ func (l *Ledger) Erasing() []media.TitleID { return slices.Sorted(maps.Keys(l.st
 func (l *Ledger) hidden(id media.TitleID) bool {
 	_, erasing := l.state.Load().erasing[id]
 	return erasing
-}
-
-// LackedMarks gives the deletions that pass on the marks of another ledger, so that their ids never get
-// media again. They delete nothing that this ledger has, since the other may be another cluster's.
-func (l *Ledger) LackedMarks(deleted []media.TitleID) (marks []Deletion, err error) {
-	for _, id := range deleted {
-		_, present, titleErr := l.Title(id)
-		current, listed, currentErr := l.Current(id)
-		if err := errors.Join(titleErr, currentErr); err != nil {
-			return nil, err
-		}
-		if !present && !l.Deleted(id) && (!listed || id.Revision() < current.ID.Revision()) {
-			marks = append(marks, Deletion{ID: id})
-		}
-	}
-	return marks, nil
 }
 
 // AllDeleted lists the deleted revisions in order of id.

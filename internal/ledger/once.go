@@ -1,6 +1,9 @@
 package ledger
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+	"errors"
+)
 
 // A sender that hears no answer sends its command again, so the log can hold it twice, with other
 // commands between. The ledger remembers the results of the latest commands that have a nonce, and
@@ -10,6 +13,10 @@ import "encoding/binary"
 const remembered = 1 << 15
 
 func nonceKey(nonce []byte) []byte { return append([]byte{spaceResult}, nonce...) }
+
+func ringKey(count uint64) []byte {
+	return binary.BigEndian.AppendUint16([]byte{spaceNonce}, uint16(count%remembered))
+}
 
 // earlierResult fills in the result if the entry is a repeat.
 func (l *Ledger) earlierResult(e *entry, result *Result) (repeat bool, err error) {
@@ -28,7 +35,7 @@ func (t *txn) remember(nonce []byte, result *Result) error {
 	if len(nonce) == 0 {
 		return nil
 	}
-	place := binary.BigEndian.AppendUint16([]byte{spaceNonce}, uint16(t.nonces%remembered))
+	place := ringKey(t.nonces)
 	oldest, taken, err := t.ledger.db.get(place)
 	if taken {
 		t.batch.remove(nonceKey(oldest))
@@ -37,5 +44,5 @@ func (t *txn) remember(nonce []byte, result *Result) error {
 	t.batch.set(place, nonce)
 	t.batch.set(nonceKey(nonce), must(encoding.Marshal(result)))
 	t.batch.set([]byte{spaceCounts}, t.encodeCounts())
-	return err
+	return errors.Join(err, t.extendTrail(nonce))
 }

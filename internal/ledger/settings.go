@@ -1,5 +1,7 @@
 package ledger
 
+import "github.com/wick-cluster/wick/internal/cluster/member"
+
 // The settings through which operators steer the running parts.
 const (
 	// WarmPrefix and a title's id pin the title at the head of prewarm. The value is when, as
@@ -19,4 +21,19 @@ func Switch(name string, on bool) Setting {
 		return Setting{Name: name, Value: []byte{1}}
 	}
 	return Setting{Name: name}
+}
+
+// BeginRestore sets Restoring in the name of a node's present process.
+func (l *Ledger) BeginRestore(node member.ID) Setting {
+	return Setting{Name: Restoring, Value: appendNumbers(nil, uint64(node), uint64(l.Boot(node)))}
+}
+
+// Restorer is the node that is merging a backup in, or None if that has started again since.
+func (l *Ledger) Restorer() member.ID {
+	value, _ := l.Setting(Restoring)
+	f := fields{rest: value}
+	if node, boot := member.ID(f.number()), member.Boot(f.number()); f.err == nil && boot == l.Boot(node) {
+		return node
+	}
+	return member.None
 }

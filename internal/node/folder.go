@@ -16,18 +16,33 @@ const markPrefix = "cluster-"
 
 // markFolder marks the folder as this cluster's, unless it is another's. Two clusters' logs can
 // agree in every index and term, so consensus would take the one for an old copy of the other.
+// The segments have a mark of their own, since they may be on a disk of their own.
 func (n *node) markFolder() error {
+	if err := n.mark(n.Dir); err != nil {
+		return err
+	}
+	segments := filepath.Join(n.Dir, segmentsDir)
+	_ = os.MkdirAll(segments, 0o700) // the store reports a disk that fails, and the node runs without it
+	if err := n.mark(segments); errors.Is(err, errAnothers) {
+		return err
+	}
+	return nil
+}
+
+var errAnothers = errors.New("belongs to another cluster: give that cluster's file, or an empty folder")
+
+func (n *node) mark(dir string) error {
 	mark := fmt.Sprintf("%s%.8x", markPrefix, n.Cluster.Every()[0].Secret.Derive("folder"))
-	entries, err := os.ReadDir(n.Dir)
+	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return err
 	}
 	for _, entry := range entries {
 		if name := entry.Name(); len(name) == len(mark) && strings.HasPrefix(name, markPrefix) && name != mark {
-			return fmt.Errorf("%s belongs to another cluster: give that cluster's file, or an empty folder", n.Dir)
+			return fmt.Errorf("%s %w", dir, errAnothers)
 		}
 	}
-	file, err := os.OpenFile(filepath.Join(n.Dir, mark), os.O_CREATE, 0o600)
+	file, err := os.OpenFile(filepath.Join(dir, mark), os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

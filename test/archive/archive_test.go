@@ -246,7 +246,7 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	}
 	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--cluster", filepath.Join(e.Dir, local.ClusterFileName))
 	e.Coordinator()
-	e.Wick("ledger", "restore", backup)
+	e.Restore(backup)
 	rig.Await(t, "every node has the records", func() bool {
 		return !slices.ContainsFunc(e.Nodes, func(n *rig.Node) bool { return !n.Record(keys[0]).Saved })
 	})

@@ -62,7 +62,7 @@ func TestABackupHoldsNoSecretAndStillRestoresItsSources(t *testing.T) {
 	}
 
 	loseEverything(t, c)
-	c.Wick("ledger", "restore", file)
+	c.Restore(file)
 	saved.ServedBy(c.Nodes...)
 	assert.Contains(t, rig.Up(t, rig.Options{Slots: 2}).Wick("ledger", "restore", file), "Import them again: film.")
 }
@@ -75,11 +75,14 @@ func TestABackupIsNotReplacedByOneThatKnowsLess(t *testing.T) {
 	before := read(t, file)
 
 	loseEverything(t, c)
+	clusterFile := filepath.Join(c.Dir, local.ClusterFileName)
+	assert.Contains(t, c.Refuses("ledger", "backup", file, "--cluster", clusterFile), "makes no backup")
+	rig.Run(t, rig.Binary(t), "recover", "--no-backup", "--cluster", clusterFile)
 	importCSV(c, rig.Titles(200, 600))
 	assert.Contains(t, c.Refuses("ledger", "backup", file), "it knows 3 titles")
 	require.Equal(t, before, read(t, file))
 
-	c.Wick("ledger", "restore", file)
+	c.Restore(file)
 	saved.ServedBy(c.Nodes...)
 	c.Wick("catalog", "delete", "extra1", "--yes")
 	assert.Contains(t, c.Wick("ledger", "backup", file), "202 titles")

@@ -106,7 +106,7 @@ func TestRestoreAfterEveryLedgerIsLost(t *testing.T) {
 
 			wipe(t, c.Nodes, parts...)
 			wick(t, "recover", "--accept-loss", "--cluster", clusterFile(c))
-			require.Contains(t, c.Wick("ledger", "restore", file), "Restored 208 titles and ")
+			require.Contains(t, c.Restore(file), "Restored 208 titles and ")
 			for key, digest := range saved {
 				require.Equal(t, digest, c.Nodes[1].Record(key).SHA256)
 			}

@@ -268,17 +268,19 @@ func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
 			c.look(3)
 		},
 		"wick up with the catalogue": func(c *cuts, _, second string) {
-			m := upAgain(c.t, c.Cluster, cut("2")+"deleted,4\n", "raft", "ledger")
+			m := upAgain(c.t, c.Cluster, cut("3")+"deleted,4\nadded,4\n", "raft", "ledger")
 			recoverAll(c.t, c.Cluster)
 			m.await()
 			restore(c.t, c.Cluster, second)
+			rig.Await(c.t, "the catalogue is in", func() bool { return c.Nodes[0].Get("/titles/added/master.m3u8").Status == http.StatusOK })
 			c.look(2)
 			require.Equal(c.t, http.StatusOK, c.Nodes[0].Segment(opening("film")).Status, "the backup is whole")
 		},
-		"the same with no disk left": func(c *cuts, _, second string) {
+		"the same with no disk left, and a backup that turns up late": func(c *cuts, _, second string) {
 			m := upAgain(c.t, c.Cluster, cut("3"), "")
-			recoverAll(c.t, c.Cluster)
+			recoverAll(c.t, c.Cluster, "--no-backup")
 			m.await()
+			rig.Await(c.t, "the catalogue is in", func() bool { return c.Nodes[0].Get("/titles/unplayed/master.m3u8").Status == http.StatusOK })
 			require.Contains(c.t, restore(c.t, c.Cluster, second), "go on under another: film, unplayed.")
 			c.look(3)
 			require.Equal(c.t, http.StatusNotFound, c.Nodes[0].Segment(opening("film")).Status)

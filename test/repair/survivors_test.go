@@ -96,7 +96,7 @@ func TestCopiesThatAreNewerThanTheBackup(t *testing.T) {
 
 	recoverWith(t, c, func() { loseLedgers(t, c.Nodes...) })
 	rig.Await(t, "every disk has been surveyed", func() bool { return c.Metric("wick_unproven_copies") >= 16 })
-	c.Wick("ledger", "restore", file)
+	c.Restore(file)
 	requireRecordedAgain(t, c, newer)
 	older.AwaitRepair(c.Nodes[0])
 	older.ServedBy(c.Nodes...)
@@ -120,7 +120,7 @@ func TestADeletionOutlivesEveryLedger(t *testing.T) {
 	c.Wick("catalog", "delete", "cut", "--old-revisions", "--yes", "--wait")
 
 	recoverWith(t, c, func() { loseLedgers(t, c.Nodes...) })
-	c.Wick("ledger", "restore", file)
+	c.Restore(file)
 	kept.ServedBy(c.Nodes...)
 	for _, n := range c.Nodes {
 		for _, key := range []media.Key{gone, oldCut} {

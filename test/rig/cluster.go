@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/harness"
 )
@@ -193,6 +194,12 @@ func (c *Cluster) Wick(args ...string) string {
 	c.t.Helper()
 	out, _ := Run(c.t, c.up.Binary, append(args, c.address()...)...)
 	return out
+}
+
+// Restore runs "wick ledger restore" with the cluster file, which a recovered cluster asks for.
+func (c *Cluster) Restore(backup string) string {
+	c.t.Helper()
+	return c.Wick("ledger", "restore", backup, "--cluster", filepath.Join(c.Dir, local.ClusterFileName))
 }
 
 func (c *Cluster) address() []string {

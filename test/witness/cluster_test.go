@@ -104,7 +104,7 @@ func TestTakedownsOutliveARestartAndARecovery(t *testing.T) {
 	}
 	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--cluster", file)
 	time.Sleep(10 * tick)
-	c.Wick("ledger", "restore", backup)
+	c.Restore(backup)
 	recovery.Took = r.now() - recovery.Sent
 	out.add(recovery)
 	time.Sleep(reachLimit + 10*tick)

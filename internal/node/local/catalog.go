@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // importCatalog fails only for a cluster that has never had titles. One that has is never kept from
@@ -29,4 +31,48 @@ func (m *machine) importCatalog(ctx context.Context, client *api.Client) error {
 		return errors.New("every title was left out")
 	}
 	return err
+}
+
+// A recovered cluster imports nothing until it has its backup: the catalogue may be older than that.
+const (
+	// reopenPatience covers the moment for which a cluster waits even when "wick recover" was told of no backup.
+	reopenPatience = 3 * time.Second
+	restorePoll    = 250 * time.Millisecond
+)
+
+// ask takes the token afresh, since a restore may change it.
+func (m *machine) ask(ctx context.Context, node Node) (client *api.Client, awaitsRestore bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	token, err := m.cluster.CurrentToken(ctx, node.URL)
+	if err != nil {
+		return nil, false, err
+	}
+	client = api.New(node.URL, token)
+	cluster, err := client.Cluster(ctx)
+	client.Patience = patience
+	return client, cluster.AwaitsRestore, err
+}
+
+func (m *machine) waitsForBackup(ctx context.Context, node Node) bool {
+	for began := time.Now(); ; {
+		if _, waits, _ := m.ask(ctx, node); !waits || time.Since(began) > reopenPatience || !sleep.For(ctx, restorePoll) {
+			return waits
+		}
+	}
+}
+
+func (m *machine) importAfterRestore(ctx context.Context, nodes []Node) error {
+	fmt.Fprintln(m.Notes, "The catalogue will be imported once the cluster no longer waits for its backup.")
+	for i := 0; sleep.For(ctx, restorePoll); i++ {
+		client, waits, err := m.ask(ctx, nodes[i%len(nodes)])
+		if err != nil || waits {
+			continue
+		}
+		if err := m.importCatalog(ctx, client); err != nil {
+			fmt.Fprintf(m.Notes, "The import failed: %v\n", err)
+		}
+		break
+	}
+	return nil
 }

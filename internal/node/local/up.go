@@ -131,7 +131,8 @@ func (m *machine) start(ctx context.Context) error {
 	if err := m.markFounded(); err != nil {
 		return err
 	}
-	if m.Catalog != nil {
+	postponed := m.Catalog != nil && m.waitsForBackup(ctx, manifest.Nodes[0])
+	if m.Catalog != nil && !postponed {
 		if err := m.importCatalog(ctx, client); err != nil {
 			return fmt.Errorf("import the catalogue: %w", err)
 		}
@@ -140,6 +141,9 @@ func (m *machine) start(ctx context.Context) error {
 		return err
 	}
 	m.Ready(manifest, client)
+	if postponed {
+		return m.importAfterRestore(ctx, manifest.Nodes)
+	}
 	return nil
 }
 

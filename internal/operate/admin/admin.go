@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
+	"os"
 	"strconv"
 	"sync"
 	"time"
@@ -37,7 +38,6 @@ type Consensus interface {
 	Leader() (member.ID, member.Epoch)
 	Members() []member.Member
 	History() member.History
-	Fork() (member.History, member.LogIndex)
 }
 
 // Committer changes the ledger by way of the leader.
@@ -94,13 +94,15 @@ type Handler struct {
 	importer    *importer.Importer
 	imports     imports
 	restoring   sync.Mutex
-	recalled    recalled
 }
 
 // New returns the API's handler.
 func New(cfg Config) *Handler {
 	h := &Handler{Config: cfg, mux: http.NewServeMux(), aboutTitles: map[string]bool{}}
-	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.recall, Commit: h.commit}
+	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.mayImport, Commit: h.commit}
+	if err := os.RemoveAll(cfg.Scratch); err != nil {
+		h.Log.Warn("could not remove what an unfinished restore left", "error", err)
+	}
 	h.serveImportsToPeers()
 	h.serveRecallToPeers()
 	for pattern, serve := range h.titleRoutes() {

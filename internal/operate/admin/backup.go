@@ -2,19 +2,30 @@ package admin
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
+
+// longestSilence ends the upload of a backup that has stalled.
+const longestSilence = time.Minute
 
 // sendBackup streams the ledger as of some moment after the request arrived.
 func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
-	if err := h.authorizeAfresh(r); err != nil {
+	err := h.authorizeAfresh(r)
+	if err == nil {
+		err = h.refuseInDraft("makes no backup")
+	}
+	if err != nil {
 		h.refuse(w, r, err)
 		return
 	}
@@ -32,8 +43,7 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 }
 
 func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
-	_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // a ledger can be gigabytes
-	result, err := h.mergeBackup(r)
+	result, err := h.receiveBackup(w, r)
 	if err != nil {
 		h.refuse(w, r, err)
 		return
@@ -41,52 +51,88 @@ func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, http.StatusOK, result)
 }
 
-func (h *Handler) mergeBackup(r *http.Request) (any, error) {
-	h.restoring.Lock()
-	defer h.restoring.Unlock()
-	b, err := backup.Read(r.Body, h.Scratch)
+// upload fails once its sender has been silent for too long. It has no other limit, since a ledger can be gigabytes.
+type upload struct {
+	io.Reader
+	control *http.ResponseController
+}
+
+func (u upload) Read(p []byte) (int, error) {
+	_ = u.control.SetReadDeadline(time.Now().Add(longestSilence)) // a connection without deadlines holds up nobody else
+	return u.Reader.Read(p)
+}
+
+// receiveBackup takes its turn only once it has the whole backup, so that a stalled upload holds up no other.
+func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.RestoreResult, error) {
+	control := http.NewResponseController(w)
+	b, err := backup.Read(upload{r.Body, control}, filepath.Join(h.Scratch, rand.Text()))
 	if err != nil {
-		return nil, refusal(http.StatusBadRequest, "%v", err)
+		return api.RestoreResult{}, refusal(http.StatusBadRequest, "%v", err)
 	}
 	defer b.Close()
-	// Once begun, a merge runs to its end, so that the cluster is not left marked as restoring.
-	ctx := context.WithoutCancel(r.Context())
+	_ = control.SetReadDeadline(time.Time{})
+	h.restoring.Lock()
+	defer h.restoring.Unlock()
+	if err := h.authorize(r); err != nil { // which may have changed meanwhile
+		return api.RestoreResult{}, err
+	}
+	return h.mergeBackup(context.WithoutCancel(r.Context()), b) // once begun, it runs to its end
+}
+
+func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api.RestoreResult, err error) {
 	if err := h.recall(ctx); err != nil {
-		return nil, err
+		return result, err
 	}
-	cluster := h.asTarget(ctx)
-	merge, err := b.Into(cluster)
-	if _, clash := errors.AsType[*backup.ClashError](err); clash {
-		return nil, refusal(http.StatusConflict, "%v", err)
+	merge, err := b.Into(h.asTarget(ctx))
+	if _, clash := errors.AsType[*backup.ClashError](err); clash || errors.Is(err, backup.ErrNotAwaited) {
+		return result, refusal(http.StatusConflict, "%v", err)
 	} else if err != nil {
-		return nil, err
+		return result, err
 	}
-	var first []ledger.Setting
-	revokes := merge.Own && merge.News
+	var first, last []ledger.Setting
+	revokes := merge.Trusted && !merge.Seen
 	if revokes { // a revoked key must not open the titles that return
 		if first, err = h.revokedKeys(b.Ledger); err != nil {
-			return nil, err
+			return result, err
 		}
 	}
-	if err := h.set(ctx, append(first, ledger.Switch(ledger.Restoring, true))...); err != nil {
-		return nil, err
+	defer func() {
+		if err != nil {
+			go h.abandonRestore()
+		}
+	}()
+	if err := h.set(ctx, append(first, h.Ledger.BeginRestore(h.Self))...); err != nil {
+		return result, err
 	}
-	result, err := merge.Run()
-	var last []ledger.Setting
-	if err == nil && revokes { // the caller's own token may go, so this waits until nothing else can fail
-		last, err = h.revokedTokens(b.Ledger, &result)
+	if result, err = merge.Run(); err == nil && revokes { // the caller's own token may go, so this waits until nothing else can fail
+		last, err = h.revokedTokens(b.Ledger, merge.Related, &result)
 	}
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	result.NewKeys = len(first) > 0
-	result.Foreign, result.Reopened = !merge.Own, h.awaitsRestore()
-	last = append(append(last, merge.Known.Settings()...), ledger.Reopen(cluster.Origin.History), ledger.Switch(ledger.Restoring, false))
+	result.Foreign, result.Reopened = !merge.Trusted, h.awaitsRestore()
+	last = append(append(last, merge.Merged...), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
 	if err := h.set(ctx, last...); err != nil {
-		return nil, err
+		return result, err
 	}
 	h.Log.Info("backup restored", "titles", result.Titles, "segments", result.Segments, "conflicts", result.Conflicts)
 	return result, nil
+}
+
+// abandonRestore lets eviction go on after a restore that failed. It keeps trying, since the cause may be a lost majority.
+func (h *Handler) abandonRestore() {
+	abandon := func() error {
+		h.restoring.Lock()
+		defer h.restoring.Unlock()
+		if err := h.current(h.Life); err != nil || h.Ledger.Restorer() != h.Self {
+			return err
+		}
+		return h.set(h.Life, ledger.Switch(ledger.Restoring, false))
+	}
+	for abandon() != nil && sleep.For(h.Life, time.Second) {
+		h.Log.Warn("a failed restore still holds up eviction")
+	}
 }
 
 func (h *Handler) origin() ledger.Origin {
@@ -94,10 +140,15 @@ func (h *Handler) origin() ledger.Origin {
 }
 
 func (h *Handler) asTarget(ctx context.Context) backup.Cluster {
-	parent, fork := h.Consensus.Fork()
 	return backup.Cluster{
-		Ledger: h.Ledger, Origin: h.origin(), Parent: parent, Fork: fork, Key: h.backupKey(),
-		Commit: func(cmd ledger.Command) (*ledger.Result, error) { return h.commit(ctx, cmd) },
+		Ledger: h.Ledger, Origin: h.origin(), Key: h.backupKey(),
+		Commit: func(cmd ledger.Command) (*ledger.Result, error) {
+			result, err := h.commit(ctx, cmd)
+			if err != nil {
+				_ = h.current(ctx) // so that the merge sees what got in its way
+			}
+			return result, err
+		},
 	}
 }
 

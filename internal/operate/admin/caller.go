@@ -34,6 +34,9 @@ func (h *Handler) commitAsCaller(ctx context.Context, cmd ledger.Command) (*ledg
 	if r == nil {
 		return h.Commit.Commit(ctx, cmd)
 	}
+	if err := h.refuseInDraft("deletes nothing"); err != nil && len(cmd.Delete) > 0 {
+		return nil, err
+	}
 	name := tokenSetting
 	if title, ok := titleTokenName(bearer(r)); ok {
 		name = titleTokenPrefix + title

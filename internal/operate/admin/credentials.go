@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"crypto/rand"
 	"errors"
 	"strings"
 	"time"
@@ -23,13 +24,13 @@ func (h *Handler) revokedKeys(backup *ledger.Ledger) ([]ledger.Setting, error) {
 }
 
 // revokedTokens does the same for tokens, and says in the result what the settings change.
-func (h *Handler) revokedTokens(backup *ledger.Ledger, result *api.RestoreResult) (settings []ledger.Setting, _ error) {
+func (h *Handler) revokedTokens(backup *ledger.Ledger, related bool, result *api.RestoreResult) (settings []ledger.Setting, _ error) {
 	salts, saltsErr := saltsOf(h.Ledger)
 	savedSalts, err := saltsOf(backup)
 	if err := errors.Join(saltsErr, err); err != nil {
 		return nil, err
 	}
-	if merged := salts.merge(savedSalts); merged != salts {
+	if merged := salts.merge(savedSalts, related); merged != salts {
 		settings, result.NewToken = append(settings, merged.setting()), merged.Current != salts.Current
 	}
 	// A revocation leaves no trace, so a title token holds only if both have it.
@@ -43,10 +44,13 @@ func (h *Handler) revokedTokens(backup *ledger.Ledger, result *api.RestoreResult
 }
 
 // merge keeps the later rotation. If that is the cluster's, its grace holds only for the backup's current token.
-func (s tokenSalts) merge(backup tokenSalts) tokenSalts {
+// Rotations by 0.2 have no time: unless the backup is known to go on from this ledger, neither token holds.
+func (s tokenSalts) merge(backup tokenSalts, related bool) tokenSalts {
 	switch {
 	case backup.Current == "" || backup.Current == s.Current:
 		return s
+	case s.Current != "" && s.Rotated.IsZero() && backup.Rotated.IsZero() && !related:
+		return tokenSalts{Current: rand.Text(), Rotated: time.Now().UTC()}
 	case !s.Rotated.After(backup.Rotated):
 		return backup
 	case s.Previous != backup.Current:

@@ -117,8 +117,6 @@ func (*follower) Leader() (member.ID, member.Epoch) { return 1, 7 }
 
 func (*follower) History() member.History { return 1 }
 
-func (*follower) Fork() (member.History, member.LogIndex) { return 0, 0 }
-
 func (f *follower) Members() []member.Member { return f.file.Members }
 
 func (*follower) View() wire.View {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -14,18 +13,13 @@ import (
 )
 
 // After a recovery the disks know of deletions and revisions that the ledger does not. Each node
-// passes its own on by itself, but nothing may be imported or restored before that.
+// passes its own on by itself, but the recovery must not end before that.
 
 const (
 	rememberPath = "/v1/remember"
-	// recallTimeout is how long a member that is down holds up the first import after a recovery.
+	// recallTimeout is how long a member that is down holds up the end of a recovery.
 	recallTimeout = 10 * time.Second
 )
-
-type recalled struct {
-	mu      sync.Mutex
-	history member.History
-}
 
 func (h *Handler) serveRecallToPeers() {
 	peer.HandleCall(h.Net, rememberPath, func(ctx context.Context, _ member.ID, _ struct{}) (struct{}, error) {
@@ -40,16 +34,10 @@ func (h *Handler) remember(ctx context.Context) error {
 	return h.RememberDeletions(context.WithoutCancel(ctx)) // the next call finds it done
 }
 
-// recall is current, for a change that gives out ids.
+// recall is current, for a change that may end a recovery.
 func (h *Handler) recall(ctx context.Context) error {
-	if err := h.current(ctx); err != nil {
+	if err := h.current(ctx); err != nil || !h.awaitsRestore() {
 		return err
-	}
-	h.recalled.mu.Lock()
-	defer h.recalled.mu.Unlock()
-	history := h.Consensus.History()
-	if !history.Recovered() || h.recalled.history == history {
-		return nil
 	}
 	var calls errgroup.Group
 	for _, m := range h.Consensus.Members() {
@@ -58,7 +46,6 @@ func (h *Handler) recall(ctx context.Context) error {
 	if err := errors.Join(calls.Wait(), ctx.Err()); err != nil {
 		return refusal(http.StatusServiceUnavailable, "the nodes have yet to say what their disks know of the lost ledger: %v", err)
 	}
-	h.recalled.history = history
 	return h.current(ctx)
 }
 

@@ -4,8 +4,6 @@ import (
 	"net/http"
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -43,22 +41,11 @@ func (h *Handler) acceptLoss(*http.Request) (any, error) {
 	return done{}, nil
 }
 
-func (h *Handler) awaitsRestore() bool { return h.Ledger.AwaitsRestore(h.Consensus.History()) }
-
-// mayRotate keeps a token that the awaited backup has revoked from drawing credentials that would outlast the restore.
-func (h *Handler) mayRotate(r *http.Request) error {
-	if h.awaitsRestore() && peer.Caller(r) == member.None {
-		return refusal(http.StatusConflict, "the cluster waits for its backup, which may revoke this token: restore it first, or give --cluster")
-	}
-	return nil
-}
-
 // reopen takes the operator's word that there is no backup to wait for.
 func (h *Handler) reopen(r *http.Request) (any, error) {
 	if err := h.recall(r.Context()); err != nil {
 		return nil, err
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	cluster := h.asTarget(r.Context())
-	return done{}, h.set(r.Context(), append(cluster.Known().Settings(), ledger.Reopen(cluster.Origin.History))...)
+	return done{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
 }

@@ -88,7 +88,7 @@ func (h *Handler) liveKeys(secrets bool) (reply api.Keys, err error) {
 
 func (h *Handler) rotateKeys(r *http.Request) (any, error) {
 	req := api.RotateRequest{Grace: api.DefaultKeyGrace.Seconds()}
-	if err := cmp.Or(h.mayRotate(r), readJSON(r, &req)); err != nil {
+	if err := readJSON(r, &req); err != nil {
 		return nil, err
 	}
 	grace, err := signedLife("grace", req.Grace)

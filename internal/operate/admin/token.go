@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -16,7 +15,9 @@ import (
 )
 
 const (
-	tokenSetting  = "token/v1"
+	// TokenPrefix begins every setting that says which tokens are good.
+	TokenPrefix   = "token/"
+	tokenSetting  = TokenPrefix + "v1"
 	maxTokenGrace = 30 * 24 * time.Hour
 )
 
@@ -53,11 +54,14 @@ func (h *Handler) authorize(r *http.Request) error {
 	if !h.Vouch(r.Context(), time.Now().Add(barrierTimeout)) && token != "" {
 		return refusal(http.StatusServiceUnavailable, "%s is catching up with the cluster", h.Self)
 	}
-	reads := r.Method == http.MethodGet || r.Method == http.MethodHead
-	if err := h.checkToken(r); token == "" || (reads && err == nil) {
+	if err := h.checkToken(r); token == "" || (onlyReads(r) && err == nil) {
 		return err
 	}
 	return h.authorizeAfresh(r)
+}
+
+func onlyReads(r *http.Request) bool {
+	return r.Method == http.MethodGet || r.Method == http.MethodHead
 }
 
 // authorizeAfresh passes only if the node is current and the token is good.
@@ -88,7 +92,7 @@ func (h *Handler) checkToken(r *http.Request) error {
 	for _, each := range h.Cluster.Every() {
 		is := func(salt string) bool { return sameToken(token, clusterfile.Token(each.Secret, salt)) }
 		if now.Before(each.Until) && (is(salts.Current) || now.Before(salts.PreviousUntil) && is(salts.Previous)) {
-			return nil
+			return h.checkDraft(r)
 		}
 	}
 	if h.isTitleToken(token) {
@@ -107,7 +111,7 @@ func (h *Handler) checkToken(r *http.Request) error {
 
 func (h *Handler) rotateToken(r *http.Request) (any, error) {
 	var req api.RotateRequest
-	if err := cmp.Or(h.mayRotate(r), readJSON(r, &req)); err != nil {
+	if err := readJSON(r, &req); err != nil {
 		return nil, err
 	}
 	if req.Grace < 0 || req.Grace > maxTokenGrace.Seconds() {

@@ -2,6 +2,8 @@ package clusterfile
 
 import (
 	"context"
+	"crypto/subtle"
+	"encoding/hex"
 	"fmt"
 	"net"
 	"net/http"
@@ -26,6 +28,23 @@ func (f *File) Client(server, token string) *api.Client {
 	return client
 }
 
+// holderHeader shows over https what the peer port's TLS shows: that the caller has the cluster file.
+const holderHeader = "Wick-Holder"
+
+func holderProof(secret peer.Secret) string {
+	return hex.EncodeToString(secret.Derive("holder of the cluster file"))
+}
+
+// HeldBy reports whether a request over https came from a Client of this file.
+func (f *File) HeldBy(r *http.Request) bool {
+	for _, each := range f.Every()[len(f.Old):] {
+		if subtle.ConstantTimeCompare([]byte(r.Header.Get(holderHeader)), []byte(holderProof(each.Secret))) == 1 {
+			return true
+		}
+	}
+	return false
+}
+
 type transport struct {
 	file *File
 	ways sync.Map // a URL's host and port, to its http.RoundTripper
@@ -33,6 +52,8 @@ type transport struct {
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Scheme == "https" {
+		r = r.Clone(r.Context())
+		r.Header.Set(holderHeader, holderProof(t.file.Secret))
 		return http.DefaultTransport.RoundTrip(r)
 	}
 	if !strings.HasPrefix(r.URL.Path, "/api/") { // which alone needs the token

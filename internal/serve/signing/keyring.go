@@ -59,6 +59,8 @@ type rotation struct {
 	Version      int       `json:"version"`
 	Serial       uint64    `json:"serial"`
 	RetiresOlder time.Time `json:"retires_older"`
+	// Made is absent up to 0.3. A rotation that has it is none of those that the first release deleted.
+	Made time.Time `json:"made,omitzero"`
 }
 
 const rotationVersion = 1
@@ -165,6 +167,6 @@ func (ring Keyring) Rotate(now time.Time, grace time.Duration) []ledger.Setting 
 	if grace == 0 {
 		retires = revoked
 	}
-	key := Key{ID: KeyID(hex.EncodeToString(id)), rotation: rotation{rotationVersion, ring[0].rotation.Serial + 1, retires}}
+	key := Key{ID: KeyID(hex.EncodeToString(id)), rotation: rotation{rotationVersion, ring[0].rotation.Serial + 1, retires, now.UTC()}}
 	return []ledger.Setting{key.setting()}
 }

@@ -23,13 +23,20 @@ func (ring Keyring) Merge(backup Keyring) (settings []ledger.Setting) {
 	}
 	serial := backup[0].rotation.Serial
 	for _, key := range slices.Backward(ring) {
-		if !has(backup, key) {
+		if !has(backup, key) && !backup.mayHaveDeleted(key) {
 			serial++
 			key.rotation.Serial = serial
 			settings = append(settings, key.setting())
 		}
 	}
 	return settings
+}
+
+// mayHaveDeleted reports whether a key fits a gap, such as the first release left when it retired one.
+func (ring Keyring) mayHaveDeleted(key Key) bool {
+	serial := key.rotation.Serial
+	return key.rotation.Made.IsZero() && serial < ring[0].rotation.Serial &&
+		!slices.ContainsFunc(ring, func(k Key) bool { return k.rotation.Serial == serial })
 }
 
 func (k Key) setting() ledger.Setting {

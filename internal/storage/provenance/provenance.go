@@ -28,6 +28,7 @@ import (
 const (
 	historyNote = "history.1" // a SHA-256, then the mark that it covers
 	deletedNote = "deleted.1" // a SHA-256, then the deleted revisions
+	ownNote     = "own.1"     // a SHA-256, then whether those are known to be this cluster's
 	plansNote   = "plans.1"   // lines of a title and its plan's digest; a title's last line counts
 
 	mixed = "mixed" // in place of a digest: the title's copies may be of any plan
@@ -191,6 +192,11 @@ func (b *Book) begin() (mark, error) {
 }
 
 func (b *Book) write(m mark) error {
+	if !b.ownsDeletions() && len(b.deleted()) > 0 { // the new mark must not vouch for them
+		if err := b.writeChecked(ownNote, false); err != nil {
+			return fmt.Errorf("note the cluster's history: %w", err)
+		}
+	}
 	if err := b.writeChecked(historyNote, m); err != nil {
 		return fmt.Errorf("note the cluster's history: %w", err)
 	}
@@ -205,13 +211,44 @@ func (b *Book) write(m mark) error {
 
 // Deleted lists the revisions that were deleted when the disk last heard of it. A note that is damaged
 // or can't be read gives none; every other node has one too.
-func (b *Book) Deleted() (ids []media.TitleID) {
+// It also reports whether they are known to be this cluster's.
+func (b *Book) Deleted() (ids []media.TitleID, own bool) {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	return b.deleted(), b.ownsDeletions()
+}
+
+func (b *Book) deleted() (ids []media.TitleID) {
 	b.readChecked(deletedNote, &ids)
 	return ids
 }
 
-// NoteDeleted replaces what Deleted gives.
-func (b *Book) NoteDeleted(ids []media.TitleID) error { return b.writeChecked(deletedNote, ids) }
+// ownsDeletions needs writing. A node refuses a store that names another cluster, but releases up to
+// 0.3 wrote no name: what they noted is this cluster's for sure only if its history is the present one.
+func (b *Book) ownsDeletions() (own bool) {
+	if b.readChecked(ownNote, &own) {
+		return own
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	m, written := b.current()
+	return written && m.History != 0 // which all clusters that 0.1 founded share
+}
+
+// NoteDeleted replaces what Deleted gives with this cluster's deletions. It writes only what differs.
+func (b *Book) NoteDeleted(ids []media.TitleID) error {
+	b.writing.Lock()
+	defer b.writing.Unlock()
+	if !slices.Equal(ids, b.deleted()) {
+		if err := b.writeChecked(deletedNote, ids); err != nil {
+			return err
+		}
+	}
+	if own := false; len(ids) == 0 || b.readChecked(ownNote, &own) && own {
+		return nil
+	}
+	return b.writeChecked(ownNote, true)
+}
 
 func (b *Book) readChecked(name string, into any) bool {
 	data, _ := b.store.ReadNote(name)

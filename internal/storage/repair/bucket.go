@@ -126,8 +126,9 @@ func (s *Service) listLostFolders(ctx context.Context) error {
 	return err
 }
 
-// erasuresSince lists what was deleted after so many deletions. A title that is deleted whole takes with
-// it the revisions that the ledger never knew, but not where an --undelete could be putting new ones.
+// erasuresSince lists what was deleted after so many deletions. A title that an operator has deleted whole
+// takes with it the revisions that the ledger never knew, but not where an --undelete could be putting
+// new ones, nor while a backup that may know them is awaited.
 func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.Erasure, err error) {
 	var ids []media.TitleID
 	err = s.cfg.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
@@ -140,7 +141,7 @@ func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.
 	}
 	standings, err := s.cfg.Ledger.Standings(ids)
 	for i, standing := range standings {
-		last := standing.Current == nil && standing.Next.Revision() == ids[i].Revision()+1
+		last := standing.Ended() && standing.Newest() == ids[i].Revision() && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
 		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: last && !s.cfg.Archive.InUse(folder)})
 	}
 	return erasures, err

@@ -30,8 +30,8 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	if n.current && n.history == history && n.count == s.cfg.Ledger.Deletions() {
 		return nil
 	}
-	noted := s.cfg.Copies.Provenance.Deleted()
-	if err := s.markDeleted(ctx, noted); err != nil {
+	noted, own := s.cfg.Copies.Provenance.Deleted()
+	if err := s.markDeleted(ctx, noted, own); err != nil {
 		return fmt.Errorf("give the ledger the deletions that outlived it: %w", err)
 	}
 	if history.Recovered() && (!n.current || n.history != history) {
@@ -41,17 +41,37 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	}
 	count := s.cfg.Ledger.Deletions()
 	deleted, err := s.cfg.Ledger.AllDeleted()
-	if err == nil && !slices.Equal(deleted, noted) {
-		err = s.cfg.Copies.Provenance.NoteDeleted(deleted)
-	}
-	n.current, n.history, n.count = err == nil, history, count
-	return err
-}
-
-func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID) error {
-	marks, err := s.cfg.Ledger.LackedDeletions(ids)
 	if err != nil {
 		return err
+	}
+	if own { // whose marks the ledger's version may not all take yet
+		deleted = slices.Compact(slices.Sorted(slices.Values(append(deleted, noted...))))
+	}
+	if err = s.cfg.Copies.Provenance.NoteDeleted(deleted); err != nil { // the ledger has what it needs, and other disks take the note
+		s.log.Warn("could not note the deleted titles on this disk yet", "error", err)
+	}
+	n.current, n.history, n.count = err == nil, history, count
+	return nil
+}
+
+// markDeleted takes from a note that may be another cluster's only what a recovery can't do without.
+func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID, own bool) error {
+	lacked := s.cfg.Ledger.DoubtedDeletions
+	if own {
+		lacked = s.cfg.Ledger.LackedDeletions
+	}
+	withdrawals, marks, err := lacked(ids)
+	if err != nil {
+		return err
+	}
+	if !own && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History()) {
+		marks = nil
+	}
+	for some := range slices.Chunk(withdrawals, batchSize) {
+		if _, err := s.commit(ctx, ledger.Command{Edits: some}); err != nil {
+			return err
+		}
+		s.log.Warn("withdrew titles that this disk remembers as deleted", "titles", len(some), "first", some[0].ID)
 	}
 	for some := range slices.Chunk(marks, batchSize) {
 		shows := func() bool {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -46,7 +45,9 @@ func (s *Service) look(downSince map[member.ID]time.Time) *picture {
 		return nil
 	}
 	pic := &picture{self: s.cfg.Self, members: s.cfg.Net.Members()}
-	_, pic.restoring = s.cfg.Ledger.Setting(ledger.Restoring)
+	if restorer := s.cfg.Ledger.Restorer(); restorer != member.None {
+		pic.restoring = up.Has(restorer)
+	}
 	outlook := s.cfg.Copies.Room()
 	if pic.tight, pic.short = outlook.NoRepair, outlook.Short.Has(s.cfg.Self); pic.short {
 		pic.roomy = outlook.Roomy

@@ -19,33 +19,37 @@ import (
 
 type cluster struct {
 	*ledger.Ledger
-	origin ledger.Origin
-	parent member.History
-	fork   member.LogIndex
+	origin  ledger.Origin
+	version member.Version
+	term    member.Epoch
 }
 
 // empty is a new cluster, which is no other one's kin.
 func empty() cluster {
-	return cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: rand.Text(), History: member.NewHistory(false)}}
+	return cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: rand.Text(), History: member.NewHistory(false)}, version: member.Newest, term: 1}
 }
 
 // recovered goes on from a snapshot of the cluster, or from nothing.
 func (c cluster) recovered(t *testing.T, from []byte) cluster {
-	next := cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: c.origin.Cluster, History: member.NewHistory(true)}, parent: c.origin.History}
+	next := cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: c.origin.Cluster, History: member.NewHistory(true)}, version: c.version, term: c.term + 1}
 	if from != nil {
-		var err error
-		next.fork, err = next.Restore(bytes.NewReader(from))
+		_, err := next.Restore(bytes.NewReader(from))
 		require.NoError(t, err)
 	}
 	return next
 }
 
 func (c cluster) target(key Key) Cluster {
-	return Cluster{Ledger: c.Ledger, Origin: c.origin, Parent: c.parent, Fork: c.fork, Key: key, Commit: c.commit}
+	return Cluster{Ledger: c.Ledger, Origin: c.origin, Key: key, Commit: c.commit}
 }
 
+// commit gives a decision its nonce, as package commit does. Each history has a term of its own.
 func (c cluster) commit(cmd ledger.Command) (*ledger.Result, error) {
-	result, err := c.Apply(c.Applied()+1, 1, cmd.Encode())
+	if !cmd.Repeatable() {
+		cmd.Nonce = []byte(rand.Text())
+	}
+	cmd.Version = c.version
+	result, err := c.Apply(c.Applied()+1, c.term, cmd.Encode())
 	if refused := result.(*ledger.Result).Refused; refused != "" {
 		err = errors.New(refused)
 	}
@@ -144,7 +148,7 @@ func (c cluster) merge(t *testing.T, data []byte, key Key) api.RestoreResult {
 	require.NoError(t, err)
 	result, err := m.Run()
 	require.NoError(t, err)
-	c.must(t, ledger.Command{Settings: m.Known.Settings()})
+	c.must(t, ledger.Command{Settings: append(m.Merged, ledger.Reopen(c.origin.History))})
 	return result
 }
 
@@ -229,6 +233,7 @@ func TestARestrictionWinsUnlessTheClusterIsKnownToBeLater(t *testing.T) {
 
 	survivor := lost.recovered(t, second)
 	require.Empty(t, survivor.merge(t, first, keyOf(1)).Restricted)
+	set(survivor, media.Availability{From: 5, Until: 9}) // which is neither before nor after the third
 	require.Equal(t, []string{"a"}, survivor.merge(t, third, keyOf(1)).Restricted)
 	require.Equal(t, media.Availability{From: 5, Until: 7}, survivor.current(t, "a").Availability)
 
@@ -238,11 +243,23 @@ func TestARestrictionWinsUnlessTheClusterIsKnownToBeLater(t *testing.T) {
 	}
 }
 
-func TestABackupThatNamesNoClusterIsTheOneThatARecoveryWaitsFor(t *testing.T) {
+func TestABackupThatNamesNoClusterDeletesOnlyWhereItIsShownToBelong(t *testing.T) {
 	lost := newCluster(t, time.Minute)
-	survivor := lost.recovered(t, nil).must(t, ledger.Command{Titles: []media.Title{*lost.current(t, "a")}})
-	survivor.merge(t, lost.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).snapshot(t), keyOf(1))
+	survivor := lost.recovered(t, lost.snapshot(t))
+	waiting := lost.recovered(t, nil).must(t, ledger.Command{Titles: []media.Title{*lost.current(t, "a")}})
+	open := waiting.recovered(t, waiting.snapshot(t))
+	open.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(open.origin.History)}})
+	unnamed := lost.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).snapshot(t)
+
+	survivor.merge(t, unnamed, keyOf(1))
 	require.True(t, survivor.Deleted("a"))
+	for c, revokes := range map[cluster]bool{waiting: true, open: false} {
+		m, err := read(t, unnamed).Into(c.target(keyOf(1)))
+		require.NoError(t, err)
+		require.Equal(t, revokes, m.Trusted)
+		c.merge(t, unnamed, keyOf(1))
+		require.True(t, c.current(t, "a").Withdrawn)
+	}
 }
 
 func TestAnIDThatHasHadTwoContentsGivesNeither(t *testing.T) {
@@ -294,6 +311,7 @@ func TestWhatALaterBackupLacks(t *testing.T) {
 		{Titles: 1, Segments: 2, Deletions: 1}: {empty(), newCluster(t, time.Hour)},
 	} {
 		for _, c := range later {
+			c.origin = earlier.origin
 			lack, err := read(t, c.backUp(t)).Lacks(read(t, earlier.backUp(t)))
 			require.NoError(t, err)
 			require.Equal(t, want, lack)

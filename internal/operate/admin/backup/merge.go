@@ -6,15 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// A merge adds what the cluster lacks. Where the two differ on what may be played, the restriction
-// wins, unless the cluster is known to have been through all that the backup has: then it is the
-// later word. Only the cluster's own backup deletes anything.
+// A merge adds what the cluster lacks, and takes the later decision about all else. Only a backup
+// that is shown to be the cluster's own deletes anything.
 
 const (
 	// So many records, or titles, go in one log entry: few enough not to delay a viewer's record.
@@ -26,34 +24,28 @@ const (
 type Cluster struct {
 	Ledger *ledger.Ledger // which must be current
 	Origin ledger.Origin
-	// Parent is the history that the present one was recovered from, and Fork the last entry that they share.
-	Parent member.History
-	Fork   member.LogIndex
 	Key    Key
 	// Commit returns once Ledger shows the change.
 	Commit func(ledger.Command) (*ledger.Result, error)
 }
 
-// Known is what the cluster has of earlier histories.
-func (c Cluster) Known() ledger.Known {
-	known := c.Ledger.Known()
-	known.Add(c.Parent, c.Fork)
-	return known
-}
-
 // Merge is one backup on its way into a cluster.
 type Merge struct {
-	// Own says that the backup is this cluster's, and News that it may hold decisions which the cluster has not seen.
-	Own, News bool
-	// Known is what the cluster has of earlier histories once the merge is done.
-	Known ledger.Known
+	ledger.Kinship
+	// Own says that the backup is this cluster's. Trusted holds also for one that names no cluster,
+	// while a recovery waits for its backup: its revocations then count.
+	Own, Trusted bool
 
+	order   order
 	into    Cluster
 	live    *ledger.Ledger
 	backup  *Backup
 	clashes []*media.Title // the cluster's, under ids that have other media in the backup
 	total   api.RestoreResult
 }
+
+// ErrNotAwaited keeps another cluster's backup from opening what only this one's has taken down.
+var ErrNotAwaited = errors.New(`the cluster waits for its own backup, and this is another cluster's: restore its own first, or run "wick recover --no-backup"`)
 
 // ClashError means that another cluster's backup has other media under one of this one's ids.
 type ClashError struct{ Title media.TitleID }
@@ -64,23 +56,19 @@ func (e *ClashError) Error() string {
 
 // Into prepares a merge, and changes nothing.
 func (b *Backup) Into(c Cluster) (*Merge, error) {
-	origin, named, err := b.Origin()
-	if err != nil {
+	origin, named, originErr := b.Origin()
+	kinship, err := c.Ledger.KinshipWith(b.Ledger)
+	if err := errors.Join(originErr, err); err != nil {
 		return nil, err
 	}
-	if !named && c.Origin.History.Recovered() { // it is from before backups said whose they are
-		origin = ledger.Origin{Cluster: c.Origin.Cluster, History: c.Parent}
-	}
-	m := &Merge{Own: origin.Cluster == c.Origin.Cluster, News: true, Known: c.Known(), into: c, live: c.Ledger, backup: b}
-	if m.Own && origin.History == c.Origin.History {
-		m.News = b.Applied() > c.Ledger.Applied()
-	} else if m.Own {
-		m.News = b.Applied() > m.Known[origin.History]
-		m.Known.Add(origin.History, b.Applied())
-		for history, through := range b.Known() {
-			m.Known.Add(history, through)
+	draft := c.Ledger.AwaitsRestore(c.Origin.History)
+	m := &Merge{Kinship: kinship, Own: origin.Cluster == c.Origin.Cluster || !named && kinship.Related, into: c, live: c.Ledger, backup: b}
+	if m.Trusted = m.Own || !named && draft; !m.Trusted {
+		if m.Kinship = (ledger.Kinship{}); draft {
+			return nil, ErrNotAwaited
 		}
 	}
+	m.order = order{m.Kinship, draft}
 	err = b.each(func(title *media.Title) error {
 		live, present, err := m.live.Title(title.ID)
 		if present && live.Plan.Difference(&title.Plan) != "" {
@@ -93,17 +81,9 @@ func (b *Backup) Into(c Cluster) (*Merge, error) {
 	return m, err
 }
 
-func (b *Backup) each(visit func(*media.Title) error) (err error) {
-	walkErr := b.EachTitle(func(title *media.Title) bool {
-		err = visit(title)
-		return err == nil
-	})
-	return cmp.Or(err, walkErr)
-}
-
 // Run is safe to repeat.
 func (m *Merge) Run() (api.RestoreResult, error) {
-	for _, step := range []func() error{m.deletions, m.spent, m.titles, m.renumber, m.archives, m.records} {
+	for _, step := range []func() error{m.spent, m.titles, m.deletions, m.renumber, m.archives, m.records} {
 		if err := step(); err != nil {
 			return m.total, err
 		}
@@ -111,9 +91,11 @@ func (m *Merge) Run() (api.RestoreResult, error) {
 	return m.total, nil
 }
 
-func note(list *[]string, id media.TitleID) {
-	if name := string(id.Base()); len(*list) < maxListed && !slices.Contains(*list, name) {
-		*list = append(*list, name)
+func note(list *[]string, ids ...media.TitleID) {
+	for _, id := range ids {
+		if name := string(id.Base()); len(*list) < maxListed && !slices.Contains(*list, name) {
+			*list = append(*list, name)
+		}
 	}
 }
 
@@ -127,38 +109,46 @@ func commitAll[T any](m *Merge, list []T, command func(some []T) ledger.Command)
 	return nil
 }
 
-// deletions passes on the backup's marks. Another cluster's only withdraw a title, since its id may be all that they share.
+// deletions passes on the backup's marks, once the revisions that follow theirs are in.
 func (m *Merge) deletions() error {
 	ids, err := m.backup.AllDeleted()
 	if err != nil {
 		return err
 	}
-	deletions, err := m.live.LackedDeletions(ids)
+	lacked := m.doubtedDeletions
+	if m.Own {
+		lacked = m.live.LackedDeletions
+	}
+	withdrawals, deletions, err := lacked(ids)
 	if err != nil {
 		return err
 	}
-	var withdrawals []ledger.Edit
+	for _, e := range withdrawals {
+		note(&m.total.Restricted, e.ID)
+	}
 	for _, d := range deletions {
-		if !d.Whole {
-			continue
-		}
-		_, goesOn, err := m.backup.Current(d.ID)
-		if err != nil {
-			return err
-		} else if !goesOn {
+		if d.Whole || d.Alone {
 			note(&m.total.Restricted, d.ID)
-			withdrawals = append(withdrawals, ledger.Edit{ID: d.ID.Base(), Withdrawn: new(true)})
 		}
 	}
-	if !m.Own {
-		if err := commitAll(m, withdrawals, func(some []ledger.Edit) ledger.Command { return ledger.Command{Edits: some} }); err != nil {
-			return err
-		}
-		if deletions, err = m.live.LackedMarks(ids); err != nil {
-			return err
-		}
+	if err := commitAll(m, withdrawals, func(some []ledger.Edit) ledger.Command { return ledger.Command{Edits: some} }); err != nil {
+		return err
 	}
 	return commitAll(m, deletions, func(some []ledger.Deletion) ledger.Command { return ledger.Command{Delete: some} })
+}
+
+// doubtedDeletions spares the titles that only the nodes' disks know, whose copies a mark would erase.
+func (m *Merge) doubtedDeletions(ids []media.TitleID) (withdrawals []ledger.Edit, harmless []ledger.Deletion, err error) {
+	withdrawals, marks, err := m.live.DoubtedDeletions(ids)
+	for _, mark := range marks {
+		standing, err := m.live.Standing(mark.ID)
+		if err != nil {
+			return nil, nil, err
+		} else if !standing.Outlived() {
+			harmless = append(harmless, mark)
+		}
+	}
+	return withdrawals, harmless, err
 }
 
 func (m *Merge) spent() error {
@@ -169,81 +159,24 @@ func (m *Merge) spent() error {
 	return cmp.Or(err, commitAll(m, spent, func(some []ledger.Spent) ledger.Command { return ledger.Command{Spent: some} }))
 }
 
-func (m *Merge) titles() error {
-	var cmd ledger.Command
-	flush := func() (err error) {
-		if len(cmd.Titles)+len(cmd.Edits) > 0 {
-			_, err = m.into.Commit(cmd)
-			m.total.Titles, cmd = m.total.Titles+len(cmd.Titles), ledger.Command{}
-		}
-		return err
-	}
-	err := m.backup.each(func(title *media.Title) error {
-		if err := m.addTitle(title, &cmd); err != nil || max(len(cmd.Titles), len(cmd.Edits)) < titleBatch {
-			return err
-		}
-		return flush()
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
-}
-
-// addTitle leaves alone the media that the cluster has, or has deleted. A revision comes with its
-// title's restrictions in the same step, so that it never plays when it may not.
-func (m *Merge) addTitle(title *media.Title, cmd *ledger.Command) error {
-	current, listed, currentErr := m.live.Current(title.ID)
-	_, present, err := m.live.Title(title.ID)
-	if err := errors.Join(currentErr, err); err != nil {
-		return err
-	}
-	// If its successor was deleted, it would not be the current revision, and only that can carry a withdrawal.
-	adds := !present && !m.live.Deleted(title.ID) && (listed || title.Replaced || !m.live.Deleted(title.ID.At(title.ID.Revision()+1)))
-	if adds {
-		if whole, err := m.backup.unseal(m.into.Key, title); err != nil {
-			return err
-		} else if !whole {
-			note(&m.total.Sealed, title.ID)
-		}
-		cmd.Titles = append(cmd.Titles, *title)
-	}
-	var was media.Availability
-	if listed {
-		was = current.Availability
-	}
-	if now := stricter(was, title.Availability); now != was && (adds || listed && m.News) {
-		cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base(), Withdrawn: &now.Withdrawn, From: &now.From, Until: &now.Until})
-		if listed {
-			note(&m.total.Restricted, title.ID)
-		}
-	}
-	return nil
-}
-
-// stricter lets a title play only when both do.
-func stricter(a, b media.Availability) media.Availability {
-	return media.Availability{Withdrawn: a.Withdrawn || b.Withdrawn, From: max(a.From, b.From), Until: min(cmp.Or(a.Until, b.Until), cmp.Or(b.Until, a.Until))}
-}
-
 // renumber deletes the revisions whose ids have had two contents, so that their URLs give neither.
 // A title whose current media was under such an id goes on with it under a new one.
 func (m *Merge) renumber() error {
 	for some := range slices.Chunk(m.clashes, titleBatch) {
 		var cmd ledger.Command
 		for _, title := range some {
-			standings, err := m.live.Standings([]media.TitleID{title.ID.Base()})
+			standing, err := m.live.Standing(title.ID)
 			if err != nil {
 				return err
 			}
-			current := standings[0].Current
+			current := standing.Current
 			if current == nil || m.live.Deleted(title.ID) {
 				continue
 			}
 			note(&m.total.Renumbered, title.ID)
 			cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: title.ID})
 			if current.ID == title.ID || !title.Replaced && current.Plan.Difference(&title.Plan) != "" {
-				cmd.Titles = append(cmd.Titles, media.Title{ID: standings[0].IDFor(&title.Plan), Name: current.Name, Popularity: current.Popularity, Plan: title.Plan})
+				cmd.Titles = append(cmd.Titles, media.Title{ID: standing.IDFor(&title.Plan), Name: current.Name, Popularity: current.Popularity, Plan: title.Plan})
 			}
 		}
 		if _, err := m.into.Commit(cmd); err != nil {

@@ -33,17 +33,18 @@ func (k Key) Seal(id media.TitleID, location string) (shown string, sealed []byt
 	return shown, newAEAD(k[0]).Seal(nil, nil, []byte(location), []byte(id))
 }
 
-// unseal gives a title of the backup its whole location back. It reports false if that takes another cluster's key.
-func (b *Backup) unseal(key Key, title *media.Title) (bool, error) {
+// unseal gives a title of the backup with its whole location. It reports false if that takes another cluster's key.
+func (b *Backup) unseal(key Key, title *media.Title) (*media.Title, bool, error) {
 	sealed, err := b.Sealed(title.ID)
 	if sealed == nil || title.Plan.Source == nil {
-		return true, err
+		return title, true, err
 	}
 	for _, derive := range key {
 		if location, wrongKey := newAEAD(derive).Open(nil, nil, sealed, []byte(title.ID)); wrongKey == nil {
-			title.Plan.Source.Location = string(location)
-			return true, nil
+			whole, source := *title, *title.Plan.Source
+			source.Location, whole.Plan.Source = string(location), &source
+			return &whole, true, nil
 		}
 	}
-	return false, nil
+	return title, false, nil
 }

@@ -1,0 +1,98 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// The marks of deleted revisions outlive their ledger, in backups and on disks. A mark names one
+// revision, and passing it on must reach no other: the lost ledger may have gone on with a later one.
+
+// LackedDeletions passes on the marks of a lost ledger of this cluster. Before version 4 a current
+// revision can only go with its whole title, so if the marks do not name all of that, it is withdrawn.
+func (l *Ledger) LackedDeletions(deleted []media.TitleID) (withdrawals []Edit, deletions []Deletion, err error) {
+	var marks []Deletion
+	for _, id := range deleted {
+		if l.Deleted(id) {
+			continue
+		}
+		s, err := standingOf(l.db, id)
+		switch {
+		case err != nil:
+			return nil, nil, err
+		case s.Current == nil || id.Revision() < s.Current.ID.Revision():
+			marks = append(marks, Deletion{ID: id})
+		case l.Version() >= member.Version4:
+			marks = append(marks, Deletion{ID: id, Alone: true})
+		case l.namesAll(deleted, id, &s):
+			deletions, marks = append(deletions, Deletion{ID: id.Base(), Whole: true}), append(marks, Deletion{ID: id})
+		case !s.Current.Withdrawn:
+			withdrawals = append(withdrawals, Edit{ID: id.Base(), Withdrawn: new(true)})
+		}
+	}
+	return withdrawals, append(deletions, marks...), nil
+}
+
+// namesAll reports whether marks, which are in order of id, leave nothing of a title.
+func (l *Ledger) namesAll(deleted []media.TitleID, id media.TitleID, s *Standing) bool {
+	for revision := 1; revision <= max(s.Newest(), s.lastSpent()); revision++ {
+		if _, named := slices.BinarySearch(deleted, id.At(revision)); !named && !l.Deleted(id.At(revision)) {
+			return false
+		}
+	}
+	return true
+}
+
+// DoubtedDeletions passes on marks that may be another cluster's, with which an id may be all that
+// this one shares. They withdraw a title, and delete only revisions that the ledger does not have.
+func (l *Ledger) DoubtedDeletions(deleted []media.TitleID) (withdrawals []Edit, marks []Deletion, err error) {
+	for _, id := range deleted {
+		_, present, titleErr := l.Title(id)
+		current, listed, currentErr := l.Current(id)
+		switch err := errors.Join(titleErr, currentErr); {
+		case err != nil:
+			return nil, nil, err
+		case l.Deleted(id):
+		case listed && id.Revision() >= current.ID.Revision():
+			if !current.Withdrawn {
+				withdrawals = append(withdrawals, Edit{ID: id.Base(), Withdrawn: new(true)})
+			}
+		case !present:
+			marks = append(marks, Deletion{ID: id})
+		}
+	}
+	return withdrawals, marks, nil
+}
+
+// Standing is Standings for one title.
+func (l *Ledger) Standing(id media.TitleID) (Standing, error) {
+	standings, err := l.Standings([]media.TitleID{id.Base()})
+	if err != nil {
+		return Standing{}, err
+	}
+	return standings[0], nil
+}
+
+// Newest is the number of the last revision that the ledger has or has deleted, or zero.
+func (s *Standing) Newest() int {
+	if s.Next.Revision() == 0 {
+		return media.MaxRevision
+	}
+	return s.Next.Revision() - 1
+}
+
+// Ended reports whether an operator deleted the whole title, and no revision is known to have followed.
+// Marks that were passed on never prove that.
+func (s *Standing) Ended() bool {
+	return s.Current == nil && s.Decided.Media != 0 && s.lastSpent() <= s.Newest()
+}
+
+func (s *Standing) lastSpent() (revision int) {
+	for _, spent := range s.spent {
+		revision = max(revision, spent.ID.Revision())
+	}
+	return revision
+}

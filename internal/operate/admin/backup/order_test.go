@@ -1,0 +1,185 @@
+package backup
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func edit(e ledger.Edit) ledger.Command { return ledger.Command{Edits: []ledger.Edit{e}} }
+
+func withdraw(id media.TitleID, withdrawn bool) ledger.Command {
+	return edit(ledger.Edit{ID: id, Withdrawn: &withdrawn})
+}
+
+func add(titles ...media.Title) ledger.Command { return ledger.Command{Titles: titles} }
+
+func remove(id media.TitleID) ledger.Command {
+	return ledger.Command{Delete: []ledger.Deletion{{ID: id}}}
+}
+
+// eachVersion runs a test on a cluster whose title "a" has a source, with and without a trail.
+func eachVersion(t *testing.T, test func(t *testing.T, c cluster)) {
+	for _, version := range []member.Version{member.Version3, member.Newest} {
+		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
+			c := empty()
+			c.version = version
+			test(t, c.must(t, add(sourced("a", "/a"))))
+		})
+	}
+}
+
+// rolledBack is the cluster once its nodes have returned on old folders, and the log has grown for a while.
+func (c cluster) rolledBack(t *testing.T, snapshot []byte) cluster {
+	back := c.recovered(t, snapshot)
+	back.origin = c.origin
+	for back.Applied() <= c.Applied() {
+		back.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
+	}
+	return back
+}
+
+func TestATitleIsRestoredWhereverABatchEnds(t *testing.T) {
+	for _, before := range []int{titleBatch - 2, titleBatch - 1, titleBatch} {
+		lost := empty()
+		var titles []media.Title
+		for i := range before {
+			titles = append(titles, sourced(media.TitleID(fmt.Sprint("a", i)), "/a"))
+		}
+		lost.must(t, add(append(titles, sourced("t", "/1"), sourced("t0", "/1"), sourced("t~2", "/2"), sourced("t~3", "/3"))...))
+		lost.must(t, remove("t~2")).must(t, withdraw("t", true))
+		next := lost.recovered(t, nil).must(t, remove("t~2")) // as the disks remember
+		require.Equal(t, before+3, next.merge(t, lost.backUp(t), keyOf(1)).Titles)
+		require.Equal(t, lost.current(t, "t"), next.current(t, "t"))
+	}
+}
+
+func TestADeletionReachesOnlyTheRevisionsThatItNamed(t *testing.T) {
+	eachVersion(t, func(t *testing.T, lost cluster) {
+		old := lost.snapshot(t)
+		lost.must(t, add(sourced("a~2", "/b"), sourced("a~3", "/c"))).must(t, remove("a~2"))
+		marks, err := lost.AllDeleted()
+		require.NoError(t, err)
+		for _, disksFirst := range []bool{false, true} {
+			survivor := lost.recovered(t, old).must(t, ledger.Command{Spent: []ledger.Spent{{ID: "a~3"}}})
+			if disksFirst {
+				withdrawals, deletions, err := survivor.LackedDeletions(marks)
+				require.NoError(t, err)
+				survivor.must(t, ledger.Command{Edits: withdrawals, Delete: deletions})
+				current := survivor.current(t, "a")
+				require.True(t, current == nil || current.Withdrawn, "a cut that was replaced must not play")
+			}
+			survivor.merge(t, lost.backUp(t), keyOf(1))
+			deleted, err := survivor.AllDeleted()
+			require.NoError(t, err)
+			require.Equal(t, marks, deleted)
+			require.EqualValues(t, "a~3", survivor.current(t, "a").ID)
+			require.Equal(t, 1, survivor.TitleCount())
+		}
+	})
+}
+
+func TestALongerLogIsNoLaterWord(t *testing.T) {
+	eachVersion(t, func(t *testing.T, c cluster) {
+		old := c.snapshot(t)
+		backup := c.must(t, withdraw("a", true)).backUp(t)
+		back := c.rolledBack(t, old)
+		for _, next := range []cluster{back.recovered(t, back.snapshot(t)), back} {
+			require.Equal(t, []string{"a"}, next.merge(t, backup, keyOf(1)).Restricted)
+			require.True(t, next.current(t, "a").Withdrawn)
+			next.must(t, withdraw("a", false)).merge(t, backup, keyOf(1))
+			require.False(t, next.current(t, "a").Withdrawn, "it has been through the backup now")
+		}
+	})
+}
+
+func TestEachValueTakesTheLaterDecision(t *testing.T) {
+	lost := empty().must(t, add(sourced("a", "/a"), sourced("b", "/b"), sourced("c", "/c")))
+	lost.must(t, withdraw("a", true)).must(t, withdraw("b", true)).must(t, withdraw("c", true))
+	old := lost.snapshot(t)
+	lost.must(t, withdraw("a", false)).must(t, withdraw("c", false)).must(t, edit(ledger.Edit{ID: "b", Name: new("Harbour")}))
+	back := lost.rolledBack(t, old).must(t, withdraw("b", false)).must(t, withdraw("c", true))
+	back.merge(t, lost.backUp(t), keyOf(1))
+	require.False(t, back.current(t, "a").Withdrawn, "only the backup has released it")
+	require.False(t, back.current(t, "b").Withdrawn, "only the cluster has")
+	require.True(t, back.current(t, "c").Withdrawn, "both have decided since they parted")
+	require.Equal(t, "Harbour", back.current(t, "b").Name)
+}
+
+func TestARestoreTakesASourcesLaterPlace(t *testing.T) {
+	eachVersion(t, func(t *testing.T, lost cluster) {
+		older := lost.backUp(t)
+		survivor := lost.recovered(t, lost.snapshot(t))
+		lost.must(t, ledger.Command{Decided: lost.Applied() + 1, Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
+		for _, backup := range [][]byte{lost.backUp(t), older} {
+			survivor.merge(t, backup, keyOf(1))
+			require.Equal(t, "/moved", survivor.current(t, "a").Plan.Source.Location)
+		}
+	})
+}
+
+func TestARestoreUndoesNothingThatIsDecidedWhileItRuns(t *testing.T) {
+	eachVersion(t, func(t *testing.T, lost cluster) {
+		survivor := lost.recovered(t, lost.snapshot(t))
+		lost.must(t, edit(ledger.Edit{ID: "a", From: new(media.Date(3)), Until: new(media.Date(9))})).must(t, add(sourced("a~2", "/b")))
+		target, meanwhile := survivor.target(keyOf(1)), true
+		target.Commit = func(cmd ledger.Command) (*ledger.Result, error) {
+			if meanwhile {
+				survivor.must(t, edit(ledger.Edit{ID: "a", Withdrawn: new(true), Until: new(media.Date(5))}))
+				survivor.must(t, ledger.Command{Decided: survivor.Applied(), Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
+				meanwhile = false
+			}
+			return survivor.commit(cmd)
+		}
+		m, err := read(t, lost.backUp(t)).Into(target)
+		require.NoError(t, err)
+		_, err = m.Run()
+		require.NoError(t, err)
+		require.EqualValues(t, "a~2", survivor.current(t, "a").ID)
+		require.Equal(t, media.Availability{Withdrawn: true, From: 3, Until: 5}, survivor.current(t, "a").Availability)
+	})
+}
+
+func TestDatesThatWouldCrossWithdrawTheTitle(t *testing.T) {
+	eachVersion(t, func(t *testing.T, lost cluster) {
+		survivor := lost.recovered(t, lost.snapshot(t)).must(t, edit(ledger.Edit{ID: "a", From: new(media.Date(9))}))
+		survivor.merge(t, lost.must(t, edit(ledger.Edit{ID: "a", Until: new(media.Date(5))})).backUp(t), keyOf(1))
+		require.Equal(t, media.Availability{Withdrawn: true, From: 9}, survivor.current(t, "a").Availability)
+	})
+}
+
+func TestAnotherClustersBackupEndsNoRecoveryAndErasesNoCopies(t *testing.T) {
+	foreign := newCluster(t, time.Minute).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).backUp(t)
+	c := empty().recovered(t, nil).must(t, ledger.Command{Spent: []ledger.Spent{{ID: "a"}}})
+	_, err := read(t, foreign).Into(c.target(keyOf(1)))
+	require.ErrorIs(t, err, ErrNotAwaited)
+	c.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(c.origin.History)}}).merge(t, foreign, keyOf(1))
+	require.False(t, c.Deleted("a"))
+}
+
+func TestABackupReplacesOnlyAnOlderOneOfItsCluster(t *testing.T) {
+	eachVersion(t, func(t *testing.T, c cluster) {
+		lacks := func(later cluster, file []byte) (Lack, error) {
+			return read(t, later.backUp(t)).Lacks(read(t, file), "token/")
+		}
+		old := c.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch("token/cms", true)}}).snapshot(t)
+		file := c.must(t, withdraw("a", true)).must(t, ledger.Command{Settings: []ledger.Setting{{Name: "token/cms"}}}).backUp(t)
+		lack, err := lacks(c.rolledBack(t, old), file)
+		require.NoError(t, err)
+		require.Equal(t, Lack{Decisions: 2}, lack)
+
+		for _, earlier := range [][]byte{file, old} { // of which the second names no cluster
+			lack, err = lacks(c.must(t, withdraw("a", false)), earlier)
+			require.NoError(t, err)
+			require.Zero(t, lack)
+			_, err = lacks(empty().must(t, add(sourced("a", "/a"))), earlier)
+			require.ErrorIs(t, err, ErrStranger)
+		}
+	})
+}
