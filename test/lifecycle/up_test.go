@@ -88,6 +88,12 @@ func TestNodeRefusesAnotherClustersFolder(t *testing.T) {
 		require.NoError(t, m.stop(syscall.SIGINT))
 	}
 	require.Contains(t, refused(t, append(nodes[1].Argv[1:], "--data", nodes[0].Data)...), "belongs to another cluster")
+
+	// Its segments alone would bring its deletions along.
+	segments := filepath.Join(nodes[1].Data, "segments")
+	require.NoError(t, os.RemoveAll(segments))
+	require.NoError(t, os.Rename(filepath.Join(nodes[0].Data, "segments"), segments))
+	require.Contains(t, refused(t, nodes[1].Argv[1:]...), "segments belongs to another cluster")
 }
 
 func TestUpStopsPausedAndRestartedNodes(t *testing.T) {

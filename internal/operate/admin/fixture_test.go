@@ -30,14 +30,16 @@ var errCutOff = errors.New("cut off")
 
 // follower is a node whose ledger lags the leader's until a barrier brings it up to date.
 type follower struct {
-	url    string
-	file   *clusterfile.File
-	client *api.Client
+	url     string
+	file    *clusterfile.File
+	client  *api.Client
+	scratch string
 
 	mu            sync.Mutex
 	leader, local *ledger.Ledger
 	log           [][]byte
 	cutOff        bool
+	history       member.History
 	fingerprint   string
 	build         string
 	failures      []wire.FailedSegment // nil if the coordinator does not answer
@@ -53,6 +55,7 @@ func newFollower(t *testing.T) *follower {
 	f := &follower{
 		file:   &clusterfile.File{Secrets: clusterfile.Secrets{Secret: peer.NewSecret()}, Profile: media.StandIn{Burn: 1, BytesScale: 1}, Members: members},
 		leader: ledger.OpenMemory(), local: ledger.OpenMemory(), fingerprint: "first", build: "real/1",
+		history: 1, scratch: filepath.Join(t.TempDir(), "scratch"),
 	}
 	server := httptest.NewServer(New(Config{
 		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Commit: f, Coordinator: f, Sources: f, Net: peertest.New(t, 3).Net(2), Life: t.Context(),
@@ -63,7 +66,7 @@ func newFollower(t *testing.T) *follower {
 		RememberDeletions: func(context.Context) error { return nil },
 		Vouch:             func(context.Context, time.Time) bool { return true },
 		Process:           func() api.Process { return api.Process{} },
-		Scratch:           filepath.Join(t.TempDir(), "scratch"),
+		Scratch:           f.scratch,
 		Log:               slog.New(slog.DiscardHandler),
 	}))
 	t.Cleanup(server.Close)
@@ -115,7 +118,11 @@ func (f *follower) Barrier(context.Context) error {
 
 func (*follower) Leader() (member.ID, member.Epoch) { return 1, 7 }
 
-func (*follower) History() member.History { return 1 }
+func (f *follower) History() member.History {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.history
+}
 
 func (f *follower) Members() []member.Member { return f.file.Members }
 

@@ -45,4 +45,13 @@ func TestAMergeRevivesNoKey(t *testing.T) {
 	revoking, graceful := rotate(survivor, 0), rotate(survivor, time.Hour) // after the recovery
 	require.Equal(t, live(revoking), live(merged(revoking, backup)))
 	require.Equal(t, append(live(graceful)[:1], live(backup)...), live(merged(graceful, backup)))
+
+	// The first release deleted the rotation of a key that had retired.
+	asReleased := func(id KeyID, serial uint64) rotations {
+		return rotations{}.with([]ledger.Setting{Key{ID: id, rotation: rotation{Version: rotationVersion, Serial: serial, RetiresOlder: revoked}}.setting()})
+	}
+	older, latest := asReleased("0000000a", 1), asReleased("0000000c", 3)
+	require.Equal(t, live(latest), live(merged(older, latest)))
+	fresh := rotate(rotations{}, 0)
+	require.Equal(t, live(fresh), live(merged(fresh, latest)))
 }

@@ -53,6 +53,7 @@ func TestArchive(t *testing.T) {
 		"an unanswered upload may yet land":       unansweredUpload,
 		"suspended versioning may keep a film":    suspendedVersioning,
 		"a version's id need not mean versions":   versionlessBucket,
+		"marks erase no later revision":           marksEraseNoLaterRevision,
 		"nothing is evicted without the location": nothingWithoutLocation,
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -297,15 +297,24 @@ func TestAPausedWorkerCannotRecordASweptCopy(t *testing.T) {
 }
 
 func TestNothingIsSweptWhileABackupIsRestored(t *testing.T) {
-	c := newCluster(t, "a", "b")
-	c.tune = func(cfg *repair.Config) { cfg.SweepAfter = poll }
-	c.Hold(copiestest.NewSegment(100, size), 1)
-	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: ledger.Restoring, Value: []byte{1}}}})
-	c.startAll()
-	swept := func() bool { return c.swept() > 0 }
-	never(t, swept, 100*poll)
-	c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: ledger.Restoring}}})
-	require.Eventually(t, swept, patience, poll)
+	for name, end := range map[string]func(*cluster){
+		"it ends":               func(c *cluster) { c.Apply(ledger.Command{Settings: []ledger.Setting{{Name: ledger.Restoring}}}) },
+		"its node starts again": func(c *cluster) { c.Restart(3, c.Node(3).Disk) },
+		"its node is down":      func(c *cluster) { c.SetDown(3) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t, "a", "b", "c")
+			c.tune = func(cfg *repair.Config) { cfg.SweepAfter = poll }
+			c.Hold(copiestest.NewSegment(100, size), 1)
+			c.Apply(ledger.Command{Settings: []ledger.Setting{c.Ledger.BeginRestore(3)}})
+			c.start(1)
+			c.start(2)
+			swept := func() bool { return c.swept() > 0 }
+			never(t, swept, 100*poll)
+			end(c)
+			require.Eventually(t, swept, patience, poll)
+		})
+	}
 }
 
 func (c *cluster) swept() (sum float64) {

@@ -1,0 +1,128 @@
+package admin
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// terminator stands for a proxy that ends TLS.
+type terminator struct{ http.RoundTripper }
+
+func (p terminator) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	r.URL.Scheme = "http"
+	return p.RoundTripper.RoundTrip(r)
+}
+
+// holder is a client that has the cluster file.
+func (f *follower) holder(t *testing.T) *api.Client {
+	direct := http.DefaultTransport
+	http.DefaultTransport = terminator{direct}
+	t.Cleanup(func() { http.DefaultTransport = direct })
+	return f.file.Client(strings.Replace(f.url, "http", "https", 1), f.file.Token(""))
+}
+
+func (f *follower) backUp(t *testing.T) *io.SectionReader {
+	var backup []byte
+	require.NoError(t, f.client.Backup(t.Context(), func(body io.Reader) (err error) {
+		backup, err = io.ReadAll(body)
+		return err
+	}))
+	return io.NewSectionReader(bytes.NewReader(backup), 0, int64(len(backup)))
+}
+
+func TestADraftObeysOnlyTheClusterFileAndDestroysNothing(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\na,8\n")
+	backup, holder, recovered := f.backUp(t), f.holder(t), member.NewHistory(true)
+	f.change(func() { f.history = recovered })
+	ask := func(client *api.Client, request string) error {
+		method, path, _ := strings.Cut(request, " ")
+		var body any
+		if method != http.MethodGet {
+			body = api.IDs{IDs: []string{"a"}}
+		}
+		return client.Call(t.Context(), method, "/api/v1"+path, body, nil)
+	}
+
+	require.NoError(t, ask(f.client, "GET /titles/a"))
+	for _, request := range []string{"POST /catalog/delete", "POST /catalog/release", "POST /tokens/new", "POST /sign", "GET /keys?secrets=1", "GET /titles/a/preview"} {
+		requireRefusal(t, ask(f.client, request), http.StatusConflict, "give --cluster")
+	}
+	_, err := f.client.Restore(t.Context(), backup)
+	requireRefusal(t, err, http.StatusConflict, "give --cluster")
+
+	require.NoError(t, ask(holder, "POST /catalog/withdraw"))
+	requireRefusal(t, ask(holder, "POST /catalog/delete"), http.StatusConflict, "deletes nothing")
+	requireRefusal(t, holder.Backup(t.Context(), nil), http.StatusConflict, "makes no backup")
+	_, err = holder.Import(t.Context(), api.Catalog{CSV: []byte("id,duration\nb,8\n")}, nil)
+	requireRefusal(t, err, http.StatusConflict, "imports nothing")
+
+	// Once it has ended, the recovery asks nothing more of the nodes, of which n1 is up and never answers.
+	_, err = f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{ledger.Reopen(recovered)}})
+	require.NoError(t, err)
+	require.Equal(t, 1, f.mustImport(t, "id,duration\nb,8\n").Added)
+}
+
+func TestAStalledUploadHoldsUpNoOtherRestore(t *testing.T) {
+	f := newFollower(t)
+	body, stalled := io.Pipe()
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/api/v1/ledger", body)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+f.file.Token(""))
+	ended := make(chan struct{})
+	go func() {
+		defer close(ended)
+		if reply, err := new(http.Transport).RoundTrip(request); err == nil {
+			reply.Body.Close()
+		}
+	}()
+	defer func() { stalled.Close(); <-ended }()
+	_, err = stalled.Write([]byte("wick"))
+	require.NoError(t, err)
+	require.Eventually(t, func() bool { entries, _ := os.ReadDir(f.scratch); return len(entries) > 0 }, time.Minute, time.Millisecond)
+
+	ctx, cancel := context.WithTimeout(t.Context(), longestSilence/2)
+	defer cancel()
+	_, err = f.client.Restore(ctx, f.backUp(t))
+	require.NoError(t, err)
+}
+
+func TestAFailedRestoreEnds(t *testing.T) {
+	other, f := newFollower(t), newFollower(t)
+	other.mustImport(t, "id,name,duration\na,"+strings.Repeat("n", 200)+",8\n")
+	f.change(func() { f.maxCommand = 200 })
+	_, err := f.client.Restore(t.Context(), other.backUp(t))
+	require.Error(t, err)
+	require.Eventually(t, func() bool {
+		_, restoring := f.leader.Setting(ledger.Restoring)
+		return !restoring
+	}, time.Minute, time.Millisecond)
+}
+
+func TestANodeThatStartsRemovesAnUnpackedBackup(t *testing.T) {
+	f := newFollower(t)
+	require.NoError(t, os.MkdirAll(filepath.Join(f.scratch, "unpacked"), 0o700))
+	New(Config{Cluster: f.file, Net: peertest.New(t, 1).Net(1), Scratch: f.scratch})
+	require.NoDirExists(t, f.scratch)
+}
+
+func TestOfTwoRotationsWithoutAnOrderNeitherHolds(t *testing.T) {
+	own, saved := tokenSalts{Current: "own"}, tokenSalts{Current: "saved"}
+	require.Equal(t, saved, own.merge(saved, true))
+	require.NotContains(t, []string{"", "own", "saved"}, own.merge(saved, false).Current)
+}

@@ -1,0 +1,72 @@
+package repair_test
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/minio/minio-go/v7"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/bucket"
+	"github.com/wick-cluster/wick/internal/bucket/buckettest"
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
+)
+
+// noteAsReleased writes a note of deletions as releases up to 0.3 did, with no cluster's name.
+func (c *cluster) noteAsReleased(node member.ID, ids ...media.TitleID) {
+	body, err := cbor.Marshal(ids)
+	require.NoError(c.t, err)
+	sum := media.Sum(body)
+	require.NoError(c.t, c.Node(node).Store.WriteNote("deleted.1", append(sum[:], body...)))
+}
+
+func TestDeletionsOfUnknownOriginOnlyWithdraw(t *testing.T) {
+	c := afterLoss(t, "a", "b")
+	title := c.segments[0].Key.Title
+	c.noteAsReleased(1, title, "other")
+	c.Import(copiestest.Length)
+	c.Hold(copiestest.NewSegment(100, size), 1) // which gives the disk this history's mark
+	c.Restart(1, c.Node(1).Disk)
+	c.startAll()
+	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
+	current, listed, err := c.Ledger.Current(title)
+	require.NoError(t, err)
+	require.True(t, listed && current.Withdrawn)
+	require.Zero(t, c.Ledger.Deletions())
+}
+
+func TestADiskThatTakesNoNoteStillGivesItsDeletions(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b")
+	require.NoError(t, c.Node(1).Provenance.NoteDeleted([]media.TitleID{"early"}))
+	c.LoseLedger()
+	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: "late"}}})
+	c.Node(1).Disk.FailWrites(syscall.EIO)
+	c.Node(1).Disk.FailSyncs(syscall.EIO)
+	c.start(1)
+	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
+	require.True(t, c.Ledger.Deleted("early"))
+}
+
+func marksEraseNoLaterRevision(t *testing.T, c archived) {
+	old, title := c.Node(1).Archive.Folder(), c.segments[0].Key.Title
+	c.evictAll()
+	_, folder, err := bucket.Parse(old)
+	require.NoError(t, err)
+	later := folder + string(title.At(2)) + "/0"
+	_, err = c.bucket.Client.PutObject(t.Context(), buckettest.Bucket, later, strings.NewReader("x"), 1, minio.PutObjectOptions{})
+	require.NoError(t, err)
+	for _, stop := range c.stops {
+		stop()
+	}
+	c.LoseLedger()
+	c.Apply(ledger.Command{Version: member.Newest, Delete: []ledger.Deletion{{ID: title}}})
+	c.startAll()
+	require.Eventually(t, func() bool { return len(c.Ledger.Archives()) == 2 && c.cleared() }, patience, 10*poll)
+	require.Len(t, c.objects(), 1)
+}
