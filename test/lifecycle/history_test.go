@@ -113,7 +113,7 @@ func TestANodeThatWasLeftOutKeepsItsLedgerAndServesNothing(t *testing.T) {
 	leftOut.Segment(key).Whole(t)
 	leftOut.Kill()
 	wipe(t, c.Nodes[:2], "")
-	wick(t, "recover", "--accept-loss", "--without", leftOut.ID, "--cluster", clusterFile(c))
+	wick(t, "recover", "--accept-loss", "--no-backup", "--without", leftOut.ID, "--cluster", clusterFile(c))
 	for i := range 30 { // so that the new log is the longer
 		_, err := c.Nodes[0].API.Import(t.Context(), api.Catalog{CSV: fmt.Appendf(nil, "id,duration\nnew%d,8\n", i)}, nil)
 		require.NoError(t, err)

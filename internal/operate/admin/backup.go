@@ -16,9 +16,6 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// longestSilence ends the upload of a backup that has stalled.
-const longestSilence = time.Minute
-
 // sendBackup streams the ledger as of some moment after the request arrived.
 func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 	err := h.authorizeAfresh(r)
@@ -51,26 +48,14 @@ func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 	writeJSON(w, http.StatusOK, result)
 }
 
-// upload fails once its sender has been silent for too long. It has no other limit, since a ledger can be gigabytes.
-type upload struct {
-	io.Reader
-	control *http.ResponseController
-}
-
-func (u upload) Read(p []byte) (int, error) {
-	_ = u.control.SetReadDeadline(time.Now().Add(longestSilence)) // a connection without deadlines holds up nobody else
-	return u.Reader.Read(p)
-}
-
 // receiveBackup takes its turn only once it has the whole backup, so that a stalled upload holds up no other.
 func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.RestoreResult, error) {
-	control := http.NewResponseController(w)
-	b, err := backup.Read(upload{r.Body, control}, filepath.Join(h.Scratch, rand.Text()))
+	b, err := backup.Read(newUpload(w, r.Body), filepath.Join(h.Scratch, rand.Text()))
 	if err != nil {
 		return api.RestoreResult{}, refusal(http.StatusBadRequest, "%v", err)
 	}
 	defer b.Close()
-	_ = control.SetReadDeadline(time.Time{})
+	_ = http.NewResponseController(w).SetReadDeadline(time.Time{}) // a backup is read to its end, and not to the body's
 	h.restoring.Lock()
 	defer h.restoring.Unlock()
 	if err := h.authorize(r); err != nil { // which may have changed meanwhile

@@ -96,7 +96,7 @@ func TestAStalledUploadHoldsUpNoOtherRestore(t *testing.T) {
 	require.NoError(t, err)
 	require.Eventually(t, func() bool { entries, _ := os.ReadDir(f.scratch); return len(entries) > 0 }, time.Minute, time.Millisecond)
 
-	ctx, cancel := context.WithTimeout(t.Context(), longestSilence/2)
+	ctx, cancel := context.WithTimeout(t.Context(), uploadPause/2)
 	defer cancel()
 	_, err = f.client.Restore(ctx, f.backUp(t))
 	require.NoError(t, err)

@@ -88,6 +88,7 @@ func (m *Merge) Run() (api.RestoreResult, error) {
 			return m.total, err
 		}
 	}
+	slices.Sort(m.total.Restricted)
 	return m.total, nil
 }
 
