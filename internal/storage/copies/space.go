@@ -13,12 +13,15 @@ import (
 // growthWindow is about how far back the pace of viewers' copies is averaged.
 const growthWindow = 10 * time.Minute
 
+// trendAfter is how long they must keep coming to be more than a burst.
+const trendAfter = 15 * time.Minute
+
 var errTight = errors.New("the disk's room is kept for more urgent copies")
 
 // Disk describes this node's disk. It never blocks.
 func (s *Service) Disk() room.Disk {
 	d := s.cfg.Store.Health()
-	d.Growth = s.growth.add(0)
+	d.Growth, d.Burst = s.growth.add(0), s.growth.isBurst()
 	d.Evicts, d.ArchiveFault = s.cfg.Archive.State()
 	since := s.recording.Load()
 	d.Recording = since != nil && time.Since(*since) > time.Second // a shorter wait is no cause for refusals
@@ -49,6 +52,8 @@ type growth struct {
 	bytes   float64 // both fade with growthWindow
 	seconds float64
 	at      time.Time
+
+	first, last time.Time // the copies since the last gap of growthWindow
 }
 
 // add counts so many bytes, and gives the pace in bytes a second.
@@ -56,7 +61,19 @@ func (g *growth) add(bytes int) uint64 {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
+	if bytes > 0 {
+		if now.Sub(g.last) > growthWindow {
+			g.first = now
+		}
+		g.last = now
+	}
 	kept := math.Exp(-now.Sub(g.at).Seconds() / growthWindow.Seconds())
 	g.bytes, g.seconds, g.at = g.bytes*kept+float64(bytes), g.seconds*kept+(1-kept)*growthWindow.Seconds(), now
 	return uint64(g.bytes / max(g.seconds, time.Minute.Seconds())) // a first few segments are no trend
+}
+
+func (g *growth) isBurst() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.last.Sub(g.first) < trendAfter
 }

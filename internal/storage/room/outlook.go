@@ -2,13 +2,17 @@ package room
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// longest is the most that an Outlook says the room will last.
-const longest = 365 * 24 * time.Hour
+// longest is the most that an Outlook says the room will last, and burstHorizon as far ahead as it looks from a burst.
+const (
+	longest      = 365 * 24 * time.Hour
+	burstHorizon = 6 * time.Hour
+)
 
 // Node is a live node, with its disk.
 type Node struct {
@@ -36,7 +40,7 @@ type Outlook struct {
 	// Bytes is what further copies may take, with each file system counted once.
 	Bytes uint64 `cbor:"8,keyasint,omitempty"`
 	// Lasts is how long Bytes will last at the viewers' recent pace, or zero if they add nothing
-	// that an archive does not make room for.
+	// that an archive does not make room for, or have not been at it for long enough to tell.
 	Lasts time.Duration `cbor:"9,keyasint,omitempty"`
 
 	// Sharers counts the nodes on each node's file system, for those that evict and are not alone.
@@ -176,8 +180,10 @@ func (o *Outlook) level(volumes []*volume) {
 
 func (o *Outlook) forecast(volumes []*volume) {
 	var growth uint64
+	var trend bool
 	for _, v := range volumes {
 		growth += v.Growth
+		trend = trend || slices.ContainsFunc(v.nodes, func(n Node) bool { return n.Growth > 0 && !n.Burst })
 		for _, n := range v.nodes {
 			if n.Fault == "" {
 				o.Bytes += v.room()
@@ -187,5 +193,8 @@ func (o *Outlook) forecast(volumes []*volume) {
 	}
 	if growth > 0 {
 		o.Lasts = max(time.Second, time.Duration(min(o.Bytes/growth, uint64(longest/time.Second)))*time.Second)
+	}
+	if !trend && o.Lasts > burstHorizon {
+		o.Lasts = 0
 	}
 }

@@ -15,6 +15,8 @@ type Disk struct {
 	Total  uint64 `cbor:"5,keyasint,omitempty"`
 	Stored uint64 `cbor:"6,keyasint,omitempty"` // bytes of this node's copies
 	Growth uint64 `cbor:"7,keyasint,omitempty"` // bytes a second that viewers have lately added
+	// Burst says that they have not been at it for long, so Growth says little of the days to come.
+	Burst bool `cbor:"12,keyasint,omitempty"`
 	// PrewarmFloor, if the operator set it, is the free space that prewarm leaves.
 	PrewarmFloor uint64 `cbor:"8,keyasint,omitempty"`
 	// Recording says that all saves wait while the node records copies that outlived their ledger.
