@@ -191,3 +191,12 @@ func TestTheLineMovesWhileSlotsAreIdle(t *testing.T) {
 		require.Positive(t, v.Rungs)
 	}
 }
+
+func TestARebuildThatSeemsToContinueUsesSpareSlots(t *testing.T) {
+	r := newRig(t, 5, 32)
+	r.pass(time.Second)
+	ask := r.lose(key("t", 7), wire.Rebuild)
+	ask.Start, ask.Due = wire.Continues, media.SegmentLength
+	r.ask(1, ask)
+	require.Less(t, media.TimeAt(media.R1080.Price()/2, r.widths[0]), 500*time.Millisecond)
+}

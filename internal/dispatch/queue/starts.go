@@ -51,7 +51,8 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	}
 	if continues && !admitted {
 		q.earned.Put(now, a.Key.Title, struct{}{})
-		if w.due = w.due.Add(patience); a.Start == wire.Continues && a.Due < slack {
+		// A rebuild may be a seek's that landed on a stream, and that was promised in a second.
+		if w.due = w.due.Add(patience); a.Start == wire.Continues && a.Due < slack || a.Need == wire.Rebuild {
 			w.haste = allowed
 		}
 		return w, true
