@@ -21,6 +21,8 @@ import (
 const (
 	ok    = http.StatusOK
 	title = "/titles/t00001/"
+	// allowedFor is how long the cache goes by a node's word. It counts in whole seconds.
+	allowedFor = 2 * time.Second
 )
 
 func TestBehindTheFront(t *testing.T) {
@@ -67,9 +69,9 @@ func TestBehindTheFront(t *testing.T) {
 	rig.Run(t, "sh", "-c", `grep -rlZ -m1 -P '^cache-tag: title:new\r' "$0" | xargs -0 rm`, edge.Cache.Dir)
 	edge.get("/titles/new/360p/0.m4s", ok, "MISS").Whole(t)
 
-	// With no node at all, the cache goes on serving, and the front refuses the rest as a node would.
+	// With no node at all, nobody vouches for what is kept, and the front refuses as a node would.
 	rig.Kill(c.Nodes...)
-	edge.get(title+"720p/0.m4s", ok, "HIT").Whole(t)
+	time.Sleep(allowedFor)
 	refused := func(path string) rig.Reply {
 		reply := edge.Get(path)
 		reply.Refused(t)
@@ -78,6 +80,7 @@ func TestBehindTheFront(t *testing.T) {
 		require.Equal(t, "no-store, private, max-age=0", reply.Header.Get("Cache-Control"))
 		return reply
 	}
+	refused(title + "720p/0.m4s")
 	require.Equal(t, "no node answered\n", string(refused(title+"master.m3u8").Body))
 	rig.Await(t, "the front is not ready", func() bool { return edge.Get("/readyz").Status == http.StatusServiceUnavailable })
 
@@ -90,6 +93,7 @@ func TestBehindTheFront(t *testing.T) {
 	c.Nodes[1].Start()
 	c.Coordinator(c.Nodes[:2]...)
 	edge.get(title+"720p/90.m4s", ok, "MISS").Whole(t)
+	edge.get(title+"720p/0.m4s", ok, "HIT").Whole(t)
 
 	// The third node is still dead, and now the cache too. No viewer notices.
 	edge.Cache.Kill()
@@ -133,7 +137,7 @@ func TestSignedURLsAreCachedUntilTheyExpire(t *testing.T) {
 	})
 	rig.Get(t.Context(), second.URL+segmentOf(brief.Path)).Whole(t)
 	time.Sleep(time.Until(brief.Expires) + time.Second) // nginx counts in whole seconds
-	edge.get(segmentOf(brief.Path), http.StatusForbidden, "EXPIRED")
+	edge.get(segmentOf(brief.Path), http.StatusForbidden, "MISS")
 	require.Equal(t, http.StatusForbidden, rig.Get(t.Context(), second.URL+segmentOf(brief.Path)).Status)
 }
 

@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -81,7 +82,15 @@ func (n *Node) mountDisk(dir, size string) *Disk {
 	return d
 }
 
-func (d *Disk) mount() { Run(d.node.cluster.t, "mount", "-o", "loop,noatime", d.image, d.dir) }
+// mount takes a new loop device. A mount namespace that some other process has made may keep the last
+// one alive, and "mount -o loop" would then bring back its file system, though that was shut down.
+func (d *Disk) mount() {
+	t := d.node.cluster.t
+	out, _ := Run(t, "losetup", "--find", "--show", d.image)
+	device := strings.TrimSpace(out)
+	defer Run(t, "losetup", "--detach", device) // which waits until it is unmounted
+	Run(t, "mount", "-o", "noatime", device, d.dir)
+}
 
 // Freeze makes every write wait until Thaw.
 func (d *Disk) Freeze() { Run(d.node.cluster.t, "fsfreeze", "-f", d.dir) }

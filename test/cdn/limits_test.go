@@ -1,0 +1,74 @@
+//go:build linux
+
+package cdn
+
+import (
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestTheCacheServesNothingThatWasTakenDown(t *testing.T) {
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	edge := startFront(t, c)
+	signed, err := c.Nodes[0].API.Sign(t.Context(), api.SignRequest{ID: "t00003"})
+	require.NoError(t, err)
+	refusals := map[string]int{
+		title + "360p/0.m4s":                                         http.StatusNotFound,
+		"/titles/t00002/720p/init.mp4":                               http.StatusNotFound,
+		"/titles/t00004/../t00001/360p/0.m4s":                        http.StatusNotFound,
+		strings.Replace(signed.Path, "master.m3u8", "360p/0.m4s", 1): http.StatusForbidden,
+	}
+	for path := range refusals {
+		if !strings.Contains(path, "..") {
+			edge.awaitKept(path)
+		}
+	}
+	c.Wick("catalog", "withdraw", "t00001")
+	c.Wick("catalog", "delete", "t00002", "--yes")
+	c.Wick("keys", "rotate", "--grace", "0")
+	time.Sleep(allowedFor)
+	for path, status := range refusals {
+		require.Equal(t, status, edge.Get(path).Status, path)
+	}
+}
+
+func TestAHeadPassesTheCacheAsAHead(t *testing.T) {
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	edge := startFront(t, c)
+	reply, err := verbatim.Head(edge.URL + title + "360p/5.m4s")
+	require.NoError(t, err)
+	require.NoError(t, reply.Body.Close())
+	require.Equal(t, ok, reply.StatusCode)
+	require.Zero(t, c.Metric("wick_origin_start_seconds_count"))
+	require.EqualValues(t, reply.ContentLength, edge.awaitKept(title+"360p/5.m4s").Size)
+}
+
+// The rig's nginx has 512 connections, and a request that is held takes two.
+func TestACrowdGoesAroundACacheThatHasNoConnectionLeft(t *testing.T) {
+	c := rig.Up(t, rig.Options{Slots: 1, BytesScale: 0.005, Flags: []string{"--public"}})
+	edge := startFront(t, c)
+	edge.Get(title + "1080p/init.mp4").Whole(t)
+	replies := make(chan rig.Reply, 500)
+	for range cap(replies) {
+		go func() { replies <- edge.Get(title + "1080p/7.m4s?CMCD=bl%3D20000") }()
+	}
+	for range cap(replies) {
+		(<-replies).Whole(t)
+	}
+}
+
+func (n edge) awaitKept(path string) (reply rig.Reply) {
+	n.t.Helper()
+	rig.Await(n.t, path+" is kept", func() bool {
+		reply = n.Get(path)
+		return reply.Header.Get("X-Cache") == "HIT"
+	})
+	return reply
+}
