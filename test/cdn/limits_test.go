@@ -3,6 +3,7 @@
 package cdn
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
@@ -62,6 +63,19 @@ func TestACrowdGoesAroundACacheThatHasNoConnectionLeft(t *testing.T) {
 	for range cap(replies) {
 		(<-replies).Whole(t)
 	}
+}
+
+func TestTheCacheMakesRoomOnASmallDisk(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	front := c.FrontOnDisk("8m")
+	for index := range 4 { // 10 MB
+		front.Get(fmt.Sprint(title, "1080p/", index, ".m4s"))
+	}
+	rig.Await(t, "a new segment comes whole", func() bool {
+		reply := front.Get(title + "1080p/4.m4s")
+		return reply.Err == nil && reply.Status == ok
+	})
 }
 
 func (n edge) awaitKept(path string) (reply rig.Reply) {

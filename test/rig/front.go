@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -16,6 +17,7 @@ import (
 	"regexp"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -62,24 +64,44 @@ func (s *Server) start(t testing.TB, program string, args ...string) {
 
 // Nginx runs nginx with the http block that config gives for a folder and a listening address.
 func Nginx(t testing.TB, config func(dir, listen string) string) *Server {
-	return nginxOn(t, loopback(Ports(t)), config)
+	return nginxOn(t, loopback(Ports(t)), oneProcess, config)
 }
 
-func nginxOn(t testing.TB, listen string, config func(dir, listen string) string) *Server {
+// How nginx runs. Only a master has a process that evicts from the cache.
+const oneProcess, withMaster = "master_process off;", "user root;"
+
+func nginxOn(t testing.TB, listen, processes string, config func(dir, listen string) string) *Server {
 	s := &Server{URL: "http://" + listen, Dir: t.TempDir()}
 	var text strings.Builder
-	text.WriteString("daemon off; master_process off; pid nginx.pid; error_log stderr crit; events {}\nhttp {\naccess_log off;\n")
+	text.WriteString(processes + " daemon off; pid nginx.pid; error_log stderr crit; events {}\nhttp {\naccess_log off;\n")
 	for _, use := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
 		fmt.Fprintf(&text, "%s_temp_path %s;\n", use, use)
 	}
 	text.WriteString(config(s.Dir, listen) + "\n}\n")
 	require.NoError(t, os.WriteFile(filepath.Join(s.Dir, "nginx.conf"), []byte(text.String()), 0o600))
 	s.start(t, "nginx", "-p", s.Dir, "-c", "nginx.conf", "-e", "stderr")
+	t.Cleanup(func() {
+		_ = s.cmd.Process.Signal(syscall.SIGTERM) // so that a master ends its workers; it may have been killed
+		_ = s.cmd.Wait()
+	})
 	return s
 }
 
 // Front runs the shipped front, with only its addresses, paths and user changed.
-func (c *Cluster) Front(nodes ...*Node) *Front {
+func (c *Cluster) Front(nodes ...*Node) *Front { return c.front("", nodes) }
+
+// FrontOnDisk is Front, with the cache on a disk of a given size, such as "64m". It needs root.
+func (c *Cluster) FrontOnDisk(size string) *Front {
+	if os.Geteuid() != 0 {
+		need.Missing(c.t, "root")
+	}
+	disk := c.t.TempDir()
+	Run(c.t, "mount", "-t", "tmpfs", "-o", "size="+size, "none", disk)
+	c.t.Cleanup(func() { Run(c.t, "umount", "-l", disk) })
+	return c.front(disk, c.Nodes)
+}
+
+func (c *Cluster) front(disk string, nodes []*Node) *Front {
 	t, port := c.t, Ports(c.t)
 	t.Helper()
 	var servers strings.Builder
@@ -94,7 +116,11 @@ func (c *Cluster) Front(nodes ...*Node) *Front {
 			"/var/lib/nginx", dir, "/etc/haproxy/wick.pem", CertificateFile(), "user haproxy", "nbthread 2",
 		).Replace(regexp.MustCompile(`( *server n\d .*\n)+`).ReplaceAllString(string(text), servers.String()))
 	}
-	cache := nginxOn(t, loopback(port+1), func(dir, _ string) string { return shipped("nginx.conf", dir) })
+	processes := oneProcess
+	if disk != "" {
+		processes = withMaster
+	}
+	cache := nginxOn(t, loopback(port+1), processes, func(dir, _ string) string { return shipped("nginx.conf", cmp.Or(disk, dir)) })
 	haproxy := &Server{URL: "https://" + loopback(port), Dir: t.TempDir()}
 	require.NoError(t, os.WriteFile(filepath.Join(haproxy.Dir, "haproxy.cfg"), []byte(shipped("haproxy.cfg", haproxy.Dir)), 0o600))
 	haproxy.start(t, "haproxy", "-db", "-f", "haproxy.cfg")
