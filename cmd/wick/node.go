@@ -20,6 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/standin"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node"
+	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
@@ -186,6 +187,10 @@ node in the cluster file runs on an empty folder.`,
 		cfg.Access.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public)
 		cfg.Access.Local = !shared.viewers.signed && port.onLoopback()
 		shared.disk.apply(&cfg)
+		cfg.FirstStart = os.Getenv(local.FirstStartVariable) != ""
+		if err := os.Unsetenv(local.FirstStartVariable); err != nil { // or a restart in place would inherit it
+			return err
+		}
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
 		surviveClosedPipes()

@@ -63,8 +63,6 @@ func (n *node) mayFound() bool {
 	return true
 }
 
-func (n *node) isNew() bool { return !n.consensus.Founded() && n.ledger.Applied() == 0 && n.mayFound() }
-
 // openLedger sets a damaged ledger aside and starts an empty one, which consensus then fills from
 // the log or from a peer. The node keeps its copies of segments.
 func (n *node) openLedger() (*ledger.Ledger, error) {

@@ -54,6 +54,7 @@ type Config struct {
 	Dir     string
 
 	ClusterPath string // where Cluster was read
+	FirstStart  bool   // its secret was only just drawn
 
 	Listener   net.Listener // for viewers and operators; Run closes it
 	TLS        *tls.Config  // if set, Listener speaks HTTPS too
@@ -110,6 +111,8 @@ type node struct {
 	leaving atomic.Bool
 	halted  chan error
 	closers []func() error
+
+	rescueWith atomic.Pointer[[]member.Member] // set once the node has accepted a loss
 }
 
 // Run runs a node until ctx ends or the node fails. It serves saved segments from the start,
@@ -189,7 +192,7 @@ func (n *node) open(ctx context.Context) error {
 	}
 
 	n.consensus, err = raft.Start(raft.Config{
-		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members, MayFound: n.mayFound(),
+		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members, MayFound: n.mayFound(), FirstStart: n.FirstStart,
 		Net: n.net, Machine: n.ledger, Log: n.Log, Metrics: n.metrics,
 	})
 	if err != nil {

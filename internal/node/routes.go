@@ -36,7 +36,7 @@ func (n *node) routes() http.Handler {
 		Roster:  roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View}),
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
 		UnlistedFolder: n.archive.Unlisted,
-		Vouch:          n.vouchForTokens, IsNew: n.isNew, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: func() { n.halt(errRescue) },
+		Vouch:          n.vouchForTokens, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: n.acceptLoss,
 	})
 	mux.Handle("/api/", operators)
 	n.net.Mux().Handle("/api/", operators) // for commands that have the cluster file

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/raft"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 )
@@ -26,9 +25,6 @@ const (
 // ErrRestart is Run's result when an operator asked for a restart, or the ledger has to be replaced.
 // The node has stopped, and the caller starts it again.
 var ErrRestart = errors.New("asked to restart")
-
-// errRescue restarts the node as the one from which a cluster that lost most of its folders goes on.
-var errRescue = errors.New("asked to accept a loss")
 
 // halt has Run stop the node for a reason, unless it has one already.
 func (n *node) halt(why error) {
@@ -63,15 +59,4 @@ func (n *node) resign() {
 	if err := n.consensus.Resign(ctx); err != nil {
 		n.Log.Info("found no successor", "error", err)
 	}
-}
-
-// rescue stops the node, and begins a new history from whatever its folder holds.
-func (n *node) rescue() error {
-	if err := n.close(); err != nil {
-		return err
-	}
-	if err := raft.AcceptLoss(n.Dir, n.Self, n.Cluster.Members, n.ledger.Applied()); err != nil {
-		return err
-	}
-	return ErrRestart
 }

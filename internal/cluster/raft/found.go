@@ -23,9 +23,9 @@ var ErrFounded = errors.New("the folder already belongs to a cluster")
 // recoveryLeap is added to the term in a recovery, to pass the terms that only the lost nodes knew.
 const recoveryLeap = 1000
 
-// isNew reports whether the node knows of no cluster, and so agrees to a founding.
+// isNew reports whether the node knows of no cluster, has listened for one in vain, and so agrees to a founding.
 func (v *rejoiner) isNew() bool {
-	return v.mayFound && len(v.seeds) > 0 && !v.membership().known() && v.blank()
+	return v.mayFound && len(v.seeds) > 0 && !v.membership().known() && v.blank() && !v.Listening() && len(v.Callers()) == 0
 }
 
 // Founded reports whether the node knows of a cluster.
@@ -93,15 +93,24 @@ func firstBatch(self member.ID, members []member.Member, applied uint64) (b wal.
 // AcceptLoss lets a cluster go on after a majority of its nodes lost their folders. Call it on the
 // folder of the stopped node that has applied the most, even if that is nothing, and start it
 // again. It begins a new history, which every node follows that has committed no more. What only
-// the other nodes knew is gone. The members are used only if the log is lost.
+// the other nodes knew is gone. The members are the newest list that any node has. Without them, the
+// log's own stand.
 func AcceptLoss(dir string, self member.ID, members []member.Member, applied member.LogIndex) error {
 	return acceptLoss(vfs.Default, dir, self, members, uint64(applied))
 }
 
 func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, applied uint64) error {
 	return amend(fs, dir, defaultLimits, func(log *wal.Log) (b wal.Batch, err error) {
-		if b.State = log.State(); len(log.Membership()) == 0 {
+		b.State = log.State()
+		lost := len(log.Membership()) == 0
+		if lost {
 			if b, err = firstBatch(self, members, applied); err != nil {
+				return b, err
+			}
+		}
+		fork := max(applied, b.State.Commit)
+		if !lost {
+			if b.Membership, err = membersAtFork(log.Membership(), members, fork); err != nil {
 				return b, err
 			}
 		}
@@ -110,9 +119,42 @@ func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, 
 		if err != nil {
 			return b, err
 		}
-		return b, writeLineage(fs, dir, old.branch(max(applied, b.State.Commit)))
+		return b, writeLineage(fs, dir, old.branch(fork))
 	})
 }
+
+// membersAtFork is the membership with which a recovery begins. It dates from the fork at the latest:
+// one that was heard of from a longer log would outrank the changes that the new history makes.
+func membersAtFork(stored []byte, members []member.Member, fork uint64) ([]byte, error) {
+	old, err := decodeMembership(stored)
+	if err != nil {
+		return nil, err
+	}
+	if len(members) == 0 {
+		members = old.Members
+	}
+	next, err := newMembership(fork, members, nil)
+	if err != nil {
+		return nil, err
+	}
+	if slices.Equal(next.Members, old.Members) && old.Index <= fork {
+		return stored, nil
+	}
+	return next.encode(), nil
+}
+
+// outdateMembership lets a node that follows a recovery take that recovery's members, by making
+// a list from the fork or beyond it the oldest of all.
+func (n *Node) outdateMembership(fork uint64) {
+	if r := *n.membership(); r.known() && r.Index >= fork {
+		r.Index = 0
+		n.members.Store(&r)
+		n.write(write{batch: n.batch()})
+	}
+}
+
+// Recovering reports whether the node has accepted a loss, and its history has yet to commit anything.
+func (n *Node) Recovering() bool { return n.disk.State().Forced && n.History().Recovered() }
 
 // amend writes one batch to the log of a stopped node.
 func amend(fs vfs.FS, dir string, limits limits, change func(*wal.Log) (wal.Batch, error)) error {

@@ -115,7 +115,9 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 	own, theirs := n.History(), m.Lineage
 	ok := theirs.ID == own || m.Kind == kindWho && m.Index == 0 // whoever has no membership may ask for one
 	if theirs.ID != own && theirs.Parent == own && theirs.Fork >= max(n.state.Commit, n.applied.get(), 1) {
-		ok = n.setLineage(theirs)
+		if ok = n.setLineage(theirs); ok {
+			n.outdateMembership(theirs.Fork)
+		}
 	}
 	if !ok && (m.Kind == kindKnown && m.Membership == nil || n.blank()) {
 		return false // one of the two may have no history at all

@@ -62,10 +62,12 @@ type Config struct {
 	Seeds []member.Member // whom a node with an empty folder asks for the members
 	// MayFound lets a node with an empty folder found a cluster with the seeds, if all of them may.
 	MayFound bool
-	Net      Network
-	Machine  StateMachine
-	Log      *slog.Logger          // optional
-	Metrics  prometheus.Registerer // optional
+	// FirstStart says that the cluster's secret was only just drawn, so there is no earlier cluster to listen for.
+	FirstStart bool
+	Net        Network
+	Machine    StateMachine
+	Log        *slog.Logger          // optional
+	Metrics    prometheus.Registerer // optional
 }
 
 // logDir is the log's folder within the node's.
@@ -99,6 +101,8 @@ type Node struct {
 	log      *slog.Logger
 	metrics  metrics
 
+	listensUntil time.Time // see Listening
+
 	ctx     context.Context
 	stop    context.CancelCauseFunc
 	stopped chan struct{}
@@ -119,6 +123,7 @@ type Node struct {
 
 	lineage  atomic.Pointer[lineage]
 	split    split
+	callers  callers
 	standing standing
 	members  atomic.Pointer[membership]
 	leader   atomic.Pointer[leadership]
@@ -149,6 +154,9 @@ func start(cfg Config, fs vfs.FS, limits limits) (*Node, error) {
 		stopped: make(chan struct{}), ready: make(chan struct{}), failed: make(chan error, 1),
 		inbox: newMailbox[event](), writes: newMailbox[write](), tasks: newMailbox[task](),
 		compact: make(chan struct{}, 1), snapshots: make(chan struct{}, maxSnapshots),
+	}
+	if !cfg.FirstStart {
+		n.listensUntil = time.Now().Add(hearing)
 	}
 	if n.log == nil {
 		n.log = slog.New(slog.DiscardHandler)

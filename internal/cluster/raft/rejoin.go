@@ -106,6 +106,7 @@ func (v *rejoiner) holdOff(d time.Duration) {
 }
 
 func (v *rejoiner) handle(from member.ID, m *message) {
+	v.noteCaller(from, m)
 	if v.mayDefect(m) {
 		v.defect(m.Lineage)
 	}

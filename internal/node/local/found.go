@@ -10,6 +10,10 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
+// FirstStartVariable tells a node that this run drew the cluster's secret, so no earlier cluster can
+// have it. It is no flag, since a node's argv must be right for every later start too.
+const FirstStartVariable = "WICK_FIRST_START"
+
 // prepare checks a new machine's ports and writes what its nodes need. They found the cluster
 // themselves, if every listed node is new.
 func (m *machine) prepare() error {
@@ -24,6 +28,7 @@ func (m *machine) prepare() error {
 		if err := m.cluster.Save(m.ClusterFile); err != nil {
 			return err
 		}
+		m.env = append(m.env, FirstStartVariable+"=1")
 	}
 	if m.Rejoin {
 		return m.markFounded()

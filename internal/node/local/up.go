@@ -60,6 +60,7 @@ type machine struct {
 	cluster *clusterfile.File
 	members []member.Member // those that run here
 	nodes   *processes
+	env     []string // for their first start
 }
 
 // Up runs the nodes until ctx ends, and then stops them. It does not restart a node that dies.
@@ -119,7 +120,7 @@ func (m *machine) start(ctx context.Context) error {
 	var manifest Manifest
 	for _, self := range m.members {
 		node := Node{ID: self.ID.String(), Host: self.Host, URL: self.URL, PeerAddr: self.PeerAddr, Data: m.folder(self), Argv: m.argv(self)}
-		if err := m.nodes.start(&node); err != nil {
+		if err := m.nodes.start(&node, m.env...); err != nil {
 			return err
 		}
 		manifest.Nodes = append(manifest.Nodes, node)

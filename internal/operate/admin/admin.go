@@ -77,11 +77,11 @@ type Config struct {
 
 	// Vouch reports whether the node, by a time, knows of no ledger that is ahead of its own.
 	Vouch func(ctx context.Context, until time.Time) bool
-	IsNew func() bool // the node shows no trace of any cluster
 
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
-	AcceptLoss func() // lets the node's recovery go on without a majority of folders
+	Remains    func() api.Remains
+	AcceptLoss func([]member.Member) // lets the node's recovery go on without a majority of folders
 
 	Log *slog.Logger
 }

@@ -24,20 +24,29 @@ func (h *Handler) authorizeRecovery(token string) error {
 }
 
 func (h *Handler) recoveryState(*http.Request) (any, error) {
-	remains := api.Remains{Process: h.Process(), LogIndex: uint64(h.Ledger.Applied()), Titles: h.Ledger.TitleCount(), SavedSegments: h.Ledger.Records()}
-	remains.New, remains.AwaitsRestore = h.IsNew(), h.awaitsRestore()
-	for _, m := range h.Consensus.Members() {
-		remains.Members = append(remains.Members, clusterfile.Describe(m))
-	}
+	remains := h.Remains()
+	remains.AwaitsRestore = h.awaitsRestore()
 	return remains, nil
 }
 
-func (h *Handler) acceptLoss(*http.Request) (any, error) {
+func (h *Handler) acceptLoss(r *http.Request) (any, error) {
+	var req api.AcceptLossRequest
+	if r.ContentLength != 0 {
+		if err := readJSON(r, &req); err != nil {
+			return nil, err
+		}
+	}
+	members, err := clusterfile.ParseMembers(req.Members)
+	if err != nil {
+		return nil, refusal(http.StatusBadRequest, "%v", err)
+	}
+	if len(members) > 0 && !slices.ContainsFunc(members, func(m member.Member) bool { return m.ID == h.Self }) {
+		return nil, refusal(http.StatusBadRequest, "%s is not among the members", h.Self)
+	}
 	if h.Process().Ready {
 		return nil, refusal(http.StatusConflict, "%s is ready, so the cluster needs no recovery", h.Self)
 	}
-	h.Log.Warn("the operator accepts the loss of whatever no surviving folder holds")
-	h.AcceptLoss()
+	h.AcceptLoss(members)
 	return done{}, nil
 }
 

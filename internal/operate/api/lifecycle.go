@@ -81,8 +81,8 @@ func (c *Client) Remains(ctx context.Context) (Remains, error) {
 }
 
 // AcceptLoss lets the node recover without a majority of folders. It takes the recovery key as its token.
-func (c *Client) AcceptLoss(ctx context.Context) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/recovery", nil, nil)
+func (c *Client) AcceptLoss(ctx context.Context, members ...Member) error {
+	return c.Call(ctx, http.MethodPost, "/api/v1/recovery", AcceptLossRequest{members}, nil)
 }
 
 // Reopen has a recovered cluster serve media without a backup. It takes the recovery key as its token.

@@ -176,9 +176,27 @@ type Remains struct {
 	Titles        int      `json:"titles"`
 	SavedSegments uint64   `json:"saved_segments"`
 	Members       []Member `json:"members"` // as this node knows them
+	// MembersVersion orders the lists of one history. It is zero if Members is only the cluster file's.
+	MembersVersion uint64   `json:"members_version,omitempty"`
+	Listed         []Member `json:"listed,omitempty"`  // in its cluster file
+	Callers        []string `json:"callers,omitempty"` // that have called it while it waited
+	Removed        []string `json:"removed,omitempty"` // as its ledger knows
+	// Its history shares the entries of Parent through Fork.
+	Parent string `json:"parent,omitempty"`
+	Fork   uint64 `json:"fork,omitempty"`
+	// Listening says that the node has just started, and may yet hear of more members.
+	Listening bool `json:"listening,omitempty"`
+	// Recovering says that it has accepted a loss, and Led that it has a leader.
+	Recovering bool `json:"recovering,omitempty"`
+	Led        bool `json:"led,omitempty"`
 	// New says that the node shows no trace of any cluster.
 	New           bool `json:"new,omitempty"`
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+}
+
+// AcceptLossRequest gives the members with which a cluster goes on. Without any, the node's own list stands.
+type AcceptLossRequest struct {
+	Members []Member `json:"members"`
 }
 
 // RestoreResult counts what a backup added.

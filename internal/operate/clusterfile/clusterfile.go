@@ -75,14 +75,11 @@ func parse(text []byte) (*File, error) {
 	if s.Version != firstVersion && s.Version != rotatedVersion {
 		return nil, fmt.Errorf("it has version %d, and this wick reads up to version %d", s.Version, rotatedVersion)
 	}
-	f := &File{Secrets: s.Secrets, Public: s.Public, Profile: media.StandIn(s.Profile)}
-	for _, listed := range s.Members {
-		m, err := ParseMember(listed)
-		if err != nil {
-			return nil, err
-		}
-		f.Members = append(f.Members, m)
+	members, err := ParseMembers(s.Members)
+	if err != nil {
+		return nil, err
 	}
+	f := &File{Secrets: s.Secrets, Public: s.Public, Profile: media.StandIn(s.Profile), Members: members}
 	return f, f.Validate()
 }
 
@@ -91,12 +88,9 @@ func (f *File) Save(path string) error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
-	s := stored{Version: firstVersion, Secrets: f.Secrets, Public: f.Public, Profile: api.Profile(f.Profile)}
+	s := stored{Version: firstVersion, Secrets: f.Secrets, Public: f.Public, Profile: api.Profile(f.Profile), Members: DescribeAll(f.Members)}
 	if len(f.Every()) > 1 {
 		s.Version = rotatedVersion
-	}
-	for _, m := range f.Members {
-		s.Members = append(s.Members, Describe(m))
 	}
 	return WriteJSON(path, s)
 }
@@ -149,6 +143,25 @@ func (f *File) Member(id member.ID) (member.Member, bool) {
 // Describe is a member as the file and the API spell it.
 func Describe(m member.Member) api.Member {
 	return api.Member{ID: m.ID.String(), Host: m.Host, URL: m.URL, PeerAddr: m.PeerAddr}
+}
+
+// DescribeAll is Describe for a list.
+func DescribeAll(members []member.Member) (listed []api.Member) {
+	for _, m := range members {
+		listed = append(listed, Describe(m))
+	}
+	return listed
+}
+
+// ParseMembers is ParseMember for a list.
+func ParseMembers(listed []api.Member) (members []member.Member, err error) {
+	members = make([]member.Member, len(listed))
+	for i, m := range listed {
+		if members[i], err = ParseMember(m); err != nil {
+			return nil, err
+		}
+	}
+	return members, nil
 }
 
 // ParseMember checks a member as the file and the API spell it.

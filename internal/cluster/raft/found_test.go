@@ -1,0 +1,62 @@
+package raft
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+)
+
+// startFromFile starts nodes with a cluster file that lists only the first so many members.
+func (s *sim) startFromFile(listed int, ids ...member.ID) {
+	all := s.members
+	s.members = slices.Clone(all[:listed])
+	s.start(ids...)
+	s.members = all
+}
+
+func TestWipedFoundersFoundNothingBesideMembersThatTheirFileLacks(t *testing.T) {
+	for name, size := range map[string]int{"they are a majority": 5, "they are a minority": 7} {
+		t.Run(name, func(t *testing.T) {
+			forSeeds(t, func(t *testing.T, seed uint64) {
+				simulateFounding(t, seed, size, func(s *sim) {
+					s.commit(5)
+					s.converge()
+					history := s.requireOneHistory()
+					s.crash(1, 2, 3)
+					s.wipe(1, 2, 3)
+					time.Sleep(2 * time.Second)
+					s.partition(1, 2, 3) // as long as a lost dial takes
+					s.startFromFile(3, 1, 2, 3)
+					time.Sleep(1750 * time.Millisecond)
+					s.cut(nil)
+					time.Sleep(10 * time.Second)
+					require.Equal(t, history, s.requireOneHistory())
+					for _, id := range s.all() {
+						require.Len(t, s.node(id).Members(), size)
+					}
+				})
+			})
+		})
+	}
+}
+
+func TestARecoveryTakesTheMembersThatItIsGiven(t *testing.T) {
+	simulateFounding(t, 1, 3, func(s *sim) {
+		s.commit(5)
+		s.converge()
+		require.NoError(t, s.node(2).Close())
+		s.crash(1, 3)
+		s.members = append(s.members, simMember(4), simMember(5)) // whose joining no surviving log has
+		s.wipe(1, 3, 4, 5)
+		s.acceptLoss(2)
+		require.True(t, s.node(2).Recovering())
+		s.start(1, 3, 4, 5)
+		s.converge()
+		require.Len(t, s.node(2).Members(), 5)
+		require.False(t, s.node(2).Recovering())
+	})
+}
