@@ -52,7 +52,7 @@ func (v *rejoiner) noteCaller(from member.ID, m *message) {
 	if !seed || !knowsNone {
 		v.callers.note(from, v.now)
 	}
-	if m.Kind == kindPreVote && !v.membership().known() {
-		v.send(from, &message{Kind: kindWho})
+	if own := v.membership().version(); m.Kind == kindPreVote && m.Index > own {
+		v.send(from, &message{Kind: kindWho, Index: own})
 	}
 }
