@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -76,6 +77,15 @@ func TestTheCacheMakesRoomOnASmallDisk(t *testing.T) {
 		reply := front.Get(title + "1080p/4.m4s")
 		return reply.Err == nil && reply.Status == ok
 	})
+}
+
+func TestViewersGoAroundAFrozenCache(t *testing.T) {
+	rig.Parallel(t)
+	edge := startFront(t, rig.Up(t, rig.Options{Flags: []string{"--public"}}))
+	require.NoError(t, syscall.Kill(edge.Cache.ProcessID(), syscall.SIGSTOP))
+	defer edge.Cache.Kill()
+	time.Sleep(2 * time.Second) // for the health check
+	edge.Get(title+"360p/0.m4s").Within(t, rig.ColdLimit).Whole(t)
 }
 
 func (n edge) awaitKept(path string) (reply rig.Reply) {

@@ -22,6 +22,9 @@ type trouble struct {
 	noted  time.Time
 }
 
+// deleted is the answer for a job whose title is gone.
+var deleted = wire.Answer{Failure: "the title was deleted"}
+
 type failure struct {
 	answer wire.Answer
 	until  time.Time
@@ -109,8 +112,8 @@ type suspect struct {
 func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, mismatch bool) {
 	j, w := l.job, l.worker
 	q.release(l)
-	if plan == nil { // it was deleted
-		q.remove(j)
+	if plan == nil {
+		q.settle(j, deleted)
 		return
 	}
 	if moved(j.plan.Source, plan) {
@@ -139,13 +142,15 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 	}
 	// A saved segment is not lost while a holder or the archive may come back.
 	kept := j.expect != nil && (j.expect.Facts.Archived || slices.ContainsFunc(j.expect.Holders, q.isMember))
-	answer := wire.Answer{Key: j.key, Failure: f.Reason, Retry: f.Unavailable || kept}
-	if f.Unavailable {
+	// A lost segment that no disk will take is no better off for being encoded again at once.
+	passes := f.Unavailable || f.NoCopies && j.want.priority == media.Restore
+	answer := wire.Answer{Key: j.key, Failure: f.Reason, Retry: passes || kept}
+	if passes {
 		q.backOff(now, j, answer, 2*sourcePatience)
 	}
 	switch {
 	case len(j.leases) > 0 || j.claimed:
-	case f.Unavailable && !j.want.priority.Awaited():
+	case passes && !j.want.priority.Awaited():
 		q.settle(j, answer)
 	case f.Unavailable:
 		q.park(j, now.Add(2*turn))

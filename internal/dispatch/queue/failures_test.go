@@ -32,3 +32,24 @@ func TestNoRoomIsAnAlarmUnlessItIsPrewarms(t *testing.T) {
 	r.fail(watched, wire.Failure{Reason: "no room", NoCopies: true})
 	require.Equal(t, 1, r.alarms)
 }
+
+func TestThoseWhoWaitForADeletedTitleAreTold(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("t", 5)
+	r.ask(1, r.lose(k, wire.RebuildLater))
+	r.books[media.Key{Title: "deleted t"}] = ledger.Record{}
+	r.fail(k, wire.Failure{Reason: "the title was deleted", NoCopies: true})
+	require.Len(t, r.answers, 1)
+	require.NotEmpty(t, r.answers[0].Message.Failure)
+}
+
+func TestALostSegmentThatNoDiskTakesIsEncodedEverLessOften(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("t", 5)
+	ask := r.lose(k, wire.RebuildLater)
+	for range 60 {
+		if r.ask(1, ask); len(r.holders(k)) > 0 {
+			r.fail(k, wire.Failure{Reason: "too few nodes can take a copy", NoCopies: true})
+		}
+		r.pass(time.Second)
+	}
+	require.InDelta(t, 5, len(r.grants), 1)
+}

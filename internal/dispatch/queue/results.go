@@ -148,8 +148,8 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 		q.effects.Counts.Mismatches++
 		q.alarm(p.worker.id, j.key, "its bytes differ from those recorded first")
 	case verdict == ledger.Duplicate, verdict == ledger.Moved:
-	case verdict == ledger.Unknown: // its title was deleted
-		q.remove(j)
+	case verdict == ledger.Unknown:
+		q.settle(j, deleted)
 		return
 	default:
 		if l := j.leaseOn(p.worker); l != nil {
