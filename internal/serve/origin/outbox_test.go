@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 func plenty() uint64 { return 1 << 40 }
@@ -116,4 +118,15 @@ func TestRepliesThatWaitForAnEncodeHoldNoMemory(t *testing.T) {
 		require.Zero(t, w.outbox.held.bytes+w.outbox.stalled.bytes+w.outbox.filling.bytes)
 		require.Empty(t, w.outbox.open)
 	}, roomForOne(t, plenty))
+}
+
+func TestASlowReaderGetsItsWholeReplyThoughMemoryAndDiskAreFull(t *testing.T) {
+	var cut error
+	inWorld(t, func(t *testing.T, w *world) {
+		p := serveOnPipes(t, w, 0)
+		slow := dawdle(w, p, 1, "")
+		requireSegmentOn(t, dawdle(w, p, 2, ""), 2, 0)
+		_, cut = bodyOn(t, slow)
+	}, roomForOne(t, func() uint64 { return 0 }))
+	known.Bug(t, func(t require.TestingT) { require.NoError(t, cut) })
 }

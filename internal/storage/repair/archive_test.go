@@ -58,17 +58,21 @@ func TestArchive(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			c := archived{newCluster(t, "a", "b", "c"), server.Front(t, 0)}
-			c.Connect = c.bucket.Connect
-			c.Apply(ledger.Command{Version: member.Version2})
-			c.moveTo(t.Name())
-			// SeaweedFS stalls writes for a while after its start.
-			require.Eventually(t, func() bool {
-				return c.Node(1).Archive.Writable() && c.Node(2).Archive.Writable() && c.Node(3).Archive.Writable()
-			}, patience, poll)
-			test(t, c)
+			test(t, newArchived(t, server))
 		})
 	}
+}
+
+func newArchived(t *testing.T, server *buckettest.Server) archived {
+	c := archived{newCluster(t, "a", "b", "c"), server.Front(t, 0)}
+	c.Connect = c.bucket.Connect
+	c.Apply(ledger.Command{Version: member.Version2})
+	c.moveTo(t.Name())
+	// SeaweedFS stalls writes for a while after its start.
+	require.Eventually(t, func() bool {
+		return c.Node(1).Archive.Writable() && c.Node(2).Archive.Writable() && c.Node(3).Archive.Writable()
+	}, patience, poll)
+	return c
 }
 
 // moveTo starts the nodes with an archive under the prefix, or with none.
