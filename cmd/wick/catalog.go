@@ -3,6 +3,7 @@ package main
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"fmt"
 	"io"
 	"os"
@@ -44,7 +45,7 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 	cmd.Flags().BoolVar(&undelete, "undelete", false, "bring deleted ids back, as new revisions")
 	cmd.Flags().BoolVar(&skipBad, "skip-bad", false, "import the good rows, and list the rest")
 	return remoteCommand(cmd, func(cmd *cobra.Command, args []string, client *api.Client) error {
-		in, err := readCatalog(args[0], cmd.InOrStdin(), skipBad)
+		in, err := readCatalog(cmd.Context(), args[0], cmd.InOrStdin(), skipBad)
 		if err != nil {
 			return err
 		}
@@ -72,7 +73,7 @@ type catalogInput struct {
 }
 
 // readCatalog reads a catalogue and checks its rows, so that a bad one troubles no cluster.
-func readCatalog(path string, stdin io.Reader, skipBad bool) (in catalogInput, err error) {
+func readCatalog(ctx context.Context, path string, stdin io.Reader, skipBad bool) (in catalogInput, err error) {
 	if strings.HasPrefix(path, bucket.Scheme) {
 		_, _, err := bucket.Parse(path)
 		return catalogInput{Catalog: api.Catalog{Prefix: path}, listed: true}, err
@@ -93,7 +94,9 @@ func readCatalog(path string, stdin io.Reader, skipBad bool) (in catalogInput, e
 		text = f
 	}
 	var read bytes.Buffer
-	rows, err := catalog.Read(io.TeeReader(text, &read))
+	source := interruptible(ctx, text)
+	defer source.Close()
+	rows, err := catalog.Read(io.TeeReader(source, &read))
 	if err == nil && !skipBad {
 		err = catalog.Refuse(append(in.unlisted, rows.Bad...))
 	}

@@ -11,6 +11,7 @@ import (
 )
 
 // flagsFromEnvironment sets each flag that the command line left out from its WICK_ variable.
+// A flag that can be repeated takes one value a line.
 func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
 		name := "WICK_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
@@ -22,8 +23,14 @@ func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		if strings.HasSuffix(name, "_PORT") && strings.Contains(value, "://") {
 			return
 		}
-		if bad := flags.Set(f.Name, value); bad != nil {
-			err = errors.Join(err, fmt.Errorf("%s: %w", name, bad))
+		values := []string{value}
+		if _, repeats := f.Value.(pflag.SliceValue); repeats { // a path or a URL may have any other separator in it
+			values = strings.FieldsFunc(value, func(c rune) bool { return c == '\n' })
+		}
+		for _, value := range values {
+			if bad := flags.Set(f.Name, value); bad != nil {
+				err = errors.Join(err, fmt.Errorf("%s: %w", name, bad))
+			}
 		}
 	})
 	return err

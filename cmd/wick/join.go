@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -11,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
@@ -28,7 +31,8 @@ func joinCommand() *cobra.Command {
 and run them in the foreground as "wick up" does. From then on, "wick up --cluster FILE --host NAME"
 starts them, and so does this command again.
 
-A machine that takes over a dead one's name and addresses needs no joining: run "wick up" on it.`,
+A machine that takes over a dead one's name and addresses needs no joining: run "wick up --rejoin"
+on it. One that was removed joins again, under new ids, once its nodes' folders are deleted.`,
 		Example: `  wick join --cluster wick.cluster --host delta --data /var/lib/wick
   wick join --cluster wick.cluster --host delta --replace n3`,
 		Args: cobra.NoArgs,
@@ -56,7 +60,7 @@ A machine that takes over a dead one's name and addresses needs no joining: run 
 			return err
 		}
 		// Nodes that have joined start without asking: the cluster may need them for its majority.
-		if !listsAll(file, newcomers) || slices.ContainsFunc(file.Members, func(m member.Member) bool { return slices.Contains(replace, m.ID.String()) }) {
+		if !listsAll(file, newcomers) || wereRemoved(cmd.Context(), file, cfg, server) || slices.ContainsFunc(file.Members, func(m member.Member) bool { return slices.Contains(replace, m.ID.String()) }) {
 			if err := local.CheckPorts(newcomers, cfg.Bind); err != nil {
 				return err
 			}
@@ -82,6 +86,28 @@ A machine that takes over a dead one's name and addresses needs no joining: run 
 	return cmd
 }
 
+// wereRemoved reports whether the file lists a node here whose folder is gone, and which the cluster no longer has.
+// While the folder is there, a supervisor that runs this command again must not undo the removal.
+func wereRemoved(ctx context.Context, file *clusterfile.File, cfg local.Config, server string) bool {
+	wiped := slices.DeleteFunc(slices.Clone(file.Members), func(m member.Member) bool {
+		_, err := os.Lstat(filepath.Join(cfg.Dir, m.ID.String()))
+		return m.Host != cfg.Host || err == nil
+	})
+	if len(wiped) == 0 {
+		return false
+	}
+	client, err := (&remote{server: server, clusterFile: cfg.ClusterFile}).connect(ctx)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	cluster, err := client.Cluster(ctx)
+	return err == nil && cluster.Unready == "" && !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool {
+		return n.Host == cfg.Host && slices.ContainsFunc(file.Members, func(m member.Member) bool { return m.ID.String() == n.ID })
+	})
+}
+
 func listsAll(file *clusterfile.File, newcomers []member.Member) bool {
 	for _, m := range newcomers {
 		if !slices.ContainsFunc(file.Members, func(listed member.Member) bool { return listed.Host == m.Host && listed.PeerAddr == m.PeerAddr }) {
@@ -96,6 +122,9 @@ func enrol(cmd *cobra.Command, client *api.Client, newcomers []member.Member, de
 	err := forEach(cmd, dead, "Removed %s.\n", func(ctx context.Context, id string) error { return client.RemoveNode(ctx, id, true) })
 	if err != nil {
 		return nil, err
+	}
+	if len(dead) > 0 {
+		fmt.Fprintln(cmd.ErrOrStderr(), attention.RemovedKeepRights)
 	}
 	for _, m := range newcomers {
 		added, err := client.AddNode(cmd.Context(), api.Member{Host: m.Host, URL: m.URL, PeerAddr: m.PeerAddr})

@@ -19,7 +19,7 @@ import (
 var version string
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err != nil {
@@ -35,7 +35,8 @@ func rootCommand() *cobra.Command {
 		Long: `wick serves any title as HLS at once, and transcodes its segments as viewers ask for them.
 
 Start with "wick up". Every flag can also come from the environment: --bytes-scale
-from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on.`,
+from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on. A flag that can be repeated
+takes one value from each line of its variable.`,
 		Version:           buildVersion(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,

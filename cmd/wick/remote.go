@@ -24,7 +24,10 @@ const (
 )
 
 // remote holds the flags of every command that calls a running cluster.
-type remote struct{ server, token, clusterFile string }
+type remote struct {
+	server, token, clusterFile string
+	inClear                    bool
+}
 
 // remoteCommand adds those flags to cmd, and has it run with a client.
 func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []string, client *api.Client) error) *cobra.Command {
@@ -32,13 +35,18 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 	cmd.Flags().StringVar(&r.server, "server", "", "`URL` of any node (default "+defaultServer+", or a member of --cluster)")
 	cmd.Flags().StringVar(&r.token, "token", "", "admin token; prefer WICK_TOKEN, which other users can't see")
 	cmd.Flags().StringVar(&r.clusterFile, "cluster", "", "cluster `FILE`, in place of --server and --token")
+	cmd.Flags().BoolVar(&r.inClear, "token-in-clear", false, "send the token to other machines over plain HTTP, on a network that you trust")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		defer endOnSecondSignal(cmd.Context())()
 		if offline, _ := cmd.Flags().GetBool("offline"); offline { // most commands have no such flag
 			return run(cmd, args, nil)
 		}
 		client, err := r.connect(cmd.Context())
 		if err == nil {
 			err = run(cmd, args, client)
+		}
+		if errors.Is(err, api.ErrInClear) {
+			return fmt.Errorf("%w: give --cluster or an https --server, or --token-in-clear if you trust this network", err)
 		}
 		if api.HasStatus(err, http.StatusUnauthorized) {
 			return fmt.Errorf(`%w: set WICK_TOKEN to the "token" of cluster.json, or give --cluster`, err)
@@ -61,6 +69,9 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 		}
 	}
 	newClient := api.New
+	if r.inClear {
+		newClient = api.NewInClear
+	}
 	if r.clusterFile != "" {
 		file, err := clusterfile.Load(r.clusterFile)
 		if err != nil {
@@ -94,6 +105,6 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 func findNode(ctx context.Context, file *clusterfile.File) string {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout/2)
 	defer cancel()
-	server, _ := clusterfile.FindNode(ctx, file.Members)
+	server, _ := file.FindNode(ctx)
 	return server
 }

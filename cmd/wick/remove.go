@@ -9,6 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -42,7 +43,9 @@ func removeCommand() *cobra.Command {
 		Use:   "remove ID...",
 		Short: "Drain nodes, then take them out of the cluster",
 		Long: `Drain the nodes, dead or alive, and take them out of the cluster once they hold no copy.
-A removed node stops, and its folder can then be deleted. Its id is never used again.`,
+A removed node stops, and its folder can then be deleted. Its id is never used again.
+
+Its machine's copy of the cluster file keeps every right until "wick secret rotate".`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "remove nodes that are down at once; repair replaces their copies afterwards")
@@ -51,6 +54,12 @@ A removed node stops, and its folder can then be deleted. Its id is never used a
 		if err != nil {
 			return err
 		}
+		asked := len(ids)
+		defer func() {
+			if len(ids) < asked {
+				fmt.Fprintln(cmd.ErrOrStderr(), attention.RemovedKeepRights)
+			}
+		}()
 		// A copy that was on its way as the drain ended holds up the removal for another round.
 		for round := 1; ; round++ {
 			if !force {

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,7 +22,9 @@ type rotation struct {
 	path           string
 	grace, timeout time.Duration
 	file           *clusterfile.File
-	down           []string // at the last look
+	// At the last look, these were down, and these had come back with the secret before the file's.
+	down []string
+	late map[string]*api.Client
 }
 
 func secretCommand() *cobra.Command {
@@ -75,7 +78,7 @@ func (r *rotation) run() (err error) {
 	}
 	r.say(`The secret is rotated. The old admin token and signed URLs %s; "wick token show" and "wick keys list --secrets" give the new ones.`, old)
 	if len(r.down) > 0 {
-		r.say("Left out, for being down: %s. Give them the new file before they start.", strings.Join(r.down, ", "))
+		r.say("Left out, for being down: %s. Give them the new file, and have their supervisor start them afresh.", strings.Join(r.down, ", "))
 	}
 	return nil
 }
@@ -122,6 +125,10 @@ func (r *rotation) spread() error {
 		switch {
 		case err != nil || len(stale)+len(lacking) == 0:
 			return err
+		case len(lacking) == 0 && len(r.late) > 0: // they go first, since no node that has restarted would talk to them
+			if err := r.restartLate(ctx, client, stale); err != nil {
+				return err
+			}
 		case len(lacking) == 0:
 			if err := restartInTurn(r.cmd, client, stale, r.timeout); err != nil {
 				return err
@@ -149,18 +156,18 @@ func (r *rotation) look(ctx context.Context, client *api.Client) (stale []api.No
 	if err != nil {
 		return nil, nil, err
 	}
-	r.down = nil
+	r.down, r.late = nil, map[string]*api.Client{}
 	for _, n := range cluster.Nodes {
 		if !n.Up {
 			r.down = append(r.down, n.ID)
 		}
 	}
 	for _, n := range up {
-		process, err := client.At(n.URL).Process(ctx)
+		process, err := r.ask(ctx, client, n)
 		if err != nil {
 			return nil, nil, fmt.Errorf("%s: %w", n.ID, err)
 		}
-		if process.Secrets != r.file.Fingerprint() {
+		if process.Secrets != r.file.Fingerprint() || r.late[n.ID] != nil {
 			stale = append(stale, n)
 		}
 		if process.SecretsOnDisk != r.file.Fingerprint() {
@@ -174,4 +181,46 @@ func (r *rotation) look(ctx context.Context, client *api.Client) (stale []api.No
 		err = r.file.Save(r.path)
 	}
 	return stale, lacking, err
+}
+
+// ask asks a node about itself, with the secret before the file's if it has missed a step. It then
+// sends only the token of that secret.
+func (r *rotation) ask(ctx context.Context, client *api.Client, n api.Node) (api.Process, error) {
+	process, err := client.At(n.URL).Process(ctx)
+	earlier := r.file.BeforeRotation()
+	if !errors.Is(err, clusterfile.ErrOtherSecret) || earlier == nil {
+		return process, err
+	}
+	token, err := earlier.CurrentToken(ctx, n.URL)
+	if err != nil {
+		return process, err
+	}
+	r.late[n.ID] = earlier.Client(n.URL, token)
+	r.late[n.ID].Patience = patience
+	return r.late[n.ID].Process(ctx)
+}
+
+// restartLate restarts one node that has missed a step, and waits until it serves with the file's secret.
+func (r *rotation) restartLate(ctx context.Context, client *api.Client, stale []api.Node) error {
+	n := stale[slices.IndexFunc(stale, func(n api.Node) bool { return r.late[n.ID] != nil })]
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	err := awaitSpare(ctx, client)
+	if err == nil {
+		_, err = r.late[n.ID].Restart(ctx)
+	}
+	if err == nil {
+		err = poll(ctx, func() error {
+			process, err := client.At(n.URL).Process(ctx)
+			if err == nil && !process.Ready {
+				err = errors.New("it is not ready again")
+			}
+			return err
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%s, which came back with the old secret: %w", n.ID, err)
+	}
+	r.say("%s came back with the old secret, and now has the new.", n.ID)
+	return nil
 }

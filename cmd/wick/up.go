@@ -108,7 +108,7 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 
 // useCatalog has the cluster import a catalogue. Of a folder or a prefix, it takes what it can.
 func useCatalog(cmd *cobra.Command, path string, cfg *local.Config) error {
-	in, err := readCatalog(path, cmd.InOrStdin(), isFolder(path))
+	in, err := readCatalog(cmd.Context(), path, cmd.InOrStdin(), isFolder(path))
 	if err != nil {
 		// A library that has gone missing must not keep a cluster from serving what it has saved.
 		info, missing := os.Stat(path)

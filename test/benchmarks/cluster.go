@@ -202,7 +202,7 @@ func (c *cluster) awaitAll(ctx context.Context) error {
 }
 
 func (c *cluster) client(url string) *api.Client {
-	client := api.New(url, c.Token)
+	client := api.NewInClear(url, c.Token)
 	client.Patience = 20 * time.Second
 	return client
 }

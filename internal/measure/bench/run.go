@@ -14,6 +14,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/measure/bench/playlist"
+	"github.com/wick-cluster/wick/internal/measure/bench/signed"
 	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -49,7 +50,8 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	}
 	sessions, fingerprint := s.cast()
 	r := &run{script: s, client: newHTTPClient(len(cluster.Nodes)), flights: make(chan struct{}, maxFlights)}
-	defer r.client.CloseIdleConnections()
+	defer (&http.Client{Transport: r.client.Transport}).CloseIdleConnections()
+	r.client.Transport = &signed.Transport{Next: r.client.Transport, Signer: func() *api.Client { return r.balancer.other(nil).api }}
 	if r.playlists, err = lru.New[parsed, *playlist.Playlist](cachedPlaylists); err != nil {
 		return nil, err
 	}
@@ -57,15 +59,13 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 		r.clocks = readClocks(ctx, r.client, cluster.Nodes, c.StartAt)
 		defer r.clocks.stop()
 	}
-	pooled := *client
-	pooled.HTTP = r.client
 
 	var measured *record.Cluster
 	if c.Shard == 0 {
 		if err := Warm(ctx, client, c); err != nil {
 			return nil, err
 		}
-		saved, err := readSaved(ctx, &pooled, cluster, sessions)
+		saved, err := readSaved(ctx, client, cluster, sessions)
 		if err != nil {
 			return nil, err
 		}
@@ -78,8 +78,9 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	header := s.header(cluster, fingerprint, began)
 	r.log = newLogbook(began, header)
 	r.log.record.Cluster = measured
-	pooled.Patience = 0
-	r.balancer = newBalancer(header, &pooled, r.log)
+	hasty := *client
+	hasty.Patience = 0
+	r.balancer = newBalancer(header, &hasty, r.log)
 	c.say("seed %d: %.0f viewers, a ramp of %s, then %s measured", c.Seed, s.viewers, c.Ramp, c.Duration)
 	if c.OnBegin != nil {
 		c.OnBegin(began)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/measure/bench/playlist"
+	"github.com/wick-cluster/wick/internal/measure/bench/signed"
 	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -52,8 +53,8 @@ type auditor struct {
 // An error means that the audit could not be made.
 func Audit(ctx context.Context, client *api.Client, rec *record.Record, opts Options) (*Result, error) {
 	pooled := *client
-	pooled.HTTP = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8}, Timeout: callTimeout}
-	defer pooled.HTTP.CloseIdleConnections()
+	pooled.HTTP = &http.Client{Transport: &signed.Transport{Next: client.HTTP.Transport, Signer: func() *api.Client { return client }}, Timeout: callTimeout}
+	defer client.HTTP.CloseIdleConnections()
 	a := &auditor{judge: newJudge(rec, opts), client: &pooled, lists: map[media.Key]string{}}
 	for _, d := range rec.Documents {
 		if d.Kind == record.MediaPlaylist {

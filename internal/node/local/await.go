@@ -4,12 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
 const (
@@ -24,7 +22,7 @@ const (
 // awaitNodes returns once every node here serves. It puts the admin token in the manifest,
 // and gives a client that carries it.
 func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Client, error) {
-	defer http.DefaultClient.CloseIdleConnections()
+	defer api.Direct.CloseIdleConnections()
 	lastNote, lastRoll := time.Now(), time.Now()
 	for ready := 0; ready < len(manifest.Nodes); {
 		next := manifest.Nodes[ready]
@@ -53,9 +51,9 @@ func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Clie
 		}
 	}
 	if len(manifest.Nodes) == 0 {
-		return nil, errors.New(`every node of this machine has been removed from the cluster; "wick join" adds new ones`)
+		return nil, errors.New(`every node of this machine has been removed from the cluster; once their folders are deleted, "wick join" adds new ones`)
 	}
-	client := api.New(manifest.Nodes[0].URL, manifest.Token)
+	client := m.cluster.Client(manifest.Nodes[0].URL, manifest.Token)
 	client.Patience = patience
 	return client, nil
 }
@@ -71,7 +69,9 @@ func (m *machine) serves(ctx context.Context, node Node, running int) (token str
 	if token, err = m.cluster.CurrentToken(ctx, node.URL); err != nil {
 		return "", err
 	}
-	status, err := api.New(node.URL, token).Status(ctx)
+	client := m.cluster.Client(node.URL, token)
+	defer client.HTTP.CloseIdleConnections()
+	status, err := client.Status(ctx)
 	if err == nil && status.NodesUp < running {
 		err = fmt.Errorf("it sees %d of %d nodes up", status.NodesUp, status.Nodes)
 	}
@@ -82,7 +82,7 @@ func (m *machine) serves(ctx context.Context, node Node, running int) (token str
 func (m *machine) dropRemoved(ctx context.Context, manifest *Manifest) (dropped bool) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	server, ready := clusterfile.FindNode(ctx, m.cluster.Members)
+	server, ready := m.cluster.FindNode(ctx)
 	if !ready {
 		return false
 	}
@@ -90,7 +90,9 @@ func (m *machine) dropRemoved(ctx context.Context, manifest *Manifest) (dropped 
 	if err != nil {
 		return false
 	}
-	cluster, err := m.cluster.Client(server, token).Cluster(ctx)
+	client := m.cluster.Client(server, token)
+	defer client.HTTP.CloseIdleConnections()
+	cluster, err := client.Cluster(ctx)
 	if err != nil {
 		return false
 	}

@@ -48,7 +48,8 @@ func (m *machine) ask(ctx context.Context, node Node) (client *api.Client, await
 	if err != nil {
 		return nil, false, err
 	}
-	client = api.New(node.URL, token)
+	client = m.cluster.Client(node.URL, token)
+	defer client.HTTP.CloseIdleConnections()
 	cluster, err := client.Cluster(ctx)
 	client.Patience = patience
 	return client, cluster.AwaitsRestore, err

@@ -34,7 +34,15 @@ type Client struct {
 
 // New returns a client of the node at the given URL.
 func New(server, token string) *Client {
-	return &Client{HTTP: http.DefaultClient, server: strings.TrimRight(server, "/"), token: token}
+	transport := Transport{HTTPS: strings.HasPrefix(strings.ToLower(server), "https://")}
+	return &Client{HTTP: &http.Client{Transport: transport}, server: strings.TrimRight(server, "/"), token: token}
+}
+
+// NewInClear is New for a network that is trusted with the token.
+func NewInClear(server, token string) *Client {
+	client := New(server, token)
+	client.HTTP.Transport = Transport{InClear: true}
+	return client
 }
 
 // At returns a like client of another node.
@@ -148,7 +156,7 @@ func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error
 		req.Body, _ = req.GetBody()
 		req.ContentLength = call.body.Size()
 	}
-	if c.token != "" {
+	if c.token != "" && strings.HasPrefix(call.path, "/api/") {
 		req.Header.Set("Authorization", "Bearer "+c.token)
 	}
 	resp, err := c.HTTP.Do(req)

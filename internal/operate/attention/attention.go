@@ -17,6 +17,9 @@ const (
 	roomWarning = 72 * time.Hour
 )
 
+// RemovedKeepRights is the advice that follows a removal.
+const RemovedKeepRights = `A removed machine's copy of the cluster file keeps every right until "wick secret rotate --grace 0".`
+
 // List gives one line for each problem, gravest first. With all, it cuts no list of names short.
 //
 // Whatever lets a viewer down shows as a setback, with the words that the viewer got. The other

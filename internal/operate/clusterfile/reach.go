@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -47,8 +48,33 @@ func (f *File) CurrentToken(ctx context.Context, server string) (string, error) 
 }
 
 // FindNode gives the URL of a member that is ready. If none is before ctx ends, it gives that of
-// one that answers, or "".
-func FindNode(ctx context.Context, members []member.Member) (server string, ready bool) {
+// one that answers, or "". One that runs with another secret is its last choice.
+func (f *File) FindNode(ctx context.Context) (server string, ready bool) {
+	server, ready = findAmong(ctx, f.Members)
+	for left, found, serves := slices.Clone(f.Members), server, ready; found != ""; found, serves = findAmong(ctx, left) {
+		conn, err := (&destination{file: f, server: found}).dial(ctx)
+		if err == nil {
+			_ = conn.Close()
+		}
+		if !errors.Is(err, ErrOtherSecret) {
+			return found, serves
+		}
+		left = slices.DeleteFunc(left, func(m member.Member) bool { return m.URL == found })
+	}
+	return server, ready
+}
+
+// BeforeRotation is the file as a node has it that missed the last rotation, or nil if there was none.
+func (f *File) BeforeRotation() *File {
+	if len(f.Old) == 0 {
+		return nil
+	}
+	earlier := *f
+	earlier.Secrets = Secrets{Secret: f.Old[len(f.Old)-1].Secret}
+	return &earlier
+}
+
+func findAmong(ctx context.Context, members []member.Member) (server string, ready bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var (

@@ -3,13 +3,16 @@ package clusterfile
 import (
 	"context"
 	"crypto/subtle"
+	"crypto/x509"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
@@ -45,53 +48,81 @@ func (f *File) HeldBy(r *http.Request) bool {
 	return false
 }
 
+// ErrOtherSecret means that a node answers, and does not have the file's secret.
+var ErrOtherSecret = errors.New("it runs with another secret")
+
 type transport struct {
 	file *File
-	ways sync.Map // a URL's host and port, to its http.RoundTripper
+	ways sync.Map // a URL's host and port, to its *http.Transport
 }
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Scheme == "https" {
 		r = r.Clone(r.Context())
 		r.Header.Set(holderHeader, holderProof(t.file.Secret))
-		return http.DefaultTransport.RoundTrip(r)
+		return api.Transport{}.RoundTrip(r)
 	}
 	if !strings.HasPrefix(r.URL.Path, "/api/") { // which alone needs the token
 		r = r.Clone(r.Context())
 		r.Header.Del("Authorization")
-		return http.DefaultTransport.RoundTrip(r)
+		return api.Direct.RoundTrip(r)
 	}
 	way, known := t.ways.Load(r.URL.Host)
 	if !known {
-		found, err := t.find(r.Context(), "http://"+r.URL.Host)
-		if err != nil {
-			return nil, err
-		}
-		way, _ = t.ways.LoadOrStore(r.URL.Host, found)
+		to := &destination{file: t.file, server: "http://" + r.URL.Host}
+		way, _ = t.ways.LoadOrStore(r.URL.Host, &http.Transport{
+			DialContext:         func(ctx context.Context, _, _ string) (net.Conn, error) { return to.dial(ctx) },
+			MaxIdleConnsPerHost: api.Direct.MaxIdleConnsPerHost, IdleConnTimeout: api.Direct.IdleConnTimeout,
+		})
 	}
-	return way.(http.RoundTripper).RoundTrip(r)
+	return way.(*http.Transport).RoundTrip(r)
 }
 
-// find gives the way to the API of the node at a URL.
-func (t *transport) find(ctx context.Context, server string) (http.RoundTripper, error) {
-	node, err := t.identify(ctx, server)
+func (t *transport) CloseIdleConnections() {
+	for _, way := range t.ways.Range {
+		way.(*http.Transport).CloseIdleConnections()
+	}
+}
+
+// destination is the node at a URL. The file's word on which node that is may be out of date.
+type destination struct {
+	file   *File
+	server string
+	asked  atomic.Pointer[member.Member]
+}
+
+func (d *destination) dial(ctx context.Context) (net.Conn, error) {
+	node := d.asked.Load()
+	if i := slices.IndexFunc(d.file.Members, func(m member.Member) bool { return m.URL == d.server }); i >= 0 && node == nil {
+		node = &d.file.Members[i]
+	}
+	if node != nil {
+		conn, err := d.dialNode(ctx, *node)
+		if _, replaced := errors.AsType[x509.HostnameError](err); !replaced {
+			return conn, err
+		}
+	}
+	says, err := identify(ctx, d.server)
 	if err != nil {
 		return nil, err
 	}
-	return &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
-		conn, err := peer.DialAsOperator(ctx, t.file.Secret, node)
-		if err != nil {
-			return nil, fmt.Errorf("reach %s on its peer port, with this cluster file's secret: %w", node.ID, err)
-		}
-		return conn, nil
-	}}, nil
+	d.asked.Store(&says)
+	return d.dialNode(ctx, says)
 }
 
-// identify finds the node at a URL: in the file, or by asking, as for a balancer or a node that joined later.
-func (t *transport) identify(ctx context.Context, server string) (member.Member, error) {
-	if i := slices.IndexFunc(t.file.Members, func(m member.Member) bool { return m.URL == server }); i >= 0 {
-		return t.file.Members[i], nil
+func (d *destination) dialNode(ctx context.Context, node member.Member) (net.Conn, error) {
+	conn, err := peer.DialAsOperator(ctx, d.file.Secret, node)
+	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
+		err = ErrOtherSecret
 	}
+	if err != nil {
+		return nil, fmt.Errorf("reach %s on its peer port, with this cluster file's secret: %w", node.ID, err)
+	}
+	return conn, nil
+}
+
+// identify asks which node is at a URL, as for a balancer, or a node that joined after the file was written.
+func identify(ctx context.Context, server string) (member.Member, error) {
 	says, err := knock(ctx, server)
 	if err != nil {
 		return member.Member{}, err
@@ -110,7 +141,7 @@ func knock(ctx context.Context, server string) (says string, err error) {
 	if err != nil {
 		return "", err
 	}
-	resp, err := http.DefaultTransport.RoundTrip(r)
+	resp, err := api.Direct.RoundTrip(r)
 	if err != nil {
 		return "", err
 	}

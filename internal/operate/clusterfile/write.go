@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/google/renameio/v2"
 )
@@ -16,13 +17,32 @@ func WriteJSON(path string, v any) error {
 	if err != nil {
 		return err
 	}
-	parent := filepath.Dir(path)
-	if err := renameio.WriteFile(path, append(text, '\n'), 0o600, renameio.WithTempDir(parent), renameio.WithStaticPermissions(0o600)); err != nil {
+	if err := replace(path, append(text, '\n')); err != nil {
 		return fmt.Errorf("write %s: %w", path, err)
 	}
-	dir, err := os.Open(parent)
+	dir, err := os.Open(filepath.Dir(path))
 	if err != nil {
 		return err
 	}
 	return errors.Join(dir.Sync(), dir.Close())
+}
+
+// replace keeps the file's owner, whose node could not read one that root had written.
+func replace(path string, text []byte) error {
+	next, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = next.Cleanup() }() // it has nothing to do after the rename
+	if old, err := os.Stat(path); err == nil {
+		if owner, ok := old.Sys().(*syscall.Stat_t); ok && int(owner.Uid) != os.Geteuid() {
+			if err := next.Chown(int(owner.Uid), int(owner.Gid)); err != nil {
+				return fmt.Errorf("keep its owner: %w", err)
+			}
+		}
+	}
+	if _, err := next.Write(text); err != nil {
+		return err
+	}
+	return next.CloseAtomicallyReplace()
 }

@@ -50,6 +50,8 @@ export async function wordsOf(response) {
  * @param {string} token
  */
 export async function signIn(token) {
+  if (!isSecureContext)
+    return signOut("The token would travel in clear. Open this page over https, or through a tunnel to localhost.");
   if (!/^[!-~]+$/.test(token))
     return signOut(`${WRONG_TOKEN} It has a character that no token has, such as a curly quote.`);
   try {
