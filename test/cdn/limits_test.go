@@ -5,6 +5,8 @@ package cdn
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -86,6 +89,23 @@ func TestViewersGoAroundAFrozenCache(t *testing.T) {
 	defer edge.Cache.Kill()
 	time.Sleep(2 * time.Second) // for the health check
 	edge.Get(title+"360p/0.m4s").Within(t, rig.ColdLimit).Whole(t)
+}
+
+func TestABootEmptiesTheCache(t *testing.T) {
+	root := t.TempDir()
+	folder := filepath.Join(root, "var/lib/nginx/wick")
+	require.NoError(t, os.MkdirAll(filepath.Join(folder, "a/bc"), 0o700))
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "a/bc/short"), nil, 0o600))
+	for _, boot := range []bool{false, true} {
+		args := []string{"--remove", "--root", root, filepath.Join(rig.Root(), "deploy", "wick-cache.tmpfiles")}
+		if boot {
+			args = append(args, "--boot")
+		}
+		rig.Run(t, need.Program(t, "systemd-tmpfiles"), args...)
+		left, err := os.ReadDir(folder)
+		require.NoError(t, err)
+		require.Equal(t, boot, len(left) == 0)
+	}
 }
 
 func (n edge) awaitKept(path string) (reply rig.Reply) {

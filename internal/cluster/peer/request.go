@@ -7,15 +7,17 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
 // Do makes a request to a node's Mux; path may end in a query. Only ctx bounds the wait for a node
-// that is up but stuck. If the way to the node changes before it answers, any request but a POST
-// is made again. The caller closes the response's body.
+// that is up but stuck. If the way to the node changes before it answers, or a connection from the
+// pool turns out to be dead, as after a power cut, any request but a POST is made again. The caller closes the response's body.
 func (n *Network) Do(ctx context.Context, to member.ID, method, path string, body []byte) (*http.Response, error) {
 	if n.ctx.Err() != nil {
 		return nil, net.ErrClosed
@@ -25,7 +27,9 @@ func (n *Network) Do(ctx context.Context, to member.ID, method, path string, bod
 	for {
 		// With its serial for a port, each path has a pool of connections to itself.
 		way := l.path()
-		req, err := http.NewRequestWithContext(ctx, method, fmt.Sprintf("http://%s:%d%s", to, way.serial, path), bytes.NewReader(body))
+		var pooled atomic.Bool
+		traced := httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: func(string) { pooled.Store(false) }, GotConn: func(c httptrace.GotConnInfo) { pooled.Store(c.WasIdle) }})
+		req, err := http.NewRequestWithContext(traced, method, fmt.Sprintf("http://%s:%d%s", to, way.serial, path), bytes.NewReader(body))
 		if err != nil {
 			watch.stop()
 			return nil, err
@@ -36,7 +40,7 @@ func (n *Network) Do(ctx context.Context, to member.ID, method, path string, bod
 			resp.Body = watchedBody{resp.Body, watch}
 			return resp, nil
 		}
-		if way == l.path() || method == http.MethodPost || ctx.Err() != nil {
+		if way == l.path() && !pooled.Load() || method == http.MethodPost || ctx.Err() != nil {
 			watch.stop()
 			return nil, fmt.Errorf("reach %s: %w", to, err)
 		}

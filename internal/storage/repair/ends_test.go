@@ -129,3 +129,13 @@ func TestADeletionReachesAPackThatWasAway(t *testing.T) {
 	c.awaitCleared(1)
 	require.False(t, n.Disk.Holds(c.segments[0].Body))
 }
+
+func TestANodeWithAFullDiskIsNotTheKeeper(t *testing.T) {
+	c := newCluster(t, "a", "b", "c", "d", "e")
+	c.Node(5).Disk.Free.Store(0)
+	require.Eventually(t, func() bool { c.Assess(); return c.Room().NoCopies.Has(5) }, patience, poll)
+	c.SetDown(1, 2)
+	c.start(3) // and not the last node, whose ledger has stopped
+	c.start(4)
+	require.Eventually(t, func() bool { return len(c.reencoded()) == 3 }, patience, poll)
+}

@@ -16,6 +16,7 @@ type picture struct {
 	members            []member.Member // in order of id
 	up, away, draining member.Set
 	tight, roomy       member.Set // nodes with no room for repair, and with room for what others shed
+	sick               member.Set // nodes whose disks take no writes, so that their ledgers may stand still
 	short              bool       // this node is running out of room
 	restoring          bool       // so that the end of a restore brings a survey
 }
@@ -26,7 +27,7 @@ func (p *picture) equal(q *picture) bool {
 	}
 	return bytes.Equal(p.up, q.up) && bytes.Equal(p.away, q.away) && bytes.Equal(p.draining, q.draining) &&
 		len(p.members) == len(q.members) && p.restoring == q.restoring && p.short == q.short &&
-		bytes.Equal(p.tight, q.tight) && bytes.Equal(p.roomy, q.roomy)
+		bytes.Equal(p.sick, q.sick) && bytes.Equal(p.tight, q.tight) && bytes.Equal(p.roomy, q.roomy)
 }
 
 func (p *picture) gone(id member.ID) bool { return !p.up.Has(id) && !p.away.Has(id) }
@@ -39,14 +40,17 @@ func (p *picture) host(id member.ID) string {
 	return p.members[i].Host
 }
 
-// keeper is the one node that looks after the segments which have no live holder.
-func (p *picture) keeper() member.ID {
+// keeper is the one node that looks after the segments which have no live holder. It goes by
+// its own ledger, so it is a sick node only if all are.
+func (p *picture) keeper() (keeper member.ID) {
 	for _, m := range slices.Backward(p.members) {
-		if p.up.Has(m.ID) {
+		if p.up.Has(m.ID) && !p.sick.Has(m.ID) {
 			return m.ID
+		} else if p.up.Has(m.ID) && keeper == member.None {
+			keeper = m.ID
 		}
 	}
-	return member.None
+	return keeper
 }
 
 // hasRoom reports whether a node besides the holders could take a copy, off this node's host if

@@ -49,6 +49,7 @@ func (s *Service) look(downSince map[member.ID]time.Time) *picture {
 		pic.restoring = up.Has(restorer)
 	}
 	outlook := s.cfg.Copies.Room()
+	pic.sick = outlook.NoCopies
 	if pic.tight, pic.short = outlook.NoRepair, outlook.Short.Has(s.cfg.Self); pic.short {
 		pic.roomy = outlook.Roomy
 	}
