@@ -15,7 +15,6 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
 func ledgerCommand() *cobra.Command {
@@ -106,7 +105,7 @@ func checkNothingIsLost(path string, next *backup.Backup, scratch string) error 
 	earlier, err := backup.Read(bufio.NewReader(file), scratch)
 	if err == nil {
 		defer earlier.Close()
-		lack, err = next.Lacks(earlier, admin.TokenPrefix, signing.SettingPrefix)
+		lack, err = next.Lacks(earlier, admin.CredentialPrefixes...)
 	}
 	if err != nil {
 		return fmt.Errorf("%s was kept (%w): move it away, or back up to another file", path, err)
@@ -149,6 +148,7 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	list(result.Revoked, "Revoked, since the backup lacks them, are the title tokens")
 	say(result.NewToken, `The admin token is now the backup's: "wick token show" gives it.`)
 	say(result.NewKeys, `The signing keys are now the backup's: "wick keys list --secrets" gives them.`)
+	say(result.Unsearched != "", "The archive may have segments from after the backup, and can't be listed: %s. Restore again once it can.", result.Unsearched)
 	say(result.Reopened, "The cluster serves media again.")
 	if result.Conflicts > 0 {
 		return fmt.Errorf("the cluster has other bytes for %s of the backup, and keeps them: purge any cache that has the old ones",

@@ -86,9 +86,17 @@ func (d *draft) bury(id media.TitleID) error {
 	if deleted, err := isDeleted(d, id); deleted || err != nil {
 		return err
 	}
+	stored, known, err := storedTitleOf(d, id)
+	if err != nil {
+		return err
+	}
 	d.remove(idKey(spaceTitle, id))
 	d.deletions++
-	d.set(idKey(spaceDeleted, id), appendNumbers(nil, d.deletions))
+	mark := appendNumbers(nil, d.deletions)
+	if known && d.version >= member.Version4 {
+		mark = appendNumbers(mark, uint64(stored.frames))
+	}
+	d.set(idKey(spaceDeleted, id), mark)
 	d.batch.set([]byte{spaceCounts}, d.encodeCounts())
 	d.batch.set(idKey(spaceErasing, id), nil)
 	d.erasing[id], d.coverage[id] = struct{}{}, nil

@@ -20,6 +20,8 @@ type Edit struct {
 	// decision. The command is refused if the revision is no longer new, or no longer current. A revision that
 	// it adds to a title takes over the title's name and popularity, which only the edit changes.
 	Media media.TitleID `cbor:"7,keyasint,omitempty"`
+	// Ahead lets the title be one that was never imported. It then gets the availability when it is.
+	Ahead bool `cbor:"8,keyasint,omitempty"`
 }
 
 // Apply changes a title as the ledger will.
@@ -51,7 +53,7 @@ func (d *draft) edit(e *Edit) error {
 	was, known, err := storedTitleOf(d, id)
 	if err != nil {
 		return err
-	} else if !known {
+	} else if !known && !e.Ahead {
 		return refuse(e.ID, errNoTitle)
 	}
 	t := media.Title{Name: was.name, Popularity: was.popularity, Availability: l.Availability}
@@ -67,10 +69,18 @@ func (d *draft) edit(e *Edit) error {
 	if err := checkPopularity(t.Popularity); err != nil {
 		return refuse(e.ID, err)
 	}
+	if d.version >= member.Version4 && t.Crosses(l.Availability) { // as two edits at once can, each of which was fine
+		return refuse(e.ID, media.ErrCrossed)
+	}
 	if listed.Availability = t.Availability; listed != l {
 		d.writeListing(id, listed)
 	}
-	d.describe(id, &was, t.Name, t.Popularity, true)
+	if listed.Availability != l.Availability {
+		d.availabilities++
+	}
+	if known {
+		d.describe(id, &was, t.Name, t.Popularity, true)
+	}
 	return nil
 }
 

@@ -102,7 +102,9 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 			if edited || listed.Decided.Popularity > d.decided {
 				t.popularity = previous.popularity
 			}
-		} else {
+		} else if deleted, err := isDeleted(d, id.At(listed.Revision)); err != nil {
+			return err
+		} else if deleted {
 			listed.Availability = media.Availability{} // that was a deleted title's
 		}
 	}

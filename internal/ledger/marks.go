@@ -67,6 +67,14 @@ func (l *Ledger) DoubtedDeletions(deleted []media.TitleID) (withdrawals []Edit, 
 	return withdrawals, marks, nil
 }
 
+// DeletedFrames is how long a deleted revision was, or zero if its mark does not say.
+func (l *Ledger) DeletedFrames(id media.TitleID) (uint32, error) {
+	mark, _, err := l.db.get(idKey(spaceDeleted, id))
+	f := fields{rest: mark}
+	f.number()
+	return uint32(f.number()), err
+}
+
 // Standing is Standings for one title.
 func (l *Ledger) Standing(id media.TitleID) (Standing, error) {
 	standings, err := l.Standings([]media.TitleID{id.Base()})

@@ -28,7 +28,7 @@ const (
 	spaceTitle   = 't' // revision -> popularity, frames, name, shape
 	spaceSealed  = 'u' // only in a backup: revision -> the sealed location of its source
 	spaceOrigin  = 'v' // only in a backup: the one Origin
-	spaceDeleted = 'x' // deleted revision -> the count of deletions with it
+	spaceDeleted = 'x' // deleted revision -> the count of deletions with it, and perhaps its frames
 )
 
 var (

@@ -18,6 +18,7 @@ type state struct {
 	erasing  map[media.TitleID]struct{}
 
 	deletions, nonces uint64
+	availabilities    uint64 // changes, since the ledger was opened or restored
 }
 
 type bootEntry struct {

@@ -1,6 +1,9 @@
 package media
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // Date is a moment in milliseconds since 1970. Zero stands for none.
 type Date int64
@@ -27,4 +30,13 @@ func (a Availability) Plays(now time.Time) bool {
 // Warmable reports whether the title plays now, or will when its embargo ends.
 func (a Availability) Warmable(now time.Time) bool {
 	return !a.Withdrawn && (a.Until == 0 || DateOf(now) < a.Until)
+}
+
+// ErrCrossed refuses dates that leave a title no time to play.
+var ErrCrossed = errors.New("its available_until is not after its available_from")
+
+// Crosses reports whether these are new dates that leave no time to play. A title that has such dates
+// already can still be changed in other ways.
+func (a Availability) Crosses(was Availability) bool {
+	return a.From != 0 && a.Until != 0 && a.Until <= a.From && (a.From != was.From || a.Until != was.Until)
 }

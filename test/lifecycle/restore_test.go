@@ -148,6 +148,21 @@ func TestABackupRestrictsACatalogueThatWasImportedAgain(t *testing.T) {
 	s.requireRevoked(old)
 }
 
+func TestWhatOnlyTheDisksKnowStaysDownAndRevoked(t *testing.T) {
+	s := newShelf(t)
+	old, backup := s.issue("leaked"), backUp(t, s.Cluster)
+	s.takeDown()
+	s.revoke("leaked")
+	token := s.Token
+	s.Wick("restart", s.Nodes[0].ID) // after which its disk surely has all that
+	wipe(t, s.Nodes, "raft", "ledger")
+	recoverAll(t, s.Cluster)
+	require.Contains(t, restore(t, s.Cluster, backup), "expired, withdrawn.")
+	require.Equal(t, token, s.Token)
+	s.requireRevoked(old)
+	s.requireDecisionsHold(s.Nodes...)
+}
+
 // A cluster that has lost every folder forms anew, and is open while the backup's titles return.
 func TestARestoreRevokesKeysBeforeItBringsTitlesBack(t *testing.T) {
 	s := newShelf(t)

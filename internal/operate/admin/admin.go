@@ -74,6 +74,9 @@ type Config struct {
 	SourcePrefixes source.Prefixes
 	// RememberDeletions gives the ledger the deletions and revisions that only this node's disk still knows of.
 	RememberDeletions func(context.Context) error
+	Notes             Notes
+	// ListArchive visits the segments in a folder of the archive.
+	ListArchive func(context.Context, ledger.Archive, func(ledger.Adoption) bool) error
 
 	// Vouch reports whether the node, by a time, knows of no ledger that is ahead of its own.
 	Vouch func(ctx context.Context, until time.Time) bool

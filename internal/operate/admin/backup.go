@@ -65,7 +65,8 @@ func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.Res
 }
 
 func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api.RestoreResult, err error) {
-	if err := h.recall(ctx); err != nil {
+	notes, err := h.recall(ctx)
+	if err != nil {
 		return result, err
 	}
 	merge, err := b.Into(h.asTarget(ctx))
@@ -89,17 +90,29 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 	if err := h.set(ctx, append(first, h.Ledger.BeginRestore(h.Self))...); err != nil {
 		return result, err
 	}
-	if result, err = merge.Run(); err == nil && revokes { // the caller's own token may go, so this waits until nothing else can fail
-		last, err = h.revokedTokens(b.Ledger, merge.Related, &result)
-	}
-	if err != nil {
+	if result, err = merge.Run(); err != nil {
 		return result, err
 	}
 	result.NewKeys = len(first) > 0
+	if err := h.takeInNotes(ctx, notes, &result, b.Ledger); err != nil {
+		return result, err
+	}
+	if revokes { // the caller's own token may go, so this waits until little else can fail
+		if last, err = h.revokedTokens(b.Ledger, merge.Related, &result); err != nil {
+			return result, err
+		}
+	}
 	result.Foreign, result.Reopened = !merge.Trusted, h.awaitsRestore()
 	last = append(append(last, merge.Merged...), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
 	if err := h.set(ctx, last...); err != nil {
 		return result, err
+	}
+	// An archive can take long to list, so viewers don't wait for that.
+	evicted, err := merge.Evicted(func(folder ledger.Archive, visit func(ledger.Adoption) bool) error {
+		return h.ListArchive(h.Life, folder, visit)
+	})
+	if result.Segments += evicted; err != nil {
+		result.Unsearched = err.Error()
 	}
 	h.Log.Info("backup restored", "titles", result.Titles, "segments", result.Segments, "conflicts", result.Conflicts)
 	return result, nil

@@ -198,9 +198,9 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 }
 
 func (h *Handler) editTitle(ctx context.Context, title media.Title, edit ledger.Edit) error {
-	edit.Apply(&title)
-	if err := catalog.CheckAvailability(title.Availability); err != nil {
-		return refusal(http.StatusConflict, "%v", err)
+	was := title.Availability
+	if edit.Apply(&title); title.Crosses(was) {
+		return refusal(http.StatusConflict, "%v", media.ErrCrossed)
 	}
 	_, err := h.commit(ctx, ledger.Command{Edits: []ledger.Edit{edit}})
 	return err

@@ -31,7 +31,7 @@ func (h *Handler) revokedTokens(backup *ledger.Ledger, related bool, result *api
 		return nil, err
 	}
 	if merged := salts.merge(savedSalts, related); merged != salts {
-		settings, result.NewToken = append(settings, merged.setting()), merged.Current != salts.Current
+		settings, result.NewToken = append(settings, merged.setting()), result.NewToken || merged.Current != salts.Current
 	}
 	// A revocation leaves no trace, so a title token holds only if both have it.
 	for _, token := range h.Ledger.Settings(titleTokenPrefix) {

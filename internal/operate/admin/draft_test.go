@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -125,4 +126,15 @@ func TestOfTwoRotationsWithoutAnOrderNeitherHolds(t *testing.T) {
 	own, saved := tokenSalts{Current: "own"}, tokenSalts{Current: "saved"}
 	require.Equal(t, saved, own.merge(saved, true))
 	require.NotContains(t, []string{"", "own", "saved"}, own.merge(saved, false).Current)
+}
+
+func TestTwoChangesAtOnceCrossNoDates(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\na,8\n")
+	f.onCommit.Store(new(func() {
+		_, err := f.client.PatchTitle(t.Context(), "a", api.TitleChange{AvailableFrom: "2031-06-01"})
+		assert.NoError(t, err)
+	}))
+	_, err := f.client.PatchTitle(t.Context(), "a", api.TitleChange{AvailableUntil: "2031-03-31"})
+	requireRefusal(t, err, http.StatusConflict, "is not after")
 }

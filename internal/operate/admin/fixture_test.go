@@ -64,6 +64,7 @@ func newFollower(t *testing.T) *follower {
 		},
 		SourcePrefixes:    source.Prefixes{"/library", "https://masters.example", "s3://masters/new/"},
 		RememberDeletions: func(context.Context) error { return nil },
+		Notes:             f,
 		Vouch:             func(context.Context, time.Time) bool { return true },
 		Process:           func() api.Process { return api.Process{} },
 		Scratch:           f.scratch,
@@ -195,3 +196,7 @@ func requireRefusal(t *testing.T, err error, status int, text string) {
 	require.True(t, api.HasStatus(err, status), "want status %d, got %#v", status, err)
 	require.ErrorContains(t, err, text)
 }
+
+func (*follower) Restrictions() *ledger.Restrictions { return nil }
+
+func (*follower) NoteRestrictions(*ledger.Restrictions) error { return nil }

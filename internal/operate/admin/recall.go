@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/ledger"
 )
 
 // After a recovery the disks know of deletions and revisions that the ledger does not. Each node
@@ -22,42 +24,52 @@ const (
 )
 
 func (h *Handler) serveRecallToPeers() {
-	peer.HandleCall(h.Net, rememberPath, func(ctx context.Context, _ member.ID, _ struct{}) (struct{}, error) {
-		return struct{}{}, h.remember(ctx)
+	peer.HandleCall(h.Net, rememberPath, func(ctx context.Context, _ member.ID, _ struct{}) (ledger.Restrictions, error) {
+		return h.remember(ctx)
 	})
 }
 
-func (h *Handler) remember(ctx context.Context) error {
+// remember gives the node's note of restrictions, which is empty if it has none.
+func (h *Handler) remember(ctx context.Context) (note ledger.Restrictions, _ error) {
 	if err := h.current(ctx); err != nil {
-		return err
+		return note, err
 	}
-	return h.RememberDeletions(context.WithoutCancel(ctx)) // the next call finds it done
+	if noted := h.Notes.Restrictions(); noted != nil {
+		note = *noted
+	}
+	return note, h.RememberDeletions(context.WithoutCancel(ctx)) // the next call finds it done
 }
 
-// recall is current, for a change that may end a recovery.
-func (h *Handler) recall(ctx context.Context) error {
+// recall is current, for a change that may end a recovery. It gives the latest notes of restrictions.
+func (h *Handler) recall(ctx context.Context) (notes []*ledger.Restrictions, _ error) {
 	if err := h.current(ctx); err != nil || !h.awaitsRestore() {
-		return err
+		return nil, err
 	}
 	var calls errgroup.Group
+	var mu sync.Mutex
 	for _, m := range h.Consensus.Members() {
-		calls.Go(func() error { return h.recallFrom(ctx, m.ID) })
+		calls.Go(func() error {
+			note, err := h.recallFrom(ctx, m.ID)
+			mu.Lock()
+			defer mu.Unlock()
+			notes = ledger.Latest(notes, &note)
+			return err
+		})
 	}
 	if err := errors.Join(calls.Wait(), ctx.Err()); err != nil {
-		return refusal(http.StatusServiceUnavailable, "the nodes have yet to say what their disks know of the lost ledger: %v", err)
+		return nil, refusal(http.StatusServiceUnavailable, "the nodes have yet to say what their disks know of the lost ledger: %v", err)
 	}
-	return h.current(ctx)
+	return notes, h.current(ctx)
 }
 
-func (h *Handler) recallFrom(ctx context.Context, node member.ID) error {
+func (h *Handler) recallFrom(ctx context.Context, node member.ID) (note ledger.Restrictions, err error) {
 	if node == h.Self {
 		return h.remember(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, recallTimeout)
 	defer cancel()
-	err := h.Net.Call(ctx, node, rememberPath, struct{}{}, nil)
-	if !h.Coordinator.View().Up.Has(node) {
-		return nil // it is down, or follows another history
+	if err = h.Net.Call(ctx, node, rememberPath, struct{}{}, &note); !h.Coordinator.View().Up.Has(node) {
+		return note, nil // it is down, or follows another history
 	}
-	return err
+	return note, err
 }

@@ -53,7 +53,11 @@ func (h *Handler) acceptLoss(r *http.Request) (any, error) {
 
 // reopen takes the operator's word that there is no backup to wait for.
 func (h *Handler) reopen(r *http.Request) (any, error) {
-	if err := h.recall(r.Context()); err != nil {
+	notes, err := h.recall(r.Context())
+	if err == nil {
+		err = h.takeInNotes(r.Context(), notes, new(api.RestoreResult))
+	}
+	if err != nil {
 		return nil, err
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")

@@ -15,9 +15,8 @@ import (
 )
 
 const (
-	// TokenPrefix begins every setting that says which tokens are good.
-	TokenPrefix   = "token/"
-	tokenSetting  = TokenPrefix + "v1"
+	tokenPrefix   = "token/"
+	tokenSetting  = tokenPrefix + "v1"
 	maxTokenGrace = 30 * 24 * time.Hour
 )
 

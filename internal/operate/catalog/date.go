@@ -68,8 +68,8 @@ func date(t time.Time) media.Date { return max(1, media.DateOf(t)) }
 
 // CheckAvailability refuses dates between which a title would never play.
 func CheckAvailability(a media.Availability) error {
-	if a.From != 0 && a.Until != 0 && a.Until <= a.From {
-		return errors.New("its available_until is not after its available_from")
+	if a.Crosses(media.Availability{}) {
+		return media.ErrCrossed
 	}
 	return nil
 }

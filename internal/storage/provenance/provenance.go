@@ -1,5 +1,5 @@
 // Package provenance remembers, beside a node's copies, under which history and plan they were made,
-// and which titles were deleted. The next ledger learns from it which ids are taken.
+// and what was deleted or restricted. The next ledger learns from it which ids are taken.
 //
 // A ledger's silence proves that a copy was never saved only if the copy was written in that ledger's
 // history. When the history changes, every title on the disk is therefore in doubt, and stays so
@@ -26,10 +26,11 @@ import (
 )
 
 const (
-	historyNote = "history.1" // a SHA-256, then the mark that it covers
-	deletedNote = "deleted.1" // a SHA-256, then the deleted revisions
-	ownNote     = "own.1"     // a SHA-256, then whether those are known to be this cluster's
-	plansNote   = "plans.1"   // lines of a title and its plan's digest; a title's last line counts
+	historyNote    = "history.1"    // a SHA-256, then the mark that it covers
+	deletedNote    = "deleted.1"    // a SHA-256, then the deleted revisions
+	ownNote        = "own.1"        // a SHA-256, then whether those are known to be this cluster's
+	restrictedNote = "restricted.1" // a SHA-256, then what was withdrawn, dated and revoked
+	plansNote      = "plans.1"      // lines of a title and its plan's digest; a title's last line counts
 
 	mixed = "mixed" // in place of a digest: the title's copies may be of any plan
 )
@@ -278,4 +279,17 @@ func (b *Book) Review() (done func(unrecorded map[media.TitleID]bool) error) {
 		}
 		return b.write(mark{History: history, Doubted: unrecorded})
 	}
+}
+
+// Restrictions gives what was last noted, or nil. A note that is damaged gives nil too; every other node has one.
+func (b *Book) Restrictions() *ledger.Restrictions {
+	if r := new(ledger.Restrictions); b.readChecked(restrictedNote, r) {
+		return r
+	}
+	return nil
+}
+
+// NoteRestrictions replaces what Restrictions gives.
+func (b *Book) NoteRestrictions(r *ledger.Restrictions) error {
+	return b.writeChecked(restrictedNote, r)
 }

@@ -54,6 +54,7 @@ func TestArchive(t *testing.T) {
 		"suspended versioning may keep a film":    suspendedVersioning,
 		"a version's id need not mean versions":   versionlessBucket,
 		"marks erase no later revision":           marksEraseNoLaterRevision,
+		"a listing gives every record":            listingGivesRecords,
 		"nothing is evicted without the location": nothingWithoutLocation,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -438,4 +439,17 @@ func fetch(ctx context.Context, n *copiestest.Node, key media.Key, r ledger.Reco
 		return nil, cmp.Or(context.Cause(ctx), err)
 	}
 	return body.Bytes(), nil
+}
+
+func listingGivesRecords(t *testing.T, c archived) {
+	c.evictAll()
+	listed := map[media.Key]ledger.Record{}
+	require.NoError(t, c.Node(1).Archive.List(t.Context(), c.Ledger.Archives()[0], func(a ledger.Adoption) bool {
+		listed[a.Key] = a.Record
+		return true
+	}))
+	require.Len(t, listed, len(c.segments))
+	for _, s := range c.segments {
+		require.Equal(t, ledger.Record{Digest: s.Digest, Size: size, Facts: ledger.Facts{Archived: true}}, listed[s.Key])
+	}
 }

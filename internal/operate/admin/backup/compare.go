@@ -37,7 +37,7 @@ func (b *Backup) Lacks(earlier *Backup, credentials ...string) (lack Lack, err e
 		return err == nil
 	})
 	marksErr := earlier.EachDeleted(func(id media.TitleID, _ uint64) {
-		if !b.Deleted(id) {
+		if !kinship.Seen && !b.Deleted(id) {
 			lack.Deletions++
 		}
 	})

@@ -112,18 +112,19 @@ func commitAll[T any](m *Merge, list []T, command func(some []T) ledger.Command)
 
 // deletions passes on the backup's marks, once the revisions that follow theirs are in.
 func (m *Merge) deletions() error {
-	ids, err := m.backup.AllDeleted()
+	if m.Seen {
+		return nil
+	}
+	sure, doubted, err := m.marks()
 	if err != nil {
 		return err
 	}
-	lacked := m.doubtedDeletions
-	if m.Own {
-		lacked = m.live.LackedDeletions
-	}
-	withdrawals, deletions, err := lacked(ids)
-	if err != nil {
+	withdrawals, deletions, sureErr := m.live.LackedDeletions(sure)
+	spared, harmless, err := m.doubtedDeletions(doubted)
+	if err := errors.Join(sureErr, err); err != nil {
 		return err
 	}
+	withdrawals, deletions = append(withdrawals, spared...), append(deletions, harmless...)
 	for _, e := range withdrawals {
 		note(&m.total.Restricted, e.ID)
 	}
@@ -136,6 +137,28 @@ func (m *Merge) deletions() error {
 		return err
 	}
 	return commitAll(m, deletions, func(some []ledger.Deletion) ledger.Command { return ledger.Command{Delete: some} })
+}
+
+// marks doubts those of another cluster, and those whose id may have been given to other media after
+// every ledger and disk was lost.
+func (m *Merge) marks() (sure, doubted []media.TitleID, err error) {
+	ids, err := m.backup.AllDeleted()
+	if err != nil || !m.Own {
+		return nil, ids, err
+	}
+	for _, id := range ids {
+		own, present, ownErr := m.live.Title(id)
+		frames, err := m.backup.DeletedFrames(id)
+		switch err := errors.Join(ownErr, err); {
+		case err != nil:
+			return nil, nil, err
+		case !present || frames == own.Plan.Frames || frames == 0 && (m.Related || m.order.draft || own.Replaced):
+			sure = append(sure, id)
+		default:
+			doubted = append(doubted, id)
+		}
+	}
+	return sure, doubted, nil
 }
 
 // doubtedDeletions spares the titles that only the nodes' disks know, whose copies a mark would erase.
@@ -202,7 +225,16 @@ func (m *Merge) archives() (err error) {
 	return err
 }
 
-func (m *Merge) records() (err error) {
+func (m *Merge) records() error {
+	return m.adopt(func(visit func(ledger.Adoption) bool) error {
+		return m.backup.Scan(nil, func(key media.Key, record ledger.Record) bool {
+			return visit(ledger.Adoption{Key: key, Record: record})
+		})
+	})
+}
+
+// adopt commits the records that a walk visits.
+func (m *Merge) adopt(walk func(visit func(ledger.Adoption) bool) error) (err error) {
 	total := &m.total
 	var pending []ledger.Adoption
 	flush := func() error {
@@ -227,8 +259,8 @@ func (m *Merge) records() (err error) {
 		pending = nil
 		return nil
 	}
-	scanErr := m.backup.Scan(nil, func(key media.Key, record ledger.Record) bool {
-		if pending = append(pending, ledger.Adoption{Key: key, Record: record}); len(pending) == batch {
+	scanErr := walk(func(a ledger.Adoption) bool {
+		if pending = append(pending, a); len(pending) == batch {
 			err = flush()
 		}
 		return err == nil

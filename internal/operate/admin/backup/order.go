@@ -7,7 +7,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 // order says which of two decisions about one value is the later: a ledger's, or a backup's. Where
@@ -46,20 +45,16 @@ func choose[T any](later side, own, backup, stricter T) T {
 	return [...]T{own, stricter, backup}[later-ledgerLater]
 }
 
-// availability settles when a title that both have may be played.
+// availability settles when a title that both have may be played. If the dates would leave it no
+// time, it is withdrawn instead, since the ledger takes no such dates.
 func (o order) availability(own, backup media.Availability, at, backupAt ledger.Decisions) media.Availability {
-	return uncrossed(own, media.Availability{
+	next := media.Availability{
 		Withdrawn: choose(o.of(at.Withdrawn, backupAt.Withdrawn), own.Withdrawn, backup.Withdrawn, own.Withdrawn || backup.Withdrawn),
 		From:      choose(o.of(at.From, backupAt.From), own.From, backup.From, max(own.From, backup.From)),
 		Until:     choose(o.of(at.Until, backupAt.Until), own.Until, backup.Until, min(cmp.Or(own.Until, backup.Until), cmp.Or(backup.Until, own.Until))),
-	})
-}
-
-// uncrossed withdraws a title whose dates would leave it no time to play, since no import accepts such dates.
-func uncrossed(was, next media.Availability) media.Availability {
-	if next != was && catalog.CheckAvailability(next) != nil {
-		was.Withdrawn = true
-		return was
+	}
+	if next.Crosses(own) {
+		return media.Availability{Withdrawn: true, From: own.From, Until: own.Until}
 	}
 	return next
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -182,4 +183,96 @@ func TestABackupReplacesOnlyAnOlderOneOfItsCluster(t *testing.T) {
 			require.ErrorIs(t, err, ErrStranger)
 		}
 	})
+}
+
+func TestADeletionSparesOtherMediaThatWasGivenItsID(t *testing.T) {
+	lost := newCluster(t, time.Minute).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
+	same, other := newCluster(t, time.Minute, "body"), newCluster(t, time.Hour, "body")
+	same.origin.Cluster, other.origin.Cluster = lost.origin.Cluster, lost.origin.Cluster
+	for range 2 {
+		same.merge(t, lost.backUp(t), keyOf(1))
+		require.True(t, same.Deleted("a"))
+		other.merge(t, lost.backUp(t), keyOf(1))
+		require.True(t, other.current(t, "a").Withdrawn)
+		require.EqualValues(t, 1, other.Records())
+	}
+}
+
+// With every ledger and disk lost, nothing tells the import that the id is taken. Caches may then have
+// either content under its URLs, so the restore gives up both.
+func TestSegmentsUnderAReusedIDOutlastALateRestore(t *testing.T) {
+	lost, next := newCluster(t, time.Minute, "old"), newCluster(t, time.Hour, "new")
+	next.origin.Cluster = lost.origin.Cluster
+	next.merge(t, lost.backUp(t), keyOf(1))
+	_, saved, err := next.Record(media.Key{Title: "a"})
+	require.NoError(t, err)
+	known.Bug(t, func(t require.TestingT) { require.True(t, saved) })
+}
+
+func TestWhatADiskRemembersHoldsForTitlesThatAreImportedLater(t *testing.T) {
+	lost := empty().must(t, add(sourced("a", "/a"), sourced("gone", "/g")))
+	older := lost.backUp(t)
+	lost.must(t, add(sourced("b", "/b"), sourced("c", "/c")))
+	for _, id := range []media.TitleID{"a", "b", "c", "gone"} {
+		lost.must(t, withdraw(id, true))
+	}
+	note, err := lost.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "gone", Whole: true}}}).Restrictions()
+	require.NoError(t, err)
+
+	next := lost.recovered(t, nil)
+	next.merge(t, older, keyOf(1))
+	restricted, err := next.target(keyOf(1)).Restrict(note.Titles)
+	require.NoError(t, err)
+	require.Equal(t, []string{"a", "b", "c"}, restricted)
+	next.must(t, add(sourced("b", "/b"), sourced("c~2", "/c")))
+	for _, id := range restricted {
+		require.True(t, next.current(t, media.TitleID(id)).Withdrawn, id)
+	}
+	require.Equal(t, 4, next.TitleCount())
+}
+
+func TestOnlyTheLatestNotesCount(t *testing.T) {
+	take := func(c cluster) *ledger.Restrictions {
+		r, err := c.Restrictions()
+		require.NoError(t, err)
+		return r
+	}
+	c := empty().must(t, add(sourced("a", "/a")))
+	first, old := take(c.must(t, withdraw("a", true))), c.snapshot(t)
+	second := take(c.must(t, withdraw("a", false)))
+	back := c.rolledBack(t, old)
+	var latest []*ledger.Restrictions
+	for _, r := range []*ledger.Restrictions{first, second, {}, first, second, take(back)} {
+		latest = ledger.Latest(latest, r)
+	}
+	require.Equal(t, []*ledger.Restrictions{second, take(back)}, latest)
+	for r, want := range map[*ledger.Restrictions]bool{first: true, second: false} {
+		seen, err := back.HasSeen(r)
+		require.NoError(t, err)
+		require.Equal(t, want, seen)
+	}
+}
+
+func TestSegmentsThatWereEvictedAfterTheBackupAreFoundInTheArchive(t *testing.T) {
+	lost := newCluster(t, time.Minute, "recorded")
+	own := ledger.Archive{Folder: "s3://b/1-" + lost.origin.History.String() + "/"}
+	lost.must(t, ledger.Command{Settings: []ledger.Setting{own.Setting(), ledger.Archive{Folder: "s3://b/1-older/"}.Setting()}})
+	next := lost.recovered(t, nil).must(t, add(sourced("later", "/l")))
+	m, err := read(t, lost.backUp(t)).Into(next.target(keyOf(1)))
+	require.NoError(t, err)
+	_, err = m.Run()
+	require.NoError(t, err)
+	evicted := ledger.Record{Digest: media.Sum([]byte("evicted")), Size: 7, Holders: []member.ID{}, Facts: ledger.Facts{Archived: true}}
+	found, err := m.Evicted(func(folder ledger.Archive, visit func(ledger.Adoption) bool) error {
+		require.Equal(t, own, folder)
+		for _, key := range []media.Key{{Title: "a"}, {Title: "a", Index: 1}, {Title: "later"}} {
+			visit(ledger.Adoption{Key: key, Record: evicted})
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	require.Equal(t, 1, found)
+	record, _, err := next.Record(media.Key{Title: "a", Index: 1})
+	require.NoError(t, err)
+	require.True(t, record.Evicted() && record.Digest == evicted.Digest)
 }

@@ -138,8 +138,12 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		}
 	case leads:
 		was, next = new(*last), new(*last)
-		was.Availability = media.Availability{}
-		next.Availability = uncrossed(was.Availability, last.Availability)
+		if was.Availability = (media.Availability{}); own.Newest() == 0 { // a disk may have remembered some
+			if was.Availability, err = m.live.Availability(last.ID); err != nil {
+				return err
+			}
+		}
+		next.Availability = order{}.availability(was.Availability, last.Availability, own.Decided, s.Decided)
 		if own.Ended() && !m.backup.Deleted(last.ID.At(own.Newest())) { // the cluster deleted a title of this id, unknown to the backup
 			next.Withdrawn = true
 		}

@@ -99,8 +99,8 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	title, edit := was, EditOf(f.Row, r.Withdrawn)
 	standing.Decided.Decide(&edit, r.decided)
 	edit.Apply(&title)
-	if err := catalog.CheckAvailability(title.Availability); err != nil {
-		return err
+	if title.Crosses(was.Availability) {
+		return media.ErrCrossed
 	}
 	difference, err := f.difference(old)
 	switch {
