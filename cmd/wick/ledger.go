@@ -146,6 +146,7 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	say(result.Foreign, "The backup is not known to be this cluster's, so it only withdrew what it has deleted.")
 	list(result.Renumbered, "The backup has other media under a revision of these titles. That revision is deleted, and they go on under another")
 	list(result.Revoked, "Revoked, since the backup lacks them, are the title tokens")
+	list(result.LostTokens, "These title tokens may have been revoked after the backup, and do not work. Create them again if they are needed")
 	say(result.NewToken, `The admin token is now the backup's: "wick token show" gives it.`)
 	say(result.NewKeys, `The signing keys are now the backup's: "wick keys list --secrets" gives them.`)
 	say(result.Unsearched != "", "The archive may have segments from after the backup, and can't be listed: %s. Restore again once it can.", result.Unsearched)

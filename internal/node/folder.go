@@ -18,31 +18,42 @@ const markPrefix = "cluster-"
 // agree in every index and term, so consensus would take the one for an old copy of the other.
 // The segments have a mark of their own, since they may be on a disk of their own.
 func (n *node) markFolder() error {
-	if err := n.mark(n.Dir); err != nil {
-		return err
-	}
-	segments := filepath.Join(n.Dir, segmentsDir)
-	_ = os.MkdirAll(segments, 0o700) // the store reports a disk that fails, and the node runs without it
-	if err := n.mark(segments); errors.Is(err, errAnothers) {
-		return err
-	}
-	return nil
-}
-
-var errAnothers = errors.New("belongs to another cluster: give that cluster's file, or an empty folder")
-
-func (n *node) mark(dir string) error {
-	mark := fmt.Sprintf("%s%.8x", markPrefix, n.Cluster.Every()[0].Secret.Derive("folder"))
-	entries, err := os.ReadDir(dir)
+	own, segments := fmt.Sprintf("%s%.8x", markPrefix, n.Cluster.Every()[0].Secret.Derive("folder")), filepath.Join(n.Dir, segmentsDir)
+	mark, err := markOf(n.Dir, own)
 	if err != nil {
 		return err
+	} else if mark != "" && mark != own {
+		return fmt.Errorf("%s belongs to another cluster: give that cluster's file, or an empty folder", n.Dir)
 	}
-	for _, entry := range entries {
-		if name := entry.Name(); len(name) == len(mark) && strings.HasPrefix(name, markPrefix) && name != mark {
-			return fmt.Errorf("%s %w", dir, errAnothers)
+	// The store reports a disk that fails, and the node runs without it.
+	if other, _ := markOf(segments, own); other != "" && other != own {
+		// An operator who has lost the cluster file takes the mark off a folder, and means its segments too.
+		if _, unused := os.Stat(filepath.Join(n.Dir, ledgerDir)); mark != "" || unused != nil {
+			return fmt.Errorf("%s belongs to another cluster: give this node its own or an empty one, or delete %s in it if only the cluster file is new", segments, other)
+		}
+		if err := os.Remove(filepath.Join(segments, other)); err != nil {
+			return err
 		}
 	}
-	file, err := os.OpenFile(filepath.Join(dir, mark), os.O_CREATE, 0o600)
+	if os.MkdirAll(segments, 0o700) == nil {
+		_ = touch(filepath.Join(segments, own))
+	}
+	return touch(filepath.Join(n.Dir, own))
+}
+
+// markOf gives a folder's mark, or "". If it has several, that is not the given one.
+func markOf(dir, own string) (mark string, _ error) {
+	entries, err := os.ReadDir(dir)
+	for _, entry := range entries {
+		if name := entry.Name(); len(name) == len(own) && strings.HasPrefix(name, markPrefix) && (mark == "" || name != own) {
+			mark = name
+		}
+	}
+	return mark, err
+}
+
+func touch(path string) error {
+	file, err := os.OpenFile(path, os.O_CREATE, 0o600)
 	if err != nil {
 		return err
 	}

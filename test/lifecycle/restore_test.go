@@ -150,14 +150,19 @@ func TestABackupRestrictsACatalogueThatWasImportedAgain(t *testing.T) {
 
 func TestWhatOnlyTheDisksKnowStaysDownAndRevoked(t *testing.T) {
 	s := newShelf(t)
-	old, backup := s.issue("leaked"), backUp(t, s.Cluster)
+	old, kept := s.issue("leaked"), s.issue("kept")
+	backup := backUp(t, s.Cluster)
 	s.takeDown()
 	s.revoke("leaked")
 	token := s.Token
 	s.Wick("restart", s.Nodes[0].ID) // after which its disk surely has all that
 	wipe(t, s.Nodes, "raft", "ledger")
 	recoverAll(t, s.Cluster)
-	require.Contains(t, restore(t, s.Cluster, backup), "expired, withdrawn.")
+	said := restore(t, s.Cluster, backup)
+	require.Contains(t, said, "expired, withdrawn.")
+	require.Contains(t, said, "if they are needed: leaked.")
+	_, err := api.New(s.Nodes[0].URL, kept.titles).Titles(t.Context(), "", 1)
+	require.NoError(t, err)
 	require.Equal(t, token, s.Token)
 	s.requireRevoked(old)
 	s.requireDecisionsHold(s.Nodes...)

@@ -19,6 +19,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -75,8 +76,7 @@ type Config struct {
 	// RememberDeletions gives the ledger the deletions and revisions that only this node's disk still knows of.
 	RememberDeletions func(context.Context) error
 	Notes             Notes
-	// ListArchive visits the segments in a folder of the archive.
-	ListArchive func(context.Context, ledger.Archive, func(ledger.Adoption) bool) error
+	Archive           backup.Archive
 
 	// Vouch reports whether the node, by a time, knows of no ledger that is ahead of its own.
 	Vouch func(ctx context.Context, until time.Time) bool

@@ -101,6 +101,7 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 		if last, err = h.revokedTokens(b.Ledger, merge.Related, &result); err != nil {
 			return result, err
 		}
+		last = append(last, h.lostTokens(b.Ledger, merge.Related, notes, &result)...)
 	}
 	result.Foreign, result.Reopened = !merge.Trusted, h.awaitsRestore()
 	last = append(append(last, merge.Merged...), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
@@ -108,9 +109,7 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 		return result, err
 	}
 	// An archive can take long to list, so viewers don't wait for that.
-	evicted, err := merge.Evicted(func(folder ledger.Archive, visit func(ledger.Adoption) bool) error {
-		return h.ListArchive(h.Life, folder, visit)
-	})
+	evicted, err := merge.Evicted(h.Life, h.Archive)
 	if result.Segments += evicted; err != nil {
 		result.Unsearched = err.Error()
 	}

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -41,6 +43,24 @@ func (h *Handler) revokedTokens(backup *ledger.Ledger, related bool, result *api
 		}
 	}
 	return settings, nil
+}
+
+// lostTokens names the title tokens that only the backup has. If the ledger is new, it brings back
+// those which the disks' latest notes show not to have been revoked since.
+func (h *Handler) lostTokens(backup *ledger.Ledger, related bool, notes []*ledger.Restrictions, result *api.RestoreResult) (settings []ledger.Setting) {
+	for _, token := range backup.Settings(titleTokenPrefix) {
+		lacks := func(note *ledger.Restrictions) bool {
+			return !slices.ContainsFunc(note.Credentials, func(s ledger.Setting) bool { return reflect.DeepEqual(s, token) })
+		}
+		if _, taken := h.Ledger.Setting(token.Name); taken {
+			continue
+		} else if !related && len(notes) > 0 && !slices.ContainsFunc(notes, lacks) {
+			settings = append(settings, token)
+		} else {
+			result.LostTokens = append(result.LostTokens, strings.TrimPrefix(token.Name, titleTokenPrefix))
+		}
+	}
+	return settings
 }
 
 // merge keeps the later rotation. If that is the cluster's, its grace holds only for the backup's current token.

@@ -69,6 +69,8 @@ func TestADraftObeysOnlyTheClusterFileAndDestroysNothing(t *testing.T) {
 
 	require.NoError(t, ask(holder, "POST /catalog/withdraw"))
 	requireRefusal(t, ask(holder, "POST /catalog/delete"), http.StatusConflict, "deletes nothing")
+	requireRefusal(t, ask(holder, "PUT /nodes/n3/drain"), http.StatusConflict, "removes no node")
+	requireRefusal(t, ask(holder, "DELETE /nodes/n3"), http.StatusConflict, "removes no node")
 	requireRefusal(t, holder.Backup(t.Context(), nil), http.StatusConflict, "makes no backup")
 	_, err = holder.Import(t.Context(), api.Catalog{CSV: []byte("id,duration\nb,8\n")}, nil)
 	requireRefusal(t, err, http.StatusConflict, "imports nothing")

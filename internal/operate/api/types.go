@@ -214,6 +214,8 @@ type RestoreResult struct {
 	Restricted []string `json:"restricted,omitempty"`
 	Renumbered []string `json:"renumbered,omitempty"`
 	Revoked    []string `json:"revoked,omitempty"`
+	// LostTokens lists the title tokens that only the backup has, and which may have been revoked since.
+	LostTokens []string `json:"lost_tokens,omitempty"`
 	// Unsearched says why the archive could not be listed for segments that were evicted after the backup.
 	Unsearched string `json:"unsearched,omitempty"`
 	// NewToken and NewKeys say that the backup had later rotations.

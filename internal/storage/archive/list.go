@@ -7,6 +7,7 @@ import (
 
 	"github.com/minio/minio-go/v7"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
@@ -27,4 +28,12 @@ func (a *Archive) List(ctx context.Context, folder ledger.Archive, visit func(le
 		}
 	}
 	return err
+}
+
+// FolderOf is where this node's location has the segments of one of the cluster's histories, or empty.
+func (a *Archive) FolderOf(h member.History) string {
+	if a.cfg.Location == "" {
+		return ""
+	}
+	return a.stem + h.String() + "/"
 }

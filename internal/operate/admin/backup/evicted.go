@@ -1,37 +1,48 @@
 package backup
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// ListArchive visits the segments in a folder of the archive, until visit returns false.
-type ListArchive func(folder ledger.Archive, visit func(ledger.Adoption) bool) error
+// Archive is where the cluster evicts segments to.
+type Archive interface {
+	FolderOf(member.History) string
+	List(ctx context.Context, folder ledger.Archive, visit func(ledger.Adoption) bool) error
+}
 
 // Evicted records the segments that the backup's ledger saved and evicted after the backup was made.
 // Only saved segments go to the archive, and an object's name has its hash. It does not say which media
 // the title had, so this looks only in the folder of the backup's own history, and at the backup's titles.
-func (m *Merge) Evicted(list ListArchive) (found int, err error) {
+func (m *Merge) Evicted(ctx context.Context, archive Archive) (found int, err error) {
 	origin, named, err := m.backup.Origin()
 	if err != nil || !named || !m.Own || m.Seen && origin.History == m.into.Origin.History {
 		return 0, err
 	}
-	before := m.total.Segments
-	for _, folder := range m.backup.Archives() {
-		if !strings.HasSuffix(folder.Folder, "-"+origin.History.String()+"/") {
-			continue
-		}
-		err := m.adopt(func(visit func(ledger.Adoption) bool) error {
-			return list(folder, func(a ledger.Adoption) bool { return !m.lacks(a.Key) || visit(a) })
-		})
-		if err != nil {
-			return m.total.Segments - before, err
-		}
+	folders := slices.DeleteFunc(m.backup.Archives(), func(a ledger.Archive) bool { return !strings.HasSuffix(a.Folder, "-"+origin.History.String()+"/") })
+	if own := archive.FolderOf(origin.History); own != "" && !slices.ContainsFunc(folders, func(a ledger.Archive) bool { return a.Folder == own }) {
+		folders = append(folders, ledger.Archive{Folder: own}) // which was first used after the backup
 	}
-	return m.total.Segments - before, nil
+	before := m.total.Segments
+	for _, folder := range folders {
+		err = errors.Join(err, m.adopt(func(visit func(ledger.Adoption) bool) (err error) {
+			listErr := archive.List(ctx, folder, func(a ledger.Adoption) bool {
+				if !m.lacks(a.Key) {
+					return true
+				}
+				err = m.borrow(folder) // a folder that gave nothing leaves no trace
+				return err == nil && visit(a)
+			})
+			return errors.Join(err, listErr)
+		}))
+	}
+	return m.total.Segments - before, err
 }
 
 // lacks counts a failed read as no.

@@ -32,8 +32,8 @@ type Cluster struct {
 // Merge is one backup on its way into a cluster.
 type Merge struct {
 	ledger.Kinship
-	// Own says that the backup is this cluster's. Trusted holds also for one that names no cluster,
-	// while a recovery waits for its backup: its revocations then count.
+	// Own says that the backup is this cluster's. While a recovery waits for its backup, Trusted holds also
+	// for one that names no cluster, or is from before the cluster file was replaced: its revocations then count.
 	Own, Trusted bool
 
 	order   order
@@ -63,7 +63,7 @@ func (b *Backup) Into(c Cluster) (*Merge, error) {
 	}
 	draft := c.Ledger.AwaitsRestore(c.Origin.History)
 	m := &Merge{Kinship: kinship, Own: origin.Cluster == c.Origin.Cluster || !named && kinship.Related, into: c, live: c.Ledger, backup: b}
-	if m.Trusted = m.Own || !named && draft; !m.Trusted {
+	if m.Trusted = m.Own || draft && (!named || kinship.Related); !m.Trusted {
 		if m.Kinship = (ledger.Kinship{}); draft {
 			return nil, ErrNotAwaited
 		}
@@ -78,7 +78,20 @@ func (b *Backup) Into(c Cluster) (*Merge, error) {
 		}
 		return err
 	})
+	if err == nil && !m.Trusted {
+		err = b.eachSaved(m.checkReplacement)
+	}
 	return m, err
+}
+
+// checkReplacement lets another cluster's backup replace a title's media only if it has that media as an earlier revision.
+func (m *Merge) checkReplacement(s *saved) error {
+	current, listed, err := m.live.Current(s.last().ID)
+	if listed && current.ID.Revision() < s.last().ID.Revision() &&
+		!slices.ContainsFunc(s.revisions, func(t *media.Title) bool { return t.Plan.Difference(&current.Plan) == "" }) {
+		return &ClashError{current.ID.Base()}
+	}
+	return err
 }
 
 // Run is safe to repeat.
@@ -211,9 +224,11 @@ func (m *Merge) renumber() error {
 }
 
 // archives lists the folders in which the backup's evicted segments lie.
-func (m *Merge) archives() (err error) {
+func (m *Merge) archives() error { return m.borrow(m.backup.Archives()...) }
+
+func (m *Merge) borrow(folders ...ledger.Archive) (err error) {
 	var cmd ledger.Command
-	for _, a := range m.backup.Archives() {
+	for _, a := range folders {
 		setting := ledger.Archive{Folder: a.Folder, Cleared: ledger.Borrowed}.Setting()
 		if _, listed := m.live.Setting(setting.Name); !listed {
 			cmd.Settings = append(cmd.Settings, setting)

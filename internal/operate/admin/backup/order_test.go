@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -253,6 +254,18 @@ func TestOnlyTheLatestNotesCount(t *testing.T) {
 	}
 }
 
+// bucket has segments by folder.
+type bucket map[string][]ledger.Adoption
+
+func (bucket) FolderOf(h member.History) string { return "s3://new/1-" + h.String() + "/" }
+
+func (b bucket) List(_ context.Context, folder ledger.Archive, visit func(ledger.Adoption) bool) error {
+	for _, a := range b[folder.Folder] {
+		visit(a)
+	}
+	return nil
+}
+
 func TestSegmentsThatWereEvictedAfterTheBackupAreFoundInTheArchive(t *testing.T) {
 	lost := newCluster(t, time.Minute, "recorded")
 	own := ledger.Archive{Folder: "s3://b/1-" + lost.origin.History.String() + "/"}
@@ -263,16 +276,41 @@ func TestSegmentsThatWereEvictedAfterTheBackupAreFoundInTheArchive(t *testing.T)
 	_, err = m.Run()
 	require.NoError(t, err)
 	evicted := ledger.Record{Digest: media.Sum([]byte("evicted")), Size: 7, Holders: []member.ID{}, Facts: ledger.Facts{Archived: true}}
-	found, err := m.Evicted(func(folder ledger.Archive, visit func(ledger.Adoption) bool) error {
-		require.Equal(t, own, folder)
-		for _, key := range []media.Key{{Title: "a"}, {Title: "a", Index: 1}, {Title: "later"}} {
-			visit(ledger.Adoption{Key: key, Record: evicted})
-		}
-		return nil
+	found, err := m.Evicted(t.Context(), bucket{
+		own.Folder:                             {{Key: media.Key{Title: "a"}, Record: evicted}, {Key: media.Key{Title: "a", Index: 1}, Record: evicted}, {Key: media.Key{Title: "later"}, Record: evicted}},
+		"s3://b/1-older/":                      {{Key: media.Key{Title: "a", Index: 2}, Record: evicted}},
+		bucket{}.FolderOf(lost.origin.History): {{Key: media.Key{Title: "a", Index: 3}, Record: evicted}},
 	})
 	require.NoError(t, err)
-	require.Equal(t, 1, found)
+	require.Equal(t, 2, found)
+	require.Len(t, next.Archives(), 3)
 	record, _, err := next.Record(media.Key{Title: "a", Index: 1})
 	require.NoError(t, err)
 	require.True(t, record.Evicted() && record.Digest == evicted.Digest)
+}
+
+func TestALateBackupBringsNoDeletedTitleBackUnderALaterRevision(t *testing.T) {
+	whole := ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}
+	eachVersion(t, func(t *testing.T, lost cluster) {
+		survivor := lost.recovered(t, lost.snapshot(t))
+		survivor.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(survivor.origin.History)}}).must(t, whole)
+		backup := lost.must(t, add(sourced("a~2", "/b"))).must(t, remove("a")).backUp(t)
+		stranger := empty().must(t, add(sourced("a", "/a"))).must(t, whole)
+		for _, c := range []cluster{survivor, stranger} {
+			c.merge(t, backup, keyOf(1))
+			current := c.current(t, "a")
+			require.True(t, current == nil || current.Withdrawn && c.version == member.Version3)
+		}
+	})
+	eachVersion(t, func(t *testing.T, lost cluster) {
+		survivor := lost.recovered(t, lost.must(t, whole).snapshot(t))
+		survivor.merge(t, lost.must(t, add(sourced("a~2", "/b"))).backUp(t), keyOf(1))
+		require.Equal(t, lost.current(t, "a"), survivor.current(t, "a"), "an undeletion is the later word")
+	})
+}
+
+func TestAnotherClustersBackupReplacesNoFilm(t *testing.T) {
+	foreign := empty().must(t, add(sourced("a", "/a"), sourced("a~2", "/b"))).must(t, remove("a")).backUp(t)
+	_, err := read(t, foreign).Into(newCluster(t, time.Minute).target(keyOf(1)))
+	require.Equal(t, &ClashError{"a"}, err)
 }

@@ -112,7 +112,15 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		return err
 	}
 	leads := last.ID.Revision() > own.Newest() // it is the current revision once it is added
+	deletion := m.deletionOf(&own, s)
 	switch {
+	case leads && deletion == ledgerLater:
+		for _, title := range s.revisions {
+			if m.Own && !m.live.Deleted(title.ID) {
+				st.Delete = append(st.Delete, ledger.Deletion{ID: title.ID})
+			}
+		}
+		return nil
 	case own.Current == nil && !leads && last.Availability != (media.Availability{}):
 		return nil // only a current revision can be given a restriction
 	case leads && s.Current == nil && !m.Own:
@@ -144,9 +152,7 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 			}
 		}
 		next.Availability = order{}.availability(was.Availability, last.Availability, own.Decided, s.Decided)
-		if own.Ended() && !m.backup.Deleted(last.ID.At(own.Newest())) { // the cluster deleted a title of this id, unknown to the backup
-			next.Withdrawn = true
-		}
+		next.Withdrawn = next.Withdrawn || deletion == unproved
 	default:
 		return nil
 	}
@@ -154,6 +160,21 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		st.Edits = append(st.Edits, edit)
 	}
 	return nil
+}
+
+// deletionOf orders the cluster's deletion of a whole title, if there was one, and the backup's last revision.
+func (m *Merge) deletionOf(own *ledger.Standing, s *saved) side {
+	switch later := m.order.of(own.Decided.Media, s.Decided.Media); {
+	case own.Current != nil || own.Decided.Media == 0:
+		return backupLater
+	case later != unproved:
+		return later
+	case m.order.draft && m.backup.Deleted(s.last().ID.At(own.Newest())): // a draft deletes nothing
+		return backupLater
+	case !m.order.draft && (m.Shared > 0 || !m.Related): // it was deleted after the two had parted
+		return ledgerLater
+	}
+	return unproved
 }
 
 func (m *Merge) addRevision(kept *media.Title, at, backupAt ledger.Decisions, st *step) error {
