@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -20,20 +21,11 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// terminator stands for a proxy that ends TLS.
-type terminator struct{ http.RoundTripper }
-
-func (p terminator) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.URL.Scheme = "http"
-	return p.RoundTripper.RoundTrip(r)
-}
+// An https URL reaches the plain server, as it would through a proxy that ends TLS.
+func init() { http.DefaultTransport.(*http.Transport).DialTLSContext = new(net.Dialer).DialContext }
 
 // holder is a client that has the cluster file.
-func (f *follower) holder(t *testing.T) *api.Client {
-	direct := http.DefaultTransport
-	http.DefaultTransport = terminator{direct}
-	t.Cleanup(func() { http.DefaultTransport = direct })
+func (f *follower) holder() *api.Client {
 	return f.file.Client(strings.Replace(f.url, "http", "https", 1), f.file.Token(""))
 }
 
@@ -49,7 +41,7 @@ func (f *follower) backUp(t *testing.T) *io.SectionReader {
 func TestADraftObeysOnlyTheClusterFileAndDestroysNothing(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\na,8\n")
-	backup, holder, recovered := f.backUp(t), f.holder(t), member.NewHistory(true)
+	backup, holder, recovered := f.backUp(t), f.holder(), member.NewHistory(true)
 	f.change(func() { f.history = recovered })
 	ask := func(client *api.Client, request string) error {
 		method, path, _ := strings.Cut(request, " ")

@@ -24,6 +24,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/storage/archive"
 )
 
 var errCutOff = errors.New("cut off")
@@ -64,6 +65,7 @@ func newFollower(t *testing.T) *follower {
 		},
 		SourcePrefixes:    source.Prefixes{"/library", "https://masters.example", "s3://masters/new/"},
 		RememberDeletions: func(context.Context) error { return nil },
+		Archive:           archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
 		Notes:             f,
 		Vouch:             func(context.Context, time.Time) bool { return true },
 		Process:           func() api.Process { return api.Process{} },

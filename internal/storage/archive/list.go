@@ -18,7 +18,15 @@ func (a *Archive) List(ctx context.Context, folder ledger.Archive, visit func(le
 	defer end()
 	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key, Recursive: true}, &err) {
 		c, other := disk.ParseCopy(path.Base(found.Key))
-		if other != nil || found.Key != objectOf(v.key, c) || found.Size <= 0 || found.Size > math.MaxUint32 {
+		if other != nil || found.Key != objectOf(v.key, c) {
+			continue
+		}
+		if found.Size == 0 { // which no segment is, so the listing left it out
+			if found, other = v.client.StatObject(v.ctx, v.bucket, found.Key, minio.StatObjectOptions{}); other != nil {
+				return other
+			}
+		}
+		if found.Size <= 0 || found.Size > math.MaxUint32 {
 			continue
 		}
 		v.watchdog.Stop() // the caller's time is not the bucket's
