@@ -47,7 +47,7 @@ func (n *Network) open(ctx context.Context, id, via member.ID, proto string) (*t
 
 // reach opens the connection under TLS.
 func (n *Network) reach(ctx context.Context, id, via member.ID, ackTimeout time.Duration) (net.Conn, error) {
-	to, ok := n.Member(id)
+	to, ok := n.address(id)
 	if id == n.self {
 		to, ok = member.Member{ID: id, PeerAddr: n.Addr()}, true
 	}
@@ -62,6 +62,15 @@ func (n *Network) reach(ctx context.Context, id, via member.ID, ackTimeout time.
 		setAckTimeout(raw, ackTimeout)
 	}
 	return raw, err
+}
+
+// Accepts reports whether the node's port takes a new connection, or is reached by a detour.
+func (n *Network) Accepts(ctx context.Context, id member.ID) bool {
+	raw, err := n.reach(ctx, id, member.None, messageAckTimeout)
+	if err == nil {
+		raw.Close()
+	}
+	return err == nil || n.link(id).path().via != member.None
 }
 
 // secure closes raw if it fails.

@@ -42,6 +42,7 @@ type Network struct {
 	dialTCP  func(context.Context, member.Member) (net.Conn, error)
 	listener net.Listener
 	book     atomic.Pointer[[]member.Member] // sorted by id
+	others   atomic.Pointer[[]member.Member] // see Introduce
 	handlers [1 << 8]atomic.Pointer[handler]
 	calls    *calls
 	tunnels  atomic.Int32 // of others, through this node
@@ -82,6 +83,7 @@ func Listen(cfg Config) (*Network, error) {
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
 	n.SetMembers(nil)
+	n.Introduce(nil)
 	n.Handle(probes, n.receiveProbe)
 	n.calls = newCalls(n)
 	n.spawn(n.calls.serve)
@@ -129,6 +131,23 @@ func (n *Network) SetMembers(members []member.Member) {
 	slices.SortFunc(book, func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) })
 	book = slices.Clip(book)
 	n.book.Store(&book)
+}
+
+// Introduce gives the addresses of nodes that may be members, so that they can be asked. They stay
+// out of the address book. The slice must not be modified afterwards.
+func (n *Network) Introduce(others []member.Member) { n.others.Store(&others) }
+
+// address finds where to dial a node.
+func (n *Network) address(id member.ID) (member.Member, bool) {
+	if m, ok := n.Member(id); ok {
+		return m, true
+	}
+	for _, m := range *n.others.Load() {
+		if m.ID == id {
+			return m, true
+		}
+	}
+	return member.Member{}, false
 }
 
 // Members is the address book in order of id. The slice is shared and must not be modified.

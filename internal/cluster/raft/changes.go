@@ -10,7 +10,8 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-var errChanging = errors.New("another change of members is under way")
+// errNotYet has a command tried again in a moment.
+var errNotYet = errors.New("the leader can't decide yet")
 
 func (n *Node) membership() *membership { return n.members.Load() }
 
@@ -27,7 +28,7 @@ func (n *Node) Members() []member.Member {
 // leader. Of two lists in one History, the one with the higher version is the newer. A node that knows
 // no cluster gives version zero and no members. The slice is shared and must not be modified.
 func (n *Node) Membership() (version uint64, members []member.Member) {
-	r := n.membership()
+	r := n.newest()
 	return r.version(), r.Members
 }
 
@@ -42,6 +43,9 @@ func (n *Node) adopt(r *membership) bool {
 	}
 	n.members.Store(r)
 	n.net.SetMembers(r.Members)
+	if r.version() >= n.newest().version() {
+		n.beyond.Store(nil)
+	}
 	if old.has(n.self) && !r.has(n.self) {
 		n.stop(ErrRemoved)
 	}
@@ -71,9 +75,10 @@ func (n *Node) AddMember(ctx context.Context, m member.Member) error {
 	})
 }
 
-// RemoveMember removes a node, unless that would leave a majority of the rest out of reach. Asked
+// RemoveMember removes a node, unless that would leave no majority of the rest that can commit. Asked
 // to remove itself, the leader resigns and returns ErrNotLeader: ask its successor.
 func (n *Node) RemoveMember(ctx context.Context, id member.ID) error {
+	var t trial
 	return n.changeMembers(ctx, func(l *leader, done func(any, error)) error {
 		r := l.membership()
 		if !r.has(id) {
@@ -82,14 +87,8 @@ func (n *Node) RemoveMember(ctx context.Context, id member.ID) error {
 		}
 		members := slices.DeleteFunc(slices.Clone(r.Members), func(m member.Member) bool { return m.ID == id })
 		rest := membership{Members: members, Joining: without(r.Joining, id)}
-		answering := 0
-		for _, m := range members {
-			if rest.votes(m.ID) && (m.ID == l.self || l.followers[m.ID].answers(l.now)) {
-				answering++
-			}
-		}
-		if answering < rest.majority() {
-			return fmt.Errorf("without %s, only %d of %d voters would be in reach", id, answering, rest.voters())
+		if err := l.try(&t, &rest, nil); err != nil {
+			return fmt.Errorf("without %s, %w", id, err)
 		}
 		if id == l.self {
 			l.resign("it is being removed")
@@ -99,15 +98,18 @@ func (n *Node) RemoveMember(ctx context.Context, id member.ID) error {
 	})
 }
 
-// changeMembers waits its turn to run a change.
 func (n *Node) changeMembers(ctx context.Context, change func(*leader, func(any, error)) error) error {
+	if err := n.commandInTurn(ctx, change); err != nil {
+		return err
+	}
+	// Its caller may now destroy a node that this one, restarted without the change, would need.
+	return n.storeState(ctx)
+}
+
+// commandInTurn repeats a command until the leader can decide it.
+func (n *Node) commandInTurn(ctx context.Context, f func(*leader, func(any, error)) error) error {
 	for {
-		err := n.command(ctx, change)
-		if err == nil {
-			// Its caller may now destroy a node that this one, restarted without the change, would need.
-			return n.storeState(ctx)
-		}
-		if !errors.Is(err, errChanging) {
+		if err := n.command(ctx, f); !errors.Is(err, errNotYet) {
 			return err
 		}
 		if !sleep.For(ctx, turnGap) {
@@ -120,12 +122,13 @@ func (n *Node) changeMembers(ctx context.Context, change func(*leader, func(any,
 // those of earlier leaders.
 func (l *leader) proposeMembership(members []member.Member, joining []member.ID, done func(any, error)) error {
 	if l.state.Commit < l.settledAt {
-		return errChanging
+		return errNotYet
 	}
 	next, err := newMembership(l.tail.last().Index+1, members, joining)
 	if err != nil {
 		return err
 	}
+	next.Term, next.History = l.state.Term, l.History()
 	if err := l.propose(append([]byte{entryMembership}, next.encode()...), done); err != nil {
 		return err
 	}

@@ -33,6 +33,9 @@ type copyRequest struct {
 	After   wal.Position   `cbor:"1,keyasint"` // the asker's last committed entry
 	Through uint64         `cbor:"2,keyasint"` // the source must have committed this much
 	History member.History `cbor:"3,keyasint,omitempty"`
+	Best    wal.Position   `cbor:"4,keyasint,omitzero"`  // a roll call's best log, which it wants whether committed or not
+	Fence   uint64         `cbor:"5,keyasint,omitempty"` // that call's term
+	Sample  sample         `cbor:"6,keyasint,omitzero"`  // of the asker's committed entries, to be compared
 }
 
 type frame struct {
@@ -42,16 +45,15 @@ type frame struct {
 	At         wal.Position `cbor:"4,keyasint,omitzero"` // before Entries; after the chunks, the snapshot's
 	Entries    []wal.Entry  `cbor:"5,keyasint,omitempty"`
 	End        bool         `cbor:"6,keyasint,omitempty"`
+	Unsettled  bool         `cbor:"7,keyasint,omitempty"` // Entries end the best log, and may not be committed
 }
 
 // copyFrom commits and applies the log through at least the given index, from the first source
 // that can give it. The node has no replica meanwhile.
 func (n *Node) copyFrom(sources []member.ID, through uint64) error {
-	n.deaf.Store(true)
-	defer n.deaf.Store(false)
 	errs := []error{fmt.Errorf("no node gave the log through entry %d", through)}
 	for _, source := range sources {
-		err := n.copyOnce(source, through)
+		err := n.copyOnce(source, copyRequest{Through: through})
 		if n.state.Commit >= through {
 			return nil
 		}
@@ -60,13 +62,19 @@ func (n *Node) copyFrom(sources []member.ID, through uint64) error {
 	return errors.Join(errs...)
 }
 
-func (n *Node) copyOnce(source member.ID, through uint64) error {
+// copyOnce fills in the rest of a request. It asks for what follows the commit index, unless After is set.
+func (n *Node) copyOnce(source member.ID, want copyRequest) error {
+	n.deaf.Store(true)
+	defer n.deaf.Store(false)
 	if err := errors.Join(n.writeAndWait(nil), n.awaitApplier()); err != nil {
 		return err
 	}
-	after, _ := n.disk.At(n.state.Commit)
+	if want.After.Index == 0 {
+		want.After, _ = n.disk.At(n.state.Commit)
+	}
 	// A snapshot must not take the state machine back.
-	request, err := cbor.Marshal(copyRequest{After: after, Through: max(through, n.applied.get()), History: n.History()})
+	want.Through, want.History = max(want.Through, n.applied.get()), n.History()
+	request, err := cbor.Marshal(want)
 	if err != nil {
 		return err
 	}
@@ -79,6 +87,9 @@ func (n *Node) copyOnce(source member.ID, through uint64) error {
 		return err
 	}
 	defer resp.Body.Close()
+	if resp.StatusCode == http.StatusPreconditionFailed {
+		return errDiverged
+	}
 	if resp.StatusCode != http.StatusOK {
 		return peer.ResponseError(source, resp)
 	}
@@ -100,6 +111,8 @@ func (n *Node) copyOnce(source member.ID, through uint64) error {
 		case err != nil || f.End:
 		case f.Snapshot:
 			err = n.restore(source, &chunkReader{next: next})
+		case f.Unsettled:
+			err = n.takeUnsettled(f.At, f.Entries)
 		case len(f.Entries) > 0:
 			err = n.takeEntries(f.At, f.Entries)
 		}
@@ -154,14 +167,34 @@ func (n *Node) takeEntries(prev wal.Position, entries []wal.Entry) error {
 	}
 	n.adopt(next)
 	b := n.commitCopied(entries[len(entries)-1].Position())
-	b.Prev, b.Entries = prev, entries
-	for len(b.Entries) > 0 && n.disk.Holds(b.Entries[0].Position()) {
-		b.Prev, b.Entries = b.Entries[0].Position(), b.Entries[1:]
-	}
+	b.Prev, b.Entries = n.lacking(prev, entries)
 	for _, e := range entries {
 		n.apply(task{entry: e})
 	}
 	return errors.Join(n.writeAndWait(b), n.awaitApplier())
+}
+
+// takeUnsettled makes the log the best log. The node is fenced, so it acknowledges these entries to no
+// leader, and whatever they replace is in a less up-to-date log and so was never committed.
+func (n *Node) takeUnsettled(prev wal.Position, entries []wal.Entry) error {
+	if _, last := n.disk.Bounds(); !last.Before(n.bestLog) {
+		return nil
+	}
+	if len(entries) == 0 || entries[len(entries)-1].Position() != n.bestLog ||
+		prev.Index != n.state.Commit || !n.disk.Holds(prev) || !wal.Follow(prev, entries) {
+		return errors.New("the entries don't lead from this node's log to the best")
+	}
+	b := n.batch()
+	b.Prev, b.Entries = n.lacking(prev, entries)
+	return n.writeAndWait(b)
+}
+
+// lacking drops the first entries, as far as the log has them.
+func (n *Node) lacking(prev wal.Position, entries []wal.Entry) (wal.Position, []wal.Entry) {
+	for len(entries) > 0 && n.disk.Holds(entries[0].Position()) {
+		prev, entries = entries[0].Position(), entries[1:]
+	}
+	return prev, entries
 }
 
 // chunkReader reads a snapshot out of frames.

@@ -31,6 +31,7 @@ type election struct {
 	canvassedAt time.Time // when it last queued behind a candidate
 
 	jury    *jury // nil unless it is on one
+	seated  seating
 	ousting ousting
 }
 
@@ -71,7 +72,7 @@ func (r *replica) expect(first member.ID) {
 	r.lostAt = r.now
 	r.queueBehind(r.membership().turn(r.state.Term, first))
 	if first == r.self {
-		r.standAt = r.now
+		r.standAt, r.scouting = r.now, true // it was named, so it need not ask whether it is wanted
 	}
 	r.giveUpAt = r.now.Add(silence)
 }
@@ -83,10 +84,8 @@ func (r *replica) follow(leader member.ID) {
 	if known, _ := r.Leader(); known != leader {
 		// The line is new with each term. Its first moments are busy enough without greetings.
 		r.greetAt = r.now.Add(time.Second + time.Duration(min(r.turn(), standbys))*2*heartbeat)
-		if r.jury == nil || r.jury.term != r.state.Term {
-			r.jury = r.empanel(leader)
-		}
 	}
+	r.empanel(leader)
 	r.setLeader(leader, r.state.Term)
 }
 
@@ -187,11 +186,9 @@ func (r *replica) canvass() {
 }
 
 func (r *replica) onCandidate(from member.ID, m *message) {
-	// The node that has to win may not know that it has a vote; one that was removed may not know that.
-	if version := r.membership().version(); version > m.Index {
+	outdated := m.Index < r.membership().version()
+	if outdated {
 		r.onWho(from, m)
-	} else if version < m.Index {
-		r.send(from, &message{Kind: kindWho, Index: version})
 	}
 	if r.loyal() {
 		return
@@ -205,7 +202,7 @@ func (r *replica) onCandidate(from member.ID, m *message) {
 	}
 	_ = r.raft.ForgetLeader() // as for Campaign
 	ballot := &message{Kind: answerKind, Term: r.state.Term, Reject: true}
-	if !m.At.Before(r.bestLog) {
+	if !outdated && !m.At.Before(r.bestLog) {
 		answer := r.step(&pb.Message{Type: &kind, From: new(uint64(from)), Term: &m.Term, Index: &m.At.Index, LogTerm: &m.At.Term})
 		if answer != nil {
 			ballot.Term, ballot.Reject = answer.GetTerm(), answer.GetReject()

@@ -33,6 +33,10 @@ type follower struct {
 	rewoundAt stamp // refusals of appends sent before this are stale
 	heardAt   time.Time
 	sentAt    time.Time
+	knockedAt time.Time // when it last asked to be readmitted
+
+	pingedAt time.Time // if it is a juror
+	shutOut  bool      // it says that it can't dial the leader
 
 	prompt      bool          // it gets entries at once, not with its next heartbeat
 	delay, cost time.Duration // from sending it entries to their ack, and its rank by that
@@ -206,7 +210,7 @@ func (l *leader) encodeAppend(s span, w *sweep) []byte {
 	if w.encoded[s] == nil {
 		w.encoded[s] = l.encode(message{
 			Kind: kindAppend, Term: l.state.Term, Stamp: w.stamp, Index: l.state.Commit, Applied: l.applied.get(),
-			At: l.tail.at(s.after), Entries: l.tail.slice(s.after, s.through),
+			At: l.tail.at(s.after), Entries: l.tail.slice(s.after, s.through), Nonce: l.membership().version(),
 		})
 	}
 	return w.encoded[s]

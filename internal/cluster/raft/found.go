@@ -119,7 +119,10 @@ func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, 
 		if err != nil {
 			return b, err
 		}
-		return b, writeLineage(fs, dir, old.branch(fork))
+		if err := writeLineage(fs, dir, old.branch(fork)); err != nil {
+			return b, err
+		}
+		return b, forgetDivergence(fs, dir)
 	})
 }
 

@@ -68,14 +68,23 @@ func writeLineage(fs vfs.FS, dir string, next lineage) error {
 	case old != lineage{}:
 		err = fs.Rename(from, to)
 	default:
-		var file vfs.File
-		if file, err = fs.Create(to, vfs.WriteCategoryUnspecified); err == nil {
-			err = file.Close()
-		}
+		err = createEmpty(fs, to)
 	}
 	if err != nil {
 		return err
 	}
+	return syncFolder(fs, dir)
+}
+
+func createEmpty(fs vfs.FS, path string) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+func syncFolder(fs vfs.FS, dir string) error {
 	folder, err := fs.OpenDir(dir)
 	if err != nil {
 		return err
@@ -99,6 +108,7 @@ func (n *Node) setLineage(next lineage) bool {
 		return false
 	}
 	n.lineage.Store(&next)
+	n.beyond.Store(nil)
 	n.log.Info("following a history", "history", next.ID.String())
 	return true
 }
@@ -186,6 +196,6 @@ func (n *Node) Apart() []member.ID {
 	return slices.Sorted(maps.Keys(s.heardAt))
 }
 
-// Superseded reports whether another history has had a leader since the node's own last had one.
-// What the node has applied may then differ from what the cluster serves.
-func (n *Node) Superseded() bool { return n.split.superseded.Load() }
+// Superseded reports whether another history has had a leader since the node's own last had one, or the
+// node has diverged from its own. What it has applied may then differ from what the cluster serves.
+func (n *Node) Superseded() bool { return n.split.superseded.Load() || n.diverged.Load() }

@@ -35,6 +35,9 @@ type jury struct {
 	own       complaint
 	round     int
 
+	dialler     dialler
+	failedDials int // of the leader, in a row
+
 	pingAt       time.Time
 	lateAt       time.Time // when the leader last was, even if that was no cause for complaint
 	excusedUntil time.Time // a term's first work, or a large append, would hold any leader up until then
@@ -90,19 +93,34 @@ func (m *membership) host(id member.ID) string {
 	return ""
 }
 
-// empanel gives the node its jury for the term, or nil if it is not on it.
-func (r *replica) empanel(leader member.ID) *jury {
-	ids := r.membership().jurors(r.state.Term, leader)
-	if len(ids) < 2 || !slices.Contains(ids, r.self) {
-		return nil
+// seating is what a jury was drawn for.
+type seating struct {
+	term    uint64
+	members *membership
+	jurors  []member.ID
+}
+
+// empanel gives the node its jury, or none if it is not on it. A new term or a change of members draws again.
+func (r *replica) empanel(leader member.ID) {
+	old := r.seated
+	if old.term == r.state.Term && old.members == r.membership() {
+		return
 	}
-	j := &jury{term: r.state.Term, began: r.now, lateAt: r.now, excusedUntil: r.now.Add(memory), defendant: &pinged{id: leader}}
+	ids := r.membership().jurors(r.state.Term, leader)
+	r.seated = seating{r.state.Term, r.membership(), ids}
+	if old.term == r.state.Term && slices.Equal(ids, old.jurors) {
+		return
+	}
+	if r.jury = nil; len(ids) < 2 || !slices.Contains(ids, r.self) {
+		return
+	}
+	r.jury = &jury{term: r.state.Term, began: r.now, lateAt: r.now, excusedUntil: r.now.Add(memory), defendant: &pinged{id: leader}}
+	r.jury.dialler.nextAt = r.jury.excusedUntil
 	for _, id := range ids {
 		if id != r.self {
-			j.jurors = append(j.jurors, &pinged{id: id})
+			r.jury.jurors = append(r.jury.jurors, &pinged{id: id})
 		}
 	}
-	return j
 }
 
 func (j *jury) all() []*pinged { return append(slices.Clip(j.jurors), j.defendant) }
@@ -147,7 +165,7 @@ func (r *replica) sit() time.Time {
 	}
 	ping := &message{Kind: kindHello, Term: j.term, Stamp: stamp(r.now.Sub(j.began).Microseconds()) + 1}
 	r.judge()
-	ping.Reject = r.now.Sub(j.own.last) < heartbeat
+	ping.Reject, ping.New = r.now.Sub(j.own.last) < heartbeat, r.shutOut(j)
 	for _, p := range j.all() {
 		r.send(p.id, ping)
 	}
@@ -160,6 +178,9 @@ func (r *replica) onPing(from member.ID, m *message) {
 		r.reply(from, pong)
 	} else { // the leader writes a large entry before anyone else does
 		r.send(from, pong)
+	}
+	if r.leading != nil && m.Term == r.state.Term {
+		r.leading.noteDials(from, m.New)
 	}
 	if j := r.jury; j != nil && j.term == m.Term && m.Reject {
 		if p := j.find(from); p != nil {

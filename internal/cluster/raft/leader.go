@@ -43,6 +43,7 @@ type leader struct {
 	excusedUntil time.Time
 	slowDisk     lag
 	slowMachine  lag
+	dialler      dialler
 }
 
 type proposal struct {
@@ -191,7 +192,7 @@ func (l *leader) handle(from member.ID, m *message) {
 	case m.Kind == kindRead:
 		l.onRead(from, m.Nonce)
 	case m.Kind == kindReadmit:
-		l.returning[from] = m
+		l.returning[from], f.knockedAt = m, l.now
 	}
 }
 
@@ -269,14 +270,27 @@ func (l *leader) unfit() string {
 	switch {
 	case l.now.Before(l.excusedUntil):
 		return ""
-	case l.now.Sub(l.timeOf(l.vouched)) > isolation:
+	case l.isolated():
 		return "no majority answers"
 	case slowDisk > stall+slack:
 		return "its disk is stalled"
 	case slowMachine > stall+slack:
 		return "its state machine is stalled"
+	case l.keepsOutAMajority(slack):
+		return "it can't commit without the nodes that wait to be readmitted"
 	}
 	return ""
+}
+
+// isolated reports whether a majority has not answered for too long. If it was a bare one, any successor
+// would need the very node that is late, or this one, so the leader waits for longer.
+func (l *leader) isolated() bool {
+	vouchedAt := l.timeOf(l.vouched)
+	if alone := l.now.Sub(vouchedAt); alone <= isolation || alone > bareIsolation {
+		return alone > isolation
+	}
+	around := func(f *follower) bool { return vouchedAt.Sub(latest(f.heardAt, f.knockedAt)) < syncPatience }
+	return l.vouched == 0 || l.countVoters(l.builtFor, around) > l.builtFor.majority()
 }
 
 // lag times how long this node takes to reach an index that a majority has reached. A stall that

@@ -21,6 +21,9 @@ type membership struct {
 	// Joining members receive the log but don't vote until they have caught up. A new node can't
 	// be let in by a majority that it is needed for.
 	Joining []member.ID `cbor:"3,keyasint,omitempty"`
+	// The term and the history of the entry that set it. Both are zero for the founders, and from older releases.
+	Term    uint64         `cbor:"4,keyasint,omitempty"`
+	History member.History `cbor:"5,keyasint,omitempty"`
 }
 
 func newMembership(index uint64, members []member.Member, joining []member.ID) (*membership, error) {
@@ -105,6 +108,23 @@ func (r *membership) has(id member.ID) bool {
 func (r *membership) votes(id member.ID) bool { return r.has(id) && !slices.Contains(r.Joining, id) }
 func (r *membership) voters() int             { return len(r.Members) - len(r.Joining) }
 func (r *membership) majority() int           { return r.voters()/2 + 1 }
+
+// meets reports whether the two differ by one voter at most, so that any of their majorities share a node.
+func (r *membership) meets(other *membership) bool {
+	shared := 0
+	for _, m := range r.Members {
+		if r.votes(m.ID) && other.votes(m.ID) {
+			shared++
+		}
+	}
+	return r.voters()+other.voters()-2*shared <= 1
+}
+
+// madeIn reports whether the index and term are known to be those of a history. A recovery may
+// take over a membership without the entry that set it.
+func (r *membership) madeIn(h member.History) bool {
+	return r.History == h || r.Term == 0 && !h.Recovered()
+}
 
 // turn is a node's place in the line of candidates that forms when a term's leader is lost. The
 // order changes with the term, so that no set of dead nodes is always at the front.

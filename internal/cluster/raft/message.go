@@ -19,7 +19,7 @@ type kind uint8
 
 // The kinds of message, with the fields that each uses besides Term. The numbers are on the wire.
 const (
-	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp; a heartbeat if empty
+	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp, Nonce (the membership's version); a heartbeat if empty
 	kindAck                        // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
 	kindBehind                     // Index (to copy through), Nodes (to copy from), At (needless for a log that has it)
 	kindResign                     // Node (the successor); in a verdict also Nodes (the leader) and Turn (verdicts in vain)
@@ -34,10 +34,10 @@ const (
 	kindReadmitted                 // Nonce, Index (to copy through), Nodes, Membership
 	kindWho                        // Index (of the asker's membership), New (it agrees to a founding)
 	kindKnown                      // Node (the leader), Membership
-	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), At (the best log, once enough do)
-	kindPresent                    // Nonce, Round, At, Boot, Witness, Forced, Index, Membership
-	kindVerdict                    // Boot, At (the best log), Node (the first candidate), Membership
-	kindHello                      // keeps a connection open; with a Stamp it is a juror's ping, and Reject its complaint
+	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), At (the best log, once enough do), New (it knows a busy answer)
+	kindPresent                    // Nonce, Round, At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
+	kindVerdict                    // Boot, At (the best log), Node (its holder), Size (how many answered), Forced, Membership
+	kindHello                      // keeps a connection open; with a Stamp it is a juror's ping, Reject its complaint, and New says that it can't dial the leader
 	kindBulk                       // Size (of the next append, which may take a while to arrive)
 	kindRelay                      // Parcels, Nodes (to pass them to)
 	kindParcels                    // Parcels

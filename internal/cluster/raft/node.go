@@ -49,6 +49,8 @@ type StateMachine interface {
 // Network is the part of a peer.Network that consensus uses.
 type Network interface {
 	SetMembers([]member.Member)
+	Introduce([]member.Member)
+	Accepts(ctx context.Context, id member.ID) bool
 	Send(to member.ID, ch peer.Channel, msg []byte)
 	Handle(ch peer.Channel, handle func(from member.ID, msg []byte))
 	Mux() *http.ServeMux
@@ -59,7 +61,9 @@ type Network interface {
 type Config struct {
 	Self  member.ID
 	Dir   string          // the node's folder, in which consensus keeps its log and its history's mark
-	Seeds []member.Member // whom a node with an empty folder asks for the members
+	Seeds []member.Member // the cluster file's members, which may be older or newer than the log's
+	// Removed, if set, reports whether the state machine knows a node to have been removed.
+	Removed func(member.ID) bool
 	// MayFound lets a node with an empty folder found a cluster with the seeds, if all of them may.
 	MayFound bool
 	// FirstStart says that the cluster's secret was only just drawn, so there is no earlier cluster to listen for.
@@ -89,8 +93,8 @@ const maxBacklog = 32 << 20
 // Node is one member's part in consensus. Its methods are safe for concurrent use.
 type Node struct {
 	self     member.ID
-	boot     uint64
 	seeds    []member.Member
+	removed  func(member.ID) bool
 	net      Network
 	machine  StateMachine
 	mayFound bool
@@ -121,12 +125,16 @@ type Node struct {
 	compactAt atomic.Int64
 	snapshots chan struct{} // a token for each snapshot being sent
 
-	lineage  atomic.Pointer[lineage]
-	split    split
-	callers  callers
-	standing standing
-	members  atomic.Pointer[membership]
-	leader   atomic.Pointer[leadership]
+	lineage    atomic.Pointer[lineage]
+	split      split
+	callers    callers
+	standing   standing
+	members    atomic.Pointer[membership]
+	beyond     atomic.Pointer[membership] // a newer one that the node can't take yet; see learn
+	diverged   atomic.Bool
+	unreadable atomic.Bool // the last attempt to read the end of the log for a peer failed, or hangs
+	fenced     atomic.Pointer[fence]
+	leader     atomic.Pointer[leadership]
 	watchers
 	reads
 	relay
@@ -134,7 +142,12 @@ type Node struct {
 	// Only the goroutine of live uses these. The disk follows them.
 	state            wal.State
 	storedMembership *membership
-	bestLog          wal.Position // see verdict
+	boot             uint64       // drawn anew each time that the node rejoins
+	bestLog          wal.Position // see onVerdict
+	unled            int          // roll calls in a row whose best log brought no leader
+	anchor           *membership  // the latest that the log has committed, as of the last news
+	toldBy           member.ID    // whom to ask next for a snapshot with the membership beyond
+	agreed           leadership   // see agrees
 }
 
 // Start opens the node's log and returns. It rejoins the cluster meanwhile; see Ready.
@@ -149,7 +162,7 @@ func start(cfg Config, fs vfs.FS, limits limits) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		self: cfg.Self, boot: rand.Uint64() | 1, seeds: cfg.Seeds, net: cfg.Net, machine: cfg.Machine,
+		self: cfg.Self, seeds: cfg.Seeds, removed: cfg.Removed, net: cfg.Net, machine: cfg.Machine,
 		mayFound: cfg.MayFound, fs: fs, dir: cfg.Dir, disk: disk, limits: limits, log: cfg.Log, state: disk.State(),
 		stopped: make(chan struct{}), ready: make(chan struct{}), failed: make(chan error, 1),
 		inbox: newMailbox[event](), writes: newMailbox[write](), tasks: newMailbox[task](),
@@ -186,9 +199,15 @@ func (n *Node) load() (err error) {
 		return err
 	}
 	n.lineage.Store(&own)
+	diverged, err := hasDiverged(n.fs, n.dir)
+	if err != nil {
+		return err
+	}
+	n.diverged.Store(diverged)
 	n.split.heardAt = map[member.ID]time.Time{}
 	n.applied.set(uint64(n.machine.Applied()))
 	n.leader.Store(&leadership{})
+	n.fenced.Store(&fence{})
 	n.currentAt.Store(never)
 	n.compactAt.Store(int64(n.limits.log + rand.IntN(n.limits.log)))
 	n.storedMembership = &membership{}
@@ -200,6 +219,7 @@ func (n *Node) load() (err error) {
 	}
 	n.members.Store(n.storedMembership)
 	n.net.SetMembers(n.Members())
+	n.net.Introduce(n.seeds)
 	return nil
 }
 
@@ -247,6 +267,11 @@ func (n *Node) live() error {
 		var behind *message
 		if behind, err = n.runReplica(first); err != nil {
 			break
+		}
+		if behind == nil {
+			n.setLeader(member.None, 0)
+			first, err = n.rejoin()
+			continue
 		}
 		first = member.None
 		if err := n.copyFrom(behind.Nodes, behind.Index); err != nil && n.ctx.Err() == nil {

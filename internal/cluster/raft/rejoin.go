@@ -68,6 +68,11 @@ type rejoiner struct {
 
 // rejoin returns once the node may take part in Raft.
 func (n *Node) rejoin() (first member.ID, err error) {
+	// No verdict or readmission that was meant for an earlier time counts now.
+	n.boot, n.bestLog = rand.Uint64()|1, wal.Position{}
+	if err := n.writeAndWait(nil); err != nil {
+		return member.None, err
+	}
 	v := &rejoiner{Node: n, now: time.Now(), newAt: map[member.ID]time.Time{}}
 	v.warnAt = v.now.Add(5 * rollCallGrace)
 	v.holdOff(loyalty)
@@ -99,6 +104,15 @@ func (n *Node) rejoin() (first member.ID, err error) {
 	return v.first, nil
 }
 
+// warns spaces out the warnings of a node that waits for long.
+func (v *rejoiner) warns() bool {
+	if !v.now.After(v.warnAt) {
+		return false
+	}
+	v.warnAt = v.now.Add(time.Minute)
+	return true
+}
+
 // holdOff puts off this node's own roll call. Nodes convene in order of id.
 func (v *rejoiner) holdOff(d time.Duration) {
 	place, _ := v.membership().find(v.self)
@@ -106,6 +120,9 @@ func (v *rejoiner) holdOff(d time.Duration) {
 }
 
 func (v *rejoiner) handle(from member.ID, m *message) {
+	if v.diverged.Load() {
+		return
+	}
 	v.noteCaller(from, m)
 	if v.mayDefect(m) {
 		v.defect(m.Lineage)
@@ -113,8 +130,14 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 	if !v.accepts(from, m) {
 		return
 	}
-	if v.adopt(m.Membership) && v.rollCall != nil {
+	if v.learn(from, m.Membership) && v.rollCall != nil {
 		v.holdOff(0)
+	}
+	if m.Kind == kindRollCall {
+		v.yieldTo(from, m)
+	}
+	if v.outOfStep() || v.asksFor(from, m) {
+		return
 	}
 	switch m.Kind {
 	case kindAppend:
@@ -135,12 +158,13 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 			v.onReadmitted(from, m)
 		}
 	case kindRollCall:
-		v.onRollCall(from, m)
+		v.measureAgainst(m.At)
+		v.answerRollCall(from, m, v.boot)
 	case kindPresent:
 		v.onPresent(from, m)
 	case kindVerdict:
-		if m.Boot == v.boot && v.membership().known() {
-			v.onVerdict(m)
+		if m.Boot == v.boot && v.membership().known() && (m.Forced || v.outnumbers(m.Size)) {
+			v.onVerdict(m, v.unled > 0)
 		}
 	default:
 	}
@@ -160,6 +184,17 @@ func (v *rejoiner) heardOf(leader member.ID) {
 
 func (v *rejoiner) act() time.Time {
 	v.forgetSilentLeader()
+	if v.outOfStep() {
+		if !v.diverged.Load() && !v.now.Before(v.askAt) {
+			v.leap()
+			v.now = time.Now()
+			v.holdOff(loyalty)
+		}
+		if !v.now.Before(v.askAt) {
+			v.askAt = v.now.Add(resend)
+		}
+		return v.askAt
+	}
 	if !v.now.Before(v.askAt) {
 		v.askAt = v.now.Add(resend)
 		v.ask()
@@ -169,7 +204,11 @@ func (v *rejoiner) act() time.Time {
 		return v.askAt
 	}
 	if v.rollCall == nil && !v.now.Before(v.conveneAt) {
-		v.convene()
+		if v.diskBusy() {
+			v.holdOff(loyalty)
+		} else {
+			v.convene()
+		}
 	}
 	if v.rollCall != nil {
 		return earliest(v.askAt, v.actInRollCall())
@@ -191,8 +230,7 @@ func (v *rejoiner) ask() {
 	if v.isNew() && v.founder() != v.self {
 		v.send(v.founder(), &message{Kind: kindWho, New: true})
 	}
-	if v.now.After(v.warnAt) && !v.membership().has(v.self) {
-		v.warnAt = v.now.Add(time.Minute)
+	if !v.membership().has(v.self) && v.warns() {
 		v.log.Warn("waiting to be added to a cluster, or for every listed node to start on an empty folder", "found_one", v.membership().known())
 	}
 }
@@ -219,14 +257,15 @@ func (v *rejoiner) onReadmitted(leader member.ID, m *message) {
 	v.spendVote(m.Term, leader)
 	v.state.Witness, v.state.Forced = true, false
 	v.write(write{batch: v.batch()})
-	v.done, v.first = true, leader
+	v.done, v.first, v.agreed = true, leader, leadership{leader, member.Epoch(m.Term)}
 	v.log.Info("readmitted", "leader", leader, "epoch", m.Term, "index", v.state.Commit)
 }
 
 // onVerdict takes the result of a roll call. The node may have acknowledged entries that it now
-// lacks, all of them within the best log. Rather than copy them, it refuses its vote to any log that
-// is less up to date, its own included, and the next leader brings it the entries.
-func (v *rejoiner) onVerdict(m *message) {
+// lacks, all of them within the best log. So it refuses its vote to any log that is less up to date, its
+// own included, and the next leader brings it the entries. A node that fetches them at once can stand
+// itself, should their holder be slow or die.
+func (v *rejoiner) onVerdict(m *message, fetch bool) {
 	if applied := v.applied.get(); applied > m.At.Index {
 		v.stop(fmt.Errorf("this node applied entry %d, but the best log ends at %d: too many nodes lost data. "+
 			"Recover the cluster from this node, or empty its folder", applied, m.At.Index))
@@ -235,6 +274,11 @@ func (v *rejoiner) onVerdict(m *message) {
 	v.bestLog = m.At
 	v.measureAgainst(m.At)
 	v.spendVote(m.Term, v.self)
+	if _, last := v.disk.Bounds(); fetch && last.Before(v.bestLog) && m.Node != v.self {
+		if err := v.copyOnce(m.Node, copyRequest{Best: m.At, Fence: m.Term}); err != nil && v.ctx.Err() == nil {
+			v.log.Warn("can't copy the best log", "from", m.Node, "error", err)
+		}
+	}
 	if _, last := v.disk.Bounds(); !last.Before(v.bestLog) {
 		v.state.Witness = true
 	}

@@ -35,8 +35,8 @@ type replica struct {
 	behind   *message // ends the replica, so that the node can copy what it lacks
 }
 
-// runReplica takes part in Raft until the node stops, or is told that it is behind. first is
-// the leader, or the node that should stand first, if one is known.
+// runReplica takes part in Raft until the node stops, is told that it is behind, or has to rejoin.
+// first is the leader, or the node that should stand first, if one is known.
 func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 	r, err := n.newReplica()
 	if err != nil {
@@ -50,7 +50,7 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 	}()
 	timer, armed := n.inbox.newAlarm(), r.now
 	defer timer.Stop()
-	for r.behind == nil {
+	for r.behind == nil && !r.mustRejoin() {
 		if err := n.await(n.inbox.bell); err != nil {
 			return nil, err
 		}
@@ -61,17 +61,35 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 		for _, e := range n.inbox.take() {
 			if e.call != nil {
 				e.call(r)
-			} else if r.accepts(e.from, e.message) {
+			} else if !r.outOfStep() && r.accepts(e.from, e.message) && !r.asksFor(e.from, e.message) {
 				r.handle(e)
 			}
 		}
 		n.inbox.done()
+		if r.outOfStep() {
+			return nil, nil
+		}
 		if next := r.act(); next.Before(armed) || !armed.After(r.now) {
 			armed = next
 			timer.set(next)
 		}
 	}
 	return r.behind, nil
+}
+
+// mustRejoin reports whether the node has waited long enough for a candidate with the best log. Only
+// a new roll call may settle for another, and to the others that is as if the node had restarted.
+func (r *replica) mustRejoin() bool {
+	if leader, _ := r.Leader(); leader != member.None {
+		r.unled = 0
+		return false
+	}
+	if !r.tail.last().Before(r.bestLog) || r.now.Sub(r.lostAt) < syncPatience<<min(r.unled, 3) {
+		return false
+	}
+	r.unled++
+	r.log.Info("no node with the best log leads; calling the roll again", "best_log", r.bestLog.Index)
+	return true
 }
 
 // newReplica loads the end of the log. All committed entries have been handed to the applier.
@@ -117,7 +135,9 @@ func (r *replica) handle(e event) {
 	}
 	switch m.Kind {
 	case kindAppend:
-		r.onAppend(from, e.via, m)
+		if r.agrees(from, m) {
+			r.onAppend(from, e.via, m)
+		}
 	case kindBulk:
 		if m.Term == r.state.Term {
 			r.follow(from)
@@ -155,7 +175,7 @@ func (r *replica) handle(e event) {
 	case kindWho:
 		r.onWho(from, m)
 	case kindKnown:
-		if r.leading == nil && r.adopt(m.Membership) {
+		if r.learn(from, m.Membership) {
 			r.write(write{batch: r.batch()})
 		}
 	case kindRollCall:

@@ -38,6 +38,8 @@ type sim struct {
 	history  *history
 	limits   limits
 	members  []member.Member
+	seeds    []member.Member // the cluster file, if it does not list the members
+	removed  []member.ID     // as the state machines know them
 	disks    map[member.ID]disk
 	mayFound bool
 
@@ -60,6 +62,7 @@ type simNode struct {
 	disk
 	diskGate, applyGate gate
 	diskFull            atomic.Bool
+	readsFail           atomic.Bool
 	syncTime            atomic.Int64
 }
 
@@ -138,6 +141,11 @@ func (s *sim) start(ids ...member.ID) {
 		n.disk.machine.gate = &n.applyGate
 		n.syncTime.Store(int64(time.Millisecond))
 		cfg := Config{Self: id, Dir: simDir, Seeds: s.members, Net: s.net.attach(id), Machine: n.disk.machine, MayFound: s.mayFound}
+		removed := s.removed
+		cfg.Removed = func(id member.ID) bool { return slices.Contains(removed, id) }
+		if s.seeds != nil {
+			cfg.Seeds = s.seeds
+		}
 		if os.Getenv("WICK_TEST_LOG") != "" {
 			cfg.Log = slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", id)
 		}
@@ -169,6 +177,11 @@ func (n *simNode) inject(op errorfs.Op) error {
 		time.Sleep(time.Duration(n.syncTime.Load()))
 		n.diskGate.pass()
 	case errorfs.OpFileWriteAt, errorfs.OpFileSync, errorfs.OpCreate:
+	case errorfs.OpFileReadAt:
+		if n.readsFail.Load() {
+			return syscall.EIO
+		}
+		return nil
 	default:
 		return nil
 	}
@@ -183,7 +196,7 @@ func (s *sim) noteLeader(id member.ID, epoch member.Epoch) {
 	defer s.mu.Unlock()
 	if other, ok := s.leaders[epoch]; ok && id != member.None {
 		assert.Equal(s.t, other, id, "two leaders in epoch %d", epoch)
-	} else if id != member.None {
+	} else if id != member.None && s.leaders != nil { // nil once a test has split the cluster
 		s.leaders[epoch] = id
 	}
 }

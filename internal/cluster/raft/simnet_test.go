@@ -7,6 +7,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,7 @@ type simNet struct {
 	drop    func(*message) bool
 	cut     func(from, to member.ID) bool
 	holdUp  func(from, to member.ID) time.Duration // of one message, and so of those behind it
+	shut    []member.ID                            // they accept no new connection
 	ends    map[member.ID]*simEnd
 	links   map[[2]member.ID]*simLink
 	sent    map[member.ID]traffic
@@ -45,7 +47,8 @@ type simEnd struct {
 	mux    *http.ServeMux
 	handle func(member.ID, []byte)
 
-	busyUntil time.Time
+	book, others []member.Member // whom it can dial
+	busyUntil    time.Time
 }
 
 func (s *simNet) change(f func()) {
@@ -62,8 +65,14 @@ func (s *simNet) attach(id member.ID) *simEnd {
 
 func (s *simNet) open(from, to member.ID) bool { return s.cut == nil || !s.cut(from, to) }
 
-func (e *simEnd) SetMembers([]member.Member) {}
-func (e *simEnd) Mux() *http.ServeMux        { return e.mux }
+func (e *simEnd) SetMembers(members []member.Member) { e.net.change(func() { e.book = members }) }
+func (e *simEnd) Introduce(others []member.Member)   { e.net.change(func() { e.others = others }) }
+func (e *simEnd) Mux() *http.ServeMux                { return e.mux }
+
+func (e *simEnd) Accepts(_ context.Context, id member.ID) (ok bool) {
+	e.net.change(func() { ok = e.net.ends[id] != nil && !slices.Contains(e.net.shut, id) })
+	return ok
+}
 
 func (e *simEnd) Handle(_ peer.Channel, handle func(member.ID, []byte)) {
 	e.net.change(func() { e.handle = handle })
@@ -116,7 +125,11 @@ func (e *simEnd) Send(to member.ID, _ peer.Channel, msg []byte) {
 
 func (e *simEnd) Do(ctx context.Context, to member.ID, method, path string, body []byte) (*http.Response, error) {
 	var server *simEnd
-	e.net.change(func() { server = e.net.ends[to] })
+	e.net.change(func() {
+		if slices.ContainsFunc(slices.Concat(e.book, e.others), func(m member.Member) bool { return m.ID == to }) {
+			server = e.net.ends[to]
+		}
+	})
 	request, err := http.NewRequestWithContext(ctx, method, path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -27,8 +27,22 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	defer n.disk.Pin()()
+	if request.Best.Index > 0 {
+		n.checkReadable()
+		// As for a leader, the machine may be ahead of the commit index.
+		if f := n.fenced.Load(); f.term == request.Fence && f.applied <= request.Best.Index && n.disk.Holds(request.Best) {
+			n.proven.Store(max(n.proven.Load(), f.applied))
+		}
+		if n.disk.Holds(request.After) {
+			request.Through = 0 // no snapshot is sent that could take the asker back
+		}
+	}
 	if err := n.awaitStored(r.Context(), request.Through, copyStart/2); err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	if own, err := n.sampleOf(request.Sample.After, request.Sample.Through); err == nil && own != request.Sample {
+		http.Error(w, errDiverged.Error(), http.StatusPreconditionFailed)
 		return
 	}
 	needsSnapshot := request.After.Index <= n.committedOnDisk() && !n.disk.Holds(request.After)
@@ -53,10 +67,23 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 		at, err = n.sendSnapshot(r.Context(), send)
 	}
 	if err == nil {
-		err = n.sendEntries(at, send)
+		at, err = n.sendEntries(at, send)
+	}
+	if err == nil && at.Index < request.Best.Index && n.disk.Holds(request.Best) {
+		err = n.sendUnsettled(at, request.Best, send)
+	}
+	if err == nil {
+		err = send(frame{End: true})
 	}
 	if err != nil && n.ctx.Err() == nil {
 		n.log.Warn("can't finish a copy for a peer", "error", err)
+	}
+}
+
+func (n *Node) checkReadable() {
+	if base, last := n.disk.Bounds(); last != base {
+		n.unreadable.Store(true)
+		n.unreadable.Store(n.disk.Read(last.Index-1, last.Index, func(wal.Entry) error { return nil }) != nil)
 	}
 }
 
@@ -109,7 +136,7 @@ func (n *Node) sendSnapshot(ctx context.Context, send func(frame) error) (at wal
 }
 
 // sendEntries sends the committed entries after at, until it has all but caught up with the disk.
-func (n *Node) sendEntries(at wal.Position, send func(frame) error) error {
+func (n *Node) sendEntries(at wal.Position, send func(frame) error) (wal.Position, error) {
 	f, size := frame{At: at}, 0
 	for full := true; full; {
 		full = false
@@ -127,8 +154,21 @@ func (n *Node) sendEntries(at wal.Position, send func(frame) error) error {
 			return err
 		})
 		if err != nil {
-			return err
+			return at, err
 		}
 	}
-	return errors.Join(send(f), send(frame{End: true}))
+	return at, send(f)
+}
+
+// sendUnsettled sends the end of the best log in one frame, so that the asker stores all of it or none.
+func (n *Node) sendUnsettled(at, best wal.Position, send func(frame) error) error {
+	f := frame{At: at, Unsettled: true}
+	err := n.disk.Read(at.Index, best.Index, func(e wal.Entry) error {
+		f.Entries = append(f.Entries, e)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return send(f)
 }

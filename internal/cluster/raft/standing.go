@@ -39,6 +39,16 @@ type ownLog struct {
 
 // Standing is the node's standing now.
 func (n *Node) Standing() Standing {
+	if n.diverged.Load() {
+		return Adrift
+	}
+	if n.outOfStep() {
+		return min(n.standingOfLog(), Adrift)
+	}
+	return n.standingOfLog()
+}
+
+func (n *Node) standingOfLog() Standing {
 	select {
 	case <-n.ready:
 		return Current

@@ -13,6 +13,8 @@ const (
 	silence = 500 * time.Millisecond
 	// isolation is how long a leader goes on without answers from a majority.
 	isolation = 750 * time.Millisecond
+	// bareIsolation is the same, if no more than a majority were answering before.
+	bareIsolation = 5 * time.Second
 	// turnGap separates the turns of candidates, and of conveners of a roll call.
 	turnGap = 30 * time.Millisecond
 	// campaignLife is how long a candidate keeps votes. A voter that restarts may have forgotten one.

@@ -102,7 +102,7 @@ func (n *Node) runWriter() {
 		}
 		n.writes.done()
 		for i, w := range writes {
-			if w.reply != nil && (i+1 == len(writes) || !supersedes(writes[i+1], w)) {
+			if w.reply != nil && !n.fencedOff(w.reply) && (i+1 == len(writes) || !supersedes(writes[i+1], w)) {
 				n.send(w.to, w.reply)
 			}
 			if w.then != nil {
@@ -111,6 +111,8 @@ func (n *Node) runWriter() {
 		}
 	}
 }
+
+func (n *Node) fencedOff(m *message) bool { return m.Kind == kindAck && m.Term < n.fenced.Load().term }
 
 // maxBatches keeps a record within what CBOR decodes by default.
 const maxBatches = 1 << 16

@@ -1,0 +1,190 @@
+package raft
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+)
+
+var founders = []member.ID{1, 2, 3}
+
+// growAndRollBack grows three nodes to seven, and stops the founders on copies from before.
+func (s *sim) growAndRollBack(commitsBetween int) (want []string) {
+	s.commit(3)
+	time.Sleep(time.Second)
+	old := map[member.ID]disk{}
+	for _, id := range founders {
+		old[id] = s.backup(id)
+	}
+	s.crash(founders...) // so that the cluster goes on in the very term that the copies will pick
+	s.start(founders...)
+	s.commit(commitsBetween)
+	s.grow(4)
+	want = s.node(s.converge()).disk.machine.commands()
+	time.Sleep(time.Second)
+	s.crash(founders...)
+	maps.Copy(s.disks, old)
+	return want
+}
+
+func TestFoundersOnOldFoldersWaitForTheNodesThatTheFileNames(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateRunning(t, seed, 3, func(s *sim) {
+			want := s.growAndRollBack(int(seed%3) * 20)
+			if seed%2 == 0 {
+				s.crash(s.all()...)
+			} else {
+				s.commit(1)
+				s.partition(founders...)
+			}
+			s.start(founders...)
+			s.requireStuck(founders...)
+			s.heal()
+			s.converge()
+			for _, id := range s.all() {
+				require.Subset(t, s.node(id).disk.machine.commands(), want)
+			}
+		})
+	})
+}
+
+func TestANodeThatTheFileNamesAndTheClusterRemovedHoldsNobodyUp(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		s.grow(4)
+		s.seeds = s.members
+		s.shrink(7, 6, 5, 4)
+		s.removed = []member.ID{4, 5, 6, 7}
+		s.converge()
+		s.crash(s.all()...)
+		s.start(1, 2)
+		s.converge()
+	})
+}
+
+// With an old cluster file as well, the founders can't know. They go on alone, in a log of their own.
+func (s *sim) splitOff(commits int) {
+	s.seeds = s.members[:3]
+	s.commit(1)
+	s.partition(founders...)
+	rest := s.running
+	shared := s.history
+	s.mu.Lock()
+	s.running, s.leaders = map[member.ID]*simNode{}, nil
+	s.mu.Unlock()
+	s.history = &history{}
+	for _, id := range founders {
+		m := s.disks[id].machine
+		if m.history = s.history; len(m.entries) > s.history.len() {
+			s.history.entries = slices.Clone(m.entries)
+		}
+	}
+	s.start(founders...)
+	s.commit(commits)
+	s.converge()
+	time.Sleep(time.Second)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.Copy(s.running, rest)
+	s.history = shared
+}
+
+func TestASplitEndsWithTheOlderSideKeepingWhatItHas(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateRunning(t, seed, 3, func(s *sim) {
+			want := s.growAndRollBack(1)
+			s.splitOff(30 + int(seed%3)*100)
+			kept := s.node(1).disk.machine.commands()
+			if seed%2 == 0 {
+				s.crash(s.all()...)
+			}
+			s.heal()
+			for range 2 { // it lasts through a restart
+				time.Sleep(5 * rollCallGrace)
+				for _, id := range founders {
+					require.True(t, s.node(id).Superseded())
+					require.Equal(t, kept, s.node(id).disk.machine.commands())
+					require.NoError(t, s.node(id).Close())
+				}
+				require.Subset(t, s.node(s.commit(1)).disk.machine.commands(), want)
+				s.crash(founders...)
+				s.start(founders...)
+			}
+			s.crash(founders...)
+			s.wipe(founders...)
+			s.start(founders...)
+			s.converge()
+		})
+	})
+}
+
+// The founders' few entries have indexes and terms that the cluster used too, before it grew.
+func TestEqualIndexAndTermJoinNoTwoLogs(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulate(t, seed, 3, func(s *sim) {
+			compacted := seed%2 == 0 // so that the logs can't be compared
+			if !compacted {
+				s.limits = defaultLimits
+			}
+			s.start(s.all()...)
+			s.growAndRollBack(300)
+			s.splitOff(2)
+			for _, id := range founders {
+				m := s.node(id).disk.machine
+				m.mu.Lock()
+				m.history = s.history
+				m.mu.Unlock()
+			}
+			s.heal()
+			time.Sleep(5 * rollCallGrace)
+			want := s.node(s.commit(1)).disk.machine.commands()
+			time.Sleep(time.Second)
+			for _, id := range founders {
+				if n := s.node(id); !n.Superseded() {
+					require.True(t, compacted)
+					require.Equal(t, want, n.disk.machine.commands())
+				}
+			}
+		})
+	})
+}
+
+func TestANodeThatMissedAReplacementElectsWithTheNewMembers(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateRunning(t, seed, 3, func(s *sim) {
+			s.commit(1)
+			if seed%2 == 0 { // nor does its file know the newcomer
+				s.seeds = s.members
+			}
+			time.Sleep(time.Second)
+			s.crash(3)
+			s.grow(1)
+			s.shrink(1)
+			s.converge()
+			s.crash(2)
+			s.start(3)
+			s.converge()
+		})
+	})
+}
+
+func TestANodeThatWakesAmongStrangersCatchesUp(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateRunning(t, seed, 3, func(s *sim) {
+			s.partition(3)
+			s.grow(3)
+			s.shrink(1, 2)
+			for range 100 {
+				s.commit(3)
+				time.Sleep(turnGap)
+			}
+			s.cut(nil)
+			s.converge()
+			require.Equal(t, s.members, s.node(3).Members())
+		})
+	})
+}
