@@ -128,7 +128,7 @@ func (l *leader) proposeMembership(members []member.Member, joining []member.ID,
 	if err != nil {
 		return err
 	}
-	next.Term, next.History = l.state.Term, l.History()
+	next.Term, next.History, next.Highest = l.state.Term, l.History(), l.membership().highest()
 	if err := l.propose(append([]byte{entryMembership}, next.encode()...), done); err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ type membership struct {
 	// The term and the history of the entry that set it. Both are zero for the founders, and from older releases.
 	Term    uint64         `cbor:"4,keyasint,omitempty"`
 	History member.History `cbor:"5,keyasint,omitempty"`
+	Highest member.ID      `cbor:"6,keyasint,omitempty"` // of the members before, so that a removed one is no stranger
 }
 
 func newMembership(index uint64, members []member.Member, joining []member.ID) (*membership, error) {
@@ -108,6 +109,9 @@ func (r *membership) has(id member.ID) bool {
 func (r *membership) votes(id member.ID) bool { return r.has(id) && !slices.Contains(r.Joining, id) }
 func (r *membership) voters() int             { return len(r.Members) - len(r.Joining) }
 func (r *membership) majority() int           { return r.voters()/2 + 1 }
+
+// highest is the id of the last node that is known to have been added.
+func (r *membership) highest() member.ID { return max(r.Highest, r.Members[len(r.Members)-1].ID) }
 
 // meets reports whether the two differ by one voter at most, so that any of their majorities share a node.
 func (r *membership) meets(other *membership) bool {

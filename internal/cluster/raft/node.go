@@ -62,7 +62,8 @@ type Config struct {
 	Self  member.ID
 	Dir   string          // the node's folder, in which consensus keeps its log and its history's mark
 	Seeds []member.Member // the cluster file's members, which may be older or newer than the log's
-	// Removed, if set, reports whether the state machine knows a node to have been removed.
+	// Removed, if set, reports whether the state machine knows a node to have been removed. The
+	// memberships of older releases don't tell.
 	Removed func(member.ID) bool
 	// MayFound lets a node with an empty folder found a cluster with the seeds, if all of them may.
 	MayFound bool

@@ -27,7 +27,7 @@ import (
 func (n *Node) strangers() (ids []member.ID) {
 	if r := n.membership(); r.known() {
 		for _, m := range n.seeds {
-			if m.ID > r.Members[len(r.Members)-1].ID && (n.removed == nil || !n.removed(m.ID)) {
+			if m.ID > r.highest() && (n.removed == nil || !n.removed(m.ID)) {
 				ids = append(ids, m.ID)
 			}
 		}

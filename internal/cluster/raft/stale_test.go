@@ -55,10 +55,10 @@ func TestFoundersOnOldFoldersWaitForTheNodesThatTheFileNames(t *testing.T) {
 
 func TestANodeThatTheFileNamesAndTheClusterRemovedHoldsNobodyUp(t *testing.T) {
 	simulateRunning(t, 1, 3, func(s *sim) {
-		s.grow(4)
-		s.seeds = s.members
-		s.shrink(7, 6, 5, 4)
-		s.removed = []member.ID{4, 5, 6, 7}
+		s.grow(2)
+		s.removed = []member.ID{6, 7} // as by an older release
+		s.seeds = append(slices.Clone(s.members), simMember(6), simMember(7))
+		s.shrink(5, 4)
 		s.converge()
 		s.crash(s.all()...)
 		s.start(1, 2)
@@ -97,7 +97,7 @@ func TestASplitEndsWithTheOlderSideKeepingWhatItHas(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulateRunning(t, seed, 3, func(s *sim) {
 			want := s.growAndRollBack(1)
-			s.splitOff(30 + int(seed%3)*100)
+			s.splitOff(100 + int(seed%3)*100)
 			kept := s.node(1).disk.machine.commands()
 			if seed%2 == 0 {
 				s.crash(s.all()...)
