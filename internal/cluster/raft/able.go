@@ -51,21 +51,18 @@ type trial struct {
 // try succeeds once a majority of a membership, not counting some nodes, has synced the trial's
 // entry. It returns errNotYet while that may still happen.
 func (l *leader) try(t *trial, r *membership, leaving []member.ID) error {
-	stays := func(f *follower) bool { return f.answers(l.now) && !slices.Contains(leaving, f.id) }
-	if count := l.countVoters(r, stays); count < r.majority() {
-		return fmt.Errorf("%w: only %d of %d voters would be in reach", ErrNoMajority, count, r.voters())
-	}
 	if t.term != l.state.Term {
 		if err := l.propose(nil, nil); err != nil {
 			return err
 		}
 		*t = trial{l.state.Term, l.tail.last().Index, l.now}
 	}
-	switch count := l.countVoters(r, func(f *follower) bool { return stays(f) && f.match >= t.index }); {
+	synced := func(f *follower) bool { return f.match >= t.index && f.answers(l.now) && !slices.Contains(leaving, f.id) }
+	switch count := l.countVoters(r, synced); {
 	case count >= r.majority():
 		return nil
 	case l.now.Sub(t.began) > syncPatience:
-		return fmt.Errorf("%w: only %d of %d voters would be left whose disks take writes", ErrNoMajority, count, r.voters())
+		return fmt.Errorf("%w: only %d of %d voters would be in reach, with disks that take writes", ErrNoMajority, count, r.voters())
 	}
 	return errNotYet
 }
