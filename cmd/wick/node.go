@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node"
 	"github.com/wick-cluster/wick/internal/node/local"
+	"github.com/wick-cluster/wick/internal/node/logqueue"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
@@ -155,7 +156,8 @@ node in the cluster file runs on an empty folder.`,
 		if cfg.Procs < 0 {
 			return fmt.Errorf("--procs is %d, and can't be negative", cfg.Procs)
 		}
-		if err := shared.configure(&cfg, cmd.ErrOrStderr()); err != nil {
+		log := logqueue.New(cmd.ErrOrStderr(), func(lines int) { cfg.Log.Warn("dropped lines of this log while it was not read", "lines", lines) })
+		if err := shared.configure(&cfg, log); err != nil {
 			return err
 		}
 		if cfg.Self, err = member.ParseID(id); err != nil {
@@ -194,7 +196,8 @@ node in the cluster file runs on an empty folder.`,
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
 		surviveClosedPipes()
-		if err = node.Run(cmd.Context(), cfg); !errors.Is(err, node.ErrRestart) {
+		err = node.Run(cmd.Context(), cfg)
+		if log.Flush(); !errors.Is(err, node.ErrRestart) {
 			return err
 		}
 		if cmd.Context().Err() != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -18,6 +19,7 @@ type Roster interface {
 	Drain(ctx context.Context, id member.ID) error
 	Undrain(ctx context.Context, id member.ID) error
 	Remove(ctx context.Context, id member.ID, force bool) error
+	Stop(ctx context.Context) error
 }
 
 // done is the answer of a change that has nothing to report.
@@ -77,8 +79,20 @@ func (h *Handler) pausePrewarm(paused bool) func(*http.Request) (any, error) {
 	}
 }
 
-// restart answers with the process that is about to be replaced.
-func (h *Handler) restart(*http.Request) (any, error) {
+// stopTimeout outlasts an election, and the coordinator's check of the others' disks.
+const stopTimeout = 20 * time.Second
+
+// restart answers with the process that is about to be replaced, once the cluster can spare it.
+func (h *Handler) restart(r *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), stopTimeout)
+	defer cancel()
+	err := h.Roster.Stop(ctx)
+	if refused, ok := errors.AsType[roster.Refusal](err); ok {
+		return nil, refusal(http.StatusConflict, "%v", refused)
+	}
+	if err != nil {
+		return nil, refusal(http.StatusServiceUnavailable, "no coordinator has let the node stop: %v", err)
+	}
 	h.Restart()
 	return h.Process(), nil
 }

@@ -1,4 +1,4 @@
-// Package roster adds and removes members, on behalf of any node.
+// Package roster adds and removes members, and lets them stop, on behalf of any node.
 //
 // The coordinator decides each change alone and in turn, so that two operators can't take the same
 // id, or together leave the cluster without a majority.
@@ -15,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/raft"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
@@ -39,6 +40,8 @@ func Leaving(l *ledger.Ledger, id member.ID) bool {
 // Consensus holds the membership.
 type Consensus interface {
 	Members() []member.Member
+	Joining() []member.ID
+	Spare(ctx context.Context, ids ...member.ID) error
 	AddMember(ctx context.Context, m member.Member) error
 	RemoveMember(ctx context.Context, id member.ID) error
 	Resign(ctx context.Context) error
@@ -57,13 +60,17 @@ type Config struct {
 // Roster changes who the members are. Every change is safe to repeat.
 type Roster struct {
 	Config
-	turn sync.Mutex
+	turn     sync.Mutex
+	markedAt map[member.ID]sighting // guarded by turn
 }
 
 // Refusal is a change that must not be made.
 type Refusal string
 
 func (r Refusal) Error() string { return string(r) }
+
+// errOlderCoordinator is on the wire, and must not be reworded.
+const errOlderCoordinator Refusal = "the coordinator runs an older version that does not know this change"
 
 type action uint8
 
@@ -73,6 +80,7 @@ const (
 	undrain
 	remove
 	forceRemove
+	stop
 )
 
 type change struct {
@@ -87,7 +95,7 @@ type outcome struct {
 
 // New returns a roster, and decides other nodes' changes whenever this one leads.
 func New(cfg Config) *Roster {
-	r := &Roster{Config: cfg}
+	r := &Roster{Config: cfg, markedAt: map[member.ID]sighting{}}
 	peer.HandleCall(cfg.Net, changePath, func(ctx context.Context, _ member.ID, c change) (outcome, error) {
 		return r.decide(ctx, c)
 	})
@@ -145,7 +153,10 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 	if view.Coordinator != r.Net.Self() {
 		return outcome{}, fmt.Errorf("%s does not know yet which nodes are up", r.Net.Self())
 	}
-	s := state{members: r.Consensus.Members(), up: view.Up, draining: r.marked(ledger.DrainPrefix), removed: r.marked(removedPrefix)}
+	s := state{
+		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(),
+		stopping: r.stopping(), draining: r.marked(ledger.DrainPrefix), removed: r.marked(removedPrefix),
+	}
 	id := c.Member.ID
 	switch c.Action {
 	case add:
@@ -167,11 +178,24 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 		return outcome{}, errors.Join(r.mark(ctx, removedPrefix, id, false), r.mark(ctx, ledger.DrainPrefix, id, false))
 	case remove, forceRemove:
 		if refusal := s.mayRemove(id, r.Ledger.Held(id), c.Action == forceRemove); refusal != "" {
+			if s.has(id) && slices.Contains(s.removed, id) { // by an attempt that was cut short
+				r.unmark(ctx, removedPrefix+id.String())
+			}
 			return outcome{Refusal: refusal}, nil
 		}
-		return outcome{}, r.remove(ctx, id, s)
+		return verdict(r.remove(ctx, id, s))
+	case stop:
+		return verdict(r.stop(ctx, id))
 	}
-	return outcome{Refusal: "the coordinator runs an older version that does not know this change"}, nil
+	return outcome{Refusal: errOlderCoordinator}, nil
+}
+
+// verdict tells a change that must not be made from one that should be asked for again.
+func verdict(err error) (outcome, error) {
+	if errors.Is(err, raft.ErrNoMajority) {
+		return outcome{Refusal: Refusal(err.Error())}, nil
+	}
+	return outcome{}, err
 }
 
 func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
@@ -188,16 +212,34 @@ func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
 		if s.up.Has(id) {
 			time.Sleep(notice)
 		}
-		if err := r.Consensus.RemoveMember(ctx, id); err != nil {
+		err := r.Consensus.RemoveMember(ctx, id)
+		if errors.Is(err, raft.ErrNoMajority) { // after any other error, the removal may yet be committed
+			r.unmark(ctx, removedPrefix+id.String())
+		}
+		if err != nil {
 			return err
 		}
 	}
-	return r.mark(ctx, ledger.DrainPrefix, id, false)
+	return r.set(ctx, ledger.Switch(ledger.DrainPrefix+id.String(), false), ledger.Switch(stoppingPrefix+id.String(), false))
 }
 
 func (r *Roster) mark(ctx context.Context, prefix string, id member.ID, set bool) error {
-	_, err := r.Commit.Commit(ctx, ledger.Command{Settings: []ledger.Setting{ledger.Switch(prefix+id.String(), set)}})
+	return r.set(ctx, ledger.Switch(prefix+id.String(), set))
+}
+
+func (r *Roster) set(ctx context.Context, settings ...ledger.Setting) error {
+	_, err := r.Commit.Commit(ctx, ledger.Command{Settings: settings})
 	return err
+}
+
+// unmarkPatience bounds the attempt to take a mark back, during which other changes wait.
+const unmarkPatience = 15 * time.Second
+
+// unmark takes back the mark of a change that was not made, even if whoever asked has gone.
+func (r *Roster) unmark(ctx context.Context, name string) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unmarkPatience)
+	defer cancel()
+	_ = r.set(ctx, ledger.Switch(name, false)) // the caller has the change's own error to report
 }
 
 func (r *Roster) marked(prefix string) (ids []member.ID) {

@@ -12,6 +12,7 @@ import (
 type state struct {
 	members           []member.Member
 	up                member.Set
+	joining, stopping []member.ID // have no vote yet; have leave to stop
 	draining, removed []member.ID
 }
 
@@ -73,8 +74,12 @@ func (s state) mayRemove(id member.ID, copies uint64, force bool) Refusal {
 	if refusal := s.mayDrain(id); refusal != "" {
 		return refusal
 	}
+	votes := func(other member.ID) bool { return !slices.Contains(s.joining, other) }
+	stays := func(other member.ID) bool {
+		return votes(other) && s.up.Has(other) && !slices.Contains(s.stopping, other)
+	}
 	switch {
-	case s.countBut(id, s.up.Has) <= (len(s.members)-1)/2:
+	case s.countBut(id, stays) <= s.countBut(id, votes)/2:
 		return refuse("without %s, the nodes that are up would be no majority", id)
 	case force && s.up.Has(id):
 		return refuse("%s is up, so its copies can move before it goes: remove it without force", id)

@@ -59,3 +59,12 @@ func TestRemove(t *testing.T) {
 	s.removed = []member.ID{6}
 	require.Empty(t, s.mayRemove(6, 0, false), "removing twice is no error")
 }
+
+func TestMembersWithoutAVoteCountForNoMajority(t *testing.T) {
+	s := cluster(t, 7, 1, 2, 3)
+	s.joining = []member.ID{4, 5, 6, 7}
+	require.Empty(t, s.mayRemove(7, 0, true))
+	require.Empty(t, s.mayRemove(3, 0, false))
+	s.stopping = []member.ID{2}
+	require.ErrorContains(t, s.mayRemove(3, 0, false), "no majority")
+}
