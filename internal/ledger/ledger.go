@@ -32,6 +32,9 @@ type Ledger struct {
 	flushed   atomic.Uint64 // an index through which the store is known to be durable
 	snapshots sync.Map      // the *snapshotReader values that are still open
 	damaged   <-chan struct{}
+
+	overlay  *overlay        // nil unless the ledger is InMemory
+	openedAt member.LogIndex // all that is durable, if it is
 }
 
 // Change tells a watcher what an entry or a restore did.
@@ -75,6 +78,15 @@ func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	if alarm.raisedBefore() {
 		return nil, ErrDamaged
 	}
+	var memory *overlay
+	if !hasRoom(fs, dir, roomToOpen) {
+		log.Error("the disk is full; keeping the ledger's changes in memory until it has room")
+		var err error
+		if memory, err = newOverlay(fs, dir); err != nil {
+			return nil, err
+		}
+		fs = memory
+	}
 	db, err := openPebble(fs, dir, log, alarm.raise)
 	if err != nil {
 		return nil, err
@@ -85,7 +97,7 @@ func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 		return nil, err
 	}
 	l := newLedger(db, s, staggered(dir, recentRecords))
-	l.damaged = alarm.raised
+	l.damaged, l.overlay, l.openedAt = alarm.raised, memory, s.applied
 	return l, nil
 }
 
@@ -166,6 +178,9 @@ func (l *Ledger) Flush() (member.LogIndex, error) {
 		return 0, fmt.Errorf("flush ledger: %w", err)
 	}
 	l.flushed.Store(uint64(applied))
+	if l.InMemory() {
+		return l.openedAt, nil
+	}
 	return applied, nil
 }
 

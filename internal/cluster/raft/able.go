@@ -57,7 +57,9 @@ func (l *leader) try(t *trial, r *membership, leaving []member.ID) error {
 		}
 		*t = trial{l.state.Term, l.tail.last().Index, l.now}
 	}
-	synced := func(f *follower) bool { return f.match >= t.index && f.answers(l.now) && !slices.Contains(leaving, f.id) }
+	synced := func(f *follower) bool {
+		return f.match >= t.index && f.answers(l.now) && !slices.Contains(leaving, f.id)
+	}
 	switch count := l.countVoters(r, synced); {
 	case count >= r.majority():
 		return nil

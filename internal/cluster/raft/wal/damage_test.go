@@ -1,7 +1,7 @@
 package wal
 
 import (
-	"bytes"
+	"fmt"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -13,8 +13,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 )
-
-const sector = 512
 
 func readFiles(t *testing.T, dir string) map[string][]byte {
 	entries, err := os.ReadDir(dir)
@@ -96,11 +94,42 @@ func TestDamageBeforeAGoodRecordIsRotWhateverTheExtentSays(t *testing.T) {
 	for _, path := range paths {
 		name := filepath.Base(path)
 		data := files[name]
-		// The last record of all can't be told from a torn one.
-		for at := 0; at+2*sector < len(bytes.TrimRight(data, "\x00")); at += sector / 4 {
+		for at := 0; at+2*sector < recordsEnd(t, name, data); at += sector / 4 {
 			last, witness := opened(t, folderOf(t, files, map[string][]byte{name: overwritten(data, at, make([]byte, sector)), "extent": nil}))
 			require.False(t, witness, "%s, zeros at %d: a witness ends at entry %d", name, at, last)
 		}
+	}
+}
+
+func recordsEnd(t *testing.T, name string, data []byte) int {
+	var number uint64
+	_, err := fmt.Sscanf(name, "%d.log", &number)
+	require.NoError(t, err)
+	end, _, err := scanSegment(number, data, func(Batch) error { return nil })
+	require.NoError(t, err)
+	return end
+}
+
+func TestRotInTheLastRecordsIsNoTornWrite(t *testing.T) {
+	for _, size := range []int{10, 700, 3 * block, maxShadowed} {
+		mem := vfs.NewCrashableMem()
+		l, err := Open(mem, "/", 1<<20)
+		require.NoError(t, err)
+		for index := uint64(1); index <= 20; index++ {
+			entry := Entry{Index: index, Term: 1, Data: slices.Repeat([]byte{'x'}, size)}
+			require.NoError(t, l.Write(Batch{State: State{Witness: true}, Prev: Position{Index: index - 1, Term: min(index-1, 1)}, Entries: []Entry{entry}}))
+			current := l.current()
+			for _, length := range []int{1, 100, sector, block} {
+				cut := mem.CrashClone(vfs.CrashCloneCfg{})
+				file, err := cut.OpenReadWrite(l.path(current.number), vfs.WriteCategoryUnspecified)
+				require.NoError(t, err)
+				require.NoError(t, fill(file, max(current.size-length, fileHeader), current.size))
+				require.NoError(t, file.Close())
+				last, witness := opened(t, cut)
+				require.True(t, last == index || !witness, "%d bytes rotted, and a witness ends at entry %d of %d", length, last, index)
+			}
+		}
+		require.NoError(t, l.Close())
 	}
 }
 

@@ -102,6 +102,10 @@ func (l *Log) loadSegment(number uint64) (rotten bool, err error) {
 	if err != nil {
 		return false, err
 	}
+	lacking, err := l.mend(number, data)
+	if err != nil {
+		return false, err
+	}
 	opened := false
 	end, rotten, err := scanSegment(number, data, func(b Batch) error {
 		if !opened {
@@ -121,7 +125,7 @@ func (l *Log) loadSegment(number uint64) (rotten bool, err error) {
 	if opened {
 		l.segments[len(l.segments)-1].size, l.allocated = end, len(data)
 	}
-	return rotten, err
+	return rotten || lacking, err
 }
 
 // reopen readies the last segment for writing. What was read from it may have come from the page
@@ -216,7 +220,7 @@ func (l *Log) use(number uint64, next spare) error {
 	if l.file != nil {
 		_ = l.file.Close() // everything in it is synced
 	}
-	l.file, l.allocated = next.file, next.size
+	l.file, l.allocated, l.shadow = next.file, next.size, span{}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.segments = append(l.segments, segment{number: number})

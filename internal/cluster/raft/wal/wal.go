@@ -34,6 +34,7 @@ type Log struct {
 	allocated int
 	unsure    bool       // a write failed, and the next must cover whatever it left
 	spare     chan spare // not nil while the next segment is prepared or waits to be used
+	shadow    span       // of the last write
 	buf       bytes.Buffer
 
 	mu         sync.Mutex // never held across I/O
@@ -117,7 +118,13 @@ func (l *Log) Write(batches ...Batch) error {
 		return err
 	}
 	size := l.buf.Len()
-	_, err := l.file.WriteAt(l.buf.Bytes(), int64(current.size))
+	var err error
+	if size <= maxShadowed {
+		err = l.writeShadow(current.number, current.size, l.buf.Bytes())
+	}
+	if err == nil {
+		_, err = l.file.WriteAt(l.buf.Bytes(), int64(current.size))
+	}
 	if size > l.segmentSize {
 		l.buf = bytes.Buffer{}
 	}
@@ -127,7 +134,10 @@ func (l *Log) Write(batches ...Batch) error {
 	if l.unsure = err != nil; l.unsure {
 		return fmt.Errorf("write the log: %w", err)
 	}
-	_ = l.writeExtent(extent{current.number, uint64(current.size + size)}) // one that is short does no harm
+	// An extent that is short only hides rot, which is no reason to refuse a write.
+	if l.writeExtent(extent{current.number, uint64(current.size + size)}) == nil && size > maxShadowed {
+		_ = l.extent.SyncData()
+	}
 
 	l.mu.Lock()
 	defer l.mu.Unlock()

@@ -1,0 +1,99 @@
+package ledger
+
+import (
+	"errors"
+	"io"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Pebble has to write in order to open, and panics if it can't. So on a full disk the ledger leaves its
+// folder as it is, reads the tables there, and keeps all else in memory. The node then serves its
+// copies and gives them to others, and starts again once there is room.
+const (
+	// roomToOpen holds a new manifest and a small table.
+	roomToOpen = 1 << 20
+	// roomToReturn is more, so that a disk at the edge causes no series of restarts.
+	roomToReturn = 8 * roomToOpen
+	probeName    = "room"
+)
+
+// hasRoom tries a write only if the disk reports little room, since it may keep more back for root.
+func hasRoom(disk vfs.FS, dir string, size int) bool {
+	if usage, err := disk.GetDiskUsage(dir); err != nil || usage.AvailBytes >= uint64(size) {
+		return true
+	}
+	path := disk.PathJoin(dir, probeName)
+	file, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return false
+	}
+	_, err = file.Write(make([]byte, size))
+	return errors.Join(err, file.Sync(), file.Close(), disk.Remove(path)) == nil
+}
+
+// overlay is a copy of a folder in memory, in which empty files stand for the tables on disk. Pebble
+// never rewrites a table, nor reuses its name.
+type overlay struct {
+	*vfs.MemFS
+	disk   vfs.FS
+	dir    string
+	tables map[string]bool
+}
+
+func newOverlay(disk vfs.FS, dir string) (*overlay, error) {
+	o := &overlay{MemFS: vfs.NewMem(), disk: disk, dir: dir, tables: map[string]bool{}}
+	names, err := disk.List(dir)
+	if err = errors.Join(err, o.MkdirAll(dir, 0o700)); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if err := o.mirror(disk.PathJoin(dir, name)); err != nil {
+			return nil, err
+		}
+	}
+	return o, nil
+}
+
+func (o *overlay) mirror(path string) error {
+	if info, err := o.disk.Stat(path); err != nil || info.IsDir() {
+		return err
+	}
+	to, err := o.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer to.Close()
+	if o.tables[path] = strings.HasSuffix(path, ".sst"); o.tables[path] {
+		return nil
+	}
+	from, err := o.disk.Open(path)
+	if err != nil {
+		return err
+	}
+	defer from.Close()
+	_, err = io.Copy(to, from)
+	return err
+}
+
+func (o *overlay) holder(path string) vfs.FS {
+	if o.tables[path] {
+		return o.disk
+	}
+	return o.MemFS
+}
+
+func (o *overlay) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	return o.holder(path).Open(path, options...)
+}
+
+func (o *overlay) Stat(path string) (vfs.FileInfo, error) { return o.holder(path).Stat(path) }
+
+// InMemory reports whether the ledger was opened on a full disk, and so stores nothing there.
+func (l *Ledger) InMemory() bool { return l.overlay != nil }
+
+// MayReturnToDisk reports whether a ledger that is InMemory would no longer be, if it were opened again.
+func (l *Ledger) MayReturnToDisk() bool {
+	return l.InMemory() && hasRoom(l.overlay.disk, l.overlay.dir, roomToReturn)
+}
