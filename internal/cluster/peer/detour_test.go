@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -204,6 +205,34 @@ func TestAnotherGoBetweenTakesOverFromADeadOne(t *testing.T) {
 	require.NoError(t, s.nets[2].Close())
 	awaitEcho(t, s.nets[0], 2, nil)
 	require.Positive(t, s.nets[3].tunnels.Load())
+}
+
+func TestADetourNeedsNoThirdHost(t *testing.T) {
+	t.Parallel()
+	s := newSites(t, "abc", "ab")
+	members := slices.Clone(s.nets[0].Members())
+	members[2].Host = "a"
+	s.nets[0].SetMembers(members)
+	awaitEcho(t, s.nets[0], 2, nil)
+}
+
+func TestTheEndsOfALinkKeepDifferentGoBetweens(t *testing.T) {
+	t.Parallel()
+	s := newSites(t, "abcd", "ab")
+	near, far := s.nets[0].link(2), s.nets[1].link(1)
+	require.Eventually(t, func() bool { // a starved go-between may rightly be given up
+		near.reroute(near.path(), 3, minHandshake, time.Time{})
+		far.reroute(far.path(), 4, minHandshake, time.Time{})
+		if !near.probing.CompareAndSwap(false, true) {
+			return false
+		}
+		defer near.probing.Store(false)
+		paths := [...]*path{near.path(), far.path()}
+		for range 5 {
+			near.findPath()
+		}
+		return paths == [...]*path{near.path(), far.path()}
+	}, 20*time.Second, 10*time.Millisecond)
 }
 
 func TestAStoppedNodeBehindADetourRefuses(t *testing.T) {

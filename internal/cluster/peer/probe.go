@@ -132,7 +132,7 @@ func (l *link) findPath() {
 	case !ok:
 		l.futile++
 		l.reroute(from, member.None, 0, began)
-	case a.pong && (a.via == member.None || a.via == from.via):
+	case a.pong && (a.via == member.None || a.via == from.via), l.detourWorks(from.via, a.pong, 3*took):
 		l.futile = 0
 	default:
 		// One lost packet or one large message can hold a pong up. A new connection is behind neither.
@@ -146,6 +146,27 @@ func (l *link) findPath() {
 			l.reroute(from, a.via, allowance, began)
 		}
 	}
+}
+
+// detourWorks reports whether the node answers, and a go-between still reaches it. The two ends may
+// have different go-betweens, and either one's answer may come first.
+func (l *link) detourWorks(via member.ID, ponged bool, slack time.Duration) bool {
+	if via == member.None {
+		return false
+	}
+	l.net.sendProbe(via, probe{kind: kindPingFor, node: l.id})
+	giveUp := time.After(probeRounds[1] + slack)
+	for reached := false; !reached || !ponged; {
+		select {
+		case a := <-l.answers:
+			ponged, reached = ponged || a.pong, reached || !a.pong && a.via == via
+		case <-giveUp:
+			return false
+		case <-l.net.ctx.Done():
+			return false
+		}
+	}
+	return true
 }
 
 // probe returns the first answer, and how long after the latest round of pings it came.
@@ -184,15 +205,22 @@ func (l *link) ponged() (works bool) {
 	}
 }
 
-// goBetweens picks nodes on different third hosts. A node asks the same ones about everybody, so
-// that it needs few connections, and others only once those have been of no use.
-func (l *link) goBetweens(asked []member.ID) (chosen []member.ID) {
+// goBetweens picks nodes on different third hosts, or with none left, on the hosts of the two ends.
+func (l *link) goBetweens(asked []member.ID) []member.ID {
+	self, _ := l.net.Member(l.net.self)
+	target, _ := l.net.Member(l.id)
+	if chosen := l.onHostsBut([]string{self.Host, target.Host}, asked); len(chosen) > 0 {
+		return chosen
+	}
+	return l.onHostsBut(nil, asked)
+}
+
+// onHostsBut picks nodes on different hosts. A node asks the same ones about everybody, so that it
+// needs few connections, and others only once those have been of no use.
+func (l *link) onHostsBut(hosts []string, asked []member.ID) (chosen []member.ID) {
 	n := l.net
-	self, _ := n.Member(n.self)
-	target, _ := n.Member(l.id)
-	hosts := []string{self.Host, target.Host}
 	consider := func(m member.Member) {
-		if m.ID != n.self && !slices.Contains(hosts, m.Host) && !slices.Contains(asked, m.ID) && n.link(m.ID).path().via == member.None {
+		if m.ID != n.self && m.ID != l.id && !slices.Contains(hosts, m.Host) && !slices.Contains(asked, m.ID) && n.link(m.ID).path().via == member.None {
 			chosen, hosts = append(chosen, m.ID), append(hosts, m.Host)
 		}
 	}
