@@ -129,6 +129,9 @@ func (l *leader) proposeMembership(members []member.Member, joining []member.ID,
 		return err
 	}
 	next.Term, next.History, next.Highest = l.state.Term, l.History(), l.membership().highest()
+	for _, id := range l.givenUp() {
+		next.Highest = max(next.Highest, id)
+	}
 	if err := l.propose(append([]byte{entryMembership}, next.encode()...), done); err != nil {
 		return err
 	}
@@ -136,9 +139,20 @@ func (l *leader) proposeMembership(members []member.Member, joining []member.ID,
 	return nil
 }
 
+// givenUp lists the strangers that a recovery went on without, until a membership says so.
+func (l *leader) givenUp() []member.ID {
+	if h := l.History(); !h.Recovered() || l.membership().History == h {
+		return nil
+	}
+	return l.strangers()
+}
+
 // promote gives a vote to one joining member that has caught up.
 func (l *leader) promote() {
 	r := l.membership()
+	if len(l.givenUp()) > 0 {
+		_ = l.proposeMembership(r.Members, r.Joining, nil) // tried again at the next check
+	}
 	for _, id := range r.Joining {
 		if f := l.followers[id]; f.answers(l.now) && f.match >= r.Index && l.tail.bytes(f.match, l.state.Commit) < window {
 			_ = l.proposeMembership(r.Members, without(r.Joining, id), nil) // tried again at the next check

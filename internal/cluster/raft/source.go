@@ -116,6 +116,10 @@ func (n *Node) sendSnapshot(ctx context.Context, send func(frame) error) (at wal
 	if !ok {
 		return at, wal.ErrCompacted
 	}
+	members, err := n.membershipAt(at.Index)
+	if err != nil {
+		return at, err
+	}
 	chunk := make([]byte, frameSize)
 	for size := 0; ; {
 		var read int
@@ -130,9 +134,21 @@ func (n *Node) sendSnapshot(ctx context.Context, send func(frame) error) (at wal
 			size = 0
 		}
 		if err != nil {
-			return at, send(frame{At: at, Membership: n.membership()})
+			return at, send(frame{At: at, Membership: members})
 		}
 	}
+}
+
+// membershipAt is no older than a committed index, which may be only proven.
+func (n *Node) membershipAt(index uint64) (r *membership, err error) {
+	stored := n.disk.State().Commit
+	if r = n.membership(); index > stored {
+		err = n.disk.Read(stored, index, func(e wal.Entry) (err error) {
+			r, err = r.after([]wal.Entry{e})
+			return err
+		})
+	}
+	return r, err
 }
 
 // sendEntries sends the committed entries after at, until it has all but caught up with the disk.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
 )
 
 var founders = []member.ID{1, 2, 3}
@@ -63,6 +64,39 @@ func TestANodeThatTheFileNamesAndTheClusterRemovedHoldsNobodyUp(t *testing.T) {
 		s.crash(s.all()...)
 		s.start(1, 2)
 		s.converge()
+	})
+}
+
+func TestNodesThatARecoveryGaveUpHoldNobodyUp(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		s.seeds = append(slices.Clone(s.members), simMember(4), simMember(5), simMember(6))
+		s.crash(2, 3)
+		s.start(2, 3)
+		s.acceptLoss(1)
+		s.converge()
+		time.Sleep(time.Second)
+		s.crash(s.all()...)
+		s.start(s.all()...)
+		s.converge()
+	})
+}
+
+// The source's machine has applied a change of members that its log does not know to be committed.
+func TestASnapshotBringsTheMembersThatItHas(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		leader := s.node(s.commit(1))
+		old := leader.membership()
+		require.NoError(t, leader.AddMember(s.t.Context(), simMember(4)))
+		want, log := leader.membership(), leader.Node.disk
+		time.Sleep(time.Second)
+		state := log.State()
+		state.Commit = want.Index - 1
+		require.NoError(t, leader.writeAndWait(&wal.Batch{State: state}))
+		source := &Node{disk: log}
+		source.members.Store(old)
+		got, err := source.membershipAt(want.Index)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
 	})
 }
 
