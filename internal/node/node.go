@@ -30,6 +30,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/origin"
@@ -194,6 +195,7 @@ func (n *node) open(ctx context.Context) error {
 	n.consensus, err = raft.Start(raft.Config{
 		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members, MayFound: n.mayFound(), FirstStart: n.FirstStart,
 		Net: n.net, Machine: n.ledger, Log: n.Log, Metrics: n.metrics,
+		Removed: func(id member.ID) bool { return roster.Leaving(n.ledger, id) },
 	})
 	if err != nil {
 		return err
@@ -246,7 +248,7 @@ func (n *node) startWork() {
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.demand.Remake = n.worker.Remake
-	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
+	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
 }
 
 // spawn runs each task on a goroutine until the node closes.

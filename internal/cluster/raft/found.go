@@ -143,6 +143,7 @@ func membersAtFork(stored []byte, members []member.Member, fork uint64) ([]byte,
 	if slices.Equal(next.Members, old.Members) && old.Index <= fork {
 		return stored, nil
 	}
+	next.Highest = old.highest()
 	return next.encode(), nil
 }
 

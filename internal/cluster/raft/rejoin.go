@@ -59,6 +59,7 @@ type rejoiner struct {
 	askAt     time.Time
 	conveneAt time.Time
 	rollCall  *rollCall
+	began     time.Time
 	warnAt    time.Time
 	newAt     map[member.ID]time.Time // when each node last said that it is new
 
@@ -74,7 +75,7 @@ func (n *Node) rejoin() (first member.ID, err error) {
 		return member.None, err
 	}
 	v := &rejoiner{Node: n, now: time.Now(), newAt: map[member.ID]time.Time{}}
-	v.warnAt = v.now.Add(5 * rollCallGrace)
+	v.began, v.warnAt = v.now, v.now.Add(5*rollCallGrace)
 	v.holdOff(loyalty)
 	if r := n.membership(); len(r.Members) == 1 {
 		v.conveneAt = v.now

@@ -157,12 +157,18 @@ func (v *rejoiner) onPresent(from member.ID, m *message) {
 	c.answers[from] = m
 }
 
+func (v *rejoiner) allPresent() bool {
+	return len(v.rollCall.present) == len(v.membership().Members)+len(v.strangers())
+}
+
 // complete reports whether all have answered that the round waits for.
 func (v *rejoiner) complete() bool {
 	c := v.rollCall
 	quiet := v.now.Sub(c.newsAt)
 	if c.request.Round == roundNames {
-		return len(c.answers) == len(v.membership().Members)+len(v.strangers()) || quiet >= rollCallGrace
+		// Members that neither the folder nor the file knows are found only if they call.
+		listened := v.blank() || v.now.Sub(v.began) >= redial
+		return v.allPresent() && listened || quiet >= rollCallGrace
 	}
 	for id := range c.awaited {
 		if c.answers[id] == nil {
@@ -188,7 +194,7 @@ func (v *rejoiner) actInRollCall() time.Time {
 		return v.now
 	case !v.now.Before(c.resendAt):
 		c.request.Reject = len(c.present) <= 1
-		if v.enough(c.present) {
+		if v.enough(c.present) && !v.allPresent() { // with all present, the call is about to end
 			c.request.At, _ = v.bestOf(c.present)
 			v.measureAgainst(c.request.At)
 		}

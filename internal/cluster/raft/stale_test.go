@@ -54,6 +54,20 @@ func TestFoundersOnOldFoldersWaitForTheNodesThatTheFileNames(t *testing.T) {
 	})
 }
 
+func TestFoundersWithAnOldFileTooWaitForALeaderToCall(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		want := s.growAndRollBack(1)
+		s.seeds = s.members[:3]
+		s.commit(1)
+		s.partition(founders...)
+		s.start(founders...)
+		time.Sleep(1250 * time.Millisecond) // as after a lost dial
+		s.cut(nil)
+		s.converge()
+		require.Subset(t, s.node(1).disk.machine.commands(), want)
+	})
+}
+
 func TestANodeThatTheFileNamesAndTheClusterRemovedHoldsNobodyUp(t *testing.T) {
 	simulateRunning(t, 1, 3, func(s *sim) {
 		s.grow(2)

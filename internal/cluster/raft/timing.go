@@ -21,6 +21,8 @@ const (
 	campaignLife = 1500 * time.Millisecond
 	// rollCallGrace is how long a roll call waits for absent nodes after its last new answer.
 	rollCallGrace = 2 * time.Second
+	// redial is how long a running leader may take to reach a node that has just started, if a dial was lost.
+	redial = 1500 * time.Millisecond
 	// resend is the pause before a question that went unanswered is asked again.
 	resend = 200 * time.Millisecond
 	// stall is how long a node's disk or state machine may be stuck before it is unfit to lead.
