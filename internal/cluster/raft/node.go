@@ -126,16 +126,16 @@ type Node struct {
 	compactAt atomic.Int64
 	snapshots chan struct{} // a token for each snapshot being sent
 
-	lineage    atomic.Pointer[lineage]
-	split      split
-	callers    callers
-	standing   standing
-	members    atomic.Pointer[membership]
-	beyond     atomic.Pointer[membership] // a newer one that the node can't take yet; see learn
-	diverged   atomic.Bool
-	unreadable atomic.Bool // the last attempt to read the end of the log for a peer failed, or hangs
-	fenced     atomic.Pointer[fence]
-	leader     atomic.Pointer[leadership]
+	lineage  atomic.Pointer[lineage]
+	split    split
+	callers  callers
+	standing standing
+	members  atomic.Pointer[membership]
+	beyond   atomic.Pointer[membership] // a newer one that the node can't take yet; see learn
+	diverged atomic.Bool
+	readable readability
+	fenced   atomic.Pointer[fence]
+	leader   atomic.Pointer[leadership]
 	watchers
 	reads
 	relay

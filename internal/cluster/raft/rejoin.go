@@ -165,7 +165,7 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 		v.onPresent(from, m)
 	case kindVerdict:
 		if m.Boot == v.boot && v.membership().known() && (m.Forced || v.outnumbers(m.Size)) {
-			v.onVerdict(m, v.unled > 0)
+			v.onVerdict(m, m.New || v.unled > 0)
 		}
 	default:
 	}
@@ -205,7 +205,7 @@ func (v *rejoiner) act() time.Time {
 		return v.askAt
 	}
 	if v.rollCall == nil && !v.now.Before(v.conveneAt) {
-		if v.diskBusy() {
+		if v.diskBusy() || v.unreadable() {
 			v.holdOff(loyalty)
 		} else {
 			v.convene()

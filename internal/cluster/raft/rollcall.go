@@ -105,6 +105,9 @@ func (n *Node) diskBusy() bool { return n.writes.busyFor() > heartbeat }
 // acknowledged, and the acks that wait for the writer are never sent. But a node that can't give
 // that log to anybody stays silent, or the others would wait for it for good.
 func (n *Node) answerRollCall(convener member.ID, m *message, boot uint64) {
+	if n.unreadable() {
+		return
+	}
 	var w write
 	if m.Round == roundFence {
 		if m.Term > n.fenced.Load().term {
@@ -130,7 +133,7 @@ func (n *Node) answerRollCall(convener member.ID, m *message, boot uint64) {
 			n.send(convener, &answer)
 		}
 	}
-	if m.New && n.diskBusy() && !n.unreadable.Load() {
+	if m.New && n.diskBusy() {
 		send(true)
 	}
 	if w.batch != nil || n.writes.busyFor() <= stall {
@@ -294,6 +297,7 @@ func (v *rejoiner) giveVerdicts() {
 	c := v.rollCall
 	t := v.tally(c.answers)
 	verdict := message{Kind: kindVerdict, Term: c.request.Term, Size: t.voters + t.strangers, Forced: t.forced}
+	verdict.New = c.answers[v.self].Reject
 	verdict.At, verdict.Node = v.bestOf(c.answers)
 	v.log.Info("roll call complete", "present", len(c.answers), "epoch", verdict.Term, "best_log", verdict.At.Index, "held_by", verdict.Node)
 	for id, answer := range c.answers {
@@ -303,7 +307,7 @@ func (v *rejoiner) giveVerdicts() {
 			v.send(id, &verdict)
 		}
 	}
-	if c.answers[v.self].Reject {
+	if verdict.New {
 		v.holdOff(rollCallGrace)
 		return
 	}

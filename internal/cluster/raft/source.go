@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -80,11 +81,29 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (n *Node) checkReadable() {
-	if base, last := n.disk.Bounds(); last != base {
-		n.unreadable.Store(true)
-		n.unreadable.Store(n.disk.Read(last.Index-1, last.Index, func(wal.Entry) error { return nil }) != nil)
+// readability says whether the node can give its log to others.
+type readability struct {
+	checking atomic.Bool
+	failed   atomic.Bool // the last check failed, or has not ended
+}
+
+// unreadable reports the last check's failure, and has it repeated.
+func (n *Node) unreadable() bool {
+	failed := n.readable.failed.Load()
+	if failed {
+		go n.checkReadable()
 	}
+	return failed
+}
+
+func (n *Node) checkReadable() {
+	if !n.readable.checking.CompareAndSwap(false, true) {
+		return
+	}
+	defer n.readable.checking.Store(false)
+	n.readable.failed.Store(true)
+	base, last := n.disk.Bounds()
+	n.readable.failed.Store(last != base && n.disk.Read(last.Index-1, last.Index, func(wal.Entry) error { return nil }) != nil)
 }
 
 // committedOnDisk is the index through which the log on disk is known to be committed.
