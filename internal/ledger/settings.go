@@ -9,6 +9,8 @@ const (
 	WarmPrefix = "warm/"
 	// DrainPrefix and a node's id ask for that node to be emptied.
 	DrainPrefix = "drain/"
+	// SurvivorsPrefix and a node's id say that the node has copies from a lost ledger, which have no records yet.
+	SurvivorsPrefix = "survivors/"
 	// PrewarmPaused stops background prewarm.
 	PrewarmPaused = "prewarm-paused"
 	// Restoring is there while a backup is being merged in, so the ledger may lack records of copies on disk.

@@ -16,15 +16,12 @@ import (
 // A copy that outlived its ledger must get its record back before its segment is saved again, perhaps
 // with other bytes. So a node that has such copies keeps a setting in the ledger, with the version of
 // the catalogue for which it has recorded all that it can, and saves wait while a live node's is behind.
-const (
-	survivorsPrefix = "survivors/"
-	survivorsPoll   = 10 * time.Millisecond
-)
+const survivorsPoll = 10 * time.Millisecond
 
 // SurvivorsSetting says that this node has recorded its survivors for so many versions of the
 // catalogue. With none left, it deletes the setting.
 func (s *Service) SurvivorsSetting(left bool, through uint64) ledger.Setting {
-	setting := ledger.Setting{Name: survivorsPrefix + s.cfg.Self.String()}
+	setting := ledger.Setting{Name: ledger.SurvivorsPrefix + s.cfg.Self.String()}
 	if left {
 		setting.Value = binary.AppendUvarint(nil, through)
 	}
@@ -49,8 +46,8 @@ func (s *Service) recorder() member.ID {
 		return s.cfg.Self
 	}
 	version := s.cfg.Ledger.CatalogVersion()
-	for _, setting := range s.cfg.Ledger.Settings(survivorsPrefix) {
-		id, err := member.ParseID(strings.TrimPrefix(setting.Name, survivorsPrefix))
+	for _, setting := range s.cfg.Ledger.Settings(ledger.SurvivorsPrefix) {
+		id, err := member.ParseID(strings.TrimPrefix(setting.Name, ledger.SurvivorsPrefix))
 		if through, _ := binary.Uvarint(setting.Value); err == nil && through < version && s.up(id) {
 			return id
 		}

@@ -160,18 +160,33 @@ func (m *Merge) marks() (sure, doubted []media.TitleID, err error) {
 		return nil, ids, err
 	}
 	for _, id := range ids {
-		own, present, ownErr := m.live.Title(id)
-		frames, err := m.backup.DeletedFrames(id)
-		switch err := errors.Join(ownErr, err); {
-		case err != nil:
+		if reused, err := m.reused(id); err != nil {
 			return nil, nil, err
-		case !present || frames == own.Plan.Frames || frames == 0 && (m.Related || m.order.draft || own.Replaced):
-			sure = append(sure, id)
-		default:
+		} else if reused {
 			doubted = append(doubted, id)
+		} else {
+			sure = append(sure, id)
 		}
 	}
 	return sure, doubted, nil
+}
+
+// reused judges the revision that a mark would take away: its own, or the current one if it is a later one's.
+func (m *Merge) reused(id media.TitleID) (bool, error) {
+	current, listed, err := m.live.Current(id)
+	if err != nil {
+		return false, err
+	} else if listed && current.ID.Revision() < id.Revision() {
+		id = current.ID
+	}
+	own, present, ownErr := m.live.Title(id)
+	frames, err := m.backup.DeletedFrames(id)
+	if err := errors.Join(ownErr, err); err != nil || !present {
+		return false, err
+	} else if frames != 0 {
+		return frames != own.Plan.Frames, nil
+	}
+	return !m.Related && !m.order.draft && !own.Replaced, nil
 }
 
 // doubtedDeletions spares the titles that only the nodes' disks know, whose copies a mark would erase.

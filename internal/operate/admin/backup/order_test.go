@@ -187,7 +187,7 @@ func TestABackupReplacesOnlyAnOlderOneOfItsCluster(t *testing.T) {
 }
 
 func TestADeletionSparesOtherMediaThatWasGivenItsID(t *testing.T) {
-	lost := newCluster(t, time.Minute).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
+	lost := newCluster(t, time.Minute).must(t, ledger.Command{Titles: []media.Title{sourced("a~2", "/b")}, Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
 	same, other := newCluster(t, time.Minute, "body"), newCluster(t, time.Hour, "body")
 	same.origin.Cluster, other.origin.Cluster = lost.origin.Cluster, lost.origin.Cluster
 	for range 2 {

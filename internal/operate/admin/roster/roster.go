@@ -155,7 +155,7 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 	}
 	s := state{
 		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(),
-		stopping: r.stopping(), draining: r.marked(ledger.DrainPrefix), removed: r.marked(removedPrefix),
+		stopping: r.stopping(), draining: r.marked(ledger.DrainPrefix), removed: r.marked(removedPrefix), unrecorded: r.marked(ledger.SurvivorsPrefix),
 	}
 	id := c.Member.ID
 	switch c.Action {

@@ -14,6 +14,7 @@ type state struct {
 	up                member.Set
 	joining, stopping []member.ID // have no vote yet; have leave to stop
 	draining, removed []member.ID
+	unrecorded        []member.ID // have copies that no drain would move
 }
 
 func refuse(format string, args ...any) Refusal { return Refusal(fmt.Sprintf(format, args...)) }
@@ -57,6 +58,13 @@ func (s state) admit(newcomer member.Member) (member.Member, Refusal) {
 }
 
 func (s state) mayDrain(id member.ID) Refusal {
+	if refusal := s.maySpare(id); refusal != "" || !slices.Contains(s.unrecorded, id) {
+		return refusal
+	}
+	return refuse("%s has copies from before a recovery, whose titles are not back: restore, import or delete those first, or stop it and remove it by force", id)
+}
+
+func (s state) maySpare(id member.ID) Refusal {
 	if !s.has(id) {
 		return unknown(id)
 	}
@@ -71,7 +79,11 @@ func (s state) mayRemove(id member.ID, copies uint64, force bool) Refusal {
 	if !s.has(id) && slices.Contains(s.removed, id) {
 		return ""
 	}
-	if refusal := s.mayDrain(id); refusal != "" {
+	may := s.mayDrain
+	if force {
+		may = s.maySpare
+	}
+	if refusal := may(id); refusal != "" {
 		return refusal
 	}
 	votes := func(other member.ID) bool { return !slices.Contains(s.joining, other) }

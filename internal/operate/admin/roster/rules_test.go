@@ -68,3 +68,11 @@ func TestMembersWithoutAVoteCountForNoMajority(t *testing.T) {
 	s.stopping = []member.ID{2}
 	require.ErrorContains(t, s.mayRemove(3, 0, false), "no majority")
 }
+
+func TestANodeWhoseCopiesHaveNoRecordsYetGoesOnlyByForce(t *testing.T) {
+	s := cluster(t, 5, 1, 2, 3, 4)
+	s.unrecorded = []member.ID{4, 5}
+	require.ErrorContains(t, s.mayDrain(4), "from before a recovery")
+	require.ErrorContains(t, s.mayRemove(4, 0, false), "from before a recovery")
+	require.Empty(t, s.mayRemove(5, 0, true))
+}
