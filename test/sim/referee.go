@@ -3,13 +3,16 @@ package sim
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
 // The rules that a Violation can name.
@@ -44,10 +47,15 @@ type referee struct {
 	ledger  *ledger.Ledger // applies each entry the moment that it commits
 	records map[media.Key]ledger.Record
 	boots   map[member.ID]member.Boot // the newest that the log has noted
+
+	slotless map[media.Key]time.Duration // when each segment's encode last lacked a slot
 }
 
 func newReferee(w *world) referee {
-	return referee{world: w, ledger: ledger.OpenMemory(), records: map[media.Key]ledger.Record{}, boots: map[member.ID]member.Boot{}}
+	return referee{
+		world: w, ledger: ledger.OpenMemory(), records: map[media.Key]ledger.Record{}, boots: map[member.ID]member.Boot{},
+		slotless: map[media.Key]time.Duration{},
+	}
 }
 
 func (r *referee) committed(index member.LogIndex, e entry, c *ledger.Command) {
@@ -144,13 +152,30 @@ func (r *referee) waits(v *viewer) {
 	}
 }
 
-// refused allows a refusal only while faults last, or soon after an encoder was sick.
+// noteSlots notes that a part begins to wait for a slot, or ends its wait.
+func (r *referee) noteSlots(pace gate.Pace, suspended bool) {
+	if pace.Width == 0 {
+		r.slotless[pace.Key] = math.MaxInt64
+	} else if suspended {
+		r.slotless[pace.Key] = r.world.now
+	}
+}
+
+// waitedInLine reports whether a start was still without a slot after more than a slight hold-up, by its
+// origin's clock. A viewer who was refused the segment before has yet to start.
+func (r *referee) waitedInLine(v *viewer) bool {
+	last, ran := r.slotless[v.key]
+	_, playsOn := r.records[v.key.At(v.key.Index-1)]
+	return (v.starting || !playsOn) && (!ran || float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp))
+}
+
+// refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited in line.
 func (r *referee) refused(v *viewer, reason string) {
 	w := r.world
 	if w.victim != nil && !v.unlucky {
 		w.fail(answered, "a viewer of %v was refused, with only %v at fault: %s", v.key, w.victim.id, reason)
 	}
-	if w.now > w.calm && (!w.sick || w.now > w.calm+failuresLast) {
+	if w.now > w.calm && (reason != demand.ErrHeldUp.Error() || !r.waitedInLine(v)) && (!w.sick || w.now > w.calm+failuresLast) {
 		w.fail(answered, "a viewer of %v was refused after the faults ended: %s", v.key, reason)
 	}
 }

@@ -38,7 +38,7 @@ func (l *leader) keepsOutAMajority(slack time.Duration) bool {
 	if next > l.tail.last().Index || l.now.Sub(l.tail.addedAt(next)) <= syncPatience+slack {
 		return false
 	}
-	able := func(f *follower) bool { return f.match >= next || l.now.Sub(f.knockedAt) < silence }
+	able := func(f *follower) bool { return f.match >= next || f.knocks(l.now) }
 	return l.countVoters(l.builtFor, able) >= l.builtFor.majority()
 }
 

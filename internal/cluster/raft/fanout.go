@@ -49,6 +49,8 @@ type follower struct {
 
 func (f *follower) answers(now time.Time) bool { return now.Sub(f.heardAt) < silence }
 
+func (f *follower) knocks(now time.Time) bool { return now.Sub(f.knockedAt) < silence }
+
 // fanOut is the leader's state for sending. Acks come by the thousand and seldom make anything
 // due, so the followers are gone through only at sendAt, or when the log has moved.
 type fanOut struct {

@@ -283,14 +283,16 @@ func (l *leader) unfit() string {
 }
 
 // isolated reports whether a majority has not answered for too long. If it was a bare one, any successor
-// would need the very node that is late, or this one, so the leader waits for longer.
+// would need the very node that is late, or this one, so the leader waits for longer, unless a
+// node waits for the roll call that it is in the way of.
 func (l *leader) isolated() bool {
 	vouchedAt := l.timeOf(l.vouched)
 	if alone := l.now.Sub(vouchedAt); alone <= isolation || alone > bareIsolation {
 		return alone > isolation
 	}
-	around := func(f *follower) bool { return vouchedAt.Sub(latest(f.heardAt, f.knockedAt)) < syncPatience }
-	return l.vouched == 0 || l.countVoters(l.builtFor, around) > l.builtFor.majority()
+	returns := func(f *follower) bool { return f.knocks(l.now) }
+	around := func(f *follower) bool { return vouchedAt.Sub(f.heardAt) < syncPatience }
+	return l.vouched == 0 || l.countVoters(l.builtFor, returns) > 0 || l.countVoters(l.builtFor, around) > l.builtFor.majority()
 }
 
 // lag times how long this node takes to reach an index that a majority has reached. A stall that

@@ -2,6 +2,7 @@ package raft
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -151,6 +152,44 @@ func TestASickDiskGivesTheOnlyCopyOfACommit(t *testing.T) {
 	})
 }
 
+// The nodes that alone hold the last commits come back with sick disks, beside old and empty ones.
+func TestRandomRollbacksBesideSickDisks(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		size, kinds := 3+int(seed%5), slices.Sorted(maps.Keys(sickDisks))
+		simulateRunning(t, seed, size, func(s *sim) {
+			defer s.load(40 * time.Millisecond)()
+			for range 2 {
+				order := s.pick(size, s.all())
+				unaware, aware := order[:(size-1)/2], order[(size-1)/2:]
+				victims, old := aware[:1+s.rng.IntN(size/2)], map[member.ID]disk{}
+				for _, id := range victims {
+					old[id] = s.backup(id)
+				}
+				s.partition(unaware...)
+				s.commit(1 + s.rng.IntN(100))
+				s.crash(s.all()...)
+				s.cut(nil)
+				for _, id := range victims {
+					if s.disks[id] = old[id]; s.rng.IntN(3) == 0 {
+						s.wipe(id)
+					}
+				}
+				for _, id := range aware[len(victims):] {
+					s.startSick(id, sickDisks[kinds[s.rng.IntN(len(kinds))]])
+				}
+				for range 3 {
+					s.start(s.all()...)
+					s.sleepUpTo(2 * rollCallGrace)
+					s.crash(s.pick(1, victims)...)
+				}
+				s.heal()
+				s.converge()
+				time.Sleep(time.Second) // until what they caught up on is synced
+			}
+		})
+	})
+}
+
 func TestANodeThatKeepsCrashingDoesNotHoldTheRollCallOpen(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulateRunning(t, seed, 5, func(s *sim) {
@@ -210,6 +249,15 @@ func TestABareMajorityKeepsItsLeaderThroughPauses(t *testing.T) {
 		}
 		require.Equal(t, leader, s.commit(1))
 		require.Equal(t, 1, s.epochs())
+	})
+}
+
+func TestABareMajorityIsBackSoonAfterARestart(t *testing.T) {
+	underLoad(t, []int{3, 5}, func(t *testing.T, s *sim, leader member.ID) {
+		others := s.pick(len(s.members)-1, without(s.all(), leader))
+		s.crash(others[1 : 1+len(s.members)/2]...)
+		time.Sleep(2 * syncPatience)
+		require.Less(t, s.failover(func() { s.crash(others[0]); s.start(others[0]) }), isolation+2*rollCallGrace)
 	})
 }
 

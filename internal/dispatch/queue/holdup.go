@@ -22,8 +22,8 @@ func (q *Queue) tellState(now time.Time, origin member.ID, j *job) {
 	steady := guess // all others wait their turn, however long it takes
 	if j.want.newcomer {
 		steady = 0
-		for _, l := range j.leases { // its steadiest lease speaks for it, unless that waits behind other work
-			if l.worker.usable && j.want.priority == media.Start {
+		for _, l := range j.leases { // its steadiest lease speaks for it
+			if l.worker.usable {
 				steady = max(steady, now.Sub(l.heldUp))
 			}
 		}
@@ -35,7 +35,7 @@ func (q *Queue) tellState(now time.Time, origin member.ID, j *job) {
 // noteHoldUp marks a lease that has stood still for a while, and the title whose source keeps it waiting.
 func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 	lasted := func(since time.Time, d time.Duration) bool { return !since.IsZero() && now.Sub(since) >= d }
-	if lasted(l.hung, wire.SlightHoldUp) || lasted(l.waiting, wire.SlightHoldUp) {
+	if l.behindOthers() || lasted(l.hung, wire.SlightHoldUp) || lasted(l.waiting, wire.SlightHoldUp) {
 		l.heldUp = now
 	}
 	j := l.job
@@ -46,6 +46,18 @@ func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 	if _, known := q.unreadable[j.key.Title]; known || lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now) && len(q.unreadable) < maxListed {
 		q.unreadable[j.key.Title] = now
 	}
+}
+
+// behindOthers reports whether a lease that does not rank as a start finds its worker's slots taken
+// by work that is due sooner.
+func (l *lease) behindOthers() bool {
+	taken := 0
+	for _, other := range l.worker.leases {
+		if other != l && !other.encoded && (other.tier == media.Start || other.tier == media.Playback && !other.job.want.due.After(l.job.want.due)) {
+			taken += other.slots
+		}
+	}
+	return l.job.want.priority != media.Start && taken >= l.worker.report.Slots
 }
 
 // unreadableTitles lists those whose sources keep viewers waiting.
