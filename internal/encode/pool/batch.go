@@ -180,12 +180,16 @@ func (m *member) goal() wire.Goal {
 	return wire.Goal{Rendition: m.part.Key.Rendition, Part: m.part.Number}
 }
 
+func jobFor(p encode.Part, goals []wire.Goal) *wire.Job {
+	plan := *p.Plan
+	plan.Source = &media.Source{Recipe: p.Plan.Source.Recipe} // a location may hold a password
+	return &wire.Job{Source: identity(p), Plan: &plan, Index: p.Key.Index, Goals: goals}
+}
+
 // make has a process make some parts of the same segment as p.
 func (e *Encoder) make(group *child.Group, s *source.Source, p encode.Part, goals []wire.Goal) ([]wire.Output, error) {
 	e.Warm()
-	plan := *p.Plan
-	plan.Source = &media.Source{Recipe: p.Plan.Source.Recipe} // a location may hold a password
-	result, err := e.do(group, s, p, &wire.Job{Source: identity(p), Plan: &plan, Index: p.Key.Index, Goals: goals})
+	result, err := e.do(group, s, p, jobFor(p, goals))
 	if err != nil {
 		return nil, err
 	}

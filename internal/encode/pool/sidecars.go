@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,6 +55,7 @@ type sidecars struct {
 
 type parsedKey struct {
 	source, version string
+	place           source.Place
 	rendition       media.Rendition
 }
 
@@ -93,7 +95,7 @@ func (all *sidecars) keep(key parsedKey, p parsed) {
 }
 
 // do has a process do the job of a part, unless the node has its cues.
-func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *wire.Job) (result *wire.Result, err error) {
+func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *wire.Job) (*wire.Result, error) {
 	t, err := trackOf(p.Plan, p.Key.Rendition)
 	if err != nil {
 		return nil, err
@@ -102,14 +104,30 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 	if !ok || track.Sidecar == "" {
 		return e.pool.do(group, p.Plan.Build, s, job)
 	}
+	result, err := e.cut(group, s, p, *job, source.Place{Name: track.Sidecar})
+	if !errors.Is(err, encode.ErrSource) {
+		return result, err
+	}
+	// A track knows its file by its cues, so any file that has them will do.
+	others, unlisted := s.OtherPlaces(track.Sidecar)
+	for _, place := range others {
+		if result, err := e.cut(group, s, p, *job, place); !errors.Is(err, encode.ErrSource) {
+			return result, err
+		}
+	}
+	return nil, cmp.Or(unlisted, err)
+}
+
+// cut makes a segment from a sidecar, and fails with encode.ErrSource unless that has the track's cues.
+func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job wire.Job, place source.Place) (result *wire.Result, err error) {
 	ask := func(group *child.Group, text source.Text) (*wire.Result, error) {
-		job.Sidecars = []recipe.Sidecar{{Name: track.Sidecar, Text: text.Data}}
-		return e.pool.do(group, p.Plan.Build, s, job)
+		job.Sidecars = []recipe.Sidecar{{Name: place.Name, Text: text.Data}}
+		return e.pool.do(group, p.Plan.Build, s, &job)
 	}
 	read := func(most int64) (source.Text, error) {
-		text, err := s.Sidecar(track.Sidecar, most)
+		text, err := s.Sidecar(place, most)
 		if err != nil {
-			err = fmt.Errorf("the %s file beside it: %w", track.Sidecar, err)
+			err = fmt.Errorf("the %s file beside it: %w", place.Name, err)
 		}
 		return text, err
 	}
@@ -120,7 +138,7 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 		return ask(group, text)
 	}
 
-	key := parsedKey{job.Source, text.Version, p.Key.Rendition}
+	key := parsedKey{job.Source, text.Version, place, p.Key.Rendition}
 	whole, ok := e.sidecars.get(key)
 	if !ok {
 		err = s.Await(func() error {

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	fewSidecarBytes = 4 << 20
 )
 
+const gzipMagic = "\x1f\x8b"
+
 // subtitles is a track of WebVTT, whose segments are plain text.
 type subtitles struct{ *recipe.Subtitles }
 
@@ -43,7 +46,7 @@ func (subtitles) join(key media.Key, parts []wire.Output) ([]byte, error) {
 func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]recipe.Sidecar) error) (notes []string, _ error) {
 	sidecars, err := s.Sidecars()
 	if errors.Is(err, encode.ErrSource) {
-		notes = append(notes, fmt.Sprintf("Any subtitles in a folder that can't be listed are left out: %v.", err))
+		notes = append(notes, fmt.Sprintf("Any subtitles in a folder are left out if %s: %v.", source.Unread, err))
 	} else if err != nil {
 		return nil, err
 	}
@@ -53,9 +56,11 @@ func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]
 	}
 	sizes, causes := map[string]int64{}, map[string]string{}
 	read := func(sidecar recipe.Sidecar, most int64) (source.Text, error) {
-		text, err := s.Sidecar(sidecar.Name, most)
+		text, err := s.Sidecar(source.Place{Name: sidecar.Name}, most)
 		if errors.Is(err, encode.ErrSource) {
-			causes[sidecar.Name], err = err.Error(), nil
+			causes[sidecar.Name], err = source.Unread+": "+err.Error(), nil
+		} else if bytes.HasPrefix(text.Data, []byte(gzipMagic)) {
+			causes[sidecar.Name] = "it is compressed with gzip: store it as plain text"
 		}
 		return text, err
 	}

@@ -80,9 +80,9 @@ func TestLinksAreFollowedOnlyBelowAPrefix(t *testing.T) {
 
 	film, err := examine("film.mp4")
 	require.NoError(t, err)
-	_, err = film.Sidecar(".de.srt", 100)
+	_, err = film.Sidecar(source.Place{Name: ".de.srt"}, 100)
 	assert.NoError(t, err)
-	_, err = film.Sidecar(".en.srt", 100)
+	_, err = film.Sidecar(source.Place{Name: ".en.srt"}, 100)
 	assert.ErrorIs(t, err, source.ErrOutside)
 	_, err = film.Sidecars()
 	assert.NoError(t, err)

@@ -44,7 +44,7 @@ func TestBucket(t *testing.T) {
 		sidecars, err := s.Sidecars()
 		require.NoError(t, err)
 		require.Equal(t, []recipe.Sidecar{{Name: ".en.srt", Remark: ".en"}}, sidecars)
-		text, err := s.Sidecar(".en.srt", 100)
+		text, err := s.Sidecar(source.Place{Name: ".en.srt"}, 100)
 		require.NoError(t, err)
 		require.Equal(t, "text", string(text.Data))
 
@@ -207,9 +207,9 @@ func TestSidecarsOfAPath(t *testing.T) {
 	sidecars, err := s.Sidecars()
 	require.NoError(t, err)
 	require.Equal(t, []recipe.Sidecar{{Name: ".de.forced.ASS", Remark: ".de.forced"}, {Name: ".srt"}}, sidecars)
-	text, err := s.Sidecar(".srt", 100)
+	text, err := s.Sidecar(source.Place{Name: ".srt"}, 100)
 	require.NoError(t, err)
 	require.Equal(t, "film.srt", string(text.Data))
-	_, err = s.Sidecar(".fr.srt", 100)
+	_, err = s.Sidecar(source.Place{Name: ".fr.srt"}, 100)
 	require.ErrorIs(t, err, encode.ErrSource)
 }

@@ -1,21 +1,23 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"net/url"
 	"os"
 	"path"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 	"syscall"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
 
-	"github.com/wick-cluster/wick/internal/bucket"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -28,7 +30,8 @@ var vagueExtensions = []string{".txt", ".xml"}
 // subtitleFolders may be in any case, but in a folder too vast to list only these are tried.
 var subtitleFolders = []string{"Subs", "subs", "Subtitles", "subtitles", "Sub", "sub", "SUBS"}
 
-// maxLanguageFolders bounds the listings for one of the subtitleFolders. More are named for films, not for languages.
+// maxLanguageFolders is how many folders in one of the subtitleFolders are all listed. Among more, most are
+// named for films, and only those that name a language are listed.
 const maxLanguageFolders = 64
 
 func isVague(name string) bool {
@@ -46,62 +49,106 @@ func passedOver(name string) bool { return !isSubtitles(name) || strings.HasPref
 // start with a prefix, and then says so.
 type folder func(ctx context.Context, path, prefix string) (names []string, whole bool, _ error)
 
+// Unread opens the cause in a note on subtitles that the store would not give.
+const Unread = "it can't be read"
+
 // Sidecars lists the files of subtitles that are, or may be, the source's. They lie beside it, or in a
 // folder such as Subs, or in one within that which is named for the source or for a language.
-// An HTTP server lists none.
-func (s *Source) Sidecars() (sidecars []recipe.Sidecar, _ error) {
-	var list folder
+// An HTTP server lists none. An error that matches encode.ErrSource names the folders that will
+// never be listed, and comes with the files of all others. With any other error, the list is not whole.
+func (s *Source) Sidecars() ([]recipe.Sidecar, error) {
+	look := search{ctx: s.ctx}
 	switch at := s.known.store.(type) {
 	case file:
-		list = at.neighbours
+		look.folder = at.neighbours
 	case object:
-		list = at.neighbours
+		look.folder = at.neighbours
 	default:
 		return nil, nil
 	}
-	stem := withoutExtension(path.Base(s.known.record.Location))
-	names, whole, err := list(s.ctx, ".", stem)
-	if err != nil {
-		return nil, err
+	sidecars := look.around(path.Base(s.known.record.Location))
+	return sidecars, cmp.Or(look.failed, look.refused)
+}
+
+// search keeps every fault of its listings, so that a folder with one never passes for empty.
+type search struct {
+	ctx     context.Context
+	folder  folder
+	refused error // for good
+	failed  error // for now
+}
+
+func (s *search) list(folder, prefix string) (names []string, whole bool) {
+	if s.failed != nil {
+		return nil, true
 	}
-	f := film{stem: stem, extension: path.Ext(s.known.record.Location), alone: whole}
+	names, whole, err := s.folder(s.ctx, folder, prefix)
+	switch {
+	case err == nil:
+		return names, whole
+	case !errors.Is(err, encode.ErrSource):
+		s.failed = fmt.Errorf("list the folder %q for subtitles: %w", folder, err)
+	case s.refused == nil:
+		s.refused = fmt.Errorf("%q: %w", folder, err)
+	default:
+		s.refused = fmt.Errorf("%w; %q: %w", s.refused, folder, err)
+	}
+	return nil, true
+}
+
+func (s *search) around(video string) []recipe.Sidecar {
+	stem := withoutExtension(video)
+	names, whole := s.list(".", stem)
+	f := film{stem: stem, extension: path.Ext(video), alone: whole}
 	for _, name := range names {
-		if other := withoutExtension(name); IsVideo(name) && other != stem && !strings.HasPrefix(name, ".") {
+		if other := withoutExtension(name); IsVideo(name) && other != stem && !Hidden(name) {
 			if f.alone = false; len(other) > len(stem) && strings.EqualFold(other[:len(stem)], stem) {
 				f.longer = append(f.longer, other)
 			}
 		}
 	}
-	sidecars = f.among(".", names)
-	subs := subtitleFolders
+	sidecars, subs := f.among(".", names), subtitleFolders
 	if whole {
 		subs = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(subtitleFolders, strings.ToLower(name)) })
 	}
 	for _, sub := range subs {
-		inner, _, err := list(s.ctx, sub, stem)
-		sidecars = append(sidecars, f.among(sub, inner)...)
-		if own := path.Join(sub, stem); slices.Contains(inner, stem) {
-			inner, _, err = list(s.ctx, own, "")
-			for _, name := range slices.DeleteFunc(inner, passedOver) {
-				if remark, named := remarkAfter(name, stem); named || !isVague(name) {
-					sidecars = append(sidecars, recipe.Sidecar{Name: path.Join(own, name), Remark: remark})
+		sidecars = append(sidecars, s.below(sub, f)...)
+	}
+	return sidecars
+}
+
+// below looks in one of the subtitleFolders.
+func (s *search) below(sub string, f film) []recipe.Sidecar {
+	inner, _ := s.list(sub, f.stem)
+	sidecars := f.among(sub, inner)
+	var languages []string
+	for _, name := range inner {
+		if strings.EqualFold(name, f.stem) {
+			files, _ := s.list(path.Join(sub, name), "")
+			for _, file := range slices.DeleteFunc(files, passedOver) {
+				if remark, named := remarkAfter(file, f.stem); named || !isVague(file) {
+					sidecars = append(sidecars, recipe.Sidecar{Name: path.Join(sub, name, file), Remark: remark})
 				}
 			}
-		} else if inner = slices.DeleteFunc(inner, func(name string) bool { return !languageFolder.MatchString(name) }); len(inner) <= maxLanguageFolders {
-			for _, language := range inner {
-				files, _, _ := list(s.ctx, path.Join(sub, language), stem) // it may be no folder
-				for _, found := range (film{stem: stem, longer: f.longer}).among(path.Join(sub, language), files) {
-					found.Remark += "." + language
-					sidecars = append(sidecars, found)
-				}
-			}
-		}
-		if err != nil {
-			return sidecars, fmt.Errorf("%s: %w", sub, err)
+		} else if languageFolder.MatchString(name) {
+			languages = append(languages, name)
 		}
 	}
-	return sidecars, nil
+	if len(languages) > maxLanguageFolders {
+		languages = slices.DeleteFunc(languages, func(name string) bool { return label.Named(name).Language == "" })
+	}
+	for _, language := range languages {
+		files, _ := s.list(path.Join(sub, language), f.stem)
+		for _, found := range (film{stem: f.stem, longer: f.longer}).among(path.Join(sub, language), files) {
+			found.Remark += "." + language
+			sidecars = append(sidecars, found)
+		}
+	}
+	return sidecars
 }
+
+// Hidden reports whether a file or folder is hidden by its name. An ellipsis only starts a title.
+func Hidden(name string) bool { return strings.HasPrefix(name, ".") && !strings.HasPrefix(name, "...") }
 
 // film is what decides whether a file is a source's.
 type film struct {
@@ -113,7 +160,7 @@ type film struct {
 
 var (
 	numbering      = regexp.MustCompile(`^\d+_`)
-	languageFolder = regexp.MustCompile(`^\pL[\pL _()-]+$`)
+	languageFolder = regexp.MustCompile(`^\pL([\pL _()-]|[-_]\d{3}\b)+$`)
 )
 
 // among picks the film's files from those of a folder.
@@ -174,6 +221,7 @@ func (f file) neighbours(ctx context.Context, folder, _ string) ([]string, bool,
 		}
 		defer opened.Close()
 		names, err := opened.(*os.File).Readdirnames(0)
+		slices.Sort(names) // the order of tracks must not depend on the file system
 		if errors.Is(err, syscall.ENOTDIR) {
 			return nil, nil
 		}
@@ -188,66 +236,27 @@ func (o object) neighbours(ctx context.Context, folder, prefix string) (names []
 	if folder != "." {
 		parent += folder + "/"
 	}
-	for _, start := range []string{"", prefix} {
-		names = nil
+	err := o.each(ctx, minio.ListObjectsOptions{Prefix: parent}, func(key string) bool {
+		names = append(names, path.Base(key))
+		return len(names) < page || prefix == ""
+	})
+	if err != nil || len(names) < page || prefix == "" {
+		return names, true, err
+	}
+	names = nil
+	for _, start := range []string{prefix, strings.ToLower(prefix), strings.ToUpper(prefix), capitalized(prefix)} {
+		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, start) }) {
+			continue
+		}
 		err := o.each(ctx, minio.ListObjectsOptions{Prefix: parent + start}, func(key string) bool {
 			names = append(names, path.Base(key))
-			return start != "" || len(names) < page
+			return true
 		})
 		if err != nil {
 			return nil, false, err
 		}
-		if whole = start == ""; len(names) < page {
-			break
-		}
 	}
-	return names, whole, nil
+	return names, false, nil
 }
 
-// Text is the start of a sidecar.
-type Text struct {
-	Data []byte
-	Size int64 // of the whole file
-	// Version changes with the file's content. It is empty if the store can't say yet.
-	Version string
-}
-
-// Sidecar reads so many bytes of one of the source's sidecars at most. Whether it is still the one that was
-// imported is for the caller to check.
-func (s *Source) Sidecar(name string, most int64) (Text, error) {
-	defer s.waits.begin()()
-	if !isSubtitles(name) || strings.Contains(name, "/") && !filepath.IsLocal(name) { // an encoder wrote the name into the recipe
-		return Text{}, lasting("%.100q is no name of a file of subtitles", name)
-	}
-	at, err := s.library.storeAt(siblingOf(s.known.record.Location, name))
-	if err != nil {
-		return Text{}, err
-	}
-	p, err := fetch(s.ctx, at, 0, most)
-	t := Text{Data: p.data, Size: p.size}
-	if p.young == 0 {
-		t.Version = p.mark
-	}
-	return t, err
-}
-
-// Await counts some work on the source as a wait for it, during which the task's slots go to other work.
-func (s *Source) Await(work func() error) error {
-	defer s.waits.begin()()
-	return work()
-}
-
-func siblingOf(location, name string) string {
-	sibling := func(of string) string {
-		if folder, _ := path.Split(of); strings.Contains(name, "/") {
-			return folder + strings.TrimPrefix(name, "./")
-		}
-		return withoutExtension(of) + name
-	}
-	u, err := url.Parse(location)
-	if !IsURL(location) || strings.HasPrefix(location, bucket.Scheme) || err != nil {
-		return sibling(location)
-	}
-	u.Path, u.RawPath = sibling(u.Path), ""
-	return u.String()
-}
+func capitalized(text string) string { return cases.Title(language.Und).String(text) }

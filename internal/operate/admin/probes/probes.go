@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -23,6 +24,7 @@ import (
 const (
 	probePath     = "/v1/import/probe"
 	recognizePath = "/v2/import/recognize"
+	sidecarsPath  = "/v4/import/sidecars"
 	// A confined request has paths of its own, so that a node which would pass over its prefixes never takes it.
 	confinedPath = "/confined"
 
@@ -34,6 +36,9 @@ const (
 // Prober plans titles on this node.
 type Prober interface {
 	Probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error)
+	// CheckSidecars fails with encode.ErrSource if a title's files of subtitles are not near its source,
+	// or are not just those of a new probe, if one is given.
+	CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error
 	// Builds lists the node's encoder builds. The first is the one that Probe plans for.
 	Builds(ctx context.Context) ([]string, error)
 }
@@ -86,6 +91,13 @@ type recognizeRequest struct {
 	Thorough bool             `cbor:"4,keyasint,omitempty"`
 }
 
+type sidecarsRequest struct {
+	ID       media.TitleID    `cbor:"1,keyasint"`
+	Plan     media.Plan       `cbor:"2,keyasint"`
+	Probed   *media.Plan      `cbor:"3,keyasint,omitempty"`
+	Confined *source.Prefixes `cbor:"4,keyasint,omitzero"`
+}
+
 // New returns a pool, and answers other nodes' calls.
 func New(cfg Config) *Pool {
 	p := &Pool{cfg: cfg, turns: make(chan struct{}, cfg.Width)}
@@ -99,6 +111,9 @@ func New(cfg Config) *Pool {
 		})
 		peer.HandleCall(cfg.Nodes.Net, recognizePath+suffix, func(ctx context.Context, _ member.ID, req recognizeRequest) (source.Recognition, error) {
 			return p.recognizeHere(source.Confine(ctx, req.Confined), req)
+		})
+		peer.HandleCall(cfg.Nodes.Net, sidecarsPath+suffix, func(ctx context.Context, _ member.ID, req sidecarsRequest) (struct{}, error) {
+			return p.checkSidecarsHere(source.Confine(ctx, req.Confined), req)
 		})
 	}
 	return p
@@ -127,6 +142,13 @@ func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string
 	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, recognizePath), req, p.recognizeHere)
 }
 
+// CheckSidecars is the prober's.
+func (p *Pool) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
+	req := sidecarsRequest{title.ID, title.Plan, probed, source.Confinement(ctx)}
+	_, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(title.Plan.Source.Location), pathFor(ctx, sidecarsPath), req, p.checkSidecarsHere)
+	return err
+}
+
 func (p *Pool) build(ctx context.Context) string {
 	if builds, _ := p.cfg.Prober.Builds(ctx); len(builds) > 0 {
 		return builds[0]
@@ -152,6 +174,15 @@ func (p *Pool) recognizeHere(ctx context.Context, req recognizeRequest) (source.
 	return p.cfg.Library.Recognize(ctx, &req.Old, req.Location, req.Thorough)
 }
 
+func (p *Pool) checkSidecarsHere(ctx context.Context, req sidecarsRequest) (none struct{}, _ error) {
+	done, err := p.awaitTurn(ctx)
+	if err != nil {
+		return none, err
+	}
+	defer done()
+	return none, p.cfg.Prober.CheckSidecars(ctx, &media.Title{ID: req.ID, Plan: req.Plan}, req.Probed)
+}
+
 func (p *Pool) probeHere(ctx context.Context, req probeRequest) (found probed, err error) {
 	done, err := p.awaitTurn(ctx)
 	if err != nil {
@@ -164,7 +195,10 @@ func (p *Pool) probeHere(ctx context.Context, req probeRequest) (found probed, e
 	if found, ok := p.recall(req.Location); ok && unstamped == nil && found.stamp == stamp && found.Plan.Build == req.Build {
 		return found, nil
 	}
-	if found.Plan, found.Notes, err = p.cfg.Prober.Probe(source.Thoroughly(ctx, req.Thorough), req.Location); err == nil && unstamped == nil {
+	found.Plan, found.Notes, err = p.cfg.Prober.Probe(source.Thoroughly(ctx, req.Thorough), req.Location)
+	// A store that would not give a file may give it next time, under the same stamp.
+	partial := slices.ContainsFunc(found.Notes, func(note string) bool { return strings.Contains(note, source.Unread) })
+	if err == nil && unstamped == nil && !partial {
 		found.stamp, found.Notes = stamp, slices.Clip(found.Notes)
 		p.remember(req.Location, found)
 	}

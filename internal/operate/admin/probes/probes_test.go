@@ -26,12 +26,18 @@ type node struct {
 	probes        atomic.Int64
 	encoder       atomic.Value
 	hangs, isDown atomic.Bool
+	refused       atomic.Bool // a sidecar
 }
 
 type prober struct{ *node }
 
 func (p prober) Builds(context.Context) ([]string, error) {
 	return []string{p.encoder.Load().(string)}, nil
+}
+
+func (prober) CheckSidecars(_ context.Context, title *media.Title, _ *media.Plan) error {
+	_, err := os.Stat(title.Plan.Source.Location + ".srt")
+	return err
 }
 
 func (p prober) Probe(ctx context.Context, location string) (media.Plan, []string, error) {
@@ -45,7 +51,11 @@ func (p prober) Probe(ctx context.Context, location string) (media.Plan, []strin
 	if string(text) == "bad" {
 		err = errors.New("truncated")
 	}
-	return media.Plan{Build: p.encoder.Load().(string), Source: &media.Source{Location: location, Recipe: text}}, []string{"a note"}, err
+	notes := []string{"a note"}
+	if p.refused.Load() {
+		notes = append(notes, "A file is left out: "+source.Unread)
+	}
+	return media.Plan{Build: p.encoder.Load().(string), Source: &media.Source{Location: location, Recipe: text}}, notes, err
 }
 
 type cluster []*node
@@ -148,4 +158,27 @@ func TestABadFileKeepsItsCauseAndIsNotRemembered(t *testing.T) {
 	}
 	write(t, paths[0], "good")
 	c[0].importAll(t, paths)
+}
+
+func TestAPlanThatLacksARefusedSidecarIsNotRemembered(t *testing.T) {
+	c, paths := newCluster(t), files(t, 1)
+	for _, n := range c {
+		n.refused.Store(true)
+	}
+	_, notes, err := c[0].Probe(t.Context(), paths[0])
+	require.NoError(t, err)
+	require.Len(t, notes, 2)
+	for _, n := range c {
+		n.refused.Store(false)
+	}
+	c[0].importAll(t, paths)
+}
+
+func TestSidecarsAreCheckedThroughAnyNode(t *testing.T) {
+	c, paths := newCluster(t), files(t, 2)
+	write(t, paths[0]+".srt", "Hello")
+	for _, n := range c {
+		assert.NoError(t, n.CheckSidecars(t.Context(), &media.Title{Plan: media.Plan{Source: &media.Source{Location: paths[0]}}}, nil))
+		assert.ErrorIs(t, n.CheckSidecars(t.Context(), &media.Title{Plan: media.Plan{Source: &media.Source{Location: paths[1]}}}, nil), os.ErrNotExist)
+	}
 }

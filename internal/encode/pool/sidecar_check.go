@@ -1,0 +1,85 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// CheckSidecars fails with encode.ErrSource unless each of a title's tracks of subtitles can be made from a
+// file near its source. Given the plan of a new probe of that source, it also fails unless the probe took
+// just the title's files, and they have not been written over.
+func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
+	files := sidecarsOf(&title.Plan)
+	if probed != nil {
+		now := sidecarsOf(probed)
+		if !within(files, now) || !within(now, files) {
+			return encode.Fault("it has other files of subtitles")
+		}
+		// Another recipe may sum the same cues differently, so a sum proves only that they are the same.
+		files = slices.DeleteFunc(files, func(f sidecarTrack) bool {
+			return slices.ContainsFunc(now, func(other sidecarTrack) bool { return f.sameFile(other) && f.Sum == other.Sum })
+		})
+	}
+	if len(files) == 0 {
+		return nil
+	}
+	return e.runner.Within(ctx, encode.Pace{Width: 1, Priority: media.Prewarm}, probeLimit, func(group *child.Group) error {
+		s, err := e.runner.Sources.Open(source.Confine(group.Context(), source.Confinement(ctx)), title.ID, &title.Plan)
+		if err != nil {
+			return err
+		}
+		defer s.Close()
+		for _, f := range files {
+			p := encode.Part{Key: media.Key{Title: title.ID, Rendition: f.rendition}, Plan: &title.Plan}
+			job := jobFor(p, []wire.Goal{{Rendition: f.rendition}})
+			if probed != nil {
+				_, err = e.cut(group, s, p, *job, source.Place{Name: f.Sidecar})
+			} else {
+				_, err = e.do(group, s, p, job)
+			}
+			if errors.Is(err, encode.ErrSource) {
+				return fmt.Errorf("%s: %w", f.rendition, err)
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// sidecarTrack is a track that is made from a sidecar.
+type sidecarTrack struct {
+	*recipe.Subtitles
+	rendition media.Rendition
+}
+
+func (t sidecarTrack) sameFile(other sidecarTrack) bool {
+	return t.Sidecar == other.Sidecar && t.Part == other.Part
+}
+
+func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
+	r, err := recipe.Of(plan)
+	if err != nil {
+		return nil // a title of release 0.1 has another kind of recipe, and no subtitles
+	}
+	for _, listed := range plan.Tracks() {
+		t, _ := trackIn(plan, r, listed.Rendition) // the plan has it
+		if text, ok := t.(subtitles); ok && text.Sidecar != "" {
+			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition})
+		}
+	}
+	return tracks
+}
+
+func within(some, all []sidecarTrack) bool {
+	return !slices.ContainsFunc(some, func(t sidecarTrack) bool { return !slices.ContainsFunc(all, t.sameFile) })
+}

@@ -1,0 +1,146 @@
+package source
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"path"
+	"path/filepath"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+
+	"github.com/wick-cluster/wick/internal/bucket"
+	"github.com/wick-cluster/wick/internal/encode"
+)
+
+// Text is the start of a sidecar.
+type Text struct {
+	Data []byte
+	Size int64 // of the whole file
+	// Version changes with the file's content. It is empty if the store can't say yet.
+	Version string
+}
+
+// Place is where a sidecar may lie.
+type Place struct {
+	Name    string // as recipe.Sidecar has it
+	Version string // an earlier one that a bucket keeps, or empty for the present one
+}
+
+// Sidecar reads so many bytes of one of the source's sidecars at most. Whether it is still the one that was
+// imported is for the caller to check.
+func (s *Source) Sidecar(place Place, most int64) (Text, error) {
+	defer s.waits.begin()()
+	at, err := s.sidecarAt(place.Name)
+	if err != nil {
+		return Text{}, err
+	}
+	if o, ok := at.(object); ok {
+		o.version = place.Version
+		at = o
+	}
+	p, err := fetch(s.ctx, at, 0, most)
+	t := Text{Data: p.data, Size: p.size}
+	if p.young == 0 {
+		t.Version = p.mark
+	}
+	return t, err
+}
+
+func (s *Source) sidecarAt(name string) (store, error) {
+	if !isSubtitles(name) || strings.Contains(name, "/") && !filepath.IsLocal(name) { // an encoder wrote the name into the recipe
+		return nil, lasting("%.100q is no name of a file of subtitles", name)
+	}
+	return s.library.storeAt(siblingOf(s.known.record.Location, name))
+}
+
+// maxEarlierVersions is how far back a sidecar that was overwritten is looked for.
+const maxEarlierVersions = 100
+
+// OtherPlaces lists where a sidecar may be that is no longer under its name: beside the source, if it was
+// renamed with that, and among a bucket's earlier versions. It fails only for a fault that may pass.
+func (s *Source) OtherPlaces(name string) (places []Place, err error) {
+	defer s.waits.begin()()
+	if beside(name) {
+		present, err := s.Sidecars()
+		if err != nil && !errors.Is(err, encode.ErrSource) {
+			return nil, err
+		}
+		for _, other := range present {
+			if other.Name != name && beside(other.Name) && strings.EqualFold(path.Ext(other.Name), path.Ext(name)) && endAlike(other.Name, name) {
+				places = append(places, Place{Name: other.Name})
+			}
+		}
+	}
+	at, _ := s.sidecarAt(name) // a bad name has no versions
+	o, versioned := at.(object)
+	if !versioned {
+		return places, nil
+	}
+	versions, err := o.earlierVersions(s.ctx)
+	for _, version := range versions {
+		places = append(places, Place{name, version})
+	}
+	if errors.Is(err, encode.ErrSource) {
+		err = nil
+	}
+	return places, err
+}
+
+// beside reports whether a sidecar lies in its source's own folder.
+func beside(name string) bool { return !strings.Contains(strings.TrimPrefix(name, "./"), "/") }
+
+// endAlike reports whether one name of a sidecar is the other, but for the film's name before it.
+func endAlike(a, b string) bool {
+	a, b = strings.ToLower(a), strings.ToLower(b)
+	return strings.HasSuffix(a, b) || strings.HasSuffix(b, a) || strings.HasPrefix(a, "./") && strings.HasPrefix(b, "./")
+}
+
+// earlierVersions lists those of the key, from the newest.
+func (o object) earlierVersions(ctx context.Context) (versions []string, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	s3, err := o.s3.get()
+	if err != nil {
+		return nil, err
+	}
+	for found := range s3.ListObjectsIter(ctx, o.bucket, minio.ListObjectsOptions{Prefix: o.key, WithVersions: true, Recursive: true}) {
+		switch {
+		case minio.ToErrorResponse(found.Err).StatusCode == http.StatusNotImplemented:
+			return nil, nil
+		case found.Err != nil:
+			return nil, o.s3.blame(found.Err)
+		case len(versions) == maxEarlierVersions:
+			return versions, nil
+		case found.Key == o.key && !found.IsLatest && !found.IsDeleteMarker:
+			versions = append(versions, found.VersionID)
+		}
+	}
+	if ctx.Err() != nil {
+		return nil, passing("list its versions: %w", ctx.Err())
+	}
+	return versions, nil
+}
+
+// Await counts some work on the source as a wait for it, during which the task's slots go to other work.
+func (s *Source) Await(work func() error) error {
+	defer s.waits.begin()()
+	return work()
+}
+
+func siblingOf(location, name string) string {
+	sibling := func(of string) string {
+		if folder, _ := path.Split(of); strings.Contains(name, "/") {
+			return folder + strings.TrimPrefix(name, "./")
+		}
+		return withoutExtension(of) + name
+	}
+	u, err := url.Parse(location)
+	if !IsURL(location) || strings.HasPrefix(location, bucket.Scheme) || err != nil {
+		return sibling(location)
+	}
+	u.Path, u.RawPath = sibling(u.Path), ""
+	return u.String()
+}
