@@ -25,14 +25,40 @@ const (
 
 // Fragment is a moof box and its mdat. Sequence numbers start at 1 and rise through a title.
 func Fragment(sequence uint32, runs ...Run) []byte {
-	size := 32
+	buf := appendHead(make([]byte, 0, headRoom(runs)+dataSize(runs)), sequence, runs)
 	for _, run := range runs {
-		size += 64
 		for _, s := range run.Samples {
-			size += 16 + len(s.Data)
+			buf = append(buf, s.Data...)
 		}
 	}
-	w := writer{buf: make([]byte, 0, size)}
+	return buf
+}
+
+// Head is a Fragment up to its samples' data, of which it reads only the lengths.
+func Head(sequence uint32, runs ...Run) []byte {
+	return appendHead(make([]byte, 0, headRoom(runs)), sequence, runs)
+}
+
+func headRoom(runs []Run) int {
+	size := 32
+	for _, run := range runs {
+		size += 64 + 16*len(run.Samples)
+	}
+	return size
+}
+
+func dataSize(runs []Run) (size int) {
+	for _, run := range runs {
+		for _, s := range run.Samples {
+			size += len(s.Data)
+		}
+	}
+	return size
+}
+
+// appendHead writes into an empty buffer.
+func appendHead(buf []byte, sequence uint32, runs []Run) []byte {
+	w := writer{buf: buf}
 	dataOffsets := make([]int, len(runs)) // where each is to be written, once known
 	w.box("moof", func() {
 		w.words("mfhd", 0, sequence)
@@ -50,14 +76,11 @@ func Fragment(sequence uint32, runs ...Run) []byte {
 			})
 		}
 	})
-	w.box("mdat", func() {
-		for i, run := range runs {
-			w.patch(dataOffsets[i], len(w.buf))
-			for _, s := range run.Samples {
-				w.bytes(s.Data...)
-			}
-		}
-	})
+	w.u32(uint32(8 + dataSize(runs)))
+	w.text("mdat")
+	for i := range runs {
+		w.patch(dataOffsets[i], len(w.buf)+dataSize(runs[:i]))
+	}
 	return w.buf
 }
 

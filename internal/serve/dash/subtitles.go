@@ -2,6 +2,8 @@ package dash
 
 import (
 	"fmt"
+	"io"
+	"iter"
 	"slices"
 	"strings"
 	"time"
@@ -20,12 +22,12 @@ const cueTimescale = 1000
 func SubtitlesInit() []byte { return fmp4.CuesInit(cueTimescale) }
 
 type timedCue struct {
-	fmp4.Cue
+	box        []byte
 	start, end int64
 }
 
 // BoxSubtitles turns a saved segment of WebVTT into samples that cover its time with no gap or overlap.
-func BoxSubtitles(plan *media.Plan, index uint32, saved []byte) ([]byte, error) {
+func BoxSubtitles(plan *media.Plan, index uint32, saved []byte) (*io.SectionReader, error) {
 	cues, err := readCues(string(saved))
 	if err != nil {
 		return nil, err
@@ -39,17 +41,74 @@ func BoxSubtitles(plan *media.Plan, index uint32, saved []byte) ([]byte, error) 
 	slices.Sort(cuts)
 	cuts = slices.Compact(cuts)
 
-	var samples []fmp4.Sample
-	for i, from := range cuts[:len(cuts)-1] {
-		var shown []fmp4.Cue
-		for _, c := range cues {
-			if c.start <= from && from < c.end {
-				shown = append(shown, c.Cue)
+	b := &boxed{cues: cues, cuts: cuts}
+	room := len(noCues)
+	for _, c := range cues {
+		room += len(c.box)
+	}
+	blank, size := make([]byte, room), int64(0)
+	samples := make([]fmp4.Sample, len(cuts)-1)
+	for i := range samples {
+		length := 0
+		for box := range b.boxes(i) {
+			length += len(box)
+		}
+		samples[i] = fmp4.Sample{Data: blank[:length], Duration: uint32(cuts[i+1] - cuts[i]), Sync: true}
+		size += int64(length)
+		b.ends = append(b.ends, size)
+	}
+	b.head = fmp4.Head(index+1, fmp4.Run{Track: fmp4.CuesTrack, Start: uint64(first), Samples: samples})
+	return io.NewSectionReader(b, 0, int64(len(b.head))+size), nil
+}
+
+// boxed is a fragment whose samples are put together as they are read. Each repeats every cue that
+// shows in it, so together they can be thousands of times the size of their text.
+type boxed struct {
+	head []byte
+	cues []timedCue
+	cuts []int64 // the times between samples
+	ends []int64 // of each sample, in bytes after the head
+}
+
+var noCues = fmp4.CuesSample(0, nil).Data
+
+// boxes yields the parts of a sample.
+func (b *boxed) boxes(sample int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		from, empty := b.cuts[sample], true
+		for i := range b.cues {
+			if c := &b.cues[i]; c.start <= from && from < c.end {
+				if empty = false; !yield(c.box) {
+					return
+				}
 			}
 		}
-		samples = append(samples, fmp4.CuesSample(uint32(cuts[i+1]-from), shown))
+		if empty {
+			yield(noCues)
+		}
 	}
-	return fmp4.Fragment(index+1, fmp4.Run{Track: fmp4.CuesTrack, Start: uint64(first), Samples: samples}), nil
+}
+
+// ReadAt is asked only for bytes that the fragment has.
+func (b *boxed) ReadAt(p []byte, offset int64) (n int, _ error) {
+	if offset < int64(len(b.head)) {
+		n = copy(p, b.head[offset:])
+	}
+	skip := max(0, offset-int64(len(b.head)))
+	sample, _ := slices.BinarySearch(b.ends, skip+1)
+	if sample > 0 {
+		skip -= b.ends[sample-1]
+	}
+	for ; n < len(p); sample++ {
+		for box := range b.boxes(sample) {
+			passed := min(skip, int64(len(box)))
+			skip -= passed
+			if n += copy(p[n:], box[passed:]); n == len(p) {
+				break
+			}
+		}
+	}
+	return n, nil
 }
 
 // readCues reads WebVTT as wick saves it: a header, and then cues with no identifiers.
@@ -61,7 +120,7 @@ func readCues(text string) (cues []timedCue, err error) {
 		timing, payload, _ := strings.Cut(block, "\n")
 		start, rest, _ := strings.Cut(timing, " --> ")
 		end, settings, _ := strings.Cut(rest, " ")
-		c := timedCue{Cue: fmp4.Cue{Settings: settings, Payload: payload}}
+		c := timedCue{box: fmp4.CuesSample(0, []fmp4.Cue{{Settings: settings, Payload: payload}}).Data}
 		if c.start, err = millis(start); err == nil {
 			c.end, err = millis(end)
 		}

@@ -87,7 +87,7 @@ func (c *conn) ReadFrom(r io.Reader) (int64, error) {
 // writeBody sends a whole body. It reports no error: a viewer that has gone needs no telling, and
 // net/http closes the connection of a reply that is short.
 func writeBody(w http.ResponseWriter, r *http.Request, b body) {
-	if b.size() < joinFrom && b.parcel != nil { // in one write with its header
+	if b.size() < joinFrom && b.bytes == nil { // in one write with its header
 		small := make([]byte, b.size())
 		if _, err := io.ReadFull(b.reader(), small); err != nil {
 			return
@@ -99,7 +99,7 @@ func writeBody(w http.ResponseWriter, r *http.Request, b body) {
 		_ = http.NewResponseController(w).Flush()
 		c.joining = false
 	}
-	if b.parcel != nil {
+	if b.bytes == nil {
 		_, _ = io.Copy(w, b.reader())
 	} else {
 		_, _ = w.Write(b.bytes)

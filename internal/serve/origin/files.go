@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"net/http"
@@ -86,5 +87,10 @@ func (x *exchange) segmentFile(digest media.Digest, saved body) (file, error) {
 		return file{}, err
 	}
 	boxed, err := dash.BoxSubtitles(&x.title.Plan, x.file.Key.Index, text)
-	return newFile(mp4Types[kind], immutable, boxed), err
+	if err != nil {
+		return file{}, err
+	}
+	content, hash := body{boxed: boxed}, sha256.New()
+	_, err = io.Copy(hash, content.reader())
+	return file{mp4Types[kind], immutable, media.Digest(hash.Sum(nil)), content}, err
 }

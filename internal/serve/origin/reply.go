@@ -65,22 +65,29 @@ type file struct {
 	body        body
 }
 
-// body is a segment's parcel, or else the bytes of a small file.
+// body is a segment's parcel, or its subtitles in boxes, or else the bytes of a small file.
 type body struct {
 	bytes  []byte
 	parcel *parcel
+	boxed  *io.SectionReader
 }
 
 func (b body) size() int {
-	if b.parcel != nil {
+	switch {
+	case b.parcel != nil:
 		return int(b.parcel.size)
+	case b.boxed != nil:
+		return int(b.boxed.Size())
 	}
 	return len(b.bytes)
 }
 
 func (b body) reader() io.ReadSeeker {
-	if b.parcel != nil {
+	switch {
+	case b.parcel != nil:
 		return io.NewSectionReader(b.parcel, 0, b.parcel.size)
+	case b.boxed != nil:
+		return io.NewSectionReader(b.boxed, 0, b.boxed.Size())
 	}
 	return bytes.NewReader(b.bytes)
 }
