@@ -1,6 +1,7 @@
 package catalog_test
 
 import (
+	"fmt"
 	"runtime"
 	"strings"
 	"testing"
@@ -94,4 +95,25 @@ func TestReadSetsBadRowsApart(t *testing.T) {
 	require.Len(t, c.Rows, 2)
 	require.Len(t, c.Bad, 1)
 	assert.Equal(t, media.TitleID("b"), c.Bad[0].ID)
+}
+
+func TestAStrayQuotationMarkSpoilsOnlyItsOwnRow(t *testing.T) {
+	for text, want := range map[string]string{
+		"id,name,duration\na,A,1\n\nb,\"Weird Al,2\nc,C,3\nd,D,4":                      "a:2 c:5 d:6 bad:4",
+		"id,name,duration\na,\"Weird Al,1\nb,B,2\nc,\"C, quoted\",3\nd,\"D,4\ne,E,5\n": "b:3 c:4 e:6 bad:2 bad:5",
+		"id,name,duration\na,\"Weird Al,60\nb,Plain,120\nc,The 12\",180\nd,D,4\n":      "b:3 d:5 bad:2 bad:4",
+		"id,name,source\na,\"Weird Al,a.mp4\nc,The 12\",c.mp4\n":                       "bad:2 bad:3",
+		"id,name,duration\na,\"One, and\nthen Paris, Texas\",1\nb,\"Two\nlines\",2\n":       "a:2 b:4",
+	} {
+		c, err := catalog.Read(strings.NewReader(text))
+		require.NoError(t, err)
+		var got []string
+		for _, row := range c.Rows {
+			got = append(got, fmt.Sprintf("%s:%d", row.ID, row.Line))
+		}
+		for _, p := range c.Bad {
+			got = append(got, fmt.Sprintf("bad:%d", p.Line))
+		}
+		assert.Equal(t, want, strings.Join(got, " "), text)
+	}
 }

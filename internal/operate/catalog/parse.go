@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"bufio"
 	"bytes"
 	"cmp"
 	"encoding/csv"
@@ -16,6 +17,7 @@ import (
 	textunicode "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -91,40 +93,84 @@ type record struct {
 	err   error
 }
 
+var (
+	errStrayQuote = errors.New(`a quotation mark is stray or never closed: put the whole cell in quotes and double each one inside, as in "12"" Single"`)
+	errHoldsRow   = errors.New("a quotation mark opens a cell that runs on into what looks like another row: close it on its own line")
+)
+
 // records yields the rows below the header, without blank rows, comments and repeats of the header.
+// A stray quotation mark spoils only its own line.
 func (h *header) records(body string) func(func(record) bool) {
 	return func(yield func(record) bool) {
-		// A cell costs many times its one byte of text, so the reader gets no more than a row at a time.
-		rest := &io.LimitedReader{R: strings.NewReader(body)}
-		r := newReader(rest, h.separator)
-		for {
-			start := len(body) - len(strings.TrimLeft(body[r.InputOffset():], "\n"))
-			rest.N = int64(start) - r.InputOffset() + 2*MaxRowBytes
-			cells, err := r.Read()
-			if int(r.InputOffset())-start > MaxRowBytes {
-				yield(record{line: h.line + 1 + strings.Count(body[:start], "\n"), err: errLongRow})
+		buffer := bufio.NewReader(nil)
+		for rest, above := body, h.line; rest != ""; {
+			read := h.untilStrayQuote(rest, above, buffer, yield)
+			if read == 0 {
 				return
 			}
-			if syntax, ok := errors.AsType[*csv.ParseError](err); ok {
-				err = errors.New(`a quotation mark is stray or never closed: put the whole cell in quotes and double each one inside, as in "12"" Single"`)
-				if !yield(record{line: h.line + syntax.StartLine, err: err}) {
-					return
-				}
-				continue
-			} else if err != nil {
-				return // a string can only run out
-			}
-			line, _ := r.FieldPos(0)
-			for i, cell := range cells {
-				if cell != "" {
-					cells[i] = trim(cell)
-				}
-			}
-			if !h.skips(cells) && !yield(record{line: h.line + line, cells: cells}) {
-				return
-			}
+			rest, above = rest[read:], above+strings.Count(rest[:read], "\n")
 		}
 	}
+}
+
+// untilStrayQuote yields the rows of a text that has some lines above it. If it stops at a line with a stray
+// quotation mark, it gives the offset of the next, and otherwise zero.
+func (h *header) untilStrayQuote(text string, above int, buffer *bufio.Reader, yield func(record) bool) int {
+	// A cell costs many times its one byte of text, so the reader gets no more than a row at a time.
+	rest := &io.LimitedReader{R: strings.NewReader(text)}
+	buffer.Reset(rest)
+	r := newReader(buffer, h.separator)
+	for {
+		start := len(text) - len(strings.TrimLeft(text[r.InputOffset():], "\n"))
+		rest.N = int64(start) - r.InputOffset() + 2*MaxRowBytes
+		cells, err := r.Read()
+		end := int(r.InputOffset())
+		line := func() int { return above + 1 + strings.Count(text[:start], "\n") }
+		switch {
+		case end-start > MaxRowBytes:
+			yield(record{line: line(), err: errLongRow})
+			return 0
+		case errors.Is(err, io.EOF):
+			return 0
+		}
+		first, later, _ := strings.Cut(text[start:end], "\n")
+		if err != nil {
+			err = errStrayQuote
+		} else if h.holdsRow(later) {
+			err = errHoldsRow
+		}
+		if err != nil {
+			if !yield(record{line: line(), err: err}) {
+				return 0
+			}
+			return min(len(text), start+len(first)+1)
+		}
+		for i, cell := range cells {
+			if cell != "" {
+				cells[i] = trim(cell)
+			}
+		}
+		if own, _ := r.FieldPos(0); !h.skips(cells) && !yield(record{line: above + own, cells: cells}) {
+			return 0
+		}
+	}
+}
+
+// holdsRow reports whether one of the lines that continue a cell is a row in its own right. Two stray
+// quotation marks make one cell of all that lies between them.
+func (h *header) holdsRow(lines string) bool {
+	for line := range strings.Lines(lines) {
+		cells := strings.Split(line, string(h.separator))
+		cell := func(c column) string { return strings.Trim(trim(h.cell(cells, c)), `"`) }
+		if len(cells) < h.width || CheckID(cell(columnID)) != nil {
+			continue
+		}
+		_, _, number := readings(cell(columnDuration))
+		if number != 0 || clockTime.MatchString(cell(columnDuration)) || source.IsVideo(cell(columnSource)) || source.IsURL(cell(columnSource)) {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *header) skips(cells []string) bool {
