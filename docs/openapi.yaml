@@ -139,6 +139,8 @@ paths:
         - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
         - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
+        - {name: reencode, in: query, schema: {type: boolean}, description: "With replace, the same media becomes a new revision too."}
+        - {name: dry_run, in: query, schema: {type: boolean}, description: "Say what would change, and change nothing. A node of 0.3 passes over this, and imports."}
       requestBody: {$ref: "#/components/requestBodies/Catalog"}
       responses:
         "200":
@@ -289,6 +291,7 @@ components:
               available_until: {type: string, nullable: true, example: "2031-12-31", description: A day alone is the last on which it plays.}
               withdrawn: {type: boolean}
               replace: {type: boolean, description: Other media becomes a new revision. Without this it is refused with 409.}
+              reencode: {type: boolean, description: "With replace, the same media becomes a new revision too."}
               undelete: {type: boolean, description: A deleted id comes back as a new revision. Without this it is refused with 409.}
   responses:
     Refusal:
@@ -390,6 +393,17 @@ components:
         replaced: {type: integer}
         skipped: {type: integer}
         unverified: {type: integer, description: Updated or unchanged titles whose sources are not yet known to have the same content.}
+        outdated: {type: integer, description: "Titles that replace left alone, though there is a newer encoder for them."}
+        notes: {type: array, items: {type: string}, description: Columns and files that were passed over.}
+        changes:
+          type: array
+          description: What a dry run would do.
+          items:
+            type: object
+            required: [id, outcome]
+            properties:
+              id: {type: string}
+              outcome: {type: string, enum: [added, updated, replaced]}
         left_out:
           type: array
           items:

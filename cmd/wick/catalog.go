@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,14 +25,15 @@ func catalogCommand() *cobra.Command {
 }
 
 func importCommand() *cobra.Command {
-	var replace, undelete, skipBad bool
+	var replace, reencode, undelete, skipBad, dryRun bool
 	cmd := &cobra.Command{
 		Use:   "import FILE|FOLDER|s3://BUCKET/PREFIX",
 		Short: "Add titles, or update them",
 		Long: `Add the titles of a CSV file, or update their name, popularity, dates, and where the same source
-now lies. Other media under a known id is refused, unless --replace makes it a new revision. Only
+now lies. Other media under a known id is refused, unless --replace makes it a new revision. That
+leaves a title alone if its files are proved unchanged, unless --reencode is given too. Only
 --undelete brings back a deleted id. One bad row refuses them all, unless --skip-bad is given. Exit
-status 0 means that they are durable.
+status 0 means that they are durable, unless --dry-run is given.
 
 The header names the columns: id and duration (seconds, or H:MM:SS), and optionally name, popularity,
 available_from, available_until and source (a media file's path or URL, which makes duration optional).
@@ -42,6 +44,8 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().BoolVar(&replace, "replace", false, "make other media under a known id a new revision, to which new viewers go")
+	cmd.Flags().BoolVar(&reencode, "reencode", false, "with --replace, make a new revision even of unchanged media, with the present encoder")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what would change, and change nothing")
 	cmd.Flags().BoolVar(&undelete, "undelete", false, "bring deleted ids back, as new revisions")
 	cmd.Flags().BoolVar(&skipBad, "skip-bad", false, "import the good rows, and list the rest")
 	return remoteCommand(cmd, func(cmd *cobra.Command, args []string, client *api.Client) error {
@@ -49,14 +53,14 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 		if err != nil {
 			return err
 		}
-		in.Replace, in.Undelete, in.SkipBad = replace, undelete, skipBad
+		in.Replace, in.Reencode, in.Undelete, in.SkipBad, in.DryRun = replace, reencode, undelete, skipBad, dryRun
 		bar := newProgress(cmd.ErrOrStderr(), "sources probed")
 		result, err := client.Import(cmd.Context(), in.Catalog, bar.show)
 		bar.end()
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)
 		}
-		printTaken(cmd.ErrOrStderr(), result.Taken)
+		in.printNotes(cmd.ErrOrStderr(), result)
 		in.printResult(cmd.OutOrStdout(), result)
 		if result.Added+result.Updated+result.Replaced+result.Unchanged == 0 {
 			return fmt.Errorf("%s has no good row", args[0])
@@ -70,6 +74,7 @@ type catalogInput struct {
 	api.Catalog
 	listed   bool              // it is a folder or a prefix, so its lines mean nothing to anyone
 	unlisted []catalog.Problem // what could not be listed of a folder
+	notes    []string          // on what was passed over in a folder
 }
 
 // readCatalog reads a catalogue and checks its rows, so that a bad one troubles no cluster.
@@ -84,7 +89,7 @@ func readCatalog(ctx context.Context, path string, stdin io.Reader, skipBad bool
 		if err != nil {
 			return in, err
 		}
-		text, in.unlisted = bytes.NewReader(listing.CSV), listing.Bad
+		text, in.unlisted, in.notes = bytes.NewReader(listing.CSV), listing.Bad, listing.Notes
 	} else if path != "-" {
 		f, err := os.Open(path)
 		if err != nil {
@@ -125,6 +130,9 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 	for _, p := range problems {
 		fmt.Fprintln(out, "Left out:", printable(p.String()))
 	}
+	for _, change := range result.Changes {
+		fmt.Fprintf(out, "%s would be %s\n", printable(change.ID), printable(change.Outcome))
+	}
 	fmt.Fprintf(out, "%d added, %d updated, %d unchanged", result.Added, result.Updated, result.Unchanged)
 	if result.Replaced > 0 {
 		fmt.Fprintf(out, ", %d replaced", result.Replaced)
@@ -133,9 +141,27 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 		fmt.Fprintf(out, ", %d left out", skipped)
 	}
 	fmt.Fprintln(out)
+	if in.DryRun {
+		fmt.Fprintln(out, "This was a dry run: nothing was changed.")
+	}
+	if result.Outdated > 0 {
+		fmt.Fprintf(out, "Left with an older encoder: %s. For new revisions, which start cold, add --reencode.\n", attention.Count(result.Outdated, "title"))
+	}
 	if result.Unverified > 0 {
 		fmt.Fprintf(out, "Not verified: %s. wick checks the content before it uses any, and \"wick status\" names what differs. "+
 			"For another cut, import with --replace.\n", attention.Count(result.Unverified, "source"))
+	}
+}
+
+// printNotes says what was taken, and what was passed over.
+func (in *catalogInput) printNotes(out io.Writer, result api.ImportResult) {
+	printTaken(out, result.Taken)
+	printLines(out, slices.Concat(in.notes, result.Notes))
+}
+
+func printLines(out io.Writer, lines []string) {
+	for _, line := range lines {
+		fmt.Fprintln(out, printable(line))
 	}
 }
 

@@ -24,6 +24,7 @@ No cluster is needed, and no video is opened.`,
 			for _, problem := range listing.Bad {
 				fmt.Fprintln(cmd.ErrOrStderr(), "Left out:", printable(problem.String()))
 			}
+			printLines(cmd.ErrOrStderr(), listing.Notes)
 			_, err = cmd.OutOrStdout().Write(listing.CSV)
 			return err
 		},

@@ -121,7 +121,7 @@ func useCatalog(cmd *cobra.Command, path string, cfg *local.Config) error {
 	in.SkipBad = in.listed
 	cfg.Catalog = &in.Catalog
 	cfg.Imported = func(result api.ImportResult) {
-		if printTaken(cmd.ErrOrStderr(), result.Taken); len(result.Taken)+result.Skipped+len(in.unlisted) > 0 {
+		if in.printNotes(cmd.ErrOrStderr(), result); len(result.Taken)+result.Skipped+len(in.unlisted) > 0 {
 			in.printResult(cmd.ErrOrStderr(), result)
 		}
 	}

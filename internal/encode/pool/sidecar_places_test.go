@@ -128,7 +128,7 @@ func TestSidecarsInABucket(t *testing.T) {
 		httputil.NewSingleHostReverseProxy(target).ServeHTTP(w, r)
 	}))
 	defer front.Close()
-	t.Setenv("AWS_ENDPOINT_URL", front.URL)
+	t.Setenv("AWS_ENDPOINT_URL_S3", front.URL)
 	e, film := newEncoder(t), contents(t, videotest.Make(t, "a.mp4", h264, reel))
 
 	t.Run("a listing that breaks off fails the probe", func(t *testing.T) {

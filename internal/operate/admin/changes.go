@@ -193,6 +193,7 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 		return false, err
 	}
 	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
+	im.Reencode = change.Reencode
 	result, err := h.runImport(r.Context(), im, func(int, int) {})
 	return result.Added > 0, err
 }

@@ -78,7 +78,9 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 
 // readRows holds the most memory that each step could take before it takes it.
 func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
-	for name, set := range map[string]*bool{"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad} {
+	for name, set := range map[string]*bool{
+		"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad, "reencode": &im.Reencode, "dry_run": &im.DryRun,
+	} {
 		if *set, err = flag(r, name); err != nil {
 			return err
 		}
@@ -119,7 +121,10 @@ func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import)
 	for i := 0; prefix != "" && i < len(im.Rows); i++ {
 		im.Rows[i].Line = 0 // nobody has the file
 	}
-	im.Bad = append(listing.Bad, im.Bad...)
+	im.Bad, im.Notes = append(listing.Bad, im.Bad...), append(listing.Notes, im.Notes...)
+	if err := im.KeepIDs(); err != nil {
+		return err
+	}
 	return im.Hold(len(im.Rows)+len(im.Bad), len(text))
 }
 
@@ -159,6 +164,9 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 		}
 		progress(probed, sources)
 	})
+	if im.DryRun {
+		return result, err
+	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
 		refused := *h.explain(callerOf(ctx), err)
 		refused.Message += fmt.Sprintf("\n%d of its titles had gone in by then", went)

@@ -115,7 +115,8 @@ func TestReplaceMakesARevisionOnlyOfOtherMedia(t *testing.T) {
 
 	f.change(func() { f.build = "real/2" })
 	require.Equal(t, api.ImportResult{Unchanged: 1}, f.mustImport(t, film), "a newer encoder alone changes nothing")
-	require.Equal(t, api.ImportResult{Replaced: 1}, f.importWith(t, replace, film))
+	require.Equal(t, api.ImportResult{Unchanged: 1, Outdated: 1}, f.importWith(t, replace, film))
+	require.Equal(t, api.ImportResult{Replaced: 1}, f.importWith(t, api.Catalog{Replace: true, Reencode: true}, film))
 
 	require.NoError(t, f.client.Delete(t.Context(), []string{"film~2"}))
 	requireRefusal(t, f.client.Delete(t.Context(), []string{"film~3"}), http.StatusConflict, "current revision")

@@ -61,7 +61,7 @@ func weight(i *api.Import) int {
 	if i.Result == nil {
 		return 1 + strings.Count(i.Error.Message, "\n")
 	}
-	return 1 + len(i.Result.Taken) + len(i.Result.LeftOut)
+	return 1 + len(i.Result.Taken) + len(i.Result.LeftOut) + len(i.Result.Changes) + len(i.Result.Notes)
 }
 
 func (s *imports) change(edit func()) {

@@ -90,6 +90,7 @@ type TitleChange struct {
 	Withdrawn      *bool    `json:"withdrawn,omitempty"`
 	Replace        bool     `json:"replace,omitempty"`
 	Undelete       bool     `json:"undelete,omitempty"`
+	Reencode       bool     `json:"reencode,omitempty"`
 }
 
 // Date is a date as a catalogue has it. In JSON, null is the same as "none".
@@ -121,6 +122,8 @@ type Catalog struct {
 	Replace  bool // other media under a known id becomes a new revision
 	Undelete bool // so does any media under a deleted id
 	SkipBad  bool // bad rows are left out, and the rest go in
+	Reencode bool // with Replace, the same media becomes a new revision too
+	DryRun   bool // nothing goes in, and the result says what would
 }
 
 // ImportResult says what an import did. Its lists end at 10,000.
@@ -134,7 +137,24 @@ type ImportResult struct {
 	Taken     []Taken  `json:"taken,omitempty"`
 	// Unverified counts the updated and unchanged titles whose source may have other content than before.
 	Unverified int `json:"unverified,omitempty"`
+	// Outdated counts the titles that a replacement left alone, though there is a newer encoder for them.
+	Outdated int      `json:"outdated,omitempty"`
+	Changes  []Change `json:"changes,omitempty"` // only of a dry run
+	Notes    []string `json:"notes,omitempty"`   // such as which columns or files were passed over
 }
+
+// Change is what an import would do to one title.
+type Change struct {
+	ID      string `json:"id"`
+	Outcome string `json:"outcome"`
+}
+
+// The outcomes of a Change.
+const (
+	Added    = "added"
+	Updated  = "updated"
+	Replaced = "replaced"
+)
 
 // BadRow is a row that was left out.
 type BadRow struct {
@@ -240,7 +260,7 @@ func (c Catalog) query() string {
 	if c.Prefix != "" {
 		query.Set("prefix", c.Prefix)
 	}
-	for name, set := range map[string]bool{"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad} {
+	for name, set := range map[string]bool{"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad, "reencode": c.Reencode, "dry_run": c.DryRun} {
 		if set {
 			query.Set(name, "true")
 		}
@@ -253,6 +273,9 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 	version := 2 // for dates
 	if catalog.Replace || catalog.Undelete {
 		version = 3 // to tell the two apart
+	}
+	if catalog.Reencode || catalog.DryRun {
+		version = 4
 	}
 	if err := c.Require(ctx, version); err != nil {
 		return result, err

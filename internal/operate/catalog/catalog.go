@@ -40,12 +40,17 @@ type Row struct {
 	// An optional cell that is absent or empty leaves a known title's value as it is.
 	HasName, HasPopularity bool
 	From, Until            *media.Date
+
+	// A folder's listing gives these for a file that links lead to.
+	OtherPaths string // see Namings
+	SameFile   string // equal in the rows of one file's hard links
 }
 
 // Catalogue is the rows of a file or a folder.
 type Catalogue struct {
-	Rows []Row
-	Bad  []Problem // of the rows that can't be read, in order of line
+	Rows  []Row
+	Bad   []Problem // of the rows that can't be read, in order of line
+	Notes []string  // on what was passed over
 }
 
 // Problem is what is wrong with one row, or with one file of a folder.
@@ -101,6 +106,9 @@ func lineError(line int, cause error) error {
 // Check says what is wrong with a row's values.
 func (r *Row) Check() error {
 	if err := cmp.Or(CheckID(string(r.ID)), checkText("name", r.Name, MaxNameLength), checkText("source", r.Source, MaxSourceLength)); err != nil {
+		return err
+	}
+	if err := checkText(columnNames[columnOtherPaths], r.OtherPaths, MaxRowBytes); err != nil {
 		return err
 	}
 	if !(r.Popularity >= 0 && r.Popularity <= MaxPopularity) {

@@ -103,7 +103,7 @@ func TestAStrayQuotationMarkSpoilsOnlyItsOwnRow(t *testing.T) {
 		"id,name,duration\na,\"Weird Al,1\nb,B,2\nc,\"C, quoted\",3\nd,\"D,4\ne,E,5\n": "b:3 c:4 e:6 bad:2 bad:5",
 		"id,name,duration\na,\"Weird Al,60\nb,Plain,120\nc,The 12\",180\nd,D,4\n":      "b:3 d:5 bad:2 bad:4",
 		"id,name,source\na,\"Weird Al,a.mp4\nc,The 12\",c.mp4\n":                       "bad:2 bad:3",
-		"id,name,duration\na,\"One, and\nthen Paris, Texas\",1\nb,\"Two\nlines\",2\n":       "a:2 b:4",
+		"id,name,duration\na,\"One, and\nthen Paris, Texas\",1\nb,\"Two\nlines\",2\n":  "a:2 b:4",
 	} {
 		c, err := catalog.Read(strings.NewReader(text))
 		require.NoError(t, err)
@@ -115,5 +115,37 @@ func TestAStrayQuotationMarkSpoilsOnlyItsOwnRow(t *testing.T) {
 			got = append(got, fmt.Sprintf("bad:%d", p.Line))
 		}
 		assert.Equal(t, want, strings.Join(got, " "), text)
+	}
+}
+
+func TestUnknownColumnsAreNamed(t *testing.T) {
+	c, err := catalog.Read(strings.NewReader("id,title,duration,release_date,,Genre\na,A,10,2031-01-01,,\n"))
+	require.NoError(t, err)
+	require.Len(t, c.Notes, 1)
+	assert.Contains(t, c.Notes[0], `ignored: "release_date", "genre".`)
+}
+
+func TestADateWithItsYearLastIsReadOnlyWhereItsOrderIsProved(t *testing.T) {
+	for cells, want := range map[string]string{
+		"30/01/2026":                       "2026-01-30 00:00",
+		"1/30/2026 7:00 pm":                "2026-01-30 19:00",
+		"05.05.2026":                       "2026-05-05 00:00",
+		"01.02.2026|30.01.2026":            "2026-02-01 00:00|2026-01-30 00:00",
+		"01/02/2026|01/30/2026":            "2026-01-02 00:00|2026-01-30 00:00",
+		"01/02/2026|30/01/2026|01/30/2026": "2026-01-30 00:00|2026-01-30 00:00",
+		"01/02/2026|2026-01-30":            "2026-01-30 00:00",
+		"30/01/26|30/02/2026|13/13/2026":   "",
+	} {
+		text := "id,duration,available_from\n"
+		for i, cell := range strings.Split(cells, "|") {
+			text += fmt.Sprintf("t%d,10,%s\n", i, cell)
+		}
+		c, err := catalog.Read(strings.NewReader(text))
+		require.NoError(t, err)
+		var got []string
+		for _, row := range c.Rows {
+			got = append(got, row.From.Time().Format("2006-01-02 15:04"))
+		}
+		assert.Equal(t, want, strings.Join(got, "|"), cells)
 	}
 }

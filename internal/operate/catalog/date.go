@@ -1,8 +1,10 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -18,8 +20,49 @@ var (
 	clockLayouts = []string{"15:04:05", "15:04", "3:04:05 PM", "3:04 PM"}
 	zoneLayouts  = []string{"", "Z07:00", "Z0700", "Z07", " Z07:00", " Z0700", " UTC", " GMT"}
 
-	yearLast = regexp.MustCompile(`^\d{1,2}[-./]\d{1,2}[-./]\d{2,4}\b`)
+	yearLast = regexp.MustCompile(`^(\d{1,2})[-./](\d{1,2})[-./](\d{2,4})(\D.*)?$`)
 )
+
+// dayOrder is the set of orders that a file's dates with the year last prove it to use.
+type dayOrder uint8
+
+const (
+	dayFirst dayOrder = 1 << iota
+	monthFirst
+)
+
+// provenOrder gives the order in which alone a cell is a date, as 30/01/2026 is.
+func provenOrder(cell string) dayOrder {
+	parts := yearLast.FindStringSubmatch(cell)
+	if parts == nil || len(parts[3]) != 4 {
+		return 0
+	}
+	first, _ := strconv.Atoi(parts[1]) // they are digits
+	second, _ := strconv.Atoi(parts[2])
+	switch {
+	case first > 12 && first <= 31 && second <= 12:
+		return dayFirst
+	case second > 12 && second <= 31 && first <= 12:
+		return monthFirst
+	}
+	return 0
+}
+
+// yearFirst turns a date round, if the cell or else its file leaves no doubt of its order.
+func (o dayOrder) yearFirst(cell string) string {
+	parts := yearLast.FindStringSubmatch(cell)
+	if parts == nil || len(parts[3]) != 4 {
+		return cell
+	}
+	day, month := parts[1], parts[2]
+	switch order := cmp.Or(provenOrder(cell), o); {
+	case order == monthFirst:
+		day, month = month, day
+	case order != dayFirst && strings.TrimLeft(day, "0") != strings.TrimLeft(month, "0"):
+		return cell
+	}
+	return parts[3] + "-" + month + "-" + day + parts[4]
+}
 
 // ParseFrom reads the moment at which a title becomes available. Without a zone, it is in UTC.
 func ParseFrom(text string) (media.Date, error) { return parseDate(text, 0) }
@@ -31,7 +74,7 @@ func parseDate(text string, intoDay time.Duration) (media.Date, error) {
 	if strings.EqualFold(text, noDate) {
 		return 0, nil
 	}
-	text = strings.ToUpper(strings.Join(strings.Fields(text), " "))
+	text = dayOrder(0).yearFirst(strings.ToUpper(strings.Join(strings.Fields(text), " ")))
 	for _, day := range dayLayouts {
 		t, err := time.Parse(day, text)
 		if err == nil {

@@ -105,3 +105,37 @@ func TestAPrefixListsLikeAFolder(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "id,name,source\nseries-one,One,s3://b/m/Series/One.MKV\n", string(listing.CSV))
 }
+
+func TestALinkNeverTakesAFilesID(t *testing.T) {
+	root := folderOf(t, "Films/Harbour/a.mp4")
+	require.NoError(t, os.Symlink("Films/Harbour", filepath.Join(root, "Best")))
+	require.NoError(t, os.Symlink("Films/Harbour/a.mp4", filepath.Join(root, "=b.mp4")))
+	require.Equal(t, map[string]string{"Films/Harbour/a.mp4": "films-harbour-a"}, listed(t, root))
+	listing, err := catalog.FromFolder(root)
+	require.NoError(t, err)
+	require.Len(t, listing.Notes, 2)
+	require.Contains(t, string(listing.CSV), ",'=b.mp4//Best/a.mp4,")
+}
+
+func TestBinsAndSnapshotsAreLeftOutAndNamed(t *testing.T) {
+	files := []string{
+		"...And Justice.mp4", "Films/.45.mp4", "Films/._a.mp4", "@Recycle/a.mp4", "@Recycle/b.mp4",
+		"@Recently-Snapshot/1/a.mp4", "#snapshot/1/a.mp4", "Films/$Recycle.Bin/a.mp4",
+	}
+	var locations []string
+	for _, file := range files {
+		locations = append(locations, "s3://b/"+file)
+	}
+	ofFolder, err := catalog.FromFolder(folderOf(t, files...))
+	require.NoError(t, err)
+	ofPrefix, err := catalog.FromPrefix("s3://b/", locations)
+	require.NoError(t, err)
+	for _, listing := range []catalog.Listing{ofFolder, ofPrefix} {
+		require.Regexp(t, `^id,name,source\nand-justice,.*\n$`, string(listing.CSV))
+		var named []string
+		for _, note := range listing.Notes {
+			named = append(named, strings.Split(note, `"`)[1])
+		}
+		require.ElementsMatch(t, []string{"Films/.45.mp4", "@Recycle", "@Recently-Snapshot", "#snapshot", "Films/$Recycle.Bin"}, named)
+	}
+}

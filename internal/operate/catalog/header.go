@@ -17,11 +17,13 @@ const (
 	columnSource
 	columnFrom
 	columnUntil
+	columnOtherPaths
+	columnSameFile
 	columnCount
 )
 
 var (
-	columnNames = [columnCount]string{"id", "name", "duration", "popularity", "source", "available_from", "available_until"}
+	columnNames = [columnCount]string{"id", "name", "duration", "popularity", "source", "available_from", "available_until", "other_paths", "same_file"}
 	// lookalikes are names that must not be passed over, since the title would then play when it may not.
 	lookalikes = [columnCount][]string{
 		columnFrom:  {"available_since", "available_start", "availability_start", "available_at", "embargo", "embargo_until"},
@@ -135,6 +137,23 @@ func (h *header) check() error {
 		}
 	}
 	return nil
+}
+
+// passedOver names the columns that are not read, since one of them may have been meant to matter.
+func (h *header) passedOver() []string {
+	const named = 50
+	var names []string
+	for i, cell := range h.cells {
+		if cell != "" && !slices.Contains(h.place[:], i) {
+			names = append(names, quote(cell))
+		}
+	}
+	if len(names) > named {
+		names = append(names[:named], fmt.Sprintf("and %d more", len(names)-named))
+	} else if len(names) == 0 {
+		return nil
+	}
+	return []string{fmt.Sprintf("Columns that wick does not know are ignored: %s. Only available_from and available_until say when a title plays.", strings.Join(names, ", "))}
 }
 
 // oneSlipApart reports whether a letter that was dropped, added or swapped with the next turns a into b.

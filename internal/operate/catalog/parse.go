@@ -44,7 +44,7 @@ func Read(r io.Reader) (c Catalogue, err error) {
 	if err != nil {
 		return c, err
 	}
-	c.Rows = make([]Row, 0, p.rows)
+	c.Rows, c.Notes = make([]Row, 0, p.rows), h.passedOver()
 	for rec := range h.records(body) {
 		if row, err := p.row(rec); err != nil {
 			c.Bad = append(c.Bad, Problem{Line: rec.line, ID: row.ID, Cause: err.Error()})
@@ -199,6 +199,7 @@ var sumRow = regexp.MustCompile(`^(?i:(sub)?totals?|sum)$`)
 type parser struct {
 	*header
 	decimal   decimalMark
+	order     dayOrder
 	rows      int
 	sourced   bool // some row has a source
 	firstSeen map[media.TitleID]int
@@ -220,6 +221,7 @@ func newParser(h *header, body string) (*parser, error) {
 			continue
 		}
 		p.decimal |= h.provenMarks(rec.cells)
+		p.order |= provenOrder(h.cell(rec.cells, columnFrom)) | provenOrder(h.cell(rec.cells, columnUntil))
 		if !p.sourced && stray == nil {
 			stray = h.strayPath(rec.cells)
 		}
@@ -273,6 +275,7 @@ var lineBreaks = strings.NewReplacer("\n", " ", "\t", " ")
 func (p *parser) fill(row *Row, cells []string) (err error) {
 	row.Name, row.Source = fromText(lineBreaks.Replace(p.cell(cells, columnName))), p.cell(cells, columnSource)
 	row.HasName = row.Name != ""
+	row.OtherPaths, row.SameFile = fromText(p.cell(cells, columnOtherPaths)), p.cell(cells, columnSameFile)
 	if p.sourced && row.Source == "" {
 		return errNoSource
 	}
@@ -301,7 +304,7 @@ func (p *parser) date(cells []string, c column, parse func(string) (media.Date, 
 	if cell == "" {
 		return nil, nil
 	}
-	date, err := parse(cell)
+	date, err := parse(p.order.yearFirst(cell))
 	if err != nil {
 		return nil, fmt.Errorf("%s %s %w", columnNames[c], quote(cell), err)
 	}

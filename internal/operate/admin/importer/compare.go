@@ -33,6 +33,23 @@ type change struct {
 	bad    []catalog.Problem
 	status int           // with which to refuse them
 	took   time.Duration // to commit
+	// unmoved are the revisions whose sources' records were no longer those that the import saw.
+	unmoved []media.TitleID
+}
+
+func (c *change) noteUnmoved(result *ledger.Result) {
+	for i, verdict := range result.Relocated {
+		if verdict == ledger.Moved {
+			c.unmoved = append(c.unmoved, c.Relocate[i].ID)
+		}
+	}
+}
+
+// count adds a row to one of the counts, and in a dry run says which.
+func (r *Import) count(c *change, counter *int, id media.TitleID, outcome string) {
+	if *counter++; r.DryRun {
+		c.Changes = append(c.Changes, api.Change{ID: string(id), Outcome: outcome})
+	}
 }
 
 // decided counts the good rows. One that changes nothing is a decision too, which no earlier import undoes.
@@ -59,7 +76,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 			r.judge(c, some[i], &standings[i])
 		}
 		if c.decided() > batch { // it is only being checked, and goes in in steps
-			c.Command, c.Taken = ledger.Command{}, nil
+			c.Command, c.Taken, c.Changes = ledger.Command{}, nil, nil
 		}
 		rest = time.Since(began)
 	}
@@ -104,7 +121,7 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	}
 	difference, err := f.difference(old)
 	switch {
-	case old != nil && err == nil && difference == "":
+	case old != nil && err == nil && difference == "" && !r.Reencode:
 		r.update(c, f, old, &title, edit, overtaken)
 		return nil
 	case overtaken:
@@ -126,9 +143,9 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	title.ID, title.Plan = next, *f.plan
 	c.Titles = append(c.Titles, title)
 	if old == nil {
-		c.Added++
+		r.count(c, &c.Added, f.ID, api.Added)
 	} else {
-		c.Replaced++
+		r.count(c, &c.Replaced, f.ID, api.Replaced)
 	}
 	r.note(c, edit, next)
 	if f.plan.Source != nil {
@@ -182,17 +199,20 @@ func (f *finding) difference(old *media.Title) (string, error) {
 
 // update brings a title up to date with a row that has the same media.
 func (r *Import) update(c *change, f *finding, old, title *media.Title, edit ledger.Edit, overtaken bool) {
-	moved := !overtaken && f.comparedTo == old.ID && !reflect.DeepEqual(f.same, old.Plan.Source)
+	moved := !overtaken && f.comparedTo == old.ID && (!reflect.DeepEqual(f.same, f.seen) || f.same.Location != old.Plan.Source.Location)
 	if moved {
-		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, To: *f.same})
+		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, From: f.seen, To: *f.same})
 	}
 	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
 	r.note(c, edit, old.ID)
 	if f.unverified {
 		c.Unverified++
 	}
+	if f.outdated {
+		c.Outdated++
+	}
 	if moved || edited {
-		c.Updated++
+		r.count(c, &c.Updated, f.ID, api.Updated)
 	} else {
 		c.Unchanged++
 	}

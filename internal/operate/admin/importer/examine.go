@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -27,7 +28,9 @@ type finding struct {
 
 	// If the title had a source, these say whether the row's has the same content, and where it is.
 	comparedTo media.TitleID
+	seen       *media.Source // the title's record at the time
 	same       *media.Source
+	outdated   bool // a new revision of it would have a newer encoder
 	unverified bool // it was only not found to differ
 }
 
@@ -87,7 +90,7 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	}
 	old := standings[0].Current
 	if old != nil && old.Plan.Source != nil {
-		f.comparedTo = old.ID
+		f.comparedTo, f.seen = old.ID, old.Plan.Source
 		switch found, err := r.Sources.Recognize(ctx, old.Plan.Source, location, r.Replace); {
 		case errors.Is(err, source.ErrChanged), found.Unknown && r.Replace: // unknown is not the same
 		case err != nil:
@@ -99,11 +102,43 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 			}
 		}
 	}
-	if old != nil && !r.Replace || old == nil && standings[0].Next != f.ID && !r.Undelete {
+	if old != nil && !r.Replace {
+		return r.checkMove(ctx, f, old)
+	} else if old == nil && standings[0].Next != f.ID && !r.Undelete {
 		return nil
 	}
 	// A replacement must never know less of a file than the revision before it did.
 	plan, notes, err := r.Sources.Probe(source.Thoroughly(ctx, old != nil), location)
 	f.plan, f.notes = &plan, notes
-	return cmp.Or(err, plan.CheckTracks())
+	if err = cmp.Or(err, plan.CheckTracks()); err != nil || f.same == nil || r.Reencode {
+		return err
+	}
+	return r.keepIfUnchanged(ctx, f, old)
+}
+
+// checkMove refuses a new place for a source that lacks the title's files of subtitles.
+func (r *Import) checkMove(ctx context.Context, f *finding, old *media.Title) error {
+	if f.same == nil || source.Redact(f.same.Location) == source.Redact(f.seen.Location) {
+		return nil
+	}
+	err := r.Sources.CheckSidecars(ctx, &media.Title{ID: old.ID, Plan: old.Plan.Relocated(f.same)}, nil)
+	if errors.Is(err, encode.ErrSource) {
+		return fmt.Errorf("its subtitles are not at the new place (%w): put them there too, or make a new revision with --replace", err)
+	}
+	return err
+}
+
+// keepIfUnchanged drops the new plan of a title whose source and files of subtitles are the same as ever.
+// Only the encoder can then have made it differ.
+func (r *Import) keepIfUnchanged(ctx context.Context, f *finding, old *media.Title) error {
+	kept := &media.Title{ID: old.ID, Plan: old.Plan.Relocated(f.same)}
+	if probed := kept.Plan.Relocated(f.plan.Source); kept.Plan.Difference(f.plan) == "" || kept.Plan.Difference(&probed) != "" {
+		return nil // nothing differs, or the source was changed just now
+	}
+	err := r.Sources.CheckSidecars(ctx, kept, f.plan)
+	if errors.Is(err, encode.ErrSource) {
+		return nil
+	}
+	f.plan, f.outdated = nil, f.plan.Build != old.Plan.Build
+	return err
 }

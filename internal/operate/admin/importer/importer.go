@@ -7,6 +7,8 @@ package importer
 import (
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"sync"
@@ -37,6 +39,9 @@ type Sources interface {
 	Probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error)
 	// Recognize gives what to record of a source that may have the old one's content, or source.ErrChanged.
 	Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (source.Recognition, error)
+	// CheckSidecars fails with encode.ErrSource if a title's files of subtitles are not near its source,
+	// or are not just those of a new probe, if one is given.
+	CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error
 	// Width is how many calls it can work on at once.
 	Width() int
 }
@@ -62,6 +67,8 @@ type Request struct {
 	Replace  bool   // other media under a known id becomes a new revision
 	Undelete bool   // so does any media under a deleted id
 	SkipBad  bool   // bad rows are left out, and the rest go in
+	Reencode bool   // with Replace, the same media becomes a new revision too
+	DryRun   bool   // nothing goes in
 	// Withdrawn, if set, withdraws or releases the titles in the same step.
 	Withdrawn *bool
 	// Confined, if set, is where all sources must lie. Such a request makes no stand-in.
@@ -96,6 +103,9 @@ func (im *Importer) Begin(ctx context.Context) (*Import, error) {
 // Run imports the rows. One bad row refuses them all, unless the request skips bad ones. It calls
 // progress, one call at a time, as sources are looked at.
 func (r *Import) Run(ctx context.Context, progress func(probed, sources int)) (api.ImportResult, error) {
+	if r.Reencode && !r.Replace {
+		return api.ImportResult{}, refusal(http.StatusBadRequest, errors.New("--reencode makes new revisions, so it needs --replace too"))
+	}
 	size := batch
 	if r.progress = progress; !r.SkipBad {
 		if err := catalog.Refuse(r.Bad); err != nil {
@@ -120,7 +130,7 @@ func (r *Import) Run(ctx context.Context, progress func(probed, sources int)) (a
 			return r.total, err
 		}
 	}
-	r.total.Skipped = len(r.Bad)
+	r.total.Skipped, r.total.Notes = len(r.Bad), r.Notes[:min(len(r.Notes), maxListed)]
 	for _, p := range byLine(r.Bad)[:min(len(r.Bad), maxListed)] {
 		r.total.LeftOut = append(r.total.LeftOut, api.BadRow{Line: p.Line, ID: string(p.ID), Cause: p.Cause})
 	}
@@ -148,10 +158,40 @@ func (r *Import) take(ctx context.Context, findings []finding) error {
 	}
 	t := &r.total
 	t.Added, t.Updated, t.Unchanged, t.Replaced = t.Added+c.Added, t.Updated+c.Updated, t.Unchanged+c.Unchanged, t.Replaced+c.Replaced
-	t.Unverified += c.Unverified
+	t.Unverified, t.Outdated = t.Unverified+c.Unverified, t.Outdated+c.Outdated
+	t.Changes = append(t.Changes, c.Changes[:min(len(c.Changes), maxListed-len(t.Changes))]...)
 	t.Taken, r.Bad = append(t.Taken, c.Taken[:min(len(c.Taken), maxListed-len(t.Taken))]...), append(r.Bad, c.bad...)
 	if len(findings) < len(r.Rows) && c.took > 0 {
 		sleep.For(ctx, commit.Rest(c.took))
+	}
+	return r.moveAgain(ctx, findings, c.unmoved)
+}
+
+// moveAgain looks anew at the sources whose records changed before they could be moved, as when a digest came.
+func (r *Import) moveAgain(ctx context.Context, findings []finding, unmoved []media.TitleID) error {
+	for attempt := 1; len(unmoved) > 0; attempt++ {
+		if attempt == maxAttempts {
+			return refusal(http.StatusConflict, fmt.Errorf("title %s: %w", unmoved[0], errMeanwhile))
+		}
+		if err := r.Current(ctx); err != nil {
+			return err
+		}
+		var rows []catalog.Row
+		for _, f := range findings {
+			if slices.Contains(unmoved, f.comparedTo) {
+				rows = append(rows, *f.Row)
+			}
+		}
+		r.sources += len(rows)
+		again, err := r.examine(ctx, rows)
+		if err != nil {
+			return err
+		}
+		c, err := r.commit(ctx, again)
+		if err != nil {
+			return err
+		}
+		unmoved, r.Bad = c.unmoved, append(r.Bad, c.bad...)
 	}
 	return nil
 }
@@ -170,14 +210,17 @@ func (r *Import) commit(ctx context.Context, findings []finding) (c *change, err
 		if len(c.bad) > 0 && !r.SkipBad {
 			return nil, refusal(c.status, catalog.Refuse(byLine(c.bad)))
 		}
-		if err := r.checkSize(c); err != nil || c.Repeatable() { // as a command that changes nothing is
+		if err := r.checkSize(c); err != nil || r.DryRun || c.Repeatable() { // as a command that changes nothing is
 			return c, err
 		}
 		if r.Ledger.Version() >= member.Version3 {
 			c.Decided = r.decided
 		}
 		began := time.Now()
-		_, err = r.Commit(ctx, c.Command)
+		var result *ledger.Result
+		if result, err = r.Commit(ctx, c.Command); err == nil {
+			c.noteUnmoved(result)
+		}
 		if c.took = time.Since(began); attempt == maxAttempts || !api.HasStatus(err, http.StatusConflict) || r.Current(ctx) != nil || r.Ledger.CatalogVersion() == seen {
 			return c, err
 		}

@@ -1,0 +1,114 @@
+package importer
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/catalog"
+)
+
+// A file keeps the id that it has, whatever has been put in its folder or taken out of it since.
+// Otherwise a film that was taken down would play again under another.
+
+// KeepIDs gives each listed file the id under which it was imported before. It drops the new names
+// of a file whose title is restricted.
+func (r *Import) KeepIDs() error {
+	var inUse map[media.TitleID]bool
+	restricted, fresh := map[string]media.TitleID{}, map[media.TitleID]bool{}
+	dropped := map[media.TitleID]bool{}
+	for i := range r.Rows {
+		row := &r.Rows[i]
+		namings := row.Namings()
+		if namings == nil {
+			continue
+		}
+		was, err := r.earlierName(namings)
+		switch {
+		case err != nil:
+			return err
+		case was == nil:
+			fresh[row.ID] = true
+			continue
+		case row.SameFile != "" && was.restricted:
+			restricted[row.SameFile] = was.id
+		}
+		if was.id == row.ID {
+			continue
+		}
+		if inUse == nil {
+			inUse = idsOf(r.Rows)
+		}
+		switch {
+		case !inUse[was.id]:
+			r.remark(fmt.Sprintf("%q keeps its id, %s.", was.Path, was.id))
+			row.ID, row.Source, row.HasName, inUse[was.id] = was.id, was.Source, row.HasName && was.Path == namings[0].Path, true
+		case was.deleted && !r.Undelete:
+			r.Bad, dropped[row.ID] = append(r.Bad, catalog.Problem{Line: row.Line, ID: was.id, Cause: fmt.Sprintf("%q may be its file, and %v", was.Path, errDeleted)}), true
+		}
+	}
+	r.Rows = slices.DeleteFunc(r.Rows, func(row catalog.Row) bool {
+		if id, ok := restricted[row.SameFile]; ok && fresh[row.ID] {
+			r.remark(fmt.Sprintf("%q is passed over: it is the file of title %s, which is withdrawn or deleted, or has dates.", row.Source, id))
+			return true
+		}
+		return dropped[row.ID]
+	})
+	return nil
+}
+
+func idsOf(rows []catalog.Row) map[media.TitleID]bool {
+	ids := make(map[media.TitleID]bool, len(rows))
+	for i := range rows {
+		ids[rows[i].ID] = true
+	}
+	return ids
+}
+
+// earlier is the id that a file has, and the path that gave it.
+type earlier struct {
+	catalog.Naming
+	id                  media.TitleID
+	deleted, restricted bool
+}
+
+// earlierName gives nil for a new file. A hashed id can be only this file's, and a plain one is if its
+// title has the file's path. The ledger forgets a deleted title's path, so that is taken to be the file's.
+func (r *Import) earlierName(namings []catalog.Naming) (guess *earlier, _ error) {
+	for _, n := range namings {
+		ids := []media.TitleID{n.Hashed}
+		if n.Plain != "" {
+			ids = append(ids, n.Plain)
+		}
+		standings, err := r.Ledger.Standings(ids)
+		if err != nil {
+			return nil, err
+		}
+		for i, id := range ids {
+			standing := &standings[i]
+			deleted := standing.Current == nil && standing.Next != id
+			found := &earlier{n, id, deleted, deleted || standing.Current != nil && standing.Current.Availability != media.Availability{}}
+			switch {
+			case id == n.Hashed && (deleted || standing.Current != nil), liesAt(standing, n.Path):
+				return found, nil
+			case deleted && guess == nil:
+				guess = found
+			}
+		}
+	}
+	return guess, nil
+}
+
+// liesAt allows for a library that has moved as a whole.
+func liesAt(standing *ledger.Standing, path string) bool {
+	return standing.Current != nil && standing.Current.Plan.Source != nil && strings.HasSuffix(standing.Current.Plan.Source.Location, "/"+path)
+}
+
+// remark adds a note to the result.
+func (r *Import) remark(note string) {
+	if len(r.Notes) < maxListed {
+		r.Notes = append(r.Notes, note)
+	}
+}

@@ -1,0 +1,157 @@
+package catalog
+
+import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/encode/source"
+)
+
+// maxWays is how many paths to one folder are followed. Links can make any number.
+const maxWays = 16
+
+// video is a file of a listing.
+type video struct {
+	paths []string // from the root. The first has the fewest links.
+	// sameFile is the first path of the first video that is the same file, as a hard link is. It is empty if none is.
+	sameFile string
+}
+
+// walker follows links only once it has seen all that lies in the folders themselves.
+type walker struct {
+	root     string
+	ways     map[string]int // into each folder, by its real path
+	links    []link         // still to follow
+	byPlace  map[string]int // indexes of videos, by their folders' real paths and their names
+	videos   []video
+	files    []fs.FileInfo // of the videos; nil for a broken link
+	problems []Problem     // of folders below the root
+	passed   passed
+}
+
+type link struct {
+	path  string
+	above []string // the real paths of the folders that led to it
+}
+
+func walk(root string) (*walker, error) {
+	w := &walker{root: root, ways: map[string]int{}, byPlace: map[string]int{}}
+	if err := w.enter("", nil); err != nil {
+		return nil, err
+	}
+	for i := 0; i < len(w.links); i++ {
+		w.follow(w.links[i])
+	}
+	w.findSameFiles()
+	return w, nil
+}
+
+func (w *walker) enter(folder string, above []string) error {
+	place, err := filepath.EvalSymlinks(filepath.Join(w.root, folder))
+	if err != nil || slices.Contains(above, place) || w.ways[place] == maxWays {
+		return err
+	}
+	w.ways[place]++
+	entries, err := os.ReadDir(place)
+	if err != nil {
+		return err
+	}
+	above = append(slices.Clip(above), place)
+	for _, entry := range entries {
+		switch name := filepath.Join(folder, entry.Name()); {
+		case len(w.videos) > MaxTitles:
+		case entry.Type()&fs.ModeSymlink != 0:
+			w.links = append(w.links, link{name, above})
+		case entry.IsDir():
+			w.descend(name, above)
+		case source.IsVideo(name) && !w.passed.over(name):
+			w.add(name, filepath.Join(place, entry.Name()))
+		}
+	}
+	return nil
+}
+
+func (w *walker) descend(folder string, above []string) {
+	if w.passed.over(folder) {
+		return
+	}
+	if err := w.enter(folder, above); err != nil {
+		w.problems = append(w.problems, Problem{Cause: err.Error()})
+	}
+}
+
+// follow lists even a broken link with a video's name, so that the import reports it.
+func (w *walker) follow(l link) {
+	target, _ := filepath.EvalSymlinks(filepath.Join(w.root, l.path))
+	if info, err := os.Stat(target); err == nil && info.IsDir() {
+		w.descend(l.path, l.above)
+	} else if source.IsVideo(l.path) && !w.passed.over(l.path) {
+		if _, listed := w.byPlace[target]; !listed {
+			target = filepath.Join(l.above[len(l.above)-1], filepath.Base(l.path))
+		}
+		w.add(l.path, target)
+	}
+}
+
+func (w *walker) add(path, place string) {
+	if i, listed := w.byPlace[place]; listed {
+		w.videos[i].paths = append(w.videos[i].paths, path)
+		return
+	}
+	info, _ := os.Stat(place) // the import says why not
+	w.byPlace[place], w.videos, w.files = len(w.videos), append(w.videos, video{paths: []string{path}}), append(w.files, info)
+}
+
+func (w *walker) findSameFiles() {
+	type likeness struct{ size, modified int64 }
+	firsts := map[likeness][]int{}
+	for i, info := range w.files {
+		if info == nil || info.Size() == 0 {
+			continue
+		}
+		key := likeness{info.Size(), info.ModTime().UnixNano()}
+		if at := slices.IndexFunc(firsts[key], func(other int) bool { return os.SameFile(info, w.files[other]) }); at < 0 {
+			firsts[key] = append(firsts[key], i)
+		} else {
+			first := &w.videos[firsts[key][at]]
+			first.sameFile, w.videos[i].sameFile = first.paths[0], first.paths[0]
+		}
+	}
+}
+
+// keptBySystems are the folders in which file systems and storage boxes keep deleted files, snapshots and previews.
+var keptBySystems = []string{
+	"lost+found", "@eaDir", "#recycle", "#snapshot", "@Recycle", "@Recently-Snapshot", "@Transcode", "@sharesnap", "@tmp",
+	"~snapshot", "$RECYCLE.BIN", "RECYCLER", "System Volume Information", "Network Trash Folder", "__MACOSX",
+}
+
+// passed names the videos and folders that a listing leaves out on purpose.
+type passed struct {
+	notes []string
+	named map[string]bool
+}
+
+// over reports whether the last name in a path is one to leave out, and notes it once.
+func (p *passed) over(path string) bool {
+	name, cause := filepath.Base(path), ""
+	switch {
+	case strings.HasPrefix(name, "._"), name == "@eaDir": // beside every file, and only about it
+		return true
+	case source.Hidden(name):
+		cause = "its name starts with a dot, which hides it"
+	case slices.ContainsFunc(keptBySystems, func(kept string) bool { return strings.EqualFold(kept, name) }):
+		cause = "a storage system keeps it for itself"
+	default:
+		return false
+	}
+	if p.named == nil {
+		p.named = map[string]bool{}
+	}
+	if !p.named[path] {
+		p.named[path], p.notes = true, append(p.notes, passedOver(path, cause))
+	}
+	return true
+}
