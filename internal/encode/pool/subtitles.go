@@ -58,7 +58,7 @@ func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]
 	read := func(sidecar recipe.Sidecar, most int64) (source.Text, error) {
 		text, err := s.Sidecar(source.Place{Name: sidecar.Name}, most)
 		if errors.Is(err, encode.ErrSource) {
-			causes[sidecar.Name], err = source.Unread+": "+err.Error(), nil
+			causes[sidecar.Name], err = fmt.Sprintf("%v, so %s", err, source.Unread), nil
 		} else if bytes.HasPrefix(text.Data, []byte(gzipMagic)) {
 			causes[sidecar.Name] = "it is compressed with gzip: store it as plain text"
 		}

@@ -49,7 +49,7 @@ func passedOver(name string) bool { return !isSubtitles(name) || strings.HasPref
 // start with a prefix, and then says so.
 type folder func(ctx context.Context, path, prefix string) (names []string, whole bool, _ error)
 
-// Unread opens the cause in a note on subtitles that the store would not give.
+// Unread is in every note on subtitles that the store would not give.
 const Unread = "it can't be read"
 
 // Sidecars lists the files of subtitles that are, or may be, the source's. They lie beside it, or in a
