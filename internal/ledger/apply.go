@@ -46,7 +46,9 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 		return nil, err
 	} else if repeat {
 		e = &entry{}
-	} else if !l.state.Load().meets(e.If) {
+	} else if met, err := l.holds(e); err != nil {
+		return nil, err
+	} else if !met {
 		e, result.Refused = &entry{Nonce: e.Nonce}, Unmet
 	}
 
@@ -191,6 +193,9 @@ func (t *txn) changeSettings(settings []Setting) {
 func (t *txn) claim(c *plainClaim) (Verdict, error) {
 	if c.Epoch != t.term {
 		return StaleEpoch, nil
+	}
+	if superseded, err := t.superseded(c); superseded || err != nil {
+		return Moved, err
 	}
 	holders := t.addVouched(make([]member.ID, 0, minCopies), c.Receipts)
 	return t.create(c.Key, Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Holders: holders, Facts: Facts{Checksum: c.Checksum}})

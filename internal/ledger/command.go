@@ -35,6 +35,8 @@ type Command struct {
 	Decided member.LogIndex `cbor:"14,keyasint,omitempty"`
 	// If has the whole command refused as Unmet, unless these settings have these values.
 	If []Setting `cbor:"15,keyasint,omitempty"`
+	// IfSaved does the same, unless these revisions have just so many saved segments.
+	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
 	// Spent says which ids lost ledgers gave out.
 	Spent []Spent `cbor:"16,keyasint,omitempty"`
 
@@ -115,6 +117,9 @@ type entry struct {
 	Decided member.LogIndex `cbor:"16,keyasint,omitempty"`
 	If      []Setting       `cbor:"17,keyasint,omitempty"`
 	Spent   []Spent         `cbor:"18,keyasint,omitempty"`
+
+	Cuts    []media.Cut `cbor:"30,keyasint,omitempty"` // one for each claim, if any has one
+	IfSaved []Tally     `cbor:"31,keyasint,omitempty"`
 }
 
 func (e *entry) changesCatalog() bool {
@@ -152,10 +157,14 @@ func must[T any](v T, err error) T {
 func (c Command) Encode() []byte {
 	e := entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
-		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict, Decided: c.Decided, If: c.If, Spent: c.Spent,
+		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict, Decided: c.Decided, If: c.If, IfSaved: c.IfSaved, Spent: c.Spent,
 	}
 	for _, claim := range c.Claims {
 		e.Claims, e.Checksums = append(e.Claims, plainClaim(claim)), append(e.Checksums, claim.Checksum)
+		e.Cuts = append(e.Cuts, claim.Cut)
+	}
+	if cmp.Or(e.Cuts...) == 0 {
+		e.Cuts = nil
 	}
 	if cmp.Or(e.Checksums...) == 0 {
 		e.Checksums = nil
@@ -202,11 +211,14 @@ func decodeEntry(data []byte) (*entry, error) {
 	if err := decode(rest[1:], e); err != nil {
 		return nil, err
 	}
-	if e.Checksums != nil && len(e.Checksums) != len(e.Claims) {
-		return nil, errors.New("its checksums do not match its claims")
+	if e.Checksums != nil && len(e.Checksums) != len(e.Claims) || e.Cuts != nil && len(e.Cuts) != len(e.Claims) {
+		return nil, errors.New("its checksums or cuts do not match its claims")
 	}
 	for i, sum := range e.Checksums {
 		e.Claims[i].Checksum = sum
+	}
+	for i, cut := range e.Cuts {
+		e.Claims[i].Cut = cut
 	}
 	return e, nil
 }

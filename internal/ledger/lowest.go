@@ -78,6 +78,8 @@ func fits[Older, T any](values []T) bool {
 // lowestVersion is the lowest version of a running cluster that can express the entry.
 func (e *entry) lowestVersion() member.Version {
 	switch {
+	case len(e.Cuts)+len(e.IfSaved) > 0:
+		return member.Version4
 	case !plansFit[thirdSource](e, 3) || !fits[secondEdit](e.Edits) || !fits[secondDeletion](e.Delete):
 		return member.Version4
 	case !plansFit[secondSource](e, 2) || e.Decided != 0 || len(e.If)+len(e.Spent) > 0:

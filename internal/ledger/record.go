@@ -82,6 +82,7 @@ type Claim struct {
 	Size     uint32
 	Receipts []Receipt
 	Checksum media.Checksum `cbor:"-"` // needs version 2, unless it is zero
+	Cut      media.Cut      `cbor:"-"` // needs version 4, unless it is zero
 }
 
 // plainClaim is a claim as version 1 writes it. One that has a checksum is a pair of the two.
@@ -142,7 +143,7 @@ const (
 	Conflict           // the segment has another digest already
 	BadCopies          // fewer than two good receipts from different nodes
 	Unknown            // no such title or segment, or no record to move
-	Moved              // the holders, or the source, are no longer From
+	Moved              // the holders, or the source, are no longer From, or a claim's cut is no longer the title's
 )
 
 var verdictNames = [...]string{"accepted", "stale epoch", "duplicate", "conflict", "bad copies", "unknown", "moved"}

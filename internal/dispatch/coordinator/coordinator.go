@@ -37,6 +37,7 @@ type Ledger interface {
 	prewarm.Ledger
 	Setting(name string) ([]byte, bool)
 	Settings(prefix string) []ledger.Setting
+	Version() member.Version
 }
 
 // Config wires a Coordinator.

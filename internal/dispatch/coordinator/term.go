@@ -156,7 +156,7 @@ func (t *term) carryOut(e queue.Effects) {
 		t.Net.Send(a.To, peer.Answers, wire.Encode(a.Message))
 	}
 	if batch := e.Commit; batch != nil {
-		t.Consensus.Submit(t.epoch, batch.Command.Encode(), func(result any, _ error) {
+		t.Consensus.Submit(t.epoch, batch.Command.For(t.Ledger.Version()).Encode(), func(result any, _ error) {
 			verdicts, _ := result.(*ledger.Result) // nil after an error
 			go func() {
 				after := t.inbox.Look(time.Now(), batch.Keys())

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // If a file gives all that is saved of a title again, then the whole title is that file's, whether
@@ -78,16 +80,13 @@ func (r *Renewer) prove(ctx context.Context, id media.TitleID) (verdict, error) 
 
 	plan := title.Plan.Relocated(&now)
 	var wrong otherBytes
-	switch err := r.compare(ctx, id, &plan); {
+	switch err := r.succeed(ctx, id, old, &plan); {
 	case errors.As(err, &wrong):
 		r.mu.Lock()
 		r.refuted.Add(tried, wrong.Error())
 		r.mu.Unlock()
 		return verdict{Differs: wrong.Error()}, nil
 	case err != nil:
-		return verdict{}, err
-	}
-	if err := r.record(ctx, id, old, now); err != nil {
 		return verdict{}, err
 	}
 	r.cfg.Log.Info("a source was touched, and gives the same segments as before", "title", id)
@@ -98,40 +97,52 @@ type otherBytes struct{ media.Key }
 
 func (o otherBytes) Error() string { return fmt.Sprintf("it gives other bytes for %s", o.Key) }
 
-// compare makes a title's saved segments again, and then any that were saved meanwhile.
-func (r *Renewer) compare(ctx context.Context, id media.TitleID, plan *media.Plan) error {
-	compared := map[media.Key]bool{}
-	for more := true; more; {
-		more = false
-		saved, err := r.saved(id)
+// succeed records a plan's source as the successor of old, once it has given every saved segment.
+func (r *Renewer) succeed(ctx context.Context, id media.TitleID, old *media.Source, plan *media.Plan) error {
+	for compared := map[media.Key]bool{}; ; {
+		saved, count, err := r.saved(id)
 		if err != nil {
 			return err
 		}
-		encodes, live := errgroup.WithContext(ctx)
-		encodes.SetLimit(r.cfg.Width)
-		for key, digest := range saved {
-			if compared[key] || live.Err() != nil {
-				continue
-			}
-			compared[key], more = true, true
-			encodes.Go(func() error {
-				body, err := encode.Segment(live, r.cfg.Encoder, plan, key, encode.Pace{Width: 1, Priority: media.Prewarm})
-				if err == nil && media.Sum(body) != digest {
-					err = otherBytes{key}
-				}
+		if maps.DeleteFunc(saved, func(key media.Key, _ media.Digest) bool { return compared[key] }); len(saved) == 0 {
+			if err := r.record(ctx, id, old, *plan.Source, ledger.Tally{ID: id, Saved: count}); !errors.Is(err, errSavedMeanwhile) {
 				return err
-			})
+			}
+			if _, err := r.title(id); err != nil || !sleep.For(ctx, changeCheck/10) {
+				return cmp.Or(err, ctx.Err())
+			}
 		}
-		if err := errors.Join(encodes.Wait(), ctx.Err()); err != nil {
+		if err := r.compare(ctx, plan, saved); err != nil {
 			return err
 		}
+		for key := range saved {
+			compared[key] = true
+		}
 	}
-	return nil
 }
 
-// saved lists a title's saved segments. Of each stretch of the picture it gives only the sharpest.
-func (r *Renewer) saved(id media.TitleID) (map[media.Key]media.Digest, error) {
-	saved := map[media.Key]media.Digest{}
+// compare makes saved segments again.
+func (r *Renewer) compare(ctx context.Context, plan *media.Plan, saved map[media.Key]media.Digest) error {
+	encodes, live := errgroup.WithContext(ctx)
+	encodes.SetLimit(r.cfg.Width)
+	for key, digest := range saved {
+		if live.Err() != nil {
+			break
+		}
+		encodes.Go(func() error {
+			body, err := encode.Segment(live, r.cfg.Encoder, plan, key, encode.Pace{Width: 1, Priority: media.Prewarm})
+			if err == nil && media.Sum(body) != digest {
+				err = otherBytes{key}
+			}
+			return err
+		})
+	}
+	return errors.Join(encodes.Wait(), ctx.Err())
+}
+
+// saved lists a title's saved segments, and counts all. Of each stretch of the picture it lists only the sharpest.
+func (r *Renewer) saved(id media.TitleID) (saved map[media.Key]media.Digest, count uint32, _ error) {
+	saved = map[media.Key]media.Digest{}
 	add := func(key media.Key, record ledger.Record) bool {
 		if key.Title != id {
 			return false
@@ -141,6 +152,7 @@ func (r *Renewer) saved(id media.TitleID) (map[media.Key]media.Digest, error) {
 			delete(saved, lower)
 		}
 		saved[key] = record.Digest
+		count++
 		return true
 	}
 	first := media.Key{Title: id}
@@ -148,5 +160,6 @@ func (r *Renewer) saved(id media.TitleID) (map[media.Key]media.Digest, error) {
 	if known {
 		add(first, record)
 	}
-	return saved, errors.Join(err, r.cfg.Ledger.Scan(&first, add))
+	err = errors.Join(err, r.cfg.Ledger.Scan(&first, add))
+	return saved, count, err
 }

@@ -183,19 +183,25 @@ func (r *Renewer) title(id media.TitleID) (*media.Title, error) {
 	return title, err
 }
 
-func (r *Renewer) record(ctx context.Context, id media.TitleID, old *media.Source, renewed media.Source) error {
+var errSavedMeanwhile = errors.New("a segment was saved meanwhile")
+
+func (r *Renewer) record(ctx context.Context, id media.TitleID, old *media.Source, renewed media.Source, ifSaved ...ledger.Tally) error {
 	if r.cfg.Ledger.Version() < member.Version3 {
 		renewed.Version = ""
 	}
-	result, err := r.commit(ctx, ledger.Command{Relocate: []ledger.Relocation{{ID: id, From: old, To: renewed}}})
-	if err == nil && !slices.Equal(result.Relocated, []ledger.Verdict{ledger.Accepted}) {
+	switch result, err := r.commit(ctx, ledger.Command{Relocate: []ledger.Relocation{{ID: id, From: old, To: renewed}}, IfSaved: ifSaved}); {
+	case err != nil:
+		return err
+	case result.Refused == ledger.Unmet:
+		return errSavedMeanwhile
+	case !slices.Equal(result.Relocated, []ledger.Verdict{ledger.Accepted}):
 		return errors.New("the title changed meanwhile")
 	}
-	return err
+	return nil
 }
 
 func (r *Renewer) commit(ctx context.Context, c ledger.Command) (*ledger.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
-	return r.cfg.Commit(ctx, c)
+	return r.cfg.Commit(ctx, c.For(r.cfg.Ledger.Version()))
 }
