@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -14,13 +15,15 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
+const sumsDir = "sums"
+
 func (n *node) owners() *rendezvous.Nodes { return &rendezvous.Nodes{Net: n.net, Up: n.demand.Up} }
 
 // openSources opens the node's library. The renewal of its records needs the encoder, which needs the
 // library, so it starts only when asked.
 func (n *node) openSources() (startRenewal func()) {
 	renewer := renew.New()
-	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Renewer: renewer})
+	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Renewer: renewer, Sums: filepath.Join(n.Dir, sumsDir)})
 	n.onClose(n.sources.Close)
 	return func() {
 		renewer.Wire(renew.Config{

@@ -19,8 +19,17 @@ type block struct {
 type blockKey struct {
 	file   uint64 // known.serial
 	number int64
-	asked  bool // of another node
+	from   origin
 }
+
+// origin is who is asked for a block.
+type origin uint8
+
+const (
+	fromStore origin = iota
+	fromOwner
+	fromLender
+)
 
 // cache keeps the blocks that were last used, and lets all who want a block wait for one read.
 type cache struct {

@@ -2,6 +2,7 @@ package source
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync/atomic"
 
@@ -22,8 +23,9 @@ type found struct {
 	store    store
 	version  version
 	fingerprint
-	digest digest // or nil
-	steady bool   // every read of it met the same version
+	digest digest   // or nil
+	sums   []uint64 // of all its blocks, if it has a digest
+	steady bool     // every read of it met the same version
 }
 
 // marked reports whether the store will say so when the file is no longer this version.
@@ -34,8 +36,7 @@ func (f *found) record(recipe []byte) media.Source {
 	if f.digest != nil {
 		record.Digest = f.digest.encode()
 	}
-	// A server's stamp is its word on the content. A file's can be set back.
-	if f.marked() && (f.digest != nil || !IsURL(f.location)) {
+	if f.marked() {
 		record.Mark = hashMark(f.version)
 	}
 	if _, versioned := f.store.(object); versioned && f.steady {
@@ -66,11 +67,11 @@ func findIn(ctx context.Context, at store, location string) (*found, error) {
 	}
 	f := &found{location: location, store: at}
 	f.fingerprint, f.version, f.steady, err = takeFingerprint(ctx, at, head.size)
-	f.steady = f.steady && head.same(f.version)
+	if f.steady {
+		f.version, f.steady = common(f.version, head.version)
+	}
 	return f, err
 }
-
-func (v version) same(other version) bool { return v.size == other.size && v.mark == other.mark }
 
 // takeFingerprint samples a file of a known size. It also gives the version that it met, if it met but one.
 func takeFingerprint(ctx context.Context, from store, size int64) (_ fingerprint, _ version, steady bool, _ error) {
@@ -79,17 +80,18 @@ func takeFingerprint(ctx context.Context, from store, size int64) (_ fingerprint
 		samples[i], err = fetch(ctx, from, sampleOffsets(size)[i], sampleSize)
 		return err
 	})
-	v := samples[0].version
-	return fingerprint{size: v.size, stamp: v.stamp, sample: hashSamples(samples)}, v, v.same(samples[1].version) && v.same(samples[2].version), err
+	v, steady := common(samples[0].version, samples[1].version, samples[2].version)
+	return fingerprint{size: v.size, stamp: v.stamp, sample: hashSamples(samples)}, v, steady, err
 }
 
 func unpaced(context.Context) error { return nil }
 
 // digestAll reads the whole file, and calls pace before each block. It stops where the file departs
-// from the wanted digest. With none to hold it to, it stops if the file's version changes.
+// from the wanted digest. With none to hold it to, it stops if a steady file's version changes.
 func (f *found) digestAll(ctx context.Context, wanted digest, pace func(context.Context) error) error {
 	var (
 		made     digest
+		all      []uint64
 		unsteady atomic.Bool
 	)
 	blocks, stretch := blocksIn(f.size), stretchOf(f.size)
@@ -101,8 +103,8 @@ func (f *found) digestAll(ctx context.Context, wanted digest, pace func(context.
 				return err
 			}
 			p, err := fetch(ctx, f.store, (first+n)*blockSize, blockSize)
-			if err == nil && !f.version.same(p.version) {
-				if unsteady.Store(true); wanted == nil {
+			if err == nil && !f.version.covers(p.version) {
+				if unsteady.Store(true); wanted == nil && f.steady || p.size != f.size {
 					return errUnsteady
 				}
 			}
@@ -119,7 +121,28 @@ func (f *found) digestAll(ctx context.Context, wanted digest, pace func(context.
 			}
 			made = append(made, sum)
 		}
+		all = append(all, sums...)
 	}
-	f.digest, f.steady = made, f.steady && !unsteady.Load()
+	f.digest, f.sums, f.steady = made, all, f.steady && !unsteady.Load()
 	return nil
+}
+
+// digestTwice knows a file whose version differs from read to read, as behind mirrors, by its bytes alone.
+func (f *found) digestTwice(ctx context.Context) error {
+	f.steady = false
+	err := f.digestAll(ctx, nil, unpaced)
+	if err != nil {
+		return err
+	}
+	again, _, _, err := takeFingerprint(ctx, f.store, f.size)
+	if err == nil {
+		err = f.sameSamples(again)
+	}
+	if err == nil {
+		err = f.digestAll(ctx, f.digest, unpaced)
+	}
+	if errors.Is(err, ErrChanged) {
+		return errUnsteady
+	}
+	return err
 }

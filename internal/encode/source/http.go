@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -159,6 +160,11 @@ func (r refusal) blame() error {
 func versionIn(header http.Header, size int64) version {
 	tag, modified := header.Get("ETag"), header.Get("Last-Modified")
 	v := version{size: size, stamp: "undated", mark: tag + modified}
+	if !strings.HasPrefix(tag, "W/") {
+		v.tag = tag
+	} else if modified == "" {
+		v.mark = "" // a weak tag may outlive an edit
+	}
 	if id := header.Get("X-Amz-Version-Id"); len(id) <= maxVersionID {
 		v.id = id
 	}

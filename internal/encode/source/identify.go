@@ -19,6 +19,9 @@ const (
 	importPatience = 15 * time.Second
 
 	importAhead = 8 // blocks
+
+	// restlessFor is how long a file is not read through again, if the last reading left its record as it was.
+	restlessFor = time.Hour
 )
 
 // Examine opens the file at an absolute path or a URL for an import.
@@ -37,6 +40,9 @@ func (l *Library) Examine(ctx context.Context, location string) (*Source, error)
 			err = ctx.Err()
 		}
 	}
+	if errors.Is(err, errUnsteady) && IsURL(location) {
+		err = f.digestTwice(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +50,8 @@ func (l *Library) Examine(ctx context.Context, location string) (*Source, error)
 	if err != nil {
 		return nil, err
 	}
-	k.sampled = &f.version
+	l.shelve(f)
+	k.adoptAll(f.sums)
 	s := l.newSource(ctx, k, newCache(privateBlocks))
 	if IsURL(location) {
 		s.cache, s.ahead = newCache(4*importAhead), importAhead
@@ -98,16 +105,23 @@ func (l *Library) Recognize(ctx context.Context, old *media.Source, location str
 	}
 	moved := *old
 	moved.Location = location
-	samePlace := Redact(location) == Redact(old.Location)
+	samePlace := unsigned(location) == unsigned(old.Location)
+	untouched := samePlace && f.marked() && k.recorded(f.version)
 	switch {
-	case f.marked() && k.recorded(f.version) && (samePlace || k.digest == nil):
+	case untouched && (k.digest == nil || !thorough || !l.borrow(f.size)):
 		moved.Version = f.record(nil).Version
 		return Recognition{moved, thorough && k.successor != ""}, nil
 	case k.digest != nil && (thorough || l.borrow(f.size)):
 		err := f.digestAll(ctx, k.digest, unpaced)
-		return Recognition{Record: f.record(old.Recipe)}, err
+		if errors.Is(err, ErrChanged) && f.stamp == k.stamp {
+			l.belied.Add(location, time.Now())
+		}
+		if l.shelve(f); untouched {
+			f.successor = k.successor
+		}
+		return Recognition{f.record(old.Recipe), f.successor != ""}, err
 	case !samePlace:
-		moved.Version = ""
+		moved.Version, moved.Mark = "", noVersion
 	}
 	if k.digest != nil {
 		moved.Mark = 0 // which has Renew read it through
@@ -132,7 +146,7 @@ func (l *Library) Renew(ctx context.Context, old *media.Source, pace func(contex
 		return media.Source{}, err
 	}
 	k.mu.Lock()
-	refuted := k.refuted
+	refuted, restless := k.refuted, k.restless
 	k.mu.Unlock()
 	switch {
 	case k.digest == nil && !k.recorded(f.version):
@@ -141,15 +155,26 @@ func (l *Library) Renew(ctx context.Context, old *media.Source, pace func(contex
 		return media.Source{}, errUnsteady
 	case k.digest == nil:
 		f.successor = k.successor
-	case k.recorded(f.version) || !f.marked():
+	case (k.recorded(f.version) || !f.marked() || time.Since(restless) < restlessFor) && !l.lacksSums(ctx, k):
 		return *old, nil
-	case refuted != nil && refuted.same(f.version):
+	case refuted != nil && f.marked() && refuted.covers(f.version) && time.Since(refuted.at) < restlessFor:
 		return media.Source{}, refuted.cause
+	case k.recorded(f.version):
+		f.successor = k.successor
 	}
-	if err = f.digestAll(ctx, k.digest, pace); errors.Is(err, ErrChanged) {
-		k.mu.Lock()
-		k.refuted = &refutation{f.version, err}
-		k.mu.Unlock()
+	err = f.digestAll(ctx, k.digest, pace)
+	if l.shelve(f); k.digest == nil {
+		return f.record(old.Recipe), err
+	}
+	k.adoptAll(f.sums)
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	switch {
+	case errors.Is(err, ErrChanged):
+		k.refuted = &refutation{f.version, err, time.Now()}
+	case err == nil && !f.marked():
+		k.restless = time.Now()
+		return *old, nil
 	}
 	return f.record(old.Recipe), err
 }
@@ -167,7 +192,7 @@ func (l *Library) Restamp(ctx context.Context, old *media.Source) (media.Source,
 	case k.recorded(f.version):
 		f.successor = k.successor
 	default:
-		f.successor = fmt.Sprintf(" as successor %x", hashMark(f.version))
+		f.successor = fmt.Sprintf(" as successor %x", hashOf(f.version.mark+old.Location+old.Fingerprint))
 	}
 	return f.record(old.Recipe), nil
 }

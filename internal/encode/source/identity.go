@@ -67,11 +67,16 @@ func stretchOf(size int64) int64 {
 	return max(minStretch, (blocksIn(size)+maxStretches-1)/maxStretches)
 }
 
-func hashMark(v version) uint64 {
-	if v.mark == "" {
+// noVersion is the mark of a source with no digest that has moved: whatever is there has yet to be proved.
+const noVersion = 1
+
+func hashMark(v version) uint64 { return hashOf(v.mark) }
+
+func hashOf(mark string) uint64 {
+	if mark == "" {
 		return 0
 	}
-	return xxhash.Sum64String(v.mark)
+	return xxhash.Sum64String(mark)
 }
 
 func appendSums(data []byte, sums ...uint64) []byte {

@@ -35,6 +35,8 @@ type Config struct {
 	// Nodes, if set, share the reading of those sources.
 	Nodes   *rendezvous.Nodes
 	Renewer Renewer
+	// Sums, if set, is a folder in which to keep the hashes of sources' blocks.
+	Sums string
 	// OpenFile stands in for the operating system's, if it is set.
 	OpenFile func(path string) (File, error)
 }
@@ -62,10 +64,14 @@ type Library struct {
 	s3          signer
 	mounts      *mounts
 	cache       *cache
+	shelf       shelf
 	allowance   *rate.Limiter // for reading whole files
 
 	ctx  context.Context // of reads that several may wait for
 	stop context.CancelFunc
+
+	// belied has when a file was last found to have other bytes under the same stamp, by location.
+	belied *lru.Cache[string, time.Time]
 
 	mu    sync.Mutex
 	known *lru.Cache[identity, *known]
@@ -81,14 +87,16 @@ func NewLibrary(config Config) *Library {
 	}
 	l := &Library{
 		heardWithin: heardWithin,
-		config:      config, client: newClient(), mounts: newMounts(),
+		config:      config, client: newClient(), mounts: newMounts(), shelf: shelf(config.Sums),
 		cache:     newCache(max(privateBlocks, cmp.Or(config.CacheBytes, DefaultCacheBytes)/blockSize)),
 		allowance: rate.NewLimiter(allowanceRate/blockSize, allowanceBurst/blockSize),
 	}
 	l.known, _ = lru.New[identity, *known](knownFiles) // only a size below 1 fails
+	l.belied, _ = lru.New[string, time.Time](knownFiles)
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	if config.Nodes != nil {
 		config.Nodes.Net.Mux().HandleFunc("PUT "+blockPath, l.serveBlock)
+		l.serveSums(config.Nodes.Net)
 	}
 	return l
 }

@@ -4,6 +4,7 @@ import (
 	"net/url"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -37,6 +38,22 @@ func Redact(location string) string {
 	}
 	u.User, u.RawQuery = nil, ""
 	return u.String()
+}
+
+// signature matches the names under which the usual stores and CDNs put a signature in a URL's query.
+var signature = regexp.MustCompile(`(?i)^(x-amz-.*|x-goog-.*|awsaccesskeyid|googleaccessid|key-pair-id|policy|expires|signature|sig|s[etpvr]|spr|sk[etvs]|sk[ot]id)$`)
+
+// unsigned is location without what only grants access to it. Any other part of a query may choose the file.
+func unsigned(location string) string {
+	place := Redact(location)
+	if _, query, ok := strings.Cut(location, "?"); ok && place != location {
+		for part := range strings.SplitSeq(query, "&") {
+			if name, _, _ := strings.Cut(part, "="); !signature.MatchString(name) {
+				place += "&" + part
+			}
+		}
+	}
+	return place
 }
 
 // storeAt gives the store that a location names.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -25,24 +26,28 @@ type known struct {
 	// touched says that the store has had another version than the record's, whose blocks no owner passes on.
 	touched     atomic.Bool
 	firstSample sync.Once
+	lender      atomic.Uint64 // the node that last had the record's version, when this one had another
 
-	mu      sync.Mutex
-	sums    map[int64][]uint64 // the hashes of the blocks of each stretch that has matched the digest
-	sampled *version           // the last one that was proved, if the record has only a stamp to go by
-	refuted *refutation
+	mu       sync.Mutex
+	sums     map[int64][]uint64  // the hashes of the blocks of each stretch that has matched the digest
+	missed   map[int64]time.Time // when no node had a stretch's sums
+	sampled  *version            // the last one that was proved, if the record has only a stamp to go by
+	refuted  *refutation
+	restless time.Time // when it was found to have the right bytes, and no steady version
 }
 
 // refutation is a version that was read through, and found to differ.
 type refutation struct {
 	version
 	cause error
+	at    time.Time
 }
 
 var serials atomic.Uint64
 
 func (l *Library) newKnown(record media.Source) (k *known, err error) {
 	record.Recipe = nil
-	k = &known{record: record, sums: map[int64][]uint64{}}
+	k = &known{record: record, sums: map[int64][]uint64{}, missed: map[int64]time.Time{}}
 	k.serial.Store(serials.Add(1))
 	if k.fingerprint, err = parseFingerprint(record.Fingerprint); err != nil {
 		return nil, err
@@ -81,10 +86,10 @@ func (k *known) recorded(v version) bool {
 	if k.byStamp() {
 		return v.size == k.size && v.stamp == k.stamp
 	}
-	return v.size == k.size && k.record.Mark != 0 && k.record.Mark == hashMark(v)
+	return v.size == k.size && k.record.Mark != 0 && (k.record.Mark == hashMark(v) || k.record.Mark == hashOf(v.tag))
 }
 
-// describes reports whether a version needs no further proof.
+// describes reports whether a version is the record's, as far as that can be told without a digest.
 func (k *known) describes(v version) bool {
 	if k.byStamp() {
 		return k.hasSampled(v)
@@ -95,27 +100,38 @@ func (k *known) describes(v version) bool {
 // prove fails unless a block has the bytes that were imported.
 func (s *Source) prove(number int64, b *block) error {
 	k := s.known
-	if b.proved || k.describes(b.version) {
-		return nil
+	vouched := b.proved || k.describes(b.version)
+	var err error
+	if !vouched {
+		err = k.sameSize(b.version)
 	}
-	err := k.sameSize(b.version)
 	switch {
 	case err != nil:
-	case k.digest == nil:
+	case k.digest != nil:
+		if !vouched {
+			s.touched(b.version)
+		}
+		err = s.proveByDigest(number, b, vouched)
+	case !vouched:
 		err = s.proveByFingerprint(b.version)
-	default:
-		s.touched(b.version)
-		err = s.proveByDigest(number, b)
 	}
 	if err != nil && s.ctx.Err() == nil {
 		k.serial.Store(serials.Add(1)) // the file may be put right
+		if errors.Is(err, ErrChanged) {
+			k.touched.Store(true) // which a block's owner would not notice
+		}
 	}
 	return err
 }
 
 func (s *Source) touched(v version) {
-	s.known.touched.Store(true)
-	if s.title != "" && v.mark != "" {
+	if s.known.touched.Store(true); v.mark != "" {
+		s.askRenewal()
+	}
+}
+
+func (s *Source) askRenewal() {
+	if s.title != "" {
 		s.library.config.Renewer.Touched(s.title)
 	}
 }
@@ -123,7 +139,7 @@ func (s *Source) touched(v version) {
 func (k *known) hasSampled(v version) bool {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.sampled != nil && k.sampled.same(v)
+	return k.sampled != nil && k.sampled.covers(v)
 }
 
 func (s *Source) proveByFingerprint(v version) error {
@@ -180,40 +196,47 @@ func (f fingerprint) differsIn(stretch int64) error {
 	return changed("it differs between bytes %d and %d", stretch*length, min((stretch+1)*length, f.size))
 }
 
-func (s *Source) proveByDigest(number int64, b *block) error {
-	k := s.known
-	length := stretchOf(k.size)
-	stretch, first := number/length, number/length*length
-	end := min(first+length, blocksIn(k.size))
-	differs := k.differsIn(stretch)
-
-	k.mu.Lock()
-	sums := k.sums[stretch]
-	k.mu.Unlock()
+// proveByDigest holds a block to its sum. Only while no node has the sums of a long stretch, and Renew is
+// reading them, does it take the store's word for a version.
+func (s *Source) proveByDigest(number int64, b *block, vouched bool) (err error) {
+	length := stretchOf(s.known.size)
+	stretch := number / length
+	sums := s.library.sumsOf(s.ctx, s.known, stretch)
+	if sums == nil && length > shortStretch {
+		if s.askRenewal(); vouched {
+			return s.ctx.Err()
+		}
+	}
 	if sums == nil {
-		sums = make([]uint64, end-first)
-		err := inParallel(s.ctx, first, end, func(ctx context.Context, n int64) error {
-			other := s.start(n)
-			if err := other.await(ctx); err != nil {
-				return err
-			}
-			sums[n-first] = other.sum()
-			return nil
-		})
-		if err != nil {
+		if sums, err = s.readSums(stretch); err != nil {
 			return err
 		}
-		if hashStretch(sums) != k.digest[stretch] {
-			return differs
-		}
-		k.mu.Lock()
-		k.sums[stretch] = sums
-		k.mu.Unlock()
 	}
-	if b.sum() != sums[number-first] {
-		return differs
+	if b.sum() != sums[number%length] {
+		return s.known.differsIn(stretch)
 	}
 	return nil
+}
+
+func (s *Source) readSums(stretch int64) ([]uint64, error) {
+	r := s.known.runOf(stretch)
+	r.Sums = make([]uint64, r.Count)
+	err := inParallel(s.ctx, r.First, r.First+r.Count, func(ctx context.Context, n int64) error {
+		b := s.start(n)
+		if err := b.await(ctx); err != nil {
+			return err
+		}
+		r.Sums[n-r.First] = b.sum()
+		return nil
+	})
+	switch {
+	case err != nil:
+		return nil, err
+	case !s.known.adopt(stretch, r.Sums):
+		return nil, s.known.differsIn(stretch)
+	}
+	s.library.shelf.put(r)
+	return r.Sums, nil
 }
 
 // inParallel calls read for the numbers from first to just before end, until one fails.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,7 +18,7 @@ import (
 
 // A segment's parts and tracks are made on several nodes, which all need the same bytes. So each block
 // of a source on the network is read from its store by one node, its owner, and the others ask that.
-// Only blocks of the very version that the record describes are passed on, so they need no proof.
+// Only blocks of the very version that the record describes are passed on.
 // Whatever goes wrong, a node reads the block for itself.
 
 const (
@@ -52,8 +53,8 @@ func (l *Library) shared(k *known, number int64) *block {
 		return l.own(k, number)
 	}
 	// It has a key of its own, so that two nodes that each take the other for the owner don't wait for ever.
-	return l.cache.start(blockKey{k.serial.Load(), number, true}, func() (piece, error) {
-		if data, err := l.askOwner(owner, k, number); err == nil {
+	return l.cache.start(blockKey{k.serial.Load(), number, fromOwner}, func() (piece, error) {
+		if data, err := l.askFor(owner, k, number, l.heardWithin); err == nil {
 			return piece{data: data, proved: true}, nil
 		}
 		b := l.own(k, number)
@@ -65,7 +66,7 @@ func (l *Library) shared(k *known, number int64) *block {
 // own gives a block that this node reads from the store. The read outlives whoever began it, since
 // others may come to wait for it.
 func (l *Library) own(k *known, number int64) *block {
-	return l.cache.start(blockKey{k.serial.Load(), number, false}, func() (piece, error) {
+	return l.cache.start(blockKey{k.serial.Load(), number, fromStore}, func() (piece, error) {
 		if k.byStamp() { // beside the first read, so that the proof costs no round trip
 			var sampling sync.WaitGroup
 			defer sampling.Wait()
@@ -75,14 +76,35 @@ func (l *Library) own(k *known, number int64) *block {
 	})
 }
 
-func (l *Library) askOwner(owner member.ID, k *known, number int64) ([]byte, error) {
+// lent gives a block of a source that has no digest, from a node whose store has the record's version. So
+// machines that each have a copy of the file all encode the one that was imported, until a digest can tell
+// whether theirs is the same.
+func (l *Library) lent(k *known, number int64) *block {
+	return l.cache.start(blockKey{k.serial.Load(), number, fromLender}, func() (piece, error) {
+		others := l.others()
+		last := slices.DeleteFunc(slices.Clone(others), func(node member.ID) bool { return uint64(node) != k.lender.Load() })
+		for _, nodes := range [][]member.ID{last, others} {
+			data, lender := askAround(l.ctx, nodes, func(_ context.Context, node member.ID) ([]byte, bool) {
+				data, err := l.askFor(node, k, number, l.peerPatience())
+				return data, err == nil
+			})
+			if lender != member.None {
+				k.lender.Store(uint64(lender))
+				return piece{data: data, proved: true}, nil
+			}
+		}
+		return piece{}, ErrUnproven
+	})
+}
+
+func (l *Library) askFor(owner member.ID, k *known, number int64, heardWithin time.Duration) ([]byte, error) {
 	request, err := cbor.Marshal(blockRequest{k.record, number})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(l.heardWithin, cancel)
+	watchdog := time.AfterFunc(heardWithin, cancel)
 	defer watchdog.Stop()
 	reply, err := l.config.Nodes.Net.Do(ctx, owner, http.MethodPut, blockPath, request)
 	if err != nil {
@@ -115,7 +137,7 @@ func (l *Library) serveBlock(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		k, err = l.recall(&req.Record)
 	}
-	if err != nil || !IsURL(req.Record.Location) || req.Number < 0 || req.Number >= blocksIn(k.size) {
+	if err != nil || req.Number < 0 || req.Number >= blocksIn(k.size) {
 		w.WriteHeader(http.StatusBadRequest)
 		return
 	}

@@ -70,6 +70,12 @@ func (s *Source) block(number int64) ([]byte, error) {
 	if err := b.await(s.ctx); err != nil {
 		return nil, err
 	}
+	if k := s.known; s.title != "" && k.digest == nil && !b.proved && !k.recorded(b.version) {
+		if lent := s.library.lent(k, number); lent.await(s.ctx) == nil {
+			s.touched(b.version)
+			b = lent
+		}
+	}
 	if err := s.prove(number, b); err != nil {
 		return nil, err
 	}

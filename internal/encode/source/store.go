@@ -38,20 +38,7 @@ type store interface {
 type piece struct {
 	data []byte
 	version
-	proved bool // another node has seen to it that these are the title's bytes
-}
-
-// version is what a store says about a file, without reading it.
-type version struct {
-	size  int64
-	stamp string // the modification time or the ETag, as a fingerprint has it
-	// mark changes whenever the content does. It is empty if the store offers nothing of the kind.
-	mark string
-	// young is set while the file could still be written without changing its mark, since the
-	// store's clock has not ticked yet. It is the length of a tick.
-	young time.Duration
-	// id, if a bucket gives one, still leads to this version once the key is overwritten.
-	id string
+	proved bool // another node has read it from the version that the record describes
 }
 
 // fetch reads from a store, and waits out brief faults.

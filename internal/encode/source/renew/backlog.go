@@ -10,7 +10,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -35,7 +34,7 @@ type catalogue interface {
 type chore struct {
 	id         media.TitleID
 	popularity float64
-	// unmarked says that an earlier release imported a file, and noted only a time that can be set back.
+	// unmarked says that an earlier release imported a file, and noted only a time or an ETag, which an edit can keep.
 	// Marking it takes a moment, so all of those come before any reading.
 	unmarked bool
 }
@@ -82,7 +81,7 @@ func (b *backlog) follow(c catalogue) error {
 
 func (b *backlog) add(t *media.Title) {
 	if s := t.Plan.Source; s != nil && (s.Digest == nil || s.Mark == 0) {
-		b.put(chore{t.ID, t.Popularity, s.Digest == nil && s.Mark == 0 && !source.IsURL(s.Location)})
+		b.put(chore{t.ID, t.Popularity, s.Digest == nil && s.Mark == 0})
 	}
 }
 

@@ -1,0 +1,37 @@
+package source
+
+import "time"
+
+// version is what a store says about a file, without reading it. It only says when to look: a source with
+// a digest is held to that, whatever its version.
+type version struct {
+	size  int64
+	stamp string // the modification time or the ETag, as a fingerprint has it
+	// mark should change whenever the content does. It is empty if the store offers nothing of the kind.
+	mark string
+	// tag is a strong ETag. It is the mark of a file whose mirrors were seen to agree on nothing else.
+	tag string
+	// young is set while the file could still be written without changing its mark, since the
+	// store's clock has not ticked yet. It is the length of a tick.
+	young time.Duration
+	// id, if a bucket gives one, still leads to this version once the key is overwritten.
+	id string
+}
+
+// covers reports whether a later read has met this version again.
+func (v version) covers(later version) bool {
+	return v.size == later.size && (v.mark == later.mark || v.mark != "" && v.mark == later.tag)
+}
+
+// common gives the version that covers some reads which were made together, if there is one.
+func common(v version, others ...version) (_ version, steady bool) {
+	for _, other := range others {
+		if !v.covers(other) && v.tag != "" && v.young+other.young == 0 {
+			v.mark = v.tag
+		}
+		if !v.covers(other) {
+			return v, false
+		}
+	}
+	return v, true
+}
