@@ -38,10 +38,8 @@ func FromEnvironment() (*minio.Client, error) {
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("the node's AWS_ENDPOINT_URL must be like https://s3.example.com, with no path")
 	}
-	client, err := minio.New(endpoint.Host, &minio.Options{
-		Creds: keys, Secure: endpoint.Scheme == "https",
-		Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), // if empty, each bucket is asked for its own
-	})
+	region := cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")) // if empty, each bucket is asked for its own
+	client, err := inRegion(endpoint.Host, minio.Options{Creds: keys, Secure: endpoint.Scheme == "https"}, region)
 	if err != nil {
 		return nil, fmt.Errorf("the node's AWS_ENDPOINT_URL: %w", err)
 	}

@@ -36,6 +36,16 @@ func silence(_ http.ResponseWriter, r *http.Request) bool {
 	return true
 }
 
+func redirect(w http.ResponseWriter, r *http.Request) bool {
+	http.Redirect(w, r, "https://"+r.Host, http.StatusTemporaryRedirect) // another origin, which is not followed
+	return true
+}
+
+func ignoreRange(_ http.ResponseWriter, r *http.Request) bool {
+	r.Header.Del("Range")
+	return false
+}
+
 func breakOff(w http.ResponseWriter, r *http.Request) bool {
 	var first, last int
 	_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
@@ -50,6 +60,7 @@ func TestBriefFaultsAreWaitedOut(t *testing.T) {
 	t.Parallel()
 	for name, fault := range map[string]interceptor{
 		"503": answer(503), "429": answer(429), "500": answer(500), "silence": silence, "a broken reply": breakOff,
+		"a temporary redirect": redirect, "the whole file": ignoreRange,
 	} {
 		for when, faulty := range map[string]func(int64, time.Duration) bool{
 			"for 2 s":      func(_ int64, since time.Duration) bool { return since < 1900*time.Millisecond },
@@ -84,7 +95,7 @@ func TestFaultsAreToldApart(t *testing.T) {
 		"does not serve byte ranges": {func(w http.ResponseWriter, _ *http.Request) bool {
 			_, _ = w.Write(content)
 			return true
-		}, encode.ErrSource},
+		}, encode.ErrSourceUnavailable},
 	} {
 		t.Run(cause, func(t *testing.T) {
 			t.Parallel()
@@ -119,6 +130,19 @@ func TestWholeFileIsTakenForARangeThatCoversIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, small, data)
 	}
+}
+
+func TestShortReplyIsReadOn(t *testing.T) {
+	server := newServer(t)
+	whole := examine(t, server.url)
+	server.intercept(func(_ http.ResponseWriter, r *http.Request) bool {
+		var first, last int
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+		r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, min(last, first+400_000)))
+		return false
+	})
+	require.Equal(t, whole, examine(t, server.url))
+	requireContent(t, open(t, newLibrary(t), unread(t, server.url)))
 }
 
 // claim answers any range of a file of zeros that it says has some size.
@@ -175,13 +199,15 @@ func TestStatedSizeSetsNoAllocation(t *testing.T) {
 func TestMissingFileAndMissingFolder(t *testing.T) {
 	p, l := newPath(t), newLibrary(t)
 	record := examine(t, p.name)
-	require.NoError(t, os.Remove(p.name))
+	require.NoError(t, os.Rename(p.name, p.name+".other"))
 	_, err := readAll(open(t, l, record))
 	require.ErrorIs(t, err, encode.ErrSource)
-	require.NoError(t, os.Remove(filepath.Dir(p.name)))
-	_, err = readAll(open(t, l, record))
-	require.ErrorIs(t, err, encode.ErrSourceUnavailable)
-	require.NotErrorIs(t, err, encode.ErrSource)
+	for _, gone := range []string{p.name + ".other", filepath.Dir(p.name)} { // a share leaves its mount point empty
+		require.NoError(t, os.Remove(gone))
+		_, err = readAll(open(t, l, record))
+		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+		require.NotErrorIs(t, err, encode.ErrSource)
+	}
 }
 
 // abandon begins so many reads of each source, sees them wait, and closes them.

@@ -98,15 +98,20 @@ func (f file) blame(err error) error {
 	switch {
 	case err == nil:
 		return nil
-	case errors.Is(err, syscall.ENOENT) && missing(filepath.Dir(f.path)):
-		return passing("%w: its folder is missing too, as when a share is not mounted", err)
+	case errors.Is(err, syscall.ENOENT) && vacant(filepath.Dir(f.path)):
+		return passing("%w: its folder is missing or empty, as when a share is not mounted", err)
 	case slices.Contains(lastingErrors, err):
 		return lasting("%w", err)
 	}
 	return brief("%w", err)
 }
 
-func missing(path string) bool {
-	_, err := os.Stat(path)
-	return errors.Is(err, fs.ErrNotExist)
+func vacant(folder string) bool {
+	opened, err := os.Open(folder)
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	defer opened.Close()
+	_, err = opened.Readdirnames(1)
+	return errors.Is(err, io.EOF)
 }

@@ -43,11 +43,39 @@ func sameOrigin(next *http.Request, earlier []*http.Request) error {
 type remote struct {
 	client *http.Client
 	url    string
+	// served says that it has served this file in ranges before, so that a reply of another kind may pass.
+	served bool
 }
 
 var errSilent = errors.New("the server does not answer")
 
+// errMisfit marks an answer that neither refuses a range nor has it, as a cache gives while it fills.
+var errMisfit = errors.New("the server")
+
+// read goes on where a reply ends, since a server may send less than it was asked for.
 func (r remote) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
+	p, err := r.request(ctx, offset, count, silence)
+	for got := int64(len(p.data)); err == nil && got < min(count, p.size-offset); got = int64(len(p.data)) {
+		var more piece
+		if more, err = r.request(ctx, offset+got, count-got, silence); err != nil {
+			break
+		}
+		v, steady := common(p.version, more.version)
+		switch {
+		case more.size != p.size:
+			return piece{}, errUnsteady
+		case !steady || more.id != p.id:
+			v = version{size: p.size, stamp: "of several versions"}
+		}
+		p = piece{data: append(p.data, more.data...), version: v}
+	}
+	if r.served && errors.Is(err, errMisfit) {
+		return piece{}, brief("%v", err)
+	}
+	return p, err
+}
+
+func (r remote) request(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
@@ -71,11 +99,11 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 	if reply.StatusCode == http.StatusOK {
 		return whole(reply, body, offset, count)
 	}
-	size, err := sizeOf(reply, offset, count)
+	size, sent, err := sizeOf(reply, offset, count)
 	if err != nil {
 		return piece{}, err
 	}
-	data := make([]byte, max(0, min(count, size-offset)))
+	data := make([]byte, sent)
 	if _, err := io.ReadFull(body, data); err != nil {
 		return piece{}, brief("the server broke off its reply: %v", err)
 	}
@@ -84,7 +112,7 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 
 // whole takes a reply with all of a file, which a server may send if the range covers it.
 func whole(reply *http.Response, body io.Reader, offset, count int64) (piece, error) {
-	errNoRanges := lasting("the server does not serve byte ranges")
+	errNoRanges := lasting("%w does not serve byte ranges", errMisfit)
 	if reply.ContentLength > count || offset > 0 && reply.ContentLength != 0 {
 		return piece{}, errNoRanges
 	}
@@ -111,24 +139,24 @@ func (w watched) Read(p []byte) (int, error) {
 	return w.body.Read(p)
 }
 
-// sizeOf gives the whole file's size, if the reply is the one that was asked for.
-func sizeOf(reply *http.Response, offset, count int64) (size int64, _ error) {
+// sizeOf gives the whole file's size and the reply's, if that begins the range that was asked for.
+func sizeOf(reply *http.Response, offset, count int64) (size, sent int64, _ error) {
 	code, span := reply.StatusCode, reply.Header.Get("Content-Range")
 	switch code {
 	case http.StatusPartialContent:
 		var first, last int64
 		_, err := fmt.Sscanf(span, "bytes %d-%d/%d", &first, &last, &size)
-		if err != nil || first != offset || size <= offset || last != min(offset+count, size)-1 {
-			return 0, lasting("the server sent another range than the one asked for")
+		if err != nil || first != offset || size <= offset || last < first || last >= min(offset+count, size) {
+			return 0, 0, lasting("%w sent another range than the one asked for", errMisfit)
 		}
-		return size, nil
+		return size, last + 1 - first, nil
 	case http.StatusRequestedRangeNotSatisfiable:
 		_, _ = fmt.Sscanf(span, "bytes */%d", &size) // not every server says how much shorter it is
-		return max(0, min(size, offset)), nil
+		return max(0, min(size, offset)), 0, nil
 	}
 	r := refusal{status: code, Region: reply.Header.Get("X-Amz-Bucket-Region")}
 	_ = xml.NewDecoder(io.LimitReader(reply.Body, maxRefusal)).Decode(&r) // only a bucket explains itself so
-	return 0, r.blame()
+	return 0, 0, r.blame()
 }
 
 // refusal is a server's answer that has none of the file, with the reason if it gave one as S3 does.
@@ -150,8 +178,13 @@ func (r refusal) Error() string {
 	return text
 }
 
+// Is counts a temporary redirect as a misfit.
+func (r refusal) Is(target error) bool {
+	return target == errMisfit && (r.status == http.StatusTemporaryRedirect || r.status == http.StatusFound)
+}
+
 func (r refusal) blame() error {
-	if r.status/100 == 5 || r.status == http.StatusTooManyRequests || r.status == http.StatusRequestTimeout || r.Code == "RequestTimeout" {
+	if r.status/100 == 5 || r.status == http.StatusTooManyRequests || r.status == http.StatusRequestTimeout || r.Code == "RequestTimeout" || r.Code == "TemporaryRedirect" {
 		return brief("%w", r)
 	}
 	return lasting("%w", r)

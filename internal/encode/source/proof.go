@@ -56,9 +56,13 @@ func (l *Library) newKnown(record media.Source) (k *known, err error) {
 		return nil, err
 	}
 	k.store, err = l.storeAt(record.Location)
-	if o, ok := k.store.(object); ok {
-		o.version = record.Version
-		k.store = o
+	switch at := k.store.(type) {
+	case object:
+		at.served, at.version, at.imported = true, record.Version, k.fingerprint
+		k.store = at
+	case remote:
+		at.served = true
+		k.store = at
 	}
 	return k, err
 }

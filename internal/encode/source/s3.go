@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -31,6 +32,9 @@ var keyFaults = []string{
 	"ExpiredToken", "InvalidToken", "TokenRefreshRequired", "InvalidAccessKeyId", "SignatureDoesNotMatch", "RequestTimeTooSkewed",
 }
 
+// clockFault matches what stores say of a signed URL whose time is not theirs.
+var clockFault = regexp.MustCompile(`(?i)not (yet valid|valid yet)|has expired`)
+
 // signer has the node's client for S3. It is made when it is needed, and anew once its keys have failed.
 type signer struct {
 	mu     sync.Mutex
@@ -48,6 +52,12 @@ func (s *signer) get() (_ *minio.Client, err error) {
 	return s.client, nil
 }
 
+func (s *signer) forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.client = nil
+}
+
 // blame says of an error of the client's, or of a request that it signed, whether it will last.
 func (s *signer) blame(err error) error {
 	said := minio.ToErrorResponse(err)
@@ -56,11 +66,14 @@ func (s *signer) blame(err error) error {
 	case said.Code == minio.InvalidArgument && strings.Contains(said.Message, "anonymous credentials"):
 		return unauthorized("the node's credentials file has no keys for S3")
 	case slices.Contains(keyFaults, r.Code):
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		s.client = nil
+		s.forget()
 		return unauthorized("the node's keys for S3 fail: %w", r)
+	case r.Code == "AccessDenied" && clockFault.MatchString(r.Message):
+		return unauthorized("the node's clock is wrong: %w", r)
 	case answered:
+		if r.Region != "" && r.status < http.StatusUnauthorized {
+			s.forget() // and so the region that it took the bucket to be in
+		}
 		return r.blame()
 	case err == nil, errors.As(err, new(fault)):
 		return err
@@ -77,6 +90,8 @@ type object struct {
 
 	// version, if set, is read in place of whatever the key has now, unless the bucket refuses that.
 	version    string
+	imported   fingerprint // of a title's source
+	served     bool
 	superseded *atomic.Bool // the key had another version when it was last read
 }
 
@@ -90,9 +105,12 @@ func (l *Library) objectAt(location string) (o object, err error) {
 
 // read asks for the version only once the key has failed to give it, since that takes a permission of its own.
 func (o object) read(ctx context.Context, offset, count int64, silence time.Duration) (p piece, err error) {
+	if o.version == "" {
+		return o.readUnversioned(ctx, offset, count, silence)
+	}
 	if !o.superseded.Load() {
 		p, err = o.get(ctx, nil, offset, count, silence)
-		if o.version == "" || p.id == o.version || errors.Is(err, encode.ErrSourceUnavailable) {
+		if p.id == o.version || errors.Is(err, encode.ErrSourceUnavailable) {
 			return p, err
 		}
 	}
@@ -103,6 +121,25 @@ func (o object) read(ctx context.Context, offset, count int64, silence time.Dura
 		return old, oldErr
 	case p.data == nil && err == nil: // the key was not asked
 		return o.get(ctx, nil, offset, count, silence)
+	}
+	return p, err
+}
+
+// readUnversioned reads a source whose record has no version. If its bucket has begun to keep versions since, the
+// imported one is called "null". That may also be an older file, so it must have the imported one's stamp.
+func (o object) readUnversioned(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
+	isImported := func(p piece) bool { return p.size == o.imported.size && p.stamp == o.imported.stamp }
+	p, err := o.get(ctx, nil, offset, count, silence)
+	var r refusal
+	overwritten := err == nil && !isImported(p) && (p.id != "" && p.id != "null" || len(p.data) == 0)
+	if deleted := errors.As(err, &r) && r.Code == minio.NoSuchKey; !o.served || !overwritten && !deleted {
+		return p, err
+	}
+	switch old, oldErr := o.get(ctx, url.Values{"versionId": {"null"}}, offset, count, silence); {
+	case oldErr == nil && isImported(old):
+		return old, nil
+	case p.id != "" && errors.Is(oldErr, encode.ErrSourceUnavailable):
+		return piece{}, oldErr
 	}
 	return p, err
 }
@@ -118,7 +155,7 @@ func (o object) get(ctx context.Context, query url.Values, offset, count int64, 
 	if err != nil {
 		return piece{}, o.s3.blame(err)
 	}
-	p, err := remote{o.client, signed.String()}.read(ctx, offset, count, silence)
+	p, err := remote{o.client, signed.String(), o.served}.read(ctx, offset, count, silence)
 	return p, o.s3.blame(err)
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 func TestBucket(t *testing.T) {
@@ -196,6 +197,50 @@ func TestBucketsReasonIsGiven(t *testing.T) {
 		require.ErrorIs(t, err, c.kind)
 		require.NotEqual(t, errors.Is(err, encode.ErrSource), errors.Is(err, encode.ErrSourceUnavailable))
 	}
+}
+
+func TestWrongClockPasses(t *testing.T) {
+	server, _ := mockBucket(t)
+	record := examine(t, mocked)
+	for _, said := range []string{"Request is not yet valid", "Request has expired"} {
+		server.intercept(refuse(403, "AccessDenied", said))
+		_, err := readAll(open(t, newLibrary(t), record))
+		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+		require.ErrorContains(t, err, "clock")
+	}
+}
+
+func TestBucketInAnotherRegionIsRead(t *testing.T) {
+	server, _ := mockBucket(t)
+	server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		signed := r.URL.Query().Get("X-Amz-Credential") + r.Header.Get("Authorization")
+		return !strings.Contains(signed, "/eu-west-1/") && refuse(301, "PermanentRedirect", "")(w, r)
+	})
+	requireContent(t, open(t, newLibrary(t), examine(t, mocked)))
+}
+
+func TestVersioningThatBeganAfterTheImportKeepsTheTitle(t *testing.T) {
+	bucket, _ := mockBucket(t)
+	first := newServer(t)
+	first.putTagged(content, bucket.tag)
+	records := []media.Source{examine(t, mocked), unread(t, mocked)}
+	bucket.put(edited(0)[:mib])
+	for _, deleted := range []bool{false, true} {
+		bucket.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			if r.URL.Query().Get("versionId") == "null" {
+				first.ServeHTTP(w, r)
+				return true
+			}
+			w.Header().Set("X-Amz-Version-Id", "second")
+			return deleted && refuse(404, "NoSuchKey", "")(w, r)
+		})
+		for _, record := range records {
+			requireContent(t, open(t, newLibrary(t), record))
+		}
+	}
+	first.put(content)
+	_, err := readAll(open(t, newLibrary(t), records[1]))
+	require.ErrorIs(t, err, encode.ErrSource, "it is not the imported one")
 }
 
 func TestSidecarsOfAPath(t *testing.T) {

@@ -19,7 +19,7 @@ import (
 func sharing(t *testing.T, c *peertest.Cluster, up func(self, other member.ID) bool) (libraries []*source.Library) {
 	for _, m := range c.Members() {
 		nodes := &rendezvous.Nodes{Net: c.Net(m.ID), Up: func(other member.ID) bool { return up(m.ID, other) }}
-		libraries = append(libraries, libraryWith(t, source.Config{Nodes: nodes}))
+		libraries = append(libraries, libraryWith(t, source.Config{Nodes: nodes, Sums: t.TempDir()}))
 	}
 	return libraries
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -107,6 +108,9 @@ func (s *Source) Err() error {
 
 // Waiting reports whether a read is held up, and has been for long enough to matter.
 func (s *Source) Waiting() bool { return s.waits.long() }
+
+// Waited is for how long, in all, some read has been held up.
+func (s *Source) Waited() time.Duration { return s.waits.sum() }
 
 // Close ends the source's reads.
 func (s *Source) Close() error {

@@ -12,6 +12,7 @@ type waits struct {
 	mu      sync.Mutex
 	readers int
 	debt    time.Duration // grows while somebody waits, and shrinks while nobody does
+	total   time.Duration // for which somebody has waited
 	settled time.Time
 }
 
@@ -22,6 +23,13 @@ func (w *waits) begin() (end func()) {
 
 func (w *waits) long() bool { return w.add(0) }
 
+func (w *waits) sum() time.Duration {
+	w.add(0)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.total
+}
+
 func (w *waits) add(readers int) (long bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -29,6 +37,8 @@ func (w *waits) add(readers int) (long bool) {
 	passed := min(now.Sub(w.settled), 2*longWait)
 	if w.readers == 0 {
 		passed = -passed
+	} else {
+		w.total += now.Sub(w.settled)
 	}
 	w.debt, w.settled = min(max(0, w.debt+passed), 2*longWait), now
 	w.readers += readers

@@ -163,6 +163,9 @@ func (t *task[T]) start(pace encode.Pace) {
 		if err == nil {
 			output, err = t.work(group, s)
 			err = cmp.Or(s.Err(), err)
+			if err != nil && errors.Is(context.Cause(group.Context()), child.ErrTimeLimit) && s.Waited() > partLimit/2 {
+				err = fmt.Errorf("%w: it is too slow: a part waited %s for it", encode.ErrSourceUnavailable, s.Waited().Round(time.Second))
+			}
 			s.Close()
 		}
 		end()

@@ -26,8 +26,8 @@ import (
 const (
 	// brokenPrefix and a revision's id name the setting that has its Fault.
 	brokenPrefix = "broken/"
-	// MaxBroken is how many faults the ledger keeps.
-	MaxBroken = 1000
+	// faultsAtOnce is how many faults go in one command, as when a whole library is lost.
+	faultsAtOnce = 256
 
 	// A broken title is checked ever less often, and at once when its record changes. The checks of one
 	// title take about one part in checkShare of the time.
@@ -99,17 +99,32 @@ func (w watched) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, 
 	return w.Encoder.Join(plan, key, parts)
 }
 
-// markBroken keeps a title's first fault. If that fails, the title's next failure tries again.
-func (r *Renewer) markBroken(ctx context.Context, f Fault) {
-	name := brokenPrefix + string(f.Title)
-	_, marked := r.cfg.Ledger.Setting(name)
-	if title, err := r.title(f.Title); marked || err != nil || title.Replaced || len(r.cfg.Ledger.Settings(brokenPrefix)) >= MaxBroken {
+// markBroken keeps each title's first fault, of this one and those that wait. If that fails, the title's next
+// failure tries again.
+func (r *Renewer) markBroken(ctx context.Context, first Fault) {
+	faults := []Fault{first}
+	for range min(len(r.faults), faultsAtOnce) {
+		faults = append(faults, <-r.faults)
+	}
+	var c ledger.Command
+	reasons := map[media.TitleID]string{}
+	for _, f := range faults {
+		name := brokenPrefix + string(f.Title)
+		_, marked := r.cfg.Ledger.Setting(name)
+		if title, err := r.title(f.Title); marked || reasons[f.Title] != "" || err != nil || title.Replaced {
+			continue
+		}
+		f.Node, f.Reason = r.cfg.Nodes.Net.Self(), fmt.Sprintf("%.500s", strings.ToValidUTF8(f.Reason, "?"))
+		value, _ := cbor.Marshal(f) // it is plain data
+		c.Settings, reasons[f.Title] = append(c.Settings, ledger.Setting{Name: name, Value: value}), f.Reason
+	}
+	if len(reasons) == 0 {
 		return
 	}
-	f.Node, f.Reason = r.cfg.Nodes.Net.Self(), fmt.Sprintf("%.500s", strings.ToValidUTF8(f.Reason, "?"))
-	value, _ := cbor.Marshal(f) // it is plain data
-	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{{Name: name, Value: value}}}); err == nil {
-		r.cfg.Log.Warn("a title is broken", "title", f.Title, "reason", f.Reason)
+	if _, err := r.commit(ctx, c); err == nil {
+		for id, reason := range reasons {
+			r.cfg.Log.Warn("a title is broken", "title", id, "reason", reason)
+		}
 	}
 }
 
@@ -129,7 +144,8 @@ func (r *Renewer) watchBroken(ctx context.Context, pace *rate.Limiter) {
 		vigils map[media.TitleID]*vigil
 	)
 	defer checks.Wait()
-	for self := r.cfg.Nodes.Net.Self(); sleep.For(ctx, firstCheck); {
+	for self, pause := r.cfg.Nodes.Net.Self(), firstCheck; sleep.For(ctx, pause); {
+		began := time.Now()
 		mu.Lock()
 		before := vigils
 		vigils = map[media.TitleID]*vigil{}
@@ -155,6 +171,7 @@ func (r *Renewer) watchBroken(ctx context.Context, pace *rate.Limiter) {
 			})
 		}
 		mu.Unlock()
+		pause = max(firstCheck, min(checkShare*time.Since(began), lastCheck))
 	}
 }
 

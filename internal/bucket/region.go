@@ -1,0 +1,53 @@
+package bucket
+
+import (
+	"cmp"
+	"html"
+	"io"
+	"net/http"
+	"strings"
+
+	"github.com/minio/minio-go/v7"
+)
+
+// locator tells a client in which region a bucket is. That is the one that the node was given, unless the
+// store names another when it refuses a request. The store's own way to ask needs a permission that the
+// keys may lack, and some stores' answers to it are not what they sign with.
+type locator struct {
+	http.RoundTripper
+	region string
+	client *minio.Client // which takes every bucket to be in that region
+}
+
+// inRegion gives a client that looks for each bucket in one region first.
+func inRegion(host string, options minio.Options, region string) (*minio.Client, error) {
+	if region == "" {
+		return minio.New(host, &options)
+	}
+	transport, err := minio.DefaultTransport(options.Secure)
+	if err != nil {
+		return nil, err
+	}
+	fixed := options
+	fixed.Region, fixed.MaxRetries, fixed.Transport = region, 1, transport
+	client, err := minio.New(host, &fixed)
+	if err != nil {
+		return nil, err
+	}
+	options.Transport = locator{transport, region, client}
+	return minio.New(host, &options)
+}
+
+func (l locator) RoundTrip(request *http.Request) (*http.Response, error) {
+	if !request.URL.Query().Has("location") {
+		return l.RoundTripper.RoundTrip(request)
+	}
+	name := cmp.Or(strings.Trim(request.URL.Path, "/"), strings.TrimSuffix(request.URL.Host, "."+l.client.EndpointURL().Host))
+	_, err := l.client.BucketExists(request.Context(), name)
+	if ended := request.Context().Err(); ended != nil {
+		return nil, ended
+	}
+	region := html.EscapeString(cmp.Or(minio.ToErrorResponse(err).Region, l.region))
+	body := io.NopCloser(strings.NewReader("<LocationConstraint>" + region + "</LocationConstraint>"))
+	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: body, Request: request}, nil
+}
