@@ -1,0 +1,52 @@
+package renew
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
+	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// alone gives a Renewer with a ledger of its own, which has these titles.
+func alone(t *testing.T, r *Renewer, cfg Config, titles ...media.Title) *Renewer {
+	l := ledger.OpenMemory()
+	cfg.Ledger, cfg.Log, cfg.Width = l, slog.New(slog.DiscardHandler), 1
+	cfg.Nodes = &rendezvous.Nodes{Net: peertest.New(t, 1).Net(1), Up: func(member.ID) bool { return true }}
+	cfg.Commit = func(_ context.Context, c ledger.Command) (*ledger.Result, error) {
+		result, err := l.Apply(l.Applied()+1, 1, c.Encode())
+		require.NoError(t, err)
+		return result.(*ledger.Result), nil
+	}
+	r.Wire(cfg)
+	result, _ := cfg.Commit(t.Context(), ledger.Command{Titles: titles, Version: member.Version4})
+	require.Equal(t, len(titles), result.Added, result.Refused)
+	return r
+}
+
+func titleOf(id string, s media.Source) media.Title {
+	plan := media.StandInPlan(time.Minute, media.StandIn{})
+	plan.StandIn, plan.Source, plan.Build = nil, &s, "test"
+	return media.Title{ID: media.TitleID(id), Name: id, Plan: plan}
+}
+
+func TestEveryBrokenTitleIsListed(t *testing.T) {
+	var titles []media.Title
+	for i := range 1030 {
+		titles = append(titles, titleOf(fmt.Sprint("film", i), media.Source{Location: "/gone.mp4", Fingerprint: "f", Recipe: []byte{0}}))
+	}
+	r := alone(t, New(), Config{}, titles...)
+	for i := 0; i < len(titles); i += 2 {
+		offer(r.faults, Fault{Title: titles[i].ID, Reason: "gone"})
+		r.markBroken(t.Context(), Fault{Title: titles[i+1].ID, Reason: "gone"})
+	}
+	require.Len(t, Broken(r.cfg.Ledger), len(titles))
+}
