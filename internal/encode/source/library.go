@@ -65,6 +65,7 @@ type Library struct {
 	mounts      *mounts
 	cache       *cache
 	shelf       shelf
+	seen        seen
 	allowance   *rate.Limiter // for reading whole files
 
 	ctx  context.Context // of reads that several may wait for
@@ -93,6 +94,7 @@ func NewLibrary(config Config) *Library {
 	}
 	l.known, _ = lru.New[identity, *known](knownFiles) // only a size below 1 fails
 	l.belied, _ = lru.New[string, time.Time](knownFiles)
+	l.seen.titles = map[media.TitleID]Blocks{}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	if config.Nodes != nil {
 		config.Nodes.Net.Mux().HandleFunc("PUT "+blockPath, l.serveBlock)

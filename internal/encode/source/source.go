@@ -80,6 +80,9 @@ func (s *Source) block(number int64) ([]byte, error) {
 	if err := s.prove(number, b); err != nil {
 		return nil, err
 	}
+	if s.title != "" && s.known.digest == nil {
+		s.library.seen.add(s.title, number, b.sum())
+	}
 	return b.data, nil
 }
 

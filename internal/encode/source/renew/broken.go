@@ -84,6 +84,10 @@ func (w watched) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 		if errors.Is(err, encode.ErrSource) {
 			offer(w.r.faults, Fault{Title: p.Key.Title, Reason: err.Error(), Segment: &p.Key})
 		}
+		if err == nil && p.Plan.Cut() != 0 {
+			name := nameOf(p.Key, p.Number, output)
+			w.r.witness(p.Key.Title, func(t *testimony) { t.Parts[name] = true })
+		}
 		done(output, err)
 	})
 }
@@ -91,12 +95,22 @@ func (w watched) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 // Join refuses parts whose source has had a successor since they were begun. They may have been suspended
 // for long, and be of a cut that the proof saw nothing of.
 func (w watched) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error) {
-	if s := plan.Source; s != nil && s.Digest == nil {
-		if title, err := w.r.title(key.Title); err == nil && title.Plan.Source.Fingerprint != s.Fingerprint {
-			return nil, fmt.Errorf("%w: it was touched while the segment was being made", encode.ErrSourceUnavailable)
-		}
+	if plan.Cut() == 0 {
+		return w.Encoder.Join(plan, key, parts)
 	}
-	return w.Encoder.Join(plan, key, parts)
+	if title, err := w.r.title(key.Title); err == nil && !title.Plan.Takes(plan.Cut()) {
+		return nil, fmt.Errorf("%w: it was touched while the segment was being made", encode.ErrSourceUnavailable)
+	}
+	var names []uint64
+	for number, part := range parts {
+		names = append(names, nameOf(key, number, part))
+	}
+	body, err := w.Encoder.Join(plan, key, parts)
+	if err == nil {
+		digest := media.Sum(body)
+		w.r.witness(key.Title, func(t *testimony) { t.Joined[nameOf(key, whole, digest[:])] = names })
+	}
+	return body, err
 }
 
 // markBroken keeps each title's first fault, of this one and those that wait. If that fails, the title's next

@@ -99,12 +99,16 @@ func (o otherBytes) Error() string { return fmt.Sprintf("it gives other bytes fo
 
 // succeed records a plan's source as the successor of old, once it has given every saved segment.
 func (r *Renewer) succeed(ctx context.Context, id media.TitleID, old *media.Source, plan *media.Plan) error {
+	vouched, err := r.vouched(ctx, id, plan.Source)
+	if err != nil {
+		return err
+	}
 	for compared := map[media.Key]bool{}; ; {
 		saved, count, err := r.saved(id)
 		if err != nil {
 			return err
 		}
-		if maps.DeleteFunc(saved, func(key media.Key, _ media.Digest) bool { return compared[key] }); len(saved) == 0 {
+		if maps.DeleteFunc(saved, func(key media.Key, digest media.Digest) bool { return compared[key] || vouched(key, digest) }); len(saved) == 0 {
 			if err := r.record(ctx, id, old, *plan.Source, ledger.Tally{ID: id, Saved: count}); !errors.Is(err, errSavedMeanwhile) {
 				return err
 			}

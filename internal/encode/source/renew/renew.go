@@ -68,6 +68,7 @@ type Renewer struct {
 	mu      sync.Mutex
 	hinted  *simplelru.LRU[media.TitleID, time.Time]
 	refuted *simplelru.LRU[version, string] // with the reason
+	made    *simplelru.LRU[media.TitleID, *testimony]
 }
 
 // New returns a Renewer, which can be given to a library at once.
@@ -75,6 +76,7 @@ func New() *Renewer {
 	r := &Renewer{hints: make(chan media.TitleID, remembered), touched: make(chan media.TitleID, remembered), faults: make(chan Fault, remembered)}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.hinted, _ = simplelru.NewLRU[media.TitleID, time.Time](remembered, nil) // the size is valid
+	r.made, _ = simplelru.NewLRU[media.TitleID, *testimony](remembered, nil)
 	r.refuted, _ = simplelru.NewLRU[version, string](remembered, nil)
 	return r
 }
@@ -82,6 +84,7 @@ func New() *Renewer {
 // Wire completes the Renewer, before the library's first read, and answers other nodes' calls.
 func (r *Renewer) Wire(cfg Config) {
 	r.cfg = cfg
+	peer.HandleCall(cfg.Nodes.Net, testifyPath, r.testify)
 	peer.HandleCall(cfg.Nodes.Net, touchedPath, func(ctx context.Context, _ member.ID, id media.TitleID) (bool, error) { return r.enqueue(ctx, id) })
 	peer.HandleCall(cfg.Nodes.Net, provePath, func(ctx context.Context, _ member.ID, id media.TitleID) (verdict, error) { return r.proveHere(ctx, id) })
 }

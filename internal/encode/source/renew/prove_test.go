@@ -1,0 +1,80 @@
+package renew
+
+import (
+	"bytes"
+	"context"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// copier makes each part of one byte of its source: the first of the mebibyte that has its segment's index.
+type copier struct {
+	encode.Encoder
+	encode.Task
+	library *source.Library
+	parts   int
+}
+
+func (c *copier) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
+	c.parts++
+	output := make([]byte, 1)
+	s, err := c.library.Open(context.Background(), p.Key.Title, p.Plan)
+	if err == nil {
+		defer s.Close()
+		_, err = s.ReadAt(output, int64(p.Key.Index)<<20)
+	}
+	done(output, err)
+	return c
+}
+
+func (*copier) SetPace(encode.Pace) {}
+
+func (*copier) Cancel() {}
+
+func (*copier) Join(_ *media.Plan, _ media.Key, parts [][]byte) ([]byte, error) {
+	return bytes.Join(parts, nil), nil
+}
+
+func TestTouchedFileIsProvedByTheBlocksThatWereRead(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "film.mp4"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, file.Truncate(100<<30))
+	library := source.NewLibrary(source.Config{})
+	defer library.Close()
+	imported, err := library.Examine(t.Context(), file.Name())
+	require.NoError(t, err)
+	record, encoder := imported.Record(), &copier{library: library}
+	record.Recipe = []byte{0}
+	title := titleOf("film", record)
+	r := alone(t, New(), Config{Library: library, Encoder: encoder}, title)
+	for index, by := range []encode.Encoder{encoder, r.Watch(encoder), r.Watch(encoder)} { // nobody remembers the first
+		key := media.Key{Title: "film", Index: uint32(index + 1)}
+		body, err := encode.Segment(t.Context(), by, &title.Plan, key, encode.Pace{Width: 1})
+		require.NoError(t, err)
+		saved := ledger.Record{Digest: media.Sum(body), Size: 2, Holders: []member.ID{1, 2}}
+		result, _ := r.commit(t.Context(), ledger.Command{Adopt: []ledger.Adoption{{Key: key, Record: saved}}})
+		require.Equal(t, []ledger.Verdict{ledger.Accepted}, result.Adopted)
+	}
+
+	each := encoder.parts / 3
+	for touch := range int64(2) {
+		encoder.parts = 0
+		require.NoError(t, os.Chtimes(file.Name(), time.Time{}, time.Unix(touch+1, 0)))
+		require.NoError(t, r.Prove(t.Context(), "film"))
+		require.Equal(t, each, encoder.parts)
+	}
+	_, err = file.WriteAt([]byte{1}, 3<<20)
+	require.NoError(t, err)
+	require.ErrorIs(t, r.Prove(t.Context(), "film"), source.ErrChanged)
+}
