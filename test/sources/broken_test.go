@@ -118,7 +118,7 @@ func TestFileThatOneNodeCanReadBlamesItsTitle(t *testing.T) {
 	reader := c.Nodes[0]
 	c.Unbundle(func() {
 		for _, n := range c.Nodes {
-			folder := t.TempDir()
+			folder := filepath.Dir(put(t, t.TempDir()+"/notes.txt", nil)) // or it would pass for a share that is not mounted
 			if n.Argv = append([]string{"env", "-C", folder}, n.Argv...); n == reader {
 				put(t, folder+"/film.mp4", content)
 			}

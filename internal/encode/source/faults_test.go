@@ -199,11 +199,12 @@ func TestStatedSizeSetsNoAllocation(t *testing.T) {
 func TestMissingFileAndMissingFolder(t *testing.T) {
 	p, l := newPath(t), newLibrary(t)
 	record := examine(t, p.name)
-	require.NoError(t, os.Rename(p.name, p.name+".other"))
+	require.NoError(t, os.Remove(p.name))
 	_, err := readAll(open(t, l, record))
 	require.ErrorIs(t, err, encode.ErrSource)
-	for _, gone := range []string{p.name + ".other", filepath.Dir(p.name)} { // a share leaves its mount point empty
-		require.NoError(t, os.Remove(gone))
+	mountPoint := func(path string) error { return os.Mkdir(path, 0o700) }
+	for _, change := range []func(string) error{os.Remove, mountPoint} {
+		require.NoError(t, change(filepath.Dir(p.name)))
 		_, err = readAll(open(t, l, record))
 		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
 		require.NotErrorIs(t, err, encode.ErrSource)

@@ -99,13 +99,14 @@ func (f file) blame(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, syscall.ENOENT) && vacant(filepath.Dir(f.path)):
-		return passing("%w: its folder is missing or empty, as when a share is not mounted", err)
+		return passing("%w: its folder is missing or unused, as when a share is not mounted", err)
 	case slices.Contains(lastingErrors, err):
 		return lasting("%w", err)
 	}
 	return brief("%w", err)
 }
 
+// vacant reports whether a folder is missing, or is as a mount point is: it has never had anything in it.
 func vacant(folder string) bool {
 	opened, err := os.Open(folder)
 	if err != nil {
@@ -113,5 +114,5 @@ func vacant(folder string) bool {
 	}
 	defer opened.Close()
 	_, err = opened.Readdirnames(1)
-	return errors.Is(err, io.EOF)
+	return errors.Is(err, io.EOF) && unchangedSinceMade(folder)
 }

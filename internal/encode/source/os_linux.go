@@ -7,10 +7,17 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 func changeTime(info fs.FileInfo) time.Time {
 	return time.Unix(info.Sys().(*syscall.Stat_t).Ctim.Unix())
+}
+
+func unchangedSinceMade(path string) bool {
+	var stat unix.Statx_t
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &stat)
+	return err == nil && stat.Mask&unix.STATX_BTIME != 0 && (stat.Mtime == stat.Btime || stat.Mtime.Sec < stat.Btime.Sec)
 }
 
 // mountPoints asks the kernel's table, which answers even for a mount that hangs.

@@ -10,3 +10,5 @@ import (
 func changeTime(info fs.FileInfo) time.Time { return info.ModTime() }
 
 func mountPoints() []string { return nil }
+
+func unchangedSinceMade(string) bool { return true }
