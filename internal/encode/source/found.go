@@ -4,10 +4,12 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -39,7 +41,7 @@ func (f *found) record(recipe []byte) media.Source {
 	if f.marked() {
 		record.Mark = hashMark(f.version)
 	}
-	if _, versioned := f.store.(object); versioned && f.steady {
+	if strings.HasPrefix(f.location, bucket.Scheme) && f.steady {
 		record.Version = f.version.id
 	}
 	return record

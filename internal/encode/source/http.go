@@ -43,8 +43,6 @@ func sameOrigin(next *http.Request, earlier []*http.Request) error {
 type remote struct {
 	client *http.Client
 	url    string
-	// served says that it has served this file in ranges before, so that a reply of another kind may pass.
-	served bool
 }
 
 var errSilent = errors.New("the server does not answer")
@@ -69,7 +67,15 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 		}
 		p = piece{data: append(p.data, more.data...), version: v}
 	}
-	if r.served && errors.Is(err, errMisfit) {
+	return p, err
+}
+
+// proven is a store that has served its file in ranges before, so that a misfit may pass.
+type proven struct{ store }
+
+func (s proven) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
+	p, err := s.store.read(ctx, offset, count, silence)
+	if errors.Is(err, errMisfit) {
 		return piece{}, brief("%v", err)
 	}
 	return p, err

@@ -203,7 +203,7 @@ func (l *Library) findAgain(ctx context.Context, old *media.Source) (*found, *kn
 	if err != nil {
 		return nil, nil, err
 	}
-	f, err := findIn(ctx, k.store, old.Location)
+	f, err := findIn(ctx, proven{k.store}, old.Location)
 	if err != nil {
 		return nil, nil, err
 	}

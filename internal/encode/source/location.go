@@ -75,5 +75,5 @@ func (l *Library) storeAt(location string) (store, error) {
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, lasting("only http and https URLs and s3 locations are read")
 	}
-	return remote{client: l.client, url: location}, nil
+	return remote{l.client, location}, nil
 }

@@ -56,13 +56,9 @@ func (l *Library) newKnown(record media.Source) (k *known, err error) {
 		return nil, err
 	}
 	k.store, err = l.storeAt(record.Location)
-	switch at := k.store.(type) {
-	case object:
-		at.served, at.version, at.imported = true, record.Version, k.fingerprint
-		k.store = at
-	case remote:
-		at.served = true
-		k.store = at
+	if o, ok := k.store.(object); ok {
+		o.version, o.imported = record.Version, k.fingerprint
+		k.store = o
 	}
 	return k, err
 }
@@ -79,7 +75,7 @@ func (f fingerprint) sameSize(v version) error {
 }
 
 func (k *known) fetch(ctx context.Context, number int64) (piece, error) {
-	return fetch(ctx, k.store, number*blockSize, blockSize)
+	return fetch(ctx, proven{k.store}, number*blockSize, blockSize)
 }
 
 // byStamp reports whether the record knows its version only by the fingerprint's stamp.
@@ -157,7 +153,7 @@ func (s *Source) proveByFingerprint(v version) error {
 // sample proves the present version of a source that has no digest.
 func (s *Source) sample() error {
 	k := s.known
-	now, v, steady, err := takeFingerprint(s.ctx, k.store, k.size)
+	now, v, steady, err := takeFingerprint(s.ctx, proven{k.store}, k.size)
 	if err == nil {
 		err = k.sameSamples(now)
 	}

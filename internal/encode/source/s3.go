@@ -90,8 +90,7 @@ type object struct {
 
 	// version, if set, is read in place of whatever the key has now, unless the bucket refuses that.
 	version    string
-	imported   fingerprint // of a title's source
-	served     bool
+	imported   fingerprint  // of a title's source
 	superseded *atomic.Bool // the key had another version when it was last read
 }
 
@@ -131,8 +130,8 @@ func (o object) readUnversioned(ctx context.Context, offset, count int64, silenc
 	isImported := func(p piece) bool { return p.size == o.imported.size && p.stamp == o.imported.stamp }
 	p, err := o.get(ctx, nil, offset, count, silence)
 	var r refusal
-	overwritten := err == nil && !isImported(p) && (p.id != "" && p.id != "null" || len(p.data) == 0)
-	if deleted := errors.As(err, &r) && r.Code == minio.NoSuchKey; !o.served || !overwritten && !deleted {
+	overwritten := errors.Is(err, errMisfit) || err == nil && !isImported(p) && (p.id != "" && p.id != "null" || len(p.data) == 0)
+	if deleted := errors.As(err, &r) && r.Code == minio.NoSuchKey; o.imported.size == 0 || !overwritten && !deleted {
 		return p, err
 	}
 	switch old, oldErr := o.get(ctx, url.Values{"versionId": {"null"}}, offset, count, silence); {
@@ -155,7 +154,7 @@ func (o object) get(ctx context.Context, query url.Values, offset, count int64, 
 	if err != nil {
 		return piece{}, o.s3.blame(err)
 	}
-	p, err := remote{o.client, signed.String(), o.served}.read(ctx, offset, count, silence)
+	p, err := remote{o.client, signed.String()}.read(ctx, offset, count, silence)
 	return p, o.s3.blame(err)
 }
 
