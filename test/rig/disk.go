@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
@@ -82,14 +81,15 @@ func (n *Node) mountDisk(dir, size string) *Disk {
 	return d
 }
 
-// mount takes a new loop device. A mount namespace that some other process has made may keep the last
-// one alive, and "mount -o loop" would then bring back its file system, though that was shut down.
-func (d *Disk) mount() {
-	t := d.node.cluster.t
-	out, _ := Run(t, "losetup", "--find", "--show", d.image)
-	device := strings.TrimSpace(out)
-	defer Run(t, "losetup", "--detach", device) // which waits until it is unmounted
-	Run(t, "mount", "-o", "noatime", device, d.dir)
+func (d *Disk) mount() { Run(d.node.cluster.t, "mount", "-o", "loop,noatime", d.image, d.dir) }
+
+// replaceImage goes on with a copy of the image. A mount namespace that some other process has made may keep the
+// file system alive after it is unmounted. A mount would bring that back, though it was shut down, and it may yet write.
+func (d *Disk) replaceImage() {
+	t, old := d.node.cluster.t, d.image
+	d.image += "+"
+	Run(t, "cp", "--sparse=always", old, d.image)
+	require.NoError(t, os.Remove(old))
 }
 
 // Freeze makes every write wait until Thaw.
@@ -142,6 +142,7 @@ func CutPower(disks map[*Node]*Disk) {
 	for _, d := range disks {
 		d.node.Kill()
 		Await(d.node.cluster.t, "the disk is unmounted", func() bool { return unix.Unmount(d.dir, 0) == nil })
+		d.replaceImage()
 		d.mount()
 	}
 }
