@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -207,5 +208,19 @@ func TestWorkThatWouldSlowAnyLeaderCausesOneElection(t *testing.T) {
 		time.Sleep(probation + time.Second)
 		leader := s.node(s.commit(1))
 		require.Less(t, s.failover(func() { leader.syncTime.Store(int64(loyalty)) }), time.Second)
+	})
+}
+
+func TestJurorsBehindOneSlowLinkOustNoSoundLeader(t *testing.T) {
+	simulateRunning(t, 1, 11, func(s *sim) {
+		leader := s.node(s.commit(1))
+		time.Sleep(2 * memory)
+		_, epoch := leader.Leader()
+		crosses := around(leader.membership().jurors(uint64(epoch), leader.self)[:3]...)
+		s.net.change(func() {
+			s.net.holdUp = func(from, to member.ID) time.Duration { return map[bool]time.Duration{true: late}[crosses(from, to)] }
+		})
+		time.Sleep(memory)
+		known.Bug(t, func(t require.TestingT) { require.Zero(t, s.oustings()) })
 	})
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 var founders = []member.ID{1, 2, 3}
@@ -171,7 +172,30 @@ func TestASplitEndsWithTheOlderSideKeepingWhatItHas(t *testing.T) {
 	})
 }
 
-// The founders' few entries have indexes and terms that the cluster used too, before it grew.
+// splitBriefly gives the founders a few entries, with indexes and terms that the cluster used too before
+// it grew. Then the sides meet.
+func (s *sim) splitBriefly() (confirmed []string) {
+	s.growAndRollBack(300)
+	s.splitOff(2)
+	confirmed = s.node(1).disk.machine.commands()
+	for _, id := range founders {
+		m := s.node(id).disk.machine
+		m.mu.Lock()
+		m.history = s.history
+		m.mu.Unlock()
+	}
+	s.heal()
+	time.Sleep(5 * rollCallGrace)
+	return confirmed
+}
+
+func TestABriefSplitKeepsItsEntriesThoughTheLogsAreCompacted(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		confirmed := s.splitBriefly()
+		known.Bug(t, func(t require.TestingT) { require.Subset(t, s.node(1).disk.machine.commands(), confirmed) })
+	})
+}
+
 func TestEqualIndexAndTermJoinNoTwoLogs(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulate(t, seed, 3, func(s *sim) {
@@ -180,16 +204,7 @@ func TestEqualIndexAndTermJoinNoTwoLogs(t *testing.T) {
 				s.limits = defaultLimits
 			}
 			s.start(s.all()...)
-			s.growAndRollBack(300)
-			s.splitOff(2)
-			for _, id := range founders {
-				m := s.node(id).disk.machine
-				m.mu.Lock()
-				m.history = s.history
-				m.mu.Unlock()
-			}
-			s.heal()
-			time.Sleep(5 * rollCallGrace)
+			s.splitBriefly()
 			want := s.node(s.commit(1)).disk.machine.commands()
 			time.Sleep(time.Second)
 			for _, id := range founders {
