@@ -5,16 +5,15 @@ package main
 import (
 	"github.com/landlock-lsm/go-landlock/landlock"
 	"golang.org/x/sys/unix"
-)
 
-// maxMemory is ample for 8K on all of a decoder's threads.
-const maxMemory = 12 << 30
+	"github.com/wick-cluster/wick/internal/encode/engine"
+)
 
 // confine bounds the process's memory, and takes away its power to write to files or to leave a core dump.
 // Its source comes through a pipe that is already open, so Landlock is given no exception: every thread
 // loses all files, sockets and other processes, as far as the kernel can enforce that.
 func confine() error {
-	for resource, most := range map[int]uint64{unix.RLIMIT_DATA: maxMemory, unix.RLIMIT_FSIZE: 0, unix.RLIMIT_CORE: 0} {
+	for resource, most := range map[int]uint64{unix.RLIMIT_DATA: engine.MaxMemory, unix.RLIMIT_FSIZE: 0, unix.RLIMIT_CORE: 0} {
 		var limit unix.Rlimit
 		if err := unix.Getrlimit(resource, &limit); err != nil {
 			return err

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"syscall"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
@@ -63,6 +64,9 @@ func Serve(conn *wire.Conn) error {
 			return err
 		}
 		result, err := e.do(&job)
+		if libav.Starved() {
+			err = shortage()
+		}
 		if err != nil {
 			result = wire.Result{Error: err.Error(), Fault: errors.Is(err, encode.ErrSource) || errors.Is(err, libav.ErrMemory)}
 		}
@@ -71,6 +75,19 @@ func Serve(conn *wire.Conn) error {
 		}
 		runtime.GC() // while no one waits, so that the next job finds the heap small
 	}
+}
+
+// MaxMemory is what a process may take. It is ample for 8K on all of a decoder's threads.
+const MaxMemory = 12 << 30
+
+// shortage is the error of a job in which an allocation failed, whatever it made. The node then ends the
+// process. The source is to blame only if that has come anywhere near its own limit.
+func shortage() error {
+	var used syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &used) == nil && used.Maxrss<<10 > MaxMemory/2 {
+		return libav.ErrMemory
+	}
+	return errors.New("the machine is short of memory")
 }
 
 // engine is what is kept between jobs. The pictures and the other tracks may be of different sources.
@@ -106,7 +123,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 			if e.reel != nil {
 				e.reel.Close()
 			}
-			e.reel, e.reelOf = reel.New(source, &r.Container, &r.Picture), job.Source
+			e.reel, e.reelOf = reel.New(source, r), job.Source
 		}
 		j := picture.Job{Plan: job.Plan, Recipe: r, Width: job.Width}
 		for _, goal := range job.Goals {
@@ -125,7 +142,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 	}
 	out := wire.Output{Rendition: key.Rendition, First: job.Span(job.Goals[0]).First}
 	if key.Rendition.Kind() == media.Sound {
-		out.Samples, err = sound.Encode(&e.files, job.Plan, r, key)
+		out.Samples, result.Notes, err = sound.Encode(&e.files, job.Plan, r, key)
 	} else {
 		out.Text, result.Cues, err = subtitles.Encode(&e.files, r, job)
 	}

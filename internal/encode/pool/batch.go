@@ -196,5 +196,8 @@ func (e *Encoder) make(group *child.Group, s *source.Source, p encode.Part, goal
 	if len(result.Outputs) != len(goals) {
 		return nil, errors.New("the encoder left out a part")
 	}
+	for _, note := range result.Notes {
+		e.pool.log.Warn("a source has a flaw that its import missed", "segment", p.Key, "flaw", note)
+	}
 	return result.Outputs, nil
 }

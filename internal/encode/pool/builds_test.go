@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -123,4 +124,25 @@ func TestProbeOutlivesAKilledEncoder(t *testing.T) {
 	encoder.Misbehave(videotest.Crash)
 	_, _, err := newEncoder(t, encoder.Path).Probe(t.Context(), path)
 	require.ErrorContains(t, err, "killed")
+}
+
+// Matroska's demuxer answers a failed allocation by going on at the next cluster.
+func TestPassingShortageOfMemoryFailsTheJobButNotItsSource(t *testing.T) {
+	t.Parallel()
+	const failOnce = `
+#include <dlfcn.h>
+#include <stddef.h>
+void *__libc_realloc(void *old, size_t size) {
+	static int pictures;
+	if (size > 50000 && ++pictures == 3) return NULL;
+	return ((void *(*)(void *, size_t))dlsym(RTLD_NEXT, "__libc_realloc"))(old, size);
+}
+void *realloc(void *old, size_t size) { return __libc_realloc(old, size); }`
+	path := filepath.Join(t.TempDir(), "wick-encoder")
+	videotest.Library(t, path+".so", failOnce)
+	videotest.Script(t, path, fmt.Sprintf(`LD_PRELOAD=$0.so exec %q "$@"`, program(t)))
+	plan := probe(t, newEncoder(t), videotest.Make(t, "a.mkv", "-c:v ffvhuff -cluster_time_limit 200", "testsrc2=s=320x180:r=25:d=4,noise=alls=60:allf=t"))
+	_, err := tryPart(newEncoder(t, path), plan, media.Key{}, 0)
+	require.ErrorContains(t, err, "short of memory")
+	assert.NotErrorIs(t, err, encode.ErrSource)
 }

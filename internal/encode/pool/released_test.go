@@ -32,7 +32,7 @@ type released struct {
 }
 
 // A title keeps its bytes and playlists for ever, and the newest encoder alone must make them. Commit
-// 5efda83 wrote recipe2.json. Some recipes were edited before their digests were taken, to reach what
+// 5efda83 wrote recipe2.json, and 4d0abc7 gives all of recipe3.json. Some recipes were edited before their digests were taken, to reach what
 // small files don't: second tries, steering, hard scenes, softening and each tuning.
 //
 // If this fails, undo the change, or have a new field in a new version of the recipe ask for it.

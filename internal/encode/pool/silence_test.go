@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,7 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
@@ -113,7 +114,7 @@ func TestSoundIsTheSameWhateverItsEncoderReadBefore(t *testing.T) {
 	assert.Equal(t, first, media.Sum(segment(t, e, plan, key.At(6))))
 }
 
-func TestDamageThatTheImportDidNotFindIsNeverSilence(t *testing.T) {
+func TestFilmPlaysOnThroughDamageThatTheImportDidNotFind(t *testing.T) {
 	t.Parallel()
 	zeroed := func(t *testing.T) string { // from about 18.5 s to 19.5 s
 		data := contents(t, videotest.Make(t, "a.mkv", h264+"-g 5 -c:a ac3", picture("96:54", "5", 310), sound(48_000, 62)))
@@ -126,14 +127,18 @@ func TestDamageThatTheImportDidNotFindIsNeverSilence(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e := newEncoder(t)
+			var log bytes.Buffer
+			e := pool.New(pool.Config{Programs: []string{program(t)}, Log: slog.New(slog.NewTextHandler(&log, nil))})
+			defer e.Close()
 			plan, key := probe(t, e, sampled(t, source(t))), media.Key{Rendition: media.Sound.Track(0)}
-			_, err := tryPart(e, plan, key.At(4), 0)
-			require.ErrorIs(t, err, encode.ErrSource)
-			assert.Regexp(t, `does not decode for [\d.]+m?s at 18\.\d+s, .*repair the file`, err.Error())
-			for _, index := range []uint32{3, 6} {
-				segment(t, e, plan, key.At(index))
-			}
+			first := segment(t, e, plan, key.At(4))
+			assert.Regexp(t, `does not decode for [\d.]+m?s at 18\.\d+s`, log.String())
+			heard := hear(t, e, plan, 0)[0]
+			requireTone(t, heard, 0, 18)
+			requireSilence(t, heard, 18.9, 19.3)
+			requireTone(t, heard, 21, 61)
+			assert.Equal(t, media.Sum(first), media.Sum(segment(t, e, plan, key.At(4))))
+			requireSameBytes(t, e, plan, key.Rendition)
 		})
 	}
 	t.Run("two frames are bridged", func(t *testing.T) {

@@ -16,6 +16,8 @@ type Container struct {
 	Opening []Range `cbor:"5,keyasint,omitempty"`
 	// Legs lists, in order, those of each stream whose PID changes.
 	Legs []Leg `cbor:"6,keyasint,omitempty"`
+	// Headers lists those of each stream whose header changes.
+	Headers []Header `cbor:"7,keyasint,omitempty"`
 
 	// Trimmed is that of the subtitles for which the source is being opened.
 	Trimmed bool `cbor:"-"`
@@ -31,6 +33,19 @@ type Leg struct {
 
 // MaxLegs bounds those of one stream.
 const MaxLegs = 64
+
+// Header is what a decoder must be told of a stream, if it starts at or after any of some positions.
+// It holds until the stream's next of the same sort.
+type Header struct {
+	_      struct{} `cbor:",toarray"`
+	Stream Stream
+	InBand bool // it is parameter sets that an earlier packet carried, and not the container's
+	Data   []byte
+	From   []int64
+}
+
+// MaxHeaderBytes bounds a title's headers, with their positions.
+const MaxHeaderBytes = 8 << 10
 
 // Range is the bytes from one up to another.
 type Range struct {

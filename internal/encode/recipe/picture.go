@@ -38,6 +38,9 @@ type Picture struct {
 	// Steered says that some parts were never measured, so that each must watch its own size.
 	Steered bool `cbor:"21,keyasint,omitempty"`
 
+	// Regular says that nearly all pictures come a Step apart, so that a longer pause may be a lost one.
+	Regular bool `cbor:"22,keyasint,omitempty"`
+
 	// The rest only says what an encode will take.
 	Bytes  int           `cbor:"17,keyasint"` // of the largest picture, decoded
 	Decode time.Duration `cbor:"18,keyasint"` // the CPU time to decode a second

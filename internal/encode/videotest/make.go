@@ -85,3 +85,12 @@ func FFmpeg(t testing.TB, args ...string) []byte {
 	require.Empty(t, complaints.String())
 	return output
 }
+
+// Probe runs ffprobe, and returns its output.
+func Probe(t testing.TB, args ...string) string {
+	t.Helper()
+	need.Program(t, "ffprobe")
+	output, err := exec.CommandContext(t.Context(), "ffprobe", append([]string{"-v", "error"}, args...)...).Output()
+	require.NoError(t, err)
+	return string(output)
+}

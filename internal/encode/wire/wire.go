@@ -98,7 +98,7 @@ type Result struct {
 	Outputs []Output `cbor:"3,keyasint,omitempty"` // one for each goal
 
 	Plan  *media.Plan `cbor:"4,keyasint,omitempty"` // of a probe
-	Notes []string    `cbor:"5,keyasint,omitempty"`
+	Notes []string    `cbor:"5,keyasint,omitempty"` // of a probe, or of flaws in a part that the probe missed
 
 	Whole bool       `cbor:"20,keyasint,omitempty"` // the job's was heeded
 	Cues  cue.Packed `cbor:"21,keyasint,omitempty"`

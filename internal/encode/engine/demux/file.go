@@ -182,6 +182,7 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 			unwrap(p, &f.near)
 		}
 		if wanted && (p.Position >= f.from || p.Position < 0) {
+			f.head(p)
 			return p, nil
 		}
 		p.Free()

@@ -64,6 +64,7 @@ type Track struct {
 	lastPosition          int64
 	runs                  []run // only of a transport stream
 	previous              time.Duration
+	heading               heading
 }
 
 // Picture is a packet of video.
@@ -74,7 +75,8 @@ type Picture struct {
 }
 
 // Examine scans a source, picks its film, and makes an index if the container has none.
-func Examine(source Source) (*Scan, error) {
+// Unless it is to read the whole, it may only sample a large file.
+func Examine(source Source, whole bool) (*Scan, error) {
 	in, err := identify(source)
 	if err != nil {
 		return nil, err
@@ -90,7 +92,7 @@ func Examine(source Source) (*Scan, error) {
 	if s.format == mp4 {
 		layout = readMP4(source)
 	}
-	if err := s.read(in, len(layout.fragments) > 0); err != nil {
+	if err := s.read(in, whole || s.hidesChanges(in, layout)); err != nil {
 		return nil, err
 	}
 	if err := s.choose(in); err != nil {
@@ -101,6 +103,9 @@ func Examine(source Source) (*Scan, error) {
 	}
 	s.Container.Format, s.Container.Picture, s.Container.Start = s.format, Name(s.Picture.Stream), s.Picture.Start
 	if err := s.complete(in, layout); err != nil {
+		return nil, err
+	}
+	if err := s.listHeaders(); err != nil {
 		return nil, err
 	}
 	s.index(in, layout)
@@ -131,11 +136,21 @@ func identify(source Source) (*libav.Input, error) {
 	return nil, encode.Fault("not a video file (%.300s%w)", said, err)
 }
 
+// hidesChanges reports whether a file may change its clock or its headers at a point that no index tells of.
+func (s *Scan) hidesChanges(in *libav.Input, layout mp4Layout) bool {
+	for n := range in.Count() {
+		if stream := in.Stream(n); (stream.Kind == libav.Video || stream.Kind == libav.Audio) && len(stream.Extradata) > 0 && layout.describedTwice(s.Source, n) {
+			return true
+		}
+	}
+	return streamed(s.format) || s.format == flash || len(layout.fragments) > 0
+}
+
 // read reads all packets, or enough of a large file that has an index.
-func (s *Scan) read(in *libav.Input, fragmented bool) error {
+func (s *Scan) read(in *libav.Input, whole bool) error {
 	const end = time.Duration(math.MaxInt64)
 	length := in.Duration()
-	if s.Source.Size() <= wholeBytes || streamed(s.format) || fragmented || length < 3*edge {
+	if s.Source.Size() <= wholeBytes || whole || length < 3*edge {
 		s.Whole = true
 		return s.readUntil(in, end)
 	}
@@ -201,6 +216,9 @@ func (s *Scan) grow(in *libav.Input) {
 func (s *Scan) add(t *Track, p *libav.Packet) {
 	t.Encrypted = t.Encrypted || p.Encrypted()
 	t.lastPosition = max(t.lastPosition, p.Position)
+	if t.Kind == libav.Video || t.Kind == libav.Audio {
+		t.follow(p)
+	}
 	if p.Time() == libav.Never || p.Hidden {
 		return
 	}

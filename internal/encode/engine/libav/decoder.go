@@ -6,26 +6,44 @@ package libav
 import "C"
 
 import (
+	"bytes"
 	"fmt"
 	"io"
+	"runtime/cgo"
 )
 
 // Decoder decodes the pictures or the sound of one stream.
-type Decoder struct{ c *C.AVCodecContext }
+type Decoder struct {
+	c       *C.AVCodecContext
+	watch   cgo.Handle
+	started bool
+	header  []byte // that it was last told of
+}
+
+// Watch says how to keep an eye on a decoder of pictures.
+type Watch struct {
+	// Hear gets its messages, in place of any listener. Its threads may call at any time until it is closed.
+	Hear func(line string, grave bool)
+	// Blank has each picture start grey, so that a gap in it shows nothing of an earlier one.
+	Blank bool
+}
 
 // Decoder opens a decoder for a stream. It may outlive the Input.
-func (in *Input) Decoder(stream, threads int, options Options) (*Decoder, error) {
+func (in *Input) Decoder(stream, threads int, options Options, watch *Watch) (*Decoder, error) {
 	p := in.stream(stream).codecpar
 	codec := C.avcodec_find_decoder(p.codec_id)
 	if codec == nil {
 		return nil, fmt.Errorf("there is no decoder for %s", C.GoString(C.avcodec_get_name(p.codec_id)))
 	}
-	d := &Decoder{C.avcodec_alloc_context3(codec)}
+	d := &Decoder{c: C.avcodec_alloc_context3(codec)}
 	err := check(C.avcodec_parameters_to_context(d.c, p))
 	if err == nil {
 		d.c.pkt_timebase, d.c.thread_count, d.c.max_pixels, d.c.idct_algo = nanoseconds, C.int(threads), MaxPixels, C.FF_IDCT_SIMPLE
 		d.c.flags |= C.AV_CODEC_FLAG_BITEXACT | C.AV_CODEC_FLAG_UNALIGNED
-		err = check(C.wick_mind_gaps(d.c))
+	}
+	if err == nil && watch != nil {
+		d.watch = cgo.NewHandle(*watch)
+		err = check(C.wick_watch(d.c, C.uintptr_t(d.watch), bit(watch.Blank)))
 	}
 	if err == nil {
 		err = openCodec(d.c, codec, options)
@@ -47,7 +65,11 @@ func openCodec(c *C.AVCodecContext, codec *C.AVCodec, options Options) error {
 func freeCodec(c *C.AVCodecContext) { C.wick_close(c) }
 
 // Close frees the decoder.
-func (d *Decoder) Close() { freeCodec(d.c) }
+func (d *Decoder) Close() {
+	if freeCodec(d.c); d.watch != 0 {
+		d.watch.Delete()
+	}
+}
 
 // Send takes a packet, which stays the caller's, or nil at the end. Receive must have asked for it.
 func (d *Decoder) Send(p *Packet) error {
@@ -57,6 +79,18 @@ func (d *Decoder) Send(p *Packet) error {
 	if p.c.size == 0 { // it would pass for the end
 		return nil
 	}
+	if p.Header != nil && (!bytes.Equal(p.Header, d.header) || len(p.NewHeader()) > 0) {
+		if err := p.tell(); err != nil {
+			return err
+		}
+		d.header = p.Header
+	}
+	if !d.started && len(p.Lead) > 0 {
+		if err := p.lead(); err != nil {
+			return err
+		}
+	}
+	d.started = true
 	p.c.pts, p.c.dts, p.c.duration = C.int64_t(p.PTS), C.int64_t(p.DTS), C.int64_t(p.Duration)
 	return check(C.wick_send(d.c, p.c))
 }

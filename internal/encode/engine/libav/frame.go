@@ -6,6 +6,7 @@ package libav
 import "C"
 
 import (
+	"slices"
 	"time"
 	"unsafe"
 )
@@ -18,6 +19,10 @@ type Packet struct {
 	Position int64 // in the file, or negative
 	Key      bool
 	Hidden   bool // an edit list has it decoded but not shown
+	// Header, if set, is the stream's at this packet, whatever the demuxer has said of that.
+	Header []byte
+	// Lead is parameter sets that go before the packet, if it is a decoder's first.
+	Lead []byte
 
 	c *C.AVPacket
 }
@@ -36,6 +41,29 @@ func (p *Packet) Time() time.Duration {
 // Encrypted reports whether the packet needs a key.
 func (p *Packet) Encrypted() bool {
 	return C.av_packet_get_side_data(p.c, C.AV_PKT_DATA_ENCRYPTION_INFO, nil) != nil
+}
+
+// NewHeader is the header that the demuxer gives the stream from this packet on, or else empty.
+func (p *Packet) NewHeader() []byte { return []byte(p.side(C.AV_PKT_DATA_NEW_EXTRADATA)) }
+
+// tell has the packet give its Header to a decoder.
+func (p *Packet) tell() error {
+	side := C.av_packet_new_side_data(p.c, C.AV_PKT_DATA_NEW_EXTRADATA, C.size_t(len(p.Header)))
+	if side == nil {
+		return ErrMemory
+	}
+	copy(unsafe.Slice((*byte)(side), len(p.Header)), p.Header)
+	return nil
+}
+
+// lead puts the packet's Lead before its data.
+func (p *Packet) lead() error {
+	whole := slices.Concat(p.Lead, p.Data())
+	if C.av_packet_make_writable(p.c) < 0 || C.av_grow_packet(p.c, C.int(len(p.Lead))) < 0 {
+		return ErrMemory
+	}
+	copy(p.Data(), whole)
+	return nil
 }
 
 // Free releases the packet.
@@ -138,6 +166,9 @@ func (f *Frame) Intra() bool {
 
 // Unrecovered reports whether the decoder has yet to see all that a picture refers to.
 func (f *Frame) Unrecovered() bool { return f.c.flags&C.AV_FRAME_FLAG_CORRUPT != 0 }
+
+// Flawed reports whether the decoder met damage in the picture, and hid it or left a gap.
+func (f *Frame) Flawed() bool { return f.c.decode_error_flags != 0 }
 
 // Fields says whether a picture is marked as interlaced, and which field comes first.
 func (f *Frame) Fields() (interlaced, topFirst bool) {

@@ -5,6 +5,7 @@
 // block, which shows a gap by surviving. A decoder on one thread gets known memory, and so is repeatable.
 // A slice that runs on into the next leaves no gap, and the next rewrites rows that other threads may be reading.
 // That shows by where it ends, since encoders part their pictures alike. One that doesn't only costs time.
+// Other decoders leave gaps too, and get known memory on any number of threads if they are to be blank.
 
 #include "libav.h"
 #include <pthread.h>
@@ -20,6 +21,7 @@ static const uint8_t pattern[8] = {0x13, 0xe7, 0x02, 0xfb, 0xd9, 0x2c, 0xf1, 0x0
 // Unchecked has the pictures that were begun, in order. One that is shown late, or never, may be
 // referred to by one that is shown now.
 typedef struct {
+	uintptr_t listener; // of the decoder's messages
 	pthread_mutex_t lock;
 	AVFrame *pictures[MOST_THREADS + 1];
 	int count;
@@ -84,28 +86,40 @@ static int on_grey(AVCodecContext *c, AVFrame *f, int flags) {
 	int err = avcodec_default_get_buffer2(c, f, flags);
 	if (err < 0) return err;
 	int depth = av_pix_fmt_desc_get(f->format)->comp[0].depth;
-	uint16_t grey = depth > 8 ? 1 << (depth - 1) : 0x8080;
+	uint16_t grey = depth > 8 ? 1 << (FFMIN(depth, 16) - 1) : 0x8080;
 	for (int plane = 0; plane < AV_NUM_DATA_POINTERS && f->buf[plane]; plane++)
 		for (size_t i = 0; i < f->buf[plane]->size / 2; i++) ((uint16_t *)f->buf[plane]->data)[i] = grey;
 	return 0;
 }
 
-int wick_mind_gaps(AVCodecContext *c) {
-	if (c->codec_id != AV_CODEC_ID_HEVC) return 0;
+int wick_watch(AVCodecContext *c, uintptr_t listener, int blank) {
 #if LIBAVCODEC_VERSION_MAJOR < 60
 #pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 	c->thread_safe_callbacks = 1;
 #endif
-	c->get_buffer2 = c->thread_count == 1 ? on_grey : on_patterned;
-	if (c->thread_count != 1) c->execute = on_slice;
+	int hevc = c->codec_id == AV_CODEC_ID_HEVC;
+	if (hevc && c->thread_count != 1) {
+		c->get_buffer2 = on_patterned;
+		c->execute = on_slice;
+	} else if (hevc || blank) {
+		c->get_buffer2 = on_grey;
+	}
 	Unchecked *u = c->opaque = av_mallocz(sizeof *u);
-	return u ? AVERROR(pthread_mutex_init(&u->lock, NULL)) : AVERROR(ENOMEM);
+	if (!u) return AVERROR(ENOMEM);
+	u->listener = listener;
+	return AVERROR(pthread_mutex_init(&u->lock, NULL));
+}
+
+uintptr_t wick_listener(void *context) {
+	if (!context || *(const AVClass **)context != avcodec_get_class()) return 0;
+	Unchecked *u = ((AVCodecContext *)context)->opaque;
+	return u ? u->listener : 0;
 }
 
 // zero_new_memory is for the decoder's own tables, which it reads for the blocks beside a gap.
 static void zero_new_memory(const AVCodecContext *c, int on) {
 #ifdef __GLIBC__
-	if (c->get_buffer2 == on_grey) mallopt(M_PERTURB, on ? 0xff : 0);
+	if (c->get_buffer2 == on_grey && c->thread_count == 1) mallopt(M_PERTURB, on ? 0xff : 0);
 #endif
 }
 
@@ -133,7 +147,6 @@ int wick_receive(AVCodecContext *c, AVFrame *f) {
 	int count = u->count;
 	while (count > 0 && u->pictures[count - 1]->buf[0]->buffer != f->buf[0]->buffer) count--;
 	check(u, count);
-	// Only now is somebody sure to listen: the threads go on between jobs.
 	if (u->gaps) av_log(c, AV_LOG_WARNING, "a picture may be damaged: a slice ended early or late\n");
 	u->gaps = 0;
 	pthread_mutex_unlock(&u->lock);

@@ -24,6 +24,7 @@ type Input struct {
 	format *C.AVFormatContext
 	io     *C.AVIOContext
 	handle cgo.Handle
+	flaws  int
 }
 
 // cursor is where a demuxer reads next.
@@ -135,9 +136,10 @@ func (in *Input) Programs() (programs [][]int) {
 // Read gives the next packet, or io.EOF.
 func (in *Input) Read() (*Packet, error) {
 	c := C.av_packet_alloc()
-	code := C.av_read_frame(in.format, c)
-	for code == C.WICK_AGAIN {
-		code = C.av_read_frame(in.format, c)
+	var complaints C.int
+	code := C.wick_read(in.format, c, &complaints)
+	if complaints > 0 || code < 0 && code != C.WICK_EOF || c.flags&C.AV_PKT_FLAG_CORRUPT != 0 {
+		in.flaws++
 	}
 	if err := check(code); err != nil {
 		C.av_packet_free(&c)
@@ -150,6 +152,9 @@ func (in *Input) Read() (*Packet, error) {
 		Position: int64(c.pos), Key: c.flags&C.AV_PKT_FLAG_KEY != 0, Hidden: c.flags&C.AV_PKT_FLAG_DISCARD != 0, c: c,
 	}, nil
 }
+
+// Flaws counts the reads that have met damage: by an error, a warning or a packet's flag.
+func (in *Input) Flaws() int { return in.flaws }
 
 // Discard says whether Read passes over a stream. Some containers then don't read its data at all.
 func (in *Input) Discard(stream int, discard bool) {

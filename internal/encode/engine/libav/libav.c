@@ -10,11 +10,22 @@
 #include <sys/prctl.h>
 #endif
 
+static _Thread_local int warnings; // that this thread has logged
+
 static void on_log(void *context, int level, const char *format, va_list args) {
 	char line[256];
 	if (level > AV_LOG_INFO) return;
 	vsnprintf(line, sizeof line, format, args);
-	goLog(line, level <= AV_LOG_ERROR);
+	warnings += level <= AV_LOG_WARNING;
+	goLog(wick_listener(context), line, level <= AV_LOG_ERROR);
+}
+
+int wick_read(AVFormatContext *format, AVPacket *packet, int *complaints) {
+	int err, before = warnings;
+	do err = av_read_frame(format, packet);
+	while (err == AVERROR(EAGAIN));
+	*complaints = warnings - before;
+	return err;
 }
 
 void wick_vectors(int on) {

@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime/cgo"
 	"strings"
 	"sync"
 	"time"
@@ -46,6 +47,9 @@ func Release() string {
 
 // Reserve touches memory and frees it. The heap keeps the pages.
 func Reserve(bytes int) { C.wick_reserve(C.size_t(bytes)) }
+
+// Starved reports whether an allocation has ever failed in this process. Nothing that it has made since can be trusted.
+func Starved() bool { return C.wick_starved() != 0 }
 
 // Portable turns off vector code for whatever is opened until restore is called. Code that works
 // in floating point, as that of sound does, rounds differently on each kind of processor otherwise.
@@ -121,10 +125,14 @@ func Listen(hear func(line string, grave bool)) (stop func()) {
 }
 
 //export goLog
-func goLog(line *C.char, grave C.int) {
+func goLog(watcher C.uintptr_t, line *C.char, grave C.int) {
 	listener.Lock()
 	defer listener.Unlock()
-	if listener.hear != nil {
-		listener.hear(strings.ToValidUTF8(strings.TrimSpace(C.GoString(line)), "?"), grave != 0)
+	hear := listener.hear
+	if watcher != 0 {
+		hear = cgo.Handle(watcher).Value().(Watch).Hear
+	}
+	if hear != nil {
+		hear(strings.ToValidUTF8(strings.TrimSpace(C.GoString(line)), "?"), grave != 0)
 	}
 }

@@ -60,7 +60,7 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 				mode.Threads = 1
 			}
 			mode.Thorough, mode.Hurried = true, 0
-			r.Stop()
+			r.Forget()
 			// What came of the damaged pictures says nothing sure of the quantizer that they need.
 			for i, part := range j.Parts {
 				gops[i] = newGOP(&j, part)
@@ -80,7 +80,7 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 		}
 	}
 	if mode == reel.Careful { // it does not tell of all damage, so no later job may go on with it
-		r.Stop()
+		r.Forget()
 	}
 	all := make([][]fmp4.Sample, len(gops))
 	for i, g := range gops {
@@ -99,7 +99,7 @@ func (j *Job) try(r *reel.Reel, mode reel.Mode, gops []*gop) (err error) {
 	slices.SortStableFunc(gops, func(a, b *gop) int { return cmp.Compare(a.span.First, b.span.First) })
 	for len(gops) > 0 && err == nil {
 		if mode == reel.Careful { // how damage is hidden depends on what came before
-			r.Stop()
+			r.Forget()
 		}
 		var lanes []*lane
 		span := gops[0].span
@@ -113,7 +113,7 @@ func (j *Job) try(r *reel.Reel, mode reel.Mode, gops []*gop) (err error) {
 			for _, l := range lanes {
 				wanted = l.put(v) || wanted
 			}
-			return wanted
+			return wanted && (mode == reel.Careful || !r.Damaged())
 		})
 		for _, l := range lanes {
 			l.end()

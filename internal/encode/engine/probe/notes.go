@@ -38,6 +38,10 @@ func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film)
 		}
 	}
 	notes := []string{took + "."}
+	if len(f.broken) > 0 {
+		notes = append(notes, fmt.Sprintf("Its picture is damaged at %d of the points that the import looked at, first near %s.",
+			len(f.broken), max(0, f.broken[0]-r.Origin).Round(time.Second)))
+	}
 	if p.GOP > longGOP {
 		notes = append(notes, fmt.Sprintf("Its keyframes are up to %s apart, so a cold seek can be slow.", p.GOP.Round(time.Second)))
 	}

@@ -5,6 +5,7 @@
 package probe
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -24,12 +26,7 @@ const overhang = 90 * time.Millisecond
 // Plan examines a source. The plan has no build, and of its source only the recipe. The notes say
 // what was taken and what was left out.
 func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *media.Plan, notes []string, _ error) {
-	scan, err := demux.Examine(source)
-	if err != nil {
-		return nil, nil, err
-	}
-	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
-	film, err := study(scan, r)
+	scan, r, film, err := examine(source, false)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -69,6 +66,23 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *
 	plan.Source = &media.Source{}
 	plan.Source.Recipe, err = r.Encode()
 	return plan, slices.Concat(pictureNotes(scan, plan, r, film), soundNotes, textNotes), err
+}
+
+// maxReread is the largest file that an import can be sure to read through within its time.
+const maxReread = 64 << 30
+
+// examine scans a source and studies its film. Where samples show damage, it starts again and reads the whole.
+func examine(source demux.Source, whole bool) (*demux.Scan, *recipe.Recipe, *film, error) {
+	scan, err := demux.Examine(source, whole)
+	if err != nil {
+		return nil, nil, nil, err
+	}
+	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
+	f, err := study(scan, r)
+	if !scan.Whole && source.Size() <= maxReread && (errors.Is(err, reel.ErrEmpty) || err == nil && len(f.broken) > 0) {
+		return examine(source, true)
+	}
+	return scan, r, f, err
 }
 
 // clock cuts a title at the given rate into parts and segments, as near their nominal length as whole frames allow.

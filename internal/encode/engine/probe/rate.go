@@ -95,3 +95,14 @@ func onGrid(times []time.Duration, r rate) bool {
 		return math.Abs(math.Remainder((at-times[0]).Seconds(), frame)) > 0.02
 	})
 }
+
+// regular reports whether at most one picture in twenty comes after a pause.
+func regular(times []time.Duration, step time.Duration) bool {
+	pauses := 0
+	for i := 1; i < len(times); i++ {
+		if times[i]-times[i-1] > step+step/2 {
+			pauses++
+		}
+	}
+	return 20*pauses <= len(times)
+}

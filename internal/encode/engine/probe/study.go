@@ -24,11 +24,12 @@ const maxGlimpses = 10
 // film is what a study finds beyond the recipe.
 type film struct {
 	rate   rate
-	end    time.Duration // of its last picture
-	look   picture.Look  // of most of it, at its largest
-	mixed  bool          // some of it has another shape
-	flat   bool          // most of it is like a drawing or text
-	pixels int           // of its largest picture
+	end    time.Duration   // of its last picture
+	look   picture.Look    // of most of it, at its largest
+	mixed  bool            // some of it has another shape
+	flat   bool            // most of it is like a drawing or text
+	pixels int             // of its largest picture
+	broken []time.Duration // where it was seen to be damaged
 }
 
 func (f *film) frames(d time.Duration) int64 { return int64(math.Round(d.Seconds() * f.rate.value())) }
@@ -62,7 +63,7 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	if p.Turn, err = turnOf(t.Matrix); err != nil {
 		return nil, err
 	}
-	pictures := reel.New(scan.Source, &r.Container, p)
+	pictures := reel.New(scan.Source, r)
 	defer pictures.Close()
 	if err := opening(pictures, scan, p); err != nil {
 		return nil, err
@@ -74,6 +75,7 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 		p.Every = 0
 	}
 	p.Last, p.Step = times[len(times)-1], time.Duration(float64(time.Second)/f.rate.value())/time.Duration(max(1, p.Every))
+	p.Regular = regular(times, p.Step)
 	if f.end = t.End; p.Clock != recipe.Stamped || f.end <= p.Last {
 		f.end = p.Last + p.Step
 	}
@@ -87,7 +89,9 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 		if err != nil {
 			return nil, err
 		}
-		glimpses = append(glimpses, g)
+		if glimpses = append(glimpses, g); pictures.Broken() {
+			f.broken = append(f.broken, at)
+		}
 	}
 	f.frame(glimpses, p)
 	f.scan(glimpses, p)

@@ -27,7 +27,7 @@ type trial struct {
 }
 
 func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) *trial {
-	return &trial{plan: plan, recipe: r, reel: reel.New(scan.Source, &r.Container, &r.Picture), sizes: map[string][]int{}}
+	return &trial{plan: plan, recipe: r, reel: reel.New(scan.Source, r), sizes: map[string][]int{}}
 }
 
 // key is the same for two encodes only if their bytes are.

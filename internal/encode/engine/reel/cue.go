@@ -25,6 +25,9 @@ type Stretch struct {
 // ahead is about how far past a stretch a decoder reads.
 const ahead = 700 * time.Millisecond
 
+// maxStumbles is how many ways in a reel gives up before it takes the stream itself to be damaged.
+const maxStumbles = 3
+
 // Cue gets the reel ready to give a stretch. The mode counts only if that takes a new decoder.
 func (r *Reel) Cue(s Stretch, mode Mode) error {
 	s.From = min(s.From, r.p.Last)
@@ -45,9 +48,17 @@ func (r *Reel) Cue(s Stretch, mode Mode) error {
 	if s.Before > 0 {
 		from -= 2 * r.p.Step
 	}
+	stumbles, below := 0, from
 	return r.file.Approach(from, func(point time.Duration, start bool) error {
+		if point > below && !start {
+			return demux.ErrLate
+		}
 		r.file.Expect(point, s.To+ahead)
 		err := r.enter(s, point, start, mode)
+		// A decoder that has stumbled on its way in may call a picture whole that lacks a stripe.
+		if err == nil && r.doubt.wary && r.gradual && r.doubt.hurt.Load() && !start && stumbles < maxStumbles {
+			stumbles, below, err = stumbles+1, r.entry-1, demux.ErrLate
+		}
 		if start && errors.Is(err, demux.ErrLate) { // a later keyframe won't do, but the first must
 			if err = r.file.Rewind(); err == nil {
 				err = r.enter(s, libav.Never, true, mode)
@@ -133,7 +144,7 @@ func (r *Reel) startDecoder(stream int) error {
 	if r.codec == "h264" { // or it loses the last pictures of a stream that it entered at an open GOP
 		options["flags2"] = "+showall"
 	}
-	decoder, err := r.file.Decoder(stream, r.threads, options)
+	decoder, err := r.file.Decoder(stream, r.threads, options, &libav.Watch{Hear: r.doubt.hear, Blank: r.doubt.wary})
 	if err != nil {
 		return encode.Fault("its picture does not decode: %w", err)
 	}
@@ -149,7 +160,7 @@ func (r *Reel) startDecoder(stream int) error {
 func (r *Reel) fill(t time.Duration) error {
 	after := func(p *libav.Packet) bool { return !p.Hidden && r.timeOf(p) > t }
 	for done := slices.ContainsFunc(r.queue, after); !done; {
-		p, err := r.file.NextInLeg()
+		p, err := r.next()
 		if errors.Is(err, io.EOF) {
 			break
 		} else if err != nil {

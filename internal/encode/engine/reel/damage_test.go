@@ -20,11 +20,10 @@ import (
 // decodeAll gives a checksum of a file's pictures, and whether a reel would have heard of damage.
 func decodeAll(t *testing.T, file []byte, threads int) (sum uint32, damaged bool) {
 	var r Reel
-	defer libav.Listen(r.Hear)()
 	in, err := libav.Open(bytes.NewReader(file), int64(len(file)), "mov", nil)
 	require.NoError(t, err)
 	defer in.Close()
-	decoder, err := in.Decoder(0, threads, nil)
+	decoder, err := in.Decoder(0, threads, nil, &libav.Watch{Hear: r.doubt.hear})
 	require.NoError(t, err)
 	defer decoder.Close()
 	for more := true; more; {

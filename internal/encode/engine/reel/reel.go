@@ -10,9 +10,7 @@ package reel
 import (
 	"errors"
 	"io"
-	"regexp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
@@ -61,12 +59,13 @@ type Reel struct {
 	ended      bool
 	hurried    bool
 	disordered bool
-	damaged    atomic.Bool
+	gradual    bool // the first pictures were not yet whole
+	doubt      doubt
 }
 
 // New returns a reel. It reads nothing yet.
-func New(source demux.Source, c *recipe.Container, p *recipe.Picture) *Reel {
-	return &Reel{source: source, container: c, p: p}
+func New(source demux.Source, r *recipe.Recipe) *Reel {
+	return &Reel{source: source, container: &r.Container, p: &r.Picture, doubt: doubt{wary: r.Rules().Decoding == recipe.Wary}}
 }
 
 // Close frees the reel's decoder and demuxer. It can be cued again afterwards.
@@ -86,8 +85,15 @@ func (r *Reel) Stop() {
 	r.dropPackets(len(r.queue))
 	r.dropShots(len(r.shots))
 	r.decoder, r.ended, r.hurried, r.disordered, r.sent = nil, false, false, false, libav.Never
-	r.unshown, r.seam = nil, libav.Never
-	r.damaged.Store(false)
+	r.unshown, r.seam, r.gradual = nil, libav.Never, false
+	r.doubt.clear()
+}
+
+// Forget drops all that damage may have left behind, so that the next cue owes nothing to an earlier one.
+func (r *Reel) Forget() {
+	if r.Stop(); r.doubt.wary { // a demuxer that has lost its place may count its times wrongly from then on
+		r.Close()
+	}
 }
 
 func (r *Reel) dropPackets(n int) {
@@ -104,18 +110,14 @@ func (r *Reel) dropShots(n int) {
 	r.shots, r.opening = r.shots[n:], r.opening && n == 0
 }
 
-var damage = regexp.MustCompile(`(?i)error (while decoding MB|at MB|parsing NAL|splitting)|invalid (NAL|cbp|mb)|concealing|` +
-	`damaged|cu_qp_delta|CABAC_MAX_BIN|slice mismatch|overread|00 motion_type|skipped MB|could not find ref|constructing the frame RPS`)
+// Hear takes a message of libav's that is not the decoder's. It may be called from any thread.
+func (r *Reel) Hear(line string, _ bool) { r.doubt.hear(line, false) }
 
-// Hear takes a message of libav's. It may be called from any thread.
-func (r *Reel) Hear(line string, _ bool) {
-	if damage.MatchString(line) {
-		r.damaged.Store(true)
-	}
-}
+// Damaged reports whether the reel has met anything since its keyframe by which its pictures may vary.
+func (r *Reel) Damaged() bool { return r.doubt.raised.Load() }
 
-// Damaged reports whether the decoder has met damage since its keyframe.
-func (r *Reel) Damaged() bool { return r.damaged.Load() }
+// Broken reports whether damage is sure to show in a picture that it has given since its keyframe.
+func (r *Reel) Broken() bool { return r.doubt.broken.Load() }
 
 // Disordered reports whether a picture has come out with an earlier time than the one before it.
 func (r *Reel) Disordered() bool { return r.disordered }
@@ -196,7 +198,7 @@ func (r *Reel) decode() error {
 		if errors.Is(err, libav.ErrMemory) {
 			return err
 		} else if err != nil {
-			r.damaged.Store(true)
+			r.doubt.raised.Store(true)
 		}
 	}
 }
@@ -208,7 +210,7 @@ func (r *Reel) nextLeg() error {
 			return err
 		}
 		var p *libav.Packet
-		switch p, err = r.file.NextInLeg(); {
+		switch p, err = r.next(); {
 		case errors.Is(err, io.EOF):
 			err = r.file.NextLeg()
 		case err != nil:
@@ -221,9 +223,16 @@ func (r *Reel) nextLeg() error {
 	}
 }
 
+// next reads a packet of the leg that is open.
+func (r *Reel) next() (*libav.Packet, error) {
+	p, err := r.file.NextInLeg()
+	r.doubt.suspect(r.file.Flaws() > 0)
+	return p, err
+}
+
 func (r *Reel) send() error {
 	if len(r.queue) == 0 {
-		p, err := r.file.NextInLeg()
+		p, err := r.next()
 		if errors.Is(err, io.EOF) {
 			return r.decoder.Send(nil)
 		} else if err != nil {
@@ -239,6 +248,7 @@ func (r *Reel) send() error {
 	if p.Hidden && r.codec == "av1" {
 		r.unshown = append(r.unshown, p.PTS)
 	}
+	r.doubt.send(p, r.codec, r.p)
 	return r.decoder.Send(p)
 }
 
@@ -273,6 +283,10 @@ func (r *Reel) take(f *libav.Frame) bool {
 		if guessed && r.entry != libav.Never && at >= r.entry { // the container called a picture a keyframe that is none
 			r.ended = true
 		}
+		if f.Unrecovered() && at > r.entry {
+			r.gradual = true
+			r.doubt.suspect(true)
+		}
 		if at == libav.Never || at < r.entry || guessed || f.Unrecovered() {
 			f.Free()
 			return false
@@ -281,8 +295,9 @@ func (r *Reel) take(f *libav.Frame) bool {
 		at = last + r.p.Step
 	} else if at < last {
 		r.disordered = true
-		r.damaged.Store(true)
+		r.doubt.raised.Store(true)
 	}
+	r.doubt.keep(f)
 	r.shots = append(r.shots, &Shot{f, at})
 	return true
 }

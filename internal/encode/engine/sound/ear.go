@@ -91,7 +91,7 @@ func (e *ear) open(f *demux.File, p *libav.Packet, primers []recipe.Primer, keep
 	}
 	e.close(keep)
 	e.leg = f.Leg()
-	if e.decoder, err = f.Decoder(p.Stream, 1, nil); err != nil {
+	if e.decoder, err = f.Decoder(p.Stream, 1, nil, nil); err != nil {
 		return encode.Fault("its sound does not decode: %w", err)
 	}
 	for _, primer := range slices.Backward(primers) {

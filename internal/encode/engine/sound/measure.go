@@ -29,7 +29,7 @@ func Measure(source demux.Source, plan *media.Plan, r *recipe.Recipe) error {
 	for n := range r.Sounds {
 		sizes, total := make([]int, plan.Segments()), 0
 		for index := range plan.Segments() {
-			frames, err := Encode(files, plan, r, media.Key{Rendition: media.Sound.Track(n), Index: index})
+			frames, _, err := Encode(files, plan, r, media.Key{Rendition: media.Sound.Track(n), Index: index})
 			if err != nil {
 				return err
 			}

@@ -29,24 +29,27 @@ const (
 	warmUp = 300 * time.Millisecond
 )
 
-// Encode makes the frames of one segment of a track.
-func Encode(files *demux.Files, plan *media.Plan, r *recipe.Recipe, key media.Key) ([]fmp4.Sample, error) {
+// Encode makes the frames of one segment of a track. The notes name any gap that the import did not.
+func Encode(files *demux.Files, plan *media.Plan, r *recipe.Recipe, key media.Key) (_ []fmp4.Sample, notes []string, _ error) {
 	defer libav.Portable()()
 	track := &r.Sounds[key.Rendition-media.Sound.Track(0)]
 	first, count := recipe.SoundFrames(plan, key.Index)
-	mixed, err := render(files, &r.Container, track, window{
+	mixed, gaps, err := render(files, &r.Container, track, window{
 		origin: r.Origin, first: (first - spareFrames) * recipe.SoundFrame, count: (count + 2*spareFrames) * recipe.SoundFrame,
 		joins: [2]int64{first * recipe.SoundFrame, (first + count) * recipe.SoundFrame},
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
+	}
+	if len(gaps) > 0 {
+		notes = []string{fmt.Sprintf("its sound does not decode %s, and is silent there", gaps.words(r.Origin))}
 	}
 	dither(mixed, first-spareFrames)
 	budget := track.Budget(count)
 	for bitrate := track.Bitrate(); bitrate > track.Bitrate()/16; {
 		packets, err := compress(mixed, bitrate)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		var frames []fmp4.Sample
 		size := 0
@@ -54,23 +57,23 @@ func Encode(files *demux.Files, plan *media.Plan, r *recipe.Recipe, key media.Ke
 			frames, size = append(frames, fmp4.Sample{Data: data, Duration: recipe.SoundFrame, Sync: true}), size+len(data)
 		}
 		if size <= budget {
-			return frames, nil
+			return frames, notes, nil
 		}
 		bitrate = bitrate * budget / size * 15 / 16
 	}
-	return nil, fmt.Errorf("the sound of %s does not keep to its bitrate", key)
+	return nil, nil, fmt.Errorf("the sound of %s does not keep to its bitrate", key)
 }
 
-// render gives a track's samples in a window.
-func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w window) (pcm, error) {
+// render gives a track's samples in a window, and the gaps in them that the import did not find.
+func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w window) (pcm, stretches, error) {
 	from, to := w.time(w.joins[0])-reach-warmUp, w.time(w.joins[1])+reach
 	mixed := silence(track.Channels(), int(w.count))
 	if !slices.ContainsFunc(track.Feeds, func(f recipe.Feed) bool { return f.End == 0 || f.Start < to && f.End > from }) {
-		return mixed, nil
+		return mixed, nil, nil
 	}
-	readers, err := decodeChecked(files, c, track, pass{from: from, to: to}, w)
+	readers, gaps, err := decodeChecked(files, c, track, pass{from: from, to: to}, w)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	folded := false
 	for _, r := range readers {
@@ -82,13 +85,13 @@ func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w wind
 	if folded {
 		limit(mixed)
 	}
-	return mixed, nil
+	return mixed, gaps, nil
 }
 
-// decodeChecked is decode, but never gives silence for sound that the import did not find missing. A
-// demuxer or a decoder that starts in mid-stream may lose its way, so it tries from ever earlier points.
-// From the start of the file it does just what the import did.
-func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound, way pass, w window) ([]*reader, error) {
+// decodeChecked is decode, but never gives silence for sound that can be had. A demuxer or a decoder that
+// starts in mid-stream may lose its way, so it tries from ever earlier points. From the start of the file it
+// does just what an import does that hears all. It gives the gaps that lay between an import's samples.
+func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound, way pass, w window) ([]*reader, stretches, error) {
 	lost := func(readers []*reader) (all stretches) {
 		for _, r := range readers {
 			all = append(all, r.lost(recipe.Stretch{From: w.time(w.first), To: w.time(w.first + w.count)})...)
@@ -97,23 +100,26 @@ func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound,
 	}
 	readers, err := decode(files, c, track, way)
 	if err != nil || lost(readers) == nil {
-		return readers, err
+		return readers, nil, err
 	}
+	heardAll := track.Feeds[0].End != 0
 	way.thorough, way.verdict = true, func(readers []*reader, point time.Duration) error {
-		if heardAll := track.Feeds[0].End != 0; lost(readers) != nil && (heardAll || point > way.from-skew) {
+		if lost(readers) != nil && (heardAll || point > way.from-skew) {
 			return demux.ErrLate
 		}
 		return nil
 	}
-	if readers, err = decode(files, c, track, way); err != nil {
-		return nil, err
+	if readers, err = decode(files, c, track, way); err != nil || lost(readers).length() <= brief {
+		return readers, nil, err
 	}
-	if l := lost(readers); l.length() > brief {
-		return nil, encode.Fault("its sound does not decode %s, and the import did not find that: "+
-			"import it again with --replace, which hears all of a file of up to 64 GiB, "+
-			"or first repair the file with ffmpeg -i FILE -map 0 -c copy -c:a flac NEW.mkv", l.words(w.origin))
+	if heardAll {
+		return nil, nil, encode.Fault("its sound does not decode %s, though it did at the import", lost(readers).words(w.origin))
 	}
-	return readers, nil
+	// Where a demuxer finds its way again after damage depends on what it has read before.
+	files.Close()
+	defer files.Close()
+	readers, err = decode(files, c, track, way)
+	return readers, lost(readers), err
 }
 
 // compress encodes whole frames, and gives at least as many.

@@ -27,7 +27,7 @@ func Encode(files *demux.Files, r *recipe.Recipe, job *wire.Job) (segment []byte
 	from, to := job.Plan.Time(span.First), job.Plan.Time(span.First+span.Count)
 	var cues []cue.Cue
 	if len(job.Sidecars) > 0 {
-		if cues = sidecarCues(r.Version, track, job.Sidecars[0].Text); sum(cues) != track.Sum {
+		if cues = sidecarCues(r.Rules().Cues, track, job.Sidecars[0].Text); sum(cues) != track.Sum {
 			return nil, nil, encode.Fault("the %s file beside it has changed since it was imported", track.Sidecar)
 		}
 		segment = cue.Segment(cues, from, to)
@@ -36,7 +36,7 @@ func Encode(files *demux.Files, r *recipe.Recipe, job *wire.Job) (segment []byte
 		}
 		return segment, whole, nil
 	}
-	if r.Version == 2 {
+	if r.Rules().Cues == recipe.NearbyCues {
 		cues, err = read2(files, &r.Container, track, r.Origin+from-track.Longest, r.Origin+to)
 	} else {
 		cues, err = read(files, &r.Container, track, r.Origin+from, r.Origin+to)
@@ -48,8 +48,8 @@ func Encode(files *demux.Files, r *recipe.Recipe, job *wire.Job) (segment []byte
 }
 
 // sidecarCues gives none for a file that can no longer be read.
-func sidecarCues(version int, track *recipe.Subtitles, data []byte) []cue.Cue {
-	if version == 2 {
+func sidecarCues(rule recipe.Cues, track *recipe.Subtitles, data []byte) []cue.Cue {
+	if rule == recipe.NearbyCues {
 		cues, _ := cue.Parse2(data)
 		return cues
 	}

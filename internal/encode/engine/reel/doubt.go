@@ -1,0 +1,98 @@
+//go:build libav
+
+package reel
+
+import (
+	"regexp"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+// doubt gathers the signs that one decoder's pictures may differ from those of another, which came by
+// another way or on other threads. A false alarm costs only time.
+type doubt struct {
+	wary bool // it heeds all signs, and not only the words of damage
+
+	raised  atomic.Bool
+	hurt    atomic.Bool // a message has told of damage
+	broken  atomic.Bool // a picture that was kept has it
+	showing atomic.Bool // a picture has been kept
+	sent    atomic.Int64
+
+	decoded time.Duration   // the last time of decoding that a packet had
+	untimed time.Duration   // the packets since then
+	keys    []time.Duration // that were sent, and have not come out
+}
+
+func (d *doubt) clear() {
+	for _, flag := range []*atomic.Bool{&d.raised, &d.hurt, &d.broken, &d.showing} {
+		flag.Store(false)
+	}
+	d.sent.Store(0)
+	d.keys = nil
+}
+
+var (
+	damage = regexp.MustCompile(`(?i)error (while decoding MB|at MB|parsing NAL|splitting)|invalid (NAL|cbp|mb)|concealing|` +
+		`damaged|cu_qp_delta|CABAC_MAX_BIN|slice mismatch|overread|00 motion_type|skipped MB|could not find ref|constructing the frame RPS`)
+	// lacking is what a decoder says of a sound stream that it has entered at an open GOP.
+	lacking = regexp.MustCompile(`(?i)mmco|reference (picture|frames)|co located|short term buffer|no keyframe`)
+	// aside is about data that no picture needs.
+	aside = regexp.MustCompile(`SEI|APP fields`)
+)
+
+// settling is for how many packets a decoder may miss what came before its keyframe.
+const settling = 32
+
+// hear takes a message of libav's. It may be called from any thread.
+func (d *doubt) hear(line string, grave bool) {
+	switch {
+	case damage.MatchString(line):
+		if d.showing.Load() {
+			d.broken.Store(true)
+		}
+	case !d.wary || !grave || aside.MatchString(line) || d.sent.Load() <= settling && lacking.MatchString(line):
+		return
+	}
+	d.hurt.Store(true)
+	d.raised.Store(true)
+}
+
+// suspect raises a doubt that only a wary reel has.
+func (d *doubt) suspect(sign bool) {
+	if sign && d.wary {
+		d.raised.Store(true)
+	}
+}
+
+// send notes a packet. The decoder of H.264 says nothing of a picture that is lost, but makes one up, and
+// starts at a keyframe that only begins to refresh the picture.
+func (d *doubt) send(packet *libav.Packet, codec string, p *recipe.Picture) {
+	if d.sent.Add(1) == 1 {
+		d.decoded = libav.Never
+	}
+	if codec != "h264" {
+		return
+	}
+	if packet.Key && packet.PTS != libav.Never {
+		d.keys = append(d.keys, packet.PTS)
+	}
+	if d.untimed++; packet.DTS != libav.Never {
+		d.suspect(p.Regular && d.decoded != libav.Never && packet.DTS-d.decoded > d.untimed*p.Step+p.Step/2)
+		d.decoded, d.untimed = packet.DTS, 0
+	}
+}
+
+// keep notes a picture that is to be shown.
+func (d *doubt) keep(f *libav.Frame) {
+	if d.showing.Store(true); f.Flawed() {
+		d.broken.Store(true)
+	}
+	key := slices.Index(d.keys, f.PTS())
+	d.suspect(f.Flawed() || f.Unrecovered() || key >= 0 && !f.Intra())
+	d.keys = d.keys[key+1:]
+}

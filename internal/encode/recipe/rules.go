@@ -1,0 +1,39 @@
+package recipe
+
+// Rules are the ways in which the engine reads the same fields differently for each version. No other
+// code asks what version a recipe has.
+type Rules struct {
+	Decoding Decoding
+	Cues     Cues
+}
+
+// rules has a row for each version. None may change once it is released.
+var rules = [Version + 1]Rules{
+	2: {Trusting, NearbyCues},
+	3: {Trusting, ListedCues},
+	4: {Wary, TimedCues},
+}
+
+// Rules gives those of the recipe's version.
+func (r *Recipe) Rules() Rules { return rules[r.Version] }
+
+// Decoding says when pictures are taken to be the same by any way in.
+type Decoding uint8
+
+// The ways to decode.
+const (
+	// Trusting believes every keyframe, and knows damage only by a few words of a decoder's.
+	Trusting Decoding = iota
+	// Wary checks each way in, heeds every sign of damage, and lets no picture show what its memory held.
+	Wary
+)
+
+// Cues says how subtitles are found and timed.
+type Cues uint8
+
+// The ways to read them.
+const (
+	NearbyCues Cues = iota // a stream's are looked for near their pictures
+	ListedCues             // the recipe leads to them
+	TimedCues              // as ListedCues, and each pair of bytes in SCC takes a frame
+)
