@@ -90,10 +90,44 @@ func TestSidecarsInOtherFormats(t *testing.T) {
 func TestTimecodesOfSidecars(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan, notes, err := e.Probe(t.Context(), beside(t, map[string]string{".en.scc": scenarist, ".fr.scc": strings.ReplaceAll(scenarist, "\n00:", "\n01:")}))
+	hours := func(n string) string { return strings.ReplaceAll(scenarist, "\n00:", "\n"+n+":") }
+	plan, notes, err := e.Probe(t.Context(), beside(t, map[string]string{".en.scc": scenarist, ".fr.scc": hours("01"), ".it.scc": hours("02")}))
 	require.NoError(t, err)
-	requireCues(t, e, &plan, 0, []cue.Cue{{Start: 1001 * time.Millisecond, End: 9009 * time.Millisecond, Payload: "Hi"}}) // it drops no frames
-	assert.Contains(t, notes, `Subtitle file "*.fr.scc" shows nothing in the first 13s: its times must count from the title's start.`)
+	for track := range 2 { // it drops no frames, and shows at the sixth pair of its line
+		requireCues(t, e, &plan, track, []cue.Cue{{Start: 1168 * time.Millisecond, End: 9009 * time.Millisecond, Payload: "Hi"}})
+	}
+	assert.Contains(t, notes, `Subtitle file "*.fr.scc" is taken to count from a timecode of 01:00:00:00.`)
+	assert.Contains(t, notes, `Subtitle file "*.it.scc" shows nothing in the first 13s: its times must count from the title's start.`)
+}
+
+func TestSidecarsFollowTheirMastersTimecode(t *testing.T) {
+	t.Parallel()
+	film := videotest.Make(t, "a.mxf", mpeg2+"-timecode 09:59:58:00", picture("96:54", "25", 200))
+	for suffix, text := range map[string]string{
+		".de.ttml": `<tt xmlns:ttp="p" ttp:timeBase="smpte" ttp:frameRate="25"><body><p begin="10:00:00:00" end="10:00:01:05">Hi</p></body></tt>`,
+		".en.srt":  "1\n00:00:02,000 --> 00:00:03,200\nHi\n",
+		".fr.srt":  "1\n10:00:00,000 --> 10:00:01,200\nHi\n",
+		".it.stl":  "850STL25.01" + strings.Repeat("\x8f", 1141),
+	} {
+		require.NoError(t, os.WriteFile(strings.TrimSuffix(film, ".mxf")+suffix, []byte(text), 0o600))
+	}
+	e := newEncoder(t)
+	plan, notes, err := e.Probe(t.Context(), film)
+	require.NoError(t, err)
+	for track := range 3 {
+		requireCues(t, e, &plan, track, []cue.Cue{{Start: 2 * time.Second, End: 3200 * time.Millisecond, Payload: "Hi"}})
+	}
+	assert.Contains(t, notes, `Subtitle file "*.it.stl" is left out: it is EBU STL, which wick does not read: convert it to TTML or SRT.`)
+}
+
+func TestTwoCaptionsOnOneLineOfSCC(t *testing.T) {
+	t.Parallel()
+	line := "Scenarist_SCC V1.0\n\n00:00:01;00\t9420 94e0 c8e9 942f " + strings.Repeat("8080 ", 26) + "9420 94ae 94e0 c8ef 942f\n\n00:00:05;00\t942c\n"
+	e := newEncoder(t)
+	requireCues(t, e, probe(t, e, beside(t, map[string]string{".en.scc": line})), 0, []cue.Cue{
+		{Start: 1101 * time.Millisecond, End: 2135 * time.Millisecond, Payload: "Hi"},
+		{Start: 2135 * time.Millisecond, End: 5005 * time.Millisecond, Payload: "Ho"},
+	})
 }
 
 func TestSidecarsPastTheLimitsAreNamedAndNotRead(t *testing.T) {

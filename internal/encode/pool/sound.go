@@ -15,6 +15,7 @@ import (
 type sound struct {
 	plan *media.Plan
 	*recipe.Sound
+	ending recipe.Ending
 }
 
 func (s sound) header() fmp4.Audio {
@@ -48,6 +49,10 @@ func (s sound) join(key media.Key, parts []wire.Output) ([]byte, error) {
 	first, count := recipe.SoundFrames(s.plan, key.Index)
 	if int64(len(parts[0].Samples)) != count {
 		return nil, fmt.Errorf("%s lacks some of its sound", key)
+	}
+	if s.ending == recipe.Flush && key.Index == s.plan.Segments()-1 {
+		end := int64(s.plan.Frames) * int64(s.plan.FrameTicks) * recipe.SoundRate / int64(s.plan.Timescale)
+		parts[0].Samples[count-1].Duration = uint32(min(max(1, end-(first+count-1)*recipe.SoundFrame), recipe.SoundFrame))
 	}
 	return fmp4.Fragment(key.Index+1, fmp4.Run{Track: fmp4.SoleTrack, Start: uint64(first) * recipe.SoundFrame, Samples: parts[0].Samples}), nil
 }

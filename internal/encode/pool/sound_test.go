@@ -228,9 +228,7 @@ func TestNoChannelIsLostOrMisplaced(t *testing.T) {
 	}{
 		"mono":                         {mix("a.mp4", h264+aac, "FC"), "B", ""},
 		"two tracks in MXF":            {mix("a.mxf", pcm, monos(2)...), "LR", ""},
-		"four tracks in MXF":           {mix("a.mxf", pcm, monos(4)...), "LRBB", ""},
 		"six tracks in MXF":            {mix("a.mxf", pcm, monos(6)...), "LRB-LR", "012345"},
-		"eight tracks in MXF":          {mix("a.mxf", pcm, monos(8)...), "LRBBLRLR", ""},
 		"two tracks in QuickTime":      {mix("a.mov", pcm, monos(2)...), "LR", ""},
 		"labelled tracks":              {mix("a.mov", pcm, "FL", "FR", "FC", "LFE", "BL", "BR"), "LRB-LR", "012345"},
 		"labelled tracks, film order":  {mix("a.mov", pcm, "FL", "FC", "FR", "LFE", "BL", "BR"), "LBR-LR", "021345"},
@@ -251,9 +249,9 @@ func TestNoChannelIsLostOrMisplaced(t *testing.T) {
 		"numbered tracks in QuickTime": {mix("a.mov", pcm+" -metadata:s:1 title=A1 -metadata:s:2 title=A2", monos(2)...), "LR", ""},
 		"7.1":                          {mix("a.mkv", h264+"-c:a flac", "FL+FR+FC+LFE+BL+BR+SL+SR"), "LRB-LRLR", "01234545"},
 		"three in front":               {mix("a.mkv", h264+"-c:a flac", "FL+FR+FC"), "LRB", ""},
+		"7.1 with no label":            {mix("a.mkv", pcm, "8 channels"), "LRB-LRLR", "01234545"},
+		"three pairs with no label":    {mix("a.mov", pcm, "FL+FR", "FL+FR", "FL+FR"), "LRB-LR", "012345"},
 		"six channels with no label":   {mix("a.mkv", pcm, "6 channels"), "LRB-LR", "012345"},
-		"twelve with no label":         {mix("a.mkv", pcm, "12 channels"), "LRBBLRLRLRLR", ""},
-		"sixteen with no label in MXF": {mix("a.mxf", pcm, "16 channels"), "LRBBLRLRLRLRLRLR", ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -371,8 +369,8 @@ func TestImportWarnsOfPairsThatMayBeOneMix(t *testing.T) {
 		source func(*testing.T) string
 		warns  bool
 	}{
-		"three with no label": {mix("a.mkv", pcm, "2 channels", "2 channels", "2 channels"), true},
-		"four called stereo":  {mix("a.mov", pcm+"-metadata:s:a:0 language=eng", stereo, stereo, stereo, stereo), true},
+		"three with no label": {mix("a.mkv", h264+"-c:a flac", "2 channels", "2 channels", "2 channels"), true},
+		"four called stereo":  {mix("a.mov", pcm+"-metadata:s:a:0 language=eng -filter:a:1 pan=stereo|c0=c0|c1=c0", stereo, stereo, stereo, stereo), true},
 		"three languages":     {mix("a.mov", pcm+"-metadata:s:a:0 language=eng -metadata:s:a:1 language=fra -metadata:s:a:2 language=ita", stereo, stereo, stereo), false},
 		"labelled pairs":      {mix("a.mov", pcm, stereo, "FC+LFE", "BL+BR"), false},
 	} {

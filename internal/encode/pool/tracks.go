@@ -41,7 +41,7 @@ func trackIn(plan *media.Plan, r *recipe.Recipe, rendition media.Rendition) (tra
 	case media.Video:
 		return video{plan, &r.Picture, &r.Rungs[n]}, nil
 	case media.Sound:
-		return sound{plan, &r.Sounds[n]}, nil
+		return sound{plan, &r.Sounds[n], r.Rules().Ending}, nil
 	default:
 		return subtitles{&r.Subtitles[n]}, nil
 	}

@@ -18,6 +18,8 @@ type Container struct {
 	Legs []Leg `cbor:"6,keyasint,omitempty"`
 	// Headers lists those of each stream whose header changes.
 	Headers []Header `cbor:"7,keyasint,omitempty"`
+	// Counted, if set, is the time between pictures, whose own times are then passed over.
+	Counted time.Duration `cbor:"8,keyasint,omitempty"`
 
 	// Trimmed is that of the subtitles for which the source is being opened.
 	Trimmed bool `cbor:"-"`

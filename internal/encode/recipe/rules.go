@@ -5,13 +5,14 @@ package recipe
 type Rules struct {
 	Decoding Decoding
 	Cues     Cues
+	Ending   Ending
 }
 
 // rules has a row for each version. None may change once it is released.
 var rules = [Version + 1]Rules{
-	2: {Trusting, NearbyCues},
-	3: {Trusting, ListedCues},
-	4: {Wary, TimedCues},
+	2: {Trusting, NearbyCues, Overhanging},
+	3: {Trusting, ListedCues, Overhanging},
+	4: {Wary, TimedCues, Flush},
 }
 
 // Rules gives those of the recipe's version.
@@ -36,4 +37,13 @@ const (
 	NearbyCues Cues = iota // a stream's are looked for near their pictures
 	ListedCues             // the recipe leads to them
 	TimedCues              // as ListedCues, and each pair of bytes in SCC takes a frame
+)
+
+// Ending says how long the last frame of sound lasts.
+type Ending uint8
+
+// The endings.
+const (
+	Overhanging Ending = iota // as long as any other
+	Flush                     // until the picture ends, or dash.js may stop before the media does, and never end
 )

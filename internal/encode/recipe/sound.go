@@ -1,6 +1,8 @@
 package recipe
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -30,7 +32,7 @@ type Bitrates struct {
 // Feed is one of the source's streams of sound.
 type Feed struct {
 	Stream Stream `cbor:"1,keyasint"`
-	// Speakers, if set, are where the stream's channels belong.
+	// Speakers, if set, are where the stream's channels belong. One that is 0 belongs to another track.
 	Speakers []Speaker `cbor:"2,keyasint,omitempty"`
 	// The codec's frames end at sample Phase + n × Grid, whatever the container's rounded times say.
 	Grid  int64 `cbor:"3,keyasint"`
@@ -52,6 +54,24 @@ const Slack = time.Second
 type Stretch struct {
 	_        struct{} `cbor:",toarray"`
 	From, To time.Duration
+}
+
+// Words says where the first few stretches lie in a title that starts at origin.
+func Words(stretches []Stretch, origin time.Duration) string {
+	const named = 3
+	var places []string
+	var rest time.Duration
+	for i, x := range stretches {
+		if i < named {
+			places = append(places, fmt.Sprintf("for %s at %s", (x.To-x.From).Round(time.Millisecond), max(0, x.From-origin).Round(10*time.Millisecond)))
+		} else {
+			rest += x.To - x.From
+		}
+	}
+	if len(stretches) > named {
+		places = append(places, fmt.Sprintf("and %d more of %s in all", len(stretches)-named, rest.Round(time.Millisecond)))
+	}
+	return strings.Join(places, ", ")
 }
 
 // Primer is a packet without which a decoder can't make out those after it.

@@ -31,6 +31,8 @@ type Subtitles struct {
 	// Trimmed says that an MP4's edit list only cuts off the stream's ends. libavformat is then told to just shift
 	// its times. Otherwise it moves the cut to the end of a cue, and all later cues with it.
 	Trimmed bool `cbor:"10,keyasint,omitempty"`
+	// Offset is the time in a sidecar at which the title starts.
+	Offset time.Duration `cbor:"11,keyasint,omitempty"`
 }
 
 // Run says that some cues show between two times, and where they lie in the file. A packet's place is the

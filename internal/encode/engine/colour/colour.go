@@ -26,6 +26,13 @@ const (
 	gamma22, gamma28, linear, sRGB, pq, cinema, hlg = 4, 5, 8, 13, 16, 17, 18 // transfers
 )
 
+var (
+	// Standard is BT.709.
+	Standard = recipe.Colour{Matrix: bt709, Primaries: bt709, Transfer: bt709}
+	// OfXYZ is the system of what FFmpeg's scaler makes of a cinema's XYZ.
+	OfXYZ = recipe.Colour{Matrix: bt601, Primaries: bt709, Transfer: bt709}
+)
+
 // Resolve fills in the labels that a picture lacks: from its container's, and else by its size, as players do.
 func Resolve(own, container recipe.Colour, width, height int) recipe.Colour {
 	first := func(labels ...int) int {
@@ -74,7 +81,7 @@ func Check(c recipe.Colour) error {
 
 // Output is the system in which to show a source. BT.601 is passed on, since every player knows it.
 func Output(c recipe.Colour) recipe.Colour {
-	out := recipe.Colour{Matrix: bt709, Primaries: bt709, Transfer: bt709}
+	out := Standard
 	if c.Matrix == bt601 && !needsLight(c) {
 		out.Matrix = bt601
 		if c.Primaries == bt601 || c.Primaries == bt601PAL {

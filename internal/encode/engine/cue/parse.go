@@ -16,6 +16,8 @@ type Track struct {
 	Part     string // tells it from the file's other tracks
 	Language string // as the file gives it, if it does
 	Cues     []Cue
+	// Pace, if the file's times are timecodes, is how many seconds one of theirs lasts.
+	Pace float64
 	// Unread lists the lines whose times can't be read, and whose cues are therefore missing.
 	Unread []int
 }

@@ -142,6 +142,9 @@ func (t *ttml) clocks(own map[string]string) {
 	if own["timeBase"] == "smpte" && cmp.Or(own["dropMode"], "nonDrop") == "nonDrop" {
 		t.stretch = slower
 	}
+	if own["timeBase"] == "smpte" {
+		t.Pace = t.stretch
+	}
 }
 
 func (e *element) follow(styles map[string]string) {

@@ -80,61 +80,6 @@ func (t *Track) playable() error {
 	return nil
 }
 
-// complete says why the file is not one whole recording.
-func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
-	start, end := time.Duration(0), s.Picture.End
-	for _, t := range s.Tracks {
-		if t.Packets > 0 {
-			start, end = min(start, t.Start), max(end, t.End)
-		}
-	}
-	promised := in.Duration()
-	if s.format == avi { // libavformat shortens the duration of a truncated one to match
-		promised = s.Picture.Stated
-	}
-	cut := end-start < promised-max(time.Second, promised/50)
-	switch s.format {
-	case transport:
-		return cmp.Or(s.reused(in), s.Picture.continuous())
-	case program:
-		return s.Picture.continuous()
-	case mp4:
-		cut = layout.cut || slices.ContainsFunc(s.Tracks, func(t *Track) bool { return s.overruns(in, t) })
-	case matroska:
-		cut = cut || segmentOf(s.Source).end > s.Source.Size()
-	}
-	if cut {
-		return encode.Fault("truncated: its data ends at %s, before the end that it states", (end - start).Round(100*time.Millisecond))
-	}
-	return nil
-}
-
-// overruns reports whether a stream's index lists data past the end of the file.
-func (s *Scan) overruns(in *libav.Input, t *Track) bool {
-	if in.Entries(t.Index) == 0 || t.Kind != libav.Video && t.Kind != libav.Audio {
-		return false
-	}
-	last := in.Entry(t.Index, in.Entries(t.Index)-1)
-	return last.Position+int64(last.Size) > s.Source.Size()
-}
-
-func jumps(from, to time.Duration) bool { return to < from-time.Second || to > from+time.Minute }
-
-// continuous says why a stream is not on one clock.
-func (t *Track) continuous() error {
-	last := libav.Never
-	for _, p := range t.Pictures {
-		if p.DTS == libav.Never {
-			continue
-		}
-		if last != libav.Never && jumps(last, p.DTS) {
-			return encode.Fault("its clock jumps, as in recordings that were joined: remux it with ffmpeg -i FILE -c copy NEW.mkv")
-		}
-		last = p.DTS
-	}
-	return nil
-}
-
 // blanking counts the lines above the picture of D-10, which is MPEG-2 of keyframes alone, in sizes of its own.
 // Only MXF is sure to mention them.
 func blanking(p *Track) int {

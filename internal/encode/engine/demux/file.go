@@ -34,6 +34,7 @@ const (
 	flash     = "flv"
 	avi       = "avi"
 	exchange  = "mxf"
+	ogg       = "ogg"
 )
 
 // streamed reports whether a container can be entered at any byte. Its clock wraps, its streams
@@ -61,9 +62,10 @@ type File struct {
 
 	opened []coding // of each of the streams, before anything was read
 
-	fresh bool          // nothing has been read or sought
-	near  time.Duration // a time near that of the next packet
-	from  int64         // packets before this byte are left out
+	fresh   bool          // nothing has been read or sought
+	near    time.Duration // a time near that of the next packet
+	from    int64         // packets before this byte are left out
+	counter counter
 }
 
 // Open opens a source at its start. Of MP4 and Matroska it reads only the header, so it knows no
@@ -104,7 +106,7 @@ func (f *File) open(leg int, from int64) error {
 		f.Close()
 	}
 	f.Input, f.leg, f.fresh, f.near, f.from = in, leg, leg == 0 && from == 0, f.container.Start, from
-	f.opened = f.codings()
+	f.opened, f.counter = f.codings(), counter{running: true}
 	switch format {
 	case mp4:
 		for n := range in.Count() {
@@ -181,6 +183,9 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 			p.PTS, p.DTS = shifted(p.PTS, shift), shifted(p.DTS, shift)
 			unwrap(p, &f.near)
 		}
+		if picture && f.container.Counted != 0 {
+			f.count(p)
+		}
 		if wanted && (p.Position >= f.from || p.Position < 0) {
 			f.head(p)
 			return p, nil
@@ -233,7 +238,7 @@ func (f *File) Seek(to time.Duration) (start bool, err error) {
 		return false, f.open(0, f.marks[mark].Position)
 	case len(f.marks) > 0 && streamed(format):
 		err = f.seekByte(f.marks[mark].Position)
-		f.fresh, f.near = false, f.marks[mark].At
+		f.fresh, f.near, f.counter = false, f.marks[mark].At, counter{from: f.marks[mark].At - f.container.Start}
 	default:
 		f.fresh, f.near, err = false, to, f.SeekTime(f.guide(), to)
 	}

@@ -3,6 +3,7 @@
 package demux
 
 import (
+	"cmp"
 	"io"
 	"regexp"
 	"strings"
@@ -18,9 +19,16 @@ const (
 )
 
 // label adds what a container says of its streams, and libavformat does not tell.
-func (s *Scan) label(layout mp4Layout) {
+func (s *Scan) label(in *libav.Input, layout mp4Layout) {
+	s.Timecode = cmp.Or(s.Picture.Metadata["timecode"], in.Metadata()["timecode"])
+	handlers := map[string]bool{}
+	for _, t := range s.Tracks {
+		if s.Timecode = cmp.Or(s.Timecode, t.Metadata["timecode"]); t.Kind == libav.Audio {
+			handlers[t.Metadata["handler_name"]] = true
+		}
+	}
 	for n, track := range layout.tracks[:min(len(layout.tracks), len(s.Tracks))] {
-		labelMP4(s.Source, track, &s.Tracks[n].Stream)
+		labelMP4(s.Source, track, &s.Tracks[n].Stream, len(handlers) > 1)
 	}
 	if s.format != matroska {
 		return
@@ -56,17 +64,17 @@ func matroskaTracks(source Source) (entries []box) {
 
 // toolsName matches the names that programs give a track's handler when nobody has named the track.
 var toolsName = regexp.MustCompile(`(?i)handle|core media|iso ?media|gpac|bento4|l-smash|lavf|apple|produced by|[#@:/\\]|\.\w{3}$|` +
-	`^\W*((mp4|timed|media|track|text|subtitles?|sbtl|subt)[\W\d]*)*$`)
+	`^\W*((mp4|timed|media|track|text|sound|audio|subtitles?|sbtl|subt)[\W\d]*)*$`)
 
-func labelMP4(file io.ReaderAt, track box, s *libav.Stream) {
+// labelMP4 believes the name of a handler of sound only if the file has others, since cameras put their own on theirs.
+func labelMP4(file io.ReaderAt, track box, s *libav.Stream, others bool) {
 	const fullHeader, listHeader, entryHeader = 4, 8, 8
 	language := child(file, track, "mdia", "elng")
 	language.body += fullHeader
 	if tag := textOf(file, language); tag != "" && tag != "und" {
 		s.Metadata["language"] = tag
 	}
-	// Cameras put their own names on sound, so only that of subtitles can be believed.
-	if name := s.Metadata["handler_name"]; s.Kind != libav.Audio && s.Metadata["name"] == "" && !toolsName.MatchString(name) {
+	if name := s.Metadata["handler_name"]; (others || s.Kind != libav.Audio) && s.Metadata["name"] == "" && !toolsName.MatchString(name) {
 		s.Metadata["name"] = name
 	}
 	extras := child(file, track, "udta")

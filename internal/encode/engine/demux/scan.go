@@ -37,13 +37,16 @@ type Scan struct {
 	// and End, or although none was counted.
 	Whole bool
 
+	Timecode   string // of the first picture, if the file has one
 	Loads      []Load
 	Labels     libav.Colour // as the container has them, if it does
 	Crop       recipe.Crop
 	PixelShape libav.Ratio // as the container has it, if it does
 
-	format string
-	near   time.Duration // the time of the file's first packet
+	format  string
+	near    time.Duration // the time of the file's first packet
+	taken   int64         // the bytes of all packets so far
+	reached int64         // where the last of them in the file ends
 }
 
 // Track is a stream, and what its packets tell.
@@ -58,6 +61,8 @@ type Track struct {
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
 
+	Holes []recipe.Stretch // where the file has zeros in place of pictures
+
 	Captioned bool // its packets carry closed captions
 
 	latest, near, lastKey time.Duration
@@ -65,6 +70,9 @@ type Track struct {
 	runs                  []run // only of a transport stream
 	previous              time.Duration
 	heading               heading
+	inspected             passage
+	setBack               time.Duration // by which its clock first goes back, if it does
+	furthest              time.Duration // the latest end of any packet
 }
 
 // Picture is a packet of video.
@@ -101,8 +109,11 @@ func Examine(source Source, whole bool) (*Scan, error) {
 	if s.Picture.Index < len(labels) {
 		s.Labels = labels[s.Picture.Index]
 	}
+	s.count()
 	s.Container.Format, s.Container.Picture, s.Container.Start = s.format, Name(s.Picture.Stream), s.Picture.Start
-	if err := s.complete(in, layout); err != nil {
+	if err := s.complete(in, layout); errors.Is(err, errUnsure) {
+		return Examine(source, true)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := s.listHeaders(); err != nil {
@@ -111,7 +122,7 @@ func Examine(source Source, whole bool) (*Scan, error) {
 	s.index(in, layout)
 	s.Container.Opening = s.opening()
 	s.frame(layout)
-	s.label(layout)
+	s.label(in, layout)
 	s.weigh(in)
 	return s, nil
 }
@@ -170,7 +181,7 @@ func (s *Scan) read(in *libav.Input, whole bool) error {
 			continue // the file will be found to be truncated
 		}
 		for _, t := range s.Tracks {
-			t.lastKey = libav.Never
+			t.lastKey, t.inspected = libav.Never, passage{}
 		}
 		if err := s.readUntil(in, span); err != nil {
 			return err
@@ -219,6 +230,11 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	if t.Kind == libav.Video || t.Kind == libav.Audio {
 		t.follow(p)
 	}
+	size := int64(len(p.Data()))
+	s.taken, s.reached = s.taken+size, max(s.reached, p.Position+size)
+	if s.format == program && t.Kind == libav.Video && p.Time() == libav.Never {
+		t.Pictures = append(t.Pictures, Picture{libav.Never, libav.Never, int(size), p.Key})
+	}
 	if p.Time() == libav.Never || p.Hidden {
 		return
 	}
@@ -238,7 +254,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	if t.Packets++; t.Packets == 1 {
 		t.Start, t.latest = at, at
 	}
-	t.Start, t.Longest = min(t.Start, at), max(t.Longest, p.Duration)
+	t.Start, t.Longest, t.furthest = min(t.Start, at), max(t.Longest, p.Duration), max(t.furthest, at+p.Duration)
 	// Only the latest packet's length counts: with B-frames, that of a still can land on another picture.
 	if at >= t.latest {
 		t.latest, t.End = at, at+p.Duration
@@ -246,6 +262,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	if t.Kind != libav.Video {
 		return
 	}
+	s.inspect(t, p)
 	if !t.Captioned {
 		_, t.Captioned = Captions(p)
 	}

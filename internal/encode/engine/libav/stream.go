@@ -85,7 +85,7 @@ func (in *Input) Stream(n int) Stream {
 		Codec: C.GoString(C.avcodec_get_name(p.codec_id)), Tag: C.GoString(C.av_fourcc_make_string(&tag[0], p.codec_tag)),
 		Decodable: C.avcodec_find_decoder(p.codec_id) != nil,
 		Encrypted: C.wick_side_data(c, C.AV_PKT_DATA_ENCRYPTION_INIT_INFO) != nil,
-		Metadata:  map[string]string{}, Extradata: C.GoBytes(unsafe.Pointer(p.extradata), p.extradata_size),
+		Metadata:  metadata(c.metadata), Extradata: C.GoBytes(unsafe.Pointer(p.extradata), p.extradata_size),
 		Tick:   time.Duration(C.av_rescale_q(1, c.time_base, nanoseconds)),
 		Stated: max(0, time.Duration(C.av_rescale_q(c.nb_frames, c.time_base, nanoseconds))),
 
@@ -95,12 +95,6 @@ func (in *Input) Stream(n int) Stream {
 
 		SampleRate: int(p.sample_rate), Channels: int(p.ch_layout.nb_channels), Layout: describe(&p.ch_layout),
 	}
-	for e := (*C.AVDictionaryEntry)(nil); ; {
-		if e = C.av_dict_get(c.metadata, text(""), e, C.AV_DICT_IGNORE_SUFFIX); e == nil {
-			break
-		}
-		s.Metadata[strings.ToLower(C.GoString(e.key))] = C.GoString(e.value)
-	}
 	if m := (*[9]int32)(unsafe.Pointer(C.wick_side_data(c, C.AV_PKT_DATA_DISPLAYMATRIX))); m != nil {
 		s.Matrix = [4]int32{m[0], m[1], m[3], m[4]}
 	}
@@ -108,6 +102,19 @@ func (in *Input) Stream(n int) Stream {
 		s.DolbyOnly = (d.dv_profile == 5 || d.dv_profile == 10) && d.dv_bl_signal_compatibility_id == 0
 	}
 	return s
+}
+
+// Metadata is that of the whole file, with keys in lower case.
+func (in *Input) Metadata() map[string]string { return metadata(in.format.metadata) }
+
+func metadata(d *C.AVDictionary) map[string]string {
+	all := map[string]string{}
+	for e := (*C.AVDictionaryEntry)(nil); ; {
+		if e = C.av_dict_get(d, text(""), e, C.AV_DICT_IGNORE_SUFFIX); e == nil {
+			return all
+		}
+		all[strings.ToLower(C.GoString(e.key))] = C.GoString(e.value)
+	}
 }
 
 func describe(layout *C.AVChannelLayout) string {

@@ -38,6 +38,9 @@ func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film)
 		}
 	}
 	notes := []string{took + "."}
+	if holes := scan.Picture.Holes; len(holes) > 0 {
+		notes = append(notes, fmt.Sprintf("Its picture is missing, and so freezes, where the file holds only zeros: %s.", recipe.Words(holes, r.Origin)))
+	}
 	if len(f.broken) > 0 {
 		notes = append(notes, fmt.Sprintf("Its picture is damaged at %d of the points that the import looked at, first near %s.",
 			len(f.broken), max(0, f.broken[0]-r.Origin).Round(time.Second)))

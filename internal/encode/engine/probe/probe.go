@@ -58,7 +58,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *
 	if err := sound.Measure(source, plan, r); err != nil {
 		return nil, nil, err
 	}
-	texts, textTracks, textNotes, err := subtitles.Plan(scan, sidecars)
+	texts, textTracks, textNotes, err := subtitles.Plan(scan, sidecars, r.Rules().Cues)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -68,9 +68,6 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *
 	return plan, slices.Concat(pictureNotes(scan, plan, r, film), soundNotes, textNotes), err
 }
 
-// maxReread is the largest file that an import can be sure to read through within its time.
-const maxReread = 64 << 30
-
 // examine scans a source and studies its film. Where samples show damage, it starts again and reads the whole.
 func examine(source demux.Source, whole bool) (*demux.Scan, *recipe.Recipe, *film, error) {
 	scan, err := demux.Examine(source, whole)
@@ -79,7 +76,7 @@ func examine(source demux.Source, whole bool) (*demux.Scan, *recipe.Recipe, *fil
 	}
 	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
 	f, err := study(scan, r)
-	if !scan.Whole && source.Size() <= maxReread && (errors.Is(err, reel.ErrEmpty) || err == nil && len(f.broken) > 0) {
+	if scan.CanReread() && (errors.Is(err, reel.ErrEmpty) || err == nil && len(f.broken) > 0) {
 		return examine(source, true)
 	}
 	return scan, r, f, err

@@ -74,7 +74,9 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	if f.rate, p.Every = chooseRate(times, rate{int64(t.FrameRate.Num), int64(t.FrameRate.Den)}); p.Every == 1 {
 		p.Every = 0
 	}
-	p.Last, p.Step = times[len(times)-1], time.Duration(float64(time.Second)/f.rate.value())/time.Duration(max(1, p.Every))
+	p.Step = time.Duration(float64(time.Second)/f.rate.value()) / time.Duration(max(1, p.Every))
+	times = showTimes(t, p) // film whose fields are repeated has a longer step than its container says
+	p.Last = times[len(times)-1]
 	p.Regular = regular(times, p.Step)
 	if f.end = t.End; p.Clock != recipe.Stamped || f.end <= p.Last {
 		f.end = p.Last + p.Step
@@ -121,6 +123,9 @@ func count(glimpses []glimpse, is func(glimpse) bool) (n int) {
 }
 
 func clockOf(scan *demux.Scan) recipe.Clock {
+	if scan.Container.Counted != 0 {
+		return recipe.Unstamped
+	}
 	if scan.Container.Format == "avi" || slices.ContainsFunc(scan.Picture.Pictures, func(p demux.Picture) bool { return p.PTS == libav.Never }) {
 		return recipe.PartStamped
 	}
@@ -162,7 +167,9 @@ func opening(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture) error {
 	if err != nil {
 		return err
 	}
-	p.First = first.At
+	if p.First = first.At; first.Geometry().Format.XYZ() {
+		p.Assumed = colour.OfXYZ
+	}
 	if own, stated := cmp.Or(first.PixelShape().Value(), 1), scan.PixelShape; stated.Num > 0 && math.Abs(stated.Value()/own-1) > 0.005 {
 		p.PixelShape = [2]int{stated.Num, stated.Den}
 	}
@@ -251,6 +258,9 @@ func (f *film) frame(glimpses []glimpse, p *recipe.Picture) {
 	})
 	f.look, f.mixed = best.look, share(best) < len(glimpses)
 	p.Shape, p.Output = [2]int{int(math.Round(8 * f.look.Width)), int(math.Round(8 * f.look.Height))}, colour.Output(f.look.System)
+	if best.size.Format.XYZ() {
+		p.Output = colour.Standard
+	}
 	for _, g := range glimpses {
 		f.pixels = max(f.pixels, g.size.Width*g.size.Height)
 		p.Bytes = max(p.Bytes, g.size.Bytes())

@@ -33,6 +33,9 @@ type audition struct {
 	primers []recipe.Primer
 	err     error // why no decoder opens
 
+	metered bool // it is uncompressed
+	meters  []meter
+
 	layouts map[string]*layout
 	layout  *layout       // of the last frame
 	primed  *layout       // of the last primer
@@ -84,8 +87,8 @@ func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Trac
 		return nil, err
 	}
 	begin := func(whole bool) (auditions []*audition) {
-		for range tracks {
-			auditions = append(auditions, &audition{ear: newEar(), whole: whole, layouts: map[string]*layout{}})
+		for _, t := range tracks {
+			auditions = append(auditions, &audition{ear: newEar(), whole: whole, metered: uncompressed(t.Codec), layouts: map[string]*layout{}})
 		}
 		return auditions
 	}
@@ -117,7 +120,17 @@ func (a *audition) missesNothingOf(whole *audition) bool {
 	if len(a.heard) == 0 || len(whole.heard) == 0 {
 		return len(a.heard) == len(whole.heard)
 	}
-	return len(whole.missed(whole.extent())) == 0 && slices.Equal(a.richest(), whole.richest()) && len(a.primers) == len(whole.primers)
+	return len(whole.missed(whole.extent())) == 0 && slices.Equal(a.richest(), whole.richest()) && len(a.primers) == len(whole.primers) &&
+		slices.Equal(a.contents(), whole.contents())
+}
+
+// contents says what each channel holds.
+func (a *audition) contents() []content {
+	all := make([]content, len(a.richest()))
+	for c, m := range a.meters[:min(len(all), len(a.meters))] {
+		all[c] = m.content(a.heard.joined(0).length().Seconds())
+	}
+	return all
 }
 
 // listen decodes a file's open streams from about one time to another, with new decoders.
@@ -190,7 +203,9 @@ func (a *audition) keep(f *libav.Frame) {
 	if a.layouts[name] == nil {
 		a.layouts[name] = &layout{names: f.ChannelNames()}
 	}
-	a.layout = a.layouts[name]
+	if a.layout = a.layouts[name]; a.metered {
+		a.meters = measure(a.meters, f)
+	}
 	a.layout.length += duration(int64(f.Samples()), int64(f.SampleRate()))
 }
 

@@ -207,12 +207,17 @@ func (r *reader) keep(f *libav.Frame) {
 	if placed := r.feed.Speakers; placed != nil {
 		speakers, sources = placed[:min(len(placed), len(names))], 0
 		for _, feed := range r.track.Feeds {
-			sources += len(feed.Speakers)
+			for _, speaker := range feed.Speakers {
+				sources += one(speaker != 0)
+			}
 		}
 	}
 	r.channels = max(r.channels, sources)
 	mixed, channel := silence(r.track.Channels(), f.Samples()), make([]float32, f.Samples())
 	for n, speaker := range speakers {
+		if speaker == 0 {
+			continue
+		}
 		f.Floats(n, channel)
 		g := gains(speaker, sources, r.track.Surround)
 		for c := range mixed {

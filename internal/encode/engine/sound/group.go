@@ -39,8 +39,12 @@ func (s *stream) alike(first *stream) bool {
 // group gathers the streams that hold a piece of one mix each, as in a master. Any other is a whole mix.
 func group(streams []*stream, format string) (mixes []mix) {
 	labelByTitles(streams)
-	for len(streams) > 0 {
-		count := max(1, labelledPieces(streams), plainPieces(streams, format))
+	for earlier := 0; len(streams) > 0; {
+		plain := plainPieces(streams, format, earlier)
+		if earlier += len(mix(streams[:plain]).contents()); plain == 0 {
+			earlier = 0
+		}
+		count := max(1, labelledPieces(streams), plain)
 		mixes, streams = append(mixes, streams[:count]), streams[count:]
 	}
 	return mixes
@@ -68,7 +72,7 @@ func labelByTitles(streams []*stream) {
 	names := make([]string, len(streams))
 	for i, s := range streams {
 		for _, c := range titledChannels {
-			if names[i] == "" && s.sideless() && c.title.MatchString(s.title()) {
+			if names[i] == "" && s.total == 1 && s.sideless() && c.title.MatchString(s.title()) {
 				names[i] = c.name
 			}
 		}
@@ -109,32 +113,84 @@ func labelledPieces(streams []*stream) (count int) {
 	return count
 }
 
-// plainPieces counts the first streams that are the channels of one mix, though no label says so. Those
-// are uncompressed, and have one channel each. Six or more are taken for surround. Fewer may well be
-// whole mixes, so they must be in a master's container, under titles that differ at most by a number.
-func plainPieces(streams []*stream, format string) (count int) {
+// master reports whether a container is one in which a channel's number says what it is for.
+func master(format string) bool { return format == "mxf" || format == "mov" }
+
+// parts gives a stream whole, or else each of its channels that is sound: if some hold data, or if they
+// have no labels and may be of several mixes.
+func (s *stream) parts(format string) (parts []*stream) {
+	several := s.total > 8 || master(format) && s.total >= 4 && s.total != 6
+	if !slices.Contains(s.contents, data) && (!several || s.labelled() != nil || !uncompressed(s.Codec)) {
+		return []*stream{s}
+	}
+	for c, held := range s.contents {
+		if part := *s; held != data {
+			part.names, part.contents, part.offset = s.names[c:c+1], s.contents[c:c+1], c
+			parts = append(parts, &part)
+		}
+	}
+	return parts
+}
+
+// plainPieces counts the first streams that are the channels of one mix, though no label says so. Those are
+// uncompressed, and have one channel or two. Fewer than six may well be whole mixes, so they must be in
+// one stream, or in a master's container under titles that differ at most by a number. Earlier says how
+// many channels before them were taken for such pieces.
+func plainPieces(streams []*stream, format string, earlier int) int {
 	const surround = 6
+	var row mix
 	titles := map[string]bool{}
 	for _, s := range streams {
 		if !s.plain() || s.Codec != streams[0].Codec || !s.alike(streams[0]) {
 			break
 		}
-		if count++; s.title() != "" {
+		if row = append(row, s); s.title() != "" {
 			titles[counter.ReplaceAllString(s.title(), "")] = true
 		}
 	}
-	if count < surround && (len(titles) > 1 || format != "mxf" && format != "mov") {
-		return 0
+	channels := 0
+	for n, s := range row {
+		if channels += len(s.names); channels == surround && (row[:n+1].sounds5point1() || n == surround-1 && len(row) == surround && earlier == 0) {
+			return n + 1
+		}
 	}
-	return count
+	monos := len(row)
+	if pair := slices.IndexFunc(row, func(s *stream) bool { return len(s.names) > 1 }); pair >= 0 {
+		monos = pair
+	}
+	switch {
+	case monos == 0 || row[0].total == 1 && earlier+monos < surround && (len(titles) > 1 || !master(format)):
+		return 0
+	case earlier == 0 && (monos == 3 || monos == 5):
+		return monos
+	}
+	return min(2, monos)
 }
 
 var counter = regexp.MustCompile(`(\b|[a-zA-Z_])\d\d?\b`)
 
-func (s *stream) plain() bool { return s.sideless() && strings.HasPrefix(s.Codec, "pcm_") }
+// plain reports whether a stream may be any piece of a mix. Programs call any pair stereo.
+func (s *stream) plain() bool {
+	return uncompressed(s.Codec) && (s.sideless() || len(s.names) == 2 && (s.labelled() == nil || s.names[0] == "FL" && s.names[1] == "FR"))
+}
 
-// doubts warns of the streams that may have been grouped wrongly, since nothing in the file tells.
-func doubts(mixes []mix) (notes []string) {
+func (m mix) contents() (all []content) {
+	for _, s := range m {
+		all = append(all, s.contents...)
+	}
+	return all
+}
+
+// sounds5point1 reports whether six channels hold what L, R, C, LFE, Ls and Rs would, and three mixes of
+// stereo would not.
+func (m mix) sounds5point1() bool {
+	c := m.contents()
+	front, behind := c[0] != silent || c[1] != silent, c[4] != silent || c[5] != silent
+	return c[3] == bass && c[2] != bass || c[3] == silent && c[2] == programme && (behind || !front)
+}
+
+// choices names the streams that were grouped by a guess, since nothing in the file tells.
+func choices(mixes []mix) (notes []string) {
 	for len(mixes) > 0 {
 		first, count := mixes[0][0], 0
 		for _, m := range mixes {
@@ -143,31 +199,63 @@ func doubts(mixes []mix) (notes []string) {
 			}
 			count++
 		}
-		switch from, m := label.Mention(&first.Stream), mixes[0]; {
+		from := label.Mention(&first.Stream)
+		if first.total > len(first.names) {
+			from = fmt.Sprintf("%s, channel %d", from, first.offset+1)
+		}
+		switch m := mixes[0]; {
 		case count >= 3 && len(first.names) == 2:
 			notes = append(notes, fmt.Sprintf("The %d stereo streams from sound %s on are each a track. If they are the pairs of one surround mix, "+
 				"the first lacks its speech: join them with ffmpeg's amerge filter, and import that file with --replace.", count, from))
-		case count >= 2 && first.plain():
+		case count >= 2 && first.plain() && first.sideless():
 			notes = append(notes, fmt.Sprintf("The %d mono streams from sound %s on are each a track. If they are the channels of one mix, "+
 				"give them titles such as L and R, and import the file with --replace.", count, from))
 		case len(m) > 1 && labelledPieces(m) < len(m):
-			notes = append(notes, fmt.Sprintf("The %d mono streams from sound %s on are taken for the channels of one mix.", len(m), from))
+			channels := len(m.contents())
+			notes = append(notes, fmt.Sprintf("The %d channels from sound %s on are taken for one mix%s.", channels, from, map[int]string{2: " of stereo", 6: " of 5.1"}[channels]))
 		}
 		mixes = mixes[max(1, count):]
 	}
 	return notes
 }
 
-func (m mix) feeds() (feeds []recipe.Feed, speakers []recipe.Speaker) {
-	if len(m) == 1 {
-		return []recipe.Feed{m[0].feed}, speakersOf(m[0].names)
+// speakers places a mix's channels, in its stereo and in its surround. A finished stereo mix that comes
+// with the other channels is all of the one, and no part of the other.
+func (m mix) speakers() (stereo, surround []recipe.Speaker) {
+	var names []string
+	for _, s := range m {
+		names = append(names, s.names...)
+	}
+	switch {
+	case len(m) == 1:
+		surround = speakersOf(names)
+	case labelledPieces(m) < len(m):
+		surround = speakersOf(make([]string, len(names)))
+	default:
+		for _, s := range m {
+			surround = append(surround, s.labelled()...)
+		}
+	}
+	left, right := slices.Index(names, "DL"), slices.Index(names, "DR")
+	if left < 0 || right < 0 || !slices.Contains(names, "FL") {
+		return surround, surround
+	}
+	stereo = make([]recipe.Speaker, len(names))
+	stereo[left], stereo[right], surround[left], surround[right] = recipe.Left, recipe.Right, 0, 0
+	return stereo, surround
+}
+
+// feeds gives those of a track that has the mix's channels in these places.
+func (m mix) feeds(speakers []recipe.Speaker) (feeds []recipe.Feed) {
+	if len(m) == 1 && len(speakers) == m[0].total && !slices.Contains(speakers, 0) { // its layout may change as it goes
+		return []recipe.Feed{m[0].feed}
 	}
 	for n, s := range m {
-		feed := s.feed
-		if feed.Speakers = s.labelled(); labelledPieces(m) < len(m) {
-			feed.Speakers = []recipe.Speaker{guessSpeaker(n, len(m))}
+		if n == 0 || s.Track != m[n-1].Track {
+			feeds = append(feeds, s.feed)
+			feeds[len(feeds)-1].Speakers = make([]recipe.Speaker, s.total)
 		}
-		feeds, speakers = append(feeds, feed), append(speakers, feed.Speakers...)
+		speakers = speakers[copy(feeds[len(feeds)-1].Speakers[s.offset:], speakers[:len(s.names)]):]
 	}
-	return feeds, speakers
+	return feeds
 }

@@ -68,11 +68,11 @@ func speakersOf(names []string) []recipe.Speaker {
 	return speakers
 }
 
-// surrounds reports whether channels are worth a track of 5.1: some lie behind the listener. Of other than
-// six without labels, nobody knows which six belong together.
+// surrounds reports whether channels are worth a track of 5.1: some lie behind the listener. Without labels,
+// only 5.1 and 7.1 are known by their number.
 func surrounds(speakers []recipe.Speaker) bool {
 	has := func(s recipe.Speaker) bool { return slices.Contains(speakers, s) }
-	return (has(recipe.LeftSurround) && has(recipe.RightSurround) || has(recipe.BackCentre)) && (!has(recipe.MaybeBass) || len(speakers) == 6)
+	return (has(recipe.LeftSurround) && has(recipe.RightSurround) || has(recipe.BackCentre)) && (!has(recipe.MaybeBass) || len(speakers) == 6 || len(speakers) == 8)
 }
 
 // The gains from each speaker to the channels of a track.

@@ -27,12 +27,14 @@ const (
 	pricePerInput  = 3 * time.Millisecond
 )
 
-// stream is a stream of sound that decodes.
+// stream is a stream of sound that decodes, or some of its channels.
 type stream struct {
 	*demux.Track
-	label media.Track
-	feed  recipe.Feed
-	names []string // of its channels
+	label         media.Track
+	feed          recipe.Feed
+	names         []string  // of its channels
+	contents      []content // of each
+	offset, total int       // the first one's number in the whole stream, and how many that has
 }
 
 // mix is the streams that make up what a viewer hears as one track.
@@ -46,14 +48,14 @@ func Plan(scan *demux.Scan, thorough bool) (recipes []recipe.Sound, tracks []med
 		return nil, nil, 0, 0, notes, err
 	}
 	mixes := group(streams, scan.Container.Format)
-	notes = append(notes, doubts(mixes)...)
-	main := slices.MaxFunc(mixes, func(a, b mix) int { return slices.Compare(a[0].rank(), b[0].rank()) })
+	notes = append(notes, choices(mixes)...)
+	main := slices.MaxFunc(mixes, func(a, b mix) int { return slices.Compare(a.rank(), b.rank()) })
 	mixes = append([]mix{main}, slices.DeleteFunc(mixes, func(m mix) bool { return m[0] == main[0] })...)
 	for i, m := range mixes {
-		feeds, speakers := m.feeds()
-		made := []recipe.Sound{{Feeds: feeds}}
-		if surrounds(speakers) {
-			made = append(made, recipe.Sound{Feeds: feeds, Surround: true})
+		stereo, speakers := m.speakers()
+		made := []recipe.Sound{{Feeds: m.feeds(stereo)}}
+		if surrounds(slices.DeleteFunc(slices.Clone(speakers), func(s recipe.Speaker) bool { return s == 0 })) {
+			made = append(made, recipe.Sound{Feeds: m.feeds(speakers), Surround: true})
 		}
 		if len(tracks)+len(made) > media.MaxTracks {
 			notes = append(notes, fmt.Sprintf("Sound %s is left out: a title has at most %d tracks of sound.", label.Mention(&m[0].Stream), media.MaxTracks))
@@ -71,6 +73,8 @@ func Plan(scan *demux.Scan, thorough bool) (recipes []recipe.Sound, tracks []med
 	}
 	return recipes, tracks, main[0].Start, main[0].End, notes, nil
 }
+
+const holdsData = "it holds data, such as Dolby E or AC-3, in place of samples"
 
 // usable tries each stream of sound. A source that has some, but none that can be used, is refused.
 func usable(scan *demux.Scan, thorough bool) (streams []*stream, notes []string, _ error) {
@@ -108,8 +112,15 @@ func usable(scan *demux.Scan, thorough bool) (streams []*stream, notes []string,
 		} else if err != nil {
 			return nil, nil, err
 		}
-		if streams = append(streams, s); len(gaps) > 0 {
-			notes = append(notes, fmt.Sprintf("Sound %s has gaps of silence, where it is missing or does not decode: %s.", label.Mention(&t.Stream), gaps.words(scan.Picture.Start)))
+		parts := s.parts(scan.Container.Format)
+		if streams = append(streams, parts...); len(parts) == 0 {
+			reject(t, holdsData)
+			continue
+		} else if slices.Contains(s.contents, data) {
+			notes = append(notes, fmt.Sprintf("Some channels of sound %s are left out: %s.", label.Mention(&t.Stream), holdsData))
+		}
+		if len(gaps) > 0 {
+			notes = append(notes, fmt.Sprintf("Sound %s has gaps of silence, where it is missing or does not decode: %s.", label.Mention(&t.Stream), recipe.Words(gaps, scan.Picture.Start)))
 		}
 	}
 	if len(streams) == 0 && len(causes) > 0 {
@@ -121,11 +132,12 @@ func usable(scan *demux.Scan, thorough bool) (streams []*stream, notes []string,
 // aside matches the titles of sound that lacks a part of the programme.
 var aside = regexp.MustCompile(`(?i)\b(m ?& ?e|music (and|&) effects|(music|score|effects)[ -]only|isolated (score|music)|karaoke)\b`)
 
-// rank is highest for the stream that should play unasked: the whole programme, for all listeners. Only
+// rank is highest for the mix that should play unasked: the whole programme, for all listeners. Only
 // among such does the container's choice count.
-func (s *stream) rank() []int {
+func (m mix) rank() []int {
+	s, heard := m[0], slices.ContainsFunc(m.contents(), func(c content) bool { return c != silent })
 	whole := !s.Disposition.Has(libav.Aside) && !aside.MatchString(s.title())
-	return []int{one(s.label.Role == media.Main || s.label.Role == media.Dub), one(!s.Disposition.Has(libav.Disabled)), one(whole), one(s.label.Default)}
+	return []int{one(s.label.Role == media.Main || s.label.Role == media.Dub), one(!s.Disposition.Has(libav.Disabled)), one(whole), one(heard), one(s.label.Default)}
 }
 
 func (s *stream) title() string { return cmp.Or(s.Metadata["title"], s.Metadata["name"]) }
@@ -153,10 +165,12 @@ func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *audition) (g
 	case found.whole || found.lost:
 		return nil, encode.Fault("it does not decode")
 	default: // it has no packets in the samples
-		s.names = make([]string, max(1, s.Channels))
+		s.total = max(1, s.Channels)
+		s.names, s.contents = make([]string, s.total), make([]content, s.total)
 		return nil, nil
 	}
-	s.names, s.feed.Primers = found.richest(), found.primers
+	s.names, s.contents, s.feed.Primers = found.richest(), found.contents(), found.primers
+	s.total = len(s.names)
 	if found.whole {
 		extent := found.extent()
 		gaps = found.missed(extent)
@@ -177,12 +191,12 @@ func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *audition) (g
 	if err != nil {
 		return nil, err
 	}
-	const convert = "so it decodes only from its start: convert the file with ffmpeg -i FILE -c:v copy -c:a flac NEW.mkv"
+	const convert = "so it decodes only from its start: convert the file with %s"
 	switch r := readers[0]; {
 	case r.split > 1:
-		return nil, encode.Fault("its packets split its samples, " + convert)
+		return nil, encode.Fault("its packets split its samples, "+convert, scan.Remux(true))
 	case r.outruns():
-		return nil, encode.Fault("its timestamps lag far behind its samples, " + convert)
+		return nil, encode.Fault("its timestamps lag far behind its samples, "+convert, scan.Remux(true))
 	default:
 		s.feed.Grid, s.feed.Phase = findGrid(r.frames)
 		return gaps, nil

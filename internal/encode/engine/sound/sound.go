@@ -42,7 +42,7 @@ func Encode(files *demux.Files, plan *media.Plan, r *recipe.Recipe, key media.Ke
 		return nil, nil, err
 	}
 	if len(gaps) > 0 {
-		notes = []string{fmt.Sprintf("its sound does not decode %s, and is silent there", gaps.words(r.Origin))}
+		notes = []string{fmt.Sprintf("its sound does not decode %s, and is silent there", recipe.Words(gaps, r.Origin))}
 	}
 	dither(mixed, first-spareFrames)
 	budget := track.Budget(count)
@@ -113,7 +113,7 @@ func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound,
 		return readers, nil, err
 	}
 	if heardAll {
-		return nil, nil, encode.Fault("its sound does not decode %s, though it did at the import", lost(readers).words(w.origin))
+		return nil, nil, encode.Fault("its sound does not decode %s, though it did at the import", recipe.Words(lost(readers), w.origin))
 	}
 	// Where a demuxer finds its way again after damage depends on what it has read before.
 	files.Close()

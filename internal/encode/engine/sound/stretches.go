@@ -4,9 +4,7 @@ package sound
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -66,17 +64,4 @@ func (s stretches) length() (total time.Duration) {
 		total += x.To - x.From
 	}
 	return total
-}
-
-// words says where the first few stretches lie in a title that starts at origin.
-func (s stretches) words(origin time.Duration) string {
-	const named = 3
-	var places []string
-	for _, x := range s[:min(len(s), named)] {
-		places = append(places, fmt.Sprintf("for %s at %s", (x.To-x.From).Round(time.Millisecond), max(0, x.From-origin).Round(10*time.Millisecond)))
-	}
-	if rest := s[len(places):]; len(rest) > 0 {
-		places = append(places, fmt.Sprintf("and %d more of %s in all", len(rest), rest.length().Round(time.Millisecond)))
-	}
-	return strings.Join(places, ", ")
 }

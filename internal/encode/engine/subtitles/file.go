@@ -7,21 +7,30 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
 var errNoCues = errors.New("it has no cues of SRT, WebVTT, ASS, SAMI, TTML, SCC, MicroDVD or SubViewer")
 
 // parse reads a file of subtitles, which gives at least one track or an error.
-func parse(data []byte, frameRate float64) ([]cue.Track, error) {
+func parse(data []byte, frameRate float64, rule recipe.Cues) ([]cue.Track, error) {
+	if len(data) >= 1024 && string(data[3:6]) == "STL" && data[8] == '.' {
+		return nil, errors.New("it is EBU STL, which wick does not read: convert it to TTML or SRT")
+	}
 	text, err := cue.Text(data)
 	if err != nil {
 		return nil, err
 	}
 	tracks, err := cue.Parse(text)
-	if err == nil && len(tracks) == 0 {
+	switch {
+	case err != nil || len(tracks) > 0:
+	case rule == recipe.TimedCues && strings.HasPrefix(text, "Scenarist_SCC"):
+		tracks, err = channels(scenarist(text))
+	default:
 		tracks, err = demuxed(text, frameRate)
 	}
 	if err == nil && len(tracks) == 0 {
@@ -34,7 +43,7 @@ func parse(data []byte, frameRate float64) ([]cue.Track, error) {
 var nonDrop = regexp.MustCompile(`\AScenarist.*\s+\d+:\d+:\d+:`)
 
 // demuxed reads the formats that are left to FFmpeg.
-func demuxed(text string, frameRate float64) (tracks []cue.Track, _ error) {
+func demuxed(text string, frameRate float64) ([]cue.Track, error) {
 	in, err := libav.OpenText(text+"\n", libav.Options{"subfps": fmt.Sprint(frameRate)})
 	if err != nil {
 		return nil, errNoCues
@@ -68,8 +77,13 @@ func demuxed(text string, frameRate float64) (tracks []cue.Track, _ error) {
 			d.pairs[i].at += d.pairs[i].at / 1000
 		}
 	}
+	return channels(d, 0)
+}
+
+// channels gives a track for each channel of a file's captions.
+func channels(d *captions, pace float64) (tracks []cue.Track, _ error) {
 	for _, part := range d.parts() {
-		t := cue.Track{Part: part}
+		t := cue.Track{Part: part, Pace: pace}
 		if err := d.cues(part, true, func(f found) { t.Cues = append(t.Cues, f.cues...) }); err != nil {
 			return nil, err
 		}

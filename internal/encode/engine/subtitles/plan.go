@@ -35,13 +35,13 @@ type candidate struct {
 }
 
 // Plan lists a source's tracks of subtitles, and says what it left out.
-func Plan(scan *demux.Scan, sidecars []recipe.Sidecar) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
+func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
 	candidates, err := embedded(scan)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	for _, s := range sidecars {
-		candidates = append(candidates, beside(s, scan.Picture)...)
+		candidates = append(candidates, beside(s, scan, rule)...)
 	}
 	var runs [][]recipe.Run
 	hasDefault := false
@@ -139,29 +139,29 @@ func trackOf(s *libav.Stream, r *recipe.Subtitles) media.Track {
 var numbered = regexp.MustCompile(`^\W*\d`)
 
 // beside gives the tracks of a file.
-func beside(s recipe.Sidecar, film *demux.Track) (candidates []candidate) {
-	mention, frameRate := "file "+s.String(), film.FrameRate.Value()
+func beside(s recipe.Sidecar, scan *demux.Scan, rule recipe.Cues) (candidates []candidate) {
+	mention, frameRate := "file "+s.String(), scan.Picture.FrameRate.Value()
 	named := label.Named(s.Remark)
 	// A number may be that of a sequel or an episode.
 	if s.Doubtful && (named.Name != "" || named == media.Track{} || numbered.MatchString(s.Remark)) {
 		return []candidate{{mention: mention, cause: "it may be another film's: give it this one's name, and then a dot and its language"}}
 	}
-	tracks, err := parse(s.Text, frameRate)
+	tracks, err := parse(s.Text, frameRate, rule)
 	if err != nil {
 		return []candidate{{mention: mention, cause: err.Error()}}
 	}
 	for _, t := range tracks {
-		c := candidate{mention: mention, flaws: crowded(t.Cues)}
-		c.recipe = recipe.Subtitles{Sidecar: s.Name, Sum: sum(t.Cues), Part: t.Part, FrameRate: frameRate}
+		offset, note := offsetOf(t, scan, named.Forced)
+		c := candidate{mention: mention, flaws: append(note, crowded(shifted(t.Cues, offset))...)}
+		c.recipe = recipe.Subtitles{Sidecar: s.Name, Sum: sum(t.Cues), Part: t.Part, FrameRate: frameRate, Offset: offset}
 		if len(t.Unread) > 0 {
 			fault := fmt.Sprintf("the times on line %d are not like 00:01:02,500 --> 00:01:04,000", t.Unread[0])
 			if c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault)); len(t.Cues) == 0 {
 				c.cause = fault
 			}
 		}
-		// A master's timecode often starts at one hour, or at ten.
-		if early := min(film.End-film.Start, 58*time.Minute); c.cause == "" && !named.Forced && !slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.Start < early }) {
-			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", early.Round(time.Second)))
+		if c.cause == "" && !named.Forced && opensLate(t.Cues, scan, offset) {
+			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", opening(scan).Round(time.Second)))
 		}
 		if c.track = named; strings.HasPrefix(t.Part, "CC") {
 			c.track.Role = media.Captions
@@ -174,6 +174,16 @@ func beside(s recipe.Sidecar, film *demux.Track) (candidates []candidate) {
 		candidates = append(candidates, c)
 	}
 	return candidates
+}
+
+// opening is the time within which a film's subtitles begin. It ends before a timecode of one hour.
+func opening(scan *demux.Scan) time.Duration {
+	return min(scan.Picture.End-scan.Picture.Start, 58*time.Minute)
+}
+
+// opensLate reports whether no cue shows in a film's opening. One that is over at once is a file's own name.
+func opensLate(cues []cue.Cue, scan *demux.Scan, offset time.Duration) bool {
+	return !slices.ContainsFunc(cues, func(c cue.Cue) bool { return c.End > offset+time.Second/2 && c.Start < offset+opening(scan) })
 }
 
 // crowded gives the flaw of cues that are more than a segment can hold, if they are.

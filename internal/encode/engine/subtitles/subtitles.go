@@ -30,6 +30,7 @@ func Encode(files *demux.Files, r *recipe.Recipe, job *wire.Job) (segment []byte
 		if cues = sidecarCues(r.Rules().Cues, track, job.Sidecars[0].Text); sum(cues) != track.Sum {
 			return nil, nil, encode.Fault("the %s file beside it has changed since it was imported", track.Sidecar)
 		}
+		cues = shifted(cues, track.Offset)
 		segment = cue.Segment(cues, from, to)
 		if job.Whole {
 			whole = cue.Pack(slices.DeleteFunc(cues, func(c cue.Cue) bool { return c.Start > job.Plan.Length()+time.Second }))
@@ -47,13 +48,26 @@ func Encode(files *demux.Files, r *recipe.Recipe, job *wire.Job) (segment []byte
 	return cue.Segment(cues, from, to), nil, err
 }
 
+// shifted counts the times of a file's cues from an offset, and drops those that are over by then.
+func shifted(cues []cue.Cue, offset time.Duration) (later []cue.Cue) {
+	if offset == 0 {
+		return cues
+	}
+	for _, c := range cues {
+		if c.Start, c.End = max(0, c.Start-offset), c.End-offset; c.End > 0 {
+			later = append(later, c)
+		}
+	}
+	return later
+}
+
 // sidecarCues gives none for a file that can no longer be read.
 func sidecarCues(rule recipe.Cues, track *recipe.Subtitles, data []byte) []cue.Cue {
 	if rule == recipe.NearbyCues {
 		cues, _ := cue.Parse2(data)
 		return cues
 	}
-	tracks, _ := parse(data, track.FrameRate)
+	tracks, _ := parse(data, track.FrameRate, rule)
 	if i := slices.IndexFunc(tracks, func(t cue.Track) bool { return t.Part == track.Part }); i >= 0 {
 		return tracks[i].Cues
 	}

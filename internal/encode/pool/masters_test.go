@@ -1,0 +1,94 @@
+package pool_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/abema/go-mp4"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestEachMixOfAMasterIsATrackOfItsOwn(t *testing.T) {
+	t.Parallel()
+	const pcm = mpeg2 + "-c:a pcm_s24le "
+	monos := func(count int) []string { return slices.Repeat([]string{"FC"}, count) }
+	for name, s := range map[string]struct {
+		source func(*testing.T) string
+		// tracks has a letter for each of the source's channels: its side in stereo, B for both, its place in
+		// 5.1, or a dot if it must not be heard.
+		tracks string
+	}{
+		"two pairs":              {mix("a.mxf", pcm, monos(4)...), "LR.. ..LR"},
+		"two pairs in a stream":  {mix("a.mxf", pcm, "4 channels"), "LR.. ..LR"},
+		"5.1 and stereo":         {mix("a.mxf", pcm, monos(8)...), "LRBBLR.. 012345.. ......LR"},
+		"stereo and 5.1":         {remuxed(mix("a.mxf", pcm, monos(8)...), "", "b.mxf", "-map 0:0 -map 0:5 -map 0:6 -map 0:1 -map 0:2 -map 0:3 -map 0:4 -map 0:7 -map 0:8"), "....LR.. LRBB..LR 0123..45"},
+		"a stream of twelve":     {mix("a.mkv", pcm, "12 channels"), "LRBBLR...... 012345...... ......LR.... ........LR.. ..........LR"},
+		"5.1 with its Lt and Rt": {mix("a.mov", pcm, "FL+FR+FC+LFE+BL+BR+DL+DR"), "......LR 012345.."},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan, tracks := probe(t, e, s.source(t)), strings.Fields(s.tracks)
+			require.Len(t, labels(plan, media.Sound), len(tracks))
+			for n, places := range tracks {
+				for out, heard := range hear(t, e, plan, n) {
+					for c, place := range places {
+						gain, wanted := strength(heard, pitch(c))/quiet, place == 'B' || place == rune('0'+out) || out < 2 && place == rune("LR"[out])
+						assert.True(t, wanted && gain > 0.5 || !wanted && gain < 0.05, "channel %d is at %.2f in channel %d of track %d", c, gain, out, n)
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestDataInPlaceOfSamplesIsLeftOut(t *testing.T) {
+	t.Parallel()
+	bursts, path := videotest.Make(t, "bursts", "-ac 2 -c:a ac3 -f spdif", tone), filepath.Join(t.TempDir(), "a.mxf")
+	videotest.FFmpeg(t, slices.Concat(
+		[]string{"-f", "lavfi", "-i", picture("320:180", "25", 112), "-f", "s16le", "-ar", "48000", "-ac", "2", "-i", bursts, "-f", "lavfi", "-i", chord(0, 2, "stereo")},
+		strings.Fields("-filter_complex [1]channelsplit[a][b];[2]channelsplit[c][d] -map 0 -map [a] -map [b] -map [c] -map [d] -c:a pcm_s24le "+mpeg2), []string{path})...)
+	e := newEncoder(t)
+	plan, notes, err := e.Probe(t.Context(), path)
+	require.NoError(t, err)
+	assert.Equal(t, 2, strings.Count(fmt.Sprint(notes), "is left out: it holds data"), notes)
+	require.Len(t, labels(&plan, media.Sound), 1)
+	for side, heard := range hear(t, e, &plan, 0) {
+		assert.InDelta(t, 1, strength(heard, pitch(side))/quiet, 0.1)
+		assert.Less(t, slices.Max(heard.Sound), 1.5*quiet)
+	}
+}
+
+func TestHandlerNamesOneOfSeveralTracksOfSound(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	assert.Equal(t, []media.Track{{Default: true}, {Name: "Commentary", Role: media.Commentary}},
+		labels(probe(t, e, mix("a.mp4", h264+aac+"-metadata:s:a:1 handler_name=Commentary", "FL+FR", "FL+FR")(t)), media.Sound))
+	assert.Equal(t, []media.Track{{Default: true}}, labels(probe(t, e, mix("a.mp4", h264+aac+"-metadata:s:a handler_name=Camera", "FL+FR")(t)), media.Sound))
+}
+
+// dash.js stops at the manifest's end. If the media goes on, the page never hears that it has ended.
+func TestSoundEndsWithThePicture(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	for _, frames := range []int{100, 112} {
+		plan := probe(t, e, videotest.Make(t, "a.mp4", h264+aac, picture("96:54", "25", frames), sound(48_000, float64(frames)/25)))
+		path, _ := track(t, e, plan, media.Sound.Track(0), 0)
+		runs, err := mp4.ExtractBoxWithPayload(strings.NewReader(string(contents(t, path))), nil, mp4.BoxPath{mp4.BoxTypeMoof(), mp4.BoxTypeTraf(), mp4.BoxTypeTrun()})
+		require.NoError(t, err)
+		samples := 0
+		for _, run := range runs {
+			for _, frame := range run.Payload.(*mp4.Trun).Entries {
+				samples += int(frame.SampleDuration)
+			}
+		}
+		assert.Equal(t, frames*48_000/25, samples)
+	}
+}

@@ -1,0 +1,135 @@
+package pool_test
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestClockThatStartsAgainIsRefusedWithAdviceThatWorks(t *testing.T) {
+	t.Parallel()
+	const both = " -map 0 -map 1 -map 1"
+	for name, c := range map[string]struct {
+		options string
+		body    string // the bytes at which a second recording is appended from
+		back    int
+		sounds  int // after the command, if it gives one
+	}{
+		"a.ts":  {h264 + "-c:a ac3" + both, "", 0, 2},
+		"a.vob": {mpeg2 + "-bf 2 -c:a pcm_dvd -ac 2" + both, "", 0, 2},
+		"a.mpg": {mpeg2 + "-bf 2 -c:a mp2" + both, "", 0, 2},
+		"a.flv": {h264 + aac, "\x12", 0, 1},
+		"a.mp4": {h264 + aac + "-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer", "moof", 4, 0},
+		"a.mkv": {h264 + aac + "-live 1", "\x1f\x43\xb6\x75", 0, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			data := contents(t, videotest.Make(t, name, c.options, picture("96:54", "25", 150), sound(48_000, 6)))
+			e, path := newEncoder(t), written(t, name, slices.Concat(data, data[bytes.Index(data, []byte(c.body))-c.back:]))
+			_, _, err := e.Probe(t.Context(), path)
+			require.ErrorIs(t, err, encode.ErrSource)
+			require.ErrorContains(t, err, "its clock jumps")
+			advice := strings.Fields(strings.Replace(regexp.MustCompile(`ffmpeg .*NEW\.\w+`).FindString(err.Error()), "FILE", name, 1))
+			if require.Equal(t, c.sounds > 0, len(advice) > 0); c.sounds == 0 {
+				return
+			}
+			repair := exec.CommandContext(t.Context(), advice[0], advice[1:]...)
+			repair.Dir = filepath.Dir(path)
+			said, err := repair.CombinedOutput()
+			require.NoError(t, err, "%s", said)
+			plan := probe(t, e, filepath.Join(repair.Dir, advice[len(advice)-1]))
+			assert.InDelta(t, 12, plan.Length().Seconds(), 0.2)
+			assert.Len(t, labels(plan, media.Sound), c.sounds)
+		})
+	}
+}
+
+func TestZerosInPlaceOfTheFilmAreRefusedAtItsEndAndNamedInItsMiddle(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"a.ts": h264 + aac, "a.mpg": mpeg2 + "-c:a mp2", "a.mp4": h264 + aac + "-movflags faststart", "a.mkv": h264 + aac,
+		"live.mkv": h264 + aac + "-live 1", "a.flv": h264 + aac, "a.mxf": mpeg2 + "-c:a pcm_s16le", "a.avi": "-c:v mpeg4 -c:a mp2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, data := newEncoder(t), contents(t, videotest.Make(t, name, options+" -g 12", "testsrc2=s=160x90:r=25:d=12", sound(48_000, 12)))
+			zeroed := func(from, to int) string {
+				own := bytes.Clone(data)
+				clear(own[len(own)*from/10 : len(own)*to/10])
+				return written(t, name, own)
+			}
+			_, _, err := e.Probe(t.Context(), zeroed(5, 10))
+			require.ErrorIs(t, err, encode.ErrSource)
+			assert.Regexp(t, "unfinished|truncated", err.Error())
+			if _, notes, err := e.Probe(t.Context(), zeroed(4, 6)); err != nil { // where pictures are timed by their count
+				assert.Regexp(t, "unfinished|truncated", err.Error())
+			} else {
+				assert.Regexp(t, `picture is missing.*zeros: for [23][.\d]*s at [45]`, fmt.Sprint(notes))
+			}
+		})
+	}
+}
+
+func TestCueThatOutlastsTheFilmIsNoSignOfTruncation(t *testing.T) {
+	t.Parallel()
+	cues := written(t, "a.srt", []byte("1\n00:00:12,000 --> 00:01:30,000\nA sign\n\n2\n00:00:13,000 --> 00:00:14,000\nHi\n"))
+	path := filepath.Join(t.TempDir(), "a.mkv")
+	videotest.FFmpeg(t, slices.Concat([]string{"-f", "lavfi", "-i", picture("96:54", "5", 300), "-i", cues}, strings.Fields(h264+"-g 5 -c:s srt"), []string{path})...)
+	e := newEncoder(t)
+	assert.EqualValues(t, 300, probe(t, e, path).Frames)
+	assert.EqualValues(t, 300, probe(t, e, padded(t, path, 257<<20)).Frames)
+}
+
+func TestSmallPicturesInAProgramStreamKeepTheirRate(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, videotest.Make(t, "a.mpg", h264+"-threads 1 -g 50 -c:a mp2 -f vob", picture("320:180", "25", 250)+",noise=alls=3:allf=t", sound(48_000, 10)))
+	require.InDelta(t, 25, plan.FrameRate(), 0)
+	for n, f := range watch(t, e, plan, media.R360, 0).Frames[:250] {
+		require.Equal(t, n, f.Number)
+	}
+	requireAnyOrder(t, e, plan)
+}
+
+// A DVD's film is 24 pictures a second, of which every second one has a field to repeat.
+func TestSoftTelecineKeepsItsLastPicture(t *testing.T) {
+	t.Parallel()
+	video, pictures := contents(t, videotest.Make(t, "a.m2v", mpeg2+"-bf 0", picture("720:480", "24000/1001", 40))), 0
+	for at := range len(video) - 8 {
+		switch code, body := string(video[at:at+4]), video[at+4:]; {
+		case code == "\x00\x00\x01\xb3":
+			body[3] = body[3]&0xf0 | 4 // 29.97 a second
+		case code == "\x00\x00\x01\xb5" && body[0]>>4 == 1:
+			body[1] &^= 8 // not progressive
+		case code == "\x00\x00\x01\xb5" && body[0]>>4 == 8:
+			body[3], pictures = body[3]&0x7d|[]byte{0x82, 0, 2, 0x80}[pictures%4], pictures+1
+		}
+	}
+	e := newEncoder(t)
+	frames := watch(t, e, probe(t, e, remuxed(text("b.m2v", string(video)), "-fflags +genpts", "c.vob", "")(t)), media.R360, 0).Frames
+	require.Len(t, frames, 40)
+	for n, f := range frames {
+		require.Equal(t, n, f.Number)
+	}
+}
+
+func TestCinemaPackageKeepsItsColours(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, videotest.Make(t, "a.mxf", "-c:v libopenjpeg -profile:v cinema2k -cinema_mode 2k_24 -format j2k",
+		videotest.Pattern("24", 2)+",scale=1280:720:flags=neighbor,setsar=1,format=rgb48le,format=xyz12le"))
+	seen := watch(t, e, plan, media.R360, 0).Frames[0].Colour
+	assert.InDeltaSlice(t, videotest.Colour[:], seen[:], 4)
+}
