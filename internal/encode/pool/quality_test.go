@@ -195,3 +195,24 @@ func TestScrollingTextTakesFewBits(t *testing.T) {
 		})
 	}
 }
+
+func TestBlackCardsDoNotMisleadTheDeclaredAverage(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	// The cards cover the middle of each sixth of the title, where samples would fall.
+	plan := probe(t, e, videotest.Make(t, "a.mp4", h264, "testsrc2=size=320x180:rate=10:duration=96,drawbox=c=black:t=fill:enable='between(mod(t,16),7.95,11.95)'"))
+	v, err := e.Variant(plan, media.R360)
+	require.NoError(t, err)
+	path, _ := track(t, e, plan, media.R360, 0)
+	assert.InEpsilon(t, 8*len(contents(t, path))/96, v.AverageBandwidth, 0.2)
+}
+
+func TestSceneThatAMastersBytesHideMayUseItsRungsLimit(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, videotest.Make(t, "a.avi", "-c:v rawvideo", "color=gray:size=320x180:rate=10:duration=60,noise=c0s=30:c0f=t:enable='between(t,36,39.99)'"))
+	require.Empty(t, recipeOf(t, plan).Scenes, "the samples miss it")
+	limit := media.R360.Bitrate() / 4 // of its pixels
+	assert.GreaterOrEqual(t, recipeOf(t, plan).Rungs[media.R360].Peak, limit)
+	assert.Greater(t, 8*len(segment(t, e, plan, media.Key{Index: 9}))/4, limit/3)
+}

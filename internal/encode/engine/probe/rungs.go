@@ -183,6 +183,11 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		if s.blind { // a harder stretch may lie anywhere, and be the harder the more the samples differ
 			area := float64(rung.Width*rung.Height) / (float64(r.Height()*r.Height()) * 16 / 9)
 			highest = max(highest, min(highest*highest/mean, 2*ceiling(plan, r)), area*ceiling(plan, r)/4/margin)
+			// A source that spends far more than its samples need has room for a scene that takes the rung's whole limit.
+			const generous = 4
+			top := t.recipe.Rungs[media.R1080]
+			room := 8 * s.usual * plan.FrameRate() / generous * float64(rung.Width*rung.Height) / float64(top.Width*top.Height)
+			highest = max(highest, min(room, area*ceiling(plan, r)/margin))
 		}
 		highest *= margin
 	}
@@ -200,5 +205,20 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		return bytes + fmp4.Overhead(int(plan.Segment(index).Count))
 	}
 	rung.Peak = plan.Peak(size)
-	rung.Average = min(rung.Peak, int(mean+float64(8*fmp4.Overhead(int(plan.SegmentFrames)))/plan.Time(plan.SegmentFrames).Seconds()))
+	rung.Average = min(rung.Peak, int(t.average(r, s, measured, mean, highest)+float64(8*fmp4.Overhead(int(plan.SegmentFrames)))/plan.Time(plan.SegmentFrames).Seconds()))
+}
+
+// average is the bitrate of a whole rung. A part that was not encoded is taken to be like the even samples,
+// unless the source has far fewer bytes there, or far more.
+func (t *trial) average(r media.Rendition, s samples, measured []media.Span, mean, highest float64) (average float64) {
+	for _, span := range s.parts {
+		bitrate := mean
+		if slices.Contains(measured, span) {
+			bitrate = t.bitrate(span, r)
+		} else if ratio := s.weights[span] / max(1, s.usual); s.usual > 0 && (ratio < 0.5 || ratio > 2) {
+			bitrate = min(highest, mean*ratio)
+		}
+		average += bitrate / float64(len(s.parts))
+	}
+	return average
 }

@@ -16,6 +16,7 @@ import (
 type samples struct {
 	parts   []media.Span // all that are of full length, in order
 	weights map[media.Span]float64
+	usual   float64 // the median of those, if some parts are not among the even
 
 	even  []media.Span // spread through it
 	heavy []media.Span // where the source has the most bytes
@@ -51,13 +52,14 @@ func chooseSamples(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) (s samp
 	}
 	parts = s.byWeight()
 	usual := s.weights[parts[len(parts)/2]]
+	s.usual = usual
 	s.blind = s.weights[parts[0]] < 1.5*usual
 
 	spread := (count + 1) / 2
 	for i := range spread {
-		// A rare, heavy scene must not stand for its whole share of the title.
+		// A rare, heavy scene must not stand for its whole share of the title, nor must a black card.
 		share := s.parts[len(parts)*(2*i+1)/(2*spread) : len(parts)*(i+1)/spread]
-		s.even = append(s.even, share[max(0, slices.IndexFunc(share, func(p media.Span) bool { return s.weights[p] <= 2*usual }))])
+		s.even = append(s.even, share[max(0, slices.IndexFunc(share, func(p media.Span) bool { return usual/2 <= s.weights[p] && s.weights[p] <= 2*usual }))])
 	}
 	// The heaviest are apt to be of one scene, so each must lie apart from the others.
 	apart := plan.Frames / uint32(8*count)

@@ -1,0 +1,8 @@
+# H.264 in MPEG-PS got 33 frames a second for 25
+
+- **Found by:** an independent test of public bug reports, by a model.
+- **How it showed:** 169 frames repeated one, and 2 pictures were lost.
+- **Cause:** Small pictures share a packet, and only one has a time. The rate was measured between those.
+- **Fix:** Such pictures are timed by their count, if all the times that there are bear that out. Filling in the missing times was not enough: now and then a time goes to the picture before its own.
+- **Test:** `TestSmallPicturesInAProgramStreamKeepTheirRate`.
+- **Cost:** None.
