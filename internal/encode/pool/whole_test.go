@@ -106,7 +106,7 @@ func TestSmallPicturesInAProgramStreamKeepTheirRate(t *testing.T) {
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.
 func TestSoftTelecineKeepsItsLastPicture(t *testing.T) {
 	t.Parallel()
-	video, pictures := contents(t, videotest.Make(t, "a.m2v", mpeg2+"-bf 0", picture("320:180", "24000/1001", 40)+",noise=alls=8:allf=t")), 0
+	video, pictures := contents(t, videotest.Make(t, "a.m2v", mpeg2+"-bf 0", picture("320:180", "24000/1001", 200))), 0
 	for at := range len(video) - 8 {
 		switch code, body := string(video[at:at+4]), video[at+4:]; {
 		case code == "\x00\x00\x01\xb3":
@@ -119,7 +119,7 @@ func TestSoftTelecineKeepsItsLastPicture(t *testing.T) {
 	}
 	e := newEncoder(t)
 	frames := watch(t, e, probe(t, e, remuxed(text("b.m2v", string(video)), "-fflags +genpts", "c.vob", "")(t)), media.R360, 0).Frames
-	require.Len(t, frames, 40)
+	require.Equal(t, 200, len(frames))
 	for n, f := range frames {
 		require.Equal(t, n, f.Number)
 	}

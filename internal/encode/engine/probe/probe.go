@@ -106,7 +106,11 @@ func showTimes(t *demux.Track, p *recipe.Picture) []time.Duration {
 			continue
 		}
 		if i == 0 && p.Clock != recipe.Stamped {
-			shift = min(max(0, p.First-at), time.Duration(p.Reordering)*p.Step)
+			delay := time.Duration(p.Reordering) * p.Step
+			if p.Reordering < len(t.Pictures) && t.Pictures[p.Reordering].DTS > at { // where fields are repeated, the step is that of a field
+				delay = max(delay, t.Pictures[p.Reordering].DTS-at)
+			}
+			shift = min(max(0, p.First-at), delay)
 		}
 		times = append(times, at+shift)
 	}

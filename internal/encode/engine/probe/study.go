@@ -74,9 +74,7 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	if f.rate, p.Every = chooseRate(times, rate{int64(t.FrameRate.Num), int64(t.FrameRate.Den)}); p.Every == 1 {
 		p.Every = 0
 	}
-	p.Step = time.Duration(float64(time.Second)/f.rate.value()) / time.Duration(max(1, p.Every))
-	times = showTimes(t, p) // film whose fields are repeated has a longer step than its container says
-	p.Last = times[len(times)-1]
+	p.Last, p.Step = times[len(times)-1], time.Duration(float64(time.Second)/f.rate.value())/time.Duration(max(1, p.Every))
 	p.Regular = regular(times, p.Step)
 	if f.end = t.End; p.Clock != recipe.Stamped || f.end <= p.Last {
 		f.end = p.Last + p.Step
