@@ -106,3 +106,18 @@ func TestEveryFieldIsShownThoughFewDiffer(t *testing.T) {
 		})
 	}
 }
+
+func TestShortInsertOfVideoInALongFilmKeepsItsFields(t *testing.T) {
+	t.Parallel()
+	const code, second = "-c:v mpeg2video -g 25 -bf 0 -q:v 8 ", "testsrc2=size=240x1080:rate=25:duration=1,pad=1920"
+	video := contents(t, videotest.Make(t, "a.m2v", code+fields+"-top 1", "testsrc2=size=240x1080:rate=50:duration=0.2,pad=1920,interlace"))
+	for name, marks := range map[string]string{"marked as interlaced": fields + "-top 1", "marked as progressive": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			film := contents(t, videotest.Make(t, "b.m2v", code+marks, second))
+			whole := slices.Concat(bytes.Repeat(film, 8), video, bytes.Repeat(film, 192))
+			plan := probe(t, newEncoder(t), remuxed(text("c.m2v", string(whole)), "-fflags +genpts -r 25", "d.mkv", "")(t))
+			assert.InDelta(t, 50, plan.FrameRate(), 0)
+		})
+	}
+}

@@ -81,7 +81,11 @@ func TestSidecarsInOtherFormats(t *testing.T) {
 	var languages []string
 	for n, track := range labels(&plan, media.Subtitles) {
 		languages = append(languages, track.Language)
-		requireCues(t, e, &plan, n, []cue.Cue{{Start: time.Second, End: 9 * time.Second, Payload: "Hi"}})
+		hi := cue.Cue{Start: time.Second, End: 9 * time.Second, Payload: "Hi"}
+		if track.Language == "en" { // frames 35 and 270, at 29.97 a second
+			hi.Start, hi.End = 1168*time.Millisecond, 9009*time.Millisecond
+		}
+		requireCues(t, e, &plan, n, []cue.Cue{hi})
 	}
 	assert.Equal(t, []string{"da", "de", "en", "es", "fr", "ko", "ja-JP"}, languages)
 	assert.Contains(t, notes, `Subtitle file "*.es.srt" lacks 1 of its cues: the times on line 6 are not like 00:01:02,500 --> 00:01:04,000.`)

@@ -3,6 +3,7 @@
 package demux
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"math"
@@ -63,7 +64,8 @@ type Track struct {
 
 	Holes []recipe.Stretch // where the file has zeros in place of pictures
 
-	Captioned bool // its packets carry closed captions
+	Interlaced []recipe.Stretch // where pictures of MPEG-2 are marked so
+	Captioned  bool             // its packets carry closed captions
 
 	latest, near, lastKey time.Duration
 	lastPosition          int64
@@ -263,6 +265,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 		return
 	}
 	s.inspect(t, p)
+	t.noteFields(p)
 	if !t.Captioned {
 		_, t.Captioned = Captions(p)
 	}
@@ -272,5 +275,25 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	}
 	if p.Key {
 		t.lastKey, t.Keys = at, append(t.Keys, recipe.Mark{At: at, Position: t.lastPosition})
+	}
+}
+
+// noteFields reads the flag by which a picture of MPEG-2 says that it is progressive.
+func (t *Track) noteFields(p *libav.Packet) {
+	const extension, ofPicture, progressive = "\x00\x00\x01\xb5", 8, 0x80
+	for rest, found := p.Data(), t.Codec == "mpeg2video"; found; {
+		if _, rest, found = bytes.Cut(rest, []byte(extension)); len(rest) < 5 || rest[0]>>4 != ofPicture {
+			continue
+		}
+		if rest[4]&progressive != 0 {
+			return
+		}
+		at, last := max(p.DTS, p.Time()-time.Second), len(t.Interlaced)-1
+		if last >= 0 && (at-t.Interlaced[last].To).Abs() < time.Second {
+			t.Interlaced[last].To = max(t.Interlaced[last].To, at)
+		} else {
+			t.Interlaced = append(t.Interlaced, recipe.Stretch{From: at, To: at})
+		}
+		return
 	}
 }

@@ -14,22 +14,43 @@ import (
 // combPixels is how many pixels a search for combs decodes: five minutes of 576i, or one of 1080i.
 const combPixels = 3e9
 
-// findComb reports whether any picture that is marked as interlaced has fields from two moments, if
-// only in a corner. It sees all of a short film, and a few pictures at many points of a long one.
-func findComb(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, pixels int) (bool, error) {
-	budget := p.Step * time.Duration(combPixels/pixels)
-	starts, each := []time.Duration{p.First}, p.Last-p.First
-	if each > budget {
-		each = motionPictures * p.Step
-		starts = glimpseTimes(t, p, int(budget/each))
+// mayHaveCombs reports whether any picture that is marked as interlaced may have fields from two moments.
+// If there are too many to search, it may. Only MPEG-2 marks each picture by itself.
+func mayHaveCombs(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture, pixels int, marked bool) (bool, error) {
+	t, budget := scan.Picture, p.Step*time.Duration(combPixels/pixels)
+	suspects := []recipe.Stretch{{From: p.First, To: p.Last}}
+	switch mpeg2 := t.Codec == "mpeg2video"; {
+	case mpeg2 && scan.Whole:
+		suspects = nil
+		for _, s := range t.Interlaced { // the times are those of decoding
+			suspects = append(suspects, recipe.Stretch{From: max(p.First, s.From), To: s.To + motionPictures*p.Step})
+		}
+	case marked || len(t.Interlaced) > 0:
+	case !mpeg2:
+		return false, nil
+	case p.Last-p.First > budget: // its samples have no marks, so it is enough to look for some
+		suspects = nil
+		for _, at := range glimpseTimes(t, p, int(budget/(motionPictures*p.Step))) {
+			suspects = append(suspects, recipe.Stretch{From: at, To: at + motionPictures*p.Step})
+		}
 	}
+	for _, s := range suspects {
+		if budget -= min(s.To, p.Last) - s.From; budget < 0 {
+			return true, nil
+		}
+	}
+	return findComb(pictures, suspects)
+}
+
+// findComb reports whether any marked picture in some stretches has fields from two moments, if only in a corner.
+func findComb(pictures *reel.Reel, stretches []recipe.Stretch) (bool, error) {
 	var grey greyer
 	defer grey.close()
-	for _, at := range starts {
-		if err := pictures.Cue(reel.Stretch{From: at, To: at + each}, reel.Careful); err != nil {
+	for _, s := range stretches {
+		if err := pictures.Cue(reel.Stretch{From: s.From, To: s.To}, reel.Careful); err != nil {
 			return false, err
 		}
-		for end := at + each; at <= end; {
+		for at := s.From; at <= s.To; {
 			_, current, next, err := pictures.At(at)
 			if err != nil {
 				return false, err

@@ -95,10 +95,10 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	}
 	f.frame(glimpses, p)
 	f.scan(glimpses, p)
-	// Film that is marked as interlaced may have video in it, and MPEG-2 marks each picture by itself.
-	marked := t.Codec == "mpeg2video" || count(glimpses, func(g glimpse) bool { return g.marked != recipe.AsMarked }) > 0
-	if marked && p.Scan == recipe.FramePerPicture && 2*f.rate.value() < maxRate {
-		if found, err := findComb(pictures, t, p, f.pixels); err != nil {
+	// Film that is marked as interlaced may have video in it.
+	marked := count(glimpses, func(g glimpse) bool { return g.marked != recipe.AsMarked }) > 0
+	if p.Scan == recipe.FramePerPicture && 2*f.rate.value() < maxRate {
+		if found, err := mayHaveCombs(pictures, scan, p, f.pixels, marked); err != nil {
 			return nil, err
 		} else if found {
 			f.showFields(p)
