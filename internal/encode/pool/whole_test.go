@@ -15,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -132,4 +133,14 @@ func TestCinemaPackageKeepsItsColours(t *testing.T) {
 		videotest.Pattern("24", 2)+",scale=1280:720:flags=neighbor,setsar=1,format=rgb48le,format=xyz12le"))
 	seen := watch(t, e, plan, media.R360, 0).Frames[0].Colour
 	assert.InDeltaSlice(t, videotest.Colour[:], seen[:], 4)
+}
+
+func TestZerosBetweenTheSamplesOfALargeFileAreNamed(t *testing.T) {
+	t.Parallel()
+	path := videotest.Make(t, "a.mp4", h264+"-g 5 -movflags faststart", picture("96:54", "5", 1500))
+	data, at := contents(t, path), positions(t, path)
+	clear(data[at[100]:at[110]])
+	_, notes, err := newEncoder(t).Probe(t.Context(), sampled(t, written(t, "b.mp4", data)))
+	require.NoError(t, err)
+	known.Bug(t, func(t require.TestingT) { assert.Contains(t, fmt.Sprint(notes), "picture is missing") })
 }
