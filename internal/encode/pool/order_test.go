@@ -209,3 +209,22 @@ func TestDamagedSourceGivesTheSameBytesInAnyOrder(t *testing.T) {
 		})
 	}
 }
+
+// A false alarm costs a start several decodes, the last on one thread.
+func TestSoundSourceIsEncodedOnceAfterASeek(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"plain.mkv": "-c:v libx264 -preset ultrafast -g 48", "a.mkv": h264, "a.ts": h264, "a.flv": h264 + aac, "a.vob": mpeg2, "a.mxf": mpeg2,
+		"open.mp4": "-c:v libx264 -preset veryfast -g 31 -x264-params open-gop=1", "prores.mov": "-c:v prores -profile:v 0",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			counted := videotest.Tamper(t, program(t))
+			plan, e := probe(t, newEncoder(t), videotest.Make(t, name, options, moving, sound(48_000, 12))), newEncoder(t, counted.Path)
+			for _, index := range []uint32{1, 2, 0} {
+				segment(t, e, plan, media.Key{Index: index})
+			}
+			assert.Equal(t, 6, counted.Encodes())
+		})
+	}
+}
