@@ -108,7 +108,7 @@ func withBoxes(file []byte, bodies map[string][]byte) (made []byte) {
 		name, body := string(file[4:8]), file[8:size]
 		if bodies[name] != nil {
 			body = bodies[name]
-		} else if strings.Contains("moov trak mdia minf stbl", name) {
+		} else if slices.Contains(strings.Fields("moov trak mdia minf stbl"), name) {
 			body = withBoxes(body, bodies)
 		}
 		made, file = slices.Concat(made, words(uint32(8+len(body))), []byte(name), body), file[size:]
@@ -139,7 +139,7 @@ func secondHeaderInQuickTime(t *testing.T) string {
 func appendedInMatroska(t *testing.T) string {
 	a, b := spliced(t, "h264", "")
 	second := contents(t, b)
-	sets := second[:bytes.Index(second, []byte("\x00\x00\x01\x06"))]
+	sets, _, _ := bytes.Cut(second, []byte("\x00\x00\x01\x06"))
 	stream := written(t, "c.h264", slices.Concat(contents(t, a), sets, bytes.ReplaceAll(second, sets, nil)))
 	timed := remuxed(func(*testing.T) string { return stream }, "-r 24", "d.mp4", "")
 	return remuxed(timed, "", "e.mkv", "")(t)
