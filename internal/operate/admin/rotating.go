@@ -2,7 +2,9 @@ package admin
 
 import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
@@ -25,4 +27,18 @@ func (h *Handler) halfRotated(own api.Process) bool {
 		}
 	}
 	return false
+}
+
+// removedWithSecret lists the removed nodes that last ran with the present secret. One that never
+// said which it had is taken to have the first.
+func (h *Handler) removedWithSecret() (ids []string) {
+	present := h.Cluster.Secrets
+	present.Next = peer.Secret{}
+	for _, id := range roster.Removed(h.Ledger) {
+		said, ok := h.Ledger.Setting(secretsPrefix + id.String())
+		if string(said) == present.Fingerprint() || !ok && len(present.Old) == 0 {
+			ids = append(ids, id.String())
+		}
+	}
+	return ids
 }

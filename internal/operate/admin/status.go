@@ -92,6 +92,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	process := h.Process()
 	reply.Unready, reply.History = process.Unready, process.History
 	reply.Recovered, reply.AwaitsRestore, reply.HalfRotated = h.Consensus.History().Recovered(), h.awaitsRestore(), h.halfRotated(process)
+	reply.RemovedWithSecret, reply.Blank = h.removedWithSecret(), h.Ledger.Applied() == 0
 	// A node that is up has followed this history since it was heard.
 	reply.Apart = slices.DeleteFunc(process.Apart, func(id string) bool {
 		return slices.ContainsFunc(reply.Nodes, func(n api.Node) bool { return n.ID == id && n.Up })

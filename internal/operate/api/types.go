@@ -42,6 +42,10 @@ type Cluster struct {
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 	// HalfRotated says that a rotation of the secret is under way, was cut short, or left a node out.
 	HalfRotated bool `json:"half_rotated,omitempty"`
+	// RemovedWithSecret lists the removed nodes whose cluster file still has the secret.
+	RemovedWithSecret []string `json:"removed_with_secret,omitempty"`
+	// Blank says that this node's ledger is empty.
+	Blank bool `json:"blank,omitempty"`
 	// Version is that of the formats that the cluster writes. It rises once every node reads a
 	// higher one. NewestVersion is the highest that the answering node reads.
 	Version       int `json:"version"`

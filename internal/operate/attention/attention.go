@@ -36,6 +36,7 @@ func List(c api.Cluster, all bool) []string {
 	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(c.Unreached) >= len(c.Nodes)
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Coordinator == "", "No coordinator: saved segments are served, and cold ones refused.")
+	note(c.Coordinator == "" && c.Blank && !lost, `%s has no ledger. If a majority of nodes lost their folders, the cluster waits for "wick recover".`, c.Node)
 	note(c.Coordinator != "" && c.Partial != "", "The coordinator did not answer: %s", c.Partial)
 	note(c.Partial != "" && !lost && len(c.Unreached) > 0, "%s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Unready != "", "%s is not ready: %s", c.Node, c.Unready)
@@ -64,8 +65,10 @@ func List(c api.Cluster, all bool) []string {
 	note(lasts > 0 && lasts < roomWarning, "At the viewers' pace, the disks are full in %s.", Span(lasts))
 	note(c.Restoring, "A ledger restore is running. If it was cut short, run it again.")
 	note(c.HalfRotated, `A rotation of the secret is unfinished, so the old one may still work: run "wick secret rotate" again, and give every node its file.`)
+	note(len(c.RemovedWithSecret) > 0, "The secret is older than the removal of %s. %s", Names(c.RemovedWithSecret, all), RemovedKeepRights)
+	// A ledger that is empty or stale says nothing of what the members run.
 	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < c.NewestVersion })
-	note(len(older) > 0, "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
+	note(len(older) > 0 && c.Coordinator != "" && c.Unready == "", "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
 	note(c.PrewarmPaused, "Prewarm is paused.")
 	for i, t := range c.Broken {
 		note(all || i < maxNames, "Title %s is broken, as %s found: %s", t.ID, t.Node, t.Reason)
