@@ -58,6 +58,14 @@ func (v *rejoiner) found() {
 	}
 }
 
+// foundedAgain reports whether a message of another history shows this node's founding to be the second.
+// Its members have never changed, so a later node that counts it as a member is of a cluster that had grown before.
+func (n *Node) foundedAgain(from member.ID, m *message) bool {
+	own, r := n.History(), n.membership()
+	asMember := m.Kind == kindAppend || m.Kind == kindPreVote || m.Kind == kindRollCall
+	return asMember && own != 0 && !own.Recovered() && m.Lineage.Parent != own && r.known() && r.Index == 0 && from > r.highest()
+}
+
 // Found writes a log for a stopped node whose state machine has applied through the given index,
 // which may be zero. Other members may start on empty folders, or be given the same state.
 func Found(dir string, self member.ID, members []member.Member, applied member.LogIndex) error {

@@ -60,3 +60,33 @@ func TestARecoveryTakesTheMembersThatItIsGiven(t *testing.T) {
 		require.False(t, s.node(2).Recovering())
 	})
 }
+
+func TestASecondFoundingEndsWhenALaterMemberCalls(t *testing.T) {
+	forSeeds(t, func(t *testing.T, seed uint64) {
+		simulateFounding(t, seed, 7, func(s *sim) {
+			founders, first := []member.ID{1, 2, 3}, s.requireOneHistory()
+			s.crash(founders...)
+			s.commit(5)
+			s.wipe(founders...)
+			second := &history{}
+			for _, id := range founders {
+				s.disks[id].machine.history = second
+			}
+			s.partition(founders...)
+			s.mu.Lock()
+			s.leaders = map[member.Epoch]member.ID{} // the two histories share their epochs
+			s.mu.Unlock()
+			s.startFromFile(3, founders...)
+			s.eventually(time.Minute, "a second founding", func() bool { return s.node(1).isReady() && s.node(2).isReady() && s.node(3).isReady() })
+
+			s.cut(nil)
+			for _, id := range founders {
+				s.eventually(time.Minute, "it to stop", s.node(id).Superseded)
+			}
+			for _, id := range s.all()[len(founders):] {
+				require.False(t, s.node(id).Superseded())
+				require.Equal(t, first, s.node(id).History())
+			}
+		})
+	})
+}

@@ -157,9 +157,13 @@ const divergedName = "diverged"
 func (n *Node) diverge(from member.ID, r *membership) {
 	n.log.Error("this node committed entries with old members while the cluster went on without it; it keeps them, and serves no more",
 		"told_by", from, "committed", n.state.Commit, "members_changed_at", r.Index)
-	n.diverged.Store(true)
 	n.beyond.Store(r)
 	n.broadcast(&message{Kind: kindKnown, Membership: r}, nil)
+	n.markDiverged()
+}
+
+func (n *Node) markDiverged() {
+	n.diverged.Store(true)
 	if err := errors.Join(createEmpty(n.fs, n.fs.PathJoin(n.dir, divergedName)), syncFolder(n.fs, n.dir)); err != nil {
 		n.log.Error("can't mark the folder as diverged", "error", err)
 	}
