@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // startFromFile starts nodes with a cluster file that lists only the first so many members.
@@ -64,19 +65,8 @@ func TestARecoveryTakesTheMembersThatItIsGiven(t *testing.T) {
 func TestASecondFoundingEndsWhenALaterMemberCalls(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulateFounding(t, seed, 7, func(s *sim) {
-			founders, first := []member.ID{1, 2, 3}, s.requireOneHistory()
-			s.crash(founders...)
-			s.commit(5)
-			s.wipe(founders...)
-			second := &history{}
-			for _, id := range founders {
-				s.disks[id].machine.history = second
-			}
-			s.partition(founders...)
-			s.mu.Lock()
-			s.leaders = map[member.Epoch]member.ID{} // the two histories share their epochs
-			s.mu.Unlock()
-			s.startFromFile(3, founders...)
+			first := s.requireOneHistory()
+			founders := s.wipeFoundersOutOfReach()
 			s.eventually(time.Minute, "a second founding", func() bool { return s.node(1).isReady() && s.node(2).isReady() && s.node(3).isReady() })
 
 			s.cut(nil)
@@ -88,5 +78,31 @@ func TestASecondFoundingEndsWhenALaterMemberCalls(t *testing.T) {
 				require.Equal(t, first, s.node(id).History())
 			}
 		})
+	})
+}
+
+// wipeFoundersOutOfReach starts the first three nodes on empty folders, with a file that lists only them, and cut off from the rest.
+func (s *sim) wipeFoundersOutOfReach() (founders []member.ID) {
+	founders = []member.ID{1, 2, 3}
+	s.crash(founders...)
+	s.commit(5)
+	s.wipe(founders...)
+	second := &history{}
+	for _, id := range founders {
+		s.disks[id].machine.history = second
+	}
+	s.partition(founders...)
+	s.mu.Lock()
+	s.leaders = map[member.Epoch]member.ID{} // the two histories share their epochs
+	s.mu.Unlock()
+	s.startFromFile(3, founders...)
+	return founders
+}
+
+func TestWipedFoundersWaitForLaterMembersThatNoFileNames(t *testing.T) {
+	simulateFounding(t, 1, 7, func(s *sim) {
+		s.wipeFoundersOutOfReach()
+		time.Sleep(time.Minute)
+		known.Bug(t, func(t require.TestingT) { require.False(t, s.node(1).Founded()) })
 	})
 }
