@@ -30,6 +30,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
+	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -107,7 +108,9 @@ type node struct {
 	worker    *worker.Worker
 	encoder   encode.Encoder
 
-	present
+	present   *present.Watch
+	unsettled func() *ledger.Unsettled
+
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count
 	leaving atomic.Bool
 	halted  chan error
@@ -116,8 +119,8 @@ type node struct {
 	rescueWith atomic.Pointer[[]member.Member] // set once the node has accepted a loss
 }
 
-// Run runs a node until ctx ends or the node fails. It serves saved segments from the start,
-// while it catches up with the cluster.
+// Run runs a node until ctx ends or the node fails. It listens from the start, and holds
+// requests while it catches up with the cluster.
 func Run(ctx context.Context, cfg Config) (err error) {
 	defer cfg.Listener.Close()
 	n := &node{Config: cfg, started: time.Now(), boot: newBoot(), metrics: prometheus.NewRegistry(), halted: make(chan error, 1)}

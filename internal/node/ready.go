@@ -9,6 +9,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -18,16 +19,14 @@ const (
 	// electionGrace keeps a node ready through most elections, which every node sees at once. It
 	// leaves a viewer of a node that is cut off the time to start on another.
 	electionGrace = 1300 * time.Millisecond
-	// maxLag is how far a ready node's ledger may trail the coordinator's.
-	maxLag      = 2 * time.Second
-	bootTimeout = 5 * time.Second
+	bootTimeout   = 5 * time.Second
 )
 
 // The reasons for which a node is not ready.
 var (
 	errLeaving    = errors.New("stopping")
 	errRemoved    = errors.New("being removed from the cluster")
-	errCatchingUp = errors.New("catching up with the cluster")
+	errCatchingUp = errors.New("catching up with the cluster, so what it knows may be stale")
 	errNoLeader   = errors.New("no coordinator is in reach")
 	errLagging    = errors.New("its ledger lags behind the coordinator's")
 	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, and start the node on an empty one")
@@ -58,11 +57,11 @@ func (n *node) unready() error {
 		return errSuperseded
 	case !n.consensus.Founded():
 		return errUnfounded
-	case !n.noted.Load() || n.wasFrozen():
+	case !n.noted.Load() || n.present.Unconfirmed() || n.present.Overslept(time.Now()):
 		return errCatchingUp
 	case n.demand.UnconfirmedFor() > electionGrace:
 		return errNoLeader
-	case n.consensus.Lag() > maxLag:
+	case n.consensus.Lag() > present.MaxLag:
 		return errLagging
 	}
 	return nil

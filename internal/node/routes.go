@@ -36,7 +36,7 @@ func (n *node) routes() http.Handler {
 		Roster:  roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View}),
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
 		UnlistedFolder: n.archive.Unlisted, Archive: n.archive, Notes: n.copies.Provenance,
-		Vouch: n.vouchForTokens, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: n.acceptLoss,
+		Present: n.present, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: n.acceptLoss,
 	})
 	n.spawn(operators.KeepRestrictions)
 	mux.Handle("/api/", operators)

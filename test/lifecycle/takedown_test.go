@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -140,18 +141,31 @@ func TestAfterAPowerCutAnOldNodeWaitsAndACurrentOneDoesNot(t *testing.T) {
 	s.requireDecisionsHold(current, old)
 }
 
-func TestWithoutAMajorityANodeServesWhatItsNewestStateAllows(t *testing.T) {
+func TestANodeThatStartsOrWakesWithoutAMajorityServesNothing(t *testing.T) {
 	s := newShelf(t)
-	s.takeDown()
-	n := s.Nodes[0].Holders(opening("kept"))[0]
-	require.NoError(t, n.API.Release(t.Context(), []string{"withdrawn"}))
-	require.NoError(t, n.API.Withdraw(t.Context(), []string{"withdrawn"})) // no later entry says that this one is committed
-	rig.Kill(s.Nodes...)
+	other, n := s.Nodes[1], s.Nodes[2]
+	refuses := func() {
+		n.Get("/titles/withdrawn/360p/index.m3u8").Refused(t)
+		_, err := n.API.StaleTitle(t.Context(), "withdrawn")
+		require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)
+		status, err := n.API.Cluster(t.Context())
+		require.NoError(t, err)
+		require.Contains(t, status.Unready, "may be stale")
+	}
+	n.Pause()
+	_, said := rig.Run(t, rig.Binary(t), "catalog", "withdraw", "withdrawn", "--server", other.URL, "--token", s.Token)
+	require.Contains(t, said, n.ID)
+	time.Sleep(2 * time.Second) // the length of the pause
+	rig.Kill(s.Nodes[0], other)
+	n.Resume()
+	refuses()
 
-	s.pester(n, func() {
-		n.Start()
-		awaitAnswer(t, n)
-		require.Equal(t, s.saved["kept"], n.Segment(opening("kept")).Whole(t))
-		n.Segment(opening("withdrawn")).Refused(t)
-	})
+	n.Kill()
+	n.Start()
+	awaitAnswer(t, n)
+	refuses()
+
+	other.Start()
+	rig.Await(t, "it is ready", n.Ready)
+	require.Equal(t, http.StatusNotFound, n.Segment(opening("withdrawn")).Status)
 }

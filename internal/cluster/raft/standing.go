@@ -11,15 +11,15 @@ import (
 // Standing says how far a node that has started can vouch for its state machine.
 //
 // Replaying a log leads through every past state, and the folder may be old. So the machine speaks
-// for the present only once the node has caught up, or once it has listened and found nobody who
-// knows more. A node that has heard of more waits for it, and never serves from its own log.
+// for the present only once the node has caught up, or once a roll call that could elect a
+// leader has found no better log. Silence proves nothing, however long it lasts.
 type Standing uint8
 
 // The standings.
 const (
 	Behind  Standing = iota // it replays its log, listens for the others, or knows that they have more
-	Adrift                  // it hears of nothing newer, but its folder has lost some of what it knew
-	Alone                   // it hears of nothing newer than its own log, which may end in Unsettled commands
+	Adrift                  // it hears of nothing newer, but from too few nodes, or its folder has lost some of what it knew
+	Alone                   // a majority has nothing newer than its own log, which may end in Unsettled commands
 	Current                 // it has applied all that was committed before it started
 )
 
@@ -33,6 +33,7 @@ type standing struct {
 
 type ownLog struct {
 	whole     bool
+	measured  bool // against a roll call
 	unsettled [][]byte
 	aloneAt   time.Time
 }
@@ -57,7 +58,7 @@ func (n *Node) standingOfLog() Standing {
 	switch own := n.standing.own.Load(); {
 	case own == nil || n.standing.outdated.Load() || time.Now().Before(own.aloneAt):
 		return Behind
-	case !own.whole:
+	case !own.whole || !own.measured:
 		return Adrift
 	}
 	return Alone
@@ -88,8 +89,8 @@ func (v *rejoiner) listen() error {
 func (v *rejoiner) measureAgainst(best wal.Position) {
 	if _, last := v.disk.Bounds(); last.Before(best) {
 		v.standing.outdated.Store(true)
-	} else if own := *v.standing.own.Load(); best.Index > 0 && v.now.Before(own.aloneAt) {
-		own.aloneAt = v.now
+	} else if own := *v.standing.own.Load(); best.Index > 0 && !own.measured {
+		own.measured, own.aloneAt = true, v.now
 		v.standing.own.Store(&own)
 	}
 }
@@ -101,10 +102,4 @@ func (v *rejoiner) forgetSilentLeader() {
 		v.leaderID = member.None
 		v.standing.outdated.Store(false)
 	}
-}
-
-// Trails reports whether the node knows of a leader, and has lagged behind it for so long.
-func (n *Node) Trails(by time.Duration) bool {
-	leader, _ := n.Leader()
-	return leader != member.None && n.Lag() > by
 }

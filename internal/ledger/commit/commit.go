@@ -92,10 +92,25 @@ func (c *Client) send(ctx context.Context, data []byte) (result *ledger.Result, 
 	return result, nil
 }
 
+type provisoKey struct{}
+
+// Provided gives a context in which no attempt is made once check fails. Unlike the end of a context,
+// that is asked at the moment of sending, so it holds just after the process was paused too.
+func Provided(ctx context.Context, check func() error) context.Context {
+	return context.WithValue(ctx, provisoKey{}, check)
+}
+
 // AtLeader calls try with the leader until it succeeds or ctx ends. Each attempt's context ends
 // when that leader is replaced, so that a paused one holds up nobody.
 func (c *Client) AtLeader(ctx context.Context, try func(ctx context.Context, leader member.ID) error) error {
+	check, _ := ctx.Value(provisoKey{}).(func() error)
+	ctx = Provided(ctx, nil) // an attempt that has begun takes all its steps
 	for {
+		if check != nil {
+			if err := check(); err != nil {
+				return err
+			}
+		}
 		c.mu.Lock()
 		term := c.term
 		c.mu.Unlock()

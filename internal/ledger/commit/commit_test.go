@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -133,4 +134,19 @@ func TestARetriedSettingDoesNotUndoALaterOne(t *testing.T) {
 	require.EqualValues(t, 4, leader.ledger.Applied(), "the pause was sent twice")
 	_, paused := leader.ledger.Setting(ledger.PrewarmPaused)
 	require.False(t, paused)
+}
+
+func TestCommitMakesNoFurtherAttemptOnceItsProvisoFails(t *testing.T) {
+	e := &election{leader: 2, paused: 2, stuck: make(chan struct{})}
+	client := firstOfThree(t, e)
+	var verdict atomic.Pointer[error]
+	verdict.Store(new(error))
+	tooLate := errors.New("too late")
+	go func() {
+		<-e.stuck
+		verdict.Store(&tooLate)
+		e.elect(3)
+	}()
+	_, err := client.Commit(Provided(t.Context(), func() error { return *verdict.Load() }), ledger.Command{})
+	require.ErrorIs(t, err, tooLate)
 }

@@ -3,7 +3,6 @@ package admin
 
 import (
 	"context"
-	"errors"
 	"log/slog"
 	"net/http"
 	"net/http/pprof"
@@ -17,7 +16,6 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
@@ -41,6 +39,17 @@ type Consensus interface {
 	History() member.History
 }
 
+// Present says how far the node can vouch for its ledger.
+type Present interface {
+	// Await reports whether it can, by a time at the latest. AwaitStatus asks only that it has no cause to wait.
+	Await(ctx context.Context, until time.Time) bool
+	AwaitStatus(ctx context.Context, until time.Time) bool
+	// Overslept reports whether a request that was read at a time may have waited through a pause.
+	Overslept(read time.Time) bool
+	// Lacking lists the members that have not said, before ctx ends, that they have the last decision.
+	Lacking(ctx context.Context, up member.Set) []member.ID
+}
+
 // Committer changes the ledger by way of the leader.
 type Committer interface {
 	Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error)
@@ -59,6 +68,7 @@ type Config struct {
 	Cluster     *clusterfile.File
 	Ledger      *ledger.Ledger
 	Consensus   Consensus
+	Present     Present
 	Commit      Committer
 	Coordinator Coordinator
 	Sources     importer.Sources
@@ -77,9 +87,6 @@ type Config struct {
 	RememberDeletions func(context.Context) error
 	Notes             Notes
 	Archive           backup.Archive
-
-	// Vouch reports whether the node, by a time, knows of no ledger that is ahead of its own.
-	Vouch func(ctx context.Context, until time.Time) bool
 
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
@@ -109,7 +116,7 @@ func New(cfg Config) *Handler {
 	h.serveImportsToPeers()
 	h.serveRecallToPeers()
 	for pattern, serve := range h.titleRoutes() {
-		h.mux.HandleFunc(pattern, asCaller(serve))
+		h.mux.HandleFunc(pattern, serve)
 		h.aboutTitles[pattern] = true
 	}
 
@@ -119,11 +126,11 @@ func New(cfg Config) *Handler {
 	h.handle("GET /api/v1/starts", h.starts)
 	h.handle("POST /api/v1/sign", h.sign)
 	h.handle("GET /api/v1/keys", h.keys)
-	h.handle("POST /api/v1/keys/rotate", h.rotateKeys)
-	h.handle("POST /api/v1/token/rotate", h.rotateToken)
+	h.handle("POST /api/v1/keys/rotate", h.restricts(h.rotateKeys))
+	h.handle("POST /api/v1/token/rotate", h.restricts(h.rotateToken))
 	h.handle("GET /api/v1/tokens", h.titleTokens)
 	h.handle("POST /api/v1/tokens/{name}", h.createTitleToken)
-	h.handle("DELETE /api/v1/tokens/{name}", h.revokeTitleToken)
+	h.handle("DELETE /api/v1/tokens/{name}", h.restricts(h.revokeTitleToken))
 
 	h.handle("POST /api/v1/prewarm/pause", h.pausePrewarm(true))
 	h.handle("POST /api/v1/prewarm/resume", h.pausePrewarm(false))
@@ -153,13 +160,13 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 		"GET /api/v1/titles/{id}":                       h.json(h.title),
 		"PUT /api/v1/titles/{id}":                       h.putTitle,
 		"PATCH /api/v1/titles/{id}":                     h.putTitle,
-		"DELETE /api/v1/titles/{id}":                    h.json(h.forEach("deleted", h.deleteTitle)),
+		"DELETE /api/v1/titles/{id}":                    h.json(h.restricts(h.forEach("deleted", h.deleteTitle))),
 		"GET /api/v1/titles/{id}/jobs":                  h.json(h.jobs),
 		"GET /api/v1/segments/{id}/{rendition}/{index}": h.json(h.segment),
 		"POST /api/v1/catalog":                          h.importCatalog,
-		"POST /api/v1/catalog/withdraw":                 h.json(h.forEach("withdrawn", h.withdraw(true))),
+		"POST /api/v1/catalog/withdraw":                 h.json(h.restricts(h.forEach("withdrawn", h.withdraw(true)))),
 		"POST /api/v1/catalog/release":                  h.json(h.forEach("released", h.withdraw(false))),
-		"POST /api/v1/catalog/delete":                   h.json(h.forEach("deleted", h.deleteTitle)),
+		"POST /api/v1/catalog/delete":                   h.json(h.restricts(h.forEach("deleted", h.deleteTitle))),
 		"GET /api/v1/catalog/deletions":                 h.json(h.deletions),
 		"POST /api/v1/imports":                          h.startImport,
 		"GET /api/v1/imports/{id}":                      h.json(h.importState),
@@ -172,6 +179,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set(api.ReadsHeader, strconv.Itoa(int(member.Newest)))
+	r = h.asCaller(r)
 	if err := h.authorize(r); err != nil {
 		h.refuse(w, r, err)
 		return
@@ -203,38 +211,4 @@ func (h *Handler) current(ctx context.Context) error {
 		return refusal(http.StatusServiceUnavailable, "%s can't confirm that it is current: it is catching up, or reaches no majority", h.Self)
 	}
 	return nil
-}
-
-// commit changes the ledger, and waits until this node shows the change.
-func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	result, err := h.commitAsCaller(ctx, cmd)
-	if refused, ok := errors.AsType[*api.Error](err); ok {
-		return nil, refused
-	}
-	if errors.Is(err, commit.ErrTooLarge) {
-		return nil, refusal(http.StatusRequestEntityTooLarge, "%v", err)
-	}
-	if errors.Is(err, commit.ErrUpgrading) {
-		return nil, refusal(http.StatusConflict, "%v", err)
-	}
-	if err != nil {
-		return nil, outcomeUnknown(err)
-	}
-	if result.Refused != "" {
-		return nil, refusal(http.StatusConflict, "%s", result.Refused)
-	}
-	_ = h.current(ctx) // the change is durable either way
-	return result, nil
-}
-
-func outcomeUnknown(err error) error {
-	return refusal(http.StatusServiceUnavailable, "the change may or may not have been made, and is safe to repeat: %v", err)
-}
-
-// set changes settings.
-func (h *Handler) set(ctx context.Context, settings ...ledger.Setting) error {
-	_, err := h.commit(ctx, ledger.Command{Settings: settings})
-	return err
 }

@@ -61,6 +61,7 @@ func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.Res
 	if err := h.authorize(r); err != nil { // which may have changed meanwhile
 		return api.RestoreResult{}, err
 	}
+	callerOf(r.Context()).byFile = h.holdsClusterFile(r)        // whose token the restore itself may replace
 	return h.mergeBackup(context.WithoutCancel(r.Context()), b) // once begun, it runs to its end
 }
 
@@ -75,7 +76,7 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 	} else if err != nil {
 		return result, err
 	}
-	var first, last []ledger.Setting
+	var first []ledger.Setting
 	revokes := merge.Trusted && !merge.Seen
 	if revokes { // a revoked key must not open the titles that return
 		if first, err = h.revokedKeys(b.Ledger); err != nil {
@@ -97,15 +98,17 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 	if err := h.takeInNotes(ctx, notes, &result, b.Ledger); err != nil {
 		return result, err
 	}
-	if revokes { // the caller's own token may go, so this waits until little else can fail
-		if last, err = h.revokedTokens(b.Ledger, merge.Related, &result); err != nil {
-			return result, err
-		}
-		last = append(last, h.lostTokens(b.Ledger, merge.Related, notes, &result)...)
-	}
 	result.Foreign, result.Reopened = !merge.Trusted, h.awaitsRestore()
-	last = append(append(last, merge.Merged...), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
-	if err := h.set(ctx, last...); err != nil {
+	soFar := result
+	_, err = h.decide(ctx, func(last *ledger.Command) (err error) {
+		if result = soFar; revokes { // the caller's own token may go, so this waits until little else can fail
+			last.Settings, err = h.revokedTokens(b.Ledger, merge.Related, &result)
+			last.Settings = append(last.Settings, h.lostTokens(b.Ledger, merge.Related, notes, &result)...)
+		}
+		last.Settings = append(append(last.Settings, merge.Merged...), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
+		return err
+	})
+	if err != nil {
 		return result, err
 	}
 	// An archive can take long to list, so viewers don't wait for that.

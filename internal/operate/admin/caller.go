@@ -2,57 +2,156 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/commit"
 )
 
-// A request about titles can commit long after its token was checked: its body may come slowly, and its
-// sources may take hours. So its commands carry the settings by which the token was last found good,
-// and the ledger refuses them if those have changed.
+// A request can commit long after it was sent: it may lie in the socket of a paused node, its body may
+// come slowly, and its sources may take hours. So a change begins only while its client waits for it. Its
+// commands carry the settings that they were worked out from, and the one by which the token was last
+// found good, and the ledger refuses them if those have changed.
+
+// caller is the request for which the node acts.
+type caller struct {
+	*http.Request
+	read   time.Time
+	byFile bool        // it acts by the authority of the cluster file, and rests on no token
+	begun  atomic.Bool // one of its commands is in the log, so the rest follow
+}
 
 type callerKey struct{}
 
-func withCaller(ctx context.Context, r *http.Request) context.Context {
-	return context.WithValue(ctx, callerKey{}, r)
+func withCaller(ctx context.Context, c *caller) context.Context {
+	return context.WithValue(ctx, callerKey{}, c)
 }
 
-func callerOf(ctx context.Context) *http.Request {
-	r, _ := ctx.Value(callerKey{}).(*http.Request)
-	return r
+// callerOf is nil for what the node does by itself.
+func callerOf(ctx context.Context) *caller {
+	c, _ := ctx.Value(callerKey{}).(*caller)
+	return c
 }
 
-// asCaller makes a route's commands depend on its caller's token.
-func asCaller(serve http.HandlerFunc) http.HandlerFunc {
-	return func(w http.ResponseWriter, r *http.Request) { serve(w, r.WithContext(withCaller(r.Context(), r))) }
+// asCaller makes all that a request changes depend on its caller. A change of the members is no
+// command, so its token is checked before each attempt.
+func (h *Handler) asCaller(r *http.Request) *http.Request {
+	c := &caller{Request: r, read: time.Now(), byFile: isRecovery(r)}
+	return r.WithContext(commit.Provided(withCaller(r.Context(), c), func() error {
+		return errors.Join(h.mayBegin(c), h.checkCaller(c))
+	}))
 }
 
-// commitAsCaller commits a command, unless the context has a caller whose token is no longer good.
-func (h *Handler) commitAsCaller(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	r := callerOf(ctx)
-	if r == nil {
-		return h.Commit.Commit(ctx, cmd)
+func (h *Handler) checkCaller(c *caller) error {
+	if c.byFile {
+		return nil
 	}
-	if err := h.refuseInDraft("deletes nothing"); err != nil && len(cmd.Delete) > 0 {
-		return nil, err
+	return h.checkToken(c.Request)
+}
+
+// Either client may since have repeated its change at another node, and then undone it.
+var (
+	errGone      = refusal(http.StatusServiceUnavailable, "the client has hung up, so its change was stopped")
+	errOverslept = refusal(http.StatusServiceUnavailable, "the node was paused, so the change was stopped: repeat it if it is still wanted")
+)
+
+func (h *Handler) mayBegin(c *caller) error {
+	switch {
+	case c.begun.Load():
+		return nil
+	case c.Context().Err() != nil:
+		return errGone
+	case h.Present.Overslept(c.read):
+		return errOverslept
 	}
-	name := tokenSetting
-	if title, ok := titleTokenName(bearer(r)); ok {
-		name = titleTokenPrefix + title
+	return nil
+}
+
+// restOn makes a command depend on a setting as it is now. Call it before the setting is read.
+func (h *Handler) restOn(cmd *ledger.Command, name string) {
+	if value, _ := h.Ledger.Setting(name); h.Ledger.Version() >= member.Version3 {
+		cmd.If = append(cmd.If, ledger.Setting{Name: name, Value: value})
+	}
+}
+
+// decide is the only way in which the API changes the ledger. It has work make a command from a
+// current ledger, and does so again if a setting that the command rests on changes first.
+func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	c := callerOf(ctx)
+	if c != nil { // a repeated attempt must find its result, even if that revoked the token
+		ctx = commit.Provided(ctx, func() error { return h.mayBegin(c) })
 	}
 	for {
-		if err := h.current(ctx); err != nil {
+		cmd, err := h.workOut(ctx, c, work)
+		if err != nil {
 			return nil, err
 		}
-		if value, _ := h.Ledger.Setting(name); h.Ledger.Version() >= member.Version3 {
-			cmd.If = []ledger.Setting{{Name: name, Value: value}}
-		}
-		if err := h.checkToken(r); err != nil {
-			return nil, err
-		}
-		if result, err := h.Commit.Commit(ctx, cmd); err != nil || result.Refused != ledger.Unmet {
-			return result, err
+		switch result, err := h.Commit.Commit(ctx, cmd); {
+		case err != nil:
+			return nil, explainCommit(err)
+		case result.Refused == "":
+			if c != nil {
+				c.begun.Store(true)
+			}
+			_ = h.current(ctx) // the change is durable either way
+			return result, nil
+		case result.Refused != ledger.Unmet:
+			return nil, refusal(http.StatusConflict, "%s", result.Refused)
 		}
 	}
+}
+
+func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Command) error) (cmd ledger.Command, err error) {
+	if c != nil && c.begun.Load() { // its later steps outlast an election
+		if err := h.Consensus.Barrier(ctx); err != nil {
+			return cmd, outcomeUnknown(err)
+		}
+	} else if err := h.current(ctx); err != nil {
+		return cmd, err
+	}
+	if c != nil {
+		h.restOn(&cmd, settingOf(bearer(c.Request)))
+		if err := h.checkCaller(c); err != nil {
+			return cmd, err
+		}
+		if err := h.mayBegin(c); err != nil {
+			return cmd, err
+		}
+	}
+	return cmd, work(&cmd)
+}
+
+// commit decides a command that rests on no setting but the caller's token, and waits until this node shows the change.
+func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	return h.decide(ctx, func(conditional *ledger.Command) error {
+		cmd.If = conditional.If
+		*conditional = cmd
+		return nil
+	})
+}
+
+// set changes settings.
+func (h *Handler) set(ctx context.Context, settings ...ledger.Setting) error {
+	_, err := h.commit(ctx, ledger.Command{Settings: settings})
+	return err
+}
+
+func explainCommit(err error) error {
+	switch {
+	case errors.Is(err, commit.ErrTooLarge):
+		return refusal(http.StatusRequestEntityTooLarge, "%v", err)
+	case errors.Is(err, commit.ErrUpgrading):
+		return refusal(http.StatusConflict, "%v", err)
+	}
+	return outcomeUnknown(err)
+}
+
+func outcomeUnknown(err error) error {
+	return refusal(http.StatusServiceUnavailable, "the change may or may not have been made, and is safe to repeat: %v", err)
 }

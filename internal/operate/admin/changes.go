@@ -49,8 +49,11 @@ func (h *Handler) forEach(deed string, add func(ctx context.Context, id string, 
 }
 
 // commitInSteps commits many deletions a few at a time, because every node stops applying viewers'
-// records for each entry. Once begun, it runs to its end.
+// records for each entry. Once begun, it runs to its end, unless the node is paused.
 func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
+	if err := h.refuseInDraft("deletes nothing"); err != nil && len(cmd.Delete) > 0 {
+		return err
+	}
 	ctx = context.WithoutCancel(ctx)
 	for {
 		left := cmd.Delete[min(len(cmd.Delete), deleteStep):]
@@ -60,6 +63,9 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 			return err
 		}
 		time.Sleep(commit.Rest(time.Since(began)))
+		if h.Present.Overslept(callerOf(ctx).read) {
+			return errOverslept
+		}
 		cmd = ledger.Command{Delete: left}
 	}
 }
@@ -154,7 +160,11 @@ func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 	added, err := h.changeTitle(r)
 	var reply any
 	if err == nil {
-		reply, err = h.detail(r.Context(), r.PathValue("id"), false)
+		var title api.Title
+		title, err = h.detail(r.Context(), r.PathValue("id"), false)
+		if reply = title; err == nil && !added && title.State != api.Available {
+			reply = h.withUnconfirmed(r.Context(), title)
+		}
 	}
 	switch {
 	case err != nil:

@@ -32,7 +32,7 @@ func (h *Handler) revokedTokens(backup *ledger.Ledger, related bool, result *api
 	if err := errors.Join(saltsErr, err); err != nil {
 		return nil, err
 	}
-	if merged := salts.merge(savedSalts, related); merged != salts {
+	if merged := salts.merge(savedSalts, related); !reflect.DeepEqual(merged, salts) {
 		settings, result.NewToken = append(settings, merged.setting()), result.NewToken || merged.Current != salts.Current
 	}
 	// A revocation leaves no trace, so a title token holds only if both have it.
@@ -75,6 +75,9 @@ func (s tokenSalts) merge(backup tokenSalts, related bool) tokenSalts {
 		return backup
 	case s.Previous != backup.Current:
 		s.Previous, s.PreviousUntil = "", time.Time{}
+	}
+	if s.Earlier != nil {
+		s.Earlier = slices.DeleteFunc(slices.Clone(s.Earlier), func(g graced) bool { return g.Salt != backup.Current })
 	}
 	return s
 }

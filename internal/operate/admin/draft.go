@@ -3,9 +3,6 @@ package admin
 import (
 	"context"
 	"net/http"
-
-	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
 )
 
 // Between a recovery and its restore the ledger is a draft. It may honour tokens that were revoked,
@@ -28,7 +25,7 @@ func (h *Handler) checkDraft(r *http.Request) error {
 	switch _, pattern := h.mux.Handler(r); {
 	case emptiesNode[pattern]:
 		return h.refuseInDraft("removes no node")
-	case peer.Caller(r) != member.None || h.Cluster.HeldBy(r) || onlyReads(r) && !givesAccess[pattern]:
+	case h.holdsClusterFile(r) || onlyReads(r) && !givesAccess[pattern]:
 		return nil
 	}
 	return refusal(http.StatusConflict, "the cluster waits for its backup, which may revoke this token: give --cluster")

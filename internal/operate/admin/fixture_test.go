@@ -31,21 +31,24 @@ var errCutOff = errors.New("cut off")
 
 // follower is a node whose ledger lags the leader's until a barrier brings it up to date.
 type follower struct {
+	handler *Handler
 	url     string
 	file    *clusterfile.File
 	client  *api.Client
 	scratch string
 
-	mu            sync.Mutex
-	leader, local *ledger.Ledger
-	log           [][]byte
-	cutOff        bool
-	history       member.History
-	fingerprint   string
-	build         string
-	failures      []wire.FailedSegment // nil if the coordinator does not answer
-	probes        int
-	maxCommand    int
+	mu                 sync.Mutex
+	leader, local      *ledger.Ledger
+	log                [][]byte
+	cutOff             bool
+	inDoubt, overslept bool
+	lacking            []member.ID
+	history            member.History
+	fingerprint        string
+	build              string
+	failures           []wire.FailedSegment // nil if the coordinator does not answer
+	probes             int
+	maxCommand         int
 	// Each of these runs once: during the next probe, and just before the next change of the catalogue.
 	onProbe, onCommit atomic.Pointer[func()]
 }
@@ -58,8 +61,8 @@ func newFollower(t *testing.T) *follower {
 		leader: ledger.OpenMemory(), local: ledger.OpenMemory(), fingerprint: "first", build: "real/1",
 		history: 1, scratch: filepath.Join(t.TempDir(), "scratch"),
 	}
-	server := httptest.NewServer(New(Config{
-		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Commit: f, Coordinator: f, Sources: f, Net: peertest.New(t, 3).Net(2), Life: t.Context(),
+	f.handler = New(Config{
+		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Present: f, Commit: f, Coordinator: f, Sources: f, Net: peertest.New(t, 3).Net(2), Life: t.Context(),
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},
@@ -67,11 +70,11 @@ func newFollower(t *testing.T) *follower {
 		RememberDeletions: func(context.Context) error { return nil },
 		Archive:           archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
 		Notes:             f,
-		Vouch:             func(context.Context, time.Time) bool { return true },
 		Process:           func() api.Process { return api.Process{} },
 		Scratch:           f.scratch,
 		Log:               slog.New(slog.DiscardHandler),
-	}))
+	})
+	server := httptest.NewServer(f.handler)
 	t.Cleanup(server.Close)
 	_, err = f.Commit(t.Context(), ledger.Command{Version: member.Newest})
 	require.NoError(t, err)
@@ -117,6 +120,23 @@ func (f *follower) Barrier(context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (f *follower) Await(context.Context, time.Time) (vouches bool) {
+	f.change(func() { vouches = !f.inDoubt })
+	return vouches
+}
+
+func (*follower) AwaitStatus(context.Context, time.Time) bool { return true }
+
+func (f *follower) Overslept(time.Time) (overslept bool) {
+	f.change(func() { overslept = f.overslept })
+	return overslept
+}
+
+func (f *follower) Lacking(context.Context, member.Set) (ids []member.ID) {
+	f.change(func() { ids = f.lacking })
+	return ids
 }
 
 func (*follower) Leader() (member.ID, member.Epoch) { return 1, 7 }

@@ -53,10 +53,16 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 // beginImport gives an import that keeps to what the caller's token allows.
 func (h *Handler) beginImport(r *http.Request) (*importer.Import, error) {
 	im, err := h.importer.Begin(r.Context())
-	if _, named := titleTokenName(bearer(r)); err == nil && named {
+	if err != nil {
+		return nil, err
+	}
+	if h.Present.Overslept(callerOf(r.Context()).read) { // it would take its place after all that was decided meanwhile
+		return nil, errOverslept
+	}
+	if _, named := titleTokenName(bearer(r)); named {
 		im.Confined = &h.SourcePrefixes
 	}
-	return im, err
+	return im, nil
 }
 
 // readImport begins an import of the request's body, or of the prefix of a bucket that it names.
@@ -159,7 +165,7 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
 	result, err := im.Run(ctx, func(probed, sources int) {
-		if err := h.checkToken(callerOf(ctx)); err != nil {
+		if err := h.checkCaller(callerOf(ctx)); err != nil {
 			stop(err)
 		}
 		progress(probed, sources)
@@ -168,7 +174,7 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 		return result, err
 	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
-		refused := *h.explain(callerOf(ctx), err)
+		refused := *h.explain(callerOf(ctx).Request, err)
 		refused.Message += fmt.Sprintf("\n%d of its titles had gone in by then", went)
 		err = &refused
 	}

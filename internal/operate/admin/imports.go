@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"net/http"
@@ -93,6 +94,12 @@ func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, r, err)
 		return
 	}
+	// A hang-up shows only once the body is read, and the barrier gives it the time.
+	if err := h.authorizeAfresh(r); err != nil || r.Context().Err() != nil {
+		im.End()
+		h.refuse(w, r, cmp.Or[error](err, errGone))
+		return
+	}
 	started := api.Import{ID: h.Self.String() + "-" + strings.ToLower(rand.Text()), State: api.ImportRunning}
 	state := new(started)
 	if !h.imports.add(state) {
@@ -101,7 +108,7 @@ func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	go func() {
-		result, err := h.runImport(withCaller(h.Life, r), im, func(probed, sources int) {
+		result, err := h.runImport(withCaller(h.Life, callerOf(r.Context())), im, func(probed, sources int) {
 			h.imports.change(func() { state.Probed, state.Sources = probed, sources })
 		})
 		if err != nil {

@@ -17,6 +17,8 @@ const (
 	reopenPath   = recoveryPath + "/reopen"
 )
 
+func isRecovery(r *http.Request) bool { return r.URL.Path == recoveryPath || r.URL.Path == reopenPath }
+
 func (h *Handler) authorizeRecovery(token string) error {
 	if !slices.ContainsFunc(h.Cluster.RecoveryKeys(), func(key string) bool { return sameToken(token, key) }) {
 		return refusal(http.StatusForbidden, "recovery takes the key that derives from the cluster file, not the admin token")

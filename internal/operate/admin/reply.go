@@ -57,9 +57,13 @@ func writeJSON(w http.ResponseWriter, status int, reply any) {
 
 // readJSON decodes a request's body. An empty one leaves into as it is.
 func readJSON(r *http.Request, into any) error {
-	decoder := json.NewDecoder(http.MaxBytesReader(nil, r.Body, maxRequest))
+	body := http.MaxBytesReader(nil, r.Body, maxRequest)
+	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
+	if err == nil {
+		_, err = io.Copy(io.Discard, body) // net/http notices a hang-up only after the body's end
+	}
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
 		return tooLarge(maxRequest)
 	}

@@ -44,15 +44,19 @@ func (h *Handler) createTitleToken(r *http.Request) (any, error) {
 	if catalog.CheckID(name) != nil {
 		return nil, refusal(http.StatusBadRequest, "a token's name has 1 to %d of A-Z, a-z, 0-9, '-', '_' and '.'", catalog.MaxIDLength)
 	}
-	if _, taken := h.Ledger.Setting(titleTokenPrefix + name); taken {
-		return nil, refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name)
-	}
-	if len(h.Ledger.Settings(titleTokenPrefix)) >= maxTitleTokens {
-		return nil, refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxTitleTokens)
-	}
 	token := name + "." + rand.Text()
 	hash := sha256.Sum256([]byte(token))
-	err := h.set(r.Context(), ledger.Setting{Name: titleTokenPrefix + name, Value: hash[:]})
+	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
+		h.restOn(cmd, titleTokenPrefix+name)
+		if _, taken := h.Ledger.Setting(titleTokenPrefix + name); taken {
+			return refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name)
+		}
+		if len(h.Ledger.Settings(titleTokenPrefix)) >= maxTitleTokens {
+			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxTitleTokens)
+		}
+		cmd.Settings = []ledger.Setting{{Name: titleTokenPrefix + name, Value: hash[:]}}
+		return nil
+	})
 	if err == nil {
 		h.Log.Info("title token created", "name", name)
 	}
@@ -61,10 +65,15 @@ func (h *Handler) createTitleToken(r *http.Request) (any, error) {
 
 func (h *Handler) revokeTitleToken(r *http.Request) (any, error) {
 	name := r.PathValue("name")
-	if _, exists := h.Ledger.Setting(titleTokenPrefix + name); !exists {
-		return nil, refusal(http.StatusNotFound, "there is no token named %.100q", name)
-	}
-	if err := h.set(r.Context(), ledger.Setting{Name: titleTokenPrefix + name}); err != nil {
+	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
+		h.restOn(cmd, titleTokenPrefix+name)
+		if _, exists := h.Ledger.Setting(titleTokenPrefix + name); !exists {
+			return refusal(http.StatusNotFound, "there is no token named %.100q", name)
+		}
+		cmd.Settings = []ledger.Setting{{Name: titleTokenPrefix + name}}
+		return nil
+	})
+	if err != nil {
 		return nil, err
 	}
 	h.Log.Info("title token revoked", "name", name)

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/serve/signing"
 )
@@ -17,6 +18,12 @@ const previewLife = 15 * time.Minute
 
 func (h *Handler) keyring() (signing.Keyring, error) {
 	return signing.NewKeyring(h.Ledger.Settings(signing.SettingPrefix), h.Cluster.Secret.Derive)
+}
+
+// keyringFor checks the token after it has read the keys, so that a revoked one never gets those that followed.
+func (h *Handler) keyringFor(r *http.Request) (signing.Keyring, error) {
+	ring, err := h.keyring()
+	return ring, cmp.Or(h.checkToken(r), err)
 }
 
 func signedLife(name string, seconds float64) (time.Duration, error) {
@@ -39,11 +46,14 @@ func (h *Handler) sign(r *http.Request) (any, error) {
 	ttl = cmp.Or(ttl, api.DefaultSignTTL)
 	window = cmp.Or(window, min(ttl, api.DefaultSignWindow))
 
+	if err := h.current(r.Context()); err != nil { // the body may have come late
+		return nil, err
+	}
 	title, err := h.findWholeTitle(r.Context(), req.ID)
 	if err != nil {
 		return nil, err
 	}
-	ring, err := h.keyring()
+	ring, err := h.keyringFor(r)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +68,7 @@ func (h *Handler) preview(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ring, err := h.keyring()
+	ring, err := h.keyringFor(r)
 	if err != nil {
 		return nil, err
 	}
@@ -68,14 +78,14 @@ func (h *Handler) preview(r *http.Request) (any, error) {
 
 func (h *Handler) keys(r *http.Request) (any, error) {
 	// A token that was revoked while this node lagged must not read the keys that followed.
-	if err := h.authorizeAfresh(r); err != nil {
+	if err := h.current(r.Context()); err != nil {
 		return nil, err
 	}
-	return h.liveKeys(r.URL.Query().Get("secrets") == "1")
+	ring, err := h.keyringFor(r)
+	return liveKeys(ring, r.URL.Query().Get("secrets") == "1"), err
 }
 
-func (h *Handler) liveKeys(secrets bool) (reply api.Keys, err error) {
-	ring, err := h.keyring()
+func liveKeys(ring signing.Keyring, secrets bool) (reply api.Keys) {
 	for _, key := range ring.Live(time.Now()) {
 		entry := api.Key{ID: string(key.ID), Retires: key.Retires}
 		if secrets {
@@ -83,7 +93,7 @@ func (h *Handler) liveKeys(secrets bool) (reply api.Keys, err error) {
 		}
 		reply.Keys = append(reply.Keys, entry)
 	}
-	return reply, err
+	return reply
 }
 
 func (h *Handler) rotateKeys(r *http.Request) (any, error) {
@@ -95,13 +105,17 @@ func (h *Handler) rotateKeys(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	ring, err := h.keyring()
+	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
+		ring, err := h.keyring()
+		if err == nil {
+			cmd.Settings = ring.Rotate(time.Now(), grace)
+		}
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if err := h.set(r.Context(), ring.Rotate(time.Now(), grace)...); err != nil {
-		return nil, err
-	}
 	h.Log.Info("signing key rotated", "grace_seconds", req.Grace)
-	return h.liveKeys(false)
+	ring, err := h.keyring()
+	return liveKeys(ring, false), err
 }

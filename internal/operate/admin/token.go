@@ -6,9 +6,12 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -18,6 +21,7 @@ const (
 	tokenPrefix   = "token/"
 	tokenSetting  = tokenPrefix + "v1"
 	maxTokenGrace = 30 * 24 * time.Hour
+	maxGraced     = 100 // tokens that are in their grace at once
 )
 
 // tokenSalts says which tokens are good. The zero value is that of a new cluster.
@@ -26,6 +30,36 @@ type tokenSalts struct {
 	Previous      string    `json:"previous"`
 	PreviousUntil time.Time `json:"previous_until"`
 	Rotated       time.Time `json:"rotated,omitzero"` // orders the rotations of two ledgers
+	// Earlier has the tokens before Previous that may still be in their grace. A node of 0.3 refuses them.
+	Earlier []graced `json:"earlier,omitempty"`
+}
+
+type graced struct {
+	Salt  string    `json:"salt"`
+	Until time.Time `json:"until"`
+}
+
+// inGrace lists the replaced tokens that are still good.
+func (s tokenSalts) inGrace(now time.Time) []graced {
+	all := append([]graced{{s.Previous, s.PreviousUntil}}, s.Earlier...)
+	return slices.DeleteFunc(all, func(g graced) bool { return !now.Before(g.Until) })
+}
+
+// rotate ends every present token within the grace, as a rotation of the signing keys does.
+func (s tokenSalts) rotate(now time.Time, grace time.Duration) tokenSalts {
+	next := tokenSalts{Current: rand.Text(), Rotated: now.UTC()}
+	if !next.Rotated.After(s.Rotated) {
+		next.Rotated = s.Rotated.Add(time.Nanosecond)
+	}
+	if grace > 0 { // without one, no node's clock has a say
+		next.Previous, next.PreviousUntil, next.Earlier = s.Current, now.Add(grace), s.inGrace(now)
+	}
+	for i, g := range next.Earlier {
+		if g.Until.After(next.PreviousUntil) {
+			next.Earlier[i].Until = next.PreviousUntil
+		}
+	}
+	return next
 }
 
 func saltsOf(l *ledger.Ledger) (salts tokenSalts, err error) {
@@ -47,16 +81,40 @@ func (s tokenSalts) setting() ledger.Setting {
 // operator needs them most when there is none.
 func (h *Handler) authorize(r *http.Request) error {
 	token := bearer(r)
-	if r.URL.Path == recoveryPath || r.URL.Path == reopenPath {
+	if isRecovery(r) {
 		return h.authorizeRecovery(token)
 	}
-	if !h.Vouch(r.Context(), time.Now().Add(barrierTimeout)) && token != "" {
+	if token != "" && !h.vouchesFor(r) {
 		return refusal(http.StatusServiceUnavailable, "%s is catching up with the cluster", h.Self)
 	}
 	if err := h.checkToken(r); token == "" || (onlyReads(r) && err == nil) {
 		return err
 	}
 	return h.authorizeAfresh(r)
+}
+
+// aboutStatus lists what a node in doubt still tells, since an operator needs it most then. None holds a secret.
+var aboutStatus = map[string]bool{"GET /api/v1/status": true, "GET /api/v1/cluster": true, "GET /api/v1/node": true}
+
+// vouchesFor waits until the node's ledger is recent enough to judge the request's token.
+func (h *Handler) vouchesFor(r *http.Request) bool {
+	until := time.Now().Add(barrierTimeout)
+	if _, pattern := h.mux.Handler(r); aboutStatus[pattern] || h.holdsClusterFile(r) {
+		return h.Present.AwaitStatus(r.Context(), until)
+	}
+	return h.Present.Await(r.Context(), until)
+}
+
+func (h *Handler) holdsClusterFile(r *http.Request) bool {
+	return peer.Caller(r) != member.None || h.Cluster.HeldBy(r)
+}
+
+// settingOf names the setting that says whether a token is good.
+func settingOf(token string) string {
+	if name, ok := titleTokenName(token); ok {
+		return titleTokenPrefix + name
+	}
+	return tokenSetting
 }
 
 func onlyReads(r *http.Request) bool {
@@ -89,8 +147,8 @@ func (h *Handler) checkToken(r *http.Request) error {
 	}
 	now := time.Now()
 	for _, each := range h.Cluster.Every() {
-		is := func(salt string) bool { return sameToken(token, clusterfile.Token(each.Secret, salt)) }
-		if now.Before(each.Until) && (is(salts.Current) || now.Before(salts.PreviousUntil) && is(salts.Previous)) {
+		is := func(g graced) bool { return sameToken(token, clusterfile.Token(each.Secret, g.Salt)) }
+		if now.Before(each.Until) && (is(graced{Salt: salts.Current}) || slices.ContainsFunc(salts.inGrace(now), is)) {
 			return h.checkDraft(r)
 		}
 	}
@@ -116,18 +174,16 @@ func (h *Handler) rotateToken(r *http.Request) (any, error) {
 	if req.Grace < 0 || req.Grace > maxTokenGrace.Seconds() {
 		return nil, refusal(http.StatusBadRequest, "the grace must be from 0 to %d days", maxTokenGrace/(24*time.Hour))
 	}
-	old, err := saltsOf(h.Ledger)
+	var next tokenSalts
+	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error { // which rests on the token's setting already
+		old, err := saltsOf(h.Ledger)
+		if next = old.rotate(time.Now(), time.Duration(req.Grace*float64(time.Second))); len(next.Earlier) >= maxGraced {
+			return refusal(http.StatusConflict, "%d tokens are in their grace already: wait, or rotate with none", maxGraced)
+		}
+		cmd.Settings = []ledger.Setting{next.setting()}
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	next := tokenSalts{Current: rand.Text(), Rotated: time.Now().UTC()}
-	if !next.Rotated.After(old.Rotated) {
-		next.Rotated = old.Rotated.Add(time.Nanosecond)
-	}
-	if req.Grace > 0 { // without one, no node's clock has a say
-		next.Previous, next.PreviousUntil = old.Current, time.Now().Add(time.Duration(req.Grace*float64(time.Second)))
-	}
-	if err := h.set(r.Context(), next.setting()); err != nil {
 		return nil, err
 	}
 	h.Log.Info("admin token rotated", "grace_seconds", req.Grace)

@@ -28,6 +28,8 @@ type Client struct {
 	HTTP *http.Client
 	// Patience is how long a call is repeated while the node answers 503. Zero means one try.
 	Patience time.Duration
+	// OnUnconfirmed, if set, hears of the members that may not have a takedown or a revocation yet.
+	OnUnconfirmed func(nodes []string)
 
 	server, token string
 }
@@ -96,7 +98,24 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 		}
 		body = bytes.NewReader(text)
 	}
-	return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, c.into(reply))
+	if method == http.MethodGet || c.OnUnconfirmed == nil {
+		return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, c.into(reply))
+	}
+	return c.exchange(ctx, call{method, path, jsonType, jsonType, body}, func(body io.Reader) error {
+		var text bytes.Buffer
+		var lacking Unconfirmed
+		err := c.into(reply)(io.TeeReader(body, &text))
+		if json.Unmarshal(text.Bytes(), &lacking) == nil && len(lacking.Nodes) > 0 {
+			c.OnUnconfirmed(lacking.Nodes)
+		}
+		return err
+	})
+}
+
+// Unconfirmed is part of the answer to a takedown or a revocation.
+type Unconfirmed struct {
+	// Nodes have not said that they have the change. One that runs, and is cut off, goes on without it.
+	Nodes []string `json:"unconfirmed,omitempty"`
 }
 
 // into reads an answer as JSON, or discards it if reply is nil.

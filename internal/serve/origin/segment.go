@@ -50,7 +50,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	if err == nil {
 		defer release()
 	}
-	if err := cmp.Or(x.stillPlays(), err); err != nil {
+	if err := cmp.Or(x.stillPlays(err != nil || d.starts), err); err != nil {
 		return err
 	}
 

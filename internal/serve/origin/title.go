@@ -7,6 +7,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 )
 
@@ -41,9 +42,14 @@ func plays(title *media.Title, unsettled *ledger.Unsettled) bool {
 // lastLook is how long a request that has waited once may wait for its node to catch up.
 const lastLook = 500 * time.Millisecond
 
-// stillPlays refuses a title that was withdrawn or deleted while the request waited.
-func (x *exchange) stillPlays() error {
-	found, err := x.atPresent(time.Now().Add(lastLook), func(unsettled *ledger.Unsettled) (bool, error) {
+// stillPlays refuses a title that was withdrawn or deleted while the request waited. A start, and a
+// request that is refused anyway, have a time by which they are due, and wait no longer.
+func (x *exchange) stillPlays(due bool) error {
+	until := time.Now().Add(lastLook)
+	if due {
+		until = x.arrived.Add(demand.RefuseAfter)
+	}
+	found, err := x.atPresent(until, func(unsettled *ledger.Unsettled) (bool, error) {
 		title, found, err := x.cfg.Ledger.Title(x.title.ID)
 		return found && plays(title, unsettled), err
 	})

@@ -151,3 +151,21 @@ func TestAnUnsettledRestrictionWins(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeThatFallsBehindDuringARequestStillRefusesInTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		w := newWorld(t, func(c *Config) {
+			c.Present = func(_ context.Context, until time.Time) (*ledger.Unsettled, error) {
+				if time.Since(began) < time.Second {
+					return nil, nil
+				}
+				time.Sleep(time.Until(until))
+				return nil, ErrCatchingUp
+			}
+		})
+		w.noMajority = true
+		require.Equal(t, http.StatusServiceUnavailable, w.get(third).Code)
+		require.Equal(t, demand.RefuseAfter, time.Since(began))
+	})
+}

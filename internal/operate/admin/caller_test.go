@@ -1,0 +1,159 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// serve hands a request straight to the handler, so that a test controls its body and its context.
+func (f *follower) serve(ctx context.Context, route string, body io.Reader) *httptest.ResponseRecorder {
+	method, path, _ := strings.Cut(route, " ")
+	r, reply := httptest.NewRequestWithContext(ctx, method, "/api/v1"+path, body), httptest.NewRecorder()
+	r.Header.Set("Authorization", "Bearer "+f.client.Token())
+	f.handler.ServeHTTP(reply, r)
+	return reply
+}
+
+// meanwhile is an empty reader that does something when it is read.
+type meanwhile func()
+
+func (m meanwhile) Read([]byte) (int, error) {
+	m()
+	return 0, io.EOF
+}
+
+func late(deed func(), body string) io.Reader {
+	return io.MultiReader(meanwhile(deed), strings.NewReader(body))
+}
+
+func rotate(t *testing.T, c *api.Client, grace float64) string {
+	var next api.Token
+	assert.NoError(t, c.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{Grace: grace}, &next))
+	return next.Token
+}
+
+func (f *follower) honours(t *testing.T, token string) bool {
+	_, err := api.New(f.url, token).Status(t.Context())
+	return err == nil
+}
+
+func TestATokenThatIsRevokedBeforeItsBodyComesGetsNothing(t *testing.T) {
+	for route, body := range map[string]string{"POST /token/rotate": "{}", "POST /keys/rotate": "{}", "POST /sign": `{"id": "film"}`} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		var next string
+		reply := f.serve(t.Context(), route, late(func() { next = rotate(t, f.client, 0) }, body))
+		require.Equal(t, http.StatusUnauthorized, reply.Code, route)
+		require.True(t, f.honours(t, next), route)
+	}
+}
+
+func TestEveryChangeRestsOnItsToken(t *testing.T) {
+	for _, route := range []string{"POST /tokens/new", "DELETE /tokens/cms", "POST /prewarm/pause", "POST /keys/rotate"} {
+		f := newFollower(t)
+		_, err := f.client.CreateTitleToken(t.Context(), "cms")
+		require.NoError(t, err)
+		f.onCommit.Store(new(func() { rotate(t, f.client, 0) }))
+		require.Equal(t, http.StatusUnauthorized, f.serve(t.Context(), route, http.NoBody).Code, route)
+	}
+}
+
+func TestTwoRotationsAtOnceReviveNoToken(t *testing.T) {
+	f := newFollower(t)
+	var other string
+	f.onCommit.Store(new(func() { other = rotate(t, f.client, 0) }))
+	reply := f.serve(t.Context(), "POST /token/rotate", strings.NewReader(`{"grace": 3600}`))
+	require.Equal(t, []any{http.StatusUnauthorized, false, true}, []any{reply.Code, f.honours(t, f.client.Token()), f.honours(t, other)})
+}
+
+func TestOfTwoCreationsOfOneTokenOneIsRefused(t *testing.T) {
+	f := newFollower(t)
+	var first string
+	f.onCommit.Store(new(func() { first, _ = f.client.CreateTitleToken(t.Context(), "cms") }))
+	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	requireRefusal(t, err, http.StatusConflict, "already")
+	require.True(t, f.honours(t, first))
+}
+
+func TestASecondRotationKeepsTheFirstOnesGraceUnlessItGivesNone(t *testing.T) {
+	f := newFollower(t)
+	tokens := []string{f.client.Token()}
+	for range 3 {
+		tokens = append(tokens, rotate(t, f.client, 3600))
+	}
+	for _, token := range tokens {
+		require.True(t, f.honours(t, token))
+	}
+	rotate(t, f.client, 0)
+	for _, token := range tokens {
+		require.False(t, f.honours(t, token))
+	}
+}
+
+func TestAChangeThatWasGivenUpOrLayThroughAPauseIsNotBegun(t *testing.T) {
+	for route, body := range map[string]string{
+		"POST /catalog/withdraw": `{"ids": ["film"]}`, "POST /catalog/delete": `{"ids": ["film"]}`, "PATCH /titles/film": `{"withdrawn": true}`,
+		"POST /imports": "id,duration,available_until\nfilm,10,2020-01-01\n", "POST /token/rotate": "{}",
+	} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		ctx, hangUp := context.WithCancel(t.Context())
+		require.Equal(t, http.StatusServiceUnavailable, f.serve(ctx, route, late(hangUp, body)).Code, route)
+
+		f.change(func() { f.overslept = true })
+		require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), route, strings.NewReader(body)).Code, route)
+		require.Equal(t, api.Available, f.mustTitle(t, "film").State, route)
+	}
+}
+
+func TestANodeInDoubtGivesATokenOnlyItsStatus(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.change(func() { f.inDoubt = true })
+	for _, route := range []string{"GET /titles?stale=1", "GET /search", "GET /tokens", "GET /titles/film/preview"} {
+		require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), route, http.NoBody).Code, route)
+	}
+	require.True(t, f.honours(t, f.client.Token()))
+}
+
+func TestATakedownNamesTheMembersThatLackIt(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	var named [][]string
+	f.client.OnUnconfirmed = func(nodes []string) { named = append(named, nodes) }
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
+	require.Empty(t, named)
+
+	f.change(func() { f.lacking = []member.ID{3} })
+	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	require.NoError(t, err)
+	_, err = f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
+	require.NoError(t, err)
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
+	require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
+	require.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
+	require.NoError(t, f.client.Call(t.Context(), http.MethodPost, "/api/v1/keys/rotate", nil, nil))
+	require.NotEmpty(t, rotate(t, f.client, 0))
+	require.Equal(t, [][]string{{"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}}, named)
+}
+
+func TestANodeInDoubtGivesNoStatusToARevokedToken(t *testing.T) {
+	f := newFollower(t)
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{tokenSalts{Current: "next"}.setting()}})
+	require.NoError(t, err)
+	f.change(func() { f.inDoubt, f.cutOff = true, true })
+	honoured := f.honours(t, f.client.Token())
+	known.Bug(t, func(t require.TestingT) { require.False(t, honoured) })
+}
