@@ -208,6 +208,8 @@ func TestMissingFileAndMissingFolder(t *testing.T) {
 		_, err = readAll(open(t, l, record))
 		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
 		require.NotErrorIs(t, err, encode.ErrSource)
+		_, err = l.Examine(t.Context(), p.name)
+		require.ErrorIs(t, err, encode.ErrSource, "an import knows of no file that may come back")
 	}
 }
 

@@ -61,7 +61,10 @@ func (f file) readNow(offset, count int64) (piece, error) {
 	return piece{data: data, version: before}, err
 }
 
-var errIrregular = errors.New("not a regular file")
+var (
+	errIrregular = errors.New("not a regular file")
+	errVacant    = errors.New("its folder is missing or unused, as when a share is not mounted")
+)
 
 func versionOf(f File) (version, error) {
 	info, err := f.Stat()
@@ -99,7 +102,7 @@ func (f file) blame(err error) error {
 	case err == nil:
 		return nil
 	case errors.Is(err, syscall.ENOENT) && vacant(filepath.Dir(f.path)):
-		return passing("%w: its folder is missing or unused, as when a share is not mounted", err)
+		return passing("%w: %w", err, errVacant)
 	case slices.Contains(lastingErrors, err):
 		return lasting("%w", err)
 	}

@@ -53,7 +53,11 @@ func (l *Library) find(ctx context.Context, location string) (*found, error) {
 	if err != nil {
 		return nil, err
 	}
-	return findIn(ctx, at, location)
+	f, err := findIn(ctx, at, location)
+	if errors.Is(err, errVacant) { // nothing shows that the file was ever there
+		return nil, lasting("%v", err)
+	}
+	return f, err
 }
 
 func findIn(ctx context.Context, at store, location string) (*found, error) {
