@@ -336,6 +336,11 @@ components:
       required: [ids]
       properties:
         ids: {type: array, minItems: 1, maxItems: 10000, items: {type: string}}
+        unconfirmed: &unconfirmed
+          type: array
+          readOnly: true
+          items: {type: string}
+          description: In the answer to a takedown, the members that have not said that they have it. One that is cut off may still serve the title.
     Title:
       type: object
       description: Lists leave out the fields from `source` to `saved_bytes`.
@@ -360,6 +365,7 @@ components:
           type: object
           description: For each track, a character a segment, which is 1 if it is saved.
           additionalProperties: {type: string, pattern: "^[01]*$"}
+        unconfirmed: *unconfirmed
         saved_segments: {type: integer, default: 0}
         saved_bytes: {type: integer, format: int64, default: 0, description: Of one copy.}
         health:

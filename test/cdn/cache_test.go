@@ -84,9 +84,18 @@ func TestBehindTheFront(t *testing.T) {
 	require.Equal(t, "no node answered\n", string(refused(title+"master.m3u8").Body))
 	rig.Await(t, "the front is not ready", func() bool { return edge.Get("/readyz").Status == http.StatusServiceUnavailable })
 
-	// A node without a majority serves what it can, and its refusal is asked for once.
+	// A node that starts alone vouches for nothing either.
 	c.Nodes[0].Start()
-	rig.Await(t, "the lone node serves", func() bool { return edge.Get(title+"480p/index.m3u8").Status == ok })
+	rig.Await(t, "the lone node refuses", func() bool { return strings.Contains(string(edge.Get(title+"480p/index.m3u8").Body), "catching up") })
+	refused(title + "720p/0.m4s")
+
+	// One that has lost its majority serves what it can, and its refusal is asked for once.
+	c.Nodes[1].Start()
+	c.Coordinator(c.Nodes[:2]...)
+	c.Nodes[1].Kill()
+	rig.Await(t, "the survivor is not ready", func() bool { return c.Nodes[0].Get("/readyz").Status == http.StatusServiceUnavailable })
+	rig.Await(t, "the front is not ready", func() bool { return edge.Get("/readyz").Status == http.StatusServiceUnavailable })
+	rig.Await(t, "the survivor serves", func() bool { return edge.Get(title+"480p/index.m3u8").Status == ok })
 	require.Contains(t, string(refused(title+"720p/90.m4s").Body), "majority")
 	require.EqualValues(t, 1, c.Nodes[0].Metric(`wick_origin_refusals_total{reason="no_majority"}`))
 

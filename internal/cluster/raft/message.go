@@ -19,7 +19,7 @@ type kind uint8
 
 // The kinds of message, with the fields that each uses besides Term. The numbers are on the wire.
 const (
-	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp, Nonce (the membership's version); a heartbeat if empty
+	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Decided, Stamp, Nonce (the membership's version); a heartbeat if empty
 	kindAck                        // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
 	kindBehind                     // Index (to copy through), Nodes (to copy from), At (needless for a log that has it)
 	kindResign                     // Node (the successor); in a verdict also Nodes (the leader) and Turn (verdicts in vain)
@@ -70,6 +70,7 @@ type message struct {
 	Parcels    []parcel    `cbor:"19,keyasint,omitempty"`
 	Lineage    lineage     `cbor:"21,keyasint,omitzero"` // the sender's, in all but the wrappers of relays
 	New        bool        `cbor:"22,keyasint,omitempty"`
+	Decided    uint64      `cbor:"23,keyasint,omitempty"` // see NoteDecision
 }
 
 func (m *message) encode() []byte {

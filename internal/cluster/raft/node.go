@@ -121,6 +121,8 @@ type Node struct {
 	tasks     *mailbox[task]
 	applied   watermark
 	currentAt atomic.Pointer[time.Time] // see Lag
+	decided   atomic.Uint64             // see NoteDecision
+	lastWord  atomic.Pointer[sighting]  // see LeadersDecision
 	proven    atomic.Uint64             // see replica.lead
 	compact   chan struct{}
 	compactAt atomic.Int64
@@ -210,6 +212,7 @@ func (n *Node) load() (err error) {
 	n.leader.Store(&leadership{})
 	n.fenced.Store(&fence{})
 	n.currentAt.Store(never)
+	n.lastWord.Store(&sighting{})
 	n.compactAt.Store(int64(n.limits.log + rand.IntN(n.limits.log)))
 	n.storedMembership = &membership{}
 	// A blank node that is no witness learns the membership afresh, since it may have changed its history.

@@ -40,10 +40,17 @@ func (w *Watch) followDecisions() {
 			access = w.Ledger.SettingsUnder(w.Access...)
 		}
 		if change.Catalog || change.Restored || change.Settings && !reflect.DeepEqual(before, access) {
-			raise(&w.decided, change.Index)
+			w.noteDecision(change.Index)
 		}
 	})
-	raise(&w.decided, w.Ledger.Applied())
+	w.noteDecision(w.Ledger.Applied())
+}
+
+func (w *Watch) noteDecision(index member.LogIndex) {
+	w.noting.Lock()
+	defer w.noting.Unlock()
+	raise(&w.decided, index)
+	w.Consensus.NoteDecision(member.LogIndex(w.decided.Load()))
 }
 
 func raise(highest *atomic.Uint64, to member.LogIndex) {
@@ -54,6 +61,8 @@ func raise(highest *atomic.Uint64, to member.LogIndex) {
 
 // survey asks the coordinator, and the other members in turn.
 func (w *Watch) survey(ctx context.Context, round int) {
+	told, _ := w.Consensus.LeadersDecision()
+	raise(&w.heardOf, told)
 	began, others := time.Now(), w.others()
 	leader, _ := w.Consensus.Leader()
 	asked := map[member.ID]bool{leader: true}

@@ -1,13 +1,14 @@
 // Package present says whether a node's ledger holds what operators have decided.
 //
 // A node that starts or wakes is in doubt until a majority has confirmed its ledger, and no timer ends
-// that. A node that keeps running and lags asks the others for their last decision, and is behind
-// until it has applied that. If it reaches nobody who knows more, it can't tell a cut from a dead
+// that. A node that keeps running and lags learns the others' last decision, from heartbeats and by asking,
+// and is behind until it has applied that. If it reaches nobody who knows more, it can't tell a cut from a dead
 // majority, and its ledger stands.
 package present
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,6 +31,8 @@ type Consensus interface {
 	Barrier(context.Context) error
 	Standing() raft.Standing
 	Lag() time.Duration
+	NoteDecision(member.LogIndex)
+	LeadersDecision() (member.LogIndex, time.Time)
 	Leader() (member.ID, member.Epoch)
 	Members() []member.Member
 	History() member.History
@@ -55,6 +58,7 @@ type Watch struct {
 	confirmedAt atomic.Pointer[time.Time] // when the last barrier that passed began
 	woke        chan struct{}
 
+	noting  sync.Mutex
 	decided atomic.Uint64             // the index of the last decision in this node's ledger, or a later one
 	heardOf atomic.Uint64             // the same, in any ledger that it has heard of
 	toldAt  atomic.Pointer[time.Time] // when it last asked the coordinator, and was answered
@@ -99,8 +103,11 @@ func (w *Watch) vouches(heardOf uint64) bool {
 	if w.Consensus.Standing() < raft.Alone || w.Unconfirmed() || uint64(w.Ledger.Applied()) < heardOf {
 		return false
 	}
-	leader, _ := w.Consensus.Leader()
-	return leader == member.None || min(w.Consensus.Lag(), time.Since(*w.toldAt.Load())) <= MaxLag
+	if leader, _ := w.Consensus.Leader(); leader == member.None || min(w.Consensus.Lag(), time.Since(*w.toldAt.Load())) <= MaxLag {
+		return true
+	}
+	decided, heardAt := w.Consensus.LeadersDecision()
+	return time.Since(heardAt) <= MaxLag && w.Ledger.Applied() >= decided
 }
 
 // Confirm ends the doubt after each pause, and asks for news while the node lags.

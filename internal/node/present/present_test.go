@@ -23,6 +23,8 @@ type node struct {
 	cluster                map[member.ID]*node
 	majority, cut, lagging atomic.Bool
 	leader                 atomic.Uint32
+	hearsLeader            atomic.Bool
+	noted                  atomic.Uint64
 }
 
 func inCluster(t *testing.T, test func(t *testing.T, n, other *node)) {
@@ -70,6 +72,15 @@ func (n *node) Lag() time.Duration {
 		return time.Hour
 	}
 	return 0
+}
+
+func (n *node) NoteDecision(index member.LogIndex) { n.noted.Store(uint64(index)) }
+
+func (n *node) LeadersDecision() (member.LogIndex, time.Time) {
+	if !n.hearsLeader.Load() {
+		return 0, time.Time{}
+	}
+	return member.LogIndex(n.cluster[member.ID(n.leader.Load())].noted.Load()), time.Now()
 }
 
 func (n *node) Leader() (member.ID, member.Epoch) { return member.ID(n.leader.Load()), 1 }
@@ -131,6 +142,26 @@ func TestANodeThatTrailsASilentCoordinatorWaits(t *testing.T) {
 		n.leader.Store(5)
 		n.run(t)
 		require.False(t, n.Await(t.Context(), time.Now().Add(time.Minute)))
+	})
+}
+
+func TestANodeThatIsUnheardServesUntilAHeartbeatTellsOfADecision(t *testing.T) {
+	inCluster(t, func(t *testing.T, n, leader *node) {
+		n.lagging.Store(true)
+		n.cut.Store(true)
+		n.leader.Store(5)
+		n.hearsLeader.Store(true)
+		n.run(t)
+		leader.apply(t, routine)
+		time.Sleep(time.Minute)
+		require.True(t, n.serves())
+
+		leader.apply(t, withdrawal)
+		require.False(t, n.serves())
+		time.Sleep(MaxLag)
+		n.hearsLeader.Store(false)
+		n.leader.Store(0)
+		require.False(t, n.Await(t.Context(), time.Now().Add(time.Minute)), "it does not forget")
 	})
 }
 
