@@ -39,6 +39,8 @@ const (
 	// The crowd asks for a new segment this often. That fills an empty disk in a quarter of a minute.
 	crowdEvery = 140 * time.Millisecond
 	outage     = 8 * time.Second
+	// A read of the bucket that takes this long gets an encode beside it.
+	hedgeAfter = 250 * time.Millisecond
 )
 
 // evening is three nodes on small disks, and a crowd that watches what nobody has watched before.
@@ -250,8 +252,14 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	rig.Await(t, "every node has the records", func() bool {
 		return !slices.ContainsFunc(e.Nodes, func(n *rig.Node) bool { return !n.Record(keys[0]).Saved })
 	})
-	e.start(keys)
 	require.Zero(t, e.Metric("wick_encodes_total"))
+	if slices.Max(e.start(keys)) < hedgeAfter {
+		require.Zero(t, e.Metric("wick_encodes_total"))
+	}
+	require.Zero(t, e.Metric("wick_segments_saved_total"))
+	require.Zero(t, e.Metric(`wick_repairs_total{action="reencode"}`))
+	rig.Await(t, "every read has ended", func() bool { return e.Metric("wick_copy_fetches_total") >= float64(len(keys)) })
+	require.Zero(t, e.Metric(`wick_copy_fetches_total{source="unreachable"}`))
 
 	absent, kept := e.Nodes[2], e.titles[0].Title
 	absent.Kill()

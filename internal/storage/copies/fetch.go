@@ -246,7 +246,10 @@ func (q *search) accept(r reading) bool {
 		q.failure = cmp.Or(q.failure, r.err)
 		return false
 	}
-	q.shun(outrun)
+	// A shunned archive gets less time than a sound one may need, so each read would shun it again.
+	if q.shun(outrun); r.source == theArchive {
+		q.shunned.forgive(r.node)
+	}
 	if !q.priority.Background() {
 		q.cache.add(q.name, r.body)
 		q.metrics.fetches.WithLabelValues(r.label(q.cfg.Self)).Inc()

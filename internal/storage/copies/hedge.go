@@ -85,6 +85,8 @@ type shunned struct{ until sync.Map } // member.ID to time.Time
 
 func (s *shunned) add(id member.ID) { s.until.Store(id, time.Now().Add(shunFor)) }
 
+func (s *shunned) forgive(id member.ID) { s.until.Delete(id) }
+
 func (s *shunned) has(id member.ID) bool {
 	until, ok := s.until.Load(id)
 	return ok && time.Now().Before(until.(time.Time))

@@ -1,0 +1,41 @@
+package copies
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/disk"
+)
+
+// distant is an archive that takes as many milliseconds as a segment has bytes.
+type distant struct{ noArchive }
+
+func (distant) Get(_ context.Context, _ disk.Copy, size uint32, _ func()) ([]byte, error) {
+	time.Sleep(time.Duration(size) * time.Millisecond)
+	return make([]byte, size), nil
+}
+
+func TestOneSlowReadOfTheArchiveCallsForOneEncode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Service{
+			cfg: Config{Self: 1, Archive: distant{}, Up: func(member.ID) bool { return false }},
+			ctx: t.Context(), cache: newCache(1), traffic: newTraffic(), gets: newHedger(readPatience),
+			metrics: newMetrics(prometheus.NewRegistry(), nil, nil),
+		}
+		var encoded []uint32
+		for i, took := range []uint32{130, 300, 130, 130, 130} {
+			record := ledger.Record{Size: took, Facts: ledger.Facts{Archived: true}}
+			_, err := s.Read(t.Context(), media.Key{Index: uint32(i)}, record, func() { encoded = append(encoded, took) })
+			require.NoError(t, err)
+		}
+		require.Equal(t, []uint32{300}, encoded)
+	})
+}
