@@ -51,6 +51,14 @@ func (n *Network) send(to member.ID, ch Channel, msg []byte, within, patience ti
 	n.link(to).send(message{ch, msg}, within, patience)
 }
 
+// Connections counts those that have carried messages to and from a node. When it grows, some may have been lost.
+func (n *Network) Connections(with member.ID) uint64 {
+	l := n.link(with)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.opened
+}
+
 // Handle sets the function that receives a channel's messages; until then they are dropped.
 // It runs on the reader of the sender's connection, so it must not block, and it runs
 // concurrently for different senders. It owns msg.

@@ -89,6 +89,13 @@ type Client struct {
 
 	mu    sync.Mutex
 	table *Table
+	line  line // as of the last tick
+}
+
+// line is the way to a coordinator.
+type line struct {
+	to          member.ID
+	connections uint64
 }
 
 // New returns a client, which works once Run is called.
@@ -109,9 +116,20 @@ func (c *Client) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-			c.locked(c.table.Tick)
+			c.locked(c.tick)
 		}
 	}
+}
+
+func (c *Client) tick(now time.Time) {
+	if leader, _ := c.Consensus.Leader(); leader != member.None {
+		was := c.line
+		c.line = line{leader, c.Net.Connections(leader)}
+		if was.to == leader && was.connections > 0 && was != c.line {
+			c.table.Reconnected()
+		}
+	}
+	c.table.Tick(now)
 }
 
 // Admit is Table.Admit.

@@ -244,6 +244,15 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 // Tick refuses the requests that have waited too long, restates the others, and sends what could wait.
 func (t *Table) Tick(now time.Time) { t.restate(now, false) }
 
+// Reconnected has the next Tick restate every wait, since its ask or its answer may have been lost.
+func (t *Table) Reconnected() {
+	for _, waits := range t.waits {
+		for _, w := range waits {
+			w.stated = time.Time{}
+		}
+	}
+}
+
 func (t *Table) restate(now time.Time, newEpoch bool) {
 	var refused []*Waiter
 	hurry := newEpoch

@@ -1,0 +1,45 @@
+package demand
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+type ledByTwo struct{}
+
+func (ledByTwo) Leader() (member.ID, member.Epoch) { return 2, 1 }
+
+// The table's clock stands still, so only the new connection can be the cause.
+func TestAWaitIsRestatedOnceItsConnectionIsReplaced(t *testing.T) {
+	peers, now, asks := peertest.New(t, 2), time.Now(), 0
+	c := New(Config{Net: peers.Net(1), Consensus: ledByTwo{}})
+	c.table = NewTable(now, func(d *wire.Demand, _ bool) bool {
+		asks += len(d.Asks)
+		return true
+	})
+	connect := func() {
+		before := c.Net.Connections(2)
+		require.Eventually(t, func() bool {
+			c.Net.Send(2, peer.Uplink, nil)
+			return c.Net.Connections(2) > before
+		}, time.Minute, time.Millisecond)
+	}
+	connect()
+	c.table.Await(now, Request{Key: media.Key{Title: "t", Rendition: media.R720}, Arrived: now}, Surroundings{}, func(Outcome, error) {})
+	c.tick(now)
+	require.Equal(t, 1, asks)
+
+	peers.Partition(1)
+	peers.Heal()
+	connect()
+	c.tick(now)
+	require.Equal(t, 2, asks)
+}
