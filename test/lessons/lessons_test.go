@@ -8,7 +8,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptrace"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -241,6 +240,11 @@ func TestFirstWaiterCancelsAndTheEncodeCrashes(t *testing.T) {
 	c := rig.Up(t, rig.Options{})
 	c.Save(6)
 	key := c.NewTitle()
+	replies := make(chan rig.Reply, waiters)
+	var crowd []func()
+	for i := 1; i < waiters; i++ {
+		crowd = append(crowd, c.Nodes[i%len(c.Nodes)].Prepare(rig.Path(key), replies))
+	}
 	for _, n := range c.Nodes { // this holds the encode while the crowd gathers
 		require.Positive(t, n.SignalEncoders(syscall.SIGSTOP))
 	}
@@ -249,13 +253,9 @@ func TestFirstWaiterCancelsAndTheEncodeCrashes(t *testing.T) {
 	first := make(chan rig.Reply)
 	go func() { first <- rig.Get(firstContext, c.Nodes[0].URL+rig.Path(key)) }()
 	c.Nodes[0].AwaitWorker(key)
-	var sent atomic.Int64
-	traced := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{WroteRequest: func(httptrace.WroteRequestInfo) { sent.Add(1) }})
-	replies := make(chan rig.Reply, waiters)
-	for i := 1; i < waiters; i++ {
-		go func() { replies <- rig.Get(traced, c.Nodes[i%len(c.Nodes)].URL+rig.Path(key)) }()
+	for _, send := range crowd {
+		send()
 	}
-	rig.Await(t, "all are waiting", func() bool { return sent.Load() >= waiters-1 })
 	require.Empty(t, replies)
 
 	cancelFirst()

@@ -18,8 +18,8 @@ import (
 // Tests of whole clusters hold real deadlines, and "go test ./..." runs a package on every core.
 // So the packages that use the rig take turns, and begin after the others.
 
-// othersEnd outlasts every other package but those that only compute.
-const othersEnd = 75 * time.Second
+// othersEnd is about how long the other packages take on 32 cores.
+const othersEnd = 4 * time.Minute
 
 // takeTurn waits for this package's turn.
 func takeTurn() (end func()) {

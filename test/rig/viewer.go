@@ -3,10 +3,13 @@
 package rig
 
 import (
+	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"strings"
@@ -60,10 +63,15 @@ func get(ctx context.Context, url string, keep bool) (r Reply) {
 		r.Err = err
 		return r
 	}
+	r.read(response, keep)
+	return r
+}
+
+func (r *Reply) read(response *http.Response, keep bool) {
 	defer response.Body.Close()
 	r.Status, r.Header, r.Led = response.StatusCode, response.Header, response.Request.Response != nil
 	hash := sha256.New()
-	if keep || r.Header.Get("Content-Type") != "video/mp4" || !strings.HasSuffix(request.URL.Path, ".m4s") {
+	if keep || r.Header.Get("Content-Type") != "video/mp4" || !strings.HasSuffix(response.Request.URL.Path, ".m4s") {
 		r.Body, r.Err = io.ReadAll(io.TeeReader(response.Body, hash))
 		r.Size = len(r.Body)
 	} else {
@@ -71,7 +79,32 @@ func get(ctx context.Context, url string, keep bool) (r Reply) {
 		r.Size, r.Err = int(size), err
 	}
 	r.Digest = media.Digest(hash.Sum(nil))
-	return r
+}
+
+// Prepare connects to the node, and returns a function that sends the request. Under the race detector it
+// can take seconds to connect a crowd, and this keeps that time out of the crowd's wait.
+func (n *Node) Prepare(path string, replies chan<- Reply) (send func()) {
+	t := n.cluster.t
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, n.URL+path, nil)
+	require.NoError(t, err)
+	var text bytes.Buffer
+	require.NoError(t, request.Write(&text))
+	conn, err := net.Dial("tcp", request.URL.Host)
+	require.NoError(t, err)
+	require.NoError(t, conn.SetDeadline(time.Now().Add(Patience)))
+	go func() {
+		defer conn.Close()
+		r := Reply{URL: n.URL + path}
+		var response *http.Response
+		if response, r.Err = http.ReadResponse(bufio.NewReader(conn), request); r.Err == nil {
+			r.read(response, false)
+		}
+		replies <- r
+	}()
+	return func() {
+		_, err := conn.Write(text.Bytes())
+		require.NoError(t, err)
+	}
 }
 
 // Get fetches a path from the node.

@@ -135,9 +135,11 @@ func (l *lane) ask(ctx context.Context, q request) (_ reply, refusals int64, _ e
 }
 
 // turnsAway reports whether the node's 503 was admission's answer, and not a sign that the node is unwell.
+// A slow answer shows neither, so it waits for as long as the node stays in rotation.
 func (l *lane) turnsAway(ctx context.Context) bool {
-	err := l.node.ready(ctx)
-	return err == nil || errors.Is(err, context.DeadlineExceeded)
+	ctx, landed := l.node.track(ctx)
+	defer landed()
+	return l.node.api.Ready(ctx) == nil
 }
 
 func (l *lane) try(ctx context.Context, q request) (reply, error) {

@@ -127,6 +127,13 @@ func TestViewersLeaveANodeThatFails(t *testing.T) {
 			w.Header().Set("Retry-After", "1")
 			w.WriteHeader(http.StatusServiceUnavailable)
 		},
+		"cut off, and slow to say so": func(w http.ResponseWriter, r *http.Request) {
+			if r.URL.Path == "/readyz" {
+				time.Sleep(checkTimeout * 3 / 2)
+			}
+			w.Header().Set("Retry-After", "1")
+			w.WriteHeader(http.StatusServiceUnavailable)
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -144,7 +144,8 @@ func (v *viewer) tryStart(ctx context.Context, l *leg, seek bool) (s record.Star
 	}
 	switch _, refused := errors.AsType[refusal](err); {
 	case refused && turnedAway:
-		s.Outcome = record.TurnedAway
+		// The question that followed the refusal is no part of the viewer's wait.
+		s.Outcome, s.Took = record.TurnedAway, v.video.tries[len(v.video.tries)-1].To-s.Began
 	case refused:
 		s.Outcome = record.Refused
 	case err != nil:
