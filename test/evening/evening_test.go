@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/evening"
@@ -27,7 +28,20 @@ func small() evening.Config {
 	return c
 }
 
+// run plays an evening, in which every start and seek must be in time, and nobody who is in may be refused.
 func run(t *testing.T, c evening.Config) []evening.Minute {
+	minutes := play(t, c)
+	all := evening.Sum(minutes)
+	assert.Zero(t, all.Late, "late starts")
+	assert.Zero(t, all.LateSeeks, "late seeks")
+	assert.Zero(t, all.LateRefusals, "late refusals")
+	assert.Zero(t, all.Dropped, "refused starts and seeks")
+	assert.Zero(t, all.Shed, "refused watchers")
+	assert.Less(t, all.Stalls(), 0.005)
+	return minutes
+}
+
+func play(t *testing.T, c evening.Config) []evening.Minute {
 	t.Parallel()
 	minutes, err := evening.Run(c)
 	require.NoError(t, err)
@@ -50,7 +64,6 @@ func TestOverloadCostsQualityAndNoViewer(t *testing.T) {
 			all, peak := evening.Sum(minutes), evening.Sum(minutes[20:])
 			assert.Zero(t, all.Arrivals[0], "refusals")
 			assert.Less(t, all.Stalls(), 0.001)
-			assert.Zero(t, all.Late+all.LateSeeks+all.Dropped+all.Shed, "broken promises")
 			assert.Greater(t, peak.Busy/peak.Slots, 0.97, "slots idle while ladders are short")
 			assert.Greater(t, peak.Share(admission.Whole), 0.25)
 			best := 0.0 // at a steady peak ever more is saved, so quality should only rise
@@ -110,7 +123,6 @@ func TestLosingAQuarterOfTheSlotsCostsNoViewer(t *testing.T) {
 	c.Slots, c.FaultAt, c.Lost = 300, 2*time.Minute, 0.25
 	all := evening.Sum(run(t, offering(t, c, 0.8)))
 	assert.Zero(t, all.Arrivals[0], "refusals")
-	assert.Less(t, all.Stalls(), 0.005)
 }
 
 func TestViewersAreRefusedWhenTheLowestRungDoesNotFit(t *testing.T) {
@@ -120,7 +132,6 @@ func TestViewersAreRefusedWhenTheLowestRungDoesNotFit(t *testing.T) {
 	peak := evening.Sum(minutes[20:])
 	assert.Positive(t, peak.Arrivals[0], "refusals")
 	assert.Greater(t, peak.Played/peak.Slots, 8.0, "a slot carries 8 viewers of 360p, and more who share")
-	assert.Less(t, evening.Sum(minutes).Stalls(), 0.005)
 }
 
 func TestFloodIsNotLetInBeforeItsNeedShows(t *testing.T) {
@@ -142,7 +153,6 @@ func TestFloodIsJudgedByWhatItWillCost(t *testing.T) {
 			c.Rise, c.Ramp, c.Duration = 0, 20*time.Second, 280*time.Second
 			all := evening.Sum(run(t, c))
 			assert.Less(t, all.Stalls(), 0.001)
-			assert.Zero(t, all.Late+all.Dropped+all.LateRefusals+all.Shed, "broken promises")
 			assert.Greater(t, all.Busy/all.Slots, 0.8)
 		})
 	}
@@ -164,7 +174,6 @@ func TestBurstDoesNotOverrunACoordinatorThatIsNearlyFull(t *testing.T) {
 	minutes := run(t, c)
 	all, before := evening.Sum(minutes), minutes[4]
 	require.Greater(t, before.Toiled, 0.88*60, "the coordinator's load")
-	assert.Zero(t, all.Late+all.LateSeeks+all.Dropped+all.LateRefusals+all.Shed, "broken promises")
 	assert.Greater(t, minutes[5].Saved, before.Saved*9/10)
 	assert.Zero(t, evening.Sum(minutes[6:]).Arrivals[0], "refusals after the burst")
 	assert.Less(t, all.Stalls(), 0.001)
@@ -173,21 +182,22 @@ func TestBurstDoesNotOverrunACoordinatorThatIsNearlyFull(t *testing.T) {
 func TestCoordinatorWithThriceTooMuchWorkKeepsItsPaceAndRefusesTheRestInTime(t *testing.T) {
 	c := peak()
 	c.SlowAt, c.Toil = 4*time.Minute, 3*290*time.Microsecond
-	minutes := run(t, c)
+	minutes := play(t, c)
 	all := evening.Sum(minutes)
 	assert.Zero(t, all.Late+all.LateRefusals+all.Shed, "broken promises")
 	for _, m := range minutes[4:] {
 		assert.Greater(t, m.Saved, minutes[3].Saved*3/10)
 	}
+	known.Bug(t, func(t require.TestingT) {
+		assert.Zero(t, all.LateSeeks, "late seeks")
+		assert.Less(t, all.Stalls(), 0.005)
+	})
 }
 
 func TestBurstAndTheLossOfHalfTheNodesRefuseNobodyWhoIsWatching(t *testing.T) {
 	c := peak()
 	c.FaultAt, c.Lost = c.BurstAt+20*time.Second, 0.475
-	minutes := run(t, c)
-	all, after := evening.Sum(minutes), evening.Sum(minutes[5:])
-	assert.Zero(t, all.Shed+all.Dropped+all.LateRefusals)
-	assert.Zero(t, all.Late, "admitted starts")
+	after := evening.Sum(run(t, c)[5:])
 	assert.Greater(t, after.Busy/after.Slots, 0.95)
 }
 
