@@ -66,6 +66,8 @@ type Standing struct {
 	Next      media.TitleID
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
+	// Availability is the title's, or what it will have once it is imported.
+	Availability media.Availability
 
 	spent []Spent
 }
@@ -92,7 +94,7 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 	if err != nil {
 		return s, err
 	}
-	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided}
+	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Availability: listed.Availability}
 	if s.spent, err = spentOf(db, id); err != nil {
 		return s, err
 	}

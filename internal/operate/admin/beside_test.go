@@ -3,11 +3,13 @@ package admin
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -53,4 +55,22 @@ func TestAReplacementKeepsWhatAnEarlierImportSetsJustBeforeIt(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, []any{2, "Renamed", 7.0}, []any{title.Revision, title.Name, title.Popularity})
 	})
+}
+
+func TestAnImportThatKeepsRestrictionsLiftsNoDate(t *testing.T) {
+	const header = "id,duration,available_from,available_until\n"
+	f := newFollower(t)
+	f.mustImport(t, header+"ended,8,,2021-01-01\ncleared,8,,2021-01-01\npostponed,8,2080-01-01,\nopen,8,,\n")
+	_, err := f.Commit(t.Context(), ledger.Command{Edits: []ledger.Edit{{ID: "ahead", Until: new(media.DateOf(time.Now().Add(-time.Hour))), Ahead: true}}})
+	require.NoError(t, err)
+	result, err := f.client.Import(t.Context(), api.Catalog{
+		CSV:              []byte(header + "ended,8,,2090-01-01\ncleared,8,,none\npostponed,8,2020-01-01,\nopen,8,,2021-01-01\nahead,8,,2090-01-01\n"),
+		KeepRestrictions: true,
+	}, nil)
+	require.NoError(t, err)
+	require.Len(t, result.Notes, 1)
+	for _, id := range []string{"ended", "cleared", "open", "ahead"} {
+		require.Equal(t, api.Expired, f.mustTitle(t, id).State, id)
+	}
+	require.Equal(t, api.Embargoed, f.mustTitle(t, "postponed").State)
 }

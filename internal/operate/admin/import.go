@@ -86,6 +86,7 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
 	for name, set := range map[string]*bool{
 		"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad, "reencode": &im.Reencode, "dry_run": &im.DryRun,
+		"keep_restrictions": &im.KeepRestrictions, "keep_values": &im.KeepValues,
 	} {
 		if *set, err = flag(r, name); err != nil {
 			return err

@@ -124,6 +124,9 @@ type Catalog struct {
 	SkipBad  bool // bad rows are left out, and the rest go in
 	Reencode bool // with Replace, the same media becomes a new revision too
 	DryRun   bool // nothing goes in, and the result says what would
+
+	KeepRestrictions bool // no date lets a title play sooner or longer than before
+	KeepValues       bool // a known title's name, popularity and dates stay
 }
 
 // ImportResult says what an import did. Its lists end at 10,000.
@@ -260,7 +263,10 @@ func (c Catalog) query() string {
 	if c.Prefix != "" {
 		query.Set("prefix", c.Prefix)
 	}
-	for name, set := range map[string]bool{"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad, "reencode": c.Reencode, "dry_run": c.DryRun} {
+	for name, set := range map[string]bool{
+		"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad, "reencode": c.Reencode, "dry_run": c.DryRun,
+		"keep_restrictions": c.KeepRestrictions, "keep_values": c.KeepValues,
+	} {
 		if set {
 			query.Set(name, "true")
 		}

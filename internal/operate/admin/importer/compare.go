@@ -115,6 +115,7 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	overtaken := standing.Decided.Media > r.decided
 	title, edit := was, EditOf(f.Row, r.Withdrawn)
 	standing.Decided.Decide(&edit, r.decided)
+	r.keep(&edit, standing)
 	edit.Apply(&title)
 	if title.Crosses(was.Availability) {
 		return media.ErrCrossed
@@ -152,6 +153,27 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 		c.Taken = append(c.Taken, api.Taken{ID: string(f.ID), Revision: next.Revision(), Tracks: Describe(f.plan), Notes: f.notes})
 	}
 	return nil
+}
+
+// keep takes out of an edit what the request may not change.
+func (r *Import) keep(edit *ledger.Edit, standing *ledger.Standing) {
+	if r.KeepValues && standing.Current != nil {
+		*edit = ledger.Edit{ID: edit.ID}
+	}
+	if !r.KeepRestrictions {
+		return
+	}
+	given, was := *edit, standing.Availability
+	if edit.From != nil && was.From != 0 && (*edit.From == 0 || *edit.From < was.From) {
+		edit.From = nil
+	}
+	if edit.Until != nil && was.Until != 0 && (*edit.Until == 0 || *edit.Until > was.Until) {
+		edit.Until = nil
+	}
+	if *edit != given && !r.keptDate {
+		r.keptDate = true
+		r.remark(fmt.Sprintf(`Titles with stricter dates than the catalogue's, such as %s, keep them. "wick catalog import" would lift them.`, edit.ID))
+	}
 }
 
 // note adds what a row decides: the values that it gives, and that a revision has its media.

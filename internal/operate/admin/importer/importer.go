@@ -63,12 +63,14 @@ type Importer struct {
 // Request is what to import, and how.
 type Request struct {
 	catalog.Catalogue
-	Base     string // the folder in which relative sources lie
-	Replace  bool   // other media under a known id becomes a new revision
-	Undelete bool   // so does any media under a deleted id
-	SkipBad  bool   // bad rows are left out, and the rest go in
-	Reencode bool   // with Replace, the same media becomes a new revision too
-	DryRun   bool   // nothing goes in
+	Base             string // the folder in which relative sources lie
+	Replace          bool   // other media under a known id becomes a new revision
+	Undelete         bool   // so does any media under a deleted id
+	SkipBad          bool   // bad rows are left out, and the rest go in
+	Reencode         bool   // with Replace, the same media becomes a new revision too
+	DryRun           bool   // nothing goes in
+	KeepRestrictions bool   // no date lets a title play sooner or longer than before
+	KeepValues       bool   // a known title's name, popularity and dates stay
 	// Withdrawn, if set, withdraws or releases the titles in the same step.
 	Withdrawn *bool
 	// Confined, if set, is where all sources must lie. Such a request makes no stand-in.
@@ -79,9 +81,10 @@ type Request struct {
 type Import struct {
 	*Importer
 	Request
-	decided member.LogIndex
-	holds   int // rows
-	total   api.ImportResult
+	decided  member.LogIndex
+	holds    int // rows
+	total    api.ImportResult
+	keptDate bool // a note says so
 
 	counting        sync.Mutex
 	probed, sources int
