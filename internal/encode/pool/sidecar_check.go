@@ -16,13 +16,20 @@ import (
 
 // CheckSidecars fails with encode.ErrSource unless each of a title's tracks of subtitles can be made from a
 // file near its source. Given the plan of a new probe of that source, it also fails unless the probe took
-// just the title's files, and they have not been written over.
+// just the title's files, and neither their cues nor their languages have changed.
 func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
 	files := sidecarsOf(&title.Plan)
 	if probed != nil {
 		now := sidecarsOf(probed)
 		if !within(files, now) || !within(now, files) {
 			return encode.Fault("it has other files of subtitles")
+		}
+		for _, f := range files {
+			// Another recipe may see a language where this one saw none.
+			other := now[slices.IndexFunc(now, f.sameFile)]
+			if f.language != other.language && (f.language != "" || title.Plan.Build == probed.Build) {
+				return encode.Fault("a file of subtitles names another language")
+			}
 		}
 		// Another recipe may sum the same cues differently, so a sum proves only that they are the same.
 		files = slices.DeleteFunc(files, func(f sidecarTrack) bool {
@@ -60,6 +67,7 @@ func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed 
 type sidecarTrack struct {
 	*recipe.Subtitles
 	rendition media.Rendition
+	language  string
 }
 
 func (t sidecarTrack) sameFile(other sidecarTrack) bool {
@@ -74,7 +82,7 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 	for _, listed := range plan.Tracks() {
 		t, _ := trackIn(plan, r, listed.Rendition) // the plan has it
 		if text, ok := t.(subtitles); ok && text.Sidecar != "" {
-			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition})
+			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition, listed.Language})
 		}
 	}
 	return tracks

@@ -114,6 +114,20 @@ func TestSidecarsAreCheckedByTheirCues(t *testing.T) {
 	assert.ErrorContains(t, e.CheckSidecars(t.Context(), movedTo(&title.Plan, filmWith(t)+"/Film.mp4"), nil), ".en.srt")
 }
 
+func TestASidecarThatNamesAnotherLanguageHasChanged(t *testing.T) {
+	t.Parallel()
+	e, folder := newEncoder(t), filmWith(t)
+	location := folder + "/Film.mp4"
+	in := func(language string) *media.Plan {
+		text := `<tt xml:lang="` + language + `"><body><p begin="1s" end="2s">Hi</p></body></tt>`
+		require.NoError(t, os.WriteFile(folder+"/Film.ttml", []byte(text), 0o600))
+		return probe(t, e, location)
+	}
+	title := movedTo(in("en"), location)
+	assert.NoError(t, e.CheckSidecars(t.Context(), title, in("en")))
+	assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, in("fr")), encode.ErrSource)
+}
+
 func TestSidecarsInABucket(t *testing.T) {
 	server := buckettest.Start(t)
 	server.Setenv()

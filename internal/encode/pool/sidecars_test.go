@@ -124,6 +124,16 @@ func TestSidecarsFollowTheirMastersTimecode(t *testing.T) {
 	assert.Contains(t, notes, `Subtitle file "*.it.stl" is left out: it is EBU STL, which wick does not read: convert it to TTML or SRT.`)
 }
 
+func TestASmallTimecodeShiftsNoSidecarThatFitsFromZero(t *testing.T) {
+	t.Parallel()
+	film := videotest.Make(t, "a.mxf", mpeg2+"-timecode 00:00:02:00", picture("96:54", "25", 200))
+	text := "1\n00:00:03,000 --> 00:00:04,000\nHi\n\n2\n00:00:07,000 --> 00:00:08,200\nHo\n"
+	require.NoError(t, os.WriteFile(strings.TrimSuffix(film, ".mxf")+".en.srt", []byte(text), 0o600))
+	_, notes, err := newEncoder(t).Probe(t.Context(), film)
+	require.NoError(t, err)
+	assert.NotContains(t, strings.Join(notes, " "), "timecode")
+}
+
 func TestTwoCaptionsOnOneLineOfSCC(t *testing.T) {
 	t.Parallel()
 	line := "Scenarist_SCC V1.0\n\n00:00:01;00\t9420 94e0 c8e9 942f " + strings.Repeat("8080 ", 26) + "9420 94ae 94e0 c8ef 942f\n\n00:00:05;00\t942c\n"

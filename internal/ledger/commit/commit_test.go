@@ -136,6 +136,17 @@ func TestARetriedSettingDoesNotUndoALaterOne(t *testing.T) {
 	require.False(t, paused)
 }
 
+func TestRestrictionsCanBeNotedAsSoonAsTheVersionHasRisen(t *testing.T) {
+	leader := &forgetful{voter: voter{&election{leader: 1}, 1}, ledger: ledger.OpenMemory()}
+	_, err := leader.Propose(t.Context(), leader.ledger.NoteBoot(1, 1).Encode())
+	require.NoError(t, err)
+	require.NoError(t, New(leader, peertest.New(t, 1).Net(1), leader.ledger).Raise(t.Context(), nil))
+	require.Equal(t, member.Version4, leader.ledger.Version())
+	note, err := leader.ledger.Restrictions()
+	require.NoError(t, err)
+	require.NotNil(t, note)
+}
+
 func TestCommitMakesNoFurtherAttemptOnceItsProvisoFails(t *testing.T) {
 	e := &election{leader: 2, paused: 2, stuck: make(chan struct{})}
 	client := firstOfThree(t, e)

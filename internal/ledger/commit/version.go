@@ -2,6 +2,7 @@ package commit
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"time"
@@ -43,6 +44,10 @@ func (c *Client) Raise(ctx context.Context, members []member.Member) error {
 	if common <= c.ledger.Version() {
 		return nil
 	}
-	_, err := c.send(ctx, ledger.Command{Version: common}.Encode())
+	raise := ledger.Command{Version: common}
+	if common >= member.Version4 { // this begins the ledger's trail, without which its restrictions can't be noted
+		raise.Nonce = []byte(rand.Text())
+	}
+	_, err := c.send(ctx, raise.Encode())
 	return err
 }

@@ -54,6 +54,7 @@ func TestAFileThatWasTakenDownGetsNoSecondID(t *testing.T) {
 	}{
 		"a file of the same name comes":     {"+m/a.b.mp4", "+m/a,b.mp4", 1},
 		"a file of the same name goes":      {"+a.b.mp4 +a,b.mp4", "-a,b.mp4", 0},
+		"the same, in a folder with no id":  {"+#/a.mp4 +#/a.mkv", "-#/a.mkv", 0},
 		"a link to its folder":              {"+m/a.mp4", "b>m z>m", 0},
 		"a link to it":                      {"+m/a.mp4", "b.mp4>m/a.mp4", 0},
 		"a hard link":                       {"+m/a.mp4", "b.mp4=m/a.mp4 z.mp4=m/a.mp4", 0},

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 	"unicode"
 
@@ -43,26 +44,26 @@ func namingOf(root, relative string) Naming {
 }
 
 // Namings gives the paths to a row's file, its own first. It gives none unless a listing made the row's id.
-func (r *Row) Namings() []Naming {
-	at := len(r.Source)
+//
+// A folder whose name has no letter or digit leaves no trace in an id. The listing may then have begun
+// at either side of it, and the outer one is the likelier.
+func (r *Row) Namings() (namings []Naming) {
+	at, root := len(r.Source), ""
 	for range maxDepth {
 		if at = strings.LastIndexByte(r.Source[:at], '/'); at < 0 {
 			break
 		}
-		root := r.Source[:at+1]
-		own := namingOf(root, r.Source[at+1:])
-		if r.ID != own.Hashed && (r.ID != own.Plain || r.Name != trim(nameOf(own.Path))) {
-			continue
+		own := namingOf(r.Source[:at+1], r.Source[at+1:])
+		if r.ID == own.Hashed || r.ID == own.Plain && r.Name == trim(nameOf(own.Path)) {
+			namings, root = slices.Insert(namings, 0, own), r.Source[:at+1]
 		}
-		namings := []Naming{own}
-		for other := range strings.SplitSeq(r.OtherPaths, betweenPaths) {
-			if other != "" && len(namings) <= maxOtherPaths {
-				namings = append(namings, namingOf(root, other))
-			}
-		}
-		return namings
 	}
-	return nil
+	for other := range strings.SplitSeq(r.OtherPaths, betweenPaths) {
+		if root != "" && other != "" && len(namings) <= maxOtherPaths {
+			namings = append(namings, namingOf(root, other))
+		}
+	}
+	return namings
 }
 
 func nameOf(file string) string { return withoutExtension(path.Base(file)) }

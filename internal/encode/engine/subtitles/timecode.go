@@ -95,8 +95,9 @@ func offsetOf(t cue.Track, scan *demux.Scan, forced bool) (offset time.Duration,
 	own, known := parseTimecode(scan.Timecode)
 	stated := timeOf(own)
 	fits := shown(stated) > 0 && shown(stated) >= shown(0)
-	if t.Pace == 0 { // plain times seldom follow a timecode
-		fits = shown(stated) > shown(0) && !slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
+	if t.Pace == 0 { // plain times seldom follow a timecode, so they must fit badly without it
+		misfit := opensLate(t.Cues, scan, 0) || 4*shown(0) < 3*shown(stated)
+		fits = misfit && shown(stated) > shown(0) && !slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
 	}
 	if known && stated > 0 && fits {
 		return stated, []string{"is taken to count from the source's timecode, " + scan.Timecode}

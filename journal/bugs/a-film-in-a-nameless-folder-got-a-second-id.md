@@ -1,0 +1,13 @@
+# A withdrawn film in a folder named "#" got a second id
+
+**Found by** an independent test of imports, by a model.
+
+**How it showed.** `#/300.mp4` was withdrawn, `#/300.mkv` was deleted, and the next import added the first again as `300`.
+
+**Cause.** The search for a file's earlier id stopped at the shortest path that gives the row's id. A folder with no letter or digit adds nothing to an id, so that was not the path that had been hashed.
+
+**Fix.** Every path that gives the id is tried, the longest first.
+
+**Test.** `TestAFileThatWasTakenDownGetsNoSecondID`.
+
+**Cost.** None.
