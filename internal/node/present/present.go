@@ -82,6 +82,11 @@ func (w *Watch) Await(ctx context.Context, until time.Time) bool {
 	return await(ctx, until, func() bool { return w.vouches(heardOf) })
 }
 
+// AwaitSettled is Await for those who take no account of the unsettled commands of a node that is raft.Alone.
+func (w *Watch) AwaitSettled(ctx context.Context, until time.Time) bool {
+	return await(ctx, until, func() bool { return w.Consensus.Standing() == raft.Current }) && w.Await(ctx, until)
+}
+
 // AwaitStatus is Await for what an operator needs most when the node can't vouch. It waits only while the
 // node replays its log, copies another's, or has only just woken.
 func (w *Watch) AwaitStatus(ctx context.Context, until time.Time) bool {

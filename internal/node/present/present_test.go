@@ -23,7 +23,7 @@ type node struct {
 	cluster                map[member.ID]*node
 	majority, cut, lagging atomic.Bool
 	leader                 atomic.Uint32
-	hearsLeader            atomic.Bool
+	hearsLeader, alone     atomic.Bool
 	noted                  atomic.Uint64
 }
 
@@ -74,6 +74,13 @@ func (n *node) Lag() time.Duration {
 	return 0
 }
 
+func (n *node) Standing() raft.Standing {
+	if n.alone.Load() {
+		return raft.Alone
+	}
+	return raft.Current
+}
+
 func (n *node) NoteDecision(index member.LogIndex) { n.noted.Store(uint64(index)) }
 
 func (n *node) LeadersDecision() (member.LogIndex, time.Time) {
@@ -84,7 +91,6 @@ func (n *node) LeadersDecision() (member.LogIndex, time.Time) {
 }
 
 func (n *node) Leader() (member.ID, member.Epoch) { return member.ID(n.leader.Load()), 1 }
-func (*node) Standing() raft.Standing             { return raft.Current }
 func (*node) History() member.History             { return 1 }
 func (*node) Members() []member.Member {
 	return []member.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}}
@@ -107,6 +113,17 @@ func TestNoTimerEndsTheDoubtOfANodeThatWoke(t *testing.T) {
 		n.majority.Store(true)
 		require.True(t, n.Await(t.Context(), time.Now().Add(MaxLag)))
 		require.Equal(t, []bool{true, false}, []bool{n.Overslept(read), n.Overslept(time.Now())})
+	})
+}
+
+func TestNoTokenIsJudgedWhileTheEndOfTheLogIsUnsettled(t *testing.T) {
+	inCluster(t, func(t *testing.T, n, _ *node) {
+		n.alone.Store(true)
+		n.run(t)
+		require.True(t, n.serves())
+		require.False(t, n.AwaitSettled(t.Context(), time.Now().Add(time.Minute)))
+		time.AfterFunc(time.Second, func() { n.alone.Store(false) })
+		require.True(t, n.AwaitSettled(t.Context(), time.Now().Add(time.Minute)))
 	})
 }
 

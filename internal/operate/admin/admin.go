@@ -41,8 +41,8 @@ type Consensus interface {
 
 // Present says how far the node can vouch for its ledger.
 type Present interface {
-	// Await reports whether it can, by a time at the latest. AwaitStatus asks only that it has no cause to wait.
-	Await(ctx context.Context, until time.Time) bool
+	// AwaitSettled reports whether it can, by a time at the latest. AwaitStatus asks only that it has no cause to wait.
+	AwaitSettled(ctx context.Context, until time.Time) bool
 	AwaitStatus(ctx context.Context, until time.Time) bool
 	// Overslept reports whether a request that was read at a time may have waited through a pause.
 	Overslept(read time.Time) bool
@@ -195,6 +195,9 @@ func (h *Handler) handle(pattern string, answer func(*http.Request) (any, error)
 func (h *Handler) json(answer func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		reply, err := answer(r)
+		if err == nil && onlyReads(r) { // the node may have caught up with a revocation meanwhile
+			err = h.checkCaller(callerOf(r.Context()))
+		}
 		if err != nil {
 			h.refuse(w, r, err)
 			return

@@ -128,6 +128,13 @@ func TestANodeInDoubtGivesATokenOnlyItsStatus(t *testing.T) {
 	require.True(t, f.honours(t, f.client.Token()))
 }
 
+func TestAReadThatCatchesUpWithItsTokensRevocationIsRefused(t *testing.T) {
+	f := newFollower(t)
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{tokenSalts{Current: "next"}.setting()}})
+	require.NoError(t, err)
+	require.Equal(t, http.StatusUnauthorized, f.serve(t.Context(), "GET /titles", http.NoBody).Code)
+}
+
 func TestATakedownNamesTheMembersThatLackIt(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")

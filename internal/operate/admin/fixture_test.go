@@ -122,7 +122,7 @@ func (f *follower) Barrier(context.Context) error {
 	return nil
 }
 
-func (f *follower) Await(context.Context, time.Time) (vouches bool) {
+func (f *follower) AwaitSettled(context.Context, time.Time) (vouches bool) {
 	f.change(func() { vouches = !f.inDoubt })
 	return vouches
 }

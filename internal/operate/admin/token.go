@@ -102,7 +102,7 @@ func (h *Handler) vouchesFor(r *http.Request) bool {
 	if _, pattern := h.mux.Handler(r); aboutStatus[pattern] || h.holdsClusterFile(r) {
 		return h.Present.AwaitStatus(r.Context(), until)
 	}
-	return h.Present.Await(r.Context(), until)
+	return h.Present.AwaitSettled(r.Context(), until)
 }
 
 func (h *Handler) holdsClusterFile(r *http.Request) bool {
