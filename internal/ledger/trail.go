@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"errors"
@@ -53,6 +54,31 @@ func (l *Ledger) trail() (stretches, error) {
 		trail[fmt.Sprintf("%x", f.rest)] = through
 		return true, f.err
 	})
+}
+
+// Footprint is the end of the trail. It is empty if there is none, or it can't be read.
+func (l *Ledger) Footprint() (last []byte) {
+	_ = each(l.db, []byte{spaceTrail}, []byte{spaceTrail + 1}, func(key, value []byte) (bool, error) {
+		last = slices.Concat(key, value)
+		return true, nil
+	})
+	return last
+}
+
+// Contradicts reports whether this ledger has come as far as another's Footprint, by another log.
+func (l *Ledger) Contradicts(footprint []byte) bool {
+	const keySize = 1 + 8
+	if len(footprint) <= keySize {
+		return false
+	}
+	theirs := fields{rest: footprint[keySize:]}
+	through := theirs.number()
+	if theirs.err != nil || uint64(l.Applied()) < through {
+		return false
+	}
+	value, _, err := l.db.get(footprint[:keySize])
+	own := fields{rest: value}
+	return err == nil && (own.number() < through || !bytes.Equal(own.rest, theirs.rest))
 }
 
 func (l *Ledger) merged() stretches {

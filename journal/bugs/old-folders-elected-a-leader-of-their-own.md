@@ -11,7 +11,7 @@
   - A node has diverged if it committed past that membership's index or term without it, or if its last 16 committed entries differ from a member's. It marks its folder, keeps everything, tells its side, and serves no more.
 - **Why it is safe:** The first three rules only withhold votes and verdicts. A node that waits for a snapshot is silent, so a log from the stale side never counts as the best, whatever its term. The snapshot holds the newer membership, and so all that the node had acknowledged before it.
 - **What can't be fixed:** If the cluster file is as old as the folders, and the later members are silent, the founders hold exactly the bytes of a true cluster of three after a power cut. That cluster must start, so these do too. The split ends when they hear a later member.
-- **Still open:** If the stale side committed fewer entries than the cluster did before its last change of members, and the cluster's logs no longer reach back that far, nothing shows the split. The snapshot then leaves one ledger, but replaces what the stale side confirmed. A digest of the whole log, kept in snapshots, would close that.
+- **A gap in the first fix:** see [a brief split was overwritten](a-brief-split-was-overwritten.md).
 - **Test:** `TestFoundersOnOldFoldersWaitForTheNodesThatTheFileNames`, `TestASplitEndsWithTheOlderSideKeepingWhatItHas`, `TestEqualIndexAndTermJoinNoTwoLogs`.
 - **Cost:** A whole cluster starts about 1.2 s later. A node that missed two changes of voters copies the whole ledger. A cluster file that lists nodes which were never added can hold up a start, and the log says so. A membership has three more fields, which 0.3 ignores.
 - **Rejected by reasoning:** Random leaps of the term make a match unlikely, not impossible, and give the stale side the better log half of the time.

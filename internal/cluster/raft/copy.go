@@ -30,12 +30,13 @@ const (
 )
 
 type copyRequest struct {
-	After   wal.Position   `cbor:"1,keyasint"` // the asker's last committed entry
-	Through uint64         `cbor:"2,keyasint"` // the source must have committed this much
-	History member.History `cbor:"3,keyasint,omitempty"`
-	Best    wal.Position   `cbor:"4,keyasint,omitzero"`  // a roll call's best log, which it wants whether committed or not
-	Fence   uint64         `cbor:"5,keyasint,omitempty"` // that call's term
-	Sample  sample         `cbor:"6,keyasint,omitzero"`  // of the asker's committed entries, to be compared
+	After     wal.Position   `cbor:"1,keyasint"` // the asker's last committed entry
+	Through   uint64         `cbor:"2,keyasint"` // the source must have committed this much
+	History   member.History `cbor:"3,keyasint,omitempty"`
+	Best      wal.Position   `cbor:"4,keyasint,omitzero"`  // a roll call's best log, which it wants whether committed or not
+	Fence     uint64         `cbor:"5,keyasint,omitempty"` // that call's term
+	Sample    sample         `cbor:"6,keyasint,omitzero"`  // of the asker's committed entries, to be compared
+	Footprint []byte         `cbor:"7,keyasint,omitempty"` // of its state machine, likewise
 }
 
 type frame struct {
@@ -54,6 +55,11 @@ func (n *Node) copyFrom(sources []member.ID, through uint64) error {
 	errs := []error{fmt.Errorf("no node gave the log through entry %d", through)}
 	for _, source := range sources {
 		err := n.copyOnce(source, copyRequest{Through: through})
+		if errors.Is(err, errDiverged) {
+			n.log.Error("this node has committed other entries than the cluster; it keeps them, and serves no more", "told_by", source)
+			n.markDiverged()
+			return err
+		}
 		if n.state.Commit >= through {
 			return nil
 		}
@@ -74,6 +80,9 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 	}
 	// A snapshot must not take the state machine back.
 	want.Through, want.History = max(want.Through, n.applied.get()), n.History()
+	if want.Best.Index == 0 { // or the source would speak for no leader, and might have applied less
+		want.Sample, want.Footprint = n.ownSample(), n.machine.Footprint()
+	}
 	request, err := cbor.Marshal(want)
 	if err != nil {
 		return err

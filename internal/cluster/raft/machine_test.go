@@ -2,8 +2,10 @@ package raft
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
 	"slices"
 	"sync"
@@ -97,6 +99,24 @@ func (m *machine) Restore(r io.Reader) (member.LogIndex, error) {
 	}
 	m.entries, m.flushed = entries, len(entries)
 	return member.LogIndex(len(entries)), nil
+}
+
+// Footprint is a count of entries, and their hash.
+func (m *machine) Footprint() []byte { return m.footprintAt(int(m.Applied())) }
+
+func (m *machine) Contradicts(footprint []byte) bool {
+	count, size := binary.Uvarint(footprint)
+	return size > 0 && count <= uint64(m.Applied()) && !bytes.Equal(footprint, m.footprintAt(int(count)))
+}
+
+func (m *machine) footprintAt(count int) []byte {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	sum := fnv.New64()
+	for _, e := range m.entries[:count] {
+		_, _ = io.WriteString(sum, e.Data)
+	}
+	return sum.Sum(binary.AppendUvarint(nil, uint64(count)))
 }
 
 // survivor is the machine after a crash. Like Pebble, it may have flushed more than it was asked to.

@@ -44,6 +44,10 @@ type StateMachine interface {
 	Snapshot() (member.LogIndex, io.ReadCloser, error)
 	// Restore replaces the state with a snapshot, atomically and durably.
 	Restore(io.Reader) (member.LogIndex, error)
+	// Footprint is a few bytes by which a machine that has applied at least as much can tell, however long
+	// ago its log was compacted, that it has applied other entries. It may be empty, and then Contradicts nothing.
+	Footprint() []byte
+	Contradicts(footprint []byte) bool
 }
 
 // Network is the part of a peer.Network that consensus uses.

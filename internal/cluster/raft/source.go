@@ -42,7 +42,7 @@ func (n *Node) serveCopy(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
 	}
-	if own, err := n.sampleOf(request.Sample.After, request.Sample.Through); err == nil && own != request.Sample {
+	if n.contradicts(&request) {
 		http.Error(w, errDiverged.Error(), http.StatusPreconditionFailed)
 		return
 	}

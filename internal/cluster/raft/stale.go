@@ -115,12 +115,8 @@ func (v *rejoiner) leap() {
 	if source == v.self {
 		return
 	}
-	base, _ := v.disk.Bounds()
-	commit := v.disk.State().Commit
-	// No log holds an entry without a term. Without a sample, the snapshot still leaves one ledger.
-	request := copyRequest{After: wal.Position{Index: 1}, Through: r.Index}
-	request.Sample, _ = v.sampleOf(max(base.Index, commit-min(commit, sampleSize)), commit)
-	switch err := v.copyOnce(source, request); {
+	// No log holds an entry without a term.
+	switch err := v.copyOnce(source, copyRequest{After: wal.Position{Index: 1}, Through: r.Index}); {
 	case errors.Is(err, errDiverged):
 		v.diverge(source, r)
 	case err != nil && v.ctx.Err() == nil && v.warns():
@@ -137,6 +133,20 @@ type sample struct {
 	_              struct{} `cbor:",toarray"`
 	After, Through uint64
 	Sum            uint32
+}
+
+// ownSample is of the last committed entries, or of none if they can't be read.
+func (n *Node) ownSample() sample {
+	base, _ := n.disk.Bounds()
+	commit := n.disk.State().Commit
+	own, _ := n.sampleOf(max(base.Index, commit-min(commit, sampleSize)), commit)
+	return own
+}
+
+// contradicts reports whether the asker of a copy has committed other entries than this node.
+func (n *Node) contradicts(request *copyRequest) bool {
+	own, err := n.sampleOf(request.Sample.After, request.Sample.Through)
+	return err == nil && own != request.Sample || n.machine.Contradicts(request.Footprint)
 }
 
 func (n *Node) sampleOf(after, through uint64) (sample, error) {

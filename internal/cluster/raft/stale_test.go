@@ -10,7 +10,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 var founders = []member.ID{1, 2, 3}
@@ -192,26 +191,23 @@ func (s *sim) splitBriefly() (confirmed []string) {
 func TestABriefSplitKeepsItsEntriesThoughTheLogsAreCompacted(t *testing.T) {
 	simulateRunning(t, 1, 3, func(s *sim) {
 		confirmed := s.splitBriefly()
-		known.Bug(t, func(t require.TestingT) { require.Subset(t, s.node(1).disk.machine.commands(), confirmed) })
+		require.Subset(t, s.node(1).disk.machine.commands(), confirmed)
+		require.True(t, s.node(1).Superseded())
 	})
 }
 
 func TestEqualIndexAndTermJoinNoTwoLogs(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulate(t, seed, 3, func(s *sim) {
-			compacted := seed%2 == 0 // so that the logs can't be compared
-			if !compacted {
+			if seed%2 == 1 { // or the logs are compacted, and only the machines can be compared
 				s.limits = defaultLimits
 			}
 			s.start(s.all()...)
 			s.splitBriefly()
-			want := s.node(s.commit(1)).disk.machine.commands()
+			s.commit(1)
 			time.Sleep(time.Second)
 			for _, id := range founders {
-				if n := s.node(id); !n.Superseded() {
-					require.True(t, compacted)
-					require.Equal(t, want, n.disk.machine.commands())
-				}
+				require.True(t, s.node(id).Superseded())
 			}
 		})
 	})
