@@ -90,6 +90,22 @@ func Confinement(ctx context.Context) *Prefixes {
 	return to
 }
 
+// confinedTo gives the prefixes that a record is to keep of a context's confinement.
+func confinedTo(ctx context.Context) []string {
+	if to := Confinement(ctx); to != nil {
+		return *to
+	}
+	return nil
+}
+
+// keep confines a read to the prefixes of a source's record, if it has any. An import's own come first.
+func (p Prefixes) keep(ctx context.Context) context.Context {
+	if p == nil || Confinement(ctx) != nil {
+		return ctx
+	}
+	return Confine(ctx, &p)
+}
+
 // mayFollow reports whether a read may follow a redirect.
 func mayFollow(ctx context.Context, to *url.URL) bool {
 	p := Confinement(ctx)

@@ -1,6 +1,7 @@
 package source_test
 
 import (
+	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -14,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 func TestAPrefixAllowsOnlyWhatIsNamedBelowIt(t *testing.T) {
@@ -105,6 +107,66 @@ func TestRedirectsAreFollowedOnlyBelowAPrefix(t *testing.T) {
 	_, err := examineBelow(t, server.URL+"/in/a.mp4?to=/in/b.mp4", server.URL+"/in")
 	require.NoError(t, err)
 	_, err = examineBelow(t, server.URL+"/in/a.mp4?to=/out/b.mp4", server.URL+"/in")
+	require.ErrorContains(t, err, "redirects elsewhere")
+	require.False(t, strayed.Load())
+}
+
+func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
+	inside, outside, l := newPath(t), newPath(t), newLibrary(t)
+	prefix := filepath.Dir(inside.name)
+	confined := source.Confine(t.Context(), &source.Prefixes{prefix})
+	imported, err := examineBelow(t, inside.name, prefix)
+	require.NoError(t, err)
+	first, free := imported.Record(), examine(t, inside.name)
+
+	again, err := l.Recognize(t.Context(), &first, inside.name, true)
+	require.NoError(t, err)
+	adopted, err := l.Recognize(confined, &free, inside.name, false)
+	require.NoError(t, err)
+	require.NoError(t, os.Chtimes(inside.name, time.Time{}, time.Unix(1e9, 0)))
+	renewed, err := l.Renew(t.Context(), &first, func(context.Context) error { return nil })
+	require.NoError(t, err)
+	require.NotEqual(t, first.Mark, renewed.Mark)
+
+	require.NoError(t, os.Remove(inside.name))
+	for _, link := range []string{inside.name, filepath.Join(prefix, "leak.srt"), filepath.Join(prefix, "Subs")} {
+		require.NoError(t, os.Symlink(outside.name, link))
+	}
+	_, err = readAll(open(t, l, free))
+	require.NoError(t, err, "the admin's import is not confined")
+	for name, record := range map[string]media.Source{"imported": first, "repeated by the admin": again.Record, "repeated by a token": adopted.Record, "renewed": renewed} {
+		_, err = readAll(open(t, l, record))
+		assert.ErrorIs(t, err, source.ErrOutside, name)
+		_, err = open(t, l, record).Sidecar(source.Place{Name: "./leak.srt"}, 100)
+		assert.ErrorIs(t, err, source.ErrOutside, name)
+		_, err = open(t, l, record).Sidecars()
+		assert.ErrorIs(t, err, source.ErrOutside, name)
+		_, err = l.Restamp(t.Context(), &record)
+		assert.ErrorIs(t, err, source.ErrOutside, name)
+	}
+
+	moved, err := l.Recognize(t.Context(), &first, outside.name, true)
+	require.NoError(t, err)
+	_, err = readAll(open(t, l, moved.Record))
+	require.NoError(t, err, "the admin may move it anywhere")
+}
+
+func TestRedirectThatBeginsAfterTheImportIsNotFollowedOut(t *testing.T) {
+	var redirecting, strayed atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if inside := strings.HasPrefix(r.URL.Path, "/in/"); !inside {
+			strayed.Store(true)
+		} else if redirecting.Load() {
+			http.Redirect(w, r, "/out/a.mp4", http.StatusMovedPermanently)
+			return
+		}
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("film"))
+	}))
+	defer server.Close()
+	imported, err := examineBelow(t, server.URL+"/in/a.mp4", server.URL+"/in")
+	require.NoError(t, err)
+	redirecting.Store(true)
+	_, err = readAll(open(t, newLibrary(t), imported.Record()))
 	require.ErrorContains(t, err, "redirects elsewhere")
 	require.False(t, strayed.Load())
 }

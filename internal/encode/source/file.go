@@ -28,10 +28,11 @@ type file struct {
 	path   string
 	open   func(string) (File, error)
 	mounts *mounts
+	within Prefixes
 }
 
 func (f file) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
-	if prefixes := Confinement(ctx); prefixes != nil {
+	if prefixes := Confinement(f.within.keep(ctx)); prefixes != nil {
 		f.open = prefixes.open
 	}
 	return onMount(ctx, f.mounts, f.path, silence, func() (piece, error) {

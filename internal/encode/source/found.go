@@ -22,6 +22,7 @@ var errUnsteady = passing("the file changed while it was being read")
 // found is a file as it is now.
 type found struct {
 	location string
+	within   Prefixes
 	store    store
 	version  version
 	fingerprint
@@ -34,7 +35,7 @@ type found struct {
 func (f *found) marked() bool { return f.steady && f.version.mark != "" && f.version.young == 0 }
 
 func (f *found) record(recipe []byte) media.Source {
-	record := media.Source{Location: f.location, Fingerprint: f.String(), Recipe: recipe}
+	record := media.Source{Location: f.location, Fingerprint: f.String(), Recipe: recipe, Within: f.within}
 	if f.digest != nil {
 		record.Digest = f.digest.encode()
 	}
@@ -49,18 +50,19 @@ func (f *found) record(recipe []byte) media.Source {
 
 // find looks at whatever is at a location now.
 func (l *Library) find(ctx context.Context, location string) (*found, error) {
-	at, err := l.storeAt(location)
+	within := confinedTo(ctx)
+	at, err := l.storeAt(location, within)
 	if err != nil {
 		return nil, err
 	}
-	f, err := findIn(ctx, at, location)
+	f, err := findIn(ctx, at, location, within)
 	if errors.Is(err, errVacant) { // nothing shows that the file was ever there
 		return nil, lasting("%v", err)
 	}
 	return f, err
 }
 
-func findIn(ctx context.Context, at store, location string) (*found, error) {
+func findIn(ctx context.Context, at store, location string, within Prefixes) (*found, error) {
 	head, err := fetch(ctx, at, 0, 1)
 	if err == nil && head.young > 0 && sleep.For(ctx, head.young) {
 		head, err = fetch(ctx, at, 0, 1)
@@ -71,7 +73,7 @@ func findIn(ctx context.Context, at store, location string) (*found, error) {
 	if head.size == 0 {
 		return nil, lasting("the file is empty")
 	}
-	f := &found{location: location, store: at}
+	f := &found{location: location, within: within, store: at}
 	f.fingerprint, f.version, f.steady, err = takeFingerprint(ctx, at, head.size)
 	if f.steady {
 		f.version, f.steady = common(f.version, head.version)

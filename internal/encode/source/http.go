@@ -43,6 +43,7 @@ func sameOrigin(next *http.Request, earlier []*http.Request) error {
 type remote struct {
 	client *http.Client
 	url    string
+	within Prefixes
 }
 
 var errSilent = errors.New("the server does not answer")
@@ -82,7 +83,7 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 }
 
 func (r remote) request(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
-	ctx, cancel := context.WithCancelCause(ctx)
+	ctx, cancel := context.WithCancelCause(r.within.keep(ctx))
 	defer cancel(nil)
 	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
 	defer watchdog.Stop()

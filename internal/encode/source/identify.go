@@ -103,9 +103,12 @@ func (l *Library) Recognize(ctx context.Context, old *media.Source, location str
 	if err != nil {
 		return Recognition{}, err
 	}
-	moved := *old
-	moved.Location = location
 	samePlace := unsigned(location) == unsigned(old.Location)
+	if samePlace && f.within == nil { // whoever chose the place may still change what is there
+		f.within = old.Within
+	}
+	moved := *old
+	moved.Location, moved.Within = location, f.within
 	untouched := samePlace && f.marked() && k.recorded(f.version)
 	switch {
 	case untouched && (k.digest == nil || !thorough || !l.borrow(f.size)):
@@ -203,7 +206,7 @@ func (l *Library) findAgain(ctx context.Context, old *media.Source) (*found, *kn
 	if err != nil {
 		return nil, nil, err
 	}
-	f, err := findIn(ctx, proven{k.store}, old.Location)
+	f, err := findIn(ctx, proven{k.store}, old.Location, old.Within)
 	if err != nil {
 		return nil, nil, err
 	}

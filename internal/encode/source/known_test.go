@@ -1,8 +1,6 @@
 package source_test
 
 import (
-	"os"
-	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,14 +18,4 @@ func TestHiddenEditOfAFileWithNoDigestIsNeverRead(t *testing.T) {
 		_, err := readAll(s)
 		known.Bug(t, func(t require.TestingT) { require.Error(t, err) })
 	}
-}
-
-func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
-	inside, outside := newPath(t), newPath(t)
-	imported, err := newLibrary(t).Examine(source.Confine(t.Context(), &source.Prefixes{filepath.Dir(inside.name)}), inside.name)
-	require.NoError(t, err)
-	require.NoError(t, os.Remove(inside.name))
-	require.NoError(t, os.Symlink(outside.name, inside.name))
-	_, err = readAll(open(t, newLibrary(t), imported.Record()))
-	known.Bug(t, func(t require.TestingT) { require.ErrorIs(t, err, source.ErrOutside) })
 }

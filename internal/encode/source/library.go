@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"context"
 	"net/http"
+	"strings"
 	"sync"
 	"time"
 
@@ -125,13 +126,13 @@ func (l *Library) Open(ctx context.Context, title media.TitleID, plan *media.Pla
 }
 
 type identity struct {
-	location, fingerprint, digest, version string
-	mark                                   uint64
+	location, fingerprint, digest, version, within string
+	mark                                           uint64
 }
 
 // recall gives what the node has learnt about a source so far.
 func (l *Library) recall(record *media.Source) (*known, error) {
-	key := identity{record.Location, record.Fingerprint, string(record.Digest), record.Version, record.Mark}
+	key := identity{record.Location, record.Fingerprint, string(record.Digest), record.Version, strings.Join(record.Within, "\x00"), record.Mark}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if k, ok := l.known.Get(key); ok {

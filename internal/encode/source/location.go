@@ -56,13 +56,13 @@ func unsigned(location string) string {
 	return place
 }
 
-// storeAt gives the store that a location names.
-func (l *Library) storeAt(location string) (store, error) {
+// storeAt gives the store that a location names. With prefixes, it follows no link or redirect out of them.
+func (l *Library) storeAt(location string, within Prefixes) (store, error) {
 	if !IsURL(location) {
 		if !filepath.IsAbs(location) {
 			return nil, lasting("the path is not absolute")
 		}
-		return file{location, l.config.OpenFile, l.mounts}, nil
+		return file{location, l.config.OpenFile, l.mounts, within}, nil
 	}
 	if strings.HasPrefix(location, bucket.Scheme) {
 		o, err := l.objectAt(location)
@@ -75,5 +75,5 @@ func (l *Library) storeAt(location string) (store, error) {
 	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, lasting("only http and https URLs and s3 locations are read")
 	}
-	return remote{l.client, location}, nil
+	return remote{l.client, location, within}, nil
 }

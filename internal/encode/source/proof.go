@@ -55,7 +55,7 @@ func (l *Library) newKnown(record media.Source) (k *known, err error) {
 	if k.digest, err = parseDigest(record.Digest, k.size); err != nil {
 		return nil, err
 	}
-	k.store, err = l.storeAt(record.Location)
+	k.store, err = l.storeAt(record.Location, record.Within)
 	if o, ok := k.store.(object); ok {
 		o.version, o.imported = record.Version, k.fingerprint
 		k.store = o

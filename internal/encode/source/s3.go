@@ -154,7 +154,7 @@ func (o object) get(ctx context.Context, query url.Values, offset, count int64, 
 	if err != nil {
 		return piece{}, o.s3.blame(err)
 	}
-	p, err := remote{o.client, signed.String()}.read(ctx, offset, count, silence)
+	p, err := remote{client: o.client, url: signed.String()}.read(ctx, offset, count, silence)
 	return p, o.s3.blame(err)
 }
 

@@ -212,7 +212,7 @@ func remarkAfter(name, stem string) (remark string, named bool) {
 func (f file) neighbours(ctx context.Context, folder, _ string) ([]string, bool, error) {
 	names, err := onMount(ctx, f.mounts, f.path, patience, func() ([]string, error) {
 		open := openFile
-		if within := Confinement(ctx); within != nil { // the folder may be a link that leads out
+		if within := Confinement(f.within.keep(ctx)); within != nil { // the folder may be a link that leads out
 			open = within.open
 		}
 		opened, err := open(path.Join(path.Dir(f.path), folder))

@@ -53,7 +53,7 @@ func (s *Source) sidecarAt(name string) (store, error) {
 	if !isSubtitles(name) || strings.Contains(name, "/") && !filepath.IsLocal(name) { // an encoder wrote the name into the recipe
 		return nil, lasting("%.100q is no name of a file of subtitles", name)
 	}
-	return s.library.storeAt(siblingOf(s.known.record.Location, name))
+	return s.library.storeAt(siblingOf(s.known.record.Location, name), s.known.record.Within)
 }
 
 // maxEarlierVersions is how far back a sidecar that was overwritten is looked for.

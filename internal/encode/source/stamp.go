@@ -27,7 +27,7 @@ func (l *Library) Stamp(ctx context.Context, location string) (string, error) {
 	stamp := fmt.Sprintln(f.String(), hashMark(f.version), f.version.id, belied)
 	for _, sidecar := range sidecars {
 		var head piece
-		if at, err := l.storeAt(siblingOf(location, sidecar.Name)); err == nil {
+		if at, err := l.storeAt(siblingOf(location, sidecar.Name), f.within); err == nil {
 			head, _ = fetch(ctx, at, 0, 1) // one that can't be read has no version until it can
 		}
 		stamp += fmt.Sprintln(sidecar.Name, head.size, hashMark(head.version))

@@ -100,6 +100,9 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 			if r.Ledger.Version() < member.Version3 {
 				f.same.Version = ""
 			}
+			if r.Ledger.Version() < member.Version4 {
+				f.same.Within = nil
+			}
 		}
 	}
 	if old != nil && !r.Replace {
