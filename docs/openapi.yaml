@@ -401,7 +401,8 @@ components:
         replaced: {type: integer}
         skipped: {type: integer}
         unverified: {type: integer, description: Updated or unchanged titles whose sources are not yet known to have the same content.}
-        outdated: {type: integer, description: "Titles that replace left alone, though there is a newer encoder for them."}
+        outdated: {type: integer, description: "Updated and unchanged titles that keep an earlier release's recipe, or that replace left with an older encoder."}
+        outdated_ids: {type: array, items: {type: string}}
         notes: {type: array, items: {type: string}, description: Columns and files that were passed over.}
         changes:
           type: array

@@ -49,7 +49,7 @@ The catalogue itself is the other half. The coordinator of 1,000,000 titles peak
 
 A check of the name on the node that takes the request can't see a link on the node that probes, nor a redirect. Checking links there and then opening the file leaves a moment in which to swap one. So the prefixes travel with the probe, and `os.Root` opens the file. A confined probe has a path of its own, so that a node which would ignore the prefixes never takes it.
 
-The first version passed every unit test and confined no link on a real cluster, because the encoder's runner gave the probe a fresh context. Later reads are not confined: they are held to the content that was imported.
+The first version passed every unit test and confined no link on a real cluster, because the encoder's runner gave the probe a fresh context. Later reads were at first only held to the content that was imported, which told a token the size of any file. The source's record now keeps the prefixes.
 
 ## A replaced title in ffmpeg
 

@@ -6,6 +6,7 @@ import (
 	"github.com/landlock-lsm/go-landlock/landlock"
 	"golang.org/x/sys/unix"
 
+	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/engine"
 )
 
@@ -21,6 +22,10 @@ func confine() error {
 		if err := unix.Setrlimit(resource, &unix.Rlimit{Cur: min(limit.Cur, most), Max: min(limit.Max, most)}); err != nil {
 			return err
 		}
+	}
+	if child.Landlock() == 0 {
+		filterCalls()
+		return nil
 	}
 	return landlock.V11.BestEffort().Restrict()
 }

@@ -145,7 +145,8 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 		fmt.Fprintln(out, "This was a dry run: nothing was changed.")
 	}
 	if result.Outdated > 0 {
-		fmt.Fprintf(out, "Left with an older encoder: %s. For new revisions, which start cold, add --reencode.\n", attention.Count(result.Outdated, "title"))
+		fmt.Fprintf(out, "Left with an older encoder: %s. Its faults stay in %s. For new revisions, which start cold, give --replace --reencode.\n",
+			attention.Count(result.Outdated, "title"), attention.Names(result.OutdatedIDs, in.DryRun))
 	}
 	if result.Unverified > 0 {
 		fmt.Fprintf(out, "Not verified: %s. wick checks the content before it uses any, and \"wick status\" names what differs. "+

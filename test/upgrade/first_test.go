@@ -56,7 +56,8 @@ func moveToTheNewFormat(t *testing.T, c *rig.Cluster, clip string, released serv
 	c.Note("a title moves to the new format")
 	n, file := c.Nodes[0], c.WriteFile("same.csv", "id,source\nclip,"+clip+"\n")
 	for _, step := range []struct{ flags, want string }{
-		{"", " unchanged\n"}, {"--replace", "Left with an older encoder: 1 title."}, {"--replace --reencode", "1 replaced"}, {"--replace", "1 unchanged\n"},
+		{"", " unchanged\nLeft with an older encoder: 1 title. Its faults stay in clip."}, {"--replace", "Left with an older encoder: 1 title."},
+		{"--replace --reencode", "1 replaced"}, {"--replace", "1 unchanged\n"},
 	} {
 		out, err := today(t, n, append([]string{"catalog", "import", file}, strings.Fields(step.flags)...)...)
 		require.NoError(t, err, out)

@@ -1,7 +1,7 @@
 package pool_test
 
 import (
-	"fmt"
+	"bytes"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -138,11 +139,28 @@ void *__libc_realloc(void *old, size_t size) {
 	return ((void *(*)(void *, size_t))dlsym(RTLD_NEXT, "__libc_realloc"))(old, size);
 }
 void *realloc(void *old, size_t size) { return __libc_realloc(old, size); }`
-	path := filepath.Join(t.TempDir(), "wick-encoder")
-	videotest.Library(t, path+".so", failOnce)
-	videotest.Script(t, path, fmt.Sprintf(`LD_PRELOAD=$0.so exec %q "$@"`, program(t)))
 	plan := probe(t, newEncoder(t), videotest.Make(t, "a.mkv", "-c:v ffvhuff -cluster_time_limit 200", "testsrc2=s=320x180:r=25:d=4,noise=alls=60:allf=t"))
-	_, err := tryPart(newEncoder(t, path), plan, media.Key{}, 0)
+	_, err := tryPart(newEncoder(t, preloaded(t, failOnce)), plan, media.Key{}, 0)
 	require.ErrorContains(t, err, "short of memory")
 	assert.NotErrorIs(t, err, encode.ErrSource)
+}
+
+// The library stands for a decoder's update, or for a machine's fault, that the build's test encode does not meet.
+func TestAnEncoderThatDecodesDifferentlyMakesNoSegment(t *testing.T) {
+	t.Parallel()
+	const bar = `
+#include <dlfcn.h>
+#include <string.h>
+struct frame { char *data[8]; int stride[8]; void *extended; int width, height; };
+int avcodec_receive_frame(void *decoder, struct frame *f) {
+	int err = ((int (*)(void *, struct frame *))dlsym(RTLD_NEXT, "avcodec_receive_frame"))(decoder, f);
+	if (err == 0 && f->height > 16) memset(f->data[0], 200, 16 * f->stride[0]);
+	return err;
+}`
+	sound := newEncoder(t)
+	plan := probe(t, sound, videotest.Ordinary(t, 1))
+	right, err := tryPart(sound, plan, media.Key{}, 0)
+	require.NoError(t, err)
+	other, err := tryPart(newEncoder(t, preloaded(t, bar)), plan, media.Key{}, 0)
+	known.Bug(t, func(t require.TestingT) { require.True(t, err != nil || bytes.Equal(right, other)) })
 }

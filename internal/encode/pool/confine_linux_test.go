@@ -15,22 +15,19 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // prier is a library that starts a thread before Go does. When descriptor 3 closes, that says what it
-// may do to the test's own file, port and process. With OLD_KERNEL set, Landlock's first call is missing.
+// may do to the test's own file, port and process.
 const prier = `
 #include <arpa/inet.h>
-#include <errno.h>
 #include <fcntl.h>
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <pthread.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 static void *pry(void *none) {
 	char c;
@@ -44,17 +41,27 @@ static void *pry(void *none) {
 	return NULL;
 }
 __attribute__((constructor)) static void start(void) {
-	struct sock_filter rules[] = {
-		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_landlock_create_ruleset, 0, 1),
-		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
-	};
-	if (getenv("OLD_KERNEL")) prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules});
 	pthread_t thread;
 	pthread_create(&thread, NULL, pry, NULL);
 }`
 
+// oldKernel is a library that makes Landlock's first call a missing one.
+const oldKernel = `
+#include <errno.h>
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+__attribute__((constructor(101))) static void age(void) {
+	struct sock_filter rules[] = {
+		BPF_STMT(BPF_LD | BPF_W | BPF_ABS, 0), BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_landlock_create_ruleset, 0, 1),
+		BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | ENOSYS), BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW),
+	};
+	prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0), prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &(struct sock_fprog){4, rules});
+}`
+
 // powers starts an encoder, waits until it would take a job, and gives what the prier could do then.
-func powers(t *testing.T, env ...string) string {
+func powers(t *testing.T, library string) string {
 	secret := filepath.Join(t.TempDir(), "cluster.json")
 	require.NoError(t, os.WriteFile(secret, []byte("a token"), 0o600))
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -66,9 +73,9 @@ func powers(t *testing.T, env ...string) string {
 
 	cmd := exec.CommandContext(t.Context(), program(t), "serve")
 	cmd.ExtraFiles = []*os.File{cue}
-	cmd.Env = append([]string{
-		"FILE=" + secret, fmt.Sprint("PORT=", listener.Addr().(*net.TCPAddr).Port), "LD_PRELOAD=" + videotest.Library(t, secret+".so", prier),
-	}, env...)
+	cmd.Env = []string{
+		"FILE=" + secret, fmt.Sprint("PORT=", listener.Addr().(*net.TCPAddr).Port), "LD_PRELOAD=" + videotest.Library(t, secret+".so", library),
+	}
 	in, _ := cmd.StdinPipe()
 	out, _ := cmd.StdoutPipe()
 	stderr, _ := cmd.StderrPipe()
@@ -90,7 +97,7 @@ func TestEncoderReachesNothingButItsPipes(t *testing.T) {
 	if version == 0 {
 		t.Skip("this kernel has no Landlock, and CI can't install it")
 	}
-	can := powers(t)
+	can := powers(t, prier)
 	for power, since := range map[string]int{"read": 1, "remove": 1, "connect": 4, "signal": 7} {
 		if version >= since {
 			assert.NotContains(t, can, power)
@@ -98,7 +105,29 @@ func TestEncoderReachesNothingButItsPipes(t *testing.T) {
 	}
 }
 
-func TestEncoderStartsOnAKernelWithoutLandlock(t *testing.T) {
+func TestEncoderReachesNoFileOrSocketOnAKernelWithoutLandlock(t *testing.T) {
 	t.Parallel()
-	assert.Equal(t, " read remove connect signal\n", powers(t, "OLD_KERNEL=1"))
+	assert.Equal(t, " signal\n", powers(t, oldKernel+prier))
+}
+
+func TestEncoderMakesTheSameBytesOnAKernelWithoutLandlock(t *testing.T) {
+	t.Parallel()
+	path, usual, old := videotest.Ordinary(t, 1), newEncoder(t), newEncoder(t, preloaded(t, oldKernel))
+	plan := probe(t, usual, path)
+	require.Equal(t, plan, probe(t, old, path))
+	for _, track := range plan.Tracks() {
+		key := media.Key{Rendition: track.Rendition}
+		require.Equal(t, media.Sum(segment(t, usual, plan, key)), media.Sum(segment(t, old, plan, key)), "%s", key)
+	}
+}
+
+// The script stands for a program that does not confine itself, as those of releases 0.1 and 0.2 do not.
+func TestAnEncoderOfAnEarlyReleaseReadsNoFileOfTheNodes(t *testing.T) {
+	t.Parallel()
+	kept := filepath.Join(t.TempDir(), "wick-encoder")
+	require.NoError(t, os.WriteFile(kept+".json", []byte("a token"), 0o600))
+	videotest.Script(t, kept, fmt.Sprintf(`cp "$0.json" "$0.read"; exec %q "$@"`, program(t)))
+	_, err := newEncoder(t, kept).Builds(t.Context())
+	require.NoError(t, err)
+	known.Bug(t, func(t require.TestingT) { require.NoFileExists(t, kept+".read") })
 }

@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -40,6 +41,14 @@ func program(t testing.TB) string {
 	}
 	path, err := built()
 	require.NoError(t, err)
+	return path
+}
+
+// preloaded is that program with a library, in C, that comes before its own.
+func preloaded(t testing.TB, library string) string {
+	path := filepath.Join(t.TempDir(), "wick-encoder")
+	videotest.Library(t, path+".so", library)
+	videotest.Script(t, path, fmt.Sprintf(`LD_PRELOAD=$0.so exec %q "$@"`, program(t)))
 	return path
 }
 

@@ -231,7 +231,7 @@ func (p *pool) startSpares() {
 func (p *pool) warm() {
 	p.change(func() {
 		if !p.isWarm && child.Landlock() == 0 {
-			p.log.Warn("this kernel has no Landlock, so " + Program + " can read whatever the node's user can")
+			p.log.Warn("this kernel has no Landlock, so only seccomp confines " + Program + ", which can then signal the node's user's processes")
 		}
 		p.isWarm = true
 	})

@@ -9,11 +9,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/codec"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -93,3 +95,10 @@ func GCD(a, b int64) int64 {
 
 // BuildPrefix starts the name of each build that follows these recipes.
 const BuildPrefix = "libav/"
+
+// Outdated reports whether a build follows the recipe of an earlier release, and so has that release's faults.
+func Outdated(build string) bool {
+	var version int
+	_, err := fmt.Sscanf(build, BuildPrefix+"%d/", &version)
+	return err == nil && version < Version || strings.HasPrefix(build, encode.FFmpegPrefix)
+}

@@ -103,6 +103,21 @@ func TestAnImportOfTheSameContentMovesItsSource(t *testing.T) {
 	require.Equal(t, 1, title.Revision)
 }
 
+func TestAnImportNamesTheTitlesOfEarlierRecipes(t *testing.T) {
+	f, all := newFollower(t), "id,source\n"
+	for id, build := range map[string]string{"first": "ffmpeg/5.1", "second": "libav/2/59.37/a", "third": "libav/3/59.37/b", "fourth": "libav/4/59.37/c"} {
+		f.change(func() { f.build = build })
+		f.mustImport(t, "id,source\n"+id+",film.mp4\n")
+		all += id + ",film.mp4\n"
+	}
+	want := api.ImportResult{Unchanged: 4, Outdated: 3, OutdatedIDs: []string{"first", "second", "third"}}
+	require.Equal(t, want, f.mustImport(t, all))
+
+	f.change(func() { f.build = "libav/4/59.37/c" })
+	f.importWith(t, api.Catalog{Replace: true, Reencode: true}, all)
+	require.Equal(t, api.ImportResult{Unchanged: 4}, f.mustImport(t, all))
+}
+
 func TestReplaceMakesARevisionOnlyOfOtherMedia(t *testing.T) {
 	f, replace := newFollower(t), api.Catalog{Replace: true}
 	const film = "id,source\nfilm,film.mp4\n"
@@ -115,7 +130,7 @@ func TestReplaceMakesARevisionOnlyOfOtherMedia(t *testing.T) {
 
 	f.change(func() { f.build = "real/2" })
 	require.Equal(t, api.ImportResult{Unchanged: 1}, f.mustImport(t, film), "a newer encoder alone changes nothing")
-	require.Equal(t, api.ImportResult{Unchanged: 1, Outdated: 1}, f.importWith(t, replace, film))
+	require.Equal(t, api.ImportResult{Unchanged: 1, Outdated: 1, OutdatedIDs: []string{"film"}}, f.importWith(t, replace, film))
 	require.Equal(t, api.ImportResult{Replaced: 1}, f.importWith(t, api.Catalog{Replace: true, Reencode: true}, film))
 
 	require.NoError(t, f.client.Delete(t.Context(), []string{"film~2"}))

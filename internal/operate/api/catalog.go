@@ -140,10 +140,11 @@ type ImportResult struct {
 	Taken     []Taken  `json:"taken,omitempty"`
 	// Unverified counts the updated and unchanged titles whose source may have other content than before.
 	Unverified int `json:"unverified,omitempty"`
-	// Outdated counts the titles that a replacement left alone, though there is a newer encoder for them.
-	Outdated int      `json:"outdated,omitempty"`
-	Changes  []Change `json:"changes,omitempty"` // only of a dry run
-	Notes    []string `json:"notes,omitempty"`   // such as which columns or files were passed over
+	// Outdated counts those that keep an earlier release's recipe, or that a replacement left with an older encoder.
+	Outdated    int      `json:"outdated,omitempty"`
+	OutdatedIDs []string `json:"outdated_ids,omitempty"`
+	Changes     []Change `json:"changes,omitempty"` // only of a dry run
+	Notes       []string `json:"notes,omitempty"`   // such as which columns or files were passed over
 }
 
 // Change is what an import would do to one title.

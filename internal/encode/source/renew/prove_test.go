@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -45,28 +46,37 @@ func (*copier) Join(_ *media.Plan, _ media.Key, parts [][]byte) ([]byte, error) 
 	return bytes.Join(parts, nil), nil
 }
 
-func TestTouchedFileIsProvedByTheBlocksThatWereRead(t *testing.T) {
+// partlySaved has a title with no digest, and a segment of it for each of remembered. That says whether the
+// node has run since it made the segment.
+func partlySaved(t *testing.T, remembered ...bool) (*os.File, *Renewer, *copier) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "film.mp4"))
 	require.NoError(t, err)
-	defer file.Close()
+	t.Cleanup(func() { file.Close() })
 	require.NoError(t, file.Truncate(100<<30))
 	library := source.NewLibrary(source.Config{})
-	defer library.Close()
+	t.Cleanup(func() { library.Close() })
 	imported, err := library.Examine(t.Context(), file.Name())
 	require.NoError(t, err)
 	record, encoder := imported.Record(), &copier{library: library}
 	record.Recipe = []byte{0}
 	title := titleOf("film", record)
 	r := alone(t, New(), Config{Library: library, Encoder: encoder}, title)
-	for index, by := range []encode.Encoder{encoder, r.Watch(encoder), r.Watch(encoder)} { // nobody remembers the first
-		key := media.Key{Title: "film", Index: uint32(index + 1)}
+	for index, watched := range remembered {
+		key, by := media.Key{Title: "film", Index: uint32(index + 1)}, encode.Encoder(encoder)
+		if watched {
+			by = r.Watch(encoder)
+		}
 		body, err := encode.Segment(t.Context(), by, &title.Plan, key, encode.Pace{Width: 1})
 		require.NoError(t, err)
 		saved := ledger.Record{Digest: media.Sum(body), Size: 2, Holders: []member.ID{1, 2}}
 		result, _ := r.commit(t.Context(), ledger.Command{Adopt: []ledger.Adoption{{Key: key, Record: saved}}})
 		require.Equal(t, []ledger.Verdict{ledger.Accepted}, result.Adopted)
 	}
+	return file, r, encoder
+}
 
+func TestTouchedFileIsProvedByTheBlocksThatWereRead(t *testing.T) {
+	file, r, encoder := partlySaved(t, false, true, true)
 	each := encoder.parts / 3
 	for touch := range int64(2) {
 		encoder.parts = 0
@@ -74,7 +84,15 @@ func TestTouchedFileIsProvedByTheBlocksThatWereRead(t *testing.T) {
 		require.NoError(t, r.Prove(t.Context(), "film"))
 		require.Equal(t, each, encoder.parts)
 	}
-	_, err = file.WriteAt([]byte{1}, 3<<20)
+	_, err := file.WriteAt([]byte{1}, 3<<20)
 	require.NoError(t, err)
 	require.ErrorIs(t, r.Prove(t.Context(), "film"), source.ErrChanged)
+}
+
+func TestTouchedFileIsProvedWithoutEncodesAfterARestart(t *testing.T) {
+	file, r, encoder := partlySaved(t, false)
+	encoder.parts = 0
+	require.NoError(t, os.Chtimes(file.Name(), time.Time{}, time.Unix(1, 0)))
+	require.NoError(t, r.Prove(t.Context(), "film"))
+	known.Bug(t, func(t require.TestingT) { require.Zero(t, encoder.parts) })
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -76,7 +77,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 			r.judge(c, some[i], &standings[i])
 		}
 		if c.decided() > batch { // it is only being checked, and goes in in steps
-			c.Command, c.Taken, c.Changes = ledger.Command{}, nil, nil
+			c.Command, c.Taken, c.Changes, c.OutdatedIDs = ledger.Command{}, nil, nil, nil
 		}
 		rest = time.Since(began)
 	}
@@ -230,8 +231,8 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	if f.unverified {
 		c.Unverified++
 	}
-	if f.outdated {
-		c.Outdated++
+	if f.outdated || r.Ledger.Version() == member.Newest && recipe.Outdated(old.Plan.Build) {
+		c.Outdated, c.OutdatedIDs = c.Outdated+1, append(c.OutdatedIDs, string(f.ID))
 	}
 	if moved || edited {
 		r.count(c, &c.Updated, f.ID, api.Updated)

@@ -162,12 +162,16 @@ func (r *Import) take(ctx context.Context, findings []finding) error {
 	t := &r.total
 	t.Added, t.Updated, t.Unchanged, t.Replaced = t.Added+c.Added, t.Updated+c.Updated, t.Unchanged+c.Unchanged, t.Replaced+c.Replaced
 	t.Unverified, t.Outdated = t.Unverified+c.Unverified, t.Outdated+c.Outdated
-	t.Changes = append(t.Changes, c.Changes[:min(len(c.Changes), maxListed-len(t.Changes))]...)
-	t.Taken, r.Bad = append(t.Taken, c.Taken[:min(len(c.Taken), maxListed-len(t.Taken))]...), append(r.Bad, c.bad...)
+	t.Changes, t.Taken, t.OutdatedIDs = listOn(t.Changes, c.Changes), listOn(t.Taken, c.Taken), listOn(t.OutdatedIDs, c.OutdatedIDs)
+	r.Bad = append(r.Bad, c.bad...)
 	if len(findings) < len(r.Rows) && c.took > 0 {
 		sleep.For(ctx, commit.Rest(c.took))
 	}
 	return r.moveAgain(ctx, findings, c.unmoved)
+}
+
+func listOn[T any](list, more []T) []T {
+	return append(list, more[:min(len(more), maxListed-len(list))]...)
 }
 
 // moveAgain looks anew at the sources whose records changed before they could be moved, as when a digest came.
