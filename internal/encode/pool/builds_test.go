@@ -145,10 +145,8 @@ void *realloc(void *old, size_t size) { return __libc_realloc(old, size); }`
 	assert.NotErrorIs(t, err, encode.ErrSource)
 }
 
-// The library stands for a decoder's update, or for a machine's fault, that the build's test encode does not meet.
-func TestAnEncoderThatDecodesDifferentlyMakesNoSegment(t *testing.T) {
-	t.Parallel()
-	const bar = `
+// bar is a library that stands for a decoder's update, or for a machine's fault, that the build's test encode does not meet.
+const bar = `
 #include <dlfcn.h>
 #include <string.h>
 struct frame { char *data[8]; int stride[8]; void *extended; int width, height; };
@@ -157,6 +155,9 @@ int avcodec_receive_frame(void *decoder, struct frame *f) {
 	if (err == 0 && f->height > 16) memset(f->data[0], 200, 16 * f->stride[0]);
 	return err;
 }`
+
+func TestAnEncoderThatDecodesDifferentlyMakesNoSegment(t *testing.T) {
+	t.Parallel()
 	sound := newEncoder(t)
 	plan := probe(t, sound, videotest.Ordinary(t, 1))
 	right, err := tryPart(sound, plan, media.Key{}, 0)
