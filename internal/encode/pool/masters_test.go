@@ -49,6 +49,39 @@ func TestEachMixOfAMasterIsATrackOfItsOwn(t *testing.T) {
 	}
 }
 
+func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
+	t.Parallel()
+	sine := func(gain float64, pitch int) string { return fmt.Sprintf("%g*sin(2*PI*%d*t)", gain*quiet, pitch) }
+	// master has six mono streams with this as the fourth, and then a pair in one stream or in two.
+	master := func(fourth string, pair ...string) string {
+		graphs, options := []string{picture("96:54", "25", 112)}, mpeg2+"-c:a pcm_s24le"
+		for c := range 6 {
+			graphs = append(graphs, chord(c, 1, "FC"))
+		}
+		graphs[4] = fmt.Sprintf("aevalsrc='%s':s=48000:d=4.5", fourth)
+		graphs = append(graphs, pair...)
+		for i := range graphs {
+			options += fmt.Sprint(" -map ", i)
+		}
+		return videotest.Make(t, "a.mxf", options, graphs...)
+	}
+	monos, stereo := []string{chord(6, 1, "FC"), chord(7, 1, "FC")}, chord(6, 2, "stereo")
+	e := newEncoder(t)
+	for name, path := range map[string]string{
+		"hiss":                      master("0.001*(2*random(0)-1)", monos...),
+		"bass that is not cut off":  master(sine(0.4, 50)+"+"+sine(0.1, 800), monos...),
+		"anything, before a stereo": master(sine(1, 800), stereo),
+	} {
+		plan := probe(t, e, path)
+		assert.Len(t, labels(plan, media.Sound), 3, name)
+		assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5, name)
+	}
+	plan, notes, err := e.Probe(t.Context(), master(sine(1, 800), monos...))
+	require.NoError(t, err)
+	assert.Len(t, labels(&plan, media.Sound), 4, "nothing tells this from four pairs")
+	assert.Contains(t, fmt.Sprint(notes), "the first lacks its speech")
+}
+
 func TestDataInPlaceOfSamplesIsLeftOut(t *testing.T) {
 	t.Parallel()
 	bursts, path := videotest.Make(t, "bursts", "-ac 2 -c:a ac3 -f spdif", tone), filepath.Join(t.TempDir(), "a.mxf")

@@ -133,6 +133,15 @@ func (a *audition) contents() []content {
 	return all
 }
 
+// levels says how much sound each channel has.
+func (a *audition) levels() []level {
+	all := make([]level, len(a.richest()))
+	for c, m := range a.meters[:min(len(all), len(a.meters))] {
+		all[c] = m.level(a.heard.joined(0).length().Seconds())
+	}
+	return all
+}
+
 // listen decodes a file's open streams from about one time to another, with new decoders.
 func listen(f *demux.File, auditions []*audition, from, to time.Duration) error {
 	if _, err := f.Seek(from); err != nil {

@@ -73,3 +73,14 @@ func (m meter) content(seconds float64) content {
 	}
 	return programme
 }
+
+// level is how much sound a channel has in each second.
+type level struct{ energy, slope float64 }
+
+func (m meter) level(seconds float64) level { return level{m.energy / seconds, m.slope / seconds} }
+
+// farBelow reports whether a channel is so much quieter or duller than another that the two are no pair of stereo.
+func (l level) farBelow(other level) bool {
+	const ratio = 32 // 15 dB
+	return ratio*l.energy < other.energy || ratio*l.slope < other.slope
+}

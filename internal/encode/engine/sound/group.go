@@ -125,7 +125,7 @@ func (s *stream) parts(format string) (parts []*stream) {
 	}
 	for c, held := range s.contents {
 		if part := *s; held != data {
-			part.names, part.contents, part.offset = s.names[c:c+1], s.contents[c:c+1], c
+			part.names, part.contents, part.levels, part.offset = s.names[c:c+1], s.contents[c:c+1], s.levels[c:c+1], c
 			parts = append(parts, &part)
 		}
 	}
@@ -148,15 +148,15 @@ func plainPieces(streams []*stream, format string, earlier int) int {
 			titles[counter.ReplaceAllString(s.title(), "")] = true
 		}
 	}
-	channels := 0
-	for n, s := range row {
-		if channels += len(s.names); channels == surround && (row[:n+1].sounds5point1() || n == surround-1 && len(row) == surround && earlier == 0) {
-			return n + 1
-		}
-	}
 	monos := len(row)
 	if pair := slices.IndexFunc(row, func(s *stream) bool { return len(s.names) > 1 }); pair >= 0 {
 		monos = pair
+	}
+	channels := 0
+	for n, s := range row {
+		if channels += len(s.names); channels == surround && (row[:n+1].sounds5point1() || monos == surround && earlier == 0) {
+			return n + 1
+		}
 	}
 	switch {
 	case monos == 0 || row[0].total == 1 && earlier+monos < surround && (len(titles) > 1 || !master(format)):
@@ -184,14 +184,18 @@ func (m mix) contents() (all []content) {
 // sounds5point1 reports whether six channels hold what L, R, C, LFE, Ls and Rs would, and three mixes of
 // stereo would not.
 func (m mix) sounds5point1() bool {
+	var levels []level
+	for _, s := range m {
+		levels = append(levels, s.levels...)
+	}
 	c := m.contents()
 	front, behind := c[0] != silent || c[1] != silent, c[4] != silent || c[5] != silent
-	return c[3] == bass && c[2] != bass || c[3] == silent && c[2] == programme && (behind || !front)
+	return c[3] == bass && c[2] != bass || (c[3] == silent || levels[3].farBelow(levels[2])) && c[2] == programme && (behind || !front)
 }
 
 // choices names the streams that were grouped by a guess, since nothing in the file tells.
 func choices(mixes []mix) (notes []string) {
-	for len(mixes) > 0 {
+	for pairs := 0; len(mixes) > 0; {
 		first, count := mixes[0][0], 0
 		for _, m := range mixes {
 			if len(m) > 1 || len(m[0].names) != len(first.names) || m[0].Codec != first.Codec || !m[0].alike(first) {
@@ -213,6 +217,12 @@ func choices(mixes []mix) (notes []string) {
 		case len(m) > 1 && labelledPieces(m) < len(m):
 			channels := len(m.contents())
 			notes = append(notes, fmt.Sprintf("The %d channels from sound %s on are taken for one mix%s.", channels, from, map[int]string{2: " of stereo", 6: " of 5.1"}[channels]))
+		}
+		if m := mixes[0]; len(m) != 2 || len(m.contents()) != 2 || labelledPieces(m) == 2 {
+			pairs = 0
+		} else if pairs++; pairs == 3 {
+			notes = append(notes, "If those three pairs are one surround mix, the first lacks its speech: give each channel a stream of its own, "+
+				"with a title such as L, R, C, LFE, Ls or Rs, and import the file with --replace.")
 		}
 		mixes = mixes[max(1, count):]
 	}

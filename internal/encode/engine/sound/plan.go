@@ -34,6 +34,7 @@ type stream struct {
 	feed          recipe.Feed
 	names         []string  // of its channels
 	contents      []content // of each
+	levels        []level   // of each
 	offset, total int       // the first one's number in the whole stream, and how many that has
 }
 
@@ -166,10 +167,10 @@ func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *audition) (g
 		return nil, encode.Fault("it does not decode")
 	default: // it has no packets in the samples
 		s.total = max(1, s.Channels)
-		s.names, s.contents = make([]string, s.total), make([]content, s.total)
+		s.names, s.contents, s.levels = make([]string, s.total), make([]content, s.total), make([]level, s.total)
 		return nil, nil
 	}
-	s.names, s.contents, s.feed.Primers = found.richest(), found.contents(), found.primers
+	s.names, s.contents, s.levels, s.feed.Primers = found.richest(), found.contents(), found.levels(), found.primers
 	s.total = len(s.names)
 	if found.whole {
 		extent := found.extent()
