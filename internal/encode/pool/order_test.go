@@ -16,7 +16,9 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -168,6 +170,55 @@ func TestSoundSourceGivesItsOwnPicturesInAnyOrder(t *testing.T) {
 	}
 }
 
+// withInsert joins three encodes as ffmpeg does, with parameter sets before each keyframe that closes its GOP. The
+// middle one has open GOPs and other sets. The file is so large that an import only samples it: at its ends, and each 5 s between.
+func withInsert(t *testing.T, name string, from, to int, film string) *media.Plan {
+	clip := func(options string, from, to int) string {
+		return videotest.Make(t, "a.mp4", "-c:v libx264 -preset veryfast -g 6 -sc_threshold 0 -coder 0 "+options, fmt.Sprintf("%s,trim=%d:%d,setpts=PTS-STARTPTS", minute, from, to))
+	}
+	list := written(t, "list", fmt.Appendf(nil, "file %s\nfile %s\nfile %s\n", clip(film, 0, from), clip(openGOPs+" -crf 18", from, to), clip(film, to, 60)))
+	return probe(t, newEncoder(t), sampled(t, remuxed(func(*testing.T) string { return list }, "-f concat -safe 0", name, "")(t)))
+}
+
+const (
+	minute   = "testsrc2=s=160x90:r=6:d=60"
+	openGOPs = "-x264-params open-gop=1:b-adapt=0"
+)
+
+func headersOf(t *testing.T, plan *media.Plan) (starts int) {
+	r, err := recipe.Of(plan)
+	require.NoError(t, err)
+	for _, h := range r.Container.Headers {
+		starts += len(h.From)
+	}
+	return starts
+}
+
+func TestALargeJoinedFilmGivesItsOwnPicturesInAnyOrder(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		file, film string
+		from, to   int
+	}{
+		"on a sample":       {"b.mkv", openGOPs, 20, 23},
+		"between samples":   {"b.mkv", openGOPs, 23, 25},
+		"among closed GOPs": {"b.mp4", "", 23, 25},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, plan := newEncoder(t), withInsert(t, c.file, c.from, c.to, c.film)
+			requireAnyOrder(t, e, plan)
+			requireLike(t, e, plan, minute)
+		})
+	}
+}
+
+func TestAnInsertThatNoSampleHintsAtGetsItsOwnHeader(t *testing.T) {
+	t.Parallel()
+	plan := withInsert(t, "b.mkv", 23, 25, "")
+	known.Bug(t, func(bug require.TestingT) { assert.Positive(bug, headersOf(t, plan)) })
+}
+
 // positions lists where a file's pictures start.
 func positions(t *testing.T, path string) (all []int) {
 	listing := videotest.Probe(t, "-select_streams", "v", "-show_entries", "packet=pos", "-of", "csv=p=0", path)
@@ -226,5 +277,14 @@ func TestSoundSourceIsEncodedOnceAfterASeek(t *testing.T) {
 			}
 			assert.Equal(t, 6, counted.Encodes())
 		})
+	}
+}
+
+func TestAnAVIWhoseFirstPictureIsHeldKeepsItsLength(t *testing.T) {
+	t.Parallel()
+	for _, held := range []int{5, 50} {
+		graph := fmt.Sprintf("%s,select='not(between(n,1,%d))'", moving, held)
+		plan := probe(t, newEncoder(t), videotest.Make(t, "a.avi", "-c:v libx264 -preset veryfast -g 30 -fps_mode vfr", graph))
+		assert.InDelta(t, 288, plan.Frames, 2)
 	}
 }

@@ -20,6 +20,15 @@ type heading struct {
 	header  []byte // the container's, at the last packet
 	sets    []byte // those of the last keyframe that had any, unless the header has them all
 	listed  []byte // the last of them among the changes
+
+	novel, carried, bare bool // some keyframe had sets that the header lacks, had any, or had none
+}
+
+// hintsAtJoins reports whether keyframes that were not seen may need sets that only an earlier packet has.
+// An encoder puts the header's sets before every keyframe or none, and H.264 in MP4 has them before none.
+func (s *Scan) hintsAtJoins() bool {
+	h := &s.Picture.heading
+	return h.novel || h.carried && (h.bare || s.format == mp4 && s.Picture.Codec == "h264")
 }
 
 type change struct {
@@ -43,7 +52,8 @@ func (t *Track) follow(p *libav.Packet) {
 	if !p.Key || t.Kind != libav.Video {
 		return
 	}
-	if sets, novel := parameterSets(t.Codec, h.header, p.Data()); novel {
+	sets, novel := parameterSets(t.Codec, h.header, p.Data())
+	if h.novel, h.carried, h.bare = h.novel || novel, h.carried || sets != nil, h.bare || sets == nil; novel {
 		h.sets = sets
 	} else if sets != nil {
 		h.sets = nil
@@ -84,9 +94,12 @@ func parameterSets(codec string, header, packet []byte) (sets []byte, novel bool
 	return sets, novel
 }
 
-// listHeaders puts the changes of the film's streams in the recipe.
+// listHeaders puts the changes of the film's streams in the recipe. Samples can't tell where one ends.
 func (s *Scan) listHeaders() error {
 	const positionSize = 9
+	if !s.Whole && s.hintsAtJoins() {
+		return errUnsure
+	}
 	all, size := &s.Container.Headers, 0
 	for _, t := range append([]*Track{s.Picture}, s.Beside...) {
 		for _, c := range t.heading.changes {

@@ -113,12 +113,12 @@ func Examine(source Source, whole bool) (*Scan, error) {
 	}
 	s.count()
 	s.Container.Format, s.Container.Picture, s.Container.Start = s.format, Name(s.Picture.Stream), s.Picture.Start
-	if err := s.complete(in, layout); errors.Is(err, errUnsure) {
+	if err = s.complete(in, layout); err == nil {
+		err = s.listHeaders()
+	}
+	if errors.Is(err, errUnsure) {
 		return Examine(source, true)
 	} else if err != nil {
-		return nil, err
-	}
-	if err := s.listHeaders(); err != nil {
 		return nil, err
 	}
 	s.index(in, layout)

@@ -15,7 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// errUnsure says that samples of a file can't tell whether it is whole.
+// errUnsure says that samples of a file can't tell whether it is whole, or of one piece.
 var errUnsure = errors.New("the whole file must be read")
 
 // complete says why the file is not one whole recording.

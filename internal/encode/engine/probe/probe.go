@@ -107,8 +107,9 @@ func showTimes(t *demux.Track, p *recipe.Picture) []time.Duration {
 		}
 		if i == 0 && p.Clock != recipe.Stamped {
 			delay := time.Duration(p.Reordering) * p.Step
-			if p.Reordering < len(t.Pictures) && t.Pictures[p.Reordering].DTS > at { // where fields are repeated, the step is that of a field
-				delay = max(delay, t.Pictures[p.Reordering].DTS-at)
+			// Where MPEG-2 repeats fields, the step is that of a field, and a picture lasts up to three.
+			if t.Codec == "mpeg2video" && p.Reordering < len(t.Pictures) && t.Pictures[p.Reordering].DTS > at {
+				delay = min(max(delay, t.Pictures[p.Reordering].DTS-at), 3*delay+time.Millisecond)
 			}
 			shift = min(max(0, p.First-at), delay)
 		}
