@@ -34,8 +34,8 @@ const (
 	kindReadmitted                 // Nonce, Index (to copy through), Nodes, Membership
 	kindWho                        // Index (of the asker's membership), New (it agrees to a founding)
 	kindKnown                      // Node (the leader), Membership
-	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), At (the best log, once enough do), New (it knows a busy answer)
-	kindPresent                    // Nonce, Round, At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
+	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Stamp, Reject (nobody answers), New (it knows a busy answer); once enough have just answered, Boot, At, Size and Forced as in a verdict
+	kindPresent                    // Nonce, Round, Stamp, At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
 	kindVerdict                    // Boot, At (the best log), Node (its holder), Size (how many answered), Forced, New (copy that log, since the convener can't), Membership
 	kindHello                      // keeps a connection open; with a Stamp it is a juror's ping, Reject its complaint, and New says that it can't dial the leader
 	kindBulk                       // Size (of the next append, which may take a while to arrive)

@@ -159,12 +159,14 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 			v.onReadmitted(from, m)
 		}
 	case kindRollCall:
-		v.measureAgainst(m.At)
+		if v.mayTake(m) {
+			v.measureAgainst(m.At)
+		}
 		v.answerRollCall(from, m, v.boot)
 	case kindPresent:
 		v.onPresent(from, m)
 	case kindVerdict:
-		if m.Boot == v.boot && v.membership().known() && (m.Forced || v.outnumbers(m.Size)) {
+		if v.mayTake(m) {
 			v.onVerdict(m, m.New || v.unled > 0)
 		}
 	default:

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -37,6 +38,7 @@ type rollCall struct {
 	answers  map[member.ID]*message // the answers to this round
 	newsAt   time.Time              // when the round began, or had its last new answer
 	resendAt time.Time
+	began    time.Time // the request's Stamp counts from here
 }
 
 // fence is the latest roundFence that a node has answered. No ack of an earlier term leaves its writer.
@@ -46,7 +48,7 @@ type fence struct {
 }
 
 func (v *rejoiner) convene() {
-	v.rollCall = &rollCall{request: message{Kind: kindRollCall, Nonce: rand.Uint64(), Index: v.membership().version(), New: true}}
+	v.rollCall = &rollCall{began: v.now, request: message{Kind: kindRollCall, Nonce: rand.Uint64(), Index: v.membership().version(), New: true}}
 	v.beginRound(roundNames, 0)
 	v.rollCall.present = v.rollCall.answers
 }
@@ -61,7 +63,7 @@ func (v *rejoiner) beginRound(r round, term uint64) {
 
 func (v *rejoiner) callOut() {
 	c := v.rollCall
-	c.resendAt = v.now.Add(resend)
+	c.resendAt, c.request.Stamp = v.now.Add(resend), stamp(v.now.Sub(c.began).Microseconds()+1)
 	// Those who have answered are called too, so that they go on waiting for this convener.
 	called := func(id member.ID) bool { return c.request.Round == roundNames || c.present[id] != nil }
 	v.broadcast(&c.request, called)
@@ -120,7 +122,7 @@ func (n *Node) answerRollCall(convener member.ID, m *message, boot uint64) {
 	}
 	r := n.membership()
 	answer := message{
-		Kind: kindPresent, Nonce: m.Nonce, Round: m.Round, Boot: boot, Term: n.state.Term,
+		Kind: kindPresent, Nonce: m.Nonce, Round: m.Round, Stamp: m.Stamp, Boot: boot, Term: n.state.Term,
 		Witness: n.state.Witness, Forced: n.state.Forced, Index: r.version(), Membership: r.ifNewer(m.Index),
 	}
 	send := func(busy bool) {
@@ -197,16 +199,42 @@ func (v *rejoiner) actInRollCall() time.Time {
 		return v.now
 	case !v.now.Before(c.resendAt):
 		c.request.Reject = len(c.present) <= 1
-		if v.enough(c.present) && !v.allPresent() { // with all present, the call is about to end
-			c.request.At, _ = v.bestOf(c.present)
-			v.measureAgainst(c.request.At)
-		}
 		v.callOut()
+		if c.request.Round == roundNames && !v.allPresent() { // with all present, the call is about to end
+			v.tellBestSoFar()
+		}
 		if own := c.answers[v.self]; own == nil || own.Reject {
 			v.answerRollCall(v.self, &c.request, v.boot)
 		}
 	}
 	return c.resendAt
+}
+
+// tellBestSoFar lets those who wait measure their logs before the grace is over. The first round may last
+// for any time, so only answers to the latest calls count, and each word is meant for one boot.
+func (v *rejoiner) tellBestSoFar() {
+	c := v.rollCall
+	fresh := maps.Clone(c.present)
+	maps.DeleteFunc(fresh, func(id member.ID, m *message) bool {
+		return id != v.self && time.Duration(c.request.Stamp-m.Stamp)*time.Microsecond > silence
+	})
+	if !v.enough(fresh) {
+		return
+	}
+	word, t := c.request, v.tally(fresh)
+	word.Size, word.Forced = t.voters+t.strangers, t.forced
+	word.At, _ = v.bestOf(fresh)
+	v.measureAgainst(word.At)
+	for id, m := range fresh {
+		if word.Boot = m.Boot; m.Boot != 0 && id != v.self {
+			v.send(id, &word)
+		}
+	}
+}
+
+// mayTake reports whether a verdict, or a word of the best log so far, holds for this node.
+func (v *rejoiner) mayTake(m *message) bool {
+	return m.Boot == v.boot && v.membership().known() && (m.Forced || v.outnumbers(m.Size))
 }
 
 func (c *rollCall) othersWait(self member.ID) bool {
