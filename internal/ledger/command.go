@@ -37,6 +37,8 @@ type Command struct {
 	If []Setting `cbor:"15,keyasint,omitempty"`
 	// IfSaved does the same, unless these revisions have just so many saved segments.
 	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
+	// Since, if set, does the same if a value that the command edits, or a title that it deletes whole, was decided after this index.
+	Since member.LogIndex `cbor:"31,keyasint,omitempty"`
 	// Spent says which ids lost ledgers gave out.
 	Spent []Spent `cbor:"16,keyasint,omitempty"`
 
@@ -120,6 +122,8 @@ type entry struct {
 
 	Cuts    []media.Cut `cbor:"30,keyasint,omitempty"` // one for each claim, if any has one
 	IfSaved []Tally     `cbor:"31,keyasint,omitempty"`
+
+	Since member.LogIndex `cbor:"32,keyasint,omitempty"`
 }
 
 func (e *entry) changesCatalog() bool {
@@ -157,7 +161,8 @@ func must[T any](v T, err error) T {
 func (c Command) Encode() []byte {
 	e := entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
-		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict, Decided: c.Decided, If: c.If, IfSaved: c.IfSaved, Spent: c.Spent,
+		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
+		Decided: c.Decided, If: c.If, IfSaved: c.IfSaved, Since: c.Since, Spent: c.Spent,
 	}
 	for _, claim := range c.Claims {
 		e.Claims, e.Checksums = append(e.Claims, plainClaim(claim)), append(e.Checksums, claim.Checksum)

@@ -78,7 +78,7 @@ func fits[Older, T any](values []T) bool {
 // lowestVersion is the lowest version of a running cluster that can express the entry.
 func (e *entry) lowestVersion() member.Version {
 	switch {
-	case len(e.Cuts)+len(e.IfSaved) > 0:
+	case len(e.Cuts)+len(e.IfSaved) > 0 || e.Since != 0:
 		return member.Version4
 	case !plansFit[thirdSource](e, 3) || !fits[secondEdit](e.Edits) || !fits[secondDeletion](e.Delete):
 		return member.Version4

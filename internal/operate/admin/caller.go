@@ -79,7 +79,7 @@ func (h *Handler) restOn(cmd *ledger.Command, name string) {
 }
 
 // decide is the only way in which the API changes the ledger. It has work make a command from a
-// current ledger, and does so again if a setting that the command rests on changes first.
+// current ledger, and does so again if a setting or a title that the command rests on changes first.
 func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
@@ -124,7 +124,11 @@ func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Comm
 			return cmd, err
 		}
 	}
-	return cmd, work(&cmd)
+	seen := h.Ledger.Applied()
+	if err = work(&cmd); cmd.Decided == 0 && len(cmd.Edits)+len(cmd.Delete) > 0 && h.Ledger.Version() >= member.Version4 {
+		cmd.Since = seen
+	}
+	return cmd, err
 }
 
 // commit decides a command that rests on no setting but the caller's token, and waits until this node shows the change.

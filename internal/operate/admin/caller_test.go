@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -163,4 +164,54 @@ func TestANodeInDoubtGivesNoStatusToARevokedToken(t *testing.T) {
 	f.change(func() { f.inDoubt, f.cutOff = true, true })
 	honoured := f.honours(t, f.client.Token())
 	known.Bug(t, func(t require.TestingT) { require.False(t, honoured) })
+}
+
+// The client hangs up while its command is on its way, and goes on elsewhere.
+func TestACommandThatArrivesLateUndoesNoLaterDecision(t *testing.T) {
+	film := []string{"film"}
+	for route, later := range map[string]func(*follower){
+		"POST /catalog/release": func(f *follower) { require.NoError(t, f.client.Withdraw(t.Context(), film)) },
+		"POST /catalog/delete": func(f *follower) {
+			require.NoError(t, f.client.Delete(t.Context(), film))
+			f.importWith(t, api.Catalog{Undelete: true}, "id,duration\nfilm,20\n")
+		},
+	} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		ctx, hangUp := context.WithCancel(t.Context())
+		var want api.Title
+		f.onCommit.Store(new(func() {
+			hangUp()
+			later(f)
+			want = f.mustTitle(t, "film")
+		}))
+		f.serve(ctx, route, strings.NewReader(`{"ids": ["film"]}`))
+		assert.Equal(t, want, f.mustTitle(t, "film"), route)
+	}
+}
+
+func TestAChangeThatIsOvertakenIsMadeAgainForAClientWhoWaits(t *testing.T) {
+	f, film := newFollower(t), []string{"film"}
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Release(t.Context(), film)) }))
+	require.NoError(t, f.client.Withdraw(t.Context(), film))
+	assert.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
+}
+
+func TestTheRestOfALargeDeletionSparesWhatWasImportedAgain(t *testing.T) {
+	f, csv := newFollower(t), "id,duration\n"
+	var ids []string
+	for i := range 2*deleteStep + 1 {
+		ids = append(ids, fmt.Sprint("t", i))
+		csv += ids[i] + ",10\n"
+	}
+	f.mustImport(t, csv)
+	f.onCommit.Store(new(func() {
+		f.onCommit.Store(new(func() { // before the second step
+			assert.NoError(t, f.client.Delete(t.Context(), ids))
+			f.importWith(t, api.Catalog{Undelete: true}, csv)
+		}))
+	}))
+	require.NoError(t, f.client.Delete(t.Context(), ids))
+	assert.Equal(t, len(ids), f.leader.TitleCount())
 }

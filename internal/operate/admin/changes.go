@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
@@ -54,12 +55,18 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 	if err := h.refuseInDraft("deletes nothing"); err != nil && len(cmd.Delete) > 0 {
 		return err
 	}
-	ctx = context.WithoutCancel(ctx)
+	ctx, asked := context.WithoutCancel(ctx), h.Ledger.Applied()
 	for {
 		left := cmd.Delete[min(len(cmd.Delete), deleteStep):]
-		cmd.Delete = cmd.Delete[:len(cmd.Delete)-len(left)]
+		due := cmd.Delete[:len(cmd.Delete)-len(left)]
 		began := time.Now()
-		if _, err := h.commit(ctx, cmd); err != nil || len(left) == 0 {
+		_, err := h.decide(ctx, func(step *ledger.Command) (err error) {
+			cmd.If = step.If
+			*step = cmd
+			step.Delete, err = h.stillDue(due, asked)
+			return err
+		})
+		if err != nil || len(left) == 0 {
 			return err
 		}
 		time.Sleep(commit.Rest(time.Since(began)))
@@ -68,6 +75,21 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 		}
 		cmd = ledger.Command{Delete: left}
 	}
+}
+
+// stillDue leaves out the titles that have been deleted, and imported again, since their deletion was asked for.
+func (h *Handler) stillDue(deletions []ledger.Deletion, asked member.LogIndex) (due []ledger.Deletion, _ error) {
+	ids := make([]media.TitleID, len(deletions))
+	for i, d := range deletions {
+		ids[i] = d.ID.Base()
+	}
+	standings, err := h.Ledger.Standings(ids)
+	for i, s := range standings {
+		if d := deletions[i]; !d.Whole || s.Current == nil || s.Decided.Media <= asked || !h.Ledger.Deleted(d.ID) {
+			due = append(due, d)
+		}
+	}
+	return due, err
 }
 
 // pin puts a title at the head of prewarm. Each pin holds its time, so that they are warmed in the order given.
