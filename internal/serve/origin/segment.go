@@ -49,6 +49,10 @@ func (x *exchange) serveSegment(key media.Key) error {
 	}
 	if err == nil {
 		defer release()
+	} else if refusalFor(err) == errFailed { // the coordinator may know of a deletion that this node does not
+		briefly, cancel := context.WithTimeout(ctx, lastLook/2)
+		_ = x.cfg.Consensus.Barrier(briefly)
+		cancel()
 	}
 	if err := cmp.Or(x.stillPlays(err != nil || d.starts), err); err != nil {
 		return err

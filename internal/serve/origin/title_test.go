@@ -69,6 +69,14 @@ func TestATitlePlaysOnlyWhileItIsAvailable(t *testing.T) {
 	})
 }
 
+func TestAnEncodeThatFailsForADeletionGives404(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.encodeErr = &demand.FailedError{Reason: "the title was deleted"}
+		w.onBarrier = func() { delete(w.titles, "film") } // which this node had yet to hear of
+		requireRefusal(t, http.StatusNotFound, w.get(third))
+	})
+}
+
 func TestEverySetbackIsReported(t *testing.T) {
 	var heard []string
 	inWorld(t, func(t *testing.T, w *world) {

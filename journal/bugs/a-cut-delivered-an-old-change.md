@@ -1,0 +1,13 @@
+# A mended link delivered an old change, which undid later ones
+
+**Found by** an independent test of the core under faults, by a model.
+
+**How it showed.** A follower was cut off while it passed on a release or a deletion. The client repeated it elsewhere, and then withdrew the title or imported it again. When the link came back, the title played in 6 of 19 cuts, or was deleted for good in 4 of 8.
+
+**Cause.** The kernel sends what was written to a socket even after it is closed. Whether the client still waits was checked only at the sender.
+
+**Fix.** A change of titles carries the index at which it was worked out. The ledger refuses it if one of its values has been decided since. A sender whose client still waits works it out again. Resetting the socket would not do, since a tunnel or a slow link holds bytes too.
+
+**Test.** `TestACommandThatArrivesLateUndoesNoLaterDecision`, `TestAChangeThatIsOvertakenIsMadeAgainForAClientWhoWaits`.
+
+**Cost.** A new field in cluster version 4. Of two changes of one value at once, the later takes a second round. Tokens and keys had such a condition already. A late pin or pause of prewarm has none, and still applies.
