@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"os/exec"
 	"path/filepath"
@@ -143,4 +144,18 @@ func TestZerosBetweenTheSamplesOfALargeFileAreNamed(t *testing.T) {
 	_, notes, err := newEncoder(t).Probe(t.Context(), sampled(t, written(t, "b.mp4", data)))
 	require.NoError(t, err)
 	known.Bug(t, func(t require.TestingT) { assert.Contains(t, fmt.Sprint(notes), "picture is missing") })
+}
+
+func TestAWildPacketHidesNoTruncation(t *testing.T) {
+	t.Parallel()
+	file := contents(t, videotest.Make(t, "a.flv", h264+aac, moving, sound(48_000, 12)))
+	tags := flashTags(file)
+	last := len(tags) / 3
+	for tags[last][0] != 8 { // one of sound
+		last++
+	}
+	tags[last][7] = 0x40 // the top of its time
+	script := file[:13+15+int(binary.BigEndian.Uint32(file[13:])&0xffffff)]
+	_, _, err := newEncoder(t).Probe(t.Context(), written(t, "b.flv", slices.Concat(script, slices.Concat(tags[:last+1]...))))
+	require.ErrorContains(t, err, "truncated")
 }

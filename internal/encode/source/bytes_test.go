@@ -154,3 +154,41 @@ func TestBlockOfALargeFileIsProvedByItself(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, mib, read.Load())
 }
+
+// unsummed is a large file whose digest no node has the sums of, as after an upgrade. It was edited, and its store hides that.
+func unsummed(t *testing.T, r *renewer) *source.Source {
+	p := newPath(t)
+	require.NoError(t, os.Truncate(p.name, 520*mib))
+	plain := unread(t, p.name)
+	record, err := newLibrary(t).Renew(t.Context(), &plain, unpaced)
+	require.NoError(t, err)
+	other := newPath(t)
+	other.put(edited(unsampled))
+	require.NoError(t, os.Truncate(other.name, 520*mib))
+	return open(t, libraryWith(t, source.Config{Renewer: r, OpenFile: func(name string) (source.File, error) {
+		file, err := os.Open(name)
+		return disguised{file, other.name}, err
+	}}), record)
+}
+
+// disguised is a file that gives another's bytes.
+type disguised struct {
+	*os.File
+	other string
+}
+
+func (d disguised) ReadAt(p []byte, at int64) (int, error) {
+	file, err := os.Open(d.other)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	return file.ReadAt(p, at)
+}
+
+func TestTheStoresWordIsNotTakenForABrokenTitle(t *testing.T) {
+	var r renewer
+	r.broken.Store(true)
+	_, err := unsummed(t, &r).ReadAt(make([]byte, 1), unsampled)
+	require.ErrorIs(t, err, source.ErrChanged)
+}

@@ -197,13 +197,13 @@ func (f fingerprint) differsIn(stretch int64) error {
 }
 
 // proveByDigest holds a block to its sum. Only while no node has the sums of a long stretch, and Renew is
-// reading them, does it take the store's word for a version.
+// reading them, does it take the store's word for a version. It never does for a broken title.
 func (s *Source) proveByDigest(number int64, b *block, vouched bool) (err error) {
 	length := stretchOf(s.known.size)
 	stretch := number / length
 	sums := s.library.sumsOf(s.ctx, s.known, stretch)
 	if sums == nil && length > shortStretch {
-		if s.askRenewal(); vouched {
+		if s.askRenewal(); vouched && !s.library.config.Renewer.Broken(s.title) {
 			return s.ctx.Err()
 		}
 	}

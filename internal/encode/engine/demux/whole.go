@@ -20,18 +20,19 @@ var errUnsure = errors.New("the whole file must be read")
 
 // complete says why the file is not one whole recording.
 func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
+	promised := in.Duration()
+	if s.format == avi { // libavformat shortens the duration of a truncated one to match
+		promised = s.Picture.Stated
+	}
 	start, end := time.Duration(0), s.Picture.End
 	for _, t := range s.Tracks {
-		if t.Packets > 0 {
+		// Damage can pass for a packet with any time, which says nothing of where the data ends.
+		if wild := promised + time.Hour; t.Packets > 0 && t.End < s.Picture.End+wild && t.Start > s.Picture.Start-wild {
 			start, end = min(start, t.Start), max(end, t.End)
 		}
 		if t.Kind == libav.Subtitles { // a cue may outlast all that follow it
 			end = max(end, t.furthest)
 		}
-	}
-	promised := in.Duration()
-	if s.format == avi { // libavformat shortens the duration of a truncated one to match
-		promised = s.Picture.Stated
 	}
 	short := end-start < promised-max(time.Second, promised/50)
 	var cut bool

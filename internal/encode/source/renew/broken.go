@@ -21,7 +21,7 @@ import (
 
 // A title is broken from a lasting fault of its source until the node that met the fault has made the
 // segment that failed, and has found the whole file to be the imported one. Time alone mends nothing.
-// The record only informs: viewers' requests are tried whatever it says.
+// Viewers' requests are tried whatever the record says.
 
 const (
 	// brokenPrefix and a revision's id name the setting that has its Fault.
@@ -55,6 +55,12 @@ func Broken(l *ledger.Ledger) (faults []Fault) {
 		}
 	}
 	return faults
+}
+
+// Broken implements source.Renewer.
+func (r *Renewer) Broken(id media.TitleID) bool {
+	_, broken := r.cfg.Ledger.Setting(brokenPrefix + string(id))
+	return broken
 }
 
 func faultsIn(l *ledger.Ledger) (faults []Fault) {
