@@ -6,7 +6,7 @@
 
 **Cause.** The list of a stream's headers assumed that every packet had been seen. After a seek between samples, the clip's parameter sets were taken to hold for all that followed.
 
-**Fix.** Headers are never listed from samples. The whole file is read if a sample has sets that the header lacks, if only some keyframes carry sets, or if H.264 in MP4 carries any.
+**Fix.** Headers are never listed from samples. The whole file is read if a sample has sets that the header lacks. One of up to 64 GiB also is if only some keyframes carry sets, or if H.264 in MP4 carries any.
 
 **Test.** `TestALargeJoinedFilmGivesItsOwnPicturesInAnyOrder`.
 

@@ -28,7 +28,7 @@ type heading struct {
 // An encoder puts the header's sets before every keyframe or none, and H.264 in MP4 has them before none.
 func (s *Scan) hintsAtJoins() bool {
 	h := &s.Picture.heading
-	return h.novel || h.carried && (h.bare || s.format == mp4 && s.Picture.Codec == "h264")
+	return h.novel || h.carried && s.CanReread() && (h.bare || s.format == mp4 && s.Picture.Codec == "h264")
 }
 
 type change struct {
