@@ -21,19 +21,21 @@ import (
 // Fault is how a Front misbehaves.
 type Fault int32
 
-// The faults. Garbling and Dropping spare what lies in a folder whose name starts with a dot.
+// The faults. Garbling, Dropping and TimingOut spare what lies in a folder whose name starts with a dot.
 const (
 	Sound       Fault = iota
 	Refusing          // it answers 503
 	Hanging           // it answers nothing until the fault ends
 	Garbling          // it flips a bit of what is read
 	Dropping          // it acknowledges writes, and stores nothing
+	Denying           // it denies everything
 	Keeping           // it denies deletes
 	Secretive         // it denies questions about versions
 	Suspended         // likewise, and it gives each write the version "null"
 	Versionless       // it gives each write a version, and has no call to list any
 	Locking           // it takes no write without a checksum
 	Narrow            // writes share a link, which takes narrowWrite for each
+	TimingOut         // it answers one write with 504, as a gateway does that still passes it on, and is then sound
 )
 
 const narrowWrite = 300 * time.Millisecond
@@ -85,9 +87,12 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 			refuse(w, http.StatusNotImplemented, minio.NotImplemented, "Not implemented")
 		case f.has(Locking) && r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "":
 			refuse(w, http.StatusBadRequest, "InvalidRequest", "Content-MD5 is required")
+		case suffers(r, TimingOut, http.MethodPut) && f.fault.CompareAndSwap(int32(TimingOut), int32(Sound)):
+			_, _ = io.Copy(io.Discard, r.Body) // the sender notices if this fails
+			w.WriteHeader(http.StatusGatewayTimeout)
 		case f.has(Refusing):
 			w.WriteHeader(http.StatusServiceUnavailable)
-		case f.has(Keeping) && (r.Method == http.MethodDelete || r.URL.Query().Has("delete")),
+		case f.has(Denying), f.has(Keeping) && (r.Method == http.MethodDelete || r.URL.Query().Has("delete")),
 			(f.has(Secretive) || f.has(Suspended)) && aboutVersions:
 			refuse(w, http.StatusForbidden, minio.AccessDenied, "Access Denied")
 		case !strings.HasPrefix(r.URL.Path, "/"+Bucket): // SeaweedFS would make it

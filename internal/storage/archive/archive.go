@@ -178,15 +178,24 @@ func (a *Archive) Get(ctx context.Context, c disk.Copy, size uint32, hear func()
 	return a.getFrom(ctx, a.folders(), c, size, hear)
 }
 
-// Confirm returns nil if a copy may be given up: the bucket has just returned the segment with the
-// right hash. A borrowed folder does not count, since its owner may erase it.
-func (a *Archive) Confirm(ctx context.Context, c disk.Copy, size uint32) error {
+// ownFolders leaves out the borrowed ones, whose owners may erase them.
+func (a *Archive) ownFolders() []string {
 	listed := a.cfg.Ledger.Archives()
-	own := slices.DeleteFunc(a.folders(), func(folder string) bool {
+	return slices.DeleteFunc(a.folders(), func(folder string) bool {
 		return !slices.ContainsFunc(listed, func(l ledger.Archive) bool { return l.Folder == folder && l.Cleared != ledger.Borrowed })
 	})
-	_, err := a.getFrom(ctx, own, c, size, nil)
+}
+
+// Confirm returns nil if a copy may be given up: one of this cluster's own folders has just returned
+// the segment with the right hash.
+func (a *Archive) Confirm(ctx context.Context, c disk.Copy, size uint32) error {
+	_, err := a.getFrom(ctx, a.ownFolders(), c, size, nil)
 	return err
+}
+
+// Lists is Confirm by the object's size alone, which moves no bytes.
+func (a *Archive) Lists(ctx context.Context, c disk.Copy, size uint32) bool {
+	return slices.ContainsFunc(a.ownFolders(), func(folder string) bool { return a.has(ctx, objectOf(folder, c), size) })
 }
 
 func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, size uint32, hear func()) ([]byte, error) {
@@ -209,10 +218,7 @@ func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
 	if a.cfg.Ledger.Deleted(c.Key.Title) {
 		return errDeleted
 	}
-	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest)
-	if errors.Is(err, errUnanswered) {
-		a.unanswered.Store(c.Key.Title, time.Now())
-	}
+	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest, func() { a.unanswered.Store(c.Key.Title, time.Now()) })
 	if err != nil {
 		a.report(ctx, err)
 		return fmt.Errorf("archive %s: %w", c.Key, err)
@@ -283,7 +289,7 @@ func (a *Archive) Try(ctx context.Context) error {
 // probeIn writes an object to a folder and reads it back. It gives the object's version, if the bucket named one.
 func (a *Archive) probeIn(ctx context.Context, folder string) (version string, err error) {
 	location := folder + probes + a.cfg.Net.Self().String()
-	version, err = a.upload(ctx, location, probe, media.Sum(probe))
+	version, err = a.upload(ctx, location, probe, media.Sum(probe), func() {})
 	if client, name, key, _ := a.locate(location); version != "" { // or the versions would pile up
 		ctx, cancel := context.WithTimeout(ctx, leastTimeout)
 		defer cancel()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -16,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -23,9 +23,10 @@ const (
 	// A transfer fails after leastTimeout, plus the time that it takes at slowestRate.
 	leastTimeout = 5 * time.Second
 	slowestRate  = 256 << 10 // bytes a second
-)
 
-var errUnanswered = errors.New("it may yet be stored")
+	uploadTries = 5
+	uploadPause = 200 * time.Millisecond // after the first try, and longer after each
+)
 
 func titleIn(folder string, id media.TitleID) string {
 	return folder + url.QueryEscape(string(id)) + "/"
@@ -45,8 +46,9 @@ func Timeout(size int) time.Duration {
 	return leastTimeout + time.Duration(size)*time.Second/slowestRate
 }
 
-// upload writes an object in one request, so that a crash leaves no parts, and reads it back.
-func (a *Archive) upload(ctx context.Context, location string, body []byte, digest media.Digest) (version string, _ error) {
+// upload writes an object in one request, so that a crash leaves no parts, and reads it back. It calls
+// unanswered after each try that the bucket may yet store, even if a later one succeeds.
+func (a *Archive) upload(ctx context.Context, location string, body []byte, digest media.Digest, unanswered func()) (version string, _ error) {
 	client, name, key, err := a.locate(location)
 	if err != nil {
 		return "", err
@@ -56,16 +58,37 @@ func (a *Archive) upload(ctx context.Context, location string, body []byte, dige
 	// With the hash in the request, the bucket refuses damaged bytes instead of laying them over a good object.
 	options := minio.PutObjectOptions{DisableContentSha256: true}
 	sum := md5.Sum(body) // a bucket with Object Lock takes nothing without it
-	written, err := client.PutObject(writing, name, key, bytes.NewReader(body), int64(len(body)), base64.StdEncoding.EncodeToString(sum[:]), digest.String(), options)
-	if status := minio.ToErrorResponse(err).StatusCode; err != nil && (status == 0 || status == http.StatusGatewayTimeout) {
-		return "", fmt.Errorf("write to %s: %w (%w)", name, err, errUnanswered)
-	} else if err != nil {
-		return "", fmt.Errorf("write to %s: %w", name, err)
+	var written minio.UploadInfo
+	for try := 1; ; try++ {
+		once := struct{ io.Reader }{bytes.NewReader(body)} // the client would repeat, unseen, what it can rewind
+		written, err = client.PutObject(writing, name, key, once, int64(len(body)), base64.StdEncoding.EncodeToString(sum[:]), digest.String(), options)
+		if err == nil {
+			break
+		}
+		status := minio.ToErrorResponse(err).StatusCode
+		if status == 0 || status == http.StatusBadGateway || status == http.StatusGatewayTimeout {
+			unanswered()
+		}
+		if status == http.StatusForbidden || status == http.StatusNotFound || try == uploadTries || !sleep.For(writing, time.Duration(try)*uploadPause) {
+			return "", fmt.Errorf("write to %s: %w", name, err)
+		}
 	}
 	if _, err := a.download(ctx, location, digest, len(body), nil); err != nil {
 		return written.VersionID, fmt.Errorf("read back from %s: %w", name, err)
 	}
 	return written.VersionID, nil
+}
+
+// has reports whether the bucket says that it has an object of this size.
+func (a *Archive) has(ctx context.Context, location string, size uint32) bool {
+	client, name, key, err := a.locate(location)
+	if err != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, leastTimeout)
+	defer cancel()
+	info, err := client.StatObject(ctx, name, key, minio.StatObjectOptions{})
+	return err == nil && info.Size == int64(size)
 }
 
 func (a *Archive) download(ctx context.Context, location string, digest media.Digest, size int, hear func()) ([]byte, error) {

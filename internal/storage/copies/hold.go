@@ -6,19 +6,14 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-const (
-	// receiptLife is how many log entries a receipt is good for. It is generous because this
-	// node's replica may lag; a sweep voids receipts rather than outwait them.
-	receiptLife = 1 << 20
-
-	sizesPath = "/copies/v1/sizes"
-)
+// receiptLife is how many log entries a receipt is good for. It is generous because this
+// node's replica may lag; a sweep voids receipts rather than outwait them.
+const receiptLife = 1 << 20
 
 var (
 	errStarting = errors.New("still starting")
@@ -158,35 +153,4 @@ func (s *Service) Sweep(c disk.Copy, as Verdict) (bool, error) {
 	}
 	err := s.cfg.Store.Remove(c)
 	return err == nil, err
-}
-
-// Sizes asks a node which of these copies are on its disk, and gives zero for the others.
-func (s *Service) Sizes(ctx context.Context, node member.ID, of []disk.Copy) (sizes []uint32, err error) {
-	names := make([]string, len(of))
-	for i, c := range of {
-		names[i] = c.String()
-	}
-	if node == s.cfg.Self {
-		return s.serveSizes(ctx, node, names)
-	}
-	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
-	defer cancel()
-	if err = s.cfg.Net.Call(ctx, node, sizesPath, names, &sizes); err == nil && len(sizes) != len(of) {
-		err = errors.New("a list of sizes has the wrong length")
-	}
-	return sizes, err
-}
-
-func (s *Service) serveSizes(_ context.Context, _ member.ID, names []string) ([]uint32, error) {
-	sizes := make([]uint32, len(names))
-	for i, name := range names {
-		c, err := disk.ParseCopy(name)
-		if err == nil && !s.damage.has(c) {
-			sizes[i], err = s.cfg.Store.Size(c)
-		}
-		if err != nil && !errors.Is(err, disk.ErrMissing) {
-			return nil, err
-		}
-	}
-	return sizes, nil
 }

@@ -11,9 +11,11 @@ import (
 // compact gives back the space of packs in which more than the given share is dead, and forgets
 // those that are gone.
 func (p *packs) compact(waste float64, watch func(func() error) error, rest func(time.Duration) error) error {
+	p.compacting.Lock() // an evacuation that is under way may yet put what has since been removed in another pack
 	p.mu.Lock()
 	all := slices.Collect(maps.Values(p.all))
 	p.mu.Unlock()
+	p.compacting.Unlock()
 
 	var errs []error
 	for _, k := range all {
@@ -83,8 +85,11 @@ func (p *packs) evacuate(k *pack) error {
 			return err
 		}
 	}
+	if err := p.disk.remove(k.path); err != nil {
+		return err
+	}
 	p.drop(k, residents)
-	return p.disk.remove(k.path)
+	return nil
 }
 
 func (p *packs) drop(k *pack, residents map[Copy]extent) {

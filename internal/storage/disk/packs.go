@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -74,7 +75,7 @@ func openPacks(d disk, dir string, log *slog.Logger) (*packs, error) {
 
 // discover loads the packs in the folder that are not listed, the newest first.
 func (p *packs) discover(watch func(func() error) error) error {
-	p.compacting.Lock() // or a pack that was just dropped could still be there
+	p.compacting.Lock() // or a pack could be dropped after the folder was listed
 	defer p.compacting.Unlock()
 	var names []string
 	errs := []error{watch(func() (err error) { names, err = p.disk.list(p.dir); return err })}
@@ -113,6 +114,7 @@ func (p *packs) load(k *pack) error {
 		}
 		k.used = e.end()
 	}
+	k.used = max(k.used, int32(len(bytes.TrimRight(data, "\x00")))) // with a torn entry at the end
 	p.all[k.path] = k
 	p.used += int64(k.used)
 	return nil
@@ -223,10 +225,10 @@ func (p *packs) write(data []byte) (k *pack, w *packWriter, start int32, err err
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.all[k.path] = k
+	k.used += int32(len(data)) // a write that failed may have left some of it
+	p.used += int64(len(data))
 	if err == nil {
 		k.arriving++
-		k.used += int32(len(data))
-		p.used += int64(len(data))
 	}
 	return k, w, start, err
 }

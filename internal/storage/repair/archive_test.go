@@ -51,6 +51,10 @@ func TestArchive(t *testing.T) {
 		"a slow link sets the pace":               evictionOverASlowLink,
 		"a bucket with locks takes uploads":       lockingBucket,
 		"an unanswered upload may yet land":       unansweredUpload,
+		"so may one that was sent again":          repeatedUpload,
+		"a lost object is made again unasked":     lostObjectIsMadeAgain,
+		"a failing bucket has lost nothing":       failingBucketLostNothing,
+		"a clone copies what it borrowed":         cloneCopiesWhatItBorrowed,
 		"suspended versioning may keep a film":    suspendedVersioning,
 		"a version's id need not mean versions":   versionlessBucket,
 		"marks erase no later revision":           marksEraseNoLaterRevision,
@@ -67,6 +71,7 @@ func TestArchive(t *testing.T) {
 func newArchived(t *testing.T, server *buckettest.Server) archived {
 	c := archived{newCluster(t, "a", "b", "c"), server.Front(t, 0)}
 	c.Connect = c.bucket.Connect
+	c.tune = func(cfg *repair.Config) { cfg.ScrubRate = 1 } // or it would mend what a test has broken
 	c.Apply(ledger.Command{Version: member.Version2})
 	c.moveTo(t.Name())
 	// SeaweedFS stalls writes for a while after its start.
@@ -365,7 +370,7 @@ func nothingWithoutLocation(t *testing.T, c archived) {
 func evictionBesideASlowRepair(t *testing.T, c archived) {
 	c.add(40, 1, 2)
 	c.add(40, 1, 3)
-	c.tune = func(cfg *repair.Config) { cfg.Rate = 1 }
+	c.tune = func(cfg *repair.Config) { cfg.Rate, cfg.ScrubRate = 1, 1 }
 	c.SetDown(3)
 	c.moveTo(t.Name())
 	require.Eventually(t, func() bool { return c.reported() > 0 }, patience, poll)
@@ -398,6 +403,51 @@ func unansweredUpload(t *testing.T, c archived) {
 	c.awaitCleared(3)
 	require.Eventually(t, c.Node(1).Store.Empty, patience, poll)
 	never(t, c.cleared, 200*poll)
+}
+
+func repeatedUpload(t *testing.T, c archived) {
+	s, a := c.segments[0], c.Node(1).Archive
+	c.bucket.Fail(buckettest.TimingOut)
+	require.NoError(t, a.Put(t.Context(), s.Copy, s.Body))
+	c.deleteTitle()
+	require.ErrorContains(t, a.AwaitUploads(), "may still store it")
+}
+
+// scrubArchive starts the nodes again, with scrubbers that get on.
+func (c archived) scrubArchive() {
+	c.tune = func(cfg *repair.Config) { cfg.ScrubRate = 1 << 50 }
+	c.moveTo(c.t.Name())
+}
+
+func (c archived) objectOf(s copiestest.Segment) string {
+	objects := c.objects()
+	return objects[slices.IndexFunc(objects, func(key string) bool { return strings.HasSuffix(key, s.Digest.String()) })]
+}
+
+func lostObjectIsMadeAgain(t *testing.T, c archived) {
+	c.evictAll()
+	c.remove([]string{c.objectOf(c.segments[1])})
+	c.bucket.Put(c.objectOf(c.segments[4]), []byte("cut short"))
+	c.bucket.Put(c.objectOf(c.segments[8]), make([]byte, size))
+	c.scrubArchive()
+	require.Eventually(t, func() bool { return c.Ledger.Copies() == 2*3 }, patience, poll)
+	require.ElementsMatch(t, []uint32{1, 4, 8}, c.reencoded())
+}
+
+func failingBucketLostNothing(t *testing.T, c archived) {
+	c.evictAll()
+	c.bucket.Fail(buckettest.Denying)
+	c.scrubArchive()
+	never(t, func() bool { return len(c.reencoded()) > 0 }, 200*poll)
+}
+
+func cloneCopiesWhatItBorrowed(t *testing.T, c archived) {
+	first := c.clone()
+	c.noEncoder = true
+	c.scrubArchive()
+	require.Eventually(t, func() bool { return len(c.objects()) == 2*len(first) }, patience, 10*poll)
+	c.remove(first) // as the first cluster does when it deletes the title
+	c.recallAll()
 }
 
 func suspendedVersioning(t *testing.T, c archived) {

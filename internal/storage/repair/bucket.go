@@ -49,7 +49,7 @@ func (s *Service) tendArchive(ctx context.Context) {
 // the node's own only once that has worked, so that a mistyped location leaves no trace.
 func (s *Service) listFolders(ctx context.Context) error {
 	for _, a := range s.cfg.Ledger.Archives() {
-		if a.Cleared == ledger.Borrowed && s.cfg.Archive.Owns(a.Folder) {
+		if s.mayTakeOver(a) {
 			return s.set(ctx, ledger.Archive{Folder: a.Folder}.Setting())
 		}
 	}
@@ -57,6 +57,10 @@ func (s *Service) listFolders(ctx context.Context) error {
 		return nil
 	}
 	return s.listFolder(ctx, s.cfg.Archive.Folder())
+}
+
+func (s *Service) mayTakeOver(a ledger.Archive) bool {
+	return a.Cleared == ledger.Borrowed && s.cfg.Archive.Owns(a.Folder)
 }
 
 func (s *Service) listFolder(ctx context.Context, folder string) error {

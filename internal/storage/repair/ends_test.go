@@ -139,3 +139,19 @@ func TestANodeWithAFullDiskIsNotTheKeeper(t *testing.T) {
 	c.start(4)
 	require.Eventually(t, func() bool { return len(c.reencoded()) == 3 }, patience, poll)
 }
+
+func TestASweepKeepsTheOneGoodCopyBesideTwoRottenOnes(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	s := c.segments[0]
+	c.Hold(s, 3)
+	for _, id := range c.Record(s).Holders {
+		require.NoError(t, c.Node(id).Disk.Rot(s.Body))
+	}
+	c.noEncoder = true
+	c.start(3) // the holders' scrubbers would take days to get there
+	require.Eventually(t, func() bool { return c.swept() > 0 || slices.Contains(c.Record(s).Holders, 3) }, patience, poll)
+	require.Zero(t, c.swept())
+	c.start(1)
+	c.start(2)
+	c.awaitHealth()
+}

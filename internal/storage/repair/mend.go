@@ -13,6 +13,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/disk"
@@ -219,13 +220,21 @@ func (r *round) reencode(ctx context.Context, t task) error {
 	} else if ctx.Err() != nil {
 		return err
 	}
-	title, known, err := r.cfg.Ledger.Title(t.Key.Title)
+	done, err := r.encodeAgain(ctx, t.Key)
+	if done {
+		r.succeed(t.duty)
+	}
+	return err
+}
+
+// encodeAgain does nothing for a title that has been deleted.
+func (s *Service) encodeAgain(ctx context.Context, key media.Key) (done bool, _ error) {
+	title, known, err := s.cfg.Ledger.Title(key.Title)
 	if !known {
-		return err
+		return false, err
 	}
-	if err := r.cfg.Demand.Restore(ctx, title, t.Key); err != nil {
-		return fmt.Errorf("encode %s again: %w", t.Key, err)
+	if err := s.cfg.Demand.Restore(ctx, title, key); err != nil {
+		return false, fmt.Errorf("encode %s again: %w", key, err)
 	}
-	r.succeed(t.duty)
-	return nil
+	return true, nil
 }

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -27,8 +28,11 @@ type spareCopy struct {
 
 func (c *spareCopy) held() bool { return len(c.have) == len(c.Holders) }
 
+// question gives the size of each copy that a holder has, and zero for the others.
+type question func(context.Context, member.ID, []disk.Copy) ([]uint32, error)
+
 // askHolders leaves out the copies that are no longer surplus, and those that have a silent holder.
-func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.Copy) map[disk.Copy]*spareCopy {
+func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.Copy, ask question) map[disk.Copy]*spareCopy {
 	answers, byHolder := map[disk.Copy]*spareCopy{}, map[member.ID][]disk.Copy{}
 	for _, c := range surplus {
 		r, verdict, _ := s.cfg.Copies.Judge(c) // after an error, it is not Surplus
@@ -46,7 +50,7 @@ func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.C
 			continue
 		}
 		asking.Go(func() {
-			sizes, err := s.cfg.Copies.Sizes(ctx, id, asked)
+			sizes, err := ask(ctx, id, asked)
 			mu.Lock()
 			defer mu.Unlock()
 			for i, c := range asked {
@@ -65,7 +69,7 @@ func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.C
 // confirmSurplus leaves to the sweep the copies whose holders have theirs. If one lacks it or is gone,
 // this node takes its place. If one is silent, the copy stays.
 func (v *surveyor) confirmSurplus(ctx context.Context) {
-	for c, answer := range v.askHolders(ctx, v.pic, v.surplus) {
+	for c, answer := range v.askHolders(ctx, v.pic, v.surplus, v.cfg.Copies.Sizes) {
 		if answer.held() {
 			v.strays = append(v.strays, stray{c, copies.Surplus})
 		} else {
@@ -76,7 +80,7 @@ func (v *surveyor) confirmSurplus(ctx context.Context) {
 }
 
 // proveSpare gives the strays that may be deleted now, and those that their segments need after all.
-// The archive takes long, so it is asked before the holders.
+// Reading the other copies takes long, so the holders are then asked again whether they still have them.
 func (s *Service) proveSpare(ctx context.Context, strays []stray) (spare []stray, needed []disk.Copy) {
 	var surplus, evicted []disk.Copy
 	for _, c := range strays {
@@ -86,15 +90,20 @@ func (s *Service) proveSpare(ctx context.Context, strays []stray) (spare []stray
 			evicted = append(evicted, c.Copy)
 		}
 	}
-	archived, pic := s.askArchive(ctx, evicted), s.picture.Load()
+	pic := s.picture.Load()
 	if pic == nil {
 		return spare, nil
 	}
-	for c, answer := range s.askHolders(ctx, pic, surplus) {
+	read := s.askHolders(ctx, pic, surplus, s.cfg.Copies.CheckedSizes)
+	archived := s.askArchive(ctx, evicted)
+	if pic = s.picture.Load(); pic == nil {
+		return spare, nil
+	}
+	for c, answer := range s.askHolders(ctx, pic, slices.Collect(maps.Keys(read)), s.cfg.Copies.Sizes) {
 		given, asked := archived[c]
 		switch {
-		case answer.Evicted() && !asked: // it was evicted just now
-		case answer.Evicted() && !given, !answer.held():
+		case answer.Evicted() && !asked, !slices.Equal(answer.Holders, read[c].Holders): // it was moved just now
+		case answer.Evicted() && !given, !answer.held(), !read[c].held():
 			needed = append(needed, c)
 		default:
 			spare = append(spare, stray{c, copies.Surplus})

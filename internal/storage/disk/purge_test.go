@@ -1,0 +1,121 @@
+package disk_test
+
+import (
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/storage/disk"
+	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
+)
+
+func noRest(time.Duration) error { return nil }
+
+// trapped is a store that calls a trap, once, before the next operation of its kind.
+type trapped struct {
+	*disk.Store
+	device *disktest.Disk
+	kind   errorfs.OpKind
+	trap   atomic.Pointer[func() error]
+}
+
+// newTrapped gives a store whose one pack is mostly dead, and the copy that is left in it.
+func newTrapped(t *testing.T, kind errorfs.OpKind) (*trapped, disk.Copy, []byte) {
+	s := &trapped{device: disktest.NewDisk(), kind: kind}
+	s.Store = open(t, errorfs.Wrap(s.device, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == s.kind {
+			if trap := s.trap.Swap(nil); trap != nil {
+				return (*trap)()
+			}
+		}
+		return nil
+	})))
+	c, body := segment("deleted", "a line of its subtitles")
+	require.NoError(t, s.Put(c, body))
+	dead, padding := segment("other", strings.Repeat(".", 15_000))
+	require.NoError(t, s.Put(dead, padding))
+	require.NoError(t, s.Remove(dead))
+	return s, c, body
+}
+
+func TestAPurgeCoversACompactionThatBeganBeforeIt(t *testing.T) {
+	s, c, body := newTrapped(t, errorfs.OpFileReadAt)
+	var purging sync.WaitGroup
+	s.trap.Store(new(func() error {
+		require.NoError(t, s.Remove(c))
+		purging.Go(func() { assert.NoError(t, s.Purge(noRest)) })
+		time.Sleep(100 * time.Millisecond) // in which a purge that does not wait lists the packs
+		return nil
+	}))
+	require.NoError(t, s.Compact())
+	purging.Wait()
+	require.False(t, s.device.Holds(body))
+}
+
+func TestAPurgeCoversAPackThatACompactionCouldNotDelete(t *testing.T) {
+	s, c, body := newTrapped(t, errorfs.OpRemove)
+	s.trap.Store(new(func() error { return syscall.EIO }))
+	require.Error(t, s.Compact())
+	require.NoError(t, s.Remove(c))
+	require.NoError(t, s.Purge(noRest))
+	require.False(t, s.device.Holds(body))
+}
+
+func TestAPurgeCoversATornEntry(t *testing.T) {
+	device := disktest.NewDisk()
+	s := open(t, device)
+	kept, other := segment("other", "sound")
+	require.NoError(t, s.Put(kept, other))
+	c, body := segment("deleted", "the part that was written, and the rest")
+	require.NoError(t, s.Put(c, body))
+	require.NoError(t, device.Rot([]byte("and the rest")))
+
+	s = open(t, device)
+	require.NoError(t, s.Purge(noRest))
+	require.False(t, device.Holds([]byte("the part that was written")))
+	requireSound(t, s, kept)
+}
+
+// halting is a file system whose writes can report a failure after they were made.
+type halting struct {
+	vfs.FS
+	fails *bool
+}
+
+type haltingFile struct {
+	vfs.File
+	fails *bool
+}
+
+func (h halting) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := h.FS.Create(name, category)
+	return haltingFile{f, h.fails}, err
+}
+
+func (f haltingFile) WriteAt(p []byte, at int64) (int, error) {
+	n, err := f.File.WriteAt(p, at)
+	if *f.fails {
+		return n - 1, syscall.ENOSPC
+	}
+	return n, err
+}
+
+func TestAPurgeCoversAWriteThatFailed(t *testing.T) {
+	device, fails := disktest.NewDisk(), false
+	s := open(t, halting{device, &fails})
+	require.NoError(t, s.Put(segment("other", "sound")))
+	c, body := segment("deleted", "a line of its subtitles")
+	fails = true
+	require.Error(t, s.Put(c, body))
+	fails = false
+	require.NoError(t, s.Purge(noRest))
+	require.False(t, device.Holds(body))
+}
