@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,7 +15,11 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-const removeRounds = 3
+const (
+	removeRounds = 3
+	// sweepPatience is how long a removal waits for drained nodes to delete any more of their spare copies.
+	sweepPatience = 30 * time.Second
+)
 
 func drainCommand() *cobra.Command {
 	var cancel bool
@@ -64,6 +70,9 @@ Its machine's copy of the cluster file keeps every right until "wick secret rota
 		for round := 1; ; round++ {
 			if !force {
 				if err := drain(cmd, client, ids); err != nil {
+					return err
+				}
+				if err := awaitSweeps(cmd, client, ids); err != nil {
 					return err
 				}
 			}
@@ -141,6 +150,35 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 		}
 		if !sleep.For(ctx, pollEvery) {
 			return fmt.Errorf("%w (the drain goes on)", context.Cause(ctx))
+		}
+	}
+}
+
+// awaitSweeps lets drained nodes delete the copies that they have handed on, which no deletion of a title reaches later.
+func awaitSweeps(cmd *cobra.Command, client *api.Client, ids []string) error {
+	least, fell := uint64(math.MaxUint64), time.Now()
+	for {
+		cluster, err := client.Cluster(cmd.Context())
+		if err != nil {
+			return err
+		}
+		var stored uint64
+		for _, n := range cluster.Nodes {
+			if n.Up && slices.Contains(ids, n.ID) {
+				stored += n.Stored
+			}
+		}
+		switch {
+		case stored == 0 && cluster.Partial == "":
+			return nil
+		case stored < least:
+			least, fell = stored, time.Now()
+		case time.Since(fell) > sweepPatience:
+			fmt.Fprintf(cmd.ErrOrStderr(), "Spare copies are left on %s. They stay until you delete the nodes' folders.\n", names(ids, true))
+			return nil
+		}
+		if !sleep.For(cmd.Context(), pollEvery) {
+			return context.Cause(cmd.Context())
 		}
 	}
 }

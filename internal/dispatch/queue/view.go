@@ -37,6 +37,7 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 		if node.Up {
 			node.Running, node.Leases = w.report.Running, len(w.leases)
 			node.Fault, node.Notice, node.Tight = cmp.Or(w.fault(now), w.report.Disk.Fault), w.report.Notice, w.report.Tight
+			node.Stored = w.report.Disk.Stored
 		}
 		o.Nodes = append(o.Nodes, node)
 	}

@@ -56,6 +56,7 @@ type NodeState struct {
 	Fault   string  // why it gets no work
 	Notice  string  // why it lacks an encoder
 	Tight   bool    // its disk is too full for prewarm
+	Stored  uint64  // bytes of its copies, spare ones too
 }
 
 // FailedSegment is a segment that the cluster can't make just now. It may stand for its whole title.

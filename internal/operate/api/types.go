@@ -134,10 +134,11 @@ type Node struct {
 	Reads     int     `json:"reads_version"`
 	Draining  bool    `json:"draining,omitempty"`
 	Leases    int     `json:"leases"`
-	Cost      float64 `json:"cost"`                 // time that its encodes take, over their list price
-	Fault     string  `json:"fault,omitempty"`      // why it gets no work
-	Notice    string  `json:"notice,omitempty"`     // why it lacks an encoder
-	DiskTight bool    `json:"disk_tight,omitempty"` // too full for prewarm
+	Cost      float64 `json:"cost"`                   // time that its encodes take, over their list price
+	Fault     string  `json:"fault,omitempty"`        // why it gets no work
+	Notice    string  `json:"notice,omitempty"`       // why it lacks an encoder
+	DiskTight bool    `json:"disk_tight,omitempty"`   // too full for prewarm
+	Stored    uint64  `json:"stored_bytes,omitempty"` // of its copies, spare ones too
 }
 
 // Failure is a segment that could not be made.

@@ -155,3 +155,12 @@ func TestASweepKeepsTheOneGoodCopyBesideTwoRottenOnes(t *testing.T) {
 	c.start(2)
 	c.awaitHealth()
 }
+
+func TestADrainedNodeDeletesWhatItHandedOnAtOnce(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.tune = func(cfg *repair.Config) { cfg.SweepAfter = time.Hour }
+	c.startAll()
+	c.Drain(1)
+	require.Eventually(t, func() bool { return c.Ledger.Held(1) == 0 && c.Node(1).Store.Health().Stored == 0 }, patience, poll)
+	c.awaitTidiness(1)
+}

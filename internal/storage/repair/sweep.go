@@ -11,7 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// hastyPolls replaces SweepAfter on a node that is running out of room.
+// hastyPolls replaces SweepAfter on a node that is running out of room, or is being emptied.
 const hastyPolls = 2
 
 // stray is a copy that may be deleted, and the reason.
@@ -33,7 +33,7 @@ func (s *Service) sweep(ctx context.Context) {
 			}
 			s.reinstateEvicted(ctx, needed)
 			s.sweeping.Store(false)
-			if len(strays) >= maxStrays || len(needed) > 0 || s.shortOfRoom() {
+			if len(strays) >= maxStrays || len(needed) > 0 || s.inHaste() {
 				signal(s.wake)
 				signal(s.toMakeRoom)
 			}
@@ -43,9 +43,9 @@ func (s *Service) sweep(ctx context.Context) {
 	}
 }
 
-func (s *Service) shortOfRoom() bool {
+func (s *Service) inHaste() bool {
 	pic := s.picture.Load()
-	return pic != nil && pic.short || s.excess() > 0
+	return pic != nil && (pic.short || pic.draining.Has(pic.self)) || s.excess() > 0
 }
 
 // sweepAway returns the copies that must stay, since their holders or the archive did not show theirs.
@@ -57,7 +57,7 @@ func (s *Service) sweepAway(ctx context.Context, strays []stray) (needed []disk.
 	void, began := s.cfg.Copies.Condemn(names), time.Now()
 	defer s.cfg.Copies.Condemn(nil)
 	hasty := hastyPolls * max(s.cfg.Poll, time.Duration(len(s.cfg.Net.Members()))*entryGap) // which outlasts a batch of moves
-	for time.Since(began) < s.cfg.SweepAfter && (!s.shortOfRoom() || time.Since(began) < hasty) {
+	for time.Since(began) < s.cfg.SweepAfter && (!s.inHaste() || time.Since(began) < hasty) {
 		if !sleep.For(ctx, s.cfg.Poll) {
 			return nil, nil
 		}
