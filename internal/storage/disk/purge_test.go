@@ -50,10 +50,10 @@ func TestAPurgeCoversACompactionThatBeganBeforeIt(t *testing.T) {
 	s, c, body := newTrapped(t, errorfs.OpFileReadAt)
 	var purging sync.WaitGroup
 	s.trap.Store(new(func() error {
-		require.NoError(t, s.Remove(c))
+		err := s.Remove(c)
 		purging.Go(func() { assert.NoError(t, s.Purge(noRest)) })
 		time.Sleep(100 * time.Millisecond) // in which a purge that does not wait lists the packs
-		return nil
+		return err
 	}))
 	require.NoError(t, s.Compact())
 	purging.Wait()
