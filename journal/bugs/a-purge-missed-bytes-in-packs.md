@@ -8,6 +8,6 @@
 
 **Fix.** A purge lists the packs between two evacuations. A pack stays listed until its file is gone, and everything that may have been written to it counts as used.
 
-**Test.** The four tests that begin with `TestAPurgeCovers`.
+**Test.** `TestAPurgeCoversACompactionThatBeganBeforeIt`, and the three beside it.
 
 **Cost.** A purge waits for the rewriting of one pack.
