@@ -11,3 +11,5 @@
 **Test.** `run`, in `test/evening`.
 
 **Cost.** None.
+
+The rig had a like gap: any number of starts could be `UNDECIDED`. `Judge` now allows three, and one in twenty beyond that.

@@ -3,6 +3,7 @@
 package rig
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -101,6 +102,13 @@ func (a *Audience) Judge(flags ...string) *record.Record {
 	}
 	verdict, _ := Run(c.t, Binary(c.t), slices.Concat([]string{"check", a.record, "--no-refusals"}, flags, c.address())...)
 	c.t.Logf("wick check:\n%s", verdict)
+	// An undecided start may have been late, so a run of them proves nothing.
+	var undecided int
+	if _, count, found := strings.Cut(verdict, "P3 UNDECIDED "); found {
+		_, err = fmt.Sscan(count, &undecided)
+		require.NoError(c.t, err)
+	}
+	require.LessOrEqual(c.t, undecided, 3+len(rec.Starts)/20, "undecided starts")
 
 	// A run in which nobody got in would pass the checker too.
 	resumed := slices.ContainsFunc(rec.Starts, func(s record.Start) bool {

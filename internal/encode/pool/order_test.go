@@ -288,3 +288,26 @@ func TestAnAVIWhoseFirstPictureIsHeldKeepsItsLength(t *testing.T) {
 		assert.InDelta(t, 288, plan.Frames, 2)
 	}
 }
+
+func TestPicturesFromAPaletteKeepTheirColours(t *testing.T) {
+	t.Parallel()
+	for name, codec := range map[string]string{"raw.mov": "rawvideo", "rle.avi": "msvideo1", "smc.mov": "smc", "png.mov": "png"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const grey = moving + ",format=gray,format=pal8"
+			e := newEncoder(t)
+			plan := probe(t, e, videotest.Make(t, name, "-c:v "+codec, grey))
+			requireAnyOrder(t, e, plan)
+			requireLike(t, e, plan, moving+",format=gray")
+		})
+	}
+}
+
+func TestAnAVIWhosePaletteASeekWouldLoseIsRefusedWithAdviceThatWorks(t *testing.T) {
+	t.Parallel()
+	e, path := newEncoder(t), videotest.Make(t, "a.avi", "-c:v rawvideo", moving+",format=gray,format=pal8")
+	_, _, err := e.Probe(t.Context(), path)
+	require.ErrorContains(t, err, "ffmpeg -i FILE -map 0 -c copy -c:v ffv1 NEW.mkv")
+	converted := remuxed(func(*testing.T) string { return path }, "", "b.mkv", "-map 0 -c:v ffv1")(t)
+	requireLike(t, e, probe(t, e, converted), moving+",format=gray")
+}

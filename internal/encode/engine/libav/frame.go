@@ -93,6 +93,9 @@ func (f PixelFormat) RGB() bool {
 	return C.av_pix_fmt_desc_get(int32(f)).flags&(C.AV_PIX_FMT_FLAG_RGB|C.AV_PIX_FMT_FLAG_PAL) != 0
 }
 
+// Paletted reports whether the samples are numbers of colours.
+func (f PixelFormat) Paletted() bool { return f == C.AV_PIX_FMT_PAL8 }
+
 // XYZ reports whether the samples are those of a cinema package.
 func (f PixelFormat) XYZ() bool { return f == C.AV_PIX_FMT_XYZ12LE || f == C.AV_PIX_FMT_XYZ12BE }
 

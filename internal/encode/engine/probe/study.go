@@ -165,6 +165,9 @@ func opening(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture) error {
 	if err != nil {
 		return err
 	}
+	if first.Geometry().Format.Paletted() && scan.Picture.Codec == "rawvideo" && scan.Container.Format == "avi" { // only its first packet has the palette
+		return encode.Fault("it has uncompressed pictures with a palette: convert it with ffmpeg -i FILE -map 0 -c copy -c:v ffv1 NEW.mkv")
+	}
 	if p.First = first.At; first.Geometry().Format.XYZ() {
 		p.Assumed = colour.OfXYZ
 	}
