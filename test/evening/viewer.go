@@ -177,7 +177,7 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 				}
 			})
 		}
-		v.waiter = table.Rebuild(r.Arrived, r, record, priority, wake)
+		v.waiter = table.Rebuild(r.Arrived, r, demand.Around(v.Library, r, true), record, priority, wake)
 	} else {
 		v.answered(r, sent, true, nil)
 	}

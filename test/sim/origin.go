@@ -38,7 +38,7 @@ func (p *process) serve(v *viewer, r demand.Request, record ledger.Record) {
 		priority = media.Start
 	}
 	p.world.note(p.id, "asks for a rebuild of %v as %v", v.key, priority)
-	v.waiter = p.origin.Rebuild(p.now(), r, record, priority, p.wake(v, r))
+	v.waiter = p.origin.Rebuild(p.now(), r, demand.Around(p.ledger, r, true), record, priority, p.wake(v, r))
 }
 
 func (p *process) wake(v *viewer, r demand.Request) func(demand.Outcome, error) {

@@ -67,7 +67,7 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 		}
 	}
 	if a.Again {
-		q.tellState(now, a.From, j)
+		q.tellState(now, a, j)
 	}
 }
 
@@ -149,6 +149,9 @@ func (q *Queue) leave(now time.Time, origin member.ID, key media.Key) {
 		return
 	}
 	if j.waiters = slices.DeleteFunc(j.waiters, func(id member.ID) bool { return id == origin }); len(j.waiters) > 0 {
+		return
+	}
+	if !j.request.live(now) { // only repair waited, and its job keeps its rank
 		return
 	}
 	j.request = want{}

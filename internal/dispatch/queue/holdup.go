@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -14,9 +14,9 @@ import (
 // its cause, and its origin refuses it unless it hears that there was none.
 
 // tellState answers a restated ask.
-func (q *Queue) tellState(now time.Time, origin member.ID, j *job) {
+func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 	if !j.unserved.IsZero() && now.Sub(j.unserved) >= slack { // a disk that has just recovered has yet to say so
-		q.answer(origin, q.whyUnserved(now, j))
+		q.answer(a.From, q.whyUnserved(now, j))
 		return
 	}
 	steady := guess // all others wait their turn, however long it takes
@@ -28,8 +28,21 @@ func (q *Queue) tellState(now time.Time, origin member.ID, j *job) {
 			}
 		}
 	}
-	answers := q.answers(origin)
+	answers := q.answers(a.From)
 	answers.HoldUps = append(answers.HoldUps, wire.HoldUp{Key: j.key, Ago: steady})
+	if a.Start != wire.Continues && (a.Follows || q.followsRequest(now, j.key)) {
+		answers.Follow = append(answers.Follow, j.key)
+	}
+}
+
+// followsRequest reports whether a viewer waits for the segment before a key, in some rung.
+func (q *Queue) followsRequest(now time.Time, key media.Key) bool {
+	for before := range wire.InEachRung(key.At(key.Index - 1)) {
+		if j := q.jobs[before]; j != nil && j.request.live(now) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteHoldUp marks a lease that has stood still for a while, and the title whose source keeps it waiting.

@@ -92,3 +92,20 @@ func TestViewNamesATitleWhileItsSourceIsSilent(t *testing.T) {
 	r.restate(need(k), 1100*time.Millisecond)
 	require.Empty(t, r.View(r.now).Unreadable)
 }
+
+func TestASegmentThatFollowsAnotherRequestIsNoNewcomers(t *testing.T) {
+	r, first := newRig(t, 3, 8), key("film", 5)
+	second := media.Key{Title: first.Title, Rendition: media.R360, Index: 6}
+	r.ask(2, need(second))
+	r.restate(need(second), time.Second)
+	require.Empty(t, r.follow)
+
+	r.ask(3, need(first))
+	r.restate(need(first), 100*time.Millisecond)
+	r.restate(need(second), 100*time.Millisecond)
+	require.Equal(t, []media.Key{second}, r.follow, "while the first is waited for")
+
+	r.finish(r.holders(first)[0], first, "bytes")
+	r.restate(need(second), 200*time.Millisecond)
+	require.Equal(t, []media.Key{second, second, second}, r.follow, "and once it is saved")
+}

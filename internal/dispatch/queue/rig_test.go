@@ -88,6 +88,7 @@ type rig struct {
 	verdicts []wire.Verdict
 	crawling bool // but still get some CPU time
 	holdUps  []wire.HoldUp
+	follow   []media.Key
 	alarms   int
 	grants   []queue.Addressed[wire.Grant]
 	widths   []int // of all grants, those of a single part too
@@ -174,6 +175,7 @@ func (r *rig) step() {
 	for _, m := range e.Answers {
 		r.verdicts = append(r.verdicts, m.Message.Verdicts...)
 		r.holdUps = append(r.holdUps, m.Message.HoldUps...)
+		r.follow = append(r.follow, m.Message.Follow...)
 		for _, a := range m.Message.Answers {
 			r.answers = append(r.answers, queue.Addressed[wire.Answer]{To: m.To, Message: a})
 		}

@@ -279,3 +279,16 @@ func TestViewersKeepTheirWidthUnderCrawlers(t *testing.T) {
 	require.Greater(t, width(key("played", 100)), 1, "a viewer who seeks")
 	require.Equal(t, 1, width(key("played", 200)), "a scrubber")
 }
+
+func TestARestoreGoesOnUndisturbedWhenRepairStopsWaiting(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("t", 7)
+	r.ask(1, r.lose(k, wire.RebuildLater))
+	r.pass(30 * time.Second)
+	before := r.Jobs(k.Title)
+	r.demand(1, &wire.Demand{Left: []media.Key{k}})
+	r.step()
+	require.Equal(t, before, r.Jobs(k.Title))
+	r.pass(time.Minute)
+	require.Equal(t, before, r.Jobs(k.Title))
+	require.Len(t, r.grants, 1)
+}

@@ -137,6 +137,9 @@ type Answers struct {
 	Confirmed time.Duration `cbor:"4,keyasint,omitempty"`
 	Verdicts  []Verdict     `cbor:"5,keyasint,omitempty"`
 	HoldUps   []HoldUp      `cbor:"6,keyasint,omitempty"`
+	// Follow lists the restated segments to which a viewer may be playing on: the one before is saved by now, or is
+	// waited for. A player may ask for several at once, each at another origin.
+	Follow []media.Key `cbor:"7,keyasint,omitempty"`
 }
 
 // SlightHoldUp is the time that a start can lose, and still be counted on to come in time.

@@ -185,8 +185,9 @@ func (c *Client) Rebuild(ctx context.Context, r Request, failed ledger.Record, p
 			}
 		}()
 	}
+	around := Around(c.Ledger, r, true)
 	outcome, err := c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter {
-		return c.table.Rebuild(now, r, failed, p, wake)
+		return c.table.Rebuild(now, r, around, failed, p, wake)
 	})
 	if len(own) > 0 {
 		return <-own, nil

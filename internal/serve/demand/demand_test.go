@@ -151,7 +151,7 @@ func TestSegmentThatALaggingNodeLacksIsWarm(t *testing.T) {
 func TestRebuildTakesNoRecordWithAnotherHash(t *testing.T) {
 	now, table := time.Now(), demand.NewTable(time.Now(), func(*wire.Demand, bool) bool { return true })
 	var failure error
-	table.Rebuild(now, request(), record, media.Start, func(_ demand.Outcome, err error) { failure = err })
+	table.Rebuild(now, request(), demand.Surroundings{}, record, media.Start, func(_ demand.Outcome, err error) { failure = err })
 	table.Hear(now, &wire.Answers{Answers: []wire.Answer{{Key: key, Record: ledger.Record{Digest: media.Sum([]byte("other"))}}}})
 	require.ErrorContains(t, failure, "hash")
 }
@@ -234,7 +234,7 @@ func TestEachRequestOutwaitsAPassingFailureByItself(t *testing.T) {
 func TestRestoreDoesNotOutwaitAPassingFailure(t *testing.T) {
 	r, table := request(), demand.NewTable(time.Now(), func(*wire.Demand, bool) bool { return true })
 	var failure error
-	table.Rebuild(r.Arrived, r, record, media.Restore, func(_ demand.Outcome, err error) { failure = err })
+	table.Rebuild(r.Arrived, r, demand.Surroundings{}, record, media.Restore, func(_ demand.Outcome, err error) { failure = err })
 	table.Hear(r.Arrived, &wire.Answers{Answers: []wire.Answer{{Key: key, Failure: "no source", Retry: true}}})
 	require.ErrorIs(t, failure, demand.ErrNoWorker)
 }

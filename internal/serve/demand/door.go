@@ -16,6 +16,8 @@ const (
 	mayRisk = 10
 	// lostMemory is the number of requests over which the share of segments that are out of reach is averaged.
 	lostMemory = 64
+	// warmWithin is how long a viewer whose opening is saved is held. With a tick's delay, it leaves a quarter of the promised second.
+	warmWithin = time.Second - 3*TickEvery
 )
 
 // door is the origin's side of admission.
@@ -145,7 +147,9 @@ func (t *Table) tickDoor(now time.Time, newEpoch bool) {
 	}
 }
 
-func (k *knock) outOfTime(now time.Time) bool { return now.Sub(k.at) >= VerdictWithin(true) }
+func (k *knock) outOfTime(now time.Time) bool {
+	return now.Sub(k.at) >= VerdictWithin(true) || !k.Cold && now.Sub(k.at) >= warmWithin
+}
 
 // mayBeFailover reports whether this node has listened in vain for less than a whole deadline.
 func (t *Table) mayBeFailover(now time.Time) bool {
@@ -163,14 +167,17 @@ func (t *Table) presume(now time.Time, k *knock) (answered bool) {
 		t.risked = append(t.risked, k.Title)
 	}
 	outage, passedOver := t.UnconfirmedFor(now) >= outageAfter, t.confirmed.Sub(k.asked) > admission.Patience(false)
+	few := !t.view.Full && slices.Contains(t.risked, k.Title)
 	switch {
 	case outage && !k.Cold, // without a majority nothing is encoded, so a viewer can only play what is saved
-		!t.view.Full && !t.hasLine() && slices.Contains(t.risked, k.Title):
+		few && !t.hasLine():
 		t.letIn(now, k.Arrival, k.wake)
 	case passedOver && !outage:
 		k.wake(wire.Verdict{Refusal: wire.NoSlots})
 	case t.mayBeFailover(now) && !k.outOfTime(now):
 		return false
+	case few && !k.Cold: // its first segment waits in no line
+		t.letIn(now, k.Arrival, k.wake)
 	default:
 		k.wake(wire.Verdict{Refusal: wire.NoVerdict})
 	}

@@ -97,6 +97,19 @@ func TestANewViewerIsHeldThroughAnElection(t *testing.T) {
 	}
 }
 
+func TestAWarmStartIsHeldThroughAnElectionOnlyWhileItHasTime(t *testing.T) {
+	for full, want := range map[bool]wire.Verdict{false: whole, true: {Refusal: wire.NoVerdict}} {
+		p := newPorch(wire.View{Full: full})
+		p.knock("its opening is saved", 0.9)
+		came := p.now
+		for ; len(p.verdicts) == 0; p.Tick(p.now) {
+			p.now = p.now.Add(time.Millisecond)
+		}
+		require.Equal(t, []wire.Verdict{want}, p.verdicts)
+		require.WithinRange(t, p.now, came.Add(600*time.Millisecond), came.Add(time.Second-2*demand.TickEvery))
+	}
+}
+
 func TestOriginAsksOnlyOnceItsCreditIsSpent(t *testing.T) {
 	p := newPorch(wire.View{Credit: 2 * media.R1080.Price()})
 	for range 3 {
@@ -114,7 +127,7 @@ func TestFullClusterAdmitsSavedTitlesUnlessTheirSegmentsAreOutOfReach(t *testing
 	p.pass(time.Second)
 	require.Equal(t, []wire.Verdict{whole, refused}, p.verdicts)
 	for range 20 {
-		p.Leave(p.Rebuild(p.now, request(), record, media.Playback, nil))
+		p.Leave(p.Rebuild(p.now, request(), demand.Surroundings{}, record, media.Playback, nil))
 	}
 	p.knock("saved", 0)
 	p.pass(time.Second)

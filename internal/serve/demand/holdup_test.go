@@ -19,6 +19,7 @@ func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 		from, until time.Duration // of the fault
 		silent      bool          // the coordinator says nothing of the job meanwhile
 		follows     bool          // the segment before is saved
+		inRun       bool          // the coordinator says that it is waited for
 		refused     bool
 	}{
 		"a slow encode":               {},
@@ -29,6 +30,8 @@ func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 		"a viewer who is watching":    {hint: demand.Hint{Buffer: time.Second}, until: time.Hour},
 		"one who may be watching, beside a stranger's start": {follows: true, until: time.Hour},
 		"one who has stalled":                                {hint: demand.Hint{Startup: true, Starved: true}, follows: true, until: time.Hour},
+		"one who has asked for several segments at once":     {inRun: true, until: time.Hour},
+		"a player that starts behind another's request":      {hint: demand.Hint{Startup: true}, inRun: true, until: time.Hour, refused: true},
 		"a coordinator that is silent":                       {until: time.Hour, silent: true, refused: true},
 		"and a player that says that it starts":              {hint: demand.Hint{Startup: true}, follows: true, until: time.Hour, silent: true, refused: true},
 		"and one who may be watching":                        {follows: true, until: time.Hour, silent: true},
@@ -56,6 +59,9 @@ func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 				}
 				if !faulty || !c.silent {
 					word.HoldUps = []wire.HoldUp{{Key: key, Ago: ago}}
+				}
+				if c.inRun && waited == time.Second {
+					word.Follow = []media.Key{key}
 				}
 				table.Hear(now, &word)
 				table.Tick(now)
@@ -103,4 +109,15 @@ func TestAWaitIsRestatedEachSecondAndOnceMoreForItsDeadline(t *testing.T) {
 		table.Tick(r.Arrived.Add(waited))
 	}
 	require.Equal(t, 3, restated)
+}
+
+func TestASeekToALostSegmentIsRefusedIfItIsHeldUp(t *testing.T) {
+	for follows, want := range map[bool]error{false: demand.ErrHeldUp, true: nil} {
+		p, r := newPorch(wire.View{}), request()
+		r.Arrived = p.now
+		var got error
+		p.Rebuild(p.now, r, demand.Surroundings{Follows: follows}, record, media.Start, func(_ demand.Outcome, err error) { got = err })
+		p.pass(3*time.Second - demand.TickEvery)
+		require.Equal(t, want, got)
+	}
 }

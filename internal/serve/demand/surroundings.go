@@ -14,7 +14,7 @@ type Surroundings struct {
 	Ahead uint8 // has bit n set if the segment n+1 places on is not saved
 	// In is how many saved segments of picture come before the next unsaved one, if any do and that is within sight.
 	In int
-	// Follows says that the segment before is saved in some rung. It is read only for a segment that is not saved itself.
+	// Follows says that the segment before is saved in some rung. It is read only for a segment that must be encoded.
 	Follows bool
 }
 

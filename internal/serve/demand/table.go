@@ -60,11 +60,15 @@ type wait struct {
 // Waiter is one request that waits.
 type Waiter struct {
 	Starts   bool // it begins playback, as far as this node can tell
-	newcomer bool // it can't be that of a viewer who is watching
+	declared bool // its player says so, and not after a stall
+	follows  bool // a viewer may be playing on to its segment
 	wait     *wait
 	arrived  time.Time
 	wake     func(Outcome, error)
 }
+
+// newcomer reports whether a request is known to begin playback, and so may be refused.
+func (waiter *Waiter) newcomer() bool { return waiter.Starts && (waiter.declared || !waiter.follows) }
 
 // NewTable returns a table with nothing in it.
 func NewTable(now time.Time, send func(d *wire.Demand, hurry bool) bool) *Table {
@@ -98,20 +102,11 @@ func nearAhead(key media.Key) uint8 {
 func (t *Table) Await(now time.Time, r Request, s Surroundings, wake func(Outcome, error)) *Waiter {
 	ask := t.follow(now, r, s)
 	ask.Need = wire.Segment
-	waiter := t.join(now, ask, r.Arrived, wake)
-	waiter.newcomer = waiter.Starts && t.isNewcomer(now, r, s.Follows)
-	return waiter
-}
-
-// isNewcomer reports whether a request that seems to begin playback is known to, and so may be refused. Either nobody
-// can be playing on to it, or its player says so. A player also says so after a stall, and is then still watching.
-func (t *Table) isNewcomer(now time.Time, r Request, follows bool) bool {
-	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
-	return !follows || r.Hint.Startup && !r.Hint.Starved && justServed == 0
+	return t.join(now, ask, r, s.Follows, wake)
 }
 
 // Rebuild calls wake once a saved segment has other holders than those that failed, or fresh copies.
-func (t *Table) Rebuild(now time.Time, r Request, failed ledger.Record, p media.Priority, wake func(Outcome, error)) *Waiter {
+func (t *Table) Rebuild(now time.Time, r Request, s Surroundings, failed ledger.Record, p media.Priority, wake func(Outcome, error)) *Waiter {
 	ask := wire.Ask{Key: r.Key, Need: wire.Rebuild, Holders: failed.Holders, Start: wire.Continues, Due: media.SegmentLength}
 	switch {
 	case p.Background():
@@ -124,14 +119,12 @@ func (t *Table) Rebuild(now time.Time, r Request, failed ledger.Record, p media.
 	if !p.Background() {
 		t.lost = min(1, t.lost+1.0/lostMemory)
 	}
-	waiter := t.join(now, ask, r.Arrived, func(o Outcome, err error) {
+	return t.join(now, ask, r, s.Follows, func(o Outcome, err error) {
 		if err == nil && o.Record.Digest != failed.Digest {
 			err = fmt.Errorf("rebuild %s: the coordinator has the hash %s, and this node %s", r.Key, o.Record.Digest, failed.Digest)
 		}
 		wake(o, err)
 	})
-	waiter.newcomer = waiter.Starts && t.isNewcomer(now, r, r.Key.Index > 0)
-	return waiter
 }
 
 func (t *Table) serve(now time.Time, key media.Key) {
@@ -168,7 +161,7 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Ask {
 func startsPlayback(ask wire.Ask) bool { return ask.Start == wire.Unsure || ask.Start == wire.Starts }
 
 // join adds a request to a wait. The coordinator hears at once of a new or more pressing one.
-func (t *Table) join(now time.Time, ask wire.Ask, arrived time.Time, wake func(Outcome, error)) *Waiter {
+func (t *Table) join(now time.Time, ask wire.Ask, r Request, follows bool, wake func(Outcome, error)) *Waiter {
 	t.pending.Asks = append(t.pending.Asks, ask)
 	due, starts := now.Add(ask.Due), startsPlayback(ask)
 	at := slices.IndexFunc(t.waits[ask.Key], func(w *wait) bool { return w.ask.Need == ask.Need && slices.Equal(w.ask.Holders, ask.Holders) })
@@ -187,7 +180,9 @@ func (t *Table) join(now time.Time, ask wire.Ask, arrived time.Time, wake func(O
 	case len(w.waiters) == 1: // a second request shows that the first is not only a download's
 		t.flush(starts)
 	}
-	waiter := &Waiter{Starts: starts, wait: w, arrived: arrived, wake: wake}
+	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
+	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
+	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, wait: w, arrived: r.Arrived, wake: wake}
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }
@@ -235,7 +230,7 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 		return w.failure
 	case late >= wire.SlightHoldUp:
 		return nil
-	case waiter.newcomer && (!told || w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp):
+	case waiter.newcomer() && (!told || w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp):
 		return ErrHeldUp
 	}
 	return nil
@@ -306,6 +301,13 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	for _, h := range m.HoldUps {
 		for _, w := range t.waits[h.Key] {
 			w.told, w.heldUp, w.failure = now, now.Add(-h.Ago), nil
+		}
+	}
+	for _, key := range m.Follow {
+		for _, w := range t.waits[key] {
+			for _, waiter := range w.waiters {
+				waiter.follows = true
+			}
 		}
 	}
 	if at := t.born.Add(m.Confirmed); m.Confirmed > 1 && at.After(t.confirmed) && !at.After(now) {
