@@ -138,11 +138,11 @@ func Run(ctx context.Context, cfg Config) (err error) {
 
 	select {
 	case <-ctx.Done():
-		n.leave(server)
+		n.leave(server, ctx.Err())
 		return nil
 	case why := <-n.halted:
 		if !errors.Is(why, errTwin) { // which must take no more copies in the node's name
-			n.leave(server)
+			n.leave(server, why)
 		}
 		if errors.Is(why, errRescue) {
 			return n.rescue()
@@ -151,7 +151,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	case err := <-served:
 		return fmt.Errorf("serve HTTP: %w", err)
 	case <-n.ledger.Damaged():
-		n.leave(server)
+		n.leave(server, ErrRestart)
 		return ErrRestart
 	case err := <-n.consensus.Failed():
 		if n.ledgerDamaged() {
@@ -159,7 +159,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		}
 		if errors.Is(err, raft.ErrRemoved) {
 			n.Log.Info("removed from the cluster; the node's folder can be deleted", "folder", n.Dir)
-			n.leave(server)
+			n.leave(server, err)
 			return nil
 		}
 		return err

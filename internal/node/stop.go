@@ -34,12 +34,16 @@ func (n *node) halt(why error) {
 	}
 }
 
-// leave hands over what it can, so that viewers do not notice the node stop.
-func (n *node) leave(server *origin.Server) {
+// leave hands over what it can, so that viewers do not notice the node stop. Through a restart the port
+// stays open, and whoever connects after the listener has closed waits for the last reply.
+func (n *node) leave(server *origin.Server, why error) {
 	n.Log.Info("stopping")
 	n.leaving.Store(true)
 	n.resign()
 	time.Sleep(notice)
+	if errors.Is(why, ErrRestart) {
+		server.AwaitLull(replyGrace)
+	}
 	n.resign() // another that stops may have handed over to this one
 	_ = n.Listener.Close()
 	time.Sleep(lastCall)

@@ -91,6 +91,7 @@ type Origin struct {
 	outbox    *outbox
 	metrics   *metrics
 	starts    *startTimer
+	refusals  *refusalLog
 }
 
 // New returns an Origin. It runs no goroutine of its own.
@@ -107,6 +108,7 @@ func New(cfg Config) *Origin {
 		outbox:    newOutbox(cfg.Limits.outboxBytes(), newSpool(cfg.Spool, spoolFiles())),
 		metrics:   metrics,
 		starts:    &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
+		refusals:  &refusalLog{log: cfg.Log, reasons: map[string]logged{}},
 	}
 }
 

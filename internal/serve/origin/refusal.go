@@ -65,7 +65,7 @@ func refusalFor(err error) *refusal {
 }
 
 // count notes a refusal. A viewer who left within the promised time was not let down.
-func (x *exchange) count(refused *refusal) {
+func (x *exchange) count(refused *refusal, err error) {
 	if refused == errHandedBack || x.r.Context().Err() != nil && time.Since(x.arrived) < promised[false] {
 		return
 	}
@@ -77,6 +77,7 @@ func (x *exchange) count(refused *refusal) {
 		}
 		cause, _, _ := strings.Cut(refused.message, "; ")
 		x.cfg.OnSetback(cause, id)
+		x.refusals.note(refused.reason, id, err)
 	}
 }
 
@@ -84,7 +85,7 @@ func (x *exchange) count(refused *refusal) {
 // sending half, and would take silence for an empty 200.
 func (x *exchange) refuse(err error) {
 	w, r, refused := x.w, x.r, refusalFor(err)
-	x.count(refused)
+	x.count(refused, err)
 	if refused == errInternal {
 		x.cfg.Log.Error("request failed", "path", r.URL.Path[max(0, strings.Index(r.URL.Path, hls.Root)):], "error", err)
 	}

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const (
@@ -35,6 +37,8 @@ const (
 
 	// firstWord is how long a new connection has to make a request before it counts as idle.
 	firstWord = 250 * time.Millisecond
+	// A reply that has taken slowReply waits for an encode or a slow viewer, and may take seconds more.
+	slowReply = 100 * time.Millisecond
 )
 
 // DefaultMaxConnections is how many HTTP connections a node keeps open at once.
@@ -66,11 +70,13 @@ type Server struct {
 	mu     sync.Mutex
 	idle   list.List // of idleConn, oldest first
 	places map[net.Conn]*list.Element
+	active map[net.Conn]time.Time // since when
 }
 
 type idleConn struct {
 	net.Conn
-	from time.Time
+	from   time.Time
+	unused bool
 }
 
 // NewServer returns a server that Serve starts.
@@ -78,7 +84,7 @@ func NewServer(handler http.Handler, cfg ServerConfig) *Server {
 	wanted := cmp.Or(cfg.Connections, DefaultMaxConnections)
 	s := &Server{
 		tls: cfg.TLS, most: int64(min(wanted, connectionFiles())),
-		vacant: make(chan struct{}, 1), closed: make(chan struct{}), places: map[net.Conn]*list.Element{},
+		vacant: make(chan struct{}, 1), closed: make(chan struct{}), places: map[net.Conn]*list.Element{}, active: map[net.Conn]time.Time{},
 	}
 	if s.most < int64(wanted) {
 		cfg.Log.Info("the limit on open files allows fewer connections", "connections", s.most, "files", fileLimit())
@@ -107,8 +113,41 @@ func (s *Server) Serve(l net.Listener) error {
 	return nil
 }
 
+// AwaitLull serves on for up to some time, until no reply under way has taken long. A Shutdown is then likely to be brief.
+func (s *Server) AwaitLull(within time.Duration) {
+	ctx, cancel := context.WithTimeout(context.Background(), within)
+	defer cancel()
+	for s.hasSlowReply() && sleep.For(ctx, slowReply/10) {
+	}
+}
+
+func (s *Server) hasSlowReply() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, since := range s.active {
+		if time.Since(since) >= slowReply {
+			return true
+		}
+	}
+	return false
+}
+
 // Shutdown stops accepting, and waits for the replies under way until ctx ends.
-func (s *Server) Shutdown(ctx context.Context) error { return s.http.Shutdown(ctx) }
+func (s *Server) Shutdown(ctx context.Context) error {
+	s.http.RegisterOnShutdown(s.closeUnused)
+	return s.http.Shutdown(ctx)
+}
+
+// closeUnused closes the connections that have made no request. net/http would wait 5 s for one, only to drop it.
+func (s *Server) closeUnused() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for place := s.idle.Front(); place != nil; place = place.Next() {
+		if idle := place.Value.(idleConn); idle.unused {
+			_ = idle.Close()
+		}
+	}
+}
 
 // Close ends every connection at once.
 func (s *Server) Close() error { return s.http.Close() }
@@ -157,17 +196,18 @@ func (s *Server) track(c net.Conn, state http.ConnState) {
 	if place != nil {
 		s.idle.Remove(place)
 	}
+	delete(s.active, c)
 	switch state {
 	case http.StateActive:
-		s.places[c] = nil
+		s.places[c], s.active[c] = nil, time.Now()
 		return
 	case http.StateNew:
-		s.places[c] = s.idle.PushBack(idleConn{c, time.Now().Add(firstWord)})
+		s.places[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now().Add(firstWord), unused: true})
 		s.open.Add(1)
 	case stateDistrusted:
-		s.places[c] = s.idle.PushBack(idleConn{c, time.Now().Add(firstWord)})
+		s.places[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now().Add(firstWord)})
 	case http.StateIdle:
-		s.places[c] = s.idle.PushBack(idleConn{c, time.Now()})
+		s.places[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now()})
 	default:
 		delete(s.places, c)
 		s.open.Add(-1)

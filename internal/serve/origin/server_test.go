@@ -15,6 +15,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // pipes is a listener of in-memory connections, which work on a fake clock.
@@ -22,6 +24,7 @@ type pipes struct {
 	conns  chan net.Conn
 	closed chan struct{}
 	once   sync.Once
+	server *Server
 }
 
 func (p *pipes) Addr() net.Addr { return &net.TCPAddr{} }
@@ -47,6 +50,7 @@ func (p *pipes) dial(text string) net.Conn {
 func serveOnPipes(t *testing.T, w http.Handler, connections int) *pipes {
 	p := &pipes{conns: make(chan net.Conn), closed: make(chan struct{})}
 	server := NewServer(w, ServerConfig{Connections: connections, Log: slog.New(slog.DiscardHandler)})
+	p.server = server
 	go func() { assert.NoError(t, server.Serve(p)) }()
 	t.Cleanup(func() {
 		require.NoError(t, server.Close())
@@ -124,5 +128,43 @@ func TestAnUploadThatIsBeingReadKeepsItsPlace(t *testing.T) {
 		_, err := io.WriteString(upload, "x")
 		require.NoError(t, err)
 		require.Equal(t, http.StatusOK, statusOn(t, upload))
+	})
+}
+
+// shutFor stops a server as a restart does, and says for how long it took no connection.
+func shutFor(t *testing.T, s *Server) time.Duration {
+	s.AwaitLull(5 * time.Second)
+	shut := time.Now()
+	require.NoError(t, s.Shutdown(t.Context()))
+	return time.Since(shut)
+}
+
+func TestARestartKeepsNoStartWaitingForASlowReplyOrASilentConnection(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.encodeTime = 4 * time.Second
+		p := serveOnPipes(t, w, 0)
+		slow := p.dial(getText(third, ""))
+		var viewers sync.WaitGroup
+		viewers.Go(func() { assert.Equal(t, http.StatusOK, statusOn(t, slow)) })
+		viewers.Go(func() {
+			time.Sleep(3 * time.Second)
+			assert.Equal(t, http.StatusOK, statusOn(t, p.dial(getText(master, ""))))
+			p.dial("")
+		})
+		time.Sleep(time.Second)
+		require.Less(t, shutFor(t, p.server), 100*time.Millisecond)
+		viewers.Wait()
+	})
+}
+
+func TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		w.encodeTime = 8 * time.Second
+		p := serveOnPipes(t, w, 0)
+		slow := p.dial(getText(third, ""))
+		go func() { _, _ = io.Copy(io.Discard, slow) }()
+		time.Sleep(time.Second)
+		shut := shutFor(t, p.server)
+		known.Bug(t, func(t require.TestingT) { require.Less(t, shut, time.Second) })
 	})
 }
