@@ -34,6 +34,18 @@ func TestSystemdAcceptsTheUnit(t *testing.T) {
 	require.NotRegexp(t, `wick@.*\.service:`, warnings)
 }
 
+func TestNodesOfAMachineShareOneGroupOfTheCPUController(t *testing.T) {
+	slice := regexp.MustCompile(`(?m)^Slice=(.*)$`).FindStringSubmatch(unitIn(t, t.TempDir()))
+	require.NotNil(t, slice)
+	path := filepath.Join(rig.Root(), "deploy", slice[1])
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Regexp(t, `(?m)^CPUWeight=\d+$`, string(text))
+	require.Regexp(t, `(?m)^DisableControllers=cpu$`, string(text))
+	_, warnings := rig.Run(t, need.Program(t, "systemd-analyze"), "verify", path)
+	require.NotContains(t, warnings, slice[1]+":")
+}
+
 func TestTheUnitsCommandRunsAPreparedNode(t *testing.T) {
 	rig.Parallel(t)
 	dir := t.TempDir()
