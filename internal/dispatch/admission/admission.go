@@ -17,12 +17,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-const (
-	// gatherFor is how long a viewer who would get less than the whole ladder waits, in case it is the first of a crowd.
-	gatherFor = 40 * time.Millisecond
-	// Viewers who come to a title within about crowdFor of each other share their encodes.
-	crowdFor = 2 * time.Second
-)
+// gatherFor is how long a viewer who would get less than the whole ladder waits, in case it is the first of a crowd.
+const gatherFor = 40 * time.Millisecond
 
 // Load is what the queue has on its hands. Work is in the time of one reference slot.
 type Load struct {
@@ -67,7 +63,7 @@ type Controller struct {
 
 	streams streams
 	ration  ration
-	crowds  fading.Map[media.TitleID, tally]
+	crowds  fading.Map[media.TitleID, crowd]
 	given   [Whole + 1]tally // arrivals, by their rungs
 }
 
@@ -82,7 +78,8 @@ func New(now time.Time) *Controller {
 // Arrive takes a new viewer. Decide gives the verdict.
 func (c *Controller) Arrive(now time.Time, a *Arrival) {
 	crowd, _ := c.crowds.Get(now, a.Title)
-	c.crowds.Put(now, a.Title, crowd.plus(now, crowdFor))
+	crowd.came = crowd.came.plus(now, crowdFor)
+	c.crowds.Put(now, a.Title, crowd)
 	if a.Number == 0 {
 		c.give(now, a, wire.Verdict{Rungs: Whole})
 	} else if v := c.judge(now, a); v.Rungs == Whole {

@@ -41,7 +41,7 @@ type cost struct {
 
 func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
 	crowd, _ := c.crowds.Get(now, a.Title)
-	others := max(0, crowd.read(now, crowdFor)-1)
+	others := crowd.others(now)
 	for top := range Whole {
 		for r, share := range shares[top][:top+1] {
 			price := float64(a.Prices[r]) / (1 + others*share)

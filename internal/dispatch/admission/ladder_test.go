@@ -196,3 +196,24 @@ func TestCrawlerOfPlaylistsKeepsNobodyOut(t *testing.T) {
 		}
 	}
 }
+
+func TestViewersWhoResumeOneTitleAtPlacesOfTheirOwnAreNoCrowd(t *testing.T) {
+	for apart, want := range map[uint32]int{0: 300, 4: 0} {
+		c, late := withSlots(12), 0
+		for i := range uint32(320) {
+			now := began.Add(time.Duration(i) * 100 * time.Millisecond)
+			c.ration.full = i >= 20
+			c.Arrive(now, &Arrival{Arrival: wire.Arrival{Title: "t", Number: 1, Unsaved: unsaved(0, 0, 0, 0), Cold: true}, At: now, Prices: listed})
+			if c.Decide(now.Add(gatherFor))[0].Verdict.Rungs == 0 {
+				continue
+			}
+			key := media.Key{Title: "t", Index: 1 + i*apart}
+			c.Admitted(now, 0, key, 1, false, false)
+			c.Watch(now, key.At(key.Index+1), 0, listed[0])
+			if c.ration.full {
+				late++
+			}
+		}
+		assert.Equal(t, want, late, "viewers whom a full cluster let in, %d segments apart", apart)
+	}
+}

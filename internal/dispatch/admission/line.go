@@ -172,7 +172,10 @@ func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, re
 			if requests--; !warm {
 				*place = key
 			}
-			c.expected.hear(now, r)
+			if !r.asked {
+				c.begin(now, key, warm)
+				c.expected.hear(now, r)
+			}
 		}
 		if (r.here == key || r.elsewhere == key) && !ok {
 			came, ok = r.came, true
@@ -182,9 +185,6 @@ func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, re
 }
 
 func (e *expected) hear(now time.Time, r *reservation) {
-	if r.asked {
-		return
-	}
 	if r.asked = true; r.waits {
 		e.way += (min(now.Sub(r.given), ExpectFor/2) - e.way) / 8
 	}
