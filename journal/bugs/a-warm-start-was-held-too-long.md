@@ -6,8 +6,10 @@
 
 **Cause.** Every viewer was held for as long as a cold start allows.
 
-**Fix.** Such a viewer is answered within 750 ms. It goes in unless the last view showed a full cluster, or ten other titles have been risked.
+**Fix.** Such a viewer is answered within 750 ms. In an election it goes in, unless the last view showed a full cluster, or ten other titles have been risked.
 
 **Test.** `TestAWarmStartIsHeldThroughAnElectionOnlyWhileItHasTime`.
 
 **Cost.** In a long election, a few viewers get the whole ladder unasked, and some are refused whom the next coordinator would have taken late.
+
+The first version also let such viewers in when the coordinator was only slow. In the evening with three times too much work, 19 starts were then late (`TestAWarmStartIsRefusedInTimeIfItsCoordinatorIsOnlySlow`).

@@ -176,6 +176,8 @@ func (t *Table) presume(now time.Time, k *knock) (answered bool) {
 		k.wake(wire.Verdict{Refusal: wire.NoSlots})
 	case t.mayBeFailover(now) && !k.outOfTime(now):
 		return false
+	case !outage && t.heard.Sub(k.asked) > admission.Patience(false): // the coordinator is there, and too busy
+		k.wake(wire.Verdict{Refusal: wire.NoSlots})
 	case few && !k.Cold: // its first segment waits in no line
 		t.letIn(now, k.Arrival, k.wake)
 	default:

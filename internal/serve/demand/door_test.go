@@ -110,6 +110,15 @@ func TestAWarmStartIsHeldThroughAnElectionOnlyWhileItHasTime(t *testing.T) {
 	}
 }
 
+func TestAWarmStartIsRefusedInTimeIfItsCoordinatorIsOnlySlow(t *testing.T) {
+	p := newPorch(wire.View{})
+	p.knock("its opening is saved", 0.9)
+	p.now = p.now.Add(5 * demand.TickEvery)
+	p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch})
+	p.Tick(p.now)
+	require.Equal(t, []wire.Verdict{refused}, p.verdicts)
+}
+
 func TestOriginAsksOnlyOnceItsCreditIsSpent(t *testing.T) {
 	p := newPorch(wire.View{Credit: 2 * media.R1080.Price()})
 	for range 3 {

@@ -38,6 +38,7 @@ type Table struct {
 	pending    wire.Demand
 	epoch      member.Epoch // the highest heard from
 	view       *wire.View   // its last
+	heard      time.Time    // when that one last spoke
 	confirmed  time.Time    // when a majority last followed a coordinator that hears this node
 	door
 }
@@ -298,6 +299,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	if !current {
 		return false
 	}
+	t.heard = now
 	for _, h := range m.HoldUps {
 		for _, w := range t.waits[h.Key] {
 			w.told, w.heldUp, w.failure = now, now.Add(-h.Ago), nil
