@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
@@ -80,6 +81,18 @@ func TestTheCacheMakesRoomOnASmallDisk(t *testing.T) {
 		reply := front.Get(title + "1080p/4.m4s")
 		return reply.Err == nil && reply.Status == ok
 	})
+}
+
+func TestTheCachePassesOnWholeWhatItHasNoRoomFor(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	front, path := c.FrontOnDisk("1m"), title+"1080p/0.m4s" // of 2.5 MB
+	var reply rig.Reply
+	rig.Await(t, "the cache begins a reply", func() bool {
+		reply = rig.Get(t.Context(), front.Cache.URL+path)
+		return reply.Status == ok
+	})
+	known.Bug(t, func(t require.TestingT) { require.NoError(t, reply.Err) })
 }
 
 func TestViewersGoAroundAFrozenCache(t *testing.T) {

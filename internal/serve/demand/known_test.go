@@ -38,3 +38,12 @@ func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 		require.True(t, answeredInTime(demand.Surroundings{Follows: true}, standsStill))
 	})
 }
+
+func TestAStartAtANodeThatGetsNoCPUIsRefusedOnceItRuns(t *testing.T) {
+	p, r, answered := newPorch(wire.View{}), request(), false
+	r.Arrived = p.now
+	p.Await(p.now, r, demand.Surroundings{}, func(demand.Outcome, error) { answered = true })
+	p.now = p.now.Add(3 * time.Second)
+	p.pass(20 * time.Second)
+	known.Bug(t, func(t require.TestingT) { require.True(t, answered) })
+}

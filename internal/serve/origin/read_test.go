@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
@@ -63,4 +64,18 @@ func TestStartIsRemadeHereWithoutACoordinator(t *testing.T) {
 		requireRefusal(t, http.StatusServiceUnavailable, w.get(third, "CMCD-Request", "su"))
 		require.Equal(t, demand.RefuseAfter, time.Since(began))
 	})
+}
+
+// Its bytes make progress, so nothing takes their place.
+func TestAWarmStartOverABadLinkIsInTimeOrRefused(t *testing.T) {
+	var took time.Duration
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fetchTime = 4 * time.Second
+		w.save(segment(3), 1)
+		began := time.Now()
+		w.get(third, "CMCD-Request", "su")
+		took = time.Since(began)
+		time.Sleep(retryWithin)
+	})
+	known.Bug(t, func(t require.TestingT) { require.LessOrEqual(t, took, promised[true]) })
 }
