@@ -1,10 +1,10 @@
 # Late starts and stalls that are left open
 
-**Found by** independent tests, and a check of the manual against the promises, by models. Each was tried again on 5 cores of a busy machine. The README's known issues name the tests.
+**Found by** independent tests, and a check of the manual against the promises, by models. The packet loss, the 200 nodes and the flood ran again as real processes, on 5 cores of a busy machine. The other figures are from their tests. The README's known issues name the tests.
 
 | bug | how it shows now | why it stays |
 |---|---|---|
-| A start's own encode takes over 3 s. | It is late, and not refused. | The refusal is one condition in `Table.refusal`. But ffmpeg skips a segment that gets 503 unless it is told to reconnect, so a late opening would become a missing one. Every test that plays real video on busy cores would also need a retry, and no player was shown to get through. |
+| A start's own encode takes over 3 s. | It is late, and not refused. | The refusal is one condition in `Table.refusal`. But in an earlier try, ffmpeg skipped the segment that got 503 unless it was told to reconnect, so a late opening would become a missing one. Every test that plays real video on busy cores would also need a retry, and no player was shown to get through. |
 | One of five nodes loses a quarter of its packets. | It was ready for 17 of 40 pairs of starts. Of those, 5 warm ones were late, and 14 cold ones got 503, 4 of them late. | Nothing bounds the fetch of a saved segment, and a stricter `/readyz` would take every node out in an election. |
 | 200 nodes run on 5 cores. | They were not ready in 150 s. | The machine is too small. A start whose node did not run between 2.5 and 3 s is then held, since a refusal would be late too. |
 | A CDN holds the openings. | 60 viewers get the whole ladder on slots for 24. | For a minute they send what a crawler of playlists does. Holding slots for them would let such a crawler shut the door. |

@@ -69,7 +69,7 @@ func TestStartIsRemadeHereWithoutACoordinator(t *testing.T) {
 // Its bytes make progress, so nothing takes their place.
 func TestAWarmStartOverABadLinkIsInTimeOrRefused(t *testing.T) {
 	var took time.Duration
-	inWorld(t, func(t *testing.T, w *world) {
+	inWorld(t, func(_ *testing.T, w *world) {
 		w.fetchTime = 4 * time.Second
 		w.save(segment(3), 1)
 		began := time.Now()

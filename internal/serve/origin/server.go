@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const (
@@ -115,9 +113,8 @@ func (s *Server) Serve(l net.Listener) error {
 
 // AwaitLull serves on for up to some time, until no reply under way has taken long. A Shutdown is then likely to be brief.
 func (s *Server) AwaitLull(within time.Duration) {
-	ctx, cancel := context.WithTimeout(context.Background(), within)
-	defer cancel()
-	for s.hasSlowReply() && sleep.For(ctx, slowReply/10) {
+	for end := time.Now().Add(within); s.hasSlowReply() && time.Now().Before(end); {
+		time.Sleep(slowReply / 10)
 	}
 }
 
