@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"reflect"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // A request can commit long after it was sent: it may lie in the socket of a paused node, its body may
@@ -53,10 +56,14 @@ func (h *Handler) checkCaller(c *caller) error {
 	return h.checkToken(c.Request)
 }
 
-// Either client may since have repeated its change at another node, and then undone it.
+// clientPatience is how long a client surely waits. A node that is cut off does not hear it hang up.
+const clientPatience = 2 * time.Second
+
+// Each of these clients may since have repeated its change at another node, and then undone it.
 var (
 	errGone      = refusal(http.StatusServiceUnavailable, "the client has hung up, so its change was stopped")
 	errOverslept = refusal(http.StatusServiceUnavailable, "the node was paused, so the change was stopped: repeat it if it is still wanted")
+	errOvertaken = refusal(http.StatusServiceUnavailable, "the change was held up, and another came first: repeat it if it is still wanted")
 )
 
 func (h *Handler) mayBegin(c *caller) error {
@@ -87,8 +94,14 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 	if c != nil { // a repeated attempt must find its result, even if that revoked the token
 		ctx = commit.Provided(ctx, func() error { return h.mayBegin(c) })
 	}
-	for {
+	var first *ledger.Command
+	for began := time.Now(); ; {
 		cmd, err := h.workOut(ctx, c, work)
+		if first == nil {
+			first = &cmd
+		} else if err == nil {
+			err = h.yield(&cmd, first, c != nil && !c.begun.Load() && time.Since(began) > clientPatience)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -105,6 +118,27 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 			return nil, refusal(http.StatusConflict, "%s", result.Refused)
 		}
 	}
+}
+
+// yield keeps a command that was worked out again from undoing what was decided since its first attempt. Its
+// edits count as made before those. Settings can't be ordered so, and are left alone if the client may have gone.
+func (h *Handler) yield(cmd, first *ledger.Command, late bool) error {
+	if late && !reflect.DeepEqual(cmd.If, first.If) {
+		return errOvertaken
+	}
+	if first.Since == 0 {
+		return nil
+	}
+	ids := make([]media.TitleID, len(cmd.Edits))
+	for i, edit := range cmd.Edits {
+		ids[i] = edit.ID
+	}
+	standings, err := h.Ledger.Standings(ids)
+	cmd.Edits = slices.Clone(cmd.Edits)
+	for i := range standings {
+		standings[i].Decided.Decide(&cmd.Edits[i], first.Since)
+	}
+	return err
 }
 
 func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Command) error) (cmd ledger.Command, err error) {

@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -190,12 +191,30 @@ func TestACommandThatArrivesLateUndoesNoLaterDecision(t *testing.T) {
 	}
 }
 
-func TestAChangeThatIsOvertakenIsMadeAgainForAClientWhoWaits(t *testing.T) {
-	f, film := newFollower(t), []string{"film"}
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Release(t.Context(), film)) }))
-	require.NoError(t, f.client.Withdraw(t.Context(), film))
-	assert.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
+// A node that is cut off does not hear its client hang up.
+func TestAChangeThatIsOvertakenYieldsOnlyWhereItWas(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\na,10\nb,10\n")
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"a", "b"}))
+	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Withdraw(t.Context(), []string{"a"})) }))
+	require.NoError(t, f.client.Release(t.Context(), []string{"a", "b"}))
+	assert.NotEqual(t, api.Available, f.mustTitle(t, "a").State)
+	assert.Equal(t, api.Available, f.mustTitle(t, "b").State)
+}
+
+func TestARevocationThatWasHeldUpSparesALaterToken(t *testing.T) {
+	t.Parallel()
+	f := newFollower(t)
+	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	require.NoError(t, err)
+	f.onCommit.Store(new(func() {
+		assert.Equal(t, http.StatusOK, f.serve(t.Context(), "DELETE /tokens/cms", http.NoBody).Code)
+		_, err := f.client.CreateTitleToken(t.Context(), "cms")
+		assert.NoError(t, err)
+		time.Sleep(clientPatience)
+	}))
+	require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "DELETE /tokens/cms", http.NoBody).Code)
+	require.Contains(t, f.serve(t.Context(), "GET /tokens", http.NoBody).Body.String(), "cms")
 }
 
 func TestTheRestOfALargeDeletionSparesWhatWasImportedAgain(t *testing.T) {
