@@ -6,3 +6,4 @@
 - **Fix:** Under recipe 4 that frame is declared to end with the picture. A longer manifest was rejected: where a title ends with a whole segment, players would ask for one more.
 - **Test:** `TestSoundEndsWithThePicture`.
 - **Cost:** None.
+- **Check:** In Chromium, dash.js ended a title of 10.4 s in 12 of 12 runs, with its buffer ending at 10.4 s. With the old ending the buffer reached 10.41 s, and 1 run of 12 stepped back. `ffprobe` still shows the overhang, as it gives every AAC frame its full length.

@@ -139,14 +139,11 @@ func (s *stream) parts(format string) (parts []*stream) {
 func plainPieces(streams []*stream, format string, earlier int) int {
 	const surround = 6
 	var row mix
-	titles := map[string]bool{}
 	for _, s := range streams {
 		if !s.plain() || s.Codec != streams[0].Codec || !s.alike(streams[0]) {
 			break
 		}
-		if row = append(row, s); s.title() != "" {
-			titles[counter.ReplaceAllString(s.title(), "")] = true
-		}
+		row = append(row, s)
 	}
 	monos := len(row)
 	if pair := slices.IndexFunc(row, func(s *stream) bool { return len(s.names) > 1 }); pair >= 0 {
@@ -154,12 +151,12 @@ func plainPieces(streams []*stream, format string, earlier int) int {
 	}
 	channels := 0
 	for n, s := range row {
-		if channels += len(s.names); channels == surround && (row[:n+1].sounds5point1() || monos == surround && earlier == 0) {
+		if channels += len(s.names); channels == surround && (row[:n+1].sounds5point1(row[n+1:]) || monos == surround && earlier == 0) {
 			return n + 1
 		}
 	}
 	switch {
-	case monos == 0 || row[0].total == 1 && earlier+monos < surround && (len(titles) > 1 || !master(format)):
+	case monos == 0 || row[0].total == 1 && earlier+monos < surround && (row.titlesDiffer() || !master(format)):
 		return 0
 	case earlier == 0 && (monos == 3 || monos == 5):
 		return monos
@@ -168,6 +165,21 @@ func plainPieces(streams []*stream, format string, earlier int) int {
 }
 
 var counter = regexp.MustCompile(`(\b|[a-zA-Z_])\d\d?\b`)
+
+// titlesDiffer reports whether the streams' titles differ by more than a number.
+func (m mix) titlesDiffer() bool {
+	titles := map[string]bool{}
+	for _, s := range m {
+		if s.title() != "" {
+			titles[counter.ReplaceAllString(s.title(), "")] = true
+		}
+	}
+	return len(titles) > 1
+}
+
+func (m mix) heard() bool {
+	return slices.ContainsFunc(m.contents(), func(c content) bool { return c != silent })
+}
 
 // plain reports whether a stream may be any piece of a mix. Programs call any pair stereo.
 func (s *stream) plain() bool {
@@ -182,15 +194,21 @@ func (m mix) contents() (all []content) {
 }
 
 // sounds5point1 reports whether six channels hold what L, R, C, LFE, Ls and Rs would, and three mixes of
-// stereo would not.
-func (m mix) sounds5point1() bool {
+// stereo would not. The streams after them are of the same row.
+func (m mix) sounds5point1(after mix) bool {
 	var levels []level
 	for _, s := range m {
 		levels = append(levels, s.levels...)
 	}
-	c := m.contents()
+	c, monos := m.contents(), len(m) == len(levels)
+	if c[3] == bass && c[2] != bass {
+		return true
+	}
+	// A third channel that has no partner may instead be a mono track after a stereo mix. Then titles name the
+	// pairs, or the next two are unused. But mono channels are left empty before a further mix only to keep its place.
+	lone := c[2] == programme && (c[3] == silent || levels[3].farBelow(levels[2]))
 	front, behind := c[0] != silent || c[1] != silent, c[4] != silent || c[5] != silent
-	return c[3] == bass && c[2] != bass || (c[3] == silent || levels[3].farBelow(levels[2])) && c[2] == programme && (behind || !front)
+	return lone && (monos || !m.titlesDiffer()) && (behind || !front || monos && after.heard())
 }
 
 // choices names the streams that were grouped by a guess, since nothing in the file tells.

@@ -136,9 +136,9 @@ var aside = regexp.MustCompile(`(?i)\b(m ?& ?e|music (and|&) effects|(music|scor
 // rank is highest for the mix that should play unasked: the whole programme, for all listeners. Only
 // among such does the container's choice count.
 func (m mix) rank() []int {
-	s, heard := m[0], slices.ContainsFunc(m.contents(), func(c content) bool { return c != silent })
+	s := m[0]
 	whole := !s.Disposition.Has(libav.Aside) && !aside.MatchString(s.title())
-	return []int{one(s.label.Role == media.Main || s.label.Role == media.Dub), one(!s.Disposition.Has(libav.Disabled)), one(whole), one(heard), one(s.label.Default)}
+	return []int{one(s.label.Role == media.Main || s.label.Role == media.Dub), one(!s.Disposition.Has(libav.Disabled)), one(whole), one(m.heard()), one(s.label.Default)}
 }
 
 func (s *stream) title() string { return cmp.Or(s.Metadata["title"], s.Metadata["name"]) }
