@@ -159,7 +159,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		}
 		if errors.Is(err, raft.ErrRemoved) {
 			n.Log.Info("removed from the cluster; the node's folder can be deleted", "folder", n.Dir)
-			n.leave(server, err)
+			if roster.Leaving(n.ledger, n.Self) { // without its own notice in its ledger it was left out, and may lack takedowns
+				n.leave(server, err)
+			}
 			return nil
 		}
 		return err

@@ -9,11 +9,13 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/local"
+	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/harness"
 	"github.com/wick-cluster/wick/test/rig"
@@ -178,4 +180,20 @@ func TestFormAcrossMachinesAndReplaceOne(t *testing.T) {
 		reply := rig.Get(t.Context(), last.Nodes[1].URL+rig.Path(media.Key{Title: "t00001", Rendition: rendition, Index: 2}))
 		require.Equal(t, record.SHA256, reply.Whole(t))
 	}
+}
+
+func TestANodeThatWasRemovedBehindACutStopsAtOnce(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 4})
+	c.Unbundle(nil)
+	out := c.Nodes[3]
+	c.CutOff(out)
+	c.Coordinator(c.Except(out)...)
+	rig.Await(t, "it is removed", func() bool { return c.Nodes[0].API.RemoveNode(t.Context(), out.ID, true) == nil })
+	time.Sleep(2 * present.MaxLag)
+	c.Heal()
+	rig.Await(t, "it has stopped", func() bool {
+		require.NotContains(t, string(out.Get("/readyz").Body), "stopping", "it serves on from its old ledger")
+		return !out.Running()
+	})
 }

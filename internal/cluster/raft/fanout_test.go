@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // lead names the type where a variable has its name.
@@ -124,6 +125,16 @@ func TestALargeEntryOnASlowLinkCausesNoElection(t *testing.T) {
 			require.Greater(t, slowest, silence)
 		})
 	}
+}
+
+func TestASmallCommitDoesNotWaitBehindALargeEntry(t *testing.T) {
+	simulateDefaults(t, 25, func(s *sim, leader member.ID) {
+		s.net.change(func() { s.net.perByte = 80 })                   // each follower has the share that one of 250 has of a gigabit
+		go s.node(leader).Propose(s.t.Context(), make([]byte, 3<<20)) //nolint:errcheck // the next commit follows it
+		time.Sleep(time.Millisecond)
+		slowest, _ := s.stream(leader, 1, 100)
+		known.Bug(t, func(t require.TestingT) { require.Less(t, slowest, 2*time.Second) })
+	})
 }
 
 func TestBarriersShareRounds(t *testing.T) {

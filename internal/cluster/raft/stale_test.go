@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 var founders = []member.ID{1, 2, 3}
@@ -139,6 +140,16 @@ func (s *sim) splitOff(commits int) {
 	defer s.mu.Unlock()
 	maps.Copy(s.running, rest)
 	s.history = shared
+}
+
+func TestFoundersWithAnOldFileTooWaitThoughNobodyCalls(t *testing.T) {
+	simulateRunning(t, 1, 3, func(s *sim) {
+		want := s.growAndRollBack(1)
+		s.splitOff(1)
+		n := s.node(1)
+		require.Equal(t, Current, n.Standing())
+		known.Bug(t, func(t require.TestingT) { require.Subset(t, n.disk.machine.commands(), want) })
+	})
 }
 
 func TestASplitEndsWithTheOlderSideKeepingWhatItHas(t *testing.T) {

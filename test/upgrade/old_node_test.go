@@ -1,0 +1,40 @@
+//go:build linux
+
+package upgrade
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestANodeThatIsNotUpgradedYetServesNothingThatWasTakenDown(t *testing.T) {
+	rig.Parallel(t)
+	const playlist = "/titles/t00001/360p/index.m3u8"
+	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Version3)})
+	upgraded, old := c.Nodes[:2], c.Nodes[2]
+	c.Restart(func() {
+		for _, n := range upgraded {
+			n.Argv[0] = rig.Binary(t)
+		}
+	})
+	old.Kill()
+	c.Coordinator(upgraded...)
+	said, err := today(t, upgraded[0], "catalog", "withdraw", "t00001")
+	require.NoError(t, err, said)
+	require.Contains(t, said, old.ID, "the answer names the node that lacks it")
+	rig.Kill(upgraded...)
+
+	old.Start()
+	var reply rig.Reply
+	rig.Await(t, "the old node gives up waiting", func() bool {
+		reply = old.Get(playlist)
+		return reply.Err == nil && reply.Status != http.StatusServiceUnavailable
+	})
+	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, http.StatusOK, reply.Status) })
+}
