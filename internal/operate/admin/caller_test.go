@@ -234,3 +234,16 @@ func TestTheRestOfALargeDeletionSparesWhatWasImportedAgain(t *testing.T) {
 	require.NoError(t, f.client.Delete(t.Context(), ids))
 	assert.Equal(t, len(ids), f.leader.TitleCount())
 }
+
+func TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption(t *testing.T) {
+	f := newFollower(t)
+	ctx, hangUp := context.WithCancel(t.Context())
+	var resumed []ledger.Setting
+	f.onCommit.Store(new(func() {
+		hangUp()
+		require.Equal(t, http.StatusOK, f.serve(t.Context(), "POST /prewarm/resume", http.NoBody).Code)
+		resumed = f.leader.Settings("")
+	}))
+	f.serve(ctx, "POST /prewarm/pause", http.NoBody)
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, resumed, f.leader.Settings("")) })
+}
