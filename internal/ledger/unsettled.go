@@ -13,16 +13,20 @@ import (
 type Unsettled struct {
 	edits    map[media.TitleID][]Edit
 	deleted  map[Deletion]bool
+	newest   map[media.TitleID]int // revision, by the catalogue's id
 	settings []string
 }
 
 // ReadUnsettled passes over commands that it can't read, as Apply gives them no effect either.
 func ReadUnsettled(commands [][]byte) *Unsettled {
-	u := &Unsettled{edits: map[media.TitleID][]Edit{}, deleted: map[Deletion]bool{}}
+	u := &Unsettled{edits: map[media.TitleID][]Edit{}, deleted: map[Deletion]bool{}, newest: map[media.TitleID]int{}}
 	for _, command := range commands {
 		e, err := decodeEntry(command)
 		if err != nil {
 			continue
+		}
+		for _, title := range e.Titles {
+			u.newest[title.ID.Base()] = max(u.newest[title.ID.Base()], title.ID.Revision())
 		}
 		for _, edit := range e.Edits {
 			u.edits[edit.ID] = append(u.edits[edit.ID], edit)
@@ -51,6 +55,11 @@ func (u *Unsettled) Stops(title *media.Title, now time.Time) bool {
 			e.Apply(&after)
 			return !after.Plays(now)
 		})
+}
+
+// Replaces reports whether the commands bring a later revision than this one.
+func (u *Unsettled) Replaces(id media.TitleID) bool {
+	return u != nil && u.newest[id.Base()] > id.Revision()
 }
 
 // Changes reports whether the commands change a setting whose name has the prefix.

@@ -15,7 +15,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/local"
-	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/harness"
 	"github.com/wick-cluster/wick/test/rig"
@@ -189,8 +188,8 @@ func TestANodeThatWasRemovedBehindACutStopsAtOnce(t *testing.T) {
 	out := c.Nodes[3]
 	c.CutOff(out)
 	c.Coordinator(c.Except(out)...)
+	time.Sleep(rig.ColdLimit) // by when the coordinator sends it no entries that the cut could hold up
 	rig.Await(t, "it is removed", func() bool { return c.Nodes[0].API.RemoveNode(t.Context(), out.ID, true) == nil })
-	time.Sleep(2 * present.MaxLag)
 	c.Heal()
 	rig.Await(t, "it has stopped", func() bool {
 		require.NotContains(t, string(out.Get("/readyz").Body), "stopping", "it serves on from its old ledger")

@@ -247,3 +247,11 @@ func TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption(t *testing.T) {
 	f.serve(ctx, "POST /prewarm/pause", http.NoBody)
 	known.Bug(t, func(t require.TestingT) { require.Equal(t, resumed, f.leader.Settings("")) })
 }
+
+func TestAChangeIsNeverAnsweredWithTheTitleAsItWas(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.onCommit.Store(new(func() { f.change(func() { f.cutOff = true }) }))
+	_, err := f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
+	requireRefusal(t, err, http.StatusServiceUnavailable, "the change was made")
+}

@@ -180,6 +180,9 @@ func (h *Handler) outlived(id media.TitleID) bool {
 // putTitle imports one title. With PATCH, the title must exist, and its media may be left out.
 func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 	added, err := h.changeTitle(r)
+	if err == nil && h.current(r.Context()) != nil { // its ledger may still show the title as it was
+		err = refusal(http.StatusServiceUnavailable, "the change was made, but %s has yet to catch up with it: it is safe to repeat", h.Self)
+	}
 	var reply any
 	if err == nil {
 		var title api.Title

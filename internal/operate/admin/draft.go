@@ -7,7 +7,7 @@ import (
 
 // Between a recovery and its restore the ledger is a draft. It may honour tokens that were revoked,
 // and lack titles and revisions. So only the cluster file has authority, and not even its holder
-// imports, deletes, backs up or removes a node on the draft's word.
+// imports, deletes, backs up or empties a node on the draft's word.
 
 func (h *Handler) awaitsRestore() bool { return h.Ledger.AwaitsRestore(h.Consensus.History()) }
 
@@ -23,7 +23,7 @@ func (h *Handler) checkDraft(r *http.Request) error {
 		return nil
 	}
 	switch _, pattern := h.mux.Handler(r); {
-	case emptiesNode[pattern]:
+	case emptiesNode[pattern] && !forcesRemoval(r): // a dead node may hold the version below what the restore needs
 		return h.refuseInDraft("removes no node")
 	case h.holdsClusterFile(r) || onlyReads(r) && !givesAccess[pattern]:
 		return nil

@@ -38,6 +38,16 @@ func (f *follower) backUp(t *testing.T) *io.SectionReader {
 	return io.NewSectionReader(bytes.NewReader(backup), 0, int64(len(backup)))
 }
 
+type removals struct {
+	Roster
+	ids chan member.ID
+}
+
+func (r removals) Remove(_ context.Context, id member.ID, _ bool) error {
+	r.ids <- id
+	return nil
+}
+
 func TestADraftObeysOnlyTheClusterFileAndDestroysNothing(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\na,8\n")
@@ -63,6 +73,11 @@ func TestADraftObeysOnlyTheClusterFileAndDestroysNothing(t *testing.T) {
 	requireRefusal(t, ask(holder, "POST /catalog/delete"), http.StatusConflict, "deletes nothing")
 	requireRefusal(t, ask(holder, "PUT /nodes/n3/drain"), http.StatusConflict, "removes no node")
 	requireRefusal(t, ask(holder, "DELETE /nodes/n3"), http.StatusConflict, "removes no node")
+	removed := removals{ids: make(chan member.ID, 1)}
+	f.handler.Roster = removed
+	requireRefusal(t, ask(f.client, "DELETE /nodes/n3?force=1"), http.StatusConflict, "give --cluster")
+	require.NoError(t, ask(holder, "DELETE /nodes/n3?force=1"), "a dead node may hold the cluster's version down")
+	require.Equal(t, member.ID(3), <-removed.ids)
 	requireRefusal(t, holder.Backup(t.Context(), nil), http.StatusConflict, "makes no backup")
 	_, err = holder.Import(t.Context(), api.Catalog{CSV: []byte("id,duration\nb,8\n")}, nil)
 	requireRefusal(t, err, http.StatusConflict, "imports nothing")

@@ -54,8 +54,13 @@ func (h *Handler) changeNode(change func(r Roster, ctx context.Context, id membe
 
 func (h *Handler) removeNode(r *http.Request) (any, error) {
 	return h.changeNode(func(nodes Roster, ctx context.Context, id member.ID) error {
-		return nodes.Remove(ctx, id, r.URL.Query().Get("force") == "1")
+		return nodes.Remove(ctx, id, forcesRemoval(r))
 	})(r)
+}
+
+// forcesRemoval reports whether a request is to remove a node that is down, whatever it holds.
+func forcesRemoval(r *http.Request) bool {
+	return r.Method == http.MethodDelete && r.URL.Query().Get("force") == "1"
 }
 
 func (h *Handler) changeRoster(r *http.Request, change func(context.Context) error) error {

@@ -15,12 +15,13 @@ import (
 // opens a title by the catalogue's id gets the newest, and every other path names its own.
 func (x *exchange) findTitle() error {
 	id, find := x.file.Key.Title, x.cfg.Ledger.Title
-	if (x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest) && x.file.Rungs == 0 && id == id.Base() {
+	wantsNewest := (x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest) && x.file.Rungs == 0 && id == id.Base()
+	if wantsNewest {
 		find = x.cfg.Ledger.Current
 	}
 	err := x.lookUp(errNoTitle, func(unsettled *ledger.Unsettled) (bool, error) {
 		title, found, err := find(id)
-		if found = found && plays(title, unsettled); found {
+		if found = found && plays(title, unsettled) && (!wantsNewest || !unsettled.Replaces(title.ID)); found {
 			x.title = title
 		}
 		return found, err

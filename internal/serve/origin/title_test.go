@@ -160,6 +160,15 @@ func TestAnUnsettledRestrictionWins(t *testing.T) {
 	}
 }
 
+func TestANewViewerGetsNoRevisionThatMayHaveBeenReplaced(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		next := media.Title{ID: "film~2", Plan: media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})}
+		w.noMajority, w.unsettled = true, ledger.ReadUnsettled([][]byte{ledger.Command{Titles: []media.Title{next}}.Encode()})
+		require.Equal(t, http.StatusServiceUnavailable, w.get("/titles/film/master.m3u8").Code)
+		require.Equal(t, http.StatusOK, w.get("/titles/film/360p/index.m3u8").Code)
+	})
+}
+
 func TestANodeThatFallsBehindDuringARequestStillRefusesInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()

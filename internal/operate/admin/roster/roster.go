@@ -205,6 +205,9 @@ func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
 		}
 		return fmt.Errorf("%s has handed over to another coordinator", id)
 	}
+	// The mark keeps viewers off the node, so whoever asked can't leave the removal half done.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), notice+unmarkPatience)
+	defer cancel()
 	if s.has(id) {
 		if err := r.mark(ctx, removedPrefix, id, true); err != nil {
 			return err
