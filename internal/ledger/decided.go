@@ -41,6 +41,21 @@ func decide[T any](value **T, last *member.LogIndex, at member.LogIndex) {
 	}
 }
 
+// ahead is the availability of a title that has no current revision. What was decided before its
+// deletion has gone with it, and the rest waits for the next import.
+func (l listing) ahead() (a media.Availability) {
+	if l.Decided.Withdrawn > l.Decided.Media {
+		a.Withdrawn = l.Availability.Withdrawn
+	}
+	if l.Decided.From > l.Decided.Media {
+		a.From = l.Availability.From
+	}
+	if l.Decided.Until > l.Decided.Media {
+		a.Until = l.Availability.Until
+	}
+	return a
+}
+
 // ErrOvertaken refuses media for a title whose media was decided later.
 var ErrOvertaken = errors.New("it was deleted or imported again after this import began, and that later decision stands")
 

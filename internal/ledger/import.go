@@ -8,6 +8,7 @@ import (
 	"math"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -105,7 +106,9 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 		} else if deleted, err := isDeleted(d, id.At(listed.Revision)); err != nil {
 			return err
 		} else if deleted {
-			listed.Availability = media.Availability{} // that was a deleted title's
+			if listed.Availability = listed.ahead(); d.version < member.Version4 {
+				listed.Availability = media.Availability{}
+			}
 		}
 	}
 	if d.writeTitle(id, t); id.Revision() < listed.Revision {

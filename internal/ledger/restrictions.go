@@ -23,14 +23,11 @@ func (l *Ledger) Restrictions(prefixes ...string) (*Restrictions, error) {
 	err := each(l.db, []byte{spaceListing}, []byte{spaceListing + 1}, func(key, value []byte) (bool, error) {
 		var listed listing
 		err := decode(value, &listed)
-		if id := media.TitleID(key[1:]); listed.Availability != (media.Availability{}) {
-			r.Titles[id] = listed.Availability
+		id := media.TitleID(key[1:])
+		if a := l.availabilityOf(id, listed); a != (media.Availability{}) {
+			r.Titles[id] = a
 		}
 		return true, err
-	})
-	maps.DeleteFunc(r.Titles, func(id media.TitleID, _ media.Availability) bool {
-		listed, err := listingOf(l.db, id)
-		return err == nil && l.Deleted(id.At(listed.Revision))
 	})
 	trail, trailErr := l.trail() // last, so that the content is never from after it
 	if err := errors.Join(err, trailErr); err != nil || len(trail) == 0 {
@@ -51,7 +48,14 @@ func (l *Ledger) SettingsUnder(prefixes ...string) (settings []Setting) {
 // Availability is a title's, or what it will have when it is imported.
 func (l *Ledger) Availability(id media.TitleID) (media.Availability, error) {
 	listed, err := listingOf(l.db, id)
-	return listed.Availability, err
+	return l.availabilityOf(id, listed), err
+}
+
+func (l *Ledger) availabilityOf(id media.TitleID, listed listing) media.Availability {
+	if listed.Availability != (media.Availability{}) && l.Deleted(id.At(listed.Revision)) {
+		return listed.ahead()
+	}
+	return listed.Availability
 }
 
 // AvailabilityVersion changes when an edit withdraws, releases or dates a title.

@@ -6,3 +6,7 @@
 - **Fix:** A restore ends by listing the folder of the backup's history, and records what it finds of the backup's titles. An object's name has its hash, but not which media the title had, so other titles are left alone.
 - **Test:** `TestSegmentsThatWereEvictedAfterTheBackupAreFoundInTheArchive`, `TestArchive/a_listing_gives_every_record`.
 - **Cost:** One request for each 1,000 objects, after the cluster serves again.
+
+An independent test of the operator's tools found that a restore skipped the listing after a return to snapshots, since the ledger had seen the backup. Every restore of the cluster's own backup now lists: `TestEvictedSegmentsAreFoundAfterAReturnToSnapshots`.
+
+The folder of a history between two recoveries is still left alone: `TestSegmentsThatWereEvictedBetweenTwoRecoveriesAreFound`. Nothing in it shows that this history restored the same backup. If it gave an id to other media, listing it would serve another film's segments under the title. A fix needs each folder to name its titles' media.

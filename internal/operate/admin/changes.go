@@ -171,10 +171,16 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 	return nil
 }
 
-// outlived reports whether only a lost ledger knew a title. A failed read counts as no.
+// outlived reports whether only a lost ledger knew a title, or a revision that was replaced. A failed read counts as no.
 func (h *Handler) outlived(id media.TitleID) bool {
 	standings, err := h.Ledger.Standings([]media.TitleID{id.Base()})
-	return err == nil && id == id.Base() && standings[0].Outlived()
+	if err != nil {
+		return false
+	} else if id == id.Base() {
+		return standings[0].Outlived()
+	}
+	current := standings[0].Current
+	return current != nil && id.Revision() > 0 && id.Revision() < current.ID.Revision()
 }
 
 // putTitle imports one title. With PATCH, the title must exist, and its media may be left out.

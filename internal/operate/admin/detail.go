@@ -93,12 +93,11 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool) (reply api.
 	return reply, err
 }
 
-// revisions lists those of a title that are not deleted.
+// revisions lists those of a title that are not deleted, even if only a lost ledger knew them.
 func (h *Handler) revisions(id media.TitleID) (numbers []int, err error) {
 	current, _, err := h.Ledger.Current(id)
-	for revision := 1; err == nil && current != nil && revision <= current.ID.Revision(); revision++ {
-		var exists bool
-		if _, exists, err = h.Ledger.Title(id.At(revision)); exists {
+	for revision := 1; current != nil && revision <= current.ID.Revision(); revision++ {
+		if !h.Ledger.Deleted(id.At(revision)) {
 			numbers = append(numbers, revision)
 		}
 	}

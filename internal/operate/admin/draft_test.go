@@ -17,7 +17,9 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -146,4 +148,39 @@ func TestTwoChangesAtOnceCrossNoDates(t *testing.T) {
 	}))
 	_, err := f.client.PatchTitle(t.Context(), "a", api.TitleChange{AvailableUntil: "2031-03-31"})
 	requireRefusal(t, err, http.StatusConflict, "is not after")
+}
+
+func TestARevisionThatOnlyALostLedgerKnewCanBeDeleted(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\na,8\n")
+	_, err := f.Commit(t.Context(), ledger.Command{Titles: []media.Title{{ID: "a~3", Plan: media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})}}})
+	require.NoError(t, err)
+	require.NoError(t, f.Barrier(t.Context()))
+	require.Equal(t, []int{1, 2, 3}, f.mustTitle(t, "a").Revisions)
+	requireRefusal(t, f.client.Delete(t.Context(), []string{"a~4"}), http.StatusNotFound, "no title")
+	require.NoError(t, f.client.Delete(t.Context(), []string{"a~2"}))
+	require.True(t, f.leader.Deleted("a~2"))
+	require.Equal(t, []int{1, 3}, f.mustTitle(t, "a").Revisions)
+}
+
+func TestANoteOutlastsLedgersThatReturnFromSnapshots(t *testing.T) {
+	f := newFollower(t)
+	_, err := f.Commit(t.Context(), ledger.Command{Version: member.Newest})
+	require.NoError(t, err)
+	f.mustImport(t, "id,duration\na,8\n")
+	_, err = f.Commit(t.Context(), ledger.Command{Nonce: []byte("begins the trail")})
+	require.NoError(t, err)
+	backup := f.backUp(t)
+	note, err := f.leader.Restrictions()
+	require.NoError(t, err)
+	require.NotNil(t, note)
+	for stretch := range note.Trail {
+		note.Trail[stretch] += 1000
+	}
+	note.Titles["a"] = media.Availability{Withdrawn: true}
+	f.note.Store(note)
+	_, err = f.holder().Restore(t.Context(), backup)
+	require.NoError(t, err)
+	state := f.mustTitle(t, "a").State
+	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, api.Available, state) })
 }

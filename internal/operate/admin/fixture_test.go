@@ -31,6 +31,8 @@ var errCutOff = errors.New("cut off")
 
 // follower is a node whose ledger lags the leader's until a barrier brings it up to date.
 type follower struct {
+	note atomic.Pointer[ledger.Restrictions]
+
 	handler *Handler
 	url     string
 	file    *clusterfile.File
@@ -219,6 +221,6 @@ func requireRefusal(t *testing.T, err error, status int, text string) {
 	require.ErrorContains(t, err, text)
 }
 
-func (*follower) Restrictions() *ledger.Restrictions { return nil }
+func (f *follower) Restrictions() *ledger.Restrictions { return f.note.Load() }
 
 func (*follower) NoteRestrictions(*ledger.Restrictions) error { return nil }

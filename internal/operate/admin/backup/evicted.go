@@ -22,7 +22,7 @@ type Archive interface {
 // the title had, so this looks only in the folder of the backup's own history, and at the backup's titles.
 func (m *Merge) Evicted(ctx context.Context, archive Archive) (found int, err error) {
 	origin, named, err := m.backup.Origin()
-	if err != nil || !named || !m.Own || m.Seen && origin.History == m.into.Origin.History {
+	if err != nil || !named || !m.Own {
 		return 0, err
 	}
 	folders := slices.DeleteFunc(m.backup.Archives(), func(a ledger.Archive) bool { return !strings.HasSuffix(a.Folder, "-"+origin.History.String()+"/") })

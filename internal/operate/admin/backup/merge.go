@@ -96,7 +96,7 @@ func (m *Merge) checkReplacement(s *saved) error {
 
 // Run is safe to repeat.
 func (m *Merge) Run() (api.RestoreResult, error) {
-	for _, step := range []func() error{m.spent, m.titles, m.deletions, m.renumber, m.archives, m.records} {
+	for _, step := range []func() error{m.spent, m.titles, m.deletions, m.awaited, m.renumber, m.archives, m.records} {
 		if err := step(); err != nil {
 			return m.total, err
 		}

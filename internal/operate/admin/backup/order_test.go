@@ -314,3 +314,59 @@ func TestAnotherClustersBackupReplacesNoFilm(t *testing.T) {
 	_, err := read(t, foreign).Into(newCluster(t, time.Minute).target(keyOf(1)))
 	require.Equal(t, &ClashError{"a"}, err)
 }
+
+func TestARestrictionWaitsForATitleWhoseOldRevisionsWereDeleted(t *testing.T) {
+	lost := empty().must(t, add(sourced("a", "/a"), sourced("b", "/b"))).must(t, withdraw("a", true)).must(t, withdraw("b", true))
+	older := lost.backUp(t)
+	lost.must(t, add(sourced("a~2", "/c"), sourced("b~2", "/d"))).must(t, add(sourced("b~3", "/e")))
+	marks := ledger.Command{Delete: []ledger.Deletion{{ID: "a"}, {ID: "b"}}}
+	note, err := lost.must(t, marks).Restrictions()
+	require.NoError(t, err)
+
+	next := lost.recovered(t, nil).must(t, marks)
+	next.merge(t, older, keyOf(1))
+	_, err = next.target(keyOf(1)).Restrict(note.Titles)
+	require.NoError(t, err)
+	noted, err := next.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "b~2"}}}).Restrictions()
+	require.NoError(t, err)
+	require.Equal(t, note.Titles, noted.Titles)
+	next.must(t, add(sourced("a~2", "/c"), sourced("b~3", "/e")))
+	require.True(t, next.current(t, "a").Withdrawn)
+	require.True(t, next.current(t, "b").Withdrawn)
+}
+
+func TestARestrictionThatWaitsForItsTitleComesOutOfABackup(t *testing.T) {
+	first := empty().must(t, add(sourced("other", "/o")))
+	_, err := first.target(keyOf(1)).Restrict(map[media.TitleID]media.Availability{"a": {Withdrawn: true}})
+	require.NoError(t, err)
+	second := first.recovered(t, nil)
+	second.merge(t, first.backUp(t), keyOf(1))
+	require.True(t, second.must(t, add(sourced("a", "/a"))).current(t, "a").Withdrawn)
+}
+
+// evictedTo gives how many segments a restore finds, if a folder has one that the backup lacks.
+func (c cluster) evictedTo(t *testing.T, h member.History, backup []byte) int {
+	m, err := read(t, backup).Into(c.target(keyOf(1)))
+	require.NoError(t, err)
+	_, err = m.Run()
+	require.NoError(t, err)
+	record := ledger.Record{Digest: media.Sum([]byte("evicted")), Size: 7, Facts: ledger.Facts{Archived: true}}
+	found, err := m.Evicted(t.Context(), bucket{bucket{}.FolderOf(h): {{Key: media.Key{Title: "a", Index: 1}, Record: record}}})
+	require.NoError(t, err)
+	return found
+}
+
+func TestEvictedSegmentsAreFoundAfterAReturnToSnapshots(t *testing.T) {
+	c := newCluster(t, time.Minute, "recorded")
+	backup := c.backUp(t)
+	back := c.rolledBack(t, c.snapshot(t))
+	require.Equal(t, 1, back.evictedTo(t, c.origin.History, backup))
+}
+
+func TestSegmentsThatWereEvictedBetweenTwoRecoveriesAreFound(t *testing.T) {
+	lost := newCluster(t, time.Minute, "recorded")
+	between := lost.recovered(t, nil)
+	require.NotEqual(t, lost.origin.History, between.origin.History)
+	found := between.recovered(t, nil).evictedTo(t, between.origin.History, lost.backUp(t))
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, found) })
+}

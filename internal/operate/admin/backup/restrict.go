@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -22,7 +23,7 @@ func (c Cluster) Restrict(titles map[media.TitleID]media.Availability) (restrict
 			}
 			next := order{}.availability(was, titles[id], ledger.Decisions{}, ledger.Decisions{})
 			edit, changes := editTo(&media.Title{Availability: was}, &media.Title{ID: id, Availability: next})
-			if edit.Ahead = own.Newest() == 0; changes && (own.Current != nil || edit.Ahead) {
+			if edit.Ahead = own.Current == nil && !own.Ended(); changes && (own.Current != nil || edit.Ahead) {
 				cmd.Edits = append(cmd.Edits, edit)
 				note(&restricted, id)
 			}
@@ -34,4 +35,27 @@ func (c Cluster) Restrict(titles map[media.TitleID]media.Availability) (restrict
 		}
 	}
 	return restricted, nil
+}
+
+// awaited passes on the restrictions of the titles that the backup's ledger was still waiting for.
+func (m *Merge) awaited() error {
+	if m.Seen || !m.Trusted || m.live.Version() < member.Version4 {
+		return nil
+	}
+	r, err := m.backup.Restrictions()
+	if r == nil {
+		return err
+	}
+	for id := range r.Titles {
+		if _, listed, err := m.backup.Current(id); err != nil {
+			return err
+		} else if listed {
+			delete(r.Titles, id)
+		}
+	}
+	restricted, err := m.into.Restrict(r.Titles)
+	for _, id := range restricted {
+		note(&m.total.Restricted, media.TitleID(id))
+	}
+	return err
 }

@@ -146,7 +146,7 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		}
 	case leads:
 		was, next = new(*last), new(*last)
-		if was.Availability = (media.Availability{}); own.Newest() == 0 { // a disk may have remembered some
+		if was.Availability = (media.Availability{}); own.Newest() == 0 || m.live.Version() >= member.Version4 { // a disk may have remembered some
 			if was.Availability, err = m.live.Availability(last.ID); err != nil {
 				return err
 			}

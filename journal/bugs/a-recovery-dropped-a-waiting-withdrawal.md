@@ -1,0 +1,15 @@
+# A recovery dropped a withdrawal that waited for its title
+
+**Found by** an independent test of the operator's tools, by a model.
+
+**How it showed.** A withdrawn title was replaced, and its old revision deleted, after the backup. After a recovery and an import it played. So did one whose withdrawal was still waiting for it when a second backup was made and restored.
+
+**Cause.** A mark on a title's last known revision passed for the deletion of the whole title, which ends its restrictions. A restore also walked only the backup's titles.
+
+**Fix.** From version 4, a restriction ends only with a deletion that was decided after it. Notes and restores carry those that wait.
+
+**Test.** `TestARestrictionWaitsForATitleWhoseOldRevisionsWereDeleted` and `TestARestrictionThatWaitsForItsTitleComesOutOfABackup`.
+
+**Cost.** A withdrawn title that only a backup's mark deleted may come back withdrawn from `--undelete`.
+
+**Still open.** Ledgers that return from snapshots need no recovery, so nobody reads the notes, and the nodes overwrite them: `TestANoteOutlastsLedgersThatReturnFromSnapshots`. No fix was tried. A date that was extended after the backup gets its earlier value back, since the stricter one wins.
