@@ -10,7 +10,9 @@
 | A CDN holds the openings. | 60 viewers get the whole ladder on slots for 24. | For a minute they send what a crawler of playlists does. Holding slots for them would let such a crawler shut the door. |
 | Real video floods 3 slots. | Those who were watching stalled for 21 of 351 s. | A small cluster is allowed a backlog of 8 s over the root of its slots, so that chance shortens no ladder. On 3 slots that is 4.6 s. |
 | A crawler fetches cold segments. | In the model, 16 of 47 viewers on 12 slots get a short ladder. | Its requests look like seeks, which must rank before lookahead. |
+| A viewer scrubs behind the shipped cache. | In two runs no watcher stalled, where all 20 had. Of 30 new viewers, 5 got a short ladder and 1 was turned away. | nginx hides its hang-ups, so it counts as a crawler. |
 | The disks are full. | Viewers who are watching get 503. | A 200 means that a segment is saved, and nothing can be. |
 
 ## Not reproduced
 - **A warm start of 1.6 s just after a power cut.** In six cuts of three nodes, 72 starts as soon as a node was ready took at most 76 ms.
+- **One of twelve viewers of real titles got 503 on a segment.** In three rounds of twelve, on 6 slots, 3 were turned away at the door and all 396 requests for segments were served.
