@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
@@ -103,6 +104,27 @@ func TestSmallPicturesInAProgramStreamKeepTheirRate(t *testing.T) {
 		require.Equal(t, n, f.Number)
 	}
 	requireAnyOrder(t, e, plan)
+}
+
+func TestCountedPicturesAreInStepWithTheirSound(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	beep := func(name, format string) float64 {
+		plan := probe(t, e, videotest.Make(t, name, "-c:v libx264 -preset veryfast -threads 1 -bf 2 -c:a mp2 -f "+format, picture("96:54", "10", 60), sound(48_000, 6)))
+		r, err := recipe.Of(plan)
+		require.NoError(t, err)
+		require.Equal(t, format == "vob", r.Container.Counted != 0)
+		return hear(t, e, plan, 0)[0].Beep(1.1, 1.9)
+	}
+	assert.InDelta(t, beep("a.ts", "mpegts"), beep("a.mpg", "vob"), 0.02)
+}
+
+// After a seek, the end of one keyframe can pass for the next.
+func TestKeyframesThatShareAPacketAreCountedAlikeFromAnyPoint(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	requireAnyOrder(t, e, probe(t, e, videotest.Make(t, "a.mpg", "-c:v libx264 -preset veryfast -threads 1 -pix_fmt yuv420p -g 1 -crf 28 -f vob",
+		"testsrc2=s=160x120:r=25:d=40,drawbox=t=fill:enable='lt(mod(t,7),3.1)'")))
 }
 
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.

@@ -184,7 +184,7 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 			unwrap(p, &f.near)
 		}
 		if picture && f.container.Counted != 0 {
-			f.count(p)
+			wanted = f.count(p) && wanted
 		}
 		if wanted && (p.Position >= f.from || p.Position < 0) {
 			f.head(p)
@@ -237,8 +237,12 @@ func (f *File) Seek(to time.Duration) (start bool, err error) {
 	case len(f.marks) > 0 && format == mp4:
 		return false, f.open(0, f.marks[mark].Position)
 	case len(f.marks) > 0 && streamed(format):
+		sought := f.marks[mark]
+		if f.container.Counted != 0 {
+			mark--
+		}
 		err = f.seekByte(f.marks[mark].Position)
-		f.fresh, f.near, f.counter = false, f.marks[mark].At, counter{from: f.marks[mark].At - f.container.Start}
+		f.fresh, f.near, f.counter = false, sought.At, counter{from: sought.At - f.container.Start, mark: sought.Position}
 	default:
 		f.fresh, f.near, err = false, to, f.SeekTime(f.guide(), to)
 	}
