@@ -6,9 +6,9 @@
 
 **Cause.** A mark on a title's last known revision passed for the deletion of the whole title, which ends its restrictions. A restore also walked only the backup's titles.
 
-**Fix.** From version 4, a restriction ends only with a deletion that was decided after it. Notes and restores carry those that wait.
+**Fix.** From version 4, a restriction ends only with a deletion that was decided after it. Notes and restores carry those that wait. The first try covered only notes, and the original case still failed: a note that the backup has seen is skipped.
 
-**Test.** `TestARestrictionWaitsForATitleWhoseOldRevisionsWereDeleted` and `TestARestrictionThatWaitsForItsTitleComesOutOfABackup`.
+**Test.** `TestARestrictionWaitsForATitleWhoseOldRevisionsWereDeleted`, `TestABackupsRestrictionWaitsForTheRevisionThatFollowedIt` and `TestARestrictionThatWaitsForItsTitleComesOutOfABackup`.
 
 **Cost.** A withdrawn title that only a backup's mark deleted may come back withdrawn from `--undelete`.
 

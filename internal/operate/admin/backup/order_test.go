@@ -335,6 +335,13 @@ func TestARestrictionWaitsForATitleWhoseOldRevisionsWereDeleted(t *testing.T) {
 	require.True(t, next.current(t, "b").Withdrawn)
 }
 
+func TestABackupsRestrictionWaitsForTheRevisionThatFollowedIt(t *testing.T) {
+	lost := empty().must(t, add(sourced("a", "/a"))).must(t, withdraw("a", true))
+	next := lost.recovered(t, nil).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a"}}})
+	next.merge(t, lost.backUp(t), keyOf(1))
+	require.True(t, next.must(t, add(sourced("a~2", "/b"))).current(t, "a").Withdrawn)
+}
+
 func TestARestrictionThatWaitsForItsTitleComesOutOfABackup(t *testing.T) {
 	first := empty().must(t, add(sourced("other", "/o")))
 	_, err := first.target(keyOf(1)).Restrict(map[media.TitleID]media.Availability{"a": {Withdrawn: true}})

@@ -37,7 +37,7 @@ func (c Cluster) Restrict(titles map[media.TitleID]media.Availability) (restrict
 	return restricted, nil
 }
 
-// awaited passes on the restrictions of the titles that the backup's ledger was still waiting for.
+// awaited passes on the backup's restrictions of the titles that it or the cluster has no current revision of.
 func (m *Merge) awaited() error {
 	if m.Seen || !m.Trusted || m.live.Version() < member.Version4 {
 		return nil
@@ -47,9 +47,11 @@ func (m *Merge) awaited() error {
 		return err
 	}
 	for id := range r.Titles {
-		if _, listed, err := m.backup.Current(id); err != nil {
+		_, saved, savedErr := m.backup.Current(id)
+		_, listed, err := m.live.Current(id)
+		if err := errors.Join(savedErr, err); err != nil {
 			return err
-		} else if listed {
+		} else if saved && listed {
 			delete(r.Titles, id)
 		}
 	}

@@ -122,7 +122,7 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		}
 		return nil
 	case own.Current == nil && !leads && last.Availability != (media.Availability{}):
-		return nil // only a current revision can be given a restriction
+		return nil // which Merge.awaited keeps for the next revision
 	case leads && s.Current == nil && !m.Own:
 		return nil // it would stay current, since another cluster's marks delete nothing
 	case leads && s.Current == nil:
