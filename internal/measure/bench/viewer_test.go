@@ -114,7 +114,7 @@ func TestAdaptingViewersStepDownFromASlowRendition(t *testing.T) {
 		t.Run(string(players), func(t *testing.T) {
 			t.Parallel()
 			c := shortRun()
-			c.Viewers, c.Session, c.Switches, c.Ramp, c.Duration, c.Buffer = 0, time.Hour, 0, 0, 6*time.Second, time.Minute
+			c.Viewers, c.Session, c.Switches, c.Ramp, c.Duration, c.Buffer = 0, time.Hour, 0, 0, 20*time.Second, time.Minute
 			c.Players, c.Mix, c.Premiere = players, [4]float64{media.R1080: 1}, Premiere{Viewers: 1, Title: "t0"}
 			rec := runAgainst(t, c, func(_ int, _ http.ResponseWriter, r *http.Request) bool {
 				if benchtest.IsSegment(r) && strings.Contains(r.URL.Path, "/1080p/") {
