@@ -127,6 +127,22 @@ func TestKeyframesThatShareAPacketAreCountedAlikeFromAnyPoint(t *testing.T) {
 		"testsrc2=s=160x120:r=25:d=40,drawbox=t=fill:enable='lt(mod(t,7),3.1)'")))
 }
 
+func TestCountedPicturesOfWhichNoKeyframeHasATimeAreReadFromTheStart(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	data := contents(t, videotest.Make(t, "a.mpg", "-c:v libx264 -preset veryfast -threads 1 -g 120 -sc_threshold 0 -f vob", picture("320:180", "25", 400)+",noise=alls=6:allf=t"))
+	plan := probe(t, e, written(t, "b.mpg", data[4*2048:]))
+	r, err := recipe.Of(plan)
+	require.NoError(t, err)
+	require.NotZero(t, r.Container.Counted)
+	require.Empty(t, r.Container.Index)
+	frames := watch(t, e, plan, media.R360, 0).Frames
+	for n, f := range frames {
+		require.Equal(t, 400-len(frames)+n, f.Number)
+	}
+	requireAnyOrder(t, e, plan)
+}
+
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.
 func TestSoftTelecineKeepsItsLastPicture(t *testing.T) {
 	t.Parallel()

@@ -232,7 +232,7 @@ func (f *File) Rewind() error {
 func (f *File) Seek(to time.Duration) (start bool, err error) {
 	mark := sort.Search(len(f.marks), func(i int) bool { return f.marks[i].At > to }) - 1
 	switch format := f.container.Format; {
-	case to <= f.container.Start || len(f.marks) > 0 && mark <= 0:
+	case to <= f.container.Start || (len(f.marks) > 0 || f.container.Counted != 0) && mark <= 0:
 		return true, f.Rewind()
 	case len(f.marks) > 0 && format == mp4:
 		return false, f.open(0, f.marks[mark].Position)
