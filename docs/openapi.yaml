@@ -51,7 +51,9 @@ paths:
     get:
       operationId: getTitle
       summary: See a title's source, tracks, revisions, size and health
-      parameters: [{$ref: "#/components/parameters/stale"}]
+      parameters:
+        - {$ref: "#/components/parameters/stale"}
+        - {name: down, in: query, description: "Nodes such as `n2,n3`, for `out_of_reach`.", schema: {type: string}}
       responses:
         "200": {$ref: "#/components/responses/Title"}
         default: {$ref: "#/components/responses/Refusal"}
@@ -368,6 +370,10 @@ components:
           description: For each track, a character a segment, which is 1 if it is saved.
           additionalProperties: {type: string, pattern: "^[01]*$"}
         unconfirmed: *unconfirmed
+        out_of_reach:
+          type: object
+          description: For each track, the saved segments that are not archived, and that only the nodes in `down` hold.
+          additionalProperties: {type: array, items: {type: integer}}
         saved_segments: {type: integer, default: 0}
         saved_bytes: {type: integer, format: int64, default: 0, description: Of one copy.}
         health:

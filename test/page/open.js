@@ -4,6 +4,8 @@ import { readFileSync } from "node:fs";
 import { fileURLToPath } from "node:url";
 import { launch } from "../browser/chromium.js";
 
+export const LIBRARY = "https://cdn.jsdelivr.net/npm/hls.js@*/dist/hls.min.js";
+
 /**
  * Runs a visit to the page, and fails on any script error, dialog or breach of the page's policy.
  * hls.js comes from npm, so the page's integrity hash must match the published package.
@@ -21,7 +23,7 @@ export async function withPage(player, visit) {
     page.on("console", (line) => /Content Security Policy|integrity/.test(line.text()) && faults.push(line.text()));
 
     let fetchedLibrary = false;
-    await page.route("https://cdn.jsdelivr.net/npm/hls.js@*/dist/hls.min.js", (route) => {
+    await page.route(LIBRARY, (route) => {
       fetchedLibrary = true;
       const body = readFileSync(fileURLToPath(import.meta.resolve("hls.js/dist/hls.min.js")));
       return route.fulfill({ body, contentType: "text/javascript", headers: { "Access-Control-Allow-Origin": "*" } });
@@ -48,6 +50,7 @@ export async function withPage(player, visit) {
 export const state = (page) =>
   page.locator("video").evaluate((/** @type {HTMLVideoElement} */ video) => ({
     time: video.currentTime,
+    duration: video.duration,
     height: video.videoHeight,
     paused: video.paused,
     ended: video.ended,
@@ -78,6 +81,16 @@ export const playsPast = (page, seconds, height) =>
   until(page, (now) => now.going && now.time > seconds && now.height === (height ?? now.height));
 
 /**
+ * Clicks the map of the whole title.
+ * @param {import("playwright-core").Page} page
+ * @param {number} share of the way along it
+ */
+export async function clickMap(page, share) {
+  const map = await page.locator("#whole").boundingBox();
+  await page.locator("#whole").click({ position: { x: share * (map?.width ?? 0), y: 10 } });
+}
+
+/**
  * Has the Go test that runs this script take a step, and waits until it has.
  * @param {string} step
  */
@@ -94,3 +107,9 @@ export async function ask(step) {
  * @param {string | RegExp} hasText
  */
 export const shows = (page, selector, hasText) => page.locator(selector, { hasText }).first().waitFor();
+
+/**
+ * Waits until the player complains no more.
+ * @param {import("playwright-core").Page} page
+ */
+export const contented = (page) => page.locator("#start", { hasText: "Can't play" }).waitFor({ state: "detached" });

@@ -1,7 +1,7 @@
 // An operator signs in, finds a title among 40,001, plays it, and reads a cluster with one node down.
 
 import assert from "node:assert/strict";
-import { playsPast, shows, withPage } from "./open.js";
+import { clickMap, playsPast, shows, withPage } from "./open.js";
 
 const [player = "", url = "", token = "", coordinator = ""] = process.argv.slice(2);
 
@@ -28,8 +28,7 @@ await withPage(player, async (page) => {
   await shows(page, "#saved-share", /^[1-9]\d* of 600 saved/);
   await shows(page, "#cold-starts", /cold p50 \d/);
 
-  const map = await page.locator("#whole").boundingBox();
-  await page.locator("#whole").click({ position: { x: 0.8 * (map?.width ?? 0), y: 10 } });
+  await clickMap(page, 0.8);
   await playsPast(page, 450);
   await page.getByLabel("Quality").selectOption("480p");
   await playsPast(page, 450, 480);

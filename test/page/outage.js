@@ -31,6 +31,7 @@ await withPage(player, async (page) => {
 
   await ask("kill the page's node");
   await shows(page, "#health", /No word from n1 since .* stale/);
+  await shows(page, "#saved-share", "the node does not answer");
   assert.equal(await page.locator(".stale #figures").count(), 1);
   await page.getByRole("link", { name: "Open n2" }).click();
   await page.waitForURL(`${otherURL}/#title=cold`);

@@ -8,10 +8,13 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -73,6 +76,70 @@ func TestLosingAndRegainingTheMajority(t *testing.T) {
 			"kill the page's node": own.Kill,
 		}, "outage.js", player, own.URL, c.Token, others[0].URL)
 	})
+}
+
+func TestSavedSegmentsOutOfReach(t *testing.T) {
+	eachPlayer(t, func(t *testing.T, player string) {
+		c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,80\n", BytesScale: 0.05, Flags: []string{"--repair-grace", "1h"}})
+		own, others := c.Nodes[0], c.Nodes[1:]
+		others[1].Kill() // so that the page's node gets a copy of the opening
+		c.Coordinator(own, others[0])
+		for _, rung := range media.Ladder {
+			rig.Await(t, "the opening is saved", func() bool { return own.Segment(media.Key{Title: "film", Rendition: rung}).Status == http.StatusOK })
+		}
+		others[1].Start()
+		c.Coordinator()
+		own.Kill() // and none of the rest
+		c.Coordinator(others...)
+		c.Wick("warm", "film", "--wait")
+		own.Start()
+		c.Coordinator()
+		elsewhere := 0
+		for _, rung := range media.Ladder {
+			for index := range uint32(20) {
+				if !slices.Contains(own.Holders(media.Key{Title: "film", Rendition: rung, Index: index}), own) {
+					elsewhere++
+				}
+			}
+		}
+		direct(t, map[string]func(){
+			"lose the majority": func() { rig.Kill(others...) },
+			"regain it":         func() { others[0].Start(); others[1].Start() },
+		}, "reach.js", player, own.URL, c.Token, fmt.Sprint(elsewhere))
+	})
+}
+
+func TestThePageFollowsItsTitle(t *testing.T) {
+	eachPlayer(t, func(t *testing.T, player string) {
+		c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,600\n", BytesScale: 0.05})
+		imports := func(csv string, flags ...string) func() {
+			return func() { c.Wick(append([]string{"catalog", "import", c.WriteFile("change.csv", csv)}, flags...)...) }
+		}
+		direct(t, map[string]func(){
+			"withdraw":         func() { c.Wick("catalog", "withdraw", "film") },
+			"release":          func() { c.Wick("catalog", "release", "film") },
+			"embargo":          imports("id,duration,available_from\nfilm,600,2999-01-01\n"),
+			"lift the embargo": imports("id,duration,available_from\nfilm,600,none\n"),
+			"replace":          imports("id,duration\nfilm,800\n", "--replace"),
+			"delete":           func() { c.Wick("catalog", "delete", "film", "--yes") },
+		}, "states.js", player, c.Nodes[0].URL, c.Token)
+	})
+}
+
+func TestClicksAndFaultsWhileATitleLoads(t *testing.T) {
+	eachPlayer(t, func(t *testing.T, player string) {
+		c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,1200\nother,1200\n", BytesScale: 0.05})
+		rig.Browser(t, "loading.js", player, c.Nodes[0].URL, c.Token)
+	})
+}
+
+func TestMenusOfASmallFilmWithSurround(t *testing.T) {
+	rig.Parallel(t)
+	rig.Encoder(t)
+	source := videotest.Make(t, "film.mkv", "-map 0 -map 1 -t 180 -c:v libx264 -preset ultrafast -g 20 -c:a aac -metadata:s:1 language=eng",
+		"testsrc2=rate=10:size=426x240", "sine=400:r=48000,pan=5.1(side)|FC=c0")
+	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + source + "\n"})
+	rig.Browser(t, "menus.js", c.Nodes[0].URL, c.Token)
 }
 
 func TestControls(t *testing.T) {

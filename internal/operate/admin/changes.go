@@ -192,7 +192,7 @@ func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 	var reply any
 	if err == nil {
 		var title api.Title
-		title, err = h.detail(r.Context(), r.PathValue("id"), false)
+		title, err = h.detail(r.Context(), r.PathValue("id"), false, nil)
 		if reply = title; err == nil && !added && title.State != api.Available {
 			reply = h.withUnconfirmed(r.Context(), title)
 		}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -52,11 +53,21 @@ func (h *Handler) title(r *http.Request) (any, error) {
 	if err := h.currentUnlessStale(r); err != nil {
 		return nil, err
 	}
-	return h.detail(r.Context(), r.PathValue("id"), isStale(r))
+	var down member.Set
+	for name := range strings.FieldsFuncSeq(r.URL.Query().Get("down"), func(r rune) bool { return r == ',' }) {
+		id, err := member.ParseID(name)
+		if err != nil {
+			return nil, refusal(http.StatusBadRequest, "down: %v", err)
+		}
+		if _, known := h.Net.Member(id); known {
+			down.Add(id)
+		}
+	}
+	return h.detail(r.Context(), r.PathValue("id"), isStale(r), down)
 }
 
 // detail describes a title in full. If it may be stale, the coordinator is not asked for its health.
-func (h *Handler) detail(ctx context.Context, id string, stale bool) (reply api.Title, err error) {
+func (h *Handler) detail(ctx context.Context, id string, stale bool, down member.Set) (reply api.Title, err error) {
 	title, err := h.findTitle(ctx, id)
 	if err != nil {
 		return reply, err
@@ -75,10 +86,14 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool) (reply api.
 		marks[track.Rendition] = bytes.Repeat([]byte{'0'}, reply.Segments)
 	}
 	up, short := h.Coordinator.View().Up, 0
+	reply.OutOfReach = map[string][]uint32{}
 	err = h.Ledger.EachRecord(title.ID, func(key media.Key, record ledger.Record) {
 		marks[key.Rendition][key.Index] = '1'
 		reply.SavedSegments++
 		reply.SavedBytes += int64(record.Size)
+		if !record.Facts.Archived && !slices.ContainsFunc(record.Holders, func(id member.ID) bool { return !down.Has(id) }) {
+			reply.OutOfReach[key.Rendition.String()] = append(reply.OutOfReach[key.Rendition.String()], key.Index)
+		}
 		if !record.Evicted() && len(slices.DeleteFunc(record.Holders, func(id member.ID) bool { return !up.Has(id) })) < 2 {
 			short++
 		}

@@ -124,6 +124,9 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	film = c.title(200, "GET /titles/film", "")
 	assert.Equal(t, []any{int64(5), api.Degraded}, []any{film.SavedBytes, film.Health.State})
 	assert.Contains(t, c.call(200, "GET /segments/film/360p/0", ""), `"saved":true`)
+	assert.Empty(t, c.title(200, "GET /titles/film?down=n1,n2", "").OutOfReach)
+	assert.Equal(t, map[string][]uint32{"360p": {0}}, c.title(200, "GET /titles/film?down=n1,n3", "").OutOfReach)
+	c.call(400, "GET /titles/film?down=1", "")
 
 	f.change(func() { f.fingerprint = "corrected" })
 	c.call(409, "PUT /titles/film", `{"source": "/library/film.mp4"}`)

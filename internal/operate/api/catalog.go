@@ -34,7 +34,9 @@ type Title struct {
 	Tracks    []Track `json:"tracks,omitempty"`
 	Revisions []int   `json:"revisions,omitempty"` // those that are not deleted
 	// Saved has, for each rendition, one character a segment: 1 if it is saved, else 0.
-	Saved         map[string]string `json:"saved,omitempty"`
+	Saved map[string]string `json:"saved,omitempty"`
+	// OutOfReach has, for each rendition, the saved segments that only the nodes in the request's "down" hold.
+	OutOfReach map[string][]uint32 `json:"out_of_reach,omitempty"`
 	SavedSegments int               `json:"saved_segments,omitempty"`
 	SavedBytes    int64             `json:"saved_bytes,omitempty"` // of one copy
 	Health        *Health           `json:"health,omitempty"`

@@ -2,8 +2,9 @@
 
 /**
  * @typedef {{ playback: number, lookahead: number, prewarm: number }} ByClass
- * @typedef {{ id: string, name: string, duration: number, segments: number }} Title
- * @typedef {Title & { segment_duration: number, saved: Record<string, string> }} SavedTitle
+ * @typedef {{ id: string, name: string, revision: number, state: string, duration: number, segments: number }} Title
+ * @typedef {Title & { segment_duration: number, saved: Record<string, string>,
+ *   out_of_reach?: Record<string, number[]> }} SavedTitle
  * @typedef {{ rendition: string, index: number, class: string, node?: string }} Job
  * @typedef {{ id: string, host: string, url: string, up: boolean, slots: number, busy: ByClass, copies: number,
  *   draining?: boolean, fault?: string, notice?: string, disk_tight?: boolean }} Node
@@ -19,6 +20,7 @@
 const TOKEN_KEY = "wick-token";
 const TIMEOUT_MS = 5000;
 const WRONG_TOKEN = "The cluster does not accept that token.";
+export const NO_ANSWER = "the node does not answer";
 
 /** Fires "change" when the token is set or dropped. */
 export const session = new EventTarget();
@@ -43,6 +45,15 @@ export async function wordsOf(response) {
   return String(
     (json ? (await response.json()).error : await response.text()) || `the node answered ${response.status}`,
   );
+}
+
+/**
+ * Says what went wrong. A browser's own words for a silent node, such as "Failed to fetch", tell nothing.
+ * @param {unknown} error
+ */
+export function reasonOf(error) {
+  if (!(error instanceof Error)) return String(error);
+  return error instanceof TypeError || error.name === "TimeoutError" ? NO_ANSWER : error.message;
 }
 
 /**
@@ -97,8 +108,8 @@ export const getStarts = () => call("starts");
 /** @type {(words: string) => Promise<{ titles: Title[], matches: number }>} */
 export const search = (words) => call(`search?q=${encodeURIComponent(words)}`);
 
-/** @type {(id: string) => Promise<SavedTitle>} */
-export const getTitle = (id) => call(`titles/${encodeURIComponent(id)}?stale=1`);
+/** @type {(id: string, down: string[]) => Promise<SavedTitle>} */
+export const getTitle = (id, down) => call(`titles/${encodeURIComponent(id)}?stale=1&down=${down}`);
 
 /** @type {(id: string) => Promise<{ jobs: Job[] }>} */
 export const getJobs = (id) => call(`titles/${encodeURIComponent(id)}/jobs`);
@@ -122,7 +133,7 @@ export const sign = (id) =>
 export async function poll(everyMs, refresh, failed) {
   for (;;) {
     const active = signedIn() && !document.hidden;
-    if (active) await refresh().catch((error) => failed(error.message));
+    if (active) await refresh().catch((error) => failed(reasonOf(error)));
     await new Promise((resolve) => setTimeout(resolve, active ? everyMs : 200));
   }
 }

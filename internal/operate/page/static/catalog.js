@@ -1,6 +1,6 @@
 // The list of titles. The node searches, so the page never holds more than a screenful or two.
 
-import { poll, search } from "./api.js";
+import { poll, reasonOf, search } from "./api.js";
 import { clock, count, find, make, say } from "./view.js";
 
 const TYPING_PAUSE_MS = 120;
@@ -33,7 +33,7 @@ async function showCatalog() {
     for (const link of list.querySelectorAll("a")) if (link.dataset.id === focused) link.focus();
     markChosen(chosen);
   } catch (error) {
-    say("matches", error instanceof Error ? error.message : "", true);
+    say("matches", reasonOf(error), true);
   }
 }
 
@@ -46,6 +46,7 @@ export function markChosen(id) {
 /** @param {import("./api.js").Title} title */
 function row(title) {
   const details = make("small", "quiet", `${title.id} · ${clock(title.duration)}`);
+  if (title.state !== "available") details.append(" · ", make("span", "bad", title.state));
   const link = make("a", "", make("bdi", "", title.name || title.id), details);
   link.href = `#${new URLSearchParams({ title: title.id })}`;
   link.dataset.id = title.id;

@@ -20,6 +20,9 @@ export function watchCluster() {
   poll(REFRESH_MS, refresh, showStale);
 }
 
+/** The ids of the nodes that are down, or that this one can't reach. */
+export const nodesDown = () => last?.cluster.nodes.filter((node) => !node.up).map((node) => node.id) ?? [];
+
 async function refresh() {
   const cluster = await getCluster();
   if (cluster.partial) {

@@ -1,6 +1,7 @@
 // The two ways to play a title: the browser's own HLS, and hls.js.
 
-import { wordsOf } from "./api.js";
+import { NO_ANSWER, wordsOf } from "./api.js";
+import { listed } from "./playlist.js";
 
 /**
  * @typedef {typeof import("hls.js").default} Hls
@@ -13,26 +14,29 @@ import { wordsOf } from "./api.js";
  * @property {number} from seconds
  * @property {AbortSignal} signal ends the playback
  * @property {(words: string) => void} troubled hears why the player can't go on for now, or "" once it can
- * @property {(words: string, explained: boolean) => void} failed hears that it has given up, and whether the node is the cause
+ * @property {(words: string) => void} failed hears why it has given up
  * @property {(kind: Kind, names: string[], current: number, choose: (track: number) => void) => void} offer
  */
 
 const HLS_JS = "https://cdn.jsdelivr.net/npm/hls.js@1.7.5/dist/hls.min.js";
 const HLS_JS_HASH = "sha384-OYXwUsBNRex9vwWB4Qxhv5BJQXmysScivKT6Q/AC3xiCOcczxtUcVMrTZ4DbM7M2";
-export const NO_ANSWER = "the node does not answer";
+/** A firewall may drop the request for hls.js, so that it neither loads nor fails. */
+const LIBRARY_PATIENCE_MS = 5000;
+/** A browser fails on a segment that it fetched ahead of those that it has buffered. */
+const FETCHED_AHEAD = 4;
 
-/** @type {Promise<Hls> | undefined} */
+/** @type {Promise<Hls | undefined> | undefined} */
 let library;
 
 /**
- * Starts loading, and says whether the order's quality is obeyed. Browsers let a page choose
+ * Starts loading, and says whether the viewer can choose quality and tracks. Browsers let a page choose
  * little of their own HLS, so a title with tracks to choose from goes to hls.js if it can.
  * @param {Order} order
  */
 export async function attach(order) {
   const native = order.video.canPlayType("application/vnd.apple.mpegurl") !== "";
   const tracks = /^#EXT-X-MEDIA:/m.test(order.playlist);
-  const Hls = native && !tracks ? undefined : await loadLibrary().catch(() => undefined);
+  const Hls = native && !tracks ? undefined : await awaitLibrary();
   order.signal.throwIfAborted();
   if (Hls?.isSupported()) {
     attachLibrary(Hls, order);
@@ -43,19 +47,22 @@ export async function attach(order) {
   return !tracks;
 }
 
-/** @returns {Promise<Hls>} */
-function loadLibrary() {
-  library ??= new Promise((resolve, reject) => {
+/**
+ * Gives hls.js, unless it fails to load or is late.
+ * @returns {Promise<Hls | undefined>}
+ */
+function awaitLibrary() {
+  library ??= new Promise((resolve) => {
     const script = document.createElement("script");
     Object.assign(script, { src: HLS_JS, integrity: HLS_JS_HASH, crossOrigin: "anonymous" });
     script.onload = () => resolve(Reflect.get(window, "Hls"));
-    script.onerror = (error) => {
+    script.onerror = () => {
       library = undefined;
-      reject(error);
+      resolve(undefined);
     };
     document.head.append(script);
   });
-  return library;
+  return Promise.race([library, new Promise((resolve) => setTimeout(resolve, LIBRARY_PATIENCE_MS))]);
 }
 
 /**
@@ -65,18 +72,28 @@ function loadLibrary() {
 function attachLibrary(Hls, { video, url, quality, from, signal, troubled, failed, offer }) {
   const hls = new Hls({ autoStartLoad: false });
   signal.addEventListener("abort", () => hls.destroy());
+  // A rung is listed once for each group of sound, and stereo ranks last.
+  const levelIn = (group = "") =>
+    hls.levels.findLastIndex(
+      (level) => level.uri.endsWith(`${quality}/index.m3u8`) && (!group || level.hasAudioGroup(group)),
+    );
   hls.on(Hls.Events.MANIFEST_PARSED, () => {
-    // A rung is listed once for each group of sound, and stereo ranks last.
-    const level = hls.levels.findLastIndex(({ uri }) => uri.endsWith(`/${quality}/index.m3u8`));
-    if (level >= 0) hls.startLevel = hls.loadLevel = level;
+    if (quality) hls.startLevel = hls.loadLevel = levelIn();
     hls.startLoad(from);
   });
   const offerTracks = () => {
-    const names = (/** @type {{ name: string }[]} */ tracks) => tracks.map(({ name }) => name);
-    offer("sound", names(hls.audioTracks), hls.audioTrack, (track) => {
-      hls.audioTrack = track;
+    // A mix that has no 5.1 is in both groups as stereo.
+    const sounds = hls.allAudioTracks.filter(({ url }, at, all) => all.findIndex((track) => track.url === url) === at);
+    const soundNames = sounds.map(({ name, groupId }) => (groupId === "surround" ? `${name} 5.1` : name));
+    const heard = sounds.findIndex(({ url }) => url === hls.audioTracks[hls.audioTrack]?.url);
+    offer("sound", soundNames, heard, (track) => {
+      const level = levelIn(sounds[track]?.groupId);
+      if (quality) hls.loadLevel = level;
+      else hls.autoLevelCapping = level;
+      hls.setAudioOption(sounds[track]);
     });
-    offer("subtitles", names(hls.subtitleTracks), hls.subtitleTrack, (track) => {
+    const subtitleNames = hls.subtitleTracks.map(({ name }) => name);
+    offer("subtitles", subtitleNames, hls.subtitleTrack, (track) => {
       hls.subtitleTrack = track;
     });
   };
@@ -93,7 +110,7 @@ function attachLibrary(Hls, { video, url, quality, from, signal, troubled, faile
     const network = type === Hls.ErrorTypes.NETWORK_ERROR && details !== Hls.ErrorDetails.INTERNAL_ABORTED;
     const words = network ? bodyOf(networkDetails) || NO_ANSWER : details;
     if (network) ailing = frag?.type ?? "main";
-    if (fatal) failed(words, network);
+    if (fatal) failed(words);
     else if (network) troubled(words);
   });
   hls.loadSource(url);
@@ -114,15 +131,12 @@ function attachNative({ video, url, playlist, quality, from, signal, failed }) {
     const { buffered } = video;
     const needed = buffered.length > 0 ? Math.max(video.currentTime, buffered.end(buffered.length - 1)) : from;
     const words = await findRefusal(variants, needed, signal).catch(() => NO_ANSWER);
-    if (!signal.aborted) failed(words || said, words !== "");
+    if (!signal.aborted) failed(words || said);
   };
   video.addEventListener("error", explain, { signal, once: true });
   video.src = (quality && variants[0]) || url;
-  if (from > 0) video.currentTime = from;
+  video.currentTime = from;
 }
-
-/** @param {string} playlist */
-const listed = (playlist) => playlist.match(/^[^#\s].*$/gm) ?? [];
 
 /**
  * A browser hides the node's words, so this asks for what it needed, to read them.
@@ -137,8 +151,10 @@ async function findRefusal(variants, time, signal) {
     const text = await response.text();
     const segments = listed(text);
     const index = Math.min(Math.floor(time / Number(/#EXTINF:([\d.]+)/.exec(text)?.[1]) + 0.1), segments.length - 1);
-    const segment = await fetch(new URL(segments[index] ?? "", variant), { signal, headers: { Range: "bytes=0-0" } });
-    if (!segment.ok) return wordsOf(segment);
+    for (const name of segments.slice(index, index + FETCHED_AHEAD)) {
+      const segment = await fetch(new URL(name, variant), { signal, headers: { Range: "bytes=0-0" } });
+      if (!segment.ok) return wordsOf(segment);
+    }
   }
   return "";
 }

@@ -1,30 +1,36 @@
 // The player: which title, where in it, and what the viewer chose. All of that outlives a
 // playback, which begins anew at each change of quality and after each failure.
 
-import { Refusal, sign, signedIn, wordsOf } from "./api.js";
-import { attach, NO_ANSWER } from "./engines.js";
+import { Refusal, reasonOf, sign, signedIn, wordsOf } from "./api.js";
+import { attach } from "./engines.js";
+import { qualities, revisionAt } from "./playlist.js";
 import { find, say, wait } from "./view.js";
 
 /** @import { Kind } from "./engines.js" */
 
 const RETRY_MS = 2000;
-/** Failures in a row that are not the node's, after which the player stops trying. */
-const MOST_UNEXPLAINED = 3;
 
-export const video = find("video", HTMLVideoElement);
+const video = find("video", HTMLVideoElement);
 const quality = find("quality", HTMLSelectElement);
 const menus = { sound: find("sound", HTMLSelectElement), subtitles: find("subtitles", HTMLSelectElement) };
+const noMenus = find("no-menus", HTMLElement);
 
 /** Ends with the present playback. */
 let playback = new AbortController();
 let title = "";
+/** The revision to which the position and the chosen tracks belong, or 0 before one has opened. */
+let revision = 0;
+/** Whether the present playback has its playlist. */
+let opened = false;
 /** The video's own time and pause count only while it has a picture. Until then these stand. */
 let kept = { time: 0, paused: false, loaded: false };
 /** @type {Partial<Record<Kind, number>>} */
 let chosen = {};
-let unexplained = 0;
+/** The rendition that the viewer chose, or "" to leave it to the player. */
+let wanted = "";
 
 quality.addEventListener("change", () => {
+  wanted = quality.value;
   if (video.ended) video.addEventListener("seeking", () => load(), { signal: playback.signal, once: true });
   else if (title) load();
 });
@@ -38,18 +44,45 @@ export function play(id) {
   stop();
   kept = { time: again ? kept.time : 0, paused: false, loaded: false };
   if (id !== title) {
-    chosen = {};
-    for (const menu of Object.values(menus)) menu.hidden = true;
+    [title, revision] = [id, 0];
+    forgetTracks();
   }
-  [title, unexplained] = [id, 0];
   load();
+}
+
+/** Where the picture is, or will be once it has loaded, in seconds. */
+export const position = () => (kept.loaded ? video.currentTime : kept.time);
+
+/** @param {number} time seconds */
+export function seek(time) {
+  if (kept.loaded) {
+    video.currentTime = time;
+  } else {
+    kept.time = time;
+    load();
+  }
+}
+
+/**
+ * Ends a playback that the catalogue has overtaken, which would go on from its buffer and the browser's cache.
+ * @param {import("./api.js").Title | undefined} now the title as it stands, if it exists
+ */
+export function keepUpWith(now) {
+  if (opened && (now?.state !== "available" || now.revision > revision)) load();
+}
+
+function forgetTracks() {
+  chosen = {};
+  for (const element of [...Object.values(menus), quality, noMenus]) element.hidden = true;
 }
 
 function stop() {
   if (kept.loaded) kept = { time: video.currentTime, paused: video.error ? kept.paused : video.paused, loaded: false };
+  opened = false;
   playback.abort();
   video.removeAttribute("src");
   video.load();
+  video.currentTime = 0; // a position that was set before there was a picture outlasts the source
 }
 
 /** @param {boolean} [retry] leaves the reason for the last failure in view */
@@ -58,26 +91,51 @@ async function load(retry) {
   playback = new AbortController();
   const { signal } = playback;
   if (!retry) say("start", "Starting…", false);
-  const retrySoon = () => setTimeout(() => signal.aborted || load(true), RETRY_MS);
   const troubled = (/** @type {string} */ words) => say("start", words && `Can't play: ${words.trim()}`, words !== "");
-  const failed = (/** @type {string} */ words, /** @type {boolean} */ explained) => {
+  const failed = (/** @type {string} */ words) => {
     troubled(words);
-    if (explained || ++unexplained < MOST_UNEXPLAINED) retrySoon();
+    setTimeout(() => signal.aborted || load(true), RETRY_MS);
   };
   follow(signal);
   try {
     const path = signedIn() ? `.${(await sign(title)).path}` : `titles/${encodeURIComponent(title)}/master.m3u8`;
     const response = await fetch(path, { signal });
     if (!response.ok) throw new Refusal(response.status, await wordsOf(response));
-    const where = { video, url: response.url, playlist: await response.text(), quality: quality.value };
-    quality.disabled = !(await attach({ ...where, from: kept.time, signal, troubled, failed, offer }));
+    const where = { video, url: response.url, playlist: await response.text() };
+    signal.throwIfAborted();
+    open(where.url, where.playlist);
+    const choices = await attach({
+      ...where,
+      quality: quality.value,
+      from: kept.time,
+      signal,
+      troubled,
+      failed,
+      offer,
+    });
+    [quality.hidden, noMenus.hidden] = [!choices, choices];
     if (!kept.paused) video.play().catch(() => {}); // if autoplay is off, the viewer presses play
   } catch (error) {
-    if (signal.aborted || !(error instanceof Error)) return;
-    const silent = error instanceof TypeError || error.name === "TimeoutError";
-    troubled(silent ? NO_ANSWER : error.message);
-    if (silent || (error instanceof Refusal && error.status >= 500)) retrySoon();
+    if (signal.aborted) return;
+    // Only signing in mends a 403, and that plays the title again.
+    (error instanceof Refusal && error.status === 403 ? troubled : failed)(reasonOf(error));
   }
+}
+
+/**
+ * Takes in a multivariant playlist. Another revision is other media, so it plays from its start.
+ * @param {string} url
+ * @param {string} playlist
+ */
+function open(url, playlist) {
+  if (revision !== 0 && revision !== revisionAt(url)) {
+    kept.time = 0;
+    forgetTracks();
+  }
+  [revision, opened] = [revisionAt(url), true];
+  const options = qualities(playlist).map(({ label, rendition }) => new Option(label, rendition));
+  quality.replaceChildren(new Option("Auto", ""), ...options);
+  quality.value = options.some(({ value }) => value === wanted) ? wanted : "";
 }
 
 /**

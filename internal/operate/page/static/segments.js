@@ -1,15 +1,16 @@
 // The map of a title's segments: a close view that follows the playhead, and the whole title.
 
-import { getJobs, getTitle, poll } from "./api.js";
-import { video } from "./player.js";
+import { getJobs, getTitle, poll, Refusal } from "./api.js";
+import { nodesDown } from "./cluster.js";
+import { keepUpWith, position, seek } from "./player.js";
 import { clear, clock, colour, count, find, say } from "./view.js";
 
-/** @typedef {"cold" | "saved" | "queued" | "encoding"} State */
+/** @typedef {"cold" | "saved" | "unreachable" | "queued" | "encoding"} State */
 
 const REFRESH_MS = 200;
 const RENDITIONS = ["1080p", "720p", "480p", "360p"];
 /** Where segments share a pixel, the later of these shows. @type {State[]} */
-const STATES = ["cold", "saved", "queued", "encoding"];
+const STATES = ["cold", "saved", "unreachable", "queued", "encoding"];
 const LABEL_WIDTH = 42;
 /** Round numbers of seconds between the labels of a time axis. */
 const LABEL_STEPS = [4, 20, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 86400];
@@ -30,6 +31,7 @@ export function mapTitle(chosen) {
   id = chosen;
   rows = [];
   say("playing", id);
+  say("title-state", "");
   say("saved-share", "");
   draw();
 }
@@ -39,7 +41,7 @@ export function watchSegments() {
     canvas.addEventListener("click", ({ offsetX }) => {
       const { first, cell } = windowOf(canvas);
       const index = first + Math.floor((offsetX - LABEL_WIDTH) / cell);
-      if (offsetX >= LABEL_WIDTH && index < segments()) video.currentTime = (index + 0.1) * secondsEach;
+      if (offsetX >= LABEL_WIDTH && index < segments()) seek((index + 0.1) * secondsEach);
     });
   }
   draw();
@@ -51,10 +53,22 @@ async function refresh() {
   if (!asked) return;
   // Jobs are read first, so that one which ends in between shows as saved and not as cold.
   const { jobs } = await getJobs(asked).catch(() => ({ jobs: [] }));
-  const title = await getTitle(asked);
+  const title = await getTitle(asked, nodesDown()).catch((error) => {
+    if (error instanceof Refusal && error.status === 404) return error;
+    throw error;
+  });
   if (asked !== id) return;
+  if (title instanceof Refusal) {
+    mapTitle(id);
+    say("title-state", title.message, true);
+    return keepUpWith(undefined);
+  }
+  keepUpWith(title);
 
   rows = RENDITIONS.map((name) => Array.from(title.saved[name] ?? "", (mark) => (mark === "1" ? "saved" : "cold")));
+  for (const [line, name] of RENDITIONS.entries()) {
+    for (const index of title.out_of_reach?.[name] ?? []) rows[line]?.splice(index, 1, "unreachable");
+  }
   for (const job of jobs) {
     const row = rows[RENDITIONS.indexOf(job.rendition)];
     if (row?.[job.index] === "cold") row[job.index] = job.node ? "encoding" : "queued";
@@ -62,15 +76,21 @@ async function refresh() {
   secondsEach = title.segment_duration;
 
   const all = rows.flat();
-  const tally = (/** @type {State} */ state) => count(all.filter((s) => s === state).length);
+  const tally = (/** @type {State[]} */ ...states) => count(all.filter((state) => states.includes(state)).length);
+  const reach = all.includes("unreachable") ? `, ${tally("unreachable")} of them out of reach` : "";
   const busy = `${tally("encoding")} encoding · ${tally("queued")} queued`;
   say("playing", title.name || title.id);
-  say("saved-share", `${tally("saved")} of ${count(all.length)} saved · ${busy}`, false);
+  say(
+    "title-state",
+    `${title.revision > 1 ? `revision ${title.revision}, ` : ""}${title.state}`,
+    title.state !== "available",
+  );
+  say("saved-share", `${tally("saved", "unreachable")} of ${count(all.length)} saved${reach} · ${busy}`, false);
   draw();
 }
 
 const segments = () => rows[0]?.length ?? 0;
-const playhead = () => video.currentTime / secondsEach;
+const playhead = () => position() / secondsEach;
 
 /**
  * The segments that a canvas shows, and the width of each.

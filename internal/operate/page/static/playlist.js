@@ -1,0 +1,35 @@
+// What the page reads from playlists.
+
+import { count } from "./view.js";
+
+/** @param {string} playlist */
+export const listed = (playlist) => playlist.match(/^[^#\s].*$/gm) ?? [];
+
+/**
+ * The revision that a playlist belongs to.
+ * @param {string} url where it was found, after any redirect
+ */
+export const revisionAt = (url) => Number(/~(\d+)\/[^/]*$/.exec(decodeURIComponent(url))?.[1] ?? 1);
+
+/**
+ * The renditions that a multivariant playlist offers, lowest first. None is larger than its source,
+ * so each is labelled by the size that it has, and by its bitrate if another has that size too.
+ * @param {string} playlist
+ */
+export function qualities(playlist) {
+  const variants = playlist.matchAll(/AVERAGE-BANDWIDTH=(\d+).*RESOLUTION=(\d+)x(\d+).*\n(\d+)p\//g);
+  const rungs = Array.from(variants, (match) => {
+    const [, bitrate = 0, width = 0, height = 0, lines = 0] = match.map(Number);
+    const framed = Math.max(Math.min(width, height), Math.round((Math.max(width, height) * 9) / 16));
+    return { lines, bitrate, size: framed < lines - 2 ? framed : lines }; // sizes are rounded to be even
+  })
+    .filter(({ lines }, at, all) => all.findIndex((rung) => rung.lines === lines) === at)
+    .sort((a, b) => a.lines - b.lines);
+  return rungs.map(({ lines, bitrate, size }) => {
+    const shared = rungs.filter((rung) => rung.size === size).length > 1;
+    return {
+      rendition: `${lines}p`,
+      label: shared ? `${size}p, ${count(Math.round(bitrate / 1000))} kbit/s` : `${size}p`,
+    };
+  });
+}

@@ -1,0 +1,40 @@
+// An operator plays a film of 240 lines with 5.1, at first with no way to the CDN that has hls.js.
+
+import assert from "node:assert/strict";
+import { LIBRARY, playsPast, shows, withPage } from "./open.js";
+
+const [url = "", token = ""] = process.argv.slice(2);
+
+await withPage("hls.js", async (page) => {
+  await page.route(LIBRARY, (route) => route.abort(), { times: 1 });
+  await page.goto(`${url}/#token=${token}&title=film`);
+  await playsPast(page, 0.5);
+
+  const [, ...qualities] = await page.getByLabel("Quality").locator("option").allInnerTexts();
+  assert.ok(qualities.length > 0 && qualities.every((label) => label.startsWith("240p")), String(qualities));
+
+  let time = 0;
+  for (const quality of ["", "360p"]) {
+    await page.getByLabel("Quality").selectOption(quality);
+    for (const [label, track] of /** @type {const} */ ([
+      ["English 5.1", "audio2"],
+      ["English", "audio1"],
+    ])) {
+      await playsPast(page, time + 0.5);
+      await page.getByLabel("Language").selectOption({ label });
+      // Sound from beyond the buffer shows that the choice lasts.
+      time += 40;
+      await Promise.all([
+        page.waitForRequest(`**/${track}/${time / 4}.m4s`),
+        page.locator("video").evaluate((video, to) => Reflect.set(video, "currentTime", to), time),
+      ]);
+    }
+  }
+});
+
+await withPage("native", async (page) => {
+  await page.route(LIBRARY, () => {}); // neither loads nor fails
+  await page.goto(`${url}/#token=${token}&title=film`);
+  await shows(page, "main p:visible", /cdn\.jsdelivr\.net/);
+  assert.ok(await page.getByLabel("Quality").isHidden());
+});
