@@ -310,7 +310,7 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Title"}}
     IDs:
-      description: The change was made to all of these. After a refusal it was made to none.
+      description: The change was made to all of these. After a 4xx it was made to none. After a 503 it may have been made, and is safe to repeat.
       content:
         application/json: {schema: {$ref: "#/components/schemas/IDs"}}
     Import:

@@ -21,8 +21,9 @@ func checkCommand() *cobra.Command {
 		Use:   "check RECORD...",
 		Short: `Hold a record of "wick bench" against the five promises`,
 		Long: `Holds what the viewers of "wick bench" saw against the five promises, and then audits the cluster:
-each sampled segment must be recorded with the hash that viewers got and two holders on different
-hosts, and must still be served with those bytes. Give the records of all shards of one run.
+each sampled segment must be recorded with the hash that viewers got and two holders, on different
+hosts unless only one was live, and must still be served with those bytes. Give the records of all
+shards of one run.
 
 Nothing that the cluster says of itself excuses a late start or a refusal. If you injected faults,
 state them with --down, --cut-off and --no-majority, as times since the run began. State changes of the

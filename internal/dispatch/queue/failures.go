@@ -144,7 +144,8 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 	kept := j.expect != nil && (j.expect.Facts.Archived || slices.ContainsFunc(j.expect.Holders, q.isMember))
 	// A lost segment that no disk will take is no better off for being encoded again at once.
 	passes := f.Unavailable || f.NoCopies && j.want.priority == media.Restore
-	answer := wire.Answer{Key: j.key, Failure: f.Reason, Retry: passes || kept}
+	// A crash, as for want of memory, says nothing against the source.
+	answer := wire.Answer{Key: j.key, Failure: f.Reason, Retry: passes || kept || f.Crashed}
 	if passes {
 		q.backOff(now, j, answer, 2*sourcePatience)
 	}

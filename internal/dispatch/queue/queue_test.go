@@ -297,7 +297,16 @@ func TestJobOutlivesOneCrashOnEachNodeButNotTwo(t *testing.T) {
 		})
 		r.pass(200 * time.Millisecond)
 	}
-	require.Equal(t, "killed", r.answers[0].Message.Failure)
+	require.Equal(t, wire.Answer{Key: k, Failure: "killed", Retry: true}, r.answers[0].Message, "the source may be sound")
+}
+
+func TestSavedVideoIsCountedApartFromSound(t *testing.T) {
+	r := newRig(t, 2, 4)
+	for _, k := range []media.Key{key("film", 0), {Title: "film-dubbed", Rendition: media.Sound.Track(0)}} {
+		r.ask(1, need(k))
+		r.finish(r.holders(k)[0], k, "bytes")
+	}
+	require.Equal(t, []int{2, 1}, []int{r.counts.Saved, r.counts.SavedVideo})
 }
 
 func TestHelperOfAHungWorkerTakesTheHedge(t *testing.T) {

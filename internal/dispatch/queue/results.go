@@ -141,6 +141,9 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 	switch {
 	case verdict == ledger.Accepted && j.expect == nil:
 		q.effects.Counts.Saved++
+		if j.key.Rendition.Kind() == media.Video {
+			q.effects.Counts.SavedVideo++
+		}
 		q.effects.Counts.Price[j.began] += j.plan.Price(j.key.Rendition, j.plan.Segment(j.key.Index))
 		q.effects.Counts.SlotTime[j.began] += p.slotTime
 	case verdict == ledger.Accepted:

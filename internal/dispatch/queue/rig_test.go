@@ -181,6 +181,7 @@ func (r *rig) step() {
 		}
 	}
 	r.counts.Saved += e.Counts.Saved
+	r.counts.SavedVideo += e.Counts.SavedVideo
 	r.counts.Stale += e.Counts.Stale
 	r.counts.Hedges += e.Counts.Hedges
 	if e.Commit != nil {
