@@ -3,6 +3,33 @@
 import { start } from "./viewings.js";
 
 /**
+ * Shaka looks for gaps every 250 ms. Until it has seen one seek end, it may take the next for a gap
+ * before its buffer, and jump back. A page's timers fire in order, however busy the machine is.
+ */
+const AFTER_SHAKAS_POLL_MS = 300;
+
+/** @param {HTMLVideoElement} video */
+const textOn = (video) =>
+  [...video.textTracks]
+    .flatMap((track) => (track.mode === "showing" ? [...(track.activeCues ?? [])] : []))
+    .map((cue) => /** @type {VTTCue} */ (cue).getCueAsHTML().textContent)
+    .join("|");
+
+/**
+ * Gives the first text that shows in a language.
+ * @param {string} name of the player
+ * @param {string} url
+ * @param {string} language
+ */
+export async function firstCue(name, url, language) {
+  const { video, player, until } = await start(name, url, 0);
+  await until(() => video.currentTime > 0.2);
+  player.read(language);
+  await until(() => textOn(video) !== "");
+  return textOn(video);
+}
+
+/**
  * Seeks to each of some times with a language's subtitles on, and waits until just the right text shows.
  * @param {string} name of the player
  * @param {string} url
@@ -10,11 +37,7 @@ import { start } from "./viewings.js";
  */
 export async function read(name, url, looks) {
   const { video, player, until } = await start(name, url, 0);
-  const text = () =>
-    [...video.textTracks]
-      .flatMap((track) => (track.mode === "showing" ? [...(track.activeCues ?? [])] : []))
-      .map((cue) => /** @type {VTTCue} */ (cue).getCueAsHTML().textContent)
-      .join("|");
+  const text = () => textOn(video);
   await until(() => video.currentTime > 0.2);
   const seen = [];
   for (const look of looks) {
@@ -22,6 +45,7 @@ export async function read(name, url, looks) {
     video.currentTime = look.At;
     await until(() => !video.seeking && (text() === look.Text || video.currentTime > look.At + 4));
     seen.push(text());
+    await new Promise((wake) => setTimeout(wake, AFTER_SHAKAS_POLL_MS));
   }
   return seen;
 }

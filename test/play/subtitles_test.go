@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -53,4 +55,19 @@ func TestPlayersShowSubtitlesOfEveryKind(t *testing.T) {
 	text, _ := rig.Run(t, ffmpeg, "-v", "error", "-strict", "experimental", "-i", title+"master.m3u8", "-map", "0:s:0", "-f", "srt", "-")
 	assert.Contains(t, strings.ReplaceAll(text, "\r", ""), "00:00:01,000 --> 00:01:00,000\nIt's long\n")
 	assert.Contains(t, strings.ReplaceAll(text, "\r", ""), "00:01:50,000 --> 00:01:58,000\nAfter a pause\n")
+}
+
+func TestShakaShowsALessThanSign(t *testing.T) {
+	rig.Parallel(t)
+	rig.Encoder(t)
+	const text = "I <3 you"
+	source := videotest.Make(t, "Film.mkv", "-t 60 -c:v libx264 -preset ultrafast -g 20", "testsrc2=rate=10:size=160x90")
+	require.NoError(t, os.WriteFile(filepath.Join(filepath.Dir(source), "Film.en.srt"), []byte("1\n00:00:01,000 --> 00:00:59,000\n"+text+"\n"), 0o600))
+	title := rig.Up(t, rig.Options{Slots: 2, Flags: []string{"--public"}, Catalog: "id,source\nfilm," + source + "\n"}).Nodes[0].URL + "/titles/film/"
+	shown := func(player string) string {
+		return inBrowser[string](t, 0, "subtitles.js", "firstCue", player, title+"master.m3u8", "en")
+	}
+	require.Equal(t, text, shown("hls.js"))
+	byShaka := shown("shaka")
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, text, byShaka) })
 }

@@ -1,0 +1,7 @@
+# Shaka undid a seek in the test of subtitles
+
+- **Found by:** the test's own failures, now and then.
+- **How it showed:** `TestPlayersShowSubtitlesOfEveryKind` saw no cue in Shaka after a change of language and a seek back. With four browsers on three cores, and 18 seeks each, 14 of 32 runs failed.
+- **Cause:** The test sought again within milliseconds of a seek's end. Shaka learns of that end from a poll every 250 ms. Without it, Shaka took the new position for a gap before its buffer, and set the time back, from 12 s to 108 s. The test then saw that the cue's time had passed.
+- **Fix:** The test lets that poll run between two seeks. Its seeks, texts and limits are the same. None of 32 such runs fails.
+- **Wrong guesses:** A late segment of subtitles, and a stream of text that had ended. A log of each write to `currentTime` showed the jump.
