@@ -21,19 +21,17 @@ await withPage("hls.js", async (page) => {
       ["English", "audio1"],
     ])) {
       await playsPast(page, time + 0.5);
-      await page.getByLabel("Language").selectOption({ label });
       // Sound from beyond the buffer shows that the choice lasts.
       time += 40;
-      await Promise.all([
-        page.waitForRequest(`**/${track}/${time / 4}.m4s`),
-        page.locator("video").evaluate((video, to) => Reflect.set(video, "currentTime", to), time),
-      ]);
+      const heard = page.waitForRequest(`**/${track}/${time / 4}.m4s`);
+      await page.getByLabel("Language").selectOption({ label });
+      await page.locator("video").evaluate((video, to) => Reflect.set(video, "currentTime", to), time);
+      await heard;
     }
   }
 });
 
-await withPage("native", async (page) => {
-  await page.route(LIBRARY, () => {}); // neither loads nor fails
+await withPage("offline", async (page) => {
   await page.goto(`${url}/#token=${token}&title=film`);
   await shows(page, "main p:visible", /cdn\.jsdelivr\.net/);
   assert.ok(await page.getByLabel("Quality").isHidden());

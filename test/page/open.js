@@ -9,7 +9,7 @@ export const LIBRARY = "https://cdn.jsdelivr.net/npm/hls.js@*/dist/hls.min.js";
 /**
  * Runs a visit to the page, and fails on any script error, dialog or breach of the page's policy.
  * hls.js comes from npm, so the page's integrity hash must match the published package.
- * @param {string} player "native", or "hls.js" for a browser with no HLS of its own
+ * @param {string} player "native", "hls.js" for a browser with no HLS of its own, or "offline" if the CDN never answers
  * @param {(page: import("playwright-core").Page) => Promise<void>} visit
  */
 export async function withPage(player, visit) {
@@ -24,6 +24,7 @@ export async function withPage(player, visit) {
 
     let fetchedLibrary = false;
     await page.route(LIBRARY, (route) => {
+      if (player === "offline") return;
       fetchedLibrary = true;
       const body = readFileSync(fileURLToPath(import.meta.resolve("hls.js/dist/hls.min.js")));
       return route.fulfill({ body, contentType: "text/javascript", headers: { "Access-Control-Allow-Origin": "*" } });
@@ -40,7 +41,7 @@ export async function withPage(player, visit) {
         throw new Error(`the page says: ${await page.locator("#health, #start").allInnerTexts()}`, { cause: error });
       })
       .finally(() => assert.deepEqual(faults, []));
-    assert.equal(fetchedLibrary, player === "hls.js" || !native);
+    assert.equal(fetchedLibrary, player === "hls.js" || (player === "native" && !native));
   } finally {
     await browser.close();
   }

@@ -1,5 +1,6 @@
 // An operator plays a saved title on the one survivor of three nodes, which holds only its opening.
 
+import assert from "node:assert/strict";
 import { ask, contented, playsPast, shows, withPage } from "./open.js";
 
 const [player = "", url = "", token = "", elsewhere = ""] = process.argv.slice(2);
@@ -9,8 +10,10 @@ await withPage(player, async (page) => {
   await shows(page, "#figures", "Nodes up3 / 3");
 
   await ask("lose the majority");
+  await shows(page, "#health", "The majority is lost");
   await page.getByRole("link", { name: "film" }).click();
-  await shows(page, "#start", "can't reach a coordinator that has a majority");
+  await shows(page, "#start", "Can't play");
+  assert.match(await page.locator("#start").innerText(), /can't reach a coordinator that has a majority/);
   await shows(page, "#saved-share", `80 of 80 saved, ${elsewhere} of them out of reach`);
 
   await ask("regain it");
