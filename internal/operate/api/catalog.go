@@ -36,10 +36,10 @@ type Title struct {
 	// Saved has, for each rendition, one character a segment: 1 if it is saved, else 0.
 	Saved map[string]string `json:"saved,omitempty"`
 	// OutOfReach has, for each rendition, the saved segments that only the nodes in the request's "down" hold.
-	OutOfReach map[string][]uint32 `json:"out_of_reach,omitempty"`
-	SavedSegments int               `json:"saved_segments,omitempty"`
-	SavedBytes    int64             `json:"saved_bytes,omitempty"` // of one copy
-	Health        *Health           `json:"health,omitempty"`
+	OutOfReach    map[string][]uint32 `json:"out_of_reach,omitempty"`
+	SavedSegments int                 `json:"saved_segments,omitempty"`
+	SavedBytes    int64               `json:"saved_bytes,omitempty"` // of one copy
+	Health        *Health             `json:"health,omitempty"`
 }
 
 // The states of a title. Only an available one plays.
