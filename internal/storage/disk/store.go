@@ -154,12 +154,13 @@ func (s *Store) Size(c Copy) (size uint32, err error) {
 
 // Remove deletes a copy, if it is there. A restart may bring it back.
 func (s *Store) Remove(c Copy) error {
-	size, _ := s.Size(c) // what has no size frees nothing
+	size, _ := s.Size(c)       // what has no size frees nothing
+	s.stored.Add(-int64(size)) // first, or a Recount that has missed the copy would lose it twice
 	s.packs.forget(c)
 	if err := s.monitor.watch(func() error { return s.disk.remove(s.files.path(c)) }); err != nil {
+		s.stored.Add(int64(size))
 		return fmt.Errorf("remove %s: %w", c.Key, err)
 	}
-	s.stored.Add(-int64(size))
 	return nil
 }
 

@@ -48,6 +48,7 @@ func TestArchive(t *testing.T) {
 		"a clone evicts to its own folder":        cloneEvictsToItsOwnFolder,
 		"a recovered cluster erases its own":      recoveredClusterErases,
 		"a slow repair holds up no eviction":      evictionBesideASlowRepair,
+		"nor does one that begins at the start":   evictionBesideARepairFromTheStart,
 		"a slow link sets the pace":               evictionOverASlowLink,
 		"a bucket with locks takes uploads":       lockingBucket,
 		"an unanswered upload may yet land":       unansweredUpload,
@@ -367,10 +368,14 @@ func nothingWithoutLocation(t *testing.T, c archived) {
 	never(t, func() bool { return c.Ledger.Evicted() > 0 }, 200*poll)
 }
 
-func evictionBesideASlowRepair(t *testing.T, c archived) {
+func evictionBesideASlowRepair(t *testing.T, c archived) { evictBesideARepair(t, c, 10*poll) }
+
+func evictionBesideARepairFromTheStart(t *testing.T, c archived) { evictBesideARepair(t, c, 1) }
+
+func evictBesideARepair(t *testing.T, c archived, grace time.Duration) {
 	c.add(40, 1, 2)
 	c.add(40, 1, 3)
-	c.tune = func(cfg *repair.Config) { cfg.Rate, cfg.ScrubRate = 1, 1 }
+	c.tune = func(cfg *repair.Config) { cfg.Rate, cfg.ScrubRate, cfg.Grace = 1, 1, grace }
 	c.SetDown(3)
 	c.moveTo(t.Name())
 	require.Eventually(t, func() bool { return c.reported() > 0 }, patience, poll)

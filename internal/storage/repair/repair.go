@@ -110,7 +110,8 @@ type Service struct {
 	toMakeRoom chan struct{}
 	crowding   crowding
 	sweeping   atomic.Bool
-	lastLost   int // as the last survey found
+	walked     atomic.Bool // to the end of the disk, which tells the store how much it holds
+	lastLost   int         // as the last survey found
 }
 
 // New prepares a service. Nothing happens until Run.

@@ -8,10 +8,11 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/copies"
 )
 
-// mustMakeRoom reports whether evictions or sweeps can't wait for the next survey.
+// mustMakeRoom reports whether evictions or sweeps can't wait for the next survey. Before the first
+// walk has ended, a node that evicts can't tell.
 func (s *Service) mustMakeRoom() bool {
 	pic := s.picture.Load()
-	return pic != nil && !pic.restoring && (pic.short || s.mustEvict())
+	return pic != nil && !pic.restoring && (pic.short || s.mustEvict() || !s.walked.Load() && s.cfg.Archive.Writable())
 }
 
 // makeRoom evicts and sweeps for as long as the disk is crowded. It walks the disk by itself, since a

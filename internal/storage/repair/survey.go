@@ -137,6 +137,7 @@ func (v *surveyor) walk(ctx context.Context, visit func(found)) (whole bool) {
 	if whole {
 		v.cfg.Store.Recount(bytes + v.leaving)
 	}
+	v.walked.Store(true)
 	return whole
 }
 
