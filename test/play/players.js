@@ -32,7 +32,12 @@ export const players = {
       const hls = new Hls({ startPosition: from });
       // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
       const harmless = [Hls.ErrorDetails.BUFFER_STALLED_ERROR, Hls.ErrorDetails.INTERNAL_ABORTED];
-      hls.on(Hls.Events.ERROR, (_, { details, error }) => harmless.includes(details) || fail(`${details}: ${error}`));
+      hls.on(Hls.Events.ERROR, (_, { details, error, bufferInfo: ahead }) => {
+        // After a seek it also nudges a video that has stalled on its last frames, with no hole in sight.
+        const starved = ahead && ahead.len < 2 && (ahead.nextStart ?? Infinity) - ahead.end > 2;
+        if (harmless.includes(details) || (details === Hls.ErrorDetails.BUFFER_NUDGE_ON_STALL && starved)) return;
+        fail(`${details}: ${error}`);
+      });
       hls.attachMedia(video);
       hls.loadSource(url);
       return {
