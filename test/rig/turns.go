@@ -21,6 +21,9 @@ import (
 // othersEnd is about how long the other packages take on 32 cores.
 const othersEnd = 4 * time.Minute
 
+// turns is how many packages run at once.
+var turns = max(1, runtime.NumCPU()/12)
+
 // takeTurn waits for this package's turn.
 func takeTurn() (end func()) {
 	favoured := raisePriority()
@@ -32,7 +35,7 @@ func takeTurn() (end func()) {
 		time.Sleep(time.Second)
 	}
 	for {
-		for turn := range max(1, runtime.NumCPU()/12) {
+		for turn := range turns {
 			// An abstract socket is a lock that ends with its process. The parent is this "go test".
 			if lock, err := net.Listen("unix", fmt.Sprintf("@wick-rig-%d-%d", os.Getppid(), turn)); err == nil {
 				if !favoured {
@@ -100,8 +103,8 @@ func awaitIdleCores() {
 	}
 }
 
-// seats bounds the clusters of one package. One that moves real bytes needs two cores.
-var seats = make(chan struct{}, min(12, max(1, runtime.NumCPU()/2)))
+// seats bounds the clusters of one package. One that moves real bytes needs two cores, of the package's share.
+var seats = make(chan struct{}, min(12, max(1, runtime.NumCPU()/turns/2)))
 
 // Parallel runs the test beside others of its package, as far as the cores allow.
 func Parallel(t *testing.T) {
