@@ -50,10 +50,9 @@ func deleteCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "delete ID... --yes",
 		Short: "Delete titles and their bytes",
-		Long: `Delete titles for good, with every copy of their segments on the members and in the archive. Neither
-repair nor a restored backup brings them back, as long as any node keeps its ledger or its segments folder.
-Their sources, and the folders of removed nodes, are not touched. "wick status" shows the deletion until
-the last copy is gone.
+		Long: `Delete titles for good, with every copy of their segments. Neither repair nor a restored backup
+brings them back. Their sources are not touched. "wick status" shows the deletion until the last copy is gone.
+The README's known issues list the cases in which a copy or a title outlives it.
 
 An ID such as film~1 deletes only that revision, which must have been replaced.`,
 		Example: "  wick catalog delete t00001 --yes\n  wick catalog delete t00002 --old-revisions --yes",

@@ -115,17 +115,26 @@ func mayFollow(ctx context.Context, to *url.URL) bool {
 // open leaves it to os.Root to stay below a prefix, so that no link can be swapped in after a check.
 // That follows no absolute link, so the path is first tried with its links resolved. It may be a prefix itself.
 func (p Prefixes) open(path string) (File, error) {
-	if resolved, err := filepath.EvalSymlinks(path); err == nil {
-		for _, prefix := range p {
-			if folder, err := filepath.EvalSymlinks(prefix); err == nil && (Prefixes{folder}).Allow(resolved+"/") == nil {
+	return p.openResolving(path, filepath.EvalSymlinks)
+}
+
+func (p Prefixes) openResolving(path string, resolve func(string) (string, error)) (File, error) {
+	if resolved, err := resolve(path); err == nil {
+		for _, prefix := range slices.Concat(p.above(resolved), p.above(path), p) { // another's mount may hang
+			if folder, err := resolve(prefix); err == nil && (Prefixes{folder}).Allow(resolved+"/") == nil {
 				return openBelow(folder, resolved)
 			}
 		}
 	}
-	if at := slices.IndexFunc(p, func(prefix string) bool { return Prefixes{prefix}.Allow(path+"/") == nil }); at >= 0 {
-		return openBelow(p[at], path)
+	if named := p.above(path); len(named) > 0 {
+		return openBelow(named[0], path)
 	}
 	return nil, ErrOutside
+}
+
+// above gives the prefixes that a path lies below by its name alone.
+func (p Prefixes) above(path string) Prefixes {
+	return slices.DeleteFunc(slices.Clone(p), func(prefix string) bool { return Prefixes{prefix}.Allow(path+"/") != nil })
 }
 
 func openBelow(folder, path string) (File, error) {

@@ -93,6 +93,18 @@ func TestLinksAreFollowedOnlyBelowAPrefix(t *testing.T) {
 	assert.ErrorIs(t, err, source.ErrOutside)
 }
 
+func TestAReadTouchesNoOtherPrefixWhoseMountMayHang(t *testing.T) {
+	other, own := t.TempDir(), t.TempDir()
+	film := filepath.Join(own, "film.mp4")
+	require.NoError(t, os.WriteFile(film, nil, 0o600))
+	file, err := source.OpenResolving(source.Prefixes{other, own}, film, func(path string) (string, error) {
+		assert.NotEqual(t, other, path)
+		return filepath.EvalSymlinks(path)
+	})
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+}
+
 func TestRedirectsAreFollowedOnlyBelowAPrefix(t *testing.T) {
 	var strayed atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -11,3 +11,5 @@ func (l *Library) SpendAllowance() {
 		continue
 	}
 }
+
+var OpenResolving = Prefixes.openResolving
