@@ -6,8 +6,8 @@
 
 **Cause.** A deletion that has begun runs to its end, and each step deleted whatever revision was current by then.
 
-**Fix.** A step leaves out the titles that have been deleted and imported again since the request.
+**Fix.** A step leaves out the titles that have been deleted and imported again since the request. A second test showed that this was too little: titles that were imported or replaced, with no repeat of the deletion, still went. So after 2 s, a step stops with 503 at any title that was imported since.
 
-**Test.** `TestTheRestOfALargeDeletionSparesWhatWasImportedAgain`.
+**Test.** `TestTheRestOfALargeDeletionSparesWhatWasImportedAgain`, `TestADeletionThatWasHeldUpStopsAtALaterImport`.
 
-**Cost.** None.
+**Cost.** A long deletion must be repeated if an import of its titles begins while it runs.

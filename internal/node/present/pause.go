@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/raft"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -14,6 +15,8 @@ const (
 	longPause = 2 * time.Second
 	// backlog is how long a node that wakes takes to read the requests that lay in its sockets.
 	backlog = 250 * time.Millisecond
+	// resending is how long a kernel goes on sending what was written to a connection that has been closed.
+	resending = 2 * time.Minute
 )
 
 // Beat notes that the process runs, and when it has not.
@@ -23,6 +26,9 @@ func (w *Watch) Beat(ctx context.Context) {
 		stood := w.stoodStill(now)
 		if stood > longPause {
 			w.longWokeAt.Store(&now)
+		}
+		if w.Consensus.Standing() == raft.Current && w.Consensus.Lag() > MaxLag {
+			w.cutOffAt.Store(&now)
 		}
 		if stood > pause {
 			w.wokeAt.Store(&now)
@@ -54,3 +60,6 @@ func (w *Watch) wokeWithin(d time.Duration) bool {
 func (w *Watch) Overslept(read time.Time) bool {
 	return w.stoodStill(time.Now()) > longPause || read.Before(w.longWokeAt.Load().Add(backlog))
 }
+
+// WasCutOff reports whether requests may still arrive that were sent while the node was out of reach.
+func (w *Watch) WasCutOff() bool { return time.Since(*w.cutOffAt.Load()) < resending }

@@ -56,6 +56,7 @@ type Watch struct {
 	wokeAt      atomic.Pointer[time.Time] // from the last pause
 	longWokeAt  atomic.Pointer[time.Time] // from the last long one
 	confirmedAt atomic.Pointer[time.Time] // when the last barrier that passed began
+	cutOffAt    atomic.Pointer[time.Time] // when it last lagged as a node does that is cut off
 	woke        chan struct{}
 
 	noting  sync.Mutex
@@ -68,7 +69,7 @@ type Watch struct {
 func New(cfg Config) *Watch {
 	w := &Watch{Config: cfg, woke: make(chan struct{}, 1)}
 	w.beatAt.Store(new(time.Now()))
-	for _, never := range []*atomic.Pointer[time.Time]{&w.wokeAt, &w.longWokeAt, &w.confirmedAt, &w.toldAt} {
+	for _, never := range []*atomic.Pointer[time.Time]{&w.wokeAt, &w.longWokeAt, &w.confirmedAt, &w.cutOffAt, &w.toldAt} {
 		never.Store(new(time.Time))
 	}
 	w.followDecisions()

@@ -206,3 +206,18 @@ func TestANodeThatIsCutOffServesNothingThatWasTakenDown(t *testing.T) {
 		known.Bug(t, func(t require.TestingT) { require.False(t, n.serves()) })
 	})
 }
+
+func TestANodeExpectsOldRequestsForAWhileAfterACut(t *testing.T) {
+	inCluster(t, func(t *testing.T, n, _ *node) {
+		n.run(t)
+		time.Sleep(time.Second)
+		require.False(t, n.WasCutOff())
+		n.lagging.Store(true)
+		time.Sleep(time.Second)
+		n.lagging.Store(false)
+		time.Sleep(time.Minute)
+		require.True(t, n.WasCutOff())
+		time.Sleep(resending)
+		require.False(t, n.WasCutOff())
+	})
+}

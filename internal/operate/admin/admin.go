@@ -46,6 +46,8 @@ type Present interface {
 	AwaitStatus(ctx context.Context, until time.Time) bool
 	// Overslept reports whether a request that was read at a time may have waited through a pause.
 	Overslept(read time.Time) bool
+	// WasCutOff reports whether a request may have been sent while the node was out of reach.
+	WasCutOff() bool
 	// Lacking lists the members that have not said, before ctx ends, that they have the last decision.
 	Lacking(ctx context.Context, up member.Set) []member.ID
 }

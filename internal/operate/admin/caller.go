@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // A request can commit long after it was sent: it may lie in the socket of a paused node, its body may
@@ -59,6 +60,9 @@ func (h *Handler) checkCaller(c *caller) error {
 // clientPatience is how long a client surely waits. A node that is cut off does not hear it hang up.
 const clientPatience = 2 * time.Second
 
+// hangUpTrails is how far a client's hang-up may follow a request that its kernel has resent: a round trip, and a delayed ACK.
+const hangUpTrails = 400 * time.Millisecond
+
 // Each of these clients may since have repeated its change at another node, and then undone it.
 var (
 	errGone      = refusal(http.StatusServiceUnavailable, "the client has hung up, so its change was stopped")
@@ -91,6 +95,11 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	c := callerOf(ctx)
+	if c != nil && !c.begun.Load() && h.Present.WasCutOff() {
+		if sleep.For(c.Context(), hangUpTrails); c.Context().Err() != nil {
+			return nil, errGone
+		}
+	}
 	if c != nil { // a repeated attempt must find its result, even if that revoked the token
 		ctx = commit.Provided(ctx, func() error { return h.mayBegin(c) })
 	}

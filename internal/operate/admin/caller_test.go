@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -254,4 +255,37 @@ func TestAChangeIsNeverAnsweredWithTheTitleAsItWas(t *testing.T) {
 	f.onCommit.Store(new(func() { f.change(func() { f.cutOff = true }) }))
 	_, err := f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
 	requireRefusal(t, err, http.StatusServiceUnavailable, "the change was made")
+}
+
+// A client's kernel resends a request once the link is back. The hang-up follows a round trip later.
+func TestAResentRequestIsNotBegunBeforeItsHangUpArrives(t *testing.T) {
+	for _, wasCutOff := range []bool{true, false} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		f.wasCutOff.Store(wasCutOff)
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+			defer cancel()
+			_, err := f.handler.decide(withCaller(ctx, &caller{Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), byFile: true}),
+				func(*ledger.Command) error { return io.EOF })
+			if wasCutOff {
+				require.ErrorIs(t, err, errGone)
+			} else {
+				known.Bug(t, func(t require.TestingT) { require.ErrorIs(t, err, errGone) })
+			}
+		})
+	}
+}
+
+func TestADeletionThatWasHeldUpStopsAtALaterImport(t *testing.T) {
+	t.Parallel()
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.onCommit.Store(new(func() {
+		f.mustImport(t, "id,duration\nother,10\n")
+		f.importWith(t, api.Catalog{Replace: true}, "id,duration\nfilm,20\n")
+		time.Sleep(clientPatience)
+	}))
+	require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "DELETE /titles/film", http.NoBody).Code)
+	require.Equal(t, 2, f.leader.TitleCount())
 }

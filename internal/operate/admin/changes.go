@@ -55,15 +55,16 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 	if err := h.refuseInDraft("deletes nothing"); err != nil && len(cmd.Delete) > 0 {
 		return err
 	}
-	ctx, asked := context.WithoutCancel(ctx), h.Ledger.Applied()
+	ctx = context.WithoutCancel(ctx)
+	var asked member.LogIndex
 	for {
 		left := cmd.Delete[min(len(cmd.Delete), deleteStep):]
 		due := cmd.Delete[:len(cmd.Delete)-len(left)]
 		began := time.Now()
 		_, err := h.decide(ctx, func(step *ledger.Command) (err error) {
-			cmd.If = step.If
+			cmd.If, asked = step.If, cmp.Or(asked, h.Ledger.Applied())
 			*step = cmd
-			step.Delete, err = h.stillDue(due, asked)
+			step.Delete, err = h.stillDue(due, asked, time.Since(callerOf(ctx).read) > clientPatience)
 			return err
 		})
 		if err != nil || len(left) == 0 {
@@ -78,14 +79,21 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 }
 
 // stillDue leaves out the titles that have been deleted, and imported again, since their deletion was asked for.
-func (h *Handler) stillDue(deletions []ledger.Deletion, asked member.LogIndex) (due []ledger.Deletion, _ error) {
+// It stops at any other later import, if the client may have given up and made that.
+func (h *Handler) stillDue(deletions []ledger.Deletion, asked member.LogIndex, late bool) (due []ledger.Deletion, _ error) {
 	ids := make([]media.TitleID, len(deletions))
 	for i, d := range deletions {
 		ids[i] = d.ID.Base()
 	}
 	standings, err := h.Ledger.Standings(ids)
 	for i, s := range standings {
-		if d := deletions[i]; !d.Whole || s.Current == nil || s.Decided.Media <= asked || !h.Ledger.Deleted(d.ID) {
+		switch d := deletions[i]; {
+		case !d.Whole || s.Current == nil || s.Decided.Media <= asked:
+			due = append(due, d)
+		case h.Ledger.Deleted(d.ID):
+		case late:
+			return nil, errOvertaken
+		default:
 			due = append(due, d)
 		}
 	}

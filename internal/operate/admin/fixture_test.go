@@ -31,6 +31,8 @@ var errCutOff = errors.New("cut off")
 
 // follower is a node whose ledger lags the leader's until a barrier brings it up to date.
 type follower struct {
+	wasCutOff atomic.Bool
+
 	note atomic.Pointer[ledger.Restrictions]
 
 	handler *Handler
@@ -135,6 +137,8 @@ func (f *follower) Overslept(time.Time) (overslept bool) {
 	f.change(func() { overslept = f.overslept })
 	return overslept
 }
+
+func (f *follower) WasCutOff() bool { return f.wasCutOff.Load() }
 
 func (f *follower) Lacking(context.Context, member.Set) (ids []member.ID) {
 	f.change(func() { ids = f.lacking })
