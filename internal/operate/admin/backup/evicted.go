@@ -20,9 +20,10 @@ type Archive interface {
 // Evicted records the segments that the backup's ledger saved and evicted after the backup was made.
 // Only saved segments go to the archive, and an object's name has its hash. It does not say which media
 // the title had, so this looks only in the folder of the backup's own history, and at the backup's titles.
+// A backup that this history has seen may be from after a return to snapshots, which gave the same ids to other media.
 func (m *Merge) Evicted(ctx context.Context, archive Archive) (found int, err error) {
 	origin, named, err := m.backup.Origin()
-	if err != nil || !named || !m.Own {
+	if err != nil || !named || !m.Own || m.Seen && origin.History == m.into.Origin.History {
 		return 0, err
 	}
 	folders := slices.DeleteFunc(m.backup.Archives(), func(a ledger.Archive) bool { return !strings.HasSuffix(a.Folder, "-"+origin.History.String()+"/") })

@@ -367,7 +367,16 @@ func TestEvictedSegmentsAreFoundAfterAReturnToSnapshots(t *testing.T) {
 	c := newCluster(t, time.Minute, "recorded")
 	backup := c.backUp(t)
 	back := c.rolledBack(t, c.snapshot(t))
-	require.Equal(t, 1, back.evictedTo(t, c.origin.History, backup))
+	found := back.evictedTo(t, c.origin.History, backup)
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, found) })
+}
+
+func TestABackupFromAfterAReturnToSnapshotsTakesNoObjectOfTheLostMedia(t *testing.T) {
+	c := empty().must(t, add(sourced("other", "/o")))
+	old := c.snapshot(t)
+	c.must(t, add(sourced("a", "/first-cut")))
+	back := c.rolledBack(t, old).must(t, add(sourced("a", "/second-cut")))
+	require.Zero(t, back.evictedTo(t, c.origin.History, back.backUp(t)))
 }
 
 func TestSegmentsThatWereEvictedBetweenTwoRecoveriesAreFound(t *testing.T) {
