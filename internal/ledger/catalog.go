@@ -54,6 +54,7 @@ type draft struct {
 	coverage map[media.TitleID]*coverage // nil for a title that was deleted
 	stored   reader
 	decided  member.LogIndex
+	since    member.LogIndex
 }
 
 func (d *draft) get(key []byte) ([]byte, bool, error) {
@@ -86,7 +87,7 @@ func (t *txn) changeCatalog(e *entry, result *Result) error {
 	trial := *t
 	d := &draft{
 		txn: &trial, written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
-		stored: stored, decided: t.decidedAt(e),
+		stored: stored, decided: t.decidedAt(e), since: e.Since,
 	}
 	err = d.run(e, result)
 	if err := stored.close(); err != nil {

@@ -37,7 +37,8 @@ type Command struct {
 	If []Setting `cbor:"15,keyasint,omitempty"`
 	// IfSaved does the same, unless these revisions have just so many saved segments.
 	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
-	// Since, if set, does the same if a value that the command edits, or a title that it deletes whole, was decided after this index.
+	// Since, if set, does the same if a title that the command deletes whole was decided after this index.
+	// Its edits leave alone the values that were.
 	Since member.LogIndex `cbor:"31,keyasint,omitempty"`
 	// Spent says which ids lost ledgers gave out.
 	Spent []Spent `cbor:"16,keyasint,omitempty"`

@@ -74,18 +74,11 @@ func (s *state) meets(conditions []Setting) bool {
 	return !slices.ContainsFunc(conditions, func(c Setting) bool { return !bytes.Equal(s.settings[c.Name], c.Value) })
 }
 
-// overtaken reports whether a decision since the entry was worked out bears on it. An entry can lie in a
+// overtaken reports whether a decision since the entry was worked out bears on its deletions. An entry can lie in a
 // socket for as long as a link is down, while its sender's client decides otherwise elsewhere.
 func (l *Ledger) overtaken(e *entry) (bool, error) {
 	if e.Since == 0 {
 		return false, nil
-	}
-	for _, edit := range e.Edits {
-		listed, err := listingOf(l.db, edit.ID)
-		left := edit
-		if listed.Decided.Decide(&left, e.Since); left != edit || err != nil {
-			return true, err
-		}
 	}
 	for _, deletion := range e.Delete {
 		if listed, err := listingOf(l.db, deletion.ID); deletion.Whole && listed.Decided.Media > e.Since || err != nil {

@@ -64,6 +64,9 @@ func (d *draft) edit(e *Edit) error {
 		}
 		listed.Decided.Media = d.decided
 	}
+	if since := l.Decided; d.since != 0 {
+		since.Decide(e, d.since)
+	}
 	listed.Decided.Decide(e, d.decided)
 	e.Apply(&t)
 	if err := checkPopularity(t.Popularity); err != nil {

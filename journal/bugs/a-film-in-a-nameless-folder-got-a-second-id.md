@@ -6,8 +6,8 @@
 
 **Cause.** The search for a file's earlier id stopped at the shortest path that gives the row's id. A folder with no letter or digit adds nothing to an id, so that was not the path that had been hashed.
 
-**Fix.** Every path that gives the id is tried, the longest first.
+**Fix.** Every path that gives the id is tried, the longest first. Where that leaves the listed folder in doubt, the row keeps its own source: a guess at another refused the import.
 
-**Test.** `TestAFileThatWasTakenDownGetsNoSecondID`.
+**Test.** `TestAFileThatWasTakenDownGetsNoSecondID`, `TestNoPlaceIsGuessedBelowAFolderWithNoLetter`.
 
 **Cost.** None.

@@ -6,7 +6,7 @@
 
 **Cause.** Any gain in the time for which cues show was taken as proof that the file follows the timecode.
 
-**Fix.** Plain times follow it only if the film's opening would otherwise have no cue, or a quarter of their time would be lost.
+**Fix.** A file follows it only if the film's opening would otherwise have no cue, or a quarter of its cues would never show. The first fix left SCC and TTML out, and counted the cues' time, which a second test got past.
 
 **Test.** `TestASmallTimecodeShiftsNoSidecarThatFitsFromZero`.
 

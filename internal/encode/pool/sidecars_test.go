@@ -127,8 +127,12 @@ func TestSidecarsFollowTheirMastersTimecode(t *testing.T) {
 func TestASmallTimecodeShiftsNoSidecarThatFitsFromZero(t *testing.T) {
 	t.Parallel()
 	film := videotest.Make(t, "a.mxf", mpeg2+"-timecode 00:00:02:00", picture("96:54", "25", 200))
-	text := "1\n00:00:03,000 --> 00:00:04,000\nHi\n\n2\n00:00:07,000 --> 00:00:08,200\nHo\n"
-	require.NoError(t, os.WriteFile(strings.TrimSuffix(film, ".mxf")+".en.srt", []byte(text), 0o600))
+	for suffix, text := range map[string]string{
+		".en.srt":  "1\n00:00:03,000 --> 00:00:04,000\nHi\n\n2\n00:00:07,000 --> 00:00:09,500\nHo\n",
+		".de.ttml": `<tt xmlns:ttp="p" ttp:timeBase="smpte" ttp:frameRate="25"><body><p begin="00:00:03:00" end="00:00:04:00">Hi</p></body></tt>`,
+	} {
+		require.NoError(t, os.WriteFile(strings.TrimSuffix(film, ".mxf")+suffix, []byte(text), 0o600))
+	}
 	_, notes, err := newEncoder(t).Probe(t.Context(), film)
 	require.NoError(t, err)
 	assert.NotContains(t, strings.Join(notes, " "), "timecode")

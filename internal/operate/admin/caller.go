@@ -5,14 +5,12 @@ import (
 	"errors"
 	"net/http"
 	"reflect"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -109,7 +107,7 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 		if first == nil {
 			first = &cmd
 		} else if err == nil {
-			err = h.yield(&cmd, first, c != nil && !c.begun.Load() && time.Since(began) > clientPatience)
+			err = yield(&cmd, first, c != nil && !c.begun.Load() && time.Since(began) > clientPatience)
 		}
 		if err != nil {
 			return nil, err
@@ -131,23 +129,14 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 
 // yield keeps a command that was worked out again from undoing what was decided since its first attempt. Its
 // edits count as made before those. Settings can't be ordered so, and are left alone if the client may have gone.
-func (h *Handler) yield(cmd, first *ledger.Command, late bool) error {
+func yield(cmd, first *ledger.Command, late bool) error {
 	if late && !reflect.DeepEqual(cmd.If, first.If) {
 		return errOvertaken
 	}
-	if first.Since == 0 {
-		return nil
+	if len(cmd.Delete) == 0 && first.Since != 0 {
+		cmd.Since = first.Since
 	}
-	ids := make([]media.TitleID, len(cmd.Edits))
-	for i, edit := range cmd.Edits {
-		ids[i] = edit.ID
-	}
-	standings, err := h.Ledger.Standings(ids)
-	cmd.Edits = slices.Clone(cmd.Edits)
-	for i := range standings {
-		standings[i].Decided.Decide(&cmd.Edits[i], first.Since)
-	}
-	return err
+	return nil
 }
 
 func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Command) error) (cmd ledger.Command, err error) {

@@ -203,6 +203,22 @@ func TestAChangeThatIsOvertakenYieldsOnlyWhereItWas(t *testing.T) {
 	assert.Equal(t, api.Available, f.mustTitle(t, "b").State)
 }
 
+func TestABulkWithdrawalIsNotStarvedByChangesOfItsTitles(t *testing.T) {
+	f, overtakes := newFollower(t), 0
+	f.mustImport(t, "id,duration\na,10\nb,10\n")
+	var overtake func()
+	overtake = func() {
+		assert.NoError(t, f.client.Withdraw(t.Context(), []string{"a"}))
+		if overtakes++; overtakes < 5 {
+			f.onCommit.Store(&overtake)
+		}
+	}
+	f.onCommit.Store(&overtake)
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"a", "b"}))
+	assert.Equal(t, 1, overtakes, "attempts")
+	assert.NotEqual(t, api.Available, f.mustTitle(t, "b").State)
+}
+
 func TestARevocationThatWasHeldUpSparesALaterToken(t *testing.T) {
 	t.Parallel()
 	f := newFollower(t)

@@ -58,9 +58,12 @@ func (r *Row) Namings() (namings []Naming) {
 			namings, root = slices.Insert(namings, 0, own), r.Source[:at+1]
 		}
 	}
+	unsure := len(namings) > 1
 	for other := range strings.SplitSeq(r.OtherPaths, betweenPaths) {
 		if root != "" && other != "" && len(namings) <= maxOtherPaths {
-			namings = append(namings, namingOf(root, other))
+			if namings = append(namings, namingOf(root, other)); unsure {
+				namings[len(namings)-1].Source = r.Source // which is the same file, and surely there
+			}
 		}
 	}
 	return namings

@@ -82,11 +82,13 @@ func scenarist(text string) (d *captions, pace float64) {
 // at which masters start, if more of the cues then fall within the film. A note says so.
 func offsetOf(t cue.Track, scan *demux.Scan, forced bool) (offset time.Duration, note []string) {
 	film := scan.Picture
-	shown := func(from time.Duration) (total time.Duration) {
+	shown := func(from time.Duration) (count int) {
 		for _, c := range t.Cues {
-			total += max(0, min(c.End, from+film.End-film.Start)-max(c.Start, from))
+			if min(c.End, from+film.End-film.Start) > max(c.Start, from) {
+				count++
+			}
 		}
-		return total
+		return count
 	}
 	timeOf := func(c timecode) time.Duration {
 		seconds := float64(c.seconds) + float64(c.frames)/cmp.Or(math.Round(film.FrameRate.Value()), 25)
@@ -94,10 +96,10 @@ func offsetOf(t cue.Track, scan *demux.Scan, forced bool) (offset time.Duration,
 	}
 	own, known := parseTimecode(scan.Timecode)
 	stated := timeOf(own)
-	fits := shown(stated) > 0 && shown(stated) >= shown(0)
-	if t.Pace == 0 { // plain times seldom follow a timecode, so they must fit badly without it
-		misfit := opensLate(t.Cues, scan, 0) || 4*shown(0) < 3*shown(stated)
-		fits = misfit && shown(stated) > shown(0) && !slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
+	// Many files count from zero whatever the timecode, so they must fit badly without it.
+	fits := shown(stated) > 0 && shown(stated) >= shown(0) && (opensLate(t.Cues, scan, 0) || 4*shown(0) < 3*shown(stated))
+	if t.Pace == 0 { // plain times seldom follow a timecode
+		fits = fits && shown(stated) > shown(0) && !slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
 	}
 	if known && stated > 0 && fits {
 		return stated, []string{"is taken to count from the source's timecode, " + scan.Timecode}

@@ -44,7 +44,7 @@ func (r *Import) KeepIDs() error {
 		switch {
 		case !inUse[was.id]:
 			r.remark(fmt.Sprintf("%q keeps its id, %s.", was.Path, was.id))
-			row.ID, row.Source, row.HasName, inUse[was.id] = was.id, was.Source, row.HasName && was.Source == row.Source, true
+			row.ID, row.Source, row.HasName, inUse[was.id] = was.id, was.Source, row.HasName && strings.HasSuffix(row.Source, "/"+was.Path), true
 		case was.deleted && !r.Undelete:
 			r.Bad, dropped[row.ID] = append(r.Bad, catalog.Problem{Line: row.Line, ID: was.id, Cause: fmt.Sprintf("%q may be its file, and %v", was.Path, errDeleted)}), true
 		}
