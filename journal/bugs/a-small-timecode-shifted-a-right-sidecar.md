@@ -6,7 +6,7 @@
 
 **Cause.** Any gain in the time for which cues show was taken as proof that the file follows the timecode.
 
-**Fix.** A file follows it only if the film's opening would otherwise have no cue, or a quarter of its cues would never show. The first fix left SCC and TTML out, and counted the cues' time, which a second test got past.
+**Fix.** A file follows it only if the film's opening would otherwise have no cue, or a quarter of its cues would never show. The first fix left SCC and TTML out, and counted the cues' time, which a second test got past. The second held them to the quarter too, and missed files that do follow a small timecode. For times that are written as timecodes, one lost cue is now enough.
 
 **Test.** `TestASmallTimecodeShiftsNoSidecarThatFitsFromZero`.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The demuxer gives the palette with the file's first packet alone, and this decoder reads none from the header. Other codecs with a palette do, and so does this one in QuickTime.
 
-**Fix.** The import refuses such a file, and gives a command that converts it.
+**Fix.** The import refuses such a file, and gives a command that converts it. One in black and white needs no palette, and is taken; the first fix refused it too.
 
 **Test.** `TestAnAVIWhosePaletteASeekWouldLoseIsRefusedWithAdviceThatWorks`, and `TestPicturesFromAPaletteKeepTheirColours` for its twins.
 

@@ -311,3 +311,8 @@ func TestAnAVIWhosePaletteASeekWouldLoseIsRefusedWithAdviceThatWorks(t *testing.
 	converted := remuxed(func(*testing.T) string { return path }, "", "b.mkv", "-map 0 -c:v ffv1")(t)
 	requireLike(t, e, probe(t, e, converted), moving+",format=gray")
 }
+
+func TestAnAVIInBlackAndWhiteNeedsNoPalette(t *testing.T) {
+	t.Parallel()
+	probe(t, newEncoder(t), videotest.Make(t, "a.avi", "-v quiet -c:v rawvideo -pix_fmt monow", moving))
+}

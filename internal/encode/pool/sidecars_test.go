@@ -138,6 +138,19 @@ func TestASmallTimecodeShiftsNoSidecarThatFitsFromZero(t *testing.T) {
 	assert.NotContains(t, strings.Join(notes, " "), "timecode")
 }
 
+func TestCuesInTimecodeFollowASmallOneIfAnyWouldBeLost(t *testing.T) {
+	t.Parallel()
+	film, cues := videotest.Make(t, "a.mxf", mpeg2+"-timecode 00:00:02:00", picture("96:54", "25", 200)), ""
+	for second := 3; second <= 8; second++ {
+		cues += fmt.Sprintf(`<p begin="00:00:0%d:05" end="00:00:0%[1]d:20">Hi</p>`, second)
+	}
+	text := `<tt xmlns:ttp="p" ttp:timeBase="smpte" ttp:frameRate="25"><body>` + cues + `</body></tt>`
+	require.NoError(t, os.WriteFile(strings.TrimSuffix(film, ".mxf")+".en.ttml", []byte(text), 0o600))
+	_, notes, err := newEncoder(t).Probe(t.Context(), film)
+	require.NoError(t, err)
+	assert.Contains(t, strings.Join(notes, " "), "the source's timecode")
+}
+
 func TestTwoCaptionsOnOneLineOfSCC(t *testing.T) {
 	t.Parallel()
 	line := "Scenarist_SCC V1.0\n\n00:00:01;00\t9420 94e0 c8e9 942f " + strings.Repeat("8080 ", 26) + "9420 94ae 94e0 c8ef 942f\n\n00:00:05;00\t942c\n"

@@ -165,7 +165,9 @@ func opening(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture) error {
 	if err != nil {
 		return err
 	}
-	if first.Geometry().Format.Paletted() && scan.Picture.Codec == "rawvideo" && scan.Container.Format == "avi" { // only its first packet has the palette
+	const threeColours = 12 // bytes; a decoder assumes black and white
+	if t := scan.Picture; first.Geometry().Format.Paletted() && t.Codec == "rawvideo" && scan.Container.Format == "avi" && len(t.Extradata) >= threeColours {
+		// Only the file's first packet has the palette.
 		return encode.Fault("it has uncompressed pictures with a palette: convert it with ffmpeg -i FILE -map 0 -c copy -c:v ffv1 NEW.mkv")
 	}
 	if p.First = first.At; first.Geometry().Format.XYZ() {

@@ -96,10 +96,12 @@ func offsetOf(t cue.Track, scan *demux.Scan, forced bool) (offset time.Duration,
 	}
 	own, known := parseTimecode(scan.Timecode)
 	stated := timeOf(own)
-	// Many files count from zero whatever the timecode, so they must fit badly without it.
-	fits := shown(stated) > 0 && shown(stated) >= shown(0) && (opensLate(t.Cues, scan, 0) || 4*shown(0) < 3*shown(stated))
+	// Many files count from zero whatever the timecode, so they must fit worse without it.
+	late, gains := opensLate(t.Cues, scan, 0), shown(stated) > shown(0)
+	fits := gains || late && shown(stated) > 0 && shown(stated) == shown(0)
 	if t.Pace == 0 { // plain times seldom follow a timecode
-		fits = fits && shown(stated) > shown(0) && !slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
+		fits = gains && (late || 4*shown(0) < 3*shown(stated)) &&
+			!slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
 	}
 	if known && stated > 0 && fits {
 		return stated, []string{"is taken to count from the source's timecode, " + scan.Timecode}
