@@ -5,5 +5,6 @@
 - **Cause:** The fourth channel was judged by itself, as silent or as bass, and hiss is neither. Six mono streams were 5.1 only if no stream followed them.
 - **Fix:** The fourth is also compared with the third. The sides of a pair are alike, so one that is 15 dB quieter, or has 15 dB less in its changes, is an LFE. Six mono streams before a stream of stereo are 5.1 whatever they hold.
 - **Found next, by the same test:** Three titled tracks of stereo were mixed if the second had only its left side, and a master with silent surrounds still lost its speech. So different titles now outweigh that guess, and a mix that follows three empty channels shows that they are kept for 5.1.
+- **And then:** [hum in that unused side](hum-mixed-three-titled-tracks.md) mixed them again.
 - **Test:** `TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds`, `TestEachMixOfAMasterIsATrackOfItsOwn`.
 - **Cost:** Three pairs without titles, of which the second is that lopsided, are taken for 5.1. Eight mono channels whose LFE is as full as their centre are still four pairs, since nothing tells them apart. The import now warns of that.

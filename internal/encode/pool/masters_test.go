@@ -86,6 +86,32 @@ func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
 	assert.Contains(t, fmt.Sprint(notes), "the first lacks its speech")
 }
 
+func TestTitlesOutweighEveryGuessAtAMix(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	for titles, s := range map[string]struct{ width, tracks int }{
+		"Original Interpreter Floor":               {2, 3},
+		"Mix_L/R Mix_C/LFE Mix_LsRs":               {2, 2},
+		"Anna Ben Carl Dora Emil Fay":              {1, 6},
+		"Main1 Main2 Dub1 Dub2 Floor1 Floor2":      {1, 3},
+		"A001 A002 A003 A004 A005 A006":            {1, 2},
+		"L_Front R_Front Center Sub L_Rear R_Rear": {1, 2},
+	} {
+		graphs, options := []string{picture("96:54", "25", 112)}, mpeg2+"-c:a pcm_s24le -map 0"
+		for n, title := range strings.Fields(titles) {
+			channels := make([]string, s.width)
+			for c := range channels {
+				if channels[c] = fmt.Sprintf("0.1*sin(2*PI*%d*t)", 400+100*n); n*s.width+c == 3 {
+					channels[c] = "0.001*sin(2*PI*50*t)" // an LFE, or the hum of the mains
+				}
+			}
+			graphs = append(graphs, fmt.Sprintf("aevalsrc='%s':s=48000:d=4.5", strings.Join(channels, "|")))
+			options += fmt.Sprintf(" -map %d -metadata:s:a:%d title=%s", n+1, n, title)
+		}
+		assert.Len(t, labels(probe(t, e, videotest.Make(t, "a.mkv", options, graphs...)), media.Sound), s.tracks, titles)
+	}
+}
+
 func TestDataInPlaceOfSamplesIsLeftOut(t *testing.T) {
 	t.Parallel()
 	bursts, path := videotest.Make(t, "bursts", "-ac 2 -c:a ac3 -f spdif", tone), filepath.Join(t.TempDir(), "a.mxf")

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -134,8 +135,8 @@ func (s *stream) parts(format string) (parts []*stream) {
 
 // plainPieces counts the first streams that are the channels of one mix, though no label says so. Those are
 // uncompressed, and have one channel or two. Fewer than six may well be whole mixes, so they must be in
-// one stream, or in a master's container under titles that differ at most by a number. Earlier says how
-// many channels before them were taken for such pieces.
+// one stream, or in a master's container under titles that differ at most by a number. Only namesakes are
+// ever joined. Earlier says how many channels before them were taken for such pieces.
 func plainPieces(streams []*stream, format string, earlier int) int {
 	const surround = 6
 	var row mix
@@ -149,16 +150,16 @@ func plainPieces(streams []*stream, format string, earlier int) int {
 	if pair := slices.IndexFunc(row, func(s *stream) bool { return len(s.names) > 1 }); pair >= 0 {
 		monos = pair
 	}
-	channels := 0
-	for n, s := range row {
+	channels, namesakes := 0, row.namesakes()
+	for n, s := range row[:namesakes] {
 		if channels += len(s.names); channels == surround && (row[:n+1].sounds5point1(row[n+1:]) || monos == surround && earlier == 0) {
 			return n + 1
 		}
 	}
 	switch {
-	case monos == 0 || row[0].total == 1 && earlier+monos < surround && (row.titlesDiffer() || !master(format)):
+	case monos == 0 || namesakes < min(2, monos) || row[0].total == 1 && earlier+monos < surround && (row.titlesDiffer() || !master(format)):
 		return 0
-	case earlier == 0 && (monos == 3 || monos == 5):
+	case earlier == 0 && (monos == 3 || monos == 5) && namesakes >= monos:
 		return monos
 	}
 	return min(2, monos)
@@ -175,6 +176,33 @@ func (m mix) titlesDiffer() bool {
 		}
 	}
 	return len(titles) > 1
+}
+
+// places are the words for a channel, or for a pair, that titledChannels has no use for.
+var places = regexp.MustCompile(`^(front|surrounds?|rear|back|side|sub|subwoofer|sw|(lfe|[lr][stf]?|c)+)$`)
+
+func namesChannel(word string) bool {
+	for _, c := range titledChannels {
+		if c.title.MatchString(word) {
+			return true
+		}
+	}
+	return places.MatchString(word)
+}
+
+// namesakes counts the first streams whose titles differ at most by numbers and the names of channels.
+func (m mix) namesakes() int {
+	names := map[string]bool{}
+	for n, s := range m {
+		if s.title() != "" {
+			words := strings.FieldsFunc(strings.ToLower(s.title()), func(c rune) bool { return !unicode.IsLetter(c) })
+			names[strings.Join(slices.DeleteFunc(words, namesChannel), " ")] = true
+		}
+		if len(names) > 1 {
+			return n
+		}
+	}
+	return len(m)
 }
 
 func (m mix) heard() bool {
@@ -204,11 +232,11 @@ func (m mix) sounds5point1(after mix) bool {
 	if c[3] == bass && c[2] != bass {
 		return true
 	}
-	// A third channel that has no partner may instead be a mono track after a stereo mix. Then titles name the
-	// pairs, or the next two are unused. But mono channels are left empty before a further mix only to keep its place.
+	// A third channel that has no partner may instead be a mono track after a stereo mix. Then the next two
+	// are unused. But mono channels are left empty before a further mix only to keep its place.
 	lone := c[2] == programme && (c[3] == silent || levels[3].farBelow(levels[2]))
 	front, behind := c[0] != silent || c[1] != silent, c[4] != silent || c[5] != silent
-	return lone && (monos || !m.titlesDiffer()) && (behind || !front || monos && after.heard())
+	return lone && (behind || !front || monos && after.heard())
 }
 
 // choices names the streams that were grouped by a guess, since nothing in the file tells.
