@@ -58,7 +58,7 @@ type Source struct {
 	Digest      []byte `cbor:"4,keyasint,omitempty"` // hashes of all its content, once that has been read
 	Mark        uint64 `cbor:"5,keyasint,omitempty"` // stands for the version of the file that was last found to be the title's
 	Version     string `cbor:"6,keyasint,omitempty"` // a bucket's own id of that version
-	// Within, if set, are the prefixes that a token for titles imported it from. No read of it leaves them.
+	// Within, if set, are the prefixes that a token for titles imported it from. No read of it leaves them and the node's present ones.
 	Within []string `cbor:"7,keyasint,omitempty"`
 }
 

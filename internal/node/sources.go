@@ -23,7 +23,7 @@ func (n *node) owners() *rendezvous.Nodes { return &rendezvous.Nodes{Net: n.net,
 // library, so it starts only when asked.
 func (n *node) openSources() (startRenewal func()) {
 	renewer := renew.New()
-	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Renewer: renewer, Sums: filepath.Join(n.Dir, sumsDir)})
+	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Renewer: renewer, Prefixes: n.SourcePrefixes, Sums: filepath.Join(n.Dir, sumsDir)})
 	n.onClose(n.sources.Close)
 	return func() {
 		renewer.Wire(renew.Config{

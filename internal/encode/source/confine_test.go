@@ -163,6 +163,38 @@ func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
 	require.NoError(t, err, "the admin may move it anywhere")
 }
 
+func TestFolderMayMoveBehindALinkToAnotherPrefixOrWithTheAdminsConsent(t *testing.T) {
+	first, second := t.TempDir(), t.TempDir()
+	folder, moved := filepath.Join(first, "2024"), filepath.Join(second, "2024")
+	film := filepath.Join(folder, "film.mp4")
+	require.NoError(t, os.Mkdir(folder, 0o700))
+	require.NoError(t, os.WriteFile(film, []byte("film"), 0o600))
+	imported, err := examineBelow(t, film, first)
+	require.NoError(t, err)
+	record := imported.Record()
+	require.NoError(t, os.Rename(folder, moved))
+	require.NoError(t, os.Symlink(moved, folder))
+
+	for name, c := range map[string]struct {
+		prefixes          source.Prefixes
+		replace, confined bool
+		fault             error
+	}{
+		"another prefix":           {prefixes: source.Prefixes{first, second}, confined: true},
+		"another prefix, replaced": {prefixes: source.Prefixes{first, second}, replace: true, confined: true},
+		"no prefix":                {prefixes: source.Prefixes{first}, confined: true, fault: source.ErrOutside},
+		"no prefix, replaced":      {prefixes: source.Prefixes{first}, replace: true},
+	} {
+		l := source.NewLibrary(source.Config{Prefixes: c.prefixes})
+		t.Cleanup(func() { l.Close() })
+		again, err := l.Recognize(t.Context(), &record, film, c.replace)
+		require.NoError(t, err, name)
+		assert.Equal(t, c.confined, again.Record.Within != nil, name)
+		_, err = readAll(open(t, l, again.Record))
+		assert.ErrorIs(t, err, c.fault, name)
+	}
+}
+
 func TestRedirectThatBeginsAfterTheImportIsNotFollowedOut(t *testing.T) {
 	var redirecting, strayed atomic.Bool
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

@@ -104,7 +104,9 @@ func (l *Library) Recognize(ctx context.Context, old *media.Source, location str
 		return Recognition{}, err
 	}
 	samePlace := unsigned(location) == unsigned(old.Location)
-	if samePlace && f.within == nil { // whoever chose the place may still change what is there
+	// Whoever chose the place may still change what is there. So its prefixes stay, unless the admin
+	// replaces a title that they cut off from its file.
+	if samePlace && f.within == nil && (!thorough || !l.cutOff(ctx, location, old.Within)) {
 		f.within = old.Within
 	}
 	moved := *old
@@ -130,6 +132,18 @@ func (l *Library) Recognize(ctx context.Context, old *media.Source, location str
 		moved.Mark = 0 // which has Renew read it through
 	}
 	return Recognition{moved, true}, nil
+}
+
+// cutOff reports whether a file that can be read can't be within a record's prefixes.
+func (l *Library) cutOff(ctx context.Context, location string, within Prefixes) bool {
+	if len(within) == 0 {
+		return false
+	}
+	at, err := l.storeAt(location, within)
+	if err == nil {
+		_, err = fetch(ctx, at, 0, 1)
+	}
+	return err != nil
 }
 
 // borrow spends the allowance on a file of any size, unless it is used up.

@@ -36,6 +36,8 @@ type Config struct {
 	// Nodes, if set, share the reading of those sources.
 	Nodes   *rendezvous.Nodes
 	Renewer Renewer
+	// Prefixes are where a token may import from now. Reads of what it imported earlier may go there too.
+	Prefixes Prefixes
 	// Sums, if set, is a folder in which to keep the hashes of sources' blocks.
 	Sums string
 	// OpenFile stands in for the operating system's, if it is set.

@@ -58,6 +58,9 @@ func unsigned(location string) string {
 
 // storeAt gives the store that a location names. With prefixes, it follows no link or redirect out of them.
 func (l *Library) storeAt(location string, within Prefixes) (store, error) {
+	if len(within) > 0 {
+		within = slices.Concat(within, l.config.Prefixes)
+	}
 	if !IsURL(location) {
 		if !filepath.IsAbs(location) {
 			return nil, lasting("the path is not absolute")
