@@ -1,4 +1,4 @@
-// An operator plays a film of 240 lines with 5.1, at first with no way to the CDN that has hls.js.
+// An operator plays a film of 240 lines with 5.1 in two languages, at first with no way to the CDN that has hls.js.
 
 import assert from "node:assert/strict";
 import { LIBRARY, playsPast, shows, withPage } from "./open.js";
@@ -18,6 +18,8 @@ await withPage("hls.js", async (page) => {
     await page.getByLabel("Quality").selectOption(quality);
     for (const [label, track] of /** @type {const} */ ([
       ["English 5.1", "audio2"],
+      ["English", "audio1"],
+      ["Deutsch 5.1", "audio4"],
       ["English", "audio1"],
     ])) {
       await playsPast(page, time + 0.5);

@@ -81,12 +81,20 @@ function attachLibrary(Hls, { video, url, quality, from, signal, troubled, faile
     if (quality) hls.startLevel = hls.loadLevel = levelIn();
     hls.startLoad(from);
   });
+  /** The URL of the sound that the viewer chose. */
+  let chosen = "";
+  // On entering another group, hls.js would keep the language that was playing.
+  hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => {
+    const track = audioTracks.findIndex(({ url }) => url === chosen);
+    if (track >= 0) hls.audioTrack = track;
+  });
   const offerTracks = () => {
     // A mix that has no 5.1 is in both groups as stereo.
     const sounds = hls.allAudioTracks.filter(({ url }, at, all) => all.findIndex((track) => track.url === url) === at);
     const soundNames = sounds.map(({ name, groupId }) => (groupId === "surround" ? `${name} 5.1` : name));
     const heard = sounds.findIndex(({ url }) => url === hls.audioTracks[hls.audioTrack]?.url);
     offer("sound", soundNames, heard, (track) => {
+      chosen = sounds[track]?.url ?? "";
       const level = levelIn(sounds[track]?.groupId);
       if (quality) hls.loadLevel = level;
       else hls.autoLevelCapping = level;
