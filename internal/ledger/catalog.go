@@ -115,7 +115,7 @@ func (d *draft) run(e *entry, result *Result) (err error) {
 		return err
 	}
 	for i := range e.Edits {
-		if err := d.edit(&e.Edits[i]); err != nil {
+		if err := d.edit(&e.Edits[i], result); err != nil {
 			return err
 		}
 	}

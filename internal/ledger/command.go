@@ -88,6 +88,9 @@ type Result struct {
 
 	Relocated []Verdict `cbor:"7,keyasint,omitempty"` // one for each relocation
 	Evicted   []Verdict `cbor:"8,keyasint,omitempty"` // one for each eviction
+
+	// Overtaken says that an edit lost to another value, which was decided after the command's Since.
+	Overtaken bool `cbor:"30,keyasint,omitempty"`
 }
 
 // commandMagic begins a command. Its version follows, as one byte.

@@ -44,7 +44,7 @@ var (
 	errMeanwhile = errors.New("another import changed it at the same moment: import it again")
 )
 
-func (d *draft) edit(e *Edit) error {
+func (d *draft) edit(e *Edit, result *Result) error {
 	l, err := listingOf(d, e.ID)
 	if err != nil {
 		return err
@@ -65,7 +65,12 @@ func (d *draft) edit(e *Edit) error {
 		listed.Decided.Media = d.decided
 	}
 	if since := l.Decided; d.since != 0 {
+		wanted, got := t, t
+		e.Apply(&wanted)
 		since.Decide(e, d.since)
+		if e.Apply(&got); got.Name != wanted.Name || got.Popularity != wanted.Popularity || got.Availability != wanted.Availability {
+			result.Overtaken = true
+		}
 	}
 	listed.Decided.Decide(e, d.decided)
 	e.Apply(&t)

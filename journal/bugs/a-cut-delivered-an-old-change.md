@@ -6,12 +6,14 @@
 
 **Cause.** The kernel sends what was written to a socket even after it is closed. Whether the client still waits was checked only at the sender.
 
-**Fix.** A change of titles carries the index at which it was worked out. The ledger leaves alone the values that have been decided since, and refuses a deletion of a title that has. A change of tokens or keys that was held up for over 2 s, and finds them changed, gets 503. Resetting the socket would not do, since a tunnel or a slow link holds bytes too.
+**Fix.** A change of titles carries the index at which it was worked out. The ledger leaves alone the values that have been decided since, and refuses a deletion of a title that has. A change that lost to another value is made again within its first 2 s, and gets 503 after that. So does one of tokens or keys. Resetting the socket would not do, since a tunnel or a slow link holds bytes too.
 
-**Test.** `TestACommandThatArrivesLateUndoesNoLaterDecision`, `TestAChangeThatIsOvertakenYieldsOnlyWhereItWas`, `TestARevocationThatWasHeldUpSparesALaterToken`.
+**Test.** `TestACommandThatArrivesLateUndoesNoLaterDecision`, `TestAChangeThatWasHeldUpYieldsWhereItWasOvertakenAndSaysSo`, `TestARevocationThatWasHeldUpSparesALaterToken`.
 
 **Cost.** A new field in cluster version 4. Tokens and keys had such a condition already. A late pin or pause of prewarm has none, and still applies.
 
 **A wrong guess.** The first fix made the whole change again for a client who still waited. A machine that is cut off does not hear its clients hang up, so a second test undid withdrawals in 7 of 12 cuts.
 
 The second had the ledger refuse the whole change, and the sender try again without those values. A withdrawal of 10,000 titles then lost that race for a minute to a client who changed them one by one (`TestABulkWithdrawalIsNotStarvedByChangesOfItsTitles`).
+
+The third answered 200 to a change that had yielded, as if it had come first. But what overtook it can be an older, abandoned change, and a confirmed withdrawal was then not made (`TestAWithdrawalThatIsConfirmedIsMadeThoughAReleaseOvertookIt`).

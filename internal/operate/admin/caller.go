@@ -101,20 +101,25 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 	if c != nil { // a repeated attempt must find its result, even if that revoked the token
 		ctx = commit.Provided(ctx, func() error { return h.mayBegin(c) })
 	}
-	var first *ledger.Command
-	for began := time.Now(); ; {
+	// A command that another has overtaken is made again only while its client surely waits.
+	var last *ledger.Command
+	began := time.Now()
+	late := func() bool { return c != nil && !c.begun.Load() && time.Since(began) > clientPatience }
+	for {
 		cmd, err := h.workOut(ctx, c, work)
-		if first == nil {
-			first = &cmd
-		} else if err == nil {
-			err = yield(&cmd, first, c != nil && !c.begun.Load() && time.Since(began) > clientPatience)
-		}
 		if err != nil {
 			return nil, err
+		} else if last != nil && !reflect.DeepEqual(cmd.If, last.If) && late() {
+			return nil, errOvertaken
 		}
+		last = &cmd
 		switch result, err := h.Commit.Commit(ctx, cmd); {
 		case err != nil:
 			return nil, explainCommit(err)
+		case result.Overtaken:
+			if late() {
+				return nil, errOvertaken
+			}
 		case result.Refused == "":
 			if c != nil {
 				c.begun.Store(true)
@@ -125,18 +130,6 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 			return nil, refusal(http.StatusConflict, "%s", result.Refused)
 		}
 	}
-}
-
-// yield keeps a command that was worked out again from undoing what was decided since its first attempt. Its
-// edits count as made before those. Settings can't be ordered so, and are left alone if the client may have gone.
-func yield(cmd, first *ledger.Command, late bool) error {
-	if late && !reflect.DeepEqual(cmd.If, first.If) {
-		return errOvertaken
-	}
-	if len(cmd.Delete) == 0 && first.Since != 0 {
-		cmd.Since = first.Since
-	}
-	return nil
 }
 
 func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Command) error) (cmd ledger.Command, err error) {

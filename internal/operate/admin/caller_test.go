@@ -193,14 +193,25 @@ func TestACommandThatArrivesLateUndoesNoLaterDecision(t *testing.T) {
 }
 
 // A node that is cut off does not hear its client hang up.
-func TestAChangeThatIsOvertakenYieldsOnlyWhereItWas(t *testing.T) {
+func TestAChangeThatWasHeldUpYieldsWhereItWasOvertakenAndSaysSo(t *testing.T) {
+	t.Parallel()
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\na,10\nb,10\n")
 	require.NoError(t, f.client.Withdraw(t.Context(), []string{"a", "b"}))
-	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Withdraw(t.Context(), []string{"a"})) }))
-	require.NoError(t, f.client.Release(t.Context(), []string{"a", "b"}))
+	f.onCommit.Store(new(func() {
+		assert.NoError(t, f.client.Withdraw(t.Context(), []string{"a"}))
+		time.Sleep(clientPatience)
+	}))
+	assert.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "POST /catalog/release", strings.NewReader(`{"ids": ["a", "b"]}`)).Code)
 	assert.NotEqual(t, api.Available, f.mustTitle(t, "a").State)
-	assert.Equal(t, api.Available, f.mustTitle(t, "b").State)
+}
+
+func TestAWithdrawalThatIsConfirmedIsMadeThoughAReleaseOvertookIt(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Release(t.Context(), []string{"film"})) }))
+	err := f.client.Withdraw(t.Context(), []string{"film"})
+	assert.Equal(t, err != nil, f.mustTitle(t, "film").State == api.Available, err)
 }
 
 func TestABulkWithdrawalIsNotStarvedByChangesOfItsTitles(t *testing.T) {
