@@ -198,6 +198,9 @@ func (a *Archive) Lists(ctx context.Context, c disk.Copy, size uint32) bool {
 	return slices.ContainsFunc(a.ownFolders(), func(folder string) bool { return a.has(ctx, objectOf(folder, c), size) })
 }
 
+// Lost reports whether a read failed because every folder answered that it has no sound object.
+func Lost(err error) bool { return errors.Is(err, disk.ErrMissing) || errors.Is(err, disk.ErrCorrupt) }
+
 func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, size uint32, hear func()) ([]byte, error) {
 	var failure error
 	for _, folder := range folders {
@@ -206,7 +209,9 @@ func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, si
 			a.read.Add(float64(size))
 			return body, nil
 		}
-		failure = cmp.Or(failure, err)
+		if failure == nil || Lost(failure) && !Lost(err) { // a folder that fails may still have it
+			failure = err
+		}
 	}
 	return nil, fmt.Errorf("read %s from the archive: %w", c.Key, cmp.Or(failure, disk.ErrMissing))
 }

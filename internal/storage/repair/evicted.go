@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
@@ -12,6 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -123,7 +123,7 @@ func (a *archiveScrubber) mend(ctx context.Context, c disk.Copy) error {
 			sleep.For(ctx, mendsAtOnce*time.Duration(record.Size)*time.Second/time.Duration(a.cfg.Rate))
 		}
 		return a.cfg.Archive.Put(ctx, c, body)
-	} else if !errors.Is(err, disk.ErrMissing) && !errors.Is(err, disk.ErrCorrupt) {
+	} else if !archive.Lost(err) {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, restoreTimeout)
