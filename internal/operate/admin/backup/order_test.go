@@ -386,3 +386,31 @@ func TestSegmentsThatWereEvictedBetweenTwoRecoveriesAreFound(t *testing.T) {
 	found := between.recovered(t, nil).evictedTo(t, between.origin.History, lost.backUp(t))
 	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, found) })
 }
+
+func TestARecoveryAfterAReturnToSnapshotsTakesNoObjectOfTheLostMedia(t *testing.T) {
+	c := empty().must(t, add(sourced("other", "/o")))
+	old := c.snapshot(t)
+	c.must(t, add(sourced("a", "/first-cut")))
+	back := c.rolledBack(t, old).must(t, add(sourced("a", "/second-cut")))
+	found := back.recovered(t, nil).evictedTo(t, c.origin.History, back.backUp(t))
+	known.Bug(t, func(t require.TestingT) { require.Zero(t, found) })
+}
+
+func TestAWithdrawalAfterAnUndeletionOutlivesASurvivorsDeletion(t *testing.T) {
+	lost := empty().must(t, add(sourced("a", "/a"))).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
+	survivor := lost.recovered(t, lost.snapshot(t))
+	note, err := lost.must(t, add(sourced("a~2", "/a"))).must(t, withdraw("a", true)).Restrictions()
+	require.NoError(t, err)
+	require.True(t, note.Titles["a"].Withdrawn)
+	_, err = survivor.target(keyOf(1)).Restrict(note.Titles)
+	require.NoError(t, err)
+	title := survivor.must(t, add(sourced("a~2", "/a"))).current(t, "a")
+	known.Bug(t, func(t require.TestingT) { require.True(t, title.Withdrawn) })
+}
+
+func TestAWithdrawnRevisionWhoseSuccessorWasDeletedIsRestored(t *testing.T) {
+	lost := empty().must(t, add(sourced("a", "/a"))).must(t, withdraw("a", true))
+	next := lost.recovered(t, nil).must(t, remove("a~2"))
+	restored := next.merge(t, lost.backUp(t), keyOf(1))
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, restored.Titles) })
+}

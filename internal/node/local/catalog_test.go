@@ -1,0 +1,39 @@
+package local
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func TestAnUnchangedCatalogueKeepsRestoredValues(t *testing.T) {
+	m := &machine{Config: Config{Dir: t.TempDir(), Catalog: &api.Catalog{CSV: []byte("id\na\n")}, Notes: io.Discard}}
+	keepsValues := func(history string) bool {
+		kept := make(chan bool, 1)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var reply any = api.Cluster{History: history, Titles: 1, Version: int(member.Newest)}
+			if r.Method == http.MethodPost {
+				kept <- r.URL.Query().Has("keep_values")
+				reply = api.ImportEvent{Result: &api.ImportResult{Unchanged: 1}}
+			}
+			assert.NoError(t, json.NewEncoder(w).Encode(reply))
+		}))
+		defer server.Close()
+		require.NoError(t, m.importCatalog(t.Context(), api.New(server.URL, "token")))
+		require.Len(t, kept, 1)
+		return <-kept
+	}
+	require.False(t, keepsValues("first"))
+	require.True(t, keepsValues("first"))
+	kept := keepsValues("recovered")
+	known.Bug(t, func(t require.TestingT) { require.True(t, kept) })
+}
