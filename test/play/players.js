@@ -32,10 +32,16 @@ export const players = {
       const hls = new Hls({ startPosition: from });
       // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
       const harmless = [Hls.ErrorDetails.BUFFER_STALLED_ERROR, Hls.ErrorDetails.INTERNAL_ABORTED];
+      let soughtTo = from;
+      video.addEventListener("seeking", () => {
+        soughtTo = video.currentTime;
+      });
       hls.on(Hls.Events.ERROR, (_, { details, error, bufferInfo: ahead }) => {
-        // After a seek it also nudges a video that has stalled on its last frames, with no hole in sight.
-        const starved = ahead && ahead.len < 2 && (ahead.nextStart ?? Infinity) - ahead.end > 2;
-        if (harmless.includes(details) || (details === Hls.ErrorDetails.BUFFER_NUDGE_ON_STALL && starved)) return;
+        // Once a seek has left it two ranges, it nudges any video that waits: for its decoder just after a seek, or
+        // for a cold segment. Neither is a flaw of the media. A gap that is shorter than a segment is.
+        const waits = ahead && (video.currentTime - soughtTo < 0.5 || ahead.len < 2);
+        const idle = waits && (ahead.nextStart ?? Infinity) - ahead.end > 3.5;
+        if (harmless.includes(details) || (details === Hls.ErrorDetails.BUFFER_NUDGE_ON_STALL && idle)) return;
         fail(`${details}: ${error}`);
       });
       hls.attachMedia(video);

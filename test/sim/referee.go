@@ -166,7 +166,12 @@ func (r *referee) noteSlots(pace gate.Pace, suspended bool) {
 func (r *referee) waitedInLine(v *viewer) bool {
 	last, ran := r.slotless[v.key]
 	_, playsOn := r.records[v.key.At(v.key.Index-1)]
-	return (v.starting || !playsOn) && (!ran || float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp))
+	if !v.starting && playsOn {
+		return false
+	} else if !ran { // it is still at the coordinator, which only busy workers excuse
+		return !slices.ContainsFunc(r.world.nodes, func(n *node) bool { return n.process != nil && len(n.process.worker.tasks) == 0 })
+	}
+	return float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp)
 }
 
 // refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited in line.
