@@ -146,6 +146,7 @@ func TestANodeThatStartsOrWakesWithoutAMajorityServesNothing(t *testing.T) {
 	other, n := s.Nodes[1], s.Nodes[2]
 	refuses := func() {
 		n.Get("/titles/withdrawn/360p/index.m3u8").Refused(t)
+		n.Segment(opening("kept")).Refused(t)
 		_, err := n.API.StaleTitle(t.Context(), "withdrawn")
 		require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)
 		status, err := n.API.Cluster(t.Context())

@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -126,6 +127,12 @@ func TestASidecarThatNamesAnotherLanguageHasChanged(t *testing.T) {
 	title := movedTo(in("en"), location)
 	assert.NoError(t, e.CheckSidecars(t.Context(), title, in("en")))
 	assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, in("fr")), encode.ErrSource)
+
+	t.Log("it had none, and the encoder has changed too")
+	unnamed, named := movedTo(in(""), location), in("fr")
+	named.Build += "+"
+	err := e.CheckSidecars(t.Context(), unnamed, named)
+	known.Bug(t, func(t require.TestingT) { assert.ErrorIs(t, err, encode.ErrSource) })
 }
 
 func TestSidecarsInABucket(t *testing.T) {
