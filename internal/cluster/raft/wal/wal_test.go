@@ -156,7 +156,9 @@ func TestRotCostsTheLogItsStandingAsAWitness(t *testing.T) {
 		for _, name := range files {
 			data, err := os.ReadFile(name)
 			require.NoError(t, err)
-			require.NoError(t, os.WriteFile(name, bytes.Replace(data, fmt.Appendf(nil, "entry %03d", rotten), []byte("entry ???"), 1), 0o600))
+			text, rot := fmt.Appendf(nil, "entry %03d", rotten), []byte("entry ???")
+			data = bytes.ReplaceAll(data, inverted(text), rot) // a segment's last record would be mended from its shadow
+			require.NoError(t, os.WriteFile(name, bytes.Replace(data, text, rot, 1), 0o600))
 		}
 		for range 2 {
 			l, err := Open(vfs.Default, dir, 2<<10)
