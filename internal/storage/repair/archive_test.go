@@ -168,8 +168,8 @@ func staysUntilReadBack(t *testing.T, c archived) {
 	for _, fault := range []buckettest.Fault{buckettest.Dropping, buckettest.Garbling} {
 		c.bucket.Fail(fault)
 		c.leave(0, 1, 2, 3)
-		require.Eventually(t, func() bool { c.Assess(); return c.Room().ArchiveFault != "" }, patience, poll)
-		require.Contains(t, c.Room().ArchiveFault, "read back")
+		// A stall of the server may be reported first.
+		require.Eventually(t, func() bool { c.Assess(); return strings.Contains(c.Room().ArchiveFault, "read back") }, patience, poll)
 		never(t, func() bool { return c.Ledger.Evicted() > 0 || c.swept() > 0 }, 300*poll)
 	}
 	c.bucket.Fail(buckettest.Sound)
