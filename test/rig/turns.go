@@ -4,6 +4,7 @@ package rig
 
 import (
 	"fmt"
+	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -16,38 +17,41 @@ import (
 )
 
 // Tests of whole clusters hold real deadlines, and "go test ./..." runs a package on every core.
-// So the packages that use the rig take turns, and begin after the others.
+// So the packages that use the rig take turns, and begin after the others. Their tests begin one by
+// one, since a cluster that starts takes several times the CPU of one that runs.
 
-// othersEnd is about how long the other packages take on 32 cores.
-const othersEnd = 4 * time.Minute
+// idleWait bounds a test's wait for idle cores, which other programs may never leave.
+const idleWait = 10 * time.Second
 
 // turns is how many packages run at once.
 var turns = max(1, runtime.NumCPU()/12)
 
 // takeTurn waits for this package's turn.
 func takeTurn() (end func()) {
-	favoured := raisePriority()
+	raisePriority()
 	badge, err := net.Listen("unix", badgeOf(os.Getpid()))
 	if err != nil {
 		panic(err)
 	}
-	for giveUp := time.Now().Add(othersEnd); othersRun() && time.Now().Before(giveUp); {
+	for othersRun() {
 		time.Sleep(time.Second)
 	}
-	for {
-		for turn := range turns {
-			// An abstract socket is a lock that ends with its process. The parent is this "go test".
-			if lock, err := net.Listen("unix", fmt.Sprintf("@wick-rig-%d-%d", os.Getppid(), turn)); err == nil {
-				if !favoured {
-					awaitIdleCores()
-				}
-				return func() {
-					lock.Close()
-					badge.Close()
-				}
+	turn := lock("turn", turns)
+	return func() {
+		turn.Close()
+		badge.Close()
+	}
+}
+
+// lock waits for one of so many locks of a name, which the packages of this "go test" share.
+// An abstract socket is a lock that ends with its process.
+func lock(name string, count int) io.Closer {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		for i := range count {
+			if held, err := net.Listen("unix", fmt.Sprintf("@wick-rig-%d-%s-%d", os.Getppid(), name, i)); err == nil {
+				return held
 			}
 		}
-		time.Sleep(200 * time.Millisecond)
 	}
 }
 
@@ -73,20 +77,19 @@ func othersRun() bool {
 
 // raisePriority favours this process and all that it starts, if it may. A priority belongs to a
 // thread, so the process starts afresh from the one that has it.
-func raisePriority() (raised bool) {
+func raisePriority() {
 	const nice = -10
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	if priority, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0); err == nil && 20-priority <= nice {
-		return true
+		return
 	}
 	if self, err := os.Executable(); err == nil && syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice) == nil {
 		_ = syscall.Exec(self, os.Args, os.Environ()) // it returns only if it fails
 	}
-	return false
 }
 
-// awaitIdleCores waits, for a minute at most, until half the machine is idle.
+// awaitIdleCores waits until half the machine has been idle for half a second.
 func awaitIdleCores() {
 	sample := func() (idle, busy int) {
 		var user, nice, system int
@@ -94,7 +97,7 @@ func awaitIdleCores() {
 		_, _ = fmt.Sscanf(string(stat), "cpu %d %d %d %d", &user, &nice, &system, &idle)
 		return idle, user + nice + system
 	}
-	for giveUp := time.Now().Add(Patience); time.Now().Before(giveUp); {
+	for giveUp := time.Now().Add(idleWait); time.Now().Before(giveUp); {
 		idleBefore, busyBefore := sample()
 		time.Sleep(500 * time.Millisecond)
 		if idle, busy := sample(); idle-idleBefore >= busy-busyBefore {
@@ -111,4 +114,6 @@ func Parallel(t *testing.T) {
 	t.Parallel()
 	seats <- struct{}{}
 	t.Cleanup(func() { <-seats })
+	defer lock("door", 1).Close()
+	awaitIdleCores()
 }
