@@ -64,11 +64,14 @@ player tests. The loop devices keep a real file system under the tests that are 
 Starts then took up to 7 s. No limit was changed. The packages that run clusters now take turns, at a
 raised priority.
 
-**Taking turns left two crowds.** Samples of a whole run on 32 cores, one a second, showed the machine
-a quarter busy for most of it, and full at two kinds of moment. The first two packages stopped waiting
-after four minutes, and shared 80 s with the encoder's tests. And each package started eight clusters in
-one instant, beside another package's deadlines. The wait now has no end, and tests begin one by one,
-each once half the machine is idle. No test's own limits or load changed.
+**Taking turns left three crowds.** Samples of a whole run on 32 cores, one a second, showed the machine
+a quarter busy for most of it, and full at three kinds of moment:
+- The first two packages stopped waiting after four minutes, and shared 80 s with the encoder's tests.
+- Each package started eight clusters in one instant, beside another package's deadlines.
+- Seven packages use 12 to 22 cores for a while. Which package ran beside each was left to chance.
+
+The wait now has no end. Tests begin one by one, each once half the machine is idle, and those seven
+packages run alone. No test's own limits or load changed.
 
 **A stalled coordinator can still commit.** The test of a frozen disk expected the next record to have a
 new epoch. But the followers are a majority without the leader, and saved the segment before anyone

@@ -31,13 +31,18 @@ const Patience = 60 * time.Second
 var scratch string // holds the binary
 
 // Main runs a package's tests. Call it from TestMain.
-func Main(m *testing.M) {
+func Main(m *testing.M) { run(m, 1) }
+
+// MainAlone is Main for a package that can fill half the machine or more. No other runs beside it.
+func MainAlone(m *testing.M) { run(m, turns) }
+
+func run(m *testing.M, share int) {
 	if scratch = os.Getenv(parentScratch); scratch != "" {
 		build = func() (string, error) { return filepath.Join(scratch, "wick"), nil }
 		m.Run()
 		return
 	}
-	defer takeTurn()()
+	defer takeTurns(share)()
 	var err error
 	if scratch, err = os.MkdirTemp("", "wick-rig-"); err != nil {
 		panic(err)

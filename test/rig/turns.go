@@ -4,7 +4,6 @@ package rig
 
 import (
 	"fmt"
-	"io"
 	"net"
 	"os"
 	"path/filepath"
@@ -26,8 +25,8 @@ const idleWait = 10 * time.Second
 // turns is how many packages run at once.
 var turns = max(1, runtime.NumCPU()/12)
 
-// takeTurn waits for this package's turn.
-func takeTurn() (end func()) {
+// takeTurns waits until this package has so many of the turns.
+func takeTurns(count int) (end func()) {
 	raisePriority()
 	badge, err := net.Listen("unix", badgeOf(os.Getpid()))
 	if err != nil {
@@ -36,22 +35,32 @@ func takeTurn() (end func()) {
 	for othersRun() {
 		time.Sleep(time.Second)
 	}
-	turn := lock("turn", turns)
+	unlock := lock("turn", count, turns)
 	return func() {
-		turn.Close()
+		unlock()
 		badge.Close()
 	}
 }
 
-// lock waits for one of so many locks of a name, which the packages of this "go test" share.
+// lock waits for some of the locks of a name, which the packages of this "go test" share.
 // An abstract socket is a lock that ends with its process.
-func lock(name string, count int) io.Closer {
+func lock(name string, count, of int) (unlock func()) {
+	var held []net.Listener
+	unlock = func() {
+		for _, l := range held {
+			l.Close()
+		}
+		held = nil
+	}
 	for ; ; time.Sleep(50 * time.Millisecond) {
-		for i := range count {
-			if held, err := net.Listen("unix", fmt.Sprintf("@wick-rig-%d-%s-%d", os.Getppid(), name, i)); err == nil {
-				return held
+		for i := range of {
+			if l, err := net.Listen("unix", fmt.Sprintf("@wick-rig-%d-%s-%d", os.Getppid(), name, i)); err == nil {
+				if held = append(held, l); len(held) == count {
+					return unlock
+				}
 			}
 		}
+		unlock()
 	}
 }
 
@@ -114,6 +123,6 @@ func Parallel(t *testing.T) {
 	t.Parallel()
 	seats <- struct{}{}
 	t.Cleanup(func() { <-seats })
-	defer lock("door", 1).Close()
+	defer lock("door", 1, 1)()
 	awaitIdleCores()
 }

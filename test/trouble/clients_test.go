@@ -17,7 +17,7 @@ import (
 	"github.com/wick-cluster/wick/test/trouble"
 )
 
-func TestMain(m *testing.M) { rig.Main(m) }
+func TestMain(m *testing.M) { rig.MainAlone(m) }
 
 const (
 	troubleLength = 12 * time.Second
