@@ -77,7 +77,7 @@ func TestBenchAndCheckSignTheirURLs(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--signed"}, BytesScale: 0.005})
 	path := filepath.Join(t.TempDir(), "run.rec")
-	wick(t, "bench", "--premiere", "3", "--premiere-at", "0s", "--premiere-over", "1s", "--ramp", "0s", "--duration", "5s", "--record", path, "--cluster", clusterFile(c))
+	wick(t, "bench", "--seed", "1", "--premiere", "3", "--premiere-at", "0s", "--premiere-over", "0s", "--ramp", "0s", "--duration", "5s", "--record", path, "--cluster", clusterFile(c))
 	rec, err := record.Load(path)
 	require.NoError(t, err)
 	require.Empty(t, rec.Faults)

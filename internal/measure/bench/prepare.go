@@ -191,18 +191,20 @@ func premiereTitle(c *Config, titles []title) (*title, error) {
 	return &titles[i], nil
 }
 
-// importPremiere adds the crowd's title just before the crowd comes.
-func (r *run) importPremiere(ctx context.Context) error {
-	s := r.script
-	if s.Premiere.Viewers == 0 || s.Premiere.Title != "" ||
-		!sleep.For(ctx, time.Until(r.log.began.Add(s.Ramp+s.Premiere.At-premiereNotice))) {
+// importTime is when the crowd's title is imported, a little before the crowd comes. If it is negative,
+// the run must not begin until that is done.
+func (s *script) importTime() time.Duration { return s.Ramp + s.Premiere.At - premiereNotice }
+
+// importPremiere adds the crowd's title, if it is a new one.
+func (s *script) importPremiere(ctx context.Context, node func() *api.Client) error {
+	if s.Premiere.Viewers == 0 || s.Premiere.Title != "" {
 		return nil
 	}
 	rows := api.Catalog{CSV: fmt.Appendf(nil, "id,duration\n%s,%.0f\n", s.premiere.id, premiereLength.Seconds())}
 	var err error
 	for range 20 {
 		call, cancel := context.WithTimeout(ctx, time.Second)
-		_, err = r.balancer.other(nil).api.Import(call, rows, nil)
+		_, err = node().Import(call, rows, nil)
 		cancel()
 		if err == nil || !sleep.For(ctx, retryPause) {
 			return nil

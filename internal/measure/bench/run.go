@@ -70,6 +70,11 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 			return nil, err
 		}
 		measured = &record.Cluster{SavedBefore: saved, Offered: s.offered(saved)}
+		if s.importTime() < 0 {
+			if err := s.importPremiere(ctx, func() *api.Client { return client }); err != nil {
+				return nil, err
+			}
+		}
 	}
 	began, err := r.beginning(ctx)
 	if err != nil {
@@ -154,7 +159,11 @@ func (r *run) play(ctx context.Context, sessions []*session, slots int) (*record
 	if c.Shard == 0 {
 		helpers.Go(func() { r.watcher.followEpochs(background) })
 		players.Go(func() { r.watcher.measure(ctx, r.log.record.Cluster, slots) })
-		players.Go(func() { importErr = r.importPremiere(ctx) })
+		players.Go(func() {
+			if at := r.script.importTime(); c.Premiere.Viewers > 0 && at >= 0 && sleep.For(ctx, time.Until(r.log.began.Add(at))) {
+				importErr = r.script.importPremiere(ctx, func() *api.Client { return r.balancer.other(nil).api })
+			}
+		})
 	}
 	shard := record.Shard{Number: c.Shard}
 	players.Go(func() { shard.Cores = r.ownCores(ctx) })

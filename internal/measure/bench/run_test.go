@@ -259,3 +259,20 @@ func TestAnInterruptedRunKeepsItsRecord(t *testing.T) {
 	assert.Less(t, report.Seconds, 10.0)
 	assert.InEpsilon(t, benchtest.Nodes*benchtest.Slots, report.LiveSlots, 0.5)
 }
+
+func TestACrowdsTitleIsImportedBeforeItComes(t *testing.T) {
+	t.Parallel()
+	for at, beforeTheRun := range map[time.Duration]bool{0: true, premiereNotice: false} {
+		cluster, c := benchtest.New(t), shortRun()
+		c.Viewers, c.Ramp, c.Duration, c.Premiere = 0, 0, at+time.Millisecond, Premiere{Viewers: 1, At: at}
+		var imported atomic.Bool
+		cluster.Break(func(_ int, _ http.ResponseWriter, r *http.Request) bool {
+			imported.CompareAndSwap(false, r.URL.Path == "/api/v1/catalog")
+			return false
+		})
+		c.OnBegin = func(time.Time) { assert.Equal(t, beforeTheRun, imported.Load(), at) }
+		_, err := Run(t.Context(), cluster.Client(), c)
+		require.NoError(t, err)
+		assert.True(t, imported.Load(), at)
+	}
+}
