@@ -8,6 +8,6 @@
 
 **Fix.** The origin decides for each request, in `isNewcomer`. Only one to which nobody can be playing on, or whose player says `su` without `bs` and was not just given the segment before, is refused for a hold-up.
 
-**Test.** `TestOnlyAStartThatIsHeldUpIsRefused`.
+**Test.** `TestOnlyAStartIsRefusedAndWithItsTrueReason`.
 
 **Cost.** A new viewer without CMCD who resumes just after a saved segment waits as a watcher does. The two requests are the same bytes, so no rule can refuse one and hold the other.

@@ -8,6 +8,6 @@
 
 **Fix.** The coordinator names the restated segments whose predecessor is saved by now or waited for, and their requests wait as a watcher's do. A rebuild reads the ledger like any other request. `Waiter.newcomer` decides for both.
 
-**Test.** `TestASegmentThatFollowsAnotherRequestIsNoNewcomers`, `TestOnlyAStartThatIsHeldUpIsRefused` and `TestASeekToALostSegmentIsRefusedIfItIsHeldUp`.
+**Test.** `TestASegmentThatFollowsAnotherRequestIsNoNewcomers`, `TestOnlyAStartIsRefusedAndWithItsTrueReason` and `TestASeekToALostSegmentIsRefusedIfItIsHeldUp`.
 
 **Cost.** One more field in the coordinator's answers, which older nodes pass over. A seek without CMCD to just after a segment that a stranger waits for is not refused.

@@ -4,7 +4,7 @@
 
 | bug | how it shows now | why it stays |
 |---|---|---|
-| A start's own encode takes over 3 s. | It is late, and not refused. | The refusal is one condition in `Table.refusal`. But in an earlier try, ffmpeg skipped the segment that got 503 unless it was told to reconnect, so a late opening would become a missing one. Every test that plays real video on busy cores would also need a retry, and no player was shown to get through. |
+| The player is ffmpeg, and a start's own encode takes over 3 s. | It is late, and not refused. | ffmpeg skips a segment that gets 503, so a late opening would become a missing one. See [the fix for other players](a-slow-encode-made-a-start-late.md). |
 | One of five nodes loses a quarter of its packets. | It was ready for 17 of 40 pairs of starts. Of those, 5 warm ones were late, and 14 cold ones got 503, 4 of them late. | Nothing bounds the fetch of a saved segment, and a stricter `/readyz` would take every node out in an election. |
 | 200 nodes run on 5 cores. | They were not ready in 150 s. | The machine is too small. A start whose node did not run between 2.5 and 3 s is then held, since a refusal would be late too. |
 | A CDN holds the openings. | 60 viewers get the whole ladder on slots for 24. | For a minute they send what a crawler of playlists does. Holding slots for them would let such a crawler shut the door. |

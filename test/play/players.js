@@ -5,7 +5,8 @@
  * @property {(language: string) => void} hear
  * @property {(language: string) => void} read
  * @property {() => void} surround chooses 5.1, as a home cinema does
- * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void) => Promise<Player>} Opener
+ * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void, slow: boolean) => Promise<Player>} Opener
+ *   With slow, starts are expected to be refused, and the player is set up as docs/http.md says for that.
  */
 
 /**
@@ -23,12 +24,21 @@ function library(path, name) {
   });
 }
 
+/**
+ * Reports whether a request was refused only because its encode is slow. A player is to ask again.
+ * @param {unknown} request
+ */
+const stillEncoding = (request) =>
+  request instanceof XMLHttpRequest &&
+  request.status === 503 &&
+  new TextDecoder().decode(request.response).includes("still being encoded");
+
 /** Each loads its library, and gives the function that starts playback. @type {Record<string, () => Promise<Opener>>} */
 export const players = {
   async "hls.js"() {
     /** @type {typeof import("hls.js").default} */
     const Hls = await library("hls.js/dist/hls.js", "Hls");
-    return async (video, url, from, fail) => {
+    return async (video, url, from, fail, slow) => {
       const hls = new Hls({ startPosition: from });
       // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
       const harmless = [Hls.ErrorDetails.BUFFER_STALLED_ERROR, Hls.ErrorDetails.INTERNAL_ABORTED];
@@ -36,7 +46,8 @@ export const players = {
       video.addEventListener("seeking", () => {
         soughtTo = video.currentTime;
       });
-      hls.on(Hls.Events.ERROR, (_, { details, error, bufferInfo: ahead }) => {
+      hls.on(Hls.Events.ERROR, (_, { details, error, bufferInfo: ahead, fatal, networkDetails }) => {
+        if (!fatal && (slow || stillEncoding(networkDetails))) return;
         // Once a seek has left it two ranges, it nudges any video that waits: for its decoder just after a seek, or
         // for a cold segment. Neither is a flaw of the media. A gap that is shorter than a segment is.
         const waits = ahead && (video.currentTime - soughtTo < 0.5 || ahead.len < 2);
@@ -59,8 +70,9 @@ export const players = {
 
   async shaka() {
     const shaka = await library("shaka-player/dist/shaka-player.compiled.js", "shaka");
-    return async (video, url, from, fail) => {
+    return async (video, url, from, fail, slow) => {
       const player = new shaka.Player();
+      if (slow) player.configure("streaming.retryParameters.maxAttempts", 5);
       player.addEventListener("error", (/** @type {CustomEvent} */ event) => fail(JSON.stringify(event.detail)));
       await player.attach(video);
       await player.load(url, from);

@@ -7,8 +7,9 @@ import { players } from "./players.js";
  * @param {string} name of the player
  * @param {string} url
  * @param {number} from seconds
+ * @param {boolean} slow its first encode takes longer than a start may
  */
-export async function start(name, url, from) {
+export async function start(name, url, from, slow = false) {
   const open = await players[name]?.();
   if (!open) throw new Error(`no player ${name}`);
   const video = document.body.appendChild(Object.assign(document.createElement("video"), { autoplay: true }));
@@ -21,9 +22,10 @@ export async function start(name, url, from) {
   const elapsed = () => (performance.now() - began) / 1000;
   /** @type {Promise<number>} */
   const picture = new Promise((resolve) => video.requestVideoFrameCallback(() => resolve(elapsed())));
-  const player = await open(video, url, from, (why) => {
+  const fail = (/** @type {unknown} */ why) => {
     failure = why;
-  });
+  };
+  const player = await open(video, url, from, fail, slow);
 
   /**
    * Gives the seconds since the start at which something came true.
@@ -131,4 +133,15 @@ export async function climb(name, url, from) {
       `${name.split("/").slice(-2).join("/")} ${Math.round(startTime - began)}+${Math.round(duration)} ms`,
   );
   return { picture: await picture, settled, requests: requests.slice(0, 16) };
+}
+
+/**
+ * Plays a title whose first encode is slow to its end, and gives the number of frames that were decoded.
+ * @param {string} name
+ * @param {string} url
+ */
+export async function waitForOpening(name, url) {
+  const { video, until } = await start(name, url, 0, true);
+  await until(() => video.ended);
+  return video.getVideoPlaybackQuality().totalVideoFrames;
 }

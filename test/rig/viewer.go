@@ -45,6 +45,7 @@ type Reply struct {
 
 // Get fetches a URL. It is safe on any goroutine. It hashes a segment of video as it arrives and does not
 // keep it: under the race detector, holding a few hundred stalls the whole test for seconds.
+// It asks again, on the same clock, for a start that is refused only because its encode is slow.
 func Get(ctx context.Context, url string) Reply { return get(ctx, url, false) }
 
 // Download is Get, but keeps any body.
@@ -58,12 +59,15 @@ func get(ctx context.Context, url string, keep bool) (r Reply) {
 		r.Err = err
 		return r
 	}
-	response, err := client.Do(request)
-	if err != nil {
-		r.Err = err
-		return r
+	for giveUp := time.Now().Add(Patience); time.Now().Before(giveUp); {
+		response, err := client.Do(request)
+		if err != nil {
+			return Reply{URL: url, Err: err}
+		}
+		if r.read(response, keep); r.Status != http.StatusServiceUnavailable || !bytes.Contains(r.Body, []byte("still being encoded")) {
+			break
+		}
 	}
-	r.read(response, keep)
 	return r
 }
 
@@ -71,6 +75,7 @@ func (r *Reply) read(response *http.Response, keep bool) {
 	defer response.Body.Close()
 	r.Status, r.Header, r.Led = response.StatusCode, response.Header, response.Request.Response != nil
 	hash := sha256.New()
+	r.Body = nil
 	if keep || r.Header.Get("Content-Type") != "video/mp4" || !strings.HasSuffix(response.Request.URL.Path, ".m4s") {
 		r.Body, r.Err = io.ReadAll(io.TeeReader(response.Body, hash))
 		r.Size = len(r.Body)

@@ -174,13 +174,21 @@ func (r *referee) waitedInLine(v *viewer) bool {
 	return float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp)
 }
 
-// refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited in line.
+// isEncodedLate reports whether a start's segment has had a slot, and its time is all but up by its origin's clock.
+func (r *referee) isEncodedLate(v *viewer) bool {
+	last, ran := r.slotless[v.key]
+	return ran && last != math.MaxInt64 && float64(r.world.now-v.since)*v.origin.clockRate > float64(wire.AnswerWithin+wire.SlightHoldUp/3)
+}
+
+// refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited
+// in line or whose encode outlasts its time.
 func (r *referee) refused(v *viewer, reason string) {
 	w := r.world
 	if w.victim != nil && !v.unlucky {
 		w.fail(answered, "a viewer of %v was refused, with only %v at fault: %s", v.key, w.victim.id, reason)
 	}
-	if w.now > w.calm && (reason != demand.ErrHeldUp.Error() || !r.waitedInLine(v)) && (!w.sick || w.now > w.calm+failuresLast) {
+	excused := reason == demand.ErrHeldUp.Error() && r.waitedInLine(v) || reason == demand.ErrEncoding.Error() && r.isEncodedLate(v)
+	if w.now > w.calm && !excused && (!w.sick || w.now > w.calm+failuresLast) {
 		w.fail(answered, "a viewer of %v was refused after the faults ended: %s", v.key, reason)
 	}
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A newcomer may be kept past its deadline only by its own encode. Anything else is a hold-up, whatever
-// its cause, and its origin refuses it unless it hears that there was none.
+// Whatever keeps a newcomer waiting is a hold-up, but for its own encode. Its origin refuses it at its
+// deadline, and waits for the last moment only if it hears that there was none.
 
 // tellState answers a restated ask.
 func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {

@@ -56,15 +56,16 @@ static int hook(int height) {
 int av_get_cpu_flags(void) { return getenv("SCALAR") ? 0 : ((int (*)(void))dlsym(RTLD_NEXT, "av_get_cpu_flags"))(); }
 x264_t *x264_encoder_open(x264_param_t *p) {
 	if (getenv("SCALAR")) p->cpu = 0;
-	switch (hook(p->i_height)) {
+	int status = hook(p->i_height);
+	switch (status) {
 	case 1: return NULL;
 	case 2: p->analyse.i_subpel_refine = p->analyse.i_luma_deadzone[0] = p->analyse.i_luma_deadzone[1] = 0; break;
-	case 3: {
+	case 3: case 6: {
 		static struct timespec from; // encodes that share a decoder open one after another, and toil together
 		struct timespec now;
 		clock_gettime(CLOCK_MONOTONIC, &now);
-		if (now.tv_sec - from.tv_sec > 3) from = now;
-		do clock_gettime(CLOCK_MONOTONIC, &now); while ((now.tv_sec - from.tv_sec) * 1e9 + now.tv_nsec - from.tv_nsec < 2e9);
+		if (now.tv_sec - from.tv_sec > status) from = now;
+		do clock_gettime(CLOCK_MONOTONIC, &now); while ((now.tv_sec - from.tv_sec) * 1e9 + now.tv_nsec - from.tv_nsec < (status - 1) * 1e9);
 	}}
 	return ((x264_t *(*)(x264_param_t *))dlsym(RTLD_NEXT, NAME(x264_encoder_open)))(p);
 }`
@@ -75,6 +76,7 @@ const (
 	Fail       = "exit 1"
 	OtherBytes = "exit 2" // under the same parameter sets, as a new release might
 	Toil       = "exit 3" // for two seconds
+	ToilLong   = "exit 6" // for five
 	Crash      = "kill -KILL $ENCODER"
 	Hang       = "while kill -0 $ENCODER; do sleep 0.2; done"
 )

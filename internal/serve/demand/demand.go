@@ -28,6 +28,9 @@ var ErrNoWorker = errors.New("no worker is in service")
 // ErrHeldUp means that something else than its own encode has kept a start from coming in time. Its segment is still being made.
 var ErrHeldUp = errors.New("the start was held up")
 
+// ErrEncoding means that a start's own encode takes too long for it to come in time. The encode goes on.
+var ErrEncoding = errors.New("the start is still being encoded")
+
 // FailedError means that the cluster tried to make a segment and gave up for now.
 type FailedError struct{ Reason string }
 
@@ -41,6 +44,7 @@ type Hint struct {
 	Buffer      time.Duration
 	HasDeadline bool
 	Probe       bool // it wants only the headers
+	Skips       bool // it would go on without a segment that was refused
 }
 
 // Request is a request for a segment.
@@ -155,7 +159,7 @@ func (c *Client) Seen(r Request) (starts bool) {
 }
 
 // Await returns once a segment that this node's ledger lacks is saved.
-// Its errors are ErrNoMajority, ErrNoWorker, ErrHeldUp, *FailedError and that of ctx.
+// Its errors are ErrNoMajority, ErrNoWorker, ErrHeldUp, ErrEncoding, *FailedError and that of ctx.
 func (c *Client) Await(ctx context.Context, r Request) (Outcome, error) {
 	around := Around(c.Ledger, r, true)
 	return c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter { return c.table.Await(now, r, around, wake) })

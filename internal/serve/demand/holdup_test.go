@@ -12,7 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
-func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
+func TestOnlyAStartIsRefusedAndWithItsTrueReason(t *testing.T) {
 	const ms = time.Millisecond
 	for name, c := range map[string]struct {
 		hint        demand.Hint
@@ -20,20 +20,23 @@ func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 		silent      bool          // the coordinator says nothing of the job meanwhile
 		follows     bool          // the segment before is saved
 		inRun       bool          // the coordinator says that it is waited for
-		refused     bool
+		refused     error
 	}{
-		"a slow encode":               {},
-		"a slight hold-up":            {until: 400 * ms},
-		"one that ends too late":      {until: time.Second, refused: true},
-		"one that lasts":              {until: time.Hour, refused: true},
-		"one after the promised time": {from: 4 * time.Second, until: time.Hour},
-		"a viewer who is watching":    {hint: demand.Hint{Buffer: time.Second}, until: time.Hour},
+		"a slow encode": {refused: demand.ErrEncoding},
+		"a slow encode for a viewer who is watching":         {hint: demand.Hint{Buffer: time.Second}},
+		"a slow encode for one who may be watching":          {follows: true},
+		"a hold-up of a player that skips":                   {hint: demand.Hint{Skips: true}, until: time.Hour, refused: demand.ErrHeldUp},
+		"a slight hold-up":                                   {until: 400 * ms, refused: demand.ErrEncoding},
+		"one that ends too late":                             {until: time.Second, refused: demand.ErrHeldUp},
+		"one that lasts":                                     {until: time.Hour, refused: demand.ErrHeldUp},
+		"one after the promised time":                        {hint: demand.Hint{Skips: true}, from: 4 * time.Second, until: time.Hour},
+		"a viewer who is watching":                           {hint: demand.Hint{Buffer: time.Second}, until: time.Hour},
 		"one who may be watching, beside a stranger's start": {follows: true, until: time.Hour},
 		"one who has stalled":                                {hint: demand.Hint{Startup: true, Starved: true}, follows: true, until: time.Hour},
 		"one who has asked for several segments at once":     {inRun: true, until: time.Hour},
-		"a player that starts behind another's request":      {hint: demand.Hint{Startup: true}, inRun: true, until: time.Hour, refused: true},
-		"a coordinator that is silent":                       {until: time.Hour, silent: true, refused: true},
-		"and a player that says that it starts":              {hint: demand.Hint{Startup: true}, follows: true, until: time.Hour, silent: true, refused: true},
+		"a player that starts behind another's request":      {hint: demand.Hint{Startup: true}, inRun: true, until: time.Hour, refused: demand.ErrHeldUp},
+		"a coordinator that is silent":                       {until: time.Hour, silent: true, refused: demand.ErrHeldUp},
+		"and a player that says that it starts":              {hint: demand.Hint{Startup: true}, follows: true, until: time.Hour, silent: true, refused: demand.ErrHeldUp},
 		"and one who may be watching":                        {follows: true, until: time.Hour, silent: true},
 		"and one who is watching":                            {hint: demand.Hint{Buffer: time.Second}, until: time.Hour, silent: true},
 	} {
@@ -47,7 +50,7 @@ func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 			table.Hear(r.Arrived, &wire.Answers{Confirmed: r.Arrived.Sub(born)})
 			var waited, refusedAfter time.Duration
 			table.Await(r.Arrived, r, demand.Surroundings{Follows: c.follows}, func(_ demand.Outcome, err error) {
-				require.ErrorIs(t, err, demand.ErrHeldUp)
+				require.ErrorIs(t, err, c.refused)
 				refusedAfter = waited
 			})
 			for ; waited < 10*time.Second; waited += demand.TickEvery {
@@ -66,7 +69,7 @@ func TestOnlyAStartThatIsHeldUpIsRefused(t *testing.T) {
 				table.Hear(now, &word)
 				table.Tick(now)
 			}
-			require.Equal(t, c.refused, refusedAfter > 0)
+			require.Equal(t, c.refused != nil, refusedAfter > 0)
 			require.Less(t, refusedAfter, 2900*ms)
 		})
 	}

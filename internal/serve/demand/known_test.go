@@ -12,8 +12,9 @@ import (
 )
 
 // answeredInTime reports whether a request gets any answer in 3 s, while the coordinator says this of its job.
-func answeredInTime(s demand.Surroundings, word func(waited time.Duration) wire.HoldUp) (answered bool) {
+func answeredInTime(hint demand.Hint, s demand.Surroundings, word func(waited time.Duration) wire.HoldUp) (answered bool) {
 	r, born := request(), time.Now().Add(-time.Second)
+	r.Hint = hint
 	table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
 	table.Await(r.Arrived, r, s, func(demand.Outcome, error) { answered = true })
 	for waited := time.Duration(0); waited <= 3*time.Second; waited += demand.TickEvery {
@@ -26,16 +27,21 @@ func answeredInTime(s demand.Surroundings, word func(waited time.Duration) wire.
 
 func standsStill(time.Duration) wire.HoldUp { return wire.HoldUp{Key: key} }
 
+func goesOn(waited time.Duration) wire.HoldUp { return wire.HoldUp{Key: key, Ago: waited} }
+
 func TestAStartWhoseOwnEncodeIsSlowIsRefusedInTime(t *testing.T) {
-	require.True(t, answeredInTime(demand.Surroundings{}, standsStill))
+	require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{}, goesOn))
+}
+
+func TestFFmpegsStartWhoseOwnEncodeIsSlowIsAnsweredInTime(t *testing.T) {
 	known.Bug(t, func(t require.TestingT) {
-		require.True(t, answeredInTime(demand.Surroundings{}, func(waited time.Duration) wire.HoldUp { return wire.HoldUp{Key: key, Ago: waited} }))
+		require.True(t, answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn))
 	})
 }
 
 func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 	known.Bug(t, func(t require.TestingT) {
-		require.True(t, answeredInTime(demand.Surroundings{Follows: true}, standsStill))
+		require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{Follows: true}, standsStill))
 	})
 }
 

@@ -16,6 +16,8 @@ import (
 const (
 	// RefuseAfter is how long a request is held before it is refused, if it is to be.
 	RefuseAfter = wire.AnswerWithin
+	// encodeGrace is how much longer a start is held whose encode is under way, and may yet end in time.
+	encodeGrace = wire.SlightHoldUp / 2
 	// outageAfter is the time without a sign of a majority that makes an outage. It outlasts a failover.
 	outageAfter = 1500 * time.Millisecond
 	// TickEvery is how often the owner of a Table calls Tick.
@@ -63,6 +65,7 @@ type Waiter struct {
 	Starts   bool // it begins playback, as far as this node can tell
 	declared bool // its player says so, and not after a stall
 	follows  bool // a viewer may be playing on to its segment
+	skips    bool // its player would not ask again
 	wait     *wait
 	arrived  time.Time
 	wake     func(Outcome, error)
@@ -183,7 +186,7 @@ func (t *Table) join(now time.Time, ask wire.Ask, r Request, follows bool, wake 
 	}
 	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
 	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
-	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, wait: w, arrived: r.Arrived, wake: wake}
+	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, wait: w, arrived: r.Arrived, wake: wake}
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }
@@ -217,7 +220,7 @@ func (t *Table) prune(key media.Key) {
 func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(RefuseAfter - 3*TickEvery) }
 
 // refusal is the rule for a request at its deadline. Any is refused while there is no majority, or no node can make its
-// segment. A newcomer is refused whatever the cause, unless the coordinator says that only its own encode keeps it.
+// segment. A newcomer is refused whatever the cause, but a sound encode is not held against a player that would skip it.
 // After the promised time a refusal keeps no promise, so one that got that far is like a viewer who is watching.
 func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 	w, late := waiter.wait, now.Sub(waiter.arrived)-RefuseAfter
@@ -233,6 +236,8 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 		return nil
 	case waiter.newcomer() && (!told || w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp):
 		return ErrHeldUp
+	case waiter.newcomer() && late >= encodeGrace && !waiter.skips:
+		return ErrEncoding
 	}
 	return nil
 }

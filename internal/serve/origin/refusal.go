@@ -38,6 +38,7 @@ var (
 	errNoWorker   = &refusal{http.StatusServiceUnavailable, "no_worker", "no node can make and store this segment just now; wick status has the cause", "2"}
 	errFailed     = &refusal{http.StatusInternalServerError, "encode_failed", "the segment can't be made from the title's source; wick status has the cause", ""}
 	errTimeout    = &refusal{http.StatusServiceUnavailable, "timeout", "the segment was not ready in time", "1"}
+	errEncoding   = &refusal{http.StatusServiceUnavailable, "encoding", "the segment is still being encoded", "1"}
 	errInternal   = &refusal{http.StatusServiceUnavailable, "internal", "this node failed to answer; its log has the cause", "1"}
 )
 
@@ -57,6 +58,8 @@ func refusalFor(err error) *refusal {
 		return errNoMajority
 	case errors.Is(err, demand.ErrNoWorker):
 		return errNoWorker
+	case errors.Is(err, demand.ErrEncoding):
+		return errEncoding
 	case errors.Is(err, demand.ErrHeldUp), errors.Is(err, context.DeadlineExceeded), errors.Is(err, context.Canceled):
 		return errTimeout
 	default:
