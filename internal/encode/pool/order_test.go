@@ -213,9 +213,59 @@ func TestALargeJoinedFilmGivesItsOwnPicturesInAnyOrder(t *testing.T) {
 	}
 }
 
+// Samples show only that each keyframe has parameter sets. A seek meets one that has none.
 func TestAnInsertThatNoSampleHintsAtGetsItsOwnHeader(t *testing.T) {
 	t.Parallel()
-	plan := withInsert(t, "b.mkv", 23, 25, "")
+	for name, planned := range map[string]func(*testing.T) *media.Plan{
+		"H.264": func(t *testing.T) *media.Plan { return withInsert(t, "b.mkv", 23, 25, "") },
+		"HEVC":  func(t *testing.T) *media.Plan { return probe(t, newEncoder(t), sampled(t, joinedHEVC(t, true))) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e, plan := newEncoder(t), planned(t)
+			require.Zero(t, headersOf(t, plan), "the import did not read it through")
+			requireAnyOrder(t, e, plan)
+			requireLike(t, e, plan, minute)
+		})
+	}
+}
+
+// joinedHEVC is a minute in Matroska, with an insert between an import's samples. Each of its three encodes has
+// parameter sets in its first packet, and the film repeats its own before each keyframe if it is asked to.
+func joinedHEVC(t *testing.T, repeated bool) string {
+	const options = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:info=0:keyint=2:scenecut=0:bframes=0:open-gop=0"
+	var stream []byte
+	for n, part := range []string{"0:23", "23:24.5", "24.5:60"} {
+		clip := contents(t, videotest.Make(t, "a.hevc", options+[]string{"", ":signhide=1:qp=20"}[n%2], minute+",trim="+part+",setpts=PTS-STARTPTS"))
+		if sets, _, _ := bytes.Cut(clip, []byte("\x00\x00\x01\x28")); n == 1 || !repeated {
+			clip = slices.Concat(sets, bytes.ReplaceAll(clip, sets, nil))
+		}
+		stream = append(stream, clip...)
+	}
+	path := remuxed(remuxed(text("b.hevc", string(stream)), "-r 6", "c.mp4", ""), "", "d.mkv", "")(t)
+	if repeated {
+		return path
+	}
+	// The first packet's sets, which a muxer would leave to the header, become filler.
+	data, first := contents(t, path), positions(t, path)[0]
+	for at := first + 4; data[at+4]>>1 >= 32; at += 4 + int(binary.BigEndian.Uint32(data[at:])) {
+		data[at+4] = 38 << 1
+	}
+	return written(t, "e.mkv", data)
+}
+
+func TestAnImportThatDigestsALargeFileFindsAnyInsert(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, padded(t, joinedHEVC(t, false), 257<<20))
+	require.Positive(t, headersOf(t, plan))
+	requireAnyOrder(t, e, plan)
+	requireLike(t, e, plan, minute)
+}
+
+func TestAnInsertAmongKeyframesWithoutSetsGetsItsOwnHeader(t *testing.T) {
+	t.Parallel()
+	plan := probe(t, newEncoder(t), sampled(t, joinedHEVC(t, false)))
 	known.Bug(t, func(bug require.TestingT) { assert.Positive(bug, headersOf(t, plan)) })
 }
 

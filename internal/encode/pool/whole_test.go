@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
@@ -179,9 +180,15 @@ func TestZerosBetweenTheSamplesOfALargeFileAreNamed(t *testing.T) {
 	path := videotest.Make(t, "a.mp4", h264+"-g 5 -movflags faststart", picture("96:54", "5", 1500))
 	data, at := contents(t, path), positions(t, path)
 	clear(data[at[100]:at[110]])
-	_, notes, err := newEncoder(t).Probe(t.Context(), sampled(t, written(t, "b.mp4", data)))
-	require.NoError(t, err)
-	known.Bug(t, func(t require.TestingT) { assert.Contains(t, fmt.Sprint(notes), "picture is missing") })
+	said := func(size int64, replaces bool) string {
+		_, notes, err := newEncoder(t).Probe(source.Thoroughly(t.Context(), replaces), padded(t, written(t, "b.mp4", data), size))
+		require.NoError(t, err)
+		return fmt.Sprint(notes)
+	}
+	assert.Contains(t, said(257<<20, false), "picture is missing", "a file that the import digests")
+	assert.Contains(t, said(9<<30, true), "picture is missing", "a replacement")
+	unread := said(9<<30, false)
+	known.Bug(t, func(t require.TestingT) { assert.Contains(t, unread, "picture is missing") })
 }
 
 func TestAWildPacketHidesNoTruncation(t *testing.T) {

@@ -20,6 +20,9 @@ type Container struct {
 	Headers []Header `cbor:"7,keyasint,omitempty"`
 	// Counted, if set, is the time between pictures, whose own times are then passed over.
 	Counted time.Duration `cbor:"8,keyasint,omitempty"`
+	// Repeated says that the import only sampled the film, and that each keyframe it saw had parameter sets.
+	// One that has none is of another encode, and relies on those of an earlier keyframe.
+	Repeated bool `cbor:"9,keyasint,omitempty"`
 
 	// Trimmed is that of the subtitles for which the source is being opened.
 	Trimmed bool `cbor:"-"`

@@ -4,7 +4,10 @@ package demux
 
 import (
 	"bytes"
+	"errors"
+	"io"
 	"slices"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
@@ -100,6 +103,7 @@ func (s *Scan) listHeaders() error {
 	if !s.Whole && s.hintsAtJoins() {
 		return errUnsure
 	}
+	s.Container.Repeated = !s.Whole && s.Picture.heading.carried && !s.Picture.heading.bare
 	all, size := &s.Container.Headers, 0
 	for _, t := range append([]*Track{s.Picture}, s.Beside...) {
 		for _, c := range t.heading.changes {
@@ -135,6 +139,45 @@ func (f *File) head(p *libav.Packet) {
 			}
 		}
 	}
+}
+
+// Lead gives a keyframe, at which a decoder is to start, the parameter sets that it relies on and the import
+// could not list. It reads back to the last keyframe that has any, which lies after one of the import's samples.
+func (f *File) Lead(key *libav.Packet) error {
+	if !f.container.Repeated || !key.Key {
+		return nil
+	}
+	stream := f.Stream(key.Stream)
+	if sets, _ := parameterSets(stream.Codec, stream.Extradata, key.Data()); sets != nil {
+		return nil
+	}
+	earlier, err := Open(f.source, f.container, f.container.Picture)
+	if err != nil {
+		return err
+	}
+	defer earlier.Close()
+	unread := key.Position
+	return earlier.Approach(key.Time()-time.Second, func(_ time.Duration, start bool) error {
+		for end := unread; ; {
+			p, err := earlier.Next()
+			if errors.Is(err, io.EOF) {
+				break
+			} else if err != nil {
+				return err
+			}
+			if sets, _ := parameterSets(stream.Codec, stream.Extradata, p.Data()); sets != nil && p.Key && p.Position < end {
+				key.Lead = sets
+			}
+			p.Free()
+			if unread = min(unread, p.Position); p.Position >= end {
+				break
+			}
+		}
+		if key.Lead == nil && !start {
+			return ErrLate
+		}
+		return nil
+	})
 }
 
 // describedTwice reports whether a track of an MP4 has several descriptions of its samples.

@@ -1,7 +1,7 @@
 //go:build libav
 
 // Package probe examines a source and plans its title. The same file and build always give the
-// same plan, unless a thorough probe hears something that samples miss.
+// same plan, unless a thorough probe finds something that samples miss.
 package probe
 
 import (
@@ -26,7 +26,7 @@ const overhang = 90 * time.Millisecond
 // Plan examines a source. The plan has no build, and of its source only the recipe. The notes say
 // what was taken and what was left out.
 func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *media.Plan, notes []string, _ error) {
-	scan, r, film, err := examine(source, false)
+	scan, r, film, err := examine(source, false, thorough)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -69,15 +69,26 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *
 }
 
 // examine scans a source and studies its film. Where samples show damage, it starts again and reads the whole.
-func examine(source demux.Source, whole bool) (*demux.Scan, *recipe.Recipe, *film, error) {
+// So it does if it is thorough, but then it keeps to the samples unless they have missed something, so that a
+// faultless file has one plan.
+func examine(source demux.Source, whole, thorough bool) (*demux.Scan, *recipe.Recipe, *film, error) {
 	scan, err := demux.Examine(source, whole)
 	if err != nil {
 		return nil, nil, nil, err
 	}
+	if thorough && !scan.Whole {
+		all, err := demux.Examine(source, true)
+		if err != nil {
+			return nil, nil, nil, err
+		}
+		if len(all.Container.Headers) > 0 || len(all.Picture.Holes) > 0 {
+			scan = all
+		}
+	}
 	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
 	f, err := study(scan, r)
 	if scan.CanReread() && (errors.Is(err, reel.ErrEmpty) || err == nil && len(f.broken) > 0) {
-		return examine(source, true)
+		return examine(source, true, thorough)
 	}
 	return scan, r, f, err
 }

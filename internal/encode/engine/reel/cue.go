@@ -118,6 +118,9 @@ func (r *Reel) enter(s Stretch, point time.Duration, start bool, mode Mode) erro
 		r.entry = r.timeOf(key)
 	}
 	r.codec = r.file.Stream(key.Stream).Codec
+	if err := r.file.Lead(key); err != nil {
+		return err
+	}
 	if err := r.fill(s.From); err != nil {
 		return err
 	}
