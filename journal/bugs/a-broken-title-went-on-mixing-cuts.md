@@ -6,10 +6,10 @@
 
 **Cause.** While no node has a large file's sums, its store's word is taken. A reading that fails keeps no sums, so that lasted for ever.
 
-**Fix.** For a broken title, the block's whole stretch is read and held to the digest.
+**First fix.** For a broken title, the block's whole stretch was read and held to the digest. That left the store's word in force until the first reading after the upgrade had ended, to spare large titles' first viewers.
 
-**Test.** `TestTheStoresWordIsNotTakenForABrokenTitle`.
+**Fix.** The store's word is never taken for a digested file. A node reads a stretch whose sums nobody has, once for all its readers. The reading goes on if they give up, so a retry finds it further along. That also removed the special case for broken titles.
 
-**Cost.** A cold start of such a title waits for a stretch to be read.
+**Tests.** `TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre`, `TestALongStretchIsReadOnceThoughItsFirstReaderGivesUp`.
 
-**Still open.** The store's word is taken until the first reading after the upgrade ends. To read a stretch first would cost every large title's first viewers many seconds, for an edit that keeps the size, the times and the `ETag`. `TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre` shows it.
+**Cost.** After the upgrade, and until some node has read the file through, the first cold segment in each 64th of a large title waits for that stretch: 640 MiB of a 40 GiB master. On a slow store, such a start is refused and must try again, and a viewer who plays on into the next stretch can stall.
