@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/decoders"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
@@ -29,11 +30,15 @@ import (
 var selfTests = [recipe.Version + 1][]func(io.Writer) error{
 	2: {picture.SelfTest, sound.SelfTest},
 	3: {picture.TuningTest, subtitles.SelfTest},
+	4: {decoders.SelfTest},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each version of recipe,
 // oldest first: by that version, FFmpeg's release, and what it makes of fixed pictures and sound.
 func Builds() (builds []string, _ error) {
+	if err := decoders.Check(); err != nil {
+		return nil, err
+	}
 	hash := sha256.New()
 	for version := recipe.Oldest; version <= recipe.Version; version++ {
 		for _, test := range selfTests[version] {

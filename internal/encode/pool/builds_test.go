@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"bytes"
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -145,23 +146,44 @@ void *realloc(void *old, size_t size) { return __libc_realloc(old, size); }`
 	assert.NotErrorIs(t, err, encode.ErrSource)
 }
 
-// bar is a library that stands for a decoder's update, or for a machine's fault, that the build's test encode does not meet.
-const bar = `
+// barred is an encoder in which one decoder spoils pictures above a height, as after an update or on a faulty machine.
+func barred(t *testing.T, codec string, height int) *pool.Encoder {
+	const bar = `
 #include <dlfcn.h>
 #include <string.h>
+struct decoder { void *class; int level, type; const char **codec; };
 struct frame { char *data[8]; int stride[8]; void *extended; int width, height; };
-int avcodec_receive_frame(void *decoder, struct frame *f) {
-	int err = ((int (*)(void *, struct frame *))dlsym(RTLD_NEXT, "avcodec_receive_frame"))(decoder, f);
-	if (err == 0 && f->height > 16) memset(f->data[0], 200, 16 * f->stride[0]);
+int avcodec_receive_frame(struct decoder *d, struct frame *f) {
+	int err = ((int (*)(void *, struct frame *))dlsym(RTLD_NEXT, "avcodec_receive_frame"))(d, f);
+	if (err == 0 && !strcmp(*d->codec, %q) && f->height > %d) memset(f->data[0], 200, 16 * f->stride[0]);
 	return err;
 }`
+	return newEncoder(t, preloaded(t, fmt.Sprintf(bar, codec, height)))
+}
 
 func TestAnEncoderThatDecodesDifferentlyMakesNoSegment(t *testing.T) {
+	t.Parallel()
+	for codec, c := range map[string]struct{ options, refusal string }{
+		"h264":       {h264, "the decoder of h264 gives wrong pictures"},
+		"vp9":        {"-c:v libvpx-vp9 -deadline realtime", "the decoder of vp9 gives wrong pictures"},
+		"mpeg2video": {mpeg2, "the title needs the build"},
+	} {
+		t.Run(codec, func(t *testing.T) {
+			t.Parallel()
+			plan := probe(t, newEncoder(t), videotest.Make(t, "a.mkv", c.options, picture("96:54", "5", 5)))
+			_, err := tryPart(barred(t, codec, 16), plan, media.Key{}, 0)
+			require.ErrorContains(t, err, c.refusal)
+			assert.NotErrorIs(t, err, encode.ErrSource)
+		})
+	}
+}
+
+func TestADecoderThatErrsOnlyBeyondItsSamplesMakesNoSegment(t *testing.T) {
 	t.Parallel()
 	sound := newEncoder(t)
 	plan := probe(t, sound, videotest.Ordinary(t, 1))
 	right, err := tryPart(sound, plan, media.Key{}, 0)
 	require.NoError(t, err)
-	other, err := tryPart(newEncoder(t, preloaded(t, bar)), plan, media.Key{}, 0)
+	other, err := tryPart(barred(t, "h264", 100), plan, media.Key{}, 0)
 	known.Bug(t, func(t require.TestingT) { require.True(t, err != nil || bytes.Equal(right, other)) })
 }

@@ -193,6 +193,13 @@ func (f *Frame) Crop(left, top, right, bottom int) error {
 	return check(C.av_frame_apply_cropping(f.c, C.AV_FRAME_CROP_UNALIGNED))
 }
 
+// Pixels copies a picture's planes, with no padding.
+func (f *Frame) Pixels() []byte {
+	all := make([]byte, f.Geometry().Bytes())
+	C.av_image_copy_to_buffer((*C.uint8_t)(unsafe.SliceData(all)), C.int(len(all)), &f.c.data[0], &f.c.linesize[0], int32(f.c.format), f.c.width, f.c.height, 1)
+	return all
+}
+
 // Row is one line of a plane of a picture from NewPicture, with its padding.
 func (f *Frame) Row(plane, y int) []byte {
 	stride := int(f.c.linesize[plane])
