@@ -25,9 +25,7 @@ func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed 
 			return encode.Fault("it has other files of subtitles")
 		}
 		for _, f := range files {
-			// Another recipe may see a language where this one saw none.
-			other := now[slices.IndexFunc(now, f.sameFile)]
-			if f.language != other.language && (f.language != "" || title.Plan.Build == probed.Build) {
+			if other := now[slices.IndexFunc(now, f.sameFile)]; f.declared && f.language != other.language {
 				return encode.Fault("a file of subtitles names another language")
 			}
 		}
@@ -68,6 +66,7 @@ type sidecarTrack struct {
 	*recipe.Subtitles
 	rendition media.Rendition
 	language  string
+	declared  bool // the language can change while the name stays
 }
 
 func (t sidecarTrack) sameFile(other sidecarTrack) bool {
@@ -82,7 +81,7 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 	for _, listed := range plan.Tracks() {
 		t, _ := trackIn(plan, r, listed.Rendition) // the plan has it
 		if text, ok := t.(subtitles); ok && text.Sidecar != "" {
-			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition, listed.Language})
+			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition, listed.Language, r.Rules().Declared})
 		}
 	}
 	return tracks

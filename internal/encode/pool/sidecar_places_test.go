@@ -21,7 +21,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -131,8 +130,15 @@ func TestASidecarThatNamesAnotherLanguageHasChanged(t *testing.T) {
 	t.Log("it had none, and the encoder has changed too")
 	unnamed, named := movedTo(in(""), location), in("fr")
 	named.Build += "+"
-	err := e.CheckSidecars(t.Context(), unnamed, named)
-	known.Bug(t, func(t require.TestingT) { assert.ErrorIs(t, err, encode.ErrSource) })
+	assert.ErrorIs(t, e.CheckSidecars(t.Context(), unnamed, named), encode.ErrSource)
+
+	t.Log("recipe 2 went by a file's name, of which later ones make more")
+	r, err := recipe.Of(&unnamed.Plan)
+	require.NoError(t, err)
+	r.Version = 2
+	unnamed.Plan.Source.Recipe, err = r.Encode()
+	require.NoError(t, err)
+	assert.NoError(t, e.CheckSidecars(t.Context(), unnamed, named))
 }
 
 func TestSidecarsInABucket(t *testing.T) {

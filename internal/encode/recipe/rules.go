@@ -6,13 +6,15 @@ type Rules struct {
 	Decoding Decoding
 	Cues     Cues
 	Ending   Ending
+	// Declared says that a sidecar may give its own language. Otherwise only its name does.
+	Declared bool
 }
 
 // rules has a row for each version. None may change once it is released.
 var rules = [Version + 1]Rules{
-	2: {Trusting, NearbyCues, Overhanging},
-	3: {Trusting, ListedCues, Overhanging},
-	4: {Wary, TimedCues, Flush},
+	2: {Trusting, NearbyCues, Overhanging, false},
+	3: {Trusting, ListedCues, Overhanging, true},
+	4: {Wary, TimedCues, Flush, true},
 }
 
 // Rules gives those of the recipe's version.
