@@ -30,7 +30,10 @@ func TestEachMixOfAMasterIsATrackOfItsOwn(t *testing.T) {
 		"5.1 and stereo":        {mix("a.mxf", pcm, monos(8)...), "LRBBLR.. 012345.. ......LR"},
 		"stereo and 5.1":        {remuxed(mix("a.mxf", pcm, monos(8)...), "", "b.mxf", "-map 0:0 -map 0:5 -map 0:6 -map 0:1 -map 0:2 -map 0:3 -map 0:4 -map 0:7 -map 0:8"), "....LR.. LRBB..LR 0123..45"},
 		"a stream of twelve":    {mix("a.mkv", pcm, "12 channels"), "LRBBLR...... 012345...... ......LR.... ........LR.. ..........LR"},
-		"3.0 and stereo":        {mix("a.mxf", pcm+"-filter:a:3 volume=0 -filter:a:4 volume=0 -filter:a:5 volume=0", monos(8)...), "LRB..... 012..... ......LR"},
+		"sixteen with no label in MXF": {
+			mix("a.mxf", pcm, "16 channels"), "LRBBLR.......... 012345.......... ......LR........ ........LR...... ..........LR.... ............LR.. ..............LR",
+		},
+		"3.0 and stereo": {mix("a.mxf", pcm+"-filter:a:3 volume=0 -filter:a:4 volume=0 -filter:a:5 volume=0", monos(8)...), "LRB..... 012..... ......LR"},
 		"titled pairs, one on its left": {
 			mix("a.mkv", pcm+"-filter:a:1 pan=stereo|c0=c0 -metadata:s:a:0 title=Original -metadata:s:a:1 title=Interpreter", "FL+FR", "FL+FR", "FL+FR"), "LR.... ..L... ....LR",
 		},
