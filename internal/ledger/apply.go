@@ -110,7 +110,11 @@ func (t *txn) run(e *entry, result *Result) (err error) {
 	}
 	t.noteBoots(e.Boots)
 	t.void(e.Voids)
-	t.changeSettings(e.Settings)
+	settings, err := t.decideSwitches(e, result)
+	if err != nil {
+		return err
+	}
+	t.changeSettings(settings)
 	t.forgetReads()
 	if len(e.Adopt)+len(e.Claims)+len(e.Moves)+len(e.Evict) > 0 {
 		if err := t.changeRecords(e, result); err != nil {

@@ -38,7 +38,7 @@ type Command struct {
 	// IfSaved does the same, unless these revisions have just so many saved segments.
 	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
 	// Since, if set, does the same if a title that the command deletes whole was decided after this index.
-	// Its edits leave alone the values that were.
+	// Its edits leave alone the values that were, and its settings the switches.
 	Since member.LogIndex `cbor:"31,keyasint,omitempty"`
 	// Spent says which ids lost ledgers gave out.
 	Spent []Spent `cbor:"16,keyasint,omitempty"`
@@ -89,7 +89,7 @@ type Result struct {
 	Relocated []Verdict `cbor:"7,keyasint,omitempty"` // one for each relocation
 	Evicted   []Verdict `cbor:"8,keyasint,omitempty"` // one for each eviction
 
-	// Overtaken says that an edit lost to another value, which was decided after the command's Since.
+	// Overtaken says that an edit or a switch lost to another value, which was decided after the command's Since.
 	Overtaken bool `cbor:"30,keyasint,omitempty"`
 }
 

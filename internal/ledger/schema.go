@@ -18,6 +18,7 @@ const (
 	spaceSetting = 'c' // name -> value
 	spaceCounts  = 'd' // the one pair of counts: deletions, nonces
 	spaceErasing = 'e' // deleted revision that may still have records -> nothing
+	spaceSwitch  = 'g' // name of a switch -> the index at which it was last decided
 	spaceTrail   = 'h' // term -> the index of its last nonce, its first nonce
 	spaceListing = 'l' // catalogue id -> listing
 	spaceNonce   = 'n' // place in a ring -> nonce

@@ -10,7 +10,11 @@
 
 **Test.** `TestACommandThatArrivesLateUndoesNoLaterDecision`, `TestAChangeThatWasHeldUpYieldsWhereItWasOvertakenAndSaysSo`, `TestARevocationThatWasHeldUpSparesALaterToken`.
 
-**Cost.** A new field in cluster version 4. Tokens and keys had such a condition already. A late pin or pause of prewarm has none, and still applies.
+**Cost.** A new field in cluster version 4. Tokens and keys had such a condition already.
+
+**Its twins.** A late pin, drain, removal or pause of prewarm had no such condition, and a value can't serve as one: a resumption of what is not paused changes nothing. The ledger now keeps the index of each such switch's last decision, one small key for each title that was ever pinned or unpinned. A change of the members carries its asker's index to the coordinator, and an addition yields to any later removal (`TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption`, `TestAPinThatArrivesLateUndoesNoCancellation`, `TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne`).
+
+**Still open.** Until an upgrade is finished, nodes of 0.3 apply the same log, and would stop at the field. Their own changes carry no condition either (`TestAChangeThatArrivesLateDuringAnUpgradeUndoesNoLaterDecision`).
 
 **A wrong guess.** The first fix made the whole change again for a client who still waited. A machine that is cut off does not hear its clients hang up, so a second test undid withdrawals in 7 of 12 cuts.
 

@@ -150,10 +150,8 @@ func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Comm
 		}
 	}
 	seen := h.Ledger.Applied()
-	if err = work(&cmd); cmd.Decided == 0 && len(cmd.Edits)+len(cmd.Delete) > 0 && h.Ledger.Version() >= member.Version4 {
-		cmd.Since = seen
-	}
-	return cmd, err
+	err = work(&cmd)
+	return h.Ledger.Ordered(cmd, seen), err
 }
 
 // commit decides a command that rests on no setting but the caller's token, and waits until this node shows the change.

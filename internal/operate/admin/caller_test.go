@@ -273,7 +273,32 @@ func TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption(t *testing.T) {
 		resumed = f.leader.Settings("")
 	}))
 	f.serve(ctx, "POST /prewarm/pause", http.NoBody)
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, resumed, f.leader.Settings("")) })
+	require.Equal(t, resumed, f.leader.Settings(""))
+}
+
+func TestAPinThatArrivesLateUndoesNoCancellation(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	ctx, hangUp := context.WithCancel(t.Context())
+	f.onCommit.Store(new(func() {
+		hangUp()
+		require.Equal(t, http.StatusOK, f.serve(t.Context(), "POST /warm/cancel", strings.NewReader(`{"ids": ["film"]}`)).Code)
+	}))
+	require.Equal(t, http.StatusServiceUnavailable, f.serve(ctx, "POST /warm", strings.NewReader(`{"ids": ["film"]}`)).Code)
+	require.Empty(t, f.leader.Settings(ledger.WarmPrefix))
+}
+
+func TestAChangeThatArrivesLateDuringAnUpgradeUndoesNoLaterDecision(t *testing.T) {
+	f := newFollowerOf(t, member.Version3)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	ctx, hangUp := context.WithCancel(t.Context())
+	f.onCommit.Store(new(func() {
+		hangUp()
+		require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
+	}))
+	f.serve(ctx, "POST /catalog/release", strings.NewReader(`{"ids": ["film"]}`))
+	state := f.mustTitle(t, "film").State
+	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, api.Available, state) })
 }
 
 func TestAChangeIsNeverAnsweredWithTheTitleAsItWas(t *testing.T) {

@@ -115,12 +115,16 @@ func (h *Handler) pin(ctx context.Context, id string, cmd *ledger.Command) error
 	return nil
 }
 
+// unpin decides about the revisions that have no pin too, since one may be on its way.
 func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) error {
 	title, err := h.findTitle(ctx, id)
-	if err == nil {
-		h.dropPins(title, cmd)
+	if err != nil {
+		return err
 	}
-	return err
+	for revision := 1; revision <= title.ID.Revision(); revision++ {
+		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID.At(revision))})
+	}
+	return nil
 }
 
 // dropPins unpins a revision and those before it.

@@ -57,7 +57,9 @@ type follower struct {
 	onProbe, onCommit atomic.Pointer[func()]
 }
 
-func newFollower(t *testing.T) *follower {
+func newFollower(t *testing.T) *follower { return newFollowerOf(t, member.Newest) }
+
+func newFollowerOf(t *testing.T, version member.Version) *follower {
 	members, err := clusterfile.OnLoopback(3, 3, 8400)
 	require.NoError(t, err)
 	f := &follower{
@@ -80,7 +82,7 @@ func newFollower(t *testing.T) *follower {
 	})
 	server := httptest.NewServer(f.handler)
 	t.Cleanup(server.Close)
-	_, err = f.Commit(t.Context(), ledger.Command{Version: member.Newest})
+	_, err = f.Commit(t.Context(), ledger.Command{Version: version})
 	require.NoError(t, err)
 	f.url, f.client = server.URL, api.New(server.URL, f.file.Token(""))
 	return f

@@ -9,8 +9,8 @@ import (
 
 // Removed lists the nodes that have been removed, or are about to be.
 func Removed(l *ledger.Ledger) (ids []member.ID) {
-	for _, setting := range l.Settings(removedPrefix) {
-		if id, err := member.ParseID(strings.TrimPrefix(setting.Name, removedPrefix)); err == nil {
+	for _, setting := range l.Settings(ledger.RemovedPrefix) {
+		if id, err := member.ParseID(strings.TrimPrefix(setting.Name, ledger.RemovedPrefix)); err == nil {
 			ids = append(ids, id)
 		}
 	}

@@ -23,17 +23,13 @@ import (
 
 const changePath = "/v1/roster"
 
-// removedPrefix marks a node from just before its removal, for good: its id is never given out
-// again, in case its disk comes back.
-const removedPrefix = "removed/"
-
-// notice is the time between that mark and the removal, in which the node is unready but still
+// notice is the time between a node's mark and its removal, in which the node is unready but still
 // works. Afterwards it can't get a viewer a cold segment.
 const notice = 2 * time.Second
 
 // Leaving reports whether a node is about to be removed, or has been.
 func Leaving(l *ledger.Ledger, id member.ID) bool {
-	_, marked := l.Setting(removedPrefix + id.String())
+	_, marked := l.Setting(ledger.RemovedPrefix + id.String())
 	return marked
 }
 
@@ -72,6 +68,9 @@ func (r Refusal) Error() string { return string(r) }
 // errOlderCoordinator is on the wire, and must not be reworded.
 const errOlderCoordinator Refusal = "the coordinator runs an older version that does not know this change"
 
+// ErrOvertaken refuses a change that was asked for before a decision that it would undo. It is on the wire too.
+const ErrOvertaken Refusal = "another change of that node came first"
+
 type action uint8
 
 const (
@@ -86,6 +85,8 @@ const (
 type change struct {
 	Action action        `cbor:"1,keyasint"`
 	Member member.Member `cbor:"2,keyasint"`
+	// Since is how far the asker's ledger had come, from version 4. A cut can hold the change up for any time.
+	Since member.LogIndex `cbor:"3,keyasint,omitempty"`
 }
 
 type outcome struct {
@@ -104,7 +105,7 @@ func New(cfg Config) *Roster {
 
 // Add makes m a member under the next free id, and returns it with that id.
 func (r *Roster) Add(ctx context.Context, m member.Member) (member.Member, error) {
-	return r.ask(ctx, change{add, m})
+	return r.ask(ctx, change{Action: add, Member: m})
 }
 
 // Drain has a node's copies moved to others, and keeps new work from it.
@@ -123,11 +124,14 @@ func (r *Roster) Remove(ctx context.Context, id member.ID, force bool) error {
 }
 
 func (r *Roster) askOf(ctx context.Context, a action, id member.ID) error {
-	_, err := r.ask(ctx, change{a, member.Member{ID: id}})
+	_, err := r.ask(ctx, change{Action: a, Member: member.Member{ID: id}})
 	return err
 }
 
 func (r *Roster) ask(ctx context.Context, c change) (member.Member, error) {
+	if r.Ledger.Version() >= member.Version4 {
+		c.Since = r.Ledger.Applied()
+	}
 	var out outcome
 	err := r.Commit.AtLeader(ctx, func(ctx context.Context, leader member.ID) (err error) {
 		if leader == r.Net.Self() {
@@ -155,7 +159,7 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 	}
 	s := state{
 		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(),
-		stopping: r.stopping(), draining: r.marked(ledger.DrainPrefix), removed: r.marked(removedPrefix), unrecorded: r.marked(ledger.SurvivorsPrefix),
+		stopping: r.stopping(), draining: r.marked(ledger.DrainPrefix), removed: r.marked(ledger.RemovedPrefix), unrecorded: r.marked(ledger.SurvivorsPrefix),
 	}
 	id := c.Member.ID
 	switch c.Action {
@@ -164,26 +168,29 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 		if refusal != "" || slices.Contains(s.members, m) {
 			return outcome{m, refusal}, nil
 		}
+		if err := r.checkNoRemovalSince(c.Since, s); err != nil {
+			return verdict(err)
+		}
 		return outcome{Member: m}, r.Consensus.AddMember(ctx, m)
 	case drain:
 		if refusal := s.mayDrain(id); refusal != "" {
 			return outcome{Refusal: refusal}, nil
 		}
-		return outcome{}, r.mark(ctx, ledger.DrainPrefix, id, true)
+		return verdict(r.mark(ctx, c, true, ledger.DrainPrefix))
 	case undrain:
 		if !s.has(id) {
 			return outcome{Refusal: unknown(id)}, nil
 		}
 		// A removal that was cut short has left its mark.
-		return outcome{}, errors.Join(r.mark(ctx, removedPrefix, id, false), r.mark(ctx, ledger.DrainPrefix, id, false))
+		return verdict(r.mark(ctx, c, false, ledger.RemovedPrefix, ledger.DrainPrefix))
 	case remove, forceRemove:
 		if refusal := s.mayRemove(id, r.Ledger.Held(id), c.Action == forceRemove); refusal != "" {
 			if s.has(id) && slices.Contains(s.removed, id) { // by an attempt that was cut short
-				r.unmark(ctx, removedPrefix+id.String())
+				r.unmark(ctx, ledger.RemovedPrefix+id.String())
 			}
 			return outcome{Refusal: refusal}, nil
 		}
-		return verdict(r.remove(ctx, id, s))
+		return verdict(r.remove(ctx, c, s))
 	case stop:
 		return verdict(r.stop(ctx, id))
 	}
@@ -192,13 +199,26 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 
 // verdict tells a change that must not be made from one that should be asked for again.
 func verdict(err error) (outcome, error) {
-	if errors.Is(err, raft.ErrNoMajority) {
+	if errors.Is(err, raft.ErrNoMajority) || errors.Is(err, ErrOvertaken) {
 		return outcome{Refusal: Refusal(err.Error())}, nil
 	}
 	return outcome{}, err
 }
 
-func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
+// checkNoRemovalSince keeps a late addition from bringing back a node that was added and removed meanwhile.
+func (r *Roster) checkNoRemovalSince(since member.LogIndex, s state) error {
+	for _, id := range s.removed {
+		if at, err := r.Ledger.Switched(ledger.RemovedPrefix + id.String()); err != nil {
+			return err
+		} else if since != 0 && at > since {
+			return ErrOvertaken
+		}
+	}
+	return nil
+}
+
+func (r *Roster) remove(ctx context.Context, c change, s state) error {
+	id := c.Member.ID
 	if id == r.Net.Self() {
 		if err := r.Consensus.Resign(ctx); err != nil {
 			return err
@@ -209,7 +229,7 @@ func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), notice+unmarkPatience)
 	defer cancel()
 	if s.has(id) {
-		if err := r.mark(ctx, removedPrefix, id, true); err != nil {
+		if err := r.mark(ctx, c, true, ledger.RemovedPrefix); err != nil {
 			return err
 		}
 		if s.up.Has(id) {
@@ -217,7 +237,7 @@ func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
 		}
 		err := r.Consensus.RemoveMember(ctx, id)
 		if errors.Is(err, raft.ErrNoMajority) { // after any other error, the removal may yet be committed
-			r.unmark(ctx, removedPrefix+id.String())
+			r.unmark(ctx, ledger.RemovedPrefix+id.String())
 		}
 		if err != nil {
 			return err
@@ -226,8 +246,17 @@ func (r *Roster) remove(ctx context.Context, id member.ID, s state) error {
 	return r.set(ctx, ledger.Switch(ledger.DrainPrefix+id.String(), false), ledger.Switch(stoppingPrefix+id.String(), false))
 }
 
-func (r *Roster) mark(ctx context.Context, prefix string, id member.ID, set bool) error {
-	return r.set(ctx, ledger.Switch(prefix+id.String(), set))
+// mark turns switches of the change's node on or off, unless they have been decided otherwise since it was asked for.
+func (r *Roster) mark(ctx context.Context, c change, on bool, prefixes ...string) error {
+	cmd := ledger.Command{Since: c.Since}
+	for _, prefix := range prefixes {
+		cmd.Settings = append(cmd.Settings, ledger.Switch(prefix+c.Member.ID.String(), on))
+	}
+	result, err := r.Commit.Commit(ctx, cmd)
+	if err == nil && result.Overtaken {
+		return ErrOvertaken
+	}
+	return err
 }
 
 func (r *Roster) set(ctx context.Context, settings ...ledger.Setting) error {

@@ -2,9 +2,11 @@ package roster
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -34,21 +36,59 @@ func (l *leading) RemoveMember(ctx context.Context, id member.ID) error {
 	return ctx.Err()
 }
 
+func (l *leading) AddMember(_ context.Context, m member.Member) error {
+	l.members = append(l.members, m)
+	return nil
+}
+
 func (l *leading) Members() []member.Member             { return slices.Clone(l.members) }
 func (*leading) Joining() []member.ID                   { return nil }
 func (*leading) Barrier(context.Context) error          { return nil }
 func (*leading) Leader() (member.ID, member.Epoch)      { return 1, 1 }
 func (*leading) OnLeader(func(member.ID, member.Epoch)) {}
 
-func TestARemovalThatHasMarkedItsNodeOutlivesItsCaller(t *testing.T) {
-	ctx, interrupt := context.WithCancel(t.Context())
+// newRoster has four members, of which n4 is down.
+func newRoster(t *testing.T, onPropose func()) (*Roster, *leading) {
 	peers := peertest.New(t, 4)
-	l := &leading{ledger: ledger.OpenMemory(), members: peers.Members(), onPropose: interrupt}
-	r := New(Config{
+	l := &leading{ledger: ledger.OpenMemory(), members: peers.Members(), onPropose: onPropose}
+	return New(Config{
 		Net: peers.Net(1), Consensus: l, Commit: commit.New(l, peers.Net(1), l.ledger), Ledger: l.ledger,
 		View: func() wire.View { return wire.View{Coordinator: 1, Up: member.Set{0b1110}} },
-	})
+	}), l
+}
+
+func TestARemovalThatHasMarkedItsNodeOutlivesItsCaller(t *testing.T) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	r, l := newRoster(t, interrupt)
 	_ = r.Remove(ctx, 4, true) // nobody waits for the answer
 	require.True(t, Leaving(l.ledger, 4))
 	require.Len(t, l.members, 3)
+}
+
+func TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne(t *testing.T) {
+	n4, joiner := member.Member{ID: 4}, member.Member{Host: "h", URL: "http://127.0.0.1:1", PeerAddr: "127.0.0.1:2"}
+	undrain4 := func(r *Roster) error { return r.Undrain(t.Context(), 4) }
+	for name, c := range map[string]struct {
+		late  change
+		later func(*Roster) error
+	}{
+		"a drain":    {change{Action: drain, Member: n4}, undrain4},
+		"a removal":  {change{Action: forceRemove, Member: n4}, undrain4},
+		"an undrain": {change{Action: undrain, Member: n4}, func(r *Roster) error { return r.Drain(t.Context(), 4) }},
+		"an addition": {change{Action: add, Member: joiner}, func(r *Roster) error {
+			added, err := r.Add(t.Context(), joiner)
+			return errors.Join(err, r.Remove(t.Context(), added.ID, true))
+		}},
+	} {
+		r, l := newRoster(t, func() {})
+		_, err := l.Propose(t.Context(), ledger.Command{Version: member.Newest}.Encode())
+		require.NoError(t, err)
+		c.late.Since = l.ledger.Applied()
+		require.NoError(t, c.later(r), name)
+		settings, members := l.ledger.Settings(""), l.Members()
+
+		out, err := r.decide(t.Context(), c.late)
+		require.NoError(t, err, name)
+		assert.Equal(t, []any{ErrOvertaken, settings, members}, []any{out.Refusal, l.ledger.Settings(""), l.members}, name)
+	}
 }

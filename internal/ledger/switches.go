@@ -1,0 +1,60 @@
+package ledger
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+)
+
+// A switch is a setting that an operator turns on and off. Its value can't show that it was decided again,
+// so, as for a title's values, the ledger keeps the index of each one's last decision.
+
+var switchPrefixes = []string{WarmPrefix, DrainPrefix, RemovedPrefix, PrewarmPaused}
+
+func isSwitch(s Setting) bool {
+	return slices.ContainsFunc(switchPrefixes, func(prefix string) bool { return strings.HasPrefix(s.Name, prefix) })
+}
+
+func switchKey(name string) []byte { return append([]byte{spaceSwitch}, name...) }
+
+// Ordered gives the command a Since, if it has anything that a later decision could overtake. Seen
+// is the index that the ledger had applied when the command was asked for.
+func (l *Ledger) Ordered(c Command, seen member.LogIndex) Command {
+	if c.Decided == 0 && l.Version() >= member.Version4 && (len(c.Edits)+len(c.Delete) > 0 || slices.ContainsFunc(c.Settings, isSwitch)) {
+		c.Since = seen
+	}
+	return c
+}
+
+// Switched is the index at which a switch was last decided by a command with a Since, or zero.
+func (l *Ledger) Switched(name string) (member.LogIndex, error) {
+	at, _, err := lookup(l.db, switchKey(name), func(value []byte) (member.LogIndex, error) {
+		f := fields{rest: value}
+		at := member.LogIndex(f.number())
+		return at, f.err
+	})
+	return at, err
+}
+
+// decideSwitches gives an entry's settings, less the switches that were decided after its Since.
+func (t *txn) decideSwitches(e *entry, result *Result) (settings []Setting, _ error) {
+	if e.Since == 0 {
+		return e.Settings, nil
+	}
+	for _, s := range e.Settings {
+		if isSwitch(s) {
+			last, err := t.ledger.Switched(s.Name)
+			if err != nil {
+				return nil, err
+			} else if last > e.Since {
+				result.Overtaken = result.Overtaken || !bytes.Equal(t.settings[s.Name], s.Value)
+				continue
+			}
+			t.batch.set(switchKey(s.Name), appendNumbers(nil, uint64(t.applied)))
+		}
+		settings = append(settings, s)
+	}
+	return settings, nil
+}
