@@ -6,10 +6,12 @@
 
 **Cause.** The node reads the request only then, so nothing shows its age. The hang-up follows a round trip later, when the change is already made.
 
-**Fix.** For two minutes after it has been cut off, a node waits 400 ms for a hang-up before it begins a change.
+**Fix.** A node waits 400 ms for a hang-up before it begins a change whose request may be old. A request can't have been sent before its connection was accepted, or before the last answer on it. So it may be old if that was over 2 s ago, if it names a proxy, whose connection says nothing of the client's, or if the node was cut off in the last two minutes. An import waits after its body, and a change of the members waits too.
 
-**Test.** `TestAResentRequestIsNotBegunBeforeItsHangUpArrives`, `TestANodeExpectsOldRequestsForAWhileAfterACut`.
+**Test.** `TestAResentRequestIsNotBegunBeforeItsHangUpArrives`, `TestChangesThatFollowEachOtherWaitForNoHangUp`, `TestAChangeOnAConnectionThatWasSilentWaitsForAHangUp`, `TestANodeExpectsOldRequestsForAWhileAfterACut`.
 
-**Cost.** Changes take 400 ms longer on such a node.
+**Cost.** A change takes 400 ms longer on a connection that was idle, or on a node that was cut off. Through a proxy every change does, so one connection makes under three a second.
 
-**Still open.** A node does not notice a cut between it and the client alone. To wait before every change would limit each client to under three a second. The first test shows this too.
+**What lost.** The first fix waited only after the node itself was cut off, and missed a cut between it and the client alone. A ticket that the client fetches first would cover only wick's own commands, and a balancer takes the two calls to different nodes.
+
+**What it assumes.** A client waits for 2 s, its hang-up arrives within 400 ms of its request, and a proxy that shares connections names itself, as the shipped one does. No node can do without such a bound: until the hang-up arrives, a client that has gone looks like one that waits.

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/heard"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -182,6 +183,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set(api.ReadsHeader, strconv.Itoa(int(member.Newest)))
 	r = h.asCaller(r)
+	defer heard.Answered(r)
 	if err := h.authorize(r); err != nil {
 		h.refuse(w, r, err)
 		return

@@ -3,11 +3,13 @@ package admin
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"reflect"
 	"sync/atomic"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/heard"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
@@ -22,9 +24,11 @@ import (
 // caller is the request for which the node acts.
 type caller struct {
 	*http.Request
-	read   time.Time
-	byFile bool        // it acts by the authority of the cluster file, and rests on no token
-	begun  atomic.Bool // one of its commands is in the log, so the rest follow
+	sent    time.Time // at the earliest
+	read    time.Time
+	byFile  bool        // it acts by the authority of the cluster file, and rests on no token
+	uploads bool        // its body is read only after its first command, which decides nothing
+	begun   atomic.Bool // one of its commands is in the log, so the rest follow
 }
 
 type callerKey struct{}
@@ -42,7 +46,7 @@ func callerOf(ctx context.Context) *caller {
 // asCaller makes all that a request changes depend on its caller. A change of the members is no
 // command, so its token is checked before each attempt.
 func (h *Handler) asCaller(r *http.Request) *http.Request {
-	c := &caller{Request: r, read: time.Now(), byFile: isRecovery(r)}
+	c := &caller{Request: r, sent: heard.SentAfter(r), read: time.Now(), byFile: isRecovery(r)}
 	return r.WithContext(commit.Provided(withCaller(r.Context(), c), func() error {
 		return errors.Join(h.mayBegin(c), h.checkCaller(c))
 	}))
@@ -67,6 +71,24 @@ var (
 	errOverslept = refusal(http.StatusServiceUnavailable, "the node was paused, so the change was stopped: repeat it if it is still wanted")
 	errOvertaken = refusal(http.StatusServiceUnavailable, "the change was held up, and another came first: repeat it if it is still wanted")
 )
+
+// maxUnread is the largest body that is read though its route needs none, since a hang-up shows only after its end.
+const maxUnread = 64 << 10
+
+// awaitHangUp gives a hang-up the time to arrive, if the request may be so old that its client has gone.
+// Call it once the body has been read.
+func (h *Handler) awaitHangUp(c *caller) error {
+	if time.Since(c.sent) <= clientPatience && !h.Present.WasCutOff() {
+		return nil
+	}
+	if c.ContentLength > 0 && c.ContentLength <= maxUnread {
+		_, _ = io.Copy(io.Discard, c.Body)
+	}
+	if !sleep.For(c.Context(), hangUpTrails) {
+		return errGone
+	}
+	return nil
+}
 
 func (h *Handler) mayBegin(c *caller) error {
 	switch {
@@ -93,9 +115,9 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	c := callerOf(ctx)
-	if c != nil && !c.begun.Load() && h.Present.WasCutOff() {
-		if sleep.For(c.Context(), hangUpTrails); c.Context().Err() != nil {
-			return nil, errGone
+	if c != nil && !c.begun.Load() && !c.uploads {
+		if err := h.awaitHangUp(c); err != nil {
+			return nil, err
 		}
 	}
 	if c != nil { // a repeated attempt must find its result, even if that revoked the token

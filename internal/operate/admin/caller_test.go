@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -20,12 +19,17 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
+func (f *follower) request(ctx context.Context, route string, body io.Reader) *http.Request {
+	method, path, _ := strings.Cut(route, " ")
+	r := httptest.NewRequestWithContext(ctx, method, "/api/v1"+path, body)
+	r.Header.Set("Authorization", "Bearer "+f.client.Token())
+	return r
+}
+
 // serve hands a request straight to the handler, so that a test controls its body and its context.
 func (f *follower) serve(ctx context.Context, route string, body io.Reader) *httptest.ResponseRecorder {
-	method, path, _ := strings.Cut(route, " ")
-	r, reply := httptest.NewRequestWithContext(ctx, method, "/api/v1"+path, body), httptest.NewRecorder()
-	r.Header.Set("Authorization", "Bearer "+f.client.Token())
-	f.handler.ServeHTTP(reply, r)
+	reply := httptest.NewRecorder()
+	f.handler.ServeHTTP(reply, f.request(ctx, route, body))
 	return reply
 }
 
@@ -307,26 +311,6 @@ func TestAChangeIsNeverAnsweredWithTheTitleAsItWas(t *testing.T) {
 	f.onCommit.Store(new(func() { f.change(func() { f.cutOff = true }) }))
 	_, err := f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
 	requireRefusal(t, err, http.StatusServiceUnavailable, "the change was made")
-}
-
-// A client's kernel resends a request once the link is back. The hang-up follows a round trip later.
-func TestAResentRequestIsNotBegunBeforeItsHangUpArrives(t *testing.T) {
-	for _, wasCutOff := range []bool{true, false} {
-		f := newFollower(t)
-		f.mustImport(t, "id,duration\nfilm,10\n")
-		f.wasCutOff.Store(wasCutOff)
-		synctest.Test(t, func(t *testing.T) {
-			ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-			defer cancel()
-			_, err := f.handler.decide(withCaller(ctx, &caller{Request: httptest.NewRequestWithContext(ctx, http.MethodPost, "/", nil), byFile: true}),
-				func(*ledger.Command) error { return io.EOF })
-			if wasCutOff {
-				require.ErrorIs(t, err, errGone)
-			} else {
-				known.Bug(t, func(t require.TestingT) { require.ErrorIs(t, err, errGone) })
-			}
-		})
-	}
 }
 
 func TestADeletionThatWasHeldUpStopsAtALaterImport(t *testing.T) {

@@ -70,11 +70,16 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 	if r.ContentLength > catalog.MaxBytes {
 		return nil, tooLarge(catalog.MaxBytes)
 	}
+	c := callerOf(r.Context())
+	c.uploads = true
 	im, err := h.beginImport(r)
 	if err != nil {
 		return nil, err
 	}
-	if err := h.readRows(r, newUpload(w, r.Body), im); err != nil {
+	if err = h.readRows(r, newUpload(w, r.Body), im); err == nil {
+		err = h.awaitHangUp(c)
+	}
+	if err != nil {
 		im.End()
 		_, _ = io.CopyN(io.Discard, r.Body, catalog.MaxBytes) // or the caller may see a broken connection, and not why
 		return nil, err

@@ -64,6 +64,9 @@ func forcesRemoval(r *http.Request) bool {
 }
 
 func (h *Handler) changeRoster(r *http.Request, change func(context.Context) error) error {
+	if err := h.awaitHangUp(callerOf(r.Context())); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
 	err := change(ctx)
