@@ -12,4 +12,4 @@
 
 **Cost.** A removal takes a few seconds more, and as long as the holders need to read their copies back. The status has a new field.
 
-**Still open.** Nothing can reach the disk of a node that is removed while down. Nor can a node tell a `segments/` that is away from a disk that was emptied, for which `--wait` would wait for ever: `TestANodeIsNotClearOfATitleWhileItsCopiesAreAway`.
+**Still open.** Nothing can reach the disk of a node that is removed while down.

@@ -12,4 +12,4 @@
 
 **Cost.** An upload is tried 5 times in 2 s, and not 10 times.
 
-**Still open.** A restart forgets that minute: `TestAnUnansweredUploadIsAwaitedAfterARestart`. To wait after every start would hold up each deletion that follows one. A note of the uploads under way would be exact, for a sync before each batch, and was not tried.
+**Its twin.** A restart forgot that minute, and any upload that was under way. To wait after every start would hold up each deletion that follows one. So a node notes a title on its disk before it uploads any of it, and takes it off once the bucket has answered. The next process waits a minute for the titles that it finds there (`TestAnUnansweredUploadIsAwaitedAfterARestart`, `TestAnUploadThatAPowerCutEndedIsAwaitedForAMinuteOnce`). That costs up to two synced writes an upload, which uploads that run together share. If the disk takes no note, the upload goes on without one, since it may be what frees the disk.

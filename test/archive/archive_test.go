@@ -232,6 +232,11 @@ func TestACatalogueFiveTimesTheDisks(t *testing.T) {
 	e.requireNothingLost()
 }
 
+// forgetUploads spares a deletion the minute that it would wait for an upload which a kill happened to cut short.
+func forgetUploads(t *testing.T, n *rig.Node) {
+	rig.Run(t, "rm", "-f", filepath.Join(n.Data, "segments", "v1", "uploads.1"))
+}
+
 func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	rig.Parallel(t)
 	e := begin(t)
@@ -243,6 +248,7 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	rig.Kill(e.Nodes...)
 	for _, n := range e.Nodes {
 		rig.Run(t, "rm", "-r", filepath.Join(n.Data, "raft"), filepath.Join(n.Data, "ledger"))
+		forgetUploads(t, n)
 		n.Start()
 		rig.Await(t, n.ID+" answers", func() bool { return n.Get("/readyz").Err == nil })
 	}
@@ -263,6 +269,7 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 
 	absent, kept := e.Nodes[2], e.titles[0].Title
 	absent.Kill()
+	forgetUploads(t, absent)
 	e.Coordinator(e.Except(absent)...)
 	e.bucket.Fail(buckettest.Refusing)
 	command := []string{"catalog", "delete", "--yes"}

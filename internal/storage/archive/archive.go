@@ -31,8 +31,6 @@ import (
 
 const (
 	maxRecalls = 256
-	// lateUpload is how long a bucket may take to store an upload that its sender has given up.
-	lateUpload = time.Minute
 
 	// The bucket is tried this often while it fails, and every soundProbes times as long while it works.
 	probeEvery  = 500 * time.Millisecond
@@ -71,15 +69,14 @@ type Config struct {
 
 // Archive is safe for concurrent use.
 type Archive struct {
-	cfg        Config
-	stem       string // begins the folder of each of this cluster's histories
-	log        *slog.Logger
-	client     func() (*minio.Client, error)
-	fault      atomic.Pointer[string]
-	uploads    sync.RWMutex // shared by each
-	unanswered sync.Map     // by title, when an upload last ended with no answer
-	recalls    chan disk.Copy
-	uses       *uses
+	cfg     Config
+	stem    string // begins the folder of each of this cluster's histories
+	log     *slog.Logger
+	client  func() (*minio.Client, error)
+	fault   atomic.Pointer[string]
+	uploads *uploads
+	recalls chan disk.Copy
+	uses    *uses
 
 	written, read prometheus.Counter
 }
@@ -103,7 +100,7 @@ func New(cfg Config) *Archive {
 		Name: "wick_archive_bytes_total", Help: "Bytes of segments written to the archive, and read from it.",
 	}, []string{"direction"})
 	a := &Archive{
-		cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), client: sync.OnceValues(cfg.Connect),
+		cfg: cfg, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)), client: sync.OnceValues(cfg.Connect), uploads: loadUploads(cfg.Store),
 		recalls: make(chan disk.Copy, maxRecalls), written: moved.WithLabelValues("written"), read: moved.WithLabelValues("read"),
 	}
 	if cfg.Location != "" {
@@ -218,33 +215,20 @@ func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, si
 
 // Put returns nil once the bucket has given the segment back with the right hash.
 func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
-	a.uploads.RLock()
-	defer a.uploads.RUnlock()
+	a.uploads.gate.RLock()
+	defer a.uploads.gate.RUnlock()
 	if a.cfg.Ledger.Deleted(c.Key.Title) {
 		return errDeleted
 	}
-	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest, func() { a.unanswered.Store(c.Key.Title, time.Now()) })
+	end := a.beginUpload(c.Key.Title)
+	defer end()
+	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest, func() { a.uploads.gotNoAnswer(c.Key.Title) })
 	if err != nil {
 		a.report(ctx, err)
 		return fmt.Errorf("archive %s: %w", c.Key, err)
 	}
 	a.written.Add(float64(len(body)))
 	return nil
-}
-
-// AwaitUploads returns nil once this node can add nothing more of a title that it knows to be deleted.
-// It fails while the bucket may yet store an upload that it did not answer.
-func (a *Archive) AwaitUploads() (err error) {
-	a.uploads.Lock()
-	defer a.uploads.Unlock()
-	for id, at := range a.unanswered.Range {
-		if time.Since(at.(time.Time)) > lateUpload {
-			a.unanswered.Delete(id)
-		} else if a.cfg.Ledger.Deleted(id.(media.TitleID)) {
-			err = fmt.Errorf("the bucket did not answer an upload of %s, and may still store it", id)
-		}
-	}
-	return err
 }
 
 // Recall asks for a segment to be brought back to the nodes. If too many wait, its next viewer asks again.

@@ -49,6 +49,7 @@ type Config struct {
 type Store struct {
 	disk    disk
 	log     *slog.Logger
+	folder  *folder
 	files   *files
 	packs   *packs
 	monitor *monitor
@@ -64,6 +65,10 @@ func Open(cfg Config) (*Store, error) {
 	s := &Store{disk: disk{cmp.Or(cfg.FS, vfs.Default)}, log: cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))}
 	root := filepath.Join(dir, layout)
 	if err := errors.Join(s.disk.makeDir(dir), s.disk.makeDir(root)); err != nil {
+		return nil, fmt.Errorf("open store: %w", err)
+	}
+	s.folder = &folder{disk: s.disk, path: root}
+	if err := s.folder.check(); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	if s.packs, err = openPacks(s.disk, filepath.Join(root, packsDir), s.log); err != nil {
@@ -173,9 +178,9 @@ func (s *Store) Empty() bool {
 }
 
 // Rediscover takes up the packs that the store does not know of, such as those in a folder that was
-// away for a while. It fails if there is one that it can't read.
+// away for a while. It fails if there is one that it can't read, or with ErrAway.
 func (s *Store) Rediscover() error {
-	return s.packs.discover(s.monitor.watch)
+	return errors.Join(s.monitor.watch(s.folder.check), s.packs.discover(s.monitor.watch))
 }
 
 // Compact frees the space of removed copies in packs, and notices packs that have vanished.

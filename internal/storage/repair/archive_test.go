@@ -112,6 +112,7 @@ func (c archived) evictAll() {
 	require.Eventually(c.t, func() bool { return c.Ledger.Copies() == 0 }, patience, poll)
 	for id := range c.services {
 		c.awaitTidiness(id)
+		require.NoError(c.t, c.Node(id).Archive.AwaitUploads()) // both holders may have begun one
 	}
 	c.leave(disktest.Capacity/2, 1, 2, 3)
 }
@@ -408,6 +409,21 @@ func unansweredUpload(t *testing.T, c archived) {
 	c.awaitCleared(3)
 	require.Eventually(t, c.Node(1).Store.Empty, patience, poll)
 	never(t, c.cleared, 200*poll)
+}
+
+func TestAnUnansweredUploadIsAwaitedAfterARestart(t *testing.T) {
+	t.Parallel()
+	c := newArchived(t, buckettest.Start(t))
+	s := c.segments[0]
+	c.bucket.Fail(buckettest.Hanging)
+	brief, cancel := context.WithTimeout(t.Context(), 10*poll)
+	defer cancel()
+	require.Error(t, c.Node(1).Archive.Put(brief, s.Copy, s.Body))
+	c.bucket.Fail(buckettest.Sound)
+	c.moveTo(t.Name())
+	c.deleteTitle()
+	require.ErrorContains(t, c.Node(1).Archive.AwaitUploads(), "may still store it")
+	require.NoError(t, c.Node(2).Archive.AwaitUploads())
 }
 
 func repeatedUpload(t *testing.T, c archived) {

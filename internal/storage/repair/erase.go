@@ -64,7 +64,8 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 		pacer.rest(ctx, min(took, maxPurgeCharge))
 		return ctx.Err()
 	})
-	if err = cmp.Or(failure, err); err != nil || deletions <= s.cfg.Ledger.Cleared(s.cfg.Self) {
+	// The folder may have gone away during the walk.
+	if err = cmp.Or(failure, err, s.cfg.Store.Rediscover()); err != nil || deletions <= s.cfg.Ledger.Cleared(s.cfg.Self) {
 		return err
 	}
 	if err := s.cfg.Archive.AwaitUploads(); err != nil {

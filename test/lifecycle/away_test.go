@@ -1,0 +1,30 @@
+//go:build linux
+
+package lifecycle
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestANodeIsNotClearOfATitleWhileItsCopiesAreAway(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	key, n := c.NewTitle(), c.Nodes[0]
+	n.Segment(key).Whole(t)
+	segments, away := filepath.Join(n.Data, "segments"), filepath.Join(n.Data, "away")
+	require.NoError(t, os.Rename(segments, away))
+
+	c.Wick("catalog", "delete", string(key.Title), "--yes")
+	rig.Await(t, "the node finds its folder away", func() bool { return strings.Contains(n.Log(), "has been moved or covered") })
+	rig.Await(t, "only it may have copies", func() bool { return strings.Contains(c.Wick("status"), "copies may be left on "+n.ID+"\n") })
+
+	require.NoError(t, os.RemoveAll(away))
+	require.Contains(t, c.Wick("catalog", "delete", string(key.Title), "--yes", "--wait"), "The last copy is gone")
+}
