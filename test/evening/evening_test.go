@@ -188,10 +188,8 @@ func TestCoordinatorWithThriceTooMuchWorkKeepsItsPaceAndRefusesTheRestInTime(t *
 	for _, m := range minutes[4:] {
 		assert.Greater(t, m.Saved, minutes[3].Saved*3/10)
 	}
-	known.Bug(t, func(t require.TestingT) {
-		assert.Zero(t, all.LateSeeks, "late seeks")
-		assert.Less(t, all.Stalls(), 0.005)
-	})
+	known.Bug(t, func(t require.TestingT) { assert.Zero(t, all.LateSeeks, "late seeks") })
+	known.Bug(t, func(t require.TestingT) { assert.Less(t, all.Stalls(), 0.005) })
 }
 
 func TestBurstAndTheLossOfHalfTheNodesRefuseNobodyWhoIsWatching(t *testing.T) {

@@ -36,10 +36,8 @@ func TestACrawlerCostsASmallClustersViewersNothing(t *testing.T) {
 	require.InDelta(t, 1, evening.Sum(alone).Share(admission.Whole), 0)
 	c.Crawlers = 4
 	all := evening.Sum(play(t, c))
-	known.Bug(t, func(t require.TestingT) {
-		assert.InDelta(t, 1, all.Share(admission.Whole), 0)
-		assert.Zero(t, all.Stalled)
-	})
+	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 1, all.Share(admission.Whole), 0) })
+	known.Bug(t, func(t require.TestingT) { assert.Zero(t, all.Stalled) })
 }
 
 func TestTheLossOfTwoNodesOfFiveStallsNobody(t *testing.T) {

@@ -271,6 +271,18 @@ func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
 		wipe(c.t, c.Nodes, "raft", "ledger")
 		recoverAll(c.t, c.Cluster, flags...)
 	}
+	upAndRestore := func(lost ...string) func(*cuts, string, string) {
+		return func(c *cuts, _, second string) {
+			m := upAgain(c.t, c.Cluster, cut("3")+"deleted,4\nadded,4\n", lost...)
+			recoverAll(c.t, c.Cluster)
+			m.await()
+			restore(c.t, c.Cluster, second)
+			rig.Await(c.t, "the catalogue is in", func() bool { return c.Nodes[0].Get("/titles/added/master.m3u8").Status == http.StatusOK })
+			c.look(2)
+			require.Equal(c.t, http.StatusOK, c.Nodes[0].Segment(opening("film")).Status, "the backup is whole")
+			require.Equal(c.t, http.StatusNotFound, c.Nodes[0].Get("/titles/deleted/master.m3u8").Status)
+		}
+	}
 	for name, story := range map[string]func(c *cuts, first, second string){
 		"an import": func(c *cuts, _, _ string) {
 			loseLedgers(c, "--no-backup")
@@ -287,15 +299,8 @@ func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
 			c.replace("3")
 			c.look(3)
 		},
-		"wick up with the catalogue": func(c *cuts, _, second string) {
-			m := upAgain(c.t, c.Cluster, cut("3")+"deleted,4\nadded,4\n", "raft", "ledger")
-			recoverAll(c.t, c.Cluster)
-			m.await()
-			restore(c.t, c.Cluster, second)
-			rig.Await(c.t, "the catalogue is in", func() bool { return c.Nodes[0].Get("/titles/added/master.m3u8").Status == http.StatusOK })
-			c.look(2)
-			require.Equal(c.t, http.StatusOK, c.Nodes[0].Segment(opening("film")).Status, "the backup is whole")
-		},
+		"wick up with the catalogue": upAndRestore("raft", "ledger"),
+		"the same with no disk left": upAndRestore(""),
 		"the same with no disk left, and a backup that turns up late": func(c *cuts, _, second string) {
 			m := upAgain(c.t, c.Cluster, cut("3"), "")
 			recoverAll(c.t, c.Cluster, "--no-backup")

@@ -53,14 +53,19 @@ func (s *shelf) takeDown() {
 
 // pester asks a node for every title without a pause while do runs. No answer may be wrong.
 func (s *shelf) pester(n *rig.Node, do func()) {
+	s.pesterFor(n, http.StatusOK, http.StatusNotFound, do)
+}
+
+// pesterFor is pester with the one status, beside 503, that a title may have if it plays, and if it is taken down.
+func (s *shelf) pesterFor(n *rig.Node, plays, down int, do func()) {
 	ctx, stop := context.WithCancel(s.t.Context())
 	var asking sync.WaitGroup
 	defer asking.Wait()
 	defer stop()
 	for id := range s.saved {
-		right := http.StatusNotFound
+		right := down
 		if id == "kept" || id == "released" {
-			right = http.StatusOK
+			right = plays
 		}
 		for _, path := range []string{rig.Path(opening(id)), "/titles/" + id + "/360p/index.m3u8"} {
 			asking.Go(func() {
@@ -174,4 +179,28 @@ func TestANodeThatStartsOrWakesWithoutAMajorityServesNothing(t *testing.T) {
 	other.Start()
 	rig.Await(t, "it is ready", n.Ready)
 	require.Equal(t, http.StatusNotFound, n.Segment(opening("withdrawn")).Status)
+}
+
+func TestALoneNodeServesNothingWhileItsLastWithdrawalIsInDoubt(t *testing.T) {
+	s := newShelf(t)
+	s.takeDown()
+	n := s.Nodes[0].Holders(opening("withdrawn"))[0]
+	require.NoError(t, n.API.Release(t.Context(), []string{"withdrawn"}))
+	require.NoError(t, n.API.Withdraw(t.Context(), []string{"withdrawn"})) // no later entry says that this one is committed
+	rig.Kill(s.Nodes...)
+
+	s.pesterFor(n, http.StatusServiceUnavailable, http.StatusServiceUnavailable, func() {
+		n.Start()
+		awaitAnswer(t, n)
+		for id := range s.saved {
+			n.Segment(opening(id)).Refused(t)
+		}
+	})
+	s.pester(n, func() {
+		for _, other := range s.Except(n) {
+			other.Start()
+		}
+		s.Coordinator()
+	})
+	s.requireDecisionsHold(s.Nodes...)
 }

@@ -9,14 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 )
 
 // TestDecodesToTheCard holds every macroblock of every frame, as ffmpeg decodes it, against the
 // card. The title ends one frame into its last segment, just after the clock passes an hour.
 func TestDecodesToTheCard(t *testing.T) {
-	if _, err := exec.LookPath("ffmpeg"); err != nil {
-		t.Skip("needs ffmpeg")
-	}
+	need.Program(t, "ffmpeg")
 	ids := [...]media.TitleID{"a-very-long-id.that_wraps", "x", "two-line-title", "t00001"}
 	for _, r := range media.Ladder {
 		t.Run(r.String(), func(t *testing.T) {

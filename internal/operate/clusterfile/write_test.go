@@ -7,14 +7,16 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/need"
 )
 
 func TestAFileThatRootRewritesKeepsItsOwner(t *testing.T) {
 	const nobody = 65534
 	path := filepath.Join(t.TempDir(), "wick.cluster")
 	require.NoError(t, WriteJSON(path, "first"))
-	if os.Chown(path, nobody, nobody) != nil {
-		t.Skip("needs root, to give a file away")
+	if err := os.Chown(path, nobody, nobody); err != nil {
+		need.Missing(t, "root, to give a file away: "+err.Error())
 	}
 	require.NoError(t, WriteJSON(path, "second"))
 	info, err := os.Stat(path)

@@ -231,6 +231,12 @@ func TestARestrictionWinsUnlessTheClusterIsKnownToBeLater(t *testing.T) {
 	third := set(lost, media.Availability{From: 3, Until: 7}).backUp(t)
 	require.Empty(t, lost.merge(t, first, keyOf(1)).Restricted)
 
+	undecided := lost.recovered(t, second)
+	require.Empty(t, undecided.merge(t, first, keyOf(1)).Restricted)
+	require.Equal(t, media.Availability{From: 5, Until: 9}, undecided.current(t, "a").Availability)
+	require.Equal(t, []string{"a"}, undecided.merge(t, third, keyOf(1)).Restricted)
+	require.Equal(t, media.Availability{From: 3, Until: 7}, undecided.current(t, "a").Availability, "the third is known to be later")
+
 	survivor := lost.recovered(t, second)
 	require.Empty(t, survivor.merge(t, first, keyOf(1)).Restricted)
 	set(survivor, media.Availability{From: 5, Until: 9}) // which is neither before nor after the third
