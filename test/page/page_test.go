@@ -9,11 +9,13 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -173,4 +175,12 @@ func TestLanguageAndSubtitles(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + rig.Film(t) + "\n"})
 	rig.Browser(t, "tracks.js", c.Nodes[0].URL, c.Token)
+}
+
+func TestThePageHasItsMenusWithoutTheCDN(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + rig.Film(t) + "\n"})
+	hasMenus, err := strconv.ParseBool(rig.Browser(t, "offline.js", c.Nodes[0].URL, c.Token))
+	require.NoError(t, err)
+	known.Bug(t, func(t require.TestingT) { require.True(t, hasMenus) })
 }

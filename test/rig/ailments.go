@@ -74,15 +74,20 @@ func (c *Lossy) Lose(percent int, victims ...*Node) (mend func()) {
 	var processes []*harness.Node
 	for _, n := range victims {
 		processes = append(processes, n.Node)
-		c.up.Faults.Set(record.CutOff, n.ID, true)
 	}
+	c.stateLoss(true, victims...)
 	require.NoError(c.t, c.filter.Lose(percent, processes...))
 	return func() {
 		require.NoError(c.t, c.filter.Mend())
 		c.Coordinator() // TCP may be far into its back-off
-		for _, n := range victims {
-			c.up.Faults.Set(record.CutOff, n.ID, false)
-		}
+		c.stateLoss(false, victims...)
+	}
+}
+
+// stateLoss tells the checker that some nodes begin or cease to lose packets.
+func (c *Cluster) stateLoss(on bool, victims ...*Node) {
+	for _, n := range victims {
+		c.up.Faults.Set(record.CutOff, n.ID, on)
 	}
 }
 
