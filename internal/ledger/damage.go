@@ -18,6 +18,7 @@ var ErrDamaged = errors.New("the ledger's files are damaged")
 const damageMark = "DAMAGED"
 
 // Damaged is closed once a read has met damage. That read, and any other of the same place, fails.
+// It is also closed once the folder is sealed. Either way the ledger must be opened again.
 func (l *Ledger) Damaged() <-chan struct{} { return l.damaged }
 
 // isDamage tells bad files from a disk that is full or forbidden, and from a newer format.
@@ -46,6 +47,9 @@ func (a *damageAlarm) raisedBefore() bool {
 	_, err := a.disk.Stat(a.mark)
 	return err == nil
 }
+
+// raiseUnmarked is for trouble that leaves the files sound.
+func (a *damageAlarm) raiseUnmarked() { a.once.Do(func() { close(a.raised) }) }
 
 func (a *damageAlarm) raise() {
 	a.once.Do(func() {

@@ -87,7 +87,7 @@ func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 		}
 		fs = memory
 	}
-	db, err := openPebble(fs, dir, log, alarm.raise)
+	db, err := openPebble(fs, dir, log, alarm)
 	if err != nil {
 		return nil, err
 	}

@@ -1,8 +1,6 @@
 package ledger
 
 import (
-	"os"
-	"os/exec"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -10,28 +8,39 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wick-cluster/wick/internal/known"
 )
 
-// The panic is on a goroutine of Pebble's, so it needs a process of its own.
 func TestAFailedSyncOfTheManifestEndsNoProcess(t *testing.T) {
-	const inChild = "WICK_TEST_FAIL_MANIFEST"
-	if os.Getenv(inChild) == "" {
-		child := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-		child.Env = append(os.Environ(), inChild+"=1")
-		out, _ := child.CombinedOutput()
-		known.Bug(t, func(t require.TestingT) { require.NotContains(t, string(out), "panic: ledger: MANIFEST") })
-		return
-	}
-	var fails atomic.Bool
-	f := onDisk(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpFileSync && strings.Contains(op.Path, "MANIFEST") && fails.Load() {
-			return errorfs.ErrInjected
+	for _, kind := range []errorfs.OpKind{errorfs.OpFileSync, errorfs.OpFileWrite} {
+		var failsOnce atomic.Bool
+		mem := vfs.NewCrashableMem()
+		disk := errorfs.Wrap(mem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if op.Kind == kind && strings.Contains(op.Path, "MANIFEST") && failsOnce.CompareAndSwap(true, false) {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		f := onDisk(t, disk, "ledger").seeded()
+		flushed, err := f.Flush()
+		require.NoError(t, err)
+		f.run(Command{Settings: []Setting{Switch(PrewarmPaused, true)}})
+
+		failsOnce.Store(true)
+		_, err = f.Flush()
+		require.ErrorIs(t, err, errSealed)
+		<-f.Damaged()
+		require.Equal(t, 1, f.TitleCount())
+		require.NoError(t, f.Close())
+
+		// The failed edit may have reached the disk, or not.
+		for _, left := range []vfs.FS{mem.CrashClone(vfs.CrashCloneCfg{}), mem} {
+			again := onDisk(t, left, "ledger")
+			_, paused := again.Setting(PrewarmPaused)
+			require.GreaterOrEqual(t, again.Applied(), flushed)
+			require.Equal(t, again.Applied() > flushed, paused)
+			_, known, err := again.Title("film")
+			require.NoError(t, err)
+			require.True(t, known)
 		}
-		return nil
-	})), "ledger").seeded()
-	fails.Store(true)
-	_, err := f.Flush()
-	require.Error(t, err)
+	}
 }

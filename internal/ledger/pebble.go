@@ -30,6 +30,7 @@ type pebbleStore struct {
 	db      *pebble.DB
 	options *pebble.Options
 	staging string // where replace builds tables
+	seal    *seal
 
 	// Pebble drops the old tables a moment before it makes the new ones visible. Reads hold swap
 	// while they take their view, so that none finds the store empty.
@@ -41,11 +42,12 @@ type pebbleStore struct {
 	users   sync.WaitGroup
 }
 
-func openPebble(fs vfs.FS, dir string, log *slog.Logger, onDamage func()) (*pebbleStore, error) {
+func openPebble(fs vfs.FS, dir string, log *slog.Logger, alarm *damageAlarm) (*pebbleStore, error) {
+	seal := newSeal(alarm.raiseUnmarked)
 	complain := rate.Sometimes{Interval: 10 * time.Second}
 	options := &pebble.Options{
-		FS:                    fs,
-		Logger:                pebbleLog{log},
+		FS:                    seal.over(fs),
+		Logger:                pebbleLog{log, seal},
 		FormatMajorVersion:    pebble.FormatFlushableIngestExcises, // the last with row blocks, which compact faster
 		DisableWAL:            true,
 		CacheSize:             cacheBytes,
@@ -61,7 +63,7 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger, onDamage func()) (*pebb
 			},
 			DataCorruption: func(info pebble.DataCorruptionInfo) {
 				complain.Do(func() { log.Error("the ledger has rotted", "file", info.Path, "error", info.Details) })
-				onDamage()
+				alarm.raise()
 			},
 		},
 	}
@@ -72,13 +74,14 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger, onDamage func()) (*pebb
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true } // it needs a write-ahead log
 	options.EnsureDefaults()
 
-	s := &pebbleStore{options: options, staging: fs.PathJoin(dir, "staging"), closing: make(chan struct{})}
+	s := &pebbleStore{options: options, seal: seal, staging: fs.PathJoin(dir, "staging"), closing: make(chan struct{})}
 	var err error
 	if s.db, err = pebble.Open(dir, options); err != nil {
 		return nil, err
 	}
+	seal.allowed.Store(true)
 	if err := fs.RemoveAll(s.staging); err != nil {
-		return nil, errors.Join(err, s.db.Close())
+		return nil, errors.Join(err, s.close())
 	}
 	return s, nil
 }
@@ -112,7 +115,11 @@ func (s *pebbleStore) close() error {
 	close(s.closing)
 	s.mu.Unlock()
 	s.users.Wait()
-	return s.db.Close()
+	defer close(s.seal.closed)
+	if err := s.db.Close(); s.seal.err() == nil { // the seal fails Pebble's last writes too
+		return err
+	}
+	return nil
 }
 
 func (s *pebbleStore) get(key []byte) ([]byte, bool, error) {
@@ -144,6 +151,8 @@ func (s *pebbleStore) flush() error {
 	select {
 	case <-done:
 		return nil
+	case <-s.seal.sealed:
+		return errSealed
 	case <-s.closing:
 		return ErrClosed
 	}
@@ -213,6 +222,9 @@ func (b pebbleBatch) commit() error {
 		return err
 	}
 	defer b.store.users.Done()
+	if err := b.store.seal.err(); err != nil { // or it might wait for a flush
+		return err
+	}
 	return errors.Join(b.batch.Commit(pebble.NoSync), b.batch.Close())
 }
 
@@ -281,13 +293,19 @@ func (w *tableWriter) finish() error {
 	return table.Close()
 }
 
-type pebbleLog struct{ log *slog.Logger }
+type pebbleLog struct {
+	log  *slog.Logger
+	seal *seal
+}
 
 func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
 func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
 
-// Fatalf must not return: Pebble calls it when it can no longer tell what its disk holds.
+// Fatalf returns only after a failure of the manifest, which Pebble then gives to its caller.
 func (l pebbleLog) Fatalf(format string, args ...any) {
 	l.Errorf(format, args...)
-	panic("ledger: " + fmt.Sprintf(format, args...))
+	if why := fmt.Sprintf(format, args...); !manifestFailure.MatchString(why) || !l.seal.allowed.Load() {
+		panic("ledger: " + why)
+	}
+	l.seal.set()
 }
