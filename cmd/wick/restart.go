@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -20,7 +22,8 @@ func restartCommand() *cobra.Command {
 		Use:   "restart [ID...]",
 		Short: "Restart nodes in turn, while viewers keep watching",
 		Long: `Restart the given nodes, or all that are up, one at a time and the coordinator last. Each must
-serve again before the next one stops.
+serve again before the next one stops. Nodes that were said to be down follow if they answer by
+then, and are named if they don't.
 
 A node restarts in place, with the same process id and flags, and runs whatever binary is now at
 its path. To upgrade, replace the binary on every machine and then run this.`,
@@ -35,8 +38,33 @@ its path. To upgrade, replace the binary on every machine and then run this.`,
 		if err != nil {
 			return err
 		}
-		return restartInTurn(cmd, client, order, timeout)
+		if err := restartInTurn(cmd, client, order, timeout); err != nil || len(ids) > 0 {
+			return err
+		}
+		return restartInTurn(cmd, client, passedOver(cmd, client, cluster), timeout)
 	})
+}
+
+// passedOver lists the nodes that were said to be down, and answer all the same. A node is said to
+// be down after a brief silence, and until a new coordinator has heard from it.
+func passedOver(cmd *cobra.Command, client *api.Client, c api.Cluster) (running []api.Node) {
+	ctx, cancel := context.WithTimeout(cmd.Context(), probeTimeout)
+	defer cancel()
+	down := slices.DeleteFunc(slices.Clone(c.Nodes), func(n api.Node) bool { return n.Up })
+	silent := make([]bool, len(down))
+	var asking sync.WaitGroup
+	for i, n := range down {
+		asking.Go(func() { _, silent[i] = errors.AsType[*url.Error](client.At(n.URL).Ready(ctx)) })
+	}
+	asking.Wait()
+	for i, n := range down {
+		if silent[i] {
+			fmt.Fprintf(cmd.OutOrStdout(), "%s does not answer, and was not restarted.\n", n.ID)
+		} else {
+			running = append(running, n)
+		}
+	}
+	return running
 }
 
 func restartInTurn(cmd *cobra.Command, client *api.Client, order []api.Node, timeout time.Duration) error {
