@@ -74,6 +74,7 @@ type Archive struct {
 	log     *slog.Logger
 	client  func() (*minio.Client, error)
 	fault   atomic.Pointer[string]
+	unread  atomic.Pointer[failedRead] // the last, in an earlier folder
 	uploads *uploads
 	recalls chan disk.Copy
 	uses    *uses
@@ -200,8 +201,14 @@ func Lost(err error) bool { return errors.Is(err, disk.ErrMissing) || errors.Is(
 
 func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, size uint32, hear func()) ([]byte, error) {
 	var failure error
+	var unread *failedRead
 	for _, folder := range folders {
 		body, err := a.download(ctx, objectOf(folder, c), c.Digest, int(size), hear)
+		if err == nil || Lost(err) {
+			a.answered(folder)
+		} else if ctx.Err() == nil && folder != a.Folder() { // which Probe watches
+			unread = &failedRead{folder, err, time.Now()}
+		}
 		if err == nil {
 			a.read.Add(float64(size))
 			return body, nil
@@ -209,6 +216,9 @@ func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, si
 		if failure == nil || Lost(failure) && !Lost(err) { // a folder that fails may still have it
 			failure = err
 		}
+	}
+	if unread != nil {
+		a.unread.Store(unread)
 	}
 	return nil, fmt.Errorf("read %s from the archive: %w", c.Key, cmp.Or(failure, disk.ErrMissing))
 }

@@ -34,6 +34,7 @@ func TestAnObjectIsLostOnlyIfEveryFolderSaysSo(t *testing.T) {
 	}
 	const empty, denied = "s3://films/empty/", "s3://films/denied/"
 	require.ErrorIs(t, read(empty, empty), disk.ErrMissing)
+	require.Empty(t, a.Unread())
 	require.NotErrorIs(t, read(denied, empty), disk.ErrMissing)
 	require.NotErrorIs(t, read(empty, denied), disk.ErrMissing)
 }

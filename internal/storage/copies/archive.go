@@ -25,6 +25,8 @@ type Archive interface {
 	Recall(disk.Copy)
 	// State says whether this node evicts, and why the archive fails if it does.
 	State() (evicts bool, fault string)
+	// Unread says why an earlier location has lately failed to give a segment, or is empty.
+	Unread() string
 }
 
 func (s *Service) archiveFails() bool {
@@ -40,3 +42,4 @@ func (noArchive) Get(context.Context, disk.Copy, uint32, func()) ([]byte, error)
 func (noArchive) Used(disk.Copy)        {}
 func (noArchive) Recall(disk.Copy)      {}
 func (noArchive) State() (bool, string) { return false, "" }
+func (noArchive) Unread() string        { return "" }

@@ -23,6 +23,7 @@ func (s *Service) Disk() room.Disk {
 	d := s.cfg.Store.Health()
 	d.Growth, d.Burst = s.growth.add(0), s.growth.isBurst()
 	d.Evicts, d.ArchiveFault = s.cfg.Archive.State()
+	d.ArchiveUnread = s.cfg.Archive.Unread()
 	since := s.recording.Load()
 	d.Recording = since != nil && time.Since(*since) > time.Second // a shorter wait is no cause for refusals
 	return d

@@ -60,6 +60,7 @@ func TestArchive(t *testing.T) {
 		"a version's id need not mean versions":   versionlessBucket,
 		"marks erase no later revision":           marksEraseNoLaterRevision,
 		"a listing gives every record":            listingGivesRecords,
+		"status names an earlier location":        earlierLocationFails,
 		"nothing is evicted without the location": nothingWithoutLocation,
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -367,6 +368,22 @@ func nothingWithoutLocation(t *testing.T, c archived) {
 	c.recallAll()
 	c.leave(0, 1, 2, 3)
 	never(t, func() bool { return c.Ledger.Evicted() > 0 }, 200*poll)
+}
+
+func earlierLocationFails(t *testing.T, c archived) {
+	c.evictAll()
+	first, s := c.Ledger.Archives()[0].Folder, c.segments[0]
+	c.moveTo("") // so that no probe meets the fault
+	c.bucket.Fail(buckettest.Denying)
+	_, err := c.Node(1).Archive.Get(t.Context(), s.Copy, size, nil)
+	require.Error(t, err)
+	c.Assess()
+	require.Contains(t, c.Room().ArchiveFault, "n1: read from "+first)
+
+	c.bucket.Fail(buckettest.Sound)
+	require.Eventually(t, func() bool { _, err := c.Node(1).Archive.Get(t.Context(), s.Copy, size, nil); return err == nil }, patience, poll)
+	c.Assess()
+	require.Empty(t, c.Room().ArchiveFault)
 }
 
 func evictionBesideASlowRepair(t *testing.T, c archived) { evictBesideARepair(t, c, 10*poll) }

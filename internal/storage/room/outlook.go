@@ -1,6 +1,7 @@
 package room
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -70,8 +71,8 @@ func Assess(nodes []Node) Outlook {
 		if n.Recording && !n.Stalled {
 			o.Refusal = n.ID.String() + " is recording copies that outlived their ledger"
 		}
-		if n.ArchiveFault != "" && o.ArchiveFault == "" {
-			o.ArchiveFault = n.ID.String() + ": " + n.ArchiveFault
+		if fault := cmp.Or(n.ArchiveFault, n.ArchiveUnread); fault != "" && o.ArchiveFault == "" {
+			o.ArchiveFault = n.ID.String() + ": " + fault
 		}
 		if n.Fault != "" {
 			o.NoCopies.Add(n.ID)

@@ -24,6 +24,8 @@ type Disk struct {
 	// Evicts says that the node has an archive to make room in, and ArchiveFault why it can't use one now.
 	Evicts       bool   `cbor:"10,keyasint,omitempty"`
 	ArchiveFault string `cbor:"11,keyasint,omitempty"`
+	// ArchiveUnread says why it can't read an earlier location, which stops no eviction.
+	ArchiveUnread string `cbor:"13,keyasint,omitempty"`
 }
 
 const hour = 3600 // seconds
