@@ -1,8 +1,8 @@
 # A folder that was away counted as erased
 
-**Found by** a review of the fixes to deletion, by a model.
+**Found by** a model, which left a test that was expected to fail.
 
-**How it showed.** With a node's `segments/` renamed, `delete --wait` said that the last copy was gone.
+**How it showed.** With a node's `segments/` renamed, the node said that it was clear of a deleted title, on which `delete --wait` ends.
 
 **Cause.** The store takes a missing folder for an empty one. It must, or a disk that was emptied would hold up every deletion for ever.
 

@@ -1,6 +1,6 @@
 # A node in doubt gave its status to a revoked token
 
-**Found by** a review of the fixes to takedowns, by a model.
+**Found by** a model, which left a test that was expected to fail.
 
 **How it showed.** Only in a test. A node that had started or woken without a majority, or that lagged, listed its members, titles' counts and faults to a token that had been revoked meanwhile.
 

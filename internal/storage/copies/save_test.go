@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies"
@@ -78,6 +79,13 @@ func TestOnlyPlaybackFallsBackToOneHostWhileAnotherSeemsLive(t *testing.T) {
 	require.ElementsMatch(t, []member.ID{1, 2}, save(t, c, 0, media.Playback, 3))
 	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
 	require.ErrorIs(t, err, copies.ErrNoRoom)
+}
+
+func TestAViewersCopiesShareNoHostWhileAnotherIsLiveButTakesNone(t *testing.T) {
+	c := copiestest.New(t, "a", "a", "b")
+	t.Cleanup(c.Node(3).Disk.Stall())
+	holders := save(t, c, 0, media.Playback, member.None)
+	known.Bug(t, func(t require.TestingT) { require.Contains(t, holders, member.ID(3)) })
 }
 
 func TestADrainingNodeIsAViewersLastResort(t *testing.T) {

@@ -315,3 +315,24 @@ func FuzzParseCopy(f *testing.F) {
 		}
 	})
 }
+
+func TestARecountDuringARemovalLosesNoBytesTwice(t *testing.T) {
+	var duringRemoval func()
+	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpRemove && !strings.Contains(op.Path, "probe") && duringRemoval != nil {
+			duringRemoval()
+		}
+		return nil
+	})))
+	kept, keptBody := segment("kept", "stays")
+	removed, body := segment("removed", "goes")
+	require.NoError(t, s.Put(kept, keptBody))
+	require.NoError(t, s.Put(removed, body))
+
+	duringRemoval = func() {
+		require.Equal(t, []disk.Copy{kept}, list(t, s))
+		s.Recount(uint64(len(keptBody)))
+	}
+	require.NoError(t, s.Remove(removed))
+	require.EqualValues(t, len(keptBody), s.Health().Stored)
+}

@@ -272,6 +272,15 @@ func TestCopiesOnOneHostSpreadWhenAnotherReturns(t *testing.T) {
 	c.awaitHealth()
 }
 
+func TestCopiesOnOneHostSpreadThoughNoNodeComesOrGoes(t *testing.T) {
+	c := newCluster(t, "a", "a", "b")
+	c.startAll()
+	for range 2 { // the second time, the first survey is over
+		c.add(1, 1, 2)
+		c.awaitHealth()
+	}
+}
+
 func TestDrainingEmptiesNodes(t *testing.T) {
 	c := newCluster(t, "a", "b", "c", "d")
 	c.startAll()

@@ -1,0 +1,11 @@
+# Slow hosts leave both copies on one
+
+**Found by** a test under load, by a model: 26 segments, and later 2, had both copies on one host while others were up. The cause was found by reading.
+
+**Cause.** A save for a viewer waits 2 s for another host, and not at all for nodes that refuse. It then takes a second node of the same host. That keeps P1, and breaks the manual's "on different hosts while two hosts are live".
+
+**Not fixed.** A host that is merely slow looks like one that has just died, and the viewer gets nothing until the segment is saved. To wait longer would give up P3 and P5 for it. Prewarm does wait.
+
+**Repair mends it** at the next survey, though no node comes or goes: `TestCopiesOnOneHostSpreadThoughNoNodeComesOrGoes`. Surveys are 30 s apart, and a minute for every 3,600 copies on a larger disk. To tell the holder at once was not tried.
+
+**Test.** `TestAViewersCopiesShareNoHostWhileAnotherIsLiveButTakesNone` is expected to fail.
