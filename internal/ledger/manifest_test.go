@@ -29,6 +29,7 @@ func TestAFailedSyncOfTheManifestEndsNoProcess(t *testing.T) {
 		_, err = f.Flush()
 		require.ErrorIs(t, err, errSealed)
 		<-f.Damaged()
+		require.ErrorIs(t, f.db.(*pebbleStore).options.FS.RemoveAll("ledger"), errSealed)
 		require.Equal(t, 1, f.TitleCount())
 		require.NoError(t, f.Close())
 

@@ -316,23 +316,36 @@ func FuzzParseCopy(f *testing.F) {
 	})
 }
 
-func TestARecountDuringARemovalLosesNoBytesTwice(t *testing.T) {
-	var duringRemoval func()
-	s := open(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
-		if op.Kind == errorfs.OpRemove && !strings.Contains(op.Path, "probe") && duringRemoval != nil {
-			duringRemoval()
-		}
-		return nil
-	})))
-	kept, keptBody := segment("kept", "stays")
-	removed, body := segment("removed", "goes")
-	require.NoError(t, s.Put(kept, keptBody))
-	require.NoError(t, s.Put(removed, body))
+// removalWatch calls a function each time that a copy's file has been removed.
+type removalWatch struct {
+	vfs.FS
+	removed func()
+}
 
-	duringRemoval = func() {
-		require.Equal(t, []disk.Copy{kept}, list(t, s))
-		s.Recount(uint64(len(keptBody)))
+func (w removalWatch) Remove(name string) error {
+	err := w.FS.Remove(name)
+	if strings.Contains(name, "removed") {
+		w.removed()
 	}
-	require.NoError(t, s.Remove(removed))
-	require.EqualValues(t, len(keptBody), s.Health().Stored)
+	return err
+}
+
+func TestARecountDuringARemovalLosesNoBytesTwice(t *testing.T) {
+	bothWays(t, func(t *testing.T, padding string) {
+		kept, keptBody := segment("kept", "stays"+padding)
+		removed, body := segment("removed", "goes"+padding)
+		var s *disk.Store
+		recounts := 0
+		s = open(t, removalWatch{vfs.NewMem(), func() {
+			require.Equal(t, []disk.Copy{kept}, list(t, s))
+			s.Recount(uint64(len(keptBody)))
+			recounts++
+		}})
+		require.NoError(t, s.Put(kept, keptBody))
+		require.NoError(t, s.Put(removed, body))
+
+		require.NoError(t, s.Remove(removed))
+		require.Equal(t, 1, recounts)
+		require.EqualValues(t, len(keptBody), s.Health().Stored)
+	})
 }
