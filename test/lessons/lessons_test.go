@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -88,10 +89,19 @@ func TestDeadWorkersJobMovesAmidElections(t *testing.T) {
 	audience := c.Watch()
 	coordinator, epoch := c.Coordinator()
 	origin := c.Except(coordinator)[0]
-	start := c.CatchWorker(origin, coordinator)
-	key, worker := start.Key, start.Worker
-	worker.Kill()
-	require.False(t, origin.Record(key).Saved, "the encode ended before the fault")
+	var key media.Key
+	var worker *rig.Node
+	rig.Await(t, "a worker dies before its encode ends", func() bool {
+		start := c.CatchWorker(origin, coordinator)
+		key, worker = start.Key, start.Worker
+		worker.Kill()
+		if !origin.Record(key).Saved {
+			return true
+		}
+		worker.Start()
+		coordinator, epoch = c.Coordinator()
+		return false
+	})
 
 	// No coordinator lasts half the 1.5 s that it takes a lease to expire.
 	end := audience.NoMajority()
@@ -217,26 +227,37 @@ func TestWorkerVanishesDuringHandOff(t *testing.T) {
 	c := rig.Up(t, rig.Options{Nodes: 5})
 	c.Unbundle(nil)
 	audience := c.Watch()
-	cold := c.NewTitles(8)
-	coordinator, _ := c.Coordinator()
-	victim := c.Except(coordinator)[0]
 
-	c.CutOff(victim) // the coordinator can't know yet, and eight starts need every worker
-	replies := rig.BeginAll(cold, c.Except(victim)...)
-	rig.Await(t, "a start is handed to the worker that has gone", func() bool {
-		return slices.ContainsFunc(cold, func(key media.Key) bool { return coordinator.Worker(key) == victim })
+	// Eight starts spread over every worker, but for one that was slow just before. So the followers take turns.
+	turn := 0
+	rig.Await(t, "a start is handed to the worker that has gone", func() (handed bool) {
+		cold := c.NewTitles(8)
+		coordinator, _ := c.Coordinator()
+		followers := c.Except(coordinator)
+		victim := followers[turn%len(followers)]
+		turn++
+
+		c.CutOff(victim) // the coordinator can't know yet
+		replies := rig.BeginAll(cold, c.Except(victim)...)
+		for !handed && slices.ContainsFunc(replies, func(reply <-chan rig.Reply) bool { return len(reply) == 0 }) {
+			handed = slices.ContainsFunc(cold, func(key media.Key) bool { return coordinator.Worker(key) == victim })
+		}
+		for _, reply := range replies {
+			(<-reply).Within(t, rig.ColdLimit).Whole(t)
+		}
+		c.Heal()
+		return handed
 	})
-	for _, reply := range replies {
-		(<-reply).Within(t, rig.ColdLimit).Whole(t)
-	}
-	c.Heal()
 	audience.Judge()
 }
 
 // mailgun/groupcache 38: a shared load ran on its first caller's context, and its failure went to all.
+//
+// It runs alone and on few cores. Its crowd reads gigabytes at once, and for seconds no other goroutine
+// gets a turn: not those that carry other clusters' traffic either.
 func TestFirstWaiterCancelsAndTheEncodeCrashes(t *testing.T) {
-	rig.Parallel(t)
-	const waiters = 3000
+	const waiters, cores = 3000, 4
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(min(cores, runtime.NumCPU())))
 	c := rig.Up(t, rig.Options{})
 	c.Save(6)
 	key := c.NewTitle()

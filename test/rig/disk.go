@@ -20,16 +20,14 @@ type Disk struct {
 	dir, image string
 }
 
-// MountDisks is Unbundle, with each node's folder moved onto a disk of its own. It needs root.
-func (c *Cluster) MountDisks() map[*Node]*Disk { return c.mountDisks(c.Unbundle, "16G") }
+// MountDisks is Restart, with each node's folder moved onto a disk of its own. It needs root.
+func (c *Cluster) MountDisks() map[*Node]*Disk { return c.MountDisksOf("16G") }
 
-// MountDisksOf is Restart, with each node's folder on a disk of a given size, such as "512M".
-func (c *Cluster) MountDisksOf(size string) map[*Node]*Disk { return c.mountDisks(c.Restart, size) }
-
-func (c *Cluster) mountDisks(restart func(prepare func()), size string) map[*Node]*Disk {
+// MountDisksOf is MountDisks with a given size, such as "512M".
+func (c *Cluster) MountDisksOf(size string) map[*Node]*Disk {
 	c.t.Helper()
 	disks := map[*Node]*Disk{}
-	restart(func() {
+	c.Restart(func() {
 		for _, n := range c.Nodes {
 			disks[n] = n.mountDisk(n.Data, size)
 		}
