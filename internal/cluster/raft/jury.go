@@ -18,6 +18,8 @@ const (
 	jurySize = 5
 	// late is the least wait for an answer that counts against a leader.
 	late = 2 * heartbeat
+	// strandedAfter is the wait by which the transport has gone round a link that is merely dead.
+	strandedAfter = silence + heartbeat
 	// worseBy is how many times longer than the other jurors it must have taken.
 	worseBy = 3
 	// memory is how long a wait is remembered.
@@ -229,8 +231,11 @@ func (r *replica) judge() {
 		return
 	}
 	j.own.renew(r.now)
-	// A node that has given the leader up as silent is in an election already.
-	if id, _ := r.Leader(); id != member.None && complaining > size/2 && r.now.Sub(earliest(since, j.own.first)) >= silence-late {
+	// A node that has given the leader up as silent is in an election already. It can't win that while other
+	// jurors are content, so once a detour has had its time, half of the jury will do.
+	known, _ := r.Leader()
+	stranded := wait>>r.ousting.inVain >= strandedAfter && complaining < prompt && complaining >= max(2, (size+1)/2)
+	if id := j.defendant.id; stranded || known != member.None && complaining > size/2 && r.now.Sub(earliest(since, j.own.first)) >= silence-late {
 		r.log.Warn("ousting a leader that answers late", "leader", id, "epoch", j.term, "wait", wait, "complaints", complaining)
 		r.metrics.oustings.Inc()
 		verdict := &message{Kind: kindResign, Term: j.term, Node: r.self, Nodes: []member.ID{id}, Turn: r.ousting.inVain + 1}

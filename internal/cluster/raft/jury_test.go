@@ -113,6 +113,24 @@ func TestALeaderThatHalfWorksGivesWay(t *testing.T) {
 	}
 }
 
+// The others keep the leader's majority and refuse every candidate, while these two would turn unready.
+func TestALeaderThatHalfOfItsJuryCannotReachGivesWay(t *testing.T) {
+	for stranded, oustings := range map[int]bool{1: false, 2: true} {
+		underLoad(t, []int{5}, func(t *testing.T, s *sim, old member.ID) {
+			far, end := s.pick(stranded, without(s.all(), old)), time.Now().Add(memory)
+			s.net.change(func() {
+				s.net.holdUp = func(from, to member.ID) time.Duration {
+					stalls := from == old && slices.Contains(far, to) || to == old && slices.Contains(far, from)
+					return map[bool]time.Duration{true: max(0, time.Until(end))}[stalls]
+				}
+			})
+			time.Sleep(time.Second)
+			require.Equal(t, oustings, s.oustings() > 0, "with %d stranded", stranded)
+			require.Equal(t, stranded, s.epochs())
+		})
+	}
+}
+
 // The leader's neighbours have the longest logs, and would be no better.
 func TestALeaderOnALossyHostGivesWayToAnotherHost(t *testing.T) {
 	underLoad(t, []int{75}, func(t *testing.T, s *sim, old member.ID) {

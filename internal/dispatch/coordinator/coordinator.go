@@ -24,6 +24,7 @@ var errNotCoordinator = errors.New("this node is not the coordinator")
 
 // Consensus is the replicated log, as its leader uses it.
 type Consensus interface {
+	OnLeader(func(member.ID, member.Epoch))
 	OnLead(func(ctx context.Context, epoch member.Epoch))
 	Submit(epoch member.Epoch, data []byte, done func(result any, err error))
 	QuorumAge() time.Duration
@@ -60,6 +61,8 @@ type Coordinator struct {
 	Config
 	metrics metrics
 	term    atomic.Pointer[term]
+
+	predecessor atomic.Uint32 // the last other node that led
 }
 
 // New returns a coordinator. It needs no running: consensus starts and ends each term.
@@ -71,6 +74,11 @@ func New(config Config) *Coordinator {
 	})
 	peer.HandleCall(c.Net, wire.JobsPath, func(ctx context.Context, _ member.ID, id media.TitleID) ([]wire.JobState, error) {
 		return inspect(ctx, c, func(t *term, _ time.Time) []wire.JobState { return t.queue.Jobs(id) })
+	})
+	c.Consensus.OnLeader(func(id member.ID, _ member.Epoch) {
+		if id != member.None && id != c.Self {
+			c.predecessor.Store(uint32(id))
+		}
 	})
 	c.Consensus.OnLead(c.lead)
 	return c

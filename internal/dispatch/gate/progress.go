@@ -12,7 +12,8 @@ const (
 	// A part that has slots is stuck once it has had less than leastShare of one core for stuckAfter.
 	leastShare = 1.0 / 3
 	stuckAfter = 400 * time.Millisecond
-	// saveStuckAfter is long, because a save goes around a slow disk by itself.
+	// saveStuckAfter is long, because a save goes around a slow disk by itself. It can't go around this node's
+	// own links, so a start's gets no longer than a part.
 	saveStuckAfter = time.Second
 )
 
@@ -43,9 +44,16 @@ func (g *Gate) Progressed(now time.Time, task TaskID, progress encode.Progress) 
 	p.waiting, p.polled = progress.Waiting, now
 }
 
-// Starting reports whether a start has slots.
+// Starting reports whether a start has slots, or is being saved.
 func (g *Gate) Starting() bool {
-	return slices.ContainsFunc(g.leases, func(l *lease) bool { return l.priority() == media.Start && l.running() })
+	return slices.ContainsFunc(g.leases, func(l *lease) bool { return l.priority() == media.Start && (l.running() || l.saving != 0) })
+}
+
+func (l *lease) savePatience() time.Duration {
+	if l.priority() == media.Start {
+		return stuckAfter
+	}
+	return saveStuckAfter
 }
 
 func (l *lease) running() bool {
@@ -67,7 +75,7 @@ func (g *Gate) assess(now time.Time) {
 		switch hung := slices.ContainsFunc(l.parts, func(p part) bool { return p.slots() > 0 && p.polled.Sub(p.moved) >= stuckAfter }); {
 		case hung:
 			l.state, blocked = stuck, true
-		case l.saving != 0 && now.Sub(l.encoded) >= saveStuckAfter:
+		case l.saving != 0 && now.Sub(l.encoded) >= l.savePatience():
 			l.state = stuck
 		case l.running():
 			l.state = moving

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 func TestASlowPartIsStuckAndOnlyAStillOneHung(t *testing.T) {
@@ -23,5 +24,22 @@ func TestASlowPartIsStuckAndOnlyAStillOneHung(t *testing.T) {
 		var r wire.Report
 		g.Describe(start.Add(time.Second), &r)
 		require.Equal(t, want, [2]int{len(r.Stuck), len(r.Hung)}, "with %v of a core", share)
+	}
+}
+
+func TestAStartsSaveIsStuckAsSoonAsAPartWouldBe(t *testing.T) {
+	for terms, after := range map[wire.Terms]time.Duration{urgent(1): 400 * time.Millisecond, ahead(time.Second): time.Second} {
+		g := newGate(2)
+		for _, p := range obey(t, g, 1, grant(0, 1, terms)).Paces {
+			g.Encoded(start, p.Task, []byte("part"))
+		}
+		require.Len(t, g.Effects().Saves, 1)
+		require.Equal(t, terms.Priority == media.Start, g.Starting(), "its worker goes on looking")
+		for stuck, passed := range []time.Duration{after - time.Millisecond, after} {
+			var r wire.Report
+			g.Tick(start.Add(passed))
+			g.Describe(start.Add(passed), &r)
+			require.Len(t, r.Stuck, stuck, "%v after %v", terms.Priority, passed)
+		}
 	}
 }

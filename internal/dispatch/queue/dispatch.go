@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -185,6 +186,9 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 		}
 		// Among workers about as quick, take the one where the fewest other viewers' parts must wait.
 		end := q.timeAlone(j, w, width) + w.lag + time.Duration(w.load[media.Playback]+2*w.load[media.Start])*2*time.Millisecond
+		if w.inDoubt(now) {
+			end += wire.SlightHoldUp
+		}
 		switch {
 		case best[0] == nil || end < finish[0]:
 			best, finish = [2]*worker{w, best[0]}, [2]time.Duration{end, finish[0]}
@@ -195,7 +199,7 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 	lead, helper := best[0], best[1]
 	// Sending a part between two nodes costs about a tenth of a start.
 	others := min(len(q.waiting[media.Start])-1, candidates)
-	if q.policy.Share && helper != nil && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
+	if q.policy.Share && helper != nil && !helper.inDoubt(now) && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
 		shared := min(q.width(now, j, helper), q.room(lead, media.Start), q.room(helper, media.Start))
 		if q.timeAlone(j, lead, q.width(now, j, lead))-q.encodeTime(j, helper, shared) > q.policy.StartTime/10 {
 			q.grantShared(now, j, lead, helper, shared)

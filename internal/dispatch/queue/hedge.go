@@ -42,7 +42,7 @@ func (q *Queue) watch(now time.Time, w *worker) {
 func (l *lease) stalled(now time.Time) bool {
 	start := l.job.want.priority == media.Start
 	switch {
-	case !l.worker.usable:
+	case !l.worker.usable, start && !l.worker.doubted.Before(l.born):
 		return true
 	case !l.acked && start:
 		return now.Sub(l.termed) >= ackWithin
@@ -63,6 +63,14 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 	j := l.job
 	if l.tried = now; q.disks.Refusal != "" {
 		return
+	}
+	if j.want.priority == media.Start && l.waiting.IsZero() {
+		if l.worker.doubted.Before(l.born) { // or else the doubt would feed on itself
+			l.worker.doubted = now
+		}
+		j.request.hasten()
+		j.want.hasten()
+		q.recount(j)
 	}
 	if l.shared && j.helper != nil && !l.stuck.IsZero() {
 		q.release(j.helper) // its slots may be the only ones for a hedge

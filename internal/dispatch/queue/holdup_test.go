@@ -40,7 +40,7 @@ func TestWhatHoldsAStartUp(t *testing.T) {
 		}, -1},
 		"a silent source":  {func(r *rig) { r.stalled = k.Title }, wire.SlightHoldUp},
 		"hung encoders":    {func(r *rig) { r.hung.Add(1); r.hung.Add(2); r.hung.Add(3) }, time.Second},
-		"a worker's death": {func(r *rig) { r.silent.Add(r.holders(k)[0]) }, time.Second},
+		"a worker's death": {func(r *rig) { r.silent.Add(r.holders(k)[0]) }, 1100 * time.Millisecond},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newRig(t, 3, 8)

@@ -41,6 +41,9 @@ func (w *want) believed(now time.Time) bool {
 	return !w.priority.Background() && w.due.Sub(now) <= soon
 }
 
+// hasten is for a start that a fault has held up. On the fewest slots, it would have no time left for another.
+func (w *want) hasten() { w.haste = max(w.haste, allowed) }
+
 // and is the want that satisfies both.
 func (w want) and(now time.Time, other want) want {
 	if !w.live(now) {

@@ -24,6 +24,8 @@ type Config struct {
 	Self   member.ID
 	Epoch  member.Epoch
 	Policy Policy
+	// Predecessor is the other node that was coordinator last, if this one knew of any.
+	Predecessor member.ID
 }
 
 // Queue holds the jobs and leases of one epoch.
@@ -31,6 +33,8 @@ type Queue struct {
 	self   member.ID
 	epoch  member.Epoch
 	policy Policy
+
+	predecessor member.ID
 
 	jobs    map[media.Key]*job
 	waiting [tiers]jobHeap
@@ -122,7 +126,7 @@ type Counts struct {
 // New returns the queue of an epoch that has just begun.
 func New(now time.Time, c Config) *Queue {
 	return &Queue{
-		self: c.Self, epoch: c.Epoch, policy: c.Policy, admission: admission.New(now),
+		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, admission: admission.New(now),
 		jobs: map[media.Key]*job{}, factors: map[track]float64{}, troubles: map[media.TitleID]*trouble{},
 		unreadable: map[media.TitleID]time.Time{}, byID: map[member.ID]*worker{}, builders: map[string]int{},
 		hosts: map[member.ID]string{}, answering: map[member.ID]int{}, hedges: hedgeBurst, born: now, ticked: now,

@@ -60,6 +60,9 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	w.by, w.haste, w.newcomer = came.Add(wire.AnswerWithin), vouched, admitted || a.Start == wire.Starts || !a.Follows
 	if a.Need != wire.Nothing && (admitted || q.vouch(now, a, &w)) {
 		w.priority = media.Start
+		if a.Again && w.newcomer { // it was asked of another coordinator, or lost on its way, so less time is left than it seems
+			w.hasten()
+		}
 	}
 	if a.Need == wire.Rebuild && w.priority == media.Start {
 		w.due, w.by, w.haste = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warm

@@ -24,6 +24,7 @@ type worker struct {
 	load    [tiers]int    // slots that its leases ask for
 	factor  float64       // time that its encodes take, over their price
 	lag     time.Duration // that it takes to acknowledge a start
+	doubted time.Time     // when it last gave cause to think that it half works
 	outbox  int           // position of its pending orders in the effects, counting from 1
 
 	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
@@ -35,6 +36,10 @@ type worker struct {
 
 func (w *worker) up(now time.Time) bool { return now.Sub(w.heard) < expireAfter }
 
+// inDoubt reports whether a worker has lately been silent, let a lease stall, or lost the office of coordinator.
+// One that loses packets or hardly runs is heard often enough to stay usable, and is the emptiest of all.
+func (w *worker) inDoubt(now time.Time) bool { return now.Sub(w.doubted) < doubtFor }
+
 // fault says why a worker that is up gets no work.
 func (w *worker) fault(now time.Time) string {
 	if w.report.Fault == "" && now.Before(w.benchedUntil) {
@@ -45,6 +50,9 @@ func (w *worker) fault(now time.Time) string {
 
 // assess decides whether a worker can be given work, and brings the queue's totals in line.
 func (q *Queue) assess(now time.Time, w *worker) {
+	if now.Sub(w.heard) >= doubtAfter {
+		w.doubted = now
+	}
 	slots, offers := 0, []string(nil)
 	if w.usable = now.Sub(w.heard) < suspectAfter && w.fault(now) == "" && w.report.Slots > 0; w.usable {
 		slots, offers = w.report.Slots, w.report.Builds
@@ -97,6 +105,9 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 		w = &worker{id: r.From, place: len(q.workers), factor: 1}
 		q.byID[r.From], q.workers = w, append(q.workers, w)
 		q.allowance += allowedBurst * time.Duration(r.Slots)
+		if w.id == q.predecessor {
+			w.doubted = now
+		}
 	}
 	w.report, w.heard = *r.Report, r.At
 	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting = nil, nil, nil, nil

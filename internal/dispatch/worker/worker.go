@@ -62,6 +62,7 @@ type Worker struct {
 	gate   *gate.Gate
 	tasks  map[gate.TaskID]encode.Task
 	builds builds
+	to     wire.Addressee
 	// remakes holds those who wait for a segment's bytes.
 	remakes map[media.Key][]chan<- []byte
 	polling bool
@@ -142,6 +143,7 @@ func (w *Worker) obey(from member.ID, data []byte) {
 	w.event(func(now time.Time) {
 		_, epoch := w.Consensus.Leader()
 		w.gate.Observe(epoch)
+		w.to.Hear(now, from, orders.Epoch)
 		if !w.gate.Obey(now, orders) {
 			w.StaleEpoch.Add(float64(len(orders.Grants) + len(orders.Releases)))
 			w.Log.Info("rejected orders of a deposed epoch",
@@ -152,7 +154,8 @@ func (w *Worker) obey(from member.ID, data []byte) {
 
 // tell sends results, and a report if one is called for, to the coordinator.
 func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) {
-	leader, _ := w.Consensus.Leader()
+	leader, epoch := w.Consensus.Leader()
+	leader = w.to.Of(now, leader, epoch)
 	m := wire.Uplink{Results: results}
 	if report && w.builds.tested {
 		m.Report = w.report(now)

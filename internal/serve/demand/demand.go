@@ -94,6 +94,7 @@ type Client struct {
 	mu    sync.Mutex
 	table *Table
 	line  line // as of the last tick
+	to    wire.Addressee
 }
 
 // line is the way to a coordinator.
@@ -242,8 +243,8 @@ func (c *Client) send(d *wire.Demand, hurry bool) bool {
 	if hurry {
 		send = c.Net.Send
 	}
-	leader, _ := c.Consensus.Leader()
-	if leader != member.None {
+	leader, epoch := c.Consensus.Leader()
+	if leader = c.to.Of(time.Now(), leader, epoch); leader != member.None {
 		send(leader, peer.Uplink, wire.Encode(wire.Uplink{Demand: d}))
 	}
 	return leader != member.None
@@ -256,6 +257,7 @@ func (c *Client) receive(from member.ID, data []byte) {
 		return
 	}
 	c.locked(func(now time.Time) {
+		c.to.Hear(now, from, m.Epoch)
 		if c.table.Hear(now, &m) && m.View != nil {
 			c.view.Store(m.View)
 		}

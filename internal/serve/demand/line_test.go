@@ -43,3 +43,21 @@ func TestAWaitIsRestatedOnceItsConnectionIsReplaced(t *testing.T) {
 	c.tick(now)
 	require.Equal(t, 2, asks)
 }
+
+// The client never ticks, and its consensus has yet to hear of the election.
+func TestWaitsAreRestatedToACoordinatorWhoseCallOvertakesItsElection(t *testing.T) {
+	peers, now, key := peertest.New(t, 3), time.Now(), media.Key{Title: "t", Rendition: media.R720}
+	restatedTo := make(chan member.ID, 2)
+	for _, id := range []member.ID{2, 3} {
+		peers.Net(id).Handle(peer.Uplink, func(_ member.ID, data []byte) {
+			var m wire.Uplink
+			if wire.Decode(data, &m) == nil && len(m.Demand.Asks) == 1 && m.Demand.Asks[0].Again {
+				restatedTo <- id
+			}
+		})
+	}
+	c := New(Config{Net: peers.Net(1), Consensus: ledByTwo{}})
+	c.table.Await(now, Request{Key: key, Arrived: now}, Surroundings{}, func(Outcome, error) {})
+	c.receive(3, wire.Encode(wire.Answers{Epoch: 2}))
+	require.EqualValues(t, 3, <-restatedTo)
+}
