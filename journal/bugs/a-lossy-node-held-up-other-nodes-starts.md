@@ -15,3 +15,4 @@
 - **Cost:** More hedges where disks or links are slow, within the same budget. A five-node cluster whose detours take over 600 ms may hold one needless election.
 - **Wrong guess:** that a copy or a detour between healthy nodes went through the lossy one. No trace of a slow start showed that.
 - **Left:** On starved cores the jurors are slow to each other too, so the verdict comes late and a node can still turn unready. The lossy node's own starts are as before.
+- **On the way:** The new timing led two of the simulation's 3,000 seeds to old mistakes. A gate that was given several events at once could both cancel a task and start it, which no real worker does to it (`TestATaskThatEndsBeforeItsPaceIsTakenGetsNone`). And the referee took a start that waited in line for one that had its slot, because an attempt 12 s earlier had had one.

@@ -161,6 +161,16 @@ func (r *referee) noteSlots(pace gate.Pace, suspended bool) {
 	}
 }
 
+// noteGrant forgets the slots of an earlier attempt at a segment, once no node holds a lease on it.
+func (r *referee) noteGrant(key media.Key) {
+	holds := func(n *node) bool {
+		return n.process != nil && slices.ContainsFunc(n.process.worker.gate.Held(n.process.now()), func(h wire.Held) bool { return h.Key == key })
+	}
+	if _, ran := r.slotless[key]; ran && !slices.ContainsFunc(r.world.nodes, holds) {
+		delete(r.slotless, key)
+	}
+}
+
 // waitedInLine reports whether a start was still without a slot after more than a slight hold-up, by its
 // origin's clock. A viewer who was refused the segment before has yet to start.
 func (r *referee) waitedInLine(v *viewer) bool {

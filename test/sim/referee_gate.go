@@ -32,6 +32,7 @@ func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 	if watch.fence = max(watch.fence, p.term, orders.Epoch); orders.Epoch == watch.fence {
 		for _, grant := range orders.Grants {
 			watch.granted[grantID{grant.Key, orders.Epoch}] = true
+			r.noteGrant(grant.Key)
 		}
 		obey()
 		return

@@ -161,6 +161,7 @@ func (g *Gate) drop(l *lease) {
 func (g *Gate) cancel(p *part) {
 	if p.task != 0 {
 		g.effects.Cancel = append(g.effects.Cancel, p.task)
+		g.effects.Paces = slices.DeleteFunc(g.effects.Paces, func(pace Pace) bool { return pace.Task == p.task }) // or it would start again
 	}
 	p.task, p.width = 0, 0
 }

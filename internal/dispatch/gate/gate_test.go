@@ -198,3 +198,10 @@ func TestEachPartOfAStartGoesToItsOriginOnce(t *testing.T) {
 	obey(t, g, 1, wire.Grant{Key: key(0), Plan: &plan, Serial: 2, Terms: urgent(8), Origin: origin})
 	require.Equal(t, []gate.Ahead{sent(0, "a"), sent(1, "b")}, finish(g, paces[1], "b"), "once it has become a start")
 }
+
+func TestATaskThatEndsBeforeItsPaceIsTakenGetsNone(t *testing.T) {
+	g := newGate(2)
+	require.True(t, g.Obey(start, wire.Orders{Epoch: 1, Grants: []wire.Grant{grant(0, 1, prewarm)}}))
+	require.True(t, g.Obey(start, wire.Orders{Epoch: 1, Releases: []wire.Release{{Key: key(0), Serial: 1}}}))
+	require.Empty(t, g.Effects().Paces)
+}
