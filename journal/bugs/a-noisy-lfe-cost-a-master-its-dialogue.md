@@ -7,4 +7,4 @@
 - **Found next, by the same test:** Three titled tracks of stereo were mixed if the second had only its left side, and a master with silent surrounds still lost its speech. So different titles now outweigh that guess, and a mix that follows three empty channels shows that they are kept for 5.1.
 - **And then:** [hum in that unused side](hum-mixed-three-titled-tracks.md) mixed them again.
 - **Test:** `TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds`, `TestEachMixOfAMasterIsATrackOfItsOwn`.
-- **Cost:** Three pairs without titles, of which the second is that lopsided, are taken for 5.1. Eight mono channels whose LFE is as full as their centre are still four pairs, since nothing tells them apart. The import now warns of that.
+- **Cost:** Three pairs without titles, of which the second is that lopsided, are taken for 5.1. Eight mono channels whose LFE is as full as their centre are still four pairs, since nothing tells them apart. The import now warns of that, and `TestEightChannelsWithAFullLFEKeepTheirDialogue` shows it. To guess 5.1 instead would mix a master of four languages into one track.

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -87,6 +88,14 @@ func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, labels(&plan, media.Sound), 4, "nothing tells this from four pairs")
 	assert.Contains(t, fmt.Sprint(notes), "the first lacks its speech")
+}
+
+func TestEightChannelsWithAFullLFEKeepTheirDialogue(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, mix("a.mxf", mpeg2+"-c:a pcm_s24le -filter:a:3 aeval=0.04*sin(2*PI*800*t)", slices.Repeat([]string{"FC"}, 8)...)(t))
+	speech := strength(hear(t, e, plan, 0)[0], pitch(2)) / quiet
+	known.Bug(t, func(t require.TestingT) { assert.Greater(t, speech, 0.5) })
 }
 
 func TestTitlesOutweighEveryGuessAtAMix(t *testing.T) {

@@ -144,6 +144,40 @@ func TestCountedPicturesOfWhichNoKeyframeHasATimeAreReadFromTheStart(t *testing.
 	requireAnyOrder(t, e, plan)
 }
 
+// What is left of the picture that was cut has no time.
+func TestAProgramStreamThatIsCutWithinAPictureKeepsEachFrame(t *testing.T) {
+	t.Parallel()
+	const options = "-c:v libx265 -preset ultrafast -f vob -x265-params log-level=none:pools=1:keyint=30:scenecut=0:"
+	for name, quality := range map[string]string{"few pictures have a time": "crf=20", "all others have one": "crf=8"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			data := contents(t, videotest.Make(t, "a.mpg", options+quality, picture("320:180", "25", 110)+",noise=alls=6:allf=t"))
+			plan := probe(t, e, written(t, "b.mpg", data[max(1, len(data)/2048/30)*2048:]))
+			var shown []int
+			for _, f := range watch(t, e, plan, media.R360, 0).Frames {
+				shown = append(shown, f.Number)
+			}
+			require.Len(t, shown, 80)
+			for n, number := range shown {
+				require.Equal(t, 30+n, number)
+			}
+			requireAnyOrder(t, e, plan)
+		})
+	}
+}
+
+// Until it meets a sequence's header, libavformat gives pictures that share a packet half their length.
+func TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate(t *testing.T) {
+	t.Parallel()
+	data := contents(t, videotest.Make(t, "a.mpg", "-c:v mpeg2video -threads 1 -bf 2 -q:v 20 -f vob", picture("320:180", "25", 150)+",noise=alls=6:allf=t"))
+	e, rates := newEncoder(t), map[float64]bool{}
+	for cut := 3; cut <= 5; cut++ {
+		rates[probe(t, e, written(t, "b.mpg", data[cut*2048:])).FrameRate()] = true
+	}
+	known.Bug(t, func(t require.TestingT) { assert.Equal(t, map[float64]bool{25: true}, rates) })
+}
+
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.
 func TestSoftTelecineKeepsItsLastPicture(t *testing.T) {
 	t.Parallel()

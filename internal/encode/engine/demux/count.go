@@ -53,6 +53,7 @@ func (t *Track) fillTimes(step time.Duration) {
 // lands a mark early, and knows the keyframe that it seeks as the scan did: by its position.
 type counter struct {
 	running bool
+	opening bool          // it is at the start of the file, and runs from the first picture that has a time
 	from    time.Duration // the time since the start, of the next packet if it is running, and else of about the mark
 	mark    int64         // the position at which it starts to run
 	reached int64
@@ -62,7 +63,7 @@ type counter struct {
 func (f *File) count(p *libav.Packet) bool {
 	c, step := &f.counter, f.container.Counted
 	c.reached = max(c.reached, p.Position)
-	c.running = c.running || p.Key && p.Time() != libav.Never && c.reached >= c.mark
+	c.running = c.running || p.Time() != libav.Never && (c.opening || p.Key && c.reached >= c.mark)
 	if p.PTS, p.DTS = libav.Never, libav.Never; c.running {
 		p.DTS, c.from = f.container.Start+c.from.Round(step), c.from.Round(step)+step
 	}

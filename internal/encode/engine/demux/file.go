@@ -106,7 +106,7 @@ func (f *File) open(leg int, from int64) error {
 		f.Close()
 	}
 	f.Input, f.leg, f.fresh, f.near, f.from = in, leg, leg == 0 && from == 0, f.container.Start, from
-	f.opened, f.counter = f.codings(), counter{running: true}
+	f.opened, f.counter = f.codings(), counter{opening: true}
 	switch format {
 	case mp4:
 		for n := range in.Count() {

@@ -234,7 +234,8 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	}
 	size := int64(len(p.Data()))
 	s.taken, s.reached = s.taken+size, max(s.reached, p.Position+size)
-	if s.format == program && t.Kind == libav.Video && p.Time() == libav.Never {
+	// What comes before a stream's first time is only the end of a picture, where the file was cut.
+	if s.format == program && t.Kind == libav.Video && p.Time() == libav.Never && t.Packets > 0 {
 		t.Pictures = append(t.Pictures, Picture{libav.Never, libav.Never, int(size), p.Key})
 	}
 	if p.Time() == libav.Never || p.Hidden {
