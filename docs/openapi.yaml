@@ -384,7 +384,7 @@ components:
               type: string
               enum: [ok, degraded, broken, unknown]
               description: A degraded title lacks a second copy of some segments, and a broken one has segments that can't be made.
-            reason: {type: string}
+            reason: {type: string, description: 'With `ok`, any gaps in the sound that the import missed.'}
     Track:
       type: object
       required: [rendition, kind]

@@ -231,8 +231,8 @@ func (n *node) startWork() {
 		n.copies.Close()
 		return nil
 	})
-	startRenewal := n.openSources()
-	n.pool = pool.New(pool.Config{Programs: n.Encoders, Slots: n.Slots, Memory: n.encodeMemory() / 2, Sources: n.sources, Log: n.Log})
+	renewer, startRenewal := n.openSources()
+	n.pool = pool.New(pool.Config{Programs: n.Encoders, Slots: n.Slots, Memory: n.encodeMemory() / 2, Sources: n.sources, Flawed: renewer.Flawed, Log: n.Log})
 	n.encoder = encode.Mux{
 		StandIn: standin.New(standin.Config{Command: n.StandInChild, Log: n.Log}), Source: n.pool,
 		FFmpeg: ffmpeg.New(ffmpeg.Config{Paths: n.FFmpeg, Sources: n.sources, Log: n.Log}),

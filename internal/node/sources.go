@@ -21,11 +21,11 @@ func (n *node) owners() *rendezvous.Nodes { return &rendezvous.Nodes{Net: n.net,
 
 // openSources opens the node's library. The renewal of its records needs the encoder, which needs the
 // library, so it starts only when asked.
-func (n *node) openSources() (startRenewal func()) {
-	renewer := renew.New()
+func (n *node) openSources() (renewer *renew.Renewer, startRenewal func()) {
+	renewer = renew.New()
 	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Renewer: renewer, Prefixes: n.SourcePrefixes, Sums: filepath.Join(n.Dir, sumsDir)})
 	n.onClose(n.sources.Close)
-	return func() {
+	return renewer, func() {
 		renewer.Wire(renew.Config{
 			Nodes: n.owners(), Ledger: n.ledger, Commit: n.commit.Commit, Library: n.sources, Encoder: n.encoder,
 			Width: max(1, n.Slots/2), Log: n.Log,

@@ -198,6 +198,9 @@ func (e *Encoder) make(group *child.Group, s *source.Source, p encode.Part, goal
 	}
 	for _, note := range result.Notes {
 		e.pool.log.Warn("a source has a flaw that its import missed", "segment", p.Key, "flaw", note)
+		if e.flawed != nil {
+			e.flawed(p.Key.Title, note)
+		}
 	}
 	return result.Outputs, nil
 }

@@ -41,7 +41,9 @@ type Config struct {
 	Memory int64
 	// Sources is the node's library. The default is one of the encoder's own.
 	Sources *source.Library
-	Log     *slog.Logger
+	// Flawed, if set, hears of damage that a segment has played on through, and the import missed. It must not block.
+	Flawed func(title media.TitleID, flaw string)
+	Log    *slog.Logger
 }
 
 // Encoder implements encode.Encoder for titles with a source.
@@ -50,12 +52,13 @@ type Encoder struct {
 	pool     *pool
 	batches  batches
 	sidecars *sidecars
+	flawed   func(media.TitleID, string)
 }
 
 // New returns an Encoder. It starts no process.
 func New(config Config) *Encoder {
 	runner := task.NewRunner(config.Sources)
-	return &Encoder{runner: runner, pool: newPool(config, runner), batches: batches{waiting: map[stretch][]*member{}}, sidecars: newSidecars()}
+	return &Encoder{runner: runner, pool: newPool(config, runner), batches: batches{waiting: map[stretch][]*member{}}, sidecars: newSidecars(), flawed: config.Flawed}
 }
 
 // Close implements encode.Encoder.

@@ -126,12 +126,18 @@ func (l *Library) Recognize(ctx context.Context, old *media.Source, location str
 		}
 		return Recognition{f.record(old.Recipe), f.successor != ""}, err
 	case !samePlace:
-		moved.Version, moved.Mark = "", noVersion
+		moved = Unproved(moved)
 	}
 	if k.digest != nil {
 		moved.Mark = 0 // which has Renew read it through
 	}
 	return Recognition{moved, true}, nil
+}
+
+// Unproved gives a record that vouches for no version of its file.
+func Unproved(record media.Source) media.Source {
+	record.Version, record.Mark = "", noVersion
+	return record
 }
 
 // cutOff reports whether a file that can be read can't be within a record's prefixes.

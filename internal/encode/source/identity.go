@@ -67,7 +67,7 @@ func stretchOf(size int64) int64 {
 	return max(minStretch, (blocksIn(size)+maxStretches-1)/maxStretches)
 }
 
-// noVersion is the mark of a source with no digest that has moved: whatever is there has yet to be proved.
+// noVersion is the mark of a source with no digest that has moved, or whose store has hidden an edit: whatever is there has yet to be proved.
 const noVersion = 1
 
 func hashMark(v version) uint64 { return hashOf(v.mark) }

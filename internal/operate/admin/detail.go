@@ -128,7 +128,7 @@ func (h *Handler) health(ctx context.Context, id media.TitleID, short int) *api.
 	case short > 0:
 		return &api.Health{State: api.Degraded, Reason: fmt.Sprintf("%d of its segments lack a second live copy", short)}
 	}
-	return &api.Health{State: api.Healthy}
+	return &api.Health{State: api.Healthy, Reason: renew.Flaws(h.Ledger, id)}
 }
 
 // troubles says of each revision whose segments can't be made why that is.

@@ -3,12 +3,14 @@ package renew
 import (
 	"bytes"
 	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
@@ -55,10 +57,15 @@ func partlySaved(t *testing.T, remembered ...bool) (*os.File, *Renewer, *copier)
 	require.NoError(t, file.Truncate(100<<30))
 	library := source.NewLibrary(source.Config{})
 	t.Cleanup(func() { library.Close() })
-	imported, err := library.Examine(t.Context(), file.Name())
+	r, encoder := savedFrom(t, library, file.Name(), remembered...)
+	return file, r, encoder
+}
+
+func savedFrom(t *testing.T, library *source.Library, path string, remembered ...bool) (*Renewer, *copier) {
+	imported, err := library.Examine(t.Context(), path)
 	require.NoError(t, err)
 	record, encoder := imported.Record(), &copier{library: library}
-	record.Recipe = []byte{0}
+	record.Recipe, record.Digest = []byte{0}, nil
 	title := titleOf("film", record)
 	r := alone(t, New(), Config{Library: library, Encoder: encoder}, title)
 	for index, watched := range remembered {
@@ -72,7 +79,58 @@ func partlySaved(t *testing.T, remembered ...bool) (*os.File, *Renewer, *copier)
 		result, _ := r.commit(t.Context(), ledger.Command{Adopt: []ledger.Adoption{{Key: key, Record: saved}}})
 		require.Equal(t, []ledger.Verdict{ledger.Accepted}, result.Adopted)
 	}
-	return file, r, encoder
+	return r, encoder
+}
+
+// frozen is a file whose store shows no change.
+type frozen struct {
+	*os.File
+	info os.FileInfo
+}
+
+func (f frozen) Stat() (os.FileInfo, error) { return f.info, nil }
+
+func TestTheFirstDigestBlessesNoHiddenEditOfWhatWasRead(t *testing.T) {
+	for name, c := range map[string]struct {
+		at      int64 // of the edit
+		changed bool
+	}{"of a saved segment": {1 << 20, true}, "beside one": {1<<20 + 9, false}, "of bytes that nobody read": {2<<20 + 9, false}} {
+		t.Run(name, func(t *testing.T) {
+			file, err := os.Create(filepath.Join(t.TempDir(), "film.mp4"))
+			require.NoError(t, err)
+			defer file.Close()
+			require.NoError(t, file.Truncate(8<<20))
+			info, err := file.Stat()
+			require.NoError(t, err)
+			library := source.NewLibrary(source.Config{OpenFile: func(name string) (source.File, error) {
+				file, err := os.Open(name)
+				return frozen{file, info}, err
+			}})
+			defer library.Close()
+			r, encoder := savedFrom(t, library, file.Name(), true)
+			_, err = file.WriteAt([]byte{1}, c.at)
+			require.NoError(t, err)
+
+			renewal := r.renew(t.Context(), "film", rate.NewLimiter(rate.Inf, 1))
+			title, err := r.title("film")
+			require.NoError(t, err)
+			_, err = encode.Segment(t.Context(), encoder, &title.Plan, media.Key{Title: "film", Index: 2}, encode.Pace{Width: 1})
+			if !c.changed {
+				require.NoError(t, errors.Join(renewal, err))
+				require.NotNil(t, title.Plan.Source.Digest)
+				return
+			}
+			require.ErrorIs(t, renewal, source.ErrChanged)
+			require.Error(t, err, "no segment is made of the other cut")
+
+			_, err = file.WriteAt([]byte{0}, c.at)
+			require.NoError(t, err)
+			require.NoError(t, os.Chtimes(file.Name(), time.Time{}, time.Unix(1, 0)))
+			info, err = file.Stat()
+			require.NoError(t, err)
+			require.NoError(t, r.renew(t.Context(), "film", rate.NewLimiter(rate.Inf, 1)), "the file is put back")
+		})
+	}
 }
 
 func TestTouchedFileIsProvedByTheBlocksThatWereRead(t *testing.T) {

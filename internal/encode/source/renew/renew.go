@@ -63,6 +63,7 @@ type Renewer struct {
 	hints   chan media.TitleID // from this node's readers
 	touched chan media.TitleID // this node's to renew
 	faults  chan Fault         // from this node's encoders
+	flaws   chan Fault         // likewise
 	proofs  singleflight.Group
 
 	mu      sync.Mutex
@@ -73,7 +74,10 @@ type Renewer struct {
 
 // New returns a Renewer, which can be given to a library at once.
 func New() *Renewer {
-	r := &Renewer{hints: make(chan media.TitleID, remembered), touched: make(chan media.TitleID, remembered), faults: make(chan Fault, remembered)}
+	r := &Renewer{
+		hints: make(chan media.TitleID, remembered), touched: make(chan media.TitleID, remembered),
+		faults: make(chan Fault, remembered), flaws: make(chan Fault, remembered),
+	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
 	r.hinted, _ = simplelru.NewLRU[media.TitleID, time.Time](remembered, nil) // the size is valid
 	r.made, _ = simplelru.NewLRU[media.TitleID, *testimony](remembered, nil)
@@ -127,6 +131,7 @@ func (r *Renewer) Run(ctx context.Context) {
 	})
 	running.Go(func() { each(ctx, r.touched, func(id media.TitleID) { r.note(id, r.renew(ctx, id, quick)) }) })
 	running.Go(func() { each(ctx, r.faults, func(f Fault) { r.markBroken(ctx, f) }) })
+	running.Go(func() { each(ctx, r.flaws, func(f Fault) { r.markFlawed(ctx, f) }) })
 	running.Go(func() { r.watchBroken(ctx, quick) })
 	r.digestAll(ctx)
 }
@@ -152,10 +157,20 @@ func (r *Renewer) note(id media.TitleID, err error) (done bool) {
 	return err == nil
 }
 
-// renew brings a title's record up to date.
+// renew brings a title's record up to date. A first digest vouches for the file as it is now, so if that lacks
+// a block which a node has used, the file counts as touched, whatever its store says.
 func (r *Renewer) renew(ctx context.Context, id media.TitleID, pace *rate.Limiter) error {
 	digest := func(old *media.Source) (media.Source, error) { return r.cfg.Library.Renew(ctx, old, pace.Wait) }
-	if err := r.update(ctx, id, digest); !errors.Is(err, source.ErrUnproven) {
+	belied := false
+	err := r.update(ctx, id, func(old *media.Source) (now media.Source, err error) {
+		if now, err = digest(old); err == nil && old.Digest == nil {
+			if belied, err = r.belied(ctx, id, &now); belied {
+				now = source.Unproved(*old)
+			}
+		}
+		return now, err
+	})
+	if !errors.Is(err, source.ErrUnproven) && (err != nil || !belied) {
 		return err
 	}
 	v, err := r.proveHere(ctx, id)

@@ -50,13 +50,17 @@ func (r *Renewer) witness(id media.TitleID, add func(*testimony)) {
 }
 
 func (r *Renewer) testify(_ context.Context, _ member.ID, id media.TitleID) (said testimony, _ error) {
-	r.witness(id, func(t *testimony) { said.Parts, said.Joined = maps.Clone(t.Parts), maps.Clone(t.Joined) })
+	r.mu.Lock()
+	if t, ok := r.made.Peek(id); ok {
+		said.Parts, said.Joined = maps.Clone(t.Parts), maps.Clone(t.Joined)
+	}
+	r.mu.Unlock()
 	said.Blocks = r.cfg.Library.Seen(id)
 	return said, nil
 }
 
-// vouched gives a test of whether a source is known to give a saved segment.
-func (r *Renewer) vouched(ctx context.Context, id media.TitleID, now *media.Source) (func(media.Key, media.Digest) bool, error) {
+// hear gathers every node's testimony.
+func (r *Renewer) hear(ctx context.Context, id media.TitleID) []testimony {
 	net := r.cfg.Nodes.Net
 	members := net.Members()
 	all := make([]testimony, len(members))
@@ -73,9 +77,24 @@ func (r *Renewer) vouched(ctx context.Context, id media.TitleID, now *media.Sour
 		})
 	}
 	calls.Wait()
+	return all
+}
 
+// belied reports whether some node has used a block of a title that a source does not have.
+func (r *Renewer) belied(ctx context.Context, id media.TitleID, now *media.Source) (bool, error) {
+	read := source.Blocks{}
+	for _, t := range r.hear(ctx, id) {
+		if has, err := r.cfg.Library.Has(ctx, now, t.Blocks, read); err != nil || !has && len(t.Blocks) > 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// vouched gives a test of whether a source is known to give a saved segment.
+func (r *Renewer) vouched(ctx context.Context, id media.TitleID, now *media.Source) (func(media.Key, media.Digest) bool, error) {
 	good, joined, read := map[uint64]bool{}, map[uint64][]uint64{}, source.Blocks{}
-	for _, t := range all {
+	for _, t := range r.hear(ctx, id) {
 		maps.Copy(joined, t.Joined)
 		if has, err := r.cfg.Library.Has(ctx, now, t.Blocks, read); err != nil {
 			return nil, err

@@ -1,0 +1,22 @@
+package renew
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestEachFlawIsNamedOnceUpToALimit(t *testing.T) {
+	r := alone(t, New(), Config{}, titleOf("film", media.Source{Location: "/film.mp4", Fingerprint: "f", Recipe: []byte{0}}))
+	for _, flaw := range []string{"at 1s", "at 9s", "at 1s"} {
+		r.markFlawed(t.Context(), Fault{Title: "film", Reason: flaw})
+	}
+	require.Equal(t, "at 1s; at 9s", Flaws(r.cfg.Ledger, "film"))
+	for n := range 200 {
+		r.markFlawed(t.Context(), Fault{Title: "film", Reason: fmt.Sprintf("at %dm", n)})
+	}
+	require.Less(t, len(Flaws(r.cfg.Ledger, "film")), mostFlawBytes+20)
+}
