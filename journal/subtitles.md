@@ -38,7 +38,7 @@ Twelve viewers read a 14 MiB SRT on 3 nodes of 2 slots, while 30 other titles we
 | now, a title that 5efda83 imported | 0 | 0.7 s | 3 ms, 2.7 s |
 | now, a new title | 0 | 0.3 s | 3 ms, 2.3 s |
 
-Twelve imports at once, each with 64 sidecars of 15 MiB, then took a node to 368 MB and an encoder to 356 MB at most. The text that a node holds is capped: 32 MiB for the one probe whose turn it is, and 4 MiB for each other that it runs. What an encoder makes of that text has only the encoder's own limit.
+Twelve imports at once, each with 64 sidecars of 15 MiB, then took a node to 368 MB and an encoder to 356 MB at most. The text that a node holds is capped: 32 MiB for the one probe whose turn it is, and 4 MiB for each other that it runs. `TestImportsWithLargeSidecarsHoldThemOneAtATime` holds it to that. What an encoder makes of that text has only the encoder's own limit, but it is bounded by the text. Six files of 4 MiB, written to have as many cues as their formats allow, took an encoder to between 141 and 380 MB.
 
 ## Which parsers
 I expected to replace wick's parsers with FFmpeg's. It turns everything into ASS, and loses text on the way.

@@ -77,6 +77,13 @@ func (g *Group) Used() time.Duration {
 	return g.used
 }
 
+// Extend adds to the group's time limit.
+func (g *Group) Extend(by time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.left += by
+}
+
 // Close kills the group's processes.
 func (g *Group) Close() { g.cancel(nil) }
 

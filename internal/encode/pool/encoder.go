@@ -24,8 +24,10 @@ import (
 )
 
 const (
-	// probeLimit is the time that an import may spend on one source.
+	// probeLimit is the time that an import may spend on one source, and again on each probeBytes of it, since
+	// some files of any size must be read through. Work in the background has ten times as long.
 	probeLimit = 30 * time.Minute
+	probeBytes = 64 << 30
 	// probeTries is how many processes a probe may lose before the import takes that for its answer.
 	probeTries = 3
 )
@@ -96,7 +98,7 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		if err != nil {
 			return err
 		}
-		s, err := e.runner.Sources.Examine(source.Confine(group.Context(), source.Confinement(ctx)), location)
+		s, err := e.examine(ctx, group, location)
 		if err != nil {
 			return err
 		}
@@ -118,6 +120,15 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		return nil
 	})
 	return plan, notes, err
+}
+
+// examine opens a source for a probe, and gives that the time for its size.
+func (e *Encoder) examine(ctx context.Context, group *child.Group, location string) (*source.Source, error) {
+	s, err := e.runner.Sources.Examine(source.Confine(group.Context(), source.Confinement(ctx)), location)
+	if err == nil {
+		group.Extend(probeLimit * time.Duration(s.Size()/probeBytes))
+	}
+	return s, err
 }
 
 // identity is the same for two parts only if what a process keeps of one is good for the other.
