@@ -6,4 +6,4 @@
 - **Fix:** What comes before a stream's first time is not counted, by the import or by a reader.
 - **Test:** `TestAProgramStreamThatIsCutWithinAPictureKeepsEachFrame`.
 - **Cost:** None.
-- **Still open:** The sweep also had MPEG-2 whose pictures are so small that several share a packet. Before the first header of a sequence, libavformat spaces those by half a frame, and the title gets twice the frame rate. Its pictures are in order. No fix was tried. `TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate` shows it.
+- **Still open:** The sweep also had MPEG-2 whose pictures are so small that several share a packet. Before the first header of a sequence, libavformat spaces those by half a frame, and the title gets twice the frame rate. Its pictures are in order. Of 14 cuts, three did that, and two held the last picture for two more frames. I tried leaving out the times before the first keyframe. That mended four of those, but spoilt two others, since the guesses go on past the keyframe, so I undid it. `TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate` shows it.

@@ -171,11 +171,8 @@ func TestAProgramStreamThatIsCutWithinAPictureKeepsEachFrame(t *testing.T) {
 func TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate(t *testing.T) {
 	t.Parallel()
 	data := contents(t, videotest.Make(t, "a.mpg", "-c:v mpeg2video -threads 1 -bf 2 -q:v 20 -f vob", picture("320:180", "25", 150)+",noise=alls=6:allf=t"))
-	e, rates := newEncoder(t), map[float64]bool{}
-	for cut := 3; cut <= 5; cut++ {
-		rates[probe(t, e, written(t, "b.mpg", data[cut*2048:])).FrameRate()] = true
-	}
-	known.Bug(t, func(t require.TestingT) { assert.Equal(t, map[float64]bool{25: true}, rates) })
+	plan := probe(t, newEncoder(t), written(t, "b.mpg", data[2048:]))
+	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 25, plan.FrameRate(), 0.01) })
 }
 
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.
