@@ -124,6 +124,62 @@ func TestTitlesOutweighEveryGuessAtAMix(t *testing.T) {
 	}
 }
 
+// titled is a master whose streams have these titles, and as many channels each.
+func titled(t *testing.T, width int, titles string) string {
+	path := filepath.Join(t.TempDir(), "a.mov")
+	inputs, options := []string{"-f", "lavfi", "-i", picture("96:54", "5", 22)}, strings.Fields("-c:v mpeg2video -c:a pcm_s24le -map 0")
+	for n, title := range strings.Split(titles, "|") {
+		inputs = append(inputs, "-f", "lavfi", "-i", chord(n*width, width, []string{"FC", "stereo"}[width-1]))
+		options = append(options, "-map", fmt.Sprint(n+1), fmt.Sprint("-metadata:s:a:", n), "title="+title)
+	}
+	videotest.FFmpeg(t, slices.Concat(inputs, options, []string{path})...)
+	return path
+}
+
+func TestAMixKeepsWhatItsChannelsTitlesSayOfIt(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	for titles, want := range map[string][]string{
+		"M&E L|M&E R|Full Mix L|Full Mix R":                         {"Full Mix", "M&E"},
+		"Audio Description (L)|Audio Description (R)|Main_L|Main_R": {"Main", "Audio Description"},
+		"Front Left|Front Right|A3 L|A4 R":                          {"", ""},
+	} {
+		var names []string
+		plan := probe(t, e, titled(t, 1, titles))
+		for _, track := range labels(plan, media.Sound) {
+			names = append(names, track.Name)
+		}
+		assert.Equal(t, want, names, titles)
+		if want[0] != "" {
+			assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5, titles)
+		}
+	}
+}
+
+func TestAnUnknownNameOfAChannelCostsNoSpeech(t *testing.T) {
+	t.Parallel()
+	for titles, width := range map[string]int{
+		"LF|RF|C|LFE|LB|RB": 1,
+		"L|R|Cen|LFE|Ls|Rs": 1,
+		"Left|Right|Center|LFE Screen|Left Surround|Right Surround":                        1,
+		"Left Front|Right Front|Center|Low Frequency Effects|Left Surround|Right Surround": 1,
+		"Track A|Track B|Track C|Track D|Track E|Track F":                                  1,
+		"Left and Right|Center and LFE|Surrounds":                                          2,
+	} {
+		t.Run(titles[:12], func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan := probe(t, e, titled(t, width, titles))
+			require.Len(t, labels(plan, media.Sound), 2)
+			assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5)
+			for c, heard := range hear(t, e, plan, 1) {
+				assert.InDelta(t, 1, strength(heard, pitch(c))/quiet, 0.15, "channel %d", c)
+			}
+		})
+	}
+	assert.Len(t, labels(probe(t, newEncoder(t), titled(t, 1, "L|R|C|Interpreter|Floor|Timecode")), media.Sound), 4, "nothing says 5.1")
+}
+
 func TestDataInPlaceOfSamplesIsLeftOut(t *testing.T) {
 	t.Parallel()
 	bursts, path := videotest.Make(t, "bursts", "-ac 2 -c:a ac3 -f spdif", tone), filepath.Join(t.TempDir(), "a.mxf")

@@ -60,7 +60,7 @@ var titledChannels = []struct {
 	{"SR", endsWith(`rs|sr|br|right surround|(surround|rear|back|side) right`)},
 	{"FL", endsWith(`l|lt|fl|left|links|gauche`)},
 	{"FR", endsWith(`r|rt|fr|right|rechts|droite?`)},
-	{"LFE", endsWith(`lfe`)},
+	{"LFE", endsWith(`lfe|subwoofer|low[ -]frequency( effects?)?`)},
 	{"FC", endsWith(`c|fc|centre|center`)},
 }
 
@@ -69,27 +69,56 @@ func endsWith(words string) *regexp.Regexp {
 }
 
 // labelByTitles labels the streams of one channel by their titles, if those name both a left and a right.
+// What the titles of several say besides is the name of their mix.
 func labelByTitles(streams []*stream) {
-	names := make([]string, len(streams))
+	names, rests, shared := make([]string, len(streams)), make([]string, len(streams)), map[string]int{}
 	for i, s := range streams {
 		for _, c := range titledChannels {
-			if names[i] == "" && s.total == 1 && s.sideless() && c.title.MatchString(s.title()) {
-				names[i] = c.name
+			if names[i] == "" && s.lone() && c.title.MatchString(s.title()) {
+				names[i], rests[i] = c.name, strings.TrimRight(c.title.ReplaceAllString(s.title(), ""), " ._(-:,")
+				shared[rests[i]]++
 			}
+		}
+	}
+	for first := range max(0, len(streams)-len(fiveOne)+1) {
+		if end := first + len(fiveOne); !slices.ContainsFunc(streams[first:end], func(s *stream) bool { return !s.lone() }) && spell5point1(names[first:end]) {
+			copy(names[first:], fiveOne)
 		}
 	}
 	if !slices.Contains(names, "FL") || !slices.Contains(names, "FR") {
 		return
 	}
 	for i, s := range streams {
-		if names[i] != "" { // its title is then no name for the mix
-			s.names = names[i : i+1]
-			delete(s.Metadata, "title")
-			delete(s.Metadata, "name")
-			s.label = label.Of(&s.Stream, media.Sound)
+		if names[i] == "" {
+			continue
 		}
+		s.names = names[i : i+1]
+		delete(s.Metadata, "title")
+		delete(s.Metadata, "name")
+		if shared[rests[i]] > 1 && mixName(rests[i]) != "" {
+			s.Metadata["title"] = rests[i]
+		}
+		s.label = label.Of(&s.Stream, media.Sound)
 	}
 }
+
+var fiveOne = []string{"FL", "FR", "FC", "LFE", "SL", "SR"}
+
+// spell5point1 reports whether those of six names that are known all lie where 5.1 has them, and leave no doubt
+// of the others: they include the LFE, or are most of the six.
+func spell5point1(names []string) bool {
+	known := 0
+	for i, name := range names {
+		if name != "" && name != fiveOne[i] {
+			return false
+		}
+		known += one(name != "")
+	}
+	return slices.Contains(names, "LFE") || known > len(names)/2
+}
+
+// lone reports whether a whole stream is one channel, which no label puts at a side.
+func (s *stream) lone() bool { return s.total == 1 && s.sideless() }
 
 // sideless reports whether a stream has one channel, which no label puts at a side.
 func (s *stream) sideless() bool { return len(s.names) == 1 && (!s.partial() || s.names[0] == "LFE") }
@@ -178,8 +207,8 @@ func (m mix) titlesDiffer() bool {
 	return len(titles) > 1
 }
 
-// places are the words for a channel, or for a pair, that titledChannels has no use for.
-var places = regexp.MustCompile(`^(front|surrounds?|rear|back|side|sub|subwoofer|sw|(lfe|[lr][stf]?|c)+)$`)
+// places are the words for a channel, or for a pair, that titledChannels has no use for. A letter is as good as a number.
+var places = regexp.MustCompile(`^((front|surround|rear|back|side)s?|and|sub|sw|[a-z]|(lfe|[lr][stf]?|c)+)$`)
 
 func namesChannel(word string) bool {
 	for _, c := range titledChannels {
@@ -190,13 +219,19 @@ func namesChannel(word string) bool {
 	return places.MatchString(word)
 }
 
+// mixName gives a title's words, but for numbers and the names of channels.
+func mixName(title string) string {
+	title = aside.ReplaceAllString(title, " aside ") // the letters of M&E are no numbers
+	words := strings.FieldsFunc(strings.ToLower(title), func(c rune) bool { return !unicode.IsLetter(c) })
+	return strings.Join(slices.DeleteFunc(words, namesChannel), " ")
+}
+
 // namesakes counts the first streams whose titles differ at most by numbers and the names of channels.
 func (m mix) namesakes() int {
 	names := map[string]bool{}
 	for n, s := range m {
 		if s.title() != "" {
-			words := strings.FieldsFunc(strings.ToLower(s.title()), func(c rune) bool { return !unicode.IsLetter(c) })
-			names[strings.Join(slices.DeleteFunc(words, namesChannel), " ")] = true
+			names[mixName(s.title())] = true
 		}
 		if len(names) > 1 {
 			return n
