@@ -85,6 +85,20 @@ func Of(plan *media.Plan) (*Recipe, error) {
 	return &r, nil
 }
 
+// Sidecars names the files of a stored recipe's subtitles. One of another kind has none.
+func Sidecars(stored []byte) (names []string) {
+	var r Recipe
+	if codec.Unmarshal(stored, &r) != nil {
+		return nil
+	}
+	for _, s := range r.Subtitles {
+		if s.Sidecar != "" {
+			names = append(names, s.Sidecar)
+		}
+	}
+	return names
+}
+
 // GCD is the greatest common divisor, which gives the grid that two rates share.
 func GCD(a, b int64) int64 {
 	for b != 0 {

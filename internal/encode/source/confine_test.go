@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -192,6 +193,47 @@ func TestFolderMayMoveBehindALinkToAnotherPrefixOrWithTheAdminsConsent(t *testin
 		assert.Equal(t, c.confined, again.Record.Within != nil, name)
 		_, err = readAll(open(t, l, again.Record))
 		assert.ErrorIs(t, err, c.fault, name)
+	}
+}
+
+func TestTheAdminFreesATitleWhoseOwnSubtitlesMovedBehindALink(t *testing.T) {
+	inside, outside := t.TempDir(), t.TempDir()
+	require.NoError(t, os.WriteFile(inside+"/film.mp4", []byte("film"), 0o600))
+	imported, err := examineBelow(t, inside+"/film.mp4", inside)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(outside+"/film.en.srt", []byte("cues"), 0o600))
+	require.NoError(t, os.Symlink(outside, inside+"/Subs"))
+	for sidecar, freed := range map[string]bool{"Subs/film.en.srt": true, ".gone.srt": false, "": false} {
+		record := imported.Record()
+		record.Recipe, err = (&recipe.Recipe{Subtitles: []recipe.Subtitles{{Sidecar: sidecar}}}).Encode()
+		require.NoError(t, err)
+		again, err := newLibrary(t).Recognize(t.Context(), &record, record.Location, true)
+		require.NoError(t, err)
+		assert.Equal(t, freed, again.Record.Within == nil, sidecar)
+	}
+}
+
+func TestOnlyAWayOutOfItsPrefixesFreesATitle(t *testing.T) {
+	var bytesAsked, answer atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// The first read of one byte is the admin's, and the second is held to the prefixes.
+		if strings.HasPrefix(r.URL.Path, "/in/") && r.Header.Get("Range") == "bytes=0-0" && bytesAsked.Add(1) == 2 && answer.Load() != 0 {
+			http.Redirect(w, r, "/out/a.mp4", int(answer.Load()))
+			return
+		}
+		w.Header().Set("ETag", `"1"`)
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader("film"))
+	}))
+	defer server.Close()
+	imported, err := examineBelow(t, server.URL+"/in/a.mp4", server.URL+"/in")
+	require.NoError(t, err)
+	for status, freed := range map[int64]bool{http.StatusNotFound: false, http.StatusForbidden: false, http.StatusMovedPermanently: true} {
+		bytesAsked.Store(0)
+		answer.Store(status)
+		again, err := newLibrary(t).Recognize(t.Context(), new(imported.Record()), server.URL+"/in/a.mp4", true)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, bytesAsked.Load(), int64(2))
+		assert.Equal(t, freed, again.Record.Within == nil, status)
 	}
 }
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -105,8 +107,8 @@ func (l *Library) Recognize(ctx context.Context, old *media.Source, location str
 	}
 	samePlace := unsigned(location) == unsigned(old.Location)
 	// Whoever chose the place may still change what is there. So its prefixes stay, unless the admin
-	// replaces a title that they cut off from its file.
-	if samePlace && f.within == nil && (!thorough || !l.cutOff(ctx, location, old.Within)) {
+	// replaces a title that they cut off from its files.
+	if samePlace && f.within == nil && (!thorough || !l.cutOff(ctx, location, old)) {
 		f.within = old.Within
 	}
 	moved := *old
@@ -140,16 +142,24 @@ func Unproved(record media.Source) media.Source {
 	return record
 }
 
-// cutOff reports whether a file that can be read can't be within a record's prefixes.
-func (l *Library) cutOff(ctx context.Context, location string, within Prefixes) bool {
-	if len(within) == 0 {
+// cutOff reports whether a link or a redirect leads out of a record's prefixes, on the way to its file or to
+// one of its title's sidecars. No other fault says so.
+func (l *Library) cutOff(ctx context.Context, location string, old *media.Source) bool {
+	if len(old.Within) == 0 {
 		return false
 	}
-	at, err := l.storeAt(location, within)
-	if err == nil {
-		_, err = fetch(ctx, at, 0, 1)
+	files := []string{location}
+	for _, name := range recipe.Sidecars(old.Recipe) {
+		files = append(files, siblingOf(location, name))
 	}
-	return err != nil
+	return slices.ContainsFunc(files, func(file string) bool {
+		at, err := l.storeAt(file, old.Within)
+		if err == nil {
+			_, err = fetch(ctx, at, 0, 1)
+		}
+		answer, _ := errors.AsType[refusal](err)
+		return errors.Is(err, ErrOutside) || answer.status/100 == 3
+	})
 }
 
 // borrow spends the allowance on a file of any size, unless it is used up.

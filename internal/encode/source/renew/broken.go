@@ -199,7 +199,7 @@ func (r *Renewer) placeOf(id media.TitleID) string {
 	case !exists || title.Replaced || title.Plan.Source == nil:
 		return ""
 	}
-	return fmt.Sprint(title.Plan.Source.Location, title.Plan.Source.Mark)
+	return fmt.Sprint(title.Plan.Source.Location, title.Plan.Source.Mark, title.Plan.Source.Within)
 }
 
 // check forgets a fault that is mended, or no longer matters.
