@@ -8,6 +8,8 @@
 
 **Fix.** Every path that gives the id is tried, the longest first. Where that leaves the listed folder in doubt, the row keeps its own source: a guess at another refused the import.
 
-**Test.** `TestAFileThatWasTakenDownGetsNoSecondID`, `TestNoPlaceIsGuessedBelowAFolderWithNoLetter`.
+**That fix caused another,** found by an independent test of imports. A film that was moved below `#`, with a link at its old path, kept its id and took the new source. The next import looked for it only at the link's path, and added it again. A title is now also known by the source that an import would give it.
+
+**Test.** `TestAFileThatMovedBelowAFolderWithNoLetterKeepsItsID`, `TestAFileThatWasTakenDownGetsNoSecondID`, `TestNoPlaceIsGuessedBelowAFolderWithNoLetter`.
 
 **Cost.** None.

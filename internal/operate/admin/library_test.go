@@ -90,6 +90,17 @@ func TestAFileThatWasTakenDownGetsNoSecondID(t *testing.T) {
 	}
 }
 
+func TestAFileThatMovedBelowAFolderWithNoLetterKeepsItsID(t *testing.T) {
+	f, root := newFollower(t), t.TempDir()
+	for n, steps := range []string{"+new/a.mp4 +#/z.txt", "#/a.mp4=new/a.mp4 -new/a.mp4 new/a.mp4>#/a.mp4", ""} {
+		changeFolder(t, root, steps)
+		listing, err := catalog.FromFolder(root)
+		require.NoError(t, err)
+		f.importWith(t, api.Catalog{}, string(listing.CSV))
+		require.Equal(t, 1, f.leader.TitleCount(), "after import %d", n+1)
+	}
+}
+
 func TestADryRunChangesNothing(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\na,10\nb,10\nc,10\n")

@@ -91,7 +91,7 @@ func (r *Import) earlierName(namings []catalog.Naming) (guess *earlier, _ error)
 			deleted := standing.Current == nil && standing.Next != id
 			found := &earlier{n, id, deleted, deleted || standing.Current != nil && standing.Current.Availability != media.Availability{}}
 			switch {
-			case id == n.Hashed && (deleted || standing.Current != nil), liesAt(standing, n.Path):
+			case id == n.Hashed && (deleted || standing.Current != nil), liesAt(standing, n):
 				return found, nil
 			case deleted && guess == nil:
 				guess = found
@@ -101,9 +101,13 @@ func (r *Import) earlierName(namings []catalog.Naming) (guess *earlier, _ error)
 	return guess, nil
 }
 
-// liesAt allows for a library that has moved as a whole.
-func liesAt(standing *ledger.Standing, path string) bool {
-	return standing.Current != nil && standing.Current.Plan.Source != nil && strings.HasSuffix(standing.Current.Plan.Source.Location, "/"+path)
+// liesAt reports whether a title's source is where a naming would put it, or in a library that has moved as a whole.
+func liesAt(standing *ledger.Standing, n catalog.Naming) bool {
+	if standing.Current == nil || standing.Current.Plan.Source == nil {
+		return false
+	}
+	location := standing.Current.Plan.Source.Location
+	return location == n.Source || strings.HasSuffix(location, "/"+n.Path)
 }
 
 // remark adds a note to the result.
