@@ -7,3 +7,4 @@
 - **Test:** `TestSoundEndsWithThePicture`.
 - **Cost:** None.
 - **Check:** In Chromium, dash.js ended a title of 10.4 s in 12 of 12 runs, with its buffer ending at 10.4 s. With the old ending the buffer reached 10.41 s, and 1 run of 12 stepped back. `ffprobe` still shows the overhang, as it gives every AAC frame its full length.
+- **What is left:** An independent test of players found that the buffer ended with the manifest in 144 plays of 144. On busy cores, dash.js still gave no `ended` in 13 of them. It missed 4 of 48 with FFmpeg's own DASH and no wick, so that rest is a race in the player.

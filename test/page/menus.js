@@ -31,6 +31,13 @@ await withPage("hls.js", async (page) => {
       await heard;
     }
   }
+
+  await page.getByLabel("Language").selectOption({ label: "Deutsch 5.1" });
+  for (const quality of ["", "360p", "", "360p"]) {
+    await page.getByLabel("Quality").selectOption(quality);
+    time = await page.locator("video").evaluate((video) => Number(Reflect.get(video, "currentTime")));
+    await playsPast(page, Math.max(time, 320) + 1);
+  }
 });
 
 await withPage("offline", async (page) => {

@@ -138,7 +138,7 @@ func TestClicksAndFaultsWhileATitleLoads(t *testing.T) {
 func TestMenusOfASmallFilmWithSurround(t *testing.T) {
 	rig.Parallel(t)
 	rig.Encoder(t)
-	source := videotest.Make(t, "film.mkv", "-map 0 -map 1 -map 1 -t 340 -c:v libx264 -preset ultrafast -g 20 -c:a ac3 -metadata:s:1 language=eng -metadata:s:2 language=deu",
+	source := videotest.Make(t, "film.mkv", "-map 0 -map 1 -map 1 -t 440 -c:v libx264 -preset ultrafast -g 20 -c:a ac3 -metadata:s:1 language=eng -metadata:s:2 language=deu",
 		"testsrc2=rate=10:size=426x240", "sine=400:r=48000,pan=5.1(side)|FC=c0")
 	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + source + "\n"})
 	rig.Browser(t, "menus.js", c.Nodes[0].URL, c.Token)

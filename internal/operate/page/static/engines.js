@@ -11,6 +11,7 @@ import { listed } from "./playlist.js";
  * @property {string} url of the multivariant playlist
  * @property {string} playlist its text
  * @property {string} quality a rendition, or "" for the player's own choice
+ * @property {number | undefined} sound the track that the viewer has chosen, as it was offered
  * @property {number} from seconds
  * @property {AbortSignal} signal ends the playback
  * @property {(words: string) => void} troubled hears why the player can't go on for now, or "" once it can
@@ -69,7 +70,7 @@ function awaitLibrary() {
  * @param {Hls} Hls
  * @param {Order} order
  */
-function attachLibrary(Hls, { video, url, quality, from, signal, troubled, failed, offer }) {
+function attachLibrary(Hls, { video, url, quality, sound, from, signal, troubled, failed, offer }) {
   const hls = new Hls({ autoStartLoad: false });
   signal.addEventListener("abort", () => hls.destroy());
   // A rung is listed once for each group of sound, and stereo ranks last.
@@ -77,29 +78,34 @@ function attachLibrary(Hls, { video, url, quality, from, signal, troubled, faile
     hls.levels.findLastIndex(
       (level) => level.uri.endsWith(`${quality}/index.m3u8`) && (!group || level.hasAudioGroup(group)),
     );
-  hls.on(Hls.Events.MANIFEST_PARSED, () => {
-    if (quality) hls.startLevel = hls.loadLevel = levelIn();
-    hls.startLoad(from);
-  });
+  // A mix that has no 5.1 is in both groups as stereo.
+  const sounds = () => hls.allAudioTracks.filter(({ url }, at, all) => all.findIndex((t) => t.url === url) === at);
   /** The URL of the sound that the viewer chose. */
   let chosen = "";
+  const hear = (/** @type {number} */ number) => {
+    const track = sounds()[number];
+    chosen = track?.url ?? "";
+    const level = levelIn(track?.groupId);
+    if (quality) hls.loadLevel = level;
+    else hls.autoLevelCapping = level;
+    hls.setAudioOption(track);
+    return level;
+  };
+  hls.on(Hls.Events.MANIFEST_PARSED, () => {
+    // A switch of sound during the first load can lose that segment for good, so a choice is restored before it.
+    if (sound !== undefined) hls.startLevel = hear(sound);
+    else if (quality) hls.startLevel = hls.loadLevel = levelIn();
+    hls.startLoad(from);
+  });
   // On entering another group, hls.js would keep the language that was playing.
   hls.on(Hls.Events.AUDIO_TRACKS_UPDATED, (_, { audioTracks }) => {
     const track = audioTracks.findIndex(({ url }) => url === chosen);
     if (track >= 0) hls.audioTrack = track;
   });
   const offerTracks = () => {
-    // A mix that has no 5.1 is in both groups as stereo.
-    const sounds = hls.allAudioTracks.filter(({ url }, at, all) => all.findIndex((track) => track.url === url) === at);
-    const soundNames = sounds.map(({ name, groupId }) => (groupId === "surround" ? `${name} 5.1` : name));
-    const heard = sounds.findIndex(({ url }) => url === hls.audioTracks[hls.audioTrack]?.url);
-    offer("sound", soundNames, heard, (track) => {
-      chosen = sounds[track]?.url ?? "";
-      const level = levelIn(sounds[track]?.groupId);
-      if (quality) hls.loadLevel = level;
-      else hls.autoLevelCapping = level;
-      hls.setAudioOption(sounds[track]);
-    });
+    const soundNames = sounds().map(({ name, groupId }) => (groupId === "surround" ? `${name} 5.1` : name));
+    const heard = sound ?? sounds().findIndex(({ url }) => url === hls.audioTracks[hls.audioTrack]?.url);
+    offer("sound", soundNames, heard, hear);
     const subtitleNames = hls.subtitleTracks.map(({ name }) => name);
     offer("subtitles", subtitleNames, hls.subtitleTrack, (track) => {
       hls.subtitleTrack = track;

@@ -107,6 +107,7 @@ async function load(retry) {
     const choices = await attach({
       ...where,
       quality: quality.value,
+      sound: chosen.sound,
       from: kept.time,
       signal,
       troubled,
