@@ -48,6 +48,7 @@ var (
 type Ledger interface {
 	Archives() []ledger.Archive
 	Deleted(media.TitleID) bool
+	Title(media.TitleID) (*media.Title, bool, error)
 }
 
 // Config describes one node's use of the archive.
@@ -230,9 +231,13 @@ func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
 	if a.cfg.Ledger.Deleted(c.Key.Title) {
 		return errDeleted
 	}
+	metadata := map[string]string{}
+	if title, known, _ := a.cfg.Ledger.Title(c.Key.Title); known { // without a label, only a record leads to the object
+		metadata[labelField] = string(ledger.LabelOf(title.Plan))
+	}
 	end := a.beginUpload(c.Key.Title)
 	defer end()
-	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest, func() { a.uploads.gotNoAnswer(c.Key.Title) })
+	_, err := a.upload(ctx, objectOf(a.Folder(), c), body, c.Digest, metadata, func() { a.uploads.gotNoAnswer(c.Key.Title) })
 	if err != nil {
 		a.report(ctx, err)
 		return fmt.Errorf("archive %s: %w", c.Key, err)
@@ -288,7 +293,7 @@ func (a *Archive) Try(ctx context.Context) error {
 // probeIn writes an object to a folder and reads it back. It gives the object's version, if the bucket named one.
 func (a *Archive) probeIn(ctx context.Context, folder string) (version string, err error) {
 	location := folder + probes + a.cfg.Net.Self().String()
-	version, err = a.upload(ctx, location, probe, media.Sum(probe), func() {})
+	version, err = a.upload(ctx, location, probe, media.Sum(probe), nil, func() {})
 	if client, name, key, _ := a.locate(location); version != "" { // or the versions would pile up
 		ctx, cancel := context.WithTimeout(ctx, leastTimeout)
 		defer cancel()

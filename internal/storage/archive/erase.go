@@ -83,6 +83,9 @@ func (a *Archive) Erase(ctx context.Context, folder ledger.Archive, erasures []E
 
 // Folders lists the folders that the histories of this cluster have in this node's location.
 func (a *Archive) Folders(ctx context.Context) (folders []string, err error) {
+	if a.cfg.Location == "" {
+		return nil, nil
+	}
 	v, end := a.visit(ctx, ledger.Archive{Folder: a.stem})
 	defer end()
 	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key}, &err) {

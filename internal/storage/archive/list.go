@@ -2,46 +2,72 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"math"
+	"net/http"
 	"path"
 
 	"github.com/minio/minio-go/v7"
+	"golang.org/x/sync/errgroup"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// List visits the segments in a folder, each with the record that leads to it, until visit returns false.
-func (a *Archive) List(ctx context.Context, folder ledger.Archive, visit func(ledger.Adoption) bool) (err error) {
+const (
+	// labelField is the item of an object's metadata that has its ledger.Label. A listing does not show it.
+	labelField = "Wick-Media"
+
+	looksAtOnce = 64
+)
+
+// List visits the wanted segments in a folder, each with the record that leads to it and its label,
+// until visit returns false. Releases up to 0.3 wrote no labels.
+func (a *Archive) List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Adoption, ledger.Label) bool) (err error) {
 	v, end := a.visit(ctx, folder)
 	defer end()
+	var pending []disk.Copy
 	for found := range v.list(minio.ListObjectsOptions{Prefix: v.key, Recursive: true}, &err) {
 		c, other := disk.ParseCopy(path.Base(found.Key))
-		if other != nil || found.Key != objectOf(v.key, c) {
+		if other != nil || found.Key != objectOf(v.key, c) || !wanted(c.Key) {
 			continue
 		}
-		if found.Size == 0 { // which no segment is, so the listing left it out
-			if found, other = v.client.StatObject(v.ctx, v.bucket, found.Key, minio.StatObjectOptions{}); other != nil {
-				return other
+		if pending = append(pending, c); len(pending) == looksAtOnce {
+			if more, err := v.describe(pending, visit); !more {
+				return err
 			}
-		}
-		if found.Size <= 0 || found.Size > math.MaxUint32 {
-			continue
-		}
-		v.watchdog.Stop() // the caller's time is not the bucket's
-		more := visit(ledger.Adoption{Key: c.Key, Record: ledger.Record{Digest: c.Digest, Size: uint32(found.Size), Facts: ledger.Facts{Archived: true}}})
-		if v.watchdog.Reset(longestSilence); !more {
-			break
+			pending = nil
 		}
 	}
-	return err
+	_, lastErr := v.describe(pending, visit)
+	return errors.Join(err, lastErr)
 }
 
-// FolderOf is where this node's location has the segments of one of the cluster's histories, or empty.
-func (a *Archive) FolderOf(h member.History) string {
-	if a.cfg.Location == "" {
-		return ""
+// describe visits those of some objects that are still there.
+func (v *visit) describe(copies []disk.Copy, visit func(ledger.Adoption, ledger.Label) bool) (more bool, _ error) {
+	objects := make([]minio.ObjectInfo, len(copies))
+	var looks errgroup.Group
+	for i, c := range copies {
+		looks.Go(func() (err error) {
+			objects[i], err = v.client.StatObject(v.ctx, v.bucket, objectOf(v.key, c), minio.StatObjectOptions{})
+			if minio.ToErrorResponse(err).StatusCode == http.StatusNotFound {
+				return nil
+			}
+			return err
+		})
 	}
-	return a.stem + h.String() + "/"
+	err := looks.Wait()
+	v.watchdog.Stop() // the caller's time is not the bucket's
+	defer v.watchdog.Reset(longestSilence)
+	for i, object := range objects {
+		if object.Size <= 0 || object.Size > math.MaxUint32 {
+			continue
+		}
+		record := ledger.Record{Digest: copies[i].Digest, Size: uint32(object.Size), Facts: ledger.Facts{Archived: true}}
+		if !visit(ledger.Adoption{Key: copies[i].Key, Record: record}, ledger.Label(object.UserMetadata[labelField])) {
+			return false, err
+		}
+	}
+	return err == nil, err
 }

@@ -48,7 +48,7 @@ func Timeout(size int) time.Duration {
 
 // upload writes an object in one request, so that a crash leaves no parts, and reads it back. It calls
 // unanswered after each try that the bucket may yet store, even if a later one succeeds.
-func (a *Archive) upload(ctx context.Context, location string, body []byte, digest media.Digest, unanswered func()) (version string, _ error) {
+func (a *Archive) upload(ctx context.Context, location string, body []byte, digest media.Digest, metadata map[string]string, unanswered func()) (version string, _ error) {
 	client, name, key, err := a.locate(location)
 	if err != nil {
 		return "", err
@@ -56,7 +56,7 @@ func (a *Archive) upload(ctx context.Context, location string, body []byte, dige
 	writing, cancel := context.WithTimeout(ctx, Timeout(len(body)))
 	defer cancel()
 	// With the hash in the request, the bucket refuses damaged bytes instead of laying them over a good object.
-	options := minio.PutObjectOptions{DisableContentSha256: true}
+	options := minio.PutObjectOptions{DisableContentSha256: true, UserMetadata: metadata}
 	sum := md5.Sum(body) // a bucket with Object Lock takes nothing without it
 	var written minio.UploadInfo
 	for try := 1; ; try++ {

@@ -532,7 +532,10 @@ func fetch(ctx context.Context, n *copiestest.Node, key media.Key, r ledger.Reco
 func listingGivesRecords(t *testing.T, c archived) {
 	c.evictAll()
 	listed := map[media.Key]ledger.Record{}
-	require.NoError(t, c.Node(1).Archive.List(t.Context(), c.Ledger.Archives()[0], func(a ledger.Adoption) bool {
+	require.NoError(t, c.Node(1).Archive.List(t.Context(), c.Ledger.Archives()[0], func(media.Key) bool { return true }, func(a ledger.Adoption, label ledger.Label) bool {
+		title, _, err := c.Ledger.Title(a.Key.Title)
+		require.NoError(t, err)
+		require.Equal(t, ledger.LabelOf(title.Plan), label)
 		listed[a.Key] = a.Record
 		return true
 	}))

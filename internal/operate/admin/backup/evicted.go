@@ -4,46 +4,51 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Archive is where the cluster evicts segments to.
 type Archive interface {
-	FolderOf(member.History) string
-	List(ctx context.Context, folder ledger.Archive, visit func(ledger.Adoption) bool) error
+	// Folders lists those of all the cluster's histories, in the present location.
+	Folders(context.Context) ([]string, error)
+	List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Adoption, ledger.Label) bool) error
 }
 
-// Evicted records the segments that the backup's ledger saved and evicted after the backup was made.
-// Only saved segments go to the archive, and an object's name has its hash. It does not say which media
-// the title had, so this looks only in the folder of the backup's own history, and at the backup's titles.
-// A backup that this history has seen may be from after a return to snapshots, which gave the same ids to other media.
-func (m *Merge) Evicted(ctx context.Context, archive Archive) (found int, err error) {
-	origin, named, err := m.backup.Origin()
-	if err != nil || !named || !m.Own || m.Seen && origin.History == m.into.Origin.History {
-		return 0, err
+// Evicted records the segments that a ledger of this cluster saved and evicted, and that neither the backup nor
+// the cluster knows of. Only saved segments go to the archive, and an object's name has its hash. Its id may
+// have had other media then, so it counts only if its label shows the media that the id has now.
+func (m *Merge) Evicted(ctx context.Context, archive Archive) (found int, _ error) {
+	if !m.Trusted {
+		return 0, nil
 	}
-	folders := slices.DeleteFunc(m.backup.Archives(), func(a ledger.Archive) bool { return !strings.HasSuffix(a.Folder, "-"+origin.History.String()+"/") })
-	if own := archive.FolderOf(origin.History); own != "" && !slices.ContainsFunc(folders, func(a ledger.Archive) bool { return a.Folder == own }) {
-		folders = append(folders, ledger.Archive{Folder: own}) // which was first used after the backup
+	var folders []string
+	own, err := archive.Folders(ctx)
+	for _, a := range append(m.backup.Archives(), m.live.Archives()...) {
+		if a.Cleared != ledger.Borrowed {
+			folders = append(folders, a.Folder)
+		}
 	}
 	before := m.total.Segments
-	for _, folder := range folders {
-		err = errors.Join(err, m.adopt(func(visit func(ledger.Adoption) bool) (err error) {
-			listErr := archive.List(ctx, folder, func(a ledger.Adoption) bool {
-				if !m.lacks(a.Key) {
-					return true
-				}
-				err = m.borrow(folder) // a folder that gave nothing leaves no trace
-				return err == nil && visit(a)
-			})
-			return errors.Join(err, listErr)
-		}))
+	for _, folder := range slices.Compact(slices.Sorted(slices.Values(append(folders, own...)))) {
+		err = errors.Join(err, m.search(ctx, archive, ledger.Archive{Folder: folder}))
 	}
 	return m.total.Segments - before, err
+}
+
+func (m *Merge) search(ctx context.Context, archive Archive, folder ledger.Archive) error {
+	return m.adopt(func(visit func(ledger.Adoption) bool) (err error) {
+		listErr := archive.List(ctx, folder, m.lacks, func(a ledger.Adoption, label ledger.Label) bool {
+			var title *media.Title
+			if title, _, err = m.live.Title(a.Key.Title); title == nil || !label.Matches(ledger.LabelOf(title.Plan)) {
+				return err == nil
+			}
+			err = m.borrow(folder) // a folder that gave nothing leaves no trace
+			return err == nil && visit(a)
+		})
+		return errors.Join(err, listErr)
+	})
 }
 
 // lacks counts a failed read as no.
@@ -51,6 +56,6 @@ func (m *Merge) lacks(key media.Key) bool {
 	if _, saved, err := m.live.Record(key); saved || err != nil {
 		return false
 	}
-	_, known, _ := m.backup.Title(key.Title)
-	return known && !slices.ContainsFunc(m.clashes, func(t *media.Title) bool { return t.ID == key.Title })
+	_, known, _ := m.live.Title(key.Title)
+	return known
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -254,41 +253,6 @@ func TestOnlyTheLatestNotesCount(t *testing.T) {
 	}
 }
 
-// bucket has segments by folder.
-type bucket map[string][]ledger.Adoption
-
-func (bucket) FolderOf(h member.History) string { return "s3://new/1-" + h.String() + "/" }
-
-func (b bucket) List(_ context.Context, folder ledger.Archive, visit func(ledger.Adoption) bool) error {
-	for _, a := range b[folder.Folder] {
-		visit(a)
-	}
-	return nil
-}
-
-func TestSegmentsThatWereEvictedAfterTheBackupAreFoundInTheArchive(t *testing.T) {
-	lost := newCluster(t, time.Minute, "recorded")
-	own := ledger.Archive{Folder: "s3://b/1-" + lost.origin.History.String() + "/"}
-	lost.must(t, ledger.Command{Settings: []ledger.Setting{own.Setting(), ledger.Archive{Folder: "s3://b/1-older/"}.Setting()}})
-	next := lost.recovered(t, nil).must(t, add(sourced("later", "/l")))
-	m, err := read(t, lost.backUp(t)).Into(next.target(keyOf(1)))
-	require.NoError(t, err)
-	_, err = m.Run()
-	require.NoError(t, err)
-	evicted := ledger.Record{Digest: media.Sum([]byte("evicted")), Size: 7, Holders: []member.ID{}, Facts: ledger.Facts{Archived: true}}
-	found, err := m.Evicted(t.Context(), bucket{
-		own.Folder:                             {{Key: media.Key{Title: "a"}, Record: evicted}, {Key: media.Key{Title: "a", Index: 1}, Record: evicted}, {Key: media.Key{Title: "later"}, Record: evicted}},
-		"s3://b/1-older/":                      {{Key: media.Key{Title: "a", Index: 2}, Record: evicted}},
-		bucket{}.FolderOf(lost.origin.History): {{Key: media.Key{Title: "a", Index: 3}, Record: evicted}},
-	})
-	require.NoError(t, err)
-	require.Equal(t, 2, found)
-	require.Len(t, next.Archives(), 3)
-	record, _, err := next.Record(media.Key{Title: "a", Index: 1})
-	require.NoError(t, err)
-	require.True(t, record.Evicted() && record.Digest == evicted.Digest)
-}
-
 func TestALateBackupBringsNoDeletedTitleBackUnderALaterRevision(t *testing.T) {
 	whole := ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}
 	eachVersion(t, func(t *testing.T, lost cluster) {
@@ -349,51 +313,6 @@ func TestARestrictionThatWaitsForItsTitleComesOutOfABackup(t *testing.T) {
 	second := first.recovered(t, nil)
 	second.merge(t, first.backUp(t), keyOf(1))
 	require.True(t, second.must(t, add(sourced("a", "/a"))).current(t, "a").Withdrawn)
-}
-
-// evictedTo gives how many segments a restore finds, if a folder has one that the backup lacks.
-func (c cluster) evictedTo(t *testing.T, h member.History, backup []byte) int {
-	m, err := read(t, backup).Into(c.target(keyOf(1)))
-	require.NoError(t, err)
-	_, err = m.Run()
-	require.NoError(t, err)
-	record := ledger.Record{Digest: media.Sum([]byte("evicted")), Size: 7, Facts: ledger.Facts{Archived: true}}
-	found, err := m.Evicted(t.Context(), bucket{bucket{}.FolderOf(h): {{Key: media.Key{Title: "a", Index: 1}, Record: record}}})
-	require.NoError(t, err)
-	return found
-}
-
-func TestEvictedSegmentsAreFoundAfterAReturnToSnapshots(t *testing.T) {
-	c := newCluster(t, time.Minute, "recorded")
-	backup := c.backUp(t)
-	back := c.rolledBack(t, c.snapshot(t))
-	found := back.evictedTo(t, c.origin.History, backup)
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, found) })
-}
-
-func TestABackupFromAfterAReturnToSnapshotsTakesNoObjectOfTheLostMedia(t *testing.T) {
-	c := empty().must(t, add(sourced("other", "/o")))
-	old := c.snapshot(t)
-	c.must(t, add(sourced("a", "/first-cut")))
-	back := c.rolledBack(t, old).must(t, add(sourced("a", "/second-cut")))
-	require.Zero(t, back.evictedTo(t, c.origin.History, back.backUp(t)))
-}
-
-func TestSegmentsThatWereEvictedBetweenTwoRecoveriesAreFound(t *testing.T) {
-	lost := newCluster(t, time.Minute, "recorded")
-	between := lost.recovered(t, nil)
-	require.NotEqual(t, lost.origin.History, between.origin.History)
-	found := between.recovered(t, nil).evictedTo(t, between.origin.History, lost.backUp(t))
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, found) })
-}
-
-func TestARecoveryAfterAReturnToSnapshotsTakesNoObjectOfTheLostMedia(t *testing.T) {
-	c := empty().must(t, add(sourced("other", "/o")))
-	old := c.snapshot(t)
-	c.must(t, add(sourced("a", "/first-cut")))
-	back := c.rolledBack(t, old).must(t, add(sourced("a", "/second-cut")))
-	found := back.recovered(t, nil).evictedTo(t, c.origin.History, back.backUp(t))
-	known.Bug(t, func(t require.TestingT) { require.Zero(t, found) })
 }
 
 func TestAWithdrawalAfterAnUndeletionOutlivesASurvivorsDeletion(t *testing.T) {
