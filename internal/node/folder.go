@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
 
 // markPrefix begins the name of an empty file that says which cluster a folder belongs to. A name,
@@ -71,7 +72,7 @@ func (n *node) mayFound() bool {
 	for range n.store.All() {
 		return false
 	}
-	return true
+	return !provenance.Open(n.store, nil, nil).Remembers()
 }
 
 // openLedger sets a damaged ledger aside and starts an empty one, which consensus then fills from

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -33,13 +32,21 @@ func TestAFolderWhoseMarkWasDeletedTakesANewClusterFile(t *testing.T) {
 }
 
 func TestANodeThatRemembersAWithdrawalFoundsNoCluster(t *testing.T) {
-	n := new(node)
-	n.Dir = filepath.Join(t.TempDir(), "n1")
-	var err error
-	n.store, err = disk.Open(disk.Config{Dir: filepath.Join(n.Dir, segmentsDir)})
-	require.NoError(t, err)
-	require.True(t, n.mayFound())
-	note := &ledger.Restrictions{Titles: map[media.TitleID]media.Availability{"a": {Withdrawn: true}}}
-	require.NoError(t, provenance.Open(n.store, nil, nil).NoteRestrictions(note))
-	known.Bug(t, func(t require.TestingT) { require.False(t, n.mayFound()) })
+	mayFound := func(note func(*disk.Store, *provenance.Book) error) bool {
+		n := new(node)
+		n.Dir = filepath.Join(t.TempDir(), "n1")
+		var err error
+		n.store, err = disk.Open(disk.Config{Dir: filepath.Join(n.Dir, segmentsDir)})
+		require.NoError(t, err)
+		require.NoError(t, note(n.store, provenance.Open(n.store, nil, nil)))
+		return n.mayFound()
+	}
+	noting := func(r ledger.Restrictions) func(*disk.Store, *provenance.Book) error {
+		return func(_ *disk.Store, b *provenance.Book) error { return b.NoteRestrictions(&r) }
+	}
+	require.True(t, mayFound(noting(ledger.Restrictions{})))
+	require.False(t, mayFound(noting(ledger.Restrictions{Titles: map[media.TitleID]media.Availability{"a": {Withdrawn: true}}})))
+	require.False(t, mayFound(noting(ledger.Restrictions{Credentials: []ledger.Setting{ledger.Switch("token", true)}})))
+	require.False(t, mayFound(func(_ *disk.Store, b *provenance.Book) error { return b.NoteDeleted([]media.TitleID{"a"}) }))
+	require.False(t, mayFound(func(s *disk.Store, _ *provenance.Book) error { return s.WriteNote("plans.1", []byte("a 1234")) }))
 }

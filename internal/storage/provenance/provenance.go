@@ -293,3 +293,9 @@ func (b *Book) Restrictions() *ledger.Restrictions {
 func (b *Book) NoteRestrictions(r *ledger.Restrictions) error {
 	return b.writeChecked(restrictedNote, r)
 }
+
+// Remembers reports whether the notes have anything that a new cluster would undo. It may be called at any time.
+func (b *Book) Remembers() bool {
+	r := b.Restrictions()
+	return r != nil && len(r.Titles)+len(r.Credentials) > 0 || len(b.deleted()) > 0 || len(b.Given()) > 0
+}
