@@ -285,11 +285,12 @@ func TestARevisionWhoseSuccessorWasDeletedStopsNoRestore(t *testing.T) {
 		Titles: []media.Title{sourced("b", "/b.mp4")}, Edits: []ledger.Edit{{ID: "a", Withdrawn: new(true)}},
 	})
 	fresh := empty().must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a~2"}}})
-	require.Equal(t, 1, fresh.merge(t, old.backUp(t), keyOf(1)).Titles)
+	require.Equal(t, 2, fresh.merge(t, old.backUp(t), keyOf(1)).Titles)
 	require.NotNil(t, fresh.current(t, "b"))
-	_, restored, err := fresh.Title("a")
+	restored, _, err := fresh.Title("a")
 	require.NoError(t, err)
-	require.False(t, restored, "it would play, though it was withdrawn")
+	require.True(t, restored.Withdrawn)
+	require.EqualValues(t, 1, fresh.Records())
 }
 
 func TestARestoredTitleKeepsItsRevisionsAndStaysWithdrawn(t *testing.T) {

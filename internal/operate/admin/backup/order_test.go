@@ -324,12 +324,19 @@ func TestAWithdrawalAfterAnUndeletionOutlivesASurvivorsDeletion(t *testing.T) {
 	_, err = survivor.target(keyOf(1)).Restrict(note.Titles)
 	require.NoError(t, err)
 	title := survivor.must(t, add(sourced("a~2", "/a"))).current(t, "a")
-	known.Bug(t, func(t require.TestingT) { require.True(t, title.Withdrawn) })
+	require.True(t, title.Withdrawn)
 }
 
 func TestAWithdrawnRevisionWhoseSuccessorWasDeletedIsRestored(t *testing.T) {
 	lost := empty().must(t, add(sourced("a", "/a"))).must(t, withdraw("a", true))
 	next := lost.recovered(t, nil).must(t, remove("a~2"))
 	restored := next.merge(t, lost.backUp(t), keyOf(1))
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, restored.Titles) })
+	require.Equal(t, 1, restored.Titles)
+	title, _, err := next.Title("a")
+	require.NoError(t, err)
+	require.True(t, title.Withdrawn)
+	lack, err := read(t, next.backUp(t)).Lacks(read(t, lost.backUp(t)))
+	require.NoError(t, err)
+	require.Zero(t, lack.Titles)
+	require.True(t, next.must(t, add(sourced("a~3", "/c"))).current(t, "a").Withdrawn)
 }

@@ -21,10 +21,8 @@ func (c Cluster) Restrict(titles map[media.TitleID]media.Availability) (restrict
 			if err := errors.Join(standingErr, err); err != nil {
 				return nil, err
 			}
-			next := order{}.availability(was, titles[id], ledger.Decisions{}, ledger.Decisions{})
-			edit, changes := editTo(&media.Title{Availability: was}, &media.Title{ID: id, Availability: next})
-			if edit.Ahead = own.Current == nil && !own.Ended(); changes && (own.Current != nil || edit.Ahead) {
-				cmd.Edits = append(cmd.Edits, edit)
+			if edit, changes := tighten(id, was, titles[id]); changes {
+				addEdit(&cmd, edit, &own)
 				note(&restricted, id)
 			}
 		}
@@ -60,4 +58,19 @@ func (m *Merge) awaited() error {
 		note(&m.total.Restricted, media.TitleID(id))
 	}
 	return err
+}
+
+// addEdit lets an edit wait for the next revision of a title that has no current one. It then counts
+// as later than the title's deletion, which would otherwise have ended it.
+func addEdit(cmd *ledger.Command, edit ledger.Edit, own *ledger.Standing) {
+	if edit.Ahead = own.Current == nil; edit.Ahead {
+		cmd.Decided = max(cmd.Decided, own.Decided.Media+1)
+	}
+	cmd.Edits = append(cmd.Edits, edit)
+}
+
+// tighten gives the edit by which a title takes the stricter of each of two values.
+func tighten(id media.TitleID, was, other media.Availability) (_ ledger.Edit, changes bool) {
+	next := order{}.availability(was, other, ledger.Decisions{}, ledger.Decisions{})
+	return editTo(&media.Title{Availability: was}, &media.Title{ID: id, Availability: next})
 }

@@ -122,7 +122,7 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		}
 		return nil
 	case own.Current == nil && !leads && last.Availability != (media.Availability{}):
-		return nil // which Merge.awaited keeps for the next revision
+		return m.addReplaced(s, &own, st)
 	case leads && s.Current == nil && !m.Own:
 		return nil // it would stay current, since another cluster's marks delete nothing
 	case leads && s.Current == nil:
@@ -160,6 +160,26 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		st.Edits = append(st.Edits, edit)
 	}
 	return nil
+}
+
+// addReplaced adds the revisions of a restricted title of which the cluster has deleted a later one. Before
+// version 4 such a title can't be restricted, so they are left out.
+func (m *Merge) addReplaced(s *saved, own *ledger.Standing, st *step) error {
+	if m.live.Version() < member.Version4 {
+		return nil
+	}
+	before, id := len(st.Titles), s.last().ID
+	for _, title := range s.revisions {
+		if err := m.addRevision(title, own.Decided, s.Decided, st); err != nil {
+			return err
+		}
+	}
+	was, err := m.live.Availability(id)
+	if edit, changes := tighten(id, was, s.last().Availability); changes && len(st.Titles) > before {
+		addEdit(&st.Command, edit, own)
+		st.restricted = append(st.restricted, id)
+	}
+	return err
 }
 
 // deletionOf orders the cluster's deletion of a whole title, if there was one, and the backup's last revision.
