@@ -81,12 +81,21 @@ func (l *Ledger) Contradicts(footprint []byte) bool {
 	return err == nil && (own.number() < through || !bytes.Equal(own.rest, theirs.rest))
 }
 
-func (l *Ledger) merged() stretches {
-	merged := stretches{}
-	for _, s := range l.Settings(mergedPrefix) {
-		merged[strings.TrimPrefix(s.Name, mergedPrefix)] = member.LogIndex((&fields{rest: s.Value}).number())
+// reached reads the settings that say how far stretches were followed.
+func (l *Ledger) reached(prefix string) stretches {
+	reached := stretches{}
+	for _, s := range l.Settings(prefix) {
+		reached[strings.TrimPrefix(s.Name, prefix)] = member.LogIndex((&fields{rest: s.Value}).number())
 	}
-	return merged
+	return reached
+}
+
+// shared is an index through which two logs are the same, or zero.
+func (s stretches) shared(other stretches) (shared member.LogIndex) {
+	for name, through := range other {
+		shared = max(shared, min(through, s[name]))
+	}
+	return shared
 }
 
 // latestFirst names the stretches.
@@ -135,10 +144,8 @@ func (l *Ledger) KinshipWith(backup *Ledger) (k Kinship, err error) {
 	if err := errors.Join(ownErr, theirErr, err); err != nil {
 		return k, err
 	}
-	for name, through := range theirs {
-		k.Shared = max(k.Shared, min(through, own[name]))
-	}
-	merged, names := l.merged(), theirs.latestFirst()
+	k.Shared = own.shared(theirs)
+	merged, names := l.reached(mergedPrefix), theirs.latestFirst()
 	has := func(name string, through member.LogIndex) bool { return max(own[name], merged[name]) >= through }
 	if k.Seen = has(names[0], theirs[names[0]]); !k.Seen && last != nil {
 		_, k.Seen, err = l.db.get(nonceKey(last))
@@ -147,7 +154,7 @@ func (l *Ledger) KinshipWith(backup *Ledger) (k Kinship, err error) {
 		k.Related, err = l.sharesNonce(backup)
 	}
 
-	news := backup.merged()
+	news := backup.reached(mergedPrefix)
 	for _, name := range names[:min(len(names), maxMerged)] {
 		news[name] = max(news[name], theirs[name])
 	}

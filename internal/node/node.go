@@ -110,6 +110,7 @@ type node struct {
 
 	present   *present.Watch
 	unsettled func() *ledger.Unsettled
+	note      atomic.Pointer[ledger.Restrictions] // the disk's, until the ledger has seen it
 
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count
 	leaving atomic.Bool

@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/serve/origin"
+	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
 
 // A node answers only from a present that it can vouch for. It can't while its ledger is in doubt or
@@ -21,8 +22,9 @@ const newsPath = "/v1/news"
 
 func (n *node) followPresent() {
 	n.unsettled = sync.OnceValue(func() *ledger.Unsettled { return ledger.ReadUnsettled(n.consensus.Unsettled()) })
+	n.note.Store(provenance.Open(n.store, nil, nil).Restrictions())
 	n.present = present.New(present.Config{
-		Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Access: admin.CredentialPrefixes,
+		Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Access: admin.CredentialPrefixes, Forgetful: n.lacksNote,
 		Ask: func(ctx context.Context, other member.ID, awaited member.LogIndex) (news present.News, err error) {
 			err = n.net.Call(ctx, other, newsPath, awaited, &news)
 			return news, err
@@ -50,3 +52,17 @@ func (n *node) vouchForMedia(ctx context.Context, until time.Time) (*ledger.Unse
 }
 
 func (n *node) awaitsRestore() bool { return n.ledger.AwaitsRestore(n.consensus.History()) }
+
+// lacksNote reports whether the ledger has yet to take in the restrictions that the disk had noted when the
+// node started. A recovery serves nothing anyway, and takes in all the notes as it ends.
+func (n *node) lacksNote() bool {
+	note := n.note.Load()
+	if note == nil || n.awaitsRestore() {
+		return false
+	}
+	seen, _ := n.ledger.HasSeen(note) // in doubt, the restriction wins
+	if seen {
+		n.note.Store(nil)
+	}
+	return !seen
+}

@@ -57,7 +57,7 @@ func (n *node) unready() error {
 		return errSuperseded
 	case !n.consensus.Founded():
 		return errUnfounded
-	case !n.noted.Load() || n.present.Unconfirmed() || n.present.Overslept(time.Now()):
+	case !n.noted.Load() || n.present.Unconfirmed() || n.present.Overslept(time.Now()) || n.lacksNote():
 		return errCatchingUp
 	case n.demand.UnconfirmedFor() > electionGrace:
 		return errNoLeader

@@ -16,5 +16,3 @@
 
 - A note's withdrawal was dropped if the surviving ledger had the title as deleted, though it had been undeleted since. It now waits for the next revision there too: `TestAWithdrawalAfterAnUndeletionOutlivesASurvivorsDeletion`. If the deletion was in fact the later, `--undelete` brings the title back withdrawn.
 - The restore left out a restricted title if the disks had marked a later revision as deleted, since it had no current revision to restrict. Its revisions now go in with an edit that waits, in one step: `TestAWithdrawnRevisionWhoseSuccessorWasDeletedIsRestored`. That needs cluster version 4.
-
-**Still open.** Ledgers that return from snapshots need no recovery, so nobody reads the notes, and the nodes overwrite them: `TestANoteOutlastsLedgersThatReturnFromSnapshots`. No fix was tried. A date that was extended after the backup gets its earlier value back, since the stricter one wins.

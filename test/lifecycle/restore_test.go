@@ -168,6 +168,58 @@ func TestWhatOnlyTheDisksKnowStaysDownAndRevoked(t *testing.T) {
 	s.requireDecisionsHold(s.Nodes...)
 }
 
+func TestWhatOnlyTheDisksKnowOutlastsAReturnToSnapshots(t *testing.T) {
+	s := newShelf(t)
+	old, snapshots := s.issue("leaked"), t.TempDir()
+	s.Wick("restart") // after which every folder surely has all that
+	rig.Kill(s.Nodes...)
+	for _, n := range s.Nodes {
+		rig.Run(t, "cp", "-a", n.Data, filepath.Join(snapshots, n.ID))
+		n.Start()
+	}
+	s.Coordinator()
+	s.takeDown()
+	s.revoke("leaked")
+	rig.Await(t, "every disk notes the deletion", func() bool {
+		return !slices.ContainsFunc(s.Nodes, func(n *rig.Node) bool {
+			_, err := os.Stat(filepath.Join(n.Data, "segments", "deleted.1"))
+			return err != nil
+		})
+	})
+	s.Wick("restart")
+
+	rig.Kill(s.Nodes...)
+	for _, n := range s.Nodes {
+		for _, part := range []string{"raft", "ledger"} {
+			require.NoError(t, os.RemoveAll(filepath.Join(n.Data, part)))
+			rig.Run(t, "cp", "-a", filepath.Join(snapshots, n.ID, part), n.Data)
+		}
+	}
+	s.pester(s.Nodes[0], func() {
+		for _, n := range s.Nodes {
+			n.Start()
+		}
+		rig.Await(t, "every node is ready", func() bool { return len(slices.DeleteFunc(slices.Clone(s.Nodes), (*rig.Node).Ready)) == 0 })
+	})
+	s.requireDecisionsHold(s.Nodes...)
+	s.requireRevoked(old)
+}
+
+func TestADateThatWasExtendedAfterTheBackupOutlastsARecovery(t *testing.T) {
+	s := newShelf(t)
+	until := func(date string) {
+		s.Wick("catalog", "import", s.WriteFile("dated.csv", "id,duration,available_until\nkept,8,"+date+"\n"))
+	}
+	until("2020-01-01")
+	backup := backUp(t, s.Cluster)
+	until("2999-01-01")
+	s.Wick("restart") // after which every disk surely has that
+	wipe(t, s.Nodes, "raft", "ledger")
+	recoverAll(t, s.Cluster)
+	restore(t, s.Cluster, backup)
+	require.Equal(t, s.saved["kept"], s.Nodes[0].Segment(opening("kept")).Whole(t))
+}
+
 // A cluster that has lost every folder forms anew, and is open while the backup's titles return.
 func TestARestoreRevokesKeysBeforeItBringsTitlesBack(t *testing.T) {
 	s := newShelf(t)

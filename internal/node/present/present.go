@@ -45,6 +45,8 @@ type Config struct {
 	Ledger    *ledger.Ledger
 	// Access has the prefixes of the settings that say who may do what.
 	Access []string
+	// Forgetful, if set, reports whether the node's disk remembers decisions that the ledger has yet to take in.
+	Forgetful func() bool
 	// Ask calls another node's Tell.
 	Ask func(ctx context.Context, node member.ID, awaited member.LogIndex) (News, error)
 }
@@ -106,7 +108,7 @@ func await(ctx context.Context, until time.Time, holds func() bool) bool {
 }
 
 func (w *Watch) vouches(heardOf uint64) bool {
-	if w.Consensus.Standing() < raft.Alone || w.Unconfirmed() || uint64(w.Ledger.Applied()) < heardOf {
+	if w.Consensus.Standing() < raft.Alone || w.Unconfirmed() || uint64(w.Ledger.Applied()) < heardOf || w.Forgetful != nil && w.Forgetful() {
 		return false
 	}
 	if leader, _ := w.Consensus.Leader(); leader == member.None || min(w.Consensus.Lag(), time.Since(*w.toldAt.Load())) <= MaxLag {

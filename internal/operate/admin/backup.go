@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -76,6 +77,9 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 	} else if err != nil {
 		return result, err
 	}
+	if err := merge.Extend(lastOf(notes)); err != nil {
+		return result, err
+	}
 	var first []ledger.Setting
 	revokes := merge.Trusted && !merge.Seen
 	if revokes { // a revoked key must not open the titles that return
@@ -105,7 +109,7 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 			last.Settings, err = h.revokedTokens(b.Ledger, merge.Related, &result)
 			last.Settings = append(last.Settings, h.lostTokens(b.Ledger, merge.Related, notes, &result)...)
 		}
-		last.Settings = append(append(last.Settings, merge.Merged...), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
+		last.Settings = append(slices.Concat(last.Settings, merge.Merged, h.Ledger.TakenIn(notes...)), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
 		return err
 	})
 	if err != nil {

@@ -17,7 +17,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -181,6 +180,11 @@ func TestANoteOutlastsLedgersThatReturnFromSnapshots(t *testing.T) {
 	f.note.Store(note)
 	_, err = f.holder().Restore(t.Context(), backup)
 	require.NoError(t, err)
-	state := f.mustTitle(t, "a").State
-	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, api.Available, state) })
+	require.NotEqual(t, api.Available, f.mustTitle(t, "a").State)
+
+	_, err = f.Commit(t.Context(), ledger.Command{Edits: []ledger.Edit{{ID: "a", Withdrawn: new(false)}}})
+	require.NoError(t, err)
+	require.NoError(t, f.handler.takeInOwnNote(t.Context()))
+	require.NoError(t, f.Barrier(t.Context()))
+	require.Equal(t, api.Available, f.mustTitle(t, "a").State, "a note is taken in only once")
 }

@@ -42,8 +42,10 @@ func (h *Handler) remember(ctx context.Context) (note ledger.Restrictions, _ err
 
 // recall is current, for a change that may end a recovery. It gives the latest notes of restrictions.
 func (h *Handler) recall(ctx context.Context) (notes []*ledger.Restrictions, _ error) {
-	if err := h.current(ctx); err != nil || !h.awaitsRestore() {
+	if err := h.current(ctx); err != nil {
 		return nil, err
+	} else if !h.awaitsRestore() {
+		return nil, h.takeInOwnNote(ctx)
 	}
 	var calls errgroup.Group
 	var mu sync.Mutex

@@ -63,5 +63,5 @@ func (h *Handler) reopen(r *http.Request) (any, error) {
 		return nil, err
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return done{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
+	return done{}, h.set(r.Context(), append(h.Ledger.TakenIn(notes...), ledger.Reopen(h.Consensus.History()))...)
 }

@@ -16,7 +16,8 @@ import (
 )
 
 // Withdrawals, dates and revocations outlive every ledger: each node notes them beside its copies,
-// and a recovery ends only once the latest note is taken in. A draft is never noted.
+// and a recovery ends only once the latest note is taken in. A draft is never noted. Ledgers that
+// return from snapshots need no recovery, so a node also has its own note taken in before it serves or replaces it.
 
 const (
 	noteRetry = 250 * time.Millisecond
@@ -34,6 +35,11 @@ type Notes interface {
 
 // KeepRestrictions keeps the node's note up to date until ctx ends.
 func (h *Handler) KeepRestrictions(ctx context.Context) {
+	for h.takeInOwnNote(ctx) != nil {
+		if !sleep.For(ctx, noteRetry) {
+			return
+		}
+	}
 	var titlesChanged atomic.Bool
 	changed := make(chan struct{}, 1)
 	var version uint64
@@ -92,14 +98,60 @@ func (h *Handler) noteRestrictions(noted *ledger.Restrictions) *ledger.Restricti
 	return r
 }
 
-// takeInNotes applies the notes that are from after all that the ledger and these backups have been through.
+// takeInOwnNote returns nil once the ledger has seen this node's note.
+func (h *Handler) takeInOwnNote(ctx context.Context) error {
+	note := h.Notes.Restrictions()
+	if note == nil || hasSeen(note, h.Ledger) {
+		return nil
+	}
+	if err := h.current(ctx); err != nil {
+		return err
+	}
+	if err := h.refuseInDraft("takes in no single note"); err != nil || hasSeen(note, h.Ledger) {
+		return err
+	}
+	var result api.RestoreResult
+	err := h.RememberDeletions(ctx)
+	if err == nil {
+		err = h.takeInNote(ctx, note, &result)
+	}
+	if err == nil {
+		err = h.set(ctx, h.Ledger.TakenIn(note)...)
+	}
+	if err != nil {
+		h.Log.Warn("the ledger lacks takedowns or revocations that this disk remembers, and could not take them in yet", "error", err)
+		return err
+	}
+	h.Log.Warn("took in what this disk remembers and the ledger lacked", "restricted", result.Restricted, "revoked", result.Revoked)
+	return nil
+}
+
+// hasSeen counts a failed read as no, so that the restriction wins.
+func hasSeen(note *ledger.Restrictions, ledgers ...*ledger.Ledger) bool {
+	return slices.ContainsFunc(ledgers, func(l *ledger.Ledger) bool {
+		seen, _ := l.HasSeen(note)
+		return seen
+	})
+}
+
+// lastOf gives the note that follows all others, or nil if they are of several logs.
+func lastOf(notes []*ledger.Restrictions) *ledger.Restrictions {
+	if len(notes) != 1 {
+		return nil
+	}
+	return notes[0]
+}
+
+// takeInNotes applies those of a recovery's notes that are from after all that the ledger and these backups have been through.
 func (h *Handler) takeInNotes(ctx context.Context, notes []*ledger.Restrictions, result *api.RestoreResult, backups ...*ledger.Ledger) error {
 	for _, note := range notes {
-		if slices.ContainsFunc(append(backups, h.Ledger), func(l *ledger.Ledger) bool {
-			seen, _ := l.HasSeen(note) // in doubt, the restriction wins
-			return seen
-		}) {
+		if hasSeen(note, append(backups, h.Ledger)...) {
 			continue
+		}
+		if note == lastOf(notes) {
+			if err := h.asTarget(ctx).Extend(note); err != nil {
+				return err
+			}
 		}
 		if err := h.takeInNote(ctx, note, result); err != nil {
 			return err
@@ -116,11 +168,16 @@ func (h *Handler) takeInNote(ctx context.Context, note *ledger.Restrictions, res
 	}
 	defer credentials.Close()
 	result.Restricted = slices.Compact(slices.Sorted(slices.Values(append(result.Restricted, restricted...))))
-	keys, keysErr := h.revokedKeys(credentials)
-	tokens, err := h.revokedTokens(credentials, true, result)
-	if err := errors.Join(keysErr, err); err != nil || len(keys)+len(tokens) == 0 {
-		return err
-	}
-	result.NewKeys = result.NewKeys || len(keys) > 0
-	return h.set(ctx, append(keys, tokens...)...)
+	soFar := *result
+	_, err = h.decide(ctx, func(cmd *ledger.Command) error {
+		*result = soFar
+		for _, s := range append(h.Ledger.SettingsUnder(CredentialPrefixes...), note.Credentials...) { // other nodes may take in theirs at once
+			h.restOn(cmd, s.Name)
+		}
+		keys, keysErr := h.revokedKeys(credentials)
+		tokens, err := h.revokedTokens(credentials, true, result)
+		cmd.Settings, result.NewKeys = append(keys, tokens...), result.NewKeys || len(keys) > 0
+		return errors.Join(keysErr, err)
+	})
+	return err
 }

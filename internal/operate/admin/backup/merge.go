@@ -36,12 +36,13 @@ type Merge struct {
 	// for one that names no cluster, or is from before the cluster file was replaced: its revocations then count.
 	Own, Trusted bool
 
-	order   order
-	into    Cluster
-	live    *ledger.Ledger
-	backup  *Backup
-	clashes []*media.Title // the cluster's, under ids that have other media in the backup
-	total   api.RestoreResult
+	order     order
+	extension extension
+	into      Cluster
+	live      *ledger.Ledger
+	backup    *Backup
+	clashes   []*media.Title // the cluster's, under ids that have other media in the backup
+	total     api.RestoreResult
 }
 
 // ErrNotAwaited keeps another cluster's backup from opening what only this one's has taken down.

@@ -340,3 +340,73 @@ func TestAWithdrawnRevisionWhoseSuccessorWasDeletedIsRestored(t *testing.T) {
 	require.Zero(t, lack.Titles)
 	require.True(t, next.must(t, add(sourced("a~3", "/c"))).current(t, "a").Withdrawn)
 }
+
+func (c cluster) note(t *testing.T) *ledger.Restrictions {
+	r, err := c.Restrictions()
+	require.NoError(t, err)
+	return r
+}
+
+func dated(id media.TitleID, from, until media.Date) ledger.Command {
+	return edit(ledger.Edit{ID: id, From: &from, Until: &until})
+}
+
+// recoversBy ends a recovery with a backup and the last note, and gives the dates of the title "a".
+func (c cluster) recoversBy(t *testing.T, backup []byte, note *ledger.Restrictions) media.Availability {
+	target := c.must(t, ledger.Command{Settings: []ledger.Setting{c.BeginRestore(1)}}).target(keyOf(1))
+	m, err := read(t, backup).Into(target)
+	require.NoError(t, err)
+	require.NoError(t, m.Extend(note))
+	_, err = m.Run()
+	require.NoError(t, err)
+	require.NoError(t, target.Extend(note))
+	_, err = target.Restrict(note.Titles)
+	require.NoError(t, err)
+	return c.current(t, "a").Availability
+}
+
+func TestADateThatWasMovedAfterTheBackupStaysWhereItWasPut(t *testing.T) {
+	for _, want := range []media.Availability{{From: 2, Until: 9}, {}, {From: 10, Until: 20}, {From: 1, Until: 2}} {
+		lost := empty().must(t, add(sourced("a", "/a"))).must(t, dated("a", 4, 5))
+		older := lost.snapshot(t)
+		backup := lost.must(t, dated("a", 3, 6)).backUp(t)
+		same := lost.snapshot(t)
+		newer := lost.must(t, dated("a", 5, 7)).snapshot(t)
+		note := lost.must(t, dated("a", want.From, want.Until)).note(t)
+		for _, survivor := range [][]byte{nil, older, same, newer} {
+			require.Equal(t, want, lost.recovered(t, survivor).recoversBy(t, backup, note))
+		}
+	}
+}
+
+func TestANoteLiftsNoDateThatItDidNotKnowOf(t *testing.T) {
+	strict := media.Availability{From: 4, Until: 5}
+	c := empty().must(t, add(sourced("a", "/a"))).must(t, dated("a", 3, 6))
+	old, backup := c.snapshot(t), c.backUp(t)
+	note := c.must(t, dated("a", 0, 0)).note(t)
+	require.Equal(t, strict, c.recovered(t, old).must(t, dated("a", 4, 5)).recoversBy(t, backup, note), "the draft's")
+	back := c.rolledBack(t, old).must(t, dated("a", 4, 5))
+	require.Equal(t, strict, back.recovered(t, nil).recoversBy(t, back.backUp(t), note), "another log's")
+	note = c.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).note(t)
+	require.Equal(t, media.Availability{From: 3, Until: 6}, c.recovered(t, nil).recoversBy(t, backup, note), "a deleted title's")
+}
+
+func TestANoteThatWasTakenInCoversItsLikes(t *testing.T) {
+	pause := ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}}
+	lost := empty().must(t, add(sourced("a", "/a"), sourced("b", "/b")))
+	older := lost.must(t, withdraw("b", true)).note(t)
+	taken := lost.must(t, withdraw("b", false)).must(t, withdraw("a", true)).note(t)
+	same := lost.must(t, pause).note(t)
+	newer := lost.must(t, withdraw("b", true)).note(t)
+
+	next := lost.recovered(t, nil).must(t, add(sourced("a", "/a"))).must(t, withdraw("a", true))
+	next.must(t, ledger.Command{Settings: next.TakenIn(taken)}).must(t, withdraw("a", false))
+	snapshot := next.snapshot(t)
+	again := next.must(t, withdraw("a", true)).note(t)
+	back := next.rolledBack(t, snapshot)
+	for note, want := range map[*ledger.Restrictions]bool{older: true, taken: true, same: true, newer: false, again: false} {
+		seen, err := back.HasSeen(note)
+		require.NoError(t, err)
+		require.Equal(t, want, seen, note)
+	}
+}

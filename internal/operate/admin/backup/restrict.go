@@ -13,26 +13,37 @@ import (
 // Restrict takes in what a disk remembers of a lost ledger's titles, and names those that it changes.
 // A title that the cluster lacks gets its restrictions when it is imported.
 func (c Cluster) Restrict(titles map[media.TitleID]media.Availability) (restricted []string, err error) {
-	for ids := range slices.Chunk(slices.Sorted(maps.Keys(titles)), batch) {
+	err = c.editEach(slices.Sorted(maps.Keys(titles)), func(id media.TitleID, was media.Availability, _ ledger.Decisions) (ledger.Edit, bool) {
+		edit, changes := tighten(id, was, titles[id])
+		if changes {
+			note(&restricted, id)
+		}
+		return edit, changes
+	})
+	return restricted, err
+}
+
+// editEach changes the availability of some titles.
+func (c Cluster) editEach(ids []media.TitleID, change func(media.TitleID, media.Availability, ledger.Decisions) (_ ledger.Edit, changes bool)) error {
+	for some := range slices.Chunk(ids, batch) {
 		cmd := ledger.Command{Decided: c.Ledger.Applied()}
-		for _, id := range ids {
+		for _, id := range some {
 			own, standingErr := c.Ledger.Standing(id)
 			was, err := c.Ledger.Availability(id)
 			if err := errors.Join(standingErr, err); err != nil {
-				return nil, err
+				return err
 			}
-			if edit, changes := tighten(id, was, titles[id]); changes {
+			if edit, changes := change(id, was, own.Decided); changes {
 				addEdit(&cmd, edit, &own)
-				note(&restricted, id)
 			}
 		}
 		if len(cmd.Edits) > 0 {
 			if _, err := c.Commit(cmd); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return restricted, nil
+	return nil
 }
 
 // awaited passes on the backup's restrictions of the titles that it or the cluster has no current revision of.
@@ -44,7 +55,8 @@ func (m *Merge) awaited() error {
 	if r == nil {
 		return err
 	}
-	for id := range r.Titles {
+	for id, a := range r.Titles {
+		r.Titles[id] = m.extension.of(id, a, r.Dated[id])
 		_, saved, savedErr := m.backup.Current(id)
 		_, listed, err := m.live.Current(id)
 		if err := errors.Join(savedErr, err); err != nil {

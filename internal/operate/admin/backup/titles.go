@@ -53,6 +53,9 @@ func (m *Merge) titles() error {
 	var pending []*saved
 	var revisions, bytes int
 	err := m.backup.eachSaved(func(s *saved) error {
+		last := *s.last()
+		last.Availability = m.extension.of(last.ID, last.Availability, s.Decided)
+		s.revisions[len(s.revisions)-1] = &last
 		pending, revisions = append(pending, s), revisions+len(s.revisions)
 		for _, title := range s.revisions {
 			if title.Plan.Source != nil {
