@@ -8,3 +8,11 @@
 - **Cost:** Another film of the very same length is still deleted. If the backup has media under the reused id, its URLs have had two contents, which nothing that was left could have prevented: see `TestSegmentsUnderAReusedIDOutlastALateRestore`.
 
 That test's bug stays open. The import can't know that the id was taken, and both contents have been served before the restore begins. Keeping either under the old URLs would contradict some cache. To keep the new segments under the next revision would mean renaming every copy and object, which was not tried: they are encoded again from the source that was just imported.
+
+## Why no fix is possible
+Take two clusters that began from one cluster file and nothing else. One is new, and the other has lost every folder and has a backup in a drawer. Until the restore they have had the same inputs, so they act alike: both give the id its first URLs, which programs for 0.3 build from the id alone. A segment that the second saves there is promised for ever, and so is the backup's under the same URL. One URL can't return both, so any restore breaks one of the two promises. To refuse the restore breaks the backup's. Of the three answers, the old bytes, the new bytes and 404, only the last is never the wrong film for some viewer.
+
+Two ways round it were weighed on paper:
+
+- A part of each URL that differs by history would prevent the clash. It changes the URLs of every new cluster, and of every title that is imported again after a loss, whose cached segments are right.
+- To copy the new segments to the next revision would save their encodes, but not their URLs, so the test would still fail. The new revision has the same plan, and so gets the same bytes while its source lasts.
