@@ -3,7 +3,11 @@
 - **Found by:** an independent test of the operator's tools, by a model.
 - **How it showed:** One title's licence was ended early through the API, and another's premiere was put off. After the first machine restarted with its usual command line, both played.
 - **Cause:** Every start imported the file as a new decision. That also took back later names and popularity, and a licence that had been extended.
-- **Fix:** `wick up` notes the catalogue that has gone in whole, and the cluster's history. While both are the same, known titles keep all their values. Otherwise the file's age is unknown, so it sets values but lifts no date, not even one that only the disks' notes hold after a recovery.
+- **Fix:** `wick up` notes the catalogue that has gone in whole. While that is the same, known titles keep all their values. Otherwise the file's age is unknown, so it sets values but lifts no date, not even one that only the disks' notes hold after a recovery.
 - **Rejected:** To skip an unchanged catalogue: a file that was missing or has moved must still be found. To rely on the note alone: a machine that is replaced has none.
 - **Test:** `TestARestartWithTheCatalogueUndoesNoDecision`, `TestAnImportThatKeepsRestrictionsLiftsNoDate`.
 - **Cost:** A date in that file is lifted only by `wick catalog import`. A changed file, or one with a bad row, still sets names and stricter dates over later ones.
+
+The note first named the cluster's history too, so the first start after a recovery replaced the names and dates that had been restored: `TestAnUnchangedCatalogueKeepsRestoredValues`. Just to leave the history out would have dropped an embargo that the catalogue got after the backup. So an unchanged catalogue still sets a date that was never decided, and a restore keeps a lifted date as a decision: `TestAnImportThatKeepsValuesSetsOnlyTheDatesThatABackupLacked`. Its other changes since the backup are lost like any decision, unless the disks have noted them.
+
+**Still open.** A machine with no note can't tell an unchanged catalogue from a new one: `TestAnUnchangedCatalogueKeepsValuesOnAMachineThatHasNoNoteOfIt`. Release 0.3 recorded nothing that could say so. A note in the ledger would cover a machine that was replaced, and was not tried.

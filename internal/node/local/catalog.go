@@ -23,8 +23,8 @@ func (m *machine) importCatalog(ctx context.Context, client *api.Client) error {
 	}
 	catalog, serves := *m.Catalog, cluster.Titles > 0 || cluster.Recovered
 	catalog.SkipBad = catalog.SkipBad || serves
-	// A restart is no decision. Only a catalogue that has changed sets values, and its age is unknown even then.
-	note := importedNote{History: cluster.History, SHA256: media.Sum(catalog.CSV).String()}
+	// A restart is no decision, and nor is a recovery. Only a catalogue that has changed sets values, and its age is unknown even then.
+	note := importedNote{SHA256: media.Sum(catalog.CSV).String()}
 	catalog.KeepRestrictions, catalog.KeepValues = true, m.lastImported() == note
 	result, err := client.Import(ctx, catalog, m.Progress)
 	if err == nil && m.Imported != nil {
@@ -47,8 +47,7 @@ func (m *machine) importCatalog(ctx context.Context, client *api.Client) error {
 const importedName = "imported.json"
 
 type importedNote struct {
-	History string `json:"history"`
-	SHA256  string `json:"sha256"`
+	SHA256 string `json:"sha256"`
 }
 
 func (m *machine) lastImported() (note importedNote) {

@@ -74,3 +74,22 @@ func TestAnImportThatKeepsRestrictionsLiftsNoDate(t *testing.T) {
 	}
 	require.Equal(t, api.Embargoed, f.mustTitle(t, "postponed").State)
 }
+
+func TestAnImportThatKeepsValuesSetsOnlyTheDatesThatABackupLacked(t *testing.T) {
+	const header = "id,name,duration,available_until\n"
+	lost, f := newFollower(t), newFollower(t)
+	lost.mustImport(t, header+"lifted,Old,8,2021-01-01\nextended,Old,8,2021-01-01\nlacked,Old,8,\n")
+	lost.mustImport(t, header+"lifted,New,8,none\nextended,New,8,2090-01-01\n")
+	_, err := f.client.Restore(t.Context(), lost.backUp(t))
+	require.NoError(t, err)
+	_, err = f.client.Import(t.Context(), api.Catalog{
+		CSV:              []byte(header + "lifted,Old,8,2021-01-01\nextended,Old,8,2021-01-01\nlacked,Old,8,2021-01-01\n"),
+		KeepRestrictions: true, KeepValues: true,
+	}, nil)
+	require.NoError(t, err)
+	for _, id := range []string{"lifted", "extended"} {
+		require.Equal(t, api.Available, f.mustTitle(t, id).State, id)
+		require.Equal(t, "New", f.mustTitle(t, id).Name)
+	}
+	require.Equal(t, api.Expired, f.mustTitle(t, "lacked").State)
+}

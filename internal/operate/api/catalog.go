@@ -128,7 +128,7 @@ type Catalog struct {
 	DryRun   bool // nothing goes in, and the result says what would
 
 	KeepRestrictions bool // no date lets a title play sooner or longer than before
-	KeepValues       bool // a known title's name, popularity and dates stay
+	KeepValues       bool // a known title's name, popularity and dates stay, unless it never had such a date
 }
 
 // ImportResult says what an import did. Its lists end at 10,000.

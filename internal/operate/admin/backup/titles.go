@@ -159,7 +159,14 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 	default:
 		return nil
 	}
-	if edit, changes := editTo(was, next); changes {
+	edit, changes := editTo(was, next)
+	if own.Current == nil && s.Decided.From != 0 { // a date that was lifted is a decision too
+		edit.From, changes = &next.From, true
+	}
+	if own.Current == nil && s.Decided.Until != 0 {
+		edit.Until, changes = &next.Until, true
+	}
+	if changes {
 		st.Edits = append(st.Edits, edit)
 	}
 	return nil

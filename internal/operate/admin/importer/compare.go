@@ -115,8 +115,8 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	}
 	overtaken := standing.Decided.Media > r.decided
 	title, edit := was, EditOf(f.Row, r.Withdrawn)
-	standing.Decided.Decide(&edit, r.decided)
 	r.keep(&edit, standing)
+	standing.Decided.Decide(&edit, r.decided)
 	edit.Apply(&title)
 	if title.Crosses(was.Availability) {
 		return media.ErrCrossed
@@ -159,7 +159,11 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 // keep takes out of an edit what the request may not change.
 func (r *Import) keep(edit *ledger.Edit, standing *ledger.Standing) {
 	if r.KeepValues && standing.Current != nil {
-		*edit = ledger.Edit{ID: edit.ID}
+		*edit = ledger.Edit{
+			ID:    edit.ID,
+			From:  ifUndecided(edit.From, standing.Availability.From, standing.Decided.From),
+			Until: ifUndecided(edit.Until, standing.Availability.Until, standing.Decided.Until),
+		}
 	}
 	if !r.KeepRestrictions {
 		return
@@ -175,6 +179,14 @@ func (r *Import) keep(edit *ledger.Edit, standing *ledger.Standing) {
 		r.keptDate = true
 		r.remark(fmt.Sprintf(`Titles with stricter dates than the catalogue's, such as %s, keep them. "wick catalog import" would lift them.`, edit.ID))
 	}
+}
+
+// ifUndecided gives a row's date only if the title never had one, as when it comes from an older backup.
+func ifUndecided(given *media.Date, was media.Date, decided member.LogIndex) *media.Date {
+	if was != 0 || decided != 0 {
+		return nil
+	}
+	return given
 }
 
 // note adds what a row decides: the values that it gives, and that a revision has its media.

@@ -70,7 +70,7 @@ type Request struct {
 	Reencode         bool   // with Replace, the same media becomes a new revision too
 	DryRun           bool   // nothing goes in
 	KeepRestrictions bool   // no date lets a title play sooner or longer than before
-	KeepValues       bool   // a known title's name, popularity and dates stay
+	KeepValues       bool   // a known title's name, popularity and dates stay, unless it never had such a date
 	// Withdrawn, if set, withdraws or releases the titles in the same step.
 	Withdrawn *bool
 	// Confined, if set, is where all sources must lie. Such a request makes no stand-in.
