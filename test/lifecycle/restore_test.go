@@ -182,8 +182,7 @@ func TestWhatOnlyTheDisksKnowOutlastsAReturnToSnapshots(t *testing.T) {
 	s.revoke("leaked")
 	rig.Await(t, "every disk notes the deletion", func() bool {
 		return !slices.ContainsFunc(s.Nodes, func(n *rig.Node) bool {
-			_, err := os.Stat(filepath.Join(n.Data, "segments", "deleted.1"))
-			return err != nil
+			return !slices.ContainsFunc(n.Files("segments"), func(path string) bool { return filepath.Base(path) == "deleted.1" })
 		})
 	})
 	s.Wick("restart")
