@@ -12,5 +12,7 @@ The first fix guessed the media from the folder: it took the backup's titles fro
 
 One label for each title in a folder would save requests, but would vouch for objects that an earlier release had put beside it.
 
+To take no object without a label was tried too. The case that first showed the bug then lost all its segments again, since its mock of a bucket keeps no metadata. So would a cluster whose objects are from 0.3.
+
 ## Still open
-Release 0.3 wrote no labels, so what it evicted after the backup is not taken: `TestSegmentsThatAnEarlierReleaseEvictedAfterTheBackupAreFound`. The first fix took those. But nothing tells such an object from one of another film under the same id, short of encoding the segment again, which is what happens to an unsaved one anyway.
+An object without a label is still judged by its folder, as in the first fix, with that fix's gaps. It can mix two cuts: `TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia`. A label in an object of its own would cover stores without metadata, and was not tried. Nothing can label what 0.3 wrote.

@@ -106,5 +106,13 @@ func TestARecoveryAfterAReturnToSnapshotsTakesNoObjectOfTheLostMedia(t *testing.
 func TestSegmentsThatAnEarlierReleaseEvictedAfterTheBackupAreFound(t *testing.T) {
 	lost := newCluster(t, time.Minute, "recorded")
 	found := lost.recovered(t, nil).finds(t, bucket{lost.folder(): {{Title: "a", Index: 1}: ""}}, lost.backUp(t))
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, 1, found) })
+	require.Equal(t, 1, found)
+}
+
+func TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia(t *testing.T) {
+	back, _ := twoCuts(t)
+	b := bucket{back.folder(): {{Title: "a", Index: 1}: ""}}
+	require.Zero(t, back.finds(t, b, back.backUp(t)))
+	found := back.recovered(t, nil).finds(t, b, back.backUp(t))
+	known.Bug(t, func(t require.TestingT) { require.Zero(t, found) })
 }
