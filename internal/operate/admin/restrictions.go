@@ -176,7 +176,7 @@ func (h *Handler) takeInNote(ctx context.Context, note *ledger.Restrictions, res
 		}
 		keys, keysErr := h.revokedKeys(credentials)
 		tokens, err := h.revokedTokens(credentials, true, result)
-		cmd.Settings, result.NewKeys = append(keys, tokens...), result.NewKeys || len(keys) > 0
+		cmd.Settings, result.NewKeys = slices.Concat(keys, tokens), result.NewKeys || len(keys) > 0
 		return errors.Join(keysErr, err)
 	})
 	return err

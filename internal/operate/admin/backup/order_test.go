@@ -347,8 +347,8 @@ func (c cluster) note(t *testing.T) *ledger.Restrictions {
 	return r
 }
 
-func dated(id media.TitleID, from, until media.Date) ledger.Command {
-	return edit(ledger.Edit{ID: id, From: &from, Until: &until})
+func dated(from, until media.Date) ledger.Command {
+	return edit(ledger.Edit{ID: "a", From: &from, Until: &until})
 }
 
 // recoversBy ends a recovery with a backup and the last note, and gives the dates of the title "a".
@@ -367,12 +367,12 @@ func (c cluster) recoversBy(t *testing.T, backup []byte, note *ledger.Restrictio
 
 func TestADateThatWasMovedAfterTheBackupStaysWhereItWasPut(t *testing.T) {
 	for _, want := range []media.Availability{{From: 2, Until: 9}, {}, {From: 10, Until: 20}, {From: 1, Until: 2}} {
-		lost := empty().must(t, add(sourced("a", "/a"))).must(t, dated("a", 4, 5))
+		lost := empty().must(t, add(sourced("a", "/a"))).must(t, dated(4, 5))
 		older := lost.snapshot(t)
-		backup := lost.must(t, dated("a", 3, 6)).backUp(t)
+		backup := lost.must(t, dated(3, 6)).backUp(t)
 		same := lost.snapshot(t)
-		newer := lost.must(t, dated("a", 5, 7)).snapshot(t)
-		note := lost.must(t, dated("a", want.From, want.Until)).note(t)
+		newer := lost.must(t, dated(5, 7)).snapshot(t)
+		note := lost.must(t, dated(want.From, want.Until)).note(t)
 		for _, survivor := range [][]byte{nil, older, same, newer} {
 			require.Equal(t, want, lost.recovered(t, survivor).recoversBy(t, backup, note))
 		}
@@ -381,11 +381,11 @@ func TestADateThatWasMovedAfterTheBackupStaysWhereItWasPut(t *testing.T) {
 
 func TestANoteLiftsNoDateThatItDidNotKnowOf(t *testing.T) {
 	strict := media.Availability{From: 4, Until: 5}
-	c := empty().must(t, add(sourced("a", "/a"))).must(t, dated("a", 3, 6))
+	c := empty().must(t, add(sourced("a", "/a"))).must(t, dated(3, 6))
 	old, backup := c.snapshot(t), c.backUp(t)
-	note := c.must(t, dated("a", 0, 0)).note(t)
-	require.Equal(t, strict, c.recovered(t, old).must(t, dated("a", 4, 5)).recoversBy(t, backup, note), "the draft's")
-	back := c.rolledBack(t, old).must(t, dated("a", 4, 5))
+	note := c.must(t, dated(0, 0)).note(t)
+	require.Equal(t, strict, c.recovered(t, old).must(t, dated(4, 5)).recoversBy(t, backup, note), "the draft's")
+	back := c.rolledBack(t, old).must(t, dated(4, 5))
 	require.Equal(t, strict, back.recovered(t, nil).recoversBy(t, back.backUp(t), note), "another log's")
 	note = c.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).note(t)
 	require.Equal(t, media.Availability{From: 3, Until: 6}, c.recovered(t, nil).recoversBy(t, backup, note), "a deleted title's")
