@@ -8,7 +8,7 @@
 - **Cost:** At each restore, after the cluster serves again, one request for each 1,000 objects and one for each object that has no record. If a source had no digest on one side and was touched in between, its objects are not taken until an import has brought its record up to date and the restore is repeated.
 
 ## What failed
-The first fix guessed the media from the folder: it took the backup's titles from the folder of the backup's history. That missed what was evicted before a return to snapshots, or between two recoveries, as an independent test of the operator's tools found. Listing at every restore was tried next, and undone when an independent test of that fix got two cuts in one revision: after a return to snapshots, one folder has the objects of both timelines. A recovery with a backup from after such a return mixed them too.
+The first fix guessed the media from the folder: it took the backup's titles from the folder of the backup's history. That missed what was evicted before a return to snapshots, or between two recoveries, as an independent test of the operator's tools found. Another found that a restore which was repeated after an outage of the bucket did not list it. Listing at every restore was tried next, and undone when an independent test of that fix got two cuts in one revision: after a return to snapshots, one folder has the objects of both timelines. A recovery with a backup from after such a return mixed them too.
 
 One label for each title in a folder would save requests, but would vouch for objects that an earlier release had put beside it.
 

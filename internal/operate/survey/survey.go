@@ -172,7 +172,7 @@ func (s *Survey) Best() (*Node, error) {
 		return nil, fmt.Errorf("%s is ready, so the cluster needs no recovery", n.ID)
 	}
 	if len(s.Nodes) <= len(s.Members)/2 {
-		return nil, errors.New("a majority must take part, if only on empty folders")
+		return nil, errors.New("a majority must take part, if only on empty folders: if every ledger is lost, first take the nodes that were removed out of each cluster file, and restart the rest")
 	}
 	if len(s.strangers) > 0 {
 		return nil, fmt.Errorf("%s calls the others as a member, and may have the best ledger: give a cluster file that lists it, or name it in --without", s.strangers[0])

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -98,4 +99,11 @@ func TestTheSurveyFindsTheMembersAndTheBestLedger(t *testing.T) {
 			require.Equal(t, c.underWay, s.UnderWay())
 		})
 	}
+}
+
+func TestARecoveryFromNothingCountsNoRemovedNode(t *testing.T) {
+	const file = "n1 n2 n3 n4 n5 n6"
+	s := take(list(file), []string{"n1", "n2", "n3"}, func(m api.Member) *Node { return &Node{Member: m, Remains: empty(file)} })
+	_, err := s.Best()
+	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
 }

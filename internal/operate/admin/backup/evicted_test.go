@@ -82,6 +82,15 @@ func TestSegmentsThatWereEvictedBetweenTwoRecoveriesAreFound(t *testing.T) {
 	require.Equal(t, 1, between.recovered(t, nil).finds(t, between.evicts(t), lost.backUp(t)))
 }
 
+func TestARepeatedRestoreFindsWhatTheFirstCouldNotList(t *testing.T) {
+	c := newCluster(t, time.Minute, "recorded")
+	old := c.snapshot(t)
+	backup := c.must(t, withdraw("a", true)).backUp(t)
+	back := c.rolledBack(t, old)
+	back.merge(t, backup, keyOf(1))
+	require.Equal(t, 1, back.finds(t, c.evicts(t), backup))
+}
+
 // twoCuts is a cluster that has given the id "a" to other media since it returned from a snapshot, and its bucket.
 func twoCuts(t *testing.T) (cluster, bucket) {
 	c := empty().must(t, add(sourced("other", "/o")))
