@@ -13,6 +13,7 @@
 
 - **Tests:** `doubt_test.go` in `dispatch/queue`, `TestAStartsSaveIsStuckAsSoonAsAPartWouldBe`, `TestWaitsAreRestatedToACoordinatorWhoseCallOvertakesItsElection` and `TestALeaderThatHalfOfItsJuryCannotReachGivesWay`. `TestWhatHoldsAStartUp` now expects a dead worker's start to be hedged 200 ms sooner.
 - **Cost:** More hedges where disks or links are slow, within the same budget. A five-node cluster whose detours take over 600 ms may hold one needless election.
+- **Figures:** Four clusters at once on eight cores. Afterwards 45 runs of that test and 15 of `TestFollowerThatLosesPackets` all passed. The slowest of 1,200 cold starts took 1.38 s, and no healthy node went more than 0.92 s without a coordinator, of the 1.3 s allowed. Before, the slowest of 280 took 1.88 s, beside other work. While other work filled the cores, runs failed both before and after.
 - **Wrong guess:** that a copy or a detour between healthy nodes went through the lossy one. No trace of a slow start showed that.
 - **Left:** On starved cores the jurors are slow to each other too, so the verdict comes late and a node can still turn unready. The lossy node's own starts are as before.
 - **On the way:** The new timing led two of the simulation's 3,000 seeds to old mistakes. A gate that was given several events at once could both cancel a task and start it, which no real worker does to it (`TestATaskThatEndsBeforeItsPaceIsTakenGetsNone`). And the referee took a start that waited in line for one that had its slot, because an attempt 12 s earlier had had one.

@@ -241,6 +241,7 @@ func TestWorkerVanishesDuringHandOff(t *testing.T) {
 		replies := rig.BeginAll(cold, c.Except(victim)...)
 		for !handed && slices.ContainsFunc(replies, func(reply <-chan rig.Reply) bool { return len(reply) == 0 }) {
 			handed = slices.ContainsFunc(cold, func(key media.Key) bool { return coordinator.Worker(key) == victim })
+			time.Sleep(20 * time.Millisecond)
 		}
 		for _, reply := range replies {
 			(<-reply).Within(t, rig.ColdLimit).Whole(t)
