@@ -39,8 +39,9 @@ const (
 	// The crowd asks for a new segment this often. That fills an empty disk in a quarter of a minute.
 	crowdEvery = 140 * time.Millisecond
 	outage     = 8 * time.Second
-	// A read of the bucket that takes this long gets an encode beside it.
+	// A read of the bucket that takes hedgeAfter gets an encode beside it. The next get less time, for waryFor.
 	hedgeAfter = 250 * time.Millisecond
+	waryFor    = 2 * time.Second
 )
 
 // evening is three nodes on small disks, and a crowd that watches what nobody has watched before.
@@ -259,8 +260,15 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 		return !slices.ContainsFunc(e.Nodes, func(n *rig.Node) bool { return !n.Record(keys[0]).Saved })
 	})
 	require.Zero(t, e.Metric("wick_encodes_total"))
-	if slices.Max(e.start(keys)) < hedgeAfter {
-		require.Zero(t, e.Metric("wick_encodes_total"))
+	var slow float64
+	for three := range slices.Chunk(keys, len(e.Nodes)) { // one on each node
+		times := e.start(three)
+		if first, _ := slices.BinarySearch(times, hedgeAfter); first < len(times) {
+			slow += float64(len(times) - first)
+			time.Sleep(waryFor)
+		}
+		// A second worker gets an encode that is slow itself.
+		require.LessOrEqual(t, e.Metric("wick_encodes_total"), slow+e.Metric("wick_hedges_total"), "after starts of %v", times)
 	}
 	require.Zero(t, e.Metric("wick_segments_saved_total"))
 	require.Zero(t, e.Metric(`wick_repairs_total{action="reencode"}`))

@@ -145,14 +145,8 @@ func inMidUpgrade(t *testing.T, c *rig.Cluster, from member.Version, left, upgra
 	assert.Regexp(t, "An upgrade is unfinished.*: "+left.ID+`\.`, status)
 
 	out, err := today(t, upgraded, "catalog", "import", c.WriteFile("new.csv", "id,source\nnew,"+clip+"\n"))
-	if from == member.Version2 || err != nil {
-		require.Error(t, err, "the old node could not make its segments: %s", out)
-		assert.Contains(t, out, "start every node with the new program")
-	} else {
-		made := served{}
-		made.crawl(t, left, master("new"), everything)
-		made.unchangedOn(t, c.Nodes...)
-	}
+	require.Error(t, err, "the old node could not make its segments: %s", out)
+	assert.Contains(t, out, "start every node with the new program")
 
 	// Through the old node, a command does all that it was asked to, or fails.
 	out, err = today(t, left, "catalog", "import", c.WriteFile("dated.csv", "id,duration,available_from\nlater,4,2999-01-01\n"))
@@ -182,9 +176,19 @@ func inMidUpgrade(t *testing.T, c *rig.Cluster, from member.Version, left, upgra
 	// A backup from now is still one that the last release reads. But 0.2 would restore no restriction.
 	backup := filepath.Join(t.TempDir(), "mixed.backup")
 	rig.Run(t, old, "ledger", "backup", backup, "--server", upgraded.URL, "--token", c.Token)
+	out, err = today(t, upgraded, "catalog", "withdraw", "mixed00")
+	require.NoError(t, err, out)
+	out, err = today(t, left, "ledger", "restore", backup)
 	if from == member.Version2 {
-		out, err = today(t, left, "ledger", "restore", backup)
 		require.Error(t, err, out)
 		assert.Contains(t, out, "runs an older wick")
+	} else {
+		require.NoError(t, err, out)
+	}
+	staysDown(t, c.Nodes...)
+	for _, n := range c.Nodes {
+		for id, status := range map[string]int{"later": http.StatusNotFound, "mixed00": http.StatusNotFound, "mixed01": http.StatusOK} {
+			assert.Equal(t, status, n.Get("/titles/"+id+"/360p/index.m3u8").Status, "%s on %s", id, n.ID)
+		}
 	}
 }
