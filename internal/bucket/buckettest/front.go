@@ -46,6 +46,7 @@ type Front struct {
 	URL     string
 	fault   atomic.Int32
 	writing atomic.Int64 // over the narrow link
+	puts    atomic.Int64 // under way
 }
 
 // Front starts one for the length of a test. It delays every request by latency.
@@ -75,6 +76,10 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		return err
 	}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut {
+			f.puts.Add(1)
+			defer f.puts.Add(-1)
+		}
 		for time.Sleep(latency); f.has(Hanging) && r.Context().Err() == nil; {
 			time.Sleep(10 * time.Millisecond)
 		}
@@ -130,6 +135,9 @@ func refuse(w http.ResponseWriter, status int, code, message string) {
 }
 
 func (f *Front) has(fault Fault) bool { return Fault(f.fault.Load()) == fault }
+
+// Settled reports whether no write is under way.
+func (f *Front) Settled() bool { return f.puts.Load() == 0 }
 
 // Fail sets the fault, in place of the last.
 func (f *Front) Fail(fault Fault) { f.fault.Store(int32(fault)) }

@@ -1,7 +1,6 @@
 package repair_test
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -73,7 +72,6 @@ func TestArchive(t *testing.T) {
 func newArchived(t *testing.T, server *buckettest.Server) archived {
 	c := archived{newCluster(t, "a", "b", "c"), server.Front(t, 0)}
 	c.Connect = c.bucket.Connect
-	c.tune = func(cfg *repair.Config) { cfg.ScrubRate = 1 } // or it would mend what a test has broken
 	c.Apply(ledger.Command{Version: member.Version2})
 	c.moveTo(t.Name())
 	// SeaweedFS stalls writes for a while after its start.
@@ -116,6 +114,8 @@ func (c archived) evictAll() {
 		require.NoError(c.t, c.Node(id).Archive.AwaitUploads()) // both holders may have begun one
 	}
 	c.leave(disktest.Capacity/2, 1, 2, 3)
+	// Both holders may upload a segment. If the server stalls, the second would undo the test's next step.
+	require.Eventually(c.t, c.bucket.Settled, patience, poll)
 }
 
 func (c archived) watch(on member.ID, s copiestest.Segment) {
@@ -130,9 +130,18 @@ func (c archived) objects() []string {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(c.bucket.List(c.t.Name()+"/"))), func(key string) bool { return strings.Contains(key, "/.") })
 }
 
+// recallAll watches every segment, and again each that is slow to return, since a recall is not repeated unasked.
 func (c archived) recallAll() {
 	for i, s := range c.segments {
 		c.watch(member.ID(1+i%3), s)
+	}
+	giveUp := time.Now().Add(patience)
+	for i, s := range c.segments {
+		for polls := 1; c.Record(s).Evicted() && time.Now().Before(giveUp); polls++ {
+			if time.Sleep(poll); polls%400 == 0 {
+				c.watch(member.ID(1+i%3), s)
+			}
+		}
 	}
 	c.awaitHealth()
 }
@@ -188,6 +197,7 @@ func lostObjectIsWrittenAgain(t *testing.T, c archived) {
 	c.evictAll()
 	c.moveTo(t.Name()) // so that nothing is in memory
 	c.recallAll()
+	require.Empty(t, c.reencoded())
 }
 
 func lostHoldersNeedNoEncode(t *testing.T, c archived) {
@@ -218,6 +228,7 @@ func lostHoldersNeedNoEncode(t *testing.T, c archived) {
 }
 
 func silentBucket(t *testing.T, c archived) {
+	c.scrub(halted)
 	c.evictAll()
 	s := c.segments[0]
 	c.bucket.Fail(buckettest.Garbling)
@@ -309,6 +320,7 @@ func (c archived) remove(objects []string) {
 }
 
 func survivorsOutliveLostObjects(_ *testing.T, c archived) {
+	c.scrub(halted)
 	c.evictAll()
 	c.recallAll()
 	objects := c.objects()
@@ -331,10 +343,11 @@ func survivorsOutliveTheBucket(_ *testing.T, c archived) {
 // clone goes on as another cluster that has the same location and a backup. It returns the first one's objects.
 func (c archived) clone() []string {
 	c.evictAll()
+	first := c.objects()
 	c.Founder = peer.NewSecret()
 	c.restore()
 	require.Eventually(c.t, func() bool { return len(c.Ledger.Archives()) == 2 }, patience, poll)
-	return c.objects()
+	return first
 }
 
 func cloneErasesOnlyItsOwn(t *testing.T, c archived) {
@@ -347,6 +360,7 @@ func cloneErasesOnlyItsOwn(t *testing.T, c archived) {
 }
 
 func cloneEvictsToItsOwnFolder(t *testing.T, c archived) {
+	c.scrub(halted)
 	first := c.clone()
 	c.recallAll()
 	c.evictAll()
@@ -393,7 +407,7 @@ func evictionBesideARepairFromTheStart(t *testing.T, c archived) { evictBesideAR
 func evictBesideARepair(t *testing.T, c archived, grace time.Duration) {
 	c.add(40, 1, 2)
 	c.add(40, 1, 3)
-	c.tune = func(cfg *repair.Config) { cfg.Rate, cfg.ScrubRate, cfg.Grace = 1, 1, grace }
+	c.tune = func(cfg *repair.Config) { cfg.Rate, cfg.Grace = 1, grace }
 	c.SetDown(3)
 	c.moveTo(t.Name())
 	require.Eventually(t, func() bool { return c.reported() > 0 }, patience, poll)
@@ -451,9 +465,12 @@ func repeatedUpload(t *testing.T, c archived) {
 	require.ErrorContains(t, a.AwaitUploads(), "may still store it")
 }
 
-// scrubArchive starts the nodes again, with scrubbers that get on.
-func (c archived) scrubArchive() {
-	c.tune = func(cfg *repair.Config) { cfg.ScrubRate = 1 << 50 }
+// Scrub rates. A test whose fault a scrubber would mend, and so hide, halts them.
+const halted, flatOut = 1, 1 << 50
+
+// scrub starts the nodes again, with scrubbers of that rate.
+func (c archived) scrub(rate int) {
+	c.tune = func(cfg *repair.Config) { cfg.ScrubRate = rate }
 	c.moveTo(c.t.Name())
 }
 
@@ -463,11 +480,12 @@ func (c archived) objectOf(s copiestest.Segment) string {
 }
 
 func lostObjectIsMadeAgain(t *testing.T, c archived) {
+	c.scrub(halted)
 	c.evictAll()
 	c.remove([]string{c.objectOf(c.segments[1])})
 	c.bucket.Put(c.objectOf(c.segments[4]), []byte("cut short"))
 	c.bucket.Put(c.objectOf(c.segments[8]), make([]byte, size))
-	c.scrubArchive()
+	c.scrub(flatOut)
 	require.Eventually(t, func() bool { return c.Ledger.Copies() == 2*3 }, patience, poll)
 	require.ElementsMatch(t, []uint32{1, 4, 8}, c.reencoded())
 }
@@ -475,14 +493,14 @@ func lostObjectIsMadeAgain(t *testing.T, c archived) {
 func failingBucketLostNothing(t *testing.T, c archived) {
 	c.evictAll()
 	c.bucket.Fail(buckettest.Denying)
-	c.scrubArchive()
+	c.scrub(flatOut)
 	never(t, func() bool { return len(c.reencoded()) > 0 }, 200*poll)
 }
 
 func cloneCopiesWhatItBorrowed(t *testing.T, c archived) {
 	first := c.clone()
 	c.noEncoder = true
-	c.scrubArchive()
+	c.scrub(flatOut)
 	require.Eventually(t, func() bool { return len(c.objects()) == 2*len(first) }, patience, 10*poll)
 	c.remove(first) // as the first cluster does when it deletes the title
 	c.recallAll()
@@ -518,13 +536,11 @@ func TestProbesOfTheArchiveLeaveNoVersions(t *testing.T) {
 	require.Less(t, len(versions), 5)
 }
 
-// fetch reads a segment as a viewer's origin does, but gives silent holders up where that would encode it.
+// fetch reads a segment as a viewer's origin does, but with no encode beside a slow holder.
 func fetch(ctx context.Context, n *copiestest.Node, key media.Key, r ledger.Record) ([]byte, error) {
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	body, err := n.Read(ctx, key, r, func() { time.AfterFunc(500*time.Millisecond, func() { giveUp(copies.ErrUnreachable) }) })
+	body, err := n.Read(ctx, key, r, func() {})
 	if err != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+		return nil, err
 	}
 	return body.Bytes(), nil
 }

@@ -14,6 +14,7 @@ import (
 func TestACloneKeepsWhatItsFirstClusterDeletesAtOnce(t *testing.T) {
 	t.Parallel()
 	c := newArchived(t, buckettest.Start(t))
+	c.scrub(halted)
 	c.remove(c.clone())
 	_, err := fetch(t.Context(), c.Node(1), c.segments[0].Key, c.Record(c.segments[0]))
 	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
