@@ -90,7 +90,10 @@ type Result struct {
 	Evicted   []Verdict `cbor:"8,keyasint,omitempty"` // one for each eviction
 
 	// Overtaken says that an edit or a switch lost to another value, which was decided after the command's Since.
-	Overtaken bool `cbor:"30,keyasint,omitempty"`
+	// The rest was applied, so only LostEdits and LostSwitches may be made again.
+	Overtaken    bool      `cbor:"30,keyasint,omitempty"`
+	LostEdits    []Edit    `cbor:"40,keyasint,omitempty"`
+	LostSwitches []Setting `cbor:"41,keyasint,omitempty"`
 }
 
 // commandMagic begins a command. Its version follows, as one byte.

@@ -33,6 +33,21 @@ func (e *Edit) Apply(t *media.Title) {
 	assign(&t.Until, e.Until)
 }
 
+// without gives the values that another edit lacks.
+func (e *Edit) without(other *Edit) Edit {
+	return Edit{
+		ID: e.ID, Ahead: e.Ahead, Name: unless(e.Name, other.Name), Popularity: unless(e.Popularity, other.Popularity),
+		Withdrawn: unless(e.Withdrawn, other.Withdrawn), From: unless(e.From, other.From), Until: unless(e.Until, other.Until),
+	}
+}
+
+func unless[T any](value, other *T) *T {
+	if other != nil {
+		return nil
+	}
+	return value
+}
+
 func assign[T any](field, value *T) {
 	if value != nil {
 		*field = *value
@@ -65,11 +80,11 @@ func (d *draft) edit(e *Edit, result *Result) error {
 		listed.Decided.Media = d.decided
 	}
 	if since := l.Decided; d.since != 0 {
-		wanted, got := t, t
+		wanted, got, asked := t, t, *e
 		e.Apply(&wanted)
 		since.Decide(e, d.since)
 		if e.Apply(&got); got.Name != wanted.Name || got.Popularity != wanted.Popularity || got.Availability != wanted.Availability {
-			result.Overtaken = true
+			result.Overtaken, result.LostEdits = true, append(result.LostEdits, asked.without(e))
 		}
 	}
 	listed.Decided.Decide(e, d.decided)

@@ -49,7 +49,9 @@ func (t *txn) decideSwitches(e *entry, result *Result) (settings []Setting, _ er
 			if err != nil {
 				return nil, err
 			} else if last > e.Since {
-				result.Overtaken = result.Overtaken || !bytes.Equal(t.settings[s.Name], s.Value)
+				if !bytes.Equal(t.settings[s.Name], s.Value) {
+					result.Overtaken, result.LostSwitches = true, append(result.LostSwitches, s)
+				}
 				continue
 			}
 			t.batch.set(switchKey(s.Name), appendNumbers(nil, uint64(t.applied)))

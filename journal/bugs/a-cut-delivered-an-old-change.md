@@ -6,11 +6,11 @@
 
 **Cause.** The kernel sends what was written to a socket even after it is closed. Whether the client still waits was checked only at the sender.
 
-**Fix.** A change of titles carries the index at which it was worked out. The ledger leaves alone the values that have been decided since, and refuses a deletion of a title that has. A change that lost to another value is made again within its first 2 s, and gets 503 after that. So does one of tokens or keys. Resetting the socket would not do, since a tunnel or a slow link holds bytes too.
+**Fix.** A change of titles carries the index at which it was worked out. The ledger leaves alone the values that have been decided since, and refuses a deletion of a title that has. A change that lost to another value is made again within its first 2 s, and gets 503 after that. So does one of tokens. Resetting the socket would not do, since a tunnel or a slow link holds bytes too.
 
 **Test.** `TestACommandThatArrivesLateUndoesNoLaterDecision`, `TestAChangeThatWasHeldUpYieldsWhereItWasOvertakenAndSaysSo`, `TestARevocationThatWasHeldUpSparesALaterToken`.
 
-**Cost.** A new field in cluster version 4. Tokens and keys had such a condition already.
+**Cost.** A new field in cluster version 4. Tokens had a condition already, but [not enough of one](changes-that-were-held-up-or-overtaken.md), and keys have none.
 
 **Its twins.** A late pin, drain, removal or pause of prewarm had no such condition, and a value can't serve as one: a resumption of what is not paused changes nothing. The ledger now keeps the index of each such switch's last decision, one small key for each title that was ever pinned or unpinned. A change of the members carries its asker's index to the coordinator, and an addition yields to any later removal (`TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption`, `TestAPinThatArrivesLateUndoesNoCancellation`, `TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne`).
 

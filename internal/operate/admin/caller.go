@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -125,6 +126,7 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 	}
 	// A command that another has overtaken is made again only while its client surely waits.
 	var last *ledger.Command
+	var first *ledger.Result // of the attempt that was applied, but for what it lost
 	began := time.Now()
 	late := func() bool { return c != nil && !c.begun.Load() && time.Since(began) > clientPatience }
 	for {
@@ -142,12 +144,16 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 			if late() {
 				return nil, errOvertaken
 			}
+			first, work = cmp.Or(first, result), func(again *ledger.Command) error {
+				again.Edits, again.Settings = result.LostEdits, result.LostSwitches
+				return nil
+			}
 		case result.Refused == "":
 			if c != nil {
 				c.begun.Store(true)
 			}
 			_ = h.current(ctx) // the change is durable either way
-			return result, nil
+			return cmp.Or(first, result), nil
 		case result.Refused != ledger.Unmet:
 			return nil, refusal(http.StatusConflict, "%s", result.Refused)
 		}

@@ -57,7 +57,7 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 	}
 	ctx = context.WithoutCancel(ctx)
 	var asked member.LogIndex
-	for {
+	for deleted := 0; ; {
 		left := cmd.Delete[min(len(cmd.Delete), deleteStep):]
 		due := cmd.Delete[:len(cmd.Delete)-len(left)]
 		began := time.Now()
@@ -67,7 +67,9 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 			step.Delete, err = h.stillDue(due, asked, time.Since(callerOf(ctx).read) > clientPatience)
 			return err
 		})
-		if err != nil || len(left) == 0 {
+		if err != nil && deleted > 0 {
+			return refusal(http.StatusServiceUnavailable, "the deletion stopped after %d of its titles: %v", deleted, err)
+		} else if deleted += len(due); err != nil || len(left) == 0 {
 			return err
 		}
 		time.Sleep(commit.Rest(time.Since(began)))

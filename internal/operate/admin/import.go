@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
@@ -52,9 +53,13 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 
 // beginImport gives an import that keeps to what the caller's token allows.
 func (h *Handler) beginImport(r *http.Request) (*importer.Import, error) {
+	began, version := time.Now(), h.Ledger.CatalogVersion()
 	im, err := h.importer.Begin(r.Context())
 	if err != nil {
 		return nil, err
+	}
+	if time.Since(began) > clientPatience && h.Ledger.CatalogVersion() != version { // its client may have made those changes
+		return nil, errOvertaken
 	}
 	if h.Present.Overslept(callerOf(r.Context()).read) { // it would take its place after all that was decided meanwhile
 		return nil, errOverslept

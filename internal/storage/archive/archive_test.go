@@ -20,6 +20,9 @@ func TestAnObjectIsLostOnlyIfEveryFolderSaysSo(t *testing.T) {
 		if strings.HasPrefix(r.URL.Path, "/films/denied/") {
 			status, code = http.StatusForbidden, minio.AccessDenied
 		}
+		if strings.HasPrefix(r.URL.Path, "/removed/") {
+			code = minio.NoSuchBucket
+		}
 		w.WriteHeader(status)
 		fmt.Fprintf(w, "<Error><Code>%s</Code></Error>", code)
 	}))
@@ -35,6 +38,8 @@ func TestAnObjectIsLostOnlyIfEveryFolderSaysSo(t *testing.T) {
 	const empty, denied = "s3://films/empty/", "s3://films/denied/"
 	require.ErrorIs(t, read(empty, empty), disk.ErrMissing)
 	require.Empty(t, a.Unread())
+	require.ErrorIs(t, read(empty, "s3://removed/old/"), disk.ErrMissing)
+	require.NotErrorIs(t, read("s3://removed/old/"), disk.ErrMissing)
 	require.NotErrorIs(t, read(denied, empty), disk.ErrMissing)
 	require.NotErrorIs(t, read(empty, denied), disk.ErrMissing)
 }
