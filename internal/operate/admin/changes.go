@@ -166,7 +166,12 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 	if len(cmd.Delete) == 0 {
 		h.retryErasures(cmd)
 	}
-	title, err := h.findTitle(ctx, id)
+	title, known, err := h.lookUp(asked)
+	if !known && err == nil {
+		if err = h.noTitle(id); !h.wasDeleted(asked) { // a mark needs no barrier beyond the request's own
+			title, err = h.findTitle(ctx, id)
+		}
+	}
 	if api.HasStatus(err, http.StatusNotFound) && (h.wasDeleted(asked) || h.outlived(asked)) {
 		cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: asked.At(asked.Revision()), Whole: asked == asked.Base()})
 		return nil

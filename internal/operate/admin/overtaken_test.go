@@ -146,3 +146,41 @@ func TestAReleaseWhoseClientGaveUpWithinASecondUndoesNoWithdrawal(t *testing.T) 
 	state := f.mustTitle(t, "film").State
 	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, api.Available, state) })
 }
+
+func TestALateRotationOfTheKeysEndsNoLaterGrace(t *testing.T) {
+	f := newFollower(t)
+	var want []ledger.Setting
+	synctest.Test(t, func(t *testing.T) {
+		f.onCommit.Store(new(func() {
+			time.Sleep(2 * clientPatience)
+			f.mustSend(t, "POST /keys/rotate", `{"grace": 3600}`)
+			want = f.leader.Settings("")
+		}))
+		f.send(t, "POST /keys/rotate", `{"grace": 0}`)
+	})
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, want, f.leader.Settings("")) })
+}
+
+// distant takes a round trip for each barrier.
+type distant struct{ Consensus }
+
+func (d distant) Barrier(ctx context.Context) error {
+	time.Sleep(40 * time.Millisecond)
+	return d.Consensus.Barrier(ctx)
+}
+
+func TestARepeatedDeletionTakesNoRoundTripForEachTitle(t *testing.T) {
+	f, csv, ids := newFollower(t), "id,duration\nlast,10\n", ""
+	for i := range 100 {
+		csv, ids = csv+fmt.Sprintf("t%d,10\n", i), ids+fmt.Sprintf(`"t%d", `, i)
+	}
+	f.mustImport(t, csv)
+	f.handler.Consensus = distant{f}
+	synctest.Test(t, func(t *testing.T) {
+		for range 2 {
+			began := time.Now()
+			f.mustSend(t, "POST /catalog/delete", `{"ids": [`+ids+`"last"]}`)
+			require.Less(t, time.Since(began), time.Second)
+		}
+	})
+}
