@@ -240,7 +240,7 @@ paths:
       summary: See the cluster as this node knows it
       responses:
         "200":
-          description: It needs no majority, unless the node has started or woken, and has yet to catch up.
+          description: It needs no majority.
           content:
             application/json:
               schema:

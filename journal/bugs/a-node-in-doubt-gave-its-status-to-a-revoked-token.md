@@ -1,13 +1,11 @@
-# A node in doubt gave its status to a revoked token
+# A node in doubt gives its status to a revoked token
 
-**Found by** a model, which left a test that was expected to fail.
+**Found by** a model, which left a test that is expected to fail.
 
-**How it showed.** Only in a test. A node that had started or woken without a majority, or that lagged, listed its members, titles' counts and faults to a token that had been revoked meanwhile.
+**How it shows.** A node that has started or woken without a majority, or that lags, lists its members, titles' counts and faults to a token that was revoked meanwhile. It gives no media, and makes no change.
 
-**Cause.** Status was exempt from the wait for a current ledger, since an operator needs it most in an outage. But only the ledger can say whether a token is good.
+**Cause.** The manual promises status without a majority, when an operator needs it most. But only a current ledger can say whether a token is good. Such a node can't keep both promises.
 
-**Fix.** The exemption goes by the caller and not by the route. The cluster file's holder needs no token's word, and still gets the status. A token waits, and then gets 503, as on every other route.
+**What was tried.** Status in doubt went only to the cluster file's holder, and a token got 503. That was undone. It took a released promise from every script and from the page, in each outage and on a node that is split off, to keep a few counts from a revoked token.
 
-**Test.** `TestANodeInDoubtGivesNoStatusToARevokedToken`, `TestANodeThatStartsOrWakesWithoutAMajorityServesNothing`.
-
-**Cost.** In an outage, the page and `wick status --token` work only at nodes that kept running. Elsewhere it takes `--cluster`.
+**Test.** `TestANodeInDoubtGivesNoStatusToARevokedToken`.

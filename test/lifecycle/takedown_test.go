@@ -14,7 +14,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -150,16 +149,12 @@ func TestAfterAPowerCutAnOldNodeWaitsAndACurrentOneDoesNot(t *testing.T) {
 func TestANodeThatStartsOrWakesWithoutAMajorityServesNothing(t *testing.T) {
 	s := newShelf(t)
 	other, n := s.Nodes[1], s.Nodes[2]
-	file, err := clusterfile.Load(clusterFile(s.Cluster))
-	require.NoError(t, err)
 	refuses := func() {
 		n.Get("/titles/withdrawn/360p/index.m3u8").Refused(t)
 		n.Segment(opening("kept")).Refused(t)
 		_, err := n.API.StaleTitle(t.Context(), "withdrawn")
 		require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)
-		_, err = n.API.Cluster(t.Context())
-		require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), "its token may have been revoked: %v", err)
-		status, err := file.Client(n.URL, s.Token).Cluster(t.Context())
+		status, err := n.API.Cluster(t.Context())
 		require.NoError(t, err)
 		require.Contains(t, status.Unready, "may be stale")
 	}

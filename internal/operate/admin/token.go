@@ -85,7 +85,7 @@ func (h *Handler) authorize(r *http.Request) error {
 		return h.authorizeRecovery(token)
 	}
 	if token != "" && !h.vouchesFor(r) {
-		return refusal(http.StatusServiceUnavailable, "%s is catching up with the cluster, and till then gives its status only to --cluster", h.Self)
+		return refusal(http.StatusServiceUnavailable, "%s is catching up with the cluster", h.Self)
 	}
 	if err := h.checkToken(r); token == "" || (onlyReads(r) && err == nil) {
 		return err
@@ -93,11 +93,13 @@ func (h *Handler) authorize(r *http.Request) error {
 	return h.authorizeAfresh(r)
 }
 
-// vouchesFor waits until the node's ledger is recent enough to judge the request's token. The holder of the
-// cluster file needs no judging, and needs a node's status most when that is in doubt.
+// aboutStatus lists what a node in doubt still tells, since an operator needs it most then. None holds a secret.
+var aboutStatus = map[string]bool{"GET /api/v1/status": true, "GET /api/v1/cluster": true, "GET /api/v1/node": true}
+
+// vouchesFor waits until the node's ledger is recent enough to judge the request's token.
 func (h *Handler) vouchesFor(r *http.Request) bool {
 	until := time.Now().Add(barrierTimeout)
-	if h.holdsClusterFile(r) {
+	if _, pattern := h.mux.Handler(r); aboutStatus[pattern] || h.holdsClusterFile(r) {
 		return h.Present.AwaitStatus(r.Context(), until)
 	}
 	return h.Present.AwaitSettled(r.Context(), until)
