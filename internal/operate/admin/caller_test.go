@@ -263,7 +263,7 @@ func TestTheRestOfALargeDeletionSparesWhatWasImportedAgain(t *testing.T) {
 			f.importWith(t, api.Catalog{Undelete: true}, csv)
 		}))
 	}))
-	require.NoError(t, f.client.Delete(t.Context(), ids))
+	requireRefusal(t, f.client.Delete(t.Context(), ids), http.StatusServiceUnavailable, "stopped after 200 of its titles")
 	assert.Equal(t, len(ids), f.leader.TitleCount())
 }
 

@@ -61,11 +61,11 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 		left := cmd.Delete[min(len(cmd.Delete), deleteStep):]
 		due := cmd.Delete[:len(cmd.Delete)-len(left)]
 		began := time.Now()
-		_, err := h.decide(ctx, func(step *ledger.Command) (err error) {
+		_, err := h.decide(ctx, func(step *ledger.Command) error {
 			cmd.If, asked = step.If, cmp.Or(asked, h.Ledger.Applied())
 			*step = cmd
-			step.Delete, err = h.stillDue(due, asked, time.Since(callerOf(ctx).read) > clientPatience)
-			return err
+			step.Delete = due
+			return h.stillDue(due, asked, time.Since(callerOf(ctx).read) > clientPatience)
 		})
 		if err != nil && deleted > 0 {
 			return refusal(http.StatusServiceUnavailable, "the deletion stopped after %d of its titles: %v", deleted, err)
@@ -80,26 +80,20 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 	}
 }
 
-// stillDue leaves out the titles that have been deleted, and imported again, since their deletion was asked for.
-// It stops at any other later import, if the client may have given up and made that.
-func (h *Handler) stillDue(deletions []ledger.Deletion, asked member.LogIndex, late bool) (due []ledger.Deletion, _ error) {
+// stillDue stops a deletion at a title that has been imported since it was asked for, if its client may have given
+// up and done that, or has had the revision deleted elsewhere.
+func (h *Handler) stillDue(deletions []ledger.Deletion, asked member.LogIndex, late bool) error {
 	ids := make([]media.TitleID, len(deletions))
 	for i, d := range deletions {
 		ids[i] = d.ID.Base()
 	}
 	standings, err := h.Ledger.Standings(ids)
 	for i, s := range standings {
-		switch d := deletions[i]; {
-		case !d.Whole || s.Current == nil || s.Decided.Media <= asked:
-			due = append(due, d)
-		case h.Ledger.Deleted(d.ID):
-		case late:
-			return nil, errOvertaken
-		default:
-			due = append(due, d)
+		if d := deletions[i]; d.Whole && s.Current != nil && s.Decided.Media > asked && (late || h.Ledger.Deleted(d.ID)) {
+			return errOvertaken
 		}
 	}
-	return due, err
+	return err
 }
 
 // pin puts a title at the head of prewarm. Each pin holds its time, so that they are warmed in the order given.

@@ -94,7 +94,7 @@ func TestALargeDeletionSkipsNoTitleWhoseOldRevisionWasDeleted(t *testing.T) {
 		f.mustSend(t, "PUT /titles/last", `{"duration": 20, "replace": true}`)
 		f.mustSend(t, "DELETE /titles/last~1", "")
 	})
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, reply.Code == http.StatusOK, f.leader.TitleCount() == 0) })
+	require.Equal(t, reply.Code == http.StatusOK, f.leader.TitleCount() == 0)
 }
 
 func TestALateEditBeatsNoImportThatBeganAfterIt(t *testing.T) {
