@@ -21,17 +21,23 @@ type Restrictions struct {
 	Dated map[media.TitleID]Decisions `cbor:"4,keyasint,omitempty"`
 	// Deletions is the ledger's count, so that a note is taken after each. The disk has the marks apart.
 	Deletions uint64 `cbor:"5,keyasint,omitempty"`
+	// Decided says when each of Titles was restricted.
+	Decided map[media.TitleID]Decisions `cbor:"6,keyasint,omitempty"`
+	// Merged says how far the backups that the ledger had restored had followed other logs.
+	Merged stretches `cbor:"7,keyasint,omitempty"`
 }
 
 // Restrictions takes the settings under some prefixes as its credentials. It gives nil while the ledger has no trail.
 func (l *Ledger) Restrictions(prefixes ...string) (*Restrictions, error) {
 	r := &Restrictions{Titles: map[media.TitleID]media.Availability{}, Dated: map[media.TitleID]Decisions{}, Credentials: l.SettingsUnder(prefixes...), Deletions: l.Deletions()}
+	r.Decided, r.Merged = map[media.TitleID]Decisions{}, l.reached(mergedPrefix)
 	err := each(l.db, []byte{spaceListing}, []byte{spaceListing + 1}, func(key, value []byte) (bool, error) {
 		var listed listing
 		err := decode(value, &listed)
 		id := media.TitleID(key[1:])
 		if a := l.availabilityOf(id, listed); a != (media.Availability{}) {
 			r.Titles[id] = a
+			r.Decided[id] = Decisions{Withdrawn: listed.Decided.Withdrawn, From: listed.Decided.From, Until: listed.Decided.Until}
 		}
 		if at := (Decisions{From: listed.Decided.From, Until: listed.Decided.Until}); at != (Decisions{}) && !l.Deleted(id.At(listed.Revision)) {
 			r.Dated[id] = at
@@ -119,6 +125,7 @@ func (l *Ledger) TakenIn(all ...*Restrictions) (settings []Setting) {
 			news[name] = max(news[name], r.Trail[name])
 		}
 		news[r.name()] = l.Applied()
+		settings = append(settings, l.meet(r.Trail)...)
 	}
 	for _, name := range slices.Sorted(maps.Keys(news)) {
 		if news[name] > noted[name] {

@@ -106,8 +106,10 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 	soFar := result
 	_, err = h.decide(ctx, func(last *ledger.Command) (err error) {
 		if result = soFar; revokes { // the caller's own token may go, so this waits until little else can fail
-			last.Settings, err = h.revokedTokens(b.Ledger, merge.Related, &result)
-			last.Settings = append(last.Settings, h.lostTokens(b.Ledger, merge.Related, notes, &result)...)
+			revoked, revokedErr := h.revokedTokens(b.Ledger, merge.Related, nil, &result)
+			restored, restoredErr := h.Ledger.Restored(b.Ledger)
+			last.Settings = slices.Concat(revoked, h.lostTokens(b.Ledger, merge.Related, notes, &result), restored)
+			err = errors.Join(revokedErr, restoredErr)
 		}
 		last.Settings = append(slices.Concat(last.Settings, merge.Merged, h.Ledger.TakenIn(notes...)), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
 		return err

@@ -25,8 +25,9 @@ func (h *Handler) revokedKeys(backup *ledger.Ledger) ([]ledger.Setting, error) {
 	return ring.Merge(saved), nil
 }
 
-// revokedTokens does the same for tokens, and says in the result what the settings change.
-func (h *Handler) revokedTokens(backup *ledger.Ledger, related bool, result *api.RestoreResult) (settings []ledger.Setting, _ error) {
+// revokedTokens does the same for tokens, and says in the result what the settings change. A late note,
+// if given, spares the title tokens that it never had, unless it revokes an admin token that may have created them.
+func (h *Handler) revokedTokens(backup *ledger.Ledger, related bool, late *ledger.Lateness, result *api.RestoreResult) (settings []ledger.Setting, _ error) {
 	salts, saltsErr := saltsOf(h.Ledger)
 	savedSalts, err := saltsOf(backup)
 	if err := errors.Join(saltsErr, err); err != nil {
@@ -34,11 +35,14 @@ func (h *Handler) revokedTokens(backup *ledger.Ledger, related bool, result *api
 	}
 	if merged := salts.merge(savedSalts, related); !reflect.DeepEqual(merged, salts) {
 		settings, result.NewToken = append(settings, merged.setting()), result.NewToken || merged.Current != salts.Current
+		if merged.Current != salts.Current {
+			late = nil
+		}
 	}
 	// A revocation leaves no trace, so a title token holds only if both have it.
 	for _, token := range h.Ledger.Settings(titleTokenPrefix) {
-		if hash, _ := backup.Setting(token.Name); !bytes.Equal(hash, token.Value) {
-			settings = append(settings, ledger.Setting{Name: token.Name})
+		if hash, _ := backup.Setting(token.Name); !bytes.Equal(hash, token.Value) && (late == nil || !late.NeverHad(token.Name)) {
+			settings = append(settings, h.Ledger.Placed(ledger.Setting{Name: token.Name})...)
 			result.Revoked = append(result.Revoked, strings.TrimPrefix(token.Name, titleTokenPrefix))
 		}
 	}

@@ -36,6 +36,7 @@ type follower struct {
 	note atomic.Pointer[ledger.Restrictions]
 
 	handler *Handler
+	peers   *peertest.Cluster
 	url     string
 	file    *clusterfile.File
 	client  *api.Client
@@ -65,10 +66,10 @@ func newFollowerOf(t *testing.T, version member.Version) *follower {
 	f := &follower{
 		file:   &clusterfile.File{Secrets: clusterfile.Secrets{Secret: peer.NewSecret()}, Profile: media.StandIn{Burn: 1, BytesScale: 1}, Members: members},
 		leader: ledger.OpenMemory(), local: ledger.OpenMemory(), fingerprint: "first", build: "real/1",
-		history: 1, scratch: filepath.Join(t.TempDir(), "scratch"),
+		history: 1, peers: peertest.New(t, 3), scratch: filepath.Join(t.TempDir(), "scratch"),
 	}
 	f.handler = New(Config{
-		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Present: f, Commit: f, Coordinator: f, Sources: f, Net: peertest.New(t, 3).Net(2), Life: t.Context(),
+		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Present: f, Commit: f, Coordinator: f, Sources: f, Net: f.peers.Net(2), Life: t.Context(),
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/http"
@@ -19,6 +20,7 @@ import (
 
 const (
 	rememberPath = "/v1/remember"
+	notePath     = "/v1/note"
 	// recallTimeout is how long a member that is down holds up the end of a recovery.
 	recallTimeout = 10 * time.Second
 )
@@ -27,17 +29,44 @@ func (h *Handler) serveRecallToPeers() {
 	peer.HandleCall(h.Net, rememberPath, func(ctx context.Context, _ member.ID, _ struct{}) (ledger.Restrictions, error) {
 		return h.remember(ctx)
 	})
+	peer.HandleCall(h.Net, notePath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return h.ownNote(), nil })
 }
 
-// remember gives the node's note of restrictions, which is empty if it has none.
+// ownNote is empty if the node has none.
+func (h *Handler) ownNote() ledger.Restrictions {
+	return *cmp.Or(h.Notes.Restrictions(), new(ledger.Restrictions))
+}
+
+// latestAfter gives the latest note of the same log among the nodes that answer, since one that was down holds
+// what was decided otherwise since. A majority made each such decision, and a majority is up to take a note in.
+func (h *Handler) latestAfter(ctx context.Context, note *ledger.Restrictions) *ledger.Restrictions {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
+	defer cancel()
+	var calls sync.WaitGroup
+	var mu sync.Mutex
+	for _, m := range h.Consensus.Members() {
+		calls.Go(func() {
+			other := new(ledger.Restrictions)
+			if m.ID == h.Self || h.Net.Call(ctx, m.ID, notePath, struct{}{}, other) != nil {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if note.Precedes(other) {
+				note = other
+			}
+		})
+	}
+	calls.Wait()
+	return note
+}
+
+// remember gives the node's note of restrictions.
 func (h *Handler) remember(ctx context.Context) (note ledger.Restrictions, _ error) {
 	if err := h.current(ctx); err != nil {
 		return note, err
 	}
-	if noted := h.Notes.Restrictions(); noted != nil {
-		note = *noted
-	}
-	return note, h.RememberDeletions(context.WithoutCancel(ctx)) // the next call finds it done
+	return h.ownNote(), h.RememberDeletions(context.WithoutCancel(ctx)) // the next call finds it done
 }
 
 // recall is current, for a change that may end a recovery. It gives the latest notes of restrictions.

@@ -113,10 +113,10 @@ func (h *Handler) takeInOwnNote(ctx context.Context) error {
 	var result api.RestoreResult
 	err := h.RememberDeletions(ctx)
 	if err == nil {
-		err = h.takeInNote(ctx, note, &result)
+		err = h.takeInLateNote(ctx, h.latestAfter(ctx, note), &result)
 	}
-	if err == nil {
-		err = h.set(ctx, h.Ledger.TakenIn(note)...)
+	if err == nil { // which the later one has covered, as a rule
+		err = h.takeInLateNote(ctx, note, &result)
 	}
 	if err != nil {
 		h.Log.Warn("the ledger lacks takedowns or revocations that this disk remembers, and could not take them in yet", "error", err)
@@ -124,6 +124,21 @@ func (h *Handler) takeInOwnNote(ctx context.Context) error {
 	}
 	h.Log.Warn("took in what this disk remembers and the ledger lacked", "restricted", result.Restricted, "revoked", result.Revoked)
 	return nil
+}
+
+// takeInLateNote takes in a note outside a recovery, unless the ledger has seen it by now.
+func (h *Handler) takeInLateNote(ctx context.Context, note *ledger.Restrictions, result *api.RestoreResult) error {
+	if err := h.current(ctx); err != nil || hasSeen(note, h.Ledger) {
+		return err
+	}
+	late, err := h.Ledger.LatenessOf(note)
+	if err != nil {
+		return err
+	}
+	if err := h.takeInNote(ctx, note, &late, result); err != nil {
+		return err
+	}
+	return h.set(ctx, h.Ledger.TakenIn(note)...)
 }
 
 // hasSeen counts a failed read as no, so that the restriction wins.
@@ -153,15 +168,15 @@ func (h *Handler) takeInNotes(ctx context.Context, notes []*ledger.Restrictions,
 				return err
 			}
 		}
-		if err := h.takeInNote(ctx, note, result); err != nil {
+		if err := h.takeInNote(ctx, note, nil, result); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (h *Handler) takeInNote(ctx context.Context, note *ledger.Restrictions, result *api.RestoreResult) error {
-	restricted, titlesErr := h.asTarget(ctx).Restrict(note.Titles)
+func (h *Handler) takeInNote(ctx context.Context, note *ledger.Restrictions, late *ledger.Lateness, result *api.RestoreResult) error {
+	restricted, titlesErr := h.asTarget(ctx).RestrictLate(note.Titles, late)
 	credentials, err := note.Settings()
 	if err := errors.Join(titlesErr, err); err != nil {
 		return err
@@ -175,7 +190,7 @@ func (h *Handler) takeInNote(ctx context.Context, note *ledger.Restrictions, res
 			h.restOn(cmd, s.Name)
 		}
 		keys, keysErr := h.revokedKeys(credentials)
-		tokens, err := h.revokedTokens(credentials, true, result)
+		tokens, err := h.revokedTokens(credentials, true, late, result)
 		cmd.Settings, result.NewKeys = slices.Concat(keys, tokens), result.NewKeys || len(keys) > 0
 		return errors.Join(keysErr, err)
 	})

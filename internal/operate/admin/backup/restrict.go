@@ -13,8 +13,16 @@ import (
 // Restrict takes in what a disk remembers of a lost ledger's titles, and names those that it changes.
 // A title that the cluster lacks gets its restrictions when it is imported.
 func (c Cluster) Restrict(titles map[media.TitleID]media.Availability) (restricted []string, err error) {
-	err = c.editEach(slices.Sorted(maps.Keys(titles)), func(id media.TitleID, was media.Availability, _ ledger.Decisions) (ledger.Edit, bool) {
+	return c.RestrictLate(titles, nil)
+}
+
+// RestrictLate is Restrict for a note that may be late. It leaves alone what the ledger has decided later.
+func (c Cluster) RestrictLate(titles map[media.TitleID]media.Availability, late *ledger.Lateness) (restricted []string, err error) {
+	err = c.editEach(slices.Sorted(maps.Keys(titles)), func(id media.TitleID, was media.Availability, at ledger.Decisions) (ledger.Edit, bool) {
 		edit, changes := tighten(id, was, titles[id])
+		if changes && late != nil {
+			edit, changes = tighten(id, was, late.Standing(id, at))
+		}
 		if changes {
 			note(&restricted, id)
 		}

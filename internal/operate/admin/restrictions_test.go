@@ -1,0 +1,142 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// decides commits with a nonce, as a real node does, and so extends the trail.
+func (f *follower) decides(t *testing.T, edits ...ledger.Edit) {
+	_, err := f.Commit(t.Context(), ledger.Command{Edits: edits, Nonce: []byte(rand.Text()[:16])})
+	require.NoError(t, err)
+	require.NoError(t, f.Barrier(t.Context()))
+}
+
+func (f *follower) takeNote(t *testing.T) *ledger.Restrictions {
+	f.decides(t)
+	note, err := f.leader.Restrictions(CredentialPrefixes...)
+	require.NoError(t, err)
+	return note
+}
+
+// successor is the same cluster with the first entries of its log.
+func (f *follower) successor(t *testing.T, entries member.LogIndex) *follower {
+	next := newFollower(t)
+	next.file.Secret, next.client = f.file.Secret, api.New(next.url, f.file.Token(""))
+	for _, entry := range f.log[1:entries] {
+		next.log = append(next.log, entry)
+		_, err := next.leader.Apply(member.LogIndex(len(next.log)), 1, entry)
+		require.NoError(t, err)
+	}
+	for range len(f.log) { // its own log goes on, and has no nonces that would extend the shared trail
+		_, err := next.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
+		require.NoError(t, err)
+	}
+	return next
+}
+
+func (f *follower) returnsWith(t *testing.T, note *ledger.Restrictions) {
+	f.note.Store(note)
+	require.NoError(t, f.handler.takeInOwnNote(t.Context()))
+	require.True(t, hasSeen(note, f.local))
+}
+
+func (f *follower) availability(t *testing.T, id media.TitleID) media.Availability {
+	a, err := f.leader.Availability(id)
+	require.NoError(t, err)
+	return a
+}
+
+func (f *follower) tokens(t *testing.T, method, name string) {
+	require.NoError(t, f.client.Call(t.Context(), method, "/api/v1/tokens/"+name, nil, nil))
+}
+
+func (f *follower) hasToken(name string) bool {
+	_, has := f.leader.Setting(titleTokenPrefix + name)
+	return has
+}
+
+func withdrawal(id media.TitleID, withdrawn bool) ledger.Edit {
+	return ledger.Edit{ID: id, Withdrawn: &withdrawn}
+}
+
+func expiry(id media.TitleID, until media.Date) ledger.Edit {
+	return ledger.Edit{ID: id, Until: &until}
+}
+
+func TestALateNoteUndoesNoLaterDecision(t *testing.T) {
+	lost := newFollower(t)
+	lost.mustImport(t, "id,duration\na,8\nb,8\nc,8\n")
+	lost.decides(t, withdrawal("b", true), expiry("c", 5))
+	backup := lost.backUp(t)
+	lost.decides(t, withdrawal("a", true), expiry("b", 7))
+	note := lost.takeNote(t)
+
+	next := lost.successor(t, 1)
+	_, err := next.client.Restore(t.Context(), backup)
+	require.NoError(t, err)
+	next.decides(t, withdrawal("a", false), withdrawal("b", false), expiry("c", 9))
+	next.tokens(t, http.MethodPost, "cms")
+	next.returnsWith(t, note)
+
+	require.Equal(t, media.Availability{Until: 7}, next.availability(t, "b"), "only its date is news")
+	require.Equal(t, media.Availability{Until: 9}, next.availability(t, "c"))
+	require.True(t, next.hasToken("cms"))
+	require.True(t, next.availability(t, "a").Withdrawn, "nothing orders this release and the note")
+}
+
+func TestALateNoteRevokesTheTokensThatItsLedgerMayHaveHad(t *testing.T) {
+	first := newFollower(t)
+	first.tokens(t, http.MethodPost, "leaked")
+	first.decides(t)
+	snapshot, backup := first.leader.Applied(), first.backUp(t)
+	first.tokens(t, http.MethodDelete, "leaked")
+
+	recovered := first.successor(t, 1)
+	recovered.decides(t)
+	_, err := recovered.client.Restore(t.Context(), backup)
+	require.NoError(t, err)
+
+	for _, note := range []*ledger.Restrictions{first.takeNote(t), recovered.takeNote(t)} {
+		back := first.successor(t, snapshot)
+		back.tokens(t, http.MethodPost, "later")
+		back.returnsWith(t, note)
+		require.False(t, back.hasToken("leaked"))
+		require.True(t, back.hasToken("later"))
+	}
+
+	require.NoError(t, first.client.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{}, nil))
+	back := first.successor(t, snapshot)
+	back.tokens(t, http.MethodPost, "later")
+	back.returnsWith(t, first.takeNote(t))
+	require.False(t, back.hasToken("later"), "a revoked admin token may have created it")
+}
+
+func TestAnOlderNoteGivesWayToAnotherNodes(t *testing.T) {
+	lost := newFollower(t)
+	lost.mustImport(t, "id,duration\na,8\nb,8\n")
+	lost.decides(t)
+	snapshot := lost.leader.Applied()
+	lost.decides(t, withdrawal("a", true), withdrawal("b", true))
+	older := lost.takeNote(t)
+	lost.decides(t, withdrawal("b", false))
+	newer, backup := lost.takeNote(t), lost.backUp(t)
+
+	back := lost.successor(t, snapshot)
+	peer.HandleCall(back.peers.Net(1), notePath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return *newer, nil })
+	back.returnsWith(t, older)
+	require.True(t, back.availability(t, "a").Withdrawn)
+	_, err := back.client.Restore(t.Context(), backup)
+	require.NoError(t, err)
+	require.False(t, back.availability(t, "b").Withdrawn)
+}
