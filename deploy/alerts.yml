@@ -132,8 +132,8 @@ groups:
   - name: wick-playback-is-never-dropped
     rules:
       - alert: WickPlaybackIsRefused
-        # Every reason but a client's own mistake, and the one that has an alert above.
-        expr: sum by (job, reason) (increase(wick_origin_refusals_total{reason!~"not_found|forbidden|bad_method|door"}[5m])) > 0
+        # Every reason but a client's own mistake, and those of a full cluster and a slow encode, which have other alerts.
+        expr: sum by (job, reason) (increase(wick_origin_refusals_total{reason!~"not_found|forbidden|bad_method|door|encoding"}[5m])) > 0
         labels: {severity: page, promise: P5}
         annotations:
           summary: "Viewers' requests are refused or fail: {{ $labels.reason }}. wick status names the titles and nodes."

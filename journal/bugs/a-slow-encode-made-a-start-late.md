@@ -12,4 +12,6 @@
 
 **What failed.** A refusal for every player. ffmpeg goes on without the refused segment, or ends if there is no other. A wrong film is worse than a late one, so a request whose `User-Agent` is ffmpeg's still waits. That rest is a known issue.
 
-**Tests.** `TestAStartWhoseOwnEncodeIsSlowIsRefusedInTime`, `TestPlayersGetThroughAStartThatIsRefusedForItsSlowEncode` and `TestFFmpegLosesNoOpeningToASlowEncode`. The rig's viewer now asks again after this one refusal, on the same clock, so its limits hold as before. The simulator's referee allows it only once the start's time is all but up.
+**That fix caused another,** found by an independent test of it. mpv uses ffmpeg's libraries under its own name, and lost a title's first 4 s. Those libraries also send `Icy-MetaData`, which now counts too. VLC, GStreamer and Safari were not tried.
+
+**Tests.** `TestAStartWhoseOwnEncodeIsSlowIsRefusedInTime`, `TestPlayersGetThroughAStartThatIsRefusedForItsSlowEncode` and `TestFFmpegLosesNoOpeningToASlowEncode`. The rig's viewer now asks again after this one refusal, on the same clock, so its limits hold as before. It would not notice that refusal of a viewer who is watching, which `TestOnlyAStartIsRefusedAndWithItsTrueReason` and the simulator do. The simulator's referee allows it only once the start's time is all but up.

@@ -47,7 +47,7 @@ export const players = {
         soughtTo = video.currentTime;
       });
       hls.on(Hls.Events.ERROR, (_, { details, error, bufferInfo: ahead, fatal, networkDetails }) => {
-        if (!fatal && (slow || stillEncoding(networkDetails))) return;
+        if (!fatal && (slow || (video.currentTime - soughtTo < 0.5 && stillEncoding(networkDetails)))) return;
         // Once a seek has left it two ranges, it nudges any video that waits: for its decoder just after a seek, or
         // for a cold segment. Neither is a flaw of the media. A gap that is shorter than a segment is.
         const waits = ahead && (video.currentTime - soughtTo < 0.5 || ahead.len < 2);

@@ -38,7 +38,7 @@ func TestPlayersGetThroughAStartThatIsRefusedForItsSlowEncode(t *testing.T) {
 func TestFFmpegLosesNoOpeningToASlowEncode(t *testing.T) {
 	rig.Parallel(t)
 	_, title := slowFilm(t)
-	frames, complaints := rig.Run(t, need.Program(t, "ffmpeg"), "-v", "warning", "-i", title+"360p/index.m3u8", "-fps_mode", "passthrough", "-f", "framecrc", "-")
+	frames, complaints := rig.Run(t, need.Program(t, "ffmpeg"), "-v", "warning", "-user_agent", "another player", "-i", title+"360p/index.m3u8", "-fps_mode", "passthrough", "-f", "framecrc", "-")
 	require.Empty(t, complaints)
 	require.Equal(t, slowFrames, strings.Count(frames, "\n0,"))
 }

@@ -172,11 +172,10 @@ func (r *referee) noteGrant(key media.Key) {
 }
 
 // waitedInLine reports whether a start was still without a slot after more than a slight hold-up, by its
-// origin's clock. A viewer who was refused the segment before has yet to start.
+// origin's clock.
 func (r *referee) waitedInLine(v *viewer) bool {
 	last, ran := r.slotless[v.key]
-	_, playsOn := r.records[v.key.At(v.key.Index-1)]
-	if !v.starting && playsOn {
+	if r.playsOn(v) {
 		return false
 	} else if !ran { // it is still at the coordinator, which only busy workers excuse
 		return !slices.ContainsFunc(r.world.nodes, func(n *node) bool { return n.process != nil && len(n.process.worker.tasks) == 0 })
@@ -184,10 +183,16 @@ func (r *referee) waitedInLine(v *viewer) bool {
 	return float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp)
 }
 
+// playsOn reports whether a viewer is watching. One who was refused the segment before has yet to start.
+func (r *referee) playsOn(v *viewer) bool {
+	_, saved := r.records[v.key.At(v.key.Index-1)]
+	return !v.starting && saved
+}
+
 // isEncodedLate reports whether a start's segment has had a slot, and its time is all but up by its origin's clock.
 func (r *referee) isEncodedLate(v *viewer) bool {
 	last, ran := r.slotless[v.key]
-	return ran && last != math.MaxInt64 && float64(r.world.now-v.since)*v.origin.clockRate > float64(wire.AnswerWithin+wire.SlightHoldUp/3)
+	return !r.playsOn(v) && ran && last != math.MaxInt64 && float64(r.world.now-v.since)*v.origin.clockRate > float64(wire.AnswerWithin+wire.SlightHoldUp/3)
 }
 
 // refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited

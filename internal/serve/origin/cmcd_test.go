@@ -25,6 +25,12 @@ func TestHints(t *testing.T) {
 	}
 }
 
+func TestPlayersOnFFmpegsLibrariesAreKnownToSkip(t *testing.T) {
+	require.True(t, readHint(request(http.MethodGet, "/", "User-Agent", "Lavf/59.27.100")).Skips)
+	require.True(t, readHint(request(http.MethodGet, "/", "Icy-MetaData", "1")).Skips)
+	require.False(t, readHint(request(http.MethodGet, "/", "User-Agent", "Mozilla/5.0")).Skips)
+}
+
 func FuzzHintsAreClamped(f *testing.F) {
 	f.Add(`bl=2100,dl=99999999,sid="6e\"2f",su`)
 	f.Add(`sid="\`)
