@@ -154,7 +154,8 @@ func (b *balancer) check(ctx context.Context, n *backend) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.checking = false
-	if was := n.out.Swap(out); out && !was {
+	// A request that chose the node just before it left the rotation is moved by the next check.
+	if was := n.out.Swap(out); out && (!was || !b.other(n).out.Load()) {
 		for f := range n.flights {
 			f.abort()
 		}
