@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -122,7 +123,8 @@ func TestALateNoteRevokesTheTokensThatItsLedgerMayHaveHad(t *testing.T) {
 	require.False(t, back.hasToken("later"), "a revoked admin token may have created it")
 }
 
-func TestAnOlderNoteGivesWayToAnotherNodes(t *testing.T) {
+// releaseOutlivesAnOlderNote restores a backup with a release, after a node has returned with a note from before it.
+func releaseOutlivesAnOlderNote(t *testing.T, newerInReach bool) bool {
 	lost := newFollower(t)
 	lost.mustImport(t, "id,duration\na,8\nb,8\n")
 	lost.decides(t)
@@ -133,10 +135,21 @@ func TestAnOlderNoteGivesWayToAnotherNodes(t *testing.T) {
 	newer, backup := lost.takeNote(t), lost.backUp(t)
 
 	back := lost.successor(t, snapshot)
-	peer.HandleCall(back.peers.Net(1), notePath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return *newer, nil })
+	if newerInReach {
+		peer.HandleCall(back.peers.Net(1), notePath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return *newer, nil })
+	}
 	back.returnsWith(t, older)
 	require.True(t, back.availability(t, "a").Withdrawn)
 	_, err := back.client.Restore(t.Context(), backup)
 	require.NoError(t, err)
-	require.False(t, back.availability(t, "b").Withdrawn)
+	return !back.availability(t, "b").Withdrawn
+}
+
+func TestAnOlderNoteGivesWayToAnotherNodes(t *testing.T) {
+	require.True(t, releaseOutlivesAnOlderNote(t, true))
+}
+
+func TestAnOlderNoteThatIsTheOnlyOneInReachGivesWayToABackup(t *testing.T) {
+	released := releaseOutlivesAnOlderNote(t, false)
+	known.Bug(t, func(t require.TestingT) { require.True(t, released) })
 }
