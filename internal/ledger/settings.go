@@ -10,7 +10,7 @@ const (
 	// DrainPrefix and a node's id ask for that node to be emptied.
 	DrainPrefix = "drain/"
 	// RemovedPrefix and a node's id mark it from just before its removal, for good: its id is never
-	// given out again, in case its disk comes back.
+	// given out again, in case its disk comes back. The value may hold its addresses.
 	RemovedPrefix = "removed/"
 	// SurvivorsPrefix and a node's id say that the node has copies from a lost ledger, which have no records yet.
 	SurvivorsPrefix = "survivors/"

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 
@@ -49,7 +48,7 @@ func (t *txn) decideSwitches(e *entry, result *Result) (settings []Setting, _ er
 			if err != nil {
 				return nil, err
 			} else if last > e.Since {
-				if !bytes.Equal(t.settings[s.Name], s.Value) {
+				if on := len(t.settings[s.Name]) > 0; on != (len(s.Value) > 0) { // two pins agree, whatever their times
 					result.Overtaken, result.LostSwitches = true, append(result.LostSwitches, s)
 				}
 				continue

@@ -12,7 +12,9 @@
 
 **Cost.** A new field in cluster version 4. Tokens had a condition already, but [not enough of one](changes-that-were-held-up-or-overtaken.md), and keys have none.
 
-**Its twins.** A late pin, drain, removal or pause of prewarm had no such condition, and a value can't serve as one: a resumption of what is not paused changes nothing. The ledger now keeps the index of each such switch's last decision, one small key for each title that was ever pinned or unpinned. A change of the members carries its asker's index to the coordinator, and an addition yields to any later removal (`TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption`, `TestAPinThatArrivesLateUndoesNoCancellation`, `TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne`).
+**Its twins.** A late pin, drain, removal or pause of prewarm had no such condition, and a value can't serve as one: a resumption of what is not paused changes nothing. The ledger now keeps the index of each such switch's last decision, one small key for each title that was ever pinned or unpinned. A change of the members carries its asker's index to the coordinator, and an addition yields to a later removal of the same machine (`TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption`, `TestAPinThatArrivesLateUndoesNoCancellation`, `TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne`).
+
+**Two regressions of that,** found by an independent test of the core, by a model. A pin holds its time, so two pins of one title counted as a conflict, and 6 of 144 simultaneous ones got 503. Switches now conflict only if one is on and the other off. And an addition yielded to the removal of any node, so a removal's mark now holds the node's addresses (`TestTwoPinsOfOneTitleAreNoConflict`, `TestAnAdditionDoesNotYieldToTheRemovalOfAnotherMachine`).
 
 **Still open.** Until an upgrade is finished, nodes of 0.3 apply the same log, and would stop at the field. Their own changes carry no condition either (`TestAChangeThatArrivesLateDuringAnUpgradeUndoesNoLaterDecision`).
 

@@ -292,6 +292,21 @@ func TestAPinThatArrivesLateUndoesNoCancellation(t *testing.T) {
 	require.Empty(t, f.leader.Settings(ledger.WarmPrefix))
 }
 
+func TestTwoPinsOfOneTitleAreNoConflict(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	pin := func(ctx context.Context) int {
+		return f.serve(ctx, "POST /warm", strings.NewReader(`{"ids": ["film"]}`)).Code
+	}
+	ctx, hangUp := context.WithCancel(t.Context())
+	f.onCommit.Store(new(func() {
+		hangUp() // so a second attempt would be refused
+		require.Equal(t, http.StatusOK, pin(t.Context()))
+	}))
+	require.Equal(t, http.StatusOK, pin(ctx))
+	require.Len(t, f.leader.Settings(ledger.WarmPrefix), 1)
+}
+
 func TestAChangeThatArrivesLateDuringAnUpgradeUndoesNoLaterDecision(t *testing.T) {
 	f := newFollowerOf(t, member.Version3)
 	f.mustImport(t, "id,duration\nfilm,10\n")

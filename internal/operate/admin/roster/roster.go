@@ -168,7 +168,7 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 		if refusal != "" || slices.Contains(s.members, m) {
 			return outcome{m, refusal}, nil
 		}
-		if err := r.checkNoRemovalSince(c.Since, s); err != nil {
+		if err := r.checkNoRemovalSince(c, s); err != nil {
 			return verdict(err)
 		}
 		return outcome{Member: m}, r.Consensus.AddMember(ctx, m)
@@ -206,11 +206,16 @@ func verdict(err error) (outcome, error) {
 }
 
 // checkNoRemovalSince keeps a late addition from bringing back a node that was added and removed meanwhile.
-func (r *Roster) checkNoRemovalSince(since member.LogIndex, s state) error {
+func (r *Roster) checkNoRemovalSince(c change, s state) error {
 	for _, id := range s.removed {
-		if at, err := r.Ledger.Switched(ledger.RemovedPrefix + id.String()); err != nil {
+		name := ledger.RemovedPrefix + id.String()
+		mark, _ := r.Ledger.Setting(name)
+		if peerAddr, url, _ := strings.Cut(string(mark), " "); peerAddr != c.Member.PeerAddr && url != c.Member.URL {
+			continue
+		}
+		if at, err := r.Ledger.Switched(name); err != nil {
 			return err
-		} else if since != 0 && at > since {
+		} else if c.Since != 0 && at > c.Since {
 			return ErrOvertaken
 		}
 	}
@@ -228,8 +233,9 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 	// The mark keeps viewers off the node, so whoever asked can't leave the removal half done.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), notice+unmarkPatience)
 	defer cancel()
-	if s.has(id) {
-		if err := r.mark(ctx, c, true, ledger.RemovedPrefix); err != nil {
+	if i := slices.IndexFunc(s.members, func(m member.Member) bool { return m.ID == id }); i >= 0 {
+		mark := ledger.Setting{Name: ledger.RemovedPrefix + id.String(), Value: []byte(s.members[i].PeerAddr + " " + s.members[i].URL)}
+		if err := r.commitInOrder(ctx, ledger.Command{Since: c.Since, Settings: []ledger.Setting{mark}}); err != nil {
 			return err
 		}
 		if s.up.Has(id) {
@@ -252,6 +258,10 @@ func (r *Roster) mark(ctx context.Context, c change, on bool, prefixes ...string
 	for _, prefix := range prefixes {
 		cmd.Settings = append(cmd.Settings, ledger.Switch(prefix+c.Member.ID.String(), on))
 	}
+	return r.commitInOrder(ctx, cmd)
+}
+
+func (r *Roster) commitInOrder(ctx context.Context, cmd ledger.Command) error {
 	result, err := r.Commit.Commit(ctx, cmd)
 	if err == nil && result.Overtaken {
 		return ErrOvertaken

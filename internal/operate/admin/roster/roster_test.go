@@ -92,3 +92,16 @@ func TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne(t *testing.T) {
 		assert.Equal(t, []any{ErrOvertaken, settings, members}, []any{out.Refusal, l.ledger.Settings(""), l.members}, name)
 	}
 }
+
+func TestAnAdditionDoesNotYieldToTheRemovalOfAnotherMachine(t *testing.T) {
+	r, l := newRoster(t, func() {})
+	_, err := l.Propose(t.Context(), ledger.Command{Version: member.Newest}.Encode())
+	require.NoError(t, err)
+	late := change{Action: add, Member: member.Member{Host: "h", URL: "http://127.0.0.1:1", PeerAddr: "127.0.0.1:2"}, Since: l.ledger.Applied()}
+	require.NoError(t, r.Remove(t.Context(), 4, true))
+
+	out, err := r.decide(t.Context(), late)
+	require.NoError(t, err)
+	require.Empty(t, out.Refusal)
+	require.Contains(t, l.members, out.Member)
+}
