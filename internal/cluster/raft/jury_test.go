@@ -242,3 +242,19 @@ func TestJurorsBehindOneSlowLinkOustNoSoundLeader(t *testing.T) {
 		known.Bug(t, func(t require.TestingT) { require.Zero(t, s.oustings()) })
 	})
 }
+
+// A lost packet stalls one connection, so the two may still hear the other jurors while they miss the leader.
+func TestTwoJurorsBehindOneLossyLinkOustNoSoundLeader(t *testing.T) {
+	simulateRunning(t, 1, 5, func(s *sim) {
+		leader := s.commit(1)
+		time.Sleep(2 * memory)
+		far, end := without(s.all(), leader)[:2], time.Now().Add(memory)
+		s.net.change(func() {
+			s.net.holdUp = func(from, to member.ID) time.Duration {
+				return map[bool]time.Duration{true: max(0, time.Until(end))}[from == leader && slices.Contains(far, to)]
+			}
+		})
+		time.Sleep(memory)
+		known.Bug(t, func(t require.TestingT) { require.Zero(t, s.oustings()) })
+	})
+}

@@ -11,8 +11,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/heard"
+	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
 // A client's kernel resends a request once the link is back. The hang-up follows a round trip later.
@@ -49,6 +52,22 @@ func TestAResentRequestIsNotBegunBeforeItsHangUpArrives(t *testing.T) {
 			})
 		}
 	}
+}
+
+// If a packet is lost after a cut, the hang-up waits for a timer that has backed off to seconds.
+func TestAResentReleaseWhoseHangUpIsLostUndoesNoWithdrawal(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, hangUp := context.WithCancel(heard.Track(t.Context()))
+		defer hangUp()
+		time.Sleep(time.Minute) // the cut
+		defer time.AfterFunc(5*hangUpTrails, hangUp).Stop()
+		f.serve(ctx, "POST /catalog/release", strings.NewReader(`{"ids": ["film"]}`))
+	})
+	state := f.mustTitle(t, "film").State
+	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, api.Available, state) })
 }
 
 func TestChangesThatFollowEachOtherWaitForNoHangUp(t *testing.T) {
