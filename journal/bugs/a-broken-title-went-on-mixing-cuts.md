@@ -6,10 +6,23 @@
 
 **Cause.** While no node has a large file's sums, its store's word is taken. A reading that fails keeps no sums, so that lasted for ever.
 
-**First fix.** For a broken title, the block's whole stretch was read and held to the digest. That left the store's word in force until the first reading after the upgrade had ended, to spare large titles' first viewers.
+**Fix.** For a broken title, the block's whole stretch is read and held to the digest.
 
-**Fix.** The store's word is never taken for a digested file. A node reads a stretch whose sums nobody has, once for all its readers. The reading goes on if they give up, so a retry finds it further along. That also removed the special case for broken titles.
+**Test.** `TestTheStoresWordIsNotTakenForABrokenTitle`.
 
-**Tests.** `TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre`, `TestALongStretchIsReadOnceThoughItsFirstReaderGivesUp`.
+**Cost.** A cold start of such a title waits for a stretch to be read.
 
-**Cost.** After the upgrade, and until some node has read the file through, the first cold segment in each 64th of a large title waits for that stretch: 640 MiB of a 40 GiB master. On a slow store, such a start is refused and must try again, and a viewer who plays on into the next stretch can stall.
+**Still open.** The store's word is taken until the first reading after the upgrade ends. To read a stretch first would cost every large title's first viewers many seconds, for an edit that keeps the size, the times and the `ETag`. `TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre` shows it.
+
+**Tried, and undone.** ef85c06 never took the store's word for a digested file. A node read a stretch whose sums nobody had, once for all its readers. That closed the gap, and was expected to cost a cold segment one 64th of the file. An independent test of media, by a model, measured 9 to 12. It used a 5 GB film over HTTP, digested by 0.3, on three upgraded nodes, with one run for each cell:
+
+| link | viewer | with ef85c06 | without |
+|---|---|---|---|
+| 25 MB/s | starts cold | 10 refusals, plays after 37 s and 867 MiB | not run |
+| 8 MB/s | starts cold | 28 refusals, no start in 100 s and 771 MiB | 1 refusal, plays after 3.5 s and 24 MiB, then stalls 16 s in 100 s |
+| 25 MB/s | plays on from saved segments | waits 28.2 s, stalls 4.3 s | no wait over 3 s, no stall |
+| 18 MB/s | plays on from saved segments | 503 after 30 s, stalls 22.7 s | no wait over 3 s, no stall |
+
+Opening a file needs the stretches of its header and its index, besides the segment's own. Each was read about twice, probably because a second node hedged the work. The background reading of the whole file shared the link, and did not give way.
+
+It was undone because the new bug was worse. It met every large title after a plain upgrade, while the old one needs a hidden edit before the first reading ends. There was no time to try the next step: one node owns a stretch's reading, and the background reading waits while a viewer does.

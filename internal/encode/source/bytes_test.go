@@ -1,7 +1,6 @@
 package source_test
 
 import (
-	"context"
 	"fmt"
 	"net/http"
 	"os"
@@ -157,7 +156,7 @@ func TestBlockOfALargeFileIsProvedByItself(t *testing.T) {
 }
 
 // unsummed is a large file whose digest no node has the sums of, as after an upgrade. It was edited, and its store hides that.
-func unsummed(t *testing.T) *source.Source {
+func unsummed(t *testing.T, r *renewer) *source.Source {
 	p := newPath(t)
 	require.NoError(t, os.Truncate(p.name, 520*mib))
 	plain := unread(t, p.name)
@@ -166,7 +165,7 @@ func unsummed(t *testing.T) *source.Source {
 	other := newPath(t)
 	other.put(edited(unsampled))
 	require.NoError(t, os.Truncate(other.name, 520*mib))
-	return open(t, libraryWith(t, source.Config{OpenFile: func(name string) (source.File, error) {
+	return open(t, libraryWith(t, source.Config{Renewer: r, OpenFile: func(name string) (source.File, error) {
 		file, err := os.Open(name)
 		return disguised{file, other.name}, err
 	}}), record)
@@ -187,47 +186,9 @@ func (d disguised) ReadAt(p []byte, at int64) (int, error) {
 	return file.ReadAt(p, at)
 }
 
-func TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre(t *testing.T) {
-	_, err := unsummed(t).ReadAt(make([]byte, 1), unsampled)
+func TestTheStoresWordIsNotTakenForABrokenTitle(t *testing.T) {
+	var r renewer
+	r.broken.Store(true)
+	_, err := unsummed(t, &r).ReadAt(make([]byte, 1), unsampled)
 	require.ErrorIs(t, err, source.ErrChanged)
-}
-
-// gated is a file whose reads past its first block wait until they are let through.
-type gated struct {
-	counted
-	begun func()
-	open  <-chan struct{}
-}
-
-func (g gated) ReadAt(p []byte, at int64) (int, error) {
-	if at >= mib {
-		g.begun()
-		<-g.open
-	}
-	return g.counted.ReadAt(p, at)
-}
-
-func TestALongStretchIsReadOnceThoughItsFirstReaderGivesUp(t *testing.T) {
-	p := newPath(t)
-	require.NoError(t, os.Truncate(p.name, 520*mib)) // nine blocks to a stretch
-	plain := unread(t, p.name)
-	record, err := newLibrary(t).Renew(t.Context(), &plain, unpaced)
-	require.NoError(t, err)
-
-	var (
-		read  atomic.Int64
-		first *source.Source
-	)
-	gate := make(chan struct{})
-	l := libraryWith(t, source.Config{OpenFile: func(name string) (source.File, error) {
-		file, err := os.Open(name)
-		return gated{counted{file, &read}, func() { first.Close() }, gate}, err
-	}})
-	first = open(t, l, record)
-	_, err = first.ReadAt(make([]byte, 1), 0)
-	require.ErrorIs(t, err, context.Canceled)
-	close(gate)
-	_, err = open(t, l, record).ReadAt(make([]byte, 1), 0)
-	require.NoError(t, err)
-	require.EqualValues(t, (1+9+1)*mib, read.Load())
 }

@@ -57,8 +57,11 @@ func requireChanged(t *testing.T, err error) {
 // renewer counts touches, and gives one verdict on every proof.
 type renewer struct {
 	touches atomic.Int64
+	broken  atomic.Bool
 	err     error
 }
+
+func (r *renewer) Broken(media.TitleID) bool { return r.broken.Load() }
 
 func (r *renewer) Touched(media.TitleID) { r.touches.Add(1) }
 

@@ -19,3 +19,8 @@ func TestHiddenEditOfAFileWithNoDigestIsNeverRead(t *testing.T) {
 		known.Bug(t, func(t require.TestingT) { require.Error(t, err) })
 	}
 }
+
+func TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre(t *testing.T) {
+	_, err := unsummed(t, &renewer{}).ReadAt(make([]byte, 1), unsampled)
+	known.Bug(t, func(t require.TestingT) { require.Error(t, err) })
+}

@@ -48,6 +48,8 @@ type Config struct {
 type Renewer interface {
 	// Touched hears of a source that is not the version that its record vouches for. It must not block.
 	Touched(media.TitleID)
+	// Broken reports whether a title's source has had a lasting fault, and is not proved mended.
+	Broken(media.TitleID) bool
 	// Prove gives a new record to a source that was touched before it had a digest. It fails with
 	// encode.ErrSource if the file has other content.
 	Prove(context.Context, media.TitleID) error
@@ -56,6 +58,8 @@ type Renewer interface {
 type noRenewer struct{}
 
 func (noRenewer) Touched(media.TitleID) {}
+
+func (noRenewer) Broken(media.TitleID) bool { return false }
 
 func (noRenewer) Prove(context.Context, media.TitleID) error { return ErrUnproven }
 

@@ -4,13 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/singleflight"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
@@ -28,8 +26,7 @@ type known struct {
 	// touched says that the store has had another version than the record's, whose blocks no owner passes on.
 	touched     atomic.Bool
 	firstSample sync.Once
-	lender      atomic.Uint64      // the node that last had the record's version, when this one had another
-	readings    singleflight.Group // of long stretches, for their sums
+	lender      atomic.Uint64 // the node that last had the record's version, when this one had another
 
 	mu       sync.Mutex
 	sums     map[int64][]uint64  // the hashes of the blocks of each stretch that has matched the digest
@@ -114,7 +111,7 @@ func (s *Source) prove(number int64, b *block) error {
 		if !vouched {
 			s.touched(b.version)
 		}
-		err = s.proveByDigest(number, b)
+		err = s.proveByDigest(number, b, vouched)
 	case !vouched:
 		err = s.proveByFingerprint(b.version)
 	}
@@ -199,43 +196,26 @@ func (f fingerprint) differsIn(stretch int64) error {
 	return changed("it differs between bytes %d and %d", stretch*length, min((stretch+1)*length, f.size))
 }
 
-// proveByDigest holds a block to its sum. If no node has that, it takes a reading of the whole stretch.
-func (s *Source) proveByDigest(number int64, b *block) (err error) {
+// proveByDigest holds a block to its sum. Only while no node has the sums of a long stretch, and Renew is
+// reading them, does it take the store's word for a version. It never does for a broken title.
+func (s *Source) proveByDigest(number int64, b *block, vouched bool) (err error) {
 	length := stretchOf(s.known.size)
 	stretch := number / length
 	sums := s.library.sumsOf(s.ctx, s.known, stretch)
-	switch {
-	case sums != nil:
-	case length > shortStretch:
-		s.askRenewal() // for the sums of the others
-		sums, err = s.awaitSums(stretch)
-	default:
-		sums, err = s.readSums(stretch)
+	if sums == nil && length > shortStretch {
+		if s.askRenewal(); vouched && !s.library.config.Renewer.Broken(s.title) {
+			return s.ctx.Err()
+		}
 	}
-	if err == nil && b.sum() != sums[number%length] {
+	if sums == nil {
+		if sums, err = s.readSums(stretch); err != nil {
+			return err
+		}
+	}
+	if b.sum() != sums[number%length] {
 		return s.known.differsIn(stretch)
 	}
-	return err
-}
-
-// awaitSums reads a long stretch once for all who need it, and past the cache. The reading outlives whoever
-// began it, so that work which starts over finds it further along.
-func (s *Source) awaitSums(stretch int64) ([]uint64, error) {
-	l, k := s.library, s.known
-	reading := k.readings.DoChan(strconv.FormatInt(stretch, 10), func() (any, error) {
-		if sums := l.sumsOf(l.ctx, k, stretch); sums != nil { // a reading has just ended
-			return sums, nil
-		}
-		reader := l.newSource(l.ctx, k, newCache(privateBlocks))
-		defer reader.Close()
-		return reader.readSums(stretch)
-	})
-	select {
-	case read := <-reading:
-		return read.Val.([]uint64), read.Err
-	case <-s.ctx.Done():
-		return nil, s.ctx.Err()
-	}
+	return nil
 }
 
 func (s *Source) readSums(stretch int64) ([]uint64, error) {

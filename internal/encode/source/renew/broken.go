@@ -57,6 +57,12 @@ func Broken(l *ledger.Ledger) (faults []Fault) {
 	return faults
 }
 
+// Broken implements source.Renewer.
+func (r *Renewer) Broken(id media.TitleID) bool {
+	_, broken := r.cfg.Ledger.Setting(brokenPrefix + string(id))
+	return broken
+}
+
 func faultsIn(l *ledger.Ledger) (faults []Fault) {
 	for _, s := range l.Settings(brokenPrefix) {
 		f := Fault{Title: media.TitleID(strings.TrimPrefix(s.Name, brokenPrefix))}
