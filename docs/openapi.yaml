@@ -190,7 +190,7 @@ paths:
     post:
       operationId: deleteTitles
       summary: Delete titles, or revisions that have been replaced, for good
-      description: Every id is checked first. They are then deleted 200 at a time, so repeat a request that got 503.
+      description: Every id is checked first. They are then deleted 200 at a time, so repeat a request that got 503. One that got 500 may have stopped at a title that was imported meanwhile.
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: *allOrNone
   /api/v1/warm:

@@ -263,7 +263,9 @@ func TestTheRestOfALargeDeletionSparesWhatWasImportedAgain(t *testing.T) {
 			f.importWith(t, api.Catalog{Undelete: true}, csv)
 		}))
 	}))
-	requireRefusal(t, f.client.Delete(t.Context(), ids), http.StatusServiceUnavailable, "stopped after 200 of its titles")
+	patient := *f.client // as the command's is
+	patient.Patience = time.Minute
+	requireRefusal(t, patient.Delete(t.Context(), ids), http.StatusInternalServerError, "stopped after 200 of its titles")
 	assert.Equal(t, len(ids), f.leader.TitleCount())
 }
 

@@ -67,7 +67,9 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 			step.Delete = due
 			return h.stillDue(due, asked, time.Since(callerOf(ctx).read) > clientPatience)
 		})
-		if err != nil && deleted > 0 {
+		if errors.Is(err, errOvertaken) && deleted > 0 { // a 503 would be repeated, and delete what was imported again
+			return refusal(http.StatusInternalServerError, "the deletion stopped after %d of its titles, since a later one was imported meanwhile: check which are still to go", deleted)
+		} else if err != nil && deleted > 0 {
 			return refusal(http.StatusServiceUnavailable, "the deletion stopped after %d of its titles: %v", deleted, err)
 		} else if deleted += len(due); err != nil || len(left) == 0 {
 			return err
