@@ -20,7 +20,6 @@ import (
 
 const (
 	rememberPath = "/v1/remember"
-	notePath     = "/v1/note"
 	// recallTimeout is how long a member that is down holds up the end of a recovery.
 	recallTimeout = 10 * time.Second
 )
@@ -29,7 +28,6 @@ func (h *Handler) serveRecallToPeers() {
 	peer.HandleCall(h.Net, rememberPath, func(ctx context.Context, _ member.ID, _ struct{}) (ledger.Restrictions, error) {
 		return h.remember(ctx)
 	})
-	peer.HandleCall(h.Net, notePath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return h.ownNote(), nil })
 }
 
 // ownNote is empty if the node has none.
@@ -39,6 +37,7 @@ func (h *Handler) ownNote() ledger.Restrictions {
 
 // latestAfter gives the latest note of the same log among the nodes that answer, since one that was down holds
 // what was decided otherwise since. A majority made each such decision, and a majority is up to take a note in.
+// A note names no deleted title, so each node passes its deletions on before it gives its note.
 func (h *Handler) latestAfter(ctx context.Context, note *ledger.Restrictions) *ledger.Restrictions {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
@@ -47,7 +46,7 @@ func (h *Handler) latestAfter(ctx context.Context, note *ledger.Restrictions) *l
 	for _, m := range h.Consensus.Members() {
 		calls.Go(func() {
 			other := new(ledger.Restrictions)
-			if m.ID == h.Self || h.Net.Call(ctx, m.ID, notePath, struct{}{}, other) != nil {
+			if m.ID == h.Self || h.Net.Call(ctx, m.ID, rememberPath, struct{}{}, other) != nil {
 				return
 			}
 			mu.Lock()

@@ -136,7 +136,7 @@ func releaseOutlivesAnOlderNote(t *testing.T, newerInReach bool) bool {
 
 	back := lost.successor(t, snapshot)
 	if newerInReach {
-		peer.HandleCall(back.peers.Net(1), notePath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return *newer, nil })
+		peer.HandleCall(back.peers.Net(1), rememberPath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return *newer, nil })
 	}
 	back.returnsWith(t, older)
 	require.True(t, back.availability(t, "a").Withdrawn)
