@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -152,6 +153,10 @@ type call struct {
 func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) error) error {
 	for giveUp := time.Now().Add(c.Patience); ; {
 		err := c.once(ctx, call, read)
+		// net/http repeats no call whose connection was closed between its headers and its body.
+		if cut, ok := errors.AsType[*net.OpError](err); ok && (cut.Op == "write" || cut.Op == "readfrom") {
+			err = c.once(ctx, call, read)
+		}
 		if !HasStatus(err, http.StatusServiceUnavailable) || !time.Now().Before(giveUp) || !sleep.For(ctx, 250*time.Millisecond) {
 			return err
 		}
