@@ -15,6 +15,8 @@ type listing struct {
 	// The rest is kept from version 3.
 	Decided   Decisions `cbor:"3,keyasint,omitzero"`
 	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
+	// Asked has, from version 4, the places of the values that were asked for before they were decided.
+	Asked Decisions `cbor:"5,keyasint,omitzero"`
 }
 
 var firstListing = listing{Revision: 1}

@@ -41,6 +41,41 @@ func decide[T any](value **T, last *member.LogIndex, at member.LogIndex) {
 	}
 }
 
+// values has the order of Edit.gives.
+func (d *Decisions) values() [5]*member.LogIndex {
+	return [...]*member.LogIndex{&d.Name, &d.Popularity, &d.Withdrawn, &d.From, &d.Until}
+}
+
+// asked places each decision where it was asked for. An import goes by this, or it would yield to an edit
+// from before its beginning that a cut held up. Backups and notes go by where a decision took effect.
+func (l listing) asked() Decisions {
+	order := l.Decided
+	for i, at := range order.values() {
+		*at = cmp.Or(*l.Asked.values()[i], *at)
+	}
+	return order
+}
+
+// decide is Decisions.Decide for a listing.
+func (d *draft) decide(l *listing, e *Edit) {
+	order := l.Decided
+	if e.Media != "" {
+		order = l.asked()
+	}
+	order.Decide(e, d.decided)
+	for i, given := range e.gives() {
+		switch at, asked := l.Decided.values()[i], l.Asked.values()[i]; {
+		case !given:
+		case d.since != 0:
+			*at, *asked = d.decided, d.since+1
+		case *at > d.decided: // the import replaces the value of an edit that was held up
+			*at, *asked = d.applied, d.decided
+		default:
+			*at, *asked = d.decided, 0
+		}
+	}
+}
+
 // ahead is the availability of a title that has no current revision. What was decided before its
 // deletion has gone with it, and the rest waits for the next import.
 func (l listing) ahead() (a media.Availability) {
@@ -95,6 +130,7 @@ type Standing struct {
 	Next      media.TitleID
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
+	Asked     Decisions // the same, each placed where it was asked for
 	// Availability is the title's, or what it will have once it is imported.
 	Availability media.Availability
 
@@ -123,7 +159,7 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 	if err != nil {
 		return s, err
 	}
-	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Availability: listed.Availability}
+	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Asked: listed.asked(), Availability: listed.Availability}
 	if s.spent, err = spentOf(db, id); err != nil {
 		return s, err
 	}

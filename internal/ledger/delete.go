@@ -61,7 +61,7 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 		return refuse(id.Base(), fmt.Errorf("revision %d has not been replaced: delete the whole title instead", id.Revision()))
 	case !deletion.Whole:
 		if id.Revision() > l.Revision {
-			next := listing{Revision: id.Revision(), Decided: l.Decided, HadSource: l.HadSource}
+			next := listing{Revision: id.Revision(), Decided: l.Decided, Asked: l.Asked, HadSource: l.HadSource}
 			if d.version >= member.Version4 {
 				next.Availability = l.ahead()
 			}

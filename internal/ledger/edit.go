@@ -33,6 +33,10 @@ func (e *Edit) Apply(t *media.Title) {
 	assign(&t.Until, e.Until)
 }
 
+func (e *Edit) gives() [5]bool {
+	return [...]bool{e.Name != nil, e.Popularity != nil, e.Withdrawn != nil, e.From != nil, e.Until != nil}
+}
+
 // without gives the values that another edit lacks.
 func (e *Edit) without(other *Edit) Edit {
 	return Edit{
@@ -87,7 +91,7 @@ func (d *draft) edit(e *Edit, result *Result) error {
 			result.Overtaken, result.LostEdits = true, append(result.LostEdits, asked.without(e))
 		}
 	}
-	listed.Decided.Decide(e, d.decided)
+	d.decide(&listed, e)
 	e.Apply(&t)
 	if err := checkPopularity(t.Popularity); err != nil {
 		return refuse(e.ID, err)

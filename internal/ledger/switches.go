@@ -37,6 +37,22 @@ func (l *Ledger) Switched(name string) (member.LogIndex, error) {
 	return at, err
 }
 
+// stampPrefix and the name of a credential say where the ledger was when that was last decided. Its own settings
+// can't: a revoked token has none, and each rotation of the keys writes another.
+const stampPrefix = "decided/"
+
+// Stamp has a command decide about a credential, on condition that no other does first. It gives the index
+// just before the last decision, or zero. Call it before the credential is read.
+func (l *Ledger) Stamp(c *Command, credential string) member.LogIndex {
+	s, name := l.state.Load(), stampPrefix+credential
+	if s.version < member.Version3 {
+		return 0
+	}
+	c.If = append(c.If, Setting{Name: name, Value: s.settings[name]})
+	c.Settings = append(c.Settings, Setting{Name: name, Value: appendNumbers(nil, uint64(s.applied))})
+	return member.LogIndex((&fields{rest: s.settings[name]}).number())
+}
+
 // decideSwitches gives an entry's settings, less the switches that were decided after its Since.
 func (t *txn) decideSwitches(e *entry, result *Result) (settings []Setting, _ error) {
 	if e.Since == 0 {

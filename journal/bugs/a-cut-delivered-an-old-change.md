@@ -10,7 +10,7 @@
 
 **Test.** `TestACommandThatArrivesLateUndoesNoLaterDecision`, `TestAChangeThatWasHeldUpYieldsWhereItWasOvertakenAndSaysSo`, `TestARevocationThatWasHeldUpSparesALaterToken`.
 
-**Cost.** A new field in cluster version 4. Tokens had a condition already, but [not enough of one](changes-that-were-held-up-or-overtaken.md), and keys have none.
+**Cost.** A new field in cluster version 4. Tokens had a condition already, but [not enough of one](late-edits-rotations-and-tokens-undid-later-ones.md), and keys had none.
 
 **Its twins.** A late pin, drain, removal or pause of prewarm had no such condition, and a value can't serve as one: a resumption of what is not paused changes nothing. The ledger now keeps the index of each such switch's last decision, one small key for each title that was ever pinned or unpinned. A change of the members carries its asker's index to the coordinator, and an addition yields to a later removal of the same machine (`TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption`, `TestAPinThatArrivesLateUndoesNoCancellation`, `TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne`).
 

@@ -12,9 +12,6 @@
 
 **Cost.** Two fields in a result, in version 4. An import that begins in a slow election may have to be repeated.
 
-**Still open.** No fix of the first three was tried, for lack of time.
+**Fixed later.** [A late edit, rotation or creation of a token](late-edits-rotations-and-tokens-undid-later-ones.md).
 
-- A late edit is noted as decided where it lands, so a running import yields to it (`TestALateEditBeatsNoImportThatBeganAfterIt`).
-- A token that is absent again meets the condition of a late creation (`TestALateCreationOfATokenUndoesNoRevocation`).
-- A node takes every client to wait for 2 s (`TestAReleaseWhoseClientGaveUpWithinASecondUndoesNoWithdrawal`).
-- A late rotation of the keys ends a later one's grace (`TestALateRotationOfTheKeysEndsNoLaterGrace`). A condition on the settings that it writes was tried, and failed, since each rotation writes a new one.
+**Still open.** A node takes every client to wait for 2 s (`TestAReleaseWhoseClientGaveUpWithinASecondUndoesNoWithdrawal`).

@@ -115,8 +115,9 @@ func TestALateEditBeatsNoImportThatBeganAfterIt(t *testing.T) {
 		time.Sleep(time.Minute)
 		synctest.Wait()
 	})
-	state := f.mustTitle(t, "film").State
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, imported.Code == http.StatusOK, state != api.Available) })
+	require.Equal(t, http.StatusOK, imported.Code)
+	require.Contains(t, imported.Body.String(), `"updated":1`)
+	require.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
 }
 
 func TestALateCreationOfATokenUndoesNoRevocation(t *testing.T) {
@@ -129,7 +130,7 @@ func TestALateCreationOfATokenUndoesNoRevocation(t *testing.T) {
 		}))
 		f.send(t, "POST /tokens/cms", "")
 	})
-	known.Bug(t, func(t require.TestingT) { require.Empty(t, f.leader.Settings(titleTokenPrefix)) })
+	require.Empty(t, f.leader.Settings(titleTokenPrefix))
 }
 
 // The node is cut off, and so does not hear its client hang up.
@@ -158,7 +159,7 @@ func TestALateRotationOfTheKeysEndsNoLaterGrace(t *testing.T) {
 		}))
 		f.send(t, "POST /keys/rotate", `{"grace": 0}`)
 	})
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, want, f.leader.Settings("")) })
+	require.Equal(t, want, f.leader.Settings(""))
 }
 
 // distant takes a round trip for each barrier.

@@ -106,9 +106,10 @@ func (h *Handler) rotateKeys(r *http.Request) (any, error) {
 		return nil, err
 	}
 	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
+		h.Ledger.Stamp(cmd, signing.SettingPrefix)
 		ring, err := h.keyring()
 		if err == nil {
-			cmd.Settings = ring.Rotate(time.Now(), grace)
+			cmd.Settings = append(cmd.Settings, ring.Rotate(time.Now(), grace)...)
 		}
 		return err
 	})

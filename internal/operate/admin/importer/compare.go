@@ -116,7 +116,7 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	overtaken := standing.Decided.Media > r.decided
 	title, edit := was, EditOf(f.Row, r.Withdrawn)
 	r.keep(&edit, standing)
-	standing.Decided.Decide(&edit, r.decided)
+	standing.Asked.Decide(&edit, r.decided)
 	edit.Apply(&title)
 	if title.Crosses(was.Availability) {
 		return media.ErrCrossed
