@@ -234,6 +234,25 @@ paths:
                         objects: {type: integer, description: "Those that were seen, with their old versions."}
                         reason: {type: string}
         default: {$ref: "#/components/responses/Refusal"}
+  /api/v1/place:
+    post:
+      operationId: takePlace
+      summary: Take a place in the order of decisions, for one change
+      description: >
+        Send it as the header `Wick-Place` with the change, and with each repeat of it. However late the change
+        arrives, it then leaves alone every value that was decided after this answer, and deletes no title that was
+        imported since. An import counts as having begun here.
+      responses:
+        "200":
+          description: The place.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [place]
+                properties:
+                  place: {type: string, description: Empty until an upgrade from 0.3 is finished.}
+        default: {$ref: "#/components/responses/Refusal"}
   /api/v1/status:
     get:
       operationId: getStatus
@@ -335,6 +354,7 @@ components:
         status: {type: integer}
         error: {type: string}
         token_salt: {type: string, description: Comes with a 401 once the admin token has been rotated.}
+        overtaken: {type: boolean, description: "Comes with a 503 if the change yielded to another, in whole or in part. To make it all the same, repeat it with a new place or none."}
     IDs:
       type: object
       required: [ids]

@@ -14,6 +14,6 @@
 | Steps that are stored, and one small entry that applies them all. | It spares the network, but not the pause in applying. Stored steps would need collecting after a crash, sealing in backups, and reading by a node that weighs its unsettled log. |
 | Steps that are applied unseen, and one entry that shows them. | Every reader of titles, ranks and counts would need both states. |
 
-Either of the last two could work. Each is a new format in the ledger's core, which seemed a greater risk than a bug that loses nothing confirmed.
+Either of the last two could work. Each is a new format in the ledger's core, which seemed a greater risk than a bug that loses nothing confirmed. A second look found no smaller way, and neither was built. To undo the earlier steps is none: the node that would do it may be the one that was lost, and viewers have seen those titles by then.
 
 **Test.** `TestALargeImportThatIsCutShortChangesAllOrNothing`.

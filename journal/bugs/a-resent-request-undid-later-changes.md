@@ -12,8 +12,8 @@
 
 **Cost.** A change takes 400 ms longer on a connection that was idle, or on a node that was cut off. Through a proxy every change does, so one connection makes under three a second.
 
-**What lost.** The first fix waited only after the node itself was cut off, and missed a cut between it and the client alone. A ticket that the client fetches first would cover only wick's own commands, and a balancer takes the two calls to different nodes.
+**What lost.** The first fix waited only after the node itself was cut off, and missed a cut between it and the client alone.
 
 **What it assumes.** A client waits for 2 s, its hang-up arrives within 400 ms of its request, and a proxy that shares connections names itself, as the shipped one does. No node can do without such a bound: until the hang-up arrives, a client that has gone looks like one that waits.
 
-**Still open.** An independent test of this fix, by a model, let the link return with loss. A resent release undid a confirmed withdrawal in 11 of 180 tries at 5% loss, 44 of 180 at 20%, and none of 180 without. Probably the hang-up, or the ACK before it, is lost, and then waits for a timer that has backed off to seconds; no packets were captured. It was wrong to take the bug off the known issues, and it is back (`TestAResentReleaseWhoseHangUpIsLostUndoesNoWithdrawal`).
+**Still open.** An independent test of this fix, by a model, let the link return with loss. A resent release undid a confirmed withdrawal in 11 of 180 tries at 5% loss, 44 of 180 at 20%, and none of 180 without. Probably the hang-up, or the ACK before it, is lost, and then waits for a timer that has backed off to seconds; no packets were captured. It was wrong to take the bug off the known issues, and it is back (`TestAResentReleaseWhoseHangUpIsLostUndoesNoWithdrawal`). The commands have since been [made safe](a-commands-late-request-undid-later-decisions.md), and that page shows why a bare request can't be.

@@ -173,6 +173,7 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 		"GET /api/v1/catalog/deletions":                 h.json(h.deletions),
 		"POST /api/v1/imports":                          h.startImport,
 		"GET /api/v1/imports/{id}":                      h.json(h.importState),
+		"POST /api/v1/place":                            h.json(h.takePlace),
 		"POST /api/v1/warm":                             h.json(h.forEach("pinned", h.pin)),
 		"POST /api/v1/warm/cancel":                      h.json(h.forEach("unpinned", h.unpin)),
 	}
@@ -186,9 +187,11 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	defer heard.Answered(r)
 	if err := h.authorize(r); err != nil {
 		h.refuse(w, r, err)
-		return
+	} else if err := h.readPlace(callerOf(r.Context())); err != nil {
+		h.refuse(w, r, err)
+	} else {
+		h.mux.ServeHTTP(w, r)
 	}
-	h.mux.ServeHTTP(w, r)
 }
 
 func (h *Handler) handle(pattern string, answer func(*http.Request) (any, error)) {

@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -27,9 +28,10 @@ type caller struct {
 	*http.Request
 	sent    time.Time // at the earliest
 	read    time.Time
-	byFile  bool        // it acts by the authority of the cluster file, and rests on no token
-	uploads bool        // its body is read only after its first command, which decides nothing
-	begun   atomic.Bool // one of its commands is in the log, so the rest follow
+	place   member.LogIndex // that it names, or zero
+	byFile  bool            // it acts by the authority of the cluster file, and rests on no token
+	uploads bool            // its body is read only after its first command, which decides nothing
+	begun   atomic.Bool     // one of its commands is in the log, so the rest follow
 }
 
 type callerKey struct{}
@@ -70,7 +72,6 @@ const hangUpTrails = 400 * time.Millisecond
 var (
 	errGone      = refusal(http.StatusServiceUnavailable, "the client has hung up, so its change was stopped")
 	errOverslept = refusal(http.StatusServiceUnavailable, "the node was paused, so the change was stopped: repeat it if it is still wanted")
-	errOvertaken = refusal(http.StatusServiceUnavailable, "the change was held up, and another came first: repeat it if it is still wanted")
 )
 
 // maxUnread is the largest body that is read though its route needs none, since a hang-up shows only after its end.
@@ -124,29 +125,36 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 	if c != nil { // a repeated attempt must find its result, even if that revoked the token
 		ctx = commit.Provided(ctx, func() error { return h.mayBegin(c) })
 	}
-	// A command that another has overtaken is made again only while its client surely waits.
+	var place member.LogIndex
+	if c != nil && !c.begun.Load() {
+		place = c.place
+	}
+	// A command that another has overtaken is made again only while its client surely waits, and names no place.
 	var last *ledger.Command
 	var first *ledger.Result // of the attempt that was applied, but for what it lost
 	began := time.Now()
 	late := func() bool { return c != nil && !c.begun.Load() && time.Since(began) > clientPatience }
 	for {
-		cmd, err := h.workOut(ctx, c, work)
+		cmd, err := h.workOut(ctx, c, place, work)
 		if err != nil {
 			return nil, err
 		} else if last != nil && !reflect.DeepEqual(cmd.If, last.If) && late() {
-			return nil, errOvertaken
+			return nil, api.ErrOvertaken
 		}
 		last = &cmd
 		switch result, err := h.Commit.Commit(ctx, cmd); {
 		case err != nil:
 			return nil, explainCommit(err)
 		case result.Overtaken:
-			if late() {
-				return nil, errOvertaken
+			if len(result.LostEdits) == 0 && len(cmd.Edits)+len(cmd.Delete) > 0 { // the takedown was made, and a pin must follow it
+				place = 0
+			}
+			if place != 0 || late() {
+				return nil, api.ErrOvertaken
 			}
 			first, work = cmp.Or(first, result), func(again *ledger.Command) error {
 				again.Edits, again.Settings = result.LostEdits, result.LostSwitches
-				return nil
+				return h.stillWarmable(again.Settings)
 			}
 		case result.Refused == "":
 			if c != nil {
@@ -160,7 +168,7 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 	}
 }
 
-func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Command) error) (cmd ledger.Command, err error) {
+func (h *Handler) workOut(ctx context.Context, c *caller, place member.LogIndex, work func(*ledger.Command) error) (cmd ledger.Command, err error) {
 	if c != nil && c.begun.Load() { // its later steps outlast an election
 		if err := h.Consensus.Barrier(ctx); err != nil {
 			return cmd, outcomeUnknown(err)
@@ -178,7 +186,9 @@ func (h *Handler) workOut(ctx context.Context, c *caller, work func(*ledger.Comm
 		}
 	}
 	seen := h.Ledger.Applied()
-	err = work(&cmd)
+	if err = work(&cmd); place != 0 && len(cmd.Delete) == 0 { // stillDue holds a deletion to its place
+		seen = place
+	}
 	return h.Ledger.Ordered(cmd, seen), err
 }
 

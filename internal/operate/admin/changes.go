@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -56,7 +57,8 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 		return err
 	}
 	ctx = context.WithoutCancel(ctx)
-	var asked member.LogIndex
+	c := callerOf(ctx)
+	asked := c.place
 	for deleted := 0; ; {
 		left := cmd.Delete[min(len(cmd.Delete), deleteStep):]
 		due := cmd.Delete[:len(cmd.Delete)-len(left)]
@@ -65,9 +67,9 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 			cmd.If, asked = step.If, cmp.Or(asked, h.Ledger.Applied())
 			*step = cmd
 			step.Delete = due
-			return h.stillDue(due, asked, time.Since(callerOf(ctx).read) > clientPatience)
+			return cmp.Or(h.stillDue(due, asked, c.place != 0 || time.Since(c.read) > clientPatience), h.stillWarmable(step.Settings))
 		})
-		if errors.Is(err, errOvertaken) && deleted > 0 { // a 503 would be repeated, and delete what was imported again
+		if errors.Is(err, api.ErrOvertaken) && deleted > 0 { // a 503 would be repeated, and delete what was imported again
 			return refusal(http.StatusInternalServerError, "the deletion stopped after %d of its titles, since a later one was imported meanwhile: check which are still to go", deleted)
 		} else if err != nil && deleted > 0 {
 			return refusal(http.StatusServiceUnavailable, "the deletion stopped after %d of its titles: %v", deleted, err)
@@ -75,7 +77,7 @@ func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
 			return err
 		}
 		time.Sleep(commit.Rest(time.Since(began)))
-		if h.Present.Overslept(callerOf(ctx).read) {
+		if h.Present.Overslept(c.read) {
 			return errOverslept
 		}
 		cmd = ledger.Command{Delete: left}
@@ -92,7 +94,7 @@ func (h *Handler) stillDue(deletions []ledger.Deletion, asked member.LogIndex, l
 	standings, err := h.Ledger.Standings(ids)
 	for i, s := range standings {
 		if d := deletions[i]; d.Whole && s.Current != nil && s.Decided.Media > asked && (late || h.Ledger.Deleted(d.ID)) {
-			return errOvertaken
+			return api.ErrOvertaken
 		}
 	}
 	return err
@@ -113,6 +115,20 @@ func (h *Handler) pin(ctx context.Context, id string, cmd *ledger.Command) error
 	return nil
 }
 
+// stillWarmable stops the pin of a title that has been taken down since the pin was worked out.
+func (h *Handler) stillWarmable(settings []ledger.Setting) error {
+	for _, s := range settings {
+		if id, ok := strings.CutPrefix(s.Name, ledger.WarmPrefix); ok && s.Value != nil {
+			if title, known, err := h.Ledger.Title(media.TitleID(id)); err != nil {
+				return err
+			} else if !known || !title.Warmable(time.Now()) {
+				return api.ErrOvertaken
+			}
+		}
+	}
+	return nil
+}
+
 // unpin decides about the revisions that have no pin too, since one may be on its way.
 func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) error {
 	title, err := h.findTitle(ctx, id)
@@ -125,11 +141,12 @@ func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) err
 	return nil
 }
 
-// dropPins unpins a revision and those before it.
+// dropPins unpins a revision and those before it. A withdrawal decides about the revision's pin even if it has
+// none, since one may be on its way. The coordinator drops any that reaches a deleted title.
 func (h *Handler) dropPins(title *media.Title, cmd *ledger.Command) {
 	for revision := 1; revision <= title.ID.Revision(); revision++ {
 		name := ledger.WarmPrefix + string(title.ID.At(revision))
-		if _, pinned := h.Ledger.Setting(name); pinned {
+		if _, pinned := h.Ledger.Setting(name); pinned || len(cmd.Delete) == 0 && revision == title.ID.Revision() {
 			cmd.Settings = append(cmd.Settings, ledger.Setting{Name: name})
 		}
 	}

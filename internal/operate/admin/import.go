@@ -53,15 +53,17 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 
 // beginImport gives an import that keeps to what the caller's token allows.
 func (h *Handler) beginImport(r *http.Request) (*importer.Import, error) {
-	began, version := time.Now(), h.Ledger.CatalogVersion()
+	c, began, seen := callerOf(r.Context()), time.Now(), h.Ledger.Applied()
 	im, err := h.importer.Begin(r.Context())
 	if err != nil {
 		return nil, err
 	}
-	if time.Since(began) > clientPatience && h.Ledger.CatalogVersion() != version { // its client may have made those changes
-		return nil, errOvertaken
+	if c.place != 0 {
+		im.PlaceAt(c.place)
+	} else if time.Since(began) > clientPatience {
+		im.HeldUpSince(seen)
 	}
-	if h.Present.Overslept(callerOf(r.Context()).read) { // it would take its place after all that was decided meanwhile
+	if h.Present.Overslept(c.read) { // it would take its place after all that was decided meanwhile
 		return nil, errOverslept
 	}
 	if _, named := titleTokenName(bearer(r)); named {

@@ -69,9 +69,9 @@ func (h *Handler) changeRoster(r *http.Request, change func(context.Context) err
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
-	err := change(ctx)
+	err := change(roster.AskedAt(ctx, callerOf(ctx).place))
 	if errors.Is(err, roster.ErrOvertaken) {
-		return errOvertaken
+		return api.ErrOvertaken
 	}
 	if refused, ok := errors.AsType[roster.Refusal](err); ok {
 		return refusal(http.StatusConflict, "%v", refused)

@@ -170,6 +170,7 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	c.call(403, "POST /catalog?undelete=true", "id,source\nclip,/elsewhere/clip.mp4\n")
 	assert.Contains(t, c.call(200, "GET /titles?limit=1", ""), `"next":"film~2@`)
 	c.call(200, "GET /status", "")
+	c.call(200, "POST /place", "")
 
 	f.change(func() { f.cutOff = true })
 	c.call(503, "GET /titles", "")

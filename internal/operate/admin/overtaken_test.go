@@ -10,6 +10,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/known"
@@ -65,6 +66,36 @@ func TestAnImportWhoseBeginningWasHeldUpUndoesNoWithdrawal(t *testing.T) {
 		require.Equal(t, http.StatusServiceUnavailable, f.send(t, "PUT /titles/film", `{"duration": 10, "withdrawn": false}`).Code)
 	})
 	require.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
+}
+
+func TestAnImportWhoseBeginningWasHeldUpYieldsToNoOtherTitlesChange(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\nother,10\n")
+	synctest.Test(t, func(t *testing.T) {
+		f.handler.Commit = &heldUp{f, func() {
+			time.Sleep(2 * clientPatience)
+			f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["other"]}`)
+		}}
+		f.mustSend(t, "POST /catalog", "id,duration,name\nfilm,10,Renamed\nnew,10,New\n")
+	})
+	require.Equal(t, "Renamed", f.mustTitle(t, "film").Name)
+}
+
+func TestNoPinOutlastsAWithdrawalThatRacesWithIt(t *testing.T) {
+	const pin, withdraw, film = "POST /warm", "POST /catalog/withdraw", `{"ids": ["film"]}`
+	for _, race := range [][2]string{{pin, withdraw}, {withdraw, pin}} {
+		for _, pinned := range []bool{false, true} {
+			f := newFollower(t)
+			if f.mustImport(t, "id,duration\nfilm,10\n"); pinned {
+				f.mustSend(t, pin, film)
+			}
+			synctest.Test(t, func(t *testing.T) {
+				f.onCommit.Store(new(func() { f.mustSend(t, race[1], film) }))
+				assert.Equal(t, race[0] == withdraw, f.send(t, race[0], film).Code == http.StatusOK)
+			})
+			assert.Empty(t, f.leader.Settings(ledger.WarmPrefix), "%s lands last, and a pin was there: %v", race[0], pinned)
+		}
+	}
 }
 
 // deleteInTwoSteps does something between the steps. The second has only the title "last".

@@ -176,11 +176,14 @@ func (h *Handler) rotateToken(r *http.Request) (any, error) {
 	}
 	var next tokenSalts
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error { // which rests on the token's setting already
+		if err := h.stamp(r, cmd, tokenSetting); err != nil {
+			return err
+		}
 		old, err := saltsOf(h.Ledger)
 		if next = old.rotate(time.Now(), time.Duration(req.Grace*float64(time.Second))); len(next.Earlier) >= maxGraced {
 			return refusal(http.StatusConflict, "%d tokens are in their grace already: wait, or rotate with none", maxGraced)
 		}
-		cmd.Settings = []ledger.Setting{next.setting()}
+		cmd.Settings = append(cmd.Settings, next.setting())
 		return err
 	})
 	if err != nil {

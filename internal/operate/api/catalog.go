@@ -226,39 +226,39 @@ func (c *Client) Titles(ctx context.Context, after string, limit int) (TitlePage
 
 // PutTitle adds or changes a title.
 func (c *Client) PutTitle(ctx context.Context, id string, change TitleChange) (title Title, err error) {
-	err = c.Call(ctx, http.MethodPut, titlePath(id), change, &title)
+	err = c.change(ctx, http.MethodPut, titlePath(id), change, &title)
 	return title, err
 }
 
 // PatchTitle changes a title that exists.
 func (c *Client) PatchTitle(ctx context.Context, id string, change TitleChange) (title Title, err error) {
-	err = c.Call(ctx, http.MethodPatch, titlePath(id), change, &title)
+	err = c.change(ctx, http.MethodPatch, titlePath(id), change, &title)
 	return title, err
 }
 
 // Warm puts titles at the head of prewarm.
 func (c *Client) Warm(ctx context.Context, ids []string) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/warm", IDs{ids}, nil)
+	return c.change(ctx, http.MethodPost, "/api/v1/warm", IDs{ids}, nil)
 }
 
 // CancelWarm undoes Warm.
 func (c *Client) CancelWarm(ctx context.Context, ids []string) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/warm/cancel", IDs{ids}, nil)
+	return c.change(ctx, http.MethodPost, "/api/v1/warm/cancel", IDs{ids}, nil)
 }
 
 // Withdraw stops the playing of titles.
 func (c *Client) Withdraw(ctx context.Context, ids []string) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/catalog/withdraw", IDs{ids}, nil)
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/withdraw", IDs{ids}, nil)
 }
 
 // Release undoes Withdraw.
 func (c *Client) Release(ctx context.Context, ids []string) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/catalog/release", IDs{ids}, nil)
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/release", IDs{ids}, nil)
 }
 
 // Delete deletes titles, or revisions that were replaced, for good.
 func (c *Client) Delete(ctx context.Context, ids []string) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
 }
 
 func (c Catalog) query() string {
@@ -289,6 +289,9 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 	if err := c.Require(ctx, version); err != nil {
 		return result, err
 	}
+	if c, err = c.placed(ctx); err != nil {
+		return result, err
+	}
 	err = c.exchange(ctx, call{http.MethodPost, "/api/v1/catalog" + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
 		for events := json.NewDecoder(body); ; {
 			var event ImportEvent
@@ -316,11 +319,11 @@ func (c *Client) TitleTokens(ctx context.Context) (TitleTokens, error) {
 // CreateTitleToken gives a new token that manages only titles.
 func (c *Client) CreateTitleToken(ctx context.Context, name string) (string, error) {
 	var created Token
-	err := c.Call(ctx, http.MethodPost, "/api/v1/tokens/"+url.PathEscape(name), nil, &created)
+	err := c.change(ctx, http.MethodPost, "/api/v1/tokens/"+url.PathEscape(name), nil, &created)
 	return created.Token, err
 }
 
 // RevokeTitleToken ends such a token.
 func (c *Client) RevokeTitleToken(ctx context.Context, name string) error {
-	return c.Call(ctx, http.MethodDelete, "/api/v1/tokens/"+url.PathEscape(name), nil, nil)
+	return c.change(ctx, http.MethodDelete, "/api/v1/tokens/"+url.PathEscape(name), nil, nil)
 }

@@ -29,10 +29,12 @@ type Client struct {
 	HTTP *http.Client
 	// Patience is how long a call is repeated while the node answers 503. Zero means one try.
 	Patience time.Duration
+	// InOrder has each change take a Place first, and fail if another decision overtakes it.
+	InOrder bool
 	// OnUnconfirmed, if set, hears of the members that may not have a takedown or a revocation yet.
 	OnUnconfirmed func(nodes []string)
 
-	server, token string
+	server, token, place string
 }
 
 // New returns a client of the node at the given URL.
@@ -157,10 +159,15 @@ func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) e
 		if cut, ok := errors.AsType[*net.OpError](err); ok && (cut.Op == "write" || cut.Op == "readfrom") {
 			err = c.once(ctx, call, read)
 		}
-		if !HasStatus(err, http.StatusServiceUnavailable) || !time.Now().Before(giveUp) || !sleep.For(ctx, 250*time.Millisecond) {
+		if !c.mayRepeat(err) || !time.Now().Before(giveUp) || !sleep.For(ctx, 250*time.Millisecond) {
 			return err
 		}
 	}
+}
+
+func (c *Client) mayRepeat(err error) bool {
+	refusal, ok := errors.AsType[*Error](err)
+	return ok && refusal.Status == http.StatusServiceUnavailable && (!refusal.Overtaken || !c.InOrder)
 }
 
 func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error) error {
@@ -179,6 +186,9 @@ func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error
 		}
 		req.Body, _ = req.GetBody()
 		req.ContentLength = call.body.Size()
+	}
+	if c.place != "" {
+		req.Header.Set(PlaceHeader, c.place)
 	}
 	if c.token != "" && strings.HasPrefix(call.path, "/api/") {
 		req.Header.Set("Authorization", "Bearer "+c.token)

@@ -22,25 +22,25 @@ func (c *Client) Restart(ctx context.Context) (old Process, err error) {
 // PausePrewarm pauses or resumes background prewarm.
 func (c *Client) PausePrewarm(ctx context.Context, paused bool) error {
 	if paused {
-		return c.Call(ctx, http.MethodPost, "/api/v1/prewarm/pause", nil, nil)
+		return c.change(ctx, http.MethodPost, "/api/v1/prewarm/pause", nil, nil)
 	}
-	return c.Call(ctx, http.MethodPost, "/api/v1/prewarm/resume", nil, nil)
+	return c.change(ctx, http.MethodPost, "/api/v1/prewarm/resume", nil, nil)
 }
 
 // AddNode makes m, which has no id yet, a member. It returns m with its id.
 func (c *Client) AddNode(ctx context.Context, m Member) (added Member, err error) {
-	err = c.Call(ctx, http.MethodPost, "/api/v1/nodes", m, &added)
+	err = c.change(ctx, http.MethodPost, "/api/v1/nodes", m, &added)
 	return added, err
 }
 
 // Drain begins to move a node's copies to others.
 func (c *Client) Drain(ctx context.Context, id string) error {
-	return c.Call(ctx, http.MethodPut, nodePath(id)+"/drain", nil, nil)
+	return c.change(ctx, http.MethodPut, nodePath(id)+"/drain", nil, nil)
 }
 
 // Undrain puts a node back in service.
 func (c *Client) Undrain(ctx context.Context, id string) error {
-	return c.Call(ctx, http.MethodDelete, nodePath(id)+"/drain", nil, nil)
+	return c.change(ctx, http.MethodDelete, nodePath(id)+"/drain", nil, nil)
 }
 
 // RemoveNode removes a node that holds no copy, or, with force, one that is down.
@@ -49,7 +49,7 @@ func (c *Client) RemoveNode(ctx context.Context, id string, force bool) error {
 	if force {
 		path += "?force=1"
 	}
-	return c.Call(ctx, http.MethodDelete, path, nil, nil)
+	return c.change(ctx, http.MethodDelete, path, nil, nil)
 }
 
 func nodePath(id string) string { return "/api/v1/nodes/" + url.PathEscape(id) }
@@ -57,7 +57,7 @@ func nodePath(id string) string { return "/api/v1/nodes/" + url.PathEscape(id) }
 // RotateToken gives a new admin token. The present one stays good for the grace.
 func (c *Client) RotateToken(ctx context.Context, grace time.Duration) (string, error) {
 	var next Token
-	err := c.Call(ctx, http.MethodPost, "/api/v1/token/rotate", RotateRequest{Grace: grace.Seconds()}, &next)
+	err := c.change(ctx, http.MethodPost, "/api/v1/token/rotate", RotateRequest{Grace: grace.Seconds()}, &next)
 	return next.Token, err
 }
 

@@ -57,6 +57,6 @@ func (c *Client) Keys(ctx context.Context, secrets bool) (Keys, error) {
 
 // RotateKeys brings in a new signing key. The present ones work for the grace at most.
 func (c *Client) RotateKeys(ctx context.Context, grace time.Duration) (keys Keys, err error) {
-	err = c.Call(ctx, http.MethodPost, "/api/v1/keys/rotate", RotateRequest{Grace: grace.Seconds()}, &keys)
+	err = c.change(ctx, http.MethodPost, "/api/v1/keys/rotate", RotateRequest{Grace: grace.Seconds()}, &keys)
 	return keys, err
 }

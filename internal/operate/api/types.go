@@ -1,7 +1,10 @@
 // Package api is the operators' HTTP API as its callers see it: the JSON types and a client.
 package api
 
-import "time"
+import (
+	"net/http"
+	"time"
+)
 
 // Status is the cluster as one node knows it.
 type Status struct {
@@ -237,6 +240,14 @@ type Error struct {
 	Message string `json:"error"`
 	// TokenSalt comes with a 401. With the cluster file, it gives the present token.
 	TokenSalt string `json:"token_salt,omitempty"`
+	// Overtaken comes with a 503 if the change yielded to another, which a repeat without its Place would undo.
+	Overtaken bool `json:"overtaken,omitempty"`
+}
+
+// ErrOvertaken is that refusal.
+var ErrOvertaken = &Error{
+	Status: http.StatusServiceUnavailable, Overtaken: true,
+	Message: "the change was held up, and another came first: repeat it if it is still wanted",
 }
 
 func (e *Error) Error() string { return e.Message }

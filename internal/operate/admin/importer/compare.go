@@ -74,6 +74,9 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 			return nil, err
 		}
 		for i := range some {
+			if r.heldUp != 0 && standings[i].Decided.Between(r.heldUp, r.decided) {
+				return nil, api.ErrOvertaken
+			}
 			r.judge(c, some[i], &standings[i])
 		}
 		if c.decided() > batch { // it is only being checked, and goes in in steps

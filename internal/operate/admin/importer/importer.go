@@ -82,7 +82,8 @@ type Import struct {
 	*Importer
 	Request
 	decided  member.LogIndex
-	holds    int // rows
+	heldUp   member.LogIndex // where it was asked for, if that was long before it was decided
+	holds    int             // rows
 	total    api.ImportResult
 	keptDate bool // a note says so
 
@@ -102,6 +103,13 @@ func (im *Importer) Begin(ctx context.Context) (*Import, error) {
 	}
 	return &Import{Importer: im, decided: im.Ledger.Applied()}, nil
 }
+
+// PlaceAt gives the import an earlier place, which its client took for it.
+func (r *Import) PlaceAt(place member.LogIndex) { r.decided = place }
+
+// HeldUpSince has the import fail at a title that was decided between an index and its own place.
+// Its client may have given up by then, and have made that decision.
+func (r *Import) HeldUpSince(asked member.LogIndex) { r.heldUp = asked }
 
 // Run imports the rows. One bad row refuses them all, unless the request skips bad ones. It calls
 // progress, one call at a time, as sources are looked at.
@@ -176,6 +184,8 @@ func listOn[T any](list, more []T) []T {
 
 // moveAgain looks anew at the sources whose records changed before they could be moved, as when a digest came.
 func (r *Import) moveAgain(ctx context.Context, findings []finding, unmoved []media.TitleID) error {
+	defer r.HeldUpSince(r.heldUp)
+	r.heldUp = 0 // these titles have the import's own decisions by now
 	for attempt := 1; len(unmoved) > 0; attempt++ {
 		if attempt == maxAttempts {
 			return refusal(http.StatusConflict, fmt.Errorf("title %s: %w", unmoved[0], errMeanwhile))

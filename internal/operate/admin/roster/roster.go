@@ -5,6 +5,7 @@
 package roster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -128,9 +129,17 @@ func (r *Roster) askOf(ctx context.Context, a action, id member.ID) error {
 	return err
 }
 
+type askedKey struct{}
+
+// AskedAt gives a context whose changes undo no decision after an index. Zero stands for the present.
+func AskedAt(ctx context.Context, at member.LogIndex) context.Context {
+	return context.WithValue(ctx, askedKey{}, at)
+}
+
 func (r *Roster) ask(ctx context.Context, c change) (member.Member, error) {
 	if r.Ledger.Version() >= member.Version4 {
-		c.Since = r.Ledger.Applied()
+		asked, _ := ctx.Value(askedKey{}).(member.LogIndex)
+		c.Since = cmp.Or(asked, r.Ledger.Applied())
 	}
 	var out outcome
 	err := r.Commit.AtLeader(ctx, func(ctx context.Context, leader member.ID) (err error) {

@@ -93,6 +93,16 @@ func TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne(t *testing.T) {
 	}
 }
 
+func TestADrainThatWasAskedForBeforeItsCancellationYields(t *testing.T) {
+	r, l := newRoster(t, func() {})
+	_, err := l.Propose(t.Context(), ledger.Command{Version: member.Newest}.Encode())
+	require.NoError(t, err)
+	early := AskedAt(t.Context(), l.ledger.Applied())
+	require.NoError(t, r.Undrain(t.Context(), 4))
+	require.ErrorIs(t, r.Drain(early, 4), ErrOvertaken)
+	require.NoError(t, r.Drain(AskedAt(t.Context(), 0), 4))
+}
+
 func TestAnAdditionDoesNotYieldToTheRemovalOfAnotherMachine(t *testing.T) {
 	r, l := newRoster(t, func() {})
 	_, err := l.Propose(t.Context(), ledger.Command{Version: member.Newest}.Encode())
