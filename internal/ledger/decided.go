@@ -41,10 +41,9 @@ func decide[T any](value **T, last *member.LogIndex, at member.LogIndex) {
 	}
 }
 
-// Between reports whether any was made after one index, and no later than another.
-func (d *Decisions) Between(after, through member.LogIndex) bool {
-	return slices.ContainsFunc([]member.LogIndex{d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until},
-		func(at member.LogIndex) bool { return after < at && at <= through })
+// Has reports whether any was made at an index.
+func (d *Decisions) Has(at member.LogIndex) bool {
+	return slices.Contains([]member.LogIndex{d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until}, at)
 }
 
 // values has the order of Edit.gives.

@@ -81,6 +81,25 @@ func TestAnImportWhoseBeginningWasHeldUpYieldsToNoOtherTitlesChange(t *testing.T
 	require.Equal(t, "Renamed", f.mustTitle(t, "film").Name)
 }
 
+func TestAnImportWhoseBeginningWasHeldUpBeatsNoImportThatBeganMeanwhile(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	synctest.Test(t, func(t *testing.T) {
+		landed, imported := make(chan struct{}), make(chan int)
+		f.handler.Commit = &heldUp{f, func() {
+			time.Sleep(2 * clientPatience)
+			go func() {
+				imported <- f.serve(t.Context(), "POST /catalog", late(func() { <-landed }, "id,duration,available_until\nfilm,10,2020-01-01\n")).Code
+			}()
+			synctest.Wait()
+		}}
+		f.send(t, "PUT /titles/film", `{"duration": 10, "available_until": "2099-01-01"}`)
+		close(landed)
+		require.Equal(t, http.StatusOK, <-imported)
+	})
+	require.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
+}
+
 func TestNoPinOutlastsAWithdrawalThatRacesWithIt(t *testing.T) {
 	const pin, withdraw, film = "POST /warm", "POST /catalog/withdraw", `{"ids": ["film"]}`
 	for _, race := range [][2]string{{pin, withdraw}, {withdraw, pin}} {

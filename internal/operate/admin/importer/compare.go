@@ -74,7 +74,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 			return nil, err
 		}
 		for i := range some {
-			if r.heldUp != 0 && standings[i].Decided.Between(r.heldUp, r.decided) {
+			if r.shares && standings[i].Asked.Has(r.decided) {
 				return nil, api.ErrOvertaken
 			}
 			r.judge(c, some[i], &standings[i])

@@ -82,8 +82,8 @@ type Import struct {
 	*Importer
 	Request
 	decided  member.LogIndex
-	heldUp   member.LogIndex // where it was asked for, if that was long before it was decided
-	holds    int             // rows
+	shares   bool // another decision may have the same place
+	holds    int  // rows
 	total    api.ImportResult
 	keptDate bool // a note says so
 
@@ -107,9 +107,9 @@ func (im *Importer) Begin(ctx context.Context) (*Import, error) {
 // PlaceAt gives the import an earlier place, which its client took for it.
 func (r *Import) PlaceAt(place member.LogIndex) { r.decided = place }
 
-// HeldUpSince has the import fail at a title that was decided between an index and its own place.
-// Its client may have given up by then, and have made that decision.
-func (r *Import) HeldUpSince(asked member.LogIndex) { r.heldUp = asked }
+// HeldUpSince places the import just after the index at which it was asked for, since its client may have given up
+// and decided otherwise. It fails at a title with a decision in that very place, which could be earlier or later.
+func (r *Import) HeldUpSince(asked member.LogIndex) { r.decided, r.shares = asked+1, true }
 
 // Run imports the rows. One bad row refuses them all, unless the request skips bad ones. It calls
 // progress, one call at a time, as sources are looked at.
@@ -184,8 +184,8 @@ func listOn[T any](list, more []T) []T {
 
 // moveAgain looks anew at the sources whose records changed before they could be moved, as when a digest came.
 func (r *Import) moveAgain(ctx context.Context, findings []finding, unmoved []media.TitleID) error {
-	defer r.HeldUpSince(r.heldUp)
-	r.heldUp = 0 // these titles have the import's own decisions by now
+	defer func(shares bool) { r.shares = shares }(r.shares)
+	r.shares = false // these titles have the import's own decisions by now
 	for attempt := 1; len(unmoved) > 0; attempt++ {
 		if attempt == maxAttempts {
 			return refusal(http.StatusConflict, fmt.Errorf("title %s: %w", unmoved[0], errMeanwhile))
