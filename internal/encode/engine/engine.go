@@ -26,27 +26,32 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// selfTests lists, for each version of recipe, tests of what it uses of the libraries beyond the version before.
-var selfTests = [recipe.Version + 1][]func(io.Writer) error{
-	2: {picture.SelfTest, sound.SelfTest},
-	3: {picture.TuningTest, subtitles.SelfTest},
-	4: {decoders.SelfTest},
+// names has a row for each build that titles may need, oldest first: its version of recipe, and tests of what
+// it uses of the libraries beyond the row before. No row may change once a title has been imported by it.
+var names = []struct {
+	version int
+	tests   []func(io.Writer) error
+}{
+	{2, []func(io.Writer) error{picture.SelfTest, sound.SelfTest}},
+	{3, []func(io.Writer) error{picture.TuningTest, subtitles.SelfTest}},
+	{4, nil},
+	{4, []func(io.Writer) error{decoders.SelfTest}},
 }
 
-// Builds names this program with the libraries that it has loaded, once for each version of recipe,
-// oldest first: by that version, FFmpeg's release, and what it makes of fixed pictures and sound.
+// Builds names this program with the libraries that it has loaded, once for each row of names:
+// by its version, FFmpeg's release, and what it makes of fixed pictures and sound.
 func Builds() (builds []string, _ error) {
 	if err := decoders.Check(); err != nil {
 		return nil, err
 	}
 	hash := sha256.New()
-	for version := recipe.Oldest; version <= recipe.Version; version++ {
-		for _, test := range selfTests[version] {
+	for _, name := range names {
+		for _, test := range name.tests {
 			if err := test(hash); err != nil {
 				return nil, fmt.Errorf("the test encode failed: %w", err)
 			}
 		}
-		builds = append(builds, fmt.Sprintf("%s%d/%s/%.6x", recipe.BuildPrefix, version, libav.Release(), hash.Sum(nil)))
+		builds = append(builds, fmt.Sprintf("%s%d/%s/%.6x", recipe.BuildPrefix, name.version, libav.Release(), hash.Sum(nil)))
 	}
 	return builds, nil
 }

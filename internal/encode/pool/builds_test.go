@@ -20,8 +20,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// recipes is how many builds one program has.
-const recipes = recipe.Version - recipe.Oldest + 1
+// recipes is how many builds one program has. Recipe 4 has two.
+const recipes = recipe.Version - recipe.Oldest + 2
 
 func TestOnlyTheTitlesBuildMakesItsBytes(t *testing.T) {
 	t.Parallel()

@@ -47,6 +47,7 @@ func TestReleasedTitlesKeepTheirBytes(t *testing.T) {
 	for version := recipe.Oldest; version <= recipe.Version; version++ {
 		checkReleased(t, e, builds, version)
 	}
+	assert.Contains(t, builds, "libav/4/59.37/4daf5f1ff7a5", "commit 5d01528 imported titles under this name")
 }
 
 func checkReleased(t *testing.T, e *pool.Encoder, builds []string, version int) {
