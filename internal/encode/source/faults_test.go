@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -38,6 +39,16 @@ func silence(_ http.ResponseWriter, r *http.Request) bool {
 
 func redirect(w http.ResponseWriter, r *http.Request) bool {
 	http.Redirect(w, r, "https://"+r.Host, http.StatusTemporaryRedirect) // another origin, which is not followed
+	return true
+}
+
+// maintenance sends readers to a page of the server's own.
+func maintenance(w http.ResponseWriter, r *http.Request) bool {
+	if r.URL.Path == "/soon.html" {
+		http.ServeContent(w, r, "soon.html", time.Time{}, strings.NewReader("<p>Back soon</p>"))
+	} else {
+		http.Redirect(w, r, "/soon.html", http.StatusFound)
+	}
 	return true
 }
 
@@ -79,6 +90,22 @@ func TestBriefFaultsAreWaitedOut(t *testing.T) {
 				assert.Less(t, requests.Load(), int64(60), "tries are spaced out")
 			})
 		}
+	}
+}
+
+func TestAPageOfMaintenanceIsNoChangeOfTheFile(t *testing.T) {
+	t.Parallel()
+	for _, offset := range []int64{0, int64(len(content) - 1)} {
+		server := newServer(t)
+		record := examine(t, server.url)
+		var requests atomic.Int64
+		server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+			return (r.URL.Path == "/soon.html" || requests.Add(1) <= 3) && maintenance(w, r)
+		})
+		got := make([]byte, 1)
+		_, err := open(t, newLibrary(t), record).ReadAt(got, offset)
+		require.NoError(t, err)
+		assert.Equal(t, content[offset], got[0])
 	}
 }
 

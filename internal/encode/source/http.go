@@ -102,6 +102,9 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 		return piece{}, brief("%v", err)
 	}
 	defer reply.Body.Close()
+	if diverted(reply) {
+		return piece{}, lasting("%w redirects to a page for now", errMisfit)
+	}
 	body := watched{reply.Body, watchdog, silence}
 	if reply.StatusCode == http.StatusOK {
 		return whole(reply, body, offset, count)
@@ -115,6 +118,24 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 		return piece{}, brief("the server broke off its reply: %v", err)
 	}
 	return piece{data: data, version: versionIn(reply.Header, size)}, nil
+}
+
+// diverted reports whether a temporary redirect has led to a page in place of the file, or to what may be one.
+func diverted(reply *http.Response) bool {
+	page := reply.StatusCode/100 == 2 && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html")
+	if !page && reply.StatusCode != http.StatusRequestedRangeNotSatisfiable {
+		return false
+	}
+	for via := reply.Request.Response; via != nil; via = via.Request.Response {
+		if temporary(via.StatusCode) {
+			return true
+		}
+	}
+	return false
+}
+
+func temporary(status int) bool {
+	return status == http.StatusFound || status == http.StatusSeeOther || status == http.StatusTemporaryRedirect
 }
 
 // whole takes a reply with all of a file, which a server may send if the range covers it.
@@ -187,7 +208,7 @@ func (r refusal) Error() string {
 
 // Is counts a temporary redirect as a misfit.
 func (r refusal) Is(target error) bool {
-	return target == errMisfit && (r.status == http.StatusTemporaryRedirect || r.status == http.StatusFound)
+	return target == errMisfit && temporary(r.status)
 }
 
 func (r refusal) blame() error {
