@@ -117,6 +117,14 @@ func TestALinkNeverTakesAFilesID(t *testing.T) {
 	require.Contains(t, string(listing.CSV), ",'=b.mp4//Best/a.mp4,")
 }
 
+func TestALinkToAListedLinkMakesNoFurtherTitle(t *testing.T) {
+	root, store := folderOf(t, "Best/x.txt", "Drama/x.txt"), folderOf(t, "x.mp4")
+	require.NoError(t, os.Symlink(filepath.Join(store, "x.mp4"), filepath.Join(root, "Drama/Film.mp4")))
+	require.NoError(t, os.Symlink("../Drama/Film.mp4", filepath.Join(root, "Best/Film.mp4")))
+	require.NoError(t, os.Symlink("Best/Film.mp4", filepath.Join(root, "A.mp4")))
+	require.Equal(t, map[string]string{"Drama/Film.mp4": "drama-film"}, listed(t, root))
+}
+
 func TestBinsAndSnapshotsAreLeftOutAndNamed(t *testing.T) {
 	files := []string{
 		"...And Justice.mp4", "Films/.45.mp4", "Films/._a.mp4", "@Recycle/a.mp4", "@Recycle/b.mp4",

@@ -25,6 +25,7 @@ type walker struct {
 	root     string
 	ways     map[string]int // into each folder, by its real path
 	links    []link         // still to follow
+	chains   []chain        // to follow last, since one may lead through a link that is yet to be listed
 	byPlace  map[string]int // indexes of videos, by their folders' real paths and their names
 	videos   []video
 	files    []fs.FileInfo // of the videos; nil for a broken link
@@ -37,6 +38,12 @@ type link struct {
 	above []string // the real paths of the folders that led to it
 }
 
+// chain is a link with a video's name, and each place to which it leads, its own first.
+type chain struct {
+	path   string
+	places []string
+}
+
 func walk(root string) (*walker, error) {
 	w := &walker{root: root, ways: map[string]int{}, byPlace: map[string]int{}}
 	if err := w.enter("", nil); err != nil {
@@ -44,6 +51,10 @@ func walk(root string) (*walker, error) {
 	}
 	for i := 0; i < len(w.links); i++ {
 		w.follow(w.links[i])
+	}
+	slices.SortStableFunc(w.chains, func(a, b chain) int { return len(a.places) - len(b.places) })
+	for _, c := range w.chains {
+		w.addLink(c)
 	}
 	w.findSameFiles()
 	return w, nil
@@ -89,11 +100,43 @@ func (w *walker) follow(l link) {
 	if info, err := os.Stat(target); err == nil && info.IsDir() {
 		w.descend(l.path, l.above)
 	} else if source.IsVideo(l.path) && !w.passed.over(l.path) {
-		if _, listed := w.byPlace[target]; !listed {
-			target = filepath.Join(l.above[len(l.above)-1], filepath.Base(l.path))
+		c := chain{l.path, placesFrom(filepath.Join(l.above[len(l.above)-1], filepath.Base(l.path)))}
+		if len(c.places) > 2 {
+			w.chains = append(w.chains, c)
+		} else {
+			w.addLink(c)
 		}
-		w.add(l.path, target)
 	}
+}
+
+// placesFrom follows links one at a time.
+func placesFrom(place string) (places []string) {
+	for !slices.Contains(places, place) {
+		places = append(places, place)
+		next, err := os.Readlink(place)
+		if err != nil {
+			break
+		} else if !filepath.IsAbs(next) {
+			next = filepath.Dir(place) + "/" + next // a ".." after a link must not be cleaned away
+		}
+		folder, name := filepath.Split(next)
+		if folder, err = filepath.EvalSymlinks(folder); err != nil {
+			break
+		}
+		place = filepath.Join(folder, name)
+	}
+	return places
+}
+
+// addLink adds a link as a further path to the last listed video on its way, or else as a video of its own.
+func (w *walker) addLink(c chain) {
+	place := c.places[0]
+	for _, later := range c.places[1:] {
+		if _, listed := w.byPlace[later]; listed {
+			place = later
+		}
+	}
+	w.add(c.path, place)
 }
 
 func (w *walker) add(path, place string) {

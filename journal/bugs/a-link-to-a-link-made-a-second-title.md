@@ -1,0 +1,8 @@
+# A link to a link made a second title
+
+- **Found by:** an independent test of catalogues, by a model.
+- **How it showed:** A library of links into a store outside it had a second link to one of them. That became a title of its own, which played after the first was withdrawn.
+- **Cause:** A link was compared only with its final target, which the library did not list.
+- **Fix:** A link is a further path to the last listed video on its way. Links that pass through others are followed last, shortest first.
+- **Test:** `TestALinkToAListedLinkMakesNoFurtherTitle`.
+- **Cost:** None.
