@@ -15,17 +15,17 @@ import (
 )
 
 // CheckSidecars fails with encode.ErrSource unless each of a title's tracks of subtitles can be made from a
-// file near its source. Given the plan of a new probe of that source, it also fails unless the probe took
-// just the title's files, and neither their cues nor their languages have changed.
+// file near its source. Given the plan of a new probe of that source, it also fails if the probe took
+// a further file, or if the cues or the language of one have changed.
 func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
 	files := sidecarsOf(&title.Plan)
 	if probed != nil {
 		now := sidecarsOf(probed)
-		if !within(files, now) || !within(now, files) {
+		if !within(now, files) {
 			return encode.Fault("it has other files of subtitles")
 		}
 		for _, f := range files {
-			if other := now[slices.IndexFunc(now, f.sameFile)]; f.declared && f.language != other.language {
+			if i := slices.IndexFunc(now, f.sameFile); i >= 0 && f.declared && f.language != now[i].language {
 				return encode.Fault("a file of subtitles names another language")
 			}
 		}

@@ -85,6 +85,25 @@ func TestASidecarRenamedWithItsFilmStillPlays(t *testing.T) {
 	}
 }
 
+func TestATrailerCostsAFilmNoSubtitlesInSilence(t *testing.T) {
+	t.Parallel()
+	e, folder := newEncoder(t), filmWith(t, "English.srt", "Subs/French.srt")
+	location := folder + "/Film.mp4"
+	title := movedTo(probe(t, e, location), location)
+	require.Equal(t, []string{"en", "fr"}, languagesOf(&title.Plan))
+	for _, name := range []string{"Trailer.mp4", "Trailer.srt", "It.mp4", "It.srt"} {
+		require.NoError(t, os.WriteFile(folder+"/"+name, []byte(subRip), 0o600))
+	}
+	plan, notes, err := e.Probe(t.Context(), location)
+	require.NoError(t, err)
+	assert.Regexp(t, `"English.srt" is left out.*"Subs/French.srt" is left out`, fmt.Sprint(notes))
+	assert.NotRegexp(t, `Trailer|It\.srt`, fmt.Sprint(notes))
+	assert.NoError(t, e.CheckSidecars(t.Context(), title, &plan), "the title's own files are as they were")
+
+	require.NoError(t, os.Remove(folder+"/English.srt"))
+	assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, &plan), encode.ErrSource)
+}
+
 func TestSidecarsAreCheckedByTheirCues(t *testing.T) {
 	t.Parallel()
 	e, folder := newEncoder(t), filmWith(t, "Film.en.srt")

@@ -44,11 +44,14 @@ func (subtitles) join(key media.Key, parts []wire.Output) ([]byte, error) {
 // withSidecars reads the files of subtitles near a source, and passes them to use. The notes name those that
 // it never can. A fault that may pass fails the import, since a title can't be given a track later.
 func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]recipe.Sidecar) error) (notes []string, _ error) {
-	sidecars, err := s.Sidecars()
+	sidecars, strays, err := s.SidecarsAndStrays()
 	if errors.Is(err, encode.ErrSource) {
 		notes = append(notes, fmt.Sprintf("Any subtitles in a folder are left out if %s: %v.", source.Unread, err))
 	} else if err != nil {
 		return nil, err
+	}
+	for _, stray := range strays[:min(len(strays), maxSidecars)] {
+		notes = append(notes, fmt.Sprintf("Subtitle file %s is left out: the folder has other videos, so give it its film's name, and then a dot and its language.", stray))
 	}
 	if len(sidecars) > maxSidecars {
 		notes = append(notes, fmt.Sprintf("Subtitle files from %s on are left out: wick looks at %d at most.", sidecars[maxSidecars], maxSidecars))

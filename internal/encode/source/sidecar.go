@@ -57,6 +57,12 @@ const Unread = "it can't be read"
 // An HTTP server lists none. An error that matches encode.ErrSource names the folders that will
 // never be listed, and comes with the files of all others. With any other error, the list is not whole.
 func (s *Source) Sidecars() ([]recipe.Sidecar, error) {
+	sidecars, _, err := s.SidecarsAndStrays()
+	return sidecars, err
+}
+
+// SidecarsAndStrays also lists the files that only other videos in the folder keep from being the source's.
+func (s *Source) SidecarsAndStrays() (sidecars, strays []recipe.Sidecar, _ error) {
 	look := search{ctx: s.ctx}
 	switch at := s.known.store.(type) {
 	case file:
@@ -64,10 +70,10 @@ func (s *Source) Sidecars() ([]recipe.Sidecar, error) {
 	case object:
 		look.folder = at.neighbours
 	default:
-		return nil, nil
+		return nil, nil, nil
 	}
-	sidecars := look.around(path.Base(s.known.record.Location))
-	return sidecars, cmp.Or(look.failed, look.refused)
+	sidecars = look.around(path.Base(s.known.record.Location))
+	return sidecars, look.strays, cmp.Or(look.failed, look.refused)
 }
 
 // search keeps every fault of its listings, so that a folder with one never passes for empty.
@@ -76,6 +82,7 @@ type search struct {
 	folder  folder
 	refused error // for good
 	failed  error // for now
+	strays  []recipe.Sidecar
 }
 
 func (s *search) list(folder, prefix string) (names []string, whole bool) {
@@ -102,12 +109,13 @@ func (s *search) around(video string) []recipe.Sidecar {
 	f := film{stem: stem, extension: path.Ext(video), alone: whole}
 	for _, name := range names {
 		if other := withoutExtension(name); IsVideo(name) && other != stem && !Hidden(name) {
-			if f.alone = false; len(other) > len(stem) && strings.EqualFold(other[:len(stem)], stem) {
+			f.alone, f.others = false, append(f.others, other)
+			if len(other) > len(stem) && strings.EqualFold(other[:len(stem)], stem) {
 				f.longer = append(f.longer, other)
 			}
 		}
 	}
-	sidecars, subs := f.among(".", names), subtitleFolders
+	sidecars, subs := s.pick(f, ".", names), subtitleFolders
 	if whole {
 		subs = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(subtitleFolders, strings.ToLower(name)) })
 	}
@@ -117,10 +125,28 @@ func (s *search) around(video string) []recipe.Sidecar {
 	return sidecars
 }
 
+// fewVideos is the most that a folder of one film and its extras is taken to have beside the film.
+const fewVideos = 32
+
+// pick gives the film's files among those of a folder. If it has none, it keeps those that name only a language as strays.
+func (s *search) pick(f film, folder string, names []string) []recipe.Sidecar {
+	sidecars := f.among(folder, names)
+	if len(sidecars) > 0 || len(f.others) == 0 || len(f.others) > fewVideos {
+		return sidecars
+	}
+	f.alone, f.longer = true, f.others
+	for _, stray := range f.among(folder, names) {
+		if named := label.Named(stray.Remark); named.Language != "" && named.Name == "" {
+			s.strays = append(s.strays, stray)
+		}
+	}
+	return nil
+}
+
 // below looks in one of the subtitleFolders.
 func (s *search) below(sub string, f film) []recipe.Sidecar {
 	inner, _ := s.list(sub, f.stem)
-	sidecars := f.among(sub, inner)
+	sidecars := s.pick(f, sub, inner)
 	var languages []string
 	for _, name := range inner {
 		if strings.EqualFold(name, f.stem) {
@@ -155,7 +181,8 @@ type film struct {
 	stem      string // its name, less the extension
 	extension string
 	alone     bool     // its folder has no other video
-	longer    []string // the stems of other videos that start with its own
+	others    []string // the stems of the other videos
+	longer    []string // those that start with its own
 }
 
 var (

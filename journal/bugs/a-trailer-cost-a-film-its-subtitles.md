@@ -1,0 +1,8 @@
+# A trailer cost a film its subtitles
+
+- **Found by:** an independent test of catalogues, by a model.
+- **How it showed:** `Trailer.mp4` was put beside `Film.mp4` and `English.srt`. The next `--replace` gave the untouched film a cold revision with no subtitles, and named no file.
+- **Cause:** A file that names only a language is taken only beside a lone video, and was otherwise not even listed. And a title counted as changed if a new probe took fewer files, though its own were in place.
+- **Fix:** The import names such files, in a folder of up to 33 videos. A title is unchanged if its own files are, and the probe took no further one.
+- **Test:** `TestATrailerCostsAFilmNoSubtitlesInSilence`.
+- **Cost:** A title that took another film's file by mistake keeps it until `--reencode`.
