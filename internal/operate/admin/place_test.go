@@ -2,10 +2,12 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -167,6 +169,31 @@ func TestACommandsRepeatAfterA503UndoesNothing(t *testing.T) {
 		}))
 		require.Equal(t, 2, sent)
 	})
+}
+
+func TestACommandWhoseLargeDeletionWasPausedDeletesNoTitleTwice(t *testing.T) {
+	csv, ids := "id,duration\n", []string{}
+	for i := range deleteStep + 1 {
+		csv, ids = csv+fmt.Sprintf("t%d,10\n", i), append(ids, fmt.Sprint("t", i))
+	}
+	for _, version := range []member.Version{member.Version3, member.Newest} {
+		f := newFollowerOf(t, version)
+		f.mustImport(t, csv)
+		synctest.Test(t, func(t *testing.T) {
+			f.onCommit.Store(new(func() { f.change(func() { f.overslept = true }) }))
+			wake := sync.OnceFunc(func() {
+				f.change(func() { f.overslept = false })
+				require.Equal(t, http.StatusCreated, f.send(t, "PUT /titles/t0", `{"duration": 20, "undelete": true}`).Code)
+			})
+			assert.Error(t, f.command(func(r *http.Request) (*http.Response, error) {
+				defer wake()
+				return f.deliver(r)
+			}).Delete(t.Context(), ids))
+		})
+		_, live, err := f.leader.Current("t0")
+		require.NoError(t, err)
+		assert.True(t, live, "in version %d", version)
+	}
 }
 
 func TestACommandSaysThatItWasOvertaken(t *testing.T) {

@@ -258,7 +258,14 @@ func (c *Client) Release(ctx context.Context, ids []string) error {
 
 // Delete deletes titles, or revisions that were replaced, for good.
 func (c *Client) Delete(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
+	c, err := c.placed(ctx)
+	if err != nil {
+		return err
+	}
+	if c.InOrder && c.place == "" { // a repeat would delete what was imported since the first try
+		c.Patience = 0
+	}
+	return c.Call(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
 }
 
 func (c Catalog) query() string {
