@@ -211,7 +211,7 @@ paths:
       summary: See what is left of deleted titles
       responses:
         "200":
-          description: The last copy and record are gone when `revisions` is 0.
+          description: The last copy and record are gone when `revisions` is 0. That leaves out any `lost_folders`, which no wait would clear.
           content:
             application/json:
               schema:
@@ -232,6 +232,16 @@ paths:
                         folder: {type: string}
                         revisions: {type: array, items: {type: string}, description: Absent if it may be any that was deleted.}
                         objects: {type: integer, description: "Those that were seen, with their old versions."}
+                        reason: {type: string}
+                  lost_folders:
+                    type: array
+                    description: Folders that a node started without, or that left with a removed node. If they still exist, they may have copies.
+                    items:
+                      type: object
+                      required: [node, reason]
+                      properties:
+                        node: {type: string}
+                        revisions: {type: array, items: {type: string}, description: Absent if it may be any that was deleted.}
                         reason: {type: string}
         default: {$ref: "#/components/responses/Refusal"}
   /api/v1/place:

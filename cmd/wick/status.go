@@ -106,6 +106,9 @@ func printSummary(out io.Writer, c api.Cluster) {
 	if c.Deleting != nil {
 		line("Deleting", "%s", describeDeleting(c.Deleting, false))
 	}
+	if len(c.LostFolders) > 0 {
+		line("Lost", "folders of %s, which may have copies of deleted titles", names(c.LostFolders, false))
+	}
 	if len(c.Warming) > 0 {
 		line("Warming", "%s", names(c.Warming, false))
 	}

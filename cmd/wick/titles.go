@@ -47,12 +47,16 @@ func releaseCommand() *cobra.Command {
 
 func deleteCommand() *cobra.Command {
 	var yes, old, wait bool
+	var gone []string
 	cmd := &cobra.Command{
 		Use:   "delete ID... --yes",
 		Short: "Delete titles and their bytes",
 		Long: `Delete titles for good, with every copy of their segments. Neither repair nor a restored backup
 brings them back. Their sources are not touched. "wick status" shows the deletion until the last copy is gone.
 The README's known issues list the cases in which a copy or a title outlives it.
+
+No deletion reaches a folder that a node started without, or that left with a node that was removed
+while down. So --wait fails until that folder is back, or you say with --folders-gone that it is no more.
 
 An ID such as film~1 deletes only that revision, which must have been replaced.`,
 		Example: "  wick catalog delete t00001 --yes\n  wick catalog delete t00002 --old-revisions --yes",
@@ -61,6 +65,7 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 	cmd.Flags().BoolVar(&yes, "yes", false, "confirm that this can't be undone")
 	cmd.Flags().BoolVar(&old, "old-revisions", false, "delete only the revisions that have been replaced")
 	cmd.Flags().BoolVar(&wait, "wait", false, "return once no copy is left, or fail and say what is left and why")
+	cmd.Flags().StringSliceVar(&gone, "folders-gone", nil, "confirm for good that the lost folders of these `nodes` are erased or destroyed")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if !yes {
 			return errors.New(`a deletion can't be undone: add --yes, or use "wick catalog withdraw", which can`)
@@ -83,6 +88,11 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 			}
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "Deleted %s.\n", count(len(ids), noun))
+		for _, node := range gone {
+			if err := client.ForgetLostFolders(cmd.Context(), node); err != nil {
+				return err
+			}
+		}
 		if !wait {
 			return nil
 		}
@@ -113,7 +123,7 @@ func awaitDeletion(cmd *cobra.Command, client *api.Client, ids []string) error {
 			return err
 		}
 		if left.Revisions == 0 && !left.Archive || len(left.Remains) > 0 && !left.Working {
-			return reportRemains(cmd, left.Remains, ids)
+			return reportRemains(cmd, left, ids)
 		}
 		if state := describeDeleting(&left, false); state != said {
 			said = state
@@ -125,20 +135,35 @@ func awaitDeletion(cmd *cobra.Command, client *api.Client, ids []string) error {
 	}
 }
 
-func reportRemains(cmd *cobra.Command, remains []api.Leftover, ids []string) error {
-	var lines []string
-	for _, r := range remains {
-		if r.Revisions == nil || slices.ContainsFunc(r.Revisions, func(revision string) bool {
+func reportRemains(cmd *cobra.Command, left api.Deleting, ids []string) error {
+	asked := func(revisions []string) bool {
+		return revisions == nil || slices.ContainsFunc(revisions, func(revision string) bool {
 			return slices.Contains(ids, revision) || slices.Contains(ids, string(media.TitleID(revision).Base()))
-		}) {
-			lines = append(lines, printable(attention.Leftover(r, true)))
+		})
+	}
+	var archive, lost, nodes []string
+	for _, r := range left.Remains {
+		if asked(r.Revisions) {
+			archive = append(archive, printable(attention.Leftover(r, true)))
 		}
 	}
-	if len(lines) > 0 {
-		return fmt.Errorf("no node has a copy, but the archive is not clear, and wick goes on trying:\n%s", strings.Join(lines, "\n"))
+	for _, f := range left.Lost {
+		if asked(f.Revisions) {
+			lost, nodes = append(lost, f.Node+": "+printable(f.Reason)), append(nodes, f.Node)
+		}
 	}
-	fmt.Fprintln(cmd.OutOrStdout(), "The last copy is gone.")
-	return nil
+	var failures []error
+	if len(archive) > 0 {
+		failures = append(failures, fmt.Errorf("no node has a copy, but the archive is not clear, and wick goes on trying:\n%s", strings.Join(archive, "\n")))
+	}
+	if len(lost) > 0 {
+		failures = append(failures, fmt.Errorf("copies may be left in folders that wick can't reach:\n%s\nIf those are erased or destroyed, repeat this with --folders-gone %s",
+			strings.Join(distinct(lost), "\n"), strings.Join(distinct(nodes), ",")))
+	}
+	if len(failures) == 0 {
+		fmt.Fprintln(cmd.OutOrStdout(), "The last copy is gone.")
+	}
+	return errors.Join(failures...)
 }
 
 func describeDeleting(d *api.Deleting, all bool) string {

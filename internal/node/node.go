@@ -94,6 +94,9 @@ type node struct {
 	boot    member.Boot
 	metrics *prometheus.Registry
 
+	folder     string // the store's name
+	beganEmpty bool
+
 	ledger    *ledger.Ledger
 	store     *disk.Store
 	net       *peer.Network
@@ -188,6 +191,7 @@ func (n *node) open(ctx context.Context) error {
 	if n.store, err = disk.Open(disk.Config{Dir: filepath.Join(n.Dir, segmentsDir), PrewarmFloor: n.PrewarmFloor, Log: n.Log}); err != nil {
 		return err
 	}
+	n.folder, n.beganEmpty = n.store.Name(), n.store.Empty()
 
 	if n.net, err = peer.Listen(peer.Config{Self: n.Self, Listen: n.PeerListen, Secret: n.Cluster.Secret, Next: n.Cluster.Next, Log: n.Log}); err != nil {
 		return err

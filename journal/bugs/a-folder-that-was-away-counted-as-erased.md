@@ -10,6 +10,17 @@
 
 **Test.** `TestANodeIsNotClearOfATitleWhileItsCopiesAreAway`, `TestAStoreTellsAFolderThatIsAwayFromOneThatWasDeleted`.
 
-**Cost.** A running node's disk can be unmounted only lazily. An operator who moves the folder aside for good must delete it, or restart the node.
+**Cost.** A running node's disk can be unmounted only lazily. An operator who moves the folder aside for good must delete it.
 
-**Still open.** A node that starts while the folder is away sees just what it sees after its disk was replaced. It must go on in the second case, so it does in the first, and erases the copies when they return: `TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle`. Only an operator's word could tell them apart.
+## A node that starts without its folder
+**How it showed.** The node took the missing folder for an emptied one, and `--wait` said that the last copy was gone.
+
+**Cause.** It sees just what it sees after its disk was replaced, and must go on in that case. Nothing remembered that there had been another folder.
+
+**Fix.** Each folder has a random name, which the node notes in the ledger with its boot. A name that changes leaves the earlier folder listed as lost, with the deletions that it had cleared. Repair, the archive and `revisions` go on as before, so a replaced disk holds nothing up. But `--wait` fails and says why, until the folder returns or an operator gives `--folders-gone`. No timer ends the doubt, since none makes the answer true. A node that comes up on another folder with copies is clear of nothing until it has looked.
+
+**Test.** `TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle`, now with real processes, and `TestALostFolderIsNamedUntilItReturnsOrIsSaidToBeGone`.
+
+**Cost.** One flag, one route and a field. After a disk is replaced, `--wait` fails until the flag is given once, also for titles that were imported later. A program that polls `revisions` must read `lost_folders` too.
+
+**Still open.** A folder that went under 0.3 has no name, so no fix can know of it. The list is also lost with every ledger (`TestALostFolderIsRememberedThoughEveryLedgerIsLost`). No attempt was made to carry it in backups or on the other disks. A copy of a folder, such as a snapshot, has the same name, and is erased only at the first survey after it is put back.

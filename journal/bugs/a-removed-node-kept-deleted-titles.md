@@ -12,4 +12,11 @@
 
 **Cost.** A removal takes a few seconds more, and as long as the holders need to read their copies back. The status has a new field.
 
-**Still open.** Nothing can reach the disk of a node that is removed while down.
+## A node that is removed while down
+Nothing can reach that disk, so no fix can erase it. But `--wait` said that the last copy was gone.
+
+**Fix.** A removed node's folder counts as [lost](a-folder-that-was-away-counted-as-erased.md), unless the node itself found it empty just before it left. For that it rewrites its packs, which could keep the bytes of swept copies, and takes no copy once it is marked for removal.
+
+**Test.** `TestADeletedTitleIsInNoRemovedNodesFolder` now requires that `--wait` fails and names the node. Also `TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty` and `TestANodeThatIsBeingRemovedIsEmptiedOnlyWithNoByteLeftAndStaysSo`.
+
+**Cost.** A removal waits up to 5 s for that answer. One that is cut short by an election may leave an empty folder listed as lost.

@@ -3,8 +3,10 @@
 package lifecycle
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -27,4 +29,29 @@ func TestANodeIsNotClearOfATitleWhileItsCopiesAreAway(t *testing.T) {
 
 	require.NoError(t, os.RemoveAll(away))
 	require.Contains(t, c.Wick("catalog", "delete", string(key.Title), "--yes", "--wait"), "The last copy is gone")
+}
+
+func TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	key := c.NewTitle()
+	digest := c.Nodes[0].Segment(key).Whole(t)
+	n := c.Nodes[slices.IndexFunc(c.Nodes, func(n *rig.Node) bool { return n.Holds(key, digest) })]
+	segments, away := filepath.Join(n.Data, "segments"), filepath.Join(n.Data, "away")
+	restartAfter := func(change func()) {
+		n.Kill()
+		change()
+		n.Start()
+		c.Coordinator()
+	}
+	command := []string{"catalog", "delete", string(key.Title), "--yes", "--wait"}
+
+	restartAfter(func() { require.NoError(t, os.Rename(segments, away)) })
+	said := c.Refuses(command...)
+	require.Contains(t, said, n.ID+": it started without")
+	require.NotContains(t, said, "The last copy is gone")
+
+	restartAfter(func() { require.NoError(t, errors.Join(os.RemoveAll(segments), os.Rename(away, segments))) })
+	require.Contains(t, c.Wick(command...), "The last copy is gone")
+	require.False(t, n.Holds(key, digest))
 }

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -36,7 +35,12 @@ func TestADeletedTitleIsInNoRemovedNodesFolder(t *testing.T) {
 	for key := range saved {
 		command = append(command, string(key.Title))
 	}
-	c.Wick(command...)
-	left := holdsAny(dead)
-	known.Bug(t, func(t require.TestingT) { require.False(t, left) })
+	said := c.Refuses(command...)
+	require.True(t, holdsAny(dead))
+	require.NotContains(t, said, "The last copy is gone")
+	require.Contains(t, said, dead.ID+": it was removed")
+
+	dead.Wipe()
+	// A live node that got a late copy, or was slow to answer, is in doubt too.
+	require.Contains(t, c.Wick(append(command, "--folders-gone", dead.ID+","+live.ID)...), "The last copy is gone")
 }

@@ -142,6 +142,7 @@ func New(cfg Config) *Handler {
 	h.handle("PUT /api/v1/nodes/{id}/drain", h.changeNode(Roster.Drain))
 	h.handle("DELETE /api/v1/nodes/{id}/drain", h.changeNode(Roster.Undrain))
 	h.handle("DELETE /api/v1/nodes/{id}", h.removeNode)
+	h.handle("DELETE /api/v1/nodes/{id}/lost-folders", h.forgetLostFolders)
 	h.mux.HandleFunc("GET /api/v1/ledger", h.sendBackup)
 	h.mux.HandleFunc("POST /api/v1/ledger", h.restoreBackup)
 	h.handle("GET "+recoveryPath, h.recoveryState)

@@ -15,7 +15,12 @@ func (h *Handler) deletions(r *http.Request) (any, error) {
 		return nil, err
 	}
 	left, err := h.deleting()
-	return cmp.Or(left, &api.Deleting{Nodes: []string{}}), err
+	if err != nil {
+		return nil, err
+	}
+	left = cmp.Or(left, &api.Deleting{Nodes: []string{}})
+	left.Lost, err = h.describeLostFolders()
+	return left, err
 }
 
 // deleting says what is left of the titles that were deleted, or nil if nothing is.

@@ -100,6 +100,11 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	if reply.Deleting, err = h.deleting(); err != nil {
 		return nil, err
 	}
+	for _, f := range h.lostWithDeletions() {
+		if !slices.Contains(reply.LostFolders, f.Node.String()) {
+			reply.LostFolders = append(reply.LostFolders, f.Node.String())
+		}
+	}
 	for _, pin := range h.Ledger.Settings(ledger.WarmPrefix) {
 		reply.Warming = append(reply.Warming, strings.TrimPrefix(pin.Name, ledger.WarmPrefix))
 	}

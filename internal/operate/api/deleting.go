@@ -1,6 +1,9 @@
 package api
 
-import "context"
+import (
+	"context"
+	"net/http"
+)
 
 // Deleting is what is left of deleted titles.
 type Deleting struct {
@@ -10,6 +13,16 @@ type Deleting struct {
 	// Working is false once all is erased but the Remains.
 	Working bool       `json:"working,omitempty"`
 	Remains []Leftover `json:"remains,omitempty"`
+	// Lost is given only by Deletions. The other fields say nothing of these folders, since no wait would end.
+	Lost []LostFolder `json:"lost_folders,omitempty"`
+}
+
+// LostFolder is a node's folder that is out of the cluster's reach, and has copies of deleted titles if it still exists.
+type LostFolder struct {
+	Node string `json:"node"`
+	// Revisions is left out if it may be any that was deleted.
+	Revisions []string `json:"revisions,omitempty"`
+	Reason    string   `json:"reason"`
 }
 
 // Leftover is what could not be erased from one folder of the archive.
@@ -24,4 +37,9 @@ type Leftover struct {
 // Deletions asks what is left of deleted titles.
 func (c *Client) Deletions(ctx context.Context) (Deleting, error) {
 	return get[Deleting](ctx, c, "/api/v1/catalog/deletions")
+}
+
+// ForgetLostFolders gives the operator's word that a node's lost folders no longer exist.
+func (c *Client) ForgetLostFolders(ctx context.Context, id string) error {
+	return c.Call(ctx, http.MethodDelete, nodePath(id)+"/lost-folders", nil, nil)
 }

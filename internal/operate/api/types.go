@@ -55,7 +55,9 @@ type Cluster struct {
 	NewestVersion int `json:"newest_version"`
 	// Warming lists the titles that are pinned at the head of prewarm and not yet whole.
 	Warming []string `json:"warming"`
-	// Deleting is set until the last copy and record of every deleted title is gone.
+	// LostFolders lists the nodes with a folder that is out of reach, and may have copies of deleted titles.
+	LostFolders []string `json:"lost_folders,omitempty"`
+	// Deleting is set until the last copy and record of every deleted title is gone, but for those.
 	Deleting *Deleting `json:"deleting,omitempty"`
 	Profile  Profile   `json:"profile"`
 	Queued   ByClass   `json:"queued"`

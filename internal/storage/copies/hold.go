@@ -18,6 +18,7 @@ const receiptLife = 1 << 20
 var (
 	errStarting = errors.New("still starting")
 	errDeleted  = errors.New("the title was deleted")
+	errLeaving  = errors.New("the node is being removed")
 )
 
 // holding is Custody with the locks that real disks need.
@@ -68,6 +69,9 @@ func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error
 	if s.cfg.Ledger.Deleted(c.Key.Title) { // asked under the lock, for which AwaitWrites waits
 		return ledger.Receipt{}, errDeleted
 	}
+	if _, leaving := s.cfg.Ledger.Setting(ledger.RemovedPrefix + s.cfg.Self.String()); leaving { // no deletion would reach the copy
+		return ledger.Receipt{}, errLeaving
+	}
 	if err := s.Provenance.Note(c.Key.Title); err != nil {
 		return ledger.Receipt{}, err
 	}
@@ -83,7 +87,8 @@ func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error
 	return h.custody.Vouch(c, s.cfg.Ledger.Applied()+receiptLife), nil
 }
 
-// AwaitWrites returns once this node's disk can get nothing more of a title that it knows to be deleted.
+// AwaitWrites returns once this node's disk can get nothing more of a title that it knows to be deleted,
+// and nothing at all if it knows that it is being removed.
 func (s *Service) AwaitWrites() {
 	for i := range s.holding.locks {
 		func() {

@@ -1,16 +1,38 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // ErrAway means that the store's folder still exists, but is no longer at its path.
 var ErrAway = errors.New("the folder of copies has been moved or covered, and may come back: put it back or delete it")
+
+const nameNote = "name.1"
+
+// Name tells this folder from any other that the node has run on, and is drawn at the first call. A folder
+// that can't keep its name gets another each time, so it is at worst taken for one that is lost.
+func (s *Store) Name() string {
+	seed, err := s.ReadNote(nameNote)
+	if len(seed) == 0 {
+		if seed = []byte(rand.Text()); err == nil {
+			err = s.WriteNote(nameNote, seed)
+		}
+	}
+	if err != nil {
+		s.log.Warn("the folder of copies can't keep its name", "error", err)
+	}
+	sum := media.Sum(seed)
+	return fmt.Sprintf("%x", sum[:8])
+}
 
 // folder keeps the store's folder open, which is the only way to tell one that is away from one that was deleted.
 type folder struct {

@@ -164,3 +164,19 @@ func TestADrainedNodeDeletesWhatItHandedOnAtOnce(t *testing.T) {
 	require.Eventually(t, func() bool { return c.Ledger.Held(1) == 0 && c.Node(1).Store.Health().Stored == 0 }, patience, poll)
 	c.awaitTidiness(1)
 }
+
+func TestANodeThatIsBeingRemovedIsEmptiedOnlyWithNoByteLeftAndStaysSo(t *testing.T) {
+	c := newCluster(t, "a", "b")
+	n := c.Node(1)
+	c.start(1)
+	c.stops[1]()
+	require.False(t, c.services[1].Emptied())
+	for _, s := range c.segments {
+		require.NoError(t, n.Store.Remove(s.Copy))
+	}
+	c.Apply(ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.RemovedPrefix+"n1", true)}})
+	require.True(t, c.services[1].Emptied())
+	_, err := n.Hold(t.Context(), c.segments[0].Copy, c.segments[0].Body)
+	require.Error(t, err)
+	require.False(t, n.Disk.Holds(c.segments[0].Body))
+}

@@ -73,3 +73,10 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 	}
 	return s.apply(ctx, ledger.NoteCleared(s.cfg.Self, deletions), func() bool { return s.cfg.Ledger.Cleared(s.cfg.Self) >= deletions })
 }
+
+// Emptied reports whether the disk has no byte of a copy, once the packs are rid of those that were swept.
+func (s *Service) Emptied() bool {
+	s.cfg.Copies.AwaitWrites()
+	store := s.cfg.Store
+	return store.Rediscover() == nil && store.Empty() && store.Purge(func(time.Duration) error { return nil }) == nil
+}

@@ -6,7 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
@@ -20,14 +19,14 @@ func TestACloneKeepsWhatItsFirstClusterDeletesAtOnce(t *testing.T) {
 	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
 }
 
-func TestANodeThatStartsWhileItsCopiesAreAwayIsNotClearOfATitle(t *testing.T) {
+func TestALostFolderIsRememberedThoughEveryLedgerIsLost(t *testing.T) {
 	c := newCluster(t, "a", "b")
-	c.Apply(ledger.Command{Version: member.Newest})
-	n := c.Node(1)
-	require.NoError(t, n.Disk.Mem.Rename("/segments", "/away"))
-	c.Restart(1, n.Disk)
-	c.deleteTitle()
-	c.startAll()
-	c.awaitCleared(1)
-	known.Bug(t, func(t require.TestingT) { require.False(t, n.Disk.Holds(c.segments[0].Body)) })
+	startOn := func(folder string) { c.Apply(ledger.Command{Settings: c.Ledger.NoteFolder(1, folder, true)}) }
+	startOn("first")
+	startOn("second")
+	require.NotEmpty(t, c.Ledger.LostFolders(c.Peers.Members()))
+	c.LoseLedger()
+	startOn("second")
+	lost := c.Ledger.LostFolders(c.Peers.Members())
+	known.Bug(t, func(t require.TestingT) { require.NotEmpty(t, lost) })
 }

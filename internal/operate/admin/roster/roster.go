@@ -52,6 +52,7 @@ type Config struct {
 	Commit    *commit.Client
 	Ledger    *ledger.Ledger
 	View      func() wire.View
+	Emptied   func() bool // reports whether this node's folder has no byte of a copy
 }
 
 // Roster changes who the members are. Every change is safe to repeat.
@@ -101,6 +102,7 @@ func New(cfg Config) *Roster {
 	peer.HandleCall(cfg.Net, changePath, func(ctx context.Context, _ member.ID, c change) (outcome, error) {
 		return r.decide(ctx, c)
 	})
+	peer.HandleCall(cfg.Net, emptiedPath, r.serveEmptied)
 	return r
 }
 
@@ -240,8 +242,9 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 		return fmt.Errorf("%s has handed over to another coordinator", id)
 	}
 	// The mark keeps viewers off the node, so whoever asked can't leave the removal half done.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), notice+unmarkPatience)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), notice+emptiedPatience+unmarkPatience)
 	defer cancel()
+	spent := []ledger.Setting{ledger.Switch(ledger.DrainPrefix+id.String(), false), ledger.Switch(stoppingPrefix+id.String(), false)}
 	if i := slices.IndexFunc(s.members, func(m member.Member) bool { return m.ID == id }); i >= 0 {
 		mark := ledger.Setting{Name: ledger.RemovedPrefix + id.String(), Value: []byte(s.members[i].PeerAddr + " " + s.members[i].URL)}
 		if err := r.commitInOrder(ctx, ledger.Command{Since: c.Since, Settings: []ledger.Setting{mark}}); err != nil {
@@ -249,6 +252,9 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 		}
 		if s.up.Has(id) {
 			time.Sleep(notice)
+			if r.leavesNothing(ctx, id) {
+				spent = append(spent, ledger.ForgetFolder(id))
+			}
 		}
 		err := r.Consensus.RemoveMember(ctx, id)
 		if errors.Is(err, raft.ErrNoMajority) { // after any other error, the removal may yet be committed
@@ -258,7 +264,7 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 			return err
 		}
 	}
-	return r.set(ctx, ledger.Switch(ledger.DrainPrefix+id.String(), false), ledger.Switch(stoppingPrefix+id.String(), false))
+	return r.set(ctx, spent...)
 }
 
 // mark turns switches of the change's node on or off, unless they have been decided otherwise since it was asked for.

@@ -51,10 +51,14 @@ func (*leading) OnLeader(func(member.ID, member.Epoch)) {}
 func newRoster(t *testing.T, onPropose func()) (*Roster, *leading) {
 	peers := peertest.New(t, 4)
 	l := &leading{ledger: ledger.OpenMemory(), members: peers.Members(), onPropose: onPropose}
+	return leadingRoster(peers, l), l
+}
+
+func leadingRoster(peers *peertest.Cluster, l *leading) *Roster {
 	return New(Config{
 		Net: peers.Net(1), Consensus: l, Commit: commit.New(l, peers.Net(1), l.ledger), Ledger: l.ledger,
 		View: func() wire.View { return wire.View{Coordinator: 1, Up: member.Set{0b1110}} },
-	}), l
+	})
 }
 
 func TestARemovalThatHasMarkedItsNodeOutlivesItsCaller(t *testing.T) {
@@ -114,4 +118,22 @@ func TestAnAdditionDoesNotYieldToTheRemovalOfAnotherMachine(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, out.Refusal)
 	require.Contains(t, l.members, out.Member)
+}
+
+func TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty(t *testing.T) {
+	for name, c := range map[string]struct {
+		node    member.ID
+		emptied bool
+	}{"down": {4, false}, "with spare copies": {3, false}, "empty": {3, true}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			peers := peertest.New(t, 4)
+			l := &leading{ledger: ledger.OpenMemory(), members: peers.Members(), onPropose: func() {}}
+			New(Config{Net: peers.Net(3), Consensus: l, Ledger: l.ledger, Emptied: func() bool { return c.emptied }})
+			r := leadingRoster(peers, l)
+			require.NoError(t, r.set(t.Context(), l.ledger.NoteFolder(c.node, "own", true)...))
+			require.NoError(t, r.Remove(t.Context(), c.node, false))
+			require.Equal(t, c.emptied, len(l.ledger.LostFolders(l.members)) == 0)
+		})
+	}
 }

@@ -1,0 +1,63 @@
+package ledger
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+)
+
+// A disk that is away looks just like one that was replaced, and a removed node's may lie on a shelf. The
+// cluster goes on without such a folder, but remembers it until it returns, or an operator says that it is gone.
+
+const (
+	folderPrefix  = "folder/"         // and a node's id: the name of the folder of copies that it last started on
+	earlierPrefix = "earlier-folder/" // and a node's id, a slash and a name: what Cleared was when the node left it
+)
+
+// LostFolder is a folder of copies that no deletion reaches.
+type LostFolder struct {
+	Node    member.ID
+	Removed bool   // it left with its node, which otherwise started without it
+	Cleared uint64 // it has nothing of a revision that was deleted when Deletions had this value
+	setting string
+}
+
+// Forget is the setting that says that the folder has no copy, or is gone for good.
+func (f LostFolder) Forget() Setting { return Setting{Name: f.setting} }
+
+// NoteFolder gives the settings by which a node says which folder it has started on. They belong in
+// the note of its boot, before which it takes no copy and clears no deletion.
+func (l *Ledger) NoteFolder(node member.ID, name string, empty bool) (settings []Setting) {
+	last, noted := l.Setting(folderPrefix + node.String())
+	if string(last) == name {
+		return nil
+	}
+	if earlier := earlierPrefix + node.String() + "/"; noted {
+		settings = []Setting{{Name: earlier + string(last), Value: appendNumbers(nil, l.Cleared(node))}, {Name: earlier + name}}
+		if !empty { // what the node cleared was another folder
+			settings = append(settings, NoteCleared(node, 0).Settings...)
+		}
+	}
+	return append(settings, Setting{Name: folderPrefix + node.String(), Value: []byte(name)})
+}
+
+// ForgetFolder is the setting that says that a node was removed with no copy in its folder.
+func ForgetFolder(node member.ID) Setting { return Setting{Name: folderPrefix + node.String()} }
+
+// LostFolders lists the folders that none of the given members runs on.
+func (l *Ledger) LostFolders(members []member.Member) (lost []LostFolder) {
+	for _, s := range l.Settings(earlierPrefix) {
+		node, _, _ := strings.Cut(strings.TrimPrefix(s.Name, earlierPrefix), "/")
+		if id, err := member.ParseID(node); err == nil {
+			lost = append(lost, LostFolder{Node: id, Cleared: (&fields{rest: s.Value}).number(), setting: s.Name})
+		}
+	}
+	for _, s := range l.Settings(folderPrefix) {
+		id, err := member.ParseID(strings.TrimPrefix(s.Name, folderPrefix))
+		if err == nil && !slices.ContainsFunc(members, func(m member.Member) bool { return m.ID == id }) {
+			lost = append(lost, LostFolder{Node: id, Removed: true, Cleared: l.Cleared(id), setting: s.Name})
+		}
+	}
+	return lost
+}

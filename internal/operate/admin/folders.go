@@ -1,0 +1,66 @@
+package admin
+
+import (
+	"net/http"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// maxLostRevisions is the most that a lost folder is described with.
+const maxLostRevisions = 1000
+
+// lostWithDeletions lists the lost folders that some deletion has not reached.
+func (h *Handler) lostWithDeletions() []ledger.LostFolder {
+	deletions := h.Ledger.Deletions()
+	return slices.DeleteFunc(h.Ledger.LostFolders(h.Consensus.Members()), func(f ledger.LostFolder) bool { return f.Cleared >= deletions })
+}
+
+func (h *Handler) describeLostFolders() (described []api.LostFolder, err error) {
+	for _, f := range h.lostWithDeletions() {
+		d := api.LostFolder{Node: f.Node.String(), Reason: "it started without the segments/ that it had before, which may be away or may have been replaced"}
+		if f.Removed {
+			d.Reason = "it was removed while it was down, or still had copies"
+		}
+		if h.Ledger.Deletions()-f.Cleared <= maxLostRevisions {
+			err = h.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
+				if serial > f.Cleared {
+					d.Revisions = append(d.Revisions, id.Exact())
+				}
+			})
+		}
+		if err != nil {
+			return nil, err
+		}
+		described = append(described, d)
+	}
+	return described, nil
+}
+
+// forgetLostFolders takes the operator's word that a node's lost folders no longer exist. It is safe to repeat.
+func (h *Handler) forgetLostFolders(r *http.Request) (any, error) {
+	id, err := member.ParseID(r.PathValue("id"))
+	if err != nil {
+		return nil, refusal(http.StatusNotFound, "%v", err)
+	}
+	if err := h.current(r.Context()); err != nil {
+		return nil, err
+	}
+	var settings []ledger.Setting
+	for _, f := range h.Ledger.LostFolders(h.Consensus.Members()) {
+		if f.Node == id {
+			settings = append(settings, f.Forget())
+		}
+	}
+	if len(settings) == 0 {
+		return done{}, nil
+	}
+	if err := h.set(r.Context(), settings...); err != nil {
+		return nil, err
+	}
+	h.Log.Info("an operator said that a node's lost folders are gone", "of", id)
+	return done{}, nil
+}
