@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
 
@@ -74,9 +75,13 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 	}
 	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) (err error) {
 		ids, noun := distinct(ids), "title"
+		awaited, last := ids, ""
 		if old {
-			if ids, err = oldRevisions(cmd.Context(), client, ids); err != nil {
+			if ids, last, err = oldRevisions(cmd.Context(), client, ids); err != nil {
 				return err
+			}
+			for i, id := range awaited { // with the revisions that an earlier run deleted
+				awaited[i] = string(media.TitleID(id).Base())
 			}
 		}
 		if old || slices.ContainsFunc(ids, func(id string) bool { return strings.Contains(id, "~") }) {
@@ -84,6 +89,10 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 		}
 		if len(ids) > 0 {
 			if err := client.Delete(cmd.Context(), ids); err != nil {
+				return err
+			}
+		} else if wait && last != "" { // a repeat has the archive tried again
+			if err := client.Delete(cmd.Context(), []string{last}); err != nil && !api.HasStatus(err, http.StatusNotFound) {
 				return err
 			}
 		}
@@ -96,15 +105,19 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 		if !wait {
 			return nil
 		}
-		return awaitDeletion(cmd, client, ids)
+		return awaitDeletion(cmd, client, awaited)
 	})
 }
 
-func oldRevisions(ctx context.Context, client *api.Client, ids []string) (old []string, err error) {
+// oldRevisions also gives one that was replaced, if any was, whether or not it is deleted.
+func oldRevisions(ctx context.Context, client *api.Client, ids []string) (old []string, last string, err error) {
 	for _, id := range ids {
 		title, err := client.Title(ctx, string(media.TitleID(id).Base()))
 		if err != nil {
-			return nil, err
+			return nil, "", err
+		}
+		if title.Revision > 1 {
+			last = media.TitleID(title.ID).At(title.Revision - 1).Exact()
 		}
 		for _, revision := range title.Revisions {
 			if revision < title.Revision {
@@ -112,7 +125,7 @@ func oldRevisions(ctx context.Context, client *api.Client, ids []string) (old []
 			}
 		}
 	}
-	return old, nil
+	return old, last, nil
 }
 
 // awaitDeletion waits until all is erased that can be. It fails only for what is left of the given titles.

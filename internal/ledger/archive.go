@@ -3,6 +3,7 @@ package ledger
 import (
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -48,6 +49,9 @@ func (l *Ledger) Evicted() uint64 {
 
 const archivePrefix, remainsPrefix = "archive/", "archive-left/v1/"
 
+// askedName holds a number that changes whenever an operator asks for a deletion.
+const askedName = "archive-asked"
+
 // Archive is a folder in a bucket to which the cluster has evicted segments, or may.
 type Archive struct {
 	Folder string // an s3:// location that ends in a slash
@@ -72,6 +76,10 @@ type Remains struct {
 	Objects int    `cbor:"4,keyasint,omitempty"` // those that were seen, with their old versions
 	// Titles is nil if they are too many to name. It may then be any that was deleted after Clean.
 	Titles []media.TitleID `cbor:"5,keyasint,omitempty"`
+	// Asked is the operator's last request when the try began. A later one voids its failure, whose cause may have ended.
+	Asked uint64 `cbor:"6,keyasint,omitempty"`
+	// Early says that some node had yet to clear those deletions, so another try follows once all have.
+	Early bool `cbor:"7,keyasint,omitempty"`
 }
 
 const maxRemains = 1000
@@ -106,12 +114,29 @@ func (a Archive) Setting() Setting {
 
 // Archives lists every folder that the cluster has used.
 func (l *Ledger) Archives() (list []Archive) {
+	value, _ := l.Setting(askedName)
+	asked := (&fields{rest: value}).number()
 	for _, s := range l.Settings(archivePrefix) {
 		a := Archive{Folder: strings.TrimPrefix(s.Name, archivePrefix), Cleared: (&fields{rest: s.Value}).number()}
 		if value, tried := l.Setting(remainsPrefix + a.Folder); tried {
 			_ = decode(value, &a.Left) // without it, the folder is tried again
 		}
+		if a.Left.Asked != asked {
+			a.Left = Remains{Clean: a.Left.Clean, Asked: asked}
+		}
 		list = append(list, a)
 	}
 	return list
+}
+
+// RetryErasures gives the settings that void the failures of earlier tries, and from version 4 of those under way.
+func (l *Ledger) RetryErasures() (settings []Setting) {
+	for _, a := range l.Archives() {
+		if l.Version() >= member.Version4 {
+			return []Setting{{Name: askedName, Value: appendNumbers(nil, rand.Uint64())}}
+		} else if a.Left.Reason != "" {
+			settings = append(settings, Remains{Clean: a.Left.Clean}.Setting(a.Folder))
+		}
+	}
+	return settings
 }

@@ -35,7 +35,7 @@ func (n *node) routes() http.Handler {
 		Coordinator: n.demand, Sources: n.probePool(), List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster:  roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied}),
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
-		UnlistedFolder: n.archive.Unlisted, Archive: n.archive, Notes: n.copies.Provenance,
+		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Notes: n.copies.Provenance,
 		Present: n.present, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: n.acceptLoss,
 	})
 	n.spawn(operators.KeepRestrictions)

@@ -84,6 +84,7 @@ type Config struct {
 	Scratch     string // a folder in which to unpack a backup
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
+	TryArchive     func(context.Context) error
 	// SourcePrefixes is where a title token may import from.
 	SourcePrefixes source.Prefixes
 	// RememberDeletions gives the ledger the deletions and revisions that only this node's disk still knows of.

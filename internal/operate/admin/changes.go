@@ -177,7 +177,7 @@ func (h *Handler) findWholeTitle(ctx context.Context, id string) (*media.Title, 
 func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Command) error {
 	asked := media.TitleID(id)
 	if len(cmd.Delete) == 0 {
-		h.retryErasures(cmd)
+		cmd.Settings = append(cmd.Settings, h.Ledger.RetryErasures()...)
 	}
 	title, known, err := h.lookUp(asked)
 	if !known && err == nil {

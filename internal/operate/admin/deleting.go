@@ -14,7 +14,15 @@ func (h *Handler) deletions(r *http.Request) (any, error) {
 	if err := h.current(r.Context()); err != nil {
 		return nil, err
 	}
-	left, err := h.deleting()
+	own := h.unlistedFolder()
+	left, err := h.deleting(own)
+	if own != nil && left != nil && !left.Working && r.Method == http.MethodGet { // a wait would end on a fault that may be over
+		own.Left.Reason = ""
+		if fault := h.TryArchive(r.Context()); fault != nil {
+			own.Left.Reason = fault.Error()
+		}
+		left, err = h.deleting(own)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -23,8 +31,15 @@ func (h *Handler) deletions(r *http.Request) (any, error) {
 	return left, err
 }
 
-// deleting says what is left of the titles that were deleted, or nil if nothing is.
-func (h *Handler) deleting() (*api.Deleting, error) {
+func (h *Handler) unlistedFolder() *ledger.Archive {
+	if h.UnlistedFolder == nil {
+		return nil
+	}
+	return h.UnlistedFolder()
+}
+
+// deleting says what is left of the titles that were deleted, or nil if nothing is. Own is the unlisted folder, if any.
+func (h *Handler) deleting(own *ledger.Archive) (*api.Deleting, error) {
 	deletions, erasing := h.Ledger.Deletions(), h.Ledger.Erasing()
 	left, cleared := &api.Deleting{Nodes: []string{}}, deletions
 	for _, m := range h.Consensus.Members() {
@@ -33,11 +48,9 @@ func (h *Handler) deleting() (*api.Deleting, error) {
 		}
 	}
 	folders := h.Ledger.Archives()
-	if h.UnlistedFolder != nil {
-		if own := h.UnlistedFolder(); own != nil {
-			own.Left.Through = deletions
-			folders = append(folders, *own)
-		}
+	if own != nil {
+		own.Left.Through = deletions
+		folders = append(folders, *own)
 	}
 	left.Working = len(left.Nodes)+len(erasing) > 0
 	var stuck []media.TitleID
@@ -52,6 +65,7 @@ func (h *Handler) deleting() (*api.Deleting, error) {
 			left.Working = true
 			continue
 		}
+		left.Working = left.Working || a.Left.Early
 		remains := api.Leftover{Folder: a.Folder, Objects: a.Left.Objects, Reason: a.Left.Reason}
 		for _, id := range a.Left.Titles {
 			remains.Revisions = append(remains.Revisions, id.Exact())
@@ -67,13 +81,4 @@ func (h *Handler) deleting() (*api.Deleting, error) {
 			left.Revisions++
 		}
 	})
-}
-
-// retryErasures has a deletion forget why earlier ones failed, so that they are tried again at once.
-func (h *Handler) retryErasures(cmd *ledger.Command) {
-	for _, a := range h.Ledger.Archives() {
-		if a.Left.Reason != "" {
-			cmd.Settings = append(cmd.Settings, ledger.Remains{Clean: a.Left.Clean}.Setting(a.Folder))
-		}
-	}
 }

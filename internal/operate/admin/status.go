@@ -97,7 +97,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	reply.Apart = slices.DeleteFunc(process.Apart, func(id string) bool {
 		return slices.ContainsFunc(reply.Nodes, func(n api.Node) bool { return n.ID == id && n.Up })
 	})
-	if reply.Deleting, err = h.deleting(); err != nil {
+	if reply.Deleting, err = h.deleting(h.unlistedFolder()); err != nil {
 		return nil, err
 	}
 	for _, f := range h.lostWithDeletions() {

@@ -39,6 +39,7 @@ func TestArchive(t *testing.T) {
 		"lost holders need no encode":             lostHoldersNeedNoEncode,
 		"a silent bucket calls for an encode":     silentBucket,
 		"deletion reaches the bucket":             deletionReachesTheBucket,
+		"a failure says when its try began":       failureSaysWhenItBegan,
 		"a missing bucket holds nothing up":       missingBucket,
 		"a backup's folder may be another's":      borrowedFolders,
 		"survivors outlive a lost object":         survivorsOutliveLostObjects,
@@ -512,6 +513,25 @@ func suspendedVersioning(t *testing.T, c archived) {
 	c.deleteTitle()
 	require.Eventually(t, func() bool { return c.cleared() || c.Ledger.Archives()[0].Left.Reason != "" }, patience, poll)
 	require.Contains(t, c.Ledger.Archives()[0].Left.Reason, "may keep old versions")
+}
+
+func failureSaysWhenItBegan(t *testing.T, c archived) {
+	awaitFailure := func(early bool) {
+		require.Eventually(t, func() bool {
+			left := c.Ledger.Archives()[0].Left
+			return left.Holds(1) && left.Early == early
+		}, patience, poll)
+	}
+	c.Apply(ledger.Command{Version: member.Newest})
+	c.stops[1]() // not the keeper
+	c.bucket.Fail(buckettest.Denying)
+	c.deleteTitle()
+	awaitFailure(true)
+	c.Restart(1, c.Node(1).Disk)
+	c.start(1)
+	awaitFailure(false)
+	c.Apply(ledger.Command{Settings: c.Ledger.RetryErasures()})
+	awaitFailure(false)
 }
 
 func versionlessBucket(t *testing.T, c archived) {

@@ -84,7 +84,8 @@ func (s *Service) eraseArchived(ctx context.Context, pic *picture, a ledger.Arch
 	if settled <= done {
 		done = max(done, e.begun)
 	}
-	if done >= deletions || a.Left.Holds(deletions) && time.Now().Before(e.retryAt) {
+	early := settled < deletions
+	if done >= deletions || a.Left.Holds(deletions) && (early || !a.Left.Early) && time.Now().Before(e.retryAt) {
 		return nil
 	}
 	erasures, err := s.erasuresSince(done, a.Folder)
@@ -103,7 +104,8 @@ func (s *Service) eraseArchived(ctx context.Context, pic *picture, a ledger.Arch
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if left.Through, left.Clean = deletions, a.Clean(); left.Reason != "" {
+	if left.Through, left.Clean, left.Asked = deletions, a.Clean(), a.Left.Asked; left.Reason != "" {
+		left.Early = early
 		e.retryAt = time.Now().Add(retryShare * max(s.cfg.Poll, time.Since(began)))
 		if left.Reason != a.Left.Reason {
 			s.log.Error("deleted titles are left in the archive", "folder", a.Folder, "objects", left.Objects, "reason", left.Reason)
