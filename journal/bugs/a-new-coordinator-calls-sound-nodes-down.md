@@ -1,11 +1,13 @@
-# A new coordinator calls sound nodes down
+# A new coordinator called sound nodes down
 
-**Still open.** Confirmed by a model's reading of the code, and by a unit test.
+**Found by** a model. Confirmed by a reading of the code, and by a unit test.
 
-**How it shows.** Just after an election, the status calls sound nodes down, and `partial` is empty.
+**How it showed.** Just after an election, the status called sound nodes down, and `partial` was empty.
 
-**Cause.** The overview lists a member that has yet to report in this epoch as down, without asking `Queue.Informed`.
+**Cause.** The overview listed a member that had yet to report in this epoch as down, without asking `Queue.Informed`.
 
-**Not tried.** Refusing the overview until then would set `partial`. But `wick restart` refuses to begin on a partial status, so that needs tests with real elections.
+**Fix.** The coordinator answers once every member has reported, or has had 600 ms for it. To refuse until then would have set `partial`, on which `wick restart` gives up.
 
 **Test.** `TestANewCoordinatorCallsNoNodeDownBeforeItCanHaveReported`.
+
+**Cost.** A status that is asked for just after an election takes up to 600 ms longer.

@@ -14,10 +14,12 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
+	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 var errNotCoordinator = errors.New("this node is not the coordinator")
@@ -70,7 +72,7 @@ func New(config Config) *Coordinator {
 	c := &Coordinator{Config: config, metrics: newMetrics(config.Metrics, config.StaleEpoch)}
 	c.Net.Handle(peer.Uplink, c.receive)
 	peer.HandleCall(c.Net, wire.OverviewPath, func(ctx context.Context, _ member.ID, _ struct{}) (wire.Overview, error) {
-		return inspect(ctx, c, (*term).overview)
+		return c.informedOverview(ctx)
 	})
 	peer.HandleCall(c.Net, wire.JobsPath, func(ctx context.Context, _ member.ID, id media.TitleID) ([]wire.JobState, error) {
 		return inspect(ctx, c, func(t *term, _ time.Time) []wire.JobState { return t.queue.Jobs(id) })
@@ -114,6 +116,26 @@ func (c *Coordinator) receive(from member.ID, data []byte) {
 	}
 	if t.inbox.Put(now, from, &m) {
 		t.wake()
+	}
+}
+
+// informedOverview waits until every live node has had time to report, since one that has not would show as down.
+func (c *Coordinator) informedOverview(ctx context.Context) (wire.Overview, error) {
+	for {
+		o, err := inspect(ctx, c, func(t *term, now time.Time) *wire.Overview {
+			if !t.queue.Informed(now) {
+				return nil
+			}
+			return new(t.overview(now))
+		})
+		switch {
+		case err != nil:
+			return wire.Overview{}, err
+		case o != nil:
+			return *o, nil
+		case !sleep.For(ctx, queue.TickEvery):
+			return wire.Overview{}, ctx.Err()
+		}
 	}
 }
 

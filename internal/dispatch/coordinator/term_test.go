@@ -1,15 +1,17 @@
 package coordinator
 
 import (
+	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 type threeMembers struct{ Consensus }
@@ -17,13 +19,38 @@ type threeMembers struct{ Consensus }
 func (threeMembers) Members() []member.Member { return []member.Member{{ID: 1}, {ID: 2}, {ID: 3}} }
 
 func TestANewCoordinatorCallsNoNodeDownBeforeItCanHaveReported(t *testing.T) {
-	elected := time.Unix(1000, 0)
-	fresh := &term{
-		Coordinator: &Coordinator{Config: Config{Self: 1, Consensus: threeMembers{}}},
-		queue:       queue.New(elected, queue.Config{Self: 1, Epoch: 2, Policy: queue.DefaultPolicy()}),
+	for _, live := range [][]member.ID{{1, 2, 3}, {1, 2}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &Coordinator{Config: Config{Self: 1, Consensus: threeMembers{}}}
+			fresh := &term{
+				Coordinator: c, ctx: t.Context(), events: make(chan func(time.Time)),
+				queue: queue.New(time.Now(), queue.Config{Self: 1, Epoch: 2, Policy: queue.DefaultPolicy()}),
+			}
+			fresh.queue.SetMembers(c.Consensus.Members())
+			c.term.Store(fresh)
+			go func() {
+				for reportsCome := time.After(300 * time.Millisecond); t.Context().Err() == nil; {
+					select {
+					case event := <-fresh.events:
+						event(time.Now())
+					case now := <-reportsCome:
+						for _, id := range live {
+							fresh.queue.Take(now, inbox.Round{Reports: []inbox.Report{{Report: &wire.Report{Slots: 1}, From: id, At: now}}})
+						}
+					case <-t.Context().Done():
+					}
+				}
+			}()
+
+			asked := time.Now()
+			o, err := c.informedOverview(t.Context())
+			require.NoError(t, err)
+			require.Less(t, time.Since(asked), time.Second)
+			require.Len(t, o.Nodes, 3)
+			for _, n := range o.Nodes {
+				require.Equal(t, slices.Contains(live, n.ID), n.Up, n.ID)
+				require.Equal(t, n.Up, o.View.Up.Has(n.ID), n.ID)
+			}
+		})
 	}
-	fresh.queue.SetMembers(fresh.Consensus.Members())
-	require.False(t, fresh.queue.Informed(elected))
-	nodes := fresh.overview(elected).Nodes
-	known.Bug(t, func(t require.TestingT) { require.NotContains(t, nodes, wire.NodeState{ID: 2, Up: false}) })
 }
