@@ -6,6 +6,8 @@
 
 **Not fixed.** A host that is merely slow looks like one that has just died, and the viewer gets nothing until the segment is saved. To wait longer would give up P3 and P5 for it. Prewarm does wait.
 
-**Repair mends it** at the next survey, though no node comes or goes: `TestCopiesOnOneHostSpreadThoughNoNodeComesOrGoes`. Surveys are 30 s apart, and a minute for every 3,600 copies on a larger disk. To tell the holder at once was not tried.
+**Repair mends it** at the next survey, though no node comes or goes: `TestCopiesOnOneHostSpreadThoughNoNodeComesOrGoes`. Surveys are 30 s apart, and a minute for every 3,600 copies on a larger disk.
+
+**Now sooner.** A holder remembers up to 4,096 copies that it stored for viewers, looks up each one's record within half a second, and moves it if the other is on the same host. It tries again at least every 7.5 s, plus the time that a try takes (`TestAViewersCopiesOnOneHostSpreadWithoutASurvey`). That costs a lookup or two for each copy. To watch every record of the ledger instead would have cost every node a lookup for each save.
 
 **Test.** `TestAViewersCopiesShareNoHostWhileAnotherIsLiveButTakesNone` is expected to fail.

@@ -58,9 +58,19 @@ func (s *Service) hold(ctx context.Context, c disk.Copy, body []byte, p media.Pr
 	})
 	if err == nil && !p.Background() {
 		s.growth.add(len(body))
+		select {
+		case s.fresh <- c:
+		default:
+		}
 	}
 	return receipt, err
 }
+
+// MaxFresh is how many copies wait in Fresh. Surveys find the rest.
+const MaxFresh = 4096
+
+// Fresh gives the copies that this node has stored for viewers, whose saves may have settled for one host.
+func (s *Service) Fresh() <-chan disk.Copy { return s.fresh }
 
 func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error) {
 	h := &s.holding

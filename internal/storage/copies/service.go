@@ -78,6 +78,7 @@ type Service struct {
 	shunned    shunned
 	traffic    *traffic
 	growth     growth
+	fresh      chan disk.Copy
 	puts, gets *hedger // by how long a copy takes to store, and a holder to begin its answer
 }
 
@@ -94,6 +95,7 @@ func New(cfg Config) *Service {
 		crowds:  newCrowds(),
 		traffic: newTraffic(),
 		growth:  growth{at: time.Now()},
+		fresh:   make(chan disk.Copy, MaxFresh),
 		puts:    newHedger(0),
 		gets:    newHedger(readPatience),
 	}

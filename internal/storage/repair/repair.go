@@ -157,7 +157,7 @@ func (s *Service) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	for _, part := range []func(context.Context){
-		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.eraseDeleted,
+		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.eraseDeleted, s.spreadFresh,
 		s.makeRoom, s.tendArchive, s.scrubArchive, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
 		parts.Go(func() { part(ctx) })
@@ -200,13 +200,18 @@ func (s *Service) Run(ctx context.Context) {
 			retry = s.cfg.Poll
 			rest.Reset(retry)
 		case v.tasks.Load() > 0 || s.lost.Load() > 0 || absent > 0 || pic.short || !complete:
-			retry = min(2*retry, restPolls*s.cfg.Poll/4)
+			retry = s.backOff(retry)
 			rest.Reset(max(retry, s.cfg.Poll*time.Duration(lookups/retryLookups)))
 		default:
 			rest.Reset(s.restAfter(lookups))
 		}
 		sleep.For(ctx, s.cfg.Poll) // lets this node's replica apply the moves
 	}
+}
+
+// backOff is the next wait after a try that mended nothing.
+func (s *Service) backOff(last time.Duration) time.Duration {
+	return min(2*last, restPolls*s.cfg.Poll/4)
 }
 
 // restAfter is the time between surveys of some cost, when all is well.

@@ -281,6 +281,24 @@ func TestCopiesOnOneHostSpreadThoughNoNodeComesOrGoes(t *testing.T) {
 	}
 }
 
+func TestAViewersCopiesOnOneHostSpreadWithoutASurvey(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "a", "b")
+	c.tune = func(cfg *repair.Config) { cfg.Poll, cfg.SweepAfter = patience/50, time.Hour } // so surveys are further apart than patience
+	c.Node(1).Store.Recount(0)
+	c.start(1)
+	require.Eventually(t, func() bool { return c.Node(1).Store.Health().Stored == c.Ledger.Held(1)*size }, patience, poll, "the first survey ends")
+
+	s := copiestest.NewSegment(len(c.segments), size)
+	c.Peers.Partition(3)
+	claim, err := c.Node(2).Save(t.Context(), s.Key, s.Body, media.Playback, member.None)
+	require.NoError(t, err)
+	require.Equal(t, ledger.Accepted, c.Claim(s, claim.Receipts))
+	c.segments = append(c.segments, s)
+	c.Peers.Heal()
+	c.awaitHealth()
+}
+
 func TestDrainingEmptiesNodes(t *testing.T) {
 	c := newCluster(t, "a", "b", "c", "d")
 	c.startAll()

@@ -1,0 +1,51 @@
+package repair
+
+import (
+	"context"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/storage/copies"
+	"github.com/wick-cluster/wick/internal/storage/disk"
+)
+
+// spreadFresh parts the copies that a viewer's save has left on one host. A survey would too, but on a
+// large disk the next one is hours away.
+func (s *Service) spreadFresh(ctx context.Context) {
+	fresh := map[disk.Copy]time.Time{}
+	for rest := s.cfg.Poll; sleep.For(ctx, rest); {
+		for arrivals := s.cfg.Copies.Fresh(); len(arrivals) > 0 && len(fresh) < copies.MaxFresh; {
+			fresh[<-arrivals] = time.Now()
+		}
+		pic := s.picture.Load()
+		if pic == nil {
+			continue
+		}
+		tasks, before := s.toSpread(pic, fresh), rest
+		if rest = s.cfg.Poll; len(tasks) == 0 {
+			continue
+		}
+		r := s.newRound(pic)
+		r.run(ctx, ctx, func() {
+			for _, t := range tasks {
+				r.submit(ctx, t)
+			}
+		})
+		if r.mended.Load() == 0 {
+			rest = s.backOff(before)
+		}
+	}
+}
+
+// toSpread also forgets the copies that are where they should be, or that no record has come to name.
+func (s *Service) toSpread(pic *picture, fresh map[disk.Copy]time.Time) (tasks []task) {
+	for c, stored := range fresh {
+		record, mine, _ := s.cfg.Copies.Owes(c) // a survey reports a ledger that can't be read
+		if d := pic.judge(record.Holders, true); mine && d.action == spread {
+			tasks = append(tasks, task{Copy: c, duty: d})
+		} else if mine || time.Since(stored) > s.cfg.SweepAfter {
+			delete(fresh, c)
+		}
+	}
+	return tasks
+}
