@@ -16,5 +16,6 @@
 - **Figures:** Four clusters at once on eight cores. Afterwards 45 runs of that test and 15 of `TestFollowerThatLosesPackets` all passed. The slowest of 1,200 cold starts took 1.38 s, and no healthy node went more than 0.92 s without a coordinator, of the 1.3 s allowed. Before, the slowest of 280 took 1.88 s, beside other work. While other work filled the cores, runs failed both before and after.
 - **Wrong guess:** that a copy or a detour between healthy nodes went through the lossy one. No trace of a slow start showed that.
 - **Left:** On starved cores the jurors are slow to each other too, so the verdict comes late and a node can still turn unready. The lossy node's own starts are as before.
-- **A regression, still open:** An independent test of the core, by a model, put two followers of five behind a link that lost 25 to 40% of its packets. As half of the jury they ousted a sound coordinator once in 70 to 100 s, in 5 of 6 runs, and in none of 6 before this fix. The rule stays, since a needless election costs about a second, and the old bug refused starts (`TestTwoJurorsBehindOneLossyLinkOustNoSoundLeader`).
+- **A regression, partly mended:** An independent test of the core, by a model, put two followers of five behind a link that lost 25 to 40% of its packets. As half of the jury they ousted a sound coordinator once in 70 to 100 s, in 5 of 6 runs, and in none of 6 before this fix. Half of the jury now counts only if it is not all on one host, or is on the leader's (`TestTwoJurorsOnOneLossyHostOustNoSoundLeader`). Where each node has a host of its own, as in `TestCoordinatorThatHalfWorks`, nothing changes.
+- **What is left of it:** Two hosts behind one lossy link still oust a sound leader (`TestTwoJurorsBehindOneLossyLinkOustNoSoundLeader`). Their pings show the same as in `TestALeaderThatHalfOfItsJuryCannotReachGivesWay`, where the leader must go, so no rule that decides by 600 ms passes both. No attempt was made to judge by a longer history. A needless election costs about a second, and the old bug refused starts.
 - **On the way:** The new timing led two of the simulation's 3,000 seeds to old mistakes. A gate that was given several events at once could both cancel a task and start it, which no real worker does to it (`TestATaskThatEndsBeforeItsPaceIsTakenGetsNone`). And the referee took a start that waited in line for one that had its slot, because an attempt 12 s earlier had had one.

@@ -220,10 +220,14 @@ func (r *replica) judge() {
 		return
 	}
 	size, prompt, complaining, since := len(j.jurors)+1, 1, 1, r.now
+	// Jurors who share a host share a link, whose trouble looks just like the leader's.
+	host := r.membership().host
+	independent := host(r.self) == host(j.defendant.id)
 	for _, p := range j.jurors {
 		if p.slowest() < wait/worseBy {
 			if prompt++; p.stands(r.now) {
 				complaining, since = complaining+1, earliest(since, p.first)
+				independent = independent || host(p.id) != host(r.self)
 			}
 		}
 	}
@@ -232,9 +236,9 @@ func (r *replica) judge() {
 	}
 	j.own.renew(r.now)
 	// A node that has given the leader up as silent is in an election already. It can't win that while other
-	// jurors are content, so once a detour has had its time, half of the jury will do.
+	// jurors are content, so once a detour has had its time, half of the jury will do, unless it is all behind one link.
 	known, _ := r.Leader()
-	stranded := wait>>r.ousting.inVain >= strandedAfter && complaining < prompt && complaining >= max(2, (size+1)/2)
+	stranded := wait>>r.ousting.inVain >= strandedAfter && complaining < prompt && complaining >= max(2, (size+1)/2) && (independent || complaining > size/2)
 	if id := j.defendant.id; stranded || known != member.None && complaining > size/2 && r.now.Sub(earliest(since, j.own.first)) >= silence-late {
 		r.log.Warn("ousting a leader that answers late", "leader", id, "epoch", j.term, "wait", wait, "complaints", complaining)
 		r.metrics.oustings.Inc()

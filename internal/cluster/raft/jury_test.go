@@ -258,3 +258,23 @@ func TestTwoJurorsBehindOneLossyLinkOustNoSoundLeader(t *testing.T) {
 		known.Bug(t, func(t require.TestingT) { require.Zero(t, s.oustings()) })
 	})
 }
+
+func TestTwoJurorsOnOneLossyHostOustNoSoundLeader(t *testing.T) {
+	simulateOf(t, 1, []member.ID{1, 2, 26, 27, 51}, func(s *sim) {
+		s.start(s.all()...)
+		s.converge()
+		leader := s.commit(1)
+		time.Sleep(2 * memory)
+		far, end := s.beside(1), time.Now().Add(memory)
+		if slices.Contains(far, leader) {
+			far = s.beside(26)
+		}
+		s.net.change(func() {
+			s.net.holdUp = func(from, to member.ID) time.Duration {
+				return map[bool]time.Duration{true: max(0, time.Until(end))}[from == leader && slices.Contains(far, to)]
+			}
+		})
+		time.Sleep(memory)
+		require.Zero(t, s.oustings())
+	})
+}

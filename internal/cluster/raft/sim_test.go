@@ -68,6 +68,14 @@ type simNode struct {
 
 // simulate founds a cluster of the given size without starting it. Set WICK_TEST_LOG to see its logs.
 func simulate(t *testing.T, seed uint64, size int, test func(s *sim)) {
+	var ids []member.ID
+	for id := range member.ID(size) {
+		ids = append(ids, id+1)
+	}
+	simulateOf(t, seed, ids, test)
+}
+
+func simulateOf(t *testing.T, seed uint64, ids []member.ID, test func(s *sim)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &sim{
 			t: t, rng: rand.New(rand.NewPCG(seed, 1)), history: &history{}, limits: simLimits,
@@ -77,8 +85,8 @@ func simulate(t *testing.T, seed uint64, size int, test func(s *sim)) {
 				ends: map[member.ID]*simEnd{}, links: map[[2]member.ID]*simLink{}, sent: map[member.ID]traffic{},
 			},
 		}
-		for range size {
-			s.members = append(s.members, simMember(member.ID(len(s.members)+1)))
+		for _, id := range ids {
+			s.members = append(s.members, simMember(id))
 		}
 		for _, m := range s.members {
 			s.wipe(m.ID)
