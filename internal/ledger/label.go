@@ -11,6 +11,13 @@ import (
 // touch, and then one that holds wherever the source lies, once that has been read through.
 type Label string
 
+// Object is a segment that was found in the archive, with the record that leads to it.
+type Object struct {
+	Adoption
+	Label   Label // releases up to 0.3 wrote none
+	Written int64 // by the archive's clock, in Unix seconds
+}
+
 // LabelOf gives the label of a plan's segments.
 func LabelOf(p media.Plan) Label {
 	label := PlanDigest(p)

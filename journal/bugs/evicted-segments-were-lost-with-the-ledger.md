@@ -14,5 +14,12 @@ One label for each title in a folder would save requests, but would vouch for ob
 
 To take no object without a label was tried too. The case that first showed the bug then lost all its segments again, since its mock of a bucket keeps no metadata. So would a cluster whose objects are from 0.3.
 
+## Objects without a label
+These were still judged by their folder alone, so a recovery with a backup from after a return to snapshots could mix two cuts. But a backup has a record of everything that its own ledger had evicted. An object that is older than the backup, and has no record in it, is therefore from a ledger that was rolled back.
+
+- **Fix:** A backup names a time that the bucket's own clock had reached, which the node knows from reading its probe back. An object without a label is taken only if it is no older. No node's clock takes part.
+- **Test:** `TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia`, whose bucket now has times, `TestABackupHasTheBucketsTimeUnlessAnEarlierReleaseMayReadIt` and `TestArchive/a_listing_gives_every_record`.
+- **Cost:** One field in a backup of version 4. Such an older object is passed over even if its media was the same. It stays in the bucket, and its segment is encoded again.
+
 ## Still open
-An object without a label is still judged by its folder, as in the first fix, with that fix's gaps. It can mix two cuts: `TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia`. A label in an object of its own would cover stores without metadata, and was not tried. Nothing can label what 0.3 wrote.
+The time is missing in a backup from 0.3, or from a node that had not read the bucket since it started: `TestABackupThatLacksTheBucketsTimeTakesNoUnlabelledObjectOfTheLostMedia`. It proves nothing if the backup is from before the return, since the other media's objects are then newer too. In those cases the backup and the bucket look exactly as they do when the object is right, and to refuse it loses a saved segment whose source may be gone. Only an encode could tell the two apart, and that was not tried. Nor was a label in an object of its own, which would cover stores without metadata, but nothing that 0.3 wrote.

@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -19,6 +20,7 @@ import (
 
 // sendBackup streams the ledger as of some moment after the request arrived.
 func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
+	clock := h.Archive.Clock() // before the ledger catches up, so that it has all that was evicted by then
 	err := h.authorizeAfresh(r)
 	if err == nil {
 		err = h.refuseInDraft("makes no backup")
@@ -27,7 +29,11 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, r, err)
 		return
 	}
-	snapshot, err := h.Ledger.Backup(h.origin(), h.backupKey().Seal)
+	origin := h.origin()
+	if h.Ledger.Version() >= member.Version4 {
+		origin.After = clock
+	}
+	snapshot, err := h.Ledger.Backup(origin, h.backupKey().Seal)
 	if err != nil {
 		h.refuse(w, r, err)
 		return

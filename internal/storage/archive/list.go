@@ -22,9 +22,8 @@ const (
 	looksAtOnce = 64
 )
 
-// List visits the wanted segments in a folder, each with the record that leads to it and its label,
-// until visit returns false. Releases up to 0.3 wrote no labels.
-func (a *Archive) List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Adoption, ledger.Label) bool) (err error) {
+// List visits the wanted segments in a folder, until visit returns false.
+func (a *Archive) List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Object) bool) (err error) {
 	v, end := a.visit(ctx, folder)
 	defer end()
 	var pending []disk.Copy
@@ -45,7 +44,7 @@ func (a *Archive) List(ctx context.Context, folder ledger.Archive, wanted func(m
 }
 
 // describe visits those of some objects that are still there.
-func (v *visit) describe(copies []disk.Copy, visit func(ledger.Adoption, ledger.Label) bool) (more bool, _ error) {
+func (v *visit) describe(copies []disk.Copy, visit func(ledger.Object) bool) (more bool, _ error) {
 	objects := make([]minio.ObjectInfo, len(copies))
 	var looks errgroup.Group
 	for i, c := range copies {
@@ -65,7 +64,8 @@ func (v *visit) describe(copies []disk.Copy, visit func(ledger.Adoption, ledger.
 			continue
 		}
 		record := ledger.Record{Digest: copies[i].Digest, Size: uint32(object.Size), Facts: ledger.Facts{Archived: true}}
-		if !visit(ledger.Adoption{Key: copies[i].Key, Record: record}, ledger.Label(object.UserMetadata[labelField])) {
+		adoption := ledger.Adoption{Key: copies[i].Key, Record: record}
+		if !visit(ledger.Object{Adoption: adoption, Label: ledger.Label(object.UserMetadata[labelField]), Written: max(0, object.LastModified.Unix())}) {
 			return false, err
 		}
 	}

@@ -105,6 +105,7 @@ func (a *Archive) download(ctx context.Context, location string, digest media.Di
 		return nil, err
 	}
 	defer object.Close()
+	a.clock.Store(max(a.clock.Load(), info.LastModified.Unix()))
 	if info.Size != int64(size) {
 		return nil, disk.ErrCorrupt
 	}

@@ -568,10 +568,14 @@ func fetch(ctx context.Context, n *copiestest.Node, key media.Key, r ledger.Reco
 func listingGivesRecords(t *testing.T, c archived) {
 	c.evictAll()
 	listed := map[media.Key]ledger.Record{}
-	require.NoError(t, c.Node(1).Archive.List(t.Context(), c.Ledger.Archives()[0], func(media.Key) bool { return true }, func(a ledger.Adoption, label ledger.Label) bool {
+	require.NoError(t, c.Node(1).Archive.List(t.Context(), c.Ledger.Archives()[0], func(media.Key) bool { return true }, func(a ledger.Object) bool {
 		title, _, err := c.Ledger.Title(a.Key.Title)
 		require.NoError(t, err)
-		require.Equal(t, ledger.LabelOf(title.Plan), label)
+		require.Equal(t, ledger.LabelOf(title.Plan), a.Label)
+		_, err = c.Node(1).Archive.Get(t.Context(), disk.Copy{Key: a.Key, Digest: a.Record.Digest}, size, nil)
+		require.NoError(t, err)
+		require.Positive(t, a.Written)
+		require.GreaterOrEqual(t, c.Node(1).Archive.Clock(), a.Written, "a read shows how far the bucket's clock has come")
 		listed[a.Key] = a.Record
 		return true
 	}))

@@ -14,7 +14,9 @@ import (
 type Archive interface {
 	// Folders lists those of all the cluster's histories, in the present location.
 	Folders(context.Context) ([]string, error)
-	List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Adoption, ledger.Label) bool) error
+	List(ctx context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Object) bool) error
+	// Clock is a time that the archive's own clock has reached, in Unix seconds, or zero.
+	Clock() int64
 }
 
 // Evicted records the segments that a ledger of this cluster saved and evicted, and that neither the backup nor
@@ -40,28 +42,30 @@ func (m *Merge) Evicted(ctx context.Context, archive Archive) (found int, _ erro
 
 func (m *Merge) search(ctx context.Context, archive Archive, folder ledger.Archive) error {
 	return m.adopt(func(visit func(ledger.Adoption) bool) (err error) {
-		listErr := archive.List(ctx, folder, m.lacks, func(a ledger.Adoption, label ledger.Label) bool {
+		listErr := archive.List(ctx, folder, m.lacks, func(o ledger.Object) bool {
 			var title *media.Title
-			if title, _, err = m.live.Title(a.Key.Title); title == nil || !m.fits(title, label, folder) {
+			if title, _, err = m.live.Title(o.Key.Title); title == nil || !m.fits(title, o, folder) {
 				return err == nil
 			}
 			err = m.borrow(folder) // a folder that gave nothing leaves no trace
-			return err == nil && visit(a)
+			return err == nil && visit(o.Adoption)
 		})
 		return errors.Join(err, listErr)
 	})
 }
 
 // fits judges an object that has no label, from release 0.3 or in a store that keeps no metadata, by its place:
-// it must be of a title of the backup, in the folder of the backup's history. A backup that this history has
-// seen may be from after a return to snapshots, which gave the same ids to other media.
-func (m *Merge) fits(title *media.Title, label ledger.Label, folder ledger.Archive) bool {
-	if label != "" {
-		return label.Matches(ledger.LabelOf(title.Plan))
+// it must be of a title of the backup, in the folder of the backup's history. That folder also has what was
+// evicted before a return to snapshots, which may have given the same ids to other media. A backup has a record
+// of all that its own ledger had evicted, so an object that is older and has none is from before such a return.
+// And a backup that this history has seen may be from after one, whether or not it says how old it is.
+func (m *Merge) fits(title *media.Title, o ledger.Object, folder ledger.Archive) bool {
+	if o.Label != "" {
+		return o.Label.Matches(ledger.LabelOf(title.Plan))
 	}
 	origin, named, _ := m.backup.Origin() // a failed read counts as no
 	kept, known, _ := m.backup.Title(title.ID)
-	return named && m.Own && (!m.Seen || origin.History != m.into.Origin.History) &&
+	return named && m.Own && o.Written >= origin.After && (!m.Seen || origin.History != m.into.Origin.History) &&
 		strings.HasSuffix(folder.Folder, "-"+origin.History.String()+"/") && known && kept.Plan.Difference(&title.Plan) == ""
 }
 

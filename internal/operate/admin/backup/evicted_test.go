@@ -17,20 +17,23 @@ import (
 var evicted = ledger.Record{Digest: media.Sum([]byte("evicted")), Size: 7, Facts: ledger.Facts{Archived: true}}
 
 // bucket has the labels of segments, by folder. Its present location is "s3://new/".
+// It wrote each segment at the time that is its index.
 type bucket map[string]map[media.Key]ledger.Label
 
 func (b bucket) Folders(context.Context) ([]string, error) {
 	return slices.DeleteFunc(slices.Collect(maps.Keys(b)), func(folder string) bool { return folder[:9] != "s3://new/" }), nil
 }
 
-func (b bucket) List(_ context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Adoption, ledger.Label) bool) error {
+func (b bucket) List(_ context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Object) bool) error {
 	for key, label := range b[folder.Folder] {
 		if wanted(key) {
-			visit(ledger.Adoption{Key: key, Record: evicted}, label)
+			visit(ledger.Object{Adoption: ledger.Adoption{Key: key, Record: evicted}, Label: label, Written: int64(key.Index)})
 		}
 	}
 	return nil
 }
+
+func (bucket) Clock() int64 { return 0 }
 
 func (c cluster) folder() string { return "s3://new/1-" + c.origin.History.String() + "/" }
 
@@ -119,6 +122,16 @@ func TestSegmentsThatAnEarlierReleaseEvictedAfterTheBackupAreFound(t *testing.T)
 }
 
 func TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia(t *testing.T) {
+	back, _ := twoCuts(t)
+	back.origin.After = 2
+	b := bucket{back.folder(): {{Title: "a", Index: 1}: ""}}
+	require.Zero(t, back.finds(t, b, back.backUp(t)))
+	require.Zero(t, back.recovered(t, nil).finds(t, b, back.backUp(t)))
+	b[back.folder()][media.Key{Title: "a", Index: 2}] = ""
+	require.Equal(t, 1, back.recovered(t, nil).finds(t, b, back.backUp(t)), "what was evicted after the backup")
+}
+
+func TestABackupThatLacksTheBucketsTimeTakesNoUnlabelledObjectOfTheLostMedia(t *testing.T) {
 	back, _ := twoCuts(t)
 	b := bucket{back.folder(): {{Title: "a", Index: 1}: ""}}
 	require.Zero(t, back.finds(t, b, back.backUp(t)))
