@@ -17,6 +17,8 @@ type listing struct {
 	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
 	// Asked has, from version 4, the places of the values that were asked for before they were decided.
 	Asked Decisions `cbor:"5,keyasint,omitzero"`
+	// Quotes is kept from version 4.
+	Quotes Quotes `cbor:"6,keyasint,omitzero"`
 }
 
 var firstListing = listing{Revision: 1}

@@ -136,6 +136,7 @@ type Standing struct {
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
 	Asked     Decisions // the same, each placed where it was asked for
+	Quotes    Quotes
 	// Availability is the title's, or what it will have once it is imported.
 	Availability media.Availability
 
@@ -164,7 +165,7 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 	if err != nil {
 		return s, err
 	}
-	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Asked: listed.asked(), Availability: listed.Availability}
+	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Asked: listed.asked(), Quotes: listed.Quotes, Availability: listed.Availability}
 	if s.spent, err = spentOf(db, id); err != nil {
 		return s, err
 	}

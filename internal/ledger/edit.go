@@ -22,6 +22,8 @@ type Edit struct {
 	Media media.TitleID `cbor:"7,keyasint,omitempty"`
 	// Ahead lets the title be one that was never imported. It then gets the availability when it is.
 	Ahead bool `cbor:"8,keyasint,omitempty"`
+	// Quotes says which of the values come from a disk's note.
+	Quotes Quotes `cbor:"9,keyasint,omitzero"`
 }
 
 // Apply changes a title as the ledger will.
@@ -92,6 +94,9 @@ func (d *draft) edit(e *Edit, result *Result) error {
 		}
 	}
 	d.decide(&listed, e)
+	if listed.Quotes = l.Quotes.after(e, l.Availability, l.Decided); !known {
+		listed.Quotes = l.Quotes.after(e, l.ahead(), l.Decided)
+	}
 	e.Apply(&t)
 	if err := checkPopularity(t.Popularity); err != nil {
 		return refuse(e.ID, err)

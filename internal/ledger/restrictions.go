@@ -113,7 +113,7 @@ func (l *Ledger) SharedWith(r *Restrictions) (member.LogIndex, error) {
 const notedPrefix = "noted/"
 
 func (r *Restrictions) name() string {
-	return media.Sum(fmt.Append(nil, r.Titles, r.Credentials, r.Deletions)).String()
+	return media.Sum(fmt.Append(nil, r.Titles, r.Decided, r.Credentials, r.Deletions)).String()
 }
 
 // TakenIn gives the settings after which the ledger HasSeen some restrictions, and all that preceded them.

@@ -134,6 +134,8 @@ type Kinship struct {
 	Shared member.LogIndex
 	// Merged is the settings by which the ledger notes that it has taken the backup in.
 	Merged []Setting
+
+	theirs stretches // the backup's
 }
 
 // KinshipWith compares the ledger with a backup.
@@ -144,7 +146,7 @@ func (l *Ledger) KinshipWith(backup *Ledger) (k Kinship, err error) {
 	if err := errors.Join(ownErr, theirErr, err); err != nil {
 		return k, err
 	}
-	k.Shared = own.shared(theirs)
+	k.Shared, k.theirs = own.shared(theirs), theirs
 	merged, names := l.reached(mergedPrefix), theirs.latestFirst()
 	has := func(name string, through member.LogIndex) bool { return max(own[name], merged[name]) >= through }
 	if k.Seen = has(names[0], theirs[names[0]]); !k.Seen && last != nil {

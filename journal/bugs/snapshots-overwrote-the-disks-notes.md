@@ -16,7 +16,7 @@ Letting such a note lift dates too was rejected on paper. Nodes take theirs in a
 - **Fix:** (1) A note says when each value was decided, and the ledger where it was when it took in a backup or a note. A value is left alone if the ledger had been through the note's decision before it made its own. The ledger also keeps where each title token was created, and a note spares those that its own ledger can't have known. (2) A node first asks the others for their notes, and takes in the latest of the same log in place of its own. A majority made the later decision and a majority is up, so one of them has it as a rule.
 - **Test:** `TestALateNoteUndoesNoLaterDecision`, `TestALateNoteRevokesTheTokensThatItsLedgerMayHaveHad`, `TestAnOlderNoteGivesWayToAnotherNodes`.
 - **Cost:** Two fields in the note and two kinds of setting, all in version 4. A node with an unseen note waits up to 2.5 s for a member that does not answer.
-- **Where the stricter value still stands,** with a warning in the node's log: the ledger never had the note's decision when it made its own; the backup is from before version 4, and so has no trail; no node that answers has the newer note, in which case a later restore does not lift the restriction either. A note that replaces the admin token still revokes every title token that it lacks, since the replaced token may have created them.
+- **Where the stricter value still stands,** with a warning in the node's log: the ledger never had the note's decision when it made its own; the backup is from before version 4, and so has no trail; no node that answers has the newer note, and no backup with the release is restored. A note that replaces the admin token still revokes every title token that it lacks, since the replaced token may have created them.
 
 Two designs were rejected on paper. Noting the backup's content fails once the note has one piece of news. Stamping a note's withdrawal as old, so that a backup beats it, lets a backup from before the note release the title.
 

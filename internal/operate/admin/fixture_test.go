@@ -45,6 +45,7 @@ type follower struct {
 	mu                 sync.Mutex
 	leader, local      *ledger.Ledger
 	log                [][]byte
+	secondTerm         member.LogIndex // where that begins, unless this is zero
 	cutOff             bool
 	inDoubt, overslept bool
 	lacking            []member.ID
@@ -111,8 +112,15 @@ func (f *follower) Commit(_ context.Context, cmd ledger.Command) (*ledger.Result
 		return nil, commit.ErrTooLarge
 	}
 	f.log = append(f.log, cmd.Encode())
-	result, err := f.leader.Apply(member.LogIndex(len(f.log)), 1, cmd.Encode())
+	result, err := f.leader.Apply(member.LogIndex(len(f.log)), f.termAt(member.LogIndex(len(f.log))), cmd.Encode())
 	return result.(*ledger.Result), err
+}
+
+func (f *follower) termAt(index member.LogIndex) member.Epoch {
+	if f.secondTerm != 0 && index >= f.secondTerm {
+		return 2
+	}
+	return 1
 }
 
 func (f *follower) Barrier(context.Context) error {
@@ -122,7 +130,7 @@ func (f *follower) Barrier(context.Context) error {
 		return errCutOff
 	}
 	for next := f.local.Applied(); int(next) < len(f.log); next++ {
-		if _, err := f.local.Apply(next+1, 1, f.log[next]); err != nil {
+		if _, err := f.local.Apply(next+1, f.termAt(next+1), f.log[next]); err != nil {
 			return err
 		}
 	}

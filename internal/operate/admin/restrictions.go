@@ -176,7 +176,7 @@ func (h *Handler) takeInNotes(ctx context.Context, notes []*ledger.Restrictions,
 }
 
 func (h *Handler) takeInNote(ctx context.Context, note *ledger.Restrictions, late *ledger.Lateness, result *api.RestoreResult) error {
-	restricted, titlesErr := h.asTarget(ctx).RestrictLate(note.Titles, late)
+	restricted, titlesErr := h.asTarget(ctx).TakeIn(note, late != nil)
 	credentials, err := note.Settings()
 	if err := errors.Join(titlesErr, err); err != nil {
 		return err

@@ -3,14 +3,16 @@ package admin
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"io"
 	"net/http"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -150,6 +152,70 @@ func TestAnOlderNoteGivesWayToAnotherNodes(t *testing.T) {
 }
 
 func TestAnOlderNoteThatIsTheOnlyOneInReachGivesWayToABackup(t *testing.T) {
-	released := releaseOutlivesAnOlderNote(t, false)
-	known.Bug(t, func(t require.TestingT) { require.True(t, released) })
+	require.True(t, releaseOutlivesAnOlderNote(t, false))
+}
+
+func TestARestoreOrdersABackupAgainstTheDecisionThatANoteHad(t *testing.T) {
+	type edits = []ledger.Edit
+	down, up, withdrawn := withdrawal("a", true), withdrawal("a", false), media.Availability{Withdrawn: true}
+	until := func(date media.Date) ledger.Edit { return expiry("a", date) }
+	for name, c := range map[string]struct {
+		// The lost ledger makes the first edits before the snapshot. The backup and the notes follow so many of the lost ones.
+		first, lost edits
+		backup      int
+		notes       []int
+		// The ledger that returns decides before it gets the notes, and after.
+		before, after edits
+		want          media.Availability
+	}{
+		"a release follows the note":     {lost: edits{down, up}, notes: []int{1}, backup: 2},
+		"an extension follows the note":  {lost: edits{until(5), until(9)}, notes: []int{1}, backup: 2, want: media.Availability{Until: 9}},
+		"a release follows two notes":    {lost: edits{until(7), until(5), until(0)}, notes: []int{1, 2}, backup: 3},
+		"the backup precedes the note":   {lost: edits{up, down}, backup: 1, notes: []int{2}, want: withdrawn},
+		"the note repeats the snapshot":  {first: edits{down}, lost: edits{up, down}, backup: 1, notes: []int{2}, want: withdrawn},
+		"a newer note repeats the older": {lost: edits{down, up, down}, backup: 2, notes: []int{1, 3}, want: withdrawn},
+		"both have an extension":         {first: edits{until(5)}, lost: edits{until(9)}, backup: 1, notes: []int{1}, want: media.Availability{Until: 9}},
+		"the note has a second one":      {first: edits{until(5)}, lost: edits{until(8), until(9)}, backup: 1, notes: []int{2}, want: media.Availability{Until: 8}},
+		"the note ends a lifted date":    {first: edits{until(5)}, lost: edits{until(0), until(9)}, backup: 1, notes: []int{2}, want: media.Availability{Until: 9}},
+		"the ledger had withdrawn too":   {lost: edits{down, up}, notes: []int{1}, backup: 2, before: edits{down}, want: withdrawn},
+		"the ledger withdraws again":     {lost: edits{down, up}, notes: []int{1}, backup: 2, after: edits{down}, want: withdrawn},
+		"the ledger had its own date":    {lost: edits{until(5), until(0)}, notes: []int{1}, backup: 2, before: edits{until(9)}, want: media.Availability{Until: 9}},
+	} {
+		for _, importedLater := range []bool{false, true} {
+			if importedLater && len(c.first)+len(c.before)+len(c.after) > 0 {
+				continue
+			}
+			t.Run(fmt.Sprint(name, ", imported after the snapshot: ", importedLater), func(t *testing.T) {
+				lost := newFollower(t)
+				lost.decides(t)
+				snapshot := lost.leader.Applied()
+				lost.mustImport(t, "id,duration\na,8\n")
+				if lost.decides(t, c.first...); !importedLater {
+					snapshot = lost.leader.Applied()
+				}
+				var notes []*ledger.Restrictions
+				var backup *io.SectionReader
+				for i, edit := range c.lost {
+					if lost.decides(t, edit); i+1 == c.backup {
+						backup = lost.backUp(t)
+					}
+					if slices.Contains(c.notes, i+1) {
+						notes = append(notes, lost.takeNote(t))
+					}
+				}
+				back := lost.successor(t, snapshot)
+				back.change(func() { back.secondTerm = back.leader.Applied() + 1 })
+				back.decides(t, c.before...)
+				for _, note := range notes {
+					back.returnsWith(t, note)
+				}
+				back.decides(t, c.after...)
+				for range 2 {
+					_, err := back.client.Restore(t.Context(), backup)
+					require.NoError(t, err)
+					require.Equal(t, c.want, back.availability(t, "a"))
+				}
+			})
+		}
+	}
 }

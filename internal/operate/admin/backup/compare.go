@@ -70,7 +70,7 @@ func (b *Backup) lackedDecisions(earlier *Backup, o order, credentials []string)
 		if own.Current == nil {
 			return err
 		}
-		_, edited := editTo(own.Current, o.settle(own.Current, s.last(), own.Decided, s.Decided))
+		_, edited := editTo(own.Current, o.settle(own.Current, s.last(), &own, s.Decided))
 		if edited || o.moves(own.Current, s.last(), own.Decided, s.Decided) {
 			lacked++
 		}

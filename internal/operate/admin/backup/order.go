@@ -41,8 +41,8 @@ func (o order) takes(own, backup member.LogIndex) bool {
 	return later == backupLater || later == unproved && o.draft && backup >= own
 }
 
-func choose[T any](later side, own, backup, stricter T) T {
-	return [...]T{own, stricter, backup}[later-ledgerLater]
+func choose[T any](later side, own, backup, doubt T) T {
+	return [...]T{own, doubt, backup}[later-ledgerLater]
 }
 
 // availability settles when a title that both have may be played. If the dates would leave it no
@@ -57,6 +57,10 @@ func (o order) availability(own, backup media.Availability, at, backupAt ledger.
 		return media.Availability{Withdrawn: true, From: own.From, Until: own.Until}
 	}
 	return next
+}
+
+func stricter(own, other media.Availability) media.Availability {
+	return order{}.availability(own, other, ledger.Decisions{}, ledger.Decisions{})
 }
 
 // editTo names only the values that change, so that it undoes no other decision.
@@ -78,9 +82,10 @@ func changed[T comparable](was, next T) *T {
 }
 
 // settle gives a title as it is once its later decisions are taken from the backup.
-func (o order) settle(own, backup *media.Title, at, backupAt ledger.Decisions) *media.Title {
+func (o order) settle(own, backup *media.Title, s *ledger.Standing, backupAt ledger.Decisions) *media.Title {
 	next := *own
-	next.Availability = o.availability(own.Availability, backup.Availability, at, backupAt)
+	decided, at, quoted := o.Unquoted(s, own.Availability, backupAt)
+	next.Availability = stricter(o.availability(decided, backup.Availability, at, backupAt), quoted)
 	if o.takes(at.Name, backupAt.Name) {
 		next.Name = backup.Name
 	}

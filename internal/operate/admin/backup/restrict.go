@@ -10,23 +10,37 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Restrict takes in what a disk remembers of a lost ledger's titles, and names those that it changes.
+// Restrict gives titles the stricter of their values and these, and names those that it changes.
 // A title that the cluster lacks gets its restrictions when it is imported.
 func (c Cluster) Restrict(titles map[media.TitleID]media.Availability) (restricted []string, err error) {
-	return c.RestrictLate(titles, nil)
-}
-
-// RestrictLate is Restrict for a note that may be late. It leaves alone what the ledger has decided later.
-func (c Cluster) RestrictLate(titles map[media.TitleID]media.Availability, late *ledger.Lateness) (restricted []string, err error) {
-	err = c.editEach(slices.Sorted(maps.Keys(titles)), func(id media.TitleID, was media.Availability, at ledger.Decisions) (ledger.Edit, bool) {
+	err = c.editEach(slices.Sorted(maps.Keys(titles)), func(id media.TitleID, was media.Availability, _ ledger.Decisions) (ledger.Edit, bool) {
 		edit, changes := tighten(id, was, titles[id])
-		if changes && late != nil {
-			edit, changes = tighten(id, was, late.Standing(id, at))
-		}
 		if changes {
 			note(&restricted, id)
 		}
 		return edit, changes
+	})
+	return restricted, err
+}
+
+// TakeIn is Restrict for a disk's note, whose decisions the ledger then quotes. If the note may be late, it
+// leaves alone what the ledger has decided later.
+func (c Cluster) TakeIn(r *ledger.Restrictions, late bool) (restricted []string, _ error) {
+	lateness, err := c.Ledger.LatenessOf(r)
+	if err != nil {
+		return nil, err
+	}
+	err = c.editEach(slices.Sorted(maps.Keys(r.Titles)), func(id media.TitleID, was media.Availability, at ledger.Decisions) (ledger.Edit, bool) {
+		noted := r.Titles[id]
+		if late {
+			noted = lateness.Standing(id, at)
+		}
+		edit, changes := tighten(id, was, noted)
+		if changes {
+			note(&restricted, id)
+		}
+		quotes := lateness.Quote(&edit, noted, stricter(was, noted))
+		return edit, changes || quotes
 	})
 	return restricted, err
 }
@@ -91,6 +105,5 @@ func addEdit(cmd *ledger.Command, edit ledger.Edit, own *ledger.Standing) {
 
 // tighten gives the edit by which a title takes the stricter of each of two values.
 func tighten(id media.TitleID, was, other media.Availability) (_ ledger.Edit, changes bool) {
-	next := order{}.availability(was, other, ledger.Decisions{}, ledger.Decisions{})
-	return editTo(&media.Title{Availability: was}, &media.Title{ID: id, Availability: next})
+	return editTo(&media.Title{Availability: was}, &media.Title{ID: id, Availability: stricter(was, other)})
 }

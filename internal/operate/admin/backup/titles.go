@@ -144,7 +144,7 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		if leads {
 			was.Name, was.Popularity = last.Name, last.Popularity
 		}
-		if next = m.order.settle(was, last, own.Decided, s.Decided); next.Availability != was.Availability {
+		if next = m.order.settle(was, last, &own, s.Decided); next.Availability != was.Availability {
 			st.restricted = append(st.restricted, last.ID)
 		}
 	case leads:
@@ -154,7 +154,8 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 				return err
 			}
 		}
-		next.Availability = order{}.availability(was.Availability, last.Availability, own.Decided, s.Decided)
+		decided, _, quoted := m.Unquoted(&own, was.Availability, s.Decided)
+		next.Availability = stricter(stricter(decided, last.Availability), quoted)
 		next.Withdrawn = next.Withdrawn || deletion == unproved
 	default:
 		return nil
