@@ -145,6 +145,7 @@ paths:
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Say what would change, and change nothing. A node of 0.3 passes over this, and imports."}
         - {name: keep_restrictions, in: query, schema: {type: boolean}, description: "No date lets a title play sooner or longer than before. A node of 0.3 passes over this."}
         - {name: keep_values, in: query, schema: {type: boolean}, description: "Known titles keep their names, popularity and dates, and get only a date that they never had. A node of 0.3 passes over this."}
+        - {name: start, in: query, schema: {type: string}, description: "Names the catalogue that a machine starts with. If the last such catalogue had this name, and went in whole, it implies keep_values."}
       requestBody: {$ref: "#/components/requestBodies/Catalog"}
       responses:
         "200":

@@ -10,4 +10,6 @@
 
 The note first named the cluster's history too, so the first start after a recovery replaced the names and dates that had been restored: `TestAnUnchangedCatalogueKeepsRestoredValues`. Just to leave the history out would have dropped an embargo that the catalogue got after the backup. So an unchanged catalogue still sets a date that was never decided, and a restore keeps a lifted date as a decision: `TestAnImportThatKeepsValuesSetsOnlyTheDatesThatABackupLacked`. Its other changes since the backup are lost like any decision, unless the disks have noted them.
 
-**Still open.** A machine with no note can't tell an unchanged catalogue from a new one: `TestAnUnchangedCatalogueKeepsValuesOnAMachineThatHasNoNoteOfIt`. Release 0.3 recorded nothing that could say so. A note in the ledger would cover a machine that was replaced, and was not tried.
+A machine that was replaced, or had lost its note, took an unchanged catalogue for a new one. So each start now names its catalogue to the cluster. The ledger keeps the last name that went in whole, and a restore passes it on. That costs one setting, and one parameter of the import: `TestAnUnchangedCatalogueKeepsValuesOnAMachineThatHasNoNoteOfIt`, which now runs against the API and not against a mock of it.
+
+**Still open.** Release 0.3 noted its catalogue nowhere: `TestAnUnchangedCatalogueKeepsValuesAtTheFirstStartAfterAnUpgrade`. No fix was tried in code, and none can be right in every case. If a title's date differs from the file's, either an operator changed the title or the file was edited, and a ledger of 0.3 keeps only the last value. To keep the title's would drop a new embargo for good, since the next start finds the file unchanged. So the file's value is set, once, and no date is lifted.

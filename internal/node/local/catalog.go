@@ -25,7 +25,7 @@ func (m *machine) importCatalog(ctx context.Context, client *api.Client) error {
 	catalog.SkipBad = catalog.SkipBad || serves
 	// A restart is no decision, and nor is a recovery. Only a catalogue that has changed sets values, and its age is unknown even then.
 	note := importedNote{SHA256: media.Sum(catalog.CSV).String()}
-	catalog.KeepRestrictions, catalog.KeepValues = true, m.lastImported() == note
+	catalog.KeepRestrictions, catalog.KeepValues, catalog.Start = true, m.lastImported() == note, note.SHA256
 	result, err := client.Import(ctx, catalog, m.Progress)
 	if err == nil && m.Imported != nil {
 		m.Imported(result)

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -25,6 +25,7 @@ func (m *machine) keepsValues(t *testing.T, history string) bool {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var reply any = api.Cluster{History: history, Titles: 1, Version: int(member.Newest)}
 		if r.Method == http.MethodPost {
+			assert.Equal(t, media.Sum(m.Catalog.CSV).String(), r.URL.Query().Get("start"), "a machine that has no note relies on the cluster's")
 			kept <- r.URL.Query().Has("keep_values")
 			reply = api.ImportEvent{Result: &api.ImportResult{Unchanged: 1}}
 		}
@@ -43,10 +44,4 @@ func TestAnUnchangedCatalogueKeepsRestoredValues(t *testing.T) {
 	require.True(t, m.keepsValues(t, "recovered"))
 	m.Catalog.CSV = []byte("id\nb\n")
 	require.False(t, m.keepsValues(t, "recovered"))
-}
-
-func TestAnUnchangedCatalogueKeepsValuesOnAMachineThatHasNoNoteOfIt(t *testing.T) {
-	require.False(t, newStarter(t).keepsValues(t, "first"))
-	kept := newStarter(t).keepsValues(t, "first")
-	known.Bug(t, func(t require.TestingT) { require.True(t, kept) })
 }

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/bucket"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -33,7 +35,7 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 	var result api.ImportResult
 	im, err := h.readImport(w, r)
 	if err == nil {
-		result, err = h.runImport(r.Context(), im, func(probed, sources int) {
+		result, err = h.runStart(r.Context(), im, r.URL.Query().Get("start"), func(probed, sources int) {
 			if streams {
 				send(api.ImportEvent{Probed: probed, Sources: sources})
 			}
@@ -170,6 +172,29 @@ func (h *Handler) listPrefix(ctx context.Context, prefix string) (catalog.Listin
 		return catalog.Listing{}, err
 	}
 	return catalog.FromPrefix(prefix, locations)
+}
+
+// runStart is runImport for a catalogue that a machine may be starting with, under a name. The ledger keeps
+// the last such name, since a machine that was replaced can't know whether its catalogue has changed.
+func (h *Handler) runStart(ctx context.Context, im *importer.Import, name string, progress func(probed, sources int)) (api.ImportResult, error) {
+	if name == "" || im.DryRun || im.Confined != nil {
+		return h.runImport(ctx, im, progress)
+	}
+	sum := media.Sum([]byte(name))
+	note := ledger.Setting{Name: ledger.StartCatalog, Value: sum[:]}
+	last, noted := h.Ledger.Setting(note.Name)
+	im.KeepValues = im.KeepValues || bytes.Equal(last, note.Value)
+	result, err := h.runImport(ctx, im, progress)
+	if err != nil || noted && im.KeepValues {
+		return result, err
+	}
+	if result.Skipped > 0 && !im.KeepValues { // those rows' values are still to be set
+		note.Value = nil
+	}
+	if err := h.set(ctx, note); err != nil {
+		h.Log.Warn("another machine may take this catalogue for a new one", "error", err)
+	}
+	return result, nil
 }
 
 // runImport runs an import and ends it. It probes no further once the caller's token is revoked.

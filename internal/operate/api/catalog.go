@@ -129,6 +129,8 @@ type Catalog struct {
 
 	KeepRestrictions bool // no date lets a title play sooner or longer than before
 	KeepValues       bool // a known title's name, popularity and dates stay, unless it never had such a date
+	// Start names the catalogue that a machine starts with. If the last such one had this name, it implies KeepValues.
+	Start string
 }
 
 // ImportResult says what an import did. Its lists end at 10,000.
@@ -272,6 +274,9 @@ func (c Catalog) query() string {
 	query := url.Values{"base": {c.Base}}
 	if c.Prefix != "" {
 		query.Set("prefix", c.Prefix)
+	}
+	if c.Start != "" {
+		query.Set("start", c.Start)
 	}
 	for name, set := range map[string]bool{
 		"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad, "reencode": c.Reencode, "dry_run": c.DryRun,
