@@ -38,6 +38,7 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/disk"
+	"github.com/wick-cluster/wick/internal/storage/provenance"
 	"github.com/wick-cluster/wick/internal/storage/repair"
 )
 
@@ -114,6 +115,7 @@ type node struct {
 	present   *present.Watch
 	unsettled func() *ledger.Unsettled
 	note      atomic.Pointer[ledger.Restrictions] // the disk's, until the ledger has seen it
+	removals  atomic.Pointer[provenance.Removals]
 
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count
 	leaving atomic.Bool
@@ -202,10 +204,11 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 
+	n.removals.Store(provenance.Open(n.store, nil, nil).Removals())
 	n.consensus, err = raft.Start(raft.Config{
 		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members, MayFound: n.mayFound(), FirstStart: n.FirstStart,
 		Net: n.net, Machine: n.ledger, Log: n.Log, Metrics: n.metrics,
-		Removed: func(id member.ID) bool { return roster.Leaving(n.ledger, id) },
+		Removed: n.wasRemoved,
 	})
 	if err != nil {
 		return err
@@ -258,7 +261,7 @@ func (n *node) startWork() {
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.demand.Remake = n.worker.Remake
-	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
+	n.spawn(n.warmEncoders, n.keepBootNoted, n.keepRemovalsNoted, n.watchForTwin, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
 }
 
 // spawn runs each task on a goroutine until the node closes.

@@ -25,6 +25,8 @@ func (n *node) remains() api.Remains {
 		Listening: n.consensus.Listening(), Recovering: n.recovering(), Led: leader != member.None,
 		Parent: parent.String(), Fork: uint64(fork),
 	}
+	noted := n.removals.Load()
+	r.NotedRemoved, r.NotedMembers = idsOf(noted.Removed), clusterfile.DescribeAll(noted.Members)
 	r.New = !n.consensus.Founded() && r.LogIndex == 0 && len(r.Callers) == 0 && n.mayFound()
 	return r
 }

@@ -37,6 +37,30 @@ func TestRecoverFindsTheSuccessorThatItsFileLacks(t *testing.T) {
 	require.Contains(t, []int{http.StatusNotFound, http.StatusGone}, c.Nodes[0].Get("/titles/t00200/master.m3u8").Status)
 }
 
+func TestNodesThatWereRemovedHoldUpNoRecoveryFromTheLossOfEveryLedger(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 4})
+	left := c.Nodes[:2]
+	c.Wick("remove", "n3", "n4")
+	for _, n := range left {
+		rig.Await(t, "the disk has noted the removals", func() bool {
+			file, err := clusterfile.Load(clusterFile(c))
+			require.NoError(t, err)
+			client := file.Client(n.URL, file.RecoveryKey())
+			defer client.HTTP.CloseIdleConnections()
+			remains, _ := client.Remains(t.Context())
+			return len(remains.NotedRemoved) == 2
+		})
+	}
+	rig.Await(t, "the removed nodes stop", func() bool { return !c.Nodes[2].Running() && !c.Nodes[3].Running() })
+	wipe(t, left, "raft", "ledger")
+	wick(t, "recover", "--accept-loss", "--no-backup", "--without", "n3,n4", "--cluster", clusterFile(c))
+	require.Equal(t, []string{"n1", "n2"}, members(t, left[0].API))
+
+	wipe(t, left)
+	rig.Await(t, "they start again, though their file still lists the others", func() bool { return left[0].Ready() && left[1].Ready() })
+}
+
 func TestARemovedMachineJoinsAgainAndOlderFilesReachIt(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})

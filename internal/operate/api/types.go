@@ -191,6 +191,9 @@ type Remains struct {
 	Listed         []Member `json:"listed,omitempty"`  // in its cluster file
 	Callers        []string `json:"callers,omitempty"` // that have called it while it waited
 	Removed        []string `json:"removed,omitempty"` // as its ledger knows
+	// Its disk has noted that some nodes were removed, and which members were left.
+	NotedRemoved []string `json:"noted_removed,omitempty"`
+	NotedMembers []Member `json:"noted_members,omitempty"`
 	// Its history shares the entries of Parent through Fork.
 	Parent string `json:"parent,omitempty"`
 	Fork   uint64 `json:"fork,omitempty"`

@@ -84,6 +84,11 @@ func take(listed []api.Member, gone []string, ask func(api.Member) *Node) *Surve
 			s.Members = append(s.Members, n.Member)
 		}
 	}
+	// A disk's note can be older than a recovery that gave the id out again, so it only bears the operator out.
+	s.Members = slices.DeleteFunc(s.Members, func(m api.Member) bool {
+		return slices.Contains(gone, m.ID) && !inLedger(m.ID, answers) &&
+			slices.ContainsFunc(answers, func(n *Node) bool { return slices.Contains(n.Remains.NotedRemoved, m.ID) })
+	})
 	slices.SortFunc(s.Members, byID)
 	for _, m := range s.Members {
 		if !slices.Contains(gone, m.ID) {
@@ -98,6 +103,13 @@ func take(listed []api.Member, gone []string, ask func(api.Member) *Node) *Surve
 		}
 	}
 	return s
+}
+
+// inLedger reports whether some node's log, and not just its cluster file, has a member.
+func inLedger(id string, answers []*Node) bool {
+	return slices.ContainsFunc(answers, func(n *Node) bool {
+		return n.Remains.LogIndex > 0 && slices.ContainsFunc(n.Remains.Members, func(m api.Member) bool { return m.ID == id })
+	})
 }
 
 // askAll asks the listed nodes, then those that their answers name, and so on. Those that are gone stay silent.
@@ -118,7 +130,7 @@ func askAll(listed []api.Member, gone []string, ask func(api.Member) *Node) map[
 		asking.Wait()
 		listed = nil
 		for _, n := range round {
-			listed = append(append(listed, n.Remains.Members...), n.Remains.Listed...)
+			listed = slices.Concat(listed, n.Remains.Members, n.Remains.Listed, n.Remains.NotedMembers)
 		}
 	}
 	return asked
@@ -172,7 +184,7 @@ func (s *Survey) Best() (*Node, error) {
 		return nil, fmt.Errorf("%s is ready, so the cluster needs no recovery", n.ID)
 	}
 	if len(s.Nodes) <= len(s.Members)/2 {
-		return nil, errors.New("a majority must take part, if only on empty folders: if every ledger is lost, first take the nodes that were removed out of each cluster file, and restart the rest")
+		return nil, errors.New("a majority must take part, if only on empty folders: if every disk is lost, first take the nodes that were removed out of each cluster file, and restart the rest")
 	}
 	if len(s.strangers) > 0 {
 		return nil, fmt.Errorf("%s calls the others as a member, and may have the best ledger: give a cluster file that lists it, or name it in --without", s.strangers[0])

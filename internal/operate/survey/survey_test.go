@@ -101,9 +101,29 @@ func TestTheSurveyFindsTheMembersAndTheBestLedger(t *testing.T) {
 	}
 }
 
+// surveyOf has the same answer from every node that is not gone.
+func surveyOf(file, gone string, remains api.Remains) *Survey {
+	return take(list(file), strings.Fields(gone), func(m api.Member) *Node { return &Node{Member: m, Remains: remains} })
+}
+
 func TestARecoveryFromNothingCountsNoRemovedNode(t *testing.T) {
 	const file = "n1 n2 n3 n4 n5 n6"
-	s := take(list(file), []string{"n1", "n2", "n3"}, func(m api.Member) *Node { return &Node{Member: m, Remains: empty(file)} })
+	noted := func(file string) api.Remains {
+		return with(empty(file), func(r *api.Remains) { r.NotedRemoved, r.NotedMembers = []string{"n1", "n2", "n3"}, list("n4 n5 n6") })
+	}
+	s := surveyOf(file, "n1 n2 n3", noted(file))
 	_, err := s.Best()
+	require.NoError(t, err)
+	require.Equal(t, list("n4 n5 n6"), s.Members)
+
+	_, err = surveyOf("n1 n2 n3 n4", "n1 n2 n3 n5 n6", noted("n1 n2 n3 n4")).Best()
+	require.ErrorContains(t, err, "a majority must take part", "n5 and n6 may only be cut off")
+	s = surveyOf(file, "n1", with(noted(file), func(r *api.Remains) { r.LogIndex, r.MembersVersion = 30, 9 }))
+	require.Equal(t, list(file), s.Members, "a ledger has n1 as a member")
+}
+
+func TestARecoveryOnEmptyDisksCountsNoRemovedNode(t *testing.T) {
+	const file = "n1 n2 n3 n4 n5 n6"
+	_, err := surveyOf(file, "n1 n2 n3", empty(file)).Best()
 	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
 }
