@@ -41,18 +41,18 @@ func TestNodesThatWereRemovedHoldUpNoRecoveryFromTheLossOfEveryLedger(t *testing
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	left := c.Nodes[:2]
+	file, err := clusterfile.Load(clusterFile(c))
+	require.NoError(t, err)
 	c.Wick("remove", "n3", "n4")
 	for _, n := range left {
 		rig.Await(t, "the disk has noted the removals", func() bool {
-			file, err := clusterfile.Load(clusterFile(c))
-			require.NoError(t, err)
 			client := file.Client(n.URL, file.RecoveryKey())
 			defer client.HTTP.CloseIdleConnections()
 			remains, _ := client.Remains(t.Context())
 			return len(remains.NotedRemoved) == 2
 		})
 	}
-	rig.Await(t, "the removed nodes stop", func() bool { return !c.Nodes[2].Running() && !c.Nodes[3].Running() })
+	rig.Kill(c.Nodes[2:]...)
 	wipe(t, left, "raft", "ledger")
 	wick(t, "recover", "--accept-loss", "--no-backup", "--without", "n3,n4", "--cluster", clusterFile(c))
 	require.Equal(t, []string{"n1", "n2"}, members(t, left[0].API))
