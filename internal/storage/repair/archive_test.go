@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
+	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
 	"github.com/wick-cluster/wick/internal/storage/repair"
 )
