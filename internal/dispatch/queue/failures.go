@@ -99,12 +99,14 @@ func (q *Queue) forgive(now time.Time) {
 	})
 }
 
+const keepsFailing = "its encoder keeps failing: "
+
 // A suspect is a worker that did not make a job's segment. If another then does, it is unfit for that title.
 type suspect struct {
 	worker   *worker
-	reason   string
-	broke    bool // its encoder crashed or hung, and did not blame the source
-	mismatch bool // it made bytes other than those recorded
+	reason   string // what is said of it if this takes it out of service
+	broke    bool   // its encoder crashed, hung or crawled, and did not blame the source
+	mismatch bool   // it made bytes other than those recorded
 }
 
 // fail ends a lease that gave no segment. The job moves to another worker until its attempts run out.
@@ -134,7 +136,7 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 	}
 	// Wrong bytes from two workers may be either's. The next attempt is by one alone.
 	if !f.NoCopies && !f.Unavailable && (!l.shared || !mismatch) {
-		j.suspects = append(j.suspects, suspect{w, f.Reason, f.Crashed, mismatch})
+		j.suspects = append(j.suspects, suspect{w, keepsFailing + f.Reason, f.Crashed, mismatch})
 	}
 	limit := attempts
 	if f.Crashed { // one mishap can end the encoders of several nodes in turn
@@ -180,7 +182,11 @@ func (j *job) craft() craft { return craft{j.plan.Build, j.key.Rendition.Kind()}
 func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 	for _, l := range j.leases {
 		if l.hedged && !l.stuck.IsZero() {
-			j.suspects = append(j.suspects, suspect{worker: l.worker, reason: "it hangs", broke: true})
+			s := suspect{worker: l.worker, reason: keepsFailing + "it hangs", broke: true}
+			if l.hung.IsZero() {
+				s.reason = "its work keeps falling behind: its cores may be busy, or its disk or links slow"
+			}
+			j.suspects = append(j.suspects, s)
 		}
 	}
 	for _, s := range j.suspects {
@@ -200,7 +206,7 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 			w.differed = id
 			continue
 		case s.broke && len(w.strikes) >= attempts && !now.Before(w.benchedUntil):
-			w.benchedUntil, w.benchedFor = now.Add(failedFor/attempts), "its encoder keeps failing: "+s.reason
+			w.benchedUntil, w.benchedFor = now.Add(failedFor/attempts), s.reason
 		default:
 			continue
 		}

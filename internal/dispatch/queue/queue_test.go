@@ -366,3 +366,23 @@ func TestViewersInSavedStretchesCountBeforeTheyGetThere(t *testing.T) {
 		require.Empty(t, r.grants)
 	}
 }
+
+func TestAWorkerThatIsOnlySlowIsNotSaidToHang(t *testing.T) {
+	for crawling, want := range map[bool]string{
+		false: "its encoder keeps failing: it hangs",
+		true:  "its work keeps falling behind: its cores may be busy, or its disk or links slow",
+	} {
+		r := newRig(t, 2, 4)
+		r.crawling = crawling
+		r.hung.Add(1)
+		for index := range 3 {
+			k := key(fmt.Sprint("t", index), 0)
+			r.pass(6 * time.Second) // until starts trust it again
+			r.ask(1, need(k))
+			require.Equal(t, []member.ID{1}, r.holders(k))
+			r.pass(100 * time.Millisecond)
+			r.finish(2, k, "bytes")
+		}
+		require.Equal(t, want, r.Overview(r.now).Nodes[0].Fault)
+	}
+}

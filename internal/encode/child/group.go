@@ -8,6 +8,7 @@ package child
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync"
 	"syscall"
@@ -26,8 +27,13 @@ const (
 	lowestPriority     = 19
 )
 
-// ErrTimeLimit says that a group ran for longer than it may.
-var ErrTimeLimit = errors.New("it ran past its time limit")
+var (
+	// ErrTimeLimit says that a group ran for longer than it may.
+	ErrTimeLimit = errors.New("it ran past its time limit")
+	// ErrOverworked is the ErrTimeLimit of a group that had a third of that time on a CPU. Only it says
+	// anything of the work: any other group was starved, or waited.
+	ErrOverworked = fmt.Errorf("%w", ErrTimeLimit)
+)
 
 // Group is the processes of one task.
 type Group struct {
@@ -35,6 +41,7 @@ type Group struct {
 	cancel context.CancelCauseFunc
 	// renice sets the priority of a process and its threads.
 	renice func(pid, priority int) error
+	ample  time.Duration // the CPU time with which it counts as overworked
 
 	mu        sync.Mutex
 	pace      encode.Pace
@@ -52,6 +59,7 @@ func NewGroup(ctx context.Context, pace encode.Pace, limit time.Duration) *Group
 		renice:    func(pid, priority int) error { return syscall.Setpriority(syscall.PRIO_PGRP, pid, priority) },
 		ticker:    time.NewTicker(tick),
 		processes: map[*os.Process]time.Duration{},
+		ample:     limit / 3,
 		left:      limit,
 	}
 	g.ctx, g.cancel = context.WithCancelCause(ctx)
@@ -145,8 +153,10 @@ func (g *Group) account() {
 	} else {
 		g.left -= tick
 	}
-	if g.left < 0 {
-		g.cancel(ErrTimeLimit)
+	if g.left < 0 && g.used >= g.ample {
+		g.cancel(ErrOverworked)
+	} else if g.left < 0 {
+		g.cancel(fmt.Errorf("%w, with only %s of CPU time", ErrTimeLimit, g.used.Round(time.Second)))
 	}
 	width := time.Duration(g.pace.Width)
 	g.credit = min(g.credit, burst*width) + tick*width

@@ -120,6 +120,15 @@ func TestLimits(t *testing.T) {
 	require.ErrorIs(t, err, ErrOutputLimit)
 }
 
+func TestAGroupThatHadAThirdOfItsTimeIsOverworked(t *testing.T) {
+	g := newGroup(t, encode.Pace{Width: 1}, time.Hour)
+	_, ended := spin(g)
+	g.mu.Lock()
+	g.used, g.left = time.Hour/3, 0
+	g.mu.Unlock()
+	require.ErrorIs(t, <-ended, ErrOverworked)
+}
+
 func TestChildSeesNoSecretsAndSaysWhyItFailed(t *testing.T) {
 	t.Setenv("WICK_TOKEN", "hush")
 	err := newGroup(t, encode.Pace{Width: 1}, time.Hour).Run(Command{

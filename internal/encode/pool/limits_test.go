@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/wire"
 )
 
 func sparse(t *testing.T, path string, size int64) string {
@@ -64,4 +65,19 @@ func TestImportsWithLargeSidecarsHoldThemOneAtATime(t *testing.T) {
 		synctest.Wait()
 		assert.Len(t, holding, 2, "the others have had their turns")
 	})
+}
+
+func TestAnEncoderThatHardlyRanBlamesNoSourceAtItsTimeLimit(t *testing.T) {
+	idle, err := child.Start("sleep", "infinity")
+	require.NoError(t, err)
+	defer idle.Kill()
+	e, group := New(Config{}), child.NewGroup(t.Context(), encode.Pace{Width: 1}, time.Hour)
+	defer e.Close()
+	s, err := e.examine(t.Context(), group, sparse(t, filepath.Join(t.TempDir(), "film.ts"), 1))
+	require.NoError(t, err)
+	defer s.Close()
+	group.Extend(-time.Hour)
+	_, err = (&process{Process: idle, conn: wire.NewConn(idle.Out, idle.In)}).do(group, s, &wire.Job{})
+	require.ErrorIs(t, err, child.ErrTimeLimit)
+	require.NotErrorIs(t, err, encode.ErrSource)
 }

@@ -140,7 +140,7 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 		return nil
 	})
 	switch {
-	case errors.Is(err, child.ErrTimeLimit):
+	case errors.Is(err, child.ErrOverworked):
 		return nil, encode.Fault("%w", err)
 	case err != nil:
 		return nil, err

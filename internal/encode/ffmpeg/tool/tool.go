@@ -26,11 +26,11 @@ type Tool struct {
 }
 
 // FFmpeg runs ffmpeg with the command's arguments. It blames the source when the program gives up or
-// passes a limit, and the node when it is killed or can't be started.
+// passes a limit, and the node when it is killed, starved or can't be started.
 func (t Tool) FFmpeg(c child.Command) error {
 	c.Path, c.Args = t.Path, slices.Concat([]string{"-nostdin", "-nostats", "-v", "error"}, c.Args)
 	err := t.Group.Run(c)
-	if errors.As(err, new(*child.ExitError)) || errors.Is(err, child.ErrTimeLimit) || errors.Is(err, child.ErrOutputLimit) {
+	if errors.As(err, new(*child.ExitError)) || errors.Is(err, child.ErrOverworked) || errors.Is(err, child.ErrOutputLimit) {
 		return encode.Fault("%w", err)
 	}
 	return err
