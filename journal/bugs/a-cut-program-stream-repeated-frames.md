@@ -6,4 +6,7 @@
 - **Fix:** What comes before a stream's first time is not counted, by the import or by a reader.
 - **Test:** `TestAProgramStreamThatIsCutWithinAPictureKeepsEachFrame`.
 - **Cost:** None.
-- **Still open:** The sweep also had MPEG-2 whose pictures are so small that several share a packet. Before the first header of a sequence, libavformat spaces those by half a frame, and the title gets twice the frame rate. Its pictures are in order. Of 14 cuts, three did that, and two held the last picture for two more frames. I tried leaving out the times before the first keyframe. That mended four of those, but spoilt two others, since the guesses go on past the keyframe, so I undid it. `TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate` shows it.
+- **Its twin:** The sweep also had MPEG-2 whose pictures are so small that several share a packet. Of 14 cuts, three got twice the frame rate, and two held the last picture for two more frames.
+- **Guessed wrongly:** that libavformat spaces those by half a frame until it meets a sequence's header. Leaving out the times before the first keyframe mended four cuts and spoilt two others.
+- **Its cause:** The end of the picture that was cut takes its packet's time, which is the next picture's. libavformat counts on from there, wrongly, until another packet brings a time. The import took the decoder's delay from those first times, and so put all others two frames late.
+- **Its fix:** The import leaves out the times before that next packet. Only new plans change. The test is `TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate`.

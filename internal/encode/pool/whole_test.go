@@ -167,12 +167,21 @@ func TestAProgramStreamThatIsCutWithinAPictureKeepsEachFrame(t *testing.T) {
 	}
 }
 
-// Until it meets a sequence's header, libavformat gives pictures that share a packet half their length.
+// The end of the picture that was cut takes the next one's time, and libavformat counts on from there.
 func TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate(t *testing.T) {
 	t.Parallel()
 	data := contents(t, videotest.Make(t, "a.mpg", "-c:v mpeg2video -threads 1 -bf 2 -q:v 20 -f vob", picture("320:180", "25", 150)+",noise=alls=6:allf=t"))
-	plan := probe(t, newEncoder(t), written(t, "b.mpg", data[2048:]))
-	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 25, plan.FrameRate(), 0.01) })
+	e := newEncoder(t)
+	for _, packets := range []int{1, 3, 6} {
+		plan := probe(t, e, written(t, "b.mpg", data[packets*2048:]))
+		require.InDelta(t, 25, plan.FrameRate(), 0.01, "without %d packets", packets)
+		frames := watch(t, e, plan, media.R360, 0).Frames
+		require.Greater(t, len(frames), 100)
+		for n, f := range frames {
+			require.Equal(t, 150-len(frames)+n, f.Number, "without %d packets", packets)
+		}
+		requireAnyOrder(t, e, plan)
+	}
 }
 
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.

@@ -62,6 +62,10 @@ type Track struct {
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
 
+	// Guessed counts the first pictures whose times may be wrong. Where a program stream was cut, the end of a
+	// picture takes the next one's time, and libavformat counts on from that until a packet brings another.
+	Guessed int
+
 	Holes []recipe.Stretch // where the file has zeros in place of pictures
 
 	Interlaced []recipe.Stretch // where pictures of MPEG-2 are marked so
@@ -269,6 +273,9 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	t.noteFields(p)
 	if !t.Captioned {
 		_, t.Captioned = Captions(p)
+	}
+	if s.format == program && t.Guessed == len(t.Pictures) && (t.Guessed == 0 && !p.Key || t.Guessed > 0 && p.Position < 0) {
+		t.Guessed++
 	}
 	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key})
 	if t.lastKey != libav.Never {
