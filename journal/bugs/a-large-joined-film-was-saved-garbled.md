@@ -16,4 +16,8 @@
 
 **That costs** a cold seek into such a clip a reading back to the clip's start, and those imports one more pass over the file.
 
-**Still open.** A new file that is too large to digest at once, and whose keyframes carry no sets, looks the same at every keyframe whether or not an earlier packet changed them. Wrong sets need not even raise an error in the decoder. So a seek would have to read back to the start, or the import would have to read every file through, and then no large title could play until it had been read. `TestAnInsertAmongKeyframesWithoutSetsGetsItsOwnHeader` shows it. Nor can such an import name zeros that it has not read.
+**Still open.** A new file that is too large to digest at once, and whose keyframes carry no sets, looks the same at every keyframe whether or not an earlier packet changed them. Wrong sets need not even raise an error in the decoder. So a seek would have to read back to the start, or the import would have to read every file through, and then no large title could play until it had been read. `TestAnInsertAmongKeyframesWithoutSetsGetsItsOwnHeader` shows it.
+
+**Tried, and undone.** Every seek into a sampled file read back to the last keyframe with sets, as it does where samples have them. The test's film then gave its own pictures in any order. But an ordinary MP4 has sets at no keyframe, so a cold segment at 4:40 of a faultless five-minute film read 776 MiB in place of 10, and took 3.1 s in place of 0.45 s from the page cache. That grows with the position, and would meet most large titles. Reading back only after a decoder's error was not tried: it would miss wrong sets that raise none, and have a damaged film read to its start for each flaw.
+
+**Zeros.** No import can name zeros that it has not read, and a title must play before its file has been read through. So `TestZerosBetweenTheSamplesOfALargeFileAreNamed` still fails. They used to stay unnamed for good, though. A segment now looks for them as an import does, in the packets that it reads anyway, and the title's health names it (`TestASegmentNamesZerosThatItsImportMissed`, `TestSilenceBetweenPicturesIsNoHole`). No bytes change. The health of a large file repeats what its import may have said, and Matroska's zeros show only if they span over half a second and about a kilobyte.

@@ -11,6 +11,7 @@ import (
 	"io"
 	"runtime"
 	"syscall"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/decoders"
@@ -142,6 +143,10 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		gops, err := picture.Encode(e.reel, j)
 		for i, samples := range gops {
 			result.Outputs = append(result.Outputs, wire.Output{Rendition: j.Parts[i].Rendition, First: j.Parts[i].Span.First, Samples: samples})
+		}
+		span := job.Plan.Segment(job.Index)
+		if from := job.Plan.Time(span.First); e.reel.Blank(r.Origin+from, r.Origin+job.Plan.Time(span.First+span.Count)) {
+			result.Notes = []string{fmt.Sprintf("its picture freezes in the segment at %s, where the file holds only zeros", from.Round(time.Second))}
 		}
 		return result, err
 	}

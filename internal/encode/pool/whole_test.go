@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/known"
@@ -229,6 +230,40 @@ func TestZerosBetweenTheSamplesOfALargeFileAreNamed(t *testing.T) {
 	assert.Contains(t, said(9<<30, true), "picture is missing", "a replacement")
 	unread := said(9<<30, false)
 	known.Bug(t, func(t require.TestingT) { assert.Contains(t, unread, "picture is missing") })
+}
+
+func TestASegmentNamesZerosThatItsImportMissed(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{"a.mp4": "-movflags faststart", "a.mkv": "-cluster_time_limit 500"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			path := videotest.Make(t, name, h264+"-threads 1 -g 5 "+options, picture("96:54", "5", 1500)+",noise=alls=20:allf=t")
+			data, at := contents(t, path), positions(t, path)
+			clear(data[at[105]:at[115]])
+			flaws := make(chan string, 100)
+			e := pool.New(pool.Config{Programs: []string{program(t)}, Flawed: func(_ media.TitleID, flaw string) { flaws <- flaw }})
+			defer e.Close()
+			plan := probe(t, e, sampled(t, written(t, name, data)))
+			for _, index := range []uint32{3, 4, 6, 7} {
+				segment(t, e, plan, media.Key{Index: index})
+			}
+			require.Empty(t, flaws)
+			segment(t, e, plan, media.Key{Index: 5})
+			require.NotEmpty(t, flaws)
+			assert.Equal(t, "its picture freezes in the segment at 20s, where the file holds only zeros", <-flaws)
+		})
+	}
+}
+
+// Between the pictures of a slide show lies much sound, and silence is zeros.
+func TestSilenceBetweenPicturesIsNoHole(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"a.mov", "a.mkv"} {
+		e := pool.New(pool.Config{Programs: []string{program(t)}, Flawed: func(_ media.TitleID, flaw string) { t.Error(name, flaw) }})
+		plan := probe(t, e, sampled(t, videotest.Make(t, name, h264+"-g 2 -c:a pcm_s16le", picture("96:54", "1", 60), "anullsrc=r=48000:d=60")))
+		segment(t, e, plan, media.Key{Index: 5})
+		require.NoError(t, e.Close())
+	}
 }
 
 func TestAWildPacketHidesNoTruncation(t *testing.T) {

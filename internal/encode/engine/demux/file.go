@@ -66,6 +66,7 @@ type File struct {
 	near    time.Duration // a time near that of the next packet
 	from    int64         // packets before this byte are left out
 	counter counter
+	passed  *Scan // what it has read of the picture since it last sought, if the import may only have sampled that
 }
 
 // Open opens a source at its start. Of MP4 and Matroska it reads only the header, so it knows no
@@ -106,7 +107,7 @@ func (f *File) open(leg int, from int64) error {
 		f.Close()
 	}
 	f.Input, f.leg, f.fresh, f.near, f.from = in, leg, leg == 0 && from == 0, f.container.Start, from
-	f.opened, f.counter = f.codings(), counter{opening: true}
+	f.opened, f.counter, f.passed = f.codings(), counter{opening: true}, nil
 	switch format {
 	case mp4:
 		for n := range in.Count() {
@@ -178,6 +179,7 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 			return nil, err
 		}
 		wanted, picture := f.Which(p.Stream) >= 0, f.is(p.Stream, f.container.Picture)
+		f.inspect(p, wanted && picture)
 		if streamed(f.container.Format) && (wanted || picture) {
 			shift := f.legs[f.leg].Shift
 			p.PTS, p.DTS = shifted(p.PTS, shift), shifted(p.DTS, shift)
@@ -244,7 +246,7 @@ func (f *File) Seek(to time.Duration) (start bool, err error) {
 		err = f.seekByte(f.marks[mark].Position)
 		f.fresh, f.near, f.counter = false, sought.At, counter{from: sought.At - f.container.Start, mark: sought.Position}
 	default:
-		f.fresh, f.near, err = false, to, f.SeekTime(f.guide(), to)
+		f.fresh, f.near, f.passed, err = false, to, nil, f.SeekTime(f.guide(), to)
 	}
 	if err != nil {
 		return true, f.Rewind()

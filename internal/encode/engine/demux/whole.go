@@ -188,3 +188,27 @@ type passage struct {
 	position, taken int64
 	valid           bool // there has been no seek since
 }
+
+// inspect looks for holes as a scan does, in a file that an import may only have sampled.
+func (f *File) inspect(p *libav.Packet, picture bool) {
+	if f.passed == nil {
+		if !picture || streamed(f.container.Format) || f.source.Size() <= wholeBytes {
+			return
+		}
+		f.passed = &Scan{Source: f.source, Picture: &Track{Stream: f.Stream(p.Stream)}}
+	}
+	if f.passed.taken += int64(len(p.Data())); !picture || p.Time() == libav.Never || p.Hidden {
+		return
+	}
+	if f.passed.inspect(f.passed.Picture, p); f.container.Format == mp4 {
+		f.passed.Picture.inspected.position = -1 // what lies between its pictures is other streams, which are not read
+	}
+}
+
+// Holes lists those that the file has read through since it last sought.
+func (f *File) Holes() []recipe.Stretch {
+	if f.passed == nil {
+		return nil
+	}
+	return f.passed.Picture.Holes
+}

@@ -61,6 +61,8 @@ type Reel struct {
 	disordered bool
 	gradual    bool // the first pictures were not yet whole
 	doubt      doubt
+
+	holes []recipe.Stretch // the last that it came upon
 }
 
 // New returns a reel. It reads nothing yet.
@@ -118,6 +120,11 @@ func (r *Reel) Damaged() bool { return r.doubt.raised.Load() }
 
 // Broken reports whether damage is sure to show in a picture that it has given since its keyframe.
 func (r *Reel) Broken() bool { return r.doubt.broken.Load() }
+
+// Blank reports whether it has found zeros in place of pictures between two times.
+func (r *Reel) Blank(from, to time.Duration) bool {
+	return slices.ContainsFunc(r.holes, func(h recipe.Stretch) bool { return h.From < to && h.To > from })
+}
 
 // Disordered reports whether a picture has come out with an earlier time than the one before it.
 func (r *Reel) Disordered() bool { return r.disordered }
@@ -227,6 +234,9 @@ func (r *Reel) nextLeg() error {
 func (r *Reel) next() (*libav.Packet, error) {
 	p, err := r.file.NextInLeg()
 	r.doubt.suspect(r.file.Flaws() > 0)
+	if holes := r.file.Holes(); holes != nil {
+		r.holes = holes
+	}
 	return p, err
 }
 
