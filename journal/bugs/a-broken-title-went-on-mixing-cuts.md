@@ -26,3 +26,5 @@
 Opening a file needs the stretches of its header and its index, besides the segment's own. Each was read about twice, probably because a second node hedged the work. The background reading of the whole file shared the link, and did not give way.
 
 It was undone because the new bug was worse. It met every large title after a plain upgrade, while the old one needs a hidden edit before the first reading ends. There was no time to try the next step: one node owns a stretch's reading, and the background reading waits while a viewer does.
+
+**Why that step would not do.** It was weighed, and no second attempt was made. An earlier release's digest has one hash for each 64th of the file, so no byte can be checked before its whole stretch has been read. A cold segment needs up to three. Even if each is read only once, and has the link to itself, that is 234 MB of the 5 GB film, or 9 s at 25 MB/s. For a 40 GiB master it is 16 s of a gigabit link. So until the sums exist, a segment either waits far past its deadline or rests on the store's word, as every segment of 0.3 did. It can't be served first and checked later, since what is served is saved for ever.

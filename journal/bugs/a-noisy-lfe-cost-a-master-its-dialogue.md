@@ -8,3 +8,4 @@
 - **And then:** [hum in that unused side](hum-mixed-three-titled-tracks.md) mixed them again.
 - **Test:** `TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds`, `TestEachMixOfAMasterIsATrackOfItsOwn`.
 - **Cost:** Three pairs without titles, of which the second is that lopsided, are taken for 5.1. Eight mono channels whose LFE is as full as their centre are still four pairs, since nothing tells them apart. The import now warns of that, and `TestEightChannelsWithAFullLFEKeepTheirDialogue` shows it. To guess 5.1 instead would mix a master of four languages into one track.
+- **Why that stays open:** No fix was attempted, since none can be right for both. The test's file is eight unrelated tones, and so is the one that `TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds` requires to be four pairs. In a real master the last pair would be a downmix, which has the third channel and lacks the fourth. But so has a broadcast with effects on the first pair, two commentators on the second and the full mix on the last. Taken for 5.1, its second commentator would be lost in the LFE.
