@@ -9,4 +9,4 @@
 - **Its twin:** The sweep also had MPEG-2 whose pictures are so small that several share a packet. Of 14 cuts, three got twice the frame rate, and two held the last picture for two more frames.
 - **Guessed wrongly:** that libavformat spaces those by half a frame until it meets a sequence's header. Leaving out the times before the first keyframe mended four cuts and spoilt two others.
 - **Its cause:** The end of the picture that was cut takes its packet's time, which is the next picture's. libavformat counts on from there, wrongly, until another packet brings a time. The import took the decoder's delay from those first times, and so put all others two frames late.
-- **Its fix:** The import leaves out the times before that next packet. Only new plans change. The test is `TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate`.
+- **Its fix:** The pictures before that next packet are timed by counting back from it, and the recipe says so, so only new plans change. Merely to leave their times out of the plan mended 16 cuts of 16, but left six of eight wrong where pictures were smaller still, and a keyframe was among them. The test is `TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate`.

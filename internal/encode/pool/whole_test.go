@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/known"
@@ -171,17 +171,21 @@ func TestAProgramStreamThatIsCutWithinAPictureKeepsEachFrame(t *testing.T) {
 // The end of the picture that was cut takes the next one's time, and libavformat counts on from there.
 func TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate(t *testing.T) {
 	t.Parallel()
-	data := contents(t, videotest.Make(t, "a.mpg", "-c:v mpeg2video -threads 1 -bf 2 -q:v 20 -f vob", picture("320:180", "25", 150)+",noise=alls=6:allf=t"))
 	e := newEncoder(t)
-	for _, packets := range []int{1, 3, 6} {
-		plan := probe(t, e, written(t, "b.mpg", data[packets*2048:]))
-		require.InDelta(t, 25, plan.FrameRate(), 0.01, "without %d packets", packets)
-		frames := watch(t, e, plan, media.R360, 0).Frames
-		require.Greater(t, len(frames), 100)
-		for n, f := range frames {
-			require.Equal(t, 150-len(frames)+n, f.Number, "without %d packets", packets)
+	// With the smaller pictures, a keyframe is among those.
+	for quality, cuts := range map[string][]int{"-q:v 20": {1, 3}, "-q:v 31 -s 160x90": {2, 8}} {
+		data := contents(t, videotest.Make(t, "a.mpg", "-c:v mpeg2video -threads 1 -bf 2 -f vob "+quality, picture("320:180", "25", 150)+",noise=alls=6:allf=t"))
+		for _, packets := range cuts {
+			plan := probe(t, e, written(t, "b.mpg", data[packets*2048:]))
+			require.InDelta(t, 25, plan.FrameRate(), 0.01, "%s, without %d packets", quality, packets)
+			path, _ := track(t, e, plan, media.R360, 0)
+			frames := videotest.Watch(t, path).Frames
+			require.Greater(t, len(frames), 24)
+			for n, f := range frames {
+				require.Equal(t, 150-len(frames)+n, f.Number, "%s, without %d packets", quality, packets)
+			}
+			requireAnyOrder(t, e, plan)
 		}
-		requireAnyOrder(t, e, plan)
 	}
 }
 

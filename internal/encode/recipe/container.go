@@ -23,9 +23,18 @@ type Container struct {
 	// Repeated says that the import only sampled the film, and that each keyframe it saw had parameter sets.
 	// One that has none is of another encode, and relies on those of an earlier keyframe.
 	Repeated bool `cbor:"9,keyasint,omitempty"`
+	// Cut, if set, overrules the times of the file's first pictures.
+	Cut *Cut `cbor:"10,keyasint,omitempty"`
 
 	// Trimmed is that of the subtitles for which the source is being opened.
 	Trimmed bool `cbor:"-"`
+}
+
+// Cut says when the first pictures of a program stream that begins within one are decoded.
+type Cut struct {
+	_           struct{} `cbor:",toarray"`
+	Pictures    int
+	First, Step time.Duration
 }
 
 // Leg is a stretch of a transport stream in which one PID carries a stream.

@@ -57,6 +57,7 @@ type counter struct {
 	from    time.Duration // the time since the start, of the next packet if it is running, and else of about the mark
 	mark    int64         // the position at which it starts to run
 	reached int64
+	retimed int // the pictures since the start of the file that have been counted back
 }
 
 // count gives a picture its time. It reports false for one that lies before the keyframe of the mark.
@@ -68,4 +69,47 @@ func (f *File) count(p *libav.Packet) bool {
 		p.DTS, c.from = f.container.Start+c.from.Round(step), c.from.Round(step)+step
 	}
 	return c.running
+}
+
+// Where MPEG-2 was cut, the end of a picture takes the next one's time, and libavformat counts on from that until
+// another packet brings one. So the pictures before that are timed by counting back from it.
+
+// countBack gives the first pictures of a film that was cut their times.
+func (s *Scan) countBack() {
+	const span = 12 // pictures, which evens out repeated fields
+	t := s.Picture
+	sure := t.Pictures[t.guessed:]
+	if t.guessed < 2 || len(sure) < 2 || t.Codec != "mpeg1video" && t.Codec != "mpeg2video" {
+		return
+	}
+	n := min(span, len(sure)-1)
+	if sure[0].DTS == libav.Never || sure[n].DTS <= sure[0].DTS || sure[n].DTS > sure[0].DTS+time.Second {
+		return
+	}
+	cut := &recipe.Cut{Pictures: t.guessed, Step: (sure[n].DTS - sure[0].DTS) / time.Duration(n)}
+	cut.First = sure[0].DTS - time.Duration(cut.Pictures)*cut.Step
+	keys := t.Keys
+	for i := range t.Pictures[:t.guessed] {
+		p := &t.Pictures[i]
+		if p.PTS, p.DTS = retimed(cut, i, p.PTS); p.Key {
+			keys[0].At, keys = p.DTS, keys[1:]
+		}
+	}
+	t.Start, s.Container.Cut = cut.First, cut
+}
+
+// retimed gives the times of the nth picture after a cut. Only one that is shown as it is decoded has had a PTS.
+func retimed(cut *recipe.Cut, n int, had time.Duration) (pts, dts time.Duration) {
+	if dts = cut.First + time.Duration(n)*cut.Step; had == libav.Never {
+		return libav.Never, dts
+	}
+	return dts, dts
+}
+
+// countBack gives a picture its time, if it is among the first after a cut.
+func (f *File) countBack(p *libav.Packet) {
+	if c, cut := &f.counter, f.container.Cut; cut != nil && c.opening && c.retimed < cut.Pictures && p.Time() != libav.Never {
+		p.PTS, p.DTS = retimed(cut, c.retimed, p.PTS)
+		c.retimed++
+	}
 }

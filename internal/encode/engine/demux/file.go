@@ -185,6 +185,9 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 			p.PTS, p.DTS = shifted(p.PTS, shift), shifted(p.DTS, shift)
 			unwrap(p, &f.near)
 		}
+		if picture {
+			f.countBack(p)
+		}
 		if picture && f.container.Counted != 0 {
 			wanted = f.count(p) && wanted
 		}

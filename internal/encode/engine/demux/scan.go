@@ -62,10 +62,6 @@ type Track struct {
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
 
-	// Guessed counts the first pictures whose times may be wrong. Where a program stream was cut, the end of a
-	// picture takes the next one's time, and libavformat counts on from that until a packet brings another.
-	Guessed int
-
 	Holes []recipe.Stretch // where the file has zeros in place of pictures
 
 	Interlaced []recipe.Stretch // where pictures of MPEG-2 are marked so
@@ -73,6 +69,7 @@ type Track struct {
 
 	latest, near, lastKey time.Duration
 	lastPosition          int64
+	guessed               int   // the first pictures of a program stream that was cut, which share its first packet
 	runs                  []run // only of a transport stream
 	previous              time.Duration
 	heading               heading
@@ -115,6 +112,7 @@ func Examine(source Source, whole bool) (*Scan, error) {
 	if s.Picture.Index < len(labels) {
 		s.Labels = labels[s.Picture.Index]
 	}
+	s.countBack()
 	s.count()
 	s.Container.Format, s.Container.Picture, s.Container.Start = s.format, Name(s.Picture.Stream), s.Picture.Start
 	if err = s.complete(in, layout); err == nil {
@@ -274,8 +272,8 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	if !t.Captioned {
 		_, t.Captioned = Captions(p)
 	}
-	if s.format == program && t.Guessed == len(t.Pictures) && (t.Guessed == 0 && !p.Key || t.Guessed > 0 && p.Position < 0) {
-		t.Guessed++
+	if s.format == program && t.guessed == len(t.Pictures) && (t.guessed == 0 && !p.Key || t.guessed > 0 && p.Position < 0) {
+		t.guessed++
 	}
 	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key})
 	if t.lastKey != libav.Never {

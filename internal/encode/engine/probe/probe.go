@@ -108,11 +108,7 @@ func clock(r rate) *media.Plan {
 func showTimes(t *demux.Track, p *recipe.Picture) []time.Duration {
 	times := []time.Duration{p.First}
 	var shift time.Duration
-	pictures := t.Pictures
-	if p.Clock == recipe.PartStamped && t.Guessed < len(pictures) && pictures[t.Guessed].DTS != libav.Never {
-		pictures = pictures[t.Guessed:]
-	}
-	for i, picture := range pictures {
+	for i, picture := range t.Pictures {
 		at := picture.PTS
 		if p.Clock != recipe.Stamped {
 			at = picture.DTS
@@ -123,12 +119,10 @@ func showTimes(t *demux.Track, p *recipe.Picture) []time.Duration {
 		if i == 0 && p.Clock != recipe.Stamped {
 			delay := time.Duration(p.Reordering) * p.Step
 			// Where MPEG-2 repeats fields, the step is that of a field, and a picture lasts up to three.
-			if t.Codec == "mpeg2video" && p.Reordering < len(pictures) && pictures[p.Reordering].DTS > at {
-				delay = min(max(delay, pictures[p.Reordering].DTS-at), 3*delay+time.Millisecond)
+			if t.Codec == "mpeg2video" && p.Reordering < len(t.Pictures) && t.Pictures[p.Reordering].DTS > at {
+				delay = min(max(delay, t.Pictures[p.Reordering].DTS-at), 3*delay+time.Millisecond)
 			}
-			if shift = delay; len(pictures) == len(t.Pictures) {
-				shift = min(max(0, p.First-at), delay)
-			}
+			shift = min(max(0, p.First-at), delay)
 		}
 		times = append(times, at+shift)
 	}
