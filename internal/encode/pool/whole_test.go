@@ -189,6 +189,20 @@ func TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate(t *testing.T) {
 	}
 }
 
+// libavformat gives the last keyframe the time of the picture after it.
+func TestAKeyframeWithItsNeighboursTimeIsShownInItsPlace(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, videotest.Make(t, "a.mpg", "-c:v mpeg1video -threads 1 -bf 2 -q:v 25 -f mpeg", picture("320:180", "25", 150)+",noise=alls=6:allf=t"))
+	path, _ := track(t, e, plan, media.R360, 0)
+	frames := videotest.Watch(t, path).Frames
+	known.Bug(t, func(t require.TestingT) {
+		for n, f := range frames {
+			assert.Equal(t, n, f.Number)
+		}
+	})
+}
+
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.
 func TestSoftTelecineKeepsItsLastPicture(t *testing.T) {
 	t.Parallel()
