@@ -12,4 +12,11 @@
 
 **Cost.** A front with under 10 GB free caches next to nothing.
 
-nginx looks only every 10 s, so a disk that fills within that time still cuts replies, as does one that something else fills. I found no way to have it go on without its file, or to make a health check write enough to tell.
+## A disk that fills all the same
+nginx looks only every 10 s, so a disk that filled within that time still cut replies, as did one that something else filled. It can't go on without its file. But it can fail before it has sent a byte, and HAProxy takes a request that got nothing around the cache.
+
+**Fix.** `postpone_output` holds a reply until all of it is in the file. That needs `sendfile`, since nginx flushes any buffer that it must reuse. Replies that are not kept had a temporary file too, and now have none.
+
+**Test.** `TestTheCachePassesOnWholeWhatItHasNoRoomFor`. It used to wait for a 200 from nginx itself. It now requires that nginx begins no reply, and that the viewer gets the whole one.
+
+**Cost.** The first byte of a miss waits until nginx has the last. While the disk is full, nodes are asked twice for each miss.

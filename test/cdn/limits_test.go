@@ -14,7 +14,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
@@ -86,13 +85,10 @@ func TestTheCacheMakesRoomOnASmallDisk(t *testing.T) {
 func TestTheCachePassesOnWholeWhatItHasNoRoomFor(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
-	front, path := c.FrontOnDisk("1m"), title+"1080p/0.m4s" // of 2.5 MB
-	var reply rig.Reply
-	rig.Await(t, "the cache begins a reply", func() bool {
-		reply = rig.Get(t.Context(), front.Cache.URL+path)
-		return reply.Status == ok
-	})
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, reply.Err) })
+	front, path := c.FrontOnDisk("1m"), title+"1080p/0.m4s?CMCD=bl%3D20000" // of 2.5 MB
+	digest := c.Nodes[0].Get(path).Whole(t)
+	require.Zero(t, rig.Get(t.Context(), front.Cache.URL+path).Status, "the cache begins no reply that it can't end")
+	require.Equal(t, digest, front.Get(path).Whole(t))
 }
 
 func TestViewersGoAroundAFrozenCache(t *testing.T) {
