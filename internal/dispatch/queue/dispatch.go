@@ -52,6 +52,8 @@ func (q *Queue) offer(now time.Time, j *job) bool {
 	case j.want.priority.Background():
 		q.settle(j, q.whyUnserved(now, j))
 		return true
+	case q.disks.Refusal != "": // room may come back, so it is only a hold-up
+		j.unserved = time.Time{}
 	case j.unserved.IsZero():
 		j.unserved = now
 	}

@@ -30,17 +30,3 @@ func TestViewersWhoseOpeningsACDNHoldsAreAdmittedOnlyAsFarAsTheyFit(t *testing.T
 	}
 	known.Bug(t, func(t require.TestingT) { require.LessOrEqual(t, work, 12*media.SegmentLength) })
 }
-
-func TestAViewerWhoIsWatchingIsNotRefusedForFullDisks(t *testing.T) {
-	r := newRig(t, 3, 8)
-	r.disk.Fault = "the disk is full"
-	r.pass(time.Second)
-	watching := wire.Ask{Key: key("t", 5), Need: wire.Segment, Start: wire.Continues, Due: 20 * time.Second}
-	r.ask(1, watching)
-	r.restate(watching, 3*time.Second)
-	known.Bug(t, func(t require.TestingT) {
-		for _, a := range r.answers {
-			require.Empty(t, a.Message.Failure)
-		}
-	})
-}

@@ -230,9 +230,25 @@ func TestRequestOutwaitsADiskFaultThatHasJustEnded(t *testing.T) {
 	require.Len(t, r.holders(k), 1)
 }
 
+func TestAViewerWhoIsWatchingIsNotRefusedForFullDisks(t *testing.T) {
+	r := newRig(t, 3, 8)
+	r.disk.Fault = "the disk is full"
+	r.pass(time.Second)
+	watching := wire.Ask{Key: key("t", 5), Need: wire.Segment, Start: wire.Continues, Due: 20 * time.Second}
+	r.ask(1, watching)
+	r.restate(watching, 10*time.Second)
+	require.NotEmpty(t, r.View(r.now).Room.Refusal, "by which origins refuse newcomers")
+	r.disk.Fault = ""
+	r.restate(watching, time.Second)
+	require.Empty(t, r.answers)
+	r.finish(r.holders(watching.Key)[0], watching.Key, "bytes")
+	require.Len(t, r.answers, 1)
+	require.Empty(t, r.answers[0].Message.Failure)
+}
+
 func TestJobThatNoWorkerCanTakeIsRefusedAnewUntilOneCan(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 0)
-	r.disk.Fault = "the disk is stalled"
+	r.fault = "the disk is stalled"
 	r.pass(time.Second)
 	r.ask(1, need(k))
 	r.pass(2200 * time.Millisecond)
@@ -245,7 +261,7 @@ func TestJobThatNoWorkerCanTakeIsRefusedAnewUntilOneCan(t *testing.T) {
 	require.Len(t, r.answers, 2, "a second wait would outlast the promised time")
 	require.True(t, r.answers[1].Message.Retry)
 
-	r.disk.Fault = ""
+	r.fault = ""
 	r.pass(300 * time.Millisecond)
 	r.ask(1, again)
 	r.finish(r.holders(k)[0], k, "bytes")

@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
+	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
 func TestOnlyAStartIsRefusedAndWithItsTrueReason(t *testing.T) {
@@ -122,5 +123,67 @@ func TestASeekToALostSegmentIsRefusedIfItIsHeldUp(t *testing.T) {
 		p.Rebuild(p.now, r, demand.Surroundings{Follows: follows}, record, media.Start, func(_ demand.Outcome, err error) { got = err })
 		p.pass(3*time.Second - demand.TickEvery)
 		require.Equal(t, want, got)
+	}
+}
+
+func TestAStartAtANodeThatGetsNoCPUIsRefusedOnceItRuns(t *testing.T) {
+	for name, c := range map[string]struct {
+		hint    demand.Hint
+		follows bool
+		inLine  time.Duration // before it reached the table
+		refused error
+	}{
+		"a start":                             {refused: demand.ErrHeldUp},
+		"one who may be watching":             {follows: true},
+		"a player that skips":                 {hint: demand.Hint{Skips: true}},
+		"a request that waited for allowance": {inLine: 3 * time.Second},
+	} {
+		p, r := newPorch(wire.View{}), request()
+		r.Arrived, r.Hint = p.now.Add(-c.inLine), c.hint
+		var got error
+		p.Await(p.now, r, demand.Surroundings{Follows: c.follows}, func(_ demand.Outcome, err error) { got = err })
+		p.now = p.now.Add(3 * time.Second)
+		p.pass(demand.TickEvery)
+		require.Equal(t, c.refused, got, name)
+		p.pass(20 * time.Second)
+		require.Equal(t, c.refused, got, name)
+	}
+}
+
+// In a bare majority each confirmation waits for the slowest node, and the coordinator stays for up to 5 s without one.
+func TestABareMajorityWithOneSlowNodeRefusesNobodyWhoIsWatching(t *testing.T) {
+	refusedAfter := func(follows bool, stays time.Duration) (after time.Duration) {
+		r, born := request(), time.Now().Add(-time.Minute)
+		table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
+		var waited time.Duration
+		table.Await(r.Arrived, r, demand.Surroundings{Follows: follows}, func(_ demand.Outcome, err error) {
+			require.ErrorIs(t, err, demand.ErrNoMajority)
+			after = waited
+		})
+		for ; waited <= 10*time.Second; waited += demand.TickEvery {
+			now := r.Arrived.Add(waited)
+			if waited <= stays {
+				table.Hear(now, &wire.Answers{Confirmed: r.Arrived.Add(waited.Truncate(6 * time.Second)).Sub(born), HoldUps: []wire.HoldUp{standsStill(waited)}})
+			}
+			table.Tick(now)
+		}
+		return after
+	}
+	require.Zero(t, refusedAfter(true, time.Hour))
+	require.Equal(t, demand.RefuseAfter, refusedAfter(false, time.Hour), "a start is still refused in time")
+	require.Equal(t, demand.RefuseAfter, refusedAfter(true, 750*time.Millisecond), "any other majority is gone")
+	require.Equal(t, 6500*time.Millisecond, refusedAfter(true, 5*time.Second), "the bare one is gone")
+}
+
+func TestFullDisksRefuseOnlyANewcomerAndAreGivenAsTheReason(t *testing.T) {
+	for follows, want := range map[bool]error{false: demand.ErrNoWorker, true: nil} {
+		p, r := newPorch(wire.View{Room: room.Outlook{Refusal: "the disks are full"}}), request()
+		r.Arrived = p.now
+		var got error
+		p.Await(p.now, r, demand.Surroundings{Follows: follows}, func(_ demand.Outcome, err error) { got = err })
+		p.pass(demand.RefuseAfter)
+		require.ErrorIs(t, got, want)
+		p.pass(20 * time.Second)
+		require.ErrorIs(t, got, want)
 	}
 }

@@ -45,29 +45,13 @@ func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 	})
 }
 
-func TestAStartAtANodeThatGetsNoCPUIsRefusedOnceItRuns(t *testing.T) {
-	p, r, answered := newPorch(wire.View{}), request(), false
-	r.Arrived = p.now
-	p.Await(p.now, r, demand.Surroundings{}, func(demand.Outcome, error) { answered = true })
-	p.now = p.now.Add(3 * time.Second)
-	p.pass(20 * time.Second)
-	known.Bug(t, func(t require.TestingT) { require.True(t, answered) })
-}
-
-// In a bare majority each confirmation waits for the slowest node, and a loss of packets can hold that for 2 s.
-func TestABareMajorityWithOneSlowNodeRefusesNobodyWhoIsWatching(t *testing.T) {
-	refusal := func(lag time.Duration) (err error) {
-		r, born := request(), time.Now().Add(-time.Minute)
-		table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
-		table.Await(r.Arrived, r, demand.Surroundings{Follows: true}, func(_ demand.Outcome, refused error) { err = refused })
-		for waited := time.Duration(0); waited <= 3*time.Second; waited += demand.TickEvery {
-			now := r.Arrived.Add(waited)
-			table.Hear(now, &wire.Answers{Confirmed: now.Sub(born) - lag, HoldUps: []wire.HoldUp{standsStill(waited)}})
-			table.Tick(now)
-		}
-		return err
-	}
-	require.NoError(t, refusal(time.Second))
-	err := refusal(2 * time.Second)
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
+// The node that loses packets hears no coordinator for a while, and so can't tell that from an outage.
+func TestAViewerAtTheSlowNodeOfABareMajorityIsNotRefused(t *testing.T) {
+	p, r := newPorch(wire.View{}), request()
+	r.Arrived, r.Hint.Buffer = p.now, 20*time.Second
+	var got error
+	p.Await(p.now, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { got = err })
+	p.pass(time.Second)
+	p.Tick(p.now.Add(2 * time.Second))
+	known.Bug(t, func(t require.TestingT) { require.NoError(t, got) })
 }

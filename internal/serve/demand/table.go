@@ -68,6 +68,7 @@ type Waiter struct {
 	skips    bool // its player would not ask again
 	wait     *wait
 	arrived  time.Time
+	joined   time.Time // later, if it was in line for its address's allowance or looked for a copy
 	wake     func(Outcome, error)
 }
 
@@ -186,7 +187,7 @@ func (t *Table) join(now time.Time, ask wire.Ask, r Request, follows bool, wake 
 	}
 	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
 	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
-	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, wait: w, arrived: r.Arrived, wake: wake}
+	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, wait: w, arrived: r.Arrived, joined: now, wake: wake}
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }
@@ -219,21 +220,24 @@ func (t *Table) prune(key media.Key) {
 // lastCall is when the coordinator is asked how a request's job stands, in time for its deadline.
 func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(RefuseAfter - 3*TickEvery) }
 
-// refusal is the rule for a request at its deadline. Any is refused while there is no majority, or no node can make its
-// segment. A newcomer is refused whatever the cause, but a sound encode is not held against a player that would skip it.
-// After the promised time a refusal keeps no promise, so one that got that far is like a viewer who is watching.
+// refusal is the rule for a request at its deadline. A newcomer is refused whatever the cause, but a sound encode is not
+// held against a player that would skip it. Others wait for a slow majority, and for room on the disks. They are refused
+// once no coordinator is left, which gives up by itself without a majority, or if no node can make their segment.
+// A newcomer that is rightly held past the promised time is like a viewer who is watching.
 func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 	w, late := waiter.wait, now.Sub(waiter.arrived)-RefuseAfter
 	told := !w.told.Before(waiter.lastCall())
 	switch {
 	case late < 0:
 		return nil
-	case t.UnconfirmedFor(now) >= outageAfter:
+	case t.UnconfirmedFor(now) >= outageAfter && (waiter.newcomer() || now.Sub(t.heard) >= outageAfter):
 		return ErrNoMajority
 	case told && w.failure != nil:
 		return w.failure
-	case late >= wire.SlightHoldUp:
+	case late >= wire.SlightHoldUp && (waiter.skips || waiter.joined.After(waiter.lastCall())):
 		return nil
+	case waiter.newcomer() && t.view.Room.Refusal != "":
+		return fmt.Errorf("%w: %s", ErrNoWorker, t.view.Room.Refusal)
 	case waiter.newcomer() && (!told || w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp):
 		return ErrHeldUp
 	case waiter.newcomer() && late >= encodeGrace && !waiter.skips:
