@@ -46,7 +46,7 @@ func (n *node) routes() http.Handler {
 		DisableCompression:  true, // a compressor outweighs the few kilobytes that it would save
 		MaxRequestsInFlight: maxScrapes,
 	}))
-	mux.HandleFunc("GET /readyz", n.serveReady)
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { n.serveReady(w, media) })
 	page.Mount(mux)
 	mux.HandleFunc("/", page.NotFound)
 	return mux
@@ -60,9 +60,10 @@ func (n *node) spare() uint64 {
 	return 0
 }
 
-func (n *node) serveReady(w http.ResponseWriter, _ *http.Request) {
+func (n *node) serveReady(w http.ResponseWriter, media *origin.Origin) {
 	w.Header().Set("Cache-Control", "no-store")
 	if err := n.unready(); err != nil {
+		media.HandBackAll()
 		w.Header().Set("Retry-After", "1")
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return

@@ -23,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/need"
+	"github.com/wick-cluster/wick/test/harness"
 )
 
 // With RIG_FRONT set, every cluster is public and its viewers come through a Front.
@@ -88,7 +89,14 @@ func nginxOn(t testing.TB, listen, processes string, config func(dir, listen str
 }
 
 // Front runs the shipped front, with only its addresses, paths and user changed.
-func (c *Cluster) Front(nodes ...*Node) *Front { return c.front("", nodes) }
+func (c *Cluster) Front(nodes ...*Node) *Front { return front(c.t, "", nodes) }
+
+// FrontOf is Front, before one server that is no node.
+func FrontOf(t testing.TB, url string) *Front {
+	mock := &Node{Node: &harness.Node{}}
+	mock.ID, mock.URL = "n1", url
+	return front(t, "", []*Node{mock})
+}
 
 // FrontOnDisk is Front, with the cache on a disk of a given size, such as "64m". It needs root.
 func (c *Cluster) FrontOnDisk(size string) *Front {
@@ -98,11 +106,11 @@ func (c *Cluster) FrontOnDisk(size string) *Front {
 	disk := c.t.TempDir()
 	Run(c.t, "mount", "-t", "tmpfs", "-o", "size="+size, "none", disk)
 	c.t.Cleanup(func() { Run(c.t, "umount", "-l", disk) })
-	return c.front(disk, c.Nodes)
+	return front(c.t, disk, c.Nodes)
 }
 
-func (c *Cluster) front(disk string, nodes []*Node) *Front {
-	t, port := c.t, Ports(c.t)
+func front(t testing.TB, disk string, nodes []*Node) *Front {
+	port := Ports(t)
 	t.Helper()
 	var servers strings.Builder
 	for _, n := range nodes {

@@ -73,13 +73,13 @@ func (c *conn) takeShare() {
 	}
 }
 
-// ReadFrom sends a parcel straight from where its bytes are, where the system can.
+// ReadFrom sends a payload straight from where its bytes are, where the system can.
 func (c *conn) ReadFrom(r io.Reader) (int64, error) {
 	if section, ok := r.(*io.SectionReader); ok && sendsDirectly {
 		outer, start, size := section.Outer()
-		if p, ok := outer.(*parcel); ok && start+size == p.size {
+		if p, ok := outer.(*payload); ok && start+size == p.size {
 			done, _ := section.Seek(0, io.SeekCurrent) // can't fail
-			return c.sendParcel(p, start+done)
+			return p.from(start+done, c.sendParcel)
 		}
 	}
 	return io.Copy(struct{ io.Writer }{c}, r)

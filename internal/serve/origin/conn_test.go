@@ -18,7 +18,9 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/buffer"
 )
 
-func inParcel(c content, size int) body { return body{parcel: &parcel{size: int64(size), content: c}} }
+func inParcel(c content, size int) body {
+	return body{payload: &payload{size: int64(size), parcel: &parcel{size: int64(size), content: c}}}
+}
 
 func TestBodiesArriveWholeAndInOrder(t *testing.T) {
 	t.Run("of a small file", func(t *testing.T) { testBodies(t, func(b []byte) body { return body{bytes: b} }) })
@@ -29,6 +31,26 @@ func TestBodiesArriveWholeAndInOrder(t *testing.T) {
 			spooled, err := s.write(heap{buffer.Of(b)}, int64(len(b)))
 			assert.NoError(t, err)
 			return inParcel(spooled, len(b))
+		})
+	})
+	t.Run("from parcels that are lost on the way", func(t *testing.T) {
+		s := newSpool(Spool{t.TempDir(), plenty}, 100)
+		testBodies(t, func(b []byte) body {
+			size, o := int64(len(b)), newOutbox(1<<30, s)
+			open := func(c content) (*parcel, error) {
+				return o.get(t.Context(), media.Sum(b), size, func(func()) (content, error) { return c, nil })
+			}
+			rotten, err := s.write(heap{buffer.Of(b)}, size)
+			assert.NoError(t, err)
+			assert.NoError(t, rotten.(*spooled).file.Truncate(size/2))
+			next := []content{rotten, heap{buffer.Of(b)}}
+			dropped, err := open(nil)
+			assert.NoError(t, err)
+			return body{payload: &payload{size: size, outbox: o, parcel: dropped, again: func(int64) (*parcel, error) {
+				c := next[0]
+				next = next[1:]
+				return open(c)
+			}}}
 		})
 	})
 }
@@ -78,7 +100,7 @@ func TestPlainConnectionsSendWithoutACopy(t *testing.T) {
 		w.Header().Set("Content-Length", strconv.Itoa(size))
 		_, plain := plainConn(r)
 		assert.NoError(t, http.NewResponseController(w).Flush())
-		section := io.NewSectionReader(inParcel(heap{buffer.Of(make([]byte, size))}, size).parcel, 0, size)
+		section := io.NewSectionReader(inParcel(heap{buffer.Of(make([]byte, size))}, size).payload, 0, size)
 		_, err := io.Copy(w, section)
 		assert.NoError(t, err)
 		read, _ := section.Seek(0, io.SeekCurrent)

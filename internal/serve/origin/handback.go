@@ -2,7 +2,9 @@ package origin
 
 import (
 	"context"
+	"net"
 	"net/http"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -39,4 +41,36 @@ func (x *exchange) orHandBack(ctx context.Context) (_ context.Context, done func
 		}
 	})
 	return ctx, func() { timer.Stop(); cancel(nil) }
+}
+
+// unanswered is the connections on which the front's requests wait for their replies to begin.
+type unanswered struct {
+	mu    sync.Mutex
+	conns map[*exchange]net.Conn
+}
+
+func (u *unanswered) add(x *exchange) {
+	if c, ok := x.r.Context().Value(connKey{}).(net.Conn); ok && x.r.Header[retriesHeader] != nil {
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.conns[x] = c
+	}
+}
+
+func (u *unanswered) remove(x *exchange) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	delete(u.conns, x)
+}
+
+// HandBackAll hangs up on the front's requests whose replies have not begun, so that it sends them
+// elsewhere. The node calls it whenever it says that it is unready. Replies under way go on.
+func (o *Origin) HandBackAll() {
+	u := &o.unanswered
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	for _, c := range u.conns {
+		_ = c.Close() // a 425 would become a refusal when no node is ready
+	}
+	clear(u.conns)
 }

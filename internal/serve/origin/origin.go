@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"net"
 	"net/http"
 	"strings"
 	"time"
@@ -92,6 +93,8 @@ type Origin struct {
 	metrics   *metrics
 	starts    *startTimer
 	refusals  *refusalLog
+
+	unanswered unanswered
 }
 
 // New returns an Origin. It runs no goroutine of its own.
@@ -109,6 +112,8 @@ func New(cfg Config) *Origin {
 		metrics:   metrics,
 		starts:    &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
 		refusals:  &refusalLog{log: cfg.Log, reasons: map[string]logged{}},
+
+		unanswered: unanswered{conns: map[*exchange]net.Conn{}},
 	}
 }
 
@@ -124,6 +129,8 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		answerPreflight(w)
 		return
 	}
+	o.unanswered.add(&x)
+	defer o.unanswered.remove(&x)
 	if err == nil {
 		err = x.serve()
 	}

@@ -197,7 +197,7 @@ func (o *outbox) balance() {
 }
 
 // evict frees a parcel's memory. If the disk can't take it, and it has been longer in sending than
-// it takes to play while others wait, it is dropped, and its replies are cut off.
+// it takes to play while others wait, it is dropped, and its replies fetch it again when they go on.
 func (o *outbox) evict(p *parcel) {
 	defer func() {
 		o.mu.Lock()

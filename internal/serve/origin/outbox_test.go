@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 func plenty() uint64 { return 1 << 40 }
@@ -79,14 +77,11 @@ func TestRotInTheSpoolReachesNoViewer(t *testing.T) {
 			return err
 		}))
 
-		got, err := bodyOn(t, slow)
-		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
-		key, _ := large(1)
-		require.True(t, bytes.HasPrefix(bodyOf(key), got))
+		requireSegmentOn(t, slow, 1, 0)
 	}, roomForOne(t, plenty))
 }
 
-func TestWithAFullDiskASlowReaderIsCutOffOnlyWhenItsMemoryIsNeeded(t *testing.T) {
+func TestWithAFullDiskASlowReaderGivesUpItsMemoryOnlyWhenThatIsNeeded(t *testing.T) {
 	inWorld(t, func(t *testing.T, w *world) {
 		p := serveOnPipes(t, w, 0)
 		patient := dawdle(w, p, 1, "")
@@ -98,8 +93,7 @@ func TestWithAFullDiskASlowReaderIsCutOffOnlyWhenItsMemoryIsNeeded(t *testing.T)
 		require.Zero(t, time.Since(began), "the same segment needs no more room")
 		requireSegmentOn(t, dawdle(w, p, 2, ""), 2, 0)
 		require.Equal(t, 4*time.Second, time.Since(began))
-		_, err := bodyOn(t, slow)
-		require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+		requireSegmentOn(t, slow, 1, 0)
 	}, roomForOne(t, func() uint64 { return 0 }))
 }
 
@@ -121,12 +115,17 @@ func TestRepliesThatWaitForAnEncodeHoldNoMemory(t *testing.T) {
 }
 
 func TestASlowReaderGetsItsWholeReplyThoughMemoryAndDiskAreFull(t *testing.T) {
-	var cut error
 	inWorld(t, func(t *testing.T, w *world) {
 		p := serveOnPipes(t, w, 0)
-		slow := dawdle(w, p, 1, "")
+		slow, ranged := dawdle(w, p, 1, ""), dawdle(w, p, 1, "Range: bytes=12345-\r\n")
 		requireSegmentOn(t, dawdle(w, p, 2, ""), 2, 0)
-		_, cut = bodyOn(t, slow)
+		requireSegmentOn(t, ranged, 1, 12345)
+
+		time.Sleep(20 * time.Second)
+		w.fetchTime, w.encodeTime = 20*time.Second, time.Hour // past the time that the reply had at first
+		requireSegmentOn(t, slow, 1, 0)
+		synctest.Wait()
+		require.Zero(t, w.outbox.held.bytes+w.outbox.leaving.bytes+w.outbox.filling.bytes+w.outbox.stalled.bytes)
+		require.Empty(t, w.outbox.open)
 	}, roomForOne(t, func() uint64 { return 0 }))
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, cut) })
 }

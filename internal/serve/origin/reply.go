@@ -65,17 +65,17 @@ type file struct {
 	body        body
 }
 
-// body is a segment's parcel, or its subtitles in boxes, or else the bytes of a small file.
+// body is a segment's payload, or its subtitles in boxes, or else the bytes of a small file.
 type body struct {
-	bytes  []byte
-	parcel *parcel
-	boxed  *io.SectionReader
+	bytes   []byte
+	payload *payload
+	boxed   *io.SectionReader
 }
 
 func (b body) size() int {
 	switch {
-	case b.parcel != nil:
-		return int(b.parcel.size)
+	case b.payload != nil:
+		return int(b.payload.size)
 	case b.boxed != nil:
 		return int(b.boxed.Size())
 	}
@@ -84,8 +84,8 @@ func (b body) size() int {
 
 func (b body) reader() io.ReadSeeker {
 	switch {
-	case b.parcel != nil:
-		return io.NewSectionReader(b.parcel, 0, b.parcel.size)
+	case b.payload != nil:
+		return io.NewSectionReader(b.payload, 0, b.payload.size)
 	case b.boxed != nil:
 		return io.NewSectionReader(b.boxed, 0, b.boxed.Size())
 	}
@@ -111,6 +111,7 @@ func (x *exchange) send(f file) {
 	h["Etag"] = []string{`"` + f.digest.String() + `"`}
 	h["Accept-Ranges"] = byteRanges
 	h["Content-Length"] = []string{strconv.Itoa(f.body.size())}
+	x.unanswered.remove(x)
 	limitSendTime(w, f.body.size())
 
 	if r.Header.Get("Range") == "bytes=-0" { // ServeContent would send a range that ends before it starts

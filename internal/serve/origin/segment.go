@@ -81,7 +81,8 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 	if d.fetching = time.Since(began); err != nil {
 		return body{}, nil, cmp.Or(context.Cause(ctx), err)
 	}
-	return body{parcel: p}, func() { d.outbox.close(p) }, nil
+	b.payload = d.payloadOf(p)
+	return b, b.payload.close, nil
 }
 
 func (d *delivery) request() demand.Request {
