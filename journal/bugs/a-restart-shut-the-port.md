@@ -12,4 +12,4 @@
 
 **Cost.** A node's restart takes up to 5 s longer.
 
-**Still open.** If slow replies never pause, the wait is as before (`TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause`). A reply can't outlive the exec, so either it is cut or the new connection waits, and playback comes first. A front avoids this, since the node is unready throughout.
+**Still open.** If slow replies never pause, the wait is as before (`TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause`). A reply can't outlive the exec, so either it is cut or the new connection waits, and playback comes first. A front avoids this, since the node is unready throughout. No fix was tried: it needs the connections handed to the new process.
