@@ -119,10 +119,11 @@ func front(t testing.TB, disk string, nodes []*Node) *Front {
 	shipped := func(name, dir string) string {
 		text, err := os.ReadFile(filepath.Join(Root(), "deploy", name))
 		require.NoError(t, err)
-		return strings.NewReplacer(
+		moved := strings.NewReplacer(
 			":443", loopback(port), "127.0.0.1:8080", loopback(port+1), "127.0.0.1:8081", loopback(port+2),
 			"/var/lib/nginx", dir, "/etc/haproxy/wick.pem", CertificateFile(), "user haproxy", "nbthread 2",
-		).Replace(regexp.MustCompile(`( *server n\d .*\n)+`).ReplaceAllString(string(text), servers.String()))
+		).Replace(string(text))
+		return regexp.MustCompile(`( *server n\d .*\n)+`).ReplaceAllString(moved, servers.String())
 	}
 	processes := oneProcess
 	if disk != "" {
