@@ -2,8 +2,10 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync/atomic"
 	"testing"
 
@@ -28,4 +30,29 @@ func TestACommandNamesItsPlaceAndRepeatsNoChangeThatWasOvertaken(t *testing.T) {
 	_, err := execute("catalog", "release", "film", "--server", node.URL)
 	require.ErrorContains(t, err, "another came first")
 	require.EqualValues(t, 1, sent.Load())
+}
+
+// The drain is cancelled just after the command has seen it end.
+func TestARemovalIsOrderedBeforeACancellationOfItsDrain(t *testing.T) {
+	var places, looks, cancelledAt atomic.Int64
+	mux := http.NewServeMux()
+	mux.HandleFunc("POST /api/v1/place", func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(api.Place{Place: fmt.Sprint(places.Add(1))})
+	})
+	mux.HandleFunc("GET /api/v1/cluster", func(w http.ResponseWriter, _ *http.Request) {
+		if looks.Add(1) == 2 {
+			cancelledAt.Store(places.Add(1))
+		}
+		_ = json.NewEncoder(w).Encode(api.Cluster{Node: "n1", Nodes: []api.Node{{Member: api.Member{ID: "n4"}, Draining: true}}})
+	})
+	mux.HandleFunc("PUT /api/v1/nodes/n4/drain", func(http.ResponseWriter, *http.Request) {})
+	mux.HandleFunc("DELETE /api/v1/nodes/n4", func(_ http.ResponseWriter, r *http.Request) {
+		place, err := strconv.ParseInt(r.Header.Get(api.PlaceHeader), 10, 64)
+		assert.NoError(t, err)
+		assert.Less(t, place, cancelledAt.Load())
+	})
+	node := httptest.NewServer(mux)
+	defer node.Close()
+	_, err := execute("remove", "n4", "--server", node.URL)
+	require.NoError(t, err)
 }

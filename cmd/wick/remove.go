@@ -68,6 +68,10 @@ Its machine's copy of the cluster file keeps every right until "wick secret rota
 		}()
 		// A copy that was on its way as the drain ended holds up the removal for another round.
 		for round := 1; ; round++ {
+			client, err := client.Placed(cmd.Context()) // so a cancellation of the drain stops the removal too
+			if err != nil {
+				return err
+			}
 			if !force {
 				if err := drain(cmd, client, ids); err != nil {
 					return err

@@ -10,6 +10,8 @@
 
 **Test.** `TestACommandsRequestThatIsDeliveredAfterItGaveUpUndoesNothing`, `TestACommandThatIsOvertakenOnItsWayToTheLogIsNotMadeAgain` and `TestACommandsRepeatAfterA503UndoesNothing` try eleven kinds of change. Also `TestADrainThatWasAskedForBeforeItsCancellationYields`, `TestACommandNamesItsPlaceAndRepeatsNoChangeThatWasOvertaken`.
 
+**A twin,** found by reading. `wick remove` went on if its drain was cancelled after the last copy had moved. Its drains and removals now share one place (`TestARemovalIsOrderedBeforeACancellationOfItsDrain`).
+
 **Cost.** One more request and one empty entry for each change by a command. Of two contrary commands at once, one fails. There are no places until an upgrade from 0.3 is finished. A restore and the import of `wick up --catalog` name none, since each has rules of its own for what stands.
 
 **A wrong guess.** Such a ticket was rejected earlier, because a balancer takes the two calls to different nodes. An index means the same on all of them.

@@ -260,7 +260,7 @@ func (c *Client) Release(ctx context.Context, ids []string) error {
 
 // Delete deletes titles, or revisions that were replaced, for good.
 func (c *Client) Delete(ctx context.Context, ids []string) error {
-	c, err := c.placed(ctx)
+	c, err := c.Placed(ctx)
 	if err != nil {
 		return err
 	}
@@ -301,7 +301,7 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 	if err := c.Require(ctx, version); err != nil {
 		return result, err
 	}
-	if c, err = c.placed(ctx); err != nil {
+	if c, err = c.Placed(ctx); err != nil {
 		return result, err
 	}
 	err = c.exchange(ctx, call{http.MethodPost, "/api/v1/catalog" + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {

@@ -14,9 +14,9 @@ type Place struct {
 	Place string `json:"place"`
 }
 
-// placed gives a client for one change, and for its repeats.
-func (c *Client) placed(ctx context.Context) (*Client, error) {
-	if !c.InOrder {
+// Placed gives a client for one decision, with all its steps and repeats.
+func (c *Client) Placed(ctx context.Context) (*Client, error) {
+	if !c.InOrder || c.place != "" {
 		return c, nil
 	}
 	var taken Place
@@ -32,7 +32,7 @@ func (c *Client) placed(ctx context.Context) (*Client, error) {
 
 // change is Call for a decision.
 func (c *Client) change(ctx context.Context, method, path string, request, reply any) error {
-	c, err := c.placed(ctx)
+	c, err := c.Placed(ctx)
 	if err != nil {
 		return err
 	}
