@@ -162,3 +162,26 @@ func TestRetriesFindALiveNodeBeforeTheNextCheck(t *testing.T) {
 		(<-replies).Within(t, rig.WarmLimit).Whole(t)
 	}
 }
+
+func TestEachSiteGetsItsOwnHeadersOnAKeptPlaylist(t *testing.T) {
+	rig.Parallel(t)
+	sites := []string{"https://www.example", "https://tv.example"}
+	edge := startFront(t, rig.Up(t, rig.Options{Flags: []string{"--public", "--allow-origin", strings.Join(sites, ",")}}))
+	path := title + "720p/index.m3u8"
+	edge.awaitKept(path)
+	for _, site := range sites {
+		rig.Await(t, "it is kept for "+site, func() bool {
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, edge.URL+path, nil)
+			require.NoError(t, err)
+			request.Header.Set("Origin", site)
+			request.Header.Set("Accept-Encoding", "gzip")
+			reply, err := verbatim.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, reply.Body.Close())
+			if reply.StatusCode == ok {
+				require.Equal(t, site, reply.Header.Get("Access-Control-Allow-Origin"))
+			}
+			return reply.Header.Get("X-Cache") == "HIT"
+		})
+	}
+}

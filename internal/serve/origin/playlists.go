@@ -3,6 +3,7 @@ package origin
 import (
 	"bytes"
 	"compress/gzip"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -28,7 +29,7 @@ func newPlaylists() *playlists {
 // sendPlaylist answers with a playlist in the encoding that suits the request. Equal keys stand for equal texts.
 func (x *exchange) sendPlaylist(contentType []string, caching caching, key any, write func() []byte) {
 	reply, request := x.w.Header(), x.r.Header
-	reply.Add("Vary", "Accept-Encoding")
+	reply.Set("Vary", strings.Join(slices.Concat(reply["Vary"], []string{"Accept-Encoding"}), ", ")) // nginx 1.22 heeds only the last line
 	if request["Range"] != nil || request["If-Match"] != nil || !acceptsGzip(request.Get("Accept-Encoding")) {
 		x.send(newFile(contentType, caching, write()))
 		return
