@@ -185,3 +185,22 @@ func TestEachSiteGetsItsOwnHeadersOnAKeptPlaylist(t *testing.T) {
 		})
 	}
 }
+
+func TestWhatIsKeptTellsOfAnExpiryThatWasSetSince(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	edge, path := startFront(t, c), title+"720p/init.mp4"
+	kept := edge.awaitKept(path)
+	require.Equal(t, "public, max-age=31536000, immutable", kept.Header.Get("Cache-Control"))
+	require.Empty(t, kept.Header.Values("Expires"))
+
+	until := time.Now().Add(time.Hour).UTC()
+	_, err := c.Nodes[0].API.PatchTitle(t.Context(), "t00001", api.TitleChange{AvailableUntil: api.Date(until.Format(time.RFC3339))})
+	require.NoError(t, err)
+	rig.Await(t, "a hit tells of the date", func() bool {
+		kept = edge.awaitKept(path)
+		return kept.Header.Get("Expires") != ""
+	})
+	require.Equal(t, []string{until.Format(http.TimeFormat)}, kept.Header.Values("Expires"))
+	require.Equal(t, []string{"public, must-revalidate, immutable"}, kept.Header.Values("Cache-Control"))
+}
