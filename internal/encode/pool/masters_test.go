@@ -126,8 +126,12 @@ func TestTitlesOutweighEveryGuessAtAMix(t *testing.T) {
 
 // titled is a master whose streams have these titles, and as many channels each.
 func titled(t *testing.T, width int, titles string) string {
+	return titledIn(t, "pcm_s24le", width, titles)
+}
+
+func titledIn(t *testing.T, codec string, width int, titles string) string {
 	path := filepath.Join(t.TempDir(), "a.mov")
-	inputs, options := []string{"-f", "lavfi", "-i", picture("96:54", "5", 22)}, strings.Fields("-c:v mpeg2video -c:a pcm_s24le -map 0")
+	inputs, options := []string{"-f", "lavfi", "-i", picture("96:54", "5", 22)}, strings.Fields("-c:v mpeg2video -map 0 -c:a "+codec)
 	for n, title := range strings.Split(titles, "|") {
 		inputs = append(inputs, "-f", "lavfi", "-i", chord(n*width, width, []string{"FC", "stereo"}[width-1]))
 		options = append(options, "-map", fmt.Sprint(n+1), fmt.Sprint("-metadata:s:a:", n), "title="+title)
@@ -152,6 +156,44 @@ func TestAMixKeepsWhatItsChannelsTitlesSayOfIt(t *testing.T) {
 		assert.Equal(t, want, names, titles)
 		if want[0] != "" {
 			assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5, titles)
+		}
+	}
+}
+
+// A decoder calls any mono stream a centre.
+func TestAMonoTrackIsNoCentreOfTheStereoBesideIt(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	// Each has a letter for each stream: the default track has it on the left, on both sides, or not on the left. An LFE has none.
+	for titles, want := range map[string]string{
+		"English L|English R|Spanish mono": "L..",
+		"L|R|":                             "L..",
+		"Music only|Left|Right":            ".L.",
+		"English L|English R|English C":    "L.B",
+		"L|R|Ls|Rs|LFE|Dialogue":           "L.L. B",
+	} {
+		left := hear(t, e, probe(t, e, titledIn(t, "alac", 1, titles)), 0)[0]
+		for c, place := range want {
+			gain := strength(left, pitch(c)) / quiet
+			assert.True(t, place == ' ' || place == '.' && gain < 0.05 || place != '.' && gain > 0.3, "%s: stream %d is at %.2f", titles, c, gain)
+		}
+	}
+}
+
+func TestEightTitledStreamsAreOneMixOf7point1(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	for _, titles := range []string{
+		"FL|FR|FC|LFE|BL|BR|SL|SR",
+		"Front Left|Front Right|Center|LFE|Side Left|Side Right|Back Left|Back Right",
+		"L|R|C|LFE|Lss|Rss|Lrs|Rrs",
+		"Left|Right|Center|LFE|Left Surround|Right Surround|Left Rear Surround|Right Rear Surround",
+	} {
+		plan := probe(t, e, titled(t, 1, titles))
+		require.Len(t, labels(plan, media.Sound), 2, titles)
+		surround := hear(t, e, plan, 1)
+		for c := 4; c < 8; c++ {
+			assert.Greater(t, strength(surround[4+c%2], pitch(c))/quiet, 0.5, "%s: stream %d", titles, c)
 		}
 	}
 }

@@ -3,6 +3,7 @@
 package sound
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -56,8 +57,10 @@ var titledChannels = []struct {
 	name  string
 	title *regexp.Regexp
 }{
-	{"SL", endsWith(`ls|sl|bl|left surround|(surround|rear|back|side) left`)},
-	{"SR", endsWith(`rs|sr|br|right surround|(surround|rear|back|side) right`)},
+	{"BL", endsWith(`bl|lrs|lsr|(rear|back)( surround)? left|(left (rear|back)|(rear|back) left)( surround)?`)},
+	{"BR", endsWith(`br|rrs|rsr|(rear|back)( surround)? right|(right (rear|back)|(rear|back) right)( surround)?`)},
+	{"SL", endsWith(`lss?|sl|left (surround|side( surround)?)|(surround|side) left`)},
+	{"SR", endsWith(`rss?|sr|right (surround|side( surround)?)|(surround|side) right`)},
 	{"FL", endsWith(`l|lt|fl|left|links|gauche`)},
 	{"FR", endsWith(`r|rt|fr|right|rechts|droite?`)},
 	{"LFE", endsWith(`lfe|subwoofer|low[ -]frequency( effects?)?`)},
@@ -82,7 +85,9 @@ func labelByTitles(streams []*stream) {
 	}
 	for first := range max(0, len(streams)-len(fiveOne)+1) {
 		if end := first + len(fiveOne); !slices.ContainsFunc(streams[first:end], func(s *stream) bool { return !s.lone() }) && spell5point1(names[first:end]) {
-			copy(names[first:], fiveOne)
+			for i, name := range fiveOne {
+				names[first+i] = cmp.Or(names[first+i], name)
+			}
 		}
 	}
 	if !slices.Contains(names, "FL") || !slices.Contains(names, "FR") {
@@ -92,7 +97,7 @@ func labelByTitles(streams []*stream) {
 		if names[i] == "" {
 			continue
 		}
-		s.names = names[i : i+1]
+		s.names, s.titled = names[i:i+1], true
 		delete(s.Metadata, "title")
 		delete(s.Metadata, "name")
 		if shared[rests[i]] > 1 && mixName(rests[i]) != "" {
@@ -109,7 +114,7 @@ var fiveOne = []string{"FL", "FR", "FC", "LFE", "SL", "SR"}
 func spell5point1(names []string) bool {
 	known := 0
 	for i, name := range names {
-		if name != "" && name != fiveOne[i] {
+		if name != "" && speakerOf(name) != speakerOf(fiveOne[i]) {
 			return false
 		}
 		known += one(name != "")
@@ -124,7 +129,33 @@ func (s *stream) lone() bool { return s.total == 1 && s.sideless() }
 func (s *stream) sideless() bool { return len(s.names) == 1 && (!s.partial() || s.names[0] == "LFE") }
 
 // labelledPieces counts the first streams whose labels make them one mix.
-func labelledPieces(streams []*stream) (count int) {
+func labelledPieces(streams []*stream) int {
+	count := distinctPieces(streams)
+	switch m := mix(streams[:count]); {
+	case count < 2:
+	case m[0].apartFrom(m[1:]):
+		return 0
+	case m[count-1].apartFrom(m[:count-1]):
+		return count - 1
+	}
+	return count
+}
+
+// apartFrom reports whether a mono stream is a track of its own, and not the centre of the left and right beside it.
+// A decoder calls any such stream a centre, so titles decide. A mix with more channels would not lack one.
+func (s *stream) apartFrom(sides mix) bool {
+	more := func(side *stream) bool {
+		return !slices.Equal(side.names, []string{"FL"}) && !slices.Equal(side.names, []string{"FR"})
+	}
+	if s.partial() || !s.lone() || s.titled || slices.ContainsFunc(sides, more) {
+		return false
+	}
+	name := mixName(s.title())
+	return sides[0].titled || name != "" && name != mixName(sides[0].title())
+}
+
+// distinctPieces counts the first streams whose labels all differ, if some are only pieces.
+func distinctPieces(streams []*stream) (count int) {
 	taken := map[string]bool{}
 	for n, s := range streams {
 		if s.labelled() == nil || !s.alike(streams[0]) {

@@ -33,6 +33,7 @@ type stream struct {
 	label         media.Track
 	feed          recipe.Feed
 	names         []string  // of its channels
+	titled        bool      // its title gave that name
 	contents      []content // of each
 	levels        []level   // of each
 	offset, total int       // the first one's number in the whole stream, and how many that has

@@ -1,0 +1,8 @@
+# A mono track was mixed into the stereo beside it
+
+- **Found by:** an independent test of clients, by a model.
+- **How it showed:** Compressed mono streams titled `English L`, `English R` and `Spanish mono` became one track, with the Spanish in both ears and no note.
+- **Cause:** A decoder labels any mono stream as a centre, and pieces with labels were joined whatever their titles said.
+- **Fix:** A mono stream before or after a bare left and right is their centre only if its title says so, or if the container labelled the sides and it has no name of its own. Only new plans change.
+- **Test:** `TestAMonoTrackIsNoCentreOfTheStereoBesideIt`.
+- **Cost:** A centre titled `Dialogue` beside only `L` and `R` is now a track of its own, as it was in PCM. Beside surrounds or an LFE it is still the centre, since such a mix would not lack one.
