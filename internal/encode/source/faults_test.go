@@ -45,10 +45,17 @@ func redirect(w http.ResponseWriter, r *http.Request) bool {
 // maintenance sends readers to a page of the server's own.
 func maintenance(w http.ResponseWriter, r *http.Request) bool {
 	if r.URL.Path == "/soon.html" {
-		http.ServeContent(w, r, "soon.html", time.Time{}, strings.NewReader("<p>Back soon</p>"))
+		http.ServeContent(w, r, "soon.html", time.Time{}, strings.NewReader(soon))
 	} else {
 		http.Redirect(w, r, "/soon.html", http.StatusFound)
 	}
+	return true
+}
+
+const soon = "<p>Back soon</p>"
+
+func pageInPlace(w http.ResponseWriter, _ *http.Request) bool {
+	_, _ = w.Write([]byte(soon))
 	return true
 }
 
@@ -95,17 +102,19 @@ func TestBriefFaultsAreWaitedOut(t *testing.T) {
 
 func TestAPageOfMaintenanceIsNoChangeOfTheFile(t *testing.T) {
 	t.Parallel()
-	for _, offset := range []int64{0, int64(len(content) - 1)} {
-		server := newServer(t)
-		record := examine(t, server.url)
-		var requests atomic.Int64
-		server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-			return (r.URL.Path == "/soon.html" || requests.Add(1) <= 3) && maintenance(w, r)
-		})
-		got := make([]byte, 1)
-		_, err := open(t, newLibrary(t), record).ReadAt(got, offset)
-		require.NoError(t, err)
-		assert.Equal(t, content[offset], got[0])
+	for _, fault := range []interceptor{maintenance, pageInPlace} {
+		for _, offset := range []int64{0, int64(len(content) - 1)} {
+			server := newServer(t)
+			record := examine(t, server.url)
+			var requests atomic.Int64
+			server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+				return (r.URL.Path == "/soon.html" || requests.Add(1) <= 3) && fault(w, r)
+			})
+			got := make([]byte, 1)
+			_, err := open(t, newLibrary(t), record).ReadAt(got, offset)
+			require.NoError(t, err)
+			assert.Equal(t, content[offset], got[0])
+		}
 	}
 }
 

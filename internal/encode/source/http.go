@@ -102,10 +102,14 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 		return piece{}, brief("%v", err)
 	}
 	defer reply.Body.Close()
-	if diverted(reply) {
-		return piece{}, lasting("%w redirects to a page for now", errMisfit)
+	p, err := pieceIn(reply, watched{reply.Body, watchdog, silence}, offset, count)
+	if err == nil && isPage(reply, p, offset) {
+		return piece{}, lasting("%w sent a web page in place of the file", errMisfit)
 	}
-	body := watched{reply.Body, watchdog, silence}
+	return p, err
+}
+
+func pieceIn(reply *http.Response, body io.Reader, offset, count int64) (piece, error) {
 	if reply.StatusCode == http.StatusOK {
 		return whole(reply, body, offset, count)
 	}
@@ -120,11 +124,10 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 	return piece{data: data, version: versionIn(reply.Header, size)}, nil
 }
 
-// diverted reports whether a temporary redirect has led to a page in place of the file, or to what may be one.
-func diverted(reply *http.Response) bool {
-	page := reply.StatusCode/100 == 2 && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html")
-	if !page && reply.StatusCode != http.StatusRequestedRangeNotSatisfiable {
-		return false
+// isPage reports whether a piece begins as HTML, or lies past the end of what a temporary redirect has led to.
+func isPage(reply *http.Response, p piece, offset int64) bool {
+	if reply.StatusCode != http.StatusRequestedRangeNotSatisfiable {
+		return offset == 0 && strings.HasPrefix(http.DetectContentType(p.data), "text/html")
 	}
 	for via := reply.Request.Response; via != nil; via = via.Request.Response {
 		if temporary(via.StatusCode) {
