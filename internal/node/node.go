@@ -110,6 +110,7 @@ type node struct {
 	pool      *pool.Encoder
 	mender    *repair.Service
 	worker    *worker.Worker
+	roster    *roster.Roster
 	encoder   encode.Encoder
 
 	present   *present.Watch
@@ -261,6 +262,7 @@ func (n *node) startWork() {
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.demand.Remake = n.worker.Remake
+	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
 	n.spawn(n.warmEncoders, n.keepBootNoted, n.keepRemovalsNoted, n.watchForTwin, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
 }
 

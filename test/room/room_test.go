@@ -180,3 +180,32 @@ func TestOneMoreMachineIsEnoughForAFullCluster(t *testing.T) {
 	saved.ServedBy(c.Nodes...)
 	audience.Judge()
 }
+
+func TestNodesThatStartedOnAFullDiskRestartInTurn(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	disk := c.ShareDisk("512M")
+	rig.Kill(c.Nodes...)
+	free := disk.Fill(0)
+	for _, n := range c.Nodes {
+		n.Start()
+	}
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" is ready on the full disk", n.Ready)
+	}
+
+	free()
+	count := func() (left, back int) {
+		for _, n := range c.Nodes {
+			if _, since, found := strings.Cut(n.Log(), "the disk has room for the ledger"); found {
+				if left++; strings.Contains(since, "ready") {
+					back++
+				}
+			}
+		}
+		return left, back
+	}
+	rig.Await(t, "all have begun to restart", func() bool { left, _ := count(); return left == len(c.Nodes) })
+	_, back := count()
+	require.Positive(t, back, "the last must not leave before the first is back")
+}
