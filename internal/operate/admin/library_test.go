@@ -116,6 +116,16 @@ func TestADryRunChangesNothing(t *testing.T) {
 	requireRefusal(t, err, http.StatusBadRequest, "needs --replace")
 }
 
+func TestADryRunThatIsMisspeltImportsNothing(t *testing.T) {
+	f := newFollower(t)
+	for _, query := range []string{"dry_run", "dry-run=true", "dryRun=1"} {
+		reply := f.serve(t.Context(), "POST /catalog?"+query, strings.NewReader("id,duration\na,10\n"))
+		assert.Equal(t, http.StatusBadRequest, reply.Code, query)
+		assert.Contains(t, reply.Body.String(), "dry_run")
+	}
+	assert.Zero(t, f.leader.TitleCount())
+}
+
 func TestASourceMovesOnlyWithItsSubtitles(t *testing.T) {
 	f := newFollower(t)
 	const bare = "id,source\nfilm,bare/film.mp4\n"

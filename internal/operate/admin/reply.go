@@ -1,13 +1,13 @@
 package admin
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -73,9 +73,19 @@ func readJSON(r *http.Request, into any) error {
 	return nil
 }
 
-// flag reads a query's parameter that is true or false.
+// flag reads a query's parameter that is true or false. One that is misspelt or has no value must not
+// pass for false, since it may ask for a dry run.
 func flag(r *http.Request, name string) (bool, error) {
-	set, err := strconv.ParseBool(cmp.Or(r.URL.Query().Get(name), "false"))
+	query, plain := r.URL.Query(), strings.NewReplacer("_", "", "-", "").Replace
+	for given := range query {
+		if given != name && strings.EqualFold(plain(given), plain(name)) {
+			return false, refusal(http.StatusBadRequest, "there is no parameter %q: write %s", given, name)
+		}
+	}
+	if !query.Has(name) {
+		return false, nil
+	}
+	set, err := strconv.ParseBool(query.Get(name))
 	if err != nil {
 		return false, refusal(http.StatusBadRequest, "%s must be true or false", name)
 	}
