@@ -243,6 +243,20 @@ func TestVersioningThatBeganAfterTheImportKeepsTheTitle(t *testing.T) {
 	require.ErrorIs(t, err, encode.ErrSource, "it is not the imported one")
 }
 
+// SeaweedFS calls the version from before versioning the latest too.
+func TestASidecarsEarlierVersionMayBeListedAsTheLatest(t *testing.T) {
+	server, _ := mockBucket(t)
+	s := open(t, newLibrary(t), examine(t, mocked))
+	server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		const version = "<Version><Key>Subs/film.srt</Key><VersionId>%s</VersionId><IsLatest>true</IsLatest></Version>"
+		fmt.Fprintf(w, "<ListVersionsResult>"+version+version+"</ListVersionsResult>", "new", "null")
+		return r.URL.Query().Has("versions")
+	})
+	places, err := s.OtherPlaces("Subs/film.srt")
+	require.NoError(t, err)
+	require.Contains(t, places, source.Place{Name: "Subs/film.srt", Version: "null"})
+}
+
 func TestSidecarsOfAPath(t *testing.T) {
 	p := newPath(t)
 	for _, name := range []string{"film.srt", "film.de.forced.ASS", "film2.srt", "other.srt"} {

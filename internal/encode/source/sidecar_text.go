@@ -114,7 +114,7 @@ func (o object) earlierVersions(ctx context.Context) (versions []string, _ error
 			return nil, o.s3.blame(found.Err)
 		case len(versions) == maxEarlierVersions:
 			return versions, nil
-		case found.Key == o.key && !found.IsLatest && !found.IsDeleteMarker:
+		case found.Key == o.key && !found.IsDeleteMarker: // SeaweedFS may call an earlier one the latest
 			versions = append(versions, found.VersionID)
 		}
 	}
