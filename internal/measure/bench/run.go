@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"net/http"
@@ -51,7 +52,9 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	sessions, fingerprint := s.cast()
 	r := &run{script: s, client: newHTTPClient(len(cluster.Nodes)), flights: make(chan struct{}, maxFlights)}
 	defer (&http.Client{Transport: r.client.Transport}).CloseIdleConnections()
-	r.client.Transport = &signed.Transport{Next: r.client.Transport, Signer: func() *api.Client { return r.balancer.other(nil).api }}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r.client.Transport = &signed.Transport{Next: r.client.Transport, Signer: func() *api.Client { return r.balancer.other(nil).api }, Rejected: abort}
 	if r.playlists, err = lru.New[parsed, *playlist.Playlist](cachedPlaylists); err != nil {
 		return nil, err
 	}
@@ -90,7 +93,11 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	if c.OnBegin != nil {
 		c.OnBegin(began)
 	}
-	return r.play(ctx, sessions, liveSlots(cluster))
+	rec, err := r.play(ctx, sessions, liveSlots(cluster))
+	if cause := context.Cause(ctx); errors.Is(cause, signed.ErrToken) {
+		return nil, cause
+	}
+	return rec, err
 }
 
 // beginning is the moment at which the ramp begins.

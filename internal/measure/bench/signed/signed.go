@@ -16,10 +16,15 @@ import (
 
 const root = "/titles/"
 
+// ErrToken is the caller's own fault, for which the cluster must not be blamed.
+var ErrToken = errors.New("the cluster no longer takes the token that signs the viewers' URLs: run this again with the present one")
+
 // Transport repeats a request that is refused with 403 under a signature, and keeps that for the title's other files.
 type Transport struct {
 	Next   http.RoundTripper
 	Signer func() *api.Client // a node that is up
+	// Rejected, if set, is told of ErrToken.
+	Rejected func(error)
 
 	prefixes sync.Map // a title's id, to what goes before its paths
 }
@@ -41,7 +46,12 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	_, _ = io.CopyN(io.Discard, resp.Body, 1024) // so that the connection is used again
 	_ = resp.Body.Close()
 	grant, err := t.Signer().Sign(r.Context(), api.SignRequest{ID: id})
-	if refusal, ok := errors.AsType[*api.Error](err); ok {
+	if refusal, ok := errors.AsType[*api.Error](err); ok && refusal.Status == http.StatusUnauthorized {
+		if t.Rejected != nil {
+			t.Rejected(ErrToken)
+		}
+		return nil, ErrToken
+	} else if ok {
 		return passOn(r, refusal), nil
 	} else if err != nil {
 		return nil, fmt.Errorf("sign %s: %w", id, err)
