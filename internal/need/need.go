@@ -5,6 +5,7 @@ package need
 import (
 	"os"
 	"os/exec"
+	"runtime"
 	"testing"
 )
 
@@ -16,6 +17,14 @@ func Program(t testing.TB, name string) string {
 		Missing(t, name)
 	}
 	return path
+}
+
+// Cores skips a test whose deadlines can't be met on fewer cores. Those can't be installed, so it does in CI too.
+func Cores(t testing.TB, count int) {
+	t.Helper()
+	if runtime.NumCPU() < count {
+		t.Skipf("needs %d cores", count)
+	}
 }
 
 // Missing skips the test for want of something, or in CI fails it.

@@ -24,6 +24,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/storage/disk"
@@ -198,6 +199,7 @@ func (e *evening) requireNothingLost() {
 }
 
 func TestACatalogueFiveTimesTheDisks(t *testing.T) {
+	need.Cores(t, 8)
 	rig.Parallel(t)
 	e := begin(t)
 	audience := e.Watch("--viewers", "8", "--mix", "1,0,0,0", "--duration", "15m")

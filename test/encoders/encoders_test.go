@@ -20,6 +20,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -124,6 +125,7 @@ func TestFaultsWithRealEncodes(t *testing.T) {
 
 // A film's sound and subtitles are under the same promises as its picture.
 func TestFaultsWithEveryTrackOfAFilm(t *testing.T) {
+	need.Cores(t, 8)
 	s := newStudio(t, 5)
 	s.Wick("catalog", "import", s.WriteFile("film.csv", "id,source\nfilm,"+rig.Film(t)+"\n"))
 	audience, saved := s.watch(), rig.Saved{}
@@ -156,6 +158,7 @@ func TestFaultsWithEveryTrackOfAFilm(t *testing.T) {
 }
 
 func TestBrokenEncoderTakesOnlyItsNodeOutOfService(t *testing.T) {
+	need.Cores(t, 8)
 	for name, spoil := range map[string]func(*studio, *rig.Node){
 		"it crashes":              func(s *studio, n *rig.Node) { s.encoders[n].Misbehave(videotest.Crash) },
 		"it fails":                func(s *studio, n *rig.Node) { s.encoders[n].Misbehave(videotest.Fail) },
@@ -210,6 +213,7 @@ func (s *studio) restartWithoutCopies(liars ...*rig.Node) {
 }
 
 func TestNodeThatMakesOtherBytesIsFoundOut(t *testing.T) {
+	need.Cores(t, 8)
 	s := newStudio(t, 3)
 	liar, honest := s.Nodes[0], s.Nodes[1]
 	saved := s.loseAllCopies(9, liar)

@@ -8,12 +8,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
 // Viewers who know only the front's address can't move to another node, so the checker excuses no
 // time that a request spent on one that was struck.
 func TestThroughTheFront(t *testing.T) {
+	need.Cores(t, 4)
 	eachFault(t, rig.Options{Nodes: 5, Flags: []string{"--public"}}, func(t *testing.T, x *trial) {
 		front := x.Front(x.Nodes...)
 		audience := x.Watch("--front", front.URL)
