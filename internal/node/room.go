@@ -31,6 +31,9 @@ func (n *node) awaitRoom(ctx context.Context) {
 func (n *node) awaitLeave(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, leavePatience)
 	defer cancel()
-	for n.roster.Stop(ctx) != nil && sleep.For(ctx, roomCheck) {
+	for n.roster.Stop(ctx) != nil {
+		if !sleep.For(ctx, roomCheck) {
+			return
+		}
 	}
 }
