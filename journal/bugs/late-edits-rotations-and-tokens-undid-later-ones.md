@@ -12,6 +12,6 @@
 
 **What lost.** A condition on the settings that a rotation writes was tried, and failed, since each rotation writes a new one. Noting an edit only where it was asked for was thought through: a backup from just before it landed would then seem to know of it, and a restore could lift a withdrawal.
 
-**The tester's scripts, again.** Keys and tokens held in 4 of 4 cuts each. An edit still beat the import in 2 of 15 cuts, where it had in 3 of 3. In the one that was looked into, those were just the requests that were sent after the cut began, so the node first read them when it ended. That is [the open bug](a-commands-late-request-undid-later-decisions.md) of a request that names no place. With places, no edit won in 18 cuts, of which 8 had such requests.
+**The tester's scripts, again.** Keys and tokens held in 4 of 4 cuts each. An edit still beat the import in 2 of 15 cuts, where it had in 3 of 3. In the one that was looked into, those were just the requests that were sent after the cut began, so the node first read them when it ended. That is [the open bug](a-commands-late-request-undid-later-decisions.md) of a request that names no place. With places, no edit won in 18 cuts, of which 9 had such requests.
 
 **What it assumes.** A node of 0.3 writes no stamp, so its changes are [not covered](a-cut-delivered-an-old-change.md) until it is upgraded.

@@ -196,6 +196,25 @@ func TestACommandWhoseLargeDeletionWasPausedDeletesNoTitleTwice(t *testing.T) {
 	}
 }
 
+func TestACommandsImportThatAnOutageStopsLiftsNoDateThatWasSetWhileItProbed(t *testing.T) {
+	for _, version := range []member.Version{member.Version3, member.Newest} {
+		f := newFollowerOf(t, version)
+		f.mustImport(t, "id,source\nfilm,film.mp4\n")
+		synctest.Test(t, func(t *testing.T) {
+			f.onProbe.Store(new(func() {
+				assert.Equal(t, http.StatusOK, f.send(t, "PATCH /titles/film", `{"available_from": "2999-01-01"}`).Code)
+				f.change(func() { f.cutOff = true })
+			}))
+			_, err := f.command(func(r *http.Request) (*http.Response, error) {
+				defer f.change(func() { f.cutOff = false })
+				return f.deliver(r)
+			}).Import(t.Context(), api.Catalog{CSV: []byte("id,source,available_from\nfilm,film.mp4,2020-01-01\nnew,new.mp4,\n"), Base: "/library"}, nil)
+			assert.Equal(t, version == member.Newest, err == nil, "version %d: %v", version, err)
+		})
+		assert.Equal(t, api.Embargoed, f.mustTitle(t, "film").State, "version %d", version)
+	}
+}
+
 func TestACommandSaysThatItWasOvertaken(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")

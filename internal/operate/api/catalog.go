@@ -264,7 +264,7 @@ func (c *Client) Delete(ctx context.Context, ids []string) error {
 	if err != nil {
 		return err
 	}
-	if c.InOrder && c.place == "" { // a repeat would delete what was imported since the first try
+	if c.lacksPlace() { // a repeat would delete what was imported since the first try
 		c.Patience = 0
 	}
 	return c.Call(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
@@ -310,6 +310,8 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 			switch err := events.Decode(&event); {
 			case err != nil:
 				return fmt.Errorf("the import's outcome is unknown, and it is safe to repeat: %w", err)
+			case event.Error != nil && event.Error.Status == http.StatusServiceUnavailable && c.lacksPlace():
+				return errors.New(event.Error.Message) // a repeat would undo what was decided while it probed
 			case event.Error != nil:
 				return event.Error
 			case event.Result != nil:

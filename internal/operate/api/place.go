@@ -30,6 +30,9 @@ func (c *Client) Placed(ctx context.Context) (*Client, error) {
 	return &one, err
 }
 
+// lacksPlace reports whether Placed got none, so that a repeat would be a new decision.
+func (c *Client) lacksPlace() bool { return c.InOrder && c.place == "" }
+
 // change is Call for a decision.
 func (c *Client) change(ctx context.Context, method, path string, request, reply any) error {
 	c, err := c.Placed(ctx)
