@@ -118,6 +118,8 @@ type node struct {
 	note      atomic.Pointer[ledger.Restrictions] // the disk's, until the ledger has seen it
 	removals  atomic.Pointer[provenance.Removals]
 
+	standstill standstill
+
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count
 	leaving atomic.Bool
 	halted  chan error
@@ -234,7 +236,8 @@ func (n *node) startWork() {
 		},
 
 		Self: n.Self, Boot: n.boot, Store: n.store, Net: n.net, Ledger: n.ledger,
-		History: n.consensus.History, Up: n.demand.Up, Room: n.demand.Room, CacheBytes: n.CacheBytes, Log: n.Log, Metrics: n.metrics,
+		History: n.consensus.History, Up: n.demand.Up, Room: n.demand.Room, LedgerStands: n.standstill.holds,
+		CacheBytes: n.CacheBytes, Log: n.Log, Metrics: n.metrics,
 	})
 	n.onClose(func() error {
 		n.copies.Close()
@@ -263,7 +266,7 @@ func (n *node) startWork() {
 	})
 	n.demand.Remake = n.worker.Remake
 	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
-	n.spawn(n.warmEncoders, n.keepBootNoted, n.keepRemovalsNoted, n.watchForTwin, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
+	n.spawn(n.warmEncoders, n.keepBootNoted, n.keepRemovalsNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
 }
 
 // spawn runs each task on a goroutine until the node closes.

@@ -12,4 +12,4 @@
 
 **Cost.** None measured.
 
-This goes by the disk of copies. A ledger that stops on a disk of its own is not seen.
+This goes by the disk of copies. A ledger that stops on a disk of its own is [seen after 10 s](a-node-whose-ledger-stood-still-counted-as-a-holder.md).

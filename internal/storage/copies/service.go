@@ -49,6 +49,8 @@ type Config struct {
 	Room       func() room.Outlook
 	Archive    Archive // may be nil
 	CacheBytes int     // of segments in memory; zero is 64 MiB
+	// LedgerStands, if set, reports whether this node's ledger has stopped while the cluster goes on.
+	LedgerStands func() bool
 	// Join makes a segment of its parts, as the encoder does.
 	Join    func(*media.Plan, media.Key, [][]byte) ([]byte, error)
 	Log     *slog.Logger

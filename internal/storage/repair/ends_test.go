@@ -180,3 +180,15 @@ func TestANodeThatIsBeingRemovedIsEmptiedOnlyWithNoByteLeftAndStaysSo(t *testing
 	require.Error(t, err)
 	require.False(t, n.Disk.Holds(c.segments[0].Body))
 }
+
+func TestANodeWhoseLedgerStandsStillIsDrainedByTheOthers(t *testing.T) {
+	c := newCluster(t, "a", "b", "c")
+	c.Node(3).LedgerStands.Store(true)
+	c.Assess()
+	c.Drain(3)
+	c.start(1) // and not the last node, which never learns of its drain
+	c.start(2)
+	require.Eventually(t, func() bool { return c.Ledger.Held(3) == 0 }, patience, poll)
+	c.awaitHealth()
+	require.Empty(t, c.reencoded())
+}

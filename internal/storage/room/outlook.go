@@ -25,7 +25,7 @@ type Node struct {
 // Outlook is the cluster's room. The zero value restricts nothing.
 type Outlook struct {
 	// Each of these four sets contains the one before it.
-	Stalled   member.Set `cbor:"1,keyasint,omitempty"` // nodes whose copies can't be read
+	Stalled   member.Set `cbor:"1,keyasint,omitempty"` // nodes whose copies don't count
 	NoCopies  member.Set `cbor:"2,keyasint,omitempty"` // nodes that take no copy
 	NoRepair  member.Set `cbor:"3,keyasint,omitempty"` // nodes that take only viewers' copies
 	NoPrewarm member.Set `cbor:"4,keyasint,omitempty"`

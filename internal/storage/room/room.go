@@ -8,7 +8,7 @@ package room
 // unknown size, which is how a node that does not say is treated.
 type Disk struct {
 	Fault   string `cbor:"1,keyasint,omitempty"` // why it takes no copies
-	Stalled bool   `cbor:"2,keyasint,omitempty"` // it hangs, so it gives none either
+	Stalled bool   `cbor:"2,keyasint,omitempty"` // it hangs, or its node's ledger does, so its copies don't count
 	// Volume is the same for nodes that share a file system.
 	Volume uint64 `cbor:"3,keyasint,omitempty"`
 	Free   uint64 `cbor:"4,keyasint,omitempty"` // bytes, of the whole file system

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,8 @@ type Cluster struct {
 
 // Node is one boot of a node.
 type Node struct {
+	LedgerStands atomic.Bool
+
 	*copies.Service
 	Disk    *disktest.Disk
 	Store   *disk.Store
@@ -139,7 +142,7 @@ func (c *Cluster) Restart(id member.ID, device *disktest.Disk) {
 	})
 	n.Service = copies.New(copies.Config{
 		Self: id, Boot: boot, Store: files, Net: net, Ledger: c.Ledger,
-		History: c.History, Up: c.Up, Room: c.Room, Archive: n.Archive, Metrics: n.Metrics,
+		History: c.History, Up: c.Up, Room: c.Room, LedgerStands: n.LedgerStands.Load, Archive: n.Archive, Metrics: n.Metrics,
 		Join: func(_ *media.Plan, _ media.Key, parts [][]byte) ([]byte, error) { return bytes.Join(parts, nil), nil },
 	})
 	c.t.Cleanup(n.Close)

@@ -1,0 +1,47 @@
+package node
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/node/present"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// A standstill is counted in looks and not in time, so that a pause of the process adds nothing to it.
+const (
+	standstillLook  = 500 * time.Millisecond
+	standstillLooks = 20
+)
+
+// standstill tells a ledger that has stopped, while the cluster goes on, from one that is idle, slow or cut off.
+// Only a holder acts for its segments, by its own ledger, so the others must then count the node out.
+type standstill struct {
+	applied member.LogIndex
+	looks   atomic.Int64
+}
+
+// look takes how far the ledger has come, and whether a coordinator with a majority hears the node.
+func (s *standstill) look(applied member.LogIndex, lag time.Duration, heard bool) {
+	switch {
+	case applied != s.applied || lag <= present.MaxLag:
+		s.applied = applied
+		s.looks.Store(0)
+	case heard:
+		s.looks.Add(1)
+	}
+}
+
+func (s *standstill) holds() bool { return s.looks.Load() >= standstillLooks }
+
+func (n *node) watchForStandstill(ctx context.Context) {
+	for sleep.For(ctx, standstillLook) {
+		was := n.standstill.holds()
+		n.standstill.look(n.ledger.Applied(), n.consensus.Lag(), n.demand.Up(n.Self))
+		if !was && n.standstill.holds() {
+			n.Log.Error("the ledger stands still, so this node takes no work, and its copies will be replaced")
+		}
+	}
+}
