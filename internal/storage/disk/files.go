@@ -22,6 +22,7 @@ type files struct {
 	disk    disk
 	root    string
 	durable [256]atomic.Bool // the shard's folder is known to survive a power cut
+	synced  [256]atomic.Bool // and so is every removal from it, those of earlier processes too
 	// tempPrefix tells this process's unfinished files from those that a crash left.
 	tempPrefix string
 	temps      atomic.Uint64
@@ -72,6 +73,25 @@ func (f *files) write(dir, name string, body []byte) error {
 	return f.disk.syncDir(dir)
 }
 
+func (f *files) remove(shard byte, path string) error {
+	defer f.synced[shard].Store(false)
+	return f.disk.remove(path)
+}
+
+// syncRemovals keeps a power cut from bringing back any file that was removed.
+func (f *files) syncRemovals(syncDir func(string) error) error {
+	for shard := range f.synced {
+		if f.synced[shard].Swap(true) {
+			continue
+		}
+		if err := syncDir(f.shardDir(byte(shard))); err != nil {
+			f.synced[shard].Store(false)
+			return err
+		}
+	}
+	return nil
+}
+
 // UnlistedError stands in a walk for a folder that could not be listed. Its files may still be readable.
 type UnlistedError struct {
 	error
@@ -106,7 +126,7 @@ func (f *files) walkShard(shard byte, yield func(Copy, error) bool) bool {
 	}
 	for _, name := range names {
 		if strings.HasSuffix(name, tempSuffix) && !strings.HasPrefix(name, f.tempPrefix) {
-			_ = f.disk.Remove(filepath.Join(dir, name)) // the next walk tries again
+			_ = f.remove(shard, filepath.Join(dir, name)) // the next walk tries again
 		} else if c, err := ParseCopy(name); err == nil && c.Digest[0] == shard && !yield(c, nil) {
 			return false
 		}

@@ -119,3 +119,17 @@ func TestAPurgeCoversAWriteThatFailed(t *testing.T) {
 	require.NoError(t, s.Purge(noRest))
 	require.False(t, device.Holds(body))
 }
+
+func TestAPowerCutBringsBackNothingThatWasPurged(t *testing.T) {
+	device := disktest.NewDisk()
+	s := open(t, device)
+	for range 2 { // the second time, every folder has been synced before
+		for _, size := range []int{100, 1 << 20} { // in a pack, and in a file
+			c, body := segment("deleted", strings.Repeat("x", size))
+			require.NoError(t, s.Put(c, body))
+			require.NoError(t, s.Remove(c))
+		}
+		require.NoError(t, s.Purge(noRest))
+		require.Empty(t, list(t, open(t, device.Mem.CrashClone(vfs.CrashCloneCfg{}))))
+	}
+}

@@ -157,12 +157,12 @@ func (s *Store) Size(c Copy) (size uint32, err error) {
 	return size, err
 }
 
-// Remove deletes a copy, if it is there. A restart may bring it back.
+// Remove deletes a copy, if it is there. Until the next Purge, a restart may bring it back.
 func (s *Store) Remove(c Copy) error {
 	size, _ := s.Size(c)       // what has no size frees nothing
 	s.stored.Add(-int64(size)) // first, or a Recount that has missed the copy would lose it twice
 	s.packs.forget(c)
-	if err := s.monitor.watch(func() error { return s.disk.remove(s.files.path(c)) }); err != nil {
+	if err := s.monitor.watch(func() error { return s.files.remove(c.Digest[0], s.files.path(c)) }); err != nil {
 		s.stored.Add(int64(size))
 		return fmt.Errorf("remove %s: %w", c.Key, err)
 	}
@@ -187,9 +187,20 @@ func (s *Store) Rediscover() error {
 // It is cheap when there is nothing to do.
 func (s *Store) Compact() error { return s.compact(0.5, func(time.Duration) error { return nil }) }
 
-// Purge is Compact, but leaves no byte of a removed copy in any pack. That can mean rewriting them all,
-// so it calls rest after each, with the time that it took, and stops if that fails.
-func (s *Store) Purge(rest func(took time.Duration) error) error { return s.compact(0, rest) }
+// Purge is Compact, but leaves no byte of a removed copy in any file, even after a power cut. That can mean
+// rewriting every pack, so it calls rest after each, with the time that it took, and stops if that fails.
+func (s *Store) Purge(rest func(took time.Duration) error) error {
+	if err := s.compact(0, rest); err != nil {
+		return err
+	}
+	syncDir := func(dir string) error {
+		if err := s.monitor.watch(func() error { return s.disk.syncDir(dir) }); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("sync the removal of copies: %w", err)
+		}
+		return nil
+	}
+	return errors.Join(syncDir(filepath.Join(s.files.root, packsDir)), s.files.syncRemovals(syncDir))
+}
 
 func (s *Store) compact(waste float64, rest func(time.Duration) error) error {
 	if err := s.packs.compact(waste, s.monitor.watch, rest); err != nil {
