@@ -410,3 +410,29 @@ func TestANoteThatWasTakenInCoversItsLikes(t *testing.T) {
 		require.Equal(t, want, seen, note)
 	}
 }
+
+// A ledger of version 3 has no trail, so after enough changes nothing shows that a backup descends from it.
+func TestARestoreDeletesNoRevisionThatMayHaveFollowedADeletion(t *testing.T) {
+	whole := ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}
+	for name, c := range map[string]struct {
+		version        member.Version
+		backupHasAMark bool
+	}{
+		"it was undeleted after the snapshot":               {member.Version3, true},
+		"a disk's mark of the old revision became a whole":  {member.Version3, false},
+		"it was undeleted by a ledger that began from none": {member.Newest, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			later := empty().must(t, add(sourced("a", "/a"), sourced("a~2", "/b")))
+			if c.backupHasAMark {
+				later.must(t, remove("a"))
+			}
+			back := empty()
+			back.origin, back.version = later.origin, c.version
+			result := back.must(t, add(sourced("a", "/a"))).must(t, whole).merge(t, later.backUp(t), keyOf(1))
+			require.False(t, back.Deleted("a~2"))
+			require.True(t, back.current(t, "a").Withdrawn)
+			require.Equal(t, []string{"a"}, result.Restricted)
+		})
+	}
+}

@@ -156,7 +156,9 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		}
 		decided, _, quoted := m.Unquoted(&own, was.Availability, s.Decided)
 		next.Availability = stricter(stricter(decided, last.Availability), quoted)
-		next.Withdrawn = next.Withdrawn || deletion == unproved
+		if deletion == unproved {
+			next.Withdrawn, st.restricted = true, append(st.restricted, last.ID)
+		}
 	default:
 		return nil
 	}
@@ -195,17 +197,32 @@ func (m *Merge) addReplaced(s *saved, own *ledger.Standing, st *step) error {
 
 // deletionOf orders the cluster's deletion of a whole title, if there was one, and the backup's last revision.
 func (m *Merge) deletionOf(own *ledger.Standing, s *saved) side {
-	switch later := m.order.of(own.Decided.Media, s.Decided.Media); {
-	case own.Current != nil || own.Decided.Media == 0:
+	if own.Current != nil || own.Decided.Media == 0 {
 		return backupLater
+	}
+	newest := s.last().ID.At(own.Newest())
+	switch later, mayDescend := m.order.of(own.Decided.Media, s.Decided.Media), m.backup.Deleted(newest); {
 	case later != unproved:
 		return later
-	case m.order.draft && m.backup.Deleted(s.last().ID.At(own.Newest())): // a draft deletes nothing
+	case m.order.draft && mayDescend: // a draft deletes nothing
 		return backupLater
-	case !m.order.draft && (m.Shared > 0 || !m.Related): // it was deleted after the two had parted
+	case m.order.draft:
+		return unproved
+	case m.Shared > 0, !m.Related && (!m.Own || !mayDescend && m.deletedByOperator(newest)): // it was deleted after the two had parted
 		return ledgerLater
 	}
 	return unproved
+}
+
+// deletedByOperator reports whether a title's marks are shown to be from version 4. Before that, a disk's
+// mark of an old revision could delete the whole title. A failed read counts as no.
+func (m *Merge) deletedByOperator(newest media.TitleID) bool {
+	for revision := newest.Revision(); revision > 0; revision-- {
+		if frames, _ := m.live.DeletedFrames(newest.At(revision)); frames != 0 {
+			return true
+		}
+	}
+	return false
 }
 
 func (m *Merge) addRevision(kept *media.Title, at, backupAt ledger.Decisions, st *step) error {
