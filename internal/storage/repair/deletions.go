@@ -20,8 +20,8 @@ type deletionsNote struct {
 }
 
 // RememberDeletions keeps deletions on the disk as well as in the ledger, and gives each what only the
-// other has. So a title stays deleted when every ledger is lost, and the backup is from before. After
-// a recovery it also tells the ledger which ids the lost one gave out. The ledger must be current.
+// other has. So a title stays deleted when every ledger is lost, and the backup is from before. It
+// also tells the ledger which ids it has forgotten, by a recovery or a return to snapshots. The ledger must be current.
 func (s *Service) RememberDeletions(ctx context.Context) error {
 	n := &s.deletions
 	n.mu.Lock()
@@ -34,7 +34,7 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	if err := s.markDeleted(ctx, noted, own); err != nil {
 		return fmt.Errorf("give the ledger the deletions that outlived it: %w", err)
 	}
-	if history.Recovered() && (!n.current || n.history != history) {
+	if (history.Recovered() || s.cfg.Ledger.Version() >= member.Version3) && (!n.current || n.history != history) {
 		if err := s.markSpent(ctx); err != nil {
 			return fmt.Errorf("give the ledger the revisions that outlived it: %w", err)
 		}

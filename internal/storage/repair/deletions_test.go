@@ -70,3 +70,20 @@ func marksEraseNoLaterRevision(t *testing.T, c archived) {
 	require.Eventually(t, func() bool { return len(c.Ledger.Archives()) == 2 && c.cleared() }, patience, 10*poll)
 	require.Len(t, c.objects(), 1)
 }
+
+func TestALedgerFromASnapshotLearnsWhichRevisionsTheDiskHasServed(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b")
+	id := c.segments[0].Key.Title
+	served, _, err := c.Ledger.Title(id)
+	require.NoError(t, err)
+	c.Ledger = ledger.OpenMemory() // as before the import, in the same history
+	c.Apply(ledger.Command{Version: member.Newest})
+	c.Restart(1, c.Node(1).Disk)
+	c.start(1)
+	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
+	standing, err := c.Ledger.Standing(id)
+	require.NoError(t, err)
+	require.Equal(t, id, standing.IDFor(&served.Plan))
+	require.Equal(t, id.At(2), standing.IDFor(new(media.StandInPlan(copiestest.Length/2, media.StandIn{Burn: 1, BytesScale: 1}))))
+}

@@ -14,14 +14,19 @@ const maxPurgeCharge = 200 * time.Millisecond
 // eraseDeleted removes the copies of titles that an operator has deleted, and tells the ledger when
 // the last is gone. No receipt binds such a copy, since it can never be recorded.
 func (s *Service) eraseDeleted(ctx context.Context) {
+	booted := make(chan struct{}, 1) // the ledger must hear what the disk knows before an import gives out an id
 	s.cfg.Ledger.Watch(func(c ledger.Change) {
 		if c.Deleted {
 			signal(s.toErase)
 		}
+		if c.Boots {
+			signal(booted)
+		}
 	})
-	for found := false; ; {
+	for found, boots := false, booted; ; {
 		n := s.cfg.Ledger.Deletions()
 		if s.cfg.Copies.Ready() { // a full disk may take no note, and must still be erased
+			boots = nil
 			if err := s.RememberDeletions(ctx); err != nil && ctx.Err() == nil {
 				s.log.Warn("could not compare the ledger's deletions with this disk's yet", "error", err)
 			}
@@ -35,6 +40,8 @@ func (s *Service) eraseDeleted(ctx context.Context) {
 		case <-s.toErase:
 			found = true
 			s.awaitTurn(ctx)
+		case <-boots:
+			found = false
 		case <-time.After(10 * s.cfg.Poll):
 			found = false
 		case <-ctx.Done():
