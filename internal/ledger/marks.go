@@ -14,6 +14,16 @@ import (
 // LackedDeletions passes on the marks of a lost ledger of this cluster. Before version 4 a current
 // revision can only go with its whole title, so if the marks do not name all of that, it is withdrawn.
 func (l *Ledger) LackedDeletions(deleted []media.TitleID) (withdrawals []Edit, deletions []Deletion, err error) {
+	return l.lackedDeletions(deleted, true)
+}
+
+// LackedMarks is LackedDeletions for a disk, whose marks don't say whether a later revision was left. It
+// deletes no whole title, so before version 4 it only withdraws a current revision.
+func (l *Ledger) LackedMarks(deleted []media.TitleID) (withdrawals []Edit, deletions []Deletion, err error) {
+	return l.lackedDeletions(deleted, false)
+}
+
+func (l *Ledger) lackedDeletions(deleted []media.TitleID, whole bool) (withdrawals []Edit, deletions []Deletion, err error) {
 	var marks []Deletion
 	for _, id := range deleted {
 		if l.Deleted(id) {
@@ -27,7 +37,7 @@ func (l *Ledger) LackedDeletions(deleted []media.TitleID) (withdrawals []Edit, d
 			marks = append(marks, Deletion{ID: id})
 		case l.Version() >= member.Version4:
 			marks = append(marks, Deletion{ID: id, Alone: true})
-		case l.namesAll(deleted, id, &s):
+		case whole && l.namesAll(deleted, id, &s):
 			deletions, marks = append(deletions, Deletion{ID: id.Base(), Whole: true}), append(marks, Deletion{ID: id})
 		case !s.Current.Withdrawn:
 			withdrawals = append(withdrawals, Edit{ID: id.Base(), Withdrawn: new(true)})

@@ -16,6 +16,7 @@ type deletionsNote struct {
 	mu      sync.Mutex
 	current bool
 	history member.History
+	version member.Version
 	count   uint64
 }
 
@@ -26,15 +27,15 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	n := &s.deletions
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	history := s.cfg.Copies.History()
-	if n.current && n.history == history && n.count == s.cfg.Ledger.Deletions() {
+	history, version := s.cfg.Copies.History(), s.cfg.Ledger.Version()
+	if n.current && n.history == history && n.version == version && n.count == s.cfg.Ledger.Deletions() {
 		return nil
 	}
 	noted, own := s.cfg.Copies.Provenance.Deleted()
 	if err := s.markDeleted(ctx, noted, own); err != nil {
 		return fmt.Errorf("give the ledger the deletions that outlived it: %w", err)
 	}
-	if (history.Recovered() || s.cfg.Ledger.Version() >= member.Version3) && (!n.current || n.history != history) {
+	if (history.Recovered() || version >= member.Version3) && (!n.current || n.history != history || n.version != version) {
 		if err := s.markSpent(ctx); err != nil {
 			return fmt.Errorf("give the ledger the revisions that outlived it: %w", err)
 		}
@@ -50,7 +51,7 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	if err = s.cfg.Copies.Provenance.NoteDeleted(deleted); err != nil { // the ledger has what it needs, and other disks take the note
 		s.log.Warn("could not note the deleted titles on this disk yet", "error", err)
 	}
-	n.current, n.history, n.count = err == nil, history, count
+	n.current, n.history, n.version, n.count = err == nil, history, version, count
 	return nil
 }
 
@@ -58,7 +59,7 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID, own bool) error {
 	lacked := s.cfg.Ledger.DoubtedDeletions
 	if own {
-		lacked = s.cfg.Ledger.LackedDeletions
+		lacked = s.cfg.Ledger.LackedMarks
 	}
 	withdrawals, marks, err := lacked(ids)
 	if err != nil {

@@ -87,3 +87,21 @@ func TestALedgerFromASnapshotLearnsWhichRevisionsTheDiskHasServed(t *testing.T) 
 	require.Equal(t, id, standing.IDFor(&served.Plan))
 	require.Equal(t, id.At(2), standing.IDFor(new(media.StandInPlan(copiestest.Length/2, media.StandIn{Burn: 1, BytesScale: 1}))))
 }
+
+// A whole deletion would also bury the later revisions that another node reports at the same moment.
+func TestADisksMarkOnlyWithdrawsACurrentRevisionUntilVersion4(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, "a", "b")
+	id := c.segments[0].Key.Title
+	c.Apply(ledger.Command{Version: member.Version3})
+	require.NoError(t, c.Node(1).Provenance.NoteDeleted([]media.TitleID{id}))
+	c.start(1)
+	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
+	current, listed, err := c.Ledger.Current(id)
+	require.NoError(t, err)
+	require.True(t, listed && current.Withdrawn)
+
+	c.Apply(ledger.Command{Version: member.Version4})
+	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
+	require.True(t, c.Ledger.Deleted(id))
+}
