@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 	"github.com/wick-cluster/wick/test/trouble"
 )
@@ -124,6 +125,7 @@ func TestDownloadWith128Connections(t *testing.T) {
 
 // In 2 of the 3 s, each slot can make one first segment at 1080p, so at least that many viewers must be let in.
 func TestBurstOf120ColdStarts(t *testing.T) {
+	need.Cores(t, 8)
 	rig.Parallel(t)
 	const nodes, slots = 5, 7
 	c := rig.Up(t, rig.Options{Nodes: nodes, Slots: slots})

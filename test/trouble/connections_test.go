@@ -83,6 +83,7 @@ func memory(t *testing.T, n *rig.Node) int {
 
 // It runs alone, because it moves 200 MB a second.
 func TestTwoThousandViewersOnSlowLinks(t *testing.T) {
+	need.Cores(t, 8)
 	const viewers, savers, bound = 2000, 150, 3*64 + 512 // MiB, for the default --cache and --reply-memory
 	c := rig.Up(t, rig.Options{Slots: 64})
 	target, node := newTarget(c, viewers), c.Nodes[0]
