@@ -234,6 +234,17 @@ func TestCinemaPackageKeepsItsColours(t *testing.T) {
 	assert.InDeltaSlice(t, videotest.Colour[:], seen[:], 4)
 }
 
+func TestAnAVIThatZerosWouldPutOutOfStepIsRefused(t *testing.T) {
+	t.Parallel()
+	path := videotest.Make(t, "a.avi", "-c:v mpeg4 -q:v 2 -bf 2", picture("96:54", "25", 2500)+",noise=alls=20:allf=t")
+	probe(t, newEncoder(t), path)
+	data, at := contents(t, path), positions(t, path)
+	clear(data[at[500]:at[525]])
+	_, _, err := newEncoder(t).Probe(t.Context(), written(t, "b.avi", data))
+	require.ErrorIs(t, err, encode.ErrSource)
+	assert.Regexp(t, `zeros in place of pictures at (19\.\d|20)s`, err.Error())
+}
+
 func TestZerosBetweenTheSamplesOfALargeFileAreNamed(t *testing.T) {
 	t.Parallel()
 	path := videotest.Make(t, "a.mp4", h264+"-g 5 -movflags faststart", picture("96:54", "5", 1500))

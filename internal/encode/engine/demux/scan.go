@@ -75,6 +75,8 @@ type Track struct {
 	heading               heading
 	inspected             passage
 	setBack               time.Duration // by which its clock first goes back, if it does
+	leapt                 time.Duration // where an AVI has its longest run of zeros between packets
+	longestLeap           int64
 	furthest              time.Duration // the latest end of any packet
 }
 

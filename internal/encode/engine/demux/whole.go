@@ -55,7 +55,19 @@ func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
 	case cut || short:
 		return encode.Fault("truncated: its data ends at %s, before the end that it states", (end - start).Round(100*time.Millisecond))
 	}
-	return s.finished(promised > 0 && s.format != ogg)
+	return cmp.Or(s.finished(promised > 0 && s.format != ogg), s.inStep(in))
+}
+
+// inStep refuses an AVI that has lost pictures to zeros. Its packets are timed by their count, so a reading
+// closes the hole, though by another length in each stream, and a seek by the index does not.
+func (s *Scan) inStep(in *libav.Input) error {
+	const noticed = 200 * time.Millisecond
+	p := s.Picture
+	if !s.Whole || p.leapt == 0 || time.Duration(in.Entries(p.Index)-p.Packets)*(p.End-p.Start)/time.Duration(p.Packets) < noticed {
+		return nil
+	}
+	return encode.Fault("it holds zeros in place of pictures at %s, which would put the rest of an AVI out of step: copy it again",
+		(p.leapt - p.Start).Round(100*time.Millisecond))
 }
 
 // CanReread reports whether the file was only sampled, though an import has time to read it through.
@@ -164,13 +176,19 @@ func (s *Scan) inspect(t *Track, p *libav.Packet) {
 	if !last.valid {
 		t.inspected.at = at
 	}
-	hole := recipe.Stretch{From: at, To: at + p.Duration}
-	switch skipped := p.Position - last.position; {
+	hole, skipped := recipe.Stretch{From: at, To: at + p.Duration}, p.Position-last.position
+	leapt := func() bool {
+		return last.valid && last.position >= 0 && skipped > 2*(s.taken-last.taken) && s.blank(last.position, p.Position)
+	}
+	if s.format == avi && skipped > t.longestLeap && leapt() { // short ones may be padding
+		t.leapt, t.longestLeap = at, skipped
+	}
+	switch {
 	case last.valid && p.Key && at < last.at-time.Second:
 		t.setBack = cmp.Or(t.setBack, last.at-at)
 		return
 	case len(p.Data()) > 8 && zeros(p.Data()) && !slices.Contains(uncompressed, t.Codec):
-	case last.valid && at > last.at+pause && last.position >= 0 && skipped > 2*(s.taken-last.taken) && s.blank(last.position, p.Position):
+	case at > last.at+pause && leapt():
 		hole.From, hole.To = last.at, at-1
 	default:
 		return
