@@ -92,7 +92,11 @@ func (h *Handler) noteRestrictions(noted *ledger.Restrictions) *ledger.Restricti
 	if r == nil || err != nil || h.awaitsRestore() {
 		return nil
 	}
-	if (noted == nil || !r.Same(noted)) && h.Notes.NoteRestrictions(r) != nil { // the disk reports its own faults
+	if noted != nil && r.Same(noted) {
+		return r
+	}
+	_ = h.RememberDeletions(h.Life)         // first, since the note names no deleted title; repair reports a failure
+	if h.Notes.NoteRestrictions(r) != nil { // the disk reports its own faults
 		return nil
 	}
 	return r

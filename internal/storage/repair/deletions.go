@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // deletionsNote says which ledger the disk's note of deletions was last compared with.
@@ -53,6 +55,35 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	}
 	n.current, n.history, n.version, n.count = err == nil, history, version, count
 	return nil
+}
+
+func (s *Service) tryToRemember(ctx context.Context) {
+	if !s.cfg.Copies.Ready() {
+		return
+	}
+	if err := s.RememberDeletions(ctx); err != nil && ctx.Err() == nil {
+		s.log.Warn("could not compare the ledger's deletions with this disk's yet", "error", err)
+	}
+}
+
+// noteDeletions puts each deletion on the disk at once, though an earlier one may take hours to erase.
+func (s *Service) noteDeletions(ctx context.Context) {
+	deleted := make(chan struct{}, 1)
+	s.cfg.Ledger.Watch(func(c ledger.Change) {
+		if c.Deleted || c.Restored {
+			signal(deleted)
+		}
+	})
+	for {
+		began := time.Now()
+		s.tryToRemember(ctx)
+		sleep.For(ctx, min(restFactor*time.Since(began), s.cfg.Poll)) // a large deletion comes in many steps
+		select {
+		case <-deleted:
+		case <-ctx.Done():
+			return
+		}
+	}
 }
 
 // markDeleted takes from a note that may be another cluster's only what a recovery can't do without.

@@ -1,7 +1,10 @@
 package repair_test
 
 import (
+	"context"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -15,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
+	"github.com/wick-cluster/wick/internal/storage/repair"
 )
 
 // noteAsReleased writes a note of deletions as releases up to 0.3 did, with no cluster's name.
@@ -104,4 +108,32 @@ func TestADisksMarkOnlyWithdrawsACurrentRevisionUntilVersion4(t *testing.T) {
 	c.Apply(ledger.Command{Version: member.Version4})
 	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
 	require.True(t, c.Ledger.Deleted(id))
+}
+
+// heldUp is a committer at which every erasure stops, just before its end.
+type heldUp struct {
+	*cluster
+	reached *atomic.Bool
+}
+
+func (h heldUp) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if len(cmd.Settings) > 0 && cmd.Settings[0].Name == ledger.NoteCleared(1, 0).Settings[0].Name {
+		h.reached.Store(true)
+		<-h.t.Context().Done()
+	}
+	return h.cluster.Commit(ctx, cmd)
+}
+
+func TestADeletionIsNotedWhileAnEarlierOneIsBeingErased(t *testing.T) {
+	c := newCluster(t, "a", "b")
+	var erasing atomic.Bool
+	c.tune = func(cfg *repair.Config) { cfg.Commit = heldUp{c, &erasing} }
+	c.start(1)
+	c.deleteTitle()
+	require.Eventually(t, erasing.Load, patience, poll)
+	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: "later"}}})
+	require.Eventually(t, func() bool {
+		noted, _ := c.Node(1).Provenance.Deleted()
+		return slices.Contains(noted, "later")
+	}, patience, poll)
 }

@@ -25,12 +25,10 @@ func (s *Service) eraseDeleted(ctx context.Context) {
 	})
 	for found, boots := false, booted; ; {
 		n := s.cfg.Ledger.Deletions()
-		if s.cfg.Copies.Ready() { // a full disk may take no note, and must still be erased
+		if s.cfg.Copies.Ready() {
 			boots = nil
-			if err := s.RememberDeletions(ctx); err != nil && ctx.Err() == nil {
-				s.log.Warn("could not compare the ledger's deletions with this disk's yet", "error", err)
-			}
 		}
+		s.tryToRemember(ctx) // a full disk may take no note, and must still be erased
 		if s.cfg.Copies.Ready() && (found || n > s.cfg.Ledger.Cleared(s.cfg.Self)) {
 			if err := s.erase(ctx, n); err != nil && ctx.Err() == nil {
 				s.log.Warn("could not erase the copies of deleted titles yet", "error", err)
