@@ -211,7 +211,7 @@ func (n *node) open(ctx context.Context) error {
 	n.consensus, err = raft.Start(raft.Config{
 		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members, MayFound: n.mayFound(), FirstStart: n.FirstStart,
 		Net: n.net, Machine: n.ledger, Log: n.Log, Metrics: n.metrics,
-		Removed: n.wasRemoved,
+		Removed: func(id member.ID) bool { return roster.Leaving(n.ledger, id) },
 	})
 	if err != nil {
 		return err

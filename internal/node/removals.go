@@ -17,11 +17,6 @@ import (
 
 const removalsRetry = 250 * time.Millisecond
 
-// wasRemoved reports whether the ledger or the disk knows of a node's removal.
-func (n *node) wasRemoved(id member.ID) bool {
-	return roster.Leaving(n.ledger, id) || slices.Contains(n.removals.Load().Removed, id)
-}
-
 // keepRemovalsNoted keeps the note up to date until ctx ends.
 func (n *node) keepRemovalsNoted(ctx context.Context) {
 	changed := make(chan struct{}, 1)

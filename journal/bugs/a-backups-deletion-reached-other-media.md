@@ -16,3 +16,5 @@ Two ways round it were weighed on paper:
 
 - A part of each URL that differs by history would prevent the clash. It changes the URLs of every new cluster, and of every title that is imported again after a loss, whose cached segments are right.
 - To copy the new segments to the next revision would save their encodes, but not their URLs, so the test would still fail. The new revision has the same plan, and so gets the same bytes while its source lasts.
+
+One was then tried in code: the restore kept the cluster's revision under its id, and left out the backup's records for it. That passes this test, and fails `TestAnIDThatHasHadTwoContentsGivesNeither`: URLs whose old bytes were promised for ever go on giving other bytes. It only moves the broken promise, and was undone.
