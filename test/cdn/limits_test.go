@@ -44,6 +44,25 @@ func TestTheCacheServesNothingThatWasTakenDown(t *testing.T) {
 	}
 }
 
+func TestTheFrontTakesHeadersAsLargeAsANodeDoes(t *testing.T) {
+	rig.Parallel(t)
+	edge := startFront(t, rig.Up(t, rig.Options{Flags: []string{"--public"}}))
+	for _, base := range []string{edge.Cache.URL, edge.URL} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, base+title+"720p/index.m3u8", nil)
+		require.NoError(t, err)
+		request.Header.Set("Cookie", "a="+strings.Repeat("b", 16<<10-200))
+		var status int
+		rig.Await(t, "a node is in reach", func() bool {
+			reply, err := verbatim.Do(request)
+			require.NoError(t, err)
+			require.NoError(t, reply.Body.Close())
+			status = reply.StatusCode
+			return status < http.StatusBadGateway
+		})
+		require.Equal(t, ok, status, base)
+	}
+}
+
 func TestAHeadPassesTheCacheAsAHead(t *testing.T) {
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
 	edge := startFront(t, c)
