@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -108,6 +109,7 @@ func requireAllInService(t *testing.T, c *rig.Cluster) {
 
 // Eight starts would take every slot twice over. Half of their viewers ask once and leave. Two more are watching.
 func TestSourceThatNeverAnswers(t *testing.T) {
+	need.Cores(t, 4)
 	rig.Parallel(t)
 	l := newLibrary(t, 10)
 	audience := l.Watch(quarterLoad...)
