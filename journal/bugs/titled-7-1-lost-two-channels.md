@@ -6,3 +6,4 @@
 - **Fix:** They give different labels, as in one stream of 7.1. `Lss`, `Lrs`, `Lsr` and `Left Rear Surround` are known too. Only new plans change.
 - **Test:** `TestEightTitledStreamsAreOneMixOf7point1`.
 - **Cost:** None.
+- **Found next, by an independent test of this fix:** A dub titled `pt-BR` after 5.1 became its right back channel. A title now names a back channel only beside its partner (`TestADubForBrazilIsNoBackChannel`).

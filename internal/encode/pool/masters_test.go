@@ -171,6 +171,9 @@ func TestAMonoTrackIsNoCentreOfTheStereoBesideIt(t *testing.T) {
 		"Music only|Left|Right":            ".L.",
 		"English L|English R|English C":    "L.B",
 		"L|R|Ls|Rs|LFE|Dialogue":           "L.L. B",
+		"Links|Rechts|Mitte":               "L.B",
+		"Left|Right|Center (dialogue)":     "L.B",
+		"Left|Right|Ctr":                   "L.B",
 	} {
 		left := hear(t, e, probe(t, e, titledIn(t, "alac", 1, titles)), 0)[0]
 		for c, place := range want {
@@ -178,6 +181,21 @@ func TestAMonoTrackIsNoCentreOfTheStereoBesideIt(t *testing.T) {
 			assert.True(t, place == ' ' || place == '.' && gain < 0.05 || place != '.' && gain > 0.3, "%s: stream %d is at %.2f", titles, c, gain)
 		}
 	}
+}
+
+func TestAnImportSaysThatAMonoTrackMayBeACentre(t *testing.T) {
+	t.Parallel()
+	_, notes, err := newEncoder(t).Probe(t.Context(), titledIn(t, "alac", 1, "L|R|Dialogue"))
+	require.NoError(t, err)
+	assert.Contains(t, fmt.Sprint(notes), "If it is the centre")
+}
+
+func TestADubForBrazilIsNoBackChannel(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, titled(t, 1, "L|R|C|LFE|Ls|Rs|pt-BR"))
+	require.Len(t, labels(plan, media.Sound), 3)
+	assert.Less(t, strength(hear(t, e, plan, 0)[1], pitch(6))/quiet, 0.05)
 }
 
 func TestEightTitledStreamsAreOneMixOf7point1(t *testing.T) {

@@ -64,8 +64,12 @@ var titledChannels = []struct {
 	{"FL", endsWith(`l|lt|fl|left|links|gauche`)},
 	{"FR", endsWith(`r|rt|fr|right|rechts|droite?`)},
 	{"LFE", endsWith(`lfe|subwoofer|low[ -]frequency( effects?)?`)},
-	{"FC", endsWith(`c|fc|centre|center`)},
+	{"FC", endsWith(`c|fc|` + centres)},
 }
+
+const centres = `centre|center|central|centro|ctr|cntr|mitte`
+
+var mentionsCentre = regexp.MustCompile(`(?i)\b(` + centres + `)\b`)
 
 func endsWith(words string) *regexp.Regexp {
 	return regexp.MustCompile(`(?i)(^|[ ._(-])(` + words + `)( channel)?\)?$`)
@@ -81,6 +85,11 @@ func labelByTitles(streams []*stream) {
 				names[i], rests[i] = c.name, strings.TrimRight(c.title.ReplaceAllString(s.title(), ""), " ._(-:,")
 				shared[rests[i]]++
 			}
+		}
+	}
+	if !slices.Contains(names, "BL") || !slices.Contains(names, "BR") { // one alone may mean anything, as in pt-BR
+		for i, name := range names {
+			names[i] = strings.Replace(name, "B", "S", 1)
 		}
 	}
 	for first := range max(0, len(streams)-len(fiveOne)+1) {
@@ -147,7 +156,7 @@ func (s *stream) apartFrom(sides mix) bool {
 	more := func(side *stream) bool {
 		return !slices.Equal(side.names, []string{"FL"}) && !slices.Equal(side.names, []string{"FR"})
 	}
-	if s.partial() || !s.lone() || s.titled || slices.ContainsFunc(sides, more) {
+	if s.partial() || !s.lone() || s.titled || mentionsCentre.MatchString(s.title()) || slices.ContainsFunc(sides, more) {
 		return false
 	}
 	name := mixName(s.title())
@@ -326,6 +335,9 @@ func choices(mixes []mix) (notes []string) {
 		case count >= 2 && first.plain() && first.sideless():
 			notes = append(notes, fmt.Sprintf("The %d mono streams from sound %s on are each a track. If they are the channels of one mix, "+
 				"give them titles such as L and R, and import the file with --replace.", count, from))
+		case len(m) == 2 && first.titled && len(mixes) > 1 && len(mixes[1]) == 1 && mixes[1][0].lone() && mixes[1][0].alike(first):
+			notes = append(notes, fmt.Sprintf("Sound %s is a track of its own. If it is the centre of the left and right before it, "+
+				"give it the title C, and import the file with --replace.", label.Mention(&mixes[1][0].Stream)))
 		case len(m) > 1 && labelledPieces(m) < len(m):
 			channels := len(m.contents())
 			notes = append(notes, fmt.Sprintf("The %d channels from sound %s on are taken for one mix%s.", channels, from, map[int]string{2: " of stereo", 6: " of 5.1"}[channels]))
