@@ -8,3 +8,4 @@
 - **Rejected:** To doubt every other size behind a temporary redirect. Some servers always redirect so, and a file that was really replaced there could never be seen as changed.
 - **Test:** `TestAPageOfMaintenanceIsNoChangeOfTheFile`.
 - **Cost:** A file that is replaced by a page for good is tried again for ever, and its title is not called broken. A short page that is not HTML still passes for a change, if the file's first block is asked for.
+- **Found next, by an independent test of this fix:** TTML in a bucket that began with a comment passed for a page, which broke its title. Only the film is now judged so (`TestASidecarThatBeginsWithACommentIsNoWebPage`). And a page that began with a byte order mark was missed, so behind a temporary redirect its type counts too.

@@ -16,12 +16,14 @@ import (
 
 // CheckSidecars fails with encode.ErrSource unless each of a title's tracks of subtitles can be made from a
 // file near its source. Given the plan of a new probe of that source, it also fails if the probe took
-// a further file, or if the cues or the language of one have changed.
+// other files, or if the cues or the language of one have changed.
 func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
 	files := sidecarsOf(&title.Plan)
 	if probed != nil {
 		now := sidecarsOf(probed)
-		if !within(now, files) {
+		// Another video in the folder keeps a probe from a file that is named for no film, but the title still has it.
+		named := slices.DeleteFunc(slices.Clone(files), func(f sidecarTrack) bool { return !source.NamedFor(title.Plan.Source.Location, f.Sidecar) })
+		if !within(now, files) || !within(named, now) {
 			return encode.Fault("it has other files of subtitles")
 		}
 		for _, f := range files {

@@ -104,6 +104,17 @@ func TestATrailerCostsAFilmNoSubtitlesInSilence(t *testing.T) {
 	assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, &plan), encode.ErrSource)
 }
 
+func TestATitleKeepsNoSidecarThatIsNamedForANewVideo(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"Film.Extended.en.srt", "Subs/Film.Extended.en.srt"} {
+		e, folder := newEncoder(t), filmWith(t, "Film.en.srt", name)
+		location := folder + "/Film.mp4"
+		title := movedTo(probe(t, e, location), location)
+		require.NoError(t, os.WriteFile(folder+"/Film.Extended.mp4", nil, 0o600))
+		assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, probe(t, e, location)), encode.ErrSource, name)
+	}
+}
+
 func TestSidecarsAreCheckedByTheirCues(t *testing.T) {
 	t.Parallel()
 	e, folder := newEncoder(t), filmWith(t, "Film.en.srt")

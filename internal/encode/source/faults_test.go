@@ -45,7 +45,7 @@ func redirect(w http.ResponseWriter, r *http.Request) bool {
 // maintenance sends readers to a page of the server's own.
 func maintenance(w http.ResponseWriter, r *http.Request) bool {
 	if r.URL.Path == "/soon.html" {
-		http.ServeContent(w, r, "soon.html", time.Time{}, strings.NewReader(soon))
+		http.ServeContent(w, r, "soon.html", time.Time{}, strings.NewReader("\uFEFF"+soon))
 	} else {
 		http.Redirect(w, r, "/soon.html", http.StatusFound)
 	}

@@ -66,7 +66,7 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 		case !steady || more.id != p.id:
 			v = version{size: p.size, stamp: "of several versions"}
 		}
-		p = piece{data: append(p.data, more.data...), version: v}
+		p = piece{data: append(p.data, more.data...), version: v, page: p.page}
 	}
 	return p, err
 }
@@ -78,6 +78,8 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 	p, err := s.store.read(ctx, offset, count, silence)
 	if errors.Is(err, errMisfit) {
 		return piece{}, brief("%v", err)
+	} else if p.page {
+		return piece{}, brief("the server sent a web page in place of the file")
 	}
 	return p, err
 }
@@ -103,9 +105,7 @@ func (r remote) request(ctx context.Context, offset, count int64, silence time.D
 	}
 	defer reply.Body.Close()
 	p, err := pieceIn(reply, watched{reply.Body, watchdog, silence}, offset, count)
-	if err == nil && isPage(reply, p, offset) {
-		return piece{}, lasting("%w sent a web page in place of the file", errMisfit)
-	}
+	p.page = err == nil && isPage(reply, p, offset)
 	return p, err
 }
 
@@ -124,10 +124,12 @@ func pieceIn(reply *http.Response, body io.Reader, offset, count int64) (piece, 
 	return piece{data: data, version: versionIn(reply.Header, size)}, nil
 }
 
-// isPage reports whether a piece begins as HTML, or lies past the end of what a temporary redirect has led to.
+// isPage reports whether a piece begins as HTML, or a temporary redirect has led to HTML or to something too short.
 func isPage(reply *http.Response, p piece, offset int64) bool {
-	if reply.StatusCode != http.StatusRequestedRangeNotSatisfiable {
-		return offset == 0 && strings.HasPrefix(http.DetectContentType(p.data), "text/html")
+	if offset == 0 && strings.HasPrefix(http.DetectContentType(p.data), "text/html") {
+		return true
+	} else if reply.StatusCode != http.StatusRequestedRangeNotSatisfiable && !labelledPage(reply, p) {
+		return false
 	}
 	for via := reply.Request.Response; via != nil; via = via.Request.Response {
 		if temporary(via.StatusCode) {
@@ -135,6 +137,11 @@ func isPage(reply *http.Response, p piece, offset int64) bool {
 		}
 	}
 	return false
+}
+
+// labelledPage goes by the type only for a small file, since some servers call anything HTML.
+func labelledPage(reply *http.Response, p piece) bool {
+	return p.size <= blockSize && strings.HasPrefix(reply.Header.Get("Content-Type"), "text/html")
 }
 
 func temporary(status int) bool {

@@ -257,6 +257,19 @@ func TestASidecarsEarlierVersionMayBeListedAsTheLatest(t *testing.T) {
 	require.Contains(t, places, source.Place{Name: "Subs/film.srt", Version: "null"})
 }
 
+func TestASidecarThatBeginsWithACommentIsNoWebPage(t *testing.T) {
+	server, _ := mockBucket(t)
+	s := open(t, newLibrary(t), examine(t, mocked))
+	const ttml = "<!-- Copyright --><tt></tt>"
+	server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(ttml))
+		return true
+	})
+	text, err := s.Sidecar(source.Place{Name: ".en.ttml"}, 100)
+	require.NoError(t, err)
+	require.Equal(t, ttml, string(text.Data))
+}
+
 func TestSidecarsOfAPath(t *testing.T) {
 	p := newPath(t)
 	for _, name := range []string{"film.srt", "film.de.forced.ASS", "film2.srt", "other.srt"} {

@@ -226,6 +226,12 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 	return stray
 }
 
+// NamedFor reports whether a sidecar's name starts with that of its source.
+func NamedFor(location, sidecar string) bool {
+	_, named := remarkAfter(path.Base(sidecar), withoutExtension(path.Base(location)))
+	return named || !strings.Contains(sidecar, "/")
+}
+
 func withoutExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
 
 // remarkAfter gives a name less its extension, and less a stem if it starts with that as a whole word.
