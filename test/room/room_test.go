@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -195,10 +196,11 @@ func TestNodesThatStartedOnAFullDiskRestartInTurn(t *testing.T) {
 	}
 
 	free()
+	isReady := regexp.MustCompile(`\bready\b.*\bafter\b`)
 	count := func() (left, back int) {
 		for _, n := range c.Nodes {
 			if _, since, found := strings.Cut(n.Log(), "the disk has room for the ledger"); found {
-				if left++; strings.Contains(since, "ready") {
+				if left++; isReady.MatchString(since) {
 					back++
 				}
 			}
