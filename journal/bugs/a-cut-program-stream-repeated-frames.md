@@ -11,3 +11,4 @@
 - **Its cause:** The end of the picture that was cut takes its packet's time, which is the next picture's. libavformat counts on from there, wrongly, until another packet brings a time. The import took the decoder's delay from those first times, and so put all others two frames late.
 - **Its fix:** The pictures before that next packet are timed by counting back from it, and the recipe says so, so only new plans change. Merely to leave their times out of the plan mended 16 cuts of 16, but left six of eight wrong where pictures were smaller still, and a keyframe was among them. The test is `TestAProgramStreamOfTinyPicturesThatIsCutKeepsItsFrameRate`.
 - **Still open:** A sweep that checked this fix, by a model, found one wrong frame in an uncut film of MPEG-1, with the fix and without. ffprobe too gives one of its keyframes the next picture's time, probably because the keyframe's headers straddle two packets. No fix was attempted. `TestAKeyframeWithItsNeighboursTimeIsShownInItsPlace` shows it.
+- **Wider than thought:** An independent test of that fix, by a model, found segments that begin two pictures ahead, for up to eight frames, in uncut MPEG-1 and in one cut of nine of MPEG-2, at 160×96. The cause was not traced, and no fix was tried.
