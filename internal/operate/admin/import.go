@@ -98,13 +98,12 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 
 // readRows holds the most memory that each step could take before it takes it.
 func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
-	for name, set := range map[string]*bool{
+	switches := map[string]*bool{
 		"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad, "reencode": &im.Reencode, "dry_run": &im.DryRun,
 		"keep_restrictions": &im.KeepRestrictions, "keep_values": &im.KeepValues,
-	} {
-		if *set, err = flag(r, name); err != nil {
-			return err
-		}
+	}
+	if err := readSwitches(r, switches, "base", "prefix", "start"); err != nil {
+		return err
 	}
 	prefix, size := r.URL.Query().Get("prefix"), max(0, int(r.ContentLength))
 	if im.Base = r.URL.Query().Get("base"); prefix != "" {

@@ -118,10 +118,9 @@ func TestADryRunChangesNothing(t *testing.T) {
 
 func TestADryRunThatIsMisspeltImportsNothing(t *testing.T) {
 	f := newFollower(t)
-	for _, query := range []string{"dry_run", "dry-run=true", "dryRun=1"} {
+	for _, query := range []string{"dry_run", "dry-run=true", "dry=1", "dry_run=true;replace=true", "dry_run=false&dry_run=true"} {
 		reply := f.serve(t.Context(), "POST /catalog?"+query, strings.NewReader("id,duration\na,10\n"))
 		assert.Equal(t, http.StatusBadRequest, reply.Code, query)
-		assert.Contains(t, reply.Body.String(), "dry_run")
 	}
 	assert.Zero(t, f.leader.TitleCount())
 }

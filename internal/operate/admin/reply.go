@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
+	"net/url"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -73,23 +76,26 @@ func readJSON(r *http.Request, into any) error {
 	return nil
 }
 
-// flag reads a query's parameter that is true or false. One that is misspelt or has no value must not
-// pass for false, since it may ask for a dry run.
-func flag(r *http.Request, name string) (bool, error) {
-	query, plain := r.URL.Query(), strings.NewReplacer("_", "", "-", "").Replace
-	for given := range query {
-		if given != name && strings.EqualFold(plain(given), plain(name)) {
-			return false, refusal(http.StatusBadRequest, "there is no parameter %q: write %s", given, name)
+// readSwitches reads the parameters of a query that are true or false. Any but those and the others is refused,
+// as is one that is malformed or repeated, since it may have been meant to ask for a dry run.
+func readSwitches(r *http.Request, switches map[string]*bool, others ...string) error {
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return refusal(http.StatusBadRequest, "read the query: %v", err)
+	}
+	for name, values := range query {
+		switch set := switches[name]; {
+		case len(values) > 1:
+			return refusal(http.StatusBadRequest, "the parameter %q is given twice", name)
+		case set != nil:
+			if *set, err = strconv.ParseBool(values[0]); err != nil {
+				return refusal(http.StatusBadRequest, "%s must be true or false", name)
+			}
+		case !slices.Contains(others, name):
+			return refusal(http.StatusBadRequest, "there is no parameter %q: the switches are %s", name, strings.Join(slices.Sorted(maps.Keys(switches)), ", "))
 		}
 	}
-	if !query.Has(name) {
-		return false, nil
-	}
-	set, err := strconv.ParseBool(query.Get(name))
-	if err != nil {
-		return false, refusal(http.StatusBadRequest, "%s must be true or false", name)
-	}
-	return set, nil
+	return nil
 }
 
 func tooLarge(limit int64) error {
