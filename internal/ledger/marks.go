@@ -14,16 +14,6 @@ import (
 // LackedDeletions passes on the marks of a lost ledger of this cluster. Before version 4 a current
 // revision can only go with its whole title, so if the marks do not name all of that, it is withdrawn.
 func (l *Ledger) LackedDeletions(deleted []media.TitleID) (withdrawals []Edit, deletions []Deletion, err error) {
-	return l.lackedDeletions(deleted, true)
-}
-
-// LackedMarks is LackedDeletions for a disk, whose marks don't say whether a later revision was left. It
-// deletes no whole title, so before version 4 it only withdraws a current revision.
-func (l *Ledger) LackedMarks(deleted []media.TitleID) (withdrawals []Edit, deletions []Deletion, err error) {
-	return l.lackedDeletions(deleted, false)
-}
-
-func (l *Ledger) lackedDeletions(deleted []media.TitleID, whole bool) (withdrawals []Edit, deletions []Deletion, err error) {
 	var marks []Deletion
 	for _, id := range deleted {
 		if l.Deleted(id) {
@@ -37,13 +27,36 @@ func (l *Ledger) lackedDeletions(deleted []media.TitleID, whole bool) (withdrawa
 			marks = append(marks, Deletion{ID: id})
 		case l.Version() >= member.Version4:
 			marks = append(marks, Deletion{ID: id, Alone: true})
-		case whole && l.namesAll(deleted, id, &s):
+		case l.namesAll(deleted, id, &s):
 			deletions, marks = append(deletions, Deletion{ID: id.Base(), Whole: true}), append(marks, Deletion{ID: id})
 		case !s.Current.Withdrawn:
 			withdrawals = append(withdrawals, Edit{ID: id.Base(), Withdrawn: new(true)})
 		}
 	}
 	return withdrawals, append(deletions, marks...), nil
+}
+
+// spentSetting changes with each command of version 3 that reports spent revisions.
+const spentSetting = "spent"
+
+// WholeIf gives the conditions for a whole deletion that LackedDeletions is about to work out. Such a deletion
+// would also bury a revision that was reported as spent meanwhile, and in version 4 would pass for an operator's.
+func (l *Ledger) WholeIf() []Setting {
+	reads := l.Settings(readsPrefix) // which go when the version rises
+	if l.Version() != member.Version3 {
+		return nil
+	}
+	value, _ := l.Setting(spentSetting)
+	return append(reads[:min(len(reads), 1)], Setting{Name: spentSetting, Value: value})
+}
+
+// Spend is the command by which a node reports spent revisions.
+func (l *Ledger) Spend(node member.ID, spent []Spent) Command {
+	c := Command{Spent: spent}
+	if l.Version() < member.Version4 {
+		c.Settings = []Setting{{Name: spentSetting, Value: appendNumbers(nil, uint64(node), uint64(l.Applied()))}}
+	}
+	return c
 }
 
 // namesAll reports whether marks, which are in order of id, leave nothing of a title.

@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"fmt"
+	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -90,8 +91,9 @@ func (s *Service) noteDeletions(ctx context.Context) {
 func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID, own bool) error {
 	lacked := s.cfg.Ledger.DoubtedDeletions
 	if own {
-		lacked = s.cfg.Ledger.LackedMarks
+		lacked = s.cfg.Ledger.LackedDeletions
 	}
+	conditions := s.cfg.Ledger.WholeIf()
 	withdrawals, marks, err := lacked(ids)
 	if err != nil {
 		return err
@@ -109,7 +111,14 @@ func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID, own bool
 		shows := func() bool {
 			return !slices.ContainsFunc(some, func(d ledger.Deletion) bool { return !d.Whole && !s.cfg.Ledger.Deleted(d.ID) })
 		}
-		if err := s.apply(ctx, ledger.Command{Delete: some}, shows); err != nil {
+		cmd := ledger.Command{Delete: some}
+		if some[0].Whole { // those come first
+			cmd.If = conditions
+		}
+		stale := func() bool { return cmd.If != nil && !reflect.DeepEqual(cmd.If, s.cfg.Ledger.WholeIf()) }
+		if err := s.apply(ctx, cmd, func() bool { return shows() || stale() }); stale() && ctx.Err() == nil {
+			return s.markDeleted(ctx, ids, own)
+		} else if err != nil {
 			return err
 		}
 		s.log.Info("marked titles as deleted, as they were before the ledger was lost", "revisions", len(some))
@@ -121,7 +130,7 @@ func (s *Service) markSpent(ctx context.Context) error {
 	for given := range slices.Chunk(s.cfg.Copies.Provenance.Given(), batchSize) {
 		some, err := s.cfg.Ledger.LackedSpent(given)
 		if len(some) > 0 {
-			_, err = s.commit(ctx, ledger.Command{Spent: some})
+			_, err = s.commit(ctx, s.cfg.Ledger.Spend(s.cfg.Self, some))
 		}
 		if err != nil {
 			return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -92,15 +93,45 @@ func TestALedgerFromASnapshotLearnsWhichRevisionsTheDiskHasServed(t *testing.T) 
 	require.Equal(t, id.At(2), standing.IDFor(new(media.StandInPlan(copiestest.Length/2, media.StandIn{Burn: 1, BytesScale: 1}))))
 }
 
-// A whole deletion would also bury the later revisions that another node reports at the same moment.
-func TestADisksMarkOnlyWithdrawsACurrentRevisionUntilVersion4(t *testing.T) {
+// overtaken commits something else just before the first whole deletion.
+type overtaken struct {
+	*cluster
+	once  *sync.Once
+	first func()
+}
+
+func (o overtaken) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if len(cmd.Delete) > 0 && cmd.Delete[0].Whole {
+		o.once.Do(o.first)
+	}
+	return o.cluster.Commit(ctx, cmd)
+}
+
+// markedUnderVersion3 has a disk pass on its mark of the title's only revision.
+func markedUnderVersion3(t *testing.T, meanwhile func(*cluster, media.TitleID)) (*cluster, media.TitleID) {
 	t.Parallel()
 	c := newCluster(t, "a", "b")
 	id := c.segments[0].Key.Title
 	c.Apply(ledger.Command{Version: member.Version3})
 	require.NoError(t, c.Node(1).Provenance.NoteDeleted([]media.TitleID{id}))
+	c.tune = func(cfg *repair.Config) { cfg.Commit = overtaken{c, new(sync.Once), func() { meanwhile(c, id) }} }
 	c.start(1)
 	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
+	return c, id
+}
+
+func TestADisksMarksDeleteATitleUnderVersion3(t *testing.T) {
+	c, id := markedUnderVersion3(t, func(*cluster, media.TitleID) {})
+	require.True(t, c.Ledger.Deleted(id))
+	availability, err := c.Ledger.Availability(id)
+	require.NoError(t, err)
+	require.Zero(t, availability, "an undeletion must play")
+}
+
+func TestADisksMarkBuriesNoRevisionThatAnotherNodeReportsMeanwhile(t *testing.T) {
+	c, id := markedUnderVersion3(t, func(c *cluster, id media.TitleID) {
+		_, _ = c.Commit(t.Context(), c.Ledger.Spend(2, []ledger.Spent{{ID: id.At(2)}})) // or the title is not withdrawn
+	})
 	current, listed, err := c.Ledger.Current(id)
 	require.NoError(t, err)
 	require.True(t, listed && current.Withdrawn)
@@ -108,6 +139,7 @@ func TestADisksMarkOnlyWithdrawsACurrentRevisionUntilVersion4(t *testing.T) {
 	c.Apply(ledger.Command{Version: member.Version4})
 	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
 	require.True(t, c.Ledger.Deleted(id))
+	require.False(t, c.Ledger.Deleted(id.At(2)))
 }
 
 // heldUp is a committer at which every erasure stops, just before its end.
