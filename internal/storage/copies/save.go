@@ -27,10 +27,7 @@ var ErrNoRoom = errors.New("too few nodes can take a copy")
 // take one. body must not be modified afterwards.
 func (s *Service) Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (claim ledger.Claim, err error) {
 	claim = ledger.Claim{Key: key, Digest: media.Sum(body), Size: uint32(len(body)), Checksum: media.ChecksumOf(body)}
-	first := []member.ID{s.cfg.Self, origin}
-	if origin == member.None || priority == media.Lookahead && origin == s.homeOf(key.At(key.Index-1)) {
-		first = []member.ID{s.homeOf(key), s.cfg.Self} // so that it has its copy even if they share a host
-	}
+	first := s.firstChoices(key, priority, origin)
 	if err := s.awaitSurvivors(ctx, key); err != nil {
 		return claim, err
 	}
@@ -53,6 +50,14 @@ func (s *Service) Save(ctx context.Context, key media.Key, body []byte, priority
 		}
 		time.Sleep(saveRetry)
 	}
+}
+
+// firstChoices lists the nodes that a save tries before any other.
+func (s *Service) firstChoices(key media.Key, priority media.Priority, origin member.ID) []member.ID {
+	if origin == member.None || priority == media.Lookahead && origin == s.homeOf(key.At(key.Index-1)) {
+		return []member.ID{s.homeOf(key), s.cfg.Self} // so that it has its copy even if they share a host
+	}
+	return []member.ID{s.cfg.Self, origin}
 }
 
 // Homes says where Replicate may put a copy.

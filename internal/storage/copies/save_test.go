@@ -165,10 +165,14 @@ func TestLookaheadGoesWhereItsViewerWillAsk(t *testing.T) {
 	homeOf := func(index int) member.ID {
 		return ring.Of(copiestest.NewSegment(index, 1).Key, func(member.ID) bool { return true })
 	}
+	// A lookahead goes around a node that takes 100 ms, so its holders would depend on the machine.
+	choices := func(index int, origin member.ID) []member.ID {
+		return copies.FirstChoices(c.Node(1).Service, copiestest.NewSegment(index, 1).Key, media.Lookahead, origin)
+	}
 	for index := 1; index < 20; index += 2 {
-		require.Contains(t, save(t, c, index, media.Lookahead, homeOf(index-1)), homeOf(index), "it follows the homes")
+		require.Equal(t, []member.ID{homeOf(index), 1}, choices(index, homeOf(index-1)), "it follows the homes")
 		stays := homeOf(index)%6 + 1
-		require.Contains(t, save(t, c, index+1, media.Lookahead, stays), stays)
+		require.Equal(t, []member.ID{1, stays}, choices(index+1, stays))
 	}
 }
 
