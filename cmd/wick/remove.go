@@ -60,6 +60,10 @@ Its machine's copy of the cluster file keeps every right until "wick secret rota
 		if err != nil {
 			return err
 		}
+		// All rounds share one place, so a cancellation of the drain stops the removal too.
+		if client, err = client.Placed(cmd.Context()); err != nil {
+			return err
+		}
 		asked := len(ids)
 		defer func() {
 			if len(ids) < asked {
@@ -68,10 +72,6 @@ Its machine's copy of the cluster file keeps every right until "wick secret rota
 		}()
 		// A copy that was on its way as the drain ended holds up the removal for another round.
 		for round := 1; ; round++ {
-			client, err := client.Placed(cmd.Context()) // so a cancellation of the drain stops the removal too
-			if err != nil {
-				return err
-			}
 			if !force {
 				if err := drain(cmd, client, ids); err != nil {
 					return err
@@ -131,19 +131,15 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 	bar := newProgress(cmd.ErrOrStderr(), "copies moved")
 	defer bar.end()
 	for most := 0; ; {
-		cluster, err := client.Cluster(ctx)
+		cluster, err := stillDraining(ctx, client, ids)
 		if err != nil {
 			return err
 		}
 		copies, leases := 0, 0
 		for _, n := range cluster.Nodes {
-			if !slices.Contains(ids, n.ID) {
-				continue
+			if slices.Contains(ids, n.ID) {
+				copies, leases = copies+int(n.Copies), leases+n.Leases
 			}
-			if !n.Draining {
-				return fmt.Errorf("the drain of %s was cancelled", n.ID)
-			}
-			copies, leases = copies+int(n.Copies), leases+n.Leases
 		}
 		if most = max(most, copies); copies == 0 && leases == 0 && cluster.Partial == "" {
 			bar.show(most, most)
@@ -158,11 +154,25 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 	}
 }
 
+// stillDraining gives the cluster's status, and fails if one of the nodes is back in service.
+func stillDraining(ctx context.Context, client *api.Client, ids []string) (api.Cluster, error) {
+	cluster, err := client.Cluster(ctx)
+	if err != nil {
+		return cluster, err
+	}
+	for _, n := range cluster.Nodes {
+		if !n.Draining && slices.Contains(ids, n.ID) {
+			return cluster, fmt.Errorf("the drain of %s was cancelled", n.ID)
+		}
+	}
+	return cluster, nil
+}
+
 // awaitSweeps lets drained nodes delete the copies that they have handed on, which no deletion of a title reaches later.
 func awaitSweeps(cmd *cobra.Command, client *api.Client, ids []string) error {
 	least, fell := uint64(math.MaxUint64), time.Now()
 	for {
-		cluster, err := client.Cluster(cmd.Context())
+		cluster, err := stillDraining(cmd.Context(), client, ids)
 		if err != nil {
 			return err
 		}

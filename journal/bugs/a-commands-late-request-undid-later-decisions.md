@@ -10,7 +10,7 @@
 
 **Test.** `TestACommandsRequestThatIsDeliveredAfterItGaveUpUndoesNothing`, `TestACommandThatIsOvertakenOnItsWayToTheLogIsNotMadeAgain` and `TestACommandsRepeatAfterA503UndoesNothing` try eleven kinds of change. Also `TestADrainThatWasAskedForBeforeItsCancellationYields`, `TestACommandNamesItsPlaceAndRepeatsNoChangeThatWasOvertaken`.
 
-**A twin,** found by reading. `wick remove` went on if its drain was cancelled after the last copy had moved. Its drains and removals now share one place (`TestARemovalIsOrderedBeforeACancellationOfItsDrain`).
+**A twin,** found by reading. `wick remove` went on if its drain was cancelled after the last copy had moved. Its drains and removals now share one place (`TestARemovalIsOrderedBeforeACancellationOfItsDrain`). The first fix took a place for each round, and held only in a cluster that saved nothing, as an independent test of the order of changes, by a model, showed. With viewers, the node took new copies, its removal was refused for them, and the next round drained it again. Now all rounds share the place, and the wait for spare copies ends at a cancellation too (`TestARemovalDrainsNoNodeAgainThatWasPutBackInService`).
 
 **Cost.** One more request and one empty entry for each change by a command. Of two contrary commands at once, one fails. There are no places until an upgrade from 0.3 is finished. A restore and the import of `wick up --catalog` name none, since each has rules of its own for what stands.
 
