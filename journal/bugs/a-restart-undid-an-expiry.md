@@ -12,4 +12,6 @@ The note first named the cluster's history too, so the first start after a recov
 
 A machine that was replaced, or had lost its note, took an unchanged catalogue for a new one. So each start now names its catalogue to the cluster. The ledger keeps the last name that went in whole, and a restore passes it on. That costs one setting, and one parameter of the import: `TestAnUnchangedCatalogueKeepsValuesOnAMachineThatHasNoNoteOfIt`, which now runs against the API and not against a mock of it.
 
+That note was at first cleared by a catalogue with bad rows. Another machine's plain restart then wrote its own there, though it had set no value, and a return to that catalogue was ignored. An independent test of the order of changes, by a model, found it. Bad rows now leave a note that matches no catalogue. That alone changed nothing: the start asked its import whether it had kept values only after the import had dropped its request, so every start wrote its note. It now asks first: `TestARestartThatSetsNoValueHidesNoReturnFromAFaultyCatalogue`.
+
 **Still open.** Release 0.3 noted its catalogue nowhere: `TestAnUnchangedCatalogueKeepsValuesAtTheFirstStartAfterAnUpgrade`. No fix was tried in code, and none can be right in every case. If a title's date differs from the file's, either an operator changed the title or the file was edited, and a ledger of 0.3 keeps only the last value. To keep the title's would drop a new embargo for good, since the next start finds the file unchanged. So the file's value is set, once, and no date is lifted.

@@ -182,13 +182,14 @@ func (h *Handler) runStart(ctx context.Context, im *importer.Import, name string
 	sum := media.Sum([]byte(name))
 	note := ledger.Setting{Name: ledger.StartCatalog, Value: sum[:]}
 	last, noted := h.Ledger.Setting(note.Name)
-	im.KeepValues = im.KeepValues || bytes.Equal(last, note.Value)
+	keeps := im.KeepValues || bytes.Equal(last, note.Value) // an import that has ended has no request left to say so
+	im.KeepValues = keeps
 	result, err := h.runImport(ctx, im, progress)
-	if err != nil || noted && im.KeepValues {
+	if err != nil || noted && keeps {
 		return result, err
 	}
-	if result.Skipped > 0 && !im.KeepValues { // those rows' values are still to be set
-		note.Value = nil
+	if result.Skipped > 0 && !keeps { // those rows' values are still to be set
+		note.Value = []byte{0} // which is no name's hash; with no note, a start that sets nothing would write its own
 	}
 	if err := h.set(ctx, note); err != nil {
 		h.Log.Warn("another machine may take this catalogue for a new one", "error", err)

@@ -43,6 +43,16 @@ func TestAnUnchangedCatalogueKeepsValuesOnAMachineThatHasNoNoteOfIt(t *testing.T
 	}
 }
 
+func TestARestartThatSetsNoValueHidesNoReturnFromAFaultyCatalogue(t *testing.T) {
+	f := newFollower(t)
+	require.Equal(t, "First", f.startsWith(t, firstCatalogue))
+	require.Equal(t, "Second", f.startsWith(t, secondCatalogue+"b,never,Bad\n"))
+	unchanged := api.Catalog{CSV: []byte(firstCatalogue), Start: firstCatalogue, KeepRestrictions: true, KeepValues: true}
+	_, err := f.client.Import(t.Context(), unchanged, nil) // by another machine, which has a note of its own
+	require.NoError(t, err)
+	require.Equal(t, "First", f.startsWith(t, firstCatalogue))
+}
+
 func TestAnUnchangedCatalogueKeepsValuesAtTheFirstStartAfterAnUpgrade(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, firstCatalogue) // as 0.3 started
