@@ -6,3 +6,4 @@
 - **Fix:** A link is a further path to the last listed video on its way. Links that pass through others are followed last, shortest first.
 - **Test:** `TestALinkToAListedLinkMakesNoFurtherTitle`.
 - **Cost:** None.
+- **Titles from before:** The same test then showed that an import called such paths one title while their earlier titles stayed, unnamed. The listing, which knows no titles, now says only that they are listed once, and the import names each further title (`TestAnImportNamesTheOtherTitlesOfAFile`). It deletes none, since viewers may have their URLs.

@@ -175,3 +175,24 @@ func TestALargeImportThatIsCutShortChangesAllOrNothing(t *testing.T) {
 	f.mustImport(t, string(text))
 	require.Equal(t, rows, f.leader.TitleCount())
 }
+
+func TestAnImportNamesTheOtherTitlesOfAFile(t *testing.T) {
+	f, root := newFollower(t), t.TempDir()
+	importFolder := func(steps string) []string {
+		changeFolder(t, root, steps)
+		listing, err := catalog.FromFolder(root)
+		require.NoError(t, err)
+		return append(listing.Notes, f.importWith(t, api.Catalog{}, string(listing.CSV)).Notes...)
+	}
+	importFolder("+m/a.mp4 +b.mp4") // two titles, as an earlier release made of some links
+	notes := importFolder("-b.mp4 b.mp4>m/a.mp4 c.mp4>m/a.mp4")
+	require.Equal(t, []string{
+		`"m/a.mp4" and "b.mp4" are one file, and are listed once.`,
+		`"m/a.mp4" and "c.mp4" are one file, and are listed once.`,
+		`"b.mp4" is the file of title m-a, but has a title of its own, b. A withdrawal of one leaves the other.`,
+	}, notes)
+
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"b"}))
+	require.NoError(t, f.client.Delete(t.Context(), []string{"b"}))
+	require.Equal(t, notes[:2], importFolder(""))
+}

@@ -80,7 +80,7 @@ func (l *Listing) write(place, root string, videos []video) error {
 			continue
 		}
 		for _, other := range others {
-			l.Notes = append(l.Notes, fmt.Sprintf("%q and %q are one file, and make one title.", own, other))
+			l.Notes = append(l.Notes, fmt.Sprintf("%q and %q are one file, and are listed once.", own, other))
 		}
 		others = slices.DeleteFunc(others[:min(len(others), maxOtherPaths)], unfit)
 		otherPaths, sameFile := strings.Join(others, betweenPaths), strings.ToValidUTF8(videos[i].sameFile, "?")

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -34,6 +35,9 @@ func (r *Import) KeepIDs() error {
 			continue
 		case row.SameFile != "" && was.restricted:
 			restricted[row.SameFile] = was.id
+		}
+		for _, other := range was.others {
+			r.remark(fmt.Sprintf("%q is the file of title %s, but has a title of its own, %s. A withdrawal of one leaves the other.", other.Path, was.id, other.id))
 		}
 		if was.id == row.ID {
 			continue
@@ -72,11 +76,13 @@ type earlier struct {
 	catalog.Naming
 	id                  media.TitleID
 	deleted, restricted bool
+	others              []*earlier // titles that the file's further paths have
 }
 
 // earlierName gives nil for a new file. A hashed id can be only this file's, and a plain one is if its
 // title has the file's path. The ledger forgets a deleted title's path, so that is taken to be the file's.
-func (r *Import) earlierName(namings []catalog.Naming) (guess *earlier, _ error) {
+func (r *Import) earlierName(namings []catalog.Naming) (*earlier, error) {
+	var first, guess *earlier
 	for _, n := range namings {
 		ids := []media.TitleID{n.Hashed}
 		if n.Plain != "" {
@@ -89,16 +95,18 @@ func (r *Import) earlierName(namings []catalog.Naming) (guess *earlier, _ error)
 		for i, id := range ids {
 			standing := &standings[i]
 			deleted := standing.Current == nil && standing.Next != id
-			found := &earlier{n, id, deleted, deleted || standing.Current != nil && standing.Current.Availability != media.Availability{}}
-			switch {
-			case id == n.Hashed && (deleted || standing.Current != nil), liesAt(standing, n):
-				return found, nil
+			found := &earlier{n, id, deleted, deleted || standing.Current != nil && standing.Current.Availability != media.Availability{}, nil}
+			switch sure := id == n.Hashed && (deleted || standing.Current != nil) || liesAt(standing, n); {
+			case sure && first == nil:
+				first = found
+			case sure && !deleted && id != first.id && !slices.ContainsFunc(first.others, func(e *earlier) bool { return e.id == id }):
+				first.others = append(first.others, found)
 			case deleted && guess == nil:
 				guess = found
 			}
 		}
 	}
-	return guess, nil
+	return cmp.Or(first, guess), nil
 }
 
 // liesAt reports whether a title's source is where a naming would put it, or in a library that has moved as a whole.
