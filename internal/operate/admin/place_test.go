@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -142,6 +143,26 @@ func TestACommandsRequestThatIsDeliveredAfterItGaveUpUndoesNothing(t *testing.T)
 		later()
 		f.handler.ServeHTTP(httptest.NewRecorder(), held)
 	})
+}
+
+func TestALateWithdrawalSparesATitleThatWasDeletedAndImportedAgain(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	synctest.Test(t, func(t *testing.T) {
+		var held *http.Request
+		require.Error(t, f.command(func(r *http.Request) (*http.Response, error) {
+			held = r
+			return nil, errCutOff
+		}).Withdraw(t.Context(), []string{"film"}))
+		for _, do := range contraries["delete"].later {
+			require.NoError(t, do(t.Context(), f.command(f.deliver)))
+		}
+		f.handler.ServeHTTP(httptest.NewRecorder(), held)
+	})
+	title, live, err := f.leader.Current("film")
+	require.NoError(t, err)
+	require.True(t, live)
+	known.Bug(t, func(t require.TestingT) { require.False(t, title.Withdrawn) })
 }
 
 func TestACommandThatIsOvertakenOnItsWayToTheLogIsNotMadeAgain(t *testing.T) {
