@@ -10,3 +10,5 @@
 The first fix changed only the restore, and the tester's case still lost a title. The likely cause, from the code: every node sent the whole deletion, and a later one buried the revision that another node had just reported as served.
 
 The second let no disk's mark delete a whole title. An independent test of storage, by a model, found two regressions: an undeleted title came back withdrawn, and while a lost member held the cluster at version 3, a release played a deleted title. The condition replaced it.
+
+**Still open.** Version 3 can delete a current revision only with all later ones. So one that has a known successor is only withdrawn until the version rises, and a release plays it: `TestADisksMarkDeletesAReplacedRevisionUnderVersion3`. To refuse that release was not tried.
