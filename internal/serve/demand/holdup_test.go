@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/storage/room"
@@ -152,27 +153,44 @@ func TestAStartAtANodeThatGetsNoCPUIsRefusedOnceItRuns(t *testing.T) {
 
 // In a bare majority each confirmation waits for the slowest node, and the coordinator stays for up to 5 s without one.
 func TestABareMajorityWithOneSlowNodeRefusesNobodyWhoIsWatching(t *testing.T) {
-	refusedAfter := func(follows bool, stays time.Duration) (after time.Duration) {
-		r, born := request(), time.Now().Add(-time.Minute)
-		table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
-		var waited time.Duration
-		table.Await(r.Arrived, r, demand.Surroundings{Follows: follows}, func(_ demand.Outcome, err error) {
-			require.ErrorIs(t, err, demand.ErrNoMajority)
-			after = waited
-		})
-		for ; waited <= 10*time.Second; waited += demand.TickEvery {
-			now := r.Arrived.Add(waited)
-			if waited <= stays {
-				table.Hear(now, &wire.Answers{Confirmed: r.Arrived.Add(waited.Truncate(6 * time.Second)).Sub(born), HoldUps: []wire.HoldUp{standsStill(waited)}})
-			}
-			table.Tick(now)
+	require.Zero(t, refusedAfter(t, true, time.Hour, 6*time.Second))
+	require.Equal(t, demand.RefuseAfter, refusedAfter(t, false, time.Hour, 6*time.Second), "a start is still refused in time")
+	require.Equal(t, demand.RefuseAfter, refusedAfter(t, true, 750*time.Millisecond, time.Hour), "any other majority is gone")
+	require.Equal(t, 6500*time.Millisecond, refusedAfter(t, true, 5*time.Second, time.Hour), "the bare one is gone")
+	require.Equal(t, 6500*time.Millisecond, refusedAfter(t, true, time.Hour, time.Hour), "the coordinator stays, with a majority that can't write")
+}
+
+func TestAWatcherIsRefusedInTimeOnceABareMajorityIsLost(t *testing.T) {
+	after := refusedAfter(t, true, 5*time.Second, time.Hour)
+	known.Bug(t, func(t require.TestingT) { require.Equal(t, demand.RefuseAfter, after) })
+}
+
+// refusedAfter gives the time at which a request is refused, if it is, by a coordinator that stays for a while, and is confirmed now and then.
+func refusedAfter(t *testing.T, follows bool, stays, confirmedEvery time.Duration) (after time.Duration) {
+	r, born := request(), time.Now().Add(-time.Minute)
+	table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
+	var waited time.Duration
+	table.Await(r.Arrived, r, demand.Surroundings{Follows: follows}, func(_ demand.Outcome, err error) {
+		require.ErrorIs(t, err, demand.ErrNoMajority)
+		after = waited
+	})
+	for ; waited <= 10*time.Second; waited += demand.TickEvery {
+		now := r.Arrived.Add(waited)
+		if waited <= stays {
+			table.Hear(now, &wire.Answers{Confirmed: r.Arrived.Add(waited.Truncate(confirmedEvery)).Sub(born), HoldUps: []wire.HoldUp{standsStill(waited)}})
 		}
-		return after
+		table.Tick(now)
 	}
-	require.Zero(t, refusedAfter(true, time.Hour))
-	require.Equal(t, demand.RefuseAfter, refusedAfter(false, time.Hour), "a start is still refused in time")
-	require.Equal(t, demand.RefuseAfter, refusedAfter(true, 750*time.Millisecond), "any other majority is gone")
-	require.Equal(t, 6500*time.Millisecond, refusedAfter(true, 5*time.Second), "the bare one is gone")
+	return after
+}
+
+func TestFullDisksRefuseARequestForHeadersAlone(t *testing.T) {
+	p, r := newPorch(wire.View{Room: room.Outlook{Refusal: "the disks are full"}}), request()
+	r.Arrived, r.Hint.Probe = p.now, true
+	var got error
+	p.Await(p.now, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { got = err })
+	p.pass(demand.RefuseAfter)
+	require.ErrorIs(t, got, demand.ErrNoWorker)
 }
 
 func TestFullDisksRefuseOnlyANewcomerAndAreGivenAsTheReason(t *testing.T) {

@@ -20,6 +20,8 @@ const (
 	encodeGrace = wire.SlightHoldUp / 2
 	// outageAfter is the time without a sign of a majority that makes an outage. It outlasts a failover.
 	outageAfter = 1500 * time.Millisecond
+	// slowestMajority is how long a coordinator that is still heard may go unconfirmed. It outlasts the pauses of a bare majority.
+	slowestMajority = 5*time.Second + outageAfter
 	// TickEvery is how often the owner of a Table calls Tick.
 	TickEvery = wire.DemandEvery / 2
 	// restateEvery is how often a wait is restated. Messages are lost only with their connection.
@@ -66,6 +68,7 @@ type Waiter struct {
 	declared bool // its player says so, and not after a stall
 	follows  bool // a viewer may be playing on to its segment
 	skips    bool // its player would not ask again
+	probes   bool // it wants only the headers
 	wait     *wait
 	arrived  time.Time
 	joined   time.Time // later, if it was in line for its address's allowance or looked for a copy
@@ -187,7 +190,7 @@ func (t *Table) join(now time.Time, ask wire.Ask, r Request, follows bool, wake 
 	}
 	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
 	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
-	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, wait: w, arrived: r.Arrived, joined: now, wake: wake}
+	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, probes: r.Hint.Probe, wait: w, arrived: r.Arrived, joined: now, wake: wake}
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }
@@ -222,21 +225,22 @@ func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(RefuseAft
 
 // refusal is the rule for a request at its deadline. A newcomer is refused whatever the cause, but a sound encode is not
 // held against a player that would skip it. Others wait for a slow majority, and for room on the disks. They are refused
-// once no coordinator is left, which gives up by itself without a majority, or if no node can make their segment.
+// once no coordinator is left or the majority is too slow to count, or if no node can make their segment.
 // A newcomer that is rightly held past the promised time is like a viewer who is watching.
 func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 	w, late := waiter.wait, now.Sub(waiter.arrived)-RefuseAfter
 	told := !w.told.Before(waiter.lastCall())
+	unwatched, unconfirmed := waiter.newcomer() || waiter.probes, t.UnconfirmedFor(now)
 	switch {
 	case late < 0:
 		return nil
-	case t.UnconfirmedFor(now) >= outageAfter && (waiter.newcomer() || now.Sub(t.heard) >= outageAfter):
+	case unconfirmed >= slowestMajority, unconfirmed >= outageAfter && (unwatched || now.Sub(t.heard) >= outageAfter):
 		return ErrNoMajority
 	case told && w.failure != nil:
 		return w.failure
 	case late >= wire.SlightHoldUp && (waiter.skips || waiter.joined.After(waiter.lastCall())):
 		return nil
-	case waiter.newcomer() && t.view.Room.Refusal != "":
+	case unwatched && t.view.Room.Refusal != "":
 		return fmt.Errorf("%w: %s", ErrNoWorker, t.view.Room.Refusal)
 	case waiter.newcomer() && (!told || w.heldUp.Sub(waiter.arrived) > wire.SlightHoldUp):
 		return ErrHeldUp
