@@ -11,3 +11,12 @@
 **Test.** `TestAPowerCutBringsBackNothingThatWasPurged`.
 
 **Cost.** Up to 257 syncs on each node for a deletion.
+
+## The fix made a read-only disk hold up every deletion
+**Found by** an independent test of storage, by a model. The syncs failed there, so `--wait` never ended, even for a title that the disk never had.
+
+**Fix.** The store remembers which titles have lost a copy since its last purge. A read-only disk holds up a deletion only if one of those is deleted. To ask whether this erasure found a copy would be simpler, but its second try finds none.
+
+**Test.** `TestAReadOnlyDiskHoldsUpNoDeletionOfATitleThatItNeverHad` and `TestAReadOnlyDiskNamesTheTitlesWhoseRemovalIsNotSynced`.
+
+**Cost.** An id in memory for each such title. It does not know of a removal by an earlier process, which matters only if the disk turned read-only before it had written that back.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
 )
@@ -131,5 +132,26 @@ func TestAPowerCutBringsBackNothingThatWasPurged(t *testing.T) {
 		}
 		require.NoError(t, s.Purge(noRest))
 		require.Empty(t, list(t, open(t, device.Mem.CrashClone(vfs.CrashCloneCfg{}))))
+	}
+}
+
+func TestAReadOnlyDiskNamesTheTitlesWhoseRemovalIsNotSynced(t *testing.T) {
+	device := disktest.NewDisk()
+	s := open(t, device)
+	remove := func(title string) media.TitleID {
+		c, body := segment("deleted", strings.Repeat("x", 1<<20))
+		c.Key.Title = media.TitleID(title)
+		require.NoError(t, s.Put(c, body))
+		require.NoError(t, s.Remove(c))
+		return c.Key.Title
+	}
+	remove("early")
+	require.NoError(t, s.Purge(noRest))
+	late := remove("late")
+	device.FailSyncs(syscall.EROFS)
+	for range 2 {
+		var readOnly disk.ReadOnlyError
+		require.ErrorAs(t, s.Purge(noRest), &readOnly)
+		require.Equal(t, []media.TitleID{late}, readOnly.Unsynced)
 	}
 }

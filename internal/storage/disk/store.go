@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -53,6 +54,7 @@ type Store struct {
 	files   *files
 	packs   *packs
 	monitor *monitor
+	removed removals
 	stored  atomic.Int64 // bytes
 }
 
@@ -161,6 +163,7 @@ func (s *Store) Size(c Copy) (size uint32, err error) {
 func (s *Store) Remove(c Copy) error {
 	size, _ := s.Size(c)       // what has no size frees nothing
 	s.stored.Add(-int64(size)) // first, or a Recount that has missed the copy would lose it twice
+	defer s.removed.add(c.Key.Title)
 	s.packs.forget(c)
 	if err := s.monitor.watch(func() error { return s.files.remove(c.Digest[0], s.files.path(c)) }); err != nil {
 		s.stored.Add(int64(size))
@@ -190,6 +193,7 @@ func (s *Store) Compact() error { return s.compact(0.5, func(time.Duration) erro
 // Purge is Compact, but leaves no byte of a removed copy in any file, even after a power cut. That can mean
 // rewriting every pack, so it calls rest after each, with the time that it took, and stops if that fails.
 func (s *Store) Purge(rest func(took time.Duration) error) error {
+	covered := s.removed.count()
 	if err := s.compact(0, rest); err != nil {
 		return err
 	}
@@ -199,7 +203,14 @@ func (s *Store) Purge(rest func(took time.Duration) error) error {
 		}
 		return nil
 	}
-	return errors.Join(syncDir(filepath.Join(s.files.root, packsDir)), s.files.syncRemovals(syncDir))
+	err := cmp.Or(syncDir(filepath.Join(s.files.root, packsDir)), s.files.syncRemovals(syncDir))
+	if errors.Is(err, syscall.EROFS) {
+		return ReadOnlyError{err, s.removed.unsynced()}
+	}
+	if err == nil {
+		s.removed.synced(covered)
+	}
+	return err
 }
 
 func (s *Store) compact(waste float64, rest func(time.Duration) error) error {

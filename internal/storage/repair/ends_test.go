@@ -130,6 +130,18 @@ func TestADeletionReachesAPackThatWasAway(t *testing.T) {
 	require.False(t, n.Disk.Holds(c.segments[0].Body))
 }
 
+func TestAReadOnlyDiskHoldsUpNoDeletionOfATitleThatItNeverHad(t *testing.T) {
+	c := newCluster(t, "a", "b")
+	c.Apply(ledger.Command{Version: member.Newest})
+	absent := copiestest.NewSegment(100, size)
+	require.NoError(t, c.Node(1).Store.Remove(absent.Copy)) // of a title that stays
+	c.Node(1).Disk.FailSyncs(syscall.EROFS)
+	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: "other"}}})
+	require.NotZero(t, c.Ledger.Deletions())
+	c.start(1)
+	c.awaitCleared(1)
+}
+
 func TestANodeWithAFullDiskIsNotTheKeeper(t *testing.T) {
 	c := newCluster(t, "a", "b", "c", "d", "e")
 	c.Node(5).Disk.Free.Store(0)

@@ -3,9 +3,12 @@ package repair
 import (
 	"cmp"
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
 // A pack that took longer than this to rewrite met a stall, which is no reason to rest for minutes.
@@ -69,6 +72,9 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 		pacer.rest(ctx, min(took, maxPurgeCharge))
 		return ctx.Err()
 	})
+	if readOnly := (disk.ReadOnlyError{}); errors.As(err, &readOnly) && !slices.ContainsFunc(readOnly.Unsynced, s.cfg.Ledger.Deleted) {
+		err = nil
+	}
 	// The folder may have gone away during the walk.
 	if err = cmp.Or(failure, err, s.cfg.Store.Rediscover()); err != nil || deletions <= s.cfg.Ledger.Cleared(s.cfg.Self) {
 		return err
