@@ -20,3 +20,12 @@ Nothing can reach that disk, so no fix can erase it. But `--wait` said that the 
 **Test.** `TestADeletedTitleIsInNoRemovedNodesFolder` now requires that `--wait` fails and names the node. Also `TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty` and `TestANodeThatIsBeingRemovedIsEmptiedOnlyWithNoByteLeftAndStaysSo`.
 
 **Cost.** A removal waits up to 5 s for that answer. One that is cut short by an election may leave an empty folder listed as lost.
+
+## A node that is removed during an upgrade
+**Found by** an independent test of storage, by a model. A coordinator of 0.3 never asks whether the folder is empty, so an upgraded node's clean removal left a lost folder.
+
+**Fix.** Until the cluster's version is 4, a node that is marked for removal says so itself, and notes its folder again if the removal is called off. To note no folder before version 4 would be simpler, but would forget a dead node's.
+
+**Test.** `TestANodeVouchesForItsEmptyFolderIfTheCoordinatorDoesNotAsk`.
+
+**Cost.** The node has only the 2 s between its mark and its removal. If it is not empty by then, its folder counts as lost.

@@ -137,3 +137,21 @@ func TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty(t *testing.T) {
 		})
 	}
 }
+
+func TestANodeVouchesForItsEmptyFolderIfTheCoordinatorDoesNotAsk(t *testing.T) {
+	r, l := newRoster(t, func() {})
+	vouched := false
+	lostIfRemoved := func(folder string, marked, emptied bool) bool {
+		r.Emptied = func() bool { return emptied }
+		require.NoError(t, r.set(t.Context(), ledger.Switch(ledger.RemovedPrefix+"n1", marked)))
+		vouched = r.vouch(t.Context(), folder, vouched)
+		return len(l.ledger.LostFolders(nil)) > 0
+	}
+	require.NoError(t, r.set(t.Context(), l.ledger.NoteFolder(1, "own", true)...))
+	require.True(t, lostIfRemoved("own", false, true), "it still takes copies")
+	require.True(t, lostIfRemoved("own", true, false), "it has copies")
+	require.True(t, lostIfRemoved("spare", true, true), "it looked at another folder")
+	require.False(t, lostIfRemoved("own", true, true))
+	require.False(t, lostIfRemoved("own", true, true))
+	require.True(t, lostIfRemoved("own", false, true), "the removal was called off")
+}
