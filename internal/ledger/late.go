@@ -38,6 +38,16 @@ func (l *Ledger) Restored(backup *Ledger) ([]Setting, error) {
 	return l.meet(trail), err
 }
 
+// MetBefore reports whether the ledger had taken in some note or backup before an index.
+func (l *Ledger) MetBefore(index member.LogIndex) bool {
+	for _, at := range l.reached(metPrefix) {
+		if at < index {
+			return true
+		}
+	}
+	return false
+}
+
 // Lateness orders a note's decisions and a ledger's.
 type Lateness struct {
 	ledger *Ledger

@@ -11,4 +11,6 @@ The first fix changed only the restore, and the tester's case still lost a title
 
 The second let no disk's mark delete a whole title. An independent test of storage, by a model, found two regressions: an undeleted title came back withdrawn, and while a lost member held the cluster at version 3, a release played a deleted title. The condition replaced it.
 
+The same test found that the first fix went too far: a title that was deleted after `wick recover --no-backup` came back withdrawn from a late restore. A deletion now also counts as the later if it took a revision that only the disks knew, or followed the end of a recovery that took in their notes, and the backup's mark raises no doubt if the cluster was recovered into another history: `TestADeletionAfterARecoveryFromNothingOutlastsALateRestore`. That misjudges, as before, a return to snapshots across a second loss of every ledger.
+
 **Still open.** Version 3 can delete a current revision only with all later ones. So one that has a known successor is only withdrawn until the version rises, and a release plays it: `TestADisksMarkDeletesAReplacedRevisionUnderVersion3`. To refuse that release was not tried.

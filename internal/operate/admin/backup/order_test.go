@@ -436,3 +436,21 @@ func TestARestoreDeletesNoRevisionThatMayHaveFollowedADeletion(t *testing.T) {
 		})
 	}
 }
+
+func TestADeletionAfterARecoveryFromNothingOutlastsALateRestore(t *testing.T) {
+	for _, oldDeleted := range []bool{false, true} {
+		lost := empty().must(t, add(sourced("a", "/a"), sourced("a~2", "/b")))
+		if oldDeleted {
+			lost.must(t, remove("a"))
+		}
+		note, err := lost.Restrictions()
+		require.NoError(t, err)
+		marked := ledger.Command{Delete: []ledger.Deletion{{ID: "a"}}, Settings: empty().TakenIn(note)}
+		for _, remembered := range []ledger.Command{add(sourced("a", "/a")), {Spent: []ledger.Spent{{ID: "a"}}}, marked} {
+			next := lost.recovered(t, nil)
+			next.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(next.origin.History)}})
+			next.must(t, remembered).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, lost.backUp(t), keyOf(1))
+			require.True(t, next.Deleted("a~2"))
+		}
+	}
+}

@@ -208,10 +208,18 @@ func (m *Merge) deletionOf(own *ledger.Standing, s *saved) side {
 		return backupLater
 	case m.order.draft:
 		return unproved
-	case m.Shared > 0, !m.Related && (!m.Own || !mayDescend && m.deletedByOperator(newest)): // it was deleted after the two had parted
+	case !m.Related && m.recoveredSince() && m.live.MetBefore(own.Decided.Media): // the disks had passed their marks on by then
+		return ledgerLater
+	case m.Shared > 0, !m.Related && (!m.Own || (!mayDescend || m.recoveredSince()) && (own.BuriedSpent() || m.deletedByOperator(newest))): // it was deleted after the two had parted
 		return ledgerLater
 	}
 	return unproved
+}
+
+// recoveredSince reports whether the cluster's history began with a recovery, and is not the backup's.
+func (m *Merge) recoveredSince() bool {
+	origin, _, err := m.backup.Origin()
+	return err == nil && m.into.Origin.History.Recovered() && origin.History != m.into.Origin.History
 }
 
 // deletedByOperator reports whether a title's marks are shown to be from version 4. Before that, a disk's
