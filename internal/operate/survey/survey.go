@@ -8,7 +8,6 @@ package survey
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -184,7 +183,7 @@ func (s *Survey) Best() (*Node, error) {
 		return nil, fmt.Errorf("%s is ready, so the cluster needs no recovery", n.ID)
 	}
 	if len(s.Nodes) <= len(s.Members)/2 {
-		return nil, errors.New("a majority must take part, if only on empty folders: if every disk is lost, first take the nodes that were removed out of each cluster file, and restart the rest")
+		return nil, fmt.Errorf("a majority must take part, if only on empty folders, of the %d members that the ledgers, the cluster files and the notes in segments/ name: if every disk is lost, first take the nodes that were removed out of each cluster file, and restart the rest", len(s.Members))
 	}
 	if len(s.strangers) > 0 {
 		return nil, fmt.Errorf("%s calls the others as a member, and may have the best ledger: give a cluster file that lists it, or name it in --without", s.strangers[0])
