@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -43,6 +44,7 @@ func hash(url string) (h hashed) {
 
 // It runs alone, because the players' real encodes would take all the cores of a small machine.
 func TestPremiereEncodesEachSegmentOnce(t *testing.T) {
+	need.Cores(t, 8)
 	const viewers, arrivals, segments = 3000, 10 * time.Second, 3
 	c := rig.Up(t, rig.Options{Nodes: 5})
 	c.Wick("catalog", "import", c.WriteFile("premiere.csv", "id,duration\npremiere,12\n"))

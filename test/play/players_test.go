@@ -105,6 +105,7 @@ type moment struct {
 }
 
 func TestBrowserPlaysSeeksAndSwitches(t *testing.T) {
+	need.Cores(t, 4)
 	eachFilm(t, func(t *testing.T, f film) {
 		seen := inBrowser[map[string]moment](t, 0, "player.js", "watch", f.master(2), 17)
 		t.Logf("%+v", seen)
