@@ -7,3 +7,4 @@
 - **Test:** `TestAMonoTrackIsNoCentreOfTheStereoBesideIt`.
 - **Cost:** A centre titled `Dialogue` beside only `L` and `R` is now a track of its own, as it was in PCM. Beside surrounds or an LFE it is still the centre, since such a mix would not lack one.
 - **Found next, by an independent test of this fix:** A centre titled `Mitte`, `Ctr` or `Center (dialogue)` left the default track too, with no word. Such titles now count as the centre, and the import names any other mono stream that it sets apart so (`TestAnImportSaysThatAMonoTrackMayBeACentre`).
+- **And then:** That took `Commentary from Comedy Central` for a centre. Such a word now counts only at the end of a title or before a remark in brackets, and `Central` only as the whole title.

@@ -166,14 +166,16 @@ func TestAMonoTrackIsNoCentreOfTheStereoBesideIt(t *testing.T) {
 	e := newEncoder(t)
 	// Each has a letter for each stream: the default track has it on the left, on both sides, or not on the left. An LFE has none.
 	for titles, want := range map[string]string{
-		"English L|English R|Spanish mono": "L..",
-		"L|R|":                             "L..",
-		"Music only|Left|Right":            ".L.",
-		"English L|English R|English C":    "L.B",
-		"L|R|Ls|Rs|LFE|Dialogue":           "L.L. B",
-		"Links|Rechts|Mitte":               "L.B",
-		"Left|Right|Center (dialogue)":     "L.B",
-		"Left|Right|Ctr":                   "L.B",
+		"English L|English R|Spanish mono":          "L..",
+		"L|R|":                                      "L..",
+		"Music only|Left|Right":                     ".L.",
+		"English L|English R|English C":             "L.B",
+		"L|R|Ls|Rs|LFE|Dialogue":                    "L.L. B",
+		"Links|Rechts|Mitte":                        "L.B",
+		"Left|Right|Center (dialogue)":              "L.B",
+		"Left|Right|Commentary from Comedy Central": "L..",
+		"Left|Right|Spanish (Central America)":      "L..",
+		"Left|Right|Ctr":                            "L.B",
 	} {
 		left := hear(t, e, probe(t, e, titledIn(t, "alac", 1, titles)), 0)[0]
 		for c, place := range want {
@@ -196,6 +198,7 @@ func TestADubForBrazilIsNoBackChannel(t *testing.T) {
 	plan := probe(t, e, titled(t, 1, "L|R|C|LFE|Ls|Rs|pt-BR"))
 	require.Len(t, labels(plan, media.Sound), 3)
 	assert.Less(t, strength(hear(t, e, plan, 0)[1], pitch(6))/quiet, 0.05)
+	assert.Len(t, labels(probe(t, e, titledIn(t, "alac", 1, "L|R|pt-BR")), media.Sound), 2)
 }
 
 func TestEightTitledStreamsAreOneMixOf7point1(t *testing.T) {

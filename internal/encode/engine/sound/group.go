@@ -67,9 +67,10 @@ var titledChannels = []struct {
 	{"FC", endsWith(`c|fc|` + centres)},
 }
 
-const centres = `centre|center|central|centro|ctr|cntr|mitte`
+const centres = `centre|center|ctr|cntr|mitte`
 
-var mentionsCentre = regexp.MustCompile(`(?i)\b(` + centres + `)\b`)
+// onlyCentre is a title that says no more than that, but for a remark.
+var onlyCentre = regexp.MustCompile(`(?i)^(central|centro|` + centres + `) ?(\(.*\))?$`)
 
 func endsWith(words string) *regexp.Regexp {
 	return regexp.MustCompile(`(?i)(^|[ ._(-])(` + words + `)( channel)?\)?$`)
@@ -89,7 +90,11 @@ func labelByTitles(streams []*stream) {
 	}
 	if !slices.Contains(names, "BL") || !slices.Contains(names, "BR") { // one alone may mean anything, as in pt-BR
 		for i, name := range names {
-			names[i] = strings.Replace(name, "B", "S", 1)
+			if name == "BR" && !slices.Contains(names, "SL") {
+				names[i] = ""
+			} else {
+				names[i] = strings.Replace(name, "B", "S", 1)
+			}
 		}
 	}
 	for first := range max(0, len(streams)-len(fiveOne)+1) {
@@ -156,7 +161,7 @@ func (s *stream) apartFrom(sides mix) bool {
 	more := func(side *stream) bool {
 		return !slices.Equal(side.names, []string{"FL"}) && !slices.Equal(side.names, []string{"FR"})
 	}
-	if s.partial() || !s.lone() || s.titled || mentionsCentre.MatchString(s.title()) || slices.ContainsFunc(sides, more) {
+	if s.partial() || !s.lone() || s.titled || onlyCentre.MatchString(s.title()) || slices.ContainsFunc(sides, more) {
 		return false
 	}
 	name := mixName(s.title())
