@@ -20,3 +20,14 @@ nginx looks only every 10 s, so a disk that filled within that time still cut re
 **Test.** `TestTheCachePassesOnWholeWhatItHasNoRoomFor`. It used to wait for a 200 from nginx itself. It now requires that nginx begins no reply, and that the viewer gets the whole one.
 
 **Cost.** The first byte of a miss waits until nginx has the last. While the disk is full, nodes are asked twice for each miss.
+
+## A range was still cut short
+**Found by** an independent test of the front, by a model. With room for a range of 8 MB but not for its segment, 9 of 10 replies were cut. Before `postpone_output` it was 1 of 10, so that fix made this case worse.
+
+**Cause.** nginx fetches the whole file for a range, and the range's last byte ends the postponement. The write then failed under a reply that had begun.
+
+**Fix.** On a miss, a range with an end goes on to the node, and nothing is written. Hits are served as before. None of 10 is cut. `max_ranges 0` was not used, since wick promises ranges.
+
+**Test.** `TestTheCacheWritesNothingDownForARangeWithAnEnd`. Its first form had a range that fitted the socket, which the old cache sent whole.
+
+**Cost.** Such a request does not fill the cache.
