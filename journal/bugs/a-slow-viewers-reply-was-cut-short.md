@@ -5,7 +5,15 @@
 - **Cause:** The outbox dropped the segment to make room, and the reply had no other way to its bytes.
 - **Fix:** A saved segment can always be fetched again. A reply that finds its bytes gone waits for room, fetches them and goes on from its offset. Its time for sending starts anew for the rest.
 - **Test:** `TestASlowReaderGetsItsWholeReplyThoughMemoryAndDiskAreFull`, and `TestBodiesArriveWholeAndInOrder` on real sockets. Two tests that required the cut now require the whole segment.
-- **Cost:** Such a reply may fetch its segment once every 4 s. It is still cut if no copy can be had or made within 30 s.
+- **Cost:** Such a reply may fetch its segment once every 4 s. It is still cut if no copy can be had or made within 30 s of getting room.
+
+## That fix held up warm starts
+- **Found by:** an independent test of the front, by a model.
+- **How it showed:** With a full disk, 64 MiB and 40 slow readers, 23 of 30 warm starts took over 1 s, and the slowest 24.7 s.
+- **Cause:** Replies that fetched again stood in the line of first fetches, and each kept its room for 4 s, so the line never emptied.
+- **Fix:** They have a line of their own, get only room that no first fetch wants, and give it up within 250 ms when one does. One of them always has room, and their wait for it has no time limit, so they still end.
+- **Test:** `TestAFirstFetchDoesNotWaitBehindRepliesThatFetchAgain` and `TestAReplyThatFetchesAgainEndsThoughFirstFetchesTakeAllTheRoom`.
+- **Cost:** They fetch more often, and may take one segment more than `--reply-memory`. With a full disk, a first fetch can still wait up to 4 s for each turn of other first fetches.
 
 ## A node that turned unready behind the front
 - **How it showed:** A restart, or an election of over 1.3 s, cut the replies under way. nginx takes a reply as fast as the node sends it, so this was mostly met without the cache.

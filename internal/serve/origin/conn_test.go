@@ -38,7 +38,7 @@ func TestBodiesArriveWholeAndInOrder(t *testing.T) {
 		testBodies(t, func(b []byte) body {
 			size, o := int64(len(b)), newOutbox(1<<30, s)
 			open := func(c content) (*parcel, error) {
-				return o.get(t.Context(), media.Sum(b), size, func(func()) (content, error) { return c, nil })
+				return o.get(t.Context(), media.Sum(b), size, false, func(func()) (content, error) { return c, nil })
 			}
 			rotten, err := s.write(heap{buffer.Of(b)}, size)
 			assert.NoError(t, err)

@@ -26,6 +26,9 @@ var errDropped = errors.New("the reply's memory was needed, and the disk could n
 // A reply never holds its segment's bytes while it waits for its viewer: it asks a parcel for
 // them as the socket has room. So when memory is short, the outbox moves the parcels that were
 // opened longest ago to the spool, and their replies go on from there.
+//
+// If the disk is full too, parcels are dropped, and their replies fetch again. Those only borrow
+// the room that no first fetch wants. So that they end all the same, one of them may exceed the limit.
 type outbox struct {
 	limit int64
 	spool *spool
@@ -37,6 +40,8 @@ type outbox struct {
 	stalled queue                    // their holders send nothing, so they take no room
 	held    queue                    // in memory, least recently opened first
 	leaving queue                    // on their way to the spool
+	// These stand for waiting, filling and leaving while a parcel has only replies that fetch again.
+	resuming, refilling, lent queue
 	// newest says which end of waiting has the next turn. The ends take turns, so that nobody
 	// waits for ever, and nobody waits behind a crowd that came just before.
 	newest bool
@@ -92,8 +97,8 @@ func newOutbox(limit int64, spool *spool) *outbox {
 
 // get returns a segment's parcel, which the caller closes. Unless another reply has filled it, get
 // waits for room and then calls fill, which gives the room back by stall if no bytes are coming.
-func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, fill func(stall func()) (content, error)) (*parcel, error) {
-	p := o.join(digest, size)
+func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, again bool, fill func(stall func()) (content, error)) (*parcel, error) {
+	p := o.join(digest, size, again)
 	select {
 	case <-p.admitted:
 	case <-ctx.Done():
@@ -110,12 +115,16 @@ func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, fill 
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if p.queue != &o.filling && p.queue != &o.stalled { // another reply was quicker
+	if p.queue != &o.filling && p.queue != &o.refilling && p.queue != &o.stalled { // another reply was quicker
 		c.release()
 		return p, nil
 	}
 	p.replace(c)
-	p.moveTo(&o.held)
+	if again && p.queue != &o.filling {
+		o.sendAway(p, &o.lent)
+	} else {
+		p.moveTo(&o.held)
+	}
 	o.balance()
 	return p, nil
 }
@@ -123,26 +132,34 @@ func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, fill 
 func (o *outbox) stall(p *parcel) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if p.queue == &o.filling {
+	if p.queue == &o.filling || p.queue == &o.refilling {
 		o.withhold(p) // a reply that comes later may find its bytes, and needs room for them
 		p.moveTo(&o.stalled)
 		o.balance()
 	}
 }
 
-func (o *outbox) join(digest media.Digest, size int64) *parcel {
+func (o *outbox) join(digest media.Digest, size int64, again bool) *parcel {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	p := o.open[digest]
 	if p == nil {
-		p = &parcel{digest: digest, size: size, admitted: make(chan struct{}), closed: make(chan struct{})}
+		p = &parcel{digest: digest, size: size, admitted: make(chan struct{}), closed: make(chan struct{}), opened: time.Now()}
 		o.open[digest] = p
-		p.moveTo(&o.waiting)
-	} else if p.queue == &o.held {
-		o.held.MoveToBack(p.place)
+		p.moveTo(&o.resuming)
 	}
 	p.users++
-	p.opened = time.Now()
+	if !again {
+		p.opened = time.Now()
+		switch p.queue {
+		case &o.resuming:
+			p.moveTo(&o.waiting)
+		case &o.refilling:
+			p.moveTo(&o.filling)
+		case &o.held:
+			o.held.MoveToBack(p.place)
+		}
+	}
 	o.balance()
 	return p
 }
@@ -177,27 +194,49 @@ func (o *outbox) balance() {
 		if o.newest {
 			p = o.waiting.Back().Value.(*parcel)
 		}
-		if used := o.filling.bytes + o.held.bytes + o.leaving.bytes; used > 0 && used+p.size > o.limit {
+		if !o.fits(p) {
 			break
 		}
 		o.newest = !o.newest
 		p.moveTo(&o.filling)
 		close(p.admitted)
 	}
+	for o.resuming.Len() > 0 {
+		p := o.resuming.first()
+		if o.refilling.Len()+o.lent.Len() > 0 && (o.waiting.Len() > 0 || !o.fits(p)) {
+			break
+		}
+		p.moveTo(&o.refilling)
+		close(p.admitted)
+	}
 	for o.held.Len() > 0 {
 		p := o.held.first()
-		needed := o.waiting.Len() > 0 && o.waiting.bytes+o.filling.bytes+o.held.bytes > o.limit
+		needed := o.wanted() > 0 && o.wanted()+o.filling.bytes+o.held.bytes > o.limit
 		if !needed && (o.held.bytes <= o.limit/2 || time.Since(p.opened) < quickReply) {
 			break
 		}
-		o.withhold(p)
-		p.moveTo(&o.leaving)
-		go o.evict(p)
+		o.sendAway(p, &o.leaving)
 	}
+}
+
+func (o *outbox) fits(p *parcel) bool {
+	used := o.filling.bytes + o.held.bytes + o.leaving.bytes + o.refilling.bytes + o.lent.bytes
+	return used == 0 || used+p.size <= o.limit
+}
+
+// wanted is the room that replies wait for.
+func (o *outbox) wanted() int64 { return o.waiting.bytes + o.resuming.bytes }
+
+// sendAway starts a parcel on its way to the spool, and keeps it in q meanwhile.
+func (o *outbox) sendAway(p *parcel, q *queue) {
+	o.withhold(p)
+	p.moveTo(q)
+	go o.evict(p)
 }
 
 // evict frees a parcel's memory. If the disk can't take it, and it has been longer in sending than
 // it takes to play while others wait, it is dropped, and its replies fetch it again when they go on.
+// One in lent room is dropped as soon as a first fetch waits.
 func (o *outbox) evict(p *parcel) {
 	defer func() {
 		o.mu.Lock()
@@ -216,7 +255,7 @@ func (o *outbox) evict(p *parcel) {
 		case <-time.After(spoolRetry):
 		}
 		o.mu.Lock()
-		drop := o.waiting.Len() > 0 && time.Since(p.opened) >= media.SegmentLength
+		drop := p.queue == &o.lent && o.waiting.Len() > 0 || o.wanted() > 0 && time.Since(p.opened) >= media.SegmentLength
 		o.mu.Unlock()
 		if drop {
 			p.replace(nil)

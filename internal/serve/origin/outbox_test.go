@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -94,7 +95,7 @@ func TestWithAFullDiskASlowReaderGivesUpItsMemoryOnlyWhenThatIsNeeded(t *testing
 		requireSegmentOn(t, dawdle(w, p, 2, ""), 2, 0)
 		require.Equal(t, 4*time.Second, time.Since(began))
 		requireSegmentOn(t, slow, 1, 0)
-	}, roomForOne(t, func() uint64 { return 0 }))
+	}, roomForOne(t, noDisk))
 }
 
 func TestRepliesThatWaitForAnEncodeHoldNoMemory(t *testing.T) {
@@ -127,5 +128,64 @@ func TestASlowReaderGetsItsWholeReplyThoughMemoryAndDiskAreFull(t *testing.T) {
 		synctest.Wait()
 		require.Zero(t, w.outbox.held.bytes+w.outbox.leaving.bytes+w.outbox.filling.bytes+w.outbox.stalled.bytes)
 		require.Empty(t, w.outbox.open)
-	}, roomForOne(t, func() uint64 { return 0 }))
+	}, roomForOne(t, noDisk))
+}
+
+// noDisk is a disk that takes nothing.
+func noDisk() uint64 { return 0 }
+
+func TestAFirstFetchDoesNotWaitBehindRepliesThatFetchAgain(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		p := serveOnPipes(t, w, 0)
+		var slow []io.Reader
+		for i := range uint32(3) {
+			slow = append(slow, begun(t, dawdle(w, p, 1+i, "")))
+		}
+		requireSegmentOn(t, dawdle(w, p, 4, ""), 4, 0) // so all three are dropped
+		var sips sync.WaitGroup
+		taken := make([]bytes.Buffer, len(slow))
+		for i, reply := range slow {
+			sips.Go(func() { _, _ = io.CopyN(&taken[i], reply, 200_000) })
+			synctest.Wait()
+		}
+
+		began := time.Now()
+		requireSegmentOn(t, dawdle(w, p, 5, ""), 5, 0)
+		require.LessOrEqual(t, time.Since(began), spoolRetry)
+
+		sips.Wait()
+		for i, reply := range slow {
+			requireRest(t, reply, &taken[i], uint32(1+i))
+		}
+	}, roomForOne(t, noDisk))
+}
+
+func TestAReplyThatFetchesAgainEndsThoughFirstFetchesTakeAllTheRoom(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		p := serveOnPipes(t, w, 0)
+		slow := begun(t, dawdle(w, p, 1, ""))
+		begun(t, dawdle(w, p, 2, ""))
+		for i := range uint32(3) {
+			dawdle(w, p, 3+i, "")
+		}
+		began := time.Now()
+		requireRest(t, slow, new(bytes.Buffer), 1)
+		require.Zero(t, time.Since(began))
+	}, roomForOne(t, noDisk))
+}
+
+// begun waits for a reply's headers, and returns its body.
+func begun(t *testing.T, conn net.Conn) io.Reader {
+	reply, err := http.ReadResponse(bufio.NewReader(conn), nil) //nolint:bodyclose // the pipe ends with the test
+	require.NoError(t, err)
+	return reply.Body
+}
+
+// requireRest reads a reply to its end, and wants the whole segment with what was taken before.
+func requireRest(t *testing.T, reply io.Reader, taken *bytes.Buffer, index uint32) {
+	t.Helper()
+	key, _ := large(index)
+	_, err := taken.ReadFrom(reply)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(bodyOf(key), taken.Bytes()), "the bytes of %s", key)
 }

@@ -25,9 +25,13 @@ func (d *delivery) payloadOf(p *parcel) *payload {
 	return &payload{size: p.size, outbox: d.outbox, parcel: p, again: func(left int64) (*parcel, error) {
 		x := *d.exchange
 		x.arrived = time.Now()
-		ctx, cancel := context.WithTimeout(x.r.Context(), hold)
+		ctx, cancel := context.WithCancel(x.r.Context())
 		defer cancel()
 		rest := delivery{exchange: &x, key: d.key, record: d.record}
+		rest.resumed = sync.OnceFunc(func() { // room is sure to come, so only the fetch has a time limit
+			limit := time.AfterFunc(hold, cancel)
+			context.AfterFunc(ctx, func() { limit.Stop() })
+		})
 		defer limitSendTime(x.w, int(left)) // the wait is not the viewer's fault
 		return rest.fetch(ctx)
 	}}

@@ -31,6 +31,7 @@ type delivery struct {
 	hurried  bool // it is a start that waited long for a record that was only looked up
 	making   wire.Timing
 	fetching time.Duration
+	resumed  func() // of a reply that fetches again: called when it has room
 }
 
 func (x *exchange) serveSegment(key media.Key) error {
