@@ -14,3 +14,5 @@ The second let no disk's mark delete a whole title. An independent test of stora
 The same test found that the first fix went too far: a title that was deleted after `wick recover --no-backup` came back withdrawn from a late restore. A deletion now also counts as the later if it took a revision that only the disks knew, or followed the end of a recovery that took in their notes, and the backup's mark raises no doubt if the cluster was recovered into another history: `TestADeletionAfterARecoveryFromNothingOutlastsALateRestore`. That misjudges, as before, a return to snapshots across a second loss of every ledger.
 
 **Still open.** Version 3 can delete a current revision only with all later ones. So one that has a known successor is only withdrawn until the version rises, and a release plays it: `TestADisksMarkDeletesAReplacedRevisionUnderVersion3`. To refuse that release was not tried.
+
+The return to snapshots across a second loss of every ledger is open too. `deletionOf` takes a cluster that was recovered into another history for the later of the two, though the backup's recovery may have followed it. The restore then deletes an undeleted title: `TestARestoreOntoSnapshotsFromBeforeASecondRecoveryKeepsAnUndeletedTitle`. No fix was tried.

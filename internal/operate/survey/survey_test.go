@@ -127,3 +127,13 @@ func TestARecoveryOnEmptyDisksCountsNoRemovedNode(t *testing.T) {
 	_, err := surveyOf(file, "n1 n2 n3", empty(file)).Best()
 	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
 }
+
+func TestARecoveryAfterARemovalCountsNoNodeThatWasEditedOut(t *testing.T) {
+	const file, gone = "n2 n3 n4", "n1 n5 n6 n7"
+	remains := empty(file)
+	_, err := surveyOf(file, gone, remains).Best()
+	require.NoError(t, err, "with no removal")
+	remains.NotedRemoved, remains.NotedMembers = []string{"n1"}, list("n2 n3 n4 n5 n6 n7")
+	_, err = surveyOf(file, gone, remains).Best()
+	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
+}

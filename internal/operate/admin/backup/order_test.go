@@ -454,3 +454,14 @@ func TestADeletionAfterARecoveryFromNothingOutlastsALateRestore(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreOntoSnapshotsFromBeforeASecondRecoveryKeepsAnUndeletedTitle(t *testing.T) {
+	first := empty().recovered(t, nil)
+	first.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(first.origin.History)}})
+	first.must(t, add(sourced("a", "/a"))).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
+	// The snapshots are of first. The title is then undeleted, and every ledger is lost again.
+	second := first.recovered(t, nil).must(t, add(sourced("a", "/a"), sourced("a~2", "/b"))).must(t, remove("a"))
+	require.False(t, second.Deleted("a~2") || first.Deleted("a~2"))
+	first.merge(t, second.backUp(t), keyOf(1))
+	known.Bug(t, func(t require.TestingT) { require.False(t, first.Deleted("a~2")) })
+}
