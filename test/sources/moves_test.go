@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 	"github.com/wick-cluster/wick/test/sources"
 )
@@ -137,6 +138,7 @@ func TestTheFirstReleasesTitlesComeToKnowTheirSources(t *testing.T) {
 }
 
 func TestSourcesThatWereTouchedBeforeTheUpgradeAreHeldToTheSavedSegments(t *testing.T) {
+	need.Cores(t, 4)
 	rig.Parallel(t)
 	l := newLibrary(t)
 	c, saved := l.upgrade()
