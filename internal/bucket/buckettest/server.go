@@ -92,15 +92,16 @@ func try(t testing.TB, weed string) *Server {
 	var err error
 	s.Client, err = minio.New(address, &minio.Options{Creds: credentials.NewStaticV4(AccessKey, SecretKey, ""), Region: region, MaxRetries: 1})
 	require.NoError(t, err)
-	// It answers some time before it can store.
+	// It answers some time before it can store. An upload that is given up goes on inside it, and its end
+	// can fail a later one, so each has all the time that is left.
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
 	stores := func() bool {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
 		_ = s.Client.MakeBucket(ctx, Bucket, minio.MakeBucketOptions{}) // an earlier try may have made it
 		_, err := s.Client.PutObject(ctx, Bucket, "ready", bytes.NewReader(make([]byte, 1<<20)), 1<<20, minio.PutObjectOptions{})
 		return err == nil && s.Client.RemoveObject(ctx, Bucket, "ready", minio.RemoveObjectOptions{}) == nil
 	}
-	for giveUp := time.Now().Add(30 * time.Second); time.Now().Before(giveUp); time.Sleep(100 * time.Millisecond) {
+	for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		if stores() {
 			return s
 		}
@@ -135,10 +136,16 @@ func (s *Server) Setenv() {
 	}
 }
 
-// Put stores an object, and gives its location.
+// Put stores an object, and gives its location. It tries again after an internal error, as S3 asks of its clients.
 func (s *Server) Put(key string, data []byte) (location string) {
 	s.t.Helper()
-	_, err := s.Client.PutObject(s.t.Context(), Bucket, key, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{})
+	var err error
+	for range 5 {
+		_, err = s.Client.PutObject(s.t.Context(), Bucket, key, bytes.NewReader(data), int64(len(data)), minio.PutObjectOptions{})
+		if minio.ToErrorResponse(err).Code != "InternalError" {
+			break
+		}
+	}
 	require.NoError(s.t, err)
 	return "s3://" + Bucket + "/" + key
 }
