@@ -13,7 +13,7 @@
 - **Cause:** Replies that fetched again stood in the line of first fetches, and each kept its room for 4 s, so the line never emptied.
 - **Fix:** They have a line of their own, get only room that no first fetch wants, and give it up within 250 ms when one does. One of them always has room, and their wait for it has no time limit, so they still end.
 - **Test:** `TestAFirstFetchDoesNotWaitBehindRepliesThatFetchAgain` and `TestAReplyThatFetchesAgainEndsThoughFirstFetchesTakeAllTheRoom`.
-- **Cost:** They fetch more often, and may take one segment more than `--reply-memory`. With a full disk, a first fetch can still wait up to 4 s for each turn of other first fetches.
+- **Cost:** They fetch more often, and may take one segment more than `--reply-memory`. With a full disk, a first fetch can still wait up to 4 s for each turn of other first fetches, as it could before. `TestAWarmStartWaitsForNoSlowReaderThoughMemoryAndDiskAreFull` shows that.
 
 ## A node that turned unready behind the front
 - **How it showed:** A restart, or an election of over 1.3 s, cut the replies under way. nginx takes a reply as fast as the node sends it, so this was mostly met without the cache.

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 func plenty() uint64 { return 1 << 40 }
@@ -129,6 +131,18 @@ func TestASlowReaderGetsItsWholeReplyThoughMemoryAndDiskAreFull(t *testing.T) {
 		require.Zero(t, w.outbox.held.bytes+w.outbox.leaving.bytes+w.outbox.filling.bytes+w.outbox.stalled.bytes)
 		require.Empty(t, w.outbox.open)
 	}, roomForOne(t, noDisk))
+}
+
+func TestAWarmStartWaitsForNoSlowReaderThoughMemoryAndDiskAreFull(t *testing.T) {
+	var took time.Duration
+	inWorld(t, func(t *testing.T, w *world) {
+		p := serveOnPipes(t, w, 0)
+		slow, began := begun(t, dawdle(w, p, 1, "")), time.Now()
+		requireSegmentOn(t, dawdle(w, p, 2, "CMCD-Request: su\r\n"), 2, 0)
+		took = time.Since(began)
+		requireRest(t, slow, new(bytes.Buffer), 1)
+	}, roomForOne(t, noDisk))
+	known.Bug(t, func(t require.TestingT) { require.LessOrEqual(t, took, time.Second) })
 }
 
 // noDisk is a disk that takes nothing.
