@@ -11,13 +11,10 @@ import (
 )
 
 func TestTheKnownIssuesNameTheTestsOfOpenBugs(t *testing.T) {
-	readme, err := fs.ReadFile(repository, "README.md")
+	page, err := fs.ReadFile(repository, "docs/known-issues.md")
 	require.NoError(t, err)
-	_, section, found := strings.Cut(string(readme), "## Known issues")
-	require.True(t, found)
-	section, _, _ = strings.Cut(section, "\n## ")
 	listed := map[string]bool{}
-	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(section, -1) {
+	for _, match := range regexp.MustCompile("`(Test\\w+)`").FindAllStringSubmatch(string(page), -1) {
 		listed[match[1]] = true
 	}
 	for file, tests := range matches(t, "_test.go", `(?ms)^func (Test\w+\([^\n]*\{$.*?^\})`) {
