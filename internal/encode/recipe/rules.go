@@ -12,9 +12,17 @@ type Rules struct {
 
 // rules has a row for each version. None may change once it is released.
 var rules = [Version + 1]Rules{
-	2: {Trusting, NearbyCues, Overhanging, false},
-	3: {Trusting, ListedCues, Overhanging, true},
-	4: {Wary, TimedCues, Flush, true},
+	2: {Decoding: Trusting, Cues: NearbyCues, Ending: Overhanging},
+	3: {Decoding: Trusting, Cues: ListedCues, Ending: Overhanging, Declared: true},
+	4: {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
+	5: {
+		Decoding: Wary,
+
+		Cues:     TimedCues,
+		Declared: true,
+
+		Ending: Flush,
+	},
 }
 
 // Rules gives those of the recipe's version.
