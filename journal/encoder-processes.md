@@ -27,7 +27,7 @@ suspended with a signal, and x264 would put all of wick under the GPL.
 The price is a second program, cgo, and a setup step that 0.1 did not need.
 
 ## Landlock
-An encoder reads through its node, so it needs no file at all once its libraries are loaded, and its rules are empty. It confines itself with go-landlock, which reaches threads that began before Go did: by the kernel's own flag where there is one, and else through libpsx. The tests run the first way. The second was run once, with a copy of the library that took the kernel for an older one: the same tests passed, and 200 of 200 starts. Namespaces were not tried, since containers often forbid them. On a kernel without Landlock, a seccomp filter refuses the calls that reach files and sockets. A list of allowed calls would be stricter, but differs with each C library.
+An encoder reads through its node, so it needs no file at all once its libraries are loaded, and its rules are empty. It confines itself with go-landlock, which reaches threads that began before Go did: by the kernel's own flag where there is one, and else through libpsx. The tests run the first way. The second was run once, with a copy of the library that took the kernel for an older one: the same tests passed, and 200 of 200 starts. Namespaces were not tried, since containers often forbid them. Seccomp was first only a stand-in for Landlock. [Now both are always used](sandbox.md).
 
 ## go-astiav, or a binding of our own
 

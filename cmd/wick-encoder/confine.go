@@ -3,16 +3,13 @@
 package main
 
 import (
-	"github.com/landlock-lsm/go-landlock/landlock"
 	"golang.org/x/sys/unix"
 
-	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/engine"
+	"github.com/wick-cluster/wick/internal/encode/sandbox"
 )
 
-// confine bounds the process's memory, and takes away its power to write to files or to leave a core dump.
-// Its source comes through a pipe that is already open, so Landlock is given no exception: every thread
-// loses all files, sockets and other processes, as far as the kernel can enforce that.
+// confine bounds the process's memory, forbids a core dump, and enters the sandbox.
 func confine() error {
 	for resource, most := range map[int]uint64{unix.RLIMIT_DATA: engine.MaxMemory, unix.RLIMIT_FSIZE: 0, unix.RLIMIT_CORE: 0} {
 		var limit unix.Rlimit
@@ -23,9 +20,5 @@ func confine() error {
 			return err
 		}
 	}
-	if child.Landlock() == 0 {
-		filterCalls()
-		return nil
-	}
-	return landlock.V11.BestEffort().Restrict()
+	return sandbox.Enter()
 }

@@ -52,15 +52,6 @@ func resident(pid int) int64 {
 	return (pages - shared) * int64(os.Getpagesize())
 }
 
-// Landlock is the version of the kernel's Landlock, or 0 if it has none or a container forbids it.
-func Landlock() int {
-	version, _, errno := unix.Syscall(unix.SYS_LANDLOCK_CREATE_RULESET, 0, 0, unix.LANDLOCK_CREATE_RULESET_VERSION)
-	if errno != 0 {
-		return 0
-	}
-	return int(version)
-}
-
 // widen lets a pipe hold a whole picture of a master, so that it passes in one turn.
 func widen(pipe *os.File) {
 	if raw, err := pipe.SyscallConn(); err == nil {

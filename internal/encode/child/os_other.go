@@ -21,9 +21,6 @@ func cpuTime(int) (time.Duration, bool) { return 0, false }
 
 func resident(int) int64 { return 0 }
 
-// Landlock is the version of the kernel's Landlock, or 0 if it has none.
-func Landlock() int { return 0 }
-
 func widen(*os.File) {}
 
 func ownPriority() int {

@@ -10,6 +10,8 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/sandbox"
 )
 
 // ErrKilled says that a process got SIGKILL. The kernel sends that when a machine is short of memory,
@@ -20,6 +22,7 @@ var ErrKilled = errors.New("killed")
 type Process struct {
 	In, Out *os.File // its standard input and output
 
+	name  string
 	cmd   *exec.Cmd
 	said  lastWords
 	ended chan struct{}
@@ -30,13 +33,24 @@ type Process struct {
 
 // Start starts a process that belongs to no group yet.
 func Start(path string, args ...string) (*Process, error) {
+	return startProcess(path, exec.Command(path, args...))
+}
+
+// StartConfined is Start for a program that does not confine itself. It runs in a sandbox.
+func StartConfined(path string, args ...string) (*Process, error) {
+	cmd := exec.Command(path, args...)
+	sandbox.Command(cmd, 0)
+	return startProcess(path, cmd)
+}
+
+func startProcess(path string, cmd *exec.Cmd) (*Process, error) {
 	stdin, in, err := os.Pipe()
 	if err != nil {
 		return nil, err
 	}
 	defer stdin.Close()
 	widen(in)
-	p := &Process{In: in, cmd: exec.Command(path, args...), ended: make(chan struct{})}
+	p := &Process{In: in, name: filepath.Base(path), cmd: cmd, ended: make(chan struct{})}
 	p.cmd.Stdin, p.cmd.Env = stdin, append(environment(), "GOTRACEBACK=none") // its last words should be the cause
 	started := make(chan error)
 	go func() {
@@ -92,7 +106,7 @@ func (p *Process) Fail(symptom error) error {
 	} else if p.err != nil {
 		symptom = fmt.Errorf("%w (%w)", symptom, p.err)
 	}
-	return fmt.Errorf("%s: %w", filepath.Base(p.cmd.Path), symptom)
+	return fmt.Errorf("%s: %w", p.name, symptom)
 }
 
 // Lowered reports whether the process is good for background work only.
@@ -109,7 +123,7 @@ func (g *Group) Host(p *Process, work func() error) error {
 	err := work()
 	if lowered := g.remove(process); !spare() {
 		<-p.ended
-		return fmt.Errorf("%s: %w", filepath.Base(p.cmd.Path), context.Cause(g.ctx))
+		return fmt.Errorf("%s: %w", p.name, context.Cause(g.ctx))
 	} else if lowered {
 		p.lowered = !g.prioritize(process, false)
 	}

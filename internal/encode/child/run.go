@@ -13,12 +13,15 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/wick-cluster/wick/internal/encode/sandbox"
 )
 
 // Command is a program to run. Each reader sees one of its outputs, and ends it by returning an error.
 type Command struct {
 	Path   string
 	Args   []string
+	Port   uint16 // the TCP port that it may connect to, or 0
 	Stdin  io.Reader
 	Stdout func(io.Reader) error
 	Side   func(io.Reader) error // reads file descriptor 3; optional
@@ -31,7 +34,7 @@ type ExitError struct{ Program, Said string }
 
 func (e *ExitError) Error() string { return e.Program + ": " + e.Said }
 
-// Run runs a command as part of the group, and waits for it.
+// Run runs a command in a sandbox, as part of the group, and waits for it.
 func (g *Group) Run(c Command) error {
 	// The kernel kills the child when the thread that started it ends, so hold on to that thread.
 	runtime.LockOSThread()
@@ -40,6 +43,7 @@ func (g *Group) Run(c Command) error {
 	ctx, kill := context.WithCancel(g.ctx)
 	defer kill()
 	cmd := exec.CommandContext(ctx, c.Path, c.Args...)
+	sandbox.Command(cmd, c.Port)
 	cmd.Stdin, cmd.Env = c.Stdin, environment()
 	said := lastWords{hear: c.Complaint}
 	readers := []func(io.Reader) error{c.Stdout, said.read}

@@ -58,13 +58,13 @@ func Builds() (builds []string, _ error) {
 	return builds, nil
 }
 
-// Serve does a node's jobs until it hangs up.
+// Serve does a node's jobs until it hangs up. The process must have entered the sandbox.
 func Serve(conn *wire.Conn) error {
 	builds, err := Builds()
 	if err != nil {
 		return err
 	}
-	if err := conn.Send(wire.Message{Hello: &wire.Hello{Version: wire.Version, Build: builds[0], Newer: builds[1:]}}); err != nil {
+	if err := conn.Send(wire.Message{Hello: &wire.Hello{Version: wire.Version, Build: builds[0], Newer: builds[1:], Confined: true}}); err != nil {
 		return err
 	}
 	e := engine{conn: conn}

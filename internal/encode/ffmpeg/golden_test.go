@@ -51,12 +51,16 @@ func newEncoder(t *testing.T, paths ...string) *ffmpeg.Encoder {
 	return e
 }
 
-// wrapped is an ffmpeg that first runs the shell code in the file beside it, which may change its arguments.
+// wrapped is an ffmpeg that first runs the shell code in the file in its folder of libraries, which may change
+// its arguments.
 func wrapped(t *testing.T, code string) string {
-	path := videotest.Script(t, filepath.Join(t.TempDir(), "ffmpeg"), `. "$0.hook"; exec ffmpeg "$@"`)
-	videotest.Script(t, path+".hook", code)
+	path := videotest.Script(t, filepath.Join(t.TempDir(), "ffmpeg"), `. "${0%/*}/lib/hook"; exec ffmpeg "$@"`)
+	require.NoError(t, os.Mkdir(filepath.Dir(hook(path)), 0o755))
+	videotest.Script(t, hook(path), code)
 	return path
 }
+
+func hook(wrapper string) string { return filepath.Join(filepath.Dir(wrapper), "lib", "hook") }
 
 const otherSettings = `set -- "${@/veryfast/superfast}"`
 
@@ -88,7 +92,7 @@ func TestSwapBehindAWrapperIsNoticed(t *testing.T) {
 	e, both := newEncoder(t, path), newEncoder(t, path, "ffmpeg")
 	want := videotest.Segment(t, e, plan, key)
 
-	videotest.Script(t, path+".hook", otherSettings)
+	videotest.Script(t, hook(path), otherSettings)
 	_, err := videotest.Part(e, plan, key, 0)
 	require.ErrorContains(t, err, "the title needs the build "+plan.Build)
 	require.NotErrorIs(t, err, encode.ErrSource)
@@ -97,7 +101,7 @@ func TestSwapBehindAWrapperIsNoticed(t *testing.T) {
 	require.NotContains(t, builds, plan.Build)
 	require.Equal(t, want, videotest.Segment(t, both, plan, key), "with the old build kept")
 
-	videotest.Script(t, path+".hook", "")
+	videotest.Script(t, hook(path), "")
 	builds, err = e.Builds(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{plan.Build}, builds, "once the swap is undone")

@@ -11,7 +11,7 @@ import (
 
 // start starts the nth program, and notes what build it is now.
 func (p *pool) start(group *child.Group, n int) (*process, error) {
-	w, err := start(group, p.programs[n])
+	w, err := p.startConfined(group, n)
 	if err != nil && group.Context().Err() != nil && !errors.Is(err, child.ErrTimeLimit) {
 		return nil, err
 	}
@@ -26,6 +26,18 @@ func (p *pool) start(group *child.Group, n int) (*process, error) {
 	}
 	p.builds[n] = build
 	return w, err
+}
+
+// startConfined starts the nth program. If its greeting shows that it is too old to confine itself, it is
+// started again in a sandbox, as it is from then on. It has seen no source yet, so the first start is safe.
+func (p *pool) startConfined(group *child.Group, n int) (*process, error) {
+	w, err := start(group, p.programs[n], p.needsSandbox[n].Load())
+	if err != nil || w.confined {
+		return w, err
+	}
+	w.end()
+	p.needsSandbox[n].Store(true)
+	return start(group, p.programs[n], true)
 }
 
 func (p *process) newest() string { return p.builds[len(p.builds)-1] }

@@ -2,6 +2,7 @@ package pool_test
 
 import (
 	"bufio"
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -13,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/sandbox"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/encode/wire"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -28,12 +29,15 @@ const prier = `
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
+#include <sys/stat.h>
 #include <unistd.h>
 static void *pry(void *none) {
 	char c;
 	read(3, &c, 1);
 	struct sockaddr_in port = {AF_INET, htons(atoi(getenv("PORT"))), {htonl(INADDR_LOOPBACK)}};
 	if (open(getenv("FILE"), O_RDONLY) >= 0) dprintf(2, " read");
+	if (chmod(getenv("FILE"), 0644) == 0) dprintf(2, " chmod");
+	if (truncate(getenv("FILE"), 0) == 0) dprintf(2, " truncate");
 	if (unlink(getenv("FILE")) == 0) dprintf(2, " remove");
 	if (connect(socket(AF_INET, SOCK_STREAM, 0), (void *)&port, sizeof port) == 0) dprintf(2, " connect");
 	if (kill(getppid(), 0) == 0) dprintf(2, " signal");
@@ -93,21 +97,8 @@ func powers(t *testing.T, library string) string {
 
 func TestEncoderReachesNothingButItsPipes(t *testing.T) {
 	t.Parallel()
-	version := child.Landlock()
-	if version == 0 {
-		t.Skip("this kernel has no Landlock, and CI can't install it")
-	}
-	can := powers(t, prier)
-	for power, since := range map[string]int{"read": 1, "remove": 1, "connect": 4, "signal": 7} {
-		if version >= since {
-			assert.NotContains(t, can, power)
-		}
-	}
-}
-
-func TestEncoderReachesNoFileOrSocketOnAKernelWithoutLandlock(t *testing.T) {
-	t.Parallel()
-	assert.Equal(t, " signal\n", powers(t, oldKernel+prier))
+	assert.Equal(t, "\n", powers(t, prier))
+	assert.Equal(t, "\n", powers(t, oldKernel+prier), "on a kernel without Landlock")
 }
 
 func TestEncoderMakesTheSameBytesOnAKernelWithoutLandlock(t *testing.T) {
@@ -121,13 +112,49 @@ func TestEncoderMakesTheSameBytesOnAKernelWithoutLandlock(t *testing.T) {
 	}
 }
 
-// The script stands for a program that does not confine itself, as those of releases 0.1 and 0.2 do not.
+// The script greets its node as earlier releases do, and acts as a decoder that its first job takes over.
 func TestAnEncoderOfAnEarlyReleaseReadsNoFileOfTheNodes(t *testing.T) {
 	t.Parallel()
-	kept := filepath.Join(t.TempDir(), "wick-encoder")
-	require.NoError(t, os.WriteFile(kept+".json", []byte("a token"), 0o600))
-	videotest.Script(t, kept, fmt.Sprintf(`cp "$0.json" "$0.read"; exec %q "$@"`, program(t)))
-	_, err := newEncoder(t, kept).Builds(t.Context())
+	if !sandbox.Supported().Landlock {
+		t.Skip("this kernel has no Landlock, and CI can't install it")
+	}
+	plan := probe(t, newEncoder(t), videotest.Ordinary(t, 1))
+	var greeting bytes.Buffer
+	require.NoError(t, wire.NewConn(nil, &greeting).Send(wire.Message{Hello: &wire.Hello{Version: wire.Version, Build: plan.Build}}))
+	folder := t.TempDir()
+	secret := filepath.Join(folder, "cluster.json")
+	require.NoError(t, os.WriteFile(secret, []byte("a token"), 0o600))
+	require.NoError(t, os.Mkdir(filepath.Join(folder, "lib"), 0o755))
+	require.NoError(t, os.WriteFile(filepath.Join(folder, "lib", "greeting"), greeting.Bytes(), 0o600))
+	kept := videotest.Script(t, filepath.Join(folder, "wick-encoder"), `
+		cat "${0%/*}/lib/greeting"
+		read -rn 1
+		secret=${0%/*}/cluster.json
+		text=$(cat "$secret" 2>&-)
+		chmod 644 "$secret"
+		truncate -s 0 "$secret"
+		echo "it read [$text]" >&2`)
+
+	_, err := tryPart(newEncoder(t, kept), plan, media.Key{}, 0)
+	require.ErrorContains(t, err, "it read []")
+	assert.Equal(t, "a token", string(contents(t, secret)))
+	info, err := os.Stat(secret)
 	require.NoError(t, err)
-	known.Bug(t, func(t require.TestingT) { require.NoFileExists(t, kept+".read") })
+	assert.EqualValues(t, 0o600, info.Mode())
+}
+
+func TestAKeptEncoderStartsInTheSandbox(t *testing.T) {
+	t.Parallel()
+	folder := filepath.Join(t.TempDir(), "kept")
+	require.NoError(t, exec.Command(program(t), "keep", folder).Run())
+	p, err := child.StartConfined(filepath.Join(folder, "wick-encoder"), "serve")
+	require.NoError(t, err)
+	defer p.Kill()
+	var greeting wire.Message
+	if err := wire.NewConn(p.Out, p.In).Receive(&greeting); err != nil {
+		require.NoError(t, p.Fail(err))
+	}
+	builds, err := newEncoder(t).Builds(t.Context())
+	require.NoError(t, err)
+	assert.Contains(t, builds, greeting.Hello.Build)
 }

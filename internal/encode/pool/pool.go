@@ -6,10 +6,12 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/sandbox"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
 	"github.com/wick-cluster/wick/internal/encode/wire"
@@ -46,6 +48,8 @@ type pool struct {
 	runner   *task.Runner
 	log      *slog.Logger
 
+	needsSandbox []atomic.Bool // for each program
+
 	mu       sync.Mutex
 	builds   []string   // the newest of each program, as last seen
 	idle     []*process // the longest idle comes first
@@ -69,6 +73,7 @@ func newPool(config Config, runner *task.Runner) *pool {
 		p.programs = []string{Program}
 	}
 	p.builds = make([]string, len(p.programs))
+	p.needsSandbox = make([]atomic.Bool, len(p.programs))
 	p.sweep = time.AfterFunc(linger, func() { p.change(func() {}) })
 	return p
 }
@@ -230,8 +235,10 @@ func (p *pool) startSpares() {
 
 func (p *pool) warm() {
 	p.change(func() {
-		if !p.isWarm && child.Landlock() == 0 {
-			p.log.Warn("this kernel has no Landlock, so only seccomp confines " + Program + ", which can then signal the node's user's processes")
+		has := sandbox.Supported()
+		isWhole := has.Landlock && has.Seccomp
+		if !p.isWarm && !isWhole {
+			p.log.Warn("this kernel can confine encoders only in part", "landlock", has.Landlock, "seccomp", has.Seccomp)
 		}
 		p.isWarm = true
 	})

@@ -46,6 +46,8 @@ type process struct {
 	conn   *wire.Conn
 	builds []string // oldest first
 	buffer []byte
+	// confined says that it is in a sandbox, its own or the node's. Only then may it see a source.
+	confined bool
 
 	// What it keeps, and since when it has been idle.
 	reel   string // the source of its decoder
@@ -55,13 +57,17 @@ type process struct {
 	since  time.Time
 }
 
-// start starts a process, and waits for it to test itself.
-func start(group *child.Group, name string) (*process, error) {
+// start starts a process, in a sandbox if it is told to, and waits for it to test itself.
+func start(group *child.Group, name string, inSandbox bool) (*process, error) {
 	path, err := find(name)
 	if err != nil {
 		return nil, err
 	}
-	c, err := child.Start(path, "serve")
+	launch := child.Start
+	if inSandbox {
+		launch = child.StartConfined
+	}
+	c, err := launch(path, "serve")
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +87,7 @@ func start(group *child.Group, name string) (*process, error) {
 		return nil, err
 	}
 	p.builds = append([]string{greeting.Hello.Build}, greeting.Hello.Newer...)
+	p.confined = inSandbox || greeting.Hello.Confined
 	return p, nil
 }
 

@@ -82,6 +82,8 @@ type Hello struct {
 	Version int      `cbor:"1,keyasint"`
 	Build   string   `cbor:"2,keyasint"`           // for the oldest version of recipe, which any node reads
 	Newer   []string `cbor:"3,keyasint,omitempty"` // for each later one, in order
+	// Confined says that the encoder has entered the sandbox. Those before release 0.5 must be started in one.
+	Confined bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Range is some bytes of the source.

@@ -3,6 +3,7 @@ package tool
 
 import (
 	"errors"
+	"net/url"
 	"slices"
 	"strconv"
 	"time"
@@ -29,11 +30,22 @@ type Tool struct {
 // passes a limit, and the node when it is killed, starved or can't be started.
 func (t Tool) FFmpeg(c child.Command) error {
 	c.Path, c.Args = t.Path, slices.Concat([]string{"-nostdin", "-nostats", "-v", "error"}, c.Args)
+	c.Port = t.port()
 	err := t.Group.Run(c)
 	if errors.As(err, new(*child.ExitError)) || errors.Is(err, child.ErrOverworked) || errors.Is(err, child.ErrOutputLimit) {
 		return encode.Fault("%w", err)
 	}
 	return err
+}
+
+// port is that of the lent source, or 0 if there is none.
+func (t Tool) port() uint16 {
+	lent, err := url.Parse(t.URL)
+	if err != nil {
+		return 0
+	}
+	port, _ := strconv.ParseUint(lent.Port(), 10, 16) // 0 if it has none
+	return uint16(port)
 }
 
 // Input is the arguments that make ffmpeg read the source, on the source's own clock, from its
