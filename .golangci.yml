@@ -15,5 +15,5 @@ linters:
 formatters:
   enable: [gofmt, goimports]
 run:
-  build-tags: [install, libav]
+  build-tags: [install, libav, manual]
   allow-parallel-runners: true

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"strconv"
 	"testing"
 )
 
@@ -19,10 +20,27 @@ func Program(t testing.TB, name string) string {
 	return path
 }
 
+// MachineCores names the environment variable in which the test runner gives the whole machine's cores.
+const MachineCores = "RIG_MACHINE_CORES"
+
+// HasCores reports whether the test has so many cores. If the machine has them and the runner
+// reserved fewer, the test fails, so that a small reservation never weakens it.
+func HasCores(t testing.TB, count int) bool {
+	t.Helper()
+	if runtime.NumCPU() >= count {
+		return true
+	}
+	machine, _ := strconv.Atoi(os.Getenv(MachineCores))
+	if machine >= count {
+		t.Fatalf("needs %d cores, but has %d: raise its reservation in test/run/reservations.txt", count, runtime.NumCPU())
+	}
+	return false
+}
+
 // Cores skips a test whose deadlines can't be met on fewer cores. Those can't be installed, so it does in CI too.
 func Cores(t testing.TB, count int) {
 	t.Helper()
-	if runtime.NumCPU() < count {
+	if !HasCores(t, count) {
 		t.Skipf("needs %d cores", count)
 	}
 }

@@ -1,10 +1,9 @@
-//go:build linux
+//go:build linux && manual
 
 package adapt_test
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -22,8 +21,6 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-var lose = flag.Bool("lose", false, "watch real players through a loss of nodes, which takes six minutes with -parallel 6")
-
 // Eight viewers of 1080p need four of five slots. Two are then lost for a while.
 const (
 	watchers              = 8
@@ -37,10 +34,8 @@ const (
 	steering      = "content steering" // by a server that knows of the loss at once, on top of their own adaptation
 )
 
+// TestRealPlayersWhenNodesAreLost is an experiment, which takes six minutes with -parallel 6.
 func TestRealPlayersWhenNodesAreLost(t *testing.T) {
-	if !*lose {
-		t.Skip("it runs only with -lose")
-	}
 	for player := range scripts {
 		for _, way := range []string{redirectAlone, ownAdaptation, steering} {
 			t.Run(player+" with "+way, func(t *testing.T) {

@@ -15,6 +15,11 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// choices has, by player and link, one digit a segment: the rung, from 0, in which it was last fetched whole.
+type choices map[string]map[string]string
+
+const recording = "testdata/choices.json"
+
 var models = map[string]func() abr.Player{"hls.js": abr.NewHLSJS, "shaka": abr.NewShaka}
 
 // simulate plays a model over a link, on a simulated clock, and gives its choices.

@@ -1,4 +1,4 @@
-//go:build linux
+//go:build linux && manual
 
 package adapt_test
 
@@ -23,24 +23,14 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-var (
-	again   = flag.Bool("record", false, "record the real players again, which takes three minutes with -parallel 16")
-	modules = flag.String("modules", filepath.Join(rig.Root(), "node_modules"), "the folder that holds the players' packages")
-)
+var modules = flag.String("modules", filepath.Join(rig.Root(), "node_modules"), "the folder that holds the players' packages")
 
 func TestMain(m *testing.M) { rig.Main(m) }
 
 var scripts = map[string]string{"hls.js": "hls.js/dist/hls.js", "shaka": "shaka-player/dist/shaka-player.compiled.js"}
 
-// choices has, by player and link, one digit a segment: the rung, from 0, in which it was last fetched whole.
-type choices map[string]map[string]string
-
-const recording = "testdata/choices.json"
-
+// TestRecordRealPlayers writes the recording again, which takes three minutes with -parallel 16.
 func TestRecordRealPlayers(t *testing.T) {
-	if !*again {
-		t.Skip("it runs only with -record")
-	}
 	c := rig.Up(t, rig.Options{Catalog: fmt.Sprintf("id,duration\nfilm,%d\n", 4*segments)})
 	c.Wick("warm", "film", "--wait")
 	var mu sync.Mutex

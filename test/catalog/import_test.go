@@ -28,7 +28,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.MainAlone(m) }
+func TestMain(m *testing.M) { rig.Main(m) }
 
 // film is the bytes of a real video.
 func film(t *testing.T, seconds int) []byte {

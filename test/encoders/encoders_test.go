@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"runtime"
 	"strconv"
 	"syscall"
 	"testing"
@@ -28,9 +27,9 @@ func TestMain(m *testing.M) { rig.Main(m) }
 
 const titles = 40
 
-// roomy says that the machine can make real encodes for the viewers too, which takes about five cores.
-// If not, they watch stand-in titles, and only the test's own requests are real.
-var roomy = runtime.NumCPU() >= 12
+// coresForRealViewers suffice to make real encodes for the viewers too, which takes about five.
+// With fewer, they watch stand-in titles, and only the test's own requests are real.
+const coresForRealViewers = 8
 
 // studio is a cluster of titles with a source. Each node has an encoder of its own to tamper with.
 type studio struct {
@@ -47,7 +46,7 @@ func newStudio(t *testing.T, nodes int) *studio {
 		catalog += fmt.Sprintf("film%d,%s\n", i, clip)
 	}
 	s := &studio{Cluster: rig.Up(t, rig.Options{Nodes: nodes, Slots: 4, Catalog: catalog}), t: t, encoders: map[*rig.Node]videotest.Tampered{}}
-	if !roomy {
+	if !need.HasCores(t, coresForRealViewers) {
 		s.Wick("catalog", "import", s.WriteFile("stand-ins.csv", rig.Titles(5000, 600)))
 	}
 	s.Unbundle(func() {

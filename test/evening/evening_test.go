@@ -1,5 +1,3 @@
-//go:build !race
-
 // These run on one goroutine each, where the race detector would only make them ten times as slow.
 package evening_test
 

@@ -24,6 +24,23 @@ func TestRandomFaults(t *testing.T) {
 	c.Unbundle(nil)
 	audience := c.Watch("--duration", "2h")
 	saved := c.Save(20)
+	strikeAtRandom(c)
+	saved.ServedBy(c.Nodes...)
+	audience.Judge()
+}
+
+// The race detector makes nodes too slow for the promised times, so the viewers here only make work.
+// The rig fails the test if a node's log reports a race.
+func TestRandomFaultsShowNoDataRace(t *testing.T) {
+	c := rig.Up(t, rig.Options{Nodes: 5, Prewarm: true, BytesScale: 0.02, Binary: rig.RacingBinary(t)})
+	c.Unbundle(nil)
+	c.Watch("--duration", "2h")
+	saved := c.Save(20)
+	strikeAtRandom(c)
+	saved.ServedBy(c.Nodes...)
+}
+
+func strikeAtRandom(c *rig.Cluster) {
 	random := rand.New(rand.NewPCG(*seed, 0))
 	for range *rounds {
 		coordinator, _ := c.Coordinator()
@@ -39,6 +56,4 @@ func TestRandomFaults(t *testing.T) {
 		}
 		x.mendAfter(time.Duration(random.Int64N(int64(faultLength))))
 	}
-	saved.ServedBy(c.Nodes...)
-	audience.Judge()
 }

@@ -23,7 +23,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.MainAlone(m) }
+func TestMain(m *testing.M) { rig.Main(m) }
 
 // etcd 20418: a node confirmed that it was current, paused, and then answered from old state.
 func TestPausedNodeGivesNoStale404(t *testing.T) {

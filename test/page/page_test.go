@@ -20,7 +20,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.MainAlone(m) }
+func TestMain(m *testing.M) { rig.Main(m) }
 
 // marked has a name that would run a script if the page took it for markup.
 const marked = "id,name,duration\nmarked,<img src=x onerror=alert(1)> Ölüdeniz,600\n"

@@ -22,7 +22,7 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-func TestMain(m *testing.M) { rig.MainAlone(m) }
+func TestMain(m *testing.M) { rig.Main(m) }
 
 // film is a title that nobody has transcoded, on three nodes.
 type film struct {

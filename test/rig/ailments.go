@@ -20,13 +20,14 @@ import (
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/harness"
+	"github.com/wick-cluster/wick/test/programs"
 )
 
 // The faults here leave a node half working. The checker is told that it is not up, and so holds
 // only the other nodes to the promised times.
 
-// parentScratch tells a test process that another has started it, and has the turn and the binary.
-const parentScratch = "RIG_PARENT_SCRATCH"
+// inOwnNetwork is set for a test process that UpLossy has started.
+const inOwnNetwork = "RIG_IN_OWN_NETWORK"
 
 // Lossy is a cluster whose packets can be lost.
 type Lossy struct {
@@ -40,7 +41,7 @@ func UpLossy(t *testing.T, o Options, run func(*Lossy)) {
 	t.Helper()
 	need.Program(t, "nft")
 	need.Program(t, "ip")
-	if os.Getenv(parentScratch) == "" {
+	if os.Getenv(inOwnNetwork) == "" {
 		runInOwnNetwork(t)
 		return
 	}
@@ -57,7 +58,7 @@ func runInOwnNetwork(t *testing.T) {
 	Binary(t)
 	only := "^" + strings.ReplaceAll(regexp.QuoteMeta(t.Name()), "/", "$/^") + "$"
 	again := Command("/proc/self/exe", "-test.v", "-test.run", only)
-	again.Env = append(again.Env, parentScratch+"="+scratch)
+	again.Env = append(again.Env, inOwnNetwork+"=1", programs.FolderVariable+"="+string(built))
 	again.SysProcAttr.Cloneflags = syscall.CLONE_NEWNET
 	out, err := again.CombinedOutput()
 	if errors.Is(err, syscall.EPERM) {

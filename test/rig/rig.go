@@ -6,7 +6,8 @@ package rig
 
 import (
 	"bytes"
-	"fmt"
+	"cmp"
+	"flag"
 	"io/fs"
 	"net"
 	"os"
@@ -23,41 +24,39 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/harness"
+	"github.com/wick-cluster/wick/test/programs"
 )
 
 // Patience bounds waits for things that must happen but have no promised time.
 const Patience = 60 * time.Second
 
-var scratch string // holds the binary
+var (
+	scratch string          // lasts as long as this process
+	built   programs.Folder // holds the programs that the tests run
+)
 
 // Main runs a package's tests. Call it from TestMain.
-func Main(m *testing.M) { run(m, 1) }
-
-// MainAlone is Main for a package that can fill half the machine or more. No other runs beside it.
-func MainAlone(m *testing.M) { run(m, turns) }
-
-func run(m *testing.M, share int) {
-	if scratch = os.Getenv(parentScratch); scratch != "" {
-		build = func() (string, error) { return filepath.Join(scratch, "wick"), nil }
-		m.Run()
-		return
+func Main(m *testing.M) {
+	// A cluster needs about two cores. A -parallel on the command line is parsed later, and wins.
+	if err := flag.Set("test.parallel", strconv.Itoa(max(1, runtime.NumCPU()/2))); err != nil {
+		panic(err)
 	}
-	defer takeTurns(share)()
 	var err error
 	if scratch, err = os.MkdirTemp("", "wick-rig-"); err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(scratch)
+	built = programs.Folder(cmp.Or(os.Getenv(programs.FolderVariable), scratch))
 	m.Run()
 }
 
-// Root is the repository's top folder.
-func Root() string {
-	_, file, _, _ := runtime.Caller(0)
-	return filepath.Join(filepath.Dir(file), "..", "..")
-}
+// Parallel runs the test beside others of its package.
+func Parallel(t *testing.T) { t.Parallel() }
 
-// With RIG_RACE set, the nodes run under the race detector too. They are then several times slower.
+// Root is the repository's top folder.
+func Root() string { return programs.Root() }
+
+// With RIG_RACE set, the nodes run under the race detector. They are then several times slower.
 var build = sync.OnceValues(func() (string, error) {
 	// Looking at the sources makes "go test" notice when they change.
 	for _, folder := range []string{"cmd", "internal"} {
@@ -65,18 +64,19 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	binary := filepath.Join(scratch, "wick")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-race="+strconv.FormatBool(os.Getenv("RIG_RACE") != ""), "-o", binary, "./cmd/wick")
-	cmd.Dir = Root()
-	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build wick: %w\n%s", err, out)
+	if os.Getenv("RIG_RACE") != "" {
+		return built.Racing()
 	}
-	if videotest.HasLibraries() {
-		_, err := videotest.BuildEncoder(scratch)
-		return binary, err
-	}
-	return binary, nil
+	return built.Current()
 })
+
+// RacingBinary builds wick under the race detector, and gives its path. A race fails the cluster's test.
+func RacingBinary(t testing.TB) string {
+	t.Helper()
+	binary, err := built.Racing()
+	require.NoError(t, err)
+	return binary
+}
 
 // Encoder builds wick-encoder, once, beside wick, and gives its path.
 func Encoder(t testing.TB) string {
@@ -90,7 +90,7 @@ func Encoder(t testing.TB) string {
 // Binary builds wick, once, and gives its path.
 func Binary(t testing.TB) string {
 	t.Helper()
-	require.NotEmpty(t, scratch, "TestMain must call rig.Main")
+	require.NotEmpty(t, built, "TestMain must call rig.Main")
 	binary, err := build()
 	require.NoError(t, err)
 	return binary

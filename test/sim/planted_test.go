@@ -2,7 +2,6 @@ package sim
 
 import (
 	"encoding/json"
-	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,8 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 )
-
-var planted = flag.Bool("planted", false, "rebuild the simulation once for each planted bug, and check that it is caught")
 
 // plantedBugs are edits to the source. They reach the compiler through an overlay, so no file changes.
 var plantedBugs = []struct{ name, file, from, to string }{
@@ -48,9 +45,6 @@ var plantedBugs = []struct{ name, file, from, to string }{
 var firstCatch = regexp.MustCompile(`seed \d+: .*`)
 
 func TestPlantedBugsAreCaught(t *testing.T) {
-	if !*planted {
-		t.Skip("compiles the simulation once for each bug: run with -planted")
-	}
 	for _, bug := range plantedBugs {
 		t.Run(bug.name, func(t *testing.T) {
 			t.Parallel()

@@ -16,7 +16,7 @@ import (
 )
 
 var (
-	seeds  = flag.Uint64("seeds", 200, "how many seeds TestSeeds runs")
+	seeds  = flag.Uint64("seeds", 3000, "how many seeds TestSeeds runs")
 	first  = flag.Uint64("first", 1, "the seed that it starts from")
 	replay = flag.Uint64("seed", 0, "run only this seed, and print its trace")
 	enough = flag.Uint64("failures", 5, "stop after so many seeds have failed")

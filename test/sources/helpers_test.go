@@ -19,7 +19,7 @@ import (
 	"github.com/wick-cluster/wick/test/sources"
 )
 
-func TestMain(m *testing.M) { rig.MainAlone(m) }
+func TestMain(m *testing.M) { rig.Main(m) }
 
 // A film has eight segments. Playing the first saves none as late as this one.
 const late = 6

@@ -18,7 +18,7 @@ import (
 	"github.com/wick-cluster/wick/test/trouble"
 )
 
-func TestMain(m *testing.M) { rig.MainAlone(m) }
+func TestMain(m *testing.M) { rig.Main(m) }
 
 const (
 	troubleLength = 12 * time.Second

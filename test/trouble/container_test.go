@@ -1,10 +1,9 @@
-//go:build linux
+//go:build linux && manual
 
 package trouble_test
 
 import (
 	"cmp"
-	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,8 +17,6 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/rig"
 )
-
-var cgroups = flag.Bool("cgroups", false, "run nodes in control groups of their own, which needs root and cgroup v1")
 
 // limit makes a control group within this process's own, and gives its folder.
 func limit(t *testing.T, controller, file string, value int) string {
@@ -41,10 +38,8 @@ func within(t *testing.T, group string) string {
 	return path
 }
 
+// TestNodesFollowTheirContainersLimits needs root and cgroup v1.
 func TestNodesFollowTheirContainersLimits(t *testing.T) {
-	if !*cgroups {
-		t.Skip("needs -cgroups")
-	}
 	const cores, memory = 3, 3 << 30
 	t.Run("CPU", func(t *testing.T) {
 		group := limit(t, "cpu", "cpu.cfs_quota_us", cores*100_000)

@@ -1,0 +1,108 @@
+// Package programs builds the wick binaries that tests run: this checkout's, and those of the releases.
+package programs
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+)
+
+// FolderVariable names the environment variable that gives tests a Folder which is already built.
+const FolderVariable = "RIG_PROGRAMS"
+
+// Releases has the commit of each release, by its cluster version.
+var Releases = map[member.Version]string{1: "8f390b0", 2: "5efda83", 3: "4d0abc7", 4: "40ca1f5"}
+
+// ErrNoHistory means that a commit can't be built, because this copy of the repository lacks it.
+var ErrNoHistory = errors.New("the repository's history: run git fetch --unshallow")
+
+// Root is the repository's top folder.
+func Root() string {
+	_, file, _, _ := runtime.Caller(0)
+	return filepath.Join(filepath.Dir(file), "..", "..")
+}
+
+// Folder keeps each build in a subfolder, with wick-encoder beside wick if this machine can build it.
+// Its methods give the path of wick, and build it only if it is not there yet.
+type Folder string
+
+// Current is this checkout's wick.
+func (f Folder) Current() (string, error) {
+	return f.once("current", func(into string) error { return compile(Root(), into) })
+}
+
+// Racing is this checkout's wick under the race detector, which makes it several times slower.
+func (f Folder) Racing() (string, error) {
+	return f.once("racing", func(into string) error { return compile(Root(), into, "-race") })
+}
+
+// Commit is wick as it was at a commit.
+func (f Folder) Commit(commit string) (string, error) {
+	return f.once(commit, func(into string) error {
+		if run(Root(), "git", "cat-file", "-e", commit+"^{commit}") != nil {
+			return ErrNoHistory
+		}
+		source := filepath.Join(into, "source")
+		defer os.RemoveAll(source)
+		archive := filepath.Join(into, "source.tar")
+		defer os.Remove(archive)
+		if err := run(Root(), "git", "archive", "--prefix=source/", "--output", archive, commit); err != nil {
+			return err
+		}
+		if err := run(into, "tar", "-xf", archive); err != nil {
+			return err
+		}
+		// Without -trimpath, each new folder would miss the build cache.
+		return compile(source, into, "-trimpath")
+	})
+}
+
+// once builds in a folder of its own and then renames that, so processes that race get one whole build.
+func (f Folder) once(name string, build func(into string) error) (string, error) {
+	built := filepath.Join(string(f), name)
+	wick := filepath.Join(built, "wick")
+	if _, err := os.Stat(wick); err == nil {
+		return wick, nil
+	}
+	draft, err := os.MkdirTemp(string(f), "building-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(draft)
+	if err := build(draft); err != nil {
+		return "", err
+	}
+	if err := os.Rename(draft, built); err != nil && !errors.Is(err, os.ErrExist) {
+		return "", err
+	}
+	return wick, nil
+}
+
+// compile builds wick with the flags, and wick-encoder if the source has one.
+func compile(source, into string, flags ...string) error {
+	build := append([]string{"build", "-buildvcs=false", "-o", into}, flags...)
+	if err := run(source, "go", append(build, "./cmd/wick")...); err != nil {
+		return err
+	}
+	_, err := os.Stat(filepath.Join(source, "cmd", "wick-encoder"))
+	if err != nil || !videotest.HasLibraries() {
+		return nil
+	}
+	// The race detector's shadow memory would not fit the encoder's limits.
+	return run(source, "go", append(build, "-race=false", "-tags=libav", "./cmd/wick-encoder")...)
+}
+
+func run(dir, program string, args ...string) error {
+	cmd := exec.Command(program, args...)
+	cmd.Dir = dir
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return fmt.Errorf("%s %q: %w\n%s", program, args, err, out)
+	}
+	return nil
+}

@@ -1,0 +1,87 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wick-cluster/wick/test/programs"
+)
+
+// build compiles each package's tests, and the programs that they run.
+func build(packages []*goPackage, folder programs.Folder) error {
+	var drivers, units []*goPackage
+	for _, p := range packages {
+		if p.drivesFromOutside() {
+			drivers = append(drivers, p)
+		} else {
+			units = append(units, p)
+		}
+	}
+	// Builds that share compiled packages run in turn, so that the later ones find them in the cache.
+	var builds errgroup.Group
+	builds.Go(func() error { return buildTests(units, filepath.Join(string(folder), "units"), true) })
+	builds.Go(func() error { return buildTests(drivers, filepath.Join(string(folder), "drivers"), false) })
+	if !slices.ContainsFunc(drivers, usesRig) {
+		return builds.Wait()
+	}
+	builds.Go(func() error { return buildReleases(folder) })
+	if err := builds.Wait(); err != nil {
+		return err
+	}
+	for _, program := range []func() (string, error){folder.Current, folder.Racing} {
+		builds.Go(func() error {
+			_, err := program()
+			return err
+		})
+	}
+	return builds.Wait()
+}
+
+func usesRig(p *goPackage) bool {
+	return slices.Contains(slices.Concat(p.TestImports, p.XTestImports), module+"test/rig")
+}
+
+func buildReleases(folder programs.Folder) error {
+	for _, commit := range programs.Releases {
+		_, err := folder.Commit(commit)
+		// Without the history, the tests that need it skip and say why.
+		if err != nil && !errors.Is(err, programs.ErrNoHistory) {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildTests sets each package's binary. "go test -c" names a binary after the last word of its
+// package's path, so packages that share that word are built in separate rounds.
+func buildTests(packages []*goPackage, folder string, race bool) error {
+	for round := 0; len(packages) > 0; round++ {
+		into := fmt.Sprintf("%s-%d/", folder, round)
+		args := []string{"test", "-c", "-vet=off", "-race=" + strconv.FormatBool(race), tags(), "-o", into}
+		taken := map[string]bool{}
+		var later []*goPackage
+		for _, p := range packages {
+			binary := into + path.Base(p.ImportPath) + ".test"
+			if taken[binary] {
+				later = append(later, p)
+				continue
+			}
+			taken[binary] = true
+			p.binary = binary
+			args = append(args, p.ImportPath)
+		}
+		if _, err := output(programs.Root(), "go", args...); err != nil {
+			return err
+		}
+		packages = later
+	}
+	return nil
+}
