@@ -109,6 +109,10 @@ func run(patterns []string) error {
 		return errors.New("interrupted")
 	}
 	if *record {
+		ranAll := len(patterns) == 0 && *only == "" && *changed == ""
+		if ranAll {
+			table.keepOnly(jobs)
+		}
 		if err := table.save(summary.results); err != nil {
 			return err
 		}

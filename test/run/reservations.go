@@ -64,6 +64,13 @@ func (t reservations) of(job string) reservation {
 	return unlisted
 }
 
+// keepOnly drops the rows of jobs that no longer exist.
+func (t reservations) keepOnly(jobs []job) {
+	maps.DeleteFunc(t, func(name string, _ reservation) bool {
+		return !slices.ContainsFunc(jobs, func(j job) bool { return j.name == name })
+	})
+}
+
 // save writes the table with the times of the jobs that passed whole on their full reservation.
 func (t reservations) save(results []result) error {
 	for _, r := range results {

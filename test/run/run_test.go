@@ -1,0 +1,126 @@
+//go:build linux
+
+package main
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestNoTwoJobsShareACoreAndLongOnesStartFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var jobs []job
+		for i := range 40 {
+			jobs = append(jobs, job{name: fmt.Sprint(i), reservation: reservation{1 << (i % 3), 1, 5 + i}})
+		}
+		jobs = append(jobs, job{name: "long", reservation: reservation{1, 1, 200}})
+
+		var mu sync.Mutex
+		holders := map[int]string{}
+		starts := map[string]time.Duration{}
+		began := time.Now()
+		schedule(t.Context(), jobs, []int{2, 3, 4, 5, 8, 9, 10, 11}, func(j job, cores []int) {
+			mu.Lock()
+			starts[j.name] = time.Since(began)
+			assert.Len(t, cores, j.cores())
+			for _, core := range cores {
+				assert.Empty(t, holders[core], "%s got core %d", j.name, core)
+				holders[core] = j.name
+			}
+			mu.Unlock()
+			time.Sleep(time.Duration(j.seconds) * time.Second)
+			mu.Lock()
+			defer mu.Unlock()
+			for _, core := range cores {
+				delete(holders, core)
+			}
+		})
+		assert.Len(t, starts, len(jobs))
+		assert.Zero(t, starts["long"])
+	})
+}
+
+func TestASmallMachineRunsFewerSubtestsAtOnceButNeverOnFewerCoresEach(t *testing.T) {
+	fitted, fits := job{reservation: reservation{coresEach: 2, atOnce: 4}}.fitTo(5)
+	require.True(t, fits)
+	assert.Equal(t, reservation{coresEach: 2, atOnce: 2}, fitted.reservation)
+	_, fits = job{reservation: reservation{coresEach: 4, atOnce: 1}}.fitTo(2)
+	assert.False(t, fits)
+}
+
+const sampleOutput = `=== RUN   TestSound
+    a_test.go:9: all is well
+--- PASS: TestSound (0.00s)
+=== RUN   TestPartly
+=== RUN   TestPartly/root
+    a_test.go:14: needs root
+--- PASS: TestPartly (0.00s)
+    --- SKIP: TestPartly/root (0.00s)
+=== RUN   TestBroken
+    a_test.go:20: a child said:
+        --- PASS: TestNeverRun (0.00s)
+--- FAIL: TestBroken (0.00s)
+FAIL
+`
+
+func TestAJobPassesOnlyIfEachOfItsTestsEndedWell(t *testing.T) {
+	judged := func(exit error, tests ...string) *result {
+		r := &result{job: job{tests: tests}, output: sampleOutput}
+		r.judge(exit)
+		return r
+	}
+	assert.Empty(t, judged(nil, "TestSound", "TestPartly").failure)
+	assert.Equal(t, "listed, but did not run: TestNeverRun", judged(nil, "TestSound", "TestNeverRun").failure)
+	assert.Equal(t, "exit status 66", judged(errors.New("exit status 66"), "TestSound").failure)
+
+	broken := judged(errors.New("exit status 1"), "TestSound", "TestBroken")
+	assert.Equal(t, "failed: TestBroken", broken.failure)
+	assert.Equal(t, map[string]string{"TestPartly/root": "needs root"}, broken.skipped)
+	assert.Contains(t, broken.evidence(), "a child said")
+	assert.NotContains(t, broken.evidence(), "all is well")
+}
+
+func TestOnlyCIOnAFullMachineFailsForWhatWasLeftOut(t *testing.T) {
+	conclude := func(ci string, cores int) error {
+		t.Setenv("CI", ci)
+		r := newReport(&machine{cores: make([]int, cores)}, "")
+		r.leaveOut("TestDisks", "needs root")
+		return r.conclude(time.Second)
+	}
+	assert.Error(t, conclude("true", 32))
+	assert.NoError(t, conclude("true", 2))
+	assert.NoError(t, conclude("", 32))
+}
+
+func TestAChangeAffectsItsImportersAndTheTestsThatRunItsProgram(t *testing.T) {
+	packages := []*goPackage{
+		{ImportPath: module + "internal/media"},
+		{ImportPath: module + "internal/ledger", Imports: []string{module + "internal/media"}},
+		{ImportPath: module + "cmd/wick", Imports: []string{module + "internal/ledger"}},
+		{ImportPath: module + "test/programs"},
+		{ImportPath: module + "test/rig", Imports: []string{module + "test/programs"}},
+		{ImportPath: module + "test/faults", XTestImports: []string{module + "test/rig"}},
+	}
+	affected := func(file string) (names []string) {
+		all := affectedBy([]string{file}, packages)
+		for _, p := range packages {
+			if all[p.name()] {
+				names = append(names, filepath.Base(p.name()))
+			}
+		}
+		return names
+	}
+	assert.Equal(t, []string{"ledger", "wick", "programs", "rig", "faults"}, affected("internal/ledger/apply.go"))
+	assert.Equal(t, []string{"ledger"}, affected("internal/ledger/apply_test.go"))
+	assert.Equal(t, []string{"faults"}, affected("test/faults/testdata/film.csv"))
+	assert.Empty(t, affected("docs/testing.md"))
+	assert.Len(t, affected("go.mod"), len(packages))
+}
