@@ -12,7 +12,7 @@ import (
 // Key names one segment.
 type Key struct {
 	_         struct{} `cbor:",toarray"`
-	Title     TitleID
+	Title     TitleID  // the name of its track
 	Rendition Rendition
 	Index     uint32 // counts from 0
 }

@@ -3,17 +3,35 @@ package media
 
 import "time"
 
-// The ladder, from the lowest quality to the highest.
+// The renditions of video. Their numbers are stored in keys, so a new one goes at the end. Only Height orders them.
 const (
 	R360 Rendition = iota
 	R480
 	R720
 	R1080
+	R144
+	R240
+	R540
+	R1440
+	R2160
 )
 
-// Ladder lists the rungs that a title can have, lowest first, for the encoders that plan titles and
-// for tables by rung. The rungs that one title has are in its plan.
+// Ladder is the standard ladder, lowest first, which an import plans. The rungs that one title has are in its plan.
 var Ladder = [...]Rendition{R360, R480, R720, R1080}
+
+// Tiers counts the qualities by which viewers are told apart and admitted, whatever a title's ladder:
+// up to 360p, up to 480p, up to 720p, and above. Messages between nodes depend on the number.
+const Tiers = 4
+
+// Tier counts from 0. The nth rung of the standard ladder is in tier n.
+func (r Rendition) Tier() int {
+	for tier, top := range Ladder {
+		if r.Height() <= top.Height() {
+			return tier
+		}
+	}
+	return Tiers - 1
+}
 
 // SegmentLength is the nominal play time of a segment.
 const SegmentLength = 4 * time.Second
@@ -21,7 +39,7 @@ const SegmentLength = 4 * time.Second
 // MaxWidth is the most slots that one part of a segment can run on.
 const MaxWidth = 8
 
-var rungs = [len(Ladder)]struct {
+var rungs = [...]struct {
 	name            string
 	height, bitrate int
 	price           time.Duration
@@ -31,6 +49,11 @@ var rungs = [len(Ladder)]struct {
 	R480:  {"480p", 480, 1_400_000, 700 * time.Millisecond, 0.15},
 	R720:  {"720p", 720, 2_800_000, 1200 * time.Millisecond, 0.35},
 	R1080: {"1080p", 1080, 5_000_000, 2000 * time.Millisecond, 0.40},
+	R144:  {"144p", 144, 150_000, 250 * time.Millisecond, 0},
+	R240:  {"240p", 240, 400_000, 350 * time.Millisecond, 0},
+	R540:  {"540p", 540, 1_800_000, 800 * time.Millisecond, 0},
+	R1440: {"1440p", 1440, 9_000_000, 3500 * time.Millisecond, 0},
+	R2160: {"2160p", 2160, 16_000_000, 7500 * time.Millisecond, 0},
 }
 
 // Height is a rung's height in pixels.

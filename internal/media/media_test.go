@@ -71,7 +71,7 @@ func TestThePriceListIsFixed(t *testing.T) {
 func TestNames(t *testing.T) {
 	_, err := ParseRendition("720")
 	require.ErrorContains(t, err, "not a rendition")
-	assert.False(t, Rendition(len(Ladder)).Valid())
+	assert.False(t, Rendition(len(rungs)).Valid())
 	assert.Equal(t, "film/720p/9", Key{Title: "film", Rendition: R720}.At(9).String())
 	assert.Equal(t, "ba7816bf8f01cfea414140de5dae2223b00361a396177a9cb410ff61f20015ad", Sum([]byte("abc")).String())
 }

@@ -5,8 +5,8 @@ import (
 	"strings"
 )
 
-// A title's media never changes, so corrected media is a new revision, with an id, URLs and
-// segments of its own. The first revision has the catalogue's id, such as "film", and the next is
+// A list of tracks never changes, so any correction is a new revision, which keeps the tracks that are
+// unchanged. The first revision has the catalogue's id, such as "film", and the next is
 // "film~2". No id in a catalogue can hold the mark.
 const revisionMark = "~"
 

@@ -8,10 +8,10 @@ import (
 // MaxLength is the longest play time of a title.
 const MaxLength = 24 * time.Hour
 
-// TitleID names a title in the catalogue, or one of its revisions in keys and URLs.
+// TitleID is a title's id in the catalogue, the id of one of its revisions, or a hashed name.
 type TitleID string
 
-// Title is one revision of an entry of the catalogue. Its media never changes.
+// Title is one revision of an entry of the catalogue: a list of tracks, which never changes.
 type Title struct {
 	ID         TitleID `cbor:"1,keyasint"`
 	Name       string  `cbor:"2,keyasint,omitempty"`
@@ -38,6 +38,19 @@ type Plan struct {
 	Source  *Source  `cbor:"8,keyasint,omitempty"`
 	// Listed is read through Tracks. If it is empty, the title has the ladder alone, at list prices.
 	Listed []Track `cbor:"9,keyasint,omitempty"`
+
+	// Named says that the revision's number is in no key and in no cacheable URL. Releases up to 0.4 made none such.
+	Named bool `cbor:"10,keyasint,omitempty"`
+	// Salt goes into the name of the revision, and of the tracks of a plan that lists none.
+	Salt string `cbor:"11,keyasint,omitempty"`
+	// Files are the sources of tracks that don't come from the plan's own, such as a dub that was added later.
+	Files []File `cbor:"12,keyasint,omitempty"`
+}
+
+// File is a further source of tracks, with the encoder version that follows its recipe.
+type File struct {
+	Build  string `cbor:"1,keyasint"`
+	Source Source `cbor:"2,keyasint"`
 }
 
 // StandIn is the profile of the stand-in encoder.

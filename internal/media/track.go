@@ -38,7 +38,7 @@ func (r Rendition) Kind() Kind { return Kind(r / MaxTracks) }
 
 // Valid reports whether any title can have this track.
 func (r Rendition) Valid() bool {
-	return int(r) < len(Ladder) || r.Kind() == Sound || r.Kind() == Subtitles
+	return int(r) < len(rungs) || r.Kind() == Sound || r.Kind() == Subtitles
 }
 
 // String is a name such as 720p, audio1 or subtitles2.
@@ -54,9 +54,9 @@ func (r Rendition) String() string {
 
 // ParseRendition reads exactly the names that String writes.
 func ParseRendition(s string) (Rendition, error) {
-	for _, r := range Ladder {
-		if rungs[r].name == s {
-			return r, nil
+	for r, rung := range rungs {
+		if rung.name == s {
+			return Rendition(r), nil
 		}
 	}
 	for _, kind := range []Kind{Sound, Subtitles} {
@@ -65,7 +65,7 @@ func ParseRendition(s string) (Rendition, error) {
 			return kind.Track(n - 1), nil
 		}
 	}
-	return 0, fmt.Errorf("%q is not a rendition: use 360p, 480p, 720p, 1080p, or a name such as audio1 or subtitles1", s)
+	return 0, fmt.Errorf("%q is not a rendition: use a name such as 720p, audio1 or subtitles1", s)
 }
 
 // Track is one rendition of a title. All tracks of a title share its segment boundaries.
@@ -80,6 +80,24 @@ type Track struct {
 	Role     Role   `cbor:"5,keyasint,omitempty"`
 	Default  bool   `cbor:"6,keyasint,omitempty"`
 	Forced   bool   `cbor:"7,keyasint,omitempty"`
+
+	// ID is the track's name, where the plan has to state it. Read it through Title.NameOf.
+	ID TitleID `cbor:"8,keyasint,omitempty"`
+	// Inputs is the encoder's hash of the source's content and of the part of the recipe that makes this track.
+	Inputs string `cbor:"9,keyasint,omitempty"`
+	// File is 0 for a track of the plan's own source, and otherwise counts the plan's Files from 1.
+	File uint8 `cbor:"10,keyasint,omitempty"`
+	// Nth counts from 1 among the tracks of its kind in the file's recipe. With 0, the rendition's number says it.
+	Nth uint8 `cbor:"11,keyasint,omitempty"`
+}
+
+// InRecipe is the rendition by which the recipe of the track's file knows it. A track keeps its own rendition from
+// one revision to the next, so the two can differ.
+func (t *Track) InRecipe() Rendition {
+	if t.Nth == 0 {
+		return t.Rendition
+	}
+	return t.Rendition.Kind().Track(int(t.Nth) - 1)
 }
 
 // Role says whom a track of sound or subtitles is for.
@@ -102,7 +120,7 @@ var ladderTracks = func() (tracks []Track) {
 	return tracks
 }()
 
-// Tracks lists the title's tracks in order of rendition, so the ladder comes first. The caller
+// Tracks lists the title's video from the lowest rung up, then its audio, then its subtitles. The caller
 // must not change the list.
 func (p *Plan) Tracks() []Track {
 	if len(p.Listed) == 0 {
@@ -118,6 +136,21 @@ func (p *Plan) Ladder() []Track {
 		return tracks[:end]
 	}
 	return tracks
+}
+
+// LadderUpTo lists the rungs for a viewer who may have only so many tiers. The lowest is always among them.
+func (p *Plan) LadderUpTo(tiers int) []Track {
+	ladder := p.Ladder()
+	for len(ladder) > 1 && ladder[len(ladder)-1].Rendition.Tier() >= tiers {
+		ladder = ladder[:len(ladder)-1]
+	}
+	return ladder
+}
+
+// RungFor is the rung that a viewer of some tier watches. The plan must have video.
+func (p *Plan) RungFor(tier int) Rendition {
+	ladder := p.LadderUpTo(tier + 1)
+	return ladder[len(ladder)-1].Rendition
 }
 
 // Track finds one of the title's tracks, or gives nil.
@@ -136,14 +169,24 @@ func (p *Plan) Has(key Key) bool { return key.Index < p.Segments() && p.Track(ke
 func (p *Plan) CheckTracks() error {
 	tracks := p.Tracks()
 	for i, t := range tracks {
-		if !t.Rendition.Valid() || t.Price <= 0 || i > 0 && t.Rendition <= tracks[i-1].Rendition {
-			return errors.New("its tracks are unknown, unpriced or out of order")
+		if !t.Rendition.Valid() || t.Price <= 0 || p.Track(t.Rendition) != &tracks[i] {
+			return errors.New("its tracks are unknown, unpriced or listed twice")
+		}
+		if i > 0 && !tracks[i-1].Rendition.mayPrecede(t.Rendition) {
+			return errors.New("its tracks are out of order")
 		}
 	}
-	if ladder := p.Ladder(); len(ladder) == 0 || int(ladder[len(ladder)-1].Rendition) != len(ladder)-1 {
-		return errors.New("its ladder lacks a rung below its highest")
+	if len(p.Ladder()) == 0 {
+		return errors.New("it has no video")
 	}
 	return nil
+}
+
+func (r Rendition) mayPrecede(next Rendition) bool {
+	if r.Kind() == Video && next.Kind() == Video {
+		return r.Height() <= next.Height()
+	}
+	return r.Kind() <= next.Kind()
 }
 
 // Variant is what a playlist declares about a track.

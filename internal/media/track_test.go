@@ -41,7 +41,7 @@ func TestTracksOfAPlan(t *testing.T) {
 	require.NoError(t, plan.CheckTracks())
 	assert.Equal(t, all[:2], plan.Ladder())
 	assert.False(t, plan.Has(Key{Rendition: R720}))
-	for _, plan.Listed = range [][]Track{all[1:], all[len(Ladder):], {all[R360], all[R720]}} {
+	for _, plan.Listed = range [][]Track{all[len(Ladder):], {all[R720], all[R360]}, {all[R360], all[R360]}, {all[len(Ladder)], all[R360]}} {
 		assert.Error(t, plan.CheckTracks())
 	}
 }
