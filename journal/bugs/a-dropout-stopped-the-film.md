@@ -5,5 +5,5 @@
 - **Cause:** A rule that sound which fails to decode is never silence, unless the import had named the gap.
 - **Fix:** Once earlier ways in have failed too, the segment is made with a new demuxer and is silent in the gap. The node logs where. No segment had bytes there before, so this holds for recipe 3 as well. It still fails if the import heard sound at that time.
 - **Then:** Only that node's log told of the gap. The node now also puts it in the ledger, and the title's health gives it as the reason beside `ok`, since no segment is in trouble and old clients know no other state. Of two gaps that two nodes record at the same moment, one may be left to the log.
-- **Tests:** `TestFilmPlaysOnThroughDamageThatTheImportDidNotFind`, which at first let 2 s more of silence pass and now holds the gap to within 0.1 s, and `TestHealthNamesAGapThatTheImportMissed`.
+- **Tests:** `TestFilmPlaysOnThroughDamageThatAnEarlierReleaseDidNotFind`, which at first let 2 s more of silence pass and now holds the gap to within 0.1 s, and `TestImportNamesAGapInALargeFile`.
 - **Cost:** One more decode of such a segment.

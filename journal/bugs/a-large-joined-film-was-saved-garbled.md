@@ -12,7 +12,7 @@
 
 **Cost.** Such files are read through at their import. They include MP4s that were copied from MPEG-TS.
 
-**Then.** In Matroska, and for HEVC, a join between samples could leave no hint. I had thought that only the import could know. But if every sampled keyframe has sets, one without them is itself the hint, and a seek meets it. The recipe now says so, and a seek reads back to the last keyframe that has any (`TestAnInsertThatNoSampleHintsAtGetsItsOwnHeader`). An import that hears all of a file's sound now scans all of its picture too, and keeps that scan if it has headers or zeros that the samples missed (`TestAnImportThatDigestsALargeFileFindsAnyInsert`, `TestZerosBetweenTheSamplesOfALargeFileAreNamed`).
+**Then.** In Matroska, and for HEVC, a join between samples could leave no hint. I had thought that only the import could know. But if every sampled keyframe has sets, one without them is itself the hint, and a seek meets it. The recipe now says so, and a seek reads back to the last keyframe that has any (`TestAnInsertThatNoSampleHintedAtGetsItsOwnHeader`). An import that hears all of a file's sound now scans all of its picture too, and keeps that scan if it has headers or zeros that the samples missed (`TestAnInsertAmongKeyframesWithoutSetsGetsItsOwnHeader`, `TestZerosAnywhereInALargeFileAreNamed`).
 
 **That costs** a cold seek into such a clip a reading back to the clip's start, and those imports one more pass over the file.
 
@@ -20,4 +20,4 @@
 
 **Tried, and undone.** Every seek into a sampled file read back to the last keyframe with sets, as it does where samples have them. The test's film then gave its own pictures in any order. But an ordinary MP4 has sets at no keyframe, so a cold segment at 4:40 of a faultless five-minute film read 776 MiB in place of 10, and took 3.1 s in place of 0.45 s from the page cache. That grows with the position, and would meet most large titles. Reading back only after a decoder's error was not tried: it would miss wrong sets that raise none, and have a damaged film read to its start for each flaw.
 
-**Zeros.** No import can name zeros that it has not read, and a title must play before its file has been read through. So `TestZerosBetweenTheSamplesOfALargeFileAreNamed` still fails. They used to stay unnamed for good, though. A segment now looks for them as an import does, in the packets that it reads anyway, and the title's health names it (`TestASegmentNamesZerosThatItsImportMissed`, `TestSilenceBetweenPicturesIsNoHole`). No bytes change. The health of a large file repeats what its import may have said, and Matroska's zeros show only if they span over half a second and about a kilobyte.
+**Zeros.** No import can name zeros that it has not read, and a title must play before its file has been read through. So `TestZerosAnywhereInALargeFileAreNamed` still fails. They used to stay unnamed for good, though. A segment now looks for them as an import does, in the packets that it reads anyway, and the title's health names it (`TestASegmentNamesZerosThatAnEarlierReleaseMissed`, `TestSilenceBetweenPicturesIsNoHole`). No bytes change. The health of a large file repeats what its import may have said, and Matroska's zeros show only if they span over half a second and about a kilobyte.

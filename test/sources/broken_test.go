@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -18,7 +17,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 	"github.com/wick-cluster/wick/test/sources"
@@ -165,20 +163,18 @@ func TestDamagedHEVCIsMadeAgain(t *testing.T) {
 	requireNoBlame(t, c)
 }
 
-func TestHealthNamesAGapThatTheImportMissed(t *testing.T) {
+func TestImportNamesAGapInALargeFile(t *testing.T) {
 	rig.Parallel(t)
 	rig.Encoder(t)
-	// The sound has noise from 18.5 s to 19.5 s, between the samples of a file that is too large to read at once.
+	// The sound has noise from 18.5 s to 19.5 s.
 	path := videotest.Make(t, "film.mp4", `-c:v libx264 -preset ultrafast -g 5 -ac 2 -c:a mp2 -movflags faststart -bsf:a noise=amount=between(n\,771\,812)`,
 		videotest.Picture("96:54", "5", 310), videotest.Sound(48_000, 62))
-	require.NoError(t, os.Truncate(path, 9<<30))
+	require.NoError(t, os.Truncate(path, 1<<30))
 	c := rig.Up(t, rig.Options{Slots: 4})
-	require.NotContains(t, c.Wick("catalog", "import", catalogue(c, map[string]string{"film": path})), "gaps of silence")
-	play(t, c.Nodes[0], media.Key{Title: "film", Rendition: media.Sound.Track(0), Index: 4}).Whole(t)
-	for _, n := range c.Nodes {
-		rig.Await(t, "the title's health names the gap", func() bool {
-			title, err := n.API.Title(t.Context(), "film")
-			return err == nil && title.Health.State == api.Healthy && strings.Contains(title.Health.Reason, "at 18.4")
-		})
-	}
+	said, err := c.Try("catalog", "import", catalogue(c, map[string]string{"film": path}))
+	require.NoError(t, err, said)
+	require.Regexp(t, `gaps of silence.*at 18\.[45]`, said)
+	title, err := c.Nodes[0].API.Title(t.Context(), "film")
+	require.NoError(t, err)
+	assert.True(t, title.SourceDigested)
 }

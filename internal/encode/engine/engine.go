@@ -122,7 +122,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		if job.Reads < recipe.Version {
 			return result, errors.New("wick-encoder is newer than this node's wick, which could not read its plans: upgrade wick")
 		}
-		result.Plan, result.Notes, err = probe.Plan(source, job.Sidecars, job.Thorough)
+		result.Plan, result.Notes, err = probe.Plan(source, job.Sidecars)
 		return result, err
 	}
 	r, err := recipe.Of(job.Plan)

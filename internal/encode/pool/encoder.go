@@ -105,7 +105,7 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		defer s.Close()
 		var result *wire.Result
 		unread, err := e.withSidecars(group, s, func(sidecars []recipe.Sidecar) (err error) {
-			result, err = e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Reads: recipe.Version, Thorough: s.Thorough(ctx)})
+			result, err = e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Reads: recipe.Version, Thorough: true})
 			return err
 		})
 		if err = cmp.Or(s.Err(), err); err != nil {

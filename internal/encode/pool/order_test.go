@@ -18,7 +18,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -171,13 +170,13 @@ func TestSoundSourceGivesItsOwnPicturesInAnyOrder(t *testing.T) {
 }
 
 // withInsert joins three encodes as ffmpeg does, with parameter sets before each keyframe that closes its GOP. The
-// middle one has open GOPs and other sets. The file is so large that an import only samples it: at its ends, and each 5 s between.
-func withInsert(t *testing.T, name string, from, to int, film string) *media.Plan {
+// middle one has open GOPs and other sets.
+func withInsert(t *testing.T, name string, from, to int, film string) string {
 	clip := func(options string, from, to int) string {
 		return videotest.Make(t, "a.mp4", "-c:v libx264 -preset veryfast -g 6 -sc_threshold 0 -coder 0 "+options, fmt.Sprintf("%s,trim=%d:%d,setpts=PTS-STARTPTS", minute, from, to))
 	}
 	list := written(t, "list", fmt.Appendf(nil, "file %s\nfile %s\nfile %s\n", clip(film, 0, from), clip(openGOPs+" -crf 18", from, to), clip(film, to, 60)))
-	return probe(t, newEncoder(t), sampled(t, remuxed(func(*testing.T) string { return list }, "-f concat -safe 0", name, "")(t)))
+	return remuxed(func(*testing.T) string { return list }, "-f concat -safe 0", name, "")(t)
 }
 
 const (
@@ -206,31 +205,32 @@ func TestALargeJoinedFilmGivesItsOwnPicturesInAnyOrder(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e, plan := newEncoder(t), withInsert(t, c.file, c.from, c.to, c.film)
+			e := newEncoder(t)
+			plan := probe(t, e, large(t, withInsert(t, c.file, c.from, c.to, c.film)))
 			requireAnyOrder(t, e, plan)
 			requireLike(t, e, plan, minute)
 		})
 	}
 }
 
-// Samples show only that each keyframe has parameter sets. A seek meets one that has none.
-func TestAnInsertThatNoSampleHintsAtGetsItsOwnHeader(t *testing.T) {
+// An earlier release's samples showed only that each keyframe has parameter sets. A seek meets one that has none.
+func TestAnInsertThatNoSampleHintedAtGetsItsOwnHeader(t *testing.T) {
 	t.Parallel()
-	for name, planned := range map[string]func(*testing.T) *media.Plan{
-		"H.264": func(t *testing.T) *media.Plan { return withInsert(t, "b.mkv", 23, 25, "") },
-		"HEVC":  func(t *testing.T) *media.Plan { return probe(t, newEncoder(t), sampled(t, joinedHEVC(t, true))) },
+	for name, source := range map[string]func(*testing.T) string{
+		"H.264": func(t *testing.T) string { return withInsert(t, "b.mkv", 23, 25, "") },
+		"HEVC":  func(t *testing.T) string { return joinedHEVC(t, true) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e, plan := newEncoder(t), planned(t)
-			require.Zero(t, headersOf(t, plan), "the import did not read it through")
+			e := newEncoder(t)
+			plan := sampledPlan(t, e, source(t))
 			requireAnyOrder(t, e, plan)
 			requireLike(t, e, plan, minute)
 		})
 	}
 }
 
-// joinedHEVC is a minute in Matroska, with an insert between an import's samples. Each of its three encodes has
+// joinedHEVC is a minute in Matroska, with a short insert. Each of its three encodes has
 // parameter sets in its first packet, and the film repeats its own before each keyframe if it is asked to.
 func joinedHEVC(t *testing.T, repeated bool) string {
 	const options = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:info=0:keyint=2:scenecut=0:bframes=0:open-gop=0"
@@ -254,19 +254,13 @@ func joinedHEVC(t *testing.T, repeated bool) string {
 	return written(t, "e.mkv", data)
 }
 
-func TestAnImportThatDigestsALargeFileFindsAnyInsert(t *testing.T) {
+func TestAnInsertAmongKeyframesWithoutSetsGetsItsOwnHeader(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, padded(t, joinedHEVC(t, false), 257<<20))
+	plan := probe(t, e, large(t, joinedHEVC(t, false)))
 	require.Positive(t, headersOf(t, plan))
 	requireAnyOrder(t, e, plan)
 	requireLike(t, e, plan, minute)
-}
-
-func TestAnInsertAmongKeyframesWithoutSetsGetsItsOwnHeader(t *testing.T) {
-	t.Parallel()
-	plan := probe(t, newEncoder(t), sampled(t, joinedHEVC(t, false)))
-	known.Bug(t, func(bug require.TestingT) { assert.Positive(bug, headersOf(t, plan)) })
 }
 
 // positions lists where a file's pictures start.

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/pool"
-	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -38,10 +38,25 @@ func TestAParserThatLosesItsWayAfterASeekLosesNoSound(t *testing.T) {
 	requireSameBytes(t, e, plan, media.Sound.Track(0))
 }
 
-// sampled pads a file until an import reads only samples of it, being too large to digest at once.
-func sampled(t *testing.T, path string) string { return padded(t, path, 9<<30) }
+// sampledPlan is the plan that releases up to 0.4 made of a large file whose samples showed nothing unusual.
+func sampledPlan(t *testing.T, e *pool.Encoder, path string) *media.Plan {
+	plan := probe(t, e, large(t, path))
+	r, err := recipe.Of(plan)
+	require.NoError(t, err)
+	r.Container.Scanned, r.Container.Headers, r.Container.Repeated = false, nil, true
+	for _, sound := range r.Sounds {
+		for i := range sound.Feeds {
+			sound.Feeds[i].Start, sound.Feeds[i].End, sound.Feeds[i].Gaps = 0, 0, nil
+		}
+	}
+	plan.Source.Recipe, err = r.Encode()
+	require.NoError(t, err)
+	return plan
+}
 
-func padded(t *testing.T, path string, size int64) string {
+// large pads a file to a size of which releases up to 0.4 read only samples.
+func large(t *testing.T, path string) string {
+	const size = 257 << 20
 	data := contents(t, path)
 	require.NoError(t, os.Truncate(path, size))
 	if filepath.Ext(path) != ".mkv" {
@@ -63,8 +78,7 @@ func padded(t *testing.T, path string, size int64) string {
 	return path
 }
 
-// spoilt is a film of 62 s whose packets of sound hold noise between two times. A sampling import
-// hears 2 s in every 7.5 s, from the start on.
+// spoilt is a film of 62 s whose packets of sound hold noise between two times.
 func spoilt(t *testing.T, name, codec string, from, to float64) string {
 	const packets = 48_000.0 / 1152 // in a second
 	return videotest.Make(t, name, fmt.Sprintf(`%s -g 5 -ac 2 -c:a %s -frame_size 1152 -movflags faststart -bsf:a noise=amount=between(n\,%g\,%g)`,
@@ -76,7 +90,7 @@ func TestImportNamesTheSoundThatDoesNotDecode(t *testing.T) {
 	for name, source := range map[string]func(*testing.T) string{
 		"MP2 in Matroska":    func(t *testing.T) string { return spoilt(t, "a.mkv", "mp2", 15.5, 20) },
 		"FLAC in Matroska":   func(t *testing.T) string { return spoilt(t, "a.mkv", "flac", 15.5, 20) },
-		"MP2 in a large MP4": func(t *testing.T) string { return sampled(t, spoilt(t, "a.mp4", "mp2", 15.5, 20)) },
+		"MP2 in a large MP4": func(t *testing.T) string { return large(t, spoilt(t, "a.mp4", "mp2", 15.5, 20)) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -92,13 +106,12 @@ func TestImportNamesTheSoundThatDoesNotDecode(t *testing.T) {
 	}
 }
 
-// The import makes all the sound of a short title, so it meets damage that lies between its samples.
 func TestImportNamesAGapAnywhereInAShortLargeFile(t *testing.T) {
 	t.Parallel()
 	path := videotest.Make(t, "a.mp4", h264+` -g 5 -ac 2 -c:a mp2 -movflags faststart -bsf:a noise=amount=between(n\,115\,130)`,
 		picture("96:54", "5", 160), sound(48_000, 32))
 	e := newEncoder(t)
-	plan, notes, err := e.Probe(t.Context(), sampled(t, path))
+	plan, notes, err := e.Probe(t.Context(), large(t, path))
 	require.NoError(t, err)
 	assert.Regexp(t, `has gaps of silence.*: for 4\d\dms at 2\.7\d*s\.`, fmt.Sprint(notes))
 	requireTone(t, hear(t, e, &plan, 0)[0], 3.3, 31)
@@ -114,7 +127,7 @@ func TestSoundIsTheSameWhateverItsEncoderReadBefore(t *testing.T) {
 	assert.Equal(t, first, media.Sum(segment(t, e, plan, key.At(6))))
 }
 
-func TestFilmPlaysOnThroughDamageThatTheImportDidNotFind(t *testing.T) {
+func TestFilmPlaysOnThroughDamageThatAnEarlierReleaseDidNotFind(t *testing.T) {
 	t.Parallel()
 	zeroed := func(t *testing.T) string { // from about 18.5 s to 19.5 s
 		data := contents(t, videotest.Make(t, "a.mkv", h264+"-g 5 -c:a ac3", picture("96:54", "5", 310), sound(48_000, 62)))
@@ -130,7 +143,7 @@ func TestFilmPlaysOnThroughDamageThatTheImportDidNotFind(t *testing.T) {
 			var log bytes.Buffer
 			e := pool.New(pool.Config{Programs: []string{program(t)}, Log: slog.New(slog.NewTextHandler(&log, nil))})
 			defer e.Close()
-			plan, key := probe(t, e, sampled(t, source(t))), media.Key{Rendition: media.Sound.Track(0)}
+			plan, key := sampledPlan(t, e, source(t)), media.Key{Rendition: media.Sound.Track(0)}
 			first := segment(t, e, plan, key.At(4))
 			assert.Regexp(t, `does not decode for [\d.]+m?s at 18\.\d+s`, log.String())
 			heard := hear(t, e, plan, 0)[0]
@@ -146,35 +159,20 @@ func TestFilmPlaysOnThroughDamageThatTheImportDidNotFind(t *testing.T) {
 	t.Run("two frames are bridged", func(t *testing.T) {
 		t.Parallel()
 		e := newEncoder(t)
-		plan := probe(t, e, sampled(t, spoilt(t, "a.mp4", "mp2", 19, 19.05)))
+		plan := sampledPlan(t, e, spoilt(t, "a.mp4", "mp2", 19, 19.05))
 		requireNoSilence(t, hear(t, e, plan, 0)[0], 0.1, 61.9)
 	})
 }
 
-func TestThoroughImportHearsWhatLiesBetweenItsSamples(t *testing.T) {
+func TestImportHearsAllOfALargeFile(t *testing.T) {
 	t.Parallel()
-	for name, c := range map[string]struct {
-		size int64
-		told bool
-	}{"a file that it digests": {257 << 20, false}, "a replacement": {9 << 30, true}} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			e := newEncoder(t)
-			plan, notes, err := e.Probe(source.Thoroughly(t.Context(), c.told), padded(t, spoilt(t, "a.mp4", "mp2", 18.5, 19.5), c.size))
-			require.NoError(t, err)
-			assert.Regexp(t, `has gaps of silence.*: for [\d.]+m?s at 18\.[45]\d*s\.`, fmt.Sprint(notes))
-			heard := hear(t, e, &plan, 0)[0]
-			requireTone(t, heard, 0, 18.4)
-			requireTone(t, heard, 19.7, 61)
-		})
-	}
-	t.Run("a faultless file has one plan", func(t *testing.T) {
-		t.Parallel()
-		e, path := newEncoder(t), sampled(t, spoilt(t, "a.mp4", "mp2", 99, 99))
-		plan, _, err := e.Probe(source.Thoroughly(t.Context(), true), path)
-		require.NoError(t, err)
-		assert.Equal(t, probe(t, e, path), &plan)
-	})
+	e := newEncoder(t)
+	plan, notes, err := e.Probe(t.Context(), large(t, spoilt(t, "a.mp4", "mp2", 18.5, 19.5)))
+	require.NoError(t, err)
+	assert.Regexp(t, `has gaps of silence.*: for [\d.]+m?s at 18\.[45]\d*s\.`, fmt.Sprint(notes))
+	heard := hear(t, e, &plan, 0)[0]
+	requireTone(t, heard, 0, 18.4)
+	requireTone(t, heard, 19.7, 61)
 }
 
 func TestSurroundThatBeginsLateIsOffered(t *testing.T) {
@@ -193,7 +191,7 @@ func TestSurroundThatBeginsLateIsOffered(t *testing.T) {
 			videotest.FFmpeg(t, slices.Concat([]string{"-f", "lavfi", "-i", picture("96:54", "25", 25*s.seconds), "-i", written(t, "b."+s.codec, stream)},
 				strings.Fields(mpeg2+"-c:a copy"), []string{path})...)
 			if s.name == "large.mkv" {
-				sampled(t, path)
+				large(t, path)
 			}
 			e := newEncoder(t)
 			plan, end := probe(t, e, path), float64(s.seconds)-0.1

@@ -17,7 +17,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
@@ -94,7 +93,7 @@ func TestCueThatOutlastsTheFilmIsNoSignOfTruncation(t *testing.T) {
 	videotest.FFmpeg(t, slices.Concat([]string{"-f", "lavfi", "-i", picture("96:54", "5", 300), "-i", cues}, strings.Fields(h264+"-g 5 -c:s srt"), []string{path})...)
 	e := newEncoder(t)
 	assert.EqualValues(t, 300, probe(t, e, path).Frames)
-	assert.EqualValues(t, 300, probe(t, e, padded(t, path, 257<<20)).Frames)
+	assert.EqualValues(t, 300, probe(t, e, large(t, path)).Frames)
 }
 
 func TestSmallPicturesInAProgramStreamKeepTheirRate(t *testing.T) {
@@ -245,23 +244,17 @@ func TestAnAVIThatZerosWouldPutOutOfStepIsRefused(t *testing.T) {
 	assert.Regexp(t, `zeros in place of pictures at (19\.\d|20)s`, err.Error())
 }
 
-func TestZerosBetweenTheSamplesOfALargeFileAreNamed(t *testing.T) {
+func TestZerosAnywhereInALargeFileAreNamed(t *testing.T) {
 	t.Parallel()
 	path := videotest.Make(t, "a.mp4", h264+"-g 5 -movflags faststart", picture("96:54", "5", 1500))
 	data, at := contents(t, path), positions(t, path)
 	clear(data[at[100]:at[110]])
-	said := func(size int64, replaces bool) string {
-		_, notes, err := newEncoder(t).Probe(source.Thoroughly(t.Context(), replaces), padded(t, written(t, "b.mp4", data), size))
-		require.NoError(t, err)
-		return fmt.Sprint(notes)
-	}
-	assert.Contains(t, said(257<<20, false), "picture is missing", "a file that the import digests")
-	assert.Contains(t, said(9<<30, true), "picture is missing", "a replacement")
-	unread := said(9<<30, false)
-	known.Bug(t, func(t require.TestingT) { assert.Contains(t, unread, "picture is missing") })
+	_, notes, err := newEncoder(t).Probe(t.Context(), large(t, written(t, "b.mp4", data)))
+	require.NoError(t, err)
+	assert.Contains(t, fmt.Sprint(notes), "picture is missing")
 }
 
-func TestASegmentNamesZerosThatItsImportMissed(t *testing.T) {
+func TestASegmentNamesZerosThatAnEarlierReleaseMissed(t *testing.T) {
 	t.Parallel()
 	for name, options := range map[string]string{"a.mp4": "-movflags faststart", "a.mkv": "-cluster_time_limit 500"} {
 		t.Run(name, func(t *testing.T) {
@@ -272,7 +265,7 @@ func TestASegmentNamesZerosThatItsImportMissed(t *testing.T) {
 			flaws := make(chan string, 100)
 			e := pool.New(pool.Config{Programs: []string{program(t)}, Flawed: func(_ media.TitleID, flaw string) { flaws <- flaw }})
 			defer e.Close()
-			plan := probe(t, e, sampled(t, written(t, name, data)))
+			plan := sampledPlan(t, e, written(t, name, data))
 			for _, index := range []uint32{3, 4, 6, 7} {
 				segment(t, e, plan, media.Key{Index: index})
 			}
@@ -289,7 +282,7 @@ func TestSilenceBetweenPicturesIsNoHole(t *testing.T) {
 	t.Parallel()
 	for _, name := range []string{"a.mov", "a.mkv"} {
 		e := pool.New(pool.Config{Programs: []string{program(t)}, Flawed: func(_ media.TitleID, flaw string) { t.Error(name, flaw) }})
-		plan := probe(t, e, sampled(t, videotest.Make(t, name, h264+"-g 2 -c:a pcm_s16le", picture("96:54", "1", 60), "anullsrc=r=48000:d=60")))
+		plan := sampledPlan(t, e, videotest.Make(t, name, h264+"-g 2 -c:a pcm_s16le", picture("96:54", "1", 60), "anullsrc=r=48000:d=60"))
 		segment(t, e, plan, media.Key{Index: 5})
 		require.NoError(t, e.Close())
 	}

@@ -20,11 +20,13 @@ type Container struct {
 	Headers []Header `cbor:"7,keyasint,omitempty"`
 	// Counted, if set, is the time between pictures, whose own times are then passed over.
 	Counted time.Duration `cbor:"8,keyasint,omitempty"`
-	// Repeated says that the import only sampled the film, and that each keyframe it saw had parameter sets.
+	// Repeated says that a release up to 0.4 only sampled the film, and that each keyframe it saw had parameter sets.
 	// One that has none is of another encode, and relies on those of an earlier keyframe.
 	Repeated bool `cbor:"9,keyasint,omitempty"`
 	// Cut, if set, overrules the times of the file's first pictures.
 	Cut *Cut `cbor:"10,keyasint,omitempty"`
+	// Scanned says that the import saw every packet. Releases up to 0.4 did not record whether they had.
+	Scanned bool `cbor:"50,keyasint,omitempty"`
 
 	// Trimmed is that of the subtitles for which the source is being opened.
 	Trimmed bool `cbor:"-"`

@@ -17,8 +17,6 @@ import (
 const (
 	allowanceBurst = 8 << 30
 	allowanceRate  = 64 << 20 // bytes a second
-	// importPatience is how long an import spends on a new file's digest.
-	importPatience = 15 * time.Second
 
 	importAhead = 8 // blocks
 
@@ -33,14 +31,8 @@ func (l *Library) Examine(ctx context.Context, location string) (*Source, error)
 	case err != nil:
 	case !f.steady:
 		err = errUnsteady
-	case !f.marked(): // nothing but a digest would show an edit
+	default:
 		err = f.digestAll(ctx, nil, unpaced)
-	case l.allowance.AllowN(time.Now(), int(blocksIn(f.size))):
-		limited, cancel := context.WithTimeout(ctx, importPatience)
-		defer cancel()
-		if err = f.digestAll(limited, nil, unpaced); errors.Is(err, context.DeadlineExceeded) {
-			err = ctx.Err()
-		}
 	}
 	if errors.Is(err, errUnsteady) && IsURL(location) {
 		err = f.digestTwice(ctx)
@@ -59,28 +51,6 @@ func (l *Library) Examine(ctx context.Context, location string) (*Source, error)
 		s.cache, s.ahead = newCache(4*importAhead), importAhead
 	}
 	return s, nil
-}
-
-// thoroughBytes is the largest file that an import can be sure to read within its time.
-const thoroughBytes = 64 << 30
-
-type thoroughKey struct{}
-
-// Thoroughly has the imports that are made with the context spare no reading, whatever the allowance.
-func Thoroughly(ctx context.Context, on bool) context.Context {
-	return context.WithValue(ctx, thoroughKey{}, on)
-}
-
-// Thoroughness gives what Thoroughly was given.
-func Thoroughness(ctx context.Context) bool {
-	on, _ := ctx.Value(thoroughKey{}).(bool)
-	return on
-}
-
-// Thorough reports whether an import should read a source through rather than sample it: if it has
-// done so for the digest, or was told to.
-func (s *Source) Thorough(ctx context.Context) bool {
-	return s.Size() <= thoroughBytes && (Thoroughness(ctx) || s.Record().Digest != nil)
 }
 
 // Recognition is what to record of a file that was not found to differ from a title's.

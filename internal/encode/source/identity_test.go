@@ -25,12 +25,11 @@ func undigested(t *testing.T, location string) media.Source {
 	return record
 }
 
-// unread is a source as an import leaves it once the node's allowance is spent.
+// unread is a source as releases up to 0.4 left it until they had read it in the background.
 func unread(t *testing.T, location string) media.Source {
-	s, err := spent(t).Examine(t.Context(), location)
-	require.NoError(t, err)
-	require.Empty(t, s.Record().Digest)
-	return s.Record()
+	record := examine(t, location)
+	record.Digest = nil
+	return record
 }
 
 func spent(t *testing.T) *source.Library {
@@ -337,13 +336,4 @@ func TestChangedFileIsReadThroughOnce(t *testing.T) {
 		requireChanged(t, err)
 	}
 	require.Less(t, server.sent.Load(), int64(3*len(content)))
-}
-
-func TestImportDoesNotWaitForAHugeFile(t *testing.T) {
-	p := newPath(t)
-	require.NoError(t, os.Truncate(p.name, 100<<30))
-	record := examine(t, p.name)
-	require.Empty(t, record.Digest)
-	_, err := open(t, newLibrary(t), record).ReadAt(make([]byte, 1), 99<<30)
-	require.NoError(t, err)
 }

@@ -53,7 +53,7 @@ type Job struct {
 
 	// Reads is the newest version of recipe that the node can read. Only a probe needs it.
 	Reads int `cbor:"10,keyasint,omitempty"`
-	// Thorough has a probe read all of a file that it would only sample.
+	// Thorough has an encoder of 0.4 or earlier read all of a file that it would only sample. Later ones always do.
 	Thorough bool `cbor:"11,keyasint,omitempty"`
 }
 

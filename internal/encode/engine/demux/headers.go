@@ -23,15 +23,6 @@ type heading struct {
 	header  []byte // the container's, at the last packet
 	sets    []byte // those of the last keyframe that had any, unless the header has them all
 	listed  []byte // the last of them among the changes
-
-	novel, carried, bare bool // some keyframe had sets that the header lacks, had any, or had none
-}
-
-// hintsAtJoins reports whether keyframes that were not seen may need sets that only an earlier packet has.
-// An encoder puts the header's sets before every keyframe or none, and H.264 in MP4 has them before none.
-func (s *Scan) hintsAtJoins() bool {
-	h := &s.Picture.heading
-	return h.novel || h.carried && s.CanReread() && (h.bare || s.format == mp4 && s.Picture.Codec == "h264")
 }
 
 type change struct {
@@ -56,11 +47,12 @@ func (t *Track) follow(p *libav.Packet) {
 		return
 	}
 	sets, novel := parameterSets(t.Codec, h.header, p.Data())
-	if h.novel, h.carried, h.bare = h.novel || novel, h.carried || sets != nil, h.bare || sets == nil; novel {
+	switch {
+	case novel:
 		h.sets = sets
-	} else if sets != nil {
+	case sets != nil:
 		h.sets = nil
-	} else if !bytes.Equal(h.sets, h.listed) {
+	case !bytes.Equal(h.sets, h.listed):
 		h.listed, h.changes = h.sets, append(h.changes, change{true, h.sets, p.Position})
 	}
 }
@@ -97,13 +89,9 @@ func parameterSets(codec string, header, packet []byte) (sets []byte, novel bool
 	return sets, novel
 }
 
-// listHeaders puts the changes of the film's streams in the recipe. Samples can't tell where one ends.
+// listHeaders puts the changes of the film's streams in the recipe.
 func (s *Scan) listHeaders() error {
 	const positionSize = 9
-	if !s.Whole && s.hintsAtJoins() {
-		return errUnsure
-	}
-	s.Container.Repeated = !s.Whole && s.Picture.heading.carried && !s.Picture.heading.bare
 	all, size := &s.Container.Headers, 0
 	for _, t := range append([]*Track{s.Picture}, s.Beside...) {
 		for _, c := range t.heading.changes {
@@ -141,8 +129,8 @@ func (f *File) head(p *libav.Packet) {
 	}
 }
 
-// Lead gives a keyframe, at which a decoder is to start, the parameter sets that it relies on and the import
-// could not list. It reads back to the last keyframe that has any, which lies after one of the import's samples.
+// Lead gives a keyframe, at which a decoder is to start, the parameter sets that it relies on, in a title
+// that an earlier release planned from samples. It reads back to the last keyframe that has any.
 func (f *File) Lead(key *libav.Packet) error {
 	if !f.container.Repeated || !key.Key {
 		return nil
@@ -178,13 +166,4 @@ func (f *File) Lead(key *libav.Packet) error {
 		}
 		return nil
 	})
-}
-
-// describedTwice reports whether a track of an MP4 has several descriptions of its samples.
-func (l mp4Layout) describedTwice(source Source, track int) bool {
-	if track >= len(l.tracks) {
-		return false
-	}
-	list := bodyOf(source, child(source, l.tracks[track], "mdia", "minf", "stbl", "stsd"))
-	return len(list) >= 8 && number([]byte(list[4:8])) > 1
 }

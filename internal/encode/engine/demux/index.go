@@ -56,7 +56,7 @@ func (s *Scan) index(in *libav.Input, layout mp4Layout) {
 		s.Container.Index = recipe.NewIndex(p.Keys)
 	case len(layout.fragments) > 0:
 		s.indexFragments(layout)
-	case s.Whole && !s.hasIndex(p, p.End-p.Start):
+	case !s.hasIndex(p, p.End-p.Start):
 		var marks []recipe.Mark // as the demuxer has noted them on its way
 		for n := range in.Entries(p.Index) {
 			if e := in.Entry(p.Index, n); e.Key {

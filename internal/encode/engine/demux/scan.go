@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"math"
 	"strings"
 	"time"
 
@@ -16,12 +15,6 @@ import (
 )
 
 const (
-	// wholeBytes is the largest file with an index that is read through. Larger ones are sampled.
-	wholeBytes = 256 << 20
-	edge       = 10 * time.Second // is read at each end of a sampled file
-	stretches  = 8                // are read between the ends
-	stretch    = 2 * time.Second
-
 	maxPictures = 12_000_000
 	maxStreams  = 1000
 )
@@ -34,9 +27,6 @@ type Scan struct {
 	Picture   *Track   // the film
 	// Beside lists the other streams of the film's programme.
 	Beside []*Track
-	// Whole says that every packet was seen. If not, a stream may have packets beyond its Start
-	// and End, or although none was counted.
-	Whole bool
 
 	Timecode   string // of the first picture, if the file has one
 	Loads      []Load
@@ -87,9 +77,8 @@ type Picture struct {
 	Key      bool
 }
 
-// Examine scans a source, picks its film, and makes an index if the container has none.
-// Unless it is to read the whole, it may only sample a large file.
-func Examine(source Source, whole bool) (*Scan, error) {
+// Examine reads every packet of a source, picks its film, and makes an index if the container has none.
+func Examine(source Source) (*Scan, error) {
 	in, err := identify(source)
 	if err != nil {
 		return nil, err
@@ -105,7 +94,7 @@ func Examine(source Source, whole bool) (*Scan, error) {
 	if s.format == mp4 {
 		layout = readMP4(source)
 	}
-	if err := s.read(in, whole || s.hidesChanges(in, layout)); err != nil {
+	if err := s.read(in); err != nil {
 		return nil, err
 	}
 	if err := s.choose(in); err != nil {
@@ -117,19 +106,18 @@ func Examine(source Source, whole bool) (*Scan, error) {
 	s.countBack()
 	s.count()
 	s.Container.Format, s.Container.Picture, s.Container.Start = s.format, Name(s.Picture.Stream), s.Picture.Start
-	if err = s.complete(in, layout); err == nil {
-		err = s.listHeaders()
+	s.Container.Scanned = true
+	if err := s.complete(in, layout); err != nil {
+		return nil, err
 	}
-	if errors.Is(err, errUnsure) {
-		return Examine(source, true)
-	} else if err != nil {
+	if err := s.listHeaders(); err != nil {
 		return nil, err
 	}
 	s.index(in, layout)
 	s.Container.Opening = s.opening()
 	s.frame(layout)
 	s.label(in, layout)
-	s.weigh(in)
+	s.weigh()
 	return s, nil
 }
 
@@ -153,52 +141,8 @@ func identify(source Source) (*libav.Input, error) {
 	return nil, encode.Fault("not a video file (%.300s%w)", said, err)
 }
 
-// hidesChanges reports whether a file may change its clock or its headers at a point that no index tells of.
-func (s *Scan) hidesChanges(in *libav.Input, layout mp4Layout) bool {
-	for n := range in.Count() {
-		if stream := in.Stream(n); (stream.Kind == libav.Video || stream.Kind == libav.Audio) && len(stream.Extradata) > 0 && layout.describedTwice(s.Source, n) {
-			return true
-		}
-	}
-	return streamed(s.format) || s.format == flash || len(layout.fragments) > 0
-}
-
-// read reads all packets, or enough of a large file that has an index.
-func (s *Scan) read(in *libav.Input, whole bool) error {
-	const end = time.Duration(math.MaxInt64)
-	length := in.Duration()
-	if s.Source.Size() <= wholeBytes || whole || length < 3*edge {
-		s.Whole = true
-		return s.readUntil(in, end)
-	}
-	if err := s.readUntil(in, edge); err != nil {
-		return err
-	}
-	if s.choose(in) != nil || !s.hasIndex(s.Picture, length) {
-		s.Whole = true
-		return s.readUntil(in, end)
-	}
-	for i := range time.Duration(stretches + 1) {
-		at, span := edge+(length-2*edge)/stretches*i, stretch
-		if i == stretches {
-			span = end
-		}
-		if in.SeekTime(s.Picture.Index, s.Picture.Start+at) != nil {
-			continue // the file will be found to be truncated
-		}
-		for _, t := range s.Tracks {
-			t.lastKey, t.inspected = libav.Never, passage{}
-		}
-		if err := s.readUntil(in, span); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// readUntil reads on until a stream of video has advanced by span.
-func (s *Scan) readUntil(in *libav.Input, span time.Duration) error {
-	starts := map[int]time.Duration{}
+// read adds every packet to its track.
+func (s *Scan) read(in *libav.Input) error {
 	for {
 		p, err := read(in)
 		if errors.Is(err, io.EOF) {
@@ -212,13 +156,6 @@ func (s *Scan) readUntil(in *libav.Input, span time.Duration) error {
 		p.Free()
 		if len(t.Pictures) > maxPictures || len(s.Tracks) > maxStreams {
 			return encode.Fault("it has more than %d pictures or %d streams", maxPictures, maxStreams)
-		}
-		if at := p.Time(); t.Kind == libav.Video && at != libav.Never && !p.Hidden {
-			if start, ok := starts[p.Stream]; !ok {
-				starts[p.Stream] = at
-			} else if at-start >= span && t.Packets > int(edge/time.Second) {
-				return nil
-			}
 		}
 	}
 }

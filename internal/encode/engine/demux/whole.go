@@ -5,7 +5,6 @@ package demux
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"slices"
 	"strings"
 	"time"
@@ -14,9 +13,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
-
-// errUnsure says that samples of a file can't tell whether it is whole, or of one piece.
-var errUnsure = errors.New("the whole file must be read")
 
 // complete says why the file is not one whole recording.
 func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
@@ -46,10 +42,7 @@ func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
 	case matroska:
 		cut = segmentOf(s.Source).end > s.Source.Size()
 	}
-	cues := slices.ContainsFunc(s.Tracks, func(t *Track) bool { return t.Kind == libav.Subtitles })
 	switch {
-	case !cut && s.CanReread() && (short && cues || len(s.Picture.Holes) > 0):
-		return errUnsure
 	case s.Picture.setBack > 0:
 		return s.rejoin(s.Picture.setBack)
 	case cut || short:
@@ -63,15 +56,12 @@ func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
 func (s *Scan) inStep(in *libav.Input) error {
 	const noticed = 200 * time.Millisecond
 	p := s.Picture
-	if !s.Whole || p.leapt == 0 || time.Duration(in.Entries(p.Index)-p.Packets)*(p.End-p.Start)/time.Duration(p.Packets) < noticed {
+	if p.leapt == 0 || time.Duration(in.Entries(p.Index)-p.Packets)*(p.End-p.Start)/time.Duration(p.Packets) < noticed {
 		return nil
 	}
 	return encode.Fault("it holds zeros in place of pictures at %s, which would put the rest of an AVI out of step: copy it again",
 		(p.leapt - p.Start).Round(100*time.Millisecond))
 }
-
-// CanReread reports whether the file was only sampled, though an import has time to read it through.
-func (s *Scan) CanReread() bool { return !s.Whole && s.Source.Size() <= 64<<30 }
 
 // overruns reports whether a stream's index lists data past the end of the file.
 func (s *Scan) overruns(in *libav.Input, t *Track) bool {
@@ -207,10 +197,14 @@ type passage struct {
 	valid           bool // there has been no seek since
 }
 
-// inspect looks for holes as a scan does, in a file that an import may only have sampled.
+// sampledBytes is the size above which releases up to 0.4 read only samples of a file that has an index.
+const sampledBytes = 256 << 20
+
+// inspect looks for holes as a scan does, in a file that an earlier release may only have sampled.
 func (f *File) inspect(p *libav.Packet, picture bool) {
 	if f.passed == nil {
-		if !picture || streamed(f.container.Format) || f.source.Size() <= wholeBytes {
+		sampled := !f.container.Scanned && !streamed(f.container.Format) && f.source.Size() > sampledBytes
+		if !picture || !sampled {
 			return
 		}
 		f.passed = &Scan{Source: f.source, Picture: &Track{Stream: f.Stream(p.Stream)}}

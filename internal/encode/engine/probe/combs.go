@@ -19,20 +19,14 @@ const combPixels = 3e9
 func mayHaveCombs(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture, pixels int, marked bool) (bool, error) {
 	t, budget := scan.Picture, p.Step*time.Duration(combPixels/pixels)
 	suspects := []recipe.Stretch{{From: p.First, To: p.Last}}
-	switch mpeg2 := t.Codec == "mpeg2video"; {
-	case mpeg2 && scan.Whole:
+	switch {
+	case t.Codec == "mpeg2video":
 		suspects = nil
 		for _, s := range t.Interlaced { // the times are those of decoding
 			suspects = append(suspects, recipe.Stretch{From: max(p.First, s.From), To: s.To + motionPictures*p.Step})
 		}
-	case marked || len(t.Interlaced) > 0:
-	case !mpeg2:
+	case !marked:
 		return false, nil
-	case p.Last-p.First > budget: // its samples have no marks, so it is enough to look for some
-		suspects = nil
-		for _, at := range glimpseTimes(t, p, int(budget/(motionPictures*p.Step))) {
-			suspects = append(suspects, recipe.Stretch{From: at, To: at + motionPictures*p.Step})
-		}
 	}
 	for _, s := range suspects {
 		if budget -= min(s.To, p.Last) - s.From; budget < 0 {

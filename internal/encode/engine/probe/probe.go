@@ -1,11 +1,10 @@
 //go:build libav
 
 // Package probe examines a source and plans its title. The same file and build always give the
-// same plan, unless a thorough probe finds something that samples miss.
+// same plan.
 package probe
 
 import (
-	"errors"
 	"math"
 	"slices"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -25,12 +23,17 @@ const overhang = 90 * time.Millisecond
 
 // Plan examines a source. The plan has no build, and of its source only the recipe. The notes say
 // what was taken and what was left out.
-func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *media.Plan, notes []string, _ error) {
-	scan, r, film, err := examine(source, false, thorough)
+func Plan(source demux.Source, sidecars []recipe.Sidecar) (plan *media.Plan, notes []string, _ error) {
+	scan, err := demux.Examine(source)
 	if err != nil {
 		return nil, nil, err
 	}
-	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan, thorough)
+	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
+	film, err := study(scan, r)
+	if err != nil {
+		return nil, nil, err
+	}
+	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -66,31 +69,6 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, thorough bool) (plan *
 	plan.Source = &media.Source{}
 	plan.Source.Recipe, err = r.Encode()
 	return plan, slices.Concat(pictureNotes(scan, plan, r, film), soundNotes, textNotes), err
-}
-
-// examine scans a source and studies its film. Where samples show damage, it starts again and reads the whole.
-// So it does if it is thorough, but then it keeps to the samples unless they have missed something, so that a
-// faultless file has one plan.
-func examine(source demux.Source, whole, thorough bool) (*demux.Scan, *recipe.Recipe, *film, error) {
-	scan, err := demux.Examine(source, whole)
-	if err != nil {
-		return nil, nil, nil, err
-	}
-	if thorough && !scan.Whole {
-		all, err := demux.Examine(source, true)
-		if err != nil {
-			return nil, nil, nil, err
-		}
-		if len(all.Container.Headers) > 0 || len(all.Picture.Holes) > 0 {
-			scan = all
-		}
-	}
-	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
-	f, err := study(scan, r)
-	if scan.CanReread() && (errors.Is(err, reel.ErrEmpty) || err == nil && len(f.broken) > 0) {
-		return examine(source, true, thorough)
-	}
-	return scan, r, f, err
 }
 
 // clock cuts a title at the given rate into parts and segments, as near their nominal length as whole frames allow.

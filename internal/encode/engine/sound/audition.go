@@ -16,19 +16,12 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-const (
-	// A file that the scan only sampled is heard at so many points, for so long at each.
-	samplePoints = 9
-	sampleLength = 2 * time.Second
-	// lasting is how long a layout must be heard in all, since damage can pass for any.
-	lasting = 500 * time.Millisecond
-)
+// lasting is how long a layout must be heard in all, since damage can pass for any.
+const lasting = 500 * time.Millisecond
 
 // audition is what an import learns by decoding a stream.
 type audition struct {
 	ear
-	whole   bool // it has decoded every packet
-	lost    bool // a sample of it has lacked sound
 	service libav.Disposition
 	primers []recipe.Primer
 	err     error // why no decoder opens
@@ -49,7 +42,7 @@ type layout struct {
 }
 
 // auditionAll hears streams in one pass, but for those whose PIDs change: a File follows only one such.
-func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track, thorough bool) (map[*demux.Track]*audition, error) {
+func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) (map[*demux.Track]*audition, error) {
 	passes := [][]*demux.Track{nil}
 	for _, t := range tracks {
 		if slices.ContainsFunc(scan.Container.Legs, func(l recipe.Leg) bool { return l.Of == t.ID }) {
@@ -60,7 +53,7 @@ func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track, th
 	}
 	all := map[*demux.Track]*audition{}
 	for _, together := range passes {
-		auditions, err := auditionTogether(files, scan, together, thorough)
+		auditions, err := auditionTogether(files, scan, together)
 		if err != nil {
 			return nil, err
 		}
@@ -71,10 +64,8 @@ func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track, th
 	return all, nil
 }
 
-// auditionTogether decodes all of some streams if the scan read all of the file, if the title is short, or if
-// samples of them show damage. So it does if it is thorough, but then it keeps to the samples unless they have
-// missed something, so that a faultless file has one plan.
-func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track, thorough bool) ([]*audition, error) {
+// auditionTogether decodes all of some streams.
+func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) ([]*audition, error) {
 	if len(tracks) == 0 {
 		return nil, nil
 	}
@@ -86,42 +77,11 @@ func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Trac
 	if err != nil {
 		return nil, err
 	}
-	begin := func(whole bool) (auditions []*audition) {
-		for _, t := range tracks {
-			auditions = append(auditions, &audition{ear: newEar(), whole: whole, metered: uncompressed(t.Codec), layouts: map[string]*layout{}})
-		}
-		return auditions
+	var auditions []*audition
+	for _, t := range tracks {
+		auditions = append(auditions, &audition{ear: newEar(), metered: uncompressed(t.Codec), layouts: map[string]*layout{}})
 	}
-	var sampled []*audition
-	if !scan.Whole && !short(scan) {
-		auditions, film := begin(false), scan.Picture
-		for i := range time.Duration(samplePoints) {
-			at := film.Start + (film.End-film.Start-sampleLength)/(samplePoints-1)*i
-			if err := listen(f, auditions, at, at+sampleLength); err != nil {
-				return nil, err
-			}
-		}
-		if !slices.ContainsFunc(auditions, func(a *audition) bool { return a.lost && len(a.heard) > 0 }) {
-			sampled = auditions
-		}
-	}
-	if sampled != nil && !thorough {
-		return sampled, nil
-	}
-	auditions := begin(true)
-	if err := listen(f, auditions, libav.Never, forever); err != nil || !slices.EqualFunc(sampled, auditions, (*audition).missesNothingOf) {
-		return auditions, err
-	}
-	return sampled, nil
-}
-
-// missesNothingOf reports whether an audition of samples makes as good a track as one of the whole stream.
-func (a *audition) missesNothingOf(whole *audition) bool {
-	if len(a.heard) == 0 || len(whole.heard) == 0 {
-		return len(a.heard) == len(whole.heard)
-	}
-	return len(whole.missed(whole.extent())) == 0 && slices.Equal(a.richest(), whole.richest()) && len(a.primers) == len(whole.primers) &&
-		slices.Equal(a.contents(), whole.contents())
+	return auditions, listen(f, auditions)
 }
 
 // contents says what each channel holds.
@@ -142,15 +102,15 @@ func (a *audition) levels() []level {
 	return all
 }
 
-// listen decodes a file's open streams from about one time to another, with new decoders.
-func listen(f *demux.File, auditions []*audition, from, to time.Duration) error {
-	if _, err := f.Seek(from); err != nil {
+// listen decodes a file's open streams from start to end.
+func listen(f *demux.File, auditions []*audition) error {
+	if err := f.Rewind(); err != nil {
 		return err
 	}
-	c := tape{File: f, limit: to}
+	c := tape{File: f, limit: forever}
 	for _, a := range auditions {
 		c.ears = append(c.ears, &a.ear)
-		defer a.rest()
+		defer a.close(a.keep)
 	}
 	for {
 		p, err := c.next()
@@ -160,11 +120,11 @@ func listen(f *demux.File, auditions []*audition, from, to time.Duration) error 
 			return err
 		}
 		a := auditions[f.Which(p.Stream)]
-		past := p.Time() > to && (a.failing == 0 || a.at > to)
-		if !past && a.err == nil {
+		if a.err == nil {
 			err = a.take(f, p)
 		}
-		if p.Free(); past || err != nil {
+		p.Free()
+		if err != nil {
 			return err
 		}
 	}
@@ -216,15 +176,6 @@ func (a *audition) keep(f *libav.Frame) {
 		a.meters = measure(a.meters, f)
 	}
 	a.layout.length += duration(int64(f.Samples()), int64(f.SampleRate()))
-}
-
-// rest ends a stretch of listening.
-func (a *audition) rest() {
-	a.close(a.keep)
-	if !a.whole {
-		a.lost = a.lost || a.missed().length() > warmUp
-		a.ear, a.turn = ear{at: libav.Never, until: libav.Never, heard: a.heard}, recipe.Primer{}
-	}
 }
 
 // richest names the channels of the layout that has most to offer, of those that last.

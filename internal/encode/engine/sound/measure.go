@@ -13,12 +13,6 @@ import (
 // the encoder's limit, which some segment of any but the plainest sound comes near.
 const maxMeasured = 8
 
-// short holds for any title that Measure may take, whose gaps must be known by then. It allows for
-// segments that are longer than usual.
-func short(scan *demux.Scan) bool {
-	return scan.Picture.End-scan.Picture.Start <= maxMeasured*media.SegmentLength*3/2
-}
-
 // Measure makes all the sound of a short title, and notes its bitrates in the recipe.
 func Measure(source demux.Source, plan *media.Plan, r *recipe.Recipe) error {
 	if plan.Segments() > maxMeasured {

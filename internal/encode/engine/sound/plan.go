@@ -44,8 +44,8 @@ type mix []*stream
 
 // Plan lists a source's tracks of sound, the default first, and says what it left out. The times are
 // those between which the default has sound.
-func Plan(scan *demux.Scan, thorough bool) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
-	streams, notes, err := usable(scan, thorough)
+func Plan(scan *demux.Scan) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
+	streams, notes, err := usable(scan)
 	if err != nil || len(streams) == 0 {
 		return nil, nil, 0, 0, notes, err
 	}
@@ -79,7 +79,7 @@ func Plan(scan *demux.Scan, thorough bool) (recipes []recipe.Sound, tracks []med
 const holdsData = "it holds data, such as Dolby E or AC-3, in place of samples"
 
 // usable tries each stream of sound. A source that has some, but none that can be used, is refused.
-func usable(scan *demux.Scan, thorough bool) (streams []*stream, notes []string, _ error) {
+func usable(scan *demux.Scan) (streams []*stream, notes []string, _ error) {
 	var causes []string
 	reject := func(t *demux.Track, cause any) {
 		notes = append(notes, fmt.Sprintf("Sound %s is left out: %v.", label.Mention(&t.Stream), cause))
@@ -89,7 +89,7 @@ func usable(scan *demux.Scan, thorough bool) (streams []*stream, notes []string,
 	for _, t := range scan.Beside {
 		switch {
 		case t.Kind != libav.Audio:
-		case t.Packets == 0 && scan.Whole:
+		case t.Packets == 0:
 			notes = append(notes, fmt.Sprintf("Sound %s is left out: it is empty.", label.Mention(&t.Stream)))
 		case t.Encrypted:
 			reject(t, "it is encrypted")
@@ -101,7 +101,7 @@ func usable(scan *demux.Scan, thorough bool) (streams []*stream, notes []string,
 	}
 	files := &demux.Files{Source: scan.Source}
 	defer files.Close()
-	auditions, err := auditionAll(files, scan, tracks, thorough)
+	auditions, err := auditionAll(files, scan, tracks)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -160,30 +160,23 @@ func newStream(t *demux.Track, service libav.Disposition) *stream {
 // learn fills in a stream's channels and its feed, and gives the gaps in it.
 func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *audition) (gaps stretches, _ error) {
 	heard := found.heard.joined(brief)
-	switch {
-	case found.err != nil:
+	if found.err != nil {
 		return nil, found.err
-	case len(heard) > 0:
-	case found.whole || found.lost:
+	}
+	if len(heard) == 0 {
 		return nil, encode.Fault("it does not decode")
-	default: // it has no packets in the samples
-		s.total = max(1, s.Channels)
-		s.names, s.contents, s.levels = make([]string, s.total), make([]content, s.total), make([]level, s.total)
-		return nil, nil
 	}
 	s.names, s.contents, s.levels, s.feed.Primers = found.richest(), found.contents(), found.levels(), found.primers
 	s.total = len(s.names)
-	if found.whole {
-		extent := found.extent()
-		gaps = found.missed(extent)
-		s.feed.Start, s.feed.End, s.feed.Gaps = extent.From, extent.To+recipe.Slack, gaps
-		for near := brief; len(s.feed.Gaps) > recipe.MaxGaps; near += near / 4 {
-			s.feed.Gaps = gaps.joined(near)
-		}
-		// Data that a parser can't make out gives no packets, so a late start or an early end may be damage too.
-		film := stretches{{From: scan.Picture.Start, To: scan.Picture.End}}
-		gaps = slices.Concat(gaps, film.without(stretches{extent}, recipe.Slack)).joined(0)
+	extent := found.extent()
+	gaps = found.missed(extent)
+	s.feed.Start, s.feed.End, s.feed.Gaps = extent.From, extent.To+recipe.Slack, gaps
+	for near := brief; len(s.feed.Gaps) > recipe.MaxGaps; near += near / 4 {
+		s.feed.Gaps = gaps.joined(near)
 	}
+	// Data that a parser can't make out gives no packets, so a late start or an early end may be damage too.
+	film := stretches{{From: scan.Picture.Start, To: scan.Picture.End}}
+	gaps = slices.Concat(gaps, film.without(stretches{extent}, recipe.Slack)).joined(0)
 
 	defer libav.Portable()()
 	from := slices.MaxFunc(heard, func(a, b recipe.Stretch) int {

@@ -90,7 +90,7 @@ func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w wind
 
 // decodeChecked is decode, but never gives silence for sound that can be had. A demuxer or a decoder that
 // starts in mid-stream may lose its way, so it tries from ever earlier points. From the start of the file it
-// does just what an import does that hears all. It gives the gaps that lay between an import's samples.
+// does just what an import does that hears all. It gives the gaps that an earlier release's import missed.
 func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound, way pass, w window) ([]*reader, stretches, error) {
 	lost := func(readers []*reader) (all stretches) {
 		for _, r := range readers {

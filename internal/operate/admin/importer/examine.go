@@ -110,8 +110,7 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	} else if old == nil && standings[0].Next != f.ID && !r.Undelete {
 		return nil
 	}
-	// A replacement must never know less of a file than the revision before it did.
-	plan, notes, err := r.Sources.Probe(source.Thoroughly(ctx, old != nil), location)
+	plan, notes, err := r.Sources.Probe(ctx, location)
 	f.plan, f.notes = &plan, notes
 	if err = cmp.Or(err, plan.CheckTracks()); err != nil || f.same == nil || r.Reencode {
 		return err

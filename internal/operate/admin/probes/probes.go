@@ -22,7 +22,7 @@ import (
 )
 
 const (
-	probePath     = "/v1/import/probe"
+	probePath     = "/v5/import/probe"
 	recognizePath = "/v2/import/recognize"
 	sidecarsPath  = "/v4/import/sidecars"
 	// A confined request has paths of its own, so that a node which would pass over its prefixes never takes it.
@@ -73,7 +73,6 @@ type probeRequest struct {
 	Location string           `cbor:"1,keyasint"`
 	Build    string           `cbor:"2,keyasint"`
 	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
-	Thorough bool             `cbor:"4,keyasint,omitempty"`
 }
 
 type probed struct {
@@ -131,7 +130,7 @@ func (p *Pool) Width() int { return 4 * p.cfg.Width * len(p.cfg.Nodes.Net.Member
 
 // Probe plans a title for this node's build.
 func (p *Pool) Probe(ctx context.Context, location string) (media.Plan, []string, error) {
-	req := probeRequest{location, p.build(ctx), source.Confinement(ctx), source.Thoroughness(ctx)}
+	req := probeRequest{location, p.build(ctx), source.Confinement(ctx)}
 	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, probePath), req, p.probeHere)
 	return found.Plan, found.Notes, err
 }
@@ -191,11 +190,11 @@ func (p *Pool) probeHere(ctx context.Context, req probeRequest) (found probed, e
 	defer done()
 	// The stamp is taken first, so that a file that changes during its probe is probed again.
 	stamp, unstamped := p.cfg.Library.Stamp(ctx, req.Location)
-	stamp += fmt.Sprint(req.Confined, req.Thorough) // which decide how much a probe sees
+	stamp += fmt.Sprint(req.Confined) // which decides how much a probe sees
 	if found, ok := p.recall(req.Location); ok && unstamped == nil && found.stamp == stamp && found.Plan.Build == req.Build {
 		return found, nil
 	}
-	found.Plan, found.Notes, err = p.cfg.Prober.Probe(source.Thoroughly(ctx, req.Thorough), req.Location)
+	found.Plan, found.Notes, err = p.cfg.Prober.Probe(ctx, req.Location)
 	// A store that would not give a file may give it next time, under the same stamp.
 	partial := slices.ContainsFunc(found.Notes, func(note string) bool { return strings.Contains(note, source.Unread) })
 	if err == nil && unstamped == nil && !partial {
