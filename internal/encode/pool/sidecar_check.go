@@ -8,6 +8,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/wire"
@@ -21,6 +22,9 @@ func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed 
 	files := sidecarsOf(&title.Plan)
 	if probed != nil {
 		now := sidecarsOf(probed)
+		if len(files) > 0 && !files[0].partsForced { // a newer recipe makes one more track of the very same file
+			now = slices.DeleteFunc(now, func(f sidecarTrack) bool { return f.Part == cue.ForcedPart })
+		}
 		// Another video in the folder keeps a probe from a file that is named for no film, but the title still has it.
 		named := slices.DeleteFunc(slices.Clone(files), func(f sidecarTrack) bool { return !source.NamedFor(title.Plan.Source.Location, f.Sidecar) })
 		if !within(now, files) || !within(named, now) {
@@ -69,6 +73,8 @@ type sidecarTrack struct {
 	rendition media.Rendition
 	language  string
 	declared  bool // the language can change while the name stays
+	// partsForced says that its recipe gives a file's forced cues a track of their own.
+	partsForced bool
 }
 
 func (t sidecarTrack) sameFile(other sidecarTrack) bool {
@@ -83,7 +89,7 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 	for _, listed := range plan.Tracks() {
 		t, _ := trackIn(plan, r, listed.Rendition) // the plan has it
 		if text, ok := t.(subtitles); ok && text.Sidecar != "" {
-			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition, listed.Language, r.Rules().Declared})
+			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition, listed.Language, r.Rules().Declared, r.Rules().Cues >= recipe.ComposedCues})
 		}
 	}
 	return tracks

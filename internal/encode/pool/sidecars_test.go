@@ -97,8 +97,8 @@ func TestTimecodesOfSidecars(t *testing.T) {
 	hours := func(n string) string { return strings.ReplaceAll(scenarist, "\n00:", "\n"+n+":") }
 	plan, notes, err := e.Probe(t.Context(), beside(t, map[string]string{".en.scc": scenarist, ".fr.scc": hours("01"), ".it.scc": hours("02")}))
 	require.NoError(t, err)
-	for track := range 2 { // it drops no frames, and shows at the sixth pair of its line
-		requireCues(t, e, &plan, track, []cue.Cue{{Start: 1168 * time.Millisecond, End: 9009 * time.Millisecond, Payload: "Hi"}})
+	for track := range 2 { // it counts the film's 25 frames a second, and shows at the sixth pair of its line
+		requireCues(t, e, &plan, track, []cue.Cue{{Start: 1200 * time.Millisecond, End: 9 * time.Second, Payload: "Hi"}})
 	}
 	assert.Contains(t, notes, `Subtitle file "*.fr.scc" is taken to count from a timecode of 01:00:00:00.`)
 	assert.Contains(t, notes, `Subtitle file "*.it.scc" shows nothing in the first 13s: its times must count from the title's start.`)
@@ -111,17 +111,17 @@ func TestSidecarsFollowTheirMastersTimecode(t *testing.T) {
 		".de.ttml": `<tt xmlns:ttp="p" ttp:timeBase="smpte" ttp:frameRate="25"><body><p begin="10:00:00:00" end="10:00:01:05">Hi</p></body></tt>`,
 		".en.srt":  "1\n00:00:02,000 --> 00:00:03,200\nHi\n",
 		".fr.srt":  "1\n10:00:00,000 --> 10:00:01,200\nHi\n",
-		".it.stl":  "850STL25.01" + strings.Repeat("\x8f", 1141),
+		".it.stl":  fmt.Sprintf("%-1024s", "850STL25.01100") + "\x00\x00\x00\xff\x00\x0a\x00\x00\x00\x0a\x00\x01\x05\x16\x02\x00Hi" + strings.Repeat("\x8f", 110),
 	} {
 		require.NoError(t, os.WriteFile(strings.TrimSuffix(film, ".mxf")+suffix, []byte(text), 0o600))
 	}
 	e := newEncoder(t)
 	plan, notes, err := e.Probe(t.Context(), film)
 	require.NoError(t, err)
-	for track := range 3 {
+	for track := range 4 {
 		requireCues(t, e, &plan, track, []cue.Cue{{Start: 2 * time.Second, End: 3200 * time.Millisecond, Payload: "Hi"}})
 	}
-	assert.Contains(t, notes, `Subtitle file "*.it.stl" is left out: it is EBU STL, which wick does not read: convert it to TTML or SRT.`)
+	assert.Contains(t, notes, `Subtitle file "*.it.stl" is taken to count from the source's timecode, 09:59:58:00.`)
 }
 
 func TestASmallTimecodeShiftsNoSidecarThatFitsFromZero(t *testing.T) {

@@ -18,7 +18,7 @@ var rules = [Version + 1]Rules{
 	5: {
 		Decoding: Wary,
 
-		Cues:     TimedCues,
+		Cues:     ComposedCues,
 		Declared: true,
 
 		Ending: Flush,
@@ -47,6 +47,9 @@ const (
 	NearbyCues Cues = iota // a stream's are looked for near their pictures
 	ListedCues             // the recipe leads to them
 	TimedCues              // as ListedCues, and each pair of bytes in SCC takes a frame
+	// ComposedCues is as TimedCues, but follows the specification of TTML, finds the rate of SCC, keeps a repeated
+	// sign in captions, reads EBU STL, and gives forced cues a track.
+	ComposedCues
 )
 
 // Ending says how long the last frame of sound lasts.

@@ -20,19 +20,23 @@ type Subtitles struct {
 
 	// Format is that of a stream's packets.
 	Format string `cbor:"5,keyasint,omitempty"`
-	// Part tells the track from others in its stream or file: it is a channel of captions, or a class of SAMI.
+	// Part tells the track from others in its stream or file: it is a channel of captions, a class of SAMI,
+	// or the cues that are forced.
 	Part string `cbor:"6,keyasint,omitempty"`
 	// Runs lead to every cue of a stream that its container's index does not.
 	Runs Runs `cbor:"7,keyasint,omitempty"`
 	// Final is the time of a stream's last packet, which no other ends.
 	Final time.Duration `cbor:"8,keyasint,omitempty"`
-	// FrameRate is the source's, for a file that counts time in frames.
+	// FrameRate is the source's, for subtitles that count time in frames.
 	FrameRate float64 `cbor:"9,keyasint,omitempty"`
 	// Trimmed says that an MP4's edit list only cuts off the stream's ends. libavformat is then told to just shift
 	// its times. Otherwise it moves the cut to the end of a cue, and all later cues with it.
 	Trimmed bool `cbor:"10,keyasint,omitempty"`
 	// Offset is the time in a sidecar at which the title starts.
 	Offset time.Duration `cbor:"11,keyasint,omitempty"`
+	// Width and Height are the source's, for TTML that places its text by pixels.
+	Width  int `cbor:"40,keyasint,omitempty"`
+	Height int `cbor:"41,keyasint,omitempty"`
 }
 
 // Run says that some cues show between two times, and where they lie in the file. A packet's place is the

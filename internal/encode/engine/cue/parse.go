@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"golang.org/x/text/encoding/unicode"
@@ -20,6 +21,19 @@ type Track struct {
 	Pace float64
 	// Unread lists the lines whose times can't be read, and whose cues are therefore missing.
 	Unread []int
+	// Origin is the time at which the file says that the programme starts, or 0.
+	Origin time.Duration
+	// Notes tell an operator what was assumed or left out. Each continues a sentence that starts with the file's name.
+	Notes []string
+}
+
+// ForcedPart is the Part of a track that repeats those cues of a file that are marked as forced.
+const ForcedPart = "forced"
+
+// Film is what a file of subtitles may leave to the video that it is for. A field is 0 if it is unknown.
+type Film struct {
+	FrameRate     float64
+	Width, Height int
 }
 
 var (
@@ -39,19 +53,30 @@ func Text(data []byte) (string, error) {
 
 func isASS(text string) bool { return strings.HasPrefix(text, "[") && assEvents.MatchString(text) }
 
+// rootOf gives the name of the first element of SAMI or TTML, or "" for a file of another kind.
+func rootOf(text string) string {
+	if !strings.HasPrefix(text, "<") {
+		return ""
+	}
+	markup := root.FindStringSubmatch(text)
+	if markup == nil {
+		return ""
+	}
+	return strings.ToLower(markup[1])
+}
+
+// IsTTML reports whether a file's content is TTML.
+func IsTTML(text string) bool { return strings.HasSuffix(rootOf(text), "tt") }
+
 // Parse reads a file of SRT, WebVTT, ASS, SSA, SAMI or TTML. Its content says which. A file of any other
 // kind has no tracks.
 func Parse(text string) (tracks []Track, err error) {
-	var markup []string
-	if strings.HasPrefix(text, "<") {
-		markup = root.FindStringSubmatch(text)
-	}
 	tracks = make([]Track, 1)
 	switch {
-	case markup != nil && strings.EqualFold(markup[1], "sami"):
+	case rootOf(text) == "sami":
 		tracks = parseSAMI(text)
-	case markup != nil:
-		tracks[0], err = ParseTTML(text)
+	case IsTTML(text):
+		tracks[0], err = ParseTTML4(text)
 	case isASS(strings.TrimSpace(assComments.ReplaceAllString(text, ""))):
 		tracks[0].Cues, err = parseASS(text)
 	default:

@@ -93,12 +93,16 @@ func (w *writer) cue() Cue {
 	w.hidden = false
 	w.setReading(false)
 	w.close()
-	c := Cue{Payload: w.out.String()}
-	if w.place >= 1 && w.place <= 9 {
-		row, column := [...]string{"", "line:50%", "line:0"}, [...]string{" align:left", "", " align:right"}
-		c.Settings = strings.TrimSpace(row[(w.place-1)/3] + column[(w.place-1)%3])
+	return Cue{Settings: settingsAt(w.place), Payload: w.out.String()}
+}
+
+// settingsAt gives WebVTT's settings for a place, which is numbered as on a keypad.
+func settingsAt(place int) string {
+	if place < 1 || place > 9 {
+		return ""
 	}
-	return c
+	row, column := [...]string{"", "line:50%", "line:0"}, [...]string{" align:left", "", " align:right"}
+	return strings.TrimSpace(row[(place-1)/3] + column[(place-1)%3])
 }
 
 // scan passes each match of markup in s, with its groups, to tag, and what lies between to text.

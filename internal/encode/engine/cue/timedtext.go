@@ -37,6 +37,20 @@ func TimedText(sample []byte) Cue {
 	return w.cue()
 }
 
+// IsForcedTimedText reports whether a sample of MP4's timed text has Apple's box that marks it as forced.
+func IsForcedTimedText(sample []byte) bool {
+	if len(sample) < 2 {
+		return false
+	}
+	end := min(len(sample), 2+int(binary.BigEndian.Uint16(sample)))
+	for name := range boxesIn(sample[end:]) {
+		if name == "frcd" {
+			return true
+		}
+	}
+	return false
+}
+
 // Boxed reads a sample of WebVTT in MP4, which has a box for each cue that shows.
 func Boxed(sample []byte) (cues []Cue) {
 	for name, body := range boxesIn(sample) {

@@ -36,6 +36,7 @@ type pair struct {
 	at            time.Duration
 	first, last   int64 // the places of the packets that it needs
 	field, hi, lo byte  // without their parity
+	afterPadding  bool  // in its own packet
 }
 
 func (p pair) command() byte {
@@ -50,7 +51,9 @@ type captions struct {
 	inPicture bool
 	pairs     []pair
 	held      []pair // of a picture whose time is not yet known
-	others    bool   // there are captions of another kind
+	// repeatWithin is how soon a sign must follow itself to be only a repeat. If it is 0, any that follows itself is.
+	repeatWithin time.Duration
+	others       bool // there are captions of another kind
 }
 
 func (d *captions) add(p *libav.Packet, place int64) {
@@ -72,14 +75,20 @@ func (d *captions) add(p *libav.Packet, place int64) {
 	if p.PTS == libav.Never {
 		pairs = &d.held
 	}
+	var padded [2]bool // by field
 	for t := range slices.Chunk(triplets[:len(triplets)/3*3], 3) {
 		const valid, digital = 4, 2
 		switch hi, lo := t[1]&0x7f, t[2]&0x7f; {
-		case t[0]&valid == 0 || hi|lo == 0:
+		case t[0]&valid == 0:
+		case hi|lo == 0:
+			if t[0]&digital == 0 {
+				padded[t[0]&1] = true
+			}
 		case t[0]&digital != 0:
 			d.others = true
 		case t[1] == withParity(hi) && t[2] == withParity(lo):
-			*pairs = append(*pairs, pair{p.Time(), place, place, t[0] & 1, hi, lo})
+			*pairs = append(*pairs, pair{p.Time(), place, place, t[0] & 1, hi, lo, padded[t[0]&1]})
+			padded[t[0]&1] = false
 		}
 	}
 }
@@ -116,6 +125,34 @@ func (d *captions) channel(part string) (pairs []pair) {
 	return pairs
 }
 
+// The idle code means nothing. It keeps the code after it from passing for a repeat of the one before.
+const idleHi, idleLo = 0x17, 0x2d
+
+// repeatWindow is how soon after a code its repeat comes: in the next frame, at a rate of 30 at most.
+func repeatWindow(frameRate float64) time.Duration {
+	const frames = 1.5
+	return time.Duration(frames * float64(time.Second) / min(max(frameRate, 1), 30))
+}
+
+// keepMeantSigns makes a sign such as ♪ show as often as it is meant to. A code may be sent twice for safety, so
+// a decoder ignores one repeat, in the very next frame. FFmpeg ignores any number, however late.
+func keepMeantSigns(pairs []pair, within time.Duration) (kept []pair) {
+	wasRepeat := false
+	for i, p := range pairs {
+		isSign := p.hi == 0x11 && p.lo >= 0x30 && p.lo <= 0x3f
+		followsItself := isSign && i > 0 && p.hi == pairs[i-1].hi && p.lo == pairs[i-1].lo
+		isRepeat := followsItself && !wasRepeat && !p.afterPadding && p.at-pairs[i-1].at <= within
+		if followsItself && !isRepeat {
+			idle := p
+			idle.hi, idle.lo = idleHi, idleLo
+			kept = append(kept, idle)
+		}
+		kept = append(kept, p)
+		wasRepeat = isRepeat
+	}
+	return kept
+}
+
 // screen is what shows from one pair on. To draw it takes the pairs from needs to there.
 type screen struct {
 	cue.Cue
@@ -124,6 +161,9 @@ type screen struct {
 
 func (d *captions) cues(part string, _ bool, take func(found)) error {
 	pairs := d.channel(part)
+	if d.repeatWithin > 0 {
+		pairs = keepMeantSigns(pairs, d.repeatWithin)
+	}
 	screens, err := draw(pairs)
 	for i, s := range screens {
 		s.End = s.Start + timeout
@@ -152,7 +192,7 @@ func draw(pairs []pair) (screens []screen, _ error) {
 	defer decoder.Close()
 	send := func(hi, lo byte) (string, bool) { return decoder.Decode([]byte{0xfc, withParity(hi), withParity(lo)}) }
 	send(0x14, load) // or else what is loaded would show at once
-	send(0x17, 0x2d) // which means nothing, but keeps the next command from passing for a repeat
+	send(idleHi, idleLo)
 
 	const mostRows, mostPairs = 5, 4096 // that a screen goes back to
 	loading, rows := -1, []int(nil)     // the pairs at which the hidden caption and the rows that show were begun

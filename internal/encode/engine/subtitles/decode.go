@@ -5,12 +5,14 @@ package subtitles
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 	"unicode/utf8"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/engine/ttml"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -21,16 +23,16 @@ const (
 	ass            = "ass"
 	timedText      = "mov_text"
 	boxedWebVTT    = "wvtt"
-	ttml           = "ttml"
+	timedXML       = "ttml"
 	closedCaptions = "eia_608"
 	inPicture      = "a53" // closed captions in the packets of video
 )
 
 // formatOf is empty for a stream that is not of a known kind of text.
 func formatOf(s *libav.Stream) string {
-	return cmp.Or(map[string]string{"stpp": ttml, "dfxp": ttml, "wvtt": boxedWebVTT}[s.Tag], map[string]string{
+	return cmp.Or(map[string]string{"stpp": timedXML, "dfxp": timedXML, "wvtt": boxedWebVTT}[s.Tag], map[string]string{
 		subRip: subRip, "srt": subRip, "text": subRip, webVTT: webVTT, ass: ass, "ssa": ass,
-		timedText: timedText, ttml: ttml, closedCaptions: closedCaptions,
+		timedText: timedText, timedXML: timedXML, closedCaptions: closedCaptions,
 	}[s.Codec])
 }
 
@@ -58,24 +60,38 @@ type decoder interface {
 	cues(part string, ended bool, take func(found)) error
 }
 
-func newDecoder(format string, s libav.Stream) decoder {
-	switch format {
+func newDecoder(track *recipe.Subtitles, rule recipe.Cues, s libav.Stream) decoder {
+	switch track.Format {
 	case closedCaptions, inPicture:
-		return &captions{inPicture: format == inPicture}
+		d := &captions{inPicture: track.Format == inPicture}
+		if rule >= recipe.ComposedCues {
+			d.repeatWithin = repeatWindow(track.FrameRate)
+		}
+		return d
 	case ass:
-		return &texts{format: format, script: cue.ScriptIn(string(s.Extradata))}
+		return &texts{format: ass, script: cue.ScriptIn(string(s.Extradata))}
 	}
-	return &texts{format: format}
+	return &texts{format: track.Format, film: filmOf(track), rule: rule}
+}
+
+// mayMarkForced reports whether some of a stream's cues may be marked as forced.
+func mayMarkForced(format string, s *libav.Stream) bool {
+	const someForced = 0x40 // in the first byte of timed text's flags
+	saysSo := format == timedText && len(s.Extradata) > 0 && s.Extradata[0]&someForced != 0
+	return saysSo || format == timedXML
 }
 
 // texts decodes the formats whose packets each hold whole cues.
 type texts struct {
 	format string
 	script *cue.Script
+	film   cue.Film
+	rule   recipe.Cues
 
 	events  []cue.Event
 	places  [][2]int64
-	open    int // how many of the last events show until the next packet
+	partOf  []string // each event
+	open    int      // how many of the last events show until the next packet
 	bytes   int
 	garbled bool // some text is not UTF-8
 	err     error
@@ -93,13 +109,21 @@ func (d *texts) add(p *libav.Packet, place int64) {
 	if p.Duration == 0 && d.format != ass { // as with the last sample of each fragment of an MP4
 		end = unknown
 	}
-	for _, e := range d.decode(p) {
-		if d.format != ttml { // whose cues have times of their own, within those of their packet
+	whole, forced := d.decode(p)
+	d.keep("", whole, start, end, place)
+	d.keep(cue.ForcedPart, forced, start, end, place)
+}
+
+// keep adds the events of a packet that lasts from start to end.
+func (d *texts) keep(part string, events []cue.Event, start, end time.Duration, place int64) {
+	for _, e := range events {
+		if d.format != timedXML { // whose cues have times of their own, within those of their packet
 			e.Start, e.End = start, end
 		}
 		if e.Start, e.End = max(e.Start, start), min(e.End, end); e.Payload != "" && e.End > e.Start {
 			const overhead = 200
 			d.events, d.places, d.bytes = append(d.events, e), append(d.places, [2]int64{place, place}), d.bytes+overhead+len(e.Payload)
+			d.partOf = append(d.partOf, part)
 			if end == unknown {
 				d.open++
 			}
@@ -109,7 +133,8 @@ func (d *texts) add(p *libav.Packet, place int64) {
 
 const unknown = time.Duration(1<<63 - 1)
 
-func (d *texts) decode(p *libav.Packet) (events []cue.Event) {
+// decode gives all of a packet's events, and those that are marked as forced.
+func (d *texts) decode(p *libav.Packet) (events, forced []cue.Event) {
 	data := p.Data()
 	text, _, _ := strings.Cut(string(data), "\x00") // Matroska lets a zero end a text
 	var cues []cue.Cue
@@ -123,27 +148,56 @@ func (d *texts) decode(p *libav.Packet) (events []cue.Event) {
 		cues = []cue.Cue{cue.WebVTT(text, settings)}
 	case timedText:
 		cues = []cue.Cue{cue.TimedText(data)}
+		if d.rule >= recipe.ComposedCues && cue.IsForcedTimedText(data) {
+			forced = eventsOf(cues)
+		}
 	case boxedWebVTT:
 		cues = cue.Boxed(data)
-	case ttml:
+	case timedXML:
 		if len(data) > maxPacket {
 			d.err = fmt.Errorf("it has a document of more than %d MiB", maxPacket>>20)
 			break
 		}
-		document, err := cue.ParseTTML(string(data))
-		cues, d.err = document.Cues, cmp.Or(d.err, err)
+		tracks, err := d.parseTTML(data)
+		d.err = cmp.Or(d.err, err)
+		for _, t := range tracks {
+			if t.Part == cue.ForcedPart {
+				forced = eventsOf(t.Cues)
+			} else {
+				cues = t.Cues
+			}
+		}
 	}
-	for _, c := range cues {
-		events = append(events, cue.Event{Cue: c})
-	}
+	events = append(events, eventsOf(cues)...)
 	for _, e := range events {
 		d.garbled = d.garbled || strings.ContainsRune(e.Payload, utf8.RuneError)
+	}
+	return events, forced
+}
+
+func (d *texts) parseTTML(document []byte) ([]cue.Track, error) {
+	if d.rule < recipe.ComposedCues {
+		track, err := cue.ParseTTML4(string(document))
+		return []cue.Track{track}, err
+	}
+	return ttml.Parse(string(ttml.InUTF8(document)), d.film)
+}
+
+func eventsOf(cues []cue.Cue) (events []cue.Event) {
+	for _, c := range cues {
+		events = append(events, cue.Event{Cue: c})
 	}
 	return events
 }
 
-func (d *texts) size() int       { return d.bytes }
-func (d *texts) parts() []string { return []string{""} }
+func (d *texts) size() int { return d.bytes }
+
+func (d *texts) parts() []string {
+	if slices.Contains(d.partOf, cue.ForcedPart) {
+		return []string{"", cue.ForcedPart}
+	}
+	return []string{""}
+}
 
 // gap says that the next packet is not the one that follows the last.
 func (d *texts) gap(ended bool) {
@@ -156,7 +210,7 @@ func (d *texts) gap(ended bool) {
 	}
 }
 
-func (d *texts) cues(_ string, ended bool, take func(found)) error {
+func (d *texts) cues(part string, ended bool, take func(found)) error {
 	if d.gap(ended); d.format == ass {
 		return d.script.Arrange(d.events, func(members []int, cues []cue.Cue) {
 			f := found{cues, d.places[members[0]][0], d.places[members[0]][1]}
@@ -167,7 +221,7 @@ func (d *texts) cues(_ string, ended bool, take func(found)) error {
 		})
 	}
 	for i, e := range d.events {
-		if e.End > e.Start {
+		if e.End > e.Start && d.partOf[i] == part {
 			take(found{[]cue.Cue{e.Cue}, d.places[i][0], d.places[i][1]})
 		}
 	}

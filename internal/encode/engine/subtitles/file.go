@@ -11,32 +11,55 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/engine/stl"
+	"github.com/wick-cluster/wick/internal/encode/engine/ttml"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-var errNoCues = errors.New("it has no cues of SRT, WebVTT, ASS, SAMI, TTML, SCC, MicroDVD or SubViewer")
+var errNoCues = errors.New("it has no cues of SRT, WebVTT, ASS, SAMI, TTML, EBU STL, SCC, MicroDVD or SubViewer")
+
+// filmOf gives what a track's recipe knows of the video.
+func filmOf(track *recipe.Subtitles) cue.Film {
+	return cue.Film{FrameRate: track.FrameRate, Width: track.Width, Height: track.Height}
+}
 
 // parse reads a file of subtitles, which gives at least one track or an error.
-func parse(data []byte, frameRate float64, rule recipe.Cues) ([]cue.Track, error) {
-	if len(data) >= 1024 && string(data[3:6]) == "STL" && data[8] == '.' {
-		return nil, errors.New("it is EBU STL, which wick does not read: convert it to TTML or SRT")
+func parse(data []byte, film cue.Film, rule recipe.Cues) ([]cue.Track, error) {
+	tracks, err := parseAny(data, film, rule)
+	if err == nil && len(tracks) == 0 {
+		err = errNoCues
+	}
+	return tracks, err
+}
+
+// parseAny tells a file's format by its content.
+func parseAny(data []byte, film cue.Film, rule recipe.Cues) ([]cue.Track, error) {
+	composes := rule >= recipe.ComposedCues
+	if composes && stl.Is(data) {
+		track, err := stl.Parse(data, film)
+		if len(track.Cues) == 0 {
+			return nil, err
+		}
+		return []cue.Track{track}, err
+	}
+	if composes {
+		data = ttml.InUTF8(data)
 	}
 	text, err := cue.Text(data)
 	if err != nil {
 		return nil, err
 	}
+	if composes && cue.IsTTML(text) {
+		return ttml.Parse(text, film)
+	}
 	tracks, err := cue.Parse(text)
-	switch {
-	case err != nil || len(tracks) > 0:
-	case rule == recipe.TimedCues && strings.HasPrefix(text, "Scenarist_SCC"):
-		tracks, err = channels(scenarist(text))
-	default:
-		tracks, err = demuxed(text, frameRate)
+	if err != nil || len(tracks) > 0 {
+		return tracks, err
 	}
-	if err == nil && len(tracks) == 0 {
-		err = errNoCues
+	if rule >= recipe.TimedCues && strings.HasPrefix(text, "Scenarist_SCC") {
+		return scenarist(text, film, rule)
 	}
-	return tracks, err
+	return demuxed(text, film.FrameRate)
 }
 
 // nonDrop is a file of SCC whose timecode counts 30 frames to the second, of the 29.97 that there are.

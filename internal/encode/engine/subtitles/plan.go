@@ -29,6 +29,7 @@ type candidate struct {
 	flaws          []string // what the track lacks
 	recipe         recipe.Subtitles
 	track          media.Track
+	sum            uint64 // of its cues
 
 	stream *libav.Stream
 	runs   []recipe.Run
@@ -36,7 +37,7 @@ type candidate struct {
 
 // Plan lists a source's tracks of subtitles, and says what it left out.
 func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
-	candidates, err := embedded(scan)
+	candidates, err := embedded(scan, rule)
 	if err != nil {
 		return nil, nil, nil, err
 	}
@@ -45,7 +46,7 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipe
 	}
 	var runs [][]recipe.Run
 	hasDefault := false
-	for _, c := range candidates {
+	for _, c := range settleForced(candidates) {
 		if c.cause == "" && len(tracks) == media.MaxTracks {
 			c.cause = fmt.Sprintf("a title has at most %d tracks of subtitles", media.MaxTracks)
 		}
@@ -55,9 +56,6 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipe
 		}
 		for _, flaw := range c.flaws {
 			notes = append(notes, fmt.Sprintf("Subtitle %s %s.", c.mention, flaw))
-		}
-		if c.stream != nil {
-			c.track = trackOf(c.stream, &c.recipe)
 		}
 		c.track.Rendition, c.track.Price = media.Subtitles.Track(len(tracks)), price
 		c.track.Default, hasDefault = c.track.Default && !hasDefault, hasDefault || c.track.Default
@@ -71,7 +69,7 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipe
 }
 
 // embedded lists what the source itself has, in the order of its streams. Captions in the picture come last.
-func embedded(scan *demux.Scan) (candidates []candidate, _ error) {
+func embedded(scan *demux.Scan, rule recipe.Cues) (candidates []candidate, _ error) {
 	var unread []candidate
 	for _, t := range scan.Beside {
 		c := candidate{mention: label.Mention(&t.Stream), stream: &t.Stream, recipe: recipe.Subtitles{Stream: demux.Name(t.Stream), Format: formatOf(&t.Stream)}}
@@ -106,12 +104,15 @@ func embedded(scan *demux.Scan) (candidates []candidate, _ error) {
 			unread = append(unread, c)
 		}
 	}
+	for i := range unread {
+		describeFilm(&unread[i].recipe, scan, rule)
+	}
 	together := len(unread)
 	if demux.SeeksByAnyStream(&scan.Container) { // each is its own guide
 		together = 1
 	}
 	for some := range slices.Chunk(unread, max(1, together)) {
-		surveyed, err := survey(scan, some)
+		surveyed, err := survey(scan, some, rule)
 		if err != nil {
 			return nil, err
 		}
@@ -121,9 +122,19 @@ func embedded(scan *demux.Scan) (candidates []candidate, _ error) {
 	return candidates, nil
 }
 
+// describeFilm notes in a track's recipe what its subtitles may leave to the video.
+func describeFilm(track *recipe.Subtitles, scan *demux.Scan, rule recipe.Cues) {
+	if track.Sidecar != "" || rule >= recipe.ComposedCues {
+		track.FrameRate = scan.Picture.FrameRate.Value()
+	}
+	if rule >= recipe.ComposedCues {
+		track.Width, track.Height = scan.Picture.Width, scan.Picture.Height
+	}
+}
+
 // trackOf labels a stream's track. A stream's language is that of its first channel of captions.
 func trackOf(s *libav.Stream, r *recipe.Subtitles) media.Track {
-	if r.Part == "" {
+	if r.Part == "" || r.Part == cue.ForcedPart {
 		return label.Of(s, media.Subtitles)
 	}
 	t, language := media.Track{Role: media.Captions}, s.Metadata["language"]
@@ -140,20 +151,28 @@ var numbered = regexp.MustCompile(`^\W*\d`)
 
 // beside gives the tracks of a file.
 func beside(s recipe.Sidecar, scan *demux.Scan, rule recipe.Cues) (candidates []candidate) {
-	mention, frameRate := "file "+s.String(), scan.Picture.FrameRate.Value()
+	mention := "file " + s.String()
 	named := label.Named(s.Remark)
 	// A number may be that of a sequel or an episode.
 	if s.Doubtful && (named.Name != "" || named == media.Track{} || numbered.MatchString(s.Remark)) {
 		return []candidate{{mention: mention, cause: "it may be another film's: give it this one's name, and then a dot and its language"}}
 	}
-	tracks, err := parse(s.Text, frameRate, rule)
+	file := recipe.Subtitles{Sidecar: s.Name}
+	describeFilm(&file, scan, rule)
+	tracks, err := parse(s.Text, filmOf(&file), rule)
 	if err != nil {
 		return []candidate{{mention: mention, cause: err.Error()}}
 	}
+	hasSeveral := len(tracks) > 1 && tracks[1].Part != cue.ForcedPart
+	var offset time.Duration
 	for _, t := range tracks {
-		offset, note := offsetOf(t, scan, named.Forced)
-		c := candidate{mention: mention, flaws: append(note, crowded(shifted(t.Cues, offset))...)}
-		c.recipe = recipe.Subtitles{Sidecar: s.Name, Sum: sum(t.Cues), Part: t.Part, FrameRate: frameRate, Offset: offset}
+		var note []string
+		if t.Part != cue.ForcedPart { // which keeps the offset of the whole track before it
+			offset, note = offsetOf(t, scan, named.Forced)
+		}
+		cues := shifted(t.Cues, offset)
+		c := candidate{mention: mention, recipe: file, sum: sum(cues), flaws: slices.Concat(t.Notes, note, crowded(cues))}
+		c.recipe.Sum, c.recipe.Part, c.recipe.Offset = sum(t.Cues), t.Part, offset
 		if len(t.Unread) > 0 {
 			fault := fmt.Sprintf("the times on line %d are not like 00:01:02,500 --> 00:01:04,000", t.Unread[0])
 			if c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault)); len(t.Cues) == 0 {
@@ -167,7 +186,7 @@ func beside(s recipe.Sidecar, scan *demux.Scan, rule recipe.Cues) (candidates []
 			c.track.Role = media.Captions
 		}
 		// Programs write a language into a file without asking, so its name knows better, unless it has several.
-		if len(tracks) > 1 && t.Language != "" {
+		if hasSeveral && t.Language != "" {
 			c.track.Language = ""
 		}
 		label.Complete(&c.track, media.Subtitles, cmp.Or(c.track.Language, t.Language), named.Name)

@@ -58,7 +58,7 @@ func walk(f *demux.File, take func(p *libav.Packet, stream int, place int64) boo
 }
 
 // read gives at least the cues of a stream that show between two times.
-func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, from, to time.Duration) (cues []cue.Cue, _ error) {
+func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, rule recipe.Cues, from, to time.Duration) (cues []cue.Cue, _ error) {
 	streams := slices.Compact([]recipe.Stream{guideOf(c, track), track.Stream})
 	f, err := files.Open(openedFor(c, track), streams...)
 	if err != nil {
@@ -73,7 +73,7 @@ func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, from
 			return r.From >= wanted.To || r.To <= wanted.From
 		})
 	}
-	r := reader{file: f, track: track, own: len(streams) - 1, inOrder: inOrder(c, track)}
+	r := reader{file: f, track: track, rule: rule, own: len(streams) - 1, inOrder: inOrder(c, track)}
 	stateful := track.Format == closedCaptions || track.Format == inPicture
 	runs = stretches(runs, stateful)
 	for _, run := range runs {
@@ -121,6 +121,7 @@ func stretches(runs []recipe.Run, all bool) (joined []recipe.Run) {
 type reader struct {
 	file    *demux.File
 	track   *recipe.Subtitles
+	rule    recipe.Cues
 	own     int  // the track's number among the file's streams
 	inOrder bool // the packet that a seek lands on is needed too
 
@@ -140,7 +141,7 @@ func (r *reader) read(run recipe.Run) error {
 			}
 			if stream == r.own && early && !late && (r.inOrder || place >= run.First) {
 				if r.decoder == nil {
-					r.decoder = newDecoder(r.track.Format, r.file.Stream(p.Stream))
+					r.decoder = newDecoder(r.track, r.rule, r.file.Stream(p.Stream))
 				}
 				r.decoder.add(p, place)
 				r.ended = p.Time() == r.track.Final

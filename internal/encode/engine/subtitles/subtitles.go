@@ -40,7 +40,7 @@ func Encode(files *demux.Files, r *recipe.Recipe, job *wire.Job) (segment []byte
 	if r.Rules().Cues == recipe.NearbyCues {
 		cues, err = read2(files, &r.Container, track, r.Origin+from-track.Longest, r.Origin+to)
 	} else {
-		cues, err = read(files, &r.Container, track, r.Origin+from, r.Origin+to)
+		cues, err = read(files, &r.Container, track, r.Rules().Cues, r.Origin+from, r.Origin+to)
 	}
 	for i := range cues {
 		cues[i].Start, cues[i].End = cues[i].Start-r.Origin, cues[i].End-r.Origin
@@ -67,7 +67,7 @@ func sidecarCues(rule recipe.Cues, track *recipe.Subtitles, data []byte) []cue.C
 		cues, _ := cue.Parse2(data)
 		return cues
 	}
-	tracks, _ := parse(data, track.FrameRate, rule)
+	tracks, _ := parse(data, filmOf(track), rule)
 	if i := slices.IndexFunc(tracks, func(t cue.Track) bool { return t.Part == track.Part }); i >= 0 {
 		return tracks[i].Cues
 	}

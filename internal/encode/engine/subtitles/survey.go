@@ -17,11 +17,11 @@ const maxHeld = 128 << 20
 
 // survey reads through the streams of some candidates, which have one guide. It gives a candidate for each
 // track that they turn out to have.
-func survey(scan *demux.Scan, candidates []candidate) (surveyed []candidate, _ error) {
+func survey(scan *demux.Scan, candidates []candidate, rule recipe.Cues) (surveyed []candidate, _ error) {
 	streams := []recipe.Stream{guideOf(&scan.Container, &candidates[0].recipe)}
 	decoders := make([]decoder, len(candidates))
 	for i, c := range candidates {
-		streams, decoders[i] = append(streams, c.recipe.Stream), newDecoder(c.recipe.Format, *c.stream)
+		streams, decoders[i] = append(streams, c.recipe.Stream), newDecoder(&c.recipe, rule, *c.stream)
 	}
 	f, err := demux.Open(scan.Source, openedFor(&scan.Container, &candidates[0].recipe), streams...)
 	if err != nil {
@@ -44,8 +44,9 @@ func survey(scan *demux.Scan, candidates []candidate) (surveyed []candidate, _ e
 		if held > maxHeld {
 			held -= dropLargest(decoders)
 		}
-		// Where the index finds the cues, it is enough to see that there are some.
-		return !inOrder(&scan.Container, &candidates[i].recipe) || held == 0
+		// Where the index finds the cues, it is enough to see that there are some, unless any may be forced.
+		c := &candidates[i]
+		return !inOrder(&scan.Container, &c.recipe) || held == 0 || mayMarkForced(c.recipe.Format, c.stream)
 	})
 	for i, c := range candidates {
 		if decoders[i] == nil {
@@ -83,7 +84,8 @@ func tracksOf(scan *demux.Scan, whole candidate, d decoder, listed []recipe.Run)
 		if c.runs = unlisted(c.runs, listed); inOrder(&scan.Container, &c.recipe) {
 			c.runs, c.recipe.Final = nil, libav.Never
 		}
-		c.recipe.Part, c.flaws = part, crowded(cues)
+		c.recipe.Part, c.flaws, c.sum = part, crowded(cues), sum(cues)
+		c.track = trackOf(c.stream, &c.recipe)
 		if text, ok := d.(*texts); ok && text.garbled {
 			c.flaws = append(c.flaws, "has text that is not UTF-8, which shows as \uFFFD")
 		}

@@ -49,8 +49,9 @@ type ttml struct {
 	from, to  time.Duration // when its text shows
 }
 
-// ParseTTML reads a document of TTML. A paragraph shows whole for as long as any of it does.
-func ParseTTML(text string) (Track, error) {
+// ParseTTML4 reads TTML as recipes 3 and 4 do, and must not change. A paragraph is one cue, which shows whole for
+// as long as any of it does. Later recipes use the package ttml.
+func ParseTTML4(text string) (Track, error) {
 	t := ttml{lent: map[string]map[string]string{}, path: []element{{end: forever}}}
 	tokens := xml.NewDecoder(strings.NewReader(text))
 	tokens.Strict, tokens.Entity = false, xml.HTMLEntity

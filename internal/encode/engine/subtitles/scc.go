@@ -1,0 +1,123 @@
+//go:build libav
+
+package subtitles
+
+import (
+	"encoding/hex"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+// television is the frame rate of NTSC, for which SCC was made.
+const television = 30_000.0 / 1001
+
+// sccLine is a timecode, and the words of hexadecimal that are sent from then on.
+type sccLine struct {
+	start cue.Timecode
+	words []string
+}
+
+// scenarist reads a file of SCC, and gives a track for each of its channels.
+func scenarist(text string, film cue.Film, rule recipe.Cues) ([]cue.Track, error) {
+	var lines []sccLine
+	for line := range strings.Lines(text) {
+		words := append(strings.Fields(line), "")
+		if start, ok := cue.ParseTimecode(words[0]); ok {
+			lines = append(lines, sccLine{start, words[1:]})
+		}
+	}
+	rate := television
+	d := &captions{}
+	var notes []string
+	if rule >= recipe.ComposedCues {
+		rate = sccRate(lines, film.FrameRate)
+		d.repeatWithin = repeatWindow(rate)
+		if !sameRate(rate, television) || !sameRate(rate, film.FrameRate) {
+			notes = []string{fmt.Sprintf("is taken to count %.5g frames a second", rate)}
+		}
+	}
+	pace := d.send(lines, rate)
+	tracks, err := channels(d, pace)
+	if len(tracks) > 0 {
+		tracks[0].Notes = notes
+	}
+	return tracks, err
+}
+
+// send times each pair of bytes. Each takes a frame, so a line's last comes well after its time.
+// It also gives how long a second of the file's timecode lasts.
+func (d *captions) send(lines []sccLine, rate float64) (pace float64) {
+	pace = 1
+	frame := cue.Timecode{Frames: 1}.At(rate)
+	var free time.Duration // when the line before has been sent
+	for _, line := range lines {
+		if !line.start.Drops {
+			pace = math.Round(rate) / rate
+		}
+		at := line.start.At(rate)
+		if at < free && at > free-timeout {
+			at = free
+		}
+		for _, word := range line.words {
+			two, err := hex.DecodeString(word)
+			if err != nil || len(two) != 2 {
+				continue
+			}
+			hi, lo := two[0]&0x7f, two[1]&0x7f
+			if hi|lo != 0 && two[0] == withParity(hi) && two[1] == withParity(lo) {
+				d.pairs = append(d.pairs, pair{at: at, hi: hi, lo: lo})
+			}
+			at += frame
+		}
+		free = at
+	}
+	return pace
+}
+
+func sameRate(a, b float64) bool { return math.Abs(a-b) < 0.01 }
+
+// sccRate finds the frame rate that a file's timecodes count, which SCC does not say. By its definition that is
+// 29.97, but captioning programs write whatever timecode the master has, and 25 taken for 29.97 is 3.6 s late
+// after an hour. So the film's rate wins, unless the file's frame numbers speak against it.
+func sccRate(lines []sccLine, filmRate float64) float64 {
+	highest, drops := 0, false
+	seen := map[int]bool{}
+	for _, line := range lines {
+		highest = max(highest, line.start.Frames)
+		drops = drops || line.start.Drops
+		seen[line.start.Frames] = true
+	}
+	// Among this many lines, with nearly every lower number, the highest frame number is the last that there is.
+	const manyLines = 200
+	isSure := len(lines) >= manyLines && len(seen) >= highest*9/10
+	endsAsFilmOrPAL := isSure && slices.Contains([]int{23, 24}, highest)
+
+	own := television // of the film's own timecode, which seldom counts past 30
+	for _, usual := range []float64{24_000.0 / 1001, 24, 25, 30} {
+		if sameRate(filmRate, usual) || sameRate(filmRate/2, usual) {
+			own = usual
+		}
+	}
+	candidates := []float64{own, television, 25, 24_000.0 / 1001, 2 * own, 50, 2 * television}
+	for _, rate := range candidates {
+		frames := int(math.Round(rate))
+		canDrop := frames%30 == 0 && !sameRate(rate, float64(frames))
+		isPossible := highest < frames
+		if drops {
+			isPossible = isPossible && canDrop
+		}
+		if !isPossible {
+			continue
+		}
+		if !endsAsFilmOrPAL || highest == frames-1 {
+			return rate
+		}
+	}
+	return television
+}
