@@ -88,11 +88,6 @@ This also founds a new cluster while some of its machines are missing: name thei
 
 // goOn returns once every node that takes part is ready. It joins a recovery that is under way.
 func goOn(ctx context.Context, found *survey.Survey, best *survey.Node) error {
-	for _, n := range found.Nodes { // an older one would serve media before the restore
-		if err := n.Client.Require(ctx, 3); err != nil {
-			return err
-		}
-	}
 	if !found.UnderWay() {
 		if err := best.Client.AcceptLoss(ctx, found.Members...); err != nil {
 			return err

@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -106,12 +105,6 @@ func restartOrder(c api.Cluster, ids []string) (order []api.Node, err error) {
 
 // restartNode restarts a node if the rest are a majority, and waits until it takes work again.
 func restartNode(ctx context.Context, node *api.Client, id string) (api.Process, error) {
-	// From version 4 the node asks the coordinator, which alone knows who votes and who can commit.
-	if cluster, err := node.Cluster(ctx); err != nil || cluster.Version < int(member.Version4) {
-		if err := awaitSpare(ctx, node); err != nil {
-			return api.Process{}, err
-		}
-	}
 	old, err := node.Restart(ctx)
 	if err != nil {
 		return old, err

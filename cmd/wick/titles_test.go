@@ -19,7 +19,6 @@ func TestARepeatedDeletionOfOldRevisionsLooksAgainAndSaysWhatIsLeft(t *testing.T
 	} {
 		var repeated atomic.Bool
 		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			w.Header().Set(api.ReadsHeader, "4")
 			var reply any = left
 			if r.Method == http.MethodPost {
 				repeated.Store(true)

@@ -99,6 +99,11 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 
 func (t *txn) run(e *entry, result *Result) (err error) {
 	t.version = max(t.version, e.version)
+	if e.old != nil {
+		if err := t.runOld(e, result); err != nil {
+			return err
+		}
+	}
 	if err := t.changeCatalog(e, result); err != nil {
 		return err
 	}
@@ -128,7 +133,12 @@ func (t *txn) changeRecords(e *entry, result *Result) (err error) {
 	if result.Adopted, err = judge(e.Adopt, t.adopt); err != nil {
 		return err
 	}
-	if result.Claims, err = judge(e.Claims, t.claim); err != nil {
+	if e.old != nil && !t.ledger.Upgraded() {
+		result.Claims, err = t.judgeOldClaims(e)
+	} else {
+		result.Claims, err = judge(e.Claims, t.claim)
+	}
+	if err != nil {
 		return err
 	}
 	if result.Moves, err = judge(e.Moves, t.move); err != nil {

@@ -129,14 +129,10 @@ func (l *Ledger) Archives() (list []Archive) {
 	return list
 }
 
-// RetryErasures gives the settings that void the failures of earlier tries, and from version 4 of those under way.
-func (l *Ledger) RetryErasures() (settings []Setting) {
-	for _, a := range l.Archives() {
-		if l.Version() >= member.Version4 {
-			return []Setting{{Name: askedName, Value: appendNumbers(nil, rand.Uint64())}}
-		} else if a.Left.Reason != "" {
-			settings = append(settings, Remains{Clean: a.Left.Clean}.Setting(a.Folder))
-		}
+// RetryErasures gives the settings that void the failures of earlier tries, and of those under way.
+func (l *Ledger) RetryErasures() []Setting {
+	if len(l.Archives()) == 0 {
+		return nil
 	}
-	return settings
+	return []Setting{{Name: askedName, Value: appendNumbers(nil, rand.Uint64())}}
 }

@@ -20,7 +20,6 @@ func TestASegmentLeavesForTheArchiveAndReturns(t *testing.T) {
 		unsaved.Key.Index = 5
 
 		command := Command{Evict: []Eviction{otherBytes, otherHolders, unsaved, good, good}}
-		assert.Equal(t, member.Version2, VersionOf(command.Encode()))
 		assert.Equal(t, []Verdict{Conflict, Moved, Unknown, Accepted, Moved}, f.run(command).Evicted)
 		assert.True(t, f.record(c.Key).Evicted())
 		assert.Equal(t, []uint64{2, 1, 2, 1}, []uint64{f.Records(), f.Evicted(), f.Copies(), f.Held(1)})

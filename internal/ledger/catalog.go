@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -91,7 +92,7 @@ func (t *txn) changeCatalog(e *entry, result *Result) error {
 	trial := *t
 	d := &draft{
 		txn: &trial, written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
-		stored: stored, decided: t.decidedAt(e), since: e.Since,
+		stored: stored, decided: cmp.Or(e.Decided, t.applied), since: e.Since,
 	}
 	err = d.run(e, result)
 	if err := stored.close(); err != nil {

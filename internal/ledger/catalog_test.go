@@ -66,7 +66,7 @@ func TestOldNoncesAreForgotten(t *testing.T) {
 	for i := range remembered + 10 {
 		f.run(Command{Nonce: []byte(numbered(i))})
 	}
-	assert.Len(t, f.content(), 2+2*remembered)
+	assert.Len(t, f.content(), 3+2*remembered)
 }
 
 func TestAnEditHoldsForEveryRevision(t *testing.T) {
@@ -91,7 +91,7 @@ func TestAnEditHoldsForEveryRevision(t *testing.T) {
 
 func TestAChangeOfTheCatalogueIsRefusedWhole(t *testing.T) {
 	onBothStores(t, func(t *testing.T, f fixture) {
-		f.must(Command{Version: member.Version2})
+		f.must(Command{})
 		before := f.content()
 		for want, c := range map[string]Command{
 			"no such title":         {Edits: []Edit{{ID: "film", Withdrawn: new(true)}, {ID: "nothing"}}},
@@ -180,7 +180,6 @@ func TestARecordKeepsItsFacts(t *testing.T) {
 		record := Record{Digest: media.Sum(nil), Size: 3, Epoch: 2, Holders: []member.ID{1, 2}}
 		record.Facts = Facts{Checksum: 99, Archived: true}
 		f.must(Command{Adopt: []Adoption{{Key: film(0), Record: record}}})
-		require.Equal(t, member.Version2, f.Version())
 		f.must(Command{Moves: []Move{{Key: film(0), Digest: record.Digest, From: record.Holders, Add: receipts(3, 4)}}})
 		record.Holders = []member.ID{3, 4}
 		assert.Equal(t, record, f.copied().record(film(0)))

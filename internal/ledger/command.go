@@ -45,9 +45,6 @@ type Command struct {
 
 	// Nonce, if set, has the command applied only once, however often it is sent.
 	Nonce []byte `cbor:"12,keyasint,omitempty"`
-	// Version is the lowest version of a cluster that may get the command. Only a setting that an
-	// older node would wrongly pass over needs it: what the other parts need follows from their fields.
-	Version member.Version `cbor:"-"`
 }
 
 // BootNote says that a node has started again, which voids the receipts of its earlier boots.
@@ -92,8 +89,10 @@ type Result struct {
 	// Overtaken says that an edit or a switch lost to another value, which was decided after the command's Since.
 	// The rest was applied, so only LostEdits and LostSwitches may be made again.
 	Overtaken    bool      `cbor:"30,keyasint,omitempty"`
-	LostEdits    []Edit    `cbor:"40,keyasint,omitempty"`
-	LostSwitches []Setting `cbor:"41,keyasint,omitempty"`
+	LostEdits    []Edit    `cbor:"42,keyasint,omitempty"`
+	LostSwitches []Setting `cbor:"43,keyasint,omitempty"`
+
+	oldResult
 }
 
 // commandMagic begins a command. Its version follows, as one byte.
@@ -103,6 +102,7 @@ const commandMagic = "wl"
 // plans differ only in length, so each distinct rest of a plan (its shape) is sent once.
 type entry struct {
 	version member.Version
+	old     *oldEntry // nil unless the entry is of an earlier version
 
 	Claims   []plainClaim `cbor:"1,keyasint,omitempty"`
 	Moves    []Move       `cbor:"2,keyasint,omitempty"`
@@ -164,9 +164,13 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// Encode gives the bytes to put in the log.
+// Encode gives an entry of the newest version, which raises the cluster's to that. A node sends what Ledger.Encode gives.
 func (c Command) Encode() []byte {
-	e := entry{
+	return append(append([]byte(commandMagic), byte(member.Newest)), must(encoding.Marshal(c.entry()))...)
+}
+
+func (c Command) entry() *entry {
+	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
 		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
 		Decided: c.Decided, If: c.If, IfSaved: c.IfSaved, Since: c.Since, Spent: c.Spent,
@@ -185,12 +189,8 @@ func (c Command) Encode() []byte {
 	for _, r := range c.Relocate {
 		e.Relocate = append(e.Relocate, r.withoutRecipes())
 	}
-	version := max(e.lowestVersion(), c.Version)
-	return append(append([]byte(commandMagic), byte(version)), must(encoding.Marshal(&e))...)
+	return e
 }
-
-// VersionOf is the version of an encoded command.
-func VersionOf(command []byte) member.Version { return member.Version(command[len(commandMagic)]) }
 
 func packTitles(titles []media.Title) (rows []titleRow, shapes [][]byte) {
 	rows = make([]titleRow, len(titles))
@@ -216,11 +216,8 @@ func decodeEntry(data []byte) (*entry, error) {
 	if !ok || len(rest) == 0 || rest[0] == 0 {
 		return nil, errors.New("no command header")
 	}
-	e := &entry{version: member.Version(rest[0])}
-	if e.version > member.Newest {
-		return nil, newerVersion(uint64(e.version))
-	}
-	if err := decode(rest[1:], e); err != nil {
+	e, err := decodeVersion(member.Version(rest[0]), rest[1:])
+	if err != nil {
 		return nil, err
 	}
 	if e.Checksums != nil && len(e.Checksums) != len(e.Claims) || e.Cuts != nil && len(e.Cuts) != len(e.Claims) {
@@ -233,6 +230,17 @@ func decodeEntry(data []byte) (*entry, error) {
 		e.Claims[i].Cut = cut
 	}
 	return e, nil
+}
+
+func decodeVersion(version member.Version, data []byte) (*entry, error) {
+	switch {
+	case version > member.Newest:
+		return nil, newerVersion(uint64(version))
+	case version < member.Newest:
+		return decodeOldEntry(version, data)
+	}
+	e := &entry{version: version}
+	return e, decode(data, e)
 }
 
 // decode reads CBOR whole. A field that this program does not know is never passed over.

@@ -1,9 +1,6 @@
 package ledger
 
 import (
-	"slices"
-
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -18,19 +15,13 @@ type Tally struct {
 	Saved uint32
 }
 
-// For is the command without the cuts and tallies that a cluster of an earlier version can't read.
-func (c Command) For(cluster member.Version) Command {
-	if cluster < member.Version4 {
-		c.IfSaved, c.Claims = nil, slices.Clone(c.Claims)
-		for i := range c.Claims {
-			c.Claims[i].Cut = 0
-		}
-	}
-	return c
-}
-
 // holds reports whether an entry's conditions are met.
 func (l *Ledger) holds(e *entry) (bool, error) {
+	if e.old != nil {
+		if met, err := l.holdsOld(e.old); !met || err != nil {
+			return false, err
+		}
+	}
 	for _, tally := range e.IfSaved {
 		saved, err := l.coverageOf(tally.ID)
 		if saved == nil || saved.count() != tally.Saved {

@@ -5,7 +5,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -28,10 +27,5 @@ func TestAClaimAndASuccessorNeverCross(t *testing.T) {
 		require.Equal(t, Unmet, f.run(succeed(0)).Refused, "a segment was saved that the proof did not see")
 		require.Equal(t, []Verdict{Accepted}, f.run(succeed(1)).Relocated)
 		require.Equal(t, []Verdict{Moved, Accepted}, f.claim(under(&clip.Plan, 1), under(&next, 1)))
-
-		for _, c := range []Command{succeed(1), {Claims: []Claim{under(&next, 1)}}} {
-			require.Equal(t, member.Version4, VersionOf(c.For(member.Version4).Encode()))
-			require.Less(t, VersionOf(c.For(member.Version3).Encode()), member.Version4)
-		}
 	})
 }

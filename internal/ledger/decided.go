@@ -99,14 +99,6 @@ func (l listing) ahead() (a media.Availability) {
 // ErrOvertaken refuses media for a title whose media was decided later.
 var ErrOvertaken = errors.New("it was deleted or imported again after this import began, and that later decision stands")
 
-// decidedAt is zero while the cluster's version keeps no decisions.
-func (t *txn) decidedAt(e *entry) member.LogIndex {
-	if t.version < member.Version3 {
-		return 0
-	}
-	return cmp.Or(e.Decided, t.applied)
-}
-
 // Unmet is the Result.Refused of a command whose conditions do not hold.
 const Unmet = "a setting that the command rests on has changed"
 

@@ -12,7 +12,7 @@ import (
 func TestAnEditThatWasHeldUpStandsBetweenTheImportsBeforeAndAfterIt(t *testing.T) {
 	onBothStores(t, func(t *testing.T, f fixture) {
 		place := func() member.LogIndex {
-			f.run(Command{Version: member.Version4})
+			f.run(Command{})
 			return f.Applied()
 		}
 		rename := func(c Command, name string, revision media.TitleID) Standing {

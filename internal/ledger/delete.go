@@ -61,11 +61,7 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 		return refuse(id.Base(), fmt.Errorf("revision %d has not been replaced: delete the whole title instead", id.Revision()))
 	case !deletion.Whole:
 		if id.Revision() > l.Revision {
-			next := listing{Revision: id.Revision(), Decided: l.Decided, Asked: l.Asked, HadSource: l.HadSource}
-			if d.version >= member.Version4 {
-				next.Availability = l.ahead()
-			}
-			d.writeListing(id, next)
+			d.writeListing(id, listing{Revision: id.Revision(), Availability: l.ahead(), Decided: l.Decided, Asked: l.Asked, HadSource: l.HadSource})
 		}
 		return d.bury(id)
 	case listed:
@@ -77,9 +73,8 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 	for _, s := range spent { // a lost ledger's revisions still have copies
 		l.Revision = max(l.Revision, s.ID.Revision())
 	}
-	if l.Decided.Media = d.decided; d.decided != 0 {
-		d.writeListing(id, l)
-	}
+	l.Decided.Media = d.decided
+	d.writeListing(id, l)
 	for revision := 1; revision <= l.Revision && err == nil; revision++ {
 		err = d.bury(id.At(revision))
 	}
@@ -97,7 +92,7 @@ func (d *draft) bury(id media.TitleID) error {
 	d.remove(idKey(spaceTitle, id))
 	d.deletions++
 	mark := appendNumbers(nil, d.deletions)
-	if known && d.version >= member.Version4 {
+	if known {
 		mark = appendNumbers(mark, uint64(stored.frames))
 	}
 	d.set(idKey(spaceDeleted, id), mark)

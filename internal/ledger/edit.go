@@ -101,7 +101,7 @@ func (d *draft) edit(e *Edit, result *Result) error {
 	if err := checkPopularity(t.Popularity); err != nil {
 		return refuse(e.ID, err)
 	}
-	if d.version >= member.Version4 && t.Crosses(l.Availability) { // as two edits at once can, each of which was fine
+	if t.Crosses(l.Availability) { // as two edits at once can, each of which was fine
 		return refuse(e.ID, media.ErrCrossed)
 	}
 	if listed.Availability = t.Availability; listed != l {

@@ -8,7 +8,6 @@ import (
 	"math"
 	"strings"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -106,9 +105,7 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 		} else if deleted, err := isDeleted(d, id.At(listed.Revision)); err != nil {
 			return err
 		} else if deleted {
-			if listed.Availability = listed.ahead(); d.version < member.Version4 {
-				listed.Availability = media.Availability{}
-			}
+			listed.Availability = listed.ahead()
 		}
 	}
 	if d.writeTitle(id, t); id.Revision() < listed.Revision {
@@ -116,7 +113,7 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 	}
 	d.rank(id, t.popularity)
 	// A first stand-in is not worth a listing: there can be very many, and a source may replace one.
-	if id.Revision() > listed.Revision || sourced && d.decided != 0 {
+	if id.Revision() > listed.Revision || sourced {
 		listed.Revision, listed.Decided.Media, listed.HadSource = id.Revision(), d.decided, false
 		d.writeListing(id, listed)
 	}

@@ -105,9 +105,6 @@ func (n Lateness) NeverHad(name string) bool {
 
 // Placed gives the settings that create or delete one, so that NeverHad can judge it.
 func (l *Ledger) Placed(s Setting) []Setting {
-	if l.Version() < member.Version4 {
-		return []Setting{s}
-	}
 	place := Setting{Name: createdPrefix + s.Name}
 	if s.Value != nil {
 		place.Value = appendNumbers(nil, uint64(l.Applied()))

@@ -2,71 +2,26 @@ package ledger
 
 import (
 	"errors"
-	"slices"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // The marks of deleted revisions outlive their ledger, in backups and on disks. A mark names one
 // revision, and passing it on must reach no other: the lost ledger may have gone on with a later one.
 
-// LackedDeletions passes on the marks of a lost ledger of this cluster. Before version 4 a current
-// revision can only go with its whole title, so if the marks do not name all of that, it is withdrawn.
-func (l *Ledger) LackedDeletions(deleted []media.TitleID) (withdrawals []Edit, deletions []Deletion, err error) {
-	var marks []Deletion
+// LackedDeletions passes on the marks of a lost ledger of this cluster.
+func (l *Ledger) LackedDeletions(deleted []media.TitleID) (marks []Deletion, err error) {
 	for _, id := range deleted {
 		if l.Deleted(id) {
 			continue
 		}
 		s, err := standingOf(l.db, id)
-		switch {
-		case err != nil:
-			return nil, nil, err
-		case s.Current == nil || id.Revision() < s.Current.ID.Revision():
-			marks = append(marks, Deletion{ID: id})
-		case l.Version() >= member.Version4:
-			marks = append(marks, Deletion{ID: id, Alone: true})
-		case l.namesAll(deleted, id, &s):
-			deletions, marks = append(deletions, Deletion{ID: id.Base(), Whole: true}), append(marks, Deletion{ID: id})
-		case !s.Current.Withdrawn:
-			withdrawals = append(withdrawals, Edit{ID: id.Base(), Withdrawn: new(true)})
+		if err != nil {
+			return nil, err
 		}
+		marks = append(marks, Deletion{ID: id, Alone: s.Current != nil && id.Revision() >= s.Current.ID.Revision()})
 	}
-	return withdrawals, append(deletions, marks...), nil
-}
-
-// spentSetting changes with each command of version 3 that reports spent revisions.
-const spentSetting = "spent"
-
-// WholeIf gives the conditions for a whole deletion that LackedDeletions is about to work out. Such a deletion
-// would also bury a revision that was reported as spent meanwhile, and in version 4 would pass for an operator's.
-func (l *Ledger) WholeIf() []Setting {
-	reads := l.Settings(readsPrefix) // which go when the version rises
-	if l.Version() != member.Version3 {
-		return nil
-	}
-	value, _ := l.Setting(spentSetting)
-	return append(reads[:min(len(reads), 1)], Setting{Name: spentSetting, Value: value})
-}
-
-// Spend is the command by which a node reports spent revisions.
-func (l *Ledger) Spend(node member.ID, spent []Spent) Command {
-	c := Command{Spent: spent}
-	if l.Version() < member.Version4 {
-		c.Settings = []Setting{{Name: spentSetting, Value: appendNumbers(nil, uint64(node), uint64(l.Applied()))}}
-	}
-	return c
-}
-
-// namesAll reports whether marks, which are in order of id, leave nothing of a title.
-func (l *Ledger) namesAll(deleted []media.TitleID, id media.TitleID, s *Standing) bool {
-	for revision := 1; revision <= max(s.Newest(), s.lastSpent()); revision++ {
-		if _, named := slices.BinarySearch(deleted, id.At(revision)); !named && !l.Deleted(id.At(revision)) {
-			return false
-		}
-	}
-	return true
+	return marks, nil
 }
 
 // DoubtedDeletions passes on marks that may be another cluster's, with which an id may be all that

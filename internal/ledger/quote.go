@@ -69,7 +69,7 @@ func (n Lateness) Quote(e *Edit, noted, next media.Availability) bool {
 }
 
 func quote[T comparable](n Lateness, edited **T, noted, next T, at member.LogIndex) (q Quote[T]) {
-	if none := *new(T); noted == none || next == none || at <= n.shared || n.ledger.Version() < member.Version4 {
+	if none := *new(T); noted == none || next == none || at <= n.shared {
 		return q
 	}
 	for name, through := range n.note.Trail { // the earliest stretch that reaches the decision

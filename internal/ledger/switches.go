@@ -21,7 +21,7 @@ func switchKey(name string) []byte { return append([]byte{spaceSwitch}, name...)
 // Ordered gives the command a Since, if it has anything that a later decision could overtake. Seen
 // is the index that the ledger had applied when the command was asked for.
 func (l *Ledger) Ordered(c Command, seen member.LogIndex) Command {
-	if c.Decided == 0 && l.Version() >= member.Version4 && (len(c.Edits)+len(c.Delete) > 0 || slices.ContainsFunc(c.Settings, isSwitch)) {
+	if c.Decided == 0 && (len(c.Edits)+len(c.Delete) > 0 || slices.ContainsFunc(c.Settings, isSwitch)) {
 		c.Since = seen
 	}
 	return c
@@ -45,9 +45,6 @@ const stampPrefix = "decided/"
 // just before the last decision, or zero. Call it before the credential is read.
 func (l *Ledger) Stamp(c *Command, credential string) member.LogIndex {
 	s, name := l.state.Load(), stampPrefix+credential
-	if s.version < member.Version3 {
-		return 0
-	}
 	c.If = append(c.If, Setting{Name: name, Value: s.settings[name]})
 	c.Settings = append(c.Settings, Setting{Name: name, Value: appendNumbers(nil, uint64(s.applied))})
 	return member.LogIndex((&fields{rest: s.settings[name]}).number())

@@ -32,7 +32,7 @@ const maxMerged = 1000
 type stretches map[string]member.LogIndex
 
 func (t *txn) extendTrail(nonce []byte) error {
-	if t.version < member.Version4 {
+	if !t.keepsTrail() {
 		return nil
 	}
 	key := binary.BigEndian.AppendUint64([]byte{spaceTrail}, uint64(t.term))

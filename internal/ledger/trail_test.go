@@ -16,7 +16,7 @@ func TestAFootprintIsContradictedOnlyByAnotherLog(t *testing.T) {
 	}
 	after := func(log ...decision) fixture {
 		f := fixture{OpenMemory(), t}
-		f.run(Command{Version: member.Newest})
+		f.run(Command{})
 		for _, d := range log {
 			_, err := f.Apply(f.Applied()+1, d.term, Command{Nonce: []byte(d.nonce)}.Encode())
 			require.NoError(t, err)

@@ -9,9 +9,8 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// Every command is written in the lowest version that can express it, and the first command of a
-// higher version raises the cluster's. A node that can't read that command stops there, so package
-// commit sends none until every member has said that it can.
+// The first entry of a higher version raises the cluster's. A node that can't read that entry stops there,
+// so each boot says which version it reads, and the coordinator waits for them.
 
 // ErrNewerFormat means that a later version of wick wrote the data. A node must stop at such a
 // command: to skip what its peers apply would give it a different ledger.
@@ -29,8 +28,7 @@ func readsName(node member.ID, boot member.Boot) string {
 	return fmt.Sprintf("%s%s/%x", readsPrefix, node, boot)
 }
 
-// Version is the cluster's version. Whatever a node of a lower one would misread, in a command or
-// in a message, must wait for it.
+// Version is the cluster's version.
 func (l *Ledger) Version() member.Version { return l.state.Load().version }
 
 // Reads is the highest version that a node is known to read, and at least the cluster's.
@@ -39,13 +37,34 @@ func (l *Ledger) Reads(node member.ID) member.Version {
 	if said := s.settings[readsName(node, s.boots[node].boot)]; len(said) == 1 {
 		return max(s.version, member.Version(said[0]))
 	}
-	return max(s.version, member.Oldest)
+	return s.version
+}
+
+// MayRaise reports whether a node may raise the cluster's version to its own.
+//
+// A cluster of the last release waits for all its members, so that it can be upgraded one node at a time.
+// An older one was stopped as a whole, and waits only for a majority. A member that this ledger has never seen
+// start has no say, or one that a founding or a recovery went on without would hold the version down.
+func (l *Ledger) MayRaise(self member.ID, members []member.Member) bool {
+	if l.Upgraded() || l.Reads(self) < member.Newest {
+		return false
+	}
+	older := 0
+	for _, m := range members {
+		if l.Boot(m.ID) != 0 && l.Reads(m.ID) < member.Newest {
+			older++
+		}
+	}
+	if l.Version() < member.Previous {
+		return 2*older < len(members) || older == 0
+	}
+	return older == 0
 }
 
 // NoteBoot is the command by which a node says that it has started, and which version it reads.
 func (l *Ledger) NoteBoot(node member.ID, boot member.Boot) Command {
 	c := Command{Boots: []BootNote{{Node: node, Boot: boot, Seen: l.Applied()}}}
-	if l.Version() < member.Newest {
+	if !l.Upgraded() {
 		c.Settings = []Setting{{Name: readsName(node, boot), Value: []byte{byte(member.Newest)}}}
 	}
 	return c

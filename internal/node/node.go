@@ -267,7 +267,6 @@ func (n *node) startWork() {
 	n.demand.Remake = n.worker.Remake
 	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
 	n.spawn(n.warmEncoders, n.keepBootNoted, n.keepRemovalsNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
-	n.spawn(func(ctx context.Context) { n.roster.VouchForFolder(ctx, n.folder) })
 }
 
 // spawn runs each task on a goroutine until the node closes.

@@ -2,14 +2,20 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
-// versionCheck is how soon the version rises after the last older node is removed.
-const versionCheck = time.Second
+const (
+	// versionCheck is how soon the version rises after the last older node is removed.
+	versionCheck = time.Second
+	// tooOldPatience is how long a ledger from before the last release may stay at its version once a majority is up.
+	// After a full stop it rises at once.
+	tooOldPatience = 15 * time.Second
+)
 
 // keepVersionUp has the coordinator raise the cluster's version once every member reads a higher one.
 func (n *node) keepVersionUp(ctx context.Context) {
@@ -23,6 +29,7 @@ func (n *node) keepVersionUp(ctx context.Context) {
 		}
 	})
 	var logged member.Version
+	tooOldSince := time.Now()
 	for tick := time.Tick(versionCheck); ; {
 		select {
 		case <-changed:
@@ -33,6 +40,13 @@ func (n *node) keepVersionUp(ctx context.Context) {
 		version := n.ledger.Version()
 		if leader, _ := n.consensus.Leader(); leader == n.Self && version < member.Newest {
 			n.raiseVersion(ctx)
+		}
+		if version >= member.Previous || !n.noted.Load() {
+			tooOldSince = time.Now()
+		} else if time.Since(tooOldSince) > tooOldPatience {
+			n.halt(fmt.Errorf(`the cluster has version %d and most of its nodes run an older program, but a rolling upgrade starts only from 0.4: `+
+				`stop every node, and then start them all with this program`, version))
+			return
 		}
 		if version != logged && n.noted.Load() {
 			logged = version

@@ -16,7 +16,7 @@
 
 **Two regressions of that,** found by an independent test of the core, by a model. A pin holds its time, so two pins of one title counted as a conflict, and 6 of 144 simultaneous ones got 503. Switches now conflict only if one is on and the other off. And an addition yielded to the removal of any node, so a removal's mark now holds the node's addresses (`TestTwoPinsOfOneTitleAreNoConflict`, `TestAnAdditionDoesNotYieldToTheRemovalOfAnotherMachine`).
 
-**Still open.** Until an upgrade is finished, nodes of 0.3 apply the same log, and would stop at the field. Their own changes carry no condition either (`TestAChangeThatArrivesLateDuringAnUpgradeUndoesNoLaterDecision`).
+**Still open.** Until an upgrade is finished, nodes of 0.3 apply the same log, and would stop at the field. Their own changes carry no condition either (`TestDuringAnUpgradeOtherChangesAreRefused`).
 
 **A wrong guess.** The first fix made the whole change again for a client who still waited. A machine that is cut off does not hear its clients hang up, so a second test undid withdrawals in 7 of 12 cuts.
 

@@ -26,6 +26,6 @@ Nothing can reach that disk, so no fix can erase it. But `--wait` said that the 
 
 **Fix.** Until the cluster's version is 4, a node that is marked for removal says so itself, and notes its folder again if the removal is called off. To note no folder before version 4 would be simpler, but would forget a dead node's.
 
-**Test.** `TestANodeVouchesForItsEmptyFolderIfTheCoordinatorDoesNotAsk`.
+**Test.** `TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty`.
 
 **Cost.** The node has only the 2 s between its mark and its removal. If it is not empty by then, its folder counts as lost.

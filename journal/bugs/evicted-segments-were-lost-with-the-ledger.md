@@ -18,7 +18,7 @@ To take no object without a label was tried too. The case that first showed the 
 These were still judged by their folder alone, so a recovery with a backup from after a return to snapshots could mix two cuts. But a backup has a record of everything that its own ledger had evicted. An object that is older than the backup, and has no record in it, is therefore from a ledger that was rolled back.
 
 - **Fix:** A backup names a time that the bucket's own clock had reached, which the node knows from reading its probe back. An object without a label is taken only if it is no older. No node's clock takes part.
-- **Test:** `TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia`, whose bucket now has times, `TestABackupHasTheBucketsTimeUnlessAnEarlierReleaseMayReadIt` and `TestArchive/a_listing_gives_every_record`.
+- **Test:** `TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia`, whose bucket now has times, `TestABackupHasTheBucketsTime` and `TestArchive/a_listing_gives_every_record`.
 - **Cost:** One field in a backup of version 4. Such an older object is passed over even if its media was the same. It stays in the bucket, and its segment is encoded again.
 
 ## Still open

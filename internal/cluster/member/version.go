@@ -10,9 +10,11 @@ const (
 	Version2
 	Version3
 	Version4
+	Version5
 
-	// Oldest is the lowest version that a running node may have. Data of every version is read.
-	Oldest = Version2
-	// Newest is the highest version that this program reads.
-	Newest = Version4
+	// Previous is the version of the last release, the only one that may run beside this program.
+	// Data of every version is read.
+	Previous = Version4
+	// Newest is the version of this program.
+	Newest = Version5
 )

@@ -40,7 +40,7 @@ type Ledger interface {
 	prewarm.Ledger
 	Setting(name string) ([]byte, bool)
 	Settings(prefix string) []ledger.Setting
-	Version() member.Version
+	Encode(ledger.Command) ([]byte, error)
 }
 
 // Config wires a Coordinator.

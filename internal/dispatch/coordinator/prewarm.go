@@ -136,6 +136,6 @@ func (t *term) unpin(ids []media.TitleID) {
 // set changes settings without waiting. Whatever fails is written again later.
 func (t *term) set(settings []ledger.Setting) {
 	if len(settings) > 0 {
-		t.Consensus.Submit(t.epoch, ledger.Command{Settings: settings}.Encode(), func(any, error) {})
+		t.submit(ledger.Command{Settings: settings}, func(any, error) {})
 	}
 }

@@ -150,13 +150,23 @@ func (t *term) post(event func(now time.Time)) {
 	}
 }
 
+// submit puts a command in the log, if this term still leads.
+func (t *term) submit(command ledger.Command, done func(result any, err error)) {
+	data, err := t.Ledger.Encode(command)
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	t.Consensus.Submit(t.epoch, data, done)
+}
+
 // carryOut encodes and sends, on a goroutine of its own.
 func (t *term) carryOut(e queue.Effects) {
 	for _, a := range e.Answers {
 		t.Net.Send(a.To, peer.Answers, wire.Encode(a.Message))
 	}
 	if batch := e.Commit; batch != nil {
-		t.Consensus.Submit(t.epoch, batch.Command.For(t.Ledger.Version()).Encode(), func(result any, _ error) {
+		t.submit(batch.Command, func(result any, _ error) {
 			verdicts, _ := result.(*ledger.Result) // nil after an error
 			go func() {
 				after := t.inbox.Look(time.Now(), batch.Keys())

@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -31,7 +30,7 @@ func id(rank int) media.TitleID { return media.TitleID(fmt.Sprint("t", rank)) }
 // newLibrary has titles of so many segments, whose popularity follows Zipf's law.
 func newLibrary(t testing.TB, titles, segments int, adjust ...func(*media.Title)) *library {
 	l := &library{Ledger: ledger.OpenMemory(), t: t, now: time.Unix(1e9, 0), saved: map[media.Key]bool{}, random: rand.New(rand.NewPCG(1, 2))}
-	l.apply(ledger.Command{Version: member.Newest})
+	l.apply(ledger.Command{})
 	var rows []media.Title
 	for rank := 1; rank <= titles; rank++ {
 		row := media.Title{ID: id(rank), Popularity: 1 / float64(rank), Plan: standIn(segments)}

@@ -62,13 +62,13 @@ func New(log Consensus, net *peer.Network, l *ledger.Ledger) *Client {
 // catalogue is still applied only once. Any other can be applied
 // twice, and the result is then that of the second time: a claim is a Duplicate.
 //
-// A command that needs a higher version than the cluster has fails with ErrUpgrading.
+// A command that must wait for the end of an upgrade fails with ledger.ErrUpgrading.
 func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	if !cmd.Repeatable() {
 		cmd.Nonce = []byte(rand.Text())
 	}
-	data := cmd.Encode()
-	if err := c.AwaitVersion(ctx, ledger.VersionOf(data)); err != nil {
+	data, err := c.encode(ctx, cmd)
+	if err != nil {
 		return nil, err
 	}
 	return c.send(ctx, data)

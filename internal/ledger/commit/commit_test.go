@@ -127,7 +127,7 @@ func TestARetriedSettingDoesNotUndoALaterOne(t *testing.T) {
 		return ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, on)}}
 	}
 	leader := &forgetful{voter: voter{&election{leader: 1}, 1}, ledger: ledger.OpenMemory(), meanwhile: new(pause(false))}
-	_, err := leader.ledger.Apply(1, 1, ledger.Command{Version: member.Version2}.Encode())
+	_, err := leader.ledger.Apply(1, 1, ledger.Command{}.Encode())
 	require.NoError(t, err)
 	_, err = New(leader, peertest.New(t, 1).Net(1), leader.ledger).Commit(t.Context(), pause(true))
 	require.NoError(t, err)
@@ -138,13 +138,15 @@ func TestARetriedSettingDoesNotUndoALaterOne(t *testing.T) {
 
 func TestRestrictionsCanBeNotedAsSoonAsTheVersionHasRisen(t *testing.T) {
 	leader := &forgetful{voter: voter{&election{leader: 1}, 1}, ledger: ledger.OpenMemory()}
-	_, err := leader.Propose(t.Context(), leader.ledger.NoteBoot(1, 1).Encode())
+	note, err := leader.ledger.Encode(leader.ledger.NoteBoot(1, 1))
+	require.NoError(t, err)
+	_, err = leader.Propose(t.Context(), note)
 	require.NoError(t, err)
 	require.NoError(t, New(leader, peertest.New(t, 1).Net(1), leader.ledger).Raise(t.Context(), nil))
-	require.Equal(t, member.Version4, leader.ledger.Version())
-	note, err := leader.ledger.Restrictions()
+	require.Equal(t, member.Newest, leader.ledger.Version())
+	restrictions, err := leader.ledger.Restrictions()
 	require.NoError(t, err)
-	require.NotNil(t, note)
+	require.NotNil(t, restrictions)
 }
 
 func TestCommitMakesNoFurtherAttemptOnceItsProvisoFails(t *testing.T) {

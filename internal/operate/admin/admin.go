@@ -184,10 +184,12 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
-	w.Header().Set(api.ReadsHeader, strconv.Itoa(int(member.Newest)))
+	w.Header().Set("Wick-Reads", strconv.Itoa(int(member.Newest))) // the commands of 0.4 import nothing without it
 	r = h.asCaller(r)
 	defer heard.Answered(r)
 	if err := h.authorize(r); err != nil {
+		h.refuse(w, r, err)
+	} else if err := h.checkUpgrade(r); err != nil {
 		h.refuse(w, r, err)
 	} else if err := h.readPlace(callerOf(r.Context())); err != nil {
 		h.refuse(w, r, err)

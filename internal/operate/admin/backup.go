@@ -11,7 +11,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -30,9 +29,7 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	origin := h.origin()
-	if h.Ledger.Version() >= member.Version4 {
-		origin.After = clock
-	}
+	origin.After = clock
 	snapshot, err := h.Ledger.Backup(origin, h.backupKey().Seal)
 	if err != nil {
 		h.refuse(w, r, err)

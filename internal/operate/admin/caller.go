@@ -106,9 +106,8 @@ func (h *Handler) mayBegin(c *caller) error {
 
 // restOn makes a command depend on a setting as it is now. Call it before the setting is read.
 func (h *Handler) restOn(cmd *ledger.Command, name string) {
-	if value, _ := h.Ledger.Setting(name); h.Ledger.Version() >= member.Version3 {
-		cmd.If = append(cmd.If, ledger.Setting{Name: name, Value: value})
-	}
+	value, _ := h.Ledger.Setting(name)
+	cmd.If = append(cmd.If, ledger.Setting{Name: name, Value: value})
 }
 
 // decide is the only way in which the API changes the ledger. It has work make a command from a
@@ -145,6 +144,8 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 		switch result, err := h.Commit.Commit(ctx, cmd); {
 		case err != nil:
 			return nil, explainCommit(err)
+		case result.Overtaken && len(result.LostEdits)+len(result.LostSwitches) == 0: // as during an upgrade
+			return nil, api.ErrOvertaken
 		case result.Overtaken:
 			if len(result.LostEdits) == 0 && len(cmd.Edits)+len(cmd.Delete) > 0 { // the takedown was made, and a pin must follow it
 				place = 0
@@ -211,7 +212,7 @@ func explainCommit(err error) error {
 	switch {
 	case errors.Is(err, commit.ErrTooLarge):
 		return refusal(http.StatusRequestEntityTooLarge, "%v", err)
-	case errors.Is(err, commit.ErrUpgrading):
+	case errors.Is(err, ledger.ErrUpgrading):
 		return refusal(http.StatusConflict, "%v", err)
 	}
 	return outcomeUnknown(err)

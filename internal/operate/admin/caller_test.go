@@ -309,19 +309,6 @@ func TestTwoPinsOfOneTitleAreNoConflict(t *testing.T) {
 	require.Len(t, f.leader.Settings(ledger.WarmPrefix), 1)
 }
 
-func TestAChangeThatArrivesLateDuringAnUpgradeUndoesNoLaterDecision(t *testing.T) {
-	f := newFollowerOf(t, member.Version3)
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	ctx, hangUp := context.WithCancel(t.Context())
-	f.onCommit.Store(new(func() {
-		hangUp()
-		require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
-	}))
-	f.serve(ctx, "POST /catalog/release", strings.NewReader(`{"ids": ["film"]}`))
-	state := f.mustTitle(t, "film").State
-	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, api.Available, state) })
-}
-
 func TestAChangeIsNeverAnsweredWithTheTitleAsItWas(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")

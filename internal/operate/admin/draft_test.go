@@ -164,7 +164,7 @@ func TestARevisionThatOnlyALostLedgerKnewCanBeDeleted(t *testing.T) {
 
 func TestANoteOutlastsLedgersThatReturnFromSnapshots(t *testing.T) {
 	f := newFollower(t)
-	_, err := f.Commit(t.Context(), ledger.Command{Version: member.Newest})
+	_, err := f.Commit(t.Context(), ledger.Command{})
 	require.NoError(t, err)
 	f.mustImport(t, "id,duration\na,8\n")
 	_, err = f.Commit(t.Context(), ledger.Command{Nonce: []byte("begins the trail")})

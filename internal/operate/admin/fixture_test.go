@@ -59,9 +59,10 @@ type follower struct {
 	onProbe, onCommit atomic.Pointer[func()]
 }
 
-func newFollower(t *testing.T) *follower { return newFollowerOf(t, member.Newest) }
+func newFollower(t *testing.T) *follower { return newFollowerFrom(t, ledger.Command{}.Encode()) }
 
-func newFollowerOf(t *testing.T, version member.Version) *follower {
+// newFollowerFrom is given the first entry of the log, which sets the cluster's version.
+func newFollowerFrom(t *testing.T, first []byte) *follower {
 	members, err := clusterfile.OnLoopback(3, 3, 8400)
 	require.NoError(t, err)
 	f := &follower{
@@ -84,7 +85,8 @@ func newFollowerOf(t *testing.T, version member.Version) *follower {
 	})
 	server := httptest.NewServer(f.handler)
 	t.Cleanup(server.Close)
-	_, err = f.Commit(t.Context(), ledger.Command{Version: version})
+	f.log = [][]byte{first}
+	_, err = f.leader.Apply(1, 1, first)
 	require.NoError(t, err)
 	f.url, f.client = server.URL, api.New(server.URL, f.file.Token(""))
 	return f
@@ -108,11 +110,15 @@ func (f *follower) Commit(_ context.Context, cmd ledger.Command) (*ledger.Result
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.maxCommand > 0 && len(cmd.Encode()) > f.maxCommand {
+	data, err := f.leader.Encode(cmd)
+	if err != nil {
+		return nil, err
+	}
+	if f.maxCommand > 0 && len(data) > f.maxCommand {
 		return nil, commit.ErrTooLarge
 	}
-	f.log = append(f.log, cmd.Encode())
-	result, err := f.leader.Apply(member.LogIndex(len(f.log)), f.termAt(member.LogIndex(len(f.log))), cmd.Encode())
+	f.log = append(f.log, data)
+	result, err := f.leader.Apply(member.LogIndex(len(f.log)), f.termAt(member.LogIndex(len(f.log))), data)
 	return result.(*ledger.Result), err
 }
 

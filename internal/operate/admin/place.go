@@ -18,9 +18,6 @@ const placeFormat = "%x-%d" // a history and an index
 
 // takePlace writes an entry, so that no import that has begun has the same place.
 func (h *Handler) takePlace(r *http.Request) (any, error) {
-	if h.Ledger.Version() < member.Version4 { // which could not keep to one
-		return api.Place{}, nil
-	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
 	if _, err := h.Commit.Commit(ctx, ledger.Command{}); err != nil {

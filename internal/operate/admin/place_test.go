@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -197,43 +196,39 @@ func TestACommandWhoseLargeDeletionWasPausedDeletesNoTitleTwice(t *testing.T) {
 	for i := range deleteStep + 1 {
 		csv, ids = csv+fmt.Sprintf("t%d,10\n", i), append(ids, fmt.Sprint("t", i))
 	}
-	for _, version := range []member.Version{member.Version3, member.Newest} {
-		f := newFollowerOf(t, version)
-		f.mustImport(t, csv)
-		synctest.Test(t, func(t *testing.T) {
-			f.onCommit.Store(new(func() { f.change(func() { f.overslept = true }) }))
-			wake := sync.OnceFunc(func() {
-				f.change(func() { f.overslept = false })
-				require.Equal(t, http.StatusCreated, f.send(t, "PUT /titles/t0", `{"duration": 20, "undelete": true}`).Code)
-			})
-			assert.Error(t, f.command(func(r *http.Request) (*http.Response, error) {
-				defer wake()
-				return f.deliver(r)
-			}).Delete(t.Context(), ids))
+	f := newFollower(t)
+	f.mustImport(t, csv)
+	synctest.Test(t, func(t *testing.T) {
+		f.onCommit.Store(new(func() { f.change(func() { f.overslept = true }) }))
+		wake := sync.OnceFunc(func() {
+			f.change(func() { f.overslept = false })
+			require.Equal(t, http.StatusCreated, f.send(t, "PUT /titles/t0", `{"duration": 20, "undelete": true}`).Code)
 		})
-		_, live, err := f.leader.Current("t0")
-		require.NoError(t, err)
-		assert.True(t, live, "in version %d", version)
-	}
+		assert.Error(t, f.command(func(r *http.Request) (*http.Response, error) {
+			defer wake()
+			return f.deliver(r)
+		}).Delete(t.Context(), ids))
+	})
+	_, live, err := f.leader.Current("t0")
+	require.NoError(t, err)
+	assert.True(t, live)
 }
 
 func TestACommandsImportThatAnOutageStopsLiftsNoDateThatWasSetWhileItProbed(t *testing.T) {
-	for _, version := range []member.Version{member.Version3, member.Newest} {
-		f := newFollowerOf(t, version)
-		f.mustImport(t, "id,source\nfilm,film.mp4\n")
-		synctest.Test(t, func(t *testing.T) {
-			f.onProbe.Store(new(func() {
-				assert.Equal(t, http.StatusOK, f.send(t, "PATCH /titles/film", `{"available_from": "2999-01-01"}`).Code)
-				f.change(func() { f.cutOff = true })
-			}))
-			_, err := f.command(func(r *http.Request) (*http.Response, error) {
-				defer f.change(func() { f.cutOff = false })
-				return f.deliver(r)
-			}).Import(t.Context(), api.Catalog{CSV: []byte("id,source,available_from\nfilm,film.mp4,2020-01-01\nnew,new.mp4,\n"), Base: "/library"}, nil)
-			assert.Equal(t, version == member.Newest, err == nil, "version %d: %v", version, err)
-		})
-		assert.Equal(t, api.Embargoed, f.mustTitle(t, "film").State, "version %d", version)
-	}
+	f := newFollower(t)
+	f.mustImport(t, "id,source\nfilm,film.mp4\n")
+	synctest.Test(t, func(t *testing.T) {
+		f.onProbe.Store(new(func() {
+			assert.Equal(t, http.StatusOK, f.send(t, "PATCH /titles/film", `{"available_from": "2999-01-01"}`).Code)
+			f.change(func() { f.cutOff = true })
+		}))
+		_, err := f.command(func(r *http.Request) (*http.Response, error) {
+			defer f.change(func() { f.cutOff = false })
+			return f.deliver(r)
+		}).Import(t.Context(), api.Catalog{CSV: []byte("id,source,available_from\nfilm,film.mp4,2020-01-01\nnew,new.mp4,\n"), Base: "/library"}, nil)
+		assert.NoError(t, err)
+	})
+	assert.Equal(t, api.Embargoed, f.mustTitle(t, "film").State)
 }
 
 func TestACommandSaysThatItWasOvertaken(t *testing.T) {
@@ -254,16 +249,6 @@ func TestACommandsTakedownDoesNotYieldToAPin(t *testing.T) {
 			require.NoError(t, takeDown(t.Context(), f.command(f.deliver)))
 		})
 		require.Empty(t, f.leader.Settings(ledger.WarmPrefix))
-	}
-}
-
-func TestACommandsChangeIsMadeWhereThereAreNoPlaces(t *testing.T) {
-	upgrading, older := newFollowerOf(t, member.Version3), newFollower(t)
-	older.handler.mux = http.NewServeMux()
-	older.handler.handle("POST /api/v1/prewarm/pause", older.handler.pausePrewarm(true))
-	for _, f := range []*follower{upgrading, older} {
-		require.NoError(t, f.command(f.deliver).PausePrewarm(t.Context(), true))
-		require.Len(t, f.leader.Settings(ledger.PrewarmPaused), 1)
 	}
 }
 

@@ -85,7 +85,7 @@ func (h *Handler) KeepRestrictions(ctx context.Context) {
 
 // noteRestrictions gives what the note then says, or nil if it is to be tried again.
 func (h *Handler) noteRestrictions(noted *ledger.Restrictions) *ledger.Restrictions {
-	if noted == nil && !h.Process().Ready || h.awaitsRestore() || h.Ledger.Version() < member.Version4 {
+	if noted == nil && !h.Process().Ready || h.awaitsRestore() {
 		return nil
 	}
 	r, err := h.Ledger.Restrictions(CredentialPrefixes...)

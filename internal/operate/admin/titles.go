@@ -9,7 +9,6 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -128,11 +127,7 @@ func (h *Handler) titles(r *http.Request) (_ any, err error) {
 }
 
 // cursorOf holds a title's place in the list, so that the walk goes on there whatever becomes of the title.
-// A node of an earlier version takes only an id.
 func (h *Handler) cursorOf(title *media.Title) string {
-	if h.Ledger.Version() < member.Version4 {
-		return string(title.ID.Base())
-	}
 	return fmt.Sprintf("%s@%x", title.ID, math.Float64bits(title.Popularity))
 }
 

@@ -291,16 +291,6 @@ func (c Catalog) query() string {
 
 // Import adds or updates titles. It calls progress, which may be nil, as sources are probed.
 func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(probed, sources int)) (result ImportResult, err error) {
-	version := 2 // for dates
-	if catalog.Replace || catalog.Undelete {
-		version = 3 // to tell the two apart
-	}
-	if catalog.Reencode || catalog.DryRun {
-		version = 4
-	}
-	if err := c.Require(ctx, version); err != nil {
-		return result, err
-	}
 	if c, err = c.Placed(ctx); err != nil {
 		return result, err
 	}

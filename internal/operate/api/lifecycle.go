@@ -68,9 +68,6 @@ func (c *Client) Backup(ctx context.Context, read func(io.Reader) error) error {
 
 // Restore merges a backup into the ledger.
 func (c *Client) Restore(ctx context.Context, backup Content) (result RestoreResult, err error) {
-	if err := c.Require(ctx, 3); err != nil { // or the backup's restrictions would be passed over
-		return result, err
-	}
 	err = c.exchange(ctx, call{http.MethodPost, "/api/v1/ledger", binaryType, jsonType, backup}, c.into(&result))
 	return result, err
 }

@@ -252,5 +252,3 @@ func (*world) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error
 func (*world) Init(_ *media.Plan, r media.Rendition) ([]byte, error) {
 	return []byte("init " + r.String()), nil
 }
-
-func (*world) Version() member.Version { return member.Newest }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -32,7 +31,6 @@ type Ledger interface {
 	Title(media.TitleID) (*media.Title, bool, error)
 	Current(media.TitleID) (*media.Title, bool, error)
 	Record(media.Key) (ledger.Record, bool, error)
-	Version() member.Version
 }
 
 // Consensus brings the local ledger up to date.

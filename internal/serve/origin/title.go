@@ -4,7 +4,6 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -64,7 +63,7 @@ func (x *exchange) stillPlays(due bool) error {
 // from another folder must name its own, and every node knows of such manifests from version 3 on.
 func (x *exchange) openingOf(id media.TitleID) string {
 	file := x.file
-	file.Based = file.Kind == hls.Manifest && x.cfg.Ledger.Version() >= member.Version3
+	file.Based = file.Kind == hls.Manifest
 	return folderOf(id) + file.Name()
 }
 

@@ -127,7 +127,7 @@ func TestSaveFailsWithOneCopy(t *testing.T) {
 
 func TestADeletedTitleIsNoLackOfRoom(t *testing.T) {
 	c, s := copiestest.New(t, "a", "b"), copiestest.NewSegment(0, 100)
-	c.Apply(ledger.Command{Version: member.Version2})
+	c.Apply(ledger.Command{})
 	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: s.Key.Title, Whole: true}}})
 	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
 	require.ErrorContains(t, err, "deleted")

@@ -74,7 +74,7 @@ func TestArchive(t *testing.T) {
 func newArchived(t *testing.T, server *buckettest.Server) archived {
 	c := archived{newCluster(t, "a", "b", "c"), server.Front(t, 0)}
 	c.Connect = c.bucket.Connect
-	c.Apply(ledger.Command{Version: member.Version2})
+	c.Apply(ledger.Command{})
 	c.moveTo(t.Name())
 	// SeaweedFS stalls writes for a while after its start.
 	require.Eventually(t, func() bool {
@@ -308,7 +308,7 @@ func (c archived) restore() {
 		stop()
 	}
 	c.LoseLedger()
-	c.Apply(ledger.Command{Version: member.Version2})
+	c.Apply(ledger.Command{})
 	c.Import(copiestest.Length)
 	c.Apply(backup)
 	require.EqualValues(c.t, len(c.segments), c.Ledger.Evicted())
@@ -523,7 +523,7 @@ func failureSaysWhenItBegan(t *testing.T, c archived) {
 			return left.Holds(1) && left.Early == early
 		}, patience, poll)
 	}
-	c.Apply(ledger.Command{Version: member.Newest})
+	c.Apply(ledger.Command{})
 	c.stops[1]() // not the keeper
 	c.bucket.Fail(buckettest.Denying)
 	c.deleteTitle()

@@ -3,7 +3,6 @@ package repair
 import (
 	"context"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
 	"time"
@@ -19,7 +18,6 @@ type deletionsNote struct {
 	mu      sync.Mutex
 	current bool
 	history member.History
-	version member.Version
 	count   uint64
 }
 
@@ -30,15 +28,15 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	n := &s.deletions
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	history, version := s.cfg.Copies.History(), s.cfg.Ledger.Version()
-	if n.current && n.history == history && n.version == version && n.count == s.cfg.Ledger.Deletions() {
+	history := s.cfg.Copies.History()
+	if n.current && n.history == history && n.count == s.cfg.Ledger.Deletions() {
 		return nil
 	}
 	noted, own := s.cfg.Copies.Provenance.Deleted()
 	if err := s.markDeleted(ctx, noted, own); err != nil {
 		return fmt.Errorf("give the ledger the deletions that outlived it: %w", err)
 	}
-	if (history.Recovered() || version >= member.Version3) && (!n.current || n.history != history || n.version != version) {
+	if !n.current || n.history != history {
 		if err := s.markSpent(ctx); err != nil {
 			return fmt.Errorf("give the ledger the revisions that outlived it: %w", err)
 		}
@@ -54,7 +52,7 @@ func (s *Service) RememberDeletions(ctx context.Context) error {
 	if err = s.cfg.Copies.Provenance.NoteDeleted(deleted); err != nil { // the ledger has what it needs, and other disks take the note
 		s.log.Warn("could not note the deleted titles on this disk yet", "error", err)
 	}
-	n.current, n.history, n.version, n.count = err == nil, history, version, count
+	n.current, n.history, n.count = err == nil, history, count
 	return nil
 }
 
@@ -89,12 +87,11 @@ func (s *Service) noteDeletions(ctx context.Context) {
 
 // markDeleted takes from a note that may be another cluster's only what a recovery can't do without.
 func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID, own bool) error {
-	lacked := s.cfg.Ledger.DoubtedDeletions
+	withdrawals, marks, err := s.cfg.Ledger.DoubtedDeletions(ids)
 	if own {
-		lacked = s.cfg.Ledger.LackedDeletions
+		withdrawals = nil
+		marks, err = s.cfg.Ledger.LackedDeletions(ids)
 	}
-	conditions := s.cfg.Ledger.WholeIf()
-	withdrawals, marks, err := lacked(ids)
 	if err != nil {
 		return err
 	}
@@ -111,14 +108,7 @@ func (s *Service) markDeleted(ctx context.Context, ids []media.TitleID, own bool
 		shows := func() bool {
 			return !slices.ContainsFunc(some, func(d ledger.Deletion) bool { return !d.Whole && !s.cfg.Ledger.Deleted(d.ID) })
 		}
-		cmd := ledger.Command{Delete: some}
-		if some[0].Whole { // those come first
-			cmd.If = conditions
-		}
-		stale := func() bool { return cmd.If != nil && !reflect.DeepEqual(cmd.If, s.cfg.Ledger.WholeIf()) }
-		if err := s.apply(ctx, cmd, func() bool { return shows() || stale() }); stale() && ctx.Err() == nil {
-			return s.markDeleted(ctx, ids, own)
-		} else if err != nil {
+		if err := s.apply(ctx, ledger.Command{Delete: some}, shows); err != nil {
 			return err
 		}
 		s.log.Info("marked titles as deleted, as they were before the ledger was lost", "revisions", len(some))
@@ -130,7 +120,7 @@ func (s *Service) markSpent(ctx context.Context) error {
 	for given := range slices.Chunk(s.cfg.Copies.Provenance.Given(), batchSize) {
 		some, err := s.cfg.Ledger.LackedSpent(given)
 		if len(some) > 0 {
-			_, err = s.commit(ctx, s.cfg.Ledger.Spend(s.cfg.Self, some))
+			_, err = s.commit(ctx, ledger.Command{Spent: some})
 		}
 		if err != nil {
 			return err

@@ -70,7 +70,7 @@ func marksEraseNoLaterRevision(t *testing.T, c archived) {
 		stop()
 	}
 	c.LoseLedger()
-	c.Apply(ledger.Command{Version: member.Newest, Delete: []ledger.Deletion{{ID: title}}})
+	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: title}}})
 	c.startAll()
 	require.Eventually(t, func() bool { return len(c.Ledger.Archives()) == 2 && c.cleared() }, patience, 10*poll)
 	require.Len(t, c.objects(), 1)
@@ -83,7 +83,7 @@ func TestALedgerFromASnapshotLearnsWhichRevisionsTheDiskHasServed(t *testing.T) 
 	served, _, err := c.Ledger.Title(id)
 	require.NoError(t, err)
 	c.Ledger = ledger.OpenMemory() // as before the import, in the same history
-	c.Apply(ledger.Command{Version: member.Newest})
+	c.Apply(ledger.Command{})
 	c.Restart(1, c.Node(1).Disk)
 	c.start(1)
 	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
@@ -107,12 +107,11 @@ func (o overtaken) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Resu
 	return o.cluster.Commit(ctx, cmd)
 }
 
-// markedUnderVersion3 has a disk pass on its mark of the title's only revision.
-func markedUnderVersion3(t *testing.T, meanwhile func(*cluster, media.TitleID)) (*cluster, media.TitleID) {
+// markedByADisk has a disk pass on its mark of the title's only revision.
+func markedByADisk(t *testing.T, meanwhile func(*cluster, media.TitleID)) (*cluster, media.TitleID) {
 	t.Parallel()
 	c := newCluster(t, "a", "b")
 	id := c.segments[0].Key.Title
-	c.Apply(ledger.Command{Version: member.Version3})
 	require.NoError(t, c.Node(1).Provenance.NoteDeleted([]media.TitleID{id}))
 	c.tune = func(cfg *repair.Config) { cfg.Commit = overtaken{c, new(sync.Once), func() { meanwhile(c, id) }} }
 	c.start(1)
@@ -120,8 +119,8 @@ func markedUnderVersion3(t *testing.T, meanwhile func(*cluster, media.TitleID)) 
 	return c, id
 }
 
-func TestADisksMarksDeleteATitleUnderVersion3(t *testing.T) {
-	c, id := markedUnderVersion3(t, func(*cluster, media.TitleID) {})
+func TestADisksMarksDeleteATitle(t *testing.T) {
+	c, id := markedByADisk(t, func(*cluster, media.TitleID) {})
 	require.True(t, c.Ledger.Deleted(id))
 	availability, err := c.Ledger.Availability(id)
 	require.NoError(t, err)
@@ -129,15 +128,9 @@ func TestADisksMarksDeleteATitleUnderVersion3(t *testing.T) {
 }
 
 func TestADisksMarkBuriesNoRevisionThatAnotherNodeReportsMeanwhile(t *testing.T) {
-	c, id := markedUnderVersion3(t, func(c *cluster, id media.TitleID) {
-		_, _ = c.Commit(t.Context(), c.Ledger.Spend(2, []ledger.Spent{{ID: id.At(2)}})) // or the title is not withdrawn
+	c, id := markedByADisk(t, func(c *cluster, id media.TitleID) {
+		c.Apply(ledger.Command{Spent: []ledger.Spent{{ID: id.At(2)}}})
 	})
-	current, listed, err := c.Ledger.Current(id)
-	require.NoError(t, err)
-	require.True(t, listed && current.Withdrawn)
-
-	c.Apply(ledger.Command{Version: member.Version4})
-	require.NoError(t, c.services[1].RememberDeletions(t.Context()))
 	require.True(t, c.Ledger.Deleted(id))
 	require.False(t, c.Ledger.Deleted(id.At(2)))
 }

@@ -105,7 +105,7 @@ func (c *cluster) awaitCleared(id member.ID) {
 
 func TestALateSaveOfADeletedTitleLeavesNoByte(t *testing.T) {
 	c := newCluster(t, "a", "b")
-	c.Apply(ledger.Command{Version: member.Newest})
+	c.Apply(ledger.Command{})
 	c.startAll()
 	c.deleteTitle()
 	c.awaitCleared(1)
@@ -118,7 +118,7 @@ func TestALateSaveOfADeletedTitleLeavesNoByte(t *testing.T) {
 
 func TestADeletionReachesAPackThatWasAway(t *testing.T) {
 	c := newCluster(t, "a", "b")
-	c.Apply(ledger.Command{Version: member.Newest})
+	c.Apply(ledger.Command{})
 	n := c.Node(1)
 	require.NoError(t, n.Disk.Mem.Rename("/segments", "/away"))
 	require.NoError(t, n.Store.Compact())
@@ -132,7 +132,7 @@ func TestADeletionReachesAPackThatWasAway(t *testing.T) {
 
 func TestAReadOnlyDiskHoldsUpNoDeletionOfATitleThatItNeverHad(t *testing.T) {
 	c := newCluster(t, "a", "b")
-	c.Apply(ledger.Command{Version: member.Newest})
+	c.Apply(ledger.Command{})
 	absent := copiestest.NewSegment(100, size)
 	require.NoError(t, c.Node(1).Store.Remove(absent.Copy)) // of a title that stays
 	c.Node(1).Disk.FailSyncs(syscall.EROFS)

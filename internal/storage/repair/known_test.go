@@ -43,10 +43,3 @@ func TestAnImportTakesNoIDThatOnlyANodeWhichIsNotBackHasServed(t *testing.T) {
 	other := standing.IDFor(new(media.StandInPlan(copiestest.Length/2, media.StandIn{Burn: 1, BytesScale: 1})))
 	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, id, other) })
 }
-
-func TestADisksMarkDeletesAReplacedRevisionUnderVersion3(t *testing.T) {
-	c, id := markedUnderVersion3(t, func(c *cluster, id media.TitleID) {
-		_, _ = c.Commit(t.Context(), c.Ledger.Spend(2, []ledger.Spent{{ID: id.At(2)}})) // or the title is deleted
-	})
-	known.Bug(t, func(t require.TestingT) { require.True(t, c.Ledger.Deleted(id)) })
-}

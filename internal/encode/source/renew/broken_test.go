@@ -27,7 +27,7 @@ func alone(t *testing.T, r *Renewer, cfg Config, titles ...media.Title) *Renewer
 		return result.(*ledger.Result), nil
 	}
 	r.Wire(cfg)
-	result, _ := cfg.Commit(t.Context(), ledger.Command{Titles: titles, Version: member.Version4})
+	result, _ := cfg.Commit(t.Context(), ledger.Command{Titles: titles})
 	require.Equal(t, len(titles), result.Added, result.Refused)
 	return r
 }

@@ -204,9 +204,6 @@ func (r *Renewer) title(id media.TitleID) (*media.Title, error) {
 var errSavedMeanwhile = errors.New("a segment was saved meanwhile")
 
 func (r *Renewer) record(ctx context.Context, id media.TitleID, old *media.Source, renewed media.Source, ifSaved ...ledger.Tally) error {
-	if r.cfg.Ledger.Version() < member.Version3 {
-		renewed.Version = ""
-	}
 	switch result, err := r.commit(ctx, ledger.Command{Relocate: []ledger.Relocation{{ID: id, From: old, To: renewed}}, IfSaved: ifSaved}); {
 	case err != nil:
 		return err
@@ -221,5 +218,5 @@ func (r *Renewer) record(ctx context.Context, id media.TitleID, old *media.Sourc
 func (r *Renewer) commit(ctx context.Context, c ledger.Command) (*ledger.Result, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitLimit)
 	defer cancel()
-	return r.cfg.Commit(ctx, c.For(r.cfg.Ledger.Version()))
+	return r.cfg.Commit(ctx, c)
 }

@@ -19,19 +19,18 @@ import (
 
 type cluster struct {
 	*ledger.Ledger
-	origin  ledger.Origin
-	version member.Version
-	term    member.Epoch
+	origin ledger.Origin
+	term   member.Epoch
 }
 
 // empty is a new cluster, which is no other one's kin.
 func empty() cluster {
-	return cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: rand.Text(), History: member.NewHistory(false)}, version: member.Newest, term: 1}
+	return cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: rand.Text(), History: member.NewHistory(false)}, term: 1}
 }
 
 // recovered goes on from a snapshot of the cluster, or from nothing.
 func (c cluster) recovered(t *testing.T, from []byte) cluster {
-	next := cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: c.origin.Cluster, History: member.NewHistory(true)}, version: c.version, term: c.term + 1}
+	next := cluster{Ledger: ledger.OpenMemory(), origin: ledger.Origin{Cluster: c.origin.Cluster, History: member.NewHistory(true)}, term: c.term + 1}
 	if from != nil {
 		_, err := next.Restore(bytes.NewReader(from))
 		require.NoError(t, err)
@@ -48,7 +47,6 @@ func (c cluster) commit(cmd ledger.Command) (*ledger.Result, error) {
 	if !cmd.Repeatable() {
 		cmd.Nonce = []byte(rand.Text())
 	}
-	cmd.Version = c.version
 	result, err := c.Apply(c.Applied()+1, c.term, cmd.Encode())
 	if refused := result.(*ledger.Result).Refused; refused != "" {
 		err = errors.New(refused)

@@ -133,12 +133,12 @@ func (m *Merge) deletions() error {
 	if err != nil {
 		return err
 	}
-	withdrawals, deletions, sureErr := m.live.LackedDeletions(sure)
-	spared, harmless, err := m.doubtedDeletions(doubted)
+	deletions, sureErr := m.live.LackedDeletions(sure)
+	withdrawals, harmless, err := m.doubtedDeletions(doubted)
 	if err := errors.Join(sureErr, err); err != nil {
 		return err
 	}
-	withdrawals, deletions = append(withdrawals, spared...), append(deletions, harmless...)
+	deletions = append(deletions, harmless...)
 	for _, e := range withdrawals {
 		note(&m.total.Restricted, e.ID)
 	}

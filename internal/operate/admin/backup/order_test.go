@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -25,15 +24,9 @@ func remove(id media.TitleID) ledger.Command {
 	return ledger.Command{Delete: []ledger.Deletion{{ID: id}}}
 }
 
-// eachVersion runs a test on a cluster whose title "a" has a source, with and without a trail.
-func eachVersion(t *testing.T, test func(t *testing.T, c cluster)) {
-	for _, version := range []member.Version{member.Version3, member.Newest} {
-		t.Run(fmt.Sprint("version ", version), func(t *testing.T) {
-			c := empty()
-			c.version = version
-			test(t, c.must(t, add(sourced("a", "/a"))))
-		})
-	}
+// withSource runs a test on a cluster whose title "a" has a source.
+func withSource(t *testing.T, test func(t *testing.T, c cluster)) {
+	test(t, empty().must(t, add(sourced("a", "/a"))))
 }
 
 // rolledBack is the cluster once its nodes have returned on old folders, and the log has grown for a while.
@@ -62,7 +55,7 @@ func TestATitleIsRestoredWhereverABatchEnds(t *testing.T) {
 }
 
 func TestADeletionReachesOnlyTheRevisionsThatItNamed(t *testing.T) {
-	eachVersion(t, func(t *testing.T, lost cluster) {
+	withSource(t, func(t *testing.T, lost cluster) {
 		old := lost.snapshot(t)
 		lost.must(t, add(sourced("a~2", "/b"), sourced("a~3", "/c"))).must(t, remove("a~2"))
 		marks, err := lost.AllDeleted()
@@ -70,9 +63,9 @@ func TestADeletionReachesOnlyTheRevisionsThatItNamed(t *testing.T) {
 		for _, disksFirst := range []bool{false, true} {
 			survivor := lost.recovered(t, old).must(t, ledger.Command{Spent: []ledger.Spent{{ID: "a~3"}}})
 			if disksFirst {
-				withdrawals, deletions, err := survivor.LackedDeletions(marks)
+				deletions, err := survivor.LackedDeletions(marks)
 				require.NoError(t, err)
-				survivor.must(t, ledger.Command{Edits: withdrawals, Delete: deletions})
+				survivor.must(t, ledger.Command{Delete: deletions})
 				current := survivor.current(t, "a")
 				require.True(t, current == nil || current.Withdrawn, "a cut that was replaced must not play")
 			}
@@ -87,7 +80,7 @@ func TestADeletionReachesOnlyTheRevisionsThatItNamed(t *testing.T) {
 }
 
 func TestALongerLogIsNoLaterWord(t *testing.T) {
-	eachVersion(t, func(t *testing.T, c cluster) {
+	withSource(t, func(t *testing.T, c cluster) {
 		old := c.snapshot(t)
 		backup := c.must(t, withdraw("a", true)).backUp(t)
 		back := c.rolledBack(t, old)
@@ -114,7 +107,7 @@ func TestEachValueTakesTheLaterDecision(t *testing.T) {
 }
 
 func TestARestoreTakesASourcesLaterPlace(t *testing.T) {
-	eachVersion(t, func(t *testing.T, lost cluster) {
+	withSource(t, func(t *testing.T, lost cluster) {
 		older := lost.backUp(t)
 		survivor := lost.recovered(t, lost.snapshot(t))
 		lost.must(t, ledger.Command{Decided: lost.Applied() + 1, Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
@@ -126,7 +119,7 @@ func TestARestoreTakesASourcesLaterPlace(t *testing.T) {
 }
 
 func TestARestoreUndoesNothingThatIsDecidedWhileItRuns(t *testing.T) {
-	eachVersion(t, func(t *testing.T, lost cluster) {
+	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.snapshot(t))
 		lost.must(t, edit(ledger.Edit{ID: "a", From: new(media.Date(3)), Until: new(media.Date(9))})).must(t, add(sourced("a~2", "/b")))
 		target, meanwhile := survivor.target(keyOf(1)), true
@@ -148,7 +141,7 @@ func TestARestoreUndoesNothingThatIsDecidedWhileItRuns(t *testing.T) {
 }
 
 func TestDatesThatWouldCrossWithdrawTheTitle(t *testing.T) {
-	eachVersion(t, func(t *testing.T, lost cluster) {
+	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.snapshot(t)).must(t, edit(ledger.Edit{ID: "a", From: new(media.Date(9))}))
 		survivor.merge(t, lost.must(t, edit(ledger.Edit{ID: "a", Until: new(media.Date(5))})).backUp(t), keyOf(1))
 		require.Equal(t, media.Availability{Withdrawn: true, From: 9}, survivor.current(t, "a").Availability)
@@ -165,7 +158,7 @@ func TestAnotherClustersBackupEndsNoRecoveryAndErasesNoCopies(t *testing.T) {
 }
 
 func TestABackupReplacesOnlyAnOlderOneOfItsCluster(t *testing.T) {
-	eachVersion(t, func(t *testing.T, c cluster) {
+	withSource(t, func(t *testing.T, c cluster) {
 		lacks := func(later cluster, file []byte) (Lack, error) {
 			return read(t, later.backUp(t)).Lacks(read(t, file), "token/")
 		}
@@ -255,7 +248,7 @@ func TestOnlyTheLatestNotesCount(t *testing.T) {
 
 func TestALateBackupBringsNoDeletedTitleBackUnderALaterRevision(t *testing.T) {
 	whole := ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}
-	eachVersion(t, func(t *testing.T, lost cluster) {
+	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.snapshot(t))
 		survivor.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(survivor.origin.History)}}).must(t, whole)
 		backup := lost.must(t, add(sourced("a~2", "/b"))).must(t, remove("a")).backUp(t)
@@ -263,10 +256,10 @@ func TestALateBackupBringsNoDeletedTitleBackUnderALaterRevision(t *testing.T) {
 		for _, c := range []cluster{survivor, stranger} {
 			c.merge(t, backup, keyOf(1))
 			current := c.current(t, "a")
-			require.True(t, current == nil || current.Withdrawn && c.version == member.Version3)
+			require.Nil(t, current)
 		}
 	})
-	eachVersion(t, func(t *testing.T, lost cluster) {
+	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.must(t, whole).snapshot(t))
 		survivor.merge(t, lost.must(t, add(sourced("a~2", "/b"))).backUp(t), keyOf(1))
 		require.Equal(t, lost.current(t, "a"), survivor.current(t, "a"), "an undeletion is the later word")
@@ -411,30 +404,15 @@ func TestANoteThatWasTakenInCoversItsLikes(t *testing.T) {
 	}
 }
 
-// A ledger of version 3 has no trail, so after enough changes nothing shows that a backup descends from it.
 func TestARestoreDeletesNoRevisionThatMayHaveFollowedADeletion(t *testing.T) {
-	whole := ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}
-	for name, c := range map[string]struct {
-		version        member.Version
-		backupHasAMark bool
-	}{
-		"it was undeleted after the snapshot":               {member.Version3, true},
-		"a disk's mark of the old revision became a whole":  {member.Version3, false},
-		"it was undeleted by a ledger that began from none": {member.Newest, true},
-	} {
-		t.Run(name, func(t *testing.T) {
-			later := empty().must(t, add(sourced("a", "/a"), sourced("a~2", "/b")))
-			if c.backupHasAMark {
-				later.must(t, remove("a"))
-			}
-			back := empty()
-			back.origin, back.version = later.origin, c.version
-			result := back.must(t, add(sourced("a", "/a"))).must(t, whole).merge(t, later.backUp(t), keyOf(1))
-			require.False(t, back.Deleted("a~2"))
-			require.True(t, back.current(t, "a").Withdrawn)
-			require.Equal(t, []string{"a"}, result.Restricted)
-		})
-	}
+	later := empty().must(t, add(sourced("a", "/a"), sourced("a~2", "/b"))).must(t, remove("a"))
+	back := empty()
+	back.origin = later.origin
+	back.must(t, add(sourced("a", "/a"))).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
+	result := back.merge(t, later.backUp(t), keyOf(1))
+	require.False(t, back.Deleted("a~2"))
+	require.True(t, back.current(t, "a").Withdrawn)
+	require.Equal(t, []string{"a"}, result.Restricted)
 }
 
 func TestADeletionAfterARecoveryFromNothingOutlastsALateRestore(t *testing.T) {

@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -70,7 +69,7 @@ func (c Cluster) editEach(ids []media.TitleID, change func(media.TitleID, media.
 
 // awaited passes on the backup's restrictions of the titles that it or the cluster has no current revision of.
 func (m *Merge) awaited() error {
-	if m.Seen || !m.Trusted || m.live.Version() < member.Version4 {
+	if m.Seen || !m.Trusted {
 		return nil
 	}
 	r, err := m.backup.Restrictions()

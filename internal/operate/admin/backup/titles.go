@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -85,9 +84,7 @@ func (m *Merge) commitTitles(titles []*saved) error {
 	for attempt := 1; ; attempt++ {
 		var st step
 		catalog := m.live.CatalogVersion()
-		if m.live.Version() >= member.Version3 {
-			st.Decided = m.live.Applied()
-		}
+		st.Decided = m.live.Applied()
 		for _, s := range titles {
 			if err := m.addTitle(s, &st); err != nil {
 				return err
@@ -149,10 +146,8 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 		}
 	case leads:
 		was, next = new(*last), new(*last)
-		if was.Availability = (media.Availability{}); own.Newest() == 0 || m.live.Version() >= member.Version4 { // a disk may have remembered some
-			if was.Availability, err = m.live.Availability(last.ID); err != nil {
-				return err
-			}
+		if was.Availability, err = m.live.Availability(last.ID); err != nil { // a disk may have remembered some
+			return err
 		}
 		decided, _, quoted := m.Unquoted(&own, was.Availability, s.Decided)
 		next.Availability = stricter(stricter(decided, last.Availability), quoted)
@@ -175,12 +170,8 @@ func (m *Merge) addTitle(s *saved, st *step) error {
 	return nil
 }
 
-// addReplaced adds the revisions of a restricted title of which the cluster has deleted a later one. Before
-// version 4 such a title can't be restricted, so they are left out.
+// addReplaced adds the revisions of a restricted title of which the cluster has deleted a later one.
 func (m *Merge) addReplaced(s *saved, own *ledger.Standing, st *step) error {
-	if m.live.Version() < member.Version4 {
-		return nil
-	}
 	before, id := len(st.Titles), s.last().ID
 	for _, title := range s.revisions {
 		if err := m.addRevision(title, own.Decided, s.Decided, st); err != nil {

@@ -194,9 +194,7 @@ func ifUndecided(given *media.Date, was media.Date, decided member.LogIndex) *me
 
 // note adds what a row decides: the values that it gives, and that a revision has its media.
 func (r *Import) note(c *change, edit ledger.Edit, revision media.TitleID) {
-	if r.Ledger.Version() >= member.Version4 {
-		edit.Media = revision
-	}
+	edit.Media = revision
 	c.Edits = append(c.Edits, edit)
 }
 
@@ -246,7 +244,7 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	if f.unverified {
 		c.Unverified++
 	}
-	if f.outdated || r.Ledger.Version() == member.Newest && recipe.Outdated(old.Plan.Build) {
+	if f.outdated || recipe.Outdated(old.Plan.Build) {
 		c.Outdated, c.OutdatedIDs = c.Outdated+1, append(c.OutdatedIDs, string(f.ID))
 	}
 	if moved || edited {

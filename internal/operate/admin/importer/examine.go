@@ -10,7 +10,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
@@ -97,12 +96,6 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 			return fmt.Errorf("%s: %w", source.Redact(location), err)
 		default:
 			f.same, f.unverified = &found.Record, found.Unknown
-			if r.Ledger.Version() < member.Version3 {
-				f.same.Version = ""
-			}
-			if r.Ledger.Version() < member.Version4 {
-				f.same.Within = nil
-			}
 		}
 	}
 	if old != nil && !r.Replace {

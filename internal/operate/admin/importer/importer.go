@@ -230,9 +230,7 @@ func (r *Import) commit(ctx context.Context, findings []finding) (c *change, err
 		if err := r.checkSize(c); err != nil || r.DryRun || c.Repeatable() { // as a command that changes nothing is
 			return c, err
 		}
-		if r.Ledger.Version() >= member.Version3 {
-			c.Decided = r.decided
-		}
+		c.Decided = r.decided
 		began := time.Now()
 		var result *ledger.Result
 		if result, err = r.Commit(ctx, c.Command); err == nil {

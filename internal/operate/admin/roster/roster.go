@@ -139,10 +139,8 @@ func AskedAt(ctx context.Context, at member.LogIndex) context.Context {
 }
 
 func (r *Roster) ask(ctx context.Context, c change) (member.Member, error) {
-	if r.Ledger.Version() >= member.Version4 {
-		asked, _ := ctx.Value(askedKey{}).(member.LogIndex)
-		c.Since = cmp.Or(asked, r.Ledger.Applied())
-	}
+	asked, _ := ctx.Value(askedKey{}).(member.LogIndex)
+	c.Since = cmp.Or(asked, r.Ledger.Applied())
 	var out outcome
 	err := r.Commit.AtLeader(ctx, func(ctx context.Context, leader member.ID) (err error) {
 		if leader == r.Net.Self() {

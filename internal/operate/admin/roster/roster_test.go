@@ -47,10 +47,17 @@ func (*leading) Barrier(context.Context) error          { return nil }
 func (*leading) Leader() (member.ID, member.Epoch)      { return 1, 1 }
 func (*leading) OnLeader(func(member.ID, member.Epoch)) {}
 
+func foundedLedger(t *testing.T) *ledger.Ledger {
+	l := ledger.OpenMemory()
+	_, err := l.Apply(1, 1, ledger.Command{}.Encode())
+	require.NoError(t, err)
+	return l
+}
+
 // newRoster has four members, of which n4 is down.
 func newRoster(t *testing.T, onPropose func()) (*Roster, *leading) {
 	peers := peertest.New(t, 4)
-	l := &leading{ledger: ledger.OpenMemory(), members: peers.Members(), onPropose: onPropose}
+	l := &leading{ledger: foundedLedger(t), members: peers.Members(), onPropose: onPropose}
 	return leadingRoster(peers, l), l
 }
 
@@ -85,7 +92,7 @@ func TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne(t *testing.T) {
 		}},
 	} {
 		r, l := newRoster(t, func() {})
-		_, err := l.Propose(t.Context(), ledger.Command{Version: member.Newest}.Encode())
+		_, err := l.Propose(t.Context(), ledger.Command{}.Encode())
 		require.NoError(t, err)
 		c.late.Since = l.ledger.Applied()
 		require.NoError(t, c.later(r), name)
@@ -99,7 +106,7 @@ func TestAChangeOfANodeThatArrivesLateUndoesNoLaterOne(t *testing.T) {
 
 func TestADrainThatWasAskedForBeforeItsCancellationYields(t *testing.T) {
 	r, l := newRoster(t, func() {})
-	_, err := l.Propose(t.Context(), ledger.Command{Version: member.Newest}.Encode())
+	_, err := l.Propose(t.Context(), ledger.Command{}.Encode())
 	require.NoError(t, err)
 	early := AskedAt(t.Context(), l.ledger.Applied())
 	require.NoError(t, r.Undrain(t.Context(), 4))
@@ -109,7 +116,7 @@ func TestADrainThatWasAskedForBeforeItsCancellationYields(t *testing.T) {
 
 func TestAnAdditionDoesNotYieldToTheRemovalOfAnotherMachine(t *testing.T) {
 	r, l := newRoster(t, func() {})
-	_, err := l.Propose(t.Context(), ledger.Command{Version: member.Newest}.Encode())
+	_, err := l.Propose(t.Context(), ledger.Command{}.Encode())
 	require.NoError(t, err)
 	late := change{Action: add, Member: member.Member{Host: "h", URL: "http://127.0.0.1:1", PeerAddr: "127.0.0.1:2"}, Since: l.ledger.Applied()}
 	require.NoError(t, r.Remove(t.Context(), 4, true))
@@ -128,7 +135,7 @@ func TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			peers := peertest.New(t, 4)
-			l := &leading{ledger: ledger.OpenMemory(), members: peers.Members(), onPropose: func() {}}
+			l := &leading{ledger: foundedLedger(t), members: peers.Members(), onPropose: func() {}}
 			New(Config{Net: peers.Net(3), Consensus: l, Ledger: l.ledger, Emptied: func() bool { return c.emptied }})
 			r := leadingRoster(peers, l)
 			require.NoError(t, r.set(t.Context(), l.ledger.NoteFolder(c.node, "own", true)...))
@@ -136,22 +143,4 @@ func TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty(t *testing.T) {
 			require.Equal(t, c.emptied, len(l.ledger.LostFolders(l.members)) == 0)
 		})
 	}
-}
-
-func TestANodeVouchesForItsEmptyFolderIfTheCoordinatorDoesNotAsk(t *testing.T) {
-	r, l := newRoster(t, func() {})
-	vouched := false
-	lostIfRemoved := func(folder string, marked, emptied bool) bool {
-		r.Emptied = func() bool { return emptied }
-		require.NoError(t, r.set(t.Context(), ledger.Switch(ledger.RemovedPrefix+"n1", marked)))
-		vouched = r.vouch(t.Context(), folder, vouched)
-		return len(l.ledger.LostFolders(nil)) > 0
-	}
-	require.NoError(t, r.set(t.Context(), l.ledger.NoteFolder(1, "own", true)...))
-	require.True(t, lostIfRemoved("own", false, true), "it still takes copies")
-	require.True(t, lostIfRemoved("own", true, false), "it has copies")
-	require.True(t, lostIfRemoved("spare", true, true), "it looked at another folder")
-	require.False(t, lostIfRemoved("own", true, true))
-	require.False(t, lostIfRemoved("own", true, true))
-	require.True(t, lostIfRemoved("own", false, true), "the removal was called off")
 }

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/legacy"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// Until the cluster's version rises, some members run the last release, and would stop at an entry of
+// today's version. So a node then writes the old form, and only what can't wait: records, boots, settings
+// and withdrawals. Any other command fails with ErrUpgrading.
+
+// ErrUpgrading refuses a change that has to wait for the end of an upgrade. Nothing was done.
+var ErrUpgrading = errors.New(`the cluster is being upgraded, and until then takes only withdrawals, revocations, restarts, drains and removals: ` +
+	`start every node with the new program, or remove those that are gone ("wick status" names them)`)
+
+const (
+	// upgradePatience covers the moment between the last node's start and the rise of the version.
+	upgradePatience = 2 * time.Second
+	upgradePoll     = 10 * time.Millisecond
+)
+
+// Upgraded reports whether the cluster has this program's version. Until then, a node sends nothing
+// that the last release would misread.
+func (l *Ledger) Upgraded() bool { return l.Version() == member.Newest }
+
+// AwaitUpgraded returns nil once the cluster has this program's version, or soon fails with ErrUpgrading.
+func (l *Ledger) AwaitUpgraded(ctx context.Context) error {
+	for began := time.Now(); !l.Upgraded(); {
+		if time.Since(began) > upgradePatience || !sleep.For(ctx, upgradePoll) {
+			return ErrUpgrading
+		}
+	}
+	return nil
+}
+
+// Encode gives the bytes of a command that every member can apply, or fails with ErrUpgrading.
+// A command with only records, boots and settings never fails.
+func (l *Ledger) Encode(c Command) ([]byte, error) {
+	if l.Upgraded() {
+		return c.Encode(), nil
+	}
+	old, fits := oldForm(c)
+	if !fits {
+		return nil, ErrUpgrading
+	}
+	// A still older ledger is raised once a majority has noted its boot. No entry may raise it before.
+	version := max(l.Version(), member.Version2)
+	if version < member.Previous {
+		if !old.IsEmpty() || len(old.If) > 0 {
+			return nil, ErrUpgrading
+		}
+		old.Cuts = nil
+	}
+	return append(append([]byte(commandMagic), byte(version)), must(encoding.Marshal(old))...), nil
+}
+
+// oldForm moves the parts of a command that can't wait into an old entry, and reports whether that left nothing.
+func oldForm(c Command) (old *oldEntry, fits bool) {
+	claims := Command{Claims: take(&c.Claims)}.entry()
+	old = &oldEntry{
+		Claims: claims.Claims, Checksums: claims.Checksums, Moves: take(&c.Moves), Adopt: take(&c.Adopt), Evict: take(&c.Evict),
+		Erase: take(&c.Erase), Boots: take(&c.Boots), Voids: take(&c.Voids), Settings: take(&c.Settings), If: take(&c.If), Nonce: take(&c.Nonce),
+	}
+	for _, cut := range claims.Cuts {
+		old.Cuts = append(old.Cuts, uint64(cut))
+	}
+	old.Since = take(&c.Since)
+	for _, edit := range take(&c.Edits) {
+		withdrawal := Edit{ID: edit.ID, Withdrawn: new(true)}
+		if !sameEncoding(edit, withdrawal) {
+			return nil, false
+		}
+		old.Edits = append(old.Edits, legacy.Edit{ID: edit.ID, Withdrawn: withdrawal.Withdrawn})
+	}
+	return old, sameEncoding(c.entry(), Command{}.entry())
+}
+
+// take gives a field's value, and clears the field.
+func take[T any](field *T) (value T) {
+	value, *field = *field, value
+	return value
+}
+
+func sameEncoding(a, b any) bool {
+	return bytes.Equal(must(encoding.Marshal(a)), must(encoding.Marshal(b)))
+}

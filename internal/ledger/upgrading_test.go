@@ -1,0 +1,96 @@
+package ledger
+
+import (
+	"bytes"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/legacy"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func entryOf(version member.Version, fields any) []byte {
+	return append(append([]byte(commandMagic), byte(version)), must(encoding.Marshal(fields))...)
+}
+
+// oldCluster has an earlier version, three nodes that run that release, and "film".
+func oldCluster(t *testing.T, version member.Version) fixture {
+	plan := title("film", 40*time.Second, 5).Plan
+	row := legacy.TitleRow{ID: "film", Frames: take(&plan.Frames)}
+	f := fixture{OpenMemory(), t}
+	changes := legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{must(encoding.Marshal(plan))}}
+	require.Equal(t, 1, f.raw(entryOf(version, oldEntry{Changes: changes, Boots: boots(3)})).Added)
+	return f
+}
+
+// send applies a command as a node would write it.
+func (f fixture) send(c Command) *Result {
+	data, err := f.Encode(c)
+	require.NoError(f.t, err)
+	return f.raw(data)
+}
+
+var threeMembers = []member.Member{{ID: 1}, {ID: 2}, {ID: 3}}
+
+func TestTheLastReleaseHoldsTheVersionUntilEveryMemberIsUpgraded(t *testing.T) {
+	f := oldCluster(t, member.Previous)
+	for node := member.ID(1); node <= 3; node++ {
+		require.False(t, f.MayRaise(1, threeMembers))
+		f.send(f.NoteBoot(node, 500))
+	}
+	require.True(t, f.MayRaise(1, threeMembers))
+	require.Equal(t, member.Previous, f.Version())
+
+	f.send(Command{Boots: []BootNote{{Node: 3, Boot: 501}}}) // as the older program notes a start
+	require.False(t, f.MayRaise(1, threeMembers))
+	require.True(t, f.MayRaise(1, threeMembers[:2]), "once it is removed")
+}
+
+func TestAnOlderLedgerRisesOnceAMajorityIsUpgraded(t *testing.T) {
+	f := oldCluster(t, member.Version3)
+	f.send(f.NoteBoot(1, 500))
+	require.False(t, f.MayRaise(1, threeMembers))
+	require.Equal(t, member.Version3, f.Version(), "one upgraded node stops no other")
+	f.send(f.NoteBoot(2, 500))
+	require.True(t, f.MayRaise(1, threeMembers))
+
+	f.run(Command{})
+	require.Empty(t, f.Settings(readsPrefix))
+	other := OpenMemory()
+	_, err := other.Restore(bytes.NewReader(f.snapshot()))
+	require.NoError(t, err)
+	require.True(t, other.Upgraded())
+}
+
+func TestDuringAnUpgradeOnlyRecordsSettingsAndWithdrawalsAreWritten(t *testing.T) {
+	f := oldCluster(t, member.Previous)
+	require.Equal(t, []Verdict{Accepted}, f.send(Command{Claims: []Claim{claim(film(0), "a", 1, 2)}}).Claims)
+	f.send(Command{Edits: []Edit{{ID: "film", Withdrawn: new(true)}}, Settings: []Setting{Switch(PrewarmPaused, true)}, Since: f.Applied()})
+	require.True(t, f.filmTitle().Withdrawn)
+	require.Len(t, f.Settings(PrewarmPaused), 1)
+	require.Equal(t, member.Previous, f.Version())
+
+	for name, c := range map[string]Command{
+		"an import":  {Titles: []media.Title{title("new", time.Minute, 1)}},
+		"a release":  {Edits: []Edit{{ID: "film", Withdrawn: new(false)}}},
+		"a new name": {Edits: []Edit{{ID: "film", Withdrawn: new(true), Name: new("other")}}},
+		"a deletion": {Delete: []Deletion{{ID: "film", Whole: true}}},
+	} {
+		_, err := f.Encode(c)
+		require.ErrorIs(t, err, ErrUpgrading, name)
+	}
+}
+
+func TestAnOldEntryThatTheRiseOvertakesMeetsNoOldRule(t *testing.T) {
+	f := oldCluster(t, member.Previous)
+	withdrawal := must(f.Encode(Command{Edits: []Edit{{ID: "film", Withdrawn: new(true)}}}))
+	save := must(f.Encode(Command{Claims: []Claim{claim(film(0), "a", 1, 2)}}))
+	f.run(Command{})
+	require.Equal(t, Unmet, f.raw(withdrawal).Refused, "so its sender works it out again")
+	require.False(t, f.filmTitle().Withdrawn)
+	require.Equal(t, []Verdict{Accepted}, f.raw(save).Claims)
+	require.True(t, f.Upgraded())
+}
