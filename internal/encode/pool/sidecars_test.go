@@ -32,13 +32,13 @@ func TestSidecarsInOtherPlacesAndNames(t *testing.T) {
 		"among other films": {
 			files: "Film-en.srt|Film - French.srt|film.it.srt|Film (de).srt|Subs/Film.es.srt|Subs/Film/2_Dutch.srt|subtitles/Film_pt_BR.srt|" +
 				"Film - Part 2.mkv|Film - Part 2.ru.srt|Subs/Film - Part 2.ru.srt|Subs/Russian.srt|Film 3.ru.srt|Film - Returns.srt|._Film.srt|Film.usf|Film.idx|Film.sub",
-			languages: "de fr en it es nl pt-BR", leftOut: "* - Returns.srt|* 3.ru.srt|*.idx|*.usf",
+			languages: "de fr en it es nl pt-BR", leftOut: "* - Returns.srt|* 3.ru.srt|*.idx|*.usf|Subs/Russian.srt",
 		},
 		"alone": {files: "English.srt|Other.srt|Subs/3_Danish.srt|Subs/02.ru.srt", languages: "en da", leftOut: "Other.srt|Subs/02.ru.srt"},
 		"in folders of languages": {
 			files: "Film.mp4.sv.srt|Film.xml|notes.txt|Film.da.txt|SubTitles/Turkish/Film.srt|SubTitles/el/Film.forced.srt|SubTitles/el/Other.srt", languages: "da sv tr el",
 		},
-		"an episode": {files: "Film._de.srt|Subs/Film.en.srt|Subs/French.srt", languages: "de en"},
+		"an episode": {files: "Film._de.srt|Subs/Film.en.srt|Subs/French.srt", languages: "de en", leftOut: "Subs/French.srt"},
 	} {
 		folder := t.TempDir()
 		for _, file := range strings.Split(c.files+"|Film.mp4", "|") {

@@ -44,15 +44,16 @@ func (subtitles) join(key media.Key, parts []wire.Output) ([]byte, error) {
 // withSidecars reads the files of subtitles near a source, and passes them to use. The notes name those that
 // it never can. A fault that may pass fails the import, since a title can't be given a track later.
 func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]recipe.Sidecar) error) (notes []string, _ error) {
-	sidecars, strays, err := s.SidecarsAndStrays()
+	found, err := s.Companions()
 	if errors.Is(err, encode.ErrSource) {
 		notes = append(notes, fmt.Sprintf("Any subtitles in a folder are left out if %s: %v.", source.Unread, err))
 	} else if err != nil {
 		return nil, err
 	}
-	for _, stray := range strays[:min(len(strays), maxSidecars)] {
-		notes = append(notes, fmt.Sprintf("Subtitle file %s is left out: the folder has other videos, so give it its film's name, and then a dot and its language.", stray))
-	}
+	sidecars := found.Subtitles.Own
+	notes = append(notes, leftOut("Subtitle", found.Subtitles.Strays, notClearlyOwn)...)
+	notes = append(notes, leftOut("Audio", found.Audio.Strays, notClearlyOwn)...)
+	notes = append(notes, leftOut("Audio", found.Audio.Own, "wick takes audio only from the film's own file")...)
 	if len(sidecars) > maxSidecars {
 		notes = append(notes, fmt.Sprintf("Subtitle files from %s on are left out: wick looks at %d at most.", sidecars[maxSidecars], maxSidecars))
 		sidecars = sidecars[:maxSidecars]
@@ -103,6 +104,16 @@ func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]
 		}
 	}
 	return notes, use(whole)
+}
+
+const notClearlyOwn = "it may be another film's: give it this one's name, and then a dot and its language"
+
+// leftOut names files of one kind, up to a limit.
+func leftOut(kind string, files []recipe.Sidecar, cause string) (notes []string) {
+	for _, file := range files[:min(len(files), maxSidecars)] {
+		notes = append(notes, fmt.Sprintf("%s file %s is left out: %s.", kind, file, cause))
+	}
+	return notes
 }
 
 // ration gives a cause against each file that is past the limits, and the size of the rest. The largest go first.

@@ -13,37 +13,51 @@ import (
 	"syscall"
 
 	"github.com/minio/minio-go/v7"
-	"golang.org/x/text/cases"
-	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// subtitleExtensions include those of formats that wick can't read, so that an import can name such files.
-var subtitleExtensions = strings.Fields(".ass .cap .dfxp .idx .itt .mcc .mks .mpl .pac .sami .sbv .scc .smi .srt .ssa .stl .sub .sup .ttml .usf .vtt .webvtt")
+// kind is a sort of file that accompanies a film.
+type kind struct {
+	// extensions include those of formats that wick can't read, so that an import can name such files.
+	extensions []string
+	// vague extensions count only in a name that adds something to the film's, as Film.en.xml does.
+	vague []string
+	// folders may be in any case, but in a folder too vast to list only these are tried.
+	folders []string
+}
 
-// vagueExtensions are of subtitles only in a name that adds something to the film's, as Film.en.xml does.
-var vagueExtensions = []string{".txt", ".xml"}
+var (
+	subtitleFiles = kind{
+		extensions: strings.Fields(`.890 .ass .cap .dfxp .idx .imsc .imscr .itt .mcc .mks .mpl .pac .sami .sbv .scc .smi .srt .ssa
+			.stl .sub .sup .ttml .usf .vtt .webvtt`),
+		vague:   []string{".txt", ".xml"},
+		folders: []string{"Subs", "subs", "Subtitles", "subtitles", "Sub", "sub", "SUBS", "Captions", "captions"},
+	}
+	audioFiles = kind{
+		extensions: strings.Fields(`.aac .ac3 .aif .aiff .bwf .caf .dts .dtshd .eac3 .ec3 .flac .m4a .mka .mp2 .mp3 .oga .ogg .opus
+			.thd .w64 .wav .wma`),
+		folders: []string{"Audio", "audio", "Dubs", "dubs", "Dub", "dub", "Sound", "sound"},
+	}
+)
 
-// subtitleFolders may be in any case, but in a folder too vast to list only these are tried.
-var subtitleFolders = []string{"Subs", "subs", "Subtitles", "subtitles", "Sub", "sub", "SUBS"}
-
-// maxLanguageFolders is how many folders in one of the subtitleFolders are all listed. Among more, most are
+// maxLanguageFolders is how many folders in one of a kind's folders are all listed. Among more, most are
 // named for films, and only those that name a language are listed.
 const maxLanguageFolders = 64
 
-func isVague(name string) bool {
-	return slices.Contains(vagueExtensions, strings.ToLower(path.Ext(name)))
+func (k kind) isVague(name string) bool {
+	return slices.Contains(k.vague, strings.ToLower(path.Ext(name)))
 }
 
-func isSubtitles(name string) bool {
-	return slices.Contains(subtitleExtensions, strings.ToLower(path.Ext(name))) || isVague(name)
+func (k kind) has(name string) bool {
+	return slices.Contains(k.extensions, strings.ToLower(path.Ext(name))) || k.isVague(name)
 }
 
-// passedOver is true of a name that is not of subtitles, or is of what macOS keeps about a file.
-func passedOver(name string) bool { return !isSubtitles(name) || strings.HasPrefix(name, "._") }
+// passesOver is true of a name that is of another kind, or is of what macOS keeps about a file.
+func (k kind) passesOver(name string) bool { return !k.has(name) || strings.HasPrefix(name, "._") }
 
 // folder lists a folder, given by its path from the source's. Of a vast one it may list only the names that
 // start with a prefix, and then says so.
@@ -52,17 +66,21 @@ type folder func(ctx context.Context, path, prefix string) (names []string, whol
 // Unread is in every note on subtitles that the store would not give.
 const Unread = "it can't be read"
 
-// Sidecars lists the files of subtitles that are, or may be, the source's. They lie beside it, or in a
-// folder such as Subs, or in one within that which is named for the source or for a language.
-// An HTTP server lists none. An error that matches encode.ErrSource names the folders that will
-// never be listed, and comes with the files of all others. With any other error, the list is not whole.
-func (s *Source) Sidecars() ([]recipe.Sidecar, error) {
-	sidecars, _, err := s.SidecarsAndStrays()
-	return sidecars, err
+// Companions are the files near a source that are, or may be, its own. Their Text has not been read.
+type Companions struct{ Subtitles, Audio Matches }
+
+// Matches are the companions of one kind.
+type Matches struct {
+	Own []recipe.Sidecar
+	// Strays name only a language, in a folder where they could be another video's, or nearly have the source's name.
+	Strays []recipe.Sidecar
 }
 
-// SidecarsAndStrays also lists the files that only other videos in the folder keep from being the source's.
-func (s *Source) SidecarsAndStrays() (sidecars, strays []recipe.Sidecar, _ error) {
+// Companions lists a source's files of subtitles and audio. They lie beside it, or in a folder such as Subs or
+// Audio, or in one within that which is named for the source or for a language.
+// An HTTP server lists none. An error that matches encode.ErrSource names the folders that will
+// never be listed, and comes with the files of all others. With any other error, the list is not whole.
+func (s *Source) Companions() (Companions, error) {
 	look := search{ctx: s.ctx}
 	switch at := s.known.store.(type) {
 	case file:
@@ -70,10 +88,16 @@ func (s *Source) SidecarsAndStrays() (sidecars, strays []recipe.Sidecar, _ error
 	case object:
 		look.folder = at.neighbours
 	default:
-		return nil, nil, nil
+		return Companions{}, nil
 	}
-	sidecars = look.around(path.Base(s.known.record.Location))
-	return sidecars, look.strays, cmp.Or(look.failed, look.refused)
+	found := look.around(path.Base(s.known.record.Location))
+	return found, cmp.Or(look.failed, look.refused)
+}
+
+// Sidecars lists only the source's own files of subtitles.
+func (s *Source) Sidecars() ([]recipe.Sidecar, error) {
+	found, err := s.Companions()
+	return found.Subtitles.Own, err
 }
 
 // search keeps every fault of its listings, so that a folder with one never passes for empty.
@@ -82,7 +106,6 @@ type search struct {
 	folder  folder
 	refused error // for good
 	failed  error // for now
-	strays  []recipe.Sidecar
 }
 
 func (s *search) list(folder, prefix string) (names []string, whole bool) {
@@ -94,7 +117,7 @@ func (s *search) list(folder, prefix string) (names []string, whole bool) {
 	case err == nil:
 		return names, whole
 	case !errors.Is(err, encode.ErrSource):
-		s.failed = fmt.Errorf("list the folder %q for subtitles: %w", folder, err)
+		s.failed = fmt.Errorf("list the folder %q for subtitles and audio: %w", folder, err)
 	case s.refused == nil:
 		s.refused = fmt.Errorf("%q: %w", folder, err)
 	default:
@@ -103,57 +126,81 @@ func (s *search) list(folder, prefix string) (names []string, whole bool) {
 	return nil, true
 }
 
-func (s *search) around(video string) []recipe.Sidecar {
+func (s *search) around(video string) Companions {
 	stem := withoutExtension(video)
 	names, whole := s.list(".", stem)
 	f := film{stem: stem, extension: path.Ext(video), alone: whole}
 	for _, name := range names {
-		if other := withoutExtension(name); IsVideo(name) && other != stem && !Hidden(name) {
-			f.alone, f.others = false, append(f.others, other)
-			if len(other) > len(stem) && strings.EqualFold(other[:len(stem)], stem) {
-				f.longer = append(f.longer, other)
-			}
+		other := withoutExtension(name)
+		if !IsVideo(name) || Hidden(name) || other == stem {
+			continue
+		}
+		f.alone = false
+		f.others = append(f.others, other)
+		if remark, named := remarkAfter(name, stem); named && remark != "" {
+			f.longer = append(f.longer, other)
 		}
 	}
-	sidecars, subs := s.pick(f, ".", names), subtitleFolders
-	if whole {
-		subs = slices.DeleteFunc(names, func(name string) bool { return !slices.Contains(subtitleFolders, strings.ToLower(name)) })
+	find := func(k kind) (found Matches) {
+		f.kind = k
+		f.pick(&found, ".", names)
+		folders := k.folders
+		if whole {
+			folders = slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !slices.Contains(k.folders, strings.ToLower(name)) })
+		}
+		for _, sub := range folders {
+			s.below(&found, sub, f)
+		}
+		return found
 	}
-	for _, sub := range subs {
-		sidecars = append(sidecars, s.below(sub, f)...)
-	}
-	return sidecars
+	return Companions{Subtitles: find(subtitleFiles), Audio: find(audioFiles)}
 }
 
 // fewVideos is the most that a folder of one film and its extras is taken to have beside the film.
 const fewVideos = 32
 
-// pick gives the film's files among those of a folder. If it has none, it keeps those that name only a language as strays.
-func (s *search) pick(f film, folder string, names []string) []recipe.Sidecar {
-	sidecars := f.among(folder, names)
-	if len(sidecars) > 0 || len(f.others) == 0 || len(f.others) > fewVideos {
-		return sidecars
-	}
-	f.alone, f.longer = true, f.others
-	for _, stray := range f.among(folder, names) {
-		if named := label.Named(stray.Remark); named.Language != "" && named.Name == "" {
-			s.strays = append(s.strays, stray)
+// pick adds the film's files among those of a folder, and the strays.
+func (f film) pick(found *Matches, folder string, names []string) {
+	own := f.among(folder, names)
+	found.Own = append(found.Own, own...)
+	for _, name := range names {
+		if f.passesOver(name) || f.isVague(name) {
+			continue
+		}
+		remark, named := remarkAfter(name, f.stem)
+		stray := recipe.Sidecar{Name: folder + "/" + name, Remark: remark}
+		isTaken := named || slices.ContainsFunc(own, func(s recipe.Sidecar) bool { return s.Name == stray.Name })
+		hasNoFilm := len(f.others) <= fewVideos && namesOnlyALanguage(remark)
+		isNear := hasNoFilm || resembles(name, f.stem)
+		if isNear && !isTaken && !namedForAny(name, f.others) {
+			found.Strays = append(found.Strays, stray)
 		}
 	}
-	return nil
 }
 
-// below looks in one of the subtitleFolders.
-func (s *search) below(sub string, f film) []recipe.Sidecar {
+func namesOnlyALanguage(remark string) bool {
+	named := label.Named(remark)
+	return named.Language != "" && named.Name == ""
+}
+
+func namedForAny(name string, stems []string) bool {
+	return slices.ContainsFunc(stems, func(stem string) bool {
+		_, named := remarkAfter(name, stem)
+		return named
+	})
+}
+
+// below looks in one of a kind's folders.
+func (s *search) below(found *Matches, sub string, f film) {
 	inner, _ := s.list(sub, f.stem)
-	sidecars := s.pick(f, sub, inner)
+	f.pick(found, sub, inner)
 	var languages []string
 	for _, name := range inner {
-		if strings.EqualFold(name, f.stem) {
+		if folded(name) == folded(f.stem) {
 			files, _ := s.list(path.Join(sub, name), "")
-			for _, file := range slices.DeleteFunc(files, passedOver) {
-				if remark, named := remarkAfter(file, f.stem); named || !isVague(file) {
-					sidecars = append(sidecars, recipe.Sidecar{Name: path.Join(sub, name, file), Remark: remark})
+			for _, file := range slices.DeleteFunc(files, f.passesOver) {
+				if remark, named := remarkAfter(file, f.stem); named || !f.isVague(file) {
+					found.Own = append(found.Own, recipe.Sidecar{Name: path.Join(sub, name, file), Remark: remark})
 				}
 			}
 		} else if languageFolder.MatchString(name) {
@@ -161,16 +208,16 @@ func (s *search) below(sub string, f film) []recipe.Sidecar {
 		}
 	}
 	if len(languages) > maxLanguageFolders {
-		languages = slices.DeleteFunc(languages, func(name string) bool { return label.Named(name).Language == "" })
+		languages = slices.DeleteFunc(languages, func(name string) bool { return label.Named(norm.NFC.String(name)).Language == "" })
 	}
+	f.alone = false // in a language's folder, a file needs the film's name
 	for _, language := range languages {
 		files, _ := s.list(path.Join(sub, language), f.stem)
-		for _, found := range (film{stem: f.stem, longer: f.longer}).among(path.Join(sub, language), files) {
-			found.Remark += "." + language
-			sidecars = append(sidecars, found)
+		for _, file := range f.among(path.Join(sub, language), files) {
+			file.Remark += "." + norm.NFC.String(language)
+			found.Own = append(found.Own, file)
 		}
 	}
-	return sidecars
 }
 
 // Hidden reports whether a file or folder is hidden by its name. An ellipsis only starts a title.
@@ -178,6 +225,7 @@ func Hidden(name string) bool { return strings.HasPrefix(name, ".") && !strings.
 
 // film is what decides whether a file is a source's.
 type film struct {
+	kind             // of the files that are looked for
 	stem      string // its name, less the extension
 	extension string
 	alone     bool     // its folder has no other video
@@ -187,7 +235,7 @@ type film struct {
 
 var (
 	numbering      = regexp.MustCompile(`^\d+_`)
-	languageFolder = regexp.MustCompile(`^\pL([\pL _()-]|[-_]\d{3}\b)+$`)
+	languageFolder = regexp.MustCompile(`^\pL([\pL\pM _()-]|[-_]\d{3}\b)+$`)
 )
 
 // among picks the film's files from those of a folder.
@@ -196,17 +244,21 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 	slices.Sort(names)
 	for _, name := range names {
 		// Film.Extras.en.srt is not Film.mp4's if there is a Film.Extras.mp4.
-		if passedOver(name) || slices.ContainsFunc(f.longer, func(other string) bool { _, its := remarkAfter(name, other); return its }) {
+		if f.passesOver(name) || namedForAny(name, f.longer) {
 			continue
 		}
-		if _, paired := slices.BinarySearch(names, withoutExtension(name)+".idx"); paired && path.Ext(name) == ".sub" {
+		remark, named := remarkAfter(name, f.stem)
+		if !named && !f.alone {
+			continue
+		}
+		isIndex := func(other string) bool { return folded(other) == folded(withoutExtension(name)+".idx") }
+		if strings.EqualFold(path.Ext(name), ".sub") && slices.ContainsFunc(names, isIndex) {
 			continue // it holds the pictures that the other lists
 		}
-		remark, named := remarkAfter(name, f.stem)
-		if f.extension != "" && strings.HasPrefix(remark+".", f.extension+".") { // as in Film.mkv.srt
+		if f.extension != "" && strings.EqualFold(firstExtension(remark), f.extension) { // as in Film.mkv.srt
 			remark = remark[len(f.extension):]
 		}
-		if isVague(name) && (!named || !strings.HasPrefix(remark, ".")) {
+		if f.isVague(name) && (!named || !strings.HasPrefix(remark, ".")) {
 			continue
 		}
 		s := recipe.Sidecar{Name: folder + "/" + name, Remark: remark, Doubtful: !named || strings.IndexAny(remark+".", "._") != 0}
@@ -215,7 +267,7 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 		}
 		if named {
 			own = append(own, s)
-		} else if f.alone {
+		} else {
 			s.Remark = numbering.ReplaceAllString(remark, "")
 			stray = append(stray, s)
 		}
@@ -226,20 +278,12 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 	return stray
 }
 
-// NamedFor reports whether a sidecar's name starts with that of its source.
-func NamedFor(location, sidecar string) bool {
-	_, named := remarkAfter(path.Base(sidecar), withoutExtension(path.Base(location)))
-	return named || !strings.Contains(sidecar, "/")
-}
-
-func withoutExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
-
-// remarkAfter gives a name less its extension, and less a stem if it starts with that as a whole word.
-func remarkAfter(name, stem string) (remark string, named bool) {
-	if len(name) > len(stem) && strings.EqualFold(name[:len(stem)], stem) && strings.ContainsAny(name[len(stem):][:1], "._- ([") {
-		return withoutExtension(name[len(stem):]), true
+// firstExtension is ".mkv" for ".mkv.en".
+func firstExtension(remark string) string {
+	if end := strings.Index(remark[min(1, len(remark)):], "."); end >= 0 {
+		return remark[:end+1]
 	}
-	return withoutExtension(name), false
+	return remark
 }
 
 func (f file) neighbours(ctx context.Context, folder, _ string) ([]string, bool, error) {
@@ -277,10 +321,7 @@ func (o object) neighbours(ctx context.Context, folder, prefix string) (names []
 		return names, true, err
 	}
 	names = nil
-	for _, start := range []string{prefix, strings.ToLower(prefix), strings.ToUpper(prefix), capitalized(prefix)} {
-		if slices.ContainsFunc(names, func(name string) bool { return strings.HasPrefix(name, start) }) {
-			continue
-		}
+	for _, start := range spellings(prefix) {
 		err := o.each(ctx, minio.ListObjectsOptions{Prefix: parent + start}, func(key string) bool {
 			names = append(names, path.Base(key))
 			return true
@@ -289,7 +330,6 @@ func (o object) neighbours(ctx context.Context, folder, prefix string) (names []
 			return nil, false, err
 		}
 	}
-	return names, false, nil
+	slices.Sort(names)
+	return slices.Compact(names), false, nil
 }
-
-func capitalized(text string) string { return cases.Title(language.Und).String(text) }

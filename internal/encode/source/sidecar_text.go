@@ -50,7 +50,7 @@ func (s *Source) Sidecar(place Place, most int64) (Text, error) {
 }
 
 func (s *Source) sidecarAt(name string) (store, error) {
-	if !isSubtitles(name) || strings.Contains(name, "/") && !filepath.IsLocal(name) { // an encoder wrote the name into the recipe
+	if !subtitleFiles.has(name) || strings.Contains(name, "/") && !filepath.IsLocal(name) { // an encoder wrote the name into the recipe
 		return nil, lasting("%.100q is no name of a file of subtitles", name)
 	}
 	return s.library.storeAt(siblingOf(s.known.record.Location, name), s.known.record.Within)
@@ -94,7 +94,7 @@ func beside(name string) bool { return !strings.Contains(strings.TrimPrefix(name
 
 // endAlike reports whether one name of a sidecar is the other, but for the film's name before it.
 func endAlike(a, b string) bool {
-	a, b = strings.ToLower(a), strings.ToLower(b)
+	a, b = folded(a), folded(b)
 	return strings.HasSuffix(a, b) || strings.HasSuffix(b, a) || strings.HasPrefix(a, "./") && strings.HasPrefix(b, "./")
 }
 

@@ -1,0 +1,65 @@
+package source_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/unicode/norm"
+
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/source"
+)
+
+// companionsOf writes a film and other files into a folder, and lists the film's companions.
+func companionsOf(t *testing.T, film string, others ...string) source.Companions {
+	folder := t.TempDir()
+	for _, name := range append(others, film) {
+		path := filepath.Join(folder, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte("some bytes"), 0o600))
+	}
+	s, err := source.NewLibrary(source.Config{}).Examine(t.Context(), filepath.Join(folder, film))
+	require.NoError(t, err)
+	defer s.Close()
+	found, err := s.Companions()
+	require.NoError(t, err)
+	for _, sidecar := range found.Subtitles.Own {
+		_, err := s.Sidecar(source.Place{Name: sidecar.Name}, 1)
+		require.NoError(t, err)
+	}
+	return found
+}
+
+func remarks(files []recipe.Sidecar) (all []string) {
+	for _, file := range files {
+		all = append(all, file.Remark)
+	}
+	return all
+}
+
+func TestCompanionsAreFoundInAnySpelling(t *testing.T) {
+	mac := norm.NFD.String
+	for film, spelt := range map[string]string{
+		"Café": mac("Café"), mac("Amélie"): "Amélie", "Été": mac("éTÉ"), "기생충": mac("기생충"), "がっこう": mac("がっこう"),
+		"Straße": "STRASSE", "Οδός": "ΟΔΌΣ", "İzmir ılık": "izmir ILIK", "Việt": "Vie\u0302\u0323t",
+	} {
+		found := companionsOf(t, film+".mkv", "Another.mkv", film+" 2.mkv", spelt+" 2.it.srt",
+			spelt+".en.srt", spelt+".MKV.es.SRT", spelt+mac(".Français.srt"), spelt+".de.ac3",
+			"SUBS/"+spelt+"/Polish.srt", "SUBS/"+mac("Português/")+spelt+".srt", "audio/"+spelt+".ja.wav")
+		assert.ElementsMatch(t, []string{".en", ".es", ".Français", "Polish", ".Português"}, remarks(found.Subtitles.Own), film)
+		assert.Equal(t, []string{".de", ".ja"}, remarks(found.Audio.Own), film)
+		assert.Empty(t, found.Subtitles.Strays, film)
+	}
+}
+
+func TestFilesThatMayBeCompanionsAreStrays(t *testing.T) {
+	found := companionsOf(t, "Amélie (2001).mkv", "Trailer.mp4", "Trailer.en.srt", "Amélie (2001).en.srt",
+		"Amelie.2001.de.srt", "French.srt", "Amelie.20011.srt", "German.ac3", "theme.mp3")
+	assert.Equal(t, []string{".en"}, remarks(found.Subtitles.Own))
+	assert.Equal(t, []string{"Amelie.2001.de", "French"}, remarks(found.Subtitles.Strays))
+	assert.Empty(t, found.Audio.Own)
+	assert.Equal(t, []string{"German"}, remarks(found.Audio.Strays))
+}

@@ -1,0 +1,77 @@
+package source
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"unicode"
+
+	"golang.org/x/text/cases"
+	"golang.org/x/text/language"
+	"golang.org/x/text/unicode/norm"
+)
+
+// One name has many spellings. Windows ignores case, and macOS writes é as e and an accent, so a file that was
+// copied from either may differ from its film in bytes alone. Names are therefore compared only by this file.
+
+// separators may follow the film's name in that of a companion.
+const separators = "._- (["
+
+// folded is the same for all spellings of a name.
+func folded(name string) string {
+	isASCII := !strings.ContainsFunc(name, func(r rune) bool { return r > unicode.MaxASCII })
+	if isASCII {
+		return strings.ToLower(name)
+	}
+	// Turkish has an i with a dot and one without, and which capital each has depends on the system's language.
+	return norm.NFC.String(turkishI.Replace(cases.Fold().String(norm.NFD.String(name))))
+}
+
+var turkishI = strings.NewReplacer("i\u0307", "i", "ı", "i")
+
+// spellings lists the usual ways to write the start of a name, for a store that can only be asked by exact prefix.
+func spellings(prefix string) (all []string) {
+	for _, cased := range []string{prefix, strings.ToLower(prefix), strings.ToUpper(prefix), cases.Title(language.Und).String(prefix)} {
+		all = append(all, cased, norm.NFC.String(cased), norm.NFD.String(cased))
+	}
+	slices.Sort(all)
+	return slices.Compact(all)
+}
+
+func withoutExtension(name string) string { return strings.TrimSuffix(name, path.Ext(name)) }
+
+// remarkAfter gives a name less its extension, and less a stem if it starts with that as a whole word.
+func remarkAfter(name, stem string) (remark string, named bool) {
+	stem = folded(stem)
+	if strings.HasPrefix(folded(name), stem) {
+		for at, r := range name {
+			if strings.ContainsRune(separators, r) && folded(name[:at]) == stem {
+				return norm.NFC.String(withoutExtension(name[at:])), true
+			}
+		}
+	}
+	return norm.NFC.String(withoutExtension(name)), false
+}
+
+// resembles reports whether a name starts with a stem's words, if accents and punctuation are ignored.
+// "Amelie.2001.en.srt" resembles "Amélie (2001)".
+func resembles(name, stem string) bool {
+	have, want := bareWords(withoutExtension(name)), bareWords(stem)
+	return len(want) > 0 && len(have) >= len(want) && slices.Equal(have[:len(want)], want)
+}
+
+func bareWords(name string) []string {
+	bare := strings.Map(func(r rune) rune {
+		if unicode.Is(unicode.Mn, r) || r == '\'' || r == '’' {
+			return -1
+		}
+		return r
+	}, norm.NFKD.String(folded(name)))
+	return strings.FieldsFunc(bare, func(r rune) bool { return !unicode.IsLetter(r) && !unicode.IsDigit(r) })
+}
+
+// NamedFor reports whether a sidecar's name starts with that of its source.
+func NamedFor(location, sidecar string) bool {
+	_, named := remarkAfter(path.Base(sidecar), withoutExtension(path.Base(location)))
+	return named || !strings.Contains(sidecar, "/")
+}
