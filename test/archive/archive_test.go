@@ -199,7 +199,7 @@ func (e *evening) requireNothingLost() {
 }
 
 func TestACatalogueFiveTimesTheDisks(t *testing.T) {
-	need.Cores(t, 8)
+	need.Cores(t, 4)
 	rig.Parallel(t)
 	e := begin(t)
 	audience := e.Watch("--viewers", "8", "--mix", "1,0,0,0", "--duration", "15m")

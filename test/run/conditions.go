@@ -23,6 +23,9 @@ const (
 type conditions struct {
 	longestPause          time.Duration
 	busy, stolen, waiting float64 // waiting is for a disk
+	// own is the part of busy that the job accounts for. The rest is other programs', or that of
+	// children whose parent the job killed.
+	own float64
 }
 
 func (c conditions) String() string {
@@ -30,8 +33,8 @@ func (c conditions) String() string {
 	if c.longestPause >= stallingPause || c.stolen >= stallingTheft {
 		verdict = "THE MACHINE STALLED"
 	}
-	return fmt.Sprintf("%s: its longest pause was %v. The job's cores were %.0f%% busy, %.0f%% stolen and %.0f%% waiting for a disk.",
-		verdict, c.longestPause.Round(time.Millisecond), 100*c.busy, 100*c.stolen, 100*c.waiting)
+	return fmt.Sprintf("%s: its longest pause was %v. The job's cores were %.0f%% busy (%.0f%% with the job itself), %.0f%% stolen and %.0f%% waiting for a disk.",
+		verdict, c.longestPause.Round(time.Millisecond), 100*c.busy, 100*c.own, 100*c.stolen, 100*c.waiting)
 }
 
 // coreTimes adds up some cores' ticks since the machine started.
@@ -57,13 +60,19 @@ func (m *machine) sample(cores []int) coreTimes {
 	return sum
 }
 
-func (m *machine) conditionsSince(before coreTimes, cores []int) conditions {
+func (m *machine) conditionsSince(before coreTimes, cores []int, ownCPU time.Duration) conditions {
 	after := m.sample(cores)
 	busy := after.busy - before.busy
 	waiting := after.waiting - before.waiting
 	stolen := after.stolen - before.stolen
 	all := max(1, busy+waiting+stolen+after.idle-before.idle)
-	return conditions{m.pauses.longestSince(before.at), busy / all, stolen / all, waiting / all}
+	return conditions{
+		longestPause: m.pauses.longestSince(before.at),
+		busy:         busy / all,
+		stolen:       stolen / all,
+		waiting:      waiting / all,
+		own:          ownCPU.Seconds() / after.at.Sub(before.at).Seconds() / float64(len(cores)),
+	}
 }
 
 // pauseWatch sleeps again and again, and notes each time that it woke late.

@@ -70,7 +70,11 @@ func (m *machine) execute(ctx context.Context, j job, cores []int, built program
 		return err
 	})
 	r.took = time.Since(before.at)
-	r.conditions = m.conditionsSince(before, cores)
+	var ownCPU time.Duration
+	if cmd.ProcessState != nil {
+		ownCPU = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	}
+	r.conditions = m.conditionsSince(before, cores, ownCPU)
 	r.judge(err)
 	return r
 }

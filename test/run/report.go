@@ -49,7 +49,7 @@ func (r *report) add(ended result) {
 	for test, reason := range ended.skipped {
 		r.leaveOut(ended.job.pkg.name()+"."+test, reason)
 	}
-	line := fmt.Sprintf("%4.0f s %2d cores %3.0f%% busy  %s", ended.took.Seconds(), ended.job.cores(), 100*ended.conditions.busy, ended.job.name)
+	line := fmt.Sprintf("%4.0f s %2d cores %3.0f%% used  %s", ended.took.Seconds(), ended.job.cores(), 100*ended.conditions.own, ended.job.name)
 	if ended.failure == "" {
 		fmt.Println("ok  ", line)
 		return

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -185,7 +186,13 @@ func TestSourceThatAnswers503(t *testing.T) {
 	}
 
 	before := l.faults.Load()
-	l.fail(func() bool { return l.faults.Load() == before || rand.IntN(3) == 0 }, busy)
+	var drawing sync.Mutex
+	random := rand.New(rand.NewPCG(1, 0))
+	l.fail(func() bool {
+		drawing.Lock()
+		defer drawing.Unlock()
+		return l.faults.Load() == before || random.IntN(3) == 0
+	}, busy)
 	for _, key := range l.films[6:] {
 		l.Nodes[0].Segment(key).Within(t, rig.ColdLimit).Whole(t)
 	}
