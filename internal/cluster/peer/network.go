@@ -30,6 +30,8 @@ type Config struct {
 	Secret Secret
 	Next   Secret // during a rotation, a second secret that lets a node in
 	Log    *slog.Logger
+	// Listener, if set, accepts the connections under TLS, in place of a socket on Listen.
+	Listener net.Listener
 	// Dial opens the connection under TLS. Nil means plain TCP to the member's PeerAddr.
 	Dial func(context.Context, member.Member) (net.Conn, error)
 }
@@ -66,9 +68,12 @@ func Listen(cfg Config) (*Network, error) {
 	if err != nil {
 		return nil, err
 	}
-	listener, err := (&net.ListenConfig{KeepAlive: keepAlive}).Listen(context.Background(), "tcp", cfg.Listen)
-	if err != nil {
-		return nil, fmt.Errorf("listen for peers: %w", err)
+	listener := cfg.Listener
+	if listener == nil {
+		listener, err = (&net.ListenConfig{KeepAlive: keepAlive}).Listen(context.Background(), "tcp", cfg.Listen)
+		if err != nil {
+			return nil, fmt.Errorf("listen for peers: %w", err)
+		}
 	}
 	n := &Network{
 		self:     cfg.Self,

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -52,7 +53,7 @@ func (*rig) Saved(first media.Key, count uint32) ([]bool, error) {
 func (*rig) Setting(string) ([]byte, bool) { return nil, false }
 
 func newRig(t *testing.T, view wire.View) *rig {
-	r := &rig{peers: peertest.New(t, 3)}
+	r := &rig{peers: peertest.InMemory(t, 3)}
 	r.leader.Store(2)
 	for id := member.ID(2); id <= 3; id++ {
 		r.asks[id] = make(chan wire.Ask, 10_000)
@@ -76,76 +77,84 @@ func (r *rig) send(from member.ID, m wire.Answers) {
 }
 
 func TestWaitersOutliveTheFirstAndTheCoordinator(t *testing.T) {
-	r := newRig(t, wire.View{})
-	first, leave := context.WithCancel(t.Context())
-	var viewers sync.WaitGroup
-	viewers.Go(func() {
-		_, err := r.Await(first, request())
-		assert.ErrorIs(t, err, context.Canceled)
-	})
-	require.Equal(t, wire.Ask{Key: key, Need: wire.Segment, Ahead: 0b1111}, <-r.asks[2])
-	for range 2999 {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, wire.View{})
+		first, leave := context.WithCancel(t.Context())
+		var viewers sync.WaitGroup
 		viewers.Go(func() {
-			outcome, err := r.Await(t.Context(), request())
-			assert.NoError(t, err)
-			assert.Equal(t, record, outcome.Record)
+			_, err := r.Await(first, request())
+			assert.ErrorIs(t, err, context.Canceled)
 		})
-	}
-	for joined := 0; joined < 2999; {
-		if !(<-r.asks[2]).Again {
-			joined++
+		require.Equal(t, wire.Ask{Key: key, Need: wire.Segment, Ahead: 0b1111}, <-r.asks[2])
+		for range 2999 {
+			viewers.Go(func() {
+				outcome, err := r.Await(t.Context(), request())
+				assert.NoError(t, err)
+				assert.Equal(t, record, outcome.Record)
+			})
 		}
-	}
-	leave()
-	r.leader.Store(3)
-	require.True(t, (<-r.asks[3]).Again)
-	r.send(3, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}})
-	viewers.Wait()
+		for joined := 0; joined < 2999; {
+			if !(<-r.asks[2]).Again {
+				joined++
+			}
+		}
+		leave()
+		r.leader.Store(3)
+		require.True(t, (<-r.asks[3]).Again)
+		r.send(3, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}})
+		viewers.Wait()
+	})
 }
 
 func TestRequestIsHeldOnlyWhileThereIsAMajority(t *testing.T) {
-	r := newRig(t, wire.View{Coordinator: 2})
-	refused := make(chan error)
-	go func() {
-		watching := request()
-		watching.Hint.Buffer = time.Second
-		_, err := r.Await(t.Context(), watching)
-		refused <- err
-	}()
-	select {
-	case err := <-refused:
-		t.Fatalf("refused with a majority: %v", err)
-	case <-time.After(3500 * time.Millisecond):
-	}
-	r.peers.Partition(1)
-	require.ErrorIs(t, <-refused, demand.ErrNoMajority)
-	require.Eventually(t, func() bool { return r.View().Coordinator == member.None }, demand.RefuseAfter, 10*time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, wire.View{Coordinator: 2})
+		refused := make(chan error)
+		go func() {
+			watching := request()
+			watching.Hint.Buffer = time.Second
+			_, err := r.Await(t.Context(), watching)
+			refused <- err
+		}()
+		select {
+		case err := <-refused:
+			t.Fatalf("refused with a majority: %v", err)
+		case <-time.After(3500 * time.Millisecond):
+		}
+		r.peers.Partition(1)
+		require.ErrorIs(t, <-refused, demand.ErrNoMajority)
+		require.Eventually(t, func() bool { return r.View().Coordinator == member.None }, demand.RefuseAfter, 10*time.Millisecond)
+	})
 }
 
 func TestRebuildWaitsForMoreThanTheOldRecord(t *testing.T) {
-	r := newRig(t, wire.View{})
-	moved := ledger.Record{Digest: record.Digest, Holders: []member.ID{1, 3}}
-	go func() {
-		assert.Equal(t, record.Holders, (<-r.asks[2]).Holders)
-		r.send(2, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}, {Key: key, Record: moved}}})
-	}()
-	outcome, err := r.Rebuild(t.Context(), request(), record, media.Playback)
-	require.NoError(t, err)
-	require.Equal(t, moved, outcome.Record)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, wire.View{})
+		moved := ledger.Record{Digest: record.Digest, Holders: []member.ID{1, 3}}
+		go func() {
+			assert.Equal(t, record.Holders, (<-r.asks[2]).Holders)
+			r.send(2, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}, {Key: key, Record: moved}}})
+		}()
+		outcome, err := r.Rebuild(t.Context(), request(), record, media.Playback)
+		require.NoError(t, err)
+		require.Equal(t, moved, outcome.Record)
+	})
 }
 
 func TestSegmentThatALaggingNodeLacksIsWarm(t *testing.T) {
-	r := newRig(t, wire.View{})
-	r.leader.Store(0)
-	go func() {
-		time.Sleep(100 * time.Millisecond)
-		r.leader.Store(2)
-		<-r.asks[2]
-		r.send(2, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}})
-	}()
-	outcome, err := r.Await(t.Context(), request())
-	require.NoError(t, err)
-	require.True(t, outcome.Warm)
+	synctest.Test(t, func(t *testing.T) {
+		r := newRig(t, wire.View{})
+		r.leader.Store(0)
+		go func() {
+			time.Sleep(100 * time.Millisecond)
+			r.leader.Store(2)
+			<-r.asks[2]
+			r.send(2, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}})
+		}()
+		outcome, err := r.Await(t.Context(), request())
+		require.NoError(t, err)
+		require.True(t, outcome.Warm)
+	})
 }
 
 func TestRebuildTakesNoRecordWithAnotherHash(t *testing.T) {

@@ -3,6 +3,7 @@ package demand_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -78,28 +79,32 @@ func TestOnlyAStartIsRefusedAndWithItsTrueReason(t *testing.T) {
 }
 
 func TestViewerOfAnUnreadableTitleIsRefusedAndItsOpeningTried(t *testing.T) {
-	warm := &media.Title{ID: "warm", Plan: title.Plan}
-	r := newRig(t, wire.View{Unreadable: []media.TitleID{title.ID, warm.ID}})
-	require.Eventually(t, func() bool { return r.View().Unreadable != nil }, time.Minute, time.Millisecond)
-	require.Equal(t, wire.NoSource, r.Admit(t.Context(), title).Refusal)
-	require.Equal(t, wire.Ask{Key: media.Key{Title: title.ID}, Need: wire.Segment, Start: wire.Probes}, <-r.asks[2])
-	require.Equal(t, wire.Admitted, r.Admit(t.Context(), warm).Refusal)
+	synctest.Test(t, func(t *testing.T) {
+		warm := &media.Title{ID: "warm", Plan: title.Plan}
+		r := newRig(t, wire.View{Unreadable: []media.TitleID{title.ID, warm.ID}})
+		require.Eventually(t, func() bool { return r.View().Unreadable != nil }, time.Minute, time.Millisecond)
+		require.Equal(t, wire.NoSource, r.Admit(t.Context(), title).Refusal)
+		require.Equal(t, wire.Ask{Key: media.Key{Title: title.ID}, Need: wire.Segment, Start: wire.Probes}, <-r.asks[2])
+		require.Equal(t, wire.Admitted, r.Admit(t.Context(), warm).Refusal)
+	})
 }
 
 func TestStartIsRebuiltWithoutACoordinatorIfTheBytesAreRight(t *testing.T) {
-	r, lost := newRig(t, wire.View{}), record
-	r.leader.Store(0)
-	lost.Digest = media.Sum([]byte("right"))
-	for bytes, want := range map[string]error{"right": nil, "wrong": demand.ErrNoMajority} {
-		r.Remake = func(context.Context, *media.Plan, media.Key) <-chan []byte {
-			made := make(chan []byte, 1)
-			made <- []byte(bytes)
-			return made
+	synctest.Test(t, func(t *testing.T) {
+		r, lost := newRig(t, wire.View{}), record
+		r.leader.Store(0)
+		lost.Digest = media.Sum([]byte("right"))
+		for bytes, want := range map[string]error{"right": nil, "wrong": demand.ErrNoMajority} {
+			r.Remake = func(context.Context, *media.Plan, media.Key) <-chan []byte {
+				made := make(chan []byte, 1)
+				made <- []byte(bytes)
+				return made
+			}
+			outcome, err := r.Rebuild(t.Context(), request(), lost, media.Start)
+			require.ErrorIs(t, err, want)
+			require.Equal(t, want == nil, string(outcome.Bytes) == bytes)
 		}
-		outcome, err := r.Rebuild(t.Context(), request(), lost, media.Start)
-		require.ErrorIs(t, err, want)
-		require.Equal(t, want == nil, string(outcome.Bytes) == bytes)
-	}
+	})
 }
 
 func TestAWaitIsRestatedEachSecondAndOnceMoreForItsDeadline(t *testing.T) {

@@ -22,11 +22,12 @@ type Cluster struct {
 	t      testing.TB
 	secret peer.Secret
 
-	mu      sync.Mutex
-	members []member.Member // the node with id i is at i-1
-	nets    []*peer.Network
-	apart   []member.ID
-	conns   []dialled
+	mu       sync.Mutex
+	members  []member.Member // the node with id i is at i-1
+	nets     []*peer.Network
+	apart    []member.ID
+	conns    []dialled
+	inMemory map[member.ID]*memoryListener // nil on loopback
 }
 
 type dialled struct {
@@ -37,7 +38,17 @@ type dialled struct {
 // New starts the nodes n1 to nN, each on a host of its own.
 func New(t testing.TB, nodes int) *Cluster {
 	t.Helper()
-	c := &Cluster{t: t, secret: peer.NewSecret()}
+	return start(&Cluster{t: t, secret: peer.NewSecret()}, nodes)
+}
+
+// InMemory is New without sockets, for a test that runs in testing/synctest.
+func InMemory(t testing.TB, nodes int) *Cluster {
+	t.Helper()
+	return start(&Cluster{t: t, secret: peer.NewSecret(), inMemory: map[member.ID]*memoryListener{}}, nodes)
+}
+
+func start(c *Cluster, nodes int) *Cluster {
+	c.t.Helper()
 	for range nodes {
 		c.Add()
 	}
@@ -74,10 +85,15 @@ func (c *Cluster) Restart(id member.ID) *peer.Network {
 
 func (c *Cluster) listen(id member.ID) *peer.Network {
 	c.t.Helper()
-	n, err := peer.Listen(peer.Config{
+	config := peer.Config{
 		Self: id, Listen: "127.0.0.1:0", Secret: c.secret,
 		Dial: func(ctx context.Context, to member.Member) (net.Conn, error) { return c.dial(ctx, id, to.ID) },
-	})
+	}
+	if c.inMemory != nil {
+		c.inMemory[id] = newMemoryListener(int(id))
+		config.Listener = c.inMemory[id]
+	}
+	n, err := peer.Listen(config)
 	require.NoError(c.t, err)
 	c.t.Cleanup(func() { n.Close() })
 	return n
@@ -89,11 +105,18 @@ func (c *Cluster) dial(ctx context.Context, from, to member.ID) (net.Conn, error
 	if int(to) > len(c.nets) || c.cut(from, to) {
 		return nil, errCut
 	}
-	conn, err := new(net.Dialer).DialContext(ctx, "tcp", c.nets[to-1].Addr())
+	conn, err := c.connect(ctx, to)
 	if err == nil {
 		c.conns = append(c.conns, dialled{conn, from, to})
 	}
 	return conn, err
+}
+
+func (c *Cluster) connect(ctx context.Context, to member.ID) (net.Conn, error) {
+	if c.inMemory != nil {
+		return c.inMemory[to].dial(ctx)
+	}
+	return new(net.Dialer).DialContext(ctx, "tcp", c.nets[to-1].Addr())
 }
 
 func (c *Cluster) cut(a, b member.ID) bool {
