@@ -153,6 +153,13 @@ func (p *Plan) OfFile(file uint8) *Plan {
 	return &own
 }
 
+// OfTrack is what a key with the name of one of the revision's tracks leads to: the plan of that track's file.
+func (t *Title) OfTrack(track *Track) *Title {
+	own := *t
+	own.ID, own.Plan = t.NameOf(track), *t.Plan.OfFile(track.File)
+	return &own
+}
+
 // InEachRung yields a segment of video in every rung of the plan. A segment of another track has only itself.
 func (p *Plan) InEachRung(key Key) iter.Seq[Key] {
 	return func(yield func(Key) bool) {

@@ -36,6 +36,9 @@ func (k Kind) Track(n int) Rendition { return Rendition(int(k)*MaxTracks + n) }
 // Kind says what the track carries.
 func (r Rendition) Kind() Kind { return Kind(r / MaxTracks) }
 
+// Number is the n that Kind.Track was given.
+func (r Rendition) Number() int { return int(r % MaxTracks) }
+
 // Valid reports whether any title can have this track.
 func (r Rendition) Valid() bool {
 	return int(r) < len(rungs) || r.Kind() == Sound || r.Kind() == Subtitles
@@ -49,7 +52,7 @@ func (r Rendition) String() string {
 	case r.Kind() == Video:
 		return rungs[r].name
 	}
-	return prefixes[r.Kind()] + strconv.Itoa(int(r%MaxTracks)+1)
+	return prefixes[r.Kind()] + strconv.Itoa(r.Number()+1)
 }
 
 // ParseRendition reads exactly the names that String writes.

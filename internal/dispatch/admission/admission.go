@@ -71,15 +71,15 @@ type Controller struct {
 func New(now time.Time) *Controller {
 	return &Controller{
 		expected: expected{byTitle: map[media.TitleID][]*reservation{}, used: 1},
-		streams:  streams{at: map[media.Key]stream{}}, ration: newRation(now),
+		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, ration: newRation(now),
 	}
 }
 
 // Arrive takes a new viewer. Decide gives the verdict.
 func (c *Controller) Arrive(now time.Time, a *Arrival) {
-	crowd, _ := c.crowds.Get(now, a.Title)
+	crowd, _ := c.crowds.Get(now, a.Title.Base())
 	crowd.came = crowd.came.plus(now, crowdFor)
-	c.crowds.Put(now, a.Title, crowd)
+	c.crowds.Put(now, a.Title.Base(), crowd)
 	if a.Number == 0 {
 		c.give(now, a, wire.Verdict{Rungs: Whole})
 	} else if v := c.judge(now, a); v.Rungs == Whole {
@@ -123,7 +123,7 @@ func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 		cost := c.costOf(now, a)
 		c.ration.fresh += c.spread(cost.adds[v.Rungs-1]).Seconds()
 		c.expected.add(&reservation{
-			title: a.Title, origin: a.Origin, came: a.At, given: now, waits: a.Waits, opening: cost.opening[v.Rungs-1], adds: cost.adds[v.Rungs-1],
+			title: a.Title.Base(), origin: a.Origin, came: a.At, given: now, waits: a.Waits, opening: cost.opening[v.Rungs-1], adds: cost.adds[v.Rungs-1],
 		})
 	}
 	c.decided = append(c.decided, Decision{a.Origin, a.Title, v})

@@ -21,7 +21,7 @@ func (c crowd) others(now time.Time) float64 {
 
 // begin notes the first segment of a viewer who was admitted. Nothing is known of who else is in a saved stretch.
 func (c *Controller) begin(now time.Time, key media.Key, warm bool) {
-	crowd, _ := c.crowds.Get(now, key.Title)
+	crowd, _ := c.crowds.Get(now, key.Title.Base())
 	_, behind := c.Awaits(key)
 	_, beside := c.Awaits(key.At(key.Index + 1))
 	if key.Index == 0 || behind || beside {
@@ -29,5 +29,5 @@ func (c *Controller) begin(now time.Time, key media.Key, warm bool) {
 	} else if !warm {
 		crowd.apart = crowd.apart.plus(now, freshFor)
 	}
-	c.crowds.Put(now, key.Title, crowd)
+	c.crowds.Put(now, key.Title.Base(), crowd)
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Whole is the number of rungs in the whole ladder.
-const Whole = len(media.Ladder)
+// Whole stands for the whole ladder. Admission counts a ladder's rungs by their tiers, so it need not know a title's own.
+const Whole = media.Tiers
 
 // SlightShare is the most of a ladder's price that a viewer may add for even a full cluster to give it.
 const SlightShare = 0.1
@@ -40,7 +40,7 @@ type cost struct {
 }
 
 func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
-	crowd, _ := c.crowds.Get(now, a.Title)
+	crowd, _ := c.crowds.Get(now, a.Title.Base())
 	others := crowd.others(now)
 	for top := range Whole {
 		for r, share := range shares[top][:top+1] {

@@ -163,7 +163,7 @@ func (c *Controller) Expected() int { return c.expected.count }
 // just now, and when that viewer came. Requests that seem to continue count only at the viewer's own origin.
 // A warm one needs nothing, so it only frees the slot time: the viewer's true request may yet come.
 func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, requests int, continues, warm bool) (came time.Time, ok bool) {
-	for _, r := range c.expected.byTitle[key.Title] {
+	for _, r := range c.expected.byTitle[key.Title.Base()] {
 		place, free := &r.elsewhere, !continues && r.here.Title == ""
 		if r.origin == origin {
 			place, free = &r.here, true

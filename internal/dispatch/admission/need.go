@@ -18,6 +18,7 @@ const (
 // ahead of it, so viewers who share an encode count once, and one in a saved stretch counts before it gets there.
 type streams struct {
 	at      map[media.Key]stream
+	due     map[moment]int                  // counts the streams that are about to ask for video
 	expires []expiry                        // oldest first
 	price   [wire.Horizon + 1]time.Duration // by the saved segments that come first
 }
@@ -26,6 +27,24 @@ type stream struct {
 	price time.Duration // of a segment
 	in    int
 	until time.Time
+}
+
+// moment is a segment of a title's video, in whichever rung.
+type moment struct {
+	title media.TitleID
+	index uint32
+}
+
+// countDue adds a stream to due, or takes it out.
+func (s *streams) countDue(key media.Key, of stream, change int) {
+	if of.in > 0 || key.Rendition.Kind() != media.Video {
+		return
+	}
+	m := moment{key.Title.Base(), key.Index}
+	s.due[m] += change
+	if s.due[m] == 0 {
+		delete(s.due, m)
+	}
 }
 
 type expiry struct {
@@ -40,6 +59,7 @@ func (c *Controller) Watch(now time.Time, key media.Key, in int, price time.Dura
 	s.drop(key)
 	s.at[key], s.expires = next, append(s.expires, expiry{key, next.until})
 	s.price[next.in] += price
+	s.countDue(key, next, 1)
 }
 
 // Near is Watch for a viewer in a saved stretch. Many who fetch a segment never play on, so unless
@@ -53,12 +73,12 @@ func (c *Controller) Near(now time.Time, key media.Key, in int, price time.Durat
 
 // Awaits reports whether a viewer who is watching is about to ask for a segment, in this rung or any.
 func (c *Controller) Awaits(key media.Key) (here, anywhere bool) {
-	for other := range wire.InEachRung(key) {
-		if s, ok := c.streams.at[other]; ok && s.in == 0 {
-			here, anywhere = here || other == key, true
-		}
+	s, known := c.streams.at[key]
+	here = known && s.in == 0
+	if key.Rendition.Kind() != media.Video {
+		return here, here
 	}
-	return here, anywhere
+	return here, c.streams.due[moment{key.Title.Base(), key.Index}] > 0
 }
 
 // Leave notes that no viewer is on the way to a segment any more.
@@ -67,6 +87,7 @@ func (c *Controller) Leave(key media.Key) { c.streams.drop(key) }
 func (s *streams) drop(key media.Key) {
 	if old, ok := s.at[key]; ok {
 		s.price[old.in] -= old.price
+		s.countDue(key, old, -1)
 		delete(s.at, key)
 	}
 }

@@ -24,7 +24,7 @@ var edges = [...]uint32{0, 2, 8, 16, 24, 32, 48, 64, 96, 128, 192, 256, 384, 512
 
 const (
 	bands = len(edges) - 1
-	rungs = len(media.Ladder)
+	rungs = media.Tiers // viewers are told apart by tier, whatever a title's ladder
 )
 
 // The viewer that is assumed until real ones have been seen.

@@ -85,11 +85,12 @@ type Visit struct {
 func (t *Tally) Could(v Visit, track *media.Track, first uint32, saved []bool) {
 	var into *chances
 	var share float64
-	switch r, side := track.Rendition, t.side(track); {
+	switch side := t.side(track); {
 	case side != nil:
 		into, share = &side.Chances, t.habits.Takes(SortOf(track))
-	case int(r) < v.Offered:
-		into, share = &t.Chances[v.Offered-1][r], t.habits.Shares(v.Offered)[r]
+	case track.Rendition.Kind() == media.Video && track.Rendition.Tier() < v.Offered:
+		tier := track.Rendition.Tier()
+		into, share = &t.Chances[v.Offered-1][tier], t.habits.Shares(v.Offered)[tier]
 	default:
 		return
 	}
@@ -103,7 +104,7 @@ func (t *Tally) Could(v Visit, track *media.Track, first uint32, saved []bool) {
 // Missed notes that a segment had to be made for a viewer.
 func (t *Tally) Missed(track *media.Track, index uint32) {
 	if band, _ := Band(index); track.Rendition.Kind() == media.Video {
-		t.Misses[track.Rendition][band]++
+		t.Misses[track.Rendition.Tier()][band]++
 	} else if side := t.side(track); side != nil {
 		side.Misses++
 	}

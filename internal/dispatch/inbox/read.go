@@ -59,7 +59,7 @@ type Arrival struct {
 	wire.Arrival
 	From     member.ID
 	At       time.Time
-	Openings [len(media.Ladder)]Segment // without their records
+	Openings [media.Tiers]Segment // of a viewer of each tier, without their records
 }
 
 // Look reads the facts of some segments.
@@ -108,13 +108,8 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 		return r
 	}
 	for _, a := range d.Arrivals {
-		read := Arrival{Arrival: a, From: from, At: now}
-		for i, rung := range media.Ladder {
-			key := media.Key{Title: a.Title, Rendition: rung}
-			read.Openings[i] = Segment{key, in.priced(now, key)}
-		}
-		if !slices.ContainsFunc(read.Openings[:], func(s Segment) bool { return s.Plan == nil }) {
-			r.Arrivals = append(r.Arrivals, read)
+		if openings, ok := in.openings(now, a.Title); ok {
+			r.Arrivals = append(r.Arrivals, Arrival{Arrival: a, From: from, At: now, Openings: openings})
 		}
 	}
 	for _, key := range d.Left {
@@ -131,6 +126,19 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 		}
 	}
 	return r
+}
+
+// openings prices a revision's first segments.
+func (in *Inbox) openings(now time.Time, id media.TitleID) (segments [media.Tiers]Segment, ok bool) {
+	title, ok, _ := in.ledger.Title(id)
+	if !ok {
+		return segments, false
+	}
+	for tier := range segments {
+		key := title.Key(title.Plan.RungFor(tier), 0)
+		segments[tier] = Segment{key, in.priced(now, key)}
+	}
+	return segments, !slices.ContainsFunc(segments[:], func(s Segment) bool { return s.Plan == nil })
 }
 
 func (in *Inbox) readReport(now time.Time, from member.ID, report *wire.Report) Report {
@@ -155,7 +163,7 @@ func (in *Inbox) readAsk(now time.Time, from member.ID, ask wire.Ask) *Ask {
 		a.Facts = in.priced(now, ask.Key)
 	} else {
 		a.Facts = in.facts(now, ask.Key)
-		a.Follows = ask.Start == wire.Continues || Follows(in.ledger, ask.Key)
+		a.Follows = ask.Start == wire.Continues || Follows(in.ledger, a.Plan, ask.Key)
 	}
 	if ask.Ahead != 0 { // the origin's ledger may lag
 		saved, _ := in.ledger.Saved(ask.Key.At(ask.Key.Index+1), wire.MaxLookahead) // at worst, one is made twice
@@ -170,11 +178,11 @@ func (in *Inbox) readAsk(now time.Time, from member.ID, ask wire.Ask) *Ask {
 }
 
 // Follows reports whether the segment before a key is saved in some rung, or may be.
-func Follows(l Coverage, key media.Key) bool {
-	if key.Index == 0 {
+func Follows(l Coverage, plan *media.Plan, key media.Key) bool {
+	if key.Index == 0 || plan == nil {
 		return false
 	}
-	for before := range wire.InEachRung(key.At(key.Index - 1)) {
+	for before := range plan.InEachRung(key.At(key.Index - 1)) {
 		if saved, err := l.Saved(before, 1); err != nil || saved[0] {
 			return true
 		}

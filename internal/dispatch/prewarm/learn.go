@@ -48,7 +48,7 @@ func (p *Planner) Arrived(now time.Time, id media.TitleID, rungs int) {
 		}
 		t = p.enter(now, row)
 	}
-	rungs = min(max(1, rungs), t.rungs)
+	rungs = min(max(1, rungs), media.Tiers)
 	p.visits = append(p.visits, visit{audience.Visit{Offered: rungs, Others: t.Recent.At(now)}, t})
 	p.popularity.Arrive(now, &t.Interest, rungs)
 	p.news++
@@ -58,10 +58,10 @@ func (p *Planner) Arrived(now time.Time, id media.TitleID, rungs int) {
 // Missed notes that a segment had to be made for a viewer. Requests that came by no playlist teach nothing.
 func (p *Planner) Missed(key media.Key) {
 	t := p.titles[key.Title.Base()]
-	if t == nil || t.id != key.Title || !t.Visited() {
+	if t == nil || !t.Visited() {
 		return
 	}
-	if i := slices.IndexFunc(t.tracks, func(k track) bool { return k.Rendition == key.Rendition }); i >= 0 {
+	if i := slices.IndexFunc(t.tracks, func(k track) bool { return t.key(&k, key.Index) == key }); i >= 0 {
 		p.tally.Missed(t.tracks[i].Track, key.Index)
 	}
 }
@@ -73,7 +73,7 @@ func (p *Planner) study(c *call) {
 		v := p.visits[i*len(p.visits)/count]
 		v.Weight = float64(len(p.visits)) / float64(count)
 		for _, k := range v.title.tracks {
-			saved, err := p.ledger.Saved(media.Key{Title: v.title.id, Rendition: k.Rendition, Index: k.next}, v.title.segments-k.next)
+			saved, err := p.ledger.Saved(v.title.key(&k, k.next), v.title.segments-k.next)
 			if err != nil {
 				c.err = err
 				break

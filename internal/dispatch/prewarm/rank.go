@@ -88,7 +88,7 @@ func (p *Planner) eachDemand(t *title, visit func(*track, float64)) {
 		}
 		var share float64
 		if k.Rendition.Kind() == media.Video {
-			share = rungs[k.Rendition]
+			share = rungs[k.Rendition.Tier()]
 		} else {
 			share = habits.Takes(audience.SortOf(k.Track))
 		}

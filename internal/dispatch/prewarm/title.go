@@ -1,6 +1,7 @@
 package prewarm
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ type title struct {
 	media.Availability
 	id       media.TitleID
 	tracks   []track
-	rungs    int // how many of the tracks are video
+	name     media.TitleID // of the tracks that state none
 	segments uint32
 	sourced  bool
 	need     *Need // under which it is counted
@@ -57,12 +58,17 @@ func (t *title) follow(row *media.Title) {
 		return
 	}
 	t.id, t.segments, t.sourced, t.tracks = row.ID, row.Plan.Segments(), row.Plan.Source != nil, nil
-	t.rungs = len(row.Plan.Ladder())
 	tracks := row.Plan.Tracks()
+	t.name = row.NameOf(&tracks[0])
 	for i := range tracks {
 		t.tracks = append(t.tracks, track{Track: &tracks[i]})
 	}
 	t.rewind()
+}
+
+// key names a segment of one of the title's tracks.
+func (t *title) key(k *track, index uint32) media.Key {
+	return media.Key{Title: cmp.Or(k.ID, t.name), Rendition: k.Rendition, Index: index}
 }
 
 func (t *title) rewind() {
@@ -95,7 +101,7 @@ func (t *title) advance(c *call, l Ledger, tracks []*track, end uint32) {
 	count := min(stretch, t.segments-first)
 	saved := make([][]bool, len(tracks))
 	for i, k := range tracks {
-		if saved[i], c.err = l.Saved(media.Key{Title: t.id, Rendition: k.Rendition, Index: first}, count); c.err != nil {
+		if saved[i], c.err = l.Saved(t.key(k, first), count); c.err != nil {
 			return
 		}
 		c.looks += readCost + int(count)
@@ -107,7 +113,7 @@ func (t *title) advance(c *call, l Ledger, tracks []*track, end uint32) {
 				continue
 			}
 			if k.next++; !saved[i][index-first] {
-				c.keys = append(c.keys, media.Key{Title: t.id, Rendition: k.Rendition, Index: index})
+				c.keys = append(c.keys, t.key(k, index))
 			}
 		}
 	}

@@ -31,7 +31,7 @@ type track struct {
 }
 
 func trackOf(plan *media.Plan, key media.Key) track {
-	return track{plan.Build, key.Title, key.Rendition.Kind()}
+	return track{plan.Build, key.Title.Base(), key.Rendition.Kind()}
 }
 
 func (t track) usual() track { return track{build: t.build, kind: t.kind} }

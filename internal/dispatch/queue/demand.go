@@ -22,7 +22,7 @@ func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 		q.leave(now, a.From, a.Key)
 	case a.In > 0:
 		q.admission.Near(now, a.Key, a.In, q.segmentPrice(a.Key, a.Facts), a.Sure)
-		q.earned.Put(now, a.Key.Title, struct{}{})
+		q.earned.Put(now, a.Key.Title.Base(), struct{}{})
 	case a.Need == wire.Nothing:
 		w, playsOn := q.classify(now, a)
 		q.lookAhead(now, a, w, playsOn)

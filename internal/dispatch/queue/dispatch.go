@@ -158,8 +158,8 @@ func (q *Queue) favourite(now time.Time, j *job, emptiest *worker) *worker {
 	}
 	// In the background, one decode serves all the rungs of a segment that a worker has, with or without slots.
 	if tier.Background() && j.key.Rendition.Kind() == media.Video {
-		for _, rung := range j.plan.Ladder() {
-			if other := q.jobs[media.Key{Title: j.key.Title, Rendition: rung.Rendition, Index: j.key.Index}]; other != nil && len(other.leases) > 0 && other.want.priority.Background() {
+		for key := range j.plan.InEachRung(j.key) {
+			if other := q.jobs[key]; other != nil && len(other.leases) > 0 && other.want.priority.Background() {
 				return other.leases[0].worker
 			}
 		}

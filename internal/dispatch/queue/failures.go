@@ -190,7 +190,7 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 		}
 	}
 	for _, s := range j.suspects {
-		w, id := s.worker, j.key.Title
+		w, id := s.worker, j.key.Title.Base()
 		if w == winner {
 			continue
 		}

@@ -30,15 +30,15 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 	}
 	answers := q.answers(a.From)
 	answers.HoldUps = append(answers.HoldUps, wire.HoldUp{Key: j.key, Ago: steady})
-	if a.Start != wire.Continues && (a.Follows || q.followsRequest(now, j.key)) {
+	if a.Start != wire.Continues && (a.Follows || q.followsRequest(now, j)) {
 		answers.Follow = append(answers.Follow, j.key)
 	}
 }
 
-// followsRequest reports whether a viewer waits for the segment before a key, in some rung.
-func (q *Queue) followsRequest(now time.Time, key media.Key) bool {
-	for before := range wire.InEachRung(key.At(key.Index - 1)) {
-		if j := q.jobs[before]; j != nil && j.request.live(now) {
+// followsRequest reports whether a viewer waits for the segment before a job's, in some rung.
+func (q *Queue) followsRequest(now time.Time, j *job) bool {
+	for before := range j.plan.InEachRung(j.key.At(j.key.Index - 1)) {
+		if other := q.jobs[before]; other != nil && other.request.live(now) {
 			return true
 		}
 	}

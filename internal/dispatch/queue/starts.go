@@ -50,7 +50,7 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 		}
 	}
 	if continues && !admitted {
-		q.earned.Put(now, a.Key.Title, struct{}{})
+		q.earned.Put(now, a.Key.Title.Base(), struct{}{})
 		// A rebuild may be a seek's that landed on a stream, and that was promised in a second.
 		if w.due = w.due.Add(patience); a.Start == wire.Continues && a.Due < slack || a.Need == wire.Rebuild {
 			w.haste = allowed
@@ -77,8 +77,8 @@ func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
 		w.haste = j.want.haste
 		return true
 	}
-	if _, earned := q.earned.Get(now, a.Key.Title); earned {
-		q.earned.Delete(a.Key.Title)
+	if _, earned := q.earned.Get(now, a.Key.Title.Base()); earned {
+		q.earned.Delete(a.Key.Title.Base())
 		return true
 	}
 	price := q.segmentPrice(a.Key, a.Facts)
@@ -115,7 +115,7 @@ func (q *Queue) arrive(now time.Time, a inbox.Arrival) {
 		arrival.Prices[r] = q.segmentPrice(s.Key, s.Facts)
 	}
 	q.admission.Arrive(now, arrival)
-	q.earned.Put(now, a.Title, struct{}{})
+	q.earned.Put(now, a.Title.Base(), struct{}{})
 }
 
 // admit passes on admission's verdicts.

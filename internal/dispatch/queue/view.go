@@ -82,11 +82,11 @@ func (q *Queue) Builds(now time.Time, build string) bool {
 	return slices.ContainsFunc(q.workers, func(w *worker) bool { return w.up(now) && slices.Contains(w.report.Builds, build) })
 }
 
-// Jobs lists the segments of a title that are queued or being encoded.
+// Jobs lists the segments of all revisions of a title that are queued or being encoded.
 func (q *Queue) Jobs(id media.TitleID) []wire.JobState {
 	var jobs []wire.JobState
 	for key, j := range q.jobs {
-		if key.Title == id {
+		if key.Title.Base() == id.Base() {
 			state := wire.JobState{Key: key, Class: wire.ClassOf(j.want.priority), Worker: member.None}
 			if len(j.leases) > 0 {
 				state.Worker = j.leases[0].worker.id

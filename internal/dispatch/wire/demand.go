@@ -1,7 +1,6 @@
 package wire
 
 import (
-	"iter"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -42,21 +41,6 @@ type Nearing struct {
 	Sure bool
 }
 
-// InEachRung yields a segment of picture in every rung. A segment of another track has only itself.
-func InEachRung(key media.Key) iter.Seq[media.Key] {
-	return func(yield func(media.Key) bool) {
-		if key.Rendition.Kind() != media.Video {
-			yield(key)
-			return
-		}
-		for _, key.Rendition = range media.Ladder {
-			if !yield(key) {
-				return
-			}
-		}
-	}
-}
-
 // Arrival is a viewer who asks for a title's multivariant playlist.
 type Arrival struct {
 	Title media.TitleID `cbor:"1,keyasint"`
@@ -69,13 +53,13 @@ type Arrival struct {
 	Waits bool `cbor:"7,keyasint,omitempty"`
 }
 
-// Unsaved is, for each rung, the share of a viewer's requests that will find nothing saved.
-type Unsaved [len(media.Ladder)]float64
+// Unsaved is, for a viewer of each tier, the share of requests that will find nothing saved.
+type Unsaved [media.Tiers]float64
 
 // Verdict admits or refuses an Arrival.
 type Verdict struct {
 	Number  uint64  `cbor:"1,keyasint"`
-	Rungs   int     `cbor:"2,keyasint,omitempty"` // how many of the ladder's, from the lowest, the viewer may have
+	Rungs   int     `cbor:"2,keyasint,omitempty"` // how many tiers of the ladder, from the lowest, the viewer may have
 	Refusal Refusal `cbor:"3,keyasint,omitempty"`
 }
 

@@ -42,7 +42,7 @@ type Overview struct {
 	Need     float64 `cbor:"Claimed"` // the first release's name
 	Failures []FailedSegment
 	// Given counts the viewers of about the last minute by the rungs that they got, from the refused with none.
-	Given [len(media.Ladder) + 1]float64
+	Given [media.Tiers + 1]float64
 }
 
 // NodeState is one worker, as the coordinator knows it.

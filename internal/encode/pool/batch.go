@@ -176,13 +176,21 @@ func (m *member) begin() {
 	})
 }
 
-func (m *member) goal() wire.Goal {
-	return wire.Goal{Rendition: m.part.Key.Rendition, Part: m.part.Number}
+func (m *member) goal() wire.Goal { return goalOf(m.part) }
+
+// goalOf names a part as an encoder process does, which knows tracks only by their places in the recipe.
+func goalOf(p encode.Part) wire.Goal {
+	goal := wire.Goal{Rendition: p.Key.Rendition, Part: p.Number}
+	if track := p.Plan.Track(p.Key.Rendition); track != nil { // or else the part fails
+		goal.Rendition = track.InRecipe()
+	}
+	return goal
 }
 
 func jobFor(p encode.Part, goals []wire.Goal) *wire.Job {
 	plan := *p.Plan
 	plan.Source = &media.Source{Recipe: p.Plan.Source.Recipe} // a location may hold a password
+	plan.Files = nil
 	return &wire.Job{Source: identity(p), Plan: &plan, Index: p.Key.Index, Goals: goals}
 }
 

@@ -117,7 +117,7 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		plan, notes = *result.Plan, slices.Concat(result.Notes, unread)
 		plan.Build, plan.Source = build, new(s.Record())
 		plan.Source.Recipe = result.Plan.Source.Recipe
-		return nil
+		return recipe.HashInputs(&plan)
 	})
 	return plan, notes, err
 }
@@ -134,5 +134,5 @@ func (e *Encoder) examine(ctx context.Context, group *child.Group, location stri
 // identity is the same for two parts only if what a process keeps of one is good for the other.
 func identity(p encode.Part) string {
 	s := p.Plan.Source
-	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q %x", p.Key.Title, s.Fingerprint, s.Recipe)))
+	return fmt.Sprintf("%.16x", sha256.Sum256(fmt.Appendf(nil, "%q %q %x", p.Key.Title.Base(), s.Fingerprint, s.Recipe)))
 }

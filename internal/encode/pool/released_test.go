@@ -76,7 +76,7 @@ func checkReleased(t *testing.T, e *pool.Encoder, builds []string, version int) 
 // digests hashes a title's playlists, and each track with its init segment.
 func digests(t *testing.T, e *pool.Encoder, plan *media.Plan) map[string]string {
 	sum := func(data []byte) string { return media.Sum(data).String()[:16] }
-	tracks, err := offer.Of(plan, e, 0)
+	tracks, err := offer.Of(&media.Title{Plan: *plan}, e, 0)
 	require.NoError(t, err)
 	all := map[string]string{"master.m3u8": sum(hls.Master(tracks)), "manifest.mpd": sum(dash.Manifest(tracks))}
 	for _, track := range plan.Tracks() {

@@ -51,7 +51,7 @@ func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed 
 		defer s.Close()
 		for _, f := range files {
 			p := encode.Part{Key: media.Key{Title: title.ID, Rendition: f.rendition}, Plan: &title.Plan}
-			job := jobFor(p, []wire.Goal{{Rendition: f.rendition}})
+			job := jobFor(p, []wire.Goal{goalOf(p)})
 			if probed != nil {
 				_, err = e.cut(group, s, p, *job, source.Place{Name: f.Sidecar})
 			} else {
@@ -87,7 +87,7 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 		return nil // a title of release 0.1 has another kind of recipe, and no subtitles
 	}
 	for _, listed := range plan.Tracks() {
-		t, _ := trackIn(plan, r, listed.Rendition) // the plan has it
+		t, _ := trackIn(plan, r, listed.Rendition) // nil for a track of another file
 		if text, ok := t.(subtitles); ok && text.Sidecar != "" {
 			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition, listed.Language, r.Rules().Declared, r.Rules().Cues >= recipe.ComposedCues})
 		}

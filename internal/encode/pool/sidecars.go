@@ -138,7 +138,7 @@ func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job w
 		return ask(group, text)
 	}
 
-	key := parsedKey{job.Source, text.Version, place, p.Key.Rendition}
+	key := parsedKey{job.Source, text.Version, place, job.Goals[0].Rendition}
 	whole, ok := e.sidecars.get(key)
 	if !ok {
 		err = s.Await(func() error {
@@ -173,5 +173,5 @@ func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job w
 	}
 	span := p.Plan.Segment(p.Key.Index)
 	segment := whole.cues.Segment(p.Plan.Time(span.First), p.Plan.Time(span.First+span.Count))
-	return &wire.Result{Outputs: []wire.Output{{Rendition: p.Key.Rendition, First: span.First, Text: segment}}}, whole.err
+	return &wire.Result{Outputs: []wire.Output{{Rendition: job.Goals[0].Rendition, First: span.First, Text: segment}}}, whole.err
 }

@@ -34,10 +34,11 @@ func trackOf(plan *media.Plan, rendition media.Rendition) (track, error) {
 }
 
 func trackIn(plan *media.Plan, r *recipe.Recipe, rendition media.Rendition) (track, error) {
-	if plan.Track(rendition) == nil {
+	listed := plan.Track(rendition)
+	if listed == nil || listed.File != 0 {
 		return nil, fmt.Errorf("the title has no track %s", rendition)
 	}
-	switch n := rendition % media.MaxTracks; rendition.Kind() {
+	switch n := listed.InRecipe().Number(); rendition.Kind() {
 	case media.Video:
 		return video{plan, &r.Picture, &r.Rungs[n]}, nil
 	case media.Sound:
@@ -95,7 +96,7 @@ func (e *Encoder) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte,
 		if err := codec.Unmarshal(part, &outputs[i]); err != nil {
 			return nil, fmt.Errorf("read part %d of %s: %w", i, key, err)
 		}
-		if outputs[i].Rendition != key.Rendition || outputs[i].First != plan.Part(key, i).First {
+		if outputs[i].Rendition != plan.Track(key.Rendition).InRecipe() || outputs[i].First != plan.Part(key, i).First {
 			return nil, fmt.Errorf("part %d of %s holds other frames", i, key)
 		}
 	}

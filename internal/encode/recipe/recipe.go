@@ -37,8 +37,8 @@ type Recipe struct {
 	Origin    time.Duration `cbor:"3,keyasint,omitempty"` // when the title starts
 	Picture   Picture       `cbor:"4,keyasint"`
 
-	Rungs [len(media.Ladder)]Rung `cbor:"5,keyasint"`
-	// The nth of these makes the nth track of its kind.
+	// A track's InRecipe says which of these makes it. A file that is not a title's master may have no rungs.
+	Rungs     []Rung      `cbor:"5,keyasint"` // lowest first
 	Sounds    []Sound     `cbor:"6,keyasint,omitempty"`
 	Subtitles []Subtitles `cbor:"7,keyasint,omitempty"`
 
@@ -71,16 +71,11 @@ func Of(plan *media.Plan) (*Recipe, error) {
 	if r.Picture.Tuning > Scrolling || slices.ContainsFunc(r.Scenes, func(s Scene) bool { return len(s.Steps) != len(r.Rungs) }) {
 		return nil, errors.New("the title's recipe has an unknown tuning or scene")
 	}
-	var count [media.Subtitles + 1]int
+	counts := [...]int{media.Video: len(r.Rungs), media.Sound: len(r.Sounds), media.Subtitles: len(r.Subtitles)}
 	for _, t := range plan.Tracks() {
-		kind := t.Rendition.Kind()
-		if t.Rendition != kind.Track(count[kind]) {
-			return nil, errors.New("the title's tracks are not numbered in order")
+		if t.File == 0 && t.InRecipe().Number() >= counts[t.Rendition.Kind()] {
+			return nil, errors.New("the title's recipe does not match its tracks")
 		}
-		count[kind]++
-	}
-	if count != [...]int{len(r.Rungs), len(r.Sounds), len(r.Subtitles)} {
-		return nil, errors.New("the title's recipe does not match its tracks")
 	}
 	return &r, nil
 }

@@ -10,7 +10,7 @@ import (
 
 func TestARecipeKeepsASidecarsNameInAnyEncoding(t *testing.T) {
 	const name = ".Fran\xe7ais.srt"
-	r, tracks := Recipe{Version: Version, Subtitles: []Subtitles{{Sidecar: name}}}, []media.Track{{Rendition: media.Subtitles.Track(0)}}
+	r, tracks := Recipe{Rungs: make([]Rung, len(media.Ladder)), Version: Version, Subtitles: []Subtitles{{Sidecar: name}}}, []media.Track{{Rendition: media.Subtitles.Track(0)}}
 	for i, rendition := range media.Ladder {
 		r.Rungs[i], tracks = Rung{SPS: make([]byte, 4), PPS: []byte{1}}, append(tracks, media.Track{Rendition: rendition})
 	}

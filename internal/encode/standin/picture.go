@@ -44,6 +44,14 @@ func (f *format) card(id media.TitleID, second uint32) picture {
 	return p
 }
 
+// caption is the id that a track's pictures show.
+func caption(name media.TitleID) media.TitleID {
+	if name.Hashed() {
+		return name.Base()
+	}
+	return name
+}
+
 // wrap fits text on two lines, dropping its middle if it must.
 func wrap(text string) []string {
 	switch {

@@ -69,7 +69,7 @@ func codeFrames(p encode.Part, span media.Span) [][]byte {
 	for i := range span.Count {
 		before, start := shown, len(units)
 		if second := uint32(p.Plan.Time(span.First+i) / time.Second); i == 0 || second != shown.second {
-			shown = f.card(p.Key.Title, second)
+			shown = f.card(caption(p.Key.Title), second)
 		}
 		if i == 0 {
 			f.keySlice(w, shown, p.Number)

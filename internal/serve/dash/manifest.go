@@ -77,11 +77,7 @@ type template struct {
 }
 
 // Manifest writes the MPD.
-func Manifest(o offer.Offer) []byte { return ManifestIn("", o) }
-
-// ManifestIn writes an MPD whose URLs begin with a folder. ffmpeg resolves them against the URL that
-// it was given, and not the one to which that redirects, so only these lead it to another revision.
-func ManifestIn(folder string, o offer.Offer) []byte {
+func Manifest(o offer.Offer) []byte {
 	video := newSet(o.Video[0], "video", "video/mp4")
 	for _, t := range o.Video {
 		r := newRepresentation(o.Plan, t)
@@ -100,12 +96,6 @@ func ManifestIn(folder string, o offer.Offer) []byte {
 		set := newSet(t, "text", "application/mp4")
 		set.Role, set.Representation = subtitleRoles(t), []representation{newRepresentation(o.Plan, t)}
 		sets = append(sets, set)
-	}
-	for _, set := range sets {
-		for i := range set.Representation {
-			t := &set.Representation[i].SegmentTemplate
-			t.Initialization, t.Media = folder+t.Initialization, folder+t.Media
-		}
 	}
 	text, _ := xml.MarshalIndent(manifest{ // fails only for a type that XML has no form of
 		Profiles: "urn:mpeg:dash:profile:isoff-live:2011", Type: "static",
@@ -136,7 +126,7 @@ func newRepresentation(plan *media.Plan, t offer.Track) representation {
 		scale, ticks = own, ticks*own/scale
 	}
 	return representation{ID: t.Rendition.String(), Codecs: t.Codecs, Bandwidth: t.Bandwidth, SegmentTemplate: template{
-		Timescale: scale, Duration: ticks, Initialization: "$RepresentationID$/init.mp4", Media: "$RepresentationID$/$Number$.m4s",
+		Timescale: scale, Duration: ticks, Initialization: t.Folder + "$RepresentationID$/init.mp4", Media: t.Folder + "$RepresentationID$/$Number$.m4s",
 	}}
 }
 

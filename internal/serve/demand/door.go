@@ -49,11 +49,11 @@ func (t *Table) Admit(now time.Time, title *media.Title, a wire.Arrival, wake fu
 }
 
 func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, wake func(wire.Verdict)) {
-	v, top := t.view, title.Plan.Ladder()[admission.Whole-1].Rendition
-	if a.Cold && slices.Contains(v.Unreadable, a.Title) {
+	v, top := t.view, title.Plan.RungFor(admission.Whole-1)
+	if a.Cold && cannotBeRead(title, v.Unreadable) {
 		// The cluster goes on trying the source, so that a viewer who comes back finds the opening made.
 		for _, track := range title.Plan.Tracks() {
-			t.pending.Asks = append(t.pending.Asks, wire.Ask{Key: media.Key{Title: a.Title, Rendition: track.Rendition}, Need: wire.Segment, Start: wire.Probes})
+			t.pending.Asks = append(t.pending.Asks, wire.Ask{Key: title.Key(track.Rendition, 0), Need: wire.Segment, Start: wire.Probes})
 		}
 		wake(wire.Verdict{Refusal: wire.NoSource})
 		return
@@ -84,9 +84,18 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 	}
 }
 
+// cannotBeRead reports whether the source of a title's video keeps viewers waiting. One silent file of subtitles,
+// or one dub, is no reason to turn every viewer away.
+func cannotBeRead(title *media.Title, unreadable []media.TitleID) bool {
+	if len(unreadable) == 0 {
+		return false
+	}
+	return slices.ContainsFunc(title.Plan.Ladder(), func(rung media.Track) bool { return slices.Contains(unreadable, title.NameOf(&rung)) })
+}
+
 // letIn gives a viewer the whole ladder, and tells the coordinator.
 func (t *Table) letIn(now time.Time, a wire.Arrival, wake func(wire.Verdict)) {
-	t.admitted.Put(now, a.Title, now)
+	t.admitted.Put(now, a.Title.Base(), now)
 	a.Number = 0
 	t.pending.Arrivals = append(t.pending.Arrivals, a)
 	t.flush(false)
@@ -99,7 +108,7 @@ func (t *Table) hearVerdicts(now time.Time, verdicts []wire.Verdict) {
 			k := t.knocking[at]
 			t.knocking = slices.Delete(t.knocking, at, at+1)
 			if k.wake(v); v.Rungs > 0 {
-				t.admitted.Put(now, k.Title, now)
+				t.admitted.Put(now, k.Title.Base(), now)
 			}
 		}
 	}
@@ -107,9 +116,9 @@ func (t *Table) hearVerdicts(now time.Time, verdicts []wire.Verdict) {
 
 // expects reports whether a request for a title's picture is the first since a viewer was admitted to it just now.
 func (t *Table) expects(now time.Time, key media.Key) bool {
-	at, ok := t.admitted.Get(now, key.Title)
+	at, ok := t.admitted.Get(now, key.Title.Base())
 	if ok = ok && key.Rendition.Kind() == media.Video; ok {
-		t.admitted.Delete(key.Title)
+		t.admitted.Delete(key.Title.Base())
 	}
 	return ok && now.Sub(at) <= admission.ExpectFor
 }

@@ -20,7 +20,7 @@ type Surroundings struct {
 
 // Around reads the surroundings of a request.
 func Around(l Ledger, r Request, cold bool) (s Surroundings) {
-	s.Follows = cold && inbox.Follows(l, r.Key)
+	s.Follows = cold && inbox.Follows(l, &r.Title.Plan, r.Key)
 	sight := uint32(wire.MaxLookahead)
 	if r.Key.Rendition.Kind() == media.Video {
 		sight = wire.Horizon
@@ -40,14 +40,14 @@ func Around(l Ledger, r Request, cold bool) (s Surroundings) {
 // ArrivalAt describes a new viewer of a title, by what this node's ledger has of it.
 func ArrivalAt(l Ledger, title *media.Title, habits *audience.Habits) wire.Arrival {
 	a := wire.Arrival{Title: title.ID, Waits: true}
-	for r, rung := range title.Plan.Ladder() {
-		saved, err := l.Saved(media.Key{Title: title.ID, Rendition: rung.Rendition}, title.Plan.Segments())
+	for tier := range a.Unsaved {
+		saved, err := l.Saved(title.Key(title.Plan.RungFor(tier), 0), title.Plan.Segments())
 		if err != nil || !slices.Contains(saved, true) { // unreadable is not saved
-			a.Unsaved[r], a.Cold = 1, true
+			a.Unsaved[tier], a.Cold = 1, true
 			continue
 		}
 		if a.Waits, a.Cold = false, a.Cold || !saved[0]; slices.Contains(saved, false) {
-			a.Unsaved[r] = habits.Unsaved(saved)
+			a.Unsaved[tier] = habits.Unsaved(saved)
 		}
 	}
 	return a

@@ -46,7 +46,7 @@ func (muxed) Variant(_ *media.Plan, r media.Rendition) (media.Variant, error) {
 }
 
 func master(t require.TestingT, plan *media.Plan, encoder offer.Encoder, rungs int) string {
-	o, err := offer.Of(plan, encoder, rungs)
+	o, err := offer.Of(&media.Title{Plan: *plan}, encoder, rungs)
 	require.NoError(t, err)
 	return string(Master(o))
 }

@@ -84,15 +84,18 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 	}
 
 	// Some players start on the first entry, so it is 720p or the nearest below.
-	first := min(int(media.R720), len(o.Video)-1)
+	first := min(len(o.Plan.LadderUpTo(media.R720.Tier()+1)), len(o.Video)) - 1
 	for _, v := range slices.Concat(o.Video[first:first+1], o.Video[:first], o.Video[first+1:]) {
 		out = fmt.Appendf(out,
-			"#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f%s,CLOSED-CAPTIONS=NONE\n%s/%s\n",
+			"#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f%s,CLOSED-CAPTIONS=NONE\n%s\n",
 			v.Bandwidth+peak, v.AverageBandwidth+average, strings.Join(append([]string{v.Codecs}, codecs...), ","),
-			v.Width, v.Height, v.FrameRate, groups, v.Rendition, mediaName)
+			v.Width, v.Height, v.FrameRate, groups, playlistOf(v))
 	}
 	return out
 }
+
+// playlistOf is the relative URL of a track's media playlist.
+func playlistOf(t offer.Track) string { return t.Folder + t.Rendition.String() + "/" + mediaName }
 
 var characteristics = map[media.Role]string{
 	media.Commentary:  "public.auxiliary-content",
@@ -127,7 +130,7 @@ func appendGroup(out []byte, kind string, g group) []byte {
 		if c := characteristics[t.Role]; c != "" {
 			out = fmt.Appendf(out, ",CHARACTERISTICS=%q", c)
 		}
-		out = fmt.Appendf(out, ",URI=\"%s/%s\"\n", g.plays(i).Rendition, mediaName)
+		out = fmt.Appendf(out, ",URI=\"%s\"\n", playlistOf(g.plays(i)))
 	}
 	return out
 }

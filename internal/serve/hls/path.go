@@ -38,7 +38,7 @@ type File struct {
 	Kind Kind
 	Key  media.Key
 	// Rungs, from 1 to 3, makes a MasterPlaylist or a Manifest one that has only so many of the
-	// lowest variants. With 0 it has the whole ladder, and is where a viewer begins.
+	// lowest tiers of video. With 0 it has the whole ladder, and is where a viewer begins.
 	Rungs int
 	// Based makes a Manifest one whose URLs name its revision's folder. It has a name of its own, so that no URL's text changes.
 	Based bool
@@ -47,7 +47,7 @@ type File struct {
 // openings are the files at the top of a title's folder, by name.
 var openings = func() map[string]File {
 	files := map[string]File{}
-	for rungs := range len(media.Ladder) {
+	for rungs := range media.Tiers {
 		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: true}} {
 			f.Rungs = rungs
 			files[f.Name()] = f

@@ -6,6 +6,7 @@ package offer
 import (
 	"cmp"
 	"fmt"
+	"net/url"
 	"regexp"
 	"slices"
 	"strings"
@@ -21,6 +22,8 @@ import (
 type Track struct {
 	media.Track
 	media.Variant
+	// Folder is the URL of the folder that holds its rendition's, relative to the playlist. It is empty, or ends in a slash.
+	Folder string
 }
 
 // Offer is a title's tracks by kind. Exactly one track of sound is the default, if there is any
@@ -38,16 +41,23 @@ type Encoder interface {
 
 var languageTag = regexp.MustCompile(`^[A-Za-z]{1,8}(-[A-Za-z0-9]{1,8})*$`)
 
-// Of lists a title's tracks with only so many of the lowest rungs, or with all for 0.
-func Of(plan *media.Plan, encoder Encoder, rungs int) (o Offer, err error) {
+// FolderOf is the URL of the folder of a revision or of a track's name, relative to any other of the same title.
+func FolderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id)) + "/" }
+
+// Of lists a revision's tracks with only so many of the lowest tiers of video, or with all for 0.
+func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
+	plan := &title.Plan
 	o.Plan = plan
 	lists := [...]*[]Track{media.Video: &o.Video, media.Sound: &o.Sound, media.Subtitles: &o.Subtitles}
 	for _, listed := range plan.Tracks() {
 		t, kind := Track{Track: listed}, listed.Rendition.Kind()
 		if kind != media.Subtitles {
-			if t.Variant, err = encoder.Variant(plan, t.Rendition); err != nil {
+			if t.Variant, err = encoder.Variant(plan.OfFile(t.File), t.Rendition); err != nil {
 				return o, fmt.Errorf("describe %s: %w", t.Rendition, err)
 			}
+		}
+		if plan.Named {
+			t.Folder = FolderOf(title.NameOf(&listed))
 		}
 		t.Timescale, t.FrameRate = cmp.Or(t.Timescale, plan.Timescale), cmp.Or(t.FrameRate, plan.FrameRate())
 		if !languageTag.MatchString(t.Language) {
@@ -55,8 +65,8 @@ func Of(plan *media.Plan, encoder Encoder, rungs int) (o Offer, err error) {
 		}
 		*lists[kind] = append(*lists[kind], t)
 	}
-	if 0 < rungs && rungs < len(o.Video) {
-		o.Video = o.Video[:rungs]
+	if tiers > 0 {
+		o.Video = o.Video[:len(plan.LadderUpTo(tiers))]
 	}
 	name(o.Sound, "Sound")
 	name(o.Subtitles, "Subtitles")
@@ -72,6 +82,16 @@ func Of(plan *media.Plan, encoder Encoder, rungs int) (o Offer, err error) {
 	}
 	chooseDefault(o.Subtitles)
 	return o, nil
+}
+
+// MoveTo has every track's URL name a folder. ffmpeg resolves a manifest's URLs against the one that it was
+// given, and not the one to which that redirects, so only these lead it to another revision.
+func (o *Offer) MoveTo(folder string) {
+	for _, tracks := range [][]Track{o.Video, o.Sound, o.Subtitles} {
+		for i := range tracks {
+			tracks[i].Folder = cmp.Or(tracks[i].Folder, folder)
+		}
+	}
 }
 
 // chooseDefault keeps one of the tracks that are marked as the default, and gives its place or -1.

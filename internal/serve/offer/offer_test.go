@@ -22,7 +22,7 @@ func TestEveryTrackHasANameOfItsOwnAndOneIsTheDefault(t *testing.T) {
 		}
 	})
 	rapid.Check(t, func(t *rapid.T) {
-		o, err := offer.Of(offertest.Film(rapid.SliceOfN(track, 1, 12).Draw(t, "sound"), nil), offertest.Encoder{}, 0)
+		o, err := offer.Of(&media.Title{Plan: *offertest.Film(rapid.SliceOfN(track, 1, 12).Draw(t, "sound"), nil)}, offertest.Encoder{}, 0)
 		require.NoError(t, err)
 		names, defaults := map[string]bool{}, 0
 		for _, sound := range o.Sound {

@@ -33,7 +33,7 @@ func newAllowance(l Limits) *allowance {
 
 // spend waits until the address may order the segment. The caller calls done when the order ends.
 func (a *allowance) spend(ctx context.Context, addr netip.Addr, key media.Key) (done func(), err error) {
-	leaveTitle, err := a.titles.take(ctx, viewerOfTitle{addr, key.Title}, key, 1)
+	leaveTitle, err := a.titles.take(ctx, viewerOfTitle{addr, key.Title.Base()}, key, 1)
 	if err != nil {
 		return nil, err
 	}

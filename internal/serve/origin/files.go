@@ -16,6 +16,10 @@ import (
 // serveOpening serves a multivariant playlist or a DASH manifest. The one with the whole ladder is
 // where viewers are admitted. A short ladder's is for those who were, so caches may keep it.
 func (x *exchange) serveOpening() error {
+	if !x.title.Plan.Named && x.title.ID != x.file.Key.Title { // its playlists work only in its own folder
+		x.redirect(x.openingOf(x.title.ID))
+		return nil
+	}
 	caching := immutable
 	if x.file.Rungs == 0 {
 		caching = revalidate
@@ -32,12 +36,12 @@ func (x *exchange) serveOpening() error {
 			return errNoSlots
 		}
 		x.metrics.admitted[verdict.Rungs-1].Inc()
-		if verdict.Rungs < len(x.title.Plan.Ladder()) {
-			x.redirect(hls.File{Kind: x.file.Kind, Rungs: verdict.Rungs, Based: x.file.Based}.Name())
+		if plan := &x.title.Plan; len(plan.LadderUpTo(verdict.Rungs)) < len(plan.Ladder()) {
+			x.redirect(x.shortLadder(verdict.Rungs))
 			return nil
 		}
 	}
-	tracks, err := offer.Of(&x.title.Plan, x.cfg.Encoder, x.file.Rungs)
+	tracks, err := offer.Of(x.title, x.cfg.Encoder, x.file.Rungs)
 	if err != nil {
 		return err
 	}
@@ -46,11 +50,19 @@ func (x *exchange) serveOpening() error {
 		contentType, write = manifestType, dash.Manifest
 	}
 	if x.file.Based {
-		write = func(o offer.Offer) []byte { return dash.ManifestIn(folderOf(x.title.ID), o) }
+		tracks.MoveTo(offer.FolderOf(x.title.ID))
 	}
 	text := write(tracks)
 	x.sendPlaylist(contentType, caching, media.Sum(text), func() []byte { return text })
 	return nil
+}
+
+// shortLadder is the relative URL of the requested opening with only so many tiers of video.
+func (x *exchange) shortLadder(tiers int) string {
+	if x.title.Plan.Named {
+		return offer.FolderOf(x.title.Content()) + hls.File{Kind: x.file.Kind, Rungs: tiers}.Name()
+	}
+	return hls.File{Kind: x.file.Kind, Rungs: tiers, Based: x.file.Based}.Name()
 }
 
 // redirect leads to a relative path, which keeps the signature of a signed URL and the prefix of a proxy.

@@ -146,6 +146,8 @@ type exchange struct {
 	until   time.Time // when its URL stops working; zero if it never does
 	file    hls.File
 	title   *media.Title
+	// byNumber says that the path leads to a Named revision by its number, which another may come to have.
+	byNumber bool
 }
 
 // serve writes a reply, or returns an error and writes nothing.
@@ -161,12 +163,8 @@ func (x *exchange) serve() error {
 	if err := x.findTitle(); err != nil {
 		return err
 	}
-	if x.title.ID != file.Key.Title {
-		x.redirect(x.openingOf(x.title.ID))
-		return nil
-	}
-	if x.title.Plan.Track(file.Key.Rendition) == nil {
-		return errNoTrack
+	if err := x.findFile(); err != nil {
+		return err
 	}
 	if x.cfg.OnDescribe != nil && file.Kind != hls.Segment {
 		x.cfg.OnDescribe(x.title.ID)
@@ -181,7 +179,7 @@ func (x *exchange) serve() error {
 	case hls.Init:
 		return x.serveInit()
 	default:
-		return x.serveSegment(file.Key)
+		return x.serveSegment(x.file.Key)
 	}
 }
 

@@ -76,7 +76,7 @@ func (x *exchange) count(refused *refusal, err error) {
 	if refused.status >= http.StatusInternalServerError {
 		var id media.TitleID // the path's may be any text
 		if x.title != nil {
-			id = x.title.ID
+			id = x.title.ID.Base()
 		}
 		cause, _, _ := strings.Cut(refused.message, "; ")
 		x.cfg.OnSetback(cause, id)

@@ -48,7 +48,7 @@ type attempt struct {
 }
 
 func (s *startTimer) begin(viewer netip.Addr, key media.Key, now time.Time) attempt {
-	a := attempt{key: startKey{viewer, key.Title, key.Rendition.Kind(), key.Index}, began: now}
+	a := attempt{key: startKey{viewer, key.Title.Base(), key.Rendition.Kind(), key.Index}, began: now}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if earlier := s.failed[a.key]; len(earlier) > 0 {

@@ -1,13 +1,13 @@
 package origin
 
 import (
-	"net/url"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/hls"
+	"github.com/wick-cluster/wick/internal/serve/offer"
 )
 
 // findTitle sets the revision that answers the request, if viewers may have it now. A viewer who
@@ -64,8 +64,5 @@ func (x *exchange) stillPlays(due bool) error {
 func (x *exchange) openingOf(id media.TitleID) string {
 	file := x.file
 	file.Based = file.Kind == hls.Manifest
-	return folderOf(id) + file.Name()
+	return offer.FolderOf(id) + file.Name()
 }
-
-// folderOf is the URL of a revision's folder, relative to that of any revision.
-func folderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id)) + "/" }

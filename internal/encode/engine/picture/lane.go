@@ -3,10 +3,7 @@
 package picture
 
 import (
-	"slices"
-
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -24,13 +21,7 @@ type fitted struct {
 }
 
 func newLane(j *Job, r media.Rendition) *lane {
-	rung := &j.Recipe.Rungs[r]
-	var sieve *recipe.Rung
-	for i, lower := range j.Recipe.Rungs[:r] {
-		if lower.Width < rung.Width && slices.Contains(j.Recipe.Soft, r) {
-			sieve = &j.Recipe.Rungs[i]
-		}
-	}
+	rung, sieve := &j.Recipe.Rungs[r], j.Recipe.Sieve(r)
 	n := j.threads().fitter
 	l := &lane{fitters: make(chan *fitter, n), coming: make(chan chan fitted, n), closed: make(chan struct{})}
 	for range n {

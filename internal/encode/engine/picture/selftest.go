@@ -65,7 +65,7 @@ func selfTest(w io.Writer, p recipe.Picture, frames int, show func(shots []*reel
 		shots[n+1] = &reel.Shot{Frame: f}
 	}
 	j := &Job{Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1, Recipe: &recipe.Recipe{Picture: p}}
-	j.Recipe.Rungs[0] = recipe.Rung{Width: testWidth, Height: testHeight, Quantizer: 24}
+	j.Recipe.Rungs = []recipe.Rung{{Width: testWidth, Height: testHeight, Quantizer: 24}}
 	g := newGOP(j, Part{Span: media.Span{Count: uint32(frames)}})
 	l, encoded := newLane(j, g.rendition), make(chan error)
 	go func() { encoded <- g.encode(l) }()

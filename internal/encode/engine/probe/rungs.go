@@ -25,6 +25,7 @@ var bestQuantizer = map[recipe.Tuning]int{recipe.Even: 27, recipe.Flat: 28, reci
 
 // planRungs sizes each rung, and encodes samples of the title to fix its quality and its bitrates.
 func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([]media.Track, error) {
+	r.Rungs = make([]recipe.Rung, len(media.Ladder))
 	for i, rendition := range media.Ladder {
 		r.Rungs[i].Width, r.Rungs[i].Height = fit(f.look, rendition)
 	}
@@ -143,7 +144,7 @@ func (t *trial) settle(spans []media.Span, best quantizers, rungs []media.Rendit
 // So grain is taken out of the largest size too. A rung that still falls short is refined, even past its ceiling.
 func (t *trial) keepOrder(spans []media.Span, best quantizers) {
 	const nearly = 0.7
-	rungs := &t.recipe.Rungs
+	rungs := t.recipe.Rungs
 	for _, r := range media.Ladder[1:] {
 		rung, below := &rungs[r], &rungs[r-1]
 		larger := float64(rung.Width*rung.Height) / float64(below.Width*below.Height)
