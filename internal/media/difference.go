@@ -25,6 +25,9 @@ func (p *Plan) Difference(other *Plan) string {
 	return ""
 }
 
+// Undigested reports whether a release up to 0.4 imported the plan's source, and nobody has read that whole since.
+func (p *Plan) Undigested() bool { return p.Source != nil && p.Source.Digest == nil }
+
 // Relocated is the plan with its source, if it has one, known and found as another is.
 func (p *Plan) Relocated(to *Source) Plan {
 	moved := *p

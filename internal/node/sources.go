@@ -23,11 +23,11 @@ func (n *node) owners() *rendezvous.Nodes { return &rendezvous.Nodes{Net: n.net,
 // library, so it starts only when asked.
 func (n *node) openSources() (renewer *renew.Renewer, startRenewal func()) {
 	renewer = renew.New()
-	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Renewer: renewer, Prefixes: n.SourcePrefixes, Sums: filepath.Join(n.Dir, sumsDir)})
+	n.sources = source.NewLibrary(source.Config{Nodes: n.owners(), Digester: renewer, Prefixes: n.SourcePrefixes, Sums: filepath.Join(n.Dir, sumsDir)})
 	n.onClose(n.sources.Close)
 	return renewer, func() {
 		renewer.Wire(renew.Config{
-			Nodes: n.owners(), Ledger: n.ledger, Commit: n.commit.Commit, Library: n.sources, Encoder: n.encoder,
+			Nodes: n.owners(), Ledger: n.ledger, Commit: n.commit.Commit, Barrier: n.consensus.Barrier, Library: n.sources, Encoder: n.encoder,
 			Width: max(1, n.Slots/2), Log: n.Log,
 		})
 		n.encoder = renewer.Watch(n.encoder)

@@ -8,7 +8,7 @@
 
 **Fix.** For a broken title, the block's whole stretch is read and held to the digest.
 
-**Test.** `TestTheStoresWordIsNotTakenForABrokenTitle`.
+**Test.** `TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre`.
 
 **Cost.** A cold start of such a title waits for a stretch to be read.
 

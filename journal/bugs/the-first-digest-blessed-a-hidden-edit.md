@@ -4,7 +4,7 @@
 - **How it showed:** A source with no digest was edited, and its store showed no change. The background reading then made the edited file the title's own, for good, though segments of the first cut were saved.
 - **Cause:** Until the digest, only the store's word stood for the file.
 - **Fix:** Nodes already remember the hashes of the blocks that they have used. A first digest is now held to those. If one differs, the record stops vouching for any version, so the file is read no more until it has given the saved segments again, as after a touch.
-- **Test:** `TestTheFirstDigestBlessesNoHiddenEditOfWhatWasRead`.
+- **Test:** `TestTheFirstDigestBlessesNoHiddenEditOfASavedSegment`.
 - **Cost:** Each first digest asks every node, and reads the used blocks once more.
 
 **What stays open,** with `TestHiddenEditOfAFileWithNoDigestIsNeverRead`:

@@ -74,7 +74,7 @@ func TestPrefixImportsLikeAFolder(t *testing.T) {
 	assert.Regexp(t, "film3.*403", c.Refuses("catalog", "import", prefix))
 	var readThrough sync.Map
 	store.Suffer(func(_ http.ResponseWriter, r *http.Request) bool {
-		if strings.HasPrefix(r.Header.Get("Range"), "bytes=1048576-") {
+		if r.Header.Get("Range") == "bytes=0-4194303" {
 			readThrough.Store(r.URL.Path, true)
 		}
 		return false

@@ -40,7 +40,6 @@ type Deliver struct {
 	To     member.ID
 	Key    media.Key
 	Output []byte
-	Cut    media.Cut
 }
 
 // Ahead sends a part of a start to its origin, which will get the second copy.

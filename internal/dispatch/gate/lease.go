@@ -85,7 +85,7 @@ func (l *lease) makeAll() {
 	}
 }
 
-// take starts a lease, or gives a held one new terms. Progress is kept, unless it is of another cut.
+// take starts a lease, or gives a held one new terms. Progress is kept.
 func (g *Gate) take(now time.Time, grant wire.Grant) {
 	l := g.find(grant.Key)
 	switch {
@@ -93,9 +93,6 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 		l = g.add(now, grant)
 	case l.newerThan(g.epoch, grant.Serial), grant.For != member.None:
 		return
-	case !grant.Plan.Takes(l.grant.Plan.Cut()):
-		g.drop(l)
-		l = g.add(now, grant)
 	}
 	l.grant, l.epoch, l.due, l.local = grant, g.epoch, now.Add(grant.Terms.Due), false
 	for i := range l.parts {
@@ -164,7 +161,7 @@ func (g *Gate) Encoded(now time.Time, task TaskID, output []byte) {
 	l.price += plan.Price(key.Rendition, plan.Part(key, number))
 	g.sendAhead(l)
 	if l.grant.For != member.None {
-		g.effects.Delivers = append(g.effects.Delivers, Deliver{To: l.grant.For, Key: key, Output: output, Cut: plan.Cut()})
+		g.effects.Delivers = append(g.effects.Delivers, Deliver{To: l.grant.For, Key: key, Output: output})
 		g.drop(l)
 	} else {
 		g.advance(now, l)
@@ -184,12 +181,6 @@ func (g *Gate) sendAhead(l *lease) {
 			g.effects.Aheads = append(g.effects.Aheads, Ahead{Deliver{To: to, Key: l.grant.Key, Output: p.output}, i})
 		}
 	}
-}
-
-// Takes reports whether a part of this cut may go to Arrived.
-func (g *Gate) Takes(key media.Key, cut media.Cut) bool {
-	l := g.find(key)
-	return l != nil && l.grant.Plan.Takes(cut)
 }
 
 // Arrived takes the part that another node made for a lease of this one.
@@ -238,7 +229,7 @@ func (g *Gate) Saved(now time.Time, task TaskID, claim ledger.Claim) {
 	}
 	claim.Key = l.grant.Key
 	l.saving = 0
-	l.result = &wire.Result{Claim: claim, Cut: l.grant.Plan.Cut(), SlotTime: l.slotTime, Timing: wire.Timing{
+	l.result = &wire.Result{Claim: claim, SlotTime: l.slotTime, Timing: wire.Timing{
 		Queue: l.began.Sub(l.granted), Encode: l.encoded.Sub(l.began), Copy: now.Sub(l.encoded),
 	}}
 	if !l.yielded && l.price > 0 {

@@ -90,10 +90,15 @@ func (p *Planner) enter(now time.Time, row *media.Title) *title {
 	}
 	p.countBuild(t, row)
 	t.follow(row)
-	t.Withdrawn, t.listing = !row.Warmable(now), p.walks
+	t.Withdrawn, t.listing = !warmable(row, now), p.walks
 	p.popularity.List(now, &t.Interest, row)
 	p.rank(t)
 	return t
+}
+
+// warmable leaves out a source that has no digest yet, or prewarm would have it read before those of viewers.
+func warmable(row *media.Title, now time.Time) bool {
+	return row.Warmable(now) && !row.Plan.Undigested()
 }
 
 // countBuild counts a title for its row's build, or for none if it has no row.
@@ -141,7 +146,7 @@ func (p *Planner) refresh(c *call, t *title) bool {
 	if ok {
 		t.follow(row)
 	}
-	t.Withdrawn = !ok || !row.Warmable(c.now)
+	t.Withdrawn = !ok || !warmable(row, c.now)
 	return !t.Withdrawn
 }
 

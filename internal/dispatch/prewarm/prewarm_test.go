@@ -180,7 +180,7 @@ func TestOnlyWhatMayYetBePlayedIsWarmed(t *testing.T) {
 }
 
 func sourced(row *media.Title) {
-	row.Plan.StandIn, row.Plan.Build, row.Plan.Source = nil, "test/1", &media.Source{Location: "/" + string(row.ID), Fingerprint: "1", Recipe: []byte{1}}
+	row.Plan.StandIn, row.Plan.Build, row.Plan.Source = nil, "test/1", &media.Source{Location: "/" + string(row.ID), Fingerprint: "1", Digest: []byte{1}, Recipe: []byte{1}}
 }
 
 func TestASourcesRungsAreOfferedTogether(t *testing.T) {

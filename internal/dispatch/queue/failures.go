@@ -56,9 +56,14 @@ func (q *Queue) failure(now time.Time, key media.Key, plan *media.Plan, backgrou
 	return a, resting && background
 }
 
-// moved reports whether an import or a proof has changed where or what a title's source is.
+// moved reports whether an import or a reading has changed where or what a title's source is.
 func moved(from *media.Source, now *media.Plan) bool {
-	return from != nil && (now.Source.Location != from.Location || now.Source.Fingerprint != from.Fingerprint || now.Source.Mark != from.Mark || now.Source.Version != from.Version)
+	if from == nil {
+		return false
+	}
+	to := now.Source
+	return to.Location != from.Location || to.Fingerprint != from.Fingerprint || to.Mark != from.Mark || to.Version != from.Version ||
+		len(to.Digest) != len(from.Digest)
 }
 
 // resting says why a segment's title gets no background work, if it gets none.

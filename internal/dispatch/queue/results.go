@@ -70,7 +70,6 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 
 func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 	j, c := l.job, r.Claim
-	c.Cut = r.Cut
 	r.Timing.Queue = max(0, now.Sub(j.asked)-r.Timing.Encode-r.Timing.Copy)
 	p := pending{job: j, worker: l.worker, at: now, timing: r.Timing, slotTime: r.SlotTime}
 	if l.shared {

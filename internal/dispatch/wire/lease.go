@@ -81,8 +81,6 @@ type Result struct {
 	Timing Timing  `cbor:"4,keyasint"`
 	// SlotTime is what the lease used of this node's slots.
 	SlotTime time.Duration `cbor:"5,keyasint,omitempty"`
-	// Cut is the claim's, which has no place for it on the wire.
-	Cut media.Cut `cbor:"6,keyasint,omitempty"`
 }
 
 // Failure says why a lease gave no segment.

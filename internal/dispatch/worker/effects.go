@@ -14,8 +14,6 @@ import (
 
 const (
 	partPath = "/v1/worker/part"
-	// cutPath takes a part with its cut. A node that lacks it makes the part itself.
-	cutPath = "/v1/worker/part-of-cut"
 	// deliverWithin bounds the sending of a part. Its receiver makes a late one itself.
 	deliverWithin = 2 * time.Second
 	saveWithin    = 20 * time.Second
@@ -118,33 +116,16 @@ type delivery struct {
 	Output []byte
 }
 
-type cutDelivery struct {
-	Part delivery  `cbor:"1,keyasint"`
-	Cut  media.Cut `cbor:"2,keyasint"`
-}
-
 func (w *Worker) deliver(d gate.Deliver) {
 	ctx, cancel := context.WithTimeout(w.ctx, deliverWithin)
 	defer cancel()
 	part := delivery{Key: d.Key, Output: d.Output}
-	path, message := partPath, any(part)
-	if d.Cut != 0 {
-		path, message = cutPath, cutDelivery{part, d.Cut}
-	}
-	if err := w.Net.Call(ctx, d.To, path, message, &struct{}{}); err != nil {
+	if err := w.Net.Call(ctx, d.To, partPath, part, &struct{}{}); err != nil {
 		w.Log.Debug("could not deliver a part", "segment", d.Key, "to", d.To, "error", err)
 	}
 }
 
-func (w *Worker) receivePart(ctx context.Context, from member.ID, d delivery) (struct{}, error) {
-	return w.receiveCut(ctx, from, cutDelivery{Part: d})
-}
-
-func (w *Worker) receiveCut(_ context.Context, _ member.ID, d cutDelivery) (struct{}, error) {
-	w.event(func(now time.Time) {
-		if w.gate.Takes(d.Part.Key, d.Cut) {
-			w.gate.Arrived(now, d.Part.Key, d.Part.Output)
-		}
-	})
+func (w *Worker) receivePart(_ context.Context, _ member.ID, d delivery) (struct{}, error) {
+	w.event(func(now time.Time) { w.gate.Arrived(now, d.Key, d.Output) })
 	return struct{}{}, nil
 }

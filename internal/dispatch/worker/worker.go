@@ -76,7 +76,6 @@ func New(c Config) *Worker {
 	w.register()
 	c.Net.Handle(peer.Orders, w.obey)
 	peer.HandleCall(c.Net, partPath, w.receivePart)
-	peer.HandleCall(c.Net, cutPath, w.receiveCut)
 	return w
 }
 

@@ -114,6 +114,9 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		if result.Plan == nil || result.Plan.Source == nil {
 			return errors.New("the encoder gave no plan")
 		}
+		if err := s.Finish(); err != nil {
+			return err
+		}
 		plan, notes = *result.Plan, slices.Concat(result.Notes, unread)
 		plan.Build, plan.Source = build, new(s.Record())
 		plan.Source.Recipe = result.Plan.Source.Recipe
@@ -124,7 +127,7 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 
 // examine opens a source for a probe, and gives that the time for its size.
 func (e *Encoder) examine(ctx context.Context, group *child.Group, location string) (*source.Source, error) {
-	s, err := e.runner.Sources.Examine(source.Confine(group.Context(), source.Confinement(ctx)), location)
+	s, err := e.runner.Sources.Begin(source.Confine(group.Context(), source.Confinement(ctx)), location)
 	if err == nil {
 		group.Extend(probeLimit * time.Duration(s.Size()/probeBytes))
 	}

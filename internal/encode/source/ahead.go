@@ -85,7 +85,10 @@ func (s *Source) drain() {
 		number := q.waiting[0]
 		q.waiting = q.waiting[1:]
 		q.mu.Unlock()
-		err := s.start(number).await(s.ctx)
+		k, err := s.digested()
+		if err == nil {
+			err = s.start(k, number).await(s.ctx)
+		}
 		q.mu.Lock()
 		if err != nil {
 			q.waiting = nil // whoever needs these meets the fault for themselves

@@ -28,15 +28,11 @@ func TestEditThatTheStoreHidesIsNeverRead(t *testing.T) {
 		server, l := newServer(t), newLibrary(t)
 		server.putTagged(content, tag)
 		record := examine(t, server.url)
-		stamp, _ := l.Stamp(t.Context(), server.url)
 		server.putTagged(edited(unsampled), tag)
 		_, err := readAll(open(t, l, record))
 		requireChanged(t, err)
 		_, err = l.Recognize(t.Context(), &record, server.url, true)
 		requireChanged(t, err)
-		if now, err := l.Stamp(t.Context(), server.url); err == nil {
-			require.NotEqual(t, stamp, now, "or its old probe would be recalled")
-		}
 	}
 }
 
@@ -57,30 +53,26 @@ func TestAnotherPlaceIsNotVouchedForByItsTag(t *testing.T) {
 
 		moved := recognize(t, newLibrary(t), plain, location, true)
 		_, err = readAll(open(t, newLibrary(t), moved))
-		require.ErrorIs(t, err, source.ErrUnproven)
-		successor, err := newLibrary(t).Restamp(t.Context(), &moved)
-		require.NoError(t, err)
-		require.NotEqual(t, plain.Fingerprint, successor.Fingerprint)
-		plain = successor // whose own move must be proved too
+		require.ErrorIs(t, err, source.ErrUndigested)
+		reread(t, moved, source.Adopted)
 	}
 }
 
-func TestNewDateUnderTheSameTagIsProved(t *testing.T) {
+func TestNewDateUnderTheSameTagIsAChange(t *testing.T) {
 	server := newServer(t)
 	var day atomic.Int64
 	server.intercept(dated(day.Load))
 	record := unread(t, server.url)
 	day.Add(1)
 	server.putTagged(edited(unsampled), server.tag)
-	_, err := readAll(open(t, newLibrary(t), record))
-	require.ErrorIs(t, err, source.ErrUnproven)
+	reread(t, record, source.Adopted)
 }
 
 func TestMirrorsAreRead(t *testing.T) {
 	server := newServer(t)
 	var turn atomic.Int64
 	server.intercept(dated(func() int64 { return turn.Add(1) % 2 }))
-	record := unread(t, server.url)
+	record := examine(t, server.url)
 	requireContent(t, open(t, newLibrary(t), record))
 
 	server.putTagged(content, "")
@@ -95,18 +87,13 @@ func TestMirrorsAreRead(t *testing.T) {
 	requireChanged(t, err)
 }
 
-func TestNodeWithACopyOfItsOwnReadsTheImportedOne(t *testing.T) {
-	imported, other, c := newPath(t), newPath(t), peertest.New(t, 2)
-	other.put(edited(unsampled))
-	record := unread(t, imported.name)
-	var libraries []*source.Library
-	for i, own := range []path{imported, other} {
-		nodes := &rendezvous.Nodes{Net: c.Net(member.ID(i + 1)), Up: func(member.ID) bool { return true }}
-		l := libraryWith(t, source.Config{Nodes: nodes, OpenFile: func(string) (source.File, error) { return os.Open(own.name) }})
-		l.AwaitOwners()
-		libraries = append(libraries, l)
-	}
-	readEverywhere(t, libraries, record)
+func TestNodeWithACopyOfItsOwnReadsThatIfItIsTheSame(t *testing.T) {
+	record, own := examine(t, newPath(t).name), newPath(t)
+	l := libraryWith(t, source.Config{OpenFile: func(string) (source.File, error) { return os.Open(own.name) }})
+	requireContent(t, open(t, l, record))
+	own.put(edited(unsampled))
+	_, err := readAll(open(t, l, record))
+	requireChanged(t, err)
 }
 
 // counted is a file that counts the bytes that are read of it.
@@ -124,10 +111,9 @@ func TestBlockOfALargeFileIsProvedByItself(t *testing.T) {
 	p, c := newPath(t), peertest.New(t, 2)
 	require.NoError(t, os.Truncate(p.name, 520*mib)) // nine blocks to a stretch
 	var read atomic.Int64
-	var r renewer
 	node := func(id member.ID, sums string) *source.Library {
 		l := libraryWith(t, source.Config{
-			Nodes: &rendezvous.Nodes{Net: c.Net(id), Up: func(member.ID) bool { return true }}, Sums: sums, Renewer: &r,
+			Nodes: &rendezvous.Nodes{Net: c.Net(id), Up: func(member.ID) bool { return true }}, Sums: sums,
 			OpenFile: func(name string) (source.File, error) {
 				file, err := os.Open(name)
 				return counted{file, &read}, err
@@ -137,16 +123,10 @@ func TestBlockOfALargeFileIsProvedByItself(t *testing.T) {
 		return l
 	}
 	keeper, reader := node(1, t.TempDir()), node(2, "")
-	plain := unread(t, p.name)
-	record, err := newLibrary(t).Renew(t.Context(), &plain, unpaced)
+	record := examine(t, p.name)
+	_, err := open(t, keeper, record).ReadAt(make([]byte, 1), 300*mib)
 	require.NoError(t, err)
-
-	_, err = open(t, keeper, record).ReadAt(make([]byte, 1), 0)
-	require.NoError(t, err)
-	require.Positive(t, r.touches.Load(), "no node has the sums, as after an upgrade")
-	renewed, err := keeper.Renew(t.Context(), &record, unpaced)
-	require.NoError(t, err)
-	require.Equal(t, record, renewed)
+	require.EqualValues(t, 10*mib, read.Load(), "no node has the sums, as after an upgrade, so it reads one stretch")
 
 	require.NoError(t, os.Chtimes(p.name, time.Time{}, time.Unix(1e9, 0)))
 	read.Store(0)
@@ -155,20 +135,20 @@ func TestBlockOfALargeFileIsProvedByItself(t *testing.T) {
 	require.EqualValues(t, mib, read.Load())
 }
 
-// unsummed is a large file whose digest no node has the sums of, as after an upgrade. It was edited, and its store hides that.
-func unsummed(t *testing.T, r *renewer) *source.Source {
+// No node has the file's sums, as after an upgrade. It was edited, and its store hides that.
+func TestHiddenEditOfALargeFileIsNeverReadBeforeItsSumsAre(t *testing.T) {
 	p := newPath(t)
 	require.NoError(t, os.Truncate(p.name, 520*mib))
-	plain := unread(t, p.name)
-	record, err := newLibrary(t).Renew(t.Context(), &plain, unpaced)
-	require.NoError(t, err)
+	record := examine(t, p.name)
 	other := newPath(t)
 	other.put(edited(unsampled))
 	require.NoError(t, os.Truncate(other.name, 520*mib))
-	return open(t, libraryWith(t, source.Config{Renewer: r, OpenFile: func(name string) (source.File, error) {
+	s := open(t, libraryWith(t, source.Config{OpenFile: func(name string) (source.File, error) {
 		file, err := os.Open(name)
 		return disguised{file, other.name}, err
 	}}), record)
+	_, err := s.ReadAt(make([]byte, 1), unsampled)
+	requireChanged(t, err)
 }
 
 // disguised is a file that gives another's bytes.
@@ -184,11 +164,4 @@ func (d disguised) ReadAt(p []byte, at int64) (int, error) {
 	}
 	defer file.Close()
 	return file.ReadAt(p, at)
-}
-
-func TestTheStoresWordIsNotTakenForABrokenTitle(t *testing.T) {
-	var r renewer
-	r.broken.Store(true)
-	_, err := unsummed(t, &r).ReadAt(make([]byte, 1), unsampled)
-	require.ErrorIs(t, err, source.ErrChanged)
 }

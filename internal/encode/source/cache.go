@@ -28,7 +28,6 @@ type origin uint8
 const (
 	fromStore origin = iota
 	fromOwner
-	fromLender
 )
 
 // cache keeps the blocks that were last used, and lets all who want a block wait for one read.

@@ -1,7 +1,6 @@
 package source_test
 
 import (
-	"context"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -137,7 +136,7 @@ func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
 	adopted, err := l.Recognize(confined, &free, inside.name, false)
 	require.NoError(t, err)
 	require.NoError(t, os.Chtimes(inside.name, time.Time{}, time.Unix(1e9, 0)))
-	renewed, err := l.Renew(t.Context(), &first, func(context.Context) error { return nil })
+	renewed, _, err := l.Reread(t.Context(), &first)
 	require.NoError(t, err)
 	require.NotEqual(t, first.Mark, renewed.Mark)
 
@@ -154,7 +153,7 @@ func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
 		assert.ErrorIs(t, err, source.ErrOutside, name)
 		_, err = open(t, l, record).Sidecars()
 		assert.ErrorIs(t, err, source.ErrOutside, name)
-		_, err = l.Restamp(t.Context(), &record)
+		_, _, err = l.Reread(t.Context(), &record)
 		assert.ErrorIs(t, err, source.ErrOutside, name)
 	}
 

@@ -35,7 +35,7 @@ func brief(format string, args ...any) error {
 	return fault{fmt.Errorf(format, args...), encode.ErrSourceUnavailable, patience}
 }
 
-// unauthorized is a fault of the node's own keys, which says nothing of the source. A read waits for as
+// unauthorized is a fault of the node's keys or rights, which says nothing of the source. A read waits for as
 // long as it takes to replace a file of keys.
 func unauthorized(format string, args ...any) error {
 	return fault{fmt.Errorf(format, args...), encode.ErrSourceUnavailable, keysPatience}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -124,7 +125,7 @@ func TestFaultsAreToldApart(t *testing.T) {
 		fault interceptor
 		kind  error
 	}{
-		"403":             {answer(403), encode.ErrSource},
+		"403":             {answer(403), encode.ErrSourceUnavailable},
 		"404":             {answer(404), encode.ErrSource},
 		"503":             {answer(503), encode.ErrSourceUnavailable},
 		"does not answer": {silence, encode.ErrSourceUnavailable},
@@ -178,12 +179,12 @@ func TestShortReplyIsReadOn(t *testing.T) {
 		return false
 	})
 	require.Equal(t, whole, examine(t, server.url))
-	requireContent(t, open(t, newLibrary(t), unread(t, server.url)))
+	requireContent(t, open(t, newLibrary(t), whole))
 }
 
 // claim answers any range of a file of zeros that it says has some size.
 func claim(size int64) interceptor {
-	zeros := make([]byte, mib)
+	zeros := make([]byte, 4*mib)
 	return func(w http.ResponseWriter, r *http.Request) bool {
 		var first, last int64
 		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
@@ -327,4 +328,26 @@ func TestLendServesOnlyItsSecretPath(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, size, len(body))
 	}
+}
+
+func TestABanOnATitlesSourceMayPassButRefusesAnImport(t *testing.T) {
+	t.Parallel()
+	p := newPath(t)
+	record := examine(t, p.name)
+	var banned atomic.Bool
+	l := libraryWith(t, source.Config{OpenFile: func(name string) (source.File, error) {
+		if banned.Load() {
+			return nil, &os.PathError{Op: "open", Path: name, Err: syscall.EACCES}
+		}
+		return os.Open(name)
+	}})
+	banned.Store(true)
+	_, err := readAll(open(t, l, record))
+	require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+	require.NotErrorIs(t, err, encode.ErrSource)
+	require.ErrorContains(t, err, "permission denied")
+	_, err = l.Examine(t.Context(), p.name)
+	require.ErrorIs(t, err, encode.ErrSource)
+	banned.Store(false)
+	requireContent(t, open(t, l, record))
 }

@@ -35,7 +35,7 @@ func (f file) read(ctx context.Context, offset, count int64, silence time.Durati
 	if prefixes := Confinement(f.within.keep(ctx)); prefixes != nil {
 		f.open = prefixes.open
 	}
-	return onMount(ctx, f.mounts, f.path, silence, func() (piece, error) {
+	return onMount(ctx, f.mounts, f.path, silence*time.Duration(max(1, blocksIn(count))), func() (piece, error) {
 		p, err := f.readNow(offset, count)
 		return p, f.blame(err)
 	})

@@ -3,19 +3,14 @@ package source
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
-	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
-
-// leastBatch is how many blocks a digest reads, at least, before it looks at what it has.
-const leastBatch = 256
 
 var errUnsteady = passing("the file changed while it was being read")
 
@@ -92,65 +87,15 @@ func takeFingerprint(ctx context.Context, from store, size int64) (_ fingerprint
 	return fingerprint{size: v.size, stamp: v.stamp, sample: hashSamples(samples)}, v, steady, err
 }
 
-func unpaced(context.Context) error { return nil }
-
-// digestAll reads the whole file, and calls pace before each block. It stops where the file departs
-// from the wanted digest. With none to hold it to, it stops if a steady file's version changes.
-func (f *found) digestAll(ctx context.Context, wanted digest, pace func(context.Context) error) error {
-	var (
-		made     digest
-		all      []uint64
-		unsteady atomic.Bool
-	)
-	blocks, stretch := blocksIn(f.size), stretchOf(f.size)
-	batch := stretch * max(1, leastBatch/stretch)
-	for first := int64(0); first < blocks; first += batch {
-		sums := make([]uint64, min(batch, blocks-first))
-		err := inParallel(ctx, 0, int64(len(sums)), func(ctx context.Context, n int64) error {
-			if err := pace(ctx); err != nil {
-				return err
-			}
-			p, err := fetch(ctx, f.store, (first+n)*blockSize, blockSize)
-			if err == nil && !f.version.covers(p.version) {
-				if unsteady.Store(true); wanted == nil && f.steady || p.size != f.size {
-					return errUnsteady
-				}
-			}
-			sums[n] = xxhash.Sum64(p.data)
-			return err
-		})
-		if err != nil {
-			return err
-		}
-		for part := range slices.Chunk(sums, int(stretch)) {
-			sum := hashStretch(part)
-			if wanted != nil && wanted[len(made)] != sum {
-				return f.differsIn(int64(len(made)))
-			}
-			made = append(made, sum)
-		}
-		all = append(all, sums...)
+// inParallel calls read for the numbers from first to just before end, until one fails.
+func inParallel(ctx context.Context, first, end int64, read func(context.Context, int64) error) error {
+	reads, live := errgroup.WithContext(ctx)
+	reads.SetLimit(rangesAhead)
+	for n := first; n < end && live.Err() == nil; n++ {
+		reads.Go(func() error { return read(live, n) })
 	}
-	f.digest, f.sums, f.steady = made, all, f.steady && !unsteady.Load()
-	return nil
-}
-
-// digestTwice knows a file whose version differs from read to read, as behind mirrors, by its bytes alone.
-func (f *found) digestTwice(ctx context.Context) error {
-	f.steady = false
-	err := f.digestAll(ctx, nil, unpaced)
-	if err != nil {
+	if err := reads.Wait(); err != nil {
 		return err
 	}
-	again, _, _, err := takeFingerprint(ctx, f.store, f.size)
-	if err == nil {
-		err = f.sameSamples(again)
-	}
-	if err == nil {
-		err = f.digestAll(ctx, f.digest, unpaced)
-	}
-	if errors.Is(err, ErrChanged) {
-		return errUnsteady
-	}
-	return err
+	return ctx.Err()
 }

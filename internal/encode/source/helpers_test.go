@@ -2,7 +2,6 @@ package source_test
 
 import (
 	"bytes"
-	"context"
 	"io"
 	"math/rand/v2"
 	"net/http"
@@ -63,8 +62,6 @@ func open(t testing.TB, l *source.Library, record media.Source) *source.Source {
 	t.Cleanup(func() { s.Close() })
 	return s
 }
-
-func unpaced(context.Context) error { return nil }
 
 func readAll(s *source.Source) ([]byte, error) {
 	return io.ReadAll(io.NewSectionReader(s, 0, s.Size()))

@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"net/http"
 	"strings"
 	"time"
 )
 
 const (
-	// longestRequest ends a reply that trickles.
+	// longestRequest, for each block that was asked for, ends a reply that trickles.
 	longestRequest = time.Minute
 	// maxHeader bounds a reply's header, of which the cache keeps a part with each block.
 	maxHeader  = 64 << 10
@@ -29,7 +30,7 @@ func newClient() *http.Client {
 	// HTTP/2 would put all reads on one connection, at one connection's speed.
 	transport.Protocols, transport.TLSClientConfig = new(http.Protocols), nil
 	transport.Protocols.SetHTTP1(true)
-	return &http.Client{Transport: transport, Timeout: longestRequest, CheckRedirect: sameOrigin}
+	return &http.Client{Transport: transport, CheckRedirect: sameOrigin}
 }
 
 func sameOrigin(next *http.Request, earlier []*http.Request) error {
@@ -71,20 +72,32 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 	return p, err
 }
 
-// proven is a store that has served its file in ranges before, so that a misfit may pass.
+// proven is a store that has served its file in ranges before, so that a misfit or a ban may pass.
 type proven struct{ store }
 
 func (s proven) read(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
 	p, err := s.store.read(ctx, offset, count, silence)
-	if errors.Is(err, errMisfit) {
+	switch {
+	case errors.Is(err, errMisfit):
 		return piece{}, brief("%v", err)
-	} else if p.page {
+	case forbidden(err):
+		return piece{}, unauthorized("%v", err)
+	case p.page:
 		return piece{}, brief("the server sent a web page in place of the file")
 	}
 	return p, err
 }
 
+// forbidden reports whether a store has refused access, which says nothing of the file. A policy or a mode
+// that was changed by mistake is soon changed back.
+func forbidden(err error) bool {
+	answer, _ := errors.AsType[refusal](err)
+	return answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden || errors.Is(err, fs.ErrPermission)
+}
+
 func (r remote) request(ctx context.Context, offset, count int64, silence time.Duration) (piece, error) {
+	ctx, stop := context.WithTimeout(ctx, longestRequest*time.Duration(blocksIn(count)))
+	defer stop()
 	ctx, cancel := context.WithCancelCause(r.within.keep(ctx))
 	defer cancel(nil)
 	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })

@@ -5,111 +5,117 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// An import reads a file through while the node's allowance lasts, and otherwise leaves that to Renew.
-// So a few titles are settled when their import returns, and a whole library does not wait for hours
-// of reading.
-const (
-	allowanceBurst = 8 << 30
-	allowanceRate  = 64 << 20 // bytes a second
-
-	importAhead = 8 // blocks
-
-	// restlessFor is how long a file is not read through again, if the last reading left its record as it was.
-	restlessFor = time.Hour
-)
-
-// Examine opens the file at an absolute path or a URL for an import.
-func (l *Library) Examine(ctx context.Context, location string) (*Source, error) {
+// Begin opens the file at an absolute path or a URL for an import. What is read of it is hashed on the way.
+// Its Record has no digest until Finish has returned.
+func (l *Library) Begin(ctx context.Context, location string) (*Source, error) {
 	f, err := l.find(ctx, location)
-	switch {
-	case err != nil:
-	case !f.steady:
-		err = errUnsteady
-	default:
-		err = f.digestAll(ctx, nil, unpaced)
-	}
-	if errors.Is(err, errUnsteady) && IsURL(location) {
-		err = f.digestTwice(ctx)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if !f.steady && !IsURL(location) {
+		return nil, errUnsteady
 	}
 	k, err := l.newKnown(f.record(nil))
 	if err != nil {
 		return nil, err
 	}
-	l.shelve(f)
-	k.adoptAll(f.sums)
 	s := l.newSource(ctx, k, newCache(privateBlocks))
-	if IsURL(location) {
-		s.cache, s.ahead = newCache(4*importAhead), importAhead
+	s.pass = l.newPass(s.ctx, f)
+	return s, nil
+}
+
+// Finish reads what is still unread of a source that Begin opened, and gives its Record a digest.
+// No other read may be under way.
+func (s *Source) Finish() error {
+	if err := s.pass.finish(nil); err != nil {
+		return err
+	}
+	k, err := s.library.newKnown(s.pass.file.record(nil))
+	if err != nil {
+		return err
+	}
+	s.library.shelve(s.pass.file)
+	s.known = k
+	return nil
+}
+
+// Examine is Begin and then Finish, for a caller that wants the digest first.
+func (l *Library) Examine(ctx context.Context, location string) (*Source, error) {
+	s, err := l.Begin(ctx, location)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Finish(); err != nil {
+		s.Close()
+		return nil, err
 	}
 	return s, nil
+}
+
+// readWhole gives a file its digest. It fails with ErrChanged if a digest is wanted and the file has another.
+func (l *Library) readWhole(ctx context.Context, f *found, wanted digest) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	err := l.newPass(ctx, f).finish(wanted)
+	l.shelve(f)
+	return err
 }
 
 // Recognition is what to record of a file that was not found to differ from a title's.
 type Recognition struct {
 	Record media.Source `cbor:"1,keyasint"`
-	// Unknown says that it was not found to be the same either. The record then keeps what it knew
-	// of the content, and every later read is held to that.
+	// Unknown says that it was not found to be the same either, since an earlier release imported the title
+	// without a digest.
 	Unknown bool `cbor:"2,keyasint,omitempty"`
 }
 
-// Recognize compares the file at location with a title's, and fails with ErrChanged for other content.
-// If only the whole file can tell, it reads that through if it is thorough or the allowance lasts.
-func (l *Library) Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (Recognition, error) {
+// Recognize compares the file at location with a title's, and fails with ErrChanged for other content. It reads
+// the whole file, unless that lies where it did and its store shows no change. An import that may replace the
+// title takes no store's word.
+func (l *Library) Recognize(ctx context.Context, old *media.Source, location string, replacing bool) (Recognition, error) {
 	k, err := l.newKnown(*old)
 	if err != nil {
 		return Recognition{}, err
 	}
 	f, err := l.find(ctx, location)
-	if err == nil {
-		err = k.sameSamples(f.fingerprint)
-	}
 	if err != nil {
+		return Recognition{}, err
+	}
+	if err := k.sameSamples(f.fingerprint); err != nil {
 		return Recognition{}, err
 	}
 	samePlace := unsigned(location) == unsigned(old.Location)
 	// Whoever chose the place may still change what is there. So its prefixes stay, unless the admin
 	// replaces a title that they cut off from its files.
-	if samePlace && f.within == nil && (!thorough || !l.cutOff(ctx, location, old)) {
-		f.within = old.Within
+	if samePlace && f.within == nil {
+		freed := replacing && l.cutOff(ctx, location, old)
+		if !freed {
+			f.within = old.Within
+		}
+	}
+	untouched := samePlace && f.marked() && k.recorded(f.version)
+	mustRead := replacing || !untouched
+	if k.state() != Undigested && mustRead {
+		if err := l.readWhole(ctx, f, k.digest); err != nil {
+			return Recognition{}, err
+		}
+		f.adoption = k.adoption
+		return Recognition{Record: f.record(old.Recipe), Unknown: replacing && k.state() == Adopted}, nil
 	}
 	moved := *old
 	moved.Location, moved.Within = location, f.within
-	untouched := samePlace && f.marked() && k.recorded(f.version)
-	switch {
-	case untouched && (k.digest == nil || !thorough || !l.borrow(f.size)):
+	if untouched {
 		moved.Version = f.record(nil).Version
-		return Recognition{moved, thorough && k.successor != ""}, nil
-	case k.digest != nil && (thorough || l.borrow(f.size)):
-		err := f.digestAll(ctx, k.digest, unpaced)
-		if errors.Is(err, ErrChanged) && f.stamp == k.stamp {
-			l.belied.Add(location, time.Now())
-		}
-		if l.shelve(f); untouched {
-			f.successor = k.successor
-		}
-		return Recognition{f.record(old.Recipe), f.successor != ""}, err
-	case !samePlace:
-		moved = Unproved(moved)
+	} else if !samePlace {
+		moved.Version, moved.Mark = "", noVersion
 	}
-	if k.digest != nil {
-		moved.Mark = 0 // which has Renew read it through
-	}
-	return Recognition{moved, true}, nil
-}
-
-// Unproved gives a record that vouches for no version of its file.
-func Unproved(record media.Source) media.Source {
-	record.Version, record.Mark = "", noVersion
-	return record
+	touchedBefore := replacing && k.adoption != ""
+	return Recognition{Record: moved, Unknown: !untouched || touchedBefore}, nil
 }
 
 // cutOff reports whether a link or a redirect leads out of a record's prefixes, on the way to its file or to
@@ -132,72 +138,35 @@ func (l *Library) cutOff(ctx context.Context, location string, old *media.Source
 	})
 }
 
-// borrow spends the allowance on a file of any size, unless it is used up.
-func (l *Library) borrow(size int64) bool {
-	return l.allowance.Tokens() > 0 && l.allowance.ReserveN(time.Now(), int(blocksIn(min(size, allowanceBurst)))).OK()
-}
-
-// ErrUnproven says that a file is like the imported one as far as its fingerprint goes, but was
-// touched before it had a digest.
-var ErrUnproven = errors.New("the file was touched before wick had read all of it")
-
-// Renew gives a source a digest of its present version, and calls pace before each mebibyte. The result
-// equals old if that is up to date.
-func (l *Library) Renew(ctx context.Context, old *media.Source, pace func(context.Context) error) (media.Source, error) {
+// Reread reads a title's source whole, and gives its record as the file is now, with the state of that. It fails
+// with ErrChanged if the file differs from the old record's digest. If there is none, the caller must check the
+// new record against the title's saved segments before it records that.
+func (l *Library) Reread(ctx context.Context, old *media.Source) (media.Source, State, error) {
 	f, k, err := l.findAgain(ctx, old)
 	if err != nil {
-		return media.Source{}, err
+		return media.Source{}, Undigested, err
 	}
-	k.mu.Lock()
-	refuted, restless := k.refuted, k.restless
-	k.mu.Unlock()
-	switch {
-	case k.digest == nil && !k.recorded(f.version):
-		return media.Source{}, ErrUnproven
-	case k.digest == nil && !f.steady:
-		return media.Source{}, errUnsteady
-	case k.digest == nil:
-		f.successor = k.successor
-	case (k.recorded(f.version) || !f.marked() || time.Since(restless) < restlessFor) && !l.lacksSums(ctx, k):
-		return *old, nil
-	case refuted != nil && f.marked() && refuted.covers(f.version) && time.Since(refuted.at) < restlessFor:
-		return media.Source{}, refuted.cause
-	case k.recorded(f.version):
-		f.successor = k.successor
+	f.adoption = k.adoption
+	if k.state() == Undigested && !k.recorded(f.version) {
+		f.adoption = fmt.Sprintf("%x", hashOf(f.version.mark+old.Location+old.Fingerprint))
 	}
-	err = f.digestAll(ctx, k.digest, pace)
-	if l.shelve(f); k.digest == nil {
-		return f.record(old.Recipe), err
+	if err := l.readWhole(ctx, f, k.digest); err != nil {
+		return media.Source{}, Undigested, err
 	}
-	k.adoptAll(f.sums)
-	k.mu.Lock()
-	defer k.mu.Unlock()
-	switch {
-	case errors.Is(err, ErrChanged):
-		k.refuted = &refutation{f.version, err, time.Now()}
-	case err == nil && !f.marked():
-		k.restless = time.Now()
-		return *old, nil
+	if f.adoption != "" {
+		return f.record(old.Recipe), Adopted, nil
 	}
-	return f.record(old.Recipe), err
+	return f.record(old.Recipe), Digested, nil
 }
 
-// Restamp describes a source that has no digest as it is now. If that is another version than the
-// record's, the fingerprint is new. Nothing then shows that it has not been edited between the
-// fingerprint's samples: that is for the caller to prove.
-func (l *Library) Restamp(ctx context.Context, old *media.Source) (media.Source, error) {
-	f, k, err := l.findAgain(ctx, old)
-	switch {
-	case err != nil:
-		return media.Source{}, err
-	case !f.steady || f.version.young > 0:
-		return media.Source{}, errUnsteady
-	case k.recorded(f.version):
-		f.successor = k.successor
-	default:
-		f.successor = fmt.Sprintf(" as successor %x", hashOf(f.version.mark+old.Location+old.Fingerprint))
+// Version names the present version of a title's source, after a few small reads. It is empty if the store
+// would not show a change.
+func (l *Library) Version(ctx context.Context, record *media.Source) (string, error) {
+	f, _, err := l.findAgain(ctx, record)
+	if err != nil || !f.marked() {
+		return "", err
 	}
-	return f.record(old.Recipe), nil
+	return f.location + " " + f.version.mark, nil
 }
 
 // findAgain finds the file that a title's reads would, if its size and samples are the record's.

@@ -4,39 +4,11 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
-	"regexp"
-	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 )
 
 const sampleSize = 64 << 10
-
-// fingerprint is what can be learnt of a file at once. It tells most files apart, but it vouches for
-// the bytes between its samples only while the file's version stays.
-type fingerprint struct {
-	size   int64
-	stamp  string
-	sample string // a hash of the bytes at sampleOffsets
-	// successor is set, and names the version, if the file was taken for having given the saved segments
-	// again. It need not be the one that was imported.
-	successor string
-}
-
-func (f fingerprint) String() string {
-	return fmt.Sprintf("%d bytes, %s%s, sample %s", f.size, f.stamp, f.successor, f.sample)
-}
-
-var fingerprintForm = regexp.MustCompile(`^([1-9]\d{0,17}) bytes, (.*?)( as successor [0-9a-f]+)?, sample ([0-9a-f]{16})$`)
-
-func parseFingerprint(text string) (fingerprint, error) {
-	m := fingerprintForm.FindStringSubmatch(text)
-	if m == nil {
-		return fingerprint{}, fmt.Errorf("the source's fingerprint %.200q is malformed", text)
-	}
-	size, err := strconv.ParseInt(m[1], 10, 64)
-	return fingerprint{size, m[2], m[4], m[3]}, err
-}
 
 func sampleOffsets(size int64) [3]int64 {
 	last := max(0, size-sampleSize)
@@ -67,7 +39,7 @@ func stretchOf(size int64) int64 {
 	return max(minStretch, (blocksIn(size)+maxStretches-1)/maxStretches)
 }
 
-// noVersion is the mark of a source with no digest that has moved, or whose store has hidden an edit: whatever is there has yet to be proved.
+// noVersion is the mark of an Undigested source that has moved. No version of the file matches it.
 const noVersion = 1
 
 func hashMark(v version) uint64 { return hashOf(v.mark) }

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"io"
 	"net/http"
 	"os"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -32,12 +32,6 @@ func unread(t *testing.T, location string) media.Source {
 	return record
 }
 
-func spent(t *testing.T) *source.Library {
-	l := newLibrary(t)
-	l.SpendAllowance()
-	return l
-}
-
 // recognize requires that a file is not found to differ from a title's.
 func recognize(t *testing.T, l *source.Library, record media.Source, location string, unknown bool) media.Source {
 	t.Helper()
@@ -53,18 +47,23 @@ func requireChanged(t *testing.T, err error) {
 	require.ErrorIs(t, err, encode.ErrSource)
 }
 
-// renewer counts touches, and gives one verdict on every proof.
-type renewer struct {
-	touches atomic.Int64
-	broken  atomic.Bool
-	err     error
+// digester gives one answer for every title.
+type digester struct {
+	record media.Source
+	err    error
 }
 
-func (r *renewer) Broken(media.TitleID) bool { return r.broken.Load() }
+func (d digester) Digest(context.Context, media.TitleID) (media.Source, error) {
+	return d.record, d.err
+}
 
-func (r *renewer) Touched(media.TitleID) { r.touches.Add(1) }
-
-func (r *renewer) Prove(context.Context, media.TitleID) error { return r.err }
+func reread(t *testing.T, record media.Source, want source.State) media.Source {
+	t.Helper()
+	now, state, err := newLibrary(t).Reread(t.Context(), &record)
+	require.NoError(t, err)
+	require.Equal(t, want, state)
+	return now
+}
 
 func TestStoredFormsStay(t *testing.T) {
 	p := newPath(t)
@@ -77,22 +76,13 @@ func TestStoredFormsStay(t *testing.T) {
 
 func TestTouchedSourceIsStillRead(t *testing.T) {
 	eachPlace(t, func(t *testing.T, newPlace func(testing.TB) place) {
-		p := newPlace(t)
+		p, l := newPlace(t), newLibrary(t)
 		record := examine(t, p.location())
-		var r renewer
-		l := libraryWith(t, source.Config{Renewer: &r})
-		_, err := open(t, l, record).ReadAt(make([]byte, 1), 0)
-		require.NoError(t, err)
-		require.Zero(t, r.touches.Load())
-
+		requireContent(t, open(t, l, record))
 		p.put(content)
 		requireContent(t, open(t, l, record))
-		require.Positive(t, r.touches.Swap(0))
-
-		renewed, err := l.Renew(t.Context(), &record, unpaced)
-		require.NoError(t, err)
-		requireContent(t, open(t, l, renewed))
-		require.Zero(t, r.touches.Load())
+		requireContent(t, open(t, newLibrary(t), record))
+		require.Equal(t, examine(t, p.location()), reread(t, record, source.Digested))
 	})
 }
 
@@ -112,7 +102,7 @@ func TestEditAwayFromTheSamplesIsNeverRead(t *testing.T) {
 		requireChanged(t, s.Err())
 		_, err = l.Recognize(t.Context(), &record, p.location(), false)
 		requireChanged(t, err)
-		_, err = l.Renew(t.Context(), &record, unpaced)
+		_, _, err = l.Reread(t.Context(), &record)
 		requireChanged(t, err)
 
 		p.put(content)
@@ -203,137 +193,134 @@ func TestFreshSignatureCostsNoReadingThrough(t *testing.T) {
 		moved := recognize(t, newLibrary(t), record, server.url+"?sig=new", false)
 		require.Less(t, server.sent.Load(), int64(mib))
 		require.Equal(t, server.url+"?sig=new", moved.Location)
-		requireContent(t, open(t, newLibrary(t), moved))
+		requireContent(t, open(t, newLibrary(t), reread(t, moved, source.Digested)))
 	}
 }
 
-func TestSourceWithoutADigest(t *testing.T) {
+func TestHiddenEditOfAFileWithNoDigestIsNeverRead(t *testing.T) {
+	p, server := newPath(t), newServer(t)
+	early, served := undigested(t, p.name), unread(t, server.url)
+	p.patch(edited(unsampled))
+	server.putTagged(edited(unsampled), server.tag)
+	for _, record := range []media.Source{early, served} {
+		_, err := open(t, newLibrary(t), record).ReadAt(make([]byte, 1), 0)
+		require.ErrorIs(t, err, source.ErrUndigested)
+		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+	}
+}
+
+func TestSourceWithoutADigestIsReadUnderTheOneThatItIsGiven(t *testing.T) {
 	eachPlace(t, func(t *testing.T, newPlace func(testing.TB) place) {
 		p := newPlace(t)
 		record := undigested(t, p.location())
-		requireContent(t, open(t, newLibrary(t), record))
-		renewed, err := newLibrary(t).Renew(t.Context(), &record, unpaced)
-		require.NoError(t, err)
-		require.Equal(t, examine(t, p.location()), renewed)
+		digested := reread(t, record, source.Digested)
+		require.Equal(t, examine(t, p.location()), digested)
+		given := func(d digester) *source.Source { return open(t, libraryWith(t, source.Config{Digester: d}), record) }
+		requireContent(t, given(digester{record: digested}))
+		_, err := readAll(given(digester{err: context.DeadlineExceeded}))
+		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+		_, err = readAll(given(digester{err: encode.Fault("%w", source.ErrChanged)}))
+		requireChanged(t, err)
 
-		// A touch and an edit look alike.
-		for _, data := range [][]byte{content, edited(unsampled)} {
-			p.put(data)
-			moved := recognize(t, newLibrary(t), record, p.location(), true)
-			_, err := readAll(open(t, newLibrary(t), moved))
-			require.ErrorIs(t, err, encode.ErrSourceUnavailable)
-			_, err = newLibrary(t).Renew(t.Context(), &moved, unpaced)
-			require.ErrorIs(t, err, source.ErrUnproven)
-		}
-
+		p.put(edited(unsampled))
+		_, err = readAll(given(digester{record: digested}))
+		requireChanged(t, err)
 		p.put(edited(0))
-		_, err = open(t, newLibrary(t), record).ReadAt(make([]byte, 1), 3*mib)
+		_, _, err = newLibrary(t).Reread(t.Context(), &record)
 		requireChanged(t, err)
 	})
 }
 
-func TestTouchedSourceWithoutADigestIsReadOnlyUnderItsNewRecord(t *testing.T) {
+func TestFileThatWasTouchedBeforeItsDigestIsNeverTakenForTheImportedOne(t *testing.T) {
 	eachPlace(t, func(t *testing.T, newPlace func(testing.TB) place) {
 		p := newPlace(t)
-		record := undigested(t, p.location())
-		p.put(content)
-		proved, err := newLibrary(t).Restamp(t.Context(), &record)
-		require.NoError(t, err)
-		judged := func(r *renewer) *source.Source { return open(t, libraryWith(t, source.Config{Renewer: r}), record) }
-		_, err = readAll(judged(&renewer{}))
-		require.ErrorIs(t, err, encode.ErrSourceUnavailable)
-		_, err = readAll(judged(&renewer{err: encode.Fault("%w", source.ErrChanged)}))
-		requireChanged(t, err)
-		requireContent(t, open(t, newLibrary(t), proved))
-
-		digested, err := newLibrary(t).Renew(t.Context(), &proved, unpaced)
-		require.NoError(t, err)
-		require.Equal(t, proved.Fingerprint, digested.Fingerprint)
-		recognize(t, newLibrary(t), digested, p.location(), false)
-		found, err := newLibrary(t).Recognize(t.Context(), &digested, p.location(), true)
-		require.NoError(t, err)
-		require.True(t, found.Unknown, "nothing shows that it is the file that was imported")
-
-		p.put(edited(unsampled))
-		_, err = readAll(open(t, newLibrary(t), proved))
-		require.ErrorIs(t, err, source.ErrUnproven, "the proof was of an earlier version")
+		for _, record := range []media.Source{undigested(t, p.location()), unread(t, p.location())} {
+			p.put(content)
+			require.Equal(t, record, recognize(t, newLibrary(t), record, p.location(), true))
+			adopted := reread(t, record, source.Adopted)
+			requireContent(t, open(t, newLibrary(t), adopted))
+			p.put(content)
+			adopted = recognize(t, newLibrary(t), adopted, p.location(), false)
+			found, err := newLibrary(t).Recognize(t.Context(), &adopted, p.location(), true)
+			require.NoError(t, err)
+			require.True(t, found.Unknown, "so --replace makes a new revision")
+		}
 	})
 }
 
 func TestEditThatKeepsTheTimeIsSeenWithoutADigest(t *testing.T) {
-	for name, imported := range map[string]func(string) media.Source{
-		"imported now": func(path string) media.Source { return unread(t, path) },
-		"imported by an earlier release, and marked since": func(path string) media.Source {
-			record := undigested(t, path)
-			marked, err := newLibrary(t).Restamp(t.Context(), &record)
-			require.NoError(t, err)
-			require.Equal(t, record.Fingerprint, marked.Fingerprint)
-			return marked
-		},
-	} {
-		p, l := newPath(t), newLibrary(t)
-		record := imported(p.name)
-		requireContent(t, open(t, l, record))
-		require.Equal(t, record, recognize(t, l, record, p.name, false), name)
-
-		p.patch(edited(unsampled))
-		for _, reader := range []*source.Library{l, newLibrary(t)} {
-			_, err := readAll(open(t, reader, record))
-			require.ErrorIs(t, err, source.ErrUnproven, name)
-		}
-		_, err := l.Renew(t.Context(), &record, unpaced)
-		require.ErrorIs(t, err, source.ErrUnproven, name)
-		require.Equal(t, record, recognize(t, l, record, p.name, true), name)
-		now, err := l.Restamp(t.Context(), &record)
-		require.NoError(t, err)
-		require.NotEqual(t, record.Fingerprint, now.Fingerprint, "work under the old record must end")
-	}
-}
-
-func TestEditDuringTheDigestGivesNone(t *testing.T) {
 	p := newPath(t)
 	record := unread(t, p.name)
-	patch := sync.OnceFunc(func() { p.patch(edited(unsampled)) })
-	_, err := newLibrary(t).Renew(t.Context(), &record, func(context.Context) error { patch(); return nil })
-	require.ErrorIs(t, err, encode.ErrSourceUnavailable)
+	require.Equal(t, record, recognize(t, newLibrary(t), record, p.name, false))
+	p.patch(edited(unsampled))
+	require.Equal(t, record, recognize(t, newLibrary(t), record, p.name, true))
+	reread(t, record, source.Adopted)
 }
 
-func TestFileThatIsNotReadThroughIsNotTakenForTheSame(t *testing.T) {
+func TestEditDuringAnImportGivesNoDigest(t *testing.T) {
 	eachPlace(t, func(t *testing.T, newPlace func(testing.TB) place) {
-		first := newPlace(t)
-		record := examine(t, first.location())
-		for _, p := range []place{first, newPlace(t)} {
-			p.put(edited(unsampled))
-			kept := recognize(t, spent(t), record, p.location(), true)
-			require.Equal(t, []any{record.Digest, uint64(0)}, []any{kept.Digest, kept.Mark})
-			_, err := spent(t).Recognize(t.Context(), &kept, p.location(), true)
-			requireChanged(t, err)
-
-			p.put(content)
-			found, err := spent(t).Recognize(t.Context(), &kept, p.location(), true)
-			require.NoError(t, err)
-			require.Equal(t, source.Recognition{Record: examine(t, p.location())}, found)
-		}
+		p := newPlace(t)
+		s, err := newLibrary(t).Begin(t.Context(), p.location())
+		require.NoError(t, err)
+		defer s.Close()
+		_, err = s.ReadAt(make([]byte, 1), unsampled)
+		require.NoError(t, err)
+		p.put(edited(unsampled))
+		require.ErrorIs(t, s.Finish(), encode.ErrSourceUnavailable)
+		require.Empty(t, s.Record().Digest)
 	})
 }
 
-func TestSourceWhoseServerDoesNotSayIsAlwaysDigested(t *testing.T) {
+func TestSourceWhoseServerDoesNotSayIsDigested(t *testing.T) {
 	server := newServer(t)
 	server.putTagged(content, "")
-	s, err := spent(t).Examine(t.Context(), server.url)
-	require.NoError(t, err)
-	require.Equal(t, examine(t, newPath(t).name).Digest, s.Record().Digest)
-	_, err = newLibrary(t).Stamp(t.Context(), server.url)
+	require.Equal(t, examine(t, newPath(t).name).Digest, examine(t, server.url).Digest)
+	_, err := newLibrary(t).Stamp(t.Context(), server.url)
 	require.Error(t, err, "or its probe would be remembered")
 }
 
-func TestChangedFileIsReadThroughOnce(t *testing.T) {
-	server, l := newServer(t), newLibrary(t)
-	record := examine(t, server.url)
-	server.put(edited(unsampled))
-	for range 5 {
-		_, err := l.Renew(t.Context(), &record, unpaced)
-		requireChanged(t, err)
-	}
-	require.Less(t, server.sent.Load(), int64(3*len(content)))
+func TestAnImportDownloadsAFileOnceInLargeRanges(t *testing.T) {
+	server, large := newServer(t), noise(150*mib+1)
+	server.put(large)
+	var requests, open, most atomic.Int64
+	server.intercept(func(http.ResponseWriter, *http.Request) bool {
+		requests.Add(1)
+		most.Store(max(most.Load(), open.Add(1)))
+		defer open.Add(-1)
+		time.Sleep(20 * time.Millisecond)
+		return false
+	})
+	l := newLibrary(t)
+	s, err := l.Begin(t.Context(), server.url)
+	require.NoError(t, err)
+	_, err = io.Copy(io.Discard, io.NewSectionReader(s, 0, 100*mib))
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, l.Progress()[server.url].Read, int64(100*mib))
+	require.NoError(t, s.Finish())
+	require.Equal(t, source.Progress{Read: s.Size(), Size: s.Size()}, l.Progress()[server.url])
+	require.Less(t, server.sent.Load(), s.Size()+mib)
+	require.Less(t, requests.Load(), int64(45))
+	require.Greater(t, most.Load(), int64(3))
+
+	p := newPath(t)
+	p.put(large)
+	require.Equal(t, examine(t, p.name).Digest, s.Record().Digest)
+	s.Close()
+	require.Eventually(t, func() bool { return len(l.Progress()) == 0 }, 10*time.Second, time.Millisecond)
+}
+
+// The scan's first range has left memory by the time that a sample is encoded from it.
+func TestAnImportSeesOneVersionOfAFileWhoseStoreHidesAnEdit(t *testing.T) {
+	server, large := newServer(t), noise(150*mib)
+	server.put(large)
+	s, err := newLibrary(t).Begin(t.Context(), server.url)
+	require.NoError(t, err)
+	defer s.Close()
+	_, err = io.Copy(io.Discard, io.NewSectionReader(s, 0, s.Size()))
+	require.NoError(t, err)
+	large = bytes.Clone(large)
+	large[unsampled]++
+	server.putTagged(large, server.tag)
+	_, err = s.ReadAt(make([]byte, 1), 0)
+	require.ErrorIs(t, err, encode.ErrSourceUnavailable)
 }

@@ -1,6 +1,7 @@
 // Package source reads media files, from a path, an HTTP server or a bucket, and knows them by their content.
 //
-// A read gives the bytes that were imported, or fails. It never holds its caller past the caller's
+// An import reads the whole file and hashes each block. A later read gives only blocks that match their
+// hashes, or fails. It never holds its caller past the caller's
 // context, whatever a server or a mount does. A decoder never sees a source's location: it reads
 // through this package, so it can open nothing else, and a failed read, which it would take for
 // the end of the file, is seen here.
@@ -12,10 +13,10 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
 	"github.com/wick-cluster/wick/internal/media"
@@ -24,18 +25,23 @@ import (
 const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
 	DefaultCacheBytes = 256 << 20
-	// privateBlocks is the cache of a reader that shares none: one of a path, which the kernel
-	// caches, or an import, which must not push out what viewers need.
+	// privateBlocks is the cache of a reader that shares none: one of a path, which the kernel caches.
 	privateBlocks = 4
 	knownFiles    = 1024
+
+	// A store that takes slowBlock for one block of a title is short of bandwidth. Whole files are then read
+	// by one request at a time, for backOff.
+	slowBlock = 500 * time.Millisecond
+	backOff   = 2 * time.Second
 )
 
 // Config configures a Library.
 type Config struct {
 	CacheBytes int // for the blocks of sources that are read over the network
 	// Nodes, if set, share the reading of those sources.
-	Nodes   *rendezvous.Nodes
-	Renewer Renewer
+	Nodes *rendezvous.Nodes
+	// Digester, if set, is asked for the digest of an Undigested source. Without one, such a source can't be read.
+	Digester Digester
 	// Prefixes are where a token may import from now. Reads of what it imported earlier may go there too.
 	Prefixes Prefixes
 	// Sums, if set, is a folder in which to keep the hashes of sources' blocks.
@@ -44,24 +50,12 @@ type Config struct {
 	OpenFile func(path string) (File, error)
 }
 
-// Renewer keeps the records of sources up to date.
-type Renewer interface {
-	// Touched hears of a source that is not the version that its record vouches for. It must not block.
-	Touched(media.TitleID)
-	// Broken reports whether a title's source has had a lasting fault, and is not proved mended.
-	Broken(media.TitleID) bool
-	// Prove gives a new record to a source that was touched before it had a digest. It fails with
-	// encode.ErrSource if the file has other content.
-	Prove(context.Context, media.TitleID) error
+// Digester gives digests to the sources that earlier releases left without one.
+type Digester interface {
+	// Digest returns a title's record once that has a digest. The work goes on if ctx ends first.
+	// It fails with encode.ErrSource if the file is not the title's.
+	Digest(context.Context, media.TitleID) (media.Source, error)
 }
-
-type noRenewer struct{}
-
-func (noRenewer) Touched(media.TitleID) {}
-
-func (noRenewer) Broken(media.TitleID) bool { return false }
-
-func (noRenewer) Prove(context.Context, media.TitleID) error { return ErrUnproven }
 
 // Library is one node's access to all sources.
 type Library struct {
@@ -72,14 +66,11 @@ type Library struct {
 	mounts      *mounts
 	cache       *cache
 	shelf       shelf
-	seen        seen
-	allowance   *rate.Limiter // for reading whole files
+	passes      sync.Map     // has each *pass that is under way as a key
+	slowRead    atomic.Int64 // when a title's read last took over slowBlock, in Unix nanoseconds
 
 	ctx  context.Context // of reads that several may wait for
 	stop context.CancelFunc
-
-	// belied has when a file was last found to have other bytes under the same stamp, by location.
-	belied *lru.Cache[string, time.Time]
 
 	mu    sync.Mutex
 	known *lru.Cache[identity, *known]
@@ -90,18 +81,12 @@ func NewLibrary(config Config) *Library {
 	if config.OpenFile == nil {
 		config.OpenFile = openFile
 	}
-	if config.Renewer == nil {
-		config.Renewer = noRenewer{}
-	}
 	l := &Library{
 		heardWithin: heardWithin,
 		config:      config, client: newClient(), mounts: newMounts(), shelf: shelf(config.Sums),
-		cache:     newCache(max(privateBlocks, cmp.Or(config.CacheBytes, DefaultCacheBytes)/blockSize)),
-		allowance: rate.NewLimiter(allowanceRate/blockSize, allowanceBurst/blockSize),
+		cache: newCache(max(privateBlocks, cmp.Or(config.CacheBytes, DefaultCacheBytes)/blockSize)),
 	}
 	l.known, _ = lru.New[identity, *known](knownFiles) // only a size below 1 fails
-	l.belied, _ = lru.New[string, time.Time](knownFiles)
-	l.seen.titles = map[media.TitleID]Blocks{}
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	if config.Nodes != nil {
 		config.Nodes.Net.Mux().HandleFunc("PUT "+blockPath, l.serveBlock)
@@ -130,6 +115,15 @@ func (l *Library) Open(ctx context.Context, title media.TitleID, plan *media.Pla
 	}
 	return s, nil
 }
+
+// fetchBlock reads a block of a title from its store.
+func (l *Library) fetchBlock(ctx context.Context, k *known, number int64) (piece, error) {
+	slow := time.AfterFunc(slowBlock, func() { l.slowRead.Store(time.Now().UnixNano()) })
+	defer slow.Stop()
+	return k.fetch(ctx, number, 1)
+}
+
+func (l *Library) strained() bool { return time.Since(time.Unix(0, l.slowRead.Load())) < backOff }
 
 type identity struct {
 	location, fingerprint, digest, version, within string

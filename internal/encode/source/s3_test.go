@@ -65,10 +65,8 @@ func TestBucket(t *testing.T) {
 		require.NotEmpty(t, record.Version)
 		server.Put("versioned.mp4", edited(0))
 		requireContent(t, open(t, newLibrary(t), record))
-		renewed, err := newLibrary(t).Renew(t.Context(), &later, unpaced)
-		require.NoError(t, err)
-		require.Equal(t, record, renewed)
-		_, err = newLibrary(t).Recognize(t.Context(), &record, location, false)
+		require.Equal(t, record, reread(t, later, source.Digested))
+		_, err := newLibrary(t).Recognize(t.Context(), &record, location, false)
 		requireChanged(t, err)
 
 		expire := minio.RemoveObjectOptions{VersionID: record.Version}
@@ -234,12 +232,11 @@ func TestVersioningThatBeganAfterTheImportKeepsTheTitle(t *testing.T) {
 			w.Header().Set("X-Amz-Version-Id", "second")
 			return deleted && refuse(404, "NoSuchKey", "")(w, r)
 		})
-		for _, record := range records {
-			requireContent(t, open(t, newLibrary(t), record))
-		}
+		requireContent(t, open(t, newLibrary(t), records[0]))
+		requireContent(t, open(t, newLibrary(t), reread(t, records[1], source.Digested)))
 	}
 	first.put(content)
-	_, err := readAll(open(t, newLibrary(t), records[1]))
+	_, _, err := newLibrary(t).Reread(t.Context(), &records[1])
 	require.ErrorIs(t, err, encode.ErrSource, "it is not the imported one")
 }
 

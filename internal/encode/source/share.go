@@ -4,9 +4,7 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
@@ -18,11 +16,11 @@ import (
 
 // A segment's parts and tracks are made on several nodes, which all need the same bytes. So each block
 // of a source on the network is read from its store by one node, its owner, and the others ask that.
-// Only blocks of the very version that the record describes are passed on.
+// The owner vouches for nothing: whoever uses a block checks it against its hash.
 // Whatever goes wrong, a node reads the block for itself.
 
 const (
-	blockPath = "/v1/source/block"
+	blockPath = "/v5/source/block"
 	// stripe is how many blocks in a row have one owner.
 	stripe = 16
 	// An owner says at once that it has heard, so one that is stuck costs only this long.
@@ -39,7 +37,7 @@ type blockRequest struct {
 // ownerOf gives the other node that reads a block, if there is one.
 func (l *Library) ownerOf(k *known, number int64) (_ member.ID, other bool) {
 	nodes := l.config.Nodes
-	if nodes == nil || k.touched.Load() {
+	if nodes == nil {
 		return member.None, false
 	}
 	owner := nodes.Owner(k.record.Fingerprint + strconv.FormatInt(number/stripe, 10))
@@ -54,8 +52,8 @@ func (l *Library) shared(k *known, number int64) *block {
 	}
 	// It has a key of its own, so that two nodes that each take the other for the owner don't wait for ever.
 	return l.cache.start(blockKey{k.serial.Load(), number, fromOwner}, func() (piece, error) {
-		if data, err := l.askFor(owner, k, number, l.heardWithin); err == nil {
-			return piece{data: data, proved: true}, nil
+		if data, err := l.askFor(owner, k, number); err == nil {
+			return piece{data: data}, nil
 		}
 		b := l.own(k, number)
 		<-b.done
@@ -67,44 +65,18 @@ func (l *Library) shared(k *known, number int64) *block {
 // others may come to wait for it.
 func (l *Library) own(k *known, number int64) *block {
 	return l.cache.start(blockKey{k.serial.Load(), number, fromStore}, func() (piece, error) {
-		if k.byStamp() { // beside the first read, so that the proof costs no round trip
-			var sampling sync.WaitGroup
-			defer sampling.Wait()
-			sampling.Go(func() { k.firstSample.Do(func() { _ = l.newSource(l.ctx, k, l.cache).sample() }) }) // a reader tries again
-		}
-		return k.fetch(l.ctx, number)
+		return l.fetchBlock(l.ctx, k, number)
 	})
 }
 
-// lent gives a block of a source that has no digest, from a node whose store has the record's version. So
-// machines that each have a copy of the file all encode the one that was imported, until a digest can tell
-// whether theirs is the same.
-func (l *Library) lent(k *known, number int64) *block {
-	return l.cache.start(blockKey{k.serial.Load(), number, fromLender}, func() (piece, error) {
-		others := l.others()
-		last := slices.DeleteFunc(slices.Clone(others), func(node member.ID) bool { return uint64(node) != k.lender.Load() })
-		for _, nodes := range [][]member.ID{last, others} {
-			data, lender := askAround(l.ctx, nodes, func(_ context.Context, node member.ID) ([]byte, bool) {
-				data, err := l.askFor(node, k, number, l.peerPatience())
-				return data, err == nil
-			})
-			if lender != member.None {
-				k.lender.Store(uint64(lender))
-				return piece{data: data, proved: true}, nil
-			}
-		}
-		return piece{}, ErrUnproven
-	})
-}
-
-func (l *Library) askFor(owner member.ID, k *known, number int64, heardWithin time.Duration) ([]byte, error) {
+func (l *Library) askFor(owner member.ID, k *known, number int64) ([]byte, error) {
 	request, err := cbor.Marshal(blockRequest{k.record, number})
 	if err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithCancel(l.ctx)
 	defer cancel()
-	watchdog := time.AfterFunc(heardWithin, cancel)
+	watchdog := time.AfterFunc(l.heardWithin, cancel)
 	defer watchdog.Stop()
 	reply, err := l.config.Nodes.Net.Do(ctx, owner, http.MethodPut, blockPath, request)
 	if err != nil {
@@ -142,7 +114,7 @@ func (l *Library) serveBlock(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	_ = http.NewResponseController(w).Flush() // if the caller has gone, its context ends
-	if b := l.own(k, req.Number); b.await(r.Context()) == nil && k.describes(b.version) {
+	if b := l.own(k, req.Number); b.await(r.Context()) == nil {
 		_, _ = w.Write(b.data) // the caller notices a short reply
 	}
 }

@@ -43,15 +43,14 @@ func readEverywhere(t *testing.T, libraries []*source.Library, record media.Sour
 
 func TestNodesReadASourceOnceBetweenThem(t *testing.T) {
 	server := newServer(t)
-	for _, record := range []media.Source{examine(t, server.url), undigested(t, server.url)} {
-		server.sent.Store(0)
-		libraries := sharing(t, peertest.New(t, 5), allUp)
-		for _, l := range libraries {
-			l.AwaitOwners() // on a busy machine they would give up on some
-		}
-		readEverywhere(t, libraries, record)
-		assert.Less(t, server.sent.Load(), int64(len(content))*2)
+	record := examine(t, server.url)
+	server.sent.Store(0)
+	libraries := sharing(t, peertest.New(t, 5), allUp)
+	for _, l := range libraries {
+		l.AwaitOwners() // on a busy machine they would give up on some
 	}
+	readEverywhere(t, libraries, record)
+	assert.Less(t, server.sent.Load(), int64(len(content))*2)
 }
 
 func TestSharingNeverStopsARead(t *testing.T) {
@@ -76,7 +75,7 @@ func TestSharingNeverStopsARead(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := peertest.New(t, 2)
-			c.Net(2).Mux().HandleFunc("/v1/source/", func(w http.ResponseWriter, r *http.Request) { answer(w, r) })
+			c.Net(2).Mux().HandleFunc("/v5/source/", func(w http.ResponseWriter, r *http.Request) { answer(w, r) })
 			nodes := &rendezvous.Nodes{Net: c.Net(1), Up: func(id member.ID) bool { return id == 2 }}
 			requireContent(t, open(t, libraryWith(t, source.Config{Nodes: nodes}), record))
 		})
@@ -92,7 +91,7 @@ func TestOwnerPassesOnNoOtherContent(t *testing.T) {
 		_, err := readAll(open(t, l, digested))
 		requireChanged(t, err)
 		_, err = readAll(open(t, l, plain))
-		require.ErrorIs(t, err, source.ErrUnproven)
+		require.ErrorIs(t, err, source.ErrUndigested)
 	}
 	server.put(content)
 	readEverywhere(t, libraries, digested)

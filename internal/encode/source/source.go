@@ -1,6 +1,7 @@
 package source
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -15,6 +19,7 @@ import (
 type Source struct {
 	library *Library
 	known   *known
+	pass    *pass // through which an import reads
 	cache   *cache
 	ahead   int64         // the most blocks that are read ahead unasked
 	title   media.TitleID // or empty, in an import
@@ -25,6 +30,9 @@ type Source struct {
 	waits waits
 	queue queue
 
+	// digested gives what is known of the source once that has a digest.
+	digested func() (*known, error)
+
 	mu     sync.Mutex
 	failed error
 }
@@ -32,6 +40,7 @@ type Source struct {
 func (l *Library) newSource(ctx context.Context, k *known, c *cache) *Source {
 	s := &Source{library: l, known: k, cache: c}
 	s.ctx, s.close = context.WithCancel(ctx)
+	s.digested = sync.OnceValues(s.awaitDigest)
 	return s
 }
 
@@ -66,31 +75,63 @@ func (s *Source) block(number int64) ([]byte, error) {
 	if err := errors.Join(s.Err(), s.ctx.Err()); err != nil {
 		return nil, err
 	}
-	b := s.start(number)
+	if s.pass != nil {
+		return s.pass.block(number)
+	}
+	k, err := s.digested()
+	if err != nil {
+		return nil, err
+	}
+	b := s.start(k, number)
 	s.readAhead(number)
 	if err := b.await(s.ctx); err != nil {
 		return nil, err
 	}
-	if k := s.known; s.title != "" && k.digest == nil && !b.proved && !k.recorded(b.version) {
-		if lent := s.library.lent(k, number); lent.await(s.ctx) == nil {
-			s.touched(b.version)
-			b = lent
-		}
-	}
-	if err := s.prove(number, b); err != nil {
+	want, err := s.library.sumOf(s.ctx, k, number)
+	if err != nil {
 		return nil, err
 	}
-	if s.title != "" && s.known.digest == nil {
-		s.library.seen.add(s.title, number, b.sum())
+	if b.sum() == want {
+		return b.data, nil
 	}
-	return b.data, nil
+	// The block may have lain in a cache, here or on its owner, since before the file was put right.
+	k.serial.Store(serials.Add(1))
+	fresh, err := s.library.fetchBlock(s.ctx, k, number)
+	if err != nil {
+		return nil, err
+	}
+	if xxhash.Sum64(fresh.data) != want {
+		return nil, k.differsIn(number / stretchOf(k.size))
+	}
+	return fresh.data, nil
 }
 
-func (s *Source) start(number int64) *block {
-	if s.cache == s.library.cache {
-		return s.library.shared(s.known, number)
+func (s *Source) start(k *known, number int64) *block {
+	return s.library.readBlock(s.ctx, s.cache, k, number)
+}
+
+// ErrUndigested says that a source can't be used yet.
+var ErrUndigested = errors.New("an earlier release imported it without a digest, so it is being read whole first")
+
+// awaitDigest waits for an Undigested source's digest for as long as a read waits for a slow store.
+func (s *Source) awaitDigest() (*known, error) {
+	if s.known.state() != Undigested {
+		return s.known, nil
 	}
-	return s.cache.start(blockKey{file: s.known.serial.Load(), number: number}, func() (piece, error) { return s.known.fetch(s.ctx, number) })
+	digester := s.library.config.Digester
+	if digester == nil {
+		return nil, passing("%w", ErrUndigested)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
+	defer cancel()
+	record, err := digester.Digest(ctx, s.title)
+	switch {
+	case errors.Is(err, encode.ErrSource), errors.Is(err, encode.ErrSourceUnavailable):
+		return nil, err
+	case err != nil, record.Digest == nil:
+		return nil, cmp.Or(s.ctx.Err(), passing("%w", ErrUndigested))
+	}
+	return s.library.recall(&record)
 }
 
 func (s *Source) fail(err error) error {

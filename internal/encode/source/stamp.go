@@ -23,8 +23,7 @@ func (l *Library) Stamp(ctx context.Context, location string) (string, error) {
 	s := l.newSource(ctx, k, newCache(privateBlocks))
 	defer s.Close()
 	sidecars, err := s.Sidecars()
-	belied, _ := l.belied.Get(location)
-	stamp := fmt.Sprintln(f.String(), hashMark(f.version), f.version.id, belied)
+	stamp := fmt.Sprintln(f.String(), hashMark(f.version), f.version.id)
 	for _, sidecar := range sidecars {
 		var head piece
 		if at, err := l.storeAt(siblingOf(location, sidecar.Name), f.within); err == nil {

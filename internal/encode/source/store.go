@@ -38,8 +38,7 @@ type store interface {
 type piece struct {
 	data []byte
 	version
-	page   bool // it looks like a web page, which a film can't be
-	proved bool // another node has read it from the version that the record describes
+	page bool // it looks like a web page, which a film can't be
 }
 
 // fetch reads from a store, and waits out brief faults.

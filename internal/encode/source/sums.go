@@ -8,7 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"time"
+	"strconv"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -26,8 +26,6 @@ const (
 
 	// spareCopies is how many other nodes are given the sums of a file that has been read through.
 	spareCopies = 2
-	// askAgain is how long a node does without sums that no other had.
-	askAgain = 10 * time.Second
 	// shortStretch is the most blocks that are quickly read for their sums.
 	shortStretch = 8
 )
@@ -58,8 +56,10 @@ func (s shelf) open(r run, flags int) (*os.File, error) {
 	if flags&os.O_CREATE != 0 {
 		_ = os.MkdirAll(string(s), 0o700) // the opening tells
 	}
-	return os.OpenFile(filepath.Join(string(s), fmt.Sprintf("%016x", r.File)), flags, 0o600)
+	return os.OpenFile(filepath.Join(string(s), sumsName(r.File)), flags, 0o600)
 }
+
+func sumsName(file uint64) string { return fmt.Sprintf("%016x", file) }
 
 func (s shelf) get(r run) (sums []uint64) {
 	file, err := s.open(r, os.O_RDONLY)
@@ -108,42 +108,86 @@ func (l *Library) shelve(f *found) {
 	}
 }
 
-// sumsOf gives a stretch's sums, or nil if they would have to be read.
-func (l *Library) sumsOf(ctx context.Context, k *known, stretch int64) []uint64 {
-	k.mu.Lock()
-	sums, missed := k.sums[stretch], k.missed[stretch]
-	k.mu.Unlock()
-	if sums != nil || time.Since(missed) < askAgain {
-		return sums
-	}
-	r := k.runOf(stretch)
-	if sums = l.shelf.get(r); k.adopt(stretch, sums) {
-		return sums
-	}
-	r.Sums, _ = askAround(ctx, l.others(), func(ctx context.Context, node member.ID) (sums []uint64, ok bool) {
-		ctx, cancel := context.WithTimeout(ctx, l.peerPatience())
-		defer cancel()
-		err := l.config.Nodes.Net.Call(ctx, node, askSumsPath, k.runOf(stretch), &sums)
-		return sums, err == nil && k.adopt(stretch, sums)
-	})
-	if r.Sums != nil {
-		l.shelf.put(r)
-	} else if ctx.Err() == nil {
-		k.mu.Lock()
-		k.missed[stretch] = time.Now()
-		k.mu.Unlock()
-	}
-	return r.Sums
-}
-
-// lacksSums reports whether some long stretch has sums on no node.
-func (l *Library) lacksSums(ctx context.Context, k *known) bool {
-	for stretch := range k.digest {
-		if stretchOf(k.size) > shortStretch && l.sumsOf(ctx, k, int64(stretch)) == nil {
-			return true
+// sumOf gives a block's hash. If no node has its stretch's sums, that takes a reading of the stretch, which goes
+// on for the next caller if this one gives up.
+func (l *Library) sumOf(ctx context.Context, k *known, number int64) (uint64, error) {
+	length := stretchOf(k.size)
+	stretch := number / length
+	if k.sumsOf(stretch) == nil {
+		found := k.finding.DoChan(strconv.FormatInt(stretch, 10), func() (any, error) { return nil, l.findSums(k, stretch) })
+		select {
+		case result := <-found:
+			if result.Err != nil {
+				return 0, result.Err
+			}
+		case <-ctx.Done():
+			return 0, ctx.Err()
 		}
 	}
-	return false
+	return k.sumsOf(stretch)[number%length], nil
+}
+
+// findSums has k adopt a stretch's sums: this node's, another's, or else those of a new reading.
+func (l *Library) findSums(k *known, stretch int64) error {
+	wanted := k.runOf(stretch)
+	if k.adopt(stretch, l.shelf.get(wanted)) {
+		return nil
+	}
+	sums, _ := askAround(l.ctx, l.others(), func(ctx context.Context, node member.ID) (sums []uint64, ok bool) {
+		ctx, cancel := context.WithTimeout(ctx, l.peerPatience())
+		defer cancel()
+		err := l.config.Nodes.Net.Call(ctx, node, askSumsPath, wanted, &sums)
+		return sums, err == nil && k.adopt(stretch, sums)
+	})
+	// A short stretch of a URL first goes through the shared cache, since a viewer wants it next. That may hold
+	// blocks from before the file was put right, so only the store has the last word.
+	caches := []*cache{newCache(1)}
+	if IsURL(k.record.Location) && wanted.Count <= shortStretch {
+		caches = []*cache{l.cache, caches[0]}
+	}
+	for _, c := range caches {
+		if k.adopt(stretch, sums) {
+			break
+		}
+		var err error
+		if sums, err = l.readSums(c, k, wanted); err != nil {
+			return err
+		}
+	}
+	if !k.adopt(stretch, sums) {
+		return k.differsIn(stretch)
+	}
+	l.shelf.put(run{File: wanted.File, First: wanted.First, Sums: sums})
+	return nil
+}
+
+// readSums hashes a run's blocks.
+func (l *Library) readSums(blocks *cache, k *known, r run) ([]uint64, error) {
+	sums := make([]uint64, r.Count)
+	err := inParallel(l.ctx, r.First, r.First+r.Count, func(ctx context.Context, number int64) error {
+		b := l.readBlock(ctx, blocks, k, number)
+		if err := b.await(ctx); err != nil {
+			return err
+		}
+		sums[number-r.First] = b.sum()
+		return nil
+	})
+	return sums, err
+}
+
+// readBlock gives a block through the node's shared cache, or through a private one, whose reads end with ctx.
+func (l *Library) readBlock(ctx context.Context, c *cache, k *known, number int64) *block {
+	if c == l.cache {
+		return l.shared(k, number)
+	}
+	key := blockKey{file: k.serial.Load(), number: number}
+	return c.start(key, func() (piece, error) { return l.fetchBlock(ctx, k, number) })
+}
+
+func (k *known) sumsOf(stretch int64) []uint64 {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return k.sums[stretch]
 }
 
 // adopt remembers a stretch's sums, if they add up to the digest.
@@ -155,11 +199,4 @@ func (k *known) adopt(stretch int64, sums []uint64) bool {
 	defer k.mu.Unlock()
 	k.sums[stretch] = sums
 	return true
-}
-
-// adoptAll takes the sums of a reading of the whole file.
-func (k *known) adoptAll(sums []uint64) {
-	for stretch, part := range slices.Collect(slices.Chunk(sums, int(stretchOf(k.size)))) {
-		k.adopt(int64(stretch), part)
-	}
 }

@@ -2,8 +2,8 @@ package source
 
 import "time"
 
-// version is what a store says about a file, without reading it. It only says when to look: a source with
-// a digest is held to that, whatever its version.
+// version is what a store says about a file, without reading it. It only spares an import the
+// reading of a file again: blocks are held to the digest, whatever its version.
 type version struct {
 	size  int64
 	stamp string // the modification time or the ETag, as a fingerprint has it

@@ -20,7 +20,7 @@ import (
 func TestSlowSourceIsNotBlamedOnTheEncoder(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "film.mp4")
 	require.NoError(t, os.WriteFile(path, nil, 0o600))
-	require.NoError(t, os.Truncate(path, 100<<30))
+	require.NoError(t, os.Truncate(path, 200<<20))
 	synctest.Test(t, func(t *testing.T) {
 		library := source.NewLibrary(source.Config{OpenFile: func(name string) (source.File, error) {
 			time.Sleep(1500 * time.Millisecond)

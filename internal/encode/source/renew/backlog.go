@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/google/btree"
-	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
@@ -30,19 +29,13 @@ type catalogue interface {
 	Title(media.TitleID) (*media.Title, bool, error)
 }
 
-// chore is a source that has yet to be read through.
+// chore is a source that has no digest.
 type chore struct {
 	id         media.TitleID
 	popularity float64
-	// unmarked says that an earlier release imported a file, and noted only a time or an ETag, which an edit can keep.
-	// Marking it takes a moment, so all of those come before any reading.
-	unmarked bool
 }
 
 func (c chore) before(other chore) bool {
-	if c.unmarked != other.unmarked {
-		return c.unmarked
-	}
 	return cmp.Or(cmp.Compare(other.popularity, c.popularity), cmp.Compare(c.id, other.id)) < 0
 }
 
@@ -80,8 +73,8 @@ func (b *backlog) follow(c catalogue) error {
 }
 
 func (b *backlog) add(t *media.Title) {
-	if s := t.Plan.Source; s != nil && (s.Digest == nil || s.Mark == 0) {
-		b.put(chore{t.ID, t.Popularity, s.Digest == nil && s.Mark == 0})
+	if t.Plan.Undigested() {
+		b.put(chore{t.ID, t.Popularity})
 	}
 }
 
@@ -105,7 +98,7 @@ func (b *backlog) newRound() {
 
 // digestAll does this node's share of the chores.
 func (r *Renewer) digestAll(ctx context.Context) {
-	slow, chores := rate.NewLimiter(nodeRate, nodeRate), newBacklog()
+	chores := newBacklog()
 	began, round := time.Now(), firstRound
 	for pause := changeCheck; sleep.For(ctx, pause); {
 		pause = changeCheck
@@ -120,8 +113,7 @@ func (r *Renewer) digestAll(ctx context.Context) {
 		}
 		for c, ok := chores.untried.DeleteMin(); ok; c, ok = chores.untried.DeleteMin() {
 			if r.cfg.Nodes.Owner(string(c.id)) == r.cfg.Nodes.Net.Self() {
-				slow.SetLimit(min(nodeRate, clusterRate/rate.Limit(len(r.cfg.Nodes.Net.Members()))))
-				r.do(ctx, chores, c, slow)
+				r.do(ctx, chores, c)
 				pause = 0
 				break
 			}
@@ -130,22 +122,14 @@ func (r *Renewer) digestAll(ctx context.Context) {
 }
 
 // do tries a chore. One that fails waits for the next round, or for a change of its title.
-func (r *Renewer) do(ctx context.Context, chores *backlog, c chore, pace *rate.Limiter) {
-	if !c.unmarked {
-		if r.note(c.id, r.renew(ctx, c.id, pace)) {
-			chores.remove(c.id)
-		}
-		return
-	}
-	err := r.update(ctx, c.id, func(old *media.Source) (media.Source, error) {
-		now, err := r.cfg.Library.Restamp(ctx, old)
-		if old.Digest != nil || now.Fingerprint != old.Fingerprint {
-			return *old, err
-		}
-		return now, err
-	})
-	if !errors.Is(err, encode.ErrSourceUnavailable) { // the reading will report any other fault
-		c.unmarked = false
-		chores.put(c)
+func (r *Renewer) do(ctx context.Context, chores *backlog, c chore) {
+	_, err := r.digest(ctx, c.id, media.Prewarm)
+	switch {
+	case err == nil:
+		chores.remove(c.id)
+	case errors.Is(err, encode.ErrSource):
+		offer(r.faults, Fault{Title: c.id, Reason: err.Error()})
+	default:
+		r.cfg.Log.Debug("can't read a source for its digest", "title", c.id, "error", err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/fxamacker/cbor/v2"
-	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/codec"
@@ -57,10 +56,19 @@ func Broken(l *ledger.Ledger) (faults []Fault) {
 	return faults
 }
 
-// Broken implements source.Renewer.
-func (r *Renewer) Broken(id media.TitleID) bool {
-	_, broken := r.cfg.Ledger.Setting(brokenPrefix + string(id))
-	return broken
+// faultOf gives a title's fault, or an empty one.
+func (r *Renewer) faultOf(id media.TitleID) (f Fault) {
+	if value, broken := r.cfg.Ledger.Setting(brokenPrefix + string(id)); broken {
+		_ = codec.Unmarshal(value, &f) // faultsIn reports one that can't be read
+	}
+	return f
+}
+
+// settingOf is the stored form of a fault that this node has met.
+func (r *Renewer) settingOf(f Fault) ledger.Setting {
+	f.Node, f.Reason = r.cfg.Nodes.Net.Self(), fmt.Sprintf("%.500s", strings.ToValidUTF8(f.Reason, "?"))
+	value, _ := cbor.Marshal(f) // it is plain data
+	return ledger.Setting{Name: brokenPrefix + string(f.Title), Value: value}
 }
 
 func faultsIn(l *ledger.Ledger) (faults []Fault) {
@@ -90,33 +98,8 @@ func (w watched) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 		if errors.Is(err, encode.ErrSource) {
 			offer(w.r.faults, Fault{Title: p.Key.Title, Reason: err.Error(), Segment: &p.Key})
 		}
-		if err == nil && p.Plan.Cut() != 0 {
-			name := nameOf(p.Key, p.Number, output)
-			w.r.witness(p.Key.Title, func(t *testimony) { t.Parts[name] = true })
-		}
 		done(output, err)
 	})
-}
-
-// Join refuses parts whose source has had a successor since they were begun. They may have been suspended
-// for long, and be of a cut that the proof saw nothing of.
-func (w watched) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error) {
-	if plan.Cut() == 0 {
-		return w.Encoder.Join(plan, key, parts)
-	}
-	if title, err := w.r.title(key.Title); err == nil && !title.Plan.Takes(plan.Cut()) {
-		return nil, fmt.Errorf("%w: it was touched while the segment was being made", encode.ErrSourceUnavailable)
-	}
-	var names []uint64
-	for number, part := range parts {
-		names = append(names, nameOf(key, number, part))
-	}
-	body, err := w.Encoder.Join(plan, key, parts)
-	if err == nil {
-		digest := media.Sum(body)
-		w.r.witness(key.Title, func(t *testimony) { t.Joined[nameOf(key, whole, digest[:])] = names })
-	}
-	return body, err
 }
 
 // markBroken keeps each title's first fault, of this one and those that wait. If that fails, the title's next
@@ -134,9 +117,7 @@ func (r *Renewer) markBroken(ctx context.Context, first Fault) {
 		if title, err := r.title(f.Title); marked || reasons[f.Title] != "" || err != nil || title.Replaced {
 			continue
 		}
-		f.Node, f.Reason = r.cfg.Nodes.Net.Self(), fmt.Sprintf("%.500s", strings.ToValidUTF8(f.Reason, "?"))
-		value, _ := cbor.Marshal(f) // it is plain data
-		c.Settings, reasons[f.Title] = append(c.Settings, ledger.Setting{Name: name, Value: value}), f.Reason
+		c.Settings, reasons[f.Title] = append(c.Settings, r.settingOf(f)), f.Reason
 	}
 	if len(reasons) == 0 {
 		return
@@ -156,7 +137,7 @@ type vigil struct {
 }
 
 // watchBroken checks the faults that this node met, and its share of those whose node is down.
-func (r *Renewer) watchBroken(ctx context.Context, pace *rate.Limiter) {
+func (r *Renewer) watchBroken(ctx context.Context) {
 	var (
 		checks sync.WaitGroup
 		mu     sync.Mutex
@@ -183,7 +164,7 @@ func (r *Renewer) watchBroken(ctx context.Context, pace *rate.Limiter) {
 			v.busy, busy = true, busy+1
 			checks.Go(func() {
 				began := time.Now()
-				r.check(ctx, f, pace)
+				r.check(ctx, f)
 				mu.Lock()
 				defer mu.Unlock()
 				v.due = time.Now().Add(min(time.Since(v.since)/4, lastCheck) + min(checkShare*time.Since(began), longestWait))
@@ -209,8 +190,8 @@ func (r *Renewer) placeOf(id media.TitleID) string {
 }
 
 // check forgets a fault that is mended, or no longer matters.
-func (r *Renewer) check(ctx context.Context, f Fault, pace *rate.Limiter) {
-	if r.placeOf(f.Title) != "" && r.proveMended(ctx, f, pace) != nil {
+func (r *Renewer) check(ctx context.Context, f Fault) {
+	if r.placeOf(f.Title) != "" && r.proveMended(ctx, f) != nil {
 		return
 	}
 	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{{Name: brokenPrefix + string(f.Title)}}}); err == nil {
@@ -218,16 +199,24 @@ func (r *Renewer) check(ctx context.Context, f Fault, pace *rate.Limiter) {
 	}
 }
 
-func (r *Renewer) proveMended(ctx context.Context, f Fault, pace *rate.Limiter) error {
+func (r *Renewer) proveMended(ctx context.Context, f Fault) error {
 	title, err := r.title(f.Title)
-	if err == nil && f.Segment != nil {
+	if err != nil {
+		return err
+	}
+	undigested := title.Plan.Undigested()
+	if undigested {
+		record, err := r.digest(ctx, f.Title, media.Prewarm)
+		if err != nil {
+			return err
+		}
+		title = &media.Title{ID: title.ID, Plan: title.Plan.Relocated(&record)}
+	}
+	if f.Segment != nil {
 		_, err = encode.Segment(ctx, r.cfg.Encoder, &title.Plan, *f.Segment, encode.Pace{Width: 1, Priority: media.Prewarm})
 	}
-	switch {
-	case err != nil:
-		return err
-	case title.Plan.Source.Digest == nil:
-		return r.Prove(ctx, f.Title)
+	if err == nil && !undigested {
+		_, err = r.reread(ctx, title, media.Prewarm)
 	}
-	return r.renew(ctx, f.Title, pace)
+	return err
 }

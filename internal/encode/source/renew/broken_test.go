@@ -33,7 +33,7 @@ func alone(t *testing.T, r *Renewer, cfg Config, titles ...media.Title) *Renewer
 }
 
 func titleOf(id string, s media.Source) media.Title {
-	plan := media.StandInPlan(time.Minute, media.StandIn{})
+	plan := media.StandInPlan(160*time.Second, media.StandIn{})
 	plan.StandIn, plan.Source, plan.Build = nil, &s, "test"
 	return media.Title{ID: media.TitleID(id), Name: id, Plan: plan}
 }

@@ -5,6 +5,7 @@
 package probes
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -23,7 +24,7 @@ import (
 
 const (
 	probePath     = "/v5/import/probe"
-	recognizePath = "/v2/import/recognize"
+	recognizePath = "/v5/import/recognize"
 	sidecarsPath  = "/v4/import/sidecars"
 	// A confined request has paths of its own, so that a node which would pass over its prefixes never takes it.
 	confinedPath = "/confined"
@@ -45,7 +46,7 @@ type Prober interface {
 
 // Library reads sources on this node.
 type Library interface {
-	Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (source.Recognition, error)
+	Recognize(ctx context.Context, old *media.Source, location string, replacing bool) (source.Recognition, error)
 	// Stamp changes whenever the file does, or one that is imported with it.
 	Stamp(ctx context.Context, location string) (string, error)
 }
@@ -84,10 +85,10 @@ type probed struct {
 func (p probed) weight() int { return overhead + len(p.Plan.Source.Recipe) }
 
 type recognizeRequest struct {
-	Location string           `cbor:"1,keyasint"`
-	Old      media.Source     `cbor:"2,keyasint"`
-	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
-	Thorough bool             `cbor:"4,keyasint,omitempty"`
+	Location  string           `cbor:"1,keyasint"`
+	Old       media.Source     `cbor:"2,keyasint"`
+	Confined  *source.Prefixes `cbor:"3,keyasint,omitzero"`
+	Replacing bool             `cbor:"4,keyasint,omitempty"`
 }
 
 type sidecarsRequest struct {
@@ -136,8 +137,8 @@ func (p *Pool) Probe(ctx context.Context, location string) (media.Plan, []string
 }
 
 // Recognize is the library's.
-func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (source.Recognition, error) {
-	req := recognizeRequest{location, *old, source.Confinement(ctx), thorough}
+func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string, replacing bool) (source.Recognition, error) {
+	req := recognizeRequest{location, *old, source.Confinement(ctx), replacing}
 	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, recognizePath), req, p.recognizeHere)
 }
 
@@ -170,7 +171,11 @@ func (p *Pool) recognizeHere(ctx context.Context, req recognizeRequest) (source.
 		return source.Recognition{}, err
 	}
 	defer done()
-	return p.cfg.Library.Recognize(ctx, &req.Old, req.Location, req.Thorough)
+	found, err := p.cfg.Library.Recognize(ctx, &req.Old, req.Location, req.Replacing)
+	if errors.Is(err, source.ErrChanged) { // perhaps under the same stamp
+		p.forget(req.Location, req.Old.Digest)
+	}
+	return found, err
 }
 
 func (p *Pool) checkSidecarsHere(ctx context.Context, req sidecarsRequest) (none struct{}, _ error) {
@@ -208,6 +213,16 @@ func (p *Pool) recall(location string) (probed, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	return p.known.Get(location)
+}
+
+// forget drops the plan of a location, if it has a digest that the file is known not to have.
+func (p *Pool) forget(location string, digest []byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	found, ok := p.known.Peek(location)
+	if ok && bytes.Equal(found.Plan.Source.Digest, digest) {
+		p.known.Remove(location)
+	}
 }
 
 func (p *Pool) remember(location string, found probed) {

@@ -1,0 +1,76 @@
+package source
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/singleflight"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// known is a source as the ledger has it, with the hashes of its blocks that this node has so far.
+type known struct {
+	record media.Source
+	store  store
+	fingerprint
+	digest digest // nil if it is Undigested
+
+	// serial names its blocks in caches. It is replaced to disown them.
+	serial atomic.Uint64
+
+	finding singleflight.Group // of sums, by stretch
+	mu      sync.Mutex
+	sums    map[int64][]uint64 // the hashes of the blocks of each stretch that has matched the digest
+}
+
+var serials atomic.Uint64
+
+func (l *Library) newKnown(record media.Source) (k *known, err error) {
+	record.Recipe = nil
+	k = &known{record: record, sums: map[int64][]uint64{}}
+	k.serial.Store(serials.Add(1))
+	if k.fingerprint, err = parseFingerprint(record.Fingerprint); err != nil {
+		return nil, err
+	}
+	if k.digest, err = parseDigest(record.Digest, k.size); err != nil {
+		return nil, err
+	}
+	k.store, err = l.storeAt(record.Location, record.Within)
+	if o, ok := k.store.(object); ok {
+		o.version, o.imported = record.Version, k.fingerprint
+		k.store = o
+	}
+	return k, err
+}
+
+func (k *known) state() State {
+	switch {
+	case k.digest == nil:
+		return Undigested
+	case k.adoption != "":
+		return Adopted
+	}
+	return Digested
+}
+
+// fetch reads some blocks in a row from the store. They have yet to be checked against their hashes.
+func (k *known) fetch(ctx context.Context, first, count int64) (piece, error) {
+	p, err := fetch(ctx, proven{k.store}, first*blockSize, count*blockSize)
+	if err != nil {
+		return piece{}, err
+	}
+	return p, k.sameSize(p.version)
+}
+
+// recorded reports whether the record was made of this very version, as far as the store can say.
+func (k *known) recorded(v version) bool {
+	switch {
+	case v.size != k.size:
+		return false
+	case k.record.Mark != 0:
+		return k.record.Mark == hashMark(v) || k.record.Mark == hashOf(v.tag)
+	}
+	return k.state() == Undigested && v.stamp == k.stamp // releases up to 0.2 noted no mark
+}

@@ -1,0 +1,232 @@
+package renew
+
+// Releases up to 0.4 could leave a title without a digest. Nothing then shows that its file is still the one
+// from which its saved segments were made, and a title must never mix two edits of a film.
+//
+// So no block of such a source is used. A node reads the file whole, and encodes a sample of the saved
+// segments from what it read. If they come out the same, it records the digest, and unsaved segments are made
+// from then on. Saved segments play throughout, since they need no source.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	digestPath = "/v5/source/digest"
+	// sampleSize is how many saved segments a source must reproduce before its digest is recorded.
+	sampleSize = 16
+	// askedAtOnce is how many sources a node reads for viewers at once, beside one of its backlog.
+	askedAtOnce = 4
+	// refutedFor is how long a version of a file that was found to differ is not read again.
+	refutedFor = time.Hour
+)
+
+// verdict has the source's new record, or else says how the file differs.
+type verdict struct {
+	Record  media.Source `cbor:"1,keyasint"`
+	Differs string       `cbor:"2,keyasint,omitempty"`
+}
+
+// Digest implements source.Digester.
+func (r *Renewer) Digest(ctx context.Context, id media.TitleID) (media.Source, error) {
+	title, err := r.title(id)
+	if err == nil && title.Plan.Source.Digest != nil {
+		return *title.Plan.Source, nil
+	}
+	v, err := rendezvous.Ask(ctx, r.cfg.Nodes, string(id), digestPath, id, r.digestForViewer)
+	if v.Differs != "" {
+		return media.Source{}, encode.Fault("%s", v.Differs)
+	}
+	return v.Record, err
+}
+
+func (r *Renewer) digestForViewer(ctx context.Context, id media.TitleID) (verdict, error) {
+	record, err := r.digest(ctx, id, media.Playback)
+	if errors.Is(err, source.ErrChanged) { // the caller would only find the same, at the same cost
+		return verdict{Differs: err.Error()}, nil
+	}
+	return verdict{Record: record}, err
+}
+
+// digest waits for the one reading of a title that this node has under way, and begins that if need be.
+func (r *Renewer) digest(ctx context.Context, id media.TitleID, priority media.Priority) (media.Source, error) {
+	if ctx.Err() != nil {
+		return media.Source{}, ctx.Err()
+	}
+	reading := r.readings.DoChan(string(id), func() (any, error) {
+		if !priority.Background() {
+			r.turns <- struct{}{}
+			defer func() { <-r.turns }()
+		}
+		title, err := r.title(id)
+		if err != nil {
+			return media.Source{}, err
+		}
+		if title.Plan.Source.Digest != nil {
+			return *title.Plan.Source, nil
+		}
+		return r.reread(r.ctx, title, priority)
+	})
+	select {
+	case result := <-reading:
+		return result.Val.(media.Source), result.Err
+	case <-ctx.Done():
+		return media.Source{}, ctx.Err()
+	}
+}
+
+// version is a title's source as it was at some time.
+type version struct {
+	title media.TitleID
+	name  string
+}
+
+type refutation struct {
+	cause error
+	at    time.Time
+}
+
+// reread reads a title's source whole, and records it as it is now if it is the title's.
+func (r *Renewer) reread(ctx context.Context, title *media.Title, priority media.Priority) (media.Source, error) {
+	old := title.Plan.Source
+	name, err := r.cfg.Library.Version(ctx, old)
+	if err != nil {
+		return media.Source{}, err
+	}
+	tried := version{title.ID, name}
+	earlier, _ := r.refuted.Get(tried)
+	if time.Since(earlier.at) < refutedFor {
+		return media.Source{}, earlier.cause
+	}
+	now, state, err := r.cfg.Library.Reread(ctx, old)
+	var rest []savedSegment
+	if err == nil && old.Digest == nil {
+		rest, err = r.reproduceSample(ctx, title, &now, priority)
+	}
+	if errors.Is(err, source.ErrChanged) && name != "" {
+		r.refuted.Add(tried, refutation{err, time.Now()})
+	}
+	if err != nil || reflect.DeepEqual(*old, now) {
+		return now, err
+	}
+	if err := r.record(ctx, title.ID, old, now); err != nil {
+		return media.Source{}, err
+	}
+	if state == source.Adopted && len(rest) > 0 {
+		offer(r.audits, audit{title, now, rest})
+	}
+	return now, nil
+}
+
+type savedSegment struct {
+	key    media.Key
+	digest media.Digest
+}
+
+// reproduceSample fails with source.ErrChanged unless a source gives a sample of a title's saved segments.
+// It returns those that it left out.
+func (r *Renewer) reproduceSample(ctx context.Context, title *media.Title, now *media.Source, priority media.Priority) (rest []savedSegment, _ error) {
+	saved, err := r.saved(title)
+	if err != nil {
+		return nil, err
+	}
+	suspect := r.faultOf(title.ID).Segment
+	var sample []savedSegment
+	for i, segment := range saved {
+		evenlySpread := i*sampleSize%len(saved) < sampleSize
+		differedBefore := suspect != nil && segment.key == *suspect
+		if evenlySpread || differedBefore {
+			sample = append(sample, segment)
+		} else {
+			rest = append(rest, segment)
+		}
+	}
+	return rest, r.reproduce(ctx, title.Plan.Relocated(now), sample, priority)
+}
+
+// saved lists a title's saved segments in order. Of each segment of video it lists the rung that is cheapest
+// to make. Subtitles are left out: they are known by their cues.
+func (r *Renewer) saved(title *media.Title) ([]savedSegment, error) {
+	cheapest := map[media.Key]savedSegment{} // by the key with no rung
+	for _, name := range title.Names() {
+		err := r.cfg.Ledger.EachRecord(name, func(key media.Key, record ledger.Record) {
+			slot := key
+			if key.Rendition.Kind() == media.Video {
+				slot.Rendition = 0
+			}
+			other, taken := cheapest[slot]
+			cheaper := !taken || key.Rendition < other.key.Rendition
+			if cheaper && key.Rendition.Kind() != media.Subtitles {
+				cheapest[slot] = savedSegment{key, record.Digest}
+			}
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	return slices.SortedFunc(maps.Values(cheapest), func(a, b savedSegment) int {
+		return cmp.Or(cmp.Compare(a.key.Rendition.Kind(), b.key.Rendition.Kind()), cmp.Compare(a.key.Index, b.key.Index), cmp.Compare(a.key.Rendition, b.key.Rendition))
+	}), nil
+}
+
+// otherBytes is a saved segment that a source does not reproduce.
+type otherBytes struct{ key media.Key }
+
+func (o otherBytes) Error() string { return fmt.Sprintf("it gives other bytes for %s", o.key) }
+
+// reproduce makes saved segments again, and compares them.
+func (r *Renewer) reproduce(ctx context.Context, plan media.Plan, saved []savedSegment, priority media.Priority) error {
+	encodes, live := errgroup.WithContext(ctx)
+	encodes.SetLimit(r.cfg.Width)
+	for _, segment := range saved {
+		if live.Err() != nil {
+			break
+		}
+		encodes.Go(func() error {
+			body, err := encode.Segment(live, r.cfg.Encoder, &plan, segment.key, encode.Pace{Width: 1, Priority: priority})
+			if err == nil && media.Sum(body) != segment.digest {
+				return encode.Fault("%w: %w", source.ErrChanged, otherBytes{segment.key})
+			}
+			return err
+		})
+	}
+	return cmp.Or(encodes.Wait(), ctx.Err())
+}
+
+// An audit checks the saved segments beyond the sample, for a source whose store showed a change before it had a
+// digest. Viewers don't wait for it.
+type audit struct {
+	title   *media.Title // as it was without the digest
+	adopted media.Source
+	saved   []savedSegment
+}
+
+// audit takes the digest back if a segment differs, which ends the making of unsaved ones.
+func (r *Renewer) audit(ctx context.Context, a audit) {
+	err := r.reproduce(ctx, a.title.Plan.Relocated(&a.adopted), a.saved, media.Prewarm)
+	differing, found := errors.AsType[otherBytes](err)
+	if !found {
+		return
+	}
+	// The fault comes first, so that every later sample has this segment.
+	fault := Fault{Title: a.title.ID, Reason: err.Error(), Segment: &differing.key}
+	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{r.settingOf(fault)}}); err == nil {
+		err = r.record(ctx, a.title.ID, &a.adopted, *a.title.Plan.Source)
+		r.cfg.Log.Warn("a title is broken", "title", a.title.ID, "reason", fault.Reason, "error", err)
+	}
+}
