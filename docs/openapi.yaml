@@ -270,7 +270,7 @@ paths:
       summary: See the cluster as this node knows it
       responses:
         "200":
-          description: It needs no majority.
+          description: It needs no majority while the node's read lease lasts.
           content:
             application/json:
               schema:
@@ -298,7 +298,7 @@ components:
     stale:
       name: stale
       in: query
-      description: Answer from this node's ledger as it is, with no need of a majority.
+      description: Answer from this node's ledger as it is, with no need of a majority while its read lease lasts.
       schema: {type: integer, enum: [1]}
   requestBodies:
     Catalog:
@@ -375,7 +375,7 @@ components:
           type: array
           readOnly: true
           items: {type: string}
-          description: In the answer to a takedown, the members that have not said that they have it. One that is cut off may still serve the title.
+          description: In the answer to a takedown during an upgrade, the nodes of the last release that have not said that they have it. One that is cut off may still serve the title.
     Title:
       type: object
       description: Lists leave out the fields from `source` to `saved_bytes`.

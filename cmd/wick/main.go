@@ -53,7 +53,7 @@ takes one value from each line of its variable.`,
 	cobra.EnableCommandSorting = false
 	section("Run", upCommand(), initCommand(), joinCommand(), nodeCommand(), encodeChildCommand())
 	section("Serve titles", catalogCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand())
-	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
+	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
 	section("Measure", benchCommand(), checkCommand())
 	explainArgs(root)
 	return root

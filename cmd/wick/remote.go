@@ -44,7 +44,7 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 		client, err := r.connect(cmd.Context())
 		if err == nil {
 			client.OnUnconfirmed = func(nodes []string) {
-				fmt.Fprintf(cmd.ErrOrStderr(), "Not confirmed by %s. A node that still runs, and is cut off, goes on without this change until it rejoins.\n", strings.Join(nodes, ", "))
+				fmt.Fprintf(cmd.ErrOrStderr(), "Not confirmed by %s. A node that is not upgraded yet, and is cut off, goes on without this change until it rejoins.\n", strings.Join(nodes, ", "))
 			}
 			err = run(cmd, args, client)
 		}

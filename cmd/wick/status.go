@@ -33,6 +33,7 @@ A large cluster is shown by host.`,
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().BoolVar(&everyNode, "all", false, "list every node and problem, however many")
 	return remoteCommand(cmd, func(cmd *cobra.Command, _ []string, client *api.Client) error {
+		client.Patience = 0 // a node that can't check the token says so at once
 		cluster, err := client.Health(cmd.Context())
 		if err != nil {
 			return err

@@ -28,6 +28,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/standin"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/node/present"
@@ -114,7 +115,7 @@ type node struct {
 	encoder   encode.Encoder
 
 	present   *present.Watch
-	unsettled func() *ledger.Unsettled
+	readLease *readlease.Keeper
 	note      atomic.Pointer[ledger.Restrictions] // the disk's, until the ledger has seen it
 	removals  atomic.Pointer[provenance.Removals]
 
@@ -225,7 +226,7 @@ func (n *node) open(ctx context.Context) error {
 func (n *node) startWork() {
 	staleEpoch := n.registerMetrics()
 	n.shareCores()
-	n.followPresent()
+	n.holdReadLease()
 
 	n.demand = demand.New(demand.Config{Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Log: n.Log})
 	n.archive = n.openArchive()

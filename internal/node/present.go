@@ -2,53 +2,55 @@ package node
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/cluster/raft"
-	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/serve/origin"
+	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
 
-// A node answers only from a present that it can vouch for. It can't while its ledger is in doubt or
-// behind, in a history that the cluster has left, or in one that lacks its backup.
+// A node answers viewers and tokens only while it holds a read lease, and its ledger has taken in what its
+// disk had noted. Viewers also get nothing in a history that the cluster has left, or that waits for its backup.
 
-const newsPath = "/v1/news"
+// notePoll is how often a request that waits looks whether the ledger has taken in the disk's note.
+const notePoll = 5 * time.Millisecond
 
-func (n *node) followPresent() {
-	n.unsettled = sync.OnceValue(func() *ledger.Unsettled { return ledger.ReadUnsettled(n.consensus.Unsettled()) })
+func (n *node) holdReadLease() {
 	n.note.Store(provenance.Open(n.store, nil, nil).Restrictions())
-	n.present = present.New(present.Config{
-		Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Access: admin.CredentialPrefixes, Forgetful: n.lacksNote,
-		Ask: func(ctx context.Context, other member.ID, awaited member.LogIndex) (news present.News, err error) {
-			err = n.net.Call(ctx, other, newsPath, awaited, &news)
-			return news, err
-		},
-	})
-	peer.HandleCall(n.net, newsPath, func(ctx context.Context, _ member.ID, awaited member.LogIndex) (present.News, error) {
-		return n.present.Tell(ctx, awaited), nil
-	})
-	n.spawn(n.present.Beat, n.present.Confirm)
+	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Credentials: admin.CredentialPrefixes}, n.net)
+	n.present = present.New(func() bool { return n.noted.Load() && n.consensus.Lag() > maxLag })
+	n.spawn(n.readLease.Run, n.present.Beat)
 }
 
-// vouchForMedia is an origin.Present.
-func (n *node) vouchForMedia(ctx context.Context, until time.Time) (*ledger.Unsettled, error) {
-	switch vouches := !n.consensus.Superseded() && n.present.Await(ctx, until); {
-	case n.consensus.Superseded():
-		return nil, origin.ErrSuperseded
-	case !vouches:
-		return nil, origin.ErrCatchingUp
-	case n.awaitsRestore():
-		return nil, origin.ErrAwaitsRestore
-	case n.consensus.Standing() != raft.Current:
-		return n.unsettled(), nil
+// mayAnswer reports whether the ledger has every takedown that has returned, by the given time at the latest.
+func (n *node) mayAnswer(ctx context.Context, until time.Time) bool {
+	for n.lacksNote() {
+		if time.Now().After(until) || !sleep.For(ctx, notePoll) {
+			return false
+		}
 	}
-	return nil, nil
+	return n.readLease.Await(ctx, until) && !n.consensus.Superseded()
+}
+
+// mayAnswerViewers is an origin.Present.
+func (n *node) mayAnswerViewers(ctx context.Context, until time.Time) error {
+	if n.consensus.Superseded() {
+		return origin.ErrSuperseded
+	}
+	if !n.mayAnswer(ctx, until) {
+		if leader, _ := n.consensus.Leader(); leader == member.None {
+			return origin.ErrNoMajority
+		}
+		return origin.ErrCatchingUp
+	}
+	if n.awaitsRestore() {
+		return origin.ErrAwaitsRestore
+	}
+	return nil
 }
 
 func (n *node) awaitsRestore() bool { return n.ledger.AwaitsRestore(n.consensus.History()) }

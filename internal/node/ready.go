@@ -9,7 +9,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -19,7 +18,9 @@ const (
 	// electionGrace keeps a node ready through most elections, which every node sees at once. It
 	// leaves a viewer of a node that is cut off the time to start on another.
 	electionGrace = 1300 * time.Millisecond
-	bootTimeout   = 5 * time.Second
+	// maxLag is how far the ledger of a node that is ready may trail the coordinator's.
+	maxLag      = 2 * time.Second
+	bootTimeout = 5 * time.Second
 )
 
 // The reasons for which a node is not ready.
@@ -57,12 +58,14 @@ func (n *node) unready() error {
 		return errSuperseded
 	case !n.consensus.Founded():
 		return errUnfounded
-	case !n.noted.Load() || n.present.Unconfirmed() || n.present.Overslept(time.Now()) || n.lacksNote():
+	case !n.noted.Load() || n.present.Overslept(time.Now()) || n.lacksNote():
 		return errCatchingUp
 	case n.demand.UnconfirmedFor() > electionGrace:
 		return errNoLeader
-	case n.consensus.Lag() > present.MaxLag:
+	case n.consensus.Lag() > maxLag:
 		return errLagging
+	case n.readLease.Left() == 0:
+		return errCatchingUp
 	}
 	return nil
 }

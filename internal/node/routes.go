@@ -22,7 +22,7 @@ const maxScrapes = 8
 func (n *node) routes() http.Handler {
 	history := starts.New(n.net, n.demand.Up)
 	media := origin.New(origin.Config{
-		Ledger: n.ledger, Consensus: n.consensus, Present: n.vouchForMedia, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
+		Ledger: n.ledger, Consensus: n.consensus, Present: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
 		Keys: n.signingKeys(), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
 		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, OnDescribe: n.noteDescribed(), Log: n.Log, Metrics: n.metrics,
 	})
@@ -32,7 +32,8 @@ func (n *node) routes() http.Handler {
 	operators := admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
 		Coordinator: n.demand, Sources: n.probePool(), List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
-		Roster:  n.roster,
+		Roster:    n.roster,
+		ReadLease: n.readLease, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
 		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Notes: n.copies.Provenance,
 		Present: n.present, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, AcceptLoss: n.acceptLoss,

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -26,7 +25,7 @@ type standstill struct {
 // look takes how far the ledger has come, and whether a coordinator with a majority hears the node.
 func (s *standstill) look(applied member.LogIndex, lag time.Duration, heard bool) {
 	switch {
-	case applied != s.applied || lag <= present.MaxLag:
+	case applied != s.applied || lag <= maxLag:
 		s.applied = applied
 		s.looks.Store(0)
 	case heard:

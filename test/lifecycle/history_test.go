@@ -123,7 +123,7 @@ func TestANodeThatWasLeftOutKeepsItsLedgerAndServesNothing(t *testing.T) {
 		leftOut.Start()
 		rig.Await(t, "the node sees the split", func() bool { return strings.Contains(readyz(t, leftOut.URL), "another history") })
 		rig.Await(t, "status names the split", func() bool { return strings.Contains(c.Wick("status"), "these nodes another: n3") })
-		require.Contains(t, wick(t, "status", "--server", leftOut.URL, "--token", c.Token), "The cluster is split")
+		require.Contains(t, wick(t, "status", "--server", leftOut.URL, "--cluster", clusterFile(c)), "The cluster is split")
 		require.Equal(t, http.StatusServiceUnavailable, leftOut.Get(rig.Path(key)).Status)
 		require.Greater(t, leftOut.Metric("wick_cluster_titles"), float64(200+len(saved)-1))
 		require.EqualValues(t, 30, c.Nodes[0].Metric("wick_cluster_titles"))

@@ -34,6 +34,7 @@ func opening(id string) media.Key { return media.Key{Title: media.TitleID(id)} }
 func newShelf(t *testing.T) *shelf {
 	rig.Parallel(t)
 	s := &shelf{Cluster: rig.Up(t, rig.Options{Catalog: shelved, BytesScale: 0.01}), t: t, saved: map[string]string{}}
+	s.ShortenLease()
 	for _, id := range append([]string{"kept", "released"}, takenDown...) {
 		s.saved[id] = s.Nodes[0].Segment(opening(id)).Whole(t)
 	}
@@ -128,20 +129,18 @@ func TestANodeThatWasFrozenAnswersOnlyFromThePresent(t *testing.T) {
 	s.requireDecisionsHold(n)
 }
 
-func TestAfterAPowerCutAnOldNodeWaitsAndACurrentOneDoesNot(t *testing.T) {
+func TestAfterAPowerCutAnOldNodeAnswersOnlyFromThePresent(t *testing.T) {
 	s := newShelf(t)
 	current, old := s.Nodes[0], s.Nodes[2]
 	old.Kill()
 	s.takeDown()
 	rig.Kill(current, s.Nodes[1])
 
-	// The roll call waits 2 s for the third node, and a start may not.
 	s.pester(old, func() {
 		current.Start()
 		old.Start()
-		awaitAnswer(t, current, old)
-		require.Equal(t, http.StatusOK, current.Get("/titles/kept/360p/index.m3u8").Within(t, rig.WarmLimit).Status)
 		s.Coordinator(current, old)
+		require.Equal(t, http.StatusOK, current.Get("/titles/kept/360p/index.m3u8").Within(t, rig.WarmLimit).Status)
 	})
 	s.requireDecisionsHold(current, old)
 }
@@ -154,14 +153,12 @@ func TestANodeThatStartsOrWakesWithoutAMajorityServesNothing(t *testing.T) {
 		n.Segment(opening("kept")).Refused(t)
 		_, err := n.API.StaleTitle(t.Context(), "withdrawn")
 		require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)
-		status, err := n.API.Cluster(t.Context())
-		require.NoError(t, err)
-		require.Contains(t, status.Unready, "may be stale")
+		_, err = n.API.Cluster(t.Context())
+		require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)
+		require.Contains(t, wick(t, "status", "--cluster", clusterFile(s.Cluster), "--server", n.URL), n.ID+" is not ready")
 	}
 	n.Pause()
-	_, said := rig.Run(t, rig.Binary(t), "catalog", "withdraw", "withdrawn", "--server", other.URL, "--token", s.Token)
-	require.Contains(t, said, n.ID)
-	time.Sleep(2 * time.Second) // the length of the pause
+	wick(t, "catalog", "withdraw", "withdrawn", "--server", other.URL, "--token", s.Token)
 	rig.Kill(s.Nodes[0], other)
 	n.Resume()
 	refuses()
@@ -170,10 +167,32 @@ func TestANodeThatStartsOrWakesWithoutAMajorityServesNothing(t *testing.T) {
 	n.Start()
 	awaitAnswer(t, n)
 	refuses()
+	require.Contains(t, wick(t, "status", "--cluster", clusterFile(s.Cluster)), "No coordinator: "+n.ID+" refuses every viewer.")
 
 	other.Start()
 	rig.Await(t, "it is ready", n.Ready)
 	require.Equal(t, http.StatusNotFound, n.Segment(opening("withdrawn")).Status)
+}
+
+func TestATakedownThatHasReturnedHoldsBehindACut(t *testing.T) {
+	s := newShelf(t)
+	s.Unbundle(nil)
+	n, _ := s.Coordinator() // whose successor knows nothing of its lease
+	other := s.Except(n)[0]
+	const playlist = "/titles/withdrawn/360p/index.m3u8"
+	require.Equal(t, http.StatusOK, n.Get(playlist).Status)
+
+	s.CutOff(n)
+	s.Coordinator(s.Except(n)...)
+	require.NoError(t, other.API.Withdraw(t.Context(), []string{"withdrawn"}))
+	n.Get(playlist).Refused(t)
+	_, err := n.API.Status(t.Context())
+	require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)
+
+	s.Heal()
+	s.Coordinator()
+	require.Equal(t, http.StatusNotFound, n.Get(playlist).Status)
+	require.Equal(t, s.saved["kept"], n.Segment(opening("kept")).Whole(t))
 }
 
 func TestALoneNodeServesNothingWhileItsLastWithdrawalIsInDoubt(t *testing.T) {

@@ -99,8 +99,8 @@ func (c *checker) absences() {
 			c.expect(StaysDeleted, gone, "%s", e)
 		case must && sound:
 			c.expect(Stopped, gone, "%s", e)
-		case must && e.Kind != Lookup && e.Code != 0 && (c.couldAsk(e.Node, e.Sent-reachLimit, e.ended()) || c.always(c.caughtUp[e.Node], e.Sent, e.ended())):
-			c.expect(StaysDown, !served, "%s, on a node that was coming back", e)
+		case must && e.Kind != Lookup && e.Code != 0:
+			c.expect(StaysDown, !served, "%s, on a node that was cut off or coming back", e)
 		case may && sound:
 			c.expect(NeverDropped, gone || served, "%s, on a node that had a majority", e)
 		}

@@ -13,7 +13,8 @@ const (
 	warmLimit     = time.Second
 	takeoverLimit = 60 * time.Second
 	unreadyLimit  = 1300*time.Millisecond + grain
-	learningTime  = 2 * time.Second // a sound node knows of a saved segment after this long
+	leaseLasts    = 25 * time.Second // a node may answer for at least so long after it has lost its majority
+	learningTime  = 2 * time.Second  // a sound node knows of a saved segment after this long
 )
 
 // service checks who was served, who was refused, and how quickly.
@@ -121,7 +122,8 @@ func (c *checker) withoutMajority(e *Event, served bool) {
 	if c.savedBy(e.Key, e.Sent) {
 		saved := c.segments[e.Key].proof.ended()
 		knows := c.always(c.sound[e.Node], saved, saved+learningTime) && c.always(c.loaded[e.Node], saved, e.ended())
-		if knows && c.holderInReach(e) {
+		leased := c.ever(c.sound[e.Node], e.ended()-leaseLasts, e.ended())
+		if knows && leased && c.holderInReach(e) {
 			c.expect(ServesAlone, served, "%s, though a holder was in reach", e)
 		}
 	}

@@ -168,18 +168,6 @@ func (t *timeline) withMajority(state map[string]track) map[string]track {
 	return out
 }
 
-// couldAsk reports whether a node, had it asked, would have reached enough others that have caught up
-// to make a majority, throughout some time. Its own state does not matter.
-func (t *timeline) couldAsk(n string, from, to Time) bool {
-	others := 0
-	for _, other := range t.nodes {
-		if other != n && t.always(t.loaded[other], from, to) && !t.ever(t.link(n, other), from, to) {
-			others++
-		}
-	}
-	return 2*(others+1) > len(t.nodes)
-}
-
 // stretches calls do for each longest run of ticks at which holds.
 func (t *timeline) stretches(holds func(i int) bool, do func(from, to Time)) {
 	for i := 0; i < t.ticks; i++ {

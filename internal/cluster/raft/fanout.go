@@ -212,7 +212,7 @@ func (l *leader) encodeAppend(s span, w *sweep) []byte {
 	if w.encoded[s] == nil {
 		w.encoded[s] = l.encode(message{
 			Kind: kindAppend, Term: l.state.Term, Stamp: w.stamp, Index: l.state.Commit, Applied: l.applied.get(),
-			At: l.tail.at(s.after), Entries: l.tail.slice(s.after, s.through), Nonce: l.membership().version(), Decided: l.decided.Load(),
+			At: l.tail.at(s.after), Entries: l.tail.slice(s.after, s.through), Nonce: l.membership().version(),
 		})
 	}
 	return w.encoded[s]

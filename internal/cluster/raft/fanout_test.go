@@ -151,22 +151,3 @@ func TestBarriersShareRounds(t *testing.T) {
 		s.net.change(func() { require.Less(t, s.net.sent[leader].messages, 200) })
 	})
 }
-
-func TestAFollowerThatIsUnheardLearnsOfTheLastDecision(t *testing.T) {
-	simulateDefaults(t, 3, func(s *sim, leader member.ID) {
-		unheard := s.node(leader%3 + 1)
-		s.cut(func(from, _ member.ID) bool { return from == unheard.self })
-		time.Sleep(2 * silence)
-		s.stream(leader, 5, 100)
-		last := s.node(leader).applied.get()
-		require.Less(t, unheard.applied.get(), last)
-		for _, c := range []struct{ noted, told uint64 }{{0, last}, {last - 2, last - 2}} {
-			s.node(leader).NoteDecision(member.LogIndex(c.noted))
-			time.Sleep(2 * heartbeat)
-			told, at := unheard.LeadersDecision()
-			require.EqualValues(t, c.told, told)
-			require.Less(t, time.Since(at), 2*heartbeat)
-		}
-		s.cut(nil)
-	})
-}

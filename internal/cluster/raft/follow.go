@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"cmp"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -35,7 +34,6 @@ func (r *replica) onAppend(from, via member.ID, m *message) {
 		return
 	}
 	r.follow(from)
-	r.lastWord.Store(&sighting{cmp.Or(m.Decided, m.Applied), r.now})
 	if r.target.at.IsZero() {
 		r.target = sighting{m.Applied, r.now}
 	}
@@ -102,13 +100,3 @@ func (r *replica) measureLag() {
 // Lag is how long ago the leader's state machine was no further than this node's is now. It grows
 // without a leader, too.
 func (n *Node) Lag() time.Duration { return time.Since(*n.currentAt.Load()) }
-
-// NoteDecision gives the index of the last applied entry that no node may overlook. A leader tells it
-// with every heartbeat, so a follower that gets no entries, and can't ask, still knows whether it lacks one.
-func (n *Node) NoteDecision(index member.LogIndex) { n.decided.Store(uint64(index)) }
-
-// LeadersDecision is what a leader last told of NoteDecision, and when. If it told nothing, any entry may be one.
-func (n *Node) LeadersDecision() (member.LogIndex, time.Time) {
-	word := n.lastWord.Load()
-	return member.LogIndex(word.index), word.at
-}

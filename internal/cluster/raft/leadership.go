@@ -67,7 +67,6 @@ func (n *Node) setLeader(id member.ID, term uint64) {
 	}
 	if id != member.None {
 		n.split.superseded.Store(false)
-		n.standing.outdated.Store(true)
 	}
 	n.watchMu.Lock()
 	defer n.watchMu.Unlock()

@@ -19,7 +19,7 @@ type kind uint8
 
 // The kinds of message, with the fields that each uses besides Term. The numbers are on the wire.
 const (
-	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Decided, Stamp, Nonce (the membership's version); a heartbeat if empty
+	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp, Nonce (the membership's version); a heartbeat if empty
 	kindAck                        // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
 	kindBehind                     // Index (to copy through), Nodes (to copy from), At (needless for a log that has it)
 	kindResign                     // Node (the successor); in a verdict also Nodes (the leader) and Turn (verdicts in vain)
@@ -34,7 +34,7 @@ const (
 	kindReadmitted                 // Nonce, Index (to copy through), Nodes, Membership
 	kindWho                        // Index (of the asker's membership), New (it agrees to a founding)
 	kindKnown                      // Node (the leader), Membership
-	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Stamp, Reject (nobody answers), New (it knows a busy answer); once enough have just answered, Boot, At, Size and Forced as in a verdict
+	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), New (it knows a busy answer)
 	kindPresent                    // Nonce, Round, Stamp, At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
 	kindVerdict                    // Boot, At (the best log), Node (its holder), Size (how many answered), Forced, New (copy that log, since the convener can't), Membership
 	kindHello                      // keeps a connection open; with a Stamp it is a juror's ping, Reject its complaint, and New says that it can't dial the leader
@@ -70,7 +70,7 @@ type message struct {
 	Parcels    []parcel    `cbor:"19,keyasint,omitempty"`
 	Lineage    lineage     `cbor:"21,keyasint,omitzero"` // the sender's, in all but the wrappers of relays
 	New        bool        `cbor:"22,keyasint,omitempty"`
-	Decided    uint64      `cbor:"23,keyasint,omitempty"` // see NoteDecision
+	// Release 0.4 uses key 23.
 }
 
 func (m *message) encode() []byte {

@@ -125,8 +125,6 @@ type Node struct {
 	tasks     *mailbox[task]
 	applied   watermark
 	currentAt atomic.Pointer[time.Time] // see Lag
-	decided   atomic.Uint64             // see NoteDecision
-	lastWord  atomic.Pointer[sighting]  // see LeadersDecision
 	proven    atomic.Uint64             // see replica.lead
 	compact   chan struct{}
 	compactAt atomic.Int64
@@ -135,7 +133,6 @@ type Node struct {
 	lineage  atomic.Pointer[lineage]
 	split    split
 	callers  callers
-	standing standing
 	members  atomic.Pointer[membership]
 	beyond   atomic.Pointer[membership] // a newer one that the node can't take yet; see learn
 	diverged atomic.Bool
@@ -216,7 +213,6 @@ func (n *Node) load() (err error) {
 	n.leader.Store(&leadership{})
 	n.fenced.Store(&fence{})
 	n.currentAt.Store(never)
-	n.lastWord.Store(&sighting{})
 	n.compactAt.Store(int64(n.limits.log + rand.IntN(n.limits.log)))
 	n.storedMembership = &membership{}
 	// A blank node that is no witness learns the membership afresh, since it may have changed its history.
@@ -253,7 +249,7 @@ func (n *Node) run() {
 			t.done(nil, ErrClosed)
 		}
 	}
-	// With the last commit index stored, a restart serves all that it had without a leader.
+	// With the last commit index stored, a restart applies all that it had without a leader.
 	if len(n.writes.close()) == 0 && n.writes.backlog() == 0 && n.state.Commit > n.disk.State().Commit {
 		if err := n.disk.Write(*n.batch()); err != nil {
 			n.log.Warn("can't store the commit index", "error", err)

@@ -18,7 +18,7 @@ import (
 //     the leader's term with its vote spent.
 //   - Without a leader, a roll call (rollcall.go) gives it a verdict.
 
-// replay applies what the log knows to be committed, so that the node can serve it without a leader.
+// replay applies what the log knows to be committed.
 func (n *Node) replay() error {
 	n.deaf.Store(true)
 	defer n.deaf.Store(false)
@@ -79,9 +79,6 @@ func (n *Node) rejoin() (first member.ID, err error) {
 	v.holdOff(loyalty)
 	if r := n.membership(); len(r.Members) == 1 {
 		v.conveneAt = v.now
-	}
-	if err := v.listen(); err != nil {
-		return member.None, fmt.Errorf("read the end of the log: %w", err)
 	}
 	timer := n.inbox.newAlarm()
 	defer timer.Stop()
@@ -159,9 +156,6 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 			v.onReadmitted(from, m)
 		}
 	case kindRollCall:
-		if v.mayTake(m) {
-			v.measureAgainst(m.At)
-		}
 		v.answerRollCall(from, m, v.boot)
 	case kindPresent:
 		v.onPresent(from, m)
@@ -181,12 +175,10 @@ func (v *rejoiner) heardOf(leader member.ID) {
 		v.askAt = v.now
 	}
 	v.leaderID, v.leaderAt = leader, v.now
-	v.standing.outdated.Store(true)
 	v.holdOff(silence)
 }
 
 func (v *rejoiner) act() time.Time {
-	v.forgetSilentLeader()
 	if v.outOfStep() {
 		if !v.diverged.Load() && !v.now.Before(v.askAt) {
 			v.leap()
@@ -275,7 +267,6 @@ func (v *rejoiner) onVerdict(m *message, fetch bool) {
 		return
 	}
 	v.bestLog = m.At
-	v.measureAgainst(m.At)
 	v.spendVote(m.Term, v.self)
 	if _, last := v.disk.Bounds(); fetch && last.Before(v.bestLog) && m.Node != v.self {
 		if err := v.copyOnce(m.Node, copyRequest{Best: m.At, Fence: m.Term}); err != nil && v.ctx.Err() == nil {

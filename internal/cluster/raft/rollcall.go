@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -38,7 +37,6 @@ type rollCall struct {
 	answers  map[member.ID]*message // the answers to this round
 	newsAt   time.Time              // when the round began, or had its last new answer
 	resendAt time.Time
-	began    time.Time // the request's Stamp counts from here
 }
 
 // fence is the latest roundFence that a node has answered. No ack of an earlier term leaves its writer.
@@ -48,7 +46,7 @@ type fence struct {
 }
 
 func (v *rejoiner) convene() {
-	v.rollCall = &rollCall{began: v.now, request: message{Kind: kindRollCall, Nonce: rand.Uint64(), Index: v.membership().version(), New: true}}
+	v.rollCall = &rollCall{request: message{Kind: kindRollCall, Nonce: rand.Uint64(), Index: v.membership().version(), New: true}}
 	v.beginRound(roundNames, 0)
 	v.rollCall.present = v.rollCall.answers
 }
@@ -63,7 +61,7 @@ func (v *rejoiner) beginRound(r round, term uint64) {
 
 func (v *rejoiner) callOut() {
 	c := v.rollCall
-	c.resendAt, c.request.Stamp = v.now.Add(resend), stamp(v.now.Sub(c.began).Microseconds()+1)
+	c.resendAt = v.now.Add(resend)
 	// Those who have answered are called too, so that they go on waiting for this convener.
 	called := func(id member.ID) bool { return c.request.Round == roundNames || c.present[id] != nil }
 	v.broadcast(&c.request, called)
@@ -200,9 +198,6 @@ func (v *rejoiner) actInRollCall() time.Time {
 	case !v.now.Before(c.resendAt):
 		c.request.Reject = len(c.present) <= 1
 		v.callOut()
-		if c.request.Round == roundNames && !v.allPresent() { // with all present, the call is about to end
-			v.tellBestSoFar()
-		}
 		if own := c.answers[v.self]; own == nil || own.Reject {
 			v.answerRollCall(v.self, &c.request, v.boot)
 		}
@@ -210,29 +205,7 @@ func (v *rejoiner) actInRollCall() time.Time {
 	return c.resendAt
 }
 
-// tellBestSoFar lets those who wait measure their logs before the grace is over. The first round may last
-// for any time, so only answers to the latest calls count, and each word is meant for one boot.
-func (v *rejoiner) tellBestSoFar() {
-	c := v.rollCall
-	fresh := maps.Clone(c.present)
-	maps.DeleteFunc(fresh, func(id member.ID, m *message) bool {
-		return id != v.self && time.Duration(c.request.Stamp-m.Stamp)*time.Microsecond > silence
-	})
-	if !v.enough(fresh) {
-		return
-	}
-	word, t := c.request, v.tally(fresh)
-	word.Size, word.Forced = t.voters+t.strangers, t.forced
-	word.At, _ = v.bestOf(fresh)
-	v.measureAgainst(word.At)
-	for id, m := range fresh {
-		if word.Boot = m.Boot; m.Boot != 0 && id != v.self {
-			v.send(id, &word)
-		}
-	}
-}
-
-// mayTake reports whether a verdict, or a word of the best log so far, holds for this node.
+// mayTake reports whether a verdict holds for this node.
 func (v *rejoiner) mayTake(m *message) bool {
 	return m.Boot == v.boot && v.membership().known() && (m.Forced || v.outnumbers(m.Size))
 }

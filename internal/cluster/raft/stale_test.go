@@ -147,7 +147,7 @@ func TestFoundersWithAnOldFileTooWaitThoughNobodyCalls(t *testing.T) {
 		want := s.growAndRollBack(1)
 		s.splitOff(1)
 		n := s.node(1)
-		require.Equal(t, Current, n.Standing())
+		require.True(t, passesBarrier(n))
 		known.Bug(t, func(t require.TestingT) { require.Subset(t, n.disk.machine.commands(), want) })
 	})
 }

@@ -40,17 +40,12 @@ type Consensus interface {
 	History() member.History
 }
 
-// Present says how far the node can vouch for its ledger.
+// Present says whether requests may be old.
 type Present interface {
-	// AwaitSettled reports whether it can, by a time at the latest. AwaitStatus asks only that it has no cause to wait.
-	AwaitSettled(ctx context.Context, until time.Time) bool
-	AwaitStatus(ctx context.Context, until time.Time) bool
 	// Overslept reports whether a request that was read at a time may have waited through a pause.
 	Overslept(read time.Time) bool
 	// WasCutOff reports whether a request may have been sent while the node was out of reach.
 	WasCutOff() bool
-	// Lacking lists the members that have not said, before ctx ends, that they have the last decision.
-	Lacking(ctx context.Context, up member.Set) []member.ID
 }
 
 // Committer changes the ledger by way of the leader.
@@ -72,6 +67,7 @@ type Config struct {
 	Ledger      *ledger.Ledger
 	Consensus   Consensus
 	Present     Present
+	ReadLease   ReadLease
 	Commit      Committer
 	Coordinator Coordinator
 	Sources     importer.Sources
@@ -91,6 +87,9 @@ type Config struct {
 	RememberDeletions func(context.Context) error
 	Notes             Notes
 	Archive           backup.Archive
+
+	// MayAnswer reports whether the node's ledger has every revocation that has returned, by a time at the latest.
+	MayAnswer func(ctx context.Context, until time.Time) bool
 
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
@@ -136,6 +135,8 @@ func New(cfg Config) *Handler {
 	h.handle("POST /api/v1/tokens/{name}", h.createTitleToken)
 	h.handle("DELETE /api/v1/tokens/{name}", h.restricts(h.revokeTitleToken))
 
+	h.handle("GET /api/v1/read-lease", h.readLeaseLength)
+	h.handle("PUT /api/v1/read-lease", h.setReadLeaseLength)
 	h.handle("POST /api/v1/prewarm/pause", h.pausePrewarm(true))
 	h.handle("POST /api/v1/prewarm/resume", h.pausePrewarm(false))
 	h.handle("POST /api/v1/node/restart", h.restart)
@@ -148,7 +149,7 @@ func New(cfg Config) *Handler {
 	h.mux.HandleFunc("POST /api/v1/ledger", h.restoreBackup)
 	h.handle("GET "+recoveryPath, h.recoveryState)
 	h.handle("POST "+recoveryPath, h.acceptLoss)
-	h.handle("POST "+reopenPath, h.reopen)
+	h.handle("POST "+reopenPath, h.restricts(h.reopen))
 
 	h.mux.Handle("GET /api/debug/pprof/", http.StripPrefix("/api", http.HandlerFunc(pprof.Index)))
 	h.mux.HandleFunc("GET /api/debug/pprof/profile", pprof.Profile)

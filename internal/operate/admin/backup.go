@@ -45,6 +45,9 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 
 func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 	result, err := h.receiveBackup(w, r)
+	if err == nil {
+		_, err = h.awaitTakedown(r.Context())
+	}
 	if err != nil {
 		h.refuse(w, r, err)
 		return

@@ -125,51 +125,11 @@ func TestAChangeThatWasGivenUpOrLayThroughAPauseIsNotBegun(t *testing.T) {
 	}
 }
 
-func TestANodeInDoubtGivesATokenOnlyItsStatus(t *testing.T) {
-	f := newFollower(t)
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	f.change(func() { f.inDoubt = true })
-	for _, route := range []string{"GET /titles?stale=1", "GET /search", "GET /tokens", "GET /titles/film/preview"} {
-		require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), route, http.NoBody).Code, route)
-	}
-	require.True(t, f.honours(t, f.client.Token()))
-}
-
 func TestAReadThatCatchesUpWithItsTokensRevocationIsRefused(t *testing.T) {
 	f := newFollower(t)
 	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{tokenSalts{Current: "next"}.setting()}})
 	require.NoError(t, err)
 	require.Equal(t, http.StatusUnauthorized, f.serve(t.Context(), "GET /titles", http.NoBody).Code)
-}
-
-func TestATakedownNamesTheMembersThatLackIt(t *testing.T) {
-	f := newFollower(t)
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	var named [][]string
-	f.client.OnUnconfirmed = func(nodes []string) { named = append(named, nodes) }
-	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
-	require.Empty(t, named)
-
-	f.change(func() { f.lacking = []member.ID{3} })
-	_, err := f.client.CreateTitleToken(t.Context(), "cms")
-	require.NoError(t, err)
-	_, err = f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
-	require.NoError(t, err)
-	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
-	require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
-	require.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
-	require.NoError(t, f.client.Call(t.Context(), http.MethodPost, "/api/v1/keys/rotate", nil, nil))
-	require.NotEmpty(t, rotate(t, f.client, 0))
-	require.Equal(t, [][]string{{"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}}, named)
-}
-
-func TestANodeInDoubtGivesNoStatusToARevokedToken(t *testing.T) {
-	f := newFollower(t)
-	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{tokenSalts{Current: "next"}.setting()}})
-	require.NoError(t, err)
-	f.change(func() { f.inDoubt, f.cutOff = true, true })
-	honoured := f.honours(t, f.client.Token())
-	known.Bug(t, func(t require.TestingT) { require.False(t, honoured) })
 }
 
 // The client hangs up while its command is on its way, and goes on elsewhere.

@@ -225,8 +225,9 @@ func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		var title api.Title
 		title, err = h.detail(r.Context(), r.PathValue("id"), false, nil)
-		if reply = title; err == nil && !added && title.State != api.Available {
-			reply = h.withUnconfirmed(r.Context(), title)
+		reply = title
+		if err == nil && !added && title.State != api.Available {
+			reply, err = h.onceItHolds(r.Context(), title)
 		}
 	}
 	switch {

@@ -55,6 +55,7 @@ type follower struct {
 	failures           []wire.FailedSegment // nil if the coordinator does not answer
 	probes             int
 	maxCommand         int
+	takedowns          atomic.Int64 // how often a request has waited for every node
 	// Each of these runs once: during the next probe, and just before the next change of the catalogue.
 	onProbe, onCommit atomic.Pointer[func()]
 }
@@ -71,7 +72,7 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		history: 1, peers: peertest.New(t, 3), scratch: filepath.Join(t.TempDir(), "scratch"),
 	}
 	f.handler = New(Config{
-		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Present: f, Commit: f, Coordinator: f, Sources: f, Net: f.peers.Net(2), Life: t.Context(),
+		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Present: f, ReadLease: f, MayAnswer: f.mayAnswer, Commit: f, Coordinator: f, Sources: f, Net: f.peers.Net(2), Life: t.Context(),
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},
@@ -143,12 +144,12 @@ func (f *follower) Barrier(context.Context) error {
 	return nil
 }
 
-func (f *follower) AwaitSettled(context.Context, time.Time) (vouches bool) {
+func (f *follower) mayAnswer(context.Context, time.Time) (vouches bool) {
 	f.change(func() { vouches = !f.inDoubt })
 	return vouches
 }
 
-func (*follower) AwaitStatus(context.Context, time.Time) bool { return true }
+func (*follower) Left() time.Duration { return time.Second }
 
 func (f *follower) Overslept(time.Time) (overslept bool) {
 	f.change(func() { overslept = f.overslept })
@@ -157,9 +158,10 @@ func (f *follower) Overslept(time.Time) (overslept bool) {
 
 func (f *follower) WasCutOff() bool { return f.wasCutOff.Load() }
 
-func (f *follower) Lacking(context.Context, member.Set) (ids []member.ID) {
+func (f *follower) AwaitTakedown(context.Context) (ids []member.ID, _ error) {
+	f.takedowns.Add(1)
 	f.change(func() { ids = f.lacking })
-	return ids
+	return ids, nil
 }
 
 func (*follower) Leader() (member.ID, member.Epoch) { return 1, 7 }

@@ -211,6 +211,9 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 	if im.DryRun {
 		return result, err
 	}
+	if err == nil && mayTakeDown(im.Rows, result) {
+		_, err = h.awaitTakedown(ctx)
+	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
 		refused := *h.explain(callerOf(ctx).Request, err)
 		refused.Message += fmt.Sprintf("\n%d of its titles had gone in by then", went)

@@ -90,6 +90,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 		reply.Partial = err.Error()
 	}
 	process := h.Process()
+	reply.ReadLeaseLeft = h.ReadLease.Left().Seconds()
 	reply.Unready, reply.History = process.Unready, process.History
 	reply.Recovered, reply.AwaitsRestore, reply.HalfRotated = h.Consensus.History().Recovered(), h.awaitsRestore(), h.halfRotated(process)
 	reply.RemovedWithSecret, reply.Blank = h.removedWithSecret(), h.Ledger.Applied() == 0

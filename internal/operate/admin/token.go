@@ -76,33 +76,22 @@ func (s tokenSalts) setting() ledger.Setting {
 	return ledger.Setting{Name: tokenSetting, Value: value}
 }
 
-// authorize checks the token. A node that lags would honour a revoked token and refuse a new one,
-// so it catches up before any change, and before it refuses. Reads need no majority, since an
-// operator needs them most when there is none.
+// authorize checks the token. Without a read lease the node can't know whether a token was revoked, so
+// only a caller with the cluster file gets an answer. With one, it may still lack a new token or a revocation
+// that has not returned, so it catches up before any change, and before it refuses.
 func (h *Handler) authorize(r *http.Request) error {
 	token := bearer(r)
 	if isRecovery(r) {
 		return h.authorizeRecovery(token)
 	}
-	if token != "" && !h.vouchesFor(r) {
-		return refusal(http.StatusServiceUnavailable, "%s is catching up with the cluster", h.Self)
+	needsLease := token != "" && !h.holdsClusterFile(r)
+	if needsLease && !h.MayAnswer(r.Context(), time.Now().Add(barrierTimeout)) {
+		return refusal(http.StatusServiceUnavailable, `%s is catching up or reaches no majority, so it can't check tokens: "wick status --cluster FILE" shows what it knows`, h.Self)
 	}
 	if err := h.checkToken(r); token == "" || (onlyReads(r) && err == nil) {
 		return err
 	}
 	return h.authorizeAfresh(r)
-}
-
-// aboutStatus lists what a node in doubt still tells, since an operator needs it most then. None holds a secret.
-var aboutStatus = map[string]bool{"GET /api/v1/status": true, "GET /api/v1/cluster": true, "GET /api/v1/node": true}
-
-// vouchesFor waits until the node's ledger is recent enough to judge the request's token.
-func (h *Handler) vouchesFor(r *http.Request) bool {
-	until := time.Now().Add(barrierTimeout)
-	if _, pattern := h.mux.Handler(r); aboutStatus[pattern] || h.holdsClusterFile(r) {
-		return h.Present.AwaitStatus(r.Context(), until)
-	}
-	return h.Present.AwaitSettled(r.Context(), until)
 }
 
 func (h *Handler) holdsClusterFile(r *http.Request) bool {

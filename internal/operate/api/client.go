@@ -31,7 +31,7 @@ type Client struct {
 	Patience time.Duration
 	// InOrder has each change take a Place first, and fail if another decision overtakes it.
 	InOrder bool
-	// OnUnconfirmed, if set, hears of the members that may not have a takedown or a revocation yet.
+	// OnUnconfirmed, if set, hears during an upgrade of the old nodes that may not have a takedown or a revocation yet.
 	OnUnconfirmed func(nodes []string)
 
 	server, token, place string
@@ -117,7 +117,7 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 
 // Unconfirmed is part of the answer to a takedown or a revocation.
 type Unconfirmed struct {
-	// Nodes have not said that they have the change. One that runs, and is cut off, goes on without it.
+	// Nodes run the last release, and have not said that they have the change. One that is cut off goes on without it.
 	Nodes []string `json:"unconfirmed,omitempty"`
 }
 

@@ -82,6 +82,8 @@ type Cluster struct {
 	Setbacks  []Setback `json:"setbacks,omitempty"`
 	Unreached []string  `json:"unreached,omitempty"` // nodes that the answering one can't reach
 	Attention []string  `json:"attention,omitempty"` // all that is wrong, gravest first
+	// ReadLeaseLeft is the seconds for which the node that answers would go on serving without a majority.
+	ReadLeaseLeft float64 `json:"read_lease_left"`
 }
 
 // BrokenTitle is a revision, and the lasting fault that a node met in its source.

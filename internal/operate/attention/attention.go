@@ -3,6 +3,7 @@ package attention
 
 import (
 	"fmt"
+	"math"
 	"strings"
 	"time"
 	"unicode"
@@ -35,7 +36,7 @@ func List(c api.Cluster, all bool) []string {
 	note(c.AwaitsRestore, `The cluster was recovered, and serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup.`)
 	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(c.Unreached) >= len(c.Nodes)
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
-	note(c.Coordinator == "", "No coordinator: saved segments are served, and cold ones refused.")
+	note(c.Coordinator == "", "No coordinator: %s.", serviceWithoutCoordinator(c))
 	note(c.Coordinator == "" && c.Blank && !lost, `%s has no ledger. If a majority of nodes lost their folders, the cluster waits for "wick recover".`, c.Node)
 	note(c.Coordinator != "" && c.Partial != "", "The coordinator did not answer: %s", c.Partial)
 	note(c.Partial != "" && !lost && len(c.Unreached) > 0, "%s can't reach %s.", c.Node, Names(c.Unreached, all))
@@ -45,7 +46,7 @@ func List(c api.Cluster, all bool) []string {
 		if len(s.Titles) > 0 {
 			of = " (" + strings.Join(s.Titles, ", ") + ")"
 		}
-		note(true, "%s in the last minute%s: %s.", Count(s.Count, "viewer request"), of, s.Cause)
+		note(true, "%s in the last minute%s went wrong. The cause at that time: %s.", Count(s.Count, "viewer request"), of, s.Cause)
 	}
 	note(c.Room.Refusal != "", "No new segment can be saved: %s.", c.Room.Refusal)
 	note(c.Room.Closed && c.Room.Refusal == "", "The disks' last room is kept for those who are watching: new viewers of unsaved titles are refused.")
@@ -78,6 +79,13 @@ func List(c api.Cluster, all bool) []string {
 		note(true, "Segment %s fails: %s", f.Segment, f.Reason)
 	}
 	return problems
+}
+
+func serviceWithoutCoordinator(c api.Cluster) string {
+	if c.ReadLeaseLeft == 0 || c.AwaitsRestore {
+		return c.Node + " refuses every viewer"
+	}
+	return fmt.Sprintf("%s refuses unsaved segments, and serves saved ones until its read lease runs out in %v", c.Node, time.Duration(math.Ceil(c.ReadLeaseLeft))*time.Second)
 }
 
 func ids(nodes []api.Node, wanted func(api.Node) bool) (ids []string) {

@@ -42,7 +42,6 @@ type world struct {
 	onBarrier  func()
 	onFetch    func()
 	unvouched  error
-	unsettled  *ledger.Unsettled
 	ring       signing.Keyring
 
 	mu       sync.Mutex
@@ -79,8 +78,8 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	return w
 }
 
-func (w *world) present(context.Context, time.Time) (*ledger.Unsettled, error) {
-	return w.unsettled, w.unvouched
+func (w *world) present(context.Context, time.Time) error {
+	return w.unvouched
 }
 
 func segment(index uint32) media.Key {

@@ -1,6 +1,6 @@
 // Package origin answers viewers: playlists at once, and segments as soon as they are saved.
 //
-// It keeps four rules. It answers only from a ledger that its node can vouch for. A segment's reply
+// It keeps four rules. It answers only while its node holds a read lease. A segment's reply
 // starts only when the whole body is in hand and matches the ledger's hash. A 404 is given only by
 // a node that knows it is current. And once a viewer is admitted, at master.m3u8 or manifest.mpd,
 // load makes a request wait but does not refuse it.
@@ -193,9 +193,9 @@ func (x *exchange) authorize() (file hls.File, err error) {
 		}
 		return file, nil
 	}
-	err = x.lookUp(signing.ErrUnknownKey, func(unsettled *ledger.Unsettled) (bool, error) {
+	err = x.lookUp(signing.ErrUnknownKey, func() (bool, error) {
 		ring, err := x.cfg.Keys()
-		if err != nil || unsettled.Changes(signing.SettingPrefix) {
+		if err != nil {
 			return false, err
 		}
 		if file, x.until, err = ring.Check(path, x.arrived); errors.Is(err, signing.ErrUnknownKey) {

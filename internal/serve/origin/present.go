@@ -5,31 +5,30 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
-// Present returns once the node can vouch that its ledger holds what operators have decided, but
-// for what is unsettled. If it can't by a time, it fails with one of the errors below.
-type Present func(ctx context.Context, until time.Time) (*ledger.Unsettled, error)
+// Present returns once the node may answer viewers from its ledger, which takes a read lease. If it
+// may not by the given time, it fails with one of the errors below.
+type Present func(ctx context.Context, until time.Time) error
 
-// The reasons for which a node can't vouch for its ledger.
+// The reasons for which a node may not answer.
 var (
 	ErrCatchingUp    error = &refusal{http.StatusServiceUnavailable, "catching_up", "this node is catching up with the cluster", "1"}
+	ErrNoMajority    error = errNoMajority
 	ErrSuperseded    error = &refusal{http.StatusServiceUnavailable, "superseded", "this node is out of service", "1"}
 	ErrAwaitsRestore error = &refusal{http.StatusServiceUnavailable, "awaits_restore", "the cluster was recovered, and waits for its backup; wick status has the cause", "10"}
 )
 
 // search looks for something in the local ledger.
-type search func(*ledger.Unsettled) (found bool, err error)
+type search func() (found bool, err error)
 
 // atPresent is the only way in which a request learns what it may have.
 func (x *exchange) atPresent(until time.Time, look search) (found bool, err error) {
-	unsettled, err := x.cfg.Present(x.r.Context(), until)
-	if err != nil {
+	if err := x.cfg.Present(x.r.Context(), until); err != nil {
 		return false, err
 	}
-	return look(unsettled)
+	return look()
 }
 
 // lookUp returns missing if a search finds nothing. The ledger may be behind an import or a new

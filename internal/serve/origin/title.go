@@ -3,7 +3,6 @@ package origin
 import (
 	"time"
 
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/hls"
@@ -18,12 +17,13 @@ func (x *exchange) findTitle() error {
 	if wantsNewest {
 		find = x.cfg.Ledger.Current
 	}
-	err := x.lookUp(errNoTitle, func(unsettled *ledger.Unsettled) (bool, error) {
+	err := x.lookUp(errNoTitle, func() (bool, error) {
 		title, found, err := find(id)
-		if found = found && plays(title, unsettled) && (!wantsNewest || !unsettled.Replaces(title.ID)); found {
+		plays := found && title.Plays(time.Now())
+		if plays {
 			x.title = title
 		}
-		return found, err
+		return plays, err
 	})
 	if err != nil {
 		return err
@@ -32,11 +32,6 @@ func (x *exchange) findTitle() error {
 		x.until = until.Time()
 	}
 	return nil
-}
-
-func plays(title *media.Title, unsettled *ledger.Unsettled) bool {
-	now := time.Now()
-	return title.Plays(now) && !unsettled.Stops(title, now)
 }
 
 // lastLook is how long a request that has waited once may wait for its node to catch up.
@@ -49,9 +44,9 @@ func (x *exchange) stillPlays(due bool) error {
 	if due {
 		until = x.arrived.Add(demand.RefuseAfter)
 	}
-	found, err := x.atPresent(until, func(unsettled *ledger.Unsettled) (bool, error) {
+	found, err := x.atPresent(until, func() (bool, error) {
 		title, found, err := x.cfg.Ledger.Title(x.title.ID)
-		return found && plays(title, unsettled), err
+		return found && title.Plays(time.Now()), err
 	})
 	if err == nil && !found {
 		return errNoTitle

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
@@ -138,47 +137,16 @@ func TestNothingIsAnsweredFromALedgerInDoubt(t *testing.T) {
 	})
 }
 
-func TestAnUnsettledRestrictionWins(t *testing.T) {
-	soon := media.DateOf(time.Date(2001, 1, 1, 0, 0, 0, 0, time.UTC)) // the world begins in 2000
-	for name, c := range map[string]struct {
-		ledger.Command
-		plain, signed int
-	}{
-		"withdrawal":   {ledger.Command{Edits: []ledger.Edit{{ID: "film", Withdrawn: new(true)}}}, 503, 503},
-		"embargo":      {ledger.Command{Edits: []ledger.Edit{{ID: "film", From: &soon}}}, 503, 503},
-		"later expiry": {ledger.Command{Edits: []ledger.Edit{{ID: "film", Until: &soon}}}, 200, 200},
-		"deletion":     {ledger.Command{Delete: []ledger.Deletion{{ID: "film~2", Whole: true}}}, 503, 503},
-		"another's":    {ledger.Command{Delete: []ledger.Deletion{{ID: "other", Whole: true}}}, 200, 200},
-		"rotation":     {ledger.Command{Settings: []ledger.Setting{{Name: "signing/0000000b"}}}, 200, 503},
-	} {
-		inWorld(t, func(t *testing.T, w *world) {
-			w.noMajority, w.unsettled = true, ledger.ReadUnsettled([][]byte{c.Encode()})
-			const playlist = "360p/index.m3u8"
-			require.Equal(t, c.plain, w.get("/titles/film/"+playlist).Code, name)
-			require.Equal(t, c.signed, w.get(strings.Replace(w.ring.Sign("film", time.Now().Add(time.Hour)), "master.m3u8", playlist, 1)).Code, name)
-		})
-	}
-}
-
-func TestANewViewerGetsNoRevisionThatMayHaveBeenReplaced(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		next := media.Title{ID: "film~2", Plan: media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})}
-		w.noMajority, w.unsettled = true, ledger.ReadUnsettled([][]byte{ledger.Command{Titles: []media.Title{next}}.Encode()})
-		require.Equal(t, http.StatusServiceUnavailable, w.get("/titles/film/master.m3u8").Code)
-		require.Equal(t, http.StatusOK, w.get("/titles/film/360p/index.m3u8").Code)
-	})
-}
-
 func TestANodeThatFallsBehindDuringARequestStillRefusesInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		w := newWorld(t, func(c *Config) {
-			c.Present = func(_ context.Context, until time.Time) (*ledger.Unsettled, error) {
+			c.Present = func(_ context.Context, until time.Time) error {
 				if time.Since(began) < time.Second {
-					return nil, nil
+					return nil
 				}
 				time.Sleep(time.Until(until))
-				return nil, ErrCatchingUp
+				return ErrCatchingUp
 			}
 		})
 		w.noMajority = true

@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -10,6 +11,13 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/known"
 )
+
+// passesBarrier is what a node needs for a read lease.
+func passesBarrier(n *simNode) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), 5*rollCallGrace)
+	defer cancel()
+	return n.Barrier(ctx) == nil
+}
 
 func TestAnAnswerFromBeforeACutConfirmsNobodysLog(t *testing.T) {
 	simulateRunning(t, 1, 5, func(s *sim) {
@@ -24,20 +32,8 @@ func TestAnAnswerFromBeforeACutConfirmsNobodysLog(t *testing.T) {
 		s.commit(1)
 		s.start(3)
 		time.Sleep(5 * rollCallGrace)
-		require.Less(t, max(s.node(1).Standing(), s.node(3).Standing()), Alone)
-	})
-}
-
-func TestAMajorityConfirmsItsLogsBeforeTheGraceIsOver(t *testing.T) {
-	simulateRunning(t, 1, 5, func(s *sim) {
-		s.converge()
-		time.Sleep(time.Second)
-		s.crash(s.all()...)
-		s.start(1, 2, 3)
-		time.Sleep(rollCallGrace / 2)
-		for _, id := range s.up() {
-			require.Equal(t, Alone, s.node(id).Standing())
-		}
+		require.False(t, passesBarrier(s.node(1)))
+		require.False(t, passesBarrier(s.node(3)))
 	})
 }
 
@@ -69,7 +65,7 @@ func (s *sim) returnWithTheRemoved(joining int, removed ...member.ID) {
 func TestARemovedNodeConfirmsNoOldFolderWhoseFileNamesItsSuccessor(t *testing.T) {
 	simulateRunning(t, 1, 3, func(s *sim) {
 		s.returnWithTheRemoved(1, 3)
-		require.Less(t, s.node(1).Standing(), Alone)
+		require.False(t, passesBarrier(s.node(1)))
 	})
 }
 
@@ -77,6 +73,7 @@ func TestARemovedNodeConfirmsNoOldFolderWhoseFileNamesItsSuccessor(t *testing.T)
 func TestRemovedNodesConfirmNoOldFolderAfterTheClusterShrank(t *testing.T) {
 	simulateRunning(t, 1, 5, func(s *sim) {
 		s.returnWithTheRemoved(0, 4, 5)
-		known.Bug(t, func(t require.TestingT) { require.Less(t, s.node(1).Standing(), Alone) })
+		passes := passesBarrier(s.node(1))
+		known.Bug(t, func(t require.TestingT) { require.False(t, passes) })
 	})
 }

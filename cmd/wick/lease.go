@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func leaseCommand() *cobra.Command {
+	return remoteCommand(&cobra.Command{
+		Use:   "lease [DURATION]",
+		Short: "Show or set how long a node serves without a majority",
+		Long: `A node answers viewers and tokens only while it holds a read lease, which it renews as long as it
+reaches a majority. A withdrawal, deletion or revocation returns once every node has it, or has run out of lease.
+
+So a longer lease keeps saved segments playing for longer in an outage, and makes a takedown wait
+as long for a node that is cut off or has just died. The default is 30s. Shortening the lease waits as a takedown does.`,
+		Example: "  wick lease\n  wick lease 10m",
+		Args:    cobra.MaximumNArgs(1),
+	}, func(cmd *cobra.Command, args []string, client *api.Client) error {
+		if len(args) == 1 {
+			length, err := time.ParseDuration(args[0])
+			if err != nil {
+				return fmt.Errorf("%q is not a duration such as 30s or 10m", args[0])
+			}
+			if err := client.SetReadLease(cmd.Context(), length); err != nil {
+				return err
+			}
+		}
+		length, err := client.ReadLease(cmd.Context())
+		if err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.OutOrStdout(), "A read lease lasts %v.\n", length)
+		return nil
+	})
+}

@@ -1,0 +1,126 @@
+package readlease
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+const (
+	// renewEvery is the usual time between two renewals. A short lease is renewed five times in its length.
+	renewEvery = 2 * time.Second
+	// releaseTimeout is how long a node that stops tries to tell the leader.
+	releaseTimeout = 250 * time.Millisecond
+	// checkEvery is how soon a node notices a new leader, or that it has woken from a pause.
+	checkEvery = 100 * time.Millisecond
+)
+
+var errNoLeader = errors.New("no leader is known")
+
+// lease is the last renewal that passed.
+type lease struct {
+	askedAt time.Time
+	leader  member.ID
+	epoch   member.Epoch
+}
+
+// age goes by both clocks. The monotonic one stops while a machine is suspended, and the other can be set back.
+func (l *lease) age() time.Duration {
+	now := time.Now()
+	return max(now.Sub(l.askedAt), now.Round(0).Sub(l.askedAt))
+}
+
+// Left is how much longer the node may answer unless it renews its lease. It is zero without a lease.
+func (k *Keeper) Left() time.Duration {
+	held := k.lease.Load()
+	if held == nil {
+		return 0
+	}
+	return max(0, k.length().Current-held.age())
+}
+
+// Await reports whether the node holds a lease, by the given time at the latest.
+func (k *Keeper) Await(ctx context.Context, until time.Time) bool {
+	for k.Left() == 0 {
+		if !time.Now().Before(until) || !sleep.For(ctx, pollEvery) {
+			return false
+		}
+	}
+	return true
+}
+
+// Run renews the lease until ctx ends, and then gives it up.
+func (k *Keeper) Run(ctx context.Context) {
+	defer k.release()
+	for {
+		k.grants.noteMembers(k.Consensus.Members())
+		pause := checkEvery
+		if k.renewalIsDue() && k.renew(ctx) != nil {
+			pause = retryAfter
+		}
+		if !sleep.For(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (k *Keeper) renewalIsDue() bool {
+	held := k.lease.Load()
+	if held == nil {
+		return true
+	}
+	_, epoch := k.Consensus.Leader()
+	return epoch != held.epoch || held.age() >= min(renewEvery, k.length().Current/5)
+}
+
+func (k *Keeper) renew(ctx context.Context) error {
+	next := &lease{askedAt: time.Now()}
+	next.leader, next.epoch = k.Consensus.Leader()
+	if next.leader == member.None {
+		return errNoLeader
+	}
+	decided, err := k.askForLease(ctx, next.leader)
+	if err != nil {
+		return err
+	}
+	// This wait has no deadline. A node whose ledger is stuck asks no more, so takedowns stop waiting for it.
+	if !k.awaitApplied(ctx, decided) {
+		return ctx.Err()
+	}
+	k.lease.Store(next)
+	return nil
+}
+
+// askForLease returns the index that the node must apply before the lease counts.
+func (k *Keeper) askForLease(ctx context.Context, leader member.ID) (member.LogIndex, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	if k.upgrading() {
+		if err := k.Consensus.Barrier(ctx); err != nil {
+			return 0, err
+		}
+		// If the barrier has raised the version, the leader expects to know of every lease from now on.
+		if k.upgrading() {
+			return 0, nil
+		}
+	}
+	return k.reach(leader).grant(ctx, k.asHolder())
+}
+
+// release spares later takedowns the wait for a node that has stopped.
+func (k *Keeper) release() {
+	held := k.lease.Swap(nil)
+	if held == nil || k.upgrading() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), releaseTimeout)
+	defer cancel()
+	_ = k.reach(held.leader).takeBack(ctx, k.asHolder()) // otherwise the lease runs out
+}
+
+func (k *Keeper) asHolder() holder {
+	return holder{Node: k.Self, Process: k.process, History: k.Consensus.History()}
+}

@@ -1,0 +1,55 @@
+package readlease
+
+import (
+	"encoding/json"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+)
+
+// The limits of a lease's length.
+const (
+	DefaultLength = 30 * time.Second
+	MinLength     = 3 * time.Second
+	MaxLength     = 7 * 24 * time.Hour
+)
+
+// lengthSetting holds a Length as JSON.
+const lengthSetting = "read-lease/v1"
+
+// Length is how long read leases last. It is in the ledger, so that all nodes agree.
+//
+// A node that is cut off does not hear that the length was reduced, and keeps its longer lease. So a
+// reduction has two steps. The first keeps the old length in Outstanding, and takedowns wait for that.
+// The second clears it, once every node has the first step or has run out of lease.
+type Length struct {
+	Current     time.Duration `json:"current"`
+	Outstanding time.Duration `json:"outstanding,omitempty"`
+}
+
+// LengthIn reads the length from a ledger.
+func LengthIn(l *ledger.Ledger) Length {
+	length := Length{Current: DefaultLength}
+	value, isSet := l.Setting(lengthSetting)
+	if isSet {
+		_ = json.Unmarshal(value, &length) // only Setting writes it
+	}
+	return length
+}
+
+// Longest is the length of the longest lease that any node may hold.
+func (l Length) Longest() time.Duration { return max(l.Current, l.Outstanding) }
+
+// ChangedTo is the first step of a change of the length.
+func (l Length) ChangedTo(next time.Duration) Length {
+	if next >= l.Longest() {
+		return Length{Current: next}
+	}
+	return Length{Current: next, Outstanding: l.Longest()}
+}
+
+// Setting is the length as the ledger stores it.
+func (l Length) Setting() ledger.Setting {
+	value, _ := json.Marshal(l) // two integers can't fail
+	return ledger.Setting{Name: lengthSetting, Value: value}
+}

@@ -1,0 +1,360 @@
+package readlease
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// cluster is five nodes around one log, in simulated time.
+type cluster struct {
+	t     *testing.T
+	nodes map[member.ID]*node
+
+	mu      sync.Mutex
+	log     [][]byte
+	members []member.Member
+	leader  member.ID
+	epoch   member.Epoch
+}
+
+type node struct {
+	*Keeper
+	*cluster
+	stop func()
+
+	// The cluster's mutex guards these.
+	cutOff bool
+	stuck  bool          // its ledger applies nothing
+	delay  time.Duration // of the answers to its calls
+	// A node that is cut off goes on believing in the last leader that it knew.
+	knownLeader member.ID
+	knownEpoch  member.Epoch
+}
+
+var (
+	withdrawal = ledger.Command{Edits: []ledger.Edit{{ID: "film", Withdrawn: new(true)}}}
+	revocation = ledger.Command{Settings: []ledger.Setting{{Name: "token/v1", Value: []byte("next")}}}
+	routine    = ledger.Command{Settings: []ledger.Setting{{Name: "habits", Value: []byte("new")}}}
+)
+
+const tolerance = time.Second
+
+func simulate(t *testing.T, version member.Version, test func(t *testing.T, c *cluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{t: t, nodes: map[member.ID]*node{}, leader: 1, epoch: 1}
+		for id := member.ID(1); id <= 5; id++ {
+			n := &node{cluster: c}
+			n.Keeper = newKeeper(Config{Self: id, Consensus: n, Ledger: ledger.OpenMemory(), Credentials: []string{"token/"}}, n.link)
+			c.nodes[id] = n
+			c.members = append(c.members, member.Member{ID: id})
+		}
+		c.commit(ledger.Command{Version: version})
+		c.commit(ledger.Command{Titles: []media.Title{{ID: "film", Plan: media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})}}})
+		for _, n := range c.nodes {
+			n.start()
+			defer n.stop()
+		}
+		time.Sleep(time.Minute)
+		test(t, c)
+	})
+}
+
+func (n *node) start() {
+	ctx, cancel := context.WithCancel(n.t.Context())
+	var running sync.WaitGroup
+	running.Go(func() { n.Run(ctx) })
+	n.stop = func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// change edits the cluster, and then brings the log and the leader to every node that can get them.
+func (c *cluster) change(edit func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	edit()
+	for _, n := range c.nodes {
+		if n.cutOff {
+			continue
+		}
+		n.knownLeader, n.knownEpoch = c.leader, c.epoch
+		for !n.stuck && int(n.Ledger.Applied()) < len(c.log) {
+			_, err := n.Ledger.Apply(n.Ledger.Applied()+1, 1, c.log[n.Ledger.Applied()])
+			assert.NoError(c.t, err)
+		}
+	}
+}
+
+func (c *cluster) commit(cmd ledger.Command) (index member.LogIndex) {
+	c.change(func() {
+		c.log = append(c.log, cmd.Encode())
+		index = member.LogIndex(len(c.log))
+	})
+	return index
+}
+
+func (c *cluster) cut(id member.ID) { c.change(func() { c.nodes[id].cutOff = true }) }
+
+func (c *cluster) elect(id member.ID) { c.change(func() { c.leader, c.epoch = id, c.epoch+1 }) }
+
+// takeDown commits a decision through n2, and gives the time that it took to return.
+func (c *cluster) takeDown(cmd ledger.Command) time.Duration {
+	began := time.Now()
+	index := c.commit(cmd)
+	_, err := c.nodes[2].AwaitTakedown(c.t.Context())
+	require.NoError(c.t, err)
+	c.requireHolds(index)
+	return time.Since(began)
+}
+
+func (c *cluster) requireHolds(index member.LogIndex) {
+	for id, n := range c.nodes {
+		if n.serves() {
+			require.GreaterOrEqual(c.t, n.Ledger.Applied(), index, "%s answers without a takedown that has returned", id)
+		}
+	}
+}
+
+func (n *node) serves() bool { return n.Await(context.Background(), time.Now()) }
+
+func (n *node) Barrier(ctx context.Context) error {
+	for {
+		n.mu.Lock()
+		passes := !n.cutOff && !n.nodes[n.leader].cutOff && int(n.Ledger.Applied()) == len(n.log)
+		n.mu.Unlock()
+		if passes {
+			return nil
+		}
+		if !sleep.For(ctx, checkEvery) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (n *node) Leader() (member.ID, member.Epoch) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.knownLeader, n.knownEpoch
+}
+
+func (n *node) Members() []member.Member {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.members
+}
+
+func (*node) History() member.History { return 1 }
+
+// link is the way from one node to another.
+type link struct{ from, to *node }
+
+func (n *node) link(to member.ID) remote { return link{n, n.nodes[to]} }
+
+func over[Reply any](l link, call func() (Reply, error)) (none Reply, _ error) {
+	l.from.mu.Lock()
+	broken, delay := l.from.cutOff || l.to.cutOff, l.from.delay
+	l.from.mu.Unlock()
+	if broken {
+		return none, errors.New("no route")
+	}
+	reply, err := call()
+	time.Sleep(delay) // as in a process that is paused, no deadline ends this
+	return reply, err
+}
+
+func (l link) grant(ctx context.Context, to holder) (member.LogIndex, error) {
+	return over(l, func() (member.LogIndex, error) { return l.to.grant(ctx, to) })
+}
+
+func (l link) takeBack(ctx context.Context, from holder) error {
+	_, err := over(l, func() (any, error) { return nil, l.to.takeBack(ctx, from) })
+	return err
+}
+
+func (l link) listLeases(ctx context.Context) (leaseList, error) {
+	return over(l, func() (leaseList, error) { return l.to.listLeases(ctx) })
+}
+
+func (l link) progress(ctx context.Context, awaited member.LogIndex) (progress, error) {
+	return over(l, func() (progress, error) { return l.to.progress(ctx, awaited) })
+}
+
+func TestATakedownReturnsAtOnceIfEveryNodeIsWell(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		require.Zero(t, c.takeDown(withdrawal))
+	})
+}
+
+func TestANodeThatIsCutOffServesNothingThatWasTakenDown(t *testing.T) {
+	for _, decision := range []ledger.Command{withdrawal, revocation} {
+		simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+			c.cut(5)
+			time.Sleep(10 * time.Second)
+			require.True(t, c.nodes[5].serves())
+			require.LessOrEqual(t, c.takeDown(decision), DefaultLength-10*time.Second+tolerance)
+			require.False(t, c.nodes[5].serves())
+			require.Zero(t, c.takeDown(decision), "its lease has run out already")
+
+			c.change(func() { c.nodes[5].cutOff = false })
+			require.True(t, c.nodes[5].Await(t.Context(), time.Now().Add(tolerance)))
+		})
+	}
+}
+
+func TestANodeThatLagsOnlyOnRecordsKeepsItsLease(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.change(func() { c.nodes[5].stuck = true })
+		c.commit(routine)
+		time.Sleep(time.Hour)
+		require.True(t, c.nodes[5].serves())
+	})
+}
+
+func TestOneTitlesDecisionHoldsUpNoOtherWhileTheLeaseLasts(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.change(func() { c.nodes[5].stuck = true })
+		c.commit(withdrawal)
+		time.Sleep(DefaultLength - renewEvery - tolerance)
+		require.True(t, c.nodes[5].serves())
+		time.Sleep(DefaultLength)
+		require.False(t, c.nodes[5].serves())
+		require.Zero(t, c.takeDown(revocation), "a node that is stuck has stopped asking")
+	})
+}
+
+func TestALeaseCountsFromTheAskingAndNotFromTheAnswer(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.change(func() { c.nodes[5].delay = time.Minute })
+		time.Sleep(renewEvery + checkEvery)
+		c.cut(5)
+		index := c.commit(withdrawal)
+		c.takeDown(routine)
+		for range 120 {
+			time.Sleep(time.Second)
+			c.requireHolds(index)
+		}
+	})
+}
+
+func TestANewLeaderWaitsForTheLeasesOfTheOldOne(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.cut(1)
+		c.cut(5)
+		c.elect(3)
+		require.InDelta(t, DefaultLength, c.takeDown(withdrawal), float64(tolerance))
+	})
+}
+
+func TestANodeThatWasRemovedIsWaitedForToo(t *testing.T) {
+	for _, leader := range []member.ID{1, 3} {
+		simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+			c.cut(5)
+			c.change(func() { c.members = slices.Clone(c.members[:4]) })
+			time.Sleep(time.Second)
+			c.elect(leader)
+			require.Positive(t, c.takeDown(withdrawal))
+		})
+	}
+}
+
+func TestNoTakedownWaitsForANodeThatStoppedInGoodOrder(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.nodes[5].stop()
+		c.cut(5)
+		require.Zero(t, c.takeDown(withdrawal))
+	})
+}
+
+func TestAnEarlierProcessCannotGiveUpTheLeaseOfALaterOne(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.cut(5)
+		require.NoError(t, c.nodes[1].takeBack(t.Context(), holder{Node: 5, Process: c.nodes[5].process + 1}))
+		require.Positive(t, c.takeDown(withdrawal))
+	})
+}
+
+func TestATakedownWaitsForALongLeaseThatWasSinceShortened(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		long := Length{Current: DefaultLength}.ChangedTo(10 * time.Minute)
+		c.commit(ledger.Command{Settings: []ledger.Setting{long.Setting()}})
+		c.cut(5)
+		c.commit(ledger.Command{Settings: []ledger.Setting{long.ChangedTo(time.Minute).ChangedTo(MinLength).Setting()}})
+		time.Sleep(5 * time.Minute)
+		require.True(t, c.nodes[5].serves())
+		require.Greater(t, c.takeDown(withdrawal), 4*time.Minute)
+	})
+}
+
+func TestDuringAnUpgradeATakedownOutwaitsNewNodesAndNamesOldOnes(t *testing.T) {
+	simulate(t, member.Newest-1, func(t *testing.T, c *cluster) {
+		for _, id := range []member.ID{1, 2, 3, 4} {
+			c.commit(c.nodes[id].Ledger.NoteBoot(id, 1))
+		}
+		c.nodes[5].stop() // it stands for a node that holds no leases
+		c.cut(4)
+		c.cut(5)
+		require.True(t, c.nodes[4].serves())
+		index := c.commit(withdrawal)
+		unconfirmed, err := c.nodes[2].AwaitTakedown(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, []member.ID{5}, unconfirmed)
+		c.requireHolds(index)
+	})
+}
+
+func TestALeaseFromBeforeTheVersionRoseIsWaitedFor(t *testing.T) {
+	simulate(t, member.Newest-1, func(t *testing.T, c *cluster) {
+		c.cut(5)
+		c.commit(ledger.Command{Version: member.Newest})
+		require.Positive(t, c.takeDown(withdrawal))
+	})
+}
+
+func TestATakedownThatHasReturnedHoldsThroughRandomFaults(t *testing.T) {
+	for seed := range uint64(20) {
+		simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+			draw := rand.New(rand.NewPCG(seed, 0))
+			var returned member.LogIndex
+			for range 60 {
+				// n2 takes the requests, so it stays well, and leads whenever the leader is hurt.
+				victim := []member.ID{1, 3, 4, 5}[draw.IntN(4)]
+				n := c.nodes[victim]
+				c.change(func() {
+					n.cutOff, n.stuck = draw.IntN(3) == 0, draw.IntN(3) == 0
+					n.delay = time.Duration(draw.IntN(2)*draw.IntN(40)) * time.Second
+					if n.cutOff || n.stuck {
+						if c.leader == victim {
+							c.leader, c.epoch = 2, c.epoch+1
+						}
+					} else if draw.IntN(3) == 0 {
+						c.leader, c.epoch = victim, c.epoch+1
+					}
+				})
+				if draw.IntN(3) == 0 {
+					decision := ledger.Command{Settings: []ledger.Setting{{Name: "token/v1", Value: []byte{byte(len(c.log))}}}}
+					require.LessOrEqual(t, c.takeDown(decision), DefaultLength+tolerance, "seed %d", seed)
+					returned = member.LogIndex(len(c.log))
+				}
+				for range draw.IntN(20) {
+					time.Sleep(time.Second)
+					c.requireHolds(returned)
+				}
+			}
+		})
+	}
+}

@@ -1,0 +1,81 @@
+package admin
+
+import (
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func TestANodeWithoutALeaseGivesATokenNothing(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.change(func() { f.inDoubt = true })
+	for _, route := range []string{"GET /status", "GET /cluster", "GET /node", "GET /titles?stale=1", "GET /search", "GET /tokens", "GET /titles/film/preview"} {
+		require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), route, http.NoBody).Code, route)
+	}
+}
+
+func TestANodeInDoubtGivesNoStatusToARevokedToken(t *testing.T) {
+	f := newFollower(t)
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{tokenSalts{Current: "next"}.setting()}})
+	require.NoError(t, err)
+	f.change(func() { f.inDoubt, f.cutOff = true, true })
+	require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "GET /status", http.NoBody).Code)
+}
+
+func TestATakedownNamesTheMembersOfTheLastReleaseThatLackIt(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	var named [][]string
+	f.client.OnUnconfirmed = func(nodes []string) { named = append(named, nodes) }
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
+	require.Empty(t, named)
+
+	f.change(func() { f.lacking = []member.ID{3} })
+	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	require.NoError(t, err)
+	_, err = f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
+	require.NoError(t, err)
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
+	require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
+	require.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
+	require.NoError(t, f.client.Call(t.Context(), http.MethodPost, "/api/v1/keys/rotate", nil, nil))
+	require.NotEmpty(t, rotate(t, f.client, 0))
+	require.Equal(t, [][]string{{"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}}, named)
+}
+
+func TestAnImportWaitsForEveryNodeOnlyIfItMayTakeATitleDown(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration,available_until\nfilm,10,2200-01-01\n")
+	f.mustImport(t, "id,duration,name\nfilm,10,A Film\n")
+	require.Zero(t, f.takedowns.Load())
+
+	const expired = "id,duration,available_until\nfilm,10,2001-01-01\n"
+	f.mustImport(t, expired)
+	f.mustImport(t, expired) // the first may have been cut short while it waited
+	require.EqualValues(t, 2, f.takedowns.Load())
+}
+
+func TestOnlyAShorterLeaseWaitsForEveryNode(t *testing.T) {
+	f := newFollower(t)
+	require.NoError(t, f.client.SetReadLease(t.Context(), time.Hour))
+	require.Zero(t, f.takedowns.Load())
+
+	require.NoError(t, f.client.SetReadLease(t.Context(), time.Minute))
+	require.EqualValues(t, 1, f.takedowns.Load())
+	require.Equal(t, readlease.Length{Current: time.Minute}, readlease.LengthIn(f.leader))
+
+	for _, bad := range []time.Duration{-time.Second, 0, readlease.MinLength - 1, readlease.MaxLength + time.Second} {
+		require.True(t, api.HasStatus(f.client.SetReadLease(t.Context(), bad), http.StatusBadRequest), bad)
+	}
+	length, err := f.client.ReadLease(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, time.Minute, length)
+}

@@ -1,0 +1,45 @@
+# A node answers only under a read lease
+
+## The problem
+Release 0.4 let a node that kept running serve saved segments for as long as it had no majority. A node that is cut off
+can't tell that from a dead majority, so it served withdrawn titles and honoured revoked tokens until it rejoined. Two
+tests that were expected to fail showed this, and a takedown's answer could only name the nodes that had not confirmed.
+
+The attempts to narrow the leak had grown to five mechanisms: a detector of pauses, a survey of other nodes, the last
+decision in every heartbeat, four "standings" of a log after a start, and a reading of the uncommitted end of the log. One
+of them also made a node that had heard of any decision refuse every title until it had applied it. At a round trip of
+80 ms, a one-way break then held up all warm starts for over a second.
+
+## The options
+| option | a takedown holds everywhere | an outage plays on | cost |
+|---|---|---|---|
+| 0.4: serve until told otherwise | no | for ever | five mechanisms |
+| a barrier for every request | at once | no | a round trip and a majority for each warm start |
+| a lease, renewed by a plain barrier | after the wait | for the lease | Every takedown waits 30 s while any member is down. Lag on records ends the lease. |
+| a lease that the leader grants and remembers | after the wait | for the lease | one call from each node every 2 s |
+
+We built the last. The third is what a cluster uses during an upgrade, since a leader of 0.4 grants nothing.
+
+## Why it is safe
+The leader writes the grant into its table, then passes a barrier, and then answers with its last decision. A takedown
+reads the table after a barrier of its own. So either the takedown sees the grant and waits for it, or the grant names the
+takedown's index, and the lease does not count until the node has applied that. A new leader has no table. But every lease
+of an earlier leader was asked for before the election, so it assumes that all nodes have just asked.
+
+A lease counts from the asking. An answer that lay in a socket through a pause is therefore worth nothing.
+
+## What we got wrong at first
+- **A refused connection looked like proof that a node is dead,** which would have spared takedowns the wait after a crash.
+  A firewall that rejects gives the same error. Only a node that stops in good order gives its lease back.
+- **Waiting only for members.** A node that is cut off and then removed by force still holds its lease. Each node therefore
+  remembers its former members. A leader whose process started after the removal does not, so a takedown in the 30 s after
+  a forced removal, a restart and an election together can return early.
+- **Changing the length in one step.** A node that is cut off keeps the longer lease. A reduction leaves the old length in
+  the ledger until it has been waited out like a takedown.
+- **Asking again while the ledger is stuck.** A node with a full disk would have renewed its entry in the table for ever,
+  and every takedown would have waited 30 s. It now asks again only once it has applied the last answer.
+
+## What it costs
+- An outage of over 30 s stops saved segments too, unless the operator has set a longer lease.
+- After a power cut from which one node does not return, the rest serve about 2 s later than in 0.4. They now wait for the
+  roll call's grace and the election. They are not ready before then in either release.
