@@ -23,7 +23,7 @@ func initCommand() *cobra.Command {
 		Short: "Describe a new cluster that spans machines",
 		Long: `Write the cluster file of a new cluster. Each MACHINE is a name or IP address at which the
 others reach it, and is one failure domain. Copy the file to every machine, and run
-"wick up --cluster FILE --host MACHINE" there.
+"wick up --cluster FILE --host MACHINE" there. Then run "wick found --cluster FILE" once.
 
 The file holds the cluster's secret: whoever has it controls the cluster.`,
 		Example: "  wick init alpha beta gamma --nodes-per-host 4",
@@ -47,8 +47,8 @@ The file holds the cluster's secret: whoever has it controls the cluster.`,
 		if err := file.Save(path); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s: %s on %s. Copy it to each, keep it private, and run there:\n\n  wick up --cluster %s --host MACHINE\n",
-			path, count(len(file.Members), "node"), count(len(machines), "machine"), path)
+		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s: %s on %s. Copy it to each, keep it private, and run there:\n\n  wick up --cluster %s --host MACHINE\n\nThen run, once and on any of them:\n\n  wick found --cluster %s\n",
+			path, count(len(file.Members), "node"), count(len(machines), "machine"), path, path)
 		return nil
 	}
 	return cmd

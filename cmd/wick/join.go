@@ -34,7 +34,7 @@ func joinCommand() *cobra.Command {
 and run them in the foreground as "wick up" does. From then on, "wick up --cluster FILE --host NAME"
 starts them, and so does this command again.
 
-A machine that takes over a dead one's name and addresses needs no joining: run "wick up --rejoin"
+A machine that takes over a dead one's name and addresses needs no joining: run "wick up"
 on it. One that was removed joins again, under new ids, once its nodes' folders are deleted.`,
 		Example: `  wick join --cluster wick.cluster --host delta --data /var/lib/wick
   wick join --cluster wick.cluster --host delta --replace n3`,
@@ -78,7 +78,7 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 				return err
 			}
 		}
-		cfg.Rejoin = true
+		cfg.Joined = true
 		surviveClosedPipes()
 		return local.Up(cmd.Context(), cfg)
 	}

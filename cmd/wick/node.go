@@ -20,7 +20,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/standin"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node"
-	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/node/logqueue"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
@@ -130,8 +129,8 @@ func nodeCommand() *cobra.Command {
 		Use:   "node",
 		Short: "Run one node",
 		Long: `Run one member of a cluster. The same command works on the node's own folder, on an older copy
-of it, and on an empty one: the node catches up before it votes. A new cluster forms once every
-node in the cluster file runs on an empty folder.`,
+of it, and on an empty one: the node catches up before it votes. The nodes of a new cluster
+wait for "wick found".`,
 		Example: "  wick node --cluster wick.cluster --id n7 --data /var/lib/wick/n7",
 		Args:    cobra.NoArgs,
 	}
@@ -189,10 +188,6 @@ node in the cluster file runs on an empty folder.`,
 		cfg.Access.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public)
 		cfg.Access.Local = !shared.viewers.signed && port.onLoopback()
 		shared.disk.apply(&cfg)
-		cfg.FirstStart = os.Getenv(local.FirstStartVariable) != ""
-		if err := os.Unsetenv(local.FirstStartVariable); err != nil { // or a restart in place would inherit it
-			return err
-		}
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
 		surviveClosedPipes()

@@ -14,15 +14,17 @@ import (
 )
 
 const (
-	recoverTimeout = 10 * time.Minute
-	awaitsRestore  = `serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup`
+	// restartPatience is how long a silent node is asked again, since one that accepts a loss restarts.
+	restartPatience = 3 * time.Second
+	recoverTimeout  = 10 * time.Minute
+	awaitsRestore   = `serves no media until "wick ledger restore", or "wick recover --no-backup" if there is no backup`
 )
 
 func recoverCommand() *cobra.Command {
 	var (
 		path             string
 		accept, noBackup bool
-		gone             []string
+		choice           survey.Choice
 	)
 	cmd := &cobra.Command{
 		Use:   "recover",
@@ -32,17 +34,19 @@ because the survivors may lack segments that were saved.
 
 Start every node, the lost ones on empty folders, and run this to see what is left. With
 --accept-loss, the cluster goes on from the best surviving ledger, or from nothing if none survives.
-It asks every member that the file or any node has heard of, and is safe to repeat at any moment.
+It asks every node that the file or any node has heard of, and is safe to repeat at any moment.
+
+The members are the cluster file's, with the joins and removals that the best ledger knows of. If
+that is wrong, name them in --members. A majority of them must run, if only on empty folders.
 
 It then serves no media until "wick ledger restore", since that ledger may lack withdrawals, deletions
-and revocations. If there is no backup, say so with --no-backup, now or later.
-
-This also founds a new cluster while some of its machines are missing: name their nodes in --without.`,
+and revocations. If there is no backup, say so with --no-backup, now or later.`,
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().StringVar(&path, "cluster", "", "cluster `FILE`")
 	cmd.Flags().BoolVar(&accept, "accept-loss", false, "give up whatever only the lost folders held")
-	cmd.Flags().StringSliceVar(&gone, "without", nil, "go on without these nodes, by `ID`; they may only return with empty folders")
+	cmd.Flags().StringSliceVar(&choice.Members, "members", nil, "the members from now on, by `ID`; those that do not answer are given up")
+	cmd.Flags().StringSliceVar(&choice.Without, "without", nil, "go on without these nodes, by `ID`; they may only return with empty folders")
 	cmd.Flags().BoolVar(&noBackup, "no-backup", false, "serve media again without a restore")
 	requireFlags(cmd, "cluster")
 
@@ -53,9 +57,12 @@ This also founds a new cluster while some of its machines are missing: name thei
 		}
 		ctx, cancel := context.WithTimeout(cmd.Context(), recoverTimeout)
 		defer cancel()
-		found := survey.Take(ctx, file, gone)
-		out, nodes := cmd.OutOrStdout(), found.Nodes
-		printRemnants(out, nodes)
+		found, err := survey.Take(ctx, file, choice, restartPatience)
+		if err != nil {
+			return err
+		}
+		out, nodes := cmd.OutOrStdout(), found.Present()
+		printRemnants(out, found.Nodes)
 		if i := slices.IndexFunc(nodes, func(n *survey.Node) bool { return n.Remains.Ready && n.Remains.AwaitsRestore }); i >= 0 {
 			if noBackup {
 				return reopen(ctx, out, nodes[i], nodes)
@@ -68,12 +75,12 @@ This also founds a new cluster while some of its machines are missing: name thei
 			return err
 		}
 		if !accept {
-			return fmt.Errorf("nothing was changed: add --accept-loss to go on from the ledger of %s", best.ID)
+			return fmt.Errorf("nothing was changed: add --accept-loss to go on from the ledger of %s, with the members %s", best.ID, names(survey.IDs(found.Members), false))
 		}
 		if err := goOn(ctx, found, best); err != nil {
 			return err
 		}
-		if founding := !slices.ContainsFunc(nodes, func(n *survey.Node) bool { return !n.Remains.New }); founding || noBackup {
+		if noBackup {
 			return reopen(ctx, out, best, nodes)
 		}
 		if remains, err := best.Client.Remains(ctx); err == nil && !remains.AwaitsRestore {
@@ -93,12 +100,7 @@ func goOn(ctx context.Context, found *survey.Survey, best *survey.Node) error {
 			return err
 		}
 	}
-	for _, n := range found.Nodes {
-		if err := poll(ctx, func() error { return n.Client.Ready(ctx) }); err != nil {
-			return fmt.Errorf("%s has not caught up: %w", n.ID, err)
-		}
-	}
-	return nil
+	return awaitReady(ctx, found.Present())
 }
 
 // reopen returns once every node that is ready serves media.

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -57,7 +56,6 @@ func upCommand() *cobra.Command {
 		nodes, hosts, port int
 		burn, bytesScale   float64
 		catalogPath        string
-		rejoin             bool
 	)
 	cmd := &cobra.Command{
 		Use:   "up",
@@ -66,7 +64,8 @@ func upCommand() *cobra.Command {
 SIGINT or SIGTERM stops them all. A node that dies is not restarted. Run again on the same
 --data, it brings the same cluster back.
 
-With --cluster and --host, start this machine's nodes of a cluster that "wick init" described.`,
+With --cluster and --host, start this machine's nodes of a cluster that "wick init" described.
+Such a cluster begins only with "wick found".`,
 		Example: `  wick up
   wick up --nodes 200 --slots 10 --burn 0.002 --bytes-scale 0.005 --catalog titles.csv
   wick up --cluster wick.cluster --host alpha --data /var/lib/wick`,
@@ -78,7 +77,8 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 	flags.IntVar(&port, "port", local.DefaultPort, "first port; each node takes two")
 	flags.StringVar(&catalogPath, "catalog", "", "import this CSV `FILE`, or folder of videos, before reporting ready (default a demo catalogue, for a new cluster)")
 	addProfileFlags(flags, &burn, &bytesScale)
-	flags.BoolVar(&rejoin, "rejoin", false, "never found the cluster anew: this machine has lost its data")
+	flags.Bool("rejoin", false, "")
+	_ = flags.MarkDeprecated("rejoin", "an empty node always waits to rejoin") // fails only for an unknown flag
 	run.add(flags)
 	cmd.MarkFlagsRequiredTogether("cluster", "host")
 	cmd.MarkFlagsMutuallyExclusive("catalog", "no-start")
@@ -87,9 +87,6 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 		cfg, err := run.config(cmd)
 		if err != nil {
 			return err
-		}
-		if cfg.Rejoin = rejoin; rejoin && cfg.Host == "" {
-			return errors.New("--rejoin needs --cluster and --host")
 		}
 		cfg.Shape = local.Shape{
 			Nodes: ifGiven(flags, "nodes", nodes), Hosts: ifGiven(flags, "hosts", hosts), Port: ifGiven(flags, "port", port),
@@ -112,7 +109,8 @@ func useCatalog(cmd *cobra.Command, path string, cfg *local.Config) error {
 	if err != nil {
 		// A library that has gone missing must not keep a cluster from serving what it has saved.
 		info, missing := os.Stat(path)
-		if _, isNew := os.Stat(filepath.Join(cfg.Dir, node.FoundedName)); isNew != nil || path == "-" || missing == nil && !info.IsDir() {
+		isFile := missing == nil && !info.IsDir()
+		if !local.HasLogs(cfg.Dir) || path == "-" || isFile {
 			return err
 		}
 		fmt.Fprintf(cfg.Notes, "Nothing is imported: %v\n", err)

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
 
 // markPrefix begins the name of an empty file that says which cluster a folder belongs to. A name,
@@ -59,20 +58,6 @@ func touch(path string) error {
 		return err
 	}
 	return file.Close()
-}
-
-// FoundedName is a file beside a node's folder which says that its cluster has been founded.
-const FoundedName = "founded"
-
-// mayFound reports whether the node shows no trace of an earlier cluster, beyond what consensus can see.
-func (n *node) mayFound() bool {
-	if _, err := os.Lstat(filepath.Join(n.Dir, "..", FoundedName)); err == nil {
-		return false
-	}
-	for range n.store.All() {
-		return false
-	}
-	return !provenance.Open(n.store, nil, nil).Remembers()
 }
 
 // openLedger sets a damaged ledger aside and starts an empty one, which consensus then fills from

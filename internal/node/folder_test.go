@@ -32,21 +32,21 @@ func TestAFolderWhoseMarkWasDeletedTakesANewClusterFile(t *testing.T) {
 }
 
 func TestANodeThatRemembersAWithdrawalFoundsNoCluster(t *testing.T) {
-	mayFound := func(note func(*disk.Store, *provenance.Book) error) bool {
+	isNew := func(note func(*disk.Store, *provenance.Book) error) bool {
 		n := new(node)
 		n.Dir = filepath.Join(t.TempDir(), "n1")
 		var err error
 		n.store, err = disk.Open(disk.Config{Dir: filepath.Join(n.Dir, segmentsDir)})
 		require.NoError(t, err)
 		require.NoError(t, note(n.store, provenance.Open(n.store, nil, nil)))
-		return n.mayFound()
+		return n.diskIsNew()
 	}
 	noting := func(r ledger.Restrictions) func(*disk.Store, *provenance.Book) error {
 		return func(_ *disk.Store, b *provenance.Book) error { return b.NoteRestrictions(&r) }
 	}
-	require.True(t, mayFound(noting(ledger.Restrictions{})))
-	require.False(t, mayFound(noting(ledger.Restrictions{Titles: map[media.TitleID]media.Availability{"a": {Withdrawn: true}}})))
-	require.False(t, mayFound(noting(ledger.Restrictions{Credentials: []ledger.Setting{ledger.Switch("token", true)}})))
-	require.False(t, mayFound(func(_ *disk.Store, b *provenance.Book) error { return b.NoteDeleted([]media.TitleID{"a"}) }))
-	require.False(t, mayFound(func(s *disk.Store, _ *provenance.Book) error { return s.WriteNote("plans.1", []byte("a 1234")) }))
+	require.True(t, isNew(noting(ledger.Restrictions{})))
+	require.False(t, isNew(noting(ledger.Restrictions{Titles: map[media.TitleID]media.Availability{"a": {Withdrawn: true}}})))
+	require.False(t, isNew(noting(ledger.Restrictions{Credentials: []ledger.Setting{ledger.Switch("token", true)}})))
+	require.False(t, isNew(func(_ *disk.Store, b *provenance.Book) error { return b.NoteDeleted([]media.TitleID{"a"}) }))
+	require.False(t, isNew(func(s *disk.Store, _ *provenance.Book) error { return s.WriteNote("plans.1", []byte("a 1234")) }))
 }

@@ -39,7 +39,6 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/disk"
-	"github.com/wick-cluster/wick/internal/storage/provenance"
 	"github.com/wick-cluster/wick/internal/storage/repair"
 )
 
@@ -58,7 +57,6 @@ type Config struct {
 	Dir     string
 
 	ClusterPath string // where Cluster was read
-	FirstStart  bool   // its secret was only just drawn
 
 	Listener   net.Listener // for viewers and operators; Run closes it
 	TLS        *tls.Config  // if set, Listener speaks HTTPS too
@@ -117,7 +115,6 @@ type node struct {
 	present   *present.Watch
 	readLease *readlease.Keeper
 	note      atomic.Pointer[ledger.Restrictions] // the disk's, until the ledger has seen it
-	removals  atomic.Pointer[provenance.Removals]
 
 	standstill standstill
 
@@ -126,7 +123,7 @@ type node struct {
 	halted  chan error
 	closers []func() error
 
-	rescueWith atomic.Pointer[[]member.Member] // set once the node has accepted a loss
+	newHistory atomic.Pointer[newHistory] // set once an operator has asked this node to begin one
 }
 
 // Run runs a node until ctx ends or the node fails. It listens from the start, and holds
@@ -154,8 +151,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		if !errors.Is(why, errTwin) { // which must take no more copies in the node's name
 			n.leave(server, why)
 		}
-		if errors.Is(why, errRescue) {
-			return n.rescue()
+		if errors.Is(why, errNewHistory) {
+			return n.beginHistory()
 		}
 		return why
 	case err := <-served:
@@ -208,9 +205,8 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 
-	n.removals.Store(provenance.Open(n.store, nil, nil).Removals())
 	n.consensus, err = raft.Start(raft.Config{
-		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members, MayFound: n.mayFound(), FirstStart: n.FirstStart,
+		Self: n.Self, Dir: n.Dir, Seeds: n.Cluster.Members,
 		Net: n.net, Machine: n.ledger, Log: n.Log, Metrics: n.metrics,
 		Removed: func(id member.ID) bool { return roster.Leaving(n.ledger, id) },
 	})
@@ -267,7 +263,7 @@ func (n *node) startWork() {
 	})
 	n.demand.Remake = n.worker.Remake
 	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
-	n.spawn(n.warmEncoders, n.keepBootNoted, n.keepRemovalsNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
+	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
 }
 
 // spawn runs each task on a goroutine until the node closes.

@@ -31,7 +31,7 @@ var (
 	errNoLeader   = errors.New("no coordinator is in reach")
 	errLagging    = errors.New("its ledger lags behind the coordinator's")
 	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, and start the node on an empty one")
-	errUnfounded  = errors.New(`it knows no cluster yet: a new one forms once every node in the cluster file runs on an empty folder, and otherwise see "wick recover"`)
+	errUnfounded  = errors.New(`it knows no cluster yet: it waits for the other members to call, or for "wick found" if the cluster is new, or for "wick recover" if most folders are lost`)
 )
 
 // unavailable says why the node takes no encodes, or "" if it does.

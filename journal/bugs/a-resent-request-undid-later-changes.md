@@ -8,7 +8,7 @@
 
 **Fix.** A node waits 400 ms for a hang-up before it begins a change whose request may be old. A request can't have been sent before its connection was accepted, or before the last answer on it. So it may be old if that was over 2 s ago, if it names a proxy, whose connection says nothing of the client's, or if the node was cut off in the last two minutes. An import waits after its body, and a change of the members waits too.
 
-**Test.** `TestAResentRequestIsNotBegunBeforeItsHangUpArrives`, `TestChangesThatFollowEachOtherWaitForNoHangUp`, `TestAChangeOnAConnectionThatWasSilentWaitsForAHangUp`, `TestANodeExpectsOldRequestsForAWhileAfterACut`.
+**Test.** `TestAResentRequestIsNotBegunBeforeItsHangUpArrives`, `TestChangesThatFollowEachOtherWaitForNoHangUp`, `TestAChangeOnAConnectionThatWasSilentWaitsForAHangUp`.
 
 **Cost.** A change takes 400 ms longer on a connection that was idle, or on a node that was cut off. Through a proxy every change does, so one connection makes under three a second.
 

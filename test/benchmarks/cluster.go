@@ -127,6 +127,9 @@ func runCluster(ctx context.Context, o setup, dir string, titles []api.Title, us
 		Binary: o.wick, Dir: filepath.Join(dir, "data"), Log: filepath.Join(dir, "up.log"),
 		Flags: slices.Concat([]string{"--prewarm", o.prewarm, fmt.Sprint("--slots=", o.slots)}, o.shape(), o.upFlags),
 	}}
+	if o.Shard == 0 {
+		c.Found = o.clusterFile
+	}
 	if len(titles) > 0 {
 		path := filepath.Join(dir, "titles.csv")
 		rows, err := o.csvOf(titles)

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -32,6 +33,9 @@ type Cluster struct {
 	Log    string   // the file for its output
 	Faults FaultLog
 
+	// Found is the file of a cluster on several machines. If it is set, Start runs "wick found" until the nodes are ready.
+	Found string
+
 	// Start fills in these.
 	Token string
 	Nodes []*Node
@@ -53,6 +57,11 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	if c.up, err = Start(cmd, c.Log); err != nil {
 		return err
 	}
+	if c.Found != "" {
+		founding, stop := context.WithCancel(ctx)
+		defer stop()
+		go c.found(founding)
+	}
 	manifest, err := local.ReadManifest(c.Manifest())
 	for ; err != nil; manifest, err = local.ReadManifest(c.Manifest()) {
 		if c.up.Ended() {
@@ -70,6 +79,15 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 		c.Nodes = append(c.Nodes, n)
 	}
 	return nil
+}
+
+// found tries until it succeeds or ctx ends. It fails while machines are missing, and for good if the cluster exists.
+func (c *Cluster) found(ctx context.Context) {
+	for exec.CommandContext(ctx, c.Binary, "found", "--cluster", c.Found).Run() != nil {
+		if !sleep.For(ctx, time.Second) {
+			return
+		}
+	}
 }
 
 // Stop ends "wick up" as an operator would, and kills the nodes that were started apart from it.

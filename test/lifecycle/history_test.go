@@ -45,17 +45,31 @@ func startNode(t *testing.T, path, id, data string) {
 	})
 }
 
-func TestNodesOnEmptyFoldersFormTheCluster(t *testing.T) {
+func TestNodesOnEmptyFoldersWaitUntilTheClusterIsFounded(t *testing.T) {
 	rig.Parallel(t)
 	path, file := initCluster(t)
-	startNode(t, path, "n1", t.TempDir())
-	startNode(t, path, "n3", t.TempDir())
-	time.Sleep(longEnough)
-	require.Contains(t, wick(t, "status", "--cluster", path), "every node in the cluster file runs on an empty folder")
-	startNode(t, path, "n2", t.TempDir())
 	for _, m := range file.Members {
-		rig.Await(t, m.ID.String()+" is ready", func() bool { return readyz(t, m.URL) == "ready\n" })
+		startNode(t, path, m.ID.String(), t.TempDir())
 	}
+	time.Sleep(longEnough)
+	for _, m := range file.Members {
+		require.Contains(t, readyz(t, m.URL), `"wick found"`)
+	}
+	require.Contains(t, wick(t, "status", "--cluster", path), `A new cluster waits for "wick found"`)
+
+	require.Contains(t, wick(t, "found", "--cluster", path), "founded, with 3 nodes")
+	for _, m := range file.Members {
+		require.Equal(t, "ready\n", readyz(t, m.URL))
+	}
+	require.Contains(t, refused(t, "found", "--cluster", path), "founded already")
+}
+
+func TestAClusterThatLostItsLedgersIsNotFoundedAgain(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	c.Save(2)
+	wipe(t, c.Nodes, "raft", "ledger")
+	require.Contains(t, refused(t, "found", "--cluster", clusterFile(c)), `"wick recover"`)
 }
 
 func TestAnOperatorFoundsAClusterThatLacksAMachine(t *testing.T) {
@@ -65,7 +79,7 @@ func TestAnOperatorFoundsAClusterThatLacksAMachine(t *testing.T) {
 		startNode(t, path, m.ID.String(), t.TempDir())
 		rig.Await(t, "the node answers", func() bool { return readyz(t, m.URL) != "" })
 	}
-	wick(t, "recover", "--cluster", path, "--accept-loss", "--without", "n1")
+	wick(t, "found", "--cluster", path, "--without", "n1")
 	require.NotContains(t, wick(t, "status", "--cluster", path), "serves no media", "a new cluster has no backup to wait for")
 	startNode(t, path, "n1", t.TempDir())
 	rig.Await(t, "the late node is ready", func() bool { return readyz(t, file.Members[0].URL) == "ready\n" })
@@ -80,6 +94,7 @@ func TestTwoEmptyMachinesFoundNoSecondHistory(t *testing.T) {
 		return m
 	}
 	machines := []*machine{up(newMachine(t), 0), up(newMachine(t), 1), up(newMachine(t), 2)}
+	wick(t, "found", "--cluster", path)
 	for _, m := range machines {
 		m.await()
 	}
@@ -95,6 +110,7 @@ func TestTwoEmptyMachinesFoundNoSecondHistory(t *testing.T) {
 	require.Contains(t, readyz(t, file.Members[0].URL), "knows no cluster")
 	up(machines[2], 2)
 	time.Sleep(longEnough)
+	require.Contains(t, refused(t, "found", "--cluster", path), "founded already")
 	require.Contains(t, refused(t, "recover", "--cluster", path), "n3     7 titles")
 
 	// Back in the right directory, nothing is lost.

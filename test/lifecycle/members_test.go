@@ -158,6 +158,7 @@ func TestFormAcrossMachinesAndReplaceOne(t *testing.T) {
 		machines = append(machines, newMachine(t))
 		machines[len(machines)-1].start("up", "--cluster", file, "--host", host)
 	}
+	wick(t, "found", "--cluster", file)
 	first, last := machines[0].await(), machines[2].await()
 	client := api.New(first.Nodes[0].URL, first.Token)
 	_, err := client.Import(t.Context(), api.Catalog{CSV: []byte(rig.Titles(1, 12))}, nil)

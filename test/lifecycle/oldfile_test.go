@@ -41,20 +41,11 @@ func TestNodesThatWereRemovedHoldUpNoRecoveryFromTheLossOfEveryLedger(t *testing
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
 	left := c.Nodes[:2]
-	file, err := clusterfile.Load(clusterFile(c))
-	require.NoError(t, err)
 	c.Wick("remove", "n3", "n4")
-	for _, n := range left {
-		rig.Await(t, "the disk has noted the removals", func() bool {
-			client := file.Client(n.URL, file.RecoveryKey())
-			defer client.HTTP.CloseIdleConnections()
-			remains, _ := client.Remains(t.Context())
-			return len(remains.NotedRemoved) == 2
-		})
-	}
 	rig.Kill(c.Nodes[2:]...)
-	wipe(t, left, "raft", "ledger")
-	wick(t, "recover", "--accept-loss", "--no-backup", "--without", "n3,n4", "--cluster", clusterFile(c))
+	wipe(t, left, "")
+	require.Contains(t, refused(t, "recover", "--accept-loss", "--without", "n3,n4", "--cluster", clusterFile(c)), "name the members in --members")
+	wick(t, "recover", "--accept-loss", "--no-backup", "--members", "n1,n2", "--cluster", clusterFile(c))
 	require.Equal(t, []string{"n1", "n2"}, members(t, left[0].API))
 
 	wipe(t, left)

@@ -14,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/node"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -141,8 +140,9 @@ func TestABackupRestrictsACatalogueThatWasImportedAgain(t *testing.T) {
 	s.revoke("leaked")
 	backup := backUp(t, s.Cluster)
 
-	require.NoError(t, os.Remove(filepath.Join(s.Dir, node.FoundedName))) // only the cluster file is left
-	upAgain(t, s.Cluster, shelved, "").await()
+	m := upAgain(t, s.Cluster, shelved, "") // only the cluster file is left
+	wick(t, "found", "--cluster", clusterFile(s.Cluster))
+	m.await()
 	restore(t, s.Cluster, backup)
 	s.requireDecisionsHold(s.Nodes...)
 	s.requireRevoked(old)
@@ -219,15 +219,14 @@ func TestADateThatWasExtendedAfterTheBackupOutlastsARecovery(t *testing.T) {
 	require.Equal(t, s.saved["kept"], s.Nodes[0].Segment(opening("kept")).Whole(t))
 }
 
-// A cluster that has lost every folder forms anew, and is open while the backup's titles return.
+// A cluster that has lost every folder, and is founded anew, is open while the backup's titles return.
 func TestARestoreRevokesKeysBeforeItBringsTitlesBack(t *testing.T) {
 	s := newShelf(t)
 	old := s.issue("stolen")
 	s.revoke("stolen")
 	backup := backUp(t, s.Cluster)
-	require.NoError(t, os.Remove(filepath.Join(s.Dir, node.FoundedName)))
 	wipe(t, s.Nodes, "")
-	rig.Await(t, "a new cluster forms", func() bool { return len(slices.DeleteFunc(slices.Clone(s.Nodes), (*rig.Node).Ready)) == 0 })
+	wick(t, "found", "--cluster", clusterFile(s.Cluster))
 
 	var viewers sync.WaitGroup
 	for _, n := range slices.Repeat(s.Nodes, 4) {

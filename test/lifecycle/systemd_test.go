@@ -64,6 +64,7 @@ func TestTheUnitsCommandRunsAPreparedNode(t *testing.T) {
 			assert.NoError(t, node.Wait())
 		})
 	}
+	wick(t, "found", "--cluster", file)
 	rig.Await(t, "three nodes of 7 slots are up", func() bool {
 		out, _ := rig.Command(rig.Binary(t), "status", "--cluster", file).Output()
 		return regexp.MustCompile(`Slots +21,`).Match(out)

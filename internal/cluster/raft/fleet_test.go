@@ -20,6 +20,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -314,7 +315,7 @@ func BenchmarkFleet(b *testing.B) {
 	var founding errgroup.Group
 	founding.SetLimit(32)
 	for _, id := range ids {
-		founding.Go(func() error { return Found(f.dir(id), id, f.base.Members, 0) })
+		founding.Go(func() error { return found(vfs.Default, f.dir(id), id, f.base.Members, 0, defaultLimits) })
 	}
 	require.NoError(b, founding.Wait())
 	b.Cleanup(func() {

@@ -1,11 +1,9 @@
 package raft
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -13,9 +11,9 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
 )
 
-// A history begins in one of two ways. Every listed node is new, and the first of them founds the
-// cluster (rejoiner.found). Or an operator accepts a loss (AcceptLoss). Either way one node draws the
-// history's name, and gives a roll call leave to go on without witnesses.
+// No node begins a history by itself, since an empty folder looks the same in a new cluster and in one
+// that has lost it. An operator founds a cluster (Found), or accepts a loss (AcceptLoss). Either is done to the
+// folder of one stopped node. It draws the history's name, and gives a roll call leave to go on without witnesses.
 
 // ErrFounded means that a folder already holds a log.
 var ErrFounded = errors.New("the folder already belongs to a cluster")
@@ -23,61 +21,26 @@ var ErrFounded = errors.New("the folder already belongs to a cluster")
 // recoveryLeap is added to the term in a recovery, to pass the terms that only the lost nodes knew.
 const recoveryLeap = 1000
 
-// isNew reports whether the node knows of no cluster, has listened for one in vain, and so agrees to a founding.
-func (v *rejoiner) isNew() bool {
-	return v.mayFound && len(v.seeds) > 0 && !v.membership().known() && v.blank() && !v.Listening() && len(v.Callers()) == 0
-}
-
 // Founded reports whether the node knows of a cluster.
 func (n *Node) Founded() bool { return n.membership().known() }
 
-func (v *rejoiner) founder() member.ID {
-	return slices.MinFunc(v.seeds, func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) }).ID
+// Found begins a new cluster in the empty folder of a stopped node. The other members start on
+// empty folders, before or after, and follow it. It elects a leader once a majority runs.
+func Found(dir string, self member.ID, members []member.Member) error {
+	return foundCluster(vfs.Default, dir, self, members)
 }
 
-// found founds the cluster if every seed has just said that it is new.
-func (v *rejoiner) found() {
-	absent := func(m member.Member) bool { return m.ID != v.self && v.now.Sub(v.newAt[m.ID]) > rollCallGrace }
-	if len(v.newAt)+1 < len(v.seeds) || !v.isNew() || v.founder() != v.self || slices.ContainsFunc(v.seeds, absent) {
-		return
-	}
-	founders, err := newMembership(0, v.seeds, nil)
-	if err != nil {
-		v.stop(err)
-		return
-	}
-	if !v.setLineage(lineage{ID: member.NewHistory(false)}) {
-		return
-	}
-	v.adopt(founders)
-	v.state.Term, v.state.Witness, v.state.Forced = max(v.state.Term, 1), true, true
-	if v.writeAndWait(v.batch()) == nil {
-		v.log.Info("founded the cluster, since every listed node is empty", "nodes", len(v.seeds))
-		v.broadcast(&message{Kind: kindKnown, Membership: founders}, nil)
-		v.conveneAt = time.Now()
-	}
-}
-
-// foundedAgain reports whether a message of another history shows this node's founding to be the second.
-// Its members have never changed, so a later node that counts it as a member is of a cluster that had grown before.
-func (n *Node) foundedAgain(from member.ID, m *message) bool {
-	own, r := n.History(), n.membership()
-	asMember := m.Kind == kindAppend || m.Kind == kindPreVote || m.Kind == kindRollCall
-	return asMember && own != 0 && !own.Recovered() && m.Lineage.Parent != own && r.known() && r.Index == 0 && from > r.highest()
-}
-
-// Found writes a log for a stopped node whose state machine has applied through the given index,
-// which may be zero. Other members may start on empty folders, or be given the same state.
-func Found(dir string, self member.ID, members []member.Member, applied member.LogIndex) error {
-	return found(vfs.Default, dir, self, members, uint64(applied), defaultLimits)
-}
-
-func found(fs vfs.FS, dir string, self member.ID, members []member.Member, applied uint64, limits limits) error {
-	return amend(fs, dir, limits, func(log *wal.Log) (wal.Batch, error) {
+func foundCluster(fs vfs.FS, dir string, self member.ID, members []member.Member) error {
+	return amend(fs, dir, defaultLimits, func(log *wal.Log) (wal.Batch, error) {
 		if len(log.Membership()) > 0 {
 			return wal.Batch{}, fmt.Errorf("%s: %w", dir, ErrFounded)
 		}
-		return firstBatch(self, members, applied)
+		b, err := firstBatch(self, members, 0)
+		if err != nil {
+			return b, err
+		}
+		b.State.Forced = true
+		return b, writeLineage(fs, dir, lineage{ID: member.NewHistory(false)})
 	})
 }
 
@@ -170,7 +133,7 @@ func (n *Node) Recovering() bool { return n.disk.State().Forced && n.History().R
 
 // amend writes one batch to the log of a stopped node.
 func amend(fs vfs.FS, dir string, limits limits, change func(*wal.Log) (wal.Batch, error)) error {
-	log, err := wal.Open(fs, fs.PathJoin(dir, logDir), limits.segment)
+	log, err := wal.Open(fs, fs.PathJoin(dir, LogDir), limits.segment)
 	if err != nil {
 		return err
 	}

@@ -5,11 +5,17 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
 )
+
+// found writes the log of a founder as release 0.1 did: for every member, and with no name for the history.
+func found(fs vfs.FS, dir string, self member.ID, members []member.Member, applied uint64, limits limits) error {
+	return amend(fs, dir, limits, func(*wal.Log) (wal.Batch, error) { return firstBatch(self, members, applied) })
+}
 
 // startFromFile starts nodes with a cluster file that lists only the first so many members.
 func (s *sim) startFromFile(listed int, ids ...member.ID) {
@@ -62,47 +68,27 @@ func TestARecoveryTakesTheMembersThatItIsGiven(t *testing.T) {
 	})
 }
 
-func TestASecondFoundingEndsWhenALaterMemberCalls(t *testing.T) {
-	forSeeds(t, func(t *testing.T, seed uint64) {
-		simulateFounding(t, seed, 7, func(s *sim) {
-			first := s.requireOneHistory()
-			founders := s.wipeFoundersOutOfReach()
-			s.eventually(time.Minute, "a second founding", func() bool { return s.node(1).isReady() && s.node(2).isReady() && s.node(3).isReady() })
-
-			s.cut(nil)
-			for _, id := range founders {
-				s.eventually(time.Minute, "it to stop", s.node(id).Superseded)
-			}
-			for _, id := range s.all()[len(founders):] {
-				require.False(t, s.node(id).Superseded())
-				require.Equal(t, first, s.node(id).History())
-			}
-		})
-	})
-}
-
 // wipeFoundersOutOfReach starts the first three nodes on empty folders, with a file that lists only them, and cut off from the rest.
 func (s *sim) wipeFoundersOutOfReach() (founders []member.ID) {
 	founders = []member.ID{1, 2, 3}
 	s.crash(founders...)
 	s.commit(5)
 	s.wipe(founders...)
-	second := &history{}
-	for _, id := range founders {
-		s.disks[id].machine.history = second
-	}
 	s.partition(founders...)
-	s.mu.Lock()
-	s.leaders = map[member.Epoch]member.ID{} // the two histories share their epochs
-	s.mu.Unlock()
 	s.startFromFile(3, founders...)
 	return founders
 }
 
 func TestWipedFoundersWaitForLaterMembersThatNoFileNames(t *testing.T) {
 	simulateFounding(t, 1, 7, func(s *sim) {
-		s.wipeFoundersOutOfReach()
+		first := s.requireOneHistory()
+		founders := s.wipeFoundersOutOfReach()
 		time.Sleep(time.Minute)
-		known.Bug(t, func(t require.TestingT) { require.False(t, s.node(1).Founded()) })
+		for _, id := range founders {
+			require.False(t, s.node(id).Founded())
+		}
+		s.cut(nil)
+		s.converge()
+		require.Equal(t, first, s.requireOneHistory())
 	})
 }

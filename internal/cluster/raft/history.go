@@ -132,10 +132,6 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 	if !ok && (m.Kind == kindKnown && m.Membership == nil || n.blank()) {
 		return false // one of the two may have no history at all
 	}
-	if !ok && n.foundedAgain(from, m) {
-		n.log.Error("this cluster was founded a second time while the first went on; the node keeps its folder, and serves no more", "told_by", from)
-		n.markDiverged()
-	}
 	if n.split.note(from, !ok) {
 		n.log.Warn("a node follows another history of this cluster, and is ignored",
 			"peer", from, "its_history", theirs.ID.String(), "history", own.String())

@@ -29,16 +29,24 @@ func (s *sim) acceptLoss(id member.ID, leftOut ...member.ID) {
 	s.start(id)
 }
 
-// simulateFounding starts every node on an empty folder, and waits until they are ready.
+// found restarts an empty node as the founder.
+func (s *sim) found(id member.ID) {
+	s.t.Helper()
+	s.crash(id)
+	require.NoError(s.t, foundCluster(s.disks[id].fs, simDir, id, s.members))
+	s.start(id)
+}
+
+// simulateFounding starts every node on an empty folder, founds the cluster, and waits until they are ready.
 func simulateFounding(t *testing.T, seed uint64, size int, test func(s *sim)) {
 	simulate(t, seed, size, func(s *sim) {
-		s.mayFound = true
 		s.wipe(s.all()...)
 		for _, id := range s.pick(size, s.all()) {
-			require.Zero(t, s.epochs(), "founded without %s", id)
 			s.start(id)
 			s.sleepUpTo(3 * rollCallGrace)
 		}
+		require.Zero(t, s.epochs(), "founded without an operator")
+		s.found(s.pick(1, s.all())[0])
 		s.converge()
 		test(s)
 	})
@@ -54,7 +62,7 @@ func (s *sim) requireOneHistory() member.History {
 	return first
 }
 
-func TestEmptyFoldersFoundAClusterOnceAllHaveStarted(t *testing.T) {
+func TestAFoundingGivesEveryNodeOneHistory(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulateFounding(t, seed, 1+int(seed%6), func(s *sim) {
 			founded := s.requireOneHistory()
@@ -69,8 +77,8 @@ func TestEmptyFoldersFoundAClusterOnceAllHaveStarted(t *testing.T) {
 func TestAFoundingSurvivesFaults(t *testing.T) {
 	forSeeds(t, func(t *testing.T, seed uint64) {
 		simulate(t, seed, 2+int(seed%4), func(s *sim) {
-			s.mayFound = true
 			s.wipe(s.all()...)
+			s.found(1)
 			s.start(s.all()...)
 			for range 20 {
 				s.sleepUpTo([]time.Duration{5 * time.Millisecond, resend}[s.rng.IntN(2)])

@@ -32,7 +32,7 @@ const (
 	kindReadAt                     // Nonce, Index
 	kindReadmit                    // Nonce (the boot), Index (of the asker's membership)
 	kindReadmitted                 // Nonce, Index (to copy through), Nodes, Membership
-	kindWho                        // Index (of the asker's membership), New (it agrees to a founding)
+	kindWho                        // Index (of the asker's membership)
 	kindKnown                      // Node (the leader), Membership
 	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), New (it knows a busy answer)
 	kindPresent                    // Nonce, Round, Stamp, At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)

@@ -69,18 +69,14 @@ type Config struct {
 	// Removed, if set, reports whether the state machine knows a node to have been removed. The
 	// memberships of older releases don't tell.
 	Removed func(member.ID) bool
-	// MayFound lets a node with an empty folder found a cluster with the seeds, if all of them may.
-	MayFound bool
-	// FirstStart says that the cluster's secret was only just drawn, so there is no earlier cluster to listen for.
-	FirstStart bool
-	Net        Network
-	Machine    StateMachine
-	Log        *slog.Logger          // optional
-	Metrics    prometheus.Registerer // optional
+	Net     Network
+	Machine StateMachine
+	Log     *slog.Logger          // optional
+	Metrics prometheus.Registerer // optional
 }
 
-// logDir is the log's folder within the node's.
-const logDir = "raft"
+// LogDir is the log's folder within the node's.
+const LogDir = "raft"
 
 // limits are sizes that tests make small.
 type limits struct {
@@ -97,20 +93,17 @@ const maxBacklog = 32 << 20
 
 // Node is one member's part in consensus. Its methods are safe for concurrent use.
 type Node struct {
-	self     member.ID
-	seeds    []member.Member
-	removed  func(member.ID) bool
-	net      Network
-	machine  StateMachine
-	mayFound bool
-	fs       vfs.FS
-	dir      string
-	disk     *wal.Log
-	limits   limits
-	log      *slog.Logger
-	metrics  metrics
-
-	listensUntil time.Time // see Listening
+	self    member.ID
+	seeds   []member.Member
+	removed func(member.ID) bool
+	net     Network
+	machine StateMachine
+	fs      vfs.FS
+	dir     string
+	disk    *wal.Log
+	limits  limits
+	log     *slog.Logger
+	metrics metrics
 
 	ctx     context.Context
 	stop    context.CancelCauseFunc
@@ -132,7 +125,6 @@ type Node struct {
 
 	lineage  atomic.Pointer[lineage]
 	split    split
-	callers  callers
 	members  atomic.Pointer[membership]
 	beyond   atomic.Pointer[membership] // a newer one that the node can't take yet; see learn
 	diverged atomic.Bool
@@ -161,19 +153,16 @@ func start(cfg Config, fs vfs.FS, limits limits) (*Node, error) {
 	if cfg.Self == member.None || cfg.Dir == "" || cfg.Net == nil || cfg.Machine == nil {
 		return nil, errors.New("consensus needs an id, a folder, a network and a state machine")
 	}
-	disk, err := wal.Open(fs, fs.PathJoin(cfg.Dir, logDir), limits.segment)
+	disk, err := wal.Open(fs, fs.PathJoin(cfg.Dir, LogDir), limits.segment)
 	if err != nil {
 		return nil, err
 	}
 	n := &Node{
 		self: cfg.Self, seeds: cfg.Seeds, removed: cfg.Removed, net: cfg.Net, machine: cfg.Machine,
-		mayFound: cfg.MayFound, fs: fs, dir: cfg.Dir, disk: disk, limits: limits, log: cfg.Log, state: disk.State(),
+		fs: fs, dir: cfg.Dir, disk: disk, limits: limits, log: cfg.Log, state: disk.State(),
 		stopped: make(chan struct{}), ready: make(chan struct{}), failed: make(chan error, 1),
 		inbox: newMailbox[event](), writes: newMailbox[write](), tasks: newMailbox[task](),
 		compact: make(chan struct{}, 1), snapshots: make(chan struct{}, maxSnapshots),
-	}
-	if !cfg.FirstStart {
-		n.listensUntil = time.Now().Add(hearing)
 	}
 	if n.log == nil {
 		n.log = slog.New(slog.DiscardHandler)

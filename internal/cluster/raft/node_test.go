@@ -48,8 +48,10 @@ func TestOverRealSocketsAndDisks(t *testing.T) {
 	}
 
 	for _, m := range nets.Members() {
-		require.NoError(t, Found(dir(m.ID), m.ID, nets.Members(), 0))
-		require.ErrorIs(t, Found(dir(m.ID), m.ID, nets.Members(), 0), ErrFounded)
+		if m.ID == 1 {
+			require.NoError(t, Found(dir(m.ID), m.ID, nets.Members()))
+			require.ErrorIs(t, Found(dir(m.ID), m.ID, nets.Members()), ErrFounded)
+		}
 		boot(m.ID)
 	}
 	first := commit(strings.Repeat("large", 1<<20))

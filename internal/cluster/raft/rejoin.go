@@ -61,7 +61,6 @@ type rejoiner struct {
 	rollCall  *rollCall
 	began     time.Time
 	warnAt    time.Time
-	newAt     map[member.ID]time.Time // when each node last said that it is new
 
 	done  bool
 	first member.ID // the leader, or the node that should stand first
@@ -74,7 +73,7 @@ func (n *Node) rejoin() (first member.ID, err error) {
 	if err := n.writeAndWait(nil); err != nil {
 		return member.None, err
 	}
-	v := &rejoiner{Node: n, now: time.Now(), newAt: map[member.ID]time.Time{}}
+	v := &rejoiner{Node: n, now: time.Now()}
 	v.began, v.warnAt = v.now, v.now.Add(5*rollCallGrace)
 	v.holdOff(loyalty)
 	if r := n.membership(); len(r.Members) == 1 {
@@ -121,7 +120,7 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 	if v.diverged.Load() {
 		return
 	}
-	v.noteCaller(from, m)
+	v.askCandidate(from, m)
 	if v.mayDefect(m) {
 		v.defect(m.Lineage)
 	}
@@ -147,9 +146,6 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 	case kindKnown:
 		v.heardOf(m.Node)
 	case kindWho:
-		if m.New {
-			v.newAt[from] = v.now
-		}
 		v.onWho(from, m)
 	case kindReadmitted:
 		if m.Nonce == v.boot && v.membership().known() {
@@ -164,6 +160,15 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 			v.onVerdict(m, m.New || v.unled > 0)
 		}
 	default:
+	}
+}
+
+// askCandidate asks a candidate of any history for its members. A cluster that has lost its majority sends
+// nothing else, and an empty node must learn of it, so that an operator who asks that node finds the survivors.
+func (v *rejoiner) askCandidate(from member.ID, m *message) {
+	own := v.membership().version()
+	if m.Kind == kindPreVote && m.Index > own {
+		v.send(from, &message{Kind: kindWho, Index: own})
 	}
 }
 
@@ -194,7 +199,6 @@ func (v *rejoiner) act() time.Time {
 		v.askAt = v.now.Add(resend)
 		v.ask()
 	}
-	v.found()
 	if !v.membership().has(v.self) {
 		return v.askAt
 	}
@@ -222,11 +226,8 @@ func (v *rejoiner) ask() {
 		// A member hears from the leader or a roll call without asking.
 		v.send(members[rand.IntN(len(members))].ID, &message{Kind: kindWho, Index: version})
 	}
-	if v.isNew() && v.founder() != v.self {
-		v.send(v.founder(), &message{Kind: kindWho, New: true})
-	}
 	if !v.membership().has(v.self) && v.warns() {
-		v.log.Warn("waiting to be added to a cluster, or for every listed node to start on an empty folder", "found_one", v.membership().known())
+		v.log.Warn("waiting to be added to a cluster, or for an operator to found or recover one", "found_one", v.membership().known())
 	}
 }
 

@@ -55,10 +55,10 @@ func TestAnOldDiskDoesNotElectANodeThatMissedACommit(t *testing.T) {
 // rot zeroes the sector of a stopped node's log in which a command is stored.
 func (s *sim) rot(id member.ID, command string) {
 	fs := s.disks[id].fs
-	names, err := fs.List(logDir)
+	names, err := fs.List(LogDir)
 	require.NoError(s.t, err)
 	for _, name := range names {
-		file, err := fs.OpenReadWrite(fs.PathJoin(logDir, name), vfs.WriteCategoryUnspecified)
+		file, err := fs.OpenReadWrite(fs.PathJoin(LogDir, name), vfs.WriteCategoryUnspecified)
 		require.NoError(s.t, err)
 		data, err := io.ReadAll(file)
 		require.NoError(s.t, err)

@@ -32,16 +32,15 @@ var simLimits = limits{segment: 1 << 10, log: 2 << 10, tail: 1 << 10, relayFrom:
 // sim runs real nodes on simulated time, disks and links. The seed fixes the faults and delays,
 // though not the order in which Go runs goroutines that wake together.
 type sim struct {
-	t        *testing.T
-	rng      *rand.Rand
-	net      *simNet
-	history  *history
-	limits   limits
-	members  []member.Member
-	seeds    []member.Member // the cluster file, if it does not list the members
-	removed  []member.ID     // as the state machines know them
-	disks    map[member.ID]disk
-	mayFound bool
+	t       *testing.T
+	rng     *rand.Rand
+	net     *simNet
+	history *history
+	limits  limits
+	members []member.Member
+	seeds   []member.Member // the cluster file, if it does not list the members
+	removed []member.ID     // as the state machines know them
+	disks   map[member.ID]disk
 
 	mu      sync.Mutex
 	running map[member.ID]*simNode
@@ -148,7 +147,7 @@ func (s *sim) start(ids ...member.ID) {
 		n := &simNode{disk: s.disks[id]}
 		n.disk.machine.gate = &n.applyGate
 		n.syncTime.Store(int64(time.Millisecond))
-		cfg := Config{Self: id, Dir: simDir, Seeds: s.members, Net: s.net.attach(id), Machine: n.disk.machine, MayFound: s.mayFound}
+		cfg := Config{Self: id, Dir: simDir, Seeds: s.members, Net: s.net.attach(id), Machine: n.disk.machine}
 		removed := s.removed
 		cfg.Removed = func(id member.ID) bool { return slices.Contains(removed, id) }
 		if s.seeds != nil {

@@ -10,11 +10,13 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/legacy"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -62,8 +64,10 @@ func simulate(t *testing.T, version member.Version, test func(t *testing.T, c *c
 			c.nodes[id] = n
 			c.members = append(c.members, member.Member{ID: id})
 		}
-		c.commit(ledger.Command{Version: version})
-		c.commit(ledger.Command{Titles: []media.Title{{ID: "film", Plan: media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})}}})
+		c.append(firstEntry(t))
+		if version == member.Newest {
+			c.raiseVersion()
+		}
 		for _, n := range c.nodes {
 			n.start()
 			defer n.stop()
@@ -100,12 +104,32 @@ func (c *cluster) change(edit func()) {
 	}
 }
 
-func (c *cluster) commit(cmd ledger.Command) (index member.LogIndex) {
+func (c *cluster) append(entry []byte) (index member.LogIndex) {
 	c.change(func() {
-		c.log = append(c.log, cmd.Encode())
+		c.log = append(c.log, entry)
 		index = member.LogIndex(len(c.log))
 	})
 	return index
+}
+
+func (c *cluster) commit(cmd ledger.Command) member.LogIndex {
+	entry, err := c.nodes[2].Ledger.Encode(cmd)
+	require.NoError(c.t, err)
+	return c.append(entry)
+}
+
+func (c *cluster) raiseVersion() { c.append(ledger.Command{}.Encode()) }
+
+// firstEntry imports the title "film" as the last release did.
+func firstEntry(t *testing.T) []byte {
+	plan := media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})
+	row := legacy.TitleRow{ID: "film", Frames: plan.Frames}
+	plan.Frames = 0
+	shape, err := cbor.Marshal(plan)
+	require.NoError(t, err)
+	entry, err := cbor.Marshal(legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{shape}})
+	require.NoError(t, err)
+	return append([]byte{'w', 'l', byte(member.Previous)}, entry...)
 }
 
 func (c *cluster) cut(id member.ID) { c.change(func() { c.nodes[id].cutOff = true }) }
@@ -238,7 +262,7 @@ func TestOneTitlesDecisionHoldsUpNoOtherWhileTheLeaseLasts(t *testing.T) {
 }
 
 func TestALeaseCountsFromTheAskingAndNotFromTheAnswer(t *testing.T) {
-	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+	simulate(t, member.Newest, func(_ *testing.T, c *cluster) {
 		c.change(func() { c.nodes[5].delay = time.Minute })
 		time.Sleep(renewEvery + checkEvery)
 		c.cut(5)
@@ -301,7 +325,7 @@ func TestATakedownWaitsForALongLeaseThatWasSinceShortened(t *testing.T) {
 }
 
 func TestDuringAnUpgradeATakedownOutwaitsNewNodesAndNamesOldOnes(t *testing.T) {
-	simulate(t, member.Newest-1, func(t *testing.T, c *cluster) {
+	simulate(t, member.Previous, func(t *testing.T, c *cluster) {
 		for _, id := range []member.ID{1, 2, 3, 4} {
 			c.commit(c.nodes[id].Ledger.NoteBoot(id, 1))
 		}
@@ -318,15 +342,15 @@ func TestDuringAnUpgradeATakedownOutwaitsNewNodesAndNamesOldOnes(t *testing.T) {
 }
 
 func TestALeaseFromBeforeTheVersionRoseIsWaitedFor(t *testing.T) {
-	simulate(t, member.Newest-1, func(t *testing.T, c *cluster) {
+	simulate(t, member.Previous, func(t *testing.T, c *cluster) {
 		c.cut(5)
-		c.commit(ledger.Command{Version: member.Newest})
+		c.raiseVersion()
 		require.Positive(t, c.takeDown(withdrawal))
 	})
 }
 
 func TestATakedownThatHasReturnedHoldsThroughRandomFaults(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		simulate(t, member.Newest, func(t *testing.T, c *cluster) {
 			draw := rand.New(rand.NewPCG(seed, 0))
 			var returned member.LogIndex

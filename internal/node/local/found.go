@@ -3,47 +3,44 @@ package local
 import (
 	"fmt"
 	"net"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/node"
+	"github.com/wick-cluster/wick/internal/cluster/raft"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
-// FirstStartVariable tells a node that this run drew the cluster's secret, so no earlier cluster can
-// have it. It is no flag, since a node's argv must be right for every later start too.
-const FirstStartVariable = "WICK_FIRST_START"
-
-// prepare checks a new machine's ports and writes what its nodes need. They found the cluster
-// themselves, if every listed node is new.
+// prepare checks a new machine's ports. It founds the cluster only if this run has drawn its secret,
+// since no earlier cluster can have that.
 func (m *machine) prepare() error {
-	if m.founded() {
-		m.noteLostMajority()
-		return nil
-	}
-	if err := CheckPorts(m.members, m.Bind); err != nil {
-		return err
-	}
-	if !exists(m.ClusterFile) {
-		if err := m.cluster.Save(m.ClusterFile); err != nil {
+	if !HasLogs(m.Dir) {
+		if err := CheckPorts(m.members, m.Bind); err != nil {
 			return err
 		}
-		m.env = append(m.env, FirstStartVariable+"=1")
 	}
-	if m.Rejoin {
-		return m.markFounded()
-	}
-	return nil
-}
-
-func (m *machine) founded() bool { return exists(m.path(node.FoundedName)) }
-
-// markFounded keeps this machine's nodes from founding the cluster again, whatever becomes of their folders.
-func (m *machine) markFounded() error {
-	if m.founded() {
+	if exists(m.ClusterFile) {
+		m.explainWait()
 		return nil
 	}
-	return clusterfile.WriteJSON(m.path(node.FoundedName), map[string]int{"version": 1})
+	if err := m.cluster.Save(m.ClusterFile); err != nil {
+		return err
+	}
+	founder := m.members[0]
+	return raft.Found(m.folder(founder), founder.ID, m.members)
+}
+
+// HasLogs reports whether any node in a data folder has a Raft log, and so has run before.
+func HasLogs(dir string) bool {
+	folders, _ := os.ReadDir(dir) // one that is missing has none
+	return slices.ContainsFunc(folders, func(folder os.DirEntry) bool { return hasLog(filepath.Join(dir, folder.Name())) })
+}
+
+func hasLog(folder string) bool {
+	_, err := os.Stat(filepath.Join(folder, raft.LogDir))
+	return err == nil
 }
 
 // CheckPorts tries the nodes' addresses, so that none is fixed for good that can't be used.
@@ -63,17 +60,22 @@ func CheckPorts(nodes []member.Member, bind string) error {
 	return nil
 }
 
-// noteLostMajority explains why a cluster that is all here is about to wait.
-func (m *machine) noteLostMajority() {
+// explainWait says what to do if the nodes are about to wait for an operator.
+func (m *machine) explainWait() {
 	kept := 0
 	for _, self := range m.members {
-		if exists(m.folder(self)) {
+		if hasLog(m.folder(self)) {
 			kept++
 		}
 	}
-	if m.Host == "" && 2*kept < len(m.members) {
+	switch {
+	case m.Host == "" && 2*kept < len(m.members):
 		fmt.Fprintf(m.Notes, `Only %d of the %d node folders are left, so the cluster waits. To go on from what is left,
 leave this running and run "wick recover --cluster %s". To begin again, stop it and delete %s.
 `, kept, len(m.members), m.ClusterFile, m.Dir)
+	case kept == 0 && !m.Joined:
+		fmt.Fprintf(m.Notes, `This machine is empty, so it waits for the cluster to call. If the cluster is new, start every
+machine, and then run "wick found --cluster %s" once.
+`, m.ClusterFile)
 	}
 }

@@ -45,7 +45,7 @@ func newProcesses(logs string, notes io.Writer) *processes {
 func (p *processes) logPath(id string) string { return filepath.Join(p.logs, id+".log") }
 
 // start runs a node and fills in its PID.
-func (p *processes) start(node *Node, env ...string) error {
+func (p *processes) start(node *Node) error {
 	if err := os.MkdirAll(p.logs, 0o700); err != nil {
 		return err
 	}
@@ -56,7 +56,7 @@ func (p *processes) start(node *Node, env ...string) error {
 	}
 	defer log.Close()
 	cmd := exec.Command(node.Argv[0], node.Argv[1:]...)
-	cmd.Stdout, cmd.Stderr, cmd.Env = log, log, append(os.Environ(), env...)
+	cmd.Stdout, cmd.Stderr = log, log
 	cmd.SysProcAttr = endWithParent()
 	if err := cmd.Start(); err != nil {
 		return fmt.Errorf("start %s: %w", node.ID, err)

@@ -39,7 +39,7 @@ func (m *machine) describeCluster() (err error) {
 		return err
 	}
 	if m.Host == "" && !exists(m.ClusterFile) {
-		if m.founded() {
+		if HasLogs(m.Dir) {
 			return fmt.Errorf("%s is gone, and with it this cluster's secret: put it back, or delete %s to begin again", m.ClusterFile, m.Dir)
 		}
 		m.cluster, err = m.Shape.newCluster()

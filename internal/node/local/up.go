@@ -1,7 +1,7 @@
 // Package local starts and stops the nodes of one machine.
 //
 // Its data folder holds one folder a node, and beside them all that must outlive a node's folder:
-// the cluster file, the logs, and the mark that the nodes have been founded.
+// the cluster file and the logs.
 package local
 
 import (
@@ -35,8 +35,8 @@ type Config struct {
 	// If they are empty, the whole cluster is here, and has the given Shape.
 	ClusterFile, Host string
 	Shape             Shape
-	// Rejoin says that the cluster has been founded, whatever Dir holds.
-	Rejoin bool
+	// Joined says that a running cluster has added these nodes.
+	Joined bool
 	// NoStart ends Up once the folders are prepared, for a supervisor to run the nodes.
 	NoStart bool
 
@@ -60,7 +60,6 @@ type machine struct {
 	cluster *clusterfile.File
 	members []member.Member // those that run here
 	nodes   *processes
-	env     []string // for their first start
 }
 
 // Up runs the nodes until ctx ends, and then stops them. It does not restart a node that dies.
@@ -120,16 +119,13 @@ func (m *machine) start(ctx context.Context) error {
 	var manifest Manifest
 	for _, self := range m.members {
 		node := Node{ID: self.ID.String(), Host: self.Host, URL: self.URL, PeerAddr: self.PeerAddr, Data: m.folder(self), Argv: m.argv(self)}
-		if err := m.nodes.start(&node, m.env...); err != nil {
+		if err := m.nodes.start(&node); err != nil {
 			return err
 		}
 		manifest.Nodes = append(manifest.Nodes, node)
 	}
 	client, err := m.awaitNodes(ctx, &manifest)
 	if err != nil {
-		return err
-	}
-	if err := m.markFounded(); err != nil {
 		return err
 	}
 	postponed := m.Catalog != nil && m.waitsForBackup(ctx, manifest.Nodes[0])

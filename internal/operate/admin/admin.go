@@ -94,7 +94,8 @@ type Config struct {
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
 	Remains    func() api.Remains
-	AcceptLoss func([]member.Member) // lets the node's recovery go on without a majority of folders
+	Found      func([]member.Member) bool // begins a cluster, unless the node has a trace of one
+	AcceptLoss func([]member.Member)      // lets the node's recovery go on without a majority of folders
 
 	Log *slog.Logger
 }
@@ -149,6 +150,7 @@ func New(cfg Config) *Handler {
 	h.mux.HandleFunc("POST /api/v1/ledger", h.restoreBackup)
 	h.handle("GET "+recoveryPath, h.recoveryState)
 	h.handle("POST "+recoveryPath, h.acceptLoss)
+	h.handle("POST "+foundPath, h.found)
 	h.handle("POST "+reopenPath, h.restricts(h.reopen))
 
 	h.mux.Handle("GET /api/debug/pprof/", http.StripPrefix("/api", http.HandlerFunc(pprof.Index)))

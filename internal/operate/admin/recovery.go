@@ -14,10 +14,13 @@ import (
 // does not know which tokens have been revoked, and this call can discard saved segments.
 const (
 	recoveryPath = "/api/v1/recovery"
+	foundPath    = recoveryPath + "/found"
 	reopenPath   = recoveryPath + "/reopen"
 )
 
-func isRecovery(r *http.Request) bool { return r.URL.Path == recoveryPath || r.URL.Path == reopenPath }
+func isRecovery(r *http.Request) bool {
+	return slices.Contains([]string{recoveryPath, foundPath, reopenPath}, r.URL.Path)
+}
 
 func (h *Handler) authorizeRecovery(token string) error {
 	if !slices.ContainsFunc(h.Cluster.RecoveryKeys(), func(key string) bool { return sameToken(token, key) }) {
@@ -32,19 +35,37 @@ func (h *Handler) recoveryState(*http.Request) (any, error) {
 	return remains, nil
 }
 
-func (h *Handler) acceptLoss(r *http.Request) (any, error) {
-	var req api.AcceptLossRequest
-	if r.ContentLength != 0 {
-		if err := readJSON(r, &req); err != nil {
-			return nil, err
-		}
+// readMembers reads the members with which a history is to begin.
+func (h *Handler) readMembers(r *http.Request) ([]member.Member, error) {
+	var req api.MembersRequest
+	if err := readJSON(r, &req); err != nil {
+		return nil, err
 	}
 	members, err := clusterfile.ParseMembers(req.Members)
 	if err != nil {
 		return nil, refusal(http.StatusBadRequest, "%v", err)
 	}
-	if len(members) > 0 && !slices.ContainsFunc(members, func(m member.Member) bool { return m.ID == h.Self }) {
+	if !slices.ContainsFunc(members, func(m member.Member) bool { return m.ID == h.Self }) {
 		return nil, refusal(http.StatusBadRequest, "%s is not among the members", h.Self)
+	}
+	return members, nil
+}
+
+func (h *Handler) found(r *http.Request) (any, error) {
+	members, err := h.readMembers(r)
+	if err != nil {
+		return nil, err
+	}
+	if !h.Found(members) {
+		return nil, refusal(http.StatusConflict, "%s belongs to a cluster already", h.Self)
+	}
+	return done{}, nil
+}
+
+func (h *Handler) acceptLoss(r *http.Request) (any, error) {
+	members, err := h.readMembers(r)
+	if err != nil {
+		return nil, err
 	}
 	if h.Process().Ready {
 		return nil, refusal(http.StatusConflict, "%s is ready, so the cluster needs no recovery", h.Self)

@@ -22,6 +22,9 @@ var takenWhileUpgrading = map[string]bool{
 	"DELETE /api/v1/nodes/{id}":              true,
 	"DELETE /api/v1/nodes/{id}/lost-folders": true,
 	"POST " + recoveryPath:                   true,
+
+	// An empty ledger has no version yet.
+	"POST " + foundPath: true,
 }
 
 // checkUpgrade refuses a change that has to wait for the end of an upgrade.

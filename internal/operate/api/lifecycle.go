@@ -77,9 +77,14 @@ func (c *Client) Remains(ctx context.Context) (Remains, error) {
 	return get[Remains](ctx, c, "/api/v1/recovery")
 }
 
+// Found has a new node begin a cluster. It takes the recovery key as its token.
+func (c *Client) Found(ctx context.Context, members ...Member) error {
+	return c.Call(ctx, http.MethodPost, "/api/v1/recovery/found", MembersRequest{members}, nil)
+}
+
 // AcceptLoss lets the node recover without a majority of folders. It takes the recovery key as its token.
 func (c *Client) AcceptLoss(ctx context.Context, members ...Member) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/recovery", AcceptLossRequest{members}, nil)
+	return c.Call(ctx, http.MethodPost, "/api/v1/recovery", MembersRequest{members}, nil)
 }
 
 // Reopen has a recovered cluster serve media without a backup. It takes the recovery key as its token.

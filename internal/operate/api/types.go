@@ -187,15 +187,11 @@ type Remains struct {
 	LogIndex      uint64   `json:"log_index"`
 	Titles        int      `json:"titles"`
 	SavedSegments uint64   `json:"saved_segments"`
-	Members       []Member `json:"members"` // as this node knows them
-	// MembersVersion orders the lists of one history. It is zero if Members is only the cluster file's.
+	Members       []Member `json:"members"` // the newest list that it has heard of
+	// MembersVersion orders the lists of one history. It is zero if the node knows no cluster.
 	MembersVersion uint64   `json:"members_version,omitempty"`
 	Listed         []Member `json:"listed,omitempty"`  // in its cluster file
-	Callers        []string `json:"callers,omitempty"` // that have called it while it waited
 	Removed        []string `json:"removed,omitempty"` // as its ledger knows
-	// Its disk has noted that some nodes were removed, and which members were left.
-	NotedRemoved []string `json:"noted_removed,omitempty"`
-	NotedMembers []Member `json:"noted_members,omitempty"`
 	// Its history shares the entries of Parent through Fork.
 	Parent string `json:"parent,omitempty"`
 	Fork   uint64 `json:"fork,omitempty"`
@@ -209,8 +205,8 @@ type Remains struct {
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
 }
 
-// AcceptLossRequest gives the members with which a cluster goes on. Without any, the node's own list stands.
-type AcceptLossRequest struct {
+// MembersRequest gives the members with which a cluster is founded or recovered.
+type MembersRequest struct {
 	Members []Member `json:"members"`
 }
 

@@ -37,7 +37,7 @@ func List(c api.Cluster, all bool) []string {
 	lost := c.Partial != "" && len(c.Unreached) > 0 && 2*len(c.Unreached) >= len(c.Nodes)
 	note(lost, "The majority is lost: %s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Coordinator == "", "No coordinator: %s.", serviceWithoutCoordinator(c))
-	note(c.Coordinator == "" && c.Blank && !lost, `%s has no ledger. If a majority of nodes lost their folders, the cluster waits for "wick recover".`, c.Node)
+	note(c.Coordinator == "" && c.Blank && !lost, `%s has no ledger. A new cluster waits for "wick found", and one that lost a majority of its folders for "wick recover".`, c.Node)
 	note(c.Coordinator != "" && c.Partial != "", "The coordinator did not answer: %s", c.Partial)
 	note(c.Partial != "" && !lost && len(c.Unreached) > 0, "%s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Unready != "", "%s is not ready: %s", c.Node, c.Unready)

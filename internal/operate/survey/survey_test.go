@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -19,7 +18,7 @@ func list(ids string) (members []api.Member) {
 }
 
 // empty is a wiped node with a cluster file.
-func empty(file string) api.Remains { return api.Remains{Members: list(file), Listed: list(file)} }
+func empty(file string) api.Remains { return api.Remains{Listed: list(file), New: true} }
 
 // kept is a node with a ledger, in which the members last changed at version.
 func kept(index, version uint64, members string) api.Remains {
@@ -31,49 +30,114 @@ func with(r api.Remains, change func(*api.Remains)) api.Remains {
 	return r
 }
 
-func TestTheSurveyFindsTheMembersAndTheBestLedger(t *testing.T) {
-	const first = "n1 n2 n3"
+const first = "n1 n2 n3"
+
+type scene struct {
+	file, named, without string
+	nodes                map[string]api.Remains // those that run
+
+	members, chosen, refusal string
+	underWay                 bool
+}
+
+func (c scene) check(t *testing.T, choose func(*Survey) (*Node, error)) {
+	choice := Choice{Members: strings.Fields(c.named), Without: strings.Fields(c.without)}
+	s, err := take(list(c.file), choice, func(m api.Member) *Node {
+		if remains, runs := c.nodes[m.ID]; runs {
+			return &Node{Member: m, Remains: remains}
+		}
+		return &Node{Member: m, Err: errors.New("no answer")}
+	})
+	var chosen *Node
+	if err == nil {
+		chosen, err = choose(s)
+	}
+	if c.refusal != "" {
+		require.ErrorContains(t, err, c.refusal)
+		return
+	}
+	require.NoError(t, err)
+	require.Equal(t, c.chosen, chosen.ID)
+	require.Equal(t, list(c.members), s.Members)
+	require.Equal(t, c.underWay, s.UnderWay())
+}
+
+func removing(r api.Remains, ids ...string) api.Remains {
+	r.Removed = ids
+	return r
+}
+
+// allEmpty is nodes that run on empty folders, with one cluster file.
+func allEmpty(ids, file string) map[string]api.Remains {
+	nodes := map[string]api.Remains{}
+	for id := range strings.FieldsSeq(ids) {
+		nodes[id] = empty(file)
+	}
+	return nodes
+}
+
+func TestARecoveryFindsTheMembersAndTheBestLedger(t *testing.T) {
+	const six = "n1 n2 n3 n4 n5 n6"
 	recovering := with(kept(30, 1, first), func(r *api.Remains) { r.History, r.Parent, r.Fork, r.Recovering = "b", "a", 30, true })
-	for name, c := range map[string]struct {
-		file, without          string
-		nodes                  map[string]api.Remains
-		members, best, refusal string
-		underWay               bool
-	}{
-		"empty nodes have heard of a successor": {
-			file: first, members: "n1 n2 n4", best: "n4",
-			nodes: map[string]api.Remains{"n1": kept(0, 9, "n1 n2 n4"), "n2": empty(first), "n4": kept(30, 9, "n1 n2 n4")},
+	replaced := map[string]api.Remains{"n1": kept(0, 9, "n1 n2 n4"), "n2": empty(first), "n4": removing(kept(30, 9, "n1 n2 n4"), "n3")}
+	for name, c := range map[string]scene{
+		"empty nodes have heard of a successor": {file: first, nodes: replaced, members: "n1 n2 n4", chosen: "n4"},
+		"the operator names the successor":      {file: first, named: "n4 n1 n2", nodes: replaced, members: "n1 n2 n4", chosen: "n4"},
+		"the operator overlooks the successor":  {file: first, named: "n1 n2", nodes: replaced, refusal: "n4 has a better ledger"},
+		"the operator gives up the successor":   {file: first, named: "n1 n2", without: "n4", nodes: replaced, members: "n1 n2", chosen: "n1"},
+		"the operator names a removed node":     {file: first, named: "n1 n2 n3 n4", nodes: replaced, refusal: "n3 was removed"},
+		"the operator names an unknown node":    {file: first, named: "n1 n2 n9", nodes: replaced, refusal: "where n9 is"},
+		"a node that is no member is ready": {
+			file: "n1 n2 n3 n4", named: first, refusal: "n4 is ready",
+			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n4": with(kept(3, 9, "n4"), func(r *api.Remains) { r.Ready = true })},
 		},
 		"only another machine's file lists the survivor": {
-			file: first, members: "n1 n2 n3 n4", best: "n4",
+			file: first, members: "n1 n2 n3 n4", chosen: "n4",
 			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty("n1 n2 n3 n4"), "n3": kept(5, 1, first), "n4": kept(30, 9, "n1 n2 n3 n4")},
 		},
 		"a later member is silent": {
 			file: "n1 n2 n3 n4", refusal: "n4 may have the best ledger",
 			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": kept(5, 1, first)},
 		},
+		"a silent node is only in another machine's file": {
+			file: first, refusal: "n4 may have the best ledger", nodes: allEmpty(first, "n1 n2 n3 n4"),
+		},
+		"an empty node is only in another machine's file": {
+			file: first, refusal: "n4 runs, and this cluster file does not list it", nodes: allEmpty("n1 n2 n3 n4", "n1 n2 n3 n4"),
+		},
 		"a later member is empty": {
-			file: "n1 n2 n3 n4", members: "n1 n2 n3 n4", best: "n3",
+			file: "n1 n2 n3 n4", members: "n1 n2 n3 n4", chosen: "n3",
 			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": kept(5, 1, first), "n4": empty("n1 n2 n3 n4")},
 		},
 		"the newest member was removed": {
-			file: "n1 n2 n3 n4", members: first, best: "n3",
-			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": with(kept(30, 9, first), func(r *api.Remains) { r.Removed = []string{"n4"} })},
+			file: "n1 n2 n3 n4", members: first, chosen: "n3",
+			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": removing(kept(30, 9, first), "n4")},
 		},
-		"a caller is in no list": {
-			file: first, refusal: "n4 calls the others",
-			nodes: map[string]api.Remains{"n1": with(empty(first), func(r *api.Remains) { r.Callers = []string{"n4"} }), "n2": empty(first), "n3": empty(first)},
+		"a removal was cut short": {
+			file: first, members: first, chosen: "n3",
+			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": removing(kept(30, 9, first), "n2")},
 		},
 		"all is lost, and the first node's file is old": {
-			file: "n1 n4 n5", members: "n1 n4 n5", best: "n1",
+			file: "n1 n4 n5", without: "n2 n3", members: "n1 n4 n5", chosen: "n1",
 			nodes: map[string]api.Remains{"n1": empty(first), "n4": empty("n1 n2 n3 n4"), "n5": empty("n1 n4 n5")},
 		},
+		"all is lost, and half of the file's nodes had been removed": {
+			file: six, named: "n4 n5 n6", nodes: allEmpty("n4 n5 n6", six), members: "n4 n5 n6", chosen: "n4",
+		},
+		"all is lost, and destroyed nodes were edited out of the file": {
+			file: "n2 n3 n4", without: "n1 n5 n6 n7", nodes: allEmpty("n2 n3 n4", "n2 n3 n4"), members: "n2 n3 n4", chosen: "n2",
+		},
+		"a majority of the named members is enough": {
+			file: six, named: "n4 n5 n6", nodes: allEmpty("n5 n6", six), members: "n4 n5 n6", chosen: "n5",
+		},
+		"half of the named members are not": {file: six, named: "n3 n4 n5 n6", nodes: allEmpty("n5 n6", six), refusal: "a majority must take part"},
 		"too many are given up": {
 			file: first, without: "n2 n3", refusal: "a majority must take part",
 			nodes: map[string]api.Remains{"n1": kept(5, 1, first)},
 		},
+		"all are given up": {file: first, without: first, refusal: "a majority must take part"},
 		"a recovery is under way": {
-			file: first, members: first, best: "n3", underWay: true,
+			file: first, members: first, chosen: "n3", underWay: true,
 			nodes: map[string]api.Remains{"n1": empty(first), "n2": kept(30, 1, first), "n3": recovering},
 		},
 		"a recovery under way lacks what another has": {
@@ -81,59 +145,32 @@ func TestTheSurveyFindsTheMembersAndTheBestLedger(t *testing.T) {
 			nodes: map[string]api.Remains{"n1": empty(first), "n2": kept(31, 1, first), "n3": recovering},
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			s := take(list(c.file), strings.Fields(c.without), func(m api.Member) *Node {
-				if remains, runs := c.nodes[m.ID]; runs {
-					return &Node{Member: m, Remains: remains}
-				}
-				return &Node{Member: m, Err: errors.New("no answer")}
-			})
-			best, err := s.Best()
-			if c.refusal != "" {
-				require.ErrorContains(t, err, c.refusal)
-				return
-			}
-			require.NoError(t, err)
-			require.Equal(t, c.best, best.ID)
-			require.Equal(t, list(c.members), s.Members)
-			require.Equal(t, c.underWay, s.UnderWay())
-		})
+		t.Run(name, func(t *testing.T) { c.check(t, (*Survey).Best) })
 	}
 }
 
-// surveyOf has the same answer from every node that is not gone.
-func surveyOf(file, gone string, remains api.Remains) *Survey {
-	return take(list(file), strings.Fields(gone), func(m api.Member) *Node { return &Node{Member: m, Remains: remains} })
-}
-
-func TestARecoveryFromNothingCountsNoRemovedNode(t *testing.T) {
-	const file = "n1 n2 n3 n4 n5 n6"
-	noted := func(file string) api.Remains {
-		return with(empty(file), func(r *api.Remains) { r.NotedRemoved, r.NotedMembers = []string{"n1", "n2", "n3"}, list("n4 n5 n6") })
+func TestOnlyNewNodesAreFounded(t *testing.T) {
+	hasCopies := with(empty(first), func(r *api.Remains) { r.New = false })
+	justStarted := with(empty(first), func(r *api.Remains) { r.Listening = true })
+	for name, c := range map[string]scene{
+		"all run":               {file: first, nodes: allEmpty(first, first), members: first, chosen: "n1"},
+		"one is missing":        {file: first, nodes: allEmpty("n2 n3", first), refusal: "n1 does not answer"},
+		"one comes later":       {file: first, without: "n1", nodes: allEmpty("n2 n3", first), members: first, chosen: "n2"},
+		"most come later":       {file: first, without: "n1 n2", nodes: allEmpty("n3", first), refusal: "a majority must take part"},
+		"the members are named": {file: first, named: "n2 n3", nodes: allEmpty("n2 n3", first), members: "n2 n3", chosen: "n2"},
+		"one has copies": {
+			file: first, refusal: "founded already",
+			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": hasCopies},
+		},
+		"a node that is not named has a ledger": {
+			file: first, named: "n1 n2", refusal: "founded already",
+			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": kept(5, 1, first)},
+		},
+		"one may yet be called": {
+			file: first, refusal: "only just started",
+			nodes: map[string]api.Remains{"n1": empty(first), "n2": empty(first), "n3": justStarted},
+		},
+	} {
+		t.Run(name, func(t *testing.T) { c.check(t, (*Survey).Founder) })
 	}
-	s := surveyOf(file, "n1 n2 n3", noted(file))
-	_, err := s.Best()
-	require.NoError(t, err)
-	require.Equal(t, list("n4 n5 n6"), s.Members)
-
-	_, err = surveyOf("n1 n2 n3 n4", "n1 n2 n3 n5 n6", noted("n1 n2 n3 n4")).Best()
-	require.ErrorContains(t, err, "a majority must take part", "n5 and n6 may only be cut off")
-	s = surveyOf(file, "n1", with(noted(file), func(r *api.Remains) { r.LogIndex, r.MembersVersion = 30, 9 }))
-	require.Equal(t, list(file), s.Members, "a ledger has n1 as a member")
-}
-
-func TestARecoveryOnEmptyDisksCountsNoRemovedNode(t *testing.T) {
-	const file = "n1 n2 n3 n4 n5 n6"
-	_, err := surveyOf(file, "n1 n2 n3", empty(file)).Best()
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
-}
-
-func TestARecoveryAfterARemovalCountsNoNodeThatWasEditedOut(t *testing.T) {
-	const file, gone = "n2 n3 n4", "n1 n5 n6 n7"
-	remains := empty(file)
-	_, err := surveyOf(file, gone, remains).Best()
-	require.NoError(t, err, "with no removal")
-	remains.NotedRemoved, remains.NotedMembers = []string{"n1"}, list("n2 n3 n4 n5 n6 n7")
-	_, err = surveyOf(file, gone, remains).Best()
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
 }

@@ -30,7 +30,6 @@ const (
 	deletedNote    = "deleted.1"    // a SHA-256, then the deleted revisions
 	ownNote        = "own.1"        // a SHA-256, then whether those are known to be this cluster's
 	restrictedNote = "restricted.1" // a SHA-256, then what was withdrawn, dated and revoked
-	removalsNote   = "removals.1"   // a SHA-256, then the nodes that were removed, and those that stayed
 	plansNote      = "plans.1"      // lines of a title and its plan's digest; a title's last line counts
 
 	mixed = "mixed" // in place of a digest: the title's copies may be of any plan
@@ -294,23 +293,6 @@ func (b *Book) Restrictions() *ledger.Restrictions {
 func (b *Book) NoteRestrictions(r *ledger.Restrictions) error {
 	return b.writeChecked(restrictedNote, r)
 }
-
-// Removals is the nodes that have been removed, and the members that were left.
-type Removals struct {
-	Removed []member.ID     `cbor:"1,keyasint,omitempty"`
-	Members []member.Member `cbor:"2,keyasint,omitempty"`
-}
-
-// Removals gives what was last noted, which is nothing if that is damaged. It may be called at any time.
-func (b *Book) Removals() *Removals {
-	if r := new(Removals); b.readChecked(removalsNote, r) {
-		return r
-	}
-	return new(Removals)
-}
-
-// NoteRemovals replaces what Removals gives.
-func (b *Book) NoteRemovals(r *Removals) error { return b.writeChecked(removalsNote, r) }
 
 // Remembers reports whether the notes have anything that a new cluster would undo. It may be called at any time.
 func (b *Book) Remembers() bool {
