@@ -5,7 +5,9 @@ info:
   description: >
     What a content management system needs. Every node serves it, to the admin token and to tokens
     from `wick token create`. Fields may be added to any answer. Every change is durable once it is
-    answered, and safe to repeat after a 503.
+    answered, and safe to repeat after a 503. The answer to every GET has the header `Wick-Place`. A change
+    that would release a title, lift or widen its dates, replace or delete its media, or undelete it must send
+    that back, and then undoes nothing that was decided since.
 security: [{token: []}]
 paths:
   /api/v1/titles:
@@ -59,6 +61,9 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     put:
       operationId: putTitle
+      parameters: &change
+        - $ref: "#/components/parameters/place"
+        - $ref: "#/components/parameters/idempotencyKey"
       summary: Add or change a title
       description: It needs `source`, and answers once that has been probed. With `duration` alone, the admin token makes a stand-in.
       requestBody: {$ref: "#/components/requestBodies/TitleChange"}
@@ -68,6 +73,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     patch:
       operationId: patchTitle
+      parameters: *change
       summary: Change a title that exists
       requestBody: {$ref: "#/components/requestBodies/TitleChange"}
       responses:
@@ -75,6 +81,7 @@ paths:
         default: {$ref: "#/components/responses/Refusal"}
     delete:
       operationId: deleteTitle
+      parameters: *change
       summary: Delete a title for good, or one revision that has been replaced
       responses:
         "200": {$ref: "#/components/responses/IDs"}
@@ -142,10 +149,10 @@ paths:
         - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
         - {name: reencode, in: query, schema: {type: boolean}, description: "With replace, the same media becomes a new revision too."}
-        - {name: dry_run, in: query, schema: {type: boolean}, description: "Say what would change, and change nothing. A node of 0.3 passes over this, and imports."}
-        - {name: keep_restrictions, in: query, schema: {type: boolean}, description: "No date lets a title play sooner or longer than before. A node of 0.3 passes over this."}
-        - {name: keep_values, in: query, schema: {type: boolean}, description: "Known titles keep their names, popularity and dates, and get only a date that they never had. A node of 0.3 passes over this."}
-        - {name: start, in: query, schema: {type: string}, description: "Names the catalogue that a machine starts with. If the last such catalogue had this name, and went in whole, it implies keep_values."}
+        - {name: dry_run, in: query, schema: {type: boolean}, description: "Say what would change, and change nothing."}
+        - {name: defaults, in: query, schema: {type: boolean}, description: "Import as `wick up --catalog` does. Known titles keep their names, popularity and dates, and get only a date that they never had."}
+        - $ref: "#/components/parameters/place"
+        - $ref: "#/components/parameters/idempotencyKey"
       requestBody: {$ref: "#/components/requestBodies/Catalog"}
       responses:
         "200":
@@ -176,6 +183,7 @@ paths:
   /api/v1/catalog/withdraw:
     post:
       operationId: withdrawTitles
+      parameters: *change
       summary: Stop titles from playing
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: &allOrNone
@@ -184,25 +192,29 @@ paths:
   /api/v1/catalog/release:
     post:
       operationId: releaseTitles
+      parameters: *change
       summary: Let withdrawn titles play again
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: *allOrNone
   /api/v1/catalog/delete:
     post:
       operationId: deleteTitles
+      parameters: *change
       summary: Delete titles, or revisions that have been replaced, for good
-      description: Every id is checked first. They are then deleted 200 at a time, so repeat a request that got 503. One that got 500 may have stopped at a title that was imported meanwhile.
+      description: Every id is checked first. However many there are, a failure leaves all of them deleted or none.
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: *allOrNone
   /api/v1/warm:
     post:
       operationId: warmTitles
+      parameters: *change
       summary: Pin titles at the head of prewarm, in this order
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: *allOrNone
   /api/v1/warm/cancel:
     post:
       operationId: unpinTitles
+      parameters: *change
       summary: Unpin titles
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: *allOrNone
@@ -248,11 +260,8 @@ paths:
   /api/v1/place:
     post:
       operationId: takePlace
-      summary: Take a place in the order of decisions, for one change
-      description: >
-        Send it as the header `Wick-Place` with the change, and with each repeat of it. However late the change
-        arrives, it then leaves alone every value that was decided after this answer, and deletes no title that was
-        imported since. An import counts as having begun here.
+      summary: Take a place without reading anything
+      description: It is what the header `Wick-Place` of a read would have.
       responses:
         "200":
           description: The place.
@@ -262,7 +271,7 @@ paths:
                 type: object
                 required: [place]
                 properties:
-                  place: {type: string, description: Empty until an upgrade from 0.3 is finished.}
+                  place: {type: string}
         default: {$ref: "#/components/responses/Refusal"}
   /api/v1/status:
     get:
@@ -295,6 +304,16 @@ components:
       required: true
       description: A title's id stands for its current revision. An id such as `film~1` names one revision.
       schema: {type: string}
+    place:
+      name: Wick-Place
+      in: header
+      description: From the answer to a GET. No value that was decided after that answer is written.
+      schema: {type: string}
+    idempotencyKey:
+      name: Idempotency-Key
+      in: header
+      description: A random name for this change. A repeat with the same token, key and request gets the first answer from any node, and changes nothing.
+      schema: {type: string, maxLength: 255}
     stale:
       name: stale
       in: query
@@ -331,7 +350,8 @@ components:
     Refusal:
       description: >
         400 or 413 for a bad request, 401 for a wrong or revoked token, 403 for a source or a stand-in that the token
-        may not import, 404 for no such title, 409 for a change that is not allowed, 429 from a node whose imports
+        may not import, 404 for no such title, 409 for a change that is not allowed, 412 for one that lost to a
+        decision after its place, 422 for an `Idempotency-Key` that named another request, 428 for a change that needs a place, 429 from a node whose imports
         hold as many rows as it allows, and 503 from one that reaches no majority. The last two have `Retry-After`.
       content:
         application/json: {schema: {$ref: "#/components/schemas/Refusal"}}
@@ -340,7 +360,7 @@ components:
       content:
         application/json: {schema: {$ref: "#/components/schemas/Title"}}
     IDs:
-      description: The change was made to all of these. After a 4xx it was made to none. After a 503 it may have been made, and is safe to repeat.
+      description: The change was made to all of these. After a 412 it was made to all but the `titles` that this lists, and after any other 4xx to none. After a 503 it may have been made, and is safe to repeat.
       content:
         application/json: {schema: {$ref: "#/components/schemas/IDs"}}
     Import:
@@ -365,12 +385,13 @@ components:
         status: {type: integer}
         error: {type: string}
         token_salt: {type: string, description: Comes with a 401 once the admin token has been rotated.}
-        overtaken: {type: boolean, description: "Comes with a 503 if the change yielded to another, in whole or in part. To make it all the same, repeat it with a new place or none."}
+        titles: {type: array, items: {type: string}, description: "With a 412, the first 10,000 titles that keep what a later decision gave them."}
+        result: {$ref: "#/components/schemas/ImportResult"}
     IDs:
       type: object
       required: [ids]
       properties:
-        ids: {type: array, minItems: 1, maxItems: 10000, items: {type: string}}
+        ids: {type: array, minItems: 1, maxItems: 500000, items: {type: string}, description: "Up to 32 MiB. A pin takes 10,000."}
         unconfirmed: &unconfirmed
           type: array
           readOnly: true
@@ -440,6 +461,9 @@ components:
         unverified: {type: integer, description: Updated or unchanged titles whose sources are not yet known to have the same content.}
         outdated: {type: integer, description: "Updated and unchanged titles that keep an earlier release's recipe, or that replace left with an older encoder."}
         outdated_ids: {type: array, items: {type: string}}
+        overtaken: {type: array, items: {type: string}, description: "Titles that keep a name, popularity or date that was set after the import's place. If the request named that place, the result comes inside a 412."}
+        differing: {type: integer, description: "With defaults, the titles that keep other values than their rows have."}
+        differing_ids: {type: array, items: {type: string}}
         notes: {type: array, items: {type: string}, description: Columns and files that were passed over.}
         changes:
           type: array

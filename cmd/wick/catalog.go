@@ -144,6 +144,13 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 	if in.DryRun {
 		fmt.Fprintln(out, "This was a dry run: nothing was changed.")
 	}
+	if len(result.Overtaken) > 0 {
+		fmt.Fprintf(out, "Changed while the import ran, and left so: %s. To set the catalogue's values, import it again.\n", attention.Names(result.Overtaken, false))
+	}
+	if result.Differing > 0 {
+		fmt.Fprintf(out, "The catalogue has another name, popularity or date for %s: %s. A start changes none of those, but \"wick catalog import\" does.\n",
+			attention.Count(result.Differing, "title"), attention.Names(result.DifferingIDs, false))
+	}
 	if result.Outdated > 0 {
 		fmt.Fprintf(out, "Left with an older encoder: %s. Its faults stay in %s. For new revisions, which start cold, give --replace --reencode.\n",
 			attention.Count(result.Outdated, "title"), attention.Names(result.OutdatedIDs, in.DryRun))

@@ -100,7 +100,7 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 	if silent, ok := errors.AsType[*url.Error](client.Ready(ctx)); ok {
 		return nil, fmt.Errorf("no node answers at %s (see --server): %w", server, silent.Err)
 	}
-	client.Patience, client.InOrder = patience, true
+	client.Patience = patience
 	return client, nil
 }
 

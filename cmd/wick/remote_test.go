@@ -28,7 +28,7 @@ func TestACommandNamesItsPlaceAndRepeatsNoChangeThatWasOvertaken(t *testing.T) {
 	node := httptest.NewServer(mux)
 	defer node.Close()
 	_, err := execute("catalog", "release", "film", "--server", node.URL)
-	require.ErrorContains(t, err, "another came first")
+	require.ErrorContains(t, err, api.ErrOvertaken.Message)
 	require.EqualValues(t, 1, sent.Load())
 }
 

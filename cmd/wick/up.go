@@ -119,7 +119,8 @@ func useCatalog(cmd *cobra.Command, path string, cfg *local.Config) error {
 	in.SkipBad = in.listed
 	cfg.Catalog = &in.Catalog
 	cfg.Imported = func(result api.ImportResult) {
-		if in.printNotes(cmd.ErrOrStderr(), result); len(result.Taken)+result.Skipped+len(in.unlisted) > 0 {
+		in.printNotes(cmd.ErrOrStderr(), result)
+		if len(result.Taken)+result.Skipped+result.Differing+len(in.unlisted) > 0 {
 			in.printResult(cmd.ErrOrStderr(), result)
 		}
 	}

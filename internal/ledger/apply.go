@@ -42,14 +42,9 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 		}
 	}
 
-	if repeat, err := l.earlierResult(e, result); err != nil {
+	e, err := l.admit(e, result)
+	if err != nil {
 		return nil, err
-	} else if repeat {
-		e = &entry{}
-	} else if met, err := l.holds(e); err != nil {
-		return nil, err
-	} else if !met {
-		e, result.Refused = &entry{Nonce: e.Nonce}, Unmet
 	}
 
 	t := l.begin(index, term, e)
@@ -73,6 +68,28 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 	return result, nil
 }
 
+// admit gives what is to be run of an entry: nothing of a repeat, and only the bookkeeping of one whose conditions fail.
+func (l *Ledger) admit(e *entry, result *Result) (*entry, error) {
+	if repeat, err := l.earlierResult(e, result); repeat || err != nil {
+		return &entry{}, err
+	}
+	if repeat, err := l.repeatsKey(e, result); repeat || err != nil {
+		return &entry{}, err
+	}
+	if e.Step != nil {
+		part, err := l.openStep(e, result)
+		if err != nil {
+			return nil, err
+		}
+		e = part
+	}
+	if met, err := l.holds(e); !met || err != nil {
+		result.Refused = Unmet
+		return &entry{Nonce: e.Nonce, Step: e.Step}, err
+	}
+	return e, nil
+}
+
 // txn is one entry on its way into the store.
 type txn struct {
 	state  // as the entry leaves it
@@ -80,6 +97,8 @@ type txn struct {
 	term   member.Epoch
 	batch  batch // nil if the entry can wait among the recent records
 	change Change
+	// unpinned has the pins that the entry's withdrawals and deletions take away.
+	unpinned []Setting
 
 	key []byte // scratch
 }
@@ -91,7 +110,8 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 		t.held = slices.Clone(t.held)
 		t.change.Saved = make([]media.Key, 0, len(e.Claims))
 	}
-	if len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Erase)+len(e.Nonce)+len(e.Spent) > 0 || e.changesCatalog() || e.version > t.version || l.recent.full() {
+	writesKeys := len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Erase)+len(e.Nonce)+len(e.Once)+len(e.Spent) > 0
+	if writesKeys || e.changesCatalog() || e.changesStaged() || e.version > t.version || l.recent.full() {
 		t.batch = l.newBatch(importSize(e))
 	}
 	return t
@@ -119,12 +139,16 @@ func (t *txn) run(e *entry, result *Result) (err error) {
 	if err != nil {
 		return err
 	}
-	t.changeSettings(settings)
+	t.changeSettings(slices.Concat(settings, t.unpinned))
 	t.forgetReads()
 	if len(e.Adopt)+len(e.Claims)+len(e.Moves)+len(e.Evict) > 0 {
 		if err := t.changeRecords(e, result); err != nil {
 			return err
 		}
+	}
+	result.Answer = append(result.Answer, e.Answer...)
+	if err := errors.Join(t.changeStaged(e, result), t.rememberKey(e, result)); err != nil {
+		return err
 	}
 	return t.remember(e.Nonce, result)
 }

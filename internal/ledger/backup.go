@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"io"
+	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
@@ -21,7 +22,7 @@ type Origin struct {
 
 // Backup is Snapshot with the sources' locations sealed, and its origin added.
 func (l *Ledger) Backup(origin Origin, seal Seal) (io.ReadCloser, error) {
-	_, r, err := l.snapshot(func(pairs cursor) cursor { return &sealer{cursor: pairs, seal: seal, origin: origin} })
+	_, r, err := l.snapshot(func(pairs cursor) cursor { return &sealer{cursor: lasting{pairs}, seal: seal, origin: origin} })
 	return r, err
 }
 
@@ -37,6 +38,18 @@ func (l *Ledger) Origin() (Origin, bool, error) {
 func (l *Ledger) Sealed(id media.TitleID) ([]byte, error) {
 	sealed, _, err := l.db.get(idKey(spaceSealed, id))
 	return sealed, err
+}
+
+// lasting leaves out what only the log's next entries need. A staged change has its sources' locations in clear.
+type lasting struct{ cursor }
+
+func (l lasting) next() (key, value []byte, ok bool) {
+	for {
+		key, value, ok = l.cursor.next()
+		if !ok || !slices.Contains([]byte{spaceStaged, spacePiece, spaceOnce, spaceOnceRing}, key[0]) {
+			return key, value, ok
+		}
+	}
 }
 
 // sealer rewrites titles as they pass, and puts what it sealed and the origin after the last of them,

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
@@ -16,8 +18,8 @@ type listing struct {
 	// The rest is kept from version 3.
 	Decided   Decisions `cbor:"3,keyasint,omitzero"`
 	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
-	// Asked has, from version 4, the places of the values that were asked for before they were decided.
-	Asked Decisions `cbor:"5,keyasint,omitzero"`
+	// Unused is in listings that 0.4 wrote.
+	Unused Decisions `cbor:"5,keyasint,omitzero"`
 	// Quotes is kept from version 4.
 	Quotes Quotes `cbor:"6,keyasint,omitzero"`
 }
@@ -45,10 +47,13 @@ func storedTitleOf(db reader, id media.TitleID) (storedTitle, bool, error) {
 }
 
 // refusal is a rule's answer, unlike an error of the store, which stops the node.
-type refusal struct{ error }
+type refusal struct {
+	error
+	title media.TitleID
+}
 
 func refuse(id media.TitleID, why error) error {
-	return refusal{fmt.Errorf("title %.80q: %w", id, why)}
+	return refusal{fmt.Errorf("title %.80q: %w", id, why), id.Base()}
 }
 
 // draft is an entry's change of the catalogue, which is made whole or not at all. Its rules read
@@ -58,8 +63,11 @@ type draft struct {
 	written  map[string][]byte           // nil for a key that was removed
 	coverage map[media.TitleID]*coverage // nil for a title that was deleted
 	stored   reader
-	decided  member.LogIndex
 	since    member.LogIndex
+	defaults bool
+	// skipped has the titles that the entry leaves alone, and refused those that a rule has refused in this draft.
+	skipped, refused map[media.TitleID]bool
+	lenient          bool // a refusal is noted, and the rules go on with the next title
 }
 
 func (d *draft) get(key []byte) ([]byte, bool, error) {
@@ -85,49 +93,95 @@ func (t *txn) changeCatalog(e *entry, result *Result) error {
 	if !e.changesCatalog() {
 		return nil
 	}
-	stored, err := newSweep(t.ledger.db)
+	skipped := map[media.TitleID]bool{}
+	d, err := t.draft(e, skipped, result)
+	for err == nil && len(d.refused) > 0 { // their rules may have written half of a change, so begin again without them
+		maps.Copy(skipped, d.refused)
+		*result, t.batch = Result{}, t.ledger.newBatch(importSize(e))
+		d, err = t.draft(e, skipped, result)
+	}
+	if refused, ok := errors.AsType[refusal](err); ok {
+		return t.refuseEntry(refused, result)
+	}
 	if err != nil {
 		return err
 	}
-	trial := *t
-	d := &draft{
-		txn: &trial, written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
-		stored: stored, decided: cmp.Or(e.Decided, t.applied), since: e.Since,
-	}
-	err = d.run(e, result)
-	if err := stored.close(); err != nil {
-		return err
-	}
-	if refused, ok := errors.AsType[refusal](err); ok && !errors.Is(refused.error, ErrNewerFormat) {
-		*result, t.batch = Result{Refused: refused.Error()}, t.ledger.newBatch(0)
-		return nil
-	} else if ok {
-		return refused.error
-	} else if err != nil {
-		return err
-	}
-	*t = trial
+	*t = *d.txn
 	for id, c := range d.coverage {
 		t.ledger.coverage.set(id, c)
 	}
+	result.Skipped = slices.Sorted(maps.Keys(skipped))
 	t.catalogVersion++
 	t.change.Catalog = true
 	return nil
+}
+
+// draft runs an entry's rules on a copy of the transaction.
+func (t *txn) draft(e *entry, skipped map[media.TitleID]bool, result *Result) (*draft, error) {
+	stored, err := newSweep(t.ledger.db)
+	if err != nil {
+		return nil, err
+	}
+	d := &draft{
+		txn: new(*t), written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
+		stored: stored, since: e.Since, defaults: e.Defaults,
+		skipped: skipped, refused: map[media.TitleID]bool{}, lenient: e.afterSeal(),
+	}
+	err = d.run(e, result)
+	return d, cmp.Or(stored.close(), err)
+}
+
+func (t *txn) refuseEntry(refused refusal, result *Result) error {
+	if errors.Is(refused.error, ErrNewerFormat) {
+		return refused.error
+	}
+	*result, t.batch = Result{Refused: refused.Error()}, t.ledger.newBatch(0)
+	if errors.Is(refused.error, ErrOvertaken) {
+		result.lose(refused.title)
+	}
+	return nil
+}
+
+// forTitle runs a rule that changes one title, unless the entry leaves that title alone.
+func (d *draft) forTitle(id media.TitleID, rule func() error) error {
+	if d.skipped[id.Base()] || d.refused[id.Base()] {
+		return nil
+	}
+	err := rule()
+	refused, ok := errors.AsType[refusal](err)
+	if ok && d.lenient && !errors.Is(refused.error, ErrNewerFormat) {
+		d.refused[id.Base()] = true
+		return nil
+	}
+	return err
 }
 
 func (d *draft) run(e *entry, result *Result) (err error) {
 	if err := d.importTitles(e, result); err != nil {
 		return err
 	}
-	for i := range e.Edits {
-		if err := d.edit(&e.Edits[i], result); err != nil {
+	for _, edit := range e.Edits {
+		if err := d.forTitle(edit.ID, func() error { return d.edit(edit, result) }); err != nil {
 			return err
 		}
 	}
-	if result.Relocated, err = judge(e.Relocate, func(r *Relocation) (Verdict, error) { return d.relocate(r, e.Decided) }); err != nil {
+	if result.Relocated, err = judge(e.Relocate, d.relocateOrSkip); err != nil {
 		return err
 	}
-	return d.deleteTitles(e.Delete)
+	return d.deleteTitles(e.Delete, result)
+}
+
+// relocateOrSkip leaves out all that an import says of a title whose source can't be moved. The
+// import then looks at that source again, and meets no decision of its own when it comes back.
+func (d *draft) relocateOrSkip(r *Relocation) (Verdict, error) {
+	if d.skipped[r.ID.Base()] {
+		return Moved, nil
+	}
+	verdict, err := d.relocate(r)
+	if verdict == Moved && d.since != 0 {
+		d.refused[r.ID.Base()] = true
+	}
+	return verdict, err
 }
 
 // writeTitle stores a revision. If it is the current one, the caller ranks it.

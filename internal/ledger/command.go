@@ -31,20 +31,31 @@ type Command struct {
 	Erase    []media.TitleID `cbor:"11,keyasint,omitempty"` // deleted revisions, of whose records some are to go
 	Evict    []Eviction      `cbor:"13,keyasint,omitempty"`
 
-	// Decided, if set, is the index at which the change of the catalogue was decided. Later decisions stand.
-	Decided member.LogIndex `cbor:"14,keyasint,omitempty"`
+	// Since, if set, is the last index that the command's author can have seen. No value of a title, and no
+	// switch, that was decided after it is written, and no title that has such a value is deleted whole.
+	Since member.LogIndex `cbor:"31,keyasint,omitempty"`
+	// Defaults says that the edits and relocations are no decisions. Any decision counts as later.
+	Defaults bool `cbor:"60,keyasint,omitempty"`
 	// If has the whole command refused as Unmet, unless these settings have these values.
 	If []Setting `cbor:"15,keyasint,omitempty"`
 	// IfSaved does the same, unless these revisions have just so many saved segments.
 	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
-	// Since, if set, does the same if a title that the command deletes whole was decided after this index.
-	// Its edits leave alone the values that were, and its settings the switches.
-	Since member.LogIndex `cbor:"31,keyasint,omitempty"`
 	// Spent says which ids lost ledgers gave out.
 	Spent []Spent `cbor:"16,keyasint,omitempty"`
 
 	// Nonce, if set, has the command applied only once, however often it is sent.
 	Nonce []byte `cbor:"12,keyasint,omitempty"`
+	// Once, if set, does the same for all commands that have this key, whoever sends them. See idempotent.go.
+	Once []byte `cbor:"61,keyasint,omitempty"`
+	// Answer is passed on to the result, so that it is kept under Once.
+	Answer []byte `cbor:"62,keyasint,omitempty"`
+
+	// Then has further commands, which are applied after this one, if and only if it is. See staged.go.
+	Then []Command `cbor:"-"`
+	// Package commit sets these, to send a large change.
+	Piece *Piece `cbor:"63,keyasint,omitempty"`
+	Step  *Step  `cbor:"64,keyasint,omitempty"`
+	Drop  string `cbor:"65,keyasint,omitempty"` // a change that was never sealed
 }
 
 // BootNote says that a node has started again, which voids the receipts of its earlier boots.
@@ -86,11 +97,17 @@ type Result struct {
 	Relocated []Verdict `cbor:"7,keyasint,omitempty"` // one for each relocation
 	Evicted   []Verdict `cbor:"8,keyasint,omitempty"` // one for each eviction
 
-	// Overtaken says that an edit or a switch lost to another value, which was decided after the command's Since.
-	// The rest was applied, so only LostEdits and LostSwitches may be made again.
-	Overtaken    bool      `cbor:"30,keyasint,omitempty"`
-	LostEdits    []Edit    `cbor:"42,keyasint,omitempty"`
-	LostSwitches []Setting `cbor:"43,keyasint,omitempty"`
+	// Overtaken says that some of the command lost to a decision after its Since. The rest was applied.
+	Overtaken bool `cbor:"30,keyasint,omitempty"`
+	// Lost has the titles of which something lost. It is empty if that was a switch.
+	Lost []media.TitleID `cbor:"60,keyasint,omitempty"`
+	// Skipped has the titles that were left alone, since they changed while the command was on its way. Only an
+	// import's relocations, and the parts of a large change after its first, skip a title in place of a refusal.
+	Skipped []media.TitleID `cbor:"61,keyasint,omitempty"`
+
+	Answer []byte `cbor:"62,keyasint,omitempty"`
+	// Repeated says that this is the result of an earlier command with the same Once.
+	Repeated bool `cbor:"63,keyasint,omitempty"`
 
 	oldResult
 }
@@ -123,14 +140,19 @@ type entry struct {
 	// own form would have it read each of them twice.
 	Checksums []media.Checksum `cbor:"15,keyasint,omitempty"`
 
-	Decided member.LogIndex `cbor:"16,keyasint,omitempty"`
-	If      []Setting       `cbor:"17,keyasint,omitempty"`
-	Spent   []Spent         `cbor:"18,keyasint,omitempty"`
+	If    []Setting `cbor:"17,keyasint,omitempty"`
+	Spent []Spent   `cbor:"18,keyasint,omitempty"`
 
 	Cuts    []media.Cut `cbor:"30,keyasint,omitempty"` // one for each claim, if any has one
 	IfSaved []Tally     `cbor:"31,keyasint,omitempty"`
 
-	Since member.LogIndex `cbor:"32,keyasint,omitempty"`
+	Since    member.LogIndex `cbor:"32,keyasint,omitempty"`
+	Defaults bool            `cbor:"60,keyasint,omitempty"`
+	Once     []byte          `cbor:"61,keyasint,omitempty"`
+	Answer   []byte          `cbor:"62,keyasint,omitempty"`
+	Piece    *Piece          `cbor:"63,keyasint,omitempty"`
+	Step     *Step           `cbor:"64,keyasint,omitempty"`
+	Drop     string          `cbor:"65,keyasint,omitempty"`
 }
 
 func (e *entry) changesCatalog() bool {
@@ -139,6 +161,9 @@ func (e *entry) changesCatalog() bool {
 
 // Repeatable reports whether applying the command a second time, after others, can do no harm.
 func (c Command) Repeatable() bool {
+	if c.Step != nil || len(c.Then) > 0 {
+		return false
+	}
 	return len(c.Settings)+len(c.Titles)+len(c.Edits)+len(c.Relocate)+len(c.Delete) == 0
 }
 
@@ -173,7 +198,8 @@ func (c Command) entry() *entry {
 	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
 		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
-		Decided: c.Decided, If: c.If, IfSaved: c.IfSaved, Since: c.Since, Spent: c.Spent,
+		If: c.If, IfSaved: c.IfSaved, Since: c.Since, Spent: c.Spent,
+		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
 	for _, claim := range c.Claims {
 		e.Claims, e.Checksums = append(e.Claims, plainClaim(claim)), append(e.Checksums, claim.Checksum)

@@ -28,9 +28,6 @@ func (l *Ledger) holds(e *entry) (bool, error) {
 			return false, err
 		}
 	}
-	if overtaken, err := l.overtaken(e); overtaken || err != nil {
-		return false, err
-	}
 	return l.state.Load().meets(e.If), nil
 }
 

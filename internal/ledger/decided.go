@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"slices"
 
@@ -10,9 +9,9 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// An import is decided when it begins, and may reach the log hours later. So from version 3 each title
-// keeps the place in the log at which each of its values was last decided, and a command that was
-// decided before that leaves the value alone. The outcome is that of the decisions in their own order.
+// A change may reach the log long after its client asked for it: an import probes for hours, and a cut can hold
+// any request up. So each title keeps, for each of its values, the index of the entry that last decided it.
+// A command says by its Since how far its client had seen, and writes no value that was decided after that.
 
 // Decisions says at which index of the log each of a title's values was last decided, or zero.
 type Decisions struct {
@@ -24,61 +23,62 @@ type Decisions struct {
 	Until      member.LogIndex `cbor:"6,keyasint,omitempty"`
 }
 
-// Decide takes out of an edit, which was decided at an index, the values that were decided later, and notes the rest.
-func (d *Decisions) Decide(e *Edit, at member.LogIndex) {
-	decide(&e.Name, &d.Name, at)
-	decide(&e.Popularity, &d.Popularity, at)
-	decide(&e.Withdrawn, &d.Withdrawn, at)
-	decide(&e.From, &d.From, at)
-	decide(&e.Until, &d.Until, at)
+// Last is the latest of them.
+func (d Decisions) Last() member.LogIndex {
+	return max(d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until)
 }
 
-func decide[T any](value **T, last *member.LogIndex, at member.LogIndex) {
-	if *last > at {
-		*value = nil
-	} else if *value != nil {
-		*last = at
+// allDecidedAt is what a deletion leaves, so that no late change of the old title reaches the next one under its id.
+func allDecidedAt(index member.LogIndex) Decisions {
+	return Decisions{Media: index, Name: index, Popularity: index, Withdrawn: index, From: index, Until: index}
+}
+
+// Yield takes out of an edit the values whose decisions are unseen. It reports whether that loses
+// anything, which it does not where the title has the edit's value already.
+func (e *Edit) Yield(title *media.Title, last Decisions, unseen func(member.LogIndex) bool) (lost bool) {
+	losses := [...]bool{
+		yield(&e.Name, title.Name, unseen(last.Name)),
+		yield(&e.Popularity, title.Popularity, unseen(last.Popularity)),
+		yield(&e.Withdrawn, title.Withdrawn, unseen(last.Withdrawn)),
+		yield(&e.From, title.From, unseen(last.From)),
+		yield(&e.Until, title.Until, unseen(last.Until)),
+	}
+	return slices.Contains(losses[:], true)
+}
+
+func yield[T comparable](given **T, present T, unseen bool) (lost bool) {
+	if *given == nil || !unseen {
+		return false
+	}
+	lost = **given != present
+	*given = nil
+	return lost
+}
+
+// note records that an edit's values were decided at an index.
+func (d *Decisions) note(e *Edit, index member.LogIndex) {
+	noteValue(&d.Name, e.Name, index)
+	noteValue(&d.Popularity, e.Popularity, index)
+	noteValue(&d.Withdrawn, e.Withdrawn, index)
+	noteValue(&d.From, e.From, index)
+	noteValue(&d.Until, e.Until, index)
+}
+
+func noteValue[T any](last *member.LogIndex, given *T, index member.LogIndex) {
+	if given != nil {
+		*last = index
 	}
 }
 
-// Has reports whether any was made at an index.
-func (d *Decisions) Has(at member.LogIndex) bool {
-	return slices.Contains([]member.LogIndex{d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until}, at)
+// unseen reports whether an earlier entry decided something after the place that the command names.
+func (d *draft) unseen(decided member.LogIndex) bool {
+	return d.since != 0 && decided > d.since && decided != d.applied
 }
 
-// values has the order of Edit.gives.
-func (d *Decisions) values() [5]*member.LogIndex {
-	return [...]*member.LogIndex{&d.Name, &d.Popularity, &d.Withdrawn, &d.From, &d.Until}
-}
-
-// asked places each decision where it was asked for. An import goes by this, or it would yield to an edit
-// from before its beginning that a cut held up. Backups and notes go by where a decision took effect.
-func (l listing) asked() Decisions {
-	order := l.Decided
-	for i, at := range order.values() {
-		*at = cmp.Or(*l.Asked.values()[i], *at)
-	}
-	return order
-}
-
-// decide is Decisions.Decide for a listing.
-func (d *draft) decide(l *listing, e *Edit) {
-	order := l.Decided
-	if e.Media != "" {
-		order = l.asked()
-	}
-	order.Decide(e, d.decided)
-	for i, given := range e.gives() {
-		switch at, asked := l.Decided.values()[i], l.Asked.values()[i]; {
-		case !given:
-		case d.since != 0:
-			*at, *asked = d.decided, d.since+1
-		case *at > d.decided: // the import replaces the value of an edit that was held up
-			*at, *asked = d.applied, d.decided
-		default:
-			*at, *asked = d.decided, 0
-		}
-	}
+// lose notes that a title keeps what a later decision gave it.
+func (r *Result) lose(id media.TitleID) {
+	r.Overtaken = true
+	r.Lost = append(r.Lost, id.Base())
 }
 
 // ahead is the availability of a title that has no current revision. What was decided before its
@@ -106,20 +106,6 @@ func (s *state) meets(conditions []Setting) bool {
 	return !slices.ContainsFunc(conditions, func(c Setting) bool { return !bytes.Equal(s.settings[c.Name], c.Value) })
 }
 
-// overtaken reports whether a decision since the entry was worked out bears on its deletions. An entry can lie in a
-// socket for as long as a link is down, while its sender's client decides otherwise elsewhere.
-func (l *Ledger) overtaken(e *entry) (bool, error) {
-	if e.Since == 0 {
-		return false, nil
-	}
-	for _, deletion := range e.Delete {
-		if listed, err := listingOf(l.db, deletion.ID); deletion.Whole && listed.Decided.Media > e.Since || err != nil {
-			return true, err
-		}
-	}
-	return false, nil
-}
-
 // Standing is all that an import needs to know of one id of the catalogue.
 type Standing struct {
 	Current *media.Title // nil if the id was never used, or is deleted
@@ -127,7 +113,6 @@ type Standing struct {
 	Next      media.TitleID
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
-	Asked     Decisions // the same, each placed where it was asked for
 	Quotes    Quotes
 	// Availability is the title's, or what it will have once it is imported.
 	Availability media.Availability
@@ -157,11 +142,14 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 	if err != nil {
 		return s, err
 	}
-	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Asked: listed.asked(), Quotes: listed.Quotes, Availability: listed.Availability}
+	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Quotes: listed.Quotes, Availability: listed.Availability}
 	if s.spent, err = spentOf(db, id); err != nil {
 		return s, err
 	}
 	stored, used, err := storedTitleOf(db, id.At(listed.Revision))
+	if !used && listed.Decided.Media != 0 {
+		s.Availability = listed.ahead()
+	}
 	if used {
 		s.Current, err = stored.title(id.At(listed.Revision), listed)
 	} else if err == nil && listed.Revision == 1 {

@@ -1,7 +1,9 @@
 package ledger
 
 import (
+	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -9,28 +11,55 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func TestAnEditThatWasHeldUpStandsBetweenTheImportsBeforeAndAfterIt(t *testing.T) {
+// Commands name places at random in the past. A model that remembers when each value was written says what must stand.
+func TestNoValueThatWasDecidedAfterACommandsPlaceIsWritten(t *testing.T) {
 	onBothStores(t, func(t *testing.T, f fixture) {
-		place := func() member.LogIndex {
-			f.run(Command{})
-			return f.Applied()
+		random := rand.New(rand.NewPCG(1, 2))
+		want := *f.filmTitle()
+		var nameAt, withdrawnAt member.LogIndex
+		for range 500 {
+			index := f.Applied() + 1
+			place := index - 1 - member.LogIndex(random.IntN(min(4, int(index)-1)))
+			edit, loses := Edit{ID: "film"}, false
+			if name := string(rune('a' + random.IntN(3))); random.IntN(2) == 0 {
+				edit.Name = &name
+				if nameAt <= place {
+					want.Name, nameAt = name, index
+				}
+				loses = want.Name != name
+			}
+			if withdrawn := random.IntN(2) == 0; random.IntN(2) == 0 {
+				edit.Withdrawn = &withdrawn
+				if withdrawnAt <= place {
+					want.Withdrawn, withdrawnAt = withdrawn, index
+				}
+				loses = loses || want.Withdrawn != withdrawn
+			}
+			result := f.run(Command{Since: place, Edits: []Edit{edit}})
+			require.Equal(t, &want, f.filmTitle())
+			require.Equal(t, loses, len(result.Lost) > 0)
 		}
-		rename := func(c Command, name string, revision media.TitleID) Standing {
-			c.Edits = []Edit{{ID: "film", Name: &name, Media: revision}}
-			require.Empty(t, f.run(c).Refused)
-			standings, err := f.Standings([]media.TitleID{"film"})
-			require.NoError(t, err)
-			return standings[0]
-		}
-		earlier, later := place(), place()
-		edited := rename(Command{Since: earlier}, "edit", "")
-		require.Equal(t, "edit", rename(Command{Decided: earlier}, "earlier import", "film").Current.Name)
-		require.Equal(t, "edit", rename(Command{Decided: later}, "step of a restore", "").Current.Name)
+	})
+}
 
-		imported := rename(Command{Decided: later}, "later import", "film")
-		require.Equal(t, "later import", imported.Current.Name)
-		require.Greater(t, imported.Decided.Name, edited.Decided.Name, "which orders two backups")
-		require.Equal(t, "later import", rename(Command{Decided: earlier}, "earlier import", "film").Current.Name)
-		require.Equal(t, "later import", rename(Command{Since: earlier}, "another edit", "").Current.Name)
+func TestADeletionDecidesEveryValueAndYieldsToAny(t *testing.T) {
+	onBothStores(t, func(t *testing.T, f fixture) {
+		deletion := []Deletion{{ID: "film", Whole: true}}
+		early := f.Applied()
+		f.run(Command{Edits: []Edit{{ID: "film", Until: new(media.Date(1))}}})
+		require.Equal(t, []media.TitleID{"film"}, f.run(Command{Since: early, Delete: deletion}).Lost)
+		require.Equal(t, 1, f.TitleCount())
+
+		seen := f.Applied()
+		require.Empty(t, f.run(Command{Since: seen, Delete: deletion}).Lost)
+		require.Empty(t, f.run(Command{Since: seen, Delete: deletion}).Lost, "a repeat agrees")
+		again := title("film~2", time.Minute, 1)
+		f.run(Command{Titles: []media.Title{again}})
+		f.run(Command{Since: seen, Edits: []Edit{{
+			ID: "film", Name: new("Late"), Popularity: new(9.0), Withdrawn: new(true), From: new(media.Date(1)), Until: new(media.Date(2)),
+		}}})
+		current, _, err := f.Current("film")
+		require.NoError(t, err)
+		require.Equal(t, &again, current)
 	})
 }

@@ -26,19 +26,20 @@ type Deletion struct {
 	Alone bool `cbor:"3,keyasint,omitempty"`
 }
 
-func (d *draft) deleteTitles(deletions []Deletion) error {
+func (d *draft) deleteTitles(deletions []Deletion, result *Result) error {
 	if len(deletions) > 0 {
 		d.erasing = maps.Clone(d.erasing)
 	}
 	for _, deletion := range deletions {
-		if err := d.deleteTitle(deletion); err != nil {
+		err := d.forTitle(deletion.ID, func() error { return d.deleteTitle(deletion, result) })
+		if err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *draft) deleteTitle(deletion Deletion) error {
+func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
 	id := deletion.ID
 	if err := checkID(id); err != nil {
 		return refuse(id, err)
@@ -61,9 +62,14 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 		return refuse(id.Base(), fmt.Errorf("revision %d has not been replaced: delete the whole title instead", id.Revision()))
 	case !deletion.Whole:
 		if id.Revision() > l.Revision {
-			d.writeListing(id, listing{Revision: id.Revision(), Availability: l.ahead(), Decided: l.Decided, Asked: l.Asked, HadSource: l.HadSource})
+			d.writeListing(id, listing{Revision: id.Revision(), Availability: l.ahead(), Decided: l.Decided, HadSource: l.HadSource})
 		}
 		return d.bury(id)
+	case listed && d.unseen(l.Decided.Last()):
+		result.lose(id)
+		return nil
+	case d.unseen(l.Decided.Last()): // a later deletion got there first
+		return nil
 	case listed:
 		d.unrank(id.At(l.Revision), current.popularity)
 		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
@@ -73,7 +79,8 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 	for _, s := range spent { // a lost ledger's revisions still have copies
 		l.Revision = max(l.Revision, s.ID.Revision())
 	}
-	l.Decided.Media = d.decided
+	l.Decided = allDecidedAt(d.applied)
+	l.Availability = media.Availability{Withdrawn: true}
 	d.writeListing(id, l)
 	for revision := 1; revision <= l.Revision && err == nil; revision++ {
 		err = d.bury(id.At(revision))
@@ -90,6 +97,7 @@ func (d *draft) bury(id media.TitleID) error {
 		return err
 	}
 	d.remove(idKey(spaceTitle, id))
+	d.unpin(id)
 	d.deletions++
 	mark := appendNumbers(nil, d.deletions)
 	if known {

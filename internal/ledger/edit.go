@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -35,25 +34,6 @@ func (e *Edit) Apply(t *media.Title) {
 	assign(&t.Until, e.Until)
 }
 
-func (e *Edit) gives() [5]bool {
-	return [...]bool{e.Name != nil, e.Popularity != nil, e.Withdrawn != nil, e.From != nil, e.Until != nil}
-}
-
-// without gives the values that another edit lacks.
-func (e *Edit) without(other *Edit) Edit {
-	return Edit{
-		ID: e.ID, Ahead: e.Ahead, Name: unless(e.Name, other.Name), Popularity: unless(e.Popularity, other.Popularity),
-		Withdrawn: unless(e.Withdrawn, other.Withdrawn), From: unless(e.From, other.From), Until: unless(e.Until, other.Until),
-	}
-}
-
-func unless[T any](value, other *T) *T {
-	if other != nil {
-		return nil
-	}
-	return value
-}
-
 func assign[T any](field, value *T) {
 	if value != nil {
 		*field = *value
@@ -65,53 +45,60 @@ var (
 	errMeanwhile = errors.New("another import changed it at the same moment: import it again")
 )
 
-func (d *draft) edit(e *Edit, result *Result) error {
-	l, err := listingOf(d, e.ID)
+func (d *draft) edit(e Edit, result *Result) error {
+	before, err := listingOf(d, e.ID)
 	if err != nil {
 		return err
 	}
-	id := e.ID.At(l.Revision)
-	was, known, err := storedTitleOf(d, id)
+	id := e.ID.At(before.Revision)
+	stored, known, err := storedTitleOf(d, id)
 	if err != nil {
 		return err
-	} else if !known && !e.Ahead {
+	}
+	if !known && !e.Ahead {
 		return refuse(e.ID, errNoTitle)
 	}
-	t := media.Title{Name: was.name, Popularity: was.popularity, Availability: l.Availability}
-	listed := l
-	if e.Media != "" && l.Decided.Media <= d.decided {
+	listed := before
+	if e.Media != "" && !d.unseen(before.Decided.Media) {
 		if e.Media != id {
 			return refuse(e.ID, errMeanwhile)
 		}
-		listed.Decided.Media = d.decided
-	}
-	if since := l.Decided; d.since != 0 {
-		wanted, got, asked := t, t, *e
-		e.Apply(&wanted)
-		since.Decide(e, d.since)
-		if e.Apply(&got); got.Name != wanted.Name || got.Popularity != wanted.Popularity || got.Availability != wanted.Availability {
-			result.Overtaken, result.LostEdits = true, append(result.LostEdits, asked.without(e))
+		added := d.coverage[id] != nil
+		if added || !d.defaults {
+			listed.Decided.Media = d.applied
 		}
 	}
-	d.decide(&listed, e)
-	if listed.Quotes = l.Quotes.after(e, l.Availability, l.Decided); !known {
-		listed.Quotes = l.Quotes.after(e, l.ahead(), l.Decided)
+
+	title := media.Title{Name: stored.name, Popularity: stored.popularity, Availability: before.Availability}
+	if e.Yield(&title, before.Decided, d.unseen) {
+		result.lose(e.ID)
 	}
-	e.Apply(&t)
-	if err := checkPopularity(t.Popularity); err != nil {
+	if !d.defaults {
+		listed.Decided.note(&e, d.applied)
+	}
+	if listed.Quotes = before.Quotes.after(&e, before.Availability, before.Decided); !known {
+		listed.Quotes = before.Quotes.after(&e, before.ahead(), before.Decided)
+	}
+	e.Apply(&title)
+	if err := checkPopularity(title.Popularity); err != nil {
 		return refuse(e.ID, err)
 	}
-	if t.Crosses(l.Availability) { // as two edits at once can, each of which was fine
+	if title.Crosses(before.Availability) { // as two edits at once can, each of which was fine
 		return refuse(e.ID, media.ErrCrossed)
 	}
-	if listed.Availability = t.Availability; listed != l {
+
+	listed.Availability = title.Availability
+	if listed != before {
 		d.writeListing(id, listed)
 	}
-	if listed.Availability != l.Availability {
+	if listed.Availability != before.Availability {
 		d.availabilities++
 	}
+	if e.Withdrawn != nil && *e.Withdrawn {
+		d.unpinWithdrawn(id)
+	}
 	if known {
-		d.describe(id, &was, t.Name, t.Popularity, true)
+		d.describe(id, &stored, title.Name, title.Popularity, true)
 	}
 	return nil
 }
@@ -148,8 +135,8 @@ func (r Relocation) withoutRecipes() Relocation {
 	return r
 }
 
-// relocate is a decision only if it comes from an import, which says when it was decided.
-func (d *draft) relocate(r *Relocation, decided member.LogIndex) (Verdict, error) {
+// relocate is a decision only if it comes from an operator, whose command has a Since.
+func (d *draft) relocate(r *Relocation) (Verdict, error) {
 	stored, known, err := storedTitleOf(d, r.ID)
 	if !known {
 		return Unknown, err
@@ -162,13 +149,15 @@ func (d *draft) relocate(r *Relocation, decided member.LogIndex) (Verdict, error
 	if r.From != nil && !bytes.Equal(shapeAt(r.From), shapeAt(plan.Source)) {
 		return Moved, nil
 	}
-	if decided != 0 {
+	if d.since != 0 {
 		listed, err := listingOf(d, r.ID)
-		if err != nil || listed.Decided.Media > decided {
+		if err != nil || d.unseen(listed.Decided.Media) {
 			return Moved, err
 		}
-		listed.Decided.Media = decided
-		d.writeListing(r.ID, listed)
+		if !d.defaults {
+			listed.Decided.Media = d.applied
+			d.writeListing(r.ID, listed)
+		}
 	}
 	stored.shape = shapeAt(&r.To)
 	d.writeTitle(r.ID, &stored)

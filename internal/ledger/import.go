@@ -39,11 +39,14 @@ func (d *draft) importTitles(e *entry, result *Result) error {
 	}
 	for i := range e.Titles {
 		row := &e.Titles[i]
-		empty, err := checkRow(e, i, plans)
+		err := d.forTitle(row.ID, func() error {
+			empty, err := checkRow(e, i, plans)
+			if err != nil {
+				return refuse(row.ID, err)
+			}
+			return d.importTitle(row, e.Shapes[row.Shape], plans[row.Shape].Source != nil, edited[row.ID], empty, result)
+		})
 		if err != nil {
-			return refuse(row.ID, err)
-		}
-		if err := d.importTitle(row, e.Shapes[row.Shape], plans[row.Shape].Source != nil, edited[row.ID], empty, result); err != nil {
 			return err
 		}
 	}
@@ -79,7 +82,7 @@ func (d *draft) importTitle(row *titleRow, shape []byte, sourced, edited bool, e
 
 // addRevision makes a revision the current one, unless there is a newer, as when a backup is merged in.
 func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bool, listed listing) error {
-	if listed.Decided.Media > d.decided {
+	if d.unseen(listed.Decided.Media) {
 		return refuse(id.Base(), ErrOvertaken)
 	}
 	if d.deletions > 0 {
@@ -96,16 +99,17 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 		}
 		if known {
 			d.unrank(id.At(listed.Revision), previous.popularity)
-			if edited || listed.Decided.Name > d.decided {
+			if edited || d.unseen(listed.Decided.Name) {
 				t.name = previous.name
 			}
-			if edited || listed.Decided.Popularity > d.decided {
+			if edited || d.unseen(listed.Decided.Popularity) {
 				t.popularity = previous.popularity
 			}
 		} else if deleted, err := isDeleted(d, id.At(listed.Revision)); err != nil {
 			return err
 		} else if deleted {
 			listed.Availability = listed.ahead()
+			listed.Decided.Withdrawn = d.applied // the deletion had withdrawn it
 		}
 	}
 	if d.writeTitle(id, t); id.Revision() < listed.Revision {
@@ -114,7 +118,7 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 	d.rank(id, t.popularity)
 	// A first stand-in is not worth a listing: there can be very many, and a source may replace one.
 	if id.Revision() > listed.Revision || sourced {
-		listed.Revision, listed.Decided.Media, listed.HadSource = id.Revision(), d.decided, false
+		listed.Revision, listed.Decided.Media, listed.HadSource = id.Revision(), d.applied, false
 		d.writeListing(id, listed)
 	}
 	return nil

@@ -14,8 +14,6 @@ const (
 	RemovedPrefix = "removed/"
 	// SurvivorsPrefix and a node's id say that the node has copies from a lost ledger, which have no records yet.
 	SurvivorsPrefix = "survivors/"
-	// StartCatalog is the hash of the name of the last catalogue that a machine started with, or a zero byte if that had bad rows.
-	StartCatalog = "start-catalog"
 	// PrewarmPaused stops background prewarm.
 	PrewarmPaused = "prewarm-paused"
 	// Restoring is there while a backup is being merged in, so the ledger may lack records of copies on disk.

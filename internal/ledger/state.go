@@ -16,6 +16,7 @@ type state struct {
 	boots    map[member.ID]bootEntry
 	settings map[string][]byte
 	erasing  map[media.TitleID]struct{}
+	staged   map[string]StagedChange
 
 	deletions, nonces uint64
 	availabilities    uint64 // changes, since the ledger was opened or restored
@@ -45,7 +46,10 @@ type holding struct {
 }
 
 func newState() *state {
-	return &state{tally: tally{version: member.Version1}, boots: map[member.ID]bootEntry{}, settings: map[string][]byte{}, erasing: map[media.TitleID]struct{}{}}
+	return &state{
+		tally: tally{version: member.Version1}, staged: map[string]StagedChange{},
+		boots: map[member.ID]bootEntry{}, settings: map[string][]byte{}, erasing: map[media.TitleID]struct{}{},
+	}
 }
 
 func (t *tally) find(node member.ID) (int, bool) {
@@ -100,13 +104,15 @@ func (s *state) absorb(key, value []byte) error {
 		s.deletions, s.nonces = f.number(), f.number()
 	case spaceErasing:
 		s.erasing[media.TitleID(key[1:])] = struct{}{}
+	case spaceStaged:
+		s.staged[string(key[1:])] = parseStaged(key, &f)
 	}
 	return f.err
 }
 
 func loadState(db store) (*state, error) {
 	s := newState()
-	return s, each(db, []byte{spaceTally}, []byte{spaceErasing + 1}, func(key, value []byte) (bool, error) {
+	return s, each(db, []byte{spaceTally}, []byte{spaceStaged + 1}, func(key, value []byte) (bool, error) {
 		return true, s.absorb(key, value)
 	})
 }

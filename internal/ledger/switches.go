@@ -1,33 +1,35 @@
 package ledger
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A switch is a setting that an operator turns on and off. Its value can't show that it was decided again,
-// so, as for a title's values, the ledger keeps the index of each one's last decision.
+// A switch is a setting that an operator decides: a pin, a drain, a pause of prewarm or a credential. Its value
+// can't show that it was decided again, so, as for a title's values, the ledger keeps the index of its last decision.
 
-var switchPrefixes = []string{WarmPrefix, DrainPrefix, RemovedPrefix, PrewarmPaused}
+// The settings that say which tokens and signing keys are good begin with these.
+const (
+	TokenPrefix   = "token/"
+	SigningPrefix = "signing/"
+)
 
-func isSwitch(s Setting) bool {
-	return slices.ContainsFunc(switchPrefixes, func(prefix string) bool { return strings.HasPrefix(s.Name, prefix) })
+func isCredential(name string) bool {
+	return strings.HasPrefix(name, TokenPrefix) || strings.HasPrefix(name, SigningPrefix)
+}
+
+func isSwitch(name string) bool {
+	prefixes := []string{WarmPrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix}
+	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func switchKey(name string) []byte { return append([]byte{spaceSwitch}, name...) }
 
-// Ordered gives the command a Since, if it has anything that a later decision could overtake. Seen
-// is the index that the ledger had applied when the command was asked for.
-func (l *Ledger) Ordered(c Command, seen member.LogIndex) Command {
-	if c.Decided == 0 && (len(c.Edits)+len(c.Delete) > 0 || slices.ContainsFunc(c.Settings, isSwitch)) {
-		c.Since = seen
-	}
-	return c
-}
-
-// Switched is the index at which a switch was last decided by a command with a Since, or zero.
+// Switched is the index at which a switch was last decided, or zero.
 func (l *Ledger) Switched(name string) (member.LogIndex, error) {
 	at, _, err := lookup(l.db, switchKey(name), func(value []byte) (member.LogIndex, error) {
 		f := fields{rest: value}
@@ -37,38 +39,71 @@ func (l *Ledger) Switched(name string) (member.LogIndex, error) {
 	return at, err
 }
 
-// stampPrefix and the name of a credential say where the ledger was when that was last decided. Its own settings
-// can't: a revoked token has none, and each rotation of the keys writes another.
-const stampPrefix = "decided/"
-
-// Stamp has a command decide about a credential, on condition that no other does first. It gives the index
-// just before the last decision, or zero. Call it before the credential is read.
-func (l *Ledger) Stamp(c *Command, credential string) member.LogIndex {
-	s, name := l.state.Load(), stampPrefix+credential
-	c.If = append(c.If, Setting{Name: name, Value: s.settings[name]})
-	c.Settings = append(c.Settings, Setting{Name: name, Value: appendNumbers(nil, uint64(s.applied))})
-	return member.LogIndex((&fields{rest: s.settings[name]}).number())
-}
-
-// decideSwitches gives an entry's settings, less the switches that were decided after its Since.
+// decideSwitches gives an entry's settings, less the switches that were decided after its Since. What a node
+// does to a switch by itself has no Since and is no decision, as when it unpins a title that is saved.
 func (t *txn) decideSwitches(e *entry, result *Result) (settings []Setting, _ error) {
-	if e.Since == 0 {
+	if e.old != nil {
 		return e.Settings, nil
 	}
 	for _, s := range e.Settings {
-		if isSwitch(s) {
-			last, err := t.ledger.Switched(s.Name)
-			if err != nil {
-				return nil, err
-			} else if last > e.Since {
-				if on := len(t.settings[s.Name]) > 0; on != (len(s.Value) > 0) { // two pins agree, whatever their times
-					result.Overtaken, result.LostSwitches = true, append(result.LostSwitches, s)
-				}
-				continue
+		if !isSwitch(s.Name) {
+			settings = append(settings, s)
+			continue
+		}
+		last, err := t.ledger.Switched(decidedTogether(s.Name))
+		if err != nil {
+			return nil, err
+		}
+		if e.Since != 0 && last > e.Since {
+			result.Overtaken = result.Overtaken || !t.agrees(s)
+			if isCredential(s.Name) { // the entry's other settings were worked out with it
+				return nil, nil
 			}
-			t.batch.set(switchKey(s.Name), appendNumbers(nil, uint64(t.applied)))
+			continue
+		}
+		if e.Since != 0 || isCredential(s.Name) {
+			t.noteSwitched(s.Name)
+			t.noteSwitched(decidedTogether(s.Name))
 		}
 		settings = append(settings, s)
 	}
 	return settings, nil
+}
+
+// decidedTogether names the switch that a setting belongs to. Each rotation of the signing keys
+// writes a setting of its own, and yet decides about them all.
+func decidedTogether(name string) string {
+	if strings.HasPrefix(name, SigningPrefix) {
+		return SigningPrefix
+	}
+	return name
+}
+
+// agrees reports whether a switch stands as a setting would have it. Two pins agree, whatever their times.
+func (t *txn) agrees(s Setting) bool {
+	present := t.settings[s.Name]
+	if isCredential(s.Name) {
+		return bytes.Equal(present, s.Value)
+	}
+	return (len(present) > 0) == (len(s.Value) > 0)
+}
+
+func (t *txn) noteSwitched(name string) {
+	t.batch.set(switchKey(name), appendNumbers(nil, uint64(t.applied)))
+}
+
+// unpin takes away a revision's pin, if it has one.
+func (d *draft) unpin(id media.TitleID) {
+	name := WarmPrefix + string(id)
+	if _, pinned := d.settings[name]; pinned {
+		d.unpinned = append(d.unpinned, Setting{Name: name})
+	}
+}
+
+// unpinWithdrawn unpins a title. It decides about the current revision's pin even if that has none, since one may be on its way.
+func (d *draft) unpinWithdrawn(current media.TitleID) {
+	for revision := 1; revision <= current.Revision(); revision++ {
+		d.unpin(current.At(revision))
+	}
+	d.noteSwitched(WarmPrefix + string(current))
 }

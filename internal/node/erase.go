@@ -11,7 +11,7 @@ import (
 
 const (
 	eraseCheck = 500 * time.Millisecond
-	eraseIDs   = 64 // in one command
+	eraseIDs   = 1000 // in one command
 )
 
 // keepErasing has the coordinator take the records of deleted titles out of the ledger, in small steps.

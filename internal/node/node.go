@@ -31,7 +31,6 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
-	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -112,7 +111,6 @@ type node struct {
 	roster    *roster.Roster
 	encoder   encode.Encoder
 
-	present   *present.Watch
 	readLease *readlease.Keeper
 	note      atomic.Pointer[ledger.Restrictions] // the disk's, until the ledger has seen it
 
@@ -263,7 +261,7 @@ func (n *node) startWork() {
 	})
 	n.demand.Remake = n.worker.Remake
 	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
-	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.demand.Run, n.worker.Run, n.mender.Run)
+	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.commit.FinishStaged, n.demand.Run, n.worker.Run, n.mender.Run)
 }
 
 // spawn runs each task on a goroutine until the node closes.

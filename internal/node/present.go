@@ -6,7 +6,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
-	"github.com/wick-cluster/wick/internal/node/present"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -22,8 +21,7 @@ const notePoll = 5 * time.Millisecond
 func (n *node) holdReadLease() {
 	n.note.Store(provenance.Open(n.store, nil, nil).Restrictions())
 	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Credentials: admin.CredentialPrefixes}, n.net)
-	n.present = present.New(func() bool { return n.noted.Load() && n.consensus.Lag() > maxLag })
-	n.spawn(n.readLease.Run, n.present.Beat)
+	n.spawn(n.readLease.Run)
 }
 
 // mayAnswer reports whether the ledger has every takedown that has returned, by the given time at the latest.

@@ -58,7 +58,7 @@ func (n *node) unready() error {
 		return errSuperseded
 	case !n.consensus.Founded():
 		return errUnfounded
-	case !n.noted.Load() || n.present.Overslept(time.Now()) || n.lacksNote():
+	case !n.noted.Load() || n.lacksNote():
 		return errCatchingUp
 	case n.demand.UnconfirmedFor() > electionGrace:
 		return errNoLeader

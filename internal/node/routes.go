@@ -36,7 +36,7 @@ func (n *node) routes() http.Handler {
 		ReadLease: n.readLease, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
 		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Notes: n.copies.Provenance,
-		Present: n.present, Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
+		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})
 	n.spawn(operators.KeepRestrictions)
 	mux.Handle("/api/", operators)

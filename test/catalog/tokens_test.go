@@ -73,6 +73,9 @@ func TestDecisionsDuringABackgroundImportStand(t *testing.T) {
 			request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader("id,source\n"+strings.ReplaceAll(rows, "@", masters.URL)))
 			require.NoError(t, err)
 			request.Header.Set("Authorization", "Bearer "+token)
+			var taken api.Place
+			require.NoError(t, c.Nodes[0].API.Call(t.Context(), http.MethodPost, "/api/v1/place", nil, &taken))
+			request.Header.Set(api.PlaceHeader, taken.Place)
 			reply, err := http.DefaultClient.Do(request)
 			require.NoError(t, err)
 			defer reply.Body.Close()

@@ -45,7 +45,7 @@ func TestNamedTestsExist(t *testing.T) {
 	for page, names := range matches(t, ".md", "`(Test[A-Z]\\w+)`") {
 		for _, name := range names {
 			// The journal tells of the past, and may name tests that are gone.
-			assert.True(t, declared[name] || path.Dir(page) == "journal", "%s names %s", page, name)
+			assert.True(t, declared[name] || strings.HasPrefix(page, "journal/"), "%s names %s", page, name)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
 	"strings"
@@ -89,15 +90,35 @@ func (r *recorder) edit(ctx context.Context, opening spot, toTheEnd bool) {
 	r.send(r.anyNode(), request{Event: Event{Kind: Deletions, Path: "/api/v1/catalog/deletions"}, read: readAnswer})
 }
 
-// change repeats a request until some node confirms it.
+// change repeats a request until some node confirms it. All of its attempts name one place.
 func (r *recorder) change(ctx context.Context, edit Edit, method, subject, body string) bool {
 	q := request{Event: Event{Kind: Change, Path: "/api/v1/titles/" + subject, Edit: &edit}, method: method, body: body}
 	for ; ctx.Err() == nil; time.Sleep(tick) {
-		if e, _ := r.send(r.anyNode(), q); e.ok() {
+		if q.header[1] == "" {
+			q.header = [2]string{"Wick-Place", r.takePlace()}
+		}
+		if q.header[1] == "" {
+			continue
+		}
+		e, _ := r.send(r.anyNode(), q)
+		if e.ok() {
 			return true
+		}
+		if e.Code == http.StatusPreconditionFailed { // the place's ledger was lost, or an abandoned change has landed
+			q.header[1] = ""
 		}
 	}
 	return false
+}
+
+// takePlace gives none if the node that it asks does not.
+func (r *recorder) takePlace() string {
+	var taken struct{ Place string }
+	body, err := r.exchange(r.anyNode(), &request{Event: Event{Path: "/api/v1/place"}, method: http.MethodPost})
+	if err != nil || json.Unmarshal(body, &taken) != nil {
+		return ""
+	}
+	return taken.Place
 }
 
 // takeDown imports a title, and later withdraws or deletes it for good. Meanwhile a folder may be copied, or a node die.

@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/heard"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
@@ -75,7 +74,7 @@ func newCalls(n *Network) *calls {
 		ErrorLog:    slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
 		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
-			return context.WithValue(heard.Track(ctx), callerKey{}, conn.(callConn).peer)
+			return context.WithValue(ctx, callerKey{}, conn.(callConn).peer)
 		},
 	}
 	c.client = &http.Transport{

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
-	"github.com/wick-cluster/wick/internal/cluster/raft"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -19,10 +18,9 @@ const (
 	commitPath = "/v1/commit"
 	// retryAfter spaces out attempts on a leader that has not been replaced yet.
 	retryAfter = 200 * time.Millisecond
+	// entryTimeout is how long one entry is tried. A large change may take any time, as long as it gets on.
+	entryTimeout = time.Minute
 )
-
-// ErrTooLarge means that a command does not fit in one entry of the log. Nothing was done.
-var ErrTooLarge = errors.New("the change is too large to make at once")
 
 var errNoLeader = errors.New("there is no coordinator")
 
@@ -56,7 +54,9 @@ func New(log Consensus, net *peer.Network, l *ledger.Ledger) *Client {
 }
 
 // Commit returns once cmd is durable on a majority and the leader has applied it. This node may
-// not have yet. Commit keeps trying until ctx ends, and then the outcome is unknown.
+// not have yet. Commit keeps trying until ctx ends, or for a minute, and then the outcome is unknown.
+//
+// A command may have any size. A large one is staged, and is still applied whole or not at all.
 //
 // An attempt that seemed to fail may have succeeded. A command that changes settings or the
 // catalogue is still applied only once. Any other can be applied
@@ -64,6 +64,25 @@ func New(log Consensus, net *peer.Network, l *ledger.Ledger) *Client {
 //
 // A command that must wait for the end of an upgrade fails with ledger.ErrUpgrading.
 func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if cmd.Repeatable() {
+		return c.commitWhole(ctx, cmd)
+	}
+	if len(cmd.Then) > 0 {
+		if err := c.ledger.AwaitUpgraded(ctx); err != nil {
+			return nil, err
+		}
+	}
+	parts := cmd.Parts()
+	small := len(parts) == 1 && len(parts[0]) <= ledger.MaxPiece
+	if small || !c.ledger.Upgraded() {
+		return c.commitWhole(ctx, cmd)
+	}
+	return c.commitStaged(ctx, parts)
+}
+
+func (c *Client) commitWhole(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	ctx, cancel := context.WithTimeout(ctx, entryTimeout)
+	defer cancel()
 	if !cmd.Repeatable() {
 		cmd.Nonce = []byte(rand.Text())
 	}
@@ -75,9 +94,6 @@ func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result
 }
 
 func (c *Client) send(ctx context.Context, data []byte) (result *ledger.Result, err error) {
-	if len(data) > raft.MaxCommand {
-		return nil, fmt.Errorf("%w: it takes %d MiB, and the limit is %d", ErrTooLarge, len(data)>>20, raft.MaxCommand>>20)
-	}
 	err = c.AtLeader(ctx, func(ctx context.Context, leader member.ID) (err error) {
 		if leader == c.net.Self() {
 			result, err = c.propose(ctx, data)

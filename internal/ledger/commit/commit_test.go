@@ -12,7 +12,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
-	"github.com/wick-cluster/wick/internal/cluster/raft"
 	"github.com/wick-cluster/wick/internal/ledger"
 )
 
@@ -97,12 +96,6 @@ func TestCommitWithoutALeaderSaysSo(t *testing.T) {
 	_, err := firstOfThree(t, &election{}).Commit(ctx, ledger.Command{})
 	require.ErrorIs(t, err, errNoLeader)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
-}
-
-func TestOversizedCommandIsRefusedAtOnce(t *testing.T) {
-	cmd := ledger.Command{Settings: []ledger.Setting{{Name: "huge", Value: make([]byte, raft.MaxCommand)}}}
-	_, err := firstOfThree(t, &election{}).Commit(t.Context(), cmd)
-	require.ErrorIs(t, err, ErrTooLarge)
 }
 
 // forgetful is a leader that applies the first command and loses its answer.

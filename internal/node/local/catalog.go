@@ -2,15 +2,11 @@ package local
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -23,15 +19,10 @@ func (m *machine) importCatalog(ctx context.Context, client *api.Client) error {
 	}
 	catalog, serves := *m.Catalog, cluster.Titles > 0 || cluster.Recovered
 	catalog.SkipBad = catalog.SkipBad || serves
-	// A restart is no decision, and nor is a recovery. Only a catalogue that has changed sets values, and its age is unknown even then.
-	note := importedNote{SHA256: media.Sum(catalog.CSV).String()}
-	catalog.KeepRestrictions, catalog.KeepValues, catalog.Start = true, m.lastImported() == note, note.SHA256
+	catalog.Defaults = true // a start is no decision
 	result, err := client.Import(ctx, catalog, m.Progress)
 	if err == nil && m.Imported != nil {
 		m.Imported(result)
-	}
-	if err == nil && !catalog.KeepValues {
-		m.noteImported(note, result)
 	}
 	switch {
 	case err != nil && serves:
@@ -41,29 +32,6 @@ func (m *machine) importCatalog(ctx context.Context, client *api.Client) error {
 		return errors.New("every title was left out")
 	}
 	return err
-}
-
-// importedName is the file that says which catalogue has gone in whole.
-const importedName = "imported.json"
-
-type importedNote struct {
-	SHA256 string `json:"sha256"`
-}
-
-func (m *machine) lastImported() (note importedNote) {
-	if text, err := os.ReadFile(m.path(importedName)); err != nil || json.Unmarshal(text, &note) != nil {
-		return importedNote{}
-	}
-	return note
-}
-
-func (m *machine) noteImported(note importedNote, result api.ImportResult) {
-	if result.Skipped > 0 { // those rows' values are still to be set
-		note = importedNote{}
-	}
-	if err := clusterfile.WriteJSON(m.path(importedName), note); err != nil {
-		fmt.Fprintf(m.Notes, "The next start will take this catalogue for a new one: %v\n", err)
-	}
 }
 
 // A recovered cluster imports nothing until it has its backup: the catalogue may be older than that.

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/heard"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -40,14 +39,6 @@ type Consensus interface {
 	History() member.History
 }
 
-// Present says whether requests may be old.
-type Present interface {
-	// Overslept reports whether a request that was read at a time may have waited through a pause.
-	Overslept(read time.Time) bool
-	// WasCutOff reports whether a request may have been sent while the node was out of reach.
-	WasCutOff() bool
-}
-
 // Committer changes the ledger by way of the leader.
 type Committer interface {
 	Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error)
@@ -66,7 +57,6 @@ type Config struct {
 	Cluster     *clusterfile.File
 	Ledger      *ledger.Ledger
 	Consensus   Consensus
-	Present     Present
 	ReadLease   ReadLease
 	Commit      Committer
 	Coordinator Coordinator
@@ -113,7 +103,7 @@ type Handler struct {
 // New returns the API's handler.
 func New(cfg Config) *Handler {
 	h := &Handler{Config: cfg, mux: http.NewServeMux(), aboutTitles: map[string]bool{}}
-	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.mayImport, Commit: h.commit}
+	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.mayImport, Commit: h.commit, NeedPlace: h.needPlace}
 	if err := os.RemoveAll(cfg.Scratch); err != nil {
 		h.Log.Warn("could not remove what an unfinished restore left", "error", err)
 	}
@@ -168,19 +158,19 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 		"GET /api/v1/titles/{id}":                       h.json(h.title),
 		"PUT /api/v1/titles/{id}":                       h.putTitle,
 		"PATCH /api/v1/titles/{id}":                     h.putTitle,
-		"DELETE /api/v1/titles/{id}":                    h.json(h.restricts(h.forEach("deleted", h.deleteTitle))),
+		"DELETE /api/v1/titles/{id}":                    h.json(h.restricts(h.forEach(deleting, h.deleteTitle))),
 		"GET /api/v1/titles/{id}/jobs":                  h.json(h.jobs),
 		"GET /api/v1/segments/{id}/{rendition}/{index}": h.json(h.segment),
 		"POST /api/v1/catalog":                          h.importCatalog,
-		"POST /api/v1/catalog/withdraw":                 h.json(h.restricts(h.forEach("withdrawn", h.withdraw(true)))),
-		"POST /api/v1/catalog/release":                  h.json(h.forEach("released", h.withdraw(false))),
-		"POST /api/v1/catalog/delete":                   h.json(h.restricts(h.forEach("deleted", h.deleteTitle))),
+		"POST /api/v1/catalog/withdraw":                 h.json(h.restricts(h.forEach(withdrawing, h.withdraw(true)))),
+		"POST /api/v1/catalog/release":                  h.json(h.forEach(releasing, h.withdraw(false))),
+		"POST /api/v1/catalog/delete":                   h.json(h.restricts(h.forEach(deleting, h.deleteTitle))),
 		"GET /api/v1/catalog/deletions":                 h.json(h.deletions),
 		"POST /api/v1/imports":                          h.startImport,
 		"GET /api/v1/imports/{id}":                      h.json(h.importState),
 		"POST /api/v1/place":                            h.json(h.takePlace),
-		"POST /api/v1/warm":                             h.json(h.forEach("pinned", h.pin)),
-		"POST /api/v1/warm/cancel":                      h.json(h.forEach("unpinned", h.unpin)),
+		"POST /api/v1/warm":                             h.json(h.forEach(pinning, h.pin)),
+		"POST /api/v1/warm/cancel":                      h.json(h.forEach(unpinning, h.unpin)),
 	}
 }
 
@@ -188,8 +178,7 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("Cache-Control", "no-store")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Wick-Reads", strconv.Itoa(int(member.Newest))) // the commands of 0.4 import nothing without it
-	r = h.asCaller(r)
-	defer heard.Answered(r)
+	r = h.asCaller(w, r)
 	if err := h.authorize(r); err != nil {
 		h.refuse(w, r, err)
 	} else if err := h.checkUpgrade(r); err != nil {
@@ -197,7 +186,8 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if err := h.readPlace(callerOf(r.Context())); err != nil {
 		h.refuse(w, r, err)
 	} else {
-		h.mux.ServeHTTP(w, r)
+		h.tellPlace(callerOf(r.Context()))
+		h.serveOnce(w, r)
 	}
 }
 
@@ -226,6 +216,9 @@ func (h *Handler) current(ctx context.Context) error {
 	defer cancel()
 	if h.Consensus.Barrier(ctx) != nil {
 		return refusal(http.StatusServiceUnavailable, "%s can't confirm that it is current: it is catching up, or reaches no majority", h.Self)
+	}
+	if c := callerOf(ctx); c != nil { // a read goes by the ledger that its first barrier leaves
+		c.caughtUp.Do(func() { h.tellPlace(c) })
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -22,7 +23,7 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 	clock := h.Archive.Clock() // before the ledger catches up, so that it has all that was evicted by then
 	err := h.authorizeAfresh(r)
 	if err == nil {
-		err = h.refuseInDraft("makes no backup")
+		err = cmp.Or(h.refuseInDraft("makes no backup"), h.awaitSealed(r.Context()))
 	}
 	if err != nil {
 		h.refuse(w, r, err)
@@ -69,6 +70,7 @@ func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.Res
 		return api.RestoreResult{}, err
 	}
 	callerOf(r.Context()).byFile = h.holdsClusterFile(r)        // whose token the restore itself may replace
+	callerOf(r.Context()).keyed = nil                           // a repeat has other commands, and is harmless anyway
 	return h.mergeBackup(context.WithoutCancel(r.Context()), b) // once begun, it runs to its end
 }
 
@@ -110,7 +112,7 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api
 	}
 	result.Foreign, result.Reopened = !merge.Trusted, h.awaitsRestore()
 	soFar := result
-	_, err = h.decide(ctx, func(last *ledger.Command) (err error) {
+	_, err = h.submit(ctx, func(last *ledger.Command) (err error) {
 		if result = soFar; revokes { // the caller's own token may go, so this waits until little else can fail
 			revoked, revokedErr := h.revokedTokens(b.Ledger, merge.Related, nil, &result)
 			restored, restoredErr := h.Ledger.Restored(b.Ledger)

@@ -21,7 +21,7 @@ func TestALaterImportThatChangesNothingIsADecisionToo(t *testing.T) {
 			f.change(func() { f.fingerprint = "corrected" })
 		})
 		_, err := f.client.PutTitle(t.Context(), "film", corrected)
-		requireRefusal(t, err, http.StatusConflict, "after this import began")
+		requireRefusal(t, err, http.StatusPreconditionFailed, "after this import began")
 	})
 	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
 		const expired = "id,source,available_until\nexpired,old.mp4,2020-01-01\n"
@@ -48,7 +48,7 @@ func TestAReplacementKeepsWhatAnEarlierImportSetsJustBeforeIt(t *testing.T) {
 	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
 		earlier := f.leader.Applied()
 		meanwhile(func() {
-			_, err := f.Commit(t.Context(), ledger.Command{Decided: earlier, Edits: []ledger.Edit{{ID: "film", Name: new("Renamed"), Popularity: new(7.0)}}})
+			_, err := f.Commit(t.Context(), ledger.Command{Since: earlier, Edits: []ledger.Edit{{ID: "film", Name: new("Renamed"), Popularity: new(7.0)}}})
 			assert.NoError(t, err)
 		})
 		title, err := f.client.PutTitle(t.Context(), "film", api.TitleChange{Source: new("/library/film.mp4"), Replace: true})
@@ -57,25 +57,25 @@ func TestAReplacementKeepsWhatAnEarlierImportSetsJustBeforeIt(t *testing.T) {
 	})
 }
 
-func TestAnImportThatKeepsRestrictionsLiftsNoDate(t *testing.T) {
+func TestAStartLiftsNoDate(t *testing.T) {
 	const header = "id,duration,available_from,available_until\n"
 	f := newFollower(t)
 	f.mustImport(t, header+"ended,8,,2021-01-01\ncleared,8,,2021-01-01\npostponed,8,2080-01-01,\nopen,8,,\n")
 	_, err := f.Commit(t.Context(), ledger.Command{Edits: []ledger.Edit{{ID: "ahead", Until: new(media.DateOf(time.Now().Add(-time.Hour))), Ahead: true}}})
 	require.NoError(t, err)
 	result, err := f.client.Import(t.Context(), api.Catalog{
-		CSV:              []byte(header + "ended,8,,2090-01-01\ncleared,8,,none\npostponed,8,2020-01-01,\nopen,8,,2021-01-01\nahead,8,,2090-01-01\n"),
-		KeepRestrictions: true,
+		CSV:      []byte(header + "ended,8,,2090-01-01\ncleared,8,,none\npostponed,8,2020-01-01,\nopen,8,,2021-01-01\nahead,8,,2090-01-01\n"),
+		Defaults: true,
 	}, nil)
 	require.NoError(t, err)
-	require.Len(t, result.Notes, 1)
+	require.Equal(t, []string{"cleared", "ended", "postponed"}, result.DifferingIDs)
 	for _, id := range []string{"ended", "cleared", "open", "ahead"} {
 		require.Equal(t, api.Expired, f.mustTitle(t, id).State, id)
 	}
 	require.Equal(t, api.Embargoed, f.mustTitle(t, "postponed").State)
 }
 
-func TestAnImportThatKeepsValuesSetsOnlyTheDatesThatABackupLacked(t *testing.T) {
+func TestAStartSetsOnlyTheDatesThatABackupLacked(t *testing.T) {
 	const header = "id,name,duration,available_until\n"
 	lost, f := newFollower(t), newFollower(t)
 	lost.mustImport(t, header+"lifted,Old,8,2021-01-01\nextended,Old,8,2021-01-01\nlacked,Old,8,\n")
@@ -83,8 +83,8 @@ func TestAnImportThatKeepsValuesSetsOnlyTheDatesThatABackupLacked(t *testing.T) 
 	_, err := f.client.Restore(t.Context(), lost.backUp(t))
 	require.NoError(t, err)
 	_, err = f.client.Import(t.Context(), api.Catalog{
-		CSV:              []byte(header + "lifted,Old,8,2021-01-01\nextended,Old,8,2021-01-01\nlacked,Old,8,2021-01-01\n"),
-		KeepRestrictions: true, KeepValues: true,
+		CSV:      []byte(header + "lifted,Old,8,2021-01-01\nextended,Old,8,2021-01-01\nlacked,Old,8,2021-01-01\n"),
+		Defaults: true,
 	}, nil)
 	require.NoError(t, err)
 	for _, id := range []string{"lifted", "extended"} {

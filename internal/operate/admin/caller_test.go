@@ -2,13 +2,11 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -107,7 +105,7 @@ func TestASecondRotationKeepsTheFirstOnesGraceUnlessItGivesNone(t *testing.T) {
 	}
 }
 
-func TestAChangeThatWasGivenUpOrLayThroughAPauseIsNotBegun(t *testing.T) {
+func TestAChangeWhoseClientHasHungUpIsNotBegun(t *testing.T) {
 	for route, body := range map[string]string{
 		"POST /catalog/withdraw": `{"ids": ["film"]}`, "POST /catalog/delete": `{"ids": ["film"]}`, "PATCH /titles/film": `{"withdrawn": true}`,
 		"POST /imports": "id,duration,available_until\nfilm,10,2020-01-01\n", "POST /token/rotate": "{}",
@@ -115,10 +113,8 @@ func TestAChangeThatWasGivenUpOrLayThroughAPauseIsNotBegun(t *testing.T) {
 		f := newFollower(t)
 		f.mustImport(t, "id,duration\nfilm,10\n")
 		ctx, hangUp := context.WithCancel(t.Context())
-		require.Equal(t, http.StatusServiceUnavailable, f.serve(ctx, route, late(hangUp, body)).Code, route)
-
-		f.change(func() { f.overslept = true })
-		require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), route, strings.NewReader(body)).Code, route)
+		reply := f.serveAt(ctx, f.place(t), route, late(hangUp, body))
+		require.Equal(t, http.StatusServiceUnavailable, reply.Code, route)
 		require.Equal(t, api.Available, f.mustTitle(t, "film").State, route)
 	}
 }
@@ -149,23 +145,19 @@ func TestACommandThatArrivesLateUndoesNoLaterDecision(t *testing.T) {
 			later(f)
 			want = f.mustTitle(t, "film")
 		}))
-		f.serve(ctx, route, strings.NewReader(`{"ids": ["film"]}`))
+		f.serveAt(ctx, f.place(t), route, strings.NewReader(`{"ids": ["film"]}`))
 		assert.Equal(t, want, f.mustTitle(t, "film"), route)
 	}
 }
 
-// A node that is cut off does not hear its client hang up.
 func TestAChangeThatWasHeldUpYieldsWhereItWasOvertakenAndSaysSo(t *testing.T) {
-	t.Parallel()
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\na,10\nb,10\n")
 	require.NoError(t, f.client.Withdraw(t.Context(), []string{"a", "b"}))
-	f.onCommit.Store(new(func() {
-		assert.NoError(t, f.client.Withdraw(t.Context(), []string{"a"}))
-		time.Sleep(clientPatience)
-	}))
-	assert.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "POST /catalog/release", strings.NewReader(`{"ids": ["a", "b"]}`)).Code)
-	assert.NotEqual(t, api.Available, f.mustTitle(t, "a").State)
+	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Withdraw(t.Context(), []string{"a"})) }))
+	requireLost(t, f.client.Release(t.Context(), []string{"a", "b"}), "a")
+	assert.Equal(t, api.Withdrawn, f.mustTitle(t, "a").State)
+	assert.Equal(t, api.Available, f.mustTitle(t, "b").State)
 }
 
 func TestAWithdrawalThatIsConfirmedIsMadeThoughAReleaseOvertookIt(t *testing.T) {
@@ -193,7 +185,6 @@ func TestABulkWithdrawalIsNotStarvedByChangesOfItsTitles(t *testing.T) {
 }
 
 func TestARevocationThatWasHeldUpSparesALaterToken(t *testing.T) {
-	t.Parallel()
 	f := newFollower(t)
 	_, err := f.client.CreateTitleToken(t.Context(), "cms")
 	require.NoError(t, err)
@@ -201,30 +192,9 @@ func TestARevocationThatWasHeldUpSparesALaterToken(t *testing.T) {
 		assert.Equal(t, http.StatusOK, f.serve(t.Context(), "DELETE /tokens/cms", http.NoBody).Code)
 		_, err := f.client.CreateTitleToken(t.Context(), "cms")
 		assert.NoError(t, err)
-		time.Sleep(clientPatience)
 	}))
-	require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "DELETE /tokens/cms", http.NoBody).Code)
+	requireLost(t, f.client.RevokeTitleToken(t.Context(), "cms"))
 	require.Contains(t, f.serve(t.Context(), "GET /tokens", http.NoBody).Body.String(), "cms")
-}
-
-func TestTheRestOfALargeDeletionSparesWhatWasImportedAgain(t *testing.T) {
-	f, csv := newFollower(t), "id,duration\n"
-	var ids []string
-	for i := range 2*deleteStep + 1 {
-		ids = append(ids, fmt.Sprint("t", i))
-		csv += ids[i] + ",10\n"
-	}
-	f.mustImport(t, csv)
-	f.onCommit.Store(new(func() {
-		f.onCommit.Store(new(func() { // before the second step
-			assert.NoError(t, f.client.Delete(t.Context(), ids))
-			f.importWith(t, api.Catalog{Undelete: true}, csv)
-		}))
-	}))
-	patient := *f.client // as the command's is
-	patient.Patience = time.Minute
-	requireRefusal(t, patient.Delete(t.Context(), ids), http.StatusInternalServerError, "stopped after 200 of its titles")
-	assert.Equal(t, len(ids), f.leader.TitleCount())
 }
 
 func TestAPauseOfPrewarmThatArrivesLateUndoesNoResumption(t *testing.T) {
@@ -276,14 +246,12 @@ func TestAChangeIsNeverAnsweredWithTheTitleAsItWas(t *testing.T) {
 }
 
 func TestADeletionThatWasHeldUpStopsAtALaterImport(t *testing.T) {
-	t.Parallel()
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")
 	f.onCommit.Store(new(func() {
 		f.mustImport(t, "id,duration\nother,10\n")
 		f.importWith(t, api.Catalog{Replace: true}, "id,duration\nfilm,20\n")
-		time.Sleep(clientPatience)
 	}))
-	require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "DELETE /titles/film", http.NoBody).Code)
+	requireLost(t, f.client.Delete(t.Context(), []string{"film"}), "film")
 	require.Equal(t, 2, f.leader.TitleCount())
 }

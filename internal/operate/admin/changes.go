@@ -7,97 +7,74 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strings"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
-const (
-	maxIDs     = 10_000 // titles that one request names
-	deleteStep = 200    // titles in one log entry
+// A bulkChange is something that one request does to all the titles that it names, or to none.
+type bulkChange struct {
+	verb       string
+	maxTitles  int
+	needsPlace bool
+}
+
+// maxPins is lower than the other limits, since every node keeps the pins in memory.
+const maxPins = 10_000
+
+var (
+	withdrawing = bulkChange{verb: "withdraw", maxTitles: catalog.MaxTitles}
+	releasing   = bulkChange{verb: "release", maxTitles: catalog.MaxTitles, needsPlace: true}
+	deleting    = bulkChange{verb: "delete", maxTitles: catalog.MaxTitles, needsPlace: true}
+	pinning     = bulkChange{verb: "pin", maxTitles: maxPins}
+	unpinning   = bulkChange{verb: "unpin", maxTitles: maxPins}
 )
 
 // forEach answers a request that names titles in its path or its body, with the one command that add builds up for them.
-func (h *Handler) forEach(deed string, add func(ctx context.Context, id string, cmd *ledger.Command) error) func(*http.Request) (any, error) {
+func (h *Handler) forEach(change bulkChange, add func(ctx context.Context, id string, cmd *ledger.Command) error) func(*http.Request) (any, error) {
 	return func(r *http.Request) (any, error) {
-		var req api.IDs
-		if id := r.PathValue("id"); id != "" {
-			req.IDs = []string{id}
-		} else if err := readJSON(r, &req); err != nil {
+		ctx := r.Context()
+		ids, err := readIDs(r, change.maxTitles)
+		if err != nil {
 			return nil, err
 		}
-		if len(req.IDs) == 0 || len(req.IDs) > maxIDs {
-			return nil, refusal(http.StatusBadRequest, "name from 1 to %d titles", maxIDs)
-		}
-		var cmd ledger.Command
-		for _, id := range req.IDs {
-			if err := add(r.Context(), id, &cmd); err != nil {
+		if change.needsPlace {
+			if err := h.needPlace(ctx, change.verb+" "+describeTitles(ids)); err != nil {
 				return nil, err
 			}
 		}
-		if err := h.commitInSteps(r.Context(), cmd); err != nil {
+		_, err = h.decide(ctx, func(cmd *ledger.Command) error {
+			for _, id := range ids {
+				if err := add(ctx, id, cmd); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
 			return nil, err
 		}
-		h.Log.Info("titles "+deed, "count", len(req.IDs), "first", req.IDs[:min(len(req.IDs), 20)])
-		return req, nil
+		h.Log.Info("titles changed", "change", change.verb, "count", len(ids), "first", ids[:min(len(ids), 20)])
+		return api.IDs{IDs: ids}, nil
 	}
 }
 
-// commitInSteps commits many deletions a few at a time, because every node stops applying viewers'
-// records for each entry. Once begun, it runs to its end, unless the node is paused.
-func (h *Handler) commitInSteps(ctx context.Context, cmd ledger.Command) error {
-	if err := h.refuseInDraft("deletes nothing"); err != nil && len(cmd.Delete) > 0 {
-		return err
+func readIDs(r *http.Request, limit int) ([]string, error) {
+	if id := r.PathValue("id"); id != "" {
+		return []string{id}, nil
 	}
-	ctx = context.WithoutCancel(ctx)
-	c := callerOf(ctx)
-	asked := c.place
-	for deleted := 0; ; {
-		left := cmd.Delete[min(len(cmd.Delete), deleteStep):]
-		due := cmd.Delete[:len(cmd.Delete)-len(left)]
-		began := time.Now()
-		_, err := h.decide(ctx, func(step *ledger.Command) error {
-			cmd.If, asked = step.If, cmp.Or(asked, h.Ledger.Applied())
-			*step = cmd
-			step.Delete = due
-			return cmp.Or(h.stillDue(due, asked, c.place != 0 || time.Since(c.read) > clientPatience), h.stillWarmable(step.Settings))
-		})
-		if errors.Is(err, api.ErrOvertaken) && deleted > 0 { // a 503 would be repeated, and delete what was imported again
-			return refusal(http.StatusInternalServerError, "the deletion stopped after %d of its titles, since a later one was imported meanwhile: check which are still to go", deleted)
-		} else if err != nil && deleted > 0 {
-			return refusal(http.StatusServiceUnavailable, "the deletion stopped after %d of its titles: %v", deleted, err)
-		} else if deleted += len(due); err != nil || len(left) == 0 {
-			return err
-		}
-		time.Sleep(commit.Rest(time.Since(began)))
-		if h.Present.Overslept(c.read) {
-			return errOverslept
-		}
-		cmd = ledger.Command{Delete: left}
+	var req api.IDs
+	if err := readJSONUpTo(catalog.MaxBytes, r, &req); err != nil {
+		return nil, err
 	}
-}
-
-// stillDue stops a deletion at a title that has been imported since it was asked for, if its client may have given
-// up and done that, or has had the revision deleted elsewhere.
-func (h *Handler) stillDue(deletions []ledger.Deletion, asked member.LogIndex, late bool) error {
-	ids := make([]media.TitleID, len(deletions))
-	for i, d := range deletions {
-		ids[i] = d.ID.Base()
+	if len(req.IDs) == 0 || len(req.IDs) > limit {
+		return nil, refusal(http.StatusBadRequest, "name from 1 to %d titles", limit)
 	}
-	standings, err := h.Ledger.Standings(ids)
-	for i, s := range standings {
-		if d := deletions[i]; d.Whole && s.Current != nil && s.Decided.Media > asked && (late || h.Ledger.Deleted(d.ID)) {
-			return api.ErrOvertaken
-		}
-	}
-	return err
+	return req.IDs, nil
 }
 
 // pin puts a title at the head of prewarm. Each pin holds its time, so that they are warmed in the order given.
@@ -115,20 +92,6 @@ func (h *Handler) pin(ctx context.Context, id string, cmd *ledger.Command) error
 	return nil
 }
 
-// stillWarmable stops the pin of a title that has been taken down since the pin was worked out.
-func (h *Handler) stillWarmable(settings []ledger.Setting) error {
-	for _, s := range settings {
-		if id, ok := strings.CutPrefix(s.Name, ledger.WarmPrefix); ok && s.Value != nil {
-			if title, known, err := h.Ledger.Title(media.TitleID(id)); err != nil {
-				return err
-			} else if !known || !title.Warmable(time.Now()) {
-				return api.ErrOvertaken
-			}
-		}
-	}
-	return nil
-}
-
 // unpin decides about the revisions that have no pin too, since one may be on its way.
 func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) error {
 	title, err := h.findTitle(ctx, id)
@@ -141,26 +104,13 @@ func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) err
 	return nil
 }
 
-// dropPins unpins a revision and those before it. A withdrawal decides about the revision's pin even if it has
-// none, since one may be on its way. The coordinator drops any that reaches a deleted title.
-func (h *Handler) dropPins(title *media.Title, cmd *ledger.Command) {
-	for revision := 1; revision <= title.ID.Revision(); revision++ {
-		name := ledger.WarmPrefix + string(title.ID.At(revision))
-		if _, pinned := h.Ledger.Setting(name); pinned || len(cmd.Delete) == 0 && revision == title.ID.Revision() {
-			cmd.Settings = append(cmd.Settings, ledger.Setting{Name: name})
-		}
-	}
-}
-
 func (h *Handler) withdraw(withdrawn bool) func(context.Context, string, *ledger.Command) error {
 	return func(ctx context.Context, id string, cmd *ledger.Command) error {
 		title, err := h.findWholeTitle(ctx, id)
 		if err != nil {
 			return err
 		}
-		if cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base(), Withdrawn: &withdrawn}); withdrawn {
-			h.dropPins(title, cmd)
-		}
+		cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base(), Withdrawn: &withdrawn})
 		return nil
 	}
 }
@@ -177,6 +127,9 @@ func (h *Handler) findWholeTitle(ctx context.Context, id string) (*media.Title, 
 func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Command) error {
 	asked := media.TitleID(id)
 	if len(cmd.Delete) == 0 {
+		if err := h.refuseInDraft("deletes nothing"); err != nil {
+			return err
+		}
 		cmd.Settings = append(cmd.Settings, h.Ledger.RetryErasures()...)
 	}
 	title, known, err := h.lookUp(asked)
@@ -195,11 +148,7 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 	if !whole && !title.Replaced {
 		return refusal(http.StatusConflict, "%s is the current revision: replace it first, or delete the whole title as %q", id, asked.Base())
 	}
-	if cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: title.ID, Whole: whole}); whole {
-		h.dropPins(title, cmd)
-	} else if _, pinned := h.Ledger.Setting(ledger.WarmPrefix + string(title.ID)); pinned {
-		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID)})
-	}
+	cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: title.ID, Whole: whole})
 	return nil
 }
 
@@ -218,6 +167,7 @@ func (h *Handler) outlived(id media.TitleID) bool {
 // putTitle imports one title. With PATCH, the title must exist, and its media may be left out.
 func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 	added, err := h.changeTitle(r)
+	err = h.onceTheRestHolds(r.Context(), err)
 	if err == nil && h.current(r.Context()) != nil { // its ledger may still show the title as it was
 		err = refusal(http.StatusServiceUnavailable, "the change was made, but %s has yet to catch up with it: it is safe to repeat", h.Self)
 	}
@@ -251,33 +201,40 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 	}
 	hasMedia := row.Source != "" || row.Duration != 0
 	if r.Method == http.MethodPatch {
-		title, err := h.findTitle(r.Context(), string(row.ID))
-		if err != nil {
-			return false, err
-		}
 		if !hasMedia {
-			return false, h.editTitle(r.Context(), *title, importer.EditOf(&row, change.Withdrawn))
+			return false, h.editTitle(r.Context(), importer.EditOf(&row, change.Withdrawn))
+		}
+		if _, err := h.findTitle(r.Context(), string(row.ID)); err != nil {
+			return false, err
 		}
 	}
 	if !hasMedia {
 		return false, refusal(http.StatusBadRequest, `a title needs a "source", or a "duration" for a stand-in`)
 	}
-	im, err := h.beginImport(r)
-	if err != nil {
-		return false, err
-	}
+	im := h.beginImport(r)
 	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
 	im.Reencode = change.Reencode
 	result, err := h.runImport(r.Context(), im, func(int, int) {})
 	return result.Added > 0, err
 }
 
-func (h *Handler) editTitle(ctx context.Context, title media.Title, edit ledger.Edit) error {
-	was := title.Availability
-	if edit.Apply(&title); title.Crosses(was) {
-		return refusal(http.StatusConflict, "%v", media.ErrCrossed)
-	}
-	_, err := h.commit(ctx, ledger.Command{Edits: []ledger.Edit{edit}})
+func (h *Handler) editTitle(ctx context.Context, edit ledger.Edit) error {
+	_, err := h.decide(ctx, func(cmd *ledger.Command) error {
+		was, err := h.findTitle(ctx, string(edit.ID))
+		if err != nil {
+			return err
+		}
+		title := *was
+		edit.Apply(&title)
+		if title.Crosses(was.Availability) {
+			return refusal(http.StatusConflict, "%v", media.ErrCrossed)
+		}
+		cmd.Edits = []ledger.Edit{edit}
+		if deed := importer.Loosening(edit.ID, was.Availability, title.Availability); deed != "" {
+			return h.needPlace(ctx, deed)
+		}
+		return nil
+	})
 	return err
 }
 

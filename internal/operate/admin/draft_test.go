@@ -71,7 +71,7 @@ func TestADraftObeysOnlyTheClusterFileAndDestroysNothing(t *testing.T) {
 	requireRefusal(t, err, http.StatusConflict, "give --cluster")
 
 	require.NoError(t, ask(holder, "POST /catalog/withdraw"))
-	requireRefusal(t, ask(holder, "POST /catalog/delete"), http.StatusConflict, "deletes nothing")
+	requireRefusal(t, holder.Delete(t.Context(), []string{"a"}), http.StatusConflict, "deletes nothing")
 	requireRefusal(t, ask(holder, "PUT /nodes/n3/drain"), http.StatusConflict, "removes no node")
 	requireRefusal(t, ask(holder, "DELETE /nodes/n3"), http.StatusConflict, "removes no node")
 	removed := removals{ids: make(chan member.ID, 1)}
@@ -113,10 +113,20 @@ func TestAStalledUploadHoldsUpNoOtherRestore(t *testing.T) {
 	require.NoError(t, err)
 }
 
+// losesTitles commits only what changes no title.
+type losesTitles struct{ Committer }
+
+func (l losesTitles) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if len(cmd.TitleIDs())+len(cmd.Then) > 0 {
+		return nil, errCutOff
+	}
+	return l.Committer.Commit(ctx, cmd)
+}
+
 func TestAFailedRestoreEnds(t *testing.T) {
 	other, f := newFollower(t), newFollower(t)
-	other.mustImport(t, "id,name,duration\na,"+strings.Repeat("n", 200)+",8\n")
-	f.change(func() { f.maxCommand = 200 })
+	other.mustImport(t, "id,duration\na,8\n")
+	f.handler.Commit = losesTitles{f}
 	_, err := f.client.Restore(t.Context(), other.backUp(t))
 	require.Error(t, err)
 	require.Eventually(t, func() bool {

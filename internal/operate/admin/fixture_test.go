@@ -31,8 +31,6 @@ var errCutOff = errors.New("cut off")
 
 // follower is a node whose ledger lags the leader's until a barrier brings it up to date.
 type follower struct {
-	wasCutOff atomic.Bool
-
 	note atomic.Pointer[ledger.Restrictions]
 
 	handler *Handler
@@ -41,21 +39,21 @@ type follower struct {
 	file    *clusterfile.File
 	client  *api.Client
 	scratch string
+	commits *commit.Client
 
-	mu                 sync.Mutex
-	leader, local      *ledger.Ledger
-	log                [][]byte
-	secondTerm         member.LogIndex // where that begins, unless this is zero
-	cutOff             bool
-	inDoubt, overslept bool
-	lacking            []member.ID
-	history            member.History
-	fingerprint        string
-	build              string
-	failures           []wire.FailedSegment // nil if the coordinator does not answer
-	probes             int
-	maxCommand         int
-	takedowns          atomic.Int64 // how often a request has waited for every node
+	mu            sync.Mutex
+	leader, local *ledger.Ledger
+	log           [][]byte
+	secondTerm    member.LogIndex // where that begins, unless this is zero
+	cutOff        bool
+	inDoubt       bool
+	lacking       []member.ID
+	history       member.History
+	fingerprint   string
+	build         string
+	failures      []wire.FailedSegment // nil if the coordinator does not answer
+	probes        int
+	takedowns     atomic.Int64 // how often a request has waited for every node
 	// Each of these runs once: during the next probe, and just before the next change of the catalogue.
 	onProbe, onCommit atomic.Pointer[func()]
 }
@@ -72,7 +70,7 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		history: 1, peers: peertest.New(t, 3), scratch: filepath.Join(t.TempDir(), "scratch"),
 	}
 	f.handler = New(Config{
-		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, Present: f, ReadLease: f, MayAnswer: f.mayAnswer, Commit: f, Coordinator: f, Sources: f, Net: f.peers.Net(2), Life: t.Context(),
+		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, ReadLease: f, MayAnswer: f.mayAnswer, Commit: f, Coordinator: f, Sources: f, Net: f.peers.Net(2), Life: t.Context(),
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},
@@ -84,6 +82,9 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		Scratch:           f.scratch,
 		Log:               slog.New(slog.DiscardHandler),
 	})
+	f.commits = commit.New(leaderOf{f}, f.peers.Net(1), f.leader)
+	// The client makes a channel at its first use, which must not belong to a test's bubble.
+	require.NoError(t, f.commits.AtLeader(t.Context(), func(context.Context, member.ID) error { return nil }))
 	server := httptest.NewServer(f.handler)
 	t.Cleanup(server.Close)
 	f.log = [][]byte{first}
@@ -105,22 +106,24 @@ func (f *follower) change(edit func()) {
 	edit()
 }
 
-func (f *follower) Commit(_ context.Context, cmd ledger.Command) (*ledger.Result, error) {
+func (f *follower) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	if !cmd.Repeatable() {
 		runOnce(&f.onCommit)
 	}
+	return f.commits.Commit(commit.Provided(context.WithoutCancel(ctx), nil), cmd) // the entry is on its way by now
+}
+
+// leaderOf is the log as the follower's leader has it.
+type leaderOf struct{ *follower }
+
+func (leaderOf) OnLeader(func(member.ID, member.Epoch)) {}
+
+func (f leaderOf) Propose(_ context.Context, data []byte) (any, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	data, err := f.leader.Encode(cmd)
-	if err != nil {
-		return nil, err
-	}
-	if f.maxCommand > 0 && len(data) > f.maxCommand {
-		return nil, commit.ErrTooLarge
-	}
 	f.log = append(f.log, data)
-	result, err := f.leader.Apply(member.LogIndex(len(f.log)), f.termAt(member.LogIndex(len(f.log))), data)
-	return result.(*ledger.Result), err
+	index := member.LogIndex(len(f.log))
+	return f.leader.Apply(index, f.termAt(index), data)
 }
 
 func (f *follower) termAt(index member.LogIndex) member.Epoch {
@@ -150,13 +153,6 @@ func (f *follower) mayAnswer(context.Context, time.Time) (vouches bool) {
 }
 
 func (*follower) Left() time.Duration { return time.Second }
-
-func (f *follower) Overslept(time.Time) (overslept bool) {
-	f.change(func() { overslept = f.overslept })
-	return overslept
-}
-
-func (f *follower) WasCutOff() bool { return f.wasCutOff.Load() }
 
 func (f *follower) AwaitTakedown(context.Context) (ids []member.ID, _ error) {
 	f.takedowns.Add(1)

@@ -9,11 +9,8 @@ import (
 	"io"
 	"net/http"
 	"strings"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/bucket"
-	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -28,14 +25,16 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", api.ProgressType)
 			streaming = true
 		}
-		if json.NewEncoder(w).Encode(event) == nil {
+		// An outcome is the end of the answer, which is left unflushed so that an Idempotency-Key keeps it.
+		isOutcome := event.Result != nil || api.HasStatus(event.Failure(), http.StatusPreconditionFailed)
+		if json.NewEncoder(w).Encode(event) == nil && !isOutcome {
 			_ = http.NewResponseController(w).Flush() // if the caller has gone, the context ends
 		}
 	}
 	var result api.ImportResult
 	im, err := h.readImport(w, r)
 	if err == nil {
-		result, err = h.runStart(r.Context(), im, r.URL.Query().Get("start"), func(probed, sources int) {
+		result, err = h.runImport(r.Context(), im, func(probed, sources int) {
 			if streams {
 				send(api.ImportEvent{Probed: probed, Sources: sources})
 			}
@@ -53,25 +52,14 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// beginImport gives an import that keeps to what the caller's token allows.
-func (h *Handler) beginImport(r *http.Request) (*importer.Import, error) {
-	c, began, seen := callerOf(r.Context()), time.Now(), h.Ledger.Applied()
-	im, err := h.importer.Begin(r.Context())
-	if err != nil {
-		return nil, err
-	}
-	if c.place != 0 {
-		im.PlaceAt(c.place)
-	} else if time.Since(began) > clientPatience {
-		im.HeldUpSince(seen)
-	}
-	if h.Present.Overslept(c.read) { // it would take its place after all that was decided meanwhile
-		return nil, errOverslept
-	}
+// beginImport gives an import that keeps to the caller's place, and to what its token allows.
+// A bare one is placed where the ledger is now, and so yields to whatever is decided while it runs.
+func (h *Handler) beginImport(r *http.Request) *importer.Import {
+	im := h.importer.Begin(cmp.Or(callerOf(r.Context()).place, h.Ledger.Applied()))
 	if _, named := titleTokenName(bearer(r)); named {
 		im.Confined = &h.SourcePrefixes
 	}
-	return im, nil
+	return im
 }
 
 // readImport begins an import of the request's body, or of the prefix of a bucket that it names.
@@ -79,16 +67,8 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 	if r.ContentLength > catalog.MaxBytes {
 		return nil, tooLarge(catalog.MaxBytes)
 	}
-	c := callerOf(r.Context())
-	c.uploads = true
-	im, err := h.beginImport(r)
-	if err != nil {
-		return nil, err
-	}
-	if err = h.readRows(r, newUpload(w, r.Body), im); err == nil {
-		err = h.awaitHangUp(c)
-	}
-	if err != nil {
+	im := h.beginImport(r)
+	if err := h.readRows(r, newUpload(w, r.Body), im); err != nil {
 		im.End()
 		_, _ = io.CopyN(io.Discard, r.Body, catalog.MaxBytes) // or the caller may see a broken connection, and not why
 		return nil, err
@@ -100,9 +80,9 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
 	switches := map[string]*bool{
 		"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad, "reencode": &im.Reencode, "dry_run": &im.DryRun,
-		"keep_restrictions": &im.KeepRestrictions, "keep_values": &im.KeepValues,
+		"defaults": &im.Defaults,
 	}
-	if err := readSwitches(r, switches, "base", "prefix", "start"); err != nil {
+	if err := readSwitches(r, switches, "base", "prefix"); err != nil {
 		return err
 	}
 	prefix, size := r.URL.Query().Get("prefix"), max(0, int(r.ContentLength))
@@ -173,30 +153,6 @@ func (h *Handler) listPrefix(ctx context.Context, prefix string) (catalog.Listin
 	return catalog.FromPrefix(prefix, locations)
 }
 
-// runStart is runImport for a catalogue that a machine may be starting with, under a name. The ledger keeps
-// the last such name, since a machine that was replaced can't know whether its catalogue has changed.
-func (h *Handler) runStart(ctx context.Context, im *importer.Import, name string, progress func(probed, sources int)) (api.ImportResult, error) {
-	if name == "" || im.DryRun || im.Confined != nil {
-		return h.runImport(ctx, im, progress)
-	}
-	sum := media.Sum([]byte(name))
-	note := ledger.Setting{Name: ledger.StartCatalog, Value: sum[:]}
-	last, noted := h.Ledger.Setting(note.Name)
-	keeps := im.KeepValues || bytes.Equal(last, note.Value) // an import that has ended has no request left to say so
-	im.KeepValues = keeps
-	result, err := h.runImport(ctx, im, progress)
-	if err != nil || noted && keeps {
-		return result, err
-	}
-	if result.Skipped > 0 && !keeps { // those rows' values are still to be set
-		note.Value = []byte{0} // which is no name's hash; with no note, a start that sets nothing would write its own
-	}
-	if err := h.set(ctx, note); err != nil {
-		h.Log.Warn("another machine may take this catalogue for a new one", "error", err)
-	}
-	return result, nil
-}
-
 // runImport runs an import and ends it. It probes no further once the caller's token is revoked.
 func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress func(probed, sources int)) (api.ImportResult, error) {
 	defer im.End()
@@ -222,6 +178,11 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 	if result.Added+result.Updated+result.Replaced+result.Skipped > 0 {
 		h.Log.Info("catalogue imported", "added", result.Added, "updated", result.Updated, "replaced", result.Replaced,
 			"unchanged", result.Unchanged, "left_out", result.Skipped)
+	}
+	if err == nil && len(result.Overtaken) > 0 && callerOf(ctx).place != 0 {
+		lost := api.Overtaken(result.Overtaken)
+		lost.Result = &result
+		return result, lost
 	}
 	return result, err
 }

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"net/http"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -159,19 +157,6 @@ func TestADeletedTitleComesBackOnlyAsANewRevision(t *testing.T) {
 	require.Equal(t, []any{2, api.Available}, []any{title.Revision, title.State})
 }
 
-func TestManyTitlesAreDeletedInStepsOrNotAtAll(t *testing.T) {
-	f := newFollower(t)
-	var ids []string
-	for i := range 2*deleteStep + 1 {
-		ids = append(ids, fmt.Sprint("t", i))
-	}
-	f.mustImport(t, "id,duration\nkept,10\n"+strings.Join(ids, ",10\n")+",10\n")
-	requireRefusal(t, f.client.Delete(t.Context(), append(ids, "never")), http.StatusNotFound, "no title")
-	require.Equal(t, len(ids)+1, f.leader.TitleCount())
-	require.NoError(t, f.client.Delete(t.Context(), ids))
-	require.Equal(t, 1, f.leader.TitleCount())
-}
-
 func TestSkipBadImportsTheRest(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nplain,10\n")
@@ -204,17 +189,4 @@ func TestDatesAndWithdrawalDecideWhatIsWarmed(t *testing.T) {
 	}
 	require.Equal(t, api.ImportResult{Updated: 2}, f.mustImport(t, "id,duration,available_from,available_until\nsoon,10,none,\nover,10,,none\n"))
 	require.Equal(t, []string{api.Withdrawn, api.Available}, []string{f.mustTitle(t, "soon").State, f.mustTitle(t, "over").State})
-}
-
-func TestAnImportTooLargeForOneEntryIsStillCheckedWhole(t *testing.T) {
-	f, rows := newFollower(t), "id,source\n"
-	f.change(func() { f.maxCommand = 1000 })
-	for i := range 100 {
-		rows += fmt.Sprintf("film%d,%d.mp4\n", i, i)
-	}
-	_, err := f.importCSV(t, rows+"notes,notes.txt\n")
-	requireRefusal(t, err, http.StatusBadRequest, "line 102")
-	require.Zero(t, f.leader.TitleCount())
-	require.Equal(t, 100, f.mustImport(t, rows).Added)
-	require.Equal(t, 100, f.leader.TitleCount())
 }

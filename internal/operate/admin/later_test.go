@@ -40,7 +40,7 @@ func TestADeletionOutlastsAnEarlierImport(t *testing.T) {
 		for range 2 { // the second time, it is deleted already
 			meanwhile(func() { assert.NoError(t, f.client.Delete(t.Context(), []string{"film"})) })
 			_, err := f.client.PutTitle(t.Context(), "film", corrected)
-			requireRefusal(t, err, http.StatusConflict, "after this import began")
+			requireRefusal(t, err, http.StatusPreconditionFailed, "after this import began")
 			require.Zero(t, f.leader.TitleCount())
 		}
 		title, err := f.client.PutTitle(t.Context(), "film", corrected)
@@ -56,8 +56,9 @@ func TestLaterValuesStandAndAnEarlierImportSetsTheRest(t *testing.T) {
 			_, err := f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true), Name: new("Later"), AvailableFrom: "2998-01-01"})
 			assert.NoError(t, err)
 		})
-		title, err := f.client.PutTitle(t.Context(), "film", corrected)
-		require.NoError(t, err)
+		_, err := f.client.PutTitle(t.Context(), "film", corrected)
+		requireLost(t, err, "film")
+		title := f.mustTitle(t, "film")
 		require.Equal(t, []any{2, api.Withdrawn, "Later", 2998, 2999},
 			[]any{title.Revision, title.State, title.Name, title.AvailableFrom.Year(), title.AvailableUntil.Year()})
 	})
@@ -72,7 +73,7 @@ func TestALaterImportOutlastsAnEarlierOne(t *testing.T) {
 			f.change(func() { f.fingerprint = "corrected" })
 		})
 		_, err := f.client.PutTitle(t.Context(), "film", corrected)
-		requireRefusal(t, err, http.StatusConflict, "after this import began")
+		requireRefusal(t, err, http.StatusPreconditionFailed, "after this import began")
 		require.Equal(t, "/library/latest.mp4", f.mustTitle(t, "film").Source)
 	})
 }

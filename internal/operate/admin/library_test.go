@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -13,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -159,21 +157,6 @@ func TestAnImportKeepsADigestThatCameWhileItRan(t *testing.T) {
 			assert.Equal(t, digested, record())
 		}
 	}
-}
-
-func TestALargeImportThatIsCutShortChangesAllOrNothing(t *testing.T) {
-	const rows = 2001
-	f, text := newFollower(t), []byte("id,duration\n")
-	for n := range rows {
-		text = fmt.Appendf(text, "t%d,10\n", n)
-	}
-	f.onCommit.Store(new(func() { f.change(func() { f.cutOff = true }) }))
-	_, err := f.client.Import(t.Context(), api.Catalog{CSV: text}, nil)
-	require.Error(t, err)
-	known.Bug(t, func(bug require.TestingT) { assert.Contains(bug, []int{0, rows}, f.leader.TitleCount()) })
-	f.change(func() { f.cutOff = false })
-	f.mustImport(t, string(text))
-	require.Equal(t, rows, f.leader.TitleCount())
 }
 
 func TestAnImportNamesTheOtherTitlesOfAFile(t *testing.T) {

@@ -64,9 +64,6 @@ func forcesRemoval(r *http.Request) bool {
 }
 
 func (h *Handler) changeRoster(r *http.Request, change func(context.Context) error) error {
-	if err := h.awaitHangUp(callerOf(r.Context())); err != nil {
-		return err
-	}
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
 	err := change(roster.AskedAt(ctx, callerOf(ctx).place))
@@ -86,7 +83,11 @@ func (h *Handler) changeRoster(r *http.Request, change func(context.Context) err
 
 func (h *Handler) pausePrewarm(paused bool) func(*http.Request) (any, error) {
 	return func(r *http.Request) (any, error) {
-		return done{}, h.set(r.Context(), ledger.Switch(ledger.PrewarmPaused, paused))
+		_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
+			cmd.Settings = []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, paused)}
+			return nil
+		})
+		return done{}, err
 	}
 }
 

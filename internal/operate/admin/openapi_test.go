@@ -28,6 +28,7 @@ import (
 type cms struct {
 	*testing.T
 	url, token string
+	place      func() string
 	router     routers.Router
 	untried    map[string]bool // an operation and a status that it can succeed with
 }
@@ -35,7 +36,7 @@ type cms struct {
 func newCMS(t *testing.T, f *follower) *cms {
 	doc, err := openapi3.NewLoader().LoadFromFile("../../../docs/openapi.yaml")
 	require.NoError(t, err)
-	c := &cms{T: t, url: f.url, untried: map[string]bool{}}
+	c := &cms{T: t, url: f.url, place: func() string { return f.place(t) }, untried: map[string]bool{}}
 	c.router, err = legacy.NewRouter(doc) // which validates the file
 	require.NoError(t, err)
 	c.token, err = f.client.CreateTitleToken(t.Context(), "cms")
@@ -77,6 +78,9 @@ func (c *cms) call(status int, line, body string) string {
 	require.NoError(c, err)
 	request.Header.Set("Authorization", "Bearer "+c.token)
 	request.Header.Set("Content-Type", map[bool]string{true: "application/json", false: "text/csv"}[strings.HasPrefix(body, "{")])
+	if method != http.MethodGet && status != http.StatusPreconditionRequired {
+		request.Header.Set(api.PlaceHeader, c.place())
+	}
 	route, parameters, err := c.router.FindRoute(request)
 	require.NoError(c, err)
 	input := &openapi3filter.RequestValidationInput{Request: request, Route: route, PathParams: parameters, Options: &openapi3filter.Options{
@@ -160,6 +164,7 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	}
 	c.call(404, "GET /imports/n2-unknown", "")
 
+	c.call(428, "DELETE /titles/film~1", "")
 	c.call(409, "DELETE /titles/film~2", "")
 	c.call(200, "DELETE /titles/film~1", "")
 	c.call(200, "POST /catalog/delete", `{"ids": ["clip", "film~1"]}`)

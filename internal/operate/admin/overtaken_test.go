@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -13,7 +14,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -27,77 +27,95 @@ func (f *follower) mustSend(t *testing.T, route, body string) {
 	require.Equal(t, http.StatusOK, reply.Code, reply.Body.String())
 }
 
-func TestAChangeThatLostOnOneTitleIsNotMadeTwiceOnAnother(t *testing.T) {
-	f := newFollower(t)
-	f.mustImport(t, "id,duration\na,10\nb,10\n")
-	synctest.Test(t, func(t *testing.T) {
-		f.onCommit.Store(new(func() {
-			f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["a"]}`)
-			f.onCommit.Store(new(func() { f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["b"]}`) }))
-		}))
-		f.mustSend(t, "POST /catalog/release", `{"ids": ["a", "b"]}`)
-	})
-	require.Equal(t, api.Available, f.mustTitle(t, "a").State)
-	require.NotEqual(t, api.Available, f.mustTitle(t, "b").State)
+// place is what a client gets that reads now.
+func (f *follower) place(t *testing.T) string {
+	return f.send(t, "GET /titles", "").Header().Get(api.PlaceHeader)
 }
 
-// heldUp does something before it passes the next command on.
-type heldUp struct {
-	Committer
-	meanwhile func()
+func (f *follower) serveAt(ctx context.Context, place, route string, body io.Reader) *httptest.ResponseRecorder {
+	r, reply := f.request(ctx, route, body), httptest.NewRecorder()
+	r.Header.Set(api.PlaceHeader, place)
+	f.handler.ServeHTTP(reply, r)
+	return reply
 }
 
-func (h *heldUp) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	if do := h.meanwhile; do != nil {
-		h.meanwhile = nil
-		do()
-	}
-	return h.Committer.Commit(ctx, cmd)
+func (f *follower) sendAt(t *testing.T, place, route, body string) *httptest.ResponseRecorder {
+	return f.serveAt(t.Context(), place, route, strings.NewReader(body))
 }
 
-func TestAnImportWhoseBeginningWasHeldUpUndoesNoWithdrawal(t *testing.T) {
+// requireLost requires a 412 that names just these titles.
+func requireLost(t *testing.T, err error, titles ...string) {
+	t.Helper()
+	var refused *api.Error
+	require.ErrorAs(t, err, &refused)
+	require.Equal(t, http.StatusPreconditionFailed, refused.Status, refused.Message)
+	require.Equal(t, titles, refused.Titles)
+}
+
+// The script's link was cut, and it has given up and withdrawn the title elsewhere. No hang-up ever arrives.
+func TestAResentReleaseWhoseHangUpIsLostUndoesNoWithdrawal(t *testing.T) {
+	const film = `{"ids": ["film"]}`
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")
-	synctest.Test(t, func(t *testing.T) {
-		f.handler.Commit = &heldUp{f, func() {
-			time.Sleep(2 * clientPatience)
-			f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["film"]}`)
-		}}
-		require.Equal(t, http.StatusServiceUnavailable, f.send(t, "PUT /titles/film", `{"duration": 10, "withdrawn": false}`).Code)
-	})
-	require.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
+	for _, place := range []string{"", f.place(t)} {
+		f.mustSend(t, "POST /catalog/withdraw", film)
+		f.sendAt(t, place, "POST /catalog/release", film)
+		require.Equal(t, api.Withdrawn, f.mustTitle(t, "film").State)
+	}
 }
 
-func TestAnImportWhoseBeginningWasHeldUpYieldsToNoOtherTitlesChange(t *testing.T) {
+// The node is cut off, and so does not hear its client hang up.
+func TestAReleaseWhoseClientGaveUpWithinASecondUndoesNoWithdrawal(t *testing.T) {
+	const film = `{"ids": ["film"]}`
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.onCommit.Store(new(func() { f.mustSend(t, "POST /catalog/withdraw", film) }))
+	require.Equal(t, http.StatusPreconditionRequired, f.send(t, "POST /catalog/release", film).Code)
+	require.Equal(t, http.StatusPreconditionFailed, f.sendAt(t, f.place(t), "POST /catalog/release", film).Code)
+	require.Equal(t, api.Withdrawn, f.mustTitle(t, "film").State)
+}
+
+func TestABareWithdrawalIsMadeThoughAReleaseGotInBeforeIt(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Release(t.Context(), []string{"film"})) }))
+	f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["film"]}`)
+	require.Equal(t, api.Withdrawn, f.mustTitle(t, "film").State)
+}
+
+func TestABareDateWidensNoneThatGotInBeforeIt(t *testing.T) {
+	for route, status := range map[string]int{"PATCH /titles/film": http.StatusPreconditionRequired, "PUT /titles/film": http.StatusOK} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		body := `{"available_until": "2099-01-01"}`
+		if status == http.StatusOK {
+			body = `{"available_until": "2099-01-01", "duration": 10}`
+		}
+		f.onCommit.Store(new(func() { f.mustSend(t, "PATCH /titles/film", `{"available_until": "2020-01-01"}`) }))
+		require.Equal(t, status, f.send(t, route, body).Code, route)
+		require.Equal(t, api.Expired, f.mustTitle(t, "film").State, route)
+	}
+}
+
+func TestAnImportYieldsToNoOtherTitlesChange(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\nother,10\n")
-	synctest.Test(t, func(t *testing.T) {
-		f.handler.Commit = &heldUp{f, func() {
-			time.Sleep(2 * clientPatience)
-			f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["other"]}`)
-		}}
-		f.mustSend(t, "POST /catalog", "id,duration,name\nfilm,10,Renamed\nnew,10,New\n")
-	})
+	place := f.place(t)
+	f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["other"]}`)
+	require.Equal(t, http.StatusOK, f.sendAt(t, place, "POST /catalog", "id,duration,name\nfilm,10,Renamed\nnew,10,New\n").Code)
 	require.Equal(t, "Renamed", f.mustTitle(t, "film").Name)
 }
 
-func TestAnImportWhoseBeginningWasHeldUpBeatsNoImportThatBeganMeanwhile(t *testing.T) {
-	f := newFollower(t)
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	synctest.Test(t, func(t *testing.T) {
-		landed, imported := make(chan struct{}), make(chan int)
-		f.handler.Commit = &heldUp{f, func() {
-			time.Sleep(2 * clientPatience)
-			go func() {
-				imported <- f.serve(t.Context(), "POST /catalog", late(func() { <-landed }, "id,duration,available_until\nfilm,10,2020-01-01\n")).Code
-			}()
-			synctest.Wait()
-		}}
-		f.send(t, "PUT /titles/film", `{"duration": 10, "available_until": "2099-01-01"}`)
-		close(landed)
-		require.Equal(t, http.StatusOK, <-imported)
-	})
-	require.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
+func TestAnImportNamesTheTitlesThatKeepALaterValue(t *testing.T) {
+	for _, csv := range []string{"id,duration,name\nfilm,10,Earlier\nnew,10,New\n", "id,duration,name\nfilm,20,Earlier\nnew,10,New\n"} {
+		f := newFollower(t)
+		f.mustImport(t, "id,duration\nfilm,10\n")
+		f.onCommit.Store(new(func() { f.mustSend(t, "PATCH /titles/film", `{"name": "Later"}`) }))
+		result, err := f.client.Import(t.Context(), api.Catalog{CSV: []byte(csv), Replace: true}, nil)
+		require.NoError(t, err)
+		require.Equal(t, []string{"film"}, result.Overtaken)
+		require.Equal(t, []string{"Later", "New"}, []string{f.mustTitle(t, "film").Name, f.mustTitle(t, "new").Name})
+	}
 }
 
 func TestNoPinOutlastsAWithdrawalThatRacesWithIt(t *testing.T) {
@@ -117,99 +135,13 @@ func TestNoPinOutlastsAWithdrawalThatRacesWithIt(t *testing.T) {
 	}
 }
 
-// deleteInTwoSteps does something between the steps. The second has only the title "last".
-func deleteInTwoSteps(t *testing.T, f *follower, between func()) (reply *httptest.ResponseRecorder) {
-	csv, ids := "id,duration\nlast,10\n", ""
-	for i := range deleteStep {
-		csv, ids = csv+fmt.Sprintf("t%d,10\n", i), ids+fmt.Sprintf(`"t%d", `, i)
-	}
-	f.mustImport(t, csv)
-	synctest.Test(t, func(t *testing.T) {
-		f.onCommit.Store(new(func() { f.onCommit.Store(&between) }))
-		reply = f.send(t, "POST /catalog/delete", `{"ids": [`+ids+`"last"]}`)
-	})
-	return reply
-}
-
-func TestADeletionThatStopsHalfwayDoesNotSayThatNothingWasDone(t *testing.T) {
+func TestTwoBareRotationsOfTheKeysFollowEachOther(t *testing.T) {
 	f := newFollower(t)
-	reply := deleteInTwoSteps(t, f, func() { f.mustSend(t, "POST /token/rotate", `{"grace": 0}`) })
-	require.Equal(t, http.StatusServiceUnavailable, reply.Code)
-	require.Contains(t, reply.Body.String(), "after 200 of its titles")
-}
-
-func TestALargeDeletionSkipsNoTitleWhoseOldRevisionWasDeleted(t *testing.T) {
-	f := newFollower(t)
-	reply := deleteInTwoSteps(t, f, func() {
-		f.mustSend(t, "PUT /titles/last", `{"duration": 20, "replace": true}`)
-		f.mustSend(t, "DELETE /titles/last~1", "")
-	})
-	require.Equal(t, reply.Code == http.StatusOK, f.leader.TitleCount() == 0)
-}
-
-func TestALateEditBeatsNoImportThatBeganAfterIt(t *testing.T) {
-	f := newFollower(t)
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	var imported *httptest.ResponseRecorder
-	synctest.Test(t, func(t *testing.T) {
-		landed := make(chan struct{})
-		f.onCommit.Store(new(func() {
-			time.Sleep(2 * clientPatience)
-			go func() {
-				imported = f.serve(t.Context(), "POST /catalog", late(func() { <-landed }, "id,duration,available_until\nfilm,10,2020-01-01\n"))
-			}()
-			synctest.Wait()
-		}))
-		f.send(t, "PATCH /titles/film", `{"available_until": "2099-01-01"}`)
-		close(landed)
-		time.Sleep(time.Minute)
-		synctest.Wait()
-	})
-	require.Equal(t, http.StatusOK, imported.Code)
-	require.Contains(t, imported.Body.String(), `"updated":1`)
-	require.NotEqual(t, api.Available, f.mustTitle(t, "film").State)
-}
-
-func TestALateCreationOfATokenUndoesNoRevocation(t *testing.T) {
-	f := newFollower(t)
-	synctest.Test(t, func(t *testing.T) {
-		f.onCommit.Store(new(func() {
-			time.Sleep(2 * clientPatience)
-			f.mustSend(t, "POST /tokens/cms", "")
-			f.mustSend(t, "DELETE /tokens/cms", "")
-		}))
-		f.send(t, "POST /tokens/cms", "")
-	})
-	require.Empty(t, f.leader.Settings(titleTokenPrefix))
-}
-
-// The node is cut off, and so does not hear its client hang up.
-func TestAReleaseWhoseClientGaveUpWithinASecondUndoesNoWithdrawal(t *testing.T) {
-	f := newFollower(t)
-	f.mustImport(t, "id,duration\nfilm,10\n")
-	synctest.Test(t, func(t *testing.T) {
-		f.onCommit.Store(new(func() {
-			time.Sleep(time.Second)
-			f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["film"]}`)
-		}))
-		f.send(t, "POST /catalog/release", `{"ids": ["film"]}`)
-	})
-	state := f.mustTitle(t, "film").State
-	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, api.Available, state) })
-}
-
-func TestALateRotationOfTheKeysEndsNoLaterGrace(t *testing.T) {
-	f := newFollower(t)
-	var want []ledger.Setting
-	synctest.Test(t, func(t *testing.T) {
-		f.onCommit.Store(new(func() {
-			time.Sleep(2 * clientPatience)
-			f.mustSend(t, "POST /keys/rotate", `{"grace": 3600}`)
-			want = f.leader.Settings("")
-		}))
-		f.send(t, "POST /keys/rotate", `{"grace": 0}`)
-	})
-	require.Equal(t, want, f.leader.Settings(""))
+	f.onCommit.Store(new(func() { f.mustSend(t, "POST /keys/rotate", `{"grace": 3600}`) }))
+	f.mustSend(t, "POST /keys/rotate", `{"grace": 0}`)
+	ring, err := f.handler.keyring()
+	require.NoError(t, err)
+	require.Len(t, ring.Live(time.Now()), 1)
 }
 
 // distant takes a round trip for each barrier.
@@ -230,7 +162,7 @@ func TestARepeatedDeletionTakesNoRoundTripForEachTitle(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		for range 2 {
 			began := time.Now()
-			f.mustSend(t, "POST /catalog/delete", `{"ids": [`+ids+`"last"]}`)
+			require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), "POST /catalog/delete", `{"ids": [`+ids+`"last"]}`).Code)
 			require.Less(t, time.Since(began), time.Second)
 		}
 	})

@@ -6,25 +6,42 @@ import (
 	"net/http"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// Nothing in a bare request shows its age. So a client may first take a place in the log, and name that with
-// its change and with each repeat of it. However late the change then comes, it undoes nothing that was decided
-// after that place.
+// Nothing in a request shows its age. It may have lain in a socket for as long as a link was down, while its
+// client gave up and decided otherwise elsewhere. So a change may name a place: the last decision that its
+// client can have seen. The ledger then writes no value that was decided after that place.
+//
+// A change that loosens a restriction or destroys something must name one. Any other may come bare,
+// since the worst that it can do by coming late is to be too strict, or to bring back an old name.
 
-const placeFormat = "%x-%d" // a history and an index
-
-// takePlace writes an entry, so that no import that has begun has the same place.
-func (h *Handler) takePlace(r *http.Request) (any, error) {
-	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
-	defer cancel()
-	if _, err := h.Commit.Commit(ctx, ledger.Command{}); err != nil {
-		return nil, refusal(http.StatusServiceUnavailable, "%s got no place for the change: %v", h.Self, err)
+// currentPlace names the last decision in this node's ledger. During an upgrade the change may go to
+// a node of the last release, which reads a history and an index. That form also serves before any decision.
+func (h *Handler) currentPlace() (string, error) {
+	head, err := h.Ledger.Head()
+	if !h.Ledger.Upgraded() || head.IsZero() {
+		head = merge.Stamp{Stretch: merge.Stretch(h.Consensus.History()), Index: h.Ledger.Applied()}
 	}
-	err := h.current(ctx)
-	return api.Place{Place: fmt.Sprintf(placeFormat, uint64(h.Consensus.History()), h.Ledger.Applied())}, err
+	return head.String(), err
+}
+
+// tellPlace gives the answer to a read its place. Call it before the ledger is read, so that the place
+// covers nothing that the answer lacks.
+func (h *Handler) tellPlace(c *caller) {
+	if !onlyReads(c.Request) {
+		return
+	}
+	if place, err := h.currentPlace(); err == nil {
+		c.answer.Set(api.PlaceHeader, place)
+	}
+}
+
+// takePlace serves a client that has nothing to read.
+func (h *Handler) takePlace(*http.Request) (any, error) {
+	place, err := h.currentPlace()
+	return api.Place{Place: place}, err
 }
 
 // readPlace notes the place that a change names. Call it once the node is current.
@@ -33,20 +50,39 @@ func (h *Handler) readPlace(c *caller) error {
 	if named == "" || onlyReads(c.Request) {
 		return nil
 	}
-	var history uint64
-	if _, err := fmt.Sscanf(named, placeFormat, &history, &c.place); err != nil || c.place == 0 {
-		return refusal(http.StatusBadRequest, "%s must be an answer of POST /api/v1/place", api.PlaceHeader)
+	place, err := merge.ParseStamp(named)
+	if err != nil || place.Index == 0 {
+		return refusal(http.StatusBadRequest, "%s must be just as an answer to a GET gave it", api.PlaceHeader)
 	}
-	if member.History(history) != h.Consensus.History() || c.place > h.Ledger.Applied() { // it is from a log that was lost
-		return api.ErrOvertaken
+	if member.History(place.Stretch) == h.Consensus.History() && place.Index <= h.Ledger.Applied() {
+		c.place = place.Index
+		return nil
 	}
-	return nil
+	c.place, err = h.Ledger.Reached(place)
+	if c.place == 0 && err == nil {
+		return refusal(http.StatusPreconditionFailed,
+			"this %s is from another cluster, or from a ledger that was lost, so nothing was changed: read again, and repeat the change if it is still wanted", api.PlaceHeader)
+	}
+	return err
 }
 
-// stamp is Ledger.Stamp. It fails if the credential was decided after the place that the request names.
-func (h *Handler) stamp(r *http.Request, cmd *ledger.Command, credential string) error {
-	if last, place := h.Ledger.Stamp(cmd, credential), callerOf(r.Context()).place; place != 0 && last >= place {
-		return api.ErrOvertaken
+// needPlace refuses a request that names no place. The deed is what it would do, such as "release film".
+func (h *Handler) needPlace(ctx context.Context, deed string) error {
+	if c := callerOf(ctx); c == nil || c.place != 0 {
+		return nil
 	}
-	return nil
+	place, err := h.currentPlace()
+	if err != nil {
+		return err
+	}
+	return refusal(http.StatusPreconditionRequired, "this would %s, so it must name what it saw, or it could arrive late and undo a later decision. "+
+		"Every answer to a GET has the header %s. Send that back with the change, as in: curl -H '%s: %s' ...", deed, api.PlaceHeader, api.PlaceHeader, place)
+}
+
+// describeTitles names the first of some titles, for needPlace.
+func describeTitles(ids []string) string {
+	if len(ids) == 1 {
+		return fmt.Sprintf("%.100q", ids[0])
+	}
+	return fmt.Sprintf("%d titles", len(ids))
 }

@@ -2,12 +2,10 @@ package admin
 
 import (
 	"context"
-	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
 	"strings"
-	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -25,18 +22,22 @@ type link func(*http.Request) (*http.Response, error)
 func (l link) RoundTrip(r *http.Request) (*http.Response, error) { return l(r) }
 
 func (f *follower) deliver(r *http.Request) (*http.Response, error) {
+	return f.receive(r).Result(), nil
+}
+
+func (f *follower) receive(r *http.Request) *httptest.ResponseRecorder {
 	if r.Body == nil {
 		r.Body = http.NoBody
 	}
 	reply := httptest.NewRecorder()
 	f.handler.ServeHTTP(reply, r)
-	return reply.Result(), nil
+	return reply
 }
 
 // command is a client as the commands have it. Its changes go over the given link.
 func (f *follower) command(changes link) *api.Client {
 	c := api.New(f.url, f.client.Token())
-	c.Patience, c.InOrder = time.Minute, true
+	c.Patience = time.Minute
 	c.HTTP.Transport = link(func(r *http.Request) (*http.Response, error) {
 		if onlyReads(r) || strings.HasSuffix(r.URL.Path, "/place") {
 			return f.deliver(r)
@@ -140,7 +141,7 @@ func TestACommandsRequestThatIsDeliveredAfterItGaveUpUndoesNothing(t *testing.T)
 			return nil, errCutOff
 		})))
 		later()
-		f.handler.ServeHTTP(httptest.NewRecorder(), held)
+		f.receive(held)
 	})
 }
 
@@ -156,12 +157,12 @@ func TestALateWithdrawalSparesATitleThatWasDeletedAndImportedAgain(t *testing.T)
 		for _, do := range contraries["delete"].later {
 			require.NoError(t, do(t.Context(), f.command(f.deliver)))
 		}
-		f.handler.ServeHTTP(httptest.NewRecorder(), held)
+		f.receive(held)
 	})
 	title, live, err := f.leader.Current("film")
 	require.NoError(t, err)
 	require.True(t, live)
-	known.Bug(t, func(t require.TestingT) { require.False(t, title.Withdrawn) })
+	require.False(t, title.Withdrawn)
 }
 
 func TestACommandThatIsOvertakenOnItsWayToTheLogIsNotMadeAgain(t *testing.T) {
@@ -191,29 +192,6 @@ func TestACommandsRepeatAfterA503UndoesNothing(t *testing.T) {
 	})
 }
 
-func TestACommandWhoseLargeDeletionWasPausedDeletesNoTitleTwice(t *testing.T) {
-	csv, ids := "id,duration\n", []string{}
-	for i := range deleteStep + 1 {
-		csv, ids = csv+fmt.Sprintf("t%d,10\n", i), append(ids, fmt.Sprint("t", i))
-	}
-	f := newFollower(t)
-	f.mustImport(t, csv)
-	synctest.Test(t, func(t *testing.T) {
-		f.onCommit.Store(new(func() { f.change(func() { f.overslept = true }) }))
-		wake := sync.OnceFunc(func() {
-			f.change(func() { f.overslept = false })
-			require.Equal(t, http.StatusCreated, f.send(t, "PUT /titles/t0", `{"duration": 20, "undelete": true}`).Code)
-		})
-		assert.Error(t, f.command(func(r *http.Request) (*http.Response, error) {
-			defer wake()
-			return f.deliver(r)
-		}).Delete(t.Context(), ids))
-	})
-	_, live, err := f.leader.Current("t0")
-	require.NoError(t, err)
-	assert.True(t, live)
-}
-
 func TestACommandsImportThatAnOutageStopsLiftsNoDateThatWasSetWhileItProbed(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,source\nfilm,film.mp4\n")
@@ -235,7 +213,7 @@ func TestACommandSaysThatItWasOvertaken(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")
 	f.onCommit.Store(new(func() { assert.NoError(t, f.client.Release(t.Context(), []string{"film"})) }))
-	require.Equal(t, api.ErrOvertaken, f.command(f.deliver).Withdraw(t.Context(), []string{"film"}))
+	requireLost(t, f.command(f.deliver).Withdraw(t.Context(), []string{"film"}), "film")
 }
 
 func TestACommandsTakedownDoesNotYieldToAPin(t *testing.T) {
@@ -253,17 +231,114 @@ func TestACommandsTakedownDoesNotYieldToAPin(t *testing.T) {
 }
 
 func TestAPlaceInALostLogOrdersNothing(t *testing.T) {
-	f := newFollower(t)
-	require.Equal(t, api.ErrOvertaken, f.command(func(r *http.Request) (*http.Response, error) {
-		f.change(func() { f.history = 3 })
-		return f.deliver(r)
-	}).PausePrewarm(t.Context(), true))
-
-	for place, status := range map[string]int{"3-999": http.StatusServiceUnavailable, "3-0": http.StatusBadRequest, "soon": http.StatusBadRequest} {
-		r, reply := f.request(t.Context(), "POST /prewarm/pause", http.NoBody), httptest.NewRecorder()
-		r.Header.Set(api.PlaceHeader, place)
-		f.handler.ServeHTTP(reply, r)
-		assert.Equal(t, status, reply.Code, place)
+	f, lost := newFollower(t), newFollower(t)
+	for _, each := range []*follower{f, lost} {
+		each.mustImport(t, "id,duration\nfilm,10\n")
+	}
+	for place, status := range map[string]int{lost.place(t): http.StatusPreconditionFailed, "3-0": http.StatusBadRequest, "soon": http.StatusBadRequest} {
+		assert.Equal(t, status, f.sendAt(t, place, "POST /prewarm/pause", "").Code, place)
 	}
 	require.Empty(t, f.leader.Settings(ledger.PrewarmPaused))
+}
+
+// loosenings are the requests that need a place, in a cluster as restrictedFilms leaves it.
+var loosenings = [][2]string{
+	{"POST /catalog/release", `{"ids": ["film"]}`},
+	{"PATCH /titles/film", `{"withdrawn": false}`},
+	{"PUT /titles/film", `{"duration": 10, "withdrawn": false}`},
+	{"PATCH /titles/film", `{"available_from": null}`},
+	{"PATCH /titles/film", `{"available_from": "2989-01-01"}`},
+	{"PATCH /titles/film", `{"available_until": null}`},
+	{"PATCH /titles/film", `{"available_until": "2996-01-01", "available_from": "2991-01-01"}`},
+	{"POST /catalog?skip_bad=true", "id,duration,available_until\nnew,10,\nfilm,10,none\n"},
+	{"PUT /titles/film", `{"duration": 20, "replace": true}`},
+	{"POST /catalog?replace=true&reencode=true", "id,duration\nfilm,10\n"},
+	{"PUT /titles/gone", `{"duration": 10, "undelete": true}`},
+	{"DELETE /titles/film", ""},
+	{"POST /catalog/delete", `{"ids": ["film"]}`},
+}
+
+func restrictedFilms(t *testing.T) *follower {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration,available_from,available_until\nfilm,10,2990-01-01,2995-01-01\ngone,10,,\n")
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
+	require.NoError(t, f.client.Delete(t.Context(), []string{"gone"}))
+	return f
+}
+
+func TestAChangeThatLoosensOrDestroysNeedsAPlace(t *testing.T) {
+	for _, request := range loosenings {
+		f := restrictedFilms(t)
+		before := f.leader.Applied()
+		reply := f.send(t, request[0], request[1])
+		require.Equal(t, http.StatusPreconditionRequired, reply.Code, request)
+		require.Equal(t, before, f.leader.Applied(), request)
+		require.Contains(t, reply.Body.String(), "Wick-Place: "+f.place(t), "the example can be pasted")
+		require.Equal(t, 2, f.sendAt(t, f.place(t), request[0], request[1]).Code/100, request)
+	}
+}
+
+func TestAChangeThatLoosensOrDestroysLosesToEveryDecisionAfterItsPlace(t *testing.T) {
+	for _, request := range loosenings {
+		f := restrictedFilms(t)
+		place := f.place(t)
+		_, err := f.client.PutTitle(t.Context(), "film", api.TitleChange{
+			Duration: new(10.0), Withdrawn: new(true), AvailableFrom: "2990-01-01", AvailableUntil: "2995-01-01",
+		})
+		require.NoError(t, err)
+		require.NoError(t, f.client.Delete(t.Context(), []string{"gone"}))
+		want := f.decisions(t)
+
+		reply := f.sendAt(t, place, request[0], request[1])
+		require.Equal(t, http.StatusPreconditionFailed, reply.Code, request)
+		require.Regexp(t, `"titles":\["(film|gone)"\]`, reply.Body.String(), request)
+		require.Equal(t, want, f.decisions(t), request)
+		require.Equal(t, http.StatusNotFound, f.send(t, "GET /titles/gone", "").Code)
+	}
+}
+
+func TestEveryOtherChangeWorksBare(t *testing.T) {
+	f := restrictedFilms(t)
+	for _, request := range [][2]string{
+		{"PUT /titles/new", `{"duration": 10, "withdrawn": false, "available_from": null, "replace": true, "undelete": true}`},
+		{"PUT /titles/new", `{"duration": 10, "withdrawn": false, "available_until": "2999-01-01", "replace": true}`},
+		{"PATCH /titles/film", `{"name": "Another", "popularity": 3, "withdrawn": true}`},
+		{"PATCH /titles/film", `{"available_from": "2991-01-01", "available_until": "2994-01-01"}`},
+		{"POST /catalog?replace=true&dry_run=true", "id,duration,available_until\nfilm,20,none\n"},
+		{"POST /warm", `{"ids": ["new"]}`},
+		{"POST /catalog/withdraw", `{"ids": ["new"]}`},
+		{"POST /tokens/cms", ""},
+		{"DELETE /tokens/cms", ""},
+		{"POST /keys/rotate", ""},
+		{"POST /token/rotate", ""},
+	} {
+		reply := f.send(t, request[0], request[1])
+		require.Equal(t, 2, reply.Code/100, "%s: %s", request, reply.Body)
+	}
+}
+
+func TestABareImportThatNeedsAPlaceIsRefusedBeforeItReadsASource(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,source,available_until\nfilm,film.mp4,2020-01-01\n")
+	reply := f.send(t, "POST /catalog?base=/library", "id,source,available_until\nnew,new.mp4,\nfilm,film.mp4,none\n")
+	require.Equal(t, http.StatusPreconditionRequired, reply.Code)
+	f.change(func() { require.Equal(t, 1, f.probes) })
+}
+
+func TestEveryReadGivesAPlaceThatCoversWhatItShows(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	for _, route := range []string{"GET /status", "GET /titles", "GET /titles/film?stale=1", "GET /search?q=film", "GET /titles/none"} {
+		assert.NotEmpty(t, f.send(t, route, "").Header().Get(api.PlaceHeader), route)
+	}
+	withdrawal := ledger.Command{Edits: []ledger.Edit{{ID: "film", Withdrawn: new(true)}}}
+	for _, read := range []struct {
+		route  string
+		status int
+	}{{"GET /titles/film?stale=1", http.StatusPreconditionFailed}, {"GET /titles/film", http.StatusOK}} {
+		_, err := f.Commit(t.Context(), withdrawal) // which this node has yet to hear of
+		require.NoError(t, err)
+		place := f.send(t, read.route, "").Header().Get(api.PlaceHeader)
+		assert.Equal(t, read.status, f.sendAt(t, place, "POST /catalog/release", `{"ids": ["film"]}`).Code, read.route)
+	}
 }

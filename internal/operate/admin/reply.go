@@ -16,7 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
-// maxRequest bounds every body but a catalogue's.
+// maxRequest bounds every body but a catalogue's, or a list of ids.
 const maxRequest = 1 << 20
 
 func refusal(status int, format string, args ...any) *api.Error {
@@ -59,8 +59,10 @@ func writeJSON(w http.ResponseWriter, status int, reply any) {
 }
 
 // readJSON decodes a request's body. An empty one leaves into as it is.
-func readJSON(r *http.Request, into any) error {
-	body := http.MaxBytesReader(nil, r.Body, maxRequest)
+func readJSON(r *http.Request, into any) error { return readJSONUpTo(maxRequest, r, into) }
+
+func readJSONUpTo(limit int64, r *http.Request, into any) error {
+	body := http.MaxBytesReader(nil, r.Body, limit)
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
 	err := decoder.Decode(into)
@@ -68,7 +70,7 @@ func readJSON(r *http.Request, into any) error {
 		_, err = io.Copy(io.Discard, body) // net/http notices a hang-up only after the body's end
 	}
 	if _, large := errors.AsType[*http.MaxBytesError](err); large {
-		return tooLarge(maxRequest)
+		return tooLarge(limit)
 	}
 	if err != nil && !errors.Is(err, io.EOF) {
 		return refusal(http.StatusBadRequest, "read the request: %v", err)

@@ -41,8 +41,9 @@ func (f *follower) successor(t *testing.T, entries member.LogIndex) *follower {
 		_, err := next.leader.Apply(member.LogIndex(len(next.log)), 1, entry)
 		require.NoError(t, err)
 	}
+	next.secondTerm = entries + 1
 	for range len(f.log) { // its own log goes on, and has no nonces that would extend the shared trail
-		_, err := next.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}})
+		_, err := leaderOf{next}.Propose(t.Context(), ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}}.Encode())
 		require.NoError(t, err)
 	}
 	return next

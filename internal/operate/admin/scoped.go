@@ -46,8 +46,7 @@ func (h *Handler) createTitleToken(r *http.Request) (any, error) {
 	}
 	token := name + "." + rand.Text()
 	hash := sha256.Sum256([]byte(token))
-	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		overtaken := h.stamp(r, cmd, titleTokenPrefix+name)
+	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		h.restOn(cmd, titleTokenPrefix+name)
 		if _, taken := h.Ledger.Setting(titleTokenPrefix + name); taken {
 			return refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name)
@@ -56,24 +55,27 @@ func (h *Handler) createTitleToken(r *http.Request) (any, error) {
 			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxTitleTokens)
 		}
 		cmd.Settings = append(cmd.Settings, h.Ledger.Placed(ledger.Setting{Name: titleTokenPrefix + name, Value: hash[:]})...)
-		return overtaken
+		return nil
 	})
-	if err == nil {
-		h.Log.Info("title token created", "name", name)
+	if err != nil {
+		return nil, err
 	}
-	return api.Token{Token: token}, err
+	if result.Repeated {
+		return nil, errSecretLost
+	}
+	h.Log.Info("title token created", "name", name)
+	return api.Token{Token: token}, nil
 }
 
 func (h *Handler) revokeTitleToken(r *http.Request) (any, error) {
 	name := r.PathValue("name")
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		overtaken := h.stamp(r, cmd, titleTokenPrefix+name)
 		h.restOn(cmd, titleTokenPrefix+name)
 		if _, exists := h.Ledger.Setting(titleTokenPrefix + name); !exists {
 			return refusal(http.StatusNotFound, "there is no token named %.100q", name)
 		}
 		cmd.Settings = append(cmd.Settings, h.Ledger.Placed(ledger.Setting{Name: titleTokenPrefix + name})...)
-		return overtaken
+		return nil
 	})
 	if err != nil {
 		return nil, err

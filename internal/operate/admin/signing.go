@@ -106,9 +106,6 @@ func (h *Handler) rotateKeys(r *http.Request) (any, error) {
 		return nil, err
 	}
 	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
-		if err := h.stamp(r, cmd, signing.SettingPrefix); err != nil {
-			return err
-		}
 		ring, err := h.keyring()
 		if err == nil {
 			cmd.Settings = append(cmd.Settings, ring.Rotate(time.Now(), grace)...)

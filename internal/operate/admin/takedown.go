@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"net/http"
@@ -32,10 +33,19 @@ func (h *Handler) restricts(answer func(*http.Request) (any, error)) func(*http.
 	return func(r *http.Request) (any, error) {
 		reply, err := answer(r)
 		if err != nil {
-			return nil, err
+			return nil, h.onceTheRestHolds(r.Context(), err)
 		}
 		return h.onceItHolds(r.Context(), reply)
 	}
+}
+
+// onceTheRestHolds holds back a 412, which says that all but its titles were taken down.
+func (h *Handler) onceTheRestHolds(ctx context.Context, refused error) error {
+	if !api.HasStatus(refused, http.StatusPreconditionFailed) {
+		return refused
+	}
+	_, err := h.awaitTakedown(ctx)
+	return cmp.Or(err, refused)
 }
 
 // onceItHolds gives the answer to a takedown, once that holds everywhere.
@@ -104,7 +114,7 @@ func (h *Handler) setReadLeaseLength(r *http.Request) (any, error) {
 	settled := readlease.Length{Current: next.Current}
 	_, err = h.Commit.Commit(r.Context(), ledger.Command{If: []ledger.Setting{next.Setting()}, Settings: []ledger.Setting{settled.Setting()}})
 	if err != nil {
-		return nil, explainCommit(err)
+		return nil, outcomeUnknown(err)
 	}
 	return req, nil
 }

@@ -6,16 +6,21 @@ import (
 	"fmt"
 	"math"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
+	"time"
 
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const (
 	defaultPage = 100
 	maxPage     = 50_000
+	sealedPoll  = 20 * time.Millisecond
 )
 
 // lookUp finds a title's current revision, or the one that an id such as film~1 names.
@@ -88,7 +93,25 @@ func (h *Handler) currentUnlessStale(r *http.Request) error {
 	if isStale(r) {
 		return nil
 	}
-	return h.current(r.Context())
+	if err := h.current(r.Context()); err != nil {
+		return err
+	}
+	if r.PathValue("id") != "" { // one title is never half changed
+		return nil
+	}
+	return h.awaitSealed(r.Context())
+}
+
+// awaitSealed waits until the large changes that are under way have been applied, so that a list shows all of each.
+func (h *Handler) awaitSealed(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for slices.ContainsFunc(h.Ledger.StagedChanges(), ledger.StagedChange.Sealed) {
+		if !sleep.For(ctx, sealedPoll) {
+			return refusal(http.StatusServiceUnavailable, "a large change of the catalogue is still being applied")
+		}
+	}
+	return nil
 }
 
 func (h *Handler) titles(r *http.Request) (_ any, err error) {

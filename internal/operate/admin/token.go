@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	tokenPrefix   = "token/"
+	tokenPrefix   = ledger.TokenPrefix
 	tokenSetting  = tokenPrefix + "v1"
 	maxTokenGrace = 30 * 24 * time.Hour
 	maxGraced     = 100 // tokens that are in their grace at once
@@ -164,10 +164,7 @@ func (h *Handler) rotateToken(r *http.Request) (any, error) {
 		return nil, refusal(http.StatusBadRequest, "the grace must be from 0 to %d days", maxTokenGrace/(24*time.Hour))
 	}
 	var next tokenSalts
-	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error { // which rests on the token's setting already
-		if err := h.stamp(r, cmd, tokenSetting); err != nil {
-			return err
-		}
+	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error { // which rests on the token's setting already
 		old, err := saltsOf(h.Ledger)
 		if next = old.rotate(time.Now(), time.Duration(req.Grace*float64(time.Second))); len(next.Earlier) >= maxGraced {
 			return refusal(http.StatusConflict, "%d tokens are in their grace already: wait, or rotate with none", maxGraced)
@@ -177,6 +174,9 @@ func (h *Handler) rotateToken(r *http.Request) (any, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if result.Repeated {
+		return nil, errSecretLost
 	}
 	h.Log.Info("admin token rotated", "grace_seconds", req.Grace)
 	return api.Token{Token: h.Cluster.Token(next.Current)}, nil

@@ -127,10 +127,8 @@ type Catalog struct {
 	Reencode bool // with Replace, the same media becomes a new revision too
 	DryRun   bool // nothing goes in, and the result says what would
 
-	KeepRestrictions bool // no date lets a title play sooner or longer than before
-	KeepValues       bool // a known title's name, popularity and dates stay, unless it never had such a date
-	// Start names the catalogue that a machine starts with. If the last such one had this name, it implies KeepValues.
-	Start string
+	// Defaults has a known title keep its name, popularity and dates, and get only a date that it never had.
+	Defaults bool
 }
 
 // ImportResult says what an import did. Its lists end at 10,000.
@@ -147,8 +145,14 @@ type ImportResult struct {
 	// Outdated counts those that keep an earlier release's recipe, or that a replacement left with an older encoder.
 	Outdated    int      `json:"outdated,omitempty"`
 	OutdatedIDs []string `json:"outdated_ids,omitempty"`
-	Changes     []Change `json:"changes,omitempty"` // only of a dry run
-	Notes       []string `json:"notes,omitempty"`   // such as which columns or files were passed over
+	// Overtaken has the titles that keep a name, popularity or date that was set after the import's place.
+	Overtaken []string `json:"overtaken,omitempty"`
+	// Differing counts the titles that an import of defaults left with other values than their rows have.
+	Differing    int      `json:"differing,omitempty"`
+	DifferingIDs []string `json:"differing_ids,omitempty"`
+
+	Changes []Change `json:"changes,omitempty"` // only of a dry run
+	Notes   []string `json:"notes,omitempty"`   // such as which columns or files were passed over
 }
 
 // Change is what an import would do to one title.
@@ -188,6 +192,14 @@ type ImportEvent struct {
 	Sources int           `json:"sources,omitempty"`
 	Result  *ImportResult `json:"result,omitempty"`
 	Error   *Error        `json:"failure,omitempty"`
+}
+
+// Failure is the event's Error, or nil.
+func (e ImportEvent) Failure() error {
+	if e.Error == nil {
+		return nil
+	}
+	return e.Error
 }
 
 // Import is an import that runs in the background.
@@ -260,14 +272,7 @@ func (c *Client) Release(ctx context.Context, ids []string) error {
 
 // Delete deletes titles, or revisions that were replaced, for good.
 func (c *Client) Delete(ctx context.Context, ids []string) error {
-	c, err := c.Placed(ctx)
-	if err != nil {
-		return err
-	}
-	if c.lacksPlace() { // a repeat would delete what was imported since the first try
-		c.Patience = 0
-	}
-	return c.Call(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
 }
 
 func (c Catalog) query() string {
@@ -275,12 +280,9 @@ func (c Catalog) query() string {
 	if c.Prefix != "" {
 		query.Set("prefix", c.Prefix)
 	}
-	if c.Start != "" {
-		query.Set("start", c.Start)
-	}
 	for name, set := range map[string]bool{
 		"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad, "reencode": c.Reencode, "dry_run": c.DryRun,
-		"keep_restrictions": c.KeepRestrictions, "keep_values": c.KeepValues,
+		"defaults": c.Defaults,
 	} {
 		if set {
 			query.Set(name, "true")
@@ -290,8 +292,9 @@ func (c Catalog) query() string {
 }
 
 // Import adds or updates titles. It calls progress, which may be nil, as sources are probed.
+// A value that is set while it runs stands, and is no error: the result names its title.
 func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(probed, sources int)) (result ImportResult, err error) {
-	if c, err = c.Placed(ctx); err != nil {
+	if c, err = c.forChange(ctx); err != nil {
 		return result, err
 	}
 	err = c.exchange(ctx, call{http.MethodPost, "/api/v1/catalog" + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
@@ -300,8 +303,6 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 			switch err := events.Decode(&event); {
 			case err != nil:
 				return fmt.Errorf("the import's outcome is unknown, and it is safe to repeat: %w", err)
-			case event.Error != nil && event.Error.Status == http.StatusServiceUnavailable && c.lacksPlace():
-				return errors.New(event.Error.Message) // a repeat would undo what was decided while it probed
 			case event.Error != nil:
 				return event.Error
 			case event.Result != nil:
@@ -312,6 +313,9 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 			}
 		}
 	})
+	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Result != nil {
+		return *refusal.Result, nil
+	}
 	return result, err
 }
 

@@ -21,20 +21,19 @@ const (
 	binaryType = "application/octet-stream"
 )
 
-// maxErrorBody bounds what is read of a refusal.
-const maxErrorBody = 64 << 10
+// maxErrorBody bounds what is read of a refusal, which may have an import's result.
+const maxErrorBody = 64 << 20
 
 // Client calls one node. A refusal comes back as an *Error.
 type Client struct {
 	HTTP *http.Client
 	// Patience is how long a call is repeated while the node answers 503. Zero means one try.
 	Patience time.Duration
-	// InOrder has each change take a Place first, and fail if another decision overtakes it.
-	InOrder bool
 	// OnUnconfirmed, if set, hears during an upgrade of the old nodes that may not have a takedown or a revocation yet.
 	OnUnconfirmed func(nodes []string)
 
-	server, token, place string
+	server, token         string
+	place, idempotencyKey string
 }
 
 // New returns a client of the node at the given URL.
@@ -159,15 +158,10 @@ func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) e
 		if cut, ok := errors.AsType[*net.OpError](err); ok && (cut.Op == "write" || cut.Op == "readfrom") {
 			err = c.once(ctx, call, read)
 		}
-		if !c.mayRepeat(err) || !time.Now().Before(giveUp) || !sleep.For(ctx, 250*time.Millisecond) {
+		if !HasStatus(err, http.StatusServiceUnavailable) || !time.Now().Before(giveUp) || !sleep.For(ctx, 250*time.Millisecond) {
 			return err
 		}
 	}
-}
-
-func (c *Client) mayRepeat(err error) bool {
-	refusal, ok := errors.AsType[*Error](err)
-	return ok && refusal.Status == http.StatusServiceUnavailable && (!refusal.Overtaken || !c.InOrder)
 }
 
 func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error) error {
@@ -177,8 +171,11 @@ func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error
 	}
 	req.Header.Set("Accept", call.accept)
 	// A node that stops closes its idle connections, perhaps just as a call goes out on one. Every call
-	// is safe to repeat, and this has net/http do so on another connection. The header is not sent.
-	req.Header["Idempotency-Key"] = nil
+	// is safe to repeat, and this has net/http do so on another connection. An empty header is not sent.
+	req.Header[IdempotencyHeader] = nil
+	if c.idempotencyKey != "" {
+		req.Header.Set(IdempotencyHeader, c.idempotencyKey)
+	}
 	if call.body != nil {
 		req.Header.Set("Content-Type", call.bodyType)
 		req.GetBody = func() (io.ReadCloser, error) {

@@ -23,7 +23,7 @@ func (c *closing) RoundTrip(*http.Request) (*http.Response, error) {
 func TestACallThatCouldNotBeWrittenIsSentOnceMore(t *testing.T) {
 	client := api.New("http://localhost", "")
 	client.HTTP.Transport = &closing{1}
-	require.NoError(t, client.Withdraw(t.Context(), []string{"film"}))
+	require.NoError(t, client.Call(t.Context(), http.MethodPost, "/api/v1/catalog/withdraw", api.IDs{IDs: []string{"film"}}, nil))
 	client.HTTP.Transport = &closing{2}
-	require.ErrorIs(t, client.Withdraw(t.Context(), []string{"film"}), net.ErrClosed)
+	require.ErrorIs(t, client.Call(t.Context(), http.MethodPost, "/api/v1/catalog/withdraw", api.IDs{IDs: []string{"film"}}, nil), net.ErrClosed)
 }

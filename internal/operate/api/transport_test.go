@@ -55,7 +55,7 @@ func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { retur
 
 func TestAClientThatBeganWithHTTPSKeepsItForOtherMembers(t *testing.T) {
 	asked := mockTransports(t)
-	require.NoError(t, New("https://front", "secret").At(elsewhere).Drain(t.Context(), "n2"))
+	require.NoError(t, New("https://front", "secret").At(elsewhere).Call(t.Context(), http.MethodPut, "/api/v1/nodes/n2/drain", nil, nil))
 	require.Equal(t, "https://192.0.2.1:8400/api/v1/nodes/n2/drain", *asked)
 }
 
@@ -66,6 +66,6 @@ func TestOnlyTheAPIGetsTheToken(t *testing.T) {
 	client := New(node.URL, "secret")
 	require.NoError(t, client.Ready(t.Context()))
 	require.Empty(t, <-tokens)
-	require.NoError(t, client.Drain(t.Context(), "n2"))
+	require.NoError(t, client.Call(t.Context(), http.MethodPut, "/api/v1/nodes/n2/drain", nil, nil))
 	require.Equal(t, "Bearer secret", <-tokens)
 }

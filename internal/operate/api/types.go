@@ -2,7 +2,6 @@
 package api
 
 import (
-	"net/http"
 	"time"
 )
 
@@ -243,14 +242,10 @@ type Error struct {
 	Message string `json:"error"`
 	// TokenSalt comes with a 401. With the cluster file, it gives the present token.
 	TokenSalt string `json:"token_salt,omitempty"`
-	// Overtaken comes with a 503 if the change yielded to another, which a repeat without its Place would undo.
-	Overtaken bool `json:"overtaken,omitempty"`
-}
-
-// ErrOvertaken is that refusal.
-var ErrOvertaken = &Error{
-	Status: http.StatusServiceUnavailable, Overtaken: true,
-	Message: "the change was held up, and another came first: repeat it if it is still wanted",
+	// Titles comes with a 412, and has the first 10,000 that keep what a later decision gave them.
+	Titles []string `json:"titles,omitempty"`
+	// Result comes with a 412 if all the rest of an import went in.
+	Result *ImportResult `json:"result,omitempty"`
 }
 
 func (e *Error) Error() string { return e.Message }

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/heard"
 	"github.com/wick-cluster/wick/internal/quiet"
 )
 
@@ -36,7 +35,7 @@ type conn struct {
 type connKey struct{}
 
 func withConn(ctx context.Context, c net.Conn) context.Context {
-	return context.WithValue(heard.Track(ctx), connKey{}, c)
+	return context.WithValue(ctx, connKey{}, c)
 }
 
 func (c *conn) Read(p []byte) (int, error) { return quiet.Read(c.TCPConn, p) }

@@ -20,7 +20,7 @@ import (
 )
 
 // SettingPrefix starts the name of each key's setting in the ledger.
-const SettingPrefix = "signing/"
+const SettingPrefix = ledger.SigningPrefix
 
 // KeyID names a key in URLs: eight hexadecimal digits.
 type KeyID string

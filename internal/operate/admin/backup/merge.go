@@ -97,7 +97,7 @@ func (m *Merge) checkReplacement(s *saved) error {
 
 // Run is safe to repeat.
 func (m *Merge) Run() (api.RestoreResult, error) {
-	for _, step := range []func() error{m.spent, m.titles, m.deletions, m.awaited, m.renumber, m.startCatalog, m.archives, m.records} {
+	for _, step := range []func() error{m.spent, m.titles, m.deletions, m.awaited, m.renumber, m.archives, m.records} {
 		if err := step(); err != nil {
 			return m.total, err
 		}
@@ -237,15 +237,6 @@ func (m *Merge) renumber() error {
 		}
 	}
 	return nil
-}
-
-// startCatalog passes on which catalogue the titles came from, unless the cluster knows of one.
-func (m *Merge) startCatalog() (err error) {
-	name, kept := m.backup.Setting(ledger.StartCatalog)
-	if _, known := m.live.Setting(ledger.StartCatalog); kept && !known && m.Own && !m.Seen {
-		_, err = m.into.Commit(ledger.Command{Settings: []ledger.Setting{{Name: ledger.StartCatalog, Value: name}}})
-	}
-	return err
 }
 
 // archives lists the folders in which the backup's evicted segments lie.

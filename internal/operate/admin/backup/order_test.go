@@ -110,7 +110,7 @@ func TestARestoreTakesASourcesLaterPlace(t *testing.T) {
 	withSource(t, func(t *testing.T, lost cluster) {
 		older := lost.backUp(t)
 		survivor := lost.recovered(t, lost.snapshot(t))
-		lost.must(t, ledger.Command{Decided: lost.Applied() + 1, Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
+		lost.must(t, ledger.Command{Since: lost.Applied(), Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
 		for _, backup := range [][]byte{lost.backUp(t), older} {
 			survivor.merge(t, backup, keyOf(1))
 			require.Equal(t, "/moved", survivor.current(t, "a").Plan.Source.Location)
@@ -126,7 +126,7 @@ func TestARestoreUndoesNothingThatIsDecidedWhileItRuns(t *testing.T) {
 		target.Commit = func(cmd ledger.Command) (*ledger.Result, error) {
 			if meanwhile {
 				survivor.must(t, edit(ledger.Edit{ID: "a", Withdrawn: new(true), Until: new(media.Date(5))}))
-				survivor.must(t, ledger.Command{Decided: survivor.Applied(), Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
+				survivor.must(t, ledger.Command{Since: survivor.Applied(), Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
 				meanwhile = false
 			}
 			return survivor.commit(cmd)

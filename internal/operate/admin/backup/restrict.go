@@ -47,7 +47,7 @@ func (c Cluster) TakeIn(r *ledger.Restrictions, late bool) (restricted []string,
 // editEach changes the availability of some titles.
 func (c Cluster) editEach(ids []media.TitleID, change func(media.TitleID, media.Availability, ledger.Decisions) (_ ledger.Edit, changes bool)) error {
 	for some := range slices.Chunk(ids, batch) {
-		cmd := ledger.Command{Decided: c.Ledger.Applied()}
+		cmd := ledger.Command{Since: c.Ledger.Applied()}
 		for _, id := range some {
 			own, standingErr := c.Ledger.Standing(id)
 			was, err := c.Ledger.Availability(id)
@@ -96,9 +96,7 @@ func (m *Merge) awaited() error {
 // addEdit lets an edit wait for the next revision of a title that has no current one. It then counts
 // as later than the title's deletion, which would otherwise have ended it.
 func addEdit(cmd *ledger.Command, edit ledger.Edit, own *ledger.Standing) {
-	if edit.Ahead = own.Current == nil; edit.Ahead {
-		cmd.Decided = max(cmd.Decided, own.Decided.Media+1)
-	}
+	edit.Ahead = own.Current == nil
 	cmd.Edits = append(cmd.Edits, edit)
 }
 

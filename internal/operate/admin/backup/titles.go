@@ -84,7 +84,7 @@ func (m *Merge) commitTitles(titles []*saved) error {
 	for attempt := 1; ; attempt++ {
 		var st step
 		catalog := m.live.CatalogVersion()
-		st.Decided = m.live.Applied()
+		st.Since = m.live.Applied()
 		for _, s := range titles {
 			if err := m.addTitle(s, &st); err != nil {
 				return err

@@ -32,29 +32,68 @@ type change struct {
 	ledger.Command
 	api.ImportResult
 	bad    []catalog.Problem
-	status int           // with which to refuse them
-	took   time.Duration // to commit
-	// unmoved are the revisions whose sources' records were no longer those that the import saw.
-	unmoved []media.TitleID
+	status int // with which to refuse them
+	// deed is the first thing that the change would do for which it needs a place.
+	deed string
+	// counters has, for each of the edits, the count that its row went into.
+	counters []*int
+	// skipped has the titles that the ledger left alone, since they changed after they were compared.
+	skipped map[media.TitleID]bool
 }
 
-func (c *change) noteUnmoved(result *ledger.Result) {
-	for i, verdict := range result.Relocated {
-		if verdict == ledger.Moved {
-			c.unmoved = append(c.unmoved, c.Relocate[i].ID)
+// settle corrects the change's report by what the ledger made of it.
+func (c *change) settle(result *ledger.Result) {
+	for _, id := range result.Lost {
+		c.Overtaken = append(c.Overtaken, string(id))
+	}
+	slices.Sort(c.Overtaken)
+	c.Overtaken = slices.Compact(c.Overtaken)
+	if c.Defaults {
+		c.Overtaken = nil
+	}
+
+	c.skipped = map[media.TitleID]bool{}
+	for _, id := range result.Skipped {
+		c.skipped[id] = true
+	}
+	for i := range c.Edits {
+		if c.skipped[c.Edits[i].ID] {
+			*c.counters[i]--
 		}
 	}
+	c.Taken = slices.DeleteFunc(c.Taken, func(t api.Taken) bool { return c.skipped[media.TitleID(t.ID)] })
 }
 
-// count adds a row to one of the counts, and in a dry run says which.
-func (r *Import) count(c *change, counter *int, id media.TitleID, outcome string) {
-	if *counter++; r.DryRun {
-		c.Changes = append(c.Changes, api.Change{ID: string(id), Outcome: outcome})
+// refuseBad gives 412 if the only fault of the bad rows is that later decisions came first.
+func (c *change) refuseBad() error {
+	refused := &api.Error{Status: c.status, Message: catalog.Refuse(byLine(c.bad)).Error()}
+	var overtaken []media.TitleID
+	for _, problem := range c.bad {
+		if problem.Cause != ledger.ErrOvertaken.Error() {
+			return refused
+		}
+		overtaken = append(overtaken, problem.ID)
+	}
+	lost := api.Overtaken(overtaken)
+	lost.Message = refused.Message
+	return lost
+}
+
+// add counts a row, and adds what it decides: the values that it gives, and that a revision has its media.
+// A row that changes nothing is a decision too, which no import with an earlier place undoes.
+func (r *Import) add(c *change, counter *int, edit ledger.Edit, revision media.TitleID) {
+	*counter++
+	edit.Media = revision
+	c.Edits = append(c.Edits, edit)
+	c.counters = append(c.counters, counter)
+	if !r.DryRun {
+		return
+	}
+	outcomes := map[*int]string{&c.Added: api.Added, &c.Updated: api.Updated, &c.Replaced: api.Replaced}
+	if outcome, changes := outcomes[counter]; changes {
+		c.Changes = append(c.Changes, api.Change{ID: string(edit.ID), Outcome: outcome})
 	}
 }
-
-// decided counts the good rows. One that changes nothing is a decision too, which no earlier import undoes.
-func (c *change) decided() int { return c.Added + c.Updated + c.Replaced + c.Unchanged }
 
 // compare reads the ledger in order of id, and rests for as long as it works, so that viewers keep their share of the node.
 func (r *Import) compare(ctx context.Context, findings []finding) (*change, error) {
@@ -74,13 +113,7 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 			return nil, err
 		}
 		for i := range some {
-			if r.shares && standings[i].Asked.Has(r.decided) {
-				return nil, api.ErrOvertaken
-			}
 			r.judge(c, some[i], &standings[i])
-		}
-		if c.decided() > batch { // it is only being checked, and goes in in steps
-			c.Command, c.Taken, c.Changes, c.OutdatedIDs = ledger.Command{}, nil, nil, nil
 		}
 		rest = time.Since(began)
 	}
@@ -116,17 +149,27 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	if f.Source == "" && (was.Plan.Source != nil || standing.HadSource && r.Undelete) {
 		return errLacksSource
 	}
-	overtaken := standing.Decided.Media > r.decided
+	was.Availability = standing.Availability
+	overtaken := r.unseen(standing.Decided.Media)
 	title, edit := was, EditOf(f.Row, r.Withdrawn)
-	r.keep(&edit, standing)
-	standing.Asked.Decide(&edit, r.decided)
+	if r.Defaults {
+		c.keepDefaults(&edit, standing)
+	}
+	lost := edit.Yield(&title, standing.Decided, r.unseen)
 	edit.Apply(&title)
 	if title.Crosses(was.Availability) {
 		return media.ErrCrossed
 	}
+	noteValues := func() {
+		c.deed = cmp.Or(c.deed, Loosening(f.ID, was.Availability, title.Availability))
+		if lost {
+			c.Overtaken = append(c.Overtaken, string(f.ID))
+		}
+	}
 	difference, err := f.difference(old)
 	switch {
 	case old != nil && err == nil && difference == "" && !r.Reencode:
+		noteValues()
 		r.update(c, f, old, &title, edit, overtaken)
 		return nil
 	case overtaken:
@@ -147,56 +190,25 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	}
 	title.ID, title.Plan = next, *f.plan
 	c.Titles = append(c.Titles, title)
-	if old == nil {
-		r.count(c, &c.Added, f.ID, api.Added)
-	} else {
-		r.count(c, &c.Replaced, f.ID, api.Replaced)
+	switch {
+	case old != nil:
+		c.deed = cmp.Or(c.deed, fmt.Sprintf("replace the media of %q", f.ID))
+		r.add(c, &c.Replaced, edit, next)
+	case standing.Next != f.ID:
+		c.deed = cmp.Or(c.deed, fmt.Sprintf("undelete %q", f.ID))
+		r.add(c, &c.Added, edit, next)
+	default:
+		r.add(c, &c.Added, edit, next)
 	}
-	r.note(c, edit, next)
+	noteValues()
 	if f.plan.Source != nil {
 		c.Taken = append(c.Taken, api.Taken{ID: string(f.ID), Revision: next.Revision(), Tracks: Describe(f.plan), Notes: f.notes})
 	}
 	return nil
 }
 
-// keep takes out of an edit what the request may not change.
-func (r *Import) keep(edit *ledger.Edit, standing *ledger.Standing) {
-	if r.KeepValues && standing.Current != nil {
-		*edit = ledger.Edit{
-			ID:    edit.ID,
-			From:  ifUndecided(edit.From, standing.Availability.From, standing.Decided.From),
-			Until: ifUndecided(edit.Until, standing.Availability.Until, standing.Decided.Until),
-		}
-	}
-	if !r.KeepRestrictions {
-		return
-	}
-	given, was := *edit, standing.Availability
-	if edit.From != nil && was.From != 0 && (*edit.From == 0 || *edit.From < was.From) {
-		edit.From = nil
-	}
-	if edit.Until != nil && was.Until != 0 && (*edit.Until == 0 || *edit.Until > was.Until) {
-		edit.Until = nil
-	}
-	if *edit != given && !r.keptDate {
-		r.keptDate = true
-		r.remark(fmt.Sprintf(`Titles with stricter dates than the catalogue's, such as %s, keep them. "wick catalog import" would lift them.`, edit.ID))
-	}
-}
-
-// ifUndecided gives a row's date only if the title never had one, as when it comes from an older backup.
-func ifUndecided(given *media.Date, was media.Date, decided member.LogIndex) *media.Date {
-	if was != 0 || decided != 0 {
-		return nil
-	}
-	return given
-}
-
-// note adds what a row decides: the values that it gives, and that a revision has its media.
-func (r *Import) note(c *change, edit ledger.Edit, revision media.TitleID) {
-	edit.Media = revision
-	c.Edits = append(c.Edits, edit)
-}
+// unseen reports whether something was decided after the import's place.
+func (r *Import) unseen(decided member.LogIndex) bool { return decided > r.place }
 
 // EditOf has the values that a row gives. An empty cell keeps the present one.
 func EditOf(row *catalog.Row, withdrawn *bool) ledger.Edit {
@@ -240,17 +252,19 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, From: f.seen, To: *f.same})
 	}
 	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
-	r.note(c, edit, old.ID)
 	if f.unverified {
 		c.Unverified++
 	}
 	if f.outdated || recipe.Outdated(old.Plan.Build) {
 		c.Outdated, c.OutdatedIDs = c.Outdated+1, append(c.OutdatedIDs, string(f.ID))
 	}
-	if moved || edited {
-		r.count(c, &c.Updated, f.ID, api.Updated)
-	} else {
+	switch {
+	case moved || edited:
+		r.add(c, &c.Updated, edit, old.ID)
+	case r.Defaults:
 		c.Unchanged++
+	default:
+		r.add(c, &c.Unchanged, edit, old.ID)
 	}
 }
 

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 
@@ -39,9 +38,6 @@ func (r *Import) End() {
 func (r *Import) checkSize(c *change) error {
 	if titles := r.Ledger.TitleCount(); c.Added > 0 && titles+c.Added > MaxTitles {
 		return refusal(http.StatusConflict, fmt.Errorf("the cluster has %d titles and can't take %d more, since its limit is %d", titles, c.Added, MaxTitles))
-	}
-	if c.decided() > batch {
-		return refusal(http.StatusRequestEntityTooLarge, errors.New("too many titles change at once"))
 	}
 	return nil
 }

@@ -1,0 +1,129 @@
+package admin
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// sendWith sends a request with headers, which are given as names and values in turn.
+func (f *follower) sendWith(t *testing.T, route, body string, headers ...string) *httptest.ResponseRecorder {
+	r, reply := f.request(t.Context(), route, strings.NewReader(body)), httptest.NewRecorder()
+	for ; len(headers) > 0; headers = headers[2:] {
+		r.Header.Set(headers[0], headers[1])
+	}
+	f.handler.ServeHTTP(reply, r)
+	return reply
+}
+
+// keyedChanges has requests, each with one by which an operator then decides otherwise.
+var keyedChanges = [][4]string{
+	{"PUT /titles/new", `{"duration": 10, "name": "First"}`, "PATCH /titles/new", `{"name": "Later"}`},
+	{"PATCH /titles/film", `{"name": "First"}`, "PATCH /titles/film", `{"name": "Later"}`},
+	{"POST /catalog", "id,duration,name\nfilm,10,First\n", "PATCH /titles/film", `{"name": "Later"}`},
+	{"POST /catalog/withdraw", `{"ids": ["film"]}`, "POST /catalog/release", `{"ids": ["film"]}`},
+	{"DELETE /titles/film", "", "PUT /titles/film", `{"duration": 20, "undelete": true}`},
+	{"POST /prewarm/pause", "", "POST /prewarm/resume", ""},
+	{"POST /keys/rotate", `{"grace": 0}`, "POST /keys/rotate", `{"grace": 60}`},
+	{"POST /tokens/cms", "", "DELETE /tokens/cms", ""},
+}
+
+// repeatAfterAnother requires that a repeat changes nothing, though it names a later place.
+func repeatAfterAnother(t *testing.T, f *follower, change [4]string) (first, repeat *httptest.ResponseRecorder) {
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	send := func() *httptest.ResponseRecorder {
+		return f.sendWith(t, change[0], change[1], api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t))
+	}
+	first = send()
+	require.Equal(t, 2, first.Code/100, first.Body.String())
+	require.Equal(t, 2, f.sendAt(t, f.place(t), change[2], change[3]).Code/100)
+	state := func() []any { return append(f.decisions(t), f.send(t, "GET /titles", "").Body.String()) }
+	want := state()
+	repeat = send()
+	require.Equal(t, want, state(), change[0])
+	return first, repeat
+}
+
+func TestARepeatGetsTheFirstAnswer(t *testing.T) {
+	for _, change := range keyedChanges {
+		first, repeat := repeatAfterAnother(t, newFollower(t), change)
+		require.Equal(t, []any{first.Code, first.Header(), first.Body.String()}, []any{repeat.Code, repeat.Header(), repeat.Body.String()}, change[0])
+	}
+}
+
+// diesBeforeItAnswers commits all but answers.
+type diesBeforeItAnswers struct{ Committer }
+
+func (d diesBeforeItAnswers) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if cmd.Answer != nil {
+		return nil, errCutOff
+	}
+	return d.Committer.Commit(ctx, cmd)
+}
+
+func TestARepeatChangesNothingThoughTheFirstAnswerWasNeverKept(t *testing.T) {
+	for _, change := range keyedChanges {
+		f := newFollower(t)
+		f.handler.Commit = diesBeforeItAnswers{f}
+		_, repeat := repeatAfterAnother(t, f, change)
+		if change[0] == "POST /tokens/cms" {
+			require.Equal(t, http.StatusConflict, repeat.Code, "it must give no token that does not work")
+		} else {
+			require.Equal(t, 2, repeat.Code/100, change[0])
+		}
+	}
+}
+
+func TestARepeatOfAnImportGetsTheFirstResult(t *testing.T) {
+	f := newFollower(t)
+	for _, route := range []string{"POST /catalog?base=/library", "POST /imports?base=/library"} {
+		send := func() *httptest.ResponseRecorder {
+			return f.sendWith(t, route, "id,source\nfilm,film.mp4\n", api.IdempotencyHeader, route, "Accept", api.ProgressType)
+		}
+		first, repeat := send(), send()
+		require.Equal(t, first.Header(), repeat.Header())
+		require.Regexp(t, `"added":1|"running"`, repeat.Body.String())
+		require.True(t, strings.HasSuffix(first.Body.String(), repeat.Body.String()))
+	}
+}
+
+func TestAKeyNamesOneRequestOfOneToken(t *testing.T) {
+	f := newFollower(t)
+	put := func(name string, headers ...string) int {
+		return f.sendWith(t, "PUT /titles/film", `{"source": "/library/a.mp4", "name": "`+name+`"}`, append(headers, api.IdempotencyHeader, "one")...).Code
+	}
+	require.Equal(t, http.StatusCreated, put("First"))
+	require.Equal(t, http.StatusUnprocessableEntity, put("Other"))
+	token, err := f.client.CreateTitleToken(t.Context(), "cms")
+	require.NoError(t, err)
+	require.Equal(t, http.StatusOK, put("By the CMS", "Authorization", "Bearer "+token))
+	require.Equal(t, "By the CMS", f.mustTitle(t, "film").Name)
+	require.Equal(t, http.StatusBadRequest, f.sendWith(t, "POST /prewarm/pause", "", api.IdempotencyHeader, strings.Repeat("k", 256)).Code)
+}
+
+func TestARefusedRequestMayBeTriedAgainUnderItsKey(t *testing.T) {
+	f := restrictedFilms(t)
+	const route, film = "POST /catalog/release", `{"ids": ["film"]}`
+	require.Equal(t, http.StatusPreconditionRequired, f.sendWith(t, route, film, api.IdempotencyHeader, "one").Code)
+	require.Equal(t, http.StatusOK, f.sendWith(t, route, film, api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t)).Code)
+}
+
+func TestTheLedgerHoldsNoKeptTokenInClear(t *testing.T) {
+	f := newFollower(t)
+	token, err := f.client.CreateTitleToken(t.Context(), "cms")
+	require.NoError(t, err)
+	_, snapshot, err := f.leader.Snapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	stored, err := io.ReadAll(snapshot)
+	require.NoError(t, err)
+	require.NotContains(t, string(stored), strings.TrimPrefix(token, "cms."))
+}
