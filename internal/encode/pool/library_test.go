@@ -241,7 +241,7 @@ func faithful(t *testing.T, f videotest.Frame) {
 func TestLibrary(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	for _, s := range slices.Concat(library, kinds, broadcasts) {
+	for _, s := range slices.Concat(library, kinds, broadcasts, declared) {
 		t.Run(s.name, func(t *testing.T) {
 			t.Parallel()
 			s.fill()

@@ -41,6 +41,21 @@ type Picture struct {
 	// Regular says that nearly all pictures come a Step apart, so that a longer pause may be a lost one.
 	Regular bool `cbor:"22,keyasint,omitempty"`
 
+	// Decoder names the one to use, where libavcodec's usual one would give wrong pictures.
+	Decoder string `cbor:"30,keyasint,omitempty"`
+	// Format is FFmpeg's name for the samples, where the stream does not tell its decoder what they are.
+	Format string `cbor:"34,keyasint,omitempty"`
+	// Fields says whether the decoder gives single fields, which must be woven into pictures.
+	Fields Fields `cbor:"31,keyasint,omitempty"`
+	// Matched says that an interlaced picture may hold film, whose frames are shown whole, or be marked in the wrong order.
+	Matched bool `cbor:"35,keyasint,omitempty"`
+	// Eye is the half of each picture that is shown, if the video is stereoscopic.
+	Eye Eye `cbor:"32,keyasint,omitempty"`
+	// Levels overrules what the decoder or the scaler would take the range of the samples to be.
+	Levels Levels `cbor:"36,keyasint,omitempty"`
+	// Alpha says that pictures are laid over black, as far as they are transparent.
+	Alpha bool `cbor:"33,keyasint,omitempty"`
+
 	// The rest only says what an encode will take.
 	Bytes  int           `cbor:"17,keyasint"` // of the largest picture, decoded
 	Decode time.Duration `cbor:"18,keyasint"` // the CPU time to decode a second
@@ -85,6 +100,49 @@ const (
 	AsMarked FieldOrder = iota
 	TopFirst
 	BottomFirst
+)
+
+// Fields says how a stream codes the two fields of an interlaced picture.
+type Fields uint8
+
+// The ways to code them.
+const (
+	Together     Fields = iota // the decoder gives both in one picture
+	MarkedTop                  // a picture that is marked as interlaced is one field, as in HEVC; each pair begins with a top one
+	MarkedBottom               // the same, and each pair begins with a bottom one
+	PairedTop                  // each packet holds two codestreams of JPEG 2000, the top field's first
+	PairedBottom               // the same, the bottom field's first
+)
+
+// Marked reports whether each field has a packet and a time of its own.
+func (f Fields) Marked() bool { return f == MarkedTop || f == MarkedBottom }
+
+// Paired reports whether two fields share a packet.
+func (f Fields) Paired() bool { return f == PairedTop || f == PairedBottom }
+
+// TopFirst reports whether the first field of each pair is the top one.
+func (f Fields) TopFirst() bool { return f == MarkedTop || f == PairedTop }
+
+// Levels says which values stand for black and white.
+type Levels uint8
+
+// The ranges.
+const (
+	AsLabelled  Levels = iota // and full in pictures without colour, whatever their label
+	FullRange                 // only the container says so
+	LimitedGrey               // a picture without colour has the limited range that its label says
+)
+
+// Eye is the part of a picture that holds the left eye's view.
+type Eye uint8
+
+// The parts.
+const (
+	WholePicture Eye = iota
+	LeftHalf
+	RightHalf
+	UpperHalf
+	LowerHalf
 )
 
 // Crop is how much of each edge the container hides, in pixels.

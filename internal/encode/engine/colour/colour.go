@@ -5,6 +5,7 @@
 package colour
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -33,11 +34,14 @@ var (
 	OfXYZ = recipe.Colour{Matrix: bt601, Primaries: bt709, Transfer: bt709}
 )
 
+// Labelled reports whether a number names a matrix of YCbCr, primaries or a transfer. The others are reserved, or say RGB.
+func Labelled(label int) bool { return label > 0 && label != unknown && label != 3 }
+
 // Resolve fills in the labels that a picture lacks: from its container's, and else by its size, as players do.
 func Resolve(own, container recipe.Colour, width, height int) recipe.Colour {
 	first := func(labels ...int) int {
 		for _, label := range labels {
-			if label > 0 && label != unknown && label != 3 { // the others are reserved, or say RGB
+			if Labelled(label) {
 				return label
 			}
 		}
@@ -75,6 +79,18 @@ func Resolve(own, container recipe.Colour, width, height int) recipe.Colour {
 func Check(c recipe.Colour) error {
 	if _, known := weights[c.Matrix]; !known && c.Matrix != yCgCo {
 		return fmt.Errorf("its colours use matrix %d of H.273, which wick can't convert", c.Matrix)
+	}
+	return nil
+}
+
+// CheckLight says why a new title can't be made of a system whose matrix passes Check.
+func CheckLight(c recipe.Colour) error {
+	const log100, log316, xyz = 9, 10, 10
+	if c.Transfer == log100 || c.Transfer == log316 {
+		return fmt.Errorf("its brightness is logarithmic (transfer %d of H.273), which wick can't convert", c.Transfer)
+	}
+	if c.Primaries == xyz {
+		return errors.New("its primaries are XYZ, which wick converts only in a cinema's JPEG 2000")
 	}
 	return nil
 }

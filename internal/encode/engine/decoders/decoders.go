@@ -21,6 +21,8 @@ var (
 	exact []byte
 	//go:embed inexact.mkv
 	inexact []byte
+	//go:embed named.mkv
+	named []byte
 )
 
 // answers begin the SHA-256 of each stream of exact, as raw video.
@@ -29,7 +31,7 @@ var answers = []string{"3df447f742a52652", "d0547bf19aaa03b1", "4ea4d399c224ded8
 // Check tests the codecs whose standards fix every bit of a picture. A decoder that is missing gives no wrong ones.
 func Check() error {
 	for stream, answer := range answers {
-		codec, pictures, err := decode(exact, stream)
+		codec, pictures, err := decode(exact, stream, "")
 		if err != nil {
 			return err
 		}
@@ -43,7 +45,7 @@ func Check() error {
 // SelfTest writes what comes of the codecs whose decoders may rightly differ, in how they round.
 func SelfTest(w io.Writer) error {
 	for stream := 0; ; stream++ {
-		_, decoded, err := decode(inexact, stream)
+		_, decoded, err := decode(inexact, stream, "")
 		if errors.Is(err, io.EOF) {
 			return nil
 		} else if err != nil {
@@ -53,8 +55,20 @@ func SelfTest(w io.Writer) error {
 	}
 }
 
+// NamedTest writes what comes of the decoders that a recipe may ask for by name. One that is missing gives nothing.
+func NamedTest(w io.Writer) error {
+	for stream, name := range []string{"libopenjpeg", "libvpx", "libvpx-vp9"} {
+		_, decoded, err := decode(named, stream, name)
+		if err != nil {
+			return err
+		}
+		_, _ = w.Write(decoded) // it is a hash
+	}
+	return nil
+}
+
 // decode gives all that comes of a stream, or io.EOF if the file has no such stream.
-func decode(file []byte, stream int) (codec string, decoded []byte, _ error) {
+func decode(file []byte, stream int, decoderName string) (codec string, decoded []byte, _ error) {
 	in, err := libav.Open(bytes.NewReader(file), int64(len(file)), "matroska", nil)
 	if err != nil {
 		return "", nil, err
@@ -67,7 +81,7 @@ func decode(file []byte, stream int) (codec string, decoded []byte, _ error) {
 	if s.Kind == libav.Audio {
 		defer libav.Portable()()
 	}
-	decoder, err := in.Decoder(stream, 1, nil, nil)
+	decoder, err := in.NamedDecoder(decoderName, stream, 1, nil, nil)
 	if err != nil {
 		return s.Codec, nil, starved()
 	}

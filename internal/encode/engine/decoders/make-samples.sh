@@ -11,3 +11,9 @@ $ffmpeg -f lavfi -i "$picture" -f lavfi -i "aevalsrc=sin(9000*t*t+900*t)/2:s=480
 	-map 0 -map 0 -map 0 -map 0 -map 1 -map 1 -map 1 -b:a 64k \
 	-c:0 mpeg2video -bf:0 2 -c:1 mpeg4 -filter:2 trim=end_frame=1 -c:2 prores -filter:3 trim=end_frame=1 -c:3 mjpeg \
 	-c:4 aac -c:5 ac3 -c:6 mp2 inexact.mkv
+# ojph_compress is OpenJPH's.
+$ffmpeg -f lavfi -i "$picture" -frames:v 1 one.ppm
+ojph_compress -i one.ppm -o one.j2c -qstep 0.1
+$ffmpeg -f image2 -c:v libopenjpeg -i one.j2c -f lavfi -i "$picture,trim=end_frame=2,format=yuva420p" -fflags +bitexact -flags +bitexact \
+	-map 0 -map 1 -map 1 -c:0 copy -c:1 libvpx -auto-alt-ref 0 -c:2 libvpx-vp9 named.mkv
+rm one.ppm one.j2c

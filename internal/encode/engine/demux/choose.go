@@ -69,7 +69,7 @@ func (t *Track) playable() error {
 	case t.Encrypted:
 		return encode.Fault("its picture is encrypted")
 	case t.DolbyOnly:
-		return encode.Fault("it is Dolby Vision with no base layer, whose colours FFmpeg can't decode")
+		return ErrDolbyOnly
 	case !t.Decodable:
 		return encode.Fault("FFmpeg has no decoder for its video codec, %q", t.Tag)
 	case t.Width*t.Height > libav.MaxPixels:
@@ -93,13 +93,18 @@ func blanking(p *Track) int {
 // libavformat tell of cropping, so that is read here.
 func (s *Scan) frame(layout mp4Layout) {
 	p := s.Picture
+	if p.Codec == "jpeg2000" && SecondField(p.Opening) >= 0 { // its decoder gave the size of one field
+		p.Height *= 2
+	}
 	var c recipe.Crop
 	var shownWidth, shownHeight int
 	var shaped bool
 	earlier := slices.DeleteFunc(slices.Clone(s.Tracks), func(t *Track) bool { return t.Kind != libav.Video || t.Index >= p.Index })
 	switch s.format {
 	case exchange:
-		c, shownWidth, shownHeight = mxfCrop(s.Source, len(earlier), p.Width, p.Height)
+		description := mxfPicture(s.Source, len(earlier))
+		c, shownWidth, shownHeight = mxfCrop(description, p.Width, p.Height)
+		_, s.DeclaresYCbCr = description[tagSubsampling]
 	case mp4:
 		c, shaped = layout.crop(s.Source, p.Index, p.Width, p.Height)
 	case matroska:

@@ -16,6 +16,7 @@ const (
 	tagDisplayTop    = 0x320b
 	tagFrameLayout   = 0x320c
 	tagAspectRatio   = 0x320e
+	tagSubsampling   = 0x3302 // which only a description of YCbCr has
 )
 
 // mxfSets lists the sets of tags in an MXF's header, with the value of each that is a number.
@@ -46,28 +47,33 @@ func mxfSets(source Source) (sets []map[int64]int64) {
 	return sets
 }
 
-// mxfCrop reads which part of the nth picture is to be shown, and its shape, or zeros. D-10 stores 32
-// lines of blanking above it.
-func mxfCrop(source Source, nth, width, height int) (c recipe.Crop, shownWidth, shownHeight int) {
-	const separateFields, segmentedFrame = 1, 4 // whose heights are of one field
-	for _, v := range mxfSets(source) {
-		if _, picture := v[tagFrameLayout]; !picture {
+// mxfPicture is the description of the nth picture, or nil.
+func mxfPicture(source Source, nth int) map[int64]int64 {
+	for _, set := range mxfSets(source) {
+		if _, picture := set[tagFrameLayout]; !picture {
 			continue
 		}
-		if nth--; nth >= 0 {
-			continue
+		if nth == 0 {
+			return set
 		}
-		fields := 1 + one(v[tagFrameLayout] == separateFields || v[tagFrameLayout] == segmentedFrame)
-		// Some decoders have cropped already.
-		if shown := int(v[tagDisplayWidth]); 0 < shown && shown < width {
-			c.Left = int(v[tagDisplayLeft])
-			c.Right = width - c.Left - shown
-		}
-		if shown := fields * int(v[tagDisplayHeight]); height/2 < shown && shown < height {
-			c.Top = fields * int(v[tagDisplayTop])
-			c.Bottom = height - c.Top - shown
-		}
-		return c, int(v[tagAspectRatio] >> 32), int(int32(v[tagAspectRatio]))
+		nth--
 	}
-	return c, 0, 0
+	return nil
+}
+
+// mxfCrop reads which part of a picture is to be shown, and its shape, or zeros. D-10 stores 32
+// lines of blanking above it.
+func mxfCrop(v map[int64]int64, width, height int) (c recipe.Crop, shownWidth, shownHeight int) {
+	const separateFields, segmentedFrame = 1, 4 // whose heights are of one field
+	fields := 1 + one(v[tagFrameLayout] == separateFields || v[tagFrameLayout] == segmentedFrame)
+	// Some decoders have cropped already.
+	if shown := int(v[tagDisplayWidth]); 0 < shown && shown < width {
+		c.Left = int(v[tagDisplayLeft])
+		c.Right = width - c.Left - shown
+	}
+	if shown := fields * int(v[tagDisplayHeight]); height/2 < shown && shown < height {
+		c.Top = fields * int(v[tagDisplayTop])
+		c.Bottom = height - c.Top - shown
+	}
+	return c, int(v[tagAspectRatio] >> 32), int(int32(v[tagAspectRatio]))
 }

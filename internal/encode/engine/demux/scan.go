@@ -30,9 +30,13 @@ type Scan struct {
 
 	Timecode   string // of the first picture, if the file has one
 	Loads      []Load
-	Labels     libav.Colour // as the container has them, if it does
 	Crop       recipe.Crop
 	PixelShape libav.Ratio // as the container has it, if it does
+
+	// Declared is the film as the container's header has it, before a decoder has had its say.
+	Declared      libav.Stream
+	DeclaresYCbCr bool     // by the kind of its description in MXF
+	Remarks       []string // on what the file is meant to play besides, and a title does not
 
 	format  string
 	near    time.Duration // the time of the file's first packet
@@ -49,6 +53,7 @@ type Track struct {
 
 	// The rest is only of video.
 	Pictures []Picture // in the order of decoding
+	Opening  []byte    // the first keyframe
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
 
@@ -84,9 +89,9 @@ func Examine(source Source) (*Scan, error) {
 		return nil, err
 	}
 	defer in.Close()
-	var labels []libav.Colour
-	for n := range in.Count() { // a decoder that finds none, as in ProRes, wipes the container's
-		labels = append(labels, in.Stream(n).Colour)
+	var declared []libav.Stream
+	for n := range in.Count() {
+		declared = append(declared, in.Stream(n))
 	}
 	_ = in.Examine() // a stream that it could not make out may yet be decoded, or be of no use
 	s := &Scan{Source: source, format: in.Format(), near: libav.Never}
@@ -100,8 +105,8 @@ func Examine(source Source) (*Scan, error) {
 	if err := s.choose(in); err != nil {
 		return nil, err
 	}
-	if s.Picture.Index < len(labels) {
-		s.Labels = labels[s.Picture.Index]
+	if s.Picture.Index < len(declared) {
+		s.Declared = declared[s.Picture.Index]
 	}
 	s.countBack()
 	s.count()
@@ -111,6 +116,9 @@ func Examine(source Source) (*Scan, error) {
 		return nil, err
 	}
 	if err := s.listHeaders(); err != nil {
+		return nil, err
+	}
+	if err := s.checkEditions(); err != nil {
 		return nil, err
 	}
 	s.index(in, layout)
@@ -172,6 +180,9 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	t.lastPosition = max(t.lastPosition, p.Position)
 	if t.Kind == libav.Video || t.Kind == libav.Audio {
 		t.follow(p)
+	}
+	if t.Kind == libav.Video && t.Opening == nil && p.Key {
+		t.Opening = bytes.Clone(p.Data())
 	}
 	size := int64(len(p.Data()))
 	s.taken, s.reached = s.taken+size, max(s.reached, p.Position+size)

@@ -28,10 +28,18 @@ type Watch struct {
 	Blank bool
 }
 
-// Decoder opens a decoder for a stream. It may outlive the Input.
+// Decoder opens libavcodec's usual decoder for a stream. It may outlive the Input.
 func (in *Input) Decoder(stream, threads int, options Options, watch *Watch) (*Decoder, error) {
+	return in.NamedDecoder("", stream, threads, options, watch)
+}
+
+// NamedDecoder is Decoder, but opens the one with the given name, unless that is empty.
+func (in *Input) NamedDecoder(name string, stream, threads int, options Options, watch *Watch) (*Decoder, error) {
 	p := in.stream(stream).codecpar
 	codec := C.avcodec_find_decoder(p.codec_id)
+	if name != "" {
+		codec = C.avcodec_find_decoder_by_name(text(name))
+	}
 	if codec == nil {
 		return nil, fmt.Errorf("there is no decoder for %s", C.GoString(C.avcodec_get_name(p.codec_id)))
 	}

@@ -165,9 +165,12 @@ func (f *Frame) Colour() Colour {
 	return Colour{int(f.c.colorspace), int(f.c.color_primaries), int(f.c.color_trc), f.c.color_range == C.AVCOL_RANGE_JPEG}
 }
 
+// Key reports whether a decoder can start at a picture.
+func (f *Frame) Key() bool { return C.wick_flags(f.c)&C.WICK_KEY != 0 }
+
 // Intra reports whether a picture depends on no other.
 func (f *Frame) Intra() bool {
-	return C.wick_flags(f.c)&C.WICK_KEY != 0 || f.c.pict_type == C.AV_PICTURE_TYPE_I
+	return f.Key() || f.c.pict_type == C.AV_PICTURE_TYPE_I
 }
 
 // Unrecovered reports whether the decoder has yet to see all that a picture refers to.

@@ -77,6 +77,18 @@ static int on_open(AVFormatContext *format, AVIOContext **io, const char *url, i
 
 void wick_confine(AVFormatContext *format) { format->io_open = on_open; }
 
+// wick_weave fills the lines of one parity, from a field or else from the same lines of a whole picture.
+void wick_weave(AVFrame *to, const AVFrame *from, int parity, int whole) {
+	const AVPixFmtDescriptor *format = av_pix_fmt_desc_get(to->format);
+	for (int plane = 0; plane < av_pix_fmt_count_planes(to->format); plane++) {
+		int shift = plane == 1 || plane == 2 ? format->log2_chroma_h : 0;
+		int bytes = av_image_get_linesize(to->format, to->width, plane);
+		for (int y = parity; y < AV_CEIL_RSHIFT(to->height, shift); y += 2)
+			memcpy(to->data[plane] + (ptrdiff_t)y * to->linesize[plane], from->data[plane] + (ptrdiff_t)(whole ? y : y / 2) * from->linesize[plane], bytes);
+	}
+	if (format->flags & AV_PIX_FMT_FLAG_PAL) memcpy(to->data[1], from->data[1], AVPALETTE_SIZE);
+}
+
 #if LIBAVCODEC_VERSION_INT < AV_VERSION_INT(60, 31, 100)
 
 const uint8_t *wick_side_data(const AVStream *stream, enum AVPacketSideDataType type) {

@@ -15,6 +15,7 @@
 #include <libavutil/imgutils.h>
 #include <libavutil/opt.h>
 #include <libavutil/pixdesc.h>
+#include <libavutil/stereo3d.h>
 #include <libswscale/swscale.h>
 
 #if LIBAVCODEC_VERSION_INT < AV_VERSION_INT(59, 37, 100)
@@ -41,3 +42,4 @@ int wick_send(AVCodecContext *decoder, const AVPacket *packet);
 int wick_receive(AVCodecContext *decoder, AVFrame *frame);
 int wick_flags(const AVFrame *frame);
 void wick_set_fields(AVFrame *frame, int interlaced, int top_first);
+void wick_weave(AVFrame *to, const AVFrame *from, int parity, int whole);

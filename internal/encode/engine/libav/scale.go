@@ -18,11 +18,20 @@ type Scaler struct {
 
 // NewScaler makes a scaler whose output has limited range. The matrix matters only if the input is RGB.
 func NewScaler(from Geometry, fullRange bool, matrix int, to Geometry) (*Scaler, error) {
+	return newScaler(from, fullRange || from.Format.RGB(), matrix, to, false)
+}
+
+// NewLimitedGreyScaler is for pictures without colour that have limited range. The scaler takes all such for
+// full range, so it leaves their levels alone only if it is asked for full range too.
+func NewLimitedGreyScaler(from, to Geometry) (*Scaler, error) {
+	return newScaler(from, true, 0, to, true)
+}
+
+func newScaler(from Geometry, fromFull bool, matrix int, to Geometry, toFull bool) (*Scaler, error) {
 	s := &Scaler{C.sws_alloc_context(), to}
-	fullRange = fullRange || from.Format.RGB()
 	for name, value := range map[string]int{
-		"srcw": from.Width, "srch": from.Height, "src_format": int(from.Format), "src_range": int(bit(fullRange)),
-		"dstw": to.Width, "dsth": to.Height, "dst_format": int(to.Format), "dst_range": 0,
+		"srcw": from.Width, "srch": from.Height, "src_format": int(from.Format), "src_range": int(bit(fromFull)),
+		"dstw": to.Width, "dsth": to.Height, "dst_format": int(to.Format), "dst_range": int(bit(toFull)),
 		"sws_flags": C.SWS_BICUBIC | C.SWS_ACCURATE_RND | C.SWS_BITEXACT,
 	} {
 		C.av_opt_set_int(unsafe.Pointer(s.c), text(name), C.int64_t(value), 0)

@@ -55,12 +55,16 @@ type Stream struct {
 	Stated      time.Duration // its number of frames, in ticks, which is how AVI states a length
 
 	Width, Height int
+	Format        PixelFormat
 	PixelShape    Ratio // as the container has it
 	FrameRate     Ratio
 	Reordering    int // by how many pictures a decoder lags
 	Colour        Colour
 	Matrix        [4]int32 // a, b, c and d of the display matrix, or zeros
 	DolbyOnly     bool     // Dolby Vision with no base layer that others can show
+	BottomFirst   bool     // the bottom field is coded first
+	Packing       Packing
+	Spherical     bool // it is 360° or 180° video
 
 	SampleRate, Channels int
 	Layout               string // such as 5.1(side), or "6 channels" if they have no labels
@@ -90,8 +94,12 @@ func (in *Input) Stream(n int) Stream {
 		Stated: max(0, time.Duration(C.av_rescale_q(c.nb_frames, c.time_base, nanoseconds))),
 
 		Width: int(p.width), Height: int(p.height), PixelShape: ratio(c.sample_aspect_ratio), FrameRate: ratio(c.r_frame_rate),
-		Reordering: int(p.video_delay),
-		Colour:     Colour{int(p.color_space), int(p.color_primaries), int(p.color_trc), p.color_range == C.AVCOL_RANGE_JPEG},
+		Reordering: int(p.video_delay), Format: PixelFormat(p.format),
+		Colour: Colour{int(p.color_space), int(p.color_primaries), int(p.color_trc), p.color_range == C.AVCOL_RANGE_JPEG},
+
+		BottomFirst: p.field_order == C.AV_FIELD_BB || p.field_order == C.AV_FIELD_BT,
+		Packing:     packingOf((*C.AVStereo3D)(unsafe.Pointer(C.wick_side_data(c, C.AV_PKT_DATA_STEREO3D)))),
+		Spherical:   C.wick_side_data(c, C.AV_PKT_DATA_SPHERICAL) != nil,
 
 		SampleRate: int(p.sample_rate), Channels: int(p.ch_layout.nb_channels), Layout: describe(&p.ch_layout),
 	}

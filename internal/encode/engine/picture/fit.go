@@ -20,10 +20,27 @@ type Look struct {
 	FullRange     bool
 }
 
-// LookOf reads a decoded picture's labels.
-func LookOf(f *libav.Frame, p *recipe.Picture) Look {
-	g, own := f.Geometry(), f.Colour()
-	l := Look{FullRange: own.FullRange}
+// Labels are what a decoded picture says of itself.
+type Labels struct {
+	libav.Geometry
+	Colour     libav.Colour
+	PixelShape libav.Ratio
+	Interlaced bool
+}
+
+// LabelsOf reads them.
+func LabelsOf(f *libav.Frame) Labels {
+	interlaced, _ := f.Fields()
+	return Labels{f.Geometry(), f.Colour(), f.PixelShape(), interlaced}
+}
+
+// LookOf is the Look of a decoded picture.
+func LookOf(f *libav.Frame, p *recipe.Picture) Look { return LabelsOf(f).Look(p) }
+
+// Look is what a recipe makes of the labels.
+func (labels Labels) Look(p *recipe.Picture) Look {
+	g, own := labels.Geometry, labels.Colour
+	l := Look{FullRange: own.FullRange || p.Levels == recipe.FullRange}
 	l.System = colour.Resolve(recipe.Colour{Matrix: own.Matrix, Primaries: own.Primaries, Transfer: own.Transfer}, p.Assumed, g.Width, g.Height)
 	if g.Format.RGB() { // the scaler picks the matrix
 		l.System.Matrix = max(1, p.Output.Matrix)
@@ -31,18 +48,40 @@ func LookOf(f *libav.Frame, p *recipe.Picture) Look {
 	if c := p.Crop; c.Left+c.Right < g.Width && c.Top+c.Bottom < g.Height {
 		l.Hidden = c
 	}
+	l.Hidden = hideOtherEye(l.Hidden, g, p.Eye)
 	l.Width, l.Height = float64(g.Width-l.Hidden.Left-l.Hidden.Right), float64(g.Height-l.Hidden.Top-l.Hidden.Bottom)
-	pixel := f.PixelShape()
+	pixel := labels.PixelShape
 	if p.PixelShape[0] > 0 {
 		pixel = libav.Ratio{Num: p.PixelShape[0], Den: p.PixelShape[1]}
 	}
 	if pixel.Num > 0 {
 		l.Width *= pixel.Value()
 	}
+	// The shape of the pixels may have been stated for a single field, and no interlaced picture is so narrow.
+	const narrowest = 1.2
+	if labels.Interlaced && p.Fields != recipe.Together && l.Width < narrowest*l.Height {
+		l.Width *= 2
+	}
 	if p.Turn&recipe.Transpose != 0 {
 		l.Width, l.Height = l.Height, l.Width
 	}
 	return l
+}
+
+// hideOtherEye adds the half that is not shown to a crop.
+func hideOtherEye(c recipe.Crop, g libav.Geometry, eye recipe.Eye) recipe.Crop {
+	across, down := (g.Width-c.Left-c.Right)/2, (g.Height-c.Top-c.Bottom)/2
+	switch eye {
+	case recipe.LeftHalf:
+		c.Right += across
+	case recipe.RightHalf:
+		c.Left += across
+	case recipe.UpperHalf:
+		c.Bottom += down
+	case recipe.LowerHalf:
+		c.Top += down
+	}
+	return c
 }
 
 // SameShape reports whether two shapes are so near that stretching one to the other would not show.
@@ -64,7 +103,7 @@ type fitter struct {
 	rung  *recipe.Rung
 	sieve *recipe.Rung // if set, pictures pass through its size on the way
 
-	first, back scaler
+	first, back, alpha scaler
 }
 
 // scaler keeps libav's for as long as the pictures are alike.
@@ -74,14 +113,16 @@ type scaler struct {
 }
 
 type scaling struct {
-	from, to  libav.Geometry
-	fullRange bool
-	matrix    int
+	from, to    libav.Geometry
+	fullRange   bool
+	limitedGrey bool
+	matrix      int
 }
 
 func (f *fitter) close() {
 	f.first.close()
 	f.back.close()
+	f.alpha.close()
 }
 
 func (s *scaler) close() {
@@ -108,6 +149,12 @@ func (f *fitter) fit(v view) (*libav.Frame, error) {
 		return out, out.Crop(v.Hidden.Left, v.Hidden.Top, v.Hidden.Right, v.Hidden.Bottom)
 	})
 
+	step(err == nil && f.p.Alpha && Transparent(frame), func(in *libav.Frame) (*libav.Frame, error) {
+		out, err := f.overBlack(in, v.FullRange)
+		v.FullRange = false
+		return out, err
+	})
+
 	whole := libav.Geometry{Width: f.rung.Width, Height: f.rung.Height, Format: libav.YUV420}
 	to := whole
 	if own, title := v.Width/v.Height, float64(f.p.Shape[0])/float64(f.p.Shape[1]); !SameShape(own, title) {
@@ -126,7 +173,8 @@ func (f *fitter) fit(v view) (*libav.Frame, error) {
 		to.Format = libav.YUV420Deep
 	}
 	step(err == nil && (frame.Geometry() != to || v.FullRange), func(in *libav.Frame) (*libav.Frame, error) {
-		return f.first.scale(in, scaling{in.Geometry(), to, v.FullRange, f.p.Output.Matrix})
+		limitedGrey := f.p.Levels == recipe.LimitedGrey && !v.FullRange && in.Geometry().Format.Grey()
+		return f.first.scale(in, scaling{in.Geometry(), to, v.FullRange, limitedGrey, f.p.Output.Matrix})
 	})
 	step(convert, func(in *libav.Frame) (*libav.Frame, error) { return recolour(in, v.System, f.p.Output) })
 	step(f.sieve != nil, func(in *libav.Frame) (*libav.Frame, error) {
@@ -139,7 +187,12 @@ func (f *fitter) fit(v view) (*libav.Frame, error) {
 func (s *scaler) scale(in *libav.Frame, how scaling) (_ *libav.Frame, err error) {
 	if s.kept == nil || s.scaling != how {
 		s.close()
-		if s.kept, err = libav.NewScaler(how.from, how.fullRange, how.matrix, how.to); err != nil {
+		if how.limitedGrey {
+			s.kept, err = libav.NewLimitedGreyScaler(how.from, how.to)
+		} else {
+			s.kept, err = libav.NewScaler(how.from, how.fullRange, how.matrix, how.to)
+		}
+		if err != nil {
 			return nil, encode.Fault("%w", err)
 		}
 		s.scaling = how

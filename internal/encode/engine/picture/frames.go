@@ -25,6 +25,7 @@ func (j *Job) frames(r *reel.Reel, mode reel.Mode, span media.Span, show func(*v
 	}
 	d := deinterlacer{p: p, threads: j.threads().filter}
 	defer d.close()
+	defer d.matcher.close()
 	var shown *libav.Frame
 	for n := first; n < end; n++ {
 		previous, current, next, err := j.at(r, j.due(n))
@@ -32,9 +33,9 @@ func (j *Job) frames(r *reel.Reel, mode reel.Mode, span media.Span, show func(*v
 			return err
 		}
 		v := &view{current.Frame, LookOf(current.Frame, p)}
-		if interlaced, _ := fields(current.Frame, p); interlaced {
-			second := p.Scan == recipe.FramePerField && j.due(n)-current.At >= j.Plan.Time(1)
-			if v.Frame, err = d.field(previous, current, next, second); err != nil {
+		if interlaced, _ := fieldsOf(current.Frame, p); interlaced {
+			second := showsFields(p) && j.due(n)-current.At >= j.Plan.Time(1)
+			if v.Frame, err = d.whole(previous, current, next, second); err != nil {
 				return err
 			}
 		}
@@ -61,7 +62,7 @@ func (j *Job) cue(r *reel.Reel, mode reel.Mode, s reel.Stretch) error {
 		if err != nil {
 			return err
 		}
-		if interlaced, _ := fields(current.Frame, p); !interlaced {
+		if interlaced, _ := fieldsOf(current.Frame, p); !interlaced {
 			return nil
 		}
 	}
@@ -78,8 +79,12 @@ func (j *Job) at(r *reel.Reel, t time.Duration) (previous, current, next *reel.S
 	return previous, current, next, err
 }
 
-// fields says whether a picture is to be deinterlaced, and which field comes first.
-func fields(f *libav.Frame, p *recipe.Picture) (interlaced, topFirst bool) {
+// showsFields reports whether each field of an interlaced picture gets a frame. Fields that are coded
+// apart always do, since the title's rate is then theirs.
+func showsFields(p *recipe.Picture) bool { return p.Scan == recipe.FramePerField || p.Fields.Marked() }
+
+// fieldsOf says whether a picture is to be deinterlaced, and which field comes first.
+func fieldsOf(f *libav.Frame, p *recipe.Picture) (interlaced, topFirst bool) {
 	interlaced, topFirst = f.Fields()
 	if p.Order != recipe.AsMarked {
 		interlaced, topFirst = true, p.Order == recipe.TopFirst
@@ -92,7 +97,9 @@ func fields(f *libav.Frame, p *recipe.Picture) (interlaced, topFirst bool) {
 type deinterlacer struct {
 	p       *recipe.Picture
 	threads int
+	matcher matcher
 
+	order recipe.FieldOrder // of all pictures in the graph, unless they go by their marks
 	graph *libav.Graph
 	count time.Duration
 	fed   *reel.Shot // the last that went in, if it can come out next
@@ -114,34 +121,52 @@ func free(frames []*libav.Frame) {
 	}
 }
 
-// field gives one field of the current picture. It is valid until that of another picture is asked for.
+// whole gives the frame for one field of the current picture. It is valid until the next call.
+func (d *deinterlacer) whole(previous, current, next *reel.Shot, second bool) (*libav.Frame, error) {
+	if d.p.Matched {
+		_, topFirst := fieldsOf(current.Frame, d.p)
+		film, err := d.matcher.film(previous, current, next, topFirst, second)
+		if film != nil || err != nil {
+			return film, err
+		}
+		if d.order != d.matcher.order {
+			d.order, d.fed = d.matcher.order, nil
+		}
+	}
+	return d.field(previous, current, next, second)
+}
+
+// beside gives a picture's neighbour, or the picture itself if it has none like it.
+func beside(neighbour, current *reel.Shot) *reel.Shot {
+	if neighbour == nil || neighbour.Geometry() != current.Geometry() {
+		return current
+	}
+	return neighbour
+}
+
+// field makes up the lines that one field of the current picture lacks.
 func (d *deinterlacer) field(previous, current, next *reel.Shot, second bool) (*libav.Frame, error) {
 	if d.of != current {
-		beside := func(s *reel.Shot) *reel.Shot {
-			if s == nil || s.Geometry() != current.Geometry() {
-				return current
-			}
-			return s
-		}
-		input := []*reel.Shot{beside(next)}
+		previous, next = beside(previous, current), beside(next, current)
+		input := []*reel.Shot{next}
 		if d.fed != current {
 			d.close()
 			mode := "send_frame"
-			if d.p.Scan == recipe.FramePerField {
+			if showsFields(d.p) {
 				mode = "send_field"
 			}
 			graph, err := libav.NewGraph(current.Frame, "bwdif=deint=all:mode="+mode, d.threads)
 			if err != nil {
 				return nil, err
 			}
-			d.graph, input = graph, []*reel.Shot{beside(previous), current, beside(next)}
+			d.graph, input = graph, []*reel.Shot{previous, current, next}
 		}
 		for _, s := range input {
 			if err := d.feed(s); err != nil {
 				return nil, err
 			}
 		}
-		if d.of, d.fed = current, beside(next); d.fed == current {
+		if d.of, d.fed = current, next; d.fed == current {
 			d.fed = nil
 		}
 	}
@@ -154,7 +179,10 @@ func (d *deinterlacer) field(previous, current, next *reel.Shot, second bool) (*
 func (d *deinterlacer) feed(s *reel.Shot) (err error) {
 	f := s.Clone()
 	defer f.Free()
-	_, topFirst := fields(f, d.p)
+	_, topFirst := fieldsOf(f, d.p)
+	if d.order != recipe.AsMarked {
+		topFirst = d.order == recipe.TopFirst
+	}
 	f.SetFields(true, topFirst)
 	f.SetPTS(d.count)
 	d.count++

@@ -5,6 +5,7 @@ package probe
 import (
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/encode/engine/fields"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 )
 
@@ -13,9 +14,9 @@ import (
 func isFlat(f *libav.Frame) (bool, error) {
 	const block, faint, sharp = 8, 2, 40
 	g := f.Geometry()
-	var grey greyer
-	defer grey.close()
-	f, err := grey.of(f, g.Width)
+	var grey fields.Greyer
+	defer grey.Close()
+	f, err := grey.Of(f, g.Width)
 	if err != nil {
 		return false, err
 	}

@@ -5,8 +5,8 @@ package probe
 import (
 	"math"
 	"slices"
-	"time"
 
+	"github.com/wick-cluster/wick/internal/encode/engine/fields"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
@@ -22,7 +22,6 @@ const (
 type motion struct {
 	kind  motionKind
 	order recipe.FieldOrder
-	step  time.Duration // between pictures
 }
 
 type motionKind int
@@ -39,7 +38,7 @@ func mayBeInterlaced(g libav.Geometry) bool { return g.Height <= 1152 && min(g.W
 
 // motionMeter compares the fields of each picture with those of the one before.
 type motionMeter struct {
-	grey  greyer
+	grey  fields.Greyer
 	last  *libav.Frame
 	pairs int
 
@@ -53,16 +52,16 @@ type motionMeter struct {
 
 func (m *motionMeter) close() {
 	m.last.Free()
-	m.grey.close()
+	m.grey.Close()
 }
 
 func (m *motionMeter) add(f *libav.Frame) error {
-	now, err := m.grey.of(f, 480)
+	now, err := m.grey.Of(f, 480)
 	if err != nil {
 		return err
 	}
 	g := now.Geometry()
-	m.combed = m.combed || hasComb(now)
+	m.combed = m.combed || fields.Weave{Top: now, Bottom: now}.HasComb()
 	last := m.last
 	defer last.Free()
 	if m.last = now; last == nil {
@@ -81,28 +80,20 @@ func (m *motionMeter) add(f *libav.Frame) error {
 	return nil
 }
 
-// misfit is how far a line is from the mean of two others.
-func misfit(above, line, below []byte) float64 {
-	var sum int
-	for x, sample := range line {
-		d := int(above[x]) + int(below[x]) - 2*int(sample)
-		sum += d * d
-	}
-	return float64(sum)
-}
+func misfit(above, line, below []byte) float64 { return float64(fields.LineMisfit(above, line, below)) }
 
-// verdict judges the pictures, which spanned the given time.
-func (m *motionMeter) verdict(span time.Duration) motion {
+// verdict judges the pictures.
+func (m *motionMeter) verdict() motion {
 	if m.pairs < cycle {
 		return motion{}
 	}
-	v := motion{order: recipe.TopFirst, step: span / time.Duration(m.pairs)}
+	v := motion{order: recipe.TopFirst}
 	if top, bottom := repeat(m.change[0]), repeat(m.change[1]); m.pairs >= 2*cycle && top >= 0 && bottom >= 0 {
 		switch (bottom - top + cycle) % cycle {
 		case 2:
-			return motion{telecined, recipe.TopFirst, v.step}
+			return motion{telecined, recipe.TopFirst}
 		case 3:
-			return motion{telecined, recipe.BottomFirst, v.step}
+			return motion{telecined, recipe.BottomFirst}
 		}
 	}
 	// A top field that comes first is as near in time to the bottom field before it as to its own.
@@ -127,46 +118,4 @@ func repeat(change [cycle]float64) int {
 		return -1
 	}
 	return slices.Index(change[:], sorted[0])
-}
-
-// scan decides what becomes of interlaced pictures, and with that the title's rate.
-func (f *film) scan(glimpses []glimpse, p *recipe.Picture) {
-	count := func(is func(g glimpse) bool) int { return count(glimpses, is) }
-	combed := func(g glimpse) bool { return g.motion.kind >= interlaced }
-	order := recipe.TopFirst
-	if 2*count(func(g glimpse) bool { return combed(g) && g.motion.order == recipe.BottomFirst }) > count(combed) {
-		order = recipe.BottomFirst
-	}
-
-	// Film whose fields a player is only told to repeat comes at its own rate, and does not count against it.
-	cadenced := count(func(g glimpse) bool { return g.motion.kind == telecined })
-	video := count(func(g glimpse) bool {
-		return g.motion.kind != unsure && g.motion.kind != telecined && g.motion.step < 37*time.Millisecond
-	})
-	if math.Abs(f.rate.value()-30) < 0.1 && cadenced > 0 && cadenced >= 2*video {
-		p.Scan, p.Order, f.rate = recipe.Telecine, order, f.rate.times(cycle-1, cycle)
-		return
-	}
-
-	mismarked := count(func(g glimpse) bool { return combed(g) && g.marked != g.motion.order })
-	right := count(func(g glimpse) bool {
-		return g.motion.kind == progressive || combed(g) && g.marked == g.motion.order
-	})
-	if mismarked >= min(2, len(glimpses)) && mismarked > 3*right {
-		p.Order = order
-	}
-	marked := func(is func(g glimpse) bool) int {
-		return count(func(g glimpse) bool { return g.marked != recipe.AsMarked && is(g) })
-	}
-	whole := marked(func(g glimpse) bool { return g.motion.kind == progressive })
-	if p.Order != recipe.AsMarked || marked(combed) > 0 || marked(func(glimpse) bool { return true }) > 2*whole {
-		f.showFields(p)
-	}
-}
-
-// showFields gives the title a frame for each field.
-func (f *film) showFields(p *recipe.Picture) {
-	if p.Scan = recipe.FramePerField; 2*f.rate.value() < maxRate {
-		f.rate = f.rate.times(2, 1)
-	}
 }

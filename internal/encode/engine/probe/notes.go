@@ -26,8 +26,11 @@ func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film)
 		words string
 	}{
 		{p.Crop != recipe.Crop{}, "cropped"},
+		{p.Eye != recipe.WholePicture, "showing only the left eye's view of its 3D"},
+		{f.transparent, "laid over black where its alpha is transparent"},
 		{p.Turn != 0, "set upright"},
-		{p.Scan == recipe.FramePerField, "deinterlaced"},
+		{p.Scan == recipe.FramePerField && !p.Matched, "deinterlaced"},
+		{p.Matched, "deinterlaced where it is not film"},
 		{p.Scan == recipe.Telecine, "with its telecine undone"},
 		{!colour.Alike(f.look.System, p.Output), "converted to BT.709"},
 		{r.Soft != nil, "with its grain softened"},
@@ -37,7 +40,7 @@ func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film)
 			took += ", " + step.words
 		}
 	}
-	notes := []string{took + "."}
+	notes := slices.Concat([]string{took + "."}, f.remarks, scan.Remarks)
 	if holes := scan.Picture.Holes; len(holes) > 0 {
 		notes = append(notes, fmt.Sprintf("Its picture is missing, and so freezes, where the file holds only zeros: %s.", recipe.Words(holes, r.Origin)))
 	}

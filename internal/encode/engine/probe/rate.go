@@ -40,6 +40,7 @@ func chooseRate(times []time.Duration, named rate) (_ rate, every int) {
 	r := named
 	if len(times) > 1 {
 		r = nearest(1/quickestGap(times), named)
+		r = quickerScene(times, r)
 	}
 	every = int(math.Ceil(r.value() / maxRate))
 	r.seconds *= int64(every)
@@ -70,6 +71,31 @@ func quickestGap(times []time.Duration) float64 {
 		}
 	}
 	return sum / count
+}
+
+// quickerScene gives the highest usual rate that pictures keep to for a second, if that is above the given one.
+// A scene of video in a long film is too rare for quickestGap.
+func quickerScene(times []time.Duration, r rate) rate {
+	for _, usual := range slices.Backward(usualRates) {
+		if usual.value() > 1.02*r.value() && keepsTo(times, usual) {
+			return usual
+		}
+	}
+	return r
+}
+
+// keepsTo reports whether a second of pictures in a row all lie on the frames of a rate.
+func keepsTo(times []time.Duration, r rate) bool {
+	const rounding = 0.0015 // seconds. Matroska's times are in milliseconds.
+	first := 0
+	for i, at := range times {
+		if math.Abs((at-times[first]).Seconds()-float64(i-first)/r.value()) > rounding {
+			first = i
+		} else if float64(i-first) >= r.value() {
+			return true
+		}
+	}
+	return false
 }
 
 // nearest gives a measured rate its exact form: the declared one if that fits, else a usual one.

@@ -18,6 +18,15 @@ func cadence(gaps ...float64) (times []time.Duration) {
 	return times
 }
 
+// scene is ten minutes of film at 24, and then so many pictures at another rate.
+func scene(count int, perSecond float64) (times []time.Duration) {
+	for i := range 600*24 + count {
+		at := float64(min(i, 600*24))/24 + float64(max(0, i-600*24))/perSecond
+		times = append(times, time.Duration(at*float64(time.Second)).Round(time.Millisecond))
+	}
+	return times
+}
+
 func TestChooseRate(t *testing.T) {
 	for name, c := range map[string]struct {
 		times    []time.Duration
@@ -35,6 +44,9 @@ func TestChooseRate(t *testing.T) {
 		"100 a second":              {cadence(0.01), rate{100, 1}, rate{50, 1}, 2},
 		"a picture each 5 s":        {cadence(5), rate{1, 5}, rate{1, 1}, 1},
 		"a quick stretch":           {cadence(0.1, 0.1, 0.1, 0.02, 0.02, 0.02), rate{10, 1}, rate{50, 1}, 1},
+		"a rare scene of video":     {scene(120, 60), rate{24, 1}, rate{60, 1}, 1},
+		"a rare scene at 25":        {scene(50, 25), rate{24, 1}, rate{25, 1}, 1},
+		"a few hurried pictures":    {scene(10, 60), rate{24, 1}, rate{24, 1}, 1},
 		"slides at odd times":       {cadence(0.7, 1.3), rate{1, 1}, rate{24, 1}, 1},
 	} {
 		got, every := chooseRate(c.times, c.declared)

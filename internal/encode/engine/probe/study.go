@@ -30,17 +30,27 @@ type film struct {
 	flat   bool            // most of it is like a drawing or text
 	pixels int             // of its largest picture
 	broken []time.Duration // where it was seen to be damaged
+
+	transparent bool     // some of it was seen to be
+	remarks     []string // on what the source declares, and the title does not show
 }
 
 func (f *film) frames(d time.Duration) int64 { return int64(math.Round(d.Seconds() * f.rate.value())) }
 
 // glimpse is what a few pictures in a row tell.
 type glimpse struct {
+	labels picture.Labels
 	look   picture.Look
 	size   libav.Geometry
 	marked recipe.FieldOrder // if they are marked as interlaced
 	motion motion
 	flat   bool
+
+	packing     libav.Packing
+	dolbyOnly   bool
+	unsupported string // what its decoder said that it lacks
+	// Where there is a channel of alpha, these say whether any pixel is transparent, and whether any is visible.
+	transparent, visible bool
 }
 
 // steady lists the codecs whose pictures depend on nothing before their keyframe. Others may keep
@@ -52,25 +62,31 @@ var steady = []string{
 
 // study fills in the recipe's picture.
 func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
-	t, p := scan.Picture, &r.Picture
+	t, p, labels := scan.Picture, &r.Picture, scan.Declared.Colour
 	*p = recipe.Picture{
 		Last: math.MaxInt64, GOP: t.GOP, Reordering: t.Reordering, Crop: scan.Crop,
 		Step:    time.Duration(float64(time.Second) / cmp.Or(t.FrameRate.Value(), 25)),
-		Assumed: recipe.Colour{Matrix: scan.Labels.Matrix, Primaries: scan.Labels.Primaries, Transfer: scan.Labels.Transfer},
+		Assumed: recipe.Colour{Matrix: labels.Matrix, Primaries: labels.Primaries, Transfer: labels.Transfer},
 		Clock:   clockOf(scan), Afresh: !slices.Contains(steady, t.Codec) || doublesBack(t),
 	}
 	var err error
 	if p.Turn, err = turnOf(t.Matrix); err != nil {
 		return nil, err
 	}
+	f := &film{}
+	if err := f.chooseDecoding(scan, p); err != nil {
+		return nil, err
+	}
 	pictures := reel.New(scan.Source, r)
 	defer pictures.Close()
-	if err := opening(pictures, scan, p); err != nil {
+	err = opening(pictures, scan, p)
+	if complaint := pictures.Unsupported(); complaint != "" && errors.Is(err, reel.ErrEmpty) {
+		return nil, lacksFeature(t, complaint)
+	} else if err != nil {
 		return nil, err
 	}
 
 	times := showTimes(t, p)
-	f := &film{}
 	if f.rate, p.Every = chooseRate(times, rate{int64(t.FrameRate.Num), int64(t.FrameRate.Den)}); p.Every == 1 {
 		p.Every = 0
 	}
@@ -83,6 +99,16 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 		p.Lag = min(max(0, p.First-t.Start), time.Duration(p.Reordering)*p.Step)
 	}
 
+	if err := weaveFields(pictures, t, p); err != nil {
+		return nil, err
+	}
+	if err := checkYCbCr(pictures, t, p); err != nil {
+		return nil, err
+	}
+	first, err := look(pictures, p, p.First)
+	if err != nil {
+		return nil, err
+	}
 	var glimpses []glimpse
 	for _, at := range glimpseTimes(t, p, maxGlimpses) {
 		g, err := look(pictures, p, at)
@@ -93,21 +119,14 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 			f.broken = append(f.broken, at)
 		}
 	}
+	if err := f.holdToDeclared(scan, p, first, glimpses); err != nil {
+		return nil, err
+	}
 	f.frame(glimpses, p)
-	f.scan(glimpses, p)
-	// Film that is marked as interlaced may have video in it.
-	marked := count(glimpses, func(g glimpse) bool { return g.marked != recipe.AsMarked }) > 0
-	if p.Scan == recipe.FramePerPicture && 2*f.rate.value() < maxRate {
-		if found, err := mayHaveCombs(pictures, scan, p, f.pixels, marked); err != nil {
-			return nil, err
-		} else if found {
-			f.showFields(p)
-		}
+	if err := f.cadence(pictures, t, p, glimpses); err != nil {
+		return nil, err
 	}
 	f.flat = 3*count(glimpses, func(g glimpse) bool { return g.flat }) >= 2*len(glimpses)
-	if err := colour.Check(f.look.System); err != nil {
-		return nil, encode.Fault("%w", err)
-	}
 	return f, nil
 }
 
@@ -223,13 +242,18 @@ func look(pictures *reel.Reel, p *recipe.Picture, at time.Duration) (g glimpse, 
 	if err != nil {
 		return g, err
 	}
-	g.look, g.size = picture.LookOf(current.Frame, p), current.Geometry()
+	g.labels = picture.LabelsOf(current.Frame)
+	g.look, g.size = g.labels.Look(p), current.Geometry()
+	g.packing, g.dolbyOnly, g.unsupported = pictures.Packing(), current.DolbyOnly(), pictures.Unsupported()
+	if g.size.Format.Alpha() {
+		_, highest := current.Opacity()
+		g.transparent, g.visible = picture.Transparent(current.Frame), highest > 0
+	}
 	if g.flat, err = isFlat(current.Frame); err != nil {
 		return g, err
 	}
 	var meter motionMeter
 	defer meter.close()
-	start := current.At
 	for n := 1; current.Geometry() == g.size; n++ {
 		if interlaced, topFirst := current.Fields(); interlaced && topFirst {
 			g.marked = recipe.TopFirst
@@ -244,7 +268,7 @@ func look(pictures *reel.Reel, p *recipe.Picture, at time.Duration) (g glimpse, 
 		}
 	}
 	// Text that scrolls can move as fields do, so it takes a comb to overrule the marks.
-	if g.motion = meter.verdict(current.At - start); g.motion.kind == interlaced && g.marked == recipe.AsMarked && !meter.combed {
+	if g.motion = meter.verdict(); g.motion.kind == interlaced && g.marked == recipe.AsMarked && !meter.combed {
 		g.motion.kind = unsure
 	}
 	return g, nil

@@ -147,7 +147,10 @@ func (r *Reel) startDecoder(stream int) error {
 	if r.codec == "h264" { // or it loses the last pictures of a stream that it entered at an open GOP
 		options["flags2"] = "+showall"
 	}
-	decoder, err := r.file.Decoder(stream, r.threads, options, &libav.Watch{Hear: r.doubt.hear, Blank: r.doubt.wary})
+	if r.p.Format != "" {
+		options["pixel_format"] = r.p.Format
+	}
+	decoder, err := r.file.NamedDecoder(r.p.Decoder, stream, r.threads, options, &libav.Watch{Hear: r.doubt.hear, Blank: r.doubt.wary})
 	if err != nil {
 		return encode.Fault("its picture does not decode: %w", err)
 	}

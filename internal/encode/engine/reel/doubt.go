@@ -5,6 +5,7 @@ package reel
 import (
 	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -23,6 +24,9 @@ type doubt struct {
 	showing atomic.Bool // a picture has been kept
 	sent    atomic.Int64
 
+	said        string // the last message
+	unsupported atomic.Pointer[string]
+
 	decoded time.Duration   // the last time of decoding that a packet had
 	untimed time.Duration   // the packets since then
 	keys    []time.Duration // that were sent, and have not come out
@@ -33,6 +37,7 @@ func (d *doubt) clear() {
 		flag.Store(false)
 	}
 	d.sent.Store(0)
+	d.unsupported.Store(nil)
 	d.keys = nil
 }
 
@@ -43,13 +48,31 @@ var (
 	lacking = regexp.MustCompile(`(?i)mmco|reference (picture|frames)|co located|short term buffer|no keyframe`)
 	// aside is about data that no picture needs.
 	aside = regexp.MustCompile(`SEI|APP fields`)
+
+	// unsupported is how a decoder says that it lacks a feature. It may go on all the same, and give wrong pictures.
+	unsupported = regexp.MustCompile(`(?i)unsupported|unimplemented|not (yet |currently )?(supported|implemented)`)
+	// inessential are the features without which the pictures are still right.
+	inessential = regexp.MustCompile(`(?i)SEI|Dolby|RPU|alpha|grain|pan-scan|huge atom|TRNS|metadata|profile \d+ is not yet`)
 )
+
+// noteUnsupported keeps the first complaint of a missing feature. Later ones are more likely to come of damage.
+func (d *doubt) noteUnsupported(line string) {
+	// libavcodec logs a feature's name, and then this as a message of its own.
+	if strings.HasPrefix(line, "is not implemented") {
+		line = d.said + " is not implemented"
+	}
+	d.said = line
+	if !d.showing.Load() && unsupported.MatchString(line) && !inessential.MatchString(line) {
+		d.unsupported.CompareAndSwap(nil, &line)
+	}
+}
 
 // settling is for how many packets a decoder may miss what came before its keyframe.
 const settling = 32
 
 // hear takes a message of libav's. It may be called from any thread.
 func (d *doubt) hear(line string, grave bool) {
+	d.noteUnsupported(line)
 	switch {
 	case damage.MatchString(line):
 		if d.showing.Load() {

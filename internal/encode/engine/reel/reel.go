@@ -53,6 +53,9 @@ type Reel struct {
 	seam    time.Duration   // the same, in a leg that the reel has come into from another
 	unshown []time.Duration // pictures that an edit list hides, which the decoder of AV1 gives out all the same
 
+	field      *Shot         // the first of two, which waits for the second
+	latest     time.Duration // of the last picture or field that was taken
+	packing    libav.Packing
 	shots      []*Shot
 	hidden     bool // an edit list has the keyframe decoded, but it never comes out
 	opening    bool // the first shot is the stream's first
@@ -88,6 +91,8 @@ func (r *Reel) Stop() {
 	r.dropShots(len(r.shots))
 	r.decoder, r.ended, r.hurried, r.disordered, r.sent = nil, false, false, false, libav.Never
 	r.unshown, r.seam, r.gradual = nil, libav.Never, false
+	r.packing, r.latest = libav.Packing{}, libav.Never
+	r.dropField()
 	r.doubt.clear()
 }
 
@@ -131,6 +136,17 @@ func (r *Reel) Disordered() bool { return r.disordered }
 
 // Hurried reports whether it has passed over pictures. In some streams, that looks like damage.
 func (r *Reel) Hurried() bool { return r.hurried }
+
+// Packing is what the codec has said of stereoscopic views since the last keyframe.
+func (r *Reel) Packing() libav.Packing { return r.packing }
+
+// Unsupported is what the decoder said that it can't decode, before its first picture. It is usually empty.
+func (r *Reel) Unsupported() string {
+	if complaint := r.doubt.unsupported.Load(); complaint != nil {
+		return *complaint
+	}
+	return ""
+}
 
 // Reordering is by how many pictures the decoder has found that it must lag.
 func (r *Reel) Reordering() int { return r.decoder.Reordering() }
@@ -184,8 +200,8 @@ func (r *Reel) decode() error {
 		f, err := r.decoder.Receive()
 		switch {
 		case err == nil:
-			if r.take(f) || r.ended {
-				return nil
+			if taken, err := r.take(f); taken || r.ended || err != nil {
+				return err
 			}
 			continue
 		case errors.Is(err, io.EOF):
@@ -250,6 +266,9 @@ func (r *Reel) send() error {
 		}
 		r.queue = append(r.queue, p)
 	}
+	if err := r.splitFields(); err != nil {
+		return err
+	}
 	defer r.dropPackets(1)
 	p := r.queue[0]
 	hurry := p.PTS != libav.Never && p.PTS < r.hurry
@@ -274,21 +293,22 @@ func (r *Reel) timeOf(p *libav.Packet) time.Duration {
 var guessers = []string{"hevc", "mpeg1video", "mpeg2video", "mpeg4", "h263", "flv1", "vc1", "wmv1", "wmv2", "wmv3", "msmpeg4v2", "msmpeg4v3"}
 
 // take gives a frame its time and keeps it, unless it is no true picture.
-func (r *Reel) take(f *libav.Frame) bool {
+func (r *Reel) take(f *libav.Frame) (taken bool, _ error) {
 	at := f.PTS()
 	if i := slices.Index(r.unshown, at); i >= 0 {
 		r.unshown = r.unshown[i+1:]
 		f.Free()
-		return false
+		return false, nil
 	}
 	if at == libav.Never || r.p.Clock == recipe.Unstamped {
 		at = f.DTS()
 	}
 	if at != libav.Never && at < r.seam {
 		f.Free()
-		return false
+		return false, nil
 	}
-	if n := len(r.shots); n == 0 {
+	switch {
+	case r.latest == libav.Never:
 		guessed := !r.hidden && !f.Intra() && slices.Contains(guessers, r.codec)
 		if guessed && r.entry != libav.Never && at >= r.entry { // the container called a picture a keyframe that is none
 			r.ended = true
@@ -299,15 +319,22 @@ func (r *Reel) take(f *libav.Frame) bool {
 		}
 		if at == libav.Never || at < r.entry || guessed || f.Unrecovered() {
 			f.Free()
-			return false
+			return false, nil
 		}
-	} else if last := r.shots[n-1].At; at == libav.Never {
-		at = last + r.p.Step
-	} else if at < last {
+	case at == libav.Never:
+		at = r.latest + r.p.Step
+	case at < r.latest:
 		r.disordered = true
 		r.doubt.raised.Store(true)
 	}
 	r.doubt.keep(f)
-	r.shots = append(r.shots, &Shot{f, at})
-	return true
+	r.latest = at
+	if packing := f.Packing(); packing.Kind != libav.OneView || f.Key() {
+		r.packing = packing
+	}
+	shot, err := r.weave(&Shot{f, at})
+	if shot != nil {
+		r.shots = append(r.shots, shot)
+	}
+	return shot != nil, err
 }

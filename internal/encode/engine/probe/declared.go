@@ -1,0 +1,195 @@
+//go:build libav
+
+package probe
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/colour"
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+// A decoder that reports no error may still give the wrong thing: grey for a feature that it lacks, one
+// field for a frame, or samples that are not the colours they seem to be. This file compares what it gives
+// with what the container and the stream declare. Each difference is mended in the recipe, or refuses the
+// source with its cause. What the title can't show, though its picture is right, becomes a remark.
+
+// chooseDecoding reads the first packet for what libavcodec's usual decoder would get wrong.
+func (f *film) chooseDecoding(scan *demux.Scan, p *recipe.Picture) error {
+	t := scan.Picture
+	switch t.Codec {
+	case "jpeg2000":
+		return chooseJPEG2000(scan, p)
+	case "vp8", "vp9":
+		if t.Metadata["alpha_mode"] != "1" {
+			break
+		}
+		// Only libvpx decodes the second stream in which WebM keeps alpha.
+		if name := map[string]string{"vp8": "libvpx", "vp9": "libvpx-vp9"}[t.Codec]; libav.HasDecoder(name) {
+			p.Decoder = name
+		} else {
+			f.remark("Its transparency is left out, since this FFmpeg lacks libvpx: what should be hidden shows.")
+		}
+	case "dnxhd":
+		const flags, alpha = 7, 1
+		if len(t.Opening) > flags && t.Opening[flags]&alpha != 0 {
+			f.remark("Its transparency is left out, since FFmpeg does not decode that of DNxHR: what should be hidden shows.")
+		}
+	}
+	if t.Layered() {
+		f.remark("It has a second layer of video, such as another eye's view or transparency, which is left out.")
+	}
+	if t.Spherical {
+		f.remark("It is spherical video, and is shown flat.")
+	}
+	return nil
+}
+
+func (f *film) remark(format string, values ...any) {
+	f.remarks = append(f.remarks, fmt.Sprintf(format, values...))
+}
+
+// weaveFields has the reel pair the pictures of HEVC that are marked as fields. Encoders are also given whole
+// frames and told to mark them so, but fields come at least 48 times a second.
+func weaveFields(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
+	const slowestFields = time.Second / 47
+	if t.Codec != "hevc" || p.Step > slowestFields {
+		return nil
+	}
+	if err := pictures.Cue(reel.Stretch{From: p.First, To: p.First}, reel.Careful); err != nil {
+		return err
+	}
+	_, first, _, err := pictures.At(p.First)
+	if err != nil {
+		return err
+	}
+	p.Fields = recipe.MarkedTop
+	if marked, top := first.Fields(); marked && !top {
+		p.Fields = recipe.MarkedBottom
+	}
+	pictures.Stop()
+	return nil
+}
+
+// holdToDeclared checks the first pictures, and the glimpses after them.
+func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, first glimpse, glimpses []glimpse) error {
+	t := scan.Picture
+	all := append([]glimpse{first}, glimpses...)
+	for _, g := range all {
+		if err := checkColours(t, g); err != nil {
+			return err
+		}
+		// Damage can pass for any feature, but hardly for the same one at every point.
+		if g.unsupported != "" && 2*count(all, func(other glimpse) bool { return other.unsupported == g.unsupported }) > len(all) {
+			return lacksFeature(t, g.unsupported)
+		}
+	}
+	// A picture that is transparent throughout has a fourth channel that nobody filled in.
+	p.Alpha = slices.ContainsFunc(all, func(g glimpse) bool { return g.visible })
+	f.transparent = p.Alpha && slices.ContainsFunc(all, func(g glimpse) bool { return g.transparent })
+
+	p.Levels = rangeOf(scan, first)
+	before := *p
+	if err := f.checkSize(scan, p, all); err != nil {
+		return err
+	}
+	if err := f.chooseEye(t, p, all); err != nil {
+		return err
+	}
+	if *p != before {
+		for i := range glimpses {
+			glimpses[i].look = glimpses[i].labels.Look(p)
+		}
+	}
+	return nil
+}
+
+// rangeOf knows two ways in which a declared range gets lost.
+func rangeOf(scan *demux.Scan, first glimpse) recipe.Levels {
+	own := first.labels.Colour
+	switch {
+	case own.FullRange:
+	case scan.Declared.Colour.FullRange && !colour.Labelled(own.Matrix): // a decoder that finds no labels says limited
+		return recipe.FullRange
+	case first.size.Format.Grey() && slices.Contains([]string{"hevc", "av1"}, scan.Picture.Codec): // which always state a range
+		return recipe.LimitedGrey
+	}
+	return recipe.AsLabelled
+}
+
+func lacksFeature(t *demux.Track, complaint string) error {
+	return encode.Fault("FFmpeg can't decode this kind of %s: its decoder says %.200q", t.Codec, complaint)
+}
+
+// dolbyEntries are the sample entries of Dolby Vision that an ordinary decoder is not meant to show.
+var dolbyEntries = []string{"dvh1", "dvhe", "dva1", "dvav", "dav1"}
+
+// checkColours refuses samples that wick would take for other colours than they are.
+func checkColours(t *demux.Track, g glimpse) error {
+	// FFmpeg 5.1 reads the metadata of HEVC only. In AV1 it follows this header of ITU-T T.35.
+	const dolbyInAV1 = "\xb5\x00\x3b\x00\x00\x08\x00"
+	inAV1 := t.Codec == "av1" && bytes.Contains(t.Opening, []byte(dolbyInAV1))
+	hinted := inAV1 || slices.Contains(dolbyEntries, t.Tag)
+	// A base layer that others can show says what its colours are.
+	unlabelled := g.labels.Colour.FullRange && !colour.Labelled(g.labels.Colour.Matrix)
+	if g.dolbyOnly || (hinted && unlabelled) {
+		return demux.ErrDolbyOnly
+	}
+	if g.size.Format.XYZ() {
+		return nil
+	}
+	if err := cmp.Or(colour.Check(g.look.System), colour.CheckLight(g.look.System)); err != nil {
+		return encode.Fault("%w", err)
+	}
+	return nil
+}
+
+// checkSize compares the pictures' size with the container's.
+func (f *film) checkSize(scan *demux.Scan, p *recipe.Picture, glimpses []glimpse) error {
+	const padding = 32 // of a codec's blocks, or of blanking
+	width, height := scan.Declared.Width, scan.Declared.Height
+	near := func(a, b int) bool { return max(a-b, b-a) <= padding }
+	fits := func(g glimpse) bool { return near(g.size.Width, width) && near(g.size.Height, height) }
+	// A container may give the size of the single fields that were woven.
+	if width == 0 || height == 0 || p.Fields != recipe.Together || slices.ContainsFunc(glimpses, fits) {
+		return nil
+	}
+	got := glimpses[0].size
+	if !near(got.Width, width) || !near(2*got.Height, height) {
+		f.remark("Its container declares %d×%d, but its pictures are %d×%d: check its shape.", width, height, got.Width, got.Height)
+		return nil
+	}
+	if f.rate.value() > 47 || doubled(scan.Picture) {
+		return encode.Fault("its container declares %d×%d, but each packet holds one field of %d×%d, in a way that wick can't pair",
+			width, height, got.Width, got.Height)
+	}
+	// Only one field of each frame was kept, so each line stands for two.
+	f.remark("It holds only one field of each frame, so it has %d lines where its container declares %d.", got.Height, height)
+	const narrowestField = 2.4
+	if look := glimpses[0].look; look.Width > narrowestField*look.Height {
+		stretch(p, glimpses[0], 1, 2)
+	}
+	return nil
+}
+
+// doubled reports whether a stream has about two packets for each frame that its container declares.
+func doubled(t *demux.Track) bool {
+	return t.Stated > 0 && float64(t.Packets) > 1.5*t.Stated.Seconds()*t.FrameRate.Value()
+}
+
+// stretch multiplies the width of a title's pixels by a fraction.
+func stretch(p *recipe.Picture, like glimpse, above, below int) {
+	if p.PixelShape[0] == 0 {
+		p.PixelShape = [2]int{max(1, like.labels.PixelShape.Num), max(1, like.labels.PixelShape.Den)}
+	}
+	p.PixelShape[0] *= above
+	p.PixelShape[1] *= below
+}
