@@ -339,6 +339,7 @@ components:
               name: {type: string}
               popularity: {type: number, minimum: 0}
               source: {type: string, description: "An absolute path that every node can read, or an http, https or s3 URL. For a token for titles, it must lie below a `--source-prefix`."}
+              layout: {type: string, example: 5.1 stereo, description: "What the source's audio channels are, as in a catalogue. It needs `source`."}
               duration: {type: number, description: The seconds of a stand-in title.}
               available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
               available_until: {type: string, nullable: true, example: "2031-12-31", description: A day alone is the last on which it plays.}
@@ -414,6 +415,7 @@ components:
         available_until: {type: string, format: date-time}
         source: {type: string, description: Without its password and query.}
         source_digested: {type: boolean, description: The source has been read through once.}
+        layout: {type: string, description: What its import was told of the audio channels.}
         encoder: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
         revisions: {type: array, items: {type: integer}, description: Those that are not deleted.}

@@ -37,7 +37,7 @@ var names = []struct {
 	{3, []func(io.Writer) error{picture.TuningTest, subtitles.SelfTest}},
 	{4, nil},
 	{4, []func(io.Writer) error{decoders.SelfTest}},
-	{5, nil},
+	{5, []func(io.Writer) error{decoders.NamedTest}},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each row of names:
@@ -122,7 +122,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		if job.Reads < recipe.Version {
 			return result, errors.New("wick-encoder is newer than this node's wick, which could not read its plans: upgrade wick")
 		}
-		result.Plan, result.Notes, err = probe.Plan(source, job.Sidecars)
+		result.Plan, result.Notes, err = probe.Plan(source, job.Sidecars, job.Options)
 		return result, err
 	}
 	r, err := recipe.Of(job.Plan)

@@ -81,9 +81,14 @@ func (e *Encoder) Warm() { e.pool.warm() }
 // Probe plans the title whose source is at location: an absolute path or a URL. The notes say what
 // was taken of it and what was left out. It runs at the lowest priority, so imports yield to playback.
 func (e *Encoder) Probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error) {
+	return e.ProbeWith(ctx, location, recipe.Options{})
+}
+
+// ProbeWith is Probe, for a row of a catalogue that says how its source is to be read.
+func (e *Encoder) ProbeWith(ctx context.Context, location string, options recipe.Options) (plan media.Plan, notes []string, err error) {
 	for try := 1; ; try++ {
-		if plan, notes, err = e.probe(ctx, location); err == nil {
-			return plan, notes, nil
+		if plan, notes, err = e.probe(ctx, location, options); err == nil {
+			return plan, append(notes, muteNote(&plan)...), nil
 		}
 		if !errors.Is(err, child.ErrKilled) || try == probeTries {
 			return media.Plan{}, nil, fmt.Errorf("%s: %w", source.Redact(location), err)
@@ -92,7 +97,7 @@ func (e *Encoder) Probe(ctx context.Context, location string) (plan media.Plan, 
 	}
 }
 
-func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error) {
+func (e *Encoder) probe(ctx context.Context, location string, options recipe.Options) (plan media.Plan, notes []string, err error) {
 	err = e.runner.Within(ctx, encode.Pace{Width: media.MaxWidth, Priority: media.Prewarm}, probeLimit, func(group *child.Group) error {
 		build, err := e.pool.newest(group)
 		if err != nil {
@@ -105,7 +110,7 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		defer s.Close()
 		var result *wire.Result
 		unread, err := e.withSidecars(group, s, func(sidecars []recipe.Sidecar) (err error) {
-			result, err = e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Reads: recipe.Version, Thorough: true})
+			result, err = e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Options: options, Reads: recipe.Version, Thorough: true})
 			return err
 		})
 		if err = cmp.Or(s.Err(), err); err != nil {
@@ -123,6 +128,14 @@ func (e *Encoder) probe(ctx context.Context, location string) (plan media.Plan, 
 		return recipe.HashInputs(&plan)
 	})
 	return plan, notes, err
+}
+
+// muteNote names a title that has no audio, since that may lie in a file that the import did not find.
+func muteNote(plan *media.Plan) []string {
+	if slices.ContainsFunc(plan.Tracks(), func(t media.Track) bool { return t.Rendition.Kind() == media.Sound }) {
+		return nil
+	}
+	return []string{`It plays with no sound. If its audio is a file of its own, add that with "wick catalog track add".`}
 }
 
 // examine opens a source for a probe, and gives that the time for its size.

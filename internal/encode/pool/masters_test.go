@@ -12,22 +12,20 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 func TestEachMixOfAMasterIsATrackOfItsOwn(t *testing.T) {
 	t.Parallel()
 	const pcm = mpeg2 + "-c:a pcm_s24le "
+	const treble = "0.04*sin(2*PI*810*t)" // without which the fourth channel would be an LFE
 	monos := func(count int) []string { return slices.Repeat([]string{"FC"}, count) }
 	for name, s := range map[string]struct {
 		source func(*testing.T) string
-		// tracks has a letter for each of the source's channels: its side in stereo, B for both, its place in
-		// 5.1, or a dot if it must not be heard.
-		tracks string
+		tracks string // as assertTracks has them
 	}{
-		"two pairs":             {mix("a.mxf", pcm, monos(4)...), "LR.. ..LR"},
-		"two pairs in a stream": {mix("a.mxf", pcm, "4 channels"), "LR.. ..LR"},
+		"two pairs":             {mix("a.mxf", pcm+"-filter:a:3 aeval=val(0)+"+treble, monos(4)...), "LR.. ..LR"},
+		"two pairs in a stream": {mix("a.mxf", pcm+"-filter:a aeval=val(0)|val(1)|val(2)|val(3)+"+treble, "4 channels"), "LR.. ..LR"},
 		"5.1 and stereo":        {mix("a.mxf", pcm, monos(8)...), "LRBBLR.. 012345.. ......LR"},
 		"stereo and 5.1":        {remuxed(mix("a.mxf", pcm, monos(8)...), "", "b.mxf", "-map 0:0 -map 0:5 -map 0:6 -map 0:1 -map 0:2 -map 0:3 -map 0:4 -map 0:7 -map 0:8"), "....LR.. LRBB..LR 0123..45"},
 		"a stream of twelve":    {mix("a.mkv", pcm, "12 channels"), "LRBBLR...... 012345...... ......LR.... ........LR.. ..........LR"},
@@ -43,16 +41,7 @@ func TestEachMixOfAMasterIsATrackOfItsOwn(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			plan, tracks := probe(t, e, s.source(t)), strings.Fields(s.tracks)
-			require.Len(t, labels(plan, media.Sound), len(tracks))
-			for n, places := range tracks {
-				for out, heard := range hear(t, e, plan, n) {
-					for c, place := range places {
-						gain, wanted := strength(heard, pitch(c))/quiet, place == 'B' || place == rune('0'+out) || out < 2 && place == rune("LR"[out])
-						assert.True(t, wanted && gain > 0.5 || !wanted && gain < 0.05, "channel %d is at %.2f in channel %d of track %d", c, gain, out, n)
-					}
-				}
-			}
+			assertTracks(t, e, probe(t, e, s.source(t)), s.tracks)
 		})
 	}
 }
@@ -84,18 +73,8 @@ func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
 		assert.Len(t, labels(plan, media.Sound), 3, name)
 		assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5, name)
 	}
-	plan, notes, err := e.Probe(t.Context(), master(sine(1, 800), monos...))
-	require.NoError(t, err)
-	assert.Len(t, labels(&plan, media.Sound), 4, "nothing tells this from four pairs")
-	assert.Contains(t, fmt.Sprint(notes), "the first lacks its speech")
-}
-
-func TestEightChannelsWithAFullLFEKeepTheirDialogue(t *testing.T) {
-	t.Parallel()
-	e := newEncoder(t)
-	plan := probe(t, e, mix("a.mxf", mpeg2+"-c:a pcm_s24le -filter:a:3 aeval=0.04*sin(2*PI*800*t)", slices.Repeat([]string{"FC"}, 8)...)(t))
-	speech := strength(hear(t, e, plan, 0)[0], pitch(2)) / quiet
-	known.Bug(t, func(t require.TestingT) { assert.Greater(t, speech, 0.5) })
+	_, _, err := e.Probe(t.Context(), master(sine(1, 800), monos...))
+	assert.ErrorContains(t, err, "would lose the dialogue", "nothing tells this from four pairs")
 }
 
 func TestTitlesOutweighEveryGuessAtAMix(t *testing.T) {

@@ -369,7 +369,7 @@ func TestImportWarnsOfPairsThatMayBeOneMix(t *testing.T) {
 		source func(*testing.T) string
 		warns  bool
 	}{
-		"three with no label": {mix("a.mkv", h264+"-c:a flac", "2 channels", "2 channels", "2 channels"), true},
+		"three with no label": {mix("a.mkv", h264+"-c:a flac -filter:a:1 pan=stereo|c0=c0|c1=c0", "2 channels", "2 channels", "2 channels"), true},
 		"four called stereo":  {mix("a.mov", pcm+"-metadata:s:a:0 language=eng -filter:a:1 pan=stereo|c0=c0|c1=c0", stereo, stereo, stereo, stereo), true},
 		"three languages":     {mix("a.mov", pcm+"-metadata:s:a:0 language=eng -metadata:s:a:1 language=fra -metadata:s:a:2 language=ita", stereo, stereo, stereo), false},
 		"labelled pairs":      {mix("a.mov", pcm, stereo, "FC+LFE", "BL+BR"), false},

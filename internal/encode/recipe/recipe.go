@@ -46,6 +46,8 @@ type Recipe struct {
 	// Soft lists the rungs whose pictures are scaled to the next smaller size and back, to take out grain.
 	Soft    []media.Rendition `cbor:"9,keyasint,omitempty"`
 	Edition media.Edition     `cbor:"10,keyasint,omitempty"` // of its playlists
+
+	Options Options `cbor:"30,keyasint,omitzero"`
 }
 
 // Encode is the stored form.

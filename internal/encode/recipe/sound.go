@@ -45,6 +45,8 @@ type Feed struct {
 	Checked bool      `cbor:"7,keyasint,omitempty"`
 	Gaps    []Stretch `cbor:"8,keyasint,omitempty"`
 	Primers []Primer  `cbor:"9,keyasint,omitempty"`
+	// Programme, if set, is the channel to play, from 1, of each packet that says that it holds two programmes.
+	Programme int `cbor:"30,keyasint,omitempty"`
 }
 
 // Slack is how far a feed's End lies past its last sound, since not every packet says how long it is.

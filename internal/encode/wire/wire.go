@@ -53,6 +53,8 @@ type Job struct {
 
 	// Reads is the newest version of recipe that the node can read. Only a probe needs it.
 	Reads int `cbor:"10,keyasint,omitempty"`
+	// Options are those of a probe.
+	Options recipe.Options `cbor:"30,keyasint,omitzero"`
 	// Thorough has an encoder of 0.4 or earlier read all of a file that it would only sample. Later ones always do.
 	Thorough bool `cbor:"11,keyasint,omitempty"`
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -76,6 +77,7 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 	reply.Encoder, reply.Tracks = title.Plan.Build, importer.Describe(&title.Plan)
 	if title.Plan.Source != nil {
 		reply.Source, reply.SourceDigested = source.Redact(title.Plan.Source.Location), title.Plan.Source.Digest != nil
+		reply.Layout = recipe.OptionsOf(&title.Plan).Layout
 	}
 	if reply.Revisions, err = h.revisions(title.ID); err != nil {
 		return reply, err

@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
@@ -185,7 +186,7 @@ func (f *follower) Overview(context.Context) (wire.Overview, error) {
 
 func (*follower) Jobs(context.Context, media.TitleID) ([]wire.JobState, error) { return nil, nil }
 
-func (f *follower) Probe(_ context.Context, location string) (media.Plan, []string, error) {
+func (f *follower) ProbeWith(_ context.Context, location string, _ recipe.Options) (media.Plan, []string, error) {
 	runOnce(&f.onProbe)
 	if !strings.Contains(location, ".mp4") {
 		return media.Plan{}, nil, errors.New("not media")

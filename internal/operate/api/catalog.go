@@ -29,6 +29,8 @@ type Title struct {
 	Source string `json:"source,omitempty"` // without password or query
 	// SourceDigested says that the source has been read through, so that a touch or a move costs nothing.
 	SourceDigested bool `json:"source_digested,omitempty"`
+	// Layout is what its import was told of the source's audio channels.
+	Layout string `json:"layout,omitempty"`
 
 	Encoder   string  `json:"encoder,omitempty"`
 	Tracks    []Track `json:"tracks,omitempty"`
@@ -86,6 +88,7 @@ type TitleChange struct {
 	Name           *string  `json:"name,omitempty"`
 	Popularity     *float64 `json:"popularity,omitempty"`
 	Source         *string  `json:"source,omitempty"`
+	Layout         string   `json:"layout,omitempty"`   // of the source's audio channels
 	Duration       *float64 `json:"duration,omitempty"` // seconds
 	AvailableFrom  Date     `json:"available_from,omitempty"`
 	AvailableUntil Date     `json:"available_until,omitempty"`

@@ -12,6 +12,7 @@ import (
 	"time"
 	"unicode"
 
+	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -36,6 +37,7 @@ type Row struct {
 	Duration   time.Duration // zero only if there is a Source
 	Popularity float64
 	Source     string
+	Layout     string // what the source's audio channels are; see package layout
 
 	// An optional cell that is absent or empty leaves a known title's value as it is.
 	HasName, HasPopularity bool
@@ -110,6 +112,12 @@ func (r *Row) Check() error {
 	}
 	if err := checkText(columnNames[columnOtherPaths], r.OtherPaths, MaxRowBytes); err != nil {
 		return err
+	}
+	if _, err := layout.Parse(r.Layout); err != nil {
+		return fmt.Errorf("its layout %w", err)
+	}
+	if r.Layout != "" && r.Source == "" {
+		return errors.New("it has a layout but no source")
 	}
 	if !(r.Popularity >= 0 && r.Popularity <= MaxPopularity) {
 		return fmt.Errorf("its popularity must be from 0 to %g", float64(MaxPopularity))

@@ -35,7 +35,7 @@ func FromFolder(folder string) (Listing, error) {
 		return Listing{}, err
 	}
 	l := Listing{Bad: w.problems, Notes: w.passed.notes}
-	err = l.write(folder, strings.TrimSuffix(root, "/")+"/", w.videos)
+	err = l.write(folder, strings.TrimSuffix(root, "/")+"/", l.withoutPackages(w.videos, w.assetMaps))
 	return l, err
 }
 
@@ -43,8 +43,12 @@ func FromFolder(folder string) (Listing, error) {
 func FromPrefix(prefix string, locations []string) (Listing, error) {
 	var videos []video
 	var left passed
+	var assetMaps []string
 	for _, location := range locations {
 		name := strings.TrimPrefix(location, prefix)
+		if isAssetMap(name) {
+			assetMaps = append(assetMaps, name)
+		}
 		taken := source.IsVideo(name)
 		for end := 1; taken && end <= len(name); end++ {
 			taken = end < len(name) && name[end] != '/' || !left.over(name[:end])
@@ -54,7 +58,7 @@ func FromPrefix(prefix string, locations []string) (Listing, error) {
 		}
 	}
 	l := Listing{Notes: left.notes}
-	err := l.write(prefix, prefix, videos)
+	err := l.write(prefix, prefix, l.withoutPackages(videos, assetMaps))
 	return l, err
 }
 
@@ -66,6 +70,8 @@ func unfit(path string) bool {
 
 func (l *Listing) write(place, root string, videos []video) error {
 	switch {
+	case len(videos) == 0 && len(l.Bad) > 0:
+		return Refuse(l.Bad)
 	case len(videos) == 0:
 		return fmt.Errorf("%s holds no video files (%s)", strings.Join(append([]string{place}, l.Notes...), " "), strings.Join(source.VideoExtensions, " "))
 	case len(videos) > MaxTitles:

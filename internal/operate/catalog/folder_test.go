@@ -147,3 +147,25 @@ func TestBinsAndSnapshotsAreLeftOutAndNamed(t *testing.T) {
 		require.ElementsMatch(t, []string{"Films/.45.mp4", "@Recycle", "@Recently-Snapshot", "#snapshot", "Films/$Recycle.Bin"}, named)
 	}
 }
+
+func TestAPackagesPiecesAreNoTitles(t *testing.T) {
+	files := []string{
+		"IMF/ASSETMAP.xml", "IMF/CPL.xml", "IMF/video.mxf", "IMF/audio.mxf", "IMF/screener.mp4",
+		"DCP/ASSETMAP", "DCP/reel1/picture.MXF", "news.mxf",
+	}
+	root := folderOf(t, files...)
+	require.Equal(t, map[string]string{"IMF/screener.mp4": "imf-screener", "news.mxf": "news"}, listed(t, root))
+	inFolder, err := catalog.FromFolder(root)
+	require.NoError(t, err)
+	for i := range files {
+		files[i] = "s3://b/" + files[i]
+	}
+	inBucket, err := catalog.FromPrefix("s3://b/", files)
+	require.NoError(t, err)
+	require.ElementsMatch(t, inFolder.Bad, inBucket.Bad)
+	require.Len(t, inFolder.Bad, 2)
+	require.Contains(t, inFolder.Bad[1].Cause, `"IMF" is an IMF package or a DCP, whose 2 MXF files`)
+
+	_, err = catalog.FromFolder(filepath.Join(root, "DCP"))
+	require.ErrorContains(t, err, "is an IMF package or a DCP")
+}

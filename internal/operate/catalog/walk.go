@@ -31,6 +31,8 @@ type walker struct {
 	files    []fs.FileInfo // of the videos; nil for a broken link
 	problems []Problem     // of folders below the root
 	passed   passed
+
+	assetMaps []string // from the root
 }
 
 type link struct {
@@ -74,6 +76,8 @@ func (w *walker) enter(folder string, above []string) error {
 	for _, entry := range entries {
 		switch name := filepath.Join(folder, entry.Name()); {
 		case len(w.videos) > MaxTitles:
+		case isAssetMap(name):
+			w.assetMaps = append(w.assetMaps, name)
 		case entry.Type()&fs.ModeSymlink != 0:
 			w.links = append(w.links, link{name, above})
 		case entry.IsDir():

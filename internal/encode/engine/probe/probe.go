@@ -14,6 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
+	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -23,17 +24,21 @@ const overhang = 90 * time.Millisecond
 
 // Plan examines a source. The plan has no build, and of its source only the recipe. The notes say
 // what was taken and what was left out.
-func Plan(source demux.Source, sidecars []recipe.Sidecar) (plan *media.Plan, notes []string, _ error) {
+func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options) (plan *media.Plan, notes []string, _ error) {
+	stated, err := layout.Parse(options.Layout)
+	if err != nil {
+		return nil, nil, encode.Fault("its layout %w", err)
+	}
 	scan, err := demux.Examine(source)
 	if err != nil {
 		return nil, nil, err
 	}
-	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels}
+	r := &recipe.Recipe{Version: recipe.Version, Container: scan.Container, Edition: media.ByChannels, Options: options}
 	film, err := study(scan, r)
 	if err != nil {
 		return nil, nil, err
 	}
-	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan)
+	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan, stated)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -26,17 +26,22 @@ type audition struct {
 	primers []recipe.Primer
 	err     error // why no decoder opens
 
-	metered bool // it is uncompressed
+	metered bool // its channels may be pieces of a mix
 	meters  []meter
+	audible bool
 
-	layouts map[string]*layout
-	layout  *layout       // of the last frame
-	primed  *layout       // of the last primer
+	codec libav.Stream
+	dual  bool // the last packet said that it holds two programmes
+	twins twins
+
+	layouts map[string]*channelSet
+	layout  *channelSet   // of the last frame
+	primed  *channelSet   // of the last primer
 	turn    recipe.Primer // the last packet, if the layout changed there
 }
 
-// layout is a set of channels, and for how long a stream has it.
-type layout struct {
+// channelSet is a set of channels, and for how long a stream has it.
+type channelSet struct {
 	names  []string
 	length time.Duration
 }
@@ -79,13 +84,27 @@ func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Trac
 	}
 	var auditions []*audition
 	for _, t := range tracks {
-		auditions = append(auditions, &audition{ear: newEar(), metered: uncompressed(t.Codec), layouts: map[string]*layout{}})
+		auditions = append(auditions, &audition{ear: newEar(), metered: mayBePiece(t, tracks), layouts: map[string]*channelSet{}})
 	}
 	return auditions, listen(f, auditions)
 }
 
+// mayBePiece reports whether a stream is worth metering: it is a master's, or one of enough alike to make up 5.1.
+func mayBePiece(t *demux.Track, all []*demux.Track) bool {
+	channels := 0
+	for _, other := range all {
+		if other.Codec == t.Codec && other.Channels <= 2 {
+			channels += other.Channels
+		}
+	}
+	return uncompressed(t.Codec) || (t.Channels <= 2 && channels >= len(fiveOne))
+}
+
 // contents says what each channel holds.
 func (a *audition) contents() []content {
+	if !a.audible {
+		return slices.Repeat([]content{silent}, len(a.richest()))
+	}
 	all := make([]content, len(a.richest()))
 	for c, m := range a.meters[:min(len(all), len(a.meters))] {
 		all[c] = m.content(a.heard.joined(0).length().Seconds())
@@ -132,6 +151,10 @@ func listen(f *demux.File, auditions []*audition) error {
 
 func (a *audition) take(f *demux.File, p *libav.Packet) error {
 	a.meet(p)
+	if a.decoder == nil || a.leg != f.Leg() {
+		a.codec = f.Stream(p.Stream)
+	}
+	a.dual = isDual(a.codec.Codec, a.codec.Extradata, p.Data())
 	if a.err = a.open(f, p, a.primers, a.keep); errors.Is(a.err, libav.ErrMemory) {
 		return a.err
 	} else if a.err != nil {
@@ -170,11 +193,15 @@ func (a *audition) standsAlone(f *demux.File, p *libav.Packet) (same bool) {
 func (a *audition) keep(f *libav.Frame) {
 	name := f.Layout()
 	if a.layouts[name] == nil {
-		a.layouts[name] = &layout{names: f.ChannelNames()}
+		a.layouts[name] = &channelSet{names: f.ChannelNames()}
 	}
 	if a.layout = a.layouts[name]; a.metered {
 		a.meters = measure(a.meters, f)
 	}
+	if a.dual && f.Channels() == 2 {
+		a.twins.hear(f)
+	}
+	a.audible = a.audible || audible(f)
 	a.layout.length += duration(int64(f.Samples()), int64(f.SampleRate()))
 }
 

@@ -28,7 +28,13 @@ type meter struct {
 	slope  float64 // the energy of its changes, for each second
 	bursts int
 	before [2]float32 // the last two samples
+
+	sketch []float32 // a sample now and then, by which to compare it with a channel of another stream
+	next   int       // where the next of those lies, from the start of the next frame
 }
+
+// A sketch covers the first 45 minutes. Its step is a prime, so that no usual tone is always met at one phase.
+const sketchStep, maxSketch = 499, 1 << 18
 
 // preambles are the two words that open a burst, at 16, 20 and 24 bits, as samples.
 var preambles = map[float32]bool{
@@ -52,9 +58,26 @@ func measure(meters []meter, f *libav.Frame) []meter {
 			change := x - m.before[1]
 			energy, slope, m.before = energy+float32(x*x), slope+float32(change*change), [2]float32{m.before[1], x}
 		}
+		for ; m.next < len(samples) && len(m.sketch) < maxSketch; m.next += sketchStep {
+			m.sketch = append(m.sketch, samples[m.next])
+		}
+		m.next -= len(samples)
 		m.energy, m.slope = m.energy+float64(energy), m.slope+float64(float64(slope)*rate*rate)
 	}
 	return meters
+}
+
+// audible reports whether a frame has anything but silence.
+func audible(f *libav.Frame) bool {
+	const floor = 1e-4 // -80 dB
+	samples := make([]float32, f.Samples())
+	for c := range f.Channels() {
+		f.Floats(c, samples)
+		if peakOf(samples) > floor {
+			return true
+		}
+	}
+	return false
 }
 
 // content judges a channel of which so many seconds were heard.
@@ -75,12 +98,19 @@ func (m meter) content(seconds float64) content {
 }
 
 // level is how much sound a channel has in each second.
-type level struct{ energy, slope float64 }
+type level struct {
+	energy, slope float64
+	sketch        []float32
+}
 
-func (m meter) level(seconds float64) level { return level{m.energy / seconds, m.slope / seconds} }
+func (m meter) level(seconds float64) level {
+	return level{m.energy / seconds, m.slope / seconds, m.sketch}
+}
+
+// farApart is 15 dB, as a ratio of energies.
+const farApart = 32
 
 // farBelow reports whether a channel is so much quieter or duller than another that the two are no pair of stereo.
 func (l level) farBelow(other level) bool {
-	const ratio = 32 // 15 dB
-	return ratio*l.energy < other.energy || ratio*l.slope < other.slope
+	return farApart*l.energy < other.energy || farApart*l.slope < other.slope
 }

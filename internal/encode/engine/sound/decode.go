@@ -38,6 +38,7 @@ type reader struct {
 	decoded  time.Duration
 	channels int  // the most that were mixed together
 	dvd      bool // it is a DVD's PCM
+	dual     bool // the last packet holds two programmes, and the feed is of one
 	split    int  // packets that end within a sample
 }
 
@@ -136,6 +137,10 @@ func (r *reader) take(f *demux.File, p *libav.Packet) error {
 	if r.dvd && splitsSample(p.Data()) {
 		r.split++
 	}
+	if r.feed.Programme > 0 {
+		s := f.Stream(p.Stream)
+		r.dual = isDual(s.Codec, s.Extradata, p.Data())
+	}
 	before := len(r.frames)
 	failed, err := r.decode(p, r.keep)
 	if failed && before > 0 && len(r.frames) == before {
@@ -211,6 +216,10 @@ func (r *reader) keep(f *libav.Frame) {
 				sources += one(speaker != 0)
 			}
 		}
+	}
+	if r.dual && len(names) == 2 {
+		speakers, sources = make([]recipe.Speaker, 2), 1
+		speakers[r.feed.Programme-1] = recipe.Centre
 	}
 	r.channels = max(r.channels, sources)
 	mixed, channel := silence(r.track.Channels(), f.Samples()), make([]float32, f.Samples())

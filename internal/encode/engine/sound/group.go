@@ -199,9 +199,8 @@ func (s *stream) parts(format string) (parts []*stream) {
 		return []*stream{s}
 	}
 	for c, held := range s.contents {
-		if part := *s; held != data {
-			part.names, part.contents, part.levels, part.offset = s.names[c:c+1], s.contents[c:c+1], s.levels[c:c+1], c
-			parts = append(parts, &part)
+		if held != data {
+			parts = append(parts, new(s.channel(c)))
 		}
 	}
 	return parts
@@ -289,9 +288,22 @@ func (m mix) heard() bool {
 	return slices.ContainsFunc(m.contents(), func(c content) bool { return c != silent })
 }
 
-// plain reports whether a stream may be any piece of a mix. Programs call any pair stereo.
-func (s *stream) plain() bool {
-	return uncompressed(s.Codec) && (s.sideless() || len(s.names) == 2 && (s.labelled() == nil || s.names[0] == "FL" && s.names[1] == "FR"))
+// plain reports whether a master's stream may be any piece of a mix.
+func (s *stream) plain() bool { return uncompressed(s.Codec) && s.anyPiece() }
+
+// anyPiece reports whether a stream has one channel or two, and no label that places them. Programs call any pair stereo.
+func (s *stream) anyPiece() bool {
+	if len(s.names) == 2 {
+		return s.labelled() == nil || slices.Equal(s.names, []string{"FL", "FR"})
+	}
+	return s.sideless()
+}
+
+func (m mix) levels() (all []level) {
+	for _, s := range m {
+		all = append(all, s.levels...)
+	}
+	return all
 }
 
 func (m mix) contents() (all []content) {
@@ -304,10 +316,7 @@ func (m mix) contents() (all []content) {
 // sounds5point1 reports whether six channels hold what L, R, C, LFE, Ls and Rs would, and three mixes of
 // stereo would not. The streams after them are of the same row.
 func (m mix) sounds5point1(after mix) bool {
-	var levels []level
-	for _, s := range m {
-		levels = append(levels, s.levels...)
-	}
+	levels := m.levels()
 	c, monos := m.contents(), len(m) == len(levels)
 	if c[3] == bass && c[2] != bass {
 		return true
@@ -321,6 +330,7 @@ func (m mix) sounds5point1(after mix) bool {
 
 // choices names the streams that were grouped by a guess, since nothing in the file tells.
 func choices(mixes []mix) (notes []string) {
+	const advice = `say so in the column "layout", and import it with --replace.`
 	for pairs := 0; len(mixes) > 0; {
 		first, count := mixes[0][0], 0
 		for _, m := range mixes {
@@ -336,13 +346,11 @@ func choices(mixes []mix) (notes []string) {
 		switch m := mixes[0]; {
 		case count >= 3 && len(first.names) == 2:
 			notes = append(notes, fmt.Sprintf("The %d stereo streams from sound %s on are each a track. If they are the pairs of one surround mix, "+
-				"the first lacks its speech: join them with ffmpeg's amerge filter, and import that file with --replace.", count, from))
+				"the first lacks its speech: "+advice, count, from))
 		case count >= 2 && first.plain() && first.sideless():
-			notes = append(notes, fmt.Sprintf("The %d mono streams from sound %s on are each a track. If they are the channels of one mix, "+
-				"give them titles such as L and R, and import the file with --replace.", count, from))
+			notes = append(notes, fmt.Sprintf("The %d mono streams from sound %s on are each a track. If they are the channels of one mix, "+advice, count, from))
 		case len(m) == 2 && first.titled && len(mixes) > 1 && len(mixes[1]) == 1 && mixes[1][0].lone() && mixes[1][0].alike(first):
-			notes = append(notes, fmt.Sprintf("Sound %s is a track of its own. If it is the centre of the left and right before it, "+
-				"give it the title C, and import the file with --replace.", label.Mention(&mixes[1][0].Stream)))
+			notes = append(notes, fmt.Sprintf("Sound %s is a track of its own. If it is the centre of the left and right before it, "+advice, label.Mention(&mixes[1][0].Stream)))
 		case len(m) > 1 && labelledPieces(m) < len(m):
 			channels := len(m.contents())
 			notes = append(notes, fmt.Sprintf("The %d channels from sound %s on are taken for one mix%s.", channels, from, map[int]string{2: " of stereo", 6: " of 5.1"}[channels]))
@@ -350,8 +358,7 @@ func choices(mixes []mix) (notes []string) {
 		if m := mixes[0]; len(m) != 2 || len(m.contents()) != 2 || labelledPieces(m) == 2 {
 			pairs = 0
 		} else if pairs++; pairs == 3 {
-			notes = append(notes, "If those three pairs are one surround mix, the first lacks its speech: give each channel a stream of its own, "+
-				"with a title such as L, R, C, LFE, Ls or Rs, and import the file with --replace.")
+			notes = append(notes, "If those three pairs are one surround mix, the first lacks its speech: "+advice)
 		}
 		mixes = mixes[max(1, count):]
 	}
@@ -368,7 +375,7 @@ func (m mix) speakers() (stereo, surround []recipe.Speaker) {
 	switch {
 	case len(m) == 1:
 		surround = speakersOf(names)
-	case labelledPieces(m) < len(m):
+	case !m[0].stated && labelledPieces(m) < len(m):
 		surround = speakersOf(make([]string, len(names)))
 	default:
 		for _, s := range m {

@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -32,8 +33,10 @@ type stream struct {
 	*demux.Track
 	label         media.Track
 	feed          recipe.Feed
-	names         []string  // of its channels
-	titled        bool      // its title gave that name
+	names         []string // of its channels
+	titled        bool     // its title gave that name
+	stated        bool     // the catalogue's layout did
+	twins         twins
 	contents      []content // of each
 	levels        []level   // of each
 	offset, total int       // the first one's number in the whole stream, and how many that has
@@ -44,13 +47,17 @@ type mix []*stream
 
 // Plan lists a source's tracks of sound, the default first, and says what it left out. The times are
 // those between which the default has sound.
-func Plan(scan *demux.Scan) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
-	streams, notes, err := usable(scan)
-	if err != nil || len(streams) == 0 {
+func Plan(scan *demux.Scan, stated layout.Layout) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
+	if stated.Mute {
+		return nil, nil, 0, 0, nil, nil
+	}
+	mixes, notes, err := findMixes(scan, stated)
+	if err != nil || len(mixes) == 0 {
 		return nil, nil, 0, 0, notes, err
 	}
-	mixes := group(streams, scan.Container.Format)
-	notes = append(notes, choices(mixes)...)
+	if !slices.ContainsFunc(mixes, mix.heard) {
+		notes = append(notes, "It plays with no sound: its audio holds only silence.")
+	}
 	main := slices.MaxFunc(mixes, func(a, b mix) int { return slices.Compare(a.rank(), b.rank()) })
 	mixes = append([]mix{main}, slices.DeleteFunc(mixes, func(m mix) bool { return m[0] == main[0] })...)
 	for i, m := range mixes {
@@ -78,13 +85,51 @@ func Plan(scan *demux.Scan) (recipes []recipe.Sound, tracks []media.Track, start
 
 const holdsData = "it holds data, such as Dolby E or AC-3, in place of samples"
 
-// usable tries each stream of sound. A source that has some, but none that can be used, is refused.
-func usable(scan *demux.Scan) (streams []*stream, notes []string, _ error) {
-	var causes []string
-	reject := func(t *demux.Track, cause any) {
-		notes = append(notes, fmt.Sprintf("Sound %s is left out: %v.", label.Mention(&t.Stream), cause))
-		causes = append(causes, fmt.Sprintf("%s: %v", label.Mention(&t.Stream), cause))
+// rejections are the streams that are left out.
+type rejections struct{ notes, causes []string }
+
+func (r *rejections) add(t *demux.Track, cause any) {
+	r.notes = append(r.notes, fmt.Sprintf("Sound %s is left out: %v.", label.Mention(&t.Stream), cause))
+	r.causes = append(r.causes, fmt.Sprintf("%s: %v", label.Mention(&t.Stream), cause))
+}
+
+// findMixes groups a source's channels: the first as its layout says, and the rest by their own labels.
+// A source that has sound, but none that can be used, is refused.
+func findMixes(scan *demux.Scan, stated layout.Layout) (mixes []mix, notes []string, _ error) {
+	var rejected rejections
+	streams, notes, err := usable(scan, &rejected)
+	if err != nil {
+		return nil, nil, err
 	}
+	if mixes, streams, err = arrange(streams, stated); err != nil {
+		return nil, nil, err
+	}
+	var parts []*stream
+	for _, s := range streams {
+		own := s.parts(scan.Container.Format)
+		parts = append(parts, own...)
+		if len(own) == 0 {
+			rejected.add(s.Track, holdsData)
+		} else if slices.Contains(s.contents, data) {
+			notes = append(notes, fmt.Sprintf("Some channels of sound %s are left out: %s.", label.Mention(&s.Stream), holdsData))
+		}
+	}
+	guessed := group(parts, scan.Container.Format)
+	if len(mixes) == 0 {
+		if len(guessed) == 0 && len(rejected.causes) > 0 {
+			return nil, nil, encode.Fault("none of its sound can be used (%s)", strings.Join(rejected.causes, "; "))
+		}
+		if err := checkGuesses(guessed); err != nil {
+			return nil, nil, err
+		}
+	}
+	notes = slices.Concat(rejected.notes, notes, choices(guessed))
+	guessed, dualNotes := splitDual(guessed)
+	return append(mixes, guessed...), append(notes, dualNotes...), nil
+}
+
+// usable decodes each stream of sound, and gives those that do.
+func usable(scan *demux.Scan, rejected *rejections) (streams []*stream, notes []string, _ error) {
 	var tracks []*demux.Track
 	for _, t := range scan.Beside {
 		switch {
@@ -92,9 +137,9 @@ func usable(scan *demux.Scan) (streams []*stream, notes []string, _ error) {
 		case t.Packets == 0:
 			notes = append(notes, fmt.Sprintf("Sound %s is left out: it is empty.", label.Mention(&t.Stream)))
 		case t.Encrypted:
-			reject(t, "it is encrypted")
+			rejected.add(t, "it is encrypted")
 		case !t.Decodable:
-			reject(t, "FFmpeg has no decoder for it")
+			rejected.add(t, "FFmpeg has no decoder for it")
 		default:
 			tracks = append(tracks, t)
 		}
@@ -109,24 +154,15 @@ func usable(scan *demux.Scan) (streams []*stream, notes []string, _ error) {
 		s := newStream(t, auditions[t].service)
 		gaps, err := s.learn(files, scan, auditions[t])
 		if errors.Is(err, encode.ErrSource) {
-			reject(t, err)
+			rejected.add(t, err)
 			continue
 		} else if err != nil {
 			return nil, nil, err
 		}
-		parts := s.parts(scan.Container.Format)
-		if streams = append(streams, parts...); len(parts) == 0 {
-			reject(t, holdsData)
-			continue
-		} else if slices.Contains(s.contents, data) {
-			notes = append(notes, fmt.Sprintf("Some channels of sound %s are left out: %s.", label.Mention(&t.Stream), holdsData))
-		}
+		streams = append(streams, s)
 		if len(gaps) > 0 {
 			notes = append(notes, fmt.Sprintf("Sound %s has gaps of silence, where it is missing or does not decode: %s.", label.Mention(&t.Stream), recipe.Words(gaps, scan.Picture.Start)))
 		}
-	}
-	if len(streams) == 0 && len(causes) > 0 {
-		return nil, nil, encode.Fault("none of its sound can be used (%s)", strings.Join(causes, "; "))
 	}
 	return streams, notes, nil
 }
@@ -154,7 +190,11 @@ func newStream(t *demux.Track, service libav.Disposition) *stream {
 		t.Disposition |= libav.VisualImpaired
 		delete(t.Metadata, "language")
 	}
-	return &stream{Track: t, label: label.Of(&t.Stream, media.Sound), feed: recipe.Feed{Stream: demux.Name(t.Stream), Grid: 1, Checked: true}}
+	s := &stream{Track: t, label: label.Of(&t.Stream, media.Sound), feed: recipe.Feed{Stream: demux.Name(t.Stream), Grid: 1, Checked: true}}
+	if len(s.languages()) > 1 {
+		s.label = s.programmeLabel(0)
+	}
+	return s
 }
 
 // learn fills in a stream's channels and its feed, and gives the gaps in it.
@@ -167,7 +207,7 @@ func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *audition) (g
 		return nil, encode.Fault("it does not decode")
 	}
 	s.names, s.contents, s.levels, s.feed.Primers = found.richest(), found.contents(), found.levels(), found.primers
-	s.total = len(s.names)
+	s.total, s.twins = len(s.names), found.twins
 	extent := found.extent()
 	gaps = found.missed(extent)
 	s.feed.Start, s.feed.End, s.feed.Gaps = extent.From, extent.To+recipe.Slack, gaps

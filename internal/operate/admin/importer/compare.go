@@ -231,6 +231,8 @@ func (f *finding) difference(old *media.Title) (string, error) {
 	}
 	plan := old.Plan
 	switch compared := f.comparedTo == old.ID; {
+	case compared && f.relaid:
+		return "its layout", nil
 	case compared && f.same == nil:
 		plan.Source = &media.Source{}
 	case f.plan != nil && f.plan.StandIn != nil && plan.StandIn != nil:

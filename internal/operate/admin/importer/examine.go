@@ -11,6 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/layout"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -31,6 +33,7 @@ type finding struct {
 	same       *media.Source
 	outdated   bool // a new revision of it would have a newer encoder
 	unverified bool // it was only not found to differ
+	relaid     bool // the row gives the same source another layout
 }
 
 func (r *Import) examine(ctx context.Context, rows []catalog.Row) ([]finding, error) {
@@ -98,17 +101,31 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 			f.same, f.unverified = &found.Record, found.Unknown
 		}
 	}
+	options := f.options(old)
 	if old != nil && !r.Replace {
 		return r.checkMove(ctx, f, old)
 	} else if old == nil && standings[0].Next != f.ID && !r.Undelete {
 		return nil
 	}
-	plan, notes, err := r.Sources.Probe(ctx, location)
+	plan, notes, err := r.Sources.ProbeWith(ctx, location, options)
 	f.plan, f.notes = &plan, notes
-	if err = cmp.Or(err, plan.CheckTracks()); err != nil || f.same == nil || r.Reencode {
+	if err = cmp.Or(err, plan.CheckTracks()); err != nil || f.same == nil || r.Reencode || f.relaid {
 		return err
 	}
 	return r.keepIfUnchanged(ctx, f, old)
+}
+
+// options says how to read a row's source. An empty cell keeps the title's layout, unless the source is another.
+func (f *finding) options(old *media.Title) recipe.Options {
+	if f.same == nil {
+		return recipe.Options{Layout: f.Layout}
+	}
+	was := recipe.OptionsOf(&old.Plan)
+	f.relaid = f.Layout != "" && !layout.Same(f.Layout, was.Layout)
+	if f.relaid {
+		return recipe.Options{Layout: f.Layout}
+	}
+	return was
 }
 
 // checkMove refuses a new place for a source that lacks the title's files of subtitles.

@@ -15,6 +15,7 @@ import (
 	"sync"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -33,7 +34,7 @@ const (
 
 // Sources looks at media files. It keeps to the prefixes that a context has, as package source does.
 type Sources interface {
-	Probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error)
+	ProbeWith(ctx context.Context, location string, options recipe.Options) (plan media.Plan, notes []string, err error)
 	// Recognize gives what to record of a source that may have the old one's content, or source.ErrChanged.
 	Recognize(ctx context.Context, old *media.Source, location string, thorough bool) (source.Recognition, error)
 	// CheckSidecars fails with encode.ErrSource if a title's files of subtitles are not near its source,

@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -36,11 +37,11 @@ const (
 
 // Prober plans titles on this node.
 type Prober interface {
-	Probe(ctx context.Context, location string) (plan media.Plan, notes []string, err error)
+	ProbeWith(ctx context.Context, location string, options recipe.Options) (plan media.Plan, notes []string, err error)
 	// CheckSidecars fails with encode.ErrSource if a title's files of subtitles are not near its source,
 	// or are not just those of a new probe, if one is given.
 	CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error
-	// Builds lists the node's encoder builds. The first is the one that Probe plans for.
+	// Builds lists the node's encoder builds. The first is the one that ProbeWith plans for.
 	Builds(ctx context.Context) ([]string, error)
 }
 
@@ -74,6 +75,7 @@ type probeRequest struct {
 	Location string           `cbor:"1,keyasint"`
 	Build    string           `cbor:"2,keyasint"`
 	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
+	Options  recipe.Options   `cbor:"5,keyasint,omitzero"`
 }
 
 type probed struct {
@@ -129,9 +131,9 @@ func pathFor(ctx context.Context, path string) string {
 // Width is enough calls to keep every node busy, though sources fall to them by chance.
 func (p *Pool) Width() int { return 4 * p.cfg.Width * len(p.cfg.Nodes.Net.Members()) }
 
-// Probe plans a title for this node's build.
-func (p *Pool) Probe(ctx context.Context, location string) (media.Plan, []string, error) {
-	req := probeRequest{location, p.build(ctx), source.Confinement(ctx)}
+// ProbeWith plans a title for this node's build.
+func (p *Pool) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {
+	req := probeRequest{location, p.build(ctx), source.Confinement(ctx), options}
 	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, probePath), req, p.probeHere)
 	return found.Plan, found.Notes, err
 }
@@ -195,11 +197,11 @@ func (p *Pool) probeHere(ctx context.Context, req probeRequest) (found probed, e
 	defer done()
 	// The stamp is taken first, so that a file that changes during its probe is probed again.
 	stamp, unstamped := p.cfg.Library.Stamp(ctx, req.Location)
-	stamp += fmt.Sprint(req.Confined) // which decides how much a probe sees
+	stamp += fmt.Sprint(req.Confined, req.Options) // which decide what a probe makes of it
 	if found, ok := p.recall(req.Location); ok && unstamped == nil && found.stamp == stamp && found.Plan.Build == req.Build {
 		return found, nil
 	}
-	found.Plan, found.Notes, err = p.cfg.Prober.Probe(ctx, req.Location)
+	found.Plan, found.Notes, err = p.cfg.Prober.ProbeWith(ctx, req.Location, req.Options)
 	// A store that would not give a file may give it next time, under the same stamp.
 	partial := slices.ContainsFunc(found.Notes, func(note string) bool { return strings.Contains(note, source.Unread) })
 	if err == nil && unstamped == nil && !partial {

@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -40,7 +41,7 @@ func (prober) CheckSidecars(_ context.Context, title *media.Title, _ *media.Plan
 	return err
 }
 
-func (p prober) Probe(ctx context.Context, location string) (media.Plan, []string, error) {
+func (p prober) ProbeWith(ctx context.Context, location string, _ recipe.Options) (media.Plan, []string, error) {
 	if p.hangs.Load() {
 		p.isDown.Store(true)
 		<-ctx.Done()
@@ -101,7 +102,7 @@ func (n *node) importAll(t *testing.T, paths []string) {
 	for _, path := range paths {
 		all.Go(func() {
 			text, _ := os.ReadFile(path)
-			if plan, notes, err := n.Probe(t.Context(), path); assert.NoError(t, err) {
+			if plan, notes, err := n.ProbeWith(t.Context(), path, recipe.Options{}); assert.NoError(t, err) {
 				assert.Equal(t, []any{n.encoder.Load(), text, []string{"a note"}}, []any{plan.Build, plan.Source.Recipe, notes})
 			}
 		})
@@ -153,7 +154,7 @@ func TestABadFileKeepsItsCauseAndIsNotRemembered(t *testing.T) {
 	c, paths := newCluster(t), files(t, 1)
 	write(t, paths[0], "bad")
 	for _, n := range c {
-		_, _, err := n.Probe(t.Context(), paths[0])
+		_, _, err := n.ProbeWith(t.Context(), paths[0], recipe.Options{})
 		require.EqualError(t, err, "truncated")
 	}
 	write(t, paths[0], "good")
@@ -165,7 +166,7 @@ func TestAPlanThatLacksARefusedSidecarIsNotRemembered(t *testing.T) {
 	for _, n := range c {
 		n.refused.Store(true)
 	}
-	_, notes, err := c[0].Probe(t.Context(), paths[0])
+	_, notes, err := c[0].ProbeWith(t.Context(), paths[0], recipe.Options{})
 	require.NoError(t, err)
 	require.Len(t, notes, 2)
 	for _, n := range c {
