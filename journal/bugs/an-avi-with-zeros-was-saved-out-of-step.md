@@ -7,4 +7,4 @@
 - **Not tried:** To time each packet by the index, so that the picture freezes as in other containers.
 - **Test:** `TestAnAVIThatZerosWouldPutOutOfStepIsRefused`.
 - **Cost:** Such a file no longer plays at all.
-- **Limits:** An AVI with no index, or one that the import only samples, is not checked.
+- **Later:** An AVI with no index was not checked. [Now its chunks are followed](an-avis-padding-is-taken-for-damage.md).

@@ -18,7 +18,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -195,11 +194,39 @@ func TestAKeyframeWithItsNeighboursTimeIsShownInItsPlace(t *testing.T) {
 	plan := probe(t, e, videotest.Make(t, "a.mpg", "-c:v mpeg1video -threads 1 -bf 2 -q:v 25 -f mpeg", picture("320:180", "25", 150)+",noise=alls=6:allf=t"))
 	path, _ := track(t, e, plan, media.R360, 0)
 	frames := videotest.Watch(t, path).Frames
-	known.Bug(t, func(t require.TestingT) {
-		for n, f := range frames {
-			assert.Equal(t, n, f.Number)
-		}
-	})
+	require.Len(t, frames, 150)
+	for n, f := range frames {
+		assert.Equal(t, n, f.Number)
+	}
+}
+
+// After a seek, libavformat gives the first pictures of these the times of later ones.
+func TestTinyPicturesOfAProgramStreamAreInPlaceAndInStepFromAnyPoint(t *testing.T) {
+	t.Parallel()
+	for codec, packets := range map[string]int{"mpeg1video -f mpeg": 2, "mpeg2video -f vob": 5} {
+		t.Run(codec, func(t *testing.T) {
+			t.Parallel()
+			data := contents(t, videotest.Make(t, "a.mpg", "-threads 1 -c:a mp2 -b:a 32k -bf 0 -q:v 31 -s 160x96 -c:v "+codec,
+				picture("320:180", "25", 200)+",noise=alls=6:allf=t", sound(48_000, 8)))
+			e := newEncoder(t)
+			plan := probe(t, e, written(t, "b.mpg", data[packets*2048:]))
+			requireAnyOrder(t, e, plan)
+			seen := watch(t, e, plan, media.R360, 0)
+			missing := 200 - len(seen.Frames)
+			for n, f := range seen.Frames {
+				require.Equal(t, max(missing+n, seen.Frames[0].Number), f.Number)
+			}
+			beep := 5.5 - float64(missing)/25
+			assert.InDelta(t, beep, seen.Beep(beep-0.4, beep+0.4), 0.01)
+		})
+	}
+}
+
+func TestAPauseInAProgramStreamIsNotCountedAway(t *testing.T) {
+	t.Parallel()
+	plan := probe(t, newEncoder(t), videotest.Make(t, "a.mpg", "-c:v mpeg2video -bf 0 -q:v 31 -f vob -fps_mode passthrough",
+		picture("160:96", "25", 250)+",select='not(between(n,100,102))'"))
+	assert.EqualValues(t, 250, plan.Frames)
 }
 
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.

@@ -10,34 +10,93 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// In MPEG-PS, small pictures share a packet, and only one of them has a time. libavformat works out those of
-// MPEG-2, but not of H.264, and now and then gives a time to the picture before its own. So such pictures are
-// timed by their count, as long as all the times that there are bear that out.
+// In MPEG-PS, small pictures share a packet, and only one of them has a time. libavformat works out the others for
+// MPEG-1 and MPEG-2, but not for H.264. It also gives a time to the wrong picture now and then, and to which depends
+// on where it began to read. So such pictures are timed by their count, as long as the file's times bear that out.
 
-// count gives the film's pictures times in their order of decoding, if some have none.
+// count gives the film's pictures times in their order of decoding, if those of the demuxer can't be trusted.
 func (s *Scan) count() {
 	t := s.Picture
-	if s.format != program || t.FrameRate.Num == 0 || t.Pictures[0].DTS == libav.Never || !slices.ContainsFunc(t.Pictures, func(p Picture) bool { return p.DTS == libav.Never }) {
+	if s.format != program || t.FrameRate.Num == 0 || t.Pictures[0].DTS == libav.Never {
 		return
 	}
-	// The count begins when the first picture is shown, so it is ahead of the file's times by the decoder's delay.
-	start, step := max(t.Pictures[0].PTS, t.Pictures[0].DTS), time.Duration(float64(time.Second)/t.FrameRate.Value())
-	delay := start - t.Pictures[0].DTS
-	due := func(n int) time.Duration { return start + time.Duration(n)*step }
-	var keys []recipe.Mark
+	step := time.Duration(float64(time.Second) / t.FrameRate.Value())
+	if t.sharesPackets && t.isMPEG() {
+		// Film on a DVD states 29.97 pictures a second, and repeats a field of every second one.
+		// libavformat may also give the rate of the fields.
+		for _, step := range []time.Duration{step, step * 5 / 4, step * 2, step * 5 / 2} {
+			if start, ok := t.fitCount(step); ok {
+				s.timeByCount(start, step)
+				return
+			}
+		}
+	}
+	if !slices.ContainsFunc(t.Pictures, func(p Picture) bool { return p.DTS == libav.Never }) {
+		return
+	}
+	first := t.Pictures[0]
 	for n, p := range t.Pictures {
-		if p.DTS != libav.Never && (p.DTS+delay-due(n)).Abs() > step*3/2 {
+		if p.DTS != libav.Never && (p.DTS-first.DTS-time.Duration(n)*step).Abs() > step*3/2 {
 			t.fillTimes(step)
 			return
 		}
+	}
+	s.timeByCount(max(first.PTS, first.DTS), step)
+}
+
+func (t *Track) isMPEG() bool { return t.Codec == "mpeg1video" || t.Codec == "mpeg2video" }
+
+// fitCount finds when the first picture is shown, if most are a step apart. It reports false if some stay away
+// from the count, as they do after a true pause. Those that the demuxer has mistimed soon come back to it.
+func (t *Track) fitCount(step time.Duration) (start time.Duration, ok bool) {
+	const (
+		furthest = 4 // steps
+		longest  = 3 * time.Second
+	)
+	var origins []time.Duration // when each picture says that the first is decoded
+	var delay time.Duration
+	for n, p := range t.Pictures {
+		if p.DTS == libav.Never {
+			continue
+		}
+		origins = append(origins, p.DTS-time.Duration(n)*step)
+		if p.PTS > p.DTS {
+			delay = step // a decoder of MPEG holds back one picture, if any
+		}
+	}
+	usual := slices.Sorted(slices.Values(origins))[len(origins)/2]
+	astray, run := 0, 0
+	for _, origin := range origins {
+		off := (origin - usual).Abs()
+		if off < step/2 {
+			run = 0
+			continue
+		}
+		astray++
+		run++
+		if off > furthest*step || time.Duration(run)*step > longest {
+			return 0, false
+		}
+	}
+	return usual + delay, 3*astray < len(origins)
+}
+
+// timeByCount gives each picture a time a step after the last. The count begins when the first picture is shown,
+// so it is ahead of the file's times by the decoder's delay.
+func (s *Scan) timeByCount(start, step time.Duration) {
+	t := s.Picture
+	due := func(n int) time.Duration { return start + time.Duration(n)*step }
+	var keys []recipe.Mark
+	for n, p := range t.Pictures {
 		if p.Key && max(p.PTS, p.DTS) != libav.Never {
 			keys = append(keys, recipe.Mark{At: due(n), Position: t.Keys[len(keys)].Position})
 		}
-	}
-	for n := range t.Pictures {
 		t.Pictures[n].PTS, t.Pictures[n].DTS = libav.Never, due(n)
 	}
-	t.Keys, t.Start, t.latest, t.End, s.Container.Counted = keys, start, due(len(t.Pictures)-1), due(len(t.Pictures)), step
+	// A reader knows a mark's keyframe as the first to reach its position.
+	t.Keys = slices.CompactFunc(keys, func(a, b recipe.Mark) bool { return a.Position == b.Position })
+	t.Start, t.latest, t.End = start, due(len(t.Pictures)-1), due(len(t.Pictures))
+	s.Container.Counted, s.Container.Cut = step, nil
 }
 
 // fillTimes has each picture without a time follow the one before it.
@@ -79,7 +138,7 @@ func (s *Scan) countBack() {
 	const span = 12 // pictures, which evens out repeated fields
 	t := s.Picture
 	sure := t.Pictures[t.guessed:]
-	if t.guessed < 2 || len(sure) < 2 || t.Codec != "mpeg1video" && t.Codec != "mpeg2video" {
+	if t.guessed < 2 || len(sure) < 2 || !t.isMPEG() {
 		return
 	}
 	n := min(span, len(sure)-1)

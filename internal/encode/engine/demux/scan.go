@@ -38,10 +38,12 @@ type Scan struct {
 	DeclaresYCbCr bool     // by the kind of its description in MXF
 	Remarks       []string // on what the file is meant to play besides, and a title does not
 
-	format  string
-	near    time.Duration // the time of the file's first packet
-	taken   int64         // the bytes of all packets so far
-	reached int64         // where the last of them in the file ends
+	format   string
+	near     time.Duration // the time of the file's first packet
+	taken    int64         // the bytes of all packets so far
+	reached  int64         // where the last of them in the file ends
+	listsAll bool          // it is an MP4 with one index of all packets
+	breaks   breaks        // only of an AVI
 }
 
 // Track is a stream, and what its packets tell.
@@ -70,8 +72,7 @@ type Track struct {
 	heading               heading
 	inspected             passage
 	setBack               time.Duration // by which its clock first goes back, if it does
-	leapt                 time.Duration // where an AVI has its longest run of zeros between packets
-	longestLeap           int64
+	sharesPackets         bool          // some picture of a program stream begins in the same packet as the one before
 	furthest              time.Duration // the latest end of any packet
 }
 
@@ -98,6 +99,7 @@ func Examine(source Source) (*Scan, error) {
 	var layout mp4Layout
 	if s.format == mp4 {
 		layout = readMP4(source)
+		s.listsAll = len(layout.fragments) == 0
 	}
 	if err := s.read(in); err != nil {
 		return nil, err
@@ -184,6 +186,9 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	if t.Kind == libav.Video && t.Opening == nil && p.Key {
 		t.Opening = bytes.Clone(p.Data())
 	}
+	if s.format == avi {
+		s.followChunks(p)
+	}
 	size := int64(len(p.Data()))
 	s.taken, s.reached = s.taken+size, max(s.reached, p.Position+size)
 	// What comes before a stream's first time is only the end of a picture, where the file was cut.
@@ -218,6 +223,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 		return
 	}
 	s.inspect(t, p)
+	t.sharesPackets = t.sharesPackets || p.Position < 0
 	t.noteFields(p)
 	if !t.Captioned {
 		_, t.Captioned = Captions(p)

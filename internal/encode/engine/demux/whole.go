@@ -48,19 +48,7 @@ func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
 	case cut || short:
 		return encode.Fault("truncated: its data ends at %s, before the end that it states", (end - start).Round(100*time.Millisecond))
 	}
-	return cmp.Or(s.finished(promised > 0 && s.format != ogg), s.inStep(in))
-}
-
-// inStep refuses an AVI that has lost pictures to zeros. Its packets are timed by their count, so a reading
-// closes the hole, though by another length in each stream, and a seek by the index does not.
-func (s *Scan) inStep(in *libav.Input) error {
-	const noticed = 200 * time.Millisecond
-	p := s.Picture
-	if p.leapt == 0 || time.Duration(in.Entries(p.Index)-p.Packets)*(p.End-p.Start)/time.Duration(p.Packets) < noticed {
-		return nil
-	}
-	return encode.Fault("it holds zeros in place of pictures at %s, which would put the rest of an AVI out of step: copy it again",
-		(p.leapt - p.Start).Round(100*time.Millisecond))
+	return cmp.Or(s.finished(promised > 0 && s.format != ogg), s.inStep())
 }
 
 // overruns reports whether a stream's index lists data past the end of the file.
@@ -129,6 +117,9 @@ func (s *Scan) Remux(convertSound bool) string {
 // finished says if the file's end was never written. Zeros after a length that it has stated, and kept to, are padding.
 func (s *Scan) finished(stated bool) error {
 	p, size := s.Picture, s.Source.Size()
+	if s.format == avi {
+		size = s.endOfRIFF()
+	}
 	end, blank := p.End, false
 	if n := len(p.Holes); n > 0 && p.Holes[n-1].To >= p.latest && p.End-p.Holes[n-1].From >= time.Second {
 		end, blank = p.Holes[n-1].From, true
@@ -170,15 +161,12 @@ func (s *Scan) inspect(t *Track, p *libav.Packet) {
 	leapt := func() bool {
 		return last.valid && last.position >= 0 && skipped > 2*(s.taken-last.taken) && s.blank(last.position, p.Position)
 	}
-	if s.format == avi && skipped > t.longestLeap && leapt() { // short ones may be padding
-		t.leapt, t.longestLeap = at, skipped
-	}
 	switch {
 	case last.valid && p.Key && at < last.at-time.Second:
 		t.setBack = cmp.Or(t.setBack, last.at-at)
 		return
 	case len(p.Data()) > 8 && zeros(p.Data()) && !slices.Contains(uncompressed, t.Codec):
-	case at > last.at+pause && leapt():
+	case at > last.at+pause && s.canLosePackets() && leapt():
 		hole.From, hole.To = last.at, at-1
 	default:
 		return
@@ -189,6 +177,10 @@ func (s *Scan) inspect(t *Track, p *libav.Packet) {
 		t.Holes = append(t.Holes, hole)
 	}
 }
+
+// canLosePackets reports whether zeros between two packets can account for a pause between them. They can't in an
+// MP4 whose index leads to every packet, blank or not, nor in an AVI, where a pause is dropped frames.
+func (s *Scan) canLosePackets() bool { return s.format != avi && !s.listsAll }
 
 // passage is how far a scan had come at a stream's last packet.
 type passage struct {
@@ -207,14 +199,12 @@ func (f *File) inspect(p *libav.Packet, picture bool) {
 		if !picture || !sampled {
 			return
 		}
-		f.passed = &Scan{Source: f.source, Picture: &Track{Stream: f.Stream(p.Stream)}}
+		f.passed = &Scan{Source: f.source, format: f.container.Format, listsAll: f.container.Format == mp4, Picture: &Track{Stream: f.Stream(p.Stream)}}
 	}
 	if f.passed.taken += int64(len(p.Data())); !picture || p.Time() == libav.Never || p.Hidden {
 		return
 	}
-	if f.passed.inspect(f.passed.Picture, p); f.container.Format == mp4 {
-		f.passed.Picture.inspected.position = -1 // what lies between its pictures is other streams, which are not read
-	}
+	f.passed.inspect(f.passed.Picture, p)
 }
 
 // Holes lists those that the file has read through since it last sought.

@@ -3,6 +3,7 @@
 package subtitles
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
 	"io"
@@ -50,7 +51,8 @@ func (p pair) command() byte {
 type captions struct {
 	inPicture bool
 	pairs     []pair
-	held      []pair // of a picture whose time is not yet known
+	held      []pair        // of a picture whose time is not yet known
+	counted   time.Duration // the step between pictures, if they are timed by their count
 	// repeatWithin is how soon a sign must follow itself to be only a repeat. If it is 0, any that follows itself is.
 	repeatWithin time.Duration
 	others       bool // there are captions of another kind
@@ -63,16 +65,17 @@ func (d *captions) add(p *libav.Packet, place int64) {
 		triplets, some = demux.Captions(p)
 		d.others = d.others || some && len(triplets) == 0
 	}
+	pts, dts := d.timesOf(p)
 	// MPEG-PS may not say when a picture is shown that others refer to. It is when the next such is decoded.
-	if p.PTS != p.DTS {
+	if pts != dts {
 		for _, held := range d.held {
-			held.at, held.last = p.DTS, place
+			held.at, held.last = dts, place
 			d.pairs = append(d.pairs, held)
 		}
 		d.held = nil
 	}
 	pairs := &d.pairs
-	if p.PTS == libav.Never {
+	if pts == libav.Never {
 		pairs = &d.held
 	}
 	var padded [2]bool // by field
@@ -87,10 +90,25 @@ func (d *captions) add(p *libav.Packet, place int64) {
 		case t[0]&digital != 0:
 			d.others = true
 		case t[1] == withParity(hi) && t[2] == withParity(lo):
-			*pairs = append(*pairs, pair{p.Time(), place, place, t[0] & 1, hi, lo, padded[t[0]&1]})
+			*pairs = append(*pairs, pair{pts, place, place, t[0] & 1, hi, lo, padded[t[0]&1]})
 			padded[t[0]&1] = false
 		}
 	}
+}
+
+// timesOf gives a packet's own times, unless its pictures are timed by their count. That gives no PTS, and a DTS
+// that is a step ahead. A B-picture of MPEG-2 is shown as it is decoded.
+func (d *captions) timesOf(p *libav.Packet) (pts, dts time.Duration) {
+	if d.counted == 0 {
+		return p.PTS, p.DTS
+	}
+	const pictureHeader, bidirectional = "\x00\x00\x01\x00", 3
+	dts = p.DTS - d.counted
+	_, header, _ := bytes.Cut(p.Data(), []byte(pictureHeader))
+	if len(header) >= 2 && header[1]>>3&7 == bidirectional {
+		return dts, dts
+	}
+	return libav.Never, dts
 }
 
 func withParity(b byte) byte { return b | byte(1-bits.OnesCount8(b)%2)<<7 }

@@ -60,12 +60,13 @@ type decoder interface {
 	cues(part string, ended bool, take func(found)) error
 }
 
-func newDecoder(track *recipe.Subtitles, rule recipe.Cues, s libav.Stream) decoder {
+func newDecoder(c *recipe.Container, track *recipe.Subtitles, rule recipe.Cues, s libav.Stream) decoder {
 	switch track.Format {
 	case closedCaptions, inPicture:
 		d := &captions{inPicture: track.Format == inPicture}
 		if rule >= recipe.ComposedCues {
 			d.repeatWithin = repeatWindow(track.FrameRate)
+			d.counted = c.Counted
 		}
 		return d
 	case ass:

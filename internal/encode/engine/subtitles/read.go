@@ -73,7 +73,7 @@ func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, rule
 			return r.From >= wanted.To || r.To <= wanted.From
 		})
 	}
-	r := reader{file: f, track: track, rule: rule, own: len(streams) - 1, inOrder: inOrder(c, track)}
+	r := reader{file: f, container: c, track: track, rule: rule, own: len(streams) - 1, inOrder: inOrder(c, track)}
 	stateful := track.Format == closedCaptions || track.Format == inPicture
 	runs = stretches(runs, stateful)
 	for _, run := range runs {
@@ -119,11 +119,12 @@ func stretches(runs []recipe.Run, all bool) (joined []recipe.Run) {
 
 // reader gives a decoder the packets of one stretch after another.
 type reader struct {
-	file    *demux.File
-	track   *recipe.Subtitles
-	rule    recipe.Cues
-	own     int  // the track's number among the file's streams
-	inOrder bool // the packet that a seek lands on is needed too
+	file      *demux.File
+	container *recipe.Container
+	track     *recipe.Subtitles
+	rule      recipe.Cues
+	own       int  // the track's number among the file's streams
+	inOrder   bool // the packet that a seek lands on is needed too
 
 	decoder decoder
 	ended   bool // no packet follows the last
@@ -141,7 +142,7 @@ func (r *reader) read(run recipe.Run) error {
 			}
 			if stream == r.own && early && !late && (r.inOrder || place >= run.First) {
 				if r.decoder == nil {
-					r.decoder = newDecoder(r.track, r.rule, r.file.Stream(p.Stream))
+					r.decoder = newDecoder(r.container, r.track, r.rule, r.file.Stream(p.Stream))
 				}
 				r.decoder.add(p, place)
 				r.ended = p.Time() == r.track.Final

@@ -21,7 +21,7 @@ func survey(scan *demux.Scan, candidates []candidate, rule recipe.Cues) (surveye
 	streams := []recipe.Stream{guideOf(&scan.Container, &candidates[0].recipe)}
 	decoders := make([]decoder, len(candidates))
 	for i, c := range candidates {
-		streams, decoders[i] = append(streams, c.recipe.Stream), newDecoder(&c.recipe, rule, *c.stream)
+		streams, decoders[i] = append(streams, c.recipe.Stream), newDecoder(&scan.Container, &c.recipe, rule, *c.stream)
 	}
 	f, err := demux.Open(scan.Source, openedFor(&scan.Container, &candidates[0].recipe), streams...)
 	if err != nil {
