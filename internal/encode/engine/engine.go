@@ -122,6 +122,10 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		if job.Reads < recipe.Version {
 			return result, errors.New("wick-encoder is newer than this node's wick, which could not read its plans: upgrade wick")
 		}
+		if job.Addition != nil {
+			result.Plan, result.Notes, err = probe.Tracks(source, job.Addition)
+			return result, err
+		}
 		result.Plan, result.Notes, err = probe.Plan(source, job.Sidecars, job.Options)
 		return result, err
 	}

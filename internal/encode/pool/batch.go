@@ -188,10 +188,7 @@ func goalOf(p encode.Part) wire.Goal {
 }
 
 func jobFor(p encode.Part, goals []wire.Goal) *wire.Job {
-	plan := *p.Plan
-	plan.Source = &media.Source{Recipe: p.Plan.Source.Recipe} // a location may hold a password
-	plan.Files = nil
-	return &wire.Job{Source: identity(p), Plan: &plan, Index: p.Key.Index, Goals: goals}
+	return &wire.Job{Source: identity(p), Plan: withoutLocations(p.Plan), Index: p.Key.Index, Goals: goals}
 }
 
 // make has a process make some parts of the same segment as p.

@@ -109,23 +109,21 @@ func (e *Encoder) probe(ctx context.Context, location string, options recipe.Opt
 		}
 		defer s.Close()
 		var result *wire.Result
-		unread, err := e.withSidecars(group, s, func(sidecars []recipe.Sidecar) (err error) {
+		var dubs []recipe.Sidecar
+		unread, err := e.withSidecars(group, s, func(sidecars, audio []recipe.Sidecar) (err error) {
+			dubs = audio
 			result, err = e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Options: options, Reads: recipe.Version, Thorough: true})
 			return err
 		})
 		if err = cmp.Or(s.Err(), err); err != nil {
 			return err
 		}
-		if result.Plan == nil || result.Plan.Source == nil {
-			return errors.New("the encoder gave no plan")
-		}
-		if err := s.Finish(); err != nil {
+		if plan, err = finishPlan(result, build, s); err != nil {
 			return err
 		}
-		plan, notes = *result.Plan, slices.Concat(result.Notes, unread)
-		plan.Build, plan.Source = build, new(s.Record())
-		plan.Source.Recipe = result.Plan.Source.Recipe
-		return recipe.HashInputs(&plan)
+		dubNotes := leftOut("Audio", dubs, "wick takes audio only from the film's own file")
+		notes = slices.Concat(result.Notes, dubNotes, unread)
+		return nil
 	})
 	return plan, notes, err
 }

@@ -49,7 +49,7 @@ func TestImportsWithLargeSidecarsHoldThemOneAtATime(t *testing.T) {
 			require.NoError(t, err)
 			go func() {
 				defer s.Close()
-				_, err := e.withSidecars(group, s, func(sidecars []recipe.Sidecar) error {
+				_, err := e.withSidecars(group, s, func(sidecars, _ []recipe.Sidecar) error {
 					holding <- len(sidecars[0].Text)
 					<-done
 					return nil

@@ -211,10 +211,3 @@ func TestSidecarsInABucket(t *testing.T) {
 		assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, probe(t, e, location)), encode.ErrSource, "a replacement must see the new one")
 	})
 }
-
-func TestADubBesideTheFilmIsNamed(t *testing.T) {
-	t.Parallel()
-	_, notes, err := newEncoder(t).Probe(t.Context(), filmWith(t, "Film.de.ac3")+"/Film.mp4")
-	require.NoError(t, err)
-	assert.Contains(t, fmt.Sprint(notes), `Audio file "*.de.ac3" is left out`)
-}

@@ -101,6 +101,9 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 		return nil, err
 	}
 	track, ok := t.(subtitles)
+	if ok && track.Format == recipe.WholeFile {
+		return e.cut(group, s, p, *job, source.Place{})
+	}
 	if !ok || track.Sidecar == "" {
 		return e.pool.do(group, p.Plan.Build, s, job)
 	}
@@ -119,12 +122,16 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 }
 
 // cut makes a segment from a sidecar, and fails with encode.ErrSource unless that has the track's cues.
+// A place with no name is the source itself.
 func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job wire.Job, place source.Place) (result *wire.Result, err error) {
 	ask := func(group *child.Group, text source.Text) (*wire.Result, error) {
 		job.Sidecars = []recipe.Sidecar{{Name: place.Name, Text: text.Data}}
 		return e.pool.do(group, p.Plan.Build, s, &job)
 	}
 	read := func(most int64) (source.Text, error) {
+		if place.Name == "" {
+			return readText(s, most)
+		}
 		text, err := s.Sidecar(place, most)
 		if err != nil {
 			err = fmt.Errorf("the %s file beside it: %w", place.Name, err)

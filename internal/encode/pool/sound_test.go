@@ -384,7 +384,7 @@ func TestImportWarnsOfPairsThatMayBeOneMix(t *testing.T) {
 func labels(plan *media.Plan, kind media.Kind) (tracks []media.Track) {
 	for _, t := range plan.Tracks() {
 		if t.Rendition.Kind() == kind {
-			t.Rendition, t.Price = 0, 0
+			t.Rendition, t.Price, t.Inputs = 0, 0, ""
 			tracks = append(tracks, t)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/wire"
@@ -41,9 +42,9 @@ func (subtitles) join(key media.Key, parts []wire.Output) ([]byte, error) {
 	return parts[0].Text, nil
 }
 
-// withSidecars reads the files of subtitles near a source, and passes them to use. The notes name those that
+// withSidecars reads the files of subtitles near a source, and passes them to use with its files of audio. The notes name those that
 // it never can. A fault that may pass fails the import, since a title can't be given a track later.
-func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]recipe.Sidecar) error) (notes []string, _ error) {
+func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func(subtitles, audio []recipe.Sidecar) error) (notes []string, _ error) {
 	found, err := s.Companions()
 	if errors.Is(err, encode.ErrSource) {
 		notes = append(notes, fmt.Sprintf("Any subtitles in a folder are left out if %s: %v.", source.Unread, err))
@@ -51,9 +52,8 @@ func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]
 		return nil, err
 	}
 	sidecars := found.Subtitles.Own
-	notes = append(notes, leftOut("Subtitle", found.Subtitles.Strays, notClearlyOwn)...)
-	notes = append(notes, leftOut("Audio", found.Audio.Strays, notClearlyOwn)...)
-	notes = append(notes, leftOut("Audio", found.Audio.Own, "wick takes audio only from the film's own file")...)
+	notes = append(notes, leftOut("Subtitle", found.Subtitles.Strays, label.NotClearlyOwn)...)
+	notes = append(notes, leftOut("Audio", found.Audio.Strays, label.NotClearlyOwn)...)
 	if len(sidecars) > maxSidecars {
 		notes = append(notes, fmt.Sprintf("Subtitle files from %s on are left out: wick looks at %d at most.", sidecars[maxSidecars], maxSidecars))
 		sidecars = sidecars[:maxSidecars]
@@ -103,10 +103,8 @@ func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func([]
 			whole = append(whole, sidecar)
 		}
 	}
-	return notes, use(whole)
+	return notes, use(whole, found.Audio.Own)
 }
-
-const notClearlyOwn = "it may be another film's: give it this one's name, and then a dot and its language"
 
 // leftOut names files of one kind, up to a limit.
 func leftOut(kind string, files []recipe.Sidecar, cause string) (notes []string) {

@@ -48,6 +48,7 @@ type Recipe struct {
 	Edition media.Edition     `cbor:"10,keyasint,omitempty"` // of its playlists
 
 	Options Options `cbor:"30,keyasint,omitzero"`
+	Master  Master  `cbor:"40,keyasint,omitzero"`
 }
 
 // Encode is the stored form.

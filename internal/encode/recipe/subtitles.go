@@ -18,7 +18,7 @@ type Subtitles struct {
 	Sidecar string `cbor:"3,keyasint,omitempty"`
 	Sum     uint64 `cbor:"4,keyasint,omitempty"` // of the file's cues
 
-	// Format is that of a stream's packets.
+	// Format is that of a stream's packets, or WholeFile.
 	Format string `cbor:"5,keyasint,omitempty"`
 	// Part tells the track from others in its stream or file: it is a channel of captions, a class of SAMI,
 	// or the cues that are forced.
@@ -37,6 +37,17 @@ type Subtitles struct {
 	// Width and Height are the source's, for TTML that places its text by pixels.
 	Width  int `cbor:"40,keyasint,omitempty"`
 	Height int `cbor:"41,keyasint,omitempty"`
+}
+
+// WholeFile is the Format of subtitles whose source is itself a file of subtitles.
+const WholeFile = "file"
+
+// Master describes a title's video as its source has it. Subtitles that are added later are fitted to it.
+type Master struct {
+	FrameRate float64 `cbor:"1,keyasint"`
+	Width     int     `cbor:"2,keyasint"`
+	Height    int     `cbor:"3,keyasint"`
+	Timecode  string  `cbor:"4,keyasint,omitempty"` // of the first picture
 }
 
 // Run says that some cues show between two times, and where they lie in the file. A packet's place is the
@@ -79,7 +90,7 @@ func (runs Runs) List() (list []Run) {
 	return list
 }
 
-// Sidecar is a file of subtitles near a source.
+// Sidecar is a file of subtitles or audio near a source.
 type Sidecar struct {
 	// Name is what the file's name has in place of the source's extension, such as ".en.srt". If it has
 	// a slash, it is the file's path from the source's folder instead.

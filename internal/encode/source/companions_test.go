@@ -63,3 +63,12 @@ func TestFilesThatMayBeCompanionsAreStrays(t *testing.T) {
 	assert.Empty(t, found.Audio.Own)
 	assert.Equal(t, []string{"German"}, remarks(found.Audio.Strays))
 }
+
+func TestWhatTheNameOfAnAddedFileSays(t *testing.T) {
+	for location, remark := range map[string]string{
+		"/in/Film.de.Director.ac3": ".de.Director", "/in/German.ac3": "German", "/in/It.2017.fr.forced.srt": "2017.fr.forced",
+		"/in/final_v2_pt_BR.srt": "pt.BR", "/in/mix.wav": "", "https://example.com/a.es.vtt?token=x.fr": "es",
+	} {
+		assert.Equal(t, remark, source.Describe("s3://masters/Film.mov", location).Remark, location)
+	}
+}

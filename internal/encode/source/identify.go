@@ -126,7 +126,7 @@ func (l *Library) cutOff(ctx context.Context, location string, old *media.Source
 	}
 	files := []string{location}
 	for _, name := range recipe.Sidecars(old.Recipe) {
-		files = append(files, siblingOf(location, name))
+		files = append(files, Beside(location, name))
 	}
 	return slices.ContainsFunc(files, func(file string) bool {
 		at, err := l.storeAt(file, old.Within)

@@ -1,6 +1,7 @@
 package source
 
 import (
+	"net/url"
 	"path"
 	"slices"
 	"strings"
@@ -9,6 +10,10 @@ import (
 	"golang.org/x/text/cases"
 	"golang.org/x/text/language"
 	"golang.org/x/text/unicode/norm"
+
+	"github.com/wick-cluster/wick/internal/bucket"
+	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
 // One name has many spellings. Windows ignores case, and macOS writes é as e and an accent, so a file that was
@@ -75,3 +80,33 @@ func NamedFor(location, sidecar string) bool {
 	_, named := remarkAfter(path.Base(sidecar), withoutExtension(path.Base(location)))
 	return named || !strings.Contains(sidecar, "/")
 }
+
+// Describe gives the name of a file that an operator adds to a film, and what that name says of its track.
+// In a name that does not start with the film's, only a language and roles count, and not before the first dot.
+func Describe(filmLocation, location string) recipe.Sidecar {
+	name := fileName(location)
+	remark, named := remarkAfter(name, withoutExtension(fileName(filmLocation)))
+	if !named {
+		fields := strings.FieldsFunc(remark, func(r rune) bool { return r == '.' || r == '_' })
+		first, earliest := len(fields), 0
+		if len(fields) > 1 {
+			earliest = 1 // the first field is a title, which may look like a language
+		}
+		for first > earliest && label.Named(strings.Join(fields[first-1:], ".")).Name == "" {
+			first--
+		}
+		remark = strings.Join(fields[first:], ".")
+	}
+	return recipe.Sidecar{Name: "./" + name, Remark: remark}
+}
+
+func fileName(location string) string {
+	u, err := url.Parse(location)
+	if err == nil && IsURL(location) && !strings.HasPrefix(location, bucket.Scheme) {
+		location = u.Path
+	}
+	return path.Base(location)
+}
+
+// IsSubtitles goes by a name's extension.
+func IsSubtitles(name string) bool { return subtitleFiles.has(name) }

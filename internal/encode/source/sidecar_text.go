@@ -53,7 +53,7 @@ func (s *Source) sidecarAt(name string) (store, error) {
 	if !subtitleFiles.has(name) || strings.Contains(name, "/") && !filepath.IsLocal(name) { // an encoder wrote the name into the recipe
 		return nil, lasting("%.100q is no name of a file of subtitles", name)
 	}
-	return s.library.storeAt(siblingOf(s.known.record.Location, name), s.known.record.Within)
+	return s.library.storeAt(Beside(s.known.record.Location, name), s.known.record.Within)
 }
 
 // maxEarlierVersions is how far back a sidecar that was overwritten is looked for.
@@ -130,7 +130,8 @@ func (s *Source) Await(work func() error) error {
 	return work()
 }
 
-func siblingOf(location, name string) string {
+// Beside gives the location of a companion of the source at a location.
+func Beside(location, name string) string {
 	sibling := func(of string) string {
 		if folder, _ := path.Split(of); strings.Contains(name, "/") {
 			return folder + strings.TrimPrefix(name, "./")

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // Stamp is quick to take, and changes whenever an import of the location could give something
@@ -22,11 +23,11 @@ func (l *Library) Stamp(ctx context.Context, location string) (string, error) {
 	}
 	s := l.newSource(ctx, k, newCache(privateBlocks))
 	defer s.Close()
-	sidecars, err := s.Sidecars()
+	companions, err := s.Companions()
 	stamp := fmt.Sprintln(f.String(), hashMark(f.version), f.version.id)
-	for _, sidecar := range sidecars {
+	for _, sidecar := range slices.Concat(companions.Subtitles.Own, companions.Audio.Own) {
 		var head piece
-		if at, err := l.storeAt(siblingOf(location, sidecar.Name), f.within); err == nil {
+		if at, err := l.storeAt(Beside(location, sidecar.Name), f.within); err == nil {
 			head, _ = fetch(ctx, at, 0, 1) // one that can't be read has no version until it can
 		}
 		stamp += fmt.Sprintln(sidecar.Name, head.size, hashMark(head.version))

@@ -57,6 +57,18 @@ type Job struct {
 	Options recipe.Options `cbor:"30,keyasint,omitzero"`
 	// Thorough has an encoder of 0.4 or earlier read all of a file that it would only sample. Later ones always do.
 	Thorough bool `cbor:"11,keyasint,omitempty"`
+
+	// Addition, if set, has a probe plan the source as further tracks of a film.
+	Addition *Addition `cbor:"40,keyasint,omitempty"`
+}
+
+// Addition is a file of audio or subtitles, and the film that it is for.
+type Addition struct {
+	Film   *media.Plan    `cbor:"1,keyasint"` // of its source, it has only the recipe
+	File   recipe.Sidecar `cbor:"2,keyasint"` // has its Text if IsText
+	IsText bool           `cbor:"3,keyasint,omitempty"`
+	// MustFit refuses audio that is not about as long as the film. Nobody has said that it belongs to it.
+	MustFit bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Goal is a part of the job's segment.

@@ -15,12 +15,7 @@ import (
 // choose picks the film: a stream that decodes, and that moves and lasts as the others do, so never a
 // cover or a still. Among such it takes the default or else the largest.
 func (s *Scan) choose(in *libav.Input) error {
-	s.grow(in)
-	for _, t := range s.Tracks {
-		encrypted := t.Encrypted
-		t.Stream = in.Stream(t.Index)
-		t.Encrypted = t.Encrypted || encrypted
-	}
+	s.refresh(in)
 	programs := in.Programs()
 	if s.format == transport {
 		owners := s.join()
@@ -54,6 +49,16 @@ func (s *Scan) choose(in *libav.Input) error {
 		return t == s.Picture || own >= 0 && !slices.Contains(programs[own], t.Index)
 	})
 	return s.Picture.playable()
+}
+
+// refresh takes in what the demuxer has learnt of its streams while it read them.
+func (s *Scan) refresh(in *libav.Input) {
+	s.grow(in)
+	for _, t := range s.Tracks {
+		encrypted := t.Encrypted
+		t.Stream = in.Stream(t.Index)
+		t.Encrypted = t.Encrypted || encrypted
+	}
 }
 
 func one(b bool) int {

@@ -86,7 +86,7 @@ func Open(source Source, c *recipe.Container, streams ...recipe.Stream) (*File, 
 func (f *File) open(leg int, from int64) error {
 	size := cmp.Or(f.legs[leg].To, f.source.Size()) - f.legs[leg].From
 	var file io.ReaderAt = io.NewSectionReader(f.source, f.legs[leg].From, size)
-	format, options := f.container.Format, options()
+	format, options := f.container.Format, allowAudio(options())
 	if format == mp4 && len(f.marks) > 0 {
 		options["fflags"] = "+ignidx" // or it would read every fragment's header first
 		if from > 0 {
@@ -100,6 +100,9 @@ func (f *File) open(leg int, from int64) error {
 	if err != nil {
 		return err
 	}
+	if isElementary(format) {
+		in.RefineClock()
+	}
 	if format != mp4 && format != matroska {
 		_ = in.Examine() // what it can't learn, it could not at import either
 	}
@@ -108,16 +111,15 @@ func (f *File) open(leg int, from int64) error {
 	}
 	f.Input, f.leg, f.fresh, f.near, f.from = in, leg, leg == 0 && from == 0, f.container.Start, from
 	f.opened, f.counter, f.passed = f.codings(), counter{opening: true}, nil
-	switch format {
-	case mp4:
+	if format == mp4 {
 		for n := range in.Count() {
 			in.Discard(n, f.Which(n) < 0)
 		}
-	case matroska, flash:
-		if picture := f.find(f.container.Picture); picture >= 0 {
-			for _, m := range f.marks {
-				in.AddEntry(picture, m.At, m.Position)
-			}
+	}
+	takesMarks := format == matroska || format == flash || isElementary(format)
+	if picture := f.find(f.container.Picture); takesMarks && picture >= 0 {
+		for _, m := range f.marks {
+			in.AddEntry(picture, m.At, m.Position)
 		}
 	}
 	return nil

@@ -38,12 +38,13 @@ type Scan struct {
 	DeclaresYCbCr bool     // by the kind of its description in MXF
 	Remarks       []string // on what the file is meant to play besides, and a title does not
 
-	format   string
-	near     time.Duration // the time of the file's first packet
-	taken    int64         // the bytes of all packets so far
-	reached  int64         // where the last of them in the file ends
-	listsAll bool          // it is an MP4 with one index of all packets
-	breaks   breaks        // only of an AVI
+	format    string
+	near      time.Duration // the time of the file's first packet
+	taken     int64         // the bytes of all packets so far
+	reached   int64         // where the last of them in the file ends
+	audioOnly bool          // it has no video
+	listsAll  bool          // it is an MP4 with one index of all packets
+	breaks    breaks        // only of an AVI
 }
 
 // Track is a stream, and what its packets tell.
@@ -85,7 +86,7 @@ type Picture struct {
 
 // Examine reads every packet of a source, picks its film, and makes an index if the container has none.
 func Examine(source Source) (*Scan, error) {
-	in, err := identify(source)
+	in, err := identify(source, options())
 	if err != nil {
 		return nil, err
 	}
@@ -132,21 +133,21 @@ func Examine(source Source) (*Scan, error) {
 }
 
 // identify opens a source of an unknown format.
-func identify(source Source) (*libav.Input, error) {
+func identify(source Source, o libav.Options) (*libav.Input, error) {
 	var said string
 	defer libav.Listen(func(line string, grave bool) {
 		if grave {
 			said += line + "; "
 		}
 	})()
-	in, err := libav.Open(source, source.Size(), "", options())
+	in, err := libav.Open(source, source.Size(), "", o)
 	switch {
 	case err == nil:
 		return in, nil
 	case strings.Contains(said, "moov atom not found"):
 		return nil, encode.Fault("truncated: the MP4's index (its moov box) is missing")
 	case said == "" || strings.Contains(said, "not on whitelist"):
-		return nil, encode.Fault("not a video file: wick reads MP4, QuickTime, Matroska, WebM, MPEG-TS, MPEG-PS, AVI, FLV, ASF, Ogg and MXF")
+		return nil, ErrUnknownFormat
 	}
 	return nil, encode.Fault("not a video file (%.300s%w)", said, err)
 }
@@ -218,6 +219,9 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	// Only the latest packet's length counts: with B-frames, that of a still can land on another picture.
 	if at >= t.latest {
 		t.latest, t.End = at, at+p.Duration
+	}
+	if s.audioOnly && t.Kind == libav.Audio {
+		s.noteAudio(t, p)
 	}
 	if t.Kind != libav.Video {
 		return

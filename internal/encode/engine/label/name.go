@@ -91,3 +91,16 @@ func (n *naming) take(word string, at int, remark string) bool {
 	}
 	return true
 }
+
+// NotClearlyOwn is why a file is left out that may belong to another film.
+const NotClearlyOwn = "it may be another film's: give it this one's name, and then a dot and its language"
+
+var numbered = regexp.MustCompile(`^\W*\d`)
+
+// MayBeAnothers reports whether a file whose name is doubtful says anything but a language and roles.
+// A number may be that of a sequel or an episode.
+func MayBeAnothers(remark string, doubtful bool) bool {
+	named := Named(remark)
+	isClear := named.Name == "" && named != media.Track{} && !numbered.MatchString(remark)
+	return doubtful && !isClear
+}

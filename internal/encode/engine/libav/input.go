@@ -14,8 +14,8 @@ import (
 	"unsafe"
 )
 
-// formats are the containers that may be read. None refers to other files, as playlists do.
-const formats = "mov,matroska,mpegts,mpeg,avi,flv,asf,ogg,mxf"
+// Formats are the containers that may be read. None refers to other files, as playlists do.
+const Formats = "mov,matroska,mpegts,mpeg,avi,flv,asf,ogg,mxf"
 
 const readSize = 128 << 10
 
@@ -42,7 +42,7 @@ func Open(file io.ReaderAt, size int64, format string, options Options) (*Input,
 	C.wick_confine(context)
 	d := options.dictionary()
 	defer func() { C.av_dict_free(&d) }()
-	C.av_dict_set(&d, text("format_whitelist"), text(formats), C.AV_DICT_DONT_OVERWRITE)
+	C.av_dict_set(&d, text("format_whitelist"), text(Formats), C.AV_DICT_DONT_OVERWRITE)
 	if err := check(C.avformat_open_input(&context, text(""), C.av_find_input_format(text(format)), &d)); err != nil {
 		in.Close()
 		return nil, err
@@ -161,6 +161,26 @@ func (in *Input) Discard(stream int, discard bool) {
 	in.stream(stream).discard = C.AVDISCARD_DEFAULT
 	if discard {
 		in.stream(stream).discard = C.AVDISCARD_ALL
+	}
+}
+
+// StartTime is when a stream's first sample is heard, after any that its header says to skip. It is 0 if unknown.
+func (in *Input) StartTime(stream int) time.Duration {
+	s := in.stream(stream)
+	if time.Duration(s.start_time) == Never {
+		return 0
+	}
+	return time.Duration(C.av_rescale_q(s.start_time, s.time_base, nanoseconds))
+}
+
+// RefineClock is for a format that has no times of its own, and must come before any read. By default libavformat
+// adds up the lengths of frames in ticks of 90 kHz, so that AC-3 at 44.1 kHz gains 0.8 s an hour.
+func (in *Input) RefineClock() {
+	const coarse, fine = 90_000, 28_224_000 // which every usual sample rate divides
+	for n := range in.Count() {
+		if s := in.stream(n); s.time_base.den == coarse {
+			s.time_base = C.AVRational{num: 1, den: fine}
+		}
 	}
 }
 

@@ -71,6 +71,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 		return nil, nil, err
 	}
 	r.Subtitles, plan.Listed = texts, slices.Concat(plan.Listed, soundTracks, textTracks)
+	r.Master = subtitles.MasterOf(scan)
 	plan.Source = &media.Source{}
 	plan.Source.Recipe, err = r.Encode()
 	return plan, slices.Concat(pictureNotes(scan, plan, r, film), soundNotes, textNotes), err

@@ -10,41 +10,39 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
-	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 )
 
 // offsetOf finds the time in a file at which the title starts. That is the source's timecode, the file's own start of
 // the programme, or the hour or ten at which masters start, if more of the cues then fall within the film. A note says so.
-func offsetOf(t cue.Track, scan *demux.Scan, forced bool) (offset time.Duration, note []string) {
-	film := scan.Picture
+func offsetOf(t cue.Track, film Film, forced bool) (offset time.Duration, note []string) {
 	shown := func(from time.Duration) (count int) {
 		for _, c := range t.Cues {
-			if min(c.End, from+film.End-film.Start) > max(c.Start, from) {
+			if min(c.End, from+film.Length) > max(c.Start, from) {
 				count++
 			}
 		}
 		return count
 	}
 	timeOf := func(c cue.Timecode) time.Duration {
-		seconds := float64(c.Seconds) + float64(c.Frames)/cmp.Or(math.Round(film.FrameRate.Value()), 25)
+		seconds := float64(c.Seconds) + float64(c.Frames)/cmp.Or(math.Round(film.FrameRate), 25)
 		return time.Duration(seconds * cmp.Or(t.Pace, 1) * float64(time.Second)).Round(time.Millisecond)
 	}
-	own, known := cue.ParseTimecode(scan.Timecode)
+	own, known := cue.ParseTimecode(film.Timecode)
 	stated := timeOf(own)
 	// Many files count from zero whatever the timecode, so they must fit worse without it.
-	late, gains := opensLate(t.Cues, scan, 0), shown(stated) > shown(0)
+	late, gains := opensLate(t.Cues, film, 0), shown(stated) > shown(0)
 	fits := gains || late && shown(stated) > 0 && shown(stated) == shown(0)
 	if t.Pace == 0 { // plain times seldom follow a timecode
 		fits = gains && (late || 4*shown(0) < 3*shown(stated)) &&
 			!slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
 	}
 	if known && stated > 0 && fits {
-		return stated, []string{"is taken to count from the source's timecode, " + scan.Timecode}
+		return stated, []string{"is taken to count from the source's timecode, " + film.Timecode}
 	}
 	if t.Origin > 0 && shown(t.Origin) > 0 && shown(t.Origin) >= shown(0) {
 		return t.Origin, []string{fmt.Sprintf("is taken to count from the start of the programme that it gives, at %s", t.Origin)}
 	}
-	if !forced && opensLate(t.Cues, scan, 0) {
+	if !forced && opensLate(t.Cues, film, 0) {
 		for _, hours := range []int{1, 10} {
 			if usual := timeOf(cue.Timecode{Seconds: 3600 * hours}); shown(usual) > shown(0) {
 				return usual, []string{fmt.Sprintf("is taken to count from a timecode of %02d:00:00:00", hours)}

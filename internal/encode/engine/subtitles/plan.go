@@ -6,11 +6,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"regexp"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
@@ -35,6 +35,18 @@ type candidate struct {
 	runs   []recipe.Run
 }
 
+// Film is what a file of subtitles is fitted to.
+type Film struct {
+	recipe.Master
+	Length time.Duration
+}
+
+// MasterOf describes the video of a source.
+func MasterOf(scan *demux.Scan) recipe.Master {
+	p := scan.Picture
+	return recipe.Master{FrameRate: p.FrameRate.Value(), Width: p.Width, Height: p.Height, Timecode: scan.Timecode}
+}
+
 // Plan lists a source's tracks of subtitles, and says what it left out.
 func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
 	candidates, err := embedded(scan, rule)
@@ -42,8 +54,27 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipe
 		return nil, nil, nil, err
 	}
 	for _, s := range sidecars {
-		candidates = append(candidates, beside(s, scan, rule)...)
+		candidates = append(candidates, beside(s, Film{MasterOf(scan), scan.Picture.End - scan.Picture.Start}, rule)...)
 	}
+	recipes, tracks, notes = choose(candidates)
+	return recipes, tracks, notes, nil
+}
+
+// PlanFile lists the tracks of a file of subtitles that is itself a source. It fails if there are none.
+func PlanFile(file recipe.Sidecar, film Film) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
+	candidates := beside(file, film, recipe.ComposedCues)
+	recipes, tracks, notes = choose(candidates)
+	if len(tracks) == 0 {
+		return nil, nil, nil, encode.Fault("%s", candidates[0].cause)
+	}
+	for i := range recipes {
+		recipes[i].Sidecar, recipes[i].Format = "", recipe.WholeFile
+	}
+	return recipes, tracks, notes, nil
+}
+
+// choose makes tracks of the candidates that have no cause against them, and notes of the others.
+func choose(candidates []candidate) (recipes []recipe.Subtitles, tracks []media.Track, notes []string) {
 	var runs [][]recipe.Run
 	hasDefault := false
 	for _, c := range settleForced(candidates) {
@@ -65,7 +96,7 @@ func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipe
 	for i := range recipes {
 		recipes[i].Runs = recipe.NewRuns(runs[i])
 	}
-	return recipes, tracks, notes, nil
+	return recipes, tracks, notes
 }
 
 // embedded lists what the source itself has, in the order of its streams. Captions in the picture come last.
@@ -105,7 +136,7 @@ func embedded(scan *demux.Scan, rule recipe.Cues) (candidates []candidate, _ err
 		}
 	}
 	for i := range unread {
-		describeFilm(&unread[i].recipe, scan, rule)
+		describeFilm(&unread[i].recipe, MasterOf(scan), rule)
 	}
 	together := len(unread)
 	if demux.SeeksByAnyStream(&scan.Container) { // each is its own guide
@@ -123,12 +154,12 @@ func embedded(scan *demux.Scan, rule recipe.Cues) (candidates []candidate, _ err
 }
 
 // describeFilm notes in a track's recipe what its subtitles may leave to the video.
-func describeFilm(track *recipe.Subtitles, scan *demux.Scan, rule recipe.Cues) {
+func describeFilm(track *recipe.Subtitles, master recipe.Master, rule recipe.Cues) {
 	if track.Sidecar != "" || rule >= recipe.ComposedCues {
-		track.FrameRate = scan.Picture.FrameRate.Value()
+		track.FrameRate = master.FrameRate
 	}
 	if rule >= recipe.ComposedCues {
-		track.Width, track.Height = scan.Picture.Width, scan.Picture.Height
+		track.Width, track.Height = master.Width, master.Height
 	}
 }
 
@@ -147,18 +178,15 @@ func trackOf(s *libav.Stream, r *recipe.Subtitles) media.Track {
 	return t
 }
 
-var numbered = regexp.MustCompile(`^\W*\d`)
-
 // beside gives the tracks of a file.
-func beside(s recipe.Sidecar, scan *demux.Scan, rule recipe.Cues) (candidates []candidate) {
+func beside(s recipe.Sidecar, film Film, rule recipe.Cues) (candidates []candidate) {
 	mention := "file " + s.String()
 	named := label.Named(s.Remark)
-	// A number may be that of a sequel or an episode.
-	if s.Doubtful && (named.Name != "" || named == media.Track{} || numbered.MatchString(s.Remark)) {
-		return []candidate{{mention: mention, cause: "it may be another film's: give it this one's name, and then a dot and its language"}}
+	if label.MayBeAnothers(s.Remark, s.Doubtful) {
+		return []candidate{{mention: mention, cause: label.NotClearlyOwn}}
 	}
 	file := recipe.Subtitles{Sidecar: s.Name}
-	describeFilm(&file, scan, rule)
+	describeFilm(&file, film.Master, rule)
 	tracks, err := parse(s.Text, filmOf(&file), rule)
 	if err != nil {
 		return []candidate{{mention: mention, cause: err.Error()}}
@@ -168,7 +196,7 @@ func beside(s recipe.Sidecar, scan *demux.Scan, rule recipe.Cues) (candidates []
 	for _, t := range tracks {
 		var note []string
 		if t.Part != cue.ForcedPart { // which keeps the offset of the whole track before it
-			offset, note = offsetOf(t, scan, named.Forced)
+			offset, note = offsetOf(t, film, named.Forced)
 		}
 		cues := shifted(t.Cues, offset)
 		c := candidate{mention: mention, recipe: file, sum: sum(cues), flaws: slices.Concat(t.Notes, note, crowded(cues))}
@@ -179,8 +207,8 @@ func beside(s recipe.Sidecar, scan *demux.Scan, rule recipe.Cues) (candidates []
 				c.cause = fault
 			}
 		}
-		if c.cause == "" && !named.Forced && opensLate(t.Cues, scan, offset) {
-			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", opening(scan).Round(time.Second)))
+		if c.cause == "" && !named.Forced && opensLate(t.Cues, film, offset) {
+			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", opening(film).Round(time.Second)))
 		}
 		if c.track = named; strings.HasPrefix(t.Part, "CC") {
 			c.track.Role = media.Captions
@@ -196,13 +224,13 @@ func beside(s recipe.Sidecar, scan *demux.Scan, rule recipe.Cues) (candidates []
 }
 
 // opening is the time within which a film's subtitles begin. It ends before a timecode of one hour.
-func opening(scan *demux.Scan) time.Duration {
-	return min(scan.Picture.End-scan.Picture.Start, 58*time.Minute)
+func opening(film Film) time.Duration {
+	return min(film.Length, 58*time.Minute)
 }
 
 // opensLate reports whether no cue shows in a film's opening. One that is over at once is a file's own name.
-func opensLate(cues []cue.Cue, scan *demux.Scan, offset time.Duration) bool {
-	return !slices.ContainsFunc(cues, func(c cue.Cue) bool { return c.End > offset+time.Second/2 && c.Start < offset+opening(scan) })
+func opensLate(cues []cue.Cue, film Film, offset time.Duration) bool {
+	return !slices.ContainsFunc(cues, func(c cue.Cue) bool { return c.End > offset+time.Second/2 && c.Start < offset+opening(film) })
 }
 
 // crowded gives the flaw of cues that are more than a segment can hold, if they are.

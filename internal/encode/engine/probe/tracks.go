@@ -1,0 +1,102 @@
+//go:build libav
+
+package probe
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/encode/engine/sound"
+	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
+	"github.com/wick-cluster/wick/internal/encode/layout"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Tracks plans the audio or the subtitles of a file of their own, for a film that has been planned already.
+// The plan has the film's grid and length, no build, and of its source only the recipe.
+func Tracks(source demux.Source, addition *wire.Addition) (plan *media.Plan, notes []string, err error) {
+	film := addition.Film
+	plan = &media.Plan{
+		Timescale: film.Timescale, FrameTicks: film.FrameTicks, Frames: film.Frames,
+		SegmentFrames: film.SegmentFrames, PartFrames: film.PartFrames,
+	}
+	r := &recipe.Recipe{Version: recipe.Version, Edition: media.ByChannels}
+	if addition.IsText {
+		r.Subtitles, plan.Listed, notes, err = subtitles.PlanFile(addition.File, subtitles.Film{Master: masterOf(film), Length: film.Length()})
+	} else {
+		notes, err = planAudio(source, addition, plan, r)
+	}
+	if err != nil {
+		return nil, nil, err
+	}
+	plan.Source = &media.Source{}
+	plan.Source.Recipe, err = r.Encode()
+	return plan, notes, err
+}
+
+// masterOf describes a film for its subtitles. Releases up to 0.4 kept no such record, so there its title stands in.
+func masterOf(film *media.Plan) recipe.Master {
+	master := recipe.Master{FrameRate: film.FrameRate()}
+	r, err := recipe.Of(film)
+	switch {
+	case err != nil: // it is of release 0.1
+	case r.Master != recipe.Master{}:
+		master = r.Master
+	case len(r.Rungs) > 0:
+		master.Width, master.Height = r.Rungs[len(r.Rungs)-1].Width, r.Rungs[len(r.Rungs)-1].Height
+	}
+	return master
+}
+
+// planAudio fills in a plan's tracks and its recipe.
+func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r *recipe.Recipe) (notes []string, _ error) {
+	scan, origin, err := demux.ExamineAudio(source)
+	if errors.Is(err, demux.ErrUnknownFormat) {
+		return nil, encode.Fault("it is neither subtitles nor audio: wick reads WAV, AIFF, CAF, FLAC, MP3, AAC, AC-3, E-AC-3, DTS, TrueHD, and the containers of video")
+	} else if err != nil {
+		return nil, err
+	}
+	sounds, tracks, _, end, notes, err := sound.Plan(scan, layout.Layout{})
+	if err != nil {
+		return nil, err
+	}
+	if len(sounds) == 0 {
+		return nil, encode.Fault("it has no audio")
+	}
+	r.Container, r.Sounds, r.Origin = scan.Container, sounds, origin
+
+	length, wanted := end-r.Origin, plan.Length()
+	lengths := fmt.Sprintf("lasts %s, and the film %s", length.Round(100*time.Millisecond), wanted.Round(100*time.Millisecond))
+	switch difference := (length - wanted).Abs(); {
+	case addition.MustFit && difference > max(2*time.Second, wanted/100):
+		return nil, encode.Fault("it %s, so it may be for another version", lengths)
+	case difference > time.Second:
+		notes = append(notes, fmt.Sprintf("Audio file %s %s. It is cut or filled with silence at its end.", addition.File, lengths))
+	}
+	plan.Listed = labelled(tracks, sounds, addition.File.Remark)
+	return notes, sound.Measure(source, plan, r)
+}
+
+// labelled lets a file's name overrule its tags, which programs fill in without asking, unless it has several
+// programmes. None of its tracks is the film's default.
+func labelled(tracks []media.Track, sounds []recipe.Sound, remark string) []media.Track {
+	named := label.Named(remark)
+	isOneProgramme := !slices.ContainsFunc(sounds[1:], func(s recipe.Sound) bool { return !s.Surround })
+	for i := range tracks {
+		t := &tracks[i]
+		t.Default = false
+		saysSomething := named.Language != "" || named.Name != ""
+		if saysSomething && isOneProgramme {
+			label.Complete(t, media.Sound, cmp.Or(named.Language, t.Language), named.Name)
+		}
+	}
+	return tracks
+}

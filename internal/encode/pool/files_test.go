@@ -1,0 +1,122 @@
+package pool_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
+	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// added plans a file for a film whose own source has gone, since that must not be read.
+func added(t *testing.T, e *pool.Encoder, film *media.Plan, location string) (*media.Plan, string) {
+	gone := movedTo(film, "/gone/Film.mp4")
+	plan, notes, err := e.ProbeTracks(t.Context(), &gone.Plan, location)
+	require.NoError(t, err)
+	require.Equal(t, film.Segments(), plan.Segments())
+	return &plan, fmt.Sprint(notes)
+}
+
+func muteFilm(t *testing.T, seconds int) string {
+	return videotest.Make(t, "Film.mp4", h264, fmt.Sprint("color=size=32x18:rate=25:duration=", seconds))
+}
+
+func TestAudioOfAnyFormatIsInStepAndTheSameFromAnyPoint(t *testing.T) {
+	t.Parallel()
+	const seconds = 36 // too long for an import to make it all, and long enough for marks at 44.1 kHz
+	film := probe(t, newEncoder(t), muteFilm(t, seconds))
+	// late is the encoder's own delay, in formats that can't state it.
+	for name, c := range map[string]struct {
+		options string
+		rate    int
+		late    float64
+	}{
+		"a.wav": {"-c:a pcm_s24le", 48_000, 0}, "a.w64": {"", 44_100, 0}, "a.aiff": {"", 44_100, 0}, "a.caf": {"", 48_000, 0},
+		"a.flac": {"", 44_100, 0}, "a.mp3": {"-q:a 4", 44_100, 0}, "a.m4a": {"", 44_100, 0}, "a.mka": {"-c:a flac", 48_000, 0},
+		"a.opus": {"", 48_000, 0}, "a.ogg": {"", 44_100, 0}, "a.thd": {"-strict -2", 48_000, 0},
+		"a.aac": {"", 44_100, 1024}, "a.ac3": {"", 44_100, 256}, "a.eac3": {"", 48_000, 256}, "a.dts": {"-strict -2", 48_000, 512},
+		"b.dts": {"-strict -2", 44_100, 512}, "b.thd": {"-strict -2", 44_100, 0},
+		"a.ts": {"-c:a ac3", 48_000, 256}, "b.m4a": {"-movflags frag_keyframe+delay_moov -frag_duration 2000000", 48_000, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan, notes := added(t, e, film, videotest.Make(t, name, c.options+" -ac 2", sound(c.rate, seconds)))
+			assert.Equal(t, "[]", notes)
+			heard := hear(t, e, plan, 0)[0]
+			for _, beep := range []float64{0.5, 4.5, 15.5, 35.5} {
+				assert.InDelta(t, beep+c.late/float64(c.rate), heard.Beep(beep-0.4, beep+0.4), 0.002)
+			}
+			cold := newEncoder(t)
+			for _, index := range []uint32{7, 3} {
+				key := media.Key{Rendition: media.Sound.Track(0), Index: index}
+				assert.Equal(t, media.Sum(segment(t, e, plan, key)), media.Sum(segment(t, cold, plan, key)), key)
+			}
+		})
+	}
+}
+
+func TestAudioOfAnotherLengthIsCutOrFilledAndNamed(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	film := probe(t, e, muteFilm(t, 12))
+	for _, seconds := range []float64{3, 20} {
+		plan, notes := added(t, e, film, videotest.Make(t, "Film.de.commentary.ac3", "-ac 6", sound(48_000, seconds)))
+		assert.Contains(t, notes, fmt.Sprintf("lasts %gs, and the film 12s", seconds))
+		commentary := media.Track{Language: "de", Name: "commentary", Role: media.Commentary}
+		assert.Equal(t, []media.Track{commentary, commentary}, labels(plan, media.Sound), "stereo and 5.1")
+		segment(t, e, plan, media.Key{Rendition: media.Sound.Track(1), Index: 2})
+	}
+}
+
+func TestAnotherCopyOfTheFilmGivesItsAudio(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	dubbed := videotest.Make(t, "It.ts", h264+aac+"-metadata:s:a language=fra", picture("96:54", "25", 300), sound(48_000, 12))
+	plan, _ := added(t, e, probe(t, e, muteFilm(t, 12)), dubbed)
+	require.Len(t, plan.Tracks(), 1)
+	assert.InDelta(t, 9.5, hear(t, e, plan, 0)[0].Beep(9.1, 9.9), 0.002)
+}
+
+func TestAFileOfSubtitlesIsASourceOfItsOwn(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	film := probe(t, e, videotest.Make(t, "a.mxf", mpeg2+"-timecode 09:59:58:00", picture("96:54", "25", 200)))
+	plan, notes := added(t, e, film, written(t, "It.de.srt", []byte("1\n10:00:00,000 --> 10:00:01,000\nHi\n")))
+	assert.Contains(t, notes, "the source's timecode")
+	assert.Equal(t, []media.Track{{Language: "de", Name: "Deutsch"}}, labels(plan, media.Subtitles))
+	requireCues(t, e, plan, 0, []cue.Cue{{Start: 2 * time.Second, End: 3 * time.Second, Payload: "Hi"}})
+
+	large := imsc(driving + "<!--" + strings.Repeat(" ", 1<<20) + "-->")
+	plan, _ = added(t, e, film, written(t, "no extension", []byte(large)))
+	require.Equal(t, []media.Track{english, forcedEnglish}, labels(plan, media.Subtitles))
+	requireCues(t, e, plan, 0, drivingCues)
+	requireCues(t, e, plan, 1, signCues)
+}
+
+func TestAFileThatGivesNoTrackSaysWhy(t *testing.T) {
+	t.Parallel()
+	e, video := newEncoder(t), muteFilm(t, 12)
+	film := probe(t, e, video)
+	holed := contents(t, videotest.Make(t, "a.ac3", "", sound(48_000, 12)))
+	clear(holed[len(holed)/2:][:len(holed)/10])
+	for location, cause := range map[string]string{
+		video:                                    "it has no audio",
+		written(t, "a.ac3", holed):               "zeros in place of audio at 6s",
+		written(t, "a.srt", []byte("Hello")):     "it has no cues",
+		written(t, "a.sup", []byte("PG\x00")):    "it is pictures",
+		written(t, "a.wav", []byte("\x00\x01z")): "neither subtitles nor audio",
+	} {
+		_, _, err := e.ProbeTracks(t.Context(), film, location)
+		assert.ErrorIs(t, err, encode.ErrSource)
+		assert.ErrorContains(t, err, cause)
+	}
+}
