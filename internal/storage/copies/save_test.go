@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -63,124 +64,147 @@ func TestSaveChoosesHolders(t *testing.T) {
 		}, []member.ID{1, 3}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := copiestest.New(t, tc.hosts...)
-			if tc.fault != nil {
-				tc.fault(t, c)
-			}
-			// A background save hedges late, so a busy machine does not change the outcome.
-			require.ElementsMatch(t, tc.want, save(t, c, len(name), media.Prewarm, tc.prefer))
+			synctest.Test(t, func(t *testing.T) {
+				c := copiestest.InMemory(t, tc.hosts...)
+				if tc.fault != nil {
+					tc.fault(t, c)
+				}
+				// A background save hedges late, so a busy machine does not change the outcome.
+				require.ElementsMatch(t, tc.want, save(t, c, len(name), media.Prewarm, tc.prefer))
+			})
 		})
 	}
 }
 
 func TestOnlyPlaybackFallsBackToOneHostWhileAnotherSeemsLive(t *testing.T) {
-	c, s := copiestest.New(t, "a", "a", "b", "b"), copiestest.NewSegment(100, 100)
-	c.Peers.Partition(3, 4)
-	require.ElementsMatch(t, []member.ID{1, 2}, save(t, c, 0, media.Playback, 3))
-	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
-	require.ErrorIs(t, err, copies.ErrNoRoom)
+	synctest.Test(t, func(t *testing.T) {
+		c, s := copiestest.InMemory(t, "a", "a", "b", "b"), copiestest.NewSegment(100, 100)
+		c.Peers.Partition(3, 4)
+		require.ElementsMatch(t, []member.ID{1, 2}, save(t, c, 0, media.Playback, 3))
+		_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
+		require.ErrorIs(t, err, copies.ErrNoRoom)
+	})
 }
 
 func TestAViewersCopiesShareNoHostWhileAnotherIsLiveButTakesNone(t *testing.T) {
-	c := copiestest.New(t, "a", "a", "b")
-	t.Cleanup(c.Node(3).Disk.Stall())
-	holders := save(t, c, 0, media.Playback, member.None)
-	known.Bug(t, func(t require.TestingT) { require.Contains(t, holders, member.ID(3)) })
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "a", "b")
+		t.Cleanup(c.Node(3).Disk.Stall())
+		holders := save(t, c, 0, media.Playback, member.None)
+		known.Bug(t, func(t require.TestingT) { require.Contains(t, holders, member.ID(3)) })
+	})
 }
 
 func TestADrainingNodeIsAViewersLastResort(t *testing.T) {
-	c := copiestest.New(t, "a", "b")
-	c.Drain(2)
-	require.ElementsMatch(t, []member.ID{1, 2}, save(t, c, 0, media.Playback, member.None))
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "b")
+		c.Drain(2)
+		require.ElementsMatch(t, []member.ID{1, 2}, save(t, c, 0, media.Playback, member.None))
+	})
 }
 
 func TestAnUrgentSaveGetsPastSeveralStalledPeers(t *testing.T) {
-	c := copiestest.New(t, "a", "b", "c", "d", "e")
-	for id := member.ID(2); id <= 4; id++ {
-		t.Cleanup(c.Node(id).Disk.Stall())
-	}
-	require.ElementsMatch(t, []member.ID{1, 5}, save(t, c, 0, media.Start, 2))
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "b", "c", "d", "e")
+		for id := member.ID(2); id <= 4; id++ {
+			t.Cleanup(c.Node(id).Disk.Stall())
+		}
+		require.ElementsMatch(t, []member.ID{1, 5}, save(t, c, 0, media.Start, 2))
+	})
 }
 
 func TestSecondCopiesSpreadOverOtherHosts(t *testing.T) {
-	var hosts []string
-	for i := range 12 {
-		hosts = append(hosts, fmt.Sprint("h", i%4))
-	}
-	c := copiestest.New(t, hosts...)
-	used := map[member.ID]bool{}
-	for i := range 300 {
-		holders := save(t, c, i, media.Playback, member.None)
-		require.NotEqual(t, c.Host(holders[0]), c.Host(holders[1]))
-		used[holders[0]], used[holders[1]] = true, true
-	}
-	require.GreaterOrEqual(t, len(used), 10)
+	synctest.Test(t, func(t *testing.T) {
+		var hosts []string
+		for i := range 12 {
+			hosts = append(hosts, fmt.Sprint("h", i%4))
+		}
+		c := copiestest.InMemory(t, hosts...)
+		used := map[member.ID]bool{}
+		for i := range 300 {
+			holders := save(t, c, i, media.Playback, member.None)
+			require.NotEqual(t, c.Host(holders[0]), c.Host(holders[1]))
+			used[holders[0]], used[holders[1]] = true, true
+		}
+		require.GreaterOrEqual(t, len(used), 10)
+	})
 }
 
 func TestSaveFailsWithOneCopy(t *testing.T) {
-	c, s := copiestest.New(t, "a", "b"), copiestest.NewSegment(0, 100)
-	c.Node(2).Disk.Free.Store(0)
-	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Playback, member.None)
-	require.ErrorIs(t, err, copies.ErrNoRoom)
-	require.ErrorContains(t, err, "disk full")
+	synctest.Test(t, func(t *testing.T) {
+		c, s := copiestest.InMemory(t, "a", "b"), copiestest.NewSegment(0, 100)
+		c.Node(2).Disk.Free.Store(0)
+		_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Playback, member.None)
+		require.ErrorIs(t, err, copies.ErrNoRoom)
+		require.ErrorContains(t, err, "disk full")
+	})
 }
 
 func TestADeletedTitleIsNoLackOfRoom(t *testing.T) {
-	c, s := copiestest.New(t, "a", "b"), copiestest.NewSegment(0, 100)
-	c.Apply(ledger.Command{})
-	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: s.Key.Title, Whole: true}}})
-	_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
-	require.ErrorContains(t, err, "deleted")
-	require.NotErrorIs(t, err, copies.ErrNoRoom)
+	synctest.Test(t, func(t *testing.T) {
+		c, s := copiestest.InMemory(t, "a", "b"), copiestest.NewSegment(0, 100)
+		c.Apply(ledger.Command{})
+		c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: s.Key.Title, Whole: true}}})
+		_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
+		require.ErrorContains(t, err, "deleted")
+		require.NotErrorIs(t, err, copies.ErrNoRoom)
+	})
 }
 
 func TestRoomGoesToPlaybackThenRepairThenPrewarm(t *testing.T) {
 	for free, least := range map[uint64]media.Priority{50: media.Prewarm, 10: media.Pinned, 2: media.Lookahead} {
 		t.Run(least.String(), func(t *testing.T) {
-			t.Parallel()
-			c := copiestest.New(t, "a", "b")
-			c.Node(2).Disk.Free.Store(disktest.Capacity / 100 * free)
-			for p := media.Start; p <= media.Prewarm; p++ {
-				s := copiestest.NewSegment(int(p), 100)
-				_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, p, member.None)
-				require.Equal(t, p > least, errors.Is(err, copies.ErrNoRoom), "%s: %v", p, err)
-			}
-			require.Equal(t, least != media.Prewarm, c.Node(1).Tight(), "prewarm stops where it can't be saved")
+			synctest.Test(t, func(t *testing.T) {
+				c := copiestest.InMemory(t, "a", "b")
+				c.Node(2).Disk.Free.Store(disktest.Capacity / 100 * free)
+				for p := media.Start; p <= media.Prewarm; p++ {
+					s := copiestest.NewSegment(int(p), 100)
+					_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, p, member.None)
+					require.Equal(t, p > least, errors.Is(err, copies.ErrNoRoom), "%s: %v", p, err)
+				}
+				require.Equal(t, least != media.Prewarm, c.Node(1).Tight(), "prewarm stops where it can't be saved")
+			})
 		})
 	}
 }
 
 func TestSaveWithNoViewerWaitingGivesTheHomeACopy(t *testing.T) {
-	c := copiestest.New(t, "a", "a", "b", "b", "c", "c")
-	ring := home.NewRing([]member.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}})
-	for index := range 20 {
-		want := ring.Of(copiestest.NewSegment(index, 1).Key, func(member.ID) bool { return true })
-		require.Contains(t, save(t, c, index, media.Prewarm, member.None), want)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "a", "b", "b", "c", "c")
+		ring := home.NewRing([]member.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}})
+		for index := range 20 {
+			want := ring.Of(copiestest.NewSegment(index, 1).Key, func(member.ID) bool { return true })
+			require.Contains(t, save(t, c, index, media.Prewarm, member.None), want)
+		}
+	})
 }
 
 func TestLookaheadGoesWhereItsViewerWillAsk(t *testing.T) {
-	c := copiestest.New(t, "a", "b", "c", "d", "e", "f")
-	ring := home.NewRing([]member.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}})
-	homeOf := func(index int) member.ID {
-		return ring.Of(copiestest.NewSegment(index, 1).Key, func(member.ID) bool { return true })
-	}
-	// A lookahead goes around a node that takes 100 ms, so its holders would depend on the machine.
-	choices := func(index int, origin member.ID) []member.ID {
-		return copies.FirstChoices(c.Node(1).Service, copiestest.NewSegment(index, 1).Key, media.Lookahead, origin)
-	}
-	for index := 1; index < 20; index += 2 {
-		require.Equal(t, []member.ID{homeOf(index), 1}, choices(index, homeOf(index-1)), "it follows the homes")
-		stays := homeOf(index)%6 + 1
-		require.Equal(t, []member.ID{1, stays}, choices(index+1, stays))
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "b", "c", "d", "e", "f")
+		ring := home.NewRing([]member.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}})
+		homeOf := func(index int) member.ID {
+			return ring.Of(copiestest.NewSegment(index, 1).Key, func(member.ID) bool { return true })
+		}
+		// A lookahead goes around a node that takes 100 ms, so its holders would depend on the machine.
+		choices := func(index int, origin member.ID) []member.ID {
+			return copies.FirstChoices(c.Node(1).Service, copiestest.NewSegment(index, 1).Key, media.Lookahead, origin)
+		}
+		for index := 1; index < 20; index += 2 {
+			require.Equal(t, []member.ID{homeOf(index), 1}, choices(index, homeOf(index-1)), "it follows the homes")
+			stays := homeOf(index)%6 + 1
+			require.Equal(t, []member.ID{1, stays}, choices(index+1, stays))
+		}
+	})
 }
 
 func TestAReceiptDiesWithItsBoot(t *testing.T) {
-	c, s := copiestest.New(t, "a", "b"), copiestest.NewSegment(0, 100)
-	receipts, old := c.Hold(s, 1, 2), c.Node(2)
-	c.Restart(2, disktest.NewDisk())
-	require.Equal(t, ledger.BadCopies, c.Claim(s, receipts))
-	_, err := old.Hold(t.Context(), s.Copy, s.Body)
-	require.Error(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		c, s := copiestest.InMemory(t, "a", "b"), copiestest.NewSegment(0, 100)
+		receipts, old := c.Hold(s, 1, 2), c.Node(2)
+		c.Restart(2, disktest.NewDisk())
+		require.Equal(t, ledger.BadCopies, c.Claim(s, receipts))
+		_, err := old.Hold(t.Context(), s.Copy, s.Body)
+		require.Error(t, err)
+	})
 }

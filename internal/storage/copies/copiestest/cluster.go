@@ -70,7 +70,18 @@ type Node struct {
 // New starts one node for each host label.
 func New(t testing.TB, hosts ...string) *Cluster {
 	t.Helper()
-	c := &Cluster{Peers: peertest.New(t, len(hosts)), Ledger: ledger.OpenMemory(), t: t, nodes: map[member.ID]*Node{}}
+	return start(t, peertest.New(t, len(hosts)), hosts)
+}
+
+// InMemory is New without sockets, for a test that runs in testing/synctest.
+func InMemory(t testing.TB, hosts ...string) *Cluster {
+	t.Helper()
+	return start(t, peertest.InMemory(t, len(hosts)), hosts)
+}
+
+func start(t testing.TB, peers *peertest.Cluster, hosts []string) *Cluster {
+	t.Helper()
+	c := &Cluster{Peers: peers, Ledger: ledger.OpenMemory(), t: t, nodes: map[member.ID]*Node{}}
 	c.members = c.Peers.Members()
 	for i, host := range hosts {
 		c.members[i].Host = host
