@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -49,7 +50,7 @@ func never(t *testing.T, happens func() bool, within time.Duration) {
 
 // newCluster saves a few segments on each pair of nodes that are on different hosts.
 func newCluster(t *testing.T, hosts ...string) *cluster {
-	c := &cluster{Cluster: copiestest.New(t, hosts...), t: t, services: map[member.ID]*repair.Service{}, stops: map[member.ID]func(){}}
+	c := &cluster{Cluster: copiestest.InMemory(t, hosts...), t: t, services: map[member.ID]*repair.Service{}, stops: map[member.ID]func(){}}
 	for a := range hosts {
 		for b := range a {
 			if hosts[a] != hosts[b] {
@@ -181,146 +182,171 @@ func (c *cluster) heldByAny(ids ...member.ID) (n int) {
 }
 
 func TestALostNodesCopiesAreReplacedAndSweptWhenItReturns(t *testing.T) {
-	c := newCluster(t, "a", "b", "c", "d")
-	c.startAll()
-	c.SetDown(2)
-	c.awaitHealth()
-	require.Zero(t, c.Ledger.Held(2))
-	require.Empty(t, c.reencoded())
-	c.SetDown()
-	c.awaitTidiness(2)
-	c.awaitHealth()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c", "d")
+		c.startAll()
+		c.SetDown(2)
+		c.awaitHealth()
+		require.Zero(t, c.Ledger.Held(2))
+		require.Empty(t, c.reencoded())
+		c.SetDown()
+		c.awaitTidiness(2)
+		c.awaitHealth()
+	})
 }
 
 func TestAShortAbsenceIsCountedButMovesNothing(t *testing.T) {
-	c := newCluster(t, "a", "b", "c", "d", "e")
-	c.tune = func(cfg *repair.Config) { cfg.Grace = time.Hour }
-	c.startAll()
-	logged := c.Ledger.Applied()
-	for _, down := range [][]member.ID{{1}, {1, 5}, nil} {
-		c.SetDown(down...)
-		want := c.heldByAny(down...)
-		require.Eventually(t, func() bool { return c.reported() == want }, patience, poll)
-	}
-	require.Equal(t, logged, c.Ledger.Applied())
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c", "d", "e")
+		c.tune = func(cfg *repair.Config) { cfg.Grace = time.Hour }
+		c.startAll()
+		logged := c.Ledger.Applied()
+		for _, down := range [][]member.ID{{1}, {1, 5}, nil} {
+			c.SetDown(down...)
+			want := c.heldByAny(down...)
+			require.Eventually(t, func() bool { return c.reported() == want }, patience, poll)
+		}
+		require.Equal(t, logged, c.Ledger.Applied())
+	})
 }
 
 func TestOnlySegmentsWithNoCopyLeftAreEncodedAgain(t *testing.T) {
-	c := newCluster(t, "a", "b", "c", "d", "e")
-	c.SetDown(1, 2)
-	c.startAll()
-	c.awaitHealth()
-	require.ElementsMatch(t, []uint32{0, 1, 2}, c.reencoded(), "those on n1 and n2")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c", "d", "e")
+		c.SetDown(1, 2)
+		c.startAll()
+		c.awaitHealth()
+		require.ElementsMatch(t, []uint32{0, 1, 2}, c.reencoded(), "those on n1 and n2")
+	})
 }
 
 func TestAWipedDiskIsRefilled(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	c.Restart(1, disktest.NewDisk())
-	c.SetDown(1)
-	c.start(1)
-	require.Equal(t, 6, c.services[1].UnderReplicated(), "known before any survey")
-	c.SetDown()
-	c.awaitHealth()
-	require.Empty(t, c.reencoded())
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c")
+		c.Restart(1, disktest.NewDisk())
+		c.SetDown(1)
+		c.start(1)
+		require.Equal(t, 6, c.services[1].UnderReplicated(), "known before any survey")
+		c.SetDown()
+		c.awaitHealth()
+		require.Empty(t, c.reencoded())
+	})
 }
 
 func TestBothHoldersWiped(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	c.Restart(1, disktest.NewDisk())
-	c.Restart(2, disktest.NewDisk())
-	c.startAll()
-	c.awaitHealth()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c")
+		c.Restart(1, disktest.NewDisk())
+		c.Restart(2, disktest.NewDisk())
+		c.startAll()
+		c.awaitHealth()
+	})
 }
 
 func TestDamageThatNobodyReadsIsFound(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	c.startAll()
-	rotten, deleted, both := c.segments[0], c.segments[1], c.segments[2]
-	require.NoError(t, c.Node(1).Disk.Rot(rotten.Body))
-	require.NoError(t, c.Node(2).Store.Remove(deleted.Copy))
-	require.NoError(t, c.Node(1).Disk.Rot(both.Body))
-	require.NoError(t, c.Node(2).Disk.Rot(both.Body))
-	c.awaitHealth()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c")
+		c.startAll()
+		rotten, deleted, both := c.segments[0], c.segments[1], c.segments[2]
+		require.NoError(t, c.Node(1).Disk.Rot(rotten.Body))
+		require.NoError(t, c.Node(2).Store.Remove(deleted.Copy))
+		require.NoError(t, c.Node(1).Disk.Rot(both.Body))
+		require.NoError(t, c.Node(2).Disk.Rot(both.Body))
+		c.awaitHealth()
+	})
 }
 
 func TestAFullDiskHandsOnWhatItHasLost(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	full := disktest.NewDisk()
-	full.Free.Store(0)
-	c.Restart(1, full)
-	c.startAll()
-	c.awaitHealth()
-	require.Zero(t, c.Ledger.Held(1))
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c")
+		full := disktest.NewDisk()
+		full.Free.Store(0)
+		c.Restart(1, full)
+		c.startAll()
+		c.awaitHealth()
+		require.Zero(t, c.Ledger.Held(1))
+	})
 }
 
 func TestRepairWaitsForRoom(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	c.Node(3).Disk.Free.Store(0)
-	c.SetDown(1)
-	c.startAll()
-	require.Eventually(t, func() bool { return c.Ledger.Held(1) == 3 && c.reported() == 3 }, patience, poll)
-	c.Node(3).Disk.Free.Store(disktest.Capacity)
-	c.awaitHealth()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c")
+		c.Node(3).Disk.Free.Store(0)
+		c.SetDown(1)
+		c.startAll()
+		require.Eventually(t, func() bool { return c.Ledger.Held(1) == 3 && c.reported() == 3 }, patience, poll)
+		c.Node(3).Disk.Free.Store(disktest.Capacity)
+		c.awaitHealth()
+	})
 }
 
 func TestCopiesOnOneHostSpreadWhenAnotherReturns(t *testing.T) {
-	c := newCluster(t, "a", "a", "b")
-	c.startAll()
-	c.SetDown(3)
-	require.Eventually(t, func() bool { return c.Ledger.Held(3) == 0 && c.reported() == 0 }, patience, poll)
-	c.SetDown()
-	c.awaitHealth()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "a", "b")
+		c.startAll()
+		c.SetDown(3)
+		require.Eventually(t, func() bool { return c.Ledger.Held(3) == 0 && c.reported() == 0 }, patience, poll)
+		c.SetDown()
+		c.awaitHealth()
+	})
 }
 
 func TestCopiesOnOneHostSpreadThoughNoNodeComesOrGoes(t *testing.T) {
-	c := newCluster(t, "a", "a", "b")
-	c.startAll()
-	for range 2 { // the second time, the first survey is over
-		c.add(1, 1, 2)
-		c.awaitHealth()
-	}
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "a", "b")
+		c.startAll()
+		for range 2 { // the second time, the first survey is over
+			c.add(1, 1, 2)
+			c.awaitHealth()
+		}
+	})
 }
 
 func TestAViewersCopiesOnOneHostSpreadWithoutASurvey(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, "a", "a", "b")
-	c.tune = func(cfg *repair.Config) { cfg.Poll, cfg.SweepAfter = patience/50, time.Hour } // so surveys are further apart than patience
-	c.Node(1).Store.Recount(0)
-	c.start(1)
-	require.Eventually(t, func() bool { return c.Node(1).Store.Health().Stored == c.Ledger.Held(1)*size }, patience, poll, "the first survey ends")
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "a", "b")
+		c.tune = func(cfg *repair.Config) { cfg.Poll, cfg.SweepAfter = patience/50, time.Hour } // so surveys are further apart than patience
+		c.Node(1).Store.Recount(0)
+		c.start(1)
+		require.Eventually(t, func() bool { return c.Node(1).Store.Health().Stored == c.Ledger.Held(1)*size }, patience, poll, "the first survey ends")
 
-	s := copiestest.NewSegment(len(c.segments), size)
-	c.Peers.Partition(3)
-	claim, err := c.Node(2).Save(t.Context(), s.Key, s.Body, media.Playback, member.None)
-	require.NoError(t, err)
-	require.Equal(t, ledger.Accepted, c.Claim(s, claim.Receipts))
-	c.segments = append(c.segments, s)
-	c.Peers.Heal()
-	c.awaitHealth()
+		s := copiestest.NewSegment(len(c.segments), size)
+		c.Peers.Partition(3)
+		claim, err := c.Node(2).Save(t.Context(), s.Key, s.Body, media.Playback, member.None)
+		require.NoError(t, err)
+		require.Equal(t, ledger.Accepted, c.Claim(s, claim.Receipts))
+		c.segments = append(c.segments, s)
+		c.Peers.Heal()
+		c.awaitHealth()
+	})
 }
 
 func TestDrainingEmptiesNodes(t *testing.T) {
-	c := newCluster(t, "a", "b", "c", "d")
-	c.startAll()
-	c.Drain(1)
-	c.Drain(2)
-	require.Eventually(t, func() bool { return c.Ledger.Held(1)+c.Ledger.Held(2) == 0 }, patience, poll)
-	c.awaitHealth()
-	c.awaitTidiness(1)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c", "d")
+		c.startAll()
+		c.Drain(1)
+		c.Drain(2)
+		require.Eventually(t, func() bool { return c.Ledger.Held(1)+c.Ledger.Held(2) == 0 }, patience, poll)
+		c.awaitHealth()
+		c.awaitTidiness(1)
+	})
 }
 
 func TestAPausedWorkerCannotRecordASweptCopy(t *testing.T) {
-	c := newCluster(t, "a", "b")
-	late := copiestest.NewSegment(100, size)
-	receipts := c.Hold(late, 1, 2)
-	c.startAll()
-	c.awaitTidiness(1)
-	require.Equal(t, ledger.BadCopies, c.Claim(late, receipts))
-	c.stops[1]()
-	c.stops[2]()
-	c.Place(late, 1, 2)
-	c.segments = append(c.segments, late)
-	c.awaitHealth()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b")
+		late := copiestest.NewSegment(100, size)
+		receipts := c.Hold(late, 1, 2)
+		c.startAll()
+		c.awaitTidiness(1)
+		require.Equal(t, ledger.BadCopies, c.Claim(late, receipts))
+		c.stops[1]()
+		c.stops[2]()
+		c.Place(late, 1, 2)
+		c.segments = append(c.segments, late)
+		c.awaitHealth()
+	})
 }
 
 func TestNothingIsSweptWhileABackupIsRestored(t *testing.T) {
@@ -330,16 +356,18 @@ func TestNothingIsSweptWhileABackupIsRestored(t *testing.T) {
 		"its node is down":      func(c *cluster) { c.SetDown(3) },
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newCluster(t, "a", "b", "c")
-			c.tune = func(cfg *repair.Config) { cfg.SweepAfter = poll }
-			c.Hold(copiestest.NewSegment(100, size), 1)
-			c.Apply(ledger.Command{Settings: []ledger.Setting{c.Ledger.BeginRestore(3)}})
-			c.start(1)
-			c.start(2)
-			swept := func() bool { return c.swept() > 0 }
-			never(t, swept, 100*poll)
-			end(c)
-			require.Eventually(t, swept, patience, poll)
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, "a", "b", "c")
+				c.tune = func(cfg *repair.Config) { cfg.SweepAfter = poll }
+				c.Hold(copiestest.NewSegment(100, size), 1)
+				c.Apply(ledger.Command{Settings: []ledger.Setting{c.Ledger.BeginRestore(3)}})
+				c.start(1)
+				c.start(2)
+				swept := func() bool { return c.swept() > 0 }
+				never(t, swept, 100*poll)
+				end(c)
+				require.Eventually(t, swept, patience, poll)
+			})
 		})
 	}
 }
@@ -351,6 +379,7 @@ func (c *cluster) swept() (sum float64) {
 	return sum
 }
 
+// This runs on the real clock: simulated time stands still while a goroutine waits for a lock of the hung disk.
 func TestAHolderWhoseDiskHangsIsReplaced(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, "a", "b", "c")
@@ -361,25 +390,30 @@ func TestAHolderWhoseDiskHangsIsReplaced(t *testing.T) {
 }
 
 func TestRepairLeavesPlaybackItsRoom(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	c.Node(3).Disk.Free.Store(disktest.Capacity / 50)
-	require.Eventually(t, func() bool { return !c.Node(3).Store.Health().TakesRepair() }, patience, poll)
-	c.SetDown(1)
-	c.startAll()
-	require.Eventually(t, func() bool { return c.Ledger.Held(1) == 3 }, patience, poll)
-	never(t, func() bool { return c.Ledger.Held(3) > 6 }, 100*poll)
-	require.Equal(t, 3, c.reported())
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c")
+		c.Node(3).Disk.Free.Store(disktest.Capacity / 50)
+		require.Eventually(t, func() bool { return !c.Node(3).Store.Health().TakesRepair() }, patience, poll)
+		c.SetDown(1)
+		c.startAll()
+		require.Eventually(t, func() bool { return c.Ledger.Held(1) == 3 }, patience, poll)
+		never(t, func() bool { return c.Ledger.Held(3) > 6 }, 100*poll)
+		require.Equal(t, 3, c.reported())
+	})
 }
 
 func TestFullNodesShedCopiesToOneWithRoom(t *testing.T) {
-	c := newCluster(t, "a", "b", "c")
-	c.Node(1).Disk.Free.Store(0)
-	c.Node(2).Disk.Free.Store(0)
-	c.startAll()
-	require.Eventually(t, func() bool { c.Assess(); return c.Ledger.Held(3) == uint64(len(c.segments)) && c.swept() >= 3 }, patience, poll)
-	c.awaitHealth()
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b", "c")
+		c.Node(1).Disk.Free.Store(0)
+		c.Node(2).Disk.Free.Store(0)
+		c.startAll()
+		require.Eventually(t, func() bool { c.Assess(); return c.Ledger.Held(3) == uint64(len(c.segments)) && c.swept() >= 3 }, patience, poll)
+		c.awaitHealth()
+	})
 }
 
+// This hangs disks too, and so runs on the real clock.
 func TestTheCountNeedsNoSurvey(t *testing.T) {
 	c := newCluster(t, "a", "b", "c")
 	c.tune = func(cfg *repair.Config) { cfg.Grace = time.Hour }
@@ -392,12 +426,14 @@ func TestTheCountNeedsNoSurvey(t *testing.T) {
 }
 
 func TestRepairKeepsToItsRate(t *testing.T) {
-	c := newCluster(t, "a", "b")
-	c.add(17, 1, 2)
-	c.tune = func(cfg *repair.Config) { cfg.Rate = 20 * size }
-	c.Restart(1, disktest.NewDisk())
-	start := time.Now()
-	c.startAll()
-	c.awaitHealth()
-	require.Greater(t, time.Since(start), 900*time.Millisecond)
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, "a", "b")
+		c.add(17, 1, 2)
+		c.tune = func(cfg *repair.Config) { cfg.Rate = 20 * size }
+		c.Restart(1, disktest.NewDisk())
+		start := time.Now()
+		c.startAll()
+		c.awaitHealth()
+		require.Greater(t, time.Since(start), 900*time.Millisecond)
+	})
 }
