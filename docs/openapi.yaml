@@ -180,6 +180,47 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Import"}
         default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: cancelImport
+      summary: Stop an import
+      description: The titles that have gone in stay. The state is still `running` if the import is committing some, and it ends after that.
+      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Import"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /api/v1/imports/{id}/titles:
+    get:
+      operationId: getImportTitles
+      summary: See how far an import has come with each row that has a source
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+      responses:
+        "200":
+          description: The most popular come first.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [titles, total]
+                properties:
+                  total: {type: integer}
+                  titles:
+                    type: array
+                    items:
+                      type: object
+                      required: [id, state]
+                      properties:
+                        id: {type: string}
+                        state:
+                          type: string
+                          enum: [waiting, reading, read, imported, bad, not_imported]
+                          description: A title that is `read` waits to be committed. It is `not_imported` if the import ended first, or was a dry run.
+                        bytes_read: {type: integer}
+                        size: {type: integer, description: "Of its source, once that is being read."}
+                        cause: {type: string, description: Why the row is bad.}
+        default: {$ref: "#/components/responses/Refusal"}
   /api/v1/catalog/withdraw:
     post:
       operationId: withdrawTitles
@@ -373,9 +414,13 @@ components:
             required: [id, state]
             properties:
               id: {type: string}
-              state: {type: string, enum: [running, done, failed]}
-              probed: {type: integer}
+              state: {type: string, enum: [running, done, failed, cancelled]}
               sources: {type: integer}
+              probed: {type: integer, description: "The sources that have been read, or found bad."}
+              imported: {type: integer, description: The rows that are durable.}
+              bad: {type: integer}
+              bytes_read: {type: integer}
+              fraction: {type: number, description: "From 0 to 1. Each source has an equal share, which fills as it is read."}
               result: {$ref: "#/components/schemas/ImportResult"}
               failure: {$ref: "#/components/schemas/Refusal"}
   schemas:

@@ -21,7 +21,7 @@ import (
 )
 
 func catalogCommand() *cobra.Command {
-	return group("catalog", "Change the catalogue", importCommand(), scanCommand(), withdrawCommand(), releaseCommand(), deleteCommand())
+	return group("catalog", "Change the catalogue", importCommand(), importsCommand(), scanCommand(), withdrawCommand(), releaseCommand(), deleteCommand())
 }
 
 func importCommand() *cobra.Command {
@@ -32,8 +32,10 @@ func importCommand() *cobra.Command {
 		Long: `Add the titles of a CSV file, or update their name, popularity, dates, and where the same source
 now lies. Other media under a known id is refused, unless --replace makes it a new revision. That
 leaves a title alone if its files are proved unchanged, unless --reencode is given too. Only
---undelete brings back a deleted id. One bad row refuses them all, unless --skip-bad is given. Exit
-status 0 means that they are durable, unless --dry-run is given.
+--undelete brings back a deleted id. Exit status 0 means that all are durable, unless --dry-run is given.
+
+Each new title plays once its source has been read whole. A bad row refuses the import, unless
+--skip-bad is given. No known title changes then, and any new ones that had gone in are named.
 
 The header names the columns: id and duration (seconds, or H:MM:SS), and optionally name, popularity,
 available_from, available_until and source (a media file's path or URL, which makes duration optional).
@@ -55,7 +57,7 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 		}
 		in.Replace, in.Reencode, in.Undelete, in.SkipBad, in.DryRun = replace, reencode, undelete, skipBad, dryRun
 		bar := newProgress(cmd.ErrOrStderr(), "sources probed")
-		result, err := client.Import(cmd.Context(), in.Catalog, bar.show)
+		result, err := client.Import(cmd.Context(), in.Catalog, bar.showImport)
 		bar.end()
 		if err != nil {
 			return fmt.Errorf("%s: %w", args[0], err)

@@ -22,6 +22,7 @@ type progress struct {
 	unit     string
 	terminal bool
 	open     bool // the bar's line has not been ended
+	finished bool // the last state has been drawn
 	lastLine time.Time
 }
 
@@ -35,18 +36,25 @@ func isTerminal(out io.Writer) bool {
 }
 
 func (p *progress) show(done, total int) {
-	text := fmt.Sprintf("%d of %d %s", done, total, p.unit)
+	p.draw(float64(done)/float64(max(1, total)), fmt.Sprintf("%d of %d %s", done, total, p.unit), done == total)
+}
+
+func (p *progress) draw(fraction float64, text string, last bool) {
+	if last && p.finished {
+		return
+	}
+	p.finished = last
 	if !p.terminal {
-		if done == total || time.Since(p.lastLine) >= lineEvery {
+		if last || time.Since(p.lastLine) >= lineEvery {
 			p.lastLine = time.Now()
 			fmt.Fprintln(p.out, text)
 		}
 		return
 	}
-	filled := min(barWidth, max(0, barWidth*done/max(1, total)))
+	filled := min(barWidth, max(0, int(barWidth*fraction)))
 	fmt.Fprintf(p.out, "\r[%-*s] %s\x1b[K", barWidth, strings.Repeat("#", filled), text)
 	p.open = true
-	if done == total {
+	if last {
 		p.end()
 	}
 }

@@ -44,7 +44,7 @@ func (f *runFlags) config(cmd *cobra.Command) (cfg local.Config, err error) {
 	}
 	cfg.NodeFlags, cfg.Bind = f.passed.argv(), f.passed.bind
 	cfg.Notes = cmd.ErrOrStderr()
-	cfg.Progress = newProgress(cmd.ErrOrStderr(), "sources probed").show
+	cfg.Progress = newProgress(cmd.ErrOrStderr(), "sources probed").showImport
 	cfg.Ready = func(manifest local.Manifest, client *api.Client) { announce(cmd, f.cfg, manifest, client) }
 	cfg.Executable, err = programPath()
 	return cfg, err

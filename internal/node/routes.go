@@ -21,8 +21,10 @@ const maxScrapes = 8
 // routes is everything that the node serves to viewers and operators.
 func (n *node) routes() http.Handler {
 	history := starts.New(n.net, n.demand.Up)
+	probes := n.probePool()
 	media := origin.New(origin.Config{
-		Ledger: n.ledger, Consensus: n.consensus, Present: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
+		OnUnknown: probes.Missed,
+		Ledger:    n.ledger, Consensus: n.consensus, Present: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
 		Keys: n.signingKeys(), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
 		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, OnDescribe: n.noteDescribed(), Log: n.Log, Metrics: n.metrics,
 	})
@@ -31,7 +33,7 @@ func (n *node) routes() http.Handler {
 	mux.Handle(signing.Root, media)
 	operators := admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
-		Coordinator: n.demand, Sources: n.probePool(), List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
+		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster:    n.roster,
 		ReadLease: n.readLease, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,

@@ -12,6 +12,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,19 +71,21 @@ func TestPrefixImportsLikeAFolder(t *testing.T) {
 	c := rig.Up(t, rig.Options{Slots: 4, Env: through(store)})
 
 	c.Note("the store refuses one film, and the import is repeated")
-	store.Suffer(sources.Refuse(http.StatusForbidden, func(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/film3.mp4") }))
-	assert.Regexp(t, "film3.*403", c.Refuses("catalog", "import", prefix))
-	var readThrough sync.Map
-	store.Suffer(func(_ http.ResponseWriter, r *http.Request) bool {
+	var wholeReadings atomic.Int64
+	var forbidden atomic.Bool
+	store.Suffer(sources.Refuse(http.StatusForbidden, func(r *http.Request) bool {
 		if r.Header.Get("Range") == "bytes=0-4194303" {
-			readThrough.Store(r.URL.Path, true)
+			wholeReadings.Add(1)
 		}
-		return false
-	})
+		return forbidden.Load() && strings.HasSuffix(r.URL.Path, "/film3.mp4")
+	}))
+	forbidden.Store(true)
+	assert.Regexp(t, "film3.*403", c.Refuses("catalog", "import", prefix))
+	assert.Zero(t, wholeReadings.Load(), "the refusal came before any reading")
+	forbidden.Store(false)
+	assert.Contains(t, c.Wick("catalog", "import", prefix, "--dry-run"), fmt.Sprint(films+1, " added"))
 	assert.Contains(t, c.Wick("catalog", "import", prefix), fmt.Sprint(films+1, " added"))
-	var again []any
-	readThrough.Range(func(path, _ any) bool { again = append(again, path); return true })
-	assert.Equal(t, []any{"/masters/films/film3.mp4"}, again, "the films that were probed")
+	assert.EqualValues(t, films+1, wholeReadings.Load(), "each film was read once")
 
 	c.Note("a film plays as its file does")
 	c.Wick("catalog", "import", catalogue(c, map[string]string{"file": put(t, t.TempDir()+"/film.mp4", content)}))

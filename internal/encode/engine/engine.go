@@ -127,7 +127,10 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 			return result, err
 		}
 		result.Plan, result.Notes, err = probe.Plan(source, job.Sidecars, job.Options)
-		return result, err
+		if err != nil { // the node overrules this if a read has failed, and Serve if memory ran out
+			return result, encode.Fault("%w", err)
+		}
+		return result, nil
 	}
 	r, err := recipe.Of(job.Plan)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
@@ -147,7 +148,7 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 		return nil
 	})
 	switch {
-	case errors.Is(err, child.ErrOverworked):
+	case errors.Is(err, child.ErrOverworked), job.Plan == nil && crashed(err):
 		return nil, encode.Fault("%w", err)
 	case err != nil:
 		return nil, err
@@ -162,6 +163,18 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 		p.files = job.Source
 	}
 	return result, nil
+}
+
+// crashed reports whether a process ended by a fault in its own code, and not by anybody's signal.
+func crashed(err error) bool {
+	const panicked = 2 // the status with which Go's runtime ends a program
+	exit, ended := errors.AsType[*exec.ExitError](err)
+	if !ended {
+		return false
+	}
+	status, _ := exit.Sys().(syscall.WaitStatus)
+	faults := []syscall.Signal{syscall.SIGSEGV, syscall.SIGABRT, syscall.SIGBUS, syscall.SIGFPE, syscall.SIGILL, syscall.SIGSYS}
+	return exit.ExitCode() == panicked || slices.Contains(faults, status.Signal())
 }
 
 // frames gives the frames of a job that is for video.

@@ -66,6 +66,26 @@ func (l *Library) readWhole(ctx context.Context, f *found, wanted digest) error 
 	return err
 }
 
+// Glance makes a few small reads of the file at a location. Given a record, it fails with ErrChanged if those
+// show that the file is another.
+func (l *Library) Glance(ctx context.Context, location string, like *media.Source) error {
+	f, err := l.find(ctx, location)
+	if err != nil || like == nil {
+		return err
+	}
+	recorded, err := parseFingerprint(like.Fingerprint)
+	if err != nil {
+		return err
+	}
+	return recorded.sameSamples(f.fingerprint)
+}
+
+// SizeOf is the length in bytes of a record's file, or 0 if the record is malformed.
+func SizeOf(record *media.Source) int64 {
+	f, _ := parseFingerprint(record.Fingerprint)
+	return f.size
+}
+
 // Recognition is what to record of a file that was not found to differ from a title's.
 type Recognition struct {
 	Record media.Source `cbor:"1,keyasint"`

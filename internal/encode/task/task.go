@@ -86,6 +86,9 @@ func (r *Runner) Within(ctx context.Context, pace encode.Pace, limit time.Durati
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
+	if err != nil && r.ctx.Err() != nil { // whatever it says came of that
+		return ErrClosed
+	}
 	return err
 }
 

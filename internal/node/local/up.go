@@ -47,7 +47,7 @@ type Config struct {
 	// Catalog is imported once the nodes serve. Without one, a cluster that this run makes up
 	// gets the demo, which therefore never joins a real catalogue.
 	Catalog  *api.Catalog
-	Progress func(probed, sources int)
+	Progress func(api.ImportProgress)
 	Imported func(api.ImportResult)
 
 	Ready func(Manifest, *api.Client) // called once cluster.json is written

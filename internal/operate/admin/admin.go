@@ -117,6 +117,7 @@ func New(cfg Config) *Handler {
 	h.handle("GET /api/v1/cluster", h.cluster)
 	h.handle("GET /api/v1/node", func(*http.Request) (any, error) { return h.Process(), nil })
 	h.handle("GET /api/v1/titles/{id}/preview", h.preview)
+	h.handle("GET /api/v1/imports", h.runningImports)
 	h.handle("GET /api/v1/starts", h.starts)
 	h.handle("POST /api/v1/sign", h.sign)
 	h.handle("GET /api/v1/keys", h.keys)
@@ -168,6 +169,8 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 		"GET /api/v1/catalog/deletions":                 h.json(h.deletions),
 		"POST /api/v1/imports":                          h.startImport,
 		"GET /api/v1/imports/{id}":                      h.json(h.importState),
+		"DELETE /api/v1/imports/{id}":                   h.json(h.cancelImport),
+		"GET /api/v1/imports/{id}/titles":               h.json(h.importTitles),
 		"POST /api/v1/place":                            h.json(h.takePlace),
 		"POST /api/v1/warm":                             h.json(h.forEach(pinning, h.pin)),
 		"POST /api/v1/warm/cancel":                      h.json(h.forEach(unpinning, h.unpin)),

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -86,14 +87,16 @@ func TestASearchIsMeasuredInCharacters(t *testing.T) {
 func TestImportsAreRememberedUntilTheirResultsFillTheirRoom(t *testing.T) {
 	var all imports
 	finish := func(id string, listed int) {
-		state := &api.Import{ID: id}
-		require.True(t, all.add(state))
-		all.end(state, &api.ImportResult{LeftOut: make([]api.BadRow, listed)}, nil)
+		j := &job{id: id, background: true, board: &importer.Board{}, ended: make(chan struct{})}
+		require.True(t, all.add(j))
+		result := &api.ImportResult{LeftOut: make([]api.BadRow, listed)}
+		all.end(j, api.Import{ID: id, State: api.ImportDone, ImportEvent: api.ImportEvent{Result: result}})
 	}
+	find := func(id string) api.Import { return all.answer(t.Context(), importQuestion{ID: id}).State }
 	for i := range 5000 {
 		finish(fmt.Sprint(i), 1)
 	}
-	require.Equal(t, api.ImportDone, all.find("0").State)
+	require.Equal(t, api.ImportDone, find("0").State)
 	finish("vast", maxRemembered)
-	require.Equal(t, []string{"", "vast"}, []string{all.find("0").ID, all.find("vast").ID})
+	require.Equal(t, []string{"", "vast"}, []string{find("0").ID, find("vast").ID})
 }

@@ -214,7 +214,7 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 	im := h.beginImport(r)
 	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
 	im.Reencode = change.Reencode
-	result, err := h.runImport(r.Context(), im, func(int, int) {})
+	result, err := h.runImport(r.Context(), im, func(api.ImportProgress) {})
 	return result.Added > 0, err
 }
 

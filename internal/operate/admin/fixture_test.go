@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -34,6 +35,7 @@ var errCutOff = errors.New("cut off")
 type follower struct {
 	note atomic.Pointer[ledger.Restrictions]
 
+	reading reading
 	handler *Handler
 	peers   *peertest.Cluster
 	url     string
@@ -186,10 +188,13 @@ func (f *follower) Overview(context.Context) (wire.Overview, error) {
 
 func (*follower) Jobs(context.Context, media.TitleID) ([]wire.JobState, error) { return nil, nil }
 
-func (f *follower) ProbeWith(_ context.Context, location string, _ recipe.Options) (media.Plan, []string, error) {
+func (f *follower) ProbeWith(ctx context.Context, location string, _ recipe.Options) (media.Plan, []string, error) {
 	runOnce(&f.onProbe)
+	if err := f.reading.hold(ctx, location); err != nil {
+		return media.Plan{}, nil, err
+	}
 	if !strings.Contains(location, ".mp4") {
-		return media.Plan{}, nil, errors.New("not media")
+		return media.Plan{}, nil, encode.Fault("not media")
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

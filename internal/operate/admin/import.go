@@ -31,15 +31,11 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 			_ = http.NewResponseController(w).Flush() // if the caller has gone, the context ends
 		}
 	}
-	var result api.ImportResult
-	im, err := h.readImport(w, r)
-	if err == nil {
-		result, err = h.runImport(r.Context(), im, func(probed, sources int) {
-			if streams {
-				send(api.ImportEvent{Probed: probed, Sources: sources})
-			}
-		})
-	}
+	result, err := h.importWhileCallerWaits(w, r, func(progress api.ImportProgress) {
+		if streams {
+			send(api.ImportEvent{ImportProgress: progress})
+		}
+	})
 	switch {
 	case err != nil && streaming:
 		send(api.ImportEvent{Error: h.explain(r, err)})
@@ -50,6 +46,18 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 	default:
 		writeJSON(w, http.StatusOK, result)
 	}
+}
+
+func (h *Handler) importWhileCallerWaits(w http.ResponseWriter, r *http.Request, progress func(api.ImportProgress)) (api.ImportResult, error) {
+	im, err := h.readImport(w, r)
+	if err != nil {
+		return api.ImportResult{}, err
+	}
+	ctx, j, err := h.newJob(r.Context(), im, false)
+	if err != nil {
+		return api.ImportResult{}, err
+	}
+	return h.runJob(ctx, j, im, progress)
 }
 
 // beginImport gives an import that keeps to the caller's place, and to what its token allows.
@@ -122,7 +130,7 @@ func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import)
 		im.Rows[i].Line = 0 // nobody has the file
 	}
 	im.Bad, im.Notes = append(listing.Bad, im.Bad...), append(listing.Notes, im.Notes...)
-	if err := im.KeepIDs(); err != nil {
+	if err := im.KeepIDs(r.Context()); err != nil {
 		return err
 	}
 	return im.Hold(len(im.Rows)+len(im.Bad), len(text))
@@ -154,15 +162,15 @@ func (h *Handler) listPrefix(ctx context.Context, prefix string) (catalog.Listin
 }
 
 // runImport runs an import and ends it. It probes no further once the caller's token is revoked.
-func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress func(probed, sources int)) (api.ImportResult, error) {
+func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress func(api.ImportProgress)) (api.ImportResult, error) {
 	defer im.End()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	result, err := im.Run(ctx, func(probed, sources int) {
+	result, err := im.Run(ctx, func(state api.ImportProgress) {
 		if err := h.checkCaller(callerOf(ctx)); err != nil {
 			stop(err)
 		}
-		progress(probed, sources)
+		progress(state)
 	})
 	if im.DryRun {
 		return result, err
@@ -172,7 +180,7 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
 		refused := *h.explain(callerOf(ctx).Request, err)
-		refused.Message += fmt.Sprintf("\n%d of its titles had gone in by then", went)
+		refused.Message += whatWentIn(went, result.Taken)
 		err = &refused
 	}
 	if result.Added+result.Updated+result.Replaced+result.Skipped > 0 {
@@ -185,4 +193,21 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 		return result, lost
 	}
 	return result, err
+}
+
+// whatWentIn ends the message of an import that failed after it had committed some titles.
+func whatWentIn(count int, taken []api.Taken) string {
+	const named = 10
+	var ids []string
+	for _, t := range taken[:min(len(taken), named)] {
+		ids = append(ids, t.ID)
+	}
+	text := fmt.Sprintf("\n%d of its titles had gone in by then, and they stay", count)
+	switch {
+	case len(ids) == count:
+		text += ": " + strings.Join(ids, ", ")
+	case len(ids) > 0:
+		text += ", such as " + strings.Join(ids, ", ")
+	}
+	return text + ". A repeat of the import takes them as unchanged"
 }

@@ -49,7 +49,7 @@ func TestRefusedImportNamesTheLineAndChangesNothing(t *testing.T) {
 func TestImportReportsEachProbe(t *testing.T) {
 	var reports [][2]int
 	file := api.Catalog{CSV: []byte("id,source\na,a.mp4\nb,/b.mp4\n"), Base: "/library"}
-	_, err := newFollower(t).client.Import(t.Context(), file, func(probed, sources int) { reports = append(reports, [2]int{probed, sources}) })
+	_, err := newFollower(t).client.Import(t.Context(), file, func(p api.ImportProgress) { reports = append(reports, [2]int{p.Probed, p.Sources}) })
 	require.NoError(t, err)
 	require.Equal(t, [][2]int{{1, 2}, {2, 2}}, reports)
 }

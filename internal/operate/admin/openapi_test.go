@@ -161,6 +161,8 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 			state = c.call(200, "GET /imports/"+started.ID, "")
 		}
 		assert.Contains(t, state, end)
+		assert.Contains(t, c.call(200, "DELETE /imports/"+started.ID, ""), end, "one that has ended stays as it is")
+		assert.Regexp(t, `"imported"|not media`, c.call(200, "GET /imports/"+started.ID+"/titles", ""))
 	}
 	c.call(404, "GET /imports/n2-unknown", "")
 

@@ -186,39 +186,6 @@ type Taken struct {
 	Notes    []string `json:"notes,omitempty"` // such as which streams were left out, and why
 }
 
-// ProgressType is the media type in which an import reports as it goes: one ImportEvent a line.
-const ProgressType = "application/x-ndjson"
-
-// ImportEvent is one line of an import's report. The last has Result or Error.
-type ImportEvent struct {
-	Probed  int           `json:"probed,omitempty"`
-	Sources int           `json:"sources,omitempty"`
-	Result  *ImportResult `json:"result,omitempty"`
-	Error   *Error        `json:"failure,omitempty"`
-}
-
-// Failure is the event's Error, or nil.
-func (e ImportEvent) Failure() error {
-	if e.Error == nil {
-		return nil
-	}
-	return e.Error
-}
-
-// Import is an import that runs in the background.
-type Import struct {
-	ID    string `json:"id"`
-	State string `json:"state"`
-	ImportEvent
-}
-
-// The states of an Import.
-const (
-	ImportRunning = "running"
-	ImportDone    = "done"
-	ImportFailed  = "failed"
-)
-
 // TitleTokens lists the tokens that manage only titles.
 type TitleTokens struct {
 	Names []string `json:"names"`
@@ -296,7 +263,7 @@ func (c Catalog) query() string {
 
 // Import adds or updates titles. It calls progress, which may be nil, as sources are probed.
 // A value that is set while it runs stands, and is no error: the result names its title.
-func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(probed, sources int)) (result ImportResult, err error) {
+func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(ImportProgress)) (result ImportResult, err error) {
 	if c, err = c.forChange(ctx); err != nil {
 		return result, err
 	}
@@ -312,7 +279,7 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(prob
 				result = *event.Result
 				return nil
 			case progress != nil:
-				progress(event.Probed, event.Sources)
+				progress(event.ImportProgress)
 			}
 		}
 	})

@@ -76,6 +76,8 @@ type Config struct {
 	OnStart func(warm bool, wait time.Duration)
 	// OnSetback, if set, hears of each request that the cluster refused, failed or started late.
 	OnSetback func(cause string, id media.TitleID)
+	// OnUnknown, if set, hears of each title that is asked for and that the ledger lacks. It must not block.
+	OnUnknown func(media.TitleID)
 	// OnDescribe, if set, hears of each revision of which a playlist or an init segment is asked for. It must not block.
 	OnDescribe func(media.TitleID)
 	Log        *slog.Logger

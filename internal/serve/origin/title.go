@@ -19,6 +19,9 @@ func (x *exchange) findTitle() error {
 	}
 	err := x.lookUp(errNoTitle, func() (bool, error) {
 		title, found, err := find(id)
+		if !found && x.cfg.OnUnknown != nil {
+			x.cfg.OnUnknown(id)
+		}
 		plays := found && title.Plays(time.Now())
 		if plays {
 			x.title = title

@@ -1,7 +1,6 @@
 package importer
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -22,7 +22,10 @@ import (
 // finding is what was learned of a row's media.
 type finding struct {
 	*catalog.Row
-	err error // the source can't be used
+	err      error // the row is bad
+	ownFault error // wick could not look at it, and refuses the import with this
+	isNew    bool  // the cluster has never had its id
+	unread   bool  // it has only had a glance
 
 	plan  *media.Plan // nil if there was no need to probe a source
 	notes []string
@@ -36,32 +39,35 @@ type finding struct {
 	relaid     bool // the row gives the same source another layout
 }
 
+// examine looks at rows all together.
 func (r *Import) examine(ctx context.Context, rows []catalog.Row) ([]finding, error) {
 	findings := make([]finding, len(rows))
 	var looking errgroup.Group
 	looking.SetLimit(r.Sources.Width())
-	for i := range rows {
-		f := &findings[i]
-		if f.Row = &rows[i]; f.Source == "" {
+	for i := 0; i < len(rows) && ctx.Err() == nil; i++ {
+		if rows[i].Source == "" {
+			findings[i].Row = &rows[i]
 			continue
 		}
-		if ctx.Err() != nil {
-			break
-		}
 		looking.Go(func() error {
-			f.err = r.look(source.Confine(ctx, r.Confined), f)
-			r.counting.Lock()
-			defer r.counting.Unlock()
-			r.probed++
-			r.progress(r.probed, r.sources)
-			return nil
+			findings[i] = r.examineOne(ctx, &rows[i], r.look)
+			return findings[i].ownFault
 		})
 	}
-	_ = looking.Wait() // each finding has its own error
+	err := looking.Wait()
 	if ctx.Err() != nil {
 		return nil, interrupted(ctx)
 	}
-	return findings, nil
+	return findings, err
+}
+
+func (r *Import) examineOne(ctx context.Context, row *catalog.Row, look func(context.Context, *finding) error) finding {
+	f := finding{Row: row}
+	f.err = look(source.Confine(ctx, r.Confined), &f)
+	if own, is := errors.AsType[ownError](f.err); is {
+		f.err, f.ownFault = nil, own.refuse(f.ID)
+	}
+	return f
 }
 
 // interrupted gives the refusal that ended a context, if one did.
@@ -72,44 +78,83 @@ func interrupted(ctx context.Context) error {
 	return refusal(http.StatusServiceUnavailable, errors.New("the import was interrupted: repeat it, and it goes on from where it was"))
 }
 
-// look probes a source only if it may become a new revision.
-func (r *Import) look(ctx context.Context, f *finding) error {
-	location := f.Source
+// locate gives the absolute path or the URL of a row's source, if the import may read that.
+func (r *Import) locate(row *catalog.Row) (string, error) {
+	location := row.Source
 	if !source.IsURL(location) && !filepath.IsAbs(location) {
 		if !filepath.IsAbs(r.Base) {
-			return fmt.Errorf("source %q is relative, and the request names no base folder", location)
+			return "", fmt.Errorf("source %q is relative, and the request names no base folder", location)
 		}
 		location = filepath.Join(r.Base, location)
 	}
 	if r.Confined != nil {
-		if err := r.Confined.Allow(location); err != nil {
-			return err
-		}
+		return location, r.Confined.Allow(location)
 	}
-	standings, err := r.Ledger.Standings([]media.TitleID{f.ID})
+	return location, nil
+}
+
+// glance only sees that a source is there, if it may become a new revision. At any other row it looks in full.
+func (r *Import) glance(ctx context.Context, f *finding) error {
+	location, err := r.locate(f.Row)
 	if err != nil {
 		return err
 	}
+	standings, err := r.Ledger.Standings([]media.TitleID{f.ID})
+	if err != nil {
+		return ownError{err}
+	}
+	if !r.mayRevise(f.ID, &standings[0]) {
+		return r.look(ctx, f)
+	}
+	if err := r.Sources.Glance(ctx, location, nil); err != nil {
+		return fmt.Errorf("%s: %w", source.Redact(location), fromSources(err))
+	}
+	f.unread = true
+	return nil
+}
+
+// mayRevise reports whether the import may give an id a new revision, or its first.
+func (r *Import) mayRevise(id media.TitleID, standing *ledger.Standing) bool {
+	if standing.Current != nil {
+		return r.Replace
+	}
+	return standing.Next == id || r.Undelete
+}
+
+// look probes a source only if it may become a new revision.
+func (r *Import) look(ctx context.Context, f *finding) error {
+	location, err := r.locate(f.Row)
+	if err != nil {
+		return err
+	}
+	r.Board.begin(f.ID, location)
+	standings, err := r.Ledger.Standings([]media.TitleID{f.ID})
+	if err != nil {
+		return ownError{err}
+	}
+	f.isNew = standings[0].Current == nil && standings[0].Next == f.ID
 	old := standings[0].Current
 	if old != nil && old.Plan.Source != nil {
 		f.comparedTo, f.seen = old.ID, old.Plan.Source
 		switch found, err := r.Sources.Recognize(ctx, old.Plan.Source, location, r.Replace); {
 		case errors.Is(err, source.ErrChanged), found.Unknown && r.Replace: // unknown is not the same
 		case err != nil:
-			return fmt.Errorf("%s: %w", source.Redact(location), err)
+			return fmt.Errorf("%s: %w", source.Redact(location), fromSources(err))
 		default:
 			f.same, f.unverified = &found.Record, found.Unknown
 		}
 	}
 	options := f.options(old)
-	if old != nil && !r.Replace {
+	if !r.mayRevise(f.ID, &standings[0]) {
 		return r.checkMove(ctx, f, old)
-	} else if old == nil && standings[0].Next != f.ID && !r.Undelete {
-		return nil
 	}
 	plan, notes, err := r.Sources.ProbeWith(ctx, location, options)
+	if err != nil {
+		return fromSources(err)
+	}
+	r.Board.readWhole(f.ID, source.SizeOf(plan.Source))
 	f.plan, f.notes = &plan, notes
-	if err = cmp.Or(err, plan.CheckTracks()); err != nil || f.same == nil || r.Reencode || f.relaid {
+	if err := plan.CheckTracks(); err != nil || f.same == nil || r.Reencode || f.relaid {
 		return err
 	}
 	return r.keepIfUnchanged(ctx, f, old)
@@ -137,7 +182,7 @@ func (r *Import) checkMove(ctx context.Context, f *finding, old *media.Title) er
 	if errors.Is(err, encode.ErrSource) {
 		return fmt.Errorf("its subtitles are not at the new place (%w): put them there too, or make a new revision with --replace", err)
 	}
-	return err
+	return fromSources(err)
 }
 
 // keepIfUnchanged drops the new plan of a title whose source and files of subtitles are the same as ever.
@@ -152,5 +197,5 @@ func (r *Import) keepIfUnchanged(ctx context.Context, f *finding, old *media.Tit
 		return nil
 	}
 	f.plan, f.outdated = nil, f.plan.Build != old.Plan.Build
-	return err
+	return fromSources(err)
 }

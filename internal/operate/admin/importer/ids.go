@@ -2,10 +2,13 @@ package importer
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -16,7 +19,7 @@ import (
 
 // KeepIDs gives each listed file the id under which it was imported before. It drops the new names
 // of a file whose title is restricted.
-func (r *Import) KeepIDs() error {
+func (r *Import) KeepIDs(ctx context.Context) error {
 	var inUse map[media.TitleID]bool
 	restricted, fresh := map[string]media.TitleID{}, map[media.TitleID]bool{}
 	dropped := map[media.TitleID]bool{}
@@ -26,7 +29,7 @@ func (r *Import) KeepIDs() error {
 		if namings == nil {
 			continue
 		}
-		was, err := r.earlierName(namings)
+		was, err := r.earlierName(ctx, row.ID, namings)
 		switch {
 		case err != nil:
 			return err
@@ -81,7 +84,7 @@ type earlier struct {
 
 // earlierName gives nil for a new file. A hashed id can be only this file's, and a plain one is if its
 // title has the file's path. The ledger forgets a deleted title's path, so that is taken to be the file's.
-func (r *Import) earlierName(namings []catalog.Naming) (*earlier, error) {
+func (r *Import) earlierName(ctx context.Context, listed media.TitleID, namings []catalog.Naming) (*earlier, error) {
 	var first, guess *earlier
 	for _, n := range namings {
 		ids := []media.TitleID{n.Hashed}
@@ -96,7 +99,13 @@ func (r *Import) earlierName(namings []catalog.Naming) (*earlier, error) {
 			standing := &standings[i]
 			deleted := standing.Current == nil && standing.Next != id
 			found := &earlier{n, id, deleted, deleted || standing.Current != nil && standing.Current.Availability != media.Availability{}, nil}
-			switch sure := id == n.Hashed && (deleted || standing.Current != nil) || liesAt(standing, n); {
+			known := deleted || standing.Current != nil
+			sure := id == n.Hashed && known
+			if !sure {
+				atStake := id != listed || len(namings) > 1
+				sure = r.liesAt(ctx, standing, n, atStake)
+			}
+			switch {
 			case sure && first == nil:
 				first = found
 			case sure && !deleted && id != first.id && !slices.ContainsFunc(first.others, func(e *earlier) bool { return e.id == id }):
@@ -110,12 +119,26 @@ func (r *Import) earlierName(namings []catalog.Naming) (*earlier, error) {
 }
 
 // liesAt reports whether a title's source is where a naming would put it, or in a library that has moved as a whole.
-func liesAt(standing *ledger.Standing, n catalog.Naming) bool {
+//
+// A path that only ends alike may also be another library's. Where the file's id is at stake, it is taken for that
+// if the title's own file is still in its place, and the listed one is plainly another.
+func (r *Import) liesAt(ctx context.Context, standing *ledger.Standing, n catalog.Naming, atStake bool) bool {
 	if standing.Current == nil || standing.Current.Plan.Source == nil {
 		return false
 	}
-	location := standing.Current.Plan.Source.Location
-	return location == n.Source || strings.HasSuffix(location, "/"+n.Path)
+	own := standing.Current.Plan.Source
+	location, err := r.locate(&catalog.Row{Source: n.Source})
+	if own.Location == location {
+		return true
+	}
+	if !strings.HasSuffix(own.Location, "/"+n.Path) {
+		return false
+	}
+	if err != nil || !atStake {
+		return true
+	}
+	differs := errors.Is(r.Sources.Glance(source.Confine(ctx, r.Confined), location, own), source.ErrChanged)
+	return !differs || r.Sources.Glance(ctx, own.Location, own) != nil
 }
 
 // remark adds a note to the result.

@@ -40,8 +40,14 @@ type Sources interface {
 	// CheckSidecars fails with encode.ErrSource if a title's files of subtitles are not near its source,
 	// or are not just those of a new probe, if one is given.
 	CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error
-	// Width is how many calls it can work on at once.
+	// Glance makes a few small reads of a file. It fails if that can't be read, or with source.ErrChanged if a
+	// record is given and the file is plainly another.
+	Glance(ctx context.Context, location string, like *media.Source) error
+	// Reader is the node that reads a location, and Width how many files each node reads at once.
+	Reader(location string) member.ID
 	Width() int
+	// Activity says how far files have been read, by location, and which unknown titles viewers have asked for.
+	Activity(context.Context) (map[string]source.Progress, []media.TitleID)
 }
 
 // Importer imports through one node.
@@ -85,17 +91,19 @@ type Import struct {
 	holds int // rows
 	total api.ImportResult
 
-	counting        sync.Mutex
-	probed, sources int
-	progress        func(probed, sources int)
+	Board     *Board
+	reporting sync.Mutex
+	progress  func(api.ImportProgress)
 }
 
 // Begin gives an import that yields to every decision after a place. The caller fills in the Request, and must call End.
-func (im *Importer) Begin(place member.LogIndex) *Import { return &Import{Importer: im, place: place} }
+func (im *Importer) Begin(place member.LogIndex) *Import {
+	return &Import{Importer: im, place: place, Board: &Board{}}
+}
 
-// Run imports the rows. One bad row refuses them all, unless the request skips bad ones. It calls
+// Run imports the rows. A bad row refuses the import, unless the request skips bad ones: see flow.go. It calls
 // progress, one call at a time, as sources are looked at.
-func (r *Import) Run(ctx context.Context, progress func(probed, sources int)) (api.ImportResult, error) {
+func (r *Import) Run(ctx context.Context, progress func(api.ImportProgress)) (api.ImportResult, error) {
 	if r.Reencode && !r.Replace {
 		return api.ImportResult{}, refusal(http.StatusBadRequest, errors.New("--reencode makes new revisions, so it needs --replace too"))
 	}
@@ -103,18 +111,15 @@ func (r *Import) Run(ctx context.Context, progress func(probed, sources int)) (a
 	if err := catalog.Refuse(r.Bad); err != nil && !r.SkipBad {
 		return api.ImportResult{}, refusal(http.StatusBadRequest, err)
 	}
-	for _, row := range r.Rows {
-		if row.Source != "" {
-			r.sources++
-		}
-	}
 	if err := r.checkPlaceEarly(ctx); err != nil {
 		return api.ImportResult{}, err
 	}
-	findings, err := r.examine(ctx, r.Rows)
-	if err == nil {
-		err = r.take(ctx, findings)
+	run := r.runStandIns
+	if r.hasSources() {
+		run = r.runSources
 	}
+	err := run(ctx)
+	slices.SortStableFunc(r.total.Taken, func(a, b api.Taken) int { return cmp.Compare(a.ID, b.ID) })
 	if err != nil {
 		return r.total, err
 	}
@@ -123,6 +128,19 @@ func (r *Import) Run(ctx context.Context, progress func(probed, sources int)) (a
 		r.total.LeftOut = append(r.total.LeftOut, api.BadRow{Line: p.Line, ID: string(p.ID), Cause: p.Cause})
 	}
 	return r.total, nil
+}
+
+func (r *Import) hasSources() bool {
+	return slices.ContainsFunc(r.Rows, func(row catalog.Row) bool { return row.Source != "" })
+}
+
+// runStandIns imports rows that have nothing to read, as one change.
+func (r *Import) runStandIns(ctx context.Context) error {
+	findings, err := r.examine(ctx, r.Rows)
+	if err != nil {
+		return err
+	}
+	return r.take(ctx, findings)
 }
 
 func byLine(problems []catalog.Problem) []catalog.Problem {
@@ -153,9 +171,6 @@ func (r *Import) take(ctx context.Context, findings []finding) error {
 		}
 		if err := r.Current(ctx); err != nil {
 			return err
-		}
-		if r.sources > 0 {
-			r.sources += len(rows)
 		}
 		if findings, err = r.examine(ctx, rows); err != nil {
 			return err

@@ -25,7 +25,7 @@ func Loosening(id media.TitleID, was, next media.Availability) string {
 
 // checkPlaceEarly refuses, before hours of reading, a bare import that will need a place whatever its sources hold.
 func (r *Import) checkPlaceEarly(ctx context.Context) error {
-	if r.sources == 0 || r.DryRun || r.Defaults || r.NeedPlace(ctx, "") == nil {
+	if !r.hasSources() || r.DryRun || r.Defaults || r.NeedPlace(ctx, "") == nil {
 		return nil
 	}
 	for rows := range slices.Chunk(r.Rows, batch) {

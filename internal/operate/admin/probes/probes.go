@@ -12,7 +12,9 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -26,9 +28,8 @@ import (
 const (
 	probePath     = "/v5/import/probe"
 	recognizePath = "/v5/import/recognize"
+	glancePath    = "/v5/import/glance"
 	sidecarsPath  = "/v4/import/sidecars"
-	// A confined request has paths of its own, so that a node which would pass over its prefixes never takes it.
-	confinedPath = "/confined"
 
 	// rememberedBytes bounds a node's memory of plans, and overhead is what one takes besides its recipe.
 	rememberedBytes = 128 << 20
@@ -48,6 +49,8 @@ type Prober interface {
 // Library reads sources on this node.
 type Library interface {
 	Recognize(ctx context.Context, old *media.Source, location string, replacing bool) (source.Recognition, error)
+	Glance(ctx context.Context, location string, like *media.Source) error
+	Progress() map[string]source.Progress
 	// Stamp changes whenever the file does, or one that is imported with it.
 	Stamp(ctx context.Context, location string) (string, error)
 }
@@ -57,14 +60,16 @@ type Config struct {
 	Nodes   *rendezvous.Nodes
 	Prober  Prober
 	Library Library
-	Width   int // probes that this node runs at once
+	Width   int // files that one import has this node read at once
 }
 
 // Pool reads sources on whichever node each belongs to. Where that node fails, for any reason, it
 // tries this one, whose answer stands: the other may lack a mount, an encoder or the new program.
 type Pool struct {
-	cfg   Config
-	turns chan struct{}
+	cfg Config
+	// turns has room for twice the width, so that a library holds up neither another import nor a title that a viewer wants.
+	turns  chan struct{}
+	missed *lru.Cache[media.TitleID, time.Time]
 
 	mu     sync.Mutex
 	known  *simplelru.LRU[string, probed] // by location
@@ -93,6 +98,12 @@ type recognizeRequest struct {
 	Replacing bool             `cbor:"4,keyasint,omitempty"`
 }
 
+type glanceRequest struct {
+	Location string           `cbor:"1,keyasint"`
+	Like     *media.Source    `cbor:"2,keyasint,omitempty"`
+	Confined *source.Prefixes `cbor:"3,keyasint,omitzero"`
+}
+
 type sidecarsRequest struct {
 	ID       media.TitleID    `cbor:"1,keyasint"`
 	Plan     media.Plan       `cbor:"2,keyasint"`
@@ -102,52 +113,62 @@ type sidecarsRequest struct {
 
 // New returns a pool, and answers other nodes' calls.
 func New(cfg Config) *Pool {
-	p := &Pool{cfg: cfg, turns: make(chan struct{}, cfg.Width)}
+	p := &Pool{cfg: cfg, turns: make(chan struct{}, 2*cfg.Width)}
+	p.missed, _ = lru.New[media.TitleID, time.Time](maxMissed) // the size is valid
+	peer.HandleCall(cfg.Nodes.Net, activityPath, func(context.Context, member.ID, struct{}) (activity, error) { return p.activityHere(), nil })
+	peer.HandleCall(cfg.Nodes.Net, glancePath, func(ctx context.Context, _ member.ID, req glanceRequest) (struct{}, error) {
+		return p.glanceHere(source.Confine(ctx, req.Confined), req)
+	})
 	p.known, _ = simplelru.NewLRU(rememberedBytes/overhead, func(_ string, gone probed) { p.weight -= gone.weight() }) // the size is valid
-	for _, suffix := range []string{"", confinedPath} {
-		peer.HandleCall(cfg.Nodes.Net, probePath+suffix, func(ctx context.Context, _ member.ID, req probeRequest) (probed, error) {
-			if req.Build != p.build(ctx) {
-				return probed{}, errors.New("this node plans for another build")
-			}
-			return p.probeHere(source.Confine(ctx, req.Confined), req)
-		})
-		peer.HandleCall(cfg.Nodes.Net, recognizePath+suffix, func(ctx context.Context, _ member.ID, req recognizeRequest) (source.Recognition, error) {
-			return p.recognizeHere(source.Confine(ctx, req.Confined), req)
-		})
-		peer.HandleCall(cfg.Nodes.Net, sidecarsPath+suffix, func(ctx context.Context, _ member.ID, req sidecarsRequest) (struct{}, error) {
-			return p.checkSidecarsHere(source.Confine(ctx, req.Confined), req)
-		})
-	}
+	peer.HandleCall(cfg.Nodes.Net, probePath, func(ctx context.Context, _ member.ID, req probeRequest) (probed, error) {
+		if req.Build != p.build(ctx) {
+			return probed{}, errors.New("this node plans for another build")
+		}
+		return p.probeHere(source.Confine(ctx, req.Confined), req)
+	})
+	peer.HandleCall(cfg.Nodes.Net, recognizePath, func(ctx context.Context, _ member.ID, req recognizeRequest) (source.Recognition, error) {
+		return p.recognizeHere(source.Confine(ctx, req.Confined), req)
+	})
+	peer.HandleCall(cfg.Nodes.Net, sidecarsPath, func(ctx context.Context, _ member.ID, req sidecarsRequest) (struct{}, error) {
+		return p.checkSidecarsHere(source.Confine(ctx, req.Confined), req)
+	})
 	return p
 }
 
-func pathFor(ctx context.Context, path string) string {
-	if source.Confinement(ctx) != nil {
-		return path + confinedPath
-	}
-	return path
+// Width is how many files one import should have each node read at once.
+func (p *Pool) Width() int { return p.cfg.Width }
+
+// Reader is the node to which a location belongs.
+func (p *Pool) Reader(location string) member.ID { return p.cfg.Nodes.Owner(source.Redact(location)) }
+
+// Glance is the library's.
+func (p *Pool) Glance(ctx context.Context, location string, like *media.Source) error {
+	req := glanceRequest{location, like, source.Confinement(ctx)}
+	_, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), glancePath, req, p.glanceHere)
+	return err
 }
 
-// Width is enough calls to keep every node busy, though sources fall to them by chance.
-func (p *Pool) Width() int { return 4 * p.cfg.Width * len(p.cfg.Nodes.Net.Members()) }
+func (p *Pool) glanceHere(ctx context.Context, req glanceRequest) (struct{}, error) {
+	return struct{}{}, p.cfg.Library.Glance(ctx, req.Location, req.Like)
+}
 
 // ProbeWith plans a title for this node's build.
 func (p *Pool) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {
 	req := probeRequest{location, p.build(ctx), source.Confinement(ctx), options}
-	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, probePath), req, p.probeHere)
+	found, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), probePath, req, p.probeHere)
 	return found.Plan, found.Notes, err
 }
 
 // Recognize is the library's.
 func (p *Pool) Recognize(ctx context.Context, old *media.Source, location string, replacing bool) (source.Recognition, error) {
 	req := recognizeRequest{location, *old, source.Confinement(ctx), replacing}
-	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), pathFor(ctx, recognizePath), req, p.recognizeHere)
+	return rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(location), recognizePath, req, p.recognizeHere)
 }
 
 // CheckSidecars is the prober's.
 func (p *Pool) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
 	req := sidecarsRequest{title.ID, title.Plan, probed, source.Confinement(ctx)}
-	_, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(title.Plan.Source.Location), pathFor(ctx, sidecarsPath), req, p.checkSidecarsHere)
+	_, err := rendezvous.Ask(ctx, p.cfg.Nodes, source.Redact(title.Plan.Source.Location), sidecarsPath, req, p.checkSidecarsHere)
 	return err
 }
 

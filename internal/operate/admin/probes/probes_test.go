@@ -183,3 +183,22 @@ func TestSidecarsAreCheckedThroughAnyNode(t *testing.T) {
 		assert.ErrorIs(t, n.CheckSidecars(t.Context(), &media.Title{Plan: media.Plan{Source: &media.Source{Location: paths[1]}}}, nil), os.ErrNotExist)
 	}
 }
+
+func TestAHiddenEditEndsTheMemoryOfItsPlan(t *testing.T) {
+	c, path := newCluster(t), files(t, 1)[0]
+	c[0].importAll(t, []string{path})
+	_, err := c[0].Recognize(t.Context(), &media.Source{Location: path, Fingerprint: "1 bytes, undated, sample 0"}, path, true)
+	require.ErrorIs(t, err, source.ErrChanged)
+	c[0].importAll(t, []string{path})
+	require.EqualValues(t, 2, c.probes())
+}
+
+func TestAnyNodeHearsWhatViewersOfAllHaveMissed(t *testing.T) {
+	c := newCluster(t)
+	for range 2 * maxMissed {
+		c[1].Missed("first")
+	}
+	c[2].Missed("second~2")
+	_, missed := c[0].Activity(t.Context())
+	require.ElementsMatch(t, []media.TitleID{"first", "second"}, missed)
+}
