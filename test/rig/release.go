@@ -18,9 +18,6 @@ import (
 // processes never run beside today's.
 func FirstRelease(t *testing.T) string { return Commit(t, programs.Releases[1]) }
 
-// Releases has, by its cluster version, the commit of each release that a rolling upgrade may begin with.
-var Releases = map[member.Version]string{member.Version2: "5efda83", member.Version3: "4d0abc7"}
-
 // Release builds the release with a cluster version. Its wick-encoder lies beside it.
 func Release(t *testing.T, version member.Version) string {
 	Encoder(t) // for its libraries

@@ -5,18 +5,18 @@ package upgrade
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
 func TestANodeThatIsNotUpgradedYetServesNothingThatWasTakenDown(t *testing.T) {
 	rig.Parallel(t)
 	const playlist = "/titles/t00001/360p/index.m3u8"
-	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Version3)})
+	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Previous)})
 	upgraded, old := c.Nodes[:2], c.Nodes[2]
 	c.Restart(func() {
 		for _, n := range upgraded {
@@ -31,10 +31,8 @@ func TestANodeThatIsNotUpgradedYetServesNothingThatWasTakenDown(t *testing.T) {
 	rig.Kill(upgraded...)
 
 	old.Start()
-	var reply rig.Reply
-	rig.Await(t, "the old node gives up waiting", func() bool {
-		reply = old.Get(playlist)
-		return reply.Err == nil && reply.Status != http.StatusServiceUnavailable
-	})
-	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, http.StatusOK, reply.Status) })
+	for began := time.Now(); time.Since(began) < 12*time.Second; time.Sleep(100 * time.Millisecond) { // 0.3 gave in after 10 s
+		require.NotEqual(t, http.StatusOK, old.Get(playlist).Status)
+	}
+	require.Equal(t, http.StatusServiceUnavailable, old.Get(playlist).Status)
 }

@@ -78,3 +78,9 @@ func (s served) unchangedOn(t *testing.T, nodes ...*rig.Node) {
 		}
 	}
 }
+
+// firstSegments leaves out all but the first two segments of each track.
+func firstSegments(at string) bool {
+	name := path.Base(at)
+	return noSegments(at) || name == "0.m4s" || name == "1.m4s"
+}

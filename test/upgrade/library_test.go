@@ -1,0 +1,129 @@
+//go:build linux
+
+package upgrade
+
+import (
+	"net/http"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// library is a running cluster of a release, with one of each thing that the release can store.
+type library struct {
+	*rig.Cluster
+	t       *testing.T
+	program string // what the nodes run when they start
+	clip    string
+	backup  string
+
+	served    served // under plain URLs
+	signed    served
+	takenDown []string
+}
+
+func newLibrary(t *testing.T, release member.Version, options rig.Options) *library {
+	l := &library{t: t, program: filepath.Join(t.TempDir(), "wick"), clip: rig.Clip(t, "256x144", 6), served: served{}, signed: served{}}
+	old := rig.Release(t, release)
+	rig.Install(t, old, l.program)
+	if release > member.Version1 { // which encoded with ffmpeg
+		rig.Install(t, old+"-encoder", l.program+"-encoder")
+	}
+	options.Binary = l.program
+	l.Cluster = rig.Up(t, options)
+	l.Import("id,duration\nplain,10\nsigned,6\nwithdrawn,4\ndeleted,4\n")
+	l.Import("id,source\nclip," + l.clip + "\n")
+	_, err := l.Nodes[0].API.RotateKeys(t.Context(), time.Hour)
+	require.NoError(t, err)
+	l.served.crawl(t, l.Nodes[0], master("plain"), everything)
+	l.served.crawl(t, l.Nodes[1], master("clip"), everything)
+	l.signed.crawlSigned(t, l.Nodes[2], "signed")
+	if release > member.Version1 {
+		l.addWhatTheSecondReleaseBrought()
+	}
+	if release > member.Version2 { // which named another folder in it
+		l.served.crawl(t, l.Nodes[0], "/titles/film/manifest.mpd", everything)
+	}
+	l.backup = filepath.Join(t.TempDir(), "ledger.backup")
+	l.Wick("ledger", "backup", l.backup)
+	return l
+}
+
+// addWhatTheSecondReleaseBrought adds languages, subtitles, revisions, dates, withdrawals and deletions.
+func (l *library) addWhatTheSecondReleaseBrought() {
+	l.Import("id,source\nfilm," + rig.Film(l.t) + "\n")
+	l.served.crawl(l.t, l.Nodes[0], master("film"), firstSegments)
+
+	l.Import("id,duration\nreplaced,4\n")
+	l.served.crawl(l.t, l.Nodes[1], "/titles/replaced/360p/index.m3u8", everything)
+	l.Import("id,duration\nreplaced,8\n", "--replace")
+	l.served.crawl(l.t, l.Nodes[2], master("replaced~2"), everything)
+
+	l.Import("id,duration,available_from\nembargoed,4,2999-01-01\n")
+	l.Wick("catalog", "withdraw", "withdrawn")
+	l.Wick("catalog", "delete", "deleted", "--yes")
+	l.takenDown = []string{"embargoed", "withdrawn", "deleted"}
+}
+
+func (l *library) Import(csv string, flags ...string) string {
+	return l.Wick(append([]string{"catalog", "import", l.WriteFile("titles.csv", csv)}, flags...)...)
+}
+
+// installToday puts today's programs where the nodes find them at their next start.
+func (l *library) installToday() {
+	rig.Install(l.t, rig.Encoder(l.t), l.program+"-encoder")
+	rig.Install(l.t, rig.Binary(l.t), l.program)
+}
+
+// isWholeOn requires that these nodes, of any cluster, give the same answers as the release did.
+func (l *library) isWholeOn(nodes ...*rig.Node) {
+	l.t.Helper()
+	l.served.unchangedOn(l.t, nodes...)
+	for _, n := range nodes {
+		for _, id := range l.takenDown {
+			rig.Await(l.t, n.ID+" answers for "+id, func() bool { return n.Get(master(id)).Status != http.StatusServiceUnavailable })
+			assert.Equal(l.t, http.StatusNotFound, n.Get(master(id)).Status, "%s on %s", id, n.ID)
+		}
+	}
+}
+
+// loseEveryCopy has today's program make again all that was served.
+func (l *library) loseEveryCopy() {
+	l.Note("every copy is lost")
+	l.Stop()
+	for _, n := range l.Nodes {
+		require.NoError(l.t, os.RemoveAll(filepath.Join(n.Data, "segments")))
+	}
+	l.Start()
+	l.isWholeOn(l.Nodes[0])
+	l.signed.unchangedOn(l.t, l.Nodes[1])
+	assert.Positive(l.t, l.Metric("wick_segments_rebuilt_total"))
+	assert.Zero(l.t, l.Metric("wick_hash_mismatches_total"))
+}
+
+func version(t *testing.T, n *rig.Node) member.Version {
+	cluster, err := n.API.Cluster(t.Context())
+	require.NoError(t, err)
+	return member.Version(cluster.Version)
+}
+
+func awaitNewest(t *testing.T, n *rig.Node) {
+	rig.Await(t, "the version rises", func() bool { return version(t, n) == member.Newest })
+}
+
+// run runs a program's command, which may fail, against a node.
+func run(program string, n *rig.Node, args ...string) (string, error) {
+	out, err := rig.Command(program, append(args, "--server", n.URL, "--token", n.API.Token())...).CombinedOutput()
+	return string(out), err
+}
+
+func today(t *testing.T, n *rig.Node, args ...string) (string, error) {
+	return run(rig.Binary(t), n, args...)
+}

@@ -1,0 +1,82 @@
+//go:build linux
+
+package upgrade
+
+import (
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func eachRelease(t *testing.T, test func(*testing.T, *library)) {
+	for release := member.Version1; release <= member.Previous; release++ {
+		t.Run(fmt.Sprint("0.", release), func(t *testing.T) {
+			rig.Parallel(t)
+			test(t, newLibrary(t, release, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(1, 4)}))
+		})
+	}
+}
+
+func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
+	eachRelease(t, func(t *testing.T, l *library) {
+		rig.Kill(l.Nodes...) // so that the ledgers lack the end of the log
+		l.Stop()
+		l.installToday()
+		l.Start()
+		l.isWholeOn(l.Nodes...)
+		l.signed.unchangedOn(t, l.Nodes...)
+		assert.Zero(t, l.Metric("wick_encodes_total"), "every saved segment is found")
+		awaitNewest(t, l.Nodes[0])
+
+		l.loseEveryCopy()
+		l.reencodeClip()
+	})
+}
+
+func TestTheBackupsOfEveryReleaseRestoreWhole(t *testing.T) {
+	eachRelease(t, func(t *testing.T, l *library) {
+		l.Stop()
+		fresh := rig.Up(t, rig.Options{Catalog: "id,duration\nother,4\n"})
+		fresh.Wick("ledger", "restore", l.backup)
+		l.isWholeOn(fresh.Nodes[0])
+		assert.Zero(t, fresh.Metric("wick_hash_mismatches_total"))
+	})
+}
+
+// reencodeClip gives an old title a revision in today's format, from the same file. Its old URLs go on working.
+func (l *library) reencodeClip() {
+	l.Note("a title moves to the new format")
+	same := "id,source\nclip," + l.clip + "\n"
+	require.Contains(l.t, l.Import(same), "1 unchanged")
+	require.Contains(l.t, l.Import(same, "--replace", "--reencode"), "1 replaced")
+	require.Contains(l.t, l.Import(same, "--replace"), "1 unchanged\n")
+	served{}.crawl(l.t, l.Nodes[0], master("clip~2"), everything)
+	old := maps.Clone(l.served)
+	delete(old, master("clip"))
+	old.unchangedOn(l.t, l.Nodes[1])
+}
+
+func TestARollingUpgradeFromAnOlderReleaseIsRefusedAndLosesNothing(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Binary: rig.Release(t, member.Version3), Catalog: rig.Titles(1, 4)})
+	before := served{}
+	before.crawl(t, c.Nodes[0], master("t00001"), everything)
+	early, old := c.Nodes[0], c.Nodes[0].Argv[0]
+	c.Restart(func() { early.Argv[0] = rig.Binary(t) })
+	rig.Await(t, "the upgraded node says why it stops", func() bool { return strings.Contains(early.Log(), "a rolling upgrade starts only from 0.4") })
+	before.unchangedOn(t, c.Nodes[1:]...)
+	assert.Equal(t, member.Version3, version(t, c.Nodes[1]))
+
+	early.Kill()
+	early.Argv[0] = old
+	early.Start()
+	rig.Await(t, "it runs the older release again", early.Ready)
+	before.unchangedOn(t, early)
+}
