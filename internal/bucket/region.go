@@ -38,16 +38,41 @@ func inRegion(host string, options minio.Options, region string) (*minio.Client,
 	return minio.New(host, &options)
 }
 
+// RoundTrip answers the client's question for a bucket's region. The client keeps that answer for good, so
+// there is none unless the store has answered for the bucket.
 func (l locator) RoundTrip(request *http.Request) (*http.Response, error) {
 	if !request.URL.Query().Has("location") {
 		return l.RoundTripper.RoundTrip(request)
 	}
 	name := cmp.Or(strings.Trim(request.URL.Path, "/"), strings.TrimSuffix(request.URL.Host, "."+l.client.EndpointURL().Host))
-	_, err := l.client.BucketExists(request.Context(), name)
+	exists, err := l.client.BucketExists(request.Context(), name)
 	if ended := request.Context().Err(); ended != nil {
 		return nil, ended
 	}
-	region := html.EscapeString(cmp.Or(minio.ToErrorResponse(err).Region, l.region))
-	body := io.NopCloser(strings.NewReader("<LocationConstraint>" + region + "</LocationConstraint>"))
-	return &http.Response{StatusCode: http.StatusOK, Header: http.Header{}, Body: body, Request: request}, nil
+	refusal := minio.ToErrorResponse(err)
+	switch {
+	case refusal.Region != "":
+		return answer(request, http.StatusOK, "LocationConstraint", html.EscapeString(refusal.Region)), nil
+	case exists, isFinal(refusal.StatusCode): // the keys may touch only objects
+		return answer(request, http.StatusOK, "LocationConstraint", html.EscapeString(l.region)), nil
+	case err == nil:
+		return answer(request, http.StatusNotFound, "Error", "<Code>"+minio.NoSuchBucket+"</Code>"), nil
+	}
+	return nil, err
+}
+
+// isFinal reports whether the store would answer the same if it were asked again.
+func isFinal(status int) bool {
+	switch status {
+	case http.StatusRequestTimeout, http.StatusTooManyRequests:
+		return false
+	case http.StatusNotImplemented:
+		return true
+	}
+	return status/100 == 4
+}
+
+func answer(request *http.Request, status int, tag, content string) *http.Response {
+	body := io.NopCloser(strings.NewReader("<" + tag + ">" + content + "</" + tag + ">"))
+	return &http.Response{StatusCode: status, Header: http.Header{}, Body: body, Request: request}
 }

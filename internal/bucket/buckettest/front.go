@@ -31,8 +31,9 @@ const (
 	Denying           // it denies everything
 	Keeping           // it denies deletes
 	Secretive         // it denies questions about versions
-	Suspended         // likewise, and it gives each write the version "null"
+	Suspended         // likewise, and as on AWS once versioning is suspended, a write names no version and a read names "null"
 	Versionless       // it gives each write a version, and has no call to list any
+	Google            // it has Google's dialect for versions, and denies the question whether it keeps any
 	Locking           // it takes no write without a checksum
 	Narrow            // writes share a link, which takes narrowWrite for each
 	TimingOut         // it answers one write with 504, as a gateway does that still passes it on, and is then sound
@@ -61,9 +62,7 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	proxy.Transport = &http.Transport{MaxIdleConnsPerHost: 64}
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
 	proxy.ModifyResponse = func(reply *http.Response) error {
-		if version := map[Fault]string{Suspended: "null", Versionless: "7"}[Fault(f.fault.Load())]; version != "" {
-			reply.Header.Set("X-Amz-Version-Id", version)
-		}
+		f.nameVersion(reply)
 		if !suffers(reply.Request, Garbling, http.MethodGet) || reply.ContentLength <= 0 {
 			return nil
 		}
@@ -88,6 +87,7 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		}
 		aboutVersions := r.URL.Query().Has("versions") || r.URL.Query().Has("versioning")
 		switch {
+		case f.has(Google) && f.serveAsGoogle(w, r):
 		case f.has(Versionless) && aboutVersions:
 			refuse(w, http.StatusNotImplemented, minio.NotImplemented, "Not implemented")
 		case f.has(Locking) && r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "":
@@ -114,6 +114,19 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 	})
 	f.URL = server.URL
 	return f
+}
+
+// nameVersion gives a reply the header that the store would.
+func (f *Front) nameVersion(reply *http.Response) {
+	const header = "X-Amz-Version-Id"
+	switch {
+	case f.has(Versionless):
+		reply.Header.Set(header, "7")
+	case f.has(Suspended) && reply.Request.Method != http.MethodPut:
+		reply.Header.Set(header, "null")
+	case f.has(Suspended), f.has(Google):
+		reply.Header.Del(header)
+	}
 }
 
 // crossNarrowLink reports whether a write got through before its sender gave up.

@@ -144,65 +144,87 @@ func (v *visit) list(options minio.ListObjectsOptions, failure *error) iter.Seq[
 		}
 		if *failure = cmp.Or(context.Cause(v.ctx), *failure); *failure == nil {
 			v.watchdog.Reset(longestSilence)
-		} else if !options.WithVersions && minio.ToErrorResponse(*failure).StatusCode != http.StatusForbidden {
+		} else if minio.ToErrorResponse(*failure).StatusCode != http.StatusForbidden {
 			v.fail(*failure)
 		}
 	}
 }
 
+// heard puts off the end of a visit that is still getting answers.
+func (v *visit) heard() { v.watchdog.Reset(longestSilence) }
+
 // erase gives how many objects and old versions were under a prefix, how many are left, and why any is or may be.
 func (v *visit) erase(prefix string) (found, kept int, err error) {
-	found, withVersions, err := v.count(prefix)
-	if found == 0 || v.borrowed {
-		if found > 0 {
-			err = errBorrowed
-		}
-		return found, found, err
+	before, err := v.listAll(prefix)
+	found = before.count()
+	if found == 0 {
+		return 0, 0, err
 	}
-	var refusal error
-	if withVersions {
-		refusal = v.remove(minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: true})
+	if v.borrowed {
+		return found, found, errBorrowed
 	}
-	refusal = cmp.Or(refusal, v.remove(minio.ListObjectsOptions{Prefix: prefix, Recursive: true}))
-	if kept, _, err = v.count(prefix); kept > 0 {
+	refusal := v.remove(before.versions)
+	// If the versions can't be deleted, the objects are at least hidden.
+	current, unlisted := v.listCurrent(prefix)
+	refusal = cmp.Or(refusal, v.remove(current), unlisted)
+
+	after, err := v.listAll(prefix)
+	if after.count() > 0 {
 		err = cmp.Or(refusal, errKept)
 	}
-	return found, kept, err
+	return found, after.count(), err
 }
 
-// count fails if it can't be sure that it has seen everything.
-func (v *visit) count(prefix string) (count int, withVersions bool, err error) {
-	var versions int
-	var unlisted error
-	for range v.list(minio.ListObjectsOptions{Prefix: prefix, Recursive: true}, &err) {
-		count++
-	}
-	if err != nil {
-		return count, false, fmt.Errorf("it can't be listed: %w", err)
-	}
-	for found := range v.list(minio.ListObjectsOptions{Prefix: prefix, Recursive: true, WithVersions: true}, &unlisted) {
-		if !found.IsDeleteMarker {
-			versions++
-		}
-	}
-	if unlisted != nil && minio.ToErrorResponse(unlisted).StatusCode != http.StatusNotImplemented { // some buckets have no such thing
-		if versioned, err := v.versioned(); versioned || err != nil {
-			return count, false, fmt.Errorf("the bucket may keep old versions, and they can't be listed: %w", unlisted)
-		}
-	}
-	return max(count, versions), unlisted == nil, nil
+// contents is what lies under a prefix.
+type contents struct {
+	current  []bucket.Version // with no id
+	versions []bucket.Version // the current ones too; nil if the bucket lists none
 }
 
-func (v *visit) remove(options minio.ListObjectsOptions) (refusal error) {
-	var unlisted error
-	results, err := v.client.RemoveObjectsWithIter(v.ctx, v.bucket, v.list(options, &unlisted), minio.RemoveObjectsOptions{})
-	if err != nil {
-		return err
-	}
-	for result := range results {
-		if result.Err != nil && refusal == nil {
-			refusal = fmt.Errorf("the bucket does not delete them: %w", result.Err)
+func (c contents) count() int {
+	withBytes := 0
+	for _, version := range c.versions {
+		if !version.IsMarker {
+			withBytes++
 		}
 	}
-	return cmp.Or(refusal, unlisted)
+	return max(len(c.current), withBytes)
+}
+
+func (v *visit) listCurrent(prefix string) (current []bucket.Version, err error) {
+	for found := range v.list(minio.ListObjectsOptions{Prefix: prefix, Recursive: true}, &err) {
+		current = append(current, bucket.Version{Key: found.Key})
+	}
+	return current, err
+}
+
+// listAll fails if it can't be sure that it has seen everything.
+func (v *visit) listAll(prefix string) (found contents, err error) {
+	if found.current, err = v.listCurrent(prefix); err != nil {
+		return found, fmt.Errorf("it can't be listed: %w", err)
+	}
+	found.versions, err = bucket.ListVersions(v.ctx, v.client.Client, v.bucket, prefix, v.heard)
+	if err == nil || v.provesNoVersions(err) {
+		return found, nil
+	}
+	return found, fmt.Errorf("the bucket may keep old versions, and they can't be listed: %w", cmp.Or(context.Cause(v.ctx), err))
+}
+
+// provesNoVersions reports whether a bucket that refused to list versions has none. A failure that may pass proves nothing.
+func (v *visit) provesNoVersions(refusal error) bool {
+	switch minio.ToErrorResponse(refusal).StatusCode {
+	case http.StatusNotImplemented:
+		return true
+	case http.StatusBadRequest, http.StatusForbidden, http.StatusMethodNotAllowed:
+		versioned, err := v.versioned()
+		return !versioned && err == nil
+	}
+	return false
+}
+
+func (v *visit) remove(versions []bucket.Version) error {
+	if err := bucket.RemoveVersions(v.ctx, v.client.Client, v.bucket, versions, v.heard); err != nil {
+		return fmt.Errorf("the bucket does not delete them: %w", err)
+	}
+	return nil
 }

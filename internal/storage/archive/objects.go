@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -73,10 +74,12 @@ func (a *Archive) upload(ctx context.Context, location string, body []byte, dige
 			return "", fmt.Errorf("write to %s: %w", name, err)
 		}
 	}
-	if _, err := a.download(ctx, location, digest, len(body), nil); err != nil {
+	// Once versioning is suspended, AWS names the version only when it is read.
+	_, read, err := a.downloadVersion(ctx, location, digest, len(body), nil)
+	if err != nil {
 		return written.VersionID, fmt.Errorf("read back from %s: %w", name, err)
 	}
-	return written.VersionID, nil
+	return cmp.Or(written.VersionID, read), nil
 }
 
 // has reports whether the bucket says that it has an object of this size.
@@ -92,36 +95,42 @@ func (a *Archive) has(ctx context.Context, location string, size uint32) bool {
 }
 
 func (a *Archive) download(ctx context.Context, location string, digest media.Digest, size int, hear func()) ([]byte, error) {
+	body, _, err := a.downloadVersion(ctx, location, digest, size, hear)
+	return body, err
+}
+
+// downloadVersion also gives the version that it read, if the bucket names one.
+func (a *Archive) downloadVersion(ctx context.Context, location string, digest media.Digest, size int, hear func()) (body []byte, version string, _ error) {
 	client, name, key, err := a.locate(location)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	ctx, cancel := context.WithTimeout(ctx, Timeout(size))
 	defer cancel()
 	object, info, _, err := client.GetObject(ctx, name, key, minio.GetObjectOptions{})
 	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
-		return nil, disk.ErrMissing
+		return nil, "", disk.ErrMissing
 	} else if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	defer object.Close()
 	a.clock.Store(max(a.clock.Load(), info.LastModified.Unix()))
 	if info.Size != int64(size) {
-		return nil, disk.ErrCorrupt
+		return nil, "", disk.ErrCorrupt
 	}
-	body := make([]byte, size)
+	body = make([]byte, size)
 	// A trickle must not pass for progress, or it would hold off the encode that could beat it.
 	const step = 256 << 10
 	for at := 0; at < size; at += step {
 		if _, err := io.ReadFull(object, body[at:min(size, at+step)]); err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		if hear != nil {
 			hear()
 		}
 	}
 	if media.Sum(body) != digest {
-		return nil, disk.ErrCorrupt
+		return nil, "", disk.ErrCorrupt
 	}
-	return body, nil
+	return body, info.VersionID, nil
 }
