@@ -19,7 +19,6 @@ import (
 const (
 	magic   = "wick record "
 	version = "4\n"
-	oldest  = "3\n" // that is still read
 )
 
 // maxSize bounds a record once it is unpacked. An hour of 125,000 viewers is about 1 GiB.
@@ -54,9 +53,8 @@ func Read(in io.Reader) (*Record, error) {
 	if !ok {
 		return nil, errors.New("not a record of wick bench")
 	}
-	if got != version && got != oldest {
-		return nil, fmt.Errorf("the record has format %.20q, and this wick reads formats %s to %s",
-			strings.TrimSpace(got), strings.TrimSpace(oldest), strings.TrimSpace(version))
+	if got != version {
+		return nil, fmt.Errorf("the record has format %.20q, and this wick reads format %s", strings.TrimSpace(got), strings.TrimSpace(version))
 	}
 	packed, err := gzip.NewReader(buffered)
 	if err != nil {
@@ -69,23 +67,16 @@ func Read(in io.Reader) (*Record, error) {
 	if len(data) > maxSize {
 		return nil, fmt.Errorf("the record is over %d GiB unpacked", maxSize>>30)
 	}
-	return decode(data, got)
+	return decode(data)
 }
 
-func decode(data []byte, format string) (*Record, error) {
+func decode(data []byte) (*Record, error) {
 	mode, err := cbor.DecOptions{MaxArrayElements: 1 << 26, MaxMapPairs: 1 << 24, UTF8: cbor.UTF8DecodeInvalid}.DecMode()
 	if err != nil {
 		return nil, err
 	}
 	r := new(Record)
-	if format == oldest {
-		var old format3
-		err = mode.Unmarshal(data, &old)
-		r = old.upgrade()
-	} else {
-		err = mode.Unmarshal(data, r)
-	}
-	if err != nil {
+	if err := mode.Unmarshal(data, r); err != nil {
 		return nil, fmt.Errorf("damaged record: %w", err)
 	}
 	if !r.inRange() {

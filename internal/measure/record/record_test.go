@@ -130,7 +130,7 @@ func FuzzRead(f *testing.F) {
 	f.Add(unpacked)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		_, _ = Read(bytes.NewReader(data))
-		if r, err := decode(data, version); err == nil {
+		if r, err := decode(data); err == nil {
 			var again bytes.Buffer
 			require.NoError(t, r.Write(&again))
 			_, err = Read(&again)
