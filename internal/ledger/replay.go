@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger/legacy"
@@ -76,6 +77,7 @@ func (t *txn) runOld(e *entry, result *Result) error {
 	if t.batch == nil {
 		t.batch = t.ledger.newBatch(0)
 	}
+	e.old.Prerelease = t.ledger.isFromBeforeRelease4()
 	if err := t.changeOldCatalog(&e.old.Changes, result); errors.Is(err, legacy.ErrUnknownField) {
 		return fmt.Errorf("%w: %w", err, ErrNewerFormat)
 	} else if err != nil {
@@ -86,10 +88,21 @@ func (t *txn) runOld(e *entry, result *Result) error {
 		return err
 	}
 	t.writeOld(writes)
-	if e.old.Since != 0 {
+	if e.old.Since != 0 && !e.old.Prerelease {
 		e.Settings, err = t.decideOldSwitches(e.old, result)
 	}
 	return err
+}
+
+// isFromBeforeRelease4 reports whether no node of 0.4 has started in this log. Each notes its folder with its boot,
+// which no earlier build did.
+func (l *Ledger) isFromBeforeRelease4() bool {
+	for name := range l.state.Load().settings {
+		if strings.HasPrefix(name, "folder/") {
+			return false
+		}
+	}
+	return true
 }
 
 func (t *txn) changeOldCatalog(changes *legacy.Changes, result *Result) error {
@@ -119,6 +132,9 @@ func (t *txn) changeOldCatalog(changes *legacy.Changes, result *Result) error {
 
 	result.Added, result.Updated = effect.Added, effect.Updated
 	result.Overtaken, result.OldLostEdits = len(effect.LostEdits) > 0, effect.LostEdits
+	if changes.Prerelease {
+		result.OldLostEdits = nil
+	}
 	for _, verdict := range effect.Relocated {
 		result.Relocated = append(result.Relocated, Verdict(verdict))
 	}

@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"compress/gzip"
 	"crypto/sha256"
 	"os"
@@ -13,7 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// recordedStep is an entry of a random log, and what release 0.4 made of it. See testdata.
+// recordedStep is an entry of a random log, and what an earlier program made of it. See testdata.
 type recordedStep struct {
 	_      struct{} `cbor:",toarray"`
 	Term   member.Epoch
@@ -22,15 +23,19 @@ type recordedStep struct {
 	Ledger []byte // the beginning of its snapshot's SHA-256
 }
 
-func readOldLogs(t *testing.T) (logs [][]recordedStep) {
-	file, err := os.Open("testdata/old-logs.cbor.gz")
-	require.NoError(t, err)
-	defer file.Close()
-	unpacked, err := gzip.NewReader(file)
-	require.NoError(t, err)
-	require.NoError(t, codec.NewDecoder(unpacked).Decode(&logs))
-	require.NotEmpty(t, logs)
-	return logs
+// readOldLogs gives those of release 0.4, and of a build before it that wrote version 4 by other rules.
+func readOldLogs(t *testing.T) (all [][]recordedStep) {
+	for _, commit := range []string{"40ca1f5", "5d01528"} {
+		packed, err := os.ReadFile("testdata/logs-" + commit + ".cbor.gz")
+		require.NoError(t, err)
+		unpacked, err := gzip.NewReader(bytes.NewReader(packed))
+		require.NoError(t, err)
+		var logs [][]recordedStep
+		require.NoError(t, codec.NewDecoder(unpacked).Decode(&logs))
+		require.NotEmpty(t, logs)
+		all = append(all, logs...)
+	}
+	return all
 }
 
 // fieldsOf reads a result as a node of 0.4 gets it. Only the words of a refusal may differ.

@@ -48,10 +48,11 @@ type draft struct {
 	read    Reader
 	written map[string][]byte // nil for a key that was removed
 
-	version member.Version
-	index   member.LogIndex // of the entry
-	decided member.LogIndex // zero before version 3, which kept no decisions
-	since   member.LogIndex
+	version    member.Version
+	index      member.LogIndex // of the entry
+	decided    member.LogIndex // zero before version 3, which kept no decisions
+	since      member.LogIndex
+	prerelease bool
 }
 
 // refusal is a rule's answer, unlike an error of the store, which stops the node.
@@ -63,7 +64,7 @@ func refuse(id media.TitleID, why error) error {
 
 // ChangeCatalog works out what the entry at an index does, in a cluster of a version.
 func ChangeCatalog(stored Reader, version member.Version, index member.LogIndex, totals Totals, c *Changes) (Effect, error) {
-	d := &draft{Effect: Effect{Totals: totals}, written: map[string][]byte{}, version: version, index: index, since: c.Since}
+	d := &draft{Effect: Effect{Totals: totals}, written: map[string][]byte{}, version: version, index: index, since: c.Since, prerelease: c.Prerelease}
 	if version >= member.Version3 {
 		d.decided = cmp.Or(c.Decided, index)
 	}

@@ -139,7 +139,7 @@ func (d *draft) decide(l *Listing, e Edit) Edit {
 		decided, asked := l.Decided.indexes()[i], l.Asked.indexes()[i]
 		switch {
 		case !given:
-		case d.since != 0:
+		case d.since != 0 && !d.prerelease:
 			*decided, *asked = d.decided, d.since+1
 		case *decided > d.decided: // the import replaces the value of an edit that was held up
 			*decided, *asked = d.index, d.decided

@@ -33,6 +33,10 @@ type Changes struct {
 	IfSaved []Tally `cbor:"31,keyasint,omitempty"`
 	// Since is the index that the sender had seen. Values that were decided after it are left alone.
 	Since member.LogIndex `cbor:"32,keyasint,omitempty"`
+
+	// Prerelease has the entry applied as by the builds between 0.3 and 0.4, such as commit 5d01528. They wrote
+	// version 4 too, but placed an edit where it landed, and not where it was asked for. The ledger sets it.
+	Prerelease bool `cbor:"-"`
 }
 
 // ChangesCatalog reports whether ChangeCatalog has anything to do.

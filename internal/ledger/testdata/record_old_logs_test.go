@@ -1,4 +1,5 @@
-// This test wrote old-logs.cbor.gz. It runs in internal/ledger of release 0.4, commit 40ca1f5.
+// This test recorded the logs in this folder. It runs in internal/ledger of the commit that a file is named after.
+// Commit 5d01528 noted no folders and had no quotes, so there the lines that end in "0.4" are left out.
 
 package ledger
 
@@ -71,9 +72,9 @@ func (d dice) edit() Edit {
 	if d.IntN(5) == 0 {
 		e.Media = e.ID.At(pick(d, 1, 2))
 	}
-	if place := (Place{pick(d, "p", "q"), member.LogIndex(1 + d.IntN(3))}); d.IntN(3) == 0 {
-		e.Quotes = Quotes{Quote[bool]{Place: place, Value: true}, Quote[media.Date]{Place: place, Value: 10}, Quote[media.Date]{Place: place, Value: 40}}
-	}
+	if place := (Place{pick(d, "p", "q"), member.LogIndex(1 + d.IntN(3))}); d.IntN(3) == 0 { // 0.4
+		e.Quotes = Quotes{Quote[bool]{Place: place, Value: true}, Quote[media.Date]{Place: place, Value: 10}, Quote[media.Date]{Place: place, Value: 40}} // 0.4
+	} // 0.4
 	return e
 }
 
@@ -123,7 +124,7 @@ func (d dice) command() (c Command) {
 
 func TestRecordOldLogs(t *testing.T) {
 	var logs [][]step
-	for seed := range uint64(8) {
+	for seed := range uint64(6) {
 		d := dice{rand.New(rand.NewPCG(seed, 0)), fixture{OpenMemory(), t}, 1}
 		version, log := member.Version(min(1+seed, 4)), []step{}
 		for i := range 600 {
@@ -131,6 +132,7 @@ func TestRecordOldLogs(t *testing.T) {
 				d.term, version = d.term+1, min(version+1, member.Version4)
 			}
 			c := Command{Boots: boots(3)}
+			c.Settings = d.NoteFolder(1, "name", true) // 0.4
 			if i > 0 {
 				c = d.command()
 			}
