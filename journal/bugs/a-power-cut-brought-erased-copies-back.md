@@ -19,4 +19,4 @@
 
 **Test.** `TestAReadOnlyDiskHoldsUpNoDeletionOfATitleThatItNeverHad` and `TestAReadOnlyDiskNamesTheTitlesWhoseRemovalIsNotSynced`.
 
-**Cost.** An id in memory for each such title. It does not know of a removal by an earlier process, which matters only if the disk turned read-only before it had written that back.
+**Cost.** An id in memory for each such title. A new process does not know what the last one removed, so it syncs every folder when it opens the store. That is `TestARestartForgetsNoRemovalThatADiskHasYetToSync`.

@@ -145,13 +145,31 @@ func TestAReadOnlyDiskNamesTheTitlesWhoseRemovalIsNotSynced(t *testing.T) {
 		require.NoError(t, s.Remove(c))
 		return c.Key.Title
 	}
-	remove("early")
+	early := remove("early")
 	require.NoError(t, s.Purge(noRest))
 	late := remove("late")
 	device.FailSyncs(syscall.EROFS)
 	for range 2 {
 		var readOnly disk.ReadOnlyError
 		require.ErrorAs(t, s.Purge(noRest), &readOnly)
-		require.Equal(t, []media.TitleID{late}, readOnly.Unsynced)
+		require.True(t, readOnly.MayBringBack(is(late)))
+		require.False(t, readOnly.MayBringBack(is(early)))
 	}
+}
+
+func TestARestartForgetsNoRemovalThatADiskHasYetToSync(t *testing.T) {
+	device := disktest.NewDisk()
+	c, body := segment("deleted", strings.Repeat("x", 1<<20))
+	first := open(t, device)
+	require.NoError(t, first.Put(c, body))
+	require.NoError(t, first.Remove(c))
+
+	second := open(t, device)
+	device.FailSyncs(syscall.EROFS)
+	require.NoError(t, second.Purge(noRest), "so the node says that it is clear")
+	require.Empty(t, list(t, open(t, device.Mem.CrashClone(vfs.CrashCloneCfg{}))), "the disk is mounted again")
+}
+
+func is(id media.TitleID) func(media.TitleID) bool {
+	return func(other media.TitleID) bool { return other == id }
 }

@@ -78,6 +78,7 @@ func Open(cfg Config) (*Store, error) {
 	}
 	s.files = newFiles(s.disk, root)
 	s.monitor = newMonitor(s, cfg.PrewarmFloor)
+	_ = s.syncRemovals(0) // those of the last process; if this fails, each Purge tries again and reports it
 	return s, nil
 }
 
@@ -197,6 +198,11 @@ func (s *Store) Purge(rest func(took time.Duration) error) error {
 	if err := s.compact(0, rest); err != nil {
 		return err
 	}
+	return s.syncRemovals(covered)
+}
+
+// syncRemovals makes so many of this process's removals durable, and all of earlier ones.
+func (s *Store) syncRemovals(covered uint64) error {
 	syncDir := func(dir string) error {
 		if err := s.monitor.watch(func() error { return s.disk.syncDir(dir) }); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return fmt.Errorf("sync the removal of copies: %w", err)
@@ -205,7 +211,7 @@ func (s *Store) Purge(rest func(took time.Duration) error) error {
 	}
 	err := cmp.Or(syncDir(filepath.Join(s.files.root, packsDir)), s.files.syncRemovals(syncDir))
 	if errors.Is(err, syscall.EROFS) {
-		return ReadOnlyError{err, s.removed.unsynced()}
+		return s.removed.readOnly(err)
 	}
 	if err == nil {
 		s.removed.synced(covered)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -72,7 +71,7 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 		pacer.rest(ctx, min(took, maxPurgeCharge))
 		return ctx.Err()
 	})
-	if readOnly := (disk.ReadOnlyError{}); errors.As(err, &readOnly) && !slices.ContainsFunc(readOnly.Unsynced, s.cfg.Ledger.Deleted) {
+	if readOnly := (disk.ReadOnlyError{}); errors.As(err, &readOnly) && !readOnly.MayBringBack(s.cfg.Ledger.Deleted) {
 		err = nil
 	}
 	// The folder may have gone away during the walk.
