@@ -26,13 +26,16 @@ type served map[string]string
 
 var reference = regexp.MustCompile(`(?m)^([^#\n].*)$|URI="(.*?)"`)
 
-// own fetches a path's own content. While slots seem short, a title's playlist leads to a shorter one instead.
+// own fetches a path's own content, whenever that is ready. While slots seem short, a title's playlist leads to a
+// shorter one instead, and a real segment that takes over 2.5 s is refused until it is made.
 func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
-	rig.Await(t, at+" does not redirect", func() bool {
-		if reply = n.Get(at); reply.Led {
+	rig.Await(t, at+" is served", func() bool {
+		reply = n.Get(at)
+		if reply.Led {
 			time.Sleep(time.Second)
 		}
-		return !reply.Led
+		stillEncoding := reply.Status == http.StatusServiceUnavailable && strings.Contains(string(reply.Body), "not ready in time")
+		return !reply.Led && !stillEncoding
 	})
 	return reply
 }
