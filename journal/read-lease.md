@@ -31,9 +31,11 @@ A lease counts from the asking. An answer that lay in a socket through a pause i
 ## What we got wrong at first
 - **A refused connection looked like proof that a node is dead,** which would have spared takedowns the wait after a crash.
   A firewall that rejects gives the same error. Only a node that stops in good order gives its lease back.
-- **Waiting only for members.** A node that is cut off and then removed by force still holds its lease. Each node therefore
-  remembers its former members. A leader whose process started after the removal does not, so a takedown in the 30 s after
-  a forced removal, a restart and an election together can return early.
+- **Waiting only for members.** A node that is cut off and then removed by force still holds its lease. We first had each node remember
+  its former members, but a leader that had restarted did not, and with a long lease that is likely. Now a leader waits for
+  every node that the ledger has seen boot, until a leader has recorded that its last lease ended. We did not do the same for
+  dead members, though it would spare a new leader's first takedowns their wait: a member can return and get a lease while
+  that record is on its way.
 - **Changing the length in one step.** A node that is cut off keeps the longer lease. A reduction leaves the old length in
   the ledger until it has been waited out like a takedown.
 - **Asking again while the ledger is stuck.** A node with a full disk would have renewed its entry in the table for ever,

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -37,4 +38,23 @@ as long for a node that is cut off or has just died. The default is 30s. Shorten
 		fmt.Fprintf(cmd.OutOrStdout(), "A read lease lasts %v.\n", length)
 		return nil
 	})
+}
+
+// takedowns are the commands that can wait for a node's read lease to run out.
+var takedowns = []string{"catalog withdraw", "catalog delete", "keys rotate", "token rotate", "token revoke", "lease"}
+
+// explainSlowTakedowns has each of them say why, if it takes long.
+func explainSlowTakedowns(root *cobra.Command) {
+	const slow = 5 * time.Second
+	for _, path := range takedowns {
+		takedown, _, _ := root.Find(strings.Fields(path)) // a test checks that each exists
+		run := takedown.RunE
+		takedown.RunE = func(cmd *cobra.Command, args []string) error {
+			note := time.AfterFunc(slow, func() {
+				fmt.Fprintln(cmd.ErrOrStderr(), "Still waiting. If a node has crashed or is cut off, this returns once its read lease has run out, by default in 30 s.")
+			})
+			defer note.Stop()
+			return run(cmd, args)
+		}
+	}
 }

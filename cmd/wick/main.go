@@ -56,6 +56,7 @@ takes one value from each line of its variable.`,
 	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
 	section("Measure", benchCommand(), checkCommand())
 	explainArgs(root)
+	explainSlowTakedowns(root)
 	return root
 }
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -30,6 +31,9 @@ func (l *Ledger) Held(node member.ID) uint64 {
 
 // Boot is the node's last noted boot, or zero.
 func (l *Ledger) Boot(node member.ID) member.Boot { return l.state.Load().boots[node].boot }
+
+// BootedNodes lists every node that has ever noted a boot, including those that were removed.
+func (l *Ledger) BootedNodes() []member.ID { return slices.Sorted(maps.Keys(l.state.Load().boots)) }
 
 // Voided is the highest Until among the receipts that the node has withdrawn in its current boot.
 func (l *Ledger) Voided(node member.ID) member.LogIndex { return l.state.Load().boots[node].voided }

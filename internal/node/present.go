@@ -20,7 +20,7 @@ const notePoll = 5 * time.Millisecond
 
 func (n *node) holdReadLease() {
 	n.note.Store(provenance.Open(n.store, nil, nil).Restrictions())
-	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Credentials: admin.CredentialPrefixes}, n.net)
+	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: admin.CredentialPrefixes}, n.net)
 	n.spawn(n.readLease.Run)
 }
 

@@ -21,12 +21,9 @@ var (
 // It is kept in memory, and for one epoch. A lease from an earlier epoch was asked for before this leader
 // was elected, so a new leader assumes that every node has just asked.
 type grants struct {
-	mu      sync.Mutex
-	epoch   member.Epoch
-	byNode  map[member.ID]grant
-	members []member.Member
-	// memberAt is the last time at which each node may have been a member. One that was removed keeps its lease.
-	memberAt map[member.ID]time.Time
+	mu     sync.Mutex
+	epoch  member.Epoch
+	byNode map[member.ID]grant
 }
 
 type grant struct {
@@ -34,39 +31,30 @@ type grant struct {
 	askedAt time.Time // or later
 }
 
-func (g *grants) noteMembers(members []member.Member) {
+func (g *grants) hasBegun(epoch member.Epoch) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.memberAt == nil {
-		g.memberAt = map[member.ID]time.Time{}
-	}
-	now := time.Now()
-	for _, list := range [][]member.Member{g.members, members} {
-		for _, m := range list {
-			g.memberAt[m.ID] = now
-		}
-	}
-	g.members = members
+	return epoch <= g.epoch
 }
 
-// enter reports whether an epoch is the table's, and begins a new table for a later one. The caller holds the lock.
-func (g *grants) enter(epoch member.Epoch) bool {
-	if epoch > g.epoch {
-		g.epoch = epoch
-		g.byNode = map[member.ID]grant{}
-		for id, at := range g.memberAt {
-			g.byNode[id] = grant{askedAt: at}
-		}
-	}
-	return epoch == g.epoch
-}
-
-func (g *grants) add(epoch member.Epoch, to holder) {
+// begin starts the table of an epoch, unless it has begun already.
+func (g *grants) begin(epoch member.Epoch, possibleHolders []member.ID) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.enter(epoch) {
-		g.byNode[to.Node] = grant{process: to.Process, askedAt: time.Now()}
+	if epoch <= g.epoch {
+		return
 	}
+	g.epoch = epoch
+	g.byNode = map[member.ID]grant{}
+	for _, id := range possibleHolders {
+		g.byNode[id] = grant{askedAt: time.Now()}
+	}
+}
+
+func (g *grants) add(to holder) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.byNode[to.Node] = grant{process: to.Process, askedAt: time.Now()}
 }
 
 // remove ignores a process that the node has since replaced, since its message may have been delayed.
@@ -82,7 +70,7 @@ func (g *grants) remove(from holder) {
 func (g *grants) running(epoch member.Epoch, length time.Duration) (map[member.ID]time.Duration, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if !g.enter(epoch) {
+	if epoch != g.epoch {
 		return nil, errNotLeader
 	}
 	left := map[member.ID]time.Duration{}
@@ -96,7 +84,7 @@ func (g *grants) running(epoch member.Epoch, length time.Duration) (map[member.I
 }
 
 // leading returns the epoch in which this node leads and grants leases.
-func (k *Keeper) leading() (member.Epoch, error) {
+func (k *Keeper) leading(ctx context.Context) (member.Epoch, error) {
 	leader, epoch := k.Consensus.Leader()
 	if leader != k.Self {
 		return 0, errNotLeader
@@ -104,7 +92,13 @@ func (k *Keeper) leading() (member.Epoch, error) {
 	if k.upgrading() {
 		return 0, errUpgrading
 	}
-	k.grants.noteMembers(k.Consensus.Members())
+	if !k.grants.hasBegun(epoch) {
+		// A new leader may not have applied the last changes of the members yet.
+		if err := k.confirmLeading(ctx, epoch); err != nil {
+			return 0, err
+		}
+		k.grants.begin(epoch, k.possibleHolders())
+	}
 	return epoch, nil
 }
 
@@ -126,16 +120,19 @@ func (k *Keeper) grant(ctx context.Context, to holder) (member.LogIndex, error) 
 	if to.History != k.Consensus.History() {
 		return 0, errOtherHistory
 	}
-	epoch, err := k.leading()
+	epoch, err := k.leading(ctx)
 	if err != nil {
 		return 0, err
 	}
 	if !k.isMember(to.Node) {
 		return 0, errNotMember
 	}
-	k.grants.add(epoch, to)
+	k.grants.add(to)
 	if err := k.confirmLeading(ctx, epoch); err != nil {
 		return 0, err
+	}
+	if !k.isMember(to.Node) { // it was removed meanwhile, and its lease may have been recorded as ended
+		return 0, errNotMember
 	}
 	return k.decided(), nil
 }
@@ -147,7 +144,7 @@ func (k *Keeper) takeBack(_ context.Context, from holder) error {
 
 // listLeases tells a takedown what to wait for.
 func (k *Keeper) listLeases(ctx context.Context) (leaseList, error) {
-	epoch, err := k.leading()
+	epoch, err := k.leading(ctx)
 	if err != nil {
 		return leaseList{}, err
 	}
@@ -163,13 +160,4 @@ func (k *Keeper) listLeases(ctx context.Context) (leaseList, error) {
 func (k *Keeper) longestLease() time.Duration {
 	longest := k.length().Longest()
 	return longest + longest/100
-}
-
-func (k *Keeper) isMember(id member.ID) bool {
-	for _, m := range k.Consensus.Members() {
-		if m.ID == id {
-			return true
-		}
-	}
-	return false
 }

@@ -3,6 +3,7 @@ package readlease
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -55,8 +56,10 @@ func (k *Keeper) Await(ctx context.Context, until time.Time) bool {
 // Run renews the lease until ctx ends, and then gives it up.
 func (k *Keeper) Run(ctx context.Context) {
 	defer k.release()
+	var tasks sync.WaitGroup
+	defer tasks.Wait()
+	tasks.Go(func() { k.keepEndingLeases(ctx) })
 	for {
-		k.grants.noteMembers(k.Consensus.Members())
 		pause := checkEvery
 		if k.renewalIsDue() && k.renew(ctx) != nil {
 			pause = retryAfter

@@ -11,7 +11,7 @@ import (
 const (
 	DefaultLength = 30 * time.Second
 	MinLength     = 3 * time.Second
-	MaxLength     = 7 * 24 * time.Hour
+	MaxLength     = 24 * time.Hour
 )
 
 // lengthSetting holds a Length as JSON.

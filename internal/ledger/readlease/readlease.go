@@ -50,6 +50,7 @@ type Config struct {
 	Self      member.ID
 	Consensus Consensus
 	Ledger    *ledger.Ledger
+	Commit    func(context.Context, ledger.Command) (*ledger.Result, error)
 	// Credentials has the prefixes of the settings that say who may do what.
 	Credentials []string
 }

@@ -60,13 +60,16 @@ func simulate(t *testing.T, version member.Version, test func(t *testing.T, c *c
 		c := &cluster{t: t, nodes: map[member.ID]*node{}, leader: 1, epoch: 1}
 		for id := member.ID(1); id <= 5; id++ {
 			n := &node{cluster: c}
-			n.Keeper = newKeeper(Config{Self: id, Consensus: n, Ledger: ledger.OpenMemory(), Credentials: []string{"token/"}}, n.link)
+			n.Keeper = newKeeper(Config{Self: id, Consensus: n, Ledger: ledger.OpenMemory(), Commit: c.propose, Credentials: []string{"token/"}}, n.link)
 			c.nodes[id] = n
 			c.members = append(c.members, member.Member{ID: id})
 		}
 		c.append(firstEntry(t))
 		if version == member.Newest {
 			c.raiseVersion()
+			for id, n := range c.nodes {
+				c.commit(n.Ledger.NoteBoot(id, 1))
+			}
 		}
 		for _, n := range c.nodes {
 			n.start()
@@ -116,6 +119,11 @@ func (c *cluster) commit(cmd ledger.Command) member.LogIndex {
 	entry, err := c.nodes[2].Ledger.Encode(cmd)
 	require.NoError(c.t, err)
 	return c.append(entry)
+}
+
+func (c *cluster) propose(_ context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	c.append(cmd.Encode())
+	return &ledger.Result{}, nil
 }
 
 func (c *cluster) raiseVersion() { c.append(ledger.Command{}.Encode()) }
@@ -292,6 +300,10 @@ func TestANodeThatWasRemovedIsWaitedForToo(t *testing.T) {
 			time.Sleep(time.Second)
 			c.elect(leader)
 			require.Positive(t, c.takeDown(withdrawal))
+
+			time.Sleep(2 * endEvery)
+			c.elect(4)
+			require.Zero(t, c.takeDown(revocation), "the ledger says that its lease has ended")
 		})
 	}
 }

@@ -80,11 +80,12 @@ func (k *Keeper) assumeLeases(ctx context.Context) (leaseList, error) {
 		return leaseList{}, err
 	}
 	list := leaseList{Decided: k.decided(), Left: map[member.ID]time.Duration{}}
-	for _, m := range k.Consensus.Members() {
-		list.Left[m.ID] = k.longestLease()
-		if !k.holdsLeases(m.ID) {
-			list.Left[m.ID] = oldReleasePatience
-			list.oldRelease = append(list.oldRelease, m.ID)
+	for _, id := range k.possibleHolders() {
+		if k.holdsLeases(id) {
+			list.Left[id] = k.longestLease()
+		} else if k.isMember(id) {
+			list.Left[id] = oldReleasePatience
+			list.oldRelease = append(list.oldRelease, id)
 		}
 	}
 	return list, nil

@@ -176,7 +176,8 @@ func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 		var title api.Title
 		title, err = h.detail(r.Context(), r.PathValue("id"), false, nil)
 		reply = title
-		if err == nil && !added && title.State != api.Available {
+		restricted := title.State != api.Available || !title.AvailableUntil.IsZero()
+		if err == nil && !added && restricted {
 			reply, err = h.onceItHolds(r.Context(), title)
 		}
 	}

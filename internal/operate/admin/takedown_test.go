@@ -63,6 +63,13 @@ func TestAnImportWaitsForEveryNodeOnlyIfItMayTakeATitleDown(t *testing.T) {
 	require.EqualValues(t, 2, f.takedowns.Load())
 }
 
+func TestAnExpiryThatIsStillAheadWaitsForEveryNode(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.mustSend(t, "PATCH /titles/film", `{"available_until": "2200-01-01"}`)
+	require.EqualValues(t, 1, f.takedowns.Load())
+}
+
 func TestOnlyAShorterLeaseWaitsForEveryNode(t *testing.T) {
 	f := newFollower(t)
 	require.NoError(t, f.client.SetReadLease(t.Context(), time.Hour))
