@@ -120,3 +120,12 @@ func TestAMomentOfVideoInSoftTelecineKeepsItsFields(t *testing.T) {
 	path, _ := track(t, e, plan, media.R360, 0)
 	assert.InDelta(t, 198, movesOf(t, path, 3), 3)
 }
+
+func TestAnInterlacedClipInProgressiveH264KeepsItsFields(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, endingIn(fields+"-top 1", "50", ",tinterlace=interleave_top")(t))
+	require.InDelta(t, 50, plan.FrameRate(), 0)
+	path, _ := track(t, e, plan, media.R360, plan.Segments()-1)
+	assert.InDelta(t, 24, movesOf(t, path, 2), 1)
+}

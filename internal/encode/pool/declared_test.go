@@ -45,6 +45,11 @@ var declared = []specimen{
 	stereo("top and bottom, by the codec's word", "a.ts", "-x264-params frame-packing=4", "[l][r]vstack"),
 	{name: "3D as mkvmerge writes it", mute: true, left: "left eye", make: merged(stereo("", "a.mp4", "", "[l][r]hstack").make, "--stereo-mode", "0:1")},
 
+	{
+		name: "upside down, by the codec's word", mute: true, left: "set upright",
+		make: file("a.mkv", h264+"-bsf:v h264_metadata=display_orientation=insert:rotate=180", small+",hflip,vflip"),
+	},
+
 	transparent("ProRes", "a.mov", "-c:v prores_ks -profile:v 4444 -pix_fmt yuva444p10le"),
 	transparent("PNG", "a.mov", "-c:v png -pix_fmt rgba"),
 	transparent("VP9", "a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -crf 10 -b:v 0 -g 50 -pix_fmt yuva420p"),
@@ -151,8 +156,6 @@ func transparent(codec, name, options string) specimen {
 func TestPicturesThatWouldBeWrongAreRefusedWithTheCause(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	flat := file("a.ts", h264+"-bf 0 -g 15", picture("320:180", "30", 90))
-	packed := file("b.ts", h264+"-bf 0 -g 15 -x264-params frame-packing=3 -output_ts_offset 3", picture("320:180", "30", 90))
 	for name, c := range map[string]struct {
 		make  func(*testing.T) string
 		cause string
@@ -164,9 +167,9 @@ func TestPicturesThatWouldBeWrongAreRefusedWithTheCause(t *testing.T) {
 		"XYZ primaries":                             {file("a.mp4", h264+"-color_primaries smpte428", small), "XYZ"},
 		"3D in alternate lines":                     {file("a.mkv", h264+"-metadata:s:v stereo_mode=row_interleaved_lr", small), "interleaved"},
 		"3D in alternate pictures":                  {file("a.mp4", h264+"-x264-params frame-packing=5", small), "interleaved"},
-		"3D in a part of the film": {func(t *testing.T) string {
-			return written(t, "c.ts", append(contents(t, flat(t)), contents(t, packed(t))...))
-		}, "only a part of it is stereoscopic"},
+		"3D in a part of the film":                  {endingIn("-x264-params frame-packing=3", "25", ""), "only a part of it is stereoscopic"},
+		"ICtCp in a part of the film":               {endingIn("-colorspace ictcp", "25", ""), "matrix 14"},
+		"an IMF package's playlist":                 {text("CPL.xml", `<?xml version="1.0"?><CompositionPlaylist/>`), "IMF package"},
 		"a field in each packet of JPEG 2000": {func(t *testing.T) string {
 			return separateFields(t, videotest.Make(t, "a.mxf", jpeg2000, picture("384:144", "50", 50)))
 		}, "each packet holds one field"},
@@ -182,6 +185,16 @@ func TestPicturesThatWouldBeWrongAreRefusedWithTheCause(t *testing.T) {
 			require.ErrorIs(t, err, encode.ErrSource)
 			assert.ErrorContains(t, err, c.cause)
 		})
+	}
+}
+
+// endingIn is 24 s of H.264, and then half a second of another encode, which lies past every point that an import spreads through it.
+func endingIn(options, rate, filters string) func(*testing.T) string {
+	return func(t *testing.T) string {
+		const common = h264 + "-bf 0 -g 25 -mpegts_flags initial_discontinuity "
+		film := videotest.Make(t, "a.ts", common, "color=size=352x288:rate=25:duration=24")
+		ending := videotest.Make(t, "b.ts", common+"-output_ts_offset 24 "+options, moments("a", rate, 24)+filters)
+		return written(t, "c.ts", append(contents(t, film), contents(t, ending)...))
 	}
 }
 

@@ -37,6 +37,9 @@ var (
 // Labelled reports whether a number names a matrix of YCbCr, primaries or a transfer. The others are reserved, or say RGB.
 func Labelled(label int) bool { return label > 0 && label != unknown && label != 3 }
 
+// HDR reports whether a transfer is one of high dynamic range.
+func HDR(transfer int) bool { return transfer == pq || transfer == hlg }
+
 // Resolve fills in the labels that a picture lacks: from its container's, and else by its size, as players do.
 func Resolve(own, container recipe.Colour, width, height int) recipe.Colour {
 	first := func(labels ...int) int {

@@ -4,8 +4,11 @@ package demux
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 )
 
 // ErrDolbyOnly refuses Dolby Vision profile 5, and its like in other codecs.
@@ -24,6 +27,54 @@ func (t *Track) Layered() bool {
 		}
 	}
 	return false
+}
+
+// maxEncodes bounds the encodes of one stream that are told apart.
+const maxEncodes = 16
+
+// Encode is a stretch of H.264 or HEVC that is described in a way of its own, as where clips were joined.
+type Encode struct {
+	At          time.Duration // its first keyframe
+	description string
+}
+
+// noteEncode lists a keyframe that describes its pictures as none before it did. That is where they can become
+// interlaced, stereoscopic or of another colour system.
+func (t *Track) noteEncode(p *libav.Packet) {
+	const (
+		h264SEI, h264SPS           = 6, 7
+		hevcSPS, hevcSEI, dolbyRPU = 33, 39, 62
+		framePacking               = 45 // a type of SEI
+	)
+	isHEVC := t.Codec == "hevc"
+	if (t.Codec != "h264" && !isHEVC) || len(t.Encodes) == maxEncodes {
+		return
+	}
+	sps, sei, header := byte(h264SPS), byte(h264SEI), 1
+	if isHEVC {
+		sps, sei, header = hevcSPS, hevcSEI, 2
+	}
+	description := string(t.heading.header)
+	for _, unit := range unitsOf(p.Data()) {
+		if len(unit) <= header {
+			continue
+		}
+		kind := unit[0] & 0x1f
+		if isHEVC {
+			kind = unit[0] >> 1
+		}
+		switch {
+		case kind == sps:
+			description += string(unit)
+		case kind == sei && unit[header] == framePacking:
+			description += "3D"
+		case kind == dolbyRPU:
+			description += "Dolby Vision"
+		}
+	}
+	if !slices.ContainsFunc(t.Encodes, func(e Encode) bool { return e.description == description }) {
+		t.Encodes = append(t.Encodes, Encode{p.Time(), description})
+	}
 }
 
 // unitsOf splits a packet into NAL units, which each follow either four bytes of length or a start code.
@@ -57,4 +108,13 @@ func SecondField(packet []byte) int {
 		return after + header
 	}
 	return after + second
+}
+
+// listsPackage reports whether a file is one of the XML documents of an IMF package or a DCP.
+func listsPackage(source Source) bool {
+	head := make([]byte, min(4<<10, source.Size()))
+	_, _ = source.ReadAt(head, 0) // the source's owner knows of a failure
+	return slices.ContainsFunc([]string{"CompositionPlaylist", "AssetMap", "PackingList"}, func(root string) bool {
+		return bytes.Contains(head, []byte(root))
+	})
 }

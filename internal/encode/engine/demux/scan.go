@@ -56,7 +56,8 @@ type Track struct {
 
 	// The rest is only of video.
 	Pictures []Picture // in the order of decoding
-	Opening  []byte    // the first keyframe
+	Encodes  []Encode
+	Opening  []byte // the first keyframe
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
 
@@ -144,6 +145,8 @@ func identify(source Source, o libav.Options) (*libav.Input, error) {
 	switch {
 	case err == nil:
 		return in, nil
+	case listsPackage(source):
+		return nil, encode.Fault("it lists an IMF package or a DCP: make one file of that, for IMF with ffmpeg -f imf -i CPL.xml -map 0 -c copy NEW.mov")
 	case strings.Contains(said, "moov atom not found"):
 		return nil, encode.Fault("truncated: the MP4's index (its moov box) is missing")
 	case said == "" || strings.Contains(said, "not on whitelist"):
@@ -240,6 +243,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 		t.GOP = max(t.GOP, at-t.lastKey)
 	}
 	if p.Key {
+		t.noteEncode(p)
 		t.lastKey, t.Keys = at, append(t.Keys, recipe.Mark{At: at, Position: t.lastPosition})
 	}
 }

@@ -52,6 +52,18 @@ func (f *Frame) Packing() Packing {
 	return packingOf((*C.AVStereo3D)(f.sideData(C.AV_FRAME_DATA_STEREO3D)))
 }
 
+// Matrix is as a Stream's, but what the codec says.
+func (f *Frame) Matrix() [4]int32 { return turningOf(f.sideData(C.AV_FRAME_DATA_DISPLAYMATRIX)) }
+
+// turningOf gives a, b, c and d of a display matrix, or zeros for nil.
+func turningOf(matrix unsafe.Pointer) [4]int32 {
+	if matrix == nil {
+		return [4]int32{}
+	}
+	m := (*[9]int32)(matrix)
+	return [4]int32{m[0], m[1], m[3], m[4]}
+}
+
 // DolbyOnly reports whether the picture's own metadata is that of Dolby Vision profile 5, whose samples are not YCbCr.
 func (f *Frame) DolbyOnly() bool {
 	metadata := (*C.AVDOVIMetadata)(f.sideData(C.AV_FRAME_DATA_DOVI_METADATA))

@@ -103,9 +103,7 @@ func (in *Input) Stream(n int) Stream {
 
 		SampleRate: int(p.sample_rate), Channels: int(p.ch_layout.nb_channels), Layout: describe(&p.ch_layout),
 	}
-	if m := (*[9]int32)(unsafe.Pointer(C.wick_side_data(c, C.AV_PKT_DATA_DISPLAYMATRIX))); m != nil {
-		s.Matrix = [4]int32{m[0], m[1], m[3], m[4]}
-	}
+	s.Matrix = turningOf(unsafe.Pointer(C.wick_side_data(c, C.AV_PKT_DATA_DISPLAYMATRIX)))
 	if d := (*C.AVDOVIDecoderConfigurationRecord)(unsafe.Pointer(C.wick_side_data(c, C.AV_PKT_DATA_DOVI_CONF))); d != nil {
 		s.DolbyOnly = (d.dv_profile == 5 || d.dv_profile == 10) && d.dv_bl_signal_compatibility_id == 0
 	}

@@ -92,9 +92,17 @@ func (m *matcher) judge(shots [3]*reel.Shot, topFirst bool) error {
 	}
 	weaves, misfits := outer(topFirst)
 	motion := differences(topFirst)
-	// In the wrong order, those neighbours are three fields away.
+	// In the wrong order, the outer neighbours are three fields away. Each side has a vote, since a cut hides that on its own.
 	otherWeaves, other := outer(!topFirst)
-	if other[0]+other[1]+(motion[0]+motion[1])/2 < misfits[0]+misfits[1] {
+	votes := 0
+	for n := range 2 {
+		if other[n]+motion[n]/2 < misfits[n] {
+			votes++
+		} else if misfits[n]+motion[n]/2 < other[n] {
+			votes--
+		}
+	}
+	if votes > 0 {
 		topFirst, weaves, misfits, motion = !topFirst, otherWeaves, other, differences(!topFirst)
 	}
 	m.of, m.order, m.partners = shots[1], recipe.BottomFirst, [2]*reel.Shot{}

@@ -79,10 +79,9 @@ func weaveFields(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
 	return nil
 }
 
-// holdToDeclared checks the first pictures, and the glimpses after them.
-func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, first glimpse, glimpses []glimpse) error {
-	t := scan.Picture
-	all := append([]glimpse{first}, glimpses...)
+// holdToDeclared checks some glimpses, of which the first is of the opening. It updates their looks.
+func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, all []glimpse) error {
+	t, first := scan.Picture, all[0]
 	for _, g := range all {
 		if err := checkColours(t, g); err != nil {
 			return err
@@ -97,19 +96,29 @@ func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, first glimpse
 	f.transparent = p.Alpha && slices.ContainsFunc(all, func(g glimpse) bool { return g.transparent })
 
 	p.Levels = rangeOf(scan, first)
-	before := *p
+	f.compareColours(scan.Declared.Colour, first.labels.Colour)
 	if err := f.checkSize(scan, p, all); err != nil {
 		return err
 	}
 	if err := f.chooseEye(t, p, all); err != nil {
 		return err
 	}
-	if *p != before {
-		for i := range glimpses {
-			glimpses[i].look = glimpses[i].labels.Look(p)
-		}
+	for i := range all {
+		all[i].look = all[i].labels.Look(p)
 	}
 	return nil
+}
+
+// compareColours names labels that leave the colours in doubt.
+func (f *film) compareColours(container, own libav.Colour) {
+	const constantLuminance = 10
+	if colour.Labelled(container.Transfer) && colour.Labelled(own.Transfer) && colour.HDR(container.Transfer) != colour.HDR(own.Transfer) {
+		f.remark("Its container and its codec disagree on whether it is HDR (transfers %d and %d of H.273), and the codec is believed: check its colours.",
+			container.Transfer, own.Transfer)
+	}
+	if own.Matrix == constantLuminance {
+		f.remark("It is labelled as BT.2020 of constant luminance, and is taken for the usual kind: check its vivid colours.")
+	}
 }
 
 // rangeOf knows two ways in which a declared range gets lost.

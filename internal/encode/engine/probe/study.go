@@ -105,25 +105,25 @@ func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
 	if err := checkYCbCr(pictures, t, p); err != nil {
 		return nil, err
 	}
-	first, err := look(pictures, p, p.First)
-	if err != nil {
-		return nil, err
-	}
-	var glimpses []glimpse
-	for _, at := range glimpseTimes(t, p, maxGlimpses) {
+	// The spread glimpses stand for the film as a whole. Its opening and its joins may be unlike the rest.
+	spread := glimpseTimes(t, p, maxGlimpses)
+	var all []glimpse
+	for _, at := range slices.Concat([]time.Duration{p.First}, spread, joins(t, p)) {
 		g, err := look(pictures, p, at)
 		if err != nil {
 			return nil, err
 		}
-		if glimpses = append(glimpses, g); pictures.Broken() {
+		all = append(all, g)
+		if pictures.Broken() && slices.Contains(spread, at) && !slices.Contains(f.broken, at) {
 			f.broken = append(f.broken, at)
 		}
 	}
-	if err := f.holdToDeclared(scan, p, first, glimpses); err != nil {
+	if err := f.holdToDeclared(scan, p, all); err != nil {
 		return nil, err
 	}
+	glimpses := all[1:][:len(spread)]
 	f.frame(glimpses, p)
-	if err := f.cadence(pictures, t, p, glimpses); err != nil {
+	if err := f.cadence(pictures, t, p, all[1:]); err != nil {
 		return nil, err
 	}
 	f.flat = 3*count(glimpses, func(g glimpse) bool { return g.flat }) >= 2*len(glimpses)
@@ -192,6 +192,11 @@ func opening(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture) error {
 	if p.First = first.At; first.Geometry().Format.XYZ() {
 		p.Assumed = colour.OfXYZ
 	}
+	if scan.Picture.Matrix == [4]int32{} { // the codec may say it instead
+		if p.Turn, err = turnOf(first.Matrix()); err != nil {
+			return err
+		}
+	}
 	if own, stated := cmp.Or(first.PixelShape().Value(), 1), scan.PixelShape; stated.Num > 0 && math.Abs(stated.Value()/own-1) > 0.005 {
 		p.PixelShape = [2]int{stated.Num, stated.Den}
 	}
@@ -229,6 +234,15 @@ func glimpseTimes(t *demux.Track, p *recipe.Picture, most int) (times []time.Dur
 			at = t.Keys[k-1].At + p.Lag
 		}
 		times = append(times, max(p.First, at))
+	}
+	return times
+}
+
+// joins lists where each encode after the first begins.
+func joins(t *demux.Track, p *recipe.Picture) (times []time.Duration) {
+	for _, e := range t.Encodes[min(1, len(t.Encodes)):] {
+		// A decoder may lag, and the picture that is due must be one of the new encode's.
+		times = append(times, max(p.First, e.At+time.Duration(p.Reordering)*p.Step))
 	}
 	return times
 }
