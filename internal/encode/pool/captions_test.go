@@ -159,3 +159,15 @@ func TestASignShowsAsOftenAsItIsMeant(t *testing.T) {
 	plan := probe(t, e, muxed(t, "a.ts", h264, l.captioned(t, 100)))
 	requireCues(t, e, plan, 0, []cue.Cue{{Start: time.Second, End: 2 * time.Second, Payload: "♪♪"}})
 }
+
+func TestXMLWithOnlyTheFilmsNameIsTakenIfItIsTTML(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, beside(t, map[string]string{".xml": "\uFEFF<?xml version='1.0'?>\n" + imsc(sign)}))
+	requireCues(t, e, plan, 0, signCues)
+
+	described, notes, err := e.Probe(t.Context(), beside(t, map[string]string{".xml": "<movie><title>A film</title></movie>"}))
+	require.NoError(t, err)
+	assert.Empty(t, labels(&described, media.Subtitles))
+	assert.NotContains(t, fmt.Sprint(notes), "xml")
+}

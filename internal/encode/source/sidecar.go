@@ -16,6 +16,7 @@ import (
 	"golang.org/x/text/unicode/norm"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/cue"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
@@ -24,7 +25,8 @@ import (
 type kind struct {
 	// extensions include those of formats that wick can't read, so that an import can name such files.
 	extensions []string
-	// vague extensions count only in a name that adds something to the film's, as Film.en.xml does.
+	// vague extensions count only in a name that adds something to the film's, as Film.en.xml does,
+	// or if the file is TTML. Most files such as Film.xml only describe the film.
 	vague []string
 	// folders may be in any case, but in a folder too vast to list only these are tried.
 	folders []string
@@ -81,7 +83,7 @@ type Matches struct {
 // An HTTP server lists none. An error that matches encode.ErrSource names the folders that will
 // never be listed, and comes with the files of all others. With any other error, the list is not whole.
 func (s *Source) Companions() (Companions, error) {
-	look := search{ctx: s.ctx}
+	look := search{ctx: s.ctx, source: s}
 	switch at := s.known.store.(type) {
 	case file:
 		look.folder = at.neighbours
@@ -103,6 +105,7 @@ func (s *Source) Sidecars() ([]recipe.Sidecar, error) {
 // search keeps every fault of its listings, so that a folder with one never passes for empty.
 type search struct {
 	ctx     context.Context
+	source  *Source
 	folder  folder
 	refused error // for good
 	failed  error // for now
@@ -126,10 +129,25 @@ func (s *search) list(folder, prefix string) (names []string, whole bool) {
 	return nil, true
 }
 
+// holdsTTML looks at how a file of XML begins.
+func (s *search) holdsTTML(name string) bool {
+	const opening = 8 << 10
+	if s.failed != nil || !strings.EqualFold(path.Ext(name), ".xml") {
+		return false
+	}
+	head, err := s.source.Sidecar(Place{Name: name}, opening)
+	if err != nil && !errors.Is(err, encode.ErrSource) {
+		s.failed = fmt.Errorf("read %q: %w", name, err)
+	}
+	// Its tags are ASCII in any encoding, but for the zeros of UTF-16.
+	text := strings.ReplaceAll(string(head.Data), "\x00", "")
+	return cue.IsTTML(text[max(0, strings.Index(text, "<")):])
+}
+
 func (s *search) around(video string) Companions {
 	stem := withoutExtension(video)
 	names, whole := s.list(".", stem)
-	f := film{stem: stem, extension: path.Ext(video), alone: whole}
+	f := film{stem: stem, extension: path.Ext(video), alone: whole, holdsTTML: s.holdsTTML}
 	for _, name := range names {
 		other := withoutExtension(name)
 		if !IsVideo(name) || Hidden(name) || other == stem {
@@ -231,6 +249,7 @@ type film struct {
 	alone     bool     // its folder has no other video
 	others    []string // the stems of the other videos
 	longer    []string // those that start with its own
+	holdsTTML func(name string) bool
 }
 
 var (
@@ -258,8 +277,11 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 		if f.extension != "" && strings.EqualFold(firstExtension(remark), f.extension) { // as in Film.mkv.srt
 			remark = remark[len(f.extension):]
 		}
-		if f.isVague(name) && (!named || !strings.HasPrefix(remark, ".")) {
-			continue
+		isAnnounced := named && strings.HasPrefix(remark, ".")
+		if f.isVague(name) && !isAnnounced {
+			if !named || !f.holdsTTML(folder+"/"+name) {
+				continue
+			}
 		}
 		s := recipe.Sidecar{Name: folder + "/" + name, Remark: remark, Doubtful: !named || strings.IndexAny(remark+".", "._") != 0}
 		if suffix, ok := strings.CutPrefix(name, f.stem); ok && named && folder == "." {
