@@ -12,7 +12,6 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -105,7 +104,7 @@ func checkNothingIsLost(path string, next *backup.Backup, scratch string) error 
 	earlier, err := backup.Read(bufio.NewReader(file), scratch)
 	if err == nil {
 		defer earlier.Close()
-		lack, err = next.Lacks(earlier, admin.CredentialPrefixes...)
+		lack, err = next.Lacks(earlier)
 	}
 	if err != nil {
 		return fmt.Errorf("%s was kept (%w): move it away, or back up to another file", path, err)
@@ -144,12 +143,12 @@ func runRestore(cmd *cobra.Command, args []string, client *api.Client) error {
 	list(result.Sealed, "The backup was made with another cluster file, so these titles lack their sources' passwords or signatures. Import them again")
 	list(result.Restricted, "Withdrawn, released, deleted or dated as in the backup")
 	say(result.Foreign, "The backup is not known to be this cluster's, so it only withdrew what it has deleted.")
-	list(result.Renumbered, "The backup has other media under a revision of these titles. That revision is deleted, and they go on under another")
-	list(result.Revoked, "Revoked, since the backup lacks them, are the title tokens")
+	list(result.LeftOut, "The backup has other media for these titles. The cluster's stays, until an import with --replace says otherwise")
+	list(result.Revoked, "Revoked, as in the backup, are the title tokens")
 	list(result.LostTokens, "These title tokens may have been revoked after the backup, and do not work. Create them again if they are needed")
-	say(result.NewToken, `The admin token is now the backup's: "wick token show" gives it.`)
+	say(result.NewToken, `The admin token has changed: "wick token show" gives it.`)
 	say(result.NewKeys, `The signing keys are now the backup's: "wick keys list --secrets" gives them.`)
-	say(result.Unsearched != "", "The archive may have segments from after the backup, and can't be listed: %s. Restore again once it can.", result.Unsearched)
+	say(result.Unsearched != "", "Some archived segments may not be restored: %s. Mend that, and restore again.", result.Unsearched)
 	say(result.Reopened, "The cluster serves media again.")
 	if result.Conflicts > 0 {
 		return fmt.Errorf("the cluster has other bytes for %s of the backup, and keeps them: purge any cache that has the old ones",

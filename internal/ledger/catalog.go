@@ -18,11 +18,15 @@ type listing struct {
 	// The rest is kept from version 3.
 	Decided   Decisions `cbor:"3,keyasint,omitzero"`
 	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
-	// Unused is in listings that 0.4 wrote.
-	Unused Decisions `cbor:"5,keyasint,omitzero"`
-	// Quotes is kept from version 4.
-	Quotes Quotes `cbor:"6,keyasint,omitzero"`
+	// Release 0.4 wrote these too.
+	Asked  unread `cbor:"5,keyasint,omitzero"`
+	Quotes unread `cbor:"6,keyasint,omitzero"`
 }
+
+// unread stands for a field that must be allowed, and is dropped.
+type unread struct{}
+
+func (*unread) UnmarshalCBOR([]byte) error { return nil }
 
 var firstListing = listing{Revision: 1}
 
@@ -168,7 +172,10 @@ func (d *draft) run(e *entry, result *Result) (err error) {
 	if result.Relocated, err = judge(e.Relocate, d.relocateOrSkip); err != nil {
 		return err
 	}
-	return d.deleteTitles(e.Delete, result)
+	if err := d.deleteTitles(e.Delete, result); err != nil {
+		return err
+	}
+	return d.merge(e.Merge, result)
 }
 
 // relocateOrSkip leaves out all that an import says of a title whose source can't be moved. The
@@ -193,6 +200,7 @@ func (d *draft) writeTitle(id media.TitleID, t *storedTitle) {
 // writeListing changes what is read of every revision.
 func (d *draft) writeListing(id media.TitleID, l listing) {
 	d.set(idKey(spaceListing, id.Base()), must(encoding.Marshal(l)))
+	d.endDispute(id, l.Decided)
 	for revision := 1; revision <= l.Revision; revision++ {
 		d.change.Titles = append(d.change.Titles, id.At(revision))
 	}

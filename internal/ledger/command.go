@@ -11,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/codec"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -42,6 +43,9 @@ type Command struct {
 	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
 	// Spent says which ids lost ledgers gave out.
 	Spent []Spent `cbor:"16,keyasint,omitempty"`
+
+	// Merge is a piece of a backup, or of a disk's file.
+	Merge *merge.State `cbor:"50,keyasint,omitempty"`
 
 	// Nonce, if set, has the command applied only once, however often it is sent.
 	Nonce []byte `cbor:"12,keyasint,omitempty"`
@@ -153,15 +157,17 @@ type entry struct {
 	Piece    *Piece          `cbor:"63,keyasint,omitempty"`
 	Step     *Step           `cbor:"64,keyasint,omitempty"`
 	Drop     string          `cbor:"65,keyasint,omitempty"`
+
+	Merge *merge.State `cbor:"50,keyasint,omitempty"`
 }
 
 func (e *entry) changesCatalog() bool {
-	return len(e.Titles)+len(e.Edits)+len(e.Relocate)+len(e.Delete) > 0
+	return len(e.Titles)+len(e.Edits)+len(e.Relocate)+len(e.Delete) > 0 || e.Merge != nil
 }
 
 // Repeatable reports whether applying the command a second time, after others, can do no harm.
 func (c Command) Repeatable() bool {
-	if c.Step != nil || len(c.Then) > 0 {
+	if c.Step != nil || c.Merge != nil || len(c.Then) > 0 {
 		return false
 	}
 	return len(c.Settings)+len(c.Titles)+len(c.Edits)+len(c.Relocate)+len(c.Delete) == 0
@@ -198,7 +204,7 @@ func (c Command) entry() *entry {
 	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
 		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
-		If: c.If, IfSaved: c.IfSaved, Since: c.Since, Spent: c.Spent,
+		If: c.If, IfSaved: c.IfSaved, Since: c.Since, Spent: c.Spent, Merge: c.Merge,
 		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
 	for _, claim := range c.Claims {

@@ -81,21 +81,6 @@ func (r *Result) lose(id media.TitleID) {
 	r.Lost = append(r.Lost, id.Base())
 }
 
-// ahead is the availability of a title that has no current revision. What was decided before its
-// deletion has gone with it, and the rest waits for the next import.
-func (l listing) ahead() (a media.Availability) {
-	if l.Decided.Withdrawn > l.Decided.Media {
-		a.Withdrawn = l.Availability.Withdrawn
-	}
-	if l.Decided.From > l.Decided.Media {
-		a.From = l.Availability.From
-	}
-	if l.Decided.Until > l.Decided.Media {
-		a.Until = l.Availability.Until
-	}
-	return a
-}
-
 // ErrOvertaken refuses media for a title whose media was decided later.
 var ErrOvertaken = errors.New("it was deleted or imported again after this import began, and that later decision stands")
 
@@ -113,7 +98,8 @@ type Standing struct {
 	Next      media.TitleID
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
-	Quotes    Quotes
+	// Ended says that an operator deleted the whole title in this ledger. Tombstones that were merged never prove that.
+	Ended bool
 	// Availability is the title's, or what it will have once it is imported.
 	Availability media.Availability
 
@@ -137,24 +123,39 @@ func (l *Ledger) Standings(ids []media.TitleID) (_ []Standing, err error) {
 	return standings, nil
 }
 
+// Standing is Standings for one title.
+func (l *Ledger) Standing(id media.TitleID) (Standing, error) {
+	return standingOf(l.db, id.Base())
+}
+
 func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 	listed, err := listingOf(db, id)
 	if err != nil {
 		return s, err
 	}
-	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Quotes: listed.Quotes, Availability: listed.Availability}
+	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Availability: listed.Availability}
 	if s.spent, err = spentOf(db, id); err != nil {
 		return s, err
 	}
 	stored, used, err := storedTitleOf(db, id.At(listed.Revision))
-	if !used && listed.Decided.Media != 0 {
-		s.Availability = listed.ahead()
+	if !used && err == nil && listed != firstListing {
+		s.Availability, err = afterUndeletion(db, id)
 	}
 	if used {
 		s.Current, err = stored.title(id.At(listed.Revision), listed)
 	} else if err == nil && listed.Revision == 1 {
 		if used, err = isDeleted(db, id.Base()); !used {
 			s.Next = id.Base()
+		}
+	}
+	if s.Current == nil && listed.Decided.Media != 0 && err == nil {
+		var merged mergedTitle
+		merged, _, err = lookup(db, idKey(spaceMerged, id.Base()), decodeAs[mergedTitle])
+		s.Ended = merged.At.Media != listed.Decided.Media
+	}
+	for deleted := true; deleted && err == nil; { // a merge may have brought the tombstone of a later revision
+		if deleted, err = isDeleted(db, s.Next); deleted {
+			s.Next = id.At(s.Next.Revision() + 1)
 		}
 	}
 	return s, err

@@ -18,12 +18,10 @@ import (
 const eraseStep = 2048
 
 // Deletion deletes a revision other than the current one, or a whole title. The revision need
-// not be known, so that a backup can pass its marks on.
+// not be known, since a lost ledger may have left copies of it.
 type Deletion struct {
 	ID    media.TitleID `cbor:"1,keyasint"`
 	Whole bool          `cbor:"2,keyasint,omitempty"`
-	// Alone lets the revision be the current one, or a later. The title then has none until one is added.
-	Alone bool `cbor:"3,keyasint,omitempty"`
 }
 
 func (d *draft) deleteTitles(deletions []Deletion, result *Result) error {
@@ -52,17 +50,12 @@ func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
 	switch {
 	case err != nil:
 		return err
-	case deletion.Alone && listed && id.Revision() >= l.Revision:
-		d.unrank(id.At(l.Revision), current.popularity)
-		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
-		l.Revision, l.Decided.Media, l.HadSource = id.Revision(), 0, plan.Source != nil
-		d.writeListing(id, l)
-		return d.bury(id)
 	case !deletion.Whole && listed && id.Revision() >= l.Revision:
 		return refuse(id.Base(), fmt.Errorf("revision %d has not been replaced: delete the whole title instead", id.Revision()))
 	case !deletion.Whole:
 		if id.Revision() > l.Revision {
-			d.writeListing(id, listing{Revision: id.Revision(), Availability: l.ahead(), Decided: l.Decided, HadSource: l.HadSource})
+			l.Revision = id.Revision()
+			d.writeListing(id, l)
 		}
 		return d.bury(id)
 	case listed && d.unseen(l.Decided.Last()):
@@ -96,14 +89,16 @@ func (d *draft) bury(id media.TitleID) error {
 	if err != nil {
 		return err
 	}
+	if known {
+		revision, _ := stored.title(id, firstListing) // it has been parsed before
+		if err := d.addTombstone(TombstoneOf(revision)); err != nil {
+			return err
+		}
+	}
 	d.remove(idKey(spaceTitle, id))
 	d.unpin(id)
 	d.deletions++
-	mark := appendNumbers(nil, d.deletions)
-	if known {
-		mark = appendNumbers(mark, uint64(stored.frames))
-	}
-	d.set(idKey(spaceDeleted, id), mark)
+	d.set(idKey(spaceDeleted, id), appendNumbers(nil, d.deletions))
 	d.batch.set([]byte{spaceCounts}, d.encodeCounts())
 	d.batch.set(idKey(spaceErasing, id), nil)
 	d.erasing[id], d.coverage[id] = struct{}{}, nil

@@ -19,10 +19,6 @@ type Edit struct {
 	// decision. The command is refused if the revision is no longer new, or no longer current. A revision that
 	// it adds to a title takes over the title's name and popularity, which only the edit changes.
 	Media media.TitleID `cbor:"7,keyasint,omitempty"`
-	// Ahead lets the title be one that was never imported. It then gets the availability when it is.
-	Ahead bool `cbor:"8,keyasint,omitempty"`
-	// Quotes says which of the values come from a disk's note.
-	Quotes Quotes `cbor:"9,keyasint,omitzero"`
 }
 
 // Apply changes a title as the ledger will.
@@ -55,7 +51,7 @@ func (d *draft) edit(e Edit, result *Result) error {
 	if err != nil {
 		return err
 	}
-	if !known && !e.Ahead {
+	if !known {
 		return refuse(e.ID, errNoTitle)
 	}
 	listed := before
@@ -76,9 +72,6 @@ func (d *draft) edit(e Edit, result *Result) error {
 	if !d.defaults {
 		listed.Decided.note(&e, d.applied)
 	}
-	if listed.Quotes = before.Quotes.after(&e, before.Availability, before.Decided); !known {
-		listed.Quotes = before.Quotes.after(&e, before.ahead(), before.Decided)
-	}
 	e.Apply(&title)
 	if err := checkPopularity(title.Popularity); err != nil {
 		return refuse(e.ID, err)
@@ -91,15 +84,10 @@ func (d *draft) edit(e Edit, result *Result) error {
 	if listed != before {
 		d.writeListing(id, listed)
 	}
-	if listed.Availability != before.Availability {
-		d.availabilities++
-	}
 	if e.Withdrawn != nil && *e.Withdrawn {
 		d.unpinWithdrawn(id)
 	}
-	if known {
-		d.describe(id, &stored, title.Name, title.Popularity, true)
-	}
+	d.describe(id, &stored, title.Name, title.Popularity, true)
 	return nil
 }
 

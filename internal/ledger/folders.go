@@ -15,9 +15,12 @@ const (
 	earlierPrefix = "earlier-folder/" // and a node's id, a slash and a name: what Cleared was when the node left it
 )
 
+// UnknownFolders stands, in the place of a node's id, for the folders that only a lost ledger knew to be lost.
+const UnknownFolders = "unknown"
+
 // LostFolder is a folder of copies that no deletion reaches.
 type LostFolder struct {
-	Node    member.ID
+	Node    string // its id, or UnknownFolders
 	Removed bool   // it left with its node, which otherwise started without it
 	Cleared uint64 // it has nothing of a revision that was deleted when Deletions had this value
 	setting string
@@ -28,7 +31,10 @@ func (f LostFolder) Forget() Setting { return Setting{Name: f.setting} }
 
 // NoteFolder gives the settings by which a node says which folder it has started on. They belong in
 // the note of its boot, before which it takes no copy and clears no deletion.
-func (l *Ledger) NoteFolder(node member.ID, name string, empty bool) (settings []Setting) {
+func (l *Ledger) NoteFolder(node member.ID, name string, empty bool, history member.History) (settings []Setting) {
+	if history.Recovered() && len(l.Settings(folderPrefix)) == 0 {
+		settings = []Setting{{Name: earlierPrefix + UnknownFolders + "/", Value: appendNumbers(nil, 0)}}
+	}
 	last, noted := l.Setting(folderPrefix + node.String())
 	if string(last) == name {
 		return nil
@@ -49,14 +55,12 @@ func ForgetFolder(node member.ID) Setting { return Setting{Name: folderPrefix + 
 func (l *Ledger) LostFolders(members []member.Member) (lost []LostFolder) {
 	for _, s := range l.Settings(earlierPrefix) {
 		node, _, _ := strings.Cut(strings.TrimPrefix(s.Name, earlierPrefix), "/")
-		if id, err := member.ParseID(node); err == nil {
-			lost = append(lost, LostFolder{Node: id, Cleared: (&fields{rest: s.Value}).number(), setting: s.Name})
-		}
+		lost = append(lost, LostFolder{Node: node, Cleared: (&fields{rest: s.Value}).number(), setting: s.Name})
 	}
 	for _, s := range l.Settings(folderPrefix) {
 		id, err := member.ParseID(strings.TrimPrefix(s.Name, folderPrefix))
 		if err == nil && !slices.ContainsFunc(members, func(m member.Member) bool { return m.ID == id }) {
-			lost = append(lost, LostFolder{Node: id, Removed: true, Cleared: l.Cleared(id), setting: s.Name})
+			lost = append(lost, LostFolder{Node: id.String(), Removed: true, Cleared: l.Cleared(id), setting: s.Name})
 		}
 	}
 	return lost

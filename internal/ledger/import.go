@@ -92,24 +92,27 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 			return refuse(id, errDeleted)
 		}
 	}
-	if id.Revision() > listed.Revision {
-		previous, known, err := storedTitleOf(d, id.At(listed.Revision))
-		if err != nil {
+	previous, replaces, err := storedTitleOf(d, id.At(listed.Revision))
+	if err != nil {
+		return err
+	}
+	if replaces && id.Revision() > listed.Revision {
+		d.unrank(id.At(listed.Revision), previous.popularity)
+		if edited || d.unseen(listed.Decided.Name) {
+			t.name = previous.name
+		}
+		if edited || d.unseen(listed.Decided.Popularity) {
+			t.popularity = previous.popularity
+		}
+	}
+	returns := !replaces && listed != firstListing && id.Revision() >= listed.Revision
+	if returns {
+		wasWithdrawn := listed.Availability.Withdrawn
+		if listed.Availability, err = afterUndeletion(d, id); err != nil {
 			return err
 		}
-		if known {
-			d.unrank(id.At(listed.Revision), previous.popularity)
-			if edited || d.unseen(listed.Decided.Name) {
-				t.name = previous.name
-			}
-			if edited || d.unseen(listed.Decided.Popularity) {
-				t.popularity = previous.popularity
-			}
-		} else if deleted, err := isDeleted(d, id.At(listed.Revision)); err != nil {
-			return err
-		} else if deleted {
-			listed.Availability = listed.ahead()
-			listed.Decided.Withdrawn = d.applied // the deletion had withdrawn it
+		if wasWithdrawn && !listed.Availability.Withdrawn { // only a deletion had withdrawn it
+			listed.Decided.Withdrawn = d.applied
 		}
 	}
 	if d.writeTitle(id, t); id.Revision() < listed.Revision {
@@ -117,7 +120,7 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 	}
 	d.rank(id, t.popularity)
 	// A first stand-in is not worth a listing: there can be very many, and a source may replace one.
-	if id.Revision() > listed.Revision || sourced {
+	if id.Revision() > listed.Revision || sourced || returns {
 		listed.Revision, listed.Decided.Media, listed.HadSource = id.Revision(), d.applied, false
 		d.writeListing(id, listed)
 	}

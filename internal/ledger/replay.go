@@ -117,7 +117,6 @@ func (t *txn) changeOldCatalog(changes *legacy.Changes, result *Result) error {
 	}
 	t.writeOld(effect.Writes)
 	t.titles, t.popularity, t.deletions = effect.Totals.Titles, effect.Totals.Popularity, effect.Totals.Deletions
-	t.availabilities += effect.Availabilities
 	t.catalogVersion++
 	t.change.Catalog, t.change.Titles = true, effect.Changed
 	if len(effect.Deleted) > 0 {

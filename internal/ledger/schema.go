@@ -13,27 +13,31 @@ import (
 
 // The first byte of a key says what it holds. Numbers in keys are big-endian, so they sort.
 const (
-	spaceTally    = 'a' // the one tally, which starts with the cluster's version
-	spaceBoot     = 'b' // node -> boot, index of its note, index voided
-	spaceSetting  = 'c' // name -> value
-	spaceCounts   = 'd' // the one pair of counts: deletions, nonces
-	spaceErasing  = 'e' // deleted revision that may still have records -> nothing
-	spaceStaged   = 'f' // name of a staged change -> its pieces, its parts, the next part
-	spaceSwitch   = 'g' // name of a switch -> the index at which it was last decided
-	spaceTrail    = 'h' // term -> the index of its last nonce, its first nonce
-	spaceOnce     = 'i' // a command's Once -> result
-	spaceOnceRing = 'j' // place in a ring -> Once; alone, the count
-	spaceListing  = 'l' // catalogue id -> listing
-	spaceNonce    = 'n' // place in a ring -> nonce
-	spaceResult   = 'o' // nonce -> result
-	spaceRank     = 'p' // inverted popularity, current revision -> nothing
-	spacePiece    = 'q' // staged change, part, number -> bytes
-	spaceRecord   = 'r' // revision, 0, rendition, index -> digest, size, epoch, holders, and perhaps 0, facts
-	spaceSpent    = 's' // catalogue id -> the revisions that lost ledgers gave out
-	spaceTitle    = 't' // revision -> popularity, frames, name, shape
-	spaceSealed   = 'u' // only in a backup: revision -> the sealed location of its source
-	spaceOrigin   = 'v' // only in a backup: the one Origin
-	spaceDeleted  = 'x' // deleted revision -> the count of deletions with it, and perhaps its frames
+	spaceTally      = 'a' // the one tally, which starts with the cluster's version
+	spaceBoot       = 'b' // node -> boot, index of its note, index voided
+	spaceSetting    = 'c' // name -> value
+	spaceCounts     = 'd' // the one pair of counts: deletions, nonces
+	spaceErasing    = 'e' // deleted revision that may still have records -> nothing
+	spaceStaged     = 'f' // name of a staged change -> its pieces, its parts, the next part
+	spaceSwitch     = 'g' // name of a switch -> the index at which it was last decided
+	spaceTrail      = 'h' // term -> the index of its last nonce, its first nonce
+	spaceOnce       = 'i' // a command's Once -> result
+	spaceOnceRing   = 'j' // place in a ring -> Once; alone, the count
+	spaceListing    = 'l' // catalogue id -> listing
+	spaceMerged     = 'm' // catalogue id, or 0 and a credential -> the decisions that merges left standing
+	spaceNonce      = 'n' // place in a ring -> nonce
+	spaceResult     = 'o' // nonce -> result
+	spaceRank       = 'p' // inverted popularity, current revision -> nothing
+	spacePiece      = 'q' // staged change, part, number -> bytes
+	spaceRecord     = 'r' // revision, 0, rendition, index -> digest, size, epoch, holders, and perhaps 0, facts
+	spaceSpent      = 's' // catalogue id -> the revisions that lost ledgers gave out
+	spaceTitle      = 't' // revision -> popularity, frames, name, shape
+	spaceSealed     = 'u' // only in a backup: revision -> the sealed location of its source
+	spaceOrigin     = 'v' // only in a backup: the one Origin
+	spaceDisputed   = 'w' // catalogue id -> the indexes of its disputed values
+	spaceDeleted    = 'x' // deleted revision -> the count of deletions with it, and in a mark of 0.4 its frames
+	spaceTombstones = 'y' // catalogue id -> its tombstones
+	spaceLink       = 'z' // a link of the trail that a merge brought -> nothing
 )
 
 var (

@@ -28,6 +28,14 @@ func Switch(name string, on bool) Setting {
 	return Setting{Name: name}
 }
 
+// SettingsUnder is Settings for several prefixes.
+func (l *Ledger) SettingsUnder(prefixes ...string) (settings []Setting) {
+	for _, prefix := range prefixes {
+		settings = append(settings, l.Settings(prefix)...)
+	}
+	return settings
+}
+
 // BeginRestore sets Restoring in the name of a node's present process.
 func (l *Ledger) BeginRestore(node member.ID) Setting {
 	return Setting{Name: Restoring, Value: appendNumbers(nil, uint64(node), uint64(l.Boot(node)))}

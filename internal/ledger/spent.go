@@ -89,11 +89,6 @@ func (l *Ledger) AllSpent() (all []Spent, err error) {
 // Outlived reports whether a lost ledger knew the title, so that it may have copies.
 func (s *Standing) Outlived() bool { return len(s.spent) > 0 }
 
-// BuriedSpent reports whether the title's deletion took a revision that only a lost ledger knew, and so followed the loss.
-func (s *Standing) BuriedSpent() bool {
-	return s.Current == nil && slices.ContainsFunc(s.spent, func(spent Spent) bool { return spent.ID.Revision() <= s.Newest() })
-}
-
 // IDFor is Next, unless lost ledgers gave that out. It is then the id that the plan had there, or one after them all.
 func (s *Standing) IDFor(plan *media.Plan) media.TitleID {
 	if len(s.spent) == 0 || s.Next.Revision() == 0 {

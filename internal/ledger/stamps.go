@@ -3,6 +3,7 @@ package ledger
 import (
 	"encoding/binary"
 	"slices"
+	"sort"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
@@ -38,6 +39,15 @@ func (list terms) head() merge.Stamp {
 	return list[len(list)-1]
 }
 
+// stamp places an index of the ledger's own log.
+func (list terms) stamp(index member.LogIndex) merge.Stamp {
+	if index == 0 || len(list) == 0 {
+		return merge.Stamp{}
+	}
+	term := sort.Search(len(list)-1, func(i int) bool { return list[i].Index >= index })
+	return merge.Stamp{Stretch: list[term].Stretch, Index: index}
+}
+
 // Head is the stamp of the last decision that the ledger has applied.
 func (l *Ledger) Head() (merge.Stamp, error) {
 	list, err := termsOf(l.db)
@@ -53,4 +63,47 @@ func (l *Ledger) Reached(s merge.Stamp) (member.LogIndex, error) {
 		return 0, err
 	}
 	return min(s.Index, list[term].Index), err
+}
+
+// linkKey stores a link. One that starts in the ledger's own log has a bare index, and no stretch.
+func linkKey(link merge.Link) []byte {
+	return appendNumbers([]byte{spaceLink}, uint64(link.From.Stretch), uint64(link.From.Index), uint64(link.After.Stretch), uint64(link.After.Index))
+}
+
+// trailOf links the ledger's own terms, and adds the links that merges have brought.
+func (l *Ledger) trailOf(list terms) (trail merge.Trail, err error) {
+	trail = append(list.links(), oldLinks(l, list)...)
+	err = each(l.db, []byte{spaceLink}, []byte{spaceLink + 1}, func(key, _ []byte) (bool, error) {
+		f := fields{rest: key[1:]}
+		link := merge.Link{From: f.stamp(), After: f.stamp()}
+		if link.From.Stretch == 0 {
+			link.From = list.stamp(link.From.Index)
+		}
+		trail = append(trail, link)
+		return true, f.err
+	})
+	return trail, err
+}
+
+// links says that each term came after the one before.
+func (list terms) links() (trail merge.Trail) {
+	for i := 1; i < len(list); i++ {
+		trail = append(trail, merge.Link{From: merge.Stamp{Stretch: list[i].Stretch}, After: list[i-1]})
+	}
+	return trail
+}
+
+func (f *fields) stamp() merge.Stamp {
+	return merge.Stamp{Stretch: merge.Stretch(f.number()), Index: member.LogIndex(f.number())}
+}
+
+// Follows reports whether the ledger has been through some points, in its own log or by a merge.
+// A failed read counts as no.
+func (l *Ledger) Follows(stamps ...merge.Stamp) bool {
+	list, err := termsOf(l.db)
+	if err != nil {
+		return false
+	}
+	trail, err := l.trailOf(list)
+	return err == nil && merge.NewOrder(trail).Past(list.head()).CoversAll(stamps)
 }

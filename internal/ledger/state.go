@@ -19,7 +19,6 @@ type state struct {
 	staged   map[string]StagedChange
 
 	deletions, nonces uint64
-	availabilities    uint64 // changes, since the ledger was opened or restored
 }
 
 type bootEntry struct {

@@ -18,6 +18,9 @@ const (
 	SigningPrefix = "signing/"
 )
 
+// CredentialPrefixes lists both.
+var CredentialPrefixes = []string{TokenPrefix, SigningPrefix}
+
 func isCredential(name string) bool {
 	return strings.HasPrefix(name, TokenPrefix) || strings.HasPrefix(name, SigningPrefix)
 }

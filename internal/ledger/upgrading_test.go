@@ -22,7 +22,7 @@ func oldCluster(t *testing.T, version member.Version) fixture {
 	row := legacy.TitleRow{ID: "film", Frames: take(&plan.Frames)}
 	f := fixture{OpenMemory(), t}
 	changes := legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{must(encoding.Marshal(plan))}}
-	require.Equal(t, 1, f.raw(entryOf(version, oldEntry{Changes: changes, Boots: boots(3), Settings: f.NoteFolder(1, "own", true)})).Added)
+	require.Equal(t, 1, f.raw(entryOf(version, oldEntry{Changes: changes, Boots: boots(3), Settings: f.NoteFolder(1, "own", true, 1)})).Added)
 	return f
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,8 +10,8 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/storage/decisions"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
@@ -41,12 +42,14 @@ func TestANodeThatRemembersAWithdrawalFoundsNoCluster(t *testing.T) {
 		require.NoError(t, note(n.store, provenance.Open(n.store, nil, nil)))
 		return n.diskIsNew()
 	}
-	noting := func(r ledger.Restrictions) func(*disk.Store, *provenance.Book) error {
-		return func(_ *disk.Store, b *provenance.Book) error { return b.NoteRestrictions(&r) }
+	noting := func(settings ...ledger.Setting) func(*disk.Store, *provenance.Book) error {
+		return func(s *disk.Store, _ *provenance.Book) error {
+			l := ledger.OpenMemory()
+			_, err := l.Apply(1, 1, ledger.Command{Settings: settings, Nonce: []byte("a decision")}.Encode())
+			return errors.Join(err, decisions.Open(s, 1).Update(l))
+		}
 	}
-	require.True(t, isNew(noting(ledger.Restrictions{})))
-	require.False(t, isNew(noting(ledger.Restrictions{Titles: map[media.TitleID]media.Availability{"a": {Withdrawn: true}}})))
-	require.False(t, isNew(noting(ledger.Restrictions{Credentials: []ledger.Setting{ledger.Switch("token", true)}})))
-	require.False(t, isNew(func(_ *disk.Store, b *provenance.Book) error { return b.NoteDeleted([]media.TitleID{"a"}) }))
+	require.True(t, isNew(noting()))
+	require.False(t, isNew(noting(ledger.Switch(ledger.TokenPrefix+"v1", true))))
 	require.False(t, isNew(func(s *disk.Store, _ *provenance.Book) error { return s.WriteNote("plans.1", []byte("a 1234")) }))
 }

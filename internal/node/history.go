@@ -9,6 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/storage/decisions"
 	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
 
@@ -64,7 +65,7 @@ func (n *node) diskIsNew() bool {
 	for range n.store.All() {
 		return false
 	}
-	return !provenance.Open(n.store, nil, nil).Remembers()
+	return !provenance.Open(n.store, nil, nil).Remembers() && decisions.Empty(n.store)
 }
 
 func (n *node) recovering() bool {

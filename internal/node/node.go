@@ -37,6 +37,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
+	"github.com/wick-cluster/wick/internal/storage/decisions"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/repair"
 )
@@ -112,7 +113,7 @@ type node struct {
 	encoder   encode.Encoder
 
 	readLease *readlease.Keeper
-	note      atomic.Pointer[ledger.Restrictions] // the disk's, until the ledger has seen it
+	decisions *decisions.File
 
 	standstill standstill
 
@@ -212,6 +213,7 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 	n.onClose(n.consensus.Close)
+	n.decisions = decisions.Open(n.store, n.consensus.History())
 	n.commit = commit.New(n.consensus, n.net, n.ledger)
 	return nil
 }

@@ -5,11 +5,10 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
-	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/sleep"
-	"github.com/wick-cluster/wick/internal/storage/provenance"
 )
 
 // A node answers viewers and tokens only while it holds a read lease, and its ledger has taken in what its
@@ -19,8 +18,7 @@ import (
 const notePoll = 5 * time.Millisecond
 
 func (n *node) holdReadLease() {
-	n.note.Store(provenance.Open(n.store, nil, nil).Restrictions())
-	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: admin.CredentialPrefixes}, n.net)
+	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: ledger.CredentialPrefixes}, n.net)
 	n.spawn(n.readLease.Run)
 }
 
@@ -53,16 +51,8 @@ func (n *node) mayAnswerViewers(ctx context.Context, until time.Time) error {
 
 func (n *node) awaitsRestore() bool { return n.ledger.AwaitsRestore(n.consensus.History()) }
 
-// lacksNote reports whether the ledger has yet to take in the restrictions that the disk had noted when the
-// node started. A recovery serves nothing anyway, and takes in all the notes as it ends.
+// lacksNote reports whether the ledger has yet to merge the takedowns that the disk had when the node started.
+// A recovery serves nothing anyway, and may have to remove a member before it can merge.
 func (n *node) lacksNote() bool {
-	note := n.note.Load()
-	if note == nil || n.awaitsRestore() {
-		return false
-	}
-	seen, _ := n.ledger.HasSeen(note) // in doubt, the restriction wins
-	if seen {
-		n.note.Store(nil)
-	}
-	return !seen
+	return n.decisions.Unmerged(n.ledger) && (n.ledger.Upgraded() || !n.awaitsRestore())
 }

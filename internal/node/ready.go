@@ -130,7 +130,7 @@ func (n *node) noteBoot(ctx context.Context) {
 	defer cancel()
 	note := n.ledger.NoteBoot(n.Self, n.boot)
 	note.Settings = append(note.Settings, admin.SecretsNote(n.Self, n.Cluster.Secrets))
-	note.Settings = append(note.Settings, n.ledger.NoteFolder(n.Self, n.folder, n.beganEmpty)...)
+	note.Settings = append(note.Settings, n.ledger.NoteFolder(n.Self, n.folder, n.beganEmpty, n.consensus.History())...)
 	_, err := n.commit.Commit(attempt, note)
 	if err == nil {
 		err = n.consensus.Barrier(attempt)

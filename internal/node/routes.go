@@ -36,11 +36,11 @@ func (n *node) routes() http.Handler {
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
 		Roster:    n.roster,
 		ReadLease: n.readLease, MayAnswer: n.mayAnswer,
-		Scratch: filepath.Join(n.Dir, scratchDir), RememberDeletions: n.mender.RememberDeletions, SourcePrefixes: n.SourcePrefixes,
-		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Notes: n.copies.Provenance,
+		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
+		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
 		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})
-	n.spawn(operators.KeepRestrictions)
+	n.spawn(operators.KeepDecisions)
 	mux.Handle("/api/", operators)
 	n.net.Mux().Handle("/api/", operators) // for commands that have the cluster file
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{

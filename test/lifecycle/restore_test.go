@@ -155,12 +155,11 @@ func TestWhatOnlyTheDisksKnowStaysDownAndRevoked(t *testing.T) {
 	s.takeDown()
 	s.revoke("leaked")
 	token := s.Token
-	s.Wick("restart", s.Nodes[0].ID) // after which its disk surely has all that
 	wipe(t, s.Nodes, "raft", "ledger")
 	recoverAll(t, s.Cluster)
 	said := restore(t, s.Cluster, backup)
 	require.Contains(t, said, "expired, withdrawn.")
-	require.Contains(t, said, "if they are needed: leaked.")
+	require.NotContains(t, said, "leaked", "it is known to be revoked")
 	_, err := api.New(s.Nodes[0].URL, kept.titles).Titles(t.Context(), "", 1)
 	require.NoError(t, err)
 	require.Equal(t, token, s.Token)
@@ -180,11 +179,6 @@ func TestWhatOnlyTheDisksKnowOutlastsAReturnToSnapshots(t *testing.T) {
 	s.Coordinator()
 	s.takeDown()
 	s.revoke("leaked")
-	rig.Await(t, "every disk notes the deletion", func() bool {
-		return !slices.ContainsFunc(s.Nodes, func(n *rig.Node) bool {
-			return !slices.ContainsFunc(n.Files("segments"), func(path string) bool { return filepath.Base(path) == "deleted.1" })
-		})
-	})
 	s.Wick("restart")
 
 	rig.Kill(s.Nodes...)
@@ -356,7 +350,7 @@ func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
 			recoverAll(c.t, c.Cluster, "--no-backup")
 			m.await()
 			rig.Await(c.t, "the catalogue is in", func() bool { return c.Nodes[0].Get("/titles/unplayed/master.m3u8").Status == http.StatusOK })
-			require.Contains(c.t, restore(c.t, c.Cluster, second), "go on under another: film, unplayed.")
+			require.Contains(c.t, restore(c.t, c.Cluster, second), "says otherwise: film, unplayed.")
 			c.look(3)
 			require.Equal(c.t, http.StatusNotFound, c.Nodes[0].Segment(opening("film")).Status)
 		},

@@ -137,9 +137,9 @@ func TestRestrictionsCanBeNotedAsSoonAsTheVersionHasRisen(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, New(leader, peertest.New(t, 1).Net(1), leader.ledger).Raise(t.Context(), nil))
 	require.Equal(t, member.Newest, leader.ledger.Version())
-	restrictions, err := leader.ledger.Restrictions()
+	head, err := leader.ledger.Head()
 	require.NoError(t, err)
-	require.NotNil(t, restrictions)
+	require.NotZero(t, head)
 }
 
 func TestCommitMakesNoFurtherAttemptOnceItsProvisoFails(t *testing.T) {

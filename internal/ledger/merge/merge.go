@@ -11,6 +11,7 @@ package merge
 
 import (
 	"cmp"
+	"iter"
 	"maps"
 	"slices"
 
@@ -24,10 +25,21 @@ type State struct {
 	// Trail orders the stamps. The pieces of a large state share the first one's.
 	Trail Trail `cbor:"1,keyasint,omitempty"`
 	// Heads are the points up to which the state has every restriction. Only the last piece has them.
-	Heads  []Stamp `cbor:"2,keyasint,omitempty"`
-	Titles []Title `cbor:"3,keyasint,omitempty"`
-	// Credentials has the settings of tokens and keys, by name. An empty value is a revocation.
-	Credentials map[string]Value[Secret] `cbor:"4,keyasint,omitempty"`
+	Heads       []Stamp     `cbor:"2,keyasint,omitempty"`
+	Titles      []Title     `cbor:"3,keyasint,omitempty"`
+	Credentials Credentials `cbor:"4,keyasint,omitempty"`
+}
+
+// Source is a state whose titles are too many to hold, and are read as they are needed. A title may come more than once.
+type Source struct {
+	State
+	Walk iter.Seq2[Title, error]
+	// Foreign says that it may be another cluster's, so its tombstones only withdraw, and its credentials count for nothing.
+	Foreign bool
+	// Vouched says that its tombstones from before release 0.4, which have neither content nor a stamp, are of this ledger's revisions.
+	Vouched bool
+	// Awaited says that a recovery waits for it. Even a Foreign one's tombstones then bar the revisions that the ledger lacks.
+	Awaited bool
 }
 
 // Title is what is known about one id of the catalogue.
@@ -39,10 +51,20 @@ type Title struct {
 	Current    Value[Content]    `cbor:"4,keyasint,omitempty"` // which revision new viewers get
 	Name       Value[string]     `cbor:"5,keyasint,omitempty"`
 	Popularity Value[float64]    `cbor:"6,keyasint,omitempty"`
-	Withdrawn  Value[bool]       `cbor:"7,keyasint,omitempty"` // a whole deletion sets it too
+	Access     Value[Access]     `cbor:"7,keyasint,omitempty"`
 	From       Value[media.Date] `cbor:"8,keyasint,omitempty"`
 	Until      Value[media.Date] `cbor:"9,keyasint,omitempty"`
 }
+
+// Access says whether a title has been taken down.
+type Access uint8
+
+// A title that was deleted whole is closed too, so a revision that no tombstone names comes back withdrawn.
+const (
+	Open Access = iota
+	Withdrawn
+	Deleted // until it is undeleted
+)
 
 // Secret is a credential's setting.
 type Secret = cbor.ByteString
@@ -50,8 +72,9 @@ type Secret = cbor.ByteString
 // Plan is an encoded media.Plan.
 type Plan = cbor.ByteString
 
-// Content names a revision by what makes its bytes, so it means the same film in every ledger.
-type Content string
+// Content is what media.Title.Content gives. It names a revision by what makes its bytes, so it means
+// the same film in every ledger, whatever number the revision has there.
+type Content = media.TitleID
 
 // Revision is one set of a title's media.
 type Revision struct {
@@ -68,13 +91,15 @@ type Tombstone struct {
 	// Content is empty if an earlier release wrote the tombstone. Such a one deletes nothing in a Join.
 	Content Content
 	ID      media.TitleID
+	// Tracks has the names under which its copies are stored.
+	Tracks []media.TitleID
 }
 
 // Join gives all that either state knows.
 func Join(a, b State) State {
 	joined := State{Trail: a.Trail.Union(b.Trail)}
 	order := NewOrder(joined.Trail)
-	joined.Heads = latest(slices.Concat(a.Heads, b.Heads), order)
+	joined.Heads = Latest(slices.Concat(a.Heads, b.Heads), order)
 
 	titles := map[media.TitleID]Title{}
 	for _, title := range slices.Concat(a.Titles, b.Titles) {
@@ -84,19 +109,28 @@ func Join(a, b State) State {
 		joined.Titles = append(joined.Titles, titles[id])
 	}
 
-	for _, credentials := range []map[string]Value[Secret]{a.Credentials, b.Credentials} {
-		for name, value := range credentials {
-			if joined.Credentials == nil {
-				joined.Credentials = map[string]Value[Secret]{}
-			}
-			joined.Credentials[name] = value.Join(joined.Credentials[name], order)
-		}
+	joined.Credentials = JoinCredentials(a.Credentials, b.Credentials, order)
+	return joined
+}
+
+// Credentials has the settings of tokens and keys, by name. An empty value is a revocation.
+type Credentials = map[string]Value[Secret]
+
+// JoinCredentials gives all that either side knows of tokens and keys.
+func JoinCredentials(a, b Credentials, order *Order) Credentials {
+	if len(b) == 0 {
+		return a
+	}
+	joined := Credentials{}
+	maps.Copy(joined, a)
+	for name, value := range b {
+		joined[name] = value.Join(a[name], order)
 	}
 	return joined
 }
 
-// latest gives the stamps that no other follows.
-func latest(stamps []Stamp, order *Order) (heads []Stamp) {
+// Latest gives the stamps that no other follows.
+func Latest(stamps []Stamp, order *Order) (heads []Stamp) {
 	var all Value[struct{}]
 	for _, s := range stamps {
 		all = append(all, Decision[struct{}]{Stamp: s})
@@ -115,14 +149,12 @@ func (t Title) Join(other Title, order *Order) Title {
 		Current:    t.Current.Join(other.Current, order),
 		Name:       t.Name.Join(other.Name, order),
 		Popularity: t.Popularity.Join(other.Popularity, order),
-		Withdrawn:  t.Withdrawn.Join(other.Withdrawn, order),
+		Access:     t.Access.Join(other.Access, order),
 		From:       t.From.Join(other.From, order),
 		Until:      t.Until.Join(other.Until, order),
 	}
-	slices.SortFunc(joined.Tombstones, func(a, b Tombstone) int {
-		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Content, b.Content))
-	})
-	joined.Tombstones = slices.Compact(joined.Tombstones)
+	slices.SortFunc(joined.Tombstones, compareTombstones)
+	joined.Tombstones = slices.CompactFunc(joined.Tombstones, Tombstone.Equal)
 
 	revisions := slices.Concat(t.Revisions, other.Revisions)
 	slices.SortFunc(revisions, func(a, b Revision) int {
@@ -142,15 +174,46 @@ func (t Title) Join(other Title, order *Order) Title {
 	return joined
 }
 
+func compareTombstones(a, b Tombstone) int {
+	return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Content, b.Content))
+}
+
+// Equal reports whether two tombstones are of one deletion.
+func (t Tombstone) Equal(other Tombstone) bool { return compareTombstones(t, other) == 0 }
+
+// Living finds a revision by its content.
+func (t Title) Living(content Content) (Revision, bool) {
+	i := slices.IndexFunc(t.Revisions, func(r Revision) bool { return r.Content == content })
+	if i < 0 {
+		return Revision{}, false
+	}
+	return t.Revisions[i], true
+}
+
+// Restrictions is the part of the title that takes something away, or gives it back.
+func (t Title) Restrictions() Title {
+	return Title{ID: t.ID, Tombstones: t.Tombstones, Access: t.Access, From: t.From, Until: t.Until}
+}
+
+// IsEmpty reports whether nothing is known about the title.
+func (t Title) IsEmpty() bool {
+	decisions := len(t.Current) + len(t.Name) + len(t.Popularity) + len(t.Access) + len(t.From) + len(t.Until)
+	return decisions+len(t.Revisions)+len(t.Tombstones) == 0
+}
+
+// Unnamed reports whether a revision's id has a tombstone with no content.
+func (t Title) Unnamed(id media.TitleID) bool {
+	return slices.ContainsFunc(t.Tombstones, Tombstone{ID: id}.Equal)
+}
+
 // Buried reports whether a tombstone names a revision.
 func (t Title) Buried(content Content) bool {
 	return slices.ContainsFunc(t.Tombstones, func(stone Tombstone) bool { return stone.Content == content })
 }
 
-// Availability gives the strictest of the surviving decisions. If the dates of two logs leave no
-// time to play, the title does not play.
+// Availability gives the strictest of the surviving decisions.
 func (t Title) Availability() media.Availability {
-	a := media.Availability{Withdrawn: t.Withdrawn.Has(true)}
+	a := media.Availability{Withdrawn: t.Access.Has(Withdrawn) || t.Access.Has(Deleted)}
 	for _, d := range t.From {
 		a.From = max(a.From, d.Value)
 	}
@@ -165,7 +228,5 @@ func (t Title) Availability() media.Availability {
 	return a
 }
 
-// Disputed reports whether an operator should look at the title, because two logs disagree on what plays or when.
-func (t Title) Disputed() bool {
-	return t.Current.Disputed() || t.Withdrawn.Disputed() || t.From.Disputed() || t.Until.Disputed()
-}
+// AccessDisputed reports whether one log has opened the title, and another has taken it down.
+func (t Title) AccessDisputed() bool { return t.Access.Has(Open) && t.Access.Disputed() }

@@ -94,7 +94,7 @@ func (w *world) decide() {
 	title := Title{ID: e.title}
 	switch e.kind {
 	case withdrawal, release:
-		title.Withdrawn = Decided(w.now, e.kind == withdrawal)
+		title.Access = Decided(w.now, map[eventKind]Access{withdrawal: Withdrawn, release: Open}[e.kind])
 	case rename:
 		title.Name = Decided(w.now, fmt.Sprint(number))
 	case importing: // every film takes the same id
@@ -178,8 +178,8 @@ func (w *world) actual() map[string]bool {
 		for _, r := range t.Revisions {
 			facts[fmt.Sprint("plays ", t.ID, r.Content)] = true
 		}
-		for _, d := range t.Withdrawn {
-			facts[fmt.Sprintf("withdrawn %s %v", t.ID, d.Value)] = true
+		for _, d := range t.Access {
+			facts[fmt.Sprintf("withdrawn %s %v", t.ID, d.Value == Withdrawn)] = true
 		}
 		for _, d := range t.Name {
 			facts[fmt.Sprintf("name %s %s", t.ID, d.Value)] = true
@@ -242,16 +242,16 @@ func TestTheOracleCatchesStampsThatAreBareIndexes(t *testing.T) {
 
 func TestTheStricterOfTwoSurvivorsActs(t *testing.T) {
 	here, there := Stamp{Stretch: 1, Index: 9}, Stamp{Stretch: 2, Index: 5}
-	open := Title{Withdrawn: Decided(here, false), From: Decided(here, media.Date(10)), Until: Decided(here, media.Date(0))}
-	strict := Title{Withdrawn: Decided(there, true), From: Decided(there, media.Date(20)), Until: Decided(there, media.Date(30))}
+	open := Title{Access: Decided(here, Open), From: Decided(here, media.Date(10)), Until: Decided(here, media.Date(0))}
+	strict := Title{Access: Decided(there, Withdrawn), From: Decided(there, media.Date(20)), Until: Decided(there, media.Date(30))}
 
 	unordered := open.Join(strict, NewOrder(nil))
 	require.Equal(t, media.Availability{Withdrawn: true, From: 20, Until: 30}, unordered.Availability())
-	require.True(t, unordered.Disputed())
+	require.True(t, unordered.AccessDisputed())
 
 	ordered := open.Join(strict, NewOrder(Trail{{From: here, After: there}}))
 	require.Equal(t, media.Availability{From: 10}, ordered.Availability())
-	require.False(t, ordered.Disputed())
+	require.False(t, ordered.AccessDisputed())
 }
 
 func FuzzParseStamp(f *testing.F) {

@@ -71,11 +71,25 @@ func (t Trail) Union(other Trail) Trail {
 	return slices.Compact(all)
 }
 
+// Without gives the links that another trail lacks.
+func (t Trail) Without(other Trail) Trail {
+	known := make(map[Link]bool, len(other))
+	for _, link := range other {
+		known[link] = true
+	}
+	return slices.DeleteFunc(slices.Clone(t), func(link Link) bool { return known[link] })
+}
+
 // Clock is the past of some point: how far it had followed each stretch.
 type Clock map[Stretch]member.LogIndex
 
 // Covers reports whether a stamp is that point, or came before it.
 func (c Clock) Covers(s Stamp) bool { return s.Index <= c[s.Stretch] }
+
+// CoversAll is Covers for several stamps.
+func (c Clock) CoversAll(stamps []Stamp) bool {
+	return !slices.ContainsFunc(stamps, func(s Stamp) bool { return !c.Covers(s) })
+}
 
 // Order compares stamps by a trail. It is not safe for concurrent use.
 type Order struct {
@@ -95,10 +109,10 @@ func NewOrder(trail Trail) *Order {
 	return o
 }
 
-// Past gives all that a stamp follows, and the stamp itself.
-func (o *Order) Past(s Stamp) Clock {
+// Past gives all that some stamps follow, and the stamps themselves.
+func (o *Order) Past(stamps ...Stamp) Clock {
 	past := Clock{}
-	for pending := []Stamp{s}; len(pending) > 0; {
+	for pending := slices.Clone(stamps); len(pending) > 0; {
 		next := pending[len(pending)-1]
 		pending = pending[:len(pending)-1]
 		if past.Covers(next) {

@@ -22,6 +22,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/storage/decisions"
 )
 
 const (
@@ -73,10 +74,8 @@ type Config struct {
 	TryArchive     func(context.Context) error
 	// SourcePrefixes is where a title token may import from.
 	SourcePrefixes source.Prefixes
-	// RememberDeletions gives the ledger the deletions and revisions that only this node's disk still knows of.
-	RememberDeletions func(context.Context) error
-	Notes             Notes
-	Archive           backup.Archive
+	Decisions      *decisions.File
+	Archive        backup.Archive
 
 	// MayAnswer reports whether the node's ledger has every revocation that has returned, by a time at the latest.
 	MayAnswer func(ctx context.Context, until time.Time) bool
@@ -108,7 +107,7 @@ func New(cfg Config) *Handler {
 		h.Log.Warn("could not remove what an unfinished restore left", "error", err)
 	}
 	h.serveImportsToPeers()
-	h.serveRecallToPeers()
+	h.serveDiskToPeers()
 	for pattern, serve := range h.titleRoutes() {
 		h.mux.HandleFunc(pattern, serve)
 		h.aboutTitles[pattern] = true

@@ -9,7 +9,6 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -20,7 +19,6 @@ import (
 
 // sendBackup streams the ledger as of some moment after the request arrived.
 func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
-	clock := h.Archive.Clock() // before the ledger catches up, so that it has all that was evicted by then
 	err := h.authorizeAfresh(r)
 	if err == nil {
 		err = cmp.Or(h.refuseInDraft("makes no backup"), h.awaitSealed(r.Context()))
@@ -29,9 +27,7 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, r, err)
 		return
 	}
-	origin := h.origin()
-	origin.After = clock
-	snapshot, err := h.Ledger.Backup(origin, h.backupKey().Seal)
+	snapshot, err := h.Ledger.Backup(h.origin(), h.backupKey().Seal)
 	if err != nil {
 		h.refuse(w, r, err)
 		return
@@ -74,64 +70,54 @@ func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.Res
 	return h.mergeBackup(context.WithoutCancel(r.Context()), b) // once begun, it runs to its end
 }
 
-func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (result api.RestoreResult, err error) {
-	notes, err := h.recall(ctx)
-	if err != nil {
-		return result, err
+func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (_ api.RestoreResult, err error) {
+	if err := h.mergeDisks(ctx); err != nil {
+		return api.RestoreResult{}, err
 	}
-	merge, err := b.Into(h.asTarget(ctx))
-	if _, clash := errors.AsType[*backup.ClashError](err); clash || errors.Is(err, backup.ErrNotAwaited) {
-		return result, refusal(http.StatusConflict, "%v", err)
+	restore, err := b.Into(h.asTarget(ctx))
+	if errors.Is(err, backup.ErrNotAwaited) {
+		return api.RestoreResult{}, refusal(http.StatusConflict, "%v", err)
 	} else if err != nil {
-		return result, err
+		return api.RestoreResult{}, err
 	}
-	if err := merge.Extend(lastOf(notes)); err != nil {
-		return result, err
+	plan, err := backup.Compare(h.Ledger, restore.Source)
+	if err != nil {
+		return api.RestoreResult{}, err
 	}
-	var first []ledger.Setting
-	revokes := merge.Trusted && !merge.Seen
-	if revokes { // a revoked key must not open the titles that return
-		if first, err = h.revokedKeys(b.Ledger); err != nil {
-			return result, err
-		}
+	if !restore.Trusted && plan.Unrelated != "" { // most likely the wrong file
+		return api.RestoreResult{}, refusal(http.StatusConflict, "title %s has other media in the backup than in the cluster, and the backup is "+
+			"not known to be this cluster's, so nothing was restored: restore it before any import", plan.Unrelated)
 	}
 	defer func() {
 		if err != nil {
 			go h.abandonRestore()
 		}
 	}()
-	if err := h.set(ctx, append(first, h.Ledger.BeginRestore(h.Self))...); err != nil {
-		return result, err
+	result := &restore.Result
+	if err := h.set(ctx, h.Ledger.BeginRestore(h.Self)); err != nil {
+		return *result, err
 	}
-	if result, err = merge.Run(); err != nil {
-		return result, err
+	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true}
+	if err := h.merge(ctx, source, plan, result); err != nil {
+		return *result, err
 	}
-	result.NewKeys = len(first) > 0
-	if err := h.takeInNotes(ctx, notes, &result, b.Ledger); err != nil {
-		return result, err
+	callerOf(ctx).byFile = true // the merge may have revoked the caller's token, and the rest decides nothing
+	if result.LeftOut, err = plan.LeftOut(h.Ledger); err != nil {
+		return *result, err
 	}
-	result.Foreign, result.Reopened = !merge.Trusted, h.awaitsRestore()
-	soFar := result
-	_, err = h.submit(ctx, func(last *ledger.Command) (err error) {
-		if result = soFar; revokes { // the caller's own token may go, so this waits until little else can fail
-			revoked, revokedErr := h.revokedTokens(b.Ledger, merge.Related, nil, &result)
-			restored, restoredErr := h.Ledger.Restored(b.Ledger)
-			last.Settings = slices.Concat(revoked, h.lostTokens(b.Ledger, merge.Related, notes, &result), restored)
-			err = errors.Join(revokedErr, restoredErr)
-		}
-		last.Settings = append(slices.Concat(last.Settings, merge.Merged, h.Ledger.TakenIn(notes...)), ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false))
-		return err
-	})
-	if err != nil {
-		return result, err
+	if err := restore.Records(); err != nil {
+		return *result, err
+	}
+	result.Reopened = h.awaitsRestore()
+	if err := h.set(ctx, ledger.Reopen(h.Consensus.History()), ledger.Switch(ledger.Restoring, false)); err != nil {
+		return *result, err
 	}
 	// An archive can take long to list, so viewers don't wait for that.
-	evicted, err := merge.Evicted(h.Life, h.Archive)
-	if result.Segments += evicted; err != nil {
+	if _, err := restore.Evicted(h.Life, h.Archive); err != nil {
 		result.Unsearched = err.Error()
 	}
 	h.Log.Info("backup restored", "titles", result.Titles, "segments", result.Segments, "conflicts", result.Conflicts)
-	return result, nil
+	return *result, nil
 }
 
 // abandonRestore lets eviction go on after a restore that failed. It keeps trying, since the cause may be a lost majority.

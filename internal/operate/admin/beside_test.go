@@ -3,13 +3,11 @@ package admin
 import (
 	"net/http"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -61,8 +59,9 @@ func TestAStartLiftsNoDate(t *testing.T) {
 	const header = "id,duration,available_from,available_until\n"
 	f := newFollower(t)
 	f.mustImport(t, header+"ended,8,,2021-01-01\ncleared,8,,2021-01-01\npostponed,8,2080-01-01,\nopen,8,,\n")
-	_, err := f.Commit(t.Context(), ledger.Command{Edits: []ledger.Edit{{ID: "ahead", Until: new(media.DateOf(time.Now().Add(-time.Hour))), Ahead: true}}})
-	require.NoError(t, err)
+	lost := newFollower(t)
+	lost.mustImport(t, header+"ahead,8,,2021-01-01\n")
+	f.returnsWith(t, lost.takeNote(t))
 	result, err := f.client.Import(t.Context(), api.Catalog{
 		CSV:      []byte(header + "ended,8,,2090-01-01\ncleared,8,,none\npostponed,8,2020-01-01,\nopen,8,,2021-01-01\nahead,8,,2090-01-01\n"),
 		Defaults: true,

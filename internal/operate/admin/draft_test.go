@@ -20,6 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/storage/decisions"
 )
 
 // An https URL reaches the plain server, as it would through a proxy that ends TLS.
@@ -117,7 +118,7 @@ func TestAStalledUploadHoldsUpNoOtherRestore(t *testing.T) {
 type losesTitles struct{ Committer }
 
 func (l losesTitles) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	if len(cmd.TitleIDs())+len(cmd.Then) > 0 {
+	if cmd.Merge != nil {
 		return nil, errCutOff
 	}
 	return l.Committer.Commit(ctx, cmd)
@@ -143,9 +144,25 @@ func TestANodeThatStartsRemovesAnUnpackedBackup(t *testing.T) {
 }
 
 func TestOfTwoRotationsWithoutAnOrderNeitherHolds(t *testing.T) {
-	own, saved := tokenSalts{Current: "own"}, tokenSalts{Current: "saved"}
-	require.Equal(t, saved, own.merge(saved, true))
-	require.NotContains(t, []string{"", "own", "saved"}, own.merge(saved, false).Current)
+	first := newFollower(t)
+	first.decides(t)
+	second := first.successor(t, first.leader.Applied())
+	var tokens []string
+	for _, f := range []*follower{first, second} {
+		token, err := f.client.RotateToken(t.Context(), 0)
+		require.NoError(t, err)
+		tokens = append(tokens, token)
+	}
+	second.returnsWith(t, first.takeNote(t))
+	for _, token := range append(tokens, first.file.Token("")) {
+		_, err := api.New(second.url, token).Status(t.Context())
+		requireRefusal(t, err, http.StatusUnauthorized, "missing or wrong")
+	}
+	salts, err := saltsOf(second.leader)
+	require.NoError(t, err)
+	second.returnsWith(t, first.takeNote(t))
+	_, err = api.New(second.url, second.file.Token(salts.Current)).Status(t.Context())
+	require.NoError(t, err, "a repeat draws no further token")
 }
 
 func TestTwoChangesAtOnceCrossNoDates(t *testing.T) {
@@ -173,28 +190,19 @@ func TestARevisionThatOnlyALostLedgerKnewCanBeDeleted(t *testing.T) {
 }
 
 func TestANoteOutlastsLedgersThatReturnFromSnapshots(t *testing.T) {
-	f := newFollower(t)
-	_, err := f.Commit(t.Context(), ledger.Command{})
-	require.NoError(t, err)
-	f.mustImport(t, "id,duration\na,8\n")
-	_, err = f.Commit(t.Context(), ledger.Command{Nonce: []byte("begins the trail")})
-	require.NoError(t, err)
-	backup := f.backUp(t)
-	note, err := f.leader.Restrictions()
-	require.NoError(t, err)
-	require.NotNil(t, note)
-	for stretch := range note.Trail {
-		note.Trail[stretch] += 1000
-	}
-	note.Titles["a"] = media.Availability{Withdrawn: true}
-	f.note.Store(note)
-	_, err = f.holder().Restore(t.Context(), backup)
+	lost := newFollower(t)
+	lost.mustImport(t, "id,duration\na,8\n")
+	snapshot, backup := lost.leader.Applied(), lost.backUp(t)
+	lost.decides(t, withdrawal("a", true))
+	disk := lost.takeNote(t)
+
+	f := lost.successor(t, snapshot)
+	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
+	_, err := f.holder().Restore(t.Context(), backup)
 	require.NoError(t, err)
 	require.NotEqual(t, api.Available, f.mustTitle(t, "a").State)
 
-	_, err = f.Commit(t.Context(), ledger.Command{Edits: []ledger.Edit{{ID: "a", Withdrawn: new(false)}}})
-	require.NoError(t, err)
-	require.NoError(t, f.handler.takeInOwnNote(t.Context()))
-	require.NoError(t, f.Barrier(t.Context()))
-	require.Equal(t, api.Available, f.mustTitle(t, "a").State, "a note is taken in only once")
+	f.decides(t, withdrawal("a", false))
+	f.returnsWith(t, disk)
+	require.Equal(t, api.Available, f.mustTitle(t, "a").State, "the release follows the note")
 }

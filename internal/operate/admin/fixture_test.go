@@ -27,14 +27,14 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/storage/archive"
+	"github.com/wick-cluster/wick/internal/storage/decisions"
+	"github.com/wick-cluster/wick/internal/storage/decisions/decisionstest"
 )
 
 var errCutOff = errors.New("cut off")
 
 // follower is a node whose ledger lags the leader's until a barrier brings it up to date.
 type follower struct {
-	note atomic.Pointer[ledger.Restrictions]
-
 	reading reading
 	handler *Handler
 	peers   *peertest.Cluster
@@ -77,13 +77,12 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},
-		SourcePrefixes:    source.Prefixes{"/library", "https://masters.example", "s3://masters/new/"},
-		RememberDeletions: func(context.Context) error { return nil },
-		Archive:           archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
-		Notes:             f,
-		Process:           func() api.Process { return api.Process{} },
-		Scratch:           f.scratch,
-		Log:               slog.New(slog.DiscardHandler),
+		SourcePrefixes: source.Prefixes{"/library", "https://masters.example", "s3://masters/new/"},
+		Archive:        archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
+		Decisions:      decisions.Open(new(decisionstest.Store), 1),
+		Process:        func() api.Process { return api.Process{} },
+		Scratch:        f.scratch,
+		Log:            slog.New(slog.DiscardHandler),
 	})
 	f.commits = commit.New(leaderOf{f}, f.peers.Net(1), f.leader)
 	// The client makes a channel at its first use, which must not belong to a test's bubble.
@@ -245,7 +244,3 @@ func requireRefusal(t *testing.T, err error, status int, text string) {
 	require.True(t, api.HasStatus(err, status), "want status %d, got %#v", status, err)
 	require.ErrorContains(t, err, text)
 }
-
-func (f *follower) Restrictions() *ledger.Restrictions { return f.note.Load() }
-
-func (*follower) NoteRestrictions(*ledger.Restrictions) error { return nil }

@@ -21,9 +21,12 @@ func (h *Handler) lostWithDeletions() []ledger.LostFolder {
 
 func (h *Handler) describeLostFolders() (described []api.LostFolder, err error) {
 	for _, f := range h.lostWithDeletions() {
-		d := api.LostFolder{Node: f.Node.String(), Reason: "it started without the segments/ that it had before, which may be away or may have been replaced"}
+		d := api.LostFolder{Node: f.Node, Reason: "it started without the segments/ that it had before, which may be away or may have been replaced"}
 		if f.Removed {
 			d.Reason = "it was removed while it was down, or still had copies"
+		}
+		if f.Node == ledger.UnknownFolders {
+			d.Reason = "every ledger was lost, and with it the list of any folders that were out of reach"
 		}
 		if h.Ledger.Deletions()-f.Cleared <= maxLostRevisions {
 			err = h.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
@@ -42,8 +45,8 @@ func (h *Handler) describeLostFolders() (described []api.LostFolder, err error) 
 
 // forgetLostFolders takes the operator's word that a node's lost folders no longer exist. It is safe to repeat.
 func (h *Handler) forgetLostFolders(r *http.Request) (any, error) {
-	id, err := member.ParseID(r.PathValue("id"))
-	if err != nil {
+	id := r.PathValue("id")
+	if _, err := member.ParseID(id); err != nil && id != ledger.UnknownFolders {
 		return nil, refusal(http.StatusNotFound, "%v", err)
 	}
 	if err := h.current(r.Context()); err != nil {

@@ -16,7 +16,7 @@ func (f *follower) mustCommit(t *testing.T, cmd ledger.Command) {
 }
 
 func (f *follower) startOn(t *testing.T, node member.ID, folder string, empty bool) {
-	f.mustCommit(t, ledger.Command{Settings: f.leader.NoteFolder(node, folder, empty)})
+	f.mustCommit(t, ledger.Command{Settings: f.leader.NoteFolder(node, folder, empty, f.History())})
 }
 
 // deleteAndClear deletes a title, and has every member erase it.
@@ -71,4 +71,20 @@ func TestALostFolderIsNamedUntilItReturnsOrIsSaidToBeGone(t *testing.T) {
 		require.NoError(t, f.client.ForgetLostFolders(t.Context(), "n1"))
 		require.Empty(t, lost())
 	}
+}
+
+func TestALostFolderIsRememberedThoughEveryLedgerIsLost(t *testing.T) {
+	f := newFollower(t)
+	f.change(func() { f.history = member.NewHistory(true) })
+	f.mustCommit(t, ledger.Command{Settings: append(f.leader.NoteFolder(1, "second", true, f.History()), ledger.Reopen(f.History()))})
+	f.mustImport(t, "id,duration\na,8\n")
+	require.Empty(t, f.left(t).Lost, "nothing has been deleted")
+	require.NoError(t, f.client.Delete(t.Context(), []string{"a"}))
+	lost := f.left(t).Lost
+	require.Len(t, lost, 1)
+	require.Equal(t, ledger.UnknownFolders, lost[0].Node)
+
+	require.NoError(t, f.client.ForgetLostFolders(t.Context(), lost[0].Node))
+	f.mustCommit(t, ledger.Command{Settings: f.leader.NoteFolder(2, "own", true, f.History())})
+	require.Empty(t, f.left(t).Lost)
 }

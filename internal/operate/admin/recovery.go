@@ -76,13 +76,9 @@ func (h *Handler) acceptLoss(r *http.Request) (any, error) {
 
 // reopen takes the operator's word that there is no backup to wait for.
 func (h *Handler) reopen(r *http.Request) (any, error) {
-	notes, err := h.recall(r.Context())
-	if err == nil {
-		err = h.takeInNotes(r.Context(), notes, new(api.RestoreResult))
-	}
-	if err != nil {
+	if err := h.mergeDisks(r.Context()); err != nil {
 		return nil, err
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return done{}, h.set(r.Context(), append(h.Ledger.TakenIn(notes...), ledger.Reopen(h.Consensus.History()))...)
+	return done{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
 }

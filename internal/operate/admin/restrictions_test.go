@@ -1,21 +1,23 @@
 package admin
 
 import (
-	"context"
 	"crypto/rand"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/fxamacker/cbor/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/storage/decisions"
+	"github.com/wick-cluster/wick/internal/storage/decisions/decisionstest"
 )
 
 // decides commits with a nonce, as a real node does, and so extends the trail.
@@ -25,11 +27,12 @@ func (f *follower) decides(t *testing.T, edits ...ledger.Edit) {
 	require.NoError(t, f.Barrier(t.Context()))
 }
 
-func (f *follower) takeNote(t *testing.T) *ledger.Restrictions {
+// takeNote gives a disk that has the cluster's decisions.
+func (f *follower) takeNote(t *testing.T) *decisionstest.Store {
 	f.decides(t)
-	note, err := f.leader.Restrictions(CredentialPrefixes...)
-	require.NoError(t, err)
-	return note
+	disk := new(decisionstest.Store)
+	require.NoError(t, decisions.Open(disk, 1).Update(f.leader))
+	return disk
 }
 
 // successor is the same cluster with the first entries of its log.
@@ -49,16 +52,16 @@ func (f *follower) successor(t *testing.T, entries member.LogIndex) *follower {
 	return next
 }
 
-func (f *follower) returnsWith(t *testing.T, note *ledger.Restrictions) {
-	f.note.Store(note)
-	require.NoError(t, f.handler.takeInOwnNote(t.Context()))
-	require.True(t, hasSeen(note, f.local))
+func (f *follower) returnsWith(t *testing.T, disk *decisionstest.Store) {
+	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
+	require.NoError(t, f.handler.mergeOwnDisk(t.Context()))
+	require.False(t, decisions.Open(disk, 1).Unmerged(f.local))
 }
 
 func (f *follower) availability(t *testing.T, id media.TitleID) media.Availability {
-	a, err := f.leader.Availability(id)
+	standing, err := f.leader.Standing(id)
 	require.NoError(t, err)
-	return a
+	return standing.Availability
 }
 
 func (f *follower) tokens(t *testing.T, method, name string) {
@@ -111,7 +114,7 @@ func TestALateNoteRevokesTheTokensThatItsLedgerMayHaveHad(t *testing.T) {
 	_, err := recovered.client.Restore(t.Context(), backup)
 	require.NoError(t, err)
 
-	for _, note := range []*ledger.Restrictions{first.takeNote(t), recovered.takeNote(t)} {
+	for _, note := range []*decisionstest.Store{first.takeNote(t), recovered.takeNote(t)} {
 		back := first.successor(t, snapshot)
 		back.tokens(t, http.MethodPost, "later")
 		back.returnsWith(t, note)
@@ -138,10 +141,11 @@ func releaseOutlivesAnOlderNote(t *testing.T, newerInReach bool) bool {
 	newer, backup := lost.takeNote(t), lost.backUp(t)
 
 	back := lost.successor(t, snapshot)
-	if newerInReach {
-		peer.HandleCall(back.peers.Net(1), rememberPath, func(context.Context, member.ID, struct{}) (ledger.Restrictions, error) { return *newer, nil })
-	}
 	back.returnsWith(t, older)
+	if newerInReach {
+		back.returnsWith(t, newer)
+		require.False(t, back.availability(t, "b").Withdrawn)
+	}
 	require.True(t, back.availability(t, "a").Withdrawn)
 	_, err := back.client.Restore(t.Context(), backup)
 	require.NoError(t, err)
@@ -176,7 +180,7 @@ func TestARestoreOrdersABackupAgainstTheDecisionThatANoteHad(t *testing.T) {
 		"the note repeats the snapshot":  {first: edits{down}, lost: edits{up, down}, backup: 1, notes: []int{2}, want: withdrawn},
 		"a newer note repeats the older": {lost: edits{down, up, down}, backup: 2, notes: []int{1, 3}, want: withdrawn},
 		"both have an extension":         {first: edits{until(5)}, lost: edits{until(9)}, backup: 1, notes: []int{1}, want: media.Availability{Until: 9}},
-		"the note has a second one":      {first: edits{until(5)}, lost: edits{until(8), until(9)}, backup: 1, notes: []int{2}, want: media.Availability{Until: 8}},
+		"the note has a second one":      {first: edits{until(5)}, lost: edits{until(8), until(9)}, backup: 1, notes: []int{2}, want: media.Availability{Until: 9}},
 		"the note ends a lifted date":    {first: edits{until(5)}, lost: edits{until(0), until(9)}, backup: 1, notes: []int{2}, want: media.Availability{Until: 9}},
 		"the ledger had withdrawn too":   {lost: edits{down, up}, notes: []int{1}, backup: 2, before: edits{down}, want: withdrawn},
 		"the ledger withdraws again":     {lost: edits{down, up}, notes: []int{1}, backup: 2, after: edits{down}, want: withdrawn},
@@ -194,7 +198,7 @@ func TestARestoreOrdersABackupAgainstTheDecisionThatANoteHad(t *testing.T) {
 				if lost.decides(t, c.first...); !importedLater {
 					snapshot = lost.leader.Applied()
 				}
-				var notes []*ledger.Restrictions
+				var notes []*decisionstest.Store
 				var backup *io.SectionReader
 				for i, edit := range c.lost {
 					if lost.decides(t, edit); i+1 == c.backup {
@@ -205,7 +209,6 @@ func TestARestoreOrdersABackupAgainstTheDecisionThatANoteHad(t *testing.T) {
 					}
 				}
 				back := lost.successor(t, snapshot)
-				back.change(func() { back.secondTerm = back.leader.Applied() + 1 })
 				back.decides(t, c.before...)
 				for _, note := range notes {
 					back.returnsWith(t, note)
@@ -219,4 +222,55 @@ func TestARestoreOrdersABackupAgainstTheDecisionThatANoteHad(t *testing.T) {
 			})
 		}
 	}
+}
+
+// oldDisk has a list of deleted revisions as release 0.3 wrote it, on a folder that was last used in some history.
+func oldDisk(t *testing.T, history member.History, deleted ...media.TitleID) *decisionstest.Store {
+	disk := new(decisionstest.Store)
+	for name, value := range map[string]any{"deleted.1": deleted, "history.1": map[int]member.History{1: history}} {
+		body, err := cbor.Marshal(value)
+		require.NoError(t, err)
+		sum := media.Sum(body)
+		require.NoError(t, disk.WriteNote(name, append(sum[:], body...)))
+	}
+	return disk
+}
+
+func TestAnOldDisksMarkDeletesOnlyTheRevisionThatItCanHaveMeant(t *testing.T) {
+	for name, c := range map[string]struct {
+		history        member.History
+		named, deletes bool
+	}{
+		"it is this cluster's disk":      {history: 1, deletes: true},
+		"it may be another cluster's":    {history: 3},
+		"the revision is newer than 0.4": {history: 1, named: true},
+	} {
+		f := newFollower(t)
+		plan := media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})
+		plan.Named = c.named
+		f.mustCommit(t, ledger.Command{Titles: []media.Title{{ID: "a", Plan: plan}}})
+		f.returnsWith(t, oldDisk(t, c.history, "a"))
+		require.Equal(t, c.deletes, f.leader.Deleted("a"), name)
+		require.Equal(t, !c.deletes, f.availability(t, "a").Withdrawn, name)
+	}
+}
+
+func TestStatusNamesADisputedTitleUntilAnOperatorDecides(t *testing.T) {
+	lost := newFollower(t)
+	lost.mustImport(t, "id,duration\na,8\nb,8\n")
+	f := lost.successor(t, lost.leader.Applied())
+	lost.decides(t, withdrawal("a", true), withdrawal("b", true))
+	f.decides(t, withdrawal("a", false))
+	disputed := func() []string {
+		cluster, err := f.client.Cluster(t.Context())
+		require.NoError(t, err)
+		return cluster.Disputed
+	}
+	f.returnsWith(t, lost.takeNote(t))
+	require.Equal(t, []string{"a"}, disputed())
+	require.True(t, f.availability(t, "a").Withdrawn)
+	f.decides(t, expiry("a", 9))
+	require.Equal(t, []string{"a"}, disputed())
+	require.NoError(t, f.client.Withdraw(t.Context(), []string{"a"}))
+	require.Empty(t, disputed())
 }

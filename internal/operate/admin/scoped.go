@@ -54,7 +54,7 @@ func (h *Handler) createTitleToken(r *http.Request) (any, error) {
 		if len(h.Ledger.Settings(titleTokenPrefix)) >= maxTitleTokens {
 			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxTitleTokens)
 		}
-		cmd.Settings = append(cmd.Settings, h.Ledger.Placed(ledger.Setting{Name: titleTokenPrefix + name, Value: hash[:]})...)
+		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: titleTokenPrefix + name, Value: hash[:]})
 		return nil
 	})
 	if err != nil {
@@ -74,7 +74,7 @@ func (h *Handler) revokeTitleToken(r *http.Request) (any, error) {
 		if _, exists := h.Ledger.Setting(titleTokenPrefix + name); !exists {
 			return refusal(http.StatusNotFound, "there is no token named %.100q", name)
 		}
-		cmd.Settings = append(cmd.Settings, h.Ledger.Placed(ledger.Setting{Name: titleTokenPrefix + name})...)
+		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: titleTokenPrefix + name})
 		return nil
 	})
 	if err != nil {

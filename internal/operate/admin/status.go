@@ -20,7 +20,10 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
-const overviewTimeout = 2 * time.Second
+const (
+	overviewTimeout = 2 * time.Second
+	maxDisputed     = 1000
+)
 
 func (h *Handler) status(*http.Request) (any, error) {
 	return h.statusFrom(h.Coordinator.View()), nil
@@ -102,9 +105,16 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 		return nil, err
 	}
 	for _, f := range h.lostWithDeletions() {
-		if !slices.Contains(reply.LostFolders, f.Node.String()) {
-			reply.LostFolders = append(reply.LostFolders, f.Node.String())
+		if !slices.Contains(reply.LostFolders, f.Node) {
+			reply.LostFolders = append(reply.LostFolders, f.Node)
 		}
+	}
+	disputed, err := h.Ledger.Disputed(maxDisputed)
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range disputed {
+		reply.Disputed = append(reply.Disputed, string(id))
 	}
 	for _, pin := range h.Ledger.Settings(ledger.WarmPrefix) {
 		reply.Warming = append(reply.Warming, strings.TrimPrefix(pin.Name, ledger.WarmPrefix))

@@ -61,6 +61,7 @@ func (h *Handler) onceItHolds(ctx context.Context, reply any) (any, error) {
 }
 
 func (h *Handler) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfirmed, err error) {
+	h.writeOwnDisk()
 	nodes, err := h.ReadLease.AwaitTakedown(ctx)
 	if err != nil {
 		return unconfirmed, refusal(http.StatusServiceUnavailable, "the change was made, but may not hold on every node yet, so repeat it: %v", err)

@@ -42,6 +42,9 @@ type Cluster struct {
 	// Recovered says that the cluster went on after a loss, and AwaitsRestore that it serves no media yet.
 	Recovered     bool `json:"recovered,omitempty"`
 	AwaitsRestore bool `json:"awaits_restore,omitempty"`
+	// Disputed lists up to 1,000 titles that two ledgers decided differently, in an unknown order. The stricter value
+	// acts, and the cluster's own media plays, until an operator decides again.
+	Disputed []string `json:"disputed,omitempty"`
 	// HalfRotated says that a rotation of the secret is under way, was cut short, or left a node out.
 	HalfRotated bool `json:"half_rotated,omitempty"`
 	// RemovedWithSecret lists the removed nodes whose cluster file still has the secret.
@@ -217,16 +220,17 @@ type RestoreResult struct {
 	// Conflicts counts segments that the cluster has saved with another hash, which it keeps.
 	Conflicts int `json:"conflicts"`
 	// Sealed lists the restored titles whose sources need a password or signature that only another
-	// cluster file unseals. Restricted lists the cluster's titles that the backup withdrew, deleted or
-	// dated. Renumbered lists those that lost a revision, whose id had other media in the backup.
-	// Revoked lists the title tokens that the backup did not have. Each list ends at 1,000.
+	// cluster file unseals. Restricted lists the cluster's titles that the backup withdrew, released, deleted or
+	// dated. LeftOut lists those of which it has a revision that the cluster has replaced, or given other media.
+	// Revoked lists the title tokens that the backup had revoked. Each list ends at 1,000.
 	Sealed     []string `json:"sealed,omitempty"`
 	Restricted []string `json:"restricted,omitempty"`
-	Renumbered []string `json:"renumbered,omitempty"`
+	LeftOut    []string `json:"left_out,omitempty"`
 	Revoked    []string `json:"revoked,omitempty"`
 	// LostTokens lists the title tokens that only the backup has, and which may have been revoked since.
 	LostTokens []string `json:"lost_tokens,omitempty"`
-	// Unsearched says why the archive could not be listed for segments that were evicted after the backup.
+	// Unsearched says why the archive could not be listed for segments that were evicted after the backup, or why
+	// another cluster's objects could not be copied.
 	Unsearched string `json:"unsearched,omitempty"`
 	// NewToken and NewKeys say that the backup had later rotations.
 	NewToken bool `json:"new_token,omitempty"`

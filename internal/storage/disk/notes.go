@@ -32,6 +32,11 @@ func (s *Store) WriteNote(name string, data []byte) error {
 	})
 }
 
+// RemoveNote removes a note, if it is there. A power cut may undo that.
+func (s *Store) RemoveNote(name string) error {
+	return s.monitor.watch(func() error { return s.disk.remove(filepath.Join(s.files.root, name)) })
+}
+
 // AppendNote adds to a note. Calls must not overlap. Unless sync is set, a power cut may undo it.
 func (s *Store) AppendNote(name string, data []byte, sync bool) error {
 	return s.monitor.watch(func() error {

@@ -1,5 +1,5 @@
-// Package provenance remembers, beside a node's copies, under which history and plan they were made,
-// and what was deleted or restricted. The next ledger learns from it which ids are taken.
+// Package provenance remembers, beside a node's copies, under which history and plan they were made.
+// The next ledger learns from it which ids are taken.
 //
 // A ledger's silence proves that a copy was never saved only if the copy was written in that ledger's
 // history. When the history changes, every title on the disk is therefore in doubt, and stays so
@@ -26,11 +26,8 @@ import (
 )
 
 const (
-	historyNote    = "history.1"    // a SHA-256, then the mark that it covers
-	deletedNote    = "deleted.1"    // a SHA-256, then the deleted revisions
-	ownNote        = "own.1"        // a SHA-256, then whether those are known to be this cluster's
-	restrictedNote = "restricted.1" // a SHA-256, then what was withdrawn, dated and revoked
-	plansNote      = "plans.1"      // lines of a title and its plan's digest; a title's last line counts
+	historyNote = "history.1" // a SHA-256, then the mark that it covers
+	plansNote   = "plans.1"   // lines of a title and its plan's digest; a title's last line counts
 
 	mixed = "mixed" // in place of a digest: the title's copies may be of any plan
 )
@@ -193,11 +190,6 @@ func (b *Book) begin() (mark, error) {
 }
 
 func (b *Book) write(m mark) error {
-	if !b.ownsDeletions() && len(b.deleted()) > 0 { // the new mark must not vouch for them
-		if err := b.writeChecked(ownNote, false); err != nil {
-			return fmt.Errorf("note the cluster's history: %w", err)
-		}
-	}
 	if err := b.writeChecked(historyNote, m); err != nil {
 		return fmt.Errorf("note the cluster's history: %w", err)
 	}
@@ -208,47 +200,6 @@ func (b *Book) write(m mark) error {
 		b.plans[id] = plan{digest: p.digest}
 	}
 	return nil
-}
-
-// Deleted lists the revisions that were deleted when the disk last heard of it. A note that is damaged
-// or can't be read gives none; every other node has one too.
-// It also reports whether they are known to be this cluster's.
-func (b *Book) Deleted() (ids []media.TitleID, own bool) {
-	b.writing.Lock()
-	defer b.writing.Unlock()
-	return b.deleted(), b.ownsDeletions()
-}
-
-func (b *Book) deleted() (ids []media.TitleID) {
-	b.readChecked(deletedNote, &ids)
-	return ids
-}
-
-// ownsDeletions needs writing. A node refuses a store that names another cluster, but releases up to
-// 0.3 wrote no name: what they noted is this cluster's for sure only if its history is the present one.
-func (b *Book) ownsDeletions() (own bool) {
-	if b.readChecked(ownNote, &own) {
-		return own
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	m, written := b.current()
-	return written && m.History != 0 // which all clusters that 0.1 founded share
-}
-
-// NoteDeleted replaces what Deleted gives with this cluster's deletions. It writes only what differs.
-func (b *Book) NoteDeleted(ids []media.TitleID) error {
-	b.writing.Lock()
-	defer b.writing.Unlock()
-	if !slices.Equal(ids, b.deleted()) {
-		if err := b.writeChecked(deletedNote, ids); err != nil {
-			return err
-		}
-	}
-	if own := false; len(ids) == 0 || b.readChecked(ownNote, &own) && own {
-		return nil
-	}
-	return b.writeChecked(ownNote, true)
 }
 
 func (b *Book) readChecked(name string, into any) bool {
@@ -281,21 +232,7 @@ func (b *Book) Review() (done func(unrecorded map[media.TitleID]bool) error) {
 	}
 }
 
-// Restrictions gives what was last noted, or nil. A note that is damaged gives nil too; every other node has one.
-func (b *Book) Restrictions() *ledger.Restrictions {
-	if r := new(ledger.Restrictions); b.readChecked(restrictedNote, r) {
-		return r
-	}
-	return nil
-}
-
-// NoteRestrictions replaces what Restrictions gives.
-func (b *Book) NoteRestrictions(r *ledger.Restrictions) error {
-	return b.writeChecked(restrictedNote, r)
-}
-
-// Remembers reports whether the notes have anything that a new cluster would undo. It may be called at any time.
+// Remembers reports whether the node has stored or described any title. It may be called at any time.
 func (b *Book) Remembers() bool {
-	r := b.Restrictions()
-	return r != nil && len(r.Titles)+len(r.Credentials) > 0 || len(b.deleted()) > 0 || len(b.Given()) > 0
+	return len(b.Given()) > 0
 }

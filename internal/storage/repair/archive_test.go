@@ -11,6 +11,7 @@ import (
 	"github.com/minio/minio-go/v7"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
@@ -584,4 +585,21 @@ func listingGivesRecords(t *testing.T, c archived) {
 	for _, s := range c.segments {
 		require.Equal(t, ledger.Record{Digest: s.Digest, Size: size, Facts: ledger.Facts{Archived: true}}, listed[s.Key])
 	}
+}
+func marksEraseNoLaterRevision(t *testing.T, c archived) {
+	old, title := c.Node(1).Archive.Folder(), c.segments[0].Key.Title
+	c.evictAll()
+	_, folder, err := bucket.Parse(old)
+	require.NoError(t, err)
+	later := folder + string(title.At(2)) + "/0"
+	_, err = c.bucket.Client.PutObject(t.Context(), buckettest.Bucket, later, strings.NewReader("x"), 1, minio.PutObjectOptions{})
+	require.NoError(t, err)
+	for _, stop := range c.stops {
+		stop()
+	}
+	c.LoseLedger()
+	c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: title}}})
+	c.startAll()
+	require.Eventually(t, func() bool { return len(c.Ledger.Archives()) == 2 && c.cleared() }, patience, 10*poll)
+	require.Len(t, c.objects(), 1)
 }

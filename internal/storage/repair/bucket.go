@@ -147,7 +147,7 @@ func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.
 	}
 	standings, err := s.cfg.Ledger.Standings(ids)
 	for i, standing := range standings {
-		last := standing.Ended() && standing.Newest() == ids[i].Revision() && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
+		last := standing.Ended && standing.Next.Revision() == ids[i].Revision()+1 && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
 		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: last && !s.cfg.Archive.InUse(folder)})
 	}
 	return erasures, err

@@ -30,7 +30,6 @@ func (s *Service) eraseDeleted(ctx context.Context) {
 		if s.cfg.Copies.Ready() {
 			boots = nil
 		}
-		s.tryToRemember(ctx) // a full disk may take no note, and must still be erased
 		if s.cfg.Copies.Ready() && (found || n > s.cfg.Ledger.Cleared(s.cfg.Self)) {
 			if err := s.erase(ctx, n); err != nil && ctx.Err() == nil {
 				s.log.Warn("could not erase the copies of deleted titles yet", "error", err)

@@ -91,8 +91,6 @@ type Config struct {
 
 // Service is one node's part in repair.
 type Service struct {
-	deletions deletionsNote
-
 	cfg      Config
 	log      *slog.Logger
 	repaired *prometheus.CounterVec
@@ -157,7 +155,7 @@ func (s *Service) Run(ctx context.Context) {
 	var parts sync.WaitGroup
 	defer parts.Wait()
 	for _, part := range []func(context.Context){
-		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.noteDeletions, s.eraseDeleted, s.spreadFresh,
+		s.watch, s.scrub, s.sweep, s.recordSurvivors, s.eraseDeleted, s.spreadFresh,
 		s.makeRoom, s.tendArchive, s.scrubArchive, s.recallWatched, s.cfg.Archive.Probe, s.cfg.Archive.KeepUses,
 	} {
 		parts.Go(func() { part(ctx) })

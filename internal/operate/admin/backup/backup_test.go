@@ -13,6 +13,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
@@ -94,6 +95,13 @@ func read(t *testing.T, data []byte) *Backup {
 	return b
 }
 
+func inMemory(t *testing.T, data []byte) *Backup {
+	b := &Backup{Ledger: ledger.OpenMemory()}
+	_, err := b.Restore(bytes.NewReader(data))
+	require.NoError(t, err)
+	return b
+}
+
 func TestMergeFillsAnEmptyLedgerOverManyEntries(t *testing.T) {
 	const segments = 2*batch + 1
 	data, live := newCluster(t, 10*time.Hour, make([]string, segments)...).backUp(t), empty()
@@ -112,10 +120,12 @@ func TestMergeNeverChangesAHash(t *testing.T) {
 	require.Equal(t, media.Sum([]byte("new")), record.Digest)
 }
 
-func TestOtherMediaUnderOneIDIsAClash(t *testing.T) {
-	b := read(t, newCluster(t, time.Minute, "body").backUp(t))
-	_, err := b.Into(newCluster(t, time.Hour).target(keyOf(1)))
-	require.Equal(t, &ClashError{"a"}, err)
+func TestOtherMediaUnderOneIDIsLeftOut(t *testing.T) {
+	live := newCluster(t, time.Hour)
+	want := live.current(t, "a")
+	require.Equal(t, api.RestoreResult{LeftOut: []string{"a"}}, live.merge(t, newCluster(t, time.Minute, "body").backUp(t), keyOf(1)))
+	require.Equal(t, want, live.current(t, "a"))
+	require.Zero(t, live.Records())
 }
 
 func TestDamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
@@ -141,13 +151,63 @@ func (c cluster) must(t *testing.T, cmd ledger.Command) cluster {
 	return c
 }
 
+// restore does what the API does for titles and records.
+func (c cluster) restoreFrom(t *testing.T, b *Backup, key Key) *Restore {
+	r, err := b.Into(c.target(key))
+	require.NoError(t, err)
+	plan, added := c.takeIn(t, r.Source)
+	r.Result.Titles, r.Result.Restricted = added, plan.Restricted
+	r.Result.LeftOut, err = plan.LeftOut(c.Ledger)
+	require.NoError(t, err)
+	require.NoError(t, r.Records())
+	return r
+}
+
+func (c cluster) takeIn(t *testing.T, source merge.Source) (_ *Plan, added int) {
+	plan, err := Compare(c.Ledger, source)
+	require.NoError(t, err)
+	var cmd ledger.Command
+	plan.Stage(&cmd, nil)
+	parts := append([]ledger.Command{{Merge: cmd.Merge}}, cmd.Then...)
+	for _, part := range parts {
+		result, err := c.commit(part)
+		require.NoError(t, err)
+		added += result.Added
+	}
+	return plan, added
+}
+
 func (c cluster) merge(t *testing.T, data []byte, key Key) api.RestoreResult {
-	m, err := read(t, data).Into(c.target(key))
-	require.NoError(t, err)
-	result, err := m.Run()
-	require.NoError(t, err)
-	c.must(t, ledger.Command{Settings: append(m.Merged, ledger.Reopen(c.origin.History))})
+	result := c.restoreFrom(t, read(t, data), key).Result
+	c.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(c.origin.History)}})
+	result.Foreign = false
 	return result
+}
+
+// note is what a disk's file holds.
+func (c cluster) note(t *testing.T) merge.Source {
+	view, err := c.View()
+	require.NoError(t, err)
+	var titles []merge.Title
+	for id, err := range view.IDs() {
+		require.NoError(t, err)
+		title, err := view.Restrictions(id)
+		require.NoError(t, err)
+		titles = append(titles, title)
+	}
+	require.NoError(t, view.Close())
+	return merge.Source{State: merge.State{Trail: view.Trail, Heads: []merge.Stamp{view.Head}}, Walk: func(yield func(merge.Title, error) bool) {
+		for _, title := range titles {
+			if !yield(title, nil) {
+				return
+			}
+		}
+	}}
+}
+
+func (c cluster) with(t *testing.T, note merge.Source) cluster {
+	c.takeIn(t, note)
+	return c
 }
 
 func (c cluster) current(t *testing.T, id media.TitleID) *media.Title {
@@ -184,12 +244,19 @@ func TestABackupBringsNoDeletedTitleBack(t *testing.T) {
 	live := newCluster(t, time.Minute, "body")
 	before := live.backUp(t)
 	after := live.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).backUp(t)
-	fresh := empty()
+	fresh := live.recovered(t, nil)
 	fresh.merge(t, after, keyOf(1))
 	for _, c := range []cluster{live, fresh} {
 		require.Zero(t, c.merge(t, before, keyOf(1)))
 		require.Nil(t, c.current(t, "a"))
 	}
+
+	clone, stranger := empty(), empty()
+	clone.merge(t, after, keyOf(1))
+	clone.merge(t, before, keyOf(1))
+	require.True(t, clone.current(t, "a").Withdrawn)
+	stranger.merge(t, after, keyOf(1))
+	require.False(t, stranger.must(t, add(sourced("a", "/own"))).current(t, "a").Withdrawn, "it shares only an id")
 
 	other := newCluster(t, time.Minute)
 	require.Equal(t, []string{"a"}, other.merge(t, after, keyOf(1)).Restricted)
@@ -266,18 +333,6 @@ func TestABackupThatNamesNoClusterDeletesOnlyWhereItIsShownToBelong(t *testing.T
 	}
 }
 
-func TestAnIDThatHasHadTwoContentsGivesNeither(t *testing.T) {
-	lost := newCluster(t, time.Minute, "body").must(t, ledger.Command{Titles: []media.Title{sourced("a~2", "/a")}})
-	for want, imported := range map[media.TitleID]media.Plan{"a~2": sourced("", "/a").Plan, "a~3": media.StandInPlan(time.Hour, media.StandIn{})} {
-		c := lost.recovered(t, nil).must(t, ledger.Command{Titles: []media.Title{{ID: "a", Plan: imported}}})
-		require.Equal(t, []string{"a"}, c.merge(t, lost.backUp(t), keyOf(1)).Renumbered)
-		require.True(t, c.Deleted("a"))
-		require.Zero(t, c.Records())
-		require.Equal(t, media.Title{ID: want, Plan: imported}, *c.current(t, "a"))
-		require.Zero(t, c.merge(t, lost.backUp(t), keyOf(1)))
-	}
-}
-
 func TestARevisionWhoseSuccessorWasDeletedStopsNoRestore(t *testing.T) {
 	old := newCluster(t, time.Minute, "body").must(t, ledger.Command{
 		Titles: []media.Title{sourced("b", "/b.mp4")}, Edits: []ledger.Edit{{ID: "a", Withdrawn: new(true)}},
@@ -297,7 +352,7 @@ func TestARestoredTitleKeepsItsRevisionsAndStaysWithdrawn(t *testing.T) {
 		c.must(t, ledger.Command{Titles: []media.Title{sourced(media.TitleID("a").At(revision), "/a.mp4")}})
 	}
 	c.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a~3"}}, Edits: []ledger.Edit{{ID: "a", Withdrawn: new(true), Until: new(media.Date(7))}}})
-	fresh := empty()
+	fresh := c.recovered(t, nil)
 	require.Equal(t, api.RestoreResult{Titles: 10, Segments: 1}, fresh.merge(t, c.backUp(t), keyOf(1)))
 	require.Equal(t, c.current(t, "a"), fresh.current(t, "a"))
 	require.Equal(t, 1, fresh.TitleCount())

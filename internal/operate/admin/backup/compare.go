@@ -3,7 +3,6 @@ package backup
 import (
 	"errors"
 	"iter"
-	"reflect"
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -18,65 +17,46 @@ type Lack struct {
 // ErrStranger means that a backup is not known to be of the same cluster as another.
 var ErrStranger = errors.New("it is not known to be this cluster's")
 
-// Lacks says what would be lost if b took the place of an earlier backup. What b knows to be
-// deleted is no loss. Credentials gives the prefixes of the settings that can revoke something.
-func (b *Backup) Lacks(earlier *Backup, credentials ...string) (lack Lack, err error) {
-	kinship, err := b.kinshipWith(earlier)
-	if err == nil && !kinship.Seen {
-		lack.Decisions, err = b.lackedDecisions(earlier, order{Kinship: kinship}, credentials)
+// Lacks says what would be lost if b took the place of an earlier backup: what a merge of that would add to it.
+func (b *Backup) Lacks(earlier *Backup) (lack Lack, _ error) {
+	if err := b.checkKin(earlier); err != nil {
+		return lack, err
 	}
+	applied, err := b.HasApplied(earlier.Ledger)
 	if err != nil {
 		return lack, err
 	}
-	walkErr := earlier.EachTitle(func(title *media.Title) bool {
-		var kept *media.Title
-		kept, _, err = b.Title(title.ID)
-		if (kept == nil || kept.Plan.Difference(&title.Plan) != "") && !b.Deleted(title.ID) {
-			lack.Titles++
+	source, err := earlier.source(nil, applied, new([]string))
+	if err != nil {
+		return lack, err
+	}
+	source.Vouched = true
+	plan, err := Compare(b.Ledger, source)
+	if err != nil {
+		return lack, err
+	}
+	lack = Lack{Titles: plan.Revisions, Deletions: plan.Tombstones, Decisions: plan.Decisions}
+	own, credentialsErr := b.Credentials()
+	for name, value := range source.Credentials {
+		if !own[name].Has(value[0].Value) && value.Join(own[name], plan.Order).Has(value[0].Value) {
+			lack.Decisions++
 		}
-		return err == nil
-	})
-	marksErr := earlier.EachDeleted(func(id media.TitleID, _ uint64) {
-		if !kinship.Seen && !b.Deleted(id) {
-			lack.Deletions++
-		}
-	})
-	var segmentsErr error
-	lack.Segments, segmentsErr = b.lackedSegments(earlier)
-	return lack, errors.Join(err, walkErr, marksErr, segmentsErr)
+	}
+	lack.Segments, err = b.lackedSegments(earlier)
+	return lack, errors.Join(credentialsErr, err)
 }
 
-func (b *Backup) kinshipWith(earlier *Backup) (ledger.Kinship, error) {
+func (b *Backup) checkKin(earlier *Backup) error {
 	own, named, ownErr := b.Origin()
 	theirs, alsoNamed, theirErr := earlier.Origin()
-	kinship, err := b.KinshipWith(earlier.Ledger)
-	if err := errors.Join(ownErr, theirErr, err); err != nil {
-		return kinship, err
+	related, err := b.SharesLogWith(earlier.Ledger)
+	if named && alsoNamed {
+		related = own.Cluster == theirs.Cluster
 	}
-	if both := named && alsoNamed; both && own.Cluster != theirs.Cluster || !both && !kinship.Related {
-		return kinship, ErrStranger
+	if err := errors.Join(ownErr, theirErr, err); err != nil || related {
+		return err
 	}
-	return kinship, nil
-}
-
-func (b *Backup) lackedDecisions(earlier *Backup, o order, credentials []string) (lacked int, err error) {
-	for _, prefix := range credentials {
-		if !reflect.DeepEqual(b.Settings(prefix), earlier.Settings(prefix)) {
-			lacked++
-		}
-	}
-	err = earlier.eachSaved(func(s *saved) error {
-		own, err := b.Standing(s.last().ID)
-		if own.Current == nil {
-			return err
-		}
-		_, edited := editTo(own.Current, o.settle(own.Current, s.last(), &own, s.Decided))
-		if edited || o.moves(own.Current, s.last(), own.Decided, s.Decided) {
-			lacked++
-		}
-		return nil
-	})
-	return lacked, err
+	return ErrStranger
 }
 
 // lackedSegments walks both backups in step, since there can be a hundred million records.

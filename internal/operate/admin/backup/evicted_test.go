@@ -4,12 +4,12 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -17,7 +17,6 @@ import (
 var evicted = ledger.Record{Digest: media.Sum([]byte("evicted")), Size: 7, Facts: ledger.Facts{Archived: true}}
 
 // bucket has the labels of segments, by folder. Its present location is "s3://new/".
-// It wrote each segment at the time that is its index.
 type bucket map[string]map[media.Key]ledger.Label
 
 func (b bucket) Folders(context.Context) ([]string, error) {
@@ -27,13 +26,46 @@ func (b bucket) Folders(context.Context) ([]string, error) {
 func (b bucket) List(_ context.Context, folder ledger.Archive, wanted func(media.Key) bool, visit func(ledger.Object) bool) error {
 	for key, label := range b[folder.Folder] {
 		if wanted(key) {
-			visit(ledger.Object{Adoption: ledger.Adoption{Key: key, Record: evicted}, Label: label, Written: int64(key.Index)})
+			visit(ledger.Object{Adoption: ledger.Adoption{Key: key, Record: evicted}, Label: label})
 		}
 	}
 	return nil
 }
 
-func (bucket) Clock() int64 { return 0 }
+// Adopt copies into the folder "s3://new/own/".
+func (b bucket) Adopt(_ context.Context, key media.Key, _ ledger.Record) (bool, error) {
+	copying.Lock()
+	defer copying.Unlock()
+	label, found := b["s3://first/"][key]
+	if found {
+		b["s3://new/own/"][key] = label
+	}
+	return found, nil
+}
+
+var copying sync.Mutex
+
+func TestACloneRecordsOnlyTheObjectsThatItHasCopied(t *testing.T) {
+	first, b := newCluster(t, time.Hour), bucket{"s3://first/": {}, "s3://new/own/": {}}
+	var cmd ledger.Command
+	for index := range uint32(2*copiesAtOnce + 2) {
+		key := media.Key{Title: "a", Index: index}
+		cmd.Adopt, b["s3://first/"][key] = append(cmd.Adopt, ledger.Adoption{Key: key, Record: evicted}), ""
+	}
+	gone := media.Key{Title: "a", Index: 3}
+	delete(b["s3://first/"], gone)
+
+	clone := empty()
+	restore := clone.restoreFrom(t, read(t, first.must(t, cmd).backUp(t)), keyOf(1))
+	require.Zero(t, clone.Records())
+	found, err := restore.Evicted(t.Context(), b)
+	require.NoError(t, err)
+	require.Equal(t, len(cmd.Adopt)-1, found)
+	require.Equal(t, b["s3://first/"], b["s3://new/own/"])
+	_, saved, err := clone.Record(gone)
+	require.NoError(t, err)
+	require.False(t, saved)
+}
 
 func (c cluster) folder() string { return "s3://new/1-" + c.origin.History.String() + "/" }
 
@@ -46,11 +78,7 @@ func (c cluster) evicts(t *testing.T) bucket {
 
 // finds gives how many segments a restore finds in a bucket.
 func (c cluster) finds(t *testing.T, b bucket, backup []byte) int {
-	m, err := read(t, backup).Into(c.target(keyOf(1)))
-	require.NoError(t, err)
-	_, err = m.Run()
-	require.NoError(t, err)
-	found, err := m.Evicted(t.Context(), b)
+	found, err := c.restoreFrom(t, read(t, backup), keyOf(1)).Evicted(t.Context(), b)
 	require.NoError(t, err)
 	return found
 }
@@ -115,26 +143,10 @@ func TestARecoveryAfterAReturnToSnapshotsTakesNoObjectOfTheLostMedia(t *testing.
 	require.Equal(t, 1, back.recovered(t, nil).finds(t, b, back.backUp(t)))
 }
 
-func TestSegmentsThatAnEarlierReleaseEvictedAfterTheBackupAreFound(t *testing.T) {
-	lost := newCluster(t, time.Minute, "recorded")
-	found := lost.recovered(t, nil).finds(t, bucket{lost.folder(): {{Title: "a", Index: 1}: ""}}, lost.backUp(t))
-	require.Equal(t, 1, found)
-}
-
-func TestARecoveryAfterAReturnToSnapshotsTakesNoUnlabelledObjectOfTheLostMedia(t *testing.T) {
-	back, _ := twoCuts(t)
-	back.origin.After = 2
-	b := bucket{back.folder(): {{Title: "a", Index: 1}: ""}}
-	require.Zero(t, back.finds(t, b, back.backUp(t)))
-	require.Zero(t, back.recovered(t, nil).finds(t, b, back.backUp(t)))
-	b[back.folder()][media.Key{Title: "a", Index: 2}] = ""
-	require.Equal(t, 1, back.recovered(t, nil).finds(t, b, back.backUp(t)), "what was evicted after the backup")
-}
-
-func TestABackupThatLacksTheBucketsTimeTakesNoUnlabelledObjectOfTheLostMedia(t *testing.T) {
+func TestARestoreTakesNoUnlabelledObjectOfTheLostMedia(t *testing.T) {
 	back, _ := twoCuts(t)
 	b := bucket{back.folder(): {{Title: "a", Index: 1}: ""}}
 	require.Zero(t, back.finds(t, b, back.backUp(t)))
 	found := back.recovered(t, nil).finds(t, b, back.backUp(t))
-	known.Bug(t, func(t require.TestingT) { require.Zero(t, found) })
+	require.Zero(t, found)
 }

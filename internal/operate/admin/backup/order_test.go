@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -40,7 +40,7 @@ func (c cluster) rolledBack(t *testing.T, snapshot []byte) cluster {
 }
 
 func TestATitleIsRestoredWhereverABatchEnds(t *testing.T) {
-	for _, before := range []int{titleBatch - 2, titleBatch - 1, titleBatch} {
+	for _, before := range []int{partTitles - 2, partTitles - 1, partTitles} {
 		lost := empty()
 		var titles []media.Title
 		for i := range before {
@@ -61,13 +61,9 @@ func TestADeletionReachesOnlyTheRevisionsThatItNamed(t *testing.T) {
 		marks, err := lost.AllDeleted()
 		require.NoError(t, err)
 		for _, disksFirst := range []bool{false, true} {
-			survivor := lost.recovered(t, old).must(t, ledger.Command{Spent: []ledger.Spent{{ID: "a~3"}}})
+			survivor := lost.recovered(t, old)
 			if disksFirst {
-				deletions, err := survivor.LackedDeletions(marks)
-				require.NoError(t, err)
-				survivor.must(t, ledger.Command{Delete: deletions})
-				current := survivor.current(t, "a")
-				require.True(t, current == nil || current.Withdrawn, "a cut that was replaced must not play")
+				survivor.with(t, lost.note(t))
 			}
 			survivor.merge(t, lost.backUp(t), keyOf(1))
 			deleted, err := survivor.AllDeleted()
@@ -122,35 +118,30 @@ func TestARestoreUndoesNothingThatIsDecidedWhileItRuns(t *testing.T) {
 	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.snapshot(t))
 		lost.must(t, edit(ledger.Edit{ID: "a", From: new(media.Date(3)), Until: new(media.Date(9))})).must(t, add(sourced("a~2", "/b")))
-		target, meanwhile := survivor.target(keyOf(1)), true
-		target.Commit = func(cmd ledger.Command) (*ledger.Result, error) {
-			if meanwhile {
-				survivor.must(t, edit(ledger.Edit{ID: "a", Withdrawn: new(true), Until: new(media.Date(5))}))
-				survivor.must(t, ledger.Command{Since: survivor.Applied(), Relocate: []ledger.Relocation{{ID: "a", To: *sourced("", "/moved").Plan.Source}}})
-				meanwhile = false
-			}
-			return survivor.commit(cmd)
-		}
-		m, err := read(t, lost.backUp(t)).Into(target)
+		r, err := read(t, lost.backUp(t)).Into(survivor.target(keyOf(1)))
 		require.NoError(t, err)
-		_, err = m.Run()
+		plan, err := Compare(survivor.Ledger, r.Source)
 		require.NoError(t, err)
+		var cmd ledger.Command
+		plan.Stage(&cmd, nil)
+		survivor.must(t, edit(ledger.Edit{ID: "a", Withdrawn: new(true), Until: new(media.Date(5))})).must(t, cmd)
 		require.EqualValues(t, "a~2", survivor.current(t, "a").ID)
 		require.Equal(t, media.Availability{Withdrawn: true, From: 3, Until: 5}, survivor.current(t, "a").Availability)
 	})
 }
 
-func TestDatesThatWouldCrossWithdrawTheTitle(t *testing.T) {
+func TestDatesOfTwoLogsThatCrossLeaveNoTimeToPlay(t *testing.T) {
 	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.snapshot(t)).must(t, edit(ledger.Edit{ID: "a", From: new(media.Date(9))}))
 		survivor.merge(t, lost.must(t, edit(ledger.Edit{ID: "a", Until: new(media.Date(5))})).backUp(t), keyOf(1))
-		require.Equal(t, media.Availability{Withdrawn: true, From: 9}, survivor.current(t, "a").Availability)
+		require.Equal(t, media.Availability{From: 9, Until: 5}, survivor.current(t, "a").Availability)
+		require.False(t, survivor.must(t, withdraw("a", true)).must(t, dated(1, 5)).current(t, "a").Crosses(media.Availability{}))
 	})
 }
 
 func TestAnotherClustersBackupEndsNoRecoveryAndErasesNoCopies(t *testing.T) {
 	foreign := newCluster(t, time.Minute).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).backUp(t)
-	c := empty().recovered(t, nil).must(t, ledger.Command{Spent: []ledger.Spent{{ID: "a"}}})
+	c := empty().recovered(t, nil)
 	_, err := read(t, foreign).Into(c.target(keyOf(1)))
 	require.ErrorIs(t, err, ErrNotAwaited)
 	c.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(c.origin.History)}}).merge(t, foreign, keyOf(1))
@@ -160,7 +151,7 @@ func TestAnotherClustersBackupEndsNoRecoveryAndErasesNoCopies(t *testing.T) {
 func TestABackupReplacesOnlyAnOlderOneOfItsCluster(t *testing.T) {
 	withSource(t, func(t *testing.T, c cluster) {
 		lacks := func(later cluster, file []byte) (Lack, error) {
-			return read(t, later.backUp(t)).Lacks(read(t, file), "token/")
+			return read(t, later.backUp(t)).Lacks(read(t, file))
 		}
 		old := c.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Switch("token/cms", true)}}).snapshot(t)
 		file := c.must(t, withdraw("a", true)).must(t, ledger.Command{Settings: []ledger.Setting{{Name: "token/cms"}}}).backUp(t)
@@ -191,15 +182,13 @@ func TestADeletionSparesOtherMediaThatWasGivenItsID(t *testing.T) {
 	}
 }
 
-// With every ledger and disk lost, nothing tells the import that the id is taken. Caches may then have
-// either content under its URLs, so the restore gives up both.
 func TestSegmentsUnderAReusedIDOutlastALateRestore(t *testing.T) {
 	lost, next := newCluster(t, time.Minute, "old"), newCluster(t, time.Hour, "new")
 	next.origin.Cluster = lost.origin.Cluster
 	next.merge(t, lost.backUp(t), keyOf(1))
 	_, saved, err := next.Record(media.Key{Title: "a"})
 	require.NoError(t, err)
-	known.Bug(t, func(t require.TestingT) { require.True(t, saved) })
+	require.True(t, saved)
 }
 
 func TestWhatADiskRemembersHoldsForTitlesThatAreImportedLater(t *testing.T) {
@@ -209,44 +198,18 @@ func TestWhatADiskRemembersHoldsForTitlesThatAreImportedLater(t *testing.T) {
 	for _, id := range []media.TitleID{"a", "b", "c", "gone"} {
 		lost.must(t, withdraw(id, true))
 	}
-	note, err := lost.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "gone", Whole: true}}}).Restrictions()
-	require.NoError(t, err)
+	note := lost.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "gone", Whole: true}}}).note(t)
 
-	next := lost.recovered(t, nil)
+	next := lost.recovered(t, nil).with(t, note)
 	next.merge(t, older, keyOf(1))
-	restricted, err := next.target(keyOf(1)).Restrict(note.Titles)
-	require.NoError(t, err)
-	require.Equal(t, []string{"a", "b", "c"}, restricted)
 	next.must(t, add(sourced("b", "/b"), sourced("c~2", "/c")))
-	for _, id := range restricted {
-		require.True(t, next.current(t, media.TitleID(id)).Withdrawn, id)
+	for _, id := range []media.TitleID{"a", "b", "c"} {
+		require.True(t, next.current(t, id).Withdrawn, id)
 	}
-	require.Equal(t, 4, next.TitleCount())
+	require.Equal(t, 3, next.TitleCount())
 }
 
-func TestOnlyTheLatestNotesCount(t *testing.T) {
-	take := func(c cluster) *ledger.Restrictions {
-		r, err := c.Restrictions()
-		require.NoError(t, err)
-		return r
-	}
-	c := empty().must(t, add(sourced("a", "/a")))
-	first, old := take(c.must(t, withdraw("a", true))), c.snapshot(t)
-	second := take(c.must(t, withdraw("a", false)))
-	back := c.rolledBack(t, old)
-	var latest []*ledger.Restrictions
-	for _, r := range []*ledger.Restrictions{first, second, {}, first, second, take(back)} {
-		latest = ledger.Latest(latest, r)
-	}
-	require.Equal(t, []*ledger.Restrictions{second, take(back)}, latest)
-	for r, want := range map[*ledger.Restrictions]bool{first: true, second: false} {
-		seen, err := back.HasSeen(r)
-		require.NoError(t, err)
-		require.Equal(t, want, seen)
-	}
-}
-
-func TestALateBackupBringsNoDeletedTitleBackUnderALaterRevision(t *testing.T) {
+func TestALateBackupPlaysNoDeletedTitleUnderALaterRevision(t *testing.T) {
 	whole := ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}
 	withSource(t, func(t *testing.T, lost cluster) {
 		survivor := lost.recovered(t, lost.snapshot(t))
@@ -254,9 +217,8 @@ func TestALateBackupBringsNoDeletedTitleBackUnderALaterRevision(t *testing.T) {
 		backup := lost.must(t, add(sourced("a~2", "/b"))).must(t, remove("a")).backUp(t)
 		stranger := empty().must(t, add(sourced("a", "/a"))).must(t, whole)
 		for _, c := range []cluster{survivor, stranger} {
-			c.merge(t, backup, keyOf(1))
-			current := c.current(t, "a")
-			require.Nil(t, current)
+			require.Equal(t, []string{"a"}, c.merge(t, backup, keyOf(1)).Restricted)
+			require.True(t, c.current(t, "a").Withdrawn)
 		}
 	})
 	withSource(t, func(t *testing.T, lost cluster) {
@@ -268,8 +230,11 @@ func TestALateBackupBringsNoDeletedTitleBackUnderALaterRevision(t *testing.T) {
 
 func TestAnotherClustersBackupReplacesNoFilm(t *testing.T) {
 	foreign := empty().must(t, add(sourced("a", "/a"), sourced("a~2", "/b"))).must(t, remove("a")).backUp(t)
-	_, err := read(t, foreign).Into(newCluster(t, time.Minute).target(keyOf(1)))
-	require.Equal(t, &ClashError{"a"}, err)
+	own := sourced("a", "/own")
+	own.Plan.Source.Fingerprint = "own"
+	c := empty().must(t, add(own))
+	require.Equal(t, []string{"a"}, c.merge(t, foreign, keyOf(1)).LeftOut)
+	require.Equal(t, own, *c.current(t, "a"))
 }
 
 func TestARestrictionWaitsForATitleWhoseOldRevisionsWereDeleted(t *testing.T) {
@@ -277,16 +242,8 @@ func TestARestrictionWaitsForATitleWhoseOldRevisionsWereDeleted(t *testing.T) {
 	older := lost.backUp(t)
 	lost.must(t, add(sourced("a~2", "/c"), sourced("b~2", "/d"))).must(t, add(sourced("b~3", "/e")))
 	marks := ledger.Command{Delete: []ledger.Deletion{{ID: "a"}, {ID: "b"}}}
-	note, err := lost.must(t, marks).Restrictions()
-	require.NoError(t, err)
-
-	next := lost.recovered(t, nil).must(t, marks)
+	next := lost.recovered(t, nil).with(t, lost.must(t, marks).note(t))
 	next.merge(t, older, keyOf(1))
-	_, err = next.target(keyOf(1)).Restrict(note.Titles)
-	require.NoError(t, err)
-	noted, err := next.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "b~2"}}}).Restrictions()
-	require.NoError(t, err)
-	require.Equal(t, note.Titles, noted.Titles)
 	next.must(t, add(sourced("a~2", "/c"), sourced("b~3", "/e")))
 	require.True(t, next.current(t, "a").Withdrawn)
 	require.True(t, next.current(t, "b").Withdrawn)
@@ -300,9 +257,8 @@ func TestABackupsRestrictionWaitsForTheRevisionThatFollowedIt(t *testing.T) {
 }
 
 func TestARestrictionThatWaitsForItsTitleComesOutOfABackup(t *testing.T) {
-	first := empty().must(t, add(sourced("other", "/o")))
-	_, err := first.target(keyOf(1)).Restrict(map[media.TitleID]media.Availability{"a": {Withdrawn: true}})
-	require.NoError(t, err)
+	lost := empty().must(t, add(sourced("a", "/a"))).must(t, withdraw("a", true))
+	first := lost.recovered(t, nil).with(t, lost.note(t))
 	second := first.recovered(t, nil)
 	second.merge(t, first.backUp(t), keyOf(1))
 	require.True(t, second.must(t, add(sourced("a", "/a"))).current(t, "a").Withdrawn)
@@ -311,11 +267,7 @@ func TestARestrictionThatWaitsForItsTitleComesOutOfABackup(t *testing.T) {
 func TestAWithdrawalAfterAnUndeletionOutlivesASurvivorsDeletion(t *testing.T) {
 	lost := empty().must(t, add(sourced("a", "/a"))).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})
 	survivor := lost.recovered(t, lost.snapshot(t))
-	note, err := lost.must(t, add(sourced("a~2", "/a"))).must(t, withdraw("a", true)).Restrictions()
-	require.NoError(t, err)
-	require.True(t, note.Titles["a"].Withdrawn)
-	_, err = survivor.target(keyOf(1)).Restrict(note.Titles)
-	require.NoError(t, err)
+	survivor.with(t, lost.must(t, add(sourced("a~2", "/a"))).must(t, withdraw("a", true)).note(t))
 	title := survivor.must(t, add(sourced("a~2", "/a"))).current(t, "a")
 	require.True(t, title.Withdrawn)
 }
@@ -334,27 +286,13 @@ func TestAWithdrawnRevisionWhoseSuccessorWasDeletedIsRestored(t *testing.T) {
 	require.True(t, next.must(t, add(sourced("a~3", "/c"))).current(t, "a").Withdrawn)
 }
 
-func (c cluster) note(t *testing.T) *ledger.Restrictions {
-	r, err := c.Restrictions()
-	require.NoError(t, err)
-	return r
-}
-
 func dated(from, until media.Date) ledger.Command {
 	return edit(ledger.Edit{ID: "a", From: &from, Until: &until})
 }
 
 // recoversBy ends a recovery with a backup and the last note, and gives the dates of the title "a".
-func (c cluster) recoversBy(t *testing.T, backup []byte, note *ledger.Restrictions) media.Availability {
-	target := c.must(t, ledger.Command{Settings: []ledger.Setting{c.BeginRestore(1)}}).target(keyOf(1))
-	m, err := read(t, backup).Into(target)
-	require.NoError(t, err)
-	require.NoError(t, m.Extend(note))
-	_, err = m.Run()
-	require.NoError(t, err)
-	require.NoError(t, target.Extend(note))
-	_, err = target.Restrict(note.Titles)
-	require.NoError(t, err)
+func (c cluster) recoversBy(t *testing.T, backup []byte, note merge.Source) media.Availability {
+	c.with(t, note).merge(t, backup, keyOf(1))
 	return c.current(t, "a").Availability
 }
 
@@ -380,28 +318,6 @@ func TestANoteLiftsNoDateThatItDidNotKnowOf(t *testing.T) {
 	require.Equal(t, strict, c.recovered(t, old).must(t, dated(4, 5)).recoversBy(t, backup, note), "the draft's")
 	back := c.rolledBack(t, old).must(t, dated(4, 5))
 	require.Equal(t, strict, back.recovered(t, nil).recoversBy(t, back.backUp(t), note), "another log's")
-	note = c.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).note(t)
-	require.Equal(t, media.Availability{From: 3, Until: 6}, c.recovered(t, nil).recoversBy(t, backup, note), "a deleted title's")
-}
-
-func TestANoteThatWasTakenInCoversItsLikes(t *testing.T) {
-	pause := ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, true)}}
-	lost := empty().must(t, add(sourced("a", "/a"), sourced("b", "/b")))
-	older := lost.must(t, withdraw("b", true)).note(t)
-	taken := lost.must(t, withdraw("b", false)).must(t, withdraw("a", true)).note(t)
-	same := lost.must(t, pause).note(t)
-	newer := lost.must(t, withdraw("b", true)).note(t)
-
-	next := lost.recovered(t, nil).must(t, add(sourced("a", "/a"))).must(t, withdraw("a", true))
-	next.must(t, ledger.Command{Settings: next.TakenIn(taken)}).must(t, withdraw("a", false))
-	snapshot := next.snapshot(t)
-	again := next.must(t, withdraw("a", true)).note(t)
-	back := next.rolledBack(t, snapshot)
-	for note, want := range map[*ledger.Restrictions]bool{older: true, taken: true, same: true, newer: false, again: false} {
-		seen, err := back.HasSeen(note)
-		require.NoError(t, err)
-		require.Equal(t, want, seen, note)
-	}
 }
 
 func TestARestoreDeletesNoRevisionThatMayHaveFollowedADeletion(t *testing.T) {
@@ -421,15 +337,11 @@ func TestADeletionAfterARecoveryFromNothingOutlastsALateRestore(t *testing.T) {
 		if oldDeleted {
 			lost.must(t, remove("a"))
 		}
-		note, err := lost.Restrictions()
-		require.NoError(t, err)
-		marked := ledger.Command{Delete: []ledger.Deletion{{ID: "a"}}, Settings: empty().TakenIn(note)}
-		for _, remembered := range []ledger.Command{add(sourced("a", "/a")), {Spent: []ledger.Spent{{ID: "a"}}}, marked} {
-			next := lost.recovered(t, nil)
-			next.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(next.origin.History)}})
-			next.must(t, remembered).must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, lost.backUp(t), keyOf(1))
-			require.True(t, next.Deleted("a~2"))
-		}
+		next := lost.recovered(t, nil).with(t, lost.note(t))
+		next.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(next.origin.History)}})
+		next.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, lost.backUp(t), keyOf(1))
+		require.True(t, next.Deleted("a"))
+		require.True(t, next.current(t, "a").Withdrawn, "no tombstone names its second revision")
 	}
 }
 
@@ -441,5 +353,6 @@ func TestARestoreOntoSnapshotsFromBeforeASecondRecoveryKeepsAnUndeletedTitle(t *
 	second := first.recovered(t, nil).must(t, add(sourced("a", "/a"), sourced("a~2", "/b"))).must(t, remove("a"))
 	require.False(t, second.Deleted("a~2") || first.Deleted("a~2"))
 	first.merge(t, second.backUp(t), keyOf(1))
-	known.Bug(t, func(t require.TestingT) { require.False(t, first.Deleted("a~2")) })
+	require.False(t, first.Deleted("a~2"))
+	require.EqualValues(t, "a~2", first.current(t, "a").ID)
 }

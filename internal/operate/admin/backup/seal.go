@@ -5,6 +5,8 @@ import (
 	"crypto/cipher"
 
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -33,18 +35,40 @@ func (k Key) Seal(id media.TitleID, location string) (shown string, sealed []byt
 	return shown, newAEAD(k[0]).Seal(nil, nil, []byte(location), []byte(id))
 }
 
-// unseal gives a title of the backup with its whole location. It reports false if that takes another cluster's key.
-func (b *Backup) unseal(key Key, title *media.Title) (*media.Title, bool, error) {
-	sealed, err := b.Sealed(title.ID)
-	if sealed == nil || title.Plan.Source == nil {
-		return title, true, err
-	}
-	for _, derive := range key {
-		if location, wrongKey := newAEAD(derive).Open(nil, nil, sealed, []byte(title.ID)); wrongKey == nil {
-			whole, source := *title, *title.Plan.Source
-			source.Location, whole.Plan.Source = string(location), &source
-			return &whole, true, nil
+// unseal gives a title of the backup its sources' whole locations. It reports false if that takes another cluster's
+// key. What is left of such a location then replaces no other.
+func (b *Backup) unseal(key Key, title *merge.Title) (whole bool, _ error) {
+	whole = true
+	for i := range title.Revisions {
+		revision := &title.Revisions[i]
+		sealed, err := b.Sealed(revision.ID)
+		if err != nil {
+			return false, err
+		} else if sealed == nil {
+			continue
+		}
+		plan, err := ledger.DecodePlan(revision.Plan[0].Value)
+		if err != nil || plan.Source == nil {
+			return false, err
+		}
+		location, opens := key.open(revision.ID, sealed)
+		if !opens {
+			whole, revision.Plan = false, merge.Decided(merge.Stamp{}, revision.Plan[0].Value)
+			continue
+		}
+		plan.Source.Location = location
+		for j := range revision.Plan {
+			revision.Plan[j].Value = ledger.EncodePlan(plan)
 		}
 	}
-	return title, false, nil
+	return whole, nil
+}
+
+func (k Key) open(id media.TitleID, sealed []byte) (location string, opens bool) {
+	for _, derive := range k {
+		if location, wrongKey := newAEAD(derive).Open(nil, nil, sealed, []byte(id)); wrongKey == nil {
+			return string(location), true
+		}
+	}
+	return "", false
 }

@@ -138,7 +138,7 @@ func TestARemovedNodesFolderIsLostUnlessTheNodeFoundItEmpty(t *testing.T) {
 			l := &leading{ledger: foundedLedger(t), members: peers.Members(), onPropose: func() {}}
 			New(Config{Net: peers.Net(3), Consensus: l, Ledger: l.ledger, Emptied: func() bool { return c.emptied }})
 			r := leadingRoster(peers, l)
-			require.NoError(t, r.set(t.Context(), l.ledger.NoteFolder(c.node, "own", true)...))
+			require.NoError(t, r.set(t.Context(), l.ledger.NoteFolder(c.node, "own", true, 1)...))
 			require.NoError(t, r.Remove(t.Context(), c.node, false))
 			require.Equal(t, c.emptied, len(l.ledger.LostFolders(l.members)) == 0)
 		})

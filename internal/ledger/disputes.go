@@ -1,0 +1,48 @@
+package ledger
+
+import (
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// A title is disputed while two logs have decided one of its values differently, in an unknown order.
+// The stricter value acts meanwhile. The dispute holds the index at which each such value was merged,
+// and ends when an operator has decided them all.
+
+func (d *draft) noteDispute(title merge.Title, at Decisions) {
+	dispute := Decisions{
+		Media: indexIf(title.Current.Disputed(), at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
+		From: indexIf(title.From.Disputed(), at.From), Until: indexIf(title.Until.Disputed(), at.Until),
+	}
+	if dispute != (Decisions{}) {
+		d.set(idKey(spaceDisputed, title.ID), must(encoding.Marshal(dispute)))
+	}
+}
+
+func indexIf(disputed bool, at member.LogIndex) member.LogIndex {
+	if disputed {
+		return at
+	}
+	return 0
+}
+
+// endDispute follows each change of a listing.
+func (d *draft) endDispute(id media.TitleID, at Decisions) {
+	key := idKey(spaceDisputed, id.Base())
+	dispute, disputed, _ := lookup(d, key, decodeAs[Decisions]) // a store that fails stops the entry when it is closed
+	open := func(merged, listed member.LogIndex) bool { return merged != 0 && merged == listed }
+	stillOpen := open(dispute.Media, at.Media) || open(dispute.Withdrawn, at.Withdrawn) || open(dispute.From, at.From) || open(dispute.Until, at.Until)
+	if disputed && !stillOpen {
+		d.remove(key)
+	}
+}
+
+// Disputed lists up to limit disputed titles, in order of id.
+func (l *Ledger) Disputed(limit int) (ids []media.TitleID, err error) {
+	err = each(l.db, []byte{spaceDisputed}, []byte{spaceDisputed + 1}, func(key, _ []byte) (bool, error) {
+		ids = append(ids, media.TitleID(key[1:]))
+		return len(ids) < limit, nil
+	})
+	return ids, err
+}

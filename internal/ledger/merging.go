@@ -1,0 +1,328 @@
+package ledger
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// A command can carry a piece of a backup, or of a disk's file. Every replica joins it with what the
+// ledger has at that entry, so whatever an operator decides meanwhile is weighed like any other decision.
+//
+// The listing then holds the values that act, and counts them as written at this entry. The decisions
+// behind them keep their own stamps in a mergedTitle, until an operator decides the value again.
+
+// mergedTitle holds the decisions that merges have left standing.
+type mergedTitle struct {
+	At    Decisions   `cbor:"1,keyasint"` // the entry that wrote each value
+	Title merge.Title `cbor:"2,keyasint"` // with no revisions or tombstones
+}
+
+// holds reports whether a value that was merged at one index is still the one that the listing has.
+func (mergedTitle) holds(merged, listed member.LogIndex) bool { return merged != 0 && merged == listed }
+
+// mergedCredential is the same for a credential.
+type mergedCredential struct {
+	At    member.LogIndex           `cbor:"1,keyasint"`
+	Value merge.Value[merge.Secret] `cbor:"2,keyasint"`
+}
+
+// mergedCredentialKey has a zero byte, which no title's id does.
+func mergedCredentialKey(name string) []byte { return append([]byte{spaceMerged, 0}, name...) }
+
+// merge takes in a piece. The settings that act for its credentials must be among the command's own.
+func (d *draft) merge(piece *merge.State, result *Result) error {
+	if piece == nil {
+		return nil
+	}
+	list, err := termsOf(d.ledger.db)
+	if err != nil {
+		return err
+	}
+	trail, err := d.ledger.trailOf(list)
+	if err != nil {
+		return err
+	}
+	order := merge.NewOrder(append(trail, piece.Trail...))
+	d.erasing = maps.Clone(d.erasing)
+	for _, title := range piece.Titles {
+		if err := d.forTitle(title.ID, func() error { return d.mergeTitle(title, list, order, result) }); err != nil {
+			return err
+		}
+	}
+	for name, value := range piece.Credentials {
+		d.batch.set(mergedCredentialKey(name), must(encoding.Marshal(mergedCredential{At: d.applied, Value: value})))
+		d.noteSwitched(name)
+	}
+	for _, link := range piece.Trail {
+		d.batch.set(linkKey(link), nil)
+	}
+	for _, head := range piece.Heads {
+		d.batch.set(linkKey(merge.Link{From: merge.Stamp{Index: d.applied}, After: head}), nil)
+	}
+	return nil
+}
+
+func (d *draft) mergeTitle(incoming merge.Title, list terms, order *merge.Order, result *Result) error {
+	id := incoming.ID
+	if err := checkID(id); err != nil || id != id.Base() {
+		return refuse(id, errNoTitle)
+	}
+	own, err := readTitle(d, list, id)
+	if err == nil {
+		err = own.readMedia(d)
+	}
+	if err != nil {
+		return err
+	}
+	joined := own.Join(incoming, order)
+	if Same(joined, own.Title) {
+		return nil
+	}
+	m := &titleMerge{draft: d, own: own, joined: joined, listing: own.listing, current: own.current}
+	for _, step := range []func() error{m.bury, m.relocate, m.addRevisions, m.describe} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	m.writeValues()
+	result.Added += m.added
+	return nil
+}
+
+// titleMerge brings the store from what the ledger had of a title to what the join gave.
+type titleMerge struct {
+	*draft
+	own     *titleView
+	joined  merge.Title
+	listing listing      // as it will be
+	current *media.Title // the same, or nil if there is none
+	added   int
+}
+
+// bury deletes the revisions that new tombstones name, and has the disks erase their copies.
+func (m *titleMerge) bury() error {
+	for _, revision := range m.own.Revisions {
+		if !m.joined.Buried(revision.Content) {
+			continue
+		}
+		if m.current != nil && m.current.ID == revision.ID {
+			m.unrank(m.current.ID, m.current.Popularity)
+			m.listing.HadSource, m.current = m.current.Plan.Source != nil, nil
+		}
+		if err := m.draft.bury(revision.ID); err != nil {
+			return err
+		}
+	}
+	for _, stone := range m.joined.Tombstones {
+		if slices.ContainsFunc(m.own.Tombstones, stone.Equal) {
+			continue
+		}
+		if err := m.addTombstone(stone); err != nil {
+			return err
+		}
+		if err := m.buryUnknown(stone); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// relocate takes a later word on where a revision's source lies.
+func (m *titleMerge) relocate() error {
+	for _, was := range m.own.Revisions {
+		now, living := m.joined.Living(was.Content)
+		if !living || now.Plan.Has(was.Plan[0].Value) {
+			continue
+		}
+		plan, err := DecodePlan(now.Plan[0].Value)
+		if err != nil {
+			return refuse(was.ID, err)
+		} else if plan.Source == nil {
+			continue
+		}
+		if _, err := m.draft.relocate(&Relocation{ID: was.ID, To: *plan.Source}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// wanted is the revision that new viewers should get. Where two logs each chose one, the ledger's own stays.
+func (m *titleMerge) wanted() (content merge.Content) {
+	if m.current != nil {
+		content = m.current.Content()
+		if m.joined.Current.Has(content) {
+			return content
+		}
+	}
+	for _, revision := range slices.Backward(m.joined.Revisions) {
+		_, known := m.own.Living(revision.Content)
+		switch {
+		case known:
+		case m.joined.Current.Has(revision.Content):
+			return revision.Content
+		case content == "":
+			content = revision.Content
+		}
+	}
+	return content
+}
+
+// addRevisions gives the new revisions their numbers. The current one must have the highest, so
+// another is left out if no lower number is free for it.
+func (m *titleMerge) addRevisions() error {
+	wanted := m.wanted()
+	news := slices.DeleteFunc(slices.Clone(m.joined.Revisions), func(r merge.Revision) bool {
+		_, known := m.own.Living(r.Content)
+		return known
+	})
+	if i := slices.IndexFunc(news, func(r merge.Revision) bool { return r.Content == wanted }); i >= 0 {
+		if err := m.addRevision(news[i], true); err != nil {
+			return err
+		}
+		news = slices.Delete(news, i, i+1)
+	}
+	for _, revision := range news {
+		if err := m.addRevision(revision, false); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *titleMerge) addRevision(revision merge.Revision, leads bool) error {
+	if len(revision.Plan) == 0 {
+		return refuse(revision.ID, errNoTitle)
+	}
+	plan, err := DecodePlan(revision.Plan[0].Value)
+	if err != nil {
+		return refuse(revision.ID, err)
+	}
+	number, err := m.numberFor(revision.ID, plan.Named, leads)
+	if number == 0 && leads && err == nil {
+		return m.addRevision(revision, false)
+	}
+	if number == 0 {
+		return err
+	}
+	title := &media.Title{ID: m.own.ID.At(number), Plan: plan, Name: m.joined.Name.Prefer(""), Popularity: m.joined.Popularity.Prefer(0)}
+	if m.current != nil {
+		title.Name, title.Popularity = m.current.Name, m.current.Popularity
+	}
+	if err := m.storeRevision(title); err != nil {
+		return err
+	}
+	m.added++
+	if !leads {
+		return nil
+	}
+	if m.current != nil {
+		m.unrank(m.current.ID, m.current.Popularity)
+	}
+	m.rank(title.ID, title.Popularity)
+	m.current, m.listing.Revision, m.listing.HadSource = title, number, false
+	return nil
+}
+
+// numberFor gives a revision its own number if it can, or else another, or zero. The copies and URLs of
+// a revision from release 0.4 or older go by its number, so it takes no other.
+func (m *titleMerge) numberFor(id media.TitleID, movable, leads bool) (int, error) {
+	first, last := 1, m.listing.Revision-1
+	if leads {
+		first, last = m.listing.Revision, media.MaxRevision
+	}
+	for number := max(first, min(id.Revision(), last)); first <= number && number <= last; number++ {
+		if number != id.Revision() && !movable {
+			break
+		}
+		_, living, err := storedTitleOf(m, id.At(number))
+		if err != nil {
+			return 0, err
+		}
+		deleted, err := isDeleted(m, id.At(number))
+		if err != nil {
+			return 0, err
+		}
+		if !living && !deleted {
+			return number, nil
+		}
+	}
+	return 0, nil
+}
+
+// storeRevision checks a revision as an import does, and writes it.
+func (d *draft) storeRevision(title *media.Title) error {
+	row := new(entry)
+	row.Titles, row.Shapes = packTitles([]media.Title{*title})
+	empty, err := checkRow(row, 0, make([]*media.Plan, 1))
+	if err != nil {
+		return refuse(title.ID, err)
+	}
+	d.coverage[title.ID] = empty
+	d.writeTitle(title.ID, &storedTitle{title.Popularity, title.Plan.Frames, title.Name, row.Shapes[0]})
+	return nil
+}
+
+// describe gives the current revision the name and popularity that stand.
+func (m *titleMerge) describe() error {
+	if m.current == nil {
+		return nil
+	}
+	stored, _, err := storedTitleOf(m, m.current.ID)
+	if err != nil {
+		return err
+	}
+	popularity := m.joined.Popularity.Prefer(stored.popularity)
+	if err := checkPopularity(popularity); err != nil {
+		return refuse(m.own.ID, err)
+	}
+	m.draft.describe(m.current.ID, &stored, m.joined.Name.Prefer(stored.name), popularity, true)
+	return nil
+}
+
+// writeValues stores the listing, and the decisions behind it.
+func (m *titleMerge) writeValues() {
+	own, joined, at := m.own, m.joined, &m.listing.Decided
+	was := own.merged.At
+	next := mergedTitle{Title: merge.Title{ID: own.ID}}
+	next.Title.Current, next.At.Media = carry(own.Current, joined.Current, was.Media, &at.Media, m.applied)
+	next.Title.Name, next.At.Name = carry(own.Name, joined.Name, was.Name, &at.Name, m.applied)
+	next.Title.Popularity, next.At.Popularity = carry(own.Popularity, joined.Popularity, was.Popularity, &at.Popularity, m.applied)
+	next.Title.Access, next.At.Withdrawn = carry(own.Access, joined.Access, was.Withdrawn, &at.Withdrawn, m.applied)
+	next.Title.From, next.At.From = carry(own.From, joined.From, was.From, &at.From, m.applied)
+	next.Title.Until, next.At.Until = carry(own.Until, joined.Until, was.Until, &at.Until, m.applied)
+	if len(joined.Tombstones) > 0 { // what readDeletion had made of the listing must outlast the change
+		at.Media, at.Withdrawn, at.From, at.Until = m.applied, m.applied, m.applied, m.applied
+		next.At.Media, next.At.Withdrawn, next.At.From, next.At.Until = m.applied, m.applied, m.applied, m.applied
+		next.Title.Current, next.Title.Access, next.Title.From, next.Title.Until = joined.Current, joined.Access, joined.From, joined.Until
+	}
+	m.listing.Availability = joined.Availability()
+	if m.listing.Availability.Withdrawn && m.current != nil {
+		m.unpinWithdrawn(m.current.ID)
+	}
+	if m.listing == own.listing {
+		return
+	}
+	m.writeListing(own.ID, m.listing)
+	if next.At != (Decisions{}) {
+		m.set(idKey(spaceMerged, own.ID), must(encoding.Marshal(next)))
+	}
+	m.noteDispute(joined, m.listing.Decided)
+}
+
+// carry gives what a mergedTitle keeps of one value, and moves the listing's index if the value has changed.
+// It keeps nothing of a value that is still the ledger's own, or that nobody has decided.
+func carry[T comparable](own, joined merge.Value[T], merged member.LogIndex, listed *member.LogIndex, now member.LogIndex) (merge.Value[T], member.LogIndex) {
+	undecided := len(joined) == 0 || joined[0].Stamp.IsZero()
+	if !undecided && !slices.Equal(own, joined) {
+		*listed, merged = now, now
+	}
+	if merged == 0 || merged != *listed {
+		return nil, 0
+	}
+	return joined, merged
+}

@@ -1,0 +1,203 @@
+package backup
+
+import (
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	// A part of the staged change holds so many titles, or about so many bytes of plans.
+	partTitles, partBytes = 500, 1 << 20
+	maxListed             = 1000
+)
+
+// Plan is what a backup or a disk's file would change in a ledger.
+type Plan struct {
+	// Order compares the stamps of both.
+	Order *merge.Order
+	// Revisions and Tombstones count those that the ledger lacks, and Decisions the titles of which it lacks a value.
+	Revisions, Tombstones, Decisions int
+	// Restricted lists the titles that would be withdrawn, released, dated or deleted, or return otherwise than the source has them.
+	Restricted []string
+	// Unrelated is a title of which both have media, and none in common, or empty.
+	Unrelated media.TitleID
+
+	source merge.Source
+	links  merge.Trail // that the ledger lacks
+	titles map[media.TitleID]merge.Title
+	// past is the source's, and related says that the ledger has been through some of it.
+	past    merge.Clock
+	related bool
+}
+
+// Compare finds the titles of which a source has news for a ledger. The ledger itself joins them, when it applies the commands.
+func Compare(l *ledger.Ledger, source merge.Source) (_ *Plan, err error) {
+	view, err := l.View()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	order := merge.NewOrder(view.Trail.Union(source.Trail))
+	p := &Plan{Order: order, source: source, links: source.Trail.Without(view.Trail), titles: map[media.TitleID]merge.Title{}, past: order.Past(source.Heads...)}
+	for stretch := range order.Past(view.Head) {
+		p.related = p.related || p.past[stretch] > 0
+	}
+	for incoming, err := range source.Walk {
+		if err != nil {
+			return nil, err
+		}
+		own, err := view.Title(incoming.ID)
+		if err != nil {
+			return nil, err
+		}
+		incoming = p.trusted(incoming, own).Join(p.titles[incoming.ID], order)
+		if !ledger.Same(own.Join(incoming, order), own) {
+			p.titles[incoming.ID] = incoming
+		} else {
+			delete(p.titles, incoming.ID)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.titles)) {
+		own, err := view.Title(id)
+		if err != nil {
+			return nil, err
+		}
+		p.count(own, p.titles[id])
+	}
+	return p, nil
+}
+
+// trusted takes from a title the tombstones that may not delete, and withdraws it in their place.
+func (p *Plan) trusted(incoming, own merge.Title) merge.Title {
+	var kept []merge.Tombstone
+	hitsCurrent := false
+	for _, stone := range incoming.Tombstones {
+		if stone, counts := p.name(stone, own); counts {
+			kept = append(kept, stone)
+		} else if len(own.Revisions) > 0 {
+			hitsCurrent = hitsCurrent || stone.ID.Revision() >= own.Revisions[len(own.Revisions)-1].ID.Revision()
+		}
+	}
+	incoming.Tombstones = kept
+	incoming.Revisions = slices.DeleteFunc(incoming.Revisions, func(r merge.Revision) bool {
+		return own.Unnamed(r.ID) && !isNamed(r)
+	})
+	// Otherwise the source says itself whether the title went on, or was deleted whole.
+	if silent := len(incoming.Revisions)+len(incoming.Access) == 0; hitsCurrent && silent {
+		for _, head := range p.source.Heads {
+			incoming.Access = append(incoming.Access, merge.Decision[merge.Access]{Stamp: head, Value: merge.Deleted})
+		}
+	}
+	return incoming
+}
+
+// name reports whether a tombstone counts. One from release 0.4 or older has only an id. It is given the content
+// of the ledger's revision of that id if the source is shown to have known that revision, and not some other film.
+func (p *Plan) name(stone merge.Tombstone, own merge.Title) (_ merge.Tombstone, counts bool) {
+	i := slices.IndexFunc(own.Revisions, func(r merge.Revision) bool { return r.ID == stone.ID })
+	switch {
+	case p.source.Foreign:
+		return stone, p.source.Awaited && i < 0
+	case stone.Content != "" || i < 0:
+		return stone, true
+	}
+	revision := own.Revisions[i]
+	known := slices.ContainsFunc(revision.Plan, func(d merge.Decision[merge.Plan]) bool { return p.related && p.past.Covers(d.Stamp) })
+	stone.Content, stone.Tracks = revision.Content, []media.TitleID{revision.ID}
+	return stone, !isNamed(revision) && (known || p.source.Vouched)
+}
+
+// isNamed reports whether a revision is from after release 0.4.
+func isNamed(revision merge.Revision) bool {
+	plan, err := ledger.DecodePlan(revision.Plan[0].Value)
+	return err == nil && plan.Named
+}
+
+func (p *Plan) count(own, incoming merge.Title) {
+	joined := own.Join(incoming, p.Order)
+	lost := len(own.Revisions)
+	for _, revision := range joined.Revisions {
+		if _, known := own.Living(revision.Content); known {
+			lost--
+		} else {
+			p.Revisions++
+		}
+	}
+	p.Tombstones += len(joined.Tombstones) - len(own.Tombstones)
+	if len(own.Revisions) == 0 {
+		if len(joined.Revisions) > 0 && joined.Availability() != incoming.Availability() {
+			note(&p.Restricted, own.ID)
+		}
+		return
+	}
+	shared := func(r merge.Revision) bool {
+		_, living := incoming.Living(r.Content)
+		return living || incoming.Buried(r.Content) || incoming.Unnamed(r.ID)
+	}
+	if len(incoming.Revisions) > 0 && !slices.ContainsFunc(own.Revisions, shared) {
+		p.Unrelated = own.ID
+	}
+	restricted := joined.Availability() != own.Availability()
+	if restricted || lost == len(own.Revisions) {
+		note(&p.Restricted, own.ID)
+	}
+	renamed := len(own.Name) > 0 && (!joined.Name.Has(own.Name[0].Value) || !joined.Popularity.Has(own.Popularity[0].Value))
+	moved := slices.ContainsFunc(own.Revisions, func(was merge.Revision) bool {
+		now, living := joined.Living(was.Content)
+		return living && !now.Plan.Has(was.Plan[0].Value)
+	})
+	if restricted || renamed || moved {
+		p.Decisions++
+	}
+}
+
+// ChangesTitles is false if the ledger has all that the source knows of titles.
+func (p *Plan) ChangesTitles() bool { return len(p.titles) > 0 }
+
+// Stage adds the merge to a command, which the ledger then applies whole or not at all.
+// The command must have the settings that act for the given credentials.
+func (p *Plan) Stage(cmd *ledger.Command, credentials merge.Credentials) {
+	piece, size := &merge.State{Trail: p.links, Credentials: credentials}, 0
+	cmd.Merge = piece
+	for _, id := range slices.Sorted(maps.Keys(p.titles)) {
+		if len(piece.Titles) == partTitles || size > partBytes {
+			piece, size = new(merge.State), 0
+			cmd.Then = append(cmd.Then, ledger.Command{Merge: piece})
+		}
+		piece.Titles = append(piece.Titles, p.titles[id])
+		for _, revision := range p.titles[id].Revisions {
+			size += len(revision.Plan[0].Value)
+		}
+	}
+	piece.Heads = p.source.Heads
+}
+
+// LeftOut lists the titles of which a ledger that has applied the plan lacks a revision, because it had no number for it.
+func (p *Plan) LeftOut(l *ledger.Ledger) (ids []string, err error) {
+	view, err := l.View()
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	for _, id := range slices.Sorted(maps.Keys(p.titles)) {
+		own, err := view.Title(id)
+		if err != nil {
+			return nil, err
+		}
+		if len(own.Join(p.titles[id], p.Order).Revisions) > len(own.Revisions) {
+			note(&ids, id)
+		}
+	}
+	return ids, nil
+}
+
+func note(list *[]string, id media.TitleID) {
+	if name := string(id.Base()); len(*list) < maxListed && !slices.Contains(*list, name) {
+		*list = append(*list, name)
+	}
+}

@@ -1,0 +1,219 @@
+package backup
+
+import (
+	"errors"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// So many records go in one log entry: few enough not to delay a viewer's record.
+const batch = 2000
+
+// Cluster is what a backup is merged into.
+type Cluster struct {
+	Ledger *ledger.Ledger // which must be current
+	Origin ledger.Origin
+	Key    Key
+	// Commit returns once Ledger shows the change.
+	Commit func(ledger.Command) (*ledger.Result, error)
+}
+
+// Restore is one backup on its way into a cluster. Its titles and credentials are merged first, as one
+// change. Its records follow in batches: they only ever add, so any part of them is safe.
+type Restore struct {
+	// Source has the titles and credentials.
+	Source merge.Source
+	// Trusted says that the backup is this cluster's. While a recovery waits for its backup, that holds also for
+	// one that names no cluster, or is from before the cluster file was replaced: its revocations then count.
+	Trusted bool
+	// Unstamped says that the backup is from before release 0.4, and has decisions that the ledger may lack.
+	Unstamped bool
+	// Result grows with each step.
+	Result api.RestoreResult
+
+	into   Cluster
+	backup *Backup
+}
+
+// ErrNotAwaited keeps another cluster's backup from opening what only this one's has taken down.
+var ErrNotAwaited = errors.New(`the cluster waits for its own backup, and this is another cluster's: restore its own first, or run "wick recover --no-backup"`)
+
+// Into prepares a restore, and changes nothing.
+func (b *Backup) Into(c Cluster) (*Restore, error) {
+	origin, named, originErr := b.Origin()
+	related, relatedErr := c.Ledger.SharesLogWith(b.Ledger)
+	stamped, stampedErr := b.HasTerms()
+	applied, err := c.Ledger.HasApplied(b.Ledger)
+	if err := errors.Join(originErr, relatedErr, stampedErr, err); err != nil {
+		return nil, err
+	}
+	own := origin.Cluster == c.Origin.Cluster
+	if !named {
+		own = related
+	}
+	recovering := c.Ledger.AwaitsRestore(c.Origin.History)
+	r := &Restore{into: c, backup: b, Trusted: own, Unstamped: !stamped && !applied}
+	if recovering && !own {
+		if named && !related {
+			return nil, ErrNotAwaited
+		}
+		r.Trusted = true
+	}
+	if r.Source, err = b.source(c.Key, applied, &r.Result.Sealed); err != nil {
+		return nil, err
+	}
+	r.Source.Foreign, r.Source.Awaited = !own, recovering
+	r.Source.Vouched = !stamped && (related || recovering)
+	if !r.Trusted {
+		r.Source.Credentials, r.Result.Foreign = nil, true
+	}
+	return r, nil
+}
+
+// source reads the backup as a merge takes it. If the ledger has applied all of its decisions, it gives only the media.
+func (b *Backup) source(key Key, applied bool, sealed *[]string) (source merge.Source, err error) {
+	view, err := b.View()
+	if err != nil {
+		return source, err
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	if !applied {
+		source.Trail, source.Heads = view.Trail, []merge.Stamp{view.Head}
+		source.Credentials, err = view.Credentials()
+	}
+	source.Walk = func(yield func(merge.Title, error) bool) {
+		err := b.eachTitle(func(title merge.Title) (more bool, err error) {
+			if applied {
+				title = undecided(title)
+			}
+			whole, err := b.unseal(key, &title)
+			if !whole {
+				note(sealed, title.ID)
+			}
+			return err == nil && yield(title, nil), err
+		})
+		if err != nil {
+			yield(merge.Title{}, err)
+		}
+	}
+	return source, err
+}
+
+// undecided keeps only a title's revisions, which then give way to the ledger's in everything.
+func undecided(title merge.Title) merge.Title {
+	for i, revision := range title.Revisions {
+		title.Revisions[i].Plan = merge.Decided(merge.Stamp{}, revision.Plan[0].Value)
+	}
+	return merge.Title{ID: title.ID, Revisions: title.Revisions}
+}
+
+func (b *Backup) eachTitle(visit func(merge.Title) (more bool, err error)) (err error) {
+	view, err := b.View()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	for id, err := range view.IDs() {
+		if err != nil {
+			return err
+		}
+		title, err := view.Title(id)
+		if err != nil {
+			return err
+		}
+		if more, err := visit(title); !more {
+			return err
+		}
+	}
+	return nil
+}
+
+// Records adds the records that the ledger lacks, once the titles are in. It is safe to repeat.
+func (r *Restore) Records() error {
+	if err := r.borrow(r.backup.Archives()...); err != nil {
+		return err
+	}
+	return r.adopt(func(visit func(ledger.Adoption) bool) error {
+		return r.eachRecord(func(a ledger.Adoption) bool { return r.needsCopy(a.Record) || visit(a) })
+	})
+}
+
+// eachRecord visits the backup's records, but for those of other media than the ledger has under their name.
+func (r *Restore) eachRecord(visit func(ledger.Adoption) bool) (err error) {
+	var name media.TitleID
+	var clashes bool
+	scanErr := r.backup.Scan(nil, func(key media.Key, record ledger.Record) bool {
+		if key.Title != name {
+			name = key.Title
+			clashes, err = r.clashes(name)
+		}
+		return err == nil && (clashes || visit(ledger.Adoption{Key: key, Record: record}))
+	})
+	return errors.Join(err, scanErr)
+}
+
+// clashes reports whether the ledger has other media under the name of some of the backup's tracks. Only
+// those from release 0.4 or older can, since their name is their revision's id.
+func (r *Restore) clashes(name media.TitleID) (bool, error) {
+	if name.Hashed() {
+		return false, nil
+	}
+	kept, _, keptErr := r.backup.Title(name)
+	own, _, err := r.into.Ledger.Title(name)
+	return kept != nil && own != nil && kept.Content() != own.Content(), errors.Join(keptErr, err)
+}
+
+// borrow lists folders of the archive, in which the backup's evicted segments lie.
+func (r *Restore) borrow(folders ...ledger.Archive) (err error) {
+	var cmd ledger.Command
+	for _, a := range folders {
+		setting := ledger.Archive{Folder: a.Folder, Cleared: ledger.Borrowed}.Setting()
+		if _, listed := r.into.Ledger.Setting(setting.Name); !listed {
+			cmd.Settings = append(cmd.Settings, setting)
+		}
+	}
+	if len(cmd.Settings) > 0 {
+		_, err = r.into.Commit(cmd)
+	}
+	return err
+}
+
+// adopt commits the records that a walk visits.
+func (r *Restore) adopt(walk func(visit func(ledger.Adoption) bool) error) (err error) {
+	var pending []ledger.Adoption
+	flush := func() error {
+		if len(pending) == 0 {
+			return nil
+		}
+		result, err := r.into.Commit(ledger.Command{Adopt: pending})
+		if err != nil {
+			return err
+		}
+		for _, verdict := range result.Adopted {
+			switch verdict {
+			case ledger.Accepted:
+				r.Result.Segments++
+			case ledger.Duplicate:
+				r.Result.Present++
+			case ledger.Unknown: // its title is deleted
+			default:
+				r.Result.Conflicts++
+			}
+		}
+		pending = nil
+		return nil
+	}
+	scanErr := walk(func(a ledger.Adoption) bool {
+		if pending = append(pending, a); len(pending) == batch {
+			err = flush()
+		}
+		return err == nil
+	})
+	if err == nil { // what a failed walk has visited is good too
+		err = flush()
+	}
+	return errors.Join(err, scanErr)
+}

@@ -1,0 +1,131 @@
+package admin
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/operate/admin/backup"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/serve/signing"
+)
+
+// merging is a backup or a disk's file on its way into the ledger.
+type merging struct {
+	merge.Source
+	// unrecorded says that the source revoked title tokens by leaving them out, as releases up to 0.4 did.
+	unrecorded bool
+	// stale says that a title token may have been revoked after the source was made, as is true of any backup.
+	stale bool
+}
+
+// merge commits, as one change, all that a source knows of titles and credentials and the ledger lacks.
+func (h *Handler) merge(ctx context.Context, source merging, plan *backup.Plan, result *api.RestoreResult) error {
+	before := *result
+	committed, err := h.submit(ctx, func(cmd *ledger.Command) error {
+		*result = before
+		credentials, err := h.mergeCredentials(cmd, source, plan.Order, result)
+		if err == nil && !h.Ledger.Upgraded() && len(cmd.Settings) == 0 && !plan.ChangesTitles() {
+			return errNothingToMerge
+		}
+		plan.Stage(cmd, credentials)
+		return err
+	})
+	if errors.Is(err, errNothingToMerge) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	result.Titles, result.Restricted = committed.Added, plan.Restricted
+	return nil
+}
+
+// errNothingToMerge spares a cluster that is being upgraded a command that it would refuse.
+var errNothingToMerge = errors.New("the ledger has it all")
+
+// mergeCredentials gives the credentials of which the source has news, and puts the settings that act for them in the command.
+func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *merge.Order, result *api.RestoreResult) (merge.Credentials, error) {
+	for _, s := range h.Ledger.Settings(tokenPrefix) { // other nodes may merge their files at once
+		h.restOn(cmd, s.Name)
+	}
+	for name := range source.Credentials {
+		h.restOn(cmd, name)
+	}
+	own, err := h.Ledger.Credentials()
+	if err != nil {
+		return nil, err
+	}
+	news := merge.Credentials{}
+	var keys []ledger.Setting
+	incoming := source.credentials(own, order)
+	for _, name := range slices.Sorted(maps.Keys(incoming)) {
+		joined := own[name].Join(incoming[name], order)
+		present, _ := h.Ledger.Setting(name)
+		token, isTitleToken := strings.CutPrefix(name, titleTokenPrefix)
+		setting := ledger.Setting{Name: name, Value: []byte(joined[0].Value)}
+		switch {
+		case strings.HasPrefix(name, signing.SettingPrefix):
+			if len(setting.Value) > 0 {
+				keys = append(keys, setting)
+			}
+			continue
+		case slices.Equal(joined, own[name]):
+			continue
+		case isTitleToken && source.stale && string(setting.Value) != string(present) && !joined.Has(""):
+			result.LostTokens = append(result.LostTokens, token)
+			setting.Value, joined = nil, joined.Join(merge.Decided(joined[0].Stamp, merge.Secret("")), order)
+		case isTitleToken && (joined.Disputed() || joined.Has("")):
+			setting.Value = nil
+		case joined.Disputed():
+			setting = neitherToken(joined)
+		}
+		if isTitleToken && present != nil && setting.Value == nil {
+			result.Revoked = append(result.Revoked, token)
+		}
+		if name == tokenSetting && string(setting.Value) != string(present) {
+			result.NewToken = true
+		}
+		news[name], cmd.Settings = joined, append(cmd.Settings, setting)
+	}
+	rotations, err := h.mergeKeys(keys)
+	cmd.Settings, result.NewKeys = append(cmd.Settings, rotations...), len(rotations) > 0
+	return news, err
+}
+
+// credentials adds the revocations that the source implies. If it has replaced the ledger's admin token, whoever
+// held that may have created the title tokens that the source never had.
+func (m merging) credentials(own merge.Credentials, order *merge.Order) merge.Credentials {
+	all := merge.Credentials{}
+	maps.Copy(all, m.Credentials)
+	replacesAdmin := !slices.Equal(own[tokenSetting].Join(all[tokenSetting], order), own[tokenSetting])
+	for name := range own {
+		if (m.unrecorded || replacesAdmin) && strings.HasPrefix(name, titleTokenPrefix) && all[name] == nil {
+			for _, head := range m.Heads {
+				all[name] = append(all[name], merge.Decision[merge.Secret]{Stamp: head})
+			}
+		}
+	}
+	return all
+}
+
+// neitherToken replaces admin tokens of which none is known to be the latest. Each may be the one that another was meant to revoke.
+func neitherToken(rotations merge.Value[merge.Secret]) ledger.Setting {
+	salt := sha256.Sum256(fmt.Append(nil, rotations))
+	return tokenSalts{Current: fmt.Sprintf("%.16x", salt)}.setting()
+}
+
+// mergeKeys gives the settings by which the cluster takes in other rotations of the signing keys.
+func (h *Handler) mergeKeys(rotations []ledger.Setting) ([]ledger.Setting, error) {
+	ring, ringErr := h.keyring()
+	other, err := signing.NewKeyring(rotations, h.Cluster.Secret.Derive)
+	if err := errors.Join(ringErr, err); err != nil {
+		return nil, err
+	}
+	return ring.Merge(other), nil
+}

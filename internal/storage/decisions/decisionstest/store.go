@@ -1,0 +1,69 @@
+// Package decisionstest keeps a node's notes in memory.
+package decisionstest
+
+import (
+	"maps"
+	"slices"
+	"sync"
+)
+
+// Store is a decisions.Store. The zero value is an empty one.
+type Store struct {
+	mu    sync.Mutex
+	notes map[string][]byte
+	// Fault, if set, fails every write. An append then leaves half of its data.
+	Fault error
+	// Written counts the bytes of all writes.
+	Written int
+}
+
+// Clone is the disk as it is now.
+func (s *Store) Clone() *Store {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return &Store{notes: maps.Clone(s.notes)}
+}
+
+// ReadNote gives nothing for a note that is not there.
+func (s *Store) ReadNote(name string) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Clone(s.notes[name]), nil
+}
+
+// WriteNote replaces a note.
+func (s *Store) WriteNote(name string, data []byte) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Fault == nil {
+		s.put(name, nil, data)
+	}
+	return s.Fault
+}
+
+// AppendNote adds to a note.
+func (s *Store) AppendNote(name string, data []byte, _ bool) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Fault != nil {
+		data = data[:len(data)/2]
+	}
+	s.put(name, s.notes[name], data)
+	return s.Fault
+}
+
+// RemoveNote removes a note.
+func (s *Store) RemoveNote(name string) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.notes, name)
+	return nil
+}
+
+func (s *Store) put(name string, start, data []byte) {
+	if s.notes == nil {
+		s.notes = map[string][]byte{}
+	}
+	s.notes[name] = slices.Concat(start, data)
+	s.Written += len(data)
+}

@@ -1,0 +1,195 @@
+// Package decisions keeps a node's file of takedowns beside its copies, where it outlives every ledger.
+//
+// The file is a series of frames, each a merge.State with the restrictions, tombstones and credentials that
+// changed since the frame before. Joined, they give all that the ledger had at the last frame's head. It has no
+// rules of its own: a ledger that has not been through its heads merges it like a backup.
+//
+// The file is rewritten only from a ledger that has all of it, so no rewrite loses a decision.
+package decisions
+
+import (
+	"encoding/binary"
+	"hash/crc32"
+	"iter"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/codec"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+)
+
+// fileName ends in the version of the format.
+const fileName = "decisions.5"
+
+// Store is the folder of a node's copies.
+type Store interface {
+	ReadNote(name string) ([]byte, error)
+	WriteNote(name string, data []byte) error
+	AppendNote(name string, data []byte, sync bool) error
+	RemoveNote(name string) error
+}
+
+// frame is stored after its length and its CRC-32C, each four bytes and big-endian.
+type frame struct {
+	State merge.State `cbor:"1,keyasint"` // without its titles
+	// Titles is an encoded []merge.Title, which a start need not read.
+	Titles cbor.RawMessage `cbor:"2,keyasint,omitempty"`
+	// Catalog is the ledger's CatalogVersion at the state's head.
+	Catalog uint64 `cbor:"3,keyasint,omitempty"`
+}
+
+func newFrame(state merge.State, catalog uint64) frame {
+	f := frame{State: state, Catalog: catalog}
+	if len(state.Titles) > 0 {
+		f.Titles, _ = cbor.Marshal(state.Titles) // plain data
+	}
+	f.State.Titles = nil
+	return f
+}
+
+const frameHeader = 8
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+func appendFrame(data []byte, f frame) []byte {
+	body, _ := cbor.Marshal(f) // plain data
+	data = binary.BigEndian.AppendUint32(data, uint32(len(body)))
+	data = binary.BigEndian.AppendUint32(data, crc32.Checksum(body, castagnoli))
+	return append(data, body...)
+}
+
+// parseFrames stops at a frame that is torn or damaged, and then reports false. Every other node has a file too.
+func parseFrames(data []byte) (frames []frame, whole bool) {
+	for len(data) >= frameHeader {
+		size, sum, rest := binary.BigEndian.Uint32(data), binary.BigEndian.Uint32(data[4:]), data[frameHeader:]
+		if uint64(size) > uint64(len(rest)) || crc32.Checksum(rest[:size], castagnoli) != sum {
+			break
+		}
+		var f frame
+		if codec.Unmarshal(rest[:size], &f) != nil {
+			break
+		}
+		frames, data = append(frames, f), rest[size:]
+	}
+	return frames, len(data) == 0
+}
+
+// File is one node's file.
+type File struct {
+	store   Store
+	history member.History
+	// merged says that the node's ledger has had all that the file held when the node started.
+	merged atomic.Bool
+	// awaited is the heads that the file then had.
+	awaited []merge.Stamp
+
+	mu      sync.Mutex
+	read    bool
+	summary merge.State // the frames, joined, without their titles
+	catalog uint64
+	// size is the file's, and base is what it was after the last rewrite. Size is zero if nothing may be appended.
+	size, base     int
+	hasOld         bool // the notes of an earlier release are still there
+	oldCredentials bool // and the credentials are theirs
+	foreign        bool // and their deletions may be another cluster's
+}
+
+// Open reads the file. If the disk fails, the next use tries again. History is that of the node's log at its start.
+func Open(store Store, history member.History) *File {
+	f := &File{store: store, history: history}
+	_ = f.load()
+	f.awaited = f.summary.Heads
+	return f
+}
+
+func (f *File) load() error {
+	if f.read {
+		return nil
+	}
+	data, err := f.store.ReadNote(fileName)
+	if err != nil {
+		return err
+	}
+	old, err := readOldNotes(f.store)
+	if err != nil {
+		return err
+	}
+	frames, whole := parseFrames(data)
+	f.read, f.hasOld = true, len(old.State.Heads) > 0
+	f.foreign = !ownsOldDeletions(f.store, f.history)
+	f.oldCredentials = len(frames) == 0 && old.State.Credentials != nil
+	f.take(append([]frame{old}, frames...))
+	if whole && !f.hasOld {
+		f.size, f.base = len(data), len(data)
+	}
+	return nil
+}
+
+// take adds frames to the summary.
+func (f *File) take(frames []frame) {
+	all := f.summary
+	for _, next := range frames {
+		all.Trail = append(all.Trail, next.State.Trail...)
+		f.catalog = next.Catalog
+	}
+	all = merge.Join(all, merge.State{})
+	order := merge.NewOrder(all.Trail)
+	for _, next := range frames {
+		all.Heads = merge.Latest(append(all.Heads, next.State.Heads...), order)
+		all.Credentials = merge.JoinCredentials(all.Credentials, next.State.Credentials, order)
+	}
+	f.summary = all
+}
+
+// Empty reports whether a folder remembers no decision that a new cluster would undo.
+func Empty(store Store) bool {
+	data, _ := store.ReadNote(fileName)
+	frames, _ := parseFrames(data)
+	old, _ := readOldNotes(store)
+	return !slices.ContainsFunc(append(frames, old), func(f frame) bool { return len(f.Titles)+len(f.State.Credentials) > 0 })
+}
+
+// Unmerged reports whether a ledger may still lack a takedown that the file had when the node started.
+func (f *File) Unmerged(l *ledger.Ledger) bool {
+	if !f.merged.Load() && l.Follows(f.awaited...) {
+		f.merged.Store(true)
+	}
+	return !f.merged.Load()
+}
+
+// source gives all that the file holds.
+func (f *File) source() (merge.Source, error) {
+	data, err := f.store.ReadNote(fileName)
+	if err != nil {
+		return merge.Source{}, err
+	}
+	old, err := readOldNotes(f.store)
+	frames, _ := parseFrames(data)
+	unstamped := !slices.ContainsFunc(f.summary.Heads, func(head merge.Stamp) bool { return head.Index != unplaced })
+	return merge.Source{State: f.summary, Walk: walk(append(frames, old)), Foreign: f.foreign, Vouched: unstamped}, err
+}
+
+func walk(frames []frame) iter.Seq2[merge.Title, error] {
+	return func(yield func(merge.Title, error) bool) {
+		for _, f := range frames {
+			if len(f.Titles) == 0 {
+				continue
+			}
+			var titles []merge.Title
+			if err := codec.Unmarshal(f.Titles, &titles); err != nil {
+				yield(merge.Title{}, err)
+				return
+			}
+			for _, title := range titles {
+				if !yield(title, nil) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,162 @@
+package decisions
+
+import (
+	"crypto/rand"
+	"fmt"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/decisions/decisionstest"
+)
+
+func decide(t testing.TB, l *ledger.Ledger, cmd ledger.Command) {
+	cmd.Nonce = []byte(rand.Text())
+	result, err := l.Apply(l.Applied()+1, 1, cmd.Encode())
+	require.NoError(t, err)
+	require.Empty(t, result.(*ledger.Result).Refused)
+}
+
+func withdrawFirst(withdrawn bool) ledger.Command {
+	return ledger.Command{Edits: []ledger.Edit{{ID: "t0", Withdrawn: &withdrawn}}}
+}
+
+// dated is a ledger whose titles t0, t1 and so on each have a date.
+func dated(t testing.TB, titles int) *ledger.Ledger {
+	l := ledger.OpenMemory()
+	var cmd ledger.Command
+	for i := range titles {
+		id := media.TitleID(fmt.Sprint("t", i))
+		cmd.Titles = append(cmd.Titles, media.Title{ID: id, Plan: media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})})
+		cmd.Edits = append(cmd.Edits, ledger.Edit{ID: id, Until: new(media.Date(9))})
+	}
+	decide(t, l, cmd)
+	return l
+}
+
+// contents is what a node that starts on the disk would give an empty ledger.
+func contents(t *testing.T, store Store, history member.History) (state merge.State, source merge.Source) {
+	require.NoError(t, Open(store, history).MergeInto(ledger.OpenMemory(), func(s merge.Source, _ bool) error {
+		state, source = s.State, s
+		for title, err := range s.Walk {
+			require.NoError(t, err)
+			state.Titles = append(state.Titles, title)
+		}
+		return nil
+	}))
+	return merge.Join(state, merge.State{}), source
+}
+
+func isWithdrawn(t *testing.T, store Store) bool {
+	state, _ := contents(t, store, 1)
+	return state.Titles[0].Availability().Withdrawn
+}
+
+func TestOneDecisionAppendsOnlyItself(t *testing.T) {
+	l, store := dated(t, 3*frameTitles), new(decisionstest.Store)
+	require.NoError(t, Open(store, 1).Update(l))
+	for _, withdrawn := range []bool{true, false} {
+		before := store.Written
+		decide(t, l, withdrawFirst(withdrawn))
+		require.NoError(t, Open(store, 1).Update(l), "after a restart too")
+		require.Less(t, store.Written-before, 200)
+		require.Equal(t, withdrawn, isWithdrawn(t, store))
+	}
+	state, _ := contents(t, store, 1)
+	require.Len(t, state.Titles, 3*frameTitles)
+}
+
+func TestTheFileDoesNotGrowWithoutBound(t *testing.T) {
+	l, store := dated(t, 500), new(decisionstest.Store)
+	f := Open(store, 1)
+	for date := range media.Date(200) {
+		var cmd ledger.Command
+		for i := range 500 {
+			cmd.Edits = append(cmd.Edits, ledger.Edit{ID: media.TitleID(fmt.Sprint("t", i)), Until: &date})
+		}
+		decide(t, l, cmd)
+		require.NoError(t, f.Update(l))
+	}
+	data, _ := store.ReadNote(fileName)
+	require.Greater(t, store.Written, 2*slack)
+	require.Less(t, len(data), slack+100_000)
+}
+
+func TestATornAppendLosesNothingBeforeOrAfterIt(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		l, store := dated(t, 2), new(decisionstest.Store)
+		f := Open(store, 1)
+		decide(t, l, withdrawFirst(true))
+		require.NoError(t, f.Update(l))
+		decide(t, l, withdrawFirst(false))
+		store.Fault = syscall.ENOSPC
+		require.ErrorIs(t, f.Update(l), syscall.ENOSPC)
+		require.True(t, isWithdrawn(t, store))
+
+		if store.Fault = nil; restarts {
+			f = Open(store, 1)
+		}
+		require.NoError(t, f.Update(l))
+		require.False(t, isWithdrawn(t, store))
+	}
+}
+
+func TestALedgerThatLacksTheFileDoesNotOverwriteIt(t *testing.T) {
+	l, other, store := dated(t, 1), dated(t, 1), new(decisionstest.Store)
+	require.True(t, Empty(store))
+	decide(t, l, withdrawFirst(true))
+	require.NoError(t, Open(store, 1).Update(l))
+	require.False(t, Empty(store))
+
+	f := Open(store, 1)
+	require.True(t, f.Unmerged(other))
+	require.ErrorIs(t, f.Update(other), ErrUnmerged)
+	require.ErrorIs(t, f.MergeInto(other, func(merge.Source, bool) error { return syscall.ETIMEDOUT }), syscall.ETIMEDOUT)
+	require.True(t, f.Unmerged(other))
+	require.True(t, isWithdrawn(t, store))
+	require.False(t, Open(store, 1).Unmerged(l))
+}
+
+func writeOld(t *testing.T, store Store, name string, value any) {
+	body, err := cbor.Marshal(value)
+	require.NoError(t, err)
+	sum := media.Sum(body)
+	require.NoError(t, store.WriteNote(name, append(sum[:], body...)))
+}
+
+func TestOldDeletionsAreTheClustersOwnOnlyInTheHistoryThatNotedThem(t *testing.T) {
+	for history, own := range map[member.History]bool{7: true, 9: false, 0: false} {
+		store := new(decisionstest.Store)
+		writeOld(t, store, oldDeleted, []media.TitleID{"a"})
+		writeOld(t, store, historyNote, map[int]member.History{1: 7})
+		state, source := contents(t, store, history)
+		require.Equal(t, []merge.Title{{ID: "a", Tombstones: []merge.Tombstone{{ID: "a"}}}}, state.Titles)
+		require.Equal(t, !own, source.Foreign)
+		require.True(t, source.Vouched)
+
+		writeOld(t, store, historyNote, map[int]member.History{1: 8})
+		_, source = contents(t, store, 8)
+		require.Equal(t, !own, source.Foreign, "using the folder in a later history proves nothing")
+	}
+}
+
+func FuzzFrames(f *testing.F) {
+	store := new(decisionstest.Store)
+	require.NoError(f, Open(store, 1).Update(dated(f, 2)))
+	whole, _ := store.ReadNote(fileName)
+	f.Add(whole)
+	f.Add(whole[:len(whole)-1])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		frames, _ := parseFrames(data)
+		again, whole := parseFrames(encode(frames))
+		require.True(t, whole)
+		require.Len(t, again, len(frames))
+	})
+}

@@ -1,0 +1,163 @@
+package decisions
+
+import (
+	"errors"
+	"iter"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	frameTitles = 2000
+	// slack is how far the file may grow beyond twice its size after a rewrite, before the next one.
+	slack = 1 << 20
+)
+
+// MergeInto hands the file to take, unless the ledger has been through all of it. Take must return only
+// once the ledger has it. Old says that the credentials are in a note of release 0.4, which lists no revocations.
+func (f *File) MergeInto(l *ledger.Ledger, take func(source merge.Source, old bool) error) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.load() != nil { // the disk reports its own faults, and every other node has a file too
+		return nil
+	}
+	if !l.Follows(f.summary.Heads...) {
+		source, err := f.source()
+		if err != nil {
+			return err
+		}
+		if err := take(source, f.oldCredentials); err != nil {
+			return err
+		}
+		f.summary.Heads, f.size = nil, 0 // the ledger may have needed none of it, and so not say that it follows
+	}
+	f.merged.Store(true)
+	return nil
+}
+
+// ErrUnmerged keeps a file from a ledger that lacks some of it.
+var ErrUnmerged = errors.New("the ledger has not merged this disk's decisions yet")
+
+// Update makes the file hold, durably, all of the ledger's restrictions, tombstones and credentials.
+func (f *File) Update(l *ledger.Ledger) (err error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.load(); err != nil {
+		return err
+	}
+	if stamped, err := l.HasTerms(); !stamped {
+		return err
+	}
+	changed, catalog, known := l.ChangedSince(f.catalog)
+	view, err := l.View()
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, view.Close()) }()
+	if view.CatalogVersion != catalog { // a change came between the two reads
+		changed, _, known = l.ChangedSince(f.catalog)
+	}
+	if !merge.NewOrder(view.Trail).Past(view.Head).CoversAll(f.summary.Heads) {
+		return ErrUnmerged
+	}
+	if known && f.size > 0 && f.size < 2*f.base+slack && f.endsIn(l) {
+		return f.append(view, changed)
+	}
+	return f.rewrite(view)
+}
+
+// endsIn reports whether the last frame came from the ledger's own log, so that its versions of the catalogue apply.
+func (f *File) endsIn(l *ledger.Ledger) bool {
+	if len(f.summary.Heads) != 1 {
+		return false
+	}
+	reached, _ := l.Reached(f.summary.Heads[0]) // a failed read counts as no
+	return reached == f.summary.Heads[0].Index
+}
+
+func (f *File) append(view *ledger.View, changed []media.TitleID) error {
+	for i := range changed {
+		changed[i] = changed[i].Base()
+	}
+	slices.Sort(changed)
+	ids := func(yield func(media.TitleID, error) bool) {
+		for _, id := range slices.Compact(changed) {
+			if !yield(id, nil) {
+				return
+			}
+		}
+	}
+	frames, err := framesOf(view, ids, f.summary)
+	if err != nil {
+		return err
+	}
+	if first := frames[0].State; len(changed)+len(first.Trail)+len(first.Credentials) == 0 {
+		return nil
+	}
+	data := encode(frames)
+	if err := f.store.AppendNote(fileName, data, true); err != nil {
+		f.size = 0 // its end may be torn
+		return err
+	}
+	f.size += len(data)
+	f.take(frames)
+	return nil
+}
+
+func (f *File) rewrite(view *ledger.View) error {
+	frames, err := framesOf(view, view.IDs(), merge.State{})
+	if err != nil {
+		return err
+	}
+	data := encode(frames)
+	f.size = 0
+	if err := f.store.WriteNote(fileName, data); err != nil {
+		return err
+	}
+	f.summary, f.size, f.base = merge.State{}, len(data), len(data)
+	f.take(frames)
+	if f.hasOld {
+		err = removeOldNotes(f.store)
+		f.hasOld, f.oldCredentials, f.foreign = err != nil, false, f.foreign && err != nil
+	}
+	return err
+}
+
+// framesOf gives some titles, and the links and credentials that a file lacks. The trail comes first, since it
+// orders the rest. The head comes last, since it promises all before it.
+func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has merge.State) (frames []frame, _ error) {
+	state := merge.State{Trail: view.Trail.Without(has.Trail)}
+	for id, err := range ids {
+		if err != nil {
+			return nil, err
+		}
+		title, err := view.Restrictions(id)
+		if err != nil {
+			return nil, err
+		}
+		if !title.IsEmpty() {
+			state.Titles = append(state.Titles, title)
+		}
+		if len(state.Titles) == frameTitles {
+			frames, state = append(frames, newFrame(state, 0)), merge.State{}
+		}
+	}
+	credentials, err := view.Credentials()
+	for name, value := range credentials {
+		if slices.Equal(value, has.Credentials[name]) {
+			delete(credentials, name)
+		}
+	}
+	state.Credentials, state.Heads = credentials, []merge.Stamp{view.Head}
+	return append(frames, newFrame(state, view.CatalogVersion)), err
+}
+
+func encode(frames []frame) (data []byte) {
+	for _, f := range frames {
+		data = appendFrame(data, f)
+	}
+	return data
+}
