@@ -80,7 +80,8 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 	}
 	// A snapshot must not take the state machine back.
 	want.Through, want.History = max(want.Through, n.applied.get()), n.History()
-	if want.Best.Index == 0 { // or the source would speak for no leader, and might have applied less
+	// The holder of a roll call's best log speaks for no leader, so it is trusted unless no name tells histories apart.
+	if want.Best.Index == 0 || n.History() == member.Unnamed {
 		want.Sample, want.Footprint = n.ownSample(), n.machine.Footprint()
 	}
 	request, err := cbor.Marshal(want)

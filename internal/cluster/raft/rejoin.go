@@ -267,6 +267,9 @@ func (v *rejoiner) onVerdict(m *message, fetch bool) {
 			"Recover the cluster from this node, or empty its folder", applied, m.At.Index))
 		return
 	}
+	if v.History() == member.Unnamed && !v.sharesBestLog(m) {
+		return
+	}
 	v.bestLog = m.At
 	v.spendVote(m.Term, v.self)
 	if _, last := v.disk.Bounds(); fetch && last.Before(v.bestLog) && m.Node != v.self {

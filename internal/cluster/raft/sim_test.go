@@ -74,6 +74,12 @@ func simulate(t *testing.T, seed uint64, size int, test func(s *sim)) {
 	simulateOf(t, seed, ids, test)
 }
 
+// A simulated cluster has simHistory, except with every fourth seed, when release 0.1 founded it.
+const (
+	simHistory  member.History = 0x51
+	unnamedSeed                = 3
+)
+
 func simulateOf(t *testing.T, seed uint64, ids []member.ID, test func(s *sim)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &sim{
@@ -90,6 +96,9 @@ func simulateOf(t *testing.T, seed uint64, ids []member.ID, test func(s *sim)) {
 		for _, m := range s.members {
 			s.wipe(m.ID)
 			require.NoError(t, found(s.disks[m.ID].fs, simDir, m.ID, s.members, 0, s.limits))
+			if seed%4 != unnamedSeed {
+				require.NoError(t, writeLineage(s.disks[m.ID].fs, simDir, lineage{ID: simHistory}))
+			}
 		}
 		defer func() {
 			s.crash(s.up()...)

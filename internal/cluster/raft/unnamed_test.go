@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 // foundTwice leaves n3 stopped on a folder of one unnamed history, and has the others run a second.
@@ -28,7 +27,7 @@ func (s *sim) foundTwice() (kept []string) {
 }
 
 func TestTwoFoundingsByTheFirstReleaseAreToldApart(t *testing.T) {
-	simulateRunning(t, 1, 3, func(s *sim) {
+	simulateRunning(t, unnamedSeed, 3, func(s *sim) {
 		kept := s.foundTwice()
 		s.start(3)
 		time.Sleep(10 * time.Second)
@@ -39,11 +38,29 @@ func TestTwoFoundingsByTheFirstReleaseAreToldApart(t *testing.T) {
 }
 
 func TestTwoFoundingsByTheFirstReleaseAreToldApartAfterAPowerCut(t *testing.T) {
-	simulateRunning(t, 1, 3, func(s *sim) {
-		s.foundTwice()
+	simulateRunning(t, unnamedSeed, 3, func(s *sim) {
+		kept := s.foundTwice()
 		s.crash(1, 2)
 		s.start(s.all()...)
 		time.Sleep(10 * time.Second)
-		known.Bug(t, func(t require.TestingT) { require.True(t, s.node(3).Superseded()) })
+		require.True(t, s.node(3).Superseded())
+		require.Subset(t, s.node(3).disk.machine.commands(), kept)
+		s.commit(1)
 	})
+}
+
+func TestAnUnnamedClusterStartsAgainAfterEveryPowerCut(t *testing.T) {
+	for seed := range uint64(10) {
+		simulateRunning(t, 4*seed+unnamedSeed, 3, func(s *sim) {
+			for behind := member.ID(1); behind <= 3; behind++ {
+				require.Equal(t, member.Unnamed, s.node(behind).History())
+				s.crash(behind)
+				s.commit(10)
+				s.crash(s.all()...)
+				s.start(s.all()...)
+				s.commit(1)
+				s.converge()
+			}
+		})
+	}
 }
