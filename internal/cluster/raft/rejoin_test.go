@@ -170,7 +170,7 @@ func TestARollCallEndsTheOldTermAndSpendsTheVote(t *testing.T) {
 				return true
 			}
 		})
-		request := &message{Kind: kindVote, Term: uint64(epoch) + 1, At: wal.Position{Index: 99, Term: uint64(epoch)}}
+		request := &message{Kind: kindVote, Lineage: lineage{ID: simHistory}, Term: uint64(epoch) + 1, At: wal.Position{Index: 99, Term: uint64(epoch)}}
 		s.node(others[0]).receive(others[1], request.encode())
 		require.True(t, (<-ballots).Reject)
 	})

@@ -77,7 +77,7 @@ func simulate(t *testing.T, seed uint64, size int, test func(s *sim)) {
 // A simulated cluster has simHistory, except with every fourth seed, when release 0.1 founded it.
 const (
 	simHistory  member.History = 0x51
-	unnamedSeed                = 3
+	unnamedSeed uint64         = 3
 )
 
 func simulateOf(t *testing.T, seed uint64, ids []member.ID, test func(s *sim)) {
