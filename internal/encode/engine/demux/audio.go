@@ -49,7 +49,7 @@ func ExamineAudio(source Source) (s *Scan, origin time.Duration, _ error) {
 	_ = in.Examine() // as for a film
 	s.grow(in)
 	if slices.ContainsFunc(s.Tracks, (*Track).isFilm) {
-		if s, err = Examine(source); err != nil {
+		if s, err = Examine(source, Alone); err != nil {
 			return nil, 0, err
 		}
 		return s, s.Picture.Start, nil
@@ -71,7 +71,7 @@ func (s *Scan) readAudio(in *libav.Input) error {
 	if s.format == mp4 {
 		layout = readMP4(s.Source)
 	}
-	if err := s.read(in); err != nil {
+	if err := s.read(in, nil); err != nil {
 		return err
 	}
 	s.refresh(in)

@@ -86,8 +86,11 @@ type Picture struct {
 }
 
 // Examine reads every packet of a source, picks its film, and makes an index if the container has none.
-func Examine(source Source) (*Scan, error) {
-	in, err := identify(source, options())
+func Examine(source Source, follow Follow) (*Scan, error) {
+	shared := newWindow(source)
+	defer shared.close()
+	scanner := shared.reader().join()
+	in, err := identify(scanner, options())
 	if err != nil {
 		return nil, err
 	}
@@ -97,15 +100,20 @@ func Examine(source Source) (*Scan, error) {
 		declared = append(declared, in.Stream(n))
 	}
 	_ = in.Examine() // a stream that it could not make out may yet be decoded, or be of no use
-	s := &Scan{Source: source, format: in.Format(), near: libav.Never}
+	s := &Scan{Source: shared.reader(), format: in.Format(), near: libav.Never}
 	var layout mp4Layout
 	if s.format == mp4 {
-		layout = readMP4(source)
+		layout = readMP4(s.Source)
 		s.listsAll = len(layout.fragments) == 0
 	}
-	if err := s.read(in); err != nil {
+	if len(layout.fragments) > 0 { // a follower would read every fragment's header before it could start
+		follow = Alone
+	}
+	if err := s.readWith(in, scanner, follow); err != nil {
 		return nil, err
 	}
+	shared.close()
+	s.Source = source
 	if err := s.choose(in); err != nil {
 		return nil, err
 	}
@@ -155,8 +163,8 @@ func identify(source Source, o libav.Options) (*libav.Input, error) {
 	return nil, encode.Fault("not a video file (%.300s%w)", said, err)
 }
 
-// read adds every packet to its track.
-func (s *Scan) read(in *libav.Input) error {
+// read adds every packet to its track. It calls begun, if that is set, with the first time that a packet has.
+func (s *Scan) read(in *libav.Input, begun func(time.Duration)) error {
 	for {
 		p, err := read(in)
 		if errors.Is(err, io.EOF) {
@@ -168,6 +176,10 @@ func (s *Scan) read(in *libav.Input) error {
 		t := s.Tracks[p.Stream]
 		s.add(t, p)
 		p.Free()
+		if begun != nil && t.Packets > 0 {
+			begun(t.Start)
+			begun = nil
+		}
 		if len(t.Pictures) > maxPictures || len(s.Tracks) > maxStreams {
 			return encode.Fault("it has more than %d pictures or %d streams", maxPictures, maxStreams)
 		}

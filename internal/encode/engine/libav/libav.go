@@ -129,6 +129,9 @@ func goLog(watcher C.uintptr_t, line *C.char, grave C.int) {
 	listener.Lock()
 	defer listener.Unlock()
 	hear := listener.hear
+	if watcher == 0 {
+		watcher = threadListener()
+	}
 	if watcher != 0 {
 		hear = cgo.Handle(watcher).Value().(Watch).Hear
 	}

@@ -29,7 +29,8 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, encode.Fault("its layout %w", err)
 	}
-	scan, err := demux.Examine(source)
+	var hearing sound.Hearing
+	scan, err := demux.Examine(source, hearing.Follow)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -38,7 +39,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, err
 	}
-	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan, stated)
+	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan, &hearing, stated)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -248,8 +248,18 @@ func joins(t *demux.Track, p *recipe.Picture) (times []time.Duration) {
 }
 
 // look decodes a few pictures from a time on.
-func look(pictures *reel.Reel, p *recipe.Picture, at time.Duration) (g glimpse, _ error) {
-	if err := pictures.Cue(reel.Stretch{From: at, To: at + motionPictures*p.Step}, reel.Careful); err != nil {
+func look(pictures *reel.Reel, p *recipe.Picture, at time.Duration) (glimpse, error) {
+	pictures.Stop()
+	g, err := lookIn(reel.Mode{Threads: width, Thorough: true}, pictures, p, at)
+	if err == nil && !pictures.Damaged() {
+		return g, nil
+	}
+	pictures.Forget() // threads race in how they hide damage
+	return lookIn(reel.Careful, pictures, p, at)
+}
+
+func lookIn(mode reel.Mode, pictures *reel.Reel, p *recipe.Picture, at time.Duration) (g glimpse, _ error) {
+	if err := pictures.Cue(reel.Stretch{From: at, To: at + motionPictures*p.Step}, mode); err != nil {
 		return g, err
 	}
 	_, current, next, err := pictures.At(at)

@@ -64,7 +64,7 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	} else if err != nil {
 		return nil, err
 	}
-	sounds, tracks, _, end, notes, err := sound.Plan(scan, layout.Layout{})
+	sounds, tracks, _, end, notes, err := sound.Plan(scan, &sound.Hearing{}, layout.Layout{})
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,9 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// width is the slots that a probe has threads for. It changes no result.
+const width = 4
+
 // quantizers has one for each rung.
 type quantizers [len(media.Ladder)]int
 
@@ -38,7 +41,7 @@ func (t *trial) key(span media.Span, r media.Rendition) string {
 // encode learns the sizes of some parts.
 func (t *trial) encode(spans []media.Span, renditions []media.Rendition) {
 	for _, span := range spans {
-		job := picture.Job{Plan: t.plan, Recipe: t.recipe, Width: 2}
+		job := picture.Job{Plan: t.plan, Recipe: t.recipe, Width: width}
 		for _, r := range renditions {
 			if t.sizesOf(span, r) == nil {
 				job.Parts = append(job.Parts, picture.Part{Span: span, Rendition: r})

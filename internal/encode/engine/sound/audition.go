@@ -46,47 +46,50 @@ type channelSet struct {
 	length time.Duration
 }
 
-// auditionAll hears streams in one pass, but for those whose PIDs change: a File follows only one such.
-func auditionAll(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) (map[*demux.Track]*audition, error) {
+// auditionAll takes what was heard during the scan, and hears the other streams in one pass. Those whose PIDs
+// change have a pass each, since a File follows only one such.
+func auditionAll(files *demux.Files, scan *demux.Scan, hearing *Hearing, tracks []*demux.Track) (map[*demux.Track]*audition, error) {
+	all := map[*demux.Track]*audition{}
 	passes := [][]*demux.Track{nil}
 	for _, t := range tracks {
+		all[t] = hearing.of(scan, t, tracks)
+		if all[t] != nil {
+			continue
+		}
+		all[t] = newAudition(t, tracks)
 		if slices.ContainsFunc(scan.Container.Legs, func(l recipe.Leg) bool { return l.Of == t.ID }) {
 			passes = append(passes, []*demux.Track{t})
 		} else {
 			passes[0] = append(passes[0], t)
 		}
 	}
-	all := map[*demux.Track]*audition{}
 	for _, together := range passes {
-		auditions, err := auditionTogether(files, scan, together)
-		if err != nil {
+		if err := auditionTogether(files, scan, together, all); err != nil {
 			return nil, err
-		}
-		for i, t := range together {
-			all[t] = auditions[i]
 		}
 	}
 	return all, nil
 }
 
 // auditionTogether decodes all of some streams.
-func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track) ([]*audition, error) {
+func auditionTogether(files *demux.Files, scan *demux.Scan, tracks []*demux.Track, all map[*demux.Track]*audition) error {
 	if len(tracks) == 0 {
-		return nil, nil
+		return nil
 	}
 	var names []recipe.Stream
+	var auditions []*audition
 	for _, t := range tracks {
-		names = append(names, demux.Name(t.Stream))
+		names, auditions = append(names, demux.Name(t.Stream)), append(auditions, all[t])
 	}
 	f, err := files.Open(&scan.Container, names...)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var auditions []*audition
-	for _, t := range tracks {
-		auditions = append(auditions, &audition{ear: newEar(), metered: mayBePiece(t, tracks), layouts: map[string]*channelSet{}})
-	}
-	return auditions, listen(f, auditions)
+	return listen(f, auditions)
+}
+
+func newAudition(t *demux.Track, all []*demux.Track) *audition {
+	return &audition{ear: newEar(), metered: mayBePiece(t, all), layouts: map[string]*channelSet{}}
 }
 
 // mayBePiece reports whether a stream is worth metering: it is a master's, or one of enough alike to make up 5.1.

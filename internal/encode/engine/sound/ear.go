@@ -52,7 +52,7 @@ type tape struct {
 
 func (c *tape) next() (*libav.Packet, error) {
 	damaged := false
-	defer libav.Listen(func(_ string, grave bool) { damaged = damaged || grave })()
+	defer libav.ListenHere(func(_ string, grave bool) { damaged = damaged || grave })()
 	p, err := c.NextBefore(c.limit)
 	if !damaged {
 		return p, err

@@ -47,11 +47,11 @@ type mix []*stream
 
 // Plan lists a source's tracks of sound, the default first, and says what it left out. The times are
 // those between which the default has sound.
-func Plan(scan *demux.Scan, stated layout.Layout) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
+func Plan(scan *demux.Scan, hearing *Hearing, stated layout.Layout) (recipes []recipe.Sound, tracks []media.Track, start, end time.Duration, notes []string, _ error) {
 	if stated.Mute {
 		return nil, nil, 0, 0, nil, nil
 	}
-	mixes, notes, err := findMixes(scan, stated)
+	mixes, notes, err := findMixes(scan, hearing, stated)
 	if err != nil || len(mixes) == 0 {
 		return nil, nil, 0, 0, notes, err
 	}
@@ -95,9 +95,9 @@ func (r *rejections) add(t *demux.Track, cause any) {
 
 // findMixes groups a source's channels: the first as its layout says, and the rest by their own labels.
 // A source that has sound, but none that can be used, is refused.
-func findMixes(scan *demux.Scan, stated layout.Layout) (mixes []mix, notes []string, _ error) {
+func findMixes(scan *demux.Scan, hearing *Hearing, stated layout.Layout) (mixes []mix, notes []string, _ error) {
 	var rejected rejections
-	streams, notes, err := usable(scan, &rejected)
+	streams, notes, err := usable(scan, hearing, &rejected)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -129,7 +129,7 @@ func findMixes(scan *demux.Scan, stated layout.Layout) (mixes []mix, notes []str
 }
 
 // usable decodes each stream of sound, and gives those that do.
-func usable(scan *demux.Scan, rejected *rejections) (streams []*stream, notes []string, _ error) {
+func usable(scan *demux.Scan, hearing *Hearing, rejected *rejections) (streams []*stream, notes []string, _ error) {
 	var tracks []*demux.Track
 	for _, t := range scan.Beside {
 		switch {
@@ -146,7 +146,7 @@ func usable(scan *demux.Scan, rejected *rejections) (streams []*stream, notes []
 	}
 	files := &demux.Files{Source: scan.Source}
 	defer files.Close()
-	auditions, err := auditionAll(files, scan, tracks)
+	auditions, err := auditionAll(files, scan, hearing, tracks)
 	if err != nil {
 		return nil, nil, err
 	}
