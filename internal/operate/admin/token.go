@@ -30,7 +30,7 @@ type tokenSalts struct {
 	Previous      string    `json:"previous"`
 	PreviousUntil time.Time `json:"previous_until"`
 	Rotated       time.Time `json:"rotated,omitzero"` // orders the rotations of two ledgers
-	// Earlier has the tokens before Previous that may still be in their grace. A node of 0.3 refuses them.
+	// Earlier has the tokens before Previous that may still be in their grace.
 	Earlier []graced `json:"earlier,omitempty"`
 }
 

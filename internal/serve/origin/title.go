@@ -58,7 +58,7 @@ func (x *exchange) stillPlays(due bool) error {
 }
 
 // openingOf is the relative URL of the requested opening in another revision. A manifest that is reached
-// from another folder must name its own, and every node knows of such manifests from version 3 on.
+// from another folder must name its own.
 func (x *exchange) openingOf(id media.TitleID) string {
 	file := x.file
 	file.Based = file.Kind == hls.Manifest

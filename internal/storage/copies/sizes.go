@@ -3,12 +3,10 @@ package copies
 import (
 	"context"
 	"errors"
-	"net/http"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -51,7 +49,7 @@ func (s *Service) serveSizes(_ context.Context, _ member.ID, names []string) ([]
 }
 
 // CheckedSizes is Sizes, but the node reads each copy from its disk, and gives zero for one that has
-// the wrong hash. A node of release 0.3 can't be asked to.
+// the wrong hash.
 func (s *Service) CheckedSizes(ctx context.Context, node member.ID, of []disk.Copy) ([]uint32, error) {
 	sizes := make([]uint32, len(of))
 	group, checking := errgroup.WithContext(ctx)
@@ -63,11 +61,7 @@ func (s *Service) CheckedSizes(ctx context.Context, node member.ID, of []disk.Co
 			return s.cfg.Net.Call(ctx, node, checkPath, c.String(), &sizes[i])
 		})
 	}
-	err := group.Wait()
-	if refusal, ok := errors.AsType[*peer.RemoteError](err); ok && refusal.Status == http.StatusNotFound {
-		return s.Sizes(ctx, node, of)
-	}
-	return sizes, err
+	return sizes, group.Wait()
 }
 
 func (s *Service) serveCheck(ctx context.Context, _ member.ID, name string) (uint32, error) {

@@ -22,6 +22,9 @@ func (b *Backup) Lacks(earlier *Backup) (lack Lack, _ error) {
 	if err := b.checkKin(earlier); err != nil {
 		return lack, err
 	}
+	if err := earlier.PartFrom(b.Ledger); err != nil {
+		return lack, err
+	}
 	applied, err := b.HasApplied(earlier.Ledger)
 	if err != nil {
 		return lack, err

@@ -43,6 +43,9 @@ var ErrNotAwaited = errors.New(`the cluster waits for its own backup, and this i
 
 // Into prepares a restore, and changes nothing.
 func (b *Backup) Into(c Cluster) (*Restore, error) {
+	if err := b.PartFrom(c.Ledger); err != nil {
+		return nil, err
+	}
 	origin, named, originErr := b.Origin()
 	related, relatedErr := c.Ledger.SharesLogWith(b.Ledger)
 	stamped, stampedErr := b.HasTerms()

@@ -87,7 +87,7 @@ const (
 type change struct {
 	Action action        `cbor:"1,keyasint"`
 	Member member.Member `cbor:"2,keyasint"`
-	// Since is how far the asker's ledger had come, from version 4. A cut can hold the change up for any time.
+	// Since is how far the asker's ledger had come. A cut can hold the change up for any time.
 	Since member.LogIndex `cbor:"3,keyasint,omitempty"`
 }
 
