@@ -22,7 +22,6 @@ type library struct {
 	t       *testing.T
 	program string // what the nodes run when they start
 	clip    string
-	backup  string
 
 	served    served // under plain URLs
 	signed    served
@@ -48,19 +47,29 @@ func newLibrary(t *testing.T, release member.Version, options rig.Options) *libr
 	if release > member.Version1 {
 		l.addWhatTheSecondReleaseBrought()
 	}
-	if release > member.Version2 { // which named another folder in it
-		l.served.crawl(t, l.Nodes[0], "/titles/film/manifest.mpd", everything)
-	}
-	l.backup = filepath.Join(t.TempDir(), "ledger.backup")
-	l.Wick("ledger", "backup", l.backup)
 	return l
 }
 
-// addWhatTheSecondReleaseBrought adds languages, subtitles, revisions, dates, withdrawals and deletions.
-func (l *library) addWhatTheSecondReleaseBrought() {
+// addFilm adds a title with two languages and subtitles, which takes a while.
+func (l *library) addFilm(release member.Version) {
+	if release == member.Version1 { // which had neither
+		return
+	}
 	l.Import("id,source\nfilm," + rig.Film(l.t) + "\n")
 	l.served.crawl(l.t, l.Nodes[0], master("film"), firstSegments)
+	if release > member.Version2 { // whose manifests had another name
+		l.served.crawl(l.t, l.Nodes[0], "/titles/film/manifest.mpd", everything)
+	}
+}
 
+func (l *library) backUp() (path string) {
+	path = filepath.Join(l.t.TempDir(), "ledger.backup")
+	l.Wick("ledger", "backup", path)
+	return path
+}
+
+// addWhatTheSecondReleaseBrought adds revisions, dates, withdrawals and deletions.
+func (l *library) addWhatTheSecondReleaseBrought() {
 	l.Import("id,duration\nreplaced,4\n")
 	l.served.crawl(l.t, l.Nodes[1], "/titles/replaced/360p/index.m3u8", everything)
 	l.Import("id,duration\nreplaced,8\n", "--replace")

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/http"
 	"path"
-	"path/filepath"
 	"strings"
 	"testing"
 
@@ -27,6 +26,7 @@ func (l *library) restartOn(n *rig.Node, program string) {
 func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 	rig.Parallel(t)
 	l, old := newLibrary(t, member.Previous, rig.Options{Nodes: 4}), rig.Release(t, member.Previous)
+	l.addFilm(member.Previous)
 
 	// One node goes there and back, and then the coordinator goes early, so that each program leads the other.
 	coordinator, _ := l.Coordinator()
@@ -93,8 +93,7 @@ func TestAClusterInMidUpgradeTakesOnlyWhatCannotWait(t *testing.T) {
 			require.NoError(t, err, out)
 			l.served.crawl(t, upgraded, master("late"), everything)
 
-			backup := filepath.Join(t.TempDir(), "mixed.backup")
-			l.Wick("ledger", "backup", backup)
+			backup := l.backUp()
 			l.restartOn(left, rig.Binary(t))
 			awaitNewest(t, upgraded)
 			l.Wick("ledger", "restore", backup)

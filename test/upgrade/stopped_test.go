@@ -19,7 +19,9 @@ func eachRelease(t *testing.T, test func(*testing.T, *library)) {
 	for release := member.Version1; release <= member.Previous; release++ {
 		t.Run(fmt.Sprint("0.", release), func(t *testing.T) {
 			rig.Parallel(t)
-			test(t, newLibrary(t, release, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(1, 4)}))
+			l := newLibrary(t, release, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(1, 4)})
+			l.addFilm(release)
+			test(t, l)
 		})
 	}
 }
@@ -42,9 +44,10 @@ func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 
 func TestTheBackupsOfEveryReleaseRestoreWhole(t *testing.T) {
 	eachRelease(t, func(t *testing.T, l *library) {
+		backup := l.backUp()
 		l.Stop()
 		fresh := rig.Up(t, rig.Options{Catalog: "id,duration\nother,4\n"})
-		fresh.Wick("ledger", "restore", l.backup)
+		fresh.Wick("ledger", "restore", backup)
 		l.isWholeOn(fresh.Nodes[0])
 		assert.Zero(t, fresh.Metric("wick_hash_mismatches_total"))
 	})

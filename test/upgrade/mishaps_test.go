@@ -1,0 +1,61 @@
+//go:build linux
+
+package upgrade
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/node/local"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+func TestAnUpgradeOutlastsWipedFoldersAndADeadMember(t *testing.T) {
+	rig.Parallel(t)
+	l := newLibrary(t, member.Previous, rig.Options{Nodes: 4, BytesScale: 0.05, Catalog: rig.Titles(1, 4)})
+	left, upgraded := l.upgradeAllButOne(true)
+	programs := map[*rig.Node]string{left: rig.Release(t, member.Previous), upgraded: rig.Binary(t)}
+	for _, n := range []*rig.Node{left, upgraded} {
+		l.Note("%s starts on an empty folder", n)
+		rig.Install(t, programs[n], l.program)
+		n.Kill()
+		n.Wipe()
+		n.Start()
+		rig.Await(t, n.ID+" is ready", n.Ready)
+		l.isWholeOn(n)
+	}
+	require.Equal(t, member.Previous, version(t, upgraded))
+
+	left.Kill()
+	rig.Await(t, "the old node is seen to be down", func() bool { return upgraded.Status().NodesUp == 3 })
+	out, err := today(t, upgraded, "remove", "--force", left.ID)
+	require.NoError(t, err, out)
+	awaitNewest(t, upgraded)
+	l.isWholeOn(l.Except(left)...)
+}
+
+// The takedowns that follow the backup are known only to the notes that the last release left on the disks.
+func TestTheLastReleasesDisksKeepItsTakedownsWhenEveryLedgerIsLost(t *testing.T) {
+	rig.Parallel(t)
+	l := newLibrary(t, member.Previous, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(2, 4)})
+	backup := l.backUp()
+	l.Wick("catalog", "withdraw", "t00001")
+	l.Wick("catalog", "delete", "t00002", "--yes", "--wait")
+	l.takenDown = append(l.takenDown, "t00001", "t00002")
+	l.Stop()
+	l.installToday()
+	for _, n := range l.Nodes {
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "ledger")))
+		require.NoError(t, os.RemoveAll(filepath.Join(n.Data, "raft")))
+		n.Start()
+	}
+	recoverAll := []string{"recover", "--accept-loss", "--cluster", filepath.Join(l.Dir, local.ClusterFileName)}
+	rig.Await(t, "the nodes answer, and go on", func() bool { return rig.Command(rig.Binary(t), recoverAll...).Run() == nil })
+	l.Restore(backup)
+	l.isWholeOn(l.Nodes...)
+	require.Zero(t, l.Metric("wick_encodes_total"), "the copies are found")
+}
