@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -77,7 +78,7 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 		ids, noun := distinct(ids), "title"
 		awaited, last := ids, ""
 		if old {
-			if ids, last, err = oldRevisions(cmd.Context(), client, ids); err != nil {
+			if ids, last, err = oldRevisions(cmd.Context(), client, ids, cmd.ErrOrStderr()); err != nil {
 				return err
 			}
 			for i, id := range awaited { // with the revisions that an earlier run deleted
@@ -109,19 +110,26 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 	})
 }
 
-// oldRevisions also gives one that was replaced, if any was, whether or not it is deleted.
-func oldRevisions(ctx context.Context, client *api.Client, ids []string) (old []string, last string, err error) {
+// oldRevisions also gives one that is deleted already, if any is.
+func oldRevisions(ctx context.Context, client *api.Client, ids []string, notes io.Writer) (old []string, last string, err error) {
 	for _, id := range ids {
 		title, err := client.Title(ctx, string(media.TitleID(id).Base()))
 		if err != nil {
 			return nil, "", err
 		}
-		if title.Revision > 1 {
-			last = media.TitleID(title.ID).At(title.Revision - 1).Exact()
+		for number := 1; number < title.Revision; number++ {
+			if !slices.Contains(title.Revisions, number) {
+				last = media.TitleID(title.ID).At(number).Exact()
+			}
 		}
-		for _, revision := range title.Revisions {
-			if revision < title.Revision {
-				old = append(old, media.TitleID(title.ID).At(revision).Exact())
+		for _, number := range slices.Backward(title.Revisions) { // a revision may use the tracks of an older one
+			revision := media.TitleID(title.ID).At(number)
+			switch {
+			case number == title.Revision:
+			case slices.ContainsFunc(title.Tracks, func(t api.Track) bool { return t.ID == string(revision) }):
+				fmt.Fprintf(notes, "%s stays: release 0.4 or older stored its tracks together, and the current revision uses them.\n", revision.Exact())
+			default:
+				old = append(old, revision.Exact())
 			}
 		}
 	}

@@ -97,8 +97,8 @@ type txn struct {
 	term   member.Epoch
 	batch  batch // nil if the entry can wait among the recent records
 	change Change
-	// unpinned has the pins that the entry's withdrawals and deletions take away.
-	unpinned []Setting
+	// pins has those that the entry's withdrawals and deletions take away, and that its new revisions take over.
+	pins []Setting
 
 	key []byte // scratch
 }
@@ -110,7 +110,7 @@ func (l *Ledger) begin(index member.LogIndex, term member.Epoch, e *entry) *txn 
 		t.held = slices.Clone(t.held)
 		t.change.Saved = make([]media.Key, 0, len(e.Claims))
 	}
-	writesKeys := len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Erase)+len(e.Nonce)+len(e.Once)+len(e.Spent) > 0
+	writesKeys := len(e.Boots)+len(e.Voids)+len(e.Settings)+len(e.Erase)+len(e.Nonce)+len(e.Once) > 0
 	if writesKeys || e.changesCatalog() || e.changesStaged() || e.version > t.version || l.recent.full() {
 		t.batch = l.newBatch(importSize(e))
 	}
@@ -130,16 +130,13 @@ func (t *txn) run(e *entry, result *Result) (err error) {
 	if err := t.erase(e.Erase); err != nil {
 		return err
 	}
-	if err := t.spend(e.Spent); err != nil {
-		return err
-	}
 	t.noteBoots(e.Boots)
 	t.void(e.Voids)
 	settings, err := t.decideSwitches(e, result)
 	if err != nil {
 		return err
 	}
-	t.changeSettings(slices.Concat(settings, t.unpinned))
+	t.changeSettings(slices.Concat(settings, t.pins))
 	t.forgetReads()
 	if len(e.Adopt)+len(e.Claims)+len(e.Moves)+len(e.Evict) > 0 {
 		if err := t.changeRecords(e, result); err != nil {

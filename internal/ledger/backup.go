@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"fmt"
 	"io"
 	"slices"
 
@@ -34,7 +35,15 @@ func (l *Ledger) Origin() (Origin, bool, error) {
 	})
 }
 
-// Sealed is the sealed location of a revision's source in a backup, or nil.
+// SourceID names the nth of a revision's Sources in a backup. The names sort as the revisions' ids do.
+func SourceID(revision media.TitleID, n int) media.TitleID {
+	if n == 0 {
+		return revision
+	}
+	return media.TitleID(fmt.Sprintf("%s\x00%03d", revision, n))
+}
+
+// Sealed is the sealed location of the source with a SourceID in a backup, or nil.
 func (l *Ledger) Sealed(id media.TitleID) ([]byte, error) {
 	sealed, _, err := l.db.get(idKey(spaceSealed, id))
 	return sealed, err
@@ -94,15 +103,20 @@ func (s *sealer) rewrite(id media.TitleID, value []byte) ([]byte, error) {
 		return nil, err
 	}
 	plan, err := parsePlan(stored.shape, 0)
-	if err != nil || plan.Source == nil {
+	if err != nil {
 		return value, err
 	}
-	shown, sealed := s.seal(id, plan.Source.Location)
-	if sealed == nil {
+	waited := len(s.waiting)
+	for n, source := range plan.Sources() {
+		shown, sealed := s.seal(SourceID(id, n), source.Location)
+		if sealed != nil {
+			s.waiting = append(s.waiting, pair{idKey(spaceSealed, SourceID(id, n)), sealed})
+			source.Location = shown
+		}
+	}
+	if len(s.waiting) == waited {
 		return value, nil
 	}
-	s.waiting = append(s.waiting, pair{idKey(spaceSealed, id), sealed})
-	plan.Source.Location = shown
 	stored.shape = must(encoding.Marshal(plan))
 	return appendTitle(nil, &stored), nil
 }

@@ -18,6 +18,8 @@ type listing struct {
 	// The rest is kept from version 3.
 	Decided   Decisions `cbor:"3,keyasint,omitzero"`
 	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
+	// Warm says that an operator has asked for the title to be wholly saved, so each new revision is pinned.
+	Warm bool `cbor:"60,keyasint,omitempty"`
 	// Release 0.4 wrote these too.
 	Asked  unread `cbor:"5,keyasint,omitzero"`
 	Quotes unread `cbor:"6,keyasint,omitzero"`
@@ -66,6 +68,7 @@ type draft struct {
 	*txn
 	written  map[string][]byte           // nil for a key that was removed
 	coverage map[media.TitleID]*coverage // nil for a title that was deleted
+	added    map[media.TitleID]bool      // revisions
 	stored   reader
 	since    member.LogIndex
 	defaults bool
@@ -128,7 +131,7 @@ func (t *txn) draft(e *entry, skipped map[media.TitleID]bool, result *Result) (*
 	}
 	d := &draft{
 		txn: new(*t), written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
-		stored: stored, since: e.Since, defaults: e.Defaults,
+		added: make(map[media.TitleID]bool, len(e.Titles)), stored: stored, since: e.Since, defaults: e.Defaults,
 		skipped: skipped, refused: map[media.TitleID]bool{}, lenient: e.afterSeal(),
 	}
 	err = d.run(e, result)
@@ -173,6 +176,9 @@ func (d *draft) run(e *entry, result *Result) (err error) {
 		return err
 	}
 	if err := d.deleteTitles(e.Delete, result); err != nil {
+		return err
+	}
+	if err := d.buryOrphans(e.Orphans); err != nil {
 		return err
 	}
 	return d.merge(e.Merge, result)

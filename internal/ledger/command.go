@@ -41,8 +41,9 @@ type Command struct {
 	If []Setting `cbor:"15,keyasint,omitempty"`
 	// IfSaved does the same, unless these revisions have just so many saved segments.
 	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
-	// Spent says which ids lost ledgers gave out.
-	Spent []Spent `cbor:"16,keyasint,omitempty"`
+	// Orphans are the names of tracks that a disk has stored and the ledger does not know. Those of titles that are
+	// deleted whole are marked as deleted too.
+	Orphans []media.TitleID `cbor:"60,keyasint,omitempty"`
 
 	// Merge is a piece of a backup, or of a disk's file.
 	Merge *merge.State `cbor:"50,keyasint,omitempty"`
@@ -144,8 +145,8 @@ type entry struct {
 	// own form would have it read each of them twice.
 	Checksums []media.Checksum `cbor:"15,keyasint,omitempty"`
 
-	If    []Setting `cbor:"17,keyasint,omitempty"`
-	Spent []Spent   `cbor:"18,keyasint,omitempty"`
+	If      []Setting       `cbor:"17,keyasint,omitempty"`
+	Orphans []media.TitleID `cbor:"60,keyasint,omitempty"`
 
 	Cuts    []media.Cut `cbor:"30,keyasint,omitempty"` // one for each claim, if any has one
 	IfSaved []Tally     `cbor:"31,keyasint,omitempty"`
@@ -162,7 +163,7 @@ type entry struct {
 }
 
 func (e *entry) changesCatalog() bool {
-	return len(e.Titles)+len(e.Edits)+len(e.Relocate)+len(e.Delete) > 0 || e.Merge != nil
+	return len(e.Titles)+len(e.Edits)+len(e.Relocate)+len(e.Delete)+len(e.Orphans) > 0 || e.Merge != nil
 }
 
 // Repeatable reports whether applying the command a second time, after others, can do no harm.
@@ -204,7 +205,7 @@ func (c Command) entry() *entry {
 	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
 		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
-		If: c.If, IfSaved: c.IfSaved, Since: c.Since, Spent: c.Spent, Merge: c.Merge,
+		If: c.If, IfSaved: c.IfSaved, Since: c.Since, Orphans: c.Orphans, Merge: c.Merge,
 		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
 	for _, claim := range c.Claims {

@@ -3,15 +3,16 @@ package ledger
 import (
 	"slices"
 	"sort"
+	"strings"
 	"sync"
 
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// coverage says which segments of a title have a record.
+// coverage says which segments under one name have a record.
 //
 // Nearly every claim, and every cold request, is for a segment with none, and proving a key absent costs
-// the store a read at each of its levels. So each title's coverage is kept in memory, from its
+// the store a read at each of its levels. So each name's coverage is kept in memory, from its
 // import or from its first use after a start. Segments are saved in runs, which makes that
 // small. It is never dropped: read again, it would lack the records that the store is yet to get.
 type coverage struct {
@@ -23,8 +24,14 @@ type coverage struct {
 // run is the places from first up to end. The renditions' segments are numbered one after another.
 type run struct{ first, end uint32 }
 
-func newCoverage(plan *media.Plan) *coverage {
-	return &coverage{tracks: plan.Tracks(), segments: plan.Segments()}
+// newCoverage is the empty coverage of those of a title's tracks that have a name.
+func newCoverage(title *media.Title, name media.TitleID) *coverage {
+	c := &coverage{tracks: title.Plan.Tracks(), segments: title.Plan.Segments()}
+	if !slices.Equal(title.Names(), []media.TitleID{name}) {
+		c.tracks = slices.DeleteFunc(slices.Clone(c.tracks), func(t media.Track) bool { return title.NameOf(&t) != name })
+		c.tracks = slices.Clone(c.tracks) // or it would keep the room of them all
+	}
+	return c
 }
 
 // place numbers a segment, and reports whether the title has it.
@@ -118,7 +125,7 @@ func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
 	if !known {
 		return nil, err
 	}
-	c := newCoverage(&title.Plan)
+	c := newCoverage(title, id)
 	first, end := allOf(id)
 	err = l.eachStored(first, end, func(r media.Rendition, index uint32) {
 		if place, ok := c.place(r, index); ok {
@@ -128,6 +135,6 @@ func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.coverage.set(title.ID, c)
+	l.coverage.set(media.TitleID(strings.Clone(string(id))), c)
 	return c, nil
 }

@@ -102,8 +102,6 @@ type Standing struct {
 	Ended bool
 	// Availability is the title's, or what it will have once it is imported.
 	Availability media.Availability
-
-	spent []Spent
 }
 
 // Standings looks ids up, past the cache of titles. That is quickest if they are in order. A change that
@@ -134,9 +132,6 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 		return s, err
 	}
 	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Availability: listed.Availability}
-	if s.spent, err = spentOf(db, id); err != nil {
-		return s, err
-	}
 	stored, used, err := storedTitleOf(db, id.At(listed.Revision))
 	if !used && err == nil && listed != firstListing {
 		s.Availability, err = afterUndeletion(db, id)

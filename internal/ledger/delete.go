@@ -68,14 +68,10 @@ func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
 		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
 		l.HadSource = plan.Source != nil
 	}
-	spent, err := spentOf(d, id)
-	for _, s := range spent { // a lost ledger's revisions still have copies
-		l.Revision = max(l.Revision, s.ID.Revision())
-	}
 	l.Decided = allDecidedAt(d.applied)
-	l.Availability = media.Availability{Withdrawn: true}
+	l.Availability, l.Warm = media.Availability{Withdrawn: true}, false
 	d.writeListing(id, l)
-	for revision := 1; revision <= l.Revision && err == nil; revision++ {
+	for revision := l.Revision; revision >= 1 && err == nil; revision-- { // a revision may lend tracks to later ones
 		err = d.bury(id.At(revision))
 	}
 	return err
@@ -85,12 +81,17 @@ func (d *draft) bury(id media.TitleID) error {
 	if deleted, err := isDeleted(d, id); deleted || err != nil {
 		return err
 	}
+	if lent, err := lends(d, id); lent || err != nil {
+		return err
+	}
 	stored, known, err := storedTitleOf(d, id)
 	if err != nil {
 		return err
 	}
+	var names []media.TitleID
 	if known {
 		revision, _ := stored.title(id, firstListing) // it has been parsed before
+		names = revision.Names()
 		if err := d.addTombstone(TombstoneOf(revision)); err != nil {
 			return err
 		}
@@ -98,12 +99,9 @@ func (d *draft) bury(id media.TitleID) error {
 	d.remove(idKey(spaceTitle, id))
 	d.unpin(id)
 	d.deletions++
-	d.set(idKey(spaceDeleted, id), appendNumbers(nil, d.deletions))
-	d.batch.set([]byte{spaceCounts}, d.encodeCounts())
-	d.batch.set(idKey(spaceErasing, id), nil)
-	d.erasing[id], d.coverage[id] = struct{}{}, nil
-	d.change.Titles, d.change.Deleted = append(d.change.Titles, id), true
-	return nil
+	d.markDeleted(id)
+	d.change.Titles = append(d.change.Titles, id)
+	return d.buryTracks(names)
 }
 
 func isDeleted(db reader, id media.TitleID) (bool, error) {
@@ -150,7 +148,7 @@ func (t *txn) erase(ids []media.TitleID) error {
 	return nil
 }
 
-// Deleted reports whether an operator is known to have deleted a revision. A failed read counts as no.
+// Deleted reports whether an operator is known to have deleted a revision, or the last one that listed a track. A failed read counts as no.
 func (l *Ledger) Deleted(id media.TitleID) bool {
 	if l.Deletions() == 0 {
 		return false
@@ -192,15 +190,11 @@ func (l *Ledger) AllDeleted() (ids []media.TitleID, err error) {
 
 // EachDeleted visits every deleted revision in order of id, with the value that its deletion gave Deletions.
 func (l *Ledger) EachDeleted(visit func(id media.TitleID, serial uint64)) error {
-	err := each(l.db, []byte{spaceDeleted}, []byte{spaceDeleted + 1}, func(key, value []byte) (bool, error) {
-		f := fields{rest: value}
-		visit(media.TitleID(key[1:]), f.number())
-		return true, f.err
+	return l.eachMark(func(id media.TitleID, serial uint64) {
+		if !id.Hashed() {
+			visit(id, serial)
+		}
 	})
-	if err != nil {
-		return fmt.Errorf("list deleted titles: %w", err)
-	}
-	return nil
 }
 
 var errDeleted = errors.New("it was deleted")

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"bytes"
 	"errors"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -19,6 +18,8 @@ type Edit struct {
 	// decision. The command is refused if the revision is no longer new, or no longer current. A revision that
 	// it adds to a title takes over the title's name and popularity, which only the edit changes.
 	Media media.TitleID `cbor:"7,keyasint,omitempty"`
+	// Warm says whether the title's later revisions are to be pinned.
+	Warm *bool `cbor:"60,keyasint,omitzero"`
 }
 
 // Apply changes a title as the ledger will.
@@ -59,8 +60,7 @@ func (d *draft) edit(e Edit, result *Result) error {
 		if e.Media != id {
 			return refuse(e.ID, errMeanwhile)
 		}
-		added := d.coverage[id] != nil
-		if added || !d.defaults {
+		if d.added[id] || !d.defaults {
 			listed.Decided.Media = d.applied
 		}
 	}
@@ -81,6 +81,11 @@ func (d *draft) edit(e Edit, result *Result) error {
 	}
 
 	listed.Availability = title.Availability
+	assign(&listed.Warm, e.Warm)
+	listed.Warm = listed.Warm && !title.Withdrawn
+	if listed.Warm && d.added[id] {
+		d.movePin(id)
+	}
 	if listed != before {
 		d.writeListing(id, listed)
 	}
@@ -104,7 +109,7 @@ func (d *draft) describe(id media.TitleID, was *storedTitle, name string, popula
 	return true
 }
 
-// Relocation says where a revision's source now is, and how to know it. The sender has made sure
+// Relocation says where the source of a revision, or of the track with a name, now is, and how to know it. The sender has made sure
 // that the content is the same. The recipe stays, whatever To has.
 type Relocation struct {
 	ID media.TitleID `cbor:"1,keyasint"`
@@ -125,16 +130,11 @@ func (r Relocation) withoutRecipes() Relocation {
 
 // relocate is a decision only if it comes from an operator, whose command has a Since.
 func (d *draft) relocate(r *Relocation) (Verdict, error) {
-	stored, known, err := storedTitleOf(d, r.ID)
-	if !known {
+	title, known, err := readAny(d, r.ID)
+	if !known || title.Plan.Source == nil {
 		return Unknown, err
 	}
-	plan, err := parsePlan(stored.shape, 0)
-	if err != nil || plan.Source == nil {
-		return Unknown, err
-	}
-	shapeAt := func(s *media.Source) []byte { return must(encoding.Marshal(plan.Relocated(s))) }
-	if r.From != nil && !bytes.Equal(shapeAt(r.From), shapeAt(plan.Source)) {
+	if r.From != nil && !sameRecord(r.From, title.Plan.Source) {
 		return Moved, nil
 	}
 	if d.since != 0 {
@@ -147,7 +147,5 @@ func (d *draft) relocate(r *Relocation) (Verdict, error) {
 			d.writeListing(r.ID, listed)
 		}
 	}
-	stored.shape = shapeAt(&r.To)
-	d.writeTitle(r.ID, &stored)
-	return Accepted, nil
+	return Accepted, d.moveFile(r.ID, *title.Plan.Source, r.To)
 }

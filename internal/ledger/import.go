@@ -40,11 +40,11 @@ func (d *draft) importTitles(e *entry, result *Result) error {
 	for i := range e.Titles {
 		row := &e.Titles[i]
 		err := d.forTitle(row.ID, func() error {
-			empty, err := checkRow(e, i, plans)
+			plan, err := checkRow(e, i, plans)
 			if err != nil {
 				return refuse(row.ID, err)
 			}
-			return d.importTitle(row, e.Shapes[row.Shape], plans[row.Shape].Source != nil, edited[row.ID], empty, result)
+			return d.importTitle(row, e.Shapes[row.Shape], plan, edited[row.ID], result)
 		})
 		if err != nil {
 			return err
@@ -54,7 +54,7 @@ func (d *draft) importTitles(e *entry, result *Result) error {
 }
 
 // importTitle is told whether an edit has the row as its Media.
-func (d *draft) importTitle(row *titleRow, shape []byte, sourced, edited bool, empty *coverage, result *Result) error {
+func (d *draft) importTitle(row *titleRow, shape []byte, plan *media.Plan, edited bool, result *Result) error {
 	was, known, err := storedTitleOf(d, row.ID)
 	if err != nil {
 		return err
@@ -65,8 +65,10 @@ func (d *draft) importTitle(row *titleRow, shape []byte, sourced, edited bool, e
 	}
 	if !known {
 		result.Added++
-		d.coverage[row.ID] = empty
-		return d.addRevision(row.ID, &storedTitle{row.Popularity, row.Frames, row.Name, shape}, sourced, edited, listed)
+		if err := d.addTracks(&media.Title{ID: row.ID, Plan: *plan}); err != nil {
+			return err
+		}
+		return d.addRevision(row.ID, &storedTitle{row.Popularity, row.Frames, row.Name, shape}, plan.Source != nil, edited, listed)
 	}
 	if edited {
 		return refuse(row.ID, errMeanwhile)
@@ -144,8 +146,8 @@ func checkPopularity(popularity float64) error {
 	return nil
 }
 
-// checkRow judges a row on its own, and gives its empty coverage. plans caches the decoded shapes.
-func checkRow(e *entry, i int, plans []*media.Plan) (*coverage, error) {
+// checkRow judges a row on its own, and gives its plan. plans caches the decoded shapes.
+func checkRow(e *entry, i int, plans []*media.Plan) (*media.Plan, error) {
 	row := &e.Titles[i]
 	if err := cmp.Or(checkID(row.ID), checkPopularity(row.Popularity)); err != nil {
 		return nil, err
@@ -168,7 +170,7 @@ func checkRow(e *entry, i int, plans []*media.Plan) (*coverage, error) {
 	if plan.Frames == 0 || plan.Frames > math.MaxUint32-plan.SegmentFrames || plan.Segments() > maxSegments {
 		return nil, fmt.Errorf("it must have 1 to %d segments", maxSegments)
 	}
-	return newCoverage(plan), nil
+	return plan, checkFiles(row.ID, plan)
 }
 
 // checkSamePlan is the rule that an import never changes a plan. Only a Relocation does.

@@ -1,13 +1,16 @@
 package ledger
 
 import (
+	"fmt"
 	"strings"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Label names the media that a segment was made of, where an id can't: ledgers that were lost, or went
-// back in time, may have given one id to two films. It has the plan's digest as of its source's last
+// Label names the media that a segment of a revision from release 0.4 or older was made of. Its id can't: ledgers
+// that were lost, or went back in time, may have given one id to two films. It has the plan's digest as of its source's last
 // touch, and then one that holds wherever the source lies, once that has been read through.
 type Label string
 
@@ -16,6 +19,15 @@ type Object struct {
 	Adoption
 	Label   Label // releases up to 0.3 wrote none
 	Written int64 // by the archive's clock, in Unix seconds
+}
+
+// PlanDigest tells apart the plans of revisions from release 0.4 or older, whose tracks are not named by their
+// bytes. It leaves out where the source lies, and what is learnt of it after the import.
+func PlanDigest(p media.Plan) string {
+	if p.Source != nil {
+		p.Source = &media.Source{Fingerprint: p.Source.Fingerprint, Recipe: p.Source.Recipe}
+	}
+	return fmt.Sprintf("%.12x", [32]byte(media.Sum(must(cbor.Marshal(p)))))
 }
 
 // LabelOf gives the label of a plan's segments.

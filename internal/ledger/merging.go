@@ -105,7 +105,7 @@ type titleMerge struct {
 
 // bury deletes the revisions that new tombstones name, and has the disks erase their copies.
 func (m *titleMerge) bury() error {
-	for _, revision := range m.own.Revisions {
+	for _, revision := range slices.Backward(m.own.Revisions) { // a revision may lend tracks to later ones
 		if !m.joined.Buried(revision.Content) {
 			continue
 		}
@@ -258,11 +258,12 @@ func (m *titleMerge) numberFor(id media.TitleID, movable, leads bool) (int, erro
 func (d *draft) storeRevision(title *media.Title) error {
 	row := new(entry)
 	row.Titles, row.Shapes = packTitles([]media.Title{*title})
-	empty, err := checkRow(row, 0, make([]*media.Plan, 1))
-	if err != nil {
+	if _, err := checkRow(row, 0, make([]*media.Plan, 1)); err != nil {
 		return refuse(title.ID, err)
 	}
-	d.coverage[title.ID] = empty
+	if err := d.addTracks(title); err != nil {
+		return err
+	}
 	d.writeTitle(title.ID, &storedTitle{title.Popularity, title.Plan.Frames, title.Name, row.Shapes[0]})
 	return nil
 }

@@ -30,7 +30,7 @@ const (
 	spaceRank       = 'p' // inverted popularity, current revision -> nothing
 	spacePiece      = 'q' // staged change, part, number -> bytes
 	spaceRecord     = 'r' // revision, 0, rendition, index -> digest, size, epoch, holders, and perhaps 0, facts
-	spaceSpent      = 's' // catalogue id -> the revisions that lost ledgers gave out
+	spaceSpent      = 's' // catalogue id -> what releases 0.3 and 0.4 knew of lost ledgers; nothing new reads it
 	spaceTitle      = 't' // revision -> popularity, frames, name, shape
 	spaceSealed     = 'u' // only in a backup: revision -> the sealed location of its source
 	spaceOrigin     = 'v' // only in a backup: the one Origin
@@ -198,10 +198,12 @@ func parsePlan(shape []byte, frames uint32) (media.Plan, error) {
 		return p, errors.New("its plan does not name exactly one encoder")
 	}
 	// Which tracks a title has is its plan's own affair, so a new rung needs no new rule here.
-	for i, t := range p.Listed {
-		if t.Rendition == pastTracks || i > 0 && t.Rendition <= p.Listed[i-1].Rendition {
-			return p, errors.New("its tracks are out of order")
+	var listed [math.MaxUint8 + 1]bool
+	for _, t := range p.Listed {
+		if t.Rendition == pastTracks || listed[t.Rendition] {
+			return p, errors.New("it lists a track twice")
 		}
+		listed[t.Rendition] = true
 	}
 	return p, nil
 }

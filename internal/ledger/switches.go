@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"strings"
 
@@ -99,7 +100,7 @@ func (t *txn) noteSwitched(name string) {
 func (d *draft) unpin(id media.TitleID) {
 	name := WarmPrefix + string(id)
 	if _, pinned := d.settings[name]; pinned {
-		d.unpinned = append(d.unpinned, Setting{Name: name})
+		d.pins = append(d.pins, Setting{Name: name})
 	}
 }
 
@@ -109,4 +110,13 @@ func (d *draft) unpinWithdrawn(current media.TitleID) {
 		d.unpin(current.At(revision))
 	}
 	d.noteSwitched(WarmPrefix + string(current))
+}
+
+// movePin pins a new revision in place of those before it. It goes ahead of the pins that operators have set.
+func (d *draft) movePin(current media.TitleID) {
+	for revision := 1; revision < current.Revision(); revision++ {
+		d.unpin(current.At(revision))
+	}
+	order := binary.BigEndian.AppendUint64(nil, uint64(d.applied))
+	d.pins = append(d.pins, Setting{Name: WarmPrefix + string(current), Value: order})
 }

@@ -13,29 +13,46 @@ import (
 
 const cachedTitles = 8192
 
-// titleCache holds decoded titles. A read that raced with a change is not added to it.
+// titleCache holds decoded revisions and tracks, by the catalogue's id, since a change of one revision may bear on
+// any track of its title. A read that raced with a change is not added to it.
 type titleCache struct {
 	mu      sync.Mutex
-	titles  *simplelru.LRU[media.TitleID, *media.Title]
+	titles  *simplelru.LRU[media.TitleID, map[media.TitleID]*media.Title]
 	changes uint64
 }
 
 func newTitleCache() *titleCache {
-	return &titleCache{titles: must(simplelru.NewLRU[media.TitleID, *media.Title](cachedTitles, nil))}
+	return &titleCache{titles: must(simplelru.NewLRU[media.TitleID, map[media.TitleID]*media.Title](cachedTitles, nil))}
 }
 
 func (c *titleCache) get(id media.TitleID) (_ *media.Title, changes uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	t, _ := c.titles.Get(id)
-	return t, c.changes
+	found, _ := c.titles.Get(id.Base())
+	return found[id], c.changes
 }
 
-func (c *titleCache) add(t *media.Title, changes uint64) {
+func (c *titleCache) add(id media.TitleID, t *media.Title, changes uint64) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if changes == c.changes {
-		c.titles.Add(t.ID, t)
+	if changes != c.changes {
+		return
+	}
+	id = media.TitleID(strings.Clone(string(id))) // the caller's may be a slice of a whole request
+	found, ok := c.titles.Get(id.Base())
+	if !ok {
+		found = map[media.TitleID]*media.Title{}
+		c.titles.Add(id.Base(), found)
+	}
+	for _, other := range found { // a title's tracks would each hold a copy of one recipe
+		shareRecipe(t.Plan.Source, other.Plan.Source)
+	}
+	found[id] = t
+}
+
+func shareRecipe(source, with *media.Source) {
+	if source != nil && with != nil && bytes.Equal(source.Recipe, with.Recipe) {
+		source.Recipe = with.Recipe
 	}
 }
 
@@ -49,7 +66,7 @@ func (c *titleCache) forget(ids []media.TitleID, all bool) {
 		return
 	}
 	for _, id := range ids {
-		c.titles.Remove(id)
+		c.titles.Remove(id.Base())
 	}
 }
 
@@ -62,7 +79,8 @@ func (l *Ledger) CatalogVersion() uint64 { return l.state.Load().catalogVersion 
 // TotalPopularity is the sum of all titles' popularity.
 func (l *Ledger) TotalPopularity() float64 { return l.state.Load().popularity }
 
-// Title looks up one revision of a title. It is shared and must not be changed.
+// Title looks up a revision by its id or its Content, or a track by its name, as media.Title.OfTrack gives it.
+// The result is shared and must not be changed.
 func (l *Ledger) Title(id media.TitleID) (*media.Title, bool, error) {
 	t, changes := l.titles.get(id)
 	if t != nil {
@@ -70,7 +88,7 @@ func (l *Ledger) Title(id media.TitleID) (*media.Title, bool, error) {
 	}
 	t, ok, err := l.readTitle(id)
 	if ok {
-		l.titles.add(t, changes)
+		l.titles.add(id, t, changes)
 	}
 	return t, ok, err
 }
@@ -87,12 +105,17 @@ func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
 	return l.Title(id.At(listed.Revision))
 }
 
-func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
-	stored, ok, err := storedTitleOf(l.db, id)
+func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) { return readAny(l.db, id) }
+
+func readAny(db reader, id media.TitleID) (*media.Title, bool, error) {
+	if id.Hashed() {
+		return readNamed(db, id)
+	}
+	stored, ok, err := storedTitleOf(db, id)
 	if !ok {
 		return nil, false, err
 	}
-	listed, err := listingOf(l.db, id)
+	listed, err := listingOf(db, id)
 	if err != nil {
 		return nil, false, err
 	}

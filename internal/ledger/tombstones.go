@@ -45,14 +45,18 @@ func (d *draft) addTombstone(stone merge.Tombstone) error {
 	return nil
 }
 
-// buryUnknown marks a revision that only another ledger had, unless its id is a living one's.
+// buryUnknown marks a revision that only another ledger had, unless its id is a living one's, and its tracks.
 func (d *draft) buryUnknown(stone merge.Tombstone) error {
 	if err := checkID(stone.ID); err != nil {
 		return refuse(stone.ID, err)
 	}
 	_, living, err := storedTitleOf(d, stone.ID)
-	if living || err != nil {
+	if !living && err == nil {
+		err = d.bury(stone.ID)
+	}
+	if err != nil {
 		return err
 	}
-	return d.bury(stone.ID)
+	own := slices.DeleteFunc(slices.Clone(stone.Tracks), func(name media.TitleID) bool { return name.Base() != stone.ID.Base() })
+	return d.buryStrays(own)
 }

@@ -37,3 +37,14 @@ func (p *Plan) FreeRendition(kind Kind) (Rendition, error) {
 	}
 	return 0, fmt.Errorf("a title has at most %d tracks of %s", MaxTracks, prefixes[kind])
 }
+
+// Sources lists the plan's own source, if it has one, and then those of its Files.
+func (p *Plan) Sources() (sources []*Source) {
+	if p.Source != nil {
+		sources = append(sources, p.Source)
+	}
+	for i := range p.Files {
+		sources = append(sources, &p.Files[i].Source)
+	}
+	return sources
+}

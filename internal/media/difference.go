@@ -13,7 +13,7 @@ func (p *Plan) Difference(other *Plan) string {
 	switch {
 	case (p.Source == nil) != (other.Source == nil):
 		return "whether it has a source"
-	case p.Source != nil && !p.Source.sameContent(other.Source):
+	case p.Source != nil && !p.Source.SameContent(other.Source):
 		return "the content of its source"
 	case p.Length() != other.Length():
 		return fmt.Sprintf("its duration from %.3f s to %.3f s", p.Length().Seconds(), other.Length().Seconds())
@@ -39,8 +39,8 @@ func (p *Plan) Relocated(to *Source) Plan {
 	return moved
 }
 
-// sameContent compares all that both know of the content.
-func (s *Source) sameContent(other *Source) bool {
+// SameContent compares all that both know of the content.
+func (s *Source) SameContent(other *Source) bool {
 	if s.Digest != nil && other.Digest != nil {
 		return bytes.Equal(s.Digest, other.Digest)
 	}

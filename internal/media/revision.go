@@ -33,6 +33,9 @@ func (id TitleID) Revision() int {
 
 // Exact names this one revision, even if it is the first, whose id otherwise stands for the whole title.
 func (id TitleID) Exact() string {
+	if id.Hashed() {
+		return string(id)
+	}
 	return string(id.Base()) + revisionMark + strconv.Itoa(id.Revision())
 }
 

@@ -45,12 +45,16 @@ type Plan struct {
 	Salt string `cbor:"11,keyasint,omitempty"`
 	// Files are the sources of tracks that don't come from the plan's own, such as a dub that was added later.
 	Files []File `cbor:"12,keyasint,omitempty"`
+	// Unwanted has the tracks of files beside the source that an operator has removed. No later import takes them.
+	Unwanted []string `cbor:"13,keyasint,omitempty"`
 }
 
 // File is a further source of tracks, with the encoder version that follows its recipe.
 type File struct {
 	Build  string `cbor:"1,keyasint"`
 	Source Source `cbor:"2,keyasint"`
+	// Added says that an operator added the file. An import found any other beside the title's source.
+	Added bool `cbor:"3,keyasint,omitempty"`
 }
 
 // StandIn is the profile of the stand-in encoder.

@@ -83,6 +83,8 @@ type Track struct {
 	Role     Role   `cbor:"5,keyasint,omitempty"`
 	Default  bool   `cbor:"6,keyasint,omitempty"`
 	Forced   bool   `cbor:"7,keyasint,omitempty"`
+	// Labelled says that an operator has set those, so that an import leaves them alone.
+	Labelled bool `cbor:"12,keyasint,omitempty"`
 
 	// ID is the track's name, where the plan has to state it. Read it through Title.NameOf.
 	ID TitleID `cbor:"8,keyasint,omitempty"`

@@ -26,7 +26,7 @@ func (n *node) routes() http.Handler {
 		OnUnknown: probes.Missed,
 		Ledger:    n.ledger, Consensus: n.consensus, Present: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
 		Keys: n.signingKeys(), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
-		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, OnDescribe: n.noteDescribed(), Log: n.Log, Metrics: n.metrics,
+		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()
 	mux.Handle(hls.Root, media)
@@ -37,6 +37,7 @@ func (n *node) routes() http.Handler {
 		Roster:    n.roster,
 		ReadLease: n.readLease, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
+		EverStored:     n.copies.EverStored,
 		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
 		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})

@@ -33,10 +33,19 @@ func (n *Node) Copies() (all []Copy) {
 	return all
 }
 
+// Is reports whether the copy is of a segment. The key may have its title's id in place of its track's name.
+func (c Copy) Is(key media.Key) bool {
+	own := c.Key
+	if own.Title.Hashed() && !key.Title.Hashed() {
+		own.Title, key.Title = own.Title.Base(), key.Title.Base()
+	}
+	return own == key
+}
+
 // Copy finds the node's copy of a segment.
 func (n *Node) Copy(key media.Key, digest string) (Copy, bool) {
 	for _, c := range n.Copies() {
-		if c.Key == key && c.Digest.String() == digest {
+		if c.Is(key) && c.Digest.String() == digest {
 			return c, true
 		}
 	}

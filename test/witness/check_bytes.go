@@ -104,10 +104,11 @@ func (c *checker) playlists() {
 		if !e.ok() || e.Kind != Master && e.Kind != Playlist && e.Kind != Init {
 			continue
 		}
-		if first[e.Path] == nil {
-			first[e.Path] = e
+		which := e.Path + " " + e.Header[revisionHeader] // a title's own playlist is that of its newest revision
+		if first[which] == nil {
+			first[which] = e
 		}
-		c.expect(FixedLists, e.Hash == first[e.Path].Hash, "%s differs from %s", e, first[e.Path])
+		c.expect(FixedLists, e.Hash == first[which].Hash, "%s differs from %s", e, first[which])
 		switch l := e.Listing; {
 		case e.Kind == Master && path.Ext(e.Path) == ".m3u8":
 			c.expect(FixedLists, l != nil && l.InOrder && (l.Entries == len(renditions)) == wholeLadder(e) && l.Entries > 0, "%s lists %+v", e, l)
@@ -142,7 +143,7 @@ func (c *checker) replies() {
 			continue
 		}
 		caching := "immutable"
-		if e.Code >= 400 || redirects(e) {
+		if e.Code >= 400 || redirects(e) || e.ByID {
 			caching = "no-store"
 		} else if e.Kind == Master && wholeLadder(e) {
 			caching = "no-cache"

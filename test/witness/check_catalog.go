@@ -43,6 +43,9 @@ func readCatalogue(events []*Event) catalogue {
 
 // subjectOf names the revision that a request is about, or the title if it asks for whichever is the newest.
 func subjectOf(e *Event) string {
+	if e.Of != "" {
+		return exact(e.Of)
+	}
 	rest := strings.TrimPrefix(strings.TrimPrefix(e.Path, "/titles/"), "/api/v1/segments/")
 	id, file, _ := strings.Cut(rest, "/")
 	if slices.Contains(openings, file) {
@@ -123,6 +126,9 @@ func (c *checker) revisions() {
 		led, oldest, newest := id, 1, 1
 		if to, err := url.Parse(e.Header["Location"]); redirects(e) && err == nil {
 			led = subjectOf(&Event{Path: (&url.URL{Path: e.Path}).ResolveReference(to).Path})
+		}
+		if number := e.Header[revisionHeader]; number != "" {
+			led = base(led) + "~" + number
 		}
 		for _, edit := range c.catalogue[id] {
 			if edit.Deed == Replace && edit.tried <= e.ended() {

@@ -51,6 +51,8 @@ type Event struct {
 	Host  string `json:",omitempty"`
 	Path  string `json:",omitempty"`
 	Key   string `json:",omitempty"` // title/rendition/index
+	Of    string `json:",omitempty"` // the revision that a path with a hashed name was reached through
+	ByID  bool   `json:",omitempty"` // the path was built from a revision's id, so no cache may keep its reply
 	Audit bool   `json:",omitempty"`
 
 	Began Time `json:",omitempty"` // if this request is part of a start, when the start's first was sent

@@ -19,7 +19,7 @@ func hashOf(b []byte) string {
 // playlist is either kind of HLS playlist, with its URLs resolved to paths.
 type playlist struct {
 	Listing
-	init, sound string
+	init, sound string // paths
 	paths       []string
 	begins      []float64 // seconds before each entry
 }
@@ -38,7 +38,8 @@ func parsePlaylist(at string, body []byte) playlist {
 			p.init = path.Join(path.Dir(at), strings.Trim(strings.TrimPrefix(value, "URI="), `"`))
 		case tag == "#EXT-X-MEDIA" && strings.Contains(value, "TYPE=AUDIO") && p.sound == "":
 			_, uri, _ := strings.Cut(value, `URI="`)
-			p.sound, _, _ = strings.Cut(uri, "/")
+			uri, _, _ = strings.Cut(uri, `"`)
+			p.sound = path.Join(path.Dir(at), uri)
 		case tag == "#EXT-X-STREAM-INF":
 			variants = true
 		case tag == "#EXT-X-ENDLIST":
@@ -53,11 +54,14 @@ func parsePlaylist(at string, body []byte) playlist {
 	}
 	if variants {
 		p.InOrder = p.Entries <= len(renditions) && !slices.ContainsFunc(renditions[:p.Entries], func(r string) bool {
-			return !slices.Contains(p.paths, path.Join(path.Dir(at), r, "index.m3u8"))
+			return !slices.ContainsFunc(p.paths, func(list string) bool { return strings.HasSuffix(list, "/"+r+"/index.m3u8") })
 		})
 	}
 	return p
 }
+
+// renditionOf reads the path of a media playlist.
+func renditionOf(list string) string { return path.Base(path.Dir(list)) }
 
 // fullBox returns the version of the first MP4 box of this name, and n bytes after its flags.
 func fullBox(b []byte, name string, n int) (version byte, payload []byte) {

@@ -23,7 +23,10 @@ const (
 	viewerPatience = 35 * time.Second // a node may hold a request for 30 s
 )
 
-var keptHeaders = []string{"ETag", "Content-Length", "X-Wick-Start", "Retry-After", "Cache-Control", "Server-Timing", "Location"}
+// revisionHeader says which revision a title's own playlist has, or leads to.
+const revisionHeader = "X-Wick-Revision"
+
+var keptHeaders = []string{"ETag", "Content-Length", "X-Wick-Start", "Retry-After", "Cache-Control", "Server-Timing", "Location", revisionHeader}
 
 type node struct{ ID, Host, URL string }
 
@@ -42,12 +45,13 @@ type recorder struct {
 	titles  []title
 	played  []spot // every segment that was served or called saved
 	known   map[spot]bool
-	down    []spot // of the titles that are down for good
+	lists   map[spot]string // the path of each media playlist that a multivariant one has named, with an index of 0
+	down    []spot          // of the titles that are down for good
 }
 
 func newRecorder(out *journal, token string, seed uint64) *recorder {
 	return &recorder{
-		out: out, token: token, origin: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), known: map[spot]bool{},
+		out: out, token: token, origin: time.Now(), random: rand.New(rand.NewPCG(seed, 0)), known: map[spot]bool{}, lists: map[spot]string{},
 		client: &http.Client{
 			Transport:     &http.Transport{MaxIdleConnsPerHost: 16, IdleConnTimeout: 5 * time.Second, DisableCompression: true},
 			CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },

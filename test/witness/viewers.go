@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 )
@@ -142,7 +143,7 @@ func (r *recorder) view(s spot) {
 	}
 	asides.Go(func() { r.lookUp(r.anyNode(), s, false) })
 	asides.Go(func() { r.start(r.anyNode(), s, false) })
-	asides.Go(func() { r.askForPart(r.anyNode(), p.list.paths[s.index], s, p.first) })
+	asides.Go(func() { p.askForPart(r.anyNode(), p.list.paths[s.index], s, p.first) })
 	if next := (spot{s.title, s.rendition, s.index + 1}); next.index < p.list.Entries && p.fetch(next, 0) != nil {
 		r.lookUp(r.anyNode(), next, false)
 	}
@@ -155,7 +156,8 @@ type player struct {
 	node  node
 	audit bool
 	began Time
-	at    string // where list came from
+	led   string // the revision that the title's playlist had
+	byID  bool   // it has built its paths from its revision's id
 	list  playlist
 	scale uint32
 	first []byte
@@ -168,16 +170,17 @@ func (r *recorder) start(n node, s spot, audit bool) *player {
 	if !p.load(Master, "/titles/"+base(s.id)+"/master.m3u8", 0) {
 		return nil
 	}
+	p.noteLists()
 	// A viewer who is led to another revision goes on as one does who began earlier. One who gets a short ladder keeps to it.
 	var beside sync.WaitGroup
 	defer beside.Wait()
-	if rung := slices.Index(renditions, s.rendition); path.Base(path.Dir(p.at)) == s.id && rung >= 0 && p.list.Entries > 0 && !audit {
+	if rung := slices.Index(renditions, s.rendition); p.led == s.id && rung >= 0 && p.list.Entries > 0 && !audit {
 		if rung >= p.list.Entries {
 			p.spot.rendition = renditions[p.list.Entries-1]
 			defer p.lookUpSoon()()
 		}
 		if sound := *p; p.list.sound != "" {
-			sound.spot.rendition = p.list.sound
+			sound.spot.rendition = renditionOf(p.list.sound)
 			beside.Go(func() {
 				defer sound.lookUpSoon()()
 				sound.open()
@@ -190,10 +193,25 @@ func (r *recorder) start(n node, s spot, audit bool) *player {
 	return p
 }
 
-// open gets the first segment of the player's rendition.
+// noteLists remembers where the multivariant playlist that was just loaded has each rendition.
+func (p *player) noteLists() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, list := range append(slices.Clone(p.list.paths), p.list.sound) {
+		p.lists[spot{title: title{id: p.led}, rendition: renditionOf(list)}] = list
+	}
+}
+
+// open gets the first segment of the player's rendition. If no playlist has named that, it builds the path.
 func (p *player) open() bool {
 	s := p.spot
-	if !p.load(Playlist, path.Join("/titles", s.id, s.rendition, "index.m3u8"), 0) || s.index >= p.list.Entries || !p.load(Init, p.list.init, 0) {
+	p.mu.Lock()
+	list, named := p.lists[spot{title: title{id: s.id}, rendition: s.rendition}]
+	p.mu.Unlock()
+	if p.byID = !named; p.byID {
+		list = path.Join("/titles", s.id, s.rendition, "index.m3u8")
+	}
+	if !p.load(Playlist, list, 0) || s.index >= p.list.Entries || !p.load(Init, p.list.init, 0) {
 		return false
 	}
 	p.first = p.fetch(s, p.began)
@@ -216,16 +234,23 @@ func (p *player) lookUpSoon() (over func()) {
 
 func (p *player) load(kind Kind, at string, hops int) bool {
 	const maxHops = 3
-	e, _ := p.send(p.node, request{Event: Event{Kind: kind, Path: at, Began: p.began, Audit: p.audit}, read: func(e *Event, body []byte) {
+	of := p.spot.id
+	if kind == Master {
+		of = p.led
+	}
+	e, _ := p.send(p.node, request{Event: Event{Kind: kind, Path: at, Of: of, ByID: p.byID, Began: p.began, Audit: p.audit}, read: func(e *Event, body []byte) {
 		if kind == Init {
 			p.scale = timescale(body)
 			return
 		}
-		p.at, p.list = at, parsePlaylist(at, body)
+		p.list = parsePlaylist(at, body)
 		listing := p.list.Listing
 		listing.Planned = p.spot.seconds
 		e.Listing = &listing
 	}})
+	if number := e.Header[revisionHeader]; number != "" {
+		p.led = strings.TrimSuffix(base(p.spot.id)+"~"+number, "~1")
+	}
 	if to, err := url.Parse(e.Header["Location"]); err == nil && redirects(e) && hops < maxHops {
 		return p.load(kind, (&url.URL{Path: at}).ResolveReference(to).Path, hops+1)
 	}
@@ -234,7 +259,7 @@ func (p *player) load(kind Kind, at string, hops int) bool {
 
 func (p *player) fetch(s spot, began Time) []byte {
 	e, body := p.send(p.node, request{
-		Event: Event{Kind: Segment, Path: p.list.paths[s.index], Key: s.key(), Began: began, Audit: p.audit},
+		Event: Event{Kind: Segment, Path: p.list.paths[s.index], Key: s.key(), Of: s.id, ByID: p.byID, Began: began, Audit: p.audit},
 		read: func(e *Event, body []byte) {
 			e.Position = &Position{Listed: p.list.begins[s.index], Actual: firstTime(body, p.scale)}
 		},
@@ -253,9 +278,10 @@ func (r *recorder) lookUp(n node, s spot, audit bool) {
 	}
 }
 
-func (r *recorder) askForPart(n node, at string, s spot, whole []byte) {
+func (p *player) askForPart(n node, at string, s spot, whole []byte) {
+	r := p.recorder
 	want := &Want{Code: http.StatusOK, Hash: hashOf(nil), ETag: `"` + hashOf(whole) + `"`}
-	q := request{Event: Event{Kind: Partial, Path: at, Key: s.key(), Want: want}}
+	q := request{Event: Event{Kind: Partial, Path: at, Key: s.key(), Of: s.id, ByID: p.byID, Want: want}}
 	switch from := r.draw(len(whole) + 1); {
 	case from%3 == 0 || from == len(whole):
 		q.method = http.MethodHead

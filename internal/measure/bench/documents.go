@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"net/url"
 	"path"
@@ -44,17 +45,22 @@ type parsed struct {
 // It reports whether a refusal came from admission.
 func (l *lane) enter(ctx context.Context) (turnedAway bool, err error) {
 	at := &url.URL{Path: "/titles/" + string(l.title.id) + "/" + entryFile}
+	revision := 0
 	for redirects := 0; redirects <= maxRedirects; redirects++ {
 		admission := path.Base(at.Path) == entryFile
 		got, err := l.get(ctx, request{path: at.RequestURI(), admission: admission})
 		if err != nil {
 			return admission, err
 		}
+		revision = cmp.Or(got.revision, revision)
 		if got.location != nil {
 			at = at.ResolveReference(got.location)
 			continue
 		}
 		l.revision = media.TitleID(path.Base(path.Dir(at.Path)))
+		if revision != 0 {
+			l.revision = l.revision.At(revision)
+		}
 		master, err := l.read(got, at, record.Multivariant, 0)
 		if err == nil && redirects == 0 && len(master.Variants) < len(media.Ladder) {
 			err = l.fault(record.BadPlaylist, at.Path, "it has a short ladder, and no redirect led to it")

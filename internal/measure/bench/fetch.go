@@ -58,6 +58,7 @@ type request struct {
 // A reply is a whole answer with status 200, or a redirect.
 type reply struct {
 	location *url.URL
+	revision int // of a title's own playlist, if the reply says
 	digest   media.Digest
 	size     int64
 	body     []byte
@@ -179,7 +180,7 @@ func (l *lane) try(ctx context.Context, q request) (reply, error) {
 	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), playlist.MaxSize)+bytes.MinRead))
 	_, err = body.ReadFrom(io.LimitReader(resp.Body, playlist.MaxSize+1))
-	return reply{digest: media.Sum(body.Bytes()), body: body.Bytes()}, err
+	return reply{digest: media.Sum(body.Bytes()), body: body.Bytes(), revision: revisionOf(resp)}, err
 }
 
 // readRedirect takes a redirect that no cache would keep, since where it leads may differ between viewers and over time.
@@ -190,7 +191,13 @@ func (l *lane) readRedirect(q request, resp *http.Response) (reply, error) {
 	if err != nil || to.Host != "" || to.Scheme != "" || to.Path == "" || !strings.Contains(caching, "no-store") {
 		return reply{}, l.fault(record.BadRedirect, q.path, fmt.Sprintf("Location %.100q, Cache-Control %.100q", location, caching))
 	}
-	return reply{location: to}, nil
+	return reply{location: to, revision: revisionOf(resp)}, nil
+}
+
+// revisionOf gives 0 for a cluster of release 0.4 or older, which names a revision only in its paths.
+func revisionOf(resp *http.Response) int {
+	number, _ := strconv.Atoi(resp.Header.Get("X-Wick-Revision"))
+	return number
 }
 
 func (l *lane) readRefusal(q request, resp *http.Response) error {

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/measure/record"
@@ -154,9 +155,13 @@ func (j *judge) documents() {
 	names := [...]string{record.Multivariant: "multivariant playlist", record.MediaPlaylist: "media playlist", record.Init: "init segment"}
 	first := map[string]record.Document{}
 	for _, d := range j.rec.Documents {
-		was, seen := first[d.Path]
+		url := d.Path
+		if strings.HasSuffix(url, "/master.m3u8") { // which no cache keeps, and which lists the newest revision
+			url += " of " + string(d.Title)
+		}
+		was, seen := first[url]
 		if !seen {
-			first[d.Path] = d
+			first[url] = d
 		}
 		if j.expect(ManifestsHold, !seen || was.Content == d.Content) {
 			j.violate(ManifestsHold, "the %s %s changed: %s (%d segments) from %s at %s, then %s (%d segments) from %s at %s",

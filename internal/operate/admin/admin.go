@@ -72,6 +72,8 @@ type Config struct {
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
 	TryArchive     func(context.Context) error
+	// EverStored reports whether some node has stored copies of a title, though the ledger may not know it.
+	EverStored func(context.Context, media.TitleID) bool
 	// SourcePrefixes is where a title token may import from.
 	SourcePrefixes source.Prefixes
 	Decisions      *decisions.File

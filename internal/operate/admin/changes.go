@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -89,6 +90,7 @@ func (h *Handler) pin(ctx context.Context, id string, cmd *ledger.Command) error
 	}
 	when := binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())+uint64(len(cmd.Settings)))
 	cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID), Value: when})
+	cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base(), Warm: new(true)})
 	return nil
 }
 
@@ -101,6 +103,7 @@ func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) err
 	for revision := 1; revision <= title.ID.Revision(); revision++ {
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID.At(revision))})
 	}
+	cmd.Edits = append(cmd.Edits, ledger.Edit{ID: title.ID.Base(), Warm: new(false)})
 	return nil
 }
 
@@ -138,7 +141,7 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 			title, err = h.findTitle(ctx, id)
 		}
 	}
-	if api.HasStatus(err, http.StatusNotFound) && (h.wasDeleted(asked) || h.outlived(asked)) {
+	if api.HasStatus(err, http.StatusNotFound) && (h.wasDeleted(asked) || h.outlived(ctx, asked)) {
 		cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: asked.At(asked.Revision()), Whole: asked == asked.Base()})
 		return nil
 	} else if err != nil {
@@ -148,20 +151,40 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 	if !whole && !title.Replaced {
 		return refusal(http.StatusConflict, "%s is the current revision: replace it first, or delete the whole title as %q", id, asked.Base())
 	}
+	if !whole {
+		if err := h.checkNotLent(title, cmd); err != nil {
+			return err
+		}
+	}
 	cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: title.ID, Whole: whole})
 	return nil
 }
 
 // outlived reports whether only a lost ledger knew a title, or a revision that was replaced. A failed read counts as no.
-func (h *Handler) outlived(id media.TitleID) bool {
-	standings, err := h.Ledger.Standings([]media.TitleID{id.Base()})
-	if err != nil {
-		return false
-	} else if id == id.Base() {
-		return standings[0].Outlived()
+func (h *Handler) outlived(ctx context.Context, id media.TitleID) bool {
+	if id == id.Base() {
+		return h.EverStored != nil && h.EverStored(ctx, id)
 	}
-	current := standings[0].Current
-	return current != nil && id.Revision() > 0 && id.Revision() < current.ID.Revision()
+	current, known, _ := h.Ledger.Current(id)
+	return known && id.Revision() > 0 && id.Revision() < current.ID.Revision()
+}
+
+// checkNotLent refuses to delete a revision whose tracks a newer one uses, unless the command deletes that first.
+func (h *Handler) checkNotLent(title *media.Title, cmd *ledger.Command) error {
+	for number := title.ID.Revision() + 1; !title.Plan.Named; number++ {
+		newer, living, err := h.Ledger.Title(title.ID.At(number))
+		if err != nil {
+			return err
+		}
+		if !living && !h.Ledger.Deleted(title.ID.At(number)) {
+			return nil
+		}
+		if living && slices.Contains(newer.Names(), title.ID) && !slices.Contains(cmd.Delete, ledger.Deletion{ID: newer.ID}) {
+			return refusal(http.StatusConflict, "%s was imported by release 0.4 or older, which stored its tracks together, and %s uses some of them: "+
+				"it can be deleted after that, or after an import with --replace --reencode", title.ID.Exact(), newer.ID.Exact())
+		}
+	}
+	return nil
 }
 
 // putTitle imports one title. With PATCH, the title must exist, and its media may be left out.

@@ -74,7 +74,7 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 		return reply, err
 	}
 	reply = describe(title)
-	reply.Encoder, reply.Tracks = title.Plan.Build, importer.Describe(&title.Plan)
+	reply.Encoder, reply.Tracks = title.Plan.Build, importer.Describe(title)
 	if title.Plan.Source != nil {
 		reply.Source, reply.SourceDigested = source.Redact(title.Plan.Source.Location), title.Plan.Source.Digest != nil
 		reply.Layout = recipe.OptionsOf(&title.Plan).Layout
@@ -89,7 +89,7 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 	}
 	up, short := h.Coordinator.View().Up, 0
 	reply.OutOfReach = map[string][]uint32{}
-	err = h.Ledger.EachRecord(title.ID, func(key media.Key, record ledger.Record) {
+	err = h.eachRecord(title, func(key media.Key, record ledger.Record) {
 		marks[key.Rendition][key.Index] = '1'
 		reply.SavedSegments++
 		reply.SavedBytes += int64(record.Size)
@@ -105,7 +105,7 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 		reply.Saved[rendition.String()] = string(line)
 	}
 	if !stale {
-		reply.Health = h.health(ctx, title.ID, short)
+		reply.Health = h.health(ctx, title, short)
 	}
 	return reply, err
 }
@@ -121,19 +121,42 @@ func (h *Handler) revisions(id media.TitleID) (numbers []int, err error) {
 	return numbers, err
 }
 
-func (h *Handler) health(ctx context.Context, id media.TitleID, short int) *api.Health {
-	switch troubles, err := h.troubles(ctx); {
-	case err != nil:
-		return &api.Health{State: api.HealthUnknown, Reason: err.Error()}
-	case troubles[id] != "":
-		return &api.Health{State: api.Broken, Reason: troubles[id]}
-	case short > 0:
-		return &api.Health{State: api.Degraded, Reason: fmt.Sprintf("%d of its segments lack a second live copy", short)}
+// eachRecord visits the records of a revision's tracks.
+func (h *Handler) eachRecord(title *media.Title, visit func(media.Key, ledger.Record)) error {
+	for _, name := range title.Names() {
+		err := h.Ledger.EachRecord(name, func(key media.Key, record ledger.Record) {
+			if track := title.Plan.Track(key.Rendition); track != nil && title.NameOf(track) == name { // tracks may share a name
+				visit(key, record)
+			}
+		})
+		if err != nil {
+			return err
+		}
 	}
-	return &api.Health{State: api.Healthy, Reason: renew.Flaws(h.Ledger, id)}
+	return nil
 }
 
-// troubles says of each revision whose segments can't be made why that is.
+func (h *Handler) health(ctx context.Context, title *media.Title, short int) *api.Health {
+	troubles, err := h.troubles(ctx)
+	if err != nil {
+		return &api.Health{State: api.HealthUnknown, Reason: err.Error()}
+	}
+	var flaws []string
+	for _, name := range title.Names() {
+		if troubles[name] != "" {
+			return &api.Health{State: api.Broken, Reason: troubles[name]}
+		}
+		if flaw := renew.Flaws(h.Ledger, name); flaw != "" && !slices.Contains(flaws, flaw) {
+			flaws = append(flaws, flaw)
+		}
+	}
+	if short > 0 {
+		return &api.Health{State: api.Degraded, Reason: fmt.Sprintf("%d of its segments lack a second live copy", short)}
+	}
+	return &api.Health{State: api.Healthy, Reason: strings.Join(flaws, "; ")}
+}
+
+// troubles says of each track whose segments can't be made why that is, by its name.
 func (h *Handler) troubles(ctx context.Context) (map[media.TitleID]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
@@ -155,13 +178,16 @@ func (h *Handler) troubles(ctx context.Context) (map[media.TitleID]string, error
 func (h *Handler) brokenTitles(ctx context.Context) (api.TitlePage, error) {
 	page := api.TitlePage{Titles: []api.Title{}}
 	troubles, err := h.troubles(ctx)
-	for _, id := range slices.Sorted(maps.Keys(troubles)) {
-		title, exists, err := h.Ledger.Title(id)
+	listed := map[media.TitleID]bool{}
+	for _, name := range slices.Sorted(maps.Keys(troubles)) {
+		title, exists, err := h.Ledger.NewestWith(name)
 		if err != nil {
 			return page, err
-		} else if exists {
+		}
+		if exists && !listed[title.ID] {
+			listed[title.ID] = true
 			described := describe(title)
-			described.Health = &api.Health{State: api.Broken, Reason: troubles[id]}
+			described.Health = &api.Health{State: api.Broken, Reason: troubles[name]}
 			page.Titles = append(page.Titles, described)
 		}
 	}

@@ -125,9 +125,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	for _, f := range overview.Failures {
 		reply.Failures = append(reply.Failures, api.Failure{Segment: f.Key.String(), Reason: f.Reason, RetryIn: f.RetryIn.Seconds()})
 	}
-	for _, f := range renew.Broken(h.Ledger) {
-		reply.Broken = append(reply.Broken, api.BrokenTitle{ID: string(f.Title), Node: f.Node.String(), Reason: f.Reason})
-	}
+	reply.Broken = h.broken()
 	if health {
 		addHealth(&reply, setbacks)
 	}
@@ -169,4 +167,17 @@ func (h *Handler) nodes(overview wire.Overview) []api.Node {
 
 func byClass(n wire.ByClass) api.ByClass {
 	return api.ByClass{Playback: n[wire.Playback], Lookahead: n[wire.Lookahead], Prewarm: n[wire.Prewarm]}
+}
+
+// broken gives one fault for each revision, though several of its tracks may have met it.
+func (h *Handler) broken() (titles []api.BrokenTitle) {
+	named := map[media.TitleID]bool{}
+	for _, f := range renew.Broken(h.Ledger) {
+		revision, listed, _ := h.Ledger.NewestWith(f.Title) // a failed read counts as no
+		if listed && !named[revision.ID] {
+			named[revision.ID] = true
+			titles = append(titles, api.BrokenTitle{ID: string(revision.ID), Node: f.Node.String(), Reason: f.Reason})
+		}
+	}
+	return titles
 }

@@ -64,7 +64,11 @@ func (h *Handler) segment(r *http.Request) (any, error) {
 	// Which revision an id means may be stale, and so may the lack of a record. A record that is here
 	// is true for good, if perhaps not its holders, so it is given even without a majority.
 	stale := h.current(r.Context())
-	title, known, err := h.lookUp(media.TitleID(r.PathValue("id")))
+	id := media.TitleID(r.PathValue("id"))
+	title, known, err := h.lookUp(id)
+	if id.Hashed() { // as a playlist names it
+		title, known, err = h.Ledger.NewestWith(id)
+	}
 	if !known {
 		return nil, cmp.Or(err, stale, h.noTitle(r.PathValue("id")))
 	}
@@ -75,7 +79,7 @@ func (h *Handler) segment(r *http.Request) (any, error) {
 	if err != nil || uint32(index) >= title.Plan.Segments() {
 		return nil, refusal(http.StatusNotFound, "%s has segments 0 to %d", title.ID, title.Plan.Segments()-1)
 	}
-	record, saved, err := h.Ledger.Record(media.Key{Title: title.ID, Rendition: rendition, Index: uint32(index)})
+	record, saved, err := h.Ledger.Record(title.Key(rendition, uint32(index)))
 	if !saved {
 		return api.Segment{}, cmp.Or(err, stale)
 	}

@@ -56,11 +56,15 @@ const (
 type Track struct {
 	Rendition string `json:"rendition"`
 	Kind      string `json:"kind"` // video, sound or subtitles
-	Language  string `json:"language,omitempty"`
-	Name      string `json:"name,omitempty"`
-	Role      string `json:"role,omitempty"`
-	Default   bool   `json:"default,omitempty"`
-	Forced    bool   `json:"forced,omitempty"`
+	// ID is the name under which its segments are served and stored. It stays for as long as its bytes do.
+	ID string `json:"id"`
+	// Source is its file, if that is not the title's own. It has no password or query.
+	Source   string `json:"source,omitempty"`
+	Language string `json:"language,omitempty"`
+	Name     string `json:"name,omitempty"`
+	Role     string `json:"role,omitempty"`
+	Default  bool   `json:"default,omitempty"`
+	Forced   bool   `json:"forced,omitempty"`
 }
 
 // Health says whether a title is known to be in trouble.

@@ -10,6 +10,9 @@ import (
 // Root starts the path of everything that a player fetches.
 const Root = "/titles/"
 
+// RevisionHeader has the number of the revision that a viewer is admitted to, which no URL of its tracks shows.
+const RevisionHeader = "X-Wick-Revision"
+
 const (
 	mediaName = "index.m3u8"
 	initName  = "init.mp4"

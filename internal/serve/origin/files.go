@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
@@ -22,6 +23,7 @@ func (x *exchange) serveOpening() error {
 	}
 	caching := immutable
 	if x.file.Rungs == 0 {
+		x.w.Header().Set(hls.RevisionHeader, strconv.Itoa(x.title.ID.Revision()))
 		caching = revalidate
 		verdict := x.cfg.Demand.Admit(x.r.Context(), x.title)
 		switch verdict.Refusal {

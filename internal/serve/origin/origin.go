@@ -78,10 +78,8 @@ type Config struct {
 	OnSetback func(cause string, id media.TitleID)
 	// OnUnknown, if set, hears of each title that is asked for and that the ledger lacks. It must not block.
 	OnUnknown func(media.TitleID)
-	// OnDescribe, if set, hears of each revision of which a playlist or an init segment is asked for. It must not block.
-	OnDescribe func(media.TitleID)
-	Log        *slog.Logger
-	Metrics    prometheus.Registerer
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Origin is the http.Handler for the paths under hls.Root and signing.Root.
@@ -167,9 +165,6 @@ func (x *exchange) serve() error {
 	}
 	if err := x.findFile(); err != nil {
 		return err
-	}
-	if x.cfg.OnDescribe != nil && file.Kind != hls.Segment {
-		x.cfg.OnDescribe(x.title.ID)
 	}
 	switch file.Kind {
 	case hls.MasterPlaylist, hls.Manifest:

@@ -239,7 +239,7 @@ func (a *Archive) Put(ctx context.Context, c disk.Copy, body []byte) error {
 		return errDeleted
 	}
 	metadata := map[string]string{}
-	if title, known, _ := a.cfg.Ledger.Title(c.Key.Title); known { // without a label, only a record leads to the object
+	if title, known, _ := a.cfg.Ledger.Title(c.Key.Title); known && !c.Key.Title.Hashed() { // or only a record would lead to the object
 		metadata[labelField] = string(ledger.LabelOf(title.Plan))
 	}
 	end := a.beginUpload(c.Key.Title)

@@ -37,6 +37,8 @@ var (
 // Erasure is a revision to take out of a folder.
 type Erasure struct {
 	ID media.TitleID
+	// Tracks are the names of those that went with it.
+	Tracks []media.TitleID
 	// Later also takes every later revision, of which only a lost ledger knew.
 	Later bool
 }
@@ -53,8 +55,12 @@ func (a *Archive) Erase(ctx context.Context, folder ledger.Archive, erasures []E
 	for i, e := range erasures {
 		group.Go(func() error {
 			prefixes := []string{titleIn(v.key, e.ID)}
-			if e.Later {
+			if e.Later { // which covers every name
 				prefixes = append(prefixes, v.key+string(e.ID.Base())+"~")
+			} else {
+				for _, name := range e.Tracks {
+					prefixes = append(prefixes, titleIn(v.key, name))
+				}
 			}
 			for _, prefix := range prefixes {
 				found, kept, err := v.erase(prefix)

@@ -111,6 +111,7 @@ func New(cfg Config) *Service {
 	cfg.Net.Mux().HandleFunc("PUT "+aheadRoute, s.serveAhead)
 	cfg.Net.Mux().HandleFunc("PUT "+joinRoute, s.serveJoin)
 	peer.HandleCall(cfg.Net, sizesPath, s.serveSizes)
+	peer.HandleCall(cfg.Net, storedPath, s.serveStored)
 	peer.HandleCall(cfg.Net, checkPath, s.serveCheck)
 	return s
 }

@@ -1,11 +1,10 @@
 // Package provenance remembers, beside a node's copies, under which history and plan they were made.
-// The next ledger learns from it which ids are taken.
 //
 // A ledger's silence proves that a copy was never saved only if the copy was written in that ledger's
 // history. When the history changes, every title on the disk is therefore in doubt, and stays so
 // until all its copies have records. A copy that is in doubt is never deleted for lack of a record.
-// It may be recorded again, but only under the plan that it was made by: after a ledger is lost, a
-// title's id can come back with other content.
+// It may be recorded again under its name. A track from release 0.4 or older has only its revision's id for a name,
+// which may have stood for other content, so its copies are recorded only under the plan that they were made by.
 package provenance
 
 import (
@@ -30,6 +29,7 @@ const (
 	plansNote   = "plans.1"   // lines of a title and its plan's digest; a title's last line counts
 
 	mixed = "mixed" // in place of a digest: the title's copies may be of any plan
+	named = "named" // in place of a digest: the name stands for its plan
 )
 
 // mark says that all copies were written under History, except those of the titles in doubt.
@@ -112,28 +112,25 @@ func (b *Book) Survivors() (ids []media.TitleID) {
 
 // MadeBy reports whether all copies of the title here were made by its present plan.
 func (b *Book) MadeBy(title *media.Title) bool {
+	if title.ID.Hashed() {
+		return true
+	}
 	digest := ledger.PlanDigest(title.Plan)
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.plans[title.ID].digest == digest
 }
 
-// Given lists the revisions that this node has stored or described, with their plans.
-func (b *Book) Given() (given []ledger.Spent) {
+// Stored lists the names under which this node has ever stored copies, of the titles that are wanted.
+func (b *Book) Stored(wanted func(title media.TitleID) bool) (names []media.TitleID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for id, p := range b.plans {
-		given = append(given, ledger.Spent{ID: id, Plan: p.digest})
+	for name := range b.plans {
+		if wanted(name.Base()) {
+			names = append(names, name)
+		}
 	}
-	return given
-}
-
-// Noted reports whether Given has a revision.
-func (b *Book) Noted(id media.TitleID) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	_, noted := b.plans[id]
-	return noted
+	return names
 }
 
 // Note must precede the writing of a copy. It costs no I/O for a title that was noted before.
@@ -141,9 +138,9 @@ func (b *Book) Note(id media.TitleID) error {
 	version := b.catalog.CatalogVersion()
 	b.mu.Lock()
 	_, written := b.current()
-	done := written && b.plans[id].checked == version
+	was := b.plans[id]
 	b.mu.Unlock()
-	if done {
+	if written && (was.digest == named || was.checked == version) {
 		return nil
 	}
 
@@ -153,21 +150,15 @@ func (b *Book) Note(id media.TitleID) error {
 	if err != nil {
 		return err
 	}
-	title, known, err := b.catalog.Title(id)
-	if err != nil || !known && !m.doubts(id) { // this replica lags, and a survey will note the title
+	b.mu.Lock()
+	was = b.plans[id]
+	b.mu.Unlock()
+	digest, err := b.digestOf(id, was.digest, m.doubts(id))
+	if digest == "" {
 		return err
 	}
-	b.mu.Lock()
-	was, digest := b.plans[id].digest, mixed
-	b.mu.Unlock()
-	if known {
-		digest = ledger.PlanDigest(title.Plan)
-	}
-	if m.doubts(id) && digest != was {
-		digest = mixed
-	}
-	if digest != was { // a first line may be lost, but an outdated one must not outlive a power cut
-		if err := b.store.AppendNote(plansNote, fmt.Appendf(nil, "\n%s %s", id, digest), was != ""); err != nil {
+	if digest != was.digest { // a first line may be lost, but an outdated one must not outlive a power cut
+		if err := b.store.AppendNote(plansNote, fmt.Appendf(nil, "\n%s %s", id, digest), was.digest != ""); err != nil {
 			return fmt.Errorf("note the plan of %s: %w", id, err)
 		}
 	}
@@ -175,6 +166,23 @@ func (b *Book) Note(id media.TitleID) error {
 	defer b.mu.Unlock()
 	b.plans[media.TitleID(strings.Clone(string(id)))] = plan{digest, version}
 	return nil
+}
+
+// digestOf is what to note of a name's plan. It is empty if this replica lags: a survey will then note the title.
+func (b *Book) digestOf(id media.TitleID, noted string, doubted bool) (string, error) {
+	if id.Hashed() {
+		return named, nil
+	}
+	title, known, err := b.catalog.Title(id)
+	switch {
+	case err != nil:
+		return "", err
+	case known && (!doubted || ledger.PlanDigest(title.Plan) == noted):
+		return ledger.PlanDigest(title.Plan), nil
+	case doubted:
+		return mixed, nil
+	}
+	return "", nil
 }
 
 // begin makes sure that the disk names the present history. It needs writing.
@@ -234,5 +242,5 @@ func (b *Book) Review() (done func(unrecorded map[media.TitleID]bool) error) {
 
 // Remembers reports whether the node has stored or described any title. It may be called at any time.
 func (b *Book) Remembers() bool {
-	return len(b.Given()) > 0
+	return len(b.Stored(func(media.TitleID) bool { return true })) > 0
 }

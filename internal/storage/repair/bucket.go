@@ -137,9 +137,10 @@ func (s *Service) listLostFolders(ctx context.Context) error {
 // new ones, nor while a backup that may know them is awaited.
 func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.Erasure, err error) {
 	var ids []media.TitleID
+	places := map[uint64]int{} // in ids, by serial
 	err = s.cfg.Ledger.EachDeleted(func(id media.TitleID, serial uint64) {
 		if serial > done {
-			ids = append(ids, id)
+			places[serial], ids = len(ids), append(ids, id)
 		}
 	})
 	if err != nil {
@@ -150,5 +151,15 @@ func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.
 		last := standing.Ended && standing.Next.Revision() == ids[i].Revision()+1 && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
 		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: last && !s.cfg.Archive.InUse(folder)})
 	}
+	if err != nil {
+		return nil, err
+	}
+	err = s.cfg.Ledger.EachDeletedTrack(func(name media.TitleID, serial uint64) {
+		if i, ok := places[serial]; ok {
+			erasures[i].Tracks = append(erasures[i].Tracks, name)
+		} else if serial > done { // only a lost ledger knew its revision
+			erasures = append(erasures, archive.Erasure{ID: name})
+		}
+	})
 	return erasures, err
 }

@@ -50,6 +50,9 @@ func (s *Service) eraseDeleted(ctx context.Context) {
 }
 
 func (s *Service) erase(ctx context.Context, deletions uint64) error {
+	if err := s.reportOrphans(ctx); err != nil {
+		return err
+	}
 	pacer, erased := newPacer(len(s.cfg.Net.Members())), 0
 	s.cfg.Copies.AwaitWrites()
 	failure := s.cfg.Store.Rediscover() // one bad folder or file is no reason to leave the rest

@@ -73,7 +73,7 @@ func (b *backlog) follow(c catalogue) error {
 }
 
 func (b *backlog) add(t *media.Title) {
-	if t.Plan.Undigested() {
+	if t.Plan.Undigested() && !t.Plan.Named { // a Named one has the source of an older revision, and gets its digest
 		b.put(chore{t.ID, t.Popularity})
 	}
 }

@@ -46,10 +46,10 @@ type Fault struct {
 }
 
 // Broken lists the faults that are not known to be mended, in order of title. It leaves out those of
-// revisions that were replaced or deleted.
+// tracks that no current revision lists.
 func Broken(l *ledger.Ledger) (faults []Fault) {
 	for _, f := range faultsIn(l) {
-		if title, exists, err := l.Title(f.Title); err != nil || exists && !title.Replaced {
+		if title, exists, err := l.NewestWith(f.Title); err != nil || exists && !title.Replaced {
 			faults = append(faults, f)
 		}
 	}
@@ -114,7 +114,7 @@ func (r *Renewer) markBroken(ctx context.Context, first Fault) {
 	for _, f := range faults {
 		name := brokenPrefix + string(f.Title)
 		_, marked := r.cfg.Ledger.Setting(name)
-		if title, err := r.title(f.Title); marked || reasons[f.Title] != "" || err != nil || title.Replaced {
+		if marked || reasons[f.Title] != "" || !r.isCurrent(f.Title) {
 			continue
 		}
 		c.Settings, reasons[f.Title] = append(c.Settings, r.settingOf(f)), f.Reason
@@ -183,7 +183,7 @@ func (r *Renewer) placeOf(id media.TitleID) string {
 	switch {
 	case err != nil:
 		return err.Error()
-	case !exists || title.Replaced || title.Plan.Source == nil:
+	case !exists || !r.isCurrent(id) || title.Plan.Source == nil:
 		return ""
 	}
 	return fmt.Sprint(title.Plan.Source.Location, title.Plan.Source.Mark, title.Plan.Source.Within)
@@ -219,4 +219,10 @@ func (r *Renewer) proveMended(ctx context.Context, f Fault) error {
 		_, err = r.reread(ctx, title, media.Prewarm)
 	}
 	return err
+}
+
+// isCurrent reports whether a title's current revision lists a track.
+func (r *Renewer) isCurrent(name media.TitleID) bool {
+	revision, listed, _ := r.cfg.Ledger.NewestWith(name) // a failed read counts as no
+	return listed && !revision.Replaced
 }

@@ -40,28 +40,41 @@ func (k Key) Seal(id media.TitleID, location string) (shown string, sealed []byt
 func (b *Backup) unseal(key Key, title *merge.Title) (whole bool, _ error) {
 	whole = true
 	for i := range title.Revisions {
-		revision := &title.Revisions[i]
-		sealed, err := b.Sealed(revision.ID)
+		opened, err := b.unsealRevision(key, &title.Revisions[i])
 		if err != nil {
 			return false, err
-		} else if sealed == nil {
-			continue
 		}
-		plan, err := ledger.DecodePlan(revision.Plan[0].Value)
-		if err != nil || plan.Source == nil {
-			return false, err
-		}
-		location, opens := key.open(revision.ID, sealed)
-		if !opens {
-			whole, revision.Plan = false, merge.Decided(merge.Stamp{}, revision.Plan[0].Value)
-			continue
-		}
-		plan.Source.Location = location
-		for j := range revision.Plan {
-			revision.Plan[j].Value = ledger.EncodePlan(plan)
-		}
+		whole = whole && opened
 	}
 	return whole, nil
+}
+
+func (b *Backup) unsealRevision(key Key, revision *merge.Revision) (whole bool, _ error) {
+	plan, err := ledger.DecodePlan(revision.Plan[0].Value)
+	if err != nil {
+		return false, err
+	}
+	hadSealed := false
+	for n, source := range plan.Sources() {
+		id := ledger.SourceID(revision.ID, n)
+		sealed, err := b.Sealed(id)
+		if err != nil {
+			return false, err
+		}
+		if sealed == nil {
+			continue
+		}
+		location, opens := key.open(id, sealed)
+		if !opens {
+			revision.Plan = merge.Decided(merge.Stamp{}, revision.Plan[0].Value)
+			return false, nil
+		}
+		source.Location, hadSealed = location, true
+	}
+	for i := 0; hadSealed && i < len(revision.Plan); i++ {
+		revision.Plan[i].Value = ledger.EncodePlan(plan)
+	}
+	return true, nil
 }
 
 func (k Key) open(id media.TitleID, sealed []byte) (location string, opens bool) {

@@ -185,10 +185,14 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	case f.plan == nil:
 		return errMeanwhile
 	}
-	if next = standing.IDFor(f.plan); next.Revision() == 0 {
+	if next.Revision() == 0 {
 		return fmt.Errorf("it has had all of its %d revisions: give it a new id", media.MaxRevision)
 	}
-	title.ID, title.Plan = next, *f.plan
+	title.ID = next
+	notes, err := r.planRevision(&title, f, old)
+	if err != nil {
+		return err
+	}
 	c.Titles = append(c.Titles, title)
 	switch {
 	case old != nil:
@@ -202,7 +206,7 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	}
 	noteValues()
 	if f.plan.Source != nil {
-		c.Taken = append(c.Taken, api.Taken{ID: string(f.ID), Revision: next.Revision(), Tracks: Describe(f.plan), Notes: f.notes})
+		c.Taken = append(c.Taken, api.Taken{ID: string(f.ID), Revision: next.Revision(), Tracks: Describe(&title), Notes: notes})
 	}
 	return nil
 }
@@ -237,6 +241,8 @@ func (f *finding) difference(old *media.Title) (string, error) {
 		plan.Source = &media.Source{}
 	case f.plan != nil && f.plan.StandIn != nil && plan.StandIn != nil:
 		plan.Frames = f.plan.Frames
+	case f.plan != nil && f.plan.Source != nil && plan.Source != nil:
+		return f.differenceOfTracks(old)
 	case f.plan != nil:
 		plan = *f.plan
 	case plan.Source == nil:
@@ -252,6 +258,7 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	moved := !overtaken && f.comparedTo == old.ID && (!reflect.DeepEqual(f.same, f.seen) || f.same.Location != old.Plan.Source.Location)
 	if moved {
 		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, From: f.seen, To: *f.same})
+		c.Relocate = append(c.Relocate, f.movedWith...)
 	}
 	edited := title.Name != old.Name || title.Popularity != old.Popularity || title.Availability != old.Availability
 	if f.unverified {
@@ -268,20 +275,4 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	default:
 		r.add(c, &c.Unchanged, edit, old.ID)
 	}
-}
-
-var (
-	kindNames = [...]string{media.Video: "video", media.Sound: "sound", media.Subtitles: "subtitles"}
-	roleNames = map[media.Role]string{media.Commentary: "commentary", media.Description: "description", media.Captions: "captions", media.Dub: "dub"}
-)
-
-// Describe lists a plan's tracks.
-func Describe(plan *media.Plan) (tracks []api.Track) {
-	for _, t := range plan.Tracks() {
-		tracks = append(tracks, api.Track{
-			Rendition: t.Rendition.String(), Kind: kindNames[t.Rendition.Kind()],
-			Language: t.Language, Name: t.Name, Role: roleNames[t.Role], Default: t.Default, Forced: t.Forced,
-		})
-	}
-	return tracks
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
@@ -31,12 +32,15 @@ type finding struct {
 	notes []string
 
 	// If the title had a source, these say whether the row's has the same content, and where it is.
-	comparedTo media.TitleID
-	seen       *media.Source // the title's record at the time
-	same       *media.Source
-	outdated   bool // a new revision of it would have a newer encoder
-	unverified bool // it was only not found to differ
-	relaid     bool // the row gives the same source another layout
+	comparedTo   media.TitleID
+	seen         *media.Source // the title's record at the time
+	same         *media.Source
+	sameSidecars bool // so have the files of subtitles beside it
+	outdated     bool // a new revision of it would have a newer encoder
+	unverified   bool // it was only not found to differ
+	relaid       bool // the row gives the same source another layout
+	// movedWith has the title's other files that have moved with its source.
+	movedWith []ledger.Relocation
 }
 
 // examine looks at rows all together.
@@ -144,6 +148,9 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 			f.same, f.unverified = &found.Record, found.Unknown
 		}
 	}
+	if err := r.followFiles(ctx, f, old); err != nil {
+		return err
+	}
 	options := f.options(old)
 	if !r.mayRevise(f.ID, &standings[0]) {
 		return r.checkMove(ctx, f, old)
@@ -157,7 +164,7 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if err := plan.CheckTracks(); err != nil || f.same == nil || r.Reencode || f.relaid {
 		return err
 	}
-	return r.keepIfUnchanged(ctx, f, old)
+	return r.compareSidecars(ctx, f, old)
 }
 
 // options says how to read a row's source. An empty cell keeps the title's layout, unless the source is another.
@@ -185,17 +192,17 @@ func (r *Import) checkMove(ctx context.Context, f *finding, old *media.Title) er
 	return fromSources(err)
 }
 
-// keepIfUnchanged drops the new plan of a title whose source and files of subtitles are the same as ever.
-// Only the encoder can then have made it differ.
-func (r *Import) keepIfUnchanged(ctx context.Context, f *finding, old *media.Title) error {
-	kept := &media.Title{ID: old.ID, Plan: old.Plan.Relocated(f.same)}
-	if probed := kept.Plan.Relocated(f.plan.Source); kept.Plan.Difference(f.plan) == "" || kept.Plan.Difference(&probed) != "" {
-		return nil // nothing differs, or the source was changed just now
+// compareSidecars finds out whether a source that is the same as ever has the same files of subtitles too.
+func (r *Import) compareSidecars(ctx context.Context, f *finding, old *media.Title) error {
+	if !f.same.SameContent(f.plan.Source) { // it was changed just now
+		f.same = nil
+		return nil
 	}
-	err := r.Sources.CheckSidecars(ctx, kept, f.plan)
+	wanted := revise.Wanted(old, *f.plan)
+	err := r.Sources.CheckSidecars(ctx, &media.Title{ID: old.ID, Plan: old.Plan.Relocated(f.same)}, &wanted)
 	if errors.Is(err, encode.ErrSource) {
 		return nil
 	}
-	f.plan, f.outdated = nil, f.plan.Build != old.Plan.Build
+	f.sameSidecars, f.outdated = true, f.plan.Build != old.Plan.Build
 	return fromSources(err)
 }

@@ -1,0 +1,103 @@
+package importer
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/revise"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// planRevision gives a new revision the row's media, with every track of the old one that is unchanged.
+func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Title) (notes []string, err error) {
+	revision.Plan = *f.plan
+	if old != nil && f.plan.Source != nil {
+		revision.Plan, notes, err = revise.Replace(old, *f.plan, f.evidence(old, r.Reencode))
+		if err != nil {
+			return nil, err
+		}
+	}
+	isUndeletion := old == nil && revision.ID.Revision() > 1
+	isReencode := old != nil && r.Reencode
+	return slices.Concat(f.notes, notes), revise.Name(revision, r.Ledger, isUndeletion || isReencode)
+}
+
+// evidence says how the row's source, which was probed, compares with the title's.
+func (f *finding) evidence(old *media.Title, reencode bool) revise.Evidence {
+	if f.comparedTo == old.ID {
+		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, Reencode: reencode}
+	}
+	// Another import has made this revision meanwhile.
+	return revise.Evidence{SameMaster: old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source), Reencode: reencode}
+}
+
+// differenceOfTracks says why the row's source, which was probed, would not give the title just the tracks that it has.
+func (f *finding) differenceOfTracks(old *media.Title) (string, error) {
+	plan, _, err := revise.Replace(old, *f.plan, f.evidence(old, false))
+	if err != nil || revise.Same(old, &plan) {
+		return "", err
+	}
+	return cmp.Or(old.Plan.Difference(f.plan), "its tracks"), nil
+}
+
+// followFiles looks for a title's other files, such as dubs, where they would be if they had moved with its source.
+// One that an operator added may have stayed where it was, and so may any if the row is to replace the title.
+func (r *Import) followFiles(ctx context.Context, f *finding, old *media.Title) error {
+	if f.same == nil || folderOf(f.same.Location) == folderOf(f.seen.Location) {
+		return nil
+	}
+	followed := map[uint8]bool{0: true}
+	for _, track := range old.Plan.Listed {
+		if followed[track.File] {
+			continue
+		}
+		followed[track.File] = true
+		file := &old.Plan.Files[track.File-1]
+		name, isBeside := strings.CutPrefix(file.Source.Location, folderOf(f.seen.Location))
+		if !isBeside || file.Source.Location == f.seen.Location {
+			continue
+		}
+		found, err := r.Sources.Recognize(ctx, &file.Source, folderOf(f.same.Location)+name, false)
+		if err == nil {
+			f.movedWith = append(f.movedWith, ledger.Relocation{ID: track.ID, To: found.Record})
+		} else if !file.Added && !r.Replace {
+			return fmt.Errorf("its %s is not at the new place (%w): put it there too, or make a new revision with --replace", track.Rendition, fromSources(err))
+		}
+	}
+	return nil
+}
+
+// folderOf ends in a slash.
+func folderOf(location string) string {
+	if source.IsURL(location) {
+		location, _, _ = strings.Cut(location, "?")
+	}
+	return location[:strings.LastIndexByte(location, '/')+1]
+}
+
+// KindNames are the API's names of the kinds of track.
+var KindNames = [...]string{media.Video: "video", media.Sound: "sound", media.Subtitles: "subtitles"}
+
+// RoleNames are those of the roles. The main one goes without.
+var RoleNames = map[media.Role]string{media.Commentary: "commentary", media.Description: "description", media.Captions: "captions", media.Dub: "dub"}
+
+// Describe lists a revision's tracks.
+func Describe(revision *media.Title) (tracks []api.Track) {
+	for _, t := range revision.Plan.Tracks() {
+		track := api.Track{
+			Rendition: t.Rendition.String(), Kind: KindNames[t.Rendition.Kind()], ID: string(revision.NameOf(&t)),
+			Language: t.Language, Name: t.Name, Role: RoleNames[t.Role], Default: t.Default, Forced: t.Forced,
+		}
+		if t.File > 0 {
+			track.Source = source.Redact(revision.Plan.Files[t.File-1].Source.Location)
+		}
+		tracks = append(tracks, track)
+	}
+	return tracks
+}

@@ -1,0 +1,178 @@
+package revise
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// ErrNoTrack says that a title lacks the track that a change names.
+var ErrNoTrack = errors.New("the title has no such track")
+
+// Labels are those that an operator gives a track. A nil one stays as it is.
+type Labels struct {
+	Language *string // a BCP 47 tag, or empty for none
+	Name     *string // if empty, the track is called after its language and role
+	Role     *media.Role
+	Default  *bool
+	Forced   *bool
+}
+
+// Add lists the tracks of one more file, as a probe of it found them. If the title has that file already, its
+// tracks only get the labels and the file's new place, so that adding it twice is harmless.
+func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, added []media.Rendition, _ error) {
+	l := listOf(old)
+	for i := range l.tracks {
+		e := &l.tracks[i]
+		if e.isAdded() && bytes.Equal(e.file.Source.Digest, probed.Source.Digest) && given.keepsLanguage(&e.Track) {
+			added = append(added, e.Rendition)
+		}
+	}
+	plan := l.plan()
+	if len(added) > 0 {
+		file := &plan.Files[plan.Track(added[0]).File-1]
+		recipe := file.Source.Recipe
+		file.Source = *probed.Source
+		file.Source.Recipe = recipe
+	} else {
+		var err error
+		if added, err = plan.Attach(probed); err != nil {
+			return plan, nil, err
+		}
+		plan.Files[len(plan.Files)-1].Added = true
+		for _, r := range added {
+			plan.Track(r).Default = false // a file's own word does not change what viewers get unasked
+		}
+	}
+
+	// A file may hold several mixes or languages. The labels are for its first, and the others keep their own.
+	l = listOfPlan(&plan)
+	for _, r := range added {
+		l.tracks[l.find(r)].Labelled = true
+	}
+	err := l.relabel(added[0], given)
+	return l.plan(), added, err
+}
+
+func (given Labels) keepsLanguage(t *media.Track) bool {
+	return given.Language == nil || *given.Language == t.Language
+}
+
+// Set changes a track's labels. The stereo and the 5.1 of one mix are one choice to a viewer, so both get them.
+func Set(old *media.Title, r media.Rendition, given Labels) (media.Plan, error) {
+	l := listOf(old)
+	err := l.relabel(r, given)
+	return l.plan(), err
+}
+
+// Remove leaves out a track. A mix's 5.1 goes with its stereo.
+func Remove(old *media.Title, r media.Rendition) (_ media.Plan, removed []media.Rendition, _ error) {
+	l := listOf(old)
+	from, to, err := l.mixOf(r)
+	if err != nil {
+		return media.Plan{}, nil, err
+	}
+	from = max(from, l.find(r))
+	l.base.Unwanted = slices.Clone(l.base.Unwanted)
+	for _, e := range l.tracks[from:to] {
+		removed = append(removed, e.Rendition)
+		if companion := l.companion(e); companion != "" {
+			l.base.Unwanted = append(l.base.Unwanted, companion)
+		}
+	}
+	l.tracks = slices.Delete(l.tracks, from, to)
+	return l.plan(), removed, nil
+}
+
+func (l *list) find(r media.Rendition) int {
+	return slices.IndexFunc(l.tracks, func(e entry) bool { return e.Rendition == r })
+}
+
+// mixOf gives the places of the tracks that a viewer chooses together with one.
+func (l *list) mixOf(r media.Rendition) (from, to int, _ error) {
+	at := l.find(r)
+	if at < 0 {
+		return 0, 0, ErrNoTrack
+	}
+	if r.Kind() == media.Video {
+		return 0, 0, fmt.Errorf("%s is video, and only audio and subtitles can be changed", r)
+	}
+	pairs := func(stereo int) bool {
+		if stereo+1 >= len(l.tracks) {
+			return false
+		}
+		first, second := l.tracks[stereo], l.tracks[stereo+1]
+		return first.file == second.file && first.InRecipe()+1 == second.InRecipe() && l.isSurround(second)
+	}
+	switch {
+	case pairs(at):
+		return at, at + 2, nil
+	case pairs(at - 1): // video always comes before it
+		return at - 1, at + 1, nil
+	}
+	return at, at + 1, nil
+}
+
+func (l *list) relabel(r media.Rendition, given Labels) error {
+	from, to, err := l.mixOf(r)
+	if err != nil {
+		return err
+	}
+	if err := given.check(r.Kind()); err != nil {
+		return err
+	}
+	isChosen := given.Default != nil && *given.Default
+	for i := range l.tracks {
+		e := &l.tracks[i]
+		switch {
+		case from <= i && i < to:
+			given.putOn(&e.Track)
+		case isChosen && e.Rendition.Kind() == r.Kind():
+			e.Default = false
+		}
+	}
+	return nil
+}
+
+func (given Labels) check(kind media.Kind) error {
+	role := media.Main
+	assign(&role, given.Role)
+	switch {
+	case kind == media.Sound && given.Forced != nil && *given.Forced:
+		return errors.New("only subtitles can be forced")
+	case kind == media.Sound && role == media.Captions:
+		return errors.New("only subtitles can be captions")
+	case kind == media.Subtitles && role == media.Dub:
+		return errors.New("only audio can be a dub")
+	}
+	return nil
+}
+
+// putOn lets a name that was made of the language and the role follow them.
+func (given Labels) putOn(t *media.Track) {
+	wasUsual := t.Name == usualName(*t)
+	assign(&t.Language, given.Language)
+	assign(&t.Name, given.Name)
+	assign(&t.Role, given.Role)
+	assign(&t.Default, given.Default)
+	assign(&t.Forced, given.Forced)
+	if t.Name == "" || (wasUsual && given.Name == nil) {
+		t.Name = usualName(*t)
+	}
+	t.Labelled = true
+}
+
+func usualName(t media.Track) string {
+	label.Complete(&t, t.Rendition.Kind(), t.Language, "")
+	return t.Name
+}
+
+func assign[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}

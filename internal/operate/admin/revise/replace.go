@@ -1,0 +1,233 @@
+package revise
+
+import (
+	"bytes"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// sameCut is how far two masters' lengths may differ for a track that was made for one to be taken to fit the other.
+const sameCut = time.Second
+
+// Evidence is what an import has learnt by comparing a title's files with those that it finds now.
+type Evidence struct {
+	SameMaster   bool
+	SameSidecars bool // the files of subtitles beside it have the same cues too
+	Reencode     bool // no track is to keep its name
+}
+
+// Wanted drops from a probe's plan the companion files that an operator has removed from the title.
+func Wanted(old *media.Title, probed media.Plan) media.Plan {
+	if len(old.Plan.Unwanted) == 0 {
+		return probed
+	}
+	l := listOfPlan(&probed)
+	l.base.Unwanted = old.Plan.Unwanted
+	l.tracks = slices.DeleteFunc(slices.Clone(l.tracks), func(e entry) bool { return slices.Contains(old.Plan.Unwanted, l.companion(e)) })
+	return l.plan()
+}
+
+// Replace lists the tracks that a new probe gives a title. The notes name those that had to be left out.
+//
+// A file whose content is unchanged keeps its tracks as they were, even if a newer encoder would make others. So do
+// the files that an operator added, as long as the film keeps its length.
+func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan, notes []string, _ error) {
+	probed = Wanted(old, probed)
+	was, found := listOf(old), listOfPlan(&probed)
+	r := replacement{was: was, found: found, next: &list{base: probed}}
+	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
+	if r.keepsNames && known.SameMaster {
+		r.keepMaster(known.SameSidecars)
+	} else {
+		r.take(nil, func(e entry) bool { return e.file == nil })
+	}
+	for i := range probed.Files {
+		r.takeCompanion(&probed.Files[i])
+	}
+	notes = r.keepAdded((old.Plan.Length() - probed.Length()).Abs() <= sameCut)
+	r.keepChosenDefaults()
+	r.keepOrder()
+	err := r.next.settleRenditions()
+	return r.next.plan(), notes, err
+}
+
+func sameGrid(a, b *media.Plan) bool {
+	grid := func(p *media.Plan) [5]uint32 {
+		return [...]uint32{p.Timescale, p.FrameTicks, p.Frames, p.SegmentFrames, p.PartFrames}
+	}
+	return grid(a) == grid(b)
+}
+
+// replacement builds the next list from the one that the title has, and the one that a probe found.
+type replacement struct {
+	was, found, next *list
+	keepsNames       bool
+}
+
+// keepMaster goes on with the master's old recipe. If its sidecars have changed, they come from the new one.
+func (r *replacement) keepMaster(sameSidecars bool) {
+	master := r.was.base.Relocated(r.found.base.Source)
+	master.Unwanted = r.found.base.Unwanted
+	r.next.base = master
+	for _, e := range r.was.tracks {
+		isMasters := e.file == nil
+		if isMasters && (sameSidecars || !r.was.isSidecar(e)) {
+			r.next.tracks = append(r.next.tracks, e)
+		}
+	}
+	if !sameSidecars {
+		r.take(&media.File{Build: r.found.base.Build, Source: *r.found.base.Source}, r.found.isSidecar)
+	}
+}
+
+// take lists some of the probe's tracks as those of a file. One that the title has already keeps its name.
+func (r *replacement) take(file *media.File, wanted func(entry) bool) {
+	for _, e := range r.found.tracks {
+		if !wanted(e) {
+			continue
+		}
+		at := slices.IndexFunc(r.was.tracks, func(old entry) bool { return r.makesTheSame(old, e) })
+		e.Nth = uint8(e.InRecipe().Number() + 1)
+		if at >= 0 {
+			old := r.was.tracks[at]
+			e.ID, e.Rendition, e.Labelled = old.ID, old.Rendition, old.Labelled
+			if old.Labelled {
+				labelsOf(old.Track).putOn(&e.Track)
+			}
+		}
+		e.file = file
+		r.next.tracks = append(r.next.tracks, e)
+	}
+}
+
+func (r *replacement) makesTheSame(old, found entry) bool {
+	if !r.keepsNames || old.Inputs == "" || old.Inputs != found.Inputs || old.isAdded() {
+		return false
+	}
+	if found.Rendition.Kind() == media.Video && old.Rendition != found.Rendition {
+		return false
+	}
+	taken := slices.ContainsFunc(r.next.tracks, func(e entry) bool { return e.ID == old.ID })
+	return !taken && r.was.base.BuildOf(&old.Track) == r.found.base.BuildOf(&found.Track)
+}
+
+// takeCompanion lists the tracks of a file that the probe found beside the master, such as a dub.
+func (r *replacement) takeCompanion(file *media.File) {
+	var kept *media.File
+	for _, e := range r.was.tracks {
+		if !r.keepsNames || e.file == nil || e.isAdded() || !sameFile(&e.file.Source, &file.Source) {
+			continue
+		}
+		if kept == nil {
+			kept = &media.File{Build: e.file.Build, Source: file.Source}
+			kept.Source.Recipe = e.file.Source.Recipe
+		}
+		e.file = kept
+		r.next.tracks = append(r.next.tracks, e)
+	}
+	if kept == nil {
+		r.take(file, func(e entry) bool { return e.file == file })
+	}
+}
+
+// sameFile also compares names, since a file's name gives its tracks their labels.
+func sameFile(a, b *media.Source) bool {
+	return bytes.Equal(a.Digest, b.Digest) && fileName(a) == fileName(b)
+}
+
+func fileName(s *media.Source) string { return path.Base(source.Redact(s.Location)) }
+
+// keepAdded goes on with the tracks that an operator added, if they still fit.
+func (r *replacement) keepAdded(fit bool) (notes []string) {
+	for _, e := range r.was.tracks {
+		switch {
+		case !e.isAdded():
+			continue
+		case !fit:
+			notes = append(notes, fmt.Sprintf("Track %s, which was added from %q, is left out: the film's length has changed. Add it again if it still fits.",
+				e.Rendition, fileName(&e.file.Source)))
+			continue
+		case !r.keepsNames:
+			e.ID = ""
+		}
+		r.next.tracks = append(r.next.tracks, e)
+	}
+	return notes
+}
+
+// keepChosenDefaults lets no file's own word outweigh the default that an operator chose.
+func (r *replacement) keepChosenDefaults() {
+	for _, chosen := range slices.Clone(r.next.tracks) {
+		if !chosen.Labelled || !chosen.Default {
+			continue
+		}
+		for i := range r.next.tracks {
+			if e := &r.next.tracks[i]; !e.Labelled && e.Rendition.Kind() == chosen.Rendition.Kind() {
+				e.Default = false
+			}
+		}
+	}
+}
+
+// keepOrder puts the tracks back in the order that they had, if the list has no others.
+func (r *replacement) keepOrder() {
+	place := func(e entry) int {
+		return slices.IndexFunc(r.was.tracks, func(old entry) bool { return old.ID == e.ID && old.Rendition == e.Rendition })
+	}
+	if !slices.ContainsFunc(r.next.tracks, func(e entry) bool { return place(e) < 0 }) {
+		slices.SortFunc(r.next.tracks, func(a, b entry) int { return place(a) - place(b) })
+	}
+}
+
+// settleRenditions gives another rendition to each new track whose own is that of a track which is kept.
+func (l *list) settleRenditions() error {
+	var taken media.Plan
+	var displaced []*entry
+	for _, kept := range []bool{true, false} {
+		for i := range l.tracks {
+			switch e := &l.tracks[i]; {
+			case (e.ID != "") != kept:
+			case len(taken.Listed) > 0 && taken.Track(e.Rendition) != nil:
+				displaced = append(displaced, e)
+			default:
+				taken.Listed = append(taken.Listed, e.Track)
+			}
+		}
+	}
+	for _, e := range displaced {
+		free, err := taken.FreeRendition(e.Rendition.Kind())
+		if err != nil {
+			return err
+		}
+		e.Nth, e.Rendition = uint8(e.InRecipe().Number()+1), free
+		taken.Listed = append(taken.Listed, e.Track)
+	}
+	return nil
+}
+
+func (e entry) isAdded() bool { return e.file != nil && e.file.Added }
+
+func (l *list) isSidecar(e entry) bool {
+	if e.Rendition.Kind() != media.Subtitles {
+		return false
+	}
+	r := l.recipeOf(e)
+	return r != nil && r.FromSidecar(&e.Track)
+}
+
+// companion tells apart the tracks that an import finds in files beside the master. It is empty for any other.
+func (l *list) companion(e entry) string {
+	switch {
+	case l.isSidecar(e):
+		subtitles := l.recipeOf(e).Subtitles[e.InRecipe().Number()]
+		return subtitles.Sidecar + "#" + subtitles.Part
+	case e.file != nil && !e.isAdded():
+		return fileName(&e.file.Source) + "#" + e.InRecipe().String()
+	}
+	return ""
+}
