@@ -86,6 +86,64 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/IDs"}
         default: {$ref: "#/components/responses/Refusal"}
+  /api/v1/titles/{id}/tracks:
+    parameters: [{$ref: "#/components/parameters/id"}]
+    post:
+      operationId: addTrack
+      parameters: *change
+      summary: Add subtitles or audio from a file, as a new revision that keeps the other tracks
+      description: It answers once the file has been read. Adding the same file again only sets its labels and its place. A file that can't be read just now gets 424.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [source]
+              additionalProperties: false
+              properties:
+                source: {type: string, description: An absolute path or a URL.}
+                language: &language {type: string, description: "A tag such as `pt-BR`, or `und` for none. A new track needs one, unless its file has one."}
+                name: &trackName {type: string, maxLength: 80, description: "If empty, the track is called after its language and role."}
+                role: &role {type: string, enum: [main, dub, commentary, description, captions]}
+                default: {type: boolean}
+                forced: {type: boolean}
+      responses:
+        "200": {$ref: "#/components/responses/TrackResult"}
+        default: {$ref: "#/components/responses/Refusal"}
+  /api/v1/titles/{id}/tracks/{track}:
+    parameters:
+      - {$ref: "#/components/parameters/id"}
+      - {name: track, in: path, required: true, description: "A rendition such as `audio2`, or a language that only one track has.", schema: {type: string}}
+    patch:
+      operationId: setTrack
+      parameters: *change
+      summary: Change a track's labels, as a new revision
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              description: A field that is left out keeps its value.
+              additionalProperties: false
+              properties:
+                language: *language
+                name: *trackName
+                role: *role
+                default: {type: boolean}
+                forced: {type: boolean}
+      responses:
+        "200": {$ref: "#/components/responses/TrackResult"}
+        default: {$ref: "#/components/responses/Refusal"}
+    delete:
+      operationId: removeTrack
+      parameters: *change
+      summary: Take a track out of a title, as a new revision
+      description: It needs `Wick-Place`. The track's bytes go with the last revision that lists it.
+      responses:
+        "200": {$ref: "#/components/responses/TrackResult"}
+        default: {$ref: "#/components/responses/Refusal"}
   /api/v1/titles/{id}/jobs:
     parameters: [{$ref: "#/components/parameters/id"}]
     get:
@@ -401,6 +459,20 @@ components:
       description: The title in full. The status is 201 if it is new.
       content:
         application/json: {schema: {$ref: "#/components/schemas/Title"}}
+    TrackResult:
+      description: The title's tracks after the change.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [id, revision, affected, tracks]
+            properties:
+              id: {type: string}
+              revision: {type: integer}
+              unchanged: {type: boolean, description: "The title was as wanted already, so there is no new revision."}
+              affected: {type: array, items: {$ref: "#/components/schemas/Track"}, description: "Those that were added, labelled or removed."}
+              tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+              notes: {type: array, items: {type: string}}
     IDs:
       description: The change was made to all of these. After a 412 it was made to all but the `titles` that this lists, and after any other 4xx to none. After a 503 it may have been made, and is safe to repeat.
       content:
@@ -486,8 +558,10 @@ components:
             reason: {type: string, description: 'With `ok`, any gaps in the sound that the import missed.'}
     Track:
       type: object
-      required: [rendition, kind]
+      required: [rendition, kind, id]
       properties:
+        id: {type: string, example: film~k3v7q2m4x6b5n7rt, description: The name in the track's URLs. It stays for as long as its bytes do.}
+        source: {type: string, description: "Its file, if that is not the title's own."}
         rendition: {type: string, example: audio1}
         kind: {type: string, enum: [video, sound, subtitles]}
         language: {type: string}

@@ -21,7 +21,8 @@ import (
 )
 
 func catalogCommand() *cobra.Command {
-	return group("catalog", "Change the catalogue", importCommand(), importsCommand(), scanCommand(), withdrawCommand(), releaseCommand(), deleteCommand())
+	return group("catalog", "Change the catalogue",
+		importCommand(), importsCommand(), scanCommand(), trackCommand(), withdrawCommand(), releaseCommand(), deleteCommand())
 }
 
 func importCommand() *cobra.Command {

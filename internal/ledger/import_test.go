@@ -118,6 +118,6 @@ func TestThePlanAloneSaysWhichTracksATitleHas(t *testing.T) {
 		}
 
 		odd.ID, odd.Plan.Listed = "twice", []media.Track{{Rendition: media.R480}, {Rendition: media.R480}}
-		assert.Contains(t, f.run(Command{Titles: []media.Title{odd}}).Refused, "out of order")
+		assert.Contains(t, f.run(Command{Titles: []media.Title{odd}}).Refused, "twice")
 	})
 }

@@ -37,7 +37,7 @@ func (n *node) routes() http.Handler {
 		Roster:    n.roster,
 		ReadLease: n.readLease, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
-		EverStored:     n.copies.EverStored,
+		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks,
 		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
 		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})

@@ -72,6 +72,8 @@ type Config struct {
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
 	TryArchive     func(context.Context) error
+	// ProbeTracks plans the tracks of a file of subtitles or audio, for a film.
+	ProbeTracks func(ctx context.Context, film *media.Plan, location string) (media.Plan, []string, error)
 	// EverStored reports whether some node has stored copies of a title, though the ledger may not know it.
 	EverStored func(context.Context, media.TitleID) bool
 	// SourcePrefixes is where a title token may import from.
@@ -161,6 +163,9 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 		"PUT /api/v1/titles/{id}":                       h.putTitle,
 		"PATCH /api/v1/titles/{id}":                     h.putTitle,
 		"DELETE /api/v1/titles/{id}":                    h.json(h.restricts(h.forEach(deleting, h.deleteTitle))),
+		"POST /api/v1/titles/{id}/tracks":               h.json(h.addTrack),
+		"PATCH /api/v1/titles/{id}/tracks/{track}":      h.json(h.setTrack),
+		"DELETE /api/v1/titles/{id}/tracks/{track}":     h.json(h.removeTrack),
 		"GET /api/v1/titles/{id}/jobs":                  h.json(h.jobs),
 		"GET /api/v1/segments/{id}/{rendition}/{index}": h.json(h.segment),
 		"POST /api/v1/catalog":                          h.importCatalog,

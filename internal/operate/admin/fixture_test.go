@@ -54,6 +54,7 @@ type follower struct {
 	history       member.History
 	fingerprint   string
 	build         string
+	hasSidecar    bool
 	failures      []wire.FailedSegment // nil if the coordinator does not answer
 	probes        int
 	takedowns     atomic.Int64 // how often a request has waited for every node
@@ -73,7 +74,7 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		history: 1, peers: peertest.New(t, 3), scratch: filepath.Join(t.TempDir(), "scratch"),
 	}
 	f.handler = New(Config{
-		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, ReadLease: f, MayAnswer: f.mayAnswer, Commit: f, Coordinator: f, Sources: f, Net: f.peers.Net(2), Life: t.Context(),
+		Self: 2, Cluster: f.file, Ledger: f.local, Consensus: f, ReadLease: f, MayAnswer: f.mayAnswer, Commit: f, Coordinator: f, Sources: f, ProbeTracks: f.probeTracks, Net: f.peers.Net(2), Life: t.Context(),
 		List: func(context.Context, string) ([]string, error) {
 			return []string{"s3://masters/new/A Film.mp4", "s3://masters/new/a.srt"}, nil
 		},
@@ -200,7 +201,39 @@ func (f *follower) ProbeWith(ctx context.Context, location string, _ recipe.Opti
 	f.probes++
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
 	plan.Build, plan.StandIn, plan.Source = f.build, nil, &media.Source{Location: location, Fingerprint: f.fingerprint}
-	return plan, []string{"Stream 3 is left out."}, nil
+	made := recipe.Recipe{Version: recipe.Version}
+	for _, r := range media.Ladder {
+		made.Rungs = append(made.Rungs, recipe.Rung{Height: r.Height(), SPS: make([]byte, 4), PPS: []byte{1}})
+		plan.Listed = append(plan.Listed, media.Track{Rendition: r, Price: r.Price(), Inputs: f.fingerprint})
+	}
+	if f.hasSidecar && !strings.Contains(location, "/bare/") {
+		made.Subtitles = []recipe.Subtitles{{Sidecar: ".en.srt"}}
+		plan.Listed = append(plan.Listed, media.Track{Rendition: media.Subtitles.Track(0), Price: time.Millisecond, Language: "en", Inputs: "en"})
+	}
+	var err error
+	plan.Source.Recipe, err = made.Encode()
+	return plan, []string{"Stream 3 is left out."}, err
+}
+
+// probeTracks takes any .srt for subtitles whose content is its base name.
+func (*follower) probeTracks(_ context.Context, film *media.Plan, location string) (plan media.Plan, _ []string, err error) {
+	if !strings.HasSuffix(location, ".srt") {
+		return plan, nil, encode.Fault("neither subtitles nor audio")
+	}
+	plan = *film
+	plan.Build, plan.StandIn, plan.Files = "real/1", nil, nil
+	plan.Source = &media.Source{Location: location, Digest: []byte(filepath.Base(location))}
+	plan.Listed = []media.Track{{Rendition: media.Subtitles.Track(0), Price: time.Millisecond, Inputs: filepath.Base(location)}}
+	plan.Source.Recipe, err = (&recipe.Recipe{Version: recipe.Version, Subtitles: make([]recipe.Subtitles, 1)}).Encode()
+	return plan, nil, err
+}
+
+// keyOf turns a key that has a revision's id into one that has its track's name.
+func (f *follower) keyOf(t *testing.T, key media.Key) media.Key {
+	revision, known, err := f.leader.Title(key.Title)
+	require.NoError(t, err)
+	require.True(t, known)
+	return revision.Key(key.Rendition, key.Index)
 }
 
 func (f *follower) Recognize(_ context.Context, old *media.Source, location string, _ bool) (source.Recognition, error) {
@@ -231,7 +264,7 @@ func (f *follower) saveElsewhere(t *testing.T, key media.Key, body string) {
 	result, err := f.Commit(t.Context(), ledger.Command{
 		Boots: []ledger.BootNote{{Node: 1, Boot: 1}, {Node: 3, Boot: 1}},
 		Claims: []ledger.Claim{{
-			Key: key, Epoch: 1, Digest: media.Sum([]byte(body)), Size: uint32(len(body)),
+			Key: f.keyOf(t, key), Epoch: 1, Digest: media.Sum([]byte(body)), Size: uint32(len(body)),
 			Receipts: []ledger.Receipt{{Node: 1, Boot: 1, Until: 1000}, {Node: 3, Boot: 1, Until: 1000}},
 		}},
 	})

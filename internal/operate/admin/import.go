@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/bucket"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -64,10 +65,16 @@ func (h *Handler) importWhileCallerWaits(w http.ResponseWriter, r *http.Request,
 // A bare one is placed where the ledger is now, and so yields to whatever is decided while it runs.
 func (h *Handler) beginImport(r *http.Request) *importer.Import {
 	im := h.importer.Begin(cmp.Or(callerOf(r.Context()).place, h.Ledger.Applied()))
-	if _, named := titleTokenName(bearer(r)); named {
-		im.Confined = &h.SourcePrefixes
-	}
+	im.Confined = h.confinementOf(r)
 	return im
+}
+
+// confinementOf is where a request's sources must lie. It is nil for the admin token.
+func (h *Handler) confinementOf(r *http.Request) *source.Prefixes {
+	if _, named := titleTokenName(bearer(r)); named {
+		return &h.SourcePrefixes
+	}
+	return nil
 }
 
 // readImport begins an import of the request's body, or of the prefix of a bucket that it names.

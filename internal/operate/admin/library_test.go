@@ -125,6 +125,7 @@ func TestADryRunThatIsMisspeltImportsNothing(t *testing.T) {
 
 func TestASourceMovesOnlyWithItsSubtitles(t *testing.T) {
 	f := newFollower(t)
+	f.change(func() { f.hasSidecar = true })
 	const bare = "id,source\nfilm,bare/film.mp4\n"
 	f.mustImport(t, "id,source\nfilm,film.mp4\n")
 	_, err := f.importCSV(t, bare)

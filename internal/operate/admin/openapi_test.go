@@ -140,7 +140,8 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	assert.Contains(t, c.call(200, "GET /search?q=фильм", ""), `"revision":2`)
 
 	assert.NotContains(t, c.call(200, "GET /titles?health=broken", ""), "film")
-	f.change(func() { f.failures = []wire.FailedSegment{{Key: media.Key{Title: "film~2"}, Reason: "no such file"}} })
+	failed := f.keyOf(t, media.Key{Title: "film~2"})
+	f.change(func() { f.failures = []wire.FailedSegment{{Key: failed, Reason: "no such file"}} })
 	assert.Contains(t, c.call(200, "GET /titles?health=broken", ""), "no such file")
 	c.call(200, "GET /titles/film/jobs", "")
 
@@ -165,6 +166,13 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 		assert.Regexp(t, `"imported"|not media`, c.call(200, "GET /imports/"+started.ID+"/titles", ""))
 	}
 	c.call(404, "GET /imports/n2-unknown", "")
+
+	c.call(201, "PUT /titles/short", `{"source": "/library/short.mp4"}`)
+	c.call(200, "POST /titles/short/tracks", `{"source": "/library/de.srt", "language": "de"}`)
+	c.call(403, "POST /titles/short/tracks", `{"source": "/elsewhere/de.srt", "language": "de"}`)
+	c.call(200, "PATCH /titles/short/tracks/de", `{"role": "captions", "default": true}`)
+	c.call(428, "DELETE /titles/short/tracks/subtitles1", "")
+	c.call(200, "DELETE /titles/short/tracks/subtitles1", "")
 
 	c.call(428, "DELETE /titles/film~1", "")
 	c.call(409, "DELETE /titles/film~2", "")

@@ -84,18 +84,31 @@ func folderOf(location string) string {
 // KindNames are the API's names of the kinds of track.
 var KindNames = [...]string{media.Video: "video", media.Sound: "sound", media.Subtitles: "subtitles"}
 
-// RoleNames are those of the roles. The main one goes without.
-var RoleNames = map[media.Role]string{media.Commentary: "commentary", media.Description: "description", media.Captions: "captions", media.Dub: "dub"}
+// roleNames are those of the roles. The main one goes without.
+var roleNames = map[media.Role]string{media.Commentary: "commentary", media.Description: "description", media.Captions: "captions", media.Dub: "dub"}
+
+// ParseRole reads the API's name of a role.
+func ParseRole(name string) (_ media.Role, known bool) {
+	for role, own := range roleNames {
+		if own == name {
+			return role, true
+		}
+	}
+	return media.Main, name == "main"
+}
 
 // Describe lists a revision's tracks.
 func Describe(revision *media.Title) (tracks []api.Track) {
 	for _, t := range revision.Plan.Tracks() {
 		track := api.Track{
 			Rendition: t.Rendition.String(), Kind: KindNames[t.Rendition.Kind()], ID: string(revision.NameOf(&t)),
-			Language: t.Language, Name: t.Name, Role: RoleNames[t.Role], Default: t.Default, Forced: t.Forced,
+			Language: t.Language, Name: t.Name, Role: roleNames[t.Role], Default: t.Default, Forced: t.Forced,
 		}
 		if t.File > 0 {
 			track.Source = source.Redact(revision.Plan.Files[t.File-1].Source.Location)
+		}
+		if master := revision.Plan.Source; master != nil && track.Source == source.Redact(master.Location) {
+			track.Source = ""
 		}
 		tracks = append(tracks, track)
 	}

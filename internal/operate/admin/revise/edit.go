@@ -2,9 +2,11 @@ package revise
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/media"
@@ -20,6 +22,33 @@ type Labels struct {
 	Role     *media.Role
 	Default  *bool
 	Forced   *bool
+}
+
+// Find gives the track that an operator names by its rendition, or by a language that no other choice has.
+func Find(title *media.Title, text string) (media.Rendition, error) {
+	l := listOf(title)
+	var all, matches []string
+	var match media.Rendition
+	language := label.Language(text)
+	for _, e := range l.tracks {
+		if e.Rendition.String() == text {
+			return e.Rendition, nil
+		}
+		if e.Rendition.Kind() == media.Video {
+			continue
+		}
+		all = append(all, e.Rendition.String())
+		if language != "" && e.Language == language && !l.isSurround(e) {
+			match, matches = e.Rendition, append(matches, e.Rendition.String())
+		}
+	}
+	switch len(matches) {
+	case 0:
+		return 0, fmt.Errorf("%w as %.100q: its audio and subtitles are %s", ErrNoTrack, text, cmp.Or(strings.Join(all, ", "), "none"))
+	case 1:
+		return match, nil
+	}
+	return 0, fmt.Errorf("%s are all in %s: name one of them", strings.Join(matches, ", "), language)
 }
 
 // Add lists the tracks of one more file, as a probe of it found them. If the title has that file already, its
@@ -63,10 +92,16 @@ func (given Labels) keepsLanguage(t *media.Track) bool {
 }
 
 // Set changes a track's labels. The stereo and the 5.1 of one mix are one choice to a viewer, so both get them.
-func Set(old *media.Title, r media.Rendition, given Labels) (media.Plan, error) {
+func Set(old *media.Title, r media.Rendition, given Labels) (_ media.Plan, changed []media.Rendition, _ error) {
 	l := listOf(old)
-	err := l.relabel(r, given)
-	return l.plan(), err
+	from, to, err := l.mixOf(r)
+	for _, e := range l.tracks[from:to] {
+		changed = append(changed, e.Rendition)
+	}
+	if err == nil {
+		err = l.relabel(r, given)
+	}
+	return l.plan(), changed, err
 }
 
 // Remove leaves out a track. A mix's 5.1 goes with its stereo.

@@ -1,0 +1,250 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/importer"
+	"github.com/wick-cluster/wick/internal/operate/admin/revise"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// Each change of a title's tracks is a new revision, which lists the other tracks under the names that they had.
+// New viewers get it, and those who are watching go on with theirs.
+
+// maxTrackName is in characters.
+const maxTrackName = 80
+
+// A trackChange works out the next list of tracks from the current revision, and says which renditions it is about.
+type trackChange func(current *media.Title) (media.Plan, []media.Rendition, error)
+
+func (h *Handler) addTrack(r *http.Request) (any, error) {
+	var request api.NewTrack
+	if err := readJSON(r, &request); err != nil {
+		return nil, err
+	}
+	labels, err := readLabels(request.TrackLabels)
+	if err != nil {
+		return nil, err
+	}
+	if err := h.mayImport(r.Context()); err != nil {
+		return nil, err
+	}
+	film, err := h.findWholeTitle(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return nil, err
+	}
+	probed, notes, err := h.probeTracks(r, &film.Plan, request.Source)
+	if err != nil {
+		return nil, err
+	}
+	if labels.Language == nil && probed.Listed[0].Language == "" {
+		return nil, refusal(http.StatusBadRequest, `the file does not say what language it is in: give one, or "und" for none`)
+	}
+	result, err := h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
+		if current.Plan.Length() != film.Plan.Length() {
+			return media.Plan{}, nil, refusal(http.StatusConflict, "the title was replaced while the file was being read: add it again if it still fits")
+		}
+		return revise.Add(current, &probed, labels)
+	})
+	result.Notes = slices.Concat(notes, result.Notes)
+	return result, err
+}
+
+// probeTracks reads a file on this node, and so waits for no import's turn.
+func (h *Handler) probeTracks(r *http.Request, film *media.Plan, location string) (media.Plan, []string, error) {
+	if !source.IsURL(location) && !filepath.IsAbs(location) {
+		return media.Plan{}, nil, refusal(http.StatusBadRequest, `a track needs a "source" that is an absolute path or a URL`)
+	}
+	confined := h.confinementOf(r)
+	if confined != nil {
+		if err := confined.Allow(location); err != nil {
+			return media.Plan{}, nil, refusal(http.StatusForbidden, "%v", err)
+		}
+	}
+	probed, notes, err := h.ProbeTracks(source.Confine(r.Context(), confined), film, location)
+	switch {
+	case errors.Is(err, source.ErrOutside):
+		err = refusal(http.StatusForbidden, "%v", err)
+	case errors.Is(err, encode.ErrSource):
+		err = refusal(http.StatusBadRequest, "%v", err)
+	case err != nil:
+		err = refusal(http.StatusFailedDependency, "%v", err)
+	}
+	return probed, notes, err
+}
+
+func (h *Handler) setTrack(r *http.Request) (any, error) {
+	var request api.TrackLabels
+	if err := readJSON(r, &request); err != nil {
+		return nil, err
+	}
+	if request == (api.TrackLabels{}) {
+		return nil, refusal(http.StatusBadRequest, "give a language, name, role, default or forced")
+	}
+	labels, err := readLabels(request)
+	if err != nil {
+		return nil, err
+	}
+	return h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
+		track, err := revise.Find(current, r.PathValue("track"))
+		if err != nil {
+			return media.Plan{}, nil, err
+		}
+		return revise.Set(current, track, labels)
+	})
+}
+
+func (h *Handler) removeTrack(r *http.Request) (any, error) {
+	if err := h.needPlace(r.Context(), fmt.Sprintf("remove a track of %.100q", r.PathValue("id"))); err != nil {
+		return nil, err
+	}
+	result, err := h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
+		track, err := revise.Find(current, r.PathValue("track"))
+		if err != nil {
+			return media.Plan{}, nil, err
+		}
+		return revise.Remove(current, track)
+	})
+	isSound := func(t api.Track) bool { return t.Kind == importer.KindNames[media.Sound] }
+	if slices.ContainsFunc(result.Affected, isSound) && !slices.ContainsFunc(result.Tracks, isSound) {
+		result.Notes = append(result.Notes, "The title now has no audio.")
+	}
+	return result, err
+}
+
+// changeTracks commits a change. If another revision gets in before it, it is worked out again from that one.
+func (h *Handler) changeTracks(r *http.Request, change trackChange) (result api.TrackResult, err error) {
+	ctx := r.Context()
+	if err := h.mayImport(ctx); err != nil {
+		return result, err
+	}
+	for {
+		var current *media.Title
+		_, err = h.decide(ctx, func(cmd *ledger.Command) (err error) {
+			if current, err = h.findWholeTitle(ctx, r.PathValue("id")); err != nil {
+				return err
+			}
+			result, err = h.planTracks(current, change, cmd)
+			return err
+		})
+		if !api.HasStatus(err, http.StatusConflict) || !h.isReplaced(ctx, current) {
+			break
+		}
+	}
+	if err == nil {
+		h.Log.Info("tracks changed", "title", result.ID, "revision", result.Revision, "method", r.Method)
+	}
+	return result, err
+}
+
+func (h *Handler) isReplaced(ctx context.Context, revision *media.Title) bool {
+	if revision == nil || h.current(ctx) != nil {
+		return false
+	}
+	now, known, _ := h.Ledger.Current(revision.ID) // a failed read counts as no
+	return known && now.ID != revision.ID
+}
+
+// planTracks adds to a command the revision that a change calls for, if it calls for one.
+func (h *Handler) planTracks(current *media.Title, change trackChange, cmd *ledger.Command) (api.TrackResult, error) {
+	plan, affected, err := change(current)
+	if err != nil {
+		return api.TrackResult{}, refuseTracks(err)
+	}
+	next := current
+	if revise.Same(current, &plan) {
+		cmd.Relocate = movedFiles(current, &plan)
+	} else if next, err = h.nextRevision(current, plan); err != nil {
+		return api.TrackResult{}, err
+	} else {
+		cmd.Titles = []media.Title{*next}
+	}
+	cmd.Edits = []ledger.Edit{{ID: next.ID.Base(), Media: next.ID}}
+
+	result := api.TrackResult{ID: string(next.ID.Base()), Revision: next.ID.Revision(), Unchanged: next == current, Tracks: importer.Describe(next)}
+	described := slices.Concat(result.Tracks, importer.Describe(current))
+	for _, r := range affected {
+		at := slices.IndexFunc(described, func(t api.Track) bool { return t.Rendition == r.String() })
+		result.Affected = append(result.Affected, described[at])
+	}
+	return result, nil
+}
+
+func refuseTracks(err error) error {
+	if _, isRefusal := errors.AsType[*api.Error](err); isRefusal {
+		return err
+	}
+	if errors.Is(err, revise.ErrNoTrack) {
+		return refusal(http.StatusNotFound, "%v", err)
+	}
+	return refusal(http.StatusBadRequest, "%v", err)
+}
+
+func (h *Handler) nextRevision(current *media.Title, plan media.Plan) (*media.Title, error) {
+	standing, err := h.Ledger.Standing(current.ID)
+	if err != nil {
+		return nil, err
+	}
+	if standing.Next.Revision() == 0 {
+		return nil, refusal(http.StatusConflict, "%s has had all of its %d revisions", current.ID.Base(), media.MaxRevision)
+	}
+	if standing.Current == nil || standing.Current.ID != current.ID {
+		return nil, refusal(http.StatusConflict, "%s was changed at the same moment: try again", current.ID.Base())
+	}
+	next := &media.Title{ID: standing.Next, Name: current.Name, Popularity: current.Popularity, Plan: plan}
+	return next, revise.Name(next, h.Ledger, false)
+}
+
+// movedFiles notes where a file that was added again now lies.
+func movedFiles(current *media.Title, plan *media.Plan) (moves []ledger.Relocation) {
+	for _, track := range plan.Listed {
+		if track.File == 0 {
+			continue
+		}
+		was := current.Plan.OfFile(current.Plan.Track(track.Rendition).File).Source
+		now := plan.OfFile(track.File).Source
+		if was.Location != now.Location || was.Fingerprint != now.Fingerprint {
+			moves = append(moves, ledger.Relocation{ID: track.ID, To: *now})
+		}
+	}
+	return moves
+}
+
+func readLabels(given api.TrackLabels) (labels revise.Labels, _ error) {
+	labels.Default, labels.Forced = given.Default, given.Forced
+	if given.Language != nil {
+		tag := label.Language(*given.Language)
+		if tag == "" && *given.Language != "und" {
+			return labels, refusal(http.StatusBadRequest, `%.100q is not a language: use a tag such as de or pt-BR, or "und" for none`, *given.Language)
+		}
+		labels.Language = &tag
+	}
+	if given.Name != nil {
+		name := strings.TrimSpace(*given.Name)
+		if utf8.RuneCountInString(name) > maxTrackName || strings.ContainsFunc(name, unicode.IsControl) {
+			return labels, refusal(http.StatusBadRequest, "a track's name is one line of up to %d characters", maxTrackName)
+		}
+		labels.Name = &name
+	}
+	if given.Role != nil {
+		role, known := importer.ParseRole(*given.Role)
+		if !known {
+			return labels, refusal(http.StatusBadRequest, "%.100q is not a role: use main, dub, commentary, description or captions", *given.Role)
+		}
+		labels.Role = &role
+	}
+	return labels, nil
+}

@@ -1,0 +1,179 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+const oneFilm = "id,source\nfilm,film.mp4\n"
+
+func (f *follower) addSubtitles(t *testing.T, file, language string) api.TrackResult {
+	result, err := f.client.AddTrack(t.Context(), "film", api.NewTrack{Source: file, TrackLabels: api.TrackLabels{Language: &language}})
+	assert.NoError(t, err)
+	return result
+}
+
+func namesOf(tracks []api.Track) (names []string) {
+	for _, track := range tracks {
+		names = append(names, track.ID)
+	}
+	return names
+}
+
+func TestAnAddedTrackLeavesTheOthersSavedUnderTheirNames(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.saveElsewhere(t, media.Key{Title: "film", Rendition: media.R720}, "12345")
+	before := f.mustTitle(t, "film")
+
+	added := f.addSubtitles(t, "/library/de.srt", "ger")
+	require.Equal(t, 2, added.Revision)
+	require.Len(t, added.Affected, 1)
+	assert.Equal(t, []string{"subtitles1", "de", "Deutsch"}, []string{added.Affected[0].Rendition, added.Affected[0].Language, added.Affected[0].Name})
+	assert.Equal(t, namesOf(before.Tracks), namesOf(added.Tracks)[:4])
+
+	require.NoError(t, f.client.Delete(t.Context(), []string{"film~1"}))
+	assert.Equal(t, 1, f.mustTitle(t, "film").SavedSegments)
+	for _, name := range namesOf(added.Tracks) {
+		assert.False(t, f.leader.Deleted(media.TitleID(name)), name)
+	}
+}
+
+func TestARemovedTrackGoesWithTheLastRevisionThatListsIt(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	first := media.TitleID(f.addSubtitles(t, "/library/de.srt", "de").Affected[0].ID)
+	french := f.addSubtitles(t, "/library/fr.srt", "fr").Affected[0]
+	removed, err := f.client.RemoveTrack(t.Context(), "film", "de")
+	require.NoError(t, err)
+	assert.Equal(t, french, removed.Tracks[4], "the next track keeps its rendition")
+
+	require.NoError(t, f.client.Delete(t.Context(), []string{"film~2"}))
+	require.False(t, f.leader.Deleted(first))
+	require.NoError(t, f.client.Delete(t.Context(), []string{"film~3"}))
+	require.True(t, f.leader.Deleted(first))
+
+	again := media.TitleID(f.addSubtitles(t, "/library/de.srt", "de").Affected[0].ID)
+	assert.NotEqual(t, first, again, "a deleted name is not used again")
+	assert.False(t, f.leader.Deleted(again))
+}
+
+func TestAddingAFileAgainOnlyMovesIt(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	first := f.addSubtitles(t, "/library/de.srt", "de")
+	again := f.addSubtitles(t, "/library/moved/de.srt", "de")
+	assert.True(t, again.Unchanged)
+	assert.Equal(t, namesOf(first.Tracks), namesOf(again.Tracks))
+	assert.Equal(t, "/library/moved/de.srt", f.mustTitle(t, "film").Tracks[4].Source)
+}
+
+func TestTracksThatAreAddedSideBySideAllGoIn(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	languages := []string{"de", "fr", "es", "it", "ja", "pl"}
+	var adding sync.WaitGroup
+	for _, language := range languages {
+		adding.Go(func() { f.addSubtitles(t, fmt.Sprintf("/library/%s.srt", language), language) })
+	}
+	adding.Wait()
+	assert.Len(t, f.mustTitle(t, "film").Tracks, 4+len(languages))
+}
+
+func TestAReplacementKeepsWhatAnOperatorDidToTheTracks(t *testing.T) {
+	f, replace := newFollower(t), api.Catalog{Replace: true}
+	f.change(func() { f.hasSidecar = true })
+	f.mustImport(t, oneFilm)
+	f.addSubtitles(t, "/library/de.srt", "de")
+	_, err := f.client.SetTrack(t.Context(), "film", "subtitles1", api.TrackLabels{Name: new("Plain English"), Default: new(true)})
+	require.NoError(t, err)
+	before := f.mustTitle(t, "film").Tracks
+	require.Equal(t, api.ImportResult{Unchanged: 1}, f.importWith(t, replace, oneFilm))
+
+	f.change(func() { f.fingerprint = "regraded" })
+	require.Equal(t, api.ImportResult{Replaced: 1}, f.importWith(t, replace, oneFilm))
+	after := f.mustTitle(t, "film").Tracks
+	assert.NotEqual(t, before[0].ID, after[0].ID)
+	assert.Equal(t, before[4:], after[4:])
+
+	_, err = f.client.RemoveTrack(t.Context(), "film", "en")
+	require.NoError(t, err)
+	require.Equal(t, api.ImportResult{Unchanged: 1}, f.importWith(t, replace, oneFilm), "a removed sidecar stays out")
+}
+
+func TestBadTrackChangesChangeNothing(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.addSubtitles(t, "/library/de.srt", "de")
+	f.addSubtitles(t, "/library/de-sdh.srt", "de")
+	for cause, track := range map[string]api.NewTrack{
+		"absolute path":       {Source: "fr.srt", TrackLabels: api.TrackLabels{Language: new("fr")}},
+		"neither subtitles":   {Source: "/library/fr.txt", TrackLabels: api.TrackLabels{Language: new("fr")}},
+		"what language":       {Source: "/library/fr.srt"},
+		"not a language":      {Source: "/library/fr.srt", TrackLabels: api.TrackLabels{Language: new("f r")}},
+		"not a role":          {Source: "/library/fr.srt", TrackLabels: api.TrackLabels{Language: new("fr"), Role: new("extra")}},
+		"only audio":          {Source: "/library/fr.srt", TrackLabels: api.TrackLabels{Language: new("fr"), Role: new("dub")}},
+		"one line":            {Source: "/library/fr.srt", TrackLabels: api.TrackLabels{Language: new("fr"), Name: new("a\nb")}},
+		"up to 80 characters": {Source: "/library/fr.srt", TrackLabels: api.TrackLabels{Language: new("fr"), Name: new(strings.Repeat("é", 81))}},
+	} {
+		_, err := f.client.AddTrack(t.Context(), "film", track)
+		requireRefusal(t, err, http.StatusBadRequest, cause)
+	}
+	_, err := f.client.RemoveTrack(t.Context(), "film", "de")
+	requireRefusal(t, err, http.StatusBadRequest, "name one of them")
+	_, err = f.client.RemoveTrack(t.Context(), "film", "720p")
+	requireRefusal(t, err, http.StatusBadRequest, "is video")
+	_, err = f.client.RemoveTrack(t.Context(), "film", "audio1")
+	requireRefusal(t, err, http.StatusNotFound, "subtitles1, subtitles2")
+	assert.Equal(t, 3, f.mustTitle(t, "film").Revision)
+}
+
+func TestAWarmTitlesNewRevisionIsPinnedUntilThatIsCancelled(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	require.NoError(t, f.client.Warm(t.Context(), []string{"film"}))
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{{Name: ledger.WarmPrefix + "film"}}}) // as the coordinator does once all is saved
+	require.NoError(t, err)
+	pins := func() (names []string) {
+		for _, s := range f.leader.Settings(ledger.WarmPrefix) {
+			names = append(names, strings.TrimPrefix(s.Name, ledger.WarmPrefix))
+		}
+		return names
+	}
+
+	f.change(func() { f.fingerprint = "corrected" })
+	f.importWith(t, api.Catalog{Replace: true}, oneFilm)
+	require.Equal(t, []string{"film~2"}, pins())
+	f.addSubtitles(t, "/library/de.srt", "de")
+	require.Equal(t, []string{"film~3"}, pins())
+
+	require.NoError(t, f.client.CancelWarm(t.Context(), []string{"film"}))
+	f.addSubtitles(t, "/library/fr.srt", "fr")
+	require.Empty(t, pins())
+}
+
+func TestARevisionOfAnOlderReleaseStaysWhileANewerUsesItsTracks(t *testing.T) {
+	f := newFollower(t)
+	plan, _, err := f.Probe(t.Context(), "/library/film.mp4")
+	require.NoError(t, err)
+	_, err = f.Commit(t.Context(), ledger.Command{Titles: []media.Title{{ID: "film", Plan: plan}}})
+	require.NoError(t, err)
+	f.saveElsewhere(t, media.Key{Title: "film"}, "12345")
+
+	assert.Equal(t, []string{"film", "film", "film", "film"}, namesOf(f.addSubtitles(t, "/library/de.srt", "de").Tracks)[:4])
+	requireRefusal(t, f.client.Delete(t.Context(), []string{"film~1"}), http.StatusConflict, "uses some of them")
+	assert.Equal(t, 1, f.mustTitle(t, "film").SavedSegments)
+
+	require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
+	assert.True(t, f.leader.Deleted("film"))
+}
