@@ -19,7 +19,7 @@ type listing struct {
 	Decided   Decisions `cbor:"3,keyasint,omitzero"`
 	HadSource bool      `cbor:"4,keyasint,omitempty"` // the title is deleted, and was no stand-in
 	// Warm says that an operator has asked for the title to be wholly saved, so each new revision is pinned.
-	Warm bool `cbor:"60,keyasint,omitempty"`
+	Warm bool `cbor:"7,keyasint,omitempty"`
 	// Release 0.4 wrote these too.
 	Asked  unread `cbor:"5,keyasint,omitzero"`
 	Quotes unread `cbor:"6,keyasint,omitzero"`

@@ -43,7 +43,7 @@ type Command struct {
 	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
 	// Orphans are the names of tracks that a disk has stored and the ledger does not know. Those of titles that are
 	// deleted whole are marked as deleted too.
-	Orphans []media.TitleID `cbor:"60,keyasint,omitempty"`
+	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
 
 	// Merge is a piece of a backup, or of a disk's file.
 	Merge *merge.State `cbor:"50,keyasint,omitempty"`
@@ -146,7 +146,7 @@ type entry struct {
 	Checksums []media.Checksum `cbor:"15,keyasint,omitempty"`
 
 	If      []Setting       `cbor:"17,keyasint,omitempty"`
-	Orphans []media.TitleID `cbor:"60,keyasint,omitempty"`
+	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
 
 	Cuts    []media.Cut `cbor:"30,keyasint,omitempty"` // one for each claim, if any has one
 	IfSaved []Tally     `cbor:"31,keyasint,omitempty"`

@@ -19,7 +19,7 @@ type Edit struct {
 	// it adds to a title takes over the title's name and popularity, which only the edit changes.
 	Media media.TitleID `cbor:"7,keyasint,omitempty"`
 	// Warm says whether the title's later revisions are to be pinned.
-	Warm *bool `cbor:"60,keyasint,omitzero"`
+	Warm *bool `cbor:"10,keyasint,omitzero"`
 }
 
 // Apply changes a title as the ledger will.
@@ -109,8 +109,8 @@ func (d *draft) describe(id media.TitleID, was *storedTitle, name string, popula
 	return true
 }
 
-// Relocation says where the source of a revision, or of the track with a name, now is, and how to know it. The sender has made sure
-// that the content is the same. The recipe stays, whatever To has.
+// Relocation says where the source of a revision, or of the track with a name, now is, and how to know it.
+// The sender has made sure that the content is the same. The recipe stays, whatever To has.
 type Relocation struct {
 	ID media.TitleID `cbor:"1,keyasint"`
 	// From, if set, is what the source must still be. Otherwise the verdict is Moved.

@@ -43,7 +43,7 @@ func (subtitles) join(key media.Key, parts []wire.Output) ([]byte, error) {
 }
 
 // withSidecars reads the files of subtitles near a source, and passes them to use with its files of audio. The notes name those that
-// it never can. A fault that may pass fails the import, since a title can't be given a track later.
+// it never can. A fault that may pass fails the import, so that no track is left out by chance.
 func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func(subtitles, audio []recipe.Sidecar) error) (notes []string, _ error) {
 	found, err := s.Companions()
 	if errors.Is(err, encode.ErrSource) {

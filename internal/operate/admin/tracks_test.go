@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -164,7 +165,7 @@ func TestAWarmTitlesNewRevisionIsPinnedUntilThatIsCancelled(t *testing.T) {
 
 func TestARevisionOfAnOlderReleaseStaysWhileANewerUsesItsTracks(t *testing.T) {
 	f := newFollower(t)
-	plan, _, err := f.Probe(t.Context(), "/library/film.mp4")
+	plan, _, err := f.ProbeWith(t.Context(), "/library/film.mp4", recipe.Options{})
 	require.NoError(t, err)
 	_, err = f.Commit(t.Context(), ledger.Command{Titles: []media.Title{{ID: "film", Plan: plan}}})
 	require.NoError(t, err)
