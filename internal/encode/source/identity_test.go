@@ -302,6 +302,11 @@ func TestAnImportDownloadsAFileOnceInLargeRanges(t *testing.T) {
 	require.Less(t, requests.Load(), int64(45))
 	require.Greater(t, most.Load(), int64(3))
 
+	server.sent.Store(0)
+	_, err = s.ReadAt(make([]byte, 1), 20*mib)
+	require.NoError(t, err)
+	require.LessOrEqual(t, server.sent.Load(), int64(4*mib), "a later look at one place reads one range")
+
 	p := newPath(t)
 	p.put(large)
 	require.Equal(t, examine(t, p.name).Digest, s.Record().Digest)

@@ -34,7 +34,7 @@ type pass struct {
 
 	mu   sync.Mutex
 	sums map[int64][]uint64 // by range
-	runs map[int64]int64    // for each range that was asked for, how many in a row led up to it
+	runs map[int64]int64    // see runUpTo
 }
 
 // newPass begins a pass, which counts in Progress until ctx ends.
@@ -79,10 +79,7 @@ func (p *pass) width() int64 {
 func (p *pass) block(number int64) ([]byte, error) {
 	index := number / rangeBlocks
 	wanted := p.start(index)
-	p.mu.Lock()
-	run := p.runs[index-1] + 1
-	p.runs[index] = run
-	p.mu.Unlock()
+	run := p.runUpTo(index)
 	for next := index + 1; next < min(index+min(run, p.width()), p.ranges()); next++ {
 		p.start(next)
 	}
@@ -91,6 +88,18 @@ func (p *pass) block(number int64) ([]byte, error) {
 	}
 	rest := wanted.data[number%rangeBlocks*blockSize:]
 	return rest[:min(blockSize, len(rest))], nil
+}
+
+// runUpTo counts the ranges that were just read in a row, up to this one. Only a run's last two are remembered, so
+// that a later visit to the middle of the file reads little ahead.
+func (p *pass) runUpTo(index int64) int64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.runs[index] == 0 {
+		p.runs[index] = p.runs[index-1] + 1
+		delete(p.runs, index-2)
+	}
+	return p.runs[index]
 }
 
 func (p *pass) start(index int64) *block {

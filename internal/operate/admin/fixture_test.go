@@ -44,20 +44,21 @@ type follower struct {
 	scratch string
 	commits *commit.Client
 
-	mu            sync.Mutex
-	leader, local *ledger.Ledger
-	log           [][]byte
-	secondTerm    member.LogIndex // where that begins, unless this is zero
-	cutOff        bool
-	inDoubt       bool
-	lacking       []member.ID
-	history       member.History
-	fingerprint   string
-	build         string
-	hasSidecar    bool
-	failures      []wire.FailedSegment // nil if the coordinator does not answer
-	probes        int
-	takedowns     atomic.Int64 // how often a request has waited for every node
+	mu              sync.Mutex
+	leader, local   *ledger.Ledger
+	log             [][]byte
+	secondTerm      member.LogIndex // where that begins, unless this is zero
+	cutOff          bool
+	inDoubt         bool
+	lacking         []member.ID
+	history         member.History
+	fingerprint     string
+	build           string
+	hasSidecar      bool
+	failures        []wire.FailedSegment // nil if the coordinator does not answer
+	probes          int
+	takedowns       atomic.Int64 // how often a request has waited for every node
+	refusedBarriers int
 	// Each of these runs once: during the next probe, and just before the next change of the catalogue.
 	onProbe, onCommit atomic.Pointer[func()]
 }
@@ -140,6 +141,7 @@ func (f *follower) Barrier(context.Context) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.cutOff {
+		f.refusedBarriers++
 		return errCutOff
 	}
 	for next := f.local.Applied(); int(next) < len(f.log); next++ {

@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -202,6 +203,44 @@ func TestARowThatIsFoundBadLateChangesNoKnownTitle(t *testing.T) {
 	require.ErrorContains(t, err, "1 of its titles had gone in by then, and they stay: early.")
 	known := f.mustTitle(t, "known")
 	require.Equal(t, []any{1, 1.0, false}, []any{known.Revision, known.Popularity, f.has(t, "late")})
+}
+
+func TestARefusedImportDoesNotWaitForItsSlowestFile(t *testing.T) {
+	t.Parallel()
+	f := newFollower(t)
+	f.reading.gate("slow1") <- encode.Fault("truncated")
+	_, err := f.importCSV(t, rowsOf("slow1", "slow2"))
+	requireRefusal(t, err, http.StatusBadRequest, "title slow1: truncated\n1 of its sources were not read")
+}
+
+func TestAnImportOutlastsTheLossOfItsMajority(t *testing.T) {
+	t.Parallel()
+	f := newFollower(t)
+	f.client.Patience = 0
+	wait := f.beginImport(t, api.Catalog{}, rowsOf("slow1", "slow2"))
+	await(t, "both are being read", func() bool { return len(f.reading.begunSoFar()) == 2 })
+	f.change(func() { f.cutOff, f.refusedBarriers = true, 0 })
+	f.reading.gate("slow1") <- nil
+	await(t, "a commit has failed", func() (failed bool) {
+		f.change(func() { failed = f.refusedBarriers > 0 })
+		return failed
+	})
+	f.change(func() { f.cutOff = false })
+	await(t, "the first title is in", func() bool { return f.has(t, "slow1") })
+	f.reading.gate("slow2") <- nil
+	result, err := wait()
+	require.NoError(t, err)
+	require.Equal(t, 2, result.Added)
+}
+
+func TestReplaceMendsATitleThatWasFoundBrokenBeforeItHadADigest(t *testing.T) {
+	f, replace := newFollower(t), api.Catalog{Replace: true}
+	f.mustImport(t, rowsOf("film"))
+	require.Equal(t, api.ImportResult{Unchanged: 1}, f.importWith(t, replace, rowsOf("film")))
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{{Name: "broken/film", Value: []byte{0xa0}}}})
+	require.NoError(t, err)
+	require.NoError(t, f.Barrier(t.Context()))
+	require.Equal(t, api.ImportResult{Replaced: 1}, f.importWith(t, replace, rowsOf("film")))
 }
 
 func TestAnImportThatSkipsBadRowsHoldsNothingBack(t *testing.T) {

@@ -56,6 +56,12 @@ func Broken(l *ledger.Ledger) (faults []Fault) {
 	return faults
 }
 
+// IsBroken reports whether a revision has a fault that is not known to be mended.
+func IsBroken(l *ledger.Ledger, id media.TitleID) bool {
+	_, broken := l.Setting(brokenPrefix + string(id))
+	return broken
+}
+
 // faultOf gives a title's fault, or an empty one.
 func (r *Renewer) faultOf(id media.TitleID) (f Fault) {
 	if value, broken := r.cfg.Ledger.Setting(brokenPrefix + string(id)); broken {

@@ -32,7 +32,8 @@ const (
 	sampleSize = 16
 	// askedAtOnce is how many sources a node reads for viewers at once, beside one of its backlog.
 	askedAtOnce = 4
-	// refutedFor is how long a version of a file that was found to differ is not read again.
+	// refutedFor is how long a version of a file that was read in vain is not read again. If it was not found to
+	// differ, as when the title's encoder is missing, it still is for a viewer.
 	refutedFor = time.Hour
 )
 
@@ -110,7 +111,8 @@ func (r *Renewer) reread(ctx context.Context, title *media.Title, priority media
 	}
 	tried := version{title.ID, name}
 	earlier, _ := r.refuted.Get(tried)
-	if time.Since(earlier.at) < refutedFor {
+	worthRetrying := !priority.Background() && !errors.Is(earlier.cause, source.ErrChanged)
+	if time.Since(earlier.at) < refutedFor && !worthRetrying {
 		return media.Source{}, earlier.cause
 	}
 	now, state, err := r.cfg.Library.Reread(ctx, old)
@@ -118,7 +120,8 @@ func (r *Renewer) reread(ctx context.Context, title *media.Title, priority media
 	if err == nil && old.Digest == nil {
 		rest, err = r.reproduceSample(ctx, title, &now, priority)
 	}
-	if errors.Is(err, source.ErrChanged) && name != "" {
+	readInVain := errors.Is(err, source.ErrChanged) || now.Digest != nil
+	if err != nil && readInVain && name != "" && !errors.Is(err, encode.ErrSourceUnavailable) {
 		r.refuted.Add(tried, refutation{err, time.Now()})
 	}
 	if err != nil || reflect.DeepEqual(*old, now) {

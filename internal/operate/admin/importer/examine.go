@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/revise"
@@ -140,7 +141,11 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	old := standings[0].Current
 	if old != nil && old.Plan.Source != nil {
 		f.comparedTo, f.seen = old.ID, old.Plan.Source
-		switch found, err := r.Sources.Recognize(ctx, old.Plan.Source, location, r.Replace); {
+		found, err := r.Sources.Recognize(ctx, old.Plan.Source, location, r.Replace)
+		if old.Plan.Undigested() && renew.IsBroken(r.Ledger, old.ID) { // its store may have hidden an edit
+			found.Unknown = err == nil
+		}
+		switch {
 		case errors.Is(err, source.ErrChanged), found.Unknown && r.Replace: // unknown is not the same
 		case err != nil:
 			return fmt.Errorf("%s: %w", source.Redact(location), fromSources(err))

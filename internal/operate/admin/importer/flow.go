@@ -13,11 +13,14 @@ package importer
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -134,12 +137,14 @@ func (r *Import) readAndCommit(ctx context.Context, rows []*catalog.Row, held []
 			if giveUp != nil || len(ready) == 0 {
 				continue
 			}
-			if err := r.commitGroup(ctx, ready); err != nil {
+			err := r.commitGroup(ctx, ready)
+			if err == nil {
+				ready = nil
+			} else if !api.HasStatus(err, http.StatusServiceUnavailable) { // an election must not end hours of reading
 				return err
 			}
-			ready = nil
 		case <-giveUp:
-			left = 0
+			return r.refuseUnfinished(ctx, append(held, ready...), left)
 		case <-ctx.Done():
 			return interrupted(ctx)
 		}
@@ -148,6 +153,18 @@ func (r *Import) readAndCommit(ctx context.Context, rows []*catalog.Row, held []
 		return interrupted(ctx)
 	}
 	return r.commitGroup(ctx, append(held, ready...))
+}
+
+// refuseUnfinished names the bad rows among some findings, and counts the sources that were left unread.
+func (r *Import) refuseUnfinished(ctx context.Context, findings []finding, unread int) error {
+	c, err := r.compare(ctx, findings)
+	if err != nil {
+		return err
+	}
+	r.Board.markBad(c.bad)
+	refused := &api.Error{Status: c.status, Message: catalog.Refuse(byLine(c.bad)).Error()}
+	refused.Message += fmt.Sprintf("\n%d of its sources were not read, and may be bad too", unread)
+	return refused
 }
 
 func (r *Import) commitsEarly(f finding) bool {
