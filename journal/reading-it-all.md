@@ -15,8 +15,6 @@ A title plays only after one pass has hashed every block and scanned every packe
 | The scan reads through the hashing (commit dc10354) | 2 | no |
 | The audio is decoded beside the scan, through a shared window (commit fa3eea9) | 1 | yes |
 
-FIGURES
-
 The audio could also have been tapped from the scan's own packets. But the scan's demuxer has probed its streams and a segment's has not, and the two can then choose other decoders: MP4 calls MP2 MP3. An import must hear what a segment will. So each follower has a demuxer of its own, opened as a segment's is. If the scan then finds that PIDs or headers change, the audio is heard again.
 
 Wrong guesses:

@@ -78,6 +78,11 @@ func oldForm(c Command) (old *oldEntry, fits bool) {
 		}
 		old.Edits = append(old.Edits, legacy.Edit{ID: edit.ID, Withdrawn: withdrawal.Withdrawn})
 	}
+	// A title that an earlier release left without a digest makes no new segment until that is recorded.
+	for _, r := range take(&c.Relocate) {
+		r = r.withoutRecipes()
+		old.Relocate = append(old.Relocate, legacy.Relocation{ID: r.ID, From: (*legacy.Source)(r.From), To: legacy.Source(r.To)})
+	}
 	return old, sameEncoding(c.entry(), Command{}.entry())
 }
 

@@ -84,6 +84,24 @@ func TestDuringAnUpgradeOnlyRecordsSettingsAndWithdrawalsAreWritten(t *testing.T
 	}
 }
 
+func TestDuringAnUpgradeASourceCanGetItsDigest(t *testing.T) {
+	f := oldCluster(t, member.Previous)
+	plan := sourced("clip", "/a.mp4", "first").Plan
+	plan.Source.Digest = nil
+	row := legacy.TitleRow{ID: "clip", Frames: take(&plan.Frames)}
+	f.raw(entryOf(member.Previous, oldEntry{Changes: legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{must(encoding.Marshal(plan))}}}))
+	digested := *plan.Source
+	digested.Digest = []byte{1, 2}
+
+	record := Command{Relocate: []Relocation{{ID: "clip", From: plan.Source, To: digested}}}
+	require.Equal(t, []Verdict{Accepted}, f.send(record).Relocated)
+	require.Equal(t, []Verdict{Moved}, f.send(record).Relocated)
+	clip, _, err := f.Title("clip")
+	require.NoError(t, err)
+	require.Equal(t, digested, *clip.Plan.Source)
+	require.Equal(t, member.Previous, f.Version())
+}
+
 func TestAnOldEntryThatTheRiseOvertakesMeetsNoOldRule(t *testing.T) {
 	f := oldCluster(t, member.Previous)
 	withdrawal := must(f.Encode(Command{Edits: []Edit{{ID: "film", Withdrawn: new(true)}}}))
