@@ -223,14 +223,21 @@ func (t *txn) changeSettings(settings []Setting) {
 	}
 }
 
+// holds reports whether an entry's conditions are met.
+func (l *Ledger) holds(e *entry) (bool, error) {
+	if e.old != nil {
+		if met, err := l.holdsOld(e.old); !met || err != nil {
+			return false, err
+		}
+	}
+	return l.state.Load().meets(e.If), nil
+}
+
 // claim is the rule that makes a segment saved. The epoch is checked here, against the term in
 // which the entry was committed, because nowhere else can the check and the write be one step.
 func (t *txn) claim(c *plainClaim) (Verdict, error) {
 	if c.Epoch != t.term {
 		return StaleEpoch, nil
-	}
-	if superseded, err := t.superseded(c); superseded || err != nil {
-		return Moved, err
 	}
 	holders := t.addVouched(make([]member.ID, 0, minCopies), c.Receipts)
 	return t.create(c.Key, Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Holders: holders, Facts: Facts{Checksum: c.Checksum}})

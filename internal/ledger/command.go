@@ -39,8 +39,6 @@ type Command struct {
 	Defaults bool `cbor:"60,keyasint,omitempty"`
 	// If has the whole command refused as Unmet, unless these settings have these values.
 	If []Setting `cbor:"15,keyasint,omitempty"`
-	// IfSaved does the same, unless these revisions have just so many saved segments.
-	IfSaved []Tally `cbor:"30,keyasint,omitempty"`
 	// Orphans are the names of tracks that a disk has stored and the ledger does not know. Those of titles that are
 	// deleted whole are marked as deleted too.
 	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
@@ -148,9 +146,6 @@ type entry struct {
 	If      []Setting       `cbor:"17,keyasint,omitempty"`
 	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
 
-	Cuts    []media.Cut `cbor:"30,keyasint,omitempty"` // one for each claim, if any has one
-	IfSaved []Tally     `cbor:"31,keyasint,omitempty"`
-
 	Since    member.LogIndex `cbor:"32,keyasint,omitempty"`
 	Defaults bool            `cbor:"60,keyasint,omitempty"`
 	Once     []byte          `cbor:"61,keyasint,omitempty"`
@@ -205,15 +200,11 @@ func (c Command) entry() *entry {
 	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
 		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
-		If: c.If, IfSaved: c.IfSaved, Since: c.Since, Orphans: c.Orphans, Merge: c.Merge,
+		If: c.If, Since: c.Since, Orphans: c.Orphans, Merge: c.Merge,
 		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
 	for _, claim := range c.Claims {
 		e.Claims, e.Checksums = append(e.Claims, plainClaim(claim)), append(e.Checksums, claim.Checksum)
-		e.Cuts = append(e.Cuts, claim.Cut)
-	}
-	if cmp.Or(e.Cuts...) == 0 {
-		e.Cuts = nil
 	}
 	if cmp.Or(e.Checksums...) == 0 {
 		e.Checksums = nil
@@ -253,14 +244,11 @@ func decodeEntry(data []byte) (*entry, error) {
 	if err != nil {
 		return nil, err
 	}
-	if e.Checksums != nil && len(e.Checksums) != len(e.Claims) || e.Cuts != nil && len(e.Cuts) != len(e.Claims) {
-		return nil, errors.New("its checksums or cuts do not match its claims")
+	if e.Checksums != nil && len(e.Checksums) != len(e.Claims) {
+		return nil, errors.New("its checksums do not match its claims")
 	}
 	for i, sum := range e.Checksums {
 		e.Claims[i].Checksum = sum
-	}
-	for i, cut := range e.Cuts {
-		e.Claims[i].Cut = cut
 	}
 	return e, nil
 }

@@ -82,7 +82,6 @@ type Claim struct {
 	Size     uint32
 	Receipts []Receipt
 	Checksum media.Checksum `cbor:"-"` // needs version 2, unless it is zero
-	Cut      media.Cut      `cbor:"-"` // needs version 4, unless it is zero
 }
 
 // plainClaim is a claim as version 1 writes it. One that has a checksum is a pair of the two.

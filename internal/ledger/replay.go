@@ -69,6 +69,13 @@ func (l *Ledger) holdsOld(old *oldEntry) (bool, error) {
 	return !overtaken, err
 }
 
+func (c *coverage) count() (n uint32) {
+	for _, r := range c.runs {
+		n += r.end - r.first
+	}
+	return n
+}
+
 // runOld makes an old entry's changes of the catalogue, and takes the switches that lost out of its settings.
 func (t *txn) runOld(e *entry, result *Result) error {
 	if e.old.IsEmpty() {

@@ -55,7 +55,6 @@ func (l *Ledger) Encode(c Command) ([]byte, error) {
 		if !old.IsEmpty() || len(old.If) > 0 {
 			return nil, ErrUpgrading
 		}
-		old.Cuts = nil
 	}
 	return append(append([]byte(commandMagic), byte(version)), must(encoding.Marshal(old))...), nil
 }
@@ -66,9 +65,6 @@ func oldForm(c Command) (old *oldEntry, fits bool) {
 	old = &oldEntry{
 		Claims: claims.Claims, Checksums: claims.Checksums, Moves: take(&c.Moves), Adopt: take(&c.Adopt), Evict: take(&c.Evict),
 		Erase: take(&c.Erase), Boots: take(&c.Boots), Voids: take(&c.Voids), Settings: take(&c.Settings), If: take(&c.If), Nonce: take(&c.Nonce),
-	}
-	for _, cut := range claims.Cuts {
-		old.Cuts = append(old.Cuts, uint64(cut))
 	}
 	old.Since = take(&c.Since)
 	for _, edit := range take(&c.Edits) {
