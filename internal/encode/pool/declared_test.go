@@ -27,6 +27,11 @@ var declared = []specimen{
 	{name: "high-throughput JPEG 2000 in MXF", height: 36, rate: 25, frames: 50, mute: true, number: none, make: highThroughput("a.mxf")},
 	{name: "high-throughput JPEG 2000 in QuickTime", height: 36, rate: 25, frames: 50, mute: true, number: none, make: highThroughput("a.mov")},
 	{name: "JPEG 2000 in YCbCr 4:4:4", rate: 25, frames: 25, mute: true, make: file("a.mxf", jpeg2000+"-pix_fmt yuv444p10le", picture("320:180", "25", 25))},
+	{name: "JPEG 2000 in YCbCr that nothing declares", rate: 25, frames: 25, mute: true, make: file("a.mov", jpeg2000+"-pix_fmt yuv444p", picture("320:180", "25", 25))},
+	{
+		name: "JPEG 2000 in dull RGB", rate: 25, frames: 25, mute: true, number: none, colours: greyOf(100),
+		make: file("a.mov", jpeg2000+"-pix_fmt rgb24", "color=0x646464:size=320x180:rate=25:duration=1"),
+	},
 	{name: "JPEG 2000 in RGB that is declared as YCbCr", rate: 25, frames: 25, mute: true, make: file("a.mxf", jpeg2000+"-pix_fmt rgb48le", picture("320:180", "25", 25))},
 
 	inFields("HEVC in fields, the top first", hevcFields("a.ts", "top", ":interlace=tff:keyint=50", "setsar=1")),
@@ -41,6 +46,7 @@ var declared = []specimen{
 	stereo("side by side at half the width", "a.mkv", "-metadata:s:v stereo_mode=left_right", "[l][r]hstack,scale=320:180,setsar=1"),
 	stereo("the right eye first", "a.mkv", "-metadata:s:v stereo_mode=right_left", "[r][l]hstack"),
 	stereo("top and bottom", "a.mkv", "-metadata:s:v stereo_mode=top_bottom", "[l][r]vstack"),
+	stereo("top and bottom at half the height", "a.mkv", "-metadata:s:v stereo_mode=top_bottom", "[l][r]vstack,scale=320:180,setsar=1"),
 	stereo("side by side, by the codec's word", "a.mp4", "-x264-params frame-packing=3", "[l][r]hstack,scale=320:180,setsar=1"),
 	stereo("top and bottom, by the codec's word", "a.ts", "-x264-params frame-packing=4", "[l][r]vstack"),
 	{name: "3D as mkvmerge writes it", mute: true, left: "left eye", make: merged(stereo("", "a.mp4", "", "[l][r]hstack").make, "--stereo-mode", "0:1")},
@@ -54,7 +60,7 @@ var declared = []specimen{
 	transparent("PNG", "a.mov", "-c:v png -pix_fmt rgba"),
 	transparent("VP9", "a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -crf 10 -b:v 0 -g 50 -pix_fmt yuva420p"),
 	transparent("FFV1", "a.mkv", "-c:v ffv1 -pix_fmt yuva420p"),
-	{name: "alpha that nobody filled in", mute: true, make: file("a.mov", "-c:v png", small+",format=rgba,lutrgb=a=0")},
+	{name: "alpha that nobody filled in", mute: true, left: "it is ignored", make: file("a.mov", "-c:v png", small+",format=rgba,lutrgb=a=0")},
 
 	{name: "HEVC in black and white", mute: true, colours: greyOf(64), make: file("a.mp4", x265+":range=limited -color_range tv", small+",drawbox=y=60:h=60:t=fill:c=0x404040,extractplanes=y")},
 	{
@@ -299,4 +305,21 @@ func profile5() []byte {
 		unit = append(unit, b)
 	}
 	return unit
+}
+
+func TestWovenAndMatchedPicturesHaveTheSameBytesFromAnyWayIn(t *testing.T) {
+	t.Parallel()
+	mixed := moments("a", "24000/1001", 120) + ",telecine[a];" + moments("b", "60000/1001", 60) +
+		",tinterlace=interleave_bottom[b];[a][b]concat,setpts=N*1001/30000/TB"
+	for name, source := range map[string]func(*testing.T) string{
+		"HEVC in fields": file("a.ts", x265+":interlace=tff:keyint=33:scenecut=0", moments("a", "50", 300)+",tinterlace=interleave_top,separatefields"),
+		"film and video": file("a.ts", broadcastVideo+fields+"-top 1 -r 30000/1001", mixed),
+		"VP9 with alpha": transparent("", "a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50 -pix_fmt yuva420p").make,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			requireSameBytes(t, e, probe(t, e, source(t)), media.R360)
+		})
+	}
 }

@@ -109,7 +109,7 @@ func (s *Scan) frame(layout mp4Layout) {
 	case exchange:
 		description := mxfPicture(s.Source, len(earlier))
 		c, shownWidth, shownHeight = mxfCrop(description, p.Width, p.Height)
-		_, s.DeclaresYCbCr = description[tagSubsampling]
+		_, s.DeclaresRGB = description[tagPixelLayout]
 	case mp4:
 		c, shaped = layout.crop(s.Source, p.Index, p.Width, p.Height)
 	case matroska:

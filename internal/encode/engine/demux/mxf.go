@@ -16,7 +16,7 @@ const (
 	tagDisplayTop    = 0x320b
 	tagFrameLayout   = 0x320c
 	tagAspectRatio   = 0x320e
-	tagSubsampling   = 0x3302 // which only a description of YCbCr has
+	tagPixelLayout   = 0x3401 // which only a description of RGB has
 )
 
 // mxfSets lists the sets of tags in an MXF's header, with the value of each that is a number.

@@ -34,9 +34,9 @@ type Scan struct {
 	PixelShape libav.Ratio // as the container has it, if it does
 
 	// Declared is the film as the container's header has it, before a decoder has had its say.
-	Declared      libav.Stream
-	DeclaresYCbCr bool     // by the kind of its description in MXF
-	Remarks       []string // on what the file is meant to play besides, and a title does not
+	Declared    libav.Stream
+	DeclaresRGB bool     // by the kind of its description in MXF
+	Remarks     []string // on what the file is meant to play besides, and a title does not
 
 	format    string
 	near      time.Duration // the time of the file's first packet

@@ -57,6 +57,11 @@ func (labels Labels) Look(p *recipe.Picture) Look {
 	if pixel.Num > 0 {
 		l.Width *= pixel.Value()
 	}
+	// A view that was squeezed to half its height is stretched again, so that it keeps all of its width.
+	stacked := p.Eye == recipe.UpperHalf || p.Eye == recipe.LowerHalf
+	if stacked && pixel.Num > 0 && pixel.Value() < 0.75 {
+		l.Width, l.Height = 2*l.Width, 2*l.Height
+	}
 	// The shape of the pixels may have been stated for a single field, and no interlaced picture is so narrow.
 	const narrowest = 1.2
 	if labels.Interlaced && p.Fields != recipe.Together && l.Width < narrowest*l.Height {

@@ -198,7 +198,7 @@ func stepBetween(last, now *libav.Frame, order recipe.FieldOrder) step {
 // likeFilm reports whether some pictures in a row repeat a field, and can mostly be made whole. Credits
 // that were laid over the film as video pass the first test if they are faint, but not the second.
 func likeFilm(steps []step) bool {
-	const noise = 4 * 4 // by which a codec lets a repeated field differ
+	const noise = 6 * 6 // by which a codec lets a repeated field differ
 	var least, most []int64
 	combed := 0
 	for _, s := range steps {

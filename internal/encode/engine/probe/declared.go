@@ -93,7 +93,11 @@ func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, all []glimpse
 	}
 	// A picture that is transparent throughout has a fourth channel that nobody filled in.
 	p.Alpha = slices.ContainsFunc(all, func(g glimpse) bool { return g.visible })
-	f.transparent = p.Alpha && slices.ContainsFunc(all, func(g glimpse) bool { return g.transparent })
+	transparent := slices.ContainsFunc(all, func(g glimpse) bool { return g.transparent })
+	f.transparent = transparent && p.Alpha
+	if transparent && !p.Alpha {
+		f.remark("Its alpha would hide all of the picture wherever the import looked, so it is ignored.")
+	}
 
 	p.Levels = rangeOf(scan, first)
 	f.compareColours(scan.Declared.Colour, first.labels.Colour)

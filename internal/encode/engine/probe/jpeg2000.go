@@ -7,7 +7,6 @@ import (
 	"fmt"
 
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/encode/engine/colour"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/fields"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
@@ -63,8 +62,7 @@ func chooseJPEG2000(scan *demux.Scan, p *recipe.Picture) error {
 		return encode.Fault("it is JPEG 2000 in separate fields, which wick can't pair in a transport stream")
 	}
 	// The decoder takes such components for RGB.
-	declared := scan.DeclaresYCbCr || colour.Labelled(scan.Declared.Colour.Matrix)
-	if header.ambiguous && declared && !t.Format.XYZ() {
+	if header.ambiguous && !scan.DeclaresRGB && !t.Format.XYZ() {
 		p.Format = "yuv444p"
 		if header.depth > 8 {
 			p.Format += fmt.Sprint(header.depth, "le")
@@ -73,7 +71,8 @@ func chooseJPEG2000(scan *demux.Scan, p *recipe.Picture) error {
 	return nil
 }
 
-// checkYCbCr takes back the recipe's Format if the pictures belie it. FFmpeg's muxer declares YCbCr whatever it is given.
+// checkYCbCr takes back the recipe's Format unless the pictures bear it out. Most containers declare nothing, and
+// FFmpeg's muxer of MXF declares YCbCr whatever it is given.
 func checkYCbCr(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
 	if p.Format == "" {
 		return nil
@@ -92,7 +91,7 @@ func checkYCbCr(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
 		if err != nil {
 			return err
 		}
-		possible := mostlyInGamut(small)
+		possible := likeYCbCr(small)
 		small.Free()
 		if !possible {
 			p.Format = ""
@@ -103,21 +102,24 @@ func checkYCbCr(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
 	return nil
 }
 
-// mostlyInGamut reports whether nine in ten pixels of a 4:2:0 picture stand for a colour. Where RGB is
-// taken for YCbCr, whatever is dark, bright or vivid does not.
-func mostlyInGamut(f *libav.Frame) bool {
-	const slack = 64 // for another matrix or range
+// likeYCbCr reports whether a 4:2:0 picture's samples are what they are labelled as. Where RGB is taken for YCbCr,
+// whatever is dark, bright or vivid stands for no colour, and in whatever is dull the chroma follows the luma.
+func likeYCbCr(f *libav.Frame) bool {
+	const neutral, slack = 128, 64 // for another matrix or range
+	abs := func(n int) int { return max(n, -n) }
 	g := f.Geometry()
-	all, outside := 0, 0
+	var all, impossible, fromNeutral, fromLuma int
 	for y := range g.Height / 2 {
 		for x := range g.Width / 2 {
-			luma, cb, cr := int(f.Row(0, 2*y)[2*x]), int(f.Row(1, y)[x])-128, int(f.Row(2, y)[x])-128
+			luma, cb, cr := int(f.Row(0, 2*y)[2*x]), int(f.Row(1, y)[x])-neutral, int(f.Row(2, y)[x])-neutral
 			red, green, blue := luma+3*cr/2, luma-(cb+2*cr)/4, luma+7*cb/4
 			all++
 			if min(red, green, blue) < -slack || max(red, green, blue) > 255+slack {
-				outside++
+				impossible++
 			}
+			fromNeutral += abs(cb) + abs(cr)
+			fromLuma += abs(cb+neutral-luma) + abs(cr+neutral-luma)
 		}
 	}
-	return 10*outside <= all
+	return 10*impossible <= all && fromNeutral <= 2*fromLuma
 }

@@ -37,6 +37,9 @@ type film struct {
 
 func (f *film) frames(d time.Duration) int64 { return int64(math.Round(d.Seconds() * f.rate.value())) }
 
+// faintest is the least opacity that counts as visible.
+const faintest = 0.25
+
 // glimpse is what a few pictures in a row tell.
 type glimpse struct {
 	labels picture.Labels
@@ -271,7 +274,7 @@ func lookIn(mode reel.Mode, pictures *reel.Reel, p *recipe.Picture, at time.Dura
 	g.packing, g.dolbyOnly, g.unsupported = pictures.Packing(), current.DolbyOnly(), pictures.Unsupported()
 	if g.size.Format.Alpha() {
 		_, highest := current.Opacity()
-		g.transparent, g.visible = picture.Transparent(current.Frame), highest > 0
+		g.transparent, g.visible = picture.Transparent(current.Frame), highest > faintest
 	}
 	if g.flat, err = isFlat(current.Frame); err != nil {
 		return g, err
