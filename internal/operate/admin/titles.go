@@ -103,7 +103,9 @@ func (h *Handler) currentUnlessStale(r *http.Request) error {
 	if r.PathValue("id") != "" { // one title is never half changed
 		return nil
 	}
-	return h.awaitSealed(r.Context())
+	err := h.awaitSealed(r.Context())
+	h.tellPlace(callerOf(r.Context()))
+	return err
 }
 
 // awaitSealed waits until the large changes that are under way have been applied, so that a list shows all of each.

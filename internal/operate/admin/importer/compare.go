@@ -99,6 +99,7 @@ func (r *Import) add(c *change, counter *int, edit ledger.Edit, revision media.T
 func (r *Import) compare(ctx context.Context, findings []finding) (*change, error) {
 	slices.SortFunc(findings, func(a, b finding) int { return cmp.Compare(a.ID, b.ID) })
 	c := &change{status: http.StatusConflict}
+	c.Edits = make([]ledger.Edit, 0, len(findings)) // to grow it would take twice the memory
 	var rest time.Duration
 	for some := range slices.Chunk(findings, batch) {
 		if rest > 0 && !sleep.For(ctx, rest) {
