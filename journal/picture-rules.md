@@ -12,7 +12,7 @@ The import fixes these choices for a title, so that every node makes the same by
 | interlaced pictures | A frame for each field, so 50 or 60 a second. The import looks at the motion, not only at the marks. |
 | film that is marked as interlaced | A frame for each field if any picture that the import decodes has a comb, however small. |
 | PIDs that change | One track for the streams of a kind that take turns in the file. |
-| film that went through telecine | The film's own frames. |
+| film that went through telecine | The film's own frames, at its own rate if all of it was checked (`cadence.md`). |
 | HDR (PQ or HLG), BT.2020 or P3 | BT.709. Light up to half of reference white is kept, and the rest rolled off. |
 | a clock that starts late or wraps, or an edit list | A clock from 0. |
 | several programmes, stills or previews | The film, and the tracks of its programme. |

@@ -34,7 +34,7 @@ var declared = []specimen{
 	},
 	{name: "JPEG 2000 in RGB that is declared as YCbCr", rate: 25, frames: 25, mute: true, make: file("a.mxf", jpeg2000+"-pix_fmt rgb48le", picture("320:180", "25", 25))},
 
-	inFields("HEVC in fields, the top first", hevcFields("a.ts", "top", ":interlace=tff:keyint=50", "setsar=1")),
+	inFields("HEVC in fields, the top first", hevcFields("a.ts", "top", ":interlace=tff:keyint=120", "setsar=1")),
 	inFields("HEVC in fields, the bottom first", hevcFields("a.mp4", "bottom", ":interlace=bff:keyint=50", "setsar=1")),
 	inFields("HEVC whose keyframes are second fields too", hevcFields("a.mkv", "top", ":interlace=tff:keyint=33:scenecut=0", "setsar=1")),
 	inFields("HEVC whose shape is stated for one field", hevcFields("a.mkv", "top", ":interlace=tff:keyint=50", "setdar=4/3")),
@@ -176,6 +176,9 @@ func TestPicturesThatWouldBeWrongAreRefusedWithTheCause(t *testing.T) {
 		"3D in a part of the film":                  {endingIn("-x264-params frame-packing=3", "25", ""), "only a part of it is stereoscopic"},
 		"ICtCp in a part of the film":               {endingIn("-colorspace ictcp", "25", ""), "matrix 14"},
 		"an IMF package's playlist":                 {text("CPL.xml", `<?xml version="1.0"?><CompositionPlaylist/>`), "IMF package"},
+		"HEVC with only its top fields": {
+			file("a.mkv", x265+":interlace=tff:keyint=1 -bsf:v noise=drop=mod(n\\,2)", picture("384:144", "50", 50)), "only one in each frame",
+		},
 		"a field in each packet of JPEG 2000": {func(t *testing.T) string {
 			return separateFields(t, videotest.Make(t, "a.mxf", jpeg2000, picture("384:144", "50", 50)))
 		}, "each packet holds one field"},
@@ -202,6 +205,15 @@ func endingIn(options, rate, filters string) func(*testing.T) string {
 		ending := videotest.Make(t, "b.ts", common+"-output_ts_offset 24 "+options, moments("a", rate, 24)+filters)
 		return written(t, "c.ts", append(contents(t, film), contents(t, ending)...))
 	}
+}
+
+func TestSlowFieldsOfHEVCAreKnownByTheirShape(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, videotest.Make(t, "a.mp4", x265+":interlace=tff", moments("a", "25", 50)+",tinterlace=interleave_top,separatefields,setsar=12/11"))
+	path, _ := track(t, e, plan, media.R360, 0)
+	assert.Equal(t, 288, videotest.Watch(t, path).Height)
+	assert.InDelta(t, 50, movesOf(t, path, 1), 1)
 }
 
 func TestASingleFieldKeepsItsFramesShape(t *testing.T) {

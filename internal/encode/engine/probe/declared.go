@@ -13,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/colour"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/engine/picture"
 	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
@@ -57,22 +58,36 @@ func (f *film) remark(format string, values ...any) {
 	f.remarks = append(f.remarks, fmt.Sprintf(format, values...))
 }
 
+// narrowestField is the least width over height of a picture that can only be a field. One of 4:3 has 2.67.
+const narrowestField = 2.45
+
 // weaveFields has the reel pair the pictures of HEVC that are marked as fields. Encoders are also given whole
-// frames and told to mark them so, but fields come at least 48 times a second.
+// frames and told to mark them so. Those come fewer than 48 times a second, and have a frame's shape.
 func weaveFields(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
 	const slowestFields = time.Second / 47
-	if t.Codec != "hevc" || p.Step > slowestFields {
+	if t.Codec != "hevc" {
 		return nil
 	}
 	if err := pictures.Cue(reel.Stretch{From: p.First, To: p.First}, reel.Careful); err != nil {
 		return err
 	}
-	_, first, _, err := pictures.At(p.First)
+	_, first, second, err := pictures.At(p.First)
 	if err != nil {
 		return err
 	}
+	marked, top := first.Fields()
+	look := picture.LookOf(first.Frame, p)
+	shapedAsField := marked && look.Width > narrowestField*look.Height
+	if p.Step > slowestFields && !shapedAsField {
+		return nil
+	}
+	if marked && second != nil {
+		if alsoMarked, alsoTop := second.Fields(); alsoMarked && alsoTop == top {
+			return encode.Fault("it is HEVC in separate fields, of which FFmpeg decodes only one in each frame")
+		}
+	}
 	p.Fields = recipe.MarkedTop
-	if marked, top := first.Fields(); marked && !top {
+	if marked && !top {
 		p.Fields = recipe.MarkedBottom
 	}
 	pictures.Stop()
@@ -186,7 +201,6 @@ func (f *film) checkSize(scan *demux.Scan, p *recipe.Picture, glimpses []glimpse
 	}
 	// Only one field of each frame was kept, so each line stands for two.
 	f.remark("It holds only one field of each frame, so it has %d lines where its container declares %d.", got.Height, height)
-	const narrowestField = 2.4
 	if look := glimpses[0].look; look.Width > narrowestField*look.Height {
 		stretch(p, glimpses[0], 1, 2)
 	}
