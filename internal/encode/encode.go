@@ -13,10 +13,7 @@ import (
 // Encoder makes the bytes of titles. They depend on the title's id and plan alone:
 // never on the node, the pace, or pauses.
 type Encoder interface {
-	// Variant describes a rendition for the multivariant playlist. It is cheap and needs no child process.
-	Variant(plan *media.Plan, r media.Rendition) (media.Variant, error)
-	// Init is the fMP4 initialization segment. It is cheap and needs no child process.
-	Init(plan *media.Plan, r media.Rendition) ([]byte, error)
+	Packager
 	// Cost is what a part should take. It is cheap, needs no child process, and works on a node
 	// that lacks the plan's build, since the coordinator asks.
 	Cost(p Part) Cost
@@ -24,13 +21,21 @@ type Encoder interface {
 	// goroutine, unless it is cancelled first. An encoder may share work between its tasks, such as
 	// one decode among renditions, or keep it for the title's next segment.
 	Prepare(p Part, done func(output []byte, err error)) Task
-	// Join makes a segment of the outputs of its parts, which may come from different nodes.
-	Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error)
 	// Builds tests the encoder and lists the values of Plan.Build that this node reproduces.
 	// An error says why one is missing; the list is good even so.
 	Builds(ctx context.Context) ([]string, error)
 	// Close ends the encoder's child processes.
 	Close() error
+}
+
+// Packager writes what players fetch of a track. Its methods are pure and cheap, and need no child process.
+type Packager interface {
+	// Variant describes a rendition for the multivariant playlist.
+	Variant(plan *media.Plan, r media.Rendition) (media.Variant, error)
+	// Init is the fMP4 initialization segment.
+	Init(plan *media.Plan, r media.Rendition) ([]byte, error)
+	// Join makes a segment of the outputs of its parts, which may come from different nodes.
+	Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error)
 }
 
 // Part is one independently encoded piece of a segment.

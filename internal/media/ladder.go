@@ -17,7 +17,7 @@ const (
 )
 
 // Ladder is the standard ladder, lowest first, which an import plans. The rungs that one title has are in its plan.
-var Ladder = [...]Rendition{R360, R480, R720, R1080}
+var Ladder = []Rendition{R360, R480, R720, R1080}
 
 // Tiers counts the qualities by which viewers are told apart and admitted, whatever a title's ladder:
 // up to 360p, up to 480p, up to 720p, and above. Messages between nodes depend on the number.
@@ -55,6 +55,9 @@ var rungs = [...]struct {
 	R1440: {"1440p", 1440, 9_000_000, 3500 * time.Millisecond, 0},
 	R2160: {"2160p", 2160, 16_000_000, 7500 * time.Millisecond, 0},
 }
+
+// MaxRungs bounds a ladder.
+const MaxRungs = len(rungs)
 
 // Height is a rung's height in pixels.
 func (r Rendition) Height() int { return rungs[r].height }

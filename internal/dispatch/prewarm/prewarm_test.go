@@ -13,7 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-const openingKeys = prewarm.Opening * len(media.Ladder)
+const openingKeys = prewarm.Opening * media.Tiers
 
 func TestOpeningsComeFirstByPopularity(t *testing.T) {
 	l := newLibrary(t, 1300, 100)

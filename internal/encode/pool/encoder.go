@@ -1,7 +1,7 @@
 // Package pool encodes real media files with a pool of wick-encoder processes.
 //
-// A process makes one batch of parts at a time, and keeps its memory and its decoder for the next. Times and
-// boxes are written here, so playlists, init segments and joins need no process, and no libav.
+// A process makes one batch of parts at a time, and keeps its memory and its decoder for the next. It
+// gives bare samples, which package packaging puts in boxes.
 package pool
 
 import (
@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/packaging"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
@@ -50,6 +51,7 @@ type Config struct {
 
 // Encoder implements encode.Encoder for titles with a source.
 type Encoder struct {
+	packaging.CMAF
 	runner   *task.Runner
 	pool     *pool
 	batches  batches

@@ -87,9 +87,9 @@ func sidecarsOf(plan *media.Plan) (tracks []sidecarTrack) {
 		return nil // a title of release 0.1 has another kind of recipe, and no subtitles
 	}
 	for _, listed := range plan.Tracks() {
-		t, _ := trackIn(plan, r, listed.Rendition) // nil for a track of another file
-		if text, ok := t.(subtitles); ok && text.Sidecar != "" {
-			tracks = append(tracks, sidecarTrack{text.Subtitles, listed.Rendition, listed.Language, r.Rules().Declared, r.Rules().Cues >= recipe.ComposedCues})
+		if listed.File == 0 && r.FromSidecar(&listed) {
+			text := &r.Subtitles[listed.InRecipe().Number()]
+			tracks = append(tracks, sidecarTrack{text, listed.Rendition, listed.Language, r.Rules().Declared, r.Rules().Cues >= recipe.ComposedCues})
 		}
 	}
 	return tracks

@@ -96,15 +96,18 @@ func (all *sidecars) keep(key parsedKey, p parsed) {
 
 // do has a process do the job of a part, unless the node has its cues.
 func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *wire.Job) (*wire.Result, error) {
-	t, err := trackOf(p.Plan, p.Key.Rendition)
+	r, n, err := recipe.OfTrack(p.Plan, p.Key.Rendition)
 	if err != nil {
 		return nil, err
 	}
-	track, ok := t.(subtitles)
-	if ok && track.Format == recipe.WholeFile {
+	if p.Key.Rendition.Kind() != media.Subtitles {
+		return e.pool.do(group, p.Plan.Build, s, job)
+	}
+	track := &r.Subtitles[n]
+	if track.Format == recipe.WholeFile {
 		return e.cut(group, s, p, *job, source.Place{})
 	}
-	if !ok || track.Sidecar == "" {
+	if track.Sidecar == "" {
 		return e.pool.do(group, p.Plan.Build, s, job)
 	}
 	result, err := e.cut(group, s, p, *job, source.Place{Name: track.Sidecar})

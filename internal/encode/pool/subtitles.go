@@ -13,7 +13,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
-	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -27,20 +26,6 @@ const (
 )
 
 const gzipMagic = "\x1f\x8b"
-
-// subtitles is a track of WebVTT, whose segments are plain text.
-type subtitles struct{ *recipe.Subtitles }
-
-func (subtitles) init() []byte                { return nil }
-func (subtitles) variant() media.Variant      { return media.Variant{} }
-func (subtitles) cost(media.Span) encode.Cost { return encode.Cost{Serial: 1, Memory: processMemory} }
-
-func (subtitles) join(key media.Key, parts []wire.Output) ([]byte, error) {
-	if len(parts[0].Text) == 0 {
-		return nil, fmt.Errorf("%s lacks its text", key)
-	}
-	return parts[0].Text, nil
-}
 
 // withSidecars reads the files of subtitles near a source, and passes them to use with its files of audio. The notes name those that
 // it never can. A fault that may pass fails the import, so that no track is left out by chance.

@@ -83,6 +83,16 @@ func Of(plan *media.Plan) (*Recipe, error) {
 	return &r, nil
 }
 
+// OfTrack is Of, with the place of one of the plan's tracks among the recipe's of its kind.
+func OfTrack(plan *media.Plan, rendition media.Rendition) (_ *Recipe, n int, _ error) {
+	track := plan.Track(rendition)
+	if track == nil || track.File != 0 {
+		return nil, 0, fmt.Errorf("the title has no track %s", rendition)
+	}
+	r, err := Of(plan)
+	return r, track.InRecipe().Number(), err
+}
+
 // Sidecars names the files of a stored recipe's subtitles. One of another kind has none.
 func Sidecars(stored []byte) (names []string) {
 	var r Recipe

@@ -17,7 +17,7 @@ type format struct {
 	cb, cr        int // the tint that tells renditions apart, in steps of 7
 }
 
-var formats = [len(media.Ladder)]*format{
+var formats = [...]*format{
 	media.R360:  {width: 640, height: 360, level: 30, cb: -2, cr: 3},
 	media.R480:  {width: 854, height: 480, level: 31, cb: 3, cr: 2},
 	media.R720:  {width: 1280, height: 720, level: 31, cb: -2, cr: -3},

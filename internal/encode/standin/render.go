@@ -88,7 +88,7 @@ func paddedBitrate(plan *media.Plan, r media.Rendition) int {
 }
 
 // bareBitrates gives each rendition's bitrate with no padding, for a typical title.
-var bareBitrates = sync.OnceValue(func() (rates [len(media.Ladder)]int) {
+var bareBitrates = sync.OnceValue(func() (rates [len(formats)]int) {
 	plan := media.StandInPlan(media.SegmentLength, media.StandIn{})
 	for _, r := range media.Ladder {
 		part := render(encode.Part{Plan: &plan, Key: media.Key{Title: "t00001", Rendition: r}}, 0)

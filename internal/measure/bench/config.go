@@ -30,10 +30,10 @@ type Config struct {
 	Rise time.Duration
 
 	Zipf      float64
-	Misranked float64                    // share of the titles whose true ranks are shuffled among them
-	Mix       [len(media.Ladder)]float64 // weights of the renditions
-	Resume    float64                    // share that starts in mid-title
-	Session   time.Duration              // mean
+	Misranked float64              // share of the titles whose true ranks are shuffled among them
+	Mix       [media.Tiers]float64 // weights of the renditions
+	Resume    float64              // share that starts in mid-title
+	Session   time.Duration        // mean
 	Buffer    time.Duration
 	Seeks     float64 // mean number in a session
 	Switches  float64 // mean number in a session

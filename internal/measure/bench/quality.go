@@ -18,12 +18,12 @@ type Quality struct {
 	Arrivals int `json:"arrivals"`
 	Missed   int `json:"missed"`
 	// WholeLadder is the share of arrivals who were offered every rung, and Rungs counts them by the number offered, from 0.
-	WholeLadder float64                    `json:"whole_ladder"`
-	Rungs       [len(media.Ladder) + 1]int `json:"arrivals_by_rungs"`
-	GotBitrate  float64                    `json:"got_bit_s"`
-	Wanted      float64                    `json:"wanted_bit_s"`
-	GotShare    float64                    `json:"got_share"`
-	StallRatio  float64                    `json:"stall_ratio"`
+	WholeLadder float64              `json:"whole_ladder"`
+	Rungs       [media.Tiers + 1]int `json:"arrivals_by_rungs"`
+	GotBitrate  float64              `json:"got_bit_s"`
+	Wanted      float64              `json:"wanted_bit_s"`
+	GotShare    float64              `json:"got_share"`
+	StallRatio  float64              `json:"stall_ratio"`
 }
 
 // QualityIn sums up an interval of a merged record.
@@ -48,7 +48,7 @@ func QualityIn(r *record.Record, i record.Interval) Quality {
 			q.Rungs[s.Rungs]++
 		}
 	}
-	q.WholeLadder = ratio(q.Rungs[len(media.Ladder)], q.Arrivals)
+	q.WholeLadder = ratio(q.Rungs[media.Tiers], q.Arrivals)
 	return q
 }
 

@@ -27,7 +27,7 @@ func testScript(titles int, change func(*Config)) *script {
 func TestScriptHasTheStandardViewers(t *testing.T) {
 	s := testScript(1000, func(c *Config) { c.Viewers = 20_000 })
 	var sessions, resumes, top, seeks, switches, stay float64
-	var mix [len(media.Ladder)]float64
+	var mix [media.Tiers]float64
 	for v := range s.sessions() {
 		sessions++
 		mix[v.legs[0].rendition]++

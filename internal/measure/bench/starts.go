@@ -63,7 +63,7 @@ type tally struct {
 
 type group struct {
 	all, seeks, admitted sample
-	renditions           [len(media.Ladder)]sample
+	renditions           [media.Tiers]sample
 }
 
 func (g *group) byRendition() map[string]Spread {
@@ -121,7 +121,7 @@ func (t *tally) add(r *record.Record, s *record.Start) {
 	if cold {
 		g = &t.cold
 	}
-	g.all, g.renditions[s.Key.Rendition] = append(g.all, took), append(g.renditions[s.Key.Rendition], took)
+	g.all, g.renditions[s.Key.Rendition.Tier()] = append(g.all, took), append(g.renditions[s.Key.Rendition.Tier()], took)
 	if s.Seek {
 		g.seeks = append(g.seeks, took)
 	}

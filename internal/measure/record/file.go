@@ -93,7 +93,7 @@ func (r *Record) inRange() bool {
 		ok = ok && int(node) < places && rendition.Valid() && kindOK
 	}
 	for _, s := range r.Starts {
-		see(s.Node, s.Key.Rendition, s.Key.Rendition.Kind() == media.Video && int(s.Rungs) <= len(media.Ladder) && s.Audience < Audiences && s.Outcome <= Failed)
+		see(s.Node, s.Key.Rendition, s.Key.Rendition.Kind() == media.Video && int(s.Rungs) <= media.Tiers && s.Audience < Audiences && s.Outcome <= Failed)
 		for _, try := range s.Tries {
 			see(try.Node, 0, true)
 		}

@@ -19,7 +19,7 @@ const longGOP = 20 * time.Second
 
 // pictureNotes say what became of the source's video, and of the streams that belong to no part of the title.
 func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) []string {
-	p, top := &r.Picture, r.Rungs[media.R1080]
+	p, top := &r.Picture, r.Rungs[len(r.Rungs)-1]
 	took := fmt.Sprintf("Took %s as %d×%d at %.5g frames a second", name(scan.Picture), top.Width, top.Height, plan.FrameRate())
 	for _, step := range []struct {
 		taken bool

@@ -32,7 +32,7 @@ var (
 
 // prices gives the ladder's tracks. A price comes from what the import measured of the source and of
 // its samples, in pixels and bits. A clock would tell more of the importing node and its load than of the title.
-func prices(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) (tracks []media.Track) {
+func prices(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, ladder []media.Rendition) (tracks []media.Track) {
 	p := &r.Picture
 	var bits float64
 	for _, picture := range scan.Picture.Pictures {
@@ -53,7 +53,7 @@ func prices(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) (trac
 		if from != to || p.Bytes != f.pixels*3/2 {
 			second += scalingFrom.of(from, 0) + scalingTo.of(to, 0)
 		}
-		if slices.Contains(r.Soft, media.Ladder[i]) {
+		if slices.Contains(r.Soft, media.Video.Track(i)) {
 			second += scalingFrom.of(from, 0) + scalingTo.of(to, 0)
 		}
 		if !colour.Alike(f.look.System, p.Output) {
@@ -61,7 +61,7 @@ func prices(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) (trac
 		}
 		const least = 10 * time.Millisecond
 		price := least + time.Duration(second*media.SegmentLength.Seconds()).Round(time.Millisecond)
-		tracks = append(tracks, media.Track{Rendition: media.Ladder[i], Price: price})
+		tracks = append(tracks, media.Track{Rendition: ladder[i], Nth: uint8(i + 1), Price: price})
 	}
 	return tracks
 }

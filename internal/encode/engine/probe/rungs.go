@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
@@ -25,11 +26,15 @@ var bestQuantizer = map[recipe.Tuning]int{recipe.Even: 27, recipe.Flat: 28, reci
 
 // planRungs sizes each rung, and encodes samples of the title to fix its quality and its bitrates.
 func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([]media.Track, error) {
-	r.Rungs = make([]recipe.Rung, len(media.Ladder))
-	for i, rendition := range media.Ladder {
+	ladder, err := r.Options.Rungs()
+	if err != nil {
+		return nil, encode.Fault("%v", err)
+	}
+	r.Rungs = make([]recipe.Rung, len(ladder))
+	for i, rendition := range ladder {
 		r.Rungs[i].Width, r.Rungs[i].Height = fit(f.look, rendition)
 	}
-	t := newTrial(scan, plan, r)
+	t := newTrial(scan, plan, r, ladder)
 	defer t.reel.Close()
 	s := chooseSamples(scan, plan, r)
 	tuning := recipe.Even
@@ -42,21 +47,21 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 		s = chooseSamples(scan, plan, r)
 	}
 	// One part comes near the quantizer of a grainy title, at less cost than all of them.
-	t.settle([]media.Span{s.middle()}, best, media.Ladder[:])
-	t.settle(s.even, best, media.Ladder[:])
+	t.settle([]media.Span{s.middle()}, best, t.all)
+	t.settle(s.even, best, t.all)
 	t.keepOrder(s.even, best)
 	measured := t.findScenes(s)
-	if t.encode(s.short, media.Ladder[:]); t.err != nil {
+	if t.encode(s.short, t.all); t.err != nil {
 		return nil, t.err
 	}
 	r.Picture.Steered = len(measured) < len(s.parts)
-	for i, rendition := range media.Ladder {
+	for i, rendition := range t.all {
 		t.declare(rendition, s, measured)
 		if i > 0 { // players tell variants apart by their peaks
 			r.Rungs[i].Peak = max(r.Rungs[i].Peak, r.Rungs[i-1].Peak+1000)
 		}
 	}
-	return prices(scan, plan, r, f), nil
+	return prices(scan, plan, r, f, ladder), nil
 }
 
 // fit is the largest picture of a source's shape that fits in a rung's 16:9 frame, and is no larger
@@ -76,11 +81,12 @@ func fit(source picture.Look, r media.Rendition) (width, height int) {
 }
 
 // ceiling is the average bitrate that a rung should keep under.
-func ceiling(plan *media.Plan, r media.Rendition) float64 {
-	if plan.FrameRate() > 32 {
-		return 1.5 * float64(r.Bitrate())
+func (t *trial) ceiling(r media.Rendition) float64 {
+	bitrate := float64(t.ladder[r].Bitrate())
+	if t.plan.FrameRate() > 32 {
+		return 1.5 * bitrate
 	}
-	return float64(r.Bitrate())
+	return bitrate
 }
 
 // tune gives the recipe a tuning, and each rung its best quantizer in that.
@@ -102,8 +108,8 @@ func (t *trial) tune(tuning recipe.Tuning) (best quantizers) {
 func (t *trial) flatTuning(span media.Span) recipe.Tuning {
 	size := func(tuning recipe.Tuning) (whole, afterKeyframe int) {
 		t.tune(tuning)
-		t.encode([]media.Span{span}, []media.Rendition{media.R1080})
-		sizes := t.sizesOf(span, media.R1080)
+		t.encode([]media.Span{span}, []media.Rendition{t.top()})
+		sizes := t.sizesOf(span, t.top())
 		return sum(sizes), sum(sizes[min(1, len(sizes)):])
 	}
 	even, _ := size(recipe.Even)
@@ -121,7 +127,7 @@ func (t *trial) flatTuning(span media.Span) recipe.Tuning {
 // mostlyKeyframe reports whether a part spends so much on its keyframe that segments should have only one.
 func (t *trial) mostlyKeyframe(span media.Span) bool {
 	const negligible = 8 << 10
-	sizes := t.sizesOf(span, media.R1080)
+	sizes := t.sizesOf(span, t.top())
 	return len(sizes) > 0 && sizes[0] > negligible && 4*sizes[0] > sum(sizes)
 }
 
@@ -134,7 +140,7 @@ func (t *trial) settle(spans []media.Span, best quantizers, rungs []media.Rendit
 	}
 	t.search(spans, rungs, best, start,
 		func(r media.Rendition, quantizer int) { t.recipe.Rungs[r].Quantizer = quantizer },
-		func(r media.Rendition) float64 { return t.typical(spans, r) / (halfStep * ceiling(t.plan, r)) })
+		func(r media.Rendition) float64 { return t.typical(spans, r) / (halfStep * t.ceiling(r)) })
 }
 
 // keepOrder mends each rung that would look worse than the one below. That happens with grain, which
@@ -145,17 +151,17 @@ func (t *trial) settle(spans []media.Span, best quantizers, rungs []media.Rendit
 func (t *trial) keepOrder(spans []media.Span, best quantizers) {
 	const nearly = 0.7
 	rungs := t.recipe.Rungs
-	for _, r := range media.Ladder[1:] {
+	for _, r := range t.all[1:] {
 		rung, below := &rungs[r], &rungs[r-1]
 		larger := float64(rung.Width*rung.Height) / float64(below.Width*below.Height)
 		coarse := func() bool { return t.err == nil && rung.Quantizer > below.Quantizer+int(2*math.Log2(larger)) }
-		if coarse() && rung.Width == rungs[media.R1080].Width && rung.Width > rungs[media.R360].Width && t.grainy(spans, r) {
+		if coarse() && rung.Width == rungs[t.top()].Width && rung.Width > rungs[0].Width && t.grainy(spans, r) {
 			t.recipe.Soft = append(t.recipe.Soft, r)
-			t.settle(spans, best, media.Ladder[r:][:1])
+			t.settle(spans, best, []media.Rendition{r})
 		}
 		for coarse() && t.typical(spans, r) < nearly*larger*t.typical(spans, r-1) {
 			rung.Quantizer--
-			t.encode(spans, media.Ladder[r:][:1])
+			t.encode(spans, []media.Rendition{r})
 		}
 	}
 }
@@ -166,7 +172,7 @@ func (t *trial) grainy(spans []media.Span, r media.Rendition) bool {
 	rung, bitrate := &t.recipe.Rungs[r], t.typical(spans, r)
 	rung.Quantizer--
 	defer func() { rung.Quantizer++ }()
-	t.encode(spans, media.Ladder[r:][:1])
+	t.encode(spans, []media.Rendition{r})
 	return t.typical(spans, r) > leap*bitrate
 }
 
@@ -182,13 +188,13 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 	}
 	if t.recipe.Picture.Steered {
 		if s.blind { // a harder stretch may lie anywhere, and be the harder the more the samples differ
-			area := float64(rung.Width*rung.Height) / (float64(r.Height()*r.Height()) * 16 / 9)
-			highest = max(highest, min(highest*highest/mean, 2*ceiling(plan, r)), area*ceiling(plan, r)/4/margin)
+			area := float64(rung.Width*rung.Height) / (float64(t.ladder[r].Height()*t.ladder[r].Height()) * 16 / 9)
+			highest = max(highest, min(highest*highest/mean, 2*t.ceiling(r)), area*t.ceiling(r)/4/margin)
 			// A source that spends far more than its samples need has room for a scene that takes the rung's whole limit.
 			const generous = 4
-			top := t.recipe.Rungs[media.R1080]
+			top := t.recipe.Rungs[t.top()]
 			room := 8 * s.usual * plan.FrameRate() / generous * float64(rung.Width*rung.Height) / float64(top.Width*top.Height)
-			highest = max(highest, min(room, area*ceiling(plan, r)/margin))
+			highest = max(highest, min(room, area*t.ceiling(r)/margin))
 		}
 		highest *= margin
 	}

@@ -43,7 +43,7 @@ func chooseSamples(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) (s samp
 	if last := len(parts) - 1; last > 0 && parts[last].Count < plan.PartFrames {
 		parts, s.short = parts[:last], parts[last:]
 	}
-	top := r.Rungs[media.R1080]
+	top := r.Rungs[len(r.Rungs)-1]
 	count := min(12, max(3, 3*1280*720/(top.Width*top.Height))+int(plan.Length()/(15*time.Minute)))
 	s.parts, s.weights = parts, weigh(scan, r, parts, plan)
 	if len(parts) <= count {

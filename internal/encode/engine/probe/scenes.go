@@ -14,14 +14,14 @@ import (
 const maxHard = 10
 
 // limits is, for each rung, the bytes a frame above which a part is hard.
-type limits [len(media.Ladder)]float64
+type limits [media.MaxRungs]float64
 
 // findScenes lists the title's hard scenes in the recipe, and gives the parts that it has encoded.
 // Beyond the samples, each hard part leads to those beside it, and to the heaviest that is left.
 func (t *trial) findScenes(s samples) (measured []media.Span) {
 	var limit limits
-	for _, r := range media.Ladder {
-		limit[r] = 2 * max(ceiling(t.plan, r), t.typical(s.even, r)) / 8 / t.plan.FrameRate()
+	for _, r := range t.all {
+		limit[r] = 2 * max(t.ceiling(r), t.typical(s.even, r)) / 8 / t.plan.FrameRate()
 	}
 	left, queue := s.byWeight(), slices.Concat(s.even, s.heavy)
 	var lightest hardPart
@@ -59,9 +59,9 @@ type hardPart struct {
 
 // tame encodes a part. If it is hard, it adds a scene for the frames that make it so, and finds how much coarser they must be.
 func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
-	t.encode([]media.Span{span}, media.Ladder[:])
+	t.encode([]media.Span{span}, t.all)
 	first, end := int(span.Count), 0
-	for _, r := range media.Ladder {
+	for _, r := range t.all {
 		if part.over[r] = float64(t.bytes(span, r)) / limit[r] / float64(span.Count); part.over[r] <= 1 {
 			continue
 		}
@@ -77,13 +77,13 @@ func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
 	if first <= 3 { // the pictures just after a fine keyframe are small in any scene
 		first = 0
 	}
-	for _, r := range media.Ladder { // the other frames must leave the scene at least half of its share
+	for _, r := range t.all { // the other frames must leave the scene at least half of its share
 		sizes := t.sizesOf(span, r)
 		if first >= end || float64(sum(sizes)-sum(sizes[first:end])) > limit[r]*(float64(span.Count)-float64(end-first)/2) {
 			first, end = 0, int(span.Count)
 		}
 	}
-	part.steps = make([]uint8, len(media.Ladder))
+	part.steps = make([]uint8, len(t.all))
 	t.recipe.Scenes = append(t.recipe.Scenes, recipe.Scene{First: span.First + uint32(first), Count: uint32(end - first), Steps: part.steps})
 
 	var own, start quantizers
@@ -93,7 +93,7 @@ func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
 			start[r] += int(scenes[len(scenes)-2].Steps[r])
 		}
 	}
-	t.search([]media.Span{span}, media.Ladder[:], own, start,
+	t.search([]media.Span{span}, t.all, own, start,
 		func(r media.Rendition, quantizer int) { part.steps[r] = uint8(quantizer - own[r]) },
 		func(r media.Rendition) float64 {
 			if t.err != nil || part.over[r] <= 1 {
@@ -109,8 +109,8 @@ func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
 // infer adds scenes for the parts, heaviest first, that are likely to be hard, going by one that is.
 func (t *trial) infer(known hardPart, parts []media.Span, weights map[media.Span]float64) {
 	for _, span := range parts {
-		steps := make([]uint8, len(media.Ladder))
-		for r, over := range known.over {
+		steps := make([]uint8, len(t.all))
+		for r, over := range known.over[:len(steps)] {
 			if over *= weights[span] / max(1, known.weight); over > 1 {
 				steps[r] = uint8(min(int(known.steps[r])+picture.Steps(over/known.over[r]), 1+picture.Steps(over), picture.WorstQuantizer))
 			}

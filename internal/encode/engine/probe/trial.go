@@ -18,20 +18,30 @@ import (
 const width = 4
 
 // quantizers has one for each rung.
-type quantizers [len(media.Ladder)]int
+type quantizers [media.MaxRungs]int
 
 // trial encodes samples of a title, as its recipe stands. After a failure it encodes no more, and all sizes are zero.
+// Like the engine, it knows a rung by its place in the recipe.
 type trial struct {
 	plan   *media.Plan
 	recipe *recipe.Recipe
+	ladder []media.Rendition // what the rung in each place is called
+	all    []media.Rendition // the places
 	reel   *reel.Reel
 	sizes  map[string][]int // of each picture of a part
 	err    error
 }
 
-func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) *trial {
-	return &trial{plan: plan, recipe: r, reel: reel.New(scan.Source, r), sizes: map[string][]int{}}
+func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, ladder []media.Rendition) *trial {
+	t := &trial{plan: plan, recipe: r, ladder: ladder, reel: reel.New(scan.Source, r), sizes: map[string][]int{}}
+	for n := range ladder {
+		t.all = append(t.all, media.Video.Track(n))
+	}
+	return t
 }
+
+// top is the place of the highest rung.
+func (t *trial) top() media.Rendition { return t.all[len(t.all)-1] }
 
 // key is the same for two encodes only if their bytes are.
 func (t *trial) key(span media.Span, r media.Rendition) string {

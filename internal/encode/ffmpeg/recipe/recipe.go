@@ -23,7 +23,7 @@ type Recipe struct {
 	Picture Picture       `cbor:"4,keyasint"`
 	Sound   *Sound        `cbor:"5,keyasint,omitempty"`
 
-	Rungs [len(media.Ladder)]Rung `cbor:"6,keyasint"`
+	Rungs [4]Rung `cbor:"6,keyasint"` // release 0.1 had only the standard ladder
 }
 
 // Picture describes the source's video stream.

@@ -1,30 +1,29 @@
-package pool
+package packaging
 
 import (
 	"fmt"
 	"math"
 
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// sound is a track of AAC.
-type sound struct {
+// audio is a track of AAC.
+type audio struct {
 	plan *media.Plan
 	*recipe.Sound
 	ending recipe.Ending
 }
 
-func (s sound) header() fmp4.Audio {
+func (s audio) header() fmp4.Audio {
 	return fmp4.Audio{Rate: recipe.SoundRate, Channels: uint16(s.Channels()), Config: s.Config()}
 }
 
-func (s sound) init() []byte { return s.header().CMAF() }
+func (s audio) init() []byte { return s.header().CMAF() }
 
-func (s sound) variant() media.Variant {
+func (s audio) variant() media.Variant {
 	rates := s.Measured
 	if rates == nil {
 		rates = s.limits()
@@ -35,7 +34,7 @@ func (s sound) variant() media.Variant {
 }
 
 // limits gives the bitrates that the encoder keeps to, with their boxes.
-func (s sound) limits() *recipe.Bitrates {
+func (s audio) limits() *recipe.Bitrates {
 	const framesInSecond = recipe.SoundRate/recipe.SoundFrame + 1
 	boxes := 8 * fmp4.Overhead(framesInSecond)
 	_, count := recipe.SoundFrames(s.plan, 0) // the first segment has none before it to be counted with
@@ -43,9 +42,7 @@ func (s sound) limits() *recipe.Bitrates {
 	return &recipe.Bitrates{Peak: max(s.Peak()+boxes, int(first)), Average: s.Bitrate() + boxes}
 }
 
-func (s sound) cost(media.Span) encode.Cost { return encode.Cost{Serial: 1, Memory: processMemory} }
-
-func (s sound) join(key media.Key, parts []wire.Output) ([]byte, error) {
+func (s audio) join(key media.Key, parts []wire.Output) ([]byte, error) {
 	first, count := recipe.SoundFrames(s.plan, key.Index)
 	if int64(len(parts[0].Samples)) != count {
 		return nil, fmt.Errorf("%s lacks some of its sound", key)

@@ -1,0 +1,41 @@
+package packaging
+
+import (
+	"fmt"
+
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// video is a rung of the ladder.
+type video struct {
+	plan    *media.Plan
+	rung    *recipe.Rung
+	edition media.Edition
+}
+
+func (v video) header() fmp4.Video {
+	return fmp4.Video{Width: v.rung.Width, Height: v.rung.Height, SPS: v.rung.SPS, PPS: v.rung.PPS, Timescale: v.plan.Timescale}
+}
+
+func (v video) init() []byte { return v.header().CMAF() }
+
+func (v video) variant() media.Variant {
+	return media.Variant{
+		Codecs: v.header().Codec(), Bandwidth: v.rung.Peak, AverageBandwidth: v.rung.Average, Timescale: v.plan.Timescale,
+		Width: v.rung.Width, Height: v.rung.Height, FrameRate: v.plan.FrameRate(), Edition: v.edition,
+	}
+}
+
+func (v video) join(key media.Key, parts []wire.Output) ([]byte, error) {
+	run := fmp4.Run{Track: fmp4.SoleTrack, Start: uint64(v.plan.Segment(key.Index).First) * uint64(v.plan.FrameTicks)}
+	for i, part := range parts {
+		if len(part.Samples) != int(v.plan.Part(key, i).Count) {
+			return nil, fmt.Errorf("part %d of %s lacks frames", i, key)
+		}
+		run.Samples = append(run.Samples, part.Samples...)
+	}
+	return fmp4.Fragment(key.Index+1, run), nil
+}
