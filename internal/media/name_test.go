@@ -62,3 +62,11 @@ func TestALadderOfAnyLengthIsCutByTiers(t *testing.T) {
 	plan.Listed = plan.Listed[3:]
 	assert.Equal(t, media.R1080, plan.RungFor(0), "a viewer always gets the lowest rung")
 }
+
+// Names are in URLs that caches keep for a year. If this fails, undo the change.
+func TestNamesNeverChange(t *testing.T) {
+	title := standIn("film", time.Minute, nil)
+	track := media.Track{Rendition: media.R720, Inputs: "inputs"}
+	names := []media.TitleID{title.Names()[0], title.Content(), title.NewName(&track, ""), title.NewName(&track, "salt")}
+	assert.Equal(t, []media.TitleID{"film~ldwhogbgmolb4ear", "film~goqdkt2xan7al4kb", "film~uftw7i7iggr4pbl5", "film~acbtqkd4ddnsi7pv"}, names)
+}

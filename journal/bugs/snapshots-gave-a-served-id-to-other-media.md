@@ -7,3 +7,4 @@
 - **Test:** `TestALedgerFromASnapshotLearnsWhichRevisionsTheDiskHasServed`.
 - **Cost:** Two lookups at a start for each title on the disk. A ledger of version 1 or 2 can't take the list.
 - **Left:** A node is ready a commit before the ledger has its list, unless it also has a note of restrictions that the ledger lacks. An import in that moment, or one before the only nodes that know a revision have returned, can still take its id: `TestAnImportTakesNoIDThatOnlyANodeWhichIsNotBackHasServed`. To hold every start back for that commit was not tried.
+- **Since:** [Hashed names](../track-names.md) replaced all of this.

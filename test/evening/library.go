@@ -27,7 +27,7 @@ type title struct {
 	id       media.TitleID
 	rank     int
 	segments int
-	saved    [len(media.Ladder)][]bool // nil until a rung has a segment
+	saved    [media.Tiers][]bool // nil until a rung has a segment
 }
 
 // NewLibrary takes a catalogue whose most popular title is first, and saves nothing.

@@ -128,3 +128,18 @@ func TestADeletionOutlivesEveryLedger(t *testing.T) {
 		}
 	}
 }
+
+func TestADeletionErasesTheTracksThatOnlyALostLedgerKnew(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: rig.Titles(2, 600)})
+	c.ShortenLease()
+	saveOpenings(t, c, 0, 2)
+	recoverWith(t, c, func() { loseLedgers(t, c.Nodes...) }, "--no-backup")
+	c.Wick("catalog", "import", c.WriteFile("other.csv", rig.Titles(1, 300)))
+
+	require.Contains(t, c.Refuses("catalog", "delete", "never", "--yes"), "no title")
+	c.Wick("catalog", "delete", "t00001", "t00002", "--yes", "--wait") // one has other media now, and one is unknown
+	for _, n := range c.Nodes {
+		require.Empty(t, n.Copies(), n.ID)
+	}
+}

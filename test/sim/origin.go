@@ -103,7 +103,7 @@ func (v *viewer) zap() {
 	w := v.world
 	v.starting = true
 	v.title = &w.catalogue[w.random.IntN(1+w.random.IntN(len(w.catalogue)))]
-	v.key = media.Key{Title: v.title.ID, Rendition: pick(w, media.Ladder[:]...)}
+	v.key = media.Key{Title: v.title.ID, Rendition: pick(w, media.Ladder...)}
 	if w.chance(0.4) {
 		v.key.Index = w.random.Uint32N(v.title.Plan.Segments())
 	}

@@ -178,3 +178,41 @@ func TestARevisionOfAnOlderReleaseStaysWhileANewerUsesItsTracks(t *testing.T) {
 	require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
 	assert.True(t, f.leader.Deleted("film"))
 }
+
+func TestAClusterThatRemembersNothingGivesNoURLToOtherMedia(t *testing.T) {
+	namesAfter := func(fingerprint, rows string) []string {
+		f := newFollower(t)
+		f.change(func() { f.fingerprint = fingerprint })
+		f.mustImport(t, rows)
+		revision, _, err := f.leader.Title("film")
+		require.NoError(t, err)
+		return append(namesOf(f.mustTitle(t, "film").Tracks), string(revision.Content()))
+	}
+	for rows, other := range map[string]string{oneFilm: oneFilm, "id,duration\nfilm,60\n": "id,duration\nfilm,30\n"} {
+		lost := namesAfter("first", rows)
+		assert.Equal(t, lost, namesAfter("first", rows), "the same media finds its copies again")
+		for _, name := range namesAfter("second", other) {
+			assert.NotContains(t, lost, name)
+		}
+	}
+}
+
+func TestAnUndeletionAndAReencodeGiveNewNames(t *testing.T) {
+	for _, rows := range []string{oneFilm, "id,duration\nfilm,60\n"} {
+		f, seen := newFollower(t), map[string]bool{}
+		requireNew := func() {
+			name := f.mustTitle(t, "film").Tracks[0].ID
+			require.False(t, seen[name], name)
+			seen[name] = true
+		}
+		f.mustImport(t, rows)
+		requireNew()
+		for range 2 {
+			f.importWith(t, api.Catalog{Replace: true, Reencode: true}, rows)
+			requireNew()
+			require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
+			f.importWith(t, api.Catalog{Undelete: true}, rows)
+			requireNew()
+		}
+	}
+}

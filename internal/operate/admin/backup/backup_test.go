@@ -225,6 +225,7 @@ func sourced(id media.TitleID, location string) media.Title {
 func TestABackupHoldsNoSecretAndStillRestoresIt(t *testing.T) {
 	const location = "https://lantern:hunter2@example.com/a.mp4?signature=swordfish"
 	titles := []media.Title{sourced("open", "/media/open?.mp4"), sourced("signed", location), sourced("signed~2", location), sourced("x", location)}
+	titles[2].Plan.Files = []media.File{{Build: "b", Source: media.Source{Location: "/open.srt"}}, {Build: "b", Source: media.Source{Location: location}}}
 	c := newCluster(t, time.Minute, "body").must(t, ledger.Command{Titles: titles})
 	for _, data := range [][]byte{c.backUp(t), c.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "x", Whole: true}}}).backUp(t)} {
 		for _, secret := range []string{"lantern", "hunter2", "swordfish"} {

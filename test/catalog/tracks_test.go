@@ -1,0 +1,93 @@
+//go:build linux
+
+package catalog_test
+
+import (
+	"net/http"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+var listedPlaylist = regexp.MustCompile(`[^"\n]*/(\w+)/index\.m3u8`)
+
+// openings follows a title's playlist, and gives the path of each rendition's first segment.
+func openings(t *testing.T, n *rig.Node, id string) map[string]string {
+	master := rig.Download(t.Context(), n.URL+"/titles/"+id+"/master.m3u8")
+	master.Whole(t)
+	paths := map[string]string{}
+	for _, match := range listedPlaylist.FindAllStringSubmatch(string(master.Body), -1) {
+		paths[match[1]] = path.Join("/titles", id, path.Dir(match[0]), "0.m4s")
+	}
+	return paths
+}
+
+func subtitles(t *testing.T, file, text string) string {
+	return put(t, file, []byte("1\n00:00:00,100 --> 00:00:00,900\n"+text+"\n"))
+}
+
+func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
+	rig.Parallel(t)
+	library, late := t.TempDir(), t.TempDir()
+	rows := "id,source\nfilm," + put(t, filepath.Join(library, "film.mp4"), film(t, 3)) + "\n"
+	subtitles(t, filepath.Join(library, "film.en.srt"), "Hello")
+	dub := put(t, filepath.Join(late, "fr.wav"), read(t, videotest.Make(t, "fr.wav", "", videotest.Sound(48_000, 3))))
+	c := rig.Up(t, rig.Options{Slots: 2, Catalog: rows})
+	n := c.Nodes[0]
+	c.Wick("warm", "film", "--wait")
+	first, bodies := openings(t, n, "film"), map[string]string{}
+	require.Len(t, first, 6)
+	for rendition, at := range first {
+		bodies[rendition] = n.Get(at).Whole(t)
+	}
+	stillWarm := func() {
+		t.Helper()
+		now := openings(t, n, "film")
+		for rendition, at := range first {
+			reply := c.Nodes[1].Get(at)
+			assert.Equal(t, []string{at, bodies[rendition], "warm"}, []string{now[rendition], reply.Whole(t), reply.Header.Get("X-Wick-Start")})
+		}
+	}
+
+	assert.Contains(t, c.Wick("catalog", "track", "add", "film", subtitles(t, filepath.Join(late, "late.srt"), "Hallo"), "--language", "de"), "Added subtitles2 (de)")
+	assert.Contains(t, c.Wick("catalog", "track", "add", "film", dub, "--language", "fr", "--role", "dub", "--default"), "Added audio2 (fr dub)")
+	rig.Await(t, "the new tracks are warmed", func() bool {
+		title, err := n.API.Title(t.Context(), "film")
+		return err == nil && title.SavedSegments == 8
+	})
+	stillWarm()
+	added := openings(t, n, "film")
+	assert.Contains(t, string(rig.Download(t.Context(), n.URL+added["subtitles2"]).Body), "Hallo")
+	n.Get(added["audio2"]).Whole(t)
+
+	c.Note("a sidecar comes that sorts before the first")
+	subtitles(t, filepath.Join(library, "film.ca.srt"), "Hola")
+	assert.Contains(t, importCSV(c, rows, "--replace"), "1 replaced")
+	assert.Contains(t, importCSV(c, rows, "--replace"), "1 unchanged")
+	stillWarm()
+	assert.Contains(t, string(rig.Download(t.Context(), n.URL+openings(t, n, "film")["subtitles3"]).Body), "Hola")
+
+	c.Wick("catalog", "track", "remove", "film", "de")
+	n.Get(added["subtitles2"]).Whole(t) // for a viewer who is watching
+	c.Wick("catalog", "delete", "film", "--old-revisions", "--yes", "--wait")
+	assert.Equal(t, http.StatusNotFound, n.Get(added["subtitles2"]).Status)
+	stillWarm()
+	for _, node := range c.Nodes {
+		for _, found := range node.Copies() {
+			assert.NotEqual(t, "subtitles2", found.Key.Rendition.String())
+		}
+	}
+	assert.EqualValues(t, 9, c.Metric("wick_segments_saved_total"))
+
+	c.Note("the added file is lost")
+	require.NoError(t, os.Remove(dub))
+	n.Get(added["audio2"]).Whole(t)
+}
