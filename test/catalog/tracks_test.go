@@ -19,13 +19,13 @@ import (
 
 var listedPlaylist = regexp.MustCompile(`[^"\n]*/(\w+)/index\.m3u8`)
 
-// openings follows a title's playlist, and gives the path of each rendition's first segment.
-func openings(t *testing.T, n *rig.Node, id string) map[string]string {
-	master := rig.Download(t.Context(), n.URL+"/titles/"+id+"/master.m3u8")
-	master.Whole(t)
+// openings follows the film's playlist, and gives the path of each rendition's first segment.
+func openings(t *testing.T, n *rig.Node) map[string]string {
+	master := rig.Download(t.Context(), n.URL+"/titles/film/master.m3u8")
+	require.Equal(t, http.StatusOK, master.Status)
 	paths := map[string]string{}
 	for _, match := range listedPlaylist.FindAllStringSubmatch(string(master.Body), -1) {
-		paths[match[1]] = path.Join("/titles", id, path.Dir(match[0]), "0.m4s")
+		paths[match[1]] = path.Join("/titles/film", path.Dir(match[0]), "0.m4s")
 	}
 	return paths
 }
@@ -43,14 +43,14 @@ func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
 	c := rig.Up(t, rig.Options{Slots: 2, Catalog: rows})
 	n := c.Nodes[0]
 	c.Wick("warm", "film", "--wait")
-	first, bodies := openings(t, n, "film"), map[string]string{}
+	first, bodies := openings(t, n), map[string]string{}
 	require.Len(t, first, 6)
 	for rendition, at := range first {
 		bodies[rendition] = n.Get(at).Whole(t)
 	}
 	stillWarm := func() {
 		t.Helper()
-		now := openings(t, n, "film")
+		now := openings(t, n)
 		for rendition, at := range first {
 			reply := c.Nodes[1].Get(at)
 			assert.Equal(t, []string{at, bodies[rendition], "warm"}, []string{now[rendition], reply.Whole(t), reply.Header.Get("X-Wick-Start")})
@@ -64,7 +64,7 @@ func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
 		return err == nil && title.SavedSegments == 8
 	})
 	stillWarm()
-	added := openings(t, n, "film")
+	added := openings(t, n)
 	assert.Contains(t, string(rig.Download(t.Context(), n.URL+added["subtitles2"]).Body), "Hallo")
 	n.Get(added["audio2"]).Whole(t)
 
@@ -73,7 +73,7 @@ func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
 	assert.Contains(t, importCSV(c, rows, "--replace"), "1 replaced")
 	assert.Contains(t, importCSV(c, rows, "--replace"), "1 unchanged")
 	stillWarm()
-	assert.Contains(t, string(rig.Download(t.Context(), n.URL+openings(t, n, "film")["subtitles3"]).Body), "Hola")
+	assert.Contains(t, string(rig.Download(t.Context(), n.URL+openings(t, n)["subtitles3"]).Body), "Hola")
 
 	c.Wick("catalog", "track", "remove", "film", "de")
 	n.Get(added["subtitles2"]).Whole(t) // for a viewer who is watching

@@ -139,7 +139,9 @@ function bodyOf(request) {
 
 /** @param {Order} order */
 function attachNative({ video, url, playlist, quality, from, signal, failed }) {
-  const variants = (quality ? [`${quality}/index.m3u8`] : listed(playlist)).map((name) => new URL(name, url).href);
+  const variants = listed(playlist)
+    .map((name) => new URL(name, url).href)
+    .filter((variant) => !quality || variant.endsWith(`/${quality}/index.m3u8`));
   const explain = async () => {
     const said = video.error?.message ?? "";
     const { buffered } = video;

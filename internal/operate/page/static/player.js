@@ -3,7 +3,7 @@
 
 import { Refusal, reasonOf, sign, signedIn, wordsOf } from "./api.js";
 import { attach } from "./engines.js";
-import { qualities, revisionAt } from "./playlist.js";
+import { qualities, videoName } from "./playlist.js";
 import { find, say, wait } from "./view.js";
 
 /** @import { Kind } from "./engines.js" */
@@ -18,8 +18,10 @@ const noMenus = find("no-menus", HTMLElement);
 /** Ends with the present playback. */
 let playback = new AbortController();
 let title = "";
-/** The revision to which the position and the chosen tracks belong, or 0 before one has opened. */
-let revision = 0;
+/** The name of the video to which the position belongs, or "" before one has opened. */
+let playing = "";
+/** The lines of the playlist to which the chosen tracks belong. */
+let choices = "";
 /** Whether the present playback has its playlist. */
 let opened = false;
 /** The video's own time and pause count only while it has a picture. Until then these stand. */
@@ -44,7 +46,7 @@ export function play(id) {
   stop();
   kept = { time: again ? kept.time : 0, paused: false, loaded: false };
   if (id !== title) {
-    [title, revision] = [id, 0];
+    [title, playing] = [id, ""];
     forgetTracks();
   }
   load();
@@ -65,10 +67,12 @@ export function seek(time) {
 
 /**
  * Ends a playback that the catalogue has overtaken, which would go on from its buffer and the browser's cache.
- * @param {import("./api.js").Title | undefined} now the title as it stands, if it exists
+ * A revision that still has its video is no reason to.
+ * @param {import("./api.js").SavedTitle | undefined} now the title as it stands, if it exists
  */
 export function keepUpWith(now) {
-  if (opened && (now?.state !== "available" || now.revision > revision)) load();
+  const stillPlays = now?.state === "available" && now.tracks.some(({ id }) => id === playing);
+  if (opened && !stillPlays) load();
 }
 
 function forgetTracks() {
@@ -104,7 +108,7 @@ async function load(retry) {
     const where = { video, url: response.url, playlist: await response.text() };
     signal.throwIfAborted();
     open(where.url, where.playlist);
-    const choices = await attach({
+    const hasMenus = await attach({
       ...where,
       quality: quality.value,
       sound: chosen.sound,
@@ -114,7 +118,7 @@ async function load(retry) {
       failed,
       offer,
     });
-    [quality.hidden, noMenus.hidden] = [!choices, choices];
+    [quality.hidden, noMenus.hidden] = [!hasMenus, hasMenus];
     if (!kept.paused) video.play().catch(() => {}); // if autoplay is off, the viewer presses play
   } catch (error) {
     if (signal.aborted) return;
@@ -124,16 +128,17 @@ async function load(retry) {
 }
 
 /**
- * Takes in a multivariant playlist. Another revision is other media, so it plays from its start.
+ * Takes in a multivariant playlist. Other video plays from its start.
  * @param {string} url
  * @param {string} playlist
  */
 function open(url, playlist) {
-  if (revision !== 0 && revision !== revisionAt(url)) {
-    kept.time = 0;
-    forgetTracks();
-  }
-  [revision, opened] = [revisionAt(url), true];
+  const name = videoName(url, playlist);
+  const listedChoices = playlist.match(/^#EXT-X-MEDIA:.*$/gm)?.join() ?? "";
+  const isOther = playing !== "" && name !== playing;
+  if (isOther) kept.time = 0;
+  if (isOther || listedChoices !== choices) forgetTracks();
+  [playing, choices, opened] = [name, listedChoices, true];
   const options = qualities(playlist).map(({ label, rendition }) => new Option(label, rendition));
   quality.replaceChildren(new Option("Auto", ""), ...options);
   quality.value = options.some(({ value }) => value === wanted) ? wanted : "";

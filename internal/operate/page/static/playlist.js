@@ -6,10 +6,16 @@ import { count } from "./view.js";
 export const listed = (playlist) => playlist.match(/^[^#\s].*$/gm) ?? [];
 
 /**
- * The revision that a playlist belongs to.
- * @param {string} url where it was found, after any redirect
+ * The name of a title's lowest rung, which every ladder has. It is the same for as long as the video is.
+ * @param {string} url where the multivariant playlist was found, after any redirect
+ * @param {string} playlist
  */
-export const revisionAt = (url) => Number(/~(\d+)\/[^/]*$/.exec(decodeURIComponent(url))?.[1] ?? 1);
+export function videoName(url, playlist) {
+  const lowest = listed(playlist)
+    .map((variant) => new URL(variant, url).href)
+    .find((variant) => variant.endsWith(`/${qualities(playlist)[0]?.rendition}/index.m3u8`));
+  return decodeURIComponent(lowest?.split("/").at(-3) ?? "");
+}
 
 /**
  * The renditions that a multivariant playlist offers, lowest first. None is larger than its source,
@@ -17,7 +23,7 @@ export const revisionAt = (url) => Number(/~(\d+)\/[^/]*$/.exec(decodeURICompone
  * @param {string} playlist
  */
 export function qualities(playlist) {
-  const variants = playlist.matchAll(/AVERAGE-BANDWIDTH=(\d+).*RESOLUTION=(\d+)x(\d+).*\n(\d+)p\//g);
+  const variants = playlist.matchAll(/AVERAGE-BANDWIDTH=(\d+).*RESOLUTION=(\d+)x(\d+).*\n(?:.*\/)?(\d+)p\//g);
   const rungs = Array.from(variants, (match) => {
     const [, bitrate = 0, width = 0, height = 0, lines = 0] = match.map(Number);
     const framed = Math.max(Math.min(width, height), Math.round((Math.max(width, height) * 9) / 16));
