@@ -37,6 +37,7 @@ func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		assert.Zero(t, l.Metric("wick_encodes_total"), "every saved segment is found")
 		awaitNewest(t, l.Nodes[0])
 
+		l.addSubtitlesToClip()
 		l.loseEveryCopy()
 		l.reencodeClip()
 	})
@@ -53,6 +54,22 @@ func TestTheBackupsOfEveryReleaseRestoreWhole(t *testing.T) {
 	})
 }
 
+// addSubtitlesToClip gives an old title a revision that goes on with its old tracks, under their old URLs.
+func (l *library) addSubtitlesToClip() {
+	l.Note("an old title gets subtitles")
+	l.Wick("catalog", "track", "add", "clip", l.WriteFile("late.srt", "1\n00:00:00,100 --> 00:00:00,900\nHallo\n"), "--language", "de")
+	l.Wick("catalog", "delete", "clip", "--old-revisions", "--yes", "--wait")
+	now := served{}
+	now.crawl(l.t, l.Nodes[0], master("clip"), everything)
+	for at, digest := range l.served {
+		if strings.HasPrefix(at, "/titles/clip/") && at != master("clip") {
+			require.Equal(l.t, digest, now[at], at)
+		}
+	}
+	assert.Zero(l.t, l.Metric("wick_segments_rebuilt_total"))
+	maps.Copy(l.served, now)
+}
+
 // reencodeClip gives an old title a revision in today's format, from the same file. Its old URLs go on working.
 func (l *library) reencodeClip() {
 	l.Note("a title moves to the new format")
@@ -60,7 +77,7 @@ func (l *library) reencodeClip() {
 	require.Contains(l.t, l.Import(same), "1 unchanged")
 	require.Contains(l.t, l.Import(same, "--replace", "--reencode"), "1 replaced")
 	require.Contains(l.t, l.Import(same, "--replace"), "1 unchanged\n")
-	served{}.crawl(l.t, l.Nodes[0], master("clip~2"), everything)
+	served{}.crawl(l.t, l.Nodes[0], master("clip~3"), everything)
 	old := maps.Clone(l.served)
 	delete(old, master("clip"))
 	old.unchangedOn(l.t, l.Nodes[1])

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -54,6 +55,9 @@ func Find(title *media.Title, text string) (media.Rendition, error) {
 // Add lists the tracks of one more file, as a probe of it found them. If the title has that file already, its
 // tracks only get the labels and the file's new place, so that adding it twice is harmless.
 func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, added []media.Rendition, _ error) {
+	if strings.HasPrefix(old.Plan.Build, encode.FFmpegPrefix) && probed.Listed[0].Rendition.Kind() == media.Sound {
+		return media.Plan{}, nil, errors.New("release 0.1 put this title's audio inside its video, so players could not choose: import it with --replace --reencode first")
+	}
 	l := listOf(old)
 	for i := range l.tracks {
 		e := &l.tracks[i]
