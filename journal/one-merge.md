@@ -15,13 +15,14 @@ Release 0.4 already kept the first nonce of each term, so a stamp is that and an
 
 ## What it cost
 - A title that was deleted in one log can come back, withdrawn, with a revision that only another log had. Release 0.4 deleted that revision too. That guess was the one that destroyed undeleted titles.
-- The current revision has the highest number, so a concurrent one is left out if no lower number is free. The restore names the title.
+- The current revision has the highest number, so it moves up to make room for a concurrent one. I first left that one out. A late restore after a new import then dropped every title of 0.4. Now only two revisions of 0.4 or older with the same number can't both stay.
 - The signing keys keep their own merge. Their serial numbers order them, and two logs give out the same ones. A plain union would retire the cluster's current key in favour of an older one. Ending both lines' keys, as for the admin token, would end every viewer's URL.
 
 ## Wrong guesses
 - I first had a deletion set the plain value "withdrawn". An undeletion then could not tell that from a real withdrawal of a title whose current revision was lost, and lifted both. The value now has three states.
 - I first dropped another cluster's deletion of a title that the ledger did not have. Restoring that cluster's older backup then played it. The decision is now kept, and an import lifts it.
 - I removed the refusal of another cluster's backup that has other media under an id, since the merge no longer needs it. A test then restored the wrong file, and got 205 titles. The refusal is back, as a guard against that mistake.
+- A tombstone first named all of its revision's tracks. Revisions share tracks, so a disk that was merged before the backup had the current revision's segments erased. It now names only the tracks that went with it, and a merge erases no others.
 
 ## How it is checked
 An oracle numbers the decisions and remembers which ones each came after. The pure join is held against it in 1,500 histories of 60 steps, real ledgers in 400 of 50 steps, and real processes in `test/recovery`. With bare indexes in place of stamps, 19 of 100 histories fail.

@@ -17,7 +17,7 @@ type Seal func(id media.TitleID, location string) (shown string, sealed []byte)
 type Origin struct {
 	Cluster string         `cbor:"1,keyasint"`
 	History member.History `cbor:"2,keyasint"`
-	// After, unless it is zero, is a time that the archive's clock had reached before the backup began, in Unix seconds.
+	// After is in backups of release 0.4, and is not read.
 	After int64 `cbor:"3,keyasint,omitempty"`
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -77,31 +78,40 @@ func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
 	return err
 }
 
+// bury deletes a revision, and the tracks that only it lists.
 func (d *draft) bury(id media.TitleID) error {
-	if deleted, err := isDeleted(d, id); deleted || err != nil {
-		return err
-	}
-	if lent, err := lends(d, id); lent || err != nil {
-		return err
-	}
 	stored, known, err := storedTitleOf(d, id)
 	if err != nil {
 		return err
 	}
-	var names []media.TitleID
-	if known {
-		revision, _ := stored.title(id, firstListing) // it has been parsed before
-		names = revision.Names()
-		if err := d.addTombstone(TombstoneOf(revision)); err != nil {
-			return err
-		}
+	if removed, err := d.removeRevision(id); !removed || !known {
+		return err
+	}
+	revision, _ := stored.title(id, firstListing) // it has been parsed before
+	names, err := unlisted(d, revision.Names(), "")
+	if err != nil {
+		return err
+	}
+	if err := d.addTombstone(merge.Tombstone{Content: revision.Content(), ID: id, Tracks: names}); err != nil {
+		return err
+	}
+	return d.buryTracks(names)
+}
+
+// removeRevision drops a revision's plan and marks its id, unless that is done already or it lends its tracks.
+func (d *draft) removeRevision(id media.TitleID) (removed bool, _ error) {
+	if deleted, err := isDeleted(d, id); deleted || err != nil {
+		return false, err
+	}
+	if lent, err := lends(d, id); lent || err != nil {
+		return false, err
 	}
 	d.remove(idKey(spaceTitle, id))
 	d.unpin(id)
 	d.deletions++
 	d.markDeleted(id)
 	d.change.Titles = append(d.change.Titles, id)
-	return d.buryTracks(names)
+	return true, nil
 }
 
 func isDeleted(db reader, id media.TitleID) (bool, error) {

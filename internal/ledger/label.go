@@ -17,8 +17,7 @@ type Label string
 // Object is a segment that was found in the archive, with the record that leads to it.
 type Object struct {
 	Adoption
-	Label   Label // releases up to 0.3 wrote none
-	Written int64 // by the archive's clock, in Unix seconds
+	Label Label // releases up to 0.3 wrote none
 }
 
 // PlanDigest tells apart the plans of revisions from release 0.4 or older, whose tracks are not named by their

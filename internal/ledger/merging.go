@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"cmp"
+	"errors"
 	"maps"
 	"slices"
 
@@ -83,7 +85,7 @@ func (d *draft) mergeTitle(incoming merge.Title, list terms, order *merge.Order,
 		return nil
 	}
 	m := &titleMerge{draft: d, own: own, joined: joined, listing: own.listing, current: own.current}
-	for _, step := range []func() error{m.bury, m.relocate, m.addRevisions, m.describe} {
+	for _, step := range []func() error{m.bury, m.relocate, m.addRevisions, m.buryTracks, m.describe} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -96,14 +98,15 @@ func (d *draft) mergeTitle(incoming merge.Title, list terms, order *merge.Order,
 // titleMerge brings the store from what the ledger had of a title to what the join gave.
 type titleMerge struct {
 	*draft
-	own     *titleView
-	joined  merge.Title
-	listing listing      // as it will be
-	current *media.Title // the same, or nil if there is none
-	added   int
+	own        *titleView
+	joined     merge.Title
+	listing    listing      // as it will be
+	current    *media.Title // the same, or nil if there is none
+	added      int
+	renumbered bool
 }
 
-// bury deletes the revisions that new tombstones name, and has the disks erase their copies.
+// bury deletes the revisions that new tombstones name.
 func (m *titleMerge) bury() error {
 	for _, revision := range slices.Backward(m.own.Revisions) { // a revision may lend tracks to later ones
 		if !m.joined.Buried(revision.Content) {
@@ -113,22 +116,36 @@ func (m *titleMerge) bury() error {
 			m.unrank(m.current.ID, m.current.Popularity)
 			m.listing.HadSource, m.current = m.current.Plan.Source != nil, nil
 		}
-		if err := m.draft.bury(revision.ID); err != nil {
+		if _, err := m.removeRevision(revision.ID); err != nil {
 			return err
 		}
 	}
 	for _, stone := range m.joined.Tombstones {
-		if slices.ContainsFunc(m.own.Tombstones, stone.Equal) {
+		if slices.ContainsFunc(m.own.Tombstones, func(own merge.Tombstone) bool { return own.Equal(stone) && slices.Equal(own.Tracks, stone.Tracks) }) {
 			continue
 		}
 		if err := m.addTombstone(stone); err != nil {
 			return err
 		}
-		if err := m.buryUnknown(stone); err != nil {
+		if err := m.markUnknown(stone.ID); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// buryTracks has the disks erase the tracks that tombstones name, and no living revision lists. A deleted revision's
+// other tracks stay, though this ledger may not know the revision that kept them: its backup may be yet to come.
+func (m *titleMerge) buryTracks() error {
+	var names []media.TitleID
+	for _, stone := range m.joined.Tombstones {
+		for _, name := range stone.Tracks {
+			if name.Base() == m.own.ID && !slices.Contains(names, name) {
+				names = append(names, name)
+			}
+		}
+	}
+	return m.buryStrays(names)
 }
 
 // relocate takes a later word on where a revision's source lies.
@@ -138,14 +155,16 @@ func (m *titleMerge) relocate() error {
 		if !living || now.Plan.Has(was.Plan[0].Value) {
 			continue
 		}
-		plan, err := DecodePlan(now.Plan[0].Value)
-		if err != nil {
+		from, fromErr := DecodePlan(was.Plan[0].Value)
+		to, err := DecodePlan(now.Plan[0].Value)
+		if err := errors.Join(fromErr, err); err != nil {
 			return refuse(was.ID, err)
-		} else if plan.Source == nil {
-			continue
 		}
-		if _, err := m.draft.relocate(&Relocation{ID: was.ID, To: *plan.Source}); err != nil {
-			return err
+		old, moved := from.Sources(), to.Sources()
+		for i := range min(len(old), len(moved)) {
+			if err := m.moveFile(was.ID, *old[i], *moved[i]); err != nil {
+				return err
+			}
 		}
 	}
 	return nil
@@ -172,8 +191,7 @@ func (m *titleMerge) wanted() (content merge.Content) {
 	return content
 }
 
-// addRevisions gives the new revisions their numbers. The current one must have the highest, so
-// another is left out if no lower number is free for it.
+// addRevisions gives the new revisions their numbers. The current one must have the highest.
 func (m *titleMerge) addRevisions() error {
 	wanted := m.wanted()
 	news := slices.DeleteFunc(slices.Clone(m.joined.Revisions), func(r merge.Revision) bool {
@@ -206,6 +224,9 @@ func (m *titleMerge) addRevision(revision merge.Revision, leads bool) error {
 	if number == 0 && leads && err == nil {
 		return m.addRevision(revision, false)
 	}
+	if number == 0 && err == nil {
+		number, err = m.makeRoom(revision.ID, plan.Named)
+	}
 	if number == 0 {
 		return err
 	}
@@ -225,6 +246,7 @@ func (m *titleMerge) addRevision(revision merge.Revision, leads bool) error {
 	}
 	m.rank(title.ID, title.Popularity)
 	m.current, m.listing.Revision, m.listing.HadSource = title, number, false
+	m.writeListing(title.ID, m.listing) // so that its tracks count as listed
 	return nil
 }
 
@@ -254,6 +276,50 @@ func (m *titleMerge) numberFor(id media.TitleID, movable, leads bool) (int, erro
 	return 0, nil
 }
 
+// makeRoom frees a number below the current revision's, by moving the revisions from there on to higher ones.
+// It gives zero if one of those can't move, or the number is a deleted revision's.
+func (m *titleMerge) makeRoom(id media.TitleID, movable bool) (int, error) {
+	wanted := id.Revision()
+	if movable {
+		wanted = m.listing.Revision
+	}
+	if deleted, err := isDeleted(m, id.At(wanted)); deleted || err != nil || m.current == nil {
+		return 0, err
+	}
+	var inTheWay []*media.Title
+	for number := min(wanted, m.listing.Revision); number <= m.listing.Revision; number++ {
+		stored, living, err := storedTitleOf(m, id.At(number))
+		if err != nil {
+			return 0, err
+		} else if !living {
+			continue
+		}
+		revision, err := stored.title(id.At(number), m.listing)
+		if err != nil || !revision.Plan.Named {
+			return 0, err
+		}
+		inTheWay = append(inTheWay, revision)
+	}
+	m.unrank(m.current.ID, m.current.Popularity)
+	for _, revision := range inTheWay {
+		number, err := m.numberFor(id.At(max(wanted, m.listing.Revision)+1), true, true)
+		if number == 0 {
+			return 0, cmp.Or(err, refuse(id, errNoNumber))
+		}
+		m.remove(idKey(spaceTitle, revision.ID))
+		m.unpin(revision.ID)
+		revision.ID = id.At(number)
+		m.writeRevision(revision)
+		m.current, m.listing.Revision = revision, number
+	}
+	m.rank(m.current.ID, m.current.Popularity)
+	m.writeListing(id, m.listing)
+	m.renumbered = true
+	return wanted, nil
+}
+
+var errNoNumber = errors.New("it has too many revisions")
+
 // storeRevision checks a revision as an import does, and writes it.
 func (d *draft) storeRevision(title *media.Title) error {
 	row := new(entry)
@@ -264,8 +330,13 @@ func (d *draft) storeRevision(title *media.Title) error {
 	if err := d.addTracks(title); err != nil {
 		return err
 	}
-	d.writeTitle(title.ID, &storedTitle{title.Popularity, title.Plan.Frames, title.Name, row.Shapes[0]})
+	d.writeRevision(title)
 	return nil
+}
+
+func (d *draft) writeRevision(title *media.Title) {
+	rows, shapes := packTitles([]media.Title{*title})
+	d.writeTitle(title.ID, &storedTitle{title.Popularity, rows[0].Frames, title.Name, shapes[0]})
 }
 
 // describe gives the current revision the name and popularity that stand.
@@ -296,6 +367,9 @@ func (m *titleMerge) writeValues() {
 	next.Title.Access, next.At.Withdrawn = carry(own.Access, joined.Access, was.Withdrawn, &at.Withdrawn, m.applied)
 	next.Title.From, next.At.From = carry(own.From, joined.From, was.From, &at.From, m.applied)
 	next.Title.Until, next.At.Until = carry(own.Until, joined.Until, was.Until, &at.Until, m.applied)
+	if m.renumbered { // a request that names a revision by its old number must not reach another
+		at.Media, next.At.Media, next.Title.Current = m.applied, m.applied, joined.Current
+	}
 	if len(joined.Tombstones) > 0 { // what readDeletion had made of the listing must outlast the change
 		at.Media, at.Withdrawn, at.From, at.Until = m.applied, m.applied, m.applied, m.applied
 		next.At.Media, next.At.Withdrawn, next.At.From, next.At.Until = m.applied, m.applied, m.applied, m.applied

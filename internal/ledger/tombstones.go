@@ -27,36 +27,27 @@ func tombstonesOf(db reader, id media.TitleID, l listing) ([]merge.Tombstone, er
 			stones = append(stones, merge.Tombstone{ID: revision})
 		}
 	}
-	return merge.Title{Tombstones: stones}.Join(merge.Title{}, nil).Tombstones, err // in a join's order
-}
-
-// TombstoneOf gives the tombstone that a revision's deletion leaves.
-func TombstoneOf(revision *media.Title) merge.Tombstone {
-	return merge.Tombstone{Content: revision.Content(), ID: revision.ID, Tracks: revision.Names()}
+	return merge.JoinTombstones(stones), err
 }
 
 func (d *draft) addTombstone(stone merge.Tombstone) error {
 	stones, err := storedTombstones(d, stone.ID)
-	if err != nil || slices.ContainsFunc(stones, stone.Equal) {
+	if err != nil {
 		return err
 	}
-	d.set(idKey(spaceTombstones, stone.ID.Base()), must(encoding.Marshal(append(stones, stone))))
+	d.set(idKey(spaceTombstones, stone.ID.Base()), must(encoding.Marshal(merge.JoinTombstones(stones, stone))))
 	d.change.Titles = append(d.change.Titles, stone.ID)
 	return nil
 }
 
-// buryUnknown marks a revision that only another ledger had, unless its id is a living one's, and its tracks.
-func (d *draft) buryUnknown(stone merge.Tombstone) error {
-	if err := checkID(stone.ID); err != nil {
-		return refuse(stone.ID, err)
+// markUnknown marks the id of a revision that only another ledger had, unless it is a living one's.
+func (d *draft) markUnknown(id media.TitleID) error {
+	if err := checkID(id); err != nil {
+		return refuse(id, err)
 	}
-	_, living, err := storedTitleOf(d, stone.ID)
+	_, living, err := storedTitleOf(d, id)
 	if !living && err == nil {
-		err = d.bury(stone.ID)
+		_, err = d.removeRevision(id)
 	}
-	if err != nil {
-		return err
-	}
-	own := slices.DeleteFunc(slices.Clone(stone.Tracks), func(name media.TitleID) bool { return name.Base() != stone.ID.Base() })
-	return d.buryStrays(own)
+	return err
 }

@@ -100,6 +100,10 @@ func (d *draft) addTracks(revision *media.Title) error {
 	if err != nil {
 		return err
 	}
+	stones, err := storedTombstones(d, revision.ID)
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
 		if d.deleted(name) {
 			return refuse(revision.ID, errErasing)
@@ -108,6 +112,9 @@ func (d *draft) addTracks(revision *media.Title) error {
 			return err
 		}
 		d.coverage[name] = newCoverage(revision, name)
+		if len(stones) > 0 { // a merged deletion may have left the track's records, so they must be read
+			d.coverage[name] = nil
+		}
 	}
 	d.added[revision.ID] = true
 	return nil
@@ -243,8 +250,7 @@ func (d *draft) moveFile(id media.TitleID, from, to media.Source) error {
 		return true
 	})
 	for _, revision := range moved {
-		rows, shapes := packTitles([]media.Title{*revision})
-		d.writeTitle(revision.ID, &storedTitle{revision.Popularity, rows[0].Frames, revision.Name, shapes[0]})
+		d.writeRevision(revision)
 	}
 	return err
 }

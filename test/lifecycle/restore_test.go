@@ -350,9 +350,11 @@ func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
 			recoverAll(c.t, c.Cluster, "--no-backup")
 			m.await()
 			rig.Await(c.t, "the catalogue is in", func() bool { return c.Nodes[0].Get("/titles/unplayed/master.m3u8").Status == http.StatusOK })
-			require.Contains(c.t, restore(c.t, c.Cluster, second), "says otherwise: film, unplayed.")
+			require.NotContains(c.t, restore(c.t, c.Cluster, second), "other media")
+			title, err := c.Nodes[0].API.Title(c.t.Context(), "film")
+			require.NoError(c.t, err)
+			require.Len(c.t, title.Revisions, 3, "the backup's two are old revisions now")
 			c.look(3)
-			require.Equal(c.t, http.StatusNotFound, c.Nodes[0].Segment(opening("film")).Status)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -91,7 +91,7 @@ type Tombstone struct {
 	// Content is empty if an earlier release wrote the tombstone. Such a one deletes nothing in a Join.
 	Content Content
 	ID      media.TitleID
-	// Tracks has the names under which its copies are stored.
+	// Tracks names those that went with it, which are not the ones that it shared with a living revision.
 	Tracks []media.TitleID
 }
 
@@ -145,7 +145,7 @@ func Latest(stamps []Stamp, order *Order) (heads []Stamp) {
 func (t Title) Join(other Title, order *Order) Title {
 	joined := Title{
 		ID:         t.ID,
-		Tombstones: slices.Concat(t.Tombstones, other.Tombstones),
+		Tombstones: JoinTombstones(t.Tombstones, other.Tombstones...),
 		Current:    t.Current.Join(other.Current, order),
 		Name:       t.Name.Join(other.Name, order),
 		Popularity: t.Popularity.Join(other.Popularity, order),
@@ -153,8 +153,6 @@ func (t Title) Join(other Title, order *Order) Title {
 		From:       t.From.Join(other.From, order),
 		Until:      t.Until.Join(other.Until, order),
 	}
-	slices.SortFunc(joined.Tombstones, compareTombstones)
-	joined.Tombstones = slices.CompactFunc(joined.Tombstones, Tombstone.Equal)
 
 	revisions := slices.Concat(t.Revisions, other.Revisions)
 	slices.SortFunc(revisions, func(a, b Revision) int {
@@ -170,6 +168,21 @@ func (t Title) Join(other Title, order *Order) Title {
 		} else {
 			joined.Revisions[i].Plan = joined.Revisions[i].Plan.Join(r.Plan, order)
 		}
+	}
+	return joined
+}
+
+// JoinTombstones gives each deletion once, in order, with all the tracks that went with it in any log.
+func JoinTombstones(some []Tombstone, others ...Tombstone) (joined []Tombstone) {
+	all := slices.Concat(some, others)
+	slices.SortFunc(all, compareTombstones)
+	for _, stone := range all {
+		tracks := stone.Tracks
+		if last := len(joined) - 1; last >= 0 && joined[last].Equal(stone) {
+			tracks, joined = slices.Concat(joined[last].Tracks, tracks), joined[:last]
+		}
+		stone.Tracks = slices.Compact(slices.Sorted(slices.Values(tracks)))
+		joined = append(joined, stone)
 	}
 	return joined
 }

@@ -76,7 +76,6 @@ type Archive struct {
 	client  func() (*minio.Client, error)
 	fault   atomic.Pointer[string]
 	unread  atomic.Pointer[failedRead] // the last, in an earlier folder
-	clock   atomic.Int64
 	uploads *uploads
 	recalls chan disk.Copy
 	uses    *uses
@@ -160,9 +159,6 @@ func (a *Archive) State() (evicts bool, fault string) {
 func (a *Archive) Writable() bool {
 	return a.cfg.Location != "" && a.fault.Load() == nil && slices.Contains(a.folders(), a.Folder())
 }
-
-// Clock is a time that the bucket's own clock has reached, in Unix seconds, or zero. Each probe moves it on.
-func (a *Archive) Clock() int64 { return a.clock.Load() }
 
 // folders puts this node's own first.
 func (a *Archive) folders() (folders []string) {

@@ -65,7 +65,7 @@ func (v *visit) describe(copies []disk.Copy, visit func(ledger.Object) bool) (mo
 		}
 		record := ledger.Record{Digest: copies[i].Digest, Size: uint32(object.Size), Facts: ledger.Facts{Archived: true}}
 		adoption := ledger.Adoption{Key: copies[i].Key, Record: record}
-		if !visit(ledger.Object{Adoption: adoption, Label: ledger.Label(object.UserMetadata[labelField]), Written: max(0, object.LastModified.Unix())}) {
+		if !visit(ledger.Object{Adoption: adoption, Label: ledger.Label(object.UserMetadata[labelField])}) {
 			return false, err
 		}
 	}

@@ -114,7 +114,6 @@ func (a *Archive) downloadVersion(ctx context.Context, location string, digest m
 		return nil, "", err
 	}
 	defer object.Close()
-	a.clock.Store(max(a.clock.Load(), info.LastModified.Unix()))
 	if info.Size != int64(size) {
 		return nil, "", disk.ErrCorrupt
 	}

@@ -576,8 +576,6 @@ func listingGivesRecords(t *testing.T, c archived) {
 		require.Equal(t, ledger.LabelOf(title.Plan), a.Label)
 		_, err = c.Node(1).Archive.Get(t.Context(), disk.Copy{Key: a.Key, Digest: a.Record.Digest}, size, nil)
 		require.NoError(t, err)
-		require.Positive(t, a.Written)
-		require.GreaterOrEqual(t, c.Node(1).Archive.Clock(), a.Written, "a read shows how far the bucket's clock has come")
 		listed[a.Key] = a.Record
 		return true
 	}))

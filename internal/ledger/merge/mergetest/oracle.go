@@ -48,20 +48,11 @@ func (k Knowledge) Join(other Knowledge) Knowledge {
 	return joined
 }
 
-func (k Knowledge) without(drop func(*decision) bool) Knowledge {
-	k.holds = maps.Clone(k.holds)
-	maps.DeleteFunc(k.holds, func(d *decision, _ bool) bool { return drop(d) })
-	return k
-}
-
 // OnDisk is what a disk keeps, which is no media.
 func (k Knowledge) OnDisk() Knowledge {
-	return k.without(func(d *decision) bool { return d.kind == Import })
-}
-
-// LeaveOut forgets a film that a restore has said it left out.
-func (k Knowledge) LeaveOut(film int) Knowledge {
-	return k.without(func(d *decision) bool { return d.kind == Import && d.film == film })
+	k.holds = maps.Clone(k.holds)
+	maps.DeleteFunc(k.holds, func(d *decision, _ bool) bool { return d.kind == Import })
+	return k
 }
 
 // standing gives the decisions of some kinds about a subject that no other of them came after.

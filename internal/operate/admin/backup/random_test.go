@@ -120,19 +120,10 @@ func (s *story) step() {
 	}
 }
 
-// restore accepts that a film is left out only if the result says so, and the title has another.
 func (s *story) restore(from storyCopy) {
-	before := s.knows
 	result := s.live.restoreFrom(s.t, inMemory(s.t, from.backup), keyOf(1)).Result
+	require.Empty(s.t, result.LeftOut, s.steps)
 	s.knows = s.knows.Join(from.knows)
-	for _, title := range result.LeftOut {
-		require.NotNil(s.t, s.live.current(s.t, media.TitleID(title)), s.steps)
-		for _, film := range s.knows.Films(title) {
-			if !slices.Contains(s.actualFilms(title), film) && !slices.Contains(before.Films(title), film) {
-				s.knows = s.knows.LeaveOut(film)
-			}
-		}
-	}
 }
 
 func (s *story) actualFilms(title string) (films []int) {
