@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// dialler finds the node at the far end of a loopback connection, or nil if that is the test itself.
+// dialler finds the node at the far end of a loopback connection, or nil if that is the test or its operator.
 // It is not ok if the far end has closed already.
 func (n *network) dialler(conn *net.TCPConn) (from *Node, ok bool) {
 	inode, err := socketInode(conn.RemoteAddr().(*net.TCPAddr), conn.LocalAddr().(*net.TCPAddr))
@@ -29,7 +29,7 @@ func (n *network) dialler(conn *net.TCPConn) (from *Node, ok bool) {
 			return node, true
 		}
 	}
-	return nil, ownFiles.has(os.Getpid(), socket, asked)
+	return nil, ownFiles.has(os.Getpid(), socket, asked) || new(openFiles).has(int(n.operator.Load()), socket, asked)
 }
 
 var ownFiles openFiles

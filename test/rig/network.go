@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,8 @@ import (
 // which node dialled, and pipes the bytes. A cut holds bytes back, as a dead link does: nothing
 // is refused or closed, and what was sent arrives late if the connection outlives the cut.
 type network struct {
+	operator atomic.Int64 // the process of the last command that Operate ran
+
 	nodes []*Node
 	files []openFiles // of each node
 
