@@ -13,6 +13,8 @@ The import now compares the decoded pictures with what the container and the str
 | Dolby Vision profile 5 is refused. | Its colours need each frame's reshaping, which FFmpeg 5.1 does only on a GPU. |
 | Ordered chapters and IMF packages are refused. | Both are playlists over files. A title's master is one file on one clock, and ffmpeg or mkvmerge can flatten them. |
 
+Of 400 files in the test data of Media3 and Shaka Packager, release 0.4 takes 224. These checks refused none of those, and changed no frame rate. They found alpha in three and a second layer in four.
+
 ## Wrong guesses
 - I believed an MXF that declares YCbCr. FFmpeg's muxer declares that for RGB too, and QuickTime declares nothing, while the decoder takes any JPEG 2000 4:4:4 for RGB. The samples now decide: RGB that is read as YCbCr is out of gamut, or has chroma that follows its luma.
 - I ignored alpha only if it was zero everywhere. CineForm that FFmpeg encoded decodes its opaque areas as nearly transparent, and played almost black. An alpha that never reaches a quarter is now ignored, and named.
