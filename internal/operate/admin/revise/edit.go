@@ -82,10 +82,16 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		}
 	}
 
-	// A file may hold several mixes or languages. The labels are for its first, and the others keep their own.
+	// A file may hold several mixes or languages, or forced cues beside the rest. The labels are for its first track.
+	// The others keep their own, but share its language if they did in the file.
 	l = listOfPlan(&plan)
+	language := plan.Track(added[0]).Language
 	for _, r := range added {
-		l.tracks[l.find(r)].Labelled = true
+		var shared Labels
+		if plan.Track(r).Language == language {
+			shared.Language = given.Language
+		}
+		shared.putOn(&l.tracks[l.find(r)].Track)
 	}
 	err := l.relabel(added[0], given)
 	return l.plan(), added, err
