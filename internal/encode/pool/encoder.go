@@ -16,6 +16,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/packaging"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
@@ -123,9 +124,12 @@ func (e *Encoder) probe(ctx context.Context, location string, options recipe.Opt
 		if plan, err = finishPlan(result, build, s); err != nil {
 			return err
 		}
-		dubNotes := leftOut("Audio", dubs, "wick takes audio only from the film's own file")
+		if stated, _ := layout.Parse(options.Layout); stated.Mute { // the encoder has checked it
+			dubs = nil
+		}
+		dubNotes, err := e.attachDubs(ctx, group, &plan, dubs)
 		notes = slices.Concat(result.Notes, dubNotes, unread)
-		return nil
+		return err
 	})
 	return plan, notes, err
 }

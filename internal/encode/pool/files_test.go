@@ -2,6 +2,8 @@ package pool_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -119,4 +121,51 @@ func TestAFileThatGivesNoTrackSaysWhy(t *testing.T) {
 		assert.ErrorIs(t, err, encode.ErrSource)
 		assert.ErrorContains(t, err, cause)
 	}
+}
+
+// withAudio puts files of so many seconds of audio beside a film, and plans it.
+func withAudio(t *testing.T, e *pool.Encoder, film string, seconds map[string]float64) (*media.Plan, string) {
+	for name, length := range seconds {
+		path := filepath.Join(filepath.Dir(film), name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.Rename(videotest.Make(t, "a"+filepath.Ext(name), "", sound(48_000, length)), path))
+	}
+	plan, notes, err := e.Probe(t.Context(), film)
+	require.NoError(t, err)
+	return &plan, strings.Join(notes, "\n")
+}
+
+func TestDubsBesideAFilmAreTakenOrNamed(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	film := videotest.Make(t, "Film.mp4", h264+aac+"-metadata:s:a language=eng", picture("96:54", "25", 150), sound(48_000, 6))
+	leftOut := map[string]string{
+		"Film.es.wav": "another version", "Film.wav": "no language", "Film.Lt.wav": "one channel", "Film.Rt.wav": "one channel",
+		"Film.it DELAY -120ms.ac3": "a delay", "Film 2.nl.ac3": "another film's",
+	}
+	files := map[string]float64{"Film.de.ac3": 6, "Audio/French/Film.flac": 6}
+	for name := range leftOut {
+		files[name] = 6
+	}
+	files["Film.es.wav"] = 9
+	plan, notes := withAudio(t, e, film, files)
+	for name, cause := range leftOut {
+		assert.Regexp(t, `Audio file "\*`+strings.TrimPrefix(name, "Film")+`" is left out: .*`+cause, notes)
+	}
+	var heard []string
+	for _, track := range plan.Tracks() {
+		if track.Rendition.Kind() == media.Sound {
+			heard = append(heard, fmt.Sprint(track.Language, " ", track.Default))
+			segment(t, e, plan.OfFile(track.File), media.Key{Rendition: track.Rendition, Index: 1})
+		}
+	}
+	assert.Equal(t, []string{"en true", "de false", "fr false"}, heard)
+}
+
+func TestAMuteFilmTakesTheAudioBesideItAsItsDefault(t *testing.T) {
+	t.Parallel()
+	plan, notes := withAudio(t, newEncoder(t), muteFilm(t, 6), map[string]float64{"Film.wav": 6})
+	assert.Contains(t, notes, `Took the audio file "*.wav".`)
+	assert.NotContains(t, notes, "no sound")
+	assert.True(t, plan.Track(media.Sound.Track(0)).Default)
 }

@@ -1,0 +1,81 @@
+package pool
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/encode/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// attachDubs adds the tracks of a film's companion files of audio to its plan, and names those that it leaves out.
+// A fault that may pass fails the import.
+func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *media.Plan, files []recipe.Sidecar) (notes []string, _ error) {
+	isSound := func(t media.Track) bool { return t.Rendition.Kind() == media.Sound }
+	wasMute := !slices.ContainsFunc(film.Tracks(), isSound)
+	if len(files) > media.MaxTracks {
+		notes = append(notes, fmt.Sprintf("Audio files from %s on are left out: wick looks at %d at most.", files[media.MaxTracks], media.MaxTracks))
+		files = files[:media.MaxTracks]
+	}
+	for _, file := range files {
+		if cause := whyNoDub(file, files, wasMute); cause != "" {
+			notes = append(notes, leftOut("Audio", []recipe.Sidecar{file}, cause)...)
+			continue
+		}
+		location := source.Beside(film.Source.Location, file.Name)
+		dub, said, err := e.probeAddition(ctx, group, location, wire.Addition{Film: film, File: file, MustFit: true})
+		if err != nil && !errors.Is(err, encode.ErrSource) {
+			return nil, fmt.Errorf("the audio file %s: %w", file, err)
+		}
+		if err == nil {
+			_, err = film.Attach(&dub)
+		}
+		if err != nil {
+			notes = append(notes, leftOut("Audio", []recipe.Sidecar{file}, err.Error())...)
+			continue
+		}
+		notes = append(append(notes, fmt.Sprintf("Took the audio file %s.", file)), said...)
+	}
+	if first := slices.IndexFunc(film.Listed, isSound); wasMute && first >= 0 {
+		main := film.Listed[first]
+		for i, t := range film.Listed { // its stereo, and any 5.1
+			if isSound(t) && t.File == main.File && t.Name == main.Name {
+				film.Listed[i].Default = true
+			}
+		}
+	}
+	return notes, nil
+}
+
+var (
+	// Studios deliver a mix as a file for each channel. Some channels have the names of languages, as Lt and SL do.
+	surelyChannel = regexp.MustCompile(`(?i)(^|[._ -])(l|r|c|lfe|ls|rs|rt|lss|rss|lrs|rrs|fl|fc|left|right|cent(er|re))$`)
+	maybeChannel  = regexp.MustCompile(`(?i)(^|[._ -])(lt|sl|sr|fr|bl|br)$`)
+	// Tools that take a stream out of a disc put its offset into its name.
+	delayed = regexp.MustCompile(`(?i)delay[ _]?-?0*[1-9]`)
+)
+
+// whyNoDub gives the cause, if a file's name does not make it a whole soundtrack of the film.
+func whyNoDub(file recipe.Sidecar, all []recipe.Sidecar, filmIsMute bool) string {
+	named := label.Named(file.Remark)
+	hasChannels := slices.ContainsFunc(all, func(other recipe.Sidecar) bool { return surelyChannel.MatchString(other.Remark) })
+	switch {
+	case surelyChannel.MatchString(file.Remark), hasChannels && maybeChannel.MatchString(file.Remark):
+		return "it seems to be one channel of a mix: join the channels in one file"
+	case delayed.MatchString(file.Remark):
+		return "its name gives a delay, and wick starts audio with the picture"
+	case label.MayBeAnothers(file.Remark, file.Doubtful):
+		return label.NotClearlyOwn
+	case named.Language == "" && !filmIsMute:
+		return `its name gives no language: add one, or use "wick catalog track add"`
+	}
+	return ""
+}
