@@ -27,11 +27,12 @@ const reach = 2 * time.Second
 // week is a cluster whose viewers play throughout. The titles that change are their favourites.
 type week struct {
 	*rig.Cluster
-	t        *testing.T
-	audience *rig.Audience
-	cms      *api.Client // has a token for titles alone
-	backup   string
-	deleted  []media.TitleID
+	t             *testing.T
+	audience      *rig.Audience
+	cms           *api.Client // has a token for titles alone
+	backup        string
+	deleted       []media.TitleID
+	deletedTracks []media.TitleID // their names
 }
 
 func TestACataloguesWeek(t *testing.T) {
@@ -189,7 +190,7 @@ func (w *week) correction() {
 func (w *week) copiesLeft(nodes ...*rig.Node) (left []string) {
 	for _, n := range nodes {
 		for _, c := range n.Copies() {
-			if slices.Contains(w.deleted, c.Key.Title) {
+			if slices.Contains(w.deletedTracks, c.Key.Title) {
 				left = append(left, fmt.Sprint(c.Key, " on ", n))
 			}
 		}
@@ -211,6 +212,9 @@ func (w *week) deletion() {
 	w.Note("a title and an old revision are deleted while a holder is down")
 	w.Wick("warm", "t00003", "--wait")
 	w.deleted = []media.TitleID{"t00002", "t00003"}
+	for _, id := range w.deleted {
+		w.deletedTracks = append(w.deletedTracks, media.TitleID(w.title(id.Exact()).Tracks[0].ID)) // a stand-in's rungs share a name
+	}
 	coordinator, _ := w.Coordinator()
 	others := w.Except(coordinator, w.Nodes[0])
 	away := others[slices.IndexFunc(others, func(n *rig.Node) bool { return w.copiesLeft(n) != nil })]

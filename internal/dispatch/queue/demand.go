@@ -194,7 +194,7 @@ func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
 func (q *Queue) newJob(now time.Time, key media.Key, f inbox.Facts) *job {
 	q.serial++
 	j := &job{key: key, plan: f.Plan, parts: f.Plan.Parts(key), cost: q.costOf(now, key, f), order: q.serial}
-	if t := q.troubles[key.Title]; t != nil {
+	if t := q.troubles[j.file()]; t != nil {
 		j.failedOn = slices.Clone(t.unfit)
 	}
 	q.jobs[key] = j

@@ -16,7 +16,7 @@ func (q *Queue) dispatch(now time.Time) {
 			j := q.waiting[tier][0]
 			if !j.want.live(now) {
 				q.rank(now, j)
-			} else if failure, resting := q.resting(now, j.key); resting && j.want.priority.Background() {
+			} else if failure, resting := q.resting(now, j.key, j.plan); resting && j.want.priority.Background() {
 				q.settle(j, failure)
 			} else if q.trails(j) {
 				q.park(j, now.Add(keepUp))

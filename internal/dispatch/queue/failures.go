@@ -11,7 +11,15 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// trouble is a title that lately gave no segment, here or there. It gets no background work for a time that
+// fileOf stands for the file that a segment is made of, by the name of the first track that its plan lists.
+// Faults lie in files, so the tracks of one share their troubles.
+func fileOf(plan *media.Plan, key media.Key) media.TitleID {
+	return cmp.Or(plan.Tracks()[0].ID, key.Title)
+}
+
+func (j *job) file() media.TitleID { return fileOf(j.plan, j.key) }
+
+// trouble is a title's file that lately gave no segment, here or there. It gets no background work for a time that
 // doubles with each failure. Viewers may still ask, since a fault may lie in one stretch, and any success ends the rest.
 type trouble struct {
 	source *media.Source // the trouble ends if it moves
@@ -31,10 +39,10 @@ type failure struct {
 }
 
 func (q *Queue) troubleOf(now time.Time, j *job) *trouble {
-	t := q.troubles[j.key.Title]
+	t := q.troubles[j.file()]
 	if t == nil {
 		t = &trouble{source: j.plan.Source, failed: map[media.Key]failure{}}
-		q.troubles[j.key.Title] = t
+		q.troubles[j.file()] = t
 	}
 	t.noted = now
 	return t
@@ -42,17 +50,17 @@ func (q *Queue) troubleOf(now time.Time, j *job) *trouble {
 
 // failure says why a segment is not being tried, if it is not.
 func (q *Queue) failure(now time.Time, key media.Key, plan *media.Plan, background bool) (a wire.Answer, failed bool) {
-	t := q.troubles[key.Title]
+	t := q.troubles[fileOf(plan, key)]
 	switch {
 	case t == nil:
 		return a, false
 	case moved(t.source, plan):
-		delete(q.troubles, key.Title)
+		delete(q.troubles, fileOf(plan, key))
 		return a, false
 	case now.Before(t.failed[key].until):
 		return t.failed[key].answer, true
 	}
-	a, resting := q.resting(now, key)
+	a, resting := q.resting(now, key, plan)
 	return a, resting && background
 }
 
@@ -67,8 +75,8 @@ func moved(from *media.Source, now *media.Plan) bool {
 }
 
 // resting says why a segment's title gets no background work, if it gets none.
-func (q *Queue) resting(now time.Time, key media.Key) (a wire.Answer, resting bool) {
-	if t := q.troubles[key.Title]; t != nil && now.Before(t.last.until) {
+func (q *Queue) resting(now time.Time, key media.Key, plan *media.Plan) (a wire.Answer, resting bool) {
+	if t := q.troubles[fileOf(plan, key)]; t != nil && now.Before(t.last.until) {
 		return wire.Answer{Key: key, Failure: t.last.answer.Failure, Retry: true}, true
 	}
 	return a, false
@@ -129,7 +137,7 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 		return
 	}
 	reachedFloor := f.NoCopies && j.want.priority == media.Prewarm // which is how prewarm ends
-	if _, resting := q.resting(now, j.key); !resting && !reachedFloor {
+	if _, resting := q.resting(now, j.key, j.plan); !resting && !reachedFloor {
 		q.alarm(w.id, j.key, f.Reason)
 	}
 	again := slices.Contains(j.failedOn, w)

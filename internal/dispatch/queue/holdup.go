@@ -56,8 +56,8 @@ func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 		return
 	}
 	// Only a job that is believed has been tried on a second node.
-	if _, known := q.unreadable[j.key.Title]; known || lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now) && len(q.unreadable) < maxListed {
-		q.unreadable[j.key.Title] = now
+	if _, known := q.unreadable[j.file()]; known || lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now) && len(q.unreadable) < maxListed {
+		q.unreadable[j.file()] = now
 	}
 }
 

@@ -49,7 +49,7 @@ type Queue struct {
 	hasty     [warm + 1]int // counts the starts by their haste, but for none
 
 	factors    map[track]float64
-	troubles   map[media.TitleID]*trouble
+	troubles   map[media.TitleID]*trouble  // by fileOf
 	unreadable map[media.TitleID]time.Time // when a lease last waited for the source
 
 	workers  []*worker // in order of first report, so that every walk is repeatable

@@ -161,7 +161,7 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 		q.enqueue(j)
 		return
 	}
-	q.mended(j.key.Title)
+	q.mended(j.file())
 	if verdict == ledger.Accepted {
 		q.blame(now, j, p.worker)
 	}

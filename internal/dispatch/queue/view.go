@@ -52,14 +52,14 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 // failures lists the segments that were given up on, and one for each other title that is in trouble.
 func (q *Queue) failures(now time.Time) (all []wire.FailedSegment) {
 	listed := map[media.TitleID]bool{}
-	list := func(key media.Key, reason string, retryIn time.Duration) {
-		listed[key.Title] = true
+	list := func(file media.TitleID, key media.Key, reason string, retryIn time.Duration) {
+		listed[file] = true
 		all = append(all, wire.FailedSegment{Key: key, Reason: reason, RetryIn: max(0, retryIn)})
 	}
 	for _, w := range q.workers {
 		for _, l := range w.leases {
-			if !l.waiting.IsZero() && now.Sub(l.waiting) >= sourcePatience && !listed[l.job.key.Title] {
-				list(l.job.key, "its source does not answer", 0)
+			if !l.waiting.IsZero() && now.Sub(l.waiting) >= sourcePatience && !listed[l.job.file()] {
+				list(l.job.file(), l.job.key, "its source does not answer", 0)
 			}
 		}
 	}
@@ -67,11 +67,11 @@ func (q *Queue) failures(now time.Time) (all []wire.FailedSegment) {
 		t := q.troubles[id]
 		for _, key := range slices.SortedFunc(maps.Keys(t.failed), media.Key.Compare) {
 			if f := t.failed[key]; now.Before(f.until) {
-				list(key, f.answer.Failure, f.until.Sub(now))
+				list(id, key, f.answer.Failure, f.until.Sub(now))
 			}
 		}
 		if !listed[id] && now.Sub(t.last.until) < soon {
-			list(t.last.answer.Key, t.last.answer.Failure, t.last.until.Sub(now))
+			list(id, t.last.answer.Key, t.last.answer.Failure, t.last.until.Sub(now))
 		}
 	}
 	return all[:min(len(all), 1000)]

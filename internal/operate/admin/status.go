@@ -123,7 +123,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 		reply.Ladders[r.String()] = int(math.Round(overview.Given[r+1]))
 	}
 	for _, f := range overview.Failures {
-		reply.Failures = append(reply.Failures, api.Failure{Segment: f.Key.String(), Reason: f.Reason, RetryIn: f.RetryIn.Seconds()})
+		reply.Failures = append(reply.Failures, api.Failure{Segment: h.spell(f.Key), Reason: f.Reason, RetryIn: f.RetryIn.Seconds()})
 	}
 	reply.Broken = h.broken()
 	if health {
@@ -180,4 +180,12 @@ func (h *Handler) broken() (titles []api.BrokenTitle) {
 		}
 	}
 	return titles
+}
+
+// spell names a segment for an operator: by its newest revision, and not by its track's hash.
+func (h *Handler) spell(key media.Key) string {
+	if revision, listed, _ := h.Ledger.NewestWith(key.Title); listed { // a failed read counts as no
+		key.Title = revision.ID
+	}
+	return key.String()
 }
