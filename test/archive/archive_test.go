@@ -302,7 +302,7 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 		}
 	}
 	for _, c := range left {
-		require.Equal(t, kept, c.Key.Title)
+		require.Equal(t, kept, c.Key.Title.Base())
 	}
 }
 

@@ -93,6 +93,9 @@ func TestGoneMeansGone(t *testing.T) {
 	s.Coordinator()
 	first := s.folder()
 	s.stock(first, "t00002", "t00003", "t00004", "t00004~2", "t00004~3", "t00005", "t00009")
+	title, err := s.Nodes[0].API.Title(t.Context(), "t00002")
+	require.NoError(t, err)
+	s.stock(first, title.Tracks[0].ID)
 	s.erases("t00002")
 
 	s.Note("the bucket denies deletes")
@@ -118,6 +121,8 @@ func TestGoneMeansGone(t *testing.T) {
 	rig.Run(t, rig.Binary(t), "recover", "--accept-loss", "--no-backup", "--cluster", filepath.Join(s.Dir, local.ClusterFileName))
 	s.Coordinator()
 	s.Wick("catalog", "import", s.WriteFile("again.csv", rig.Titles(9, 8)), "--skip-bad")
+	s.fails("t00004", "--folders-gone unknown")
+	s.Wick("catalog", "delete", "t00004", "--yes", "--folders-gone", "unknown")
 	s.erases("t00004")
 	s.erases("forgotten")
 	for _, n := range s.Nodes {

@@ -3,9 +3,12 @@
 package lifecycle
 
 import (
+	"maps"
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -289,25 +292,43 @@ func (c *cuts) replace(seconds string) {
 	c.Wick("catalog", "import", c.WriteFile("cut.csv", cut(seconds)), "--replace")
 }
 
-// look requires that every URL gives its first bytes or an error, and that new viewers get a cut of some length.
-func (c *cuts) look(seconds float64) {
+var lowestRung = regexp.MustCompile(`(?m)^.*360p/`)
+
+// look requires that new viewers get a cut of some length, and that every URL which a cache may keep gives its
+// first bytes or an error. It reports whether the film's new viewers get URLs that the cache had already.
+func (c *cuts) look(seconds float64) (wasCached bool) {
 	c.t.Helper()
+	paths := slices.Collect(maps.Keys(c.cache))
 	for _, id := range []string{"film", "unplayed"} {
 		title, err := c.Nodes[0].API.Title(c.t.Context(), id)
 		require.NoError(c.t, err)
 		require.InDelta(c.t, seconds, title.Duration, 0.1)
-		require.Equal(c.t, http.StatusOK, c.Nodes[0].Get("/titles/"+id+"/master.m3u8").Status)
-	}
-	for _, revision := range []string{"", "~2", "~3", "~4"} {
-		for _, path := range []string{"film" + revision + "/360p/0.m4s", "film" + revision + "/360p/index.m3u8", "unplayed" + revision + "/360p/index.m3u8"} {
-			if r := c.Nodes[0].Get("/titles/" + path); r.Status == http.StatusOK {
-				if first, cached := c.cache[path]; cached {
-					require.Equal(c.t, first, r.Digest.String(), path)
-				}
-				c.cache[path] = r.Digest.String()
+		master := c.Nodes[0].Get("/titles/" + id + "/master.m3u8")
+		require.Equal(c.t, http.StatusOK, master.Status)
+		folders := []string{path.Join(id, lowestRung.FindString(string(master.Body)))}
+		for _, revision := range []string{"", "~2", "~3", "~4"} {
+			folders = append(folders, id+revision+"/360p")
+		}
+		for _, folder := range folders {
+			paths = append(paths, folder+"/index.m3u8")
+			if id == "film" {
+				paths = append(paths, folder+"/0.m4s")
 			}
 		}
+		wasCached = wasCached || c.cache[folders[0]+"/0.m4s"] != ""
 	}
+	for _, at := range paths {
+		reply := c.Nodes[0].Get("/titles/" + at)
+		if reply.Status != http.StatusOK || strings.Contains(reply.Header.Get("Cache-Control"), "no-store") {
+			continue
+		}
+		if first, cached := c.cache[at]; cached {
+			require.Equal(c.t, first, reply.Digest.String(), at)
+		}
+		c.cache[at] = reply.Digest.String()
+	}
+	require.NotEmpty(c.t, c.cache)
+	return wasCached
 }
 
 func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
@@ -331,8 +352,7 @@ func TestACachedURLNeverGetsOtherBytes(t *testing.T) {
 		"an import": func(c *cuts, _, _ string) {
 			loseLedgers(c, "--no-backup")
 			c.Wick("catalog", "import", c.WriteFile("cut.csv", cut("2")))
-			c.look(2)
-			require.Equal(c.t, http.StatusOK, c.Nodes[0].Segment(opening("film~2")).Status, "the same media has its old URLs")
+			require.True(c.t, c.look(2), "the same media has its old URLs")
 			c.replace("3")
 			c.look(3)
 		},
