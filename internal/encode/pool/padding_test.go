@@ -118,3 +118,15 @@ func TestAnUnfinishedDVAVIOfType1IsRefused(t *testing.T) {
 		assert.ErrorContains(t, err, cause)
 	}
 }
+
+func TestPaddingBetweenTheSlidesOfAMatroskaIsNoHole(t *testing.T) {
+	t.Parallel()
+	const cluster = "\x1f\x43\xb6\x75"
+	data := contents(t, videotest.Make(t, "a.mkv", h264+"-g 1 -live 1 -cluster_time_limit 500", picture("96:54", "1", 10)))
+	void := append([]byte{0xec, 0x20, 0x80, 0x00}, make([]byte, 0x8000)...)
+	require.Greater(t, bytes.Count(data, []byte(cluster)), 5)
+	data = bytes.ReplaceAll(data, []byte(cluster), append(void, cluster...))
+	_, notes, err := newEncoder(t).Probe(t.Context(), written(t, "b.mkv", data))
+	require.NoError(t, err)
+	assert.NotContains(t, fmt.Sprint(notes), "zeros")
+}

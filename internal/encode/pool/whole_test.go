@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -227,6 +228,21 @@ func TestAPauseInAProgramStreamIsNotCountedAway(t *testing.T) {
 	plan := probe(t, newEncoder(t), videotest.Make(t, "a.mpg", "-c:v mpeg2video -bf 0 -q:v 31 -f vob -fps_mode passthrough",
 		picture("160:96", "25", 250)+",select='not(between(n,100,102))'"))
 	assert.EqualValues(t, 250, plan.Frames)
+}
+
+// The pause keeps the pictures from being timed by their count.
+func TestTinyPicturesOfAProgramStreamWithAPauseAreInPlace(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan := probe(t, e, videotest.Make(t, "a.mpg", "-c:v mpeg1video -threads 1 -bf 2 -q:v 25 -f mpeg -fps_mode passthrough",
+		picture("320:180", "25", 300)+",noise=alls=6:allf=t,select='not(between(n,200,209))'"))
+	path, _ := track(t, e, plan, media.R360, 0)
+	frames := videotest.Watch(t, path).Frames
+	known.Bug(t, func(t require.TestingT) {
+		for n, f := range frames[:200] {
+			assert.Equal(t, n, f.Number)
+		}
+	})
 }
 
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.

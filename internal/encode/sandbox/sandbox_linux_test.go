@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/sandbox"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/need"
 )
 
@@ -114,16 +115,25 @@ func TestAConfinedProgramReachesOnlyItsSource(t *testing.T) {
 	assert.Empty(t, powers(t, func(cmd *exec.Cmd, _ uint16) { sandbox.Command(cmd, 0) }), "with no source lent")
 }
 
-func TestAConfinedProgramChangesNoFileOnAKernelWithoutLandlock(t *testing.T) {
-	t.Parallel()
+func powersWithoutLandlock(t *testing.T) []string {
 	self, err := os.Executable()
 	require.NoError(t, err)
-	can := powers(t, func(cmd *exec.Cmd, _ uint16) {
+	return powers(t, func(cmd *exec.Cmd, _ uint16) {
 		sandbox.Command(cmd, 0)
 		cmd.Path = compile(t, oldKernel)
 		cmd.Args = append([]string{cmd.Path, self}, cmd.Args...)
 	})
-	assert.Equal(t, []string{"read"}, can)
+}
+
+func TestAConfinedProgramChangesNoFileOnAKernelWithoutLandlock(t *testing.T) {
+	t.Parallel()
+	assert.Subset(t, []string{"read"}, powersWithoutLandlock(t))
+}
+
+func TestAnOldEncoderReadsNoFileOnAKernelWithoutLandlock(t *testing.T) {
+	t.Parallel()
+	can := powersWithoutLandlock(t)
+	known.Bug(t, func(t require.TestingT) { require.NotContains(t, can, "read") })
 }
 
 func TestAProgramThatCannotStartSaysWhy(t *testing.T) {

@@ -15,6 +15,7 @@ const (
 	idSegment       = "\x18\x53\x80\x67"
 	idTracks        = "\x16\x54\xae\x6b"
 	idCluster       = "\x1f\x43\xb6\x75"
+	idVoid          = "\xec"
 	idTrackEntry    = "\xae"
 	idVideo         = "\xe0"
 	idCropBottom    = "\x54\xaa"

@@ -45,6 +45,7 @@ type Scan struct {
 	audioOnly bool          // it has no video
 	listsAll  bool          // it is an MP4 with one index of all packets
 	breaks    breaks        // only of an AVI
+	voids     []box         // only of Matroska, and nil until they are needed
 }
 
 // Track is a stream, and what its packets tell.

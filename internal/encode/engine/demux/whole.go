@@ -159,7 +159,8 @@ func (s *Scan) inspect(t *Track, p *libav.Packet) {
 	}
 	hole, skipped := recipe.Stretch{From: at, To: at + p.Duration}, p.Position-last.position
 	leapt := func() bool {
-		return last.valid && last.position >= 0 && skipped > 2*(s.taken-last.taken) && s.blank(last.position, p.Position)
+		isSparse := last.valid && last.position >= 0 && skipped > 2*(s.taken-last.taken)
+		return isSparse && s.blank(last.position, p.Position) && !s.isVoid(last.position, p.Position)
 	}
 	switch {
 	case last.valid && p.Key && at < last.at-time.Second:
@@ -181,6 +182,26 @@ func (s *Scan) inspect(t *Track, p *libav.Packet) {
 // canLosePackets reports whether zeros between two packets can account for a pause between them. They can't in an
 // MP4 whose index leads to every packet, blank or not, nor in an AVI, where a pause is dropped frames.
 func (s *Scan) canLosePackets() bool { return s.format != avi && !s.listsAll }
+
+// isVoid reports whether most of the bytes between two positions are the padding that Matroska puts between clusters.
+func (s *Scan) isVoid(from, to int64) bool {
+	if s.format != matroska {
+		return false
+	}
+	if s.voids == nil {
+		s.voids = []box{}
+		for b := range elements(s.Source, segmentOf(s.Source)) {
+			if b.name == idVoid {
+				s.voids = append(s.voids, b)
+			}
+		}
+	}
+	var padding int64
+	for _, void := range s.voids {
+		padding += max(0, min(to, void.end)-max(from, void.start))
+	}
+	return 2*padding > to-from
+}
 
 // passage is how far a scan had come at a stream's last packet.
 type passage struct {
