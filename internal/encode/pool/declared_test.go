@@ -49,25 +49,28 @@ var declared = []specimen{
 	stereo("top and bottom at half the height", "a.mkv", "-metadata:s:v stereo_mode=top_bottom", "[l][r]vstack,scale=320:180,setsar=1"),
 	stereo("side by side, by the codec's word", "a.mp4", "-x264-params frame-packing=3", "[l][r]hstack,scale=320:180,setsar=1"),
 	stereo("top and bottom, by the codec's word", "a.ts", "-x264-params frame-packing=4", "[l][r]vstack"),
-	{name: "3D as mkvmerge writes it", mute: true, left: "left eye", make: merged(stereo("", "a.mp4", "", "[l][r]hstack").make, "--stereo-mode", "0:1")},
+	{name: "3D as mkvmerge writes it", frames: 30, mute: true, left: "left eye", make: merged(stereo("", "a.mp4", "", "[l][r]hstack").make, "--stereo-mode", "0:1")},
 
 	{
-		name: "upside down, by the codec's word", mute: true, left: "set upright",
-		make: file("a.mkv", h264+"-bsf:v h264_metadata=display_orientation=insert:rotate=180", small+",hflip,vflip"),
+		name: "upside down, by the codec's word", frames: 30, mute: true, left: "set upright",
+		make: file("a.mkv", h264+"-bsf:v h264_metadata=display_orientation=insert:rotate=180", oneSecond+",hflip,vflip"),
 	},
 
 	transparent("ProRes", "a.mov", "-c:v prores_ks -profile:v 4444 -pix_fmt yuva444p10le"),
 	transparent("PNG", "a.mov", "-c:v png -pix_fmt rgba"),
 	transparent("VP9", "a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -crf 10 -b:v 0 -g 50 -pix_fmt yuva420p"),
 	transparent("FFV1", "a.mkv", "-c:v ffv1 -pix_fmt yuva420p"),
-	{name: "alpha that nobody filled in", mute: true, left: "it is ignored", make: file("a.mov", "-c:v png", small+",format=rgba,lutrgb=a=0")},
+	{name: "alpha that nobody filled in", frames: 30, mute: true, left: "it is ignored", make: file("a.mov", "-c:v png", oneSecond+",format=rgba,lutrgb=a=0")},
 
-	{name: "HEVC in black and white", mute: true, colours: greyOf(64), make: file("a.mp4", x265+":range=limited -color_range tv", small+",drawbox=y=60:h=60:t=fill:c=0x404040,extractplanes=y")},
+	{name: "HEVC in black and white", frames: 30, mute: true, colours: greyOf(64), make: file("a.mp4", x265+":range=limited -color_range tv", oneSecond+",drawbox=y=60:h=60:t=fill:c=0x404040,extractplanes=y")},
 	{
-		name: "a full range that only the container declares", mute: true,
-		make: merged(file("a.mp4", x265, small+",scale=out_range=pc,setrange=tv"), "--color-range", "0:2"),
+		name: "a full range that only the container declares", frames: 30, mute: true,
+		make: merged(file("a.mp4", x265, oneSecond+",scale=out_range=pc,setrange=tv"), "--color-range", "0:2"),
 	},
 }
+
+// oneSecond is enough of the pattern where nothing depends on a seek.
+var oneSecond = picture("320:180", "30", 30)
 
 func none(int) int { return 0 }
 
@@ -130,8 +133,8 @@ func separateFields(t *testing.T, path string) string {
 // stereo has the pattern as the left eye's view, and red as the right's.
 func stereo(name, container, options, packing string) specimen {
 	return specimen{
-		name: "3D: " + name, mute: true, left: "left eye",
-		make: file(container, h264+options, small+",split[l][red];[red]drawbox=t=fill:c=red[r];"+packing),
+		name: "3D: " + name, frames: 30, mute: true, left: "left eye",
+		make: file(container, h264+options, oneSecond+",split[l][red];[red]drawbox=t=fill:c=red[r];"+packing),
 	}
 }
 
@@ -150,8 +153,8 @@ func merged(original func(*testing.T) string, options ...string) func(*testing.T
 func transparent(codec, name, options string) specimen {
 	const alpha = ",format=gbrap,geq=r='r(X,Y)':g='g(X,Y)':b='b(X,Y)':a='if(lt(Y,2),255,if(lt(Y,4),128,0))'"
 	return specimen{
-		name: "alpha in " + codec, mute: true, left: "laid over black",
-		make: file(name, options, videotest.Pattern("30", 135)+alpha+",scale=320:180:flags=neighbor,setsar=1"),
+		name: "alpha in " + codec, frames: 30, mute: true, left: "laid over black",
+		make: file(name, options, videotest.Pattern("30", 30)+alpha+",scale=320:180:flags=neighbor,setsar=1"),
 		colours: func(t *testing.T, f videotest.Frame) {
 			assert.InDeltaSlice(t, []int{64, 64, 64}, f.Grey[:], 4)
 			assert.InDeltaSlice(t, []int{0, 0, 0}, f.Colour[:], 3)
@@ -168,11 +171,11 @@ func TestPicturesThatWouldBeWrongAreRefusedWithTheCause(t *testing.T) {
 	}{
 		"Dolby Vision that only its frames declare": {dolbyVision("a.mp4"), "Dolby Vision"},
 		"the same in Matroska":                      {dolbyVision("a.mkv"), "Dolby Vision"},
-		"ICtCp":                                     {file("a.mp4", x265+":colormatrix=ictcp", small), "matrix 14"},
-		"logarithmic brightness":                    {file("a.mp4", h264+"-color_trc log100", small), "logarithmic"},
-		"XYZ primaries":                             {file("a.mp4", h264+"-color_primaries smpte428", small), "XYZ"},
-		"3D in alternate lines":                     {file("a.mkv", h264+"-metadata:s:v stereo_mode=row_interleaved_lr", small), "interleaved"},
-		"3D in alternate pictures":                  {file("a.mp4", h264+"-x264-params frame-packing=5", small), "interleaved"},
+		"ICtCp":                                     {file("a.mp4", x265+":colormatrix=ictcp", oneSecond), "matrix 14"},
+		"logarithmic brightness":                    {file("a.mp4", h264+"-color_trc log100", oneSecond), "logarithmic"},
+		"XYZ primaries":                             {file("a.mp4", h264+"-color_primaries smpte428", oneSecond), "XYZ"},
+		"3D in alternate lines":                     {file("a.mkv", h264+"-metadata:s:v stereo_mode=row_interleaved_lr", oneSecond), "interleaved"},
+		"3D in alternate pictures":                  {file("a.mp4", h264+"-x264-params frame-packing=5", oneSecond), "interleaved"},
 		"3D in a part of the film":                  {endingIn("-x264-params frame-packing=3", "25", ""), "only a part of it is stereoscopic"},
 		"ICtCp in a part of the film":               {endingIn("-colorspace ictcp", "25", ""), "matrix 14"},
 		"an IMF package's playlist":                 {text("CPL.xml", `<?xml version="1.0"?><CompositionPlaylist/>`), "IMF package"},
@@ -326,7 +329,7 @@ func TestWovenAndMatchedPicturesHaveTheSameBytesFromAnyWayIn(t *testing.T) {
 	for name, source := range map[string]func(*testing.T) string{
 		"HEVC in fields": file("a.ts", x265+":interlace=tff:keyint=33:scenecut=0", moments("a", "50", 300)+",tinterlace=interleave_top,separatefields"),
 		"film and video": file("a.ts", broadcastVideo+fields+"-top 1 -r 30000/1001", mixed),
-		"VP9 with alpha": transparent("", "a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50 -pix_fmt yuva420p").make,
+		"VP9 with alpha": file("a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50", picture("96:54", "30", 135)+",format=yuva420p,lutyuv=a=128"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

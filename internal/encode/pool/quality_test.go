@@ -168,8 +168,8 @@ func TestNoRungIsWorseThanTheOneBelow(t *testing.T) {
 // By half lines, recipe 2 takes 11 times the bits.
 func TestScrollingTextTakesFewBits(t *testing.T) {
 	t.Parallel()
-	// Strokes of random length on a plain ground stand for lines of text.
-	const page = "color=size=320x180:rate=24,trim=end_frame=1,geq=lum='if(gt(random(0),0.6)*lt(mod(Y,12),5)*between(X,40,280),235,16)':cb=128:cr=128," +
+	// Strokes of random length on a plain ground stand for lines of text. Each thread would draw its own random numbers.
+	const page = "color=size=320x180:rate=24,trim=end_frame=1,geq=lum='if(gt(random(0),0.6)*lt(mod(Y,12),5)*between(X,40,280),235,16)':cb=128:cr=128:threads=1," +
 		"scale=2560:1440:flags=neighbor,format=yuv444p,loop=-1:1,setpts=N,trim=end_frame=96,"
 	e := newEncoder(t)
 	for name, speed := range map[string]string{"by whole lines": "0.00278", "by half lines": "0.00209"} {

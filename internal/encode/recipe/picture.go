@@ -18,9 +18,9 @@ type Picture struct {
 	// Order overrules the pictures' own marks of interlacing, where those were found to be wrong.
 	Order FieldOrder `cbor:"9,keyasint,omitempty"`
 
-	Crop Crop `cbor:"10,keyasint"`
+	Crop Crop `cbor:"10,keyasint,omitzero"`
 	// PixelShape, if set, overrules the codec's. It is a width and a height.
-	PixelShape [2]int `cbor:"11,keyasint"`
+	PixelShape [2]int `cbor:"11,keyasint,omitzero"`
 	Turn       Turn   `cbor:"12,keyasint,omitempty"`
 	// Shape is that of the title's frame. A picture of another gets bars.
 	Shape [2]int `cbor:"13,keyasint"`
