@@ -86,12 +86,7 @@ func (l *library) playsOn(c *rig.Cluster, moved map[string]string, saved rig.Sav
 	assert.Less(t, time.Since(began), 20*time.Second, "the failures are forgotten with the old locations")
 
 	for _, id := range []string{"edited", "uploaded"} {
-		reply := play(t, n, segment(id, late))
-		if id == "uploaded" && reply.Status == http.StatusOK { // nodes may still have the imported blocks of a URL in memory
-			assert.Equal(t, want, reply.Whole(t))
-			continue
-		}
-		assert.Equal(t, http.StatusInternalServerError, reply.Status, id)
+		assert.Equal(t, http.StatusInternalServerError, play(t, n, segment(id, late)).Status, id)
 		title, err := n.API.Title(t.Context(), id)
 		require.NoError(t, err)
 		assert.Contains(t, title.Health.Reason, "has changed since it was imported", id)
@@ -139,6 +134,8 @@ func TestTheFirstReleasesTitlesComeToKnowTheirSources(t *testing.T) {
 			return err == nil && title.SourceDigested
 		})
 	}
+	c.Stop() // or nodes would still have in memory the blocks that they read for those
+	c.Start()
 	l.playsOn(c, l.disturb(), saved)
 }
 

@@ -89,9 +89,12 @@ func (s proven) read(ctx context.Context, offset, count int64, silence time.Dura
 }
 
 // forbidden reports whether a store has refused access, which says nothing of the file. A policy or a mode
-// that was changed by mistake is soon changed back.
+// that was changed by mistake is soon changed back. An object that was moved to cold storage gets a 403 too, but lasts.
 func forbidden(err error) bool {
 	answer, _ := errors.AsType[refusal](err)
+	if answer.Code == "InvalidObjectState" {
+		return false
+	}
 	return answer.status == http.StatusUnauthorized || answer.status == http.StatusForbidden || errors.Is(err, fs.ErrPermission)
 }
 

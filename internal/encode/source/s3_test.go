@@ -184,7 +184,7 @@ func TestBucketsReasonIsGiven(t *testing.T) {
 		kind        error
 	}{
 		{403, "InvalidObjectState", "403 Forbidden: InvalidObjectState: its words", encode.ErrSource},
-		{403, "AccessDenied", "AccessDenied", encode.ErrSource},
+		{403, "AccessDenied", "AccessDenied", encode.ErrSourceUnavailable},
 		{301, "PermanentRedirect", "PermanentRedirect: its words (the bucket is in eu-west-1)", encode.ErrSource},
 		{400, "ExpiredToken", "keys for S3 fail: the server answered 400 Bad Request: ExpiredToken", encode.ErrSourceUnavailable},
 		{403, "InvalidAccessKeyId", "InvalidAccessKeyId", encode.ErrSourceUnavailable},
@@ -230,7 +230,7 @@ func TestVersioningThatBeganAfterTheImportKeepsTheTitle(t *testing.T) {
 				return true
 			}
 			w.Header().Set("X-Amz-Version-Id", "second")
-			return deleted && refuse(404, "NoSuchKey", "")(w, r)
+			return deleted && r.Method == http.MethodGet && refuse(404, "NoSuchKey", "")(w, r) // the bucket itself is still there
 		})
 		requireContent(t, open(t, newLibrary(t), records[0]))
 		requireContent(t, open(t, newLibrary(t), reread(t, records[1], source.Digested)))
