@@ -7,7 +7,7 @@
 |---|---|---|
 | Keep a branch for each version | Any change works in mid-upgrade. | The branches were the bugs, and the new rules for late changes and merges would each have doubled. |
 | Stop the cluster for every upgrade | No gate at all. | Viewers are cut off. |
-| **One gate** | Old and new nodes share only records, settings and withdrawals. | An import waits for the end of the upgrade, and so does the note of a moved source. |
+| **One gate** | Old and new nodes share only records, settings, withdrawals and what is learnt of a source. | An import waits for the end of the upgrade. |
 
 The gate is `Ledger.Encode`. It moves the parts of a command that can't wait into an entry of version 4, and refuses the command if anything is left. So a field that is added later is refused without anyone having to say so. The API has a list of routes too, since a new setting looks like any other to the ledger.
 

@@ -12,8 +12,8 @@ import (
 )
 
 // Until the cluster's version rises, some members run the last release, and would stop at an entry of
-// today's version. So a node then writes the old form, and only what can't wait: records, boots, settings
-// and withdrawals. Any other command fails with ErrUpgrading.
+// today's version. So a node then writes the old form, and only what can't wait: records, boots, settings,
+// withdrawals and what is learnt of a source. Any other command fails with ErrUpgrading.
 
 // ErrUpgrading refuses a change that has to wait for the end of an upgrade. Nothing was done.
 var ErrUpgrading = errors.New(`the cluster is being upgraded, and until then takes only withdrawals, revocations, restarts, drains and removals: ` +

@@ -48,7 +48,7 @@ func (n *node) keepVersionUp(ctx context.Context) {
 				`stop every node, and then start them all with this program`, version))
 			return
 		}
-		if version != logged && n.noted.Load() {
+		if version != logged && version >= member.Previous && n.noted.Load() { // a new or older ledger is about to rise
 			logged = version
 			n.Log.Info("cluster version", "cluster_version", version, "readable_version", member.Newest)
 		}

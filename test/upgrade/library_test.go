@@ -5,6 +5,7 @@ package upgrade
 import (
 	"net/http"
 	"os"
+	"path"
 	"path/filepath"
 	"testing"
 	"time"
@@ -45,7 +46,7 @@ func newLibrary(t *testing.T, release member.Version, options rig.Options) *libr
 	l.served.crawl(t, l.Nodes[1], master("clip"), everything)
 	l.signed.crawlSigned(t, l.Nodes[2], "signed")
 	if release > member.Version1 {
-		l.addWhatTheSecondReleaseBrought()
+		l.addDecisions(release)
 	}
 	return l
 }
@@ -68,16 +69,19 @@ func (l *library) backUp() (path string) {
 	return path
 }
 
-// addWhatTheSecondReleaseBrought adds revisions, dates, withdrawals and deletions.
-func (l *library) addWhatTheSecondReleaseBrought() {
+// addDecisions adds revisions, dates, tokens, withdrawals and deletions, none of which the first release had.
+func (l *library) addDecisions(release member.Version) {
 	l.Import("id,duration\nreplaced,4\n")
 	l.served.crawl(l.t, l.Nodes[1], "/titles/replaced/360p/index.m3u8", everything)
 	l.Import("id,duration\nreplaced,8\n", "--replace")
 	l.served.crawl(l.t, l.Nodes[2], master("replaced~2"), everything)
 
 	l.Import("id,duration,available_from\nembargoed,4,2999-01-01\n")
+	if release == member.Previous { // first, so that the notes on the disks have it
+		l.Wick("token", "create", "cms")
+	}
 	l.Wick("catalog", "withdraw", "withdrawn")
-	l.Wick("catalog", "delete", "deleted", "--yes")
+	l.Wick("catalog", "delete", "deleted", "--yes", "--wait")
 	l.takenDown = []string{"embargoed", "withdrawn", "deleted"}
 }
 
@@ -101,6 +105,19 @@ func (l *library) isWholeOn(nodes ...*rig.Node) {
 			assert.Equal(l.t, http.StatusNotFound, n.Get(master(id)).Status, "%s on %s", id, n.ID)
 		}
 	}
+}
+
+// foundEverySavedSegment requires that none has lost its record or its copies. Call it before any is asked for.
+// It does not count encodes, since a request also starts those of the unsaved segments that follow.
+func (l *library) foundEverySavedSegment() {
+	for _, list := range []served{l.served, l.signed} {
+		for at := range list {
+			if path.Ext(at) == ".m4s" {
+				assert.Equal(l.t, "warm", own(l.t, l.Nodes[0], at).Header.Get("X-Wick-Start"), at)
+			}
+		}
+	}
+	assert.Zero(l.t, l.Metric("wick_segments_rebuilt_total"))
 }
 
 // loseEveryCopy has today's program make again all that was served.

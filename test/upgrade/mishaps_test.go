@@ -56,6 +56,6 @@ func TestTheLastReleasesDisksKeepItsTakedownsWhenEveryLedgerIsLost(t *testing.T)
 	recoverAll := []string{"recover", "--accept-loss", "--cluster", filepath.Join(l.Dir, local.ClusterFileName)}
 	rig.Await(t, "the nodes answer, and go on", func() bool { return rig.Command(rig.Binary(t), recoverAll...).Run() == nil })
 	l.Restore(backup)
+	l.foundEverySavedSegment()
 	l.isWholeOn(l.Nodes...)
-	require.Zero(t, l.Metric("wick_encodes_total"), "the copies are found")
 }

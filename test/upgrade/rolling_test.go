@@ -58,6 +58,7 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 	}
 	awaitNewest(t, rest[1])
 	audience.Judge()
+	assert.Contains(t, l.Wick("token", "list"), "cms")
 	for i := range steps { // the same file under another id has the same bytes, whoever made them
 		for at, digest := range l.served {
 			if name, isClip := strings.CutPrefix(at, fmt.Sprintf("/titles/clip%d/", i)); isClip {
@@ -81,7 +82,6 @@ func TestAClusterInMidUpgradeTakesOnlyWhatCannotWait(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			rig.Parallel(t)
 			l := newLibrary(t, member.Previous, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(4, 4)})
-			l.Wick("token", "create", "cms")
 			left, upgraded := l.upgradeAllButOne(coordinatorIsUpgraded)
 			l.refusesWhatCanWait(left, upgraded)
 			l.takesWithdrawals(left, upgraded)

@@ -32,9 +32,9 @@ func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		l.Stop()
 		l.installToday()
 		l.Start()
+		l.foundEverySavedSegment()
 		l.isWholeOn(l.Nodes...)
 		l.signed.unchangedOn(t, l.Nodes...)
-		assert.Zero(t, l.Metric("wick_encodes_total"), "every saved segment is found")
 		awaitNewest(t, l.Nodes[0])
 
 		l.addSubtitlesToClip()

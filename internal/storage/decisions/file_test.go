@@ -147,6 +147,21 @@ func TestOldDeletionsAreTheClustersOwnOnlyInTheHistoryThatNotedThem(t *testing.T
 	}
 }
 
+func TestOldDeletionsAreNotMergedIntoALedgerThatHasThem(t *testing.T) {
+	l, store := dated(t, 2), new(decisionstest.Store)
+	writeOld(t, store, oldDeleted, []media.TitleID{"t0", "t1"})
+	refuse := func(merge.Source, bool) error { return ledger.ErrUpgrading }
+	f := Open(store, 1)
+	decide(t, l, ledger.Command{Delete: []ledger.Deletion{{ID: "t0", Whole: true}}})
+	require.ErrorIs(t, f.MergeInto(l, refuse), ledger.ErrUpgrading)
+	require.True(t, f.Unmerged(l))
+
+	decide(t, l, ledger.Command{Delete: []ledger.Deletion{{ID: "t1", Whole: true}}})
+	require.NoError(t, f.MergeInto(l, refuse))
+	require.False(t, f.Unmerged(l))
+	require.NoError(t, f.Update(l))
+}
+
 func FuzzFrames(f *testing.F) {
 	store := new(decisionstest.Store)
 	require.NoError(f, Open(store, 1).Update(dated(f, 2)))

@@ -3,6 +3,7 @@ package decisions
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -50,10 +51,32 @@ func readOldNotes(store Store) (frame, error) {
 	for _, id := range deleted {
 		state.Titles = append(state.Titles, merge.Title{ID: id.Base(), Tombstones: []merge.Tombstone{{ID: id}}})
 	}
-	// The list has no place in any log, so it counts as a log of its own.
-	sum := media.Sum(list)
-	state.Heads = append(state.Heads, merge.Stamp{Stretch: merge.Stretch(binary.BigEndian.Uint64(sum[:])), Index: unplaced})
+	state.Heads = append(state.Heads, headOfList(list))
 	return newFrame(state, 0), nil
+}
+
+// headOfList stamps a list of deleted revisions. It has no place in any log, so it counts as a log of its own.
+func headOfList(list []byte) merge.Stamp {
+	sum := media.Sum(list)
+	return merge.Stamp{Stretch: merge.Stretch(binary.BigEndian.Uint64(sum[:])), Index: unplaced}
+}
+
+// passOldDeletions drops the head of the old list if the ledger has all its deletions, as after an ordinary upgrade.
+// No ledger has been through that head, so the old notes would otherwise be merged into the ledger that wrote
+// them. A cluster takes no merge until it is upgraded, and the node would not become ready for that.
+func (f *File) passOldDeletions(l *ledger.Ledger) {
+	if !f.hasOld {
+		return
+	}
+	list, _ := readOld(f.store, oldDeleted) // if that fails, the head stays
+	var deleted []media.TitleID
+	if codec.Unmarshal(list, &deleted) != nil {
+		return
+	}
+	if !slices.ContainsFunc(deleted, func(id media.TitleID) bool { return !l.Deleted(id) }) {
+		head := headOfList(list)
+		f.summary.Heads = slices.DeleteFunc(slices.Clone(f.summary.Heads), func(other merge.Stamp) bool { return other == head })
+	}
 }
 
 // ownsOldDeletions reports whether they are known to be this cluster's. A node refuses a folder that names another

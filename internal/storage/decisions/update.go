@@ -24,6 +24,7 @@ func (f *File) MergeInto(l *ledger.Ledger, take func(source merge.Source, old bo
 	if f.load() != nil { // the disk reports its own faults, and every other node has a file too
 		return nil
 	}
+	f.passOldDeletions(l)
 	if !l.Follows(f.summary.Heads...) {
 		source, err := f.source()
 		if err != nil {
