@@ -12,7 +12,7 @@ import (
 
 func (d *draft) noteDispute(title merge.Title, at Decisions) {
 	dispute := Decisions{
-		Media: indexIf(title.Current.Disputed(), at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
+		Media: indexIf(title.CurrentDisputed(), at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
 		From: indexIf(title.From.Disputed(), at.From), Until: indexIf(title.Until.Disputed(), at.Until),
 	}
 	if dispute != (Decisions{}) {
@@ -31,8 +31,8 @@ func indexIf(disputed bool, at member.LogIndex) member.LogIndex {
 func (d *draft) endDispute(id media.TitleID, at Decisions) {
 	key := idKey(spaceDisputed, id.Base())
 	dispute, disputed, _ := lookup(d, key, decodeAs[Decisions]) // a store that fails stops the entry when it is closed
-	open := func(merged, listed member.LogIndex) bool { return merged != 0 && merged == listed }
-	stillOpen := open(dispute.Media, at.Media) || open(dispute.Withdrawn, at.Withdrawn) || open(dispute.From, at.From) || open(dispute.Until, at.Until)
+	stillOpen := stillMerged(dispute.Media, at.Media) || stillMerged(dispute.Withdrawn, at.Withdrawn) ||
+		stillMerged(dispute.From, at.From) || stillMerged(dispute.Until, at.Until)
 	if disputed && !stillOpen {
 		d.remove(key)
 	}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
@@ -23,8 +22,8 @@ type mergedTitle struct {
 	Title merge.Title `cbor:"2,keyasint"` // with no revisions or tombstones
 }
 
-// holds reports whether a value that was merged at one index is still the one that the listing has.
-func (mergedTitle) holds(merged, listed member.LogIndex) bool { return merged != 0 && merged == listed }
+// stillMerged reports whether a value that was merged at one index is still the one that the listing has.
+func stillMerged(merged, listed member.LogIndex) bool { return merged != 0 && merged == listed }
 
 // mergedCredential is the same for a credential.
 type mergedCredential struct {
@@ -170,175 +169,6 @@ func (m *titleMerge) relocate() error {
 	return nil
 }
 
-// wanted is the revision that new viewers should get. Where two logs each chose one, the ledger's own stays.
-func (m *titleMerge) wanted() (content merge.Content) {
-	if m.current != nil {
-		content = m.current.Content()
-		if m.joined.Current.Has(content) {
-			return content
-		}
-	}
-	for _, revision := range slices.Backward(m.joined.Revisions) {
-		_, known := m.own.Living(revision.Content)
-		switch {
-		case known:
-		case m.joined.Current.Has(revision.Content):
-			return revision.Content
-		case content == "":
-			content = revision.Content
-		}
-	}
-	return content
-}
-
-// addRevisions gives the new revisions their numbers. The current one must have the highest.
-func (m *titleMerge) addRevisions() error {
-	wanted := m.wanted()
-	news := slices.DeleteFunc(slices.Clone(m.joined.Revisions), func(r merge.Revision) bool {
-		_, known := m.own.Living(r.Content)
-		return known
-	})
-	if i := slices.IndexFunc(news, func(r merge.Revision) bool { return r.Content == wanted }); i >= 0 {
-		if err := m.addRevision(news[i], true); err != nil {
-			return err
-		}
-		news = slices.Delete(news, i, i+1)
-	}
-	for _, revision := range news {
-		if err := m.addRevision(revision, false); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (m *titleMerge) addRevision(revision merge.Revision, leads bool) error {
-	if len(revision.Plan) == 0 {
-		return refuse(revision.ID, errNoTitle)
-	}
-	plan, err := DecodePlan(revision.Plan[0].Value)
-	if err != nil {
-		return refuse(revision.ID, err)
-	}
-	number, err := m.numberFor(revision.ID, plan.Named, leads)
-	if number == 0 && leads && err == nil {
-		return m.addRevision(revision, false)
-	}
-	if number == 0 && err == nil {
-		number, err = m.makeRoom(revision.ID, plan.Named)
-	}
-	if number == 0 {
-		return err
-	}
-	title := &media.Title{ID: m.own.ID.At(number), Plan: plan, Name: m.joined.Name.Prefer(""), Popularity: m.joined.Popularity.Prefer(0)}
-	if m.current != nil {
-		title.Name, title.Popularity = m.current.Name, m.current.Popularity
-	}
-	if err := m.storeRevision(title); err != nil {
-		return err
-	}
-	m.added++
-	if !leads {
-		return nil
-	}
-	if m.current != nil {
-		m.unrank(m.current.ID, m.current.Popularity)
-	}
-	m.rank(title.ID, title.Popularity)
-	m.current, m.listing.Revision, m.listing.HadSource = title, number, false
-	m.writeListing(title.ID, m.listing) // so that its tracks count as listed
-	return nil
-}
-
-// numberFor gives a revision its own number if it can, or else another, or zero. The copies and URLs of
-// a revision from release 0.4 or older go by its number, so it takes no other.
-func (m *titleMerge) numberFor(id media.TitleID, movable, leads bool) (int, error) {
-	first, last := 1, m.listing.Revision-1
-	if leads {
-		first, last = m.listing.Revision, media.MaxRevision
-	}
-	for number := max(first, min(id.Revision(), last)); first <= number && number <= last; number++ {
-		if number != id.Revision() && !movable {
-			break
-		}
-		_, living, err := storedTitleOf(m, id.At(number))
-		if err != nil {
-			return 0, err
-		}
-		deleted, err := isDeleted(m, id.At(number))
-		if err != nil {
-			return 0, err
-		}
-		if !living && !deleted {
-			return number, nil
-		}
-	}
-	return 0, nil
-}
-
-// makeRoom frees a number below the current revision's, by moving the revisions from there on to higher ones.
-// It gives zero if one of those can't move, or the number is a deleted revision's.
-func (m *titleMerge) makeRoom(id media.TitleID, movable bool) (int, error) {
-	wanted := id.Revision()
-	if movable {
-		wanted = m.listing.Revision
-	}
-	if deleted, err := isDeleted(m, id.At(wanted)); deleted || err != nil || m.current == nil {
-		return 0, err
-	}
-	var inTheWay []*media.Title
-	for number := min(wanted, m.listing.Revision); number <= m.listing.Revision; number++ {
-		stored, living, err := storedTitleOf(m, id.At(number))
-		if err != nil {
-			return 0, err
-		} else if !living {
-			continue
-		}
-		revision, err := stored.title(id.At(number), m.listing)
-		if err != nil || !revision.Plan.Named {
-			return 0, err
-		}
-		inTheWay = append(inTheWay, revision)
-	}
-	m.unrank(m.current.ID, m.current.Popularity)
-	for _, revision := range inTheWay {
-		number, err := m.numberFor(id.At(max(wanted, m.listing.Revision)+1), true, true)
-		if number == 0 {
-			return 0, cmp.Or(err, refuse(id, errNoNumber))
-		}
-		m.remove(idKey(spaceTitle, revision.ID))
-		m.unpin(revision.ID)
-		revision.ID = id.At(number)
-		m.writeRevision(revision)
-		m.current, m.listing.Revision = revision, number
-	}
-	m.rank(m.current.ID, m.current.Popularity)
-	m.writeListing(id, m.listing)
-	m.renumbered = true
-	return wanted, nil
-}
-
-var errNoNumber = errors.New("it has too many revisions")
-
-// storeRevision checks a revision as an import does, and writes it.
-func (d *draft) storeRevision(title *media.Title) error {
-	row := new(entry)
-	row.Titles, row.Shapes = packTitles([]media.Title{*title})
-	if _, err := checkRow(row, 0, make([]*media.Plan, 1)); err != nil {
-		return refuse(title.ID, err)
-	}
-	if err := d.addTracks(title); err != nil {
-		return err
-	}
-	d.writeRevision(title)
-	return nil
-}
-
-func (d *draft) writeRevision(title *media.Title) {
-	rows, shapes := packTitles([]media.Title{*title})
-	d.writeTitle(title.ID, &storedTitle{title.Popularity, rows[0].Frames, title.Name, shapes[0]})
-}
-
 // describe gives the current revision the name and popularity that stand.
 func (m *titleMerge) describe() error {
 	if m.current == nil {
@@ -386,7 +216,9 @@ func (m *titleMerge) writeValues() {
 	if next.At != (Decisions{}) {
 		m.set(idKey(spaceMerged, own.ID), must(encoding.Marshal(next)))
 	}
-	m.noteDispute(joined, m.listing.Decided)
+	if m.current != nil {
+		m.noteDispute(joined, m.listing.Decided)
+	}
 }
 
 // carry gives what a mergedTitle keeps of one value, and moves the listing's index if the value has changed.
@@ -396,7 +228,7 @@ func carry[T comparable](own, joined merge.Value[T], merged member.LogIndex, lis
 	if !undecided && !slices.Equal(own, joined) {
 		*listed, merged = now, now
 	}
-	if merged == 0 || merged != *listed {
+	if !stillMerged(merged, *listed) {
 		return nil, 0
 	}
 	return joined, merged

@@ -243,3 +243,9 @@ func (t Title) Availability() media.Availability {
 
 // AccessDisputed reports whether one log has opened the title, and another has taken it down.
 func (t Title) AccessDisputed() bool { return t.Access.Has(Open) && t.Access.Disputed() }
+
+// CurrentDisputed reports whether two logs have each chosen another revision, and both are living.
+func (t Title) CurrentDisputed() bool {
+	living := slices.DeleteFunc(slices.Clone(t.Current), func(d Decision[Content]) bool { return t.Buried(d.Value) })
+	return living.Disputed()
+}
