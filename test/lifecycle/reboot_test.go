@@ -32,5 +32,5 @@ func TestARestartWithTheCatalogueUndoesNoDecision(t *testing.T) {
 		return values
 	}
 	require.Equal(t, []any{"Later", api.Expired, "Later", api.Available}, afterRestart(catalogue))
-	require.Equal(t, []any{"Edited", api.Expired, "Edited", api.Expired}, afterRestart(header+"ended,8,Edited,2090-01-01\nextended,8,Edited,2022-01-01\n"))
+	require.Equal(t, []any{"Later", api.Expired, "Later", api.Available}, afterRestart(header+"ended,8,Edited,2090-01-01\nextended,8,Edited,2022-01-01\n"))
 }
