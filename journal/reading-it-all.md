@@ -15,6 +15,16 @@ A title plays only after one pass has hashed every block and scanned every packe
 | The scan reads through the hashing (commit dc10354) | 2 | no |
 | The audio is decoded beside the scan, through a shared window (commit fa3eea9) | 1 | yes |
 
+These are single runs of a 90-minute film of 5 GB, on a machine of 32 cores that other work kept at a load of 35 to 95. The first was the most disturbed, so it overstates the gain.
+
+| step | scan and audio | glimpses | sample encodes | first segment |
+|---|---|---|---|---|
+| the audio in a second pass | 25.7 s | 3.6 s | 4.5 s | 35.2 s |
+| the audio beside the scan | 8.6 s | 4.6 s | 5.0 s | 19.4 s |
+| four threads for glimpses and samples | 6.2 s | 1.7 s | 4.0 s | 12.8 s |
+
+To find the cues of Matroska's subtitles still takes a second reading. In reads of 128 KiB, one at a time, that added 10 s. It now reads ahead and runs beside the sample encodes, which adds about 1.5 s. 5.1 AC-3 takes 13 s to decode on its one thread. To cut that would need decoders that start in mid-stream, which hear damage differently, and was not tried.
+
 The audio could also have been tapped from the scan's own packets. But the scan's demuxer has probed its streams and a segment's has not, and the two can then choose other decoders: MP4 calls MP2 MP3. An import must hear what a segment will. So each follower has a demuxer of its own, opened as a segment's is. If the scan then finds that PIDs or headers change, the audio is heard again.
 
 Wrong guesses:

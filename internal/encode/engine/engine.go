@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"runtime"
+	"sync"
 	"syscall"
 	"time"
 
@@ -104,7 +105,8 @@ func shortage() error {
 
 // engine is what is kept between jobs. The pictures and the other tracks may be of different sources.
 type engine struct {
-	conn *wire.Conn
+	conn    *wire.Conn
+	reading sync.Mutex
 
 	reel    *reel.Reel
 	reelOf  string
@@ -117,7 +119,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		libav.Reserve(job.Reserve)
 		return result, nil
 	}
-	source := remote{e.conn, job.Size}
+	source := remote{&e.reading, e.conn, job.Size}
 	if job.Plan == nil {
 		if job.Reads < recipe.Version {
 			return result, errors.New("wick-encoder is newer than this node's wick, which could not read its plans: upgrade wick")
@@ -175,6 +177,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 
 // remote is the source of whichever job is being done, as the node reads it.
 type remote struct {
+	turn *sync.Mutex // the node answers one request at a time
 	conn *wire.Conn
 	size int64
 }
@@ -185,6 +188,8 @@ func (r remote) ReadAt(p []byte, offset int64) (int, error) {
 	if offset < 0 || offset >= r.size {
 		return 0, io.EOF
 	}
+	r.turn.Lock()
+	defer r.turn.Unlock()
 	n, err := r.conn.ReadAt(p[:min(int64(len(p)), r.size-offset)], offset)
 	if err == nil && n < len(p) {
 		err = io.EOF
@@ -193,5 +198,7 @@ func (r remote) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (r remote) Prefetch(offset, length int64) {
+	r.turn.Lock()
+	defer r.turn.Unlock()
 	_ = r.conn.Send(wire.Message{Prefetch: &wire.Range{Offset: offset, Length: length}}) // the next read fails too
 }

@@ -20,8 +20,6 @@ const (
 	// rangesAhead is how many ranges of a URL are read at once. A file is read by one call fewer than
 	// callsAFile, which leaves one for viewers.
 	rangesAhead = 12
-	// keptRanges bounds a pass to about 100 MiB.
-	keptRanges = 2 * rangesAhead
 )
 
 type pass struct {
@@ -39,11 +37,19 @@ type pass struct {
 
 // newPass begins a pass, which counts in Progress until ctx ends.
 func (l *Library) newPass(ctx context.Context, f *found) *pass {
-	p := &pass{library: l, ctx: ctx, file: f, cache: newCache(keptRanges), sums: map[int64][]uint64{}, runs: map[int64]int64{}}
+	p := &pass{library: l, ctx: ctx, file: f, cache: newRangeCache(f), sums: map[int64][]uint64{}, runs: map[int64]int64{}}
 	p.mixed.Store(!f.steady)
 	l.passes.Store(p, nil)
 	context.AfterFunc(ctx, func() { l.passes.Delete(p) })
 	return p
+}
+
+// newRangeCache holds about 100 MiB of a URL. The kernel caches a path, so that needs only a third.
+func newRangeCache(f *found) *cache {
+	if IsURL(f.location) {
+		return newCache(2 * rangesAhead)
+	}
+	return newCache(2 * callsAFile)
 }
 
 // Progress says how much of a file has been read for its digest.
@@ -178,7 +184,7 @@ func (p *pass) finish(wanted digest) error {
 // confirm reads a file again whose version differed from range to range. Only that tells mirrors of one file
 // from a file that was replaced half way.
 func (p *pass) confirm() error {
-	p.cache = newCache(keptRanges)
+	p.cache = newRangeCache(p.file)
 	if err := p.sweep(func(int64) bool { return true }, func(int64) error { return nil }); err != nil {
 		return err
 	}

@@ -17,7 +17,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// Source is the bytes of a media file.
+// Source is the bytes of a media file. Its methods may be called concurrently.
 type Source interface {
 	io.ReaderAt
 	Size() int64

@@ -23,9 +23,8 @@ const (
 )
 
 type window struct {
-	source   Source
-	fetching sync.Mutex // the source takes one read at a time
-	fetches  sync.WaitGroup
+	source  Source
+	fetches sync.WaitGroup
 
 	mu      sync.Mutex
 	changed *sync.Cond // a chunk has come, or a reader has moved
@@ -51,6 +50,12 @@ func newWindow(source Source) *window {
 	w := &window{source: source}
 	w.changed = sync.NewCond(&w.mu)
 	return w
+}
+
+// ReadAhead gives a view of a source for one demuxer that goes through all of it. Its reads end with stop.
+func ReadAhead(source Source) (_ Source, stop func()) {
+	w := newWindow(source)
+	return w.reader(), w.close
 }
 
 // reader gives one that neither waits nor is waited for.
@@ -147,9 +152,7 @@ func (w *window) fetch(number int64) *chunk {
 	c := &chunk{number: number, data: w.buffer()[:min(chunkSize, w.Size()-number*chunkSize)]}
 	w.chunks = append(w.chunks, c)
 	w.fetches.Go(func() {
-		w.fetching.Lock()
 		_, err := w.source.ReadAt(c.data, number*chunkSize)
-		w.fetching.Unlock()
 		w.mu.Lock()
 		defer w.mu.Unlock()
 		c.ready, c.err = true, err

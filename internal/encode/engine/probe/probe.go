@@ -5,9 +5,12 @@
 package probe
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
@@ -61,14 +64,24 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	lastFrame := film.frames(r.Picture.Last - r.Picture.Lag - r.Origin - plan.Time(1)*(every-1)/(2*every))
 	plan.Frames = uint32(max(lastFrame+1, film.frames(end-r.Origin)))
 
-	if plan.Listed, err = planRungs(scan, plan, r, film); err != nil {
+	// To find a stream's cues can take a second reading of the file, which runs beside the sample encodes.
+	var (
+		surveying  errgroup.Group
+		texts      []recipe.Subtitles
+		textTracks []media.Track
+		textNotes  []string
+	)
+	cues := r.Rules().Cues
+	surveying.Go(func() (err error) {
+		defer libav.ListenHere(func(string, bool) {})() // or the sample encodes would take its demuxer's complaints for theirs
+		texts, textTracks, textNotes, err = subtitles.Plan(scan, sidecars, cues)
+		return err
+	})
+	plan.Listed, err = planRungs(scan, plan, r, film)
+	if err := cmp.Or(err, surveying.Wait()); err != nil {
 		return nil, nil, err
 	}
 	if err := sound.Measure(source, plan, r); err != nil {
-		return nil, nil, err
-	}
-	texts, textTracks, textNotes, err := subtitles.Plan(scan, sidecars, r.Rules().Cues)
-	if err != nil {
 		return nil, nil, err
 	}
 	r.Subtitles, plan.Listed = texts, slices.Concat(plan.Listed, soundTracks, textTracks)

@@ -23,7 +23,13 @@ func survey(scan *demux.Scan, candidates []candidate, rule recipe.Cues) (surveye
 	for i, c := range candidates {
 		streams, decoders[i] = append(streams, c.recipe.Stream), newDecoder(&scan.Container, &c.recipe, rule, *c.stream)
 	}
-	f, err := demux.Open(scan.Source, openedFor(&scan.Container, &candidates[0].recipe), streams...)
+	source := scan.Source
+	if !inOrder(&scan.Container, &candidates[0].recipe) { // so all of the file is read
+		var stop func()
+		source, stop = demux.ReadAhead(source)
+		defer stop()
+	}
+	f, err := demux.Open(source, openedFor(&scan.Container, &candidates[0].recipe), streams...)
 	if err != nil {
 		return nil, err
 	}
