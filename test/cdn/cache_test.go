@@ -27,7 +27,7 @@ const (
 
 func TestBehindTheFront(t *testing.T) {
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
-	edge := startFront(t, c)
+	edge, rungs := startFront(t, c), c.Folder("t00001")
 
 	// Admission sees every viewer.
 	etag := edge.get(title+"master.m3u8", ok, "MISS").Header.Get("ETag")
@@ -35,10 +35,10 @@ func TestBehindTheFront(t *testing.T) {
 	edge.get(title+"master.m3u8", ok, "MISS", "If-None-Match", etag) // nginx keeps conditions to itself
 
 	// Each encoding of a media playlist is kept, and goes only to those who asked for it.
-	zipped := edge.get(title+"720p/index.m3u8", ok, "MISS", "Accept-Encoding", "gzip").Body
-	plain := edge.get(title+"720p/index.m3u8", ok, "MISS").Body
-	require.Equal(t, zipped, edge.get(title+"720p/index.m3u8", ok, "HIT", "Accept-Encoding", "gzip").Body)
-	require.Equal(t, plain, edge.get(title+"720p/index.m3u8", ok, "HIT").Body)
+	zipped := edge.get(rungs+"720p/index.m3u8", ok, "MISS", "Accept-Encoding", "gzip").Body
+	plain := edge.get(rungs+"720p/index.m3u8", ok, "MISS").Body
+	require.Equal(t, zipped, edge.get(rungs+"720p/index.m3u8", ok, "HIT", "Accept-Encoding", "gzip").Body)
+	require.Equal(t, plain, edge.get(rungs+"720p/index.m3u8", ok, "HIT").Body)
 	unzip, err := gzip.NewReader(bytes.NewReader(zipped))
 	require.NoError(t, err)
 	unzipped, err := io.ReadAll(unzip)
@@ -46,19 +46,25 @@ func TestBehindTheFront(t *testing.T) {
 	require.Equal(t, plain, unzipped)
 
 	// A segment is kept whole, whatever range or CMCD the first player sent.
-	require.Equal(t, edge.get(title+"720p/init.mp4", ok, "MISS").Whole(t), edge.get(title+"720p/init.mp4", ok, "HIT").Whole(t))
-	edge.get(title+"720p/0.m4s?CMCD=su", http.StatusPartialContent, "MISS", "Range", "bytes=0-")
-	kept := edge.get(title+"720p/0.m4s", ok, "HIT")
-	require.Equal(t, c.Nodes[0].Get(title+"720p/0.m4s").Whole(t), kept.Whole(t))
+	require.Equal(t, edge.get(rungs+"720p/init.mp4", ok, "MISS").Whole(t), edge.get(rungs+"720p/init.mp4", ok, "HIT").Whole(t))
+	edge.get(rungs+"720p/0.m4s?CMCD=su", http.StatusPartialContent, "MISS", "Range", "bytes=0-")
+	kept := edge.get(rungs+"720p/0.m4s", ok, "HIT")
+	require.Equal(t, c.Nodes[0].Get(rungs+"720p/0.m4s").Whole(t), kept.Whole(t))
 	require.Equal(t, "warm", kept.Header.Get("X-Wick-Start"))
 	require.Empty(t, kept.Header.Get("Server-Timing"))
 	require.Equal(t, "*", kept.Header.Get("Access-Control-Allow-Origin"))
-	require.Equal(t, kept.Body[10:20], edge.get(title+"720p/0.m4s", http.StatusPartialContent, "HIT", "Range", "bytes=10-19").Body)
+	require.Equal(t, kept.Body[10:20], edge.get(rungs+"720p/0.m4s", http.StatusPartialContent, "HIT", "Range", "bytes=10-19").Body)
 
 	// A 404 ends with the import.
 	edge.get("/titles/new/360p/0.m4s", http.StatusNotFound, "MISS")
 	c.Wick("catalog", "import", c.WriteFile("new.csv", "id,duration\nnew,8\n"))
 	edge.get("/titles/new/360p/0.m4s", ok, "MISS").Whole(t)
+
+	// An id may be given to other media one day, so nothing is kept under it.
+	edge.get("/titles/new/360p/0.m4s", ok, "MISS").Whole(t)
+	added := c.Folder("new") + "360p/0.m4s"
+	edge.get(added, ok, "MISS").Whole(t)
+	edge.get(added, ok, "HIT").Whole(t)
 
 	for _, inside := range []string{"/", "/metrics", "/api/v1/status"} {
 		edge.get(inside, http.StatusNotFound, "")
@@ -67,7 +73,7 @@ func TestBehindTheFront(t *testing.T) {
 	// A title is purged by its tag, with the command that the manual gives.
 	require.Equal(t, []string{"title:t00001", "title:t00001"}, []string{kept.Header.Get("Cache-Tag"), kept.Header.Get("Surrogate-Key")})
 	rig.Run(t, "sh", "-c", `grep -rlZ -m1 -P '^cache-tag: title:new\r' "$0" | xargs -0 rm`, edge.Cache.Dir)
-	edge.get("/titles/new/360p/0.m4s", ok, "MISS").Whole(t)
+	edge.get(added, ok, "MISS").Whole(t)
 
 	// With no node at all, nobody vouches for what is kept, and the front refuses as a node would.
 	rig.Kill(c.Nodes...)
@@ -80,14 +86,14 @@ func TestBehindTheFront(t *testing.T) {
 		require.Equal(t, "no-store, private, max-age=0", reply.Header.Get("Cache-Control"))
 		return reply
 	}
-	refused(title + "720p/0.m4s")
+	refused(rungs + "720p/0.m4s")
 	require.Equal(t, "no node answered\n", string(refused(title+"master.m3u8").Body))
 	rig.Await(t, "the front is not ready", func() bool { return edge.Get("/readyz").Status == http.StatusServiceUnavailable })
 
 	// A node that starts alone vouches for nothing either.
 	c.Nodes[0].Start()
-	rig.Await(t, "the lone node refuses", func() bool { return strings.Contains(string(edge.Get(title+"480p/index.m3u8").Body), "catching up") })
-	refused(title + "720p/0.m4s")
+	rig.Await(t, "the lone node refuses", func() bool { return strings.Contains(string(edge.Get(rungs+"480p/index.m3u8").Body), "majority") })
+	refused(rungs + "720p/0.m4s")
 
 	// One that has lost its majority serves what it can, and its refusal is asked for once.
 	c.Nodes[1].Start()
@@ -95,14 +101,16 @@ func TestBehindTheFront(t *testing.T) {
 	c.Nodes[1].Kill()
 	rig.Await(t, "the survivor is not ready", func() bool { return c.Nodes[0].Get("/readyz").Status == http.StatusServiceUnavailable })
 	rig.Await(t, "the front is not ready", func() bool { return edge.Get("/readyz").Status == http.StatusServiceUnavailable })
-	rig.Await(t, "the survivor serves", func() bool { return edge.Get(title+"480p/index.m3u8").Status == ok })
-	require.Contains(t, string(refused(title+"720p/90.m4s").Body), "majority")
-	require.EqualValues(t, 1, c.Nodes[0].Metric(`wick_origin_refusals_total{reason="no_majority"}`))
+	rig.Await(t, "the survivor serves", func() bool { return edge.Get(rungs+"480p/index.m3u8").Status == ok })
+	const refusals = `wick_origin_refusals_total{reason="no_majority"}`
+	before := c.Nodes[0].Metric(refusals)
+	require.Contains(t, string(refused(rungs+"720p/90.m4s").Body), "majority")
+	require.Equal(t, before+1, c.Nodes[0].Metric(refusals))
 
 	c.Nodes[1].Start()
 	c.Coordinator(c.Nodes[:2]...)
-	edge.get(title+"720p/90.m4s", ok, "MISS").Whole(t)
-	edge.get(title+"720p/0.m4s", ok, "HIT").Whole(t)
+	edge.get(rungs+"720p/90.m4s", ok, "MISS").Whole(t)
+	edge.get(rungs+"720p/0.m4s", ok, "HIT").Whole(t)
 
 	// The third node is still dead, and now the cache too. No viewer notices.
 	edge.Cache.Kill()
@@ -121,7 +129,8 @@ func TestAFrontOnTheNodesMachineOpensNothing(t *testing.T) {
 func TestSignedURLsAreCachedUntilTheyExpire(t *testing.T) {
 	c := rig.Up(t, rig.Options{Flags: []string{"--signed"}})
 	edge := startFront(t, c)
-	segmentOf := func(master string) string { return strings.Replace(master, "master.m3u8", "360p/0.m4s", 1) }
+	segment := c.Folder("t00001") + "360p/0.m4s"
+	segmentOf := func(master string) string { return strings.Replace(master, title+"master.m3u8", segment, 1) }
 	sign := func(n *rig.Node, request api.SignRequest) api.Signed {
 		request.ID = "t00001"
 		signed, err := n.API.Sign(t.Context(), request)
@@ -133,7 +142,7 @@ func TestSignedURLsAreCachedUntilTheyExpire(t *testing.T) {
 	const year = 365 * 24 * 3600
 	edge.get(segmentOf(sign(c.Nodes[0], api.SignRequest{Window: year}).Path), ok, "MISS")
 	edge.get(segmentOf(sign(c.Nodes[1], api.SignRequest{Window: year}).Path), ok, "HIT").Whole(t)
-	edge.get(title+"360p/0.m4s", http.StatusForbidden, "MISS")
+	edge.get(segment, http.StatusForbidden, "MISS")
 
 	brief := sign(c.Nodes[0], api.SignRequest{TTL: 5, Window: 1})
 	edge.get(segmentOf(brief.Path), ok, "MISS")
@@ -166,8 +175,8 @@ func TestRetriesFindALiveNodeBeforeTheNextCheck(t *testing.T) {
 func TestEachSiteGetsItsOwnHeadersOnAKeptPlaylist(t *testing.T) {
 	rig.Parallel(t)
 	sites := []string{"https://www.example", "https://tv.example"}
-	edge := startFront(t, rig.Up(t, rig.Options{Flags: []string{"--public", "--allow-origin", strings.Join(sites, ",")}}))
-	path := title + "720p/index.m3u8"
+	c := rig.Up(t, rig.Options{Flags: []string{"--public", "--allow-origin", strings.Join(sites, ",")}})
+	edge, path := startFront(t, c), c.Folder("t00001")+"720p/index.m3u8"
 	edge.awaitKept(path)
 	for _, site := range sites {
 		rig.Await(t, "it is kept for "+site, func() bool {
@@ -189,7 +198,7 @@ func TestEachSiteGetsItsOwnHeadersOnAKeptPlaylist(t *testing.T) {
 func TestWhatIsKeptTellsOfAnExpiryThatWasSetSince(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
-	edge, path := startFront(t, c), title+"720p/init.mp4"
+	edge, path := startFront(t, c), c.Folder("t00001")+"720p/init.mp4"
 	kept := edge.awaitKept(path)
 	require.Equal(t, "public, max-age=31536000, immutable", kept.Header.Get("Cache-Control"))
 	require.Empty(t, kept.Header.Values("Expires"))

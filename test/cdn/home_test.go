@@ -20,8 +20,9 @@ func TestTheBalancerSendsViewersToANodeThatHoldsTheirSegment(t *testing.T) {
 	c.Wick("warm", "t00001", "--wait")
 	front, served := c.Front(c.Nodes...), 0.0
 	for _, r := range media.Ladder {
+		track := c.Named(media.Key{Title: "t00001", Rendition: r})
 		for index := range uint32(segments) {
-			reply := rig.Get(t.Context(), front.Balancer+rig.Path(media.Key{Title: "t00001", Rendition: r, Index: index}))
+			reply := rig.Get(t.Context(), front.Balancer+rig.Path(track.At(index)))
 			reply.Whole(t)
 			served += float64(reply.Size)
 		}
@@ -34,9 +35,9 @@ func TestTheBalancerSpreadsACrowd(t *testing.T) {
 	rig.Parallel(t)
 	const requests = 3200
 	c := rig.Up(t, rig.Options{Nodes: 4, BytesScale: 0.005, Flags: []string{"--public"}})
-	front := c.Front(c.Nodes...)
+	front, path := c.Front(c.Nodes...), c.Folder("t00001")+"360p/0.m4s"
 	for range requests {
-		rig.Get(t.Context(), front.Balancer+rig.Path(media.Key{Title: "t00001", Rendition: media.R360})).Whole(t)
+		rig.Get(t.Context(), front.Balancer+path).Whole(t)
 	}
 	for _, n := range c.Nodes {
 		require.InDelta(t, requests/4, n.Metric("wick_copy_fetches_total"), requests/8, n.ID)

@@ -25,10 +25,10 @@ func TestTheCacheServesNothingThatWasTakenDown(t *testing.T) {
 	signed, err := c.Nodes[0].API.Sign(t.Context(), api.SignRequest{ID: "t00003"})
 	require.NoError(t, err)
 	refusals := map[string]int{
-		title + "360p/0.m4s":                                         http.StatusNotFound,
-		"/titles/t00002/720p/init.mp4":                               http.StatusNotFound,
-		"/titles/t00004/../t00001/360p/0.m4s":                        http.StatusNotFound,
-		strings.Replace(signed.Path, "master.m3u8", "360p/0.m4s", 1): http.StatusForbidden,
+		c.Folder("t00001") + "360p/0.m4s":    http.StatusNotFound,
+		c.Folder("t00002") + "720p/init.mp4": http.StatusNotFound,
+		c.Folder("t00004") + "../" + strings.TrimPrefix(c.Folder("t00001"), "/titles/") + "360p/0.m4s": http.StatusNotFound,
+		strings.Replace(signed.Path, "/titles/t00003/master.m3u8", c.Folder("t00003")+"360p/0.m4s", 1): http.StatusForbidden,
 	}
 	for path := range refusals {
 		if !strings.Contains(path, "..") {
@@ -65,23 +65,23 @@ func TestTheFrontTakesHeadersAsLargeAsANodeDoes(t *testing.T) {
 
 func TestAHeadPassesTheCacheAsAHead(t *testing.T) {
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
-	edge := startFront(t, c)
-	reply, err := verbatim.Head(edge.URL + title + "360p/5.m4s")
+	edge, path := startFront(t, c), c.Folder("t00001")+"360p/5.m4s"
+	reply, err := verbatim.Head(edge.URL + path)
 	require.NoError(t, err)
 	require.NoError(t, reply.Body.Close())
 	require.Equal(t, ok, reply.StatusCode)
 	require.Zero(t, c.Metric("wick_origin_start_seconds_count"))
-	require.EqualValues(t, reply.ContentLength, edge.awaitKept(title+"360p/5.m4s").Size)
+	require.EqualValues(t, reply.ContentLength, edge.awaitKept(path).Size)
 }
 
 // The rig's nginx has 512 connections, and a request that is held takes two.
 func TestACrowdGoesAroundACacheThatHasNoConnectionLeft(t *testing.T) {
 	c := rig.Up(t, rig.Options{Slots: 1, BytesScale: 0.005, Flags: []string{"--public"}})
-	edge := startFront(t, c)
-	edge.Get(title + "1080p/init.mp4").Whole(t)
+	edge, rungs := startFront(t, c), c.Folder("t00001")
+	edge.Get(rungs + "1080p/init.mp4").Whole(t)
 	replies := make(chan rig.Reply, 500)
 	for range cap(replies) {
-		go func() { replies <- edge.Get(title + "1080p/7.m4s?CMCD=bl%3D20000") }()
+		go func() { replies <- edge.Get(rungs + "1080p/7.m4s?CMCD=bl%3D20000") }()
 	}
 	for range cap(replies) {
 		(<-replies).Whole(t)
@@ -91,12 +91,12 @@ func TestACrowdGoesAroundACacheThatHasNoConnectionLeft(t *testing.T) {
 func TestTheCacheMakesRoomOnASmallDisk(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
-	front := c.FrontOnDisk("8m")
+	front, rungs := c.FrontOnDisk("8m"), c.Folder("t00001")
 	for index := range 4 { // 10 MB
-		front.Get(fmt.Sprint(title, "1080p/", index, ".m4s"))
+		front.Get(fmt.Sprint(rungs, "1080p/", index, ".m4s"))
 	}
 	rig.Await(t, "a new segment comes whole", func() bool {
-		reply := front.Get(title + "1080p/4.m4s")
+		reply := front.Get(rungs + "1080p/4.m4s")
 		return reply.Err == nil && reply.Status == ok
 	})
 }
@@ -104,7 +104,7 @@ func TestTheCacheMakesRoomOnASmallDisk(t *testing.T) {
 func TestTheCachePassesOnWholeWhatItHasNoRoomFor(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
-	front, path := c.FrontOnDisk("1m"), title+"1080p/0.m4s?CMCD=bl%3D20000" // of 2.5 MB
+	front, path := c.FrontOnDisk("1m"), c.Folder("t00001")+"1080p/0.m4s?CMCD=bl%3D20000" // of 2.5 MB
 	digest := c.Nodes[0].Get(path).Whole(t)
 	require.Zero(t, rig.Get(t.Context(), front.Cache.URL+path).Status, "the cache begins no reply that it can't end")
 	require.Equal(t, digest, front.Get(path).Whole(t))

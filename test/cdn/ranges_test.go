@@ -16,7 +16,7 @@ import (
 func TestTheCacheWritesNothingDownForARangeWithAnEnd(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
-	front, path := c.FrontOnDisk("1m"), title+"1080p/0.m4s?CMCD=bl%3D20000"
+	front, path := c.FrontOnDisk("1m"), c.Folder("t00001")+"1080p/0.m4s?CMCD=bl%3D20000"
 	segment := rig.Download(t.Context(), c.Nodes[0].URL+path)
 	segment.Whole(t)
 	rig.Await(t, "a node is in reach", func() bool { return rig.Get(t.Context(), front.Balancer+path).Status == ok })
@@ -32,7 +32,8 @@ func TestTheCacheWritesNothingDownForARangeWithAnEnd(t *testing.T) {
 
 func TestNoCacheMayKeepAnErrorAboutAKeptSegment(t *testing.T) {
 	rig.Parallel(t)
-	edge, path := startFront(t, rig.Up(t, rig.Options{Flags: []string{"--public"}})), title+"360p/0.m4s"
+	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
+	edge, path := startFront(t, c), c.Folder("t00001")+"360p/0.m4s"
 	edge.awaitKept(path)
 	for status, header := range map[int][2]string{
 		http.StatusRequestedRangeNotSatisfiable: {"Range", "bytes=99999999-"},

@@ -170,6 +170,9 @@ func TestOldEpochsRecordWithOtherBytes(t *testing.T) {
 	c := rig.Up(t, rig.Options{})
 	audience := c.Watch()
 	keys := c.NewTitles(3)
+	for i, key := range keys {
+		keys[i] = c.Named(key)
+	}
 	before, after, unsaved := keys[0], keys[1], keys[2]
 	old, epoch := c.Coordinator()
 	saved := rig.Saved{before: old.Segment(before).Whole(t)}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
 // Saved is segments that were served, with their SHA-256 in hex.
@@ -32,6 +33,25 @@ func (c *Cluster) NewTitles(count int) (keys []media.Key) {
 	}
 	c.Wick("catalog", "import", c.WriteFile("extra.csv", csv))
 	return keys
+}
+
+// Named gives a key as playlists spell it and the ledger stores it: with its track's name for the title's id.
+func (c *Cluster) Named(key media.Key) media.Key {
+	c.t.Helper()
+	patient := *c.Nodes[0].API
+	patient.Patience = Patience
+	title, err := patient.Title(c.t.Context(), string(key.Title))
+	require.NoError(c.t, err)
+	at := slices.IndexFunc(title.Tracks, func(track api.Track) bool { return track.Rendition == key.Rendition.String() })
+	require.GreaterOrEqual(c.t, at, 0, "the track of %s", key)
+	key.Title = media.TitleID(title.Tracks[at].ID)
+	return key
+}
+
+// Folder is where a stand-in title's playlists lead. Caches keep what is under it, and nothing under the id alone.
+func (c *Cluster) Folder(id media.TitleID) string {
+	c.t.Helper()
+	return "/titles/" + string(c.Named(media.Key{Title: id, Rendition: media.R360}).Title) + "/"
 }
 
 // BeginAll asks the nodes for the segments, in turn and all at once.
