@@ -42,6 +42,15 @@ A lease counts from the asking. An answer that lay in a socket through a pause i
   and every takedown would have waited 30 s. It now asks again only once it has applied the last answer.
 
 ## What it costs
+Each of these is one run of `wick catalog withdraw` on six nodes, with the start of the command:
+
+| before it | time |
+|---|---|
+| nothing | 0.13 s |
+| a node was removed, or stopped with SIGTERM | 0.12 s, 0.15 s |
+| a node was killed | 28.6 s |
+| that node is still dead | 0.18 s |
+
 - An outage of over 30 s stops saved segments too, unless the operator has set a longer lease.
 - After a power cut from which one node does not return, the rest serve about 2 s later than in 0.4. They now wait for the
   roll call's grace and the election. They are not ready before then in either release.

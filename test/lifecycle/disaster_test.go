@@ -58,6 +58,7 @@ func TestRecoverFromAWipedMajority(t *testing.T) {
 func TestRecoverKnowsTheMembersBetterThanTheClusterFile(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{Nodes: 4})
+	c.ShortenLease()
 	saved, removed := c.Save(4), c.Nodes[3]
 	c.Wick("remove", removed.ID)
 	rig.Await(t, "the removed node stops", func() bool { return !removed.Running() })

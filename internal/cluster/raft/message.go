@@ -35,7 +35,7 @@ const (
 	kindWho                        // Index (of the asker's membership)
 	kindKnown                      // Node (the leader), Membership
 	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), New (it knows a busy answer)
-	kindPresent                    // Nonce, Round, Stamp, At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
+	kindPresent                    // Nonce, Round, Stamp (echoed for a convener of release 0.4), At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
 	kindVerdict                    // Boot, At (the best log), Node (its holder), Size (how many answered), Forced, New (copy that log, since the convener can't), Membership
 	kindHello                      // keeps a connection open; with a Stamp it is a juror's ping, Reject its complaint, and New says that it can't dial the leader
 	kindBulk                       // Size (of the next append, which may take a while to arrive)
