@@ -30,8 +30,9 @@ func TestAnUpgradeOutlastsWipedFoldersAndADeadMember(t *testing.T) {
 	}
 	require.Equal(t, member.Previous, version(t, upgraded))
 
+	rig.Await(t, "every node is seen to be up", func() bool { return upgraded.Status().NodesUp == 4 })
 	left.Kill()
-	rig.Await(t, "the old node is seen to be down", func() bool { return upgraded.Status().NodesUp == 3 })
+	rig.Await(t, "the old node is seen to be down", func() bool { return !upgraded.Sees(left).Up })
 	out, err := today(t, upgraded, "remove", "--force", left.ID)
 	require.NoError(t, err, out)
 	awaitNewest(t, upgraded)
