@@ -4,7 +4,6 @@ package main
 
 import (
 	"regexp"
-	"slices"
 	"strings"
 )
 
@@ -18,6 +17,7 @@ type job struct {
 }
 
 // listJobs asks each test binary for its tests, and makes jobs of those whose names match.
+// A package outside test/ is one job, but for any test that has a reservation of its own.
 func listJobs(packages []*goPackage, names *regexp.Regexp, table reservations) ([]job, error) {
 	var jobs []job
 	for _, p := range packages {
@@ -25,15 +25,21 @@ func listJobs(packages []*goPackage, names *regexp.Regexp, table reservations) (
 		if err != nil {
 			return nil, err
 		}
-		all := strings.Fields(string(listed))
-		tests := slices.DeleteFunc(slices.Clone(all), func(test string) bool { return !names.MatchString(test) })
-		if p.drivesFromOutside() {
-			for _, test := range tests {
-				name := p.name() + "." + test
+		rest := job{name: p.name(), pkg: p, whole: true, reservation: table.of(p.name())}
+		for _, test := range strings.Fields(string(listed)) {
+			name := p.name() + "." + test
+			_, reserved := table[name]
+			switch {
+			case !names.MatchString(test):
+				rest.whole = false
+			case reserved || p.drivesFromOutside():
 				jobs = append(jobs, job{name, p, []string{test}, true, table.of(name)})
+			default:
+				rest.tests = append(rest.tests, test)
 			}
-		} else if len(tests) > 0 {
-			jobs = append(jobs, job{p.name(), p, tests, len(tests) == len(all), table.of(p.name())})
+		}
+		if len(rest.tests) > 0 {
+			jobs = append(jobs, rest)
 		}
 	}
 	return jobs, nil
