@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -128,4 +129,11 @@ func TestAnInterlacedClipInProgressiveH264KeepsItsFields(t *testing.T) {
 	require.InDelta(t, 50, plan.FrameRate(), 0)
 	path, _ := track(t, e, plan, media.R360, plan.Segments()-1)
 	assert.InDelta(t, 24, movesOf(t, path, 2), 1)
+}
+
+func TestAShortSceneOfUnmarkedVideoKeepsItsFields(t *testing.T) {
+	t.Parallel()
+	plan := probe(t, newEncoder(t), videotest.Make(t, "a.ts", broadcastVideo+"-g 25",
+		"color=size=352x288:rate=25:duration=24[a];"+moments("b", "50", 24)+",tinterlace=interleave_top,setfield=prog,setsar=1[b];[a][b]concat"))
+	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 50, plan.FrameRate(), 0) })
 }
