@@ -92,26 +92,51 @@ func (h *Handler) writeOwnDisk() {
 
 // mergeOwnDisk returns nil once the ledger has all of this node's file.
 func (h *Handler) mergeOwnDisk(ctx context.Context) error {
-	if err := h.current(ctx); err != nil {
-		return err
-	}
-	return h.Decisions.MergeInto(h.Ledger, func(source merge.Source, old bool) error {
-		source.Awaited = h.awaitsRestore()
-		var result api.RestoreResult
-		plan, err := backup.Compare(h.Ledger, source)
-		if err == nil {
-			err = h.merge(ctx, merging{Source: source, unrecorded: old}, plan, &result)
-		}
-		if err != nil {
-			h.Log.Warn("could not merge the takedowns and revocations that this disk remembers yet", "error", err)
+	for {
+		if err := h.current(ctx); err != nil {
 			return err
 		}
-		if plan.ChangesTitles() || result.Revoked != nil || result.NewToken || result.NewKeys {
-			h.Log.Warn("merged what this disk remembers and the ledger lacked", "restricted", result.Restricted, "deleted", plan.Tombstones,
-				"revoked", result.Revoked, "new_token", result.NewToken, "new_keys", result.NewKeys)
+		err := h.Decisions.MergeInto(h.Ledger, func(source merge.Source, old bool) error {
+			source.Awaited = h.awaitsRestore()
+			return h.mergeFile(ctx, merging{Source: source, unrecorded: old})
+		})
+		if errors.Is(err, errLookAgain) {
+			continue
 		}
-		return nil
-	})
+		if err != nil && ctx.Err() == nil {
+			h.Log.Warn("could not merge the takedowns and revocations that this disk remembers yet", "error", err)
+		}
+		return err
+	}
+}
+
+func (h *Handler) mergeFile(ctx context.Context, file merging) error {
+	catalog := h.Ledger.CatalogVersion()
+	plan, err := backup.Compare(h.Ledger, file.Source)
+	if err != nil {
+		return err
+	}
+	if plan.Large() {
+		giveBack, err := h.takeDiskTurn(ctx)
+		if err != nil {
+			return err
+		}
+		defer giveBack()
+		if h.Ledger.CatalogVersion() != catalog { // a whole turn may have passed during the comparison
+			if plan, err = backup.Compare(h.Ledger, file.Source); err != nil {
+				return err
+			}
+		}
+	}
+	var result api.RestoreResult
+	if err := h.merge(ctx, file, plan, &result); err != nil {
+		return err
+	}
+	if plan.ChangesTitles() || result.Revoked != nil || result.NewToken || result.NewKeys {
+		h.Log.Warn("merged what this disk remembers and the ledger lacked", "restricted", result.Restricted, "deleted", plan.Tombstones,
+			"revoked", result.Revoked, "new_token", result.NewToken, "new_keys", result.NewKeys)
+	}
+	return nil
 }
 
 func (h *Handler) serveDiskToPeers() {

@@ -14,7 +14,9 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/storage/decisions"
 	"github.com/wick-cluster/wick/internal/storage/decisions/decisionstest"
@@ -273,4 +275,33 @@ func TestStatusNamesADisputedTitleUntilAnOperatorDecides(t *testing.T) {
 	require.Equal(t, []string{"a"}, disputed())
 	require.NoError(t, f.client.Withdraw(t.Context(), []string{"a"}))
 	require.Empty(t, disputed())
+}
+
+func TestALargeFileWaitsForAnotherNodesTurnAndThenSendsOnlyWhatIsLeft(t *testing.T) {
+	lost := newFollower(t)
+	csv := "id,duration,available_until\n"
+	for i := range 1000 {
+		csv += fmt.Sprintf("t%d,8,2031-01-01\n", i)
+	}
+	lost.mustImport(t, csv)
+	disk, f := lost.takeNote(t), lost.successor(t, 1)
+	f.mustCommit(t, ledger.Command{Settings: []ledger.Setting{{Name: diskTurn, Value: []byte("n1 1")}}})
+	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
+	before, merged := f.leader.Applied(), make(chan error)
+	go func() { merged <- f.handler.mergeOwnDisk(t.Context()) }()
+	require.Never(t, func() bool { return f.leader.Applied() != before }, 2*diskRetry, time.Millisecond)
+
+	require.NoError(t, decisions.Open(disk, 1).MergeInto(f.leader, func(source merge.Source, _ bool) error { // as n1 would
+		plan, err := backup.Compare(f.leader, source)
+		var cmd ledger.Command
+		plan.Stage(&cmd, nil)
+		f.mustCommit(t, cmd)
+		f.mustCommit(t, ledger.Command{Settings: []ledger.Setting{{Name: diskTurn}}})
+		return err
+	}))
+	require.NoError(t, f.Barrier(t.Context()))
+	after := f.leader.Applied()
+	require.NoError(t, <-merged)
+	require.Equal(t, after, f.leader.Applied())
+	require.NotZero(t, f.availability(t, "t999").Until)
 }

@@ -159,6 +159,9 @@ func (p *Plan) count(own, incoming merge.Title) {
 // ChangesTitles is false if the ledger has all that the source knows of titles.
 func (p *Plan) ChangesTitles() bool { return len(p.titles) > 0 }
 
+// Large reports whether the merge takes several entries of the log.
+func (p *Plan) Large() bool { return len(p.titles) > partTitles }
+
 // Stage adds the merge to a command, which the ledger then applies whole or not at all.
 // The command must have the settings that act for the given credentials.
 func (p *Plan) Stage(cmd *ledger.Command, credentials merge.Credentials) {
