@@ -143,7 +143,7 @@ func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has merge.
 			state.Titles = append(state.Titles, title)
 		}
 		if len(state.Titles) == frameTitles {
-			frames, state = append(frames, newFrame(state, 0)), merge.State{}
+			frames, state = append(frames, newFrame(state, 0)), merge.State{Titles: state.Titles[:0]}
 		}
 	}
 	credentials, err := view.Credentials()
@@ -156,7 +156,12 @@ func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has merge.
 	return append(frames, newFrame(state, view.CatalogVersion)), err
 }
 
-func encode(frames []frame) (data []byte) {
+func encode(frames []frame) []byte {
+	size := 0
+	for _, f := range frames {
+		size += len(f.Titles) + 64
+	}
+	data := make([]byte, 0, size)
 	for _, f := range frames {
 		data = appendFrame(data, f)
 	}
