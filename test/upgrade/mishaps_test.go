@@ -5,6 +5,7 @@ package upgrade
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -30,9 +31,12 @@ func TestAnUpgradeOutlastsWipedFoldersAndADeadMember(t *testing.T) {
 	}
 	require.Equal(t, member.Previous, version(t, upgraded))
 
-	rig.Await(t, "every node is seen to be up", func() bool { return upgraded.Status().NodesUp == 4 })
 	left.Kill()
-	rig.Await(t, "the old node is seen to be down", func() bool { return !upgraded.Sees(left).Up })
+	rig.Await(t, "the coordinator sees that only the old node is down", func() bool {
+		coordinator, _ := l.Coordinator(l.Except(left)...)
+		misjudged := func(n *rig.Node) bool { return coordinator.Sees(n).Up == (n == left) }
+		return !slices.ContainsFunc(l.Nodes, misjudged) && coordinator.Status().NodesUp == 3 // which a removal goes by, and which trails
+	})
 	out, err := today(t, upgraded, "remove", "--force", left.ID)
 	require.NoError(t, err, out)
 	awaitNewest(t, upgraded)
