@@ -39,7 +39,11 @@ async function refresh() {
 function showStale(reason) {
   if (!last) return say("health", `No word from this node: ${reason}`, true);
   const { cluster, at } = last;
-  say("health", `No word from ${cluster.node} since ${at.toLocaleTimeString()}, so these figures are stale: ${reason}`, true);
+  say(
+    "health",
+    `No word from ${cluster.node} since ${at.toLocaleTimeString()}, so these figures are stale: ${reason}`,
+    true,
+  );
   const others = cluster.nodes.filter((node) => node.id !== cluster.node && /^https?:/.test(node.url));
   const links = others
     .sort((a, b) => Number(b.up) - Number(a.up))
