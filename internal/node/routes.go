@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"net/http"
 	"path/filepath"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/page"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/origin"
@@ -52,7 +54,19 @@ func (n *node) routes() http.Handler {
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { n.serveReady(w, media) })
 	page.Mount(mux)
 	mux.HandleFunc("/", page.NotFound)
-	return mux
+	return refuseParentSteps(mux)
+}
+
+// refuseParentSteps answers 404 to a path of the API that has a "..". A mux would redirect it to the parent, where a
+// client repeats its method: the removal of a track that is called ".." would delete the whole title.
+func refuseParentSteps(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/api/") && api.StepsUp(r.URL.Path) {
+			http.NotFound(w, r)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
 }
 
 // spare is the room on the node's disk, or none while the disk has a fault.

@@ -91,3 +91,22 @@ func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
 	require.NoError(t, os.Remove(dub))
 	n.Get(added["audio2"]).Whole(t)
 }
+
+func TestRemovingATrackCalledTwoDotsDeletesNoTitle(t *testing.T) {
+	rig.Parallel(t)
+	n := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,8\n"}).Nodes[0]
+
+	_, err := n.API.RemoveTrack(t.Context(), "film", "..")
+	require.ErrorContains(t, err, `nothing can be named ".."`)
+
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodDelete, n.URL+"/api/v1/titles/film/tracks/..", nil)
+	require.NoError(t, err)
+	request.Header.Set("Authorization", "Bearer "+n.API.Token())
+	reply, err := n.API.HTTP.Do(request)
+	require.NoError(t, err)
+	require.NoError(t, reply.Body.Close())
+	assert.Equal(t, http.StatusNotFound, reply.StatusCode, "another client is not sent on to the title")
+
+	_, err = n.API.Title(t.Context(), "film")
+	assert.NoError(t, err)
+}

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -164,10 +165,16 @@ func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) e
 	}
 }
 
+// StepsUp reports whether a path has a "..", which a server or a front would take for the parent.
+func StepsUp(path string) bool { return slices.Contains(strings.Split(path, "/"), "..") }
+
 func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error) error {
 	req, err := http.NewRequestWithContext(ctx, call.method, c.server+call.path, nil)
 	if err != nil {
 		return err
+	}
+	if StepsUp(req.URL.EscapedPath()) {
+		return errors.New(`nothing can be named ".."`)
 	}
 	req.Header.Set("Accept", call.accept)
 	// A node that stops closes its idle connections, perhaps just as a call goes out on one. Every call
