@@ -28,28 +28,30 @@ func Wanted(old *media.Title, probed media.Plan) media.Plan {
 	}
 	l := listOfPlan(&probed)
 	l.base.Unwanted = old.Plan.Unwanted
-	l.tracks = slices.DeleteFunc(slices.Clone(l.tracks), func(e entry) bool { return slices.Contains(old.Plan.Unwanted, l.companion(e)) })
+	l.leaveOut(func(e entry) bool { return slices.Contains(old.Plan.Unwanted, l.companion(e)) })
 	return l.plan()
 }
 
-// Replace lists the tracks that a new probe gives a title. The notes name those that had to be left out.
+// Replace lists the tracks that a new probe gives a title. The notes name what it could not keep.
 //
 // A file whose content is unchanged keeps its tracks as they were, even if a newer encoder would make others. So do
 // the files that an operator added, as long as the film keeps its length.
 func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan, notes []string, _ error) {
 	probed = Wanted(old, probed)
 	was, found := listOf(old), listOfPlan(&probed)
-	r := replacement{was: was, found: found, next: &list{base: probed}}
+	r := replacement{was: was, found: found, next: &list{base: probed}, sameMaster: known.SameMaster}
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
+	lostChoices := slices.Concat(r.keepRemovals(), r.keepLabels())
 	if r.keepsNames && known.SameMaster {
 		r.keepMaster(known.SameSidecars)
 	} else {
+		notes = lostChoices
 		r.take(nil, func(e entry) bool { return e.file == nil })
 	}
 	for i := range probed.Files {
 		r.takeCompanion(&probed.Files[i])
 	}
-	notes = r.keepAdded((old.Plan.Length() - probed.Length()).Abs() <= sameCut)
+	notes = append(notes, r.keepAdded((old.Plan.Length()-probed.Length()).Abs() <= sameCut)...)
 	r.keepChosenDefaults()
 	r.keepOrder()
 	err := r.next.settleRenditions()
@@ -66,6 +68,7 @@ func sameGrid(a, b *media.Plan) bool {
 // replacement builds the next list from the one that the title has, and the one that a probe found.
 type replacement struct {
 	was, found, next *list
+	sameMaster       bool
 	keepsNames       bool
 }
 
@@ -95,10 +98,7 @@ func (r *replacement) take(file *media.File, wanted func(entry) bool) {
 		e.Nth = uint8(e.InRecipe().Number() + 1)
 		if at >= 0 {
 			old := r.was.tracks[at]
-			e.ID, e.Rendition, e.Labelled = old.ID, old.Rendition, old.Labelled
-			if old.Labelled {
-				labelsOf(old.Track).putOn(&e.Track)
-			}
+			e.ID, e.Rendition = old.ID, old.Rendition
 		}
 		e.file = file
 		r.next.tracks = append(r.next.tracks, e)

@@ -29,7 +29,8 @@ func probe(t require.TestingT, location, content string, parts ...string) media.
 			r.Rungs = append(r.Rungs, recipe.Rung{SPS: make([]byte, 4), PPS: []byte{1}})
 		case "stereo", "5.1":
 			track.Rendition = media.Sound.Track(len(r.Sounds))
-			r.Sounds = append(r.Sounds, recipe.Sound{Surround: part == "5.1"})
+			feed := recipe.Feed{Stream: recipe.Stream{Index: len(r.Sounds)}}
+			r.Sounds = append(r.Sounds, recipe.Sound{Feeds: []recipe.Feed{feed}, Surround: part == "5.1"})
 		default:
 			track.Rendition, track.Name = media.Subtitles.Track(len(r.Subtitles)), part
 			r.Subtitles = append(r.Subtitles, recipe.Subtitles{Sidecar: part})

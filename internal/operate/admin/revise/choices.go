@@ -1,0 +1,133 @@
+package revise
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// An operator labels a track, or removes it, for what it is and not for its bytes. So those choices must outlast a
+// new probe that makes other bytes of it, as after a re-encode or a corrected file of subtitles.
+//
+// A track is recognised by its origin: the name of its file beside the master, or its streams in the master.
+// Streams can be compared only if the master is the same. Where a choice can't be kept, the import says so.
+
+// origin says where an import found a track. It is empty for video, and for a track that an operator added.
+func (l *list) origin(e entry) string {
+	if e.file != nil || l.isSidecar(e) {
+		return l.companion(e)
+	}
+	return streamsOf(l.recipeOf(e), e.InRecipe())
+}
+
+// streamsOf describes the part of a master that one of its recipe's tracks of audio or subtitles plays.
+func streamsOf(r *recipe.Recipe, track media.Rendition) string {
+	if r == nil || track.Kind() == media.Video {
+		return ""
+	}
+	if track.Kind() == media.Subtitles {
+		subtitles := r.Subtitles[track.Number()]
+		return fmt.Sprint("/subtitles ", subtitles.Stream, subtitles.Part)
+	}
+	sound := r.Sounds[track.Number()]
+	streams := fmt.Sprint("/audio ", sound.Surround)
+	for _, feed := range sound.Feeds {
+		var unused []int
+		for channel, speaker := range feed.Speakers {
+			if speaker == 0 {
+				unused = append(unused, channel)
+			}
+		}
+		streams += fmt.Sprint(feed.Stream, feed.Programme, unused)
+	}
+	return streams
+}
+
+func (l *list) isInMaster(e entry) bool { return e.file == nil && !l.isSidecar(e) }
+
+// removedFromMaster gives the origins of the master's own tracks that its recipe has, and that the list lacks.
+func (l *list) removedFromMaster() (origins []string) {
+	r := l.recipeOf(l.tracks[0])
+	if r == nil {
+		return nil
+	}
+	for n := range r.Sounds {
+		origins = append(origins, streamsOf(r, media.Sound.Track(n)))
+	}
+	for n, subtitles := range r.Subtitles {
+		if subtitles.Sidecar == "" {
+			origins = append(origins, streamsOf(r, media.Subtitles.Track(n)))
+		}
+	}
+	for _, e := range l.tracks {
+		listed := l.origin(e)
+		origins = slices.DeleteFunc(origins, func(origin string) bool { return origin == listed })
+	}
+	return origins
+}
+
+// leaveOut drops some tracks, and with each stereo the 5.1 of its mix.
+func (l *list) leaveOut(unwanted func(entry) bool) {
+	var kept []entry
+	lastIsOut := false
+	for _, e := range l.tracks {
+		followsItsStereo := lastIsOut && l.isSurround(e)
+		lastIsOut = unwanted(e) || followsItsStereo
+		if !lastIsOut {
+			kept = append(kept, e)
+		}
+	}
+	l.tracks = kept
+}
+
+// keepRemovals takes out of the probe's tracks those that an operator had removed from the master.
+func (r *replacement) keepRemovals() (notes []string) {
+	removed := r.was.removedFromMaster()
+	recognised := 0
+	if r.sameMaster {
+		r.found.leaveOut(func(e entry) bool {
+			isRemoved := slices.Contains(removed, r.found.origin(e))
+			if isRemoved {
+				recognised++
+			}
+			return isRemoved
+		})
+	}
+	if recognised < len(removed) {
+		return []string{"Tracks that were removed from the master may be back, since its tracks have changed. Remove them again."}
+	}
+	return nil
+}
+
+// keepLabels gives the probe's tracks the labels that an operator had set on them.
+func (r *replacement) keepLabels() (notes []string) {
+	for _, old := range r.was.tracks {
+		if !old.Labelled || old.isAdded() {
+			continue
+		}
+		origin, inMaster := r.was.origin(old), r.was.isInMaster(old)
+		isComparable := r.sameMaster || !inMaster
+		at := slices.IndexFunc(r.found.tracks, func(e entry) bool {
+			hasItsOrigin := isComparable && r.found.origin(e) == origin
+			return hasItsOrigin || r.makesTheSame(old, e)
+		})
+		if at >= 0 {
+			r.found.label(at, labelsOf(old.Track))
+		} else if inMaster {
+			notes = append(notes, fmt.Sprintf("The labels that were set on %s (%q) are not kept, since the master's tracks have changed. Set them again.",
+				old.Rendition, old.Name))
+		}
+	}
+	return notes
+}
+
+// label puts an operator's labels on a track, and on the other track of its mix.
+func (l *list) label(at int, chosen labels) {
+	from, to, _ := l.mixOf(l.tracks[at].Rendition) // it is listed, and is no video
+	for i := from; i < to; i++ {
+		chosen.putOn(&l.tracks[i].Track)
+		l.tracks[i].Labelled = true
+	}
+}

@@ -1,0 +1,76 @@
+package revise_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/revise"
+)
+
+// delivery probes a master with two mixes, a sidecar and a dub.
+func delivery(t *testing.T, master, dub string, dubsParts ...string) media.Plan {
+	plan := probe(t, "/film.mkv", master, "720p", "stereo", "5.1", "stereo", ".en.srt")
+	plan.Listed[1].Default, plan.Listed[2].Default = true, true
+	_, err := plan.Attach(new(probe(t, "/film.fr.wav", dub, dubsParts...)))
+	require.NoError(t, err)
+	return plan
+}
+
+// edited has lost the master's first mix, and has an operator's labels on every other track.
+func edited(t *testing.T) *media.Title {
+	film := after(t, nil, delivery(t, "a", "fr", "stereo"))
+	plan, _, err := revise.Remove(film, media.Sound.Track(0))
+	require.NoError(t, err)
+	film = after(t, film, plan)
+	for track, labels := range map[media.Rendition]revise.Labels{
+		media.Sound.Track(2):     {Name: new("Original"), Default: new(true)},
+		media.Sound.Track(3):     {Name: new("VF")},
+		media.Subtitles.Track(0): {Name: new("SDH")},
+	} {
+		plan, _, err = revise.Set(film, track, labels)
+		require.NoError(t, err)
+		film = after(t, film, plan)
+	}
+	return film
+}
+
+func menu(plan media.Plan) (choices []string) {
+	for _, track := range plan.Listed[1:] {
+		choices = append(choices, fmt.Sprintf("%s/%t", track.Name, track.Default))
+	}
+	return choices
+}
+
+func TestAReencodeKeepsAnOperatorsLabelsAndRemovals(t *testing.T) {
+	film := edited(t)
+	for range 2 {
+		plan, notes, err := revise.Replace(film, delivery(t, "a", "fr", "stereo"), revise.Evidence{SameMaster: true, Reencode: true})
+		require.NoError(t, err)
+		assert.Equal(t, "720p audio3 audio4 subtitles1", renditions(plan))
+		assert.Equal(t, []string{"Original/true", "VF/false", "SDH/false"}, menu(plan))
+		assert.Empty(t, notes)
+		film = after(t, film, plan)
+	}
+}
+
+func TestACorrectedFileBesideTheMasterKeepsItsLabels(t *testing.T) {
+	corrected := delivery(t, "a", "remixed", "stereo", "5.1")
+	corrected.Track(media.Subtitles.Track(0)).Inputs = "other cues"
+	plan, notes, err := revise.Replace(edited(t), corrected, revise.Evidence{SameMaster: true})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"Original/true", "VF/false", "VF/false", "SDH/false"}, menu(plan))
+	assert.Empty(t, notes)
+}
+
+func TestAnotherMasterNamesTheChoicesThatItLoses(t *testing.T) {
+	plan, notes, err := revise.Replace(edited(t), delivery(t, "b", "fr", "stereo"), revise.Evidence{})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"/true", "/true", "/false", "VF/false", "SDH/false"}, menu(plan))
+	require.Len(t, notes, 2)
+	assert.Contains(t, notes[0], "removed from the master may be back")
+	assert.Contains(t, notes[1], `audio3 ("Original") are not kept`)
+}
