@@ -218,12 +218,14 @@ func (f *follower) ProbeWith(ctx context.Context, location string, _ recipe.Opti
 }
 
 // probeTracks takes any .srt for subtitles whose content is its base name.
-func (*follower) probeTracks(_ context.Context, film *media.Plan, location string) (plan media.Plan, _ []string, err error) {
+func (f *follower) probeTracks(_ context.Context, film *media.Plan, location string) (plan media.Plan, _ []string, err error) {
 	if !strings.HasSuffix(location, ".srt") {
 		return plan, nil, encode.Fault("neither subtitles nor audio")
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	plan = *film
-	plan.Build, plan.StandIn, plan.Files = "real/1", nil, nil
+	plan.Build, plan.StandIn, plan.Files = f.build, nil, nil
 	plan.Source = &media.Source{Location: location, Digest: []byte(filepath.Base(location))}
 	plan.Listed = []media.Track{{Rendition: media.Subtitles.Track(0), Price: time.Millisecond, Inputs: filepath.Base(location)}}
 	plan.Source.Recipe, err = (&recipe.Recipe{Version: recipe.Version, Subtitles: make([]recipe.Subtitles, 1)}).Encode()

@@ -50,7 +50,8 @@ func (h *Handler) addTrack(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	if labels.Language == nil && probed.Listed[0].Language == "" {
+	lacksLanguage := labels.Language == nil && probed.Listed[0].Language == ""
+	if lacksLanguage && !revise.HasAdded(film, &probed) {
 		return nil, refusal(http.StatusBadRequest, `the file does not say what language it is in: give one, or "und" for none`)
 	}
 	result, err := h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
@@ -59,7 +60,7 @@ func (h *Handler) addTrack(r *http.Request) (any, error) {
 		}
 		return revise.Add(current, &probed, labels)
 	})
-	result.Notes = slices.Concat(notes, result.Notes)
+	result.Notes = slices.Concat(notes, revise.Overwritten(film, &probed), result.Notes)
 	return result, err
 }
 
@@ -144,6 +145,9 @@ func (h *Handler) changeTracks(r *http.Request, change trackChange) (result api.
 			break
 		}
 	}
+	if lost, ok := errors.AsType[*api.Error](err); ok && len(lost.Titles) > 0 {
+		lost.Message = fmt.Sprintf("the tracks of %s were changed meanwhile, so this change was not made: look again, and repeat it if it is still wanted", lost.Titles[0])
+	}
 	if err == nil {
 		h.Log.Info("tracks changed", "title", result.ID, "revision", result.Revision, "method", r.Method)
 	}
@@ -164,8 +168,9 @@ func (h *Handler) planTracks(current *media.Title, change trackChange, cmd *ledg
 	if err != nil {
 		return api.TrackResult{}, refuseTracks(err)
 	}
-	next := current
-	if revise.Same(current, &plan) {
+	next := &media.Title{ID: current.ID, Plan: plan} // with the new place of any file that has moved
+	unchanged := revise.Same(current, &plan)
+	if unchanged {
 		cmd.Relocate = movedFiles(current, &plan)
 	} else if next, err = h.nextRevision(current, plan); err != nil {
 		return api.TrackResult{}, err
@@ -174,7 +179,7 @@ func (h *Handler) planTracks(current *media.Title, change trackChange, cmd *ledg
 	}
 	cmd.Edits = []ledger.Edit{{ID: next.ID.Base(), Media: next.ID}}
 
-	result := api.TrackResult{ID: string(next.ID.Base()), Revision: next.ID.Revision(), Unchanged: next == current, Tracks: importer.Describe(next)}
+	result := api.TrackResult{ID: string(next.ID.Base()), Revision: next.ID.Revision(), Unchanged: unchanged, Tracks: importer.Describe(next)}
 	described := slices.Concat(result.Tracks, importer.Describe(current))
 	for _, r := range affected {
 		at := slices.IndexFunc(described, func(t api.Track) bool { return t.Rendition == r.String() })

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -77,6 +78,40 @@ func TestAddingAFileAgainOnlyMovesIt(t *testing.T) {
 	assert.True(t, again.Unchanged)
 	assert.Equal(t, namesOf(first.Tracks), namesOf(again.Tracks))
 	assert.Equal(t, "/library/moved/de.srt", f.mustTitle(t, "film").Tracks[4].Source)
+}
+
+func TestAFileThatHasMovedNeedsItsLanguageNoSecondTime(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.addSubtitles(t, "/library/late.srt", "de")
+	again, err := f.client.AddTrack(t.Context(), "film", api.NewTrack{Source: "/library/moved/late.srt"})
+	require.NoError(t, err)
+	assert.Equal(t, []string{"de", "/library/moved/late.srt"}, []string{again.Affected[0].Language, again.Affected[0].Source})
+}
+
+func TestAChangeOfTracksThatLostSaysWhatCameFirst(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.addSubtitles(t, "/library/de.srt", "de")
+	early, err := f.client.Placed(t.Context())
+	require.NoError(t, err)
+	f.addSubtitles(t, "/library/fr.srt", "fr")
+	_, err = early.RemoveTrack(t.Context(), "film", "de")
+	requireRefusal(t, err, http.StatusPreconditionFailed, "the tracks of film were changed meanwhile")
+}
+
+func TestAReencodeMovesAnAddedTrackToTheNewEncoder(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.addSubtitles(t, "/library/de.srt", "de")
+	f.change(func() { f.build = "real/2" })
+	f.importWith(t, api.Catalog{Replace: true, Reencode: true}, oneFilm)
+	film, _, err := f.leader.Current("film")
+	require.NoError(t, err)
+	require.Equal(t, "real/2", film.Plan.Build)
+	known.Bug(t, func(t require.TestingT) {
+		assert.Equal(t, "real/2", film.Plan.BuildOf(film.Plan.Track(media.Subtitles.Track(0))))
+	})
 }
 
 func TestTracksThatAreAddedSideBySideAllGoIn(t *testing.T) {

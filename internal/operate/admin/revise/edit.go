@@ -10,6 +10,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -61,7 +62,7 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 	l := listOf(old)
 	for i := range l.tracks {
 		e := &l.tracks[i]
-		if e.isAdded() && bytes.Equal(e.file.Source.Digest, probed.Source.Digest) && given.keepsLanguage(&e.Track) {
+		if e.wasAddedFrom(probed.Source) && given.keepsLanguage(&e.Track) {
 			added = append(added, e.Rendition)
 		}
 	}
@@ -95,6 +96,27 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 	}
 	err := l.relabel(added[0], given)
 	return l.plan(), added, err
+}
+
+// HasAdded reports whether an operator has added the probed file to the title before.
+func HasAdded(title *media.Title, probed *media.Plan) bool {
+	return slices.ContainsFunc(listOf(title).tracks, func(e entry) bool { return e.wasAddedFrom(probed.Source) })
+}
+
+// Overwritten has a note for each track that was added from the probed file's place, when other content lay there.
+func Overwritten(title *media.Title, probed *media.Plan) (notes []string) {
+	place := source.Redact(probed.Source.Location)
+	for _, e := range listOf(title).tracks {
+		isFromThere := e.isAdded() && source.Redact(e.file.Source.Location) == place
+		if isFromThere && !e.wasAddedFrom(probed.Source) {
+			notes = append(notes, fmt.Sprintf("Track %s has what this file held before, and may no longer play. Remove it if the new track replaces it.", e.Rendition))
+		}
+	}
+	return notes
+}
+
+func (e entry) wasAddedFrom(file *media.Source) bool {
+	return e.isAdded() && bytes.Equal(e.file.Source.Digest, file.Digest)
 }
 
 func (given Labels) keepsLanguage(t *media.Track) bool {

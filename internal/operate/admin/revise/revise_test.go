@@ -197,3 +197,16 @@ func TestAFilesOtherTracksShareOnlyItsLanguage(t *testing.T) {
 	}
 	assert.Equal(t, []any{"de", true, "de", false, "ja", false}, labels)
 }
+
+func TestATrackWhoseFileWasOverwrittenIsNamed(t *testing.T) {
+	film := after(t, nil, probe(t, "/film.mkv", "a", "720p"))
+	plan, _, err := revise.Add(film, new(probe(t, "/fr.wav", "first", "stereo")), revise.Labels{})
+	require.NoError(t, err)
+	film = after(t, film, plan)
+
+	assert.Empty(t, revise.Overwritten(film, new(probe(t, "/fr.wav", "first", "stereo"))))
+	assert.Empty(t, revise.Overwritten(film, new(probe(t, "/de.wav", "second", "stereo"))))
+	notes := revise.Overwritten(film, new(probe(t, "/fr.wav", "second", "stereo")))
+	require.Len(t, notes, 1)
+	assert.Contains(t, notes[0], "audio1 has what this file held before")
+}
