@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
@@ -77,6 +78,10 @@ func (h *Handler) revokeTitleToken(r *http.Request) (any, error) {
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: titleTokenPrefix + name})
 		return nil
 	})
+	if api.HasStatus(err, http.StatusNotFound) { // an earlier attempt may have revoked it, and been cut short while it waited
+		_, waitErr := h.awaitTakedown(r.Context())
+		return nil, cmp.Or(waitErr, err)
+	}
 	if err != nil {
 		return nil, err
 	}

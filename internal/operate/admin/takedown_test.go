@@ -63,6 +63,16 @@ func TestAnImportWaitsForEveryNodeOnlyIfItMayTakeATitleDown(t *testing.T) {
 	require.EqualValues(t, 2, f.takedowns.Load())
 }
 
+func TestARepeatedRevocationSaysThatTheTokenIsGoneOnlyOnceThatHolds(t *testing.T) {
+	f := newFollower(t)
+	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	require.NoError(t, err)
+	require.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
+
+	requireRefusal(t, f.client.RevokeTitleToken(t.Context(), "cms"), http.StatusNotFound, "there is no token")
+	require.EqualValues(t, 2, f.takedowns.Load())
+}
+
 func TestAnExpiryThatIsStillAheadWaitsForEveryNode(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\nfilm,10\n")
