@@ -41,7 +41,7 @@ as long for a node that is cut off or has just died. The default is 30s. Shorten
 }
 
 // takedowns are the commands that can wait for a node's read lease to run out.
-var takedowns = []string{"catalog withdraw", "catalog delete", "keys rotate", "token rotate", "token revoke", "lease"}
+var takedowns = []string{"catalog withdraw", "catalog delete", "keys rotate", "token rotate", "token revoke", "ledger restore", "lease"}
 
 // explainSlowTakedowns has each of them say why, if it takes long.
 func explainSlowTakedowns(root *cobra.Command) {

@@ -102,6 +102,11 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (_ api.Rest
 		return *result, err
 	}
 	callerOf(ctx).byFile = true // the merge may have revoked the caller's token, and the rest decides nothing
+	if restore.Trusted {
+		if err := h.restoreReadLease(ctx, b.Ledger); err != nil {
+			return *result, err
+		}
+	}
 	if result.LeftOut, err = plan.LeftOut(h.Ledger); err != nil {
 		return *result, err
 	}

@@ -120,6 +120,24 @@ func (h *Handler) setReadLeaseLength(r *http.Request) (any, error) {
 	return req, nil
 }
 
+// restoreReadLease takes over a backup's longer lease, unless the ledger has a length of its own.
+// A node that was left out of a recovery may still hold such a lease, and takedowns must wait for it.
+func (h *Handler) restoreReadLease(ctx context.Context, backup *ledger.Ledger) error {
+	restored := readlease.Length{Current: readlease.LengthIn(backup).Current}
+	setting := restored.Setting()
+	if restored.Current <= readlease.DefaultLength {
+		return nil
+	}
+	_, err := h.submit(ctx, func(cmd *ledger.Command) error {
+		h.restOn(cmd, setting.Name)
+		if _, isSet := h.Ledger.Setting(setting.Name); !isSet {
+			cmd.Settings = append(cmd.Settings, setting)
+		}
+		return nil
+	})
+	return err
+}
+
 // joined is one object with the fields of two, neither of which is empty.
 type joined [2]any
 

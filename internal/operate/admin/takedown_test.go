@@ -1,6 +1,8 @@
 package admin
 
 import (
+	"bytes"
+	"io"
 	"net/http"
 	"testing"
 	"time"
@@ -95,4 +97,28 @@ func TestOnlyAShorterLeaseWaitsForEveryNode(t *testing.T) {
 	length, err := f.client.ReadLease(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, time.Minute, length)
+}
+
+func TestARestoreBringsBackALongLeaseThatTheLedgerHasLost(t *testing.T) {
+	lost := newFollower(t)
+	require.NoError(t, lost.client.SetReadLease(t.Context(), time.Hour))
+	var backup bytes.Buffer
+	require.NoError(t, lost.client.Backup(t.Context(), func(r io.Reader) error {
+		_, err := backup.ReadFrom(r)
+		return err
+	}))
+	leaseAfterRestore := func(f *follower) time.Duration {
+		_, err := f.client.Restore(t.Context(), bytes.NewReader(backup.Bytes()))
+		require.NoError(t, err)
+		return readlease.LengthIn(f.leader).Longest()
+	}
+
+	next := lost.successor(t, 1)
+	require.Equal(t, time.Hour, leaseAfterRestore(next))
+
+	require.NoError(t, next.client.SetReadLease(t.Context(), time.Minute))
+	require.Equal(t, time.Minute, leaseAfterRestore(next), "a length that was set since stands")
+
+	stranger := newFollower(t)
+	require.Equal(t, readlease.DefaultLength, leaseAfterRestore(stranger))
 }
