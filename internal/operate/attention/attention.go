@@ -69,7 +69,8 @@ func List(c api.Cluster, all bool) []string {
 	note(c.HalfRotated, `A rotation of the secret is unfinished, so the old one may still work: run "wick secret rotate" again, and give every node its file.`)
 	note(len(c.RemovedWithSecret) > 0, "The secret is older than the removal of %s. %s", Names(c.RemovedWithSecret, all), RemovedKeepRights)
 	// A ledger that is empty or stale says nothing of what the members run.
-	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < c.NewestVersion })
+	newest := newestVersion(c)
+	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < newest })
 	note(len(older) > 0 && c.Coordinator != "" && c.Unready == "", "An upgrade is unfinished. The cluster stays at version %d until these nodes run the new program: %s.", c.Version, Names(older, all))
 	note(c.PrewarmPaused, "Prewarm is paused.")
 	for i, t := range c.Broken {
@@ -161,4 +162,13 @@ func Printable(text string) string {
 		}
 		return c
 	}, text)
+}
+
+// newestVersion is the highest that any member reads. The node that answered may itself be one of the older.
+func newestVersion(c api.Cluster) int {
+	newest := c.NewestVersion
+	for _, n := range c.Nodes {
+		newest = max(newest, n.Reads)
+	}
+	return newest
 }
