@@ -25,6 +25,7 @@ Of the 53 files of EBU STL in ttconv's tests, 52 show the same rows. In the othe
 ## Where wick departs from the specification
 - TTML's default place is the top left corner. Text that nothing places goes to the bottom centre.
 - A document that defines regions and uses none should show nothing. It is shown. If it uses some, other text is hidden, and the import says so.
+- Elements of TTML's drafts and of XHTML count as content, and three digits that are too high for frames as milliseconds. Tools write both.
 - Timecodes are labels unless a document says otherwise, so a span's time does not count from its paragraph's. If a child would then begin before its parent, the whole document is read as offsets.
 
 ## Cost

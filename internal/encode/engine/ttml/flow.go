@@ -190,7 +190,7 @@ func (f *flow) draw(path []*node, region *node, during interval) {
 			return
 		}
 		// In TTML 2, and in many conversions of CEA-608, a block of content moves its region.
-		area = area.with(own.placing())
+		area = area.with(own.moving())
 	}
 	p := path[len(path)-1]
 	d.content(p, p.styles, c)
@@ -279,4 +279,14 @@ func (f *flow) mainLanguage() string {
 		}
 	}
 	return main
+}
+
+// languagesBeside lists those with enough text to be a translation of the main one, and not just a quotation.
+func (f *flow) languagesBeside(main string) (others []string) {
+	for _, language := range slices.Sorted(maps.Keys(f.languages)) {
+		if !strings.EqualFold(language, main) && 3*f.languages[language] > f.languages[main] {
+			others = append(others, language)
+		}
+	}
+	return others
 }

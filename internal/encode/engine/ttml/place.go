@@ -125,6 +125,16 @@ func (s styles) placing() (only styles) {
 	return only
 }
 
+// moving gives the styles by which content moves its region. A size alone moves nothing: TTML 1 ignores it on
+// content, and its tools put one into styles that paragraphs share with regions.
+func (s styles) moving() styles {
+	placing := s.placing()
+	if len(placing) == 1 && placing[extent] != "" {
+		return nil
+	}
+	return placing
+}
+
 // region gives the part of the picture that a region covers.
 func (s screen) region(area styles) cue.Box {
 	size, hasSize := s.pair(area[extent])

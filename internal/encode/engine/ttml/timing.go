@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -37,6 +38,9 @@ type clock struct {
 	// areLabels says that times name frames of the film, and so never count from a parent's start.
 	areLabels bool
 	sawOffset bool // some time makes no sense as a label
+
+	// Some tools write milliseconds where frames belong, as in 00:00:01:500.
+	hasMilliseconds bool
 
 	rateIsAssumed bool
 	usedFrames    bool
@@ -86,6 +90,9 @@ func (c *clock) pace() float64 {
 }
 
 func (c *clock) notes() []string {
+	if c.hasMilliseconds {
+		return []string{"has numbers that are too high for frames, and is taken to count milliseconds after its seconds"}
+	}
 	if c.rateIsAssumed && c.usedFrames {
 		return []string{fmt.Sprintf("gives no frame rate, and is taken to count %.5g frames a second", c.frameRate)}
 	}
@@ -107,7 +114,9 @@ var (
 func (c *clock) parse(text string) (_ time.Duration, ok bool) {
 	text, isNegative := strings.CutPrefix(text, "-")
 	var seconds float64
-	if m := clockTime.FindStringSubmatch(text); m != nil {
+	if m := clockTime.FindStringSubmatch(text); m != nil && c.hasMilliseconds {
+		seconds = c.clockSeconds(60*number(m[1])+number(m[2]), number(m[3])+number(m[4])/1000, 0)
+	} else if m != nil {
 		seconds = c.clockSeconds(60*number(m[1])+number(m[2]), number(m[3]), number(m[4])+number(m[5])/c.subFrames)
 	} else if m := offsetTime.FindStringSubmatch(text); m != nil {
 		seconds = number(m[1]) * c.unit(m[2])
@@ -160,12 +169,24 @@ func (c *clock) unit(metric string) (seconds float64) {
 
 // schedule gives every element of a document its interval.
 func (c *clock) schedule(d *document) error {
+	c.hasMilliseconds = c.exceedsFrames(d.root)
 	if err := c.placeAll(d); err != nil || !c.sawOffset {
 		return err
 	}
 	// Timecodes are labels unless the document says otherwise, but many that mean otherwise don't say so.
 	c.areLabels = false
 	return c.placeAll(d)
+}
+
+// exceedsFrames reports whether some time in an element has three digits after its seconds that can't be a frame's.
+func (c *clock) exceedsFrames(n *node) bool {
+	for _, key := range []string{"begin", "end", "dur"} {
+		m := clockTime.FindStringSubmatch(n.attributes[key])
+		if m != nil && len(m[4]) == 3 && number(m[4]) > c.frames {
+			return true
+		}
+	}
+	return slices.ContainsFunc(n.children, c.exceedsFrames)
 }
 
 func (c *clock) placeAll(d *document) error {
@@ -259,4 +280,18 @@ func clip(n *node, parent interval) {
 	if n.hasInlineRegion() {
 		clip(n.region, n.active)
 	}
+}
+
+// firstUntimely gives the first line with text whose interval is empty, or 0. That is usual where a tool has
+// given a span or a paragraph the film's own times, though its parent has a start too.
+func firstUntimely(n *node) int {
+	if n.active.isEmpty() && strings.TrimSpace(n.text) != "" {
+		return n.line
+	}
+	for _, child := range n.children {
+		if line := firstUntimely(child); line > 0 {
+			return line
+		}
+	}
+	return 0
 }

@@ -47,6 +47,11 @@ var unshown = strings.Fields("metadata desc title copyright agent item image aud
 // timing are the attributes that have no namespace. One of the same name in a namespace belongs to someone else.
 var timing = strings.Fields("begin end dur region style timeContainer")
 
+// contentNamespaces hold content whatever the root's namespace is. Tools mix TTML with its drafts, and with XHTML's <i>.
+var contentNamespaces = []string{
+	"", "http://www.w3.org/ns/ttml", "http://www.w3.org/2006/10/ttaf1", "http://www.w3.org/2006/04/ttaf1", "http://www.w3.org/1999/xhtml",
+}
+
 // treeParser reads XML as people write it by hand: with HTML's entities, a bare & or <br>, and undeclared prefixes.
 type treeParser struct {
 	tokens    *xml.Decoder
@@ -135,7 +140,7 @@ func (p *treeParser) fill(parent *node, depth int) error {
 			if child.name == "documentStartOfProgramme" && len(child.children) > 0 {
 				p.programmeStart = strings.TrimSpace(child.children[0].text)
 			}
-			if token.Name.Space == p.namespace || token.Name.Space == "" {
+			if token.Name.Space == p.namespace || slices.Contains(contentNamespaces, token.Name.Space) {
 				p.adopt(parent, child)
 			}
 		}

@@ -51,6 +51,14 @@ func Parse(text string, film cue.Film) ([]cue.Track, error) {
 	if f.unplaced > 0 {
 		whole.Notes = append(whole.Notes, fmt.Sprintf("has text in no region, which TTML does not show, first on line %d", f.unplaced))
 	}
+	if line := firstUntimely(d.root); line > 0 {
+		whole.Notes = append(whole.Notes, fmt.Sprintf("has text that its times never show, first on line %d: "+
+			"in TTML, an element's times count from the start of its parent, and end with it", line))
+	}
+	if others := f.languagesBeside(whole.Language); len(others) > 0 {
+		whole.Notes = append(whole.Notes, fmt.Sprintf("has much text in %.40q beside that in %.40q, and shows both: give each language a file of its own",
+			others[0], whole.Language))
+	}
 	if whole.Cues, err = cue.Compose(f.all); err != nil {
 		return nil, err
 	}

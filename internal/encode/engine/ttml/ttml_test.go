@@ -199,6 +199,32 @@ func TestWhatADocumentSaysOfItself(t *testing.T) {
 	}, track.Notes)
 }
 
+func TestHabitsOfToolsLoseNoText(t *testing.T) {
+	check(t, map[string]document{
+		"0-1 in a draft":          {body: `<div xmlns="http://www.w3.org/2006/10/ttaf1"><p end="1s">in a draft</p></div>`},
+		"0-1 an important word":   {body: `<p end="1s">an <i xmlns="http://www.w3.org/1999/xhtml">important</i> word</p>`},
+		"0-1 at the bottom":       {head: `<style xml:id="s" tts:extent="320px 40px"/>`, body: `<p end="1s" style="s">at the bottom</p>`},
+		"1.012-2.5 milliseconds":  {body: `<p begin="00:00:01:012" end="00:00:02:500">milliseconds</p>`},
+		"1.48-2.96 padded frames": {body: `<p begin="00:00:01:012" end="00:00:02:024">padded frames</p>`},
+	})
+}
+
+func TestTextThatShowsOtherwiseThanMeantIsNamed(t *testing.T) {
+	const first = `<p end="1s">Good morning</p>` + "\n"
+	for rest, note := range map[string]string{
+		`<p begin="2s" end="3s"><span begin="2s" end="3s">a</span></p>`: "its times never show, first on line 2",
+		`<div begin="2s" end="3s"><p begin="2s" end="3s">a</p></div>`:   "its times never show, first on line 2",
+		`<p begin="3s" end="2s">a</p>`:                                  "its times never show, first on line 2",
+		`<div xml:lang="de"><p end="1s">Guten Tag</p></div>`:            `much text in "de" beside that in "en"`,
+		`<p end="00:00:01:500">a</p>`:                                   "milliseconds",
+	} {
+		notes := document{root: `xml:lang="en"`, body: first + rest}.tracks(t)[0].Notes
+		require.Len(t, notes, 1, rest)
+		assert.Contains(t, notes[0], note)
+	}
+	assert.Empty(t, document{body: first + `<p begin="2s" end="2s"> </p>`}.tracks(t)[0].Notes)
+}
+
 func TestWhatCannotBeReadSaysWhy(t *testing.T) {
 	var piles, flickers strings.Builder
 	for i := range 5000 {
