@@ -121,6 +121,7 @@ func TestTwoProgrammesInOneStreamAreTwoTracks(t *testing.T) {
 		"by the table alone":         {mix("a.ts", mpeg2+"-c:a ac3 "+both, "FL+FR"), "B. .B", []string{"de", "en"}},
 		"in AAC":                     {dualAAC, "B. .B", []string{"", ""}},
 		"one programme twice":        {mix("a.ts", dualChannel+"-af pan=stereo|c0=c0|c1=c0", "FL+FR"), "B.", []string{""}},
+		"one language by two codes":  {mix("a.ts", mpeg2+"-c:a mp2 -metadata:s:a language=ger,deu", "FL+FR"), "LR", []string{"de"}},
 		"stereo":                     {mix("a.ts", mpeg2+"-c:a mp2 -metadata:s:a language=deu,deu", "FL+FR"), "LR", []string{"de"}},
 	} {
 		t.Run(name, func(t *testing.T) {

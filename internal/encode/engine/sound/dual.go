@@ -3,6 +3,7 @@
 package sound
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -88,12 +89,17 @@ func (t *twins) differ() bool {
 // languages lists those that a transport stream's table gives a stream.
 func (s *stream) languages() []string { return strings.Split(s.Metadata["language"], ",") }
 
+// sameLanguage knows that some languages have two codes, as German has "ger" and "deu".
+func sameLanguage(a, b string) bool {
+	return cmp.Or(label.Language(a), a) == cmp.Or(label.Language(b), b)
+}
+
 // splitDual makes two mixes of each that is one stream with two programmes.
 func splitDual(mixes []mix) (all []mix, notes []string) {
 	for _, m := range mixes {
 		s := m[0]
 		languages := s.languages()
-		listed := len(languages) == 2 && languages[0] != languages[1] && s.total == 2 && s.twins.frames == 0
+		listed := len(languages) == 2 && !sameLanguage(languages[0], languages[1]) && s.total == 2 && s.twins.frames == 0
 		whole := len(m) == 1 && len(s.names) == s.total
 		if !whole || (!listed && !s.twins.differ()) {
 			all = append(all, m)
