@@ -54,7 +54,8 @@ func (e *Encoder) probeAddition(ctx context.Context, group *child.Group, locatio
 		return media.Plan{}, nil, err
 	}
 	// A URL need have no extension.
-	addition.IsText = source.IsSubtitles(addition.File.Name) || strings.HasPrefix(http.DetectContentType(head.Data), "text/")
+	looksLikeText := source.IsSubtitles(addition.File.Name) || strings.HasPrefix(http.DetectContentType(head.Data), "text/")
+	addition.IsText = looksLikeText && !addition.MustFit // which is asked only of dubs
 	if addition.IsText {
 		if s.Size() > maxSidecar {
 			return media.Plan{}, nil, encode.Fault("it is larger than %d MiB", maxSidecar>>20)

@@ -162,6 +162,16 @@ func TestDubsBesideAFilmAreTakenOrNamed(t *testing.T) {
 	assert.Equal(t, []string{"en true", "de false", "fr false"}, heard)
 }
 
+func TestADubThatHoldsTextIsLeftOutAsNoAudio(t *testing.T) {
+	t.Parallel()
+	film := muteFilm(t, 1)
+	dub := strings.TrimSuffix(film, filepath.Ext(film)) + ".de.ac3"
+	require.NoError(t, os.WriteFile(dub, []byte("<html>Not found</html>"), 0o600))
+	_, notes := withAudio(t, newEncoder(t), film, nil)
+	assert.Contains(t, notes, `Audio file "*.de.ac3" is left out`)
+	assert.NotContains(t, notes, "no cues")
+}
+
 func TestAMuteFilmTakesTheAudioBesideItAsItsDefault(t *testing.T) {
 	t.Parallel()
 	plan, notes := withAudio(t, newEncoder(t), muteFilm(t, 6), map[string]float64{"Film.wav": 6})

@@ -64,6 +64,21 @@ func TestFilesThatMayBeCompanionsAreStrays(t *testing.T) {
 	assert.Equal(t, []string{"German"}, remarks(found.Audio.Strays))
 }
 
+func TestFilesThatAreNamedForEveryVersionOfAFilmAreStrays(t *testing.T) {
+	found := companionsOf(t, "Film (2001) - 1080p.mkv", "Film (2001) - 720p.mkv", "Film (2001) - 720p.fr.srt",
+		"Film (2001).pt-BR.srt", "Film.2001.srt", "Film (2001).de.ac3", "Film (2002).en.srt", "Film Noir.en.srt")
+	assert.Empty(t, found.Subtitles.Own)
+	assert.Equal(t, []string{"Film (2001).pt-BR", "Film.2001"}, remarks(found.Subtitles.Strays))
+	assert.Equal(t, []string{"Film (2001).de"}, remarks(found.Audio.Strays))
+}
+
+func TestAFolderMayNameItsLanguageBesideItsKind(t *testing.T) {
+	found := companionsOf(t, "Film.mkv", "Eng Subs/Film.srt", "Eng Subs/Other.srt", "Subs/Ger [Forced]/Film.srt", "Subtitle/Film.es.srt",
+		"Sub Zero/Film.srt", "RUS Sound/Film.mka", "Sound/Ukr [Studio]/Film.mka")
+	assert.ElementsMatch(t, []string{".Eng", ".Ger [Forced]", ".es"}, remarks(found.Subtitles.Own))
+	assert.ElementsMatch(t, []string{".RUS", ".Ukr [Studio]"}, remarks(found.Audio.Own))
+}
+
 func TestWhatTheNameOfAnAddedFileSays(t *testing.T) {
 	for location, remark := range map[string]string{
 		"/in/Film.de.Director.ac3": ".de.Director", "/in/German.ac3": "German", "/in/It.2017.fr.forced.srt": "2017.fr.forced",

@@ -37,7 +37,7 @@ var (
 		extensions: strings.Fields(`.890 .ass .cap .dfxp .idx .imsc .imscr .itt .mcc .mks .mpl .pac .sami .sbv .scc .smi .srt .ssa
 			.stl .sub .sup .ttml .usf .vtt .webvtt`),
 		vague:   []string{".txt", ".xml"},
-		folders: []string{"Subs", "subs", "Subtitles", "subtitles", "Sub", "sub", "SUBS", "Captions", "captions"},
+		folders: []string{"Subs", "subs", "Subtitles", "subtitles", "subtitle", "Sub", "sub", "SUBS", "Captions", "captions"},
 	}
 	audioFiles = kind{
 		extensions: strings.Fields(`.aac .ac3 .aif .aiff .bwf .caf .dts .dtshd .eac3 .ec3 .flac .m4a .mka .mp2 .mp3 .oga .ogg .opus
@@ -60,6 +60,17 @@ func (k kind) has(name string) bool {
 
 // passesOver is true of a name that is of another kind, or is of what macOS keeps about a file.
 func (k kind) passesOver(name string) bool { return !k.has(name) || strings.HasPrefix(name, "._") }
+
+// describedFolder knows a name such as "Eng Subs" or "Rus Sound", and gives what it says beside the kind.
+func (k kind) describedFolder(name string) (remark string, is bool) {
+	words := strings.FieldsFunc(name, func(r rune) bool { return r == ' ' || r == '_' })
+	others := slices.DeleteFunc(slices.Clone(words), func(word string) bool { return slices.Contains(k.folders, strings.ToLower(word)) })
+	if len(others) == len(words) || !languageFolder.MatchString(name) {
+		return "", false
+	}
+	remark = norm.NFC.String(strings.Join(others, " "))
+	return remark, label.Named(remark).Language != ""
+}
 
 // folder lists a folder, given by its path from the source's. Of a vast one it may list only the names that
 // start with a prefix, and then says so.
@@ -169,6 +180,11 @@ func (s *search) around(video string) Companions {
 		for _, sub := range folders {
 			s.below(&found, sub, f)
 		}
+		for _, name := range names {
+			if remark, is := k.describedFolder(name); is {
+				s.inLanguageFolder(&found, name, remark, f)
+			}
+		}
 		return found
 	}
 	return Companions{Subtitles: find(subtitleFiles), Audio: find(audioFiles)}
@@ -188,8 +204,10 @@ func (f film) pick(found *Matches, folder string, names []string) {
 		remark, named := remarkAfter(name, f.stem)
 		stray := recipe.Sidecar{Name: folder + "/" + name, Remark: remark}
 		isTaken := named || slices.ContainsFunc(own, func(s recipe.Sidecar) bool { return s.Name == stray.Name })
-		hasNoFilm := len(f.others) <= fewVideos && namesOnlyALanguage(remark)
-		isNear := hasNoFilm || resembles(name, f.stem)
+		isNear := resembles(name, f.stem)
+		if !isNear && len(f.others) <= fewVideos {
+			isNear = namesOnlyALanguage(remark) || shortens(name, f.stem)
+		}
 		if isNear && !isTaken && !namedForAny(name, f.others) {
 			found.Strays = append(found.Strays, stray)
 		}
@@ -228,13 +246,18 @@ func (s *search) below(found *Matches, sub string, f film) {
 	if len(languages) > maxLanguageFolders {
 		languages = slices.DeleteFunc(languages, func(name string) bool { return label.Named(norm.NFC.String(name)).Language == "" })
 	}
-	f.alone = false // in a language's folder, a file needs the film's name
 	for _, language := range languages {
-		files, _ := s.list(path.Join(sub, language), f.stem)
-		for _, file := range f.among(path.Join(sub, language), files) {
-			file.Remark += "." + norm.NFC.String(language)
-			found.Own = append(found.Own, file)
-		}
+		s.inLanguageFolder(found, path.Join(sub, language), language, f)
+	}
+}
+
+// inLanguageFolder adds the film's files from a folder whose name says something of all of them.
+func (s *search) inLanguageFolder(found *Matches, folder, remark string, f film) {
+	f.alone = false // here a file needs the film's name
+	files, _ := s.list(folder, f.stem)
+	for _, file := range f.among(folder, files) {
+		file.Remark += "." + norm.NFC.String(remark)
+		found.Own = append(found.Own, file)
 	}
 }
 
@@ -254,7 +277,7 @@ type film struct {
 
 var (
 	numbering      = regexp.MustCompile(`^\d+_`)
-	languageFolder = regexp.MustCompile(`^\pL([\pL\pM _()-]|[-_]\d{3}\b)+$`)
+	languageFolder = regexp.MustCompile(`^\pL([\pL\pM _()\[\]-]|[-_]\d{3}\b)+$`)
 )
 
 // among picks the film's files from those of a folder.

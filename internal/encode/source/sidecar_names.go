@@ -65,6 +65,21 @@ func resembles(name, stem string) bool {
 	return len(want) > 0 && len(have) >= len(want) && slices.Equal(have[:len(want)], want)
 }
 
+// shortens reports whether a name is the first words of a stem, and then at most a language and roles.
+// "Film (2001).en.srt" shortens "Film (2001) - 1080p".
+func shortens(name, stem string) bool {
+	have, want := bareWords(withoutExtension(name)), bareWords(stem)
+	shared := 0
+	for shared < min(len(have), len(want)) && have[shared] == want[shared] {
+		shared++
+	}
+	if shared == 0 {
+		return false
+	}
+	rest := strings.Join(have[shared:], "_")
+	return rest == "" || !label.MayBeAnothers(rest, true)
+}
+
 func bareWords(name string) []string {
 	bare := strings.Map(func(r rune) rune {
 		if unicode.Is(unicode.Mn, r) || r == '\'' || r == '’' {
