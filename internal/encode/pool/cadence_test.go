@@ -101,6 +101,25 @@ func TestFilmBesideVideoIsShownInWholeFrames(t *testing.T) {
 	}
 }
 
+// Transfers to PAL often put the two fields of a frame into different pictures, so that every picture has combs.
+func TestFilmWhoseFieldsAreShiftedIsShownWithoutCombs(t *testing.T) {
+	t.Parallel()
+	for _, delayed := range []string{"t", "b"} {
+		t.Run(delayed, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan := probe(t, e, videotest.Make(t, "a.mkv", "-c:v ffv1", moments("a", "25", 25)+",phase="+delayed))
+			path, _ := track(t, e, plan, media.R360, 0)
+			// A bar with combs lies in two places, at half of its brightness.
+			rows := videotest.FFmpeg(t, "-i", path, "-vf", "crop=iw:16:0:256,scale=22:1:flags=area", "-pix_fmt", "gray", "-f", "rawvideo", "-")
+			for row := range slices.Chunk(rows, 22) {
+				require.Greater(t, slices.Max(row), byte(200))
+			}
+			assert.InDelta(t, 25, movesOf(t, path, 1), 1)
+		})
+	}
+}
+
 func TestAMomentOfVideoInSoftTelecineKeepsItsFields(t *testing.T) {
 	t.Parallel()
 	const code = "-r 30000/1001 -c:v mpeg2video -q:v 2 -bf 0 -g 12 -seq_disp_ext never " + fields + "-top 1"

@@ -30,6 +30,7 @@ func (f *film) cadence(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, g
 	combed, marked := count(isCombed), count(isMarked)
 	cadenced := count(func(g glimpse) bool { return g.motion.kind == telecined })
 	whole := count(func(g glimpse) bool { return g.motion.kind == progressive })
+	split := count(func(g glimpse) bool { return g.motion.kind == shifted })
 	mismarked := count(func(g glimpse) bool { return isCombed(g) && g.marked != g.motion.order })
 	unmarked := count(func(g glimpse) bool { return isCombed(g) && !isMarked(g) })
 	order := recipe.TopFirst
@@ -58,7 +59,9 @@ func (f *film) cadence(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, g
 	markedCombed := combed - unmarked
 	if p.Order != recipe.AsMarked || markedCombed > 0 || marked > 2*markedWhole {
 		f.showFields(t, p)
-		p.Matched = cadenced > 0 || whole > 0 || (mismarked > 0 && mismarked < combed)
+		hasFilm := cadenced > 0 || whole > 0 || split > 0
+		changesOrder := mismarked > 0 && mismarked < combed
+		p.Matched = hasFilm || changesOrder
 		return nil
 	}
 	if 2*f.rate.value() >= maxRate {

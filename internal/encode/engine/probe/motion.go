@@ -31,6 +31,7 @@ const (
 	progressive
 	interlaced
 	telecined
+	shifted // film, each of whose frames has its two fields in different pictures
 )
 
 // mayBeInterlaced reports whether television ever had pictures so large.
@@ -102,6 +103,8 @@ func (m *motionMeter) verdict() motion {
 		near, far, v.order = far, near, recipe.BottomFirst
 	}
 	switch {
+	case near < -0.5*m.own && m.combed:
+		v.kind = shifted
 	case far < 0.15*m.own || far == 0:
 	case math.Abs(near) < 0.25*far:
 		v.kind = interlaced
