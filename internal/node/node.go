@@ -114,6 +114,7 @@ type node struct {
 
 	readLease *readlease.Keeper
 	decisions *decisions.File
+	peerAPI   *lateHandler // for commands that have the cluster file
 
 	standstill standstill
 
@@ -199,6 +200,8 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 	n.onClose(n.net.Close)
+	n.peerAPI = newLateHandler()
+	n.net.Mux().Handle("/api/", n.peerAPI)
 	self, _ := n.Cluster.Member(n.Self)
 	if _, err := n.checkAddress(ctx, self); err != nil {
 		return err

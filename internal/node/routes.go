@@ -45,7 +45,7 @@ func (n *node) routes() http.Handler {
 	})
 	n.spawn(operators.KeepDecisions)
 	mux.Handle("/api/", operators)
-	n.net.Mux().Handle("/api/", operators) // for commands that have the cluster file
+	n.peerAPI.set(operators)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{
 		ErrorHandling:       promhttp.ContinueOnError,
 		DisableCompression:  true, // a compressor outweighs the few kilobytes that it would save
@@ -55,6 +55,29 @@ func (n *node) routes() http.Handler {
 	page.Mount(mux)
 	mux.HandleFunc("/", page.NotFound)
 	return refuseParentSteps(mux)
+}
+
+// lateHandler holds requests until it has been given a handler. The peer port opens before the
+// admin API exists, and a 404 from it would tell a command that its title or token is gone.
+type lateHandler struct {
+	handler http.Handler
+	isSet   chan struct{}
+}
+
+func newLateHandler() *lateHandler { return &lateHandler{isSet: make(chan struct{})} }
+
+func (l *lateHandler) set(handler http.Handler) {
+	l.handler = handler
+	close(l.isSet)
+}
+
+func (l *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	select {
+	case <-l.isSet:
+		l.handler.ServeHTTP(w, r)
+	case <-r.Context().Done():
+		http.Error(w, "the node has not started", http.StatusServiceUnavailable)
+	}
 }
 
 // refuseParentSteps answers 404 to a path of the API that has a "..". A mux would redirect it to the parent, where a
