@@ -185,7 +185,9 @@ func (e *evening) objects() map[disk.Copy]bool {
 func (e *evening) requireNothingLost() {
 	archived := map[media.Key]string{}
 	for c := range e.objects() {
-		archived[c.Key] = c.Digest.String()
+		key := c.Key
+		key.Title = key.Title.Base() // an object is named by its track, and e.saved by the title's id
+		archived[key] = c.Digest.String()
 	}
 	for key, digest := range e.saved {
 		record := e.Nodes[0].Record(key)
