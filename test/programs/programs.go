@@ -16,6 +16,9 @@ import (
 // FolderVariable names the environment variable that gives tests a Folder which is already built.
 const FolderVariable = "RIG_PROGRAMS"
 
+// NoDebugInfo is the flag of "go build" that makes linking quicker. Stack traces don't need that information.
+const NoDebugInfo = "-ldflags=-w"
+
 // Releases has the commit of each release, by its cluster version.
 var Releases = map[member.Version]string{1: "8f390b0", 2: "5efda83", 3: "4d0abc7", 4: "40ca1f5"}
 
@@ -86,7 +89,7 @@ func (f Folder) once(name string, build func(into string) error) (string, error)
 
 // compile builds wick with the flags, and wick-encoder if the source has one.
 func compile(source, into string, flags ...string) error {
-	build := append([]string{"build", "-buildvcs=false", "-o", into}, flags...)
+	build := append([]string{"build", "-buildvcs=false", NoDebugInfo, "-o", into}, flags...)
 	if err := run(source, "go", append(build, "./cmd/wick")...); err != nil {
 		return err
 	}

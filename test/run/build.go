@@ -25,39 +25,39 @@ func build(packages []*goPackage, folder programs.Folder) error {
 			units = append(units, p)
 		}
 	}
-	// Builds that share compiled packages run in turn, so that the later ones find them in the cache.
 	var builds errgroup.Group
 	builds.Go(func() error { return buildTests(units, filepath.Join(string(folder), "units"), true) })
 	builds.Go(func() error { return buildTests(drivers, filepath.Join(string(folder), "drivers"), false) })
-	if !slices.ContainsFunc(drivers, usesRig) {
-		return builds.Wait()
-	}
-	builds.Go(func() error { return buildReleases(folder) })
-	if err := builds.Wait(); err != nil {
-		return err
-	}
-	for _, program := range []func() (string, error){folder.Current, folder.Racing} {
-		builds.Go(func() error {
-			_, err := program()
-			return err
-		})
+	if slices.ContainsFunc(drivers, usesRig) {
+		builds.Go(func() error { return buildReleases(folder) })
+		builds.Go(func() error { return failureOf(folder.Current()) })
+		builds.Go(func() error { return failureOf(folder.Racing()) })
 	}
 	return builds.Wait()
+}
+
+// failureOf ignores a missing history, since the tests that need it skip and say why.
+func failureOf(_ string, err error) error {
+	if errors.Is(err, programs.ErrNoHistory) {
+		return nil
+	}
+	return err
 }
 
 func usesRig(p *goPackage) bool {
 	return slices.Contains(slices.Concat(p.TestImports, p.XTestImports), module+"test/rig")
 }
 
+// buildReleases builds one release first, so that the others find the modules they share in the cache.
 func buildReleases(folder programs.Folder) error {
-	for _, commit := range programs.Releases {
-		_, err := folder.Commit(commit)
-		// Without the history, the tests that need it skip and say why.
-		if err != nil && !errors.Is(err, programs.ErrNoHistory) {
-			return err
-		}
+	if err := failureOf(folder.Commit(programs.Releases[1])); err != nil {
+		return err
 	}
-	return nil
+	var builds errgroup.Group
+	for _, commit := range programs.Releases {
+		builds.Go(func() error { return failureOf(folder.Commit(commit)) })
+	}
+	return builds.Wait()
 }
 
 // buildTests sets each package's binary. "go test -c" names a binary after the last word of its
@@ -65,7 +65,7 @@ func buildReleases(folder programs.Folder) error {
 func buildTests(packages []*goPackage, folder string, race bool) error {
 	for round := 0; len(packages) > 0; round++ {
 		into := fmt.Sprintf("%s-%d/", folder, round)
-		args := []string{"test", "-c", "-vet=off", "-race=" + strconv.FormatBool(race), tags(), "-o", into}
+		args := []string{"test", "-c", "-vet=off", programs.NoDebugInfo, "-race=" + strconv.FormatBool(race), tags(), "-o", into}
 		taken := map[string]bool{}
 		var later []*goPackage
 		for _, p := range packages {
