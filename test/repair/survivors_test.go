@@ -138,7 +138,8 @@ func TestADeletionErasesTheTracksThatOnlyALostLedgerKnew(t *testing.T) {
 	c.Wick("catalog", "import", c.WriteFile("other.csv", rig.Titles(1, 300)))
 
 	require.Contains(t, c.Refuses("catalog", "delete", "never", "--yes"), "no title")
-	c.Wick("catalog", "delete", "t00001", "t00002", "--yes", "--wait") // one has other media now, and one is unknown
+	// One has other media now, and one is unknown. No ledger remembers that no folder was out of reach.
+	c.Wick("catalog", "delete", "t00001", "t00002", "--yes", "--wait", "--folders-gone", "unknown")
 	for _, n := range c.Nodes {
 		require.Empty(t, n.Copies(), n.ID)
 	}
