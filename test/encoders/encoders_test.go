@@ -29,7 +29,7 @@ const titles = 40
 
 // coresForRealViewers suffice to make real encodes for the viewers too, which takes about five.
 // With fewer, they watch stand-in titles, and only the test's own requests are real.
-const coresForRealViewers = 8
+const coresForRealViewers = 12
 
 // studio is a cluster of titles with a source. Each node has an encoder of its own to tamper with.
 type studio struct {
