@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -46,4 +47,19 @@ func TestANodeThatStartsGivesACommandWithTheClusterFileNo404(t *testing.T) {
 	}
 	_, err = client.Status(ctx)
 	require.False(t, api.HasStatus(err, http.StatusUnauthorized), "the calls reach the API")
+}
+
+func TestATakedownThatWaitsForALeaseHoldsUpNoStop(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,8\n"})
+	n, _ := c.Coordinator()
+	c.Except(n)[0].Kill()
+
+	answered := make(chan error, 1)
+	go func() { answered <- api.New(n.URL, n.API.Token()).Withdraw(t.Context(), []string{"film"}) }()
+	rig.Await(t, "the withdrawal is committed", func() bool { return n.Get("/titles/film/360p/index.m3u8").Status == http.StatusNotFound })
+	require.NoError(t, syscall.Kill(n.ProcessID(), syscall.SIGTERM))
+
+	err := <-answered
+	require.True(t, api.HasStatus(err, http.StatusServiceUnavailable), err)
 }

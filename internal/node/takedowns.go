@@ -1,0 +1,40 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// stopCheckEvery is how often a takedown that is waiting looks whether its node stops.
+const stopCheckEvery = time.Second
+
+var errStopping = errors.New("this node is stopping")
+
+// stoppingLease ends the takedowns that wait for another node's lease once this node stops. They can
+// last for a whole lease, and viewers' new connections would wait behind them. Their clients repeat them.
+type stoppingLease struct {
+	*readlease.Keeper
+	isStopping func() bool
+}
+
+func (l stoppingLease) AwaitTakedown(ctx context.Context) ([]member.ID, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for sleep.For(ctx, stopCheckEvery) {
+			if l.isStopping() {
+				cancel(errStopping)
+			}
+		}
+	}()
+	unconfirmed, err := l.Keeper.AwaitTakedown(ctx)
+	if err != nil && ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	return unconfirmed, err
+}
