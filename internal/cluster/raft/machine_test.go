@@ -48,6 +48,9 @@ func (h *history) len() int {
 
 // machine is a state machine that remembers every entry. A command's result is its index.
 type machine struct {
+	// noFootprint makes it like a ledger that release 0.3 or older wrote.
+	noFootprint bool
+
 	history *history
 	gate    *gate // Apply waits at it
 
@@ -102,7 +105,12 @@ func (m *machine) Restore(r io.Reader) (member.LogIndex, error) {
 }
 
 // Footprint is a count of entries, and their hash.
-func (m *machine) Footprint() []byte { return m.footprintAt(int(m.Applied())) }
+func (m *machine) Footprint() []byte {
+	if m.noFootprint {
+		return nil
+	}
+	return m.footprintAt(int(m.Applied()))
+}
 
 func (m *machine) Contradicts(footprint []byte) bool {
 	count, size := binary.Uvarint(footprint)

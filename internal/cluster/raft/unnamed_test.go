@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 )
 
 // foundTwice leaves n3 stopped on a folder of one unnamed history, and has the others run a second.
@@ -47,6 +48,29 @@ func TestTwoFoundingsByTheFirstReleaseAreToldApartAfterAPowerCut(t *testing.T) {
 		require.Subset(t, s.node(3).disk.machine.commands(), kept)
 		s.commit(1)
 	})
+}
+
+func TestAnOldFolderOfAnotherFoundingKeepsItsLedgerThoughTheLogIsCompacted(t *testing.T) {
+	for _, noFootprint := range []bool{false, true} {
+		simulateRunning(t, unnamedSeed, 3, func(s *sim) {
+			kept := s.foundTwice()
+			s.commit(300)
+			for _, id := range []member.ID{1, 2} {
+				base, _ := s.node(id).Node.disk.Bounds()
+				require.Greater(t, base.Index, uint64(s.disks[3].machine.Applied()), "the log is compacted past the folder")
+			}
+			s.disks[3].machine.noFootprint = noFootprint
+			s.start(3)
+			time.Sleep(10 * time.Second)
+
+			keepsItsLedger := func(t require.TestingT) { require.Subset(t, s.node(3).disk.machine.commands(), kept) }
+			if noFootprint {
+				known.Bug(t, keepsItsLedger)
+			} else {
+				keepsItsLedger(t)
+			}
+		})
+	}
 }
 
 func TestAnUnnamedClusterStartsAgainAfterEveryPowerCut(t *testing.T) {

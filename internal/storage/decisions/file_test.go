@@ -1,8 +1,10 @@
 package decisions
 
 import (
+	"bytes"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"syscall"
 	"testing"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
@@ -122,6 +125,32 @@ func TestALedgerThatLacksTheFileDoesNotOverwriteIt(t *testing.T) {
 	require.True(t, f.Unmerged(other))
 	require.True(t, isWithdrawn(t, store))
 	require.False(t, Open(store, 1).Unmerged(l))
+}
+
+// A snapshot that includes the coordinator's memory goes on in the same term, with other decisions under the same indexes.
+func TestATakedownOnDiskIsMergedIntoASnapshotThatResumedItsTerm(t *testing.T) {
+	lost, resumed, store := dated(t, 2), ledger.OpenMemory(), new(decisionstest.Store)
+	_, stream, err := lost.Snapshot()
+	require.NoError(t, err)
+	snapshot, err := io.ReadAll(stream)
+	require.NoError(t, err)
+	require.NoError(t, stream.Close())
+
+	decide(t, lost, withdrawFirst(true))
+	require.NoError(t, Open(store, 1).Update(lost))
+	require.True(t, isWithdrawn(t, store))
+
+	_, err = resumed.Restore(bytes.NewReader(snapshot))
+	require.NoError(t, err)
+	require.True(t, Open(store, 1).Unmerged(resumed), "until the index is used again, the ledger is seen to lack it")
+	decide(t, resumed, ledger.Command{Edits: []ledger.Edit{{ID: "t1", Until: new(media.Date(8))}}})
+
+	offered := false
+	require.NoError(t, Open(store, 1).MergeInto(resumed, func(merge.Source, bool) error {
+		offered = true
+		return nil
+	}))
+	known.Bug(t, func(t require.TestingT) { require.True(t, offered, "the takedown counts as already seen") })
 }
 
 func writeOld(t *testing.T, store Store, name string, value any) {
