@@ -5,11 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/storage/decisions"
 	"github.com/wick-cluster/wick/internal/storage/disk"
@@ -42,14 +44,20 @@ func TestANodeThatRemembersAWithdrawalFoundsNoCluster(t *testing.T) {
 		require.NoError(t, note(n.store, provenance.Open(n.store, nil, nil)))
 		return n.diskIsNew()
 	}
-	noting := func(settings ...ledger.Setting) func(*disk.Store, *provenance.Book) error {
+	noting := func(decision ledger.Command) func(*disk.Store, *provenance.Book) error {
 		return func(s *disk.Store, _ *provenance.Book) error {
 			l := ledger.OpenMemory()
-			_, err := l.Apply(1, 1, ledger.Command{Settings: settings, Nonce: []byte("a decision")}.Encode())
+			film := media.Title{ID: "a", Plan: media.StandInPlan(time.Minute, media.StandIn{Burn: 1, BytesScale: 1})}
+			_, err := l.Apply(1, 1, ledger.Command{Titles: []media.Title{film}}.Encode())
+			require.NoError(t, err)
+			decision.Nonce = []byte("a decision")
+			_, err = l.Apply(2, 1, decision.Encode())
 			return errors.Join(err, decisions.Open(s, 1).Update(l))
 		}
 	}
-	require.True(t, isNew(noting()))
-	require.False(t, isNew(noting(ledger.Switch(ledger.TokenPrefix+"v1", true))))
+	require.True(t, isNew(noting(ledger.Command{})))
+	require.False(t, isNew(noting(ledger.Command{Edits: []ledger.Edit{{ID: "a", Withdrawn: new(true)}}})))
+	require.False(t, isNew(noting(ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}})))
+	require.False(t, isNew(noting(ledger.Command{Settings: []ledger.Setting{ledger.Switch(ledger.TokenPrefix+"v1", true)}})))
 	require.False(t, isNew(func(s *disk.Store, _ *provenance.Book) error { return s.WriteNote("plans.1", []byte("a 1234")) }))
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -269,6 +270,31 @@ func TestEditDuringAnImportGivesNoDigest(t *testing.T) {
 		require.ErrorIs(t, s.Finish(), encode.ErrSourceUnavailable)
 		require.Empty(t, s.Record().Digest)
 	})
+}
+
+// patching is a file that is edited when a large range of it is first read.
+type patching struct {
+	*os.File
+	patch func()
+}
+
+func (p patching) ReadAt(data []byte, at int64) (int, error) {
+	if len(data) > mib {
+		defer p.patch()
+	}
+	return p.File.ReadAt(data, at)
+}
+
+func TestEditDuringALateDigestGivesNone(t *testing.T) {
+	p := newPath(t)
+	record := unread(t, p.name)
+	patch := sync.OnceFunc(func() { p.patch(edited(unsampled)) })
+	l := libraryWith(t, source.Config{OpenFile: func(name string) (source.File, error) {
+		file, err := os.Open(name)
+		return patching{file, patch}, err
+	}})
+	_, _, err := l.Reread(t.Context(), &record)
+	require.ErrorIs(t, err, encode.ErrSourceUnavailable)
 }
 
 func TestSourceWhoseServerDoesNotSayIsDigested(t *testing.T) {

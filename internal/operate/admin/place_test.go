@@ -235,7 +235,11 @@ func TestAPlaceInALostLogOrdersNothing(t *testing.T) {
 	for _, each := range []*follower{f, lost} {
 		each.mustImport(t, "id,duration\nfilm,10\n")
 	}
-	for place, status := range map[string]int{lost.place(t): http.StatusPreconditionFailed, "3-0": http.StatusBadRequest, "soon": http.StatusBadRequest} {
+	const pastTheEnd = "1-999" // of this cluster's own history
+	for place, status := range map[string]int{
+		lost.place(t): http.StatusPreconditionFailed, pastTheEnd: http.StatusPreconditionFailed,
+		"3-0": http.StatusBadRequest, "soon": http.StatusBadRequest,
+	} {
 		assert.Equal(t, status, f.sendAt(t, place, "POST /prewarm/pause", "").Code, place)
 	}
 	require.Empty(t, f.leader.Settings(ledger.PrewarmPaused))

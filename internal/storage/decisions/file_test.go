@@ -111,6 +111,14 @@ func TestATornAppendLosesNothingBeforeOrAfterIt(t *testing.T) {
 	}
 }
 
+func TestADiskThatTakesNoWriteStillGivesItsTakedowns(t *testing.T) {
+	l, store := dated(t, 1), new(decisionstest.Store)
+	decide(t, l, withdrawFirst(true))
+	require.NoError(t, Open(store, 1).Update(l))
+	store.Fault = syscall.EIO
+	require.True(t, isWithdrawn(t, store))
+}
+
 func TestALedgerThatLacksTheFileDoesNotOverwriteIt(t *testing.T) {
 	l, other, store := dated(t, 1), dated(t, 1), new(decisionstest.Store)
 	require.True(t, Empty(store))

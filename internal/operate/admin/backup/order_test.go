@@ -337,11 +337,14 @@ func TestADeletionAfterARecoveryFromNothingOutlastsALateRestore(t *testing.T) {
 		if oldDeleted {
 			lost.must(t, remove("a"))
 		}
-		next := lost.recovered(t, nil).with(t, lost.note(t))
-		next.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(next.origin.History)}})
-		next.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, lost.backUp(t), keyOf(1))
-		require.True(t, next.Deleted("a"))
-		require.True(t, next.current(t, "a").Withdrawn, "no tombstone names its second revision")
+		fromDisks := lost.recovered(t, nil).with(t, lost.note(t))
+		importedAgain := lost.recovered(t, nil).must(t, add(sourced("a", "/a")))
+		for _, next := range []cluster{fromDisks, importedAgain} {
+			next.must(t, ledger.Command{Settings: []ledger.Setting{ledger.Reopen(next.origin.History)}})
+			next.must(t, ledger.Command{Delete: []ledger.Deletion{{ID: "a", Whole: true}}}).merge(t, lost.backUp(t), keyOf(1))
+			require.True(t, next.Deleted("a"))
+			require.True(t, next.current(t, "a").Withdrawn, "no tombstone names its second revision")
+		}
 	}
 }
 
