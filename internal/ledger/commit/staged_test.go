@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +57,40 @@ func TestNoEntryOfALargeChangeIsLargerThanAPiece(t *testing.T) {
 		require.Less(t, leader.largest, ledger.MaxPiece+100, name)
 		require.Empty(t, leader.ledger.StagedChanges(), name)
 	}
+}
+
+// slowLink is a leader whose entries take time by their size. It notes when each large one began and ended.
+type slowLink struct {
+	*stuttering
+	began, ended []time.Time
+}
+
+func (s *slowLink) Propose(ctx context.Context, data []byte) (any, error) {
+	if len(data) > ledger.MaxPiece/2 {
+		s.began = append(s.began, time.Now())
+		time.Sleep(time.Duration(len(data)) * time.Microsecond)
+		s.ended = append(s.ended, time.Now())
+	}
+	return s.stuttering.Propose(ctx, data)
+}
+
+// Package raft's TestASmallCommitDoesNotWaitBehindALargeChange shows that saves wait for no change that is sent so.
+func TestALargeChangeGoesInSmallPiecesWithRestsBetween(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := &slowLink{stuttering: &stuttering{voter: voter{&election{leader: 1}, 1}, ledger: ledger.OpenMemory()}}
+		_, err := leader.Propose(t.Context(), ledger.Command{}.Encode())
+		require.NoError(t, err)
+		client := New(leader, peertest.InMemory(t, 1).Net(1), leader.ledger)
+		_, err = client.Commit(t.Context(), ledger.Command{Titles: sourcedTitles(1, 3<<20)})
+		require.NoError(t, err)
+
+		require.Less(t, leader.largest, 256<<10+100)
+		require.GreaterOrEqual(t, len(leader.began), 12)
+		for piece, next := range leader.began[1:] {
+			took := leader.ended[piece].Sub(leader.began[piece])
+			require.GreaterOrEqual(t, next.Sub(leader.ended[piece]), 2*took, "the rest after piece %d", piece)
+		}
+	})
 }
 
 func TestAChangeWhoseFirstPartIsRefusedHasNoEffect(t *testing.T) {
