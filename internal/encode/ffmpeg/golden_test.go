@@ -12,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
+	"github.com/wick-cluster/wick/internal/encode/sandbox"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
@@ -105,6 +106,18 @@ func TestSwapBehindAWrapperIsNoticed(t *testing.T) {
 	builds, err = e.Builds(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, []string{plan.Build}, builds, "once the swap is undone")
+}
+
+// The hook acts as a decoder that a file takes over.
+func TestFFmpegReadsNoFileOfTheNodes(t *testing.T) {
+	t.Parallel()
+	if !sandbox.Supported().Landlock {
+		t.Skip("this kernel has no Landlock, and CI can't install it")
+	}
+	secret := filepath.Join(t.TempDir(), "cluster.json")
+	require.NoError(t, os.WriteFile(secret, []byte("a token"), 0o600))
+	path := wrapped(t, `read -r text 2>&- < "`+secret+`" && { echo "it read $text" >&2; exit 1; }`)
+	videotest.Segment(t, newEncoder(t, path), &titles(t)["film.mp4"].Plan, media.Key{Index: 1})
 }
 
 func TestCrashIsTheNodesFault(t *testing.T) {
