@@ -15,6 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -165,35 +166,49 @@ func TestNoRungIsWorseThanTheOneBelow(t *testing.T) {
 	}
 }
 
+// scrollingCost gives wick's bits for scrolling text, over those of x264's medium preset at the same score.
+// Each of ffmpeg's threads draws its own random numbers, so the page depends on the cores that it is told of.
+func scrollingCost(t *testing.T, speed, cores string) float64 {
+	// Strokes of random length on a plain ground stand for lines of text.
+	const page = "color=size=320x180:rate=24,trim=end_frame=1,geq=lum='if(gt(random(0),0.6)*lt(mod(Y,12),5)*between(X,40,280),235,16)':cb=128:cr=128," +
+		"scale=2560:1440:flags=neighbor,format=yuv444p,loop=-1:1,setpts=N,trim=end_frame=96,"
+	e := newEncoder(t)
+	source := videotest.Make(t, "a.mp4", master+" -cpucount "+cores, page+"scroll=v="+speed+",scale=1280:720")
+	plan := probe(t, e, source)
+	require.InDelta(t, 24, plan.FrameRate(), 0, "scrolling is no interlacing")
+	made, _ := track(t, e, plan, media.R720, 0)
+	point := func(path string) (logBytes, score float64) {
+		return math.Log(float64(len(contents(t, path)))), mean(scores(t, path, source))
+	}
+	anchor := func(crf string) (logBytes, score float64) {
+		path := written(t, "medium.mp4", nil)
+		videotest.FFmpeg(t, append([]string{"-i", source}, append(strings.Fields("-preset medium -threads 1 -crf "+crf), path)...)...)
+		return point(path)
+	}
+	bytes, score := point(made)
+	fineBytes, fine := anchor("20")
+	coarseBytes, coarse := anchor("32")
+	return math.Exp(bytes - coarseBytes - (fineBytes-coarseBytes)*(score-coarse)/(fine-coarse))
+}
+
+const wholeLines, halfLines = "0.00278", "0.00209" // speeds of scrolling
+
 // By half lines, recipe 2 takes 11 times the bits.
 func TestScrollingTextTakesFewBits(t *testing.T) {
 	t.Parallel()
-	// Strokes of random length on a plain ground stand for lines of text. Each thread would draw its own random numbers.
-	const page = "color=size=320x180:rate=24,trim=end_frame=1,geq=lum='if(gt(random(0),0.6)*lt(mod(Y,12),5)*between(X,40,280),235,16)':cb=128:cr=128:threads=1," +
-		"scale=2560:1440:flags=neighbor,format=yuv444p,loop=-1:1,setpts=N,trim=end_frame=96,"
-	e := newEncoder(t)
-	for name, speed := range map[string]string{"by whole lines": "0.00278", "by half lines": "0.00209"} {
+	for name, speed := range map[string]string{"by whole lines": wholeLines, "by half lines": halfLines} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			source := videotest.Make(t, "a.mp4", master, page+"scroll=v="+speed+",scale=1280:720")
-			plan := probe(t, e, source)
-			require.InDelta(t, 24, plan.FrameRate(), 0, "scrolling is no interlacing")
-			made, _ := track(t, e, plan, media.R720, 0)
-			point := func(path string) (logBytes, score float64) {
-				return math.Log(float64(len(contents(t, path)))), mean(scores(t, path, source))
-			}
-			anchor := func(crf string) (logBytes, score float64) {
-				path := written(t, "medium.mp4", nil)
-				videotest.FFmpeg(t, append([]string{"-i", source}, append(strings.Fields("-preset medium -threads 1 -crf "+crf), path)...)...)
-				return point(path)
-			}
-			bytes, score := point(made)
-			fineBytes, fine := anchor("20")
-			coarseBytes, coarse := anchor("32")
-			over := math.Exp(bytes - coarseBytes - (fineBytes-coarseBytes)*(score-coarse)/(fine-coarse))
-			assert.Less(t, over, 1.5, "its bits over those of x264's medium preset at the same score")
+			assert.Less(t, scrollingCost(t, speed, "1"), 1.5)
 		})
 	}
+}
+
+// This page costs 1.55, where those of 1, 4 and 32 cores cost about 0.9.
+func TestEveryPageOfScrollingTextTakesFewBits(t *testing.T) {
+	t.Parallel()
+	cost := scrollingCost(t, halfLines, "14")
+	known.Bug(t, func(t require.TestingT) { assert.Less(t, cost, 1.5) })
 }
 
 func TestBlackCardsDoNotMisleadTheDeclaredAverage(t *testing.T) {
