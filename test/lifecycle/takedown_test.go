@@ -23,6 +23,8 @@ type shelf struct {
 	*rig.Cluster
 	t     *testing.T
 	saved map[string]string
+	// folders has, by title, where its playlist leads viewers.
+	folders map[string]string
 }
 
 const shelved = "id,duration\nkept,8\nreleased,8\nwithdrawn,8\ndeleted,8\nexpired,8\n"
@@ -33,12 +35,18 @@ func opening(id string) media.Key { return media.Key{Title: media.TitleID(id)} }
 
 func newShelf(t *testing.T) *shelf {
 	rig.Parallel(t)
-	s := &shelf{Cluster: rig.Up(t, rig.Options{Catalog: shelved, BytesScale: 0.01}), t: t, saved: map[string]string{}}
+	s := &shelf{Cluster: rig.Up(t, rig.Options{Catalog: shelved, BytesScale: 0.01}), t: t, saved: map[string]string{}, folders: map[string]string{}}
 	s.ShortenLease()
 	for _, id := range append([]string{"kept", "released"}, takenDown...) {
 		s.saved[id] = s.Nodes[0].Segment(opening(id)).Whole(t)
+		s.folders[id] = s.Folder(media.TitleID(id))
 	}
 	return s
+}
+
+// rungs are the two ways to a title's lowest rung: by its id, and by the track's name.
+func (s *shelf) rungs(id string) []string {
+	return []string{"/titles/" + id + "/360p/", s.folders[id] + "360p/"}
 }
 
 // takeDown leaves a log in which every title but one is at some point in the wrong state.
@@ -67,7 +75,11 @@ func (s *shelf) pesterFor(n *rig.Node, plays, down int, do func()) {
 		if id == "kept" || id == "released" {
 			right = plays
 		}
-		for _, path := range []string{rig.Path(opening(id)), "/titles/" + id + "/360p/index.m3u8"} {
+		var paths []string
+		for _, rung := range s.rungs(id) {
+			paths = append(paths, rung+"0.m4s", rung+"index.m3u8")
+		}
+		for _, path := range paths {
 			asking.Go(func() {
 				for sleep.For(ctx, time.Millisecond) {
 					if r := rig.Get(ctx, n.URL+path); r.Err == nil && !assert.Contains(s.t, []int{right, http.StatusServiceUnavailable}, r.Status, r.URL) {
@@ -85,10 +97,14 @@ func (s *shelf) requireDecisionsHold(nodes ...*rig.Node) {
 	for _, n := range nodes {
 		n.Record(media.Key{Title: "kept", Index: 1}) // to find none takes a barrier
 		for _, id := range []string{"kept", "released"} {
-			require.Equal(s.t, s.saved[id], n.Segment(opening(id)).Whole(s.t))
+			for _, rung := range s.rungs(id) {
+				require.Equal(s.t, s.saved[id], n.Get(rung+"0.m4s").Whole(s.t))
+			}
 		}
 		for _, id := range takenDown {
-			require.Equal(s.t, http.StatusNotFound, n.Segment(opening(id)).Status, "%s on %s", id, n.ID)
+			for _, rung := range s.rungs(id) {
+				require.Equal(s.t, http.StatusNotFound, n.Get(rung+"0.m4s").Status, "%s on %s", rung, n.ID)
+			}
 		}
 	}
 }
