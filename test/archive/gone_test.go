@@ -97,6 +97,7 @@ func TestGoneMeansGone(t *testing.T) {
 	require.NoError(t, err)
 	s.stock(first, title.Tracks[0].ID)
 	s.erases("t00002")
+	assert.NotContains(t, s.stocked(), title.Tracks[0].ID)
 
 	s.Note("the bucket denies deletes")
 	s.bucket.Fail(buckettest.Keeping)

@@ -66,9 +66,11 @@ func TestACataloguesWeek(t *testing.T) {
 func (w *week) urls(id string) (paths []string) {
 	signed, err := w.Nodes[0].API.Sign(w.t.Context(), api.SignRequest{ID: id})
 	require.NoError(w.t, err)
-	for _, root := range []string{"/titles/" + id + "/", strings.TrimSuffix(signed.Path, "master.m3u8")} {
-		for _, file := range []string{"master.m3u8", "manifest.mpd", "360p/index.m3u8", "360p/init.mp4", "360p/0.m4s"} {
-			paths = append(paths, root+file)
+	byID, byTrack := "/titles/"+id+"/", w.Folder(media.TitleID(id))
+	for _, signature := range []string{"", strings.TrimSuffix(signed.Path, byID+"master.m3u8")} {
+		paths = append(paths, signature+byID+"master.m3u8", signature+byID+"manifest.mpd")
+		for _, file := range []string{"360p/index.m3u8", "360p/init.mp4", "360p/0.m4s"} {
+			paths = append(paths, signature+byID+file, signature+byTrack+file)
 		}
 	}
 	return paths
@@ -200,7 +202,7 @@ func (w *week) copiesLeft(nodes ...*rig.Node) (left []string) {
 
 func (w *week) staysDeleted() {
 	w.t.Helper()
-	for _, id := range w.deleted {
+	for _, id := range slices.Concat(w.deleted, w.deletedTracks) {
 		w.gone([]string{rig.Path(media.Key{Title: id}), "/titles/" + string(id) + "/360p/index.m3u8"}, w.Nodes...)
 	}
 	w.gone([]string{"/titles/t00003/master.m3u8"}, w.Nodes...)

@@ -247,9 +247,17 @@ var breaches = map[Promise]map[string]func(story){
 		"the old one":        func(s story) { s["new viewer"].Header["Location"] = "../film/master.m3u8" },
 		"one that never was": func(s story) { s["new viewer"].Header["Location"] = "../film~3/master.m3u8" },
 		"another title":      func(s story) { s["new viewer"].Header["Location"] = "../other~2/master.m3u8" },
+		"the old one, by its header": func(s story) {
+			e := s["new viewer"]
+			e.Code, e.Listing = 200, &Listing{Entries: 4, InOrder: true}
+			e.Header = map[string]string{"Cache-Control": "no-cache", revisionHeader: "1"}
+		},
 	},
 	WarmLabel: {"called cold": func(s story) { s["warm"].Header["X-Wick-Start"] = "cold" }},
-	Caching:   {"a refusal may be cached": func(s story) { s["refused"].Header["Cache-Control"] = "immutable" }},
+	Caching: {
+		"a refusal may be cached":               func(s story) { s["refused"].Header["Cache-Control"] = "immutable" },
+		"a path built from an id may be cached": func(s story) { s["warm"].ByID = true },
+	},
 	Parts:     {"other bytes": func(s story) { s["part"].Hash = "x" }},
 	Readiness: {"ready while cut off": func(s story) { s["n1 at 25s"].Code = 200 }},
 	Guarded:   {"open": func(s story) { s["token"].Code = 200 }},

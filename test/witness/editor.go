@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"path"
 	"strings"
 	"sync"
 	"time"
@@ -154,13 +155,16 @@ func (r *recorder) haunt(n node) {
 	defer asking.Wait()
 	for i, first := 0, r.draw(len(down)+1); i < min(len(down), 4); i++ {
 		s := down[(first+i)%len(down)]
+		list, _ := r.listOf(s)
 		asking.Go(func() {
-			r.send(n, request{Event: Event{Kind: Glance, Path: "/titles/" + s.id + "/" + s.rendition + "/index.m3u8"}, method: http.MethodHead})
+			r.send(n, request{Event: Event{Kind: Glance, Path: list, Of: s.id}, method: http.MethodHead})
 		})
 	}
 }
 
 // glance asks for a segment as a player does that has its playlist already, and so is stopped by no missing playlist.
 func (r *recorder) glance(n node, s spot) {
-	r.send(n, request{Event: Event{Kind: Glance, Path: "/titles/" + s.key() + ".m4s"}, method: http.MethodHead})
+	list, _ := r.listOf(s)
+	segment := path.Join(path.Dir(list), fmt.Sprint(s.index, ".m4s"))
+	r.send(n, request{Event: Event{Kind: Glance, Path: segment, Of: s.id}, method: http.MethodHead})
 }

@@ -202,15 +202,21 @@ func (p *player) noteLists() {
 	}
 }
 
-// open gets the first segment of the player's rendition. If no playlist has named that, it builds the path.
+// listOf gives the path of a segment's media playlist. If no playlist has named that, it builds one from the id.
+func (r *recorder) listOf(s spot) (list string, byID bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if list, named := r.lists[spot{title: title{id: s.id}, rendition: s.rendition}]; named {
+		return list, false
+	}
+	return path.Join("/titles", s.id, s.rendition, "index.m3u8"), true
+}
+
+// open gets the first segment of the player's rendition.
 func (p *player) open() bool {
 	s := p.spot
-	p.mu.Lock()
-	list, named := p.lists[spot{title: title{id: s.id}, rendition: s.rendition}]
-	p.mu.Unlock()
-	if p.byID = !named; p.byID {
-		list = path.Join("/titles", s.id, s.rendition, "index.m3u8")
-	}
+	var list string
+	list, p.byID = p.listOf(s)
 	if !p.load(Playlist, list, 0) || s.index >= p.list.Entries || !p.load(Init, p.list.init, 0) {
 		return false
 	}
