@@ -25,9 +25,6 @@ import (
 // debian12 is the release of libavcodec whose bytes are recorded here.
 const debian12 = "/59.37/"
 
-// lastReleased is the newest recipe whose bytes are recorded here.
-const lastReleased = 4
-
 // released is a title as a release imported it, and the digests of what that release served of it.
 type released struct {
 	Plan    media.Plan // of its source, it has only the recipe
@@ -47,7 +44,7 @@ func TestReleasedTitlesKeepTheirBytes(t *testing.T) {
 	if !strings.Contains(builds[0], debian12) { // only the release decides this: other settings must fail
 		need.Missing(t, "the libraries of Debian 12")
 	}
-	for version := recipe.Oldest; version <= lastReleased; version++ {
+	for version := recipe.Oldest; version <= recipe.Version; version++ {
 		checkReleased(t, e, builds, version)
 	}
 	assert.Contains(t, builds, "libav/4/59.37/4daf5f1ff7a5", "commit 5d01528 imported titles under this name")
