@@ -56,7 +56,10 @@ func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 		return
 	}
 	// Only a job that is believed has been tried on a second node.
-	if _, known := q.unreadable[j.file()]; known || lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now) && len(q.unreadable) < maxListed {
+	silent := lasted(l.waiting, wire.AnswerWithin) && j.want.believed(now)
+	listable := silent && len(q.unreadable) < maxListed
+	_, listed := q.unreadable[j.file()]
+	if listed || listable {
 		q.unreadable[j.file()] = now
 	}
 }

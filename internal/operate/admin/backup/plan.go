@@ -146,7 +146,10 @@ func (p *Plan) count(own, incoming merge.Title) {
 	if restricted || lost == len(own.Revisions) {
 		note(&p.Restricted, own.ID)
 	}
-	renamed := len(own.Name) > 0 && (!joined.Name.Has(own.Name[0].Value) || !joined.Popularity.Has(own.Popularity[0].Value))
+	renamed := false
+	if len(own.Name) > 0 {
+		renamed = !joined.Name.Has(own.Name[0].Value) || !joined.Popularity.Has(own.Popularity[0].Value)
+	}
 	moved := slices.ContainsFunc(own.Revisions, func(was merge.Revision) bool {
 		now, living := joined.Living(was.Content)
 		return living && !now.Plan.Has(was.Plan[0].Value)
