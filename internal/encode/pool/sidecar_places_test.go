@@ -73,6 +73,19 @@ func TestSidecarsThatCannotBeUsedAreNamedWithTheTrueCause(t *testing.T) {
 	assert.Regexp(t, `"Subs/French": too many levels.*"\*.en.srt" is left out: it is compressed`, fmt.Sprint(notes))
 }
 
+func TestSidecarsOfAnEpisodeAreTakenOrNamed(t *testing.T) {
+	t.Parallel()
+	folder := filmWith(t, "Ep 2.1.it.srt", "fr/Ep 2.srt", "Ep 2/Ep 2.de.srt", "Subs/en.forced/Ep 2.srt")
+	require.NoError(t, os.Rename(folder+"/Film.mp4", folder+"/Ep 2.mp4"))
+	const noParagraph = `<tt><body><div><span begin="1s" end="2s">Hola</span></div></body></tt>`
+	require.NoError(t, os.WriteFile(folder+"/Ep 2.es.ttml", []byte(noParagraph), 0o600))
+	plan, notes, err := newEncoder(t).Probe(t.Context(), folder+"/Ep 2.mp4")
+	require.NoError(t, err)
+	assert.ElementsMatch(t, []string{"fr", "de", "en"}, languagesOf(&plan))
+	assert.Contains(t, fmt.Sprint(notes), `"*.1.it.srt" is left out: it may be another film's`)
+	assert.Contains(t, fmt.Sprint(notes), `"*.es.ttml" is left out`)
+}
+
 func TestASidecarRenamedWithItsFilmStillPlays(t *testing.T) {
 	t.Parallel()
 	for from, to := range map[string]string{"film.en.srt": "Harbour.en.srt", "Film.en.srt": "harbour.en.srt"} {

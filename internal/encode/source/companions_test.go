@@ -79,6 +79,30 @@ func TestAFolderMayNameItsLanguageBesideItsKind(t *testing.T) {
 	assert.ElementsMatch(t, []string{".RUS", ".Ukr [Studio]"}, remarks(found.Audio.Own))
 }
 
+func TestAFolderMayNameOnlyALanguageOrTheFilm(t *testing.T) {
+	found := companionsOf(t, "Film.mkv", "fr/Film.srt", "fr/Other.srt", "Film/Film.de.srt", "Subs/en.forced/Film.srt", "German/Film.ac3",
+		"es/Film.mkv", "es/Film.srt", "Film/Film.Extras.mkv", "Film/Film.Extras.en.srt",
+		"backup/Film.srt", "old/Film.srt", "new/Film.srt", "raw/Film.srt", "tmp/Film.srt", "src/Film.srt", "out/Film.srt", "bak/Film.srt")
+	assert.ElementsMatch(t, []string{".fr", ".de", ".en.forced"}, remarks(found.Subtitles.Own))
+	assert.Equal(t, []string{".bak", ".new", ".src"}, remarks(found.Subtitles.Strays))
+	assert.Equal(t, []string{".German"}, remarks(found.Audio.Own))
+}
+
+func TestAFileThatContinuesAnEpisodesNumberIsDoubtful(t *testing.T) {
+	for _, c := range []struct {
+		stem, rest string
+		doubtful   bool
+	}{
+		{"Ep 2", ".1.en.srt", true}, {"Show.Ep.12", ".5.srt", true}, {"02", ".5 - Recap.en.srt", true},
+		{"Ep 2", ".en.srt", false}, {"Ep 2", ".en.1.srt", false}, {"Ep 2", ".5.1.en.srt", false}, {"Ep 2", ".1080p.en.srt", false},
+		{"Film", ".1.en.srt", false}, {"Film 2001", ".1.en.srt", false}, {"Film.H.264", ".1.en.srt", false},
+	} {
+		own := companionsOf(t, c.stem+".mkv", c.stem+c.rest).Subtitles.Own
+		require.Len(t, own, 1, c)
+		assert.Equal(t, c.doubtful, own[0].Doubtful, c)
+	}
+}
+
 func TestWhatTheNameOfAnAddedFileSays(t *testing.T) {
 	for location, remark := range map[string]string{
 		"/in/Film.de.Director.ac3": ".de.Director", "/in/German.ac3": "German", "/in/It.2017.fr.forced.srt": "2017.fr.forced",

@@ -90,7 +90,7 @@ type Matches struct {
 }
 
 // Companions lists a source's files of subtitles and audio. They lie beside it, or in a folder such as Subs or
-// Audio, or in one within that which is named for the source or for a language.
+// Audio, or in one that is named for the source or for a language, within that or beside the source.
 // An HTTP server lists none. An error that matches encode.ErrSource names the folders that will
 // never be listed, and comes with the files of all others. With any other error, the list is not whole.
 func (s *Source) Companions() (Companions, error) {
@@ -183,6 +183,8 @@ func (s *search) around(video string) Companions {
 		for _, name := range names {
 			if remark, is := k.describedFolder(name); is {
 				s.inLanguageFolder(&found, name, remark, f)
+			} else if !slices.Contains(folders, name) {
+				s.inPlainFolder(&found, name, f)
 			}
 		}
 		return found
@@ -239,7 +241,7 @@ func (s *search) below(found *Matches, sub string, f film) {
 					found.Own = append(found.Own, recipe.Sidecar{Name: path.Join(sub, name, file), Remark: remark})
 				}
 			}
-		} else if languageFolder.MatchString(name) {
+		} else if languageFolder.MatchString(name) || namesOnlyALanguage(norm.NFC.String(name)) {
 			languages = append(languages, name)
 		}
 	}
@@ -258,6 +260,38 @@ func (s *search) inLanguageFolder(found *Matches, folder, remark string, f film)
 	for _, file := range f.among(folder, files) {
 		file.Remark += "." + norm.NFC.String(remark)
 		found.Own = append(found.Own, file)
+	}
+}
+
+// ambiguousCode is a remark that may be no language at all: bak, new, src and sd are all codes of languages.
+var ambiguousCode = regexp.MustCompile(`(?i)^\.([a-z]{3}|sd)$`)
+
+// inPlainFolder adds the film's files from a folder beside it that is named only for the film or for a language.
+// Such a folder may hold another version of the film, which keeps its own files.
+func (s *search) inPlainFolder(found *Matches, folder string, f film) {
+	var remark string
+	if folded(folder) != folded(f.stem) {
+		name := norm.NFC.String(folder)
+		if !languageFolder.MatchString(name) || !namesOnlyALanguage(name) {
+			return
+		}
+		remark = "." + name
+	}
+	files, _ := s.list(folder, f.stem)
+	f.alone = false // here a file needs the film's name
+	f.longer = slices.Clone(f.longer)
+	for _, name := range files {
+		if _, named := remarkAfter(name, f.stem); named && IsVideo(name) {
+			f.longer = append(f.longer, withoutExtension(name))
+		}
+	}
+	for _, file := range f.among(folder, files) {
+		file.Remark += remark
+		if ambiguousCode.MatchString(remark) {
+			found.Strays = append(found.Strays, file)
+		} else {
+			found.Own = append(found.Own, file)
+		}
 	}
 }
 
@@ -307,6 +341,9 @@ func (f film) among(folder string, names []string) []recipe.Sidecar {
 			}
 		}
 		s := recipe.Sidecar{Name: folder + "/" + name, Remark: remark, Doubtful: !named || strings.IndexAny(remark+".", "._") != 0}
+		if continuesNumber(f.stem, remark) {
+			s.Doubtful = true
+		}
 		if suffix, ok := strings.CutPrefix(name, f.stem); ok && named && folder == "." {
 			s.Name = suffix
 		}

@@ -3,6 +3,7 @@ package source
 import (
 	"net/url"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"unicode"
@@ -56,6 +57,19 @@ func remarkAfter(name, stem string) (remark string, named bool) {
 		}
 	}
 	return norm.NFC.String(withoutExtension(name)), false
+}
+
+var (
+	// episodeNumber ends "Ep 2" and "Ep.2", but not "Film 2001", "Film.H.264" or "Film.DD5.1".
+	episodeNumber = regexp.MustCompile(`(^|[ _#-]|\pL\pL\.)\d{1,3}$`)
+	// decimalPart starts ".1.en", but not a layout of channels such as ".5.1.en".
+	decimalPart = regexp.MustCompile(`^\.\d{1,2}($|[ _-]|\.\D)`)
+)
+
+// continuesNumber reports whether a remark makes another number of the one that ends a stem.
+// "Ep 2.1.en.srt" is more likely for episode 2.1 than for "Ep 2".
+func continuesNumber(stem, remark string) bool {
+	return episodeNumber.MatchString(stem) && decimalPart.MatchString(remark)
 }
 
 // resembles reports whether a name starts with a stem's words, if accents and punctuation are ignored.

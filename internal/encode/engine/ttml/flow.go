@@ -71,6 +71,22 @@ func (f *flow) descend(path []*node) {
 	}
 }
 
+// firstOutsideParagraphs gives the first line with text that descend never reaches, or 0.
+func firstOutsideParagraphs(n *node) int {
+	if n.name == "p" {
+		return 0
+	}
+	if strings.TrimSpace(n.text) != "" {
+		return n.line
+	}
+	for _, child := range n.children {
+		if line := firstOutsideParagraphs(child); line > 0 {
+			return line
+		}
+	}
+	return 0
+}
+
 // paragraph adds a block for each region of a paragraph, and each stretch of time in which nothing of it changes.
 func (f *flow) paragraph(path []*node) {
 	p := path[len(path)-1]

@@ -51,6 +51,9 @@ func Parse(text string, film cue.Film) ([]cue.Track, error) {
 	if f.unplaced > 0 {
 		whole.Notes = append(whole.Notes, fmt.Sprintf("has text in no region, which TTML does not show, first on line %d", f.unplaced))
 	}
+	if line := firstOutsideParagraphs(d.root); line > 0 {
+		whole.Notes = append(whole.Notes, fmt.Sprintf("has text outside any <p>, which is left out, first on line %d", line))
+	}
 	if line := firstUntimely(d.root); line > 0 {
 		whole.Notes = append(whole.Notes, fmt.Sprintf("has text that its times never show, first on line %d: "+
 			"in TTML, an element's times count from the start of its parent, and end with it", line))
