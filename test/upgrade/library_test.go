@@ -101,7 +101,6 @@ func (l *library) isWholeOn(nodes ...*rig.Node) {
 	l.served.unchangedOn(l.t, nodes...)
 	for _, n := range nodes {
 		for _, id := range l.takenDown {
-			rig.Await(l.t, n.ID+" answers for "+id, func() bool { return n.Get(master(id)).Status != http.StatusServiceUnavailable })
 			assert.Equal(l.t, http.StatusNotFound, n.Get(master(id)).Status, "%s on %s", id, n.ID)
 		}
 	}

@@ -26,8 +26,8 @@ type served map[string]string
 
 var reference = regexp.MustCompile(`(?m)^([^#\n].*)$|URI="(.*?)"`)
 
-// own fetches a path's own content, whenever that is ready. While slots seem short, a title's playlist leads to a
-// shorter one instead, and a real segment that takes over 2.5 s is refused until it is made.
+// own fetches a path's own content. While slots seem short, a title's playlist leads to a shorter one instead.
+// Only a segment of the film, which has large pictures, may take over 2.5 s and so be refused until it is made.
 func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
 	rig.Await(t, at+" is served", func() bool {
 		reply = n.Get(at)
@@ -35,7 +35,11 @@ func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
 			time.Sleep(time.Second)
 		}
 		stillEncoding := reply.Status == http.StatusServiceUnavailable && strings.Contains(string(reply.Body), "not ready in time")
-		return !reply.Led && !stillEncoding
+		mayBeSlow := strings.HasPrefix(at, "/titles/film/")
+		if stillEncoding && mayBeSlow {
+			return false
+		}
+		return !reply.Led
 	})
 	return reply
 }

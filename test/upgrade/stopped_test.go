@@ -36,6 +36,7 @@ func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 		l.isWholeOn(l.Nodes...)
 		l.signed.unchangedOn(t, l.Nodes...)
 		awaitNewest(t, l.Nodes[0])
+		awaitClipsDigest(t, l.Nodes[0])
 
 		l.addSubtitlesToClip()
 		l.loseEveryCopy()
@@ -49,8 +50,17 @@ func TestTheBackupsOfEveryReleaseRestoreWhole(t *testing.T) {
 		l.Stop()
 		fresh := rig.Up(t, rig.Options{Catalog: "id,duration\nother,4\n"})
 		fresh.Wick("ledger", "restore", backup)
+		awaitClipsDigest(t, fresh.Nodes[0])
 		l.isWholeOn(fresh.Nodes[0])
 		assert.Zero(t, fresh.Metric("wick_hash_mismatches_total"))
+	})
+}
+
+// awaitClipsDigest waits until an early release's source has been read whole. No segment is made before that.
+func awaitClipsDigest(t *testing.T, n *rig.Node) {
+	rig.Await(t, "the clip has its digest", func() bool {
+		clip, err := n.API.Title(t.Context(), "clip")
+		return err == nil && clip.SourceDigested
 	})
 }
 
@@ -74,9 +84,11 @@ func (l *library) addSubtitlesToClip() {
 func (l *library) reencodeClip() {
 	l.Note("a title moves to the new format")
 	same := "id,source\nclip," + l.clip + "\n"
-	require.Contains(l.t, l.Import(same), "1 unchanged")
+	require.Contains(l.t, l.Import(same), "1 unchanged\nLeft with an older encoder: 1 title. Its faults stay in clip.")
+	require.Contains(l.t, l.Import(same, "--replace"), "Left with an older encoder: 1 title.")
 	require.Contains(l.t, l.Import(same, "--replace", "--reencode"), "1 replaced")
 	require.Contains(l.t, l.Import(same, "--replace"), "1 unchanged\n")
+	assert.Contains(l.t, string(own(l.t, l.Nodes[0], master("clip")).Body), "TYPE=AUDIO", "new viewers get audio as a track of its own")
 	served{}.crawl(l.t, l.Nodes[0], master("clip~3"), everything)
 	old := maps.Clone(l.served)
 	delete(old, master("clip"))
