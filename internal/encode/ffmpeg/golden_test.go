@@ -116,7 +116,7 @@ func TestFFmpegReadsNoFileOfTheNodes(t *testing.T) {
 	}
 	secret := filepath.Join(t.TempDir(), "cluster.json")
 	require.NoError(t, os.WriteFile(secret, []byte("a token"), 0o600))
-	path := wrapped(t, `read -r text 2>&- < "`+secret+`" && { echo "it read $text" >&2; exit 1; }`)
+	path := wrapped(t, `read -r text 2>&- < "`+secret+`"; [ -z "$text" ] || { echo "it read $text" >&2; exit 1; }`)
 	videotest.Segment(t, newEncoder(t, path), &titles(t)["film.mp4"].Plan, media.Key{Index: 1})
 }
 
