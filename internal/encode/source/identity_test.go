@@ -289,6 +289,7 @@ func TestEditDuringALateDigestGivesNone(t *testing.T) {
 	p := newPath(t)
 	record := unread(t, p.name)
 	patch := sync.OnceFunc(func() { p.patch(edited(unsampled)) })
+	defer patch() // waits for the edit, which a parallel read can notice before it has ended
 	l := libraryWith(t, source.Config{OpenFile: func(name string) (source.File, error) {
 		file, err := os.Open(name)
 		return patching{file, patch}, err
