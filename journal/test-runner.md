@@ -14,13 +14,14 @@ CI took 26 to 29 minutes, and used about 8 of 32 cores. `go test ./...` started 
 | Experiments have the build tag `manual` | They used to skip unless given a flag, and a skip now fails CI. |
 
 ## Runs
-Other work loaded the machine during all three, so these overstate the times. Core-seconds are the jobs' reservations times their lengths.
+Other work loaded the machine during the first three, so those overstate the times. Core-seconds are the jobs' reservations times their lengths.
 
 | commit | build | whole run | core-seconds reserved | failed jobs |
 |---|---|---|---|---|
 | 5350ca2 | 184 s | 18 min 21 s | 27,600 | 11, by missed deadlines where traced, at a load of up to 128 |
 | 6657d11 | 135 s | 19 min 50 s | 30,800, of which 13,400 used | about 30, most from changes that had just landed |
 | e58b4f5 | 128 s | 18 min 22 s | 30,600 | 3 |
+| 47e9d02 | 113 s | 17 min 13 s | 28,500, of which 14,400 used | 1, a test whose goroutine outlived it |
 
 ## The goal of twelve minutes is not met
 With two minutes to build, twelve minutes hold 19,000 core-seconds. The table asks for 29,800, and the jobs use about half of that. The design assumed that the suite mostly waits, but real video makes much of it compute.
