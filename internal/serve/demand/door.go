@@ -38,8 +38,9 @@ type knock struct {
 	at    time.Time
 	asked time.Time // of the present coordinator
 	wake  func(wire.Verdict)
-	// again is set while the viewer waits for room on the disks, since the view may trail their recovery.
-	again func(now time.Time)
+	again func(now time.Time) // decides on the viewer afresh
+	// forRoom says that the viewer waits for room on the disks, since the view may trail their recovery.
+	forRoom bool
 }
 
 // Admit calls wake with the verdict on a new viewer, now or later. It asks the coordinator unless the viewer is
@@ -58,6 +59,8 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		wake(wire.Verdict{Refusal: wire.NoSource})
 		return
 	}
+	original := a
+	again := func(now time.Time) { t.admit(now, came, title, original, wake) }
 	saved := a.Unsaved == wire.Unsaved{}
 	for r, unsaved := range a.Unsaved {
 		if !v.Room.Closed { // a lost segment takes no more room than it did
@@ -66,7 +69,7 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 	}
 	switch price := title.Plan.Price(top, title.Plan.Segment(0)); {
 	case v.Room.Closed && !saved:
-		t.knocking = append(t.knocking, &knock{a, came, now, wake, func(now time.Time) { t.admit(now, came, title, a, wake) }})
+		t.knocking = append(t.knocking, &knock{Arrival: a, at: came, asked: now, wake: wake, again: again, forRoom: true})
 	case admission.Slight(&a):
 		t.letIn(now, a, wake)
 	case !v.Full && v.Ration == nil && t.credit > 0:
@@ -74,7 +77,7 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		t.letIn(now, a, wake)
 	default:
 		t.arrivals++
-		k := &knock{Arrival: a, at: came, asked: came, wake: wake}
+		k := &knock{Arrival: a, at: came, asked: came, wake: wake, again: again}
 		k.Number = t.arrivals
 		t.pending.Arrivals = append(t.pending.Arrivals, k.Arrival)
 		t.flush(true)
@@ -106,6 +109,11 @@ func (t *Table) hearVerdicts(now time.Time, verdicts []wire.Verdict) {
 	for _, v := range verdicts {
 		if at := slices.IndexFunc(t.knocking, func(k *knock) bool { return k.Number == v.Number }); at >= 0 {
 			k := t.knocking[at]
+			hasTime := now.Sub(k.at) < VerdictWithin(k.Waits) && !k.outOfTime(now)
+			if v.Refusal == wire.NoRoom && hasTime { // the coordinator's word may trail the disks' recovery too
+				k.forRoom = true
+				continue
+			}
 			t.knocking = slices.Delete(t.knocking, at, at+1)
 			if k.wake(v); v.Rungs > 0 {
 				t.admitted.Put(now, k.Title.Base(), now)
@@ -138,7 +146,7 @@ func (t *Table) tickDoor(now time.Time, newEpoch bool) {
 	knocking := t.knocking
 	t.knocking = nil
 	for _, k := range knocking {
-		forRoom := k.again != nil
+		forRoom := k.forRoom
 		if newEpoch && !forRoom {
 			k.asked = now
 		}

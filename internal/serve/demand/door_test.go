@@ -64,6 +64,32 @@ func TestViewerWaitsItsPatienceForRoomOnTheDisks(t *testing.T) {
 	require.Equal(t, []wire.Verdict{whole}, p.verdicts[2:])
 }
 
+// A new coordinator may judge a viewer before it has heard that the disks work again.
+func TestACoordinatorsWordOfFullDisksTurnsAViewerAwayOnlyIfItLasts(t *testing.T) {
+	answer := func(p *porch, v wire.Verdict) {
+		v.Number = p.told[len(p.told)-1].Number
+		p.Hear(p.now, &wire.Answers{Epoch: p.view.Epoch, Verdicts: []wire.Verdict{v}})
+	}
+	noRoom := wire.Verdict{Refusal: wire.NoRoom}
+
+	p := newPorch(wire.View{})
+	p.knock("just after the disks recover", 1)
+	answer(p, noRoom)
+	require.Empty(t, p.verdicts)
+	p.pass(demand.TickEvery)
+	require.Len(t, p.told, 2)
+	answer(p, whole)
+	require.Equal(t, []wire.Verdict{whole}, p.verdicts)
+
+	p = newPorch(wire.View{})
+	p.knock("while they stay full", 1)
+	for came := p.now; len(p.verdicts) == 0; p.pass(demand.TickEvery) {
+		require.LessOrEqual(t, p.now.Sub(came), demand.VerdictWithin(true))
+		answer(p, noRoom)
+	}
+	require.Equal(t, []wire.Verdict{noRoom}, p.verdicts)
+}
+
 func TestOriginWithNoCoordinatorRisksColdViewersOnlyAtFirst(t *testing.T) {
 	born := time.Unix(1000, 0)
 	p := &porch{now: born.Add(time.Second), Table: demand.NewTable(born, func(*wire.Demand, bool) bool { return false })}
