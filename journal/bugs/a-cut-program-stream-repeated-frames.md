@@ -15,4 +15,5 @@
 - **The last fix:** Which picture libavformat gives a packet's time depends on where it began to read, so no repair of the import's times could be enough. MPEG-1 and MPEG-2 whose pictures share packets are now timed by their count, from the median of what the file's times say. In a sweep of two codecs, four encodes and four cuts, 7 of 32 titles had misplaced frames before, and none after. The sound stayed in step in all.
 - **Not chosen:** Only to widen the tolerance of the count from 1.5 to 3.5 pictures. That would also count away a true pause of three. A mistimed picture is followed by right ones and a pause is not, so the count is refused if the times stay off it for 3 s (`TestAPauseInAProgramStreamIsNotCountedAway`).
 - **Its cost:** A counted file is entered a mark early, so a cold seek reads at least a second more, and about 14 s more in a film of two hours. Captions in the picture had to learn the order of B-pictures, since a counted packet has no time of showing.
-- **What remains:** Tiny pictures in a file that also has pauses, or that mixes repeated fields with video, fit no count, and keep the demuxer's times.
+- **Pauses:** A file with a pause fitted no count, and so kept the demuxer's wrong times. The import now splits the pictures where their times step away from the count, and again within each side until every stretch fits. The recipe lists up to 128 such pauses, and a reader's count passes over them (`TestTinyPicturesOfAProgramStreamWithAPauseAreInPlace`).
+- **What the file does not say:** Pictures that share a packet have one time between them, so a pause among them is placed at the next packet. Tiny pictures in a file that mixes repeated fields with video still fit no count, and keep the demuxer's times.

@@ -18,7 +18,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -230,19 +229,33 @@ func TestAPauseInAProgramStreamIsNotCountedAway(t *testing.T) {
 	assert.EqualValues(t, 250, plan.Frames)
 }
 
-// The pause keeps the pictures from being timed by their count.
+// Several pictures share a packet and its one time, so the file does not say just where among them a pause lies.
 func TestTinyPicturesOfAProgramStreamWithAPauseAreInPlace(t *testing.T) {
 	t.Parallel()
+	const inOnePacket = 12
 	e := newEncoder(t)
-	plan := probe(t, e, videotest.Make(t, "a.mpg", "-c:v mpeg1video -threads 1 -bf 2 -q:v 25 -f mpeg -fps_mode passthrough",
-		picture("320:180", "25", 300)+",noise=alls=6:allf=t,select='not(between(n,200,209))'"))
-	path, _ := track(t, e, plan, media.R360, 0)
-	frames := videotest.Watch(t, path).Frames
-	known.Bug(t, func(t require.TestingT) {
-		for n, f := range frames[:200] {
-			assert.Equal(t, n, f.Number)
+	for _, c := range []struct {
+		options string
+		pauses  [][2]int // the first and last frame that each leaves out
+	}{
+		{"-c:v mpeg1video -bf 2 -f mpeg", [][2]int{{200, 209}}},
+		{"-c:v mpeg1video -bf 2 -f mpeg", [][2]int{{90, 92}, {200, 211}}},
+		{"-c:v mpeg2video -bf 0 -f vob", [][2]int{{40, 45}, {130, 137}, {251, 260}}},
+	} {
+		source := picture("320:180", "25", 300) + ",noise=alls=6:allf=t"
+		for _, pause := range c.pauses {
+			source += fmt.Sprintf(",select='not(between(round(25*t),%d,%d))'", pause[0], pause[1])
 		}
-	})
+		plan := probe(t, e, videotest.Make(t, "a.mpg", c.options+" -threads 1 -q:v 25 -fps_mode passthrough", source))
+		path, _ := track(t, e, plan, media.R360, 0)
+		frames := videotest.Watch(t, path).Frames
+		require.Len(t, frames, 300)
+		for n, f := range frames {
+			if !slices.ContainsFunc(c.pauses, func(pause [2]int) bool { return pause[0] <= n && n <= pause[1]+inOnePacket }) {
+				assert.Equal(t, n, f.Number, "%+v", c)
+			}
+		}
+	}
 }
 
 // A DVD's film is 24 pictures a second, of which every second one has a field to repeat.

@@ -20,6 +20,8 @@ type Container struct {
 	Headers []Header `cbor:"7,keyasint,omitempty"`
 	// Counted, if set, is the time between pictures, whose own times are then passed over.
 	Counted time.Duration `cbor:"8,keyasint,omitempty"`
+	// Pauses are the times since Start that the count passes over.
+	Pauses []Stretch `cbor:"60,keyasint,omitempty"`
 	// Repeated says that a release up to 0.4 only sampled the film, and that each keyframe it saw had parameter sets.
 	// One that has none is of another encode, and relies on those of an earlier keyframe.
 	Repeated bool `cbor:"9,keyasint,omitempty"`
@@ -31,6 +33,9 @@ type Container struct {
 	// Trimmed is that of the subtitles for which the source is being opened.
 	Trimmed bool `cbor:"-"`
 }
+
+// MaxPauses bounds a container's pauses to about 2.5 KB.
+const MaxPauses = 128
 
 // Cut says when the first pictures of a program stream that begins within one are decoded.
 type Cut struct {

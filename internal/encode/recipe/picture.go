@@ -131,6 +131,7 @@ const (
 	AsLabelled  Levels = iota // and full in pictures without colour, whatever their label
 	FullRange                 // only the container says so
 	LimitedGrey               // a picture without colour has the limited range that its label says
+	LimitedRGB                // and so has one in RGB, which is otherwise full
 )
 
 // Eye is the part of a picture that holds the left eye's view.

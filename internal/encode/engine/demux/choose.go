@@ -112,6 +112,9 @@ func (s *Scan) frame(layout mp4Layout) {
 		_, s.DeclaresRGB = description[tagPixelLayout]
 	case mp4:
 		c, shaped = layout.crop(s.Source, p.Index, p.Width, p.Height)
+		if matrix, stated := layout.matrix(s.Source, p.Index); stated {
+			p.Matrices = append(p.Matrices, matrix)
+		}
 	case matroska:
 		c, shownWidth, shownHeight = matroskaCrop(s.Source, len(earlier))
 	}

@@ -24,11 +24,15 @@ func (s *Scan) count() {
 	if t.sharesPackets && t.isMPEG() {
 		// Film on a DVD states 29.97 pictures a second, and repeats a field of every second one.
 		// libavformat may also give the rate of the fields.
+		var fits []timing
 		for _, step := range []time.Duration{step, step * 5 / 4, step * 2, step * 5 / 2} {
-			if start, ok := t.fitCount(step); ok {
-				s.timeByCount(start, step)
-				return
+			if fit, ok := t.fitCount(step); ok {
+				fits = append(fits, fit)
 			}
+		}
+		if len(fits) > 0 {
+			s.timeByCount(slices.MinFunc(fits, func(a, b timing) int { return len(a.pauses) - len(b.pauses) }))
+			return
 		}
 	}
 	if !slices.ContainsFunc(t.Pictures, func(p Picture) bool { return p.DTS == libav.Never }) {
@@ -41,62 +45,28 @@ func (s *Scan) count() {
 			return
 		}
 	}
-	s.timeByCount(max(first.PTS, first.DTS), step)
+	s.timeByCount(timing{start: max(first.PTS, first.DTS), step: step})
 }
 
 func (t *Track) isMPEG() bool { return t.Codec == "mpeg1video" || t.Codec == "mpeg2video" }
 
-// fitCount finds when the first picture is shown, if most are a step apart. It reports false if some stay away
-// from the count, as they do after a true pause. Those that the demuxer has mistimed soon come back to it.
-func (t *Track) fitCount(step time.Duration) (start time.Duration, ok bool) {
-	const (
-		furthest = 4 // steps
-		longest  = 3 * time.Second
-	)
-	var origins []time.Duration // when each picture says that the first is decoded
-	var delay time.Duration
-	for n, p := range t.Pictures {
-		if p.DTS == libav.Never {
-			continue
-		}
-		origins = append(origins, p.DTS-time.Duration(n)*step)
-		if p.PTS > p.DTS {
-			delay = step // a decoder of MPEG holds back one picture, if any
-		}
-	}
-	usual := slices.Sorted(slices.Values(origins))[len(origins)/2]
-	astray, run := 0, 0
-	for _, origin := range origins {
-		off := (origin - usual).Abs()
-		if off < step/2 {
-			run = 0
-			continue
-		}
-		astray++
-		run++
-		if off > furthest*step || time.Duration(run)*step > longest {
-			return 0, false
-		}
-	}
-	return usual + delay, 3*astray < len(origins)
-}
-
 // timeByCount gives each picture a time a step after the last. The count begins when the first picture is shown,
 // so it is ahead of the file's times by the decoder's delay.
-func (s *Scan) timeByCount(start, step time.Duration) {
+func (s *Scan) timeByCount(fit timing) {
 	t := s.Picture
-	due := func(n int) time.Duration { return start + time.Duration(n)*step }
+	due := fit.start - fit.step
 	var keys []recipe.Mark
 	for n, p := range t.Pictures {
+		due = fit.start + pastPause(due+fit.step-fit.start, fit.pauses)
 		if p.Key && max(p.PTS, p.DTS) != libav.Never {
-			keys = append(keys, recipe.Mark{At: due(n), Position: t.Keys[len(keys)].Position})
+			keys = append(keys, recipe.Mark{At: due, Position: t.Keys[len(keys)].Position})
 		}
-		t.Pictures[n].PTS, t.Pictures[n].DTS = libav.Never, due(n)
+		t.Pictures[n].PTS, t.Pictures[n].DTS = libav.Never, due
 	}
 	// A reader knows a mark's keyframe as the first to reach its position.
 	t.Keys = slices.CompactFunc(keys, func(a, b recipe.Mark) bool { return a.Position == b.Position })
-	t.Start, t.latest, t.End = start, due(len(t.Pictures)-1), due(len(t.Pictures))
-	s.Container.Counted, s.Container.Cut = step, nil
+	t.Start, t.latest, t.End = fit.start, due, due+fit.step
+	s.Container.Counted, s.Container.Pauses, s.Container.Cut = fit.step, fit.pauses, nil
 }
 
 // fillTimes has each picture without a time follow the one before it.
@@ -125,7 +95,8 @@ func (f *File) count(p *libav.Packet) bool {
 	c.reached = max(c.reached, p.Position)
 	c.running = c.running || p.Time() != libav.Never && (c.opening || p.Key && c.reached >= c.mark)
 	if p.PTS, p.DTS = libav.Never, libav.Never; c.running {
-		p.DTS, c.from = f.container.Start+c.from.Round(step), c.from.Round(step)+step
+		at := pastPause(c.from.Round(step), f.container.Pauses)
+		p.DTS, c.from = f.container.Start+at, at+step
 	}
 	return c.running
 }

@@ -87,34 +87,54 @@ func (l mp4Layout) fragmentOf(position int64) int64 {
 	return -1
 }
 
-// crop reads a track's clean aperture: a size, and how far its centre is from the picture's. It
-// also reports whether the track states the shape of its pixels.
-func (l mp4Layout) crop(file io.ReaderAt, track, width, height int) (c recipe.Crop, shaped bool) {
+// visualEntry gives a video track's first sample entry, whose body is the boxes in it. It is empty if there is none.
+func (l mp4Layout) visualEntry(file io.ReaderAt, track int) box {
 	const listHeader, visualEntryHeader = 8, 78
 	if track >= len(l.tracks) {
-		return c, false
+		return box{}
 	}
 	list := child(file, l.tracks[track], "mdia", "minf", "stbl", "stsd")
 	for entry := range boxes(file, list.body+listHeader, list.end) {
 		entry.body += visualEntryHeader
-		clap := child(file, entry, "clap")
-		var ratios [4]struct {
-			Num int32
-			Den uint32
-		}
-		if binary.Read(io.NewSectionReader(file, clap.body, clap.end-clap.body), binary.BigEndian, &ratios) != nil {
-			break
-		}
-		value := func(i int) float64 { return float64(ratios[i].Num) / float64(max(1, ratios[i].Den)) }
-		edges := func(whole int, size, offset float64) (before, after int) {
-			before = int(math.Round((float64(whole)-size)/2 + offset))
-			return before, whole - before - int(math.Round(size))
-		}
-		c.Left, c.Right = edges(width, value(0), value(2))
-		c.Top, c.Bottom = edges(height, value(1), value(3))
-		return c, child(file, entry, "pasp").name != ""
+		return entry
 	}
-	return c, false
+	return box{}
+}
+
+// readBody fills a structure from the start of a box, and reports whether the box is long enough.
+func readBody(file io.ReaderAt, b box, into any) bool {
+	return binary.Read(io.NewSectionReader(file, b.body, b.end-b.body), binary.BigEndian, into) == nil
+}
+
+// matrix reads a track's colour matrix.
+func (l mp4Layout) matrix(file io.ReaderAt, track int) (matrix int, stated bool) {
+	var labels struct {
+		Kind                        [4]byte
+		Primaries, Transfer, Matrix uint16
+	}
+	read := readBody(file, child(file, l.visualEntry(file, track), "colr"), &labels)
+	return int(labels.Matrix), read && string(labels.Kind[:3]) == "ncl" // and not an ICC profile
+}
+
+// crop reads a track's clean aperture: a size, and how far its centre is from the picture's. It
+// also reports whether the track states the shape of its pixels.
+func (l mp4Layout) crop(file io.ReaderAt, track, width, height int) (c recipe.Crop, shaped bool) {
+	entry := l.visualEntry(file, track)
+	var ratios [4]struct {
+		Num int32
+		Den uint32
+	}
+	if !readBody(file, child(file, entry, "clap"), &ratios) {
+		return c, false
+	}
+	value := func(i int) float64 { return float64(ratios[i].Num) / float64(max(1, ratios[i].Den)) }
+	edges := func(whole int, size, offset float64) (before, after int) {
+		before = int(math.Round((float64(whole)-size)/2 + offset))
+		return before, whole - before - int(math.Round(size))
+	}
+	c.Left, c.Right = edges(width, value(0), value(2))
+	c.Top, c.Bottom = edges(height, value(1), value(3))
+	return c, child(file, entry, "pasp").name != ""
 }
 
 // skipping shows a fragmented MP4 as if all its fragments between two positions were one box of

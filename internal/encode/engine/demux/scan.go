@@ -58,6 +58,7 @@ type Track struct {
 	// The rest is only of video.
 	Pictures []Picture // in the order of decoding
 	Encodes  []Encode
+	Matrices []int  // of H.273, as its encodes and its description in MP4 state them
 	Opening  []byte // the first keyframe
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
@@ -175,7 +176,13 @@ func (s *Scan) read(in *libav.Input, begun func(time.Duration)) error {
 		}
 		s.grow(in)
 		t := s.Tracks[p.Stream]
+		encodes := len(t.Encodes)
 		s.add(t, p)
+		if len(t.Encodes) > encodes {
+			if matrix, stated := in.SyntaxElement(p, "matrix_coefficients"); stated {
+				t.Matrices = append(t.Matrices, matrix)
+			}
+		}
 		p.Free()
 		if begun != nil && t.Packets > 0 {
 			begun(t.Start)

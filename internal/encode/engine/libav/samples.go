@@ -38,6 +38,33 @@ func (f *Frame) Opacity() (lowest, highest float64) {
 	return float64(low) / float64(opaque), float64(high) / float64(opaque)
 }
 
+// LimitedRGB reports whether a picture is RGB that is labelled as of limited range.
+func (f *Frame) LimitedRGB() bool {
+	format := PixelFormat(f.c.format)
+	return format.RGB() && !format.Paletted() && f.c.color_range == C.AVCOL_RANGE_MPEG
+}
+
+// BeyondLimitedRange is the share of an RGB picture's samples that lie well outside 16 to 235, in 8 bits.
+func (f *Frame) BeyondLimitedRange() float64 {
+	const lowest, highest = 8, 247
+	format := C.av_pix_fmt_desc_get(int32(f.c.format))
+	line := make([]uint16, f.c.width)
+	beyond := 0
+	for primary := range C.int(3) {
+		depth := format.comp[primary].depth
+		for y := range f.c.height {
+			C.av_read_image_line((*C.uint16_t)(&line[0]), &f.c.data[0], &f.c.linesize[0], format, 0, y, primary, f.c.width, 0)
+			for _, sample := range line {
+				level := int(sample) << 8 >> depth
+				if level < lowest || level > highest {
+					beyond++
+				}
+			}
+		}
+	}
+	return float64(beyond) / float64(3*f.c.width*f.c.height)
+}
+
 // Weave makes an interlaced picture of two fields of one geometry. It has the labels and times of the first.
 func Weave(first, second *Frame, topFirst bool) (*Frame, error) {
 	g := first.Geometry()

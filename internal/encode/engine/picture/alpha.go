@@ -25,7 +25,7 @@ func (f *fitter) overBlack(in *libav.Frame, fullRange bool) (*libav.Frame, error
 	if err != nil {
 		return nil, err
 	}
-	for plane, black := range []int32{64, 512, 512} {
+	for plane, black := range blackIn10Bits {
 		for y := range to.Height {
 			row := out.DeepRow(plane, y)
 			for x, alpha := range out.DeepRow(alphaPlane, y)[:to.Width] {

@@ -108,7 +108,7 @@ type fitter struct {
 	rung  *recipe.Rung
 	sieve *recipe.Rung // if set, pictures pass through its size on the way
 
-	first, back, alpha scaler
+	first, back, alpha, rgb scaler
 }
 
 // scaler keeps libav's for as long as the pictures are alike.
@@ -128,6 +128,7 @@ func (f *fitter) close() {
 	f.first.close()
 	f.back.close()
 	f.alpha.close()
+	f.rgb.close()
 }
 
 func (s *scaler) close() {
@@ -154,6 +155,7 @@ func (f *fitter) fit(v view) (*libav.Frame, error) {
 		return out, out.Crop(v.Hidden.Left, v.Hidden.Top, v.Hidden.Right, v.Hidden.Bottom)
 	})
 
+	step(err == nil && f.p.Levels == recipe.LimitedRGB && frame.LimitedRGB(), f.fromLimitedRGB)
 	step(err == nil && f.p.Alpha && Transparent(frame), func(in *libav.Frame) (*libav.Frame, error) {
 		out, err := f.overBlack(in, v.FullRange)
 		v.FullRange = false

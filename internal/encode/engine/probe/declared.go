@@ -106,6 +106,9 @@ func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, all []glimpse
 			return lacksFeature(t, g.unsupported)
 		}
 	}
+	if err := checkMatrices(t); err != nil {
+		return err
+	}
 	// A picture that is transparent throughout has a fourth channel that nobody filled in.
 	p.Alpha = slices.ContainsFunc(all, func(g glimpse) bool { return g.visible })
 	transparent := slices.ContainsFunc(all, func(g glimpse) bool { return g.transparent })
@@ -114,7 +117,7 @@ func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, all []glimpse
 		f.remark("Its alpha would hide all of the picture wherever the import looked, so it is ignored.")
 	}
 
-	p.Levels = rangeOf(scan, first)
+	p.Levels = cmp.Or(f.rangeOfRGB(all), rangeOf(scan, first))
 	f.compareColours(scan.Declared.Colour, first.labels.Colour)
 	if err := f.checkSize(scan, p, all); err != nil {
 		return err
@@ -138,6 +141,17 @@ func (f *film) compareColours(container, own libav.Colour) {
 	if own.Matrix == constantLuminance {
 		f.remark("It is labelled as BT.2020 of constant luminance, and is taken for the usual kind: check its vivid colours.")
 	}
+}
+
+// rangeOfRGB believes a label of limited range only if the samples bear it out. Many tools write that label on all video.
+func (f *film) rangeOfRGB(all []glimpse) recipe.Levels {
+	switch {
+	case slices.ContainsFunc(all, func(g glimpse) bool { return g.overflows }):
+		f.remark("It is labelled as RGB of limited range, but its samples go beyond that, so it is taken for full range: check its blacks.")
+	case slices.ContainsFunc(all, func(g glimpse) bool { return g.limitedRGB }):
+		return recipe.LimitedRGB
+	}
+	return recipe.AsLabelled
 }
 
 // rangeOf knows two ways in which a declared range gets lost.
@@ -176,6 +190,18 @@ func checkColours(t *demux.Track, g glimpse) error {
 	}
 	if err := cmp.Or(colour.Check(g.look.System), colour.CheckLight(g.look.System)); err != nil {
 		return encode.Fault("%w", err)
+	}
+	return nil
+}
+
+// checkMatrices refuses the matrices that H.273 gained after FFmpeg 5.1, which reports them as undeclared. None is
+// YCbCr. Higher numbers are still reserved, so they are a writer's mistake, and count as undeclared.
+func checkMatrices(t *demux.Track) error {
+	const iptC2, yCgCoRo = 15, 17
+	for _, matrix := range t.Matrices {
+		if iptC2 <= matrix && matrix <= yCgCoRo {
+			return encode.Fault("%w", colour.Check(recipe.Colour{Matrix: matrix}))
+		}
 	}
 	return nil
 }

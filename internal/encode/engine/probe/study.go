@@ -54,6 +54,8 @@ type glimpse struct {
 	unsupported string // what its decoder said that it lacks
 	// Where there is a channel of alpha, these say whether any pixel is transparent, and whether any is visible.
 	transparent, visible bool
+	// Where it is RGB that is labelled as of limited range, these say so, and whether its samples say otherwise.
+	limitedRGB, overflows bool
 }
 
 // steady lists the codecs whose pictures depend on nothing before their keyframe. Others may keep
@@ -275,6 +277,10 @@ func lookIn(mode reel.Mode, pictures *reel.Reel, p *recipe.Picture, at time.Dura
 	if g.size.Format.Alpha() {
 		_, highest := current.Opacity()
 		g.transparent, g.visible = picture.Transparent(current.Frame), highest > faintest
+	}
+	if current.LimitedRGB() {
+		const mostOvershoot = 0.01
+		g.limitedRGB, g.overflows = true, current.BeyondLimitedRange() > mostOvershoot
 	}
 	if g.flat, err = isFlat(current.Frame); err != nil {
 		return g, err
