@@ -19,9 +19,6 @@ type Eviction struct {
 	From   []member.ID
 }
 
-// Evicted reports whether the archive alone holds the segment.
-func (r Record) Evicted() bool { return r.Facts.Archived && len(r.Holders) == 0 }
-
 func (t *txn) evict(e *Eviction) (Verdict, error) {
 	r, verdict, err := t.compare(e.Key, e.Digest, e.From)
 	if verdict == Accepted {

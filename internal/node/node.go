@@ -261,7 +261,7 @@ func (n *node) startWork() {
 		Archive: n.archive, Limits: n.Repair, Log: n.Log, Metrics: n.metrics,
 	})
 	n.worker = worker.New(worker.Config{
-		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, UnderReplicated: n.mender.UnderReplicated,
+		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat,
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.demand.Remake = n.worker.Remake

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
@@ -45,6 +46,11 @@ func (n *node) unavailable() string {
 		return "draining"
 	}
 	return ""
+}
+
+// heartbeat describes the node as a holder of copies.
+func (n *node) heartbeat() wire.Holder {
+	return wire.Holder{Disk: n.copies.Disk(), UnderReplicated: n.mender.UnderReplicated()}
 }
 
 // unready says why the node should get no viewers, or nil if it should.

@@ -68,3 +68,24 @@ func TestImportsPointDown(t *testing.T) {
 		}
 	}
 }
+
+// A worker has no ledger, so nothing that it runs may import one, however indirectly.
+func TestAWorkerImportsNoLedger(t *testing.T) {
+	imports := map[string][]string{}
+	for file, names := range matches(t, ".go", `(?m)^(?:import |\t)(?:\w+ )?"`+module+`([^" ]+)"$`) {
+		if !strings.HasSuffix(file, "_test.go") {
+			imports[path.Dir(file)] = append(imports[path.Dir(file)], names...)
+		}
+	}
+	reached := []string{"internal/dispatch/worker", "internal/encode/source", "internal/storage/copies/client"}
+	for i := 0; i < len(reached); i++ {
+		for _, imported := range imports[reached[i]] {
+			assert.NotEqual(t, "ledger", folderOf(imported), "%s imports %s", reached[i], imported)
+			assert.NotEqual(t, "internal/cluster/raft", imported, "%s imports it", reached[i])
+			if !slices.Contains(reached, imported) {
+				reached = append(reached, imported)
+			}
+		}
+	}
+	assert.Contains(t, reached, "internal/dispatch/gate")
+}

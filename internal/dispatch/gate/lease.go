@@ -7,8 +7,8 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
 )
 
 const (
@@ -222,7 +222,7 @@ func (g *Gate) advance(now time.Time, l *lease) {
 }
 
 // Saved takes the digest, size and receipts of a stored segment, and claims it.
-func (g *Gate) Saved(now time.Time, task TaskID, claim ledger.Claim) {
+func (g *Gate) Saved(now time.Time, task TaskID, claim saved.Claim) {
 	l, number := g.owner(task)
 	if l == nil || number >= 0 {
 		return
@@ -256,7 +256,7 @@ func (g *Gate) Failed(now time.Time, task TaskID, failure wire.Failure) {
 	if l.answers() {
 		g.effects.Hurry = true
 		g.effects.Results = append(g.effects.Results, wire.Result{
-			Claim: ledger.Claim{Key: l.grant.Key, Epoch: l.epoch}, Failure: &failure,
+			Claim: saved.Claim{Key: l.grant.Key, Epoch: l.epoch}, Failure: &failure,
 		})
 	}
 	g.schedule(now)

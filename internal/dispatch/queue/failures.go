@@ -238,5 +238,5 @@ func (q *Queue) whyUnserved(now time.Time, j *job) wire.Answer {
 			return wire.Answer{Key: j.key, Retry: true, Failure: fmt.Sprintf("%s: %s", w.id, cmp.Or(w.fault(now), "it does not answer"))}
 		}
 	}
-	return wire.Answer{Key: j.key, Retry: len(q.workers) < len(q.hosts) || j.expect != nil, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
+	return wire.Answer{Key: j.key, Retry: len(q.holders) < len(q.hosts) || j.expect != nil, Failure: fmt.Sprintf("no node that is up has the encoder %q", j.plan.Build)}
 }

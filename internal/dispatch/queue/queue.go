@@ -60,6 +60,7 @@ type Queue struct {
 	hosts    map[member.ID]string // of every member
 	slots    int                  // of the workers that are usable
 	load     [tiers]int           // slots that leases ask for
+	holders  []*holder            // the members that have been heard in this epoch
 	disks    room.Outlook
 	view     *wire.View // as of the last tick; nil until it can be believed
 	serial   wire.Serial
@@ -155,10 +156,10 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 	const ticksPerTurn = int(turn / TickEvery)
 	elapsed := now.Sub(q.ticked)
 	q.ticked, q.ticks = now, q.ticks+1
+	if elapsed > suspectAfter/2 {
+		q.excusePause(now, elapsed)
+	}
 	for i, w := range q.workers {
-		if elapsed > suspectAfter/2 { // after a pause of its own, the coordinator must not take the workers for dead
-			w.heard = minTime(w.heard.Add(elapsed), now)
-		}
 		if w.load[media.Start] > 0 || (q.ticks+i)%ticksPerTurn == 0 {
 			q.watch(now, w)
 		}
@@ -188,7 +189,7 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 // Step dispatches what it can, and returns what the events since the last call ask for.
 func (q *Queue) Step(now time.Time) Effects {
 	// Workers first get the time to say what they already run.
-	if members := len(q.hosts); len(q.workers) >= members-members/20 || now.Sub(q.born) >= ackWithin {
+	if members := len(q.hosts); len(q.holders) >= members-members/20 || now.Sub(q.born) >= ackWithin {
 		q.dispatch(now)
 		if q.slots > 0 || now.Sub(q.born) >= suspectAfter { // nodes that have just started may still be catching up
 			q.admit(now)

@@ -138,7 +138,7 @@ func (r *rig) prewarm(p media.Priority, keys []media.Key) {
 
 func (r *rig) report() {
 	for id := member.ID(1); int(id) < len(r.held); id++ {
-		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild, filmBuild}, Fault: r.fault, Tight: r.tight, Disk: r.disk}
+		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild, filmBuild}, Fault: r.fault, Tight: r.tight, Holder: wire.Holder{Disk: r.disk}}
 		for _, held := range r.held[id] {
 			report.Held = append(report.Held, held)
 			if r.hung.Has(id) {

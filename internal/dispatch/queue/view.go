@@ -14,19 +14,19 @@ import (
 // View is what every node should know.
 func (q *Queue) View(now time.Time) wire.View {
 	v := wire.View{Coordinator: q.self, Epoch: q.epoch, Leases: q.leases, Room: q.disks, Unreadable: q.unreadableTitles(now)}
-	for _, w := range q.workers {
-		if w.up(now) {
-			v.Up.Add(w.id)
-			v.UnderReplicated += w.report.UnderReplicated
+	for _, h := range q.holders {
+		if h.up(now) {
+			v.Up.Add(h.id)
+			v.UnderReplicated += h.UnderReplicated
 		}
 	}
 	q.admission.Describe(&v)
 	return v
 }
 
-// Informed reports whether every live worker has had time to report, so that View can be believed.
+// Informed reports whether every live member has had time to report, so that View can be believed.
 func (q *Queue) Informed(now time.Time) bool {
-	return len(q.workers) >= len(q.hosts) || now.Sub(q.born) >= suspectAfter
+	return len(q.holders) >= len(q.hosts) || now.Sub(q.born) >= suspectAfter
 }
 
 // Overview describes the workers that have reported in this epoch, the queue, and what has failed.

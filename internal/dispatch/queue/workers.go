@@ -8,7 +8,6 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
 type worker struct {
@@ -18,6 +17,7 @@ type worker struct {
 	offers  []string // the builds that it is counted for
 	id      member.ID
 	place   int // among the queue's workers
+	holder  *holder
 	report  wire.Report
 	heard   time.Time
 	leases  []*lease
@@ -80,24 +80,6 @@ func (q *Queue) reopen(w *worker) {
 	}
 }
 
-// SetMembers tells the queue which nodes the cluster has.
-func (q *Queue) SetMembers(members []member.Member) {
-	clear(q.hosts)
-	for _, m := range members {
-		q.hosts[m.ID] = m.Host
-	}
-	for _, w := range q.workers {
-		if !q.isMember(w.id) {
-			w.heard = time.Time{}
-		}
-	}
-}
-
-func (q *Queue) isMember(id member.ID) bool {
-	_, ok := q.hosts[id]
-	return ok
-}
-
 // report renews a worker's leases, adopts those of earlier epochs, and repeats orders that were lost.
 func (q *Queue) report(now time.Time, r *inbox.Report) {
 	w := q.byID[r.From]
@@ -111,6 +93,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	}
 	w.report, w.heard = *r.Report, r.At
 	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting = nil, nil, nil, nil
+	q.heartbeat(w, r)
 	q.assess(now, w)
 	for _, l := range w.leases {
 		l.acked = l.lead != member.None
@@ -168,20 +151,6 @@ func (q *Queue) adopt(now time.Time, w *worker, held wire.Held, facts inbox.Fact
 		return
 	}
 	q.grant(now, j, w, max(held.Terms.Width, q.widthAlone(now, j, w)))
-}
-
-// assessDisks works out who may store what.
-func (q *Queue) assessDisks(now time.Time) {
-	nodes := make([]room.Node, 0, len(q.workers))
-	for _, w := range q.workers {
-		if w.up(now) {
-			nodes = append(nodes, room.Node{ID: w.id, Host: q.hosts[w.id], Disk: w.report.Disk})
-		}
-	}
-	if q.Informed(now) {
-		q.disks = room.Assess(nodes)
-		q.admission.Load.NoRoom = q.disks.Closed
-	}
 }
 
 // lease is the one on a whole segment, if the worker has it.

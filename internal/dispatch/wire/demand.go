@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
 )
 
 // DemandEvery is how often an origin restates what its viewers wait for.
@@ -138,12 +138,12 @@ type HoldUp struct {
 
 // Answer says that a segment is saved, or why it can't be.
 type Answer struct {
-	Key     media.Key     `cbor:"1,keyasint"`
-	Record  ledger.Record `cbor:"2,keyasint"`
-	Warm    bool          `cbor:"3,keyasint,omitempty"` // it was saved before the first ask
-	Timing  Timing        `cbor:"4,keyasint"`
-	Failure string        `cbor:"5,keyasint,omitempty"`
-	Retry   bool          `cbor:"6,keyasint,omitempty"` // the failure is the cluster's, and will pass
+	Key     media.Key    `cbor:"1,keyasint"`
+	Record  saved.Record `cbor:"2,keyasint"`
+	Warm    bool         `cbor:"3,keyasint,omitempty"` // it was saved before the first ask
+	Timing  Timing       `cbor:"4,keyasint"`
+	Failure string       `cbor:"5,keyasint,omitempty"`
+	Retry   bool         `cbor:"6,keyasint,omitempty"` // the failure is the cluster's, and will pass
 	// Age is at least how long ago a segment that was only looked up was recorded.
 	Age time.Duration `cbor:"7,keyasint,omitempty"`
 }

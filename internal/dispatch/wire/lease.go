@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
@@ -52,15 +52,20 @@ type Report struct {
 	Fault   string   `cbor:"5,keyasint,omitempty"` // why it can take no work
 	Notice  string   `cbor:"6,keyasint,omitempty"` // why it lacks an encoder
 	Tight   bool     `cbor:"7,keyasint,omitempty"` // its disk is too full for prewarm
-	// UnderReplicated is this node's share of the segments that lack a live copy.
-	UnderReplicated int `cbor:"8,keyasint,omitempty"`
-
-	Disk room.Disk `cbor:"9,keyasint"`
+	// A member's heartbeat as a holder travels with its report.
+	Holder
 	// Stuck lists the leases that make no progress, and Waiting those that wait for their source.
 	Stuck   []media.Key `cbor:"10,keyasint,omitempty"`
 	Waiting []media.Key `cbor:"11,keyasint,omitempty"`
 	// Hung lists those of the stuck that get no CPU time at all. The others may only share a busy machine.
 	Hung []media.Key `cbor:"20,keyasint,omitempty"`
+}
+
+// Holder is what a member says of the copies that it keeps.
+type Holder struct {
+	// UnderReplicated is this node's share of the segments that lack a live copy.
+	UnderReplicated int       `cbor:"8,keyasint,omitempty"`
+	Disk            room.Disk `cbor:"9,keyasint,omitzero"`
 }
 
 // Held is a lease as its worker knows it.
@@ -74,8 +79,8 @@ type Held struct {
 
 // Result ends a worker's part in a lease: with a claim, or with a failure.
 type Result struct {
-	Claim   ledger.Claim `cbor:"1,keyasint"` // after a failure, only its Key and Epoch are set
-	Failure *Failure     `cbor:"2,keyasint,omitempty"`
+	Claim   saved.Claim `cbor:"1,keyasint"` // after a failure, only its Key and Epoch are set
+	Failure *Failure    `cbor:"2,keyasint,omitempty"`
 	// Cost is the time that the encode took over its list price, or 0 if it was not measured.
 	Cost   float64 `cbor:"3,keyasint,omitempty"`
 	Timing Timing  `cbor:"4,keyasint"`

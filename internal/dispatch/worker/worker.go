@@ -14,9 +14,8 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/storage/room"
+	"github.com/wick-cluster/wick/internal/saved"
 )
 
 // Leadership says who the coordinator is.
@@ -26,9 +25,8 @@ type Leadership interface {
 
 // Copies stores segments on two nodes.
 type Copies interface {
-	Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (ledger.Claim, error)
+	Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (saved.Claim, error)
 	SendAhead(to member.ID, key media.Key, part int, output []byte)
-	Disk() room.Disk
 	Tight() bool
 }
 
@@ -42,9 +40,9 @@ type Config struct {
 	Copies    Copies
 	// Unavailable, if set, says why the node may take no work, or "" if it may.
 	Unavailable func() string
-	// UnderReplicated, if set, is this node's share of the segments that lack a live copy.
-	UnderReplicated func() int
-	Log             *slog.Logger
+	// Holder is set on a member. Its heartbeat shares a message with each report.
+	Holder func() wire.Holder
+	Log    *slog.Logger
 	// Metrics gets wick_encodes_total and wick_encode_slot_seconds_total.
 	Metrics prometheus.Registerer
 	// StaleEpoch is wick_stale_epoch_rejections_total, which the coordinator adds to as well.
@@ -169,8 +167,11 @@ func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) 
 }
 
 func (w *Worker) report(now time.Time) *wire.Report {
-	r := &wire.Report{Builds: w.builds.names, Disk: w.Copies.Disk(), Tight: w.Copies.Tight()}
+	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight()}
 	w.gate.Describe(now, r)
+	if w.Holder != nil {
+		r.Holder = w.Holder()
+	}
 	switch {
 	case r.Disk.Stalled: // a node whose disk is only full still encodes for others
 		r.Fault = r.Disk.Fault
@@ -181,9 +182,6 @@ func (w *Worker) report(now time.Time) *wire.Report {
 		if w.Unavailable != nil {
 			r.Fault = w.Unavailable()
 		}
-	}
-	if w.UnderReplicated != nil {
-		r.UnderReplicated = w.UnderReplicated()
 	}
 	return r
 }

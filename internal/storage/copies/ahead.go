@@ -10,31 +10,22 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// The parts of a start go to its origin as each is made, from whichever node made it. The save then
-// sends that node only the copy's name. It joins the parts itself, and the digest decides whether
-// they were right. If anything goes wrong, the save sends the whole copy.
+// The parts of a start arrive ahead of its save: see transfer.AheadRoute.
 const (
-	aheadRoute = "/copies/v1/ahead" // the name has no digest yet, and the mode is the part's number
-	joinRoute  = "/copies/v1/join"
-
-	// leastAhead is the size below which a part's own request costs more time than it saves.
-	leastAhead    = 32 << 10
 	maxAheadBytes = 64 << 20 // of all the parts that a node keeps
-	aheadLife     = 2 * time.Second
 	// aheadPatience is how long a holder waits for a part that has not begun to arrive.
 	aheadPatience = 25 * time.Millisecond
 )
 
 var errNoParts = errors.New("the parts did not come")
 
-// aheads is what this node has lately sent or got ahead of a save.
+// aheads is what this node has lately got ahead of a save.
 type aheads struct {
-	sent  sync.Map // media.Key to member.ID
 	parts sync.Map // partName to *aheadPart
 	bytes atomic.Int64
 }
@@ -54,14 +45,9 @@ func (as *aheads) part(key media.Key, number int) *aheadPart {
 	name := partName{key, number}
 	p, known := as.parts.LoadOrStore(name, &aheadPart{begun: make(chan struct{}), ended: make(chan struct{})})
 	if !known {
-		time.AfterFunc(aheadLife, func() { as.parts.Delete(name) })
+		time.AfterFunc(transfer.AheadLife, func() { as.parts.Delete(name) })
 	}
 	return p.(*aheadPart)
-}
-
-func (as *aheads) went(key media.Key, to member.ID) bool {
-	sentTo, _ := as.sent.Load(key)
-	return sentTo == to
 }
 
 // keep takes the first offer of a part, if there is room for it. One that is missing fails the join.
@@ -77,28 +63,12 @@ func (as *aheads) keep(key media.Key, number int, size int64, read func() []byte
 		return
 	}
 	p.output = read()
-	time.AfterFunc(aheadLife, func() { as.bytes.Add(-size) })
+	time.AfterFunc(transfer.AheadLife, func() { as.bytes.Add(-size) })
 }
 
-// SendAhead starts to send a part to the node that is likely to get the segment's second copy.
-// output must not be modified afterwards.
-func (s *Service) SendAhead(to member.ID, key media.Key, part int, output []byte) {
-	if to == s.cfg.Self {
-		s.aheads.keep(key, part, int64(len(output)), func() []byte { return output })
-		return
-	}
-	if len(output) < leastAhead {
-		return
-	}
-	s.aheads.sent.Store(key, to)
-	time.AfterFunc(aheadLife, func() { s.aheads.sent.Delete(key) })
-	go func() {
-		ctx, cancel := context.WithTimeout(s.ctx, aheadLife)
-		defer cancel()
-		if resp, err := s.cfg.Net.Do(ctx, to, http.MethodPut, copyPath(aheadRoute, disk.Copy{Key: key}, strconv.Itoa(part)), output); err == nil {
-			resp.Body.Close()
-		}
-	}()
+// keepOwnPart takes a part that this node made for one of its own viewers.
+func (s *Service) keepOwnPart(key media.Key, part int, output []byte) {
+	s.aheads.keep(key, part, int64(len(output)), func() []byte { return output })
 }
 
 func (s *Service) serveAhead(w http.ResponseWriter, r *http.Request) {
@@ -111,9 +81,9 @@ func (s *Service) serveAhead(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "a part needs a number and a length", http.StatusBadRequest)
 		return
 	}
-	defer s.traffic.begin(r.Context(), false)()
+	defer s.traffic.Begin(r.Context(), false)()
 	// A sender that freezes must not keep its room. net/http lifts the deadline for the next request.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(aheadLife))
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transfer.AheadLife))
 	s.aheads.keep(c.Key, int(part), r.ContentLength, func() []byte {
 		output := make([]byte, r.ContentLength)
 		if _, err := io.ReadFull(r.Body, output); err != nil {
@@ -128,7 +98,7 @@ func (s *Service) serveJoin(w http.ResponseWriter, r *http.Request) {
 	if !ok {
 		return
 	}
-	defer s.traffic.begin(r.Context(), priorityOf(mode).Background())()
+	defer s.traffic.Begin(r.Context(), transfer.PriorityOf(mode).Background())()
 	body, err := s.join(r.Context(), c.Key)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusNotFound)

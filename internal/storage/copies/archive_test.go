@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -27,7 +28,7 @@ func TestOneSlowReadOfTheArchiveCallsForOneEncode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &Service{
 			cfg: Config{Self: 1, Archive: distant{}, Up: func(member.ID) bool { return false }},
-			ctx: t.Context(), cache: newCache(1), traffic: newTraffic(), gets: newHedger(readPatience),
+			ctx: t.Context(), cache: newCache(1), traffic: transfer.NewTraffic(), gets: transfer.NewHedger(transfer.ReadPatience),
 			metrics: newMetrics(prometheus.NewRegistry(), nil, nil),
 		}
 		var encoded []uint32

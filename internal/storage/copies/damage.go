@@ -74,7 +74,7 @@ func (s *Service) DamageCount() int {
 // Check reads a copy from the disk in the background, and returns its size if it is sound.
 // A bad one shows up in Damaged.
 func (s *Service) Check(ctx context.Context, c disk.Copy) (int, error) {
-	defer s.traffic.begin(ctx, true)()
+	defer s.traffic.Begin(ctx, true)()
 	body, err := s.readOwn(c, 0)
 	if err != nil {
 		return 0, err

@@ -13,14 +13,13 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/buffer"
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
 const (
 	// referredPatience is for a node that a holder pointed to, which may itself be waiting for the segment.
 	referredPatience = 250 * time.Millisecond
-	// stuckAfter is how long the last source gets before a fetch's callers are told to try an encode.
-	stuckAfter = 100 * time.Millisecond
 	// slowAfter is how long a source that is sending gets, before a viewer's read tries the next beside it.
 	slowAfter = 400 * time.Millisecond
 	// A fetch that has heard nothing for giveUpAfter fails.
@@ -105,9 +104,9 @@ type reading struct {
 
 func (s *Service) newSearch(c disk.Copy, r ledger.Record, p media.Priority) *search {
 	q := &search{Service: s, name: c, record: r, priority: p}
-	mode := modeOrRefer
+	mode := transfer.ModeOrRefer
 	if p.Background() {
-		mode = modeOf(p)
+		mode = transfer.ModeOf(p)
 	}
 	for i := range r.Holders { // rotated, so that the holders share a crowd
 		q.untried = append(q.untried, source{r.Holders[(i+int(s.cfg.Self)+int(c.Digest[0]))%len(r.Holders)], mode})
@@ -125,7 +124,7 @@ func (s *Service) distance(id member.ID) int {
 	switch {
 	case !s.up(id):
 		return 3
-	case s.shunned.has(id):
+	case s.shunned.Has(id):
 		return 2
 	case id != s.cfg.Self:
 		return 1
@@ -138,7 +137,7 @@ func (s *Service) distance(id member.ID) int {
 func (q *search) run(ctx context.Context, stuck chan struct{}) (*buffer.Buffer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer q.traffic.begin(ctx, q.priority.Background())()
+	defer q.traffic.Begin(ctx, q.priority.Background())()
 	q.began = time.Now()
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
@@ -187,24 +186,24 @@ func (q *search) untilHedge() time.Duration {
 		return 0
 	}
 	// Only within the budget, since every source is slow when this node's own link is full.
-	if len(q.untried) > 0 && !q.priority.Background() && time.Since(q.asked) >= slowAfter && q.gets.budget.Allow() {
+	if len(q.untried) > 0 && !q.priority.Background() && time.Since(q.asked) >= slowAfter && q.gets.Allow() {
 		return 0
 	}
-	last, least := q.pending[len(q.pending)-1], patience(q.priority)
+	last, least := q.pending[len(q.pending)-1], transfer.Patience(q.priority)
 	switch {
-	case last == theArchive && !q.shunned.has(last.node) && !q.archiveFails():
+	case last == theArchive && !q.shunned.Has(last.node) && !q.archiveFails():
 		least = max(least, archivePatience)
-	case last.mode == modeReferred:
+	case last.mode == transfer.ModeReferred:
 		least = referredPatience
 	case len(q.untried) == 0:
-		least = stuckAfter
+		least = transfer.StuckAfter
 	}
-	return q.gets.wait(q.priority, least, q.silence(), q.suspect(last.node))
+	return q.gets.Wait(q.priority, least, q.silence(), q.suspect(last.node))
 }
 
 func (q *search) shun(slow []source) {
 	for _, s := range slow {
-		q.shunned.add(s.node)
+		q.shunned.Add(s.node)
 	}
 }
 
@@ -239,8 +238,8 @@ func (q *search) accept(r reading) bool {
 
 	var referred referral
 	switch {
-	case errors.As(r.err, &referred) && r.mode == modeOrRefer:
-		q.untried = slices.Insert(q.untried, 0, source{referred.to, modeReferred}, source{r.node, modeDirect})
+	case errors.As(r.err, &referred) && r.mode == transfer.ModeOrRefer:
+		q.untried = slices.Insert(q.untried, 0, source{referred.to, transfer.ModeReferred}, source{r.node, transfer.ModeDirect})
 		return false
 	case r.err != nil:
 		q.failure = cmp.Or(q.failure, r.err)
@@ -248,7 +247,7 @@ func (q *search) accept(r reading) bool {
 	}
 	// A shunned archive gets less time than a sound one may need, so each read would shun it again.
 	if q.shun(outrun); r.source == theArchive {
-		q.shunned.forgive(r.node)
+		q.shunned.Forgive(r.node)
 	}
 	if !q.priority.Background() {
 		q.cache.add(q.name, r.body)
@@ -263,7 +262,7 @@ func (s source) label(self member.ID) string {
 		return "disk"
 	case s == theArchive:
 		return "archive"
-	case s.mode == modeReferred:
+	case s.mode == transfer.ModeReferred:
 		return referredLabel
 	default:
 		return "holder"

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -17,7 +18,6 @@ const receiptLife = 1 << 20
 
 var (
 	errStarting = errors.New("still starting")
-	errDeleted  = errors.New("the title was deleted")
 	errLeaving  = errors.New("the node is being removed")
 )
 
@@ -52,7 +52,7 @@ func (s *Service) hold(ctx context.Context, c disk.Copy, body []byte, p media.Pr
 			return receipt, errTight
 		}
 	}
-	err = s.traffic.write(ctx, p, len(body), func() error {
+	err = s.traffic.Write(ctx, p, len(body), func() error {
 		receipt, err = s.writeAndVouch(c, body)
 		return err
 	})
@@ -77,7 +77,7 @@ func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error
 	h.locks[c.Digest[0]].RLock()
 	defer h.locks[c.Digest[0]].RUnlock()
 	if s.cfg.Ledger.Deleted(c.Key.Title) { // asked under the lock, for which AwaitWrites waits
-		return ledger.Receipt{}, errDeleted
+		return ledger.Receipt{}, transfer.ErrDeleted
 	}
 	if _, leaving := s.cfg.Ledger.Setting(ledger.RemovedPrefix + s.cfg.Self.String()); leaving { // no deletion would reach the copy
 		return ledger.Receipt{}, errLeaving

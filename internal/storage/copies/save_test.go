@@ -14,7 +14,7 @@ import (
 	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/storage/copies"
+	"github.com/wick-cluster/wick/internal/storage/copies/client"
 	"github.com/wick-cluster/wick/internal/storage/copies/copiestest"
 	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
 	"github.com/wick-cluster/wick/internal/storage/home"
@@ -82,7 +82,7 @@ func TestOnlyPlaybackFallsBackToOneHostWhileAnotherSeemsLive(t *testing.T) {
 		c.Peers.Partition(3, 4)
 		require.ElementsMatch(t, []member.ID{1, 2}, save(t, c, 0, media.Playback, 3))
 		_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
-		require.ErrorIs(t, err, copies.ErrNoRoom)
+		require.ErrorIs(t, err, client.ErrNoRoom)
 	})
 }
 
@@ -135,7 +135,7 @@ func TestSaveFailsWithOneCopy(t *testing.T) {
 		c, s := copiestest.InMemory(t, "a", "b"), copiestest.NewSegment(0, 100)
 		c.Node(2).Disk.Free.Store(0)
 		_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Playback, member.None)
-		require.ErrorIs(t, err, copies.ErrNoRoom)
+		require.ErrorIs(t, err, client.ErrNoRoom)
 		require.ErrorContains(t, err, "disk full")
 	})
 }
@@ -147,7 +147,7 @@ func TestADeletedTitleIsNoLackOfRoom(t *testing.T) {
 		c.Apply(ledger.Command{Delete: []ledger.Deletion{{ID: s.Key.Title, Whole: true}}})
 		_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, media.Prewarm, member.None)
 		require.ErrorContains(t, err, "deleted")
-		require.NotErrorIs(t, err, copies.ErrNoRoom)
+		require.NotErrorIs(t, err, client.ErrNoRoom)
 	})
 }
 
@@ -160,7 +160,7 @@ func TestRoomGoesToPlaybackThenRepairThenPrewarm(t *testing.T) {
 				for p := media.Start; p <= media.Prewarm; p++ {
 					s := copiestest.NewSegment(int(p), 100)
 					_, err := c.Node(1).Save(t.Context(), s.Key, s.Body, p, member.None)
-					require.Equal(t, p > least, errors.Is(err, copies.ErrNoRoom), "%s: %v", p, err)
+					require.Equal(t, p > least, errors.Is(err, client.ErrNoRoom), "%s: %v", p, err)
 				}
 				require.Equal(t, least != media.Prewarm, c.Node(1).Tight(), "prewarm stops where it can't be saved")
 			})
@@ -188,7 +188,7 @@ func TestLookaheadGoesWhereItsViewerWillAsk(t *testing.T) {
 		}
 		// A lookahead goes around a node that takes 100 ms, so its holders would depend on the machine.
 		choices := func(index int, origin member.ID) []member.ID {
-			return copies.FirstChoices(c.Node(1).Service, copiestest.NewSegment(index, 1).Key, media.Lookahead, origin)
+			return c.Node(1).FirstChoices(copiestest.NewSegment(index, 1).Key, media.Lookahead, origin)
 		}
 		for index := 1; index < 20; index += 2 {
 			require.Equal(t, []member.ID{homeOf(index), 1}, choices(index, homeOf(index-1)), "it follows the homes")

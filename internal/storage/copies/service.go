@@ -1,4 +1,5 @@
-// Package copies puts each segment on two hosts, and gets it back from wherever it is.
+// Package copies holds a member's copies of segments, and gets a segment back from wherever it is.
+// Package client puts them there.
 package copies
 
 import (
@@ -14,13 +15,12 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/copies/client"
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/provenance"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
-
-// Wanted is how many copies a saved segment has.
-const Wanted = 2
 
 const defaultCacheBytes = 64 << 20
 
@@ -59,6 +59,7 @@ type Config struct {
 
 // Service saves and fetches segments for this node, and holds copies for the others.
 type Service struct {
+	*client.Client
 	Provenance *provenance.Book
 
 	cfg     Config
@@ -70,18 +71,17 @@ type Service struct {
 	cache     *cache
 	crowds    *crowds
 	aheads    aheads
-	ring      atomic.Pointer[ring]
 	flights   flights
 	announced atomic.Pointer[member.History]
 	recording atomic.Pointer[time.Time] // since when
 
-	holding    holding
-	damage     damage
-	shunned    shunned
-	traffic    *traffic
-	growth     growth
-	fresh      chan disk.Copy
-	puts, gets *hedger // by how long a copy takes to store, and a holder to begin its answer
+	holding holding
+	damage  damage
+	shunned transfer.Shunned
+	traffic *transfer.Traffic
+	growth  growth
+	fresh   chan disk.Copy
+	gets    *transfer.Hedger // by how long a holder takes to begin its answer
 }
 
 // New starts to answer other nodes.
@@ -95,21 +95,25 @@ func New(cfg Config) *Service {
 		log:     cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
 		cache:   newCache(cmp.Or(cfg.CacheBytes, defaultCacheBytes)),
 		crowds:  newCrowds(),
-		traffic: newTraffic(),
+		traffic: transfer.NewTraffic(),
 		growth:  growth{at: time.Now()},
 		fresh:   make(chan disk.Copy, MaxFresh),
-		puts:    newHedger(0),
-		gets:    newHedger(readPatience),
+		gets:    transfer.NewHedger(transfer.ReadPatience),
 	}
 	s.Provenance = provenance.Open(cfg.Store, cfg.Ledger, cfg.History)
 	s.holding.custody = Custody{Node: cfg.Self, Boot: cfg.Boot}
 	s.damage.complain.Interval = time.Second
 	s.metrics = newMetrics(cfg.Metrics, cfg.Store, cfg.Room)
 	s.ctx, s.stop = context.WithCancel(context.Background())
-	cfg.Net.Mux().HandleFunc("PUT "+route, s.servePut)
-	cfg.Net.Mux().HandleFunc("GET "+route, s.serveGet)
-	cfg.Net.Mux().HandleFunc("PUT "+aheadRoute, s.serveAhead)
-	cfg.Net.Mux().HandleFunc("PUT "+joinRoute, s.serveJoin)
+	s.Client = client.New(s.ctx, client.Config{
+		Self: cfg.Self, Net: cfg.Net, Own: &client.OwnDisk{Hold: s.hold, KeepPart: s.keepOwnPart},
+		Up: s.up, Room: cfg.Room, Draining: s.Draining, Traffic: s.traffic, Shunned: &s.shunned,
+		SaveSeconds: s.metrics.saveSeconds, Hedges: s.metrics.hedges.WithLabelValues("save"),
+	})
+	cfg.Net.Mux().HandleFunc("PUT "+transfer.Route, s.servePut)
+	cfg.Net.Mux().HandleFunc("GET "+transfer.Route, s.serveGet)
+	cfg.Net.Mux().HandleFunc("PUT "+transfer.AheadRoute, s.serveAhead)
+	cfg.Net.Mux().HandleFunc("PUT "+transfer.JoinRoute, s.serveJoin)
 	peer.HandleCall(cfg.Net, sizesPath, s.serveSizes)
 	peer.HandleCall(cfg.Net, storedPath, s.serveStored)
 	peer.HandleCall(cfg.Net, checkPath, s.serveCheck)
@@ -118,6 +122,14 @@ func New(cfg Config) *Service {
 
 // Close abandons the fetches in progress.
 func (s *Service) Close() { s.stop() }
+
+// Save is Client.Save, once no copy of the segment that outlived its ledger can still be recorded.
+func (s *Service) Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (ledger.Claim, error) {
+	if err := s.awaitSurvivors(ctx, key); err != nil {
+		return ledger.Claim{}, err
+	}
+	return s.Client.Save(ctx, key, body, priority, origin)
+}
 
 // up reports whether a node and its disk both seem to answer.
 func (s *Service) up(id member.ID) bool {
@@ -128,7 +140,7 @@ func (s *Service) up(id member.ID) bool {
 }
 
 // suspect reports whether there is already a reason to think that a node will be slow.
-func (s *Service) suspect(id member.ID) bool { return !s.up(id) || s.shunned.has(id) }
+func (s *Service) suspect(id member.ID) bool { return !s.up(id) || s.shunned.Has(id) }
 
 // Draining reports whether an operator has asked for a node to be emptied.
 func (s *Service) Draining(id member.ID) bool {

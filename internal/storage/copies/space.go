@@ -37,7 +37,7 @@ func (s *Service) Disk() room.Disk {
 func (s *Service) Room() room.Outlook { return s.cfg.Room() }
 
 // Tight reports whether this node should make no prewarm: it has no room for any, or can't keep up.
-func (s *Service) Tight() bool { return !s.hasRoom(media.Prewarm) || s.traffic.behind() }
+func (s *Service) Tight() bool { return !s.hasRoom(media.Prewarm) || s.Client.Tight() }
 
 // hasRoom reports whether work of this priority may take more of this node's disk.
 func (s *Service) hasRoom(p media.Priority) bool {

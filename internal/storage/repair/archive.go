@@ -12,7 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/archive"
-	"github.com/wick-cluster/wick/internal/storage/copies"
+	"github.com/wick-cluster/wick/internal/storage/copies/client"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -173,5 +173,5 @@ func (r *round) recall(ctx context.Context, t task) error {
 	if err != nil {
 		return err
 	}
-	return r.replicate(ctx, t, body, copies.Homes{Here: true})
+	return r.replicate(ctx, t, body, client.Homes{Here: true})
 }

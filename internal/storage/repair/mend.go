@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/internal/storage/copies"
+	"github.com/wick-cluster/wick/internal/storage/copies/client"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -181,14 +182,14 @@ func (r *round) place(ctx context.Context, t task, record ledger.Record, body []
 	t.from, t.keep = record.Holders, slices.DeleteFunc(slices.Clone(record.Holders), func(id member.ID) bool {
 		return r.pic.gone(id) || (id == r.pic.self && t.action != replace)
 	})
-	homes := copies.Homes{Apart: t.action == spread || t.action == shed}
+	homes := client.Homes{Apart: t.action == spread || t.action == shed}
 	if t.action == shed {
 		homes.Among = r.pic.roomy
 	}
 	return r.replicate(ctx, t, body, homes)
 }
 
-func (r *round) replicate(ctx context.Context, t task, body []byte, homes copies.Homes) error {
+func (r *round) replicate(ctx context.Context, t task, body []byte, homes client.Homes) error {
 	receipts, err := r.cfg.Copies.Replicate(ctx, t.Copy, body, t.keep, homes)
 	if err != nil {
 		r.failing.Add(1)

@@ -11,6 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/storage/copies"
+	"github.com/wick-cluster/wick/internal/storage/copies/client"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -166,5 +167,5 @@ func (r *round) reinstate(ctx context.Context, t task) error {
 	if err != nil {
 		return nil // it is of no use, and goes once the holders have theirs
 	}
-	return r.replicate(ctx, t, body, copies.Homes{Here: true})
+	return r.replicate(ctx, t, body, client.Homes{Here: true})
 }

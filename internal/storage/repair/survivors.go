@@ -10,7 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/storage/copies"
+	"github.com/wick-cluster/wick/internal/storage/copies/client"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -165,11 +165,11 @@ func (r *recorder) pair(ctx context.Context, batch []disk.Copy) (adoptions []led
 		body, err := r.cfg.Store.Get(c)
 		var receipts []ledger.Receipt
 		if err == nil {
-			receipts, err = r.cfg.Copies.Replicate(ctx, c, body, []member.ID{r.cfg.Self}, copies.Homes{})
+			receipts, err = r.cfg.Copies.Replicate(ctx, c, body, []member.ID{r.cfg.Self}, client.Homes{})
 		}
 		if err != nil {
 			trouble = cmp.Or(trouble, fmt.Errorf("copy %s: %w", c.Key, err))
-			if errors.Is(err, copies.ErrNoRoom) {
+			if errors.Is(err, client.ErrNoRoom) {
 				break
 			}
 			continue

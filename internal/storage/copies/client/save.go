@@ -1,4 +1,4 @@
-package copies
+package client
 
 import (
 	"context"
@@ -6,8 +6,9 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -21,39 +22,36 @@ const (
 var ErrNoRoom = errors.New("too few nodes can take a copy")
 
 // Save syncs two copies on two hosts, and returns the claim that they support, without its epoch.
-// One stays here. The other goes where it will be asked for: to its viewer's origin, or to the
+// One stays here, if this node holds copies. The other goes where it will be asked for: to its viewer's origin, or to the
 // segment's home if it has no viewer, or one who follows the homes. Save goes around nodes that are
 // slow, full or dead, this one included. The copies share a host only when no node of another can
 // take one. body must not be modified afterwards.
-func (s *Service) Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (claim ledger.Claim, err error) {
-	claim = ledger.Claim{Key: key, Digest: media.Sum(body), Size: uint32(len(body)), Checksum: media.ChecksumOf(body)}
-	first := s.firstChoices(key, priority, origin)
-	if err := s.awaitSurvivors(ctx, key); err != nil {
-		return claim, err
-	}
+func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (claim saved.Claim, err error) {
+	claim = saved.Claim{Key: key, Digest: media.Sum(body), Size: uint32(len(body)), Checksum: media.ChecksumOf(body)}
+	first := s.FirstChoices(key, priority, origin)
 	start := time.Now()
 	for {
-		p := placement{Service: s, name: disk.Copy{Key: key, Digest: claim.Digest}, body: body, priority: priority, first: first, worst: unfit}
+		p := placement{Client: s, name: disk.Copy{Key: key, Digest: claim.Digest}, body: body, priority: priority, first: first, worst: unfit}
 		p.spread = priority >= media.Pinned && s.otherHostUp() // prewarm can wait for room there
 		if claim.Receipts, err = p.run(ctx); err == nil && !priority.Background() {
-			s.metrics.saveSeconds.Observe(time.Since(start).Seconds())
+			s.cfg.SaveSeconds.Observe(time.Since(start).Seconds())
 		}
 		if !errors.Is(err, ErrNoRoom) {
 			return claim, err
 		}
-		if s.cfg.Ledger.Deleted(key.Title) {
-			return claim, errDeleted
+		if p.deleted {
+			return claim, transfer.ErrDeleted
 		}
 		if time.Since(start) > saveRetryFor {
-			s.traffic.noteNoRoom()
+			s.traffic.NoteNoRoom()
 			return claim, err
 		}
 		time.Sleep(saveRetry)
 	}
 }
 
-// firstChoices lists the nodes that a save tries before any other.
-func (s *Service) firstChoices(key media.Key, priority media.Priority, origin member.ID) []member.ID {
+// FirstChoices lists the nodes that a save tries before any other.
+func (s *Client) FirstChoices(key media.Key, priority media.Priority, origin member.ID) []member.ID {
 	if origin == member.None || priority == media.Lookahead && origin == s.homeOf(key.At(key.Index-1)) {
 		return []member.ID{s.homeOf(key), s.cfg.Self} // so that it has its copy even if they share a host
 	}
@@ -69,8 +67,8 @@ type Homes struct {
 
 // Replicate makes, in the background, the copies that a segment lacks beside those on keep,
 // and returns their receipts.
-func (s *Service) Replicate(ctx context.Context, c disk.Copy, body []byte, keep []member.ID, homes Homes) ([]ledger.Receipt, error) {
-	p := placement{Service: s, name: c, body: body, priority: media.Restore, worst: doubtful, spread: homes.Apart, among: homes.Among}
+func (s *Client) Replicate(ctx context.Context, c disk.Copy, body []byte, keep []member.ID, homes Homes) ([]saved.Receipt, error) {
+	p := placement{Client: s, name: c, body: body, priority: media.Restore, worst: doubtful, spread: homes.Apart, among: homes.Among}
 	if p.first = []member.ID{s.homeOf(c.Key)}; homes.Here {
 		p.first = []member.ID{s.cfg.Self}
 	}

@@ -1,4 +1,4 @@
-package copies
+package transfer
 
 import (
 	"context"
@@ -58,8 +58,8 @@ func (t tokens) tryTake() bool {
 
 func (t tokens) give() { <-t }
 
-// traffic makes background transfers yield this node's disk and network to playback.
-type traffic struct {
+// Traffic makes background transfers yield this node's disk and network to playback.
+type Traffic struct {
 	foreground atomic.Int32    // transfers in progress
 	backlog    atomic.Int32    // background saves, waiting or in progress
 	saves      tokens          // of the background
@@ -71,8 +71,9 @@ type traffic struct {
 	lastPlayback atomic.Pointer[time.Time]
 }
 
-func newTraffic() *traffic {
-	return &traffic{
+// NewTraffic returns the Traffic of an idle node.
+func NewTraffic() *Traffic {
+	return &Traffic{
 		saves:  make(tokens, backgroundSaves),
 		writes: map[bool]tokens{false: make(tokens, foregroundWrites), true: make(tokens, backgroundWrites)},
 
@@ -80,8 +81,8 @@ func newTraffic() *traffic {
 	}
 }
 
-// begin admits a transfer. The caller runs the result when the transfer ends.
-func (p *traffic) begin(ctx context.Context, background bool) (end func()) {
+// Begin admits a transfer. The caller runs the result when the transfer ends.
+func (p *Traffic) Begin(ctx context.Context, background bool) (end func()) {
 	if !background {
 		p.foreground.Add(1)
 		return func() { p.foreground.Add(-1) }
@@ -92,33 +93,34 @@ func (p *traffic) begin(ctx context.Context, background bool) (end func()) {
 	return func() {}
 }
 
-// beginSave is begin for a transfer that this node sends.
-func (p *traffic) beginSave(ctx context.Context, background bool) (end func(), err error) {
+// BeginSave is Begin for a transfer that this node sends.
+func (p *Traffic) BeginSave(ctx context.Context, background bool) (end func(), err error) {
 	if !background {
-		return p.begin(ctx, false), nil
+		return p.Begin(ctx, false), nil
 	}
 	p.backlog.Add(1)
 	if err := p.saves.take(ctx); err != nil {
 		p.backlog.Add(-1)
 		return nil, err
 	}
-	p.begin(ctx, true)
+	p.Begin(ctx, true)
 	return func() {
 		p.saves.give()
 		p.backlog.Add(-1)
 	}, nil
 }
 
-// behind reports whether background segments are made faster than they can be stored.
-func (p *traffic) behind() bool {
+// Behind reports whether background segments are made faster than they can be stored.
+func (p *Traffic) Behind() bool {
 	noRoom := p.noRoom.Load()
 	return p.backlog.Load() > 2*backgroundSaves || (noRoom != nil && time.Since(*noRoom) < noRoomPause)
 }
 
-func (p *traffic) noteNoRoom() { p.noRoom.Store(new(time.Now())) }
+// NoteNoRoom says that too few nodes would take a copy.
+func (p *Traffic) NoteNoRoom() { p.noRoom.Store(new(time.Now())) }
 
-// write runs a write of so many bytes in its turn.
-func (p *traffic) write(ctx context.Context, priority media.Priority, size int, write func() error) error {
+// Write runs a write of so many bytes in its turn.
+func (p *Traffic) Write(ctx context.Context, priority media.Priority, size int, write func() error) error {
 	turn, err := p.awaitTurn(ctx, priority)
 	if err != nil {
 		return err
@@ -126,7 +128,7 @@ func (p *traffic) write(ctx context.Context, priority media.Priority, size int, 
 	start := time.Now()
 	err = write()
 	took := time.Since(start)
-	brisk := took <= briskWrite+atRate(size, briskBytesPerSecond)
+	brisk := took <= briskWrite+AtRate(size, briskBytesPerSecond)
 	if priority.Background() {
 		p.brisk.Store(brisk)
 	}
@@ -138,7 +140,7 @@ func (p *traffic) write(ctx context.Context, priority media.Priority, size int, 
 	return err
 }
 
-func (p *traffic) awaitTurn(ctx context.Context, priority media.Priority) (tokens, error) {
+func (p *Traffic) awaitTurn(ctx context.Context, priority media.Priority) (tokens, error) {
 	if !priority.Background() {
 		p.lastPlayback.Store(new(time.Now()))
 	} else if priority == media.Restore && p.calm() && p.spareWrites.tryTake() {
@@ -148,11 +150,12 @@ func (p *traffic) awaitTurn(ctx context.Context, priority media.Priority) (token
 	return turn, turn.take(ctx)
 }
 
-func (p *traffic) calm() bool {
+func (p *Traffic) calm() bool {
 	last := p.lastPlayback.Load()
 	return p.brisk.Load() && (last == nil || time.Since(*last) > calmAfter)
 }
 
-func atRate(bytes, perSecond int) time.Duration {
+// AtRate is how long so many bytes take.
+func AtRate(bytes, perSecond int) time.Duration {
 	return time.Duration(bytes) * time.Second / time.Duration(perSecond)
 }

@@ -1,4 +1,4 @@
-package copies
+package client
 
 import (
 	"cmp"
@@ -9,8 +9,9 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
@@ -30,7 +31,7 @@ const (
 
 // placement is one search for the homes of a segment's copies.
 type placement struct {
-	*Service
+	*Client
 	name     disk.Copy
 	body     []byte
 	priority media.Priority
@@ -45,18 +46,19 @@ type placement struct {
 	held    []attempt
 	results chan attempt
 	failure error // the first
+	deleted bool  // a node has said that the title was deleted
 }
 
 type attempt struct {
 	node    member.Member
 	began   time.Time
 	kept    bool // the ledger names this node already, so there is no receipt
-	receipt ledger.Receipt
+	receipt saved.Receipt
 	err     error
 }
 
-func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
-	end, err := p.traffic.beginSave(ctx, p.priority.Background())
+func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
+	end, err := p.traffic.BeginSave(ctx, p.priority.Background())
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +67,7 @@ func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
 	defer cancel()
 	p.results = make(chan attempt, maxAttempts)
 
-	least := patience(p.priority) + atRate(len(p.body), hedgeBytesPerSecond)
+	least := transfer.Patience(p.priority) + transfer.AtRate(len(p.body), hedgeBytesPerSecond)
 	hedge := time.NewTimer(least)
 	defer hedge.Stop()
 	for width, widened := Wanted, time.Now(); ; {
@@ -86,9 +88,9 @@ func (p *placement) run(ctx context.Context) ([]ledger.Receipt, error) {
 		case <-hedge.C:
 			var wait time.Duration
 			if width < maxAttempts && p.underWay() >= width {
-				down := slices.ContainsFunc(p.pending, func(a attempt) bool { return !p.up(a.node.ID) })
-				if wait = p.puts.wait(p.priority, least, time.Since(widened), down); wait == 0 {
-					p.metrics.hedges.WithLabelValues("save").Inc()
+				down := slices.ContainsFunc(p.pending, func(a attempt) bool { return !p.cfg.Up(a.node.ID) })
+				if wait = p.puts.Wait(p.priority, least, time.Since(widened), down); wait == 0 {
+					p.cfg.Hedges.Inc()
 					width, widened = width+1, time.Now()
 				}
 			}
@@ -145,7 +147,7 @@ func (p *placement) cost(m member.Member, host string) (cost int, allowed bool) 
 	switch {
 	case standing != unfit:
 		cost = int(standing)
-	case !p.doubted && !p.closed(m.ID) && !p.shunned.has(m.ID):
+	case !p.doubted && !p.closed(m.ID) && !p.shunned.Has(m.ID):
 		cost = perhapsUp
 	default:
 		cost = lastResort
@@ -200,10 +202,11 @@ func (p *placement) record(ctx context.Context, result attempt) {
 	case result.err == nil:
 		p.held = append(p.held, result)
 		if !p.priority.Background() && result.node.ID != p.cfg.Self {
-			p.puts.observe(time.Since(result.began))
+			p.puts.Observe(time.Since(result.began))
 		}
 	case ctx.Err() == nil:
-		p.shunned.add(result.node.ID)
+		p.shunned.Add(result.node.ID)
+		p.deleted = p.deleted || errors.Is(result.err, transfer.ErrDeleted)
 		if p.failure == nil {
 			p.failure = result.err
 		}
@@ -211,10 +214,10 @@ func (p *placement) record(ctx context.Context, result attempt) {
 }
 
 // finish notes who was outrun by a later attempt. What they go on to store is swept.
-func (p *placement) finish(pair [Wanted]attempt) (receipts []ledger.Receipt) {
+func (p *placement) finish(pair [Wanted]attempt) (receipts []saved.Receipt) {
 	for _, a := range p.pending {
 		if a.began.Before(pair[0].began) || a.began.Before(pair[1].began) {
-			p.shunned.add(a.node.ID)
+			p.shunned.Add(a.node.ID)
 		}
 	}
 	for _, a := range pair {

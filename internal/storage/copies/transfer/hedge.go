@@ -1,4 +1,4 @@
-package copies
+package transfer
 
 import (
 	"sync"
@@ -22,15 +22,18 @@ const (
 	hedgeBurst      = 16
 	hedgesPerSecond = 2
 
-	// readPatience bounds the wait of a viewer's read while the budget lasts. A node that reads seldom
+	// ReadPatience bounds the wait of a viewer's read while the budget lasts. A node that reads seldom
 	// remembers a holder's pause as typical for long, and an encode must still fit in a start's second.
-	readPatience = 150 * time.Millisecond
+	ReadPatience = 150 * time.Millisecond
+
+	// StuckAfter is how long the last source of a fetch gets before its callers are told to try an encode.
+	StuckAfter = 100 * time.Millisecond
 
 	shunFor = 2 * time.Second
 )
 
-// patience is the least time that an attempt gets before another begins beside it.
-func patience(p media.Priority) time.Duration {
+// Patience is the least time that an attempt gets before another begins beside it.
+func Patience(p media.Priority) time.Duration {
 	switch {
 	case p == media.Start:
 		return 30 * time.Millisecond
@@ -41,30 +44,31 @@ func patience(p media.Priority) time.Duration {
 	}
 }
 
-// hedger applies the rule to one kind of attempt.
-type hedger struct {
+// Hedger applies the rule to one kind of attempt.
+type Hedger struct {
 	budget  *rate.Limiter
 	typical atomic.Int64  // a moving average, in nanoseconds
 	most    time.Duration // if set, the longest that the average may delay a viewer's hedge that has the budget
 }
 
-func newHedger(most time.Duration) *hedger {
-	return &hedger{budget: rate.NewLimiter(hedgesPerSecond, hedgeBurst), most: most}
+// NewHedger returns a Hedger. Unless most is 0, a viewer's hedge that has the budget waits no longer than that.
+func NewHedger(most time.Duration) *Hedger {
+	return &Hedger{budget: rate.NewLimiter(hedgesPerSecond, hedgeBurst), most: most}
 }
 
-// observe may lose one of two concurrent samples, which does no harm.
-func (h *hedger) observe(took time.Duration) {
+// Observe may lose one of two concurrent samples, which does no harm.
+func (h *Hedger) Observe(took time.Duration) {
 	old := time.Duration(h.typical.Load())
 	// One stall must not switch hedging off for the requests that follow it.
 	took = min(took, 4*old+50*time.Millisecond)
 	h.typical.Store(int64(old + (took-old)/8))
 }
 
-// wait says how much longer an attempt may go without progress, or zero if a hedge begins now.
+// Wait says how much longer an attempt may go without progress, or zero if a hedge begins now.
 // A hedge against a node that is already suspect costs nothing, and starts keep half of the budget.
-func (h *hedger) wait(p media.Priority, least, idle time.Duration, suspect bool) time.Duration {
+func (h *Hedger) Wait(p media.Priority, least, idle time.Duration, suspect bool) time.Duration {
 	delay := max(least, typicalFactor*time.Duration(h.typical.Load()))
-	soonest, overdue := delay, delay+overdueFactor*patience(p)
+	soonest, overdue := delay, delay+overdueFactor*Patience(p)
 	if h.most > 0 && !p.Background() {
 		soonest = max(least, min(delay, h.most))
 	}
@@ -80,14 +84,20 @@ func (h *hedger) wait(p media.Priority, least, idle time.Duration, suspect bool)
 	}
 }
 
-// shunned remembers who lately failed or was outrun, so that they are tried last.
-type shunned struct{ until sync.Map } // member.ID to time.Time
+// Allow spends a hedge from the budget, if one is left.
+func (h *Hedger) Allow() bool { return h.budget.Allow() }
 
-func (s *shunned) add(id member.ID) { s.until.Store(id, time.Now().Add(shunFor)) }
+// Shunned remembers who lately failed or was outrun, so that they are tried last.
+type Shunned struct{ until sync.Map } // member.ID to time.Time
 
-func (s *shunned) forgive(id member.ID) { s.until.Delete(id) }
+// Add shuns a node for a while.
+func (s *Shunned) Add(id member.ID) { s.until.Store(id, time.Now().Add(shunFor)) }
 
-func (s *shunned) has(id member.ID) bool {
+// Forgive ends that early.
+func (s *Shunned) Forgive(id member.ID) { s.until.Delete(id) }
+
+// Has reports whether a node is shunned.
+func (s *Shunned) Has(id member.ID) bool {
 	until, ok := s.until.Load(id)
 	return ok && time.Now().Before(until.(time.Time))
 }

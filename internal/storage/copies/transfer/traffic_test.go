@@ -1,4 +1,4 @@
-package copies
+package transfer
 
 import (
 	"context"
@@ -15,14 +15,14 @@ import (
 
 func TestBackgroundWaitsForAGapButNotForEver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newTraffic()
+		p := NewTraffic()
 		wait := func() time.Duration {
 			start := time.Now()
-			p.begin(t.Context(), true)()
+			p.Begin(t.Context(), true)()
 			return time.Since(start)
 		}
 		require.Zero(t, wait())
-		end := p.begin(t.Context(), false)
+		end := p.Begin(t.Context(), false)
 		require.Equal(t, maxYield, wait())
 		time.AfterFunc(2*yieldPoll-1, end)
 		require.Equal(t, 2*yieldPoll, wait())
@@ -32,14 +32,14 @@ func TestBackgroundWaitsForAGapButNotForEver(t *testing.T) {
 func TestBackgroundLeavesMostOfASlowDiskToPlayback(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const slow, writes = 100 * time.Millisecond, 10
-		p, start := newTraffic(), time.Now()
+		p, start := NewTraffic(), time.Now()
 		write := func() error { time.Sleep(slow); return nil }
 		var background sync.WaitGroup
 		for range writes {
-			background.Go(func() { assert.NoError(t, p.write(t.Context(), media.Restore, 0, write)) })
+			background.Go(func() { assert.NoError(t, p.Write(t.Context(), media.Restore, 0, write)) })
 		}
 		synctest.Wait()
-		require.NoError(t, p.write(t.Context(), media.Start, 0, write))
+		require.NoError(t, p.Write(t.Context(), media.Start, 0, write))
 		require.Equal(t, slow, time.Since(start), "playback did not queue")
 		background.Wait()
 		require.Equal(t, (writes+(writes-1)*restFactor)*slow, time.Since(start))
@@ -48,13 +48,13 @@ func TestBackgroundLeavesMostOfASlowDiskToPlayback(t *testing.T) {
 
 func TestRepairWritesSideBySideOnlyOnACalmDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newTraffic()
+		p := NewTraffic()
 		turns := func(priority media.Priority, writes int) int {
 			start := time.Now()
 			var writers sync.WaitGroup
 			for range writes {
 				writers.Go(func() {
-					assert.NoError(t, p.write(t.Context(), priority, 0, func() error { time.Sleep(briskWrite); return nil }))
+					assert.NoError(t, p.Write(t.Context(), priority, 0, func() error { time.Sleep(briskWrite); return nil }))
 				})
 			}
 			writers.Wait()
@@ -72,16 +72,16 @@ func TestRepairWritesSideBySideOnlyOnACalmDisk(t *testing.T) {
 
 func TestABacklogOfSavesStopsPrewarmUntilItClears(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := newTraffic()
+		p := NewTraffic()
 		ctx, giveUp := context.WithCancel(t.Context())
 		for range 2*backgroundSaves + 1 {
-			require.False(t, p.behind())
-			go func() { _, _ = p.beginSave(ctx, true) }()
+			require.False(t, p.Behind())
+			go func() { _, _ = p.BeginSave(ctx, true) }()
 			synctest.Wait()
 		}
-		require.True(t, p.behind())
+		require.True(t, p.Behind())
 		giveUp()
 		synctest.Wait()
-		require.False(t, p.behind())
+		require.False(t, p.Behind())
 	})
 }

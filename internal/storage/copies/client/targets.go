@@ -1,4 +1,4 @@
-package copies
+package client
 
 import (
 	"iter"
@@ -26,7 +26,7 @@ const (
 // closed reports whether a node is draining, or is said to have no room for this copy.
 func (p *placement) closed(id member.ID) bool {
 	switch outlook := p.cfg.Room(); {
-	case p.Draining(id):
+	case p.cfg.Draining(id):
 		return true
 	case p.priority == media.Prewarm:
 		return outlook.NoPrewarm.Has(id)
@@ -39,9 +39,9 @@ func (p *placement) closed(id member.ID) bool {
 
 func (p *placement) standing(id member.ID) standing {
 	switch {
-	case p.closed(id) || !p.up(id):
+	case p.closed(id) || !p.cfg.Up(id):
 		return unfit
-	case p.shunned.has(id) || p.cfg.Room().Short.Has(id):
+	case p.shunned.Has(id) || p.cfg.Room().Short.Has(id):
 		return doubtful
 	default:
 		return sound
@@ -55,28 +55,28 @@ type ring struct {
 }
 
 // homeOf is the node that the shipped balancer asks for a segment.
-func (s *Service) homeOf(key media.Key) member.ID {
+func (s *Client) homeOf(key media.Key) member.ID {
 	r, members := s.ring.Load(), s.cfg.Net.Members()
 	if r == nil || !slices.EqualFunc(r.members, members, func(a, b member.Member) bool { return a.ID == b.ID }) {
 		r = &ring{members, home.NewRing(members)}
 		s.ring.Store(r)
 	}
-	return r.Of(key, s.up)
+	return r.Of(key, s.cfg.Up)
 }
 
-func (s *Service) otherHostUp() bool {
+func (s *Client) otherHostUp() bool {
 	self, _ := s.cfg.Net.Member(s.cfg.Self)
 	return slices.ContainsFunc(s.cfg.Net.Members(), func(m member.Member) bool {
-		return m.Host != self.Host && s.up(m.ID) && !s.Draining(m.ID)
+		return m.Host != self.Host && s.cfg.Up(m.ID) && !s.cfg.Draining(m.ID)
 	})
 }
 
 // Peers lists the other nodes that are up, beginning with those that most often share a segment with this one.
-func (s *Service) Peers() iter.Seq[member.ID] {
+func (s *Client) Peers() iter.Seq[member.ID] {
 	return func(yield func(member.ID) bool) {
 		var seen member.Set
 		s.tour(nil, func(m member.Member) bool {
-			skip := m.ID == s.cfg.Self || seen.Has(m.ID) || !s.up(m.ID)
+			skip := m.ID == s.cfg.Self || seen.Has(m.ID) || !s.cfg.Up(m.ID)
 			seen.Add(m.ID)
 			return skip || yield(m.ID)
 		})
@@ -85,7 +85,7 @@ func (s *Service) Peers() iter.Seq[member.ID] {
 
 // tour visits the members in this node's order of preference, until visit returns false:
 // first the given ones, then its partners on other hosts in random order, then all.
-func (s *Service) tour(first []member.ID, visit func(member.Member) bool) {
+func (s *Client) tour(first []member.ID, visit func(member.Member) bool) {
 	for _, id := range first {
 		if m, ok := s.cfg.Net.Member(id); ok && !visit(m) {
 			return

@@ -1,4 +1,4 @@
-package copies
+package transfer
 
 import (
 	"testing"
@@ -10,11 +10,11 @@ import (
 )
 
 // untilEncode is how long a start waits for two silent holders.
-func untilEncode(h *hedger) (total time.Duration) {
-	for _, least := range []time.Duration{patience(media.Start), stuckAfter} {
+func untilEncode(h *Hedger) (total time.Duration) {
+	for _, least := range []time.Duration{Patience(media.Start), StuckAfter} {
 		idle := time.Duration(0)
 		for wait := time.Nanosecond; wait > 0; idle += wait {
-			wait = h.wait(media.Start, least, idle, false)
+			wait = h.Wait(media.Start, least, idle, false)
 		}
 		total += idle
 	}
@@ -22,15 +22,15 @@ func untilEncode(h *hedger) (total time.Duration) {
 }
 
 func TestSilentHoldersLeaveAStartTimeForAnEncode(t *testing.T) {
-	spent, slow, both := newHedger(readPatience), newHedger(readPatience), newHedger(readPatience)
+	spent, slow, both := NewHedger(ReadPatience), NewHedger(ReadPatience), NewHedger(ReadPatience)
 	for range 20 {
-		slow.observe(3 * time.Second)
-		both.observe(3 * time.Second)
+		slow.Observe(3 * time.Second)
+		both.Observe(3 * time.Second)
 	}
 	spent.budget.SetBurst(0)
 	both.budget.SetBurst(0)
 
-	require.Equal(t, 130*time.Millisecond, untilEncode(newHedger(readPatience)))
+	require.Equal(t, 130*time.Millisecond, untilEncode(NewHedger(ReadPatience)))
 	require.Equal(t, 370*time.Millisecond, untilEncode(spent), "when many holders fell silent at once")
 	require.Equal(t, 300*time.Millisecond, untilEncode(slow), "after holders were paused")
 	require.Greater(t, untilEncode(both), 3*time.Second, "when all are slow, encodes would make it worse")

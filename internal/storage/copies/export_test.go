@@ -1,3 +1,0 @@
-package copies
-
-var FirstChoices = (*Service).firstChoices
