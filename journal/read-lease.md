@@ -41,6 +41,24 @@ A lease counts from the asking. An answer that lay in a socket through a pause i
 - **Asking again while the ledger is stuck.** A node with a full disk would have renewed its entry in the table for ever,
   and every takedown would have waited 30 s. It now asks again only once it has applied the last answer.
 
+## Nodes that a recovery gives up
+A recovery from nothing, with `--members n1,n2`, left n3 running behind a partition. The new ledger had never heard of n3, so a
+withdrawal returned at once, and n3 served the title for the rest of its lease. That held for the default 30 s too.
+
+`wick recover` knows when it gives up a node, so the history that it begins now says so, in its number. Every node learns that in
+the same step as the history itself. A setting would have needed a second request, which an interrupted command leaves out. The leader
+then counts one unknown former member, and takedowns wait for its lease once. We did not make every recovery wait: most give up nobody.
+
+A lease that was lengthened stays a limit, if every ledger and backup that knew the length is lost. Take two clusters that differ
+only in `wick lease 24h`, and wipe the majority of each. Their survivors hold the same bytes, so they must wait equally long. Either every
+such recovery holds its takedowns for 24 hours, or the second cluster's return too early. We looked at three ways round that:
+
+| idea | why it fails |
+|---|---|
+| Keep the length with the takedowns on each disk. | The disks are lost in this case too. |
+| Cap the length in the cluster file. | `wick lease` would need a new file on every machine, and the recovery's copy may be an old one. |
+| Let a long lease last only while its node sees that no majority has gone on without it. | A node that is cut off can't see that, and playing on while cut off is what the long lease is for. |
+
 ## What it costs
 Each of these is one run of `wick catalog withdraw` on six nodes, with the start of the command:
 

@@ -77,6 +77,9 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 		if !accept {
 			return fmt.Errorf("nothing was changed: add --accept-loss to go on from the ledger of %s, with the members %s", best.ID, names(survey.IDs(found.Members), false))
 		}
+		if len(found.GivenUp) > 0 {
+			fmt.Fprintf(out, "Giving up %s. Takedowns wait until their read leases have run out.\n", names(found.GivenUp, false))
+		}
 		if err := goOn(ctx, found, best); err != nil {
 			return err
 		}
@@ -96,7 +99,7 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 // goOn returns once every node that takes part is ready. It joins a recovery that is under way.
 func goOn(ctx context.Context, found *survey.Survey, best *survey.Node) error {
 	if !found.UnderWay() {
-		if err := best.Client.AcceptLoss(ctx, found.Members...); err != nil {
+		if err := best.Client.AcceptLoss(ctx, found.Members, len(found.GivenUp) > 0); err != nil {
 			return err
 		}
 	}

@@ -26,6 +26,7 @@ var errNewHistory = errors.New("asked to begin a history")
 type newHistory struct {
 	members  []member.Member
 	recovery bool
+	id       member.History // of a recovery
 }
 
 // remains is what the node has of the ledger, and every member that it has heard of.
@@ -88,12 +89,12 @@ func (n *node) found(members []member.Member) bool {
 
 // acceptLoss has the node begin a new history from what it has. A second history would split the
 // cluster, so one that has begun, or has a leader, is left alone.
-func (n *node) acceptLoss(members []member.Member) {
+func (n *node) acceptLoss(members []member.Member, next member.History) {
 	leader, _ := n.consensus.Leader()
 	if leader != member.None || n.recovering() {
 		return
 	}
-	if n.newHistory.CompareAndSwap(nil, &newHistory{members: members, recovery: true}) {
+	if n.newHistory.CompareAndSwap(nil, &newHistory{members: members, recovery: true, id: next}) {
 		n.Log.Warn("the operator accepts the loss of whatever no surviving folder holds")
 		n.halt(errNewHistory)
 	}
@@ -106,7 +107,7 @@ func (n *node) beginHistory() error {
 	}
 	var err error
 	if asked := n.newHistory.Load(); asked.recovery {
-		err = raft.AcceptLoss(n.Dir, n.Self, asked.members, n.ledger.Applied())
+		err = raft.AcceptLoss(n.Dir, n.Self, asked.members, n.ledger.Applied(), asked.id)
 	} else {
 		err = raft.Found(n.Dir, n.Self, asked.members)
 	}

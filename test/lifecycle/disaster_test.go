@@ -39,7 +39,7 @@ func TestRecoverFromAWipedMajority(t *testing.T) {
 	rig.Await(t, "the survivors notice", func() bool { return !survivors[0].Ready() && !survivors[1].Ready() })
 	require.Contains(t, wick(t, "status", "--cluster", clusterFile(c)), "No coordinator")
 	require.Contains(t, refused(t, recoverArgs...), "nothing was changed")
-	err := lost[0].API.AcceptLoss(t.Context())
+	err := lost[0].API.AcceptLoss(t.Context(), nil, false)
 	require.True(t, api.HasStatus(err, http.StatusForbidden), "the admin token is not enough: %v", err)
 	survivors[1].Kill()
 	require.Contains(t, refused(t, append(recoverArgs, "--accept-loss")...), "n5 may have the best ledger")

@@ -12,10 +12,11 @@ import (
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-// The node is no member of the recovered cluster, which therefore knows nothing of its lease.
-func TestATakedownHoldsAtANodeThatARecoveryGaveUp(t *testing.T) {
+// takeDownWithout recovers a cluster from nothing and without its third node, and withdraws a title.
+// It returns the status with which that node then answers for the title.
+func takeDownWithout(t *testing.T, lease string) int {
 	s := newShelf(t)
-	s.Wick("lease", "10m")
+	s.Wick("lease", lease)
 	lost, givenUp := s.Nodes[:2], s.Nodes[2]
 	s.Wick("catalog", "withdraw", "withdrawn") // which returns once every node has the new length too
 
@@ -27,8 +28,14 @@ func TestATakedownHoldsAtANodeThatARecoveryGaveUp(t *testing.T) {
 	require.NoError(t, lost[0].API.Withdraw(t.Context(), []string{"kept"}))
 	rig.Kill(lost...) // so that it hears nothing of them, as behind a cut
 	givenUp.Resume()
+	return givenUp.Get("/titles/kept/360p/index.m3u8").Status
+}
 
-	known.Bug(t, func(t require.TestingT) {
-		require.NotEqual(t, http.StatusOK, givenUp.Get("/titles/kept/360p/index.m3u8").Status)
-	})
+func TestATakedownHoldsAtANodeThatARecoveryGaveUp(t *testing.T) {
+	require.Equal(t, http.StatusServiceUnavailable, takeDownWithout(t, "30s"))
+}
+
+func TestATakedownOutwaitsALongLeaseThatWasLostWithEveryLedger(t *testing.T) {
+	status := takeDownWithout(t, "10m")
+	known.Bug(t, func(t require.TestingT) { require.NotEqual(t, http.StatusOK, status) })
 }

@@ -160,7 +160,7 @@ func startOn(t testing.TB, dir string, applied member.LogIndex) (*rig.Cluster, [
 	for i, n := range live {
 		n.Wipe()
 		share(t, dir, filepath.Join(n.Data, "ledger"))
-		require.NoError(t, raft.AcceptLoss(n.Data, file.Members[i].ID, file.Members, applied))
+		require.NoError(t, raft.AcceptLoss(n.Data, file.Members[i].ID, file.Members, applied, member.NewHistory(true)))
 		names, _ := filepath.Glob(filepath.Join(n.Data, "history-*"))
 		require.NoError(t, os.Remove(names[0])) // the first release gave a history no name
 		n.Argv = append(n.Argv, "--repair-grace", "1000h")

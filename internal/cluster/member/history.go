@@ -26,4 +26,11 @@ func NewHistory(recovered bool) History {
 // Recovered reports whether the history began with a loss.
 func (h History) Recovered() bool { return h != 0 && h%2 == 0 }
 
+// GivingUpNodes marks a recovery's history as one that gave up nodes which are none of its members.
+// Such a history is a multiple of four.
+func (h History) GivingUpNodes() History { return h&^3 | 4 }
+
+// GaveUpNodes reports whether nodes that the history knows nothing of may have run on when it began.
+func (h History) GaveUpNodes() bool { return h != 0 && h%4 == 0 }
+
 func (h History) String() string { return fmt.Sprintf("%016x", uint64(h)) }

@@ -63,14 +63,14 @@ func firstBatch(self member.ID, members []member.Member, applied uint64) (b wal.
 
 // AcceptLoss lets a cluster go on after a majority of its nodes lost their folders. Call it on the
 // folder of the stopped node that has applied the most, even if that is nothing, and start it
-// again. It begins a new history, which every node follows that has committed no more. What only
+// again. It begins the next history, which every node follows that has committed no more. What only
 // the other nodes knew is gone. The members are the newest list that any node has. Without them, the
 // log's own stand.
-func AcceptLoss(dir string, self member.ID, members []member.Member, applied member.LogIndex) error {
-	return acceptLoss(vfs.Default, dir, self, members, uint64(applied))
+func AcceptLoss(dir string, self member.ID, members []member.Member, applied member.LogIndex, next member.History) error {
+	return acceptLoss(vfs.Default, dir, self, members, uint64(applied), next)
 }
 
-func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, applied uint64) error {
+func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, applied uint64, next member.History) error {
 	return amend(fs, dir, defaultLimits, func(log *wal.Log) (b wal.Batch, err error) {
 		b.State = log.State()
 		lost := len(log.Membership()) == 0
@@ -90,7 +90,7 @@ func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, 
 		if err != nil {
 			return b, err
 		}
-		if err := writeLineage(fs, dir, old.branch(fork)); err != nil {
+		if err := writeLineage(fs, dir, lineage{ID: next, Parent: old.ID, Fork: fork}); err != nil {
 			return b, err
 		}
 		return b, forgetDivergence(fs, dir)

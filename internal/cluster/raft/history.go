@@ -25,11 +25,6 @@ type lineage struct {
 	Fork   uint64         `cbor:"3,keyasint,omitempty"` // it shares the parent's entries through this one
 }
 
-// branch draws the history of a recovery, which keeps this one's entries through an index.
-func (l lineage) branch(fork uint64) lineage {
-	return lineage{ID: member.NewHistory(true), Parent: l.ID, Fork: fork}
-}
-
 // markFormat names an empty file beside the log. It describes the state machine too, so it must
 // outlive a log that rots, and a name is written in one step.
 const markFormat = "history-%016x-%016x-%d"

@@ -25,7 +25,7 @@ func (s *sim) acceptLoss(id member.ID, leftOut ...member.ID) {
 			s.disks[id].machine.history = old
 		}
 	}
-	require.NoError(s.t, acceptLoss(d.fs, simDir, id, s.members, uint64(d.machine.Applied())))
+	require.NoError(s.t, acceptLoss(d.fs, simDir, id, s.members, uint64(d.machine.Applied()), member.NewHistory(true)))
 	s.start(id)
 }
 

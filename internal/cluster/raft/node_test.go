@@ -55,7 +55,7 @@ func TestOverRealSocketsAndDisks(t *testing.T) {
 		boot(m.ID)
 	}
 	first := commit(strings.Repeat("large", 1<<20))
-	require.ErrorContains(t, AcceptLoss(dir(first), first, nets.Members(), 0), "is the node running?")
+	require.ErrorContains(t, AcceptLoss(dir(first), first, nets.Members(), 0, member.NewHistory(true)), "is the node running?")
 
 	require.NoError(t, nodes[first].Close())
 	require.NoError(t, os.RemoveAll(dir(first)))

@@ -349,7 +349,7 @@ func TestARecoveryKeepsWhatOnlyTheSurvivorsMachineHas(t *testing.T) {
 		s.wipe(s.all()...)
 		s.disks[survivor] = disk{behind, ahead}
 
-		require.NoError(t, acceptLoss(behind, simDir, survivor, s.members, uint64(ahead.Applied())))
+		require.NoError(t, acceptLoss(behind, simDir, survivor, s.members, uint64(ahead.Applied()), member.NewHistory(true)))
 		s.start(s.all()...)
 		s.converge()
 		for _, id := range s.all() {

@@ -15,11 +15,17 @@ import (
 // A former member gets no new lease. Once its last one has ended, the leader says so in the ledger,
 // and later leaders need not wait for it again.
 
+// givenUp stands for the nodes that a recovery gave up, of which its ledger may know nothing.
+const givenUp = member.None
+
 // endEvery is how often the leader looks for leases of former members that have ended.
 const endEvery = time.Second
 
 // endedSetting names the node's last boot too, since a recovered cluster may give its id out again.
 func (k *Keeper) endedSetting(id member.ID) string {
+	if id == givenUp {
+		return "read-lease-ended/before/" + k.Consensus.History().String()
+	}
 	return fmt.Sprintf("read-lease-ended/%s/%x", id, uint64(k.Ledger.Boot(id)))
 }
 
@@ -29,7 +35,11 @@ func (k *Keeper) isMember(id member.ID) bool {
 
 // formerHolders lists the nodes that are no members any more, and whose lease is not known to have ended.
 func (k *Keeper) formerHolders() []member.ID {
-	return slices.DeleteFunc(k.Ledger.BootedNodes(), func(id member.ID) bool {
+	ids := k.Ledger.BootedNodes()
+	if k.Consensus.History().GaveUpNodes() {
+		ids = append(ids, givenUp)
+	}
+	return slices.DeleteFunc(ids, func(id member.ID) bool {
 		_, ended := k.Ledger.Setting(k.endedSetting(id))
 		return ended || k.isMember(id)
 	})

@@ -31,6 +31,7 @@ type cluster struct {
 	members []member.Member
 	leader  member.ID
 	epoch   member.Epoch
+	history member.History
 }
 
 type node struct {
@@ -57,7 +58,7 @@ const tolerance = time.Second
 
 func simulate(t *testing.T, version member.Version, test func(t *testing.T, c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, nodes: map[member.ID]*node{}, leader: 1, epoch: 1}
+		c := &cluster{t: t, nodes: map[member.ID]*node{}, leader: 1, epoch: 1, history: 1}
 		for id := member.ID(1); id <= 5; id++ {
 			n := &node{cluster: c}
 			n.Keeper = newKeeper(Config{Self: id, Consensus: n, Ledger: ledger.OpenMemory(), Commit: c.propose, Credentials: []string{"token/"}}, n.link)
@@ -190,7 +191,11 @@ func (n *node) Members() []member.Member {
 	return n.members
 }
 
-func (*node) History() member.History { return 1 }
+func (n *node) History() member.History {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.history
+}
 
 // link is the way from one node to another.
 type link struct{ from, to *node }
@@ -306,6 +311,22 @@ func TestANodeThatWasRemovedIsWaitedForToo(t *testing.T) {
 			require.Zero(t, c.takeDown(revocation), "the ledger says that its lease has ended")
 		})
 	}
+}
+
+func TestNodesThatARecoveryGaveUpAreWaitedForOnce(t *testing.T) {
+	simulate(t, member.Newest, func(t *testing.T, c *cluster) {
+		c.change(func() { c.history = member.NewHistory(true) })
+		c.elect(2)
+		require.Zero(t, c.takeDown(routine), "this recovery gave nobody up")
+
+		c.change(func() { c.history = member.NewHistory(true).GivingUpNodes() })
+		c.elect(3)
+		require.InDelta(t, DefaultLength, c.takeDown(withdrawal), float64(tolerance))
+
+		time.Sleep(2 * endEvery)
+		c.elect(4)
+		require.Zero(t, c.takeDown(revocation), "the ledger says that their leases have ended")
+	})
 }
 
 func TestNoTakedownWaitsForANodeThatStoppedInGoodOrder(t *testing.T) {

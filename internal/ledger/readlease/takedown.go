@@ -104,6 +104,9 @@ func (k *Keeper) awaitNode(ctx context.Context, id member.ID, index member.LogIn
 }
 
 func (k *Keeper) confirms(ctx context.Context, id member.ID, index member.LogIndex) bool {
+	if id == givenUp {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	state, err := k.reach(id).progress(ctx, index)

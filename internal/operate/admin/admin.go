@@ -87,8 +87,8 @@ type Config struct {
 	Process    func() api.Process
 	Restart    func() // has the node stop once its replies are done, and start again
 	Remains    func() api.Remains
-	Found      func([]member.Member) bool // begins a cluster, unless the node has a trace of one
-	AcceptLoss func([]member.Member)      // lets the node's recovery go on without a majority of folders
+	Found      func([]member.Member) bool            // begins a cluster, unless the node has a trace of one
+	AcceptLoss func([]member.Member, member.History) // lets the node's recovery go on without a majority of folders
 
 	Log *slog.Logger
 }

@@ -70,7 +70,11 @@ func (h *Handler) acceptLoss(r *http.Request) (any, error) {
 	if h.Process().Ready {
 		return nil, refusal(http.StatusConflict, "%s is ready, so the cluster needs no recovery", h.Self)
 	}
-	h.AcceptLoss(members)
+	next := member.NewHistory(true)
+	if r.URL.Query().Get("others") == "1" {
+		next = next.GivingUpNodes()
+	}
+	h.AcceptLoss(members, next)
 	return done{}, nil
 }
 

@@ -83,8 +83,13 @@ func (c *Client) Found(ctx context.Context, members ...Member) error {
 }
 
 // AcceptLoss lets the node recover without a majority of folders. It takes the recovery key as its token.
-func (c *Client) AcceptLoss(ctx context.Context, members ...Member) error {
-	return c.Call(ctx, http.MethodPost, "/api/v1/recovery", MembersRequest{members}, nil)
+// othersMayRun says that nodes which are not among the members may still be running.
+func (c *Client) AcceptLoss(ctx context.Context, members []Member, othersMayRun bool) error {
+	path := "/api/v1/recovery"
+	if othersMayRun {
+		path += "?others=1"
+	}
+	return c.Call(ctx, http.MethodPost, path, MembersRequest{members}, nil)
 }
 
 // Reopen has a recovered cluster serve media without a backup. It takes the recovery key as its token.

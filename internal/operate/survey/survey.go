@@ -48,6 +48,8 @@ type Survey struct {
 	Members []api.Member // in order of id
 	// Nodes are all that were asked, members or not, in order of id. Those that are known to be removed are left out.
 	Nodes []*Node
+	// GivenUp are the nodes that are no members, and were not asked or did not answer. They may hold read leases.
+	GivenUp []string
 	// named says that the operator has given the members, and so has accounted for every other node.
 	named bool
 }
@@ -114,6 +116,13 @@ func take(listed []api.Member, choice Choice, ask func(api.Member) *Node) (*Surv
 		}
 		s.Members = append(s.Members, heard[id].Member)
 	}
+	for id, n := range heard {
+		unheard := isSilent(n) || slices.Contains(choice.Without, id)
+		if unheard && !s.isMember(n) && !wasRemoved(id) {
+			s.GivenUp = append(s.GivenUp, id)
+		}
+	}
+	slices.SortFunc(s.GivenUp, compareIDs)
 	return s, nil
 }
 
