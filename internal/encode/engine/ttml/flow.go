@@ -76,7 +76,7 @@ func firstOutsideParagraphs(n *node) int {
 	if n.name == "p" {
 		return 0
 	}
-	if strings.TrimSpace(n.text) != "" {
+	if n.hasStrayText || strings.TrimSpace(n.text) != "" {
 		return n.line
 	}
 	for _, child := range n.children {

@@ -23,6 +23,9 @@ type node struct {
 	nested     []*node // the style elements of a region
 	region     *node   // the one that it has inline or names, if any
 	isInline   bool    // it is a region within the body
+	// hasStrayText says that the element had text of its own, though it may have none. That text is no child, since
+	// it would change the times of a sequence.
+	hasStrayText bool
 
 	styles styles   // those that it specifies
 	active interval // from the document's start, within that of its parent
@@ -131,6 +134,8 @@ func (p *treeParser) fill(parent *node, depth int) error {
 		case xml.CharData:
 			if parent.holdsText() {
 				parent.children = append(parent.children, &node{text: string(token), line: parent.line})
+			} else if strings.TrimSpace(string(token)) != "" {
+				parent.hasStrayText = true
 			}
 		case xml.StartElement:
 			child := p.element(token)

@@ -217,7 +217,10 @@ func TestTextThatShowsOtherwiseThanMeantIsNamed(t *testing.T) {
 		`<p begin="3s" end="2s">a</p>`:                                  "its times never show, first on line 2",
 		`<div xml:lang="de"><p end="1s">Guten Tag</p></div>`:            `much text in "de" beside that in "en"`,
 		`<div><span begin="2s" end="3s">a</span></div>`:                 "outside any <p>, which is left out, first on line 2",
-		`<p end="00:00:01:500">a</p>`:                                   "milliseconds",
+		`<div begin="2s" end="3s">a</div>`:                              "outside any <p>, which is left out, first on line 2",
+		`<div><p begin="2s" end="3s">a</p> b</div>`:                     "outside any <p>, which is left out, first on line 2",
+		`a`:                           "outside any <p>, which is left out, first on line 1",
+		`<p end="00:00:01:500">a</p>`: "milliseconds",
 	} {
 		notes := document{root: `xml:lang="en"`, body: first + rest}.tracks(t)[0].Notes
 		require.Len(t, notes, 1, rest)
