@@ -106,7 +106,10 @@ type Handler struct {
 // New returns the API's handler.
 func New(cfg Config) *Handler {
 	h := &Handler{Config: cfg, mux: http.NewServeMux(), aboutTitles: map[string]bool{}}
-	h.importer = &importer.Importer{Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, Current: h.mayImport, Commit: h.commit, NeedPlace: h.needPlace}
+	h.importer = &importer.Importer{
+		Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, ProbeTracks: cfg.ProbeTracks,
+		Current: h.mayImport, Commit: h.commit, NeedPlace: h.needPlace,
+	}
 	if err := os.RemoveAll(cfg.Scratch); err != nil {
 		h.Log.Warn("could not remove what an unfinished restore left", "error", err)
 	}

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
@@ -10,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -109,9 +110,22 @@ func TestAReencodeMovesAnAddedTrackToTheNewEncoder(t *testing.T) {
 	film, _, err := f.leader.Current("film")
 	require.NoError(t, err)
 	require.Equal(t, "real/2", film.Plan.Build)
-	known.Bug(t, func(t require.TestingT) {
-		assert.Equal(t, "real/2", film.Plan.BuildOf(film.Plan.Track(media.Subtitles.Track(0))))
-	})
+	track := film.Plan.Track(media.Subtitles.Track(0))
+	assert.Equal(t, "real/2", film.Plan.BuildOf(track))
+	assert.Equal(t, "de", track.Language)
+	assert.True(t, film.Plan.Files[track.File-1].Added)
+}
+
+func TestAReencodeIsRefusedIfTheFileOfAnAddedTrackIsGone(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.addSubtitles(t, "/library/de.srt", "de")
+	f.handler.importer.ProbeTracks = func(context.Context, *media.Plan, string) (media.Plan, []string, error) {
+		return media.Plan{}, nil, encode.Fault("no such file")
+	}
+	result := f.importWith(t, api.Catalog{Replace: true, Reencode: true, SkipBad: true}, oneFilm)
+	assert.Contains(t, fmt.Sprint(result), "its added track subtitles1 can't be encoded again")
+	assert.Equal(t, 2, f.mustTitle(t, "film").Revision)
 }
 
 func TestTracksThatAreAddedSideBySideAllGoIn(t *testing.T) {

@@ -31,6 +31,8 @@ type finding struct {
 
 	plan  *media.Plan // nil if there was no need to probe a source
 	notes []string
+	// added has a new probe of each file that an operator added to the title, if the title is to be encoded again.
+	added []media.Plan
 
 	// If the title had a source, these say whether the row's has the same content, and where it is.
 	comparedTo   media.TitleID
@@ -166,8 +168,14 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	}
 	r.Board.readWhole(f.ID, source.SizeOf(plan.Source))
 	f.plan, f.notes = &plan, notes
-	if err := plan.CheckTracks(); err != nil || f.same == nil || r.Reencode || f.relaid {
+	if err := plan.CheckTracks(); err != nil {
 		return err
+	}
+	if r.Reencode && old != nil {
+		return r.probeAdded(ctx, f, old)
+	}
+	if f.same == nil || f.relaid {
+		return nil
 	}
 	return r.compareSidecars(ctx, f, old)
 }

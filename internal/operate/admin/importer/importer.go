@@ -55,6 +55,8 @@ type Importer struct {
 	Ledger  *ledger.Ledger
 	Profile media.StandIn
 	Sources Sources
+	// ProbeTracks plans the tracks of a file of subtitles or audio, for a film.
+	ProbeTracks func(ctx context.Context, film *media.Plan, location string) (media.Plan, []string, error)
 	// Current returns once the ledger holds all that was committed before the call.
 	Current func(context.Context) error
 	// Commit fails with a status of 409 or 412 if the ledger refuses.

@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -31,10 +32,10 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 // evidence says how the row's source, which was probed, compares with the title's.
 func (f *finding) evidence(old *media.Title, reencode bool) revise.Evidence {
 	if f.comparedTo == old.ID {
-		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, Reencode: reencode}
+		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, Reencode: reencode, Added: f.added}
 	}
 	// Another import has made this revision meanwhile.
-	return revise.Evidence{SameMaster: old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source), Reencode: reencode}
+	return revise.Evidence{SameMaster: old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source), Reencode: reencode, Added: f.added}
 }
 
 // differenceOfTracks says why the row's source, which was probed, would not give the title just the tracks that it has.
@@ -69,6 +70,27 @@ func (r *Import) followFiles(ctx context.Context, f *finding, old *media.Title) 
 		} else if !file.Added && !r.Replace {
 			return fmt.Errorf("its %s is not at the new place (%w): put it there too, or make a new revision with --replace", track.Rendition, fromSources(err))
 		}
+	}
+	return nil
+}
+
+// probeAdded has the newest encoder plan the files that an operator added to a title, so that no track of a
+// re-encode needs an older one.
+func (r *Import) probeAdded(ctx context.Context, f *finding, old *media.Title) error {
+	for _, track := range revise.AddedFiles(old, f.plan) {
+		file := &old.Plan.Files[track.File-1].Source
+		location := file.Location
+		if at := slices.IndexFunc(f.movedWith, func(move ledger.Relocation) bool { return move.ID == track.ID }); at >= 0 {
+			location = f.movedWith[at].To.Location
+		}
+		probed, _, err := r.ProbeTracks(ctx, f.plan, location)
+		if err == nil && !bytes.Equal(probed.Source.Digest, file.Digest) {
+			err = fmt.Errorf("%s: %w", source.Redact(location), source.ErrChanged)
+		}
+		if err != nil {
+			return fmt.Errorf("its added track %s can't be encoded again (%w): put its file back, or remove the track", track.Rendition, fromSources(err))
+		}
+		f.added = append(f.added, probed)
 	}
 	return nil
 }

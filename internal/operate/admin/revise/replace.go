@@ -19,6 +19,8 @@ type Evidence struct {
 	SameMaster   bool
 	SameSidecars bool // the files of subtitles beside it have the same cues too
 	Reencode     bool // no track is to keep its name
+	// Added has, for a re-encode, a new probe of each of the AddedFiles.
+	Added []media.Plan
 }
 
 // Wanted drops from a probe's plan the companion files that an operator has removed from the title.
@@ -51,7 +53,12 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	for i := range probed.Files {
 		r.takeCompanion(&probed.Files[i])
 	}
-	notes = append(notes, r.keepAdded((old.Plan.Length()-probed.Length()).Abs() <= sameCut)...)
+	notes = append(notes, r.keepAdded(addedStillFit(old, &probed))...)
+	if known.Reencode {
+		if err := r.next.replanAdded(known.Added); err != nil {
+			return media.Plan{}, nil, err
+		}
+	}
 	r.keepChosenDefaults()
 	r.keepOrder()
 	err := r.next.settleRenditions()

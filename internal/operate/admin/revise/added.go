@@ -1,0 +1,56 @@
+package revise
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// AddedFiles gives one track of each file that an operator added to a title, if those still fit the probed film.
+func AddedFiles(old *media.Title, probed *media.Plan) (tracks []media.Track) {
+	if !addedStillFit(old, probed) {
+		return nil
+	}
+	seen := map[*media.File]bool{}
+	for _, e := range listOf(old).tracks {
+		if e.isAdded() && !seen[e.file] {
+			seen[e.file] = true
+			tracks = append(tracks, e.Track)
+		}
+	}
+	return tracks
+}
+
+func addedStillFit(old *media.Title, probed *media.Plan) bool {
+	return (old.Plan.Length() - probed.Length()).Abs() <= sameCut
+}
+
+// replanAdded swaps each added track for the same one in a new probe of its file. It keeps its rendition and labels.
+func (l *list) replanAdded(probes []media.Plan) error {
+	replanned := map[*media.File]*media.File{}
+	for i, old := range l.tracks {
+		if !old.isAdded() {
+			continue
+		}
+		at := slices.IndexFunc(probes, func(probed media.Plan) bool { return old.wasAddedFrom(probed.Source) })
+		if at < 0 {
+			return fmt.Errorf("its track %s was added while its source was being read: import it again", old.Rendition)
+		}
+		found, streams := listOfPlan(&probes[at]), streamsOf(l.recipeOf(old), old.InRecipe())
+		at = slices.IndexFunc(found.tracks, func(e entry) bool { return streamsOf(found.recipeOf(e), e.InRecipe()) == streams })
+		if at < 0 {
+			return fmt.Errorf("the newest encoder does not find its track %s in %q: remove the track, and add the file again",
+				old.Rendition, fileName(&old.file.Source))
+		}
+		if replanned[old.file] == nil {
+			replanned[old.file] = &media.File{Build: found.base.Build, Source: *found.base.Source, Added: true}
+		}
+		next := entry{Track: found.tracks[at].Track, file: replanned[old.file]}
+		next.Nth = uint8(next.InRecipe().Number() + 1)
+		next.Rendition, next.Labelled = old.Rendition, old.Labelled
+		labelsOf(old.Track).putOn(&next.Track)
+		l.tracks[i] = next
+	}
+	return nil
+}
