@@ -14,6 +14,11 @@ groups:
         labels: {severity: page, promise: P1}
         annotations:
           summary: "An encode gave other bytes than the recorded ones, and was not served."
+      - alert: WickTitlesMayHaveWrongBytes
+        expr: max by (job) (wick_cluster_suspect_titles) > 0
+        labels: {severity: ticket, promise: P1}
+        annotations:
+          summary: "A machine that made wrong bytes worked on {{ $value }} titles."
       - alert: WickDiskFault
         expr: wick_disk_fault == 1
         for: 2m

@@ -33,6 +33,7 @@ func (n *node) registerMetrics() (staleEpoch prometheus.Counter) {
 	gauge("wick_cluster_version", "The version of the formats that the cluster writes.", func() int { return int(n.ledger.Version()) })
 	gauge("wick_readable_version", "The highest version that this node reads.", func() int { return int(member.Newest) })
 	gauge("wick_cluster_titles", "Titles in the catalogue.", n.ledger.TitleCount)
+	gauge("wick_cluster_suspect_titles", "Titles that a machine which made wrong bytes worked on.", func() int { return len(n.suspects.Titles()) })
 
 	return add.NewCounter(prometheus.CounterOpts{
 		Name: "wick_stale_epoch_rejections_total",

@@ -19,6 +19,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/raft"
+	"github.com/wick-cluster/wick/internal/dispatch/audit/suspects"
 	"github.com/wick-cluster/wick/internal/dispatch/coordinator"
 	"github.com/wick-cluster/wick/internal/dispatch/worker"
 	"github.com/wick-cluster/wick/internal/encode"
@@ -110,6 +111,7 @@ type node struct {
 	mender    *repair.Service
 	worker    *worker.Worker
 	roster    *roster.Roster
+	suspects  *suspects.List
 	encoder   encode.Encoder
 
 	readLease *readlease.Keeper
@@ -261,7 +263,7 @@ func (n *node) startWork() {
 		Archive: n.archive, Limits: n.Repair, Log: n.Log, Metrics: n.metrics,
 	})
 	n.worker = worker.New(worker.Config{
-		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat,
+		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat, Audit: n.startAudit(),
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.demand.Remake = n.worker.Remake

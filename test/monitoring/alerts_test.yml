@@ -55,6 +55,7 @@ tests:
       - {series: 'wick_coordinator_busy_seconds_total{job="w"}', values: 0+50x90}
       - {series: 'wick_coordinator_lag_seconds{job="lags"}', values: 0.5x90}
       - {series: 'wick_readable_version{job="w"}', values: 2x90}
+      - {series: 'wick_cluster_suspect_titles{job="w"}', values: 1x90}
       - {series: 'wick_cluster_version{job="w"}', values: 1x90}
       - {series: 'wick_stale_epoch_rejections_total{job="w"}', values: 0+1x90}
     promql_expr_test:
@@ -63,6 +64,7 @@ tests:
         exp_samples:
           - {labels: '{alertname="WickSegmentsShortOfACopy"}', value: 1}
           - {labels: '{alertname="WickEncoderDisagrees"}', value: 1}
+          - {labels: '{alertname="WickTitlesMayHaveWrongBytes"}', value: 1}
           - {labels: '{alertname="WickDiskFault"}', value: 1}
           - {labels: '{alertname="WickDiskFillsUp"}', value: 1}
           - {labels: '{alertname="WickArchiveFails"}', value: 1}

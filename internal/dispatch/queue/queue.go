@@ -56,6 +56,7 @@ type Queue struct {
 	byID     map[member.ID]*worker
 	open     [tiers]places // of the workers that may have room
 	cursor   int           // the place at which the next search for room begins
+	erred    []*worker     // those that made wrong bytes, in the order in which they said so
 	builders map[string]int
 	hosts    map[member.ID]string // of every member
 	slots    int                  // of the workers that are usable
@@ -170,6 +171,7 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 	q.sweep(now)
 	if q.ticks%ticksPerTurn == 0 {
 		q.forgive(now)
+		q.reviewErred(now)
 		q.assessDisks(now)
 		// Work that waits through an outage says nothing of how many viewers the slots can carry.
 		if q.slots > 0 && (len(q.proposed) == 0 || now.Sub(q.proposed[0].at) < expireAfter) {

@@ -80,6 +80,7 @@ type rig struct {
 	slots    int
 	held     []map[media.Key]wire.Held // by node
 	silent   member.Set
+	erred    member.Set
 	fault    string
 	disk     room.Disk
 	tight    bool
@@ -148,6 +149,9 @@ func (r *rig) report() {
 			} else if held.Key.Title == r.stalled {
 				report.Waiting = append(report.Waiting, held.Key)
 			}
+		}
+		if r.erred.Has(id) {
+			report.Erred = "it made wrong bytes"
 		}
 		if !r.silent.Has(id) {
 			r.hear(id, wire.Uplink{Report: &report})

@@ -36,7 +36,7 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 		node := wire.NodeState{ID: w.id, Up: w.up(now), Slots: w.report.Slots, Cost: w.factor}
 		if node.Up {
 			node.Running, node.Leases = w.report.Running, len(w.leases)
-			node.Fault, node.Notice, node.Tight = cmp.Or(w.fault(now), w.report.Disk.Fault), w.report.Notice, w.report.Tight
+			node.Fault, node.Notice, node.Tight = cmp.Or(w.fault(now), w.report.Disk.Fault), cmp.Or(w.report.Erred, w.report.Notice), w.report.Tight
 			node.Stored = w.report.Disk.Stored
 		}
 		o.Nodes = append(o.Nodes, node)

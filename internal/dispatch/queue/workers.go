@@ -32,6 +32,7 @@ type worker struct {
 	differed     media.TitleID   // the last for which it made wrong bytes
 	benchedUntil time.Time
 	benchedFor   string
+	dismissed    bool // for wrong bytes: see erred.go
 }
 
 func (w *worker) up(now time.Time) bool { return now.Sub(w.heard) < expireAfter }
@@ -42,10 +43,15 @@ func (w *worker) inDoubt(now time.Time) bool { return now.Sub(w.doubted) < doubt
 
 // fault says why a worker that is up gets no work.
 func (w *worker) fault(now time.Time) string {
-	if w.report.Fault == "" && now.Before(w.benchedUntil) {
+	switch {
+	case w.report.Fault != "":
+		return w.report.Fault
+	case w.dismissed:
+		return w.report.Erred
+	case now.Before(w.benchedUntil):
 		return w.benchedFor
 	}
-	return w.report.Fault
+	return ""
 }
 
 // assess decides whether a worker can be given work, and brings the queue's totals in line.
@@ -94,6 +100,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	w.report, w.heard = *r.Report, r.At
 	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting = nil, nil, nil, nil
 	q.heartbeat(w, r)
+	q.hearErred(w)
 	q.assess(now, w)
 	for _, l := range w.leases {
 		l.acked = l.lead != member.None

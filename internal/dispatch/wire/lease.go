@@ -52,6 +52,8 @@ type Report struct {
 	Fault   string   `cbor:"5,keyasint,omitempty"` // why it can take no work
 	Notice  string   `cbor:"6,keyasint,omitempty"` // why it lacks an encoder
 	Tight   bool     `cbor:"7,keyasint,omitempty"` // its disk is too full for prewarm
+	// Erred says how the node was found to make wrong bytes, if it was.
+	Erred string `cbor:"30,keyasint,omitempty"`
 	// A member's heartbeat as a holder travels with its report.
 	Holder
 	// Stuck lists the leases that make no progress, and Waiting those that wait for their source.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/dispatch/audit"
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
@@ -38,6 +39,7 @@ type Config struct {
 	Consensus Leadership
 	Encoder   encode.Encoder
 	Copies    Copies
+	Audit     *audit.Auditor
 	// Unavailable, if set, says why the node may take no work, or "" if it may.
 	Unavailable func() string
 	// Holder is set on a member. Its heartbeat shares a message with each report.
@@ -167,7 +169,7 @@ func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) 
 }
 
 func (w *Worker) report(now time.Time) *wire.Report {
-	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight()}
+	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight(), Erred: w.Audit.Erred()}
 	w.gate.Describe(now, r)
 	if w.Holder != nil {
 		r.Holder = w.Holder()

@@ -68,7 +68,8 @@ type Config struct {
 	Starts      func(context.Context) starts.Summary
 	Setbacks    func(context.Context) starts.Setbacks
 	Roster      Roster
-	Scratch     string // a folder in which to unpack a backup
+	Suspects    func() []media.TitleID // the titles that may have wrong bytes
+	Scratch     string                 // a folder in which to unpack a backup
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
 	TryArchive     func(context.Context) error

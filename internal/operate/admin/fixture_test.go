@@ -83,6 +83,7 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 		Archive:        archive.New(archive.Config{Net: peertest.New(t, 1).Net(1)}),
 		Decisions:      decisions.Open(new(decisionstest.Store), 1),
 		Process:        func() api.Process { return api.Process{} },
+		Suspects:       func() []media.TitleID { return nil },
 		Scratch:        f.scratch,
 		Log:            slog.New(slog.DiscardHandler),
 	})

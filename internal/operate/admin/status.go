@@ -125,6 +125,9 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	for _, f := range overview.Failures {
 		reply.Failures = append(reply.Failures, api.Failure{Segment: h.spell(f.Key), Reason: f.Reason, RetryIn: f.RetryIn.Seconds()})
 	}
+	for _, id := range h.Suspects() {
+		reply.Suspect = append(reply.Suspect, string(id))
+	}
 	reply.Broken = h.broken()
 	if health {
 		addHealth(&reply, setbacks)

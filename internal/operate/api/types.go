@@ -72,6 +72,8 @@ type Cluster struct {
 	Failures []Failure      `json:"failures"`
 	// Broken lists the titles whose sources have failed, and are not proved mended.
 	Broken []BrokenTitle `json:"broken,omitempty"`
+	// Suspect lists the titles that a machine which made wrong bytes worked on, until they are encoded again.
+	Suspect []string `json:"suspect,omitempty"`
 	// Unready, History and Apart are the answering node's, as in Process.
 	Unready string   `json:"unready,omitempty"`
 	History string   `json:"history"`

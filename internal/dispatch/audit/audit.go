@@ -1,0 +1,134 @@
+// Package audit finds a machine that makes wrong bytes, by encoding a sample of its segments twice.
+//
+// A segment's hash is that of its first encode, so nothing else can show that a faulty machine got it wrong.
+// The node that made a segment, its maker, therefore asks a member to repeat it now and then (sample.go).
+// If the two differ, that member asks another for a third encode (judge.go). Whoever is outvoted has erred:
+// it says so in its reports, which puts it out of service, and hands in the tracks that it has worked on.
+//
+// This trusts every node to follow the protocol. It finds faults, not fraud. The coordinator has no
+// part in it, so a check outlives an election, and costs the queue nothing.
+package audit
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// The calls that a member answers. Workers make the first two.
+const (
+	CheckPath   = "/v5/audit/check"   // a sample in, a verdict out
+	SuspectPath = "/v5/audit/suspect" // names of the caller's tracks in
+	repeatPath  = "/v5/audit/repeat"  // a key in, a digest out
+)
+
+// checkWithin bounds a whole check, of up to three encodes on one slot each.
+const checkWithin = 10 * time.Minute
+
+// A sample is a segment as its maker made it.
+type sample struct {
+	Key    media.Key    `cbor:"1,keyasint"`
+	Digest media.Digest `cbor:"2,keyasint"`
+}
+
+// A verdict ends a check. Its values are sent between nodes, and label wick_checks_total.
+type verdict string
+
+const (
+	agreed       verdict = "agreed"
+	makerErred   verdict = "maker_erred"
+	checkerErred verdict = "checker_erred"
+	undecided    verdict = "undecided" // no third encode could be had, or it matched neither
+)
+
+// Config wires an Auditor.
+type Config struct {
+	Members *rendezvous.Nodes
+	// Wait is how long after its start the node takes its first sample.
+	Wait time.Duration
+	Log  *slog.Logger
+}
+
+// Auditor has a sample of one node's segments checked.
+type Auditor struct {
+	Config
+	samples chan sample
+	guilty  chan struct{} // closed once erred is set
+
+	mu       sync.Mutex
+	tracks   map[media.TitleID]struct{} // that the node has worked on since it started
+	erred    string
+	busy     bool      // a sample is being checked
+	earliest time.Time // no sample is taken before this
+	latest   time.Time // from then on, one is taken however few segments were made
+	made     int       // segments since the last check
+}
+
+// New returns an Auditor, which works once Run is called.
+func New(c Config) *Auditor {
+	first := time.Now().Add(c.Wait)
+	return &Auditor{
+		Config: c, samples: make(chan sample, 1), guilty: make(chan struct{}),
+		tracks: map[media.TitleID]struct{}{}, earliest: first, latest: first,
+	}
+}
+
+// Run has samples checked until ctx ends.
+func (a *Auditor) Run(ctx context.Context) {
+	for {
+		select {
+		case s := <-a.samples:
+			a.submit(ctx, s)
+		case <-a.guilty:
+			a.handInTracks(ctx)
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// Erred says how this node was found to make wrong bytes, or is empty. It lasts until the process ends.
+func (a *Auditor) Erred() string {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.erred
+}
+
+// convict notes that two members have outvoted this node.
+func (a *Auditor) convict(key media.Key) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.erred != "" {
+		return
+	}
+	a.erred = "it made wrong bytes for " + key.String() + ", as two other encodes showed"
+	a.Log.Error("this machine makes wrong bytes, and is out of service until it is restarted", "segment", key)
+	close(a.guilty)
+}
+
+// membersUp lists the members that are up, but for one, in random order.
+func (a *Auditor) membersUp(but member.ID) (ids []member.ID) {
+	for _, m := range a.Members.Net.Members() {
+		if m.ID != but && a.Members.Up(m.ID) {
+			ids = append(ids, m.ID)
+		}
+	}
+	rand.Shuffle(len(ids), func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
+	return ids
+}
+
+// call asks a member for something that may take an encode, and gives up if the member goes down.
+func (a *Auditor) call(ctx context.Context, to member.ID, path string, request, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, checkWithin)
+	defer cancel()
+	ctx, stop := a.Members.WhileUp(ctx, to)
+	defer stop()
+	return a.Members.Net.Call(ctx, to, path, request, reply)
+}
