@@ -5,6 +5,7 @@ package rig
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -40,7 +41,9 @@ type Reply struct {
 	Digest media.Digest
 	Led    bool // a redirect was followed
 	Took   time.Duration
-	Err    error // the request failed, or the body was cut short
+	// slowest is the longest that one request took, of those that Get sent.
+	slowest time.Duration
+	Err     error // the request failed, or the body was cut short
 }
 
 // Get fetches a URL. It is safe on any goroutine. It hashes a segment of video as it arrives and does not
@@ -60,11 +63,14 @@ func get(ctx context.Context, url string, keep bool) (r Reply) {
 		return r
 	}
 	for giveUp := time.Now().Add(Patience); time.Now().Before(giveUp); {
+		sent := time.Now()
 		response, err := client.Do(request)
 		if err != nil {
 			return Reply{URL: url, Err: err}
 		}
-		if r.read(response, keep); r.Status != http.StatusServiceUnavailable || !bytes.Contains(r.Body, []byte("still being encoded")) {
+		r.read(response, keep)
+		r.slowest = max(r.slowest, time.Since(sent))
+		if r.Status != http.StatusServiceUnavailable || !bytes.Contains(r.Body, []byte("still being encoded")) {
 			break
 		}
 	}
@@ -156,11 +162,11 @@ func (r Reply) Within(t testing.TB, limit time.Duration) Reply {
 	return r
 }
 
-// Refused requires a prompt 503 with a retry hint.
+// Refused requires a 503 with a retry hint. If Get asked again, each of the refusals must have been prompt.
 func (r Reply) Refused(t testing.TB) {
 	t.Helper()
 	require.NoError(t, r.Err, r.URL)
 	require.Equal(t, http.StatusServiceUnavailable, r.Status, r.URL)
 	require.NotEmpty(t, r.Header.Get("Retry-After"), r.URL)
-	r.Within(t, ColdLimit)
+	require.LessOrEqual(t, cmp.Or(r.slowest, r.Took), ColdLimit, "%s was refused late: %.200s", r.URL, r.Body)
 }
