@@ -79,7 +79,8 @@ func (r *report) conclude(took time.Duration) error {
 		tests += len(ended.job.tests)
 		if ended.failure != "" {
 			failures++
-			fmt.Printf("\nFAILED %s: %s\n  %s\n", ended.job.name, ended.failure, ended.conditions)
+			// A CI service may keep only the end of the output, so the cause is repeated here.
+			fmt.Printf("\nFAILED %s: %s\n%s  %s\n", ended.job.name, ended.failure, ended.firstError(), ended.conditions)
 		}
 	}
 	fmt.Printf("\n%d tests in %d jobs took %v.\n", tests, len(r.results), took.Round(time.Second))
