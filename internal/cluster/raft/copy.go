@@ -135,6 +135,9 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 func (n *Node) restore(source member.ID, chunks *chunkReader) error {
 	began := time.Now()
 	n.log.Info("copying a snapshot", "from", source)
+	if err := n.keepUncompared(); err != nil {
+		return fmt.Errorf("keep the old ledger: %w", err)
+	}
 	index, err := n.machine.Restore(chunks)
 	if err != nil {
 		return fmt.Errorf("restore a snapshot: %w", err)

@@ -1,13 +1,14 @@
 package raft
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 // foundTwice leaves n3 stopped on a folder of one unnamed history, and has the others run a second.
@@ -60,15 +61,20 @@ func TestAnOldFolderOfAnotherFoundingKeepsItsLedgerThoughTheLogIsCompacted(t *te
 				require.Greater(t, base.Index, uint64(s.disks[3].machine.Applied()), "the log is compacted past the folder")
 			}
 			s.disks[3].machine.noFootprint = noFootprint
+			backup := fmt.Sprintf("%s/%s.%d", simDir, replacedName, s.disks[3].machine.Applied())
 			s.start(3)
 			time.Sleep(10 * time.Second)
 
-			keepsItsLedger := func(t require.TestingT) { require.Subset(t, s.node(3).disk.machine.commands(), kept) }
+			keeper := s.node(3).disk.machine
 			if noFootprint {
-				known.Bug(t, keepsItsLedger)
-			} else {
-				keepsItsLedger(t)
+				s.crash(3)
+				file, err := s.disks[3].fs.Open(backup)
+				require.NoError(t, err)
+				keeper = &machine{}
+				_, err = keeper.Restore(file)
+				require.NoError(t, errors.Join(err, file.Close()))
 			}
+			require.Subset(t, keeper.commands(), kept)
 		})
 	}
 }
