@@ -136,7 +136,7 @@ func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
 	adopted, err := l.Recognize(confined, &free, inside.name, false)
 	require.NoError(t, err)
 	require.NoError(t, os.Chtimes(inside.name, time.Time{}, time.Unix(1e9, 0)))
-	renewed, _, err := l.Reread(t.Context(), &first)
+	renewed, err := l.Reread(t.Context(), &first)
 	require.NoError(t, err)
 	require.NotEqual(t, first.Mark, renewed.Mark)
 
@@ -153,7 +153,7 @@ func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
 		assert.ErrorIs(t, err, source.ErrOutside, name)
 		_, err = open(t, l, record).Sidecars()
 		assert.ErrorIs(t, err, source.ErrOutside, name)
-		_, _, err = l.Reread(t.Context(), &record)
+		_, err = l.Reread(t.Context(), &record)
 		assert.ErrorIs(t, err, source.ErrOutside, name)
 	}
 

@@ -1,8 +1,21 @@
 package source
 
-import "time"
+import (
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
 
 // AwaitOwners gives a block's owner a minute to say that it has heard.
 func (l *Library) AwaitOwners() { l.heardWithin = time.Minute }
 
 var OpenResolving = Prefixes.openResolving
+
+// StateOf gives the state that a record describes.
+func (l *Library) StateOf(record *media.Source) (State, error) {
+	k, err := l.recall(record)
+	if err != nil {
+		return Undigested, err
+	}
+	return k.state(), nil
+}

@@ -158,25 +158,22 @@ func (l *Library) cutOff(ctx context.Context, location string, old *media.Source
 	})
 }
 
-// Reread reads a title's source whole, and gives its record as the file is now, with the state of that. It fails
+// Reread reads a title's source whole, and gives its record as the file is now. It fails
 // with ErrChanged if the file differs from the old record's digest. If there is none, the caller must check the
 // new record against the title's saved segments before it records that.
-func (l *Library) Reread(ctx context.Context, old *media.Source) (media.Source, State, error) {
+func (l *Library) Reread(ctx context.Context, old *media.Source) (media.Source, error) {
 	f, k, err := l.findAgain(ctx, old)
 	if err != nil {
-		return media.Source{}, Undigested, err
+		return media.Source{}, err
 	}
 	f.adoption = k.adoption
 	if k.state() == Undigested && !k.recorded(f.version) {
 		f.adoption = fmt.Sprintf("%x", hashOf(f.version.mark+old.Location+old.Fingerprint))
 	}
 	if err := l.readWhole(ctx, f, k.digest); err != nil {
-		return media.Source{}, Undigested, err
+		return media.Source{}, err
 	}
-	if f.adoption != "" {
-		return f.record(old.Recipe), Adopted, nil
-	}
-	return f.record(old.Recipe), Digested, nil
+	return f.record(old.Recipe), nil
 }
 
 // Version names the present version of a title's source, after a few small reads. It is empty if the store

@@ -60,7 +60,10 @@ func (d digester) Digest(context.Context, media.TitleID) (media.Source, error) {
 
 func reread(t *testing.T, record media.Source, want source.State) media.Source {
 	t.Helper()
-	now, state, err := newLibrary(t).Reread(t.Context(), &record)
+	l := newLibrary(t)
+	now, err := l.Reread(t.Context(), &record)
+	require.NoError(t, err)
+	state, err := l.StateOf(&now)
 	require.NoError(t, err)
 	require.Equal(t, want, state)
 	return now
@@ -103,7 +106,7 @@ func TestEditAwayFromTheSamplesIsNeverRead(t *testing.T) {
 		requireChanged(t, s.Err())
 		_, err = l.Recognize(t.Context(), &record, p.location(), false)
 		requireChanged(t, err)
-		_, _, err = l.Reread(t.Context(), &record)
+		_, err = l.Reread(t.Context(), &record)
 		requireChanged(t, err)
 
 		p.put(content)
@@ -227,7 +230,7 @@ func TestSourceWithoutADigestIsReadUnderTheOneThatItIsGiven(t *testing.T) {
 		_, err = readAll(given(digester{record: digested}))
 		requireChanged(t, err)
 		p.put(edited(0))
-		_, _, err = newLibrary(t).Reread(t.Context(), &record)
+		_, err = newLibrary(t).Reread(t.Context(), &record)
 		requireChanged(t, err)
 	})
 }
@@ -294,7 +297,7 @@ func TestEditDuringALateDigestGivesNone(t *testing.T) {
 		file, err := os.Open(name)
 		return patching{file, patch}, err
 	}})
-	_, _, err := l.Reread(t.Context(), &record)
+	_, err := l.Reread(t.Context(), &record)
 	require.ErrorIs(t, err, encode.ErrSourceUnavailable)
 }
 

@@ -236,7 +236,7 @@ func TestVersioningThatBeganAfterTheImportKeepsTheTitle(t *testing.T) {
 		requireContent(t, open(t, newLibrary(t), reread(t, records[1], source.Digested)))
 	}
 	first.put(content)
-	_, _, err := newLibrary(t).Reread(t.Context(), &records[1])
+	_, err := newLibrary(t).Reread(t.Context(), &records[1])
 	require.ErrorIs(t, err, encode.ErrSource, "it is not the imported one")
 }
 

@@ -5,7 +5,7 @@ package renew
 //
 // So no block of such a source is used. A node reads the file whole, and encodes a sample of the saved
 // segments from what it read. If they come out the same, it records the digest, and unsaved segments are made
-// from then on. Saved segments play throughout, since they need no source.
+// from then on, while audit.go compares the rest. Saved segments play throughout, since they need no source.
 
 import (
 	"cmp"
@@ -115,8 +115,8 @@ func (r *Renewer) reread(ctx context.Context, title *media.Title, priority media
 	if time.Since(earlier.at) < refutedFor && !worthRetrying {
 		return media.Source{}, earlier.cause
 	}
-	now, state, err := r.cfg.Library.Reread(ctx, old)
-	var rest []savedSegment
+	now, err := r.cfg.Library.Reread(ctx, old)
+	var rest int
 	if err == nil && old.Digest == nil {
 		rest, err = r.reproduceSample(ctx, title, &now, priority)
 	}
@@ -127,11 +127,12 @@ func (r *Renewer) reread(ctx context.Context, title *media.Title, priority media
 	if err != nil || reflect.DeepEqual(*old, now) {
 		return now, err
 	}
-	if err := r.record(ctx, title.ID, old, now); err != nil {
-		return media.Source{}, err
+	var owed []ledger.Setting
+	if rest > 0 {
+		owed = append(owed, oweAudit(title.ID))
 	}
-	if state == source.Adopted && len(rest) > 0 {
-		offer(r.audits, audit{title, now, rest})
+	if err := r.record(ctx, title.ID, old, now, owed...); err != nil {
+		return media.Source{}, err
 	}
 	return now, nil
 }
@@ -142,11 +143,11 @@ type savedSegment struct {
 }
 
 // reproduceSample fails with source.ErrChanged unless a source gives a sample of a title's saved segments.
-// It returns those that it left out.
-func (r *Renewer) reproduceSample(ctx context.Context, title *media.Title, now *media.Source, priority media.Priority) (rest []savedSegment, _ error) {
+// It returns how many it left out.
+func (r *Renewer) reproduceSample(ctx context.Context, title *media.Title, now *media.Source, priority media.Priority) (rest int, _ error) {
 	saved, err := r.saved(title)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	suspect := r.faultOf(title.ID).Segment
 	var sample []savedSegment
@@ -155,11 +156,9 @@ func (r *Renewer) reproduceSample(ctx context.Context, title *media.Title, now *
 		differedBefore := suspect != nil && segment.key == *suspect
 		if evenlySpread || differedBefore {
 			sample = append(sample, segment)
-		} else {
-			rest = append(rest, segment)
 		}
 	}
-	return rest, r.reproduce(ctx, title.Plan.Relocated(now), sample, priority)
+	return len(saved) - len(sample), r.reproduce(ctx, title.Plan.Relocated(now), sample, priority)
 }
 
 // saved lists a title's saved segments in order. Of each segment of video it lists the rung that is cheapest
@@ -209,27 +208,4 @@ func (r *Renewer) reproduce(ctx context.Context, plan media.Plan, saved []savedS
 		})
 	}
 	return cmp.Or(encodes.Wait(), ctx.Err())
-}
-
-// An audit checks the saved segments beyond the sample, for a source whose store showed a change before it had a
-// digest. Viewers don't wait for it.
-type audit struct {
-	title   *media.Title // as it was without the digest
-	adopted media.Source
-	saved   []savedSegment
-}
-
-// audit takes the digest back if a segment differs, which ends the making of unsaved ones.
-func (r *Renewer) audit(ctx context.Context, a audit) {
-	err := r.reproduce(ctx, a.title.Plan.Relocated(&a.adopted), a.saved, media.Prewarm)
-	differing, found := errors.AsType[otherBytes](err)
-	if !found {
-		return
-	}
-	// The fault comes first, so that every later sample has this segment.
-	fault := Fault{Title: a.title.ID, Reason: err.Error(), Segment: &differing.key}
-	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{r.settingOf(fault)}}); err == nil {
-		err = r.record(ctx, a.title.ID, &a.adopted, *a.title.Plan.Source)
-		r.cfg.Log.Warn("a title is broken", "title", a.title.ID, "reason", fault.Reason, "error", err)
-	}
 }

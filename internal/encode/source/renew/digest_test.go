@@ -149,7 +149,8 @@ func TestAViewerOfATouchedFileWaitsOnlyForASample(t *testing.T) {
 	u.touch()
 	require.NoError(t, u.play())
 	require.Equal(t, (sampleSize+1)*partsEach, u.encoder.parts)
-	u.audit(t.Context(), <-u.audits)
+	require.NoError(t, u.auditOwed(t.Context()))
+	require.Empty(t, u.cfg.Ledger.Settings(unauditedPrefix))
 	require.True(t, u.hasDigest())
 
 	u.encoder.parts = 0
@@ -163,7 +164,7 @@ func TestAnEditBeyondTheSampleBreaksTheTitleUntilItIsUndone(t *testing.T) {
 	u.write(1)
 	u.touch()
 	require.NoError(t, u.play())
-	u.audit(t.Context(), <-u.audits)
+	require.NoError(t, u.auditOwed(t.Context()))
 	faults := Broken(u.cfg.Ledger)
 	require.Len(t, faults, 1)
 	require.ErrorIs(t, u.play(), encode.ErrSource)
@@ -181,11 +182,19 @@ func TestAHiddenEditBeyondTheSampleOfAnUndigestedTitleIsFound(t *testing.T) {
 	u := newUndigested(t, 36)
 	u.write(1)
 	_ = u.play()
-	for len(u.audits) > 0 {
-		u.audit(t.Context(), <-u.audits)
-	}
-	hasDigest := u.hasDigest()
-	known.Bug(t, func(t require.TestingT) { require.False(t, hasDigest) })
+
+	restarted := New()
+	restarted.cfg = u.cfg
+	require.NoError(t, restarted.auditOwed(t.Context()))
+	require.False(t, u.hasDigest())
+	require.ErrorIs(t, u.play(), encode.ErrSource)
+}
+
+func TestAHiddenEditBeyondTheSampleMakesNoSegmentBeforeItsAudit(t *testing.T) {
+	u := newUndigested(t, 36)
+	u.write(1)
+	err := u.play()
+	known.Bug(t, func(t require.TestingT) { require.Error(t, err) })
 }
 
 func TestSumsGoWithTheirLastTitle(t *testing.T) {

@@ -1,6 +1,6 @@
 // Package renew looks after the ledger's records of sources.
 //
-// It gives a digest to each source that an earlier release imported without one (digest.go and backlog.go),
+// It gives a digest to each source that an earlier release imported without one (digest.go, backlog.go, audit.go),
 // records which titles are broken until they are found mended (broken.go), and drops the hashes of sources
 // that no title has any more (prune.go).
 package renew
@@ -48,9 +48,8 @@ type Renewer struct {
 	cfg      Config
 	ctx      context.Context // of readings, which outlive those who wait for them
 	stop     context.CancelFunc
-	faults   chan Fault // from this node's encoders
-	flaws    chan Fault // likewise
-	audits   chan audit
+	faults   chan Fault         // from this node's encoders
+	flaws    chan Fault         // likewise
 	readings singleflight.Group // by title
 	turns    chan struct{}      // of readings that viewers wait for
 	refuted  *lru.Cache[version, refutation]
@@ -59,7 +58,7 @@ type Renewer struct {
 // New returns a Renewer, which can be given to a library at once.
 func New() *Renewer {
 	r := &Renewer{
-		faults: make(chan Fault, remembered), flaws: make(chan Fault, remembered), audits: make(chan audit, remembered),
+		faults: make(chan Fault, remembered), flaws: make(chan Fault, remembered),
 		turns: make(chan struct{}, askedAtOnce),
 	}
 	r.ctx, r.stop = context.WithCancel(context.Background())
@@ -90,7 +89,7 @@ func (r *Renewer) Run(ctx context.Context) {
 	defer r.stop()
 	running.Go(func() { each(ctx, r.faults, func(f Fault) { r.markBroken(ctx, f) }) })
 	running.Go(func() { each(ctx, r.flaws, func(f Fault) { r.markFlawed(ctx, f) }) })
-	running.Go(func() { each(ctx, r.audits, func(a audit) { r.audit(ctx, a) }) })
+	running.Go(func() { r.keepAuditing(ctx) })
 	running.Go(func() { r.watchBroken(ctx) })
 	running.Go(func() { r.keepPruning(ctx) })
 	r.digestAll(ctx)
@@ -118,9 +117,9 @@ func (r *Renewer) title(id media.TitleID) (*media.Title, error) {
 	return title, nil
 }
 
-// record replaces a title's record of its source, if that is still old.
-func (r *Renewer) record(ctx context.Context, id media.TitleID, old *media.Source, renewed media.Source) error {
-	result, err := r.commit(ctx, ledger.Command{Relocate: []ledger.Relocation{{ID: id, From: old, To: renewed}}})
+// record replaces a title's record of its source, if that is still old. The settings are written either way.
+func (r *Renewer) record(ctx context.Context, id media.TitleID, old *media.Source, renewed media.Source, settings ...ledger.Setting) error {
+	result, err := r.commit(ctx, ledger.Command{Relocate: []ledger.Relocation{{ID: id, From: old, To: renewed}}, Settings: settings})
 	if err != nil {
 		return err
 	}
