@@ -29,5 +29,13 @@ A field of video fits the fields before and after it about equally badly. A fiel
 - A margin on the sum of both sides left 6 jumps, all beside cuts, where one side's huge difference hid the other's evidence. Each side now has its own vote.
 - Heavy grain at a DVD's bitrate leaves real combs in frames of film, so such a title fails the check and gets 59.94. I raised the allowance for noise from 4 levels to 6, and it still fails, by the combs. That errs on the safe side, so I left it.
 
-## What remains
-Combs in video that is marked as progressive are found only at the points that the import decodes.
+## Video that is marked as progressive
+No header tells such a scene from true progressive video. Only its decoded pictures do, so a whole fix must decode every picture, at the import or at each encode.
+
+| option | result |
+|---|---|
+| Decode the whole title at its import | By calculation, 150 to 230 core-seconds for ten minutes of 1080p, where the goal for a whole import is 10. Every title would pay it, for a fault that few have. |
+| Look for combs while encoding | The frame rate is fixed by then, so half of the fields are lost all the same. And fine stripes look like combs in a single picture, so sound titles would be blurred. |
+| Search runs of 8 pictures, those with the most bytes first, within 200 million pixels (kept) | It sees all of a title of 20 s at 576 lines. It found one second of video in 102 s of calm pictures. It missed the same second among noise, which has more bytes than combs. |
+
+What remains is a limit: any search that leaves a picture undecoded can miss a scene there. The title then shows what the source shows in any player.

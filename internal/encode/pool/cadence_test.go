@@ -154,5 +154,25 @@ func TestAShortSceneOfUnmarkedVideoKeepsItsFields(t *testing.T) {
 	t.Parallel()
 	plan := probe(t, newEncoder(t), videotest.Make(t, "a.ts", broadcastVideo+"-g 25",
 		"color=size=352x288:rate=25:duration=24[a];"+moments("b", "50", 24)+",tinterlace=interleave_top,setfield=prog,setsar=1[b];[a][b]concat"))
+	assert.InDelta(t, 50, plan.FrameRate(), 0)
+}
+
+// longWithUnmarkedVideo has a second of it, between two stretches that are too long to search.
+func longWithUnmarkedVideo(t *testing.T, rest string) string {
+	t.Helper()
+	video := moments("b", "50", 48) + ",tinterlace=interleave_top,setfield=prog,setsar=1[b];"
+	return videotest.Make(t, "a.ts", broadcastVideo+"-g 25",
+		"color=gray:size=352x288:rate=25:duration=61"+rest+"[a];"+video+"color=gray:size=352x288:rate=25:duration=40"+rest+"[c];[a][b][c]concat=3")
+}
+
+func TestAShortSceneOfUnmarkedVideoIsFoundInALongTitleByItsBytes(t *testing.T) {
+	t.Parallel()
+	plan := probe(t, newEncoder(t), longWithUnmarkedVideo(t, ""))
+	assert.InDelta(t, 50, plan.FrameRate(), 0)
+}
+
+func TestAShortSceneOfUnmarkedVideoIsFoundAmongHeavierScenes(t *testing.T) {
+	t.Parallel()
+	plan := probe(t, newEncoder(t), longWithUnmarkedVideo(t, ",noise=alls=30:allf=t"))
 	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 50, plan.FrameRate(), 0) })
 }

@@ -68,6 +68,10 @@ func (f *film) cadence(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, g
 		return nil
 	}
 	found, err := mayHaveCombs(pictures, suspects(t, p, marked > 0), budget)
+	if television && !found && err == nil {
+		p.Order, err = findUnmarkedVideo(pictures, t, p, f.pixels)
+		found = p.Order != recipe.AsMarked
+	}
 	if found {
 		f.showFields(t, p)
 		p.Matched = true
