@@ -14,6 +14,8 @@ const (
 	R540
 	R1440
 	R2160
+	RLite   // see offered.go
+	RSource // likewise
 )
 
 // Ladder is the standard ladder, lowest first, which an import plans. The rungs that one title has are in its plan.
@@ -54,6 +56,9 @@ var rungs = [...]struct {
 	R540:  {"540p", 540, 1_800_000, 800 * time.Millisecond, 0},
 	R1440: {"1440p", 1440, 9_000_000, 3500 * time.Millisecond, 0},
 	R2160: {"2160p", 2160, 16_000_000, 7500 * time.Millisecond, 0},
+	// These two are as large as each title makes them. Their heights only put them first and last.
+	RLite:   {"lite", 100, 400_000, 250 * time.Millisecond, 0},
+	RSource: {"source", 4320, 8_000_000, 30 * time.Millisecond, 0},
 }
 
 // MaxRungs bounds a ladder.

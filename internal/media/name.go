@@ -167,7 +167,7 @@ func (p *Plan) InEachRung(key Key) iter.Seq[Key] {
 			yield(key)
 			return
 		}
-		for _, rung := range p.Ladder() {
+		for _, rung := range p.Rungs() {
 			other := Key{Title: rung.ID, Rendition: rung.Rendition, Index: key.Index}
 			if rung.ID == "" { // the rungs share a name
 				other.Title = key.Title

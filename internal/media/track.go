@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -76,6 +77,10 @@ type Track struct {
 	Rendition Rendition `cbor:"1,keyasint"`
 	// Price is the CPU time that SegmentLength of the track takes on one reference core.
 	Price time.Duration `cbor:"2,keyasint"`
+	// Standby marks a rung that is offered only when slots are short.
+	Standby bool `cbor:"13,keyasint,omitempty"`
+	// Copied marks a track that is the source's own samples, and so takes no encode.
+	Copied bool `cbor:"14,keyasint,omitempty"`
 
 	// The rest lets a viewer choose among sound and subtitles. Language and Name are a user's text.
 	Language string `cbor:"3,keyasint,omitempty"` // a BCP 47 tag, or empty if unknown
@@ -125,37 +130,13 @@ var ladderTracks = func() (tracks []Track) {
 	return tracks
 }()
 
-// Tracks lists the title's video from the lowest rung up, then its audio, then its subtitles. The caller
+// Tracks lists the title's ladder from the lowest rung up, its standby rungs, its audio and its subtitles. The caller
 // must not change the list.
 func (p *Plan) Tracks() []Track {
 	if len(p.Listed) == 0 {
 		return ladderTracks
 	}
 	return p.Listed
-}
-
-// Ladder lists the title's tracks of video, lowest first.
-func (p *Plan) Ladder() []Track {
-	tracks := p.Tracks()
-	if end := slices.IndexFunc(tracks, func(t Track) bool { return t.Rendition.Kind() != Video }); end >= 0 {
-		return tracks[:end]
-	}
-	return tracks
-}
-
-// LadderUpTo lists the rungs for a viewer who may have only so many tiers. The lowest is always among them.
-func (p *Plan) LadderUpTo(tiers int) []Track {
-	ladder := p.Ladder()
-	for len(ladder) > 1 && ladder[len(ladder)-1].Rendition.Tier() >= tiers {
-		ladder = ladder[:len(ladder)-1]
-	}
-	return ladder
-}
-
-// RungFor is the rung that a viewer of some tier watches. The plan must have video.
-func (p *Plan) RungFor(tier int) Rendition {
-	ladder := p.LadderUpTo(tier + 1)
-	return ladder[len(ladder)-1].Rendition
 }
 
 // Track finds one of the title's tracks, or gives nil.
@@ -177,7 +158,7 @@ func (p *Plan) CheckTracks() error {
 		if !t.Rendition.Valid() || t.Price <= 0 || p.Track(t.Rendition) != &tracks[i] {
 			return errors.New("its tracks are unknown, unpriced or listed twice")
 		}
-		if i > 0 && !tracks[i-1].Rendition.mayPrecede(t.Rendition) {
+		if i > 0 && CompareTracks(tracks[i-1], t) > 0 {
 			return errors.New("its tracks are out of order")
 		}
 	}
@@ -187,11 +168,17 @@ func (p *Plan) CheckTracks() error {
 	return nil
 }
 
-func (r Rendition) mayPrecede(next Rendition) bool {
-	if r.Kind() == Video && next.Kind() == Video {
-		return r.Height() <= next.Height()
+// CompareTracks gives the order in which a plan lists its tracks. It leaves that among audio, and among subtitles, open.
+func CompareTracks(a, b Track) int {
+	switch {
+	case a.Rendition.Kind() != Video || b.Rendition.Kind() != Video:
+		return cmp.Compare(a.Rendition.Kind(), b.Rendition.Kind())
+	case a.Standby == b.Standby:
+		return cmp.Compare(a.Rendition.Height(), b.Rendition.Height())
+	case a.Standby:
+		return 1
 	}
-	return r.Kind() <= next.Kind()
+	return -1
 }
 
 // Variant is what a playlist declares about a track.

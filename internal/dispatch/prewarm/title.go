@@ -61,7 +61,9 @@ func (t *title) follow(row *media.Title) {
 	tracks := row.Plan.Tracks()
 	t.name = row.NameOf(&tracks[0])
 	for i := range tracks {
-		t.tracks = append(t.tracks, track{Track: &tracks[i]})
+		if !tracks[i].Standby {
+			t.tracks = append(t.tracks, track{Track: &tracks[i]})
+		}
 	}
 	t.rewind()
 }

@@ -102,7 +102,9 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 	})
 	reply.Saved = map[string]string{}
 	for rendition, line := range marks {
-		reply.Saved[rendition.String()] = string(line)
+		if !title.Plan.Track(rendition).Standby { // a title is wholly warm without those
+			reply.Saved[rendition.String()] = string(line)
+		}
 	}
 	if !stale {
 		reply.Health = h.health(ctx, title, short)
