@@ -62,6 +62,7 @@ func (l *Ledger) apply(index member.LogIndex, term member.Epoch, data []byte) (*
 	}
 	next := t.state
 	l.state.Store(&next)
+	l.lastTerm.Store(uint64(term))
 	if len(data) > 0 {
 		l.announce(t.change)
 	}

@@ -18,6 +18,9 @@ import (
 // Its content is a pure function of the log: no rule reads a clock, a map's order or anything else
 // that differs between nodes. Whatever Applied covers is visible to every later read.
 type Ledger struct {
+	// lastTerm is that of the last entry that this process applied.
+	lastTerm atomic.Uint64
+
 	db       store
 	state    atomic.Pointer[state]
 	titles   *titleCache

@@ -4,17 +4,23 @@ import (
 	"bytes"
 	"encoding/binary"
 	"slices"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
 // A ledger keeps, for ever, the first nonce of each term and the index of its last one. Nonces are random, and every
 // decision has one. A term has one leader, so two ledgers in which a term begins alike agree for as far as both have
 // followed it. Stamps are made from this list.
 
+func trailKey(term member.Epoch) []byte {
+	return binary.BigEndian.AppendUint64([]byte{spaceTrail}, uint64(term))
+}
+
 func (t *txn) extendTrail(nonce []byte) error {
 	if !t.keepsTrail() {
 		return nil
 	}
-	key := binary.BigEndian.AppendUint64([]byte{spaceTrail}, uint64(t.term))
+	key := trailKey(t.term)
 	value, begun, err := t.ledger.db.get(key)
 	if begun {
 		f := fields{rest: value}

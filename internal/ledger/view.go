@@ -18,6 +18,7 @@ type View struct {
 	CatalogVersion uint64
 
 	terms    terms
+	nonces   uint64
 	settings map[string][]byte
 	db       sweep
 	walks    sweep // further cursors, for listing keys
@@ -28,7 +29,7 @@ func (l *Ledger) View() (_ *View, err error) {
 	l.writing.Lock() // so that all cursors show the same entry
 	defer l.writing.Unlock()
 	s := l.state.Load()
-	v := &View{CatalogVersion: s.catalogVersion, settings: s.settings}
+	v := &View{CatalogVersion: s.catalogVersion, nonces: s.nonces, settings: s.settings}
 	if v.terms, err = l.termsOrStandIn(); err != nil {
 		return nil, err
 	}

@@ -41,6 +41,8 @@ type frame struct {
 	Titles cbor.RawMessage `cbor:"2,keyasint,omitempty"`
 	// Catalog is the ledger's CatalogVersion at the state's head.
 	Catalog uint64 `cbor:"3,keyasint,omitempty"`
+	// Nonces are those of the log's decisions since the frame before. They tell the log from a fork of it.
+	Nonces *ledger.Nonces `cbor:"4,keyasint,omitempty"`
 }
 
 func newFrame(state merge.State, catalog uint64) frame {
@@ -79,18 +81,34 @@ func parseFrames(data []byte) (frames []frame, whole bool) {
 	return frames, len(data) == 0
 }
 
+// summary is the frames, joined, without their titles.
+type summary struct {
+	merge.State
+	nonces ledger.Nonces
+}
+
+// isIn reports whether a ledger has been through all of the frames. A failed read counts as no.
+func (s summary) isIn(l *ledger.Ledger) bool {
+	fork, err := l.ForkOf(s.nonces, s.State)
+	if err != nil || !l.Follows(fork.Stamps(s.Heads)...) {
+		return false
+	}
+	again, err := l.ForkOf(s.nonces, s.State) // the ledger may have moved between the two reads
+	return err == nil && again == fork
+}
+
 // File is one node's file.
 type File struct {
 	store   Store
 	history member.History
 	// merged says that the node's ledger has had all that the file held when the node started.
 	merged atomic.Bool
-	// awaited is the heads that the file then had.
-	awaited []merge.Stamp
+	// awaited is what the file then had.
+	awaited summary
 
 	mu      sync.Mutex
 	read    bool
-	summary merge.State // the frames, joined, without their titles
+	summary summary
 	catalog uint64
 	// size is the file's, and base is what it was after the last rewrite. Size is zero if nothing may be appended.
 	size, base     int
@@ -103,7 +121,7 @@ type File struct {
 func Open(store Store, history member.History) *File {
 	f := &File{store: store, history: history}
 	_ = f.load()
-	f.awaited = f.summary.Heads
+	f.awaited = f.summary
 	return f
 }
 
@@ -132,10 +150,13 @@ func (f *File) load() error {
 
 // take adds frames to the summary.
 func (f *File) take(frames []frame) {
-	all := f.summary
+	all := f.summary.State
 	for _, next := range frames {
 		all.Trail = append(all.Trail, next.State.Trail...)
 		f.catalog = next.Catalog
+		if next.Nonces != nil {
+			f.summary.nonces = f.summary.nonces.Then(*next.Nonces)
+		}
 	}
 	all = merge.Join(all, merge.State{})
 	order := merge.NewOrder(all.Trail)
@@ -143,7 +164,7 @@ func (f *File) take(frames []frame) {
 		all.Heads = merge.Latest(append(all.Heads, next.State.Heads...), order)
 		all.Credentials = merge.JoinCredentials(all.Credentials, next.State.Credentials, order)
 	}
-	f.summary = all
+	f.summary.State = all
 }
 
 // Empty reports whether a folder remembers no decision that a new cluster would undo.
@@ -156,7 +177,7 @@ func Empty(store Store) bool {
 
 // Unmerged reports whether a ledger may still lack a takedown that the file had when the node started.
 func (f *File) Unmerged(l *ledger.Ledger) bool {
-	if !f.merged.Load() && l.Follows(f.awaited...) {
+	if !f.merged.Load() && f.awaited.isIn(l) {
 		f.merged.Store(true)
 	}
 	return !f.merged.Load()
@@ -171,7 +192,7 @@ func (f *File) source() (merge.Source, error) {
 	old, err := readOldNotes(f.store)
 	frames, _ := parseFrames(data)
 	unstamped := !slices.ContainsFunc(f.summary.Heads, func(head merge.Stamp) bool { return head.Index != unplaced })
-	return merge.Source{State: f.summary, Walk: walk(append(frames, old)), Foreign: f.foreign, Vouched: unstamped}, err
+	return merge.Source{State: f.summary.State, Walk: walk(append(frames, old)), Foreign: f.foreign, Vouched: unstamped}, err
 }
 
 func walk(frames []frame) iter.Seq2[merge.Title, error] {

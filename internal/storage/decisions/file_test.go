@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
@@ -135,30 +134,74 @@ func TestALedgerThatLacksTheFileDoesNotOverwriteIt(t *testing.T) {
 	require.False(t, Open(store, 1).Unmerged(l))
 }
 
-// A snapshot that includes the coordinator's memory goes on in the same term, with other decisions under the same indexes.
-func TestATakedownOnDiskIsMergedIntoASnapshotThatResumedItsTerm(t *testing.T) {
-	lost, resumed, store := dated(t, 2), ledger.OpenMemory(), new(decisionstest.Store)
-	_, stream, err := lost.Snapshot()
+// resume gives a copy of a ledger that has applied one more entry of its term, which is no decision.
+func resume(t *testing.T, l *ledger.Ledger) *ledger.Ledger {
+	_, stream, err := l.Snapshot()
 	require.NoError(t, err)
 	snapshot, err := io.ReadAll(stream)
 	require.NoError(t, err)
 	require.NoError(t, stream.Close())
-
-	decide(t, lost, withdrawFirst(true))
-	require.NoError(t, Open(store, 1).Update(lost))
-	require.True(t, isWithdrawn(t, store))
-
-	_, err = resumed.Restore(bytes.NewReader(snapshot))
+	restored := ledger.OpenMemory()
+	_, err = restored.Restore(bytes.NewReader(snapshot))
 	require.NoError(t, err)
-	require.True(t, Open(store, 1).Unmerged(resumed), "until the index is used again, the ledger is seen to lack it")
-	decide(t, resumed, ledger.Command{Edits: []ledger.Edit{{ID: "t1", Until: new(media.Date(8))}}})
+	_, err = restored.Apply(restored.Applied()+1, 1, nil)
+	require.NoError(t, err)
+	return restored
+}
 
-	offered := false
-	require.NoError(t, Open(store, 1).MergeInto(resumed, func(merge.Source, bool) error {
+// mergeFile reports whether the file had anything to offer.
+func mergeFile(t *testing.T, store Store, l *ledger.Ledger) (offered bool) {
+	require.NoError(t, Open(store, 1).MergeInto(l, func(source merge.Source, _ bool) error {
 		offered = true
+		for title, err := range source.Walk {
+			require.NoError(t, err)
+			source.Titles = append(source.Titles, title)
+		}
+		decide(t, l, ledger.Command{Merge: new(merge.Join(source.State, merge.State{}))})
 		return nil
 	}))
-	known.Bug(t, func(t require.TestingT) { require.True(t, offered, "the takedown counts as already seen") })
+	return offered
+}
+
+// A snapshot that includes the coordinator's memory goes on in the same term, with other decisions under the same indexes.
+func TestATakedownOnDiskIsMergedIntoASnapshotThatResumedItsTerm(t *testing.T) {
+	for _, decisionsSince := range []int{0, 1, 5} {
+		lost, store := dated(t, 2), new(decisionstest.Store)
+		resumed := resume(t, lost)
+		require.NoError(t, Open(store, 1).Update(lost))
+		decide(t, lost, withdrawFirst(true))
+		require.NoError(t, Open(store, 1).Update(lost))
+
+		for range decisionsSince {
+			decide(t, resumed, ledger.Command{Edits: []ledger.Edit{{ID: "t1", Until: new(media.Date(8))}}})
+		}
+		require.True(t, Open(store, 1).Unmerged(resumed))
+		require.ErrorIs(t, Open(store, 1).Update(resumed), ErrUnmerged)
+		require.True(t, mergeFile(t, store, resumed))
+		require.False(t, mergeFile(t, store, resumed), "a second disk with the same file has nothing to add")
+		require.NoError(t, Open(store, 1).Update(resumed))
+		require.True(t, isWithdrawn(t, store))
+	}
+}
+
+func TestAReleaseOnDiskDoesNotLiftATakedownOfTheResumedTerm(t *testing.T) {
+	for _, mergesFirst := range []bool{false, true} {
+		lost, store := dated(t, 2), new(decisionstest.Store)
+		resumed := resume(t, lost)
+		for _, withdrawn := range []bool{true, false, true, false, true, false} {
+			decide(t, lost, withdrawFirst(withdrawn))
+		}
+		require.NoError(t, Open(store, 1).Update(lost))
+
+		if mergesFirst {
+			mergeFile(t, store, resumed)
+			require.NoError(t, Open(store, 1).Update(resumed))
+		}
+		decide(t, resumed, withdrawFirst(true)) // at a lower index than the last release
+		mergeFile(t, store, resumed)
+		require.NoError(t, Open(store, 1).Update(resumed))
+		require.True(t, isWithdrawn(t, store))
+	}
 }
 
 func writeOld(t *testing.T, store Store, name string, value any) {

@@ -25,12 +25,16 @@ func (f *File) MergeInto(l *ledger.Ledger, take func(source merge.Source, old bo
 		return nil
 	}
 	f.passOldDeletions(l)
-	if !l.Follows(f.summary.Heads...) {
+	if !f.summary.isIn(l) {
 		source, err := f.source()
 		if err != nil {
 			return err
 		}
-		if err := take(source, f.oldCredentials); err != nil {
+		fork, err := l.ForkOf(f.summary.nonces, f.summary.State)
+		if err != nil {
+			return err
+		}
+		if err := take(fork.Restrictions(source), f.oldCredentials); err != nil {
 			return err
 		}
 		f.summary.Heads, f.size = nil, 0 // the ledger may have needed none of it, and so not say that it follows
@@ -61,10 +65,15 @@ func (f *File) Update(l *ledger.Ledger) (err error) {
 	if view.CatalogVersion != catalog { // a change came between the two reads
 		changed, _, known = l.ChangedSince(f.catalog)
 	}
-	if !merge.NewOrder(view.Trail).Past(view.Head).CoversAll(f.summary.Heads) {
+	fork, err := l.ForkOf(f.summary.nonces, f.summary.State)
+	if err != nil {
+		return err
+	}
+	if !merge.NewOrder(view.Trail).Past(view.Head).CoversAll(fork.Stamps(f.summary.Heads)) {
 		return ErrUnmerged
 	}
-	if known && f.size > 0 && f.size < 2*f.base+slack && f.endsIn(l) {
+	sameLog := fork == (merge.Fork{}) && f.endsIn(l)
+	if known && sameLog && f.size > 0 && f.size < 2*f.base+slack {
 		return f.append(view, changed)
 	}
 	return f.rewrite(view)
@@ -109,7 +118,7 @@ func (f *File) append(view *ledger.View, changed []media.TitleID) error {
 }
 
 func (f *File) rewrite(view *ledger.View) error {
-	frames, err := framesOf(view, view.IDs(), merge.State{})
+	frames, err := framesOf(view, view.IDs(), summary{})
 	if err != nil {
 		return err
 	}
@@ -118,7 +127,7 @@ func (f *File) rewrite(view *ledger.View) error {
 	if err := f.store.WriteNote(fileName, data); err != nil {
 		return err
 	}
-	f.summary, f.size, f.base = merge.State{}, len(data), len(data)
+	f.summary, f.size, f.base = summary{}, len(data), len(data)
 	f.take(frames)
 	if f.hasOld {
 		err = removeOldNotes(f.store)
@@ -129,7 +138,7 @@ func (f *File) rewrite(view *ledger.View) error {
 
 // framesOf gives some titles, and the links and credentials that a file lacks. The trail comes first, since it
 // orders the rest. The head comes last, since it promises all before it.
-func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has merge.State) (frames []frame, _ error) {
+func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has summary) (frames []frame, _ error) {
 	state := merge.State{Trail: view.Trail.Without(has.Trail)}
 	for id, err := range ids {
 		if err != nil {
@@ -153,7 +162,10 @@ func framesOf(view *ledger.View, ids iter.Seq2[media.TitleID, error], has merge.
 		}
 	}
 	state.Credentials, state.Heads = credentials, []merge.Stamp{view.Head}
-	return append(frames, newFrame(state, view.CatalogVersion)), err
+	nonces, noncesErr := view.Nonces(has.nonces.End())
+	last := newFrame(state, view.CatalogVersion)
+	last.Nonces = &nonces
+	return append(frames, last), errors.Join(err, noncesErr)
 }
 
 func encode(frames []frame) []byte {

@@ -1,0 +1,60 @@
+package merge
+
+import "slices"
+
+// Fork says that two logs went on within one term, with different decisions under the same indexes. The stamps
+// of one of them then get another stretch, which leaves them in no order with the other's, so the stricter of two acts.
+// The zero Fork changes nothing.
+type Fork struct {
+	Shared  Stretch
+	Renamed Stretch
+}
+
+func (f Fork) stamp(s Stamp) Stamp {
+	if s.Stretch == f.Shared {
+		s.Stretch = f.Renamed
+	}
+	return s
+}
+
+// Stamps gives renamed copies.
+func (f Fork) Stamps(stamps []Stamp) (renamed []Stamp) {
+	for _, s := range stamps {
+		renamed = append(renamed, f.stamp(s))
+	}
+	return renamed
+}
+
+// Restrictions renames a source whose titles have only restrictions, as in a disk's file.
+func (f Fork) Restrictions(source Source) Source {
+	if f == (Fork{}) {
+		return source
+	}
+	renamed := source
+	renamed.State = State{Heads: f.Stamps(source.Heads), Credentials: Credentials{}}
+	for _, link := range source.Trail {
+		renamed.Trail = append(renamed.Trail, Link{From: f.stamp(link.From), After: f.stamp(link.After)})
+	}
+	for name, value := range source.Credentials {
+		renamed.Credentials[name] = value.renamed(f)
+	}
+	renamed.Walk = func(yield func(Title, error) bool) {
+		for title, err := range source.Walk {
+			title.Access = title.Access.renamed(f)
+			title.From = title.From.renamed(f)
+			title.Until = title.Until.renamed(f)
+			if !yield(title, err) {
+				return
+			}
+		}
+	}
+	return renamed
+}
+
+func (v Value[T]) renamed(f Fork) Value[T] {
+	v = slices.Clone(v)
+	for i := range v {
+		v[i].Stamp = f.stamp(v[i].Stamp)
+	}
+	return v
+}
