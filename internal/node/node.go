@@ -198,12 +198,13 @@ func (n *node) open(ctx context.Context) error {
 	}
 	n.folder, n.beganEmpty = n.store.Name(), n.store.Empty()
 
-	if n.net, err = peer.Listen(peer.Config{Self: n.Self, Listen: n.PeerListen, Secret: n.Cluster.Secret, Next: n.Cluster.Next, Log: n.Log}); err != nil {
+	if n.net, err = peer.Listen(peer.Config{Credential: n.credential(), Listen: n.PeerListen, Log: n.Log}); err != nil {
 		return err
 	}
 	n.onClose(n.net.Close)
+	n.followTrust()
 	n.peerAPI = newLateHandler()
-	n.net.Mux().Handle("/api/", n.peerAPI)
+	n.net.Mux().Handle(peer.OperatorRoot, n.peerAPI)
 	self, _ := n.Cluster.Member(n.Self)
 	if _, err := n.checkAddress(ctx, self); err != nil {
 		return err
@@ -218,6 +219,7 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 	n.onClose(n.consensus.Close)
+	n.net.HandleRemoved(n.consensus.TellMembers)
 	n.decisions = decisions.Open(n.store, n.consensus.History())
 	n.commit = commit.New(n.consensus, n.net, n.ledger)
 	return nil

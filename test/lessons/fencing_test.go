@@ -198,7 +198,7 @@ func claim(t *testing.T, c *rig.Cluster, coordinator *rig.Node, key media.Key, e
 	leader, err := member.ParseID(coordinator.ID)
 	require.NoError(t, err)
 	self := file.Members[int(leader)%len(file.Members)].ID // some other member
-	network, err := peer.Listen(peer.Config{Self: self, Listen: "127.0.0.1:0", Secret: file.Secret, Log: slog.New(slog.DiscardHandler)})
+	network, err := peer.Listen(peer.Config{Credential: file.Secret.Issue(self), Listen: "127.0.0.1:0", Log: slog.New(slog.DiscardHandler)})
 	require.NoError(t, err)
 	defer network.Close()
 	network.SetMembers(file.Members)

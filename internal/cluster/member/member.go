@@ -9,14 +9,20 @@ import (
 )
 
 // ID identifies a node for life, across restarts and lost disks. It is also the node's Raft id.
-type ID uint32
+// Workers and the operator have ids too, which no member can have: see Role.
+type ID uint64
 
 // None is the ID of no node.
 const None ID = 0
 
-func (id ID) String() string { return "n" + strconv.FormatUint(uint64(id), 10) }
+func (id ID) String() string {
+	if id.Role() == RoleWorker {
+		return workerPrefix + strconv.FormatUint(uint64(id), workerBase)
+	}
+	return "n" + strconv.FormatUint(uint64(id), 10)
+}
 
-// ParseID reads an ID as String writes it.
+// ParseID reads a node's ID as String writes it. It refuses a worker's.
 func ParseID(s string) (ID, error) {
 	digits, ok := strings.CutPrefix(s, "n")
 	n, err := strconv.ParseUint(digits, 10, 32)
@@ -43,7 +49,7 @@ type Member struct {
 	URL      string `cbor:"4,keyasint"` // where viewers and operators reach it
 }
 
-// Set is a set of nodes, as a bitmap. The zero value is empty.
+// Set is a set of members, as a bitmap. The zero value is empty.
 type Set []byte
 
 // Has reports whether id is in the set.
@@ -51,6 +57,9 @@ func (s Set) Has(id ID) bool { return int(id/8) < len(s) && s[id/8]&(1<<(id%8)) 
 
 // Add puts id in the set.
 func (s *Set) Add(id ID) {
+	if id.Role() == RoleWorker {
+		panic("a bitmap has no room for the id of a worker")
+	}
 	if short := int(id/8) + 1 - len(*s); short > 0 {
 		*s = append(*s, make([]byte, short)...)
 	}

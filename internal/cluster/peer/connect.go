@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -13,6 +14,13 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+)
+
+// The protocols on the port, as ALPN names. The number is the wire format's version.
+const (
+	protoMessages = "wick-messages/1"
+	protoTunnel   = "wick-tunnel/1"
+	protoHTTP     = "wick-http/1"
 )
 
 const (
@@ -42,7 +50,15 @@ func (n *Network) open(ctx context.Context, id, via member.ID, proto string) (*t
 	if err != nil {
 		return nil, err
 	}
-	return secure(ctx, n.tls, raw, id, proto)
+	conn, err := secure(ctx, n.tlsConfig(), raw, id, proto)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := n.track(conn); err != nil {
+		conn.NetConn().Close()
+		return nil, err
+	}
+	return conn, nil
 }
 
 // reach opens the connection under TLS.
@@ -81,6 +97,12 @@ func secure(ctx context.Context, config *tls.Config, raw net.Conn, id member.ID,
 	if err := handshake(ctx, conn); err != nil {
 		return nil, err
 	}
+	// TLS has checked the host name in the certificate, which any member could have signed.
+	remote, err := remoteOf(conn.ConnectionState())
+	if err != nil || remote.id != id {
+		conn.NetConn().Close()
+		return nil, cmp.Or(err, fmt.Errorf("%s answers in the place of %s", remote.id, id))
+	}
 	return conn, nil
 }
 
@@ -118,10 +140,11 @@ func (n *Network) accept() {
 			continue
 		}
 		n.running.Go(func() {
-			if err := n.admit(raw); err != nil {
-				raw.Close()
+			s := newSocket(raw)
+			if err := n.admit(raw, s); err != nil {
+				s.Close()
 				if isRefusal(err) {
-					complain.Do(func() { n.log.Warn("refused a peer: has it the cluster's secret?", "error", err) })
+					complain.Do(func() { n.log.Warn("refused a peer: has it a current file of this cluster?", "error", err) })
 				}
 			}
 		})
@@ -129,29 +152,34 @@ func (n *Network) accept() {
 }
 
 // admit authenticates a connection and hands it to the protocol that it asked for.
-func (n *Network) admit(raw net.Conn) error {
-	conn := tls.Server(newSocket(raw), n.tls)
+func (n *Network) admit(raw net.Conn, s *socket) error {
+	conn := tls.Server(s, n.tlsConfig())
 	if err := handshake(n.ctx, conn); err != nil {
 		return err
 	}
-	from, err := remoteID(conn)
+	from, err := n.track(conn)
 	if err != nil {
 		return err
 	}
 	proto := conn.ConnectionState().NegotiatedProtocol
+	if !n.maySpeak(from, proto) {
+		return fmt.Errorf("%s asked for protocol %q", from, proto)
+	}
+	if from == member.None {
+		timer := time.AfterFunc(strangerTime, func() { s.Close() })
+		context.AfterFunc(s.open, func() { timer.Stop() })
+	}
 	setAckTimeout(raw, ackTimeoutFor(proto))
 	switch proto {
 	case protoMessages:
-		n.link(from).attach(conn, false)
+		n.attach(from, conn)
 		return nil
 	case protoTunnel:
 		n.goBetween(conn)
-		raw.Close()
+		s.Close()
 		return nil
-	case protoHTTP:
-		return n.calls.admit(conn, from)
 	default:
-		return fmt.Errorf("%s asked for protocol %q", from, proto)
+		return n.calls.admit(conn, from)
 	}
 }
 

@@ -33,7 +33,7 @@ func newSites(t *testing.T, hosts string, dead ...string) *sites {
 	s, secret := &sites{}, NewSecret()
 	var members []member.Member
 	for i, host := range hosts {
-		n, err := Listen(Config{Self: member.ID(i + 1), Listen: "127.0.0.1:0", Secret: secret, Dial: s.dialFrom(string(host))})
+		n, err := Listen(Config{Credential: secret.Issue(member.ID(i + 1)), Listen: "127.0.0.1:0", Dial: s.dialFrom(string(host))})
 		require.NoError(t, err)
 		t.Cleanup(func() { n.Close() })
 		n.Mux().HandleFunc("/echo", func(w http.ResponseWriter, r *http.Request) {

@@ -69,7 +69,7 @@ func (c callConn) Close() error { return c.socket.Close() }
 func newCalls(n *Network) *calls {
 	c := &calls{net: n, mux: http.NewServeMux(), admitted: make(chan net.Conn), closed: make(chan struct{})}
 	c.server = &http.Server{
-		Handler:     c.mux,
+		Handler:     http.HandlerFunc(n.serveHTTP),
 		IdleTimeout: serverIdleTimeout,
 		ErrorLog:    slog.NewLogLogger(n.log.Handler(), slog.LevelWarn),
 		BaseContext: func(net.Listener) context.Context { return n.ctx },
@@ -141,7 +141,7 @@ func (c *calls) Addr() net.Addr { return c.net.listener.Addr() }
 // Mux routes the requests of other nodes. Routes may be added at any time.
 func (n *Network) Mux() *http.ServeMux { return n.calls.mux }
 
-// Caller is the node that made a request to the Mux.
+// Caller is who made a request to the Mux. It is None for a caller with no certificate.
 func Caller(r *http.Request) member.ID {
 	id, _ := r.Context().Value(callerKey{}).(member.ID)
 	return id

@@ -6,109 +6,222 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"crypto/x509/pkix"
+	"encoding/hex"
+	"errors"
 	"fmt"
 	"math/big"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// The protocols on the port, as ALPN names. The number is the wire format's version.
-const (
-	protoMessages = "wick-messages/1"
-	protoTunnel   = "wick-tunnel/1"
-	protoHTTP     = "wick-http/1"
-)
+// Every connection proves who is at its ends by a chain of certificates. A certificate's name is an id,
+// and the id says the role.
+//
+//	authority ─┬─ operator
+//	           └─ member n7 ─┬─ one process of n7
+//	                         └─ a worker
+//
+// The authority's key derives from the cluster's secret, which only the operator needs. A member's key
+// signs for that member and for workers, and for nobody else.
 
-// certificateTime is the one instant at which certificates are issued and checked. Trust
-// comes from the secret, so a node whose clock is years off must still be let in.
+const authorityName = "wick cluster"
+
+// certificateTime is the instant at which chains are checked, so that a member whose clock is years off
+// is still let in. Only a worker's certificate is also held to the real time.
 func certificateTime() time.Time { return time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC) }
 
-// authority issues the certificates of those who have one secret.
-type authority struct {
-	key  ed25519.PrivateKey
-	root *x509.Certificate
-}
+// Authority is the public key by which the nodes of a cluster know each other.
+type Authority [ed25519.PublicKeySize]byte
 
-func newAuthority(secret Secret) (authority, error) {
-	key := ed25519.NewKeyFromSeed(secret.Derive("peer certificate authority"))
-	template := certificateTemplate("wick cluster")
-	template.IsCA, template.BasicConstraintsValid, template.KeyUsage = true, true, x509.KeyUsageCertSign
-	root, err := issue(template, template, key, key)
-	return authority{key, root}, err
-}
+func (a Authority) String() string { return hex.EncodeToString(a[:]) }
 
-// newTLSConfig has the secret's authority sign a fresh key for this node. The result suits both
-// ends of a connection.
-//
-// Given a next secret, the node talks to those who have either. The next authority signs its key,
-// and the present one vouches for the next. The other way round, whoever has the present secret
-// could still get in after it is dropped.
-func newTLSConfig(secret, next Secret, self member.ID) (*tls.Config, error) {
-	ca, err := newAuthority(secret)
-	if err != nil {
-		return nil, err
+// ParseAuthority reads what String wrote.
+func ParseAuthority(text string) (Authority, error) {
+	key, err := hex.DecodeString(text)
+	if err != nil || len(key) != len(Authority{}) {
+		return Authority{}, errors.New("an authority is 64 hex digits")
 	}
-	roots := x509.NewCertPool()
-	roots.AddCert(ca.root)
-	var chain [][]byte
-	if next != (Secret{}) {
-		present := ca
-		if ca, err = newAuthority(next); err != nil {
-			return nil, err
+	return Authority(key), nil
+}
+
+// MarshalText is String.
+func (a Authority) MarshalText() ([]byte, error) { return []byte(a.String()), nil }
+
+// UnmarshalText is ParseAuthority.
+func (a *Authority) UnmarshalText(text []byte) (err error) {
+	*a, err = ParseAuthority(string(text))
+	return err
+}
+
+// root wraps the key for a pool of roots. Nobody checks a root's own signature, so any key may make it.
+func (a Authority) root() *x509.Certificate {
+	return sign(signerTemplate(authorityName), a[:], authorityName, NewKey())
+}
+
+// Credential is what a node, a worker or the operator proves its id with.
+type Credential struct {
+	Authority Authority
+	Key       ed25519.PrivateKey
+	Chain     [][]byte // DER certificates, the holder's own first
+}
+
+// NewKey draws a private key.
+func NewKey() ed25519.PrivateKey {
+	_, key, _ := ed25519.GenerateKey(nil) // the system's randomness never fails
+	return key
+}
+
+func publicOf(key ed25519.PrivateKey) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) }
+
+func (s Secret) authorityKey() ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(s.Derive("peer certificate authority"))
+}
+
+// Authority is the public key of the secret's authority.
+func (s Secret) Authority() Authority { return Authority(publicOf(s.authorityKey())) }
+
+// Issue draws a key for a member or the operator, and has the secret's authority sign it.
+func (s Secret) Issue(id member.ID) Credential {
+	key := NewKey()
+	certificate := sign(signerTemplate(id.String()), publicOf(key), authorityName, s.authorityKey())
+	return Credential{Authority: s.Authority(), Key: key, Chain: [][]byte{certificate.Raw}}
+}
+
+// Vouch lets those who trust this secret accept a credential of the next one.
+func (s Secret) Vouch(c Credential) Credential {
+	c.Chain = append(c.Chain, sign(signerTemplate(authorityName), c.Authority[:], authorityName, s.authorityKey()).Raw)
+	return c
+}
+
+// ID checks that the credential's parts belong together, and returns whose it is.
+func (c Credential) ID() (member.ID, error) {
+	chain, err := x509.ParseCertificates(slices.Concat(c.Chain...))
+	if err != nil {
+		return member.None, err
+	}
+	if len(chain) == 0 || len(c.Key) != ed25519.PrivateKeySize || !publicOf(c.Key).Equal(chain[0].PublicKey) {
+		return member.None, errors.New("the key has no certificate")
+	}
+	verified, err := chain[0].Verify(x509.VerifyOptions{
+		Roots: poolOf(c.Authority.root()), Intermediates: poolOf(chain[1:]...), CurrentTime: certificateTime(),
+	})
+	if err != nil {
+		return member.None, err
+	}
+	holder, err := identify(verified[0])
+	return holder.id, err
+}
+
+// forProcess is what one process shows in handshakes. A member draws a further key, by which it can
+// tell itself from another process that has the same credential.
+func (c Credential) forProcess(self member.ID) tls.Certificate {
+	if self.Role() != member.RoleMember {
+		return tls.Certificate{Certificate: c.Chain, PrivateKey: c.Key}
+	}
+	key := NewKey()
+	own := sign(template(self.String()), publicOf(key), self.String(), c.Key)
+	return tls.Certificate{Certificate: append([][]byte{own.Raw}, c.Chain...), PrivateKey: key, Leaf: own}
+}
+
+// Worker is what a worker's certificate says.
+type Worker struct {
+	ID      member.ID
+	Grant   string    // names the token that the certificate was given for: see JudgeGrants
+	Expires time.Time // from then on, it opens no new connection
+}
+
+// CertifyWorker signs a worker's public key as this member, and returns the worker's Chain.
+func (n *Network) CertifyWorker(w Worker, key ed25519.PublicKey) ([][]byte, error) {
+	if w.ID.Role() != member.RoleWorker || len(key) != ed25519.PublicKeySize {
+		return nil, errors.New("a worker's certificate needs a worker's id and an Ed25519 key")
+	}
+	own := n.trust.Load().credential
+	terms := template(w.ID.String())
+	terms.Subject.SerialNumber = hex.EncodeToString([]byte(w.Grant))
+	terms.NotAfter = w.Expires
+	return append([][]byte{sign(terms, key, n.self.String(), own.Key).Raw}, own.Chain...), nil
+}
+
+// identity is what a chain says about its holder. The zero value is a stranger's.
+type identity struct {
+	id        member.ID
+	authority Authority
+
+	// These are a worker's only.
+	signer  member.ID
+	grant   string
+	expires time.Time
+}
+
+// identify reads a chain whose signatures are good, and checks that each signer had the right to sign.
+func identify(chain []*x509.Certificate) (identity, error) {
+	holder := identity{authority: Authority(chain[len(chain)-1].PublicKey.(ed25519.PublicKey))}
+	for _, certificate := range slices.Backward(chain) {
+		name := certificate.Subject.CommonName
+		if name == certificate.Issuer.CommonName {
+			continue
 		}
-		vouched, err := issue(ca.root, present.root, ca.key, present.key)
+		id, err := member.ParseAnyID(name)
 		if err != nil {
-			return nil, err
+			return identity{}, err
 		}
-		roots.AddCert(ca.root)
-		chain = append(chain, vouched.Raw)
+		byAuthority := holder.id == member.None
+		byMemberForWorker := holder.id.Role() == member.RoleMember && id.Role() == member.RoleWorker
+		if !byAuthority && !byMemberForWorker {
+			return identity{}, fmt.Errorf("%s may not sign for %s", holder.id, id)
+		}
+		holder.signer, holder.id = holder.id, id
 	}
-
-	_, key, err := ed25519.GenerateKey(rand.Reader)
-	if err != nil {
-		return nil, fmt.Errorf("draw node key: %w", err)
-	}
-	leaf := certificateTemplate(self.String())
-	leaf.DNSNames = []string{self.String()}
-	leaf.KeyUsage = x509.KeyUsageDigitalSignature
-	leaf.ExtKeyUsage = []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth}
-	if leaf, err = issue(leaf, ca.root, key, ca.key); err != nil {
-		return nil, err
-	}
-
-	return &tls.Config{
-		MinVersion:                  tls.VersionTLS13,
-		Certificates:                []tls.Certificate{{Certificate: append([][]byte{leaf.Raw}, chain...), PrivateKey: key, Leaf: leaf}},
-		RootCAs:                     roots,
-		ClientCAs:                   roots,
-		ClientAuth:                  tls.RequireAndVerifyClientCert,
-		NextProtos:                  []string{protoMessages, protoHTTP, protoTunnel},
-		CurvePreferences:            []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled:      true,
-		DynamicRecordSizingDisabled: true, // a write for each 16 kB, from the first
-		Time:                        certificateTime,
-	}, nil
+	grant, err := hex.DecodeString(chain[0].Subject.SerialNumber)
+	holder.grant, holder.expires = string(grant), chain[0].NotAfter
+	return holder, err
 }
 
-func certificateTemplate(name string) *x509.Certificate {
+// remoteOf is who is at the other end of a handshake.
+func remoteOf(state tls.ConnectionState) (identity, error) {
+	if len(state.VerifiedChains) == 0 {
+		return identity{}, nil
+	}
+	return identify(state.VerifiedChains[0])
+}
+
+func template(name string) *x509.Certificate {
 	return &x509.Certificate{
 		SerialNumber: big.NewInt(1),
 		Subject:      pkix.Name{CommonName: name},
+		DNSNames:     []string{name},
 		NotBefore:    certificateTime().Add(-time.Hour),
 		NotAfter:     certificateTime().Add(time.Hour),
+		KeyUsage:     x509.KeyUsageDigitalSignature,
 	}
 }
 
-func issue(template, parent *x509.Certificate, subject, signer ed25519.PrivateKey) (*x509.Certificate, error) {
-	der, err := x509.CreateCertificate(rand.Reader, template, parent, subject.Public(), signer)
+func signerTemplate(name string) *x509.Certificate {
+	terms := template(name)
+	terms.DNSNames = nil
+	terms.IsCA, terms.BasicConstraintsValid = true, true
+	terms.KeyUsage |= x509.KeyUsageCertSign
+	return terms
+}
+
+func sign(terms *x509.Certificate, subject ed25519.PublicKey, signer string, key ed25519.PrivateKey) *x509.Certificate {
+	der, err := x509.CreateCertificate(rand.Reader, terms, signerTemplate(signer), subject, key)
 	if err != nil {
-		return nil, fmt.Errorf("issue certificate: %w", err)
+		panic(err) // only terms that this file does not make can fail
 	}
-	return x509.ParseCertificate(der)
+	certificate, err := x509.ParseCertificate(der)
+	if err != nil {
+		panic(err)
+	}
+	return certificate
 }
 
-// remoteID names the node at the other end of a finished handshake.
-func remoteID(conn *tls.Conn) (member.ID, error) {
-	return member.ParseID(conn.ConnectionState().PeerCertificates[0].Subject.CommonName)
+func poolOf(certificates ...*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
 }

@@ -20,7 +20,7 @@ func star(t testing.TB, others int) (*Network, []*Network) {
 	var nets []*Network
 	var members []member.Member
 	for i := range others + 1 {
-		n, err := Listen(Config{Self: member.ID(i + 1), Listen: "127.0.0.1:0", Secret: secret})
+		n, err := Listen(Config{Credential: secret.Issue(member.ID(i + 1)), Listen: "127.0.0.1:0"})
 		require.NoError(t, err)
 		t.Cleanup(func() { n.Close() })
 		nets, members = append(nets, n), append(members, member.Member{ID: n.self, PeerAddr: n.Addr()})

@@ -84,7 +84,7 @@ func (n *Network) link(id member.ID) *link {
 func (l *link) send(m message, within, patience time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if patience > 0 && l.id != l.net.self {
+	if patience > 0 && l.takesDetours() {
 		l.expect(within + patience)
 	}
 	if len(l.queue) >= maxQueuedMessages || l.queuedBytes+len(m.body) > maxQueuedBytes {

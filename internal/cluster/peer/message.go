@@ -48,12 +48,18 @@ func (n *Network) send(to member.ID, ch Channel, msg []byte, within, patience ti
 		n.log.Error("dropped an oversized message", "to", to, "channel", ch, "bytes", len(msg))
 		return
 	}
-	n.link(to).send(message{ch, msg}, within, patience)
+	if l := n.linkIfReachable(to); l != nil {
+		l.send(message{ch, msg}, within, patience)
+	}
 }
 
 // Connections counts those that have carried messages to and from a node. When it grows, some may have been lost.
+// For a worker it may grow by more than one, and is zero while there is no connection.
 func (n *Network) Connections(with member.ID) uint64 {
-	l := n.link(with)
+	l := n.linkIfReachable(with)
+	if l == nil {
+		return 0
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.opened
@@ -67,6 +73,9 @@ func (n *Network) Handle(ch Channel, handle func(from member.ID, msg []byte)) {
 }
 
 func (n *Network) deliver(from member.ID, m message) {
+	if !n.admitsMessage(from, m.channel) {
+		return
+	}
 	if handle := n.handlers[m.channel].Load(); handle != nil && *handle != nil {
 		(*handle)(from, m.body)
 	}

@@ -8,7 +8,6 @@ package peer
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -25,11 +24,9 @@ var ErrUnknownMember = errors.New("not a member of the cluster")
 
 // Config describes one node's end of the network.
 type Config struct {
-	Self   member.ID
-	Listen string // host:port; port 0 picks a free one
-	Secret Secret
-	Next   Secret // during a rotation, a second secret that lets a node in
-	Log    *slog.Logger
+	Credential Credential
+	Listen     string // host:port; port 0 picks a free one. A worker only dials, and needs none.
+	Log        *slog.Logger
 	// Listener, if set, accepts the connections under TLS, in place of a socket on Listen.
 	Listener net.Listener
 	// Dial opens the connection under TLS. Nil means plain TCP to the member's PeerAddr.
@@ -40,14 +37,24 @@ type Config struct {
 type Network struct {
 	self     member.ID
 	log      *slog.Logger
-	tls      *tls.Config
 	dialTCP  func(context.Context, member.Member) (net.Conn, error)
-	listener net.Listener
+	listener net.Listener                    // nil at a worker
 	book     atomic.Pointer[[]member.Member] // sorted by id
 	others   atomic.Pointer[[]member.Member] // see Introduce
 	handlers [1 << 8]atomic.Pointer[handler]
 	calls    *calls
 	tunnels  atomic.Int32 // of others, through this node
+
+	trust         atomic.Pointer[trustState]
+	changingTrust sync.Mutex
+	sockets       sync.Map // each open *socket, to the identity at its other end
+
+	openings       sync.Map // a set of opening
+	workerChannels [1 << 8]atomic.Bool
+	tellRemoved    atomic.Pointer[func(member.ID)]
+
+	workerLinks   sync.Mutex // orders a worker's new stream against the end of its last
+	workerStreams uint64     // so far; guarded by workerLinks
 
 	lastGoBetween atomic.Uint32 // of this node's newest detour
 
@@ -61,24 +68,20 @@ type Network struct {
 
 // Listen opens the node's port. It connects to nobody until there is something to send.
 func Listen(cfg Config) (*Network, error) {
-	if cfg.Self == member.None || cfg.Secret == (Secret{}) {
-		return nil, errors.New("listen for peers: a node id and a cluster secret are required")
-	}
-	tlsConfig, err := newTLSConfig(cfg.Secret, cfg.Next, cfg.Self)
+	self, err := cfg.Credential.ID()
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("check the certificate: %w", err)
 	}
 	listener := cfg.Listener
-	if listener == nil {
+	if listener == nil && self.Role() == member.RoleMember {
 		listener, err = (&net.ListenConfig{KeepAlive: keepAlive}).Listen(context.Background(), "tcp", cfg.Listen)
 		if err != nil {
 			return nil, fmt.Errorf("listen for peers: %w", err)
 		}
 	}
 	n := &Network{
-		self:     cfg.Self,
+		self:     self,
 		log:      cmp.Or(cfg.Log, slog.New(slog.DiscardHandler)),
-		tls:      tlsConfig,
 		dialTCP:  cfg.Dial,
 		listener: listener,
 		links:    map[member.ID]*link{},
@@ -87,12 +90,16 @@ func Listen(cfg Config) (*Network, error) {
 		n.dialTCP = dialTCP
 	}
 	n.ctx, n.stop = context.WithCancel(context.Background())
+	n.trust.Store(&trustState{})
+	n.changeTrust(func(t *trustState) { t.credential, t.shown = cfg.Credential, cfg.Credential.forProcess(self) })
 	n.SetMembers(nil)
 	n.Introduce(nil)
 	n.Handle(probes, n.receiveProbe)
 	n.calls = newCalls(n)
-	n.spawn(n.calls.serve)
-	n.spawn(n.accept)
+	if listener != nil {
+		n.spawn(n.calls.serve)
+		n.spawn(n.accept)
+	}
 	n.spawn(n.retireIdle)
 	return n, nil
 }
@@ -106,7 +113,10 @@ func (n *Network) Close() error {
 	if closed {
 		return nil
 	}
-	err := n.listener.Close()
+	var err error
+	if n.listener != nil {
+		err = n.listener.Close()
+	}
 	n.calls.close()
 	n.running.Wait()
 	return err
@@ -126,16 +136,19 @@ func (n *Network) spawn(f func()) bool {
 // Self is this node's id.
 func (n *Network) Self() member.ID { return n.self }
 
-// Addr is the address that the node listens on.
+// Addr is the address that a member listens on.
 func (n *Network) Addr() string { return n.listener.Addr().String() }
 
 // SetMembers replaces the address book. A node that is not in it may still connect, and be
-// answered over that connection: it has the secret, and may be about to join.
+// answered over that connection: it has a certificate, and may be about to join.
 func (n *Network) SetMembers(members []member.Member) {
 	book := slices.Clone(members)
 	slices.SortFunc(book, func(a, b member.Member) int { return cmp.Compare(a.ID, b.ID) })
 	book = slices.Clip(book)
 	n.book.Store(&book)
+	if len(n.trust.Load().Removed) > 0 {
+		n.spawn(n.Recheck)
+	}
 }
 
 // Introduce gives the addresses of nodes that may be members, so that they can be asked. They stay

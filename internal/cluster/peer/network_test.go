@@ -157,7 +157,7 @@ func TestACallerThatGivesUpEndsTheHandler(t *testing.T) {
 func TestOnlyTheRightNodeOfTheRightClusterAnswers(t *testing.T) {
 	secret := peer.NewSecret()
 	listen := func(id member.ID, secret peer.Secret) *peer.Network {
-		n, err := peer.Listen(peer.Config{Self: id, Listen: "127.0.0.1:0", Secret: secret})
+		n, err := peer.Listen(peer.Config{Credential: secret.Issue(id), Listen: "127.0.0.1:0"})
 		require.NoError(t, err)
 		t.Cleanup(func() { n.Close() })
 		peer.HandleCall(n, "/ping", func(context.Context, member.ID, int) (int, error) { return 0, nil })

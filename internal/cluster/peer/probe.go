@@ -114,9 +114,15 @@ func (l *link) heard() {
 	}
 }
 
+// takesDetours reports whether the link is between two members. Workers are many and may vanish at any
+// time, so probing them would cost more than it saves.
+func (l *link) takesDetours() bool {
+	return l.id != l.net.self && l.net.roleOf(l.id) == member.RoleMember && l.net.self.Role() == member.RoleMember
+}
+
 // suspect probes the node, unless that is being done, and changes the path to it if it is dead.
 func (l *link) suspect() {
-	if l.id == l.net.self || !l.probing.CompareAndSwap(false, true) {
+	if !l.takesDetours() || !l.probing.CompareAndSwap(false, true) {
 		return
 	}
 	l.net.spawn(func() {

@@ -22,6 +22,9 @@ func (n *Network) Do(ctx context.Context, to member.ID, method, path string, bod
 	if n.ctx.Err() != nil {
 		return nil, net.ErrClosed
 	}
+	if to.Role() == member.RoleWorker {
+		return nil, fmt.Errorf("reach %s: %w", to, ErrUnknownMember)
+	}
 	l := n.link(to)
 	watch := watchRequest(l)
 	for {

@@ -32,6 +32,7 @@ type stream struct {
 
 func (s *stream) read() {
 	defer context.AfterFunc(s.link.net.ctx, s.abort)()
+	defer s.link.net.forgetIfGone(s.link)
 	defer s.link.forget(s)
 	defer s.link.stopWriting(s)
 	defer s.abort()

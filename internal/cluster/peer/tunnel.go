@@ -44,7 +44,7 @@ func (n *Network) openTunnel(ctx context.Context, via, to member.ID, ackTimeout 
 	var conn *tls.Conn
 	raw, err := n.reach(ctx, via, member.None, ackTimeout)
 	if err == nil {
-		conn, err = secure(ctx, n.tls, raw, via, protoTunnel)
+		conn, err = secure(ctx, n.tlsConfig(), raw, via, protoTunnel)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %s is out of reach", errNoTunnel, via)

@@ -15,10 +15,10 @@ func (n *Network) HoldsAddress(ctx context.Context, self member.Member) (bool, e
 		return false, err
 	}
 	defer raw.Close()
-	conn, err := secure(ctx, n.tls, raw, n.self, protoHTTP)
+	conn, err := secure(ctx, n.tlsConfig(), raw, n.self, protoHTTP)
 	if err != nil {
 		return false, err
 	}
 	// Each process draws a key of its own.
-	return bytes.Equal(conn.ConnectionState().PeerCertificates[0].Raw, n.tls.Certificates[0].Leaf.Raw), nil
+	return bytes.Equal(conn.ConnectionState().PeerCertificates[0].Raw, n.trust.Load().shown.Certificate[0]), nil
 }

@@ -35,6 +35,13 @@ func (n *Node) Membership() (version uint64, members []member.Member) {
 // Joining lists the members that were added and don't vote yet, because they have not caught up.
 func (n *Node) Joining() []member.ID { return slices.Clone(n.membership().Joining) }
 
+// TellMembers sends the membership to a node that was removed, which then stops.
+func (n *Node) TellMembers(removed member.ID) {
+	if r := n.membership(); r.known() {
+		n.send(removed, &message{Kind: kindKnown, Membership: r})
+	}
+}
+
 // adopt takes on a committed membership if it is newer than the node's.
 func (n *Node) adopt(r *membership) bool {
 	old := n.membership()

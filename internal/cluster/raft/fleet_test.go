@@ -96,7 +96,7 @@ func runFleetNode() error {
 	if os.Getenv("WICK_TEST_LOG") != "" {
 		log = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", o.Self)
 	}
-	net, err := peer.Listen(peer.Config{Self: o.Self, Listen: o.Members[o.Self-1].PeerAddr, Secret: o.Secret, Log: slog.New(slog.DiscardHandler)})
+	net, err := peer.Listen(peer.Config{Credential: o.Secret.Issue(o.Self), Listen: o.Members[o.Self-1].PeerAddr, Log: slog.New(slog.DiscardHandler)})
 	if err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package readlease
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -52,9 +53,13 @@ func New(cfg Config, net *peer.Network) *Keeper {
 	peer.HandleCall(net, grantPath, func(ctx context.Context, _ member.ID, to holder) (member.LogIndex, error) {
 		return k.grant(ctx, to)
 	})
-	peer.HandleCall(net, takeBackPath, func(ctx context.Context, _ member.ID, from holder) (struct{}, error) {
+	peer.HandleCall(net, takeBackPath, func(ctx context.Context, caller member.ID, from holder) (struct{}, error) {
+		if caller == member.None || caller != from.Node {
+			return struct{}{}, errors.New("a node gives back only its own lease")
+		}
 		return struct{}{}, k.takeBack(ctx, from)
 	})
+	net.OpenToStrangers("POST " + takeBackPath) // a node that was removed does so as it stops
 	peer.HandleCall(net, listPath, func(ctx context.Context, _ member.ID, _ struct{}) (leaseList, error) {
 		return k.listLeases(ctx)
 	})

@@ -3,11 +3,13 @@ package peertest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"net"
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,6 +73,23 @@ func (c *Cluster) Add() member.Member {
 	return c.members[id-1]
 }
 
+// AddWorker starts a worker whose certificate n1 has signed for a day. It knows the members.
+func (c *Cluster) AddWorker(grant string) *peer.Network {
+	c.t.Helper()
+	id, key := member.NewWorkerID(), peer.NewKey()
+	terms := peer.Worker{ID: id, Grant: grant, Expires: time.Now().Add(24 * time.Hour)}
+	chain, err := c.Net(1).CertifyWorker(terms, key.Public().(ed25519.PublicKey))
+	require.NoError(c.t, err)
+	n, err := peer.Listen(peer.Config{
+		Credential: peer.Credential{Authority: c.secret.Authority(), Key: key, Chain: chain},
+		Dial:       func(ctx context.Context, to member.Member) (net.Conn, error) { return c.dial(ctx, id, to.ID) },
+	})
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { n.Close() })
+	n.SetMembers(c.Members())
+	return n
+}
+
 // Restart closes a node's network and gives it a new one, without handlers. Its old address
 // keeps working within the cluster.
 func (c *Cluster) Restart(id member.ID) *peer.Network {
@@ -86,7 +105,7 @@ func (c *Cluster) Restart(id member.ID) *peer.Network {
 func (c *Cluster) listen(id member.ID) *peer.Network {
 	c.t.Helper()
 	config := peer.Config{
-		Self: id, Listen: "127.0.0.1:0", Secret: c.secret,
+		Credential: c.secret.Issue(id), Listen: "127.0.0.1:0",
 		Dial: func(ctx context.Context, to member.Member) (net.Conn, error) { return c.dial(ctx, id, to.ID) },
 	}
 	if c.inMemory != nil {

@@ -1,0 +1,33 @@
+package peer
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+)
+
+// DialAsOperator opens a connection to a node's Mux for a command that has the cluster's secret.
+func DialAsOperator(ctx context.Context, secret Secret, to member.Member) (net.Conn, error) {
+	shown := secret.Issue(member.Operator).forProcess(member.Operator)
+	return dialMux(ctx, newTLSConfig([]Authority{secret.Authority()}, shown), to)
+}
+
+// DialAsStranger opens a connection to a node's Mux without a certificate. The node must prove that the
+// authority has signed for it. It closes the connection after a few seconds.
+func DialAsStranger(ctx context.Context, authority Authority, to member.Member) (net.Conn, error) {
+	return dialMux(ctx, newTLSConfig([]Authority{authority}), to)
+}
+
+func dialMux(ctx context.Context, config *tls.Config, to member.Member) (net.Conn, error) {
+	raw, err := dialTCP(ctx, to)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := secure(ctx, config, raw, to.ID, protoHTTP)
+	if err != nil {
+		return nil, err
+	}
+	return newCallConn(conn, to.ID), nil
+}

@@ -1,0 +1,51 @@
+package node
+
+import (
+	"context"
+
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
+)
+
+func (n *node) credential() peer.Credential {
+	if n.Cluster.Rotating() {
+		return n.Cluster.Secret.Vouch(n.Cluster.Next.Issue(n.Self))
+	}
+	return n.Cluster.Secret.Issue(n.Self)
+}
+
+// followTrust has the network judge certificates by the ledger, now and after each change.
+func (n *node) followTrust() {
+	changed := make(chan struct{}, 1)
+	n.ledger.Watch(func(change ledger.Change) {
+		if change.Settings || change.Restored {
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		}
+	})
+	n.net.SetTrust(n.trust())
+	n.spawn(func(ctx context.Context) {
+		for {
+			select {
+			case <-changed:
+				n.net.SetTrust(n.trust())
+			case <-ctx.Done():
+				return
+			}
+		}
+	})
+}
+
+func (n *node) trust() peer.Trust {
+	var trust peer.Trust
+	if n.Cluster.Rotating() {
+		trust.Authorities = []peer.Authority{n.Cluster.Secret.Authority()}
+	}
+	for _, id := range roster.Removed(n.ledger) {
+		trust.Removed.Add(id)
+	}
+	return trust
+}
