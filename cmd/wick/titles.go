@@ -196,35 +196,3 @@ func describeDeleting(d *api.Deleting, all bool) string {
 	}
 	return fmt.Sprintf("%s; copies may be left on %s", count(d.Revisions, "revision"), names(d.Nodes, all))
 }
-
-// titleTokenCommands manage the tokens that a content management system holds.
-func titleTokenCommands() []*cobra.Command {
-	create := remoteCommand(&cobra.Command{
-		Use:   "create NAME",
-		Short: "Print a new token that manages titles, but not nodes or keys",
-		Args:  cobra.ExactArgs(1),
-	}, func(cmd *cobra.Command, args []string, client *api.Client) error {
-		token, err := client.CreateTitleToken(cmd.Context(), args[0])
-		if err == nil {
-			fmt.Fprintln(cmd.OutOrStdout(), token)
-		}
-		return err
-	})
-	list := remoteCommand(&cobra.Command{Use: "list", Short: "List the names of the tokens that manage titles", Args: cobra.NoArgs},
-		func(cmd *cobra.Command, _ []string, client *api.Client) error {
-			tokens, err := client.TitleTokens(cmd.Context())
-			for _, name := range tokens.Names {
-				fmt.Fprintln(cmd.OutOrStdout(), name)
-			}
-			return err
-		})
-	revoke := remoteCommand(&cobra.Command{Use: "revoke NAME", Short: "End a token that manages titles", Args: cobra.ExactArgs(1)},
-		func(cmd *cobra.Command, args []string, client *api.Client) error {
-			err := client.RevokeTitleToken(cmd.Context(), args[0])
-			if err == nil {
-				fmt.Fprintf(cmd.OutOrStdout(), "Revoked %s.\n", args[0])
-			}
-			return err
-		})
-	return []*cobra.Command{create, list, revoke}
-}

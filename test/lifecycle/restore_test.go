@@ -67,7 +67,7 @@ func (s *shelf) issue(name string) (c credentials) {
 	n := s.Nodes[0]
 	signed, err := n.API.Sign(s.t.Context(), api.SignRequest{ID: "kept"})
 	require.NoError(s.t, err)
-	titles, err := n.API.CreateTitleToken(s.t.Context(), name)
+	titles, err := n.API.CreateToken(s.t.Context(), name, api.RoleTitles)
 	require.NoError(s.t, err)
 	return credentials{s.Token, titles, signed.Path}
 }

@@ -67,7 +67,7 @@ func (s *story) importFilm(n *rig.Node, title string, returns bool) {
 }
 
 func (s *story) issueOrRevoke(n *rig.Node) {
-	working, err := n.API.TitleTokens(s.t.Context())
+	working, err := n.API.NamedTokens(s.t.Context())
 	require.NoError(s.t, err)
 	if len(working.Names) > 0 {
 		s.run(n, "token", "revoke", working.Names[0])
@@ -75,7 +75,7 @@ func (s *story) issueOrRevoke(n *rig.Node) {
 		return
 	}
 	name := fmt.Sprint("token", len(s.tokens))
-	s.tokens[name], err = n.API.CreateTitleToken(s.t.Context(), name)
+	s.tokens[name], err = n.API.CreateToken(s.t.Context(), name, api.RoleTitles)
 	require.NoError(s.t, err)
 	s.Note("created %s", name)
 	s.knows = s.knows.Decide(mergetest.Open, name, 0)

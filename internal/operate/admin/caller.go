@@ -121,6 +121,7 @@ func (h *Handler) submit(ctx context.Context, work func(*ledger.Command) error) 
 		case err != nil:
 			return nil, outcomeUnknown(err)
 		case result.Refused == "":
+			h.logCommand(ctx, cmd, result)
 			_ = h.current(ctx) // the change is durable either way
 			return result, nil
 		case result.Refused == ledger.Unmet:
@@ -145,7 +146,7 @@ func (h *Handler) workOut(ctx context.Context, work func(*ledger.Command) error)
 		return cmd, outcomeUnknown(err)
 	}
 	if c := callerOf(ctx); c != nil {
-		h.restOn(&cmd, settingOf(bearer(c.Request)))
+		h.restOn(&cmd, h.settingOf(bearer(c.Request)))
 		if err := h.checkCaller(c); err != nil {
 			return cmd, err
 		}

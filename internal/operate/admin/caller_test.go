@@ -66,7 +66,7 @@ func TestATokenThatIsRevokedBeforeItsBodyComesGetsNothing(t *testing.T) {
 func TestEveryChangeRestsOnItsToken(t *testing.T) {
 	for _, route := range []string{"POST /tokens/new", "DELETE /tokens/cms", "POST /prewarm/pause", "POST /keys/rotate"} {
 		f := newFollower(t)
-		_, err := f.client.CreateTitleToken(t.Context(), "cms")
+		_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 		require.NoError(t, err)
 		f.onCommit.Store(new(func() { rotate(t, f.client, 0) }))
 		require.Equal(t, http.StatusUnauthorized, f.serve(t.Context(), route, http.NoBody).Code, route)
@@ -84,8 +84,8 @@ func TestTwoRotationsAtOnceReviveNoToken(t *testing.T) {
 func TestOfTwoCreationsOfOneTokenOneIsRefused(t *testing.T) {
 	f := newFollower(t)
 	var first string
-	f.onCommit.Store(new(func() { first, _ = f.client.CreateTitleToken(t.Context(), "cms") }))
-	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	f.onCommit.Store(new(func() { first, _ = f.client.CreateToken(t.Context(), "cms", api.RoleTitles) }))
+	_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	requireRefusal(t, err, http.StatusConflict, "already")
 	require.True(t, f.honours(t, first))
 }
@@ -186,14 +186,14 @@ func TestABulkWithdrawalIsNotStarvedByChangesOfItsTitles(t *testing.T) {
 
 func TestARevocationThatWasHeldUpSparesALaterToken(t *testing.T) {
 	f := newFollower(t)
-	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
 	f.onCommit.Store(new(func() {
 		assert.Equal(t, http.StatusOK, f.serve(t.Context(), "DELETE /tokens/cms", http.NoBody).Code)
-		_, err := f.client.CreateTitleToken(t.Context(), "cms")
+		_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 		assert.NoError(t, err)
 	}))
-	requireLost(t, f.client.RevokeTitleToken(t.Context(), "cms"))
+	requireLost(t, f.client.RevokeToken(t.Context(), "cms"))
 	require.Contains(t, f.serve(t.Context(), "GET /tokens", http.NoBody).Body.String(), "cms")
 }
 

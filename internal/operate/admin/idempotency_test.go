@@ -102,7 +102,7 @@ func TestAKeyNamesOneRequestOfOneToken(t *testing.T) {
 	}
 	require.Equal(t, http.StatusCreated, put("First"))
 	require.Equal(t, http.StatusUnprocessableEntity, put("Other"))
-	token, err := f.client.CreateTitleToken(t.Context(), "cms")
+	token, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
 	require.Equal(t, http.StatusOK, put("By the CMS", "Authorization", "Bearer "+token))
 	require.Equal(t, "By the CMS", f.mustTitle(t, "film").Name)
@@ -118,7 +118,7 @@ func TestARefusedRequestMayBeTriedAgainUnderItsKey(t *testing.T) {
 
 func TestTheLedgerHoldsNoKeptTokenInClear(t *testing.T) {
 	f := newFollower(t)
-	token, err := f.client.CreateTitleToken(t.Context(), "cms")
+	token, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
 	_, snapshot, err := f.leader.Snapshot()
 	require.NoError(t, err)

@@ -71,7 +71,7 @@ func (h *Handler) beginImport(r *http.Request) *importer.Import {
 
 // confinementOf is where a request's sources must lie. It is nil for the admin token.
 func (h *Handler) confinementOf(r *http.Request) *source.Prefixes {
-	if _, named := titleTokenName(bearer(r)); named {
+	if _, named := tokenName(bearer(r)); named {
 		return &h.SourcePrefixes
 	}
 	return nil

@@ -80,11 +80,11 @@ func TestALaterImportOutlastsAnEarlierOne(t *testing.T) {
 
 func TestARevokedTokenCommitsNothing(t *testing.T) {
 	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
-		token, err := f.client.CreateTitleToken(t.Context(), "cms")
+		token, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 		require.NoError(t, err)
 		meanwhile(func() {
-			assert.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
-			_, err := f.client.CreateTitleToken(t.Context(), "cms") // another of the same name
+			assert.NoError(t, f.client.RevokeToken(t.Context(), "cms"))
+			_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles) // another of the same name
 			assert.NoError(t, err)
 		})
 		_, err = api.New(f.url, token).PutTitle(t.Context(), "film", corrected)

@@ -76,7 +76,7 @@ func (h *Handler) changeRoster(r *http.Request, change func(context.Context) err
 	if err != nil {
 		return outcomeUnknown(err)
 	}
-	h.Log.Info("membership changed", "method", r.Method, "path", r.URL.Path)
+	h.logDecision(ctx)
 	_ = h.current(ctx) // the change is durable either way
 	return nil
 }
@@ -105,6 +105,7 @@ func (h *Handler) restart(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, refusal(http.StatusServiceUnavailable, "no coordinator has let the node stop: %v", err)
 	}
+	h.logDecision(ctx)
 	h.Restart()
 	return h.Process(), nil
 }

@@ -19,9 +19,9 @@ import (
 // merging is a backup or a disk's file on its way into the ledger.
 type merging struct {
 	merge.Source
-	// unrecorded says that the source revoked title tokens by leaving them out, as releases up to 0.4 did.
+	// unrecorded says that the source revoked named tokens by leaving them out, as releases up to 0.4 did.
 	unrecorded bool
-	// stale says that a title token may have been revoked after the source was made, as is true of any backup.
+	// stale says that a named token may have been revoked after the source was made, as is true of any backup.
 	stale bool
 }
 
@@ -67,7 +67,7 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 	for _, name := range slices.Sorted(maps.Keys(incoming)) {
 		joined := own[name].Join(incoming[name], order)
 		present, _ := h.Ledger.Setting(name)
-		token, isTitleToken := strings.CutPrefix(name, titleTokenPrefix)
+		_, token, isNamed := parseNamedSetting(name)
 		setting := ledger.Setting{Name: name, Value: []byte(joined[0].Value)}
 		switch {
 		case strings.HasPrefix(name, signing.SettingPrefix):
@@ -77,15 +77,15 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 			continue
 		case slices.Equal(joined, own[name]):
 			continue
-		case isTitleToken && source.stale && string(setting.Value) != string(present) && !joined.Has(""):
+		case isNamed && source.stale && string(setting.Value) != string(present) && !joined.Has(""):
 			result.LostTokens = append(result.LostTokens, token)
 			setting.Value, joined = nil, joined.Join(merge.Decided(joined[0].Stamp, merge.Secret("")), order)
-		case isTitleToken && (joined.Disputed() || joined.Has("")):
+		case isNamed && (joined.Disputed() || joined.Has("")):
 			setting.Value = nil
 		case joined.Disputed():
 			setting = neitherToken(joined)
 		}
-		if isTitleToken && present != nil && setting.Value == nil {
+		if isNamed && present != nil && setting.Value == nil {
 			result.Revoked = append(result.Revoked, token)
 		}
 		if name == tokenSetting && string(setting.Value) != string(present) {
@@ -99,13 +99,15 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 }
 
 // credentials adds the revocations that the source implies. If it has replaced the ledger's admin token, whoever
-// held that may have created the title tokens that the source never had.
+// held that may have created the named tokens that the source never had.
 func (m merging) credentials(own merge.Credentials, order *merge.Order) merge.Credentials {
 	all := merge.Credentials{}
 	maps.Copy(all, m.Credentials)
 	replacesAdmin := !slices.Equal(own[tokenSetting].Join(all[tokenSetting], order), own[tokenSetting])
+	revokesUnknown := m.unrecorded || replacesAdmin
 	for name := range own {
-		if (m.unrecorded || replacesAdmin) && strings.HasPrefix(name, titleTokenPrefix) && all[name] == nil {
+		_, _, isNamed := parseNamedSetting(name)
+		if revokesUnknown && isNamed && all[name] == nil {
 			for _, head := range m.Heads {
 				all[name] = append(all[name], merge.Decision[merge.Secret]{Stamp: head})
 			}

@@ -39,7 +39,7 @@ func newCMS(t *testing.T, f *follower) *cms {
 	c := &cms{T: t, url: f.url, place: func() string { return f.place(t) }, untried: map[string]bool{}}
 	c.router, err = legacy.NewRouter(doc) // which validates the file
 	require.NoError(t, err)
-	c.token, err = f.client.CreateTitleToken(t.Context(), "cms")
+	c.token, err = f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
 
 	var described []string
@@ -205,6 +205,6 @@ func TestATitleTokenManagesNeitherNodesNorKeys(t *testing.T) {
 		requireRefusal(t, client.Call(t.Context(), method, "/api"+path, nil, nil), http.StatusForbidden, "only titles")
 	}
 	c.call(200, "GET /titles/film", "")
-	require.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
+	require.NoError(t, f.client.RevokeToken(t.Context(), "cms"))
 	c.call(401, "GET /titles/film", "")
 }

@@ -86,11 +86,11 @@ func rotating[T any](rotate func(*api.Client, context.Context, time.Duration) (T
 }
 
 func createToken(ctx context.Context, c *api.Client) error {
-	_, err := c.CreateTitleToken(ctx, "cms")
+	_, err := c.CreateToken(ctx, "cms", api.RoleTitles)
 	return err
 }
 
-func revokeToken(ctx context.Context, c *api.Client) error { return c.RevokeTitleToken(ctx, "cms") }
+func revokeToken(ctx context.Context, c *api.Client) error { return c.RevokeToken(ctx, "cms") }
 
 // contraries has changes, each with what might come before it, and with decisions that it would undo.
 var contraries = map[string]struct {

@@ -71,7 +71,7 @@ func (f *follower) tokens(t *testing.T, method, name string) {
 }
 
 func (f *follower) hasToken(name string) bool {
-	_, has := f.leader.Setting(titleTokenPrefix + name)
+	_, has := f.leader.Setting(namedSetting(api.RoleTitles, name))
 	return has
 }
 

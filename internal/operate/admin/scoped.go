@@ -5,7 +5,10 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
+	"fmt"
+	"maps"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -13,49 +16,133 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
-// A title token manages titles and nothing else. It is its name, a dot and a random secret. The
-// ledger keeps only its hash, under this prefix and its name.
-const titleTokenPrefix = "token/titles/"
+// A named token has one role, and can do nothing else. It is its name, a dot and a random secret.
+// The ledger keeps only its hash, in the setting token/ROLE/NAME. No two roles share a name.
 
-const maxTitleTokens = 1000
+const maxNamedTokens = 1000
 
-// titleTokenName tells a title token by its form: the admin's has no dot.
-func titleTokenName(token string) (name string, ok bool) {
+// signRoute is all that a token for signing may use.
+const signRoute = "POST /api/v1/sign"
+
+func namedSetting(role api.Role, name string) string { return tokenPrefix + string(role) + "/" + name }
+
+// parseNamedSetting reads what namedSetting wrote.
+func parseNamedSetting(setting string) (role api.Role, name string, ok bool) {
+	rest, isToken := strings.CutPrefix(setting, tokenPrefix)
+	before, name, hasRole := strings.Cut(rest, "/")
+	return api.Role(before), name, isToken && hasRole
+}
+
+// tokenName tells a named token by its form: the admin's has no dot.
+func tokenName(token string) (name string, ok bool) {
 	dot := strings.LastIndexByte(token, '.')
 	return token[:max(0, dot)], dot >= 0
 }
 
-func (h *Handler) isTitleToken(token string) bool {
-	name, _ := titleTokenName(token)
-	kept, _ := h.Ledger.Setting(titleTokenPrefix + name)
-	hash := sha256.Sum256([]byte(token))
-	return subtle.ConstantTimeCompare(kept, hash[:]) == 1
-}
-
-func (h *Handler) titleTokens(*http.Request) (any, error) {
-	reply := api.TitleTokens{Names: []string{}}
-	for _, setting := range h.Ledger.Settings(titleTokenPrefix) {
-		reply.Names = append(reply.Names, strings.TrimPrefix(setting.Name, titleTokenPrefix))
+// findNamed gives the role and the hash of the token with a name, or "" and nil.
+func findNamed(l *ledger.Ledger, name string) (api.Role, []byte) {
+	for _, role := range api.Roles {
+		if hash, exists := l.Setting(namedSetting(role, name)); exists {
+			return role, hash
+		}
 	}
-	return reply, nil
+	return "", nil
 }
 
-func (h *Handler) createTitleToken(r *http.Request) (any, error) {
+func hashOf(token string) []byte {
+	hash := sha256.Sum256([]byte(token))
+	return hash[:]
+}
+
+// roleOf is the role of a named token, or "" if it is not good.
+func roleOf(l *ledger.Ledger, token string) api.Role {
+	name, _ := tokenName(token)
+	role, kept := findNamed(l, name)
+	if subtle.ConstantTimeCompare(kept, hashOf(token)) != 1 {
+		return ""
+	}
+	return role
+}
+
+// WorkerGrant checks a worker's token. The grant stands for that token in the worker's certificate, and is no secret.
+func WorkerGrant(l *ledger.Ledger, token string) (grant string, ok bool) {
+	name, _ := tokenName(token)
+	return grantFor(name, hashOf(token)), roleOf(l, token) == api.RoleWorker
+}
+
+// GrantHolds reports whether the token behind a grant is still good. A later token of the same name does not count.
+func GrantHolds(l *ledger.Ledger, grant string) bool {
+	name, _ := tokenName(grant)
+	hash, exists := l.Setting(namedSetting(api.RoleWorker, name))
+	return exists && grant == grantFor(name, hash)
+}
+
+func grantFor(name string, hash []byte) string { return fmt.Sprintf("%s.%.8x", name, hash) }
+
+// checkRole lets a named token use only its role's routes.
+func (h *Handler) checkRole(r *http.Request, role api.Role) error {
+	if h.awaitsRestore() { // which may show that it was revoked
+		return refusal(http.StatusServiceUnavailable, "the cluster was recovered, and waits for its backup")
+	}
+	_, route := h.mux.Handler(r)
+	switch {
+	case role == api.RoleTitles && !h.aboutTitles[route]:
+		return refusal(http.StatusForbidden, "this token manages only titles")
+	case role == api.RoleSign && route != signRoute:
+		return refusal(http.StatusForbidden, "this token only signs URLs")
+	case role == api.RoleWorker:
+		return refusal(http.StatusForbidden, `this token is only for "wick work"`)
+	}
+	return nil
+}
+
+func (h *Handler) namedTokens() api.NamedTokens {
+	roles := map[string]api.Role{}
+	for _, setting := range h.Ledger.Settings(tokenPrefix) {
+		if role, name, ok := parseNamedSetting(setting.Name); ok {
+			roles[name] = role
+		}
+	}
+	names := slices.AppendSeq([]string{}, maps.Keys(roles))
+	slices.Sort(names)
+	return api.NamedTokens{Names: names, Roles: roles}
+}
+
+func (h *Handler) listTokens(*http.Request) (any, error) { return h.namedTokens(), nil }
+
+// restOnName makes a command depend on which token has a name, and returns that token's role.
+func (h *Handler) restOnName(cmd *ledger.Command, name string) api.Role {
+	for _, role := range api.Roles {
+		h.restOn(cmd, namedSetting(role, name))
+	}
+	role, _ := findNamed(h.Ledger, name)
+	return role
+}
+
+func (h *Handler) createToken(r *http.Request) (any, error) {
 	name := r.PathValue("name")
 	if catalog.CheckID(name) != nil {
 		return nil, refusal(http.StatusBadRequest, "a token's name has 1 to %d of A-Z, a-z, 0-9, '-', '_' and '.'", catalog.MaxIDLength)
 	}
+	if err := readSwitches(r, nil, "role"); err != nil {
+		return nil, err
+	}
+	role := cmp.Or(api.Role(r.URL.Query().Get("role")), api.RoleTitles)
+	if !slices.Contains(api.Roles, role) {
+		return nil, refusal(http.StatusBadRequest, "there is no role %.100q: use titles, sign or worker", role)
+	}
 	token := name + "." + rand.Text()
-	hash := sha256.Sum256([]byte(token))
+	if role == api.RoleWorker {
+		token = api.WorkerToken(token, h.Net.Authority())
+	}
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		h.restOn(cmd, titleTokenPrefix+name)
-		if _, taken := h.Ledger.Setting(titleTokenPrefix + name); taken {
+		if h.restOnName(cmd, name) != "" {
 			return refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name)
 		}
-		if len(h.Ledger.Settings(titleTokenPrefix)) >= maxTitleTokens {
-			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxTitleTokens)
+		if len(h.namedTokens().Names) >= maxNamedTokens {
+			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxNamedTokens)
 		}
-		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: titleTokenPrefix + name, Value: hash[:]})
+		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: namedSetting(role, name), Value: hashOf(token)})
 		return nil
 	})
 	if err != nil {
@@ -64,18 +151,17 @@ func (h *Handler) createTitleToken(r *http.Request) (any, error) {
 	if result.Repeated {
 		return nil, errSecretLost
 	}
-	h.Log.Info("title token created", "name", name)
 	return api.Token{Token: token}, nil
 }
 
-func (h *Handler) revokeTitleToken(r *http.Request) (any, error) {
+func (h *Handler) revokeToken(r *http.Request) (any, error) {
 	name := r.PathValue("name")
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
-		h.restOn(cmd, titleTokenPrefix+name)
-		if _, exists := h.Ledger.Setting(titleTokenPrefix + name); !exists {
+		role := h.restOnName(cmd, name)
+		if role == "" {
 			return refusal(http.StatusNotFound, "there is no token named %.100q", name)
 		}
-		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: titleTokenPrefix + name})
+		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: namedSetting(role, name)})
 		return nil
 	})
 	if api.HasStatus(err, http.StatusNotFound) { // an earlier attempt may have revoked it, and been cut short while it waited
@@ -85,6 +171,5 @@ func (h *Handler) revokeTitleToken(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	h.Log.Info("title token revoked", "name", name)
-	return h.titleTokens(r)
+	return h.namedTokens(), nil
 }

@@ -41,13 +41,13 @@ func TestATakedownNamesTheMembersOfTheLastReleaseThatLackIt(t *testing.T) {
 	require.Empty(t, named)
 
 	f.change(func() { f.lacking = []member.ID{3} })
-	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
 	_, err = f.client.PatchTitle(t.Context(), "film", api.TitleChange{Withdrawn: new(true)})
 	require.NoError(t, err)
 	require.NoError(t, f.client.Withdraw(t.Context(), []string{"film"}))
 	require.NoError(t, f.client.Delete(t.Context(), []string{"film"}))
-	require.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
+	require.NoError(t, f.client.RevokeToken(t.Context(), "cms"))
 	require.NoError(t, f.client.Call(t.Context(), http.MethodPost, "/api/v1/keys/rotate", nil, nil))
 	require.NotEmpty(t, rotate(t, f.client, 0))
 	require.Equal(t, [][]string{{"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}, {"n3"}}, named)
@@ -67,11 +67,11 @@ func TestAnImportWaitsForEveryNodeOnlyIfItMayTakeATitleDown(t *testing.T) {
 
 func TestARepeatedRevocationSaysThatTheTokenIsGoneOnlyOnceThatHolds(t *testing.T) {
 	f := newFollower(t)
-	_, err := f.client.CreateTitleToken(t.Context(), "cms")
+	_, err := f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
-	require.NoError(t, f.client.RevokeTitleToken(t.Context(), "cms"))
+	require.NoError(t, f.client.RevokeToken(t.Context(), "cms"))
 
-	requireRefusal(t, f.client.RevokeTitleToken(t.Context(), "cms"), http.StatusNotFound, "there is no token")
+	requireRefusal(t, f.client.RevokeToken(t.Context(), "cms"), http.StatusNotFound, "there is no token")
 	require.EqualValues(t, 2, f.takedowns.Load())
 }
 

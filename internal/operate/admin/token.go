@@ -99,9 +99,10 @@ func (h *Handler) holdsClusterFile(r *http.Request) bool {
 }
 
 // settingOf names the setting that says whether a token is good.
-func settingOf(token string) string {
-	if name, ok := titleTokenName(token); ok {
-		return titleTokenPrefix + name
+func (h *Handler) settingOf(token string) string {
+	if name, ok := tokenName(token); ok {
+		role, _ := findNamed(h.Ledger, name)
+		return namedSetting(role, name)
 	}
 	return tokenSetting
 }
@@ -141,14 +142,8 @@ func (h *Handler) checkToken(r *http.Request) error {
 			return h.checkDraft(r)
 		}
 	}
-	if h.isTitleToken(token) {
-		if h.awaitsRestore() { // which may show that it was revoked
-			return refusal(http.StatusServiceUnavailable, "the cluster was recovered, and waits for its backup")
-		}
-		if _, pattern := h.mux.Handler(r); h.aboutTitles[pattern] {
-			return nil
-		}
-		return refusal(http.StatusForbidden, "this token manages only titles")
+	if role := roleOf(h.Ledger, token); role != "" {
+		return h.checkRole(r, role)
 	}
 	refused := refusal(http.StatusUnauthorized, "the admin token is missing or wrong")
 	refused.TokenSalt = salts.Current

@@ -190,11 +190,6 @@ type Taken struct {
 	Notes    []string `json:"notes,omitempty"` // such as which streams were left out, and why
 }
 
-// TitleTokens lists the tokens that manage only titles.
-type TitleTokens struct {
-	Names []string `json:"names"`
-}
-
 func titlePath(id string) string { return "/api/v1/titles/" + url.PathEscape(id) }
 
 // Title asks for a title and which of its segments are saved.
@@ -291,21 +286,4 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(Impo
 		return *refusal.Result, nil
 	}
 	return result, err
-}
-
-// TitleTokens lists the names of the tokens that manage only titles.
-func (c *Client) TitleTokens(ctx context.Context) (TitleTokens, error) {
-	return get[TitleTokens](ctx, c, "/api/v1/tokens")
-}
-
-// CreateTitleToken gives a new token that manages only titles.
-func (c *Client) CreateTitleToken(ctx context.Context, name string) (string, error) {
-	var created Token
-	err := c.change(ctx, http.MethodPost, "/api/v1/tokens/"+url.PathEscape(name), nil, &created)
-	return created.Token, err
-}
-
-// RevokeTitleToken ends such a token.
-func (c *Client) RevokeTitleToken(ctx context.Context, name string) error {
-	return c.change(ctx, http.MethodDelete, "/api/v1/tokens/"+url.PathEscape(name), nil, nil)
 }

@@ -1,0 +1,67 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"net/url"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+)
+
+// Role is all that a named token may do.
+type Role string
+
+// The roles.
+const (
+	RoleTitles Role = "titles" // manage titles
+	RoleSign   Role = "sign"   // sign URLs
+	RoleWorker Role = "worker" // run workers
+)
+
+// Roles lists them.
+var Roles = []Role{RoleTitles, RoleSign, RoleWorker}
+
+// NamedTokens lists the tokens that have a name and a role.
+type NamedTokens struct {
+	Names []string        `json:"names"`
+	Roles map[string]Role `json:"roles"` // by name
+}
+
+// NamedTokens asks for every token but the admin's.
+func (c *Client) NamedTokens(ctx context.Context) (NamedTokens, error) {
+	return get[NamedTokens](ctx, c, "/api/v1/tokens")
+}
+
+// CreateToken gives a new token with a role.
+func (c *Client) CreateToken(ctx context.Context, name string, role Role) (string, error) {
+	var created Token
+	err := c.change(ctx, http.MethodPost, tokenPath(name)+"?role="+url.QueryEscape(string(role)), nil, &created)
+	return created.Token, err
+}
+
+// RevokeToken ends a named token.
+func (c *Client) RevokeToken(ctx context.Context, name string) error {
+	return c.change(ctx, http.MethodDelete, tokenPath(name), nil, nil)
+}
+
+func tokenPath(name string) string { return "/api/v1/tokens/" + url.PathEscape(name) }
+
+// A worker has no cluster file, so its token ends in the authority by which it knows the members.
+const authorityMark = "~"
+
+// WorkerToken adds the authority to a token.
+func WorkerToken(token string, authority peer.Authority) string {
+	return token + authorityMark + authority.String()
+}
+
+// WorkerTokenAuthority reads the authority from a worker's token.
+func WorkerTokenAuthority(token string) (peer.Authority, error) {
+	_, text, _ := strings.Cut(token, authorityMark)
+	authority, err := peer.ParseAuthority(text)
+	if err != nil {
+		return authority, errors.New(`this is no worker's token: "wick token create NAME --role worker" prints one`)
+	}
+	return authority, nil
+}
