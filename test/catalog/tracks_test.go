@@ -24,7 +24,7 @@ func openings(t *testing.T, n *rig.Node) map[string]string {
 	master := rig.Download(t.Context(), n.URL+"/titles/film/master.m3u8")
 	require.Equal(t, http.StatusOK, master.Status)
 	paths := map[string]string{}
-	for _, match := range listedPlaylist.FindAllStringSubmatch(string(master.Body), -1) {
+	for _, match := range listedPlaylist.FindAllStringSubmatch(string(rig.WithoutTicket(master.Body)), -1) {
 		paths[match[1]] = path.Join("/titles/film", path.Dir(match[0]), "0.m4s")
 	}
 	return paths

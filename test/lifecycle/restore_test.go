@@ -305,7 +305,7 @@ func (c *cuts) look(seconds float64) (wasCached bool) {
 		require.InDelta(c.t, seconds, title.Duration, 0.1)
 		master := c.Nodes[0].Get("/titles/" + id + "/master.m3u8")
 		require.Equal(c.t, http.StatusOK, master.Status)
-		folders := []string{path.Join(id, lowestRung.FindString(string(master.Body)))}
+		folders := []string{path.Join(id, lowestRung.FindString(string(rig.WithoutTicket(master.Body))))}
 		for _, revision := range []string{"", "~2", "~3", "~4"} {
 			folders = append(folders, id+revision+"/360p")
 		}

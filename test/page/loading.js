@@ -12,7 +12,7 @@ await withPage(player, async (page) => {
    * @param {() => Promise<void>} act
    */
   async function whileItLoads(quality, act) {
-    const playlist = `**/film~*/${quality}/index.m3u8`;
+    const playlist = `**/film~*/viewer/${quality}/index.m3u8*`;
     /** @type {import("playwright-core").Route[]} */
     const held = [];
     let acted = false;
@@ -40,11 +40,11 @@ await withPage(player, async (page) => {
   assert.ok((await state(page)).time < 300, "another title plays from its start");
 
   if (player === "hls.js") return; // it goes to another rendition by itself
-  const playlist = "**/other~*/360p/index.m3u8";
+  const playlist = "**/other~*/viewer/360p/index.m3u8*";
   await page.route(playlist, (route) => route.fulfill({ body: "#EXTM3U\n" }));
   await page.getByLabel("Quality").selectOption("360p");
   await shows(page, "#start", "Can't play");
-  for (let tries = 0; tries < 3; tries++) await page.waitForRequest("**/master.m3u8");
+  for (let tries = 0; tries < 3; tries++) await page.waitForRequest("**/master.m3u8*");
   await page.unroute(playlist);
   await until(page, (now) => now.going && now.height === 360);
 });

@@ -25,7 +25,7 @@ await withPage("hls.js", async (page) => {
       await playsPast(page, time + 0.5);
       // Sound from beyond the buffer shows that the choice lasts.
       time += 40;
-      const heard = page.waitForRequest(`**/${track}/${time / 4}.m4s`);
+      const heard = page.waitForRequest(`**/${track}/${time / 4}.m4s*`);
       await page.getByLabel("Language").selectOption({ label });
       await page.locator("video").evaluate((video, to) => Reflect.set(video, "currentTime", to), time);
       await heard;

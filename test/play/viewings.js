@@ -127,7 +127,7 @@ export async function climb(name, url, from) {
     const end = video.currentTime + 12;
     await until(() => video.videoHeight !== 1080 || video.currentTime >= end);
   } while (video.videoHeight !== 1080);
-  const asked = performance.getEntriesByType("resource").filter((entry) => entry.name.endsWith(".m4s"));
+  const asked = performance.getEntriesByType("resource").filter((entry) => entry.name.includes(".m4s"));
   const requests = asked.map(
     ({ name, startTime, duration }) =>
       `${name.split("/").slice(-2).join("/")} ${Math.round(startTime - began)}+${Math.round(duration)} ms`,

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -41,6 +42,10 @@ func own(t *testing.T, n *rig.Node, at string) (reply rig.Reply) {
 		}
 		return !reply.Led
 	})
+	if strings.Contains(reply.Header.Get("Cache-Control"), "no-cache") { // where a viewer is admitted
+		reply.Body = rig.WithoutTicket(reply.Body)
+		reply.Digest = media.Sum(reply.Body)
+	}
 	return reply
 }
 

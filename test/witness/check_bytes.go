@@ -119,6 +119,11 @@ func (c *checker) playlists() {
 }
 
 // wholeLadder tells a title's or a revision's own playlist from a shorter one to which that leads.
+// admitsOrNames reports whether a multivariant playlist is where a viewer begins, or is one viewer's short ladder.
+func admitsOrNames(e *Event) bool {
+	return wholeLadder(e) || strings.HasPrefix(path.Base(e.Path), "viewer-")
+}
+
 func wholeLadder(e *Event) bool { return slices.Contains(openings, path.Base(e.Path)) }
 
 func isMedia(e *Event) bool {
@@ -145,7 +150,7 @@ func (c *checker) replies() {
 		caching := "immutable"
 		if e.Code >= 400 || redirects(e) || e.ByID {
 			caching = "no-store"
-		} else if e.Kind == Master && wholeLadder(e) {
+		} else if e.Kind == Master && admitsOrNames(e) {
 			caching = "no-cache"
 		}
 		c.expect(Caching, strings.Contains(e.Header["Cache-Control"], caching), "%s lacks %s", e, caching)

@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"path"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -23,6 +24,12 @@ type playlist struct {
 	paths       []string
 	begins      []float64 // seconds before each entry
 }
+
+var ticketed = regexp.MustCompile(`(?:viewer/(\w+/index\.m3u8))?\?v=[\w-]+`)
+
+// withoutTicket takes out of a multivariant playlist what may differ between viewers.
+// The witness's players thus carry no ticket, and must be served all the same.
+func withoutTicket(body []byte) []byte { return ticketed.ReplaceAll(body, []byte("$1")) }
 
 func parsePlaylist(at string, body []byte) playlist {
 	p := playlist{Listing: Listing{InOrder: true}}

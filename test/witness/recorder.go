@@ -83,6 +83,9 @@ func (r *recorder) send(to node, q request) (*Event, []byte) {
 	e := &q.Event
 	e.Node, e.Sent = to.ID, r.now()
 	body, err := r.exchange(to, &q)
+	if e.Kind == Master {
+		body = withoutTicket(body)
+	}
 	e.Took = r.now() - e.Sent
 	if wrapped, ok := errors.AsType[*url.Error](err); ok {
 		err = wrapped.Err

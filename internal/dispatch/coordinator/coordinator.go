@@ -36,6 +36,8 @@ type Consensus interface {
 
 // Ledger is what the coordinator reads of the replicated state.
 type Ledger interface {
+	Upgraded() bool
+	TicketKey() []byte
 	inbox.Ledger
 	prewarm.Ledger
 	Setting(name string) ([]byte, bool)

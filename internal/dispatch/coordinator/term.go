@@ -61,6 +61,7 @@ func (t *term) run() {
 	wg.Go(t.feedPrewarm)
 	wg.Go(t.listBuilds)
 	wg.Go(t.watchdog)
+	wg.Go(t.createTicketKey)
 	wg.Go(func() {
 		for effects := range t.outbox {
 			t.carryOut(effects)

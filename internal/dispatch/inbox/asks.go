@@ -24,6 +24,10 @@ type Ask struct {
 	In int
 	// Left says only that the origin's viewers have stopped waiting.
 	Left bool
+	// Viewer, if set, is whose ticket the request had. Due is then that viewer's buffer.
+	Viewer wire.ViewerID
+	// Eager says that the viewer fetches faster than it plays.
+	Eager bool
 
 	gone bool
 }

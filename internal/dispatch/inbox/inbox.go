@@ -31,6 +31,8 @@ type Inbox struct {
 	cost   func(encode.Part) encode.Cost
 	pulse  atomic.Pointer[Pulse]
 
+	playheads playheads
+
 	mu      sync.Mutex
 	round   Round             // without its asks
 	reports map[member.ID]int // places in the round

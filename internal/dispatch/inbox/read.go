@@ -120,6 +120,9 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 			r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: n.Key}, Facts: facts, From: from, At: now, In: n.In, Sure: n.Sure})
 		}
 	}
+	for i := range d.Requests {
+		r.Asks = in.readRequest(now, from, &d.Requests[i], r.Asks)
+	}
 	for _, ask := range d.Asks {
 		if a := in.readAsk(now, from, ask); a.Plan != nil {
 			r.Asks = append(r.Asks, a)

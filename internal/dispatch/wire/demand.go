@@ -27,6 +27,21 @@ type Demand struct {
 	Left     []media.Key `cbor:"4,keyasint,omitempty"`
 	Arrivals []Arrival   `cbor:"5,keyasint,omitempty"`
 	Nearing  []Nearing   `cbor:"7,keyasint,omitempty"`
+	// Requests are those of viewers who have tickets. Asks and Nearing are of all others.
+	Requests []Request `cbor:"10,keyasint,omitempty"`
+}
+
+// ViewerID names a viewer who has a ticket. It is 0 for any other.
+type ViewerID uint64
+
+// Request is a request for a segment that came with a ticket.
+type Request struct {
+	Viewer ViewerID `cbor:"1,keyasint"`
+	Ask    Ask      `cbor:"2,keyasint"`
+	// In is how many saved segments follow before the next unsaved one, if any do and that is within the Horizon.
+	In int `cbor:"3,keyasint,omitempty"`
+	// Stated says that the ask's Start and Due are the player's own word.
+	Stated bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Horizon is how many segments ahead of a viewer an origin looks for work to come.
@@ -51,6 +66,8 @@ type Arrival struct {
 	Cold bool `cbor:"6,keyasint,omitempty"`
 	// Waits says that nothing of the title is saved, so that the viewer has a cold start's time to wait in line.
 	Waits bool `cbor:"7,keyasint,omitempty"`
+	// Viewer is the id that its ticket will have.
+	Viewer ViewerID `cbor:"8,keyasint,omitempty"`
 }
 
 // Unsaved is, for a viewer of each tier, the share of requests that will find nothing saved.
@@ -99,6 +116,18 @@ type Ask struct {
 	Ahead uint8
 	// Holders are the nodes that failed to give the segment, for Rebuild and RebuildLater.
 	Holders []member.ID
+}
+
+// MayStart reports whether the request may begin playback.
+func (a *Ask) MayStart() bool { return a.Start == Unsure || a.Start == Starts }
+
+// CallsForWork reports whether the queue must hear of the request. From most warm hits, nothing follows.
+func (a *Ask) CallsForWork() bool {
+	near := uint8(1)
+	if a.Key.Rendition.Kind() == media.Sound {
+		near = 0xff
+	}
+	return a.Need != Nothing || a.MayStart() || a.Ahead&near != 0
 }
 
 // Start says whether a request begins playback. The coordinator decides only what an origin can't.

@@ -80,13 +80,13 @@ type template struct {
 func Manifest(o offer.Offer) []byte {
 	video := newSet(o.Video[0], "video", "video/mp4")
 	for _, t := range o.Video {
-		r := newRepresentation(o.Plan, t)
+		r := newRepresentation(o, t)
 		r.Width, r.Height, r.FrameRate = t.Width, t.Height, frameRate(o.Plan, t)
 		video.Representation = append(video.Representation, r)
 	}
 	sets := []adaptationSet{video}
 	for _, t := range o.Sound {
-		set, r := newSet(t, "audio", "audio/mp4"), newRepresentation(o.Plan, t)
+		set, r := newSet(t, "audio", "audio/mp4"), newRepresentation(o, t)
 		r.SamplingRate, r.AudioChannelConfiguration = t.Timescale, []descriptor{{channelsScheme, fmt.Sprint(t.Channels)}}
 		set.Role, set.Representation = soundRoles(t, o.Sound), []representation{r}
 		sets = append(sets, set)
@@ -94,7 +94,7 @@ func Manifest(o offer.Offer) []byte {
 	for _, t := range o.Subtitles {
 		t.Codecs, t.Bandwidth, t.Timescale = "wvtt", subtitlesBandwidth, cueTimescale
 		set := newSet(t, "text", "application/mp4")
-		set.Role, set.Representation = subtitleRoles(t), []representation{newRepresentation(o.Plan, t)}
+		set.Role, set.Representation = subtitleRoles(t), []representation{newRepresentation(o, t)}
 		sets = append(sets, set)
 	}
 	text, _ := xml.MarshalIndent(manifest{ // fails only for a type that XML has no form of
@@ -119,14 +119,16 @@ func newSet(t offer.Track, contentType, mimeType string) adaptationSet {
 	return set
 }
 
-func newRepresentation(plan *media.Plan, t offer.Track) representation {
+func newRepresentation(o offer.Offer, t offer.Track) representation {
+	plan := o.Plan
 	// The track's own timescale, if a segment is a whole number of its ticks.
 	scale, ticks := uint64(plan.Timescale), uint64(plan.SegmentFrames)*uint64(plan.FrameTicks)
 	if own := uint64(t.Timescale); ticks*own%scale == 0 {
 		scale, ticks = own, ticks*own/scale
 	}
 	return representation{ID: t.Rendition.String(), Codecs: t.Codecs, Bandwidth: t.Bandwidth, SegmentTemplate: template{
-		Timescale: scale, Duration: ticks, Initialization: t.Folder + "$RepresentationID$/init.mp4", Media: t.Folder + "$RepresentationID$/$Number$.m4s",
+		Timescale: scale, Duration: ticks, Initialization: t.Folder + "$RepresentationID$/init.mp4",
+		Media: t.Folder + "$RepresentationID$/$Number$.m4s" + offer.Query(o.Ticket),
 	}}
 }
 

@@ -53,6 +53,12 @@ type Request struct {
 	Key     media.Key
 	Hint    Hint
 	Arrived time.Time
+	Viewer  wire.ViewerID
+}
+
+// Visitor is a viewer who opens a title.
+type Visitor struct {
+	Viewer wire.ViewerID // that its ticket will have
 }
 
 // Outcome is a saved segment. Beside an error, only Start is set.
@@ -138,8 +144,9 @@ func (c *Client) tick(now time.Time) {
 }
 
 // Admit is Table.Admit.
-func (c *Client) Admit(ctx context.Context, title *media.Title) wire.Verdict {
+func (c *Client) Admit(ctx context.Context, title *media.Title, v Visitor) wire.Verdict {
 	arrival, answer := ArrivalAt(c.Ledger, title, audience.ReadHabits(c.Ledger)), make(chan wire.Verdict, 1)
+	arrival.Viewer = v.Viewer
 	c.locked(func(now time.Time) { c.table.Admit(now, title, arrival, func(v wire.Verdict) { answer <- v }) })
 	if len(answer) == 0 { // a warm start has no time to wait for the next tick as well
 		defer time.AfterFunc(VerdictWithin(false), func() { c.locked(c.table.Tick) }).Stop()

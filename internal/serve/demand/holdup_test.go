@@ -83,9 +83,9 @@ func TestViewerOfAnUnreadableTitleIsRefusedAndItsOpeningTried(t *testing.T) {
 		warm := &media.Title{ID: "warm", Plan: title.Plan}
 		r := newRig(t, wire.View{Unreadable: []media.TitleID{title.ID, warm.ID}})
 		require.Eventually(t, func() bool { return r.View().Unreadable != nil }, time.Minute, time.Millisecond)
-		require.Equal(t, wire.NoSource, r.Admit(t.Context(), title).Refusal)
+		require.Equal(t, wire.NoSource, r.Admit(t.Context(), title, demand.Visitor{}).Refusal)
 		require.Equal(t, wire.Ask{Key: media.Key{Title: title.ID}, Need: wire.Segment, Start: wire.Probes}, <-r.asks[2])
-		require.Equal(t, wire.Admitted, r.Admit(t.Context(), warm).Refusal)
+		require.Equal(t, wire.Admitted, r.Admit(t.Context(), warm, demand.Visitor{}).Refusal)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/fading"
+	"github.com/wick-cluster/wick/internal/dispatch/playhead"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -38,6 +39,7 @@ type Table struct {
 
 	born, beat time.Time
 	served     fading.Map[media.Key, int] // requests that have not been continued
+	playheads  playhead.Table
 	waits      map[media.Key][]*wait
 	pending    wire.Demand
 	epoch      member.Epoch // the highest heard from
@@ -50,6 +52,7 @@ type Table struct {
 // wait is the requests that need the same of one segment.
 type wait struct {
 	ask     wire.Ask
+	viewer  wire.ViewerID // of that ask
 	due     time.Time
 	stated  time.Time
 	waiters []*Waiter
@@ -86,31 +89,38 @@ func NewTable(now time.Time, send func(d *wire.Demand, hurry bool) bool) *Table 
 // Seen takes a warm hit, so that the coordinator can count the viewer and encode ahead.
 // It says whether the request began playback, as far as this node can tell.
 func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
-	ask := t.follow(now, r, s)
+	request := t.follow(now, r, s)
 	t.serve(now, r.Key)
 	t.lost -= t.lost / lostMemory
-	if starts = startsPlayback(ask); starts || ask.Ahead&nearAhead(r.Key) != 0 { // from most requests, nothing follows
-		t.pending.Asks = append(t.pending.Asks, ask)
+	if request.Ask.CallsForWork() || request.In > 0 {
+		t.tell(request)
 	}
-	if ask.Ahead&1 != 0 {
+	if request.Ask.Ahead&1 != 0 {
 		t.flush(false)
 	}
-	return starts
+	return request.Ask.MayStart()
 }
 
-// nearAhead masks the segments after a key that the coordinator may make ahead.
-func nearAhead(key media.Key) uint8 {
-	if key.Rendition.Kind() == media.Sound {
-		return 0xff
+// tell adds a request to the next message.
+func (t *Table) tell(r wire.Request) {
+	if r.Viewer != 0 {
+		t.pending.Requests = append(t.pending.Requests, r)
+		return
 	}
-	return 1
+	if r.In > 0 {
+		unsaved := r.Ask.Key.At(r.Ask.Key.Index + 1 + uint32(r.In))
+		t.pending.Nearing = append(t.pending.Nearing, wire.Nearing{Key: unsaved, In: r.In, Sure: r.Ask.Start != wire.Unsure})
+	}
+	if r.Ask.CallsForWork() {
+		t.pending.Asks = append(t.pending.Asks, r.Ask)
+	}
 }
 
 // Await calls wake once a segment that this node's ledger lacks is saved, or can't be.
 func (t *Table) Await(now time.Time, r Request, s Surroundings, wake func(Outcome, error)) *Waiter {
-	ask := t.follow(now, r, s)
-	ask.Need = wire.Segment
-	return t.join(now, ask, r, s.Follows, wake)
+	request := t.follow(now, r, s)
+	request.Ask.Need = wire.Segment
+	return t.join(now, request, r, s.Follows, wake)
 }
 
 // Rebuild calls wake once a saved segment has other holders than those that failed, or fresh copies.
@@ -127,7 +137,7 @@ func (t *Table) Rebuild(now time.Time, r Request, s Surroundings, failed ledger.
 	if !p.Background() {
 		t.lost = min(1, t.lost+1.0/lostMemory)
 	}
-	return t.join(now, ask, r, s.Follows, func(o Outcome, err error) {
+	return t.join(now, wire.Request{Viewer: r.Viewer, Ask: ask}, r, s.Follows, func(o Outcome, err error) {
 		if err == nil && o.Record.Digest != failed.Digest {
 			err = fmt.Errorf("rebuild %s: the coordinator has the hash %s, and this node %s", r.Key, o.Record.Digest, failed.Digest)
 		}
@@ -140,50 +150,62 @@ func (t *Table) serve(now time.Time, key media.Key) {
 	t.served.Put(now, key, count+1)
 }
 
-// follow classifies a request. The player's own word holds, and otherwise one that follows a segment served here continues.
-func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Ask {
-	ask, before := wire.Ask{Key: r.Key, Ahead: s.Ahead, Start: wire.Continues}, r.Key.At(r.Key.Index-1)
+// follow classifies a request, as far as this node can. The player's own word holds.
+func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Request {
+	request := wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Ahead: s.Ahead}, In: s.In}
+	ask := &request.Ask
 	switch hint := r.Hint; {
 	case hint.Probe:
-		return wire.Ask{Key: r.Key, Start: wire.Probes}
+		return wire.Request{Ask: wire.Ask{Key: r.Key, Start: wire.Probes}}
 	case hint.HasDeadline && hint.Deadline > 0:
-		ask.Due = hint.Deadline
+		ask.Start, ask.Due = wire.Continues, hint.Deadline
 	case hint.Buffer > 0:
-		ask.Due = hint.Buffer
+		ask.Start, ask.Due = wire.Continues, hint.Buffer
 	case hint.Startup:
 		ask.Start = wire.Starts
-	default:
-		if count, _ := t.served.Get(now, before); count > 0 {
-			t.served.Put(now, before, count-1)
-			ask.Due = usualBuffer
-		} else if ask.Start = wire.Unsure; t.expects(now, r.Key) {
-			ask.Start = wire.Starts
+	}
+	request.Stated = ask.Start != wire.Unsure
+	if r.Viewer != 0 {
+		// What looks like a start here may follow requests to other nodes, so the coordinator decides that.
+		if estimate := t.playheads.Follow(now, &request); estimate.Start == wire.Continues {
+			ask.Start, ask.Due = wire.Continues, estimate.Buffer
 		}
+	} else if !request.Stated {
+		ask.Start, ask.Due = t.guess(now, r.Key)
 	}
-	if s.In > 0 {
-		t.pending.Nearing = append(t.pending.Nearing, wire.Nearing{Key: r.Key.At(r.Key.Index + 1 + uint32(s.In)), In: s.In, Sure: ask.Start != wire.Unsure})
-	}
-	return ask
+	return request
 }
 
-func startsPlayback(ask wire.Ask) bool { return ask.Start == wire.Unsure || ask.Start == wire.Starts }
+// guess classifies a request that has no ticket: it continues if it follows a segment that was served here.
+func (t *Table) guess(now time.Time, key media.Key) (wire.Start, time.Duration) {
+	before := key.At(key.Index - 1)
+	if count, _ := t.served.Get(now, before); count > 0 {
+		t.served.Put(now, before, count-1)
+		return wire.Continues, usualBuffer
+	}
+	if t.expects(now, key) {
+		return wire.Starts, 0
+	}
+	return wire.Unsure, 0
+}
 
 // join adds a request to a wait. The coordinator hears at once of a new or more pressing one.
-func (t *Table) join(now time.Time, ask wire.Ask, r Request, follows bool, wake func(Outcome, error)) *Waiter {
-	t.pending.Asks = append(t.pending.Asks, ask)
-	due, starts := now.Add(ask.Due), startsPlayback(ask)
+func (t *Table) join(now time.Time, request wire.Request, r Request, follows bool, wake func(Outcome, error)) *Waiter {
+	t.tell(request)
+	ask := request.Ask
+	due, starts := now.Add(ask.Due), ask.MayStart()
 	at := slices.IndexFunc(t.waits[ask.Key], func(w *wait) bool { return w.ask.Need == ask.Need && slices.Equal(w.ask.Holders, ask.Holders) })
 	if at < 0 {
 		at = len(t.waits[ask.Key])
-		t.waits[ask.Key] = append(t.waits[ask.Key], &wait{ask: ask, due: due, stated: now})
+		t.waits[ask.Key] = append(t.waits[ask.Key], &wait{ask: ask, viewer: request.Viewer, due: due, stated: now})
 	}
 	w := t.waits[ask.Key][at]
 	switch {
 	case len(w.waiters) == 0:
 		w.unheard = !t.flush(starts) || t.UnconfirmedFor(now) >= outageAfter
 	case ask.Start == wire.Probes:
-	case w.ask.Start == wire.Probes, w.due.Sub(due) > time.Second, starts && !startsPlayback(w.ask):
-		w.ask, w.due = ask, due
+	case w.ask.Start == wire.Probes, w.due.Sub(due) > time.Second, starts && !w.ask.MayStart():
+		w.ask, w.viewer, w.due = ask, request.Viewer, due
 		t.flush(starts)
 	case len(w.waiters) == 1: // a second request shows that the first is not only a download's
 		t.flush(starts)
@@ -199,8 +221,9 @@ func (t *Table) join(now time.Time, ask wire.Ask, r Request, follows bool, wake 
 func (t *Table) Leave(waiter *Waiter) {
 	if key := waiter.wait.ask.Key; t.remove(waiter) && t.waits[key] == nil {
 		t.pending.Asks = slices.DeleteFunc(t.pending.Asks, func(a wire.Ask) bool { return a.Key == key })
+		t.pending.Requests = slices.DeleteFunc(t.pending.Requests, func(r wire.Request) bool { return r.Ask.Key == key })
 		t.pending.Left = append(t.pending.Left, key)
-		t.flush(startsPlayback(waiter.wait.ask))
+		t.flush(waiter.wait.ask.MayStart())
 	}
 }
 
@@ -277,7 +300,11 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 			if newEpoch || lastCall || w.failure != nil || now.Sub(w.stated) >= restateEvery {
 				ask := w.ask
 				ask.Again, ask.Due = true, max(0, w.due.Sub(now))
-				t.pending.Asks, w.stated, hurry = append(t.pending.Asks, ask), now, hurry || lastCall && startsPlayback(ask)
+				t.tell(wire.Request{Viewer: w.viewer, Ask: ask})
+				w.stated = now
+				if lastCall && ask.MayStart() {
+					hurry = true
+				}
 			}
 		}
 	}
@@ -285,7 +312,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 	if newEpoch || now.Sub(t.beat) > wire.DemandEvery-TickEvery/2 {
 		t.beat, t.pending.Sent = now, max(1, now.Sub(t.born))
 	}
-	if t.pending.Sent > 0 || len(t.pending.Asks) > 0 {
+	if t.pending.Sent > 0 || len(t.pending.Asks)+len(t.pending.Requests) > 0 {
 		t.flush(hurry)
 	}
 	for _, waiter := range refused {

@@ -13,9 +13,9 @@ import (
 func Master(o offer.Offer) []byte {
 	out, groups := append(make([]byte, 0, 768), header...), soundGroups(o)
 	for _, g := range groups {
-		out = appendGroup(out, "AUDIO", g)
+		out = appendGroup(out, o, "AUDIO", g)
 	}
-	out = appendGroup(out, "SUBTITLES", group{id: "subtitles", tracks: o.Subtitles})
+	out = appendGroup(out, o, "SUBTITLES", group{id: "subtitles", tracks: o.Subtitles})
 	for _, g := range groups {
 		out = appendVariants(out, o, g)
 	}
@@ -89,13 +89,16 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 		out = fmt.Appendf(out,
 			"#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f%s,CLOSED-CAPTIONS=NONE\n%s\n",
 			v.Bandwidth+peak, v.AverageBandwidth+average, strings.Join(append([]string{v.Codecs}, codecs...), ","),
-			v.Width, v.Height, v.FrameRate, groups, playlistOf(v))
+			v.Width, v.Height, v.FrameRate, groups, playlistOf(o, v))
 	}
 	return out
 }
 
 // playlistOf is the relative URL of a track's media playlist.
-func playlistOf(t offer.Track) string { return t.Folder + t.Rendition.String() + "/" + mediaName }
+func playlistOf(o offer.Offer, t offer.Track) string {
+	file := File{Kind: MediaPlaylist, Key: media.Key{Rendition: t.Rendition}, Ticketed: o.Ticket != ""}
+	return t.Folder + file.folder() + file.Name() + offer.Query(o.Ticket)
+}
 
 var characteristics = map[media.Role]string{
 	media.Commentary:  "public.auxiliary-content",
@@ -109,7 +112,7 @@ var characteristics = map[media.Role]string{
 // take for a tag or a variable.
 var quotable = strings.NewReplacer(`"`, "”", `\`, "⧵", "#EXT", "#\u2060EXT", "{$", "{\u2060$")
 
-func appendGroup(out []byte, kind string, g group) []byte {
+func appendGroup(out []byte, o offer.Offer, kind string, g group) []byte {
 	taken := map[string]bool{}
 	for i, t := range g.tracks {
 		name := quotable.Replace(t.Name)
@@ -130,7 +133,7 @@ func appendGroup(out []byte, kind string, g group) []byte {
 		if c := characteristics[t.Role]; c != "" {
 			out = fmt.Appendf(out, ",CHARACTERISTICS=%q", c)
 		}
-		out = fmt.Appendf(out, ",URI=\"%s\"\n", playlistOf(g.plays(i)))
+		out = fmt.Appendf(out, ",URI=\"%s\"\n", playlistOf(o, g.plays(i)))
 	}
 	return out
 }

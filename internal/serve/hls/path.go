@@ -18,6 +18,9 @@ const (
 	initName  = "init.mp4"
 	boxSuffix = ".m4s"
 	vttSuffix = ".vtt"
+
+	viewerFolder = "viewer/"
+	viewerPrefix = "viewer-"
 )
 
 // Kind is a sort of file.
@@ -45,6 +48,10 @@ type File struct {
 	Rungs int
 	// Based makes a Manifest one whose URLs name its revision's folder. It has a name of its own, so that no URL's text changes.
 	Based bool
+	// Ticketed makes a MediaPlaylist or a short ladder one viewer's own. A cache ignores the ticket
+	// in its query, so it needs another path than the playlist that all viewers share.
+	// No playlist leads to a Ticketed segment, but a program may look for one beside its playlist.
+	Ticketed bool
 }
 
 // openings are the files at the top of a title's folder, by name.
@@ -54,12 +61,14 @@ var openings = func() map[string]File {
 		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: true}} {
 			f.Rungs = rungs
 			files[f.Name()] = f
+			f.Ticketed = rungs > 0
+			files[f.Name()] = f
 		}
 	}
 	return files
 }()
 
-// ParsePath reads an unescaped URL path. Each file has exactly one path, so a cache holds it once.
+// ParsePath reads an unescaped URL path. Each file has exactly one cacheable path, so a cache holds it once.
 func ParsePath(path string) (File, bool) {
 	rest, ok := strings.CutPrefix(path, Root)
 	id, rest, _ := strings.Cut(rest, "/")
@@ -71,6 +80,7 @@ func ParsePath(path string) (File, bool) {
 		return f, true
 	}
 
+	rest, f.Ticketed = strings.CutPrefix(rest, viewerFolder)
 	rendition, name, _ := strings.Cut(rest, "/")
 	var err error
 	if f.Key.Rendition, err = media.ParseRendition(rendition); err != nil {
@@ -101,23 +111,37 @@ func (f File) Path() string {
 	if f.Kind == MasterPlaylist || f.Kind == Manifest {
 		return title + f.Name()
 	}
-	return title + f.Key.Rendition.String() + "/" + f.Name()
+	return title + f.folder() + f.Name()
 }
+
+// folder is that of a track's file, inside its title's.
+func (f File) folder() string {
+	if f.Ticketed {
+		return viewerFolder + f.Key.Rendition.String() + "/"
+	}
+	return f.Key.Rendition.String() + "/"
+}
+
+// SegmentFolder is the URL of a track's own folder, relative to a viewer's playlist of it.
+func SegmentFolder(r media.Rendition) string { return "../../" + r.String() + "/" }
 
 // Name is the file's URL relative to any other in its folder.
 func (f File) Name() string {
-	short := ""
+	prefix, short := "", ""
+	if f.Ticketed {
+		prefix = viewerPrefix
+	}
 	if f.Rungs > 0 {
 		short = "-" + media.Ladder[f.Rungs-1].String()
 	}
 	switch f.Kind {
 	case MasterPlaylist:
-		return "master" + short + ".m3u8"
+		return prefix + "master" + short + ".m3u8"
 	case Manifest:
 		if f.Based {
-			return "based-manifest" + short + ".mpd"
+			return prefix + "based-manifest" + short + ".mpd"
 		}
-		return "manifest" + short + ".mpd"
+		return prefix + "manifest" + short + ".mpd"
 	case MediaPlaylist:
 		return mediaName
 	case Init:

@@ -27,23 +27,30 @@ func TimelineOf(p *media.Plan, r media.Rendition) Timeline {
 	return Timeline{p.Timescale, p.FrameTicks, p.Frames, p.SegmentFrames, r.Kind() == media.Subtitles}
 }
 
-// Playlist writes the media playlist.
-func (t Timeline) Playlist() []byte {
+// Playlist writes the media playlist that all viewers share.
+func (t Timeline) Playlist() []byte { return t.ViewersPlaylist("", "") }
+
+// ViewersPlaylist writes a media playlist whose files are in another folder, and whose segments have a query.
+func (t Timeline) ViewersPlaylist(folder, query string) []byte {
 	plan := media.Plan{Timescale: t.timescale, FrameTicks: t.frameTicks, Frames: t.frames, SegmentFrames: t.segmentFrames}
 	last := plan.Segments() - 1
 	longest := plan.Time(plan.Segment(0).Count)
 	entry := entryFor(longest)
 
-	out := append(make([]byte, 0, 256+int(last+1)*(len(entry)+len("99999.m4s\n"))), header...)
+	out := append(make([]byte, 0, 256+int(last+1)*(len(entry)+len(folder)+len(query)+len("99999.m4s\n"))), header...)
 	out = fmt.Appendf(out, "#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n", max(1, longest.Round(time.Second)/time.Second))
 	if !t.text {
-		out = fmt.Appendf(out, "#EXT-X-MAP:URI=%q\n", initName)
+		out = fmt.Appendf(out, "#EXT-X-MAP:URI=%q\n", folder+initName)
 	}
 	for index := range last + 1 {
 		if index == last {
 			entry = entryFor(plan.Time(plan.Segment(last).Count))
 		}
-		out = append(appendSegmentName(append(out, entry...), index, t.text), '\n')
+		out = append(out, entry...)
+		out = append(out, folder...)
+		out = appendSegmentName(out, index, t.text)
+		out = append(out, query...)
+		out = append(out, '\n')
 	}
 	return append(out, "#EXT-X-ENDLIST\n"...)
 }

@@ -32,6 +32,19 @@ type Offer struct {
 	Plan                    *media.Plan
 	Video, Sound, Subtitles []Track
 	Edition                 media.Edition
+	// Ticket, if set, makes the playlists one viewer's own.
+	Ticket string
+}
+
+// TicketParameter has a viewer's ticket in the query of a URL. Caches ignore queries, so viewers still share segments.
+const TicketParameter = "v"
+
+// Query is the end of a URL that carries a ticket, or nothing if there is none.
+func Query(ticket string) string {
+	if ticket == "" {
+		return ""
+	}
+	return "?" + TicketParameter + "=" + ticket
 }
 
 // Encoder describes the tracks of picture and sound.

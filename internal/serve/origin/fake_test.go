@@ -26,6 +26,8 @@ import (
 
 // world is the rest of the cluster, as an origin sees it. It has the titles "film" and "other".
 type world struct {
+	ticketKey []byte
+	viewers   []wire.ViewerID // of the requests in seen
 	*Origin
 	registry *prometheus.Registry
 
@@ -170,7 +172,9 @@ func (w *world) Barrier(ctx context.Context) error {
 	return nil
 }
 
-func (w *world) Admit(context.Context, *media.Title) wire.Verdict {
+func (w *world) TicketKey() []byte { return w.ticketKey }
+
+func (w *world) Admit(context.Context, *media.Title, demand.Visitor) wire.Verdict {
 	return wire.Verdict{Refusal: w.refusal, Rungs: len(media.Ladder) - w.rungsCut}
 }
 
@@ -178,6 +182,7 @@ func (w *world) Seen(r demand.Request) bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.seen = append(w.seen, r.Hint)
+	w.viewers = append(w.viewers, r.Viewer)
 	return r.Hint.Startup
 }
 

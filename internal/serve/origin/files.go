@@ -7,7 +7,6 @@ import (
 	"net/http"
 	"strconv"
 
-	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/dash"
 	"github.com/wick-cluster/wick/internal/serve/hls"
@@ -15,35 +14,25 @@ import (
 )
 
 // serveOpening serves a multivariant playlist or a DASH manifest. The one with the whole ladder is
-// where viewers are admitted. A short ladder's is for those who were, so caches may keep it.
+// where viewers are admitted. A short ladder's is for those who were, so caches may keep it unless it has a ticket.
 func (x *exchange) serveOpening() error {
 	if !x.title.Plan.Named && x.title.ID != x.file.Key.Title { // its playlists work only in its own folder
 		x.redirect(x.openingOf(x.title.ID))
 		return nil
 	}
-	caching := immutable
-	if x.file.Rungs == 0 {
+	tiers := x.file.Rungs
+	if tiers == 0 {
 		x.w.Header().Set(hls.RevisionHeader, strconv.Itoa(x.title.ID.Revision()))
-		caching = revalidate
-		verdict := x.cfg.Demand.Admit(x.r.Context(), x.title)
-		switch verdict.Refusal {
-		case wire.Admitted:
-		case wire.NoRoom:
-			return errNoRoom
-		case wire.NoSource:
-			return errNoSource
-		case wire.NoVerdict:
-			return errNoMajority
-		default:
-			return errNoSlots
+		admitted, err := x.admit()
+		if err != nil {
+			return err
 		}
-		x.metrics.admitted[verdict.Rungs-1].Inc()
-		if plan := &x.title.Plan; len(plan.LadderUpTo(verdict.Rungs)) < len(plan.Ladder()) {
-			x.redirect(x.shortLadder(verdict.Rungs))
+		if plan := &x.title.Plan; len(plan.LadderUpTo(admitted)) < len(plan.Ladder()) {
+			x.redirect(x.shortLadder(admitted))
 			return nil
 		}
 	}
-	tracks, err := offer.Of(x.title, x.cfg.Encoder, x.file.Rungs)
+	tracks, err := offer.Of(x.title, x.cfg.Encoder, tiers)
 	if err != nil {
 		return err
 	}
@@ -54,17 +43,25 @@ func (x *exchange) serveOpening() error {
 	if x.file.Based {
 		tracks.MoveTo(offer.FolderOf(x.title.ID))
 	}
+	if tiers == 0 || x.file.Ticketed {
+		tracks.Ticket = x.ticket.text
+		x.sendViewersPlaylist(contentType, write(tracks))
+		return nil
+	}
 	text := write(tracks)
-	x.sendPlaylist(contentType, caching, media.Sum(text), func() []byte { return text })
+	x.sendPlaylist(contentType, media.Sum(text), func() []byte { return text })
 	return nil
 }
 
 // shortLadder is the relative URL of the requested opening with only so many tiers of video.
 func (x *exchange) shortLadder(tiers int) string {
+	file := hls.File{Kind: x.file.Kind, Rungs: tiers, Ticketed: x.ticket.text != ""}
+	query := offer.Query(x.ticket.text)
 	if x.title.Plan.Named {
-		return offer.FolderOf(x.title.Content()) + hls.File{Kind: x.file.Kind, Rungs: tiers}.Name()
+		return offer.FolderOf(x.title.Content()) + file.Name() + query
 	}
-	return hls.File{Kind: x.file.Kind, Rungs: tiers, Based: x.file.Based}.Name()
+	file.Based = x.file.Based
+	return file.Name() + query
 }
 
 // redirect leads to a relative path, which keeps the signature of a signed URL and the prefix of a proxy.

@@ -22,6 +22,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/hls"
+	"github.com/wick-cluster/wick/internal/serve/offer"
 	"github.com/wick-cluster/wick/internal/serve/signing"
 	"github.com/wick-cluster/wick/internal/storage/buffer"
 )
@@ -31,6 +32,7 @@ type Ledger interface {
 	Title(media.TitleID) (*media.Title, bool, error)
 	Current(media.TitleID) (*media.Title, bool, error)
 	Record(media.Key) (ledger.Record, bool, error)
+	TicketKey() []byte
 }
 
 // Consensus brings the local ledger up to date.
@@ -41,7 +43,7 @@ type Consensus interface {
 // Demand is the origin's line to the coordinator.
 type Demand interface {
 	UnconfirmedFor() time.Duration
-	Admit(context.Context, *media.Title) wire.Verdict
+	Admit(context.Context, *media.Title, demand.Visitor) wire.Verdict
 	Seen(demand.Request) (starts bool)
 	Await(context.Context, demand.Request) (demand.Outcome, error)
 	Rebuild(ctx context.Context, r demand.Request, failed ledger.Record, p media.Priority) (demand.Outcome, error)
@@ -146,6 +148,7 @@ type exchange struct {
 	until   time.Time // when its URL stops working; zero if it never does
 	file    hls.File
 	title   *media.Title
+	ticket  signedTicket
 	// byNumber says that the path leads to a Named revision by its number, which another may come to have.
 	byNumber bool
 }
@@ -166,12 +169,12 @@ func (x *exchange) serve() error {
 	if err := x.findFile(); err != nil {
 		return err
 	}
+	x.ticket = x.checkTicket(x.r.URL.Query().Get(offer.TicketParameter))
 	switch file.Kind {
 	case hls.MasterPlaylist, hls.Manifest:
 		return x.serveOpening()
 	case hls.MediaPlaylist:
-		timeline := hls.TimelineOf(&x.title.Plan, file.Key.Rendition)
-		x.sendPlaylist(playlistType, immutable, timeline, timeline.Playlist)
+		x.serveMediaPlaylist()
 		return nil
 	case hls.Init:
 		return x.serveInit()

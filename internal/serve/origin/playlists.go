@@ -26,22 +26,37 @@ func newPlaylists() *playlists {
 	return &playlists{zipped: zipped}
 }
 
-// sendPlaylist answers with a playlist in the encoding that suits the request. Equal keys stand for equal texts.
-func (x *exchange) sendPlaylist(contentType []string, caching caching, key any, write func() []byte) {
-	reply, request := x.w.Header(), x.r.Header
-	reply.Set("Vary", strings.Join(slices.Concat(reply["Vary"], []string{"Accept-Encoding"}), ", ")) // nginx 1.22 heeds only the last line
-	if request["Range"] != nil || request["If-Match"] != nil || !acceptsGzip(request.Get("Accept-Encoding")) {
-		x.send(newFile(contentType, caching, write()))
+// sendPlaylist answers with a playlist that all viewers share, in the encoding that suits the request. Equal keys stand for equal texts.
+func (x *exchange) sendPlaylist(contentType []string, key any, write func() []byte) {
+	if !x.chooseGzip() {
+		x.send(newFile(contentType, immutable, write()))
 		return
 	}
 	zipped, ok := x.playlists.zipped.Get(key)
 	if !ok {
-		zipped = newFile(contentType, caching, x.playlists.zip(write()))
+		zipped = newFile(contentType, immutable, x.playlists.zip(write()))
 		x.playlists.zipped.Add(key, zipped)
 	}
-	zipped.caching = caching // a short ladder may have the text of a whole one
-	reply.Set("Content-Encoding", "gzip")
 	x.send(zipped)
+}
+
+// sendViewersPlaylist answers with a playlist that is one viewer's own, so that no cache may share it.
+func (x *exchange) sendViewersPlaylist(contentType []string, text []byte) {
+	if x.chooseGzip() {
+		text = x.playlists.zip(text)
+	}
+	x.send(newFile(contentType, revalidate, text))
+}
+
+// chooseGzip reports whether a playlist is to be compressed, and sets the headers that say so.
+func (x *exchange) chooseGzip() bool {
+	reply, request := x.w.Header(), x.r.Header
+	reply.Set("Vary", strings.Join(slices.Concat(reply["Vary"], []string{"Accept-Encoding"}), ", ")) // nginx 1.22 heeds only the last line
+	if request["Range"] != nil || request["If-Match"] != nil || !acceptsGzip(request.Get("Accept-Encoding")) {
+		return false
+	}
+	reply.Set("Content-Encoding", "gzip")
+	return true
 }
 
 func (p *playlists) zip(text []byte) []byte {

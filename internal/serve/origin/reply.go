@@ -103,7 +103,8 @@ func (x *exchange) send(f file) {
 	h["Content-Type"] = f.contentType
 	h["X-Content-Type-Options"] = noSniffing // some files hold users' text
 	h["Cache-Control"] = f.caching.header(x.until)
-	if f.caching == immutable && x.byNumber {
+	secondPath := x.byNumber || x.file.Ticketed
+	if f.caching == immutable && secondPath {
 		h["Cache-Control"] = neverStore
 	} else if f.caching == immutable && !x.until.IsZero() {
 		h.Set("Expires", x.until.UTC().Format(http.TimeFormat)) // stays true behind a cache that sends no Age

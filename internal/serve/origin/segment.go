@@ -87,7 +87,7 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 }
 
 func (d *delivery) request() demand.Request {
-	return demand.Request{Title: d.title, Key: d.key, Hint: d.hint, Arrived: d.arrived}
+	return demand.Request{Title: d.title, Key: d.key, Hint: d.hint, Arrived: d.arrived, Viewer: d.ticket.Viewer}
 }
 
 // awaitSaved finds the segment's record, and waits for one if there is none.

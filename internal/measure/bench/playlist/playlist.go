@@ -25,7 +25,7 @@ const MaxSize = 16 << 20
 
 // Playlist is either kind of HLS playlist. Thousands stay in memory, so its entries hold no pointers.
 type Playlist struct {
-	// Listing covers every line, less URL queries, which may carry a signature.
+	// Listing covers every line, less what is one viewer's own: queries, steering, and the folder of its playlists.
 	Listing record.Fingerprint
 
 	Variants []Variant // the ladder's lowest rungs, or all, lowest first
@@ -78,7 +78,11 @@ func Parse(body []byte, kind record.DocumentKind) (*Playlist, error) {
 	}
 	p, hash := new(Playlist), sha256.New()
 	for line := range bytes.SplitSeq(body, []byte("\n")) {
+		if bytes.HasPrefix(line, []byte("#EXT-X-CONTENT-STEERING")) {
+			continue
+		}
 		listed, _, _ := bytes.Cut(line, []byte("?"))
+		listed = bytes.Replace(listed, []byte("viewer/"), nil, 1)
 		hash.Write(listed)
 		hash.Write([]byte("\n"))
 	}

@@ -1,7 +1,7 @@
 // The two ways to play a title: the browser's own HLS, and hls.js.
 
 import { NO_ANSWER, wordsOf } from "./api.js";
-import { listed } from "./playlist.js";
+import { isPlaylistOf, listed } from "./playlist.js";
 
 /**
  * @typedef {typeof import("hls.js").default} Hls
@@ -76,7 +76,7 @@ function attachLibrary(Hls, { video, url, quality, sound, from, signal, troubled
   // A rung is listed once for each group of sound, and stereo ranks last.
   const levelIn = (group = "") =>
     hls.levels.findLastIndex(
-      (level) => level.uri.endsWith(`${quality}/index.m3u8`) && (!group || level.hasAudioGroup(group)),
+      (level) => (!quality || isPlaylistOf(level.uri, quality)) && (!group || level.hasAudioGroup(group)),
     );
   // A mix that has no 5.1 is in both groups as stereo.
   const sounds = () => hls.allAudioTracks.filter(({ url }, at, all) => all.findIndex((t) => t.url === url) === at);
@@ -141,7 +141,7 @@ function bodyOf(request) {
 function attachNative({ video, url, playlist, quality, from, signal, failed }) {
   const variants = listed(playlist)
     .map((name) => new URL(name, url).href)
-    .filter((variant) => !quality || variant.endsWith(`/${quality}/index.m3u8`));
+    .filter((variant) => !quality || isPlaylistOf(variant, quality));
   const explain = async () => {
     const said = video.error?.message ?? "";
     const { buffered } = video;

@@ -3,7 +3,7 @@
 
 import { Refusal, reasonOf, sign, signedIn, wordsOf } from "./api.js";
 import { attach } from "./engines.js";
-import { qualities, videoName } from "./playlist.js";
+import { qualities, videoName, withoutTickets } from "./playlist.js";
 import { find, say, wait } from "./view.js";
 
 /** @import { Kind } from "./engines.js" */
@@ -134,7 +134,7 @@ async function load(retry) {
  */
 function open(url, playlist) {
   const name = videoName(url, playlist);
-  const listedChoices = playlist.match(/^#EXT-X-MEDIA:.*$/gm)?.join() ?? "";
+  const listedChoices = withoutTickets(playlist.match(/^#EXT-X-MEDIA:.*$/gm)?.join() ?? "");
   const isOther = playing !== "" && name !== playing;
   if (isOther) kept.time = 0;
   if (isOther || listedChoices !== choices) forgetTracks();

@@ -6,14 +6,27 @@ import { count } from "./view.js";
 export const listed = (playlist) => playlist.match(/^[^#\s].*$/gm) ?? [];
 
 /**
+ * Whether a URL is that of a rendition's media playlist.
+ * @param {string} url
+ * @param {string | undefined} rendition
+ */
+export const isPlaylistOf = (url, rendition) => new URL(url).pathname.endsWith(`/${rendition}/index.m3u8`);
+
+/**
+ * A playlist or a URL as it is for all viewers alike.
+ * @param {string} text
+ */
+export const withoutTickets = (text) => text.replace(/viewer\/(\w+\/index\.m3u8)\?v=[\w-]+/g, "$1");
+
+/**
  * The name of a title's lowest rung, which every ladder has. It is the same for as long as the video is.
  * @param {string} url where the multivariant playlist was found, after any redirect
  * @param {string} playlist
  */
 export function videoName(url, playlist) {
-  const lowest = listed(playlist)
+  const lowest = listed(withoutTickets(playlist))
     .map((variant) => new URL(variant, url).href)
-    .find((variant) => variant.endsWith(`/${qualities(playlist)[0]?.rendition}/index.m3u8`));
+    .find((variant) => isPlaylistOf(variant, qualities(playlist)[0]?.rendition));
   return decodeURIComponent(lowest?.split("/").at(-3) ?? "");
 }
 

@@ -1,0 +1,121 @@
+// Package playhead works out from a viewer's requests whether it starts or plays on, and how much it has buffered.
+//
+// Players say neither unless they are set up to. But a player consumes one segment in each segment's time, so
+// one that began at segment 10 twenty seconds ago, and now asks for segment 60, holds 180 s. A pause only makes
+// the true buffer longer than this estimate. A skip inside the buffer makes it shorter, unseen, so whoever uses
+// an estimate must still answer every request within a bounded time.
+//
+// A table need not see every request: a CDN hides some, and a balancer spreads them over origins.
+package playhead
+
+import (
+	"time"
+
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// eagerWithin is the time between consecutive requests below which a viewer fetches faster than it plays.
+const eagerWithin = media.SegmentLength * 3 / 4
+
+// Table follows the viewers that it has heard of lately. The zero value is empty.
+type Table struct {
+	// Some clients share one ticket among several players, so a viewer can be at several positions.
+	positions fading.Map[position, request]
+	latest    fading.Map[timeline, request]
+}
+
+// timeline is one viewer's video in whichever rung, or its audio, or its subtitles.
+type timeline struct {
+	viewer wire.ViewerID
+	kind   media.Kind
+}
+
+type position struct {
+	timeline
+	index uint32
+}
+
+// request is one that the table has judged.
+type request struct {
+	index  uint32
+	at     time.Time
+	due    time.Time // when the playhead reaches the segment
+	starts bool
+	eager  bool
+}
+
+// dueOf is when the playhead reaches a later segment.
+func (r request) dueOf(index uint32) time.Time {
+	return r.due.Add(time.Duration(index-r.index) * media.SegmentLength)
+}
+
+// Estimate is what is known of a request's viewer.
+type Estimate struct {
+	// Start is wire.Unsure if the table has not heard of the viewer, and the request does not say.
+	Start wire.Start
+	// Buffer is the time until the playhead reaches the segment.
+	Buffer time.Duration
+	// Eager says that the viewer fetches faster than it plays.
+	Eager bool
+}
+
+// Follow takes a request, and tells a start from playing on.
+func (t *Table) Follow(now time.Time, r *wire.Request) Estimate {
+	here := position{timeline{r.Viewer, r.Ask.Key.Rendition.Kind()}, r.Ask.Key.Index}
+	judged, known := t.recall(now, here, r.Ask.Again)
+	// An origin may have seen requests that this table has not, so its word that a viewer plays on is taken too.
+	originKnowsBetter := r.Ask.Start == wire.Continues && judged.starts
+	if r.Stated || originKnowsBetter {
+		judged.starts = r.Ask.Start == wire.Starts
+		judged.due = now.Add(r.Ask.Due)
+	}
+	t.positions.Put(now, here, judged)
+	t.latest.Put(now, here.timeline, judged)
+
+	switch {
+	case !judged.starts:
+		return Estimate{Start: wire.Continues, Buffer: max(0, judged.due.Sub(now)), Eager: judged.eager}
+	case known, r.Ask.Start == wire.Starts:
+		return Estimate{Start: wire.Starts}
+	default:
+		return Estimate{Start: wire.Unsure}
+	}
+}
+
+// recall judges a request by the viewer's earlier ones. It is a start unless one of those leads up to it.
+func (t *Table) recall(now time.Time, here position, restated bool) (judged request, known bool) {
+	same, repeated := t.positions.Get(now, here)
+	if repeated { // a retry, perhaps in another rung. A restatement must not turn a doubt into a certainty.
+		return same, !restated
+	}
+
+	before := position{here.timeline, here.index - 1}
+	previous, follows := t.positions.Get(now, before)
+	if follows {
+		t.positions.Delete(before)
+		judged = request{index: here.index, at: now, due: previous.dueOf(here.index), eager: now.Sub(previous.at) < eagerWithin}
+		if judged.due.Before(now) { // it has stalled or paused
+			judged.due = now
+		}
+		return judged, true
+	}
+
+	last, known := t.latest.Get(now, here.timeline)
+	if known && here.index > last.index {
+		// It played through the segments in between, if about their length has passed.
+		skipped := time.Duration(here.index-last.index) * media.SegmentLength
+		gained := skipped - now.Sub(last.at)
+		due := last.dueOf(here.index)
+		if gained <= media.SegmentLength && due.After(now) {
+			return request{index: here.index, at: now, due: due}, true
+		}
+	}
+
+	judged = request{index: here.index, at: now, due: now, starts: true}
+	if here.index > 0 { // it may resume at the very end of the segment
+		judged.due = now.Add(-media.SegmentLength)
+	}
+	return judged, known && !restated
+}

@@ -1,0 +1,84 @@
+package playhead
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// fetch is a request for a segment of video, so many seconds into a test.
+type fetch struct {
+	second float64
+	index  uint32
+}
+
+func at(second float64) time.Time {
+	return time.Unix(1e9, 0).Add(time.Duration(second * float64(time.Second)))
+}
+
+func requestFor(index uint32) *wire.Request {
+	return &wire.Request{Viewer: 7, Ask: wire.Ask{Key: media.Key{Title: "harbour", Rendition: media.R720, Index: index}}}
+}
+
+func TestTheLastOfSomeRequests(t *testing.T) {
+	starts := Estimate{Start: wire.Starts}
+	holds := func(seconds time.Duration, eager bool) Estimate {
+		return Estimate{Start: wire.Continues, Buffer: seconds * time.Second, Eager: eager}
+	}
+	for name, c := range map[string]struct {
+		fetches []fetch
+		want    Estimate
+	}{
+		"a stranger":                    {[]fetch{{0, 5}}, Estimate{Start: wire.Unsure}},
+		"a buffer that fills":           {[]fetch{{0, 0}, {1, 1}, {2, 2}, {3, 3}}, holds(9, true)},
+		"a buffer that is full":         {[]fetch{{0, 0}, {1, 1}, {2, 2}, {6, 3}}, holds(6, false)},
+		"the segment after a resume":    {[]fetch{{0, 40}, {1, 41}}, holds(0, true)},
+		"a stall is not paid back":      {[]fetch{{0, 0}, {7, 1}, {8, 2}}, holds(3, true)},
+		"a retry of a start":            {[]fetch{{0, 9}, {3, 9}}, starts},
+		"a retry while playing":         {[]fetch{{0, 0}, {1, 1}, {2, 1}}, holds(2, true)},
+		"a seek ahead":                  {[]fetch{{0, 0}, {1, 1}, {4, 3}}, starts},
+		"a seek back":                   {[]fetch{{0, 0}, {1, 1}, {2, 2}, {3, 1}}, starts},
+		"segments that a cache hid":     {[]fetch{{0, 0}, {1, 1}, {2, 2}, {14, 5}}, holds(6, false)},
+		"two players with one ticket":   {[]fetch{{0, 0}, {0, 50}, {1, 51}, {1, 1}}, holds(3, true)},
+		"a viewer who was long silent":  {[]fetch{{0, 0}, {1, 1}, {60, 2}}, Estimate{Start: wire.Unsure}},
+		"a buffer after a seek is anew": {[]fetch{{0, 0}, {0, 1}, {0, 2}, {1, 80}, {2, 81}, {3, 82}}, holds(3, true)},
+	} {
+		var table Table
+		var got Estimate
+		for _, f := range c.fetches {
+			got = table.Follow(at(f.second), requestFor(f.index))
+		}
+		assert.Equal(t, c.want, got, name)
+	}
+}
+
+func TestAChangeOfRungPlaysOnAndAnotherViewerDoesNot(t *testing.T) {
+	var table Table
+	table.Follow(at(0), requestFor(0))
+	other := requestFor(1)
+	other.Viewer++
+	assert.Equal(t, wire.Unsure, table.Follow(at(1), other).Start)
+	lower := requestFor(1)
+	lower.Ask.Key.Rendition = media.R360
+	assert.Equal(t, wire.Continues, table.Follow(at(1), lower).Start)
+}
+
+func TestAPlayersOwnWordHolds(t *testing.T) {
+	var table Table
+	table.Follow(at(0), requestFor(0))
+	seek := requestFor(1)
+	seek.Stated, seek.Ask.Start = true, wire.Starts
+	assert.Equal(t, wire.Starts, table.Follow(at(1), seek).Start)
+}
+
+func TestANewTableGoesOnFromAnOriginsEstimate(t *testing.T) {
+	var table Table
+	known := requestFor(90)
+	known.Ask.Start, known.Ask.Due = wire.Continues, 200*time.Second
+	table.Follow(at(0), known)
+	assert.Equal(t, 200*time.Second, table.Follow(at(4), requestFor(91)).Buffer)
+}
