@@ -39,7 +39,7 @@ type Config struct {
 	// Programs lists builds of wick-encoder. The first plans new titles, and the others serve titles
 	// that they planned before. The default is the one beside this program, or else on PATH.
 	Programs []string
-	// Slots is how many parts the node makes at once. It bounds the memory of idle processes.
+	// Slots is how many parts the node makes at once. It bounds the spare processes, and the memory of idle ones.
 	Slots int
 	// Memory, if set, bounds it too.
 	Memory int64

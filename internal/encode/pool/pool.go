@@ -174,7 +174,7 @@ func (p *pool) change(change func()) {
 	}
 	wanted := 0
 	if p.isWarm {
-		wanted = spares
+		wanted = min(spares, 2*p.slots)
 	}
 	for i, w := range slices.Backward(p.idle) {
 		switch {
