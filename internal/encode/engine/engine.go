@@ -38,7 +38,7 @@ var names = []struct {
 	{3, []func(io.Writer) error{picture.TuningTest, subtitles.SelfTest}},
 	{4, nil},
 	{4, []func(io.Writer) error{decoders.SelfTest}},
-	{5, []func(io.Writer) error{decoders.NamedTest}},
+	{5, []func(io.Writer) error{decoders.NamedTest, picture.ScalerTest}},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each row of names:

@@ -4,6 +4,7 @@ package recipe
 // code asks what version a recipe has.
 type Rules struct {
 	Decoding Decoding
+	Scaler   Scaler
 	Cues     Cues
 	Ending   Ending
 	// Declared says that a sidecar may give its own language. Otherwise only its name does.
@@ -17,6 +18,7 @@ var rules = [Version + 1]Rules{
 	4: {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
 	5: {
 		Decoding: Wary,
+		Scaler:   OwnScaler,
 
 		Cues:     ComposedCues,
 		Declared: true,
@@ -37,6 +39,15 @@ const (
 	Trusting Decoding = iota
 	// Wary checks each way in, heeds every sign of damage, and lets no picture show what its memory held.
 	Wary
+)
+
+// Scaler says what resizes pictures.
+type Scaler uint8
+
+// The scalers.
+const (
+	Swscale   Scaler = iota
+	OwnScaler        // package scale for planes of YCbCr, and swscale for any other layout
 )
 
 // Cues says how subtitles are found and timed.

@@ -107,21 +107,9 @@ type fitter struct {
 	p     *recipe.Picture
 	rung  *recipe.Rung
 	sieve *recipe.Rung // if set, pictures pass through its size on the way
+	by    recipe.Scaler
 
 	first, back, alpha, rgb scaler
-}
-
-// scaler keeps libav's for as long as the pictures are alike.
-type scaler struct {
-	kept    *libav.Scaler
-	scaling scaling
-}
-
-type scaling struct {
-	from, to    libav.Geometry
-	fullRange   bool
-	limitedGrey bool
-	matrix      int
 }
 
 func (f *fitter) close() {
@@ -129,13 +117,6 @@ func (f *fitter) close() {
 	f.back.close()
 	f.alpha.close()
 	f.rgb.close()
-}
-
-func (s *scaler) close() {
-	if s.kept != nil {
-		s.kept.Close()
-		s.kept = nil
-	}
 }
 
 // fit crops, scales, converts and turns a view, and gives it bars if it is not of the title's shape.
@@ -181,30 +162,14 @@ func (f *fitter) fit(v view) (*libav.Frame, error) {
 	}
 	step(err == nil && (frame.Geometry() != to || v.FullRange), func(in *libav.Frame) (*libav.Frame, error) {
 		limitedGrey := f.p.Levels == recipe.LimitedGrey && !v.FullRange && in.Geometry().Format.Grey()
-		return f.first.scale(in, scaling{in.Geometry(), to, v.FullRange, limitedGrey, f.p.Output.Matrix})
+		return f.first.scale(in, scaling{f.by, in.Geometry(), to, v.FullRange, limitedGrey, f.p.Output.Matrix})
 	})
 	step(convert, func(in *libav.Frame) (*libav.Frame, error) { return recolour(in, v.System, f.p.Output) })
 	step(f.sieve != nil, func(in *libav.Frame) (*libav.Frame, error) {
-		return f.back.scale(in, scaling{from: in.Geometry(), to: full})
+		return f.back.scale(in, scaling{by: f.by, from: in.Geometry(), to: full})
 	})
 	step(place, func(in *libav.Frame) (*libav.Frame, error) { return centre(in, f.p.Turn, whole) })
 	return frame, err
-}
-
-func (s *scaler) scale(in *libav.Frame, how scaling) (_ *libav.Frame, err error) {
-	if s.kept == nil || s.scaling != how {
-		s.close()
-		if how.limitedGrey {
-			s.kept, err = libav.NewLimitedGreyScaler(how.from, how.to)
-		} else {
-			s.kept, err = libav.NewScaler(how.from, how.fullRange, how.matrix, how.to)
-		}
-		if err != nil {
-			return nil, encode.Fault("%w", err)
-		}
-		s.scaling = how
-	}
-	return s.kept.Scale(in)
 }
 
 func recolour(in *libav.Frame, from, to recipe.Colour) (*libav.Frame, error) {

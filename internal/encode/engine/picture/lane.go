@@ -25,7 +25,7 @@ func newLane(j *Job, r media.Rendition) *lane {
 	n := j.threads().fitter
 	l := &lane{fitters: make(chan *fitter, n), coming: make(chan chan fitted, n), closed: make(chan struct{})}
 	for range n {
-		l.fitters <- &fitter{p: &j.Recipe.Picture, rung: rung, sieve: sieve}
+		l.fitters <- &fitter{p: &j.Recipe.Picture, rung: rung, sieve: sieve, by: j.Recipe.Rules().Scaler}
 	}
 	return l
 }

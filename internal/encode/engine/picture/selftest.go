@@ -23,7 +23,7 @@ func SelfTest(w io.Writer) error {
 	p := recipe.Picture{Scan: recipe.FramePerField, Order: recipe.TopFirst, Shape: [2]int{width, height}, Output: standard}
 	d := deinterlacer{p: &p, threads: 1}
 	defer d.close()
-	return selfTest(w, p, 2*testPictures, func(shots []*reel.Shot, n int, v *view) (err error) {
+	return selfTest(w, recipe.Recipe{Picture: p}, 2*testPictures, func(shots []*reel.Shot, n int, v *view) (err error) {
 		if n >= testPictures {
 			v.System = recipe.Colour{Matrix: 9, Primaries: 9, Transfer: pq}
 		}
@@ -36,17 +36,25 @@ func SelfTest(w io.Writer) error {
 func TuningTest(w io.Writer) (err error) {
 	for _, tuning := range []recipe.Tuning{recipe.Even, recipe.Scrolling} {
 		p := recipe.Picture{Shape: [2]int{testWidth, testHeight}, Output: standard, Tuning: tuning}
-		err = errors.Join(err, selfTest(w, p, testPictures, func(shots []*reel.Shot, n int, v *view) error {
-			v.Frame = shots[n+1].Frame
-			return nil
-		}))
+		err = errors.Join(err, selfTest(w, recipe.Recipe{Picture: p}, testPictures, showEach))
 	}
 	return err
 }
 
+// ScalerTest is SelfTest for the scaler of recipe 5.
+func ScalerTest(w io.Writer) error {
+	p := recipe.Picture{Shape: [2]int{176, 240}, Output: standard}
+	return selfTest(w, recipe.Recipe{Version: 5, Picture: p}, 1, showEach)
+}
+
+func showEach(shots []*reel.Shot, n int, v *view) error {
+	v.Frame = shots[n+1].Frame
+	return nil
+}
+
 // selfTest encodes so many frames, each of which show makes of some pictures of the recipe's shape.
-func selfTest(w io.Writer, p recipe.Picture, frames int, show func(shots []*reel.Shot, n int, v *view) error) error {
-	width, height := p.Shape[0], p.Shape[1]
+func selfTest(w io.Writer, r recipe.Recipe, frames int, show func(shots []*reel.Shot, n int, v *view) error) error {
+	width, height := r.Picture.Shape[0], r.Picture.Shape[1]
 	shots := make([]*reel.Shot, testPictures+2) // with nothing before the first, or after the last
 	for n := range testPictures {
 		f, err := libav.NewPicture(libav.Geometry{Width: width, Height: height, Format: libav.YUV420})
@@ -64,7 +72,7 @@ func selfTest(w io.Writer, p recipe.Picture, frames int, show func(shots []*reel
 		}
 		shots[n+1] = &reel.Shot{Frame: f}
 	}
-	j := &Job{Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1, Recipe: &recipe.Recipe{Picture: p}}
+	j := &Job{Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1, Recipe: &r}
 	j.Recipe.Rungs = []recipe.Rung{{Width: testWidth, Height: testHeight, Quantizer: 24}}
 	g := newGOP(j, Part{Span: media.Span{Count: uint32(frames)}})
 	l, encoded := newLane(j, g.rendition), make(chan error)
