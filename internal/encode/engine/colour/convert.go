@@ -1,4 +1,10 @@
+//go:build libav
+
 package colour
+
+// #cgo CFLAGS: -O3
+// #include "convert.h"
+import "C"
 
 import (
 	"math"
@@ -7,26 +13,19 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// A signal is R', G' or B' in 12 bits, light is linear in 16, and a factor has 14 after its point.
+// convert.h explains these.
 const (
-	maxSignal  = 1<<12 - 1
-	maxLight   = 1<<16 - 1
-	factorBits = 14
+	maxSignal  = C.MAX_SIGNAL
+	maxLight   = C.MAX_LIGHT
+	factorBits = C.FACTOR_BITS
+	headroom   = C.HEADROOM
 )
 
 // Converter turns 10-bit 4:2:0 samples of one system into 8-bit ones of another. Both have limited range.
 type Converter struct {
-	luma                    int32 // to a signal
-	redCb, redCr, greenCb   int32
-	greenCr, blueCb, blueCr int32
-	toLight                 [4 * (maxSignal + 1)]uint16 // from -1.5 to 2.5, so that nothing need be clipped first
-	gamut                   [3][3]int32
-	toSignal                [maxLight + 1]uint16
-	outY, outCb, outCr      [3]int32
+	tables *C.ColourTables
+	kernel int
 }
-
-// headroom is where a signal of 0 lies in toLight.
-const headroom = 3 * (maxSignal + 1) / 2
 
 var converters sync.Map
 
@@ -37,40 +36,41 @@ func NewConverter(from, to recipe.Colour) *Converter {
 }
 
 func newConverter(from, to recipe.Colour) *Converter {
-	fixed := func(x float64) int32 { return int32(math.Round(x * (1 << factorBits))) }
-	c := &Converter{luma: fixed(maxSignal / 876.0)}
-	chroma := func(x float64) int32 { return fixed(x * maxSignal / 896) }
+	fixed := func(x float64) C.int32_t { return C.int32_t(math.Round(x * (1 << factorBits))) }
+	t := &C.ColourTables{from_y: fixed(maxSignal / 876.0)}
+	chroma := func(x float64) C.int32_t { return fixed(x * maxSignal / 896) }
 	if w, ok := weights[from.Matrix]; ok {
 		r, b := w[0], w[1]
-		c.redCr, c.blueCb = chroma(2*(1-r)), chroma(2*(1-b))
-		c.greenCr, c.greenCb = chroma(-2*r*(1-r)/(1-r-b)), chroma(-2*b*(1-b)/(1-r-b))
+		t.from_cb = [3]C.int32_t{0, chroma(-2 * b * (1 - b) / (1 - r - b)), chroma(2 * (1 - b))}
+		t.from_cr = [3]C.int32_t{chroma(2 * (1 - r)), chroma(-2 * r * (1 - r) / (1 - r - b)), 0}
 	} else { // YCgCo
-		c.redCb, c.redCr, c.greenCb, c.blueCb, c.blueCr = chroma(-1), chroma(1), chroma(1), chroma(-1), chroma(-1)
+		t.from_cb = [3]C.int32_t{chroma(-1), chroma(1), chroma(-1)}
+		t.from_cr = [3]C.int32_t{chroma(1), 0, chroma(-1)}
 	}
 
 	toLight, toSignal := curves(from)
-	for i := range c.toLight {
-		c.toLight[i] = uint16(math.Round(maxLight * toLight(float64(min(max(0, i-headroom), maxSignal))/maxSignal)))
+	for i := range t.to_light {
+		t.to_light[i] = C.uint16_t(math.Round(maxLight * toLight(float64(min(max(0, i-headroom), maxSignal))/maxSignal)))
 	}
-	for i := range c.toSignal {
-		c.toSignal[i] = uint16(math.Round(maxSignal * toSignal(float64(i)/maxLight)))
+	for i := range t.to_signal {
+		t.to_signal[i] = C.uint16_t(math.Round(maxSignal * toSignal(float64(i)/maxLight)))
 	}
 	gamut, wide := gamuts[from.Primaries]
 	if !wide {
 		gamut = [9]float64{0: 1, 4: 1, 8: 1}
 	}
 	for i, x := range gamut {
-		c.gamut[i/3][i%3] = fixed(x)
+		t.gamut[i/3][i%3] = fixed(x)
 	}
 
 	r, b := weights[to.Matrix][0], weights[to.Matrix][1]
 	for i, share := range [3]float64{r, 1 - r - b, b} {
 		const finer = 16 // than other factors, since these are small
-		c.outY[i] = fixed(finer * share * 219 / maxSignal)
-		c.outCb[i] = fixed(finer * ([3]float64{2: 1}[i] - share) / (2 * (1 - b)) * 224 / maxSignal)
-		c.outCr[i] = fixed(finer * ([3]float64{0: 1}[i] - share) / (2 * (1 - r)) * 224 / maxSignal)
+		t.to_y[i] = fixed(finer * share * 219 / maxSignal)
+		t.to_cb[i] = fixed(finer * ([3]float64{2: 1}[i] - share) / (2 * (1 - b)) * 224 / maxSignal)
+		t.to_cr[i] = fixed(finer * ([3]float64{0: 1}[i] - share) / (2 * (1 - r)) * 224 / maxSignal)
 	}
-	return c
+	return &Converter{tables: t, kernel: int(C.colour_widest_kernel())}
 }
 
 // curves gives the ways from a source's signal to light, where 1 is the white of a standard
@@ -130,54 +130,12 @@ type Rows[T uint8 | uint16] struct {
 	Cb, Cr []T
 }
 
-// Convert converts so many pixels of each row. It goes a run at a time, in short loops whose values stay in registers.
+// Convert converts so many pixels of each row.
 func (c *Converter) Convert(out Rows[uint8], in Rows[uint16], width int) {
-	const outBits = factorBits + 4
-	var tints, sums [run]rgb
-	var pixels [2 * run]rgb
-	for x := 0; x < width/2; x += run {
-		n := min(run, width/2-x)
-		base := headroom<<factorBits + 1<<(factorBits-1) - 64*c.luma
-		for i := range n {
-			cb, cr := int32(in.Cb[x+i]&1023)-512, int32(in.Cr[x+i]&1023)-512
-			tints[i], sums[i] = rgb{base + cb*c.redCb + cr*c.redCr, base + cb*c.greenCb + cr*c.greenCr, base + cb*c.blueCb + cr*c.blueCr}, rgb{}
-		}
-		for row := range 2 {
-			c.light(pixels[:2*n], in.Y[row][2*x:], &tints)
-			line := out.Y[row][2*x:][:2*n]
-			for i, p := range pixels[:len(line)] {
-				p = rgb{c.signal(p.r), c.signal(p.g), c.signal(p.b)}
-				line[i] = uint8((p.dot(&c.outY) + 33<<(outBits-1)) >> outBits)
-				sum := &sums[i>>1&(run-1)]
-				*sum = rgb{sum.r + p.r, sum.g + p.g, sum.b + p.b}
-			}
-		}
-		for i, sum := range sums[:n] {
-			out.Cb[x+i] = uint8((sum.dot(&c.outCb) + 257<<(outBits+1)) >> (outBits + 2))
-			out.Cr[x+i] = uint8((sum.dot(&c.outCr) + 257<<(outBits+1)) >> (outBits + 2))
-		}
-	}
-}
-
-// run is how many samples of chroma are converted together.
-const run = 64
-
-type rgb struct{ r, g, b int32 }
-
-func (p rgb) dot(factors *[3]int32) int32 { return p.r*factors[0] + p.g*factors[1] + p.b*factors[2] }
-
-// light gives each pixel's light in the output's primaries.
-func (c *Converter) light(pixels []rgb, luma []uint16, tints *[run]rgb) {
-	const mask = int32(len(c.toLight) - 1)
-	for i, sample := range luma[:len(pixels)] {
-		y, tint := int32(sample&1023)*c.luma, &tints[i>>1&(run-1)]
-		p := rgb{
-			int32(c.toLight[(y+tint.r)>>factorBits&mask]), int32(c.toLight[(y+tint.g)>>factorBits&mask]), int32(c.toLight[(y+tint.b)>>factorBits&mask]),
-		}
-		pixels[i] = rgb{p.dot(&c.gamut[0]), p.dot(&c.gamut[1]), p.dot(&c.gamut[2])}
-	}
-}
-
-func (c *Converter) signal(light int32) int32 {
-	return int32(c.toSignal[uint16(min(max(0, light>>factorBits), maxLight))])
+	to := func(row []uint8, length int) *C.uint8_t { return (*C.uint8_t)(&row[:length][0]) }
+	from := func(row []uint16, length int) *C.uint16_t { return (*C.uint16_t)(&row[:length][0]) }
+	C.colour_convert(c.tables,
+		C.Rows{y: [2]*C.uint8_t{to(out.Y[0], width), to(out.Y[1], width)}, cb: to(out.Cb, width/2), cr: to(out.Cr, width/2)},
+		C.DeepRows{y: [2]*C.uint16_t{from(in.Y[0], width), from(in.Y[1], width)}, cb: from(in.Cb, width/2), cr: from(in.Cr, width/2)},
+		C.int(width), C.int(c.kernel))
 }
