@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
 	"github.com/wick-cluster/wick/internal/encode/engine/probe"
 	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/engine/remux"
 	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -139,7 +140,8 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		return result, err
 	}
 	key := media.Key{Rendition: job.Goals[0].Rendition, Index: job.Index}
-	if key.Rendition.Kind() == media.Video {
+	isVideo := key.Rendition.Kind() == media.Video
+	if isVideo && !r.Rungs[key.Rendition].Method.Copied {
 		if e.reelOf != job.Source {
 			if e.reel != nil {
 				e.reel.Close()
@@ -165,6 +167,10 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		e.files.Close()
 		e.files.Source, e.filesOf = source, job.Source
 	}
+	if isVideo {
+		result.Outputs, err = copyVideo(&e.files, r, job)
+		return result, err
+	}
 	out := wire.Output{Rendition: key.Rendition, First: job.Span(job.Goals[0]).First}
 	if key.Rendition.Kind() == media.Sound {
 		out.Samples, result.Notes, err = sound.Encode(&e.files, job.Plan, r, key)
@@ -173,6 +179,21 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 	}
 	result.Outputs, result.Whole = []wire.Output{out}, job.Whole
 	return result, err
+}
+
+// copyVideo makes the parts of a copied rung. They share out a segment's pictures in the order of decoding.
+func copyVideo(files *demux.Files, r *recipe.Recipe, job *wire.Job) (outputs []wire.Output, _ error) {
+	samples, err := remux.Video(files, job.Plan, r, job.Index)
+	if err != nil {
+		return nil, err
+	}
+	for _, goal := range job.Goals {
+		span := job.Span(goal)
+		first := min(len(samples), int(span.First-job.Plan.Segment(job.Index).First))
+		end := min(len(samples), first+int(span.Count))
+		outputs = append(outputs, wire.Output{Rendition: goal.Rendition, First: span.First, Samples: samples[first:end]})
+	}
+	return outputs, nil
 }
 
 // remote is the source of whichever job is being done, as the node reads it.

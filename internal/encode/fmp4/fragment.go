@@ -5,6 +5,8 @@ type Sample struct {
 	Data     []byte
 	Duration uint32 // in ticks
 	Sync     bool   // decoding can start here
+	// Offset is how many ticks after its decoding a picture is shown. Only copied video has any.
+	Offset uint32 `cbor:",omitempty"`
 }
 
 // Run is consecutive samples of one track.
@@ -16,7 +18,7 @@ type Run struct {
 
 const (
 	baseIsMoof = 0x020000
-	// A trun has a data offset, and each sample its duration, size, flags and composition offset, which is 0.
+	// A trun has a data offset, and each sample its duration, size, flags and composition offset.
 	trunFields  = 0x000f01
 	syncSample  = 0x02000000
 	otherSample = 0x01010000
@@ -70,7 +72,7 @@ func appendHead(buf []byte, sequence uint32, runs []Run) []byte {
 					w.u32(uint32(len(run.Samples)), 0)
 					dataOffsets[i] = len(w.buf) - 4
 					for _, s := range run.Samples {
-						w.u32(s.Duration, uint32(len(s.Data)), s.flags(), 0)
+						w.u32(s.Duration, uint32(len(s.Data)), s.flags(), s.Offset)
 					}
 				})
 			})

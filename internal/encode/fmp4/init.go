@@ -11,7 +11,7 @@ const (
 	AudioTrack Track = 2
 )
 
-// Video describes an 8-bit 4:2:0 H.264 track with square pixels and no B-frames.
+// Video describes an 8-bit 4:2:0 H.264 track with square pixels.
 type Video struct {
 	Width, Height int
 	Timescale     uint32

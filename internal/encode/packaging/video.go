@@ -25,17 +25,21 @@ func (v video) init() []byte { return v.header().CMAF() }
 func (v video) variant() media.Variant {
 	return media.Variant{
 		Codecs: v.header().Codec(), Bandwidth: v.rung.Peak, AverageBandwidth: v.rung.Average, Timescale: v.plan.Timescale,
-		Width: v.rung.Width, Height: v.rung.Height, FrameRate: v.plan.FrameRate(), Edition: v.edition,
+		Width: v.rung.Width, Height: v.rung.Height, FrameRate: v.plan.FrameRate() / float64(v.rung.Stride()), Edition: v.edition,
 	}
 }
 
 func (v video) join(key media.Key, parts []wire.Output) ([]byte, error) {
 	run := fmp4.Run{Track: fmp4.SoleTrack, Start: uint64(v.plan.Segment(key.Index).First) * uint64(v.plan.FrameTicks)}
-	for i, part := range parts {
-		if len(part.Samples) != int(v.plan.Part(key, i).Count) {
-			return nil, fmt.Errorf("part %d of %s lacks frames", i, key)
-		}
+	for _, part := range parts {
 		run.Samples = append(run.Samples, part.Samples...)
+	}
+	var ticks uint64
+	for _, sample := range run.Samples {
+		ticks += uint64(sample.Duration)
+	}
+	if ticks != uint64(v.plan.Segment(key.Index).Count)*uint64(v.plan.FrameTicks) {
+		return nil, fmt.Errorf("%s lacks frames", key)
 	}
 	return fmp4.Fragment(key.Index+1, run), nil
 }

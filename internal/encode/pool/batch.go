@@ -146,9 +146,8 @@ func (b *batch) pace() {
 // begin gives the member a batch, which is still suspended.
 func (m *member) begin() {
 	e, b := m.e, &batch{}
-	isVideo := func(m *member) bool { return m.part.Key.Rendition.Kind() == media.Video }
 	b.members = e.batches.take(m.stretch, func(other *member) bool {
-		return m.sameTrack(other) || m.pace.Priority.Background() && isVideo(m) && isVideo(other)
+		return m.sameTrack(other) || m.pace.Priority.Background() && m.sharesDecode() && other.sharesDecode()
 	})
 	var goals []wire.Goal
 	for _, other := range b.members {
@@ -174,6 +173,12 @@ func (m *member) begin() {
 			}
 		}
 	})
+}
+
+// sharesDecode reports whether a part is made from all of the source's decoded pictures.
+func (m *member) sharesDecode() bool {
+	track := m.part.Plan.Track(m.part.Key.Rendition)
+	return track != nil && track.Rendition.Kind() == media.Video && !track.Copied && track.Rendition != media.RLite
 }
 
 func (m *member) goal() wire.Goal { return goalOf(m.part) }

@@ -17,7 +17,7 @@ func (e *Encoder) Cost(p encode.Part) (c encode.Cost) {
 	r, n, err := recipe.OfTrack(p.Plan, p.Key.Rendition)
 	switch {
 	case err != nil: // the part fails at once
-	case p.Key.Rendition.Kind() == media.Video:
+	case p.Key.Rendition.Kind() == media.Video && !r.Rungs[n].Method.Copied:
 		c = videoCost(&r.Picture, &r.Rungs[n], p.Plan.Time(span.First))
 	default:
 		c = encode.Cost{Serial: 1, Memory: processMemory}

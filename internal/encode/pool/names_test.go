@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -43,7 +44,7 @@ func TestATitleOfFiveRungsIsStoredListedAndMade(t *testing.T) {
 	t.Parallel()
 	e, path := newEncoder(t), videotest.Make(t, "a.mp4", h264, picture("854:480", "10", 10))
 	standard := probe(t, e, path)
-	plan, _, err := e.ProbeWith(t.Context(), path, recipe.Options{Ladder: "240p,360p,480p,720p,1080p"})
+	plan, _, err := e.ProbeWith(t.Context(), path, recipe.Options{Profile: profile.Profile{Rungs: "240p,360p,480p,720p,1080p"}})
 	require.NoError(t, err)
 	require.NoError(t, plan.CheckTracks())
 

@@ -44,7 +44,7 @@ func (r *Recipe) FromSidecar(track *media.Track) bool {
 func (r *Recipe) only(track media.Rendition) *Recipe {
 	own, n := *r, track.Number()
 	own.Container.Opening, own.Picture = nil, Picture{}
-	own.Master, own.Options.Layout, own.Options.Ladder = Master{}, "", "" // what those do to a track is in its own part
+	own.Master, own.Options = Master{}, Options{} // what those do to a track is in its own part
 	own.Rungs, own.Scenes, own.Soft, own.Sounds, own.Subtitles = nil, nil, nil, nil, nil
 	switch track.Kind() {
 	case media.Sound:

@@ -1,10 +1,8 @@
 package recipe
 
 import (
-	"fmt"
-	"strings"
-
 	"github.com/wick-cluster/wick/internal/codec"
+	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -12,29 +10,10 @@ import (
 // it was planned with, so that a later import can tell whether they have changed.
 type Options struct {
 	Layout string `cbor:"1,keyasint,omitempty"` // as package layout reads it
-	// Ladder names the rungs, lowest first, as in "240p,720p,2160p". If it is empty, they are the standard ones.
-	Ladder string `cbor:"2,keyasint,omitempty"`
-}
-
-// Rungs reads the ladder.
-func (o Options) Rungs() (ladder []media.Rendition, _ error) {
-	if o.Ladder == "" {
-		return media.Ladder, nil
-	}
-	for name := range strings.SplitSeq(o.Ladder, ",") {
-		r, err := media.ParseRendition(name)
-		if err != nil {
-			return nil, err
-		}
-		if r.Kind() != media.Video {
-			return nil, fmt.Errorf("%s is not video", r)
-		}
-		if len(ladder) > 0 && r.Height() <= ladder[len(ladder)-1].Height() {
-			return nil, fmt.Errorf("the ladder %q must go from the lowest rung up", o.Ladder)
-		}
-		ladder = append(ladder, r)
-	}
-	return ladder, nil
+	// Profile is as it was defined at the import.
+	Profile profile.Profile `cbor:"2,keyasint,omitzero"`
+	// PartFrames, if set, is that of the title's last revision. Tracks can be kept only if it stays the same.
+	PartFrames uint32 `cbor:"3,keyasint,omitempty"`
 }
 
 // OptionsOf gives those of a plan. A stand-in has none, nor has a title of an earlier release.

@@ -168,16 +168,6 @@ type Colour struct {
 	Matrix, Primaries, Transfer int
 }
 
-// Rung is one size of the picture.
-type Rung struct {
-	_             struct{} `cbor:",toarray"`
-	Width, Height int
-	Quantizer     int // of every picture outside the hard scenes
-	Budget        int // the most bytes for each of a part's frames, on average
-	Peak, Average int // bits a second
-	SPS, PPS      []byte
-}
-
 // Scene is some frames that are too hard for a rung's bitrate at its own quantizer.
 type Scene struct {
 	_            struct{} `cbor:",toarray"`

@@ -38,7 +38,7 @@ type Recipe struct {
 	Picture   Picture       `cbor:"4,keyasint"`
 
 	// A track's InRecipe says which of these makes it. A file that is not a title's master may have no rungs.
-	Rungs     []Rung      `cbor:"5,keyasint"` // lowest first
+	Rungs     []Rung      `cbor:"5,keyasint"` // the ladder from its lowest, then any standby rungs
 	Sounds    []Sound     `cbor:"6,keyasint,omitempty"`
 	Subtitles []Subtitles `cbor:"7,keyasint,omitempty"`
 

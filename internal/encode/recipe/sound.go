@@ -21,6 +21,8 @@ type Sound struct {
 	Surround bool   `cbor:"2,keyasint,omitempty"` // 5.1, not stereo
 	// Measured is set if the import has made every segment.
 	Measured *Bitrates `cbor:"3,keyasint,omitempty"`
+	// ChosenBitrate, if set, is the average that a profile asks for.
+	ChosenBitrate int `cbor:"4,keyasint,omitempty"`
 }
 
 // Bitrates are those of whole segments, in bits a second.
@@ -118,6 +120,9 @@ func (s *Sound) Channels() int {
 // Bitrate is the track's average, in bits a second. Two segments of stereo must come to over 128 kB,
 // or Shaka waits for the picture before it judges the network, and takes a cold start for a slow line.
 func (s *Sound) Bitrate() int {
+	if s.ChosenBitrate > 0 {
+		return s.ChosenBitrate
+	}
 	if s.Surround {
 		return 320_000
 	}

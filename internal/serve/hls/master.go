@@ -84,7 +84,12 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 	}
 
 	// Some players start on the first entry, so it is 720p or the nearest below.
-	first := min(len(o.Plan.LadderUpTo(media.R720.Tier()+1)), len(o.Video)) - 1
+	first := 0
+	for i, v := range o.Video {
+		if v.Rendition.Tier() <= media.R720.Tier() {
+			first = i
+		}
+	}
 	for _, v := range slices.Concat(o.Video[first:first+1], o.Video[:first], o.Video[first+1:]) {
 		out = fmt.Appendf(out,
 			"#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f%s,CLOSED-CAPTIONS=NONE\n%s\n",

@@ -45,6 +45,7 @@ type File struct {
 	Key  media.Key
 	// Rungs, from 1 to 3, makes a MasterPlaylist or a Manifest one that has only so many of the
 	// lowest tiers of video. With 0 it has the whole ladder, and is where a viewer begins.
+	// It may also be media.LastResort.
 	Rungs int
 	// Based makes a Manifest one whose URLs name its revision's folder. It has a name of its own, so that no URL's text changes.
 	Based bool
@@ -57,11 +58,11 @@ type File struct {
 // openings are the files at the top of a title's folder, by name.
 var openings = func() map[string]File {
 	files := map[string]File{}
-	for rungs := range media.Tiers {
+	for rungs := media.LastResort; rungs < media.Tiers; rungs++ {
 		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: true}} {
 			f.Rungs = rungs
 			files[f.Name()] = f
-			f.Ticketed = rungs > 0
+			f.Ticketed = rungs != 0
 			files[f.Name()] = f
 		}
 	}
@@ -133,6 +134,9 @@ func (f File) Name() string {
 	}
 	if f.Rungs > 0 {
 		short = "-" + media.Ladder[f.Rungs-1].String()
+	}
+	if f.Rungs == media.LastResort {
+		short = "-" + media.RLite.String()
 	}
 	switch f.Kind {
 	case MasterPlaylist:

@@ -57,12 +57,12 @@ var languageTag = regexp.MustCompile(`^[A-Za-z]{1,8}(-[A-Za-z0-9]{1,8})*$`)
 // FolderOf is the URL of the folder of a revision or of a track's name, relative to any other of the same title.
 func FolderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id)) + "/" }
 
-// Of lists a revision's tracks with only so many of the lowest tiers of video, or with all for 0.
+// Of lists a revision's tracks with the video that media.Plan.Offered gives for some tiers.
 func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
 	plan := &title.Plan
 	o.Plan = plan
 	lists := [...]*[]Track{media.Video: &o.Video, media.Sound: &o.Sound, media.Subtitles: &o.Subtitles}
-	for _, listed := range plan.Tracks() {
+	for _, listed := range slices.Concat(plan.Offered(tiers), plan.Tracks()[len(plan.Rungs()):]) {
 		t, kind := Track{Track: listed}, listed.Rendition.Kind()
 		if kind != media.Subtitles {
 			if t.Variant, err = encoder.Variant(plan.OfFile(t.File), t.Rendition); err != nil {
@@ -77,9 +77,6 @@ func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
 			t.Language = ""
 		}
 		*lists[kind] = append(*lists[kind], t)
-	}
-	if tiers > 0 {
-		o.Video = o.Video[:len(plan.LadderUpTo(tiers))]
 	}
 	name(o.Sound, "Sound")
 	name(o.Subtitles, "Subtitles")

@@ -27,7 +27,7 @@ func (x *exchange) serveOpening() error {
 		if err != nil {
 			return err
 		}
-		if plan := &x.title.Plan; len(plan.LadderUpTo(admitted)) < len(plan.Ladder()) {
+		if x.title.Plan.Shortens(admitted) {
 			x.redirect(x.shortLadder(admitted))
 			return nil
 		}

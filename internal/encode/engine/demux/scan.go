@@ -59,6 +59,7 @@ type Track struct {
 	Pictures []Picture // in the order of decoding
 	Encodes  []Encode
 	Matrices []int  // of H.273, as its encodes and its description in MP4 state them
+	AVC      AVC    // only of H.264
 	Opening  []byte // the first keyframe
 	Keys     []recipe.Mark
 	GOP      time.Duration // the longest time between keyframes
@@ -85,6 +86,9 @@ type Picture struct {
 	PTS, DTS time.Duration // or libav.Never
 	Size     int
 	Key      bool
+	IDR      bool // in H.264, nothing after it refers to anything before it
+	// Disposable says that no picture refers to it.
+	Disposable bool
 }
 
 // Examine reads every packet of a source, picks its film, and makes an index if the container has none.
@@ -177,7 +181,7 @@ func (s *Scan) read(in *libav.Input, begun func(time.Duration)) error {
 		s.grow(in)
 		t := s.Tracks[p.Stream]
 		encodes := len(t.Encodes)
-		s.add(t, p)
+		s.add(in, t, p)
 		if len(t.Encodes) > encodes {
 			if matrix, stated := in.SyntaxElement(p, "matrix_coefficients"); stated {
 				t.Matrices = append(t.Matrices, matrix)
@@ -201,7 +205,8 @@ func (s *Scan) grow(in *libav.Input) {
 	}
 }
 
-func (s *Scan) add(t *Track, p *libav.Packet) {
+func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
+	isIDR := t.Codec == "h264" && t.noteAVC(in, p)
 	t.Encrypted = t.Encrypted || p.Encrypted()
 	t.lastPosition = max(t.lastPosition, p.Position)
 	if t.Kind == libav.Video || t.Kind == libav.Audio {
@@ -217,7 +222,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	s.taken, s.reached = s.taken+size, max(s.reached, p.Position+size)
 	// What comes before a stream's first time is only the end of a picture, where the file was cut.
 	if s.format == program && t.Kind == libav.Video && p.Time() == libav.Never && t.Packets > 0 {
-		t.Pictures = append(t.Pictures, Picture{libav.Never, libav.Never, int(size), p.Key})
+		t.Pictures = append(t.Pictures, Picture{PTS: libav.Never, DTS: libav.Never, Size: int(size), Key: p.Key})
 	}
 	if p.Time() == libav.Never || p.Hidden {
 		return
@@ -258,7 +263,7 @@ func (s *Scan) add(t *Track, p *libav.Packet) {
 	if s.format == program && t.guessed == len(t.Pictures) && (t.guessed == 0 && !p.Key || t.guessed > 0 && p.Position < 0) {
 		t.guessed++
 	}
-	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key})
+	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key, isIDR, Disposable(t.Codec, p.Data())})
 	if t.lastKey != libav.Never {
 		t.GOP = max(t.GOP, at-t.lastKey)
 	}

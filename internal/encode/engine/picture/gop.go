@@ -96,11 +96,17 @@ func (g *gop) encode(l *lane) error {
 			return err
 		}
 		if data != nil {
-			g.samples = append(g.samples, fmp4.Sample{Data: data, Duration: g.job.Plan.FrameTicks, Sync: g.size == 0})
+			g.samples = append(g.samples, fmp4.Sample{Data: data, Duration: g.durationOf(len(g.samples)), Sync: g.size == 0})
 			g.size += len(data)
 		}
 	}
 	return nil
+}
+
+// durationOf is the ticks for which the nth picture is shown.
+func (g *gop) durationOf(n int) uint32 {
+	frames := min(g.rung.Stride(), int(g.span.Count)-n*g.rung.Stride())
+	return uint32(frames) * g.job.Plan.FrameTicks
 }
 
 // openX264 opens the encoder. Any number of threads from two up gives the same bytes.
@@ -110,7 +116,7 @@ func openX264(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung, finest, th
 	}
 	t := tunings[p.Tuning]
 	return libav.NewX264(rung.Width, rung.Height, preset, fmt.Sprintf("%s:%s:%s:fps=%d/%d:level=%d:qp=%d:threads=%d",
-		settings, t.settings, colour.Labels(p.Output), plan.Timescale, plan.FrameTicks, level(rung, plan.FrameRate()),
+		settings, t.settings, colour.Labels(p.Output), plan.Timescale, int(plan.FrameTicks)*rung.Stride(), level(rung, plan.FrameRate()/float64(rung.Stride())),
 		min(WorstQuantizer, finest+t.opening), threads))
 }
 
@@ -131,10 +137,10 @@ func level(rung *recipe.Rung, rate float64) int {
 	for _, l := range []struct {
 		level            int
 		frame, perSecond float64 // macroblocks
-	}{{30, 1620, 40500}, {31, 3600, 108000}, {32, 5120, 216000}, {40, 8192, 245760}} {
+	}{{30, 1620, 40500}, {31, 3600, 108000}, {32, 5120, 216000}, {40, 8192, 245760}, {42, 8704, 522240}, {50, 22080, 589824}, {51, 36864, 983040}} {
 		if across*down <= l.frame && across*down*rate <= l.perSecond && max(across, down) <= math.Sqrt(8*l.frame) {
 			return l.level
 		}
 	}
-	return 42
+	return 52
 }

@@ -13,6 +13,9 @@ type lane struct {
 	coming  chan chan fitted // a nil one repeats the picture before
 	closed  chan struct{}
 	last    *libav.Frame
+
+	stride, frames int   // the encoder gets one in so many of the frames that have been put
+	passed         *view // the newest that it has not got
 }
 
 type fitted struct {
@@ -23,7 +26,7 @@ type fitted struct {
 func newLane(j *Job, r media.Rendition) *lane {
 	rung, sieve := &j.Recipe.Rungs[r], j.Recipe.Sieve(r)
 	n := j.threads().fitter
-	l := &lane{fitters: make(chan *fitter, n), coming: make(chan chan fitted, n), closed: make(chan struct{})}
+	l := &lane{fitters: make(chan *fitter, n), coming: make(chan chan fitted, n), closed: make(chan struct{}), stride: rung.Stride()}
 	for range n {
 		l.fitters <- &fitter{p: &j.Recipe.Picture, rung: rung, sieve: sieve, by: j.Recipe.Rules().Scaler}
 	}
@@ -38,11 +41,19 @@ func (l *lane) put(v *view) bool {
 		return false
 	default:
 	}
-	var result chan fitted
 	if v != nil {
+		l.dropPassed()
+		l.passed = &view{v.Clone(), v.Look}
+	}
+	l.frames++
+	if (l.frames-1)%l.stride != 0 {
+		return true
+	}
+	var result chan fitted
+	if l.passed != nil {
 		result = make(chan fitted, 1)
-		own := *v
-		own.Frame = v.Clone()
+		own := *l.passed
+		l.passed = nil
 		f := <-l.fitters
 		go func() {
 			frame, err := f.fit(own)
@@ -55,7 +66,17 @@ func (l *lane) put(v *view) bool {
 }
 
 // end says that no more will be put.
-func (l *lane) end() { close(l.coming) }
+func (l *lane) end() {
+	l.dropPassed()
+	close(l.coming)
+}
+
+func (l *lane) dropPassed() {
+	if l.passed != nil {
+		l.passed.Free()
+		l.passed = nil
+	}
+}
 
 // take gives the next picture, which is valid until the next call, or nil after the last.
 func (l *lane) take() (*libav.Frame, error) {

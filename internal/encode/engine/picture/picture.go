@@ -36,7 +36,7 @@ type Part struct {
 	Rendition media.Rendition
 }
 
-// Job is the parts to encode from one decode.
+// Job is the parts to encode from one decode. Either all of their rungs are sparse, or none is.
 type Job struct {
 	Plan   *media.Plan
 	Recipe *recipe.Recipe
@@ -48,6 +48,7 @@ type Job struct {
 // made again, coarser.
 func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 	defer libav.Listen(r.Hear)()
+	r.SetSparse(len(j.Parts) > 0 && j.Recipe.Rungs[j.Parts[0].Rendition].Method.Sparse)
 	gops := make([]*gop, len(j.Parts))
 	for i, part := range j.Parts {
 		gops[i] = newGOP(&j, part)

@@ -35,7 +35,7 @@ func coarsened(size, steps int) int {
 	return size
 }
 
-// Quantizers gives the one that a recipe asks for in each frame of a part.
+// Quantizers gives the one that a recipe asks for in each picture of a part.
 func Quantizers(r *recipe.Recipe, p Part) []int {
 	own, span := r.Rungs[p.Rendition].Quantizer, p.Span
 	quantizers := slices.Repeat([]int{own}, int(span.Count))
@@ -44,7 +44,11 @@ func Quantizers(r *recipe.Recipe, p Part) []int {
 			quantizers[frame-span.First] = min(WorstQuantizer, own+int(s.Steps[p.Rendition]))
 		}
 	}
-	return quantizers
+	var ofPictures []int
+	for frames := range slices.Chunk(quantizers, r.Rungs[p.Rendition].Stride()) {
+		ofPictures = append(ofPictures, frames[0])
+	}
+	return ofPictures
 }
 
 // quantizerOf is that of the nth picture. It must be asked for each in turn.
@@ -109,12 +113,12 @@ func (g *gop) coarsen() bool {
 	steps := Steps(over)
 	if g.job.Recipe.Picture.Steered {
 		// If a harder scene began in the part, what came before it keeps its quality.
-		start, size := done, 0
-		for ; start > 0 && len(g.samples[start-1].Data) > g.rung.Budget; start-- {
+		start, size, share := done, 0, g.rung.Budget*g.rung.Stride()
+		for ; start > 0 && len(g.samples[start-1].Data) > share; start-- {
 			size += len(g.samples[start-1].Data)
 		}
 		room := g.budget() - (g.size - size)
-		if start < done && 2*room > g.rung.Budget*(count-start) && slices.Min(g.quantizers[start:]) < WorstQuantizer {
+		if start < done && 2*room > share*(count-start) && slices.Min(g.quantizers[start:]) < WorstQuantizer {
 			from, over = start, float64(size*(count-start))/float64(room*(done-start))
 		}
 		steps = Steps(over) * 3 / 4 // noise falls away faster than detail does, and steering makes up the rest

@@ -19,7 +19,8 @@ const longGOP = 20 * time.Second
 
 // pictureNotes say what became of the source's video, and of the streams that belong to no part of the title.
 func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) []string {
-	p, top := &r.Picture, r.Rungs[len(r.Rungs)-1]
+	ladder := plan.Ladder()
+	p, top := &r.Picture, r.Rungs[ladder[len(ladder)-1].InRecipe()]
 	took := fmt.Sprintf("Took %s as %d×%d at %.5g frames a second", name(scan.Picture), top.Width, top.Height, plan.FrameRate())
 	for _, step := range []struct {
 		taken bool
@@ -33,7 +34,7 @@ func pictureNotes(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film)
 		{p.Matched, "deinterlaced where it is not film"},
 		{p.Scan == recipe.Telecine, "with its telecine undone"},
 		{!colour.Alike(f.look.System, p.Output), "converted to BT.709"},
-		{r.Soft != nil, "with its grain softened"},
+		{len(r.Soft) > 0, "with its grain softened"},
 		{f.mixed, "with bars where its shape changes"},
 	} {
 		if step.taken {

@@ -46,6 +46,11 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, err
 	}
+	for i := range sounds {
+		if !sounds[i].Surround {
+			sounds[i].ChosenBitrate = options.Profile.StereoBitrate
+		}
+	}
 	r.Sounds, plan = sounds, clock(film.rate)
 	r.Origin = r.Picture.First - r.Picture.Lag
 	end := film.end - r.Picture.Lag
@@ -77,7 +82,7 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 		texts, textTracks, textNotes, err = subtitles.Plan(scan, sidecars, cues)
 		return err
 	})
-	plan.Listed, err = planRungs(scan, plan, r, film)
+	plan.Listed, err = planVideo(scan, plan, r, film)
 	if err := cmp.Or(err, surveying.Wait()); err != nil {
 		return nil, nil, err
 	}

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
+	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -25,14 +25,11 @@ const (
 var bestQuantizer = map[recipe.Tuning]int{recipe.Even: 27, recipe.Flat: 28, recipe.Scrolling: 28}
 
 // planRungs sizes each rung, and encodes samples of the title to fix its quality and its bitrates.
-func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([]media.Track, error) {
-	ladder, err := r.Options.Rungs()
-	if err != nil {
-		return nil, encode.Fault("%v", err)
-	}
+func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, ladder profile.Ladder) ([]media.Track, error) {
 	r.Rungs = make([]recipe.Rung, len(ladder))
-	for i, rendition := range ladder {
-		r.Rungs[i].Width, r.Rungs[i].Height = fit(f.look, rendition)
+	for i, rung := range ladder {
+		r.Rungs[i].Width, r.Rungs[i].Height = fit(f.look, rung.Rendition)
+		r.Rungs[i].Method.Every = strideFor(plan, rung.MaxFrameRate)
 	}
 	t := newTrial(scan, plan, r, ladder)
 	defer t.reel.Close()
@@ -42,7 +39,11 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 		tuning = t.flatTuning(s.middle())
 	}
 	best := t.tune(tuning)
-	if tuning != recipe.Even && t.mostlyKeyframe(s.middle()) {
+	hasOnePart := r.Options.PartFrames == plan.SegmentFrames
+	if r.Options.PartFrames == 0 {
+		hasOnePart = tuning != recipe.Even && t.mostlyKeyframe(s.middle())
+	}
+	if hasOnePart {
 		plan.PartFrames = plan.SegmentFrames
 		s = chooseSamples(scan, plan, r)
 	}
@@ -80,13 +81,55 @@ func fit(source picture.Look, r media.Rendition) (width, height int) {
 	return size(source.Width), size(source.Height)
 }
 
+// strideFor is the number by which to divide a title's frame rate to keep to a cap. It is 0 if there is no need.
+func strideFor(plan *media.Plan, maxFrameRate int) int {
+	const tolerance = 1.005 // a camera's 30 frames a second may be 30.03
+	allowed := tolerance * float64(maxFrameRate)
+	if maxFrameRate == 0 || plan.FrameRate() <= allowed {
+		return 0
+	}
+	least := int(math.Ceil(plan.FrameRate() / allowed))
+	for stride := least; stride < 2*least; stride++ {
+		if int(plan.SegmentFrames/2)%stride == 0 { // or each part would end in a shorter picture
+			return stride
+		}
+	}
+	return least
+}
+
+// maxPeak is the cap on a rung's declared bitrate, or infinity. A rung stays well under the caps of those above it.
+func (t *trial) maxPeak(r media.Rendition) float64 {
+	switch {
+	case t.ladder[r].MaxBitrate > 0:
+		return float64(t.ladder[r].MaxBitrate)
+	case r == t.top():
+		return math.Inf(1)
+	}
+	return 0.8 * t.maxPeak(r+1)
+}
+
+// allowed is the bitrate that maxPeak leaves for pictures, beside their boxes.
+func (t *trial) allowed(r media.Rendition) float64 {
+	return t.maxPeak(r) - float64(8*t.boxes(r, t.plan.SegmentFrames))/t.plan.Time(t.plan.SegmentFrames).Seconds()
+}
+
+// boxes is the most bytes that a segment of so many frames has beside its pictures.
+func (t *trial) boxes(r media.Rendition, frames uint32) int {
+	const parts = 2 // each may end in a short picture
+	return fmp4.Overhead(min(int(frames), int(frames)/t.recipe.Rungs[r].Stride()+parts))
+}
+
 // ceiling is the average bitrate that a rung should keep under.
 func (t *trial) ceiling(r media.Rendition) float64 {
-	bitrate := float64(t.ladder[r].Bitrate())
-	if t.plan.FrameRate() > 32 {
-		return 1.5 * bitrate
+	const shareOfCap = 0.75 // which leaves room for harder scenes
+	if t.ladder[r].MaxBitrate > 0 {
+		return shareOfCap * t.allowed(r)
 	}
-	return bitrate
+	bitrate := float64(t.ladder[r].Rendition.Bitrate())
+	if t.plan.FrameRate()/float64(t.recipe.Rungs[r].Stride()) > 32 {
+		bitrate *= 1.5
+	}
+	return min(bitrate, shareOfCap*t.allowed(r))
 }
 
 // tune gives the recipe a tuning, and each rung its best quantizer in that.
@@ -147,7 +190,7 @@ func (t *trial) settle(spans []media.Span, best quantizers, rungs []media.Rendit
 // scaling takes out of the lower rung for nothing. A larger picture is the better one if its quantizer is
 // only a little coarser, or if its pixels get nearly as many bits each and those don't go on grain.
 //
-// So grain is taken out of the largest size too. A rung that still falls short is refined, even past its ceiling.
+// So grain is taken out of the largest size too. A rung that still falls short is refined, even past its ceiling, but not past a cap.
 func (t *trial) keepOrder(spans []media.Span, best quantizers) {
 	const nearly = 0.7
 	rungs := t.recipe.Rungs
@@ -159,7 +202,8 @@ func (t *trial) keepOrder(spans []media.Span, best quantizers) {
 			t.recipe.Soft = append(t.recipe.Soft, r)
 			t.settle(spans, best, []media.Rendition{r})
 		}
-		for coarse() && t.typical(spans, r) < nearly*larger*t.typical(spans, r-1) {
+		const finerStep = 1.5 // more than a step adds
+		for coarse() && t.typical(spans, r) < min(nearly*larger*t.typical(spans, r-1), t.allowed(r)/finerStep) {
 			rung.Quantizer--
 			t.encode(spans, []media.Rendition{r})
 		}
@@ -188,7 +232,8 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 	}
 	if t.recipe.Picture.Steered {
 		if s.blind { // a harder stretch may lie anywhere, and be the harder the more the samples differ
-			area := float64(rung.Width*rung.Height) / (float64(t.ladder[r].Height()*t.ladder[r].Height()) * 16 / 9)
+			height := t.ladder[r].Rendition.Height()
+			area := float64(rung.Width*rung.Height) / (float64(height*height) * 16 / 9)
 			highest = max(highest, min(highest*highest/mean, 2*t.ceiling(r)), area*t.ceiling(r)/4/margin)
 			// A source that spends far more than its samples need has room for a scene that takes the rung's whole limit.
 			const generous = 4
@@ -205,14 +250,21 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		for n := range plan.Parts(key) {
 			if span := plan.Part(key, n); t.recipe.Picture.Steered && !slices.Contains(s.short, span) {
 				bytes += rung.Budget * int(span.Count)
+			} else if span.Count == plan.PartFrames {
+				bytes += min(t.bytes(span, r), rung.Budget*int(span.Count))
 			} else {
 				bytes += t.bytes(span, r)
 			}
 		}
-		return bytes + fmp4.Overhead(int(plan.Segment(index).Count))
+		return bytes + t.boxes(r, plan.Segment(index).Count)
 	}
 	rung.Peak = plan.Peak(size)
-	rung.Average = min(rung.Peak, int(t.average(r, s, measured, mean, highest)+float64(8*fmp4.Overhead(int(plan.SegmentFrames)))/plan.Time(plan.SegmentFrames).Seconds()))
+	least := picture.LeastBudget(plan, rung)
+	for float64(rung.Peak) > t.maxPeak(r) && rung.Budget > least {
+		rung.Budget = max(least, rung.Budget*98/100)
+		rung.Peak = plan.Peak(size)
+	}
+	rung.Average = min(rung.Peak, int(t.average(r, s, measured, mean, highest)+float64(8*t.boxes(r, plan.SegmentFrames))/plan.Time(plan.SegmentFrames).Seconds()))
 }
 
 // average is the bitrate of a whole rung. A part that was not encoded is taken to be like the even samples,

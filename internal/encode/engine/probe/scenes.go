@@ -21,7 +21,7 @@ type limits [media.MaxRungs]float64
 func (t *trial) findScenes(s samples) (measured []media.Span) {
 	var limit limits
 	for _, r := range t.all {
-		limit[r] = 2 * max(t.ceiling(r), t.typical(s.even, r)) / 8 / t.plan.FrameRate()
+		limit[r] = min(2*max(t.ceiling(r), t.typical(s.even, r)), t.allowed(r)) / 8 / t.plan.FrameRate()
 	}
 	left, queue := s.byWeight(), slices.Concat(s.even, s.heavy)
 	var lightest hardPart

@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
 	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -25,14 +26,14 @@ type quantizers [media.MaxRungs]int
 type trial struct {
 	plan   *media.Plan
 	recipe *recipe.Recipe
-	ladder []media.Rendition // what the rung in each place is called
+	ladder profile.Ladder    // what the rung in each place is to be
 	all    []media.Rendition // the places
 	reel   *reel.Reel
-	sizes  map[string][]int // of each picture of a part
+	sizes  map[string][]int // of each frame of a part
 	err    error
 }
 
-func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, ladder []media.Rendition) *trial {
+func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, ladder profile.Ladder) *trial {
 	t := &trial{plan: plan, recipe: r, ladder: ladder, reel: reel.New(scan.Source, r), sizes: map[string][]int{}}
 	for n := range ladder {
 		t.all = append(t.all, media.Video.Track(n))
@@ -65,10 +66,17 @@ func (t *trial) encode(spans []media.Span, renditions []media.Rendition) {
 		for i, gop := range gops {
 			key := t.key(span, job.Parts[i].Rendition)
 			for _, sample := range gop {
-				t.sizes[key] = append(t.sizes[key], len(sample.Data))
+				t.sizes[key] = append(t.sizes[key], spread(len(sample.Data), int(sample.Duration/t.plan.FrameTicks))...)
 			}
 		}
 	}
+}
+
+// spread shares a picture's bytes among the frames for which it lasts.
+func spread(bytes, frames int) []int {
+	shares := slices.Repeat([]int{bytes / frames}, frames)
+	shares[0] += bytes % frames
+	return shares
 }
 
 func (t *trial) sizesOf(span media.Span, r media.Rendition) []int { return t.sizes[t.key(span, r)] }

@@ -127,7 +127,7 @@ func (r *Reel) enter(s Stretch, point time.Duration, start bool, mode Mode) erro
 	if r.planHurry(s.From, mode); r.hurry != libav.Never {
 		mode.Threads = max(mode.Threads, mode.Hurried)
 	}
-	r.threads = mode.Threads
+	r.threads, r.thorough = mode.Threads, mode.Thorough
 	if err := r.startDecoder(key.Stream); err != nil {
 		return err
 	}

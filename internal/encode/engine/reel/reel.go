@@ -53,6 +53,9 @@ type Reel struct {
 	seam    time.Duration   // the same, in a leg that the reel has come into from another
 	unshown []time.Duration // pictures that an edit list hides, which the decoder of AV1 gives out all the same
 
+	sparse, thorough bool
+	disposed         []time.Duration // pictures that a sparse reel is to drop as they come out
+
 	field      *Shot         // the first of two, which waits for the second
 	latest     time.Duration // of the last picture or field that was taken
 	packing    libav.Packing
@@ -92,6 +95,7 @@ func (r *Reel) Stop() {
 	r.decoder, r.ended, r.hurried, r.disordered, r.sent = nil, false, false, false, libav.Never
 	r.unshown, r.seam, r.gradual = nil, libav.Never, false
 	r.packing, r.latest = libav.Packing{}, libav.Never
+	r.disposed = nil
 	r.dropField()
 	r.doubt.clear()
 }
@@ -278,6 +282,9 @@ func (r *Reel) send() error {
 		r.unshown = append(r.unshown, p.PTS)
 	}
 	r.doubt.send(p, r.codec, r.p)
+	if r.withholds(p) {
+		return nil
+	}
 	return r.decoder.Send(p)
 }
 
@@ -297,6 +304,11 @@ func (r *Reel) take(f *libav.Frame) (taken bool, _ error) {
 	at := f.PTS()
 	if i := slices.Index(r.unshown, at); i >= 0 {
 		r.unshown = r.unshown[i+1:]
+		f.Free()
+		return false, nil
+	}
+	if i := slices.Index(r.disposed, at); i >= 0 {
+		r.disposed = slices.Delete(r.disposed, i, i+1)
 		f.Free()
 		return false, nil
 	}

@@ -1,0 +1,108 @@
+//go:build libav
+
+package probe
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/colour"
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/engine/remux"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// A source's own pictures can be a rung only if a player can switch between them and the encoded rungs at every
+// segment, and sees the same picture in both. journal/source-as-a-rung.md has what happens otherwise.
+
+// copiedRung describes the source's pictures as a rung, or says why they can't be one.
+func copiedRung(t *demux.Track, plan *media.Plan, r *recipe.Recipe, f *film) (recipe.Rung, error) {
+	if err := checkPlayable(t, &r.Picture, f); err != nil {
+		return recipe.Rung{}, err
+	}
+	if err := checkAligned(t, plan, r); err != nil {
+		return recipe.Rung{}, err
+	}
+	sizes := make([]int, plan.Segments())
+	for i, picture := range t.Pictures {
+		const growth = 64 // a length takes a byte more than a start code, in each slice
+		sizes[i/int(plan.SegmentFrames)] += picture.Size + growth
+	}
+	for index := range sizes {
+		sizes[index] += fmp4.Overhead(int(plan.Segment(uint32(index)).Count))
+	}
+	peak := plan.Peak(func(index uint32) int { return sizes[index] })
+	return recipe.Rung{
+		Width: t.Width, Height: t.Height, SPS: t.AVC.SPS[0], PPS: t.AVC.PPS[0], Method: recipe.Method{Copied: true},
+		Peak: peak, Average: min(peak, int(float64(8*sum(sizes))/plan.Length().Seconds())),
+	}, nil
+}
+
+// checkPlayable says why players would not show the stream as the encoded rungs show it.
+func checkPlayable(t *demux.Track, p *recipe.Picture, f *film) error {
+	avc := &t.AVC
+	switch {
+	case t.Codec != "h264":
+		return fmt.Errorf("it is %s, and not H.264", t.Codec)
+	case len(avc.SPS) != 1 || len(avc.PPS) != 1:
+		return errors.New("it has more than one set of codec settings")
+	case t.Format != libav.YUV420 || f.look.FullRange || !isUsualProfile(avc.SPS[0]):
+		return errors.New("it is not 8-bit 4:2:0 of limited range, in the Baseline, Main or High profile")
+	case !avc.Progressive || p.Scan != recipe.FramePerPicture:
+		return errors.New("it is interlaced")
+	case f.look.Width != float64(t.Width) || f.look.Height != float64(t.Height) || p.Turn != 0 || p.PixelShape[0] != 0:
+		return errors.New("it must be cropped, stretched or turned")
+	case !colour.Alike(f.look.System, p.Output) || !playersKnowMatrix(t, p):
+		return errors.New("its colours must be converted or labelled")
+	case avc.Irregular || len(t.Holes) > 0 || len(f.broken) > 0:
+		return errors.New("it is damaged, or an edit list hides some of it")
+	}
+	return nil
+}
+
+func isUsualProfile(sps []byte) bool {
+	const baseline, main, high, highestLevel = 66, 77, 100, 52
+	return len(sps) >= 4 && slices.Contains([]byte{baseline, main, high}, sps[1]) && levelOf(sps) <= highestLevel
+}
+
+// levelOf is ten times the level that an SPS states.
+func levelOf(sps []byte) byte { return sps[3] }
+
+// playersKnowMatrix reports whether the stream states its colour matrix, or has the one that its size suggests.
+func playersKnowMatrix(t *demux.Track, p *recipe.Picture) bool {
+	guessed := colour.Resolve(recipe.Colour{}, recipe.Colour{}, t.Width, t.Height)
+	return t.AVC.StatesMatrix || guessed.Matrix == p.Output.Matrix
+}
+
+// checkAligned says why the stream's pictures are not the title's frames, one for one, with an IDR to begin each segment.
+func checkAligned(t *demux.Track, plan *media.Plan, r *recipe.Recipe) error {
+	// Pictures that are decoded early lie a tick apart, so a frame needs room for a segment's worth.
+	hasFineClock := plan.FrameTicks > plan.SegmentFrames
+	if r.Picture.Clock != recipe.Stamped || r.Picture.Every > 1 || !hasFineClock {
+		return errors.New("its frame rate is not the title's")
+	}
+	length := int(plan.SegmentFrames)
+	reachesLastSegment := len(t.Pictures) > int(plan.Segments()-1)*length
+	if r.Origin != r.Picture.First || !reachesLastSegment {
+		return errors.New("its audio starts before its video, or goes on long after it")
+	}
+	for i := 0; i < len(t.Pictures); i += length {
+		if first := t.Pictures[i]; !first.IDR || remux.FrameAt(plan, r, first.PTS) != int64(i) {
+			return fmt.Errorf("it needs an IDR picture every %d frames, and has none at %s", length, plan.Time(uint32(i)).Round(time.Second))
+		}
+	}
+	shown := make([]bool, min(len(t.Pictures), int(plan.Frames)))
+	for i, picture := range t.Pictures {
+		frame := int(remux.FrameAt(plan, r, picture.PTS))
+		if frame < 0 || frame >= len(shown) || frame/length != i/length || shown[frame] {
+			return errors.New("its frame rate varies")
+		}
+		shown[frame] = true
+	}
+	return nil
+}

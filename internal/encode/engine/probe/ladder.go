@@ -1,0 +1,158 @@
+//go:build libav
+
+package probe
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/profile"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	// nearBitrate is how much more than the top rung's average a source may have, and take that rung's place.
+	// Beyond it, a hundred views cost more in traffic than the encode costs in CPU.
+	nearBitrate = 1.15
+	// maxStandbyBitrate is the most that enough viewers can take for a standby copy to be worth offering.
+	maxStandbyBitrate = 16_000_000
+	// worthSparing is the least price of a top rung for which a title gets cheaper rungs unasked.
+	worthSparing = 600 * time.Millisecond
+)
+
+// video is a title's rungs while they are planned. The nth track is that of the recipe's nth rung.
+type video struct {
+	scan   *demux.Scan
+	plan   *media.Plan
+	recipe *recipe.Recipe
+	film   *film
+	tracks []media.Track
+}
+
+// planVideo gives a recipe the rungs that its profile asks for, and the standby rungs that pay.
+func planVideo(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([]media.Track, error) {
+	ladder, err := r.Options.Profile.Ladder()
+	if err != nil {
+		return nil, encode.Fault("%v", err)
+	}
+	isStandard := r.Options.Profile.Rungs == ""
+	_, wantsSource := ladder.Find(media.RSource)
+	copied, copyErr := copiedRung(scan.Picture, plan, r, f)
+	if wantsSource {
+		ladder = ladder[:len(ladder)-1]
+	}
+	if wantsSource && copyErr != nil {
+		ladder = withFullSize(ladder, f.look)
+		f.remarks = append(f.remarks, fmt.Sprintf("Its top rung is encoded, since the source can't be a rung: %v.", copyErr))
+	}
+	ladder = withoutOversized(ladder, f.look)
+
+	v := &video{scan: scan, plan: plan, recipe: r, film: f}
+	if len(ladder) > 0 {
+		if v.tracks, err = planRungs(scan, plan, r, f, ladder); err != nil {
+			return nil, err
+		}
+	}
+	isDear := len(ladder) > 0 && v.tracks[len(ladder)-1].Price >= worthSparing
+	switch {
+	case copyErr != nil:
+	case wantsSource:
+		v.addCopy(copied, media.Track{Rendition: media.RSource})
+	case isStandard && isDear:
+		v.offerCopy(copied)
+	}
+	if isDear {
+		err = v.addLite()
+	}
+	slices.SortStableFunc(v.tracks, media.CompareTracks)
+	return v.tracks, err
+}
+
+// holdsFullSize reports whether no rung would show the source larger.
+func holdsFullSize(source picture.Look, r media.Rendition) bool {
+	width, height := fit(source, r)
+	fullWidth, fullHeight := fit(source, media.R2160)
+	return width == fullWidth && height == fullHeight
+}
+
+// withoutOversized drops each rung above 1080p that would be no larger than the one below. A lower rung that the
+// source can't fill stays, and gets more bits instead.
+func withoutOversized(ladder profile.Ladder, source picture.Look) profile.Ladder {
+	for i := 1; i < len(ladder); i++ {
+		if ladder[i].Rendition.Height() > media.R1080.Height() && holdsFullSize(source, ladder[i-1].Rendition) {
+			return ladder[:i]
+		}
+	}
+	return ladder
+}
+
+// withFullSize adds a rung that shows the source at its full size, unless the ladder has one.
+func withFullSize(ladder profile.Ladder, source picture.Look) profile.Ladder {
+	if len(ladder) > 0 && holdsFullSize(source, ladder[len(ladder)-1].Rendition) {
+		return ladder
+	}
+	for _, r := range append(slices.Clone(media.Ladder), media.R1440, media.R2160) {
+		if holdsFullSize(source, r) {
+			return append(ladder, profile.Rung{Rendition: r})
+		}
+	}
+	return ladder
+}
+
+// offerCopy puts the source in the place of the standard ladder's top rung if it is much like that, or else on standby.
+func (v *video) offerCopy(copied recipe.Rung) {
+	const usualLevel = 42 // which every player of 1080p has
+	last := len(v.tracks) - 1
+	top := v.recipe.Rungs[last]
+	if copied.Width != top.Width || copied.Height != top.Height || levelOf(copied.SPS) > usualLevel {
+		return
+	}
+	isNear := float64(copied.Average) <= nearBitrate*float64(top.Average) && copied.Peak <= 2*top.Peak
+	switch {
+	case isNear:
+		rendition := v.tracks[last].Rendition
+		v.dropTop()
+		v.addCopy(copied, media.Track{Rendition: rendition})
+	case copied.Peak <= maxStandbyBitrate:
+		v.addCopy(copied, media.Track{Rendition: media.RSource, Standby: true})
+	}
+}
+
+func (v *video) dropTop() {
+	last := len(v.tracks) - 1
+	v.tracks, v.recipe.Rungs = v.tracks[:last], v.recipe.Rungs[:last]
+	v.recipe.Soft = slices.DeleteFunc(v.recipe.Soft, func(r media.Rendition) bool { return r.Number() == last })
+	for i := range v.recipe.Scenes {
+		scene := &v.recipe.Scenes[i]
+		scene.Steps = scene.Steps[:last]
+	}
+}
+
+func (v *video) addCopy(copied recipe.Rung, track media.Track) {
+	for _, lower := range v.recipe.Rungs { // players rank variants by their peaks
+		copied.Peak = max(copied.Peak, lower.Peak+1000)
+	}
+	track.Copied, track.Price = true, copyPrice(&copied)
+	v.add(copied, track)
+	when := "Its top rung is"
+	if track.Standby {
+		when = "When slots are short, its top rung is"
+	}
+	v.film.remarks = append(v.film.remarks, fmt.Sprintf("%s the source's own video, at %.1f Mbit/s.", when, float64(copied.Average)/1e6))
+}
+
+// add lists one more rung. In hard scenes, it is as much coarser as the lowest.
+func (v *video) add(rung recipe.Rung, track media.Track) {
+	v.recipe.Rungs = append(v.recipe.Rungs, rung)
+	track.Nth = uint8(len(v.recipe.Rungs))
+	v.tracks = append(v.tracks, track)
+	for i := range v.recipe.Scenes {
+		scene := &v.recipe.Scenes[i]
+		scene.Steps = append(scene.Steps, scene.Steps[0])
+	}
+}

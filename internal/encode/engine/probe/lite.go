@@ -1,0 +1,63 @@
+//go:build libav
+
+package probe
+
+import (
+	"math"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Most of a low rung's price is the decoding of its source. The lite rung decodes only the pictures that others
+// refer to, which is about half of them, and encodes a low frame rate. Its figures are worked out from the
+// lowest rung's, so it adds no sample encode to an import. See journal/lite-rung.md.
+
+const (
+	liteFrameRate = 15
+	// liteCoarser keeps the rung under the lowest one's bitrate, though its pictures lie further apart.
+	liteCoarser = 2
+	// liteShare is the most of the lowest rung's price at which the rung is worth its judder.
+	liteShare = 0.85
+)
+
+// addLite adds the rung if it is cheap enough.
+func (v *video) addLite() (err error) {
+	lowest, p := v.recipe.Rungs[0], &v.recipe.Picture
+	lite := recipe.Rung{Width: lowest.Width, Height: lowest.Height, Quantizer: min(picture.WorstQuantizer, lowest.Quantizer+liteCoarser)}
+	if v.tracks[0].Rendition.Height() > media.R360.Height() {
+		lite.Width, lite.Height = fit(v.film.look, media.R360)
+	}
+	lite.Method.Every = strideFor(v.plan, liteFrameRate)
+
+	decode := p.Decode
+	// A picture can be left out only if each has a time of its own, and none is woven with its neighbours.
+	if p.Clock == recipe.Stamped && p.Scan == recipe.FramePerPicture && p.Fields == recipe.Together {
+		decode = decodeTime(v.scan.Picture, p, v.film, func(coded demux.Picture) bool { return !coded.Disposable })
+		lite.Method.Sparse = decode < p.Decode
+	}
+
+	// Bits grow more slowly than pixels do.
+	smaller := math.Pow(float64(lite.Width*lite.Height)/float64(lowest.Width*lowest.Height), 0.75)
+	lite.Budget = max(int(smaller*float64(lowest.Budget)), picture.LeastBudget(v.plan, &lite))
+	// A title's last part has no budget, but is smaller than the lowest rung's.
+	lite.Peak = max(int(smaller*float64(lowest.Peak)), v.plan.Peak(func(index uint32) int {
+		frames := int(v.plan.Segment(index).Count)
+		return lite.Budget*frames + fmp4.Overhead(frames/lite.Stride()+2)
+	}))
+	lite.Average = int(0.7 * smaller * float64(lowest.Average))
+
+	price := encodePrice(v.plan, p, v.film, &lite, decode, false)
+	if price > time.Duration(liteShare*float64(v.tracks[0].Price)) {
+		return nil
+	}
+	if lite.SPS, lite.PPS, err = picture.ParameterSets(v.plan, p, &lite); err != nil {
+		return err
+	}
+	v.add(lite, media.Track{Rendition: media.RLite, Price: price, Standby: true})
+	return nil
+}

@@ -1,0 +1,33 @@
+//go:build libav
+
+package reel
+
+import (
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+)
+
+// A sparse reel gives only the pictures that others refer to. Each packet says that of itself, so the pictures are
+// the same by any way in. The rest are usually kept from the decoder, which is the saving. A thorough reel decodes
+// them too and drops them afterwards, so a false alarm of damage changes no picture.
+
+// SetSparse says whether the reel is to be sparse from its next cue on.
+func (r *Reel) SetSparse(sparse bool) {
+	if sparse != r.sparse {
+		r.Stop()
+	}
+	r.sparse = sparse
+}
+
+// withholds reports whether the decoder is not to get a packet.
+func (r *Reel) withholds(p *libav.Packet) bool {
+	if !r.sparse || !demux.Disposable(r.codec, p.Data()) {
+		return false
+	}
+	if r.thorough {
+		r.disposed = append(r.disposed, p.PTS)
+		return false
+	}
+	r.hurried = true
+	return true
+}

@@ -1,0 +1,189 @@
+package pool_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/profile"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/videotest"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// fixedGOPs has an IDR picture every 2 s at 24 frames a second, and three B-frames in a row.
+const fixedGOPs = "-c:v libx264 -preset veryfast -g 48 -sc_threshold 0 -bf 3 -b_strategy 0 "
+
+func probeLadder(t *testing.T, e *pool.Encoder, path, rungs string) (_ *media.Plan, notes string) {
+	t.Helper()
+	plan, said, err := e.ProbeWith(t.Context(), path, recipe.Options{Profile: profile.Profile{Rungs: rungs}})
+	require.NoError(t, err)
+	require.NoError(t, plan.CheckTracks())
+	return &plan, strings.Join(said, "\n")
+}
+
+func namesOf(tracks []media.Track) string {
+	var names []string
+	for _, track := range tracks {
+		names = append(names, track.Rendition.String())
+	}
+	return strings.Join(names, ",")
+}
+
+// pictureHashes lists a hash of each decoded picture.
+func pictureHashes(t *testing.T, path string) (hashes []string) {
+	listing := videotest.FFmpeg(t, "-xerror", "-i", path, "-an", "-fps_mode", "passthrough", "-f", "framemd5", "-")
+	for line := range strings.Lines(string(listing)) {
+		if !strings.HasPrefix(line, "#") {
+			hashes = append(hashes, line[strings.LastIndex(line, " "):])
+		}
+	}
+	return hashes
+}
+
+func TestTheSourceRungHasTheSourcesPicturesAtTheTitlesTimes(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"a.mp4": "", "a.mkv": "", "a.ts": "-slices 3", "fragments.mp4": "-movflags frag_keyframe+delay_moov", "long.mp4": "-g 96",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			source := videotest.Make(t, name, fixedGOPs+"-c:a aac "+options, picture("320:180", "24000/1001", 230), sound(48000, 10.3))
+			plan, notes := probeLadder(t, e, source, "144,source")
+			require.Equal(t, "144p,source", namesOf(plan.Rungs()), notes)
+
+			path, _ := track(t, e, plan, media.RSource, 0)
+			assert.Equal(t, pictureHashes(t, source), pictureHashes(t, path))
+			var times []float64
+			for _, frame := range videotest.Watch(t, path).Frames {
+				times = append(times, frame.At)
+			}
+			slices.Sort(times)
+			require.Len(t, times, 230)
+			for n, at := range times {
+				require.InDelta(t, plan.Time(uint32(n)).Seconds(), at, 1e-4)
+			}
+		})
+	}
+}
+
+func TestASourceThatPlayersCouldNotSwitchToIsEncoded(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct{ options, filters, why string }{
+		"GOPs of 3 s":   {options: "-g 72", why: "has none at 4s"},
+		"one late IDR":  {options: "-g 999 -force_key_frames 4,8.1", why: "has none at 8s"},
+		"open GOPs":     {options: "-x264-params open-gop=1", why: "has none at 4s"},
+		"a lost frame":  {options: "-fps_mode passthrough", filters: ",select='not(eq(n,200))'", why: "frame rate varies"},
+		"ten bits":      {options: "-pix_fmt yuv420p10le", why: "8-bit"},
+		"wide pixels":   {filters: ",setsar=4/3", why: "stretched"},
+		"HDR":           {options: "-color_trc smpte2084", why: "colours"},
+		"coded fields":  {options: "-flags +ildct", why: "interlaced"},
+		"another codec": {options: "-c:v mpeg4", why: "not H.264"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			source := videotest.Make(t, "a.mp4", fixedGOPs+c.options, picture("320:180", "24", 230)+c.filters)
+			plan, notes := probeLadder(t, newEncoder(t), source, "144,source")
+			assert.Equal(t, "144p,360p", namesOf(plan.Rungs()))
+			assert.Contains(t, notes, c.why)
+		})
+	}
+}
+
+func TestTheStandardLadderTakesTheSourceOnlyIfItsBitrateIsNear(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	atQuality := func(crf string) *media.Plan {
+		return probe(t, e, videotest.Make(t, "a.mp4", fixedGOPs+"-crf "+crf, "testsrc2=size=1920x1080:rate=24:duration=2"))
+	}
+	lean, rich := atQuality("32"), atQuality("18")
+	assert.Equal(t, "360p,480p,720p,1080p,lite", namesOf(lean.Rungs()))
+	assert.True(t, lean.Track(media.R1080).Copied)
+	track(t, e, lean, media.R1080, 0)
+
+	assert.Equal(t, "360p,480p,720p,1080p", namesOf(rich.Ladder()))
+	assert.False(t, rich.Track(media.R1080).Copied)
+	assert.Equal(t, "lite,source", namesOf(rich.Offered(media.LastResort)))
+}
+
+func TestARungKeepsToItsCaps(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	hard := videotest.Make(t, "a.mp4", h264, picture("426:240", "50", 330)+",noise=alls=40:allf=t:enable='gt(t,3)'")
+	plan, _ := probeLadder(t, e, hard, "144:60k:12fps,240:300k:30fps")
+	for r, c := range map[media.Rendition]struct{ bitrate, stride int }{media.R144: {60_000, 5}, media.R240: {300_000, 2}} {
+		variant, err := e.Variant(plan, r)
+		require.NoError(t, err)
+		assert.LessOrEqual(t, variant.Bandwidth, c.bitrate)
+		assert.InDelta(t, 50/float64(c.stride), variant.FrameRate, 0.001)
+
+		path, _ := track(t, e, plan, r, 0)
+		var wanted, shown []int
+		for n := range 330 {
+			if n%c.stride == 0 {
+				wanted = append(wanted, n)
+			}
+		}
+		for _, frame := range videotest.Watch(t, path).Frames {
+			require.InDelta(t, float64(frame.Number)/50, frame.At, 1e-4)
+			shown = append(shown, frame.Number)
+		}
+		assert.Equal(t, wanted, shown, r)
+	}
+}
+
+func TestA2160pRungStatesALevelThatHoldsIt(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	plan, _ := probeLadder(t, e, videotest.Make(t, "a.mp4", h264, picture("3840:2160", "24", 3)), "2160")
+	variant, err := e.Variant(plan, media.R2160)
+	require.NoError(t, err)
+	assert.Equal(t, "avc1.640033", variant.Codecs)
+	assert.Equal(t, 2160, watch(t, e, plan, media.R2160, 0).Height)
+
+	small, _ := probeLadder(t, e, videotest.Ordinary(t, 1), "720,1440,2160")
+	assert.Equal(t, "720p", namesOf(small.Ladder()))
+}
+
+func TestTheLiteRungHasTheSameBytesByAnyWayIn(t *testing.T) {
+	t.Parallel()
+	for name, options := range map[string]string{
+		"closed.mp4": fixedGOPs + "-g 250",
+		"open.mkv":   fixedGOPs + "-g 41 -x264-params open-gop=1",
+		"hevc.mp4":   "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=41:bframes=3:b-adapt=0",
+		"mpeg2.ts":   "-c:v mpeg2video -g 15 -bf 2",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			e := newEncoder(t)
+			plan, _ := probeLadder(t, e, videotest.Make(t, name, options, picture("1920:1080", "24", 110)), "1080")
+			r, n, err := recipe.OfTrack(plan, media.RLite)
+			require.NoError(t, err)
+			assert.True(t, r.Rungs[n].Method.Sparse)
+
+			for index := range plan.Segments() {
+				key := media.Key{Rendition: media.RLite, Index: index}
+				playingOn := videotest.Together(t, e, plan, encode.Pace{Width: 1}, key)[0]
+				assert.Equal(t, media.Sum(playingOn), media.Sum(segment(t, newEncoder(t), plan, key)))
+			}
+			path, _ := track(t, e, plan, media.RLite, 0)
+			frames := videotest.Watch(t, path).Frames
+			require.Len(t, frames, 55)
+			for i, frame := range frames {
+				require.InDelta(t, float64(i)/12, frame.At, 1e-4)
+				require.InDelta(t, float64(2*i)-1.5, frame.Number, 1.5, "it shows one of the last four pictures")
+			}
+
+			t.Log("the same process then shows every picture in an ordinary rung")
+			for i, frame := range watch(t, e, plan, media.R1080, 1).Frames {
+				require.Equal(t, 96+i, frame.Number)
+			}
+		})
+	}
+}

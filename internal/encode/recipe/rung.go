@@ -1,0 +1,62 @@
+package recipe
+
+import (
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/wick-cluster/wick/internal/codec"
+)
+
+// Rung is one size of the picture.
+type Rung struct {
+	_             struct{} `cbor:",toarray"`
+	Width, Height int
+	Quantizer     int // of every picture outside the hard scenes
+	Budget        int // the most bytes for each of a part's frames, on average
+	Peak, Average int // bits a second
+	SPS, PPS      []byte
+
+	Method Method `cbor:"-"`
+}
+
+// Method says how a rung's pictures are made. Its zero value encodes every frame of the title.
+type Method struct {
+	// Every, if above 1, is for how many of the title's frames each picture lasts.
+	Every int `cbor:"1,keyasint,omitempty"`
+	// Sparse shows only those of the source's pictures that others refer to, so that the rest need no decoding.
+	Sparse bool `cbor:"2,keyasint,omitempty"`
+	// Copied takes the source's coded pictures as they are.
+	Copied bool `cbor:"3,keyasint,omitempty"`
+}
+
+// Stride is for how many of the title's frames each of the rung's pictures lasts. A part's last may last fewer.
+func (r *Rung) Stride() int { return max(1, r.Method.Every) }
+
+// A rung is stored as an array, as it has been since version 2. One with a method is a map around that array.
+type (
+	bareRung       Rung
+	rungWithMethod struct {
+		Rung   bareRung `cbor:"1,keyasint"`
+		Method Method   `cbor:"2,keyasint"`
+	}
+)
+
+// MarshalCBOR implements cbor.Marshaler.
+func (r *Rung) MarshalCBOR() ([]byte, error) {
+	if r.Method == (Method{}) {
+		return cbor.Marshal((*bareRung)(r))
+	}
+	return cbor.Marshal(rungWithMethod{bareRung(*r), r.Method})
+}
+
+// UnmarshalCBOR implements cbor.Unmarshaler.
+func (r *Rung) UnmarshalCBOR(data []byte) error {
+	const majorTypeOfMaps = 5
+	if data[0]>>5 != majorTypeOfMaps {
+		return codec.Unmarshal(data, (*bareRung)(r))
+	}
+	var stored rungWithMethod
+	err := codec.Unmarshal(data, &stored)
+	*r = Rung(stored.Rung)
+	r.Method = stored.Method
+	return err
+}
