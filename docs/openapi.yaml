@@ -203,6 +203,7 @@ paths:
       parameters: &importParameters
         - {name: base, in: query, allowEmptyValue: true, schema: {type: string}, description: The folder in which relative sources lie.}
         - {name: prefix, in: query, schema: {type: string}, description: An s3 URL whose videos are imported in place of a body.}
+        - {name: profile, in: query, schema: {type: string}, description: "In place of a body, the titles that have an earlier definition of this profile. Each gets the present one."}
         - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
         - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
@@ -438,6 +439,7 @@ components:
               name: {type: string}
               popularity: {type: number, minimum: 0}
               source: {type: string, description: "An absolute path that every node can read, or an http, https or s3 URL. For a token for titles, it must lie below a `--source-prefix`."}
+              profile: {type: string, description: "The name of its ladder, or `standard`. It needs `source`."}
               layout: {type: string, example: 5.1 stereo, description: "What the source's audio channels are, as in a catalogue. It needs `source`."}
               duration: {type: number, description: The seconds of a stand-in title.}
               available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
@@ -532,6 +534,7 @@ components:
         available_until: {type: string, format: date-time}
         source: {type: string, description: Without its password and query.}
         source_digested: {type: boolean, description: The source has been read through once.}
+        profile: {type: string}
         layout: {type: string, description: What its import was told of the audio channels.}
         encoder: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
@@ -569,6 +572,8 @@ components:
         role: {type: string, enum: [commentary, description, captions, dub]}
         default: {type: boolean}
         forced: {type: boolean}
+        standby: {type: boolean, description: It is offered only when slots are short.}
+        copied: {type: boolean, description: "It is the source's own, and takes no encode."}
     ImportResult:
       type: object
       description: Its lists end at 10,000.

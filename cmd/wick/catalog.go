@@ -39,8 +39,8 @@ Each new title plays once its source has been read whole. A bad row refuses the 
 --skip-bad is given. No known title changes then, and any new ones that had gone in are named.
 
 The header names the columns: id and duration (seconds, or H:MM:SS), and optionally name, popularity,
-available_from, available_until and source (a media file's path or URL, which makes duration optional).
-A relative path starts at the CSV file's folder. A FILE of - is standard input.
+available_from, available_until, profile and source (a media file's path or URL, which makes duration
+optional). A relative path starts at the CSV file's folder. A FILE of - is standard input.
 
 A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named as "wick catalog scan" shows.`,
 		Example: "  wick catalog import titles.csv --server http://127.0.0.1:8400",

@@ -14,6 +14,8 @@ const (
 	RemovedPrefix = "removed/"
 	// SurvivorsPrefix and a node's id say that the node has copies from a lost ledger, which have no records yet.
 	SurvivorsPrefix = "survivors/"
+	// ProfilePrefix and a name hold a ladder that titles can be imported with.
+	ProfilePrefix = "profile/v1/"
 	// PrewarmPaused stops background prewarm.
 	PrewarmPaused = "prewarm-paused"
 	// Restoring is there while a backup is being merged in, so the ledger may lack records of copies on disk.

@@ -27,7 +27,7 @@ func isCredential(name string) bool {
 }
 
 func isSwitch(name string) bool {
-	prefixes := []string{WarmPrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix}
+	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix}
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 

@@ -276,7 +276,7 @@ func rowOf(id string, c *api.TitleChange) (row catalog.Row, err error) {
 			return row, errors.New(`its "source" is empty: give it, or leave it out`)
 		}
 	}
-	row.Layout = c.Layout
+	row.Layout, row.Profile = c.Layout, c.Profile
 	if c.Duration != nil {
 		if row.Duration, err = catalog.Duration(*c.Duration); err != nil {
 			return row, fmt.Errorf("its duration %w", err)

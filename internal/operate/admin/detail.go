@@ -77,7 +77,8 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 	reply.Encoder, reply.Tracks = title.Plan.Build, importer.Describe(title)
 	if title.Plan.Source != nil {
 		reply.Source, reply.SourceDigested = source.Redact(title.Plan.Source.Location), title.Plan.Source.Digest != nil
-		reply.Layout = recipe.OptionsOf(&title.Plan).Layout
+		options := recipe.OptionsOf(&title.Plan)
+		reply.Layout, reply.Profile = options.Layout, options.Profile.Name
 	}
 	if reply.Revisions, err = h.revisions(title.ID); err != nil {
 		return reply, err

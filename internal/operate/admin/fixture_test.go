@@ -191,7 +191,7 @@ func (f *follower) Overview(context.Context) (wire.Overview, error) {
 
 func (*follower) Jobs(context.Context, media.TitleID) ([]wire.JobState, error) { return nil, nil }
 
-func (f *follower) ProbeWith(ctx context.Context, location string, _ recipe.Options) (media.Plan, []string, error) {
+func (f *follower) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {
 	runOnce(&f.onProbe)
 	if err := f.reading.hold(ctx, location); err != nil {
 		return media.Plan{}, nil, err
@@ -204,16 +204,20 @@ func (f *follower) ProbeWith(ctx context.Context, location string, _ recipe.Opti
 	f.probes++
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
 	plan.Build, plan.StandIn, plan.Source = f.build, nil, &media.Source{Location: location, Fingerprint: f.fingerprint}
-	made := recipe.Recipe{Version: recipe.Version}
-	for _, r := range media.Ladder {
+	made := recipe.Recipe{Version: recipe.Version, Options: options}
+	ladder, err := options.Profile.Ladder()
+	if err != nil {
+		return plan, nil, err
+	}
+	for i, rung := range ladder {
+		r := rung.Rendition
 		made.Rungs = append(made.Rungs, recipe.Rung{Height: r.Height(), SPS: make([]byte, 4), PPS: []byte{1}})
-		plan.Listed = append(plan.Listed, media.Track{Rendition: r, Price: r.Price(), Inputs: f.fingerprint})
+		plan.Listed = append(plan.Listed, media.Track{Rendition: r, Nth: uint8(i + 1), Price: r.Price(), Inputs: f.fingerprint + options.Profile.Rungs})
 	}
 	if f.hasSidecar && !strings.Contains(location, "/bare/") {
 		made.Subtitles = []recipe.Subtitles{{Sidecar: ".en.srt"}}
 		plan.Listed = append(plan.Listed, media.Track{Rendition: media.Subtitles.Track(0), Price: time.Millisecond, Language: "en", Inputs: "en"})
 	}
-	var err error
 	plan.Source.Recipe, err = made.Encode()
 	return plan, []string{"Stream 3 is left out."}, err
 }

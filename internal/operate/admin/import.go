@@ -97,8 +97,11 @@ func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import)
 		"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad, "reencode": &im.Reencode, "dry_run": &im.DryRun,
 		"defaults": &im.Defaults,
 	}
-	if err := readSwitches(r, switches, "base", "prefix"); err != nil {
+	if err := readSwitches(r, switches, "base", "prefix", "profile"); err != nil {
 		return err
+	}
+	if r.URL.Query().Has("profile") {
+		return h.readOutdated(r, im)
 	}
 	prefix, size := r.URL.Query().Get("prefix"), max(0, int(r.ContentLength))
 	if im.Base = r.URL.Query().Get("base"); prefix != "" {

@@ -30,7 +30,8 @@ type Title struct {
 	// SourceDigested says that the source has been read through, so that a touch or a move costs nothing.
 	SourceDigested bool `json:"source_digested,omitempty"`
 	// Layout is what its import was told of the source's audio channels.
-	Layout string `json:"layout,omitempty"`
+	Layout  string `json:"layout,omitempty"`
+	Profile string `json:"profile,omitempty"`
 
 	Encoder   string  `json:"encoder,omitempty"`
 	Tracks    []Track `json:"tracks,omitempty"`
@@ -65,6 +66,8 @@ type Track struct {
 	Role     string `json:"role,omitempty"`
 	Default  bool   `json:"default,omitempty"`
 	Forced   bool   `json:"forced,omitempty"`
+	Standby  bool   `json:"standby,omitempty"` // it is offered only when slots are short
+	Copied   bool   `json:"copied,omitempty"`  // it is the source's own, and takes no encode
 }
 
 // Health says whether a title is known to be in trouble.
@@ -92,7 +95,8 @@ type TitleChange struct {
 	Name           *string  `json:"name,omitempty"`
 	Popularity     *float64 `json:"popularity,omitempty"`
 	Source         *string  `json:"source,omitempty"`
-	Layout         string   `json:"layout,omitempty"`   // of the source's audio channels
+	Layout         string   `json:"layout,omitempty"` // of the source's audio channels
+	Profile        string   `json:"profile,omitempty"`
 	Duration       *float64 `json:"duration,omitempty"` // seconds
 	AvailableFrom  Date     `json:"available_from,omitempty"`
 	AvailableUntil Date     `json:"available_until,omitempty"`
@@ -127,6 +131,8 @@ type Catalog struct {
 	CSV    []byte
 	Base   string // the absolute path of the folder in which relative sources lie
 	Prefix string
+	// Profile, in place of those, stands for the titles that have an earlier definition of that profile.
+	Profile string
 
 	Replace  bool // other media under a known id becomes a new revision
 	Undelete bool // so does any media under a deleted id
@@ -248,6 +254,9 @@ func (c Catalog) query() string {
 	query := url.Values{"base": {c.Base}}
 	if c.Prefix != "" {
 		query.Set("prefix", c.Prefix)
+	}
+	if c.Profile != "" {
+		query.Set("profile", c.Profile)
 	}
 	for name, set := range map[string]bool{
 		"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad, "reencode": c.Reencode, "dry_run": c.DryRun,

@@ -13,6 +13,7 @@ import (
 	"unicode"
 
 	"github.com/wick-cluster/wick/internal/encode/layout"
+	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -38,6 +39,7 @@ type Row struct {
 	Popularity float64
 	Source     string
 	Layout     string // what the source's audio channels are; see package layout
+	Profile    string // names its ladder
 
 	// An optional cell that is absent or empty leaves a known title's value as it is.
 	HasName, HasPopularity bool
@@ -118,6 +120,12 @@ func (r *Row) Check() error {
 	}
 	if r.Layout != "" && r.Source == "" {
 		return errors.New("it has a layout but no source")
+	}
+	if r.Profile != "" && r.Source == "" {
+		return errors.New("it has a profile but no source")
+	}
+	if err := profile.CheckName(cmp.Or(r.Profile, profile.Standard)); err != nil {
+		return err
 	}
 	if !(r.Popularity >= 0 && r.Popularity <= MaxPopularity) {
 		return fmt.Errorf("its popularity must be from 0 to %g", float64(MaxPopularity))

@@ -18,13 +18,14 @@ const (
 	columnFrom
 	columnUntil
 	columnLayout
+	columnProfile
 	columnOtherPaths
 	columnSameFile
 	columnCount
 )
 
 var (
-	columnNames = [columnCount]string{"id", "name", "duration", "popularity", "source", "available_from", "available_until", "layout", "other_paths", "same_file"}
+	columnNames = [columnCount]string{"id", "name", "duration", "popularity", "source", "available_from", "available_until", "layout", "profile", "other_paths", "same_file"}
 	// lookalikes are names that must not be passed over, since the title would then play when it may not.
 	lookalikes = [columnCount][]string{
 		columnFrom:  {"available_since", "available_start", "availability_start", "available_at", "embargo", "embargo_until"},

@@ -276,6 +276,7 @@ func (p *parser) fill(row *Row, cells []string) (err error) {
 	row.Name, row.Source = fromText(lineBreaks.Replace(p.cell(cells, columnName))), p.cell(cells, columnSource)
 	row.HasName = row.Name != ""
 	row.Layout = fromText(p.cell(cells, columnLayout))
+	row.Profile = p.cell(cells, columnProfile)
 	row.OtherPaths, row.SameFile = fromText(p.cell(cells, columnOtherPaths)), p.cell(cells, columnSameFile)
 	if p.sourced && row.Source == "" {
 		return errNoSource

@@ -136,6 +136,9 @@ func (b *Backup) eachTitle(visit func(merge.Title) (more bool, err error)) (err 
 
 // Records adds the records that the ledger lacks, once the titles are in. It is safe to repeat.
 func (r *Restore) Records() error {
+	if err := r.addProfiles(); err != nil {
+		return err
+	}
 	if err := r.borrow(r.backup.Archives()...); err != nil {
 		return err
 	}
@@ -167,6 +170,20 @@ func (r *Restore) clashes(name media.TitleID) (bool, error) {
 	kept, _, keptErr := r.backup.Title(name)
 	own, _, err := r.into.Ledger.Title(name)
 	return kept != nil && own != nil && kept.Content() != own.Content(), errors.Join(keptErr, err)
+}
+
+// addProfiles defines the backup's profiles that the ledger lacks.
+func (r *Restore) addProfiles() (err error) {
+	var cmd ledger.Command
+	for _, setting := range r.backup.Settings(ledger.ProfilePrefix) {
+		if _, defined := r.into.Ledger.Setting(setting.Name); !defined {
+			cmd.Settings = append(cmd.Settings, setting)
+		}
+	}
+	if len(cmd.Settings) > 0 {
+		_, err = r.into.Commit(cmd)
+	}
+	return err
 }
 
 // borrow lists folders of the archive, in which the backup's evicted segments lie.

@@ -238,6 +238,8 @@ func (f *finding) difference(old *media.Title) (string, error) {
 	switch compared := f.comparedTo == old.ID; {
 	case compared && f.relaid:
 		return "its layout", nil
+	case compared && f.reprofiled:
+		return "its profile", nil
 	case compared && f.same == nil:
 		plan.Source = &media.Source{}
 	case f.plan != nil && f.plan.StandIn != nil && plan.StandIn != nil:

@@ -42,6 +42,7 @@ type finding struct {
 	outdated     bool // a new revision of it would have a newer encoder
 	unverified   bool // it was only not found to differ
 	relaid       bool // the row gives the same source another layout
+	reprofiled   bool // or another profile
 	// movedWith has the title's other files that have moved with its source.
 	movedWith []ledger.Relocation
 }
@@ -113,6 +114,9 @@ func (r *Import) glance(ctx context.Context, f *finding) error {
 	if !r.mayRevise(f.ID, &standings[0]) {
 		return r.look(ctx, f)
 	}
+	if _, err := r.profileFor(f.Row, optionsOf(standings[0].Current).Profile); err != nil {
+		return err
+	}
 	if err := r.Sources.Glance(ctx, location, nil); err != nil {
 		return fmt.Errorf("%s: %w", source.Redact(location), fromSources(err))
 	}
@@ -143,6 +147,9 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	old := standings[0].Current
 	if old != nil && old.Plan.Source != nil {
 		f.comparedTo, f.seen = old.ID, old.Plan.Source
+		if r.onlyProfile && len(f.seen.Within) > 0 { // nobody has named the file anew, so it gains no rights
+			ctx = source.Confine(ctx, new(source.Prefixes(f.seen.Within)))
+		}
 		found, err := r.Sources.Recognize(ctx, old.Plan.Source, location, r.Replace)
 		if old.Plan.Undigested() && renew.IsBroken(r.Ledger, old.ID) { // its store may have hidden an edit
 			found.Unknown = err == nil
@@ -158,7 +165,13 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if err := r.followFiles(ctx, f, old); err != nil {
 		return err
 	}
-	options := f.options(old)
+	if r.onlyProfile && f.same == nil {
+		return errNotTheSameSource
+	}
+	options, err := r.options(f, old)
+	if err != nil {
+		return err
+	}
 	if !r.mayRevise(f.ID, &standings[0]) {
 		return r.checkMove(ctx, f, old)
 	}
@@ -174,23 +187,30 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if r.Reencode && old != nil {
 		return r.probeAdded(ctx, f, old)
 	}
-	if f.same == nil || f.relaid {
+	if f.same == nil || f.relaid || f.reprofiled {
 		return nil
 	}
 	return r.compareSidecars(ctx, f, old)
 }
 
-// options says how to read a row's source. An empty cell keeps the title's layout, unless the source is another.
-func (f *finding) options(old *media.Title) recipe.Options {
+// options says how to read a row's source. An empty cell keeps the title's profile. It keeps its layout too,
+// unless the source is another.
+func (r *Import) options(f *finding, old *media.Title) (options recipe.Options, err error) {
+	was := optionsOf(old)
+	options.Layout = f.Layout
+	options.Profile, err = r.profileFor(f.Row, was.Profile)
 	if f.same == nil {
-		return recipe.Options{Layout: f.Layout}
+		return options, err
 	}
-	was := recipe.OptionsOf(&old.Plan)
+	f.reprofiled = options.Profile != was.Profile
 	f.relaid = f.Layout != "" && !layout.Same(f.Layout, was.Layout)
-	if f.relaid {
-		return recipe.Options{Layout: f.Layout}
+	if !f.relaid {
+		options.Layout = was.Layout
 	}
-	return was
+	if !r.Reencode {
+		options.PartFrames = old.Plan.PartFrames
+	}
+	return options, err
 }
 
 // checkMove refuses a new place for a source that lacks the title's files of subtitles.

@@ -89,9 +89,10 @@ type Request struct {
 type Import struct {
 	*Importer
 	Request
-	place member.LogIndex
-	holds int // rows
-	total api.ImportResult
+	place       member.LogIndex
+	holds       int  // rows
+	onlyProfile bool // it may change nothing else of a title's media
+	total       api.ImportResult
 
 	Board     *Board
 	reporting sync.Mutex

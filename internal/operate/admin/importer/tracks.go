@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -32,10 +33,12 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 // evidence says how the row's source, which was probed, compares with the title's.
 func (f *finding) evidence(old *media.Title, reencode bool) revise.Evidence {
 	if f.comparedTo == old.ID {
-		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, Reencode: reencode, Added: f.added}
+		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, OtherProfile: f.reprofiled, Reencode: reencode, Added: f.added}
 	}
 	// Another import has made this revision meanwhile.
-	return revise.Evidence{SameMaster: old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source), Reencode: reencode, Added: f.added}
+	sameMaster := old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source)
+	otherProfile := optionsOf(old).Profile != recipe.OptionsOf(f.plan).Profile
+	return revise.Evidence{SameMaster: sameMaster, OtherProfile: otherProfile, Reencode: reencode, Added: f.added}
 }
 
 // differenceOfTracks says why the row's source, which was probed, would not give the title just the tracks that it has.
@@ -125,6 +128,7 @@ func Describe(revision *media.Title) (tracks []api.Track) {
 		track := api.Track{
 			Rendition: t.Rendition.String(), Kind: KindNames[t.Rendition.Kind()], ID: string(revision.NameOf(&t)),
 			Language: t.Language, Name: t.Name, Role: roleNames[t.Role], Default: t.Default, Forced: t.Forced,
+			Standby: t.Standby, Copied: t.Copied,
 		}
 		if t.File > 0 {
 			track.Source = source.Redact(revision.Plan.Files[t.File-1].Source.Location)

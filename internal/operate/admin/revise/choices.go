@@ -49,7 +49,7 @@ func (l *list) isInMaster(e entry) bool { return e.file == nil && !l.isSidecar(e
 
 // removedFromMaster gives the origins of the master's own tracks that its recipe has, and that the list lacks.
 func (l *list) removedFromMaster() (origins []string) {
-	r := l.recipeOf(l.tracks[0])
+	r := l.recipeOf(entry{}) // the master's
 	if r == nil {
 		return nil
 	}

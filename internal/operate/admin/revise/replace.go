@@ -18,6 +18,7 @@ const sameCut = time.Second
 type Evidence struct {
 	SameMaster   bool
 	SameSidecars bool // the files of subtitles beside it have the same cues too
+	OtherProfile bool // the probe was asked for other tracks
 	Reencode     bool // no track is to keep its name
 	// Added has, for a re-encode, a new probe of each of the AddedFiles.
 	Added []media.Plan
@@ -44,11 +45,14 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	r := replacement{was: was, found: found, next: &list{base: probed}, sameMaster: known.SameMaster}
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
 	lostChoices := slices.Concat(r.keepRemovals(), r.keepLabels())
-	if r.keepsNames && known.SameMaster {
+	if r.keepsNames && known.SameMaster && !known.OtherProfile {
 		r.keepMaster(known.SameSidecars)
 	} else {
 		notes = lostChoices
 		r.take(nil, func(e entry) bool { return e.file == nil })
+	}
+	if r.keepsNames && (known.SameMaster || sameDigest(old.Plan.Source, probed.Source)) {
+		r.keepRungs()
 	}
 	for i := range probed.Files {
 		r.takeCompanion(&probed.Files[i])
@@ -63,6 +67,11 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	r.keepOrder()
 	err := r.next.settleRenditions()
 	return r.next.plan(), notes, err
+}
+
+// sameDigest holds for a master whose audio has a new layout too.
+func sameDigest(old, probed *media.Source) bool {
+	return old != nil && old.Digest != nil && bytes.Equal(old.Digest, probed.Digest)
 }
 
 func sameGrid(a, b *media.Plan) bool {
@@ -85,7 +94,7 @@ func (r *replacement) keepMaster(sameSidecars bool) {
 	master.Unwanted = r.found.base.Unwanted
 	r.next.base = master
 	for _, e := range r.was.tracks {
-		isMasters := e.file == nil
+		isMasters := e.file == nil || e.Rendition.Kind() == media.Video
 		if isMasters && (sameSidecars || !r.was.isSidecar(e)) {
 			r.next.tracks = append(r.next.tracks, e)
 		}
@@ -233,7 +242,7 @@ func (l *list) companion(e entry) string {
 	case l.isSidecar(e):
 		subtitles := l.recipeOf(e).Subtitles[e.InRecipe().Number()]
 		return subtitles.Sidecar + "#" + subtitles.Part
-	case e.file != nil && !e.isAdded():
+	case e.file != nil && !e.isAdded() && e.Rendition.Kind() != media.Video:
 		return fileName(&e.file.Source) + "#" + e.InRecipe().String()
 	}
 	return ""

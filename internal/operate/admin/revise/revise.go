@@ -6,7 +6,6 @@
 package revise
 
 import (
-	"cmp"
 	"crypto/rand"
 	"slices"
 
@@ -110,7 +109,7 @@ func (l *list) plan() media.Plan {
 		e.File = numbers[e.file]
 		plan.Listed = append(plan.Listed, e.Track)
 	}
-	slices.SortStableFunc(plan.Listed, func(a, b media.Track) int { return cmp.Compare(a.Rendition.Kind(), b.Rendition.Kind()) })
+	slices.SortStableFunc(plan.Listed, media.CompareTracks)
 	return plan
 }
 

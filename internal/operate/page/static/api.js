@@ -3,7 +3,8 @@
 /**
  * @typedef {{ playback: number, lookahead: number, prewarm: number }} ByClass
  * @typedef {{ id: string, name: string, revision: number, state: string, duration: number, segments: number }} Title
- * @typedef {Title & { segment_duration: number, saved: Record<string, string>, tracks: { id: string }[],
+ * @typedef {Title & { segment_duration: number, saved: Record<string, string>,
+ *   tracks: { id: string, rendition: string, kind: string, standby?: boolean }[],
  *   out_of_reach?: Record<string, number[]> }} SavedTitle
  * @typedef {{ rendition: string, index: number, class: string, node?: string }} Job
  * @typedef {{ id: string, host: string, url: string, up: boolean, slots: number, busy: ByClass, copies: number,

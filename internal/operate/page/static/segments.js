@@ -8,7 +8,6 @@ import { clear, clock, colour, count, find, say } from "./view.js";
 /** @typedef {"cold" | "saved" | "unreachable" | "queued" | "encoding"} State */
 
 const REFRESH_MS = 200;
-const RENDITIONS = ["1080p", "720p", "480p", "360p"];
 /** Where segments share a pixel, the later of these shows. @type {State[]} */
 const STATES = ["cold", "saved", "unreachable", "queued", "encoding"];
 const LABEL_WIDTH = 42;
@@ -22,7 +21,9 @@ const CELLS_BEHIND = 6;
 const near = find("near", HTMLCanvasElement);
 const whole = find("whole", HTMLCanvasElement);
 let id = "";
-/** One row for each of RENDITIONS. @type {State[][]} */
+/** The title's ladder, highest first. @type {string[]} */
+let ladder = [];
+/** One row for each of its rungs. @type {State[][]} */
 let rows = [];
 let secondsEach = 4;
 
@@ -65,12 +66,14 @@ async function refresh() {
   }
   keepUpWith(title);
 
-  rows = RENDITIONS.map((name) => Array.from(title.saved[name] ?? "", (mark) => (mark === "1" ? "saved" : "cold")));
-  for (const [line, name] of RENDITIONS.entries()) {
+  const rungs = title.tracks.filter((track) => track.kind === "video" && !track.standby);
+  ladder = rungs.map((track) => track.rendition).reverse();
+  rows = ladder.map((name) => Array.from(title.saved[name] ?? "", (mark) => (mark === "1" ? "saved" : "cold")));
+  for (const [line, name] of ladder.entries()) {
     for (const index of title.out_of_reach?.[name] ?? []) rows[line]?.splice(index, 1, "unreachable");
   }
   for (const job of jobs) {
-    const row = rows[RENDITIONS.indexOf(job.rendition)];
+    const row = rows[ladder.indexOf(job.rendition)];
     if (row?.[job.index] === "cold") row[job.index] = job.node ? "encoding" : "queued";
   }
   secondsEach = title.segment_duration;
@@ -115,7 +118,7 @@ function draw() {
 function drawMap(canvas, gap) {
   const { pen, width, height } = clear(canvas);
   const { first, shown, cell } = windowOf(canvas);
-  const rowHeight = (height - AXIS_HEIGHT) / RENDITIONS.length;
+  const rowHeight = (height - AXIS_HEIGHT) / Math.max(1, ladder.length);
   const xOf = (/** @type {number} */ index) => LABEL_WIDTH + (index - first) * cell;
   const end = Math.min(first + shown, segments());
 
@@ -131,8 +134,8 @@ function drawMap(canvas, gap) {
   }
 
   pen.fillStyle = colour("quiet");
-  if (canvas === whole) pen.fillText("all", 0, 2 * rowHeight);
-  else for (const [line, name] of RENDITIONS.entries()) pen.fillText(name, 0, (line + 0.5) * rowHeight);
+  if (canvas === whole) pen.fillText("all", 0, (height - AXIS_HEIGHT) / 2);
+  else for (const [line, name] of ladder.entries()) pen.fillText(name, 0, (line + 0.5) * rowHeight);
   const every = LABEL_STEPS.find((seconds) => (seconds / secondsEach) * cell >= LABEL_SPACING) ?? Infinity;
   for (let time = Math.ceil((first * secondsEach) / every) * every; time < end * secondsEach; time += every) {
     const x = xOf(time / secondsEach);

@@ -1,0 +1,138 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/wick-cluster/wick/internal/encode/profile"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/importer"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+const maxProfiles = 100
+
+func (h *Handler) profiles(r *http.Request) (any, error) {
+	if err := h.current(r.Context()); err != nil {
+		return nil, err
+	}
+	var defined []profile.Profile
+	for _, setting := range h.Ledger.Settings(ledger.ProfilePrefix) {
+		p, stillDefined := importer.FindProfile(h.Ledger, strings.TrimPrefix(setting.Name, ledger.ProfilePrefix))
+		if stillDefined {
+			defined = append(defined, p)
+		}
+	}
+	described, err := h.describeProfiles(defined...)
+	return api.Profiles{Profiles: described}, err
+}
+
+// describeProfiles counts the titles of each.
+func (h *Handler) describeProfiles(defined ...profile.Profile) ([]api.NamedProfile, error) {
+	described := make([]api.NamedProfile, len(defined))
+	for i, p := range defined {
+		described[i] = api.NamedProfile{Name: p.Name, ProfileDefinition: api.ProfileDefinition{Rungs: strings.Split(p.Rungs, ",")}}
+		if p.StereoBitrate > 0 {
+			described[i].StereoBitrate = fmt.Sprintf("%dk", p.StereoBitrate/1000)
+		}
+	}
+	return described, importer.EachProfiled(h.Ledger, func(_ *media.Title, had profile.Profile) {
+		i := slices.IndexFunc(defined, func(p profile.Profile) bool { return p.Name == had.Name })
+		if i < 0 {
+			return
+		}
+		described[i].Titles++
+		if had != defined[i] {
+			described[i].Outdated++
+		}
+	})
+}
+
+func (h *Handler) setProfile(r *http.Request) (any, error) {
+	var definition api.ProfileDefinition
+	if err := readJSON(r, &definition); err != nil {
+		return nil, err
+	}
+	p, err := readProfile(r.PathValue("name"), definition)
+	if err != nil {
+		return nil, refusal(http.StatusBadRequest, "%v", err)
+	}
+	setting, err := importer.ProfileSetting(p)
+	if err != nil {
+		return nil, err
+	}
+	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
+		_, exists := h.Ledger.Setting(setting.Name)
+		if !exists && len(h.Ledger.Settings(ledger.ProfilePrefix)) >= maxProfiles {
+			return refusal(http.StatusConflict, "a cluster can have %d profiles: delete one first", maxProfiles)
+		}
+		cmd.Settings = append(cmd.Settings, setting)
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.Log.Info("profile set", "profile", p.Name, "rungs", p.Rungs)
+	described, err := h.describeProfiles(p)
+	return described[0], err
+}
+
+func readProfile(name string, definition api.ProfileDefinition) (p profile.Profile, _ error) {
+	if name == profile.Standard {
+		return p, fmt.Errorf("%q stands for wick's own ladder: choose another name", name)
+	}
+	if err := profile.CheckName(name); err != nil {
+		return p, err
+	}
+	ladder, err := profile.ParseLadder(strings.Join(definition.Rungs, ","))
+	if err != nil {
+		return p, err
+	}
+	p = profile.Profile{Name: name, Rungs: ladder.String()}
+	if definition.StereoBitrate == "" {
+		return p, nil
+	}
+	p.StereoBitrate, err = profile.ParseBitrate(definition.StereoBitrate, profile.MinStereoBitrate, profile.MaxStereoBitrate)
+	if err != nil {
+		return p, fmt.Errorf("stereo: %w", err)
+	}
+	return p, nil
+}
+
+func (h *Handler) deleteProfile(r *http.Request) (any, error) {
+	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
+		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.ProfilePrefix + r.PathValue("name")})
+		_, err := h.findProfile(r.PathValue("name"))
+		return err
+	})
+	return struct{}{}, err
+}
+
+func (h *Handler) findProfile(name string) (profile.Profile, error) {
+	p, defined := importer.FindProfile(h.Ledger, name)
+	if !defined {
+		return p, refusal(http.StatusNotFound, "there is no profile %.60q", name)
+	}
+	return p, nil
+}
+
+// readOutdated gives an import, in place of a catalogue, the titles that have an earlier definition of a profile.
+func (h *Handler) readOutdated(r *http.Request, im *importer.Import) error {
+	if r.ContentLength > 0 || r.URL.Query().Get("prefix") != "" {
+		return refusal(http.StatusBadRequest, `"profile" takes the place of a catalogue: to give rows a profile, use the column of that name`)
+	}
+	if err := h.current(r.Context()); err != nil {
+		return err
+	}
+	p, err := h.findProfile(r.URL.Query().Get("profile"))
+	if err != nil {
+		return err
+	}
+	if err := im.ListOutdated(p); err != nil {
+		return err
+	}
+	return im.Hold(len(im.Rows), 0)
+}
