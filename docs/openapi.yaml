@@ -384,13 +384,14 @@ paths:
             application/json:
               schema:
                 type: object
-                required: [node, coordinator, epoch, nodes_up, nodes, leases, under_replicated]
+                required: [node, coordinator, epoch, nodes_up, nodes, workers, leases, under_replicated]
                 properties:
                   node: {type: string}
                   coordinator: {type: string, description: Empty while there is none.}
                   epoch: {type: integer}
                   nodes_up: {type: integer}
                   nodes: {type: integer}
+                  workers: {type: integer, description: Workers that are up. They are not among the nodes.}
                   leases: {type: integer}
                   under_replicated: {type: integer}
         default: {$ref: "#/components/responses/Refusal"}

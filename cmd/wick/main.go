@@ -51,7 +51,7 @@ takes one value from each line of its variable.`,
 		root.AddCommand(commands...)
 	}
 	cobra.EnableCommandSorting = false
-	section("Run", upCommand(), initCommand(), foundCommand(), joinCommand(), nodeCommand(), encodeChildCommand())
+	section("Run", upCommand(), initCommand(), foundCommand(), joinCommand(), nodeCommand(), workCommand(), encodeChildCommand())
 	section("Serve titles", catalogCommand(), profileCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand())
 	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
 	section("Measure", benchCommand(), checkCommand())

@@ -104,7 +104,7 @@ func TestTheReferenceNamesEveryCommandAndNodeFlag(t *testing.T) {
 
 func TestLogsNameThingsAsUsersDo(t *testing.T) {
 	var out strings.Builder
-	log, err := (&nodeFlags{logLevel: "info", logFormat: "json"}).logger(&out)
+	log, err := (&processFlags{logLevel: "info", logFormat: "json"}).logger(&out)
 	require.NoError(t, err)
 	log.Info("x", "leader", member.ID(3), "segment", media.Key{Title: "t", Index: 7}, "took", 1500100*time.Microsecond)
 	require.Contains(t, out.String(), `"leader":"n3","segment":"t/360p/7","took":"1.5s"`)

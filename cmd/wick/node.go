@@ -27,35 +27,45 @@ import (
 const (
 	maxSlots     = 1024
 	childCommand = "encode-child"
+	droppedLines = "dropped lines of this log while it was not read"
 	publicUsage  = "serve media to anyone, without signed URLs, even beyond loopback"
 )
+
+// processFlags are the flags that members and workers share.
+type processFlags struct {
+	memory              mebibytes
+	encoders, ffmpeg    []string
+	logLevel, logFormat string
+}
+
+func (f *processFlags) add(set *pflag.FlagSet) {
+	set.Var(&f.memory, "encode-memory", "`MiB` that a node's encodes may hold (default half of the container's or machine's memory, shared by its nodes)")
+	set.StringArrayVar(&f.encoders, "encoder", nil, "wick-encoder `PROGRAM`; repeat it to keep older builds for older titles (default the one beside wick, or on PATH)")
+	set.StringArrayVar(&f.ffmpeg, "ffmpeg", nil, "ffmpeg `PROGRAM` for titles that the first release imported; repeatable (default the one on PATH)")
+	set.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
+	set.StringVar(&f.logFormat, "log-format", "json", "json or text")
+}
 
 // nodeFlags are the flags of "wick node" that "wick up" takes too, and passes on.
 type nodeFlags struct {
 	set *pflag.FlagSet
+	processFlags
 
-	prewarm             onOff
-	memory              mebibytes
-	public              bool
-	bind                string
-	encoders, ffmpeg    []string
-	sourcePrefixes      []string
-	logLevel, logFormat string
-	viewers             viewerFlags
-	disk                diskFlags
+	prewarm        onOff
+	public         bool
+	bind           string
+	sourcePrefixes []string
+	viewers        viewerFlags
+	disk           diskFlags
 }
 
 func (f *nodeFlags) add(to *pflag.FlagSet) {
 	f.set, f.prewarm = pflag.NewFlagSet("node", pflag.ContinueOnError), true
 	f.set.Var(&f.prewarm, "prewarm", "encode popular titles in the background")
-	f.set.Var(&f.memory, "encode-memory", "`MiB` that a node's encodes may hold (default half of the container's or machine's memory, shared by its nodes)")
 	f.set.BoolVar(&f.public, "public", false, publicUsage)
 	f.set.StringVar(&f.bind, "bind", "", "`IP` address to listen on (default the node's own in the cluster file; for a name, every interface)")
-	f.set.StringArrayVar(&f.encoders, "encoder", nil, "wick-encoder `PROGRAM`; repeat it to keep older builds for older titles (default the one beside wick, or on PATH)")
-	f.set.StringArrayVar(&f.ffmpeg, "ffmpeg", nil, "ffmpeg `PROGRAM` for titles that the first release imported; repeatable (default the one on PATH)")
 	f.set.StringArrayVar(&f.sourcePrefixes, "source-prefix", nil, "`FOLDER` or URL below which a token for titles may import; repeatable (default nowhere)")
-	f.set.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
-	f.set.StringVar(&f.logFormat, "log-format", "json", "json or text")
+	f.processFlags.add(f.set)
 	f.viewers.add(f.set)
 	f.disk.add(f.set)
 	to.AddFlagSet(f.set)
@@ -93,7 +103,7 @@ func (f *nodeFlags) configure(cfg *node.Config, log io.Writer) (err error) {
 	return f.viewers.configure(cfg, f.public)
 }
 
-func (f *nodeFlags) logger(out io.Writer) (*slog.Logger, error) {
+func (f *processFlags) logger(out io.Writer) (*slog.Logger, error) {
 	var level slog.Level
 	if level.UnmarshalText([]byte(f.logLevel)) != nil {
 		return nil, fmt.Errorf("--log-level %q: use debug, info, warn or error", f.logLevel)
@@ -155,7 +165,7 @@ wait for "wick found".`,
 		if cfg.Procs < 0 {
 			return fmt.Errorf("--procs is %d, and can't be negative", cfg.Procs)
 		}
-		log := logqueue.New(cmd.ErrOrStderr(), func(lines int) { cfg.Log.Warn("dropped lines of this log while it was not read", "lines", lines) })
+		log := logqueue.New(cmd.ErrOrStderr(), func(lines int) { cfg.Log.Warn(droppedLines, "lines", lines) })
 		if err := shared.configure(&cfg, log); err != nil {
 			return err
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
 	"time"
 
@@ -64,11 +65,9 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 	defer cancel()
 	server, token := r.server, r.token
 	if server != "" {
-		if !strings.Contains(server, "://") {
-			server = "http://" + server
-		}
-		if u, err := url.Parse(server); err != nil || u.Host == "" || (u.Scheme != "http" && u.Scheme != "https") {
-			return nil, fmt.Errorf("--server %q is not a URL such as %s", r.server, defaultServer)
+		var err error
+		if server, err = serverURL("--server", server); err != nil {
+			return nil, err
 		}
 	}
 	newClient := api.New
@@ -102,6 +101,19 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 	}
 	client.Patience = patience
 	return client, nil
+}
+
+// serverURL checks a flag that gives a node's URL, which may leave out "http://".
+func serverURL(flag, given string) (string, error) {
+	full := given
+	if !strings.Contains(full, "://") {
+		full = "http://" + full
+	}
+	u, err := url.Parse(full)
+	if err != nil || u.Host == "" || !slices.Contains([]string{"http", "https"}, u.Scheme) {
+		return "", fmt.Errorf("%s %q is not a URL such as %s", flag, given, defaultServer)
+	}
+	return full, nil
 }
 
 // findNode prefers a node that is ready, but settles for any: status matters most when none is.

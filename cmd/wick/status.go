@@ -31,7 +31,7 @@ A large cluster is shown by host.`,
 		Args: cobra.NoArgs,
 	}
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
-	cmd.Flags().BoolVar(&everyNode, "all", false, "list every node and problem, however many")
+	cmd.Flags().BoolVar(&everyNode, "all", false, "list every node, worker and problem, however many")
 	return remoteCommand(cmd, func(cmd *cobra.Command, _ []string, client *api.Client) error {
 		client.Patience = 0 // a node that can't check the token says so at once
 		cluster, err := client.Health(cmd.Context())
@@ -44,7 +44,12 @@ A large cluster is shown by host.`,
 		printSummary(cmd.OutOrStdout(), cluster)
 		printProblems(cmd.OutOrStdout(), cluster, everyNode)
 		printTable(cmd.OutOrStdout(), cluster, everyNode)
-		return nil
+		if !everyNode || cluster.Workers == 0 {
+			return nil
+		}
+		workers, err := client.Workers(cmd.Context())
+		printWorkers(cmd.OutOrStdout(), workers)
+		return err
 	})
 }
 
@@ -72,26 +77,37 @@ func sum(nodes []api.Node) (l load) {
 		l.copies += n.Copies
 		if n.Up {
 			l.up++
-			l.slots += n.Slots
-			l.busy.Playback += n.Busy.Playback
-			l.busy.Lookahead += n.Busy.Lookahead
-			l.busy.Prewarm += n.Busy.Prewarm
+			l.add(n.Slots, n.Busy)
 		}
 	}
 	return l
 }
 
+func (l *load) add(slots int, busy api.ByClass) {
+	l.slots += slots
+	l.busy.Playback += busy.Playback
+	l.busy.Lookahead += busy.Lookahead
+	l.busy.Prewarm += busy.Prewarm
+}
+
 func printSummary(out io.Writer, c api.Cluster) {
 	all := sum(c.Nodes)
+	all.add(c.Fleet.Slots, c.Fleet.Busy)
 	line := func(label, format string, args ...any) {
 		fmt.Fprintf(out, "%-13s%s\n", label, fmt.Sprintf(format, args...))
 	}
 	line("Coordinator", "%s, epoch %d (as %s knows it)", cmp.Or(c.Coordinator, "none"), c.Epoch, c.Node)
 	if c.Partial == "" {
 		line("Nodes", "%d of %d up, on %s", c.NodesUp, len(c.Nodes), count(len(attention.GroupBy(c.Nodes, hostOf)), "host"))
+		if c.Workers > 0 {
+			line("Workers", "%d, with %s in service", c.Workers, count(c.Fleet.Slots, "slot"))
+		}
 		line("Slots", "%d, running %s", all.slots, describeClasses(all.busy))
 		line("Queued", "%s; %s out", describeClasses(c.Queued), count(c.Leases, "lease"))
 		line("Viewers", "need %.0f%% of the slots", 100*c.Need)
+		if c.Fleet.SlotsWanted > 0 {
+			line("Wanted", "%s, for every viewer to get the whole ladder", count(c.Fleet.SlotsWanted, "slot"))
+		}
 		if room := c.Room; room.Lasts > 0 {
 			line("Room", "%.1f GB for new copies, which lasts %s at the viewers' pace", float64(room.Bytes)/1e9, attention.Span(time.Duration(room.Lasts)*time.Second))
 		} else if room.Bytes > 0 {
@@ -155,6 +171,19 @@ func printTable(out io.Writer, c api.Cluster, everyNode bool) {
 		}
 	default:
 		fmt.Fprintln(table, "\nAdd --all to list every node.")
+	}
+}
+
+func printWorkers(out io.Writer, workers []api.Worker) {
+	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	defer table.Flush()
+	fmt.Fprintln(table, "\nWORKER\tHOST\tSTATE\tSLOTS\tPLAYBACK\tLOOKAHEAD\tPREWARM")
+	for _, w := range workers {
+		state := "up"
+		if w.Fault != "" {
+			state = "faulty"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\t%d\t%d\n", w.ID, printable(w.Host), state, w.Slots, w.Busy.Playback, w.Busy.Lookahead, w.Busy.Prewarm)
 	}
 }
 

@@ -3,18 +3,14 @@ package node
 import (
 	"net"
 
-	"github.com/KimMachineGun/automemlimit/memlimit"
+	"github.com/wick-cluster/wick/internal/node/encoders"
 )
 
 // encodeMemory is the bytes that this node's encodes may hold, or 0 if the machine's memory is unknown.
-// By default the nodes at one address share half of it. The rest is for themselves and the page cache.
+// By default the nodes at one address share what one would have.
 func (n *node) encodeMemory() int64 {
 	if n.EncodeMemory > 0 {
 		return n.EncodeMemory
-	}
-	memory, _ := memlimit.FromSystem()
-	if limit, err := memlimit.FromCgroup(); err == nil && limit < memory {
-		memory = limit
 	}
 	self, _ := n.Cluster.Member(n.Self)
 	here, _, _ := net.SplitHostPort(self.PeerAddr)
@@ -24,5 +20,5 @@ func (n *node) encodeMemory() int64 {
 			sharers++
 		}
 	}
-	return int64(memory/2) / int64(max(1, sharers))
+	return encoders.DefaultMemory() / int64(max(1, sharers))
 }

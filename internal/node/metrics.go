@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/worker"
 )
 
 // registerMetrics adds the metrics that belong to no one part, and gives the counter that the
@@ -27,6 +28,11 @@ func (n *node) registerMetrics() (staleEpoch prometheus.Counter) {
 	gauge("wick_is_coordinator", "1 on the coordinator.", func() int { return oneIf(n.demand.View().Coordinator == n.Self) })
 	gauge("wick_cluster_nodes", "Members of the cluster.", func() int { return len(n.consensus.Members()) })
 	gauge("wick_cluster_nodes_up", "Members that the coordinator hears from.", func() int { return n.demand.View().Up.Len() })
+	gauge("wick_cluster_workers", "Workers that the coordinator hears from, and that are no members.", func() int { return n.demand.Fleet().Workers })
+	gauge("wick_cluster_slots", "Slots in service, of members and workers.", func() int { return n.demand.Fleet().Slots })
+	gauge("wick_cluster_worker_slots", "The workers' part of wick_cluster_slots.", func() int { return n.demand.Fleet().WorkerSlots })
+	gauge("wick_slots_wanted", "Slots of the whole cluster that would give every viewer the whole ladder. Every member gives the same figure.",
+		func() int { return n.demand.Fleet().SlotsWanted })
 	gauge("wick_cluster_under_replicated_segments", "Saved segments that lack a live copy.",
 		func() int { return n.demand.View().UnderReplicated })
 	gauge("wick_cluster_saved_segments", "Segments in the ledger.", func() int { return int(n.ledger.Records()) })
@@ -35,10 +41,7 @@ func (n *node) registerMetrics() (staleEpoch prometheus.Counter) {
 	gauge("wick_cluster_titles", "Titles in the catalogue.", n.ledger.TitleCount)
 	gauge("wick_cluster_suspect_titles", "Titles that a machine which made wrong bytes worked on.", func() int { return len(n.suspects.Titles()) })
 
-	return add.NewCounter(prometheus.CounterOpts{
-		Name: "wick_stale_epoch_rejections_total",
-		Help: "Orders and records that were refused because their epoch had been deposed.",
-	})
+	return worker.NewStaleEpochCounter(n.metrics)
 }
 
 func oneIf(b bool) int {

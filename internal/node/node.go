@@ -23,15 +23,14 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/coordinator"
 	"github.com/wick-cluster/wick/internal/dispatch/worker"
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/source"
-	"github.com/wick-cluster/wick/internal/encode/standin"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
+	"github.com/wick-cluster/wick/internal/node/encoders"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -119,6 +118,7 @@ type node struct {
 	peerAPI   *lateHandler // for commands that have the cluster file
 
 	standstill standstill
+	builds     atomic.Pointer[buildList]
 
 	noted   atomic.Bool // the ledger names this boot, so the node is current and its receipts count
 	leaving atomic.Bool
@@ -248,16 +248,13 @@ func (n *node) startWork() {
 		return nil
 	})
 	renewer, startRenewal := n.openSources()
-	n.pool = pool.New(pool.Config{Programs: n.Encoders, Slots: n.Slots, Memory: n.encodeMemory() / 2, Sources: n.sources, Flawed: renewer.Flawed, Log: n.Log})
-	n.encoder = encode.Mux{
-		StandIn: standin.New(standin.Config{Command: n.StandInChild, Log: n.Log}), Source: n.pool,
-		FFmpeg: ffmpeg.New(ffmpeg.Config{Paths: n.FFmpeg, Sources: n.sources, Log: n.Log}),
-	}
+	poolConfig := pool.Config{Programs: n.Encoders, Slots: n.Slots, Memory: n.encodeMemory() / 2, Sources: n.sources, Flawed: renewer.Flawed, Log: n.Log}
+	n.encoder, n.pool = encoders.Open(poolConfig, n.StandInChild, n.FFmpeg)
 	n.onClose(n.encoder.Close)
 	startRenewal()
 
 	coordinator.New(coordinator.Config{
-		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.Prewarm,
+		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.Prewarm, Fleet: n.demand.Fleet,
 		Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.mender = repair.New(repair.Config{
@@ -268,6 +265,7 @@ func (n *node) startWork() {
 		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat, Audit: n.startAudit(),
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
+	n.welcomeWorkers(renewer.Flawed)
 	n.demand.Remake = n.worker.Remake
 	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
 	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.commit.FinishStaged, n.demand.Run, n.worker.Run, n.mender.Run)

@@ -4,15 +4,11 @@ import (
 	"context"
 	"path/filepath"
 	"slices"
-	"strings"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
-	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/source/renew"
-	"github.com/wick-cluster/wick/internal/media"
-	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/node/encoders"
 )
 
 const sumsDir = "sums"
@@ -35,17 +31,27 @@ func (n *node) openSources() (renewer *renew.Renewer, startRenewal func()) {
 	}
 }
 
-// warmEncoders has processes kept ready once the most popular titles include real video.
-func (n *node) warmEncoders(ctx context.Context) {
+func (n *node) warmEncoders(ctx context.Context) { encoders.Warm(ctx, n.pool, n.popularBuilds) }
+
+// buildList is the encoders that the most popular titles need, at one version of the catalogue.
+type buildList struct {
+	version uint64
+	names   []string
+}
+
+func (n *node) popularBuilds() []string {
 	const titles = 16
-	isReal := func(t *media.Title) bool { return strings.HasPrefix(t.Plan.Build, recipe.BuildPrefix) }
-	for seen := uint64(0); sleep.For(ctx, 200*time.Millisecond); {
-		if version := n.ledger.CatalogVersion(); version != seen {
-			if top, _ := n.ledger.TitlesByPopularity(nil, titles); slices.ContainsFunc(top, isReal) { // or else its first part warms it
-				n.pool.Warm()
-				return
-			}
-			seen = version
-		}
+	version := n.ledger.CatalogVersion()
+	if last := n.builds.Load(); last != nil && last.version == version {
+		return last.names
 	}
+	var names []string
+	top, _ := n.ledger.TitlesByPopularity(nil, titles) // the list only saves time
+	for _, title := range top {
+		names = append(names, title.Plan.Build)
+	}
+	slices.Sort(names)
+	names = slices.Compact(names)
+	n.builds.Store(&buildList{version, names})
+	return names
 }

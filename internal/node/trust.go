@@ -5,6 +5,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 )
 
@@ -26,6 +27,7 @@ func (n *node) followTrust() {
 			}
 		}
 	})
+	n.net.JudgeGrants(func(grant string) bool { return admin.GrantHolds(n.ledger, grant) })
 	n.net.SetTrust(n.trust())
 	n.spawn(func(ctx context.Context) {
 		for {

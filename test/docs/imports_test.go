@@ -77,7 +77,7 @@ func TestAWorkerImportsNoLedger(t *testing.T) {
 			imports[path.Dir(file)] = append(imports[path.Dir(file)], names...)
 		}
 	}
-	reached := []string{"internal/dispatch/worker", "internal/encode/source", "internal/storage/copies/client"}
+	reached := []string{"internal/node/work"}
 	for i := 0; i < len(reached); i++ {
 		for _, imported := range imports[reached[i]] {
 			assert.NotEqual(t, "ledger", folderOf(imported), "%s imports %s", reached[i], imported)
@@ -87,5 +87,5 @@ func TestAWorkerImportsNoLedger(t *testing.T) {
 			}
 		}
 	}
-	assert.Contains(t, reached, "internal/dispatch/gate")
+	assert.Subset(t, reached, []string{"internal/dispatch/gate", "internal/encode/source"})
 }

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -43,6 +45,12 @@ func (id ID) Role() Role {
 
 // NewWorkerID draws the id of a worker, from about 2^51.
 func NewWorkerID() ID { return firstWorker + rand.N(firstWorker*(workerBase-1)) }
+
+// WorkerIDOf is the id of the worker that has a public key. So no worker can ask for another's id.
+func WorkerIDOf(publicKey []byte) ID {
+	sum := sha256.Sum256(publicKey)
+	return firstWorker + ID(binary.BigEndian.Uint64(sum[:]))%(firstWorker*(workerBase-1))
+}
 
 // ParseAnyID reads the ID of a member, a worker or the operator.
 func ParseAnyID(s string) (ID, error) {

@@ -65,6 +65,8 @@ type Controller struct {
 	ration  ration
 	crowds  fading.Map[media.TitleID, crowd]
 	given   [Whole + 1]tally // arrivals, by their rungs
+
+	shortfall shortfall
 }
 
 // New returns a controller that knows of no viewer.
@@ -119,8 +121,11 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 	v.Number = a.Number
 	c.given[v.Rungs] = c.given[v.Rungs].plus(now, time.Minute)
+	cost := c.costOf(now, a)
+	if v.Refusal != wire.NoRoom {
+		c.shortfall.add(now, cost, v.Rungs)
+	}
 	if v.Rungs > 0 {
-		cost := c.costOf(now, a)
 		c.ration.fresh += c.spread(cost.adds[v.Rungs-1]).Seconds()
 		c.expected.add(&reservation{
 			title: a.Title.Base(), origin: a.Origin, came: a.At, given: now, waits: a.Waits, opening: cost.opening[v.Rungs-1], adds: cost.adds[v.Rungs-1],

@@ -23,8 +23,8 @@ import (
 
 // The calls that a member answers. Workers make the first two.
 const (
-	CheckPath   = "/v5/audit/check"   // a sample in, a verdict out
-	SuspectPath = "/v5/audit/suspect" // names of the caller's tracks in
+	checkPath   = "/v5/audit/check"   // a sample in, a verdict out
+	suspectPath = "/v5/audit/suspect" // names of the caller's tracks in
 	repeatPath  = "/v5/audit/repeat"  // a key in, a digest out
 )
 

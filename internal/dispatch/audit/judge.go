@@ -56,11 +56,12 @@ func (a *Auditor) Judge(c JudgeConfig) {
 		j.checks.WithLabelValues(string(v))
 	}
 	net := a.Members.Net
-	peer.HandleCall(net, CheckPath, j.check)
+	net.OpenToWorkers("POST "+checkPath, "POST "+suspectPath)
+	peer.HandleCall(net, checkPath, j.check)
 	peer.HandleCall(net, repeatPath, func(ctx context.Context, _ member.ID, key media.Key) (media.Digest, error) {
 		return j.repeat(ctx, key, true)
 	})
-	peer.HandleCall(net, SuspectPath, func(ctx context.Context, from member.ID, tracks []media.TitleID) (struct{}, error) {
+	peer.HandleCall(net, suspectPath, func(ctx context.Context, from member.ID, tracks []media.TitleID) (struct{}, error) {
 		return struct{}{}, c.Suspect(ctx, from, tracks)
 	})
 }

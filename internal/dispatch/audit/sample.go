@@ -58,7 +58,7 @@ func (a *Auditor) submit(ctx context.Context, s sample) {
 	var v verdict
 	members := a.membersUp(a.Members.Net.Self())
 	for _, id := range members[:min(len(members), membersAsked)] {
-		if a.call(ctx, id, CheckPath, s, &v) == nil {
+		if a.call(ctx, id, checkPath, s, &v) == nil {
 			break
 		}
 	}
@@ -86,7 +86,7 @@ func (a *Auditor) handInTracks(ctx context.Context) {
 		a.mu.Unlock()
 		for some := range slices.Chunk(tracks, tracksPerCall) {
 			members := a.membersUp(member.None)
-			if len(members) == 0 || a.call(ctx, members[0], SuspectPath, some, nil) != nil {
+			if len(members) == 0 || a.call(ctx, members[0], suspectPath, some, nil) != nil {
 				break
 			}
 			a.forget(some)

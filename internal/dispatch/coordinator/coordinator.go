@@ -54,6 +54,8 @@ type Config struct {
 	Cost      func(encode.Part) encode.Cost
 	Prewarm   bool // warm the catalogue in the background; pinned titles are warmed either way
 	Log       *slog.Logger
+	// Fleet is what this node last heard from any coordinator.
+	Fleet func() wire.Fleet
 	// Metrics gets wick_segments_saved_total, among others.
 	Metrics prometheus.Registerer
 	// StaleEpoch is wick_stale_epoch_rejections_total, which the worker adds to as well.
@@ -75,6 +77,10 @@ func New(config Config) *Coordinator {
 	c.Net.Handle(peer.Uplink, c.receive)
 	peer.HandleCall(c.Net, wire.OverviewPath, func(ctx context.Context, _ member.ID, _ struct{}) (wire.Overview, error) {
 		return c.informedOverview(ctx)
+	})
+	c.Net.OpenChannelToWorkers(peer.Uplink)
+	peer.HandleCall(c.Net, wire.WorkersPath, func(ctx context.Context, _ member.ID, _ struct{}) ([]wire.NodeState, error) {
+		return inspect(ctx, c, func(t *term, now time.Time) []wire.NodeState { return t.queue.Guests(now) })
 	})
 	peer.HandleCall(c.Net, wire.JobsPath, func(ctx context.Context, _ member.ID, id media.TitleID) ([]wire.JobState, error) {
 		return inspect(ctx, c, func(t *term, _ time.Time) []wire.JobState { return t.queue.Jobs(id) })

@@ -49,7 +49,7 @@ func newTerm(ctx context.Context, c *Coordinator, epoch member.Epoch) *term {
 	return &term{
 		Coordinator: c, ctx: ctx, epoch: epoch, inbox: inbox.New(now, epoch, c.Ledger, c.Cost), mail: make(chan struct{}, 1),
 		events: make(chan func(time.Time), 64), outbox: make(chan queue.Effects, 64),
-		queue:  queue.New(now, queue.Config{Self: c.Self, Epoch: epoch, Policy: queue.DefaultPolicy(), Predecessor: member.ID(c.predecessor.Swap(0))}),
+		queue:  queue.New(now, queue.Config{Self: c.Self, Epoch: epoch, Policy: queue.DefaultPolicy(), Fleet: c.Fleet(), Predecessor: member.ID(c.predecessor.Swap(0))}),
 		feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(10*time.Second), 20),
 	}
 }

@@ -87,6 +87,9 @@ func (j *job) slight() bool {
 
 // fits reports whether a worker may be given a job.
 func (j *job) fits(w *worker, avoid []*worker) bool {
+	if w.guest() && !j.takesGuests() {
+		return false
+	}
 	return w.usable && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
 }
 
@@ -110,6 +113,9 @@ func (q *Queue) shortlist(j *job, avoid []*worker, anyhow bool, list []*worker) 
 
 // place leases a job to the worker that suits it best, and reports whether any could take it.
 func (q *Queue) place(now time.Time, j *job) (placed, room bool) {
+	if j.guestFailed {
+		q.turnToMembers(j) // again, since the last that could make it may have gone
+	}
 	// A worker that failed the job gets it again only when all others have too.
 	avoid := j.failedOn
 	if len(avoid) > 0 && !slices.ContainsFunc(q.workers, func(w *worker) bool { return j.fits(w, avoid) }) {
@@ -199,16 +205,21 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 		}
 	}
 	lead, helper := best[0], best[1]
+	alone := lead
+	if helper != nil && lead.guest() { // a guest can send a part, but can't be sent one
+		lead, helper = helper, lead
+	}
+	mayShare := q.policy.Share && helper != nil && !lead.guest() && !best[1].inDoubt(now)
 	// Sending a part between two nodes costs about a tenth of a start.
 	others := min(len(q.waiting[media.Start])-1, candidates)
-	if q.policy.Share && helper != nil && !helper.inDoubt(now) && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
+	if mayShare && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
 		shared := min(q.width(now, j, helper), q.room(lead, media.Start), q.room(helper, media.Start))
-		if q.timeAlone(j, lead, q.width(now, j, lead))-q.encodeTime(j, helper, shared) > q.policy.StartTime/10 {
+		if q.timeAlone(j, alone, q.width(now, j, alone))-q.encodeTime(j, helper, shared) > q.policy.StartTime/10 {
 			q.grantShared(now, j, lead, helper, shared)
 			return
 		}
 	}
-	q.grant(now, j, lead, q.widthAlone(now, j, lead))
+	q.grant(now, j, alone, q.widthAlone(now, j, alone))
 }
 
 // timeAlone is how long a start would take on one worker, at up to width slots a part.

@@ -148,8 +148,20 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 		j.firstFailed = now
 	}
 	// Wrong bytes from two workers may be either's. The next attempt is by one alone.
-	if !f.NoCopies && !f.Unavailable && (!l.shared || !mismatch) {
+	sharedMismatch := l.shared && mismatch
+	switch {
+	case f.NoCopies, sharedMismatch:
+	case w.guest(): // it may be the only one that can't read the source
+		j.suspects = append(j.suspects, suspect{w, "it keeps failing where members succeed: " + f.Reason, !mismatch, mismatch})
+	case !f.Unavailable:
 		j.suspects = append(j.suspects, suspect{w, keepsFailing + f.Reason, f.Crashed, mismatch})
+	}
+	if w.guest() {
+		q.turnToMembers(j)
+		if j.guestFailed {
+			q.enqueue(j)
+			return
+		}
 	}
 	limit := attempts
 	if f.Crashed { // one mishap can end the encoders of several nodes in turn
@@ -201,6 +213,9 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 			}
 			j.suspects = append(j.suspects, s)
 		}
+		if l.hedged && !l.waiting.IsZero() && l.worker.guest() {
+			j.suspects = append(j.suspects, suspect{worker: l.worker, reason: "sources that members can read do not answer it", broke: true})
+		}
 	}
 	for _, s := range j.suspects {
 		w, id := s.worker, j.key.Title.Base()
@@ -219,13 +234,24 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 			w.differed = id
 			continue
 		case s.broke && len(w.strikes) >= attempts && !now.Before(w.benchedUntil):
-			w.benchedUntil, w.benchedFor = now.Add(failedFor/attempts), s.reason
+			w.benchedUntil, w.benchedFor = now.Add(w.benchTime()), s.reason
+			w.benchings++
 		default:
 			continue
 		}
 		q.assess(now, w)
 		q.effects.Alarms = append(q.effects.Alarms, Alarm{w.id, j.key, "out of service: " + w.benchedFor, true})
 	}
+}
+
+// benchTime is how long a worker that broke down is out of service. A guest that is set up wrongly never mends,
+// and each try costs a viewer some time, so its time doubles.
+func (w *worker) benchTime() time.Duration {
+	const least = failedFor / attempts
+	if !w.guest() {
+		return least
+	}
+	return min(least<<min(w.benchings, 8), longestRest)
 }
 
 // whyUnserved is the answer for a job that no worker can take.

@@ -75,6 +75,9 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 	if l.shared && j.helper != nil && !l.stuck.IsZero() {
 		q.release(j.helper) // its slots may be the only ones for a hedge
 	}
+	if l.worker.guest() && !l.waiting.IsZero() {
+		q.turnToMembers(j)
+	}
 	l.hedged, _ = q.place(now, j)
 	// Later starts take each slot as it comes free, so a stuck one can't wait for room. Gates run the earliest first.
 	if !l.hedged && !l.stuck.IsZero() && j.want.priority == media.Start {

@@ -43,6 +43,7 @@ type job struct {
 	firstFailed time.Time
 	failedOn    []*worker
 	suspects    []suspect
+	guestFailed bool // so it goes to a member
 }
 
 // counted is what a job adds to the queue's running totals.

@@ -26,6 +26,8 @@ type Config struct {
 	Policy Policy
 	// Predecessor is the other node that was coordinator last, if this one knew of any.
 	Predecessor member.ID
+	// Fleet is what the last coordinator had.
+	Fleet wire.Fleet
 }
 
 // Queue holds the jobs and leases of one epoch.
@@ -35,6 +37,7 @@ type Queue struct {
 	policy Policy
 
 	predecessor member.ID
+	lastFleet   wire.Fleet
 
 	jobs    map[media.Key]*job
 	waiting [tiers]jobHeap
@@ -128,7 +131,7 @@ type Counts struct {
 // New returns the queue of an epoch that has just begun.
 func New(now time.Time, c Config) *Queue {
 	return &Queue{
-		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, admission: admission.New(now),
+		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, lastFleet: c.Fleet, admission: admission.New(now),
 		jobs: map[media.Key]*job{}, factors: map[track]float64{}, troubles: map[media.TitleID]*trouble{},
 		unreadable: map[media.TitleID]time.Time{}, byID: map[member.ID]*worker{}, builders: map[string]int{},
 		hosts: map[member.ID]string{}, answering: map[member.ID]int{}, hedges: hedgeBurst, born: now, ticked: now,
@@ -172,9 +175,10 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 	if q.ticks%ticksPerTurn == 0 {
 		q.forgive(now)
 		q.reviewErred(now)
+		q.forgetGuests(now)
 		q.assessDisks(now)
 		// Work that waits through an outage says nothing of how many viewers the slots can carry.
-		if q.slots > 0 && (len(q.proposed) == 0 || now.Sub(q.proposed[0].at) < expireAfter) {
+		if q.slots > 0 && q.guestsBack(now) && (len(q.proposed) == 0 || now.Sub(q.proposed[0].at) < expireAfter) {
 			q.admission.Review(now)
 		}
 	}
@@ -193,7 +197,8 @@ func (q *Queue) Step(now time.Time) Effects {
 	// Workers first get the time to say what they already run.
 	if members := len(q.hosts); len(q.holders) >= members-members/20 || now.Sub(q.born) >= ackWithin {
 		q.dispatch(now)
-		if q.slots > 0 || now.Sub(q.born) >= suspectAfter { // nodes that have just started may still be catching up
+		slotsKnown := q.slots > 0 && q.guestsBack(now)
+		if slotsKnown || now.Sub(q.born) >= suspectAfter { // nodes that have just started may still be catching up
 			q.admit(now)
 		}
 	}

@@ -60,7 +60,7 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 		}, true)
 	case !j.claimed:
 		if j.craft() == w.struckAt {
-			w.strikes = nil
+			w.strikes, w.benchings = nil, 0
 		}
 		q.vacate(l)
 		q.learn(now, j, w, r.Cost)

@@ -79,6 +79,7 @@ type rig struct {
 	books    books
 	slots    int
 	held     []map[media.Key]wire.Held // by node
+	guests   []*guest
 	silent   member.Set
 	erred    member.Set
 	fault    string
@@ -138,6 +139,7 @@ func (r *rig) prewarm(p media.Priority, keys []media.Key) {
 }
 
 func (r *rig) report() {
+	defer r.reportGuests()
 	for id := member.ID(1); int(id) < len(r.held); id++ {
 		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild, filmBuild}, Fault: r.fault, Tight: r.tight, Holder: wire.Holder{Disk: r.disk}}
 		for _, held := range r.held[id] {
@@ -165,13 +167,13 @@ func (r *rig) step() {
 	for _, o := range e.Orders {
 		require.EqualValues(r, epoch, o.Message.Epoch)
 		for _, release := range o.Message.Releases {
-			delete(r.held[o.To], release.Key)
+			delete(r.heldBy(o.To), release.Key)
 		}
 		for _, g := range o.Message.Grants {
 			r.widths = append(r.widths, g.Terms.Width)
 			if g.For == member.None {
 				r.grants = append(r.grants, queue.Addressed[wire.Grant]{To: o.To, Message: g})
-				r.held[o.To][g.Key] = wire.Held{Key: g.Key, Epoch: epoch, Serial: g.Serial, Terms: g.Terms}
+				r.heldBy(o.To)[g.Key] = wire.Held{Key: g.Key, Epoch: epoch, Serial: g.Serial, Terms: g.Terms}
 			}
 		}
 	}

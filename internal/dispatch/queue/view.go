@@ -20,26 +20,23 @@ func (q *Queue) View(now time.Time) wire.View {
 			v.UnderReplicated += h.UnderReplicated
 		}
 	}
+	v.Fleet = q.fleet(now)
 	q.admission.Describe(&v)
 	return v
 }
 
-// Informed reports whether every live member has had time to report, so that View can be believed.
+// Informed reports whether every live node has had time to report, so that View can be believed.
 func (q *Queue) Informed(now time.Time) bool {
-	return len(q.holders) >= len(q.hosts) || now.Sub(q.born) >= suspectAfter
+	allHeard := len(q.holders) >= len(q.hosts) && q.guestsBack(now)
+	return allHeard || now.Sub(q.born) >= suspectAfter
 }
 
-// Overview describes the workers that have reported in this epoch, the queue, and what has failed.
+// Overview describes the members that have reported in this epoch, the queue, and what has failed.
 func (q *Queue) Overview(now time.Time) wire.Overview {
 	o := wire.Overview{View: q.View(now), Need: q.admission.Need(), Given: q.admission.Given(now)}
-	for _, w := range q.workers {
-		node := wire.NodeState{ID: w.id, Up: w.up(now), Slots: w.report.Slots, Cost: w.factor}
-		if node.Up {
-			node.Running, node.Leases = w.report.Running, len(w.leases)
-			node.Fault, node.Notice, node.Tight = cmp.Or(w.fault(now), w.report.Disk.Fault), cmp.Or(w.report.Erred, w.report.Notice), w.report.Tight
-			node.Stored = w.report.Disk.Stored
-		}
-		o.Nodes = append(o.Nodes, node)
+	o.Workers = q.summarizeGuests(now)
+	for _, h := range q.holders {
+		o.Nodes = append(o.Nodes, q.byID[h.id].state(now))
 	}
 	slices.SortFunc(o.Nodes, func(a, b wire.NodeState) int { return cmp.Compare(a.ID, b.ID) })
 	for priority, count := range q.queued {
@@ -47,6 +44,16 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 	}
 	o.Failures = q.failures(now)
 	return o
+}
+
+func (w *worker) state(now time.Time) wire.NodeState {
+	node := wire.NodeState{ID: w.id, Host: w.report.Host, Up: w.up(now), Slots: w.report.Slots, Cost: w.factor}
+	if node.Up {
+		node.Running, node.Leases = w.report.Running, len(w.leases)
+		node.Fault, node.Notice, node.Tight = cmp.Or(w.fault(now), w.report.Disk.Fault), cmp.Or(w.report.Erred, w.report.Notice), w.report.Tight
+		node.Stored = w.report.Disk.Stored
+	}
+	return node
 }
 
 // failures lists the segments that were given up on, and one for each other title that is in trouble.

@@ -11,27 +11,29 @@ import (
 )
 
 type worker struct {
-	usable  bool
-	counted int      // its share of the queue's slots
-	worth   float64  // and of its reference slots
-	offers  []string // the builds that it is counted for
-	id      member.ID
-	place   int // among the queue's workers
-	holder  *holder
-	report  wire.Report
-	heard   time.Time
-	leases  []*lease
-	load    [tiers]int    // slots that its leases ask for
-	factor  float64       // time that its encodes take, over their price
-	lag     time.Duration // that it takes to acknowledge a start
-	doubted time.Time     // when it last gave cause to think that it half works
-	outbox  int           // position of its pending orders in the effects, counting from 1
+	usable    bool
+	counted   int      // its share of the queue's slots
+	worth     float64  // and of its reference slots
+	offers    []string // the builds that it is counted for
+	id        member.ID
+	place     int     // among the queue's workers
+	forgotten bool    // and its place is another's
+	holder    *holder // nil for a guest
+	report    wire.Report
+	heard     time.Time
+	leases    []*lease
+	load      [tiers]int    // slots that its leases ask for
+	factor    float64       // time that its encodes take, over their price
+	lag       time.Duration // that it takes to acknowledge a start
+	doubted   time.Time     // when it last gave cause to think that it half works
+	outbox    int           // position of its pending orders in the effects, counting from 1
 
 	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
 	struckAt     craft           // that of the last of those
 	differed     media.TitleID   // the last for which it made wrong bytes
 	benchedUntil time.Time
 	benchedFor   string
+	benchings    int  // in a row, for breaking down
 	dismissed    bool // for wrong bytes: see erred.go
 }
 
@@ -60,7 +62,9 @@ func (q *Queue) assess(now time.Time, w *worker) {
 		w.doubted = now
 	}
 	slots, offers := 0, []string(nil)
-	if w.usable = now.Sub(w.heard) < suspectAfter && w.fault(now) == "" && w.report.Slots > 0; w.usable {
+	willing := w.report.Slots > 0 && w.report.Presence == wire.Staying
+	w.usable = willing && now.Sub(w.heard) < suspectAfter && w.fault(now) == ""
+	if w.usable {
 		slots, offers = w.report.Slots, w.report.Builds
 	}
 	if !slices.Equal(offers, w.offers) {
@@ -79,6 +83,9 @@ func (q *Queue) assess(now time.Time, w *worker) {
 
 // reopen notes in which tiers a worker may have room.
 func (q *Queue) reopen(w *worker) {
+	if w.forgotten {
+		return
+	}
 	room := w.report.Slots + q.overcommit()
 	for tier, load := range w.load {
 		room -= load
@@ -99,7 +106,12 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	}
 	w.report, w.heard = *r.Report, r.At
 	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting = nil, nil, nil, nil
-	q.heartbeat(w, r)
+	if r.Presence == wire.Gone {
+		w.heard = time.Time{}
+	}
+	if !w.guest() {
+		q.heartbeat(w, r)
+	}
 	q.hearErred(w)
 	q.assess(now, w)
 	for _, l := range w.leases {

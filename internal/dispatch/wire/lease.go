@@ -54,6 +54,9 @@ type Report struct {
 	Tight   bool     `cbor:"7,keyasint,omitempty"` // its disk is too full for prewarm
 	// Erred says how the node was found to make wrong bytes, if it was.
 	Erred string `cbor:"30,keyasint,omitempty"`
+	// Only a worker that is no member sends Host, the name of its machine, and Presence.
+	Host     string   `cbor:"31,keyasint,omitempty"`
+	Presence Presence `cbor:"32,keyasint,omitempty"`
 	// A member's heartbeat as a holder travels with its report.
 	Holder
 	// Stuck lists the leases that make no progress, and Waiting those that wait for their source.
@@ -62,6 +65,16 @@ type Report struct {
 	// Hung lists those of the stuck that get no CPU time at all. The others may only share a busy machine.
 	Hung []media.Key `cbor:"20,keyasint,omitempty"`
 }
+
+// Presence says how far a worker is with stopping.
+type Presence uint8
+
+// The steps of stopping.
+const (
+	Staying Presence = iota
+	Leaving          // it takes no new lease, and finishes those that it has
+	Gone             // this is its last report
+)
 
 // Holder is what a member says of the copies that it keeps.
 type Holder struct {

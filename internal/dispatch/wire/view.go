@@ -25,6 +25,16 @@ type View struct {
 	Ration *Ration `cbor:"10,keyasint,omitempty"`
 	// Unreadable lists titles whose sources keep viewers waiting.
 	Unreadable []media.TitleID `cbor:"20,keyasint,omitempty"`
+	Fleet      Fleet           `cbor:"30,keyasint,omitzero"`
+}
+
+// Fleet is what the cluster has to encode with, and what it should have.
+type Fleet struct {
+	Workers     int `cbor:"1,keyasint,omitempty"` // that are up, and no members
+	Slots       int `cbor:"2,keyasint,omitempty"` // in service, of members and workers
+	WorkerSlots int `cbor:"3,keyasint,omitempty"` // the workers' part of those
+	// SlotsWanted would give every viewer the whole ladder, and refuse nobody.
+	SlotsWanted int `cbor:"4,keyasint,omitempty"`
 }
 
 // Ration says how short new viewers' ladders are.
@@ -35,9 +45,10 @@ type Ration struct {
 
 // Overview is the coordinator's state, for operators.
 type Overview struct {
-	View   View
-	Nodes  []NodeState
-	Queued ByClass // jobs that wait for a worker
+	View    View
+	Nodes   []NodeState
+	Workers WorkerSummary
+	Queued  ByClass // jobs that wait for a worker
 	// Need is the share of the live slots that admitted viewers need.
 	Need     float64 `cbor:"Claimed"` // the first release's name
 	Failures []FailedSegment
@@ -45,9 +56,17 @@ type Overview struct {
 	Given [media.Tiers + 1]float64
 }
 
-// NodeState is one worker, as the coordinator knows it.
+// WorkerSummary describes the workers that are no members. There may be thousands, so it names only a few.
+type WorkerSummary struct {
+	Running      ByClass // slots in use
+	OutOfService int
+	Examples     []NodeState // of those that are out of service
+}
+
+// NodeState is one member or worker, as the coordinator knows it.
 type NodeState struct {
 	ID      member.ID
+	Host    string // of a worker
 	Up      bool
 	Slots   int
 	Running ByClass // slots in use
@@ -76,5 +95,6 @@ type JobState struct {
 // The coordinator's calls.
 const (
 	OverviewPath = "/v1/coordinator/overview" // nothing in, Overview out
+	WorkersPath  = "/v5/coordinator/workers"  // nothing in, []NodeState out
 	JobsPath     = "/v1/coordinator/jobs"     // a title's id in, []JobState out
 )

@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -43,4 +44,13 @@ func (w *Worker) testEncoder() {
 		}
 		sleep.For(w.ctx, wait)
 	}
+}
+
+func (w *Worker) lacksNeededBuilds() bool {
+	if w.Needed == nil {
+		return false
+	}
+	needed := w.Needed()
+	has := func(build string) bool { return slices.Contains(w.builds.names, build) }
+	return len(needed) > 0 && !slices.ContainsFunc(needed, has)
 }

@@ -26,3 +26,11 @@ func (w *Worker) register() {
 		})
 	}
 }
+
+// NewStaleEpochCounter registers Config.StaleEpoch.
+func NewStaleEpochCounter(metrics prometheus.Registerer) prometheus.Counter {
+	return promauto.With(metrics).NewCounter(prometheus.CounterOpts{
+		Name: "wick_stale_epoch_rejections_total",
+		Help: "Orders and records that were refused because their epoch had been deposed.",
+	})
+}

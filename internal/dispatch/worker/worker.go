@@ -2,8 +2,10 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -42,6 +44,10 @@ type Config struct {
 	Audit     *audit.Auditor
 	// Unavailable, if set, says why the node may take no work, or "" if it may.
 	Unavailable func() string
+	// Host and Needed are set on a worker that is no member. Needed lists the encoders that the most popular titles
+	// need. A worker that has none of them takes no work, or admission would count slots that no viewer can use.
+	Host   string
+	Needed func() []string
 	// Holder is set on a member. Its heartbeat shares a message with each report.
 	Holder func() wire.Holder
 	Log    *slog.Logger
@@ -64,8 +70,9 @@ type Worker struct {
 	builds builds
 	to     wire.Addressee
 	// remakes holds those who wait for a segment's bytes.
-	remakes map[media.Key][]chan<- []byte
-	polling bool
+	remakes  map[media.Key][]chan<- []byte
+	polling  bool
+	presence wire.Presence
 }
 
 // New returns a worker, which takes leases once Run is called.
@@ -100,6 +107,11 @@ func (w *Worker) Run(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// Report sends a report at once, as a new coordinator needs.
+func (w *Worker) Report() {
+	w.event(func(now time.Time) { w.tell(now, nil, true, true) })
 }
 
 func (w *Worker) tick() {
@@ -169,7 +181,7 @@ func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) 
 }
 
 func (w *Worker) report(now time.Time) *wire.Report {
-	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight(), Erred: w.Audit.Erred()}
+	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight(), Erred: w.Audit.Erred(), Host: w.Host, Presence: w.presence}
 	w.gate.Describe(now, r)
 	if w.Holder != nil {
 		r.Holder = w.Holder()
@@ -179,6 +191,8 @@ func (w *Worker) report(now time.Time) *wire.Report {
 		r.Fault = r.Disk.Fault
 	case len(r.Builds) == 0:
 		r.Fault = "no encoder works: " + w.builds.problem
+	case w.lacksNeededBuilds():
+		r.Fault = "it lacks the encoder that the titles need: " + cmp.Or(w.builds.problem, strings.Join(w.Needed(), ", "))
 	default:
 		r.Notice = w.builds.problem
 		if w.Unavailable != nil {

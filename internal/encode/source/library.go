@@ -40,6 +40,8 @@ type Config struct {
 	CacheBytes int // for the blocks of sources that are read over the network
 	// Nodes, if set, share the reading of those sources.
 	Nodes *rendezvous.Nodes
+	// Members is set in place of Nodes at a worker. It reads every block itself, and asks them only for hashes.
+	Members *rendezvous.Nodes
 	// Digester, if set, is asked for the digest of an Undigested source. Without one, such a source can't be read.
 	Digester Digester
 	// Prefixes are where a token may import from now. Reads of what it imported earlier may go there too.

@@ -83,6 +83,8 @@ func (s shelf) put(r run) {
 }
 
 func (l *Library) serveSums(net *peer.Network) {
+	peer.HandleCall(net, searchPath, l.searchForWorker)
+	net.OpenToWorkers("POST " + searchPath)
 	peer.HandleCall(net, askSumsPath, func(_ context.Context, _ member.ID, r run) ([]uint64, error) { return l.shelf.get(r), nil })
 	peer.HandleCall(net, keepSumsPath, func(_ context.Context, _ member.ID, r run) (bool, error) {
 		l.shelf.put(r)
@@ -133,12 +135,12 @@ func (l *Library) findSums(k *known, stretch int64) error {
 	if k.adopt(stretch, l.shelf.get(wanted)) {
 		return nil
 	}
-	sums, _ := askAround(l.ctx, l.others(), func(ctx context.Context, node member.ID) (sums []uint64, ok bool) {
-		ctx, cancel := context.WithTimeout(ctx, l.peerPatience())
-		defer cancel()
-		err := l.config.Nodes.Net.Call(ctx, node, askSumsPath, wanted, &sums)
-		return sums, err == nil && k.adopt(stretch, sums)
-	})
+	var sums []uint64
+	if l.config.Members != nil {
+		sums = l.askMemberForSums(sumsSearch{wanted, k.digest[stretch]})
+	} else {
+		sums = l.askOthersForSums(sumsSearch{wanted, k.digest[stretch]})
+	}
 	// A short stretch of a URL first goes through the shared cache, since a viewer wants it next. That may hold
 	// blocks from before the file was put right, so only the store has the last word.
 	caches := []*cache{newCache(1)}
@@ -159,6 +161,26 @@ func (l *Library) findSums(k *known, stretch int64) error {
 	}
 	l.shelf.put(run{File: wanted.File, First: wanted.First, Sums: sums})
 	return nil
+}
+
+// A sumsSearch is for the sums of one stretch.
+type sumsSearch struct {
+	Run  run    `cbor:"1,keyasint"`
+	Hash uint64 `cbor:"2,keyasint"` // of the stretch, from the digest
+}
+
+func (s sumsSearch) endsAt(sums []uint64) bool {
+	return int64(len(sums)) == s.Run.Count && hashStretch(sums) == s.Hash
+}
+
+func (l *Library) askOthersForSums(s sumsSearch) []uint64 {
+	sums, _ := askAround(l.ctx, l.others(), func(ctx context.Context, node member.ID) (sums []uint64, ok bool) {
+		ctx, cancel := context.WithTimeout(ctx, l.peerPatience())
+		defer cancel()
+		err := l.config.Nodes.Net.Call(ctx, node, askSumsPath, s.Run, &sums)
+		return sums, err == nil && s.endsAt(sums)
+	})
+	return sums
 }
 
 // readSums hashes a run's blocks.
@@ -192,7 +214,8 @@ func (k *known) sumsOf(stretch int64) []uint64 {
 
 // adopt remembers a stretch's sums, if they add up to the digest.
 func (k *known) adopt(stretch int64, sums []uint64) bool {
-	if hashStretch(sums) != k.digest[stretch] || int64(len(sums)) != k.runOf(stretch).Count {
+	wanted := sumsSearch{k.runOf(stretch), k.digest[stretch]}
+	if !wanted.endsAt(sums) {
 		return false
 	}
 	k.mu.Lock()

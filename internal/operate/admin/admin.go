@@ -49,6 +49,7 @@ type Committer interface {
 type Coordinator interface {
 	View() wire.View
 	Overview(ctx context.Context) (wire.Overview, error)
+	Workers(ctx context.Context) ([]wire.NodeState, error)
 	Jobs(ctx context.Context, id media.TitleID) ([]wire.JobState, error)
 }
 
@@ -122,6 +123,7 @@ func New(cfg Config) *Handler {
 	}
 
 	h.handle("GET /api/v1/cluster", h.cluster)
+	h.handle("GET /api/v1/workers", h.workers)
 	h.handle("GET /api/v1/node", func(*http.Request) (any, error) { return h.Process(), nil })
 	h.handle("GET /api/v1/titles/{id}/preview", h.preview)
 	h.handle("PUT /api/v1/profiles/{name}", h.setProfile)

@@ -21,7 +21,7 @@ func (f *follower) rawJSON(t *testing.T, path string) string {
 func TestStatusNeedsNoMajority(t *testing.T) {
 	f := newFollower(t)
 	f.change(func() { f.cutOff = true })
-	require.JSONEq(t, `{"node":"n2","coordinator":"n1","epoch":7,"nodes_up":2,"nodes":3,"leases":5,"under_replicated":4}`,
+	require.JSONEq(t, `{"node":"n2","coordinator":"n1","epoch":7,"nodes_up":2,"nodes":3,"leases":5,"under_replicated":4, "workers": 0}`,
 		f.rawJSON(t, "/api/v1/status"))
 	cluster, err := f.client.Cluster(t.Context())
 	require.NoError(t, err)

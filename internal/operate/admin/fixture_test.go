@@ -189,6 +189,8 @@ func (f *follower) Overview(context.Context) (wire.Overview, error) {
 	return wire.Overview{Failures: f.failures}, nil
 }
 
+func (*follower) Workers(context.Context) ([]wire.NodeState, error) { return nil, nil }
+
 func (*follower) Jobs(context.Context, media.TitleID) ([]wire.JobState, error) { return nil, nil }
 
 func (f *follower) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {

@@ -36,6 +36,7 @@ func (h *Handler) statusFrom(view wire.View) api.Status {
 		Node:            h.Self.String(),
 		Epoch:           uint64(max(epoch, view.Epoch)),
 		Nodes:           len(members),
+		Workers:         view.Fleet.Workers,
 		Leases:          view.Leases,
 		UnderReplicated: view.UnderReplicated,
 	}
@@ -71,6 +72,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	reply := api.Cluster{
 		Node: status.Node, Coordinator: status.Coordinator, Epoch: status.Epoch,
 		NodesUp: status.NodesUp, Leases: status.Leases, UnderReplicated: status.UnderReplicated,
+		Workers: status.Workers, Fleet: describeFleet(overview),
 		Version: int(h.Ledger.Version()), NewestVersion: int(member.Newest),
 		Titles:        h.Ledger.TitleCount(),
 		SavedSegments: h.Ledger.Records(),

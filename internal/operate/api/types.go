@@ -12,6 +12,7 @@ type Status struct {
 	Epoch           uint64 `json:"epoch"`
 	NodesUp         int    `json:"nodes_up"`
 	Nodes           int    `json:"nodes"`
+	Workers         int    `json:"workers"` // that are up, and no members
 	Leases          int    `json:"leases"`
 	UnderReplicated int    `json:"under_replicated"`
 }
@@ -35,6 +36,8 @@ type Cluster struct {
 	NodesUp         int    `json:"nodes_up"`
 	Leases          int    `json:"leases"`
 	UnderReplicated int    `json:"under_replicated"`
+	Workers         int    `json:"workers"`
+	Fleet           Fleet  `json:"fleet"`
 	Titles          int    `json:"titles"`
 	SavedSegments   uint64 `json:"saved_segments"`
 	PrewarmPaused   bool   `json:"prewarm_paused"`

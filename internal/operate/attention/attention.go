@@ -56,6 +56,9 @@ func List(c api.Cluster, all bool) []string {
 	for _, alike := range GroupBy(c.Nodes, troubleOf) {
 		note(troubleOf(alike[0]) != "" && c.Partial == "", "%s: %s", Names(ids(alike, func(api.Node) bool { return true }), all), troubleOf(alike[0]))
 	}
+	for _, line := range workersOutOfService(c.Fleet, all) {
+		note(true, "%s", line)
+	}
 	note(len(c.Suspect) > 0, "These titles may have wrong bytes: %s. Import them again with --replace --reencode.", Names(c.Suspect, all))
 	note(c.UnderReplicated > 0, "Short of a copy: %s.", Count(c.UnderReplicated, "segment"))
 	note(c.Room.ArchiveFault != "", "The archive fails on %s", c.Room.ArchiveFault)

@@ -43,6 +43,15 @@ func (c *Client) UnconfirmedFor() time.Duration {
 // Room is what was last heard of the cluster's disks.
 func (c *Client) Room() room.Outlook { return c.view.Load().Room }
 
+// Fleet is what was last heard of the cluster's slots. It stands through an election, so that no autoscaler takes that for a lull.
+func (c *Client) Fleet() wire.Fleet { return c.view.Load().Fleet }
+
+// Workers asks the coordinator about every worker that is no member.
+func (c *Client) Workers(ctx context.Context) (workers []wire.NodeState, err error) {
+	err = c.call(ctx, wire.WorkersPath, struct{}{}, &workers)
+	return workers, err
+}
+
 // Overview asks the coordinator about every node.
 func (c *Client) Overview(ctx context.Context) (overview wire.Overview, err error) {
 	err = c.call(ctx, wire.OverviewPath, struct{}{}, &overview)

@@ -209,7 +209,7 @@ func (q *search) shun(slow []source) {
 
 func (q *search) askNext(ctx context.Context) {
 	if len(q.pending) > 0 {
-		q.metrics.hedges.WithLabelValues("fetch").Inc()
+		q.metrics.FetchHedges.Inc()
 	}
 	from := q.untried[0]
 	q.untried, q.pending = q.untried[1:], append(q.pending, from)

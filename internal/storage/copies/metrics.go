@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/wick-cluster/wick/internal/storage/copies/transfer"
 	"github.com/wick-cluster/wick/internal/storage/disk"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
@@ -15,12 +16,11 @@ import (
 const referredLabel = "relay"
 
 type metrics struct {
-	saveSeconds prometheus.Histogram
+	transfer.Metrics
 	storedBytes prometheus.Counter
 	servedBytes prometheus.Counter
 	referrals   prometheus.Counter
 	damaged     prometheus.Counter
-	hedges      *prometheus.CounterVec
 	fetches     *prometheus.CounterVec
 }
 
@@ -38,23 +38,14 @@ func newMetrics(reg prometheus.Registerer, disk *disk.Store, outlook func() room
 	auto.NewGaugeFunc(prometheus.GaugeOpts{Name: "wick_cluster_room_seconds", Help: "How long the room will last at the viewers' recent pace."},
 		func() float64 { return cmp.Or(outlook().Lasts.Seconds(), math.Inf(1)) })
 	m := &metrics{
-		saveSeconds: auto.NewHistogram(prometheus.HistogramOpts{
-			Name: "wick_copy_save_seconds", Help: "Time to sync both copies of a segment, background work aside.",
-			Buckets: prometheus.ExponentialBuckets(0.001, 2, 13),
-		}),
+		Metrics:     transfer.NewMetrics(reg),
 		storedBytes: counter("wick_copy_stored_bytes_total", "Bytes of copies written to this node's disk."),
 		servedBytes: counter("wick_copy_served_bytes_total", "Bytes of segments sent to nodes that fetched them."),
 		referrals:   counter("wick_copy_referrals_total", "Requests for a hot segment that were pointed at another node."),
 		damaged:     counter("wick_copy_damaged_total", "Copies on this node that a read found missing, corrupt or unreadable."),
-		hedges: auto.NewCounterVec(prometheus.CounterOpts{
-			Name: "wick_copy_hedges_total", Help: "Further attempts begun because one was slow.",
-		}, []string{"operation"}),
 		fetches: auto.NewCounterVec(prometheus.CounterOpts{
 			Name: "wick_copy_fetches_total", Help: "Fetches of saved segments, by where the bytes came from.",
 		}, []string{"source"}),
-	}
-	for _, operation := range []string{"save", "fetch"} {
-		m.hedges.WithLabelValues(operation)
 	}
 	for _, source := range []string{"memory", "disk", "holder", referredLabel, "archive", "unreachable"} {
 		m.fetches.WithLabelValues(source)

@@ -56,6 +56,12 @@ func (s *Service) servePut(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *Service) answerPut(w http.ResponseWriter, r *http.Request, c disk.Copy, body []byte, mode string) {
+	if peer.Caller(r).Role() == member.RoleWorker { // a member has waited already, but a worker has no ledger to tell by
+		if err := s.awaitSurvivors(r.Context(), c.Key); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
 	receipt, err := s.hold(r.Context(), c, body, transfer.PriorityOf(mode))
 	switch {
 	case errors.Is(err, transfer.ErrDeleted):

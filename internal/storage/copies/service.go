@@ -108,12 +108,13 @@ func New(cfg Config) *Service {
 	s.Client = client.New(s.ctx, client.Config{
 		Self: cfg.Self, Net: cfg.Net, Own: &client.OwnDisk{Hold: s.hold, KeepPart: s.keepOwnPart},
 		Up: s.up, Room: cfg.Room, Draining: s.Draining, Traffic: s.traffic, Shunned: &s.shunned,
-		SaveSeconds: s.metrics.saveSeconds, Hedges: s.metrics.hedges.WithLabelValues("save"),
+		Metrics: s.metrics.Metrics,
 	})
 	cfg.Net.Mux().HandleFunc("PUT "+transfer.Route, s.servePut)
 	cfg.Net.Mux().HandleFunc("GET "+transfer.Route, s.serveGet)
 	cfg.Net.Mux().HandleFunc("PUT "+transfer.AheadRoute, s.serveAhead)
 	cfg.Net.Mux().HandleFunc("PUT "+transfer.JoinRoute, s.serveJoin)
+	cfg.Net.OpenToWorkers("PUT "+transfer.Route, "PUT "+transfer.AheadRoute, "PUT "+transfer.JoinRoute)
 	peer.HandleCall(cfg.Net, sizesPath, s.serveSizes)
 	peer.HandleCall(cfg.Net, storedPath, s.serveStored)
 	peer.HandleCall(cfg.Net, checkPath, s.serveCheck)

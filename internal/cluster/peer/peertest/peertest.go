@@ -80,8 +80,16 @@ func (c *Cluster) AddWorker(grant string) *peer.Network {
 	terms := peer.Worker{ID: id, Grant: grant, Expires: time.Now().Add(24 * time.Hour)}
 	chain, err := c.Net(1).CertifyWorker(terms, key.Public().(ed25519.PublicKey))
 	require.NoError(c.t, err)
+	return c.AddWorkerWith(peer.Credential{Authority: c.secret.Authority(), Key: key, Chain: chain})
+}
+
+// AddWorkerWith is AddWorker for one that has its certificate already.
+func (c *Cluster) AddWorkerWith(credential peer.Credential) *peer.Network {
+	c.t.Helper()
+	id, err := credential.ID()
+	require.NoError(c.t, err)
 	n, err := peer.Listen(peer.Config{
-		Credential: peer.Credential{Authority: c.secret.Authority(), Key: key, Chain: chain},
+		Credential: credential,
 		Dial:       func(ctx context.Context, to member.Member) (net.Conn, error) { return c.dial(ctx, id, to.ID) },
 	})
 	require.NoError(c.t, err)

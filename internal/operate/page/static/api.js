@@ -9,8 +9,9 @@
  * @typedef {{ rendition: string, index: number, class: string, node?: string }} Job
  * @typedef {{ id: string, host: string, url: string, up: boolean, slots: number, busy: ByClass, copies: number,
  *   draining?: boolean, fault?: string, notice?: string, disk_tight?: boolean }} Node
+ * @typedef {{ slots: number, busy: ByClass, out_of_service: number }} Fleet
  * @typedef {{ node: string, coordinator: string, epoch: number, nodes_up: number, leases: number,
- *   under_replicated: number, saved_segments: number, warming: string[],
+ *   under_replicated: number, saved_segments: number, warming: string[], workers: number, fleet: Fleet,
  *   queued: ByClass, claimed: number, nodes: Node[], partial?: string, unreached?: string[],
  *   attention?: string[] }} Cluster
  * @typedef {{ count: number, p50: number, p99: number }} Percentiles

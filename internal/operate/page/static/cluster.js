@@ -3,7 +3,7 @@
 import { getCluster, poll } from "./api.js";
 import { count, find, make, percent, say } from "./view.js";
 
-/** @import { Cluster, Node } from "./api.js" */
+/** @import { Cluster, Fleet, Node } from "./api.js" */
 
 const REFRESH_MS = 1000;
 const CLASSES = /** @type {const} */ (["playback", "lookahead", "prewarm"]);
@@ -72,6 +72,7 @@ function show(cluster) {
       `${cluster.nodes_up} / ${cluster.nodes.length}`,
       cluster.nodes_up < cluster.nodes.length,
     ),
+    ...(cluster.workers > 0 ? [figure("Workers", count(cluster.workers), cluster.fleet.out_of_service > 0)] : []),
     figure("Segments saved", count(cluster.saved_segments)),
     figure("Leases", cluster.partial ? "unknown" : count(cluster.leases)),
     figure("To repair", cluster.partial ? "unknown" : count(cluster.under_replicated), cluster.under_replicated > 0),
@@ -89,8 +90,9 @@ function figure(name, value, bad = false) {
 
 /** @param {Cluster} cluster */
 function showSlots(cluster) {
-  const live = cluster.nodes.filter((node) => node.up);
-  const total = (/** @type {(node: Node) => number} */ of) => count(live.reduce((sum, node) => sum + of(node), 0));
+  const live = [...cluster.nodes.filter((node) => node.up), cluster.fleet];
+  const total = (/** @type {(node: Node | Fleet) => number} */ of) =>
+    count(live.reduce((sum, node) => sum + of(node), 0));
   say(
     "slots-used",
     cluster.partial ? "use unknown" : `viewers need ${percent(cluster.claimed)} of ${total((node) => node.slots)}`,
@@ -118,6 +120,8 @@ function showSlots(cluster) {
     ),
   );
 
+  showWorkers(cluster);
+
   // Tiles are kept from one refresh to the next, so that the focus and an open tooltip stay.
   tiles.classList.toggle("many", cluster.nodes.length > MOST_NAMED);
   while (tiles.children.length > cluster.nodes.length) tiles.lastElementChild?.remove();
@@ -125,6 +129,22 @@ function showSlots(cluster) {
     const tile = (tiles.children[place] ?? tiles.appendChild(make("li", "", newTile()))).firstElementChild;
     if (tile instanceof HTMLElement) showNode(tile, node, cluster);
   });
+}
+
+/**
+ * There may be thousands of workers, so they share one bar.
+ * @param {Cluster} cluster
+ */
+function showWorkers({ workers, fleet }) {
+  const bar = find("workers", HTMLElement);
+  bar.hidden = workers === 0;
+  const parts = CLASSES.map((name) => {
+    const part = make("i", name);
+    part.style.setProperty("flex-basis", percent(fleet.busy[name] / Math.max(1, fleet.slots)));
+    return part;
+  });
+  const label = `${count(workers)} ${workers === 1 ? "worker" : "workers"}, ${count(fleet.slots)} slots`;
+  bar.replaceChildren(...parts, make("b", "", label));
 }
 
 function newTile() {

@@ -7,8 +7,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/media"
@@ -36,8 +34,7 @@ type Config struct {
 	Traffic *transfer.Traffic
 	Shunned *transfer.Shunned
 
-	SaveSeconds prometheus.Observer
-	Hedges      prometheus.Counter
+	Metrics transfer.Metrics
 }
 
 // OwnDisk is how a member's client reaches the holder in its own process.

@@ -90,7 +90,7 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 			if width < maxAttempts && p.underWay() >= width {
 				down := slices.ContainsFunc(p.pending, func(a attempt) bool { return !p.cfg.Up(a.node.ID) })
 				if wait = p.puts.Wait(p.priority, least, time.Since(widened), down); wait == 0 {
-					p.cfg.Hedges.Inc()
+					p.cfg.Metrics.SaveHedges.Inc()
 					width, widened = width+1, time.Now()
 				}
 			}

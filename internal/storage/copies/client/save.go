@@ -32,9 +32,9 @@ func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority 
 	start := time.Now()
 	for {
 		p := placement{Client: s, name: disk.Copy{Key: key, Digest: claim.Digest}, body: body, priority: priority, first: first, worst: unfit}
-		p.spread = priority >= media.Pinned && s.otherHostUp() // prewarm can wait for room there
+		p.spread = priority >= media.Pinned && s.twoHostsUp() // prewarm can wait for room there
 		if claim.Receipts, err = p.run(ctx); err == nil && !priority.Background() {
-			s.cfg.SaveSeconds.Observe(time.Since(start).Seconds())
+			s.cfg.Metrics.SaveSeconds.Observe(time.Since(start).Seconds())
 		}
 		if !errors.Is(err, ErrNoRoom) {
 			return claim, err
@@ -54,6 +54,9 @@ func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority 
 func (s *Client) FirstChoices(key media.Key, priority media.Priority, origin member.ID) []member.ID {
 	if origin == member.None || priority == media.Lookahead && origin == s.homeOf(key.At(key.Index-1)) {
 		return []member.ID{s.homeOf(key), s.cfg.Self} // so that it has its copy even if they share a host
+	}
+	if s.cfg.Own == nil {
+		return []member.ID{origin, s.homeOf(key)}
 	}
 	return []member.ID{s.cfg.Self, origin}
 }

@@ -64,11 +64,19 @@ func (s *Client) homeOf(key media.Key) member.ID {
 	return r.Of(key, s.cfg.Up)
 }
 
-func (s *Client) otherHostUp() bool {
-	self, _ := s.cfg.Net.Member(s.cfg.Self)
-	return slices.ContainsFunc(s.cfg.Net.Members(), func(m member.Member) bool {
-		return m.Host != self.Host && s.cfg.Up(m.ID) && !s.cfg.Draining(m.ID)
-	})
+// twoHostsUp reports whether copies could go on two hosts. A member counts its own in any case.
+func (s *Client) twoHostsUp() bool {
+	first, found := s.cfg.Net.Member(s.cfg.Self)
+	for _, m := range s.cfg.Net.Members() {
+		switch {
+		case !s.cfg.Up(m.ID) || s.cfg.Draining(m.ID):
+		case !found:
+			first, found = m, true
+		case m.Host != first.Host:
+			return true
+		}
+	}
+	return false
 }
 
 // Peers lists the other nodes that are up, beginning with those that most often share a segment with this one.
@@ -96,12 +104,17 @@ func (s *Client) tour(first []member.ID, visit func(member.Member) bool) {
 		return
 	}
 	// Every node strides round the same ring, so each is a partner of about as many others.
-	at := max(0, slices.IndexFunc(members, func(m member.Member) bool { return m.ID == s.cfg.Self }))
-	home, stride := members[at].Host, ringStride(len(members))
+	at := slices.IndexFunc(members, func(m member.Member) bool { return m.ID == s.cfg.Self })
+	home, stride := "", ringStride(len(members))
+	if at >= 0 {
+		home = members[at].Host
+	} else { // a worker's random id gives it a place
+		at = int(s.cfg.Self % member.ID(len(members)))
+	}
 	ring := func(step int) member.Member { return members[(at+step*stride)%len(members)] }
 
 	near := make([]int, 0, partners)
-	for step := 1; step < len(members) && len(near) < partners; step++ {
+	for step := 0; step < len(members) && len(near) < partners; step++ {
 		if ring(step).Host != home {
 			near = append(near, step)
 		}

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wick-cluster/wick/internal/node/logqueue"
+	"github.com/wick-cluster/wick/internal/node/work"
+)
+
+func workCommand() *cobra.Command {
+	var (
+		cfg    work.Config
+		shared processFlags
+		listen string
+	)
+	cmd := &cobra.Command{
+		Use:   "work",
+		Short: "Run a worker, which only encodes",
+		Long: `Run a worker until it is signalled. It has no vote, copies or cluster file, so it may come and go
+at any time. WICK_TOKEN must have a token from "wick token create NAME --role worker".
+The worker reads the titles' sources itself, so it needs the members' mounts and credentials.`,
+		Example: "  WICK_TOKEN=... wick work --join http://10.0.0.1:8400",
+		Args:    cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.StringArrayVar(&cfg.Join, "join", nil, "`URL` of any member; repeat it in case that one is down")
+	flags.StringVar(&cfg.Token, "token", "", "a worker's token; prefer WICK_TOKEN, which other users can't see")
+	flags.IntVar(&cfg.Slots, "slots", 0, "encodes to run at once (default one a core)")
+	flags.StringVar(&cfg.Dir, "data", "", "`DIR` for a small cache, which may be deleted at any time (default none)")
+	flags.StringVar(&listen, "listen", "", "`HOST:PORT` for /metrics and /readyz (default none)")
+	shared.add(flags)
+	requireFlags(cmd, "join")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if !flags.Changed("slots") {
+			cfg.Slots = min(runtime.GOMAXPROCS(0), maxSlots)
+		}
+		if err := checkSlots(cfg.Slots); err != nil {
+			return err
+		}
+		for i, given := range cfg.Join {
+			if cfg.Join[i], err = serverURL("--join", given); err != nil {
+				return err
+			}
+		}
+		log := logqueue.New(cmd.ErrOrStderr(), func(lines int) { cfg.Log.Warn(droppedLines, "lines", lines) })
+		defer log.Flush()
+		if cfg.Log, err = shared.logger(log); err != nil {
+			return err
+		}
+		executable, err := os.Executable()
+		if err != nil {
+			return err
+		}
+		if cfg.Dir != "" {
+			cfg.Dir = filepath.Join(cfg.Dir, "sums")
+			if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+				return fmt.Errorf("--data: %w", err)
+			}
+		}
+		if listen != "" {
+			if cfg.Listener, err = net.Listen("tcp", listen); err != nil {
+				return err
+			}
+		}
+		cfg.Token, cfg.Version = strings.TrimSpace(cfg.Token), buildVersion()
+		cfg.EncodeMemory, cfg.Encoders, cfg.FFmpeg = int64(shared.memory), shared.encoders, shared.ffmpeg
+		cfg.StandInChild = []string{executable, childCommand}
+		surviveClosedPipes()
+		return work.Run(cmd.Context(), cfg)
+	}
+	return cmd
+}

@@ -1,0 +1,31 @@
+package admission
+
+import "time"
+
+const (
+	// wantedMemory is about how long a viewer stays, and so how long the ladder that it was given matters.
+	wantedMemory = 5 * time.Minute
+	// maxShortfall bounds what one figure asks for, since a viewer who was refused comes again and is counted again.
+	maxShortfall = 4
+)
+
+// shortfall compares what new viewers would have cost with the whole ladder, and what they cost as they were admitted.
+type shortfall struct{ whole, given tally }
+
+func (s *shortfall) add(now time.Time, c cost, rungs int) {
+	s.whole = tally{s.whole.read(now, wantedMemory) + c.adds[Whole-1].Seconds(), now}
+	s.given = tally{s.given.read(now, wantedMemory), now}
+	if rungs > 0 {
+		s.given.count += c.adds[rungs-1].Seconds()
+	}
+}
+
+// SlotsWanted is the reference slots with which every viewer would get the whole ladder, and none be refused.
+// It is the need of those who are in, scaled up by what admission has lately withheld.
+func (c *Controller) SlotsWanted() float64 {
+	factor := 1.0
+	if s := c.shortfall; s.whole.count > s.given.count {
+		factor = min(s.whole.count/s.given.count, maxShortfall)
+	}
+	return c.Need() * max(c.Load.Slots, 1) * factor / fullNeed
+}

@@ -1,0 +1,219 @@
+package directory
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/storage/room"
+)
+
+const (
+	// electionTime is how long a member may know of no coordinator before the worker turns to another.
+	// It is also what a poll may take beyond its hold.
+	electionTime = 2 * time.Second
+	// lostAfter so long without word of a coordinator, a worker asks for a new certificate. That also tells it
+	// whether its token was revoked, which otherwise shows only as connections that close.
+	lostAfter  = 3 * time.Second
+	renewEvery = time.Hour
+	retryAfter = 250 * time.Millisecond
+)
+
+// ErrStartOver means that the cluster's epochs no longer follow those that the worker has seen, as after a
+// recovery, or that it has none of the members that the worker knows. It must join again as a new worker.
+var ErrStartOver = errors.New("the cluster has gone on from another state")
+
+// FollowConfig wires a Follower.
+type FollowConfig struct {
+	Net       *peer.Network
+	Applicant Applicant
+	// Locate finds a member by the URL that the worker joined by, in case all that it knows have been replaced.
+	Locate func(context.Context) (member.Member, error)
+	Log    *slog.Logger
+}
+
+// Follower keeps a worker's directory and certificate current.
+type Follower struct {
+	FollowConfig
+	directory atomic.Pointer[Directory]
+
+	mu    sync.Mutex
+	feeds [2]feed
+}
+
+// A feed is one of the members that a worker polls.
+type feed struct {
+	member  member.Member
+	current bool // its last answer named the newest coordinator
+}
+
+// Follow returns a Follower that begins with the directory of the worker's enrolment.
+func Follow(c FollowConfig, first *Directory) *Follower {
+	f := &Follower{FollowConfig: c}
+	f.directory.Store(first)
+	c.Net.SetMembers(first.Members)
+	return f
+}
+
+// Leader is the newest coordinator that the worker has heard of.
+func (f *Follower) Leader() (member.ID, member.Epoch) {
+	d := f.directory.Load()
+	return d.Coordinator, d.Epoch
+}
+
+// Up reports whether a member and its disk both seem to answer.
+func (f *Follower) Up(id member.ID) bool {
+	d := f.directory.Load()
+	return d.Up.Has(id) && !d.Room.Stalled.Has(id)
+}
+
+// Draining reports whether an operator has asked for a member to be emptied.
+func (f *Follower) Draining(id member.ID) bool { return f.directory.Load().Draining.Has(id) }
+
+// Room says which members take which copies.
+func (f *Follower) Room() room.Outlook { return f.directory.Load().Room }
+
+// Builds lists the encoders that the most popular titles need.
+func (f *Follower) Builds() []string { return f.directory.Load().Builds }
+
+// InTouch reports whether some member's last answer named a coordinator.
+func (f *Follower) InTouch() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.feeds[0].current || f.feeds[1].current
+}
+
+// Run follows the cluster, and calls elected for each new coordinator. It returns nil when ctx ends,
+// or fails with ErrRefused or ErrStartOver. It outwaits any outage.
+func (f *Follower) Run(ctx context.Context, elected func()) error {
+	var polling sync.WaitGroup
+	defer polling.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	for n := range f.feeds {
+		polling.Go(func() {
+			for more := true; more; more = sleep.For(ctx, retryAfter+rand.N(retryAfter)) {
+				f.poll(ctx, n, elected)
+			}
+		})
+	}
+	return f.keepCertified(ctx)
+}
+
+// poll has a feed follow one member, for as long as that answers and knows the coordinator.
+func (f *Follower) poll(ctx context.Context, n int, elected func()) {
+	id := f.choose(n)
+	defer f.hear(n, &Directory{})
+	var known edition
+	patience := lostAfter
+	for {
+		var u update
+		call, cancel := context.WithTimeout(ctx, patience)
+		err := f.Net.Call(call, id, pollPath, known, &u)
+		cancel()
+		if err != nil {
+			return
+		}
+		known = u.Edition
+		if u.Directory == nil {
+			continue
+		}
+		current, newEpoch := f.hear(n, u.Directory)
+		if newEpoch {
+			f.Log.Info("following a new coordinator", "coordinator", u.Directory.Coordinator, "epoch", u.Directory.Epoch)
+			elected()
+		}
+		patience = electionTime
+		if current {
+			patience += holdFor
+		}
+	}
+}
+
+// choose picks a feed's member at random. It prefers one that is up, and would not fail along with the other feed's.
+func (f *Follower) choose(n int) member.ID {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	d, other := f.directory.Load(), f.feeds[1-n]
+	candidates := d.Members
+	avoid := func(worse func(member.Member) bool) {
+		if rest := slices.DeleteFunc(slices.Clone(candidates), worse); len(rest) > 0 {
+			candidates = rest
+		}
+	}
+	avoid(func(m member.Member) bool { return m.ID == other.member.ID })
+	if other.current { // or else the directory may be out of date
+		avoid(func(m member.Member) bool { return !d.Up.Has(m.ID) })
+	}
+	avoid(func(m member.Member) bool { return m.Host == other.member.Host })
+	f.feeds[n].member = candidates[rand.N(len(candidates))]
+	return f.feeds[n].member.ID
+}
+
+// hear takes a feed's directory, unless it is behind the worker's.
+func (f *Follower) hear(n int, d *Directory) (current, newEpoch bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	old := f.directory.Load()
+	f.feeds[n].current = d.follows(old)
+	if !f.feeds[n].current {
+		return false, false
+	}
+	f.Net.SetMembers(d.Members)
+	f.directory.Store(d)
+	return true, d.Epoch > old.Epoch
+}
+
+func (f *Follower) keepCertified(ctx context.Context) error {
+	renewed, inTouch := time.Now(), time.Now()
+	complain := rate.Sometimes{Interval: time.Minute}
+	for sleep.For(ctx, 2*retryAfter) {
+		if f.InTouch() {
+			inTouch = time.Now()
+		}
+		if time.Since(inTouch) < lostAfter && time.Since(renewed) < renewEvery {
+			continue
+		}
+		err := f.renew(ctx)
+		switch {
+		case err == nil:
+			renewed, inTouch = time.Now(), time.Now()
+		case errors.Is(err, ErrRefused), errors.Is(err, ErrStartOver):
+			return err
+		case ctx.Err() == nil:
+			complain.Do(func() { f.Log.Warn("can't reach the cluster, and will keep trying", "error", err) })
+		}
+	}
+	return nil
+}
+
+// renew asks a random member for a new certificate. The one at the worker's URL counts as one more.
+func (f *Follower) renew(ctx context.Context) (err error) {
+	known := f.directory.Load()
+	var at member.Member
+	if n := rand.N(len(known.Members) + 1); n < len(known.Members) {
+		at = known.Members[n]
+	} else if at, err = f.Locate(ctx); err != nil {
+		return err
+	}
+	credential, d, err := f.Applicant.Enrol(ctx, at)
+	if err != nil {
+		return err
+	}
+	allReplaced := !slices.ContainsFunc(d.Members, func(m member.Member) bool { return slices.Contains(known.Members, m) })
+	epochsDiffer := !d.follows(known) && !f.InTouch()
+	if allReplaced || epochsDiffer {
+		return ErrStartOver
+	}
+	return f.Net.Renew(credential)
+}

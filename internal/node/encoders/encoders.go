@@ -1,0 +1,50 @@
+// Package encoders sets up the encoders of a member or a worker.
+package encoders
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
+	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/encode/standin"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// Open returns an encoder for titles of every kind. standIn is the argv that runs standin.Child. The pool is
+// the part of it that makes real video.
+func Open(c pool.Config, standIn, ffmpegPaths []string) (encode.Encoder, *pool.Encoder) {
+	p := pool.New(c)
+	return encode.Mux{
+		StandIn: standin.New(standin.Config{Command: standIn, Log: c.Log}),
+		Source:  p,
+		FFmpeg:  ffmpeg.New(ffmpeg.Config{Paths: ffmpegPaths, Sources: c.Sources, Log: c.Log}),
+	}, p
+}
+
+// DefaultMemory is the bytes that the encodes of a machine or container may hold, or 0 if its memory is unknown.
+// It is half. The rest is for wick itself and the page cache.
+func DefaultMemory() int64 {
+	memory, _ := memlimit.FromSystem()
+	if limit, err := memlimit.FromCgroup(); err == nil && limit < memory {
+		memory = limit
+	}
+	return int64(memory / 2)
+}
+
+// Warm has a pool keep processes ready, as soon as the builds that titles need include one for real video.
+func Warm(ctx context.Context, p *pool.Encoder, needed func() []string) {
+	isReal := func(build string) bool { return strings.HasPrefix(build, recipe.BuildPrefix) }
+	for sleep.For(ctx, 200*time.Millisecond) {
+		if slices.ContainsFunc(needed(), isReal) {
+			p.Warm()
+			return
+		}
+	}
+}

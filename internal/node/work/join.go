@@ -1,0 +1,121 @@
+package work
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/dispatch/directory"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+const (
+	// joinPatience is how long a worker that has never joined outwaits a member that is down, or an election.
+	joinPatience = 30 * time.Second
+	forever      = time.Duration(math.MaxInt64)
+	joinRetry    = 250 * time.Millisecond
+	locateWithin = 5 * time.Second
+)
+
+var errNoMember = errors.New("it is no member of a wick cluster that takes workers")
+
+// join draws a key, and gets a certificate for it.
+func join(ctx context.Context, cfg Config, patience time.Duration) (*session, error) {
+	authority, err := api.WorkerTokenAuthority(cfg.Token)
+	if err != nil {
+		return nil, fmt.Errorf("WICK_TOKEN: %w", err)
+	}
+	applicant := directory.Applicant{Token: cfg.Token, Authority: authority, Key: peer.NewKey(), Dial: peer.DialAsStranger}
+	complain := rate.Sometimes{Interval: 10 * time.Second}
+	for began := time.Now(); ; {
+		s, err := enrol(ctx, cfg, applicant)
+		if err == nil || isFinal(err) || time.Since(began) > patience {
+			return s, err
+		}
+		complain.Do(func() { cfg.Log.Warn("can't join yet", "error", err) })
+		if !sleep.For(ctx, joinRetry+rand.N(joinRetry)) {
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// isFinal reports whether another try at joining would fail in the same way.
+func isFinal(err error) bool {
+	return isUntrusted(err) || errors.Is(err, directory.ErrRefused) || errors.Is(err, errNoMember)
+}
+
+func isUntrusted(err error) bool {
+	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
+	return untrusted
+}
+
+func enrol(ctx context.Context, cfg Config, applicant directory.Applicant) (*session, error) {
+	at, err := cfg.locate(ctx)
+	if err != nil {
+		return nil, err
+	}
+	credential, first, err := applicant.Enrol(ctx, at)
+	if isUntrusted(err) {
+		return nil, fmt.Errorf("the token is another cluster's, or older than this one's secret: %w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	net, err := peer.Listen(peer.Config{Credential: credential, Log: cfg.Log})
+	if err != nil {
+		return nil, err
+	}
+	cfg.Log = cfg.Log.With("node", net.Self())
+	cluster := directory.Follow(directory.FollowConfig{Net: net, Applicant: applicant, Locate: cfg.locate, Log: cfg.Log}, first)
+	return &session{
+		Config: cfg, net: net, cluster: cluster, members: &rendezvous.Nodes{Net: net, Up: cluster.Up}, metrics: prometheus.NewRegistry(),
+	}, nil
+}
+
+// locate asks one of the URLs which member answers there, and where its port for other nodes is. The request
+// has no token, and the answer needs no trust: that port must prove itself.
+func (c Config) locate(ctx context.Context) (member.Member, error) {
+	ctx, cancel := context.WithTimeout(ctx, locateWithin)
+	defer cancel()
+	url := strings.TrimSuffix(c.Join[rand.N(len(c.Join))], "/")
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/api/v1/status", nil)
+	if err != nil {
+		return member.Member{}, err
+	}
+	request.Close = true
+	reply, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return member.Member{}, fmt.Errorf("no member answers at %s (see --join): %w", url, errors.Unwrap(err))
+	}
+	defer reply.Body.Close()
+	name, address, _ := strings.Cut(reply.Header.Get(clusterfile.PeerHeader), " ")
+	id, err := member.ParseID(name)
+	switch {
+	case err == nil:
+		return member.Member{ID: id, PeerAddr: address}, nil
+	case reply.StatusCode >= http.StatusInternalServerError:
+		return member.Member{}, fmt.Errorf("%s answers %s", url, reply.Status)
+	}
+	return member.Member{}, fmt.Errorf("%s answers %s: %w", url, reply.Status, errNoMember)
+}
+
+// hostname lets an operator find the machine of a worker that status names.
+func hostname() string {
+	name, _ := os.Hostname() // status can do without
+	return name
+}

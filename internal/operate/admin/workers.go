@@ -1,0 +1,34 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func (h *Handler) workers(r *http.Request) (any, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), overviewTimeout)
+	defer cancel()
+	states, err := h.Coordinator.Workers(ctx)
+	if err != nil {
+		return nil, refusal(http.StatusServiceUnavailable, "the coordinator did not answer: %v", err)
+	}
+	return api.Workers{Workers: describeWorkers(states)}, nil
+}
+
+func describeFleet(o wire.Overview) api.Fleet {
+	return api.Fleet{
+		Slots: o.View.Fleet.WorkerSlots, SlotsWanted: o.View.Fleet.SlotsWanted, Busy: byClass(o.Workers.Running),
+		OutOfService: o.Workers.OutOfService, Examples: describeWorkers(o.Workers.Examples),
+	}
+}
+
+func describeWorkers(states []wire.NodeState) []api.Worker {
+	workers := []api.Worker{}
+	for _, s := range states {
+		workers = append(workers, api.Worker{ID: s.ID.String(), Host: s.Host, Slots: s.Slots, Busy: byClass(s.Running), Cost: s.Cost, Fault: s.Fault})
+	}
+	return workers
+}
