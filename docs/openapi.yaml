@@ -209,6 +209,10 @@ paths:
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
         - {name: reencode, in: query, schema: {type: boolean}, description: "With replace, the same media becomes a new revision too."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Say what would change, and change nothing."}
+        - name: Wick-Protect
+          in: header
+          description: Encrypts the titles from their first moment.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Protect"}}}
         - {name: defaults, in: query, schema: {type: boolean}, description: "Import as `wick up --catalog` does. Known titles keep their names, popularity and dates, and get only a date that they never had."}
         - $ref: "#/components/parameters/place"
         - $ref: "#/components/parameters/idempotencyKey"
@@ -294,6 +298,30 @@ paths:
       operationId: releaseTitles
       parameters: *change
       summary: Let withdrawn titles play again
+      requestBody: {$ref: "#/components/requestBodies/IDs"}
+      responses: *allOrNone
+  /api/v1/catalog/protect:
+    post:
+      operationId: protectTitles
+      parameters: *change
+      summary: Serve titles only encrypted
+      description: >
+        Every other URL of the titles stops working. A key server that fails gives 424, and nothing is changed.
+        To replace a title's keys needs a place.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              allOf:
+                - $ref: "#/components/schemas/Protect"
+                - {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}, minItems: 1, maxItems: 50000}}}
+      responses: *allOrNone
+  /api/v1/catalog/unprotect:
+    post:
+      operationId: unprotectTitles
+      parameters: *change
+      summary: Serve protected titles in clear again
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: *allOrNone
   /api/v1/catalog/delete:
@@ -446,6 +474,7 @@ components:
               available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
               available_until: {type: string, nullable: true, example: "2031-12-31", description: A day alone is the last on which it plays.}
               withdrawn: {type: boolean}
+              protect: {$ref: "#/components/schemas/Protect"}
               replace: {type: boolean, description: Other media becomes a new revision. Without this it is refused with 409.}
               reencode: {type: boolean, description: "With replace, the same media becomes a new revision too."}
               undelete: {type: boolean, description: A deleted id comes back as a new revision. Without this it is refused with 409.}
@@ -533,12 +562,24 @@ components:
         state: {type: string, enum: [available, withdrawn, embargoed, expired]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
+        protected: {type: boolean, description: It plays only encrypted.}
         source: {type: string, description: Without its password and query.}
         source_digested: {type: boolean, description: The source has been read through once.}
         profile: {type: string}
         layout: {type: string, description: What its import was told of the audio channels.}
         encoder: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
+        keys:
+          type: array
+          items:
+            type: object
+            required: [scheme, tracks, kid, systems]
+            properties:
+              scheme: {type: string, enum: [cbcs, cenc]}
+              tracks: {type: string, enum: [audio, sd, hd]}
+              kid: {type: string}
+              iv: {type: string, description: The constant IV of cbcs.}
+              systems: {type: array, items: {type: string}}
         revisions: {type: array, items: {type: integer}, description: Those that are not deleted.}
         saved:
           type: object
@@ -560,6 +601,34 @@ components:
               enum: [ok, degraded, broken, unknown]
               description: A degraded title lacks a second copy of some segments, and a broken one has segments that can't be made.
             reason: {type: string, description: 'With `ok`, any gaps in the sound that the import missed.'}
+    Protect:
+      type: object
+      description: Give either `keys` or `cpix`.
+      properties:
+        keys:
+          type: array
+          items:
+            type: object
+            description: Its values have 32 hexadecimal digits.
+            required: [kid, key]
+            properties:
+              tracks: {type: string, enum: [audio, sd, hd], description: Without this it is for all tracks that have no other key.}
+              kid: {type: string}
+              key: {type: string}
+              iv: {type: string}
+        cpix:
+          type: object
+          description: A key server that speaks SPEKE 2.
+          required: [url]
+          properties:
+            url: {type: string, description: "For a token for titles, it must lie below a `--source-prefix`."}
+            headers: {type: object, additionalProperties: {type: string}}
+            new_keys: {type: boolean, description: Ask even for a title that has keys from the same request.}
+        scheme: {type: string, enum: [cbcs, cenc, both], description: "The default is cbcs. With both, HLS has cbcs and DASH has cenc."}
+        systems:
+          type: array
+          description: The default is all, but without clearkey for a key server.
+          items: {type: string, enum: [widevine, playready, fairplay, clearkey]}
     Track:
       type: object
       required: [rendition, kind, id]

@@ -22,7 +22,8 @@ import (
 
 func catalogCommand() *cobra.Command {
 	return group("catalog", "Change the catalogue",
-		importCommand(), importsCommand(), scanCommand(), trackCommand(), withdrawCommand(), releaseCommand(), deleteCommand())
+		importCommand(), importsCommand(), scanCommand(), trackCommand(), protectCommand(), unprotectCommand(),
+		withdrawCommand(), releaseCommand(), deleteCommand())
 }
 
 func importCommand() *cobra.Command {
@@ -42,6 +43,8 @@ The header names the columns: id and duration (seconds, or H:MM:SS), and optiona
 available_from, available_until, profile and source (a media file's path or URL, which makes duration
 optional). A relative path starts at the CSV file's folder. A FILE of - is standard input.
 
+With --key or --cpix, the titles are encrypted from their first moment, as by "wick catalog protect".
+
 A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named as "wick catalog scan" shows.`,
 		Example: "  wick catalog import titles.csv --server http://127.0.0.1:8400",
 		Args:    cobra.ExactArgs(1),
@@ -51,12 +54,17 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what would change, and change nothing")
 	cmd.Flags().BoolVar(&undelete, "undelete", false, "bring deleted ids back, as new revisions")
 	cmd.Flags().BoolVar(&skipBad, "skip-bad", false, "import the good rows, and list the rest")
+	protection := addProtectFlags(cmd)
 	return remoteCommand(cmd, func(cmd *cobra.Command, args []string, client *api.Client) error {
 		in, err := readCatalog(cmd.Context(), args[0], cmd.InOrStdin(), skipBad)
 		if err != nil {
 			return err
 		}
 		in.Replace, in.Reencode, in.Undelete, in.SkipBad, in.DryRun = replace, reencode, undelete, skipBad, dryRun
+		in.Protect, err = protection.read()
+		if err != nil {
+			return err
+		}
 		bar := newProgress(cmd.ErrOrStderr(), "sources probed")
 		result, err := client.Import(cmd.Context(), in.Catalog, bar.showImport)
 		bar.end()
@@ -146,6 +154,8 @@ func (in *catalogInput) printResult(out io.Writer, result api.ImportResult) {
 	fmt.Fprintln(out)
 	if in.DryRun {
 		fmt.Fprintln(out, "This was a dry run: nothing was changed.")
+	} else if in.Protect != nil && result.Updated+result.Replaced > 0 {
+		fmt.Fprintln(out, "Known titles may have got new keys.", purgeAdvice)
 	}
 	if len(result.Overtaken) > 0 {
 		fmt.Fprintf(out, "Changed while the import ran, and left so: %s. To set the catalogue's values, import it again.\n", attention.Names(result.Overtaken, false))

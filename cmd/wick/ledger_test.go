@@ -15,7 +15,7 @@ import (
 
 func TestABackupReplacesNoFileButAnOlderBackupOfItsCluster(t *testing.T) {
 	backUp := func(cluster string) []byte {
-		stream, err := ledger.OpenMemory().Backup(ledger.Origin{Cluster: cluster}, nil)
+		stream, err := ledger.OpenMemory().Backup(ledger.Origin{Cluster: cluster}, nil, nil)
 		require.NoError(t, err)
 		defer stream.Close()
 		data, err := io.ReadAll(stream)

@@ -21,9 +21,11 @@ type Origin struct {
 	After int64 `cbor:"3,keyasint,omitempty"`
 }
 
-// Backup is Snapshot with the sources' locations sealed, and its origin added.
-func (l *Ledger) Backup(origin Origin, seal Seal) (io.ReadCloser, error) {
-	_, r, err := l.snapshot(func(pairs cursor) cursor { return &sealer{cursor: lasting{pairs}, seal: seal, origin: origin} })
+// Backup is Snapshot with the sources' locations and the secret settings sealed, and its origin added.
+func (l *Ledger) Backup(origin Origin, seal Seal, sealSetting SealSetting) (io.ReadCloser, error) {
+	_, r, err := l.snapshot(func(pairs cursor) cursor {
+		return &sealer{cursor: settingSealer{lasting{pairs}, sealSetting}, seal: seal, origin: origin}
+	})
 	return r, err
 }
 

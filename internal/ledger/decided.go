@@ -21,16 +21,18 @@ type Decisions struct {
 	Withdrawn  member.LogIndex `cbor:"4,keyasint,omitempty"`
 	From       member.LogIndex `cbor:"5,keyasint,omitempty"`
 	Until      member.LogIndex `cbor:"6,keyasint,omitempty"`
+	Protection member.LogIndex `cbor:"7,keyasint,omitempty"`
 }
 
 // Last is the latest of them.
 func (d Decisions) Last() member.LogIndex {
-	return max(d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until)
+	return max(d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until, d.Protection)
 }
 
-// allDecidedAt is what a deletion leaves, so that no late change of the old title reaches the next one under its id.
-func allDecidedAt(index member.LogIndex) Decisions {
-	return Decisions{Media: index, Name: index, Popularity: index, Withdrawn: index, From: index, Until: index}
+// deletedAt is what a deletion leaves, so that no late change of the old title reaches the next one under its id.
+// Protection outlasts it, so that a title does not come back in clear because its import gave no keys.
+func (d Decisions) deletedAt(index member.LogIndex) Decisions {
+	return Decisions{Media: index, Name: index, Popularity: index, Withdrawn: index, From: index, Until: index, Protection: d.Protection}
 }
 
 // Yield takes out of an edit the values whose decisions are unseen. It reports whether that loses
@@ -42,6 +44,7 @@ func (e *Edit) Yield(title *media.Title, last Decisions, unseen func(member.LogI
 		yield(&e.Withdrawn, title.Withdrawn, unseen(last.Withdrawn)),
 		yield(&e.From, title.From, unseen(last.From)),
 		yield(&e.Until, title.Until, unseen(last.Until)),
+		yield(&e.Protection, title.Protection, unseen(last.Protection)),
 	}
 	return slices.Contains(losses[:], true)
 }
@@ -62,6 +65,7 @@ func (d *Decisions) note(e *Edit, index member.LogIndex) {
 	noteValue(&d.Withdrawn, e.Withdrawn, index)
 	noteValue(&d.From, e.From, index)
 	noteValue(&d.Until, e.Until, index)
+	noteValue(&d.Protection, e.Protection, index)
 }
 
 func noteValue[T any](last *member.LogIndex, given *T, index member.LogIndex) {

@@ -69,8 +69,8 @@ func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
 		plan, _ := parsePlan(current.shape, 0) // it has been parsed before
 		l.HadSource = plan.Source != nil
 	}
-	l.Decided = allDecidedAt(d.applied)
-	l.Availability, l.Warm = media.Availability{Withdrawn: true}, false
+	l.Decided = l.Decided.deletedAt(d.applied)
+	l.Availability, l.Warm = media.Availability{Withdrawn: true, Protection: l.Availability.Protection}, false
 	d.writeListing(id, l)
 	for revision := l.Revision; revision >= 1 && err == nil; revision-- { // a revision may lend tracks to later ones
 		err = d.bury(id.At(revision))

@@ -20,6 +20,8 @@ type Edit struct {
 	Media media.TitleID `cbor:"7,keyasint,omitempty"`
 	// Warm says whether the title's later revisions are to be pinned.
 	Warm *bool `cbor:"10,keyasint,omitzero"`
+	// Protection is empty to let the title play in clear again.
+	Protection *media.Protection `cbor:"11,keyasint,omitzero"`
 }
 
 // Apply changes a title as the ledger will.
@@ -29,6 +31,7 @@ func (e *Edit) Apply(t *media.Title) {
 	assign(&t.Withdrawn, e.Withdrawn)
 	assign(&t.From, e.From)
 	assign(&t.Until, e.Until)
+	assign(&t.Protection, e.Protection)
 }
 
 func assign[T any](field, value *T) {

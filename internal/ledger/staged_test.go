@@ -54,7 +54,7 @@ func TestASealedChangeIsFinishedByAReplicaThatHasOnlyASnapshot(t *testing.T) {
 func TestABackupHasNoPieceOfAStagedChange(t *testing.T) {
 	f := fixture{OpenMemory(), t}.seeded()
 	f.stage("import", Command{Edits: []Edit{{ID: "film", Name: new("https://user:password@masters")}}})
-	backup, err := f.Backup(Origin{}, func(_ media.TitleID, location string) (string, []byte) { return location, nil })
+	backup, err := f.Backup(Origin{}, func(_ media.TitleID, location string) (string, []byte) { return location, nil }, nil)
 	require.NoError(t, err)
 	defer backup.Close()
 	data, err := io.ReadAll(backup)

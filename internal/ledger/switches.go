@@ -17,17 +17,19 @@ import (
 const (
 	TokenPrefix   = "token/"
 	SigningPrefix = "signing/"
+	// WrappingPrefix begins the keys under which titles' content keys are stored.
+	WrappingPrefix = "wrapping/"
 )
 
-// CredentialPrefixes lists both.
-var CredentialPrefixes = []string{TokenPrefix, SigningPrefix}
+// CredentialPrefixes lists them all.
+var CredentialPrefixes = []string{TokenPrefix, SigningPrefix, WrappingPrefix}
 
 func isCredential(name string) bool {
-	return strings.HasPrefix(name, TokenPrefix) || strings.HasPrefix(name, SigningPrefix)
+	return slices.ContainsFunc(CredentialPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func isSwitch(name string) bool {
-	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix}
+	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix, WrappingPrefix}
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 

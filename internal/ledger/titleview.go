@@ -36,6 +36,7 @@ func readTitle(db reader, list terms, id media.TitleID) (*titleView, error) {
 	t.Access = restriction(list, at.Withdrawn, accessOf(a))
 	t.From = restriction(list, at.From, a.From)
 	t.Until = restriction(list, at.Until, a.Until)
+	t.Protection = restriction(list, at.Protection, a.Protection)
 	if len(t.Tombstones) > 0 && !stillMerged(t.merged.At.Media, at.Media) {
 		if err := t.readDeletion(db); err != nil {
 			return t, err
@@ -49,6 +50,9 @@ func readTitle(db reader, list terms, id media.TitleID) (*titleView, error) {
 	}
 	if stillMerged(t.merged.At.Until, at.Until) {
 		t.Until = t.merged.Title.Until
+	}
+	if stillMerged(t.merged.At.Protection, at.Protection) {
+		t.Protection = t.merged.Title.Protection
 	}
 	return t, nil
 }

@@ -14,13 +14,18 @@ func DateOf(t time.Time) Date { return Date(t.UnixMilli()) }
 // Time is the moment in UTC.
 func (d Date) Time() time.Time { return time.UnixMilli(int64(d)).UTC() }
 
-// Availability says when a title may be played. It holds for all of the title's revisions.
-// The zero value means always.
+// Availability says when and how a title may be played. It holds for all of the title's revisions.
+// The zero value means always, and in clear.
 type Availability struct {
 	Withdrawn bool `cbor:"1,keyasint,omitempty"`
 	From      Date `cbor:"2,keyasint,omitempty"`
 	Until     Date `cbor:"3,keyasint,omitempty"`
+	// Protection, if set, lets the title play only encrypted.
+	Protection Protection `cbor:"4,keyasint,omitempty"`
 }
+
+// Protection is a title's content keys, wrapped so that only package drm can read them.
+type Protection string
 
 // Plays reports whether viewers may have the title now.
 func (a Availability) Plays(now time.Time) bool {

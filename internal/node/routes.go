@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/page"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/serve/signing"
@@ -27,7 +28,7 @@ func (n *node) routes() http.Handler {
 	media := origin.New(origin.Config{
 		OnUnknown: probes.Missed,
 		Ledger:    n.ledger, Consensus: n.consensus, Present: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder,
-		Keys: n.signingKeys(), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
+		Keys: n.signingKeys(), Vault: drm.NewVault(n.ledger), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
 		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()

@@ -5,7 +5,8 @@
  * @property {(language: string) => void} hear
  * @property {(language: string) => void} read
  * @property {() => void} surround chooses 5.1, as a home cinema does
- * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void, slow: boolean) => Promise<Player>} Opener
+ * @typedef {{server?: string, keys?: Record<string, string>}} Licence a ClearKey server, or keys by their ids in hexadecimal
+ * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void, slow: boolean, licence: Licence) => Promise<Player>} Opener
  *   With slow, starts are expected to be refused, and the player is set up as docs/http.md says for that.
  */
 
@@ -33,13 +34,25 @@ const stillEncoding = (request) =>
   request.status === 503 &&
   new TextDecoder().decode(request.response).includes("still being encoded");
 
+const clearKey = "org.w3.clearkey";
+
+/** @param {string} hex */
+const base64URL = (hex) =>
+  btoa(hex.replace(/../g, (byte) => String.fromCharCode(Number.parseInt(byte, 16))))
+    .replaceAll("+", "-")
+    .replaceAll("/", "_")
+    .replaceAll("=", "");
+
 /** Each loads its library, and gives the function that starts playback. @type {Record<string, () => Promise<Opener>>} */
 export const players = {
   async "hls.js"() {
     /** @type {typeof import("hls.js").default} */
     const Hls = await library("hls.js/dist/hls.js", "Hls");
-    return async (video, url, from, fail, slow) => {
-      const hls = new Hls({ startPosition: from });
+    return async (video, url, from, fail, slow, licence) => {
+      const drm = licence.server
+        ? { emeEnabled: true, drmSystems: { [clearKey]: { licenseUrl: licence.server } } }
+        : {};
+      const hls = new Hls({ startPosition: from, ...drm });
       // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
       const harmless = [Hls.ErrorDetails.BUFFER_STALLED_ERROR, Hls.ErrorDetails.INTERNAL_ABORTED];
       let soughtTo = from;
@@ -70,8 +83,10 @@ export const players = {
 
   async shaka() {
     const shaka = await library("shaka-player/dist/shaka-player.compiled.js", "shaka");
-    return async (video, url, from, fail, slow) => {
+    return async (video, url, from, fail, slow, licence) => {
       const player = new shaka.Player();
+      if (licence.server) player.configure({ drm: { servers: { [clearKey]: licence.server } } });
+      if (licence.keys) player.configure("drm.clearKeys", licence.keys);
       if (slow) player.configure("streaming.retryParameters.maxAttempts", 5);
       player.addEventListener("error", (/** @type {CustomEvent} */ event) => fail(JSON.stringify(event.detail)));
       await player.attach(video);
@@ -92,8 +107,13 @@ export const players = {
   async "dash.js"() {
     /** @type {typeof import("dashjs")} */
     const dashjs = await library("dashjs/dist/modern/umd/dash.all.min.js", "dashjs");
-    return async (video, url, from, fail) => {
+    return async (video, url, from, fail, _slow, licence) => {
       const player = dashjs.MediaPlayer().create();
+      if (licence.server) player.setProtectionData({ [clearKey]: { serverURL: licence.server } });
+      if (licence.keys) {
+        const clearkeys = Object.fromEntries(Object.entries(licence.keys).map((pair) => pair.map(base64URL)));
+        player.setProtectionData({ [clearKey]: { clearkeys } });
+      }
       player.on("error", (/** @type {unknown} */ event) => fail(JSON.stringify(event)));
       player.initialize(video, url, true, from);
       return {

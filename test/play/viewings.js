@@ -8,8 +8,9 @@ import { players } from "./players.js";
  * @param {string} url
  * @param {number} from seconds
  * @param {boolean} slow its first encode takes longer than a start may
+ * @param {import("./players.js").Licence} licence
  */
-export async function start(name, url, from, slow = false) {
+export async function start(name, url, from, slow = false, licence = {}) {
   const open = await players[name]?.();
   if (!open) throw new Error(`no player ${name}`);
   const video = document.body.appendChild(Object.assign(document.createElement("video"), { autoplay: true }));
@@ -25,7 +26,7 @@ export async function start(name, url, from, slow = false) {
   const fail = (/** @type {unknown} */ why) => {
     failure = why;
   };
-  const player = await open(video, url, from, fail, slow);
+  const player = await open(video, url, from, fail, slow, licence);
 
   /**
    * Gives the seconds since the start at which something came true.

@@ -54,6 +54,8 @@ type Title struct {
 	Access     Value[Access]     `cbor:"7,keyasint,omitempty"`
 	From       Value[media.Date] `cbor:"8,keyasint,omitempty"`
 	Until      Value[media.Date] `cbor:"9,keyasint,omitempty"`
+
+	Protection Value[media.Protection] `cbor:"10,keyasint,omitempty"`
 }
 
 // Access says whether a title has been taken down.
@@ -152,6 +154,7 @@ func (t Title) Join(other Title, order *Order) Title {
 		Access:     t.Access.Join(other.Access, order),
 		From:       t.From.Join(other.From, order),
 		Until:      t.Until.Join(other.Until, order),
+		Protection: t.Protection.Join(other.Protection, order),
 	}
 
 	revisions := slices.Concat(t.Revisions, other.Revisions)
@@ -205,12 +208,12 @@ func (t Title) Living(content Content) (Revision, bool) {
 
 // Restrictions is the part of the title that takes something away, or gives it back.
 func (t Title) Restrictions() Title {
-	return Title{ID: t.ID, Tombstones: t.Tombstones, Access: t.Access, From: t.From, Until: t.Until}
+	return Title{ID: t.ID, Tombstones: t.Tombstones, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection}
 }
 
 // IsEmpty reports whether nothing is known about the title.
 func (t Title) IsEmpty() bool {
-	decisions := len(t.Current) + len(t.Name) + len(t.Popularity) + len(t.Access) + len(t.From) + len(t.Until)
+	decisions := len(t.Current) + len(t.Name) + len(t.Popularity) + len(t.Access) + len(t.From) + len(t.Until) + len(t.Protection)
 	return decisions+len(t.Revisions)+len(t.Tombstones) == 0
 }
 
@@ -237,6 +240,9 @@ func (t Title) Availability() media.Availability {
 		if a.Until == 0 || d.Value < a.Until {
 			a.Until = d.Value
 		}
+	}
+	for _, d := range t.Protection { // any keys are stricter than none, and every replica must pick the same
+		a.Protection = max(a.Protection, d.Value)
 	}
 	return a
 }

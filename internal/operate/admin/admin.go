@@ -22,6 +22,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/storage/decisions"
 )
 
@@ -101,6 +102,7 @@ type Handler struct {
 	mux         *http.ServeMux
 	aboutTitles map[string]bool // the routes that a title token may use
 	importer    *importer.Importer
+	vault       *drm.Vault
 	imports     imports
 	restoring   sync.Mutex
 }
@@ -110,8 +112,9 @@ func New(cfg Config) *Handler {
 	h := &Handler{Config: cfg, mux: http.NewServeMux(), aboutTitles: map[string]bool{}}
 	h.importer = &importer.Importer{
 		Ledger: cfg.Ledger, Profile: cfg.Cluster.Profile, Sources: cfg.Sources, ProbeTracks: cfg.ProbeTracks,
-		Current: h.mayImport, Commit: h.commit, NeedPlace: h.needPlace,
+		Current: h.mayImport, Commit: h.commit, NeedPlace: h.needPlace, KeysFor: h.keysFor,
 	}
+	h.vault = drm.NewVault(cfg.Ledger)
 	if err := os.RemoveAll(cfg.Scratch); err != nil {
 		h.Log.Warn("could not remove what an unfinished restore left", "error", err)
 	}
@@ -180,6 +183,8 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 		"POST /api/v1/catalog":                          h.importCatalog,
 		"POST /api/v1/catalog/withdraw":                 h.json(h.restricts(h.forEach(withdrawing, h.withdraw(true)))),
 		"POST /api/v1/catalog/release":                  h.json(h.forEach(releasing, h.withdraw(false))),
+		"POST /api/v1/catalog/protect":                  h.json(h.restricts(h.protectTitles)),
+		"POST /api/v1/catalog/unprotect":                h.json(h.forEach(unprotecting, h.unprotect)),
 		"POST /api/v1/catalog/delete":                   h.json(h.restricts(h.forEach(deleting, h.deleteTitle))),
 		"GET /api/v1/catalog/deletions":                 h.json(h.deletions),
 		"POST /api/v1/imports":                          h.startImport,

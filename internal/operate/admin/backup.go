@@ -27,7 +27,7 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, r, err)
 		return
 	}
-	snapshot, err := h.Ledger.Backup(h.origin(), h.backupKey().Seal)
+	snapshot, err := h.Ledger.Backup(h.origin(), h.backupKey().Seal, h.backupKey().SealSetting)
 	if err != nil {
 		h.refuse(w, r, err)
 		return

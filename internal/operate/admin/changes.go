@@ -199,7 +199,7 @@ func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 		var title api.Title
 		title, err = h.detail(r.Context(), r.PathValue("id"), false, nil)
 		reply = title
-		restricted := title.State != api.Available || !title.AvailableUntil.IsZero()
+		restricted := title.State != api.Available || !title.AvailableUntil.IsZero() || title.Protected
 		if err == nil && !added && restricted {
 			reply, err = h.onceItHolds(r.Context(), title)
 		}
@@ -224,12 +224,16 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 		return false, refusal(http.StatusBadRequest, "%v", err)
 	}
 	hasMedia := row.Source != "" || row.Duration != 0
+	protection, err := h.readProtect(r, change.Protect)
+	if err != nil {
+		return false, err
+	}
 	if r.Method == http.MethodPatch {
-		if !hasMedia {
-			return false, h.editTitle(r.Context(), importer.EditOf(&row, change.Withdrawn))
-		}
 		if _, err := h.findTitle(r.Context(), string(row.ID)); err != nil {
 			return false, err
+		}
+		if !hasMedia {
+			return false, h.editWithKeys(r.Context(), protection, importer.EditOf(&row, change.Withdrawn))
 		}
 	}
 	if !hasMedia {
@@ -237,29 +241,38 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 	}
 	im := h.beginImport(r)
 	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
-	im.Reencode = change.Reencode
+	im.Reencode, im.Protect = change.Reencode, protection
 	result, err := h.runImport(r.Context(), im, func(api.ImportProgress) {})
 	return result.Added > 0, err
 }
 
-func (h *Handler) editTitle(ctx context.Context, edit ledger.Edit) error {
+func (h *Handler) editTitles(ctx context.Context, edits ...ledger.Edit) error {
 	_, err := h.decide(ctx, func(cmd *ledger.Command) error {
-		was, err := h.findTitle(ctx, string(edit.ID))
-		if err != nil {
-			return err
-		}
-		title := *was
-		edit.Apply(&title)
-		if title.Crosses(was.Availability) {
-			return refusal(http.StatusConflict, "%v", media.ErrCrossed)
-		}
-		cmd.Edits = []ledger.Edit{edit}
-		if deed := importer.Loosening(edit.ID, was.Availability, title.Availability); deed != "" {
-			return h.needPlace(ctx, deed)
+		cmd.Edits = edits
+		for _, edit := range edits {
+			if err := h.checkEdit(ctx, edit); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
 	return err
+}
+
+func (h *Handler) checkEdit(ctx context.Context, edit ledger.Edit) error {
+	was, err := h.findTitle(ctx, string(edit.ID))
+	if err != nil {
+		return err
+	}
+	title := *was
+	edit.Apply(&title)
+	if title.Crosses(was.Availability) {
+		return refusal(http.StatusConflict, "%v", media.ErrCrossed)
+	}
+	if deed := importer.Loosening(edit.ID, was.Availability, title.Availability); deed != "" {
+		return h.needPlace(ctx, deed)
+	}
+	return nil
 }
 
 // rowOf holds a title that came as JSON to the rules of a catalogue's row.

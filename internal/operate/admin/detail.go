@@ -28,6 +28,7 @@ func describe(title *media.Title) api.Title {
 		ID: string(title.ID.Base()), Revision: title.ID.Revision(), Name: title.Name, Popularity: title.Popularity,
 		Duration: title.Plan.Length().Seconds(), Segments: int(title.Plan.Segments()),
 		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(), State: stateOf(title, time.Now()),
+		Protected: title.Protection != "",
 	}
 	if title.From != 0 {
 		described.AvailableFrom = min(title.From, lastDate).Time()
@@ -74,6 +75,7 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 		return reply, err
 	}
 	reply = describe(title)
+	reply.Keys = h.describeKeys(title)
 	reply.Encoder, reply.Tracks = title.Plan.Build, importer.Describe(title)
 	if title.Plan.Source != nil {
 		reply.Source, reply.SourceDigested = source.Redact(title.Plan.Source.Location), title.Plan.Source.Digest != nil
@@ -140,6 +142,9 @@ func (h *Handler) eachRecord(title *media.Title, visit func(media.Key, ledger.Re
 }
 
 func (h *Handler) health(ctx context.Context, title *media.Title, short int) *api.Health {
+	if _, err := h.vault.Unwrap(title.Protection); title.Protection != "" && err != nil {
+		return &api.Health{State: api.Broken, Reason: err.Error()}
+	}
 	troubles, err := h.troubles(ctx)
 	if err != nil {
 		return &api.Health{State: api.HealthUnknown, Reason: err.Error()}

@@ -100,6 +100,13 @@ func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import)
 	if err := readSwitches(r, switches, "base", "prefix", "profile"); err != nil {
 		return err
 	}
+	im.Protect, err = h.readProtectHeader(r)
+	if err != nil {
+		return err
+	}
+	if im.Defaults && im.Protect != nil {
+		return refusal(http.StatusBadRequest, "protecting a title is a decision, so an import of defaults can't do it")
+	}
 	if r.URL.Query().Has("profile") {
 		return h.readOutdated(r, im)
 	}
@@ -185,7 +192,7 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 	if im.DryRun {
 		return result, err
 	}
-	if err == nil && mayTakeDown(im.Rows, result) {
+	if err == nil && mayTakeDown(im, result) {
 		_, err = h.awaitTakedown(ctx)
 	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {

@@ -145,7 +145,11 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	assert.Contains(t, c.call(200, "GET /titles?health=broken", ""), "no such file")
 	c.call(200, "GET /titles/film/jobs", "")
 
-	for _, line := range []string{"POST /warm", "POST /warm/cancel", "POST /catalog/withdraw", "POST /catalog/release"} {
+	const key = `"keys": [{"kid": "00000000000000000000000000000001", "key": "00000000000000000000000000000002"}]`
+	c.call(200, "POST /catalog/protect", `{"ids": ["film"], `+key+`}`)
+	c.call(403, "POST /catalog/protect", `{"ids": ["film"], "cpix": {"url": "`+f.url+`"}}`)
+	assert.Len(t, c.title(200, "PATCH /titles/film", `{"protect": {"scheme": "both", `+key+`}}`).Keys, 6)
+	for _, line := range []string{"POST /catalog/unprotect", "POST /warm", "POST /warm/cancel", "POST /catalog/withdraw", "POST /catalog/release"} {
 		c.call(200, line, `{"ids": ["film"]}`)
 		c.call(404, line, `{"ids": ["film", "other"]}`)
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
+	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
@@ -72,10 +73,11 @@ func (h *Handler) awaitTakedown(ctx context.Context) (unconfirmed api.Unconfirme
 	return unconfirmed, nil
 }
 
-// mayTakeDown reports whether an import gave dates to titles that were there before.
-func mayTakeDown(rows []catalog.Row, result api.ImportResult) bool {
-	hasDates := slices.ContainsFunc(rows, func(row catalog.Row) bool { return row.From != nil || row.Until != nil })
-	return hasDates && result.Updated+result.Replaced+result.Unchanged > 0
+// mayTakeDown reports whether an import gave dates or keys to titles that were there before.
+func mayTakeDown(im *importer.Import, result api.ImportResult) bool {
+	hasDates := slices.ContainsFunc(im.Rows, func(row catalog.Row) bool { return row.From != nil || row.Until != nil })
+	restricts := hasDates || im.Protect != nil
+	return restricts && result.Updated+result.Replaced+result.Unchanged > 0
 }
 
 func (h *Handler) readLeaseLength(r *http.Request) (any, error) {

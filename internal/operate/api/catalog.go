@@ -25,6 +25,7 @@ type Title struct {
 	State           string    `json:"state"`
 	AvailableFrom   time.Time `json:"available_from,omitzero"`
 	AvailableUntil  time.Time `json:"available_until,omitzero"`
+	Protected       bool      `json:"protected,omitempty"` // it plays only encrypted
 
 	Source string `json:"source,omitempty"` // without password or query
 	// SourceDigested says that the source has been read through, so that a touch or a move costs nothing.
@@ -33,9 +34,10 @@ type Title struct {
 	Layout  string `json:"layout,omitempty"`
 	Profile string `json:"profile,omitempty"`
 
-	Encoder   string  `json:"encoder,omitempty"`
-	Tracks    []Track `json:"tracks,omitempty"`
-	Revisions []int   `json:"revisions,omitempty"` // those that are not deleted
+	Encoder   string     `json:"encoder,omitempty"`
+	Tracks    []Track    `json:"tracks,omitempty"`
+	Keys      []KeyInUse `json:"keys,omitempty"`
+	Revisions []int      `json:"revisions,omitempty"` // those that are not deleted
 	// Saved has, for each rendition, one character a segment: 1 if it is saved, else 0.
 	Saved map[string]string `json:"saved,omitempty"`
 	// OutOfReach has, for each rendition, the saved segments that only the nodes in the request's "down" hold.
@@ -104,6 +106,7 @@ type TitleChange struct {
 	Replace        bool     `json:"replace,omitempty"`
 	Undelete       bool     `json:"undelete,omitempty"`
 	Reencode       bool     `json:"reencode,omitempty"`
+	Protect        *Protect `json:"protect,omitempty"`
 }
 
 // Date is a date as a catalogue has it. In JSON, null is the same as "none".
@@ -140,6 +143,8 @@ type Catalog struct {
 	Reencode bool // with Replace, the same media becomes a new revision too
 	DryRun   bool // nothing goes in, and the result says what would
 
+	// Protect, if set, encrypts the titles from their first moment.
+	Protect *Protect
 	// Defaults has a known title keep its name, popularity and dates, and get only a date that it never had.
 	Defaults bool
 }
@@ -275,7 +280,7 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(Impo
 	if c, err = c.forChange(ctx); err != nil {
 		return result, err
 	}
-	err = c.exchange(ctx, call{http.MethodPost, "/api/v1/catalog" + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
+	err = c.protecting(catalog.Protect).exchange(ctx, call{http.MethodPost, "/api/v1/catalog" + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
 		for events := json.NewDecoder(body); ; {
 			var event ImportEvent
 			switch err := events.Decode(&event); {

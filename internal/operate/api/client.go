@@ -35,6 +35,7 @@ type Client struct {
 
 	server, token         string
 	place, idempotencyKey string
+	protect               string // the value of ProtectHeader
 }
 
 // New returns a client of the node at the given URL.
@@ -190,6 +191,9 @@ func (c *Client) once(ctx context.Context, call call, read func(io.Reader) error
 		}
 		req.Body, _ = req.GetBody()
 		req.ContentLength = call.body.Size()
+	}
+	if c.protect != "" {
+		req.Header.Set(ProtectHeader, c.protect)
 	}
 	if c.place != "" {
 		req.Header.Set(PlaceHeader, c.place)

@@ -23,11 +23,12 @@ const (
 )
 
 type manifest struct {
-	XMLName       xml.Name `xml:"urn:mpeg:dash:schema:mpd:2011 MPD"`
-	Profiles      string   `xml:"profiles,attr"`
-	Type          string   `xml:"type,attr"`
-	Duration      string   `xml:"mediaPresentationDuration,attr"`
-	MinBufferTime string   `xml:"minBufferTime,attr"`
+	XMLName       xml.Name   `xml:"urn:mpeg:dash:schema:mpd:2011 MPD"`
+	Prefixes      []xml.Attr `xml:",any,attr"`
+	Profiles      string     `xml:"profiles,attr"`
+	Type          string     `xml:"type,attr"`
+	Duration      string     `xml:"mediaPresentationDuration,attr"`
+	MinBufferTime string     `xml:"minBufferTime,attr"`
 	Period        period
 }
 
@@ -38,17 +39,19 @@ type period struct {
 }
 
 type adaptationSet struct {
-	ID                int    `xml:"id,attr"`
-	ContentType       string `xml:"contentType,attr"`
-	MimeType          string `xml:"mimeType,attr"`
-	Language          string `xml:"lang,attr,omitempty"`
-	SelectionPriority int    `xml:"selectionPriority,attr,omitempty"`
-	SegmentAlignment  bool   `xml:"segmentAlignment,attr"`
-	StartWithSAP      int    `xml:"startWithSAP,attr"`
-	Label             string `xml:",omitempty"`
-	Accessibility     []descriptor
-	Role              []descriptor
-	Representation    []representation
+	ID                   int    `xml:"id,attr"`
+	ContentType          string `xml:"contentType,attr"`
+	MimeType             string `xml:"mimeType,attr"`
+	Language             string `xml:"lang,attr,omitempty"`
+	SelectionPriority    int    `xml:"selectionPriority,attr,omitempty"`
+	SegmentAlignment     bool   `xml:"segmentAlignment,attr"`
+	StartWithSAP         int    `xml:"startWithSAP,attr"`
+	ContentProtection    []contentProtection
+	SupplementalProperty []descriptor
+	Label                string `xml:",omitempty"`
+	Accessibility        []descriptor
+	Role                 []descriptor
+	Representation       []representation
 }
 
 type descriptor struct {
@@ -78,37 +81,41 @@ type template struct {
 
 // Manifest writes the MPD.
 func Manifest(o offer.Offer) []byte {
-	video := newSet(o.Video[0], "video", "video/mp4")
-	for _, t := range o.Video {
+	var sets []adaptationSet
+	for i, t := range o.Video {
+		if i == 0 || !sameKey(t, o.Video[i-1]) {
+			sets = append(sets, newSet(o, t, "video", "video/mp4"))
+		}
+		video := &sets[len(sets)-1]
 		r := newRepresentation(o, t)
 		r.Width, r.Height, r.FrameRate = t.Width, t.Height, frameRate(o.Plan, t)
 		video.Representation = append(video.Representation, r)
 	}
-	sets := []adaptationSet{video}
+	allowSwitching(sets)
 	for _, t := range o.Sound {
-		set, r := newSet(t, "audio", "audio/mp4"), newRepresentation(o, t)
+		set, r := newSet(o, t, "audio", "audio/mp4"), newRepresentation(o, t)
 		r.SamplingRate, r.AudioChannelConfiguration = t.Timescale, []descriptor{{channelsScheme, fmt.Sprint(t.Channels)}}
 		set.Role, set.Representation = soundRoles(t, o.Sound), []representation{r}
 		sets = append(sets, set)
 	}
 	for _, t := range o.Subtitles {
 		t.Codecs, t.Bandwidth, t.Timescale = "wvtt", subtitlesBandwidth, cueTimescale
-		set := newSet(t, "text", "application/mp4")
+		set := newSet(o, t, "text", "application/mp4")
 		set.Role, set.Representation = subtitleRoles(t), []representation{newRepresentation(o, t)}
 		sets = append(sets, set)
 	}
 	text, _ := xml.MarshalIndent(manifest{ // fails only for a type that XML has no form of
-		Profiles: "urn:mpeg:dash:profile:isoff-live:2011", Type: "static",
+		Prefixes: prefixesOf(o), Profiles: "urn:mpeg:dash:profile:isoff-live:2011", Type: "static",
 		Duration: duration(o.Plan.Length()), MinBufferTime: duration(media.SegmentLength),
 		Period: period{ID: "0", Start: "PT0S", Sets: sets},
 	}, "", " ")
 	return slices.Concat([]byte(xml.Header), text, []byte("\n"))
 }
 
-func newSet(t offer.Track, contentType, mimeType string) adaptationSet {
+func newSet(o offer.Offer, t offer.Track, contentType, mimeType string) adaptationSet {
 	set := adaptationSet{
 		ID: int(t.Rendition), ContentType: contentType, MimeType: mimeType, SegmentAlignment: true, StartWithSAP: 1,
-		Language: t.Language, Label: t.Name,
+		Language: t.Language, Label: t.Name, ContentProtection: protectionOf(o, t),
 	}
 	if t.Default {
 		set.SelectionPriority = 2 // the rest have 1

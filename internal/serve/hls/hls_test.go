@@ -158,18 +158,19 @@ func TestParsePath(t *testing.T) {
 	key := media.Key{Title: "t1", Rendition: media.R720}
 	title, cues := media.Key{Title: "t1"}, media.Key{Title: "t1", Rendition: media.Subtitles.Track(1), Index: 7}
 	for path, want := range map[string]File{
-		"/titles/t1/master.m3u8":             {MasterPlaylist, title, 0, false, false},
-		"/titles/t1/master-360p.m3u8":        {MasterPlaylist, title, 1, false, false},
-		"/titles/t1/manifest.mpd":            {Manifest, title, 0, false, false},
-		"/titles/t1/based-manifest.mpd":      {Manifest, title, 0, true, false},
-		"/titles/t1/based-manifest-360p.mpd": {Manifest, title, 1, true, false},
-		"/titles/t1/manifest-720p.mpd":       {Manifest, title, 3, false, false},
-		"/titles/t1/720p/index.m3u8":         {MediaPlaylist, key, 0, false, false},
-		"/titles/t1/720p/init.mp4":           {Init, key, 0, false, false},
-		"/titles/t1/720p/0.m4s":              {Segment, key, 0, false, false},
-		"/titles/t1/720p/1349.m4s":           {Segment, key.At(1349), 0, false, false},
-		"/titles/t1/subtitles2/7.vtt":        {Segment, cues, 0, false, false},
-		"/titles/t1/subtitles2/7.m4s":        {BoxedSubtitles, cues, 0, false, false},
+		"/titles/t1/master.m3u8":             {Kind: MasterPlaylist, Key: title},
+		"/titles/t1/master-360p.m3u8":        {Kind: MasterPlaylist, Key: title, Rungs: 1},
+		"/titles/t1/manifest.mpd":            {Kind: Manifest, Key: title},
+		"/titles/t1/based-manifest.mpd":      {Kind: Manifest, Key: title, Based: true},
+		"/titles/t1/based-manifest-360p.mpd": {Kind: Manifest, Key: title, Rungs: 1, Based: true},
+		"/titles/t1/manifest-720p.mpd":       {Kind: Manifest, Key: title, Rungs: 3},
+		"/titles/t1/720p/index.m3u8":         {Kind: MediaPlaylist, Key: key},
+		"/titles/t1/720p/init.mp4":           {Kind: Init, Key: key},
+		"/titles/t1/720p/0.m4s":              {Kind: Segment, Key: key},
+		"/titles/t1/720p/1349.m4s":           {Kind: Segment, Key: key.At(1349)},
+		"/titles/t1~cbcs-abc/720p/0.m4s":     {Kind: Segment, Key: key, KeyTag: "cbcs-abc"},
+		"/titles/t1/subtitles2/7.vtt":        {Kind: Segment, Key: cues},
+		"/titles/t1/subtitles2/7.m4s":        {Kind: BoxedSubtitles, Key: cues},
 	} {
 		got, ok := ParsePath(path)
 		require.True(t, ok, path)

@@ -12,6 +12,7 @@ import (
 // Master writes the multivariant playlist. Each rung is one variant for each group of sound.
 func Master(o offer.Offer) []byte {
 	out, groups := append(make([]byte, 0, 768), header...), soundGroups(o)
+	out = appendSessionKeys(out, o)
 	for _, g := range groups {
 		out = appendGroup(out, o, "AUDIO", g)
 	}

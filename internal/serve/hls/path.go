@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 )
 
 // Root starts the path of everything that a player fetches.
@@ -49,6 +50,8 @@ type File struct {
 	Rungs int
 	// Based makes a Manifest one whose URLs name its revision's folder. It has a name of its own, so that no URL's text changes.
 	Based bool
+	// KeyTag names the keys of a protected title. It follows the name of the title's folder.
+	KeyTag string
 	// Ticketed makes a MediaPlaylist or a short ladder one viewer's own. A cache ignores the ticket
 	// in its query, so it needs another path than the playlist that all viewers share.
 	// No playlist leads to a Ticketed segment, but a program may look for one beside its playlist.
@@ -77,7 +80,9 @@ func ParsePath(path string) (File, bool) {
 		return File{}, false
 	}
 	f, ok := openings[rest]
-	if f.Key.Title = media.TitleID(id); ok {
+	id, f.KeyTag = drm.CutTag(id)
+	f.Key.Title = media.TitleID(id)
+	if ok {
 		return f, true
 	}
 
@@ -109,6 +114,9 @@ func ParsePath(path string) (File, bool) {
 // Path is the inverse of ParsePath.
 func (f File) Path() string {
 	title := Root + string(f.Key.Title) + "/"
+	if f.KeyTag != "" {
+		title = Root + string(f.Key.Title) + drm.TagMark + f.KeyTag + "/"
+	}
 	if f.Kind == MasterPlaylist || f.Kind == Manifest {
 		return title + f.Name()
 	}

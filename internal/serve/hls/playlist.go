@@ -20,11 +20,12 @@ const header = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
 type Timeline struct {
 	timescale, frameTicks, frames, segmentFrames uint32
 	text                                         bool // its segments are WebVTT, which needs no init segment
+	keyLines                                     string
 }
 
 // TimelineOf gives the timeline of one of a plan's tracks.
 func TimelineOf(p *media.Plan, r media.Rendition) Timeline {
-	return Timeline{p.Timescale, p.FrameTicks, p.Frames, p.SegmentFrames, r.Kind() == media.Subtitles}
+	return Timeline{p.Timescale, p.FrameTicks, p.Frames, p.SegmentFrames, r.Kind() == media.Subtitles, ""}
 }
 
 // Playlist writes the media playlist that all viewers share.
@@ -39,6 +40,7 @@ func (t Timeline) ViewersPlaylist(folder, query string) []byte {
 
 	out := append(make([]byte, 0, 256+int(last+1)*(len(entry)+len(folder)+len(query)+len("99999.m4s\n"))), header...)
 	out = fmt.Appendf(out, "#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n", max(1, longest.Round(time.Second)/time.Second))
+	out = append(out, t.keyLines...)
 	if !t.text {
 		out = fmt.Appendf(out, "#EXT-X-MAP:URI=%q\n", folder+initName)
 	}

@@ -14,7 +14,9 @@ import (
 
 	"golang.org/x/text/unicode/norm"
 
+	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 )
 
 // Track is one choice. Its Name is one line that no other track of its kind has, and its Language
@@ -24,6 +26,8 @@ type Track struct {
 	media.Variant
 	// Folder is the URL of the folder that holds its rendition's, relative to the playlist. It is empty, or ends in a slash.
 	Folder string
+	// Key is nil unless the track is encrypted.
+	Key *drm.Key
 }
 
 // Offer is a title's tracks by kind. Exactly one track of sound is the default, if there is any
@@ -32,6 +36,7 @@ type Offer struct {
 	Plan                    *media.Plan
 	Video, Sound, Subtitles []Track
 	Edition                 media.Edition
+	Scheme                  cenc.Scheme // empty unless the title is protected
 	// Ticket, if set, makes the playlists one viewer's own.
 	Ticket string
 }

@@ -43,6 +43,9 @@ func (x *exchange) serveOpening() error {
 	if x.file.Based {
 		tracks.MoveTo(offer.FolderOf(x.title.ID))
 	}
+	if x.keys != nil {
+		tracks.Protect(x.title.ID, x.keys)
+	}
 	if tiers == 0 || x.file.Ticketed {
 		tracks.Ticket = x.ticket.text
 		x.sendViewersPlaylist(contentType, write(tracks))
@@ -58,7 +61,10 @@ func (x *exchange) shortLadder(tiers int) string {
 	file := hls.File{Kind: x.file.Kind, Rungs: tiers, Ticketed: x.ticket.text != ""}
 	query := offer.Query(x.ticket.text)
 	if x.title.Plan.Named {
-		return offer.FolderOf(x.title.Content()) + file.Name() + query
+		return offer.Tagged(offer.FolderOf(x.title.Content()), x.keys) + file.Name() + query
+	}
+	if x.keys != nil {
+		return offer.Tagged(offer.FolderOf(x.title.ID), x.keys) + file.Name() + query
 	}
 	file.Based = x.file.Based
 	return file.Name() + query
@@ -73,6 +79,9 @@ func (x *exchange) redirect(to string) {
 }
 
 func (x *exchange) serveInit() (err error) {
+	if x.isEncrypted() {
+		return x.serveEncryptedInit()
+	}
 	var init []byte
 	rendition := x.file.Key.Rendition
 	if rendition.Kind() == media.Subtitles {
@@ -89,7 +98,7 @@ func (x *exchange) segmentFile(digest media.Digest, saved body) (file, error) {
 	kind := x.file.Key.Rendition.Kind()
 	switch {
 	case kind != media.Subtitles:
-		return file{mp4Types[kind], immutable, digest, saved}, nil
+		return file{mp4Types[kind], immutable, x.sentDigest(digest), saved}, nil
 	case x.file.Kind == hls.Segment:
 		return file{textType, immutable, digest, saved}, nil
 	}

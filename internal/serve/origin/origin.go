@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 	"github.com/wick-cluster/wick/internal/serve/signing"
@@ -70,7 +71,9 @@ type Config struct {
 	Copies    Copies
 	Encoder   Encoder
 	// Keys gives the keys of signed URLs, as signing.Follow does.
-	Keys   func() (signing.Keyring, error)
+	Keys func() (signing.Keyring, error)
+	// Vault reads the keys of protected titles.
+	Vault  *drm.Vault
 	Access Access
 	Limits Limits
 	Spool  Spool
@@ -86,13 +89,14 @@ type Config struct {
 
 // Origin is the http.Handler for the paths under hls.Root and signing.Root.
 type Origin struct {
-	cfg       Config
-	playlists *playlists
-	allowance *allowance
-	outbox    *outbox
-	metrics   *metrics
-	starts    *startTimer
-	refusals  *refusalLog
+	cfg        Config
+	playlists  *playlists
+	encrypters *encrypters
+	allowance  *allowance
+	outbox     *outbox
+	metrics    *metrics
+	starts     *startTimer
+	refusals   *refusalLog
 
 	unanswered unanswered
 }
@@ -105,13 +109,14 @@ func New(cfg Config) *Origin {
 	}
 	metrics := newMetrics(cfg.Metrics)
 	return &Origin{
-		cfg:       cfg,
-		playlists: newPlaylists(),
-		allowance: newAllowance(cfg.Limits),
-		outbox:    newOutbox(cfg.Limits.outboxBytes(), newSpool(cfg.Spool, spoolFiles())),
-		metrics:   metrics,
-		starts:    &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
-		refusals:  &refusalLog{log: cfg.Log, reasons: map[string]logged{}},
+		cfg:        cfg,
+		playlists:  newPlaylists(),
+		encrypters: newEncrypters(),
+		allowance:  newAllowance(cfg.Limits),
+		outbox:     newOutbox(cfg.Limits.outboxBytes(), newSpool(cfg.Spool, spoolFiles())),
+		metrics:    metrics,
+		starts:     &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
+		refusals:   &refusalLog{log: cfg.Log, reasons: map[string]logged{}},
 
 		unanswered: unanswered{conns: map[*exchange]net.Conn{}},
 	}
@@ -148,6 +153,7 @@ type exchange struct {
 	until   time.Time // when its URL stops working; zero if it never does
 	file    hls.File
 	title   *media.Title
+	keys    *drm.Set // nil unless the title is protected
 	ticket  signedTicket
 	// byNumber says that the path leads to a Named revision by its number, which another may come to have.
 	byNumber bool

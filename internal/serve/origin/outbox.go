@@ -119,6 +119,9 @@ func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, again
 		c.release()
 		return p, nil
 	}
+	if fetched, ok := c.(heap); ok {
+		p.resize(int64(len(fetched.Bytes())))
+	}
 	p.replace(c)
 	if again && p.queue != &o.filling {
 		o.sendAway(p, &o.lent)
@@ -273,6 +276,13 @@ func (p *parcel) moveTo(q *queue) {
 		p.place = q.PushBack(p)
 		q.bytes += p.size
 	}
+}
+
+// resize corrects the size for which the parcel was given room, since encryption adds a little. It comes before
+// the parcel has content, and so before any reply reads its size.
+func (p *parcel) resize(size int64) {
+	p.queue.bytes += size - p.size
+	p.size = size
 }
 
 // replace releases the parcel's content, and keeps c in its place unless the parcel is closed.

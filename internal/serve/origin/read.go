@@ -31,11 +31,14 @@ func (remade) Error() string { return "the segment was encoded again" }
 // fetch puts a saved segment in the outbox. Each record that it tries waits for room of its own.
 func (d *delivery) fetch(ctx context.Context) (*parcel, error) {
 	for tried := []ledger.Record{d.record}; ; tried = append(tried, d.record) {
-		p, err := d.outbox.get(ctx, d.record.Digest, int64(d.record.Size), d.resumed != nil, func(stall func()) (content, error) {
+		p, err := d.outbox.get(ctx, d.sentDigest(d.record.Digest), int64(d.record.Size), d.resumed != nil, func(stall func()) (content, error) {
 			if d.resumed != nil {
 				d.resumed()
 			}
 			bytes, err := d.read(ctx, tried, stall)
+			if err == nil {
+				bytes, err = d.encrypt(bytes)
+			}
 			return heap{bytes}, err
 		})
 		moved, ok := errors.AsType[remade](err)

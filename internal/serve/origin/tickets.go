@@ -55,7 +55,7 @@ func (x *exchange) admit() (tiers int, err error) {
 // serveMediaPlaylist serves the list of a track's segments: the one that all share, or a viewer's own.
 func (x *exchange) serveMediaPlaylist() {
 	rendition := x.file.Key.Rendition
-	timeline := hls.TimelineOf(&x.title.Plan, rendition)
+	timeline := hls.TimelineOf(&x.title.Plan, rendition).EncryptedWith(x.keys.KeyOf(rendition))
 	if !x.file.Ticketed {
 		x.sendPlaylist(playlistType, timeline, timeline.Playlist)
 		return

@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"errors"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -22,11 +23,15 @@ func (x *exchange) findTitle() error {
 		if !found && x.cfg.OnUnknown != nil {
 			x.cfg.OnUnknown(id)
 		}
-		plays := found && title.Plays(time.Now())
-		if plays {
-			x.title = title
+		if !found || !title.Plays(time.Now()) {
+			return false, err
 		}
-		return plays, err
+		x.keys, err = x.keysIn(title)
+		if errors.Is(err, errNoTitle) { // this node may be behind a change of keys
+			return false, nil
+		}
+		x.title = title
+		return true, err
 	})
 	if err != nil {
 		return err
@@ -40,7 +45,7 @@ func (x *exchange) findTitle() error {
 // lastLook is how long a request that has waited once may wait for its node to catch up.
 const lastLook = 500 * time.Millisecond
 
-// stillPlays refuses a title that was withdrawn or deleted while the request waited. A start, and a
+// stillPlays refuses a title that was withdrawn, deleted or given other keys while the request waited. A start, and a
 // request that is refused anyway, have a time by which they are due, and wait no longer.
 func (x *exchange) stillPlays(due bool) error {
 	until := time.Now().Add(lastLook)
@@ -49,7 +54,7 @@ func (x *exchange) stillPlays(due bool) error {
 	}
 	found, err := x.atPresent(until, func() (bool, error) {
 		title, found, err := x.cfg.Ledger.Title(x.title.ID)
-		return found && title.Plays(time.Now()), err
+		return found && title.Plays(time.Now()) && title.Protection == x.title.Protection, err
 	})
 	if err == nil && !found {
 		return errNoTitle

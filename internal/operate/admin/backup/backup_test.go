@@ -70,7 +70,7 @@ func newCluster(t *testing.T, length time.Duration, bodies ...string) cluster {
 }
 
 func (c cluster) backUp(t *testing.T) []byte {
-	stream, err := c.Backup(c.origin, keyOf(1).Seal)
+	stream, err := c.Backup(c.origin, keyOf(1).Seal, keyOf(1).SealSetting)
 	require.NoError(t, err)
 	defer stream.Close()
 	data, err := io.ReadAll(stream)

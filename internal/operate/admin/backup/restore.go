@@ -85,7 +85,7 @@ func (b *Backup) source(key Key, applied bool, sealed *[]string) (source merge.S
 	defer func() { err = errors.Join(err, view.Close()) }()
 	if !applied {
 		source.Trail, source.Heads = view.Trail, []merge.Stamp{view.Head}
-		source.Credentials, err = view.Credentials()
+		source.Credentials, err = key.credentialsOf(view)
 	}
 	source.Walk = func(yield func(merge.Title, error) bool) {
 		err := b.eachTitle(func(title merge.Title) (more bool, err error) {

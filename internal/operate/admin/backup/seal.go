@@ -35,6 +35,27 @@ func (k Key) Seal(id media.TitleID, location string) (shown string, sealed []byt
 	return shown, newAEAD(k[0]).Seal(nil, nil, []byte(location), []byte(id))
 }
 
+// SealSetting is a ledger.SealSetting.
+func (k Key) SealSetting(name string, value []byte) []byte {
+	return newAEAD(k[0]).Seal(nil, nil, value, []byte(name))
+}
+
+// credentialsOf gives a backup's credentials with the secret ones opened. It leaves out any that takes another key.
+func (k Key) credentialsOf(backup *ledger.View) (merge.Credentials, error) {
+	credentials, err := backup.Credentials()
+	for name, decisions := range credentials {
+		if !ledger.IsSecret(name) {
+			continue
+		}
+		value, opens := k.open(media.TitleID(name), []byte(decisions[0].Value))
+		credentials[name] = merge.Decided(decisions[0].Stamp, merge.Secret(value))
+		if !opens {
+			delete(credentials, name)
+		}
+	}
+	return credentials, err
+}
+
 // unseal gives a title of the backup its sources' whole locations. It reports false if that takes another cluster's
 // key. What is left of such a location then replaces no other.
 func (b *Backup) unseal(key Key, title *merge.Title) (whole bool, _ error) {

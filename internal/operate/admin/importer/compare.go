@@ -152,7 +152,7 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 	}
 	was.Availability = standing.Availability
 	overtaken := r.unseen(standing.Decided.Media)
-	title, edit := was, EditOf(f.Row, r.Withdrawn)
+	title, edit := was, r.editOf(f.Row)
 	if r.Defaults {
 		c.keepDefaults(&edit, standing)
 	}

@@ -19,6 +19,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/protect"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
@@ -57,6 +58,8 @@ type Importer struct {
 	Sources Sources
 	// ProbeTracks plans the tracks of a file of subtitles or audio, for a film.
 	ProbeTracks func(ctx context.Context, film *media.Plan, location string) (media.Plan, []string, error)
+	// KeysFor gets titles' keys. For a dry run it asks no key server.
+	KeysFor func(ctx context.Context, request *protect.Request, ids []media.TitleID, dryRun bool) (Keys, error)
 	// Current returns once the ledger holds all that was committed before the call.
 	Current func(context.Context) error
 	// Commit fails with a status of 409 or 412 if the ledger refuses.
@@ -81,6 +84,8 @@ type Request struct {
 	Defaults bool
 	// Withdrawn, if set, withdraws or releases the titles in the same step.
 	Withdrawn *bool
+	// Protect, if set, encrypts the titles in the same step.
+	Protect *protect.Request
 	// Confined, if set, is where all sources must lie. Such a request makes no stand-in.
 	Confined *source.Prefixes
 }
@@ -93,6 +98,7 @@ type Import struct {
 	holds       int  // rows
 	onlyProfile bool // it may change nothing else of a title's media
 	total       api.ImportResult
+	keys        Keys
 
 	Board     *Board
 	reporting sync.Mutex
@@ -113,6 +119,9 @@ func (r *Import) Run(ctx context.Context, progress func(api.ImportProgress)) (ap
 	r.progress = progress
 	if err := catalog.Refuse(r.Bad); err != nil && !r.SkipBad {
 		return api.ImportResult{}, refusal(http.StatusBadRequest, err)
+	}
+	if err := r.getKeys(ctx); err != nil {
+		return api.ImportResult{}, err
 	}
 	if err := r.checkPlaceEarly(ctx); err != nil {
 		return api.ImportResult{}, err

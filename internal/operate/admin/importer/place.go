@@ -19,6 +19,8 @@ func Loosening(id media.TitleID, was, next media.Availability) string {
 		return fmt.Sprintf("release %q", id)
 	case startsSooner || endLifted || endsLater:
 		return fmt.Sprintf("widen the dates of %q", id)
+	case was.Protection != "" && next.Protection != was.Protection:
+		return fmt.Sprintf("replace the keys of %q", id)
 	}
 	return ""
 }
@@ -38,7 +40,7 @@ func (r *Import) checkPlaceEarly(ctx context.Context) error {
 			return err
 		}
 		for i, standing := range standings {
-			title, edit := media.Title{Availability: standing.Availability}, EditOf(&rows[i], r.Withdrawn)
+			title, edit := media.Title{Availability: standing.Availability}, r.editOf(&rows[i])
 			edit.Yield(&title, standing.Decided, r.unseen)
 			edit.Apply(&title)
 			deed := Loosening(ids[i], standing.Availability, title.Availability)

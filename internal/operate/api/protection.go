@@ -1,0 +1,73 @@
+package api
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+)
+
+// ProtectHeader carries an import's Protect, as JSON. Its body is the catalogue, and proxies log queries.
+const ProtectHeader = "Wick-Protect"
+
+// Protect says how to encrypt titles. It has either Keys or CPIX.
+type Protect struct {
+	Keys []GivenKey `json:"keys,omitempty"`
+	CPIX *KeyServer `json:"cpix,omitempty"`
+	// Scheme is cbcs unless it is cenc, or both, which gives HLS the first and DASH the second.
+	Scheme string `json:"scheme,omitempty"`
+	// Systems, unless they are given, are widevine, playready and fairplay, and with Keys also clearkey.
+	Systems []string `json:"systems,omitempty"`
+}
+
+// GivenKey is a content key that the caller has. Its values are hexadecimal.
+type GivenKey struct {
+	// Tracks is audio, sd or hd. A key without it is for all the tracks that have no other.
+	Tracks string `json:"tracks,omitempty"`
+	KID    string `json:"kid"`
+	Key    string `json:"key"`
+	IV     string `json:"iv,omitempty"`
+}
+
+// KeyServer speaks SPEKE 2.
+type KeyServer struct {
+	URL     string            `json:"url"`
+	Headers map[string]string `json:"headers,omitempty"`
+	// NewKeys asks even for a title that already has keys from the same request.
+	NewKeys bool `json:"new_keys,omitempty"`
+}
+
+// ProtectTitles names the titles to encrypt.
+type ProtectTitles struct {
+	IDs []string `json:"ids"`
+	Protect
+}
+
+// KeyInUse is what is public about one of a protected title's keys.
+type KeyInUse struct {
+	Scheme  string   `json:"scheme"`
+	Tracks  string   `json:"tracks"`
+	KID     string   `json:"kid"`
+	IV      string   `json:"iv,omitempty"` // only cbcs has a constant one
+	Systems []string `json:"systems"`
+}
+
+// Protect encrypts titles, and takes their other URLs down.
+func (c *Client) Protect(ctx context.Context, ids []string, how Protect) error {
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/protect", ProtectTitles{ids, how}, nil)
+}
+
+// Unprotect undoes Protect.
+func (c *Client) Unprotect(ctx context.Context, ids []string) error {
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/unprotect", IDs{ids}, nil)
+}
+
+// protecting gives a client whose import encrypts its titles, unless how is nil.
+func (c *Client) protecting(how *Protect) *Client {
+	if how == nil {
+		return c
+	}
+	text, _ := json.Marshal(how) // it has only text and flags
+	one := *c
+	one.protect = string(text)
+	return &one
+}
