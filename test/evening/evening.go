@@ -2,12 +2,12 @@
 // small cluster takes seconds, so a rule can be tried on many audiences.
 //
 // The viewers are those of package bench. The inbox, the queue, admission, the planner, and every node's gate
-// and demand are the real code. Encodes take their list price, the ledger is one table that all nodes
+// and demand are the real code, which package model drives.
+// Encodes take their list price, the ledger is one table that all nodes
 // see at once, and messages, copies and commits take fixed times.
 package evening
 
 import (
-	"container/heap"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,6 +18,7 @@ import (
 	"github.com/wick-cluster/wick/internal/measure/bench/abr"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/test/sim/model"
 )
 
 // The times that are not the scheduler's doing.
@@ -102,29 +103,12 @@ func (m Minute) ColdAt(share float64) time.Duration {
 	return slices.Sorted(slices.Values(m.Cold))[int(share*float64(len(m.Cold)-1))]
 }
 
-type event struct {
-	at    time.Duration
-	order int
-	run   func()
-}
-
-type events []event
-
-func (e events) Len() int      { return len(e) }
-func (e events) Swap(i, j int) { e[i], e[j] = e[j], e[i] }
-func (e events) Less(i, j int) bool {
-	return e[i].at < e[j].at || e[i].at == e[j].at && e[i].order < e[j].order
-}
-func (e *events) Push(any) {} // at has appended it
-func (e *events) Pop() any { *e = (*e)[:len(*e)-1]; return nil }
-
 type world struct {
 	Config
 	*Library
+	model.Timeline
 	random  *rand.Rand
-	now     time.Duration
-	events  events
-	order   int
+	arrived int     // viewers so far
 	nodes   []*node // those that are alive first
 	alive   int
 	leader  *coordinator // nil in a failover
@@ -139,7 +123,7 @@ func Run(c Config) ([]Minute, error) {
 	}
 	end := c.Ramp + c.Duration
 	w := &world{
-		Config: c, Library: NewLibrary(c.Catalogue), random: rand.New(rand.NewPCG(c.Seed, 0)), now: -time.Second,
+		Config: c, Library: NewLibrary(c.Catalogue), random: rand.New(rand.NewPCG(c.Seed, 0)), Timeline: model.Timeline{Now: -time.Second},
 		alive: max(3, int(c.Slots/10)), minutes: make([]Minute, (end+time.Minute-1)/time.Minute),
 	}
 	for i := range w.alive {
@@ -155,44 +139,31 @@ func Run(c Config) ([]Minute, error) {
 		visits = append(visits, bench.Visit{Title: row.ID, Player: abr.Fixed{}, Legs: []bench.Leg{{From: c.BurstAt, To: c.BurstAt, Rendition: media.R1080}}})
 	}
 	for _, visit := range visits {
-		w.at(visit.Legs[0].From, func() { w.newViewer(visit).arrive() })
+		w.At(visit.Legs[0].From, func() { w.newViewer(visit).arrive() })
 	}
 	for range c.Crawlers {
-		w.at(0, w.crawl)
+		w.At(0, w.crawl)
 	}
 	if c.FaultAt > 0 {
-		w.at(c.FaultAt, w.fail)
+		w.At(c.FaultAt, w.fail)
 	}
-	for w.events[0].at < end {
-		next := w.events[0]
-		heap.Pop(&w.events)
-		w.now = next.at
-		next.run()
-	}
+	w.RunUntil(end - 1)
 	return w.minutes, nil
 }
 
-func (w *world) clock() time.Time { return time.Unix(1e9, 0).Add(w.now) }
+func (w *world) Time() time.Time { return time.Unix(1e9, 0).Add(w.Now) }
 
-func (w *world) minute() *Minute { return &w.minutes[w.now/time.Minute] }
-
-func (w *world) at(t time.Duration, run func()) {
-	w.order++
-	w.events = append(w.events, event{max(t, w.now), w.order, run})
-	heap.Push(&w.events, nil)
-}
-
-func (w *world) in(d time.Duration, run func()) { w.at(w.now+d, run) }
+func (w *world) minute() *Minute { return &w.minutes[w.Now/time.Minute] }
 
 // every repeats something for as long as it says so, from a moment of its own.
 func (w *world) every(period time.Duration, run func() bool) {
 	var again func()
 	again = func() {
 		if run() {
-			w.in(period, again)
+			w.In(period, again)
 		}
 	}
-	w.in(time.Duration(w.random.Int64N(int64(period))), again)
+	w.In(time.Duration(w.random.Int64N(int64(period))), again)
 }
 
 func (w *world) anyNode() *node { return w.nodes[w.random.IntN(w.alive)] }
@@ -203,5 +174,5 @@ func (w *world) fail() {
 	for _, n := range w.nodes[w.alive:] {
 		n.die()
 	}
-	w.in(failover, func() { w.lead(epoch + 1) })
+	w.In(failover, func() { w.lead(epoch + 1) })
 }

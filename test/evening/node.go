@@ -12,14 +12,15 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
+	"github.com/wick-cluster/wick/test/sim/model"
 )
 
-// node is a worker and an origin.
+// node is a worker and an origin. It implements model.WorkerHost.
 type node struct {
 	*world
 	id      member.ID
-	gate    *gate.Gate
-	table   *demand.Table
+	worker  *model.Worker
+	origin  *model.Origin
 	tasks   map[gate.TaskID]*task
 	busy    time.Duration // slot time for viewers, when it was last counted
 	link    [2]time.Duration
@@ -36,28 +37,22 @@ type task struct {
 	serial int // tells its newest timer from the others
 }
 
-var builds = []string{media.StandInBuild}
-
 func (w *world) newNode(id member.ID, slots int) *node {
 	n := &node{
-		world: w, id: id, gate: gate.New(gate.Config{Slots: slots, Cost: cost}), tasks: map[gate.TaskID]*task{}, waiting: map[int]*viewer{},
+		world: w, id: id, tasks: map[gate.TaskID]*task{}, waiting: map[int]*viewer{},
 		remakes: map[media.Key][]func(){},
 	}
-	n.table = demand.NewTable(w.clock(), func(d *wire.Demand, hurry bool) bool {
-		n.uplink(hurry, &wire.Uplink{Demand: d})
-		return w.leader != nil
-	})
+	n.worker, n.origin = model.NewWorker(n, slots), model.NewOrigin(n, w.Library)
 	w.every(demand.TickEvery, func() bool {
 		if !n.dead {
-			n.table.Tick(w.clock())
+			n.origin.Table.Tick(w.Time())
 		}
 		return !n.dead
 	})
 	w.every(wire.ReportEvery, func() bool {
 		if !n.dead {
-			n.gate.Tick(w.clock())
-			n.carryOut(true)
-			busy := n.gate.Used(w.clock(), wire.Playback) + n.gate.Used(w.clock(), wire.Lookahead)
+			n.worker.Tick()
+			busy := n.worker.Gate.Used(w.Time(), wire.Playback) + n.worker.Gate.Used(w.Time(), wire.Lookahead)
 			m := w.minute()
 			m.Slots, m.Busy, n.busy = m.Slots+float64(slots)*wire.ReportEvery.Seconds(), m.Busy+(busy-n.busy).Seconds(), busy
 		}
@@ -68,15 +63,15 @@ func (w *world) newNode(id member.ID, slots int) *node {
 
 // cross sends a message one way over the node's link to the coordinator. One that is in no hurry waits for company.
 func (n *node) cross(way int, hurry bool, deliver func()) {
-	at := n.now + transit
+	at := n.Now + transit
 	if !hurry {
 		at = max(n.link[way], at)
-		if at == n.now+transit {
+		if at == n.Now+transit {
 			at += min(100*time.Millisecond, time.Duration(len(n.nodes))*100*time.Microsecond)
 		}
 	}
 	n.link[way] = max(n.link[way], at)
-	n.at(at, deliver)
+	n.At(at, deliver)
 }
 
 // send is from the coordinator.
@@ -88,81 +83,74 @@ func (n *node) send(hurry bool, deliver func()) {
 	})
 }
 
-func (n *node) uplink(hurry bool, m *wire.Uplink) {
-	if to := n.leader; to != nil && !n.dead {
+func (n *node) Uplink(m *wire.Uplink, hurry bool) bool {
+	to := n.leader
+	if to != nil && !n.dead {
 		n.cross(1, hurry, func() {
-			if n.leader == to {
-				to.receive(n, m)
+			if to.Leads() && to.Receive(n.id, m, 0) {
+				to.Wake()
 			}
 		})
 	}
+	return to != nil
 }
 
-func (n *node) obey(orders wire.Orders) {
-	n.gate.Obey(n.clock(), orders)
-	n.carryOut(false)
-}
-
-// later gives the gate an event after a while.
-func (n *node) later(d time.Duration, give func(now time.Time)) {
-	n.in(d, func() {
+func (n *node) After(delay time.Duration, run func()) {
+	n.In(delay, func() {
 		if !n.dead {
-			give(n.clock())
-			n.carryOut(false)
+			run()
 		}
 	})
 }
 
-func (n *node) carryOut(report bool) {
-	e := n.gate.Effects()
+// later gives the gate an event after a while.
+func (n *node) later(delay time.Duration, event func(now time.Time)) {
+	n.After(delay, func() { n.worker.Handle(event) })
+}
+
+func (n *node) Encode(e *gate.Effects) {
 	for _, id := range e.Cancel {
 		delete(n.tasks, id)
 	}
 	for _, p := range e.Paces {
 		n.pace(p)
 	}
-	for _, d := range e.Delivers {
-		to := n.nodes[d.To-1]
-		to.later(transit, func(now time.Time) { to.gate.Arrived(now, d.Key, nil) })
+}
+
+func (n *node) Visit(to member.ID, arrive func(*model.Worker)) {
+	other := n.nodes[to-1]
+	other.After(transit, func() { arrive(other.worker) })
+}
+
+func (n *node) Save(s gate.Save) {
+	for _, serve := range n.remakes[s.Key] {
+		n.In(0, serve)
 	}
-	for _, s := range e.Saves {
-		for _, serve := range n.remakes[s.Key] {
-			n.in(0, serve)
-		}
-		if delete(n.remakes, s.Key); !s.Local {
-			n.later(copying, func(now time.Time) { n.gate.Saved(now, s.Task, ledger.Claim{}) })
-		}
-	}
-	if e.Wake > 0 {
-		n.later(e.Wake, n.gate.Tick)
-	}
-	m := wire.Uplink{Results: e.Results}
-	if report || e.Report {
-		m.Report = &wire.Report{Builds: builds}
-		n.gate.Describe(n.clock(), m.Report)
-	}
-	if m.Report != nil || len(m.Results) > 0 {
-		n.uplink(e.Report || e.Hurry, new(m))
+	delete(n.remakes, s.Key)
+	if !s.Local {
+		n.later(copying, func(now time.Time) { n.worker.Gate.Saved(now, s.Task, ledger.Claim{}) })
 	}
 }
+
+func (n *node) AddHealth(*wire.Report) {} // a node is well or dead
 
 func (n *node) pace(p gate.Pace) {
 	t := n.tasks[p.Task]
 	if t == nil {
-		t = &task{cost: cost(encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part})}
+		t = &task{cost: model.Cost(encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part})}
 		n.tasks[p.Task] = t
 	}
 	if t.width > 0 {
-		t.cost.Price -= time.Duration(float64(n.now-t.since) * t.cost.Speed(t.width))
+		t.cost.Price -= time.Duration(float64(n.Now-t.since) * t.cost.Speed(t.width))
 	}
-	if t.width, t.since, t.serial = p.Width, n.now, t.serial+1; p.Width == 0 {
+	if t.width, t.since, t.serial = p.Width, n.Now, t.serial+1; p.Width == 0 {
 		return
 	}
 	serial := t.serial
 	n.later(t.cost.Time(p.Width), func(now time.Time) {
 		if t.serial == serial {
 			delete(n.tasks, p.Task)
-			n.gate.Encoded(now, p.Task, nil)
+			n.worker.Gate.Encoded(now, p.Task, nil)
 		}
 	})
 }
@@ -170,13 +158,13 @@ func (n *node) pace(p gate.Pace) {
 // remake has the node make a lost segment for a start of its own.
 func (n *node) remake(r demand.Request, serve func()) {
 	n.remakes[r.Key] = append(n.remakes[r.Key], serve)
-	n.later(0, func(now time.Time) { n.gate.Remake(now, r.Key, &r.Title.Plan) })
+	n.later(0, func(now time.Time) { n.worker.Gate.Remake(now, r.Key, &r.Title.Plan) })
 }
 
 // die sends the viewers who wait here to other nodes.
 func (n *node) die() {
 	n.dead = true
 	for _, number := range slices.Sorted(maps.Keys(n.waiting)) {
-		n.in(transit, n.waiting[number].retry)
+		n.In(transit, n.waiting[number].retry)
 	}
 }

@@ -38,9 +38,9 @@ type viewer struct {
 }
 
 func (w *world) newViewer(visit bench.Visit) *viewer {
-	w.order++
+	w.arrived++
 	title, _, _ := w.Title(visit.Title) // a Library never fails
-	return &viewer{world: w, Visit: visit, number: w.order, title: title, node: w.anyNode(), began: w.now, starting: true}
+	return &viewer{world: w, Visit: visit, number: w.arrived, title: title, node: w.anyNode(), began: w.Now, starting: true}
 }
 
 // ask begins a request, at another node if its own has died.
@@ -53,7 +53,7 @@ func (v *viewer) ask(retry func()) {
 
 func (v *viewer) hangUp() {
 	if v.waiter != nil {
-		v.node.table.Leave(v.waiter)
+		v.node.origin.Table.Leave(v.waiter)
 	}
 	v.turn, v.waiter, v.retry = v.turn+1, nil, func() {}
 	delete(v.node.waiting, v.number)
@@ -62,7 +62,7 @@ func (v *viewer) hangUp() {
 // after runs something in a while, unless the viewer has moved on.
 func (v *viewer) after(d time.Duration, run func()) {
 	turn := v.turn
-	v.in(d, func() {
+	v.In(d, func() {
 		if turn == v.turn {
 			run()
 		}
@@ -71,15 +71,15 @@ func (v *viewer) after(d time.Duration, run func()) {
 
 func (v *viewer) arrive() {
 	v.ask(v.arrive)
-	v.node.table.Admit(v.clock(), v.title, demand.ArrivalAt(v.Library, v.title, audience.ReadHabits(v.Library)), func(verdict wire.Verdict) {
+	v.node.origin.Table.Admit(v.Time(), v.title, demand.ArrivalAt(v.Library, v.title, audience.ReadHabits(v.Library)), func(verdict wire.Verdict) {
 		v.hangUp()
 		m := v.minute()
 		m.Arrivals[verdict.Rungs]++
 		if v.rungs = verdict.Rungs; v.rungs > 0 {
-			v.in(approach, v.nextLeg)
+			v.In(approach, v.nextLeg)
 			return
 		}
-		if v.now-v.began > coldLimit {
+		if v.Now-v.began > coldLimit {
 			m.LateRefusals++
 		}
 		for _, l := range v.Legs {
@@ -96,7 +96,7 @@ func bits(r media.Rendition) float64 { return float64(r.Bitrate()) * media.Segme
 func (v *viewer) nextLeg() {
 	if v.leg < len(v.Legs) && v.Legs[v.leg].Switched {
 		v.wants, v.leg = v.Legs[v.leg].Rendition, v.leg+1
-		v.at(v.Legs[v.leg-1].To, v.nextLeg)
+		v.At(v.Legs[v.leg-1].To, v.nextLeg)
 		return
 	}
 	v.stall()
@@ -105,7 +105,7 @@ func (v *viewer) nextLeg() {
 	}
 	l := v.Legs[v.leg]
 	if v.seeks = v.leg > 0; v.seeks {
-		v.began = v.now
+		v.began = v.Now
 	}
 	v.leg, v.wants, v.next, v.starting, v.dry = v.leg+1, l.Rendition, uint32(l.First), true, 0
 	v.fetch()
@@ -113,7 +113,7 @@ func (v *viewer) nextLeg() {
 
 func (v *viewer) stall() {
 	if v.dry > 0 && v.next < v.title.Plan.Segments() {
-		v.minute().Stalled += max(0, v.now-v.dry).Seconds()
+		v.minute().Stalled += max(0, v.Now-v.dry).Seconds()
 	}
 }
 
@@ -128,7 +128,7 @@ func (v *viewer) state() abr.State {
 	usable := min(v.rungs, int(v.wants)+1)
 	return abr.State{
 		Variants: variants[:usable], Listed: min(int(media.R720), usable-1), Line: v.Line * variants[v.wants].Peak,
-		Segment: media.SegmentLength, Buffer: max(0, v.dry-v.now),
+		Segment: media.SegmentLength, Buffer: max(0, v.dry-v.Now),
 	}
 }
 
@@ -141,7 +141,7 @@ func (v *viewer) fetch() {
 	if v.CMCD {
 		r.Hint = demand.Hint{Startup: v.starting, Buffer: state.Buffer}
 	}
-	v.request(r, v.now)
+	v.request(r, v.Now)
 	if patience := v.Player.Patience(state); patience > 0 && v.waiter != nil {
 		v.after(patience, func() {
 			v.Player.GaveUp(v.state(), patience)
@@ -150,43 +150,42 @@ func (v *viewer) fetch() {
 	}
 }
 
-// request does what package origin does with one.
 func (v *viewer) request(r demand.Request, sent time.Duration) {
 	v.ask(func() { v.request(r, sent) })
-	r.Arrived = v.clock()
-	record, saved, _ := v.Record(r.Key)
+	r.Arrived = v.Time()
+	origin, warm := v.node.origin, v.Has(r.Key)
 	wake := func(_ demand.Outcome, err error) {
 		v.waiter = nil
-		v.after(0, func() { v.answered(r, sent, saved, err) })
+		v.after(0, func() { v.answered(r, sent, warm, err) })
 	}
-	table, around := v.node.table, demand.Around(v.Library, r, !saved)
-	if !saved {
-		v.waiter = table.Await(r.Arrived, r, around, wake)
+	reply, _ := origin.Request(r, wake) // a Library never fails
+	if !reply.Saved {
+		v.waiter = reply.Waiter
+		return
+	}
+	if !slices.Equal(reply.Record.Holders, gone) {
+		v.answered(r, sent, true, nil)
 		return
 	}
 	priority := media.Playback
-	if table.Seen(r.Arrived, r, around) {
+	if reply.Start {
 		priority = media.Start
 	}
-	if slices.Equal(record.Holders, gone) {
-		if priority == media.Start && table.MayRemake() {
-			turn := v.turn
-			v.node.remake(r, func() {
-				if turn == v.turn {
-					v.answered(r, sent, true, nil)
-				}
-			})
-		}
-		v.waiter = table.Rebuild(r.Arrived, r, demand.Around(v.Library, r, true), record, priority, wake)
-	} else {
-		v.answered(r, sent, true, nil)
+	if reply.Start && origin.Table.MayRemake() {
+		turn := v.turn
+		v.node.remake(r, func() {
+			if turn == v.turn {
+				v.answered(r, sent, true, nil)
+			}
+		})
 	}
+	v.waiter = origin.Rebuild(r, reply.Record, priority, wake)
 }
 
 func (v *viewer) answered(r demand.Request, sent time.Duration, warm bool, err error) {
 	v.hangUp()
 	m := v.minute()
-	if m.Requests++; v.now-sent > coldLimit {
+	if m.Requests++; v.Now-sent > coldLimit {
 		m.Slow++
 	}
 	if v.starting {
@@ -198,20 +197,20 @@ func (v *viewer) answered(r demand.Request, sent time.Duration, warm bool, err e
 		v.after(time.Second, v.fetch)
 		return
 	}
-	d := abr.Download{Bits: bits(r.Key.Rendition), Sent: v.clock().Add(sent - v.now), Wait: v.now - sent}
+	d := abr.Download{Bits: bits(r.Key.Rendition), Sent: v.Time().Add(sent - v.Now), Wait: v.Now - sent}
 	d.Transfer = time.Duration(d.Bits / v.state().Line * float64(time.Second))
 	v.after(d.Transfer, func() {
 		v.Player.Loaded(v.state(), d)
 		v.stall()
 		m := v.minute()
 		m.Played, m.Got, m.Wanted = m.Played+media.SegmentLength.Seconds(), m.Got+d.Bits, m.Wanted+bits(v.wants)
-		v.next, v.dry = v.next+1, max(v.dry, v.now)+media.SegmentLength
-		v.after(v.dry-v.Buffer-v.now, v.fetch)
+		v.next, v.dry = v.next+1, max(v.dry, v.Now)+media.SegmentLength
+		v.after(v.dry-v.Buffer-v.Now, v.fetch)
 	})
 }
 
 func (v *viewer) started(m *Minute, warm bool, err error) {
-	took, limit, late := v.now-v.began, warmLimit, &m.Late
+	took, limit, late := v.Now-v.began, warmLimit, &m.Late
 	if !warm {
 		limit, m.Cold = coldLimit, append(m.Cold, took)
 	}
@@ -224,15 +223,15 @@ func (v *viewer) started(m *Minute, warm bool, err error) {
 		m.Dropped++
 	}
 	v.starting = false
-	v.at(v.Legs[v.leg-1].To, v.nextLeg)
+	v.At(v.Legs[v.leg-1].To, v.nextLeg)
 }
 
 func (w *world) crawl() {
 	title := w.rows[w.random.IntN(len(w.rows))]
-	r := demand.Request{Title: title, Key: media.Key{Title: title.ID, Rendition: media.R1080, Index: w.random.Uint32N(title.Plan.Segments())}, Arrived: w.clock()}
+	r := demand.Request{Title: title, Key: media.Key{Title: title.ID, Rendition: media.R1080, Index: w.random.Uint32N(title.Plan.Segments())}, Arrived: w.Time()}
 	if w.Has(r.Key) {
-		w.in(transit, w.crawl)
+		w.In(transit, w.crawl)
 		return
 	}
-	w.anyNode().table.Await(r.Arrived, r, demand.Around(w.Library, r, true), func(demand.Outcome, error) { w.in(transit, w.crawl) })
+	_, _ = w.anyNode().origin.Request(r, func(demand.Outcome, error) { w.In(transit, w.crawl) }) // a Library never fails
 }

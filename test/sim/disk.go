@@ -66,7 +66,7 @@ func (p *process) store(id copyID) (ledger.Receipt, bool) {
 		p.disk.loose = append(p.disk.loose, id)
 	}
 	lasts := member.LogIndex(receiptEntries)
-	if w := p.world; w.now < w.calm && w.chance(w.briefReceipts) {
+	if w := p.world; w.Now < w.calm && w.chance(w.briefReceipts) {
 		lasts = member.LogIndex(1 + w.random.IntN(4))
 	}
 	return p.sweeper().Vouch(id.name(), p.ledger.Applied()+lasts), true
@@ -79,9 +79,9 @@ func (p *process) sweeper() *sweeper {
 	return &p.disk.sweeper
 }
 
-// save stores a segment here and on the first other node that answers. A repeated answer is taken
+// Save stores a segment here and on the first other node that answers. A repeated answer is taken
 // for a second copy: telling them apart is left to the ledger.
-func (p *process) save(s gate.Save) {
+func (p *process) Save(s gate.Save) {
 	w, body := p.world, bytes.Join(s.Parts, nil)
 	w.referee.joined(p, s)
 	id := copyID{s.Key, media.Sum(body)}
@@ -100,8 +100,9 @@ func (p *process) save(s gate.Save) {
 				if receipts = append(receipts, receipt); len(receipts) == 2 {
 					over = true
 					w.note(p.id, "has copies of %v %.6v: %v", s.Key, id.digest, receipts)
-					p.worker.gate.Saved(p.now(), s.Task, ledger.Claim{Digest: id.digest, Size: uint32(len(body)), Receipts: receipts})
-					p.carryOut(false)
+					p.worker.Handle(func(now time.Time) {
+						p.worker.Gate.Saved(now, s.Task, ledger.Claim{Digest: id.digest, Size: uint32(len(body)), Receipts: receipts})
+					})
 				}
 			})
 		})
@@ -115,8 +116,9 @@ func (p *process) save(s gate.Save) {
 		}
 		if n == copyAttempts {
 			over = true
-			p.worker.gate.Failed(p.now(), s.Task, wire.Failure{NoCopies: true, Reason: "no second copy"})
-			p.carryOut(false)
+			p.worker.Handle(func(now time.Time) {
+				p.worker.Gate.Failed(now, s.Task, wire.Failure{NoCopies: true, Reason: "no second copy"})
+			})
 			return
 		}
 		for next == member.None || next == p.id || len(receipts) > 0 && next == receipts[0].Node {
@@ -124,7 +126,7 @@ func (p *process) save(s gate.Save) {
 		}
 		ask(next)
 		next = member.None
-		p.after(copyHedgeAfter, func() { attempt(n + 1) })
+		p.After(copyHedgeAfter, func() { attempt(n + 1) })
 	}
 	ask(p.id)
 	attempt(0)
@@ -157,8 +159,8 @@ func (p *process) sweep() {
 		for _, id := range p.disk.loose {
 			names = append(names, id.name())
 		}
-		s.condemned, s.void, s.began = slices.Clone(p.disk.loose), s.Condemn(names), w.now
-	} else if w.now-s.began >= voidAfter && w.now < w.calm {
+		s.condemned, s.void, s.began = slices.Clone(p.disk.loose), s.Condemn(names), w.Now
+	} else if w.Now-s.began >= voidAfter && w.Now < w.calm {
 		p.propose(ledger.Command{Voids: []ledger.Void{s.void}}, func(*ledger.Result) {})
 	}
 }

@@ -65,10 +65,10 @@ func (w *world) drawManyFaults() {
 }
 
 func (w *world) schedule(delay, length time.Duration, strike func() (undo func())) {
-	w.calm = max(w.calm, w.now+delay+length+max(longestDelay, w.log.stubborn))
-	w.in(delay, func() {
+	w.calm = max(w.calm, w.Now+delay+length+max(longestDelay, w.log.stubborn))
+	w.In(delay, func() {
 		if undo := strike(); undo != nil {
-			w.in(length, undo)
+			w.In(length, undo)
 		}
 	})
 }
@@ -102,9 +102,9 @@ func destroy(w *world, n *node, length time.Duration) func() {
 func pause(w *world, n *node, length time.Duration) func() {
 	if p := n.process; p.running() {
 		w.note(n.id, "FAULT pauses for %v", length)
-		p.pausedUntil = w.now + length
+		p.pausedUntil = w.Now + length
 		if w.chance(0.3) {
-			p.now()
+			p.Time()
 			p.clockRead = p.pausedUntil
 		}
 	}

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -52,12 +51,12 @@ func (w *world) hasMajority(p *process) bool {
 
 func (w *world) watchLeader() {
 	if w.hasMajority(w.log.leader) {
-		w.log.led = w.now
+		w.log.led = w.Now
 		w.replicate()
-	} else if w.log.leader == nil || w.now-w.log.led >= electionAfter {
+	} else if w.log.leader == nil || w.Now-w.log.led >= electionAfter {
 		w.elect()
 	}
-	w.in(heartbeatEvery, w.watchLeader)
+	w.In(heartbeatEvery, w.watchLeader)
 }
 
 // elect starts a new term, if any node can win one.
@@ -65,7 +64,7 @@ func (w *world) elect() {
 	for _, i := range w.random.Perm(len(w.nodes)) {
 		if p := w.nodes[i].process; w.hasMajority(p) {
 			w.log.term++
-			w.log.leader, w.log.led = p, w.now
+			w.log.leader, w.log.led = p, w.Now
 			w.stats.Elections++
 			w.note(p.id, "wins term %d", w.log.term)
 			first := w.commit(ledger.Command{})
@@ -101,7 +100,7 @@ func (p *process) learn(term member.Epoch, leader member.ID, committed member.Lo
 	if term > p.term {
 		p.term, p.leader = term, leader
 		if r := p.coordinator; r != nil && r.epoch < term {
-			p.after(w.between(0, w.log.stubborn), r.end)
+			p.After(w.between(0, w.log.stubborn), r.end)
 		}
 	}
 	if p.ledger.Applied() == 0 && w.chance(0.5) {
@@ -117,7 +116,7 @@ func (p *process) learn(term member.Epoch, leader member.ID, committed member.Lo
 		w.must(err)
 		if done := p.awaiting[index]; done != nil {
 			delete(p.awaiting, index)
-			p.after(0, func() { done(result.(*ledger.Result)) })
+			p.After(0, func() { done(result.(*ledger.Result)) })
 		}
 	}
 }
@@ -127,7 +126,7 @@ func (p *process) learn(term member.Epoch, leader member.ID, committed member.Lo
 func (p *process) propose(c ledger.Command, done func(*ledger.Result)) {
 	w := p.world
 	delay, _ := w.transit()
-	w.in(delay+w.between(time.Millisecond, 8*time.Millisecond), func() {
+	w.In(delay+w.between(time.Millisecond, 8*time.Millisecond), func() {
 		if w.hasMajority(w.log.leader) && w.network.linked(p.id, w.log.leader.id) && !w.chance(w.network.loss) {
 			index := w.commit(c)
 			w.replicate()
@@ -136,7 +135,7 @@ func (p *process) propose(c ledger.Command, done func(*ledger.Result)) {
 				return
 			}
 		}
-		p.after(w.between(0, electionAfter), func() { done(nil) })
+		p.After(w.between(0, electionAfter), func() { done(nil) })
 	})
 }
 
@@ -144,12 +143,4 @@ func (p *process) noteBoot() {
 	if seen := p.ledger.Applied(); seen > 0 && !p.ready() {
 		p.propose(ledger.Command{Boots: []ledger.BootNote{{Node: p.id, Boot: p.boot, Seen: seen}}}, func(*ledger.Result) {})
 	}
-}
-
-func (w *world) members() []member.Member {
-	members := slices.Grow([]member.Member(nil), len(w.nodes))
-	for _, n := range w.nodes {
-		members = append(members, member.Member{ID: n.id})
-	}
-	return members
 }

@@ -51,10 +51,10 @@ func (p *process) send(to member.ID, handle func(receiver *process)) {
 	for again := true; again; again = w.chance(w.network.repeat) {
 		delay, late := w.transit()
 		if !late {
-			link.last = max(link.last, w.now+delay)
-			delay = link.last - w.now
+			link.last = max(link.last, w.Now+delay)
+			delay = link.last - w.Now
 		}
-		w.in(delay, func() {
+		w.In(delay, func() {
 			if receiver := w.node(to).process; receiver != nil {
 				receiver.do(func() { handle(receiver) })
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/serve/demand"
+	"github.com/wick-cluster/wick/test/sim/model"
 )
 
 // node is what outlives a crash.
@@ -39,20 +40,21 @@ type process struct {
 
 	replica
 	worker      worker
-	origin      *demand.Table
+	origin      *model.Origin
 	coordinator *coordinator
 }
 
 func (w *world) start(n *node) {
 	n.boots++
-	p := &process{node: n, world: w, boot: n.boots, clockRead: w.now}
+	p := &process{node: n, world: w, boot: n.boots, clockRead: w.Now}
 	p.clock = time.Unix(1_700_000_000, 0).Add(w.between(-time.Hour, time.Hour))
 	p.replica = replica{ledger: ledger.OpenMemory(), awaiting: map[member.LogIndex]func(*ledger.Result){}}
-	p.worker, p.origin = newWorker(n.slots), demand.NewTable(p.now(), p.sendDemand)
+	p.worker = worker{Worker: model.NewWorker(p, n.slots), watch: newGateWatch()}
+	p.origin = model.NewOrigin(p, p.ledger)
 	n.process = p
 	w.note(n.id, "starts boot %d", p.boot)
 	p.every(wire.ReportEvery, p.tickWorker)
-	p.every(demand.TickEvery, func() { p.origin.Tick(p.now()) })
+	p.every(demand.TickEvery, func() { p.origin.Table.Tick(p.Time()) })
 	p.every(heartbeatEvery, p.noteBoot)
 	p.every(sweepEvery, p.sweep)
 }
@@ -68,15 +70,15 @@ func (w *world) processes() (up []*process) {
 }
 
 func (p *process) alive() bool   { return p.process == p }
-func (p *process) running() bool { return p != nil && p.alive() && p.pausedUntil <= p.world.now }
+func (p *process) running() bool { return p != nil && p.alive() && p.pausedUntil <= p.world.Now }
 
 // ready reports whether the node has caught up far enough to see its own boot.
 func (p *process) ready() bool { return p.ledger.Boot(p.id) == p.boot }
 
-// now reads the process's clock, which never runs backwards but keeps its own pace.
-func (p *process) now() time.Time {
-	p.clock = p.clock.Add(time.Duration(float64(p.world.now-p.clockRead) * p.clockRate))
-	p.clockRead = p.world.now
+// Time reads the process's clock, which never runs backwards but keeps its own pace.
+func (p *process) Time() time.Time {
+	p.clock = p.clock.Add(time.Duration(float64(p.world.Now-p.clockRead) * p.clockRate))
+	p.clockRead = p.world.Now
 	return p.clock
 }
 
@@ -84,23 +86,23 @@ func (p *process) now() time.Time {
 func (p *process) do(f func()) {
 	switch w := p.world; {
 	case !p.alive():
-	case p.pausedUntil > w.now:
-		w.in(p.pausedUntil-w.now+w.between(0, 5*time.Millisecond), func() { p.do(f) })
+	case p.pausedUntil > w.Now:
+		w.In(p.pausedUntil-w.Now+w.between(0, 5*time.Millisecond), func() { p.do(f) })
 	default:
 		f()
 	}
 }
 
-// after is a timer on the process's clock.
-func (p *process) after(delay time.Duration, f func()) {
-	p.world.in(time.Duration(float64(delay)/p.clockRate)+time.Microsecond, func() { p.do(f) })
+// After is a timer on the process's clock.
+func (p *process) After(delay time.Duration, f func()) {
+	p.world.In(time.Duration(float64(delay)/p.clockRate)+time.Microsecond, func() { p.do(f) })
 }
 
 func (p *process) every(period time.Duration, f func()) {
 	var tick func()
 	tick = func() {
 		f()
-		p.after(period, tick)
+		p.After(period, tick)
 	}
-	p.after(p.world.between(0, period), tick)
+	p.After(p.world.between(0, period), tick)
 }

@@ -4,27 +4,25 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
-// request takes a viewer's request for its segment, as package origin does.
+// request takes a viewer's request for its segment.
 func (p *process) request(v *viewer) {
 	w := p.world
-	r := demand.Request{Title: v.title, Key: v.key, Arrived: p.now()}
+	r := demand.Request{Title: v.title, Key: v.key, Arrived: p.Time()}
 	r.Hint.Startup = v.starting && w.chance(0.3) // as a player with CMCD says
-	record, saved, err := p.ledger.Record(v.key)
+	reply, err := p.origin.Request(r, p.wake(v, r))
 	w.must(err)
-	if around := demand.Around(p.ledger, r, !saved); saved {
-		p.origin.Seen(p.now(), r, around)
-		p.serve(v, r, record)
-	} else {
-		w.note(p.id, "asks for %v", v.key)
-		v.waiter = p.origin.Await(p.now(), r, around, p.wake(v, r))
+	if reply.Saved {
+		p.serve(v, r, reply.Record)
+		return
 	}
+	w.note(p.id, "asks for %v", v.key)
+	v.waiter = reply.Waiter
 }
 
 func (p *process) serve(v *viewer, r demand.Request, record ledger.Record) {
@@ -38,13 +36,13 @@ func (p *process) serve(v *viewer, r demand.Request, record ledger.Record) {
 		priority = media.Start
 	}
 	p.world.note(p.id, "asks for a rebuild of %v as %v", v.key, priority)
-	v.waiter = p.origin.Rebuild(p.now(), r, demand.Around(p.ledger, r, true), record, priority, p.wake(v, r))
+	v.waiter = p.origin.Rebuild(r, record, priority, p.wake(v, r))
 }
 
 func (p *process) wake(v *viewer, r demand.Request) func(demand.Outcome, error) {
 	return func(outcome demand.Outcome, err error) {
 		v.waiter = nil
-		p.after(0, func() {
+		p.After(0, func() {
 			if err != nil {
 				v.refused(err.Error())
 			} else {
@@ -54,18 +52,13 @@ func (p *process) wake(v *viewer, r demand.Request) func(demand.Outcome, error) 
 	}
 }
 
-func (p *process) sendDemand(d *wire.Demand, _ bool) bool {
-	p.uplink(wire.Uplink{Demand: d})
-	return p.leader != member.None
-}
-
 func (p *process) hear(m wire.Answers) {
 	for _, a := range m.Answers {
 		if a.Failure == "" {
 			p.world.referee.told(p, a.Key, a.Record)
 		}
 	}
-	p.origin.Hear(p.now(), &m)
+	p.origin.Table.Hear(p.Time(), &m)
 }
 
 // watchAfterCalm is how long viewers go on asking once the faults have stopped.
@@ -90,7 +83,7 @@ func (w *world) addViewer(delay time.Duration) *viewer {
 	v := &viewer{world: w}
 	w.viewers = append(w.viewers, v)
 	v.zap()
-	w.in(delay, v.want)
+	w.In(delay, v.want)
 	return v
 }
 
@@ -111,10 +104,10 @@ func (v *viewer) zap() {
 
 func (v *viewer) want() {
 	w := v.world
-	if v.done = w.now > w.calm+watchAfterCalm; v.done {
+	if v.done = w.Now > w.calm+watchAfterCalm; v.done {
 		return
 	}
-	v.since, v.unlucky = w.now, false
+	v.since, v.unlucky = w.Now, false
 	v.asks++
 	v.await(v.asks)
 	v.connect()
@@ -122,7 +115,7 @@ func (v *viewer) want() {
 
 // await has the referee time a request, and moves it if its origin dies.
 func (v *viewer) await(ask int) {
-	v.world.in(250*time.Millisecond, func() {
+	v.world.In(250*time.Millisecond, func() {
 		if v.asks != ask {
 			return
 		}
@@ -140,7 +133,7 @@ func (v *viewer) await(ask int) {
 func (v *viewer) abandon() {
 	v.world.note(v.origin.id, "loses the viewer of %v", v.key)
 	v.world.stats.Abandoned++
-	v.origin.origin.Leave(v.waiter)
+	v.origin.origin.Table.Leave(v.waiter)
 	v.zap()
 	v.want()
 }
@@ -174,7 +167,7 @@ func (v *viewer) moveOn() {
 	if v.key.Index++; v.key.Index == v.title.Plan.Segments() || w.chance(0.2) {
 		v.zap()
 	}
-	w.in(pick(w, 10*time.Millisecond, time.Second, media.SegmentLength), v.want)
+	w.In(pick(w, 10*time.Millisecond, time.Second, media.SegmentLength), v.want)
 }
 
 func (v *viewer) refused(reason string) {

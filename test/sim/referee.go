@@ -142,12 +142,12 @@ func (r *referee) told(p *process, key media.Key, record ledger.Record) {
 
 func (r *referee) waits(v *viewer) {
 	w := r.world
-	waited := w.now - max(v.since, w.calm)
+	waited := w.Now - max(v.since, w.calm)
 	w.stats.LongestWait = max(w.stats.LongestWait, waited)
 	if waited > answerWithin {
 		w.fail(answered, "a viewer has waited for %v since %v, and the faults ended at %v", v.key, v.since, w.calm)
 	}
-	if w.victim != nil && v.starting && !v.unlucky && w.now-v.since > startWithin {
+	if w.victim != nil && v.starting && !v.unlucky && w.Now-v.since > startWithin {
 		w.fail(startsInTime, "a viewer has waited for %v since %v", v.key, v.since)
 	}
 }
@@ -157,14 +157,14 @@ func (r *referee) noteSlots(pace gate.Pace, suspended bool) {
 	if pace.Width == 0 {
 		r.slotless[pace.Key] = math.MaxInt64
 	} else if suspended {
-		r.slotless[pace.Key] = r.world.now
+		r.slotless[pace.Key] = r.world.Now
 	}
 }
 
 // noteGrant forgets the slots of an earlier attempt at a segment, once no node holds a lease on it.
 func (r *referee) noteGrant(key media.Key) {
 	holds := func(n *node) bool {
-		return n.process != nil && slices.ContainsFunc(n.process.worker.gate.Held(n.process.now()), func(h wire.Held) bool { return h.Key == key })
+		return n.process != nil && slices.ContainsFunc(n.process.worker.Gate.Held(n.process.Time()), func(h wire.Held) bool { return h.Key == key })
 	}
 	if _, ran := r.slotless[key]; ran && !slices.ContainsFunc(r.world.nodes, holds) {
 		delete(r.slotless, key)
@@ -192,7 +192,7 @@ func (r *referee) playsOn(v *viewer) bool {
 // isEncodedLate reports whether a start's segment has had a slot, and its time is all but up by its origin's clock.
 func (r *referee) isEncodedLate(v *viewer) bool {
 	last, ran := r.slotless[v.key]
-	return !r.playsOn(v) && ran && last != math.MaxInt64 && float64(r.world.now-v.since)*v.origin.clockRate > float64(wire.AnswerWithin+wire.SlightHoldUp/3)
+	return !r.playsOn(v) && ran && last != math.MaxInt64 && float64(r.world.Now-v.since)*v.origin.clockRate > float64(wire.AnswerWithin+wire.SlightHoldUp/3)
 }
 
 // refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited
@@ -203,7 +203,7 @@ func (r *referee) refused(v *viewer, reason string) {
 		w.fail(answered, "a viewer of %v was refused, with only %v at fault: %s", v.key, w.victim.id, reason)
 	}
 	excused := reason == demand.ErrHeldUp.Error() && r.waitedInLine(v) || reason == demand.ErrEncoding.Error() && r.isEncodedLate(v)
-	if w.now > w.calm && !excused && (!w.sick || w.now > w.calm+failuresLast) {
+	if w.Now > w.calm && !excused && (!w.sick || w.Now > w.calm+failuresLast) {
 		w.fail(answered, "a viewer of %v was refused after the faults ended: %s", v.key, reason)
 	}
 }
@@ -212,16 +212,16 @@ func (r *referee) refused(v *viewer, reason string) {
 func (r *referee) leftover() string {
 	w := r.world
 	leader := w.log.leader
-	if o := leader.coordinator.queue.Overview(leader.now()); o.View.Leases > 0 || slices.Max(o.Queued[:]) > 0 {
+	if o := leader.coordinator.Queue.Overview(leader.Time()); o.View.Leases > 0 || slices.Max(o.Queued[:]) > 0 {
 		return fmt.Sprintf("the coordinator has %d leases and %v queued", o.View.Leases, o.Queued)
 	}
 	for _, title := range w.catalogue {
-		if jobs := leader.coordinator.queue.Jobs(title.ID); len(jobs) > 0 {
+		if jobs := leader.coordinator.Queue.Jobs(title.ID); len(jobs) > 0 {
 			return fmt.Sprintf("the coordinator has the job %v", jobs[0].Key)
 		}
 	}
 	for _, p := range w.processes() {
-		if held := p.worker.gate.Held(p.now()); len(held) > 0 || len(p.worker.tasks) > 0 {
+		if held := p.worker.Gate.Held(p.Time()); len(held) > 0 || len(p.worker.tasks) > 0 {
 			return fmt.Sprintf("%v holds %v and has %d tasks", p.id, held, len(p.worker.tasks))
 		}
 		if p.ledger.Applied() < r.ledger.Applied() {
@@ -239,8 +239,8 @@ func (r *referee) probeCapacity() {
 	leader := w.log.leader.coordinator
 	// A worker that was slow or failing may sit out a while. Only wrong bytes may cost it more.
 	benched := func(n wire.NodeState) bool { return n.Fault != "" }
-	for limit := w.now + benchLasts; w.now < limit && slices.ContainsFunc(leader.queue.Overview(leader.now()).Nodes, benched); {
-		w.runUntil(w.now + time.Second)
+	for limit := w.Now + benchLasts; w.Now < limit && slices.ContainsFunc(leader.Queue.Overview(leader.Time()).Nodes, benched); {
+		w.RunUntil(w.Now + time.Second)
 	}
 	keys := make([]media.Key, 2*w.slots())
 	probe := media.Title{ID: "probe", Plan: media.StandInPlan(time.Duration(len(keys))*media.SegmentLength, media.StandIn{})}
@@ -248,12 +248,12 @@ func (r *referee) probeCapacity() {
 		keys[i] = media.Key{Title: probe.ID, Rendition: media.R1080, Index: uint32(i)}
 	}
 	leader.learn(w.log.term, leader.id, w.commit(ledger.Command{Titles: []media.Title{probe}}))
-	states := leader.queue.Overview(leader.now()).Nodes
-	leader.event(func(now time.Time) { leader.queue.Prewarm(now, media.Prewarm, leader.inbox.Look(now, keys)) })
-	w.runUntil(w.now + 100*time.Millisecond)
+	states := leader.Queue.Overview(leader.Time()).Nodes
+	leader.Prewarm(keys)
+	w.RunUntil(w.Now + 100*time.Millisecond)
 	for _, state := range states {
 		if p := w.node(state.ID).process; p != nil && (!benched(state) || !w.corrupted) {
-			if running := p.worker.gate.Running()[wire.Prewarm]; running != p.slots {
+			if running := p.worker.Gate.Running()[wire.Prewarm]; running != p.slots {
 				w.fail(fullStrength, "%v runs %d parts on %d slots: %+v", p.id, running, p.slots, state)
 			}
 		}

@@ -28,7 +28,7 @@ func newGateWatch() gateWatch {
 
 // ordered watches a gate obey. Orders from a deposed epoch must leave its leases as they were.
 func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
-	watch, g := &p.worker.watch, p.worker.gate
+	watch, g := &p.worker.watch, p.worker.Gate
 	if watch.fence = max(watch.fence, p.term, orders.Epoch); orders.Epoch == watch.fence {
 		for _, grant := range orders.Grants {
 			watch.granted[grantID{grant.Key, orders.Epoch}] = true
@@ -37,8 +37,8 @@ func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 		obey()
 		return
 	}
-	before := g.Held(p.now())
-	if obey(); !slices.Equal(before, g.Held(p.now())) {
+	before := g.Held(p.Time())
+	if obey(); !slices.Equal(before, g.Held(p.Time())) {
 		r.world.fail(fenced, "%v obeyed epoch %d after it knew of %d", p.id, orders.Epoch, watch.fence)
 	}
 }
@@ -69,7 +69,7 @@ func (r *referee) scheduled(p *process, e *gate.Effects) {
 	}
 	priorities := map[media.Key]media.Priority{}
 	var waiting, background *media.Key
-	for _, held := range p.worker.gate.Held(p.now()) {
+	for _, held := range p.worker.Gate.Held(p.Time()) {
 		if priorities[held.Key] = held.Terms.Priority; held.Terms.Priority <= media.Lookahead && !watch.begun[held.Key] {
 			waiting = new(held.Key)
 		}

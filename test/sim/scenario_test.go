@@ -12,7 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func (w *world) leases() int { return w.log.leader.coordinator.queue.View(w.log.leader.now()).Leases }
+func (w *world) leases() int { return w.log.leader.coordinator.Queue.View(w.log.leader.Time()).Leases }
 
 // The coordinator pauses for 30 s with 2,000 leases out. Some workers finish with bytes of their
 // own, send their claims to it, and die. Its successor has those segments made again. Then it wakes,
@@ -23,10 +23,10 @@ func TestAPausedCoordinatorWakesAndKeepsAssigning(t *testing.T) {
 	require.NoError(t, w.play(func() {
 		w.found(setup{slots: slices.Repeat([]int{100}, 41), titles: 40, segments: 40, policy: queue.DefaultPolicy(), prewarm: true})
 		w.log.stubborn = 3 * time.Second
-		for w.runUntil(time.Second); w.leases() < 2000; w.runUntil(w.now + time.Millisecond) {
-			require.Less(t, w.now, 5*time.Second, "there were never 2,000 leases")
+		for w.RunUntil(time.Second); w.leases() < 2000; w.RunUntil(w.Now + time.Millisecond) {
+			require.Less(t, w.Now, 5*time.Second, "there were never 2,000 leases")
 		}
-		old, paused, savedBefore := w.log.leader, w.now, w.stats.Saved
+		old, paused, savedBefore := w.log.leader, w.Now, w.stats.Saved
 		old.pausedUntil, w.calm = paused+pauseFor, paused+pauseFor+w.log.stubborn
 		for _, n := range w.nodes[:5] {
 			if n != old.node {
@@ -41,10 +41,10 @@ func TestAPausedCoordinatorWakesAndKeepsAssigning(t *testing.T) {
 			w.addViewer(w.between(0, time.Second))
 		}
 
-		w.runUntil(paused + time.Second)
+		w.RunUntil(paused + time.Second)
 		require.NotSame(t, old, w.log.leader)
 		assert.Greater(t, w.stats.Saved, savedBefore+100, "within a second, the successor records work that it adopted")
-		w.runUntil(old.pausedUntil - time.Millisecond)
+		w.RunUntil(old.pausedUntil - time.Millisecond)
 		before := w.stats
 		w.finish()
 
@@ -93,7 +93,7 @@ func TestASegmentThatFailsSlowlyEverywhereIsGivenUp(t *testing.T) {
 			n.slowness = 12
 		}
 		w.addViewer(watchAfterCalm - time.Millisecond).key = media.Key{Title: w.catalogue[0].ID, Rendition: media.R720}
-		w.runUntil(watchAfterCalm + answerWithin + time.Second)
+		w.RunUntil(watchAfterCalm + answerWithin + time.Second)
 	}))
 	assert.False(t, w.watching())
 	assert.Positive(t, w.stats.Hedges)

@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/sim/model"
 )
 
 // Stats counts what happened in a run, which shows that it tested something.
@@ -63,7 +64,7 @@ type setup struct {
 
 // world is everything in one run.
 type world struct {
-	timeline
+	model.Timeline
 	setup
 	random *rand.Rand
 	trace  io.Writer
@@ -126,20 +127,20 @@ func (w *world) found(s setup) {
 
 // finish lets the faults end, the viewers leave and the work drain, and has the referee look at what is left.
 func (w *world) finish() {
-	w.runUntil(w.calm + watchAfterCalm)
+	w.RunUntil(w.calm + watchAfterCalm)
 	for w.watching() {
-		w.runUntil(w.now + 500*time.Millisecond)
+		w.RunUntil(w.Now + 500*time.Millisecond)
 	}
 	w.prewarm = false
-	for limit := w.now + drainWithin; ; {
+	for limit := w.Now + drainWithin; ; {
 		// A backlog may take a small cluster long, but it must keep shrinking.
 		saved := w.stats.Saved
-		if w.runUntil(w.now + 500*time.Millisecond); w.stats.Saved > saved {
-			limit = w.now + drainWithin
+		if w.RunUntil(w.Now + 500*time.Millisecond); w.stats.Saved > saved {
+			limit = w.Now + drainWithin
 		}
 		if left := w.referee.leftover(); left == "" {
 			break
-		} else if w.now > limit {
+		} else if w.Now > limit {
 			w.fail(noLeak, "%s", left)
 		}
 	}
@@ -158,7 +159,7 @@ func (v *Violation) Error() string { return fmt.Sprintf("%s: at %v, %s", v.Rule,
 
 // fail ends the run.
 func (w *world) fail(rule, format string, args ...any) {
-	panic(&Violation{rule, w.now, fmt.Sprintf(format, args...)})
+	panic(&Violation{rule, w.Now, fmt.Sprintf(format, args...)})
 }
 
 func (w *world) must(err error) {
@@ -175,7 +176,7 @@ func (w *world) play(script func()) (err error) {
 		case *Violation:
 			err = r
 		default:
-			err = &Violation{noCrash, w.now, fmt.Sprintf("%v\n%s", r, debug.Stack())}
+			err = &Violation{noCrash, w.Now, fmt.Sprintf("%v\n%s", r, debug.Stack())}
 		}
 	}()
 	script()
@@ -184,7 +185,7 @@ func (w *world) play(script func()) (err error) {
 
 func (w *world) note(who member.ID, format string, args ...any) {
 	if w.trace != nil {
-		fmt.Fprintf(w.trace, "%9.4f %v %s\n", w.now.Seconds(), who, fmt.Sprintf(format, args...))
+		fmt.Fprintf(w.trace, "%9.4f %v %s\n", w.Now.Seconds(), who, fmt.Sprintf(format, args...))
 	}
 }
 

@@ -5,16 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
-	"github.com/wick-cluster/wick/internal/encode/standin"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/test/sim/model"
 )
 
-// worker drives a gate as package worker does.
+// worker is a gate with an encoder that can fail. Its process implements model.WorkerHost.
 type worker struct {
-	gate  *gate.Gate
+	*model.Worker
 	tasks []*task
 	watch gateWatch
 }
@@ -30,24 +31,19 @@ type task struct {
 	paces   int           // tells the newest timer from those that it replaced
 }
 
-func cost(p encode.Part) encode.Cost { return new(standin.Encoder).Cost(p) }
-
-func newWorker(slots int) worker {
-	return worker{gate: gate.New(gate.Config{Slots: slots, Cost: cost}), watch: newGateWatch()}
-}
-
 func (p *process) obey(orders wire.Orders) {
-	w, g := p.world, p.worker.gate
+	w, g := p.world, p.worker.Gate
 	if w.trace != nil {
 		w.note(p.id, "gets %s", describe(orders))
 	}
 	g.Observe(p.term)
-	w.referee.ordered(p, orders, func() {
-		if !g.Obey(p.now(), orders) {
-			w.stats.StaleOrders += len(orders.Grants) + len(orders.Releases)
-		}
+	p.worker.Handle(func(now time.Time) {
+		w.referee.ordered(p, orders, func() {
+			if !g.Obey(now, orders) {
+				w.stats.StaleOrders += len(orders.Grants) + len(orders.Releases)
+			}
+		})
 	})
-	p.carryOut(false)
 }
 
 func describe(orders wire.Orders) string {
@@ -65,14 +61,14 @@ func describe(orders wire.Orders) string {
 func (p *process) tickWorker() {
 	for _, t := range slices.Clone(p.worker.tasks) {
 		if t.blocked > 0 && p.hanging+p.sourceDown == 0 {
-			t.blocked, t.since = 0, p.world.now
+			t.blocked, t.since = 0, p.world.Now
 			p.setPace(t.Pace)
 		}
-		progress := encode.Progress{Work: time.Duration(float64(t.total-t.leftAt(p.world.now)) / p.slowness), Waiting: t.blocked > 0 && p.sourceDown > 0}
-		if progress.Waiting && p.world.now-t.blocked > sourceTimeout {
-			p.worker.gate.Failed(p.now(), t.Task, wire.Failure{Reason: "the source timed out", Unavailable: true})
+		progress := encode.Progress{Work: time.Duration(float64(t.total-t.leftAt(p.world.Now)) / p.slowness), Waiting: t.blocked > 0 && p.sourceDown > 0}
+		if progress.Waiting && p.world.Now-t.blocked > sourceTimeout {
+			p.worker.Gate.Failed(p.Time(), t.Task, wire.Failure{Reason: "the source timed out", Unavailable: true})
 		}
-		p.worker.gate.Progressed(p.now(), t.Task, progress)
+		p.worker.Gate.Progressed(p.Time(), t.Task, progress)
 		if progress.Waiting && !t.waiting {
 			p.world.stats.Waits++
 		}
@@ -80,8 +76,7 @@ func (p *process) tickWorker() {
 		t.waiting = t.waiting || progress.Waiting
 		defer func() { t.waiting = progress.Waiting }()
 	}
-	p.worker.gate.Tick(p.now())
-	p.carryOut(true)
+	p.worker.Tick()
 }
 
 const sourceTimeout = 3 * time.Second
@@ -93,54 +88,30 @@ func (t *task) leftAt(now time.Duration) time.Duration {
 	return max(0, t.left-time.Duration(float64(now-t.since)*float64(time.Second)/float64(media.TimeAt(time.Second, t.Width))))
 }
 
-func (p *process) carryOut(report bool) {
-	w, g := p.world, p.worker.gate
-	e := g.Effects()
+func (p *process) Encode(e *gate.Effects) {
+	w := p.world
 	p.worker.tasks = slices.DeleteFunc(p.worker.tasks, func(t *task) bool { return slices.Contains(e.Cancel, t.Task) })
 	for _, pace := range e.Paces {
 		p.setPace(pace)
 		w.referee.paced(p, pace)
 	}
-	w.referee.scheduled(p, &e)
-	for _, d := range e.Delivers {
-		w.stats.SharedParts++
-		p.send(d.To, func(to *process) {
-			to.worker.gate.Arrived(to.now(), d.Key, d.Output)
-			to.carryOut(false)
-		})
-	}
-	for _, s := range e.Saves {
-		p.save(s)
-	}
-	if e.Wake > 0 {
-		p.after(e.Wake, func() {
-			g.Tick(p.now())
-			p.carryOut(false)
-		})
-	}
+	w.referee.scheduled(p, e)
 	w.stats.Encodes += e.Started
-
-	m := wire.Uplink{Results: e.Results}
-	if report || e.Report {
-		m.Report = p.report()
-	}
-	if m.Report != nil || len(m.Results) > 0 {
-		p.uplink(m)
-	}
+	w.stats.SharedParts += len(e.Delivers)
 }
 
-var builds = []string{media.StandInBuild}
+func (p *process) Visit(to member.ID, arrive func(*model.Worker)) {
+	p.send(to, func(other *process) { arrive(other.worker.Worker) })
+}
 
-func (p *process) report() *wire.Report {
-	r := &wire.Report{Builds: builds, Tight: p.diskTight+p.diskFull > 0}
-	p.worker.gate.Describe(p.now(), r)
+func (p *process) AddHealth(r *wire.Report) {
+	r.Tight = p.diskTight+p.diskFull > 0
 	if p.diskFull > 0 {
 		r.Disk.Fault = "disk full"
 	}
 	if !p.ready() {
 		r.Fault = "catching up"
 	}
-	return r
 }
 
 func (p *process) setPace(pace gate.Pace) {
@@ -149,15 +120,15 @@ func (p *process) setPace(pace gate.Pace) {
 	i := slices.IndexFunc(p.worker.tasks, func(t *task) bool { return t.Task == pace.Task })
 	w.referee.noteSlots(pace, i < 0 && pace.Part == 0 || i >= 0 && p.worker.tasks[i].Width == 0)
 	if i < 0 {
-		work := time.Duration(float64(cost(encode.Part{Plan: pace.Plan, Key: pace.Key, Number: pace.Part}).Price) * p.slowness)
+		work := time.Duration(float64(model.Cost(encode.Part{Plan: pace.Plan, Key: pace.Key, Number: pace.Part}).Price) * p.slowness)
 		i, p.worker.tasks = len(p.worker.tasks), append(p.worker.tasks, &task{left: work, total: work})
 		if p.hanging+p.sourceDown > 0 {
-			p.worker.tasks[i].blocked = w.now
+			p.worker.tasks[i].blocked = w.Now
 		}
 	}
 	t := p.worker.tasks[i]
-	t.left = t.leftAt(w.now)
-	t.Pace, t.since = pace, w.now
+	t.left = t.leftAt(w.Now)
+	t.Pace, t.since = pace, w.Now
 	t.paces++
 	if pace.Width == 0 {
 		w.stats.Suspensions++
@@ -166,27 +137,26 @@ func (p *process) setPace(pace gate.Pace) {
 		return
 	}
 	paces := t.paces
-	w.in(media.TimeAt(t.left, pace.Width), func() {
+	w.In(media.TimeAt(t.left, pace.Width), func() {
 		p.do(func() {
 			if t.paces == paces {
-				p.finishTask(t)
+				p.worker.Handle(func(now time.Time) { p.finishTask(now, t) })
 			}
 		})
 	})
 }
 
 // finishTask also reports tasks that were cancelled, as an encoder may whose end raced with that.
-func (p *process) finishTask(t *task) {
+func (p *process) finishTask(now time.Time, t *task) {
 	p.worker.tasks = slices.DeleteFunc(p.worker.tasks, func(other *task) bool { return other == t })
 	switch output := partBytes(t.Key, t.Part); {
 	case p.crashing > 0:
-		p.worker.gate.Failed(p.now(), t.Task, wire.Failure{Reason: "the encoder crashed", Crashed: true})
+		p.worker.Gate.Failed(now, t.Task, wire.Failure{Reason: "the encoder crashed", Crashed: true})
 	case p.wrongBytes > 0:
-		p.worker.gate.Encoded(p.now(), t.Task, fmt.Appendf(output, "~%v", p.id))
+		p.worker.Gate.Encoded(now, t.Task, fmt.Appendf(output, "~%v", p.id))
 	default:
-		p.worker.gate.Encoded(p.now(), t.Task, output)
+		p.worker.Gate.Encoded(now, t.Task, output)
 	}
-	p.carryOut(false)
 }
 
 // partBytes is what a sound encoder makes.

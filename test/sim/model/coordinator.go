@@ -1,0 +1,189 @@
+package model
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
+	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
+	"github.com/wick-cluster/wick/internal/dispatch/queue"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Clock is one process's time.
+type Clock interface {
+	Time() time.Time
+	// After runs something later, unless the process has died by then.
+	After(delay time.Duration, run func())
+}
+
+// CoordinatorHost is what surrounds a coordinator.
+type CoordinatorHost interface {
+	Clock
+	// Leads reports whether the term still lasts.
+	Leads() bool
+	Order(to member.ID, orders wire.Orders, hurry bool)
+	Answer(to member.ID, answers wire.Answers, hurry bool)
+	// Commit proposes a batch. done gets nil if the outcome is unknown.
+	Commit(batch *queue.Batch, done func(*ledger.Result))
+	// Decided sees the effects of a round, and how many things it heard or said. It returns the time that the round
+	// takes, after which the effects are carried out.
+	Decided(effects *queue.Effects, things int) time.Duration
+}
+
+// Ledger is what a coordinator reads of the replicated state.
+type Ledger interface {
+	inbox.Ledger
+	prewarm.Ledger
+}
+
+// Coordinator drives the queue of one term.
+type Coordinator struct {
+	Queue   *queue.Queue
+	Planner *prewarm.Planner
+
+	host   CoordinatorHost
+	epoch  member.Epoch
+	inbox  *inbox.Inbox
+	posted []func(now time.Time) (things int) // for the next round
+
+	nextTick  time.Time
+	busyUntil time.Time // when the last round ends
+	nextRound time.Time // zero if none is scheduled
+}
+
+// NewCoordinator returns a coordinator that has yet to begin.
+func NewCoordinator(host CoordinatorHost, l Ledger, config queue.Config) *Coordinator {
+	now := host.Time()
+	return &Coordinator{
+		Queue: queue.New(now, config), Planner: prewarm.New(now, l),
+		host: host, epoch: config.Epoch, inbox: inbox.New(now, config.Epoch, l, Cost), nextTick: now, busyUntil: now,
+	}
+}
+
+// Begin announces the term to the nodes from 1 to count, and runs the first round.
+func (c *Coordinator) Begin(count int) {
+	members := make([]member.Member, count)
+	for i := range members {
+		members[i].ID = member.ID(i + 1)
+		c.host.Order(members[i].ID, wire.Orders{Epoch: c.epoch}, true)
+		c.host.Answer(members[i].ID, wire.Answers{Epoch: c.epoch}, true)
+	}
+	c.Queue.SetMembers(members)
+	c.round()
+}
+
+// Receive takes a node's message, and reports whether the host should call Wake. quorumAge is the time since a
+// majority last followed this coordinator.
+func (c *Coordinator) Receive(from member.ID, m *wire.Uplink, quorumAge time.Duration) (pressing bool) {
+	if m.Demand != nil && m.Demand.Sent > 0 {
+		c.host.Answer(from, c.inbox.Heartbeat(c.host.Time(), m.Demand, quorumAge), false)
+	}
+	return c.inbox.Put(c.host.Time(), from, m)
+}
+
+// Wake begins a round as soon as the last one has ended.
+func (c *Coordinator) Wake() { c.wakeAt(c.host.Time()) }
+
+// Feed gives the queue the prewarm that it has room for.
+func (c *Coordinator) Feed() error {
+	keys, err := c.Planner.Next(c.host.Time(), c.Queue.PrewarmRoom(media.Prewarm))
+	if len(keys) > 0 {
+		c.Prewarm(keys)
+	}
+	return err
+}
+
+// Prewarm queues some segments as prewarm.
+func (c *Coordinator) Prewarm(keys []media.Key) {
+	segments := c.inbox.Look(c.host.Time(), keys)
+	c.post(func(now time.Time) int {
+		c.Queue.Prewarm(now, media.Prewarm, segments)
+		return len(segments)
+	})
+}
+
+func (c *Coordinator) post(event func(now time.Time) int) {
+	c.posted = append(c.posted, event)
+	c.Wake()
+}
+
+// wakeAt has a round begin no later than a moment, or as soon after it as the last one has ended.
+func (c *Coordinator) wakeAt(moment time.Time) {
+	if moment.Before(c.busyUntil) {
+		moment = c.busyUntil
+	}
+	if !c.nextRound.IsZero() && !moment.Before(c.nextRound) {
+		return
+	}
+	c.nextRound = moment
+	c.host.After(moment.Sub(c.host.Time()), func() {
+		if c.nextRound.Equal(moment) && c.host.Leads() {
+			c.round()
+		}
+	})
+}
+
+func (c *Coordinator) round() {
+	now, things := c.host.Time(), 0
+	for _, event := range c.posted {
+		things += event(now)
+	}
+	c.posted, c.nextRound = nil, time.Time{}
+	round := c.inbox.Take(now)
+	c.Queue.Take(now, round)
+	if !now.Before(c.nextTick) {
+		c.nextTick = now.Add(queue.TickEvery)
+		c.inbox.Publish(c.Queue.Tick(now))
+	}
+	effects := c.Queue.Step(now)
+
+	things += len(round.Results) + len(round.Reports) + len(round.Arrivals) + len(round.Asks) + len(effects.Orders)
+	took := c.host.Decided(&effects, things)
+	c.busyUntil = now.Add(took)
+	if effects.Any() {
+		c.host.After(took, func() { c.carryOut(&effects) })
+	}
+	c.wakeAt(c.nextTick)
+	if round.More {
+		c.wakeAt(now)
+	} else if effects.Wake > 0 {
+		c.wakeAt(now.Add(effects.Wake))
+	}
+}
+
+func (c *Coordinator) carryOut(e *queue.Effects) {
+	for _, a := range e.Answers {
+		c.host.Answer(a.To, a.Message, true)
+	}
+	if e.Commit != nil {
+		c.commit(e.Commit)
+	}
+	for _, o := range e.Orders {
+		c.host.Order(o.To, o.Message, slices.ContainsFunc(o.Message.Grants, isStart))
+	}
+	for _, v := range e.Admitted {
+		c.Planner.Arrived(c.host.Time(), v.Title, v.Rungs)
+	}
+	for _, key := range e.Missed {
+		c.Planner.Missed(key)
+	}
+	for _, rest := range e.Rests {
+		c.Planner.Rest(rest.Title, rest.Until)
+	}
+}
+
+func isStart(g wire.Grant) bool { return g.Terms.Priority == media.Start }
+
+func (c *Coordinator) commit(batch *queue.Batch) {
+	c.host.Commit(batch, func(result *ledger.Result) {
+		after := c.inbox.Look(c.host.Time(), batch.Keys())
+		c.post(func(now time.Time) int {
+			c.Queue.Committed(now, batch, result, after)
+			return len(after)
+		})
+	})
+}
