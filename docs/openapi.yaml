@@ -534,7 +534,9 @@ components:
       properties:
         status: {type: integer}
         error: {type: string}
-        token_salt: {type: string, description: Comes with a 401 once the admin token has been rotated.}
+        token_salt: {type: string, description: "May come with a 401, for commands that have the operator's cluster file."}
+        token_sealed: {type: string, description: The same.}
+        token_check: {type: string, description: The same.}
         titles: {type: array, items: {type: string}, description: "With a 412, the first 10,000 titles that keep what a later decision gave them."}
         result: {$ref: "#/components/schemas/ImportResult"}
     IDs:

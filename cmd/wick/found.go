@@ -40,7 +40,7 @@ A plain "wick up" founds its cluster by itself.`,
 	requireFlags(cmd, "cluster")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		file, err := clusterfile.Load(path)
+		file, err := clusterfile.LoadOperators(path)
 		if err != nil {
 			return err
 		}

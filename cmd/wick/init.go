@@ -21,34 +21,49 @@ func initCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "init MACHINE...",
 		Short: "Describe a new cluster that spans machines",
-		Long: `Write the cluster file of a new cluster. Each MACHINE is a name or IP address at which the
-others reach it, and is one failure domain. Copy the file to every machine, and run
-"wick up --cluster FILE --host MACHINE" there. Then run "wick found --cluster FILE" once.
+		Long: `Write the cluster files of a new cluster: one for you, and one for each machine. A MACHINE is a
+name or IP address at which the others reach it, and is one failure domain.
 
-The file holds the cluster's secret: whoever has it controls the cluster.`,
+Your file holds the cluster's secret, and whoever has it controls the cluster. A machine's file holds
+only the keys of that machine's nodes. Copy each to its machine, and run
+"wick up --cluster FILE --host MACHINE" there. Then run "wick found" once, with your own file.`,
 		Example: "  wick init alpha beta gamma --nodes-per-host 4",
 		Args:    cobra.MinimumNArgs(1),
 	}
 	flags := cmd.Flags()
-	flags.StringVar(&path, "cluster", local.ClusterFileName, "`FILE` to write")
+	flags.StringVar(&path, "cluster", local.ClusterFileName, "your `FILE` to write; the machines' go beside it")
 	flags.IntVar(&nodesEach, "nodes-per-host", 1, "nodes on each machine")
 	flags.IntVar(&port, "port", local.DefaultPort, "first port on each machine; each node takes two")
 	flags.BoolVar(&file.Public, "public", false, publicUsage)
 	addProfileFlags(flags, &file.Profile.Burn, &file.Profile.BytesScale)
 
 	cmd.RunE = func(cmd *cobra.Command, machines []string) (err error) {
-		if _, err := os.Lstat(path); err == nil {
-			return fmt.Errorf("%s exists, and a new secret would lock its cluster out: name another file with --cluster", path)
-		}
 		if file.Members, err = clusterfile.OnMachines(machines, nodesEach, port); err != nil {
 			return err
+		}
+		paths := []string{path}
+		for _, host := range machines {
+			paths = append(paths, clusterfile.MachinePath(path, host))
+		}
+		for _, taken := range paths {
+			if _, err := os.Lstat(taken); err == nil {
+				return fmt.Errorf("%s exists, and a new secret would lock its cluster out: name another file with --cluster", taken)
+			}
 		}
 		file.Secret = peer.NewSecret()
 		if err := file.Save(path); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "Wrote %s: %s on %s. Copy it to each, keep it private, and run there:\n\n  wick up --cluster %s --host MACHINE\n\nThen run, once and on any of them:\n\n  wick found --cluster %s\n",
-			path, count(len(file.Members), "node"), count(len(machines), "machine"), path, path)
+		if err := file.SaveMachines(path, machines...); err != nil {
+			return err
+		}
+		out := cmd.OutOrStdout()
+		fmt.Fprintf(out, "Wrote %s: %s on %s. Keep it private, and off the machines.\nCopy each machine's own file to it, and run there:\n\n",
+			path, count(len(file.Members), "node"), count(len(machines), "machine"))
+		for _, host := range machines {
+			fmt.Fprintf(out, "  wick up --cluster %s --host %s\n", clusterfile.MachinePath(path, host), host)
+		}
+		fmt.Fprintf(out, "\nThen run here, once:\n\n  wick found --cluster %s\n", path)
 		return nil
 	}
 	return cmd

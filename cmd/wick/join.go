@@ -16,7 +16,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
@@ -26,17 +25,22 @@ func joinCommand() *cobra.Command {
 		server, address string
 		nodes, port     int
 		replace         []string
+		elsewhere       bool
 	)
 	cmd := &cobra.Command{
 		Use:   "join",
-		Short: "Add this machine to a running cluster",
-		Long: `Add this machine's nodes to a running cluster, write them into this copy of the cluster file,
-and run them in the foreground as "wick up" does. From then on, "wick up --cluster FILE --host NAME"
-starts them, and so does this command again.
+		Short: "Add a machine to a running cluster",
+		Long: `Add a machine's nodes to a running cluster, list them in the operator's cluster file, and write the
+machine's own file beside that.
+
+With --remote, that is all. Copy the machine's file to it, and run "wick up --cluster FILE --host NAME"
+there, so that it never has the cluster's secret. Without --remote, the nodes are this machine's, and
+run in the foreground from the operator's file. This command then also starts them again.
 
 A machine that takes over a dead one's name and addresses needs no joining: run "wick up"
 on it. One that was removed joins again, under new ids, once its nodes' folders are deleted.`,
-		Example: `  wick join --cluster wick.cluster --host delta --data /var/lib/wick
+		Example: `  wick join --cluster wick.cluster --host delta --remote
+  wick join --cluster wick.cluster --host delta --data /var/lib/wick
   wick join --cluster wick.cluster --host delta --replace n3`,
 		Args: cobra.NoArgs,
 	}
@@ -47,6 +51,7 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 	flags.IntVar(&port, "port", local.DefaultPort, "first port; each node takes two")
 	flags.StringSliceVar(&replace, "replace", nil, "first remove these dead nodes, by `ID`; repair replaces their copies")
 	flags.StringVar(&server, "server", "", "`URL` of any node (default a member in the cluster file)")
+	flags.BoolVar(&elsewhere, "remote", false, "the machine is another one: only add its nodes, and write its file")
 	requireFlags(cmd, "cluster", "host")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
@@ -58,14 +63,20 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 		if err != nil {
 			return err
 		}
-		file, err := clusterfile.Load(cfg.ClusterFile)
+		file, err := clusterfile.LoadOperators(cfg.ClusterFile)
 		if err != nil {
 			return err
 		}
+		if elsewhere && file.Shared {
+			return errors.New(`the machines of this cluster still share one file: run "wick secret rotate" first`)
+		}
 		// Nodes that have joined start without asking: the cluster may need them for its majority.
-		if !listsAll(file, newcomers) || wereRemoved(cmd.Context(), file, cfg, server) || slices.ContainsFunc(file.Members, func(m member.Member) bool { return slices.Contains(replace, m.ID.String()) }) {
-			if err := local.CheckPorts(newcomers, cfg.Bind); err != nil {
-				return err
+		replacesOne := slices.ContainsFunc(file.Members, func(m member.Member) bool { return slices.Contains(replace, m.ID.String()) })
+		if elsewhere || replacesOne || !listsAll(file, newcomers) || wereRemoved(cmd.Context(), file, cfg, server) {
+			if !elsewhere {
+				if err := local.CheckPorts(newcomers, cfg.Bind); err != nil {
+					return err
+				}
 			}
 			// A member that the file can't list could never start.
 			if err := file.Save(cfg.ClusterFile); err != nil {
@@ -74,15 +85,28 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 			if file.Members, err = enrolAnywhere(cmd, (&remote{server: server, clusterFile: cfg.ClusterFile}).connect, newcomers, replace); err != nil {
 				return err
 			}
-			if err := file.Save(cfg.ClusterFile); err != nil {
+			if err := saveJoined(file, cfg); err != nil {
 				return err
 			}
+		}
+		if elsewhere {
+			own := clusterfile.MachinePath(cfg.ClusterFile, cfg.Host)
+			fmt.Fprintf(cmd.OutOrStdout(), "Copy %s to the machine, and run there:\n\n  wick up --cluster %s --host %s\n", own, own, cfg.Host)
+			return nil
 		}
 		cfg.Joined = true
 		surviveClosedPipes()
 		return local.Up(cmd.Context(), cfg)
 	}
 	return cmd
+}
+
+// saveJoined writes the operator's file and the new machine's. While the secret is shared, a machine can't do without it.
+func saveJoined(file *clusterfile.File, cfg local.Config) error {
+	if err := file.Save(cfg.ClusterFile); err != nil || file.Shared {
+		return err
+	}
+	return file.SaveMachines(cfg.ClusterFile, cfg.Host)
 }
 
 // wereRemoved reports whether the file lists a node here whose folder is gone, and which the cluster no longer has.
@@ -145,7 +169,7 @@ func enrol(cmd *cobra.Command, client *api.Client, newcomers []member.Member, de
 		return nil, err
 	}
 	if len(dead) > 0 {
-		fmt.Fprintln(cmd.ErrOrStderr(), attention.RemovedKeepRights)
+		adviseAfterRemoval(cmd, client, true)
 	}
 	for _, m := range newcomers {
 		added, err := client.AddNode(cmd.Context(), api.Member{Host: m.Host, URL: m.URL, PeerAddr: m.PeerAddr})

@@ -51,7 +51,7 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 	requireFlags(cmd, "cluster")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		file, err := clusterfile.Load(path)
+		file, err := clusterfile.LoadOperators(path)
 		if err != nil {
 			return err
 		}

@@ -75,7 +75,7 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 		newClient = api.NewInClear
 	}
 	if r.clusterFile != "" {
-		file, err := clusterfile.Load(r.clusterFile)
+		file, err := clusterfile.LoadOperators(r.clusterFile)
 		if err != nil {
 			return nil, err
 		}

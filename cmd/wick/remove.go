@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -51,7 +50,7 @@ func removeCommand() *cobra.Command {
 		Long: `Drain the nodes, dead or alive, and take them out of the cluster once they hold no copy.
 A removed node stops, and its folder can then be deleted. Its id is never used again.
 
-Its machine's copy of the cluster file keeps every right until "wick secret rotate".`,
+Its certificate ends with it. A forced removal also rotates the signing keys, which the node's folder has.`,
 		Args: cobra.MinimumNArgs(1),
 	}
 	cmd.Flags().BoolVar(&force, "force", false, "remove nodes that are down at once; repair replaces their copies afterwards")
@@ -67,7 +66,7 @@ Its machine's copy of the cluster file keeps every right until "wick secret rota
 		asked := len(ids)
 		defer func() {
 			if len(ids) < asked {
-				fmt.Fprintln(cmd.ErrOrStderr(), attention.RemovedKeepRights)
+				adviseAfterRemoval(cmd, client, force)
 			}
 		}()
 		// A copy that was on its way as the drain ended holds up the removal for another round.
@@ -91,6 +90,17 @@ Its machine's copy of the cluster file keeps every right until "wick secret rota
 			}
 		}
 	})
+}
+
+// adviseAfterRemoval says what the operator has left to do.
+func adviseAfterRemoval(cmd *cobra.Command, client *api.Client, forced bool) {
+	if forced {
+		fmt.Fprintln(cmd.ErrOrStderr(), `A forced removal rotates the signing keys. If a service signs URLs itself, give it the newest from "wick keys list --secrets" within 24 hours.`)
+	}
+	cluster, _ := client.Cluster(cmd.Context()) // "wick status" gives the same advice
+	if len(cluster.RemovedWithSecret) > 0 {
+		fmt.Fprintf(cmd.ErrOrStderr(), "The cluster file of %s had the secret, and keeps every right until \"wick secret rotate --grace 0\".\n", names(cluster.RemovedWithSecret, true))
+	}
 }
 
 func forEach(cmd *cobra.Command, ids []string, done string, change func(context.Context, string) error) error {

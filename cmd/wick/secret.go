@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,75 +9,54 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// rotation changes a cluster's secret. All its state is in the cluster file and the nodes.
+const maxSecretGrace = 366 * 24 * time.Hour
+
+// rotation gives a cluster a new secret. internal/operate/admin/authority.go has the steps.
+// All its state is in the operator's file and the cluster, so it can be run again after any interruption.
 type rotation struct {
 	cmd            *cobra.Command
 	path           string
 	grace, timeout time.Duration
 	file           *clusterfile.File
-	// At the last look, these were down, and these had come back with the secret before the file's.
-	down []string
-	late map[string]*api.Client
+	client         *api.Client
 }
 
 func secretCommand() *cobra.Command {
 	r := &rotation{}
 	r.cmd = &cobra.Command{
 		Use:   "rotate",
-		Short: "Give the cluster a new secret, while viewers keep watching",
-		Long: `Write a new secret into the cluster file in two steps. After each, wait until every node's copy of
-the file has it, and restart the nodes in turn. Copy the file to the other machines when asked:
-the new secret never travels under the old one.
+		Short: "Give the cluster a new secret and each machine new keys, while viewers keep watching",
+		Long: `Write a new secret into the operator's cluster file, and a new file for each machine beside it. Wait
+until you have copied those to the machines, and restart the nodes in turn. Every earlier file is
+then worth nothing. Run this after your file has leaked, or to end the secret that the machines of a
+cluster from release 0.4 share.
 
-The admin token and the signing keys derive from the secret, so they change too. If the command
-is interrupted, run it again: every run ends with a secret that it drew itself.`,
+The admin token and the signing keys change too. If the command is interrupted, run it again:
+every run ends with a secret that it drew itself.`,
 		Args: cobra.NoArgs,
-		RunE: func(*cobra.Command, []string) error { return r.run() },
+		RunE: func(cmd *cobra.Command, _ []string) error { return r.run(cmd.Context()) },
 	}
 	flags := r.cmd.Flags()
-	flags.StringVar(&r.path, "cluster", "", "cluster `FILE`, which must be writable")
+	flags.StringVar(&r.path, "cluster", "", "the operator's cluster `FILE`, in a folder that is writable")
 	flags.DurationVar(&r.grace, "grace", api.DefaultKeyGrace, "how long the present admin token and signed URLs stay good; 0 for a secret that has leaked")
 	flags.DurationVar(&r.timeout, "timeout", 2*time.Minute, "how long one node may take to come back")
 	requireFlags(r.cmd, "cluster")
 	return group("secret", "Rotate the cluster's secret", r.cmd)
 }
 
-func (r *rotation) run() (err error) {
-	if r.grace < 0 {
-		return fmt.Errorf("--grace is %v, and can't be negative", r.grace)
+func (r *rotation) run(ctx context.Context) error {
+	if r.grace < 0 || r.grace > maxSecretGrace {
+		return fmt.Errorf("--grace is %v, and must be from 0 to 366 days", r.grace)
 	}
-	if r.file, err = clusterfile.Load(r.path); err != nil {
-		return err
-	}
-	// A secret that an earlier run drew may be the one that leaked. If no node uses it yet, it is
-	// dropped. Otherwise all must use it before they can learn the next.
-	if err = r.check(); err == nil && !r.file.Rotating() {
-		err = r.spread()
-	}
-	if err == nil {
-		r.file.Prepare()
-		err = r.step("Step 1 of 2: nodes learn the new secret.")
-	}
-	if err == nil {
-		r.file.Switch(time.Now(), r.grace)
-		err = r.step("Step 2 of 2: nodes stop using the old secret.")
-	}
-	if err != nil {
-		return err
-	}
-	old := "no longer work"
-	if n := len(r.file.Old); n > 0 && !r.file.Old[n-1].Until.IsZero() {
-		old = "work until " + r.file.Old[n-1].Until.Format(time.RFC3339)
-	}
-	r.say(`The secret is rotated. The old admin token and signed URLs %s; "wick token show" and "wick keys list --secrets" give the new ones.`, old)
-	if len(r.down) > 0 {
-		r.say("Left out, for being down: %s. Give them the new file, and have their supervisor start them afresh.", strings.Join(r.down, ", "))
+	for _, step := range []func(context.Context) error{r.check, r.issue, r.restartAll, r.finish} {
+		if err := step(ctx); err != nil {
+			return err
+		}
 	}
 	return nil
 }
@@ -87,140 +65,154 @@ func (r *rotation) say(format string, args ...any) {
 	fmt.Fprintf(r.cmd.OutOrStdout(), format+"\n", args...)
 }
 
-func (r *rotation) step(what string) error {
-	if err := r.file.Save(r.path); err != nil {
+// check fails, before anything is changed, unless the upgrade is finished and a node can be spared.
+func (r *rotation) check(ctx context.Context) (err error) {
+	if r.file, err = clusterfile.LoadOperators(r.path); err != nil {
 		return err
 	}
-	r.say("%s", what)
-	return r.spread()
-}
-
-func (r *rotation) connect() (*api.Client, error) {
-	return (&remote{clusterFile: r.path}).connect(r.cmd.Context())
-}
-
-// check fails, before anything is changed, unless every node that is up honours the file's secret, and one can be spared.
-func (r *rotation) check() error {
-	client, err := r.connect()
-	if err == nil {
-		_, _, err = r.look(r.cmd.Context(), client)
-	}
-	if err != nil {
+	if r.client, err = (&remote{clusterFile: r.path}).connect(ctx); err != nil {
 		return err
 	}
-	ctx, cancel := context.WithTimeout(r.cmd.Context(), r.timeout)
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
 	defer cancel()
-	return awaitSpare(ctx, client)
-}
-
-// spread has every node that is up run with the file's secrets, and keep them on its disk.
-func (r *rotation) spread() error {
-	ctx := r.cmd.Context()
-	client, err := r.connect()
+	process, err := r.client.Process(ctx)
 	if err != nil {
 		return err
 	}
-	for asked := ""; ; {
-		stale, lacking, err := r.look(ctx, client)
-		switch {
-		case err != nil || len(stale)+len(lacking) == 0:
+	if process.Authority == "" {
+		return fmt.Errorf("%s runs an earlier release: finish the upgrade first", process.Node)
+	}
+	return awaitSpare(ctx, r.client)
+}
+
+// issue draws the secret. The cluster trusts it before any file has it, so a node may restart at any time.
+func (r *rotation) issue(ctx context.Context) error {
+	cluster, err := r.client.Cluster(ctx)
+	if err != nil {
+		return err
+	}
+	next := *r.file
+	next.Secrets = r.file.Rotated()
+	if next.Members, err = membersOf(cluster); err != nil {
+		return err
+	}
+	if err := r.client.TrustAuthority(ctx, next.Secret.Authority()); err != nil {
+		return err
+	}
+	if err := next.Save(r.path); err != nil {
+		return err
+	}
+	if err := next.SaveMachines(r.path, next.Hosts()...); err != nil {
+		return err
+	}
+	r.file = &next
+	r.client = next.Client(r.client.Server(), "") // by the certificate alone, since the token is about to change
+	r.client.Patience = patience
+	r.say("Wrote a new secret into %s, and a file for each machine beside it.", r.path)
+	return nil
+}
+
+// rotationProgress is how far the members are with the new secret.
+type rotationProgress struct {
+	stale   []api.Node // run under an earlier authority, in the order in which to restart them
+	lacking []string   // the hosts on which a node does not have its new file yet
+	down    []string
+}
+
+// restartAll has every node that is up run under the new authority.
+func (r *rotation) restartAll(ctx context.Context) error {
+	asked := map[string]bool{}
+	for {
+		progress, err := r.awaitProgress(ctx)
+		if err != nil {
 			return err
-		case len(lacking) == 0 && len(r.late) > 0: // they go first, since no node that has restarted would talk to them
-			if err := r.restartLate(ctx, client, stale); err != nil {
-				return err
+		}
+		for _, host := range progress.lacking {
+			if !asked[host] {
+				asked[host] = true
+				r.say("Copy %s over the cluster file on %s. Waiting for that.", clusterfile.MachinePath(r.path, host), host)
 			}
-		case len(lacking) == 0:
-			if err := restartInTurn(r.cmd, client, stale, r.timeout); err != nil {
+		}
+		switch {
+		case len(progress.lacking) > 0:
+			sleep.For(ctx, time.Second)
+		case len(progress.stale) > 0:
+			if err := restartInTurn(r.cmd, r.client, progress.stale, r.timeout); err != nil {
 				return err
 			}
 		default:
-			if ids := strings.Join(lacking, ", "); ids != asked {
-				asked = ids
-				r.say("Copy %s over the cluster file of %s. Waiting for that.", r.path, ids)
+			if len(progress.down) > 0 {
+				r.say("Left out, for being down: %s. Give them their new files, and have their supervisor start them afresh.", strings.Join(progress.down, ", "))
 			}
-			if !sleep.For(ctx, time.Second) {
-				return ctx.Err()
-			}
+			return nil
 		}
 	}
 }
 
-// look gives the nodes that run with other secrets than the file's, in the order in which to
-// restart them, and the ids of those whose own copy of the file lacks them too.
-func (r *rotation) look(ctx context.Context, client *api.Client) (stale []api.Node, lacking []string, err error) {
-	cluster, err := client.Cluster(ctx)
+// awaitProgress asks again for a while, since a node that has only just returned may not trust the new authority yet.
+func (r *rotation) awaitProgress(ctx context.Context) (progress rotationProgress, err error) {
+	ctx, cancel := context.WithTimeout(ctx, r.timeout)
+	defer cancel()
+	err = poll(ctx, func() (err error) {
+		progress, err = r.progress(ctx)
+		return err
+	})
+	return progress, err
+}
+
+func (r *rotation) progress(ctx context.Context) (progress rotationProgress, _ error) {
+	cluster, err := r.client.Cluster(ctx)
 	if err != nil {
-		return nil, nil, err
+		return progress, err
 	}
 	up, err := restartOrder(cluster, nil)
 	if err != nil {
-		return nil, nil, err
+		return progress, err
 	}
-	r.down, r.late = nil, map[string]*api.Client{}
-	for _, n := range cluster.Nodes {
-		if !n.Up {
-			r.down = append(r.down, n.ID)
+	// A node is said to be down after a brief silence. If it answers, it must not be left behind.
+	saidDown := slices.DeleteFunc(cluster.Nodes, func(n api.Node) bool { return n.Up })
+	authority := r.file.Secret.Authority().String()
+	for _, n := range append(saidDown, up...) {
+		process, err := r.ask(ctx, n)
+		if err != nil && n.Up {
+			return progress, fmt.Errorf("%s: %w", n.ID, err)
 		}
-	}
-	for _, n := range up {
-		process, err := r.ask(ctx, client, n)
 		if err != nil {
-			return nil, nil, fmt.Errorf("%s: %w", n.ID, err)
+			progress.down = append(progress.down, n.ID)
+			continue
 		}
-		if process.Secrets != r.file.Fingerprint() || r.late[n.ID] != nil {
-			stale = append(stale, n)
+		if process.Authority != authority {
+			progress.stale = append(progress.stale, n)
 		}
-		if process.SecretsOnDisk != r.file.Fingerprint() {
-			lacking = append(lacking, n.ID)
+		if process.AuthorityOnDisk != authority {
+			progress.lacking = append(progress.lacking, n.Host)
 		}
 	}
-	// The file is about to be copied to every machine, so it must list them all.
-	members, err := membersOf(cluster)
-	if err == nil && slices.ContainsFunc(members, func(m member.Member) bool { return !slices.Contains(r.file.Members, m) }) {
-		r.file.Members = members
-		err = r.file.Save(r.path)
-	}
-	return stale, lacking, err
+	return progress, nil
 }
 
-// ask asks a node about itself, with the secret before the file's if it has missed a step. It then
-// sends only the token of that secret.
-func (r *rotation) ask(ctx context.Context, client *api.Client, n api.Node) (api.Process, error) {
-	process, err := client.At(n.URL).Process(ctx)
-	earlier := r.file.BeforeRotation()
-	if !errors.Is(err, clusterfile.ErrOtherSecret) || earlier == nil {
-		return process, err
+func (r *rotation) ask(ctx context.Context, n api.Node) (api.Process, error) {
+	if !n.Up {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Second)
+		defer cancel()
 	}
-	token, err := earlier.CurrentToken(ctx, n.URL)
-	if err != nil {
-		return process, err
-	}
-	r.late[n.ID] = earlier.Client(n.URL, token)
-	r.late[n.ID].Patience = patience
-	return r.late[n.ID].Process(ctx)
+	return r.client.At(n.URL).Process(ctx)
 }
 
-// restartLate restarts one node that has missed a step, and waits until it serves with the file's secret.
-func (r *rotation) restartLate(ctx context.Context, client *api.Client, stale []api.Node) error {
-	n := stale[slices.IndexFunc(stale, func(n api.Node) bool { return r.late[n.ID] != nil })]
-	ctx, cancel := context.WithTimeout(ctx, r.timeout)
-	defer cancel()
-	err := awaitSpare(ctx, client)
-	if err == nil {
-		_, err = r.late[n.ID].Restart(ctx)
+func (r *rotation) finish(ctx context.Context) error {
+	if err := r.client.KeepAuthority(ctx, r.file.Secret.Authority(), r.grace); err != nil {
+		return err
 	}
-	if err == nil {
-		err = poll(ctx, func() error {
-			process, err := client.At(n.URL).Process(ctx)
-			if err == nil && !process.Ready {
-				err = errors.New("it is not ready again")
-			}
-			return err
-		})
+	finished := *r.file
+	finished.Outgoing = nil
+	if err := finished.Save(r.path); err != nil {
+		return err
 	}
-	if err != nil {
-		return fmt.Errorf("%s, which came back with the old secret: %w", n.ID, err)
+	old := "no longer work"
+	if r.grace > 0 {
+		old = "work until " + time.Now().Add(r.grace).UTC().Format(time.RFC3339)
 	}
-	r.say("%s came back with the old secret, and now has the new.", n.ID)
+	r.say(`The secret is rotated. The old admin token and signed URLs %s; "wick token show" and "wick keys list --secrets" give the new ones. Workers need new tokens.`, old)
 	return nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -65,6 +66,9 @@ func showTokenCommand() *cobra.Command {
 	remoteCommand(cmd, func(cmd *cobra.Command, _ []string, client *api.Client) error {
 		if _, err := client.Status(cmd.Context()); err != nil {
 			return err
+		}
+		if client.Token() == "" {
+			return errors.New(`the admin token is not from this cluster file's time: "wick token rotate --cluster FILE" makes a new one`)
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), client.Token())
 		return nil

@@ -133,6 +133,10 @@ func announce(cmd *cobra.Command, cfg local.Config, manifest local.Manifest, cli
 		clusterFile = filepath.Join(cfg.Dir, local.ClusterFileName)
 	}
 	fmt.Fprintf(out, "wick is ready, with %s here. Ctrl-C stops it.\n\n", count(len(manifest.Nodes), "node"))
+	if client == nil {
+		fmt.Fprintf(out, "  Page    %s/\n", server)
+		return
+	}
 	if cluster, err := client.Cluster(cmd.Context()); err == nil && cluster.AwaitsRestore {
 		fmt.Fprintf(out, "It was recovered, and %s.\n\n", awaitsRestore)
 	}

@@ -9,7 +9,7 @@ import (
 func (n *node) openArchive() *archive.Archive {
 	return archive.New(archive.Config{
 		Location: n.Archive, Connect: bucket.FromEnvironment,
-		Founder: n.Cluster.Every()[0].Secret, History: func() member.History { return n.consensus.History() },
+		Mark: n.Cluster.Identity().ArchiveMark, History: func() member.History { return n.consensus.History() },
 		Ledger: n.ledger, Store: n.store, Net: n.net, Log: n.Log, Metrics: n.metrics,
 	})
 }

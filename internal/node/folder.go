@@ -18,7 +18,7 @@ const markPrefix = "cluster-"
 // agree in every index and term, so consensus would take the one for an old copy of the other.
 // The segments have a mark of their own, since they may be on a disk of their own.
 func (n *node) markFolder() error {
-	own, segments := fmt.Sprintf("%s%.8x", markPrefix, n.Cluster.Every()[0].Secret.Derive("folder")), filepath.Join(n.Dir, segmentsDir)
+	own, segments := markPrefix+n.Cluster.Identity().FolderMark, filepath.Join(n.Dir, segmentsDir)
 	mark, err := markOf(n.Dir, own)
 	if err != nil {
 		return err

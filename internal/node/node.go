@@ -179,6 +179,10 @@ func Run(ctx context.Context, cfg Config) (err error) {
 
 // open takes the node's folder and peer port, and begins to catch up.
 func (n *node) open(ctx context.Context) error {
+	credential, err := n.Cluster.Credential(n.Self)
+	if err != nil {
+		return err
+	}
 	lock, err := dirlock.Acquire(n.Dir)
 	if err != nil {
 		return err
@@ -198,7 +202,7 @@ func (n *node) open(ctx context.Context) error {
 	}
 	n.folder, n.beganEmpty = n.store.Name(), n.store.Empty()
 
-	if n.net, err = peer.Listen(peer.Config{Credential: n.credential(), Listen: n.PeerListen, Log: n.Log}); err != nil {
+	if n.net, err = peer.Listen(peer.Config{Credential: credential, Listen: n.PeerListen, Log: n.Log}); err != nil {
 		return err
 	}
 	n.onClose(n.net.Close)

@@ -7,6 +7,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/readlease"
+	"github.com/wick-cluster/wick/internal/operate/admin"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -18,7 +19,8 @@ import (
 const notePoll = 5 * time.Millisecond
 
 func (n *node) holdReadLease() {
-	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: ledger.CredentialPrefixes}, n.net)
+	credentials := append([]string{admin.AuthoritiesSetting}, ledger.CredentialPrefixes...)
+	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: credentials}, n.net)
 	n.spawn(n.readLease.Run)
 }
 

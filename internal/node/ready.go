@@ -81,7 +81,7 @@ func (n *node) describe() api.Process {
 	if err := n.unready(); err != nil {
 		p.Ready, p.Unready = false, err.Error()
 	}
-	p.Secrets, p.SecretsOnDisk = n.Cluster.Fingerprint(), n.secretsOnDisk()
+	p.Authority, p.AuthorityOnDisk = n.net.Authority().String(), n.authorityOnDisk()
 	for _, id := range n.consensus.Apart() {
 		p.Apart = append(p.Apart, id.String())
 	}
@@ -135,7 +135,7 @@ func (n *node) noteBoot(ctx context.Context) {
 	attempt, cancel := context.WithTimeout(ctx, bootTimeout)
 	defer cancel()
 	note := n.ledger.NoteBoot(n.Self, n.boot)
-	note.Settings = append(note.Settings, admin.SecretsNote(n.Self, n.Cluster.Secrets))
+	note.Settings = append(note.Settings, admin.SecretNote(n.Self, n.Cluster)...)
 	note.Settings = append(note.Settings, n.ledger.NoteFolder(n.Self, n.folder, n.beganEmpty, n.consensus.History())...)
 	_, err := n.commit.Commit(attempt, note)
 	if err == nil {

@@ -5,26 +5,26 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/signing"
 )
 
-// secretsOnDisk names the secrets that the node would restart with, or is empty if its cluster
+// authorityOnDisk names the authority that the node would restart under, or is empty if its cluster
 // file would not let it start.
-func (n *node) secretsOnDisk() string {
+func (n *node) authorityOnDisk() string {
 	file, err := clusterfile.Load(n.ClusterPath)
 	if err != nil {
 		return ""
 	}
-	if _, listed := file.Member(n.Self); !listed {
+	_, listed := file.Member(n.Self)
+	credential, err := file.Credential(n.Self)
+	if !listed || err != nil {
 		return ""
 	}
-	return file.Fingerprint()
+	return credential.Authority.String()
 }
 
-// signingKeys follows the keys that the node honours, under every secret that it has.
+// signingKeys follows the keys that the node honours.
 func (n *node) signingKeys() func() (signing.Keyring, error) {
 	var others []signing.Other
-	for _, each := range n.Cluster.Every() {
-		if each.Secret != n.Cluster.Secret {
-			others = append(others, signing.Other{Derive: each.Secret.Derive, Until: each.Until})
-		}
+	for _, old := range n.Cluster.Old {
+		others = append(others, signing.Other{Derive: old.Secret.Derive, Until: old.Until})
 	}
-	return signing.Follow(n.ledger, n.Self, n.Cluster.Secret.Derive, others...)
+	return signing.Follow(n.ledger, n.Self, n.Cluster.SharedDerive(), others...)
 }

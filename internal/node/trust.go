@@ -9,13 +9,6 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 )
 
-func (n *node) credential() peer.Credential {
-	if n.Cluster.Rotating() {
-		return n.Cluster.Secret.Vouch(n.Cluster.Next.Issue(n.Self))
-	}
-	return n.Cluster.Secret.Issue(n.Self)
-}
-
 // followTrust has the network judge certificates by the ledger, now and after each change.
 func (n *node) followTrust() {
 	changed := make(chan struct{}, 1)
@@ -42,10 +35,7 @@ func (n *node) followTrust() {
 }
 
 func (n *node) trust() peer.Trust {
-	var trust peer.Trust
-	if n.Cluster.Rotating() {
-		trust.Authorities = []peer.Authority{n.Cluster.Secret.Authority()}
-	}
+	trust := peer.Trust{Authorities: admin.Authorities(n.ledger)}
 	for _, id := range roster.Removed(n.ledger) {
 		trust.Removed.Add(id)
 	}

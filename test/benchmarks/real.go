@@ -132,7 +132,7 @@ func warmHead(ctx context.Context, o setup, dir string) error {
 
 // visit makes c a cluster that has no node on this machine, and waits for its titles.
 func (c *cluster) visit(ctx context.Context, o setup) error {
-	c.Token = o.file.Token("")
+	c.Token = o.file.FirstToken()
 	c.api = c.client(o.file.Members[0].URL)
 	if err := c.awaitTitles(ctx, o); err != nil {
 		return err

@@ -9,7 +9,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -68,23 +67,23 @@ func TestARemovedMachineJoinsAgainAndOlderFilesReachIt(t *testing.T) {
 	require.Contains(t, wick(t, "status", "--json", "--cluster", c.WriteFile("older.cluster", string(older)), "--server", first.URL), `"node": "n5"`)
 }
 
-func TestARotationTakesAlongANodeThatReturnsInItsSecondStep(t *testing.T) {
+func TestARotationTakesAlongANodeThatMissedAnEarlierOne(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	file, err := clusterfile.Load(clusterFile(c))
 	require.NoError(t, err)
-	// n1 and n2 have taken the first step without n3, and every machine has the file of the second.
-	file.Prepare()
-	require.NoError(t, file.Save(clusterFile(c)))
+	// An interrupted rotation has restarted n1 and n2, but not n3.
+	next := *file
+	next.Secrets = file.Rotated()
+	require.NoError(t, file.Client(c.Nodes[0].URL, "").TrustAuthority(t.Context(), next.Secret.Authority()))
+	require.NoError(t, next.Save(clusterFile(c)))
 	for _, n := range c.Nodes[:2] {
 		n.Kill()
 		n.Start()
 		c.Coordinator()
 	}
-	file.Switch(time.Now(), 0)
-	require.NoError(t, file.Save(clusterFile(c)))
 
-	require.Contains(t, wick(t, "secret", "rotate", "--grace", "0", "--cluster", clusterFile(c)), "n3 came back with the old secret")
+	require.Contains(t, wick(t, "secret", "rotate", "--grace", "0", "--cluster", clusterFile(c)), "n3 is back")
 	require.Contains(t, refused(t, "status", "--server", c.Nodes[2].URL, "--token", c.Token), "token is missing or wrong")
 }
 

@@ -3,39 +3,84 @@
 package lifecycle
 
 import (
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/node/local"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
-// afterARemoval gives a cluster that has removed n4, and the cluster file that n4's machine has.
-func afterARemoval(t *testing.T) (c *rig.Cluster, kept string) {
-	c = rig.Up(t, rig.Options{Nodes: 4})
-	kept = copyOfClusterFile(t, c, "n4.cluster")
+func TestStatusAsksForARotationAfterTheRemovalOfANodeThatHadTheSecret(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 4})
 	c.Wick("remove", "n4")
 	rig.Await(t, "the removed node stops", func() bool { return !c.Nodes[3].Running() })
 	c.Coordinator(c.Nodes[:3]...)
-	return c, kept
-}
-
-func TestStatusAsksForARotationAfterARemoval(t *testing.T) {
-	rig.Parallel(t)
-	c, _ := afterARemoval(t)
 	asks := func() bool {
 		return strings.Contains(wick(t, "status", "--cluster", clusterFile(c)), "the removal of n4")
 	}
 	rig.Await(t, "status asks for a rotation", asks)
 	wick(t, "secret", "rotate", "--grace", "0", "--cluster", clusterFile(c))
-	require.False(t, asks())
+	rig.Await(t, "status asks no more", func() bool { return !asks() })
+}
+
+// callAs makes a member's call to another node, with the key in a machine's file.
+func callAs(t *testing.T, file *clusterfile.File, self, to member.ID) error {
+	credential, err := file.Credential(self)
+	require.NoError(t, err)
+	network, err := peer.Listen(peer.Config{Credential: credential, Listen: "127.0.0.1:0"})
+	require.NoError(t, err)
+	defer network.Close()
+	network.SetMembers(file.Members)
+	return network.Call(t.Context(), to, "/v1/news", 0, nil)
 }
 
 func TestARemovedMachinesFileHasNoRights(t *testing.T) {
 	rig.Parallel(t)
-	_, kept := afterARemoval(t)
-	err := rig.Command(rig.Binary(t), "catalog", "delete", "t00001", "--yes", "--cluster", kept).Run()
-	known.Bug(t, func(t require.TestingT) { require.Error(t, err) })
+	operators, port := filepath.Join(t.TempDir(), local.ClusterFileName), fmt.Sprint(rig.Ports(t))
+	hosts := []string{"127.0.0.2", "127.0.0.3", "127.0.0.4", "127.0.0.5"}
+	start := func(host string) *machine {
+		m := newMachine(t)
+		m.start("up", "--cluster", clusterfile.MachinePath(operators, host), "--host", host)
+		return m
+	}
+	wick(t, append([]string{"init", "--cluster", operators, "--port", port, "--burn", "0.002", "--bytes-scale", "0.005"}, hosts[:3]...)...)
+	for _, host := range hosts[:3] {
+		start(host)
+	}
+	wick(t, "found", "--cluster", operators)
+	catalog := filepath.Join(t.TempDir(), "titles.csv")
+	require.NoError(t, os.WriteFile(catalog, []byte(rig.Titles(1, 12)), 0o600))
+	wick(t, "catalog", "import", catalog, "--cluster", operators)
+	wick(t, "join", "--remote", "--cluster", operators, "--host", hosts[3], "--port", port)
+	joined := start(hosts[3]).await()
+	require.Empty(t, joined.Token)
+
+	kept := clusterfile.MachinePath(operators, hosts[3])
+	file, err := clusterfile.Load(kept)
+	require.NoError(t, err)
+	require.NoError(t, callAs(t, file, 4, 1))
+	signed := strings.TrimSpace(wick(t, "sign", "t00001", "--base", file.Members[0].URL, "--cluster", operators))
+	wick(t, "remove", "n4", "--cluster", operators)
+
+	require.Contains(t, refused(t, "catalog", "delete", "t00001", "--yes", "--cluster", kept), "only runs the nodes of")
+	require.Contains(t, refused(t, "node", "--cluster", kept, "--id", "n1", "--data", t.TempDir(), "--listen", "127.0.0.1:0"), "no key for n1")
+	for _, m := range file.Members[:3] {
+		rig.Await(t, m.ID.String()+" refuses the removed node's key", func() bool {
+			refusal, answered := errors.AsType[*peer.RemoteError](callAs(t, file, 4, m.ID))
+			return answered && refusal.Status == http.StatusForbidden
+		})
+	}
+	require.Equal(t, http.StatusOK, rig.Get(t.Context(), signed).Status, "an orderly removal ends no signed URL")
+	require.NotContains(t, wick(t, "status", "--cluster", operators), "secret")
 }

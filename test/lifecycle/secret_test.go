@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -45,6 +46,14 @@ func TestRotateTheSecretWhileViewersWatch(t *testing.T) {
 	rig.Parallel(t)
 	c := rig.Up(t, rig.Options{})
 	leaked := copyOfClusterFile(t, c, "old.cluster")
+	installed := map[string]string{} // each host's cluster file
+	for _, n := range c.Nodes {
+		installed[n.Host] = copyOfClusterFile(t, c, n.Host+".installed")
+		n.Kill()
+		n.Argv = append(n.Argv, "--cluster", installed[n.Host])
+		n.Start()
+		c.Coordinator()
+	}
 	signed, err := c.Nodes[0].API.Sign(t.Context(), api.SignRequest{ID: "t00001"})
 	require.NoError(t, err)
 	oldToken, oldURL := c.Token, signed.Path
@@ -53,8 +62,8 @@ func TestRotateTheSecretWhileViewersWatch(t *testing.T) {
 	var signer sync.WaitGroup
 	signer.Go(func() { signAndPlay(ctx, t, c) })
 
-	// The operator works on a copy of the file, and hands it to the nodes when asked.
-	own := copyOfClusterFile(t, c, "own.cluster")
+	// The operator hands each machine its own file when asked.
+	own := clusterFile(c)
 	cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", own)
 	out, err := cmd.StdoutPipe()
 	require.NoError(t, err)
@@ -62,17 +71,18 @@ func TestRotateTheSecretWhileViewersWatch(t *testing.T) {
 	require.NoError(t, cmd.Start())
 	copies := 0
 	for lines := bufio.NewScanner(out); lines.Scan(); {
-		if t.Log(lines.Text()); strings.Contains(lines.Text(), "over the cluster file of n") && strings.Count(lines.Text(), ",") == 2 {
-			text, err := os.ReadFile(own)
-			require.NoError(t, err)
-			require.NoError(t, os.Rename(c.WriteFile("handed.cluster", string(text)), clusterFile(c)))
-			copies++
+		t.Log(lines.Text())
+		for host, path := range installed {
+			if strings.Contains(lines.Text(), "over the cluster file on "+host) {
+				require.NoError(t, os.Rename(clusterfile.MachinePath(own, host), path))
+				copies++
+			}
 		}
 	}
 	stop()
 	signer.Wait()
 	require.NoError(t, cmd.Wait())
-	require.Equal(t, 2, copies)
+	require.Equal(t, len(c.Nodes), copies)
 	requireNoFailedPlayback(t, viewers.Judge())
 
 	c.Token = strings.TrimSpace(wick(t, "token", "show", "--cluster", own))
@@ -85,7 +95,11 @@ func TestRotateTheSecretWhileViewersWatch(t *testing.T) {
 		require.NoError(t, err, "within the grace")
 	}
 
-	wick(t, "secret", "rotate", "--cluster", clusterFile(c), "--grace", "0")
+	for host, path := range installed { // so that the next files need no copying
+		require.NoError(t, os.Rename(path, clusterfile.MachinePath(own, host)))
+		require.NoError(t, os.Symlink(clusterfile.MachinePath(own, host), path))
+	}
+	wick(t, "secret", "rotate", "--cluster", own, "--grace", "0")
 	for _, n := range c.Nodes {
 		require.Equal(t, http.StatusForbidden, n.Get(oldURL).Status)
 		for _, token := range []string{oldToken, c.Token} {
@@ -106,7 +120,7 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 	rig.Await(t, "the node is seen to be down", func() bool { return c.Nodes[0].Status().NodesUp == 4 })
 
 	cold := c.NewTitles(2)
-	for i, step := range []string{"Step 1", "Step 2"} {
+	for i, step := range []string{"2/4", "1/4"} {
 		cmd := rig.Command(rig.Binary(t), "secret", "rotate", "--cluster", clusterFile(c))
 		out, err := cmd.StdoutPipe()
 		require.NoError(t, err)
@@ -114,7 +128,8 @@ func TestAnInterruptedRotationGoesOnAndLosesNothing(t *testing.T) {
 		require.NoError(t, cmd.Start())
 		said := ""
 		for lines := bufio.NewScanner(out); lines.Scan(); {
-			if said += lines.Text() + "\n"; strings.Contains(said, step) && strings.HasPrefix(lines.Text(), "2/4") {
+			said += lines.Text() + "\n"
+			if strings.HasPrefix(lines.Text(), step) {
 				require.NoError(t, cmd.Process.Kill())
 			}
 		}

@@ -61,7 +61,7 @@ func TestTheFirstReleasesBackupGivesTheSameAnswers(t *testing.T) {
 
 func TestTheFirstReleasesTokenAndSignatureHold(t *testing.T) {
 	_, a, file := unpack(t)
-	assert.Equal(t, a.Token, file.Token(""))
+	assert.Equal(t, a.Token, file.FirstToken())
 	ring, err := signing.Follow(ledger.OpenMemory(), 1, file.Secret.Derive)()
 	require.NoError(t, err)
 	asked, until, err := ring.Check(a.Signed.Path, a.Signed.Expires.Add(-time.Minute))

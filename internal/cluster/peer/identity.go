@@ -89,10 +89,17 @@ func (s Secret) Issue(id member.ID) Credential {
 	return Credential{Authority: s.Authority(), Key: key, Chain: [][]byte{certificate.Raw}}
 }
 
-// Vouch lets those who trust this secret accept a credential of the next one.
-func (s Secret) Vouch(c Credential) Credential {
-	c.Chain = append(c.Chain, sign(signerTemplate(authorityName), c.Authority[:], authorityName, s.authorityKey()).Raw)
-	return c
+// statementPrefix keeps a signed statement from passing for a certificate.
+const statementPrefix = "wick statement\n"
+
+// Sign lets a node that knows only the Authority check that a statement comes from the secret's holder.
+func (s Secret) Sign(statement string) []byte {
+	return ed25519.Sign(s.authorityKey(), []byte(statementPrefix+statement))
+}
+
+// Signed reports whether the authority's secret has signed a statement.
+func (a Authority) Signed(statement string, signature []byte) bool {
+	return ed25519.Verify(a[:], []byte(statementPrefix+statement), signature)
 }
 
 // ID checks that the credential's parts belong together, and returns whose it is.

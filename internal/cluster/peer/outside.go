@@ -8,10 +8,11 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// DialAsOperator opens a connection to a node's Mux for a command that has the cluster's secret.
-func DialAsOperator(ctx context.Context, secret Secret, to member.Member) (net.Conn, error) {
+// DialAsOperator opens a connection to a node's Mux for a command that has the cluster's secret. The node's
+// certificate may be from the secret's authority, or one of the others.
+func DialAsOperator(ctx context.Context, secret Secret, to member.Member, others ...Authority) (net.Conn, error) {
 	shown := secret.Issue(member.Operator).forProcess(member.Operator)
-	return dialMux(ctx, newTLSConfig([]Authority{secret.Authority()}, shown), to)
+	return dialMux(ctx, newTLSConfig(append([]Authority{secret.Authority()}, others...), shown), to)
 }
 
 // DialAsStranger opens a connection to a node's Mux without a certificate. The node must prove that the

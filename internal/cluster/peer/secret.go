@@ -12,7 +12,7 @@ import (
 
 const secretPrefix = "wick-secret-v1:"
 
-// Secret is what the nodes of one cluster share. Whoever has it can act as any of them.
+// Secret is the root of a cluster's trust. Whoever has it can act as the operator or any node, so no node needs it.
 type Secret struct{ key [32]byte }
 
 // NewSecret draws the secret of a new cluster.

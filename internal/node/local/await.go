@@ -20,7 +20,7 @@ const (
 )
 
 // awaitNodes returns once every node here serves. It puts the admin token in the manifest,
-// and gives a client that carries it.
+// and gives a client that carries it. A machine's cluster file gets no token, and a nil client.
 func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Client, error) {
 	defer api.Direct.CloseIdleConnections()
 	lastNote, lastRoll := time.Now(), time.Now()
@@ -53,6 +53,9 @@ func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Clie
 	if len(manifest.Nodes) == 0 {
 		return nil, errors.New(`every node of this machine has been removed from the cluster; once their folders are deleted, "wick join" adds new ones`)
 	}
+	if m.cluster.Machine != nil {
+		return nil, nil
+	}
 	client := m.cluster.Client(manifest.Nodes[0].URL, manifest.Token)
 	client.Patience = patience
 	return client, nil
@@ -63,7 +66,7 @@ func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Clie
 func (m *machine) serves(ctx context.Context, node Node, running int) (token string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
-	if err := api.New(node.URL, "").Ready(ctx); err != nil {
+	if err := api.New(node.URL, "").Ready(ctx); err != nil || m.cluster.Machine != nil {
 		return "", err
 	}
 	if token, err = m.cluster.CurrentToken(ctx, node.URL); err != nil {
@@ -80,24 +83,15 @@ func (m *machine) serves(ctx context.Context, node Node, running int) (token str
 
 // dropRemoved stops waiting for nodes that the cluster file lists and the cluster does not.
 func (m *machine) dropRemoved(ctx context.Context, manifest *Manifest) (dropped bool) {
-	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
-	defer cancel()
-	server, ready := m.cluster.FindNode(ctx)
-	if !ready {
-		return false
-	}
-	token, err := m.cluster.CurrentToken(ctx, server)
-	if err != nil {
-		return false
-	}
-	client := m.cluster.Client(server, token)
-	defer client.HTTP.CloseIdleConnections()
-	cluster, err := client.Cluster(ctx)
-	if err != nil {
-		return false
+	wasRemoved := m.nodes.endedWell // which is all that a machine's file can find out
+	if m.cluster.Machine == nil {
+		members := m.askForMembers(ctx)
+		wasRemoved = func(node Node) bool {
+			return members != nil && !slices.ContainsFunc(members, func(n api.Node) bool { return n.ID == node.ID })
+		}
 	}
 	manifest.Nodes = slices.DeleteFunc(manifest.Nodes, func(node Node) bool {
-		if slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == node.ID }) {
+		if !wasRemoved(node) {
 			return false
 		}
 		fmt.Fprintf(m.Notes, "%s has been removed from the cluster, and stays down.\n", node.ID)
@@ -106,4 +100,22 @@ func (m *machine) dropRemoved(ctx context.Context, manifest *Manifest) (dropped 
 		return true
 	})
 	return dropped
+}
+
+// askForMembers gives nil if no node that is ready answers.
+func (m *machine) askForMembers(ctx context.Context) []api.Node {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	server, ready := m.cluster.FindNode(ctx)
+	if !ready {
+		return nil
+	}
+	token, err := m.cluster.CurrentToken(ctx, server)
+	if err != nil {
+		return nil
+	}
+	client := m.cluster.Client(server, token)
+	defer client.HTTP.CloseIdleConnections()
+	cluster, _ := client.Cluster(ctx)
+	return cluster.Nodes
 }

@@ -11,7 +11,7 @@ const ManifestName = "cluster.json"
 
 // Manifest is the content of cluster.json.
 type Manifest struct {
-	Token string `json:"token"`
+	Token string `json:"token"` // empty if the nodes run from a machine's cluster file
 	Nodes []Node `json:"nodes"`
 }
 

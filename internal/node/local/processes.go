@@ -31,6 +31,7 @@ type processes struct {
 	running  sync.WaitGroup
 	stopping atomic.Bool
 	stopped  chan struct{}
+	finished sync.Map // the ids of the nodes that have ended by themselves, with no error
 }
 
 // newProcesses ties the calling goroutine to its thread until stop, because the kernel ends
@@ -68,6 +69,7 @@ func (p *processes) start(node *Node) error {
 		switch err := cmd.Wait(); {
 		case p.stopping.Load():
 		case err == nil:
+			p.finished.Store(id, true)
 			fmt.Fprintf(p.notes, "%s has stopped. Its log is %s\n", id, path)
 		default:
 			fmt.Fprintf(p.notes, "%s ended (%v), and stays down. Its log is %s\n", id, err, path)
@@ -78,6 +80,12 @@ func (p *processes) start(node *Node) error {
 		}
 	})
 	return nil
+}
+
+// endedWell reports whether a node has exited by itself with no error, as one does that was removed.
+func (p *processes) endedWell(node Node) bool {
+	_, ended := p.finished.Load(node.ID)
+	return ended
 }
 
 // dismiss ends one node.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"net/url"
 	"path/filepath"
-	"slices"
 	"strconv"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
@@ -49,13 +48,19 @@ func (m *machine) describeCluster() (err error) {
 	if err != nil {
 		return err
 	}
+	if own := m.cluster.Machine; own != nil && own.Host != m.Host {
+		return fmt.Errorf("%s is the file of %s: give this machine's own, or --host %s", m.ClusterFile, own.Host, own.Host)
+	}
+	if m.cluster.Machine != nil && m.Catalog != nil {
+		return errors.New(`a machine's cluster file can't import: run "wick catalog import" with the operator's`)
+	}
 	for _, self := range m.cluster.Members {
 		if m.Host == "" || self.Host == m.Host {
 			m.members = append(m.members, self)
 		}
 	}
 	if len(m.members) == 0 {
-		return fmt.Errorf("%s has no node on host %q; its hosts are %v", m.ClusterFile, m.Host, hostsOf(m.cluster))
+		return fmt.Errorf("%s has no node on host %q; its hosts are %v", m.ClusterFile, m.Host, m.cluster.Hosts())
 	}
 	return nil
 }
@@ -81,7 +86,7 @@ func (s Shape) matches(f *clusterfile.File, path string) error {
 	const fixedBytes = "saved segments depend on it"
 	err := errors.Join(
 		same("nodes", s.Nodes, len(f.Members), `"wick join" and "wick remove" change it`),
-		same("hosts", s.Hosts, len(hostsOf(f)), "copies were placed by it"),
+		same("hosts", s.Hosts, len(f.Hosts()), "copies were placed by it"),
 		same("port", s.Port, port, "the nodes know each other by address"),
 		same("burn", s.Burn, f.Profile.Burn, fixedBytes),
 		same("bytes-scale", s.BytesScale, f.Profile.BytesScale, fixedBytes),
@@ -97,13 +102,4 @@ func same[T comparable](flag string, asked *T, has T, why string) error {
 		return nil
 	}
 	return fmt.Errorf("this cluster has --%s %v, not %v (%s)", flag, has, *asked, why)
-}
-
-func hostsOf(f *clusterfile.File) (hosts []string) {
-	for _, m := range f.Members {
-		if !slices.Contains(hosts, m.Host) {
-			hosts = append(hosts, m.Host)
-		}
-	}
-	return hosts
 }

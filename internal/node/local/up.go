@@ -50,7 +50,7 @@ type Config struct {
 	Progress func(api.ImportProgress)
 	Imported func(api.ImportResult)
 
-	Ready func(Manifest, *api.Client) // called once cluster.json is written
+	Ready func(Manifest, *api.Client) // called once cluster.json is written; a machine's file gives no client
 	Notes io.Writer                   // for what the operator should know meanwhile
 }
 

@@ -138,6 +138,8 @@ func New(cfg Config) *Handler {
 	h.handle("GET /api/v1/keys", h.keys)
 	h.handle("POST /api/v1/keys/rotate", h.restricts(h.rotateKeys))
 	h.handle("POST /api/v1/token/rotate", h.restricts(h.rotateToken))
+	h.handle("POST /api/v1/authorities", h.restricts(h.trustAuthority))
+	h.handle("PUT /api/v1/authorities", h.restricts(h.keepAuthority))
 	h.handle("GET /api/v1/tokens", h.listTokens)
 	h.handle("POST /api/v1/tokens/{name}", h.createToken)
 	h.handle("DELETE /api/v1/tokens/{name}", h.restricts(h.revokeToken))

@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
 func (f *follower) rawJSON(t *testing.T, path string) string {
@@ -89,7 +90,7 @@ func TestWarmPinsAllTitlesOrNone(t *testing.T) {
 
 func TestEveryPathTakesTheToken(t *testing.T) {
 	f := newFollower(t)
-	for _, token := range []string{"", "wrong", f.file.Token("guess")} {
+	for _, token := range []string{"", "wrong", clusterfile.DerivedToken(f.file.Secret, "guess")} {
 		for _, path := range []string{"/api/v1/status", "/api/debug/pprof/heap", "/api/nothing"} {
 			err := api.New(f.url, token).Call(t.Context(), http.MethodGet, path, nil, nil)
 			requireRefusal(t, err, http.StatusUnauthorized, "token")
@@ -123,9 +124,9 @@ func TestRotationKeepsTheOldTokenForItsGraceOnly(t *testing.T) {
 
 func TestALaggingNodeNeitherRefusesANewTokenNorActsOnARevokedOne(t *testing.T) {
 	f := newFollower(t)
-	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{{Name: tokenSetting, Value: []byte(`{"current":"next"}`)}}})
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{adminTokens{Hash: hashOf("next")}.setting()}})
 	require.NoError(t, err)
-	fresh := api.New(f.url, f.file.Token("next"))
+	fresh := api.New(f.url, "next")
 
 	f.change(func() { f.cutOff = true })
 	_, err = fresh.Status(t.Context())

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"path/filepath"
@@ -14,6 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -27,7 +27,8 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 		h.refuse(w, r, err)
 		return
 	}
-	snapshot, err := h.Ledger.Backup(h.origin(), h.backupKey().Seal, h.backupKey().SealSetting)
+	key := h.backupKey(r)
+	snapshot, err := h.Ledger.Backup(h.origin(), key.Seal, key.SealSetting)
 	if err != nil {
 		h.refuse(w, r, err)
 		return
@@ -54,6 +55,9 @@ func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 
 // receiveBackup takes its turn only once it has the whole backup, so that a stalled upload holds up no other.
 func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.RestoreResult, error) {
+	if len(h.backupKey(r).Opens) == 0 {
+		return api.RestoreResult{}, refusal(http.StatusForbidden, "only the operator's cluster file opens a backup: give --cluster")
+	}
 	b, err := backup.Read(newUpload(w, r.Body), filepath.Join(h.Scratch, rand.Text()))
 	if err != nil {
 		return api.RestoreResult{}, refusal(http.StatusBadRequest, "%v", err)
@@ -141,12 +145,12 @@ func (h *Handler) abandonRestore() {
 }
 
 func (h *Handler) origin() ledger.Origin {
-	return ledger.Origin{Cluster: fmt.Sprintf("%.8x", h.Cluster.Every()[0].Secret.Derive("backup origin")), History: h.Consensus.History()}
+	return ledger.Origin{Cluster: h.Cluster.Identity().BackupMark, History: h.Consensus.History()}
 }
 
 func (h *Handler) asTarget(ctx context.Context) backup.Cluster {
 	return backup.Cluster{
-		Ledger: h.Ledger, Origin: h.origin(), Key: h.backupKey(),
+		Ledger: h.Ledger, Origin: h.origin(), Key: h.backupKey(callerOf(ctx).Request),
 		Commit: func(cmd ledger.Command) (*ledger.Result, error) {
 			result, err := h.commit(ctx, cmd)
 			if err != nil {
@@ -157,12 +161,6 @@ func (h *Handler) asTarget(ctx context.Context) backup.Cluster {
 	}
 }
 
-func (h *Handler) backupKey() backup.Key {
-	key := backup.Key{h.Cluster.Secret.Derive}
-	for _, each := range h.Cluster.Every() {
-		if each.Secret != h.Cluster.Secret {
-			key = append(key, each.Secret.Derive)
-		}
-	}
-	return key
+func (h *Handler) backupKey(r *http.Request) backup.Key {
+	return backup.Key{Seals: h.Cluster.Identity().BackupKey, Opens: append(h.Cluster.BackupKeys(), clusterfile.LentBackupKeys(r)...)}
 }

@@ -121,7 +121,7 @@ func TestAChangeWhoseClientHasHungUpIsNotBegun(t *testing.T) {
 
 func TestAReadThatCatchesUpWithItsTokensRevocationIsRefused(t *testing.T) {
 	f := newFollower(t)
-	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{tokenSalts{Current: "next"}.setting()}})
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{adminTokens{Hash: hashOf("next")}.setting()}})
 	require.NoError(t, err)
 	require.Equal(t, http.StatusUnauthorized, f.serve(t.Context(), "GET /titles", http.NoBody).Code)
 }

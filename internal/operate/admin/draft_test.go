@@ -28,7 +28,7 @@ func init() { http.DefaultTransport.(*http.Transport).DialTLSContext = new(net.D
 
 // holder is a client that has the cluster file.
 func (f *follower) holder() *api.Client {
-	return f.file.Client(strings.Replace(f.url, "http", "https", 1), f.file.Token(""))
+	return f.file.Client(strings.Replace(f.url, "http", "https", 1), f.file.FirstToken())
 }
 
 func (f *follower) backUp(t *testing.T) *io.SectionReader {
@@ -95,7 +95,7 @@ func TestAStalledUploadHoldsUpNoOtherRestore(t *testing.T) {
 	body, stalled := io.Pipe()
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, f.url+"/api/v1/ledger", body)
 	require.NoError(t, err)
-	request.Header.Set("Authorization", "Bearer "+f.file.Token(""))
+	request.Header.Set("Authorization", "Bearer "+f.file.FirstToken())
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
@@ -154,14 +154,14 @@ func TestOfTwoRotationsWithoutAnOrderNeitherHolds(t *testing.T) {
 		tokens = append(tokens, token)
 	}
 	second.returnsWith(t, first.takeNote(t))
-	for _, token := range append(tokens, first.file.Token("")) {
+	for _, token := range append(tokens, first.file.FirstToken()) {
 		_, err := api.New(second.url, token).Status(t.Context())
 		requireRefusal(t, err, http.StatusUnauthorized, "missing or wrong")
 	}
-	salts, err := saltsOf(second.leader)
+	neither, err := second.file.CurrentToken(t.Context(), second.url)
 	require.NoError(t, err)
 	second.returnsWith(t, first.takeNote(t))
-	_, err = api.New(second.url, second.file.Token(salts.Current)).Status(t.Context())
+	_, err = api.New(second.url, neither).Status(t.Context())
 	require.NoError(t, err, "a repeat draws no further token")
 }
 

@@ -95,7 +95,7 @@ func newFollowerFrom(t *testing.T, first []byte) *follower {
 	f.log = [][]byte{first}
 	_, err = f.leader.Apply(1, 1, first)
 	require.NoError(t, err)
-	f.url, f.client = server.URL, api.New(server.URL, f.file.Token(""))
+	f.url, f.client = server.URL, api.New(server.URL, f.file.FirstToken())
 	return f
 }
 

@@ -52,10 +52,15 @@ func (h *Handler) changeNode(change func(r Roster, ctx context.Context, id membe
 	}
 }
 
+// removeNode rotates the signing keys after a forced removal, since the node's ledger has them and is out of the operator's reach.
 func (h *Handler) removeNode(r *http.Request) (any, error) {
-	return h.changeNode(func(nodes Roster, ctx context.Context, id member.ID) error {
+	reply, err := h.changeNode(func(nodes Roster, ctx context.Context, id member.ID) error {
 		return nodes.Remove(ctx, id, forcesRemoval(r))
 	})(r)
+	if err == nil && forcesRemoval(r) && h.Ledger.Upgraded() {
+		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.addKeyRotation(cmd, api.DefaultKeyGrace) })
+	}
+	return reply, err
 }
 
 // forcesRemoval reports whether a request is to remove a node that is down, whatever it holds.

@@ -2,9 +2,7 @@ package admin
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
-	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -83,7 +81,8 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 		case isNamed && (joined.Disputed() || joined.Has("")):
 			setting.Value = nil
 		case joined.Disputed():
-			setting = neitherToken(joined)
+			// No admin token is known to be the latest, and each may be the one that another was meant to revoke.
+			_, setting = h.drawToken(nil)
 		}
 		if isNamed && present != nil && setting.Value == nil {
 			result.Revoked = append(result.Revoked, token)
@@ -116,16 +115,10 @@ func (m merging) credentials(own merge.Credentials, order *merge.Order) merge.Cr
 	return all
 }
 
-// neitherToken replaces admin tokens of which none is known to be the latest. Each may be the one that another was meant to revoke.
-func neitherToken(rotations merge.Value[merge.Secret]) ledger.Setting {
-	salt := sha256.Sum256(fmt.Append(nil, rotations))
-	return tokenSalts{Current: fmt.Sprintf("%.16x", salt)}.setting()
-}
-
 // mergeKeys gives the settings by which the cluster takes in other rotations of the signing keys.
 func (h *Handler) mergeKeys(rotations []ledger.Setting) ([]ledger.Setting, error) {
 	ring, ringErr := h.keyring()
-	other, err := signing.NewKeyring(rotations, h.Cluster.Secret.Derive)
+	other, err := signing.NewKeyring(rotations, nil)
 	if err := errors.Join(ringErr, err); err != nil {
 		return nil, err
 	}

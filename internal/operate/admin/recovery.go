@@ -10,7 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
-// recoveryPath takes a key of its own in place of the admin token. A node that has lost its ledger
+// recoveryPath takes the operator's certificate in place of the admin token. A node that has lost its ledger
 // does not know which tokens have been revoked, and this call can discard saved segments.
 const (
 	recoveryPath = "/api/v1/recovery"
@@ -20,13 +20,6 @@ const (
 
 func isRecovery(r *http.Request) bool {
 	return slices.Contains([]string{recoveryPath, foundPath, reopenPath}, r.URL.Path)
-}
-
-func (h *Handler) authorizeRecovery(token string) error {
-	if !slices.ContainsFunc(h.Cluster.RecoveryKeys(), func(key string) bool { return sameToken(token, key) }) {
-		return refusal(http.StatusForbidden, "recovery takes the key that derives from the cluster file, not the admin token")
-	}
-	return nil
 }
 
 func (h *Handler) recoveryState(*http.Request) (any, error) {

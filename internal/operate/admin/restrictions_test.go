@@ -40,7 +40,7 @@ func (f *follower) takeNote(t *testing.T) *decisionstest.Store {
 // successor is the same cluster with the first entries of its log.
 func (f *follower) successor(t *testing.T, entries member.LogIndex) *follower {
 	next := newFollower(t)
-	next.file.Secret, next.client = f.file.Secret, api.New(next.url, f.file.Token(""))
+	next.file.Secret, next.client = f.file.Secret, api.New(next.url, f.file.FirstToken())
 	for _, entry := range f.log[1:entries] {
 		next.log = append(next.log, entry)
 		_, err := next.leader.Apply(member.LogIndex(len(next.log)), 1, entry)

@@ -16,16 +16,6 @@ const maxSignedLife = 366 * 24 * time.Hour
 
 const previewLife = 15 * time.Minute
 
-func (h *Handler) keyring() (signing.Keyring, error) {
-	return signing.NewKeyring(h.Ledger.Settings(signing.SettingPrefix), h.Cluster.Secret.Derive)
-}
-
-// keyringFor checks the token after it has read the keys, so that a revoked one never gets those that followed.
-func (h *Handler) keyringFor(r *http.Request) (signing.Keyring, error) {
-	ring, err := h.keyring()
-	return ring, cmp.Or(h.checkToken(r), err)
-}
-
 func signedLife(name string, seconds float64) (time.Duration, error) {
 	if seconds < 0 || seconds > maxSignedLife.Seconds() {
 		return 0, refusal(http.StatusBadRequest, "the %s must be from 0 to %d days", name, maxSignedLife/(24*time.Hour))
@@ -105,13 +95,7 @@ func (h *Handler) rotateKeys(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
-		ring, err := h.keyring()
-		if err == nil {
-			cmd.Settings = append(cmd.Settings, ring.Rotate(time.Now(), grace)...)
-		}
-		return err
-	})
+	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error { return h.addKeyRotation(cmd, grace) })
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ import (
 func TestListedSecretSignsAsTheClusterDoes(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, "id,duration\na,10\n")
+	_, err := f.client.Sign(t.Context(), api.SignRequest{ID: "a"}) // which draws the first key
+	require.NoError(t, err)
 	rotated, err := f.client.RotateKeys(t.Context(), time.Hour)
 	require.NoError(t, err)
 	require.Len(t, rotated.Keys, 2)

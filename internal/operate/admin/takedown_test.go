@@ -26,7 +26,7 @@ func TestANodeWithoutALeaseGivesATokenNothing(t *testing.T) {
 
 func TestANodeInDoubtGivesNoStatusToARevokedToken(t *testing.T) {
 	f := newFollower(t)
-	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{tokenSalts{Current: "next"}.setting()}})
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{adminTokens{Hash: hashOf("next")}.setting()}})
 	require.NoError(t, err)
 	f.change(func() { f.inDoubt, f.cutOff = true, true })
 	require.Equal(t, http.StatusServiceUnavailable, f.serve(t.Context(), "GET /status", http.NoBody).Code)

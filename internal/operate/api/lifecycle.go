@@ -72,17 +72,17 @@ func (c *Client) Restore(ctx context.Context, backup Content) (result RestoreRes
 	return result, err
 }
 
-// Remains asks what the node has of the ledger. It takes the recovery key as its token.
+// Remains asks what the node has of the ledger. It needs the operator's cluster file.
 func (c *Client) Remains(ctx context.Context) (Remains, error) {
 	return get[Remains](ctx, c, "/api/v1/recovery")
 }
 
-// Found has a new node begin a cluster. It takes the recovery key as its token.
+// Found has a new node begin a cluster. It needs the operator's cluster file.
 func (c *Client) Found(ctx context.Context, members ...Member) error {
 	return c.Call(ctx, http.MethodPost, "/api/v1/recovery/found", MembersRequest{members}, nil)
 }
 
-// AcceptLoss lets the node recover without a majority of folders. It takes the recovery key as its token.
+// AcceptLoss lets the node recover without a majority of folders. It needs the operator's cluster file.
 // othersMayRun says that nodes which are not among the members may still be running.
 func (c *Client) AcceptLoss(ctx context.Context, members []Member, othersMayRun bool) error {
 	path := "/api/v1/recovery"
@@ -92,7 +92,7 @@ func (c *Client) AcceptLoss(ctx context.Context, members []Member, othersMayRun 
 	return c.Call(ctx, http.MethodPost, path, MembersRequest{members}, nil)
 }
 
-// Reopen has a recovered cluster serve media without a backup. It takes the recovery key as its token.
+// Reopen has a recovered cluster serve media without a backup. It needs the operator's cluster file.
 func (c *Client) Reopen(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPost, "/api/v1/recovery/reopen", nil, nil)
 }

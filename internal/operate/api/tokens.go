@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/url"
 	"strings"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 )
@@ -64,4 +65,27 @@ func WorkerTokenAuthority(token string) (peer.Authority, error) {
 		return authority, errors.New(`this is no worker's token: "wick token create NAME --role worker" prints one`)
 	}
 	return authority, nil
+}
+
+// TokenHint lets the holder of the operator's cluster file work out the admin token. It tells nobody else anything.
+type TokenHint struct {
+	Sealed []byte `json:"token_sealed,omitempty"` // a random token, sealed to the operator
+	Salt   string `json:"token_salt,omitempty"`   // of a token that derives from the secret
+	Check  []byte `json:"token_check,omitempty"`  // the start of the token's SHA-256
+}
+
+// AuthorityRequest is a step in the rotation of the cluster's secret.
+type AuthorityRequest struct {
+	Authority peer.Authority `json:"authority"`
+	Grace     float64        `json:"grace,omitempty"` // seconds
+}
+
+// TrustAuthority has every node accept the certificates of a further authority.
+func (c *Client) TrustAuthority(ctx context.Context, next peer.Authority) error {
+	return c.change(ctx, http.MethodPost, "/api/v1/authorities", AuthorityRequest{Authority: next}, nil)
+}
+
+// KeepAuthority ends all authorities but one, and then rotates the admin token and the signing keys.
+func (c *Client) KeepAuthority(ctx context.Context, only peer.Authority, grace time.Duration) error {
+	return c.change(ctx, http.MethodPut, "/api/v1/authorities", AuthorityRequest{only, grace.Seconds()}, nil)
 }

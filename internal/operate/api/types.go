@@ -48,7 +48,7 @@ type Cluster struct {
 	// Disputed lists up to 1,000 titles that two ledgers decided differently, in an unknown order. The stricter value
 	// acts, and the cluster's own media plays, until an operator decides again.
 	Disputed []string `json:"disputed,omitempty"`
-	// HalfRotated says that a rotation of the secret is under way, was cut short, or left a node out.
+	// HalfRotated says that a rotation of the secret is under way, or was cut short.
 	HalfRotated bool `json:"half_rotated,omitempty"`
 	// RemovedWithSecret lists the removed nodes whose cluster file still has the secret.
 	RemovedWithSecret []string `json:"removed_with_secret,omitempty"`
@@ -181,9 +181,9 @@ type Process struct {
 	Unready string    `json:"unready,omitempty"` // why it is not ready
 	// History changes at a founding and at a recovery that accepts a loss.
 	History string `json:"history"`
-	// Secrets is a fingerprint of the secrets that it runs with, and SecretsOnDisk of those that it would restart with.
-	Secrets       string `json:"secrets"`
-	SecretsOnDisk string `json:"secrets_on_disk"`
+	// Authority has signed the certificate that it runs with, and AuthorityOnDisk the one that it would restart with.
+	Authority       string `json:"authority"`
+	AuthorityOnDisk string `json:"authority_on_disk"`
 	// Apart lists the nodes that were lately heard to follow another history.
 	Apart []string `json:"apart,omitempty"`
 }
@@ -247,10 +247,9 @@ type RestoreResult struct {
 
 // Error is the body of every refusal.
 type Error struct {
-	Status  int    `json:"status"`
-	Message string `json:"error"`
-	// TokenSalt comes with a 401. With the cluster file, it gives the present token.
-	TokenSalt string `json:"token_salt,omitempty"`
+	Status    int    `json:"status"`
+	Message   string `json:"error"`
+	TokenHint        // comes with a 401
 	// Titles comes with a 412, and has the first 10,000 that keep what a later decision gave them.
 	Titles []string `json:"titles,omitempty"`
 	// Result comes with a 412 if all the rest of an import went in.

@@ -18,9 +18,6 @@ const (
 	roomWarning = 72 * time.Hour
 )
 
-// RemovedKeepRights is the advice that follows a removal.
-const RemovedKeepRights = `A removed machine's copy of the cluster file keeps every right until "wick secret rotate --grace 0".`
-
 // List gives one line for each problem, gravest first. With all, it cuts no list of names short.
 //
 // Whatever lets a viewer down shows as a setback, with the words that the viewer got. The other
@@ -71,7 +68,7 @@ func List(c api.Cluster, all bool) []string {
 	note(lasts > 0 && lasts < roomWarning, "At the viewers' pace, the disks are full in %s.", Span(lasts))
 	note(c.Restoring, "A ledger restore is running. If it was cut short, run it again.")
 	note(c.HalfRotated, `A rotation of the secret is unfinished, so the old one may still work: run "wick secret rotate" again, and give every node its file.`)
-	note(len(c.RemovedWithSecret) > 0, "The secret is older than the removal of %s. %s", Names(c.RemovedWithSecret, all), RemovedKeepRights)
+	note(len(c.RemovedWithSecret) > 0, `The secret is older than the removal of %s, whose cluster file had it. That file keeps every right until "wick secret rotate --grace 0".`, Names(c.RemovedWithSecret, all))
 	// A ledger that is empty or stale says nothing of what the members run.
 	newest := newestVersion(c)
 	older := ids(c.Nodes, func(n api.Node) bool { return n.Reads < newest })

@@ -1,7 +1,8 @@
-// Package clusterfile reads and writes the one file that every machine of a cluster needs:
-// the secret, the settings that all nodes share, and the members through which a node finds the rest.
+// Package clusterfile reads and writes cluster files. Each has the settings that all nodes share, and the members
+// through which a node finds the rest. The operator's file adds the cluster's secret (secrets.go), and a
+// machine's file only the keys of that machine's nodes (machine.go).
 //
-// The file lives outside the nodes' folders, so that a node can come back after losing its own.
+// A file lives outside the nodes' folders, so that a node can come back after losing its own.
 package clusterfile
 
 import (
@@ -20,10 +21,10 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// A file has the first version until its secret is rotated.
 const (
-	firstVersion   = 1
-	rotatedVersion = 2
+	// Releases up to 0.4 wrote versions 1 and 2, and every machine had the same file.
+	lastSharedVersion = 2
+	version           = 3
 )
 
 // Limits on a cluster's shape and profile.
@@ -36,7 +37,9 @@ const (
 
 // File is a cluster file.
 type File struct {
-	Secrets
+	Secrets          // zero in a machine's file
+	Machine *Machine // nil in the operator's file
+
 	Public  bool // media needs no signed URL, even beyond loopback
 	Profile media.StandIn
 	Members []member.Member
@@ -46,6 +49,8 @@ type File struct {
 type stored struct {
 	Version int `json:"version"`
 	Secrets
+	Next    peer.Secret  `json:"next_secret,omitzero"` // only release 0.4 and older wrote it
+	Machine *Machine     `json:"machine,omitempty"`
 	Public  bool         `json:"public"`
 	Profile api.Profile  `json:"stand_in"`
 	Members []api.Member `json:"members"`
@@ -64,22 +69,35 @@ func Load(path string) (*File, error) {
 	return f, nil
 }
 
+// LoadOperators is Load for a command, which can do nothing with a machine's file.
+func LoadOperators(path string) (*File, error) {
+	f, err := Load(path)
+	if err == nil && f.Machine != nil {
+		return nil, fmt.Errorf("%s only runs the nodes of %s: give the operator's cluster file, or --server and a token", path, f.Machine.Host)
+	}
+	return f, err
+}
+
 func parse(text []byte) (*File, error) {
 	var s stored
 	if err := json.Unmarshal(text, &s); err != nil {
 		return nil, err
 	}
-	if s.Version == 0 || s.Secret == (peer.Secret{}) {
-		return nil, errors.New(`it has no version or no secret: give the file that "wick init" wrote`)
+	hasSecret := s.Secret != peer.Secret{}
+	switch {
+	case s.Version > version:
+		return nil, fmt.Errorf("it has version %d, and this wick reads up to version %d", s.Version, version)
+	case s.Version < 1 || hasSecret == (s.Machine != nil):
+		return nil, errors.New(`it has no version or no secret: give a file that "wick init" wrote`)
+	case s.Next != peer.Secret{}:
+		return nil, errors.New(`an earlier release began to rotate its secret: finish "wick secret rotate" with that release first`)
 	}
-	if s.Version != firstVersion && s.Version != rotatedVersion {
-		return nil, fmt.Errorf("it has version %d, and this wick reads up to version %d", s.Version, rotatedVersion)
-	}
+	s.Shared = s.Version <= lastSharedVersion && hasSecret
 	members, err := ParseMembers(s.Members)
 	if err != nil {
 		return nil, err
 	}
-	f := &File{Secrets: s.Secrets, Public: s.Public, Profile: media.StandIn(s.Profile), Members: members}
+	f := &File{Secrets: s.Secrets, Machine: s.Machine, Public: s.Public, Profile: media.StandIn(s.Profile), Members: members}
 	return f, f.Validate()
 }
 
@@ -88,9 +106,9 @@ func (f *File) Save(path string) error {
 	if err := f.Validate(); err != nil {
 		return err
 	}
-	s := stored{Version: firstVersion, Secrets: f.Secrets, Public: f.Public, Profile: api.Profile(f.Profile), Members: DescribeAll(f.Members)}
-	if len(f.Every()) > 1 {
-		s.Version = rotatedVersion
+	s := stored{Version: version, Secrets: f.Secrets, Machine: f.Machine, Public: f.Public, Profile: api.Profile(f.Profile), Members: DescribeAll(f.Members)}
+	if f.Shared {
+		s.Version = lastSharedVersion
 	}
 	return WriteJSON(path, s)
 }
@@ -117,6 +135,9 @@ func (f *File) Validate() error {
 			}
 			taken[name] = true
 		}
+	}
+	if f.Machine != nil {
+		return f.Machine.validate()
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package clusterfile
 
 import (
+	"encoding/json"
 	"math"
 	"os"
 	"path/filepath"
@@ -42,7 +43,7 @@ func TestSavedFileLoadsAndIsPrivate(t *testing.T) {
 func TestBadFilesNameTheCause(t *testing.T) {
 	good := sampleText(t)
 	for _, c := range []struct{ old, replacement, cause string }{
-		{`"version": 1`, `"version": 3`, "has version 3"},
+		{`"version": 3`, `"version": 4`, "has version 4"},
 		{`"secret"`, `"token"`, "no secret"},
 		{`"n2"`, `"n1"`, "n1 is listed twice"},
 		{`"n2"`, `"two"`, "not a node id"},
@@ -81,12 +82,15 @@ func TestListenAddress(t *testing.T) {
 
 func TestTokensDifferBySaltAndCluster(t *testing.T) {
 	a, b := sample(t), sample(t)
-	require.NotEqual(t, a.Token(""), a.Token("next"))
-	require.NotEqual(t, a.Token(""), b.Token(""))
+	require.NotEqual(t, a.FirstToken(), DerivedToken(a.Secret, "next"))
+	require.NotEqual(t, a.FirstToken(), b.FirstToken())
 }
 
 func FuzzParse(f *testing.F) {
 	f.Add(sampleText(f))
+	machine, err := json.Marshal(sample(f).ForMachine("alpha").Machine)
+	require.NoError(f, err)
+	f.Add(strings.Replace(sampleText(f), `"secret"`, `"machine": `+string(machine)+`, "unused"`, 1))
 	f.Add(`{"version":1,"secret":null}`)
 	f.Fuzz(func(t *testing.T, text string) {
 		file, err := parse([]byte(text))

@@ -2,71 +2,113 @@ package clusterfile
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/operate/sealbox"
 )
 
-// Secrets are a cluster's secret, the one that is to follow it, and those that came before.
-//
-// A rotation has two steps, and every node takes the first before any takes the second. After
-// Prepare a node honours both secrets and uses the old; after Switch it uses the new. So nodes
-// that are one step apart always understand each other.
+// Secrets are what only the operator's file has.
 type Secrets struct {
-	Secret peer.Secret `json:"secret"`
-	Next   peer.Secret `json:"next_secret,omitzero"`
+	Secret peer.Secret `json:"secret,omitzero"`
 	Old    []OldSecret `json:"old_secrets,omitempty"` // oldest first
+	// Outgoing are the authorities that nodes may still run under, until a rotation has finished.
+	Outgoing []peer.Authority `json:"outgoing_authorities,omitempty"`
+	// Shared says that the file is from release 0.4 or older. Every machine then has the secret, and
+	// the tokens and signing keys of that time derive from it. A rotation ends both.
+	Shared bool `json:"-"`
 }
 
-// OldSecret lets no node in. It is kept because it marks the folders and opens the backups of its time.
+// OldSecret lets nobody in. It is kept because it marks the folders and opens the backups of its time.
 type OldSecret struct {
 	Secret peer.Secret `json:"secret"`
-	// Until is when its tokens and signed URLs stop working. If it is zero they have, whatever the clock.
+	// Until is, in a shared file, when the tokens and signing keys that derive from it stop working.
 	Until time.Time `json:"honoured_until,omitzero"`
 }
 
-// forever is the Until of a secret that is not old.
-var forever = time.Date(9999, time.January, 1, 0, 0, 0, 0, time.UTC)
-
-// Every lists the secrets from the founding one to the newest.
-func (s Secrets) Every() []OldSecret {
-	every := append(slices.Clone(s.Old), OldSecret{s.Secret, forever})
-	if s.Rotating() {
-		every = append(every, OldSecret{s.Next, forever})
+// newestFirst lists the secrets back to the one that founded the cluster. A machine's file has none.
+func (s Secrets) newestFirst() []peer.Secret {
+	if s.Secret == (peer.Secret{}) {
+		return nil
 	}
-	return every
+	all := []peer.Secret{s.Secret}
+	for _, old := range slices.Backward(s.Old) {
+		all = append(all, old.Secret)
+	}
+	return all
 }
 
-// Rotating reports whether Prepare was called, and Switch not yet.
-func (s Secrets) Rotating() bool { return s.Next != peer.Secret{} }
-
-// Prepare draws the next secret, in the place of any that was drawn before.
-func (s *Secrets) Prepare() { s.Next = peer.NewSecret() }
-
-// Switch makes the next secret the cluster's. What earlier ones signed works for grace at most.
-func (s *Secrets) Switch(now time.Time, grace time.Duration) {
-	var until time.Time
-	if grace > 0 {
-		until = now.Add(grace).UTC().Truncate(time.Second)
+// Rotated is the secrets with a new one in force.
+func (s Secrets) Rotated() Secrets {
+	next := Secrets{Secret: peer.NewSecret(), Outgoing: append(slices.Clone(s.Outgoing), s.Secret.Authority())}
+	for _, secret := range slices.Backward(s.newestFirst()) {
+		next.Old = append(next.Old, OldSecret{Secret: secret})
 	}
-	old := s.Every()
-	old = old[:len(old)-1]
-	for i := range old {
-		if old[i].Until.After(until) {
-			old[i].Until = until
-		}
-	}
-	*s = Secrets{Secret: s.Next, Old: old}
+	return next
 }
 
-// Fingerprint tells two sets of secrets apart, and reveals nothing of them.
-func (s Secrets) Fingerprint() string {
-	sum := sha256.New()
-	for _, each := range s.Every() {
-		fmt.Fprintf(sum, "%x %d\n", each.Secret.Derive("fingerprint"), each.Until.Unix())
+// Identity is what a node must know of the cluster's secrets. None of it is secret.
+type Identity struct {
+	Authority peer.Authority `json:"authority"`
+	// The marks tell this cluster's folders, archived objects and backups from another's. They never change.
+	FolderMark  string `json:"folder_mark"`
+	ArchiveMark string `json:"archive_mark"`
+	BackupMark  string `json:"backup_mark"`
+	// What a node seals to these keys, only the operator can open.
+	BackupKey sealbox.PublicKey `json:"backup_key"`
+	TokenKey  sealbox.PublicKey `json:"token_key"`
+	// FirstTokenHash is the SHA-256 of the admin token that is good until the ledger names another.
+	FirstTokenHash []byte `json:"first_token_hash"`
+}
+
+// Identity is the same for the operator's file and every machine's.
+func (f *File) Identity() Identity {
+	if f.Machine != nil {
+		return f.Machine.Identity
 	}
-	return hex.EncodeToString(sum.Sum(nil)[:8])
+	founding := f.newestFirst()[len(f.Old)]
+	return Identity{
+		Authority:      f.Secret.Authority(),
+		FolderMark:     fmt.Sprintf("%.8x", founding.Derive("folder")),
+		ArchiveMark:    fmt.Sprintf("%.4x", founding.Derive("archive")),
+		BackupMark:     fmt.Sprintf("%.8x", founding.Derive("backup origin")),
+		BackupKey:      backupKey(f.Secret).Public(),
+		TokenKey:       tokenKey(f.Secret).Public(),
+		FirstTokenHash: f.FirstTokenHash(),
+	}
+}
+
+// FirstTokenHash is that of the Identity, at a cost that suits every request.
+func (f *File) FirstTokenHash() []byte {
+	if f.Machine != nil {
+		return f.Machine.FirstTokenHash
+	}
+	hash := sha256.Sum256([]byte(f.FirstToken()))
+	return hash[:]
+}
+
+// BackupKeys open the cluster's backups, of any time. A machine's file has none.
+func (s Secrets) BackupKeys() (keys []sealbox.PrivateKey) {
+	for _, secret := range s.newestFirst() {
+		keys = append(keys, backupKey(secret))
+	}
+	return keys
+}
+
+func backupKey(secret peer.Secret) sealbox.PrivateKey {
+	return sealbox.PrivateKey(secret.Derive("backup"))
+}
+
+func tokenKey(secret peer.Secret) sealbox.PrivateKey {
+	return sealbox.PrivateKey(secret.Derive("token key"))
+}
+
+// SharedDerive derives the signing keys of release 0.4 and older. It is nil unless the secret is Shared.
+func (s Secrets) SharedDerive() func(purpose string) []byte {
+	if !s.Shared {
+		return nil
+	}
+	return s.Secret.Derive
 }

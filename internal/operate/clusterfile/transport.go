@@ -2,7 +2,6 @@ package clusterfile
 
 import (
 	"context"
-	"crypto/subtle"
 	"crypto/x509"
 	"encoding/hex"
 	"errors"
@@ -17,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/sealbox"
 )
 
 // PeerHeader comes with a 401, and gives the node's id and peer address. It need not be believed,
@@ -31,24 +31,31 @@ func (f *File) Client(server, token string) *api.Client {
 	return client
 }
 
-// holderHeader shows over https what the peer port's TLS shows: that the caller has the cluster file.
+// holderHeader shows over https what the peer port's TLS shows: that the caller has the operator's file.
+// It is a signature of the request's token, and so ends with that.
 const holderHeader = "Wick-Holder"
 
-func holderProof(secret peer.Secret) string {
-	return hex.EncodeToString(secret.Derive("holder of the cluster file"))
+// HeldBy reports whether a request over https came from a Client of the operator's file.
+func (f *File) HeldBy(r *http.Request) bool {
+	signature, err := hex.DecodeString(r.Header.Get(holderHeader))
+	return err == nil && len(signature) > 0 && f.Identity().Authority.Signed(r.Header.Get("Authorization"), signature)
 }
 
-// HeldBy reports whether a request over https came from a Client of this file.
-func (f *File) HeldBy(r *http.Request) bool {
-	for _, each := range f.Every()[len(f.Old):] {
-		if subtle.ConstantTimeCompare([]byte(r.Header.Get(holderHeader)), []byte(holderProof(each.Secret))) == 1 {
-			return true
+// backupKeyHeader lends a node the keys that open a backup, for one restore.
+const backupKeyHeader = "Wick-Backup-Key"
+
+// LentBackupKeys are those that a Client sent with a restore.
+func LentBackupKeys(r *http.Request) (keys []sealbox.PrivateKey) {
+	for _, text := range r.Header.Values(backupKeyHeader) {
+		key, err := hex.DecodeString(text)
+		if err == nil && len(key) == len(sealbox.PrivateKey{}) {
+			keys = append(keys, sealbox.PrivateKey(key))
 		}
 	}
-	return false
+	return keys
 }
 
-// ErrOtherSecret means that a node answers, and does not have the file's secret.
+// ErrOtherSecret means that a node answers, with a certificate that the file's secret has not signed.
 var ErrOtherSecret = errors.New("it runs with another secret")
 
 type transport struct {
@@ -57,13 +64,17 @@ type transport struct {
 }
 
 func (t *transport) RoundTrip(r *http.Request) (*http.Response, error) {
+	r = r.Clone(r.Context())
+	if r.Method == http.MethodPost && r.URL.Path == "/api/v1/ledger" {
+		for _, key := range t.file.BackupKeys() {
+			r.Header.Add(backupKeyHeader, hex.EncodeToString(key[:]))
+		}
+	}
 	if r.URL.Scheme == "https" {
-		r = r.Clone(r.Context())
-		r.Header.Set(holderHeader, holderProof(t.file.Secret))
+		r.Header.Set(holderHeader, hex.EncodeToString(t.file.Secret.Sign(r.Header.Get("Authorization"))))
 		return api.Transport{}.RoundTrip(r)
 	}
 	if !strings.HasPrefix(r.URL.Path, "/api/") { // which alone needs the token
-		r = r.Clone(r.Context())
 		r.Header.Del("Authorization")
 		return api.Direct.RoundTrip(r)
 	}
@@ -111,7 +122,7 @@ func (d *destination) dial(ctx context.Context) (net.Conn, error) {
 }
 
 func (d *destination) dialNode(ctx context.Context, node member.Member) (net.Conn, error) {
-	conn, err := peer.DialAsOperator(ctx, d.file.Secret, node)
+	conn, err := peer.DialAsOperator(ctx, d.file.Secret, node, d.file.Outgoing...)
 	if _, foreign := errors.AsType[x509.UnknownAuthorityError](err); foreign {
 		err = ErrOtherSecret
 	}

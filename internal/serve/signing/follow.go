@@ -16,7 +16,7 @@ type Ledger interface {
 	Watch(func(ledger.Change))
 }
 
-// Other is a cluster secret from before or after a rotation. The keys that derive from it are
+// Other is a cluster secret that release 0.4 or older has replaced. The keys that derive from it are
 // honoured until a time, but sign nothing.
 type Other struct {
 	Derive func(purpose string) []byte
@@ -30,8 +30,8 @@ func Follow(l Ledger, self member.ID, derive func(purpose string) []byte, others
 	forget := func() {
 		read := sync.OnceValues(func() (Keyring, error) {
 			ring, err := NewKeyring(l.Settings(SettingPrefix), derive)
-			if err != nil {
-				return nil, err
+			if err != nil || !ring.CanSign() {
+				return ring, err
 			}
 			honoured := append(slices.Clip(ring), ring.Local(self))
 			for _, other := range others {

@@ -3,12 +3,11 @@ package signing
 import (
 	"cmp"
 	"crypto/hmac"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/subtle"
-	"encoding/hex"
 	"encoding/json"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -25,7 +24,7 @@ const SettingPrefix = ledger.SigningPrefix
 // KeyID names a key in URLs: eight hexadecimal digits.
 type KeyID string
 
-// firstKey is the key of a cluster that has never rotated. It has no setting.
+// firstKey is the key with which a cluster of release 0.4 or older began. It has no setting.
 const firstKey KeyID = "00000000"
 
 const localKey KeyID = "ffffffff"
@@ -39,7 +38,7 @@ func (id KeyID) purpose() string { return "URL signing key " + string(id) }
 // Key signs URLs.
 type Key struct {
 	ID      KeyID
-	Secret  []byte
+	Secret  []byte    // nil if this node can't derive it
 	Retires time.Time // when its URLs stop working; zero for a current key
 
 	rotation rotation // that brought it in
@@ -52,7 +51,7 @@ func (k Key) retired(now time.Time) bool {
 	return k.Retires.Equal(revoked) || !k.Retires.IsZero() && !now.Before(k.Retires)
 }
 
-// rotation is a key's setting. It holds no secret, so neither does a backup of the ledger. Each
+// rotation is a key's setting. Each
 // rotation writes a setting of its own, so two at once can't undo each other. None is ever
 // deleted, so a key's retirement can only come sooner.
 type rotation struct {
@@ -61,6 +60,10 @@ type rotation struct {
 	RetiresOlder time.Time `json:"retires_older"`
 	// Made is absent up to 0.3. A rotation that has it is none of those that the first release deleted.
 	Made time.Time `json:"made,omitzero"`
+	// Secret is random. It is absent up to 0.4, whose keys derive from the cluster's secret.
+	Secret []byte `json:"secret,omitempty"`
+	// Inherited has the secrets of the derived keys that were still good, for nodes that can't derive them.
+	Inherited map[KeyID][]byte `json:"inherited,omitempty"`
 }
 
 const rotationVersion = 1
@@ -68,15 +71,21 @@ const rotationVersion = 1
 // Keyring is the cluster's keys at one moment, newest first.
 type Keyring []Key
 
-// NewKeyring reads the settings under SettingPrefix. derive gives a secret for each purpose.
+// NewKeyring reads the settings under SettingPrefix. derive gives the secrets of keys from release 0.4
+// or older. It is nil unless the node's cluster file is that old too.
 func NewKeyring(settings []ledger.Setting, derive func(purpose string) []byte) (Keyring, error) {
 	ring := Keyring{{ID: firstKey}}
+	secrets := map[KeyID][]byte{}
 	for _, s := range settings {
 		key := Key{ID: KeyID(strings.TrimPrefix(s.Name, SettingPrefix))}
 		if err := json.Unmarshal(s.Value, &key.rotation); err != nil || key.rotation.Version != rotationVersion {
 			return nil, fmt.Errorf("setting %s is in a format that this version of wick can't read", s.Name)
 		}
 		ring = append(ring, key)
+		maps.Copy(secrets, key.rotation.Inherited)
+		if !key.isDerived() {
+			secrets[key.ID] = key.rotation.Secret
+		}
 	}
 	slices.SortFunc(ring, func(a, b Key) int {
 		return cmp.Or(cmp.Compare(b.rotation.Serial, a.rotation.Serial), cmp.Compare(a.ID, b.ID))
@@ -85,7 +94,10 @@ func NewKeyring(settings []ledger.Setting, derive func(purpose string) []byte) (
 	var earliest time.Time
 	for i := range ring {
 		key := &ring[i]
-		key.Secret = derive(key.ID.purpose())
+		key.Secret = secrets[key.ID]
+		if key.Secret == nil && derive != nil {
+			key.Secret = derive(key.ID.purpose())
+		}
 		if i > 0 {
 			switch newer := ring[i-1]; newer.rotation.Serial - key.rotation.Serial {
 			case 0: // two rotations at once
@@ -103,13 +115,19 @@ func NewKeyring(settings []ledger.Setting, derive func(purpose string) []byte) (
 	return ring, nil
 }
 
-// under gives the same keys as they derive from another secret.
+func (k Key) isDerived() bool { return k.rotation.Secret == nil }
+
+// under gives the derived keys as they derive from another secret.
 func (ring Keyring) under(other Other) (keys Keyring) {
 	if other.Until.IsZero() {
 		return nil
 	}
 	for _, key := range ring {
-		if key.Secret = other.Derive(key.ID.purpose()); !key.retired(other.Until) {
+		if !key.isDerived() {
+			continue
+		}
+		key.Secret = other.Derive(key.ID.purpose())
+		if !key.retired(other.Until) {
 			key.Retires = other.Until
 		}
 		keys = append(keys, key)
@@ -117,9 +135,15 @@ func (ring Keyring) under(other Other) (keys Keyring) {
 	return keys
 }
 
-// Live leaves out the keys that have retired.
+// CanSign reports whether the newest key has a secret. A new cluster has none until its first Rotate.
+func (ring Keyring) CanSign() bool { return ring[0].Secret != nil }
+
+// NeedsSharedSecret reports whether the newest key derives from the cluster's secret.
+func (ring Keyring) NeedsSharedSecret() bool { return ring[0].isDerived() }
+
+// Live leaves out the keys that have retired, or have no secret.
 func (ring Keyring) Live(now time.Time) Keyring {
-	return slices.DeleteFunc(slices.Clone(ring), func(k Key) bool { return k.retired(now) })
+	return slices.DeleteFunc(slices.Clone(ring), func(k Key) bool { return k.retired(now) || k.Secret == nil })
 }
 
 // Local is a key that only one node honours, and only until it hears of a rotation.
@@ -147,7 +171,7 @@ func (ring Keyring) Check(path string, now time.Time) (hls.File, time.Time, erro
 	err := ErrUnknownKey
 	for _, key := range ring { // an id has a key under each of the cluster's secrets
 		switch {
-		case key.ID != grant.Key || key.retired(now):
+		case key.ID != grant.Key || key.retired(now) || key.Secret == nil:
 		case subtle.ConstantTimeCompare([]byte(prefix), []byte(grant.prefix(key.Secret))) != 1:
 			err = ErrInvalid
 		case key.retired(grant.Expires):
@@ -157,16 +181,4 @@ func (ring Keyring) Check(path string, now time.Time) (hls.File, time.Time, erro
 		}
 	}
 	return hls.File{}, time.Time{}, err
-}
-
-// Rotate gives the settings that bring in a new key and retire all present ones within grace.
-func (ring Keyring) Rotate(now time.Time, grace time.Duration) []ledger.Setting {
-	id := make([]byte, len(firstKey)/2)
-	_, _ = rand.Read(id) // never fails
-	retires := now.Add(grace).UTC()
-	if grace == 0 {
-		retires = revoked
-	}
-	key := Key{ID: KeyID(hex.EncodeToString(id)), rotation: rotation{rotationVersion, ring[0].rotation.Serial + 1, retires, now.UTC()}}
-	return []ledger.Setting{key.setting()}
 }

@@ -55,8 +55,8 @@ type Ledger interface {
 type Config struct {
 	// Location is the operator's s3://BUCKET/PREFIX. Without it the node evicts nothing, and still reads.
 	Location string
-	// Founder is the secret that the cluster began with. It tells the cluster's folders from all others.
-	Founder peer.Secret
+	// Mark tells the cluster's folders from all others.
+	Mark string
 	// History may be asked once the node has caught up.
 	History func() member.History
 	Connect func() (*minio.Client, error)
@@ -106,7 +106,7 @@ func New(cfg Config) *Archive {
 		recalls: make(chan disk.Copy, maxRecalls), written: moved.WithLabelValues("written"), read: moved.WithLabelValues("read"),
 	}
 	if cfg.Location != "" {
-		a.stem = fmt.Sprintf("%s%.4x-", cfg.Location, cfg.Founder.Derive("archive"))
+		a.stem = cfg.Location + cfg.Mark + "-"
 		a.uses = loadUses(cfg.Store)
 	}
 	flag := func(name, help string, is func() bool) {

@@ -14,7 +14,6 @@ import (
 	"github.com/wick-cluster/wick/internal/bucket"
 	"github.com/wick-cluster/wick/internal/bucket/buckettest"
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/copies"
@@ -347,7 +346,7 @@ func survivorsOutliveTheBucket(_ *testing.T, c archived) {
 func (c archived) clone() []string {
 	c.evictAll()
 	first := c.objects()
-	c.Founder = peer.NewSecret()
+	c.Mark = "0ddba115"
 	c.restore()
 	require.Eventually(c.t, func() bool { return len(c.Ledger.Archives()) == 2 }, patience, poll)
 	return first

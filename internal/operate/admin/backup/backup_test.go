@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/sealbox"
 )
 
 type cluster struct {
@@ -141,7 +142,8 @@ func TestDamagedBackupIsRefusedAndLeavesNothing(t *testing.T) {
 }
 
 func keyOf(secret byte) Key {
-	return Key{func(string) []byte { return bytes.Repeat([]byte{secret}, 32) }}
+	key := sealbox.PrivateKey{secret}
+	return Key{Seals: key.Public(), Opens: []sealbox.PrivateKey{key}}
 }
 
 func (c cluster) must(t *testing.T, cmd ledger.Command) cluster {

@@ -29,7 +29,7 @@ func (b *Backup) Lacks(earlier *Backup) (lack Lack, _ error) {
 	if err != nil {
 		return lack, err
 	}
-	source, err := earlier.source(nil, applied, new([]string))
+	source, err := earlier.source(Key{}, applied, new([]string))
 	if err != nil {
 		return lack, err
 	}
@@ -40,6 +40,8 @@ func (b *Backup) Lacks(earlier *Backup) (lack Lack, _ error) {
 	}
 	lack = Lack{Titles: plan.Revisions, Deletions: plan.Tombstones, Decisions: plan.Decisions}
 	own, credentialsErr := b.Credentials()
+	hashSecrets(own)
+	hashSecrets(source.Credentials)
 	for name, value := range source.Credentials {
 		if !own[name].Has(value[0].Value) && value.Join(own[name], plan.Order).Has(value[0].Value) {
 			lack.Decisions++

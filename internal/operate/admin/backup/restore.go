@@ -68,6 +68,7 @@ func (b *Backup) Into(c Cluster) (*Restore, error) {
 	if r.Source, err = b.source(c.Key, applied, &r.Result.Sealed); err != nil {
 		return nil, err
 	}
+	c.Key.openSettings(r.Source.Credentials)
 	r.Source.Foreign, r.Source.Awaited = !own, recovering
 	r.Source.Vouched = !stamped && (related || recovering)
 	if !r.Trusted {
@@ -85,7 +86,7 @@ func (b *Backup) source(key Key, applied bool, sealed *[]string) (source merge.S
 	defer func() { err = errors.Join(err, view.Close()) }()
 	if !applied {
 		source.Trail, source.Heads = view.Trail, []merge.Stamp{view.Head}
-		source.Credentials, err = key.credentialsOf(view)
+		source.Credentials, err = view.Credentials()
 	}
 	source.Walk = func(yield func(merge.Title, error) bool) {
 		err := b.eachTitle(func(title merge.Title) (more bool, err error) {

@@ -3,28 +3,23 @@ package backup
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/sha256"
+	"slices"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/sealbox"
 )
 
-// Key keeps sources' passwords and signatures out of backups. It comes from the cluster file's
-// secret, so a backup and that file together restore all, and a backup alone gives nothing away.
-// It lists the Derive methods of the cluster's secrets. The first seals, and any opens.
-type Key []func(purpose string) []byte
-
-func newAEAD(derive func(purpose string) []byte) cipher.AEAD {
-	block, err := aes.NewCipher(derive("backup"))
-	if err != nil {
-		panic(err) // only a wrong length of key fails
-	}
-	aead, err := cipher.NewGCMWithRandomNonce(block)
-	if err != nil {
-		panic(err) // only another cipher than AES fails
-	}
-	return aead
+// Key keeps sources' passwords and the cluster's keys out of backups. Any node can seal, but only the
+// operator's cluster file opens. So a backup and that file together restore all, and a backup gives nothing
+// away to a machine that was removed.
+type Key struct {
+	Seals sealbox.PublicKey
+	Opens []sealbox.PrivateKey // one for each secret that the cluster has had
 }
 
 // Seal is a ledger.Seal.
@@ -32,28 +27,51 @@ func (k Key) Seal(id media.TitleID, location string) (shown string, sealed []byt
 	if shown = source.Redact(location); shown == location {
 		return shown, nil
 	}
-	return shown, newAEAD(k[0]).Seal(nil, nil, []byte(location), []byte(id))
+	return shown, k.Seals.Seal(string(id), []byte(location))
 }
+
+// A sealed setting is this mark, the SHA-256 of its value, and the sealed value. By the hash, two
+// backups can be compared without a key.
+const (
+	sealedMark   = "\x00sealed/1"
+	sealedHeader = len(sealedMark) + sha256.Size
+)
 
 // SealSetting is a ledger.SealSetting.
 func (k Key) SealSetting(name string, value []byte) []byte {
-	return newAEAD(k[0]).Seal(nil, nil, value, []byte(name))
+	hash := sha256.Sum256(value)
+	return slices.Concat([]byte(sealedMark), hash[:], k.Seals.Seal(name, value))
 }
 
-// credentialsOf gives a backup's credentials with the secret ones opened. It leaves out any that takes another key.
-func (k Key) credentialsOf(backup *ledger.View) (merge.Credentials, error) {
-	credentials, err := backup.Credentials()
-	for name, decisions := range credentials {
-		if !ledger.IsSecret(name) {
+// openSettings gives sealed credentials their values back. It drops those that take another cluster's key.
+func (k Key) openSettings(credentials merge.Credentials) {
+	for name, value := range credentials {
+		if !isSealed(value) {
 			continue
 		}
-		value, opens := k.open(media.TitleID(name), []byte(decisions[0].Value))
-		credentials[name] = merge.Decided(decisions[0].Stamp, merge.Secret(value))
+		opened, opens := k.open(name, []byte(value[0].Value[sealedHeader:]))
+		value[0].Value = merge.Secret(opened)
 		if !opens {
 			delete(credentials, name)
 		}
 	}
-	return credentials, err
+}
+
+// hashSecrets replaces each secret credential, sealed or not, with the hash of its value.
+func hashSecrets(credentials merge.Credentials) {
+	for name, value := range credentials {
+		if isSealed(value) {
+			value[0].Value = value[0].Value[len(sealedMark):sealedHeader]
+		} else if ledger.IsSecret(name) {
+			hash := sha256.Sum256([]byte(value[0].Value))
+			value[0].Value = merge.Secret(hash[:])
+		}
+	}
+}
+
+func isSealed(value merge.Value[merge.Secret]) bool {
+	text := string(value[0].Value)
+	return strings.HasPrefix(text, sealedMark) && len(text) >= sealedHeader
 }
 
 // unseal gives a title of the backup its sources' whole locations. It reports false if that takes another cluster's
@@ -85,12 +103,12 @@ func (b *Backup) unsealRevision(key Key, revision *merge.Revision) (whole bool, 
 		if sealed == nil {
 			continue
 		}
-		location, opens := key.open(id, sealed)
+		location, opens := key.open(string(id), sealed)
 		if !opens {
 			revision.Plan = merge.Decided(merge.Stamp{}, revision.Plan[0].Value)
 			return false, nil
 		}
-		source.Location, hadSealed = location, true
+		source.Location, hadSealed = string(location), true
 	}
 	for i := 0; hadSealed && i < len(revision.Plan); i++ {
 		revision.Plan[i].Value = ledger.EncodePlan(plan)
@@ -98,11 +116,28 @@ func (b *Backup) unsealRevision(key Key, revision *merge.Revision) (whole bool, 
 	return true, nil
 }
 
-func (k Key) open(id media.TitleID, sealed []byte) (location string, opens bool) {
-	for _, derive := range k {
-		if location, wrongKey := newAEAD(derive).Open(nil, nil, sealed, []byte(id)); wrongKey == nil {
-			return string(location), true
+func (k Key) open(label string, sealed []byte) ([]byte, bool) {
+	for _, key := range k.Opens {
+		if text, opens := openOld(key, label, sealed); opens {
+			return text, true
+		}
+		if text, opens := key.Open(label, sealed); opens {
+			return text, true
 		}
 	}
-	return "", false
+	return nil, false
+}
+
+// openOld opens what a release up to 0.4 sealed. Those used the same bytes as a key of AES.
+func openOld(key sealbox.PrivateKey, label string, sealed []byte) ([]byte, bool) {
+	block, err := aes.NewCipher(key[:])
+	if err != nil {
+		panic(err) // only a wrong length of key fails
+	}
+	aead, err := cipher.NewGCMWithRandomNonce(block)
+	if err != nil {
+		panic(err) // only another cipher than AES fails
+	}
+	text, err := aead.Open(nil, nil, sealed, []byte(label))
+	return text, err == nil
 }

@@ -4,6 +4,7 @@ package copiestest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -17,7 +18,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/cluster/peer/peertest"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -40,9 +40,9 @@ const (
 type Cluster struct {
 	Peers  *peertest.Cluster
 	Ledger *ledger.Ledger
-	// Location, Founder and Connect describe the archive of the nodes that start from now on.
+	// Location, Mark and Connect describe the archive of the nodes that start from now on.
 	Location string
-	Founder  peer.Secret
+	Mark     string
 	Connect  func() (*minio.Client, error)
 
 	t       testing.TB
@@ -148,7 +148,7 @@ func (c *Cluster) Restart(id member.ID, device *disktest.Disk) {
 	require.NoError(c.t, err)
 	n, boot := &Node{Disk: device, Store: files, Metrics: prometheus.NewRegistry()}, c.Ledger.Boot(id)+1
 	n.Archive = archive.New(archive.Config{
-		Location: c.Location, Founder: c.Founder, History: c.History, Connect: c.Connect,
+		Location: c.Location, Mark: cmp.Or(c.Mark, "00c0ffee"), History: c.History, Connect: c.Connect,
 		Ledger: c.Ledger, Store: files, Net: net, Metrics: n.Metrics,
 	})
 	n.Service = copies.New(copies.Config{

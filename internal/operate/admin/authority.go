@@ -1,0 +1,109 @@
+package admin
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/serve/signing"
+)
+
+// "wick secret rotate" moves a running cluster to a new authority. The new secret never reaches the cluster:
+//
+//  1. trustAuthority lists the old and the new authority in the ledger, and every node accepts both.
+//  2. The nodes restart in turn, each with a file of the new authority.
+//  3. keepAuthority ends the old one, and then replaces the admin token and the signing keys, which a
+//     holder of the old secret could read until then.
+//
+// Without the setting, a node trusts only the authority of its own file. So no file ever leads back to an old secret.
+
+// AuthoritiesSetting lists the authorities that are trusted during a rotation.
+const AuthoritiesSetting = "authorities/v1"
+
+// Authorities reads that setting.
+func Authorities(l *ledger.Ledger) (trusted []peer.Authority) {
+	_ = readSetting(l, AuthoritiesSetting, &trusted) // only this file writes it
+	return trusted
+}
+
+func (h *Handler) readAuthorityRequest(r *http.Request) (req api.AuthorityRequest, err error) {
+	err = cmp.Or(requireOperator(r), h.refuseInDraft("rotates no secret"), readJSON(r, &req))
+	callerOf(r.Context()).keyed = nil // a repeat has other commands, and is harmless
+	return req, err
+}
+
+func (h *Handler) trustAuthority(r *http.Request) (any, error) {
+	req, err := h.readAuthorityRequest(r)
+	if err != nil {
+		return nil, err
+	}
+	// Nodes with new files can derive nothing from the old secret, so the ledger must have what is in use.
+	err = h.ensureKey(r.Context(), func(ring signing.Keyring) bool { return !ring.NeedsSharedSecret() })
+	if err != nil {
+		return nil, err
+	}
+	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {
+		h.restOn(cmd, AuthoritiesSetting)
+		trusted := Authorities(h.Ledger)
+		for _, authority := range []peer.Authority{h.Net.Authority(), req.Authority} {
+			if !slices.Contains(trusted, authority) {
+				trusted = append(trusted, authority)
+			}
+		}
+		tokens, err := h.adminTokens()
+		cmd.Settings = append(cmd.Settings, jsonSetting(AuthoritiesSetting, trusted), tokens.setting())
+		return err
+	})
+	return done{}, err
+}
+
+func (h *Handler) keepAuthority(r *http.Request) (any, error) {
+	req, err := h.readAuthorityRequest(r)
+	grace, badGrace := signedLife("grace", req.Grace)
+	if err := cmp.Or(err, badGrace); err != nil {
+		return nil, err
+	}
+	if req.Authority != h.Net.Authority() {
+		return nil, refusal(http.StatusConflict, "%s does not run under that authority", h.Self)
+	}
+	if err := h.set(r.Context(), jsonSetting(AuthoritiesSetting, []peer.Authority{req.Authority})); err != nil {
+		return nil, err
+	}
+	if _, err := h.awaitTakedown(r.Context()); err != nil {
+		return nil, err
+	}
+	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {
+		_, token, err := h.nextToken(grace)
+		cmd.Settings = append(cmd.Settings, token, ledger.Setting{Name: AuthoritiesSetting})
+		return cmp.Or(err, h.addKeyRotation(cmd, grace))
+	})
+	return done{}, err
+}
+
+// secretsPrefix starts the settings by which nodes say whether their cluster file has the secret.
+const secretsPrefix = "secrets/"
+
+// SecretNote names the authority whose secret a node has. A shared file needs none, since every node has that.
+func SecretNote(node member.ID, file *clusterfile.File) []ledger.Setting {
+	if file.Shared || file.Machine != nil {
+		return nil
+	}
+	return []ledger.Setting{{Name: secretsPrefix + node.String(), Value: []byte(file.Secret.Authority().String())}}
+}
+
+// removedWithSecret lists the removed nodes that have run from the operator's present file.
+func (h *Handler) removedWithSecret() (ids []string) {
+	for _, id := range roster.Removed(h.Ledger) {
+		noted, _ := h.Ledger.Setting(secretsPrefix + id.String())
+		if h.Cluster.Shared || string(noted) == h.Net.Authority().String() {
+			ids = append(ids, id.String())
+		}
+	}
+	return ids
+}

@@ -1,0 +1,79 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/serve/signing"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+func (h *Handler) keyring() (signing.Keyring, error) {
+	return signing.NewKeyring(h.Ledger.Settings(signing.SettingPrefix), h.Cluster.SharedDerive())
+}
+
+// keyringFor checks the token after it has read the keys, so that a revoked one never gets those that followed.
+func (h *Handler) keyringFor(r *http.Request) (signing.Keyring, error) {
+	if err := h.ensureKey(r.Context(), signing.Keyring.CanSign); err != nil {
+		return nil, err
+	}
+	ring, err := h.keyring()
+	if err == nil && !ring.CanSign() {
+		err = refusal(http.StatusServiceUnavailable, "%s does not have the signing key yet", h.Self)
+	}
+	return ring, cmp.Or(h.checkToken(r), err)
+}
+
+// drawnSetting changes with each key that ensureKey draws, so that nodes which do so at once draw only one.
+const drawnSetting = "signing-drawn"
+
+// ensureKey draws a key unless the cluster has one that will do. That shortens no URL's life.
+func (h *Handler) ensureKey(ctx context.Context, willDo func(signing.Keyring) bool) error {
+	if ring, err := h.keyring(); err != nil || willDo(ring) {
+		return err
+	}
+	_, err := h.submit(withCaller(ctx, nil), func(cmd *ledger.Command) error {
+		h.restOn(cmd, drawnSetting)
+		ring, err := h.keyring()
+		if err != nil || willDo(ring) {
+			return err
+		}
+		drawn := ring.Rotate(time.Now(), 2*maxSignedLife)
+		cmd.Settings = append(cmd.Settings, drawn[0], ledger.Setting{Name: drawnSetting, Value: []byte(drawn[0].Name)})
+		return h.refuseInDraft("has no signing key")
+	})
+	return err
+}
+
+// keyCheckEvery is how soon a new cluster gets its signing key.
+const keyCheckEvery = 100 * time.Millisecond
+
+// DrawFirstKey returns once the cluster has a signing key, which the coordinator draws. A request that needs
+// one would draw it too, but then an earlier backup would lack it, and the page could not play in an outage.
+func (h *Handler) DrawFirstKey(ctx context.Context) {
+	for sleep.For(ctx, keyCheckEvery) {
+		if ring, err := h.keyring(); err != nil || ring.CanSign() {
+			return
+		}
+		leader, _ := h.Consensus.Leader()
+		if leader == h.Self && !h.awaitsRestore() && h.MayAnswer(ctx, time.Now()) {
+			_ = h.ensureKey(ctx, signing.Keyring.CanSign) // it is tried again
+		}
+	}
+}
+
+func (h *Handler) addKeyRotation(cmd *ledger.Command, grace time.Duration) error {
+	ring, err := h.keyring()
+	if err != nil {
+		return err
+	}
+	rotate := ring.Rotate
+	if h.mustDerive() {
+		rotate = ring.RotateDerived
+	}
+	cmd.Settings = append(cmd.Settings, rotate(time.Now(), grace)...)
+	return nil
+}

@@ -1,0 +1,107 @@
+package admin
+
+import (
+	"context"
+	"encoding/base64"
+	"encoding/hex"
+	"io"
+	"net/http"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+)
+
+// onItsOwnFile has the node run from a machine's file. The test keeps the operator's.
+func (f *follower) onItsOwnFile() *follower {
+	f.handler.Cluster = f.file.ForMachine("h2")
+	return f
+}
+
+func TestOnlyTheOperatorsFileGetsARandomTokenBack(t *testing.T) {
+	f := newFollower(t).onItsOwnFile()
+	token, err := f.client.RotateToken(t.Context(), 0)
+	require.NoError(t, err)
+	stored, _ := f.leader.Setting(tokenSetting)
+	require.NotContains(t, string(stored), token)
+
+	rotated, replacement := *f.file, *f.file
+	rotated.Secrets = f.file.Rotated()
+	replacement.Secret = peer.NewSecret()
+	for file, want := range map[*clusterfile.File]string{f.file: token, &rotated: token, &replacement: "", f.handler.Cluster: ""} {
+		got, err := file.CurrentToken(t.Context(), f.url)
+		require.NoError(t, err)
+		require.Equal(t, want, got)
+	}
+}
+
+func TestATokenOfTheLastReleaseKeepsItsGraceAfterARandomOne(t *testing.T) {
+	f := newFollower(t)
+	f.file.Shared = true
+	salts := tokenSalts{}.rotate(time.Now(), time.Hour)
+	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{salts.setting()}})
+	require.NoError(t, err)
+	random, err := f.client.RotateToken(t.Context(), time.Hour)
+	require.NoError(t, err)
+
+	f.onItsOwnFile()
+	for _, token := range []string{f.file.FirstToken(), clusterfile.DerivedToken(f.file.Secret, salts.Current), random} {
+		_, err := api.New(f.url, token).Status(t.Context())
+		require.NoError(t, err)
+	}
+}
+
+func TestABackupGivesItsSigningKeysOnlyToTheOperatorsFile(t *testing.T) {
+	lost := newFollower(t).onItsOwnFile()
+	keys, err := lost.client.Keys(t.Context(), true)
+	require.NoError(t, err)
+	require.Len(t, keys.Keys, 1)
+	secret, err := hex.DecodeString(keys.Keys[0].Secret)
+	require.NoError(t, err)
+	text, err := io.ReadAll(lost.backUp(t))
+	require.NoError(t, err)
+	require.Contains(t, string(text), keys.Keys[0].ID)
+	require.NotContains(t, string(text), base64.StdEncoding.EncodeToString(secret))
+
+	next := newFollower(t)
+	next.file.Secret = lost.file.Secret
+	next.onItsOwnFile()
+	_, err = next.holder().Restore(t.Context(), lost.backUp(t))
+	require.NoError(t, err)
+	byToken := api.New(next.url, next.file.FirstToken())
+	restored, err := byToken.Keys(t.Context(), true)
+	require.NoError(t, err)
+	require.Equal(t, keys, restored)
+
+	_, err = byToken.Restore(t.Context(), lost.backUp(t))
+	requireRefusal(t, err, http.StatusForbidden, "give --cluster")
+}
+
+type removesAnybody struct{ Roster }
+
+func (removesAnybody) Remove(context.Context, member.ID, bool) error { return nil }
+
+func TestOnlyAForcedRemovalRotatesTheSigningKeys(t *testing.T) {
+	f := newFollower(t)
+	f.handler.Roster = removesAnybody{}
+	keys := func() []api.Key {
+		listed, err := f.client.Keys(t.Context(), false)
+		require.NoError(t, err)
+		return listed.Keys
+	}
+	before := keys()
+	require.NoError(t, f.client.RemoveNode(t.Context(), "n3", false))
+	require.Equal(t, before, keys())
+
+	require.NoError(t, f.client.RemoveNode(t.Context(), "n1", true))
+	after := keys()
+	require.Len(t, after, 2)
+	require.Equal(t, before[0].ID, after[1].ID)
+	require.WithinDuration(t, time.Now().Add(api.DefaultKeyGrace), after[1].Retires, time.Hour)
+}
