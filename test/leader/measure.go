@@ -1,0 +1,122 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wick-cluster/wick/internal/measure/bench"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// tally is what viewers and encoders met during one measurement.
+type tally struct {
+	arrivals, refused, shortened, errors atomic.Int64
+	segments, stalled                    atomic.Int64
+	following, warm                      atomic.Int64 // segments of video that were no starts
+
+	mu         sync.Mutex
+	coldStarts []time.Duration
+}
+
+func (t *tally) arrived(rungs int) {
+	t.arrivals.Add(1)
+	if rungs == 0 {
+		t.refused.Add(1)
+	} else if rungs < media.Tiers {
+		t.shortened.Add(1)
+	}
+}
+
+func (t *tally) started(took time.Duration, cold bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if cold {
+		t.coldStarts = append(t.coldStarts, took)
+	}
+}
+
+func (t *tally) played(stall time.Duration) {
+	t.segments.Add(1)
+	t.stalled.Add(int64(stall))
+}
+
+func (t *tally) encoded(warm bool) {
+	t.following.Add(1)
+	if warm {
+		t.warm.Add(1)
+	}
+}
+
+func (t *tally) coldStart(quantile float64) time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.coldStarts) == 0 {
+		return 0
+	}
+	slices.Sort(t.coldStarts)
+	return t.coldStarts[int(quantile*float64(len(t.coldStarts)-1))].Round(time.Millisecond)
+}
+
+func percent(part, whole int64) float64 { return 100 * float64(part) / float64(max(1, whole)) }
+
+// measure watches for one window, and prints what it saw. The figures of the leader are those of the one that leads at the end.
+func (f *fleet) measure(ctx context.Context, name string) error {
+	t := new(tally)
+	f.tally.Store(t)
+	var before [voters]map[string]float64
+	for i := range before {
+		before[i], _ = bench.Scrape(ctx, http.DefaultClient, f.members[i].URL) // one may have been killed
+	}
+	began, ownBefore := time.Now(), ownCPU()
+	var profiling errgroup.Group
+	if *profiles != "" && name == "steady" {
+		profiling.Go(func() error { return f.profile(ctx, filepath.Join(*profiles, name+".pprof")) })
+	}
+	time.Sleep(*window)
+	leader, epoch := f.Leader()
+	after, err := bench.Scrape(ctx, http.DefaultClient, f.members[leader-1].URL)
+	seconds := time.Since(began).Seconds()
+	rate := func(metric string) float64 { return (after[metric] - before[leader-1][metric]) / seconds }
+
+	fmt.Printf("%s: %.0f saves/s in epoch %d; leader %.2f cores, %.0f MB, queue %.0f%% busy; warm decoders %.1f%%; load %.1f cores\n",
+		name, rate("wick_segments_saved_total"), epoch, rate("process_cpu_seconds_total"), after["process_resident_memory_bytes"]/1e6,
+		100*rate("wick_coordinator_busy_seconds_total"), percent(t.warm.Load(), t.following.Load()), (ownCPU()-ownBefore).Seconds()/seconds)
+	fmt.Printf("  cold starts p50 %v, p99 %v, max %v; of %d arrivals %d refused, %d shortened; %d 503s; stalls %.3f%%\n",
+		t.coldStart(0.5), t.coldStart(0.99), t.coldStart(1), t.arrivals.Load(), t.refused.Load(), t.shortened.Load(), t.errors.Load(),
+		percent(t.stalled.Load(), t.segments.Load()*int64(media.SegmentLength)))
+	return errors.Join(err, profiling.Wait())
+}
+
+func ownCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // never fails for the process itself
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+func (f *fleet) profile(ctx context.Context, path string) error {
+	leader, _ := f.Leader()
+	url := fmt.Sprintf("%s/profile?seconds=%.0f", f.members[leader-1].URL, window.Seconds())
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := http.DefaultClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	data, err := io.ReadAll(response.Body)
+	return errors.Join(err, os.WriteFile(path, data, 0o600))
+}

@@ -1,0 +1,120 @@
+package main
+
+import (
+	"context"
+	"hash/maphash"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
+)
+
+const (
+	buffer   = 30 * time.Second
+	download = 100 * time.Millisecond // of a segment
+	// A viewer plays for meanPlay on average. One in three then seeks, and the others make way for a new one.
+	meanPlay = 200 * time.Second
+	// arriveWithin is the time over which the evening's viewers, or a premiere's, come.
+	arriveWithin = 8 * time.Second
+)
+
+var originSeed = maphash.MakeSeed()
+
+// viewer plays one rung and the sound, and never adapts.
+type viewer struct {
+	fleet *fleet
+	id    wire.ViewerID
+	title *media.Title
+	rung  media.Rendition
+	next  uint32
+	dry   time.Time // when its buffer runs out; zero until it plays
+}
+
+func (f *fleet) newViewer(title *media.Title) *viewer {
+	v := &viewer{fleet: f, id: wire.ViewerID(rand.Uint64() | 1), title: title}
+	for x := rand.Float64(); v.rung < media.R1080 && x >= v.rung.Share(); v.rung++ {
+		x -= v.rung.Share()
+	}
+	return v
+}
+
+// watchAllEvening keeps one seat taken. Its first viewer has a full buffer already, so the peak needs no hour to build up.
+func (f *fleet) watchAllEvening(ctx context.Context) {
+	time.Sleep(rand.N(arriveWithin))
+	v := f.newViewer(f.pick())
+	v.next, v.dry = rand.N[uint32](segments), time.Now().Add(buffer)
+	v.watch(ctx, time.Now())
+	for {
+		v := f.newViewer(f.pick())
+		if rand.N(3) == 0 {
+			v.next = rand.N[uint32](segments)
+		}
+		v.arrive(ctx)
+	}
+}
+
+func (f *fleet) watchPremiere(ctx context.Context) {
+	time.Sleep(rand.N(arriveWithin))
+	f.newViewer(&f.titles[len(f.titles)-1]).arrive(ctx)
+}
+
+func (v *viewer) arrive(ctx context.Context) {
+	began := time.Now()
+	verdict := v.fleet.origins[rand.N(*origins)].Admit(ctx, v.title, demand.Visitor{Viewer: v.id})
+	v.fleet.tally.Load().arrived(verdict.Rungs)
+	if verdict.Rungs == 0 {
+		time.Sleep(time.Minute)
+		return
+	}
+	v.rung = min(v.rung, media.Rendition(verdict.Rungs-1))
+	v.watch(ctx, began)
+}
+
+func (v *viewer) watch(ctx context.Context, began time.Time) {
+	for v.play(ctx, began); rand.N(3) == 0; v.play(ctx, time.Now()) {
+		v.next, v.dry = rand.N[uint32](segments), time.Time{}
+	}
+}
+
+func (v *viewer) play(ctx context.Context, began time.Time) {
+	end := began.Add(time.Duration(rand.ExpFloat64() * float64(meanPlay)))
+	for ; v.next < segments && time.Now().Before(end); v.next++ {
+		sound := v.fetch(ctx, media.Sound.Track(0))
+		coldVideo := <-v.fetch(ctx, v.rung)
+		coldSound := <-sound
+		now := time.Now()
+		if v.dry.IsZero() {
+			v.dry = now
+			v.fleet.tally.Load().started(now.Sub(began), coldVideo || coldSound)
+		}
+		stall := max(0, now.Sub(v.dry))
+		v.fleet.tally.Load().played(stall)
+		v.dry = v.dry.Add(stall + media.SegmentLength)
+		time.Sleep(max(download, v.dry.Sub(now)-buffer))
+	}
+}
+
+// fetch asks for the next segment of a track. Once that is saved, the channel says whether it had to wait.
+func (v *viewer) fetch(ctx context.Context, track media.Rendition) <-chan bool {
+	key, waited := v.title.Key(track, v.next), make(chan bool, 1)
+	origin := v.fleet.origins[maphash.Comparable(originSeed, key)%uint64(*origins)]
+	r := demand.Request{Title: v.title, Key: key, Viewer: v.id, Arrived: time.Now()}
+	if v.fleet.saved[key.Title].has(key.Index) {
+		origin.Seen(r)
+		waited <- false
+		return waited
+	}
+	go func() {
+		for ; ; r.Arrived = time.Now() {
+			if _, err := origin.Await(ctx, r); err == nil {
+				break
+			}
+			v.fleet.tally.Load().errors.Add(1)
+			time.Sleep(time.Second)
+		}
+		waited <- true
+	}()
+	return waited
+}
