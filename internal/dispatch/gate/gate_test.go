@@ -205,3 +205,8 @@ func TestATaskThatEndsBeforeItsPaceIsTakenGetsNone(t *testing.T) {
 	require.True(t, g.Obey(start, wire.Orders{Epoch: 1, Releases: []wire.Release{{Key: key(0), Serial: 1}}}))
 	require.Empty(t, g.Effects().Paces)
 }
+
+func TestBothPartsArePreparedWhenOnlyOneHasASlot(t *testing.T) {
+	e := obey(t, newGate(1), 1, grant(0, 1, ahead(time.Second)), grant(9, 2, ahead(time.Minute)))
+	require.ElementsMatch(t, [][3]int{{0, 0, 1}, {0, 1, 0}}, widths(e), "so that one decoder makes them")
+}

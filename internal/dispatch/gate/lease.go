@@ -154,7 +154,7 @@ func (g *Gate) Encoded(now time.Time, task TaskID, output []byte) {
 	g.settle(now)
 	plan, key := l.grant.Plan, l.grant.Key
 	if l.parts[number].width == 0 { // it was made along with another
-		l.yielded = true
+		l.yielded = l.yielded || l.began.IsZero() // the work was another lease's
 		g.begin(now, l)
 	}
 	l.parts[number] = part{done: true, output: output}

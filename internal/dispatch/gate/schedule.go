@@ -73,13 +73,22 @@ func (d *deal) serve(l *lease, waiting bool) {
 			d.effects.Paces = append(d.effects.Paces, d.pace(l, i, width))
 		case width > p.width, width > 0 && l.priority() != p.priority:
 			d.grown = append(d.grown, d.pace(l, i, width))
-		case p.task == 0 && l.cost.Memory > 0 && l.priority().Background() && !d.starved && d.hold(l):
+		case p.task == 0 && l.sharesDecode() && !d.starved && d.hold(l):
 			// A suspended task can be made along with one that runs.
 			d.lastID++
 			p.task = d.lastID
 			d.effects.Paces = append(d.effects.Paces, Pace{Task: p.task, Key: l.grant.Key, Plan: l.grant.Plan, Part: i, Priority: l.priority()})
 		}
 	}
+}
+
+// sharesDecode reports whether a lease's parts that have no slot should be prepared all the same. If the second part
+// of a segment began while the first was under way, it would need a decoder of its own.
+func (l *lease) sharesDecode() bool {
+	if l.cost.Memory == 0 {
+		return false
+	}
+	return l.priority().Background() || l.running()
 }
 
 // hold takes the memory for one part of a lease, if there is enough.

@@ -44,9 +44,9 @@ func (q *Queue) factor(t track) float64 {
 }
 
 // costOf is that of each part of a segment, with the lead-in spread over them unless an encoder is about to reach it.
-func (q *Queue) costOf(now time.Time, key media.Key, f inbox.Facts) encode.Cost {
+func (q *Queue) costOf(key media.Key, f inbox.Facts) encode.Cost {
 	cost := f.Cost
-	if before := key.At(key.Index - 1); cost.LeadIn > 0 && q.jobs[before] == nil && q.maker(now, before) == nil {
+	if cost.LeadIn > 0 && q.runs.byNext[key].worker == nil && q.jobs[key.At(key.Index-1)] == nil {
 		cost.Price += cost.LeadIn / time.Duration(f.Plan.Parts(key))
 	}
 	return cost

@@ -86,7 +86,7 @@ func (q *Queue) jobFor(now time.Time, a *inbox.Ask) (j *job, answer wire.Answer,
 	if failure, failed := q.failure(now, a.Key, a.Plan, a.Need == wire.RebuildLater); failed {
 		return nil, failure, true
 	}
-	j = q.newJob(now, a.Key, a.Facts)
+	j = q.newJob(a.Key, a.Facts)
 	if j.expect = record; record == nil && a.Start != wire.Probes {
 		q.effects.Missed = append(q.effects.Missed, a.Key)
 	}
@@ -174,7 +174,7 @@ func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
 		if _, failed := q.failure(now, s.Key, s.Plan, w.priority.Background()); failed {
 			return nil
 		}
-		if j = q.newJob(now, s.Key, s.Facts); !w.priority.Background() {
+		if j = q.newJob(s.Key, s.Facts); !w.priority.Background() {
 			q.effects.Missed = append(q.effects.Missed, s.Key)
 		}
 	}
@@ -191,9 +191,9 @@ func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
 }
 
 // newJob adds the job of a segment. It is queued once it is ranked.
-func (q *Queue) newJob(now time.Time, key media.Key, f inbox.Facts) *job {
+func (q *Queue) newJob(key media.Key, f inbox.Facts) *job {
 	q.serial++
-	j := &job{key: key, plan: f.Plan, parts: f.Plan.Parts(key), cost: q.costOf(now, key, f), order: q.serial}
+	j := &job{key: key, plan: f.Plan, parts: f.Plan.Parts(key), cost: q.costOf(key, f), order: q.serial}
 	if t := q.troubles[j.file()]; t != nil {
 		j.failedOn = slices.Clone(t.unfit)
 	}

@@ -18,8 +18,8 @@ func (q *Queue) dispatch(now time.Time) {
 				q.rank(now, j)
 			} else if failure, resting := q.resting(now, j.key, j.plan); resting && j.want.priority.Background() {
 				q.settle(j, failure)
-			} else if q.trails(j) {
-				q.park(j, now.Add(keepUp))
+			} else if q.awaitsDecoder(now, j) {
+				q.push(j, &q.following, now.Add(reviewFollowerAfter))
 			} else if !q.offer(now, j) {
 				break
 			}
@@ -27,25 +27,14 @@ func (q *Queue) dispatch(now time.Time) {
 	}
 }
 
-// trails reports whether lookahead had better wait for the encoder that is making the segment before it.
-// Any other would have to decode from the source's last keyframe.
-func (q *Queue) trails(j *job) bool {
-	if j.want.priority != media.Lookahead || j.cost.LeadIn == 0 {
-		return false
-	}
-	before := q.jobs[j.key.At(j.key.Index-1)]
-	if before == nil || len(before.leases) == 0 || before.want.tier() != media.Playback {
-		return false
-	}
-	l := before.leases[0]
-	return q.encodeTime(before, l.worker, l.width) <= keepUp // or else it takes two encoders to keep up
-}
-
 // offer leases a job, or sets it aside so that it does not hold up others. It reports false if the cluster is simply full.
 func (q *Queue) offer(now time.Time, j *job) bool {
 	switch {
 	case q.disks.Refusal == "" && q.builders[j.plan.Build] > 0:
 		j.unserved = time.Time{}
+		if q.continueRun(now, j) {
+			return true
+		}
 		if placed, room := q.place(now, j); placed || !room {
 			return placed
 		}
@@ -123,7 +112,7 @@ func (q *Queue) place(now time.Time, j *job) (placed, room bool) {
 	}
 	list, room := q.shortlist(j, avoid, j.slight(), make([]*worker, 0, candidates))
 	best := q.emptiest(j, list)
-	if w := q.favourite(now, j, best); w != nil && j.fits(w, avoid) {
+	if w := q.favourite(j); w != nil && j.fits(w, avoid) {
 		best = w
 	} else if best != nil && j.want.priority == media.Start && !j.slight() {
 		q.placeStart(now, j, list)
@@ -135,7 +124,7 @@ func (q *Queue) place(now time.Time, j *job) (placed, room bool) {
 	return best != nil, room
 }
 
-// emptiest is the worker that has the largest share of its slots free for a job.
+// emptiest is the worker that has the largest share of its slots free for a job, now and for the run that follows.
 func (q *Queue) emptiest(j *job, list []*worker) (best *worker) {
 	var bestScore float64
 	for _, w := range list {
@@ -143,15 +132,16 @@ func (q *Queue) emptiest(j *job, list []*worker) (best *worker) {
 		if j.slight() {
 			room -= w.load[media.Playback]
 		}
-		if score := float64(room) / float64(w.report.Slots+overcommit); best == nil || score > bestScore {
+		score := float64(room)/float64(w.report.Slots+overcommit) - w.booking(0)
+		if best == nil || score > bestScore {
 			best, bestScore = w, score
 		}
 	}
 	return best
 }
 
-// favourite is the worker that has a head start on a job, if it has about as much room as the emptiest.
-func (q *Queue) favourite(now time.Time, j *job, emptiest *worker) *worker {
+// favourite is the worker that should have a job, whatever room the others have.
+func (q *Queue) favourite(j *job) *worker {
 	tier := j.want.tier()
 	// Copies that an origin could not reach are best made again where it is sure to reach them.
 	if j.expect != nil {
@@ -159,25 +149,13 @@ func (q *Queue) favourite(now time.Time, j *job, emptiest *worker) *worker {
 			return w
 		}
 	}
-	if j.cost.Memory == 0 || tier == media.Start {
-		return nil
-	}
 	// In the background, one decode serves all the rungs of a segment that a worker has, with or without slots.
-	if tier.Background() && j.key.Rendition.Kind() == media.Video {
+	if tier.Background() && j.cost.Memory > 0 && j.key.Rendition.Kind() == media.Video {
 		for key := range j.plan.InEachRung(j.key) {
 			if other := q.jobs[key]; other != nil && len(other.leases) > 0 && other.want.priority.Background() {
 				return other.leases[0].worker
 			}
 		}
-	}
-	// An encoder that holds memory for a title may have kept it from the segment before.
-	// A job that would wait for slots anywhere waits a little longer there, once its turn has come.
-	w, free := q.maker(now, j.key.At(j.key.Index-1)), j.parts+overcommit
-	if w == nil || emptiest == nil {
-		return nil
-	}
-	if room := q.room(w, tier); room >= free || q.room(emptiest, tier) < free && room > -2*j.parts && !tier.Background() {
-		return w
 	}
 	return nil
 }
@@ -194,6 +172,7 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 		}
 		// Among workers about as quick, take the one where the fewest other viewers' parts must wait.
 		end := q.timeAlone(j, w, width) + w.lag + time.Duration(w.load[media.Playback]+2*w.load[media.Start])*2*time.Millisecond
+		end += scale(q.policy.StartTime, w.booking(0)) // a run will follow the start
 		if w.inDoubt(now) {
 			end += wire.SlightHoldUp
 		}

@@ -37,7 +37,7 @@ func (q *Queue) guestsBack(now time.Time) bool {
 func (q *Queue) forgetGuests(now time.Time) {
 	for place := len(q.workers) - 1; place >= 0; place-- {
 		w := q.workers[place]
-		if w.guest() && !w.up(now) && len(w.leases) == 0 && w.outbox == 0 {
+		if w.guest() && !w.up(now) && len(w.leases)+len(w.line) == 0 && w.outbox == 0 {
 			q.assess(now, w)
 			q.forget(w)
 		}

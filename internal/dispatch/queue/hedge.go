@@ -19,6 +19,7 @@ const (
 // watch moves the leases of a worker that is gone or faulty, hedges those that make no progress, and ends those that have lapsed.
 func (q *Queue) watch(now time.Time, w *worker) {
 	q.assess(now, w)
+	q.reviewLine(w)
 	if !w.up(now) || w.fault(now) != "" {
 		for len(w.leases) > 0 {
 			l := w.leases[0]

@@ -68,7 +68,7 @@ func (q *Queue) recount(j *job) {
 	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource {
 		c.starting, c.claim = q.price(j), j.want.haste
 	}
-	if j.heap != nil && j.heap != &q.parked && j.want.believed(q.ticked) {
+	if j.heap != nil && j.heap != &q.parked && j.heap != &q.following && j.want.believed(q.ticked) {
 		if c.queued = q.price(j); j.want.priority.Awaited() {
 			c.awaited = c.queued
 		}
@@ -87,6 +87,7 @@ func (q *Queue) remove(j *job) {
 	for len(j.leases) > 0 {
 		q.release(j.leases[0])
 	}
+	q.passDecoder(j)
 	j.want = want{}
 	q.recount(j)
 	delete(q.jobs, j.key)
@@ -96,7 +97,7 @@ func (q *Queue) push(j *job, h *jobHeap, next time.Time) {
 	q.dequeue(j)
 	j.heap, j.next = h, next
 	heap.Push(h, j)
-	q.queued[j.want.priority]++
+	q.countQueued(j, 1)
 	q.recount(j)
 }
 
@@ -104,8 +105,15 @@ func (q *Queue) push(j *job, h *jobHeap, next time.Time) {
 func (q *Queue) dequeue(j *job) {
 	if j.heap != nil {
 		heap.Remove(j.heap, j.heapAt)
+		q.countQueued(j, -1)
 		j.heap = nil
-		q.queued[j.want.priority]--
+	}
+}
+
+// countQueued counts a job that waits for a slot. One that waits for its decoder does not yet.
+func (q *Queue) countQueued(j *job, change int) {
+	if j.heap != &q.following {
+		q.queued[j.want.priority] += change
 	}
 }
 
@@ -118,9 +126,9 @@ func (q *Queue) enqueue(j *job) {
 
 func (q *Queue) park(j *job, until time.Time) { q.push(j, &q.parked, until) }
 
-func (q *Queue) unpark(now time.Time) {
-	for len(q.parked) > 0 && !now.Before(q.parked[0].next) {
-		j := q.parked[0]
+func (q *Queue) unpark(now time.Time, from *jobHeap) {
+	for len(*from) > 0 && !now.Before((*from)[0].next) {
+		j := (*from)[0]
 		q.dequeue(j)
 		q.enqueue(j)
 	}

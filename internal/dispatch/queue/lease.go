@@ -58,6 +58,15 @@ func (q *Queue) add(now time.Time, l *lease, width int) {
 		q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
 	}
 	q.setTerms(now, l, width)
+	q.extendRun(now, j, l.worker)
+}
+
+// lastPartMaker is the worker whose decoder reaches the end of the segment.
+func (l *lease) lastPartMaker() *worker {
+	if l.shared && l.job.helper != nil {
+		return l.job.helper.worker
+	}
+	return l.worker
 }
 
 // setTerms brings a lease in line with its job's want, and tells the worker.
@@ -85,11 +94,12 @@ func (q *Queue) count(l *lease) {
 
 // occupy sets the slots that a lease asks for, in its job's tier.
 func (q *Queue) occupy(l *lease, slots int) {
-	w := l.worker
+	w, freed := l.worker, l.slots-slots
 	w.load[l.tier], q.load[l.tier] = w.load[l.tier]-l.slots, q.load[l.tier]-l.slots
 	l.tier, l.slots = l.job.want.tier(), slots
 	w.load[l.tier], q.load[l.tier] = w.load[l.tier]+slots, q.load[l.tier]+slots
 	q.reopen(w)
+	q.offerAgain(w, freed)
 }
 
 func (q *Queue) send(now time.Time, l *lease) {
@@ -113,6 +123,7 @@ func (q *Queue) release(l *lease) {
 	}
 	w.leases = slices.DeleteFunc(w.leases, func(other *lease) bool { return other == l })
 	q.occupy(l, 0)
+	q.breakRun(l)
 
 	o := q.orders(w)
 	o.Grants = slices.DeleteFunc(o.Grants, func(g wire.Grant) bool { return g.Key == j.key })
@@ -127,6 +138,7 @@ func (q *Queue) vacate(l *lease) {
 	l.encoded = true
 	q.count(l)
 	if l.shared && l.job.helper != nil {
+		l.job.helper.encoded = true
 		q.release(l.job.helper)
 	}
 }

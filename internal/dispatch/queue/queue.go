@@ -46,6 +46,9 @@ type Queue struct {
 	swept   int                    // the place in the heap of playback that was last looked at
 	made    fading.Map[media.Key, *made]
 
+	runs      runs
+	following jobHeap // wait for the segment before them
+
 	admission *admission.Controller
 	earned    fading.Map[media.TitleID, struct{}]
 	allowance time.Duration // slot time for starts that nobody vouches for
@@ -132,6 +135,7 @@ type Counts struct {
 func New(now time.Time, c Config) *Queue {
 	return &Queue{
 		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, lastFleet: c.Fleet, admission: admission.New(now),
+		runs: runs{byNext: map[media.Key]run{}},
 		jobs: map[media.Key]*job{}, factors: map[track]float64{}, troubles: map[media.TitleID]*trouble{},
 		unreadable: map[media.TitleID]time.Time{}, byID: map[member.ID]*worker{}, builders: map[string]int{},
 		hosts: map[member.ID]string{}, answering: map[member.ID]int{}, hedges: hedgeBurst, born: now, ticked: now,
@@ -170,7 +174,9 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 	}
 	q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
 	q.refill(elapsed)
-	q.unpark(now)
+	q.unpark(now, &q.parked)
+	q.unpark(now, &q.following)
+	q.runs.expire(now)
 	q.sweep(now)
 	if q.ticks%ticksPerTurn == 0 {
 		q.forgive(now)

@@ -62,9 +62,11 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 		if j.craft() == w.struckAt {
 			w.strikes, w.benchings = nil, 0
 		}
+		q.extendRun(now, j, l.lastPartMaker())
 		q.vacate(l)
 		q.learn(now, j, w, r.Cost)
 		q.claim(now, l, r.Result)
+		q.passDecoder(j)
 	}
 }
 
@@ -169,27 +171,15 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 		q.remove(j)
 		return
 	}
-	q.made.Put(now, j.key, &made{p.worker, now, record})
+	q.made.Put(now, j.key, &made{now, record})
 	p.timing.Commit = now.Sub(p.at)
 	q.settle(j, wire.Answer{Record: *record, Timing: p.timing})
-	if next := q.jobs[j.key.At(j.key.Index+1)]; next != nil && next.heap == &q.parked { // it may have trailed this one
-		q.enqueue(next)
-	}
 }
 
-// made says who made a segment, and when it was recorded.
+// made is a segment that was recorded lately.
 type made struct {
-	by     *worker
 	at     time.Time
 	record *ledger.Record
-}
-
-// maker is the worker that made a segment lately, or nil.
-func (q *Queue) maker(now time.Time, key media.Key) *worker {
-	if m, ok := q.made.Get(now, key); ok {
-		return m.by
-	}
-	return nil
 }
 
 // age is at least how long ago a saved segment was recorded.

@@ -176,7 +176,7 @@ func TestSoundOfAStartTakesNoSlotFromItsPicture(t *testing.T) {
 
 func TestNextSegmentGoesToTheEncoderThatMadeTheLast(t *testing.T) {
 	r := newRig(t, 4, 8)
-	r.ask(1, need(key("t", 0)), need(key("film", 0)))
+	r.ask(1, need(key("t", 0)), playOn(key("film", 0), 4*time.Second))
 	last := r.holders(key("film", 0))[0]
 	r.finish(r.holders(key("t", 0))[0], key("t", 0), "bytes")
 	r.finish(last, key("film", 0), "bytes")

@@ -28,6 +28,9 @@ type worker struct {
 	doubted   time.Time     // when it last gave cause to think that it half works
 	outbox    int           // position of its pending orders in the effects, counting from 1
 
+	booked time.Duration // the price of a segment of each of its runs
+	line   jobHeap       // jobs of its runs that wait for a slot
+
 	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
 	struckAt     craft           // that of the last of those
 	differed     media.TitleID   // the last for which it made wrong bytes
