@@ -469,6 +469,9 @@ components:
               popularity: {type: number, minimum: 0}
               source: {type: string, description: "An absolute path that every node can read, or an http, https or s3 URL. For a token for titles, it must lie below a `--source-prefix`."}
               profile: {type: string, description: "The name of its ladder, or `standard`. It needs `source`."}
+              start: {type: number, description: "Seconds of the master to skip. It needs `source`, as do the next two, and 0 removes each."}
+              end: {type: number, description: The time in the master at which the title ends.}
+              loudness: {type: number, example: -23, description: The target in LUFS.}
               layout: {type: string, example: 5.1 stereo, description: "What the source's audio channels are, as in a catalogue. It needs `source`."}
               duration: {type: number, description: The seconds of a stand-in title.}
               available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
@@ -568,6 +571,9 @@ components:
         source: {type: string, description: Without its password and query.}
         source_digested: {type: boolean, description: The source has been read through once.}
         profile: {type: string}
+        start: {type: number}
+        end: {type: number}
+        loudness: {type: number}
         layout: {type: string, description: What its import was told of the audio channels.}
         encoder: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}

@@ -33,6 +33,7 @@ stay the same keep their URLs and their saved segments.`,
 	}
 	cmd.Flags().StringVar(&rungs, "rungs", "", "the ladder, as a `list` such as 240,720,source")
 	cmd.Flags().StringVar(&definition.StereoBitrate, "stereo-bitrate", "", "the `bitrate` of stereo audio, from 32k to 256k (default 160k)")
+	cmd.Flags().BoolVar(&definition.PassAC3, "pass-ac3", false, "offer 5.1 in AC-3 or E-AC-3 as it is, beside its AAC")
 	cmd.Flags().BoolVar(&keepTitles, "keep-titles", false, "leave the profile's titles as they are")
 	return remoteCommand(cmd, func(cmd *cobra.Command, args []string, client *api.Client) error {
 		definition.Rungs = strings.Split(rungs, ",")
@@ -76,6 +77,9 @@ func listProfilesCommand() *cobra.Command {
 		fmt.Fprintln(table, "PROFILE\tRUNGS\tAUDIO\tTITLES\tOUTDATED")
 		for _, p := range list.Profiles {
 			audio := cmp.Or(p.StereoBitrate, "160k")
+			if p.PassAC3 {
+				audio += ", AC-3"
+			}
 			fmt.Fprintf(table, "%s\t%s\t%s\t%d\t%d\n", p.Name, strings.Join(p.Rungs, ","), audio, p.Titles, p.Outdated)
 		}
 		return table.Flush()

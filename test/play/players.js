@@ -5,6 +5,7 @@
  * @property {(language: string) => void} hear
  * @property {(language: string) => void} read
  * @property {() => void} surround chooses 5.1, as a home cinema does
+ * @property {(top: boolean) => number} keepTo chooses the highest or the lowest rung from a coming segment on, and gives its height
  * @typedef {{server?: string, keys?: Record<string, string>}} Licence a ClearKey server, or keys by their ids in hexadecimal
  * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void, slow: boolean, licence: Licence) => Promise<Player>} Opener
  *   With slow, starts are expected to be refused, and the player is set up as docs/http.md says for that.
@@ -73,6 +74,11 @@ export const players = {
       return {
         hear: (lang) => hls.setAudioOption({ lang }),
         read: (lang) => hls.setSubtitleOption({ lang }),
+        keepTo(top) {
+          const level = top ? hls.levels.length - 1 : 0;
+          hls.nextLevel = level;
+          return hls.levels[level]?.height ?? 0;
+        },
         surround() {
           hls.autoLevelCapping = hls.levels.findLastIndex((level) => level.hasAudioGroup("surround"));
           hls.setAudioOption({ channels: "6" });
@@ -96,6 +102,14 @@ export const players = {
       return {
         hear: (language) => player.selectAudioTrack(find(player.getAudioTracks(), language)),
         read: (language) => player.selectTextTrack(find(player.getTextTracks(), language)),
+        keepTo(top) {
+          /** @type {{ bandwidth: number, height: number }[]} */
+          const variants = player.getVariantTracks();
+          const variant = variants.sort((a, b) => a.bandwidth - b.bandwidth).at(top ? -1 : 0);
+          player.configure("abr.enabled", false);
+          player.selectVariantTrack(variant, true, 4);
+          return variant?.height ?? 0;
+        },
         surround: () =>
           player.selectAudioTrack(
             player.getAudioTracks().find((/** @type {any} */ track) => track.channelsCount === 6),
@@ -121,6 +135,12 @@ export const players = {
           for (const track of player.getTracksFor("audio")) if (track.lang === language) player.setCurrentTrack(track);
         },
         read: (language) => player.setTextTrack(player.getTracksFor("text").findIndex(({ lang }) => lang === language)),
+        keepTo(top) {
+          const rung = player.getRepresentationsByType("video").at(top ? -1 : 0);
+          player.updateSettings({ streaming: { abr: { autoSwitchBitrate: { video: false } } } });
+          player.setRepresentationForTypeById("video", rung?.id ?? "", true);
+          return rung?.height ?? 0;
+        },
         surround() {
           const track = player.getTracksFor("audio").find((t) => t.audioChannelConfiguration?.[0]?.value === "6");
           if (track) player.setCurrentTrack(track);

@@ -32,6 +32,9 @@ func trackOf(plan *media.Plan, rendition media.Rendition) (track, error) {
 	case media.Video:
 		return video{plan, &r.Rungs[n], r.Edition}, nil
 	case media.Sound:
+		if passed := r.Sounds[n].Dolby; passed != nil {
+			return dolby{plan, passed}, nil
+		}
 		return audio{plan, &r.Sounds[n], r.Rules().Ending}, nil
 	default:
 		return subtitles{}, nil

@@ -23,6 +23,8 @@ type Profile struct {
 	Name          string `cbor:"1,keyasint,omitempty"`
 	Rungs         string `cbor:"2,keyasint,omitempty"` // as Ladder.String writes them
 	StereoBitrate int    `cbor:"3,keyasint,omitempty"` // in bits a second, or 0 for the usual
+	// PassAC3 offers surround in AC-3 or E-AC-3 as it is, beside its AAC.
+	PassAC3 bool `cbor:"4,keyasint,omitempty"`
 }
 
 // Ladder reads the profile's rungs.

@@ -23,6 +23,10 @@ type Sound struct {
 	Measured *Bitrates `cbor:"3,keyasint,omitempty"`
 	// ChosenBitrate, if set, is the average that a profile asks for.
 	ChosenBitrate int `cbor:"4,keyasint,omitempty"`
+	// Gain, if set, multiplies every sample.
+	Gain float32 `cbor:"5,keyasint,omitempty"`
+	// Dolby is set if the one feed is passed through as it is.
+	Dolby *Dolby `cbor:"6,keyasint,omitempty"`
 }
 
 // Bitrates are those of whole segments, in bits a second.
@@ -144,9 +148,14 @@ func (s *Sound) Config() []byte { return []byte{0x11, 0x80 | byte(s.Channels())<
 
 // SoundFrames gives the AAC frames of a segment: those that start within it, and never none.
 func SoundFrames(plan *media.Plan, index uint32) (first, count int64) {
+	return framesStartingIn(plan, index, SoundFrame, 0)
+}
+
+// framesStartingIn is SoundFrames for frames of any size, the first of which starts at the sample numbered phase.
+func framesStartingIn(plan *media.Plan, index uint32, size, phase int64) (first, count int64) {
 	starting := func(frame uint32) int64 {
-		unit := int64(plan.Timescale) * SoundFrame
-		return (int64(frame)*int64(plan.FrameTicks)*SoundRate + unit - 1) / unit
+		unit := int64(plan.Timescale) * size
+		return (int64(frame)*int64(plan.FrameTicks)*SoundRate - phase*int64(plan.Timescale) + unit - 1) / unit
 	}
 	span := plan.Segment(index)
 	first = starting(span.First)

@@ -48,6 +48,9 @@ type Master struct {
 	Width     int     `cbor:"2,keyasint"`
 	Height    int     `cbor:"3,keyasint"`
 	Timecode  string  `cbor:"4,keyasint,omitempty"` // of the first picture
+	// If the title is trimmed, these are the whole master's length, and how much of it lies before the title.
+	Length  time.Duration `cbor:"5,keyasint,omitempty"`
+	Skipped time.Duration `cbor:"6,keyasint,omitempty"`
 }
 
 // Run says that some cues show between two times, and where they lie in the file. A packet's place is the

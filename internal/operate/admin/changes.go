@@ -290,6 +290,9 @@ func rowOf(id string, c *api.TitleChange) (row catalog.Row, err error) {
 		}
 	}
 	row.Layout, row.Profile = c.Layout, c.Profile
+	start, badStart := momentOf("start", c.Start)
+	end, badEnd := momentOf("end", c.End)
+	row.Preparation = catalog.Preparation{Start: start, End: end, Loudness: c.Loudness}
 	if c.Duration != nil {
 		if row.Duration, err = catalog.Duration(*c.Duration); err != nil {
 			return row, fmt.Errorf("its duration %w", err)
@@ -298,7 +301,17 @@ func rowOf(id string, c *api.TitleChange) (row catalog.Row, err error) {
 	from, badFrom := dateOf("available_from", c.AvailableFrom, catalog.ParseFrom)
 	until, badUntil := dateOf("available_until", c.AvailableUntil, catalog.ParseUntil)
 	row.From, row.Until = from, until
-	return row, cmp.Or(badFrom, badUntil, row.Check())
+	return row, cmp.Or(badStart, badEnd, badFrom, badUntil, row.Check())
+}
+
+func momentOf(name string, seconds *float64) (*time.Duration, error) {
+	if seconds == nil {
+		return nil, nil
+	}
+	if *seconds < 0 || *seconds > catalog.MaxDuration.Seconds() {
+		return nil, fmt.Errorf("its %s must be from 0 to %.0f seconds", name, catalog.MaxDuration.Seconds())
+	}
+	return new(time.Duration(*seconds * float64(time.Second))), nil
 }
 
 func dateOf(name string, given api.Date, parse func(string) (media.Date, error)) (*media.Date, error) {

@@ -81,6 +81,8 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 		reply.Source, reply.SourceDigested = source.Redact(title.Plan.Source.Location), title.Plan.Source.Digest != nil
 		options := recipe.OptionsOf(&title.Plan)
 		reply.Layout, reply.Profile = options.Layout, options.Profile.Name
+		prepared := options.Preparation
+		reply.Start, reply.End, reply.Loudness = ifSet(prepared.Start.Seconds()), ifSet(prepared.End.Seconds()), ifSet(prepared.Loudness)
 	}
 	if reply.Revisions, err = h.revisions(title.ID); err != nil {
 		return reply, err
@@ -113,6 +115,13 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 		reply.Health = h.health(ctx, title, short)
 	}
 	return reply, err
+}
+
+func ifSet(value float64) *float64 {
+	if value == 0 {
+		return nil
+	}
+	return &value
 }
 
 // revisions lists those of a title that are not deleted, even if only a lost ledger knew them.

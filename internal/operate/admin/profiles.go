@@ -34,7 +34,7 @@ func (h *Handler) profiles(r *http.Request) (any, error) {
 func (h *Handler) describeProfiles(defined ...profile.Profile) ([]api.NamedProfile, error) {
 	described := make([]api.NamedProfile, len(defined))
 	for i, p := range defined {
-		described[i] = api.NamedProfile{Name: p.Name, ProfileDefinition: api.ProfileDefinition{Rungs: strings.Split(p.Rungs, ",")}}
+		described[i] = api.NamedProfile{Name: p.Name, ProfileDefinition: api.ProfileDefinition{Rungs: strings.Split(p.Rungs, ","), PassAC3: p.PassAC3}}
 		if p.StereoBitrate > 0 {
 			described[i].StereoBitrate = fmt.Sprintf("%dk", p.StereoBitrate/1000)
 		}
@@ -91,7 +91,7 @@ func readProfile(name string, definition api.ProfileDefinition) (p profile.Profi
 	if err != nil {
 		return p, err
 	}
-	p = profile.Profile{Name: name, Rungs: ladder.String()}
+	p = profile.Profile{Name: name, Rungs: ladder.String(), PassAC3: definition.PassAC3}
 	if definition.StereoBitrate == "" {
 		return p, nil
 	}

@@ -94,3 +94,27 @@ func TestAChangedProfilePublishesNoChangedMaster(t *testing.T) {
 	assert.Contains(t, result.LeftOut[0].Cause, "its source has changed")
 	assert.Equal(t, 1, f.mustTitle(t, "film").Revision)
 }
+
+func TestATrimIsMediaAndOutlastsEmptyCells(t *testing.T) {
+	f := newFollower(t)
+	const header = "id,source,start,end,loudness\nfilm,film.mp4,"
+	f.mustImport(t, header+"0:00:10,40.5,-23 LUFS\n")
+	wanted := api.Preparation{Start: new(10.0), End: new(40.5), Loudness: new(-23.0)}
+	assert.Equal(t, wanted, f.mustTitle(t, "film").Preparation)
+
+	for cells, why := range map[string]string{
+		"5,,": "would change its start", "50,,": "not after its start", ",,23": "from -40 to -5", "soon,,": `start "soon"`,
+	} {
+		_, err := f.client.Import(t.Context(), api.Catalog{CSV: []byte(header + cells), Base: "/library"}, nil)
+		assert.ErrorContains(t, err, why)
+	}
+
+	f.change(func() { f.fingerprint = "corrected" })
+	require.Equal(t, 1, f.importWith(t, api.Catalog{Replace: true}, oneFilm).Replaced)
+	assert.Equal(t, wanted, f.mustTitle(t, "film").Preparation, "a trailer must not become the whole film")
+
+	f.addSubtitles(t, "/library/de.srt", "de")
+	require.Equal(t, 1, f.importWith(t, api.Catalog{Replace: true}, header+"0,none,none").Replaced)
+	assert.Zero(t, f.mustTitle(t, "film").Preparation)
+	assert.Contains(t, f.trackNames(t), "subtitles1")
+}

@@ -33,6 +33,7 @@ type Title struct {
 	// Layout is what its import was told of the source's audio channels.
 	Layout  string `json:"layout,omitempty"`
 	Profile string `json:"profile,omitempty"`
+	Preparation
 
 	Encoder   string     `json:"encoder,omitempty"`
 	Tracks    []Track    `json:"tracks,omitempty"`
@@ -94,11 +95,12 @@ type TitlePage struct {
 
 // TitleChange adds or changes one title. A field that is left out keeps its value.
 type TitleChange struct {
-	Name           *string  `json:"name,omitempty"`
-	Popularity     *float64 `json:"popularity,omitempty"`
-	Source         *string  `json:"source,omitempty"`
-	Layout         string   `json:"layout,omitempty"` // of the source's audio channels
-	Profile        string   `json:"profile,omitempty"`
+	Name       *string  `json:"name,omitempty"`
+	Popularity *float64 `json:"popularity,omitempty"`
+	Source     *string  `json:"source,omitempty"`
+	Layout     string   `json:"layout,omitempty"` // of the source's audio channels
+	Profile    string   `json:"profile,omitempty"`
+	Preparation
 	Duration       *float64 `json:"duration,omitempty"` // seconds
 	AvailableFrom  Date     `json:"available_from,omitempty"`
 	AvailableUntil Date     `json:"available_until,omitempty"`
@@ -107,6 +109,13 @@ type TitleChange struct {
 	Undelete       bool     `json:"undelete,omitempty"`
 	Reencode       bool     `json:"reencode,omitempty"`
 	Protect        *Protect `json:"protect,omitempty"`
+}
+
+// Preparation is what is done to a title's master. In a change, 0 removes a value.
+type Preparation struct {
+	Start    *float64 `json:"start,omitempty"`    // seconds
+	End      *float64 `json:"end,omitempty"`      // seconds
+	Loudness *float64 `json:"loudness,omitempty"` // LUFS
 }
 
 // Date is a date as a catalogue has it. In JSON, null is the same as "none".

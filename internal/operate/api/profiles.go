@@ -10,6 +10,7 @@ import (
 type ProfileDefinition struct {
 	Rungs         []string `json:"rungs"`                    // such as 720p, 144p:100k:15fps or source
 	StereoBitrate string   `json:"stereo_bitrate,omitempty"` // such as 64k
+	PassAC3       bool     `json:"pass_ac3,omitempty"`       // and E-AC-3
 }
 
 // NamedProfile is a named definition.

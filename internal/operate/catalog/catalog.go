@@ -40,6 +40,7 @@ type Row struct {
 	Source     string
 	Layout     string // what the source's audio channels are; see package layout
 	Profile    string // names its ladder
+	Preparation
 
 	// An optional cell that is absent or empty leaves a known title's value as it is.
 	HasName, HasPopularity bool
@@ -125,6 +126,9 @@ func (r *Row) Check() error {
 		return errors.New("it has a profile but no source")
 	}
 	if err := profile.CheckName(cmp.Or(r.Profile, profile.Standard)); err != nil {
+		return err
+	}
+	if err := r.check(r.Source != ""); err != nil {
 		return err
 	}
 	if !(r.Popularity >= 0 && r.Popularity <= MaxPopularity) {

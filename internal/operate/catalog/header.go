@@ -19,13 +19,19 @@ const (
 	columnUntil
 	columnLayout
 	columnProfile
+	columnStart
+	columnEnd
+	columnLoudness
 	columnOtherPaths
 	columnSameFile
 	columnCount
 )
 
 var (
-	columnNames = [columnCount]string{"id", "name", "duration", "popularity", "source", "available_from", "available_until", "layout", "profile", "other_paths", "same_file"}
+	columnNames = [columnCount]string{
+		"id", "name", "duration", "popularity", "source", "available_from", "available_until",
+		"layout", "profile", "start", "end", "loudness", "other_paths", "same_file",
+	}
 	// lookalikes are names that must not be passed over, since the title would then play when it may not.
 	lookalikes = [columnCount][]string{
 		columnFrom:  {"available_since", "available_start", "availability_start", "available_at", "embargo", "embargo_until"},

@@ -294,6 +294,9 @@ func (p *parser) fill(row *Row, cells []string) (err error) {
 			return fmt.Errorf("popularity %s %w", quote(cell), err)
 		}
 	}
+	if row.Preparation, err = p.preparation(cells); err != nil {
+		return err
+	}
 	if row.From, err = p.date(cells, columnFrom, ParseFrom); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package hls
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -47,19 +48,28 @@ func soundGroups(o offer.Offer) []group {
 	if o.Edition == media.OneGroup {
 		return []group{{id: "audio", tracks: o.Sound}}
 	}
-	stereo, surround := group{id: "stereo"}, map[int]offer.Track{}
+	stereo := group{id: "stereo"}
+	surrounds := map[string]map[int]offer.Track{} // by the id of their group
 	for _, t := range o.Sound {
 		if t.Channels <= 2 {
 			stereo.tracks = append(stereo.tracks, t)
-		} else {
-			surround[len(stereo.tracks)-1] = t
+			continue
 		}
+		id := "surround"
+		if t.Copied { // a player that lacks its codec leaves out the whole group
+			id = t.Codecs
+		}
+		if surrounds[id] == nil {
+			surrounds[id] = map[int]offer.Track{}
+		}
+		surrounds[id][len(stereo.tracks)-1] = t
 	}
-	if len(surround) == 0 {
-		return []group{stereo}
+	stereo.preferred = len(surrounds) > 0
+	groups := []group{stereo}
+	for _, id := range slices.Backward(slices.Sorted(maps.Keys(surrounds))) { // AAC first
+		groups = append(groups, group{id: id, tracks: stereo.tracks, instead: surrounds[id]})
 	}
-	stereo.preferred = true
-	return []group{stereo, {id: "surround", tracks: stereo.tracks, instead: surround}}
+	return groups
 }
 
 func appendVariants(out []byte, o offer.Offer, sound group) []byte {

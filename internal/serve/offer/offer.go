@@ -127,7 +127,7 @@ func name(tracks []Track, kind string) {
 	for i := range tracks {
 		tracks[i].Name = cmp.Or(oneLine(tracks[i].Name), tracks[i].Language, kind)
 	}
-	for _, detail := range []func(Track) string{language, role, layout} {
+	for _, detail := range []func(Track) string{language, role, layout, codec} {
 		before := slices.Clone(tracks)
 		for i, t := range before {
 			if detail(t) != "" && slices.ContainsFunc(before, func(other Track) bool { return other.Name == t.Name && detail(other) != detail(t) }) {
@@ -159,6 +159,8 @@ func layout(t Track) string {
 	}
 	return cmp.Or(map[int]string{6: "5.1", 8: "7.1"}[t.Channels], fmt.Sprint(t.Channels, " channels"))
 }
+
+func codec(t Track) string { return map[string]string{"ac-3": "AC-3", "ec-3": "E-AC-3"}[t.Codecs] }
 
 // oneLine makes a user's text fit for any playlist: valid, composed, and without controls.
 func oneLine(text string) string {

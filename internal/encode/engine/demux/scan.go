@@ -54,6 +54,7 @@ type Track struct {
 	Packets    int
 	Start, End time.Duration
 	Longest    time.Duration // of its packets
+	Dolby      Dolby         // only if IsDolby
 
 	// The rest is only of video.
 	Pictures []Picture // in the order of decoding
@@ -247,6 +248,9 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	// Only the latest packet's length counts: with B-frames, that of a still can land on another picture.
 	if at >= t.latest {
 		t.latest, t.End = at, at+p.Duration
+	}
+	if t.IsDolby() {
+		t.noteDolby(p)
 	}
 	if s.audioOnly && t.Kind == libav.Audio {
 		s.noteAudio(t, p)

@@ -25,11 +25,16 @@ func copiedRung(t *demux.Track, plan *media.Plan, r *recipe.Recipe, f *film) (re
 	if err := checkPlayable(t, &r.Picture, f); err != nil {
 		return recipe.Rung{}, err
 	}
-	if err := checkAligned(t, plan, r); err != nil {
+	skipped := int(-remux.FrameAt(plan, r, r.Picture.First))
+	if skipped < 0 || skipped >= len(t.Pictures) {
+		return recipe.Rung{}, errors.New("it has no picture where the title starts")
+	}
+	pictures := t.Pictures[skipped:min(len(t.Pictures), skipped+int(plan.Frames))]
+	if err := checkAligned(pictures, plan, r); err != nil {
 		return recipe.Rung{}, err
 	}
 	sizes := make([]int, plan.Segments())
-	for i, picture := range t.Pictures {
+	for i, picture := range pictures {
 		const growth = 64 // a length takes a byte more than a start code, in each slice
 		sizes[i/int(plan.SegmentFrames)] += picture.Size + growth
 	}
@@ -80,27 +85,27 @@ func playersKnowMatrix(t *demux.Track, p *recipe.Picture) bool {
 }
 
 // checkAligned says why the stream's pictures are not the title's frames, one for one, with an IDR to begin each segment.
-func checkAligned(t *demux.Track, plan *media.Plan, r *recipe.Recipe) error {
+func checkAligned(pictures []demux.Picture, plan *media.Plan, r *recipe.Recipe) error {
 	// Pictures that are decoded early lie a tick apart, so a frame needs room for a segment's worth.
 	hasFineClock := plan.FrameTicks > plan.SegmentFrames
 	if r.Picture.Clock != recipe.Stamped || r.Picture.Every > 1 || !hasFineClock {
 		return errors.New("its frame rate is not the title's")
 	}
 	length := int(plan.SegmentFrames)
-	reachesLastSegment := len(t.Pictures) > int(plan.Segments()-1)*length
-	if r.Origin != r.Picture.First || !reachesLastSegment {
-		return errors.New("its audio starts before its video, or goes on long after it")
+	reachesLastSegment := len(pictures) > int(plan.Segments()-1)*length
+	if !reachesLastSegment {
+		return errors.New("its audio goes on long after its video")
 	}
-	for i := 0; i < len(t.Pictures); i += length {
-		if first := t.Pictures[i]; !first.IDR || remux.FrameAt(plan, r, first.PTS) != int64(i) {
+	for i := 0; i < len(pictures); i += length {
+		if first := pictures[i]; !first.IDR || remux.FrameAt(plan, r, first.PTS) != int64(i) {
 			return fmt.Errorf("it needs an IDR picture every %d frames, and has none at %s", length, plan.Time(uint32(i)).Round(time.Second))
 		}
 	}
-	shown := make([]bool, min(len(t.Pictures), int(plan.Frames)))
-	for i, picture := range t.Pictures {
+	shown := make([]bool, min(len(pictures), int(plan.Frames)))
+	for i, picture := range pictures {
 		frame := int(remux.FrameAt(plan, r, picture.PTS))
 		if frame < 0 || frame >= len(shown) || frame/length != i/length || shown[frame] {
-			return errors.New("its frame rate varies")
+			return errors.New("its frame rate varies, or it is trimmed between pictures that need each other")
 		}
 		shown[frame] = true
 	}

@@ -46,11 +46,6 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, err
 	}
-	for i := range sounds {
-		if !sounds[i].Surround {
-			sounds[i].ChosenBitrate = options.Profile.StereoBitrate
-		}
-	}
 	r.Sounds, plan = sounds, clock(film.rate)
 	r.Origin = r.Picture.First - r.Picture.Lag
 	end := film.end - r.Picture.Lag
@@ -68,6 +63,10 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	every := time.Duration(max(1, r.Picture.Every))
 	lastFrame := film.frames(r.Picture.Last - r.Picture.Lag - r.Origin - plan.Time(1)*(every-1)/(2*every))
 	plan.Frames = uint32(max(lastFrame+1, film.frames(end-r.Origin)))
+	r.Master = subtitles.MasterOf(scan)
+	if err := trim(plan, r, film); err != nil {
+		return nil, nil, err
+	}
 
 	// To find a stream's cues can take a second reading of the file, which runs beside the sample encodes.
 	var (
@@ -86,14 +85,15 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err := cmp.Or(err, surveying.Wait()); err != nil {
 		return nil, nil, err
 	}
-	if err := sound.Measure(source, plan, r); err != nil {
+	soundTracks, audioNotes, err := finishAudio(scan, plan, r, soundTracks)
+	if err != nil {
 		return nil, nil, err
 	}
 	r.Subtitles, plan.Listed = texts, slices.Concat(plan.Listed, soundTracks, textTracks)
-	r.Master = subtitles.MasterOf(scan)
+	skipInSidecars(r, r.Master.Skipped)
 	plan.Source = &media.Source{}
 	plan.Source.Recipe, err = r.Encode()
-	return plan, slices.Concat(pictureNotes(scan, plan, r, film), soundNotes, textNotes), err
+	return plan, slices.Concat(pictureNotes(scan, plan, r, film), soundNotes, audioNotes, textNotes), err
 }
 
 // clock cuts a title at the given rate into parts and segments, as near their nominal length as whole frames allow.

@@ -83,7 +83,10 @@ func weigh(scan *demux.Scan, r *recipe.Recipe, parts []media.Span, plan *media.P
 		if load.Key && r.Picture.GOP > time.Second {
 			continue
 		}
-		frame := uint32(max(0, (load.At-r.Origin).Seconds()*plan.FrameRate()))
+		if load.At < r.Origin {
+			continue
+		}
+		frame := uint32((load.At - r.Origin).Seconds() * plan.FrameRate())
 		i, _ := slices.BinarySearchFunc(parts, frame, func(s media.Span, frame uint32) int { return cmp.Compare(s.First+s.Count-1, frame) })
 		if i < len(parts) {
 			weights[parts[i]] += float64(load.Bytes) / float64(parts[i].Count)

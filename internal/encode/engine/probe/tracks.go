@@ -29,8 +29,11 @@ func Tracks(source demux.Source, addition *wire.Addition) (plan *media.Plan, not
 		SegmentFrames: film.SegmentFrames, PartFrames: film.PartFrames,
 	}
 	r := &recipe.Recipe{Version: recipe.Version, Edition: media.ByChannels}
+	r.Options = recipe.OptionsOf(film).ForFiles()
+	master := masterOf(film)
 	if addition.IsText {
-		r.Subtitles, plan.Listed, notes, err = subtitles.PlanFile(addition.File, subtitles.Film{Master: masterOf(film), Length: film.Length()})
+		r.Subtitles, plan.Listed, notes, err = subtitles.PlanFile(addition.File, subtitles.Film{Master: master, Length: recipe.MasterLength(film)})
+		skipInSidecars(r, master.Skipped)
 	} else {
 		notes, err = planAudio(source, addition, plan, r)
 	}
@@ -71,9 +74,9 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	if len(sounds) == 0 {
 		return nil, encode.Fault("it has no audio")
 	}
-	r.Container, r.Sounds, r.Origin = scan.Container, sounds, origin
+	r.Container, r.Sounds, r.Origin = scan.Container, sounds, origin+masterOf(addition.Film).Skipped
 
-	length, wanted := end-r.Origin, plan.Length()
+	length, wanted := end-origin, recipe.MasterLength(addition.Film)
 	lengths := fmt.Sprintf("lasts %s, and the film %s", length.Round(100*time.Millisecond), wanted.Round(100*time.Millisecond))
 	switch difference := (length - wanted).Abs(); {
 	case addition.MustFit && difference > max(2*time.Second, wanted/100):
@@ -81,8 +84,9 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	case difference > time.Second:
 		notes = append(notes, fmt.Sprintf("Audio file %s %s. It is cut or filled with silence at its end.", addition.File, lengths))
 	}
-	plan.Listed = labelled(tracks, sounds, addition.File.Remark)
-	return notes, sound.Measure(source, plan, r)
+	tracks, audioNotes, err := finishAudio(scan, plan, r, labelled(tracks, sounds, addition.File.Remark))
+	plan.Listed = tracks
+	return append(notes, audioNotes...), err
 }
 
 // labelled lets a file's name overrule its tags, which programs fill in without asking, unless it has several

@@ -121,13 +121,13 @@ func add(to, from []float32, gain float32) {
 	}
 }
 
-// limit turns down, smoothly, what would pass the ceiling. The gain at the edge of an AAC frame
+// limit turns down, smoothly, what would pass a ceiling. The gain at the edge of an AAC frame
 // depends only on the two frames on each side, so segments that are made apart agree at their join.
-func limit(p pcm) {
+func limit(p pcm, ceiling float32) {
 	const size = recipe.SoundFrame
 	allowed := make([]float32, len(p[0])/size)
 	for n := range allowed {
-		peak := float32(ceiling)
+		peak := ceiling
 		for _, channel := range p {
 			peak = max(peak, peakOf(channel[n*size:][:size]))
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/engine/remux"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
@@ -33,11 +34,12 @@ const (
 func Encode(files *demux.Files, plan *media.Plan, r *recipe.Recipe, key media.Key) (_ []fmp4.Sample, notes []string, _ error) {
 	defer libav.Portable()()
 	track := &r.Sounds[key.Rendition-media.Sound.Track(0)]
+	if track.Dolby != nil {
+		frames, err := remux.Dolby(files, plan, r, track, key.Index)
+		return frames, nil, err
+	}
 	first, count := recipe.SoundFrames(plan, key.Index)
-	mixed, gaps, err := render(files, &r.Container, track, window{
-		origin: r.Origin, first: (first - spareFrames) * recipe.SoundFrame, count: (count + 2*spareFrames) * recipe.SoundFrame,
-		joins: [2]int64{first * recipe.SoundFrame, (first + count) * recipe.SoundFrame},
-	})
+	mixed, gaps, err := render(files, &r.Container, track, windowOf(r, first, count))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -64,6 +66,14 @@ func Encode(files *demux.Files, plan *media.Plan, r *recipe.Recipe, key media.Ke
 	return nil, nil, fmt.Errorf("the sound of %s does not keep to its bitrate", key)
 }
 
+// windowOf is that of some AAC frames, with the spare ones on each side.
+func windowOf(r *recipe.Recipe, first, count int64) window {
+	return window{
+		origin: r.Origin, first: (first - spareFrames) * recipe.SoundFrame, count: (count + 2*spareFrames) * recipe.SoundFrame,
+		joins: [2]int64{first * recipe.SoundFrame, (first + count) * recipe.SoundFrame},
+	}
+}
+
 // render gives a track's samples in a window, and the gaps in them that the import did not find.
 func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w window) (pcm, stretches, error) {
 	from, to := w.time(w.joins[0])-reach-warmUp, w.time(w.joins[1])+reach
@@ -82,8 +92,10 @@ func render(files *demux.Files, c *recipe.Container, track *recipe.Sound, w wind
 		}
 		folded = folded || r.channels > len(mixed)
 	}
-	if folded {
-		limit(mixed)
+	if track.Gain != 0 {
+		amplify(mixed, track.Gain)
+	} else if folded {
+		limit(mixed, ceiling)
 	}
 	return mixed, gaps, nil
 }
@@ -123,19 +135,22 @@ func decodeChecked(files *demux.Files, c *recipe.Container, track *recipe.Sound,
 }
 
 // compress encodes whole frames, and gives at least as many.
-func compress(p pcm, bitrate int) (packets [][]byte, _ error) {
+func compress(p pcm, bitrate int) ([][]byte, error) {
 	layout := map[int]string{2: "stereo", 6: "5.1"}[len(p)]
-	encoder, err := libav.NewSoundEncoder("aac", layout, recipe.SoundRate, libav.Options{
-		"b": strconv.Itoa(bitrate), "aac_coder": "fast", "aac_pns": "0", "threads": "1",
-	})
+	options := libav.Options{"b": strconv.Itoa(bitrate), "aac_coder": "fast", "aac_pns": "0", "threads": "1"}
+	return compressWith("aac", layout, recipe.SoundFrame, options, p)
+}
+
+func compressWith(codec, layout string, frameSize int, options libav.Options, p pcm) (packets [][]byte, _ error) {
+	encoder, err := libav.NewSoundEncoder(codec, layout, recipe.SoundRate, options)
 	if err != nil {
 		return nil, err
 	}
 	defer encoder.Close()
-	for at := 0; at <= len(p[0]); at += recipe.SoundFrame {
+	for at := 0; at <= len(p[0]); at += frameSize {
 		var f *libav.Frame
 		if at < len(p[0]) {
-			if f, err = libav.NewSound(layout, recipe.SoundRate, recipe.SoundFrame); err != nil {
+			if f, err = libav.NewSound(layout, recipe.SoundRate, frameSize); err != nil {
 				return nil, err
 			}
 			f.SetPTS(time.Duration(at))
@@ -150,8 +165,8 @@ func compress(p pcm, bitrate int) (packets [][]byte, _ error) {
 		}
 		packets = append(packets, ready...)
 	}
-	if want := len(p[0]) / recipe.SoundFrame; len(packets) < want {
-		return nil, fmt.Errorf("the encoder made %d AAC frames of %d", len(packets), want)
+	if want := len(p[0]) / frameSize; len(packets) < want {
+		return nil, fmt.Errorf("the encoder made %d frames of %d", len(packets), want)
 	}
 	return packets, nil
 }
@@ -169,7 +184,7 @@ func SelfTest(w io.Writer) error {
 		}
 		const count = frames * recipe.SoundFrame
 		p := place([]frame{f}, &recipe.Feed{Grid: 1}, window{count: count, joins: [2]int64{0, count}}, channels)
-		limit(p)
+		limit(p, ceiling)
 		dither(p, 0)
 		packets, err := compress(p, 64_000*channels)
 		if err != nil {

@@ -240,6 +240,8 @@ func (f *finding) difference(old *media.Title) (string, error) {
 		return "its layout", nil
 	case compared && f.reprofiled:
 		return "its profile", nil
+	case compared && f.reprepared:
+		return "its start, end or loudness", nil
 	case compared && f.same == nil:
 		plan.Source = &media.Source{}
 	case f.plan != nil && f.plan.StandIn != nil && plan.StandIn != nil:

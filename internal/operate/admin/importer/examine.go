@@ -31,7 +31,7 @@ type finding struct {
 
 	plan  *media.Plan // nil if there was no need to probe a source
 	notes []string
-	// added has a new probe of each file that an operator added to the title, if the title is to be encoded again.
+	// added has a new probe of each file that an operator added to the title, if those are to be planned again.
 	added []media.Plan
 
 	// If the title had a source, these say whether the row's has the same content, and where it is.
@@ -43,6 +43,8 @@ type finding struct {
 	unverified   bool // it was only not found to differ
 	relaid       bool // the row gives the same source another layout
 	reprofiled   bool // or another profile
+	reprepared   bool // or another start, end or loudness
+	redoesFiles  bool // the title's further files must be planned again too
 	// movedWith has the title's other files that have moved with its source.
 	movedWith []ledger.Relocation
 }
@@ -184,10 +186,10 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if err := plan.CheckTracks(); err != nil {
 		return err
 	}
-	if r.Reencode && old != nil {
+	if old != nil && (r.Reencode || f.redoesFiles) {
 		return r.probeAdded(ctx, f, old)
 	}
-	if f.same == nil || f.relaid || f.reprofiled {
+	if f.same == nil || f.relaid || f.reprofiled || f.reprepared {
 		return nil
 	}
 	return r.compareSidecars(ctx, f, old)
@@ -199,6 +201,12 @@ func (r *Import) options(f *finding, old *media.Title) (options recipe.Options, 
 	was := optionsOf(old)
 	options.Layout = f.Layout
 	options.Profile, err = r.profileFor(f.Row, was.Profile)
+	if err != nil {
+		return options, err
+	}
+	options.Preparation, err = prepare(was.Preparation, f.Preparation)
+	f.reprepared = options.Preparation != was.Preparation
+	f.redoesFiles = old != nil && options.ForFiles() != was.ForFiles()
 	if f.same == nil {
 		return options, err
 	}
@@ -211,6 +219,23 @@ func (r *Import) options(f *finding, old *media.Title) (options recipe.Options, 
 		options.PartFrames = old.Plan.PartFrames
 	}
 	return options, err
+}
+
+// prepare puts the values that a row gives in the place of a title's.
+func prepare(p recipe.Preparation, given catalog.Preparation) (recipe.Preparation, error) {
+	if given.Start != nil {
+		p.Start = *given.Start
+	}
+	if given.End != nil {
+		p.End = *given.End
+	}
+	if given.Loudness != nil {
+		p.Loudness = *given.Loudness
+	}
+	if p.End > 0 && p.End <= p.Start {
+		return p, fmt.Errorf("its end at %s is not after its start at %s", p.End, p.Start)
+	}
+	return p, nil
 }
 
 // checkMove refuses a new place for a source that lacks the title's files of subtitles.

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -33,12 +32,11 @@ func (r *Import) planRevision(revision *media.Title, f *finding, old *media.Titl
 // evidence says how the row's source, which was probed, compares with the title's.
 func (f *finding) evidence(old *media.Title, reencode bool) revise.Evidence {
 	if f.comparedTo == old.ID {
-		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, OtherProfile: f.reprofiled, Reencode: reencode, Added: f.added}
+		return revise.Evidence{SameMaster: f.same != nil && !f.relaid, SameSidecars: f.sameSidecars, Reencode: reencode, Added: f.added}
 	}
 	// Another import has made this revision meanwhile.
 	sameMaster := old.Plan.Source != nil && old.Plan.Source.SameContent(f.plan.Source)
-	otherProfile := optionsOf(old).Profile != recipe.OptionsOf(f.plan).Profile
-	return revise.Evidence{SameMaster: sameMaster, OtherProfile: otherProfile, Reencode: reencode, Added: f.added}
+	return revise.Evidence{SameMaster: sameMaster, Reencode: reencode, Added: f.added}
 }
 
 // differenceOfTracks says why the row's source, which was probed, would not give the title just the tracks that it has.

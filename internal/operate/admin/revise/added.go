@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -23,7 +24,7 @@ func AddedFiles(old *media.Title, probed *media.Plan) (tracks []media.Track) {
 }
 
 func addedStillFit(old *media.Title, probed *media.Plan) bool {
-	return (old.Plan.Length() - probed.Length()).Abs() <= sameCut
+	return (recipe.MasterLength(&old.Plan) - recipe.MasterLength(probed)).Abs() <= sameCut
 }
 
 // replanAdded swaps each added track for the same one in a new probe of its file. It keeps its rendition and labels.

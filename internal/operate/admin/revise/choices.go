@@ -32,7 +32,7 @@ func streamsOf(r *recipe.Recipe, track media.Rendition) string {
 		return fmt.Sprint("/subtitles ", subtitles.Stream, subtitles.Part)
 	}
 	sound := r.Sounds[track.Number()]
-	streams := fmt.Sprint("/audio ", sound.Surround)
+	streams := fmt.Sprint("/audio ", sound.Surround, sound.Dolby != nil)
 	for _, feed := range sound.Feeds {
 		var unused []int
 		for channel, speaker := range feed.Speakers {

@@ -175,13 +175,14 @@ func (l *list) mixOf(r media.Rendition) (from, to int, _ error) {
 		first, second := l.tracks[stereo], l.tracks[stereo+1]
 		return first.file == second.file && first.InRecipe()+1 == second.InRecipe() && l.isSurround(second)
 	}
-	switch {
-	case pairs(at):
-		return at, at + 2, nil
-	case pairs(at - 1): // video always comes before it
-		return at - 1, at + 1, nil
+	from, to = at, at+1
+	for pairs(from - 1) { // video always comes before it
+		from--
 	}
-	return at, at + 1, nil
+	for pairs(to - 1) {
+		to++
+	}
+	return from, to, nil
 }
 
 func (l *list) relabel(r media.Rendition, given Labels) error {

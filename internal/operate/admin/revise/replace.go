@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -18,9 +19,8 @@ const sameCut = time.Second
 type Evidence struct {
 	SameMaster   bool
 	SameSidecars bool // the files of subtitles beside it have the same cues too
-	OtherProfile bool // the probe was asked for other tracks
 	Reencode     bool // no track is to keep its name
-	// Added has, for a re-encode, a new probe of each of the AddedFiles.
+	// Added has a new probe of each of the AddedFiles, for a re-encode or other options.
 	Added []media.Plan
 }
 
@@ -44,8 +44,11 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 	was, found := listOf(old), listOfPlan(&probed)
 	r := replacement{was: was, found: found, next: &list{base: probed}, sameMaster: known.SameMaster}
 	r.keepsNames = !known.Reencode && sameGrid(&old.Plan, &probed)
+	had, asked := recipe.OptionsOf(&old.Plan), recipe.OptionsOf(&probed)
+	sameOrders := had.Profile == asked.Profile && had.Preparation == asked.Preparation
+	r.keepsFiles = had.ForFiles() == asked.ForFiles()
 	lostChoices := slices.Concat(r.keepRemovals(), r.keepLabels())
-	if r.keepsNames && known.SameMaster && !known.OtherProfile {
+	if r.keepsNames && known.SameMaster && sameOrders {
 		r.keepMaster(known.SameSidecars)
 	} else {
 		notes = lostChoices
@@ -58,7 +61,7 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 		r.takeCompanion(&probed.Files[i])
 	}
 	notes = append(notes, r.keepAdded(addedStillFit(old, &probed))...)
-	if known.Reencode {
+	if known.Reencode || !r.keepsFiles {
 		if err := r.next.replanAdded(known.Added); err != nil {
 			return media.Plan{}, nil, err
 		}
@@ -86,6 +89,7 @@ type replacement struct {
 	was, found, next *list
 	sameMaster       bool
 	keepsNames       bool
+	keepsFiles       bool // further files are trimmed and encoded as before
 }
 
 // keepMaster goes on with the master's old recipe. If its sidecars have changed, they come from the new one.
@@ -136,7 +140,7 @@ func (r *replacement) makesTheSame(old, found entry) bool {
 func (r *replacement) takeCompanion(file *media.File) {
 	var kept *media.File
 	for _, e := range r.was.tracks {
-		if !r.keepsNames || e.file == nil || e.isAdded() || !sameFile(&e.file.Source, &file.Source) {
+		if !r.keepsNames || !r.keepsFiles || e.file == nil || e.isAdded() || !sameFile(&e.file.Source, &file.Source) {
 			continue
 		}
 		if kept == nil {
