@@ -41,7 +41,7 @@ type processFlags struct {
 func (f *processFlags) add(set *pflag.FlagSet) {
 	set.Var(&f.memory, "encode-memory", "`MiB` that a node's encodes may hold (default half of the container's or machine's memory, shared by its nodes)")
 	set.StringArrayVar(&f.encoders, "encoder", nil, "wick-encoder `PROGRAM`; repeat it to keep older builds for older titles (default the one beside wick, or on PATH)")
-	set.StringArrayVar(&f.ffmpeg, "ffmpeg", nil, "ffmpeg `PROGRAM` for titles that the first release imported; repeatable (default the one on PATH)")
+	set.StringArrayVar(&f.ffmpeg, "ffmpeg", nil, "ffmpeg `PROGRAM` for titles that the first release imported; repeatable (default the one on PATH; for a worker, none)")
 	set.StringVar(&f.logLevel, "log-level", "info", "debug, info, warn or error")
 	set.StringVar(&f.logFormat, "log-format", "json", "json or text")
 }

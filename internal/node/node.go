@@ -23,6 +23,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/coordinator"
 	"github.com/wick-cluster/wick/internal/dispatch/worker"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -253,7 +254,7 @@ func (n *node) startWork() {
 	})
 	renewer, startRenewal := n.openSources()
 	poolConfig := pool.Config{Programs: n.Encoders, Slots: n.Slots, Memory: n.encodeMemory() / 2, Sources: n.sources, Flawed: renewer.Flawed, Log: n.Log}
-	n.encoder, n.pool = encoders.Open(poolConfig, n.StandInChild, n.FFmpeg)
+	n.encoder, n.pool = encoders.Open(poolConfig, n.StandInChild, ffmpeg.Config{Paths: n.FFmpeg})
 	n.onClose(n.encoder.Close)
 	startRenewal()
 

@@ -26,6 +26,7 @@ import (
 type cluster struct {
 	harness.Cluster
 	members []api.Member
+	workers []*harness.Process
 	api     *api.Client
 	started time.Duration // how long it took to be ready
 
@@ -170,6 +171,10 @@ func runCluster(ctx context.Context, o setup, dir string, titles []api.Title, us
 		if err := c.saveLeaving(ctx, o); err != nil {
 			return err
 		}
+	}
+	defer func() { killAll(c.workers) }()
+	if err := c.addWorkers(ctx, o); err != nil {
+		return err
 	}
 	return use(c)
 }

@@ -44,6 +44,12 @@ var scenarios = []scenario{
 		}, premiereGoals...), premiereAndPause},
 	{"evening-kill-half", "fleet", "That evening, with all but a bare majority of the nodes killed at its peak",
 		with(evening, survivorsCarry, quickStarts), playing(killHalf)},
+	{"evening-workers", "fleet", "An evening on 5 members and 200 workers. The coordinator is killed, and then half of the workers",
+		with(eveningOfWorkers, noRefusal, stallsUnder(0.1)), playing(eachEpisode)},
+	{"workers-join", "fleet", "How long 1,000 workers that start at once take to get work, and then what they cost while idle",
+		func(o *setup) {
+			o.nodes, o.workers, o.workerSlots, o.Ramp, o.Duration = 5, 1000, 2, 10*time.Second, 30*time.Second
+		}, workersJoin},
 	{"most-viewers", "fleet", "Searches for the largest evening that an empty cluster carries with no refusal", evening, mostViewers},
 	{"whole-ladder", "fleet", "Just under 90% offered load, on an empty cluster",
 		with(func(o *setup) {

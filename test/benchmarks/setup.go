@@ -27,6 +27,7 @@ type setup struct {
 	nodes, slots, titles, port      int
 	burn, bytesScale                float64
 	filter                          *harness.Filter // see losing
+	workers, workerSlots            int
 	hosts, tries                    int
 	scale, timeScale                float64
 	clusterFile, host               string // of a cluster on separate machines
@@ -79,6 +80,8 @@ func (o *setup) addFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.nodes, "nodes", o.nodes, "node processes")
 	f.IntVar(&o.hosts, "hosts", o.hosts, "as for wick up")
 	f.IntVar(&o.slots, "slots", o.slots, "slots a node")
+	f.IntVar(&o.workers, "workers", o.workers, "processes of wick work on this machine")
+	f.IntVar(&o.workerSlots, "worker-slots", o.workerSlots, "slots a worker (default those of a node)")
 	f.IntVar(&o.titles, "titles", o.titles, "titles in the catalogue")
 	f.Float64Var(&o.burn, "burn", o.burn, "as for wick up")
 	f.Float64Var(&o.bytesScale, "bytes-scale", o.bytesScale, "as for wick up")
@@ -165,7 +168,9 @@ func (o *setup) shrink(size, pace float64) error {
 		return errors.New("a scale must be above 0")
 	}
 	nodes := max(3, int(math.Round(size*float64(o.nodes))))
-	size = float64(nodes) / float64(o.nodes) // so that each slot keeps its share
+	workers := int(math.Round(size * float64(o.workers)))
+	size = float64(nodes+workers) / float64(o.nodes+o.workers) // so that each slot keeps its share
+	o.workers = workers
 	o.nodes, o.titles, o.Viewers = nodes, int(size*float64(o.titles)), size*o.Viewers
 	o.Premiere.Viewers = int(size * float64(o.Premiere.Viewers))
 	paced := func(d time.Duration) time.Duration { return time.Duration(pace * float64(d)).Round(time.Second) }

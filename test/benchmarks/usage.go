@@ -42,7 +42,12 @@ func (c *cluster) usage() (u usage, err error) {
 			places[pid] = i
 		}
 	}
-	u.cpu, u.megabytes = map[int]float64{}, make([]float64, max(1, len(c.Nodes)))
+	for i, w := range c.workers {
+		if !w.Ended() {
+			places[w.Pid] = len(c.Nodes) + i
+		}
+	}
+	u.cpu, u.megabytes = map[int]float64{}, make([]float64, max(1, len(c.Nodes)+len(c.workers)))
 	for _, p := range processes {
 		s, err := p.Stat()
 		if err != nil {

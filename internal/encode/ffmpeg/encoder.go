@@ -19,6 +19,8 @@ import (
 type Config struct {
 	// Paths lists ffmpeg programs. The default is the one on PATH.
 	Paths []string
+	// NoDefault says that no Paths means no program at all.
+	NoDefault bool
 	// Sources is the node's library. The default is one of the encoder's own.
 	Sources *source.Library
 	Log     *slog.Logger
@@ -34,7 +36,7 @@ type Encoder struct {
 // New returns an Encoder. It starts no process.
 func New(config Config) *Encoder {
 	e := &Encoder{runner: task.NewRunner(config.Sources), optional: len(config.Paths) == 0}
-	if e.optional {
+	if e.optional && !config.NoDefault {
 		config.Paths = []string{"ffmpeg"}
 	}
 	for _, path := range config.Paths {

@@ -47,6 +47,7 @@ func awaitSlots(ctx context.Context, client *api.Client) (api.Cluster, error) {
 }
 
 func liveSlots(cluster api.Cluster) (slots int) {
+	slots = cluster.Fleet.Slots
 	for _, n := range cluster.Nodes {
 		if n.Up {
 			slots += n.Slots

@@ -19,12 +19,13 @@ import (
 
 // Open returns an encoder for titles of every kind. standIn is the argv that runs standin.Child. The pool is
 // the part of it that makes real video.
-func Open(c pool.Config, standIn, ffmpegPaths []string) (encode.Encoder, *pool.Encoder) {
+func Open(c pool.Config, standIn []string, legacy ffmpeg.Config) (encode.Encoder, *pool.Encoder) {
 	p := pool.New(c)
+	legacy.Sources, legacy.Log = c.Sources, c.Log
 	return encode.Mux{
 		StandIn: standin.New(standin.Config{Command: standIn, Log: c.Log}),
 		Source:  p,
-		FFmpeg:  ffmpeg.New(ffmpeg.Config{Paths: ffmpegPaths, Sources: c.Sources, Log: c.Log}),
+		FFmpeg:  ffmpeg.New(legacy),
 	}, p
 }
 

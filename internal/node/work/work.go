@@ -19,6 +19,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/audit"
 	"github.com/wick-cluster/wick/internal/dispatch/directory"
 	"github.com/wick-cluster/wick/internal/dispatch/worker"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
@@ -38,7 +39,7 @@ type Config struct {
 
 	StandInChild []string // the argv that runs standin.Child
 	Encoders     []string // builds of wick-encoder; empty means the one beside wick
-	FFmpeg       []string // ffmpeg programs; empty means the one on PATH
+	FFmpeg       []string // ffmpeg programs; none by default, since to test one doubles the time to start
 
 	Listener net.Listener // if set, it serves /metrics and /readyz; Run closes it
 	Version  string
@@ -85,7 +86,7 @@ func (s *session) run(ctx context.Context, monitor *monitor) error {
 	encoder, realVideo := encoders.Open(pool.Config{
 		Programs: s.Encoders, Slots: s.Slots, Memory: memory / 2, Sources: sources, Log: s.Log,
 		Flawed: func(track media.TitleID, flaw string) { go s.reportFlaw(life, track, flaw) },
-	}, s.StandInChild, s.FFmpeg)
+	}, s.StandInChild, ffmpeg.Config{Paths: s.FFmpeg, NoDefault: true})
 	defer encoder.Close()
 
 	auditor := audit.New(audit.Config{Members: s.members, Log: s.Log})
