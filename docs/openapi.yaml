@@ -209,6 +209,7 @@ paths:
         - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
         - {name: reencode, in: query, schema: {type: boolean}, description: "With replace, the same media becomes a new revision too."}
         - {name: dry_run, in: query, schema: {type: boolean}, description: "Say what would change, and change nothing."}
+        - {name: stage, in: query, schema: {type: boolean}, description: "Like replace, but viewers get no new revision until it is promoted."}
         - name: Wick-Protect
           in: header
           description: Encrypts the titles from their first moment.
@@ -322,6 +323,20 @@ paths:
       operationId: unprotectTitles
       parameters: *change
       summary: Serve protected titles in clear again
+      requestBody: {$ref: "#/components/requestBodies/IDs"}
+      responses: *allOrNone
+  /api/v1/catalog/promote:
+    post:
+      operationId: promoteTitles
+      parameters: *change
+      summary: Give new viewers the staged revisions of up to 500 titles
+      requestBody: {$ref: "#/components/requestBodies/IDs"}
+      responses: *allOrNone
+  /api/v1/catalog/discard:
+    post:
+      operationId: discardStaged
+      parameters: *change
+      summary: Delete the staged revisions of up to 500 titles
       requestBody: {$ref: "#/components/requestBodies/IDs"}
       responses: *allOrNone
   /api/v1/catalog/delete:
@@ -477,6 +492,7 @@ components:
               available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
               available_until: {type: string, nullable: true, example: "2031-12-31", description: A day alone is the last on which it plays.}
               withdrawn: {type: boolean}
+              stage: {type: boolean, description: "Like replace, but viewers get no new revision until it is promoted."}
               protect: {$ref: "#/components/schemas/Protect"}
               replace: {type: boolean, description: Other media becomes a new revision. Without this it is refused with 409.}
               reencode: {type: boolean, description: "With replace, the same media becomes a new revision too."}
@@ -568,6 +584,8 @@ components:
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
         protected: {type: boolean, description: It plays only encrypted.}
+        staged: {type: boolean, description: Only a preview plays this revision.}
+        live_revision: {type: integer, description: The one that viewers get while another is staged.}
         source: {type: string, description: Without its password and query.}
         source_digested: {type: boolean, description: The source has been read through once.}
         profile: {type: string}

@@ -22,12 +22,12 @@ import (
 
 func catalogCommand() *cobra.Command {
 	return group("catalog", "Change the catalogue",
-		importCommand(), importsCommand(), scanCommand(), trackCommand(), protectCommand(), unprotectCommand(),
+		importCommand(), importsCommand(), scanCommand(), trackCommand(), protectCommand(), unprotectCommand(), promoteCommand(), discardCommand(),
 		withdrawCommand(), releaseCommand(), deleteCommand())
 }
 
 func importCommand() *cobra.Command {
-	var replace, reencode, undelete, skipBad, dryRun bool
+	var replace, stage, reencode, undelete, skipBad, dryRun bool
 	cmd := &cobra.Command{
 		Use:   "import FILE|FOLDER|s3://BUCKET/PREFIX",
 		Short: "Add titles, or update them",
@@ -50,6 +50,7 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 		Args:    cobra.ExactArgs(1),
 	}
 	cmd.Flags().BoolVar(&replace, "replace", false, "make other media under a known id a new revision, to which new viewers go")
+	cmd.Flags().BoolVar(&stage, "stage", false, `like --replace, but viewers get no new revision until "wick catalog promote"`)
 	cmd.Flags().BoolVar(&reencode, "reencode", false, "with --replace, make a new revision even of unchanged media, with the present encoder")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "say what would change, and change nothing")
 	cmd.Flags().BoolVar(&undelete, "undelete", false, "bring deleted ids back, as new revisions")
@@ -61,6 +62,7 @@ A FOLDER, or a prefix of a bucket, stands for the videos in and below it, named 
 			return err
 		}
 		in.Replace, in.Reencode, in.Undelete, in.SkipBad, in.DryRun = replace, reencode, undelete, skipBad, dryRun
+		in.Stage = stage
 		in.Protect, err = protection.read()
 		if err != nil {
 			return err

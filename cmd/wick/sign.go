@@ -16,6 +16,8 @@ func signCommand() *cobra.Command {
 	var (
 		ttl, window time.Duration
 		base        string
+		preview     bool
+		maxHeight   int
 	)
 	cmd := &cobra.Command{
 		Use:   "sign ID...",
@@ -28,12 +30,18 @@ it expires. The expiry is rounded up to --window, so that viewers share URLs and
 	cmd.Flags().DurationVar(&ttl, "ttl", api.DefaultSignTTL, "the least time for which the URL works")
 	cmd.Flags().DurationVar(&window, "window", 0, "round the expiry up to a multiple of this (default 1h, or --ttl if that is less)")
 	cmd.Flags().StringVar(&base, "base", "", "`URL` at which viewers reach the cluster (default the server's)")
+	cmd.Flags().BoolVar(&preview, "preview", false, "play the title under embargo too, and in its staged revision")
+	cmd.Flags().IntVar(&maxHeight, "max-height", 0, "allow no picture of more `lines`, such as 720")
 	return remoteCommand(cmd, func(cmd *cobra.Command, ids []string, client *api.Client) error {
 		if ttl < time.Second {
 			return fmt.Errorf("--ttl is %v, and must be at least 1s", ttl)
 		}
+		if cmd.Flags().Changed("max-height") && maxHeight < 1 {
+			return fmt.Errorf("--max-height is %d, and must be a number of lines, such as 720", maxHeight)
+		}
 		for _, id := range ids {
-			signed, err := client.Sign(cmd.Context(), api.SignRequest{ID: id, TTL: ttl.Seconds(), Window: window.Seconds()})
+			request := api.SignRequest{ID: id, TTL: ttl.Seconds(), Window: window.Seconds(), Preview: preview, MaxHeight: maxHeight}
+			signed, err := client.Sign(cmd.Context(), request)
 			if err != nil {
 				return err
 			}

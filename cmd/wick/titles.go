@@ -125,7 +125,7 @@ func oldRevisions(ctx context.Context, client *api.Client, ids []string, notes i
 		for _, number := range slices.Backward(title.Revisions) { // a revision may use the tracks of an older one
 			revision := media.TitleID(title.ID).At(number)
 			switch {
-			case number == title.Revision:
+			case number == title.Revision, number == title.LiveRevision:
 			case slices.ContainsFunc(title.Tracks, func(t api.Track) bool { return t.ID == string(revision) }):
 				fmt.Fprintf(notes, "%s stays: release 0.4 or older stored its tracks together, and the current revision uses them.\n", revision.Exact())
 			default:

@@ -22,17 +22,21 @@ type Decisions struct {
 	From       member.LogIndex `cbor:"5,keyasint,omitempty"`
 	Until      member.LogIndex `cbor:"6,keyasint,omitempty"`
 	Protection member.LogIndex `cbor:"7,keyasint,omitempty"`
+	Held       member.LogIndex `cbor:"8,keyasint,omitempty"`
 }
 
 // Last is the latest of them.
 func (d Decisions) Last() member.LogIndex {
-	return max(d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until, d.Protection)
+	return max(d.Media, d.Name, d.Popularity, d.Withdrawn, d.From, d.Until, d.Protection, d.Held)
 }
 
 // deletedAt is what a deletion leaves, so that no late change of the old title reaches the next one under its id.
 // Protection outlasts it, so that a title does not come back in clear because its import gave no keys.
 func (d Decisions) deletedAt(index member.LogIndex) Decisions {
-	return Decisions{Media: index, Name: index, Popularity: index, Withdrawn: index, From: index, Until: index, Protection: d.Protection}
+	return Decisions{
+		Media: index, Name: index, Popularity: index, Withdrawn: index, From: index, Until: index,
+		Protection: d.Protection, Held: indexIf(d.Held != 0, index),
+	}
 }
 
 // Yield takes out of an edit the values whose decisions are unseen. It reports whether that loses
@@ -45,6 +49,7 @@ func (e *Edit) Yield(title *media.Title, last Decisions, unseen func(member.LogI
 		yield(&e.From, title.From, unseen(last.From)),
 		yield(&e.Until, title.Until, unseen(last.Until)),
 		yield(&e.Protection, title.Protection, unseen(last.Protection)),
+		yield(&e.Held, title.Held, unseen(last.Held)),
 	}
 	return slices.Contains(losses[:], true)
 }
@@ -66,6 +71,7 @@ func (d *Decisions) note(e *Edit, index member.LogIndex) {
 	noteValue(&d.From, e.From, index)
 	noteValue(&d.Until, e.Until, index)
 	noteValue(&d.Protection, e.Protection, index)
+	noteValue(&d.Held, e.Held, index)
 }
 
 func noteValue[T any](last *member.LogIndex, given *T, index member.LogIndex) {

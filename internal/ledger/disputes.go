@@ -14,7 +14,7 @@ func (d *draft) noteDispute(title merge.Title, at Decisions) {
 	dispute := Decisions{
 		Media: indexIf(title.CurrentDisputed(), at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
 		From: indexIf(title.From.Disputed(), at.From), Until: indexIf(title.Until.Disputed(), at.Until),
-		Protection: indexIf(title.Protection.Disputed(), at.Protection),
+		Protection: indexIf(title.Protection.Disputed(), at.Protection), Held: indexIf(title.Held.Disputed(), at.Held),
 	}
 	if dispute != (Decisions{}) {
 		d.set(idKey(spaceDisputed, title.ID), must(encoding.Marshal(dispute)))
@@ -34,7 +34,7 @@ func (d *draft) endDispute(id media.TitleID, at Decisions) {
 	dispute, disputed, _ := lookup(d, key, decodeAs[Decisions]) // a store that fails stops the entry when it is closed
 	stillOpen := stillMerged(dispute.Media, at.Media) || stillMerged(dispute.Withdrawn, at.Withdrawn) ||
 		stillMerged(dispute.From, at.From) || stillMerged(dispute.Until, at.Until) ||
-		stillMerged(dispute.Protection, at.Protection)
+		stillMerged(dispute.Protection, at.Protection) || stillMerged(dispute.Held, at.Held)
 	if disputed && !stillOpen {
 		d.remove(key)
 	}

@@ -22,6 +22,8 @@ type Edit struct {
 	Warm *bool `cbor:"10,keyasint,omitzero"`
 	// Protection is empty to let the title play in clear again.
 	Protection *media.Protection `cbor:"11,keyasint,omitzero"`
+	// Held stages the revisions after the one that it names, or promotes them if it is empty. See held.go.
+	Held *media.TitleID `cbor:"12,keyasint,omitzero"`
 }
 
 // Apply changes a title as the ledger will.
@@ -32,6 +34,7 @@ func (e *Edit) Apply(t *media.Title) {
 	assign(&t.From, e.From)
 	assign(&t.Until, e.Until)
 	assign(&t.Protection, e.Protection)
+	assign(&t.Held, e.Held)
 }
 
 func assign[T any](field, value *T) {

@@ -198,6 +198,7 @@ func (m *titleMerge) writeValues() {
 	next.Title.From, next.At.From = carry(own.From, joined.From, was.From, &at.From, m.applied)
 	next.Title.Until, next.At.Until = carry(own.Until, joined.Until, was.Until, &at.Until, m.applied)
 	next.Title.Protection, next.At.Protection = carry(own.Protection, joined.Protection, was.Protection, &at.Protection, m.applied)
+	next.Title.Held, next.At.Held = carry(own.Held, joined.Held, was.Held, &at.Held, m.applied)
 	if m.renumbered { // a request that names a revision by its old number must not reach another
 		at.Media, next.At.Media, next.Title.Current = m.applied, m.applied, joined.Current
 	}

@@ -105,7 +105,14 @@ func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
 	return l.Title(id.At(listed.Revision))
 }
 
-func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) { return readAny(l.db, id) }
+func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
+	title, known, err := readAny(l.db, id)
+	if !known || title.Held == "" {
+		return title, known, err
+	}
+	err = markStaged(l.db, title)
+	return title, err == nil, err
+}
 
 func readAny(db reader, id media.TitleID) (*media.Title, bool, error) {
 	if id.Hashed() {

@@ -37,6 +37,7 @@ func readTitle(db reader, list terms, id media.TitleID) (*titleView, error) {
 	t.From = restriction(list, at.From, a.From)
 	t.Until = restriction(list, at.Until, a.Until)
 	t.Protection = restriction(list, at.Protection, a.Protection)
+	t.Held = restriction(list, at.Held, a.Held)
 	if len(t.Tombstones) > 0 && !stillMerged(t.merged.At.Media, at.Media) {
 		if err := t.readDeletion(db); err != nil {
 			return t, err
@@ -53,6 +54,9 @@ func readTitle(db reader, list terms, id media.TitleID) (*titleView, error) {
 	}
 	if stillMerged(t.merged.At.Protection, at.Protection) {
 		t.Protection = t.merged.Title.Protection
+	}
+	if stillMerged(t.merged.At.Held, at.Held) {
+		t.Held = t.merged.Title.Held
 	}
 	return t, nil
 }

@@ -22,7 +22,12 @@ type Availability struct {
 	Until     Date `cbor:"3,keyasint,omitempty"`
 	// Protection, if set, lets the title play only encrypted.
 	Protection Protection `cbor:"4,keyasint,omitempty"`
+	// Held, if set, is the Content of the revision that viewers get. Newer ones are staged.
+	Held TitleID `cbor:"5,keyasint,omitempty"`
 }
+
+// HeldAtNone is the hold of a title that was staged before viewers had any revision of it.
+const HeldAtNone TitleID = revisionMark
 
 // Protection is a title's content keys, wrapped so that only package drm can read them.
 type Protection string

@@ -20,7 +20,9 @@ type Title struct {
 
 	// The ledger fills in the rest, which does not travel with a title.
 	Availability `cbor:"-"`
-	Replaced     bool `cbor:"-"` // there is a newer revision
+	Replaced     bool    `cbor:"-"` // there is a newer revision
+	Staged       bool    `cbor:"-"` // it is newer than the revision at which the title is held, so only a preview plays it
+	Live         TitleID `cbor:"-"` // the id of that revision, if there is one
 }
 
 // Plan fixes, at import, everything that a title's bytes depend on besides its id.

@@ -40,7 +40,7 @@ func (n *node) routes() http.Handler {
 		Roster: n.roster, Suspects: n.suspects.Titles,
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
-		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks,
+		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,
 		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
 		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})

@@ -48,7 +48,7 @@ type Title struct {
 	Revisions  []Revision    `cbor:"2,keyasint,omitempty"`
 	Tombstones []Tombstone   `cbor:"3,keyasint,omitempty"`
 
-	Current    Value[Content]    `cbor:"4,keyasint,omitempty"` // which revision new viewers get
+	Current    Value[Content]    `cbor:"4,keyasint,omitempty"` // the newest revision, which new viewers get unless the title is held
 	Name       Value[string]     `cbor:"5,keyasint,omitempty"`
 	Popularity Value[float64]    `cbor:"6,keyasint,omitempty"`
 	Access     Value[Access]     `cbor:"7,keyasint,omitempty"`
@@ -56,6 +56,7 @@ type Title struct {
 	Until      Value[media.Date] `cbor:"9,keyasint,omitempty"`
 
 	Protection Value[media.Protection] `cbor:"10,keyasint,omitempty"`
+	Held       Value[Content]          `cbor:"11,keyasint,omitempty"`
 }
 
 // Access says whether a title has been taken down.
@@ -155,6 +156,7 @@ func (t Title) Join(other Title, order *Order) Title {
 		From:       t.From.Join(other.From, order),
 		Until:      t.Until.Join(other.Until, order),
 		Protection: t.Protection.Join(other.Protection, order),
+		Held:       t.Held.Join(other.Held, order),
 	}
 
 	revisions := slices.Concat(t.Revisions, other.Revisions)
@@ -208,12 +210,12 @@ func (t Title) Living(content Content) (Revision, bool) {
 
 // Restrictions is the part of the title that takes something away, or gives it back.
 func (t Title) Restrictions() Title {
-	return Title{ID: t.ID, Tombstones: t.Tombstones, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection}
+	return Title{ID: t.ID, Tombstones: t.Tombstones, Access: t.Access, From: t.From, Until: t.Until, Protection: t.Protection, Held: t.Held}
 }
 
 // IsEmpty reports whether nothing is known about the title.
 func (t Title) IsEmpty() bool {
-	decisions := len(t.Current) + len(t.Name) + len(t.Popularity) + len(t.Access) + len(t.From) + len(t.Until) + len(t.Protection)
+	decisions := len(t.Current) + len(t.Name) + len(t.Popularity) + len(t.Access) + len(t.From) + len(t.Until) + len(t.Protection) + len(t.Held)
 	return decisions+len(t.Revisions)+len(t.Tombstones) == 0
 }
 
@@ -243,6 +245,9 @@ func (t Title) Availability() media.Availability {
 	}
 	for _, d := range t.Protection { // any keys are stricter than none, and every replica must pick the same
 		a.Protection = max(a.Protection, d.Value)
+	}
+	for _, d := range t.Held { // likewise
+		a.Held = max(a.Held, d.Value)
 	}
 	return a
 }

@@ -75,6 +75,8 @@ type Config struct {
 	// UnlistedFolder gives the archive of this node, as long as the ledger knows nothing of it.
 	UnlistedFolder func() *ledger.Archive
 	TryArchive     func(context.Context) error
+	// Variant describes a rendition.
+	Variant func(*media.Plan, media.Rendition) (media.Variant, error)
 	// ProbeTracks plans the tracks of a file of subtitles or audio, for a film.
 	ProbeTracks func(ctx context.Context, film *media.Plan, location string) (media.Plan, []string, error)
 	// EverStored reports whether some node has stored copies of a title, though the ledger may not know it.
@@ -187,6 +189,8 @@ func (h *Handler) titleRoutes() map[string]http.HandlerFunc {
 		"POST /api/v1/catalog/release":                  h.json(h.forEach(releasing, h.withdraw(false))),
 		"POST /api/v1/catalog/protect":                  h.json(h.restricts(h.protectTitles)),
 		"POST /api/v1/catalog/unprotect":                h.json(h.forEach(unprotecting, h.unprotect)),
+		"POST /api/v1/catalog/promote":                  h.json(h.forEach(promoting, h.promote)),
+		"POST /api/v1/catalog/discard":                  h.json(h.restricts(h.forEach(discarding, h.discard))),
 		"POST /api/v1/catalog/delete":                   h.json(h.restricts(h.forEach(deleting, h.deleteTitle))),
 		"GET /api/v1/catalog/deletions":                 h.json(h.deletions),
 		"POST /api/v1/imports":                          h.startImport,

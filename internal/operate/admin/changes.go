@@ -151,6 +151,9 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 	if !whole && !title.Replaced {
 		return refusal(http.StatusConflict, "%s is the current revision: replace it first, or delete the whole title as %q", id, asked.Base())
 	}
+	if !whole && title.ID == title.Live {
+		return refusal(http.StatusConflict, "%s is the revision that viewers get: promote the staged one first", id)
+	}
 	if !whole {
 		if err := h.checkNotLent(title, cmd); err != nil {
 			return err
@@ -241,7 +244,7 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 	}
 	im := h.beginImport(r)
 	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
-	im.Reencode, im.Protect = change.Reencode, protection
+	im.Reencode, im.Stage, im.Protect = change.Reencode, change.Stage, protection
 	result, err := h.runImport(r.Context(), im, func(api.ImportProgress) {})
 	return result.Added > 0, err
 }

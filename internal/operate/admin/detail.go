@@ -28,7 +28,7 @@ func describe(title *media.Title) api.Title {
 		ID: string(title.ID.Base()), Revision: title.ID.Revision(), Name: title.Name, Popularity: title.Popularity,
 		Duration: title.Plan.Length().Seconds(), Segments: int(title.Plan.Segments()),
 		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(), State: stateOf(title, time.Now()),
-		Protected: title.Protection != "",
+		Protected: title.Protection != "", Staged: title.Staged, LiveRevision: liveRevision(title),
 	}
 	if title.From != 0 {
 		described.AvailableFrom = min(title.From, lastDate).Time()

@@ -95,7 +95,7 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
 	switches := map[string]*bool{
 		"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad, "reencode": &im.Reencode, "dry_run": &im.DryRun,
-		"defaults": &im.Defaults,
+		"defaults": &im.Defaults, "stage": &im.Stage,
 	}
 	if err := readSwitches(r, switches, "base", "prefix", "profile"); err != nil {
 		return err

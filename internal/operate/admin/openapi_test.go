@@ -188,6 +188,10 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	c.call(201, "PUT /titles/clip", `{"source": "/library/clip.mp4", "undelete": true}`)
 	c.call(403, "POST /catalog?undelete=true", "id,source\nclip,/elsewhere/clip.mp4\n")
 	assert.Contains(t, c.call(200, "GET /titles?limit=1", ""), `"next":"film~2@`)
+	for _, line := range []string{"POST /catalog/discard", "POST /catalog/promote"} {
+		assert.True(t, c.title(200, "PUT /titles/short", `{"source": "/library/short.mp4", "stage": true, "reencode": true}`).Staged)
+		c.call(200, line, `{"ids": ["short"]}`)
+	}
 	c.call(200, "GET /status", "")
 	c.call(200, "POST /place", "")
 

@@ -47,8 +47,12 @@ func (h *Handler) sign(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	terms, err := h.termsOf(r.Context(), req, title)
+	if err != nil {
+		return nil, err
+	}
 	expires := signing.Expiry(time.Now(), ttl, window)
-	return api.Signed{Path: ring.Sign(title.ID.Base(), expires), Expires: expires.UTC()}, nil
+	return api.Signed{Path: ring.SignWith(terms, title.ID.Base(), expires), Expires: expires.UTC()}, nil
 }
 
 // preview signs without a majority, as the page must in an outage. This node may not have heard
@@ -63,7 +67,7 @@ func (h *Handler) preview(r *http.Request) (any, error) {
 		return nil, err
 	}
 	expires := signing.Expiry(time.Now(), previewLife, 0)
-	return api.Signed{Path: signing.Keyring{ring.Local(h.Self)}.Sign(title.ID, expires), Expires: expires.UTC()}, nil
+	return api.Signed{Path: signing.Keyring{ring.Local(h.Self)}.SignWith(signing.Terms{Preview: title.Staged}, title.ID, expires), Expires: expires.UTC()}, nil
 }
 
 func (h *Handler) keys(r *http.Request) (any, error) {

@@ -180,6 +180,9 @@ func (h *Handler) planTracks(current *media.Title, change trackChange, cmd *ledg
 	cmd.Edits = []ledger.Edit{{ID: next.ID.Base(), Media: next.ID}}
 
 	result := api.TrackResult{ID: string(next.ID.Base()), Revision: next.ID.Revision(), Unchanged: unchanged, Tracks: importer.Describe(next)}
+	if current.Held != "" && !unchanged {
+		result.Notes = []string{api.StagedNote}
+	}
 	described := slices.Concat(result.Tracks, importer.Describe(current))
 	for _, r := range affected {
 		at := slices.IndexFunc(described, func(t api.Track) bool { return t.Rendition == r.String() })

@@ -26,6 +26,9 @@ type Title struct {
 	AvailableFrom   time.Time `json:"available_from,omitzero"`
 	AvailableUntil  time.Time `json:"available_until,omitzero"`
 	Protected       bool      `json:"protected,omitempty"` // it plays only encrypted
+	Staged          bool      `json:"staged,omitempty"`    // only a preview plays this revision
+	// LiveRevision is the one that viewers get while another is staged.
+	LiveRevision int `json:"live_revision,omitempty"`
 
 	Source string `json:"source,omitempty"` // without password or query
 	// SourceDigested says that the source has been read through, so that a touch or a move costs nothing.
@@ -108,6 +111,7 @@ type TitleChange struct {
 	Replace        bool     `json:"replace,omitempty"`
 	Undelete       bool     `json:"undelete,omitempty"`
 	Reencode       bool     `json:"reencode,omitempty"`
+	Stage          bool     `json:"stage,omitempty"`
 	Protect        *Protect `json:"protect,omitempty"`
 }
 
@@ -151,6 +155,7 @@ type Catalog struct {
 	SkipBad  bool // bad rows are left out, and the rest go in
 	Reencode bool // with Replace, the same media becomes a new revision too
 	DryRun   bool // nothing goes in, and the result says what would
+	Stage    bool // like Replace, but viewers get no new revision until it is promoted
 
 	// Protect, if set, encrypts the titles from their first moment.
 	Protect *Protect
@@ -274,7 +279,7 @@ func (c Catalog) query() string {
 	}
 	for name, set := range map[string]bool{
 		"replace": c.Replace, "undelete": c.Undelete, "skip_bad": c.SkipBad, "reencode": c.Reencode, "dry_run": c.DryRun,
-		"defaults": c.Defaults,
+		"defaults": c.Defaults, "stage": c.Stage,
 	} {
 		if set {
 			query.Set(name, "true")

@@ -21,6 +21,10 @@ type SignRequest struct {
 	TTL float64 `json:"ttl,omitempty"` // the least time for which it works
 	// Window is what the expiry is rounded up to. It is at most the TTL unless it is given.
 	Window float64 `json:"window,omitempty"`
+	// Preview lets the URL play the title under embargo, and its staged revision.
+	Preview bool `json:"preview,omitempty"`
+	// MaxHeight keeps larger pictures from it.
+	MaxHeight int `json:"max_height,omitempty"`
 }
 
 // Signed is the path of a master playlist, good at every node.

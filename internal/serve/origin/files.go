@@ -36,6 +36,9 @@ func (x *exchange) serveOpening() error {
 	if err != nil {
 		return err
 	}
+	if err := x.capLadder(&tracks); err != nil {
+		return err
+	}
 	contentType, write := playlistType, hls.Master
 	if x.file.Kind == hls.Manifest {
 		contentType, write = manifestType, dash.Manifest

@@ -151,6 +151,7 @@ type exchange struct {
 	r       *http.Request
 	arrived time.Time
 	until   time.Time // when its URL stops working; zero if it never does
+	terms   signing.Terms
 	file    hls.File
 	title   *media.Title
 	keys    *drm.Set // nil unless the title is protected
@@ -209,5 +210,8 @@ func (x *exchange) authorize() (file hls.File, err error) {
 		}
 		return true, err
 	})
+	if err == nil {
+		x.terms = signing.TermsOf(path)
+	}
 	return file, err
 }

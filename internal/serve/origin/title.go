@@ -16,14 +16,14 @@ func (x *exchange) findTitle() error {
 	id, find := x.file.Key.Title, x.cfg.Ledger.Title
 	wantsNewest := (x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest) && x.file.Rungs == 0 && id == id.Base()
 	if wantsNewest {
-		find = x.cfg.Ledger.Current
+		find = x.entrance
 	}
 	err := x.lookUp(errNoTitle, func() (bool, error) {
 		title, found, err := find(id)
 		if !found && x.cfg.OnUnknown != nil {
 			x.cfg.OnUnknown(id)
 		}
-		if !found || !title.Plays(time.Now()) {
+		if !found || !x.mayPlay(title) {
 			return false, err
 		}
 		x.keys, err = x.keysIn(title)
@@ -54,7 +54,7 @@ func (x *exchange) stillPlays(due bool) error {
 	}
 	found, err := x.atPresent(until, func() (bool, error) {
 		title, found, err := x.cfg.Ledger.Title(x.title.ID)
-		return found && title.Plays(time.Now()) && title.Protection == x.title.Protection, err
+		return found && x.mayPlay(title) && title.Protection == x.title.Protection, err
 	})
 	if err == nil && !found {
 		return errNoTitle

@@ -28,5 +28,5 @@ func (x *exchange) findFile() error {
 	} else if x.title.NameOf(track) != id {
 		return errNoTrack
 	}
-	return nil
+	return x.checkHeight(track.Rendition)
 }

@@ -38,6 +38,7 @@ type Grant struct {
 	Key     KeyID
 	Expires time.Time
 	Title   media.TitleID
+	Terms   Terms
 }
 
 // Expiry is the first multiple of window, counted from the Unix epoch, that is at least ttl from now.
@@ -49,7 +50,7 @@ func Expiry(now time.Time, ttl, window time.Duration) time.Time {
 
 // prefix is the part of a path that comes before hls.Root.
 func (g Grant) prefix(secret []byte) string {
-	terms := version + "." + string(g.Key) + "." + strconv.FormatInt(g.Expires.Unix(), 10)
+	terms := g.Terms.field() + "." + string(g.Key) + "." + strconv.FormatInt(g.Expires.Unix(), 10)
 	mac := hmac.New(sha256.New, secret)
 	mac.Write([]byte(terms + "/" + string(g.Title.Base())))
 	return Root + terms + "." + base64.RawURLEncoding.EncodeToString(mac.Sum(nil)[:macBytes])
@@ -60,11 +61,12 @@ func parse(path string) (g Grant, prefix string, file hls.File, ok bool) {
 	rest, signed := strings.CutPrefix(path, Root)
 	token, _, _ := strings.Cut(rest, "/")
 	fields := strings.SplitN(token, ".", 4)
-	if !signed || len(fields) != 4 || fields[0] != version || !KeyID(fields[1]).valid() {
+	if !signed || len(fields) != 4 || !KeyID(fields[1]).valid() {
 		return g, "", file, false
 	}
 	prefix = path[:len(Root)+len(token)]
 	expires, err := strconv.ParseInt(fields[2], 10, 40)
 	file, ok = hls.ParsePath(path[len(prefix):])
-	return Grant{KeyID(fields[1]), time.Unix(expires, 0), file.Key.Title}, prefix, file, ok && err == nil
+	terms, known := parseTerms(fields[0])
+	return Grant{KeyID(fields[1]), time.Unix(expires, 0), file.Key.Title, terms}, prefix, file, ok && known && err == nil
 }

@@ -155,8 +155,7 @@ func (ring Keyring) Local(node member.ID) Key {
 
 // Sign gives the signed path of a title's master playlist.
 func (ring Keyring) Sign(title media.TitleID, expires time.Time) string {
-	master := hls.File{Kind: hls.MasterPlaylist, Key: media.Key{Title: title}}
-	return Grant{ring[0].ID, expires, title}.prefix(ring[0].Secret) + master.Path()
+	return ring.SignWith(Terms{}, title, expires)
 }
 
 // Check returns the file that a signed path names, and the time until which it may be served.

@@ -195,6 +195,10 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 		return err
 	}
 	c.Titles = append(c.Titles, title)
+	edit.Held = r.holdOf(standing)
+	if edit.Held != nil {
+		notes = append(notes, api.StagedNote)
+	}
 	switch {
 	case old != nil:
 		c.deed = cmp.Or(c.deed, fmt.Sprintf("replace the media of %q", f.ID))
@@ -210,6 +214,19 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 		c.Taken = append(c.Taken, api.Taken{ID: string(f.ID), Revision: next.Revision(), Tracks: Describe(&title), Notes: notes})
 	}
 	return nil
+}
+
+// holdOf gives the hold that keeps a title's next revision from viewers, or nil if they are to get it.
+func (r *Import) holdOf(standing *ledger.Standing) *media.TitleID {
+	switch {
+	case standing.Availability.Held != "": // decided again, so that no earlier promotion reaches this revision
+		return &standing.Availability.Held
+	case !r.Stage:
+		return nil
+	case standing.Current == nil:
+		return new(media.HeldAtNone)
+	}
+	return new(standing.Current.Content())
 }
 
 // unseen reports whether something was decided after the import's place.

@@ -80,6 +80,7 @@ type Request struct {
 	SkipBad  bool   // bad rows are left out, and the rest go in
 	Reencode bool   // with Replace, the same media becomes a new revision too
 	DryRun   bool   // nothing goes in
+	Stage    bool   // like Replace, but viewers get no new revision until it is promoted
 	// Defaults says that the import is no decision, as when a machine starts. See defaults.go.
 	Defaults bool
 	// Withdrawn, if set, withdraws or releases the titles in the same step.
@@ -113,6 +114,7 @@ func (im *Importer) Begin(place member.LogIndex) *Import {
 // Run imports the rows. A bad row refuses the import, unless the request skips bad ones: see flow.go. It calls
 // progress, one call at a time, as sources are looked at.
 func (r *Import) Run(ctx context.Context, progress func(api.ImportProgress)) (api.ImportResult, error) {
+	r.Replace = r.Replace || r.Stage
 	if r.Reencode && !r.Replace {
 		return api.ImportResult{}, refusal(http.StatusBadRequest, errors.New("--reencode makes new revisions, so it needs --replace too"))
 	}

@@ -144,3 +144,6 @@ func labelsOf(t media.Track) labels { return labels{t.Language, t.Name, t.Role, 
 func (l labels) putOn(t *media.Track) {
 	t.Language, t.Name, t.Role, t.Default, t.Forced = l.language, l.name, l.role, l.isDefault, l.force
 }
+
+// Again lists a revision's tracks once more, under the names that they have.
+func Again(revision *media.Title) media.Plan { return listOf(revision).plan() }

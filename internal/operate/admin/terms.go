@@ -1,0 +1,31 @@
+package admin
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/serve/signing"
+)
+
+// termsOf refuses terms under which a signed URL would not play.
+func (h *Handler) termsOf(ctx context.Context, req api.SignRequest, title *media.Title) (signing.Terms, error) {
+	terms := signing.Terms{Preview: req.Preview, MaxHeight: req.MaxHeight}
+	if terms == (signing.Terms{}) {
+		return terms, nil
+	}
+	if err := h.Ledger.AwaitUpgraded(ctx); err != nil {
+		return terms, refusal(http.StatusConflict, "%v", err)
+	}
+	if terms.MaxHeight == 0 {
+		return terms, nil
+	}
+	rung := title.Plan.Ladder()[0]
+	lowest, err := h.Variant(title.Plan.OfFile(rung.File), rung.Rendition)
+	if err == nil && !terms.Allows(lowest.Width, lowest.Height) {
+		return terms, refusal(http.StatusBadRequest, "the smallest picture of %s is %dx%d, so nothing would play under a height of %d",
+			title.ID.Base(), lowest.Width, lowest.Height, terms.MaxHeight)
+	}
+	return terms, err
+}

@@ -1,0 +1,19 @@
+package api
+
+import (
+	"context"
+	"net/http"
+)
+
+// StagedNote goes with each new revision that viewers don't get yet.
+const StagedNote = `It is staged: see it with "wick sign --preview", and give it to viewers with "wick catalog promote".`
+
+// Promote gives new viewers the staged revisions of titles.
+func (c *Client) Promote(ctx context.Context, ids []string) error {
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/promote", IDs{ids}, nil)
+}
+
+// Discard deletes the staged revisions of titles.
+func (c *Client) Discard(ctx context.Context, ids []string) error {
+	return c.change(ctx, http.MethodPost, "/api/v1/catalog/discard", IDs{ids}, nil)
+}
