@@ -49,8 +49,8 @@ func TestSentencesGiveTheTrueDefaultTimes(t *testing.T) {
 	for _, c := range []struct{ page, sentence, command, flag string }{
 		{"http.md", "`--ttl` \\((\\d+ .) by default", "sign", "ttl"},
 		{"http.md", `older keys work for (\d+ .) more`, "keys rotate", "grace"},
-		{"operations.md", `older tokens work for up to (\d+ .) more`, "token rotate", "grace"},
-		{"operations.md", `signed URLs work for (\d+ .) more`, "secret rotate", "grace"},
+		{"keys.md", `older admin tokens work for up to (\d+ .) more`, "token rotate", "grace"},
+		{"keys.md", `both of the above with (\d+ .)`, "secret rotate", "grace"},
 		{"storage.md", "`--repair-grace`, by default (\\d+ .)", "up", "repair-grace"},
 	} {
 		match := regexp.MustCompile(c.sentence).FindStringSubmatch(manual(t, c.page))
