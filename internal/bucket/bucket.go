@@ -10,7 +10,6 @@ import (
 	"strings"
 
 	"github.com/minio/minio-go/v7"
-	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
 )
 
@@ -27,12 +26,11 @@ func Parse(location string) (name, key string, _ error) {
 	return name, key, nil
 }
 
-// FromEnvironment gives a client that is set up by the usual AWS variables. Its keys come from those
-// or from the shared credentials file. It never asks a metadata service, and connects to nothing yet.
+// FromEnvironment gives a client that is set up by the usual AWS variables. It connects to nothing yet.
 func FromEnvironment() (*minio.Client, error) {
-	keys := credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}})
-	if found, err := keys.GetWithContext(nil); err != nil || found.SignerType.IsAnonymous() {
-		return nil, errors.New("the node has no keys for S3: start it with AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or a credentials file")
+	keys, err := keysFromEnvironment()
+	if err != nil {
+		return nil, err
 	}
 	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
 	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
