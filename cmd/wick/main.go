@@ -3,20 +3,13 @@ package main
 
 import (
 	"context"
-	"crypto/sha256"
-	"debug/elf"
 	"fmt"
 	"os"
 	"os/signal"
-	"runtime/debug"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
 )
-
-// version is set by the linker in a release build.
-var version string
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), stopSignals...)
@@ -37,7 +30,7 @@ func rootCommand() *cobra.Command {
 Start with "wick up". Every flag can also come from the environment: --bytes-scale
 from WICK_BYTES_SCALE, --token from WICK_TOKEN, and so on. A flag that can be repeated
 takes one value from each line of its variable.`,
-		Version:           buildVersion(),
+		Version:           describeVersion(),
 		SilenceErrors:     true,
 		SilenceUsage:      true,
 		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return flagsFromEnvironment(cmd.Flags()) },
@@ -55,6 +48,7 @@ takes one value from each line of its variable.`,
 	section("Serve titles", catalogCommand(), profileCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand())
 	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
 	section("Measure", benchCommand(), checkCommand())
+	root.AddCommand(versionCommand())
 	explainArgs(root)
 	explainSlowTakedowns(root)
 	return root
@@ -75,25 +69,6 @@ func explainArgs(parent *cobra.Command) {
 		}
 		explainArgs(cmd)
 	}
-}
-
-// buildVersion is the release, or the commit that Go stamps into a checkout's build. Where that is
-// turned off, as by "go run" or -buildvcs=false, it still tells one build from another.
-func buildVersion() string {
-	if version != "" {
-		return version
-	}
-	if info, ok := debug.ReadBuildInfo(); ok && strings.HasPrefix(info.Main.Version, "v") {
-		return info.Main.Version
-	}
-	if program, err := elf.Open("/proc/self/exe"); err == nil {
-		defer program.Close()
-		if note := program.Section(".note.go.buildid"); note != nil {
-			id, _ := note.Data() // it only names the build
-			return fmt.Sprintf("devel-%.6x", sha256.Sum256(id))
-		}
-	}
-	return "devel"
 }
 
 // group is a command that only holds others. Cobra would answer a mistyped one with help and exit status 0.

@@ -30,6 +30,7 @@ func TestConventions(t *testing.T) {
 	for args, want := range map[string]string{
 		"--help":                  "Usage:",
 		"help ledger backup":      "wick ledger backup FILE",
+		"version":                 "wick version " + release,
 		"--version":               "wick version ",
 		"completion bash":         "__start_wick",
 		"completion zsh":          "#compdef wick",
