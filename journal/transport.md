@@ -84,3 +84,6 @@ Of these, only the chosen side was built. The others were rejected by reasoning,
 ## What this gives up
 - Whoever has the secret can act as any node. A removed node is not locked out until the secret changes.
 - `TCP_USER_TIMEOUT` is Linux's. Elsewhere a black-holed connection lasts until TCP gives up.
+
+## When a detour ends
+A detour ended once a direct handshake finished within 100 ms, or three times the probe that had begun it. A handshake takes two round trips, so at 80 ms a detour around a link that had healed could last for ever. One fault at its go-between then deposed a sound coordinator. A fixed 400 ms mends that distance and no greater one. The direct handshake now gets as long as one through the go-between takes, and 100 ms more.

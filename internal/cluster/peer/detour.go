@@ -18,6 +18,9 @@ import (
 // cut makes two healthy nodes depend on a third.
 const healCheck = 150 * time.Millisecond
 
+// checksPerTiming is how many of those checks go by one timing of the detour.
+const checksPerTiming = 16
+
 // A path is the way to one node: direct, or a detour through a go-between. The connections that
 // were dialled on a path end with it.
 type path struct {
@@ -51,7 +54,7 @@ func (l *link) dial(ctx context.Context, proto string) (*tls.Conn, error) {
 		case ctx.Err() != nil:
 			return nil, err
 		case errors.Is(err, errNoTunnel):
-			l.reroute(p, member.None, 0, time.Time{})
+			l.reroute(p, member.None, time.Time{})
 		case p == l.path():
 			return nil, err
 		}
@@ -59,8 +62,8 @@ func (l *link) dial(ctx context.Context, proto string) (*tls.Conn, error) {
 }
 
 // reroute replaces a path, if it is still the link's. Streams from before dead are given up, whoever
-// dialled them. A detour lasts until a direct handshake succeeds within allowance.
-func (l *link) reroute(from *path, via member.ID, allowance time.Duration, dead time.Time) {
+// dialled them.
+func (l *link) reroute(from *path, via member.ID, dead time.Time) {
 	if via == from.via {
 		return
 	}
@@ -87,13 +90,27 @@ func (l *link) reroute(from *path, via member.ID, allowance time.Duration, dead 
 	l.net.lastGoBetween.Store(uint32(via))
 	l.net.sendProbe(l.id, probe{kind: kindPong, via: via}) // gives the node a stream that works
 	l.net.spawn(func() {
-		for sleep.For(to.ctx, healCheck/2+rand.N(healCheck)) {
-			if _, listed := l.net.Member(l.id); !listed || l.reachesDirectly(to.ctx, allowance) {
-				break
-			}
-		}
-		l.reroute(to, member.None, 0, time.Time{})
+		l.awaitDirectPath(to)
+		l.reroute(to, member.None, time.Time{})
 	})
+}
+
+// awaitDirectPath returns once a detour is needless: a direct handshake is about as quick as one through the go-between.
+// No fixed time would do, since a handshake takes two round trips, and the nodes may be far apart.
+func (l *link) awaitDirectPath(detour *path) {
+	allowance := minHandshake
+	for check := 0; sleep.For(detour.ctx, healCheck/2+rand.N(healCheck)); check++ {
+		if _, listed := l.net.Member(l.id); !listed {
+			return
+		}
+		if _, works := l.timeHandshake(detour.ctx, member.None, allowance); works {
+			return
+		}
+		if check%checksPerTiming == 0 {
+			took, _ := l.timeHandshake(detour.ctx, detour.via, dialTimeout)
+			allowance = min(minHandshake+took, dialTimeout)
+		}
+	}
 }
 
 // socket is the connection under TLS.

@@ -221,8 +221,8 @@ func TestTheEndsOfALinkKeepDifferentGoBetweens(t *testing.T) {
 	s := newSites(t, "abcd", "ab")
 	near, far := s.nets[0].link(2), s.nets[1].link(1)
 	require.Eventually(t, func() bool { // a starved go-between may rightly be given up
-		near.reroute(near.path(), 3, minHandshake, time.Time{})
-		far.reroute(far.path(), 4, minHandshake, time.Time{})
+		near.reroute(near.path(), 3, time.Time{})
+		far.reroute(far.path(), 4, time.Time{})
 		if !near.probing.CompareAndSwap(false, true) {
 			return false
 		}

@@ -8,6 +8,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -171,4 +172,16 @@ func TestOnlyTheRightNodeOfTheRightClusterAnswers(t *testing.T) {
 	require.ErrorContains(t, callAsN2(listen(2, peer.NewSecret())), "unknown authority")
 	require.ErrorContains(t, callAsN2(listen(3, secret)), "valid for n3, not n2")
 	require.NoError(t, callAsN2(listen(2, secret)))
+}
+
+func TestADetourAroundASoundLinkEndsHoweverFarApartTheNodesAre(t *testing.T) {
+	for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond, 300 * time.Millisecond} {
+		synctest.Test(t, func(t *testing.T) {
+			c := peertest.InMemory(t, 3)
+			c.SlowDials(2 * roundTrip)
+			c.Net(1).Detour(2, 3)
+			time.Sleep(3 * time.Second)
+			require.Equal(t, member.None, c.Net(1).GoBetween(2), roundTrip)
+		})
+	}
 }

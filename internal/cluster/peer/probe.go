@@ -137,19 +137,19 @@ func (l *link) findPath() {
 	switch {
 	case !ok:
 		l.futile++
-		l.reroute(from, member.None, 0, began)
+		l.reroute(from, member.None, began)
 	case a.pong && (a.via == member.None || a.via == from.via), l.detourWorks(from.via, a.pong, 3*took):
 		l.futile = 0
 	default:
 		// One lost packet or one large message can hold a pong up. A new connection is behind neither.
-		allowance := max(minHandshake, 3*took)
+		_, worksDirectly := l.timeHandshake(l.net.ctx, member.None, max(minHandshake, 3*took))
 		switch {
-		case l.reachesDirectly(l.net.ctx, allowance):
-			l.reroute(from, member.None, 0, began)
+		case worksDirectly:
+			l.reroute(from, member.None, began)
 		case a.pong:
-			l.reroute(from, a.via, allowance, time.Time{}) // the node's own detour brought the pong
+			l.reroute(from, a.via, time.Time{}) // the node's own detour brought the pong
 		case !l.ponged():
-			l.reroute(from, a.via, allowance, began)
+			l.reroute(from, a.via, began)
 		}
 	}
 }
@@ -242,13 +242,15 @@ func (l *link) onHostsBut(hosts []string, asked []member.ID) (chosen []member.ID
 	return chosen
 }
 
-// reachesDirectly reports whether a new connection to the node gets through its handshake in time.
-func (l *link) reachesDirectly(ctx context.Context, within time.Duration) bool {
+// timeHandshake opens a new connection to the node, through a go-between if one is named. It reports how long
+// that took, and whether it got through its handshake in time.
+func (l *link) timeHandshake(ctx context.Context, via member.ID, within time.Duration) (time.Duration, bool) {
 	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	conn, err := l.net.open(ctx, l.id, member.None, protoTunnel)
+	began := time.Now()
+	conn, err := l.net.open(ctx, l.id, via, protoTunnel)
 	if err == nil {
 		conn.NetConn().Close()
 	}
-	return err == nil
+	return time.Since(began), err == nil
 }

@@ -8,6 +8,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,14 +16,16 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 var errCut = errors.New("link cut by the test")
 
 // Cluster is a set of networks that know each other. They close when the test ends.
 type Cluster struct {
-	t      testing.TB
-	secret peer.Secret
+	t        testing.TB
+	secret   peer.Secret
+	dialTime atomic.Int64
 
 	mu       sync.Mutex
 	members  []member.Member // the node with id i is at i-1
@@ -127,6 +130,9 @@ func (c *Cluster) listen(id member.ID) *peer.Network {
 }
 
 func (c *Cluster) dial(ctx context.Context, from, to member.ID) (net.Conn, error) {
+	if wait := time.Duration(c.dialTime.Load()); wait > 0 && !sleep.For(ctx, wait) {
+		return nil, ctx.Err()
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if int(to) > len(c.nets) || c.cut(from, to) {
@@ -185,3 +191,6 @@ func (c *Cluster) Partition(side ...member.ID) {
 
 // Heal ends the partition.
 func (c *Cluster) Heal() { c.Partition() }
+
+// SlowDials has every new connection take some time, as between nodes that are far apart.
+func (c *Cluster) SlowDials(each time.Duration) { c.dialTime.Store(int64(each)) }
