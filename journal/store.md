@@ -99,4 +99,12 @@ With files a saturated fleet did about two thirds as much. Packs stay, for the e
 
 The node that encodes a segment syncs one copy and sends the other to another host: to the node at which a viewer waits, or else to the segment's *home*, which is the node that the shipped front asks for it. It goes around nodes that are slow, full, draining or down. Both copies share a host only if no other host takes one, and repair parts them later.
 
+The home was HAProxy 2.6's private ring, copied. HAProxy 3.0 has another, so there 93 of 1,000 requests reached the home of ten nodes. Now a node that is asked for another's segment names the home in its reply, and the front remembers that for one of 65,536 parts of the ring. With HAProxy 3.0.0 and ten mock nodes, a file's second request always reached its home. Of files never seen before, 56% did after 50,000 requests, 81% after 100,000 and 96% after 200,000. HAProxy 2.6 is never corrected, and stays at 100%. A restarted front learns again. With hundreds of nodes, many parts span two homes, which we did not measure.
+
+| not built | why |
+|---|---|
+| A map file that wick prints. | It must be made again for each change of members, and nothing says when it is stale. |
+| A hash of our own in HAProxy's rules, as a list of guesses at a server's name. | It takes about 50 rules a request, and fails once ids are sparse. It would also move every saved segment's home. |
+| Copying 3.0's ring too. | The next release may change it again, and copies that were placed for one front are wrong for the other. |
+
 Under a node's `segments/v1/`, a copy is a file named by its title, rendition, index and SHA-256. Copies of up to 16 KiB, such as subtitles, share files in `packs/`. Every read is checked before a byte is sent, by an XXH3 checksum that was recorded with the SHA-256. The scrubber and repair's writes check the SHA-256 itself, as do reads of segments that release 0.1 saved.

@@ -16,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 	"github.com/wick-cluster/wick/internal/serve/signing"
+	"github.com/wick-cluster/wick/internal/storage/home"
 )
 
 // maxScrapes bounds the work that /metrics, which takes no token, can cause at once.
@@ -32,8 +33,9 @@ func (n *node) routes() http.Handler {
 		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
 	mux := http.NewServeMux()
-	mux.Handle(hls.Root, media)
-	mux.Handle(signing.Root, media)
+	viewers := home.Teach(n.Self, n.copies.HomeOf, media)
+	mux.Handle(hls.Root, viewers)
+	mux.Handle(signing.Root, viewers)
 	operators := admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,

@@ -16,19 +16,27 @@ const crossedBytes = "wick_copy_served_bytes_total"
 func TestTheBalancerSendsViewersToANodeThatHoldsTheirSegment(t *testing.T) {
 	rig.Parallel(t)
 	const segments = 25
-	c := rig.Up(t, rig.Options{Nodes: 8, BytesScale: 0.05, Catalog: rig.Titles(1, 4*segments), Flags: []string{"--public"}})
+	c := rig.Up(t, rig.Options{Nodes: 8, BytesScale: 0.5, Catalog: rig.Titles(1, 4*segments), Flags: []string{"--public", "--cache", "1"}})
 	c.Wick("warm", "t00001", "--wait")
-	front, served := c.Front(c.Nodes...), 0.0
-	for _, r := range media.Ladder {
-		track := c.Named(media.Key{Title: "t00001", Rendition: r})
-		for index := range uint32(segments) {
-			reply := rig.Get(t.Context(), front.Balancer+rig.Path(track.At(index)))
-			reply.Whole(t)
-			served += float64(reply.Size)
+	shareThatCrosses := func(front *rig.Front) float64 {
+		before, served := c.Metric(crossedBytes), 0.0
+		for _, r := range media.Ladder {
+			track := c.Named(media.Key{Title: "t00001", Rendition: r})
+			for index := range uint32(segments) {
+				reply := rig.Get(t.Context(), front.Balancer+rig.Path(track.At(index)))
+				reply.Whole(t)
+				require.Empty(t, reply.Header.Get("X-Wick-Home"))
+				served += float64(reply.Size)
+			}
 		}
+		return (c.Metric(crossedBytes) - before) / served
 	}
 	// By chance, three quarters would cross.
-	require.Less(t, c.Metric(crossedBytes), served/5)
+	require.Less(t, shareThatCrosses(c.Front(c.Nodes...)), 0.2)
+
+	otherRing := c.FrontWith("hash-type consistent crc32", "hash-type consistent sdbm")
+	require.Greater(t, shareThatCrosses(otherRing), 0.5)
+	require.Less(t, shareThatCrosses(otherRing), 0.2, "the nodes have told it")
 }
 
 func TestTheBalancerSpreadsACrowd(t *testing.T) {

@@ -91,6 +91,11 @@ func nginxOn(t testing.TB, listen, processes string, config func(dir, listen str
 // Front runs the shipped front, with only its addresses, paths and user changed.
 func (c *Cluster) Front(nodes ...*Node) *Front { return front(c.t, "", nodes) }
 
+// FrontWith is Front, with one piece of its configuration replaced.
+func (c *Cluster) FrontWith(old, replacement string) *Front {
+	return front(c.t, "", c.Nodes, old, replacement)
+}
+
 // FrontOf is Front, before one server that is no node.
 func FrontOf(t testing.TB, url string) *Front {
 	mock := &Node{Node: &harness.Node{}}
@@ -109,7 +114,7 @@ func (c *Cluster) FrontOnDisk(size string) *Front {
 	return front(c.t, disk, c.Nodes)
 }
 
-func front(t testing.TB, disk string, nodes []*Node) *Front {
+func front(t testing.TB, disk string, nodes []*Node, replacements ...string) *Front {
 	port := Ports(t)
 	t.Helper()
 	var servers strings.Builder
@@ -122,7 +127,7 @@ func front(t testing.TB, disk string, nodes []*Node) *Front {
 		moved := strings.NewReplacer(
 			":443", loopback(port), "127.0.0.1:8080", loopback(port+1), "127.0.0.1:8081", loopback(port+2),
 			"/var/lib/nginx", dir, "/etc/haproxy/wick.pem", CertificateFile(), "user haproxy", "nbthread 2",
-		).Replace(string(text))
+		).Replace(strings.NewReplacer(replacements...).Replace(string(text)))
 		return regexp.MustCompile(`( *server n\d .*\n)+`).ReplaceAllString(moved, servers.String())
 	}
 	processes := oneProcess

@@ -173,7 +173,7 @@ func TestSaveWithNoViewerWaitingGivesTheHomeACopy(t *testing.T) {
 		c := copiestest.InMemory(t, "a", "a", "b", "b", "c", "c")
 		ring := home.NewRing([]member.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}})
 		for index := range 20 {
-			want := ring.Of(copiestest.NewSegment(index, 1).Key, func(member.ID) bool { return true })
+			want := ring.Of(copiestest.NewSegment(index, 1).Key.String(), func(member.ID) bool { return true })
 			require.Contains(t, save(t, c, index, media.Prewarm, member.None), want)
 		}
 	})
@@ -184,7 +184,7 @@ func TestLookaheadGoesWhereItsViewerWillAsk(t *testing.T) {
 		c := copiestest.InMemory(t, "a", "b", "c", "d", "e", "f")
 		ring := home.NewRing([]member.Member{{ID: 1}, {ID: 2}, {ID: 3}, {ID: 4}, {ID: 5}, {ID: 6}})
 		homeOf := func(index int) member.ID {
-			return ring.Of(copiestest.NewSegment(index, 1).Key, func(member.ID) bool { return true })
+			return ring.Of(copiestest.NewSegment(index, 1).Key.String(), func(member.ID) bool { return true })
 		}
 		// A lookahead goes around a node that takes 100 ms, so its holders would depend on the machine.
 		choices := func(index int, origin member.ID) []member.ID {

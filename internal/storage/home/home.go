@@ -1,7 +1,8 @@
 // Package home names the node that a balancer sends a segment's viewers to, so that a copy can be
 // put there and need not cross the cluster's network to be served.
 //
-// The rule is HAProxy's consistent hash, as deploy/haproxy.cfg sets it up. It is only a saving:
+// The rule is a consistent hash, and wick owns it. A balancer that sends a segment elsewhere is told its home
+// (teach.go). HAProxy 2.6 happens to need no telling, since its own ring is the same. A home is only a saving:
 // the ledger says where the copies are, and any node serves any segment.
 package home
 
@@ -11,10 +12,9 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/media"
 )
 
-// HAProxy gives a server 16 points on the ring for each unit of its weight, and numbers them from
+// HAProxy 2.6 gives a server 16 points on the ring for each unit of its weight, and numbers them from
 // its id times idSpacing.
 const (
 	pointsANode = 16 * 16
@@ -42,8 +42,9 @@ func NewRing(members []member.Member) Ring {
 }
 
 // Of gives the node whose point is nearest to a segment's, among those that are up, or None.
-func (r Ring) Of(key media.Key, up func(member.ID) bool) member.ID {
-	at := scatter(crc32.ChecksumIEEE([]byte(key.String())))
+// The file is the segment's key written out, as a balancer finds it in a path.
+func (r Ring) Of(file string, up func(member.ID) bool) member.ID {
+	at := scatter(crc32.ChecksumIEEE([]byte(file)))
 	after, _ := slices.BinarySearchFunc(r, at, func(p point, at uint32) int { return cmp.Compare(p.at, at) })
 	before := after - 1 + len(r)
 	for range min(len(r), pointsANode) { // which finds a node unless nearly all are down

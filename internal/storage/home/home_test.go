@@ -18,8 +18,8 @@ func TestHomesAreEvenAndOnlyALostNodesMove(t *testing.T) {
 	ring, count := NewRing(members), map[member.ID]int{}
 	for index := range uint32(nodes * each) {
 		key := media.Key{Title: "film", Index: index}
-		before := ring.Of(key, func(member.ID) bool { return true })
-		after := ring.Of(key, func(id member.ID) bool { return id != lost })
+		before := ring.Of(key.String(), func(member.ID) bool { return true })
+		after := ring.Of(key.String(), func(id member.ID) bool { return id != lost })
 		require.Equal(t, before == lost, before != after)
 		require.NotEqual(t, member.None, after)
 		count[before]++
@@ -27,6 +27,6 @@ func TestHomesAreEvenAndOnlyALostNodesMove(t *testing.T) {
 	for _, m := range members {
 		require.InDelta(t, each, count[m.ID], each/5)
 	}
-	require.Equal(t, member.None, ring.Of(media.Key{}, func(member.ID) bool { return false }))
-	require.Equal(t, member.None, NewRing(nil).Of(media.Key{}, nil))
+	require.Equal(t, member.None, ring.Of("", func(member.ID) bool { return false }))
+	require.Equal(t, member.None, NewRing(nil).Of("", nil))
 }

@@ -52,11 +52,11 @@ func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority 
 
 // FirstChoices lists the nodes that a save tries before any other.
 func (s *Client) FirstChoices(key media.Key, priority media.Priority, origin member.ID) []member.ID {
-	if origin == member.None || priority == media.Lookahead && origin == s.homeOf(key.At(key.Index-1)) {
-		return []member.ID{s.homeOf(key), s.cfg.Self} // so that it has its copy even if they share a host
+	if origin == member.None || priority == media.Lookahead && origin == s.HomeOf(key.At(key.Index-1).String()) {
+		return []member.ID{s.HomeOf(key.String()), s.cfg.Self} // so that it has its copy even if they share a host
 	}
 	if s.cfg.Own == nil {
-		return []member.ID{origin, s.homeOf(key)}
+		return []member.ID{origin, s.HomeOf(key.String())}
 	}
 	return []member.ID{s.cfg.Self, origin}
 }
@@ -72,7 +72,7 @@ type Homes struct {
 // and returns their receipts.
 func (s *Client) Replicate(ctx context.Context, c disk.Copy, body []byte, keep []member.ID, homes Homes) ([]saved.Receipt, error) {
 	p := placement{Client: s, name: c, body: body, priority: media.Restore, worst: doubtful, spread: homes.Apart, among: homes.Among}
-	if p.first = []member.ID{s.homeOf(c.Key)}; homes.Here {
+	if p.first = []member.ID{s.HomeOf(c.Key.String())}; homes.Here {
 		p.first = []member.ID{s.cfg.Self}
 	}
 	for _, id := range keep {

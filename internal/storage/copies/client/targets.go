@@ -54,14 +54,14 @@ type ring struct {
 	home.Ring
 }
 
-// homeOf is the node that the shipped balancer asks for a segment.
-func (s *Client) homeOf(key media.Key) member.ID {
+// HomeOf is the node that the shipped balancer should ask for a segment, whose key is written out.
+func (s *Client) HomeOf(file string) member.ID {
 	r, members := s.ring.Load(), s.cfg.Net.Members()
 	if r == nil || !slices.EqualFunc(r.members, members, func(a, b member.Member) bool { return a.ID == b.ID }) {
 		r = &ring{members, home.NewRing(members)}
 		s.ring.Store(r)
 	}
-	return r.Of(key, s.cfg.Up)
+	return r.Of(file, s.cfg.Up)
 }
 
 // twoHostsUp reports whether copies could go on two hosts. A member counts its own in any case.
