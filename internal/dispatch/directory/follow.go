@@ -37,6 +37,7 @@ var ErrStartOver = errors.New("the cluster has gone on from another state")
 type FollowConfig struct {
 	Net       *peer.Network
 	Applicant Applicant
+	Signer    member.ID // of the worker's present certificate
 	// Locate finds a member by the URL that the worker joined by, in case all that it knows have been replaced.
 	Locate func(context.Context) (member.Member, error)
 	Log    *slog.Logger
@@ -181,10 +182,15 @@ func (f *Follower) keepCertified(ctx context.Context) error {
 		if f.InTouch() {
 			inTouch = time.Now()
 		}
-		if time.Since(inTouch) < lostAfter && time.Since(renewed) < renewEvery {
+		var err error
+		switch {
+		case time.Since(inTouch) >= lostAfter:
+			err = f.renewAnywhere(ctx)
+		case time.Since(renewed) >= renewEvery, f.signerMayGo():
+			err = f.renewAtSoundMember(ctx)
+		default:
 			continue
 		}
-		err := f.renew(ctx)
 		switch {
 		case err == nil:
 			renewed, inTouch = time.Now(), time.Now()
@@ -197,15 +203,45 @@ func (f *Follower) keepCertified(ctx context.Context) error {
 	return nil
 }
 
-// renew asks a random member for a new certificate. The one at the worker's URL counts as one more.
-func (f *Follower) renew(ctx context.Context) (err error) {
-	known := f.directory.Load()
-	var at member.Member
-	if n := rand.N(len(known.Members) + 1); n < len(known.Members) {
-		at = known.Members[n]
-	} else if at, err = f.Locate(ctx); err != nil {
+// signerMayGo reports whether the certificate had better be replaced, since it ends with its signer's removal.
+// Thousands of workers may have one signer, and its loss may cause an election. So they then take their time.
+func (f *Follower) signerMayGo() bool {
+	const oneIn = 20
+	if !f.Up(f.Signer) {
+		return rand.N(oneIn) == 0
+	}
+	return f.Draining(f.Signer)
+}
+
+func (f *Follower) renewAtSoundMember(ctx context.Context) error {
+	members := f.directory.Load().Members
+	for _, n := range rand.Perm(len(members)) {
+		if f.Up(members[n].ID) && !f.Draining(members[n].ID) {
+			return f.renew(ctx, members[n])
+		}
+	}
+	return errors.New("every member is down or draining")
+}
+
+// AnyMember picks a member at random, since the directory may be out of date. The worker's URL counts as one more.
+func (f *Follower) AnyMember(ctx context.Context) (member.Member, error) {
+	members := f.directory.Load().Members
+	if n := rand.N(len(members) + 1); n < len(members) {
+		return members[n], nil
+	}
+	return f.Locate(ctx)
+}
+
+func (f *Follower) renewAnywhere(ctx context.Context) error {
+	at, err := f.AnyMember(ctx)
+	if err != nil {
 		return err
 	}
+	return f.renew(ctx, at)
+}
+
+func (f *Follower) renew(ctx context.Context, at member.Member) error {
+	known := f.directory.Load()
 	credential, d, err := f.Applicant.Enrol(ctx, at)
 	if err != nil {
 		return err
@@ -215,5 +251,6 @@ func (f *Follower) renew(ctx context.Context) (err error) {
 	if allReplaced || epochsDiffer {
 		return ErrStartOver
 	}
+	f.Signer = at.ID
 	return f.Net.Renew(credential)
 }

@@ -45,7 +45,7 @@ func start(t *testing.T) *cluster {
 	credential, first, err := applicant.Enrol(t.Context(), c.Members()[0])
 	require.NoError(t, err)
 	c.worker = directory.Follow(directory.FollowConfig{
-		Net: c.AddWorkerWith(credential), Applicant: applicant, Log: slog.New(slog.DiscardHandler),
+		Net: c.AddWorkerWith(credential), Applicant: applicant, Signer: 1, Log: slog.New(slog.DiscardHandler),
 		Locate: func(context.Context) (member.Member, error) { return member.Member{}, errors.New("the URL is dead") },
 	}, first)
 	go func() { c.ended <- c.worker.Run(t.Context(), func() {}) }()
@@ -74,6 +74,9 @@ func (c *cluster) beliefOf(id member.ID) directory.Directory {
 
 func (c *cluster) elect(d directory.Directory, believers ...member.ID) {
 	d.Members = c.Members()
+	for _, m := range d.Members {
+		d.Up.Add(m.ID)
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, id := range believers {
@@ -147,5 +150,21 @@ func TestAWorkerRenewsItsCertificateUntilItsTokenIsRefused(t *testing.T) {
 		c.mu.Unlock()
 		require.Equal(t, 2, enrolments)
 		require.ErrorIs(t, <-c.ended, directory.ErrRefused)
+	})
+}
+
+func TestAWorkerHasANewCertificateBeforeItsSignerIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := start(t)
+		var signer member.Set
+		signer.Add(1)
+		c.elect(directory.Directory{Coordinator: 2, Epoch: 8, Draining: signer}, 1, 2, 3, 4, 5)
+		time.Sleep(time.Second)
+		for _, m := range c.Members() {
+			c.Net(m.ID).SetMembers(c.Members()[1:])
+			c.Net(m.ID).SetTrust(peer.Trust{Removed: signer})
+		}
+		time.Sleep(time.Second) // its connections close, and it makes new ones
+		require.True(t, c.worker.InTouch())
 	})
 }

@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"net/http"
 	"os"
@@ -27,25 +26,33 @@ import (
 const (
 	// joinPatience is how long a worker that has never joined outwaits a member that is down, or an election.
 	joinPatience = 30 * time.Second
-	forever      = time.Duration(math.MaxInt64)
 	joinRetry    = 250 * time.Millisecond
 	locateWithin = 5 * time.Second
 )
 
 var errNoMember = errors.New("it is no member of a wick cluster that takes workers")
 
-// join draws a key, and gets a certificate for it.
-func join(ctx context.Context, cfg Config, patience time.Duration) (*session, error) {
+// join draws a key, and gets a certificate for it. After an earlier session it asks any member that it knows,
+// and gives up only if the token is refused.
+func join(ctx context.Context, cfg Config, earlier *session) (*session, error) {
 	authority, err := api.WorkerTokenAuthority(cfg.Token)
 	if err != nil {
 		return nil, fmt.Errorf("WICK_TOKEN: %w", err)
 	}
 	applicant := directory.Applicant{Token: cfg.Token, Authority: authority, Key: peer.NewKey(), Dial: peer.DialAsStranger}
+	locate := cfg.locate
+	if earlier != nil {
+		locate = earlier.cluster.AnyMember
+	}
 	complain := rate.Sometimes{Interval: 10 * time.Second}
 	for began := time.Now(); ; {
-		s, err := enrol(ctx, cfg, applicant)
-		if err == nil || isFinal(err) || time.Since(began) > patience {
+		s, err := enrol(ctx, cfg, applicant, locate)
+		if err == nil || errors.Is(err, directory.ErrRefused) {
 			return s, err
+		}
+		hopeless := isUntrusted(err) || errors.Is(err, errNoMember) || time.Since(began) > joinPatience
+		if earlier == nil && hopeless {
+			return nil, err
 		}
 		complain.Do(func() { cfg.Log.Warn("can't join yet", "error", err) })
 		if !sleep.For(ctx, joinRetry+rand.N(joinRetry)) {
@@ -54,18 +61,13 @@ func join(ctx context.Context, cfg Config, patience time.Duration) (*session, er
 	}
 }
 
-// isFinal reports whether another try at joining would fail in the same way.
-func isFinal(err error) bool {
-	return isUntrusted(err) || errors.Is(err, directory.ErrRefused) || errors.Is(err, errNoMember)
-}
-
 func isUntrusted(err error) bool {
 	_, untrusted := errors.AsType[*tls.CertificateVerificationError](err)
 	return untrusted
 }
 
-func enrol(ctx context.Context, cfg Config, applicant directory.Applicant) (*session, error) {
-	at, err := cfg.locate(ctx)
+func enrol(ctx context.Context, cfg Config, applicant directory.Applicant, locate func(context.Context) (member.Member, error)) (*session, error) {
+	at, err := locate(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +83,7 @@ func enrol(ctx context.Context, cfg Config, applicant directory.Applicant) (*ses
 		return nil, err
 	}
 	cfg.Log = cfg.Log.With("node", net.Self())
-	cluster := directory.Follow(directory.FollowConfig{Net: net, Applicant: applicant, Locate: cfg.locate, Log: cfg.Log}, first)
+	cluster := directory.Follow(directory.FollowConfig{Net: net, Applicant: applicant, Signer: at.ID, Locate: cfg.locate, Log: cfg.Log}, first)
 	return &session{
 		Config: cfg, net: net, cluster: cluster, members: &rendezvous.Nodes{Net: net, Up: cluster.Up}, metrics: prometheus.NewRegistry(),
 	}, nil

@@ -50,19 +50,19 @@ type Config struct {
 func Run(ctx context.Context, cfg Config) error {
 	monitor := newMonitor(cfg.Listener)
 	defer monitor.close()
-	for patience := joinPatience; ; patience = forever {
-		s, err := join(ctx, cfg, patience)
-		if err == nil {
-			err = s.run(ctx, monitor)
-		}
-		if ctx.Err() != nil {
-			return nil
-		}
+	s, err := join(ctx, cfg, nil)
+	for err == nil {
+		err = s.run(ctx, monitor)
 		if !errors.Is(err, directory.ErrStartOver) {
-			return err
+			break
 		}
 		cfg.Log.Warn("joining again", "reason", err)
+		s, err = join(ctx, cfg, s)
 	}
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
 }
 
 // A session is a worker's life under one id.
