@@ -25,7 +25,7 @@ type benchFlags struct {
 }
 
 func benchCommand() *cobra.Command {
-	c, f := bench.Standard(), &benchFlags{}
+	c, f := bench.Realistic(), &benchFlags{}
 	cmd := remoteCommand(&cobra.Command{
 		Use:   "bench",
 		Short: "Play simulated viewers against a cluster, and report start times and stalls",
@@ -59,6 +59,9 @@ warm head that is solved for. With neither, the load is 0.5.`,
 	flags.Uint64Var(&c.Seed, "seed", 0, "seed of the viewers' script (default: a fresh one)")
 	flags.DurationVar(&c.Session, "session", c.Session, "mean length of a session")
 	flags.DurationVar(&c.Buffer, "buffer", c.Buffer, "how far ahead a player fetches")
+	flags.Float64Var(&c.Deep, "deep", c.Deep, "share of viewers who buffer as hls.js ships: 60 MB, and at most ten minutes")
+	flags.Float64Var(&c.Ticketless, "ticketless", c.Ticketless, "share of viewers who carry no ticket and ignore steering")
+	flags.BoolVar(&c.MidSegment, "mid-segment", c.MidSegment, "resumes and seeks land anywhere in a segment")
 	flags.Float64Var(&c.Zipf, "zipf", c.Zipf, "exponent of the titles' popularity")
 	flags.Float64Var(&c.Misranked, "misranked", 0, "share of titles whose true popularity is not the catalogue's")
 	flags.Float64SliceVar(&f.mix, "mix", nil, "`weights` of 360p, 480p, 720p and 1080p (default 10,15,35,40)")

@@ -40,6 +40,7 @@ func (c *Cluster) Watch(flags ...string) *Audience {
 	log := filepath.Join(folder, "bench.log")
 	bench := Command(Binary(c.t), slices.Concat([]string{
 		"bench", "--seed", "1", "--viewers", "16", "--session", "6s", "--seeks", "1", "--buffer", "8s",
+		"--deep", "0", "--ticketless", "0", "--mid-segment=false",
 		"--ramp", "0s", "--duration", "5m", "--record", a.record,
 	}, flags, c.address())...)
 	bench.Env = append(bench.Env, "SSL_CERT_FILE="+CertificateFile())

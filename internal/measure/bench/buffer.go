@@ -9,10 +9,13 @@ import (
 
 // A buffer is the segments that a viewer has and has not yet played. It logs what is played, and every stall.
 type buffer struct {
-	log     *logbook
-	dry     time.Time // when it runs out; zero until a start's first segment
-	queued  []queued
-	viewing record.Viewing
+	log    *logbook
+	dry    time.Time // when it runs out; zero until a start's first segment
+	queued []queued
+	// allowance is how long the buffer may be empty before that counts as a stall. A viewer who skipped
+	// part of its first segment may wait as long for its second.
+	allowance time.Duration
+	viewing   record.Viewing
 }
 
 type queued struct {
@@ -22,13 +25,17 @@ type queued struct {
 
 func (b *buffer) length() time.Duration { return max(0, time.Until(b.dry)) }
 
-// add takes a segment that has just come.
-func (b *buffer) add(length time.Duration, got, wanted media.Rendition) {
+// add takes a segment that has just come, of which the beginning may be skipped.
+func (b *buffer) add(length, skipped time.Duration, got, wanted media.Rendition) {
 	now := time.Now()
 	b.stallUntil(now, wanted)
 	b.playUntil(now)
-	b.queued = append(b.queued, queued{record.Interval{From: b.log.at(b.dry), To: b.log.at(b.dry.Add(length))}, got, wanted})
-	b.dry = b.dry.Add(length)
+	if b.log.window.Has(b.log.at(now)) {
+		b.viewing.Fetched += record.TimeOf(length)
+	}
+	ends := b.dry.Add(length - skipped)
+	b.queued = append(b.queued, queued{record.Interval{From: b.log.at(b.dry), To: b.log.at(ends)}, got, wanted})
+	b.dry, b.allowance = ends, skipped
 }
 
 // drop empties the buffer, as a seek or the session's end does.
@@ -41,8 +48,15 @@ func (b *buffer) playUntil(now time.Time) {
 	for at := b.log.at(now); len(b.queued) > 0 && b.queued[0].plays.From < at; b.queued = b.queued[1:] {
 		q := &b.queued[0]
 		b.log.spread(record.Interval{From: q.plays.From, To: min(at, q.plays.To)}, func(t record.Time) record.Moment {
-			return record.Moment{Played: t, Got: bits(q.got, t), Wanted: bits(q.wanted, t)}
+			return record.Moment{Played: t, Got: min(bits(q.got, t), bits(q.wanted, t)), Wanted: bits(q.wanted, t)} // its screen shows no more
 		})
+		played := b.log.window.Overlap(q.plays.From, min(at, q.plays.To))
+		if q.got == media.RLite {
+			b.viewing.Lite += played
+		}
+		if q.got == media.RSource {
+			b.viewing.Source += played
+		}
 		if q.plays.To > at {
 			q.plays.From = at
 			return
@@ -56,7 +70,9 @@ func (b *buffer) stallUntil(now time.Time, wanted media.Rendition) {
 		return
 	}
 	if !b.dry.IsZero() {
-		stall := record.Interval{From: b.log.at(b.dry), To: b.log.at(now)}
+		excused := min(b.allowance, now.Sub(b.dry))
+		stall := record.Interval{From: b.log.at(b.dry.Add(excused)), To: b.log.at(now)}
+		b.viewing.Excused += b.log.window.Overlap(b.log.at(b.dry), stall.From)
 		b.log.spread(stall, func(t record.Time) record.Moment { return record.Moment{Stalled: t, Wanted: bits(wanted, t)} })
 		if stalled := b.log.window.Overlap(stall.From, stall.To); stalled > 0 {
 			b.viewing.Stalled += stalled

@@ -42,6 +42,12 @@ type Config struct {
 	Line      float64 // an adapting viewer's line, as a multiple of the peak bitrate of the rendition that it wants
 	// Impatient is the share of viewers who give up any request after 4 s.
 	Impatient float64
+	// Deep is the share of viewers who buffer as hls.js ships: 60 MB, and at most ten minutes.
+	Deep float64
+	// Ticketless is the share of viewers who neither carry a ticket nor obey steering.
+	Ticketless float64
+	// MidSegment lets resumes and seeks land anywhere in a segment.
+	MidSegment bool
 
 	Premiere Premiere
 	// Flood is how many newcomers arrive in the window's first FloodOver. Each starts a title of its own, from the
@@ -96,6 +102,13 @@ func Standard() Config {
 	return c
 }
 
+// Realistic returns the standard viewers with the habits of real players that cost a cluster most.
+func Realistic() Config {
+	c := Standard()
+	c.Deep, c.Ticketless, c.MidSegment = 0.25, 0.1, true
+	return c
+}
+
 // Validate says what is wrong with c, if anything.
 func (c *Config) Validate() error {
 	var problems []error
@@ -128,6 +141,8 @@ func (c *Config) Validate() error {
 	need(c.Players.valid(), "the players must be fixed, hls.js, shaka or mixed")
 	need(c.Line >= 1 && c.Line <= 1000, "the line must be 1 to 1000 times a viewer's bitrate")
 	need(within(c.Impatient, 1), "the share of impatient viewers must be 0 to 1")
+	need(within(c.Deep, 1), "the share of viewers with deep buffers must be 0 to 1")
+	need(within(c.Ticketless, 1), "the share of viewers without a ticket must be 0 to 1")
 	need(within(c.Resume, 1), "the share that resumes must be 0 to 1")
 	need(within(c.Seeks, 100) && within(c.Switches, 100), "seeks and switches must be 0 to 100 a session")
 	need(c.Premiere.Viewers == 0 || (c.Premiere.At >= 0 && c.Premiere.Over >= 0 && c.Premiere.At+c.Premiere.Over <= c.Duration),

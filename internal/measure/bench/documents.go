@@ -61,32 +61,75 @@ func (l *lane) enter(ctx context.Context) (turnedAway bool, err error) {
 		if revision != 0 {
 			l.revision = l.revision.At(revision)
 		}
-		master, err := l.read(got, at, record.Multivariant, 0)
-		if err == nil && redirects == 0 && len(master.Variants) < len(media.Ladder) {
+		master, err := l.read(got, at, "", record.Multivariant, 0)
+		if err == nil && redirects == 0 && l.lacksRungs(ctx, master) {
 			err = l.fault(record.BadPlaylist, at.Path, "it has a short ladder, and no redirect led to it")
 		}
-		if err == nil {
-			l.master = master
+		if err != nil {
+			return false, err
 		}
-		return false, err
+		l.master = master
+		if master.Steering != "" && !l.script.ticketless(l.number) {
+			node := l.node
+			l.steering.Go(func() { l.followSteering(ctx, master, node) })
+		}
+		return false, nil
 	}
 	return false, l.fault(record.BadRedirect, at.Path, "the redirects do not end")
 }
 
+// lacksRungs reports whether a multivariant playlist leaves out part of its title's ladder.
+// Only one with fewer rungs than the standard ladder is held against the catalogue, and only once.
+func (l *lane) lacksRungs(ctx context.Context, master document) bool {
+	if len(master.Variants) >= len(media.Ladder) {
+		return false
+	}
+	_, checked := l.ladders.LoadOrStore(l.revision, true)
+	if checked {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	listed, _ := l.balancer.other(nil).api.StaleTitle(ctx, string(l.title.id)) // a failure proves nothing
+	rungs := 0
+	for name := range listed.Saved {
+		r, err := media.ParseRendition(name)
+		if err == nil && r.Kind() == media.Video && r != media.RLite && r != media.RSource {
+			rungs++
+		}
+	}
+	return len(master.Variants) < rungs
+}
+
+// tiers counts the tiers that a multivariant playlist offers. A short ladder is named for its top, as in
+// master-480p.m3u8, and may list the source's own pictures above that.
+func (d document) tiers() int {
+	file := path.Base(d.base.Path)
+	if file == entryFile {
+		return media.Tiers
+	}
+	name := strings.TrimSuffix(file[strings.LastIndexByte(file, '-')+1:], ".m3u8")
+	top, err := media.ParseRendition(name)
+	if err != nil || top.Kind() != media.Video {
+		top = d.Variants[len(d.Variants)-1].Video.Rendition
+	}
+	return top.Tier() + 1
+}
+
 // open loads what a player needs before a track's segments, unless it has it.
 func (l *lane) open(ctx context.Context, t playlist.Track) (document, error) {
-	if list, ok := l.tracks[t.Rendition]; ok {
-		return list, nil
-	}
-	at, err := url.Parse(l.master.resolve(t.URI))
+	at, steered, err := l.locate(t)
 	if err != nil {
 		return document{}, l.fault(record.BadPlaylist, l.master.base.Path, err.Error())
+	}
+	if list, ok := l.tracks[at.RequestURI()]; ok {
+		return list, nil
 	}
 	got, err := l.get(ctx, request{path: at.RequestURI()})
 	if err != nil {
 		return document{}, err
 	}
-	list, err := l.read(got, at, record.MediaPlaylist, t.Rendition)
+	list, err := l.read(got, at, steered, record.MediaPlaylist, t.Rendition)
 	if err != nil {
 		return document{}, err
 	}
@@ -96,14 +139,15 @@ func (l *lane) open(ctx context.Context, t playlist.Track) (document, error) {
 	}
 	initAt, _, _ = strings.Cut(initAt, "?")
 	l.log.document(record.Document{
-		Kind: record.Init, Title: l.revision, Rendition: t.Rendition, Path: initAt, Content: record.FingerprintOf(got.digest), Node: l.node.number,
+		Kind: record.Init, Title: l.revision, Rendition: list.RenditionOr(t.Rendition),
+		Path: initAt, Content: record.FingerprintOf(got.digest), Node: l.node.number,
 	})
-	l.tracks[t.Rendition] = list
+	l.tracks[at.RequestURI()] = list
 	return list, nil
 }
 
-// read parses a playlist and logs it.
-func (l *lane) read(got reply, at *url.URL, kind record.DocumentKind, r media.Rendition) (document, error) {
+// read parses a playlist and logs it. Each query that steering adds makes another document of it.
+func (l *lane) read(got reply, at *url.URL, steered string, kind record.DocumentKind, r media.Rendition) (document, error) {
 	list, known := l.playlists.Get(parsed{got.digest, kind})
 	if !known {
 		var err error
@@ -113,7 +157,8 @@ func (l *lane) read(got reply, at *url.URL, kind record.DocumentKind, r media.Re
 		l.playlists.Add(parsed{got.digest, kind}, list)
 	}
 	l.log.document(record.Document{
-		Kind: kind, Title: l.revision, Rendition: r, Path: at.Path, Content: list.Listing, Entries: uint32(list.Len()), Node: l.node.number,
+		Kind: kind, Title: l.revision, Rendition: r, Path: strings.TrimSuffix(at.Path+"?"+steered, "?"),
+		Content: list.Listing, Entries: uint32(list.Len()), Node: l.node.number,
 	})
 	return document{list, at}, nil
 }

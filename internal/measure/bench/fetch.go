@@ -157,17 +157,11 @@ func (l *lane) try(ctx context.Context, q request) (reply, error) {
 		req.Header.Set("CMCD-Request", q.cmcd)
 		req.Header.Set("CMCD-Session", fmt.Sprintf(`sid="%x-%d"`, l.script.Seed, l.number))
 	}
-	select {
-	case l.flights <- struct{}{}:
-		defer func() { <-l.flights }()
-	case <-ctx.Done():
-		return reply{}, ctx.Err()
-	}
-	l.log.requests.Add(1)
-	resp, err := l.client.Do(req)
+	resp, release, err := l.send(req)
 	if err != nil {
 		return reply{}, err
 	}
+	defer release()
 	defer resp.Body.Close()
 	l.node.answered()
 	switch {
@@ -181,6 +175,22 @@ func (l *lane) try(ctx context.Context, q request) (reply, error) {
 	body := bytes.NewBuffer(make([]byte, 0, min(max(resp.ContentLength, 0), playlist.MaxSize)+bytes.MinRead))
 	_, err = body.ReadFrom(io.LimitReader(resp.Body, playlist.MaxSize+1))
 	return reply{digest: media.Sum(body.Bytes()), body: body.Bytes(), revision: revisionOf(resp)}, err
+}
+
+// send makes a request once few enough are in flight. Unless it fails, call release when the reply has been read.
+func (r *run) send(req *http.Request) (resp *http.Response, release func(), err error) {
+	select {
+	case r.flights <- struct{}{}:
+	case <-req.Context().Done():
+		return nil, nil, req.Context().Err()
+	}
+	release = func() { <-r.flights }
+	r.log.requests.Add(1)
+	resp, err = r.client.Do(req)
+	if err != nil {
+		release()
+	}
+	return resp, release, err
 }
 
 // readRedirect takes a redirect that no cache would keep, since where it leads may differ between viewers and over time.

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -14,13 +13,6 @@ import (
 const giveUpAfter = 4 * time.Second
 
 var errGaveUp = errors.New("given up after " + giveUpAfter.String())
-
-// impatient spreads such viewers evenly over the shards and the kinds of player. It draws no random
-// number, so that their share leaves the script as it was.
-func (c *Config) impatient(session int) bool {
-	_, place := math.Modf(float64(session) * math.Phi)
-	return place < c.Impatient
-}
 
 // choose gives the player's choice or, if that was dropped, the nearest rung below it or else above it.
 func (v *viewer) choose(choice int) (variant playlist.Variant) {

@@ -48,7 +48,8 @@ func (d *demand) add(v *session) (first bool) {
 	s, t := d.script, v.title
 	for _, l := range v.legs {
 		asked := d.asked[track{t, l.rendition}]
-		rampEnd, end := l.askedBy(s.Ramp, s.Buffer, t.segments), l.askedBy(s.end(), s.Buffer, t.segments)
+		ahead := s.bufferOf(v.number, l.rendition)
+		rampEnd, end := l.askedBy(s.Ramp, ahead, t.segments), l.askedBy(s.end(), ahead, t.segments)
 		if short := end - len(asked); short > 0 {
 			asked = append(asked, make([]asking, short)...)
 			d.asked[track{t, l.rendition}] = asked

@@ -40,6 +40,12 @@ type Report struct {
 	StallRatio     float64 `json:"stall_ratio"`
 	Stalls         int64   `json:"stalls"`
 	LaterReady     float64 `json:"later_ready"`
+	// StrictStallRatio makes no allowance for a start in mid-segment.
+	StrictStallRatio   float64 `json:"strict_stall_ratio"`
+	FetchedOverWatched float64 `json:"fetched_over_watched"`
+	// These are the shares of the play time that came from the standby rungs.
+	LiteShare   float64 `json:"lite_share"`
+	SourceShare float64 `json:"source_share"`
 
 	// These are nil without the nodes' metrics.
 	Work        *Work        `json:"work"`
@@ -85,6 +91,10 @@ func Summarize(r *record.Record) *Report {
 	cold := r.Viewing[record.ColdViewer]
 	rep.Viewers, rep.ColdViewers = ratio(all.Watched.Seconds(), window), ratio(cold.Watched.Seconds(), window)
 	rep.StallRatio, rep.ColdStallRatio, rep.Stalls = ratio(all.Stalled, all.Watched), ratio(cold.Stalled, cold.Watched), all.Stalls
+	rep.StrictStallRatio = ratio(all.Stalled+all.Excused, all.Watched)
+	played := r.Timeline.Sum(run.Window).Played
+	rep.FetchedOverWatched = ratio(all.Fetched, played)
+	rep.LiteShare, rep.SourceShare = ratio(all.Lite, played), ratio(all.Source, played)
 	rep.LaterReady = ratio(cold.LaterReady, cold.Later)
 	rep.SaveGap = millis(r.LongestSaveGap(run.Window).Length())
 	rep.DispatchGap = millis(r.LongestDispatchGap(run.Window).Length())

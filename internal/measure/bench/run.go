@@ -29,6 +29,7 @@ type run struct {
 	client    *http.Client
 	flights   chan struct{} // bounds requests in flight
 	playlists *lru.Cache[parsed, *playlist.Playlist]
+	ladders   sync.Map // the revisions whose unusual ladder was held against the catalogue
 	balancer  *balancer
 	watcher   *watcher
 	clocks    *clocks // nil with one shard

@@ -103,6 +103,7 @@ const (
 	sampleStream  = 3 << 40
 	rankStream    = 4 << 40
 	floodStream   = 5 << 40
+	landingStream = 6 << 40
 )
 
 func (s *script) random(stream int64) *rand.Rand {

@@ -27,7 +27,12 @@ func (r *Report) String() string {
 	if r.Quality.Wanted > 0 {
 		line("quality", "%s", r.Quality)
 	}
-	line("stalls", "%.3f%% of cold viewers' time, %.3f%% of all; %d stalls", 100*r.ColdStallRatio, 100*r.StallRatio, r.Stalls)
+	line("stalls", "%.3f%% of cold viewers' time, %.3f%% of all; %d stalls; %.3f%% with no allowance for starts in mid-segment",
+		100*r.ColdStallRatio, 100*r.StallRatio, r.Stalls, 100*r.StrictStallRatio)
+	line("fetched", "%.2f times what was watched", r.FetchedOverWatched)
+	if r.LiteShare+r.SourceShare > 0 {
+		line("standby", "%.1f%% of the play time was the rung lite, and %.1f%% the rung source", 100*r.LiteShare, 100*r.SourceShare)
+	}
 	line("lookahead", "%.1f%% of cold viewers' later segments were ready", 100*r.LaterReady)
 	if w := r.Work; w != nil {
 		line("slot time", "playback %.1f%%, lookahead %.1f%%, of which %.1f%% fetched; prewarm %.1f%%, yield %.1f%%",

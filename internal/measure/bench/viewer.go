@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/measure/bench/abr"
@@ -29,6 +30,10 @@ type viewer struct {
 	next     int           // the first segment that is not in the buffer
 	stage    stage
 	dropped  []playlist.Track // the video of the variants that it has given up
+	chosen   media.Rendition  // of the variant that it last fetched
+
+	pathway  atomic.Value // the query that steering adds to its playlists
+	steering sync.WaitGroup
 }
 
 // A stage is what a viewer's requests are for.
@@ -44,8 +49,8 @@ const (
 type lane struct {
 	*viewer
 	node   *backend
-	tracks map[media.Rendition]document // media playlists whose init segment is loaded too
-	asked  time.Time                    // when it first asked for what it now waits for
+	tracks map[string]document // by URL, the media playlists whose init segment is loaded too
+	asked  time.Time           // when it first asked for what it now waits for
 	moves  int
 	tries  []record.Try
 }
@@ -54,13 +59,16 @@ func (r *run) newViewer(s *session) *viewer {
 	v := &viewer{run: r, session: s, player: r.script.Players.new(s.number), revision: s.title.id, buffer: buffer{log: r.log}}
 	node := cmp.Or(r.balancer.front, r.balancer.backends[int(s.node)%len(r.balancer.backends)])
 	for _, l := range []*lane{&v.video, &v.sound} {
-		*l = lane{viewer: v, node: node, tracks: map[media.Rendition]document{}}
+		*l = lane{viewer: v, node: node, tracks: map[string]document{}}
 	}
 	return v
 }
 
 func (v *viewer) play(ctx context.Context) {
 	defer func() { v.log.viewing(v.audience, v.buffer.viewing) }()
+	ctx, leave := context.WithCancel(ctx)
+	defer v.steering.Wait()
+	defer leave()
 	for i, l := range v.legs {
 		if l.from >= v.script.end() {
 			return
@@ -98,7 +106,7 @@ func (v *viewer) start(ctx context.Context, l *leg, seek bool) bool {
 		}
 		v.log.start(s)
 		if err == nil {
-			return v.receive(ctx, l, got)
+			return v.receive(ctx, l, got, v.skipped(l, got.length))
 		}
 		if v.script.OnMiss != nil {
 			v.script.OnMiss()
@@ -125,11 +133,12 @@ func (v *viewer) tryStart(ctx context.Context, l *leg, seek bool) (s record.Star
 	}
 	for again := err == nil; again; {
 		variant := v.choose(v.player.Choose(v.state(l)))
-		s.Key.Rendition, s.Sound, s.Rungs = variant.Video.Rendition, variant.Sound.Rendition, uint8(len(v.master.Variants))
+		s.Key.Rendition, s.Sound, s.Rungs = variant.Video.Rendition, variant.Sound.Rendition, uint8(v.master.tiers())
 		s.Key.Title, s.Key.Index = v.revision, uint32(v.next)
 		defer v.watcher.lookUp(s, v.video.node)()
 		if got, err = v.download(ctx, variant, "su"); !got.sent.IsZero() {
 			s.Lead = record.TimeOf(got.sent.Sub(began))
+			s.Key.Rendition = got.rendition
 		}
 		again = errors.Is(err, errGaveUp) && v.drop(variant)
 	}
@@ -160,7 +169,7 @@ func (v *viewer) watch(ctx context.Context, l *leg, dropsBuffer bool) (left erro
 	legCtx, cancel := context.WithDeadline(ctx, end)
 	defer cancel()
 	v.stage = watching
-	for left == nil && v.more() && v.sleepUntil(legCtx, v.buffer.dry.Add(-v.script.Buffer)) {
+	for left == nil && v.more() && v.sleepUntil(legCtx, v.buffer.dry.Add(-v.script.bufferOf(v.number, v.chosen))) {
 		v.video.tries, v.sound.tries = v.video.tries[:0], v.sound.tries[:0]
 		err := v.fetchNext(legCtx, l)
 		if err != nil && legCtx.Err() == nil && !errors.Is(err, errWrong) {
@@ -215,7 +224,7 @@ func (v *viewer) fetchNext(ctx context.Context, l *leg) error {
 			v.buffer.viewing.LaterReady++
 		}
 	}
-	v.receive(ctx, l, got)
+	v.receive(ctx, l, got, 0)
 	return nil
 }
 
@@ -241,7 +250,10 @@ func (v *viewer) sleepUntil(ctx context.Context, t time.Time) bool {
 // state is what the player goes by. The rendition that the viewer wants is the best that its screen shows,
 // and its line is a multiple of what that rendition needs, also where the ladder ends below it.
 func (v *viewer) state(l *leg) abr.State {
-	usable := v.master.Variants[:min(len(v.master.Variants), int(l.rendition)+1)]
+	usable := v.master.Variants
+	for len(usable) > 1 && usable[len(usable)-1].Video.Rendition.Tier() > l.rendition.Tier() {
+		usable = usable[:len(usable)-1]
+	}
 	top := usable[len(usable)-1]
 	s := abr.State{
 		Listed: min(v.master.Listed, len(usable)-1), Segment: media.SegmentLength, Buffer: v.buffer.length(),
@@ -267,6 +279,7 @@ func (v *viewer) download(ctx context.Context, variant playlist.Variant, cmcd st
 	var sound arrival
 	var soundErr error
 	var beside sync.WaitGroup
+	v.chosen = variant.Video.Rendition
 	if variant.Sound.URI != "" {
 		v.sound.node = v.video.node
 		beside.Go(func() { sound, soundErr = v.sound.fetch(ctx, variant.Sound, cmcd) })
@@ -284,7 +297,7 @@ func (v *viewer) download(ctx context.Context, variant playlist.Variant, cmcd st
 }
 
 // receive takes a segment over the viewer's line and into the buffer. Viewers who don't adapt have no line.
-func (v *viewer) receive(ctx context.Context, l *leg, got arrival) bool {
+func (v *viewer) receive(ctx context.Context, l *leg, got arrival, skipped time.Duration) bool {
 	if v.script.Players != Fixed {
 		state := v.state(l)
 		d := abr.Download{Bits: 8 * float64(got.size), Sent: got.sent, Wait: time.Since(got.sent)}
@@ -293,7 +306,7 @@ func (v *viewer) receive(ctx context.Context, l *leg, got arrival) bool {
 		}
 		v.player.Loaded(state, d)
 	}
-	v.buffer.add(got.length, min(got.rendition, l.rendition), l.rendition) // its screen shows no more
+	v.buffer.add(got.length, skipped, got.rendition, l.rendition)
 	v.next++
 	return true
 }
@@ -309,13 +322,13 @@ func (l *lane) fetch(ctx context.Context, t playlist.Track, cmcd string) (got ar
 		cmcd = ""
 	}
 	l.asked = time.Now()
-	got = arrival{rendition: t.Rendition, index: min(l.next, list.Len()-1), sent: l.asked}
+	got = arrival{rendition: list.RenditionOr(t.Rendition), index: min(l.next, list.Len()-1), sent: l.asked}
 	got.length = list.Duration(got.index)
 	if got.reply, err = l.get(ctx, request{path: list.resolve(list.URI(got.index)), segment: true, cmcd: cmcd}); err != nil {
 		return got, err
 	}
 	s := record.Segment{
-		Key:  media.Key{Title: l.revision, Rendition: t.Rendition, Index: uint32(got.index)},
+		Key:  media.Key{Title: l.revision, Rendition: got.rendition, Index: uint32(got.index)},
 		Body: record.FingerprintOf(got.digest), Size: uint32(got.size), Millis: uint32(got.length.Milliseconds()),
 		Asked: l.log.at(l.asked), Wait: record.TimeOf(time.Since(l.asked)), Cold: got.cold, Node: l.node.number,
 	}

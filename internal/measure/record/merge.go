@@ -70,6 +70,10 @@ func (v *Viewing) Add(w Viewing) {
 	v.Stalls += w.Stalls
 	v.Later += w.Later
 	v.LaterReady += w.LaterReady
+	v.Excused += w.Excused
+	v.Fetched += w.Fetched
+	v.Lite += w.Lite
+	v.Source += w.Source
 }
 
 func (r *Record) sort() {

@@ -140,11 +140,14 @@ const (
 
 // Viewing adds up an audience's playback during the window.
 type Viewing struct {
-	Watched    Time // from each first segment on, stalls included
-	Stalled    Time
-	Stalls     int64
-	Later      int64 // segments asked for after a first one
-	LaterReady int64 // those that were saved by then
+	Watched      Time // from each first segment on, stalls included
+	Stalled      Time
+	Stalls       int64
+	Later        int64 // segments asked for after a first one
+	LaterReady   int64 // those that were saved by then
+	Excused      Time  // with an empty buffer, but within the allowance of a start in mid-segment
+	Fetched      Time  // play time of the video that arrived
+	Lite, Source Time  // played from those rungs
 }
 
 // Outcome is how a start ended.
@@ -164,7 +167,7 @@ type Start struct {
 	Key      media.Key // of the video that the player chose, in the revision that it was led to
 	Wanted   media.Rendition
 	Sound    media.Rendition // fetched beside it; of another kind if there was none
-	Rungs    uint8           // that the viewer was offered; 0 if it got no playlist
+	Rungs    uint8           // the tiers that the viewer was offered: media.Tiers for any whole ladder, and 0 if it got no playlist
 	Audience Audience
 	Seek     bool
 	Began    Time

@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -28,8 +29,9 @@ type Playlist struct {
 	// Listing covers every line, less what is one viewer's own: queries, steering, and the folder of its playlists.
 	Listing record.Fingerprint
 
-	Variants []Variant // the ladder's lowest rungs, or all, lowest first
+	Variants []Variant // lowest first
 	Listed   int       // the place in Variants of the one that is listed first
+	Steering string    // the URI of the steering manifest, if there is one
 
 	Init    string
 	uris    string // end to end
@@ -136,15 +138,35 @@ func (p *Playlist) readVariants(body []byte) error {
 		p.Variants = append(p.Variants, Variant{video, sound, listed.Bandwidth, *cmp.Or(listed.AverageBandwidth, &listed.Bandwidth)})
 	}
 	// A rung is listed once for each group of sound tracks. The first is kept.
-	p.Listed = int(p.Variants[0].Video.Rendition)
-	slices.SortStableFunc(p.Variants, func(a, b Variant) int { return cmp.Compare(a.Video.Rendition, b.Video.Rendition) })
+	first := p.Variants[0].Video.Rendition
+	slices.SortStableFunc(p.Variants, func(a, b Variant) int { return cmp.Compare(a.Video.Rendition.Height(), b.Video.Rendition.Height()) })
 	p.Variants = slices.CompactFunc(p.Variants, func(a, b Variant) bool { return a.Video.Rendition == b.Video.Rendition })
 	for rung, v := range p.Variants {
-		if want := media.Video.Track(rung); v.Video.Rendition != want || v.Peak <= 0 {
-			return fmt.Errorf("it lists no %s variant with a bandwidth", want)
+		if v.Peak <= 0 {
+			return fmt.Errorf("its %s variant has no bandwidth", v.Video.Rendition)
+		}
+		if v.Video.Rendition == first {
+			p.Listed = rung
 		}
 	}
+	steering := steeringTag.FindSubmatch(body)
+	if steering != nil {
+		p.Steering = string(steering[1])
+	}
 	return nil
+}
+
+// steeringTag finds the one tag that the library does not know.
+var steeringTag = regexp.MustCompile(`(?m)^#EXT-X-CONTENT-STEERING:.*SERVER-URI="([^"]+)"`)
+
+// RenditionOr gives the rendition whose segments a media playlist lists. That is the one which was asked for,
+// unless the init segment lies in another's folder.
+func (p *Playlist) RenditionOr(asked media.Rendition) media.Rendition {
+	listed, err := trackAt(p.Init, asked.Kind())
+	if err != nil {
+		return asked
+	}
+	return listed.Rendition
 }
 
 func defaultSound(renditions []*hls.MultivariantRendition, group string) (Track, error) {

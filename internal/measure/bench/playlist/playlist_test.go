@@ -54,6 +54,13 @@ func TestParse(t *testing.T) {
 	assert.Equal(t, 2, list.Len())
 }
 
+func TestAnyLadderIsOrderedByHeight(t *testing.T) {
+	master, err := Parse([]byte(strings.NewReplacer("360p", "source", "480p", "240p").Replace(masterText)), record.Multivariant)
+	require.NoError(t, err)
+	assert.Equal(t, media.R240, master.Variants[master.Listed].Video.Rendition)
+	assert.Equal(t, media.RSource, master.Variants[1].Video.Rendition)
+}
+
 func TestListingIgnoresOnlySignatures(t *testing.T) {
 	listing := func(old, with string) record.Fingerprint {
 		list, err := Parse([]byte(strings.Replace(mediaText, old, with, 1)), record.MediaPlaylist)
@@ -70,8 +77,8 @@ func TestParseRefusesWhatIsNotWhole(t *testing.T) {
 		_, err := Parse([]byte(mediaText[:cut]), record.MediaPlaylist)
 		assert.Error(t, err, "cut at %d", cut)
 	}
-	_, err := Parse([]byte(strings.Replace(masterText, "360p", "720p", 1)), record.Multivariant)
-	assert.ErrorContains(t, err, "no 360p")
+	_, err := Parse([]byte(strings.Replace(masterText, "BANDWIDTH=10", "BANDWIDTH=0", 1)), record.Multivariant)
+	assert.ErrorContains(t, err, "no bandwidth")
 	_, err = Parse(gzipped(strings.Repeat("\n", MaxSize+1)), record.MediaPlaylist)
 	assert.ErrorContains(t, err, "over 16 MiB")
 }

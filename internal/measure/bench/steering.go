@@ -1,0 +1,115 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/measure/bench/playlist"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// Viewers obey HLS Content Steering as hls.js does. They poll the steering manifest, and add the parameters of its
+// first pathway to the URLs of their media playlists. Such a playlist may list the segments of a cheaper rung.
+// A poll that fails changes nothing, and is tried again at another node.
+
+const (
+	ticketParameter = "v"
+	steeringTimeout = 10 * time.Second
+	steeringRetry   = 4 * time.Second // until a reply has given a TTL
+)
+
+type steeringManifest struct {
+	TTL      float64  `json:"TTL"`
+	Reload   string   `json:"RELOAD-URI"`
+	Priority []string `json:"PATHWAY-PRIORITY"`
+	Clones   []struct {
+		ID          string `json:"ID"`
+		Replacement struct {
+			Parameters map[string]string `json:"PARAMS"`
+		} `json:"URI-REPLACEMENT"`
+	} `json:"PATHWAY-CLONES"`
+}
+
+// query is what the preferred pathway adds to a playlist's URL.
+func (m *steeringManifest) query() string {
+	query := url.Values{}
+	for _, clone := range m.Clones {
+		if len(m.Priority) == 0 || clone.ID != m.Priority[0] {
+			continue
+		}
+		for name, value := range clone.Replacement.Parameters {
+			query.Set(name, value)
+		}
+	}
+	return query.Encode()
+}
+
+// followSteering keeps the viewer's pathway current until ctx ends.
+func (v *viewer) followSteering(ctx context.Context, master document, node *backend) {
+	at, err := master.base.Parse(master.Steering)
+	pause := steeringRetry
+	for err == nil {
+		manifest, pollErr := v.pollSteering(ctx, node.url+at.RequestURI())
+		if pollErr == nil {
+			v.pathway.Store(manifest.query())
+			pause = max(time.Second, seconds(manifest.TTL))
+			at, err = at.Parse(manifest.Reload)
+		} else {
+			node = cmp.Or(v.balancer.front, v.balancer.other(node))
+		}
+		if !sleep.For(ctx, pause) {
+			return
+		}
+	}
+}
+
+func (v *viewer) pollSteering(ctx context.Context, address string) (manifest steeringManifest, _ error) {
+	ctx, cancel := context.WithTimeout(ctx, steeringTimeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	if err != nil {
+		return manifest, err
+	}
+	resp, release, err := v.send(req)
+	if err != nil {
+		return manifest, err
+	}
+	defer release()
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return manifest, fmt.Errorf("steering: %s", resp.Status)
+	}
+	body, err := io.ReadAll(io.LimitReader(resp.Body, playlist.MaxSize))
+	if err != nil {
+		return manifest, err
+	}
+	err = json.Unmarshal(body, &manifest)
+	return manifest, err
+}
+
+// locate gives the URL at which this viewer now loads a track's playlist, and the query that steering added to it.
+func (v *viewer) locate(t playlist.Track) (at *url.URL, steered string, err error) {
+	at, err = url.Parse(v.master.resolve(t.URI))
+	if err != nil {
+		return nil, "", err
+	}
+	query := at.Query()
+	if v.script.ticketless(v.number) && query.Has(ticketParameter) {
+		query.Del(ticketParameter)
+		own, shared := "/viewer/"+t.Rendition.String()+"/", "/"+t.Rendition.String()+"/"
+		return &url.URL{Path: strings.Replace(at.Path, own, shared, 1), RawQuery: query.Encode()}, "", nil
+	}
+	if t.Rendition.Kind() == media.Video {
+		steered, _ = v.pathway.Load().(string)
+	}
+	at.RawQuery = strings.Trim(at.RawQuery+"&"+steered, "&")
+	return at, steered, nil
+}
