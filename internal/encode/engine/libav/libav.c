@@ -39,13 +39,17 @@ void wick_vectors(int on) {
 void wick_init(void) {
 	wick_vectors(1);
 	av_log_set_callback(on_log);
+}
+
 #ifdef __GLIBC__
-	// Pictures come from one heap that keeps its pages, since fresh ones cost more than decoding into them.
+// Pictures come from one heap that keeps its pages, since fresh ones cost more than decoding into them.
+// This runs before Go starts its threads, each of which would otherwise begin a heap of its own.
+__attribute__((constructor)) static void use_one_heap(void) {
 	mallopt(M_ARENA_MAX, 1);
 	mallopt(M_MMAP_MAX, 0);
 	mallopt(M_TRIM_THRESHOLD, INT_MAX);
-#endif
 }
+#endif
 
 void wick_reserve(size_t size) {
 	uint8_t *heap = av_malloc(size);
