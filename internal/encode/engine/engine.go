@@ -120,7 +120,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		libav.Reserve(job.Reserve)
 		return result, nil
 	}
-	source := remote{&e.reading, e.conn, job.Size}
+	source := &remote{turn: &e.reading, conn: e.conn, size: job.Size}
 	if job.Plan == nil {
 		if job.Reads < recipe.Version {
 			return result, errors.New("wick-encoder is newer than this node's wick, which could not read its plans: upgrade wick")
@@ -144,7 +144,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 	if isVideo && !r.Rungs[key.Rendition].Method.Copied {
 		if e.reelOf != job.Source {
 			if e.reel != nil {
-				e.reel.Close()
+				go e.reel.Close() // the job need not wait for that
 			}
 			e.reel, e.reelOf = reel.New(source, r), job.Source
 		}
@@ -194,32 +194,4 @@ func copyVideo(files *demux.Files, r *recipe.Recipe, job *wire.Job) (outputs []w
 		outputs = append(outputs, wire.Output{Rendition: goal.Rendition, First: span.First, Samples: samples[first:end]})
 	}
 	return outputs, nil
-}
-
-// remote is the source of whichever job is being done, as the node reads it.
-type remote struct {
-	turn *sync.Mutex // the node answers one request at a time
-	conn *wire.Conn
-	size int64
-}
-
-func (r remote) Size() int64 { return r.size }
-
-func (r remote) ReadAt(p []byte, offset int64) (int, error) {
-	if offset < 0 || offset >= r.size {
-		return 0, io.EOF
-	}
-	r.turn.Lock()
-	defer r.turn.Unlock()
-	n, err := r.conn.ReadAt(p[:min(int64(len(p)), r.size-offset)], offset)
-	if err == nil && n < len(p) {
-		err = io.EOF
-	}
-	return n, err
-}
-
-func (r remote) Prefetch(offset, length int64) {
-	r.turn.Lock()
-	defer r.turn.Unlock()
-	_ = r.conn.Send(wire.Message{Prefetch: &wire.Range{Offset: offset, Length: length}}) // the next read fails too
 }

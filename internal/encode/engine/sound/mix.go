@@ -3,6 +3,7 @@
 package sound
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -147,7 +148,14 @@ func limit(p pcm, ceiling float32) {
 	}
 }
 
-func peakOf(samples []float32) float32 { return max(slices.Max(samples), -slices.Min(samples)) }
+// peakOf is the largest magnitude. Without their signs, floats are in the order of their bits, which are quicker to compare.
+func peakOf(samples []float32) float32 {
+	var peak uint32
+	for _, x := range samples {
+		peak = max(peak, math.Float32bits(x)&^(1<<31))
+	}
+	return math.Float32frombits(peak)
+}
 
 // dither adds noise at -65 dB to loud AAC frames and their neighbours, of which p starts with the one
 // numbered first. A loud note that sounds alone leaves FFmpeg's encoder so many bits that it picks steps
