@@ -26,6 +26,9 @@ type Watch struct {
 	Hear func(line string, grave bool)
 	// Blank has each picture start grey, so that a gap in it shows nothing of an earlier one.
 	Blank bool
+	// Repeatable gives a decoder of one thread only known memory, so that even damage comes out the same each time.
+	// It then tells of no gaps.
+	Repeatable bool
 }
 
 // Decoder opens libavcodec's usual decoder for a stream. It may outlive the Input.
@@ -51,7 +54,7 @@ func (in *Input) NamedDecoder(name string, stream, threads int, options Options,
 	}
 	if err == nil && watch != nil {
 		d.watch = cgo.NewHandle(*watch)
-		err = check(C.wick_watch(d.c, C.uintptr_t(d.watch), bit(watch.Blank)))
+		err = check(C.wick_watch(d.c, C.uintptr_t(d.watch), bit(watch.Blank), bit(watch.Repeatable)))
 	}
 	if err == nil {
 		err = openCodec(d.c, codec, options)

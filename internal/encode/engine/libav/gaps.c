@@ -1,14 +1,15 @@
 //go:build libav
 
 // The decoder of HEVC hides no damage. Where a slice ends early it leaves the rest of it as it found the
-// memory, and often says nothing. So a decoder on several threads gets pictures with a pattern in each
-// block, which shows a gap by surviving. A decoder on one thread gets known memory, and so is repeatable.
+// memory, and often says nothing. So a decoder usually gets pictures with a pattern in each
+// block, which shows a gap by surviving. One that must be repeatable has one thread, and gets known memory.
 // A slice that runs on into the next leaves no gap, and the next rewrites rows that other threads may be reading.
 // That shows by where it ends, since encoders part their pictures alike. One that doesn't only costs time.
 // Other decoders leave gaps too, and get known memory on any number of threads if they are to be blank.
 
 #include "libav.h"
 #include <pthread.h>
+#include <wchar.h>
 #ifdef __GLIBC__
 #include <malloc.h>
 #endif
@@ -22,6 +23,7 @@ static const uint8_t pattern[8] = {0x13, 0xe7, 0x02, 0xfb, 0xd9, 0x2c, 0xf1, 0x0
 // referred to by one that is shown now.
 typedef struct {
 	uintptr_t listener; // of the decoder's messages
+	int repeatable;
 	pthread_mutex_t lock;
 	AVFrame *pictures[MOST_THREADS + 1];
 	int count;
@@ -82,23 +84,29 @@ static int on_slice(AVCodecContext *c, int (*decode)(AVCodecContext *, void *), 
 	return err;
 }
 
+// fill repeats a pair of bytes, by the C library's own vector code.
+static void fill(AVBufferRef *buffer, uint16_t pair) {
+	if (pair >> 8 == (pair & 0xff)) memset(buffer->data, pair, buffer->size);
+	else wmemset((wchar_t *)buffer->data, pair * 0x10001u, buffer->size / sizeof(wchar_t));
+}
+
 static int on_grey(AVCodecContext *c, AVFrame *f, int flags) {
 	int err = avcodec_default_get_buffer2(c, f, flags);
 	if (err < 0) return err;
 	int depth = av_pix_fmt_desc_get(f->format)->comp[0].depth;
 	uint16_t grey = depth > 8 ? 1 << (FFMIN(depth, 16) - 1) : 0x8080;
 	for (int plane = 0; plane < AV_NUM_DATA_POINTERS && f->buf[plane]; plane++)
-		for (size_t i = 0; i < f->buf[plane]->size / 2; i++) ((uint16_t *)f->buf[plane]->data)[i] = grey;
+		fill(f->buf[plane], grey);
 	return 0;
 }
 
-int wick_watch(AVCodecContext *c, uintptr_t listener, int blank) {
+int wick_watch(AVCodecContext *c, uintptr_t listener, int blank, int repeatable) {
 #if LIBAVCODEC_VERSION_MAJOR < 60
 #pragma GCC diagnostic ignored "-Wdeprecated-declarations"
 	c->thread_safe_callbacks = 1;
 #endif
 	int hevc = c->codec_id == AV_CODEC_ID_HEVC;
-	if (hevc && c->thread_count != 1) {
+	if (hevc && !repeatable) {
 		c->get_buffer2 = on_patterned;
 		c->execute = on_slice;
 	} else if (hevc || blank) {
@@ -107,6 +115,7 @@ int wick_watch(AVCodecContext *c, uintptr_t listener, int blank) {
 	Unchecked *u = c->opaque = av_mallocz(sizeof *u);
 	if (!u) return AVERROR(ENOMEM);
 	u->listener = listener;
+	u->repeatable = repeatable;
 	return AVERROR(pthread_mutex_init(&u->lock, NULL));
 }
 
@@ -119,7 +128,7 @@ uintptr_t wick_listener(void *context) {
 // zero_new_memory is for the decoder's own tables, which it reads for the blocks beside a gap.
 static void zero_new_memory(const AVCodecContext *c, int on) {
 #ifdef __GLIBC__
-	if (c->get_buffer2 == on_grey && c->thread_count == 1) mallopt(M_PERTURB, on ? 0xff : 0);
+	if (c->get_buffer2 == on_grey && ((Unchecked *)c->opaque)->repeatable) mallopt(M_PERTURB, on ? 0xff : 0);
 #endif
 }
 

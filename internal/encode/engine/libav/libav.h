@@ -34,7 +34,7 @@ void wick_confine(AVFormatContext *format);
 const uint8_t *wick_side_data(const AVStream *stream, enum AVPacketSideDataType type);
 int wick_read(AVFormatContext *format, AVPacket *packet, int *complaints);
 int wick_starved(void);
-int wick_watch(AVCodecContext *decoder, uintptr_t listener, int blank);
+int wick_watch(AVCodecContext *decoder, uintptr_t listener, int blank, int repeatable);
 uintptr_t wick_listener(void *context);
 int wick_open(AVCodecContext *context, const AVCodec *codec, AVDictionary **options);
 void wick_close(AVCodecContext *context);

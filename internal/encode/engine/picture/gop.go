@@ -52,6 +52,7 @@ type gop struct {
 	quantizers []int // of each picture, as planned for this try
 	steered    []int // what was added to each so far
 
+	x264     *libav.X264
 	samples  []fmp4.Sample
 	size     int
 	sps, pps []byte
@@ -72,35 +73,48 @@ func (g *gop) budget() int {
 
 func (g *gop) over() bool { return g.budget() > 0 && g.size > g.budget() }
 
-// encode takes the lane's pictures, and gives up at the first that takes the GOP over its budget.
-func (g *gop) encode(l *lane) error {
-	defer l.close()
-	g.samples, g.size = nil, 0
-	x264, err := openX264(g.job.Plan, &g.job.Recipe.Picture, g.rung, slices.Min(g.quantizers), g.job.threads().x264)
-	if err != nil {
-		return err
+// open begins a try at the GOP.
+func (g *gop) open() (err error) {
+	g.samples, g.size, g.steered = nil, 0, nil
+	g.x264, err = openX264(g.job.Plan, &g.job.Recipe.Picture, g.rung, slices.Min(g.quantizers), g.job.threads().x264)
+	if err == nil {
+		g.sps, g.pps = g.x264.ParameterSets()
 	}
-	defer x264.Close()
-	g.sps, g.pps = x264.ParameterSets()
-	for n := 0; !g.over(); n++ {
-		f, err := l.take()
-		var data []byte
-		switch {
-		case err != nil:
-		case f != nil:
-			data, err = x264.Encode(f, g.quantizerOf(n))
-		default:
-			data, err = x264.Drain()
-		}
-		if err != nil || f == nil && data == nil {
+	return err
+}
+
+// add encodes the next picture, which stays the caller's.
+func (g *gop) add(f *libav.Frame) error {
+	data, err := g.x264.Encode(f, g.quantizerOf(len(g.steered)))
+	g.keep(data)
+	return err
+}
+
+// drain takes the pictures that x264 still holds, and gives up at the first that takes the GOP over its budget.
+func (g *gop) drain() error {
+	for !g.over() {
+		data, err := g.x264.Drain()
+		if data == nil {
 			return err
 		}
-		if data != nil {
-			g.samples = append(g.samples, fmp4.Sample{Data: data, Duration: g.durationOf(len(g.samples)), Sync: g.size == 0})
-			g.size += len(data)
-		}
+		g.keep(data)
 	}
 	return nil
+}
+
+func (g *gop) keep(data []byte) {
+	if data != nil {
+		g.samples = append(g.samples, fmp4.Sample{Data: data, Duration: g.durationOf(len(g.samples)), Sync: g.size == 0})
+		g.size += len(data)
+	}
+}
+
+// close ends a try.
+func (g *gop) close() {
+	if g.x264 != nil {
+		go g.x264.Close() // the reply need not wait for its threads to end
+	}
+	g.x264 = nil
 }
 
 // durationOf is the ticks for which the nth picture is shown.

@@ -3,43 +3,62 @@
 package picture
 
 import (
+	"sync/atomic"
+
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/media"
 )
 
-// lane carries views to one rung's encoder, in order, and fits several at once on the way.
+// lane carries views to one GOP's encoder, in order, and fits them on the way.
+//
+// With one fitter, put does all the work itself. A picture then stays in one core's cache, and x264's two threads
+// get their pictures a decode apart, so they rarely wait for each other. With more, several views are fitted at once,
+// and a goroutine feeds the encoder.
 type lane struct {
+	gop     *gop
 	fitters chan *fitter     // those that are free
-	coming  chan chan fitted // a nil one repeats the picture before
-	closed  chan struct{}
-	last    *libav.Frame
+	coming  chan chan fitted // only with several fitters
+	fed     chan struct{}    // closed once the encoder has had all that came
 
 	stride, frames int   // the encoder gets one in so many of the frames that have been put
 	passed         *view // the newest that it has not got
+
+	last    *libav.Frame
+	err     error
+	stopped atomic.Bool // by an error, or by the GOP's budget
 }
 
+// fitted is a picture for the encoder. The zero value repeats the one before.
 type fitted struct {
 	frame *libav.Frame
 	err   error
 }
 
-func newLane(j *Job, r media.Rendition) *lane {
-	rung, sieve := &j.Recipe.Rungs[r], j.Recipe.Sieve(r)
-	n := j.threads().fitter
-	l := &lane{fitters: make(chan *fitter, n), coming: make(chan chan fitted, n), closed: make(chan struct{}), stride: rung.Stride()}
-	for range n {
-		l.fitters <- &fitter{p: &j.Recipe.Picture, rung: rung, sieve: sieve, by: j.Recipe.Rules().Scaler}
+func newLane(g *gop) *lane {
+	r, t := g.job.Recipe, g.job.threads()
+	l := &lane{gop: g, fitters: make(chan *fitter, t.fitter), stride: g.rung.Stride()}
+	for range t.fitter {
+		l.fitters <- &fitter{p: &r.Picture, rung: g.rung, sieve: r.Sieve(g.rendition), by: r.Rules().Scaler}
 	}
+	if t.fitter == 1 {
+		l.note(g.open())
+		return l
+	}
+	l.coming, l.fed = make(chan chan fitted, 2*t.fitter), make(chan struct{})
+	go func() {
+		defer close(l.fed)
+		l.note(g.open())
+		for next := range l.coming {
+			l.feed(<-next)
+		}
+	}()
 	return l
 }
 
 // put takes a view, which stays the caller's, or nil to repeat the last. It reports whether the
 // encoder wants more.
 func (l *lane) put(v *view) bool {
-	select {
-	case <-l.closed:
+	if l.stopped.Load() {
 		return false
-	default:
 	}
 	if v != nil {
 		l.dropPassed()
@@ -49,26 +68,16 @@ func (l *lane) put(v *view) bool {
 	if (l.frames-1)%l.stride != 0 {
 		return true
 	}
-	var result chan fitted
-	if l.passed != nil {
-		result = make(chan fitted, 1)
-		own := *l.passed
-		l.passed = nil
-		f := <-l.fitters
-		go func() {
-			frame, err := f.fit(own)
-			l.fitters <- f
-			result <- fitted{frame, err}
-		}()
+	v, l.passed = l.passed, nil
+	f := <-l.fitters
+	if l.coming == nil {
+		l.feed(l.fit(f, v))
+		return true
 	}
-	l.coming <- result
+	next := make(chan fitted, 1)
+	go func() { next <- l.fit(f, v) }()
+	l.coming <- next
 	return true
-}
-
-// end says that no more will be put.
-func (l *lane) end() {
-	l.dropPassed()
-	close(l.coming)
 }
 
 func (l *lane) dropPassed() {
@@ -78,31 +87,49 @@ func (l *lane) dropPassed() {
 	}
 }
 
-// take gives the next picture, which is valid until the next call, or nil after the last.
-func (l *lane) take() (*libav.Frame, error) {
-	result, more := <-l.coming
-	if !more {
-		return nil, nil
+// fit takes over a view, which may be nil, and frees the fitter afterwards.
+func (l *lane) fit(f *fitter, v *view) (result fitted) {
+	if v != nil {
+		result.frame, result.err = f.fit(*v)
 	}
-	if result == nil {
-		return l.last, nil
-	}
-	next := <-result
-	l.last.Free()
-	l.last = next.frame
-	return next.frame, next.err
+	l.fitters <- f
+	return result
 }
 
-// close says that no more will be taken, and frees all that is on its way until the end.
-func (l *lane) close() {
-	close(l.closed)
-	for result := range l.coming {
-		if result != nil {
-			(<-result).frame.Free()
-		}
+func (l *lane) feed(next fitted) {
+	if next.frame != nil {
+		l.last.Free()
+		l.last = next.frame
 	}
+	switch {
+	case l.stopped.Load():
+	case next.err != nil:
+		l.note(next.err)
+	default:
+		l.note(l.gop.add(l.last))
+	}
+}
+
+// note takes the outcome of a step of the encode.
+func (l *lane) note(err error) {
+	l.err = err
+	l.stopped.Store(err != nil || l.gop.over())
+}
+
+// finish follows the last put. It completes the GOP, unless that has passed its budget, and frees the lane.
+func (l *lane) finish() error {
+	l.dropPassed()
+	if l.coming != nil {
+		close(l.coming)
+		<-l.fed
+	}
+	if !l.stopped.Load() {
+		l.note(l.gop.drain())
+	}
+	l.gop.close()
 	l.last.Free()
 	for range cap(l.fitters) {
 		(<-l.fitters).close()
 	}
+	return l.err
 }

@@ -54,6 +54,10 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 		gops[i] = newGOP(&j, part)
 	}
 	mode := reel.Mode{Threads: j.threads().decoder, Hurried: j.threads().leadIn}
+	if j.stopsAtItsEnd() {
+		last := slices.MaxFunc(j.Parts, func(a, b Part) int { return cmp.Compare(a.Span.First, b.Span.First) }).Span
+		defer r.EndAfter(j.due(int(last.First + last.Count)))()
+	}
 	for pending := slices.Clone(gops); len(pending) > 0; {
 		err := j.try(r, mode, pending)
 		if r.Damaged() && mode != reel.Careful {
@@ -105,9 +109,7 @@ func (j *Job) try(r *reel.Reel, mode reel.Mode, gops []*gop) (err error) {
 		var lanes []*lane
 		span := gops[0].span
 		for ; len(gops) > 0 && gops[0].span == span; gops = gops[1:] {
-			g, l := gops[0], newLane(j, gops[0].rendition)
-			lanes = append(lanes, l)
-			encoding.Go(func() error { return g.encode(l) })
+			lanes = append(lanes, newLane(gops[0]))
 		}
 		err = j.frames(r, mode, span, func(v *view) bool {
 			wanted := false
@@ -117,7 +119,7 @@ func (j *Job) try(r *reel.Reel, mode reel.Mode, gops []*gop) (err error) {
 			return wanted && (mode == reel.Careful || !r.Damaged())
 		})
 		for _, l := range lanes {
-			l.end()
+			encoding.Go(l.finish)
 		}
 		if r.Damaged() && mode != reel.Careful { // the next cue would forget it
 			break
@@ -127,6 +129,13 @@ func (j *Job) try(r *reel.Reel, mode reel.Mode, gops []*gop) (err error) {
 		err = encodeErr
 	}
 	return err
+}
+
+// stopsAtItsEnd reports whether the decoder is better given up than kept. To give out its last picture, a decoder that is
+// kept must begin one more for each thread. That delays a wide job, and spares the next little if keyframes are frequent.
+func (j *Job) stopsAtItsEnd() bool {
+	p := &j.Recipe.Picture
+	return len(j.Parts) > 0 && j.threads().decoder > 2 && p.GOP <= media.SegmentLength*3/4 && p.Scan != recipe.Telecine
 }
 
 // threads is how many each stage has. More than the slots cost CPU time, since a decoder runs a picture
@@ -139,9 +148,14 @@ func (j *Job) threads() threads {
 	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Rendition != j.Parts[0].Rendition }) {
 		each = (width + 1) / 2 // the top rung is about half of the work
 	}
-	return threads{
-		decoder: min(16, max(2, width)), leadIn: min(16, 2*width), filter: min(4, width), fitter: 1 + each, x264: min(16, max(2, each)),
+	t := threads{decoder: min(16, width), leadIn: min(16, 2*width), filter: min(4, width), fitter: 1 + each, x264: min(16, max(2, each))}
+	if each <= 2 {
+		t.fitter = 1
 	}
+	if width == 1 {
+		t.leadIn = 1
+	}
+	return t
 }
 
 // due is the time on the pictures' clock by which one must come to be shown in a frame. It lies

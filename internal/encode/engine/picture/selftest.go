@@ -75,8 +75,7 @@ func selfTest(w io.Writer, r recipe.Recipe, frames int, show func(shots []*reel.
 	j := &Job{Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1, Recipe: &r}
 	j.Recipe.Rungs = []recipe.Rung{{Width: testWidth, Height: testHeight, Quantizer: 24}}
 	g := newGOP(j, Part{Span: media.Span{Count: uint32(frames)}})
-	l, encoded := newLane(j, g.rendition), make(chan error)
-	go func() { encoded <- g.encode(l) }()
+	l := newLane(g)
 	var err error
 	for n := 0; n < frames && err == nil; n++ {
 		v := &view{Look: Look{Width: float64(width), Height: float64(height), System: standard}}
@@ -84,10 +83,7 @@ func selfTest(w io.Writer, r recipe.Recipe, frames int, show func(shots []*reel.
 			l.put(v)
 		}
 	}
-	l.end()
-	if encodeErr := <-encoded; err == nil {
-		err = encodeErr
-	}
+	err = errors.Join(err, l.finish())
 	for _, s := range g.samples {
 		_, _ = w.Write(s.Data) // it is a hash
 	}

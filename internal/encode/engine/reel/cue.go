@@ -150,7 +150,7 @@ func (r *Reel) startDecoder(stream int) error {
 	if r.p.Format != "" {
 		options["pixel_format"] = r.p.Format
 	}
-	decoder, err := r.file.NamedDecoder(r.p.Decoder, stream, r.threads, options, &libav.Watch{Hear: r.doubt.hear, Blank: r.doubt.wary})
+	decoder, err := r.file.NamedDecoder(r.p.Decoder, stream, r.threads, options, &libav.Watch{Hear: r.doubt.hear, Blank: r.doubt.wary, Repeatable: r.thorough && r.threads == 1})
 	if err != nil {
 		return encode.Fault("its picture does not decode: %w", err)
 	}

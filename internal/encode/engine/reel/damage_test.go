@@ -18,12 +18,12 @@ import (
 )
 
 // decodeAll gives a checksum of a file's pictures, and whether a reel would have heard of damage.
-func decodeAll(t *testing.T, file []byte, threads int) (sum uint32, damaged bool) {
+func decodeAll(t *testing.T, file []byte, mode Mode) (sum uint32, damaged bool) {
 	var r Reel
 	in, err := libav.Open(bytes.NewReader(file), int64(len(file)), "mov", nil)
 	require.NoError(t, err)
 	defer in.Close()
-	decoder, err := in.Decoder(0, threads, nil, &libav.Watch{Hear: r.doubt.hear})
+	decoder, err := in.Decoder(0, mode.Threads, nil, &libav.Watch{Hear: r.doubt.hear, Repeatable: mode == Careful})
 	require.NoError(t, err)
 	defer decoder.Close()
 	for more := true; more; {
@@ -48,18 +48,23 @@ func TestHEVCOfSeveralSlicesIsHeardToBeDamagedOrDecodesAlike(t *testing.T) {
 	const options = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1:info=0:slices=3"
 	healthy, err := os.ReadFile(videotest.Make(t, "a.mp4", options, "testsrc2=size=640x360:rate=25:duration=1"))
 	require.NoError(t, err)
-	_, damaged := decodeAll(t, healthy, 8)
-	require.False(t, damaged, "a healthy file keeps its threads")
+	quickModes := []Mode{{Threads: 8}, {Threads: 1}}
+	for _, mode := range quickModes {
+		_, damaged := decodeAll(t, healthy, mode)
+		require.False(t, damaged, "a healthy file keeps its decoder")
+	}
 
 	first, end := bytes.Index(healthy, []byte("mdat"))+4, bytes.LastIndex(healthy, []byte("moov"))-4
 	random, unheard := rand.New(rand.NewPCG(1, 2)), 0
 	for range 200 {
 		file, at := bytes.Clone(healthy), first+random.IntN(end-first)
 		file[at] ^= 0xff
-		if quick, damaged := decodeAll(t, file, 8); !damaged {
-			unheard++
-			careful, _ := decodeAll(t, file, 1)
-			assert.Equal(t, careful, quick, "with byte %d flipped", at)
+		for _, mode := range quickModes {
+			if quick, damaged := decodeAll(t, file, mode); !damaged {
+				unheard++
+				careful, _ := decodeAll(t, file, Careful)
+				assert.Equal(t, careful, quick, "with byte %d flipped, on %d threads", at, mode.Threads)
+			}
 		}
 	}
 	require.Positive(t, unheard, "some damage keeps the stream in step")

@@ -53,6 +53,10 @@ type Reel struct {
 	seam    time.Duration   // the same, in a leg that the reel has come into from another
 	unshown []time.Duration // pictures that an edit list hides, which the decoder of AV1 gives out all the same
 
+	until    time.Duration // that of EndAfter, or libav.Never
+	beyond   int           // the packets after that which were sent
+	cutShort bool          // the decoder was then told that the stream has ended
+
 	sparse, thorough bool
 	disposed         []time.Duration // pictures that a sparse reel is to drop as they come out
 
@@ -73,7 +77,7 @@ type Reel struct {
 
 // New returns a reel. It reads nothing yet.
 func New(source demux.Source, r *recipe.Recipe) *Reel {
-	return &Reel{source: source, container: &r.Container, p: &r.Picture, doubt: doubt{wary: r.Rules().Decoding == recipe.Wary}}
+	return &Reel{source: source, container: &r.Container, p: &r.Picture, until: libav.Never, doubt: doubt{wary: r.Rules().Decoding == recipe.Wary}}
 }
 
 // Close frees the reel's decoder and demuxer. It can be cued again afterwards.
@@ -95,7 +99,7 @@ func (r *Reel) Stop() {
 	r.decoder, r.ended, r.hurried, r.disordered, r.sent = nil, false, false, false, libav.Never
 	r.unshown, r.seam, r.gradual = nil, libav.Never, false
 	r.packing, r.latest = libav.Packing{}, libav.Never
-	r.disposed = nil
+	r.disposed, r.beyond, r.cutShort = nil, 0, false
 	r.dropField()
 	r.doubt.clear()
 }
@@ -208,6 +212,9 @@ func (r *Reel) decode() error {
 				return err
 			}
 			continue
+		case errors.Is(err, io.EOF) && r.cutShort:
+			r.ended = true
+			return nil
 		case errors.Is(err, io.EOF):
 			if err = r.nextLeg(); err == nil {
 				continue
@@ -260,7 +267,28 @@ func (r *Reel) next() (*libav.Packet, error) {
 	return p, err
 }
 
+// EndAfter has the reel take the stream to end a few pictures after a time, until restore is called.
+func (r *Reel) EndAfter(t time.Duration) (restore func()) {
+	r.until = t
+	return func() {
+		if r.cutShort {
+			r.dropShots(len(r.shots)) // so no cue goes on with this decoder
+		}
+		r.until, r.beyond = libav.Never, 0
+	}
+}
+
+// hasSentAll reports whether the decoder has had every picture up to the time given to EndAfter, and the one after.
+func (r *Reel) hasSentAll() bool {
+	const spared = 2 // a packet may be one field
+	return r.beyond > spared+r.decoder.Reordering()
+}
+
 func (r *Reel) send() error {
+	if r.hasSentAll() {
+		r.cutShort = true
+		return r.decoder.Send(nil)
+	}
 	if len(r.queue) == 0 {
 		p, err := r.next()
 		if errors.Is(err, io.EOF) {
@@ -282,8 +310,12 @@ func (r *Reel) send() error {
 		r.unshown = append(r.unshown, p.PTS)
 	}
 	r.doubt.send(p, r.codec, r.p)
-	if r.withholds(p) {
+	// A picture that the decoder would pass over must not take a thread's turn.
+	if r.withholds(p) || (hurry && demux.Disposable(r.codec, p.Data())) {
 		return nil
+	}
+	if r.until != libav.Never && p.DTS > r.until && !r.thorough {
+		r.beyond++
 	}
 	return r.decoder.Send(p)
 }
