@@ -487,6 +487,7 @@ components:
               start: {type: number, description: "Seconds of the master to skip. It needs `source`, as do the next two, and 0 removes each."}
               end: {type: number, description: The time in the master at which the title ends.}
               loudness: {type: number, example: -23, description: The target in LUFS.}
+              cues: {type: array, items: {type: number}, description: Times in the master for advertisements. An empty list removes them.}
               layout: {type: string, example: 5.1 stereo, description: "What the source's audio channels are, as in a catalogue. It needs `source`."}
               duration: {type: number, description: The seconds of a stand-in title.}
               available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
@@ -592,6 +593,7 @@ components:
         start: {type: number}
         end: {type: number}
         loudness: {type: number}
+        cues: {type: array, items: {type: number}}
         layout: {type: string, description: What its import was told of the audio channels.}
         encoder: {type: string}
         tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}

@@ -66,6 +66,9 @@ func (in nameInputs) name(title TitleID) TitleID {
 func (t *Title) commonInputs(purpose string) nameInputs {
 	p := &t.Plan
 	in := make(nameInputs, 0, 160).texts(purpose, string(t.ID.Base()))
+	for _, cue := range p.Cues {
+		in = in.numbers(0, uint64(cue)) // no timescale is 0
+	}
 	return in.numbers(uint64(p.Timescale), uint64(p.FrameTicks), uint64(p.Frames), uint64(p.SegmentFrames), uint64(p.PartFrames))
 }
 

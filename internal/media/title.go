@@ -31,7 +31,7 @@ type Plan struct {
 	Timescale     uint32 `cbor:"1,keyasint"` // ticks a second
 	FrameTicks    uint32 `cbor:"2,keyasint"` // ticks a frame
 	Frames        uint32 `cbor:"3,keyasint"` // in the whole title
-	SegmentFrames uint32 `cbor:"4,keyasint"` // in every segment but the last
+	SegmentFrames uint32 `cbor:"4,keyasint"` // in every segment but the last, and those beside a cue
 	// PartFrames is the length of a part of video: a run of frames that is encoded alone.
 	PartFrames uint32 `cbor:"5,keyasint"`
 	// Build names the encoder version that makes this title's bytes. No other may.
@@ -49,6 +49,8 @@ type Plan struct {
 	Files []File `cbor:"12,keyasint,omitempty"`
 	// Unwanted has the tracks of files beside the source that an operator has removed. No later import takes them.
 	Unwanted []string `cbor:"13,keyasint,omitempty"`
+	// Cues are the frames, in order, before which advertisements may go. See cues.go.
+	Cues []uint32 `cbor:"20,keyasint,omitempty"`
 }
 
 // File is a further source of tracks, with the encoder version that follows its recipe.
@@ -103,8 +105,8 @@ func (p *Plan) Segments() uint32 { return (p.Frames + p.SegmentFrames - 1) / p.S
 
 // Segment gives the frames of a segment. The index must be below Segments.
 func (p *Plan) Segment(index uint32) Span {
-	first := index * p.SegmentFrames
-	return Span{first, min(p.SegmentFrames, p.Frames-first)}
+	first := p.boundary(index)
+	return Span{first, p.boundary(index+1) - first}
 }
 
 // partFrames is the length of a track's parts. Only video is dear enough to be cut up.
@@ -117,15 +119,22 @@ func (p *Plan) partFrames(r Rendition) uint32 {
 
 // Parts counts the parts of a segment.
 func (p *Plan) Parts(key Key) int {
-	length := p.partFrames(key.Rendition)
-	return int((p.Segment(key.Index).Count + length - 1) / length)
+	whole, length := p.Segment(key.Index), p.partFrames(key.Rendition)
+	isLast := whole.First+whole.Count == p.Frames
+	if isLast || whole.Count == p.SegmentFrames {
+		return int((whole.Count + length - 1) / length)
+	}
+	return int(max(1, min(whole.Count, p.SegmentFrames)/length)) // beside a cue, a part may be longer than usual
 }
 
 // Part gives the frames of one part of a segment.
 func (p *Plan) Part(key Key, part int) Span {
 	whole, length := p.Segment(key.Index), p.partFrames(key.Rendition)
 	skip := uint32(part) * length
-	return Span{whole.First + skip, min(length, whole.Count-skip)}
+	if part == p.Parts(key)-1 {
+		length = whole.Count - skip
+	}
+	return Span{whole.First + skip, length}
 }
 
 // Time is the play time of so many frames.

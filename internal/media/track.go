@@ -213,7 +213,7 @@ func (p *Plan) Peak(size func(index uint32) int) (peak int) {
 	for index := range p.Segments() {
 		bytes, frames := size(index), p.Segment(index).Count
 		if index > 0 && 2*frames < p.SegmentFrames {
-			bytes, frames = bytes+size(index-1), frames+p.SegmentFrames
+			bytes, frames = bytes+size(index-1), frames+p.Segment(index-1).Count
 		}
 		peak = max(peak, int(math.Ceil(float64(8*bytes)/p.Time(frames).Truncate(time.Millisecond).Seconds()*1.001)))
 	}

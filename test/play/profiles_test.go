@@ -61,19 +61,24 @@ func TestPlayersSwitchAmongAProfilesRungsAndAChangeKeepsThoseThatStay(t *testing
 }
 
 // Chromium has no decoder for AC-3, so its players must leave that track out and play the rest.
-func TestPlayersPlayATrimmedTitleThatOffersAC3(t *testing.T) {
+func TestPlayersPlayATrimmedTitleWithACueAndAC3(t *testing.T) {
 	rig.Parallel(t)
 	source := videotest.Make(t, "film.mkv", "-c:v libx264 -preset veryfast -c:a ac3",
-		videotest.Picture("320:180", "30", 240), videotest.Sound(48000, 8)+",pan=5.1(side)|FC=c0")
+		videotest.Picture("320:180", "30", 360), videotest.Sound(48000, 12)+",pan=5.1(side)|FC=c0")
 	c := rig.Up(t, rig.Options{Slots: 2, Flags: []string{"--public"}})
 	c.Wick("profile", "set", "tv", "--rungs", "240", "--pass-ac3")
-	c.Wick("catalog", "import", c.WriteFile("film.csv", "id,source,profile,start,end\nfilm,"+source+",tv,2,6.5\n"))
+	c.Wick("catalog", "import", c.WriteFile("film.csv", "id,source,profile,start,end,cues\nfilm,"+source+",tv,2,10.5,7.3\n"))
 	c.Wick("warm", "film", "--wait")
 	codecs := videotest.Probe(t, "-show_entries", "stream=codec_name,channels", "-of", "csv", c.Nodes[0].URL+"/titles/film/master.m3u8")
 	assert.Contains(t, codecs, "ac3,6")
+	for _, track := range []string{"240p", "audio1", "audio3"} {
+		playlist := string(c.Nodes[0].Get("/titles/film/" + track + "/index.m3u8").Body)
+		assert.Contains(t, playlist, "#EXTINF:5.300000,\n0.m4s\n#EXT-X-CUE-OUT:0\n#EXT-X-CUE-IN\n#EXTINF:2.700000,\n1.m4s\n")
+	}
+	assert.Contains(t, string(c.Nodes[0].Get("/titles/film/manifest.mpd").Body), `presentationTime="477000"`)
 	for _, way := range ways {
 		t.Run(way[0]+" "+way[1], func(t *testing.T) {
-			assert.Equal(t, 135, inBrowser[int](t, 0, "viewings.js", "waitForOpening", way[0], c.Nodes[0].URL+"/titles/film/"+way[1]))
+			assert.Equal(t, 255, inBrowser[int](t, 0, "viewings.js", "waitForOpening", way[0], c.Nodes[0].URL+"/titles/film/"+way[1]))
 		})
 	}
 }

@@ -112,6 +112,31 @@ func TestATrimmedTitleHasAllItsTracksInStep(t *testing.T) {
 	}
 }
 
+func TestACueLosesNoPictureAndNoSample(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	source := videotest.Make(t, "a.mp4", fixedGOPs+"-c:a aac", picture("160:90", "24", 528), sound(48000, 22))
+	plan, notes := probePrepared(t, e, source, recipe.Preparation{Cues: "0s 5.75s 14.125s"})
+	assert.Equal(t, []uint32{138, 339}, []uint32{plan.Segment(1).First, plan.Segment(4).First})
+	assert.Contains(t, notes, "has none at 5.75s")
+	viewing := watch(t, e, plan, media.R144, 0)
+	require.Len(t, viewing.Frames, 528)
+	for n, frame := range viewing.Frames {
+		require.Equal(t, n, frame.Number)
+	}
+	_, click := viewing.Tone(5.65, 5.9)
+	assert.Less(t, click, 0.02)
+
+	plan, _ = probePrepared(t, e, source, recipe.Preparation{Cues: "6s"})
+	copied, _ := track(t, e, plan, media.RSource, 0)
+	assert.Equal(t, pictureHashes(t, source), pictureHashes(t, copied))
+
+	for cues, why := range map[recipe.Times]string{"1m0s": "past its end", "21s": "too near its end", "1s": "very start", "5s 9s": "the one before"} {
+		_, _, err := e.ProbeWith(t.Context(), source, recipe.Options{Preparation: recipe.Preparation{Cues: cues}})
+		assert.ErrorContains(t, err, why)
+	}
+}
+
 var loudnessSummary = regexp.MustCompile(`(?s)Summary:.*I: +(\S+) LUFS.*Peak: +(\S+) dBFS`)
 
 func TestEachTrackComesToItsLoudnessWithoutClipping(t *testing.T) {

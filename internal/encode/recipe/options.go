@@ -24,6 +24,7 @@ type Preparation struct {
 	Start    time.Duration `cbor:"1,keyasint,omitempty"`
 	End      time.Duration `cbor:"2,keyasint,omitempty"`
 	Loudness float64       `cbor:"3,keyasint,omitempty"` // the target, in LUFS
+	Cues     Times         `cbor:"4,keyasint,omitempty"` // in the whole master
 }
 
 // ForFiles keeps only what bears on a title's further files, such as dubs.

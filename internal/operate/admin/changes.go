@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
@@ -296,6 +297,9 @@ func rowOf(id string, c *api.TitleChange) (row catalog.Row, err error) {
 	start, badStart := momentOf("start", c.Start)
 	end, badEnd := momentOf("end", c.End)
 	row.Preparation = catalog.Preparation{Start: start, End: end, Loudness: c.Loudness}
+	if row.Cues, err = cuesOf(c.Cues); err != nil {
+		return row, err
+	}
 	if c.Duration != nil {
 		if row.Duration, err = catalog.Duration(*c.Duration); err != nil {
 			return row, fmt.Errorf("its duration %w", err)
@@ -315,6 +319,21 @@ func momentOf(name string, seconds *float64) (*time.Duration, error) {
 		return nil, fmt.Errorf("its %s must be from 0 to %.0f seconds", name, catalog.MaxDuration.Seconds())
 	}
 	return new(time.Duration(*seconds * float64(time.Second))), nil
+}
+
+func cuesOf(seconds []float64) (*recipe.Times, error) {
+	if seconds == nil {
+		return nil, nil
+	}
+	var times []time.Duration
+	for _, given := range seconds {
+		at, err := momentOf("cues", &given)
+		if err != nil {
+			return nil, err
+		}
+		times = append(times, *at)
+	}
+	return new(recipe.NewTimes(times)), nil
 }
 
 func dateOf(name string, given api.Date, parse func(string) (media.Date, error)) (*media.Date, error) {

@@ -83,6 +83,9 @@ func (h *Handler) detail(ctx context.Context, id string, stale bool, down member
 		reply.Layout, reply.Profile = options.Layout, options.Profile.Name
 		prepared := options.Preparation
 		reply.Start, reply.End, reply.Loudness = ifSet(prepared.Start.Seconds()), ifSet(prepared.End.Seconds()), ifSet(prepared.Loudness)
+		for _, cue := range prepared.Cues.List() {
+			reply.Cues = append(reply.Cues, cue.Seconds())
+		}
 	}
 	if reply.Revisions, err = h.revisions(title.ID); err != nil {
 		return reply, err

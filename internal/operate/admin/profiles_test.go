@@ -118,3 +118,17 @@ func TestATrimIsMediaAndOutlastsEmptyCells(t *testing.T) {
 	assert.Zero(t, f.mustTitle(t, "film").Preparation)
 	assert.Contains(t, f.trackNames(t), "subtitles1")
 }
+
+func TestCuesComeByCatalogueOrByJSON(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,source,cues\nfilm,film.mp4,\"0:00:40.5, 0; 20\"\n")
+	assert.Equal(t, []float64{0, 20, 40.5}, f.mustTitle(t, "film").Cues)
+
+	change := api.TitleChange{Source: new("/library/film.mp4"), Preparation: api.Preparation{Cues: []float64{}}, Replace: true}
+	placed, err := f.client.Placed(t.Context())
+	require.NoError(t, err)
+	var title api.Title
+	require.NoError(t, placed.Call(t.Context(), http.MethodPut, "/api/v1/titles/film", change, &title))
+	assert.Equal(t, 2, title.Revision)
+	assert.Empty(t, title.Cues)
+}

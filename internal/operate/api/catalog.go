@@ -117,9 +117,10 @@ type TitleChange struct {
 
 // Preparation is what is done to a title's master. In a change, 0 removes a value.
 type Preparation struct {
-	Start    *float64 `json:"start,omitempty"`    // seconds
-	End      *float64 `json:"end,omitempty"`      // seconds
-	Loudness *float64 `json:"loudness,omitempty"` // LUFS
+	Start    *float64  `json:"start,omitempty"`    // seconds
+	End      *float64  `json:"end,omitempty"`      // seconds
+	Loudness *float64  `json:"loudness,omitempty"` // LUFS
+	Cues     []float64 `json:"cues,omitzero"`      // seconds; an empty list removes them
 }
 
 // Date is a date as a catalogue has it. In JSON, null is the same as "none".

@@ -22,6 +22,7 @@ const (
 	columnStart
 	columnEnd
 	columnLoudness
+	columnCues
 	columnOtherPaths
 	columnSameFile
 	columnCount
@@ -30,7 +31,7 @@ const (
 var (
 	columnNames = [columnCount]string{
 		"id", "name", "duration", "popularity", "source", "available_from", "available_until",
-		"layout", "profile", "start", "end", "loudness", "other_paths", "same_file",
+		"layout", "profile", "start", "end", "loudness", "cues", "other_paths", "same_file",
 	}
 	// lookalikes are names that must not be passed over, since the title would then play when it may not.
 	lookalikes = [columnCount][]string{

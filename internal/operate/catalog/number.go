@@ -62,7 +62,7 @@ func read(cell string, form *regexp.Regexp, mark rune) (float64, bool) {
 // provenMarks gives the marks that a row's numbers prove its file to use: 5412,5 can only have a
 // decimal comma, while 9,120 proves nothing.
 func (h *header) provenMarks(cells []string) (proven decimalMark) {
-	for _, c := range []column{columnDuration, columnPopularity} {
+	for _, c := range []column{columnDuration, columnPopularity, columnStart, columnEnd} {
 		cell := h.cell(cells, c)
 		if _, _, fits := readings(cell); fits != point|comma {
 			proven |= fits

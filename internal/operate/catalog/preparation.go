@@ -6,6 +6,9 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // The range of a target of loudness, in LUFS.
@@ -18,11 +21,15 @@ const (
 type Preparation struct {
 	Start, End *time.Duration
 	Loudness   *float64
+	Cues       *recipe.Times
 }
 
 func (p Preparation) check(hasSource bool) error {
 	if p != (Preparation{}) && !hasSource {
-		return errors.New("it has a start, an end or a loudness, but no source")
+		return errors.New("it has a start, an end, a loudness or cues, but no source")
+	}
+	if p.Cues != nil && len(p.Cues.List()) > media.MaxCues {
+		return fmt.Errorf("it has more than %d cues", media.MaxCues)
 	}
 	if p.Loudness == nil || *p.Loudness == 0 {
 		return nil
@@ -34,10 +41,13 @@ func (p Preparation) check(hasSource bool) error {
 }
 
 func (p *parser) preparation(cells []string) (prepared Preparation, err error) {
-	if prepared.Start, err = p.moment(cells, columnStart); err != nil {
+	if prepared.Start, err = p.decimal.moment("start", p.cell(cells, columnStart)); err != nil {
 		return prepared, err
 	}
-	if prepared.End, err = p.moment(cells, columnEnd); err != nil {
+	if prepared.End, err = p.decimal.moment("end", p.cell(cells, columnEnd)); err != nil {
+		return prepared, err
+	}
+	if prepared.Cues, err = parseCues(fromText(p.cell(cells, columnCues))); err != nil {
 		return prepared, err
 	}
 	prepared.Loudness, err = parseLoudness(fromText(p.cell(cells, columnLoudness)))
@@ -45,20 +55,43 @@ func (p *parser) preparation(cells []string) (prepared Preparation, err error) {
 }
 
 // moment reads a time in the master.
-func (p *parser) moment(cells []string, c column) (*time.Duration, error) {
-	cell := p.cell(cells, c)
+func (m decimalMark) moment(name, cell string) (*time.Duration, error) {
 	if cell == "" {
 		return nil, nil
 	}
 	if strings.EqualFold(cell, "none") || strings.Trim(cell, "0:.,") == "" {
 		return new(time.Duration), nil
 	}
-	at, err := p.decimal.duration(cell)
+	at, err := m.duration(cell)
 	if err != nil {
-		return nil, fmt.Errorf("%s %s %w", columnNames[c], quote(cell), err)
+		return nil, fmt.Errorf("%s %s %w", name, quote(cell), err)
 	}
 	return &at, nil
 }
+
+// parseCues reads a list of times. A comma could be a decimal mark, so it parts two only if a space follows it.
+func parseCues(cell string) (*recipe.Times, error) {
+	if cell == "" {
+		return nil, nil
+	}
+	if strings.EqualFold(cell, "none") {
+		return new(recipe.Times), nil
+	}
+	var times []time.Duration
+	for word := range strings.FieldsSeq(cueSeparators.Replace(cell)) {
+		if strings.Contains(word, ",") {
+			return nil, fmt.Errorf("cue %s has a comma: put spaces between cues, and a point before fractions", quote(word))
+		}
+		at, err := point.moment("cue", word)
+		if err != nil {
+			return nil, err
+		}
+		times = append(times, *at)
+	}
+	return new(recipe.NewTimes(times)), nil
+}
+
+var cueSeparators = strings.NewReplacer(", ", " ", ";", " ", "|", " ")
 
 var loudnessSpellings = strings.NewReplacer("lufs", "", "lkfs", "", " ", "", ",", ".", "−", "-", "none", "0")
 

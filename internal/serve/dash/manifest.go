@@ -35,6 +35,7 @@ type manifest struct {
 type period struct {
 	ID    string          `xml:"id,attr"`
 	Start string          `xml:"start,attr"`
+	Cues  *eventStream    `xml:"EventStream"`
 	Sets  []adaptationSet `xml:"AdaptationSet"`
 }
 
@@ -73,10 +74,12 @@ type representation struct {
 
 type template struct {
 	Timescale      uint64 `xml:"timescale,attr"`
-	Duration       uint64 `xml:"duration,attr"`
+	Duration       uint64 `xml:"duration,attr,omitempty"`
 	StartNumber    int    `xml:"startNumber,attr"`
 	Initialization string `xml:"initialization,attr"`
 	Media          string `xml:"media,attr"`
+
+	SegmentTimeline *timeline
 }
 
 // Manifest writes the MPD.
@@ -107,7 +110,7 @@ func Manifest(o offer.Offer) []byte {
 	text, _ := xml.MarshalIndent(manifest{ // fails only for a type that XML has no form of
 		Prefixes: prefixesOf(o), Profiles: "urn:mpeg:dash:profile:isoff-live:2011", Type: "static",
 		Duration: duration(o.Plan.Length()), MinBufferTime: duration(media.SegmentLength),
-		Period: period{ID: "0", Start: "PT0S", Sets: sets},
+		Period: period{ID: "0", Start: "PT0S", Cues: cuesOf(o.Plan), Sets: sets},
 	}, "", " ")
 	return slices.Concat([]byte(xml.Header), text, []byte("\n"))
 }
@@ -133,8 +136,12 @@ func newRepresentation(o offer.Offer, t offer.Track) representation {
 	if own := uint64(t.Timescale); ticks*own%scale == 0 {
 		scale, ticks = own, ticks*own/scale
 	}
+	var listed *timeline
+	if len(plan.Cues) > 0 {
+		scale, ticks, listed = uint64(plan.Timescale), 0, timelineOf(plan)
+	}
 	return representation{ID: t.Rendition.String(), Codecs: t.Codecs, Bandwidth: t.Bandwidth, SegmentTemplate: template{
-		Timescale: scale, Duration: ticks, Initialization: t.Folder + "$RepresentationID$/init.mp4",
+		Timescale: scale, Duration: ticks, SegmentTimeline: listed, Initialization: t.Folder + "$RepresentationID$/init.mp4",
 		Media: t.Folder + "$RepresentationID$/$Number$.m4s" + offer.Query(o.Ticket),
 	}}
 }

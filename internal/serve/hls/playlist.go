@@ -6,7 +6,9 @@
 package hls
 
 import (
+	"encoding/binary"
 	"fmt"
+	"slices"
 	"strconv"
 	"time"
 
@@ -21,21 +23,42 @@ type Timeline struct {
 	timescale, frameTicks, frames, segmentFrames uint32
 	text                                         bool // its segments are WebVTT, which needs no init segment
 	keyLines                                     string
+	cues                                         string // four bytes for each
 }
 
 // TimelineOf gives the timeline of one of a plan's tracks.
 func TimelineOf(p *media.Plan, r media.Rendition) Timeline {
-	return Timeline{p.Timescale, p.FrameTicks, p.Frames, p.SegmentFrames, r.Kind() == media.Subtitles, ""}
+	var cues []byte
+	for _, cue := range p.Cues {
+		cues = binary.BigEndian.AppendUint32(cues, cue)
+	}
+	return Timeline{p.Timescale, p.FrameTicks, p.Frames, p.SegmentFrames, r.Kind() == media.Subtitles, "", string(cues)}
 }
+
+// plan has only what fixes the segments' boundaries.
+func (t Timeline) plan() *media.Plan {
+	plan := &media.Plan{Timescale: t.timescale, FrameTicks: t.frameTicks, Frames: t.frames, SegmentFrames: t.segmentFrames}
+	for cue := range slices.Chunk([]byte(t.cues), 4) {
+		plan.Cues = append(plan.Cues, binary.BigEndian.Uint32(cue))
+	}
+	return plan
+}
+
+// breakLines mark a break of no length, which tells a stitcher to insert its advertisements and to replace nothing.
+const breakLines = "#EXT-X-CUE-OUT:0\n#EXT-X-CUE-IN\n"
 
 // Playlist writes the media playlist that all viewers share.
 func (t Timeline) Playlist() []byte { return t.ViewersPlaylist("", "") }
 
 // ViewersPlaylist writes a media playlist whose files are in another folder, and whose segments have a query.
 func (t Timeline) ViewersPlaylist(folder, query string) []byte {
-	plan := media.Plan{Timescale: t.timescale, FrameTicks: t.frameTicks, Frames: t.frames, SegmentFrames: t.segmentFrames}
+	plan := t.plan()
 	last := plan.Segments() - 1
-	longest := plan.Time(plan.Segment(0).Count)
+	var frames uint32 // that the entry stands for
+	for index := range last + 1 {
+		frames = max(frames, plan.Segment(index).Count)
+	}
+	longest := plan.Time(frames)
 	entry := entryFor(longest)
 
 	out := append(make([]byte, 0, 256+int(last+1)*(len(entry)+len(folder)+len(query)+len("99999.m4s\n"))), header...)
@@ -45,8 +68,12 @@ func (t Timeline) ViewersPlaylist(folder, query string) []byte {
 		out = fmt.Appendf(out, "#EXT-X-MAP:URI=%q\n", folder+initName)
 	}
 	for index := range last + 1 {
-		if index == last {
-			entry = entryFor(plan.Time(plan.Segment(last).Count))
+		if plan.Segment(index).Count != frames {
+			frames = plan.Segment(index).Count
+			entry = entryFor(plan.Time(frames))
+		}
+		if plan.HasCue(index) {
+			out = append(out, breakLines...)
 		}
 		out = append(out, entry...)
 		out = append(out, folder...)

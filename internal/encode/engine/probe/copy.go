@@ -34,12 +34,13 @@ func copiedRung(t *demux.Track, plan *media.Plan, r *recipe.Recipe, f *film) (re
 		return recipe.Rung{}, err
 	}
 	sizes := make([]int, plan.Segments())
-	for i, picture := range pictures {
-		const growth = 64 // a length takes a byte more than a start code, in each slice
-		sizes[i/int(plan.SegmentFrames)] += picture.Size + growth
-	}
-	for index := range sizes {
-		sizes[index] += fmp4.Overhead(int(plan.Segment(uint32(index)).Count))
+	for index := range plan.Segments() {
+		own := picturesOf(pictures, plan.Segment(index))
+		sizes[index] = fmp4.Overhead(len(own))
+		for _, picture := range own {
+			const growth = 64 // a length takes a byte more than a start code, in each slice
+			sizes[index] += picture.Size + growth
+		}
 	}
 	peak := plan.Peak(func(index uint32) int { return sizes[index] })
 	return recipe.Rung{
@@ -87,27 +88,35 @@ func playersKnowMatrix(t *demux.Track, p *recipe.Picture) bool {
 // checkAligned says why the stream's pictures are not the title's frames, one for one, with an IDR to begin each segment.
 func checkAligned(pictures []demux.Picture, plan *media.Plan, r *recipe.Recipe) error {
 	// Pictures that are decoded early lie a tick apart, so a frame needs room for a segment's worth.
-	hasFineClock := plan.FrameTicks > plan.SegmentFrames
+	hasFineClock := plan.FrameTicks > 2*plan.SegmentFrames
 	if r.Picture.Clock != recipe.Stamped || r.Picture.Every > 1 || !hasFineClock {
 		return errors.New("its frame rate is not the title's")
 	}
-	length := int(plan.SegmentFrames)
-	reachesLastSegment := len(pictures) > int(plan.Segments()-1)*length
-	if !reachesLastSegment {
+	if len(pictures) <= int(plan.Segment(plan.Segments()-1).First) {
 		return errors.New("its audio goes on long after its video")
 	}
-	for i := 0; i < len(pictures); i += length {
-		if first := pictures[i]; !first.IDR || remux.FrameAt(plan, r, first.PTS) != int64(i) {
-			return fmt.Errorf("it needs an IDR picture every %d frames, and has none at %s", length, plan.Time(uint32(i)).Round(time.Second))
+	for index := range plan.Segments() {
+		first := plan.Segment(index).First
+		if !pictures[first].IDR || remux.FrameAt(plan, r, pictures[first].PTS) != int64(first) {
+			return fmt.Errorf("it needs an IDR picture to begin each segment, and has none at %s", plan.Time(first).Round(10*time.Millisecond))
 		}
 	}
-	shown := make([]bool, min(len(pictures), int(plan.Frames)))
-	for i, picture := range pictures {
-		frame := int(remux.FrameAt(plan, r, picture.PTS))
-		if frame < 0 || frame >= len(shown) || frame/length != i/length || shown[frame] {
-			return errors.New("its frame rate varies, or it is trimmed between pictures that need each other")
+	for index := range plan.Segments() {
+		span := plan.Segment(index)
+		own := picturesOf(pictures, span)
+		shown := make([]bool, len(own))
+		for _, picture := range own {
+			frame := int(remux.FrameAt(plan, r, picture.PTS)) - int(span.First)
+			if frame < 0 || frame >= len(shown) || shown[frame] {
+				return errors.New("its frame rate varies, or it is trimmed between pictures that need each other")
+			}
+			shown[frame] = true
 		}
-		shown[frame] = true
 	}
 	return nil
+}
+
+// picturesOf has fewer than a span's frames if the audio outlasts the video.
+func picturesOf(pictures []demux.Picture, span media.Span) []demux.Picture {
+	return pictures[span.First:min(len(pictures), int(span.First+span.Count))]
 }

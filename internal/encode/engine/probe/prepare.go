@@ -3,6 +3,7 @@
 package probe
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
@@ -34,6 +35,19 @@ func trim(plan *media.Plan, r *recipe.Recipe, f *film) error {
 	r.Origin += r.Master.Skipped
 	plan.Frames = uint32(end - first)
 	return nil
+}
+
+// placeCues puts each cue at the nearest frame of a plan that has been trimmed.
+func placeCues(plan *media.Plan, r *recipe.Recipe, f *film) error {
+	for _, at := range r.Options.Preparation.Cues.List() {
+		frame := f.frames(at) - f.frames(r.Master.Skipped)
+		if frame < 0 || frame > int64(plan.Frames) {
+			return encode.Fault("its cue at %s is before its start or past its end", at)
+		}
+		plan.Cues = append(plan.Cues, uint32(frame))
+	}
+	plan.Cues = slices.Compact(plan.Cues)
+	return plan.CheckCues()
 }
 
 // skipInSidecars has files of subtitles, whose times are the whole master's, begin where the title does.

@@ -67,6 +67,9 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err := trim(plan, r, film); err != nil {
 		return nil, nil, err
 	}
+	if err := placeCues(plan, r, film); err != nil {
+		return nil, nil, err
+	}
 
 	// To find a stream's cues can take a second reading of the file, which runs beside the sample encodes.
 	var (

@@ -250,7 +250,7 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		for n := range plan.Parts(key) {
 			if span := plan.Part(key, n); t.recipe.Picture.Steered && !slices.Contains(s.short, span) {
 				bytes += rung.Budget * int(span.Count)
-			} else if span.Count == plan.PartFrames {
+			} else if span.Count >= plan.PartFrames {
 				bytes += min(t.bytes(span, r), rung.Budget*int(span.Count))
 			} else {
 				bytes += t.bytes(span, r)

@@ -26,7 +26,7 @@ func Tracks(source demux.Source, addition *wire.Addition) (plan *media.Plan, not
 	film := addition.Film
 	plan = &media.Plan{
 		Timescale: film.Timescale, FrameTicks: film.FrameTicks, Frames: film.Frames,
-		SegmentFrames: film.SegmentFrames, PartFrames: film.PartFrames,
+		SegmentFrames: film.SegmentFrames, PartFrames: film.PartFrames, Cues: film.Cues,
 	}
 	r := &recipe.Recipe{Version: recipe.Version, Edition: media.ByChannels}
 	r.Options = recipe.OptionsOf(film).ForFiles()

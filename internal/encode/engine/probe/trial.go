@@ -100,7 +100,7 @@ func (t *trial) bitrate(span media.Span, r media.Rendition) float64 {
 func (t *trial) typical(spans []media.Span, r media.Rendition) float64 {
 	var sizes []int
 	for _, span := range spans {
-		sizes = append(sizes, t.bytes(span, r))
+		sizes = append(sizes, t.bytes(span, r)*int(t.plan.PartFrames)/int(max(span.Count, t.plan.PartFrames)))
 	}
 	slices.Sort(sizes)
 	return float64(8*sizes[(len(sizes)-1)/2]) / t.plan.Time(t.plan.PartFrames).Seconds()

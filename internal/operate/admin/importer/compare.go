@@ -258,7 +258,7 @@ func (f *finding) difference(old *media.Title) (string, error) {
 	case compared && f.reprofiled:
 		return "its profile", nil
 	case compared && f.reprepared:
-		return "its start, end or loudness", nil
+		return "its start, end, loudness or cues", nil
 	case compared && f.same == nil:
 		plan.Source = &media.Source{}
 	case f.plan != nil && f.plan.StandIn != nil && plan.StandIn != nil:

@@ -43,7 +43,7 @@ type finding struct {
 	unverified   bool // it was only not found to differ
 	relaid       bool // the row gives the same source another layout
 	reprofiled   bool // or another profile
-	reprepared   bool // or another start, end or loudness
+	reprepared   bool // or another start, end, loudness or cues
 	redoesFiles  bool // the title's further files must be planned again too
 	// movedWith has the title's other files that have moved with its source.
 	movedWith []ledger.Relocation
@@ -231,6 +231,9 @@ func prepare(p recipe.Preparation, given catalog.Preparation) (recipe.Preparatio
 	}
 	if given.Loudness != nil {
 		p.Loudness = *given.Loudness
+	}
+	if given.Cues != nil {
+		p.Cues = *given.Cues
 	}
 	if p.End > 0 && p.End <= p.Start {
 		return p, fmt.Errorf("its end at %s is not after its start at %s", p.End, p.Start)

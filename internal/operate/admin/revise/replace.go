@@ -81,7 +81,7 @@ func sameGrid(a, b *media.Plan) bool {
 	grid := func(p *media.Plan) [5]uint32 {
 		return [...]uint32{p.Timescale, p.FrameTicks, p.Frames, p.SegmentFrames, p.PartFrames}
 	}
-	return grid(a) == grid(b)
+	return grid(a) == grid(b) && slices.Equal(a.Cues, b.Cues)
 }
 
 // replacement builds the next list from the one that the title has, and the one that a probe found.
