@@ -108,6 +108,7 @@ type Standing struct {
 	Next      media.TitleID
 	HadSource bool // it is deleted, and was no stand-in
 	Decided   Decisions
+	Warm      bool // an operator has asked for it to be wholly saved
 	// Ended says that an operator deleted the whole title in this ledger. Tombstones that were merged never prove that.
 	Ended bool
 	// Availability is the title's, or what it will have once it is imported.
@@ -141,7 +142,7 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 	if err != nil {
 		return s, err
 	}
-	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Decided: listed.Decided, Availability: listed.Availability}
+	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Warm: listed.Warm, Decided: listed.Decided, Availability: listed.Availability}
 	stored, used, err := storedTitleOf(db, id.At(listed.Revision))
 	if !used && err == nil && listed != firstListing {
 		s.Availability, err = afterUndeletion(db, id)

@@ -7,7 +7,7 @@ import (
 )
 
 // secretPrefixes begin the settings whose values a backup must not show.
-var secretPrefixes = []string{WrappingPrefix, SigningPrefix}
+var secretPrefixes = []string{WrappingPrefix, SigningPrefix, WebhookPrefix}
 
 // IsSecret reports whether a backup has a setting's value sealed.
 func IsSecret(name string) bool {

@@ -19,17 +19,19 @@ const (
 	SigningPrefix = "signing/"
 	// WrappingPrefix begins the keys under which titles' content keys are stored.
 	WrappingPrefix = "wrapping/"
+	// WebhookPrefix and a name hold a webhook's address and key.
+	WebhookPrefix = "webhook/"
 )
 
 // CredentialPrefixes lists them all.
-var CredentialPrefixes = []string{TokenPrefix, SigningPrefix, WrappingPrefix}
+var CredentialPrefixes = []string{TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix}
 
 func isCredential(name string) bool {
 	return slices.ContainsFunc(CredentialPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func isSwitch(name string) bool {
-	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix, WrappingPrefix}
+	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix}
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 

@@ -146,6 +146,10 @@ func New(cfg Config) *Handler {
 	h.handle("POST /api/v1/tokens/{name}", h.createToken)
 	h.handle("DELETE /api/v1/tokens/{name}", h.restricts(h.revokeToken))
 
+	h.handle("GET /api/v1/webhooks", h.listWebhooks)
+	h.handle("POST /api/v1/webhooks/{name}", h.addWebhook)
+	h.handle("DELETE /api/v1/webhooks/{name}", h.removeWebhook)
+
 	h.handle("GET /api/v1/read-lease", h.readLeaseLength)
 	h.handle("PUT /api/v1/read-lease", h.setReadLeaseLength)
 	h.handle("POST /api/v1/prewarm/pause", h.pausePrewarm(true))

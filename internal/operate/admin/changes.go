@@ -87,7 +87,7 @@ func (h *Handler) pin(ctx context.Context, id string, cmd *ledger.Command) error
 	}
 	now := time.Now()
 	if !title.Warmable(now) {
-		return refusal(http.StatusConflict, "%s is %s, so it is not warmed", id, stateOf(title, now))
+		return refusal(http.StatusConflict, "%s is %s, so it is not warmed", id, api.StateOf(title.Availability, now))
 	}
 	when := binary.BigEndian.AppendUint64(nil, uint64(now.UnixNano())+uint64(len(cmd.Settings)))
 	cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.WarmPrefix + string(title.ID), Value: when})

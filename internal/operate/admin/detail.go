@@ -27,7 +27,7 @@ func describe(title *media.Title) api.Title {
 	described := api.Title{
 		ID: string(title.ID.Base()), Revision: title.ID.Revision(), Name: title.Name, Popularity: title.Popularity,
 		Duration: title.Plan.Length().Seconds(), Segments: int(title.Plan.Segments()),
-		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(), State: stateOf(title, time.Now()),
+		SegmentDuration: title.Plan.Time(title.Plan.SegmentFrames).Seconds(), State: api.StateOf(title.Availability, time.Now()),
 		Protected: title.Protection != "", Staged: title.Staged, LiveRevision: liveRevision(title),
 	}
 	if title.From != 0 {
@@ -37,18 +37,6 @@ func describe(title *media.Title) api.Title {
 		described.AvailableUntil = min(title.Until, lastDate).Time()
 	}
 	return described
-}
-
-func stateOf(title *media.Title, now time.Time) string {
-	switch {
-	case title.Withdrawn:
-		return api.Withdrawn
-	case !title.Warmable(now):
-		return api.Expired
-	case !title.Plays(now):
-		return api.Embargoed
-	}
-	return api.Available
 }
 
 func (h *Handler) title(r *http.Request) (any, error) {

@@ -80,7 +80,7 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 			setting.Value, joined = nil, joined.Join(merge.Decided(joined[0].Stamp, merge.Secret("")), order)
 		case isNamed && (joined.Disputed() || joined.Has("")):
 			setting.Value = nil
-		case joined.Disputed():
+		case name == tokenSetting && joined.Disputed():
 			// No admin token is known to be the latest, and each may be the one that another was meant to revoke.
 			_, setting = h.drawToken(nil)
 		}

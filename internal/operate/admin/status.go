@@ -98,6 +98,7 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	reply.ReadLeaseLeft = h.ReadLease.Left().Seconds()
 	reply.Unready, reply.History = process.Unready, process.History
 	reply.Recovered, reply.AwaitsRestore, reply.HalfRotated = h.Consensus.History().Recovered(), h.awaitsRestore(), Authorities(h.Ledger) != nil
+	reply.FailingWebhooks = h.failingWebhooks()
 	reply.RemovedWithSecret, reply.Blank = h.removedWithSecret(), h.Ledger.Applied() == 0
 	// A node that is up has followed this history since it was heard.
 	reply.Apart = slices.DeleteFunc(process.Apart, func(id string) bool {

@@ -10,6 +10,8 @@ import (
 	"net/http"
 	"net/url"
 	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Title is one revision of an entry of the catalogue. Listings leave out the fields from Source onward.
@@ -58,6 +60,19 @@ const (
 	Embargoed = "embargoed"
 	Expired   = "expired"
 )
+
+// StateOf is the state of a title at some time.
+func StateOf(a media.Availability, now time.Time) string {
+	switch {
+	case a.Withdrawn:
+		return Withdrawn
+	case !a.Warmable(now):
+		return Expired
+	case !a.Plays(now):
+		return Embargoed
+	}
+	return Available
+}
 
 // Track is one rendition of a title.
 type Track struct {

@@ -50,6 +50,8 @@ type Cluster struct {
 	Disputed []string `json:"disputed,omitempty"`
 	// HalfRotated says that a rotation of the secret is under way, or was cut short.
 	HalfRotated bool `json:"half_rotated,omitempty"`
+	// FailingWebhooks names those that have an event which could not be delivered yet.
+	FailingWebhooks []string `json:"failing_webhooks,omitempty"`
 	// RemovedWithSecret lists the removed nodes whose cluster file still has the secret.
 	RemovedWithSecret []string `json:"removed_with_secret,omitempty"`
 	// Blank says that this node's ledger is empty.

@@ -67,6 +67,7 @@ func List(c api.Cluster, all bool) []string {
 	lasts := time.Duration(c.Room.Lasts) * time.Second
 	note(lasts > 0 && lasts < roomWarning, "At the viewers' pace, the disks are full in %s.", Span(lasts))
 	note(c.Restoring, "A ledger restore is running. If it was cut short, run it again.")
+	note(len(c.FailingWebhooks) > 0, `These webhooks fail: %s. "wick webhook list" says why.`, Names(c.FailingWebhooks, all))
 	note(c.HalfRotated, `A rotation of the secret is unfinished, so the old one may still work: run "wick secret rotate" again, and give every node its file.`)
 	note(len(c.RemovedWithSecret) > 0, `The secret is older than the removal of %s, whose cluster file had it. That file keeps every right until "wick secret rotate --grace 0".`, Names(c.RemovedWithSecret, all))
 	// A ledger that is empty or stale says nothing of what the members run.

@@ -1,0 +1,243 @@
+package webhook
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+const (
+	// lookEvery is how soon the coordinator notices a change. While events wait, rounds follow each other sooner.
+	lookEvery  = 250 * time.Millisecond
+	roundPause = 50 * time.Millisecond
+
+	postsAtOnce       = 16
+	settingsPerCommit = 8
+	firstRetry        = time.Second
+	lastRetry         = time.Minute
+)
+
+// Config is what the sender needs of its node.
+type Config struct {
+	Ledger *ledger.Ledger
+	// Leading gives the epoch in which this node coordinates a cluster that serves, or zero.
+	Leading func() member.Epoch
+	Barrier func(context.Context) error
+	Commit  func(context.Context, ledger.Command) (*ledger.Result, error)
+	// AwaitTakedown returns once no node serves what the ledger has taken down.
+	AwaitTakedown func(context.Context) ([]member.ID, error)
+	Transport     http.RoundTripper
+	Log           *slog.Logger
+}
+
+// Run keeps a courier running for each hook whenever this node is the coordinator, until ctx ends.
+func (cfg Config) Run(ctx context.Context) {
+	type job struct {
+		hook  string
+		epoch member.Epoch
+	}
+	var couriers sync.WaitGroup
+	defer couriers.Wait()
+	running := map[job]context.CancelFunc{}
+	for sleep.For(ctx, lookEvery) {
+		wanted := map[job]Hook{}
+		if epoch := cfg.Leading(); epoch != 0 {
+			for _, hook := range All(cfg.Ledger) {
+				wanted[job{hook.id(), epoch}] = hook
+			}
+		}
+		for j, stop := range running {
+			if _, isWanted := wanted[j]; !isWanted {
+				stop()
+				delete(running, j)
+			}
+		}
+		for j, hook := range wanted {
+			if running[j] == nil {
+				own, stop := context.WithCancel(ctx)
+				running[j] = stop
+				couriers.Go(func() { cfg.keepDelivering(own, hook) })
+			}
+		}
+	}
+}
+
+// keepDelivering starts afresh from the ledger after any failure of the cluster's own.
+func (cfg Config) keepDelivering(ctx context.Context, hook Hook) {
+	for {
+		err := cfg.Barrier(ctx)
+		if err == nil {
+			c := &courier{
+				Config: cfg, hook: hook, titles: newTitles(cfg.Ledger), told: loadTold(cfg.Ledger, hook),
+				retries: map[subject]retry{}, trouble: hook.Trouble(cfg.Ledger),
+			}
+			err = c.run(ctx)
+		}
+		if !sleep.For(ctx, firstRetry) {
+			return
+		}
+		cfg.Log.Warn("a webhook's events are held up", "webhook", hook.Name, "error", err)
+	}
+}
+
+// courier delivers one hook's events.
+type courier struct {
+	Config
+	hook   Hook
+	titles *titles
+	told   *told
+
+	// Takedowns go first, since a purge may hang on one. A subject may be listed twice, or be delivered already.
+	takedowns, others []subject
+	retries           map[subject]retry
+	trouble           string // as the ledger has it
+}
+
+// retry is an event that has failed.
+type retry struct {
+	at    time.Time // zero once it is listed again
+	pause time.Duration
+	err   error
+}
+
+func (c *courier) run(ctx context.Context) error {
+	for {
+		if err := c.look(ctx); err != nil {
+			return err
+		}
+		round := c.nextRound()
+		// An attempt is recorded before it is made. Otherwise a receiver could be left with a state that
+		// the next coordinator does not know it to have heard, and so would never correct.
+		if err := c.save(ctx); err != nil {
+			return err
+		}
+		c.post(ctx, round)
+		pause := lookEvery
+		if len(round) > 0 {
+			pause = roundPause
+		}
+		if !sleep.For(ctx, pause) {
+			return ctx.Err()
+		}
+	}
+}
+
+// look lists the subjects that have changed, and those whose retry is due.
+func (c *courier) look(ctx context.Context) error {
+	changed, err := c.titles.refresh()
+	if err != nil {
+		return err
+	}
+	changed = slices.DeleteFunc(changed, func(s subject) bool { return !c.isDue(s) })
+	// A cache that is purged any sooner could fill again from a node that is cut off.
+	if slices.ContainsFunc(changed, c.isTakedown) {
+		if _, err := c.AwaitTakedown(ctx); err != nil {
+			return err
+		}
+	}
+	slices.SortFunc(changed, func(a, b subject) int { return cmp.Compare(shardOf(a), shardOf(b)) })
+	for _, s := range changed {
+		c.list(s)
+	}
+	for s, r := range c.retries {
+		if !r.at.IsZero() && time.Now().After(r.at) {
+			r.at = time.Time{}
+			c.retries[s] = r
+			c.list(s)
+		}
+	}
+	return nil
+}
+
+func (c *courier) isTakedown(s subject) bool {
+	kind := c.titles.facts[s].Type
+	return kind == withdrawn || kind == gone
+}
+
+func (c *courier) isDue(s subject) bool {
+	f, holds := c.titles.facts[s]
+	last := c.told.get(s)
+	delivered := last.Delivered && last.Version == f.version
+	return holds && !delivered
+}
+
+func (c *courier) list(s subject) {
+	if c.isTakedown(s) {
+		c.takedowns = append(c.takedowns, s)
+	} else {
+		c.others = append(c.others, s)
+	}
+}
+
+// nextRound takes the subjects to post now, and notes their events as begun.
+func (c *courier) nextRound() (round []subject) {
+	for _, waiting := range []*[]subject{&c.takedowns, &c.others} {
+		for len(*waiting) > 0 && len(round) < postsAtOnce {
+			s := (*waiting)[0]
+			*waiting = (*waiting)[1:]
+			if !c.isDue(s) {
+				delete(c.retries, s)
+			} else if !slices.Contains(round, s) {
+				round = append(round, s)
+			}
+		}
+	}
+	for _, s := range round {
+		last, version := c.told.get(s), c.titles.facts[s].version
+		if last.Version != version {
+			c.told.set(s, notice{Version: version, Serial: last.Serial + 1})
+		}
+	}
+	return round
+}
+
+func (c *courier) post(ctx context.Context, round []subject) {
+	failures := make([]error, len(round))
+	var posts sync.WaitGroup
+	for i, s := range round {
+		posts.Go(func() { failures[i] = c.hook.post(ctx, c.Transport, c.told.eventID(s), c.titles.facts[s].event) })
+	}
+	posts.Wait()
+	for i, s := range round {
+		if failures[i] != nil {
+			pause := min(max(2*c.retries[s].pause, firstRetry), lastRetry)
+			c.retries[s] = retry{time.Now().Add(pause), pause, failures[i]}
+			continue
+		}
+		sent := c.told.get(s)
+		sent.Delivered = true
+		c.told.set(s, sent)
+		delete(c.retries, s)
+	}
+}
+
+// save commits what the receiver was told, and whether it is in trouble.
+func (c *courier) save(ctx context.Context) error {
+	settings := c.told.takeUnsaved()
+	trouble := ""
+	for _, r := range c.retries {
+		trouble = cmp.Or(c.trouble, r.err.Error())
+		break
+	}
+	if trouble != c.trouble {
+		c.trouble = trouble
+		settings = append(settings, ledger.Setting{Name: c.hook.stateName("trouble"), Value: []byte(trouble)})
+		if trouble != "" {
+			c.Log.Warn("a webhook fails, and is tried again", "webhook", c.hook.Name, "error", trouble)
+		}
+	}
+	for some := range slices.Chunk(settings, settingsPerCommit) {
+		if _, err := c.Commit(ctx, ledger.Command{Settings: some}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package webhook
+
+import (
+	"bytes"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+const (
+	postTimeout = 10 * time.Second
+	maxAnswer   = 4 << 10 // that is read, so that the connection can be used again
+)
+
+// event is the body of a request, in the form of Standard Webhooks.
+type event struct {
+	Type      string    `json:"type"`
+	Timestamp time.Time `json:"timestamp"` // when the coordinator noticed it
+	Data      eventData `json:"data"`
+}
+
+type eventData struct {
+	ID       media.TitleID `json:"id"`
+	Revision int           `json:"revision,omitempty"`
+	Reason   string        `json:"reason,omitempty"`
+}
+
+// The types of event.
+const (
+	ready     = "title.ready"
+	broken    = "title.broken"
+	withdrawn = "title.withdrawn"
+	gone      = "title.gone"
+	warm      = "title.warm"
+)
+
+func (h Hook) signature(id, timestamp string, body []byte) string {
+	mac := hmac.New(sha256.New, h.Key)
+	mac.Write([]byte(id + "." + timestamp + "."))
+	mac.Write(body)
+	return "v1," + base64.StdEncoding.EncodeToString(mac.Sum(nil))
+}
+
+// post makes one attempt. It follows no redirect. Its error does not quote the URL, which may have a password.
+func (h Hook) post(ctx context.Context, transport http.RoundTripper, id string, e event) error {
+	ctx, cancel := context.WithTimeout(ctx, postTimeout)
+	defer cancel()
+	body, err := json.Marshal(e)
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, h.URL, bytes.NewReader(body))
+	if err != nil {
+		return errors.New("its URL is not valid")
+	}
+	timestamp := strconv.FormatInt(time.Now().Unix(), 10)
+	request.Header.Set("Content-Type", "application/json")
+	request.Header.Set("Webhook-Id", id)
+	request.Header.Set("Webhook-Timestamp", timestamp)
+	request.Header.Set("Webhook-Signature", h.signature(id, timestamp, body))
+
+	client := http.Client{Transport: transport, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+	answer, err := client.Do(request)
+	if err != nil {
+		return errors.Unwrap(err)
+	}
+	defer answer.Body.Close()
+	_, _ = io.CopyN(io.Discard, answer.Body, maxAnswer)
+	if answer.StatusCode/100 != 2 {
+		return fmt.Errorf("it answered %d", answer.StatusCode)
+	}
+	return nil
+}

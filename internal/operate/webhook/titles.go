@@ -1,0 +1,211 @@
+package webhook
+
+import (
+	"errors"
+	"fmt"
+	"hash/fnv"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/source/renew"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+// subject is one thing that a receiver is kept up to date on: whether a title plays, or that it is warm.
+type subject struct {
+	_      struct{} `cbor:",toarray"`
+	Title  media.TitleID
+	Warmth bool
+}
+
+// fact is how a subject stands.
+type fact struct {
+	event
+	// version differs between two facts that each deserve an event, such as two withdrawals with a release between.
+	version uint64
+}
+
+func newFact(kind string, data eventData, decided member.LogIndex) fact {
+	hash := fnv.New64a()
+	fmt.Fprint(hash, kind, " ", data.Revision, " ", decided)
+	if kind == withdrawn { // a title may pass from its embargo to its expiry with no decision
+		fmt.Fprint(hash, data.Reason)
+	}
+	return fact{event{kind, time.Now().UTC(), data}, hash.Sum64()}
+}
+
+// titles follows the catalogue. After one walk, it reads only the titles that may have changed.
+type titles struct {
+	ledger *ledger.Ledger
+	facts  map[subject]fact
+
+	walked  bool
+	version uint64 // of the catalogue
+	// A title's facts can also change without the catalogue, if it has a pin, a fault, or a date ahead.
+	pinned []media.TitleID
+	faults map[media.TitleID]string
+	dates  map[media.TitleID]media.Availability
+}
+
+func newTitles(l *ledger.Ledger) *titles {
+	return &titles{ledger: l, facts: map[subject]fact{}, dates: map[media.TitleID]media.Availability{}}
+}
+
+// refresh brings the facts up to date, and lists those that are new. After an error it must not be used again.
+func (t *titles) refresh() (changed []subject, _ error) {
+	ids, err := t.changedInCatalogue()
+	if err != nil {
+		return nil, err
+	}
+	ids = slices.Concat(ids, t.changedPins(), t.changedFaults(), t.passedDates())
+	for i, id := range ids {
+		ids[i] = id.Base()
+	}
+	slices.Sort(ids)
+	for _, id := range slices.Compact(ids) {
+		facts, err := t.read(id)
+		if err != nil {
+			return nil, err
+		}
+		for _, s := range []subject{{Title: id}, {Title: id, Warmth: true}} {
+			next, holds := facts[s]
+			if !holds {
+				delete(t.facts, s)
+			} else if next.version != t.facts[s].version {
+				t.facts[s] = next
+				changed = append(changed, s)
+			}
+		}
+	}
+	return changed, nil
+}
+
+func (t *titles) changedInCatalogue() ([]media.TitleID, error) {
+	ids, version, known := t.ledger.ChangedSince(t.version)
+	t.version = version
+	if known && t.walked {
+		return ids, nil
+	}
+	t.walked = true
+	livingErr := t.ledger.EachTitle(func(title *media.Title) bool {
+		ids = append(ids, title.ID)
+		return true
+	})
+	deletedErr := t.ledger.EachDeleted(func(id media.TitleID, _ uint64) { ids = append(ids, id) })
+	return ids, errors.Join(livingErr, deletedErr)
+}
+
+// changedPins lists the titles that have lost their pin, as one does once it is wholly saved.
+func (t *titles) changedPins() (unpinned []media.TitleID) {
+	for _, id := range t.pinned {
+		if !t.isPinned(id) {
+			unpinned = append(unpinned, id)
+		}
+	}
+	t.pinned = nil
+	for _, pin := range t.ledger.Settings(ledger.WarmPrefix) {
+		t.pinned = append(t.pinned, media.TitleID(strings.TrimPrefix(pin.Name, ledger.WarmPrefix)))
+	}
+	return unpinned
+}
+
+func (t *titles) isPinned(id media.TitleID) bool {
+	_, pinned := t.ledger.Setting(ledger.WarmPrefix + string(id))
+	return pinned
+}
+
+// changedFaults lists the titles that have broken or been mended.
+func (t *titles) changedFaults() (ids []media.TitleID) {
+	before := t.faults
+	t.faults = map[media.TitleID]string{}
+	for _, fault := range renew.Broken(t.ledger) {
+		id := fault.Title.Base()
+		t.faults[id] = fault.Reason
+		if _, known := before[id]; !known {
+			ids = append(ids, id)
+		}
+	}
+	for id := range before {
+		if _, lasts := t.faults[id]; !lasts {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (t *titles) passedDates() (ids []media.TitleID) {
+	now := time.Now()
+	for id, availability := range t.dates {
+		known := t.facts[subject{Title: id}]
+		reason := ""
+		if known.Type == withdrawn {
+			reason = known.Data.Reason
+		}
+		if whyNotPlayed(availability, now) != reason {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func whyNotPlayed(a media.Availability, now time.Time) string {
+	if state := api.StateOf(a, now); state != api.Available {
+		return state
+	}
+	return ""
+}
+
+func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
+	standing, err := t.ledger.Standing(id)
+	if err != nil {
+		return nil, err
+	}
+	delete(t.dates, id)
+	title, decided := standing.Current, standing.Decided
+	if standing.Next == id { // it was never imported
+		return nil, nil
+	}
+	if title == nil {
+		return map[subject]fact{{Title: id}: newFact(gone, eventData{ID: id}, decided.Media)}, nil
+	}
+	if title.From != 0 || title.Until != 0 {
+		t.dates[id] = title.Availability
+	}
+
+	facts := map[subject]fact{}
+	data := eventData{ID: id, Revision: title.ID.Revision()}
+	if standing.Warm && !t.isPinned(title.ID) {
+		saved, savedErr := t.isSaved(title)
+		pinnedAt, err := t.ledger.Switched(ledger.WarmPrefix + string(title.ID))
+		if err := errors.Join(savedErr, err); err != nil {
+			return nil, err
+		}
+		if saved && !title.Withdrawn {
+			facts[subject{Title: id, Warmth: true}] = newFact(warm, data, pinnedAt)
+		}
+	}
+
+	kind := ready
+	if fault, isBroken := t.faults[id]; isBroken {
+		kind, data.Reason = broken, fault
+	}
+	if reason := whyNotPlayed(title.Availability, time.Now()); reason != "" {
+		kind, data.Reason = withdrawn, reason
+	}
+	facts[subject{Title: id}] = newFact(kind, data, max(decided.Withdrawn, decided.From, decided.Until, decided.Held))
+	return facts, nil
+}
+
+func (t *titles) isSaved(title *media.Title) (bool, error) {
+	for _, track := range title.Plan.Tracks() {
+		saved, err := t.ledger.Saved(title.Key(track.Rendition, 0), title.Plan.Segments())
+		if err != nil || slices.Contains(saved, false) {
+			return false, err
+		}
+	}
+	return true, nil
+}

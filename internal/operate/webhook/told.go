@@ -1,0 +1,70 @@
+package webhook
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"hash/crc32"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/wick-cluster/wick/internal/codec"
+	"github.com/wick-cluster/wick/internal/ledger"
+)
+
+// shards is how many settings hold what one receiver was told, so that one event rewrites few bytes.
+const shards = 256
+
+// notice is the last event about a subject that was sent, or was about to be.
+type notice struct {
+	_         struct{} `cbor:",toarray"`
+	Version   uint64   // of the fact
+	Serial    uint32   // counts the subject's events, so that a state that returns has a new id
+	Delivered bool
+}
+
+// told is what one receiver was told.
+type told struct {
+	hook    Hook
+	notices [shards]map[subject]notice
+	unsaved map[int]bool // shards
+}
+
+func shardOf(s subject) int { return int(crc32.ChecksumIEEE([]byte(s.Title)) % shards) }
+
+func (t *told) settingName(shard int) string {
+	return t.hook.stateName(fmt.Sprintf("told/%02x", shard))
+}
+
+func loadTold(l *ledger.Ledger, hook Hook) *told {
+	t := &told{hook: hook, unsaved: map[int]bool{}}
+	for shard := range shards {
+		t.notices[shard] = map[subject]notice{}
+		if value, exists := l.Setting(t.settingName(shard)); exists {
+			_ = codec.Unmarshal(value, &t.notices[shard]) // what can't be read is told again
+		}
+	}
+	return t
+}
+
+func (t *told) get(s subject) notice { return t.notices[shardOf(s)][s] }
+
+func (t *told) set(s subject, n notice) {
+	t.notices[shardOf(s)][s] = n
+	t.unsaved[shardOf(s)] = true
+}
+
+// eventID is the same for each attempt at one event, whichever node makes it.
+func (t *told) eventID(s subject) string {
+	n := t.get(s)
+	return fmt.Sprintf("msg_%.12x", sha256.Sum256(fmt.Appendln(nil, t.hook.id(), s.Title, n.Version, n.Serial)))
+}
+
+// takeUnsaved gives the settings that have changed since the last call.
+func (t *told) takeUnsaved() (settings []ledger.Setting) {
+	for shard := range t.unsaved {
+		value, _ := cbor.Marshal(t.notices[shard]) // strings and numbers can't fail
+		settings = append(settings, ledger.Setting{Name: t.settingName(shard), Value: value})
+	}
+	clear(t.unsaved)
+	return settings
+}
