@@ -210,3 +210,9 @@ func TestBothPartsArePreparedWhenOnlyOneHasASlot(t *testing.T) {
 	e := obey(t, newGate(1), 1, grant(0, 1, ahead(time.Second)), grant(9, 2, ahead(time.Minute)))
 	require.ElementsMatch(t, [][3]int{{0, 0, 1}, {0, 1, 0}}, widths(e), "so that one decoder makes them")
 }
+
+func TestALeaseForOneSlotLeavesTheOthersFree(t *testing.T) {
+	narrow := grant(0, 1, ahead(time.Minute))
+	narrow.OneSlot = true
+	require.ElementsMatch(t, [][3]int{{0, 0, 1}, {0, 1, 0}}, widths(obey(t, newGate(8), 1, narrow)))
+}

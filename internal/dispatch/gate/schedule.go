@@ -60,6 +60,8 @@ func (d *deal) serve(l *lease, waiting bool) {
 			width = 1
 		} else if d.starved && l.priority().Background() {
 			width = 0
+		} else if l.grant.OneSlot && i > 0 && l.parts[i-1].runnable() {
+			width = 0
 		}
 		if (width > 0 || p.task != 0) && !d.hold(l) {
 			d.cancel(p)

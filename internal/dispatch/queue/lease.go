@@ -18,8 +18,9 @@ type lease struct {
 	shared bool      // a helper makes the second part
 	lead   member.ID // if set, this is the helper's lease, and that node gets its part
 
-	tier  media.Priority
-	slots int // what it adds to the worker's load
+	oneSlot bool // its parts are made one after the other
+	tier    media.Priority
+	slots   int // what it adds to the worker's load
 
 	born, termed, sent     time.Time
 	stuck, hung, waiting   time.Time // since when its worker has said so
@@ -73,6 +74,7 @@ func (l *lease) lastPartMaker() *worker {
 func (q *Queue) setTerms(now time.Time, l *lease, width int) {
 	q.serial++
 	l.width, l.serial, l.termed, l.acked = min(width, media.MaxWidth), q.serial, now, false
+	l.oneSlot = q.fitsOneSlot(now, l)
 	l.timed = l.job.want.priority == media.Start
 	q.count(l)
 	q.send(now, l)
@@ -85,7 +87,7 @@ func (q *Queue) count(l *lease) {
 	switch {
 	case l.encoded, j.slight(), !l.waiting.IsZero() && !j.want.priority.Background():
 		slots = 0
-	case !l.shared && l.lead == member.None:
+	case !l.shared && l.lead == member.None && !l.oneSlot:
 		slots *= j.parts
 	}
 	q.occupy(l, slots)
@@ -107,7 +109,7 @@ func (q *Queue) send(now time.Time, l *lease) {
 	l.sent = now
 	o := q.orders(l.worker)
 	o.Grants = append(o.Grants, wire.Grant{
-		Key: j.key, Plan: j.plan, Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead,
+		Key: j.key, Plan: j.plan, Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, OneSlot: l.oneSlot,
 		Terms: wire.Terms{Priority: j.want.priority, Due: j.want.due.Sub(now), Width: l.width},
 	})
 }

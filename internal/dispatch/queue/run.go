@@ -38,6 +38,8 @@ type run struct {
 	worker *worker
 	price  time.Duration // of each segment; 0 for audio, which is cheap, and in the background
 	ends   time.Time
+	// ahead says that no request had come for its last segment by the time that was encoded.
+	ahead bool
 }
 
 type runs struct {
@@ -73,7 +75,7 @@ func (q *Queue) extendRun(now time.Time, j *job, w *worker) {
 	if j.cost.Memory == 0 { // its encoder keeps nothing
 		return
 	}
-	r := run{worker: w, ends: now.Add(runIdle)}
+	r := run{worker: w, ends: now.Add(runIdle), ahead: j.want.priority == media.Lookahead}
 	if j.key.Rendition.Kind() == media.Video && !j.want.priority.Background() {
 		r.price = scale(j.plan.Track(j.key.Rendition).Price, q.factor(j.track()))
 	}
@@ -91,6 +93,17 @@ func (q *Queue) breakRun(l *lease) {
 	if !l.encoded && q.runs.byNext[next].worker == l.worker {
 		q.runs.end(next)
 	}
+}
+
+// fitsOneSlot reports whether a new lease has the time to run on one thread, which saves the cost of passing pictures
+// between cores. The segment should still be saved before it is asked for, or a player would think its line slow.
+func (q *Queue) fitsOneSlot(now time.Time, l *lease) bool {
+	j := l.job
+	unhurried := j.want.priority == media.Lookahead && j.want.due.Sub(now) > media.SegmentLength
+	if !unhurried || l.width > 1 || j.parts == 1 || !q.runs.byNext[j.key].ahead {
+		return false
+	}
+	return time.Duration(j.parts)*q.encodeTime(j, l.worker, 1) <= slowestRun
 }
 
 // booking is the share of a worker's slots that its runs would take, with one more of some price.

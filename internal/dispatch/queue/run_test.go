@@ -105,3 +105,17 @@ func TestPrewarmMakesShortRunsOfAllRungsTogether(t *testing.T) {
 	require.Equal(t, worker, r.holders(lowRung(5)))
 	require.Equal(t, worker, r.holders(key("film-long-gops", 5)))
 }
+
+func TestARunThatIsAheadOfItsViewerTakesOneSlotUntilItIsAskedFor(t *testing.T) {
+	r := newRig(t, 1, 8)
+	oneSlot := func() bool { return r.grants[len(r.grants)-1].Message.OneSlot }
+	r.ask(1, playOn(lowRung(20), 20*time.Second))
+	r.finish(1, lowRung(20), "bytes")
+	r.ask(1, hitBefore(lowRung(21)))
+	require.False(t, oneSlot(), "its viewer had to wait for the last segment")
+	r.finish(1, lowRung(21), "bytes")
+	r.ask(1, hitBefore(lowRung(22)))
+	require.True(t, oneSlot())
+	r.ask(1, playOn(lowRung(22), 20*time.Second))
+	require.False(t, oneSlot())
+}

@@ -34,6 +34,8 @@ type Grant struct {
 	Shared bool `cbor:"6,keyasint,omitempty"`
 	// For, if set, asks only for the second part, to be delivered to that node.
 	For member.ID `cbor:"7,keyasint,omitempty"`
+	// OneSlot asks for the parts to be made one after the other, which takes longer and less CPU.
+	OneSlot bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Release ends a lease, finished or not, unless it was granted again after Serial.
