@@ -14,7 +14,7 @@ const processMemory = 32 << 20
 // Cost implements encode.Encoder. The price is that of a part whose decoder is at hand.
 func (e *Encoder) Cost(p encode.Part) (c encode.Cost) {
 	span := p.Plan.Part(p.Key, p.Number)
-	r, n, err := recipe.OfTrack(p.Plan, p.Key.Rendition)
+	r, n, err := recipeForCost(p.Plan, p.Key.Rendition)
 	switch {
 	case err != nil: // the part fails at once
 	case p.Key.Rendition.Kind() == media.Video && !r.Rungs[n].Method.Copied:
