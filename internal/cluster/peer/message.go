@@ -34,8 +34,12 @@ func (n *Network) Send(to member.ID, ch Channel, msg []byte) { n.send(to, ch, ms
 
 // SendSoon is Send for a message that can wait a little to share a packet with the next. The wait
 // grows with the cluster, as does the traffic of a node that all others talk to.
-func (n *Network) SendSoon(to member.ID, ch Channel, msg []byte) {
-	n.send(to, ch, msg, min(maxLinger, time.Duration(len(n.Members()))*lingerPerMember), soonPatience)
+func (n *Network) SendSoon(to member.ID, ch Channel, msg []byte) { n.SendWithin(to, ch, msg, 0) }
+
+// SendWithin is SendSoon for a message that can wait for some time, if that is longer.
+func (n *Network) SendWithin(to member.ID, ch Channel, msg []byte, wait time.Duration) {
+	usual := min(maxLinger, time.Duration(len(n.Members()))*lingerPerMember)
+	n.send(to, ch, msg, max(usual, wait), soonPatience)
 }
 
 const (

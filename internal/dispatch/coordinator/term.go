@@ -176,11 +176,11 @@ func (t *term) carryOut(e queue.Effects) {
 		})
 	}
 	for _, o := range e.Orders {
-		send := t.Net.SendSoon
 		if slices.ContainsFunc(o.Message.Grants, func(g wire.Grant) bool { return g.Terms.Priority == media.Start }) {
-			send = t.Net.Send
+			t.Net.Send(o.To, peer.Orders, wire.Encode(o.Message))
+		} else {
+			t.Net.SendWithin(o.To, peer.Orders, wire.Encode(o.Message), o.Message.Linger/2)
 		}
-		send(o.To, peer.Orders, wire.Encode(o.Message))
 	}
 	for _, a := range e.Alarms {
 		if t.unlogged++; a.Benched || t.alarms.Allow() {

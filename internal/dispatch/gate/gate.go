@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
@@ -35,6 +36,10 @@ type Gate struct {
 	settled time.Time
 	used    [len(wire.Classes)]time.Duration
 	effects Effects
+
+	linger time.Duration                      // as the last orders gave it
+	listed time.Time                          // when a report last had every lease
+	plans  fading.Map[media.Key, *media.Plan] // by the segment that would continue a run
 }
 
 // New returns a gate that holds no lease.
@@ -51,7 +56,9 @@ func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
 	g.Observe(orders.Epoch)
 	if orders.Epoch > g.obeyed {
 		g.obeyed, g.effects.Report = orders.Epoch, true
+		g.listed = time.Time{}
 	}
+	g.linger = orders.Linger
 	g.settle(now)
 	for _, r := range orders.Releases {
 		if l := g.find(r.Key); l != nil && !l.newerThan(orders.Epoch, r.Serial) {
@@ -79,10 +86,18 @@ func (g *Gate) Tick(now time.Time) {
 	g.schedule(now)
 }
 
+// Linger is how long a result that is no start's may wait to share a packet.
+func (g *Gate) Linger() time.Duration { return g.linger }
+
 // Describe fills in what a report says of the leases.
 func (g *Gate) Describe(now time.Time, r *wire.Report) {
-	r.Slots, r.Held, r.Running = g.Slots, g.Held(now), g.Running()
+	r.Brief = g.linger > 0 && g.obeyed == g.epoch && now.Sub(g.listed) < listEvery
+	if !r.Brief {
+		g.listed = now
+	}
+	r.Slots, r.Held, r.Running = g.Slots, g.held(now, r.Brief), g.Running()
 	for _, l := range g.leases {
+		l.reported = true
 		switch l.state {
 		case stuck:
 			if r.Stuck = append(r.Stuck, l.grant.Key); l.hung() {
@@ -96,10 +111,13 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 }
 
 // Held lists the leases that this node answers for: not parts made for another node, nor local remakes.
-func (g *Gate) Held(now time.Time) []wire.Held {
+func (g *Gate) Held(now time.Time) []wire.Held { return g.held(now, false) }
+
+func (g *Gate) held(now time.Time, brief bool) []wire.Held {
 	held := make([]wire.Held, 0, len(g.leases))
 	for _, l := range g.leases {
-		if l.answers() {
+		leftOut := brief && l.reported && l.epoch == g.epoch
+		if l.answers() && !leftOut {
 			terms := l.grant.Terms
 			terms.Due = l.due.Sub(now)
 			held = append(held, wire.Held{Key: l.grant.Key, Epoch: l.epoch, Serial: l.grant.Serial, Terms: terms})

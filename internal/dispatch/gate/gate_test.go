@@ -216,3 +216,31 @@ func TestALeaseForOneSlotLeavesTheOthersFree(t *testing.T) {
 	narrow.OneSlot = true
 	require.ElementsMatch(t, [][3]int{{0, 0, 1}, {0, 1, 0}}, widths(obey(t, newGate(8), 1, narrow)))
 }
+
+func TestABriefReportListsNewLeasesButANewCoordinatorHearsOfAll(t *testing.T) {
+	g := newGate(8)
+	give := func(index uint32) {
+		g.Obey(start, wire.Orders{Epoch: 1, Linger: time.Millisecond, Grants: []wire.Grant{grant(index, wire.Serial(index), prewarm)}})
+	}
+	listed := func(after time.Duration) int {
+		var r wire.Report
+		g.Describe(start.Add(after), &r)
+		return len(r.Held)
+	}
+	give(1)
+	require.Equal(t, 1, listed(0))
+	give(2)
+	require.Equal(t, 1, listed(0))
+	require.Equal(t, 0, listed(time.Second))
+	require.Equal(t, 2, listed(2*time.Second))
+	g.Observe(2)
+	require.Equal(t, 2, listed(2*time.Second))
+}
+
+func TestAGrantWithoutAPlanIsTakenOnlyAfterTheSegmentBefore(t *testing.T) {
+	g, bare := newGate(8), grant(6, 2, prewarm)
+	bare.Plan = nil
+	require.Empty(t, obey(t, g, 1, bare).Paces)
+	obey(t, g, 1, grant(5, 1, prewarm))
+	require.Same(t, &plan, obey(t, g, 1, bare).Paces[0].Plan)
+}

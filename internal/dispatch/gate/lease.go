@@ -12,6 +12,8 @@ import (
 )
 
 const (
+	// listEvery is how often a report has every lease, so that a lost release or failure is repaired.
+	listEvery = 2 * time.Second
 	// reclaimAfter is how long a claim goes unanswered before it is sent again.
 	reclaimAfter = 500 * time.Millisecond
 	// partnerGrace is how long a worker that has made its part waits for the other before making it too.
@@ -29,6 +31,8 @@ type lease struct {
 	cost  encode.Cost // of the first part
 	local bool        // no coordinator has granted it
 	state state
+	// reported says that a report has gone out since its last grant.
+	reported bool
 
 	takeOver time.Time // when to stop waiting for the shared part
 	saving   TaskID
@@ -87,6 +91,13 @@ func (l *lease) makeAll() {
 
 // take starts a lease, or gives a held one new terms. Progress is kept.
 func (g *Gate) take(now time.Time, grant wire.Grant) {
+	if grant.Plan == nil {
+		grant.Plan, _ = g.plans.Get(now, grant.Key)
+	}
+	if grant.Plan == nil { // the grant comes again, whole, since no report will list it
+		return
+	}
+	g.plans.Put(now, grant.Key.At(grant.Key.Index+1), grant.Plan)
 	l := g.find(grant.Key)
 	switch {
 	case l == nil:
@@ -95,6 +106,7 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 		return
 	}
 	l.grant, l.epoch, l.due, l.local = grant, g.epoch, now.Add(grant.Terms.Due), false
+	l.reported = false
 	for i := range l.parts {
 		p := &l.parts[i]
 		if grant.For != member.None {

@@ -58,15 +58,13 @@ func (q *Queue) room(w *worker, tier media.Priority) int {
 		tier == media.Pinned && (q.disks.NoRepair.Has(w.id) || w.report.Tight && len(w.leases) >= 2*room): // some wait to be stored
 		return 0
 	case tier != media.Start, len(q.waiting[media.Start]) > len(q.workers): // a lone start had better wait for the first free slot
-		room += q.overcommit()
+		room += q.overcommit(w)
 	}
 	for _, load := range w.load[:tier+1] {
 		room -= load
 	}
 	return room
 }
-
-func (q *Queue) overcommit() int { return overcommit + len(q.hosts)/nodesPerOvercommit }
 
 // slight reports whether a job is the sound or subtitles of a start. It is over so soon that it needs
 // no room, and takes none from the picture.
@@ -132,7 +130,7 @@ func (q *Queue) emptiest(j *job, list []*worker) (best *worker) {
 		if j.slight() {
 			room -= w.load[media.Playback]
 		}
-		score := float64(room)/float64(w.report.Slots+overcommit) - w.booking(0)
+		score := float64(room)/float64(w.report.Slots+q.overcommit(w)) - w.booking(0)
 		if best == nil || score > bestScore {
 			best, bestScore = w, score
 		}

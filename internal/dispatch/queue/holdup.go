@@ -48,7 +48,8 @@ func (q *Queue) followsRequest(now time.Time, j *job) bool {
 // noteHoldUp marks a lease that has stood still for a while, and the title whose source keeps it waiting.
 func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 	lasted := func(since time.Time, d time.Duration) bool { return !since.IsZero() && now.Sub(since) >= d }
-	if l.behindOthers() || lasted(l.hung, wire.SlightHoldUp) || lasted(l.waiting, wire.SlightHoldUp) {
+	behind := l.job.want.newcomer && l.behindOthers()
+	if behind || lasted(l.hung, wire.SlightHoldUp) || lasted(l.waiting, wire.SlightHoldUp) {
 		l.heldUp = now
 	}
 	j := l.job

@@ -109,7 +109,7 @@ func (q *Queue) send(now time.Time, l *lease) {
 	l.sent = now
 	o := q.orders(l.worker)
 	o.Grants = append(o.Grants, wire.Grant{
-		Key: j.key, Plan: j.plan, Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, OneSlot: l.oneSlot,
+		Key: j.key, Plan: q.planToSend(l), Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, OneSlot: l.oneSlot,
 		Terms: wire.Terms{Priority: j.want.priority, Due: j.want.due.Sub(now), Width: l.width},
 	})
 }

@@ -223,7 +223,7 @@ func (q *Queue) Step(now time.Time) Effects {
 // orders is the message that the next Step will send to a worker.
 func (q *Queue) orders(w *worker) *wire.Orders {
 	if w.outbox == 0 {
-		q.effects.Orders = append(q.effects.Orders, Addressed[wire.Orders]{w.id, wire.Orders{Epoch: q.epoch}})
+		q.effects.Orders = append(q.effects.Orders, Addressed[wire.Orders]{w.id, wire.Orders{Epoch: q.epoch, Linger: q.linger(w)}})
 		w.outbox = len(q.effects.Orders)
 	}
 	return &q.effects.Orders[w.outbox-1].Message

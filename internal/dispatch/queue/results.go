@@ -97,7 +97,7 @@ func (q *Queue) flush(now time.Time) {
 		q.hurry, q.probe = false, false
 		return
 	}
-	gap := min(turn, time.Duration(len(q.hosts))*hurryPerNode)
+	gap := q.hurriedGap()
 	if !q.hurry {
 		gap = min(turn, 10*time.Millisecond+16*gap)
 	}

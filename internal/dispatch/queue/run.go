@@ -36,6 +36,7 @@ const (
 // run is kept under the key of its next segment.
 type run struct {
 	worker *worker
+	plan   *media.Plan   // that the worker has been sent
 	price  time.Duration // of each segment; 0 for audio, which is cheap, and in the background
 	ends   time.Time
 	// ahead says that no request had come for its last segment by the time that was encoded.
@@ -75,13 +76,16 @@ func (q *Queue) extendRun(now time.Time, j *job, w *worker) {
 	if j.cost.Memory == 0 { // its encoder keeps nothing
 		return
 	}
-	r := run{worker: w, ends: now.Add(runIdle), ahead: j.want.priority == media.Lookahead}
+	r := run{worker: w, plan: j.plan, ends: now.Add(runIdle), ahead: j.want.priority == media.Lookahead}
 	if j.key.Rendition.Kind() == media.Video && !j.want.priority.Background() {
 		r.price = scale(j.plan.Track(j.key.Rendition).Price, q.factor(j.track()))
 	}
 	next := j.key.At(j.key.Index + 1)
 	q.runs.end(j.key)
 	q.runs.end(next)
+	if after := q.jobs[next]; after != nil && len(after.leases) > 0 { // another decoder has gone on already
+		return
+	}
 	q.runs.byNext[next] = r
 	q.runs.endings = append(q.runs.endings, ending{next, r.ends})
 	w.booked += r.price
@@ -93,6 +97,15 @@ func (q *Queue) breakRun(l *lease) {
 	if !l.encoded && q.runs.byNext[next].worker == l.worker {
 		q.runs.end(next)
 	}
+}
+
+// planToSend is nil for the first grant of a lease that continues a guest's run. A member may be of the last release.
+func (q *Queue) planToSend(l *lease) *media.Plan {
+	j, r := l.job, q.runs.byNext[l.job.key]
+	if r.worker == l.worker && r.plan == j.plan && l.worker.guest() && j.want.priority != media.Start {
+		return nil
+	}
+	return j.plan
 }
 
 // fitsOneSlot reports whether a new lease has the time to run on one thread, which saves the cost of passing pictures
@@ -221,7 +234,7 @@ func (q *Queue) betterWorker(now time.Time, j *job, r run) *worker {
 	if w.booking(0) > overbooked && other.booking(r.price) < min(w.booking(0)-bookingGap, w.booking(-r.price/2)) {
 		return other
 	}
-	idle := q.room(other, media.Playback) >= j.parts+q.overcommit()
+	idle := q.room(other, media.Playback) >= j.parts+q.overcommit(other)
 	leadIn := scale(j.cost.LeadIn, q.factor(j.track())) / time.Duration(j.parts)
 	if impatient && idle && leadIn < wait {
 		return other

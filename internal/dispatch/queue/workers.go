@@ -89,7 +89,7 @@ func (q *Queue) reopen(w *worker) {
 	if w.forgotten {
 		return
 	}
-	room := w.report.Slots + q.overcommit()
+	room := w.report.Slots + q.overcommit(w)
 	for tier, load := range w.load {
 		room -= load
 		q.open[tier].set(w.place, w.usable && room > 0 && (media.Priority(tier) != media.Prewarm || !w.report.Tight))
@@ -118,7 +118,8 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	q.hearErred(w)
 	q.assess(now, w)
 	for _, l := range w.leases {
-		l.acked = l.lead != member.None
+		stillAcked := l.acked && r.Brief
+		l.acked = stillAcked || l.lead != member.None
 	}
 	for _, held := range r.Held {
 		if l := w.lease(held.Key); l == nil {

@@ -20,12 +20,15 @@ type Orders struct {
 	Epoch    member.Epoch `cbor:"1,keyasint"`
 	Grants   []Grant      `cbor:"2,keyasint,omitempty"`
 	Releases []Release    `cbor:"3,keyasint,omitempty"`
+	// Linger, if set, asks the worker to spare a coordinator that has many. A result that is no start's may wait this
+	// long to share a packet, and reports may be brief. Orders wait half as long.
+	Linger time.Duration `cbor:"20,keyasint,omitempty"`
 }
 
 // Grant gives a worker a lease, or changes the terms of one that it holds.
 type Grant struct {
 	Key    media.Key   `cbor:"1,keyasint"`
-	Plan   *media.Plan `cbor:"2,keyasint"`
+	Plan   *media.Plan `cbor:"2,keyasint"` // nil stands for that of the segment before
 	Serial Serial      `cbor:"3,keyasint"`
 	Terms  Terms       `cbor:"4,keyasint"`
 	// Origin is the node that will serve the segment, and so the best place for its second copy.
@@ -54,6 +57,8 @@ type Report struct {
 	Fault   string   `cbor:"5,keyasint,omitempty"` // why it can take no work
 	Notice  string   `cbor:"6,keyasint,omitempty"` // why it lacks an encoder
 	Tight   bool     `cbor:"7,keyasint,omitempty"` // its disk is too full for prewarm
+	// Brief says that Held lists only the leases that were granted since the last report.
+	Brief bool `cbor:"40,keyasint,omitempty"`
 	// Erred says how the node was found to make wrong bytes, if it was.
 	Erred string `cbor:"30,keyasint,omitempty"`
 	// Only a worker that is no member sends Host, the name of its machine, and Presence.

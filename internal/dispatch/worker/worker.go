@@ -166,6 +166,7 @@ func (w *Worker) obey(from member.ID, data []byte) {
 // tell sends results, and a report if one is called for, to the coordinator.
 func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) {
 	leader, epoch := w.Consensus.Leader()
+	w.gate.Observe(epoch) // a new coordinator needs a whole report
 	leader = w.to.Of(now, leader, epoch)
 	m := wire.Uplink{Results: results}
 	if report && w.builds.tested {
@@ -173,10 +174,10 @@ func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) 
 	}
 	switch {
 	case leader == member.None, m.Report == nil && len(results) == 0:
-	case hurry:
+	case hurry, m.Report != nil && w.gate.Linger() > 0: // the report takes along what has lingered
 		w.Net.Send(leader, peer.Uplink, wire.Encode(m))
 	default:
-		w.Net.SendSoon(leader, peer.Uplink, wire.Encode(m))
+		w.Net.SendWithin(leader, peer.Uplink, wire.Encode(m), w.gate.Linger())
 	}
 }
 
