@@ -1,8 +1,10 @@
 package ledger
 
 import (
-	"bytes"
 	"fmt"
+	"bytes"
+	"reflect"
+	"slices"
 	"strings"
 	"sync"
 
@@ -11,7 +13,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-const cachedTitles = 8192
+// cachedTitles is more than 250,000 viewers watch at once. Behind a front that hashes segments, every node meets all of those.
+const cachedTitles = 1 << 16
 
 // titleCache holds decoded revisions and tracks, by the catalogue's id, since a change of one revision may bear on
 // any track of its title. A read that raced with a change is not added to it.
@@ -44,15 +47,19 @@ func (c *titleCache) add(id media.TitleID, t *media.Title, changes uint64) {
 		found = map[media.TitleID]*media.Title{}
 		c.titles.Add(id.Base(), found)
 	}
-	for _, other := range found { // a title's tracks would each hold a copy of one recipe
-		shareRecipe(t.Plan.Source, other.Plan.Source)
+	for _, other := range found { // a title's tracks would each hold a copy of one plan
+		sharePlan(&t.Plan, &other.Plan)
 	}
 	found[id] = t
 }
 
-func shareRecipe(source, with *media.Source) {
-	if source != nil && with != nil && bytes.Equal(source.Recipe, with.Recipe) {
-		source.Recipe = with.Recipe
+// sharePlan has a plan use the memory of another, where they are alike.
+func sharePlan(plan, with *media.Plan) {
+	if slices.Equal(plan.Listed, with.Listed) {
+		plan.Listed = with.Listed
+	}
+	if reflect.DeepEqual(plan.Source, with.Source) {
+		plan.Source = with.Source
 	}
 }
 
