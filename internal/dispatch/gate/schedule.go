@@ -56,11 +56,12 @@ func (d *deal) serve(l *lease, waiting bool) {
 		// A segment is as late as its slowest part, so its parts share what is free evenly.
 		width := min(max(1, l.grant.Terms.Width), media.MaxWidth, (d.free+left-1)/left)
 		left--
-		if waiting {
+		switch {
+		case waiting:
 			width = 1
-		} else if d.starved && l.priority().Background() {
+		case d.starved && l.priority().Background():
 			width = 0
-		} else if l.grant.OneSlot && i > 0 && l.parts[i-1].runnable() {
+		case l.grant.OneSlot && i > 0 && l.parts[i-1].runnable():
 			width = 0
 		}
 		if (width > 0 || p.task != 0) && !d.hold(l) {

@@ -29,6 +29,10 @@ func (q *Queue) watch(now time.Time, w *worker) {
 		}
 		return
 	}
+	if w.calm() && now.Sub(w.scanned) < 5*q.linger(w) {
+		return
+	}
+	w.scanned = now
 	for i := len(w.leases) - 1; i >= 0; i = min(i, len(w.leases)) - 1 {
 		if l := w.leases[i]; !l.job.want.live(now) {
 			q.rank(now, l.job)
@@ -37,6 +41,9 @@ func (q *Queue) watch(now time.Time, w *worker) {
 		}
 	}
 }
+
+// calm reports whether none of a worker's leases can need a hedge. One may have lapsed, but that can wait.
+func (w *worker) calm() bool { return w.usable && !w.troubled && w.load[media.Start] == 0 }
 
 // stalled is the rule for hedges: a lease gets another beside it when it shows no progress. How long its
 // encode has taken plays no part, since an encode that is only dear would be as dear anywhere.
