@@ -361,3 +361,21 @@ func TestAnAVIInBlackAndWhiteNeedsNoPalette(t *testing.T) {
 	t.Parallel()
 	probe(t, newEncoder(t), videotest.Make(t, "a.avi", "-v quiet -c:v rawvideo -pix_fmt monow", moving))
 }
+
+func TestALargeSourceGoesUnfilteredAndKeepsItsBytesInAnyOrder(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	large := probe(t, e, videotest.Make(t, "a.mp4", "-c:v libx264 -preset ultrafast", "testsrc2=s=3840x2160:r=24,trim=end_frame=2"))
+	require.True(t, recipeOf(t, large).Picture.Unfiltered)
+	for _, options := range []string{"-c:v libx264 -preset veryfast -g 72", "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=72"} {
+		plan := probe(t, e, videotest.Make(t, "a.mp4", options, moving+",trim=end=8"))
+		filtered, r := segment(t, e, plan, media.Key{}), recipeOf(t, plan)
+		require.False(t, r.Picture.Unfiltered)
+		r.Picture.Unfiltered = true
+		var err error
+		plan.Source.Recipe, err = r.Encode()
+		require.NoError(t, err)
+		require.NotEqual(t, media.Sum(filtered), media.Sum(segment(t, e, plan, media.Key{})))
+		requireAnyOrder(t, e, plan)
+	}
+}

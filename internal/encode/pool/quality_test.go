@@ -172,11 +172,15 @@ func scrollingCost(t *testing.T, speed, cores string) float64 {
 	// Strokes of random length on a plain ground stand for lines of text.
 	const page = "color=size=320x180:rate=24,trim=end_frame=1,geq=lum='if(gt(random(0),0.6)*lt(mod(Y,12),5)*between(X,40,280),235,16)':cb=128:cr=128," +
 		"scale=2560:1440:flags=neighbor,format=yuv444p,loop=-1:1,setpts=N,trim=end_frame=96,"
+	return costOverMedium(t, videotest.Make(t, "a.mp4", master+" -cpucount "+cores, page+"scroll=v="+speed+",scale=1280:720"), media.R720)
+}
+
+// costOverMedium gives a rung's bits over those of x264's medium preset at the same score.
+func costOverMedium(t *testing.T, source string, r media.Rendition) float64 {
 	e := newEncoder(t)
-	source := videotest.Make(t, "a.mp4", master+" -cpucount "+cores, page+"scroll=v="+speed+",scale=1280:720")
 	plan := probe(t, e, source)
 	require.InDelta(t, 24, plan.FrameRate(), 0, "scrolling is no interlacing")
-	made, _ := track(t, e, plan, media.R720, 0)
+	made, _ := track(t, e, plan, r, 0)
 	point := func(path string) (logBytes, score float64) {
 		return math.Log(float64(len(contents(t, path)))), mean(scores(t, path, source))
 	}
@@ -202,6 +206,14 @@ func TestScrollingTextTakesFewBits(t *testing.T) {
 			assert.Less(t, scrollingCost(t, speed, "1"), 1.5)
 		})
 	}
+}
+
+func TestTextThatScrollsByNinthsOfALineTakesFewBits(t *testing.T) {
+	t.Parallel()
+	page := "color=size=160x90:rate=24,trim=end_frame=1,geq=lum='if(gt(random(0),0.6)*lt(mod(Y,12),5),235,16)':cb=128:cr=128," +
+		"scale=640:3240:flags=neighbor,format=yuv444p,loop=-1:1,setpts=N,trim=end_frame=96"
+	source := videotest.Make(t, "a.mp4", master+" -cpucount 1", page+",split,vstack,crop=640:3240:0:14*n,scale=640:360,setsar=1")
+	assert.Less(t, costOverMedium(t, source, media.R360), 1.0)
 }
 
 // This page costs 1.55, where those of 1, 4 and 32 cores cost about 0.9.

@@ -55,6 +55,8 @@ type Picture struct {
 	Levels Levels `cbor:"36,keyasint,omitempty"`
 	// Alpha says that pictures are laid over black, as far as they are transparent.
 	Alpha bool `cbor:"33,keyasint,omitempty"`
+	// Unfiltered says that the decoder leaves out the loop filter of each picture that no other refers to.
+	Unfiltered bool `cbor:"60,keyasint,omitempty"`
 
 	// The rest only says what an encode will take.
 	Bytes  int           `cbor:"17,keyasint"` // of the largest picture, decoded

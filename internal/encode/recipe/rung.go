@@ -26,6 +26,8 @@ type Method struct {
 	Sparse bool `cbor:"2,keyasint,omitempty"`
 	// Copied takes the source's coded pictures as they are.
 	Copied bool `cbor:"3,keyasint,omitempty"`
+	// References, if set, is how many earlier pictures each may be predicted from, in place of the tuning's number.
+	References int `cbor:"20,keyasint,omitempty"`
 }
 
 // Stride is for how many of the title's frames each of the rung's pictures lasts. A part's last may last fewer.

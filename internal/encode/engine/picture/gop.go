@@ -129,6 +129,9 @@ func openX264(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung, finest, th
 		threads = min(threads, lag)
 	}
 	t := tunings[p.Tuning]
+	if rung.Method.References > 0 {
+		t.settings += fmt.Sprint(":ref=", rung.Method.References)
+	}
 	return libav.NewX264(rung.Width, rung.Height, preset, fmt.Sprintf("%s:%s:%s:fps=%d/%d:level=%d:qp=%d:threads=%d",
 		settings, t.settings, colour.Labels(p.Output), plan.Timescale, int(plan.FrameTicks)*rung.Stride(), level(rung, plan.FrameRate()/float64(rung.Stride())),
 		min(WorstQuantizer, finest+t.opening), threads))
@@ -149,10 +152,14 @@ func ParameterSets(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung) (sps,
 func level(rung *recipe.Rung, rate float64) int {
 	across, down := float64((rung.Width+15)/16), float64((rung.Height+15)/16)
 	for _, l := range []struct {
-		level            int
-		frame, perSecond float64 // macroblocks
-	}{{30, 1620, 40500}, {31, 3600, 108000}, {32, 5120, 216000}, {40, 8192, 245760}, {42, 8704, 522240}, {50, 22080, 589824}, {51, 36864, 983040}} {
-		if across*down <= l.frame && across*down*rate <= l.perSecond && max(across, down) <= math.Sqrt(8*l.frame) {
+		level                  int
+		frame, perSecond, kept float64 // macroblocks
+	}{
+		{30, 1620, 40500, 8100}, {31, 3600, 108000, 18000}, {32, 5120, 216000, 20480}, {40, 8192, 245760, 32768},
+		{42, 8704, 522240, 34816}, {50, 22080, 589824, 110400}, {51, 36864, 983040, 184320},
+	} {
+		holdsFrame := across*down <= l.frame && max(across, down) <= math.Sqrt(8*l.frame)
+		if holdsFrame && across*down*rate <= l.perSecond && across*down*float64(rung.Method.References) <= l.kept {
 			return l.level
 		}
 	}

@@ -25,9 +25,9 @@ var (
 	}
 	otherDecoding = work{0.8, 4}
 	deinterlacing = work{pixel: 2}
-	scalingFrom   = work{pixel: 0.6}
-	scalingTo     = work{pixel: 2}
-	recolouring   = work{pixel: 4}
+	scalingFrom   = work{pixel: 0.2}
+	scalingTo     = work{pixel: 0.4}
+	recolouring   = work{pixel: 1.5}
 	copying       = work{bit: 1}
 	encoding      = work{3.5, 25}
 )

@@ -31,6 +31,7 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, la
 		r.Rungs[i].Width, r.Rungs[i].Height = fit(f.look, rung.Rendition)
 		r.Rungs[i].Method.Every = strideFor(plan, rung.MaxFrameRate)
 	}
+	r.Picture.Unfiltered = mayGoUnfiltered(scan.Picture.Codec, f.look, r.Rungs[len(r.Rungs)-1])
 	t := newTrial(scan, plan, r, ladder)
 	defer t.reel.Close()
 	s := chooseSamples(scan, plan, r)
@@ -140,6 +141,7 @@ func (t *trial) tune(tuning recipe.Tuning) (best quantizers) {
 		if best[i] = bestQuantizer[tuning]; i > 0 && rung.Width == below.Width && rung.Height == below.Height {
 			best[i] = best[i-1] - finer
 		}
+		rung.Method.References = referencesFor(tuning, rung)
 		if rung.Quantizer = best[i]; t.err == nil {
 			rung.SPS, rung.PPS, t.err = picture.ParameterSets(t.plan, &t.recipe.Picture, rung)
 		}

@@ -147,6 +147,9 @@ func (r *Reel) startDecoder(stream int) error {
 	if r.codec == "h264" { // or it loses the last pictures of a stream that it entered at an open GOP
 		options["flags2"] = "+showall"
 	}
+	if r.p.Unfiltered {
+		options["skip_loop_filter"] = "noref"
+	}
 	if r.p.Format != "" {
 		options["pixel_format"] = r.p.Format
 	}
