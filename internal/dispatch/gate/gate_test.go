@@ -149,6 +149,15 @@ func TestSharedPart(t *testing.T) {
 	})
 }
 
+func TestASharedPartHasTimeToDecodeItsWayThroughTheFirst(t *testing.T) {
+	for took, wait := range map[time.Duration]time.Duration{300 * time.Millisecond: 280 * time.Millisecond, 1200 * time.Millisecond: 580 * time.Millisecond} {
+		g, shared := gate.New(gate.Config{Slots: 10, Cost: cost}), grant(0, 1, urgent(8))
+		shared.Shared = true
+		g.Encoded(start.Add(took), obey(t, g, 1, shared).Paces[0].Task, []byte("a"))
+		require.Equal(t, wait, g.Effects().Wake)
+	}
+}
+
 func TestPartsNeverHoldMoreMemoryThanTheNodeHas(t *testing.T) {
 	g := gate.New(gate.Config{Slots: 16, Memory: 2 << 30, Cost: cost})
 	first := obey(t, g, 1, grant(0, 1, prewarm), grant(1, 2, prewarm))

@@ -16,8 +16,10 @@ const (
 	listEvery = 2 * time.Second
 	// reclaimAfter is how long a claim goes unanswered before it is sent again.
 	reclaimAfter = 500 * time.Millisecond
-	// partnerGrace is how long a worker that has made its part waits for the other before making it too.
+	// partnerGrace is how long a worker that has made its part waits for the other, past when that is due.
 	partnerGrace = 80 * time.Millisecond
+	// maxPartnerLag bounds how much later the other part is due, so that a start outlives the loss of its maker.
+	maxPartnerLag = 500 * time.Millisecond
 	// maxRemakes is how many remakes fit in a warm start's time. The coordinator finds other nodes for more.
 	maxRemakes = 2
 )
@@ -209,13 +211,23 @@ func (g *Gate) Arrived(now time.Time, key media.Key, output []byte) {
 	g.schedule(now)
 }
 
+// partnerLag is how long after the first part, which has just been made, the second is due. Its maker may have had to
+// decode its way through the first, which takes up to two thirds of the time that making it did.
+func (l *lease) partnerLag(now time.Time) time.Duration {
+	if l.cost.Memory == 0 { // it has no decoder
+		return 0
+	}
+	return min(maxPartnerLag, now.Sub(l.began)*2/3)
+}
+
 // advance saves a segment once it has all its parts.
 func (g *Gate) advance(now time.Time, l *lease) {
 	if slices.ContainsFunc(l.parts, func(p part) bool { return p.runnable() }) {
 		return
 	}
 	if slices.ContainsFunc(l.parts, func(p part) bool { return !p.done }) {
-		l.takeOver, g.effects.Wake = now.Add(partnerGrace), partnerGrace
+		wait := l.partnerLag(now) + partnerGrace
+		l.takeOver, g.effects.Wake = now.Add(wait), wait
 		return
 	}
 	outputs := make([][]byte, len(l.parts))
