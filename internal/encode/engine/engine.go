@@ -139,6 +139,9 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 	if err != nil {
 		return result, err
 	}
+	if job.Stills != nil {
+		return e.makeStills(job, source, r)
+	}
 	key := media.Key{Rendition: job.Goals[0].Rendition, Index: job.Index}
 	isVideo := key.Rendition.Kind() == media.Video
 	if isVideo && !r.Rungs[key.Rendition].Method.Copied {

@@ -55,6 +55,7 @@ type Encoder struct {
 	packaging.CMAF
 	runner   *task.Runner
 	pool     *pool
+	stills   *pool
 	batches  batches
 	sidecars *sidecars
 	flawed   func(media.TitleID, string)
@@ -63,13 +64,17 @@ type Encoder struct {
 // New returns an Encoder. It starts no process.
 func New(config Config) *Encoder {
 	runner := task.NewRunner(config.Sources)
-	return &Encoder{runner: runner, pool: newPool(config, runner), batches: batches{waiting: map[stretch][]*member{}}, sidecars: newSidecars(), flawed: config.Flawed}
+	return &Encoder{
+		runner: runner, pool: newPool(config, runner), stills: newPool(config, runner),
+		batches: batches{waiting: map[stretch][]*member{}}, sidecars: newSidecars(), flawed: config.Flawed,
+	}
 }
 
 // Close implements encode.Encoder.
 func (e *Encoder) Close() error {
 	err := e.runner.Close()
 	e.pool.close()
+	e.stills.close()
 	return err
 }
 

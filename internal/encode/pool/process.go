@@ -179,7 +179,7 @@ func crashed(err error) bool {
 
 // frames gives the frames of a job that is for video.
 func frames(job *wire.Job) (_ media.Span, video bool) {
-	if job.Plan == nil || job.Goals[0].Rendition.Kind() != media.Video {
+	if len(job.Goals) == 0 || job.Goals[0].Rendition.Kind() != media.Video {
 		return media.Span{}, false
 	}
 	byPart := func(a, b wire.Goal) int { return a.Part - b.Part }

@@ -60,6 +60,9 @@ type Job struct {
 
 	// Addition, if set, has a probe plan the source as further tracks of a film.
 	Addition *Addition `cbor:"40,keyasint,omitempty"`
+
+	// Stills, if set, takes the place of Goals.
+	Stills *Stills `cbor:"50,keyasint,omitempty"`
 }
 
 // Addition is a file of audio or subtitles, and the film that it is for.
