@@ -19,7 +19,7 @@ import (
 const keyPair = "00112233445566778899aabbccddeeff:5ec2e75ec2e75ec2e75ec2e75ec2e700"
 
 // follow gives the path of the first URL in a playlist that ends in some text.
-func follow(t *testing.T, playlist rig.Reply, ending string) string {
+func follow(t testing.TB, playlist rig.Reply, ending string) string {
 	t.Helper()
 	require.Equal(t, ok, playlist.Status, playlist.URL)
 	base, err := url.Parse(playlist.URL)
