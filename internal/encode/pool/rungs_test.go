@@ -1,6 +1,7 @@
 package pool_test
 
 import (
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -73,13 +74,24 @@ func TestTheSourceRungHasTheSourcesPicturesAtTheTitlesTimes(t *testing.T) {
 	}
 }
 
+func TestASourceThatWasCutBeforeItsLastBFramesIsARung(t *testing.T) {
+	t.Parallel()
+	e, cut := newEncoder(t), filepath.Join(t.TempDir(), "cut.mkv")
+	videotest.FFmpeg(t, "-i", videotest.Make(t, "a.mp4", fixedGOPs, picture("320:180", "24", 120)), "-frames:v", "102", "-c", "copy", cut)
+	plan, notes := probeLadder(t, e, cut, "source")
+	require.Equal(t, "source", namesOf(plan.Rungs()), notes)
+	require.EqualValues(t, 105, plan.Frames)
+	path, _ := track(t, e, plan, media.RSource, 0)
+	assert.Equal(t, pictureHashes(t, cut), pictureHashes(t, path))
+}
+
 func TestASourceThatPlayersCouldNotSwitchToIsEncoded(t *testing.T) {
 	t.Parallel()
 	for name, c := range map[string]struct{ options, filters, why string }{
 		"GOPs of 3 s":   {options: "-g 72", why: "has none at 4s"},
 		"one late IDR":  {options: "-g 999 -force_key_frames 4,8.1", why: "has none at 8s"},
 		"open GOPs":     {options: "-x264-params open-gop=1", why: "has none at 4s"},
-		"a lost frame":  {options: "-fps_mode passthrough", filters: ",select='not(eq(n,200))'", why: "frame rate varies"},
+		"a lost frame":  {options: "-fps_mode passthrough", filters: ",select='not(eq(n,100))'", why: "has none at 8s"},
 		"ten bits":      {options: "-pix_fmt yuv420p10le", why: "8-bit"},
 		"wide pixels":   {filters: ",setsar=4/3", why: "stretched"},
 		"HDR":           {options: "-color_trc smpte2084", why: "colours"},

@@ -104,7 +104,7 @@ func checkAligned(pictures []demux.Picture, plan *media.Plan, r *recipe.Recipe) 
 	for index := range plan.Segments() {
 		span := plan.Segment(index)
 		own := picturesOf(pictures, span)
-		shown := make([]bool, len(own))
+		shown := make([]bool, span.Count)
 		for _, picture := range own {
 			frame := int(remux.FrameAt(plan, r, picture.PTS)) - int(span.First)
 			if frame < 0 || frame >= len(shown) || shown[frame] {
@@ -116,7 +116,8 @@ func checkAligned(pictures []demux.Picture, plan *media.Plan, r *recipe.Recipe) 
 	return nil
 }
 
-// picturesOf has fewer than a span's frames if the audio outlasts the video.
+// picturesOf has fewer than a span's frames if the audio outlasts the video, or if the file was cut
+// between a picture and the B-frames that are shown before it.
 func picturesOf(pictures []demux.Picture, span media.Span) []demux.Picture {
 	return pictures[span.First:min(len(pictures), int(span.First+span.Count))]
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
@@ -54,9 +55,14 @@ func Video(files *demux.Files, plan *media.Plan, r *recipe.Recipe, index uint32)
 // readSegment reads on to a segment's first picture, and then to its last.
 func readSegment(file *demux.File, plan *media.Plan, r *recipe.Recipe, span media.Span) (pictures []coded, _ error) {
 	first := int64(span.First)
-	count := min(int64(span.Count), FrameAt(plan, r, r.Picture.Last)+1-first)
+	final := FrameAt(plan, r, r.Picture.Last) - first
+	count := min(int64(span.Count), final+1)
 	for int64(len(pictures)) < count {
 		packet, err := file.Next()
+		isFinal := func(p coded) bool { return p.frame == final }
+		if errors.Is(err, io.EOF) && slices.ContainsFunc(pictures, isFinal) {
+			break // the file was cut before its last B-frames
+		}
 		if errors.Is(err, io.EOF) {
 			return nil, demux.ErrLate
 		}
