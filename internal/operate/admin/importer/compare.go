@@ -286,7 +286,8 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	if f.unverified {
 		c.Unverified++
 	}
-	if f.outdated || recipe.Outdated(old.Plan.Build) {
+	isOutdated := func(rung media.Track) bool { return recipe.Outdated(old.Plan.BuildOf(&rung)) }
+	if f.outdated || slices.ContainsFunc(old.Plan.Rungs(), isOutdated) {
 		c.Outdated, c.OutdatedIDs = c.Outdated+1, append(c.OutdatedIDs, string(f.ID))
 	}
 	switch {

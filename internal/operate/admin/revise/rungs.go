@@ -3,8 +3,6 @@ package revise
 import (
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/encode/profile"
-	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -24,7 +22,7 @@ func (r *replacement) keepRungs() {
 			continue
 		}
 		old := r.was.tracks[at]
-		if !askedTheSame(r.was.recipeOf(old), r.next.recipeOf(found), found.Rendition) {
+		if !r.stays(old, found) {
 			continue
 		}
 		if files[old.file] == nil {
@@ -45,17 +43,26 @@ func (r *replacement) masterWithRecipeOf(old entry) *media.File {
 	return file
 }
 
-// askedTheSame reports whether two recipes show the same frames in a rung, under the same caps.
-func askedTheSame(old, found *recipe.Recipe, rung media.Rendition) bool {
-	if old == nil || found == nil || old.Origin != found.Origin || old.Edition != found.Edition {
+// stays reports whether an old rung shows the same frames as a new one, at the same size and under the same caps.
+func (r *replacement) stays(old, found entry) bool {
+	had, asked := r.was.recipeOf(old), r.next.recipeOf(found)
+	if had == nil || asked == nil || had.Origin != asked.Origin || had.Edition != asked.Edition {
 		return false
 	}
-	return capsOf(old, rung) == capsOf(found, rung)
-}
-
-func capsOf(r *recipe.Recipe, rendition media.Rendition) profile.Rung {
-	ladder, _ := r.Options.Profile.Ladder() // its import has read it
-	rung, _ := ladder.Find(rendition)       // a standby rung is in no ladder, and has no cap
-	rung.Rendition = rendition
-	return rung
+	was, now := had.Rungs[old.InRecipe()], asked.Rungs[found.InRecipe()]
+	if was.Width != now.Width || was.Height != now.Height {
+		return false
+	}
+	// Their imports have read both ladders. A standby rung is in neither.
+	oldLadder, _ := had.Options.Profile.Ladder()
+	ladder, _ := asked.Options.Profile.Ladder()
+	for _, higher := range ladder {
+		isCappedBelowIt := higher.MaxBitrate > 0 && higher.MaxBitrate <= was.Peak
+		if higher.Rendition.Height() > old.Rendition.Height() && isCappedBelowIt {
+			return false
+		}
+	}
+	oldCaps, _ := oldLadder.Find(old.Rendition)
+	caps, _ := ladder.Find(old.Rendition)
+	return oldCaps.MaxBitrate == caps.MaxBitrate && oldCaps.MaxFrameRate == caps.MaxFrameRate
 }
