@@ -37,7 +37,6 @@ type Pace struct {
 
 // Deliver sends a part to the node that holds its lease, which gives it to Arrived.
 type Deliver struct {
-	Number int
 	To     member.ID
 	Key    media.Key
 	Output []byte

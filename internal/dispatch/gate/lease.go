@@ -112,9 +112,9 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 	for i := range l.parts {
 		p := &l.parts[i]
 		if grant.For != member.None {
-			p.ours = i == max(sharedPart, grant.Part)
+			p.ours = i == sharedPart
 		} else {
-			p.ours = p.ours || !grant.Shared || i == 0
+			p.ours = p.ours || !grant.Shared || i != sharedPart
 		}
 	}
 	if l.result != nil {
@@ -175,7 +175,7 @@ func (g *Gate) Encoded(now time.Time, task TaskID, output []byte) {
 	l.price += plan.Price(key.Rendition, plan.Part(key, number))
 	g.sendAhead(l)
 	if l.grant.For != member.None {
-		g.effects.Delivers = append(g.effects.Delivers, Deliver{To: l.grant.For, Key: key, Output: output, Number: l.grant.Part})
+		g.effects.Delivers = append(g.effects.Delivers, Deliver{To: l.grant.For, Key: key, Output: output})
 		g.drop(l)
 	} else {
 		g.advance(now, l)
@@ -199,19 +199,14 @@ func (g *Gate) sendAhead(l *lease) {
 
 // Arrived takes the part that another node made for a lease of this one.
 func (g *Gate) Arrived(now time.Time, key media.Key, output []byte) {
-	g.PartArrived(now, key, sharedPart, output)
-}
-
-// PartArrived is Arrived for any part.
-func (g *Gate) PartArrived(now time.Time, key media.Key, number int, output []byte) {
 	l := g.find(key)
-	if l == nil || l.grant.For != member.None || len(l.parts) <= number || l.parts[number].done {
+	if l == nil || l.grant.For != member.None || len(l.parts) <= sharedPart || l.parts[sharedPart].done {
 		return
 	}
 	g.settle(now)
-	l.yielded = l.yielded || l.parts[number].task != 0
-	g.cancel(&l.parts[number])
-	l.parts[number] = part{done: true, sent: true, output: output}
+	l.yielded = l.yielded || l.parts[sharedPart].task != 0
+	g.cancel(&l.parts[sharedPart])
+	l.parts[sharedPart] = part{done: true, sent: true, output: output}
 	g.advance(now, l)
 	g.schedule(now)
 }

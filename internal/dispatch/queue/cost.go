@@ -133,7 +133,7 @@ func (q *Queue) widthAlone(now time.Time, j *job, w *worker) int {
 }
 
 func (q *Queue) widthOf(now time.Time, l *lease) int {
-	if l.shared && len(l.job.helpers) > 0 {
+	if l.shared && l.job.helper != nil {
 		return min(q.width(now, l.job, l.worker), l.worker.report.Slots)
 	}
 	return q.widthAlone(now, l.job, l.worker)

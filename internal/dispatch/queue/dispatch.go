@@ -77,7 +77,7 @@ func (j *job) fits(w *worker, avoid []*worker) bool {
 	if w.guest() && !j.takesGuests() {
 		return false
 	}
-	return w.usable && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && !slices.ContainsFunc(j.helpers, func(l *lease) bool { return l.worker == w })
+	return w.usable && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
 }
 
 // shortlist finds a few workers that have room for a job, or any few if it needs none. It also reports
@@ -161,7 +161,8 @@ func (q *Queue) favourite(j *job) *worker {
 // placeStart follows the rule of the earliest finish. A start goes to the worker that would end it
 // first, and to the best two if that gains more than the second is worth to other starts.
 func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
-	finish := make(map[*worker]time.Duration, len(list))
+	var best [2]*worker
+	var finish [2]time.Duration
 	spare, width := 0, q.width(now, j, &worker{factor: 1})
 	for _, w := range list {
 		if w.load[media.Start] == 0 {
@@ -173,24 +174,25 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 		if w.inDoubt(now) {
 			end += wire.SlightHoldUp
 		}
-		finish[w] = end
+		switch {
+		case best[0] == nil || end < finish[0]:
+			best, finish = [2]*worker{w, best[0]}, [2]time.Duration{end, finish[0]}
+		case best[1] == nil || end < finish[1]:
+			best[1], finish[1] = w, end
+		}
 	}
-	team := slices.Clone(list)
-	slices.SortStableFunc(team, func(a, b *worker) int { return int(finish[a] - finish[b]) })
-	team = team[:min(len(team), j.parts)]
-	alone, slowest := team[0], team[len(team)-1]
-	lead := slices.IndexFunc(team, func(w *worker) bool { return !w.guest() }) // a guest can send a part, but can't be sent one
-	mayShare := q.policy.Share && j.parts > 1 && len(team) == j.parts && lead >= 0 && !slowest.inDoubt(now)
+	lead, helper := best[0], best[1]
+	alone := lead
+	if helper != nil && lead.guest() { // a guest can send a part, but can't be sent one
+		lead, helper = helper, lead
+	}
+	mayShare := q.policy.Share && helper != nil && !lead.guest() && !best[1].inDoubt(now)
 	// Sending a part between two nodes costs about a tenth of a start.
 	others := min(len(q.waiting[media.Start])-1, candidates)
-	if mayShare && spare >= j.parts+others && len(j.leases) == 0 && len(j.failedOn) == 0 {
-		shared := q.width(now, j, slowest)
-		for _, w := range team {
-			shared = min(shared, q.room(w, media.Start))
-		}
-		if q.timeAlone(j, alone, q.width(now, j, alone))-q.encodeTime(j, slowest, shared) > q.policy.StartTime/10 {
-			team[0], team[lead] = team[lead], team[0]
-			q.grantShared(now, j, team, shared)
+	if mayShare && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
+		shared := min(q.width(now, j, helper), q.room(lead, media.Start), q.room(helper, media.Start))
+		if q.timeAlone(j, alone, q.width(now, j, alone))-q.encodeTime(j, helper, shared) > q.policy.StartTime/10 {
+			q.grantShared(now, j, lead, helper, shared)
 			return
 		}
 	}

@@ -80,8 +80,8 @@ func (q *Queue) hedge(now time.Time, l *lease) {
 		j.want.hasten()
 		q.recount(j)
 	}
-	if l.shared && !l.stuck.IsZero() {
-		q.releaseHelpers(j) // its slots may be the only ones for a hedge
+	if l.shared && j.helper != nil && !l.stuck.IsZero() {
+		q.release(j.helper) // its slots may be the only ones for a hedge
 	}
 	if l.worker.guest() && !l.waiting.IsZero() {
 		q.turnToMembers(j)

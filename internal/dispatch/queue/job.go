@@ -30,7 +30,7 @@ type job struct {
 
 	waiters []member.ID
 	leases  []*lease
-	helpers []*lease // each makes one later part for leases[0]
+	helper  *lease // makes the second part for leases[0]
 	claimed bool
 
 	heap     *jobHeap // that it is in

@@ -15,7 +15,6 @@ type lease struct {
 	worker *worker
 	serial wire.Serial
 	width  int
-	part   int       // of a helper
 	shared bool      // a helper makes the second part
 	lead   member.ID // if set, this is the helper's lease, and that node gets its part
 
@@ -36,12 +35,10 @@ func (q *Queue) grant(now time.Time, j *job, w *worker, width int) {
 	q.add(now, &lease{job: j, worker: w}, width)
 }
 
-// grantShared leases a job to the first of some workers, and each later part to another.
-func (q *Queue) grantShared(now time.Time, j *job, team []*worker, width int) {
-	q.add(now, &lease{job: j, worker: team[0], shared: true}, width)
-	for part := 1; part < len(team); part++ {
-		q.add(now, &lease{job: j, worker: team[part], lead: team[0].id, part: part}, width)
-	}
+// grantShared leases a job to one worker, and its second part to another.
+func (q *Queue) grantShared(now time.Time, j *job, lead, helper *worker, width int) {
+	q.add(now, &lease{job: j, worker: lead, shared: true}, width)
+	q.add(now, &lease{job: j, worker: helper, lead: lead.id}, width)
 }
 
 func (q *Queue) add(now time.Time, l *lease, width int) {
@@ -49,7 +46,7 @@ func (q *Queue) add(now time.Time, l *lease, width int) {
 	q.dequeue(j)
 	l.born, l.heldUp, j.unserved = now, now, time.Time{}
 	if l.lead != member.None {
-		j.helpers = append(j.helpers, l)
+		j.helper = l
 	} else {
 		if len(j.leases) == 0 {
 			j.began = wire.ClassOf(j.want.priority)
@@ -67,8 +64,8 @@ func (q *Queue) add(now time.Time, l *lease, width int) {
 
 // lastPartMaker is the worker whose decoder reaches the end of the segment.
 func (l *lease) lastPartMaker() *worker {
-	if l.shared && len(l.job.helpers) > 0 {
-		return l.job.helpers[len(l.job.helpers)-1].worker
+	if l.shared && l.job.helper != nil {
+		return l.job.helper.worker
 	}
 	return l.worker
 }
@@ -112,7 +109,7 @@ func (q *Queue) send(now time.Time, l *lease) {
 	l.sent = now
 	o := q.orders(l.worker)
 	o.Grants = append(o.Grants, wire.Grant{
-		Key: j.key, Plan: q.planToSend(l), Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, Part: l.part, OneSlot: l.oneSlot,
+		Key: j.key, Plan: q.planToSend(l), Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, OneSlot: l.oneSlot,
 		Terms: wire.Terms{Priority: j.want.priority, Due: j.want.due.Sub(now), Width: l.width},
 	})
 }
@@ -121,7 +118,7 @@ func (q *Queue) send(now time.Time, l *lease) {
 func (q *Queue) release(l *lease) {
 	j, w := l.job, l.worker
 	if l.lead != member.None {
-		j.helpers = slices.DeleteFunc(j.helpers, func(other *lease) bool { return other == l })
+		j.helper = nil
 	} else {
 		j.leases = slices.DeleteFunc(j.leases, func(other *lease) bool { return other == l })
 		q.leases--
@@ -133,14 +130,8 @@ func (q *Queue) release(l *lease) {
 	o := q.orders(w)
 	o.Grants = slices.DeleteFunc(o.Grants, func(g wire.Grant) bool { return g.Key == j.key })
 	o.Releases = append(o.Releases, wire.Release{Key: j.key, Serial: q.serial})
-	if l.shared {
-		q.releaseHelpers(j)
-	}
-}
-
-func (q *Queue) releaseHelpers(j *job) {
-	for len(j.helpers) > 0 {
-		q.release(j.helpers[0])
+	if l.shared && j.helper != nil {
+		q.release(j.helper)
 	}
 }
 
@@ -148,10 +139,8 @@ func (q *Queue) releaseHelpers(j *job) {
 func (q *Queue) vacate(l *lease) {
 	l.encoded = true
 	q.count(l)
-	if l.shared {
-		for _, helper := range l.job.helpers {
-			helper.encoded = true
-		}
-		q.releaseHelpers(l.job)
+	if l.shared && l.job.helper != nil {
+		l.job.helper.encoded = true
+		q.release(l.job.helper)
 	}
 }

@@ -107,8 +107,8 @@ func (q *Queue) rank(now time.Time, j *job) {
 		}
 		q.setTerms(now, l, width)
 	}
-	if w.priority != media.Start {
-		q.releaseHelpers(j)
+	if j.helper != nil && w.priority != media.Start {
+		q.release(j.helper)
 	}
 }
 

@@ -37,8 +37,6 @@ type Grant struct {
 	Shared bool `cbor:"6,keyasint,omitempty"`
 	// For, if set, asks only for the second part, to be delivered to that node.
 	For member.ID `cbor:"7,keyasint,omitempty"`
-	// Part, if set, is the one that For asks for, in place of the second.
-	Part int `cbor:"21,keyasint,omitempty"`
 	// OneSlot asks for the parts to be made one after the other, which takes longer and less CPU.
 	OneSlot bool `cbor:"20,keyasint,omitempty"`
 }

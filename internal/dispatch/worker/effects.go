@@ -115,20 +115,19 @@ type delivery struct {
 	_      struct{} `cbor:",toarray"`
 	Key    media.Key
 	Output []byte
-	Part   int
 }
 
 func (w *Worker) deliver(d gate.Deliver) {
 	ctx, cancel := context.WithTimeout(w.ctx, deliverWithin)
 	defer cancel()
 	w.Audit.Made(d.Key, media.Digest{})
-	part := delivery{Key: d.Key, Output: d.Output, Part: d.Number}
+	part := delivery{Key: d.Key, Output: d.Output}
 	if err := w.Net.Call(ctx, d.To, partPath, part, &struct{}{}); err != nil {
 		w.Log.Debug("could not deliver a part", "segment", d.Key, "to", d.To, "error", err)
 	}
 }
 
 func (w *Worker) receivePart(_ context.Context, _ member.ID, d delivery) (struct{}, error) {
-	w.event(func(now time.Time) { w.gate.PartArrived(now, d.Key, max(1, d.Part), d.Output) })
+	w.event(func(now time.Time) { w.gate.Arrived(now, d.Key, d.Output) })
 	return struct{}{}, nil
 }

@@ -106,7 +106,7 @@ func clock(r rate) *media.Plan {
 		r = rate{usualTimescale, usualTimescale * r.seconds / r.frames}
 	}
 	part := uint32(math.Round(media.SegmentLength.Seconds() / 2 * r.value()))
-	return &media.Plan{Timescale: uint32(r.frames), FrameTicks: uint32(r.seconds), PartFrames: (part + 1) / 2, SegmentFrames: 2 * part}
+	return &media.Plan{Timescale: uint32(r.frames), FrameTicks: uint32(r.seconds), PartFrames: part, SegmentFrames: 2 * part}
 }
 
 // showTimes lists when pictures are shown, in order, given the first that decodes. Where the container
