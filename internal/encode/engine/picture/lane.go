@@ -17,6 +17,7 @@ type lane struct {
 	gop     *gop
 	fitters chan *fitter     // those that are free
 	coming  chan chan fitted // only with several fitters
+	opened  chan struct{}    // closed once the encoder is open, or has failed to
 	fed     chan struct{}    // closed once the encoder has had all that came
 
 	stride, frames int   // the encoder gets one in so many of the frames that have been put
@@ -35,22 +36,23 @@ type fitted struct {
 
 func newLane(g *gop) *lane {
 	r, t := g.job.Recipe, g.job.threads()
-	l := &lane{gop: g, fitters: make(chan *fitter, t.fitter), stride: g.rung.Stride()}
+	l := &lane{gop: g, fitters: make(chan *fitter, t.fitter), opened: make(chan struct{}), stride: g.rung.Stride()}
 	for range t.fitter {
 		l.fitters <- &fitter{p: &r.Picture, rung: g.rung, sieve: r.Sieve(g.rendition), by: r.Rules().Scaler}
 	}
-	if t.fitter == 1 {
+	go func() { // while the first picture is decoded
+		defer close(l.opened)
 		l.note(g.open())
-		return l
-	}
-	l.coming, l.fed = make(chan chan fitted, 2*t.fitter), make(chan struct{})
-	go func() {
-		defer close(l.fed)
-		l.note(g.open())
-		for next := range l.coming {
-			l.feed(<-next)
-		}
 	}()
+	if t.fitter > 1 {
+		l.coming, l.fed = make(chan chan fitted, 2*t.fitter), make(chan struct{})
+		go func() {
+			defer close(l.fed)
+			for next := range l.coming {
+				l.feed(<-next)
+			}
+		}()
+	}
 	return l
 }
 
@@ -97,6 +99,7 @@ func (l *lane) fit(f *fitter, v *view) (result fitted) {
 }
 
 func (l *lane) feed(next fitted) {
+	<-l.opened
 	if next.frame != nil {
 		l.last.Free()
 		l.last = next.frame
@@ -118,6 +121,7 @@ func (l *lane) note(err error) {
 
 // finish follows the last put. It completes the GOP, unless that has passed its budget, and frees the lane.
 func (l *lane) finish() error {
+	<-l.opened
 	l.dropPassed()
 	if l.coming != nil {
 		close(l.coming)
