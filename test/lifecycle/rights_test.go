@@ -15,6 +15,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/test/rig"
@@ -75,6 +76,8 @@ func TestARemovedMachinesFileHasNoRights(t *testing.T) {
 
 	require.Contains(t, refused(t, "catalog", "delete", "t00001", "--yes", "--cluster", kept), "only runs the nodes of")
 	require.Contains(t, refused(t, "node", "--cluster", kept, "--id", "n1", "--data", t.TempDir(), "--listen", "127.0.0.1:0"), "no key for n1")
+	rig.Await(t, "the removed node has stopped", func() bool { return dirlock.Holder(joined.Nodes[0].Data) == 0 })
+	require.Contains(t, refused(t, "up", "--cluster", kept, "--host", hosts[3], "--data", t.TempDir()), "has been removed")
 	for _, m := range file.Members[:3] {
 		rig.Await(t, m.ID.String()+" refuses the removed node's key", func() bool {
 			refusal, answered := errors.AsType[*peer.RemoteError](callAs(t, file, 4, m.ID))

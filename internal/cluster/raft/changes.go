@@ -38,7 +38,7 @@ func (n *Node) Joining() []member.ID { return slices.Clone(n.membership().Joinin
 // TellMembers sends the membership to a node that was removed, which then stops.
 func (n *Node) TellMembers(removed member.ID) {
 	if r := n.membership(); r.known() {
-		n.send(removed, &message{Kind: kindKnown, Membership: r})
+		n.send(removed, &message{Kind: kindKnown, Membership: r, Reject: true})
 	}
 }
 

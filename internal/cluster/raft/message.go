@@ -33,7 +33,7 @@ const (
 	kindReadmit                    // Nonce (the boot), Index (of the asker's membership)
 	kindReadmitted                 // Nonce, Index (to copy through), Nodes, Membership
 	kindWho                        // Index (of the asker's membership)
-	kindKnown                      // Node (the leader), Membership
+	kindKnown                      // Node (the leader), Membership, Reject (the receiver was removed)
 	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), New (it knows a busy answer)
 	kindPresent                    // Nonce, Round, Stamp (echoed for a convener of release 0.4), At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
 	kindVerdict                    // Boot, At (the best log), Node (its holder), Size (how many answered), Forced, New (copy that log, since the convener can't), Membership

@@ -130,6 +130,11 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 	if v.learn(from, m.Membership) && v.rollCall != nil {
 		v.holdOff(0)
 	}
+	// On an empty folder, a node can't tell from the members alone whether it was removed or is about to be added.
+	if m.Kind == kindKnown && m.Reject && !v.newest().has(v.self) {
+		v.stop(ErrRemoved)
+		return
+	}
 	if m.Kind == kindRollCall {
 		v.yieldTo(from, m)
 	}
