@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
@@ -35,7 +36,7 @@ only the keys of that machine's nodes. Copy each to its machine, and run
 	flags.IntVar(&nodesEach, "nodes-per-host", 1, "nodes on each machine")
 	flags.IntVar(&port, "port", local.DefaultPort, "first port on each machine; each node takes two")
 	flags.BoolVar(&file.Public, "public", false, publicUsage)
-	addProfileFlags(flags, &file.Profile.Burn, &file.Profile.BytesScale)
+	addProfileFlags(flags, &file.Profile)
 
 	cmd.RunE = func(cmd *cobra.Command, machines []string) (err error) {
 		if file.Members, err = clusterfile.OnMachines(machines, nodesEach, port); err != nil {
@@ -69,7 +70,11 @@ only the keys of that machine's nodes. Copy each to its machine, and run
 	return cmd
 }
 
-func addProfileFlags(flags *pflag.FlagSet, burn, bytesScale *float64) {
-	flags.Float64Var(bytesScale, "bytes-scale", 1, "stand-in encoder: multiplies bitrates")
-	flags.Float64Var(burn, "burn", 1, "stand-in encoder: the share of an encode's time that burns CPU")
+func addProfileFlags(flags *pflag.FlagSet, profile *media.StandIn) {
+	flags.Float64Var(&profile.BytesScale, "bytes-scale", 1, "stand-in encoder: multiplies bitrates")
+	flags.Float64Var(&profile.Burn, "burn", 1, "stand-in encoder: the share of an encode's time that burns CPU")
+	flags.Func("prices", "stand-in encoder: a `LIST` of real sources' costs to imitate, as wick estimate prints it", func(text string) (err error) {
+		profile.Prices, err = media.ParsePriceList(text)
+		return err
+	})
 }

@@ -132,6 +132,9 @@ func printSummary(out io.Writer, c api.Cluster) {
 	if c.Profile != (api.Profile{Burn: 1, BytesScale: 1}) {
 		line("Emulated", "burn %v, bytes-scale %v", c.Profile.Burn, c.Profile.BytesScale)
 	}
+	if !c.Profile.Prices.Standard() {
+		line("Prices", "%s", c.Profile.Prices)
+	}
 }
 
 func describeClasses(n api.ByClass) string {

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -54,7 +55,7 @@ func upCommand() *cobra.Command {
 	var (
 		run                runFlags
 		nodes, hosts, port int
-		burn, bytesScale   float64
+		profile            media.StandIn
 		catalogPath        string
 	)
 	cmd := &cobra.Command{
@@ -76,7 +77,7 @@ Such a cluster begins only with "wick found".`,
 	flags.IntVar(&hosts, "hosts", 0, "spread the nodes over this many host labels, or failure domains (default one a node)")
 	flags.IntVar(&port, "port", local.DefaultPort, "first port; each node takes two")
 	flags.StringVar(&catalogPath, "catalog", "", "import this CSV `FILE`, or folder of videos, before reporting ready (default a demo catalogue, for a new cluster)")
-	addProfileFlags(flags, &burn, &bytesScale)
+	addProfileFlags(flags, &profile)
 	flags.Bool("rejoin", false, "")
 	_ = flags.MarkDeprecated("rejoin", "an empty node always waits to rejoin") // fails only for an unknown flag
 	run.add(flags)
@@ -90,7 +91,8 @@ Such a cluster begins only with "wick found".`,
 		}
 		cfg.Shape = local.Shape{
 			Nodes: ifGiven(flags, "nodes", nodes), Hosts: ifGiven(flags, "hosts", hosts), Port: ifGiven(flags, "port", port),
-			Burn: ifGiven(flags, "burn", burn), BytesScale: ifGiven(flags, "bytes-scale", bytesScale),
+			Burn: ifGiven(flags, "burn", profile.Burn), BytesScale: ifGiven(flags, "bytes-scale", profile.BytesScale),
+			Prices: ifGiven(flags, "prices", profile.Prices),
 		}
 		if catalogPath != "" {
 			if err := useCatalog(cmd, catalogPath, &cfg); err != nil {

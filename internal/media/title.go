@@ -65,6 +65,8 @@ type File struct {
 type StandIn struct {
 	Burn       float64 `cbor:"1,keyasint"` // share of an encode's time that burns CPU
 	BytesScale float64 `cbor:"2,keyasint"` // multiplies bitrates
+
+	Prices PriceList `cbor:"3,keyasint,omitzero"`
 }
 
 // StandInBuild is the Build of every title that the stand-in encoder makes.
@@ -94,6 +96,7 @@ func StandInPlan(length time.Duration, profile StandIn) Plan {
 		PartFrames:    2 * fps,
 		Build:         StandInBuild,
 		StandIn:       &profile,
+		Listed:        profile.Prices.tracks(),
 	}
 }
 

@@ -14,6 +14,9 @@ import (
 // render makes a part: one closed GOP in one fragment, padded to the bitrate with noise that the
 // burn's result seeds.
 func render(p encode.Part, result uint64) []byte {
+	if p.Key.Rendition.Kind() == media.Sound {
+		return renderAudio(p)
+	}
 	span := p.Plan.Part(p.Key, p.Number)
 	frames := codeFrames(p, span)
 

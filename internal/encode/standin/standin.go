@@ -23,7 +23,10 @@ type Config struct {
 
 // Encoder implements encode.Encoder with two child processes, each started when first needed.
 // There are two because a process that has lowered its priority can't raise it again.
-type Encoder struct{ normal, background *supervisor }
+type Encoder struct {
+	normal, background *supervisor
+	decoders           Decoders
+}
 
 // New returns an Encoder. It starts no process.
 func New(c Config) *Encoder {
@@ -48,6 +51,9 @@ func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, e
 	if err := checkPlan(plan, r); err != nil {
 		return media.Variant{}, err
 	}
+	if r.Kind() == media.Sound {
+		return audioVariant(), nil
+	}
 	f := formats[r]
 	average := max(paddedBitrate(plan, r), bareBitrates()[r])
 	return media.Variant{
@@ -61,12 +67,19 @@ func (e *Encoder) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
 	if err := checkPlan(plan, r); err != nil {
 		return nil, err
 	}
+	if r.Kind() == media.Sound {
+		return audioHeader.CMAF(), nil
+	}
 	return fmp4.Init(formats[r].track(plan), nil), nil
 }
 
 // Cost implements encode.Encoder. It is the price list, of which media.TimeAt makes a fifth serial.
 func (e *Encoder) Cost(p encode.Part) encode.Cost {
-	return encode.Cost{Price: p.Plan.Price(p.Key.Rendition, p.Plan.Part(p.Key, p.Number)), Serial: 0.2, Sure: 1}
+	price := p.Plan.Price(p.Key.Rendition, p.Plan.Part(p.Key, p.Number))
+	if p.Plan.StandIn != nil && !p.Plan.StandIn.Prices.Standard() {
+		return measuredCost(p, price)
+	}
+	return encode.Cost{Price: price, Serial: 0.2, Sure: 1}
 }
 
 // Prepare implements encode.Encoder.
@@ -75,8 +88,8 @@ func (e *Encoder) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 	if t.invalid != nil {
 		return t
 	}
-	t.work, t.price = workOf(p), e.Cost(p).Price
-	if p.Plan.StandIn.Burn < 1 {
+	t.work, t.price = workOf(p), e.decoders.Make(time.Now(), p, e.Cost(p))
+	if p.Plan.StandIn.Burn < 1 || !p.Plan.StandIn.Prices.Standard() {
 		t.owed = t.price
 	}
 	return t
@@ -152,7 +165,7 @@ func checkPlan(plan *media.Plan, r media.Rendition) error {
 	switch {
 	case plan.StandIn == nil || plan.Build != media.StandInBuild:
 		return fmt.Errorf("the title needs encoder %q, and this is %q", plan.Build, media.StandInBuild)
-	case !r.Valid() || r.Kind() != media.Video:
+	case plan.Track(r) == nil:
 		return fmt.Errorf("a stand-in title has no %s", r)
 	}
 	return CheckProfile(*plan.StandIn)

@@ -27,6 +27,7 @@ const (
 type Shape struct {
 	Nodes, Hosts, Port *int
 	Burn, BytesScale   *float64
+	Prices             *media.PriceList
 }
 
 // describeCluster loads or makes up the cluster file, and picks the members that run here.
@@ -73,7 +74,7 @@ func (s Shape) newCluster() (*clusterfile.File, error) {
 	}
 	f := &clusterfile.File{
 		Secrets: clusterfile.Secrets{Secret: peer.NewSecret()},
-		Profile: media.StandIn{Burn: *cmp.Or(s.Burn, new(1.0)), BytesScale: *cmp.Or(s.BytesScale, new(1.0))},
+		Profile: media.StandIn{Burn: *cmp.Or(s.Burn, new(1.0)), BytesScale: *cmp.Or(s.BytesScale, new(1.0)), Prices: *cmp.Or(s.Prices, &media.PriceList{})},
 		Members: members,
 	}
 	return f, f.Validate()
@@ -90,6 +91,7 @@ func (s Shape) matches(f *clusterfile.File, path string) error {
 		same("port", s.Port, port, "the nodes know each other by address"),
 		same("burn", s.Burn, f.Profile.Burn, fixedBytes),
 		same("bytes-scale", s.BytesScale, f.Profile.BytesScale, fixedBytes),
+		same("prices", s.Prices, f.Profile.Prices, fixedBytes),
 	)
 	if err != nil {
 		return fmt.Errorf("%w\nLeave the flag out to bring back the cluster of %s, or give another --data for a new one", err, path)

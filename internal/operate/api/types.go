@@ -3,6 +3,8 @@ package api
 
 import (
 	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Status is the cluster as one node knows it.
@@ -123,6 +125,8 @@ type Setback struct {
 type Profile struct {
 	Burn       float64 `json:"burn"`
 	BytesScale float64 `json:"bytes_scale"`
+
+	Prices media.PriceList `json:"prices,omitzero"`
 }
 
 // ByClass is a count for each class of work.
