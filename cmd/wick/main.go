@@ -47,7 +47,7 @@ takes one value from each line of its variable.`,
 	section("Run", upCommand(), initCommand(), foundCommand(), joinCommand(), nodeCommand(), workCommand(), encodeChildCommand())
 	section("Serve titles", catalogCommand(), profileCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand(), webhookCommand())
 	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
-	section("Measure", benchCommand(), checkCommand())
+	section("Measure", estimateCommand(), benchCommand(), checkCommand())
 	root.AddCommand(versionCommand())
 	explainArgs(root)
 	explainSlowTakedowns(root)
