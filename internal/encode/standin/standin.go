@@ -166,7 +166,7 @@ func checkPlan(plan *media.Plan, r media.Rendition) error {
 	case plan.StandIn == nil || plan.Build != media.StandInBuild:
 		return fmt.Errorf("the title needs encoder %q, and this is %q", plan.Build, media.StandInBuild)
 	case plan.Track(r) == nil:
-		return fmt.Errorf("a stand-in title has no %s", r)
+		return fmt.Errorf("a stand-in title has no rendition %s", r)
 	}
 	return CheckProfile(*plan.StandIn)
 }
