@@ -11,7 +11,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/wick-cluster/wick/internal/measure/estimate"
+	"github.com/wick-cluster/wick/internal/estimate"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )

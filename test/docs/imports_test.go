@@ -59,7 +59,7 @@ func TestImportsPointDown(t *testing.T) {
 				banned := slices.Contains(pure, path.Dir(file)) && slices.Contains([]string{"net", "net/http", "os/exec"}, imported)
 				assert.False(t, banned, "%s imports %s", file, imported)
 			case folder == "measure":
-				assert.Contains(t, []string{"cmd", "measure"}, own, "%s imports the viewers' %s", file, name)
+				assert.Contains(t, []string{"cmd", "estimate", "measure"}, own, "%s imports the viewers' %s", file, name)
 			case own == "measure":
 				assert.Contains(t, outside, name, "%s sees the cluster from inside", file)
 			default:
