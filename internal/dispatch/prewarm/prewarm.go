@@ -2,6 +2,9 @@
 //
 // Pinned titles come first. The rest go by the requests that each segment can expect, since a segment that is made
 // early saves its price if anybody asks for it. Beside that, a share of the work goes to every title's opening.
+//
+// Where a title's lowest rung is dear, every viewer counts as wanting it. That rung then runs ahead of the others, as a
+// floor under the catalogue on which nobody need be refused.
 package prewarm
 
 import (

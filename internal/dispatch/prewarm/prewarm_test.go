@@ -227,3 +227,16 @@ func BenchmarkRanking(b *testing.B) {
 		l.offered(0, false)
 	}
 }
+
+func TestADearLowestRungRunsAheadOfTheOthersAsAFloor(t *testing.T) {
+	l := newLibrary(t, 200, 50, sourced, func(row *media.Title) {
+		for _, r := range media.Ladder {
+			row.Plan.Listed = append(row.Plan.Listed, media.Track{Rendition: r, Price: 2*time.Second + r.Price()})
+		}
+	})
+	l.warm(200*openingKeys, false)
+	keys := l.warm(4000, false)
+	assert.Greater(t, share(keys, in(media.R360)), 3*share(keys, in(media.R1080)))
+	assert.True(t, l.saved[media.Key{Title: "t1", Rendition: media.R1080, Index: 49}], "popular titles get every rung meanwhile")
+	assert.InDelta(t, share(keys, in(media.R480)), share(keys, in(media.R1080)), 0, "the upper rungs still share a decode")
+}

@@ -87,9 +87,12 @@ func (p *Planner) eachDemand(t *title, visit func(*track, float64)) {
 			continue
 		}
 		var share float64
-		if k.Rendition.Kind() == media.Video {
+		switch {
+		case i == 0 && t.floored:
+			share = 1 // any viewer would take it rather than be refused
+		case k.Rendition.Kind() == media.Video:
 			share = rungs[k.Rendition.Tier()]
-		} else {
+		default:
 			share = habits.Takes(audience.SortOf(k.Track))
 		}
 		band, _ := audience.Band(k.next)

@@ -28,6 +28,7 @@ type title struct {
 	name     media.TitleID // of the tracks that state none
 	segments uint32
 	sourced  bool
+	floored  bool  // see needsFloor
 	need     *Need // under which it is counted
 
 	demand  float64 // of its most wanted segment that is left
@@ -60,12 +61,24 @@ func (t *title) follow(row *media.Title) {
 	t.id, t.segments, t.sourced, t.tracks = row.ID, row.Plan.Segments(), row.Plan.Source != nil, nil
 	tracks := row.Plan.Tracks()
 	t.name = row.NameOf(&tracks[0])
+	t.floored = needsFloor(&row.Plan)
 	for i := range tracks {
 		if !tracks[i].Standby {
 			t.tracks = append(t.tracks, track{Track: &tracks[i]})
 		}
 	}
 	t.rewind()
+}
+
+// needsFloor reports whether a title's lowest rung costs over half of what the average rung does, as it does where
+// decoding is most of the work. A short ladder then frees too little to let everybody in, unless that rung is saved.
+func needsFloor(plan *media.Plan) bool {
+	ladder := plan.Ladder()
+	var sum time.Duration
+	for _, rung := range ladder {
+		sum += rung.Price
+	}
+	return len(ladder) > 0 && 2*ladder[0].Price > sum/time.Duration(len(ladder))
 }
 
 // key names a segment of one of the title's tracks.
