@@ -13,6 +13,7 @@ Only the third was built. The hold is one more decided value, so a restore neith
 ## What I had missed
 - Lifting the hold would have made every staged revision public by its number, a rejected one too. So promotion deletes all but the newest.
 - An import that stages a second master could be compared before a promotion and committed after it, and would then go live unseen. So promotion is also a decision about the title's media, and that import is refused.
+- The live revision counts as replaced, so status would have stopped naming a fault of its source.
 
 ## What it costs
-Prewarm follows the staged revision, so the live one gets none meanwhile. A fault of the live revision's source is reported as for any replaced revision, which is to say only when viewers fail. Both matter only if a title stays staged for long.
+Prewarm follows the staged revision, so the live one gets none meanwhile. That matters only if a title stays staged for long.

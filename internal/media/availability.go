@@ -50,3 +50,6 @@ var ErrCrossed = errors.New("its available_until is not after its available_from
 func (a Availability) Crosses(was Availability) bool {
 	return a.From != 0 && a.Until != 0 && a.Until <= a.From && (a.From != was.From || a.Until != was.Until)
 }
+
+// IsRetired reports whether no new viewer will get a revision: it has been replaced, and the title is not held at it.
+func (t *Title) IsRetired() bool { return t.Replaced && t.Held != t.Content() }

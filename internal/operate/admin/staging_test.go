@@ -92,3 +92,18 @@ func TestARestoreNeitherPromotesNorUndoesAPromotion(t *testing.T) {
 		assert.False(t, next.isHidden(t, "film"))
 	}
 }
+
+func TestTheLiveRevisionIsWatchedOverUntilThePromotion(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	track := media.TitleID(f.mustTitle(t, "film").Tracks[0].ID)
+	isRetired := func() bool {
+		revision, _, err := f.leader.NewestWith(track)
+		require.NoError(t, err)
+		return revision.IsRetired()
+	}
+	f.stage(t, "corrected")
+	assert.False(t, isRetired())
+	require.NoError(t, f.client.Promote(t.Context(), theFilm))
+	assert.True(t, isRetired())
+}

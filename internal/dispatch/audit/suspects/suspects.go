@@ -92,5 +92,5 @@ func (l *List) plays(name media.TitleID) bool {
 	if err != nil {
 		return true
 	}
-	return listed && !revision.Replaced
+	return listed && !revision.IsRetired()
 }

@@ -49,7 +49,7 @@ type Fault struct {
 // tracks that no current revision lists.
 func Broken(l *ledger.Ledger) (faults []Fault) {
 	for _, f := range faultsIn(l) {
-		if title, exists, err := l.NewestWith(f.Title); err != nil || exists && !title.Replaced {
+		if title, exists, err := l.NewestWith(f.Title); err != nil || exists && !title.IsRetired() {
 			faults = append(faults, f)
 		}
 	}
@@ -230,5 +230,5 @@ func (r *Renewer) proveMended(ctx context.Context, f Fault) error {
 // isCurrent reports whether a title's current revision lists a track.
 func (r *Renewer) isCurrent(name media.TitleID) bool {
 	revision, listed, _ := r.cfg.Ledger.NewestWith(name) // a failed read counts as no
-	return listed && !revision.Replaced
+	return listed && !revision.IsRetired()
 }
