@@ -113,7 +113,7 @@ func TestRevokingATokenEndsItsWorkersAndNoOthers(t *testing.T) {
 }
 
 func TestAWorkerThatMakesWrongBytesIsPutOutOfService(t *testing.T) {
-	const titles = 3
+	const titles = 6
 	clip, catalog := rig.Clip(t, "320x180", 8), "id,source\n"
 	for i := range titles {
 		catalog += fmt.Sprintf("film%d,%s\n", i, clip)
@@ -132,7 +132,7 @@ func TestAWorkerThatMakesWrongBytesIsPutOutOfService(t *testing.T) {
 
 	// A start goes to the worker, which has far more slots than any member.
 	n.Segment(media.Key{Title: "film0", Rendition: media.R360})
-	c.Wick("warm", "--wait", "film1")
+	c.Wick("warm", "--wait", "film1", "film3", "film4", "film5")
 	rig.Await(t, "the worker is out of service", func() bool { return strings.Contains(n.SeesWorker(faulty).Fault, "wrong bytes") })
 	rig.Await(t, "its titles are listed", func() bool { return len(suspects()) > 0 })
 	c.Wick("warm", "--wait", "film2")

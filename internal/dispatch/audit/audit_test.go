@@ -116,7 +116,7 @@ func TestAFaultyMakerIsOutvotedAndAllItsTitlesAreListed(t *testing.T) {
 		c := start(t, &machine{flaw: "x"}, &machine{}, &machine{})
 		c.machines[0].encode("a")
 		c.machines[0].encode("b")
-		c.machines[0].Made(media.Key{Title: "half of c"}, media.Digest{})
+		c.machines[0].Touched("half of c")
 		c.requireFound(t, []member.ID{1}, map[media.TitleID]member.ID{"a": 1, "b": 1, "half of c": 1})
 	})
 }

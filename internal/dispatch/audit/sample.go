@@ -26,14 +26,18 @@ const (
 	tracksPerCall = 1024
 )
 
-// Made notes a segment that this node has made, or made a part of if the digest is zero. It does not block.
+// Touched notes work on a track that can't be a sample. A segment that two nodes made would not show which one erred.
+func (a *Auditor) Touched(track media.TitleID) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.tracks[track] = struct{}{}
+}
+
+// Made notes a segment that this node has made alone. It does not block.
 func (a *Auditor) Made(key media.Key, digest media.Digest) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.tracks[key.Title] = struct{}{}
-	if digest == (media.Digest{}) {
-		return
-	}
 	a.made++
 	if a.wantsSample(key.Rendition.Kind()) {
 		a.busy = true

@@ -56,6 +56,7 @@ type Save struct {
 	Parts    [][]byte
 	Origin   member.ID
 	Priority media.Priority
+	Helped   bool // another node made one of the parts
 	// Local says that the bytes are only for this node's viewers, so they are not stored and need no answer.
 	Local bool
 }

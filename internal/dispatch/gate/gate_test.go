@@ -135,7 +135,9 @@ func TestSharedPart(t *testing.T) {
 
 		g, _ := lead()
 		g.Arrived(start, key(0), []byte("b"))
-		require.Equal(t, [][]byte{[]byte("a"), []byte("b")}, g.Effects().Saves[0].Parts)
+		save := g.Effects().Saves[0]
+		require.Equal(t, [][]byte{[]byte("a"), []byte("b")}, save.Parts)
+		require.True(t, save.Helped)
 	})
 	t.Run("is made here when late", func(t *testing.T) {
 		g, wake := lead()

@@ -26,13 +26,14 @@ const (
 
 // A lease is encoding until its parts are done, then saving, then holds its result until released.
 type lease struct {
-	grant wire.Grant
-	epoch member.Epoch
-	due   time.Time
-	parts []part
-	cost  encode.Cost // of the first part
-	local bool        // no coordinator has granted it
-	state state
+	grant  wire.Grant
+	epoch  member.Epoch
+	due    time.Time
+	parts  []part
+	cost   encode.Cost // of the first part
+	local  bool        // no coordinator has granted it
+	helped bool        // a part came from another node
+	state  state
 	// reported says that a report has gone out since its last grant.
 	reported bool
 
@@ -207,6 +208,7 @@ func (g *Gate) Arrived(now time.Time, key media.Key, output []byte) {
 	l.yielded = l.yielded || l.parts[sharedPart].task != 0
 	g.cancel(&l.parts[sharedPart])
 	l.parts[sharedPart] = part{done: true, sent: true, output: output}
+	l.helped = true
 	g.advance(now, l)
 	g.schedule(now)
 }
@@ -238,7 +240,7 @@ func (g *Gate) advance(now time.Time, l *lease) {
 	l.saving, l.encoded, l.takeOver = g.lastID, now, time.Time{}
 	g.effects.Saves = append(g.effects.Saves, Save{
 		Task: l.saving, Key: l.grant.Key, Plan: l.grant.Plan, Parts: outputs, Origin: l.grant.Origin,
-		Priority: l.priority(), Local: l.local,
+		Priority: l.priority(), Helped: l.helped, Local: l.local,
 	})
 	if l.local {
 		g.drop(l)

@@ -100,7 +100,11 @@ func (w *Worker) save(s gate.Save) {
 	ctx, cancel := context.WithTimeout(w.ctx, saveWithin)
 	defer cancel()
 	claim, err := w.Copies.Save(ctx, s.Key, body, s.Priority, s.Origin)
-	w.Audit.Made(s.Key, claim.Digest)
+	if s.Helped || err != nil {
+		w.Audit.Touched(s.Key.Title)
+	} else {
+		w.Audit.Made(s.Key, claim.Digest)
+	}
 	w.event(func(now time.Time) {
 		if err != nil {
 			w.failed(now, s.Task, s.Key, wire.Failure{Reason: err.Error(), NoCopies: true})
@@ -120,7 +124,7 @@ type delivery struct {
 func (w *Worker) deliver(d gate.Deliver) {
 	ctx, cancel := context.WithTimeout(w.ctx, deliverWithin)
 	defer cancel()
-	w.Audit.Made(d.Key, media.Digest{})
+	w.Audit.Touched(d.Key.Title)
 	part := delivery{Key: d.Key, Output: d.Output}
 	if err := w.Net.Call(ctx, d.To, partPath, part, &struct{}{}); err != nil {
 		w.Log.Debug("could not deliver a part", "segment", d.Key, "to", d.To, "error", err)
