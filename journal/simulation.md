@@ -70,3 +70,8 @@ Twice the referee was wrong. It took a slow worker's 10 s out of service for los
 ## The paused coordinator
 
 `TestAPausedCoordinatorWakesAndKeepsAssigning` pauses a coordinator for 30 s with at least 2,000 leases out, on 41 nodes of 100 slots. Five workers make bytes of their own, send their claims to it and die, and the successor has those segments made again. Then the old coordinator wakes and ignores the news for up to 3 s. Workers reject about 4,800 of its orders. The ledger rejects about 1,400 of its claims, of which 158 have bytes other than the recorded ones. No segment ever has two hashes.
+
+## One model for two simulations
+The fault simulation and `test/evening` each had a copy of the coordinator's loop, the worker's effects and the origin's request. They had drifted: only one passed rests to the planner, and only the other took events in rounds.
+
+Running the evenings inside the fault simulation was not tried. It keeps a real ledger on every node and judges every step, and the evenings need up to 200 nodes for half an hour. Instead `test/sim/model` holds what a change of the scheduler touches, and each simulation supplies a network, an encoder and viewers. No assertion changed.
