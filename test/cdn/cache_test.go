@@ -32,7 +32,7 @@ func TestBehindTheFront(t *testing.T) {
 	// Admission sees every viewer.
 	etag := edge.get(title+"master.m3u8", ok, "MISS").Header.Get("ETag")
 	edge.get(title+"master.m3u8", ok, "MISS")
-	edge.get(title+"master.m3u8", ok, "MISS", "If-None-Match", etag) // nginx keeps conditions to itself
+	edge.get(title+"master.m3u8", ok, "MISS", "If-None-Match", etag) // a new viewer gets a new ticket
 
 	// Each encoding of a media playlist is kept, and goes only to those who asked for it.
 	zipped := edge.get(rungs+"720p/index.m3u8", ok, "MISS", "Accept-Encoding", "gzip").Body

@@ -36,7 +36,10 @@ type Config struct {
 	Catalogue []api.Title // the most popular first
 	Slots     float64     // on nodes of about ten, of which there are at least three
 	NoPrewarm bool
-	Opened    uint32 // segments that are saved beforehand, at the start of every rung of every title
+	// The shares of viewers who drop their tickets, who obey steering, and who buffer 60 MB as hls.js does.
+	Nameless, Steered, Deep float64
+	CDN                     bool   // holds the Opened segments, so that no node sees requests for them
+	Opened                  uint32 // segments that are saved beforehand, at the start of every rung of every title
 	// At FaultAt, if it is set, the coordinator is replaced and the share Lost of the nodes goes.
 	FaultAt time.Duration
 	Lost    float64

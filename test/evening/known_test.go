@@ -24,7 +24,7 @@ func TestAFloodOfATinyClusterStallsNobody(t *testing.T) {
 	c := rigid(3)
 	c.Viewers, c.NoPrewarm, c.Rise, c.Ramp, c.Duration = 30, true, 0, 30*time.Second, 150*time.Second
 	all := evening.Sum(play(t, c))
-	known.Bug(t, func(t require.TestingT) { assert.Less(t, all.Stalls(), 0.005) })
+	assert.Less(t, all.Stalls(), 0.001)
 }
 
 func TestACrawlerCostsASmallClustersViewersNothing(t *testing.T) {
@@ -35,12 +35,36 @@ func TestACrawlerCostsASmallClustersViewersNothing(t *testing.T) {
 	c.Crawlers = 4
 	all := evening.Sum(play(t, c))
 	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 1, all.Share(admission.Whole), 0) })
-	known.Bug(t, func(t require.TestingT) { assert.Zero(t, all.Stalled) })
+	assert.Zero(t, all.Stalled)
 }
 
 func TestTheLossOfTwoNodesOfFiveStallsNobody(t *testing.T) {
 	c := rigid(50)
 	c.FaultAt, c.Lost = 2*time.Minute, 0.4
 	all := evening.Sum(run(t, offering(t, c, 0.9)))
-	known.Bug(t, func(t require.TestingT) { assert.Zero(t, all.Stalled) })
+	assert.Zero(t, all.Stalled)
+}
+
+func TestTheLossOfOneHostOfThreeStallsNobody(t *testing.T) {
+	c := rigid(24)
+	c.FaultAt, c.Lost = 2*time.Minute, 0.33
+	c = offering(t, c, 3)
+	unsteered, err := evening.Run(c)
+	require.NoError(t, err)
+	c.Steered = 1
+	assert.Less(t, evening.Sum(play(t, c)).Stalls(), 0.001)
+	known.Bug(t, func(t require.TestingT) { assert.Less(t, evening.Sum(unsteered).Stalls(), 0.001) })
+}
+
+// They ask for no segment in their first minute, just as a crawler of playlists never does.
+func TestViewersWhoseOpeningsACDNHoldsAreAdmittedOnlyAsFarAsTheyFit(t *testing.T) {
+	c := rigid(24)
+	c.CDN, c.Opened, c.Resume, c.Viewers = true, 16, 0, 310
+	c.Rise, c.Ramp, c.Duration = 0, 20*time.Second, 280*time.Second
+	all := evening.Sum(run(t, c))
+	assert.Less(t, all.Stalls(), 0.001)
+	c.Nameless = 1
+	nameless, err := evening.Run(c)
+	require.NoError(t, err)
+	known.Bug(t, func(t require.TestingT) { assert.Less(t, evening.Sum(nameless).Stalls(), 0.001) })
 }

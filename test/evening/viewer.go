@@ -19,22 +19,27 @@ const warmLimit, coldLimit = time.Second, 3 * time.Second
 type viewer struct {
 	*world
 	bench.Visit
-	number int
-	title  *media.Title
-	node   *node
-	rungs  int
-	wants  media.Rendition
-	next   uint32
-	dry    time.Duration // when the buffer runs out
+	number   int
+	ticket   wire.ViewerID
+	admitted time.Time
+	cap      wire.Cap
+	deep     bool
+	title    *media.Title
+	node     *node
+	rungs    int
+	wants    media.Rendition
+	next     uint32
+	dry      time.Duration // when the buffer runs out
 
 	leg      int  // the next of its legs
 	starting bool // it has nothing to watch, since began
 	seeks    bool
 	began    time.Duration
 
-	turn   int // counts its requests, so that what comes of an earlier one is ignored
-	waiter *demand.Waiter
-	retry  func() // what it waits for at its node
+	turn      int // counts its requests, so that what comes of an earlier one is ignored
+	waiter    *demand.Waiter
+	receiving demand.Request // whose reply is on its way
+	retry     func()         // what it waits for at its node
 }
 
 func (w *world) newViewer(visit bench.Visit) *viewer {
@@ -55,6 +60,10 @@ func (v *viewer) hangUp() {
 	if v.waiter != nil {
 		v.node.origin.Table.Leave(v.waiter)
 	}
+	if v.receiving.Viewer != 0 {
+		v.node.origin.Table.HangUp(v.Time(), v.receiving)
+		v.receiving = demand.Request{}
+	}
 	v.turn, v.waiter, v.retry = v.turn+1, nil, func() {}
 	delete(v.node.waiting, v.number)
 }
@@ -71,11 +80,14 @@ func (v *viewer) after(d time.Duration, run func()) {
 
 func (v *viewer) arrive() {
 	v.ask(v.arrive)
-	v.node.origin.Table.Admit(v.Time(), v.title, demand.ArrivalAt(v.Library, v.title, audience.ReadHabits(v.Library)), func(verdict wire.Verdict) {
+	arrival := demand.ArrivalAt(v.Library, v.title, audience.ReadHabits(v.Library))
+	arrival.Viewer = wire.ViewerID(v.number)
+	v.node.origin.Table.Admit(v.Time(), v.title, arrival, func(verdict wire.Verdict) {
 		v.hangUp()
 		m := v.minute()
 		m.Arrivals[verdict.Rungs]++
 		if v.rungs = verdict.Rungs; v.rungs > 0 {
+			v.takeTicket()
 			v.In(approach, v.nextLeg)
 			return
 		}
@@ -88,6 +100,25 @@ func (v *viewer) arrive() {
 			}
 		}
 	})
+}
+
+func (v *viewer) takeTicket() {
+	v.deep = v.Deep > 0 && v.random.Float64() < v.Deep
+	if v.Nameless > 0 && v.random.Float64() < v.Nameless {
+		return
+	}
+	v.ticket, v.admitted = wire.ViewerID(v.number), v.Time()
+	v.cap.Viewer = v.ticket
+	if v.Steered > 0 && v.random.Float64() < v.Steered {
+		v.In(wire.PollEvery, v.poll)
+	}
+}
+
+func (v *viewer) poll() {
+	if v.Now < v.Legs[len(v.Legs)-1].To {
+		v.anyNode().origin.Table.Steer(v.Time(), v.cap, func(next wire.Cap) { v.cap = next })
+		v.In(wire.PollEvery, v.poll)
+	}
 }
 
 func bits(r media.Rendition) float64 { return float64(r.Bitrate()) * media.SegmentLength.Seconds() }
@@ -126,6 +157,9 @@ var variants = func() (all []abr.Variant) {
 
 func (v *viewer) state() abr.State {
 	usable := min(v.rungs, int(v.wants)+1)
+	if v.cap.Capped {
+		usable = min(usable, int(v.cap.Top)+1)
+	}
 	return abr.State{
 		Variants: variants[:usable], Listed: min(int(media.R720), usable-1), Line: v.Line * variants[v.wants].Peak,
 		Segment: media.SegmentLength, Buffer: max(0, v.dry-v.Now),
@@ -138,6 +172,7 @@ func (v *viewer) fetch() {
 	}
 	state := v.state()
 	r := demand.Request{Title: v.title, Key: media.Key{Title: v.title.ID, Rendition: media.Rendition(v.Player.Choose(state)), Index: v.next}}
+	r.Viewer, r.Admitted = v.ticket, v.admitted
 	if v.CMCD {
 		r.Hint = demand.Hint{Startup: v.starting, Buffer: state.Buffer}
 	}
@@ -157,6 +192,13 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 	wake := func(_ demand.Outcome, err error) {
 		v.waiter = nil
 		v.after(0, func() { v.answered(r, sent, warm, err) })
+	}
+	if v.CDN && r.Key.Index < v.Opened {
+		if v.starting && !v.seeks {
+			origin.Table.Opens(r, demand.Around(v.Library, r, false))
+		}
+		v.answered(r, sent, true, nil)
+		return
 	}
 	reply, _ := origin.Request(r, wake) // a Library never fails
 	if !reply.Saved {
@@ -199,13 +241,19 @@ func (v *viewer) answered(r demand.Request, sent time.Duration, warm bool, err e
 	}
 	d := abr.Download{Bits: bits(r.Key.Rendition), Sent: v.Time().Add(sent - v.Now), Wait: v.Now - sent}
 	d.Transfer = time.Duration(d.Bits / v.state().Line * float64(time.Second))
+	v.receiving = r
 	v.after(d.Transfer, func() {
+		v.receiving = demand.Request{}
 		v.Player.Loaded(v.state(), d)
 		v.stall()
 		m := v.minute()
 		m.Played, m.Got, m.Wanted = m.Played+media.SegmentLength.Seconds(), m.Got+d.Bits, m.Wanted+bits(v.wants)
 		v.next, v.dry = v.next+1, max(v.dry, v.Now)+media.SegmentLength
-		v.after(v.dry-v.Buffer-v.Now, v.fetch)
+		buffer := v.Buffer
+		if v.deep {
+			buffer = time.Duration(8 * 60e6 / d.Bits * float64(media.SegmentLength))
+		}
+		v.after(v.dry-buffer-v.Now, v.fetch)
 	})
 }
 

@@ -8,7 +8,7 @@
  * @property {(top: boolean) => number} keepTo chooses the highest or the lowest rung from a coming segment on, and gives its height
  * @typedef {{server?: string, keys?: Record<string, string>}} Licence a ClearKey server, or keys by their ids in hexadecimal
  * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void, slow: boolean, licence: Licence) => Promise<Player>} Opener
- *   With slow, starts are expected to be refused, and the player is set up as docs/http.md says for that.
+ *   With slow, starts are expected to be refused.
  */
 
 /**
@@ -89,11 +89,10 @@ export const players = {
 
   async shaka() {
     const shaka = await library("shaka-player/dist/shaka-player.compiled.js", "shaka");
-    return async (video, url, from, fail, slow, licence) => {
+    return async (video, url, from, fail, _slow, licence) => {
       const player = new shaka.Player();
       if (licence.server) player.configure({ drm: { servers: { [clearKey]: licence.server } } });
       if (licence.keys) player.configure("drm.clearKeys", licence.keys);
-      if (slow) player.configure("streaming.retryParameters.maxAttempts", 5);
       player.addEventListener("error", (/** @type {CustomEvent} */ event) => fail(JSON.stringify(event.detail)));
       await player.attach(video);
       await player.load(url, from);

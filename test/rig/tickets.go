@@ -6,7 +6,7 @@ import "regexp"
 
 var (
 	viewersPlaylist = regexp.MustCompile(`viewer/(\w+/index\.m3u8)`)
-	viewersOwn      = regexp.MustCompile(`\?v=[\w-]+`)
+	viewersOwn      = regexp.MustCompile(`#EXT-X-CONTENT-STEERING.*\n|\?v=[\w-]+`)
 )
 
 // WithoutTicket gives a viewer's playlist or manifest as it is for all viewers alike.

@@ -25,7 +25,7 @@ type playlist struct {
 	begins      []float64 // seconds before each entry
 }
 
-var ticketed = regexp.MustCompile(`(?:viewer/(\w+/index\.m3u8))?\?v=[\w-]+`)
+var ticketed = regexp.MustCompile(`#EXT-X-CONTENT-STEERING.*\n|(?:viewer/(\w+/index\.m3u8))?\?v=[\w-]+`)
 
 // withoutTicket takes out of a multivariant playlist what may differ between viewers.
 // The witness's players thus carry no ticket, and must be served all the same.

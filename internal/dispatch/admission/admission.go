@@ -1,10 +1,12 @@
-// Package admission decides which new viewers the cluster takes, and with how many rungs of the ladder.
+// Package admission decides which new viewers the cluster takes, and which rungs each viewer may use.
 // It is pure, like the queue.
 //
-// A viewer must fit twice. The rest of its title must fit beside the work that those who are in will cause,
-// which sets its ladder (need.go, ration.go, ladder.go). And its first segment must be made in time, behind the starts
-// that were let in before it, for which it may wait in line (line.go). It is refused only if the lowest
-// rung does not fit. While there is room for all, origins admit viewers without asking, from a credit.
+// Each viewer who is in has booked the price of the unsaved segments ahead of it (need.go, viewers.go). As the
+// bookings near the slots, new viewers get shorter ladders (ration.go, ladder.go), and then players that can be
+// steered are moved to cheaper rungs (steering.go). A viewer is refused only if its lowest rung does not fit.
+//
+// Its first segment must also be made in time, behind the starts that were let in before it, for which it may
+// wait in line (line.go). While there is room for all, origins admit viewers without asking, from a credit.
 package admission
 
 import (
@@ -22,13 +24,15 @@ const gatherFor = 40 * time.Millisecond
 
 // Load is what the queue has on its hands. Work is in the time of one reference slot.
 type Load struct {
-	Slots    float64       // reference slots that can take work
-	Starting time.Duration // the price of the starts that are not yet saved
-	Idle     int           // slots that no start has or waits for
-	Queued   time.Duration // and of what viewers need soon, and no worker has taken
-	Awaited  time.Duration // the part of that which viewers wait for already
-	Lag      time.Duration // that asks wait for the queue itself
-	NoRoom   bool          // the disks have none for new viewers
+	Slots       float64       // reference slots that can take work
+	Starting    time.Duration // the price of the starts that are not yet saved
+	Idle        int           // slots that no start has or waits for
+	Awaited     time.Duration // the price of what viewers wait for and need soon, and no worker has taken
+	WidestNode  int           // the most slots that one part of a start can get
+	LargestHost float64       // the reference slots that the loss of one host would take
+	Lag         time.Duration // that asks wait for the queue itself
+	NoRoom      bool          // the disks have none for new viewers
+	Saturated   bool          // viewers take nearly every slot
 }
 
 // Arrival is a new viewer.
@@ -61,24 +65,31 @@ type Controller struct {
 	decided   []Decision
 	expected  expected
 
-	streams streams
-	ration  ration
-	crowds  fading.Map[media.TitleID, crowd]
-	given   [Whole + 1]tally // arrivals, by their rungs
+	streams  streams
+	viewers  viewers
+	steering steering
+	ration   ration
+	crowds   fading.Map[media.TitleID, crowd]
+	given    [Whole + 1]tally // arrivals, by their rungs
 
 	shortfall shortfall
 }
 
 // New returns a controller that knows of no viewer.
-func New(now time.Time) *Controller {
+func New() *Controller {
 	return &Controller{
 		expected: expected{byTitle: map[media.TitleID][]*reservation{}, used: 1},
-		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, ration: newRation(now),
+		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, viewers: newViewers(), ration: ration{limit: 1, most: mostBooked},
 	}
 }
 
 // Arrive takes a new viewer. Decide gives the verdict.
 func (c *Controller) Arrive(now time.Time, a *Arrival) {
+	if a.Had > 0 && a.Number != 0 && c.isBooked(now, a.Viewer) { // it adds nothing
+		c.expect(now, a, 0, 0)
+		c.decided = append(c.decided, Decision{a.Origin, a.Title, wire.Verdict{Number: a.Number, Rungs: a.Had}})
+		return
+	}
 	crowd, _ := c.crowds.Get(now, a.Title.Base())
 	crowd.came = crowd.came.plus(now, crowdFor)
 	c.crowds.Put(now, a.Title.Base(), crowd)
@@ -112,7 +123,7 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 	if c.Load.NoRoom && a.Unsaved != (wire.Unsaved{}) {
 		return wire.Verdict{Refusal: wire.NoRoom}
 	}
-	if rungs := c.costOf(now, a).rungs(c.ration.limit, c.ration.full); rungs > 0 {
+	if rungs := c.costOf(now, a).rungs(c.ration.limit, c.room()); rungs > 0 {
 		return wire.Verdict{Rungs: rungs}
 	}
 	return wire.Verdict{Refusal: wire.NoSlots}
@@ -126,10 +137,7 @@ func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 		c.shortfall.add(now, cost, v.Rungs)
 	}
 	if v.Rungs > 0 {
-		c.ration.fresh += c.spread(cost.adds[v.Rungs-1]).Seconds()
-		c.expected.add(&reservation{
-			title: a.Title.Base(), origin: a.Origin, came: a.At, given: now, waits: a.Waits, opening: cost.opening[v.Rungs-1], adds: cost.adds[v.Rungs-1],
-		})
+		c.expect(now, a, cost.opening[v.Rungs-1], cost.adds[v.Rungs-1])
 	}
 	c.decided = append(c.decided, Decision{a.Origin, a.Title, v})
 }
@@ -150,6 +158,8 @@ func (c *Controller) Given(now time.Time) (counts [Whole + 1]float64) {
 // Describe adds to a view what origins need to admit viewers.
 func (c *Controller) Describe(v *wire.View) {
 	v.Full, v.Credit = c.ration.full, c.credit(v.Up.Len())
+	v.Booked = c.ration.need * c.Load.Slots
+	v.Unbooked = new(c.slotTime(c.ration.most-c.ration.need) / time.Duration(max(1, v.Up.Len())))
 	if c.ration.limit < 1 {
 		v.Ration = &wire.Ration{Limit: c.ration.limit}
 	}

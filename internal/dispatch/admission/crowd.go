@@ -9,6 +9,9 @@ import (
 // crowdFor is about how close in time viewers must come to a title to share their encodes.
 const crowdFor = 2 * time.Second
 
+// freshFor is about how long it is remembered where viewers began.
+const freshFor = 90 * time.Second
+
 // A crowd is the viewers who come to one title. They share encodes only as far as they begin at the same place, which
 // shows once they are in. So those who come now are taken to be like those who were admitted lately.
 type crowd struct{ came, together, apart tally }

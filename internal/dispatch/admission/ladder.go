@@ -55,20 +55,24 @@ func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
 	return cost
 }
 
-// rungs is the ladder whose bits are worth the most over their cost, if they are worth limit times their
-// standard price. At a limit of 1 it is the whole ladder. A full cluster gives only one that adds next to nothing.
-func (c cost) rungs(limit float64, full bool) (best int) {
+// rungs is the ladder whose bits are worth the most over their cost, if they are worth limit times their standard
+// price. At a limit of 1 it is the longest. It must add no more than there is room for, or next to nothing.
+func (c cost) rungs(limit float64, room time.Duration) (best int) {
 	gain := math.Inf(-1)
 	for top := Whole - 1; top >= 0; top-- {
 		slight := float64(c.adds[top]) <= SlightShare*float64(c.alone[top])
-		if slight && (full || top == Whole-1) || limit >= 1 && !full {
+		fits := c.adds[top] < room
+		switch {
+		case !fits && !slight:
+			continue
+		case !fits, limit >= 1, slight && top == Whole-1:
 			return top + 1
 		}
 		worth := 0.0
 		for r, share := range shares[top] {
 			worth += limit * bitPrice * share * float64(media.Ladder[r].Bitrate())
 		}
-		if g := worth - float64(c.adds[top]); g > gain && !full {
+		if g := worth - float64(c.adds[top]); g > gain {
 			best, gain = top+1, g
 		}
 	}

@@ -28,11 +28,14 @@ func unsaved(saved ...int) wire.Unsaved {
 
 const film = 1350
 
+// ample is room for any viewer.
+const ample = time.Hour
+
 var listed = [Whole]time.Duration{media.R360.Price(), media.R480.Price(), media.R720.Price(), media.R1080.Price()}
 
 // costAfter is that of a viewer who comes with so many others.
 func costAfter(others int, u wire.Unsaved, prices [Whole]time.Duration) cost {
-	c, a := New(began), &Arrival{Arrival: wire.Arrival{Title: "t", Unsaved: u}, Prices: prices}
+	c, a := New(), &Arrival{Arrival: wire.Arrival{Title: "t", Unsaved: u}, Prices: prices}
 	for range others + 1 {
 		c.Arrive(began, a)
 	}
@@ -55,9 +58,9 @@ func TestLadderGoesByWhatTheViewerWouldAdd(t *testing.T) {
 		"cold, with a crowd":    {unsaved(0, 0, 0, 0), 100, 4, 4},
 	} {
 		cost := costAfter(c.others, c.unsaved, listed)
-		assert.Equal(t, Whole, cost.rungs(1, false), name)
-		assert.Equal(t, c.rationed, cost.rungs(0.6, false), "%s, rationed", name)
-		assert.Equal(t, c.full, cost.rungs(0, true), "%s, full", name)
+		assert.Equal(t, Whole, cost.rungs(1, ample), name)
+		assert.Equal(t, c.rationed, cost.rungs(0.6, ample), "%s, rationed", name)
+		assert.Equal(t, c.full, cost.rungs(0, 0), "%s, full", name)
 	}
 }
 
@@ -68,7 +71,7 @@ func TestLaddersRankByATitlesOwnPrices(t *testing.T) {
 		{2400 * ms, 2500 * ms, 2700 * ms, 4000 * ms}: 3, // every rung pays for the decode
 		{100 * ms, 140 * ms, 240 * ms, 400 * ms}:     4,
 	} {
-		assert.Equal(t, want, costAfter(0, unsaved(0, 0, 0, 0), prices).rungs(0.6, false), prices)
+		assert.Equal(t, want, costAfter(0, unsaved(0, 0, 0, 0), prices).rungs(0.6, ample), prices)
 	}
 }
 
@@ -78,8 +81,8 @@ func TestHigherLimitNeverShortensALadder(t *testing.T) {
 		u := wire.Unsaved{random.Float64(), random.Float64(), random.Float64(), random.Float64()}
 		c, last := costAfter(random.IntN(3), u, listed), 1
 		for limit := 0.0; limit < 1.05; limit += 0.05 {
-			require.GreaterOrEqual(t, c.rungs(limit, false), last, "%+v at %g", u, limit)
-			last = c.rungs(limit, false)
+			require.GreaterOrEqual(t, c.rungs(limit, ample), last, "%+v at %g", u, limit)
+			last = c.rungs(limit, ample)
 		}
 		require.Equal(t, Whole, last)
 	}
@@ -133,7 +136,7 @@ func (r rush) play(t *testing.T, c *Controller) (counts [Whole + 1]int, slowest 
 }
 
 func withSlots(slots float64) *Controller {
-	c := New(began)
+	c := New()
 	c.Load.Slots = slots
 	return c
 }
@@ -209,7 +212,7 @@ func TestViewersWhoResumeOneTitleAtPlacesOfTheirOwnAreNoCrowd(t *testing.T) {
 			}
 			key := media.Key{Title: "t", Index: 1 + i*apart}
 			c.Admitted(now, 0, key, 1, false, false)
-			c.Watch(now, key.At(key.Index+1), 0, listed[0])
+			c.Watch(now, Stream{Key: key.At(key.Index + 1), Price: listed[0]})
 			if c.ration.full {
 				late++
 			}

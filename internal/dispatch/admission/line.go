@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -71,10 +72,11 @@ func (c *Controller) first(now time.Time, a inLine) (v wire.Verdict, ok bool) {
 	}
 	// A viewer's way here is not seen, and is taken to be as long as its way on to the segment.
 	way := c.expected.way
+	width := min(cmp.Or(c.Load.WidestNode, media.MaxWidth), media.MaxWidth)
 	// fits reports whether so many first segments of a ladder would be made in time.
 	fits := func(rungs, viewers int) bool {
 		price := opening[rungs-1]
-		return way+waited+max(wait, way)+c.spread(time.Duration(viewers)*price)+media.TimeAt(price/2, media.MaxWidth) <= wire.AnswerWithin
+		return way+waited+max(wait, way)+c.spread(time.Duration(viewers)*price)+media.TimeAt(price/2, width) <= wire.AnswerWithin
 	}
 	// The work of a few dear starts says nothing of the slots that they leave idle, on which this one would begin at once.
 	atOnce := func(rungs int) bool {
@@ -148,6 +150,7 @@ func (e *expected) expire(now time.Time) {
 	for ; len(e.all) > 0 && now.Sub(e.all[0].given) > ExpectFor; e.all = e.all[1:] {
 		r := e.all[0]
 		if !r.asked {
+			r.asked = true // too late, if it does
 			e.end(r, 0)
 		}
 		if e.byTitle[r.title] = e.byTitle[r.title][1:]; len(e.byTitle[r.title]) == 0 {
@@ -159,7 +162,7 @@ func (e *expected) expire(now time.Time) {
 // Expected counts the admitted viewers who have yet to ask for a first segment that may be cold.
 func (c *Controller) Expected() int { return c.expected.count }
 
-// Admitted takes some requests for a segment. It reports whether one is that of a viewer who was admitted
+// Admitted takes some requests for a segment that have no ticket. It reports whether one is that of a viewer who was admitted
 // just now, and when that viewer came. Requests that seem to continue count only at the viewer's own origin.
 // A warm one needs nothing, so it only frees the slot time: the viewer's true request may yet come.
 func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, requests int, continues, warm bool) (came time.Time, ok bool) {

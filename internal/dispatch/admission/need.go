@@ -17,16 +17,36 @@ const (
 // streams is the work that viewers who are watching will cause. Each is known by the first unsaved segment
 // ahead of it, so viewers who share an encode count once, and one in a saved stretch counts before it gets there.
 type streams struct {
-	at      map[media.Key]stream
-	due     map[moment]int                  // counts the streams that are about to ask for video
-	expires []expiry                        // oldest first
-	price   [wire.Horizon + 1]time.Duration // by the saved segments that come first
+	at         map[media.Key]stream
+	due        map[moment]int                  // counts the streams that are about to ask for video
+	expires    []expiry                        // oldest first
+	price      [wire.Horizon + 1]time.Duration // by the saved segments that come first
+	least      time.Duration                   // of those that have none of those, at their cheapest rungs
+	spared     time.Duration                   // what steering has taken off their prices
+	unbuffered time.Duration                   // their prices, each as far as its buffer falls short of ample
+
+	// A new coordinator hears of each stream within a segment's length. Until then it counts on what its predecessor had.
+	inherited   float64 // slots
+	inheritedAt time.Time
+}
+
+// Stream is a viewer on its way to an unsaved segment.
+type Stream struct {
+	Key    media.Key
+	In     int // saved segments that come first
+	Viewer wire.ViewerID
+	Price  time.Duration // of a segment
+	Least  time.Duration // and of one in the cheapest rung
+	Plan   *media.Plan   // if it is of video
+	Buffer time.Duration // that its viewer holds
+
+	spared time.Duration
 }
 
 type stream struct {
-	price time.Duration // of a segment
-	in    int
-	until time.Time
+	Stream
+	shared bool // several viewers are on their way
+	until  time.Time
 }
 
 // moment is a segment of a title's video, in whichever rung.
@@ -35,12 +55,20 @@ type moment struct {
 	index uint32
 }
 
-// countDue adds a stream to due, or takes it out.
-func (s *streams) countDue(key media.Key, of stream, change int) {
-	if of.in > 0 || key.Rendition.Kind() != media.Video {
+// count adds a stream to the totals, or takes it out.
+func (s *streams) count(of stream, change int) {
+	s.price[of.In] += time.Duration(change) * of.Price
+	if of.In > 0 {
 		return
 	}
-	m := moment{key.Title.Base(), key.Index}
+	s.spared += time.Duration(change) * of.spared
+	missing := max(0, 1-float64(of.Buffer)/float64(AmpleBuffer))
+	s.unbuffered += time.Duration(change) * scale(of.Price, missing)
+	s.least += time.Duration(change) * of.Least
+	if of.Key.Rendition.Kind() != media.Video {
+		return
+	}
+	m := moment{of.Key.Title.Base(), of.Key.Index}
 	s.due[m] += change
 	if s.due[m] == 0 {
 		delete(s.due, m)
@@ -52,29 +80,42 @@ type expiry struct {
 	until time.Time
 }
 
-// Watch notes that a viewer will reach an unsaved segment after so many saved ones.
-func (c *Controller) Watch(now time.Time, key media.Key, in int, price time.Duration) {
-	s, next := &c.streams, stream{price, min(in, wire.Horizon), now.Add(streamFor)}
-	s.drop(key.At(key.Index - 1))
-	s.drop(key)
-	s.at[key], s.expires = next, append(s.expires, expiry{key, next.until})
-	s.price[next.in] += price
-	s.countDue(key, next, 1)
+// Watch books a stream. Its viewer has left the one that it was on.
+func (c *Controller) Watch(now time.Time, next Stream) {
+	next.In = min(next.In, wire.Horizon)
+	s := &c.streams
+	old, known := s.at[next.Key]
+	joins := known && old.Viewer != next.Viewer
+	c.move(now, &next)
+	s.drop(next.Key.At(next.Key.Index - 1))
+	s.drop(next.Key)
+
+	booked := stream{next, old.shared || joins, now.Add(streamFor)}
+	s.at[next.Key] = booked
+	s.expires = append(s.expires, expiry{next.Key, booked.until})
+	s.count(booked, 1)
 }
 
 // Near is Watch for a viewer in a saved stretch. Many who fetch a segment never play on, so unless
 // its origin is sure of it, it costs nothing until it has come nearer.
-func (c *Controller) Near(now time.Time, key media.Key, in int, price time.Duration, sure bool) {
-	if old := c.streams.at[key]; !sure && old.price == 0 && old.in <= in {
-		price = 0
+func (c *Controller) Near(now time.Time, next Stream, sure bool) {
+	if old := c.streams.at[next.Key]; !sure && old.Price == 0 && old.In <= next.In {
+		next.Price, next.Least = 0, 0
 	}
-	c.Watch(now, key, in, price)
+	c.Watch(now, next)
+}
+
+// Inherit takes an origin's word of the slots that were booked with the last coordinator.
+func (c *Controller) Inherit(now time.Time, slots float64) {
+	if s := &c.streams; slots > 0 && s.inheritedAt.IsZero() {
+		s.inherited, s.inheritedAt = slots, now
+	}
 }
 
 // Awaits reports whether a viewer who is watching is about to ask for a segment, in this rung or any.
 func (c *Controller) Awaits(key media.Key) (here, anywhere bool) {
 	s, known := c.streams.at[key]
-	here = known && s.in == 0
+	here = known && s.In == 0
 	if key.Rendition.Kind() != media.Video {
 		return here, here
 	}
@@ -86,13 +127,15 @@ func (c *Controller) Leave(key media.Key) { c.streams.drop(key) }
 
 func (s *streams) drop(key media.Key) {
 	if old, ok := s.at[key]; ok {
-		s.price[old.in] -= old.price
-		s.countDue(key, old, -1)
+		s.count(old, -1)
 		delete(s.at, key)
 	}
 }
 
 func (s *streams) expire(now time.Time) {
+	if now.Sub(s.inheritedAt) > media.SegmentLength {
+		s.inherited = 0
+	}
 	for ; len(s.expires) > 0 && now.After(s.expires[0].until); s.expires = s.expires[1:] {
 		if e := s.expires[0]; s.at[e.key].until.Equal(e.until) {
 			s.drop(e.key)
@@ -100,14 +143,25 @@ func (s *streams) expire(now time.Time) {
 	}
 }
 
+// strain is 0 while all viewers' buffers are ample, and 1 when all are empty.
+func (s *streams) strain() float64 {
+	var all time.Duration
+	for _, price := range s.price {
+		all += price
+	}
+	return float64(s.unbuffered) / float64(max(1, all))
+}
+
 // Need is the share of the slots that the viewers who are in will need at their peak, if no more come.
 func (c *Controller) Need() float64 {
-	sum, peak, left := c.expected.weigh(c.expected.adds), 0.0, 1.0
+	newcomers := c.expected.weigh(c.expected.adds)
+	inherited := c.streams.inherited/max(1, c.Load.Slots) + c.share(newcomers)
+	sum, peak, left := newcomers, 0.0, 1.0
 	for _, price := range c.streams.price {
 		sum += price
 		peak, left = max(peak, left*float64(sum)), left*(1-1.0/stays)
 	}
-	return c.share(time.Duration(peak))
+	return max(c.share(time.Duration(peak)), inherited)
 }
 
 // share is that of the slots which streams of some price take.

@@ -7,46 +7,98 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Ladders shorten by the backlog, and viewers are refused by the wait. Both are in seconds of all slots, and
-// both count the work that is still to come: need beyond fullNeed adds what it would in foresight.
+// The bookings are a share of the slots, and so is the most that may be booked. That bound moves with viewers'
+// buffers. A flood of newcomers holds nothing, and needs far more than its price while it fills its buffers. Viewers
+// with ample buffers can bridge a little too much, since some leave all the time. journal/tickets.md has the values that lost.
 const (
-	fullNeed  = 0.85
-	foresight = 15.0
-	// The limit falls from 1 to 0 as the backlog grows by shortenOver. It begins to at shortenAt, and noise over the
-	// root of the slots, since the few viewers of a small cluster come and go by chance, and buffers ride that out.
-	shortenAt   = 0.5
-	noise       = 8.0
-	shortenOver = 3.0
-	// A refusal makes room only as far as the need is that of new viewers, who came in about the last freshFor.
-	// The cluster is therefore full at a wait of mostWait, less twice the time that a segment for each of them takes,
-	// but never below leastWait. Until then it is better to let players that adapt step down.
-	leastWait, mostWait = 1.7, 4.0
-	freshFor            = 90 * time.Second
+	leastBooked, mostBooked = 0.6, 1.2
+	// Ladders begin to shorten at shortenAt of that bound, and are at their shortest shortenOver later. The few viewers
+	// of a small cluster come and go by chance, so there it begins later, by noise over the root of its slots.
+	shortenAt   = 0.68
+	shortenOver = 0.2
+	noise       = 0.2
+	// AmpleBuffer is the least that counts as ample.
+	AmpleBuffer = 6 * media.SegmentLength
+	// bridged is the most that viewers may need of the slots that survive a host, at their cheapest rungs. With
+	// sessions of five minutes and no newcomers, a buffer of 10 s lasts until enough of them have left.
+	bridged = 1.25
+	// mostWait is how long all slots may need for the pressing requests, whatever is booked. Prices may be wrong.
+	mostWait = 3 * time.Second
+	// saturationMemory is the number of reviews over which saturation is averaged.
+	saturationMemory = 10
+	// busyShare is the bookings that keep every slot busy, since viewers also fetch what they never watch.
+	busyShare = 0.85
+	// Below quietShare, the cluster has slots to waste.
+	quietShare = 0.5
 )
 
-// ration is how short new viewers' ladders are.
+// ration is what new viewers may have, as of the last review.
 type ration struct {
-	limit    float64
-	full     bool
-	fresh    float64
-	reviewed time.Time
+	need  float64 // the share of the slots that is booked
+	most  float64 // and that may be
+	limit float64
+	full  bool
+	// saturation is the share of the time in which viewers lately took every slot. Otherwise, short buffers are not for want of slots.
+	saturation float64
 }
-
-// newRation is that of a new coordinator, which must assume that all viewers are new.
-func newRation(now time.Time) ration { return ration{limit: 1, fresh: mostWait / 2, reviewed: now} }
 
 // Wait is how long all slots would take for the requests that wait for one.
 func (c *Controller) Wait() time.Duration { return c.spread(c.Load.Awaited) }
 
+// Unbooked is the share of the slots that others may take, at no cost to the viewers who are in.
+func (c *Controller) Unbooked() float64 { return busyShare - c.ration.need }
+
+// Quiet reports whether viewers have booked so little that work may be done in a wasteful way.
+func (c *Controller) Quiet() bool { return c.ration.need < quietShare }
+
 // Review works out afresh how short ladders must be, and whether the cluster is full.
 func (c *Controller) Review(now time.Time) {
 	c.streams.expire(now)
-	r, need, present := &c.ration, c.Need(), c.share(c.streams.price[0])
-	r.fresh, r.reviewed = tally{r.fresh, r.reviewed}.read(now, freshFor), now
-	// A viewer has one segment asked for and one made ahead. Any more is a burst of starts, which passes.
-	each := need * media.SegmentLength.Seconds()
-	backlog := min(c.spread(c.Load.Queued).Seconds(), 2*each) + foresight*max(0, need-fullNeed)
-	wait := min(c.Wait().Seconds(), each) + foresight*max(0, need-max(present, fullNeed))
-	excess := backlog - shortenAt - noise/math.Sqrt(max(1, c.Load.Slots))
-	r.limit, r.full = min(1, max(0, 1-excess/shortenOver)), wait >= max(leastWait, mostWait-2*r.fresh)
+	c.expireOpenings(now)
+	c.steering.expire(now)
+
+	r := &c.ration
+	r.need = c.Need()
+	saturated := 0.0
+	if c.Load.Saturated {
+		saturated = 1
+	}
+	r.saturation += (saturated - r.saturation) / saturationMemory
+	strain := c.streams.strain() * r.saturation
+	r.most = mostBooked - strain*(mostBooked-leastBooked)
+	if !c.survivesAHost() {
+		r.most = min(r.most, busyShare)
+	}
+	// A viewer waits for one segment at a time. Any more is a burst of starts, which passes.
+	wait := min(c.Wait(), scale(media.SegmentLength, r.need))
+	r.full = r.need >= r.most || wait >= mostWait
+
+	excess := r.need/r.most - shortenAt - noise/math.Sqrt(max(1, c.Load.Slots))
+	r.limit = min(1, max(0, 1-excess/shortenOver))
 }
+
+// survivesAHost reports whether the viewers who are in could all play on without the largest host.
+// One that has half of the slots is no part that a cluster can do without.
+func (c *Controller) survivesAHost() bool {
+	lost := c.Load.LargestHost / max(1, c.Load.Slots)
+	return lost >= 0.5 || c.share(c.streams.least) <= bridged*(1-lost)
+}
+
+// room is the most that one more viewer may add for each segment. An empty cluster tries any title, however dear.
+func (c *Controller) room() time.Duration {
+	need := c.Need()
+	switch {
+	case c.ration.full:
+		return 0
+	case need == 0:
+		return math.MaxInt64
+	}
+	return c.slotTime(c.ration.most - need)
+}
+
+// slotTime is what a share of the slots can do in one segment's length.
+func (c *Controller) slotTime(share float64) time.Duration {
+	return scale(media.SegmentLength, max(0, share)*c.Load.Slots)
+}
+
+func scale(d time.Duration, factor float64) time.Duration { return time.Duration(float64(d) * factor) }

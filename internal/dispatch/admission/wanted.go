@@ -27,5 +27,6 @@ func (c *Controller) SlotsWanted() float64 {
 	if s := c.shortfall; s.whole.count > s.given.count {
 		factor = min(s.whole.count/s.given.count, maxShortfall)
 	}
-	return c.Need() * max(c.Load.Slots, 1) * factor / fullNeed
+	unsteered := c.Need() + c.share(c.streams.spared)
+	return unsteered * max(c.Load.Slots, 1) * factor / busyShare
 }

@@ -24,8 +24,10 @@ type Ask struct {
 	In int
 	// Left says only that the origin's viewers have stopped waiting.
 	Left bool
-	// Viewer, if set, is whose ticket the request had. Due is then that viewer's buffer.
+	// Viewer, if set, is whose ticket the request had.
 	Viewer wire.ViewerID
+	// Buffer is how long the viewer seems able to play without the segment.
+	Buffer time.Duration
 	// Eager says that the viewer fetches faster than it plays.
 	Eager bool
 
@@ -75,12 +77,13 @@ func (in *Inbox) putAsk(a *Ask) {
 		return
 	}
 	a.At, a.Requests, a.Again = held.At, a.Requests+held.Requests, a.Again && held.Again
+	a.Buffer = min(a.Buffer, held.Buffer)
 	a.Sure = a.Sure || held.Sure || a.In < held.In
 	switch was := held.line(); {
 	case a.line() < was:
 		in.lines[a.line()] = append(in.lines[a.line()], held)
 	case a.line() > was, held.Start == wire.Starts:
-		a.Start, a.Due = held.Start, held.Due
+		a.Start, a.Due, a.Viewer = held.Start, held.Due, held.Viewer
 	default:
 		a.Due = min(a.Due, held.Due)
 	}

@@ -47,6 +47,9 @@ type Round struct {
 	Reports  []Report
 	Arrivals []Arrival
 	Asks     []*Ask
+	Polls    []Poll
+	// Booked is what an origin has said of the last coordinator's bookings.
+	Booked float64
 	// Lag is how long the oldest ask or arrival had waited, whether it is in this round or not.
 	Lag time.Duration
 	// More says that some of those are left.
@@ -96,6 +99,8 @@ func (in *Inbox) Put(now time.Time, from member.ID, m *wire.Uplink) (pressing bo
 		in.round.Reports = replace(in.round.Reports, in.reports, from, r)
 	}
 	in.round.Arrivals = append(in.round.Arrivals, read.Arrivals...)
+	in.round.Booked = max(in.round.Booked, read.Booked)
+	in.round.Polls = append(in.round.Polls, read.Polls...)
 	for _, a := range read.Asks {
 		in.putAsk(a)
 		pressing = pressing || a.line() < hint

@@ -120,11 +120,16 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 			r.Asks = append(r.Asks, &Ask{Ask: wire.Ask{Key: n.Key}, Facts: facts, From: from, At: now, In: n.In, Sure: n.Sure})
 		}
 	}
+	r.Booked = d.Booked
+	for _, c := range d.Polls {
+		r.Polls = append(r.Polls, Poll{c, from})
+	}
 	for i := range d.Requests {
 		r.Asks = in.readRequest(now, from, &d.Requests[i], r.Asks)
 	}
 	for _, ask := range d.Asks {
 		if a := in.readAsk(now, from, ask); a.Plan != nil {
+			in.followNameless(now, a)
 			r.Asks = append(r.Asks, a)
 		}
 	}

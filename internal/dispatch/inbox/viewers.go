@@ -9,7 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 )
 
-// playheads follows every viewer who has a ticket. Behind a balancer, only the coordinator sees all of a viewer's requests.
+// playheads follows every viewer. Behind a balancer, only the coordinator sees all of a viewer's requests.
 type playheads struct {
 	mu    sync.Mutex
 	table playhead.Table
@@ -21,24 +21,63 @@ func (p *playheads) follow(now time.Time, r *wire.Request) playhead.Estimate {
 	return p.table.Follow(now, r)
 }
 
+func (p *playheads) hangUp(now time.Time, r *wire.Request) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.table.HangUp(now, r)
+}
+
 // readRequest appends what the queue must hear of a request that has a ticket.
 func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, asks []*Ask) []*Ask {
+	if r.HungUp {
+		in.playheads.hangUp(now, r)
+		return asks
+	}
+	if r.Ask.Start == wire.Probes {
+		return in.readNearing(now, from, r, asks)
+	}
 	estimate := in.playheads.follow(now, r)
 	ask := r.Ask
 	ask.Start, ask.Due = estimate.Start, estimate.Buffer
-	if ask.CallsForWork() {
+	view := in.pulse.Load().View
+	slotsAreShort := view != nil && view.Ration != nil
+	mayUseIdleSlots := estimate.Eager && ask.Ahead != 0 && !slotsAreShort
+	if ask.CallsForWork() || mayUseIdleSlots {
 		a := in.readAsk(now, from, ask)
-		a.Viewer, a.Eager = r.Viewer, estimate.Eager
+		a.Viewer, a.Buffer, a.Eager = r.Viewer, estimate.Buffer, estimate.Eager
 		if a.Plan != nil {
 			asks = append(asks, a)
 		}
 	}
-	if r.In > 0 {
-		unsaved := ask.Key.At(ask.Key.Index + 1 + uint32(r.In))
-		a := &Ask{Ask: wire.Ask{Key: unsaved}, Facts: in.priced(now, unsaved), From: from, At: now, In: r.In, Sure: true, Viewer: r.Viewer}
-		if a.Plan != nil {
-			asks = append(asks, a)
-		}
+	return in.readNearing(now, from, r, asks)
+}
+
+// readNearing appends the unsaved segment that a viewer in a saved stretch will reach, if there is one in sight.
+func (in *Inbox) readNearing(now time.Time, from member.ID, r *wire.Request, asks []*Ask) []*Ask {
+	if r.In <= 0 {
+		return asks
 	}
-	return asks
+	unsaved := r.Ask.Key.At(r.Ask.Key.Index + 1 + uint32(r.In))
+	facts := in.priced(now, unsaved)
+	if facts.Plan == nil {
+		return asks
+	}
+	return append(asks, &Ask{Ask: wire.Ask{Key: unsaved, Start: r.Ask.Start}, Facts: facts, From: from, At: now, In: r.In, Sure: true, Viewer: r.Viewer})
+}
+
+// Poll is a player that asks to be steered. Its Cap is the one that it has.
+type Poll struct {
+	wire.Cap
+	From member.ID
+}
+
+// followNameless estimates the buffer behind a request without a ticket, from whoever asked for the segments before.
+func (in *Inbox) followNameless(now time.Time, a *Ask) {
+	if a.Start == wire.Probes || a.Need == wire.RebuildLater {
+		return
+	}
+	request := wire.Request{Ask: a.Ask, Stated: a.Start == wire.Starts}
+	request.Ask.Due = 0 // it may be only its origin's guess
+	estimate := in.playheads.follow(now, &request)
+	a.Buffer, a.Eager = estimate.Buffer, estimate.Eager
 }

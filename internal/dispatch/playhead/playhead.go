@@ -22,6 +22,7 @@ const eagerWithin = media.SegmentLength * 3 / 4
 // Table follows the viewers that it has heard of lately. The zero value is empty.
 type Table struct {
 	// Some clients share one ticket among several players, so a viewer can be at several positions.
+	// All who have no ticket are like one such viewer.
 	positions fading.Map[position, request]
 	latest    fading.Map[timeline, request]
 }
@@ -29,12 +30,18 @@ type Table struct {
 // timeline is one viewer's video in whichever rung, or its audio, or its subtitles.
 type timeline struct {
 	viewer wire.ViewerID
+	title  media.TitleID
 	kind   media.Kind
 }
 
 type position struct {
 	timeline
 	index uint32
+}
+
+func positionOf(r *wire.Request) position {
+	key := r.Ask.Key
+	return position{timeline{r.Viewer, key.Title.Base(), key.Rendition.Kind()}, key.Index}
 }
 
 // request is one that the table has judged.
@@ -44,6 +51,8 @@ type request struct {
 	due    time.Time // when the playhead reaches the segment
 	starts bool
 	eager  bool
+
+	hungUp, afterHangUp bool
 }
 
 // dueOf is when the playhead reaches a later segment.
@@ -63,16 +72,18 @@ type Estimate struct {
 
 // Follow takes a request, and tells a start from playing on.
 func (t *Table) Follow(now time.Time, r *wire.Request) Estimate {
-	here := position{timeline{r.Viewer, r.Ask.Key.Rendition.Kind()}, r.Ask.Key.Index}
+	here := positionOf(r)
 	judged, known := t.recall(now, here, r.Ask.Again)
 	// An origin may have seen requests that this table has not, so its word that a viewer plays on is taken too.
-	originKnowsBetter := r.Ask.Start == wire.Continues && judged.starts
+	originKnowsBetter := r.Ask.Start == wire.Continues && judged.starts && !judged.afterHangUp
 	if r.Stated || originKnowsBetter {
 		judged.starts = r.Ask.Start == wire.Starts
 		judged.due = now.Add(r.Ask.Due)
 	}
 	t.positions.Put(now, here, judged)
-	t.latest.Put(now, here.timeline, judged)
+	if r.Viewer != 0 {
+		t.latest.Put(now, here.timeline, judged)
+	}
 
 	switch {
 	case !judged.starts:
@@ -81,6 +92,17 @@ func (t *Table) Follow(now time.Time, r *wire.Request) Estimate {
 		return Estimate{Start: wire.Starts}
 	default:
 		return Estimate{Start: wire.Unsure}
+	}
+}
+
+// HangUp takes the end of a request that got no answer. A player does that when it seeks, so whatever it asks for next is a start.
+func (t *Table) HangUp(now time.Time, r *wire.Request) {
+	here := positionOf(r)
+	t.positions.Delete(here)
+	last, known := t.latest.Get(now, here.timeline)
+	if known && last.index == here.index { // or else the next request has come already
+		last.hungUp = true
+		t.latest.Put(now, here.timeline, last)
 	}
 }
 
@@ -103,7 +125,7 @@ func (t *Table) recall(now time.Time, here position, restated bool) (judged requ
 	}
 
 	last, known := t.latest.Get(now, here.timeline)
-	if known && here.index > last.index {
+	if known && !last.hungUp && here.index > last.index {
 		// It played through the segments in between, if about their length has passed.
 		skipped := time.Duration(here.index-last.index) * media.SegmentLength
 		gained := skipped - now.Sub(last.at)
@@ -113,7 +135,7 @@ func (t *Table) recall(now time.Time, here position, restated bool) (judged requ
 		}
 	}
 
-	judged = request{index: here.index, at: now, due: now, starts: true}
+	judged = request{index: here.index, at: now, due: now, starts: true, afterHangUp: last.hungUp}
 	if here.index > 0 { // it may resume at the very end of the segment
 		judged.due = now.Add(-media.SegmentLength)
 	}

@@ -82,3 +82,13 @@ func TestANewTableGoesOnFromAnOriginsEstimate(t *testing.T) {
 	table.Follow(at(0), known)
 	assert.Equal(t, 200*time.Second, table.Follow(at(4), requestFor(91)).Buffer)
 }
+
+func TestWhateverFollowsAHangUpIsAStart(t *testing.T) {
+	for index := range uint32(4) {
+		var table Table
+		table.Follow(at(0), requestFor(0))
+		table.Follow(at(0), requestFor(1))
+		table.HangUp(at(4), requestFor(1))
+		assert.Equal(t, wire.Starts, table.Follow(at(4), requestFor(index)).Start, "segment %d", index)
+	}
+}

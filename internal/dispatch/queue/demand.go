@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -20,9 +21,11 @@ func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	switch {
 	case a.Left:
 		q.leave(now, a.From, a.Key)
+	case a.In > 0 && a.Start == wire.Probes:
+		q.admission.Opens(now, q.streamOf(a, a.Key))
 	case a.In > 0:
-		q.admission.Near(now, a.Key, a.In, q.segmentPrice(a.Key, a.Facts), a.Sure)
-		q.earned.Put(now, a.Key.Title.Base(), struct{}{})
+		q.admission.Near(now, q.streamOf(a, a.Key), a.Sure)
+		q.earned.Put(now, earnerOf(a), struct{}{})
 	case a.Need == wire.Nothing:
 		w, playsOn := q.classify(now, a)
 		q.lookAhead(now, a, w, playsOn)
@@ -51,13 +54,16 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 		q.rank(now, j)
 	case a.Again && known && !first:
 		j.request.until = now.Add(waitedFor)
+		if now.Sub(j.requested) >= longestWait && a.Start != wire.Probes {
+			j.request.due = minTime(j.request.due, now.Add(slack))
+		}
 		q.rank(now, j)
 		q.watchOn(now, a, j)
 	default:
 		w, playsOn := q.classify(now, a)
 		j.alone = (first && a.Requests <= 1 || j.alone && a.Again) && a.Start != wire.Starts && (w.by.IsZero() || !playsOn)
 		if j.request = j.request.and(now, w); first {
-			j.behind = time.Time{}
+			j.behind, j.requested = time.Time{}, now
 			q.lineUp(now, j)
 		} else {
 			q.rank(now, j)
@@ -114,7 +120,9 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 	if kind == media.Sound {
 		depth *= soundAhead
 	}
-	for n := range depth {
+	further := q.spreadDepth(a)
+	for n := range min(depth+further, wire.MaxLookahead) {
+		ahead.spread = further > 0
 		ahead.due = ahead.due.Add(media.SegmentLength)
 		if key := a.Key.At(a.Key.Index + uint32(n) + 1); a.Ahead&(1<<n) != 0 && a.Plan.Has(key) {
 			next := ahead
@@ -126,18 +134,56 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 		ahead.haste = none
 	}
 	if a.Ahead&1 != 0 || a.Need == wire.Rebuild {
-		var price time.Duration
-		if playsOn {
-			price = q.segmentPrice(a.Key, a.Facts)
+		stream := q.streamOf(a, a.Key.At(a.Key.Index+1))
+		if !playsOn {
+			stream.Price, stream.Least = 0, 0
 		}
-		q.admission.Watch(now, a.Key.At(a.Key.Index+1), 0, price)
+		q.admission.Watch(now, stream)
 	}
+}
+
+// spreadDepth is how many more segments are made ahead of a client that fetches faster than it could watch, as a
+// download does. It gets more the further it has run ahead, but only slots that nobody else wants. Each of those
+// encodes must decode from a keyframe, so a busy cluster's idle moments are left alone.
+func (q *Queue) spreadDepth(a *inbox.Ask) int {
+	if !a.Eager || a.Key.Rendition.Kind() != media.Video || !q.admission.Quiet() {
+		return 0
+	}
+	if q.idleSlots() <= 0 {
+		return 0
+	}
+	return min(q.slots, max(0, int((sureBuffer(a)-soon)/(2*media.SegmentLength))))
+}
+
+// idleSlots counts those that no viewer's work has or waits for.
+func (q *Queue) idleSlots() int {
+	return q.slots - q.load[media.Start] - q.load[media.Playback] - len(q.waiting[media.Playback])
+}
+
+// streamOf describes to admission an ask's viewer, on its way to an unsaved segment.
+func (q *Queue) streamOf(a *inbox.Ask, unsaved media.Key) admission.Stream {
+	s := admission.Stream{Key: unsaved, In: a.In, Viewer: a.Viewer, Price: q.segmentPrice(a.Key, a.Facts)}
+	s.Least, s.Buffer = s.Price, a.Buffer
+	if a.Viewer == 0 { // such viewers are not ranked by their buffers, so some run dry well before the rest
+		s.Buffer /= 2
+	}
+	// A viewer who finds its segment made, and is in no hurry, holds all that it wants.
+	if a.Need == wire.Nothing && !a.Eager && a.Start == wire.Continues {
+		s.Buffer = admission.AmpleBuffer
+	}
+	if own := a.Plan.Track(a.Key.Rendition); own.Rendition.Kind() == media.Video && own.Price > 0 {
+		s.Plan = a.Plan
+		s.Least = scale(s.Price, min(1, float64(a.Plan.Cheapest().Price)/float64(own.Price)))
+	}
+	return s
 }
 
 // watchOn keeps a viewer counted while it waits for a segment.
 func (q *Queue) watchOn(now time.Time, a *inbox.Ask, j *job) {
-	if next := j.key.At(j.key.Index + 1); j.want.by.IsZero() && j.want.believed(now) && q.jobs[next] != nil {
-		q.admission.Watch(now, next, 0, q.segmentPrice(a.Key, a.Facts))
+	next := j.key.At(j.key.Index + 1)
+	watches := a.Viewer != 0 || j.want.believed(now)
+	if watches && j.want.by.IsZero() && q.jobs[next] != nil {
+		q.admission.Watch(now, q.streamOf(a, next))
 	}
 }
 

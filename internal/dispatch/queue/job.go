@@ -48,8 +48,8 @@ type job struct {
 
 // counted is what a job adds to the queue's running totals.
 type counted struct {
-	starting, queued, awaited time.Duration
-	claim                     haste
+	starting, awaited time.Duration
+	claim             haste
 }
 
 func (j *job) track() track { return trackOf(j.plan, j.key) }
@@ -68,13 +68,11 @@ func (q *Queue) recount(j *job) {
 	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource {
 		c.starting, c.claim = q.price(j), j.want.haste
 	}
-	if j.heap != nil && j.heap != &q.parked && j.heap != &q.following && j.want.believed(q.ticked) {
-		if c.queued = q.price(j); j.want.priority.Awaited() {
-			c.awaited = c.queued
-		}
+	waitsForSlots := j.heap != nil && j.heap != &q.parked && j.heap != &q.following
+	if waitsForSlots && j.want.believed(q.ticked) && j.want.priority.Awaited() {
+		c.awaited = q.price(j)
 	}
 	q.admission.Load.Starting += c.starting - j.starting
-	q.admission.Load.Queued += c.queued - j.queued
 	q.admission.Load.Awaited += c.awaited - j.awaited
 	q.hasty[j.claim]--
 	q.hasty[c.claim]++

@@ -29,6 +29,7 @@ type want struct {
 	origin   member.ID
 	by       time.Time // if set, its viewer has nothing to watch, and must have it by then
 	haste    haste
+	spread   bool // it is made beside the segment before, on slots that would be idle
 	newcomer bool // its viewer can't be one who is watching
 }
 
@@ -61,6 +62,8 @@ func (w want) and(now time.Time, other want) want {
 // needs are the reasons to make a segment. Its job ranks by the first that is live, and ends with the last.
 type needs struct {
 	request, ahead, background want
+	// requested is since when somebody has waited for the segment.
+	requested time.Time
 	// behind, if set, is when a player would reach the segment, which is one of many that it asked for at once.
 	behind time.Time
 	alone  bool // only one request has come, and it did not say that it starts playback

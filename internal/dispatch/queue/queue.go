@@ -50,7 +50,7 @@ type Queue struct {
 	following jobHeap // wait for the segment before them
 
 	admission *admission.Controller
-	earned    fading.Map[media.TitleID, struct{}]
+	earned    fading.Map[earner, struct{}]
 	allowance time.Duration // slot time for starts that nobody vouches for
 	hasty     [warm + 1]int // counts the starts by their haste, but for none
 
@@ -134,7 +134,7 @@ type Counts struct {
 // New returns the queue of an epoch that has just begun.
 func New(now time.Time, c Config) *Queue {
 	return &Queue{
-		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, lastFleet: c.Fleet, admission: admission.New(now),
+		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, lastFleet: c.Fleet, admission: admission.New(),
 		runs: runs{byNext: map[media.Key]run{}},
 		jobs: map[media.Key]*job{}, factors: map[track]float64{}, troubles: map[media.TitleID]*trouble{},
 		unreadable: map[media.TitleID]time.Time{}, byID: map[member.ID]*worker{}, builders: map[string]int{},
@@ -145,6 +145,7 @@ func New(now time.Time, c Config) *Queue {
 // Take hears a round of the inbox.
 func (q *Queue) Take(now time.Time, r inbox.Round) {
 	q.admission.Load.Lag = r.Lag
+	q.admission.Inherit(now, r.Booked)
 	for i := range r.Results {
 		q.result(now, &r.Results[i])
 	}
@@ -156,6 +157,9 @@ func (q *Queue) Take(now time.Time, r inbox.Round) {
 	}
 	for _, a := range r.Asks {
 		q.ask(now, a)
+	}
+	for _, p := range r.Polls {
+		q.steer(now, p)
 	}
 }
 
@@ -185,7 +189,7 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 		q.assessDisks(now)
 		// Work that waits through an outage says nothing of how many viewers the slots can carry.
 		if q.slots > 0 && q.guestsBack(now) && (len(q.proposed) == 0 || now.Sub(q.proposed[0].at) < expireAfter) {
-			q.admission.Review(now)
+			q.reviewAdmission(now)
 		}
 	}
 	if q.Informed(now) {

@@ -146,7 +146,7 @@ func (q *Queue) unfinishedBefore(j *job) *job {
 
 // awaitsDecoder reports whether a job should wait until the segment before it is encoded.
 func (q *Queue) awaitsDecoder(now time.Time, j *job) bool {
-	if j.cost.LeadIn == 0 || j.want.priority == media.Start {
+	if j.cost.LeadIn == 0 || j.want.priority == media.Start || j.want.spread {
 		return false
 	}
 	before := q.unfinishedBefore(j)

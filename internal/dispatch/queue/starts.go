@@ -9,17 +9,38 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Requests name no viewer, so whether one is a start is a guess. A wrong guess costs only speed: a request
-// that seems to continue is still due within the promised time, and starts go first only as far as
-// something bounds them. Admission bounds new viewers. A viewer opens a title or plays on before it seeks,
-// which a crawler does not, so each of those earns the title one start. All others draw on one allowance.
+// Starts go before all other work, so something must bound them. Admission bounds new viewers. A viewer opens
+// a title or plays on before it seeks, which a crawler does not, so each of those earns the title one start.
+// All others draw on one allowance.
 const (
-	// The allowance grows by allowedShare of the slots, up to allowedBurst of them all.
-	allowedShare = 1.0 / 3
-	allowedBurst = time.Second
-	// A request that continues is due after slack, unless its player says that it has less.
+	// The allowance grows by the share of the slots that is not booked, within these bounds, up to allowedBurst of them all.
+	leastAllowed, mostAllowed = 0.05, 1.0 / 3
+	allowedBurst              = time.Second
+	// A request that continues is due after slack, unless its viewer's buffer is known.
 	slack = 2 * time.Second
+	// longestWait is when a request becomes due whatever its viewer seems to hold. hls.js gives up after 10 s.
+	longestWait = 4 * time.Second
+	// namelessDoubt is how much of a buffer is not counted on if it was worked out without a ticket. Such requests
+	// are matched only by their positions, so this exceeds what an ordinary player holds.
+	namelessDoubt = 40 * time.Second
 )
+
+// sureBuffer is how long an ask's viewer can be counted on to play without the segment.
+func sureBuffer(a *inbox.Ask) time.Duration {
+	if a.Viewer == 0 {
+		return max(0, a.Buffer-namelessDoubt)
+	}
+	return a.Buffer
+}
+
+// earner is those who earn starts together: a title's viewers who have tickets, or those who have none.
+// So a crawler spends nothing that the former have earned, and a new coordinator need not know each of them.
+type earner struct {
+	title    media.TitleID
+	ticketed bool
+}
+
+func earnerOf(a *inbox.Ask) earner { return earner{a.Key.Title.Base(), a.Viewer != 0} }
 
 // classify says how badly a request needs its segment, and whether its viewer can be counted on to play on.
 func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
@@ -43,16 +64,21 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 			patience = slack
 		}
 	}
-	came, admitted := a.At, false
-	if !continues || a.Need == wire.Segment { // a new viewer may resume just behind another
-		if at, ok := q.admission.Admitted(now, a.From, a.Key, a.Requests, continues, a.Need == wire.Nothing); ok {
-			came, admitted = at, true
-		}
+	came, admitted := q.firstRequest(now, a, continues)
+	if !admitted {
+		came = a.At
 	}
 	if continues && !admitted {
-		q.earned.Put(now, a.Key.Title.Base(), struct{}{})
+		q.earned.Put(now, earnerOf(a), struct{}{})
+		w.due = w.due.Add(max(patience, sureBuffer(a)))
+		// A viewer who has paused seems to hold nothing, but does not hurry.
+		nearlyDry := a.Start == wire.Continues && a.Due < slack
+		hurries := a.Viewer == 0 || a.Eager
+		if nearlyDry && hurries {
+			w.haste = allowed
+		}
 		// A rebuild may be a seek's that landed on a stream, and that was promised in a second.
-		if w.due = w.due.Add(patience); a.Start == wire.Continues && a.Due < slack || a.Need == wire.Rebuild {
+		if a.Need == wire.Rebuild {
 			w.haste = allowed
 		}
 		return w, true
@@ -67,18 +93,32 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	if a.Need == wire.Rebuild && w.priority == media.Start {
 		w.due, w.by, w.haste = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warm
 	}
-	return w, admitted
+	return w, admitted || a.Viewer != 0
+}
+
+// firstRequest reports whether an ask is the first of a viewer who was admitted just now, and when that viewer came.
+func (q *Queue) firstRequest(now time.Time, a *inbox.Ask, continues bool) (came time.Time, ok bool) {
+	warm := a.Need == wire.Nothing
+	switch {
+	case a.Viewer != 0:
+		return q.admission.Begins(now, a.Viewer, a.Key, warm)
+	case continues && a.Need != wire.Segment: // with an unsaved one, a new viewer may resume just behind another
+		return came, false
+	default:
+		return q.admission.Admitted(now, a.From, a.Key, a.Requests, continues, warm)
+	}
 }
 
 // vouch reports whether a start that was not admitted goes first. The top third of the allowance buys width, dearly.
 // The last third is kept from those who may only have moved here, as thousands do when nodes are lost.
+// A viewer with a ticket may overdraw it, so a crawler that has used it up delays no seek.
 func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
 	if j := q.jobs[a.Key]; j != nil && j.want.live(now) && j.want.priority == media.Start { // it is paid for
 		w.haste = j.want.haste
 		return true
 	}
-	if _, earned := q.earned.Get(now, a.Key.Title.Base()); earned {
-		q.earned.Delete(a.Key.Title.Base())
+	if _, earned := q.earned.Get(now, earnerOf(a)); earned {
+		q.earned.Delete(earnerOf(a))
 		return true
 	}
 	price := q.segmentPrice(a.Key, a.Facts)
@@ -86,10 +126,10 @@ func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
 	case q.spare() > 0:
 	case q.allowance > q.allowed()*2/3:
 		q.allowance -= media.MaxWidth * price
-	case q.allowance > q.allowed()/3, q.allowance > 0 && w.newcomer:
+	case q.allowance > q.allowed()/3, q.allowance > 0 && w.newcomer, q.allowance > -q.allowed() && w.newcomer && a.Viewer != 0:
 		q.allowance, w.haste = q.allowance-price, none
-	case w.newcomer: // a flood of them takes every other turn
-		w.due = w.due.Add(max(0, 2*q.admission.Wait()-slack))
+	case w.newcomer && a.Viewer == 0: // it may be a crawler's, so it waits for every viewer who has little left
+		w.due = w.due.Add(soon)
 		return false
 	default:
 		return false
@@ -105,7 +145,8 @@ func (q *Queue) spare() int {
 func (q *Queue) allowed() time.Duration { return allowedBurst * time.Duration(q.slots) }
 
 func (q *Queue) refill(elapsed time.Duration) {
-	q.allowance = min(q.allowed(), q.allowance+scale(elapsed, allowedShare*float64(q.slots)))
+	share := min(max(q.admission.Unbooked(), leastAllowed), mostAllowed)
+	q.allowance = min(q.allowed(), q.allowance+scale(elapsed, share*float64(q.slots)))
 }
 
 // arrive passes a new viewer on to admission, with its title's own prices.
@@ -115,7 +156,8 @@ func (q *Queue) arrive(now time.Time, a inbox.Arrival) {
 		arrival.Prices[r] = q.segmentPrice(s.Key, s.Facts)
 	}
 	q.admission.Arrive(now, arrival)
-	q.earned.Put(now, a.Title.Base(), struct{}{})
+	q.earned.Put(now, earner{a.Title.Base(), a.Viewer != 0}, struct{}{})
+	q.earned.Put(now, earner{title: a.Title.Base()}, struct{}{}) // its client may drop the ticket
 }
 
 // admit passes on admission's verdicts.
@@ -132,4 +174,28 @@ func (q *Queue) admit(now time.Time) {
 			answers.Verdicts = append(answers.Verdicts, d.Verdict)
 		}
 	}
+}
+
+// steer answers a player that asks which rungs it may use.
+func (q *Queue) steer(now time.Time, p inbox.Poll) {
+	answers := q.answers(p.From)
+	answers.Caps = append(answers.Caps, q.admission.Steer(now, p.Cap))
+}
+
+// reviewAdmission tells admission how the slots stand, and has it judge afresh what new viewers may have.
+func (q *Queue) reviewAdmission(now time.Time) {
+	load := &q.admission.Load
+	load.Saturated = q.idleSlots() <= q.slots/10
+	load.LargestHost, load.WidestNode = 0, 0
+	byHost := map[string]float64{}
+	for _, w := range q.workers {
+		load.WidestNode = max(load.WidestNode, w.counted)
+		worth := w.worth
+		if host := q.hosts[w.id]; host != "" {
+			byHost[host] += w.worth
+			worth = byHost[host]
+		}
+		load.LargestHost = max(load.LargestHost, worth)
+	}
+	q.admission.Review(now)
 }

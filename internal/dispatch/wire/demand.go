@@ -29,12 +29,27 @@ type Demand struct {
 	Nearing  []Nearing   `cbor:"7,keyasint,omitempty"`
 	// Requests are those of viewers who have tickets. Asks and Nearing are of all others.
 	Requests []Request `cbor:"10,keyasint,omitempty"`
+	// Polls are the present caps of viewers who ask to be steered. Each calls for a Cap.
+	Polls []Cap `cbor:"11,keyasint,omitempty"`
+	// Booked tells a new coordinator what the last one's View said.
+	Booked float64 `cbor:"12,keyasint,omitempty"`
+}
+
+// PollEvery is how often a player asks for its Cap.
+const PollEvery = 4 * time.Second
+
+// Cap is the highest rung that a viewer who is playing should use.
+type Cap struct {
+	Viewer ViewerID        `cbor:"1,keyasint"`
+	Capped bool            `cbor:"2,keyasint,omitempty"` // or else it may use any
+	Top    media.Rendition `cbor:"3,keyasint,omitempty"`
 }
 
 // ViewerID names a viewer who has a ticket. It is 0 for any other.
 type ViewerID uint64
 
-// Request is a request for a segment that came with a ticket.
+// Request is a request for a segment that came with a ticket. One that Probes stands for the request
+// for a rung's playlist, after which a CDN may hide the viewer for as long as the opening is saved.
 type Request struct {
 	Viewer ViewerID `cbor:"1,keyasint"`
 	Ask    Ask      `cbor:"2,keyasint"`
@@ -42,6 +57,8 @@ type Request struct {
 	In int `cbor:"3,keyasint,omitempty"`
 	// Stated says that the ask's Start and Due are the player's own word.
 	Stated bool `cbor:"4,keyasint,omitempty"`
+	// HungUp says only that the viewer has stopped waiting for the segment.
+	HungUp bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Horizon is how many segments ahead of a viewer an origin looks for work to come.
@@ -68,6 +85,8 @@ type Arrival struct {
 	Waits bool `cbor:"7,keyasint,omitempty"`
 	// Viewer is the id that its ticket will have.
 	Viewer ViewerID `cbor:"8,keyasint,omitempty"`
+	// Had is the tiers of the ticket with which the viewer returns, as after a reload.
+	Had int `cbor:"9,keyasint,omitempty"`
 }
 
 // Unsaved is, for a viewer of each tier, the share of requests that will find nothing saved.
@@ -153,6 +172,7 @@ type Answers struct {
 	// Follow lists the restated segments to which a viewer may be playing on: the one before is saved by now, or is
 	// waited for. A player may ask for several at once, each at another origin.
 	Follow []media.Key `cbor:"7,keyasint,omitempty"`
+	Caps   []Cap       `cbor:"10,keyasint,omitempty"`
 }
 
 // SlightHoldUp is the time that a start can lose, and still be counted on to come in time.

@@ -23,6 +23,11 @@ type View struct {
 	Room   room.Outlook  `cbor:"9,keyasint"`
 	// Ration is set while slots are too short for everybody to get the whole ladder.
 	Ration *Ration `cbor:"10,keyasint,omitempty"`
+	// Booked is the reference slots that the admitted viewers need.
+	Booked float64 `cbor:"11,keyasint,omitempty"`
+	// Unbooked is each origin's share of the slot time in one segment's length that is left for new viewers.
+	// A coordinator of release 0.4 sends none.
+	Unbooked *time.Duration `cbor:"12,keyasint,omitempty"`
 	// Unreadable lists titles whose sources keep viewers waiting.
 	Unreadable []media.TitleID `cbor:"20,keyasint,omitempty"`
 	Fleet      Fleet           `cbor:"30,keyasint,omitzero"`

@@ -53,12 +53,15 @@ type Request struct {
 	Key     media.Key
 	Hint    Hint
 	Arrived time.Time
-	Viewer  wire.ViewerID
+	// Viewer and Admitted are those of its ticket, if it has one.
+	Viewer   wire.ViewerID
+	Admitted time.Time
 }
 
 // Visitor is a viewer who opens a title.
 type Visitor struct {
 	Viewer wire.ViewerID // that its ticket will have
+	Had    int           // the tiers of the ticket with which it returns
 }
 
 // Outcome is a saved segment. Beside an error, only Start is set.
@@ -146,7 +149,7 @@ func (c *Client) tick(now time.Time) {
 // Admit is Table.Admit.
 func (c *Client) Admit(ctx context.Context, title *media.Title, v Visitor) wire.Verdict {
 	arrival, answer := ArrivalAt(c.Ledger, title, audience.ReadHabits(c.Ledger)), make(chan wire.Verdict, 1)
-	arrival.Viewer = v.Viewer
+	arrival.Viewer, arrival.Had = v.Viewer, v.Had
 	c.locked(func(now time.Time) { c.table.Admit(now, title, arrival, func(v wire.Verdict) { answer <- v }) })
 	if len(answer) == 0 { // a warm start has no time to wait for the next tick as well
 		defer time.AfterFunc(VerdictWithin(false), func() { c.locked(c.table.Tick) }).Stop()
@@ -157,6 +160,24 @@ func (c *Client) Admit(ctx context.Context, title *media.Title, v Visitor) wire.
 	case <-ctx.Done():
 		return wire.Verdict{Refusal: wire.NoSlots}
 	}
+}
+
+// Opens is Table.Opens.
+func (c *Client) Opens(r Request) {
+	around := Around(c.Ledger, r, false)
+	c.locked(func(time.Time) { c.table.Opens(r, around) })
+}
+
+// Begin is Table.Begin, unless the segment is saved.
+func (c *Client) Begin(r Request) {
+	if _, saved, err := c.Ledger.Record(r.Key); err == nil && !saved {
+		c.locked(func(time.Time) { c.table.Begin(r) })
+	}
+}
+
+// HangUp is Table.HangUp.
+func (c *Client) HangUp(r Request) {
+	c.locked(func(now time.Time) { c.table.HangUp(now, r) })
 }
 
 // Seen is Table.Seen.

@@ -22,7 +22,7 @@ const (
 
 // door is the origin's side of admission.
 type door struct {
-	credit   time.Duration // left of the last view's
+	spent    time.Duration // of the last view's credit
 	arrivals uint64
 	knocking []*knock                             // oldest first
 	admitted fading.Map[media.TitleID, time.Time] // until a request begins the title, which a new coordinator could not tell
@@ -72,8 +72,8 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		t.knocking = append(t.knocking, &knock{Arrival: a, at: came, asked: now, wake: wake, again: again, forRoom: true})
 	case admission.Slight(&a):
 		t.letIn(now, a, wake)
-	case !v.Full && v.Ration == nil && t.credit > 0:
-		t.credit -= price
+	case !t.slotsAreShort() && t.hasCredit(price):
+		t.spent += price
 		t.letIn(now, a, wake)
 	default:
 		t.arrivals++
@@ -86,6 +86,30 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		}
 	}
 }
+
+// hasCredit reports whether this node may admit a viewer of some price without asking.
+func (t *Table) hasCredit(price time.Duration) bool {
+	fits := t.view.Unbooked == nil || t.spent+price <= *t.view.Unbooked
+	return fits && t.spent < t.view.Credit
+}
+
+// Opens takes a viewer's request for the playlist of a rung. The key is that of its first segment.
+func (t *Table) Opens(r Request, s Surroundings) {
+	if s.In > 0 {
+		t.tell(wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Start: wire.Probes}, In: s.In})
+	}
+}
+
+// Begin asks for the segment that a new viewer will probably start with. The guess may be
+// wrong, so it is made only while there is room for all, and lapses unless the request follows.
+func (t *Table) Begin(r Request) {
+	if !t.slotsAreShort() {
+		t.tell(wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Need: wire.Segment, Start: wire.Starts}, Stated: true})
+		t.flush(true)
+	}
+}
+
+func (t *Table) slotsAreShort() bool { return t.view.Full || t.view.Ration != nil }
 
 // cannotBeRead reports whether the source of a title's video keeps viewers waiting. One silent file of subtitles,
 // or one dub, is no reason to turn every viewer away.

@@ -33,12 +33,6 @@ func TestAStartWhoseOwnEncodeIsSlowIsRefusedInTime(t *testing.T) {
 	require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{}, goesOn))
 }
 
-func TestFFmpegsStartWhoseOwnEncodeIsSlowIsAnsweredInTime(t *testing.T) {
-	known.Bug(t, func(t require.TestingT) {
-		require.True(t, answeredInTime(demand.Hint{Skips: true}, demand.Surroundings{}, goesOn))
-	})
-}
-
 func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 	known.Bug(t, func(t require.TestingT) {
 		require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{Follows: true}, standsStill))

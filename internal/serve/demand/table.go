@@ -27,6 +27,10 @@ const (
 	TickEvery = wire.DemandEvery / 2
 	// restateEvery is how often a wait is restated. Messages are lost only with their connection.
 	restateEvery = time.Second
+	// lastCallAfter is when the coordinator is asked how a job stands, in time for a refusal.
+	lastCallAfter = RefuseAfter - 3*TickEvery
+	// freshTicket is the age up to which a ticket's viewer may not have begun yet. It covers a wait in line.
+	freshTicket = 4 * time.Second
 	// usualBuffer is what a player that doesn't say is taken to have, so that it never passes for one about to stall.
 	usualBuffer = 5 * media.SegmentLength
 )
@@ -46,6 +50,7 @@ type Table struct {
 	view       *wire.View   // its last
 	heard      time.Time    // when that one last spoke
 	confirmed  time.Time    // when a majority last followed a coordinator that hears this node
+	polls      []poll       // oldest first
 	door
 }
 
@@ -65,6 +70,14 @@ type wait struct {
 	failure error     // which may pass
 }
 
+// restatedEvery is longer for a viewer who has time. On a busy cluster most of those wait for each segment.
+func (w *wait) restatedEvery(now time.Time) time.Duration {
+	if w.viewer != 0 && w.due.Sub(now) > media.SegmentLength {
+		return lastCallAfter
+	}
+	return restateEvery
+}
+
 // Waiter is one request that waits.
 type Waiter struct {
 	Starts   bool // it begins playback, as far as this node can tell
@@ -72,6 +85,7 @@ type Waiter struct {
 	follows  bool // a viewer may be playing on to its segment
 	skips    bool // its player would not ask again
 	probes   bool // it wants only the headers
+	viewer   wire.ViewerID
 	wait     *wait
 	arrived  time.Time
 	joined   time.Time // later, if it was in line for its address's allowance or looked for a copy
@@ -129,7 +143,7 @@ func (t *Table) Rebuild(now time.Time, r Request, s Surroundings, failed ledger.
 	switch {
 	case p.Background():
 		ask.Need = wire.RebuildLater
-	case p == media.Start && r.Hint.Startup:
+	case p == media.Start && r.Hint.Startup, p == media.Start && now.Sub(r.Admitted) < freshTicket:
 		ask.Start, ask.Due = wire.Starts, 0
 	case p == media.Start:
 		ask.Start, ask.Due = wire.Unsure, 0
@@ -166,10 +180,12 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Request {
 	}
 	request.Stated = ask.Start != wire.Unsure
 	if r.Viewer != 0 {
-		// What looks like a start here may follow requests to other nodes, so the coordinator decides that.
-		if estimate := t.playheads.Follow(now, &request); estimate.Start == wire.Continues {
-			ask.Start, ask.Due = wire.Continues, estimate.Buffer
+		// What looks like a start here may follow requests to other nodes, so the coordinator's own table goes first.
+		if !request.Stated && now.Sub(r.Admitted) < freshTicket {
+			ask.Start = wire.Starts
 		}
+		estimate := t.playheads.Follow(now, &request)
+		ask.Start, ask.Due = estimate.Start, estimate.Buffer
 	} else if !request.Stated {
 		ask.Start, ask.Due = t.guess(now, r.Key)
 	}
@@ -212,19 +228,36 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 	}
 	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
 	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
-	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, probes: r.Hint.Probe, wait: w, arrived: r.Arrived, joined: now, wake: wake}
+	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, probes: r.Hint.Probe, viewer: request.Viewer, wait: w, arrived: r.Arrived, joined: now, wake: wake}
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }
 
 // Leave withdraws a request, unless it has been woken. The coordinator hears when the last one goes.
 func (t *Table) Leave(waiter *Waiter) {
-	if key := waiter.wait.ask.Key; t.remove(waiter) && t.waits[key] == nil {
+	key := waiter.wait.ask.Key
+	if !t.remove(waiter) {
+		return
+	}
+	last := t.waits[key] == nil
+	if last {
 		t.pending.Asks = slices.DeleteFunc(t.pending.Asks, func(a wire.Ask) bool { return a.Key == key })
 		t.pending.Requests = slices.DeleteFunc(t.pending.Requests, func(r wire.Request) bool { return r.Ask.Key == key })
 		t.pending.Left = append(t.pending.Left, key)
+	}
+	if waiter.viewer != 0 {
+		t.HangUp(waiter.joined, Request{Key: key, Viewer: waiter.viewer})
+	} else if last {
 		t.flush(waiter.wait.ask.MayStart())
 	}
+}
+
+// HangUp takes the end of a request with a ticket, before its viewer had the whole segment.
+func (t *Table) HangUp(now time.Time, r Request) {
+	end := wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key}, HungUp: true}
+	t.playheads.HangUp(now, &end)
+	t.tell(end)
+	t.flush(true) // so that the viewer's next request does not overtake it
 }
 
 func (t *Table) remove(waiter *Waiter) (found bool) {
@@ -244,7 +277,7 @@ func (t *Table) prune(key media.Key) {
 }
 
 // lastCall is when the coordinator is asked how a request's job stands, in time for its deadline.
-func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(RefuseAfter - 3*TickEvery) }
+func (waiter *Waiter) lastCall() time.Time { return waiter.arrived.Add(lastCallAfter) }
 
 // refusal is the rule for a request at its deadline. A newcomer is refused whatever the cause, but a sound encode is not
 // held against a player that would skip it. Others wait for a slow majority, and for room on the disks. They are refused
@@ -297,7 +330,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 				}
 				lastCall = lastCall || w.stated.Before(waiter.lastCall()) && !now.Before(waiter.lastCall())
 			}
-			if newEpoch || lastCall || w.failure != nil || now.Sub(w.stated) >= restateEvery {
+			if newEpoch || lastCall || w.failure != nil || now.Sub(w.stated) >= w.restatedEvery(now) {
 				ask := w.ask
 				ask.Again, ask.Due = true, max(0, w.due.Sub(now))
 				t.tell(wire.Request{Viewer: w.viewer, Ask: ask})
@@ -309,6 +342,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 		}
 	}
 	t.tickDoor(now, newEpoch)
+	t.expirePolls(now)
 	if newEpoch || now.Sub(t.beat) > wire.DemandEvery-TickEvery/2 {
 		t.beat, t.pending.Sent = now, max(1, now.Sub(t.born))
 	}
@@ -356,12 +390,13 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 		t.confirmed = at
 	}
 	t.hearVerdicts(now, m.Verdicts)
+	t.hearCaps(m.Caps)
 	if m.Epoch > t.epoch {
-		t.epoch = m.Epoch
+		t.epoch, t.pending.Booked = m.Epoch, t.view.Booked
 		t.restate(now, true)
 	}
 	if m.View != nil {
-		t.view, t.credit = m.View, m.View.Credit
+		t.view, t.spent = m.View, 0
 	}
 	return true
 }

@@ -14,6 +14,9 @@ import (
 func Master(o offer.Offer) []byte {
 	out, groups := append(make([]byte, 0, 768), header...), soundGroups(o)
 	out = appendSessionKeys(out, o)
+	if o.Steered {
+		out = fmt.Appendf(out, "#EXT-X-CONTENT-STEERING:SERVER-URI=%q,PATHWAY-ID=%q\n", offer.SteeringURL(o.Ticket), wholePathway)
+	}
 	for _, g := range groups {
 		out = appendGroup(out, o, "AUDIO", g)
 	}
@@ -94,13 +97,7 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 		groups += `,SUBTITLES="subtitles"`
 	}
 
-	// Some players start on the first entry, so it is 720p or the nearest below.
-	first := 0
-	for i, v := range o.Video {
-		if v.Rendition.Tier() <= media.R720.Tier() {
-			first = i
-		}
-	}
+	first := FirstListed(o)
 	for _, v := range slices.Concat(o.Video[first:first+1], o.Video[:first], o.Video[first+1:]) {
 		out = fmt.Appendf(out,
 			"#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d,CODECS=%q,RESOLUTION=%dx%d,FRAME-RATE=%.3f%s,CLOSED-CAPTIONS=NONE\n%s\n",
@@ -108,6 +105,16 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 			v.Width, v.Height, v.FrameRate, groups, playlistOf(o, v))
 	}
 	return out
+}
+
+// FirstListed is the place of the rung that is listed first. Some players start on that, so it is 720p or the nearest below.
+func FirstListed(o offer.Offer) (first int) {
+	for i, v := range o.Video {
+		if v.Rendition.Tier() <= media.R720.Tier() {
+			first = i
+		}
+	}
+	return first
 }
 
 // playlistOf is the relative URL of a track's media playlist.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/drm"
+	"github.com/wick-cluster/wick/internal/serve/offer"
 )
 
 // Root starts the path of everything that a player fetches.
@@ -38,6 +39,8 @@ const (
 	Manifest
 	// BoxedSubtitles is a segment of subtitles in MP4, for DASH.
 	BoxedSubtitles
+	// Steering tells one viewer's player which rungs it may use.
+	Steering
 )
 
 // File is one thing that a player can fetch. The parts of Key that its Kind has no use for are zero.
@@ -60,7 +63,7 @@ type File struct {
 
 // openings are the files at the top of a title's folder, by name.
 var openings = func() map[string]File {
-	files := map[string]File{}
+	files := map[string]File{offer.SteeringName: {Kind: Steering}}
 	for rungs := media.LastResort; rungs < media.Tiers; rungs++ {
 		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: true}} {
 			f.Rungs = rungs
@@ -117,7 +120,7 @@ func (f File) Path() string {
 	if f.KeyTag != "" {
 		title = Root + string(f.Key.Title) + drm.TagMark + f.KeyTag + "/"
 	}
-	if f.Kind == MasterPlaylist || f.Kind == Manifest {
+	if f.Kind == MasterPlaylist || f.Kind == Manifest || f.Kind == Steering {
 		return title + f.Name()
 	}
 	return title + f.folder() + f.Name()
@@ -154,6 +157,8 @@ func (f File) Name() string {
 			return prefix + "based-manifest" + short + ".mpd"
 		}
 		return prefix + "manifest" + short + ".mpd"
+	case Steering:
+		return offer.SteeringName
 	case MediaPlaylist:
 		return mediaName
 	case Init:

@@ -39,10 +39,18 @@ type Offer struct {
 	Scheme                  cenc.Scheme // empty unless the title is protected
 	// Ticket, if set, makes the playlists one viewer's own.
 	Ticket string
+	// Steered has that viewer's player poll for its cap. DASH leaves that out, since dash.js fails on a relative URL for it.
+	Steered bool
 }
 
 // TicketParameter has a viewer's ticket in the query of a URL. Caches ignore queries, so viewers still share segments.
 const TicketParameter = "v"
+
+// SteeringName is the file, beside a multivariant playlist, that a player polls for its cap.
+const SteeringName = "steering.json"
+
+// SteeringURL is the relative URL of a viewer's first poll.
+func SteeringURL(ticket string) string { return SteeringName + Query(ticket) }
 
 // Query is the end of a URL that carries a ticket, or nothing if there is none.
 func Query(ticket string) string {

@@ -15,8 +15,6 @@ const maxHint = 10 * time.Minute
 // readHint reads the Common Media Client Data (CTA-5004) that a player may send in headers or in
 // the query. It is advice, so whatever is malformed is ignored.
 func readHint(r *http.Request) (hint demand.Hint) {
-	// ffmpeg's libraries ask for a radio stream's titles, under whatever name a player such as mpv gives them.
-	hint.Skips = strings.HasPrefix(r.UserAgent(), "Lavf/") || r.Header["Icy-Metadata"] != nil
 	for _, header := range [...]string{"Cmcd-Request", "Cmcd-Status"} {
 		for _, pairs := range r.Header[header] {
 			readPairs(&hint, pairs)

@@ -26,9 +26,9 @@ func TestHints(t *testing.T) {
 }
 
 func TestPlayersOnFFmpegsLibrariesAreKnownToSkip(t *testing.T) {
-	require.True(t, readHint(request(http.MethodGet, "/", "User-Agent", "Lavf/59.27.100")).Skips)
-	require.True(t, readHint(request(http.MethodGet, "/", "Icy-MetaData", "1")).Skips)
-	require.False(t, readHint(request(http.MethodGet, "/", "User-Agent", "Mozilla/5.0")).Skips)
+	require.True(t, fromFFmpeg(request(http.MethodGet, "/", "User-Agent", "Lavf/59.27.100")))
+	require.True(t, fromFFmpeg(request(http.MethodGet, "/", "Icy-MetaData", "1")))
+	require.False(t, fromFFmpeg(request(http.MethodGet, "/", "User-Agent", "Mozilla/5.0")))
 }
 
 func FuzzHintsAreClamped(f *testing.F) {

@@ -15,7 +15,7 @@ import (
 )
 
 // One rule keeps a protected title from being served in clear: a path must have the tag of one of the title's sets
-// of keys, or no tag if the title has none. The only exceptions are master.m3u8 and manifest.mpd, which no cache
+// of keys, or no tag if the title has none. The only exceptions are master.m3u8, manifest.mpd and steering.json, which no cache
 // keeps. So protecting a title, or changing its keys, ends every URL that it had, in every revision.
 
 var errKeysUnreadable = &refusal{http.StatusInternalServerError, "no_keys", drm.ErrNoWrappingKey.Error(), ""}
@@ -41,7 +41,7 @@ func (x *exchange) keysIn(title *media.Title) (*drm.Set, error) {
 	switch {
 	case keys != nil:
 		return keys, nil
-	case isEntrance && x.file.Kind == hls.MasterPlaylist:
+	case isEntrance && x.file.Kind == hls.MasterPlaylist, isEntrance && x.file.Kind == hls.Steering:
 		return protection.Preferring(cenc.CBCS), nil
 	case isEntrance && x.file.Kind == hls.Manifest:
 		return protection.Preferring(cenc.CENC), nil

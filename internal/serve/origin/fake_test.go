@@ -26,8 +26,12 @@ import (
 
 // world is the rest of the cluster, as an origin sees it. It has the titles "film" and "other".
 type world struct {
-	ticketKey []byte
-	viewers   []wire.ViewerID // of the requests in seen
+	startsAreSlow bool
+	cap           wire.Cap
+	begun         []media.Key
+	visitors      []demand.Visitor
+	ticketKey     []byte
+	viewers       []wire.ViewerID // of the requests in seen
 	*Origin
 	registry *prometheus.Registry
 
@@ -172,9 +176,20 @@ func (w *world) Barrier(ctx context.Context) error {
 	return nil
 }
 
+func (w *world) Steer(context.Context, wire.Cap, time.Time) wire.Cap { return w.cap }
+
+func (w *world) HangUp(demand.Request) {}
+
+func (w *world) Opens(demand.Request) {}
+
+func (w *world) Begin(r demand.Request) { w.begun = append(w.begun, r.Key) }
+
 func (w *world) TicketKey() []byte { return w.ticketKey }
 
-func (w *world) Admit(context.Context, *media.Title, demand.Visitor) wire.Verdict {
+func (w *world) Admit(_ context.Context, _ *media.Title, v demand.Visitor) wire.Verdict {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.visitors = append(w.visitors, v)
 	return wire.Verdict{Refusal: w.refusal, Rungs: len(media.Ladder) - w.rungsCut}
 }
 
@@ -187,6 +202,10 @@ func (w *world) Seen(r demand.Request) bool {
 }
 
 func (w *world) Await(ctx context.Context, r demand.Request) (demand.Outcome, error) {
+	if w.startsAreSlow && !r.Hint.Skips {
+		time.Sleep(demand.RefuseAfter)
+		return demand.Outcome{}, demand.ErrEncoding
+	}
 	if w.lookUpTime > 0 {
 		return demand.Outcome{Record: w.save(r.Key, 1), Start: r.Hint.Startup}, pause(ctx, w.lookUpTime)
 	}

@@ -17,7 +17,7 @@ import (
 // where viewers are admitted. A short ladder's is for those who were, so caches may keep it unless it has a ticket.
 func (x *exchange) serveOpening() error {
 	if !x.title.Plan.Named && x.title.ID != x.file.Key.Title { // its playlists work only in its own folder
-		x.redirect(x.openingOf(x.title.ID))
+		x.redirect(x.openingOf(x.title.ID) + offer.Query(x.ticket.text))
 		return nil
 	}
 	tiers := x.file.Rungs
@@ -49,8 +49,11 @@ func (x *exchange) serveOpening() error {
 	if x.keys != nil {
 		tracks.Protect(x.title.ID, x.keys)
 	}
+	if tiers == 0 {
+		x.beginAtPosition(tracks)
+	}
 	if tiers == 0 || x.file.Ticketed {
-		tracks.Ticket = x.ticket.text
+		tracks.Ticket, tracks.Steered = x.ticket.text, x.maySteer(tracks)
 		x.sendViewersPlaylist(contentType, write(tracks))
 		return nil
 	}
@@ -74,11 +77,13 @@ func (x *exchange) shortLadder(tiers int) string {
 }
 
 // redirect leads to a relative path, which keeps the signature of a signed URL and the prefix of a proxy.
-func (x *exchange) redirect(to string) {
+func (x *exchange) redirect(to string) { x.redirectWith(http.StatusFound, to) }
+
+func (x *exchange) redirectWith(status int, to string) {
 	x.w.Header().Set("Location", to)
 	x.w.Header()["Cache-Control"] = neverStore
 	limitSendTime(x.w, 0)
-	x.w.WriteHeader(http.StatusFound)
+	x.w.WriteHeader(status)
 }
 
 func (x *exchange) serveInit() (err error) {

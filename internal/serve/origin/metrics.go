@@ -14,6 +14,7 @@ type metrics struct {
 	// segments and starts are indexed by warmth.
 	segments, starts map[bool]prometheus.Observer
 	abandoned        prometheus.Counter
+	capped           prometheus.Counter
 	waiting          prometheus.Gauge
 	refusals         *prometheus.CounterVec
 	admitted         []prometheus.Counter // by the top rung of the viewer's ladder
@@ -30,6 +31,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		starts:   byWarmth("wick_origin_start_seconds", "Time from the first request of a start or a seek until its checked body is in hand, or its viewer gives up."),
 		abandoned: factory.NewCounter(prometheus.CounterOpts{
 			Name: "wick_origin_starts_abandoned_total", Help: "Starts and seeks that ended without their segment, and were not retried.",
+		}),
+		capped: factory.NewCounter(prometheus.CounterOpts{
+			Name: "wick_origin_capped_polls_total", Help: "Answers that held a player to a lower rung. Each such player asks every 4 s.",
 		}),
 		waiting: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "wick_origin_waiting_requests", Help: "Requests that wait for an encode.",

@@ -45,6 +45,10 @@ type Consensus interface {
 type Demand interface {
 	UnconfirmedFor() time.Duration
 	Admit(context.Context, *media.Title, demand.Visitor) wire.Verdict
+	Steer(ctx context.Context, present wire.Cap, admitted time.Time) wire.Cap
+	Opens(demand.Request)
+	HangUp(demand.Request)
+	Begin(demand.Request)
 	Seen(demand.Request) (starts bool)
 	Await(context.Context, demand.Request) (demand.Outcome, error)
 	Rebuild(ctx context.Context, r demand.Request, failed ledger.Record, p media.Priority) (demand.Outcome, error)
@@ -156,6 +160,8 @@ type exchange struct {
 	title   *media.Title
 	keys    *drm.Set // nil unless the title is protected
 	ticket  signedTicket
+	// etagPrefix lets a browser return its ticket.
+	etagPrefix string
 	// byNumber says that the path leads to a Named revision by its number, which another may come to have.
 	byNumber bool
 }
@@ -173,10 +179,13 @@ func (x *exchange) serve() error {
 	if err := x.findTitle(); err != nil {
 		return err
 	}
+	x.ticket = x.checkTicket(x.r.URL.Query().Get(offer.TicketParameter))
+	if file.Kind == hls.Steering {
+		return x.serveSteering()
+	}
 	if err := x.findFile(); err != nil {
 		return err
 	}
-	x.ticket = x.checkTicket(x.r.URL.Query().Get(offer.TicketParameter))
 	switch file.Kind {
 	case hls.MasterPlaylist, hls.Manifest:
 		return x.serveOpening()

@@ -98,6 +98,9 @@ func (x *exchange) refuse(err error) {
 	if refused.retryAfter != "" {
 		w.Header().Set("Retry-After", refused.retryAfter)
 	}
+	if x.sendRound(refused) {
+		return
+	}
 	w.Header()["Cache-Control"] = neverStore
 	limitSendTime(w, 0)
 	http.Error(w, refused.message, refused.status)

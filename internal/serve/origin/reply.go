@@ -111,7 +111,7 @@ func (x *exchange) send(f file) {
 	}
 	tag := []string{"title:" + string(x.title.ID.Base())}
 	h["Cache-Tag"], h["Surrogate-Key"] = tag, tag // by which CDNs purge
-	h["Etag"] = []string{`"` + f.digest.String() + `"`}
+	h["Etag"] = []string{`"` + x.etagPrefix + f.digest.String() + `"`}
 	h["Accept-Ranges"] = byteRanges
 	h["Content-Length"] = []string{strconv.Itoa(f.body.size())}
 	x.unanswered.remove(x)

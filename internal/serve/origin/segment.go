@@ -42,6 +42,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	defer cancel()
 
 	d := delivery{exchange: x, key: key, hint: readHint(x.r)}
+	d.hint.Skips = fromFFmpeg(x.r) && !x.comesBack()
 	d.hint.Probe = x.r.Method == http.MethodHead
 	attempt := x.starts.begin(x.cfg.Limits.viewer(x.r), key, x.arrived)
 	content, release, err := d.obtain(ctx)
@@ -67,6 +68,9 @@ func (x *exchange) serveSegment(key media.Key) error {
 	}
 	d.describe(x.w.Header(), total)
 	x.send(f)
+	if x.ticket.Viewer != 0 && x.r.Context().Err() != nil {
+		x.cfg.Demand.HangUp(d.request())
+	}
 	return nil
 }
 
@@ -87,7 +91,7 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 }
 
 func (d *delivery) request() demand.Request {
-	return demand.Request{Title: d.title, Key: d.key, Hint: d.hint, Arrived: d.arrived, Viewer: d.ticket.Viewer}
+	return demand.Request{Title: d.title, Key: d.key, Hint: d.hint, Arrived: d.arrived, Viewer: d.ticket.Viewer, Admitted: d.ticket.Issued}
 }
 
 // awaitSaved finds the segment's record, and waits for one if there is none.

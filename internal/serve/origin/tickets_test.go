@@ -5,11 +5,15 @@ import (
 	"net/url"
 	"regexp"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/ticket"
 )
 
@@ -74,4 +78,82 @@ func TestASegmentBesideAViewersPlaylistIsNotCachedTwice(t *testing.T) {
 	reply := newWorldWithTickets(t).get("/titles/film/viewer/720p/0.m4s")
 	assert.Equal(t, http.StatusOK, reply.Code)
 	assert.Equal(t, neverStore, reply.Header()["Cache-Control"])
+}
+
+const browser = "Mozilla/5.0"
+
+func TestAViewerReturnsWithItsTicket(t *testing.T) {
+	w := newWorldWithTickets(t)
+	first := w.get(filmsMaster, "User-Agent", browser).Header()
+	w.get(filmsMaster + "?v=" + first.Get(ticket.Header))
+	w.get(filmsMaster, "If-None-Match", "W/"+first.Get("ETag"))
+	returning := demand.Visitor{Viewer: w.visitors[0].Viewer, Had: media.Tiers}
+	assert.Equal(t, []demand.Visitor{returning, returning}, w.visitors[1:])
+
+	w.get(filmsMaster + "?v=" + ticket.Key("a guess").Sign(ticket.Ticket{Viewer: returning.Viewer, Tiers: 4, Issued: time.Now()}, "film"))
+	assert.Zero(t, w.visitors[3].Had)
+	assert.NotEqual(t, returning.Viewer, w.visitors[3].Viewer)
+}
+
+func TestACapLeadsHigherRungsToItsSegments(t *testing.T) {
+	w := newWorldWithTickets(t)
+	master := w.get(filmsMaster)
+	query := "?v=" + master.Header().Get(ticket.Header)
+	require.Contains(t, master.Body.String(), `SERVER-URI="steering.json`+query+`"`)
+
+	w.cap = wire.Cap{Capped: true, Top: media.R480}
+	assert.JSONEq(t, `{"VERSION": 1, "TTL": 4, "RELOAD-URI": "steering.json`+query+`&top=480p", "PATHWAY-PRIORITY": ["480p", "."],
+		"PATHWAY-CLONES": [{"BASE-ID": ".", "ID": "480p", "URI-REPLACEMENT": {"PARAMS": {"top": "480p"}}}]}`,
+		w.get("/titles/film/steering.json"+query).Body.String())
+	for asked, listed := range map[string]string{"360p": "360p", "480p": "480p", "1080p": "480p"} {
+		assert.Equal(t, "/titles/film/"+listed+"/0.m4s"+query, w.firstEntry(t, "/titles/film/viewer/"+asked+"/index.m3u8"+query+"&top=480p"))
+	}
+	for _, nonsense := range []string{"audio1", "144p", "x"} {
+		assert.Equal(t, "/titles/film/720p/0.m4s"+query, w.firstEntry(t, "/titles/film/viewer/720p/index.m3u8"+query+"&top="+nonsense))
+	}
+}
+
+func TestOnlyAnAdmittedViewersPositionBeginsASegment(t *testing.T) {
+	w := newWorldWithTickets(t)
+	for _, position := range []string{"", "-1", "NaN", "1e30", "5400", "soon", "41.5"} {
+		assert.Equal(t, http.StatusOK, w.get(filmsMaster+"?t="+position).Code)
+	}
+	w.refusal = wire.NoSlots
+	w.get(filmsMaster + "?t=80")
+	assert.Equal(t, []media.Key{segment(10)}, w.begun)
+}
+
+func TestABrowserIsSentRoundBeforeItIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldWithTickets(t)
+		w.refusal = wire.NoSlots
+		at := filmsMaster
+		for range browserTurns {
+			began := time.Now()
+			reply := w.get(at, "User-Agent", browser)
+			require.Equal(t, http.StatusTemporaryRedirect, reply.Code)
+			assert.Equal(t, demand.RefuseAfter, time.Since(began))
+			assert.Equal(t, neverStore, reply.Header()["Cache-Control"])
+			assert.NotEmpty(t, reply.Header().Get("Retry-After"))
+			at = resolve(t, at, reply.Header().Get("Location"))
+		}
+		assert.Equal(t, http.StatusServiceUnavailable, w.get(at, "User-Agent", browser).Code)
+		assert.Equal(t, http.StatusServiceUnavailable, w.get(filmsMaster).Code, "any other client")
+	})
+}
+
+func TestFFmpegsStartWhoseOwnEncodeIsSlowIsAnsweredInTimeAndNeverRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		w := newWorldWithTickets(t)
+		w.startsAreSlow = true
+		at := "/titles/film/720p/7.m4s"
+		for range ffmpegTurns {
+			began := time.Now()
+			reply := w.get(at, "User-Agent", "Lavf/59")
+			require.Equal(t, http.StatusTemporaryRedirect, reply.Code)
+			assert.Less(t, time.Since(began), promised[false])
+			at = resolve(t, at, reply.Header().Get("Location"))
+		}
+		assert.Equal(t, bodyOf(segment(7)), w.get(at, "User-Agent", "Lavf/59").Body.Bytes())
+	})
 }

@@ -14,7 +14,8 @@ import (
 // opens a title by the catalogue's id gets the newest, and every other path names its own.
 func (x *exchange) findTitle() error {
 	id, find := x.file.Key.Title, x.cfg.Ledger.Title
-	wantsNewest := (x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest) && x.file.Rungs == 0 && id == id.Base()
+	ofWholeTitle := x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest || x.file.Kind == hls.Steering
+	wantsNewest := ofWholeTitle && x.file.Rungs == 0 && id == id.Base()
 	if wantsNewest {
 		find = x.entrance
 	}

@@ -10,6 +10,9 @@ import { find, say, wait } from "./view.js";
 
 const RETRY_MS = 2000;
 
+/** It keeps the viewer's place and ladder through a change of quality. Another title ignores it. */
+let ticket = "";
+
 const video = find("video", HTMLVideoElement);
 const quality = find("quality", HTMLSelectElement);
 const menus = { sound: find("sound", HTMLSelectElement), subtitles: find("subtitles", HTMLSelectElement) };
@@ -103,9 +106,11 @@ async function load(retry) {
   follow(signal);
   try {
     const path = signedIn() ? `.${(await sign(title)).path}` : `titles/${encodeURIComponent(title)}/master.m3u8`;
-    const response = await fetch(path, { signal });
+    const response = await fetch(`${path}?v=${ticket}`, { signal });
     if (!response.ok) throw new Refusal(response.status, await wordsOf(response));
-    const where = { video, url: response.url, playlist: await response.text() };
+    const playlist = await response.text();
+    ticket = /\?v=([\w-]+)/.exec(playlist)?.[1] ?? "";
+    const where = { video, url: new URL(`?v=${ticket}`, response.url).href, playlist };
     signal.throwIfAborted();
     open(where.url, where.playlist);
     const hasMenus = await attach({

@@ -1,0 +1,53 @@
+// A viewer who is steered down and up again. run.js calls this in a page.
+
+import { start } from "./viewings.js";
+
+const SEGMENT = 4;
+
+/**
+ * Plays until it has fetched the top rung, then a lower one, and then the top again. It then watches both changes.
+ * @param {string} name of the player
+ * @param {string} url
+ * @param {number} lines the source's height, which the top rung has whatever its name
+ * @param {string} crowd the URL under which "come" fills the cluster, and "go" empties it
+ */
+export async function downAndUp(name, url, lines, crowd) {
+  let fetched = { height: 0, index: 0 };
+  new PerformanceObserver((list) => {
+    for (const entry of list.getEntries()) {
+      const [, height, index] = /(\d+)p\/(\d+)\.m4s/.exec(entry.name) ?? [];
+      if (height) fetched = { height: Number(height), index: Number(index) };
+    }
+  }).observe({ type: "resource" });
+  const { video, until } = await start(name, url, 0);
+  const settled = await until(() => video.currentTime > 15 && video.videoHeight === lines);
+  const top = fetched.height;
+  let stalls = 0;
+  video.addEventListener("waiting", () => stalls++);
+
+  await fetch(`${crowd}/come`, { mode: "no-cors" });
+  const down = await until(() => fetched.height < top);
+  const lower = fetched;
+  const left = await until(() => fetched.index >= lower.index + 3);
+  await fetch(`${crowd}/go`, { mode: "no-cors" });
+  const up = await until(() => fetched.height === top);
+  const result = { down: down - settled, up: up - left, lower: lower.height, stalls };
+
+  for (const { height, index } of [lower, fetched]) {
+    video.currentTime = index * SEGMENT - 1;
+    await until(() => video.currentTime > index * SEGMENT + 1 && video.videoHeight === Math.min(height, lines));
+  }
+  return result;
+}
+
+/**
+ * Gives the seconds until a title plays.
+ * @param {string} name of the player
+ * @param {string} url
+ * @param {string} crowd as above. It leaves as the viewer comes, and its bookings lapse some seconds later.
+ */
+export async function waitAtTheDoor(name, url, crowd) {
+  await fetch(`${crowd}/go`, { mode: "no-cors" });
+  const { video, until } = await start(name, url, 0, true);
+  return until(() => video.currentTime > 0.1);
+}
