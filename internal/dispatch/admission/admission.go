@@ -41,6 +41,8 @@ type Arrival struct {
 	Origin member.ID
 	At     time.Time
 	Prices [Whole]time.Duration // of a segment of its title, in each rung
+	// LitePrice is 0 if the title has no such rung.
+	LitePrice time.Duration
 }
 
 // Viewer is one who was admitted.
@@ -87,7 +89,8 @@ func New() *Controller {
 func (c *Controller) Arrive(now time.Time, a *Arrival) {
 	if a.Had > 0 && a.Number != 0 && c.isBooked(now, a.Viewer) { // it adds nothing
 		c.expect(now, a, 0, 0)
-		c.decided = append(c.decided, Decision{a.Origin, a.Title, wire.Verdict{Number: a.Number, Rungs: a.Had}})
+		lite := a.Had == 1 && c.getsLite(a, c.costOf(now, a))
+		c.decided = append(c.decided, Decision{a.Origin, a.Title, wire.Verdict{Number: a.Number, Rungs: a.Had, Lite: lite}})
 		return
 	}
 	crowd, _ := c.crowds.Get(now, a.Title.Base())
@@ -123,8 +126,12 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 	if c.Load.NoRoom && a.Unsaved != (wire.Unsaved{}) {
 		return wire.Verdict{Refusal: wire.NoRoom}
 	}
-	if rungs := c.costOf(now, a).rungs(c.ration.limit, c.room()); rungs > 0 {
+	cost := c.costOf(now, a)
+	if rungs := cost.rungs(c.ration.limit, c.room()); rungs > 0 {
 		return wire.Verdict{Rungs: rungs}
+	}
+	if c.fitsOnlyAsLite(a, cost) {
+		return wire.Verdict{Rungs: 1}
 	}
 	return wire.Verdict{Refusal: wire.NoSlots}
 }
@@ -133,6 +140,10 @@ func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 	v.Number = a.Number
 	c.given[v.Rungs] = c.given[v.Rungs].plus(now, time.Minute)
 	cost := c.costOf(now, a)
+	v.Lite = v.Rungs == 1 && c.getsLite(a, cost)
+	if v.Lite {
+		cost.opening[0], cost.adds[0] = a.LitePrice, a.LitePrice
+	}
 	if v.Refusal != wire.NoRoom {
 		c.shortfall.add(now, cost, v.Rungs)
 	}

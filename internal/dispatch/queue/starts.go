@@ -155,6 +155,7 @@ func (q *Queue) arrive(now time.Time, a inbox.Arrival) {
 	for r, s := range a.Openings {
 		arrival.Prices[r] = q.segmentPrice(s.Key, s.Facts)
 	}
+	arrival.LitePrice = scale(arrival.Prices[0], a.LiteShare)
 	q.admission.Arrive(now, arrival)
 	q.earned.Put(now, earner{a.Title.Base(), a.Viewer != 0}, struct{}{})
 	q.earned.Put(now, earner{title: a.Title.Base()}, struct{}{}) // its client may drop the ticket

@@ -87,6 +87,8 @@ type Arrival struct {
 	Viewer ViewerID `cbor:"8,keyasint,omitempty"`
 	// Had is the tiers of the ticket with which the viewer returns, as after a reload.
 	Had int `cbor:"9,keyasint,omitempty"`
+	// LiteShare is the price of the title's lite rung over that of its lowest tier, or 0 if it has none.
+	LiteShare float64 `cbor:"19,keyasint,omitempty"`
 }
 
 // Unsaved is, for a viewer of each tier, the share of requests that will find nothing saved.
@@ -97,6 +99,8 @@ type Verdict struct {
 	Number  uint64  `cbor:"1,keyasint"`
 	Rungs   int     `cbor:"2,keyasint,omitempty"` // how many tiers of the ladder, from the lowest, the viewer may have
 	Refusal Refusal `cbor:"3,keyasint,omitempty"`
+	// Lite, with Rungs at 1, gives the viewer media.LastResort in place of that tier.
+	Lite bool `cbor:"9,keyasint,omitempty"`
 }
 
 // Refusal is why a viewer was not admitted.

@@ -42,6 +42,7 @@ type world struct {
 	noMajority bool
 	refusal    wire.Refusal
 	rungsCut   int
+	lite       bool
 	remakes    bool          // this node rebuilds a start's segment itself
 	down       member.ID     // a holder that can't be reached
 	silence    time.Duration // how long it takes to fail
@@ -190,7 +191,7 @@ func (w *world) Admit(_ context.Context, _ *media.Title, v demand.Visitor) wire.
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.visitors = append(w.visitors, v)
-	return wire.Verdict{Refusal: w.refusal, Rungs: len(media.Ladder) - w.rungsCut}
+	return wire.Verdict{Refusal: w.refusal, Rungs: len(media.Ladder) - w.rungsCut, Lite: w.lite}
 }
 
 func (w *world) Seen(r demand.Request) bool {

@@ -18,6 +18,7 @@ type metrics struct {
 	waiting          prometheus.Gauge
 	refusals         *prometheus.CounterVec
 	admitted         []prometheus.Counter // by the top rung of the viewer's ladder
+	admittedLite     prometheus.Counter
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
@@ -52,5 +53,6 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 	for _, r := range media.Ladder {
 		m.admitted = append(m.admitted, admitted.WithLabelValues(r.String()))
 	}
+	m.admittedLite = admitted.WithLabelValues(media.RLite.String())
 	return m
 }

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
@@ -52,7 +53,11 @@ func (x *exchange) admit() (tiers int, err error) {
 	default:
 		return 0, errNoSlots
 	}
-	x.metrics.admitted[verdict.Rungs-1].Inc()
+	tiers, admitted := verdict.Rungs, x.metrics.admitted[verdict.Rungs-1]
+	if verdict.Lite {
+		tiers, admitted = media.LastResort, x.metrics.admittedLite
+	}
+	admitted.Inc()
 	if key != nil {
 		t := ticket.Ticket{Viewer: visitor.Viewer, Tiers: verdict.Rungs, Issued: x.arrived}
 		x.ticket = signedTicket{t, key.Sign(t, x.title.ID)}
@@ -61,7 +66,7 @@ func (x *exchange) admit() (tiers int, err error) {
 			x.etagPrefix = x.ticket.text + "."
 		}
 	}
-	return verdict.Rungs, nil
+	return tiers, nil
 }
 
 // serveMediaPlaylist serves the list of a track's segments: the one that all share, or a viewer's own.

@@ -1,0 +1,26 @@
+package admission
+
+import "time"
+
+// Below the shortest ladder, a real title may have a lite rung. If it went only to the viewer who no longer fits,
+// the next would be refused, and whoever came after a departure would take the dearer rung again. So the last of the
+// room is kept for it: a cluster that stays full then turns over to lite before it refuses anybody.
+
+// keptForLite is that room, as a share of the slots.
+const keptForLite = 0.12
+
+// liteSaves reports whether a viewer's title has a lite rung that adds less than its shortest ladder. That ladder
+// may be saved, or shared by a crowd.
+func liteSaves(a *Arrival, shortest time.Duration) bool {
+	return a.LitePrice > 0 && a.LitePrice < shortest
+}
+
+// fitsOnlyAsLite reports whether a viewer for whom no ladder fits can be let in all the same.
+func (c *Controller) fitsOnlyAsLite(a *Arrival, cost cost) bool {
+	return liteSaves(a, cost.adds[0]) && a.LitePrice < c.room()
+}
+
+// getsLite reports whether a viewer who is due the shortest ladder gets the lite rung in its place.
+func (c *Controller) getsLite(a *Arrival, cost cost) bool {
+	return liteSaves(a, cost.adds[0]) && c.room() <= cost.adds[0]+c.slotTime(keptForLite)
+}

@@ -1,0 +1,35 @@
+package origin
+
+import (
+	"net/http"
+	"regexp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func TestStandbyRungsAreListedOnlyWhenSlotsAreShort(t *testing.T) {
+	w := newWorldWithTickets(t)
+	plan := &w.titles["film"].Plan
+	plan.Listed = append(slices.Clone(plan.Tracks()),
+		media.Track{Rendition: media.RLite, Price: 1, Standby: true},
+		media.Track{Rendition: media.RSource, Price: 1, Standby: true, Copied: true})
+	offered := func() (rungs []string) {
+		reply := w.get(filmsMaster)
+		if reply.Code == http.StatusFound {
+			reply = w.get(resolve(t, filmsMaster, reply.Header().Get("Location")))
+		}
+		for _, found := range regexp.MustCompile(`(\w+)/index\.m3u8`).FindAllStringSubmatch(reply.Body.String(), -1) {
+			rungs = append(rungs, found[1])
+		}
+		return rungs
+	}
+	assert.Equal(t, []string{"720p", "360p", "480p", "1080p"}, offered())
+	w.rungsCut = 3
+	assert.Equal(t, []string{"360p", "source"}, offered())
+	w.lite = true
+	assert.Equal(t, []string{"lite", "source"}, offered())
+}
