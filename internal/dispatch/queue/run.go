@@ -183,12 +183,13 @@ func (q *Queue) passDecoder(j *job) {
 // if the job should go wherever there is room.
 func (q *Queue) continueRun(now time.Time, j *job) bool {
 	r := q.runs.byNext[j.key]
-	w, tier := r.worker, j.want.tier()
+	w, tier := q.runnerOf(j, r), j.want.tier()
 	if w == nil || tier == media.Start || !j.fits(w, j.failedOn) || q.favourite(j) != nil {
 		return false
 	}
 	hasRoom, video := q.room(w, tier) > 0, j.key.Rendition.Kind() == media.Video
 	switch {
+	case !video && !tier.Background(): // it is over too soon to need room
 	case !video && !hasRoom: // only its open files are at stake
 		return false
 	case video && q.unfinishedBefore(j) != nil: // the decoder is still in use

@@ -119,3 +119,11 @@ func TestARunThatIsAheadOfItsViewerTakesOneSlotUntilItIsAskedFor(t *testing.T) {
 	r.ask(1, playOn(lowRung(22), 20*time.Second))
 	require.False(t, oneSlot())
 }
+
+func TestAudioIsMadeBesideItsVideo(t *testing.T) {
+	r, video := newRig(t, 4, 2), key("film-dubbed", 20)
+	audio := media.Key{Title: video.Title, Rendition: media.Sound.Track(0), Index: 22}
+	r.ask(1, hitBefore(video))
+	r.ask(1, hitBefore(audio))
+	require.Equal(t, r.holders(video), r.holders(audio))
+}

@@ -1,0 +1,31 @@
+package queue
+
+// Audio lies between the video's samples in a source, so a worker that makes only the audio still reads all of
+// the file. A run of audio therefore follows its video's run to the worker that has those bytes already.
+
+import (
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// rejoinEvery is how many segments of audio pass between two searches for its video, which may have moved.
+const rejoinEvery = 4
+
+// runnerOf is the worker that should go on with a job's run, or nil.
+func (q *Queue) runnerOf(j *job, r run) *worker {
+	if j.key.Rendition.Kind() != media.Sound || j.cost.Memory == 0 || j.want.priority.Background() {
+		return r.worker
+	}
+	if r.worker != nil && j.key.Index%rejoinEvery != 0 {
+		return r.worker
+	}
+	video := media.Key{Title: j.key.Title, Rendition: media.Video.Track(0)}
+	for behind := range uint32(soundAhead + 2) {
+		for key := range j.plan.InEachRung(video.At(j.key.Index + 1 - behind)) {
+			w := q.runs.byNext[key].worker
+			if w != nil {
+				return w
+			}
+		}
+	}
+	return r.worker
+}
