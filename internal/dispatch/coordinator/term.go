@@ -170,7 +170,7 @@ func (t *term) carryOut(e queue.Effects) {
 		t.submit(batch.Command, func(result any, _ error) {
 			verdicts, _ := result.(*ledger.Result) // nil after an error
 			go func() {
-				after := t.inbox.Look(time.Now(), batch.Keys())
+				after := t.inbox.Records(time.Now(), batch.Keys())
 				t.post(func(now time.Time) { t.queue.Committed(now, batch, verdicts, after) })
 			}()
 		})
