@@ -56,10 +56,8 @@ func startFleet(ctx context.Context, dir string) (f *fleet, err error) {
 	if f.library, err = newLibrary(); err != nil {
 		return f, err
 	}
-	for id := member.ID(1); int(id) <= voters+*origins; id++ {
-		if err := f.addMember(id); err != nil {
-			return f, err
-		}
+	if err := f.listMembers(); err != nil {
+		return f, err
 	}
 	for _, m := range f.members {
 		if m.ID <= voters {
@@ -90,15 +88,24 @@ func (f *fleet) stop() {
 	}
 }
 
-// addMember finds free ports for a member.
-func (f *fleet) addMember(id member.ID) error {
-	peers, peersErr := net.Listen("tcp", "127.0.0.1:0")
-	web, err := net.Listen("tcp", "127.0.0.1:0")
-	if err := errors.Join(peersErr, err); err != nil {
-		return err
+// listMembers finds free ports. It holds each until it has all, so that none is given out twice.
+func (f *fleet) listMembers() error {
+	var held []net.Listener
+	defer func() {
+		for _, port := range held {
+			_ = port.Close() // nothing was written
+		}
+	}()
+	for id := member.ID(1); int(id) <= voters+*origins; id++ {
+		peers, peersErr := net.Listen("tcp", "127.0.0.1:0")
+		web, err := net.Listen("tcp", "127.0.0.1:0")
+		if err := errors.Join(peersErr, err); err != nil {
+			return err
+		}
+		held = append(held, peers, web)
+		f.members = append(f.members, member.Member{ID: id, Host: id.String(), PeerAddr: peers.Addr().String(), URL: "http://" + web.Addr().String()})
 	}
-	f.members = append(f.members, member.Member{ID: id, Host: id.String(), PeerAddr: peers.Addr().String(), URL: "http://" + web.Addr().String()})
-	return errors.Join(peers.Close(), web.Close())
+	return nil
 }
 
 func (f *fleet) startVoter(c voterConfig) error {
