@@ -21,7 +21,7 @@ func (q *Queue) runnerOf(j *job, r run) *worker {
 	video := media.Key{Title: j.key.Title, Rendition: media.Video.Track(0)}
 	for behind := range uint32(soundAhead + 2) {
 		for key := range j.plan.InEachRung(video.At(j.key.Index + 1 - behind)) {
-			w := q.runs.byNext[key].worker
+			w := q.runs.at(key).worker
 			if w != nil {
 				return w
 			}

@@ -36,17 +36,28 @@ func trackOf(plan *media.Plan, key media.Key) track {
 
 func (t track) usual() track { return track{build: t.build, kind: t.kind} }
 
-func (q *Queue) factor(t track) float64 {
-	if len(q.factors) == 0 {
-		return 1
+// factor is what has been learnt of a track's price. Each job points to its own, since it is read many times.
+type factor struct {
+	learnt float64 // 0 until there has been a result
+	usual  *factor
+}
+
+func (f *factor) value() float64 { return cmp.Or(f.learnt, f.usual.learnt, 1) }
+
+func (q *Queue) factorOf(t track) *factor {
+	f := q.factors[t]
+	if f == nil {
+		f = new(factor)
+		q.factors[t] = f
+		f.usual = q.factorOf(t.usual())
 	}
-	return cmp.Or(q.factors[t], q.factors[t.usual()], 1)
+	return f
 }
 
 // costOf is that of each part of a segment, with the lead-in spread over them unless an encoder is about to reach it.
 func (q *Queue) costOf(key media.Key, f inbox.Facts) encode.Cost {
 	cost := f.Cost
-	if cost.LeadIn > 0 && q.runs.byNext[key].worker == nil && q.jobs[key.At(key.Index-1)] == nil {
+	if cost.LeadIn > 0 && q.runs.at(key).worker == nil && q.jobs[key.At(key.Index-1)] == nil {
 		cost.Price += cost.LeadIn / time.Duration(f.Plan.Parts(key))
 	}
 	return cost
@@ -54,18 +65,18 @@ func (q *Queue) costOf(key media.Key, f inbox.Facts) encode.Cost {
 
 // price is what a job takes of one reference slot.
 func (q *Queue) price(j *job) time.Duration {
-	return scale(j.cost.Price*time.Duration(j.parts), q.factor(j.track()))
+	return scale(j.cost.Price*time.Duration(j.parts), j.factor.value())
 }
 
 // segmentPrice is what a viewer takes for each segment. About one in ten is decoded from a keyframe
 // again, after a seek, a switch or a move to another worker.
 func (q *Queue) segmentPrice(key media.Key, f inbox.Facts) time.Duration {
-	return scale(f.Cost.Price*time.Duration(f.Plan.Parts(key))+f.Cost.LeadIn/10, q.factor(trackOf(f.Plan, key)))
+	return scale(f.Cost.Price*time.Duration(f.Plan.Parts(key))+f.Cost.LeadIn/10, q.factorOf(trackOf(f.Plan, key)).value())
 }
 
 // encodeTime is how long a worker should take for one of a job's parts.
 func (q *Queue) encodeTime(j *job, w *worker, width int) time.Duration {
-	return scale(j.cost.Time(width), q.factor(j.track())*w.factor)
+	return scale(j.cost.Time(width), j.factor.value()*w.factor)
 }
 
 // learn takes the time that an encode took, over its list price.
@@ -73,12 +84,12 @@ func (q *Queue) learn(now time.Time, j *job, w *worker, overList float64) {
 	if !(overList > 0) || j.cost.Price <= 0 {
 		return
 	}
-	t := j.track()
 	seen := overList * float64(j.plan.Price(j.key.Rendition, j.plan.Part(j.key, 0))) / float64(j.cost.Price) / w.factor
-	surprise, factor := seen/q.factor(t), j.cost.Sure+(1-j.cost.Sure)*seen
-	first := factor != 1 && q.factors[t] == 0
+	surprise, factor := seen/j.factor.value(), j.cost.Sure+(1-j.cost.Sure)*seen
+	first := factor != 1 && j.factor.learnt == 0
 	if factor != 1 {
-		q.factors[t], q.factors[t.usual()] = blend(q.factors[t], factor, 0.25), blend(q.factors[t.usual()], factor, 1.0/16)
+		j.factor.learnt = blend(j.factor.learnt, factor, 0.25)
+		j.factor.usual.learnt = blend(j.factor.usual.learnt, factor, 1.0/16)
 	}
 	if !first { // one stall must not mark a worker as slow
 		w.factor *= 1 + (min(max(surprise, 0.5), 2)-1)/16
@@ -102,7 +113,7 @@ func (q *Queue) width(now time.Time, j *job, w *worker) int {
 	if j.want.priority.Background() || j.cost.Serial >= 1 {
 		return 1
 	}
-	slowness, doubt := q.factor(j.track())*w.factor, 2-j.cost.Sure
+	slowness, doubt := j.factor.value()*w.factor, 2-j.cost.Sure
 	fewest := func(within time.Duration) (width int) {
 		for width = 1; width < media.MaxWidth && scale(j.cost.Time(width), slowness) > within; {
 			width++

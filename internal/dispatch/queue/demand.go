@@ -240,6 +240,7 @@ func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
 func (q *Queue) newJob(key media.Key, f inbox.Facts) *job {
 	q.serial++
 	j := &job{key: key, plan: f.Plan, parts: f.Plan.Parts(key), cost: q.costOf(key, f), order: q.serial}
+	j.factor = q.factorOf(trackOf(f.Plan, key))
 	if t := q.troubles[j.file()]; t != nil {
 		j.failedOn = slices.Clone(t.unfit)
 	}

@@ -17,10 +17,12 @@ const tiers = media.Prewarm + 1
 
 // A job is the wish for one segment. It is in a heap, leased, or claimed and being committed.
 type job struct {
-	key   media.Key
-	plan  *media.Plan
-	parts int
-	cost  encode.Cost // of its first part
+	key    media.Key
+	plan   *media.Plan
+	parts  int
+	cost   encode.Cost // of its first part
+	factor *factor
+	run    *run // that it began or continued, once it is leased
 	needs
 	want  want       // the first of its needs, when it was last ranked
 	began wire.Class // of its first lease
@@ -51,8 +53,6 @@ type counted struct {
 	starting, awaited time.Duration
 	claim             haste
 }
-
-func (j *job) track() track { return trackOf(j.plan, j.key) }
 
 func (j *job) leaseOn(w *worker) *lease {
 	if i := slices.IndexFunc(j.leases, func(l *lease) bool { return l.worker == w }); i >= 0 {

@@ -54,7 +54,7 @@ type Queue struct {
 	allowance time.Duration // slot time for starts that nobody vouches for
 	hasty     [warm + 1]int // counts the starts by their haste, but for none
 
-	factors    map[track]float64
+	factors    map[track]*factor
 	troubles   map[media.TitleID]*trouble  // by fileOf
 	unreadable map[media.TitleID]time.Time // when a lease last waited for the source
 
@@ -135,8 +135,8 @@ type Counts struct {
 func New(now time.Time, c Config) *Queue {
 	return &Queue{
 		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, lastFleet: c.Fleet, admission: admission.New(),
-		runs: runs{byNext: map[media.Key]run{}},
-		jobs: map[media.Key]*job{}, factors: map[track]float64{}, troubles: map[media.TitleID]*trouble{},
+		runs: runs{byNext: map[media.Key]*run{}},
+		jobs: map[media.Key]*job{}, factors: map[track]*factor{}, troubles: map[media.TitleID]*trouble{},
 		unreadable: map[media.TitleID]time.Time{}, byID: map[member.ID]*worker{}, builders: map[string]int{},
 		hosts: map[member.ID]string{}, answering: map[member.ID]int{}, hedges: hedgeBurst, born: now, ticked: now,
 	}

@@ -21,7 +21,8 @@ import (
 
 const (
 	// runIdle is how long a run outlives its last segment. An encoder keeps a decoder for a little longer.
-	runIdle = 2 * media.SegmentLength
+	runIdle       = 2 * media.SegmentLength
+	checkRunEvery = runIdle / 4
 	// slowestRun is the longest that a run's segments may each take. A slower track needs two encoders to keep up.
 	slowestRun = media.SegmentLength * 7 / 8
 	// reviewFollowerAfter is when a job that waits for a decoder is looked at again, in case that is held up.
@@ -33,9 +34,9 @@ const (
 	bookingGap = 0.1
 )
 
-// run is kept under the key of its next segment.
 type run struct {
-	worker *worker
+	next   media.Key     // the segment that its decoder will stand at
+	worker *worker       // nil once it has ended
 	plan   *media.Plan   // that the worker has been sent
 	price  time.Duration // of each segment; 0 for audio, which is cheap, and in the background
 	ends   time.Time
@@ -44,29 +45,41 @@ type run struct {
 }
 
 type runs struct {
-	byNext  map[media.Key]run
-	endings []ending // oldest first
+	byNext map[media.Key]*run
+	checks []check // one for each run, oldest first
 }
 
-type ending struct {
-	next media.Key
-	at   time.Time
+// check is when a run should next be asked whether it has been idle for too long.
+type check struct {
+	run *run
+	at  time.Time
 }
 
-func (rs *runs) end(next media.Key) {
-	r, found := rs.byNext[next]
-	if found {
+// at gives the run that has reached a segment, or one with no worker.
+func (rs *runs) at(key media.Key) run {
+	r := rs.byNext[key]
+	if r == nil {
+		return run{}
+	}
+	return *r
+}
+
+func (rs *runs) end(r *run) {
+	if r != nil && r.worker != nil {
 		r.worker.booked -= r.price
-		delete(rs.byNext, next)
+		r.worker = nil
+		delete(rs.byNext, r.next)
 	}
 }
 
 func (rs *runs) expire(now time.Time) {
-	for len(rs.endings) > 0 && now.After(rs.endings[0].at) {
-		oldest := rs.endings[0]
-		rs.endings = rs.endings[1:]
-		if rs.byNext[oldest.next].ends.Equal(oldest.at) {
-			rs.end(oldest.next)
+	for len(rs.checks) > 0 && now.After(rs.checks[0].at) {
+		r := rs.checks[0].run
+		rs.checks = rs.checks[1:]
+		if now.After(r.ends) {
+			rs.end(r)
+		} else {
+			rs.checks = append(rs.checks, check{r, now.Add(checkRunEvery)})
 		}
 	}
 }
@@ -76,32 +89,55 @@ func (q *Queue) extendRun(now time.Time, j *job, w *worker) {
 	if j.cost.Memory == 0 { // its encoder keeps nothing
 		return
 	}
-	r := run{worker: w, plan: j.plan, ends: now.Add(runIdle), ahead: j.want.priority == media.Lookahead}
-	if j.key.Rendition.Kind() == media.Video && !j.want.priority.Background() {
-		r.price = scale(j.plan.Track(j.key.Rendition).Price, q.factor(j.track()))
+	if !j.leadsRun() {
+		j.run = q.advanceRun(now, j)
 	}
-	next := j.key.At(j.key.Index + 1)
-	q.runs.end(j.key)
-	q.runs.end(next)
-	if after := q.jobs[next]; after != nil && len(after.leases) > 0 { // another decoder has gone on already
+	r := j.run
+	if r == nil {
 		return
 	}
-	q.runs.byNext[next] = r
-	q.runs.endings = append(q.runs.endings, ending{next, r.ends})
+	if r.worker != nil {
+		r.worker.booked -= r.price
+	}
+	*r = run{next: r.next, worker: w, plan: j.plan, ends: now.Add(runIdle), ahead: j.want.priority == media.Lookahead}
+	if j.key.Rendition.Kind() == media.Video && !j.want.priority.Background() {
+		r.price = scale(j.plan.Track(j.key.Rendition).Price, j.factor.value())
+	}
 	w.booked += r.price
+}
+
+// leadsRun reports whether a job's segment is still the last of its run.
+func (j *job) leadsRun() bool {
+	return j.run != nil && j.run.worker != nil && j.run.next.Index == j.key.Index+1
+}
+
+// advanceRun moves the run that has reached a job past it, or begins one. It gives nil if another decoder has gone on already.
+func (q *Queue) advanceRun(now time.Time, j *job) *run {
+	r, next := q.runs.byNext[j.key], j.key.At(j.key.Index+1)
+	q.runs.end(r)
+	q.runs.end(q.runs.byNext[next])
+	after := q.jobs[next]
+	if after != nil && len(after.leases) > 0 {
+		return nil
+	}
+	if r == nil {
+		r = new(run)
+		q.runs.checks = append(q.runs.checks, check{r, now.Add(checkRunEvery)})
+	}
+	r.next, q.runs.byNext[next] = next, r
+	return r
 }
 
 // breakRun ends the run of a lease that is released before its segment was encoded.
 func (q *Queue) breakRun(l *lease) {
-	next := l.job.key.At(l.job.key.Index + 1)
-	if !l.encoded && q.runs.byNext[next].worker == l.worker {
-		q.runs.end(next)
+	if !l.encoded && l.job.leadsRun() && l.job.run.worker == l.worker {
+		q.runs.end(l.job.run)
 	}
 }
 
 // planToSend is nil for the first grant of a lease that continues a guest's run. A member may be of the last release.
 func (q *Queue) planToSend(l *lease) *media.Plan {
-	j, r := l.job, q.runs.byNext[l.job.key]
+	j, r := l.job, q.runs.at(l.job.key)
 	if r.worker == l.worker && r.plan == j.plan && l.worker.guest() && j.want.priority != media.Start {
 		return nil
 	}
@@ -113,7 +149,7 @@ func (q *Queue) planToSend(l *lease) *media.Plan {
 func (q *Queue) fitsOneSlot(now time.Time, l *lease) bool {
 	j := l.job
 	unhurried := j.want.priority == media.Lookahead && j.want.due.Sub(now) > media.SegmentLength
-	if !unhurried || l.width > 1 || j.parts == 1 || !q.runs.byNext[j.key].ahead {
+	if !unhurried || l.width > 1 || j.parts == 1 || !q.runs.at(j.key).ahead {
 		return false
 	}
 	return time.Duration(j.parts)*q.encodeTime(j, l.worker, 1) <= slowestRun
@@ -182,7 +218,7 @@ func (q *Queue) passDecoder(j *job) {
 // continueRun leases a job that is the next of a run, or has it wait for the run's worker. It reports false
 // if the job should go wherever there is room.
 func (q *Queue) continueRun(now time.Time, j *job) bool {
-	r := q.runs.byNext[j.key]
+	r := q.runs.at(j.key)
 	w, tier := q.runnerOf(j, r), j.want.tier()
 	if w == nil || tier == media.Start || !j.fits(w, j.failedOn) || q.favourite(j) != nil {
 		return false
@@ -236,7 +272,7 @@ func (q *Queue) betterWorker(now time.Time, j *job, r run) *worker {
 		return other
 	}
 	idle := q.room(other, media.Playback) >= j.parts+q.overcommit(other)
-	leadIn := scale(j.cost.LeadIn, q.factor(j.track())) / time.Duration(j.parts)
+	leadIn := scale(j.cost.LeadIn, j.factor.value()) / time.Duration(j.parts)
 	if impatient && idle && leadIn < wait {
 		return other
 	}
