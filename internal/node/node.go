@@ -36,6 +36,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/origin"
+	"github.com/wick-cluster/wick/internal/serve/stills"
 	"github.com/wick-cluster/wick/internal/storage/archive"
 	"github.com/wick-cluster/wick/internal/storage/copies"
 	"github.com/wick-cluster/wick/internal/storage/decisions"
@@ -113,6 +114,7 @@ type node struct {
 	roster    *roster.Roster
 	suspects  *suspects.List
 	encoder   encode.Encoder
+	stills    *stills.Maker
 
 	readLease *readlease.Keeper
 	decisions *decisions.File
@@ -254,7 +256,8 @@ func (n *node) startWork() {
 	})
 	renewer, startRenewal := n.openSources()
 	poolConfig := pool.Config{Programs: n.Encoders, Slots: n.Slots, Memory: n.encodeMemory() / 2, Sources: n.sources, Flawed: renewer.Flawed, Log: n.Log}
-	n.encoder, n.pool = encoders.Open(poolConfig, n.StandInChild, ffmpeg.Config{Paths: n.FFmpeg})
+	every, processes := encoders.Open(poolConfig, n.StandInChild, ffmpeg.Config{Paths: n.FFmpeg})
+	n.encoder, n.pool, n.stills = every, processes, stills.NewMaker(every, max(2, n.Slots/2))
 	n.onClose(n.encoder.Close)
 	startRenewal()
 

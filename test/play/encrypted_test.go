@@ -39,9 +39,10 @@ func TestPlayersDecrypt(t *testing.T) {
 	// Audio, SD and HD each have their own key.
 	c.Wick("catalog", "protect", "film", "--scheme", "both", "--systems", "widevine,playready,fairplay,clearkey",
 		"--cpix", keyServer.URL, "--cpix-header", "X-Api-Key: hunter2")
-	for _, player := range []string{"shaka", "dash.js"} {
-		watch("CPIX", player, "manifest.mpd", map[string]any{"server": keyServer.URL + cpixtest.LicencePath})
-	}
+	licensed := map[string]any{"server": keyServer.URL + cpixtest.LicencePath}
+	watch("CPIX", "hls.js", "master.m3u8", licensed)
+	watch("CPIX", "shaka", "manifest.mpd", licensed)
+	watch("CPIX", "dash.js", "manifest.mpd", licensed)
 
 	c.Wick("catalog", "protect", "film", "--key", givenKID+":"+givenKey)
 	given := map[string]any{"keys": map[string]string{givenKID: givenKey}}

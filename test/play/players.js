@@ -5,7 +5,9 @@
  * @property {(language: string) => void} hear
  * @property {(language: string) => void} read
  * @property {() => void} surround chooses 5.1, as a home cinema does
+ * @property {(time: number) => Promise<Thumbnail>} thumbnail
  * @property {(top: boolean) => number} keepTo chooses the highest or the lowest rung from a coming segment on, and gives its height
+ * @typedef {{picture: CanvasImageSource, x: number, y: number, width: number, height: number}} Thumbnail
  * @typedef {{server?: string, keys?: Record<string, string>}} Licence a ClearKey server, or keys by their ids in hexadecimal
  * @typedef {(video: HTMLVideoElement, url: string, from: number, fail: (why: unknown) => void, slow: boolean, licence: Licence) => Promise<Player>} Opener
  *   With slow, starts are expected to be refused.
@@ -44,15 +46,28 @@ const base64URL = (hex) =>
     .replaceAll("/", "_")
     .replaceAll("=", "");
 
+/** @param {string} url */
+const fetchPicture = async (url) => createImageBitmap(await (await fetch(url)).blob());
+
 /** Each loads its library, and gives the function that starts playback. @type {Record<string, () => Promise<Opener>>} */
 export const players = {
   async "hls.js"() {
     /** @type {typeof import("hls.js").default} */
     const Hls = await library("hls.js/dist/hls.js", "Hls");
     return async (video, url, from, fail, slow, licence) => {
-      const drm = licence.server
-        ? { emeEnabled: true, drmSystems: { [clearKey]: { licenseUrl: licence.server } } }
-        : {};
+      /** @type {import("hls.js").DRMSystemConfiguration} */
+      const system = {
+        licenseUrl: licence.server ?? "",
+        // For ClearKey, hls.js makes no request of its own from a playlist's key id.
+        generateRequest: (_type, _data, { decryptdata }) => {
+          const hex = Array.from(decryptdata.keyId ?? [], (byte) => byte.toString(16).padStart(2, "0")).join("");
+          return {
+            initDataType: "keyids",
+            initData: new TextEncoder().encode(`{"kids":["${base64URL(hex)}"]}`).buffer,
+          };
+        },
+      };
+      const drm = licence.server ? { emeEnabled: true, drmSystems: { [clearKey]: system } } : {};
       const hls = new Hls({ startPosition: from, ...drm });
       // A stall is the time that a cold seek takes, and a switch aborts the load that it overtakes.
       const harmless = [Hls.ErrorDetails.BUFFER_STALLED_ERROR, Hls.ErrorDetails.INTERNAL_ABORTED];
@@ -83,6 +98,19 @@ export const players = {
           hls.autoLevelCapping = hls.levels.findLastIndex((level) => level.hasAudioGroup("surround"));
           hls.setAudioOption({ channels: "6" });
         },
+        async thumbnail(time) {
+          const picture = document.body.appendChild(document.createElement("video"));
+          const iframes = hls.createIFramePlayer();
+          if (!iframes) throw new Error("the title lists no I-frames");
+          await new Promise((shown, failed) => {
+            picture.addEventListener("seeked", shown);
+            iframes.on(Hls.Events.ERROR, (_, { error }) => failed(error));
+            iframes.once(Hls.Events.MEDIA_ATTACHED, () => iframes.startLoad(time));
+            iframes.once(Hls.Events.LEVEL_LOADED, () => iframes.loadMediaAt(time));
+            iframes.attachMedia(picture);
+          });
+          return { picture, x: 0, y: 0, width: picture.videoWidth, height: picture.videoHeight };
+        },
       };
     };
   },
@@ -109,6 +137,10 @@ export const players = {
           player.selectVariantTrack(variant, true, 4);
           return variant?.height ?? 0;
         },
+        async thumbnail(time) {
+          const { uris, positionX: x, positionY: y, width, height } = await player.getThumbnails(null, time);
+          return { picture: await fetchPicture(uris[0]), x, y, width, height };
+        },
         surround: () =>
           player.selectAudioTrack(
             player.getAudioTracks().find((/** @type {any} */ track) => track.channelsCount === 6),
@@ -130,6 +162,11 @@ export const players = {
       player.on("error", (/** @type {unknown} */ event) => fail(JSON.stringify(event)));
       player.initialize(video, url, true, from);
       return {
+        async thumbnail(time) {
+          /** @type {any} */
+          const found = await new Promise((resolve) => player.provideThumbnail(time, resolve));
+          return { ...found, picture: await fetchPicture(found.url) };
+        },
         hear(language) {
           for (const track of player.getTracksFor("audio")) if (track.lang === language) player.setCurrentTrack(track);
         },

@@ -19,7 +19,7 @@ import (
 
 // Open returns an encoder for titles of every kind. standIn is the argv that runs standin.Child. The pool is
 // the part of it that makes real video.
-func Open(c pool.Config, standIn []string, legacy ffmpeg.Config) (encode.Encoder, *pool.Encoder) {
+func Open(c pool.Config, standIn []string, legacy ffmpeg.Config) (encode.Mux, *pool.Encoder) {
 	p := pool.New(c)
 	legacy.Sources, legacy.Log = c.Sources, c.Log
 	return encode.Mux{

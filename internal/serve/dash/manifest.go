@@ -62,13 +62,14 @@ type descriptor struct {
 
 type representation struct {
 	ID                        string `xml:"id,attr"`
-	Codecs                    string `xml:"codecs,attr"`
+	Codecs                    string `xml:"codecs,attr,omitempty"`
 	Bandwidth                 int    `xml:"bandwidth,attr"`
 	Width                     int    `xml:"width,attr,omitempty"`
 	Height                    int    `xml:"height,attr,omitempty"`
 	FrameRate                 string `xml:"frameRate,attr,omitempty"`
 	SamplingRate              uint32 `xml:"audioSamplingRate,attr,omitempty"`
 	AudioChannelConfiguration []descriptor
+	EssentialProperty         []descriptor
 	SegmentTemplate           template
 }
 
@@ -76,7 +77,7 @@ type template struct {
 	Timescale      uint64 `xml:"timescale,attr"`
 	Duration       uint64 `xml:"duration,attr,omitempty"`
 	StartNumber    int    `xml:"startNumber,attr"`
-	Initialization string `xml:"initialization,attr"`
+	Initialization string `xml:"initialization,attr,omitempty"`
 	Media          string `xml:"media,attr"`
 
 	SegmentTimeline *timeline
@@ -110,7 +111,7 @@ func Manifest(o offer.Offer) []byte {
 	text, _ := xml.MarshalIndent(manifest{ // fails only for a type that XML has no form of
 		Prefixes: prefixesOf(o), Profiles: "urn:mpeg:dash:profile:isoff-live:2011", Type: "static",
 		Duration: duration(o.Plan.Length()), MinBufferTime: duration(media.SegmentLength),
-		Period: period{ID: "0", Start: "PT0S", Cues: cuesOf(o.Plan), Sets: sets},
+		Period: period{ID: "0", Start: "PT0S", Cues: cuesOf(o.Plan), Sets: appendThumbnails(sets, o)},
 	}, "", " ")
 	return slices.Concat([]byte(xml.Header), text, []byte("\n"))
 }

@@ -24,7 +24,7 @@ func Master(o offer.Offer) []byte {
 	for _, g := range groups {
 		out = appendVariants(out, o, g)
 	}
-	return out
+	return appendStills(out, o)
 }
 
 // group is the tracks among which a viewer chooses.

@@ -41,7 +41,23 @@ const (
 	BoxedSubtitles
 	// Steering tells one viewer's player which rungs it may use.
 	Steering
+
+	// The rest are for trick play. The first two redirect to files that never change.
+	ThumbnailsEntrance
+	PosterEntrance
+	Thumbnails // WebVTT that names the parts of each Sheet
+	SheetPlaylist
+	Sheet
+	Poster // its index is a frame's
+	SmallPoster
+	IFramePlaylist
+	IFrame
 )
+
+// IsOfTitle reports whether such a file is about a whole title, and lies in that title's own folder.
+func (k Kind) IsOfTitle() bool {
+	return k == MasterPlaylist || k == Manifest || k == Steering || titleStills[k] != ""
+}
 
 // File is one thing that a player can fetch. The parts of Key that its Kind has no use for are zero.
 type File struct {
@@ -61,9 +77,15 @@ type File struct {
 	Ticketed bool
 }
 
+// IsEntrance reports whether the file is one that no cache keeps, and that stands for a title as it is now.
+func (f File) IsEntrance() bool { return f.Kind.IsOfTitle() && f.Kind != Thumbnails && f.Rungs == 0 }
+
 // openings are the files at the top of a title's folder, by name.
 var openings = func() map[string]File {
 	files := map[string]File{offer.SteeringName: {Kind: Steering}}
+	for kind, name := range titleStills {
+		files[name] = File{Kind: kind}
+	}
 	for rungs := media.LastResort; rungs < media.Tiers; rungs++ {
 		for _, f := range []File{{Kind: MasterPlaylist}, {Kind: Manifest}, {Kind: Manifest, Based: true}} {
 			f.Rungs = rungs
@@ -108,7 +130,7 @@ func ParsePath(path string) (File, bool) {
 			f.Kind = BoxedSubtitles
 		}
 		if f.Name() != name {
-			return File{}, false
+			return f.asStill(name)
 		}
 	}
 	return f, true
@@ -120,7 +142,7 @@ func (f File) Path() string {
 	if f.KeyTag != "" {
 		title = Root + string(f.Key.Title) + drm.TagMark + f.KeyTag + "/"
 	}
-	if f.Kind == MasterPlaylist || f.Kind == Manifest || f.Kind == Steering {
+	if f.Kind.IsOfTitle() {
 		return title + f.Name()
 	}
 	return title + f.folder() + f.Name()
@@ -139,6 +161,9 @@ func SegmentFolder(r media.Rendition) string { return "../../" + r.String() + "/
 
 // Name is the file's URL relative to any other in its folder.
 func (f File) Name() string {
+	if f.Kind.IsStill() {
+		return stillName(f.Kind, f.Key.Index)
+	}
 	prefix, short := "", ""
 	if f.Ticketed {
 		prefix = viewerPrefix

@@ -61,8 +61,7 @@ func (t Timeline) ViewersPlaylist(folder, query string) []byte {
 	longest := plan.Time(frames)
 	entry := entryFor(longest)
 
-	out := append(make([]byte, 0, 256+int(last+1)*(len(entry)+len(folder)+len(query)+len("99999.m4s\n"))), header...)
-	out = fmt.Appendf(out, "#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n", max(1, longest.Round(time.Second)/time.Second))
+	out := appendHead(make([]byte, 0, 256+int(last+1)*(len(entry)+len(folder)+len(query)+len("99999.m4s\n"))), longest)
 	out = append(out, t.keyLines...)
 	if !t.text {
 		out = fmt.Appendf(out, "#EXT-X-MAP:URI=%q\n", folder+initName)
@@ -87,4 +86,10 @@ func (t Timeline) ViewersPlaylist(folder, query string) []byte {
 // entryFor gives a duration to the microsecond, so that rounding adds up to 11 ms at most in a day of video.
 func entryFor(d time.Duration) string {
 	return "#EXTINF:" + strconv.FormatFloat(d.Round(time.Microsecond).Seconds(), 'f', 6, 64) + ",\n"
+}
+
+// appendHead begins a media playlist.
+func appendHead(out []byte, longest time.Duration) []byte {
+	target := max(1, longest.Round(time.Second)/time.Second)
+	return fmt.Appendf(out, "%s#EXT-X-TARGETDURATION:%d\n#EXT-X-MEDIA-SEQUENCE:0\n#EXT-X-PLAYLIST-TYPE:VOD\n", header, target)
 }

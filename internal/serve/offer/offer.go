@@ -37,6 +37,7 @@ type Offer struct {
 	Video, Sound, Subtitles []Track
 	Edition                 media.Edition
 	Scheme                  cenc.Scheme // empty unless the title is protected
+	Stills                  *Track      // the rung whose thumbnails and I-frames are listed, if any are
 	// Ticket, if set, makes the playlists one viewer's own.
 	Ticket string
 	// Steered has that viewer's player poll for its cap. DASH leaves that out, since dash.js fails on a relative URL for it.

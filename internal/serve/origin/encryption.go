@@ -15,7 +15,7 @@ import (
 )
 
 // One rule keeps a protected title from being served in clear: a path must have the tag of one of the title's sets
-// of keys, or no tag if the title has none. The only exceptions are master.m3u8, manifest.mpd and steering.json, which no cache
+// of keys, or no tag if the title has none. The only exceptions are entrances such as master.m3u8, which no cache
 // keeps. So protecting a title, or changing its keys, ends every URL that it had, in every revision.
 
 var errKeysUnreadable = &refusal{http.StatusInternalServerError, "no_keys", drm.ErrNoWrappingKey.Error(), ""}
@@ -36,17 +36,16 @@ func (x *exchange) keysIn(title *media.Title) (*drm.Set, error) {
 	if err != nil {
 		return nil, err
 	}
-	isEntrance := tag == "" && x.file.Rungs == 0
 	keys := protection.Tagged(tag)
 	switch {
 	case keys != nil:
 		return keys, nil
-	case isEntrance && x.file.Kind == hls.MasterPlaylist, isEntrance && x.file.Kind == hls.Steering:
-		return protection.Preferring(cenc.CBCS), nil
-	case isEntrance && x.file.Kind == hls.Manifest:
+	case tag != "" || !x.file.IsEntrance():
+		return nil, errNoTitle
+	case x.file.Kind == hls.Manifest:
 		return protection.Preferring(cenc.CENC), nil
 	}
-	return nil, errNoTitle
+	return protection.Preferring(cenc.CBCS), nil
 }
 
 // isEncrypted reports whether the request is for a file of a track that has a key.
@@ -56,6 +55,9 @@ func (x *exchange) isEncrypted() bool { return x.keys.KeyOf(x.file.Key.Rendition
 func (x *exchange) encrypter() (*cenc.Encrypter, error) {
 	track := x.file.Key
 	name := string(track.Title) + "/" + track.Rendition.String()
+	if x.file.Kind == hls.IFrame { // they have the same key and indexes as the rung's segments, and need other IVs
+		name += "/I-frames"
+	}
 	e, known := x.encrypters.Get(name + x.keys.Tag)
 	if known {
 		return e, nil

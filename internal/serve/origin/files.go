@@ -32,11 +32,8 @@ func (x *exchange) serveOpening() error {
 			return nil
 		}
 	}
-	tracks, err := offer.Of(x.title, x.cfg.Encoder, tiers)
+	tracks, err := x.offer(tiers)
 	if err != nil {
-		return err
-	}
-	if err := x.capLadder(&tracks); err != nil {
 		return err
 	}
 	contentType, write := playlistType, hls.Master
@@ -46,13 +43,13 @@ func (x *exchange) serveOpening() error {
 	if x.file.Based {
 		tracks.MoveTo(offer.FolderOf(x.title.ID))
 	}
-	if x.keys != nil {
-		tracks.Protect(x.title.ID, x.keys)
-	}
 	if tiers == 0 {
 		x.beginAtPosition(tracks)
 	}
 	if tiers == 0 || x.file.Ticketed {
+		if x.title.Plan.Named && x.title.Plan.Source != nil { // the names of stills may change, so no lasting playlist has them
+			tracks.Stills = tracks.StillsRung()
+		}
 		tracks.Ticket, tracks.Steered = x.ticket.text, x.maySteer(tracks)
 		x.sendViewersPlaylist(contentType, write(tracks))
 		return nil
@@ -62,15 +59,33 @@ func (x *exchange) serveOpening() error {
 	return nil
 }
 
+// offer lists the revision's tracks as the request may have them.
+func (x *exchange) offer(tiers int) (offer.Offer, error) {
+	tracks, err := offer.Of(x.title, x.cfg.Encoder, tiers)
+	if err == nil {
+		err = x.capLadder(&tracks)
+	}
+	if err == nil && x.keys != nil {
+		tracks.Protect(x.title.ID, x.keys)
+	}
+	return tracks, err
+}
+
+// lastingFolder is the relative URL of the revision's folder whose files never change.
+func (x *exchange) lastingFolder() string {
+	name := x.title.ID
+	if x.title.Plan.Named {
+		name = x.title.Content()
+	}
+	return offer.Tagged(offer.FolderOf(name), x.keys)
+}
+
 // shortLadder is the relative URL of the requested opening with only so many tiers of video.
 func (x *exchange) shortLadder(tiers int) string {
 	file := hls.File{Kind: x.file.Kind, Rungs: tiers, Ticketed: x.ticket.text != ""}
 	query := offer.Query(x.ticket.text)
-	if x.title.Plan.Named {
-		return offer.Tagged(offer.FolderOf(x.title.Content()), x.keys) + file.Name() + query
-	}
-	if x.keys != nil {
-		return offer.Tagged(offer.FolderOf(x.title.ID), x.keys) + file.Name() + query
+	if x.title.Plan.Named || x.keys != nil {
+		return x.lastingFolder() + file.Name() + query
 	}
 	file.Based = x.file.Based
 	return file.Name() + query

@@ -12,6 +12,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"strings"
 	"time"
 
@@ -25,6 +26,7 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
 	"github.com/wick-cluster/wick/internal/serve/signing"
+	"github.com/wick-cluster/wick/internal/serve/stills"
 	"github.com/wick-cluster/wick/internal/storage/buffer"
 )
 
@@ -74,6 +76,7 @@ type Config struct {
 	Demand    Demand
 	Copies    Copies
 	Encoder   Encoder
+	Stills    *stills.Maker
 	// Keys gives the keys of signed URLs, as signing.Follow does.
 	Keys func() (signing.Keyring, error)
 	// Vault reads the keys of protected titles.
@@ -102,7 +105,8 @@ type Origin struct {
 	starts     *startTimer
 	refusals   *refusalLog
 
-	unanswered unanswered
+	stillsInLine *quota[netip.Addr, hls.File]
+	unanswered   unanswered
 }
 
 // New returns an Origin. It runs no goroutine of its own.
@@ -122,7 +126,8 @@ func New(cfg Config) *Origin {
 		starts:     &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
 		refusals:   &refusalLog{log: cfg.Log, reasons: map[string]logged{}},
 
-		unanswered: unanswered{conns: map[*exchange]net.Conn{}},
+		stillsInLine: newQuota[netip.Addr, hls.File](stillsPerAddress),
+		unanswered:   unanswered{conns: map[*exchange]net.Conn{}},
 	}
 }
 
@@ -185,6 +190,9 @@ func (x *exchange) serve() error {
 	}
 	if err := x.findFile(); err != nil {
 		return err
+	}
+	if file.Kind.IsStill() {
+		return x.serveStills()
 	}
 	switch file.Kind {
 	case hls.MasterPlaylist, hls.Manifest:

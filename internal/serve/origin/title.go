@@ -14,8 +14,7 @@ import (
 // opens a title by the catalogue's id gets the newest, and every other path names its own.
 func (x *exchange) findTitle() error {
 	id, find := x.file.Key.Title, x.cfg.Ledger.Title
-	ofWholeTitle := x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest || x.file.Kind == hls.Steering
-	wantsNewest := ofWholeTitle && x.file.Rungs == 0 && id == id.Base()
+	wantsNewest := x.file.IsEntrance() && id == id.Base()
 	if wantsNewest {
 		find = x.entrance
 	}

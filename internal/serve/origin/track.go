@@ -1,7 +1,5 @@
 package origin
 
-import "github.com/wick-cluster/wick/internal/serve/hls"
-
 // findFile checks that the title has the file that the path names. For a file of a track, it then turns the
 // request's key and title into those of the track's own name.
 //
@@ -12,7 +10,7 @@ func (x *exchange) findFile() error {
 	id := x.file.Key.Title
 	x.byNumber = x.title.Plan.Named && !id.Hashed()
 	isTrack := x.title.ID.Hashed()
-	if x.file.Kind == hls.MasterPlaylist || x.file.Kind == hls.Manifest {
+	if x.file.Kind.IsOfTitle() {
 		if isTrack {
 			return errNoPath
 		}

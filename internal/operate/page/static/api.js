@@ -3,7 +3,7 @@
 /**
  * @typedef {{ playback: number, lookahead: number, prewarm: number }} ByClass
  * @typedef {{ id: string, name: string, revision: number, state: string, duration: number, segments: number }} Title
- * @typedef {Title & { segment_duration: number, saved: Record<string, string>,
+ * @typedef {Title & { segment_duration: number, staged?: boolean, saved: Record<string, string>,
  *   tracks: { id: string, rendition: string, kind: string, standby?: boolean }[],
  *   out_of_reach?: Record<string, number[]> }} SavedTitle
  * @typedef {{ rendition: string, index: number, class: string, node?: string }} Job
@@ -116,6 +116,9 @@ export const getTitle = (id, down) => call(`titles/${encodeURIComponent(id)}?sta
 /** @type {(id: string) => Promise<{ jobs: Job[] }>} */
 export const getJobs = (id) => call(`titles/${encodeURIComponent(id)}/jobs`);
 
+/** Gives a title's signed path for this node alone. @type {(id: string) => Promise<{ path: string }>} */
+export const signHere = (id) => call(`titles/${encodeURIComponent(id)}/preview`);
+
 /**
  * Gives a title's signed path: one for every node, or without a majority, one for this node alone.
  * @type {(id: string) => Promise<{ path: string }>}
@@ -123,7 +126,7 @@ export const getJobs = (id) => call(`titles/${encodeURIComponent(id)}/jobs`);
 export const sign = (id) =>
   call("sign", { id }).catch((error) => {
     if (error.status !== 503) throw error;
-    return call(`titles/${encodeURIComponent(id)}/preview`);
+    return signHere(id);
   });
 
 /**

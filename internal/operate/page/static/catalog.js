@@ -1,6 +1,6 @@
 // The list of titles. The node searches, so the page never holds more than a screenful or two.
 
-import { poll, reasonOf, search } from "./api.js";
+import { poll, reasonOf, search, signHere } from "./api.js";
 import { clock, count, find, make, say } from "./view.js";
 
 const TYPING_PAUSE_MS = 120;
@@ -17,6 +17,21 @@ field.addEventListener("input", () => {
   typing = window.setTimeout(showCatalog, TYPING_PAUSE_MS);
 });
 
+/** Each poster is decoded from its source, so only those that come into view are fetched. */
+const posters = new IntersectionObserver((entries) => {
+  for (const { target, isIntersecting } of entries) {
+    if (isIntersecting && target instanceof HTMLElement) showPoster(target).catch(() => {}); // the row does without
+  }
+});
+
+/** @param {HTMLElement} poster */
+async function showPoster(poster) {
+  posters.unobserve(poster);
+  const { path } = await signHere(poster.dataset.title ?? "");
+  const url = new URL("poster.jpg?size=small", new URL(`.${path}`, location.href));
+  poster.style.backgroundImage = `url("${url}")`;
+}
+
 /** Keeps the list up to date with imports. */
 export const watchCatalog = () => poll(REFRESH_MS, showCatalog, () => {});
 
@@ -29,6 +44,7 @@ async function showCatalog() {
     if (shown === JSON.stringify(titles)) return;
     shown = JSON.stringify(titles);
     const focused = list.querySelector("a:focus")?.getAttribute("data-id");
+    posters.disconnect();
     list.replaceChildren(...titles.map(row));
     for (const link of list.querySelectorAll("a")) if (link.dataset.id === focused) link.focus();
     markChosen(chosen);
@@ -47,7 +63,10 @@ export function markChosen(id) {
 function row(title) {
   const details = make("small", "quiet", `${title.id} · ${clock(title.duration)}`);
   if (title.state !== "available") details.append(" · ", make("span", "bad", title.state));
-  const link = make("a", "", make("bdi", "", title.name || title.id), details);
+  const poster = make("span", "poster");
+  poster.dataset.title = title.id;
+  if (title.state === "available") posters.observe(poster);
+  const link = make("a", "", poster, make("bdi", "", title.name || title.id), details);
   link.href = `#${new URLSearchParams({ title: title.id })}`;
   link.dataset.id = title.id;
   return make("li", "", link);

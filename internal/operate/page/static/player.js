@@ -4,6 +4,7 @@
 import { Refusal, reasonOf, sign, signedIn, wordsOf } from "./api.js";
 import { attach } from "./engines.js";
 import { qualities, videoName, withoutTickets } from "./playlist.js";
+import { useThumbnailsOf } from "./thumbnails.js";
 import { find, say, wait } from "./view.js";
 
 /** @import { Kind } from "./engines.js" */
@@ -70,11 +71,11 @@ export function seek(time) {
 
 /**
  * Ends a playback that the catalogue has overtaken, which would go on from its buffer and the browser's cache.
- * A revision that still has its video is no reason to.
+ * A revision that still has its video is no reason to, and neither is one that is only staged.
  * @param {import("./api.js").SavedTitle | undefined} now the title as it stands, if it exists
  */
 export function keepUpWith(now) {
-  const stillPlays = now?.state === "available" && now.tracks.some(({ id }) => id === playing);
+  const stillPlays = now?.state === "available" && (now.staged || now.tracks.some(({ id }) => id === playing));
   if (opened && !stillPlays) load();
 }
 
@@ -106,12 +107,16 @@ async function load(retry) {
   follow(signal);
   try {
     const path = signedIn() ? `.${(await sign(title)).path}` : `titles/${encodeURIComponent(title)}/master.m3u8`;
+    signal.throwIfAborted();
+    useThumbnailsOf(path);
     const response = await fetch(`${path}?v=${ticket}`, { signal });
     if (!response.ok) throw new Refusal(response.status, await wordsOf(response));
     const playlist = await response.text();
     ticket = /\?v=([\w-]+)/.exec(playlist)?.[1] ?? "";
     const where = { video, url: new URL(`?v=${ticket}`, response.url).href, playlist };
     signal.throwIfAborted();
+    if (where.playlist.includes("\n#EXT-X-SESSION-KEY:"))
+      return troubled("it is protected, and this page has no licence");
     open(where.url, where.playlist);
     const hasMenus = await attach({
       ...where,

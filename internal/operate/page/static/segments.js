@@ -3,6 +3,7 @@
 import { getJobs, getTitle, poll, Refusal } from "./api.js";
 import { nodesDown } from "./cluster.js";
 import { keepUpWith, position, seek } from "./player.js";
+import { hideThumbnail, showThumbnail } from "./thumbnails.js";
 import { clear, clock, colour, count, find, say } from "./view.js";
 
 /** @typedef {"cold" | "saved" | "unreachable" | "queued" | "encoding"} State */
@@ -45,6 +46,12 @@ export function watchSegments() {
       if (offsetX >= LABEL_WIDTH && index < segments()) seek((index + 0.1) * secondsEach);
     });
   }
+  whole.addEventListener("pointermove", ({ offsetX, clientX }) => {
+    const time = ((offsetX - LABEL_WIDTH) / windowOf(whole).cell) * secondsEach;
+    if (time >= 0 && segments() > 0) showThumbnail(time, clientX, whole.getBoundingClientRect().top);
+    else hideThumbnail();
+  });
+  whole.addEventListener("pointerleave", hideThumbnail);
   draw();
   poll(REFRESH_MS, refresh, (reason) => say("saved-share", reason, true));
 }

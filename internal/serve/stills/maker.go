@@ -1,0 +1,97 @@
+package stills
+
+import (
+	"context"
+	"fmt"
+	"image"
+	"image/draw"
+
+	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/fmp4"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Encoders finds the encoder of a title's stills.
+type Encoders interface {
+	StillMakerOf(*media.Plan) (encode.StillMaker, error)
+}
+
+// Rung is the track that stills are made from.
+type Rung struct {
+	Track     *media.Title
+	Rendition media.Rendition
+	Variant   media.Variant
+}
+
+// Tiles lays out its thumbnails.
+func (r Rung) Tiles() Tiles { return TilesOf(&r.Track.Plan, r.Variant) }
+
+func (r Rung) stills(frames ...uint32) encode.Stills {
+	return encode.Stills{Track: r.Track, Rendition: r.Rendition, Frames: frames}
+}
+
+// Maker makes one node's stills. The bytes that it gives are shared, and must not be changed.
+type Maker struct {
+	encoders Encoders
+	cache    *cache
+}
+
+// NewMaker makes so many stills at once.
+func NewMaker(encoders Encoders, atOnce int) *Maker {
+	return &Maker{encoders: encoders, cache: newCache(atOnce, cacheBytes)}
+}
+
+func (m *Maker) make(ctx context.Context, r Rung, what string, work func(context.Context, encode.StillMaker) ([]byte, error)) ([]byte, error) {
+	encoder, err := m.encoders.StillMakerOf(&r.Track.Plan)
+	if err != nil {
+		return nil, err
+	}
+	name := fmt.Sprintf("%s/%s/%s", r.Track.ID, r.Rendition, what)
+	return m.cache.get(ctx, name, func(ctx context.Context) ([]byte, error) { return work(ctx, encoder) })
+}
+
+// Sheet gives a JPEG of thumbnails.
+func (m *Maker) Sheet(ctx context.Context, r Rung, index uint32) ([]byte, error) {
+	return m.make(ctx, r, fmt.Sprint("sheet ", index), func(ctx context.Context, encoder encode.StillMaker) ([]byte, error) {
+		tiles := r.Tiles()
+		pictures, err := encoder.Pictures(ctx, r.stills(tiles.frames(index)...), tiles.Size)
+		if err != nil {
+			return nil, err
+		}
+		sheet := image.NewRGBA(image.Rectangle{Max: tiles.SheetSize()})
+		for n, picture := range pictures {
+			draw.Draw(sheet, tiles.place(n), picture, image.Point{}, draw.Src)
+		}
+		return toJPEG(sheet)
+	})
+}
+
+// Poster gives a JPEG of one frame.
+func (m *Maker) Poster(ctx context.Context, r Rung, frame uint32, size image.Point) ([]byte, error) {
+	return m.make(ctx, r, fmt.Sprint("poster ", frame, size), func(ctx context.Context, encoder encode.StillMaker) ([]byte, error) {
+		wanted := r.stills(frame)
+		wanted.Exact = true
+		pictures, err := encoder.Pictures(ctx, wanted, size)
+		if err != nil {
+			return nil, err
+		}
+		return toJPEG(pictures[0])
+	})
+}
+
+// IFrame gives a fragment of MP4 with one picture, for a segment of the IFramePlan.
+func (m *Maker) IFrame(ctx context.Context, r Rung, index uint32) ([]byte, error) {
+	return m.make(ctx, r, fmt.Sprint("I-frame ", index), func(ctx context.Context, encoder encode.StillMaker) ([]byte, error) {
+		const boxes = 256 // with those of encryption
+		plan := IFramePlan(&r.Track.Plan)
+		span := plan.Segment(index)
+		maxBytes := IFrameBandwidth(r.Variant)*int(plan.Time(plan.SegmentFrames).Milliseconds())/8000 - boxes
+		pictures, err := encoder.IFrames(ctx, r.stills(span.First), maxBytes)
+		if err != nil {
+			return nil, err
+		}
+		run := fmp4.Run{Track: fmp4.SoleTrack, Start: uint64(span.First) * uint64(plan.FrameTicks)}
+		run.Samples = []fmp4.Sample{{Data: pictures[0], Duration: span.Count * plan.FrameTicks, Sync: true}}
+		return fmp4.Fragment(index+1, run), nil
+	})
+}
