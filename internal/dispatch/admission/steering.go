@@ -49,10 +49,21 @@ func (s *steering) expire(now time.Time) {
 
 // Steer gives a viewer's next cap.
 func (c *Controller) Steer(now time.Time, present wire.Cap) wire.Cap {
+	v, known := c.viewers.byID.Get(now, present.Viewer)
+	if !known {
+		v = &viewer{}
+	}
+	if !present.Capped && v.told.Capped { // a player need not say
+		present = v.told
+	}
+	v.told = c.nextCap(now, v, present)
+	return v.told
+}
+
+func (c *Controller) nextCap(now time.Time, v *viewer, present wire.Cap) wire.Cap {
 	need := c.Need() + c.share(c.steering.pending)
 	downAt, upTo := steerDownAt*c.ration.most, steerUpTo*c.ration.most
-	v, known := c.viewers.byID.Get(now, present.Viewer)
-	if !known || v.stream.Plan == nil { // it fetches nothing, or only what is saved
+	if v.stream.Plan == nil { // it fetches nothing, or only what is saved
 		if need < quietShare {
 			return wire.Cap{Viewer: present.Viewer}
 		}

@@ -24,8 +24,9 @@ func newViewers() viewers { return viewers{openings: map[wire.ViewerID]stream{},
 
 type viewer struct {
 	admitted *reservation
-	stream   Stream        // has no Plan until the viewer has booked one
-	move     *move         // the last that it was told to make
+	stream   Stream // has no Plan until the viewer has booked one
+	move     *move  // the last that it was told to make
+	told     wire.Cap
 	uncapped time.Duration // its price before it was steered down
 }
 

@@ -56,10 +56,17 @@ func (m *steeringManifest) query() string {
 func (v *viewer) followSteering(ctx context.Context, master document, node *backend) {
 	at, err := master.base.Parse(master.Steering)
 	pause := steeringRetry
+	var pathways []string
 	for err == nil {
+		if len(pathways) > 0 { // as players do, so that a new coordinator learns their caps
+			query := at.Query()
+			query.Set("_HLS_pathway", pathways[0])
+			at.RawQuery = query.Encode()
+		}
 		manifest, pollErr := v.pollSteering(ctx, node.url+at.RequestURI())
 		if pollErr == nil {
 			v.pathway.Store(manifest.query())
+			pathways = manifest.Priority
 			pause = max(time.Second, seconds(manifest.TTL))
 			at, err = at.Parse(manifest.Reload)
 		} else {

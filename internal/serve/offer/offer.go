@@ -50,7 +50,7 @@ const TicketParameter = "v"
 // SteeringName is the file, beside a multivariant playlist, that a player polls for its cap.
 const SteeringName = "steering.json"
 
-// SteeringURL is the relative URL of a viewer's first poll.
+// SteeringURL is the relative URL that a viewer polls.
 func SteeringURL(ticket string) string { return SteeringName + Query(ticket) }
 
 // Query is the end of a URL that carries a ticket, or nothing if there is none.

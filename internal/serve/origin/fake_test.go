@@ -26,6 +26,7 @@ import (
 
 // world is the rest of the cluster, as an origin sees it. It has the titles "film" and "other".
 type world struct {
+	polled        wire.Cap
 	startsAreSlow bool
 	cap           wire.Cap
 	begun         []media.Key
@@ -177,7 +178,10 @@ func (w *world) Barrier(ctx context.Context) error {
 	return nil
 }
 
-func (w *world) Steer(context.Context, wire.Cap, time.Time) wire.Cap { return w.cap }
+func (w *world) Steer(_ context.Context, present wire.Cap, _ time.Time) wire.Cap {
+	w.polled = present
+	return w.cap
+}
 
 func (w *world) HangUp(demand.Request) {}
 

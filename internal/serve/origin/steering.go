@@ -35,9 +35,9 @@ func (x *exchange) maySteer(o offer.Offer) bool {
 	return !surround || fromBrowser(x.r)
 }
 
-// presentCap is the one that the request's URL names. It is not signed, since a player could as well ignore it.
-func (x *exchange) presentCap() wire.Cap {
-	top, err := media.ParseRendition(x.r.URL.Query().Get(hls.TopParameter))
+// capIn is the cap that a parameter of the request names. It is not signed, since a player could as well ignore it.
+func (x *exchange) capIn(parameter string) wire.Cap {
+	top, err := media.ParseRendition(x.r.URL.Query().Get(parameter))
 	if err != nil || top.Kind() != media.Video {
 		return wire.Cap{Viewer: x.ticket.Viewer}
 	}
@@ -49,7 +49,7 @@ func (x *exchange) serveSteering() error {
 	var next wire.Cap
 	top, kilobits, ttl := "", anyBitrate, withoutTicket
 	if x.ticket.text != "" {
-		next, ttl = x.cfg.Demand.Steer(x.r.Context(), x.presentCap(), x.ticket.Issued), wire.PollEvery
+		next, ttl = x.cfg.Demand.Steer(x.r.Context(), x.capIn(hls.PathwayParameter), x.ticket.Issued), wire.PollEvery
 	}
 	if next.Capped {
 		x.metrics.capped.Inc()
@@ -60,7 +60,7 @@ func (x *exchange) serveSteering() error {
 		top, kilobits = next.Top.String(), peakUpTo(tracks, next.Top)/1000
 	}
 	x.w.Header().Set("CMSD-Dynamic", fmt.Sprintf(`"wick";mb=%d`, kilobits))
-	x.send(newFile(jsonType, revalidate, hls.SteeringManifest(x.ticket.text, top, ttl)))
+	x.send(newFile(jsonType, revalidate, hls.SteeringManifest(top, ttl)))
 	return nil
 }
 
@@ -83,7 +83,7 @@ func peakUpTo(o offer.Offer, top media.Rendition) int {
 // applyCap turns the request for a rung's playlist into one for its viewer's cap, if that is lower.
 // It gives the URL of that rung's folder, relative to the playlist.
 func (x *exchange) applyCap() (folder string) {
-	asked, limit := x.title.Plan.Track(x.file.Key.Rendition), x.presentCap()
+	asked, limit := x.title.Plan.Track(x.file.Key.Rendition), x.capIn(hls.TopParameter)
 	top := x.title.Plan.Track(limit.Top)
 	if !limit.Capped || top == nil || asked.Rendition.Kind() != media.Video {
 		return hls.SegmentFolder(asked.Rendition)

@@ -102,9 +102,10 @@ func TestACapLeadsHigherRungsToItsSegments(t *testing.T) {
 	require.Contains(t, master.Body.String(), `SERVER-URI="steering.json`+query+`"`)
 
 	w.cap = wire.Cap{Capped: true, Top: media.R480}
-	assert.JSONEq(t, `{"VERSION": 1, "TTL": 4, "RELOAD-URI": "steering.json`+query+`&top=480p", "PATHWAY-PRIORITY": ["480p", "."],
+	assert.JSONEq(t, `{"VERSION": 1, "TTL": 4, "PATHWAY-PRIORITY": ["480p", "."],
 		"PATHWAY-CLONES": [{"BASE-ID": ".", "ID": "480p", "URI-REPLACEMENT": {"PARAMS": {"top": "480p"}}}]}`,
-		w.get("/titles/film/steering.json"+query).Body.String())
+		w.get("/titles/film/steering.json"+query+"&_HLS_pathway=720p").Body.String())
+	assert.Equal(t, wire.Cap{Viewer: w.visitors[0].Viewer, Capped: true, Top: media.R720}, w.polled)
 	for asked, listed := range map[string]string{"360p": "360p", "480p": "480p", "1080p": "480p"} {
 		assert.Equal(t, "/titles/film/"+listed+"/0.m4s"+query, w.firstEntry(t, "/titles/film/viewer/"+asked+"/index.m3u8"+query+"&top=480p"))
 	}
