@@ -74,10 +74,18 @@ func (in *Inbox) Look(now time.Time, keys []media.Key) []Segment {
 // priced gives a segment's facts, but for its record.
 func (in *Inbox) priced(now time.Time, key media.Key) Facts {
 	title, ok, _ := in.ledger.Title(key.Title)
-	if !ok || !title.Plan.Has(key) {
+	if !ok {
 		return Facts{Read: now}
 	}
-	return Facts{Plan: &title.Plan, Cost: in.cost(encode.Part{Plan: &title.Plan, Key: key}), Read: now}
+	return in.pricedBy(now, &title.Plan, key)
+}
+
+// pricedBy is priced for a caller that has looked the plan up, if there is one.
+func (in *Inbox) pricedBy(now time.Time, plan *media.Plan, key media.Key) Facts {
+	if plan == nil || !plan.Has(key) {
+		return Facts{Read: now}
+	}
+	return Facts{Plan: plan, Cost: in.cost(encode.Part{Plan: plan, Key: key}), Read: now}
 }
 
 func (in *Inbox) facts(now time.Time, key media.Key) Facts {
@@ -180,7 +188,7 @@ func (in *Inbox) readAsk(now time.Time, from member.ID, ask wire.Ask) *Ask {
 				a.Ahead &^= 1 << n
 			}
 		}
-		a.Next = in.priced(now, ask.Key.At(ask.Key.Index+1))
+		a.Next = in.pricedBy(now, a.Plan, ask.Key.At(ask.Key.Index+1))
 	}
 	return a
 }
