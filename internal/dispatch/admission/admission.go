@@ -127,7 +127,11 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 		return wire.Verdict{Refusal: wire.NoRoom}
 	}
 	cost := c.costOf(now, a)
-	if rungs := cost.rungs(c.ration.limit, c.room()); rungs > 0 {
+	rungs := cost.rungs(c.ration.limit, c.room())
+	if rungs == Whole && c.prefersSource(now, a, cost) {
+		rungs--
+	}
+	if rungs > 0 {
 		return wire.Verdict{Rungs: rungs}
 	}
 	if c.fitsOnlyAsLite(a, cost) {

@@ -89,6 +89,8 @@ type Arrival struct {
 	Had int `cbor:"9,keyasint,omitempty"`
 	// LiteShare is the price of the title's lite rung over that of its lowest tier, or 0 if it has none.
 	LiteShare float64 `cbor:"19,keyasint,omitempty"`
+	// HasSource says that the title has its source on standby, which any short ladder includes.
+	HasSource bool `cbor:"20,keyasint,omitempty"`
 }
 
 // Unsaved is, for a viewer of each tier, the share of requests that will find nothing saved.

@@ -54,7 +54,9 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 	if a.Cold && cannotBeRead(title, v.Unreadable) {
 		// The cluster goes on trying the source, so that a viewer who comes back finds the opening made.
 		for _, track := range title.Plan.Tracks() {
-			t.pending.Asks = append(t.pending.Asks, wire.Ask{Key: title.Key(track.Rendition, 0), Need: wire.Segment, Start: wire.Probes})
+			if !track.Standby {
+				t.pending.Asks = append(t.pending.Asks, wire.Ask{Key: title.Key(track.Rendition, 0), Need: wire.Segment, Start: wire.Probes})
+			}
 		}
 		wake(wire.Verdict{Refusal: wire.NoSource})
 		return
@@ -72,7 +74,7 @@ func (t *Table) admit(now, came time.Time, title *media.Title, a wire.Arrival, w
 		t.knocking = append(t.knocking, &knock{Arrival: a, at: came, asked: now, wake: wake, again: again, forRoom: true})
 	case admission.Slight(&a):
 		t.letIn(now, a, wake)
-	case !t.slotsAreShort() && t.hasCredit(price):
+	case !t.slotsAreShort() && t.hasCredit(price) && !a.HasSource: // the source is offered before slots are short
 		t.spent += price
 		t.letIn(now, a, wake)
 	default:

@@ -40,6 +40,8 @@ func Around(l Ledger, r Request, cold bool) (s Surroundings) {
 // ArrivalAt describes a new viewer of a title, by what this node's ledger has of it.
 func ArrivalAt(l Ledger, title *media.Title, habits *audience.Habits) wire.Arrival {
 	a := wire.Arrival{Title: title.ID, Waits: true}
+	source := title.Plan.Track(media.RSource)
+	a.HasSource = source != nil && source.Standby
 	if lite := title.Plan.Track(media.RLite); lite != nil {
 		a.LiteShare = float64(lite.Price) / float64(title.Plan.Track(title.Plan.RungFor(0)).Price)
 	}

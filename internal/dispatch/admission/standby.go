@@ -24,3 +24,15 @@ func (c *Controller) fitsOnlyAsLite(a *Arrival, cost cost) bool {
 func (c *Controller) getsLite(a *Arrival, cost cost) bool {
 	return liteSaves(a, cost.adds[0]) && c.room() <= cost.adds[0]+c.slotTime(keptForLite)
 }
+
+// prefersSource reports whether a viewer who is due the whole ladder gets its title's standby source in place of the
+// top rung. That costs traffic and no quality, so it comes well before any other shortening. A player that can't be
+// steered keeps its ladder to the end, so a cluster that has just refused somebody does not count as quiet.
+func (c *Controller) prefersSource(now time.Time, a *Arrival, cost cost) bool {
+	const top = Whole - 1
+	if !a.HasSource || float64(cost.adds[top]) <= SlightShare*float64(cost.alone[top]) {
+		return false
+	}
+	refusedLately := c.given[0].read(now, time.Minute) >= 0.5
+	return refusedLately || c.Need()+c.share(cost.adds[top]) > quietShare
+}

@@ -47,3 +47,21 @@ func TestTheLiteRungIsGivenOnlyInPlaceOfARefusal(t *testing.T) {
 	assert.Greater(t, slices.Index(with, true), len(without)*85/100, "nobody gets it while there is room")
 	assert.NotContains(t, fillUp(t, time.Second, 0.4), true, "nor if the lowest rung is mostly saved")
 }
+
+func TestTheSourceTakesTheTopRungsPlaceOnceHalfOfTheSlotsAreBooked(t *testing.T) {
+	c := withSlots(10)
+	rungsFor := func(hasSource bool, unsaved float64) int {
+		arrival := wire.Arrival{Title: "film", HasSource: hasSource, Unsaved: wire.Unsaved{unsaved, unsaved, unsaved, unsaved}}
+		return c.judge(began, &Arrival{Arrival: arrival, Prices: [Whole]time.Duration{time.Second, time.Second, time.Second, 2 * time.Second}}).Rungs
+	}
+	c.Review(began)
+	assert.Equal(t, Whole, rungsFor(true, 1))
+
+	for n := range 10 {
+		c.Watch(began, Stream{Key: media.Key{Title: media.TitleID(fmt.Sprint("t", n))}, Price: 2 * time.Second, Buffer: AmpleBuffer})
+	}
+	c.Review(began)
+	assert.Equal(t, Whole-1, rungsFor(true, 1))
+	assert.Equal(t, Whole, rungsFor(false, 1))
+	assert.Equal(t, Whole, rungsFor(true, 0), "a saved title needs no encode")
+}
