@@ -52,7 +52,11 @@ type Recipe struct {
 }
 
 // Encode is the stored form.
-func (r *Recipe) Encode() ([]byte, error) { return cbor.Marshal(r) }
+func (r *Recipe) Encode() ([]byte, error) {
+	stored := *r
+	stored.Rungs = withoutRepeatedSets(r.Rungs)
+	return cbor.Marshal(&stored)
+}
 
 // Of reads a plan's recipe.
 func Of(plan *media.Plan) (*Recipe, error) {
@@ -66,6 +70,7 @@ func Of(plan *media.Plan) (*Recipe, error) {
 	if r.Version < Oldest || r.Version > Version {
 		return nil, fmt.Errorf("the title's recipe has version %d, and this wick knows %d to %d", r.Version, Oldest, Version)
 	}
+	repeatSets(r.Rungs)
 	for _, rung := range r.Rungs {
 		if len(rung.SPS) < 4 || len(rung.PPS) == 0 {
 			return nil, errors.New("the title's recipe lacks parameter sets")

@@ -1,6 +1,9 @@
 package recipe
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/wick-cluster/wick/internal/codec"
@@ -61,4 +64,30 @@ func (r *Rung) UnmarshalCBOR(data []byte) error {
 	*r = Rung(stored.Rung)
 	r.Method = stored.Method
 	return err
+}
+
+// withoutRepeatedSets leaves out each parameter set that is the same as the last rung's. Every lease carries a recipe.
+func withoutRepeatedSets(rungs []Rung) []Rung {
+	stored := slices.Clone(rungs)
+	for i := 1; i < len(rungs); i++ {
+		if bytes.Equal(rungs[i].SPS, rungs[i-1].SPS) {
+			stored[i].SPS = nil
+		}
+		if bytes.Equal(rungs[i].PPS, rungs[i-1].PPS) {
+			stored[i].PPS = nil
+		}
+	}
+	return stored
+}
+
+// repeatSets undoes withoutRepeatedSets.
+func repeatSets(rungs []Rung) {
+	for i := 1; i < len(rungs); i++ {
+		if rungs[i].SPS == nil {
+			rungs[i].SPS = rungs[i-1].SPS
+		}
+		if rungs[i].PPS == nil {
+			rungs[i].PPS = rungs[i-1].PPS
+		}
+	}
 }
