@@ -82,11 +82,8 @@ func watch(ctx context.Context, c *cluster) (segments int, _ error) {
 	var all errgroup.Group
 	all.SetLimit(max(1, *nodes**slots/3))
 	for _, height := range mix {
-		url, _ := c.fresh(ctx)        // a cluster's never fails
-		v, err := open(ctx, url, 360) // which is offered however short the ladder
-		if err == nil {
-			v[0], err = openTrack(ctx, v[0].url, fmt.Sprintf("../%dp/index.m3u8", height))
-		}
+		url, _ := c.fresh(ctx) // a cluster's never fails
+		v, err := open(ctx, url, height)
 		if err != nil {
 			return 0, err
 		}
