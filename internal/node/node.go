@@ -205,13 +205,12 @@ func (n *node) open(ctx context.Context) error {
 	}
 	n.folder, n.beganEmpty = n.store.Name(), n.store.Empty()
 
-	if n.net, err = peer.Listen(peer.Config{Credential: credential, Listen: n.PeerListen, Log: n.Log}); err != nil {
+	n.peerAPI = newLateHandler()
+	if n.net, err = peer.Listen(peer.Config{Credential: credential, Operator: n.peerAPI, Listen: n.PeerListen, Log: n.Log}); err != nil {
 		return err
 	}
 	n.onClose(n.net.Close)
 	n.followTrust()
-	n.peerAPI = newLateHandler()
-	n.net.Mux().Handle(peer.OperatorRoot, n.peerAPI)
 	self, _ := n.Cluster.Member(n.Self)
 	if _, err := n.checkAddress(ctx, self); err != nil {
 		return err

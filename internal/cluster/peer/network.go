@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,6 +28,8 @@ type Config struct {
 	Credential Credential
 	Listen     string // host:port; port 0 picks a free one. A worker only dials, and needs none.
 	Log        *slog.Logger
+	// Operator, if set, serves OperatorRoot from the first connection on.
+	Operator http.Handler
 	// Listener, if set, accepts the connections under TLS, in place of a socket on Listen.
 	Listener net.Listener
 	// Dial opens the connection under TLS. Nil means plain TCP to the member's PeerAddr.
@@ -96,6 +99,9 @@ func Listen(cfg Config) (*Network, error) {
 	n.Introduce(nil)
 	n.Handle(probes, n.receiveProbe)
 	n.calls = newCalls(n)
+	if cfg.Operator != nil {
+		n.Mux().Handle(OperatorRoot, cfg.Operator)
+	}
 	if listener != nil {
 		n.spawn(n.calls.serve)
 		n.spawn(n.accept)
