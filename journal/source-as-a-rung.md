@@ -13,4 +13,13 @@ The encoded rungs have no B-frames and no edit list, and a copy must show each f
 ## When it is offered
 The two clips have 8 Mbit/s, where one of them needs 2 for wick's own 1080p. Traffic then costs more than the encode after a few views. So the source is the top rung only if it has at most 15% more bits, and it then keeps that rung's name, so that no client sees a new path. Otherwise it is on standby: it tops every short ladder, and each viewer whose network can take it frees a slot.
 
+At first it came only with the usual shortening of ladders. That was too late. In a run on three slots, 30 viewers of distinct titles came 4 s apart, each for 40 s. None could be steered, and three in five could take the source. Two viewers of the encoded 1080p filled the cluster, and each departure let in another like them. So the source now takes 1080p's place once half of the slots would be booked, or if anybody was lately refused.
+
+| rule | refused, of 30 | stalls |
+|---|---|---|
+| with the usual shortening | 19 | none |
+| from half of the slots, or after a refusal | 3 | none |
+
+Each is one run on a busy machine, and other changes landed between them.
+
 A viewer who is already watching is not steered onto it, since wick does not know that viewer's network.
