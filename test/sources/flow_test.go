@@ -26,7 +26,7 @@ func trickle(w http.ResponseWriter, r *http.Request, size int) {
 	w.WriteHeader(http.StatusPartialContent)
 	for sleep.For(r.Context(), 200*time.Millisecond) {
 		_, _ = w.Write([]byte{0})
-		w.(http.Flusher).Flush()
+		_ = http.NewResponseController(w).Flush()
 	}
 }
 

@@ -75,3 +75,6 @@ func (c counting) Write(p []byte) (int, error) {
 	c.total.Add(int64(n))
 	return n, err
 }
+
+// Unwrap lets an http.ResponseController flush.
+func (c counting) Unwrap() http.ResponseWriter { return c.ResponseWriter }
