@@ -11,7 +11,9 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/url"
+	"path"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -57,8 +59,13 @@ func Audit(ctx context.Context, client *api.Client, rec *record.Record, opts Opt
 	defer client.HTTP.CloseIdleConnections()
 	a := &auditor{judge: newJudge(rec, opts), client: &pooled, lists: map[media.Key]string{}}
 	for _, d := range rec.Documents {
-		if d.Kind == record.MediaPlaylist {
-			a.lists[media.Key{Title: d.Title, Rendition: d.Rendition}] = d.Path
+		track := media.Key{Title: d.Title, Rendition: d.Rendition}
+		steered := strings.Contains(d.Path, "?") // it may list another rung's segments
+		switch {
+		case d.Kind == record.MediaPlaylist && !steered:
+			a.lists[track] = d.Path
+		case d.Kind == record.Init && a.lists[track] == "": // viewers may only have been steered to this rung
+			a.lists[track] = path.Join(path.Dir(d.Path), "index.m3u8")
 		}
 	}
 	a.record()
