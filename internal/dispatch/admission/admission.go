@@ -29,6 +29,7 @@ type Load struct {
 	Idle        int           // slots that no start has or waits for
 	Awaited     time.Duration // the price of what viewers wait for and need soon, and no worker has taken
 	WidestNode  int           // the most slots that one part of a start can get
+	Absent      float64       // reference slots that went silent just now, and may well come back
 	LargestHost float64       // the reference slots that the loss of one host would take
 	Lag         time.Duration // that asks wait for the queue itself
 	NoRoom      bool          // the disks have none for new viewers

@@ -71,10 +71,15 @@ func (c *Controller) Review(now time.Time) {
 	}
 	// A viewer waits for one segment at a time. Any more is a burst of starts, which passes.
 	wait := min(c.Wait(), scale(media.SegmentLength, r.need))
-	r.full = r.need >= r.most || wait >= mostWait
+	r.full = r.need >= c.refuseAt() || wait >= mostWait
 
 	excess := r.need/r.most - shortenAt - noise/math.Sqrt(max(1, c.Load.Slots))
 	r.limit = min(1, max(0, 1-excess/shortenOver))
+}
+
+// refuseAt is the share of the slots beyond which nobody is admitted. A pause or a restart of a node costs quality, but no viewer.
+func (c *Controller) refuseAt() float64 {
+	return c.ration.most * (1 + c.Load.Absent/max(1, c.Load.Slots))
 }
 
 // survivesAHost reports whether the viewers who are in could all play on without the largest host.
@@ -93,7 +98,7 @@ func (c *Controller) room() time.Duration {
 	case need == 0:
 		return math.MaxInt64
 	}
-	return c.slotTime(c.ration.most - need)
+	return c.slotTime(c.refuseAt() - need)
 }
 
 // slotTime is what a share of the slots can do in one segment's length.

@@ -55,7 +55,7 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 	case a.Again && known && !first:
 		j.request.until = now.Add(waitedFor)
 		if now.Sub(j.requested) >= longestWait && a.Start != wire.Probes {
-			j.request.due = minTime(j.request.due, now.Add(slack))
+			j.request.due = minTime(j.request.due, j.requested.Add(longestWait+slack))
 		}
 		q.rank(now, j)
 		q.watchOn(now, a, j)

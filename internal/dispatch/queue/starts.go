@@ -20,6 +20,8 @@ const (
 	slack = 2 * time.Second
 	// longestWait is when a request becomes due whatever its viewer seems to hold. hls.js gives up after 10 s.
 	longestWait = 4 * time.Second
+	// briefAbsence is how long a silent node's slots still count against refusing a viewer.
+	briefAbsence = 4 * time.Second
 	// namelessDoubt is how much of a buffer is not counted on if it was worked out without a ticket. Such requests
 	// are matched only by their positions, so this exceeds what an ordinary player holds.
 	namelessDoubt = 40 * time.Second
@@ -187,10 +189,16 @@ func (q *Queue) steer(now time.Time, p inbox.Poll) {
 func (q *Queue) reviewAdmission(now time.Time) {
 	load := &q.admission.Load
 	load.Saturated = q.idleSlots() <= q.slots/10
-	load.LargestHost, load.WidestNode = 0, 0
+	load.LargestHost, load.WidestNode, load.Absent = 0, 0, 0
+	if unheard := len(q.hosts) - len(q.workers); unheard > 0 && now.Sub(q.born) < briefAbsence {
+		load.Absent = load.Slots * float64(unheard) / float64(len(q.workers))
+	}
 	byHost := map[string]float64{}
 	for _, w := range q.workers {
 		load.WidestNode = max(load.WidestNode, w.counted)
+		if silence := now.Sub(w.heard); silence >= suspectAfter && silence < briefAbsence {
+			load.Absent += float64(w.report.Slots) / w.factor
+		}
 		worth := w.worth
 		if host := q.hosts[w.id]; host != "" {
 			byHost[host] += w.worth
