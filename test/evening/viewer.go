@@ -107,7 +107,7 @@ func (v *viewer) takeTicket() {
 	if v.Nameless > 0 && v.random.Float64() < v.Nameless {
 		return
 	}
-	v.ticket, v.admitted = wire.ViewerID(v.number), v.Time()
+	v.ticket, v.admitted = wire.ViewerID(v.number), v.Time().Add(v.began-v.Now)
 	v.cap.Viewer = v.ticket
 	if v.Steered > 0 && v.random.Float64() < v.Steered {
 		v.In(wire.PollEvery, v.poll)

@@ -95,7 +95,7 @@ func (c *Controller) room() time.Duration {
 	switch {
 	case c.ration.full:
 		return 0
-	case need == 0:
+	case need == 0, c.Load.Slots < 1: // an outage says nothing of what the slots can carry
 		return math.MaxInt64
 	}
 	return c.slotTime(c.refuseAt() - need)

@@ -168,7 +168,9 @@ func (q *Queue) streamOf(a *inbox.Ask, unsaved media.Key) admission.Stream {
 		s.Buffer /= 2
 	}
 	// A viewer who finds its segment made, and is in no hurry, holds all that it wants.
-	if a.Need == wire.Nothing && !a.Eager && a.Start == wire.Continues {
+	content := a.Need == wire.Nothing && !a.Eager
+	// Many who start never play on, so their empty buffers say nothing yet.
+	if content || a.Start != wire.Continues {
 		s.Buffer = admission.AmpleBuffer
 	}
 	if own := a.Plan.Track(a.Key.Rendition); own.Rendition.Kind() == media.Video && own.Price > 0 {

@@ -196,7 +196,10 @@ func (q *Queue) reviewAdmission(now time.Time) {
 	byHost := map[string]float64{}
 	for _, w := range q.workers {
 		load.WidestNode = max(load.WidestNode, w.counted)
-		if silence := now.Sub(w.heard); silence >= suspectAfter && silence < briefAbsence {
+		silence := now.Sub(w.heard)
+		brieflySilent := silence >= suspectAfter && silence < briefAbsence
+		mayBeStarting := !w.usable && now.Sub(q.born) < briefAbsence
+		if brieflySilent || mayBeStarting {
 			load.Absent += float64(w.report.Slots) / w.factor
 		}
 		worth := w.worth

@@ -205,6 +205,16 @@ func (t *Table) guess(now time.Time, key media.Key) (wire.Start, time.Duration) 
 	return wire.Unsure, 0
 }
 
+// timeLostAtTheDoor is how much sooner a new viewer's first request must be answered, since its start is timed from
+// its multivariant playlist. One who stood long in line would be left no time at all, and had better be served late.
+func timeLostAtTheDoor(r Request) time.Duration {
+	lost := r.Arrived.Sub(r.Admitted) - encodeGrace
+	if lost < 0 || lost > wire.SlightHoldUp {
+		return 0
+	}
+	return lost
+}
+
 // join adds a request to a wait. The coordinator hears at once of a new or more pressing one.
 func (t *Table) join(now time.Time, request wire.Request, r Request, follows bool, wake func(Outcome, error)) *Waiter {
 	t.tell(request)
@@ -228,7 +238,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 	}
 	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
 	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
-	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, probes: r.Hint.Probe, viewer: request.Viewer, wait: w, arrived: r.Arrived, joined: now, wake: wake}
+	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, probes: r.Hint.Probe, viewer: request.Viewer, wait: w, arrived: r.Arrived.Add(-timeLostAtTheDoor(r)), joined: now, wake: wake}
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }

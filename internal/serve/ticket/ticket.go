@@ -24,12 +24,13 @@ const (
 )
 
 // A ticket is repeated on every line of a playlist, so it is short. Its bytes are the version (1),
-// the tiers (1), the viewer (6), the Unix time of issue (4) and the start of an HMAC (6).
+// the tiers (1), the viewer (6), the time of issue in Unix milliseconds (6) and the start of an HMAC (7).
 const (
 	version    = 1
 	viewerBits = 48
-	fieldsSize = 12
-	macSize    = 6
+	issuedBits = 48
+	fieldsSize = 14
+	macSize    = 7
 )
 
 var encoding = base64.RawURLEncoding
@@ -51,7 +52,8 @@ type Key []byte
 func (k Key) Sign(t Ticket, title media.TitleID) string {
 	fields := binary.BigEndian.AppendUint64(nil, uint64(t.Viewer))
 	fields[0], fields[1] = version, byte(t.Tiers)
-	fields = binary.BigEndian.AppendUint32(fields, uint32(t.Issued.Unix()))
+	issued := binary.BigEndian.AppendUint64(nil, uint64(t.Issued.UnixMilli()))
+	fields = append(fields, issued[2:]...)
 	return encoding.EncodeToString(append(fields, k.mac(fields, title)...))
 }
 
@@ -71,7 +73,7 @@ func (k Key) Check(text string, title media.TitleID, now time.Time) (Ticket, boo
 	t := Ticket{
 		Viewer: wire.ViewerID(binary.BigEndian.Uint64(fields) % (1 << viewerBits)),
 		Tiers:  int(fields[1]),
-		Issued: time.Unix(int64(binary.BigEndian.Uint32(fields[8:])), 0),
+		Issued: time.UnixMilli(int64(binary.BigEndian.Uint64(fields[6:]) % (1 << issuedBits))),
 	}
 	if now.Sub(t.Issued) > Lifetime {
 		return Ticket{}, false
