@@ -31,4 +31,4 @@ The second encode is outside the gate. Inside it, background work never runs on 
 - A convicted worker does not exit. Its supervisor would start it again under a new id, and it would spoil more titles.
 
 ## What remains
-Segments that were saved before the fault was found stay wrong until `--reencode`. A node knows only the titles that it worked on since its process started. If a worker vanishes before its verdict, only the sampled title is listed. The list is a setting of the ledger, which backups leave out.
+Segments that were saved before the fault was found stay wrong until `--reencode`. A node knows only the titles that it worked on since its process started. If a worker vanishes before its verdict, only the sampled title is listed. The list is a setting of the ledger, which a restore does not bring back.
