@@ -2,7 +2,6 @@ package node
 
 import (
 	"errors"
-	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/audit"
 	"github.com/wick-cluster/wick/internal/dispatch/audit/suspects"
@@ -10,13 +9,10 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// firstSampleAfter spares members that have all just started from checking each other while they catch up.
-const firstSampleAfter = time.Minute
-
 // startAudit has a sample of this node's segments checked, and checks those of other nodes.
 func (n *node) startAudit() *audit.Auditor {
 	n.suspects = &suspects.List{Ledger: n.ledger, Commit: n.commit.Commit}
-	auditor := audit.New(audit.Config{Members: n.owners(), Wait: firstSampleAfter, Log: n.Log})
+	auditor := audit.New(audit.Config{Members: n.owners(), Log: n.Log})
 	auditor.Judge(audit.JudgeConfig{Life: n.life(), Encoder: n.encoder, Plan: n.planToCheck, Suspect: n.suspects.Add, Metrics: n.metrics})
 	n.spawn(auditor.Run)
 	return auditor

@@ -211,7 +211,7 @@ func (f *fleet) startWorker(ctx context.Context) error {
 func (f *fleet) work(ctx context.Context, network *peer.Network, holder func() wire.Holder) {
 	w := worker.New(worker.Config{
 		Slots: *slots, Net: network, Consensus: f, Encoder: &timers{fleet: f}, Copies: noCopies{}, Holder: holder,
-		Audit: audit.New(audit.Config{Wait: 24 * time.Hour}), Log: errorLog, Metrics: prometheus.NewRegistry(), StaleEpoch: uncounted,
+		Audit: audit.New(audit.Config{}), Log: errorLog, Metrics: prometheus.NewRegistry(), StaleEpoch: uncounted,
 	})
 	time.AfterFunc(rand.N(wire.ReportEvery), func() { w.Run(ctx) })
 }

@@ -50,9 +50,10 @@ const (
 // Config wires an Auditor.
 type Config struct {
 	Members *rendezvous.Nodes
-	// Wait is how long after its start the node takes its first sample.
-	Wait time.Duration
-	Log  *slog.Logger
+	// CheckFirst has the first segment checked, as suits a worker, which may not live long. Otherwise
+	// the node begins as if it had just been checked.
+	CheckFirst bool
+	Log        *slog.Logger
 }
 
 // Auditor has a sample of one node's segments checked.
@@ -72,11 +73,11 @@ type Auditor struct {
 
 // New returns an Auditor, which works once Run is called.
 func New(c Config) *Auditor {
-	first := time.Now().Add(c.Wait)
-	return &Auditor{
-		Config: c, samples: make(chan sample, 1), guilty: make(chan struct{}),
-		tracks: map[media.TitleID]struct{}{}, earliest: first, latest: first,
+	a := &Auditor{Config: c, samples: make(chan sample, 1), guilty: make(chan struct{}), tracks: map[media.TitleID]struct{}{}}
+	if !c.CheckFirst {
+		a.noteChecked(time.Now())
 	}
+	return a
 }
 
 // Run has samples checked until ctx ends.

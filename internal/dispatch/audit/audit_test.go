@@ -70,7 +70,7 @@ func start(t *testing.T, machines ...*machine) *cluster {
 	peers := peertest.InMemory(t, len(machines))
 	for i, m := range machines {
 		members := &rendezvous.Nodes{Net: peers.Net(member.ID(i + 1)), Up: func(member.ID) bool { return true }}
-		m.Auditor = audit.New(audit.Config{Members: members, Log: slog.New(slog.DiscardHandler)})
+		m.Auditor = audit.New(audit.Config{Members: members, CheckFirst: true, Log: slog.New(slog.DiscardHandler)})
 		m.Judge(audit.JudgeConfig{
 			Life: t.Context(), Encoder: m, Suspect: c.suspect, Metrics: prometheus.NewRegistry(),
 			Plan: func(media.Key) (*media.Plan, error) { return &plan, nil },

@@ -78,6 +78,10 @@ func (a *Auditor) submit(ctx context.Context, s sample) {
 		a.earliest = now.Add(retryAfter)
 		return
 	}
+	a.noteChecked(now)
+}
+
+func (a *Auditor) noteChecked(now time.Time) {
 	a.made, a.earliest, a.latest = 0, now.Add(leastGap), now.Add(longestGap)
 }
 

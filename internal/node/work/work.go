@@ -89,7 +89,7 @@ func (s *session) run(ctx context.Context, monitor *monitor) error {
 	}, s.StandInChild, ffmpeg.Config{Paths: s.FFmpeg, NoDefault: true})
 	defer encoder.Close()
 
-	auditor := audit.New(audit.Config{Members: s.members, Log: s.Log})
+	auditor := audit.New(audit.Config{Members: s.members, CheckFirst: true, Log: s.Log})
 	copies := client.New(life, client.Config{
 		Self: s.net.Self(), Net: s.net, Up: s.cluster.Up, Room: s.cluster.Room, Draining: s.cluster.Draining,
 		Traffic: transfer.NewTraffic(), Shunned: &transfer.Shunned{}, Metrics: transfer.NewMetrics(s.metrics),
