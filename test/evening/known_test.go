@@ -68,3 +68,15 @@ func TestViewersWhoseOpeningsACDNHoldsAreAdmittedOnlyAsFarAsTheyFit(t *testing.T
 	require.NoError(t, err)
 	known.Bug(t, func(t require.TestingT) { assert.Less(t, evening.Sum(nameless).Stalls(), 0.001) })
 }
+
+func TestATenfoldFloodOfASmallClusterStallsNobody(t *testing.T) {
+	c := rigid(8)
+	c.Viewers, c.Deep, c.Rise, c.Ramp, c.Duration = 240, 0.25, 0, 30*time.Second, 270*time.Second
+	var minutes []evening.Minute
+	for c.Seed = 1; c.Seed <= 4; c.Seed++ {
+		more, err := evening.Run(c)
+		require.NoError(t, err)
+		minutes = append(minutes, more...)
+	}
+	known.Bug(t, func(t require.TestingT) { assert.Less(t, evening.Sum(minutes).Stalls(), 0.001) })
+}
