@@ -21,8 +21,8 @@ func TestARequestInsideACacheThatFreezesIsAnsweredInTime(t *testing.T) {
 	rig.Parallel(t)
 	passed := make(chan struct{}, 1)
 	node := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		// nginx keeps conditions to itself, so a request that has one went around it.
-		if strings.HasPrefix(r.URL.Path, title) && r.Header.Get("If-None-Match") == "" {
+		// nginx keeps this condition to itself, so a request that has it went around it.
+		if strings.HasPrefix(r.URL.Path, title) && r.Header.Get("If-Modified-Since") == "" {
 			passed <- struct{}{}
 			<-t.Context().Done()
 		}
@@ -35,7 +35,7 @@ func TestARequestInsideACacheThatFreezesIsAnsweredInTime(t *testing.T) {
 	defer giveUp()
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, front.URL+title+"master.m3u8", nil)
 	require.NoError(t, err)
-	request.Header.Set("If-None-Match", `"any"`)
+	request.Header.Set("If-Modified-Since", time.Unix(0, 0).UTC().Format(http.TimeFormat))
 	answered := make(chan error, 1)
 	rig.Await(t, "a request is inside the cache", func() bool {
 		go func() {
