@@ -12,7 +12,7 @@ import (
 
 const (
 	decisionMessage = "decided"
-	titlesPerLine   = 1000
+	titlesPerLine   = 50
 )
 
 // logDecision logs a change that was made, unless the node made it by itself.
