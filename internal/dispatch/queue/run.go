@@ -180,9 +180,16 @@ func (q *Queue) unfinishedBefore(j *job) *job {
 	return nil
 }
 
+// gainsByWaiting reports whether a job is cheaper once the one before it is done. Audio has no lead-in, but
+// several of its segments at once would each take a process, and leave no spare one for a start.
+func (j *job) gainsByWaiting() bool {
+	audioAhead := j.key.Rendition.Kind() == media.Sound && j.want.priority == media.Lookahead && j.cost.Memory > 0
+	return audioAhead || j.cost.LeadIn > 0
+}
+
 // awaitsDecoder reports whether a job should wait until the segment before it is encoded.
 func (q *Queue) awaitsDecoder(now time.Time, j *job) bool {
-	if j.cost.LeadIn == 0 || j.want.priority == media.Start || j.want.spread {
+	if !j.gainsByWaiting() || j.want.priority == media.Start || j.want.spread {
 		return false
 	}
 	before := q.unfinishedBefore(j)
@@ -204,7 +211,7 @@ func (q *Queue) awaitsDecoder(now time.Time, j *job) bool {
 
 // passDecoder wakes the jobs that have waited for one that is now encoded, or given up.
 func (q *Queue) passDecoder(j *job) {
-	if len(q.following) == 0 || j.key.Rendition.Kind() != media.Video {
+	if len(q.following) == 0 {
 		return
 	}
 	for _, key := range j.sharingDecode(j.key.Index + 1) {

@@ -127,3 +127,13 @@ func TestAudioIsMadeBesideItsVideo(t *testing.T) {
 	r.ask(1, hitBefore(audio))
 	require.Equal(t, r.holders(video), r.holders(audio))
 }
+
+func TestAudioIsMadeAheadOneSegmentAtATime(t *testing.T) {
+	r, audio := newRig(t, 1, 8), media.Key{Title: "film-dubbed", Rendition: media.Sound.Track(0), Index: 21}
+	hit := hitBefore(audio)
+	hit.Ahead = 0xff
+	r.ask(1, hit)
+	require.Len(t, r.grants, 1)
+	r.finish(1, audio, "bytes")
+	require.Len(t, r.grants, 2)
+}
