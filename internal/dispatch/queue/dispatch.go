@@ -72,6 +72,17 @@ func (j *job) slight() bool {
 	return j.want.priority == media.Start && j.key.Rendition.Kind() != media.Video
 }
 
+// slightStarts counts those that a worker has yet to encode. They go before all else there, so they are spread
+// out: a film's audio and subtitles could otherwise take every slot of one worker.
+func (w *worker) slightStarts() (count int) {
+	for _, l := range w.leases {
+		if l.tier == media.Start && !l.encoded && l.job.slight() {
+			count++
+		}
+	}
+	return count
+}
+
 // fits reports whether a worker may be given a job.
 func (j *job) fits(w *worker, avoid []*worker) bool {
 	if w.guest() && !j.takesGuests() {
@@ -128,7 +139,7 @@ func (q *Queue) emptiest(j *job, list []*worker) (best *worker) {
 	for _, w := range list {
 		room := q.room(w, j.want.tier())
 		if j.slight() {
-			room -= w.load[media.Playback]
+			room -= w.load[media.Playback] + w.slightStarts()*w.report.Slots
 		}
 		score := float64(room)/float64(w.report.Slots+q.overcommit(w)) - w.booking(0)
 		if best == nil || score > bestScore {

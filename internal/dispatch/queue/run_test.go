@@ -137,3 +137,13 @@ func TestAudioIsMadeAheadOneSegmentAtATime(t *testing.T) {
 	r.finish(1, audio, "bytes")
 	require.Len(t, r.grants, 2)
 }
+
+func TestStartsOfAudioAreSpreadOverTheWorkers(t *testing.T) {
+	r := newRig(t, 4, 4)
+	for index := range uint32(4) {
+		r.ask(1, need(media.Key{Title: "film-dubbed", Rendition: media.Sound.Track(0), Index: 10 * index}))
+	}
+	for _, held := range r.held[1:] {
+		require.Len(t, held, 1)
+	}
+}
