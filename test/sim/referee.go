@@ -48,13 +48,14 @@ type referee struct {
 	records map[media.Key]ledger.Record
 	boots   map[member.ID]member.Boot // the newest that the log has noted
 
-	slotless map[media.Key]time.Duration // when each segment's encode last lacked a slot
+	slotless  map[media.Key]time.Duration // when each segment's encode last lacked a slot
+	suspended map[media.Key]time.Duration // when a part last lost its slot
 }
 
 func newReferee(w *world) referee {
 	return referee{
 		world: w, ledger: ledger.OpenMemory(), records: map[media.Key]ledger.Record{}, boots: map[member.ID]member.Boot{},
-		slotless: map[media.Key]time.Duration{},
+		suspended: map[media.Key]time.Duration{}, slotless: map[media.Key]time.Duration{},
 	}
 }
 
@@ -156,6 +157,7 @@ func (r *referee) waits(v *viewer) {
 func (r *referee) noteSlots(pace gate.Pace, suspended bool) {
 	if pace.Width == 0 {
 		r.slotless[pace.Key] = math.MaxInt64
+		r.suspended[pace.Key] = r.world.Now
 	} else if suspended {
 		r.slotless[pace.Key] = r.world.Now
 	}
@@ -192,7 +194,25 @@ func (r *referee) playsOn(v *viewer) bool {
 // isEncodedLate reports whether a start's segment has had a slot, and its time is all but up by its origin's clock.
 func (r *referee) isEncodedLate(v *viewer) bool {
 	last, ran := r.slotless[v.key]
-	return !r.playsOn(v) && ran && last != math.MaxInt64 && float64(r.world.Now-v.since)*v.origin.clockRate > float64(wire.AnswerWithin+wire.SlightHoldUp/3)
+	// The origin asks how a job stands shortly before the deadline, so it can't know of a suspension after that.
+	suspendedAfterAsking := float64(r.suspended[v.key]-v.since)*v.origin.clockRate > float64(lastCall)
+	seemsToRun := last != math.MaxInt64 || suspendedAfterAsking
+	timeIsUp := float64(r.world.Now-v.since)*v.origin.clockRate > float64(wire.AnswerWithin+wire.SlightHoldUp/3)
+	return !r.playsOn(v) && ran && seemsToRun && timeIsUp
+}
+
+// lastCall is when an origin asks how a start's job stands.
+const lastCall = demand.RefuseAfter - 3*demand.TickEvery
+
+// heldUpByClocks reports whether a start has reached its deadline, and its origin's clock has meanwhile gained
+// more than a slight hold-up on the coordinator's. The job's age then seems to fall short by that much.
+func (r *referee) heldUpByClocks(v *viewer) bool {
+	leader, waited := r.world.log.leader, float64(r.world.Now-v.since)
+	if leader == nil || r.playsOn(v) || waited*v.origin.clockRate < float64(wire.AnswerWithin) {
+		return false
+	}
+	askedAfter := float64(lastCall+demand.TickEvery) / v.origin.clockRate
+	return askedAfter*(v.origin.clockRate-leader.clockRate) > float64(wire.SlightHoldUp)
 }
 
 // refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited
@@ -202,7 +222,13 @@ func (r *referee) refused(v *viewer, reason string) {
 	if w.victim != nil && !v.unlucky {
 		w.fail(answered, "a viewer of %v was refused, with only %v at fault: %s", v.key, w.victim.id, reason)
 	}
-	excused := reason == demand.ErrHeldUp.Error() && r.waitedInLine(v) || reason == demand.ErrEncoding.Error() && r.isEncodedLate(v)
+	excused := false
+	switch reason {
+	case demand.ErrHeldUp.Error():
+		excused = r.waitedInLine(v) || r.heldUpByClocks(v)
+	case demand.ErrEncoding.Error():
+		excused = r.isEncodedLate(v)
+	}
 	if w.Now > w.calm && !excused && (!w.sick || w.Now > w.calm+failuresLast) {
 		w.fail(answered, "a viewer of %v was refused after the faults ended: %s", v.key, reason)
 	}
