@@ -12,7 +12,7 @@ There were two more causes. After a start on two workers, the next segment went 
 | **A job and a lease for each segment, and a run that decides where and when** | Chosen. A run books its price on its worker. Its jobs wait there, unless they would be late or the worker is overbooked. |
 
 ## What it gains
-The same emulated run then had 95.4% on warm decoders, with no 503 in place of 220. Each is one run on a busy machine. With 125,000 viewers on 1,000 workers it had 100.0% three times, against 43, 64 and 70%.
+The same emulated run then had 95.4% on warm decoders, with no 503 in place of 220. Each is one run on a busy machine. With 125,000 viewers on 1,000 workers it had 100.0% three times, against 43, 64 and 70%. Three later runs of the same code had 100, 99 and 51%: the share falls when [the coordinator](saturated-leader.md) lags.
 
 Four real viewers each fetched 22 segments of a 1080p24 clip with keyframes every 10 s, from 360p to 720p, filling a 20 s buffer. The cluster had two nodes of two slots, on four busy cores. Each row is one run. Frames are calculated from where each job's decoder stood, and include the lead-ins of two resumes and of the samples that are encoded twice.
 
@@ -31,4 +31,5 @@ Two of the last row's three misses were such samples. In the third, a start's fi
 
 ## Wrong guesses
 - I first let a job with no lead-in go wherever there was room. In a full cluster only a quarter then stayed on their worker.
+- Audio was first made three segments at once, all on its video's worker. When a fault test had a late start of audio, I blamed that and made them wait for each other. The starts stayed as slow. Their timings showed them waiting behind other starts of audio, so those are now spread over the workers.
 - I first booked audio too, and kept the booking of a lease that had failed. Both tipped the choice of a start's worker for no reason.

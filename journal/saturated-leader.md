@@ -12,6 +12,8 @@ At 125,000 viewers, commit aa92885 collapsed. Each cell has three runs on a quie
 
 In the second row a third of new viewers were still refused. One run of the first lost a follower to a clash of ports.
 
+A second comparison ran the second row's code beside b614039, which also books and steers viewers, ranks them by their buffers, and has the pointers below. The second row's code then had a cold p99 of 0.70, 0.76 and 5.7 s, so it is at its edge. b614039 was worse: 4.1 to 8.2 s, on 7.1 to 7.8 cores. I did not find out which change did that. One suspect is the deeper lookahead for players that fill their buffers. Another is the benchmark: its first viewers come with full buffers, which the coordinator can't know of.
+
 ## Each change
 These are single runs of 12,000 viewers and 600 small workers, on four cores of a very busy machine. Differences of 15% are noise.
 
