@@ -47,9 +47,7 @@ func (x *exchange) serveOpening() error {
 		x.beginAtPosition(tracks)
 	}
 	if tiers == 0 || x.file.Ticketed {
-		if x.title.Plan.Named && x.title.Plan.Source != nil { // the names of stills may change, so no lasting playlist has them
-			tracks.Stills = tracks.StillsRung()
-		}
+		tracks.ListStills() // their names may change, so no lasting playlist has them
 		tracks.Ticket, tracks.Steered = x.ticket.text, x.maySteer(tracks)
 		x.sendViewersPlaylist(contentType, write(tracks))
 		return nil

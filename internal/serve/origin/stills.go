@@ -40,6 +40,9 @@ var (
 )
 
 func (x *exchange) serveStills() error {
+	if !x.cfg.Stills.Makes(&x.title.Plan) {
+		return errNoStill
+	}
 	if !x.file.Kind.IsOfTitle() {
 		return x.serveRungsStills()
 	}

@@ -41,6 +41,12 @@ func NewMaker(encoders Encoders, atOnce int) *Maker {
 	return &Maker{encoders: encoders, cache: newCache(atOnce, cacheBytes)}
 }
 
+// Makes reports whether a plan's kind of encoder makes stills at all.
+func (m *Maker) Makes(plan *media.Plan) bool {
+	_, err := m.encoders.StillMakerOf(plan)
+	return err == nil
+}
+
 func (m *Maker) make(ctx context.Context, r Rung, what string, work func(context.Context, encode.StillMaker) ([]byte, error)) ([]byte, error) {
 	encoder, err := m.encoders.StillMakerOf(&r.Track.Plan)
 	if err != nil {
