@@ -4,7 +4,9 @@ package buckettest
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"net"
 	"os"
 	"os/exec"
@@ -110,12 +112,22 @@ func try(t testing.TB, weed string) *Server {
 	return nil
 }
 
+// freePorts gives ports whose numbers no other test's server has. The server names its sockets in /tmp after its
+// ports, and tests in different network namespaces share that folder, so equal numbers would join two servers.
 func freePorts(t testing.TB, count int) (ports []int) {
-	for range count {
+	for len(ports) < count {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		defer listener.Close()
-		ports = append(ports, listener.Addr().(*net.TCPAddr).Port)
+		port := listener.Addr().(*net.TCPAddr).Port
+		claim := fmt.Sprintf("/tmp/wick-seaweedfs-port-%d", port)
+		err = os.Mkdir(claim, 0o700)
+		if errors.Is(err, fs.ErrExist) {
+			continue
+		}
+		require.NoError(t, err)
+		t.Cleanup(func() { os.Remove(claim) })
+		ports = append(ports, port)
 	}
 	return ports
 }
