@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
@@ -182,6 +183,24 @@ func TestATakedownOnDiskIsMergedIntoASnapshotThatResumedItsTerm(t *testing.T) {
 		require.NoError(t, Open(store, 1).Update(resumed))
 		require.True(t, isWithdrawn(t, store))
 	}
+}
+
+// A fork shows only while the ledger still remembers the last decision that both logs share.
+func TestATakedownOnDiskIsMergedHoweverLongAgoTheLogForked(t *testing.T) {
+	const remembered = 32_768
+	lost, store := dated(t, 2), new(decisionstest.Store)
+	resumed := resume(t, lost)
+	decide(t, lost, withdrawFirst(true))
+	require.NoError(t, Open(store, 1).Update(lost))
+
+	for range remembered - 1 {
+		decide(t, resumed, ledger.Command{})
+	}
+	require.True(t, Open(store, 1).Unmerged(resumed), "just within the limit")
+
+	decide(t, resumed, ledger.Command{})
+	offered := mergeFile(t, store, resumed)
+	known.Bug(t, func(t require.TestingT) { require.True(t, offered, "the takedown counts as already seen") })
 }
 
 func TestAReleaseOnDiskDoesNotLiftATakedownOfTheResumedTerm(t *testing.T) {
