@@ -49,7 +49,7 @@ type referee struct {
 	boots   map[member.ID]member.Boot // the newest that the log has noted
 
 	slotless  map[media.Key]time.Duration // when each segment's encode last lacked a slot
-	suspended map[media.Key]time.Duration // when a part last lost its slot
+	suspended map[media.Key]time.Duration // when its present or last wait for a slot began
 }
 
 func newReferee(w *world) referee {
@@ -156,8 +156,10 @@ func (r *referee) waits(v *viewer) {
 // noteSlots notes that a part begins to wait for a slot, or ends its wait.
 func (r *referee) noteSlots(pace gate.Pace, suspended bool) {
 	if pace.Width == 0 {
+		if r.slotless[pace.Key] != math.MaxInt64 {
+			r.suspended[pace.Key] = r.world.Now
+		}
 		r.slotless[pace.Key] = math.MaxInt64
-		r.suspended[pace.Key] = r.world.Now
 	} else if suspended {
 		r.slotless[pace.Key] = r.world.Now
 	}
@@ -206,13 +208,27 @@ const lastCall = demand.RefuseAfter - 3*demand.TickEvery
 
 // heldUpByClocks reports whether a start has reached its deadline, and its origin's clock has meanwhile gained
 // more than a slight hold-up on the coordinator's. The job's age then seems to fall short by that much.
+// Clocks excuse no start that nobody is encoding.
 func (r *referee) heldUpByClocks(v *viewer) bool {
 	leader, waited := r.world.log.leader, float64(r.world.Now-v.since)
 	if leader == nil || r.playsOn(v) || waited*v.origin.clockRate < float64(wire.AnswerWithin) {
 		return false
 	}
 	askedAfter := float64(lastCall+demand.TickEvery) / v.origin.clockRate
-	return askedAfter*(v.origin.clockRate-leader.clockRate) > float64(wire.SlightHoldUp)
+	gained := askedAfter * (v.origin.clockRate - leader.clockRate)
+	return gained > float64(wire.SlightHoldUp) && r.hasSlot(v.key)
+}
+
+// hasSlot reports whether some node is encoding a part of a segment now.
+func (r *referee) hasSlot(key media.Key) bool {
+	for _, p := range r.world.processes() {
+		for _, t := range p.worker.tasks {
+			if t.Key == key && t.Width > 0 {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // refused allows a refusal only while faults last, soon after an encoder was sick, or of a start that waited
