@@ -132,27 +132,38 @@ func TestViewersAreRefusedWhenTheLowestRungDoesNotFit(t *testing.T) {
 	assert.Greater(t, peak.Played/peak.Slots, 8.0, "a slot carries 8 viewers of 360p, and more who share")
 }
 
+// namelessShares are the two audiences of a flood. Admission must judge both, and does so by different means.
+var namelessShares = map[string]float64{"with tickets": 0, "without tickets": 1}
+
 func TestFloodIsNotLetInBeforeItsNeedShows(t *testing.T) {
-	c := small()
-	c.Zipf, c.Viewers, c.Players, c.Rise, c.Ramp, c.Duration = 0, 1500, bench.Fixed, 0, time.Minute, 2*time.Minute
-	minutes := run(t, c)
-	all := evening.Sum(minutes)
-	assert.Less(t, minutes[0].Stalls(), 0.03, "in the minute in which they offer six times the slots")
-	assert.Less(t, minutes[2].Stalls(), 0.005)
-	assert.Greater(t, all.Busy/all.Slots, 0.95)
+	for name, nameless := range namelessShares {
+		t.Run(name, func(t *testing.T) {
+			c := small()
+			c.Nameless = nameless
+			c.Zipf, c.Viewers, c.Players, c.Rise, c.Ramp, c.Duration = 0, 1500, bench.Fixed, 0, time.Minute, 2*time.Minute
+			minutes := run(t, c)
+			all := evening.Sum(minutes)
+			assert.Less(t, minutes[0].Stalls(), 0.03, "in the minute in which they offer six times the slots")
+			assert.Less(t, minutes[2].Stalls(), 0.005)
+			assert.Greater(t, all.Busy/all.Slots, 0.95)
+		})
+	}
 }
 
 // Prewarm has saved the openings, so the cost of these viewers shows only once they are all in.
 func TestFloodIsJudgedByWhatItWillCost(t *testing.T) {
-	for _, opened := range []uint32{2, 16, 30} {
-		t.Run(fmt.Sprint(opened), func(t *testing.T) {
-			c := small()
-			c.Slots, c.Opened, c.Zipf, c.Viewers, c.Players = 24, opened, 0, 210, bench.Fixed
-			c.Rise, c.Ramp, c.Duration = 0, 20*time.Second, 280*time.Second
-			all := evening.Sum(run(t, c))
-			assert.Less(t, all.Stalls(), 0.001)
-			assert.Greater(t, all.Busy/all.Slots, 0.8)
-		})
+	for name, nameless := range namelessShares {
+		for _, opened := range []uint32{2, 16, 30} {
+			t.Run(fmt.Sprint(opened, " ", name), func(t *testing.T) {
+				c := small()
+				c.Nameless = nameless
+				c.Slots, c.Opened, c.Zipf, c.Viewers, c.Players = 24, opened, 0, 210, bench.Fixed
+				c.Rise, c.Ramp, c.Duration = 0, 20*time.Second, 280*time.Second
+				all := evening.Sum(run(t, c))
+				assert.Less(t, all.Stalls(), 0.001)
+				assert.Greater(t, all.Busy/all.Slots, 0.8)
+			})
+		}
 	}
 }
 
