@@ -40,11 +40,27 @@ Where its cores went at 27.7 viewers:
 
 Across the first two rows, 35% of the work filled buffers and was not watched in the window. A short window overstates that, since every viewer is new.
 
+### With booking and steering
+A second run had the same settings, on a machine whose plain decode took 1.38 s. Nobody was refused in either run.
+
+| binary | viewers | verdict | bitrate | stalls | cold p99 | cores busy | fetched over watched | CPU |
+|---|---|---|---|---|---|---|---|---|
+| 0.4 | 25.1 | fails | 55% | 0.03% | 883 ms | 95% | 1.51 | 2.60 s |
+| 0.4 | 27.7 | fails | 52% | 0 | 763 ms | 94% | 1.56 | 2.38 s |
+| b6140392 | 27.6 | passes | 86% | 0 | 756 ms | 95% | 1.46 | 2.29 s |
+| b6140392 | 30.0 | passes | 76% | 0 | 805 ms | 92% | 1.40 | 2.17 s |
+| b6140392 | 33.0 | fails | 63% | 0 | 529 ms | 93% | 1.35 | 2.01 s |
+| one ffmpeg a viewer | 21.7 | fails | 66% | 0.58% | 3,832 ms | 99% | 1.49 | 2.97 s |
+
+0.4 passed no trial here, so this run shows a gain of at least 1.2 times. Against its 22.2 of the first run, the gain is 1.35. The goal was 2.
+
+Importing a five-minute title took both binaries the same: 19 to 21 core-seconds.
+
 ## What went wrong
 - x264's floor is FFmpeg's time at CRF 23, with ten masters being timed at once. At 27.7 viewers it came to 1.37 s, which with the decode is more than wick used. So it is a yardstick for the machine's speed, and no lower bound.
 - Lead-in can't be told from other decoding from outside, so it has no row.
 - Short ladders were expected to make room. At 33 viewers they saved 7% of a segment's CPU, for 34 points of bitrate. With 0.4 they saved 1%.
-- `--ffmpeg` has run only on three cores, to see that it works.
+- `--ffmpeg` had one trial, so its own limit is not known.
 
 ## The estimate
 `wick estimate` multiplies measured costs by the segments that the same viewers are first to ask for. Running the scheduler's simulation instead takes about 11 minutes for 25,000 viewers. Its allowance of 10% for lead-in and unfetched lookahead was a guess, of which the trials above explain 6 points. It has not been held against a real run. On a busy machine it twice put 360p above 480p, by 10 and 20%, so it needs an idle one.
