@@ -33,3 +33,13 @@ Two of the last row's three misses were such samples. In the third, a start's fi
 - I first let a job with no lead-in go wherever there was room. In a full cluster only a quarter then stayed on their worker.
 - Audio was first made three segments at once, all on its video's worker. When a fault test had a late start of audio, I blamed that and made them wait for each other. The starts stayed as slow. Their timings showed them waiting behind other starts of audio, so those are now spread over the workers.
 - I first booked audio too, and kept the booking of a lease that had failed. Both tipped the choice of a start's worker for no reason.
+
+## Booking did not slow the leader, as far as three runs show
+Cold p99 at 125,000 viewers seemed to rise from under 1 s to 4 to 8 s when booking and steering came in. So that commit, 3eb8c16, took turns with its parent on a quiet machine.
+
+| | the leader's cores | cold p99 | new viewers refused |
+|---|---|---|---|
+| before, in two runs; a third lost a port | 6.7, 5.5 | 4.7 s, 0.9 s | 36% |
+| after | 7.8, 6.0, 6.7 | 2.4 s, 0.7 s, 3.8 s | 36 to 37% |
+
+The ranges overlap. The queue is 100% busy in every run, so the tail is unsteady on both sides, and the queue's work for each segment is what must fall.

@@ -22,6 +22,8 @@ Other work loaded the machine during the first three, so those overstate the tim
 | 6657d11 | 135 s | 19 min 50 s | 30,800, of which 13,400 used | about 30, most from changes that had just landed |
 | e58b4f5 | 128 s | 18 min 22 s | 30,600 | 3 |
 | 47e9d02 | 113 s | 17 min 13 s | 28,500, of which 14,400 used | 1, a test whose goroutine outlived it |
+| b614039 | 128 s | 17 min 18 s | not added up | 3: two from changes that had just landed, and an S3 server that took no writes |
+| 277d8f9 | 115 s | 14 min 55 s | not added up | none |
 
 ## The goal of twelve minutes is not met
 With two minutes to build, twelve minutes hold 19,000 core-seconds. The table asks for 29,800, and the jobs use about half of that. The design assumed that the suite mostly waits, but real video makes much of it compute.
@@ -45,3 +47,5 @@ Two tests of repair that hang a disk were converted and put back. Simulated time
 - **A page's two subtests could share four cores.** `TestOperator` failed once that way, when Chromium's own player never finished a seek. It passed 8 of 8 with four cores to itself. The cause was not found.
 - **The archive's test was slow for want of cores.** It took 670 s on four and 690 s on six. Its last check had begun to list the whole bucket for each segment, and it takes 261 s again.
 - **A lower niceness would protect a run from other work.** With the kernel's autogroups, niceness counts only within a session. A failure therefore says how busy its cores were, and how much of that was the job's own.
+- **A 503 after 5.5 s meant a late refusal.** It was two prompt ones: the tests' viewer asks again when a start is still being encoded, and timed both as one. It probably shows when the encoder is slow to reach its first read of a silent source.
+- **Two SeaweedFS servers had met through their sockets in `/tmp`,** when one took no writes for a minute. That can happen, and is now prevented, but the log does not show that it did: it has only `the client connection is closing`, from the server's own gRPC client. The cause is open.
