@@ -127,20 +127,38 @@ func (n *Node) AwaitWorker(key media.Key) (worker *Node) {
 }
 
 // Metric adds up the samples of a metric. The series may end in labels: name{class="playback"}.
-func (n *Node) Metric(series string) (sum float64) {
-	t := n.cluster.t
-	t.Helper()
+func (n *Node) Metric(series string) float64 {
+	n.cluster.t.Helper()
+	return n.Scrape().Metric(series)
+}
+
+// Scrape is one reading of a node's metrics. Metrics that are compared under load must come from the same one.
+type Scrape struct {
+	node *Node
+	text string
+}
+
+// Scrape reads the node's metrics.
+func (n *Node) Scrape() Scrape {
+	n.cluster.t.Helper()
 	reply := n.Get("/metrics")
-	require.NoError(t, reply.Err)
+	require.NoError(n.cluster.t, reply.Err)
+	return Scrape{n, string(reply.Body)}
+}
+
+// Metric is Node.Metric, as of this reading.
+func (s Scrape) Metric(series string) (sum float64) {
+	t := s.node.cluster.t
+	t.Helper()
 	found := false
-	for line := range strings.Lines(string(reply.Body)) {
+	for line := range strings.Lines(s.text) {
 		if rest, ok := strings.CutPrefix(line, series); ok && (rest[0] == ' ' || rest[0] == '{') {
 			value, err := strconv.ParseFloat(strings.TrimSpace(rest[strings.LastIndexByte(rest, ' '):]), 64)
 			require.NoError(t, err)
 			sum, found = sum+value, true
 		}
 	}
-	require.True(t, found, "%s has no metric %s", n.ID, series)
+	require.True(t, found, "%s has no metric %s", s.node.ID, series)
 	return sum
 }
 

@@ -154,7 +154,11 @@ func TestSourceThatNeverAnswers(t *testing.T) {
 		require.Greater(t, len(replies), 1)
 		requireInTimeOrRefused(t, replies)
 	}
-	slow := l.Metric("wick_origin_start_seconds_count") - l.Metric(`wick_origin_start_seconds_bucket{start="cold",le="3"}`) - l.Metric(`wick_origin_start_seconds_count{start="warm"}`)
+	var slow float64
+	for _, n := range l.Nodes {
+		now := n.Scrape()
+		slow += now.Metric(`wick_origin_start_seconds_count{start="cold"}`) - now.Metric(`wick_origin_start_seconds_bucket{start="cold",le="3"}`)
+	}
 	assert.EqualValues(t, len(staying), slow, "each start is timed once, from its first request")
 	assert.GreaterOrEqual(t, l.Metric("wick_origin_starts_abandoned_total"), 4.0)
 	for _, reply := range watchers {
