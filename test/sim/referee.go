@@ -181,10 +181,24 @@ func (r *referee) waitedInLine(v *viewer) bool {
 	last, ran := r.slotless[v.key]
 	if r.playsOn(v) {
 		return false
-	} else if !ran { // it is still at the coordinator, which only busy workers excuse
+	}
+	onlyEarlier := last < v.since && !r.isLeased(v.key) // an encode for an earlier viewer, which was given up
+	if !ran || onlyEarlier {                            // it is still at the coordinator, which only busy workers excuse
 		return !slices.ContainsFunc(r.world.nodes, func(n *node) bool { return n.process != nil && len(n.process.worker.tasks) == 0 })
 	}
 	return float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp)
+}
+
+// isLeased reports whether any worker holds a lease on a segment.
+func (r *referee) isLeased(key media.Key) bool {
+	for _, p := range r.world.processes() {
+		for _, held := range p.worker.Gate.Held(p.Time()) {
+			if held.Key == key {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // playsOn reports whether a viewer is watching. One who was refused the segment before has yet to start.
