@@ -10,7 +10,7 @@ import (
 
 // A change of the scheduler may move these faults to other seeds. Search with -seeds before taking them for fixed.
 func TestRareFaultsLeaveNoStartLateOrMisinformed(t *testing.T) {
-	for _, seed := range []uint64{7479, 7261} {
+	for _, seed := range []uint64{7479, 4062} {
 		_, err := Run(seed, nil)
 		known.Bug(t, func(t require.TestingT) { require.NoError(t, err) })
 	}

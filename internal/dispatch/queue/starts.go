@@ -130,13 +130,22 @@ func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
 		q.allowance -= media.MaxWidth * price
 	case q.allowance > q.allowed()/3, q.allowance > 0 && w.newcomer, q.allowance > -q.allowed() && w.newcomer && a.Viewer != 0:
 		q.allowance, w.haste = q.allowance-price, none
-	case w.newcomer && a.Viewer == 0: // it may be a crawler's, so it waits for every viewer who has little left
-		w.due = w.due.Add(soon)
+	case w.newcomer && a.Viewer == 0:
+		w.due = w.due.Add(q.crawlerDelay())
 		return false
 	default:
 		return false
 	}
 	return true
+}
+
+// crawlerDelay is how much later a start is due that may be a crawler's. It may as well be a viewer's, so on a
+// quiet cluster it gives way only as far as requests wait. Otherwise it waits for every viewer who has little left.
+func (q *Queue) crawlerDelay() time.Duration {
+	if q.admission.Quiet() {
+		return min(soon, max(0, 2*q.admission.Wait()-slack))
+	}
+	return soon
 }
 
 // spare is how far viewers' work is from taking half of the slots. Until it does, nobody need be sparing.
