@@ -71,6 +71,7 @@ type viewer struct {
 	title    *media.Title
 	key      media.Key
 	since    time.Duration // when it began to wait for key
+	leased   bool          // a worker had key then
 	asks     int
 	starting bool // it has just pressed play or sought
 	unlucky  bool // its request went to the one node at fault
@@ -108,6 +109,7 @@ func (v *viewer) want() {
 		return
 	}
 	v.since, v.unlucky = w.Now, false
+	v.leased = v.world.referee.isLeased(v.key)
 	v.asks++
 	v.await(v.asks)
 	v.connect()

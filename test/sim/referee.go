@@ -182,8 +182,8 @@ func (r *referee) waitedInLine(v *viewer) bool {
 	if r.playsOn(v) {
 		return false
 	}
-	onlyEarlier := last < v.since && !r.isLeased(v.key) // an encode for an earlier viewer, which was given up
-	if !ran || onlyEarlier {                            // it is still at the coordinator, which only busy workers excuse
+	onlyEarlier := last < v.since && !v.leased && !r.isLeased(v.key) // an encode for an earlier viewer, which was given up
+	if !ran || onlyEarlier {                                         // it is still at the coordinator, which only busy workers excuse
 		return !slices.ContainsFunc(r.world.nodes, func(n *node) bool { return n.process != nil && len(n.process.worker.tasks) == 0 })
 	}
 	return float64(last-v.since)*v.origin.clockRate > float64(wire.SlightHoldUp)
