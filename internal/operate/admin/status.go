@@ -40,7 +40,8 @@ func (h *Handler) statusFrom(view wire.View) api.Status {
 		Leases:          view.Leases,
 		UnderReplicated: view.UnderReplicated,
 	}
-	if leader != member.None {
+	deposed := view.Epoch > epoch // a node that wakes may hear the new coordinator before its consensus does
+	if leader != member.None && !deposed {
 		status.Coordinator = leader.String()
 	}
 	for _, m := range members {
