@@ -16,15 +16,8 @@ var rules = [Version + 1]Rules{
 	2: {Decoding: Trusting, Cues: NearbyCues, Ending: Overhanging},
 	3: {Decoding: Trusting, Cues: ListedCues, Ending: Overhanging, Declared: true},
 	4: {Decoding: Wary, Cues: TimedCues, Ending: Flush, Declared: true},
-	5: {
-		Decoding: Wary,
-		Scaler:   OwnScaler,
-
-		Cues:     ComposedCues,
-		Declared: true,
-
-		Ending: Flush,
-	},
+	5: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
+	6: {Decoding: Wary, Scaler: OwnScaler, Cues: ComposedCues, Ending: Flush, Declared: true},
 }
 
 // Rules gives those of the recipe's version.

@@ -19,7 +19,7 @@ import (
 // probe plans a file as an encoder would. Each of parts is "720p", "stereo", "5.1", or the name of a sidecar.
 func probe(t require.TestingT, location, content string, parts ...string) media.Plan {
 	plan := media.StandInPlan(time.Minute, media.StandIn{})
-	plan.StandIn, plan.Build, plan.Source = nil, "libav/5/x", &media.Source{Location: location, Digest: []byte(content)}
+	plan.StandIn, plan.Build, plan.Source = nil, "libav/6/x", &media.Source{Location: location, Digest: []byte(content)}
 	r := recipe.Recipe{Version: recipe.Version}
 	for _, part := range parts {
 		track := media.Track{Price: time.Second}
