@@ -17,6 +17,7 @@ paths:
       parameters:
         - {name: after, in: query, schema: {type: string}, description: The previous page's `next`.}
         - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 100}}
+        - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired]}, description: List only the titles in this state.}
         - {name: health, in: query, schema: {type: string, enum: [broken]}, description: List only the revisions whose segments can't be made.}
         - $ref: "#/components/parameters/stale"
       responses:
@@ -670,6 +671,8 @@ components:
         role: {type: string, enum: [commentary, description, captions, dub]}
         default: {type: boolean}
         forced: {type: boolean}
+        channels: {type: integer}
+        codec: {type: string}
         standby: {type: boolean, description: It is offered only when slots are short.}
         copied: {type: boolean, description: "It is the source's own, and takes no encode."}
     ImportResult:

@@ -216,5 +216,18 @@ func describeTrack(t api.Track) string {
 	if t.Forced {
 		facts += " forced"
 	}
+	if format := audioFormat(t); format != "" {
+		facts += ", " + format
+	}
 	return fmt.Sprintf("%s (%s)", t.Rendition, facts)
+}
+
+// audioFormat tells the tracks of one mix apart, as in "stereo", "5.1" or "5.1 E-AC-3". It is empty for other tracks.
+func audioFormat(t api.Track) string {
+	if t.Channels == 0 {
+		return ""
+	}
+	layouts := map[int]string{1: "mono", 2: "stereo", 6: "5.1", 8: "7.1"}
+	dolby := map[string]string{"ac-3": " AC-3", "ec-3": " E-AC-3"}
+	return cmp.Or(layouts[t.Channels], count(t.Channels, "channel")) + dolby[t.Codec]
 }

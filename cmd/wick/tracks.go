@@ -138,7 +138,7 @@ func printTrackResult(cmd *cobra.Command, done string, result api.TrackResult) {
 
 func printTracks(out io.Writer, tracks []api.Track) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "TRACK\tLANGUAGE\tNAME\tROLE\tFILE")
+	fmt.Fprintln(table, "TRACK\tLANGUAGE\tNAME\tAUDIO\tROLE\tFILE")
 	for _, t := range tracks {
 		roles := []string{t.Role}
 		if t.Forced {
@@ -148,7 +148,7 @@ func printTracks(out io.Writer, tracks []api.Track) error {
 			roles = append(roles, "default")
 		}
 		role := strings.TrimSpace(strings.Join(roles, " "))
-		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\n", t.Rendition, printable(t.Language), printable(t.Name), role, printable(t.Source))
+		fmt.Fprintf(table, "%s\t%s\t%s\t%s\t%s\t%s\n", t.Rendition, printable(t.Language), printable(t.Name), audioFormat(t), role, printable(t.Source))
 	}
 	return table.Flush()
 }

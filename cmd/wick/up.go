@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,6 +16,7 @@ import (
 	"github.com/wick-cluster/wick/internal/node"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
 // runFlags are the flags of the commands that run this machine's nodes.
@@ -63,7 +65,7 @@ func upCommand() *cobra.Command {
 		Short: "Start a cluster on this machine",
 		Long: `Start a cluster on this machine, one process a node, and stay in the foreground until
 SIGINT or SIGTERM stops them all. A node that dies is not restarted. Run again on the same
---data, it brings the same cluster back.
+--data, it brings the same cluster back. It ends by itself once all its nodes have been removed.
 
 With --cluster and --host, start this machine's nodes of a cluster that "wick init" described.
 Such a cluster begins only with "wick found".`,
@@ -108,6 +110,11 @@ Such a cluster begins only with "wick found".`,
 // useCatalog has the cluster import a catalogue. Of a folder or a prefix, it takes what it can.
 func useCatalog(cmd *cobra.Command, path string, cfg *local.Config) error {
 	in, err := readCatalog(cmd.Context(), path, cmd.InOrStdin(), isFolder(path))
+	if errors.Is(err, catalog.ErrNoTitles) {
+		fmt.Fprintf(cfg.Notes, "Nothing is imported: %s lists no titles.\n", path)
+		cfg.NoDemo = true
+		return nil
+	}
 	if err != nil {
 		// A library that has gone missing must not keep a cluster from serving what it has saved.
 		info, missing := os.Stat(path)

@@ -174,6 +174,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			if roster.Leaving(n.ledger, n.Self) { // without its own notice in its ledger it was left out, and may lack takedowns
 				n.leave(server, err)
 			}
+			if err := dirlock.NoteRemoval(n.Dir); err != nil {
+				n.Log.Warn("could not note the removal in the folder", "error", err)
+			}
 			return nil
 		}
 		return err

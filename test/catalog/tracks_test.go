@@ -58,7 +58,7 @@ func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
 	}
 
 	assert.Contains(t, c.Wick("catalog", "track", "add", "film", subtitles(t, filepath.Join(late, "late.srt"), "Hallo"), "--language", "de"), "Added subtitles2 (de)")
-	assert.Contains(t, c.Wick("catalog", "track", "add", "film", dub, "--language", "fr", "--role", "dub", "--default"), "Added audio2 (fr dub)")
+	assert.Contains(t, c.Wick("catalog", "track", "add", "film", dub, "--language", "fr", "--role", "dub", "--default"), "Added audio2 (fr dub, stereo)")
 	rig.Await(t, "the new tracks are warmed", func() bool {
 		title, err := n.API.Title(t.Context(), "film")
 		return err == nil && title.SavedSegments == 8

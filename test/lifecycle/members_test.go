@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/node/local"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/harness"
@@ -55,6 +56,15 @@ func TestJoinMoreNodesThanThereWere(t *testing.T) {
 	m.start(args...)
 	require.Equal(t, "n4", m.await().Nodes[0].ID, "joining again starts the same nodes")
 	require.Equal(t, everyone, members(t, c.Nodes[0].API))
+}
+
+func TestJoinEndsOnceItsNodesAreRemoved(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{})
+	m, _ := join(t, c, 1)
+	require.NoError(t, c.Nodes[0].API.RemoveNode(t.Context(), m.await().Nodes[0].ID, true))
+	rig.Await(t, "the command has ended", func() bool { return dirlock.Holder(m.data) == 0 })
+	require.NoError(t, m.stop(0))
 }
 
 func TestJoinAddsNoMemberThatItsFileCanNotList(t *testing.T) {

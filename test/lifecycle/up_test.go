@@ -77,6 +77,14 @@ func TestUpGuardsItsFolder(t *testing.T) {
 	require.EqualValues(t, 202, c.Nodes[0].Metric("wick_cluster_titles"), "no demo titles join a catalogue")
 }
 
+func TestUpStartsEmptyFromACatalogueWithOnlyAHeader(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,source\n"})
+	page, err := c.Nodes[0].API.Titles(t.Context(), "", 1)
+	require.NoError(t, err)
+	require.Empty(t, page.Titles)
+}
+
 // Two young clusters have logs with the same indexes and terms, so Raft alone would mix them.
 func TestNodeRefusesAnotherClustersFolder(t *testing.T) {
 	rig.Parallel(t)

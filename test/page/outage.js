@@ -22,7 +22,8 @@ await withPage(player, async (page) => {
   await ask("regain it");
   await playsPast(page, 1);
   await shows(page, "#figures", "Nodes up3 / 3");
-  await shows(page, "#health", /^\d+ viewer requests? in the last minute \(cold\) went wrong.*majority/);
+  await shows(page, "#health", /^No fault is known now, but \d+ viewer requests? went wrong in the last minute\.$/);
+  await shows(page, "#problems", /\d+ viewer requests? in the last minute \(cold\) went wrong.*majority/);
   // Nothing but the memory of those refusals is left.
   await page.waitForFunction(() =>
     [...document.querySelectorAll("#problems li")].every((li) => li.textContent?.includes("in the last minute (cold)")),

@@ -39,6 +39,7 @@ func TestALayoutSaysWhatAMastersChannelsAre(t *testing.T) {
 	title, err := n.API.Title(t.Context(), "film")
 	require.NoError(t, err)
 	assert.Equal(t, "5.1 stereo", title.Layout)
+	assert.Regexp(t, `audio1 .*stereo.*\naudio2 .*5\.1`, c.Wick("catalog", "track", "list", title.ID))
 
 	c.Note("an empty cell, or the same in other words, changes nothing")
 	assert.Contains(t, c.Wick("catalog", "import", rows("L R C LFE Ls Rs Lt Rt")), "1 unchanged")

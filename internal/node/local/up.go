@@ -13,18 +13,23 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strconv"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/node/dirlock"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // followerProcs bounds the threads on which a node runs Go code, when many nodes share the cores.
 // Idle threads spin in search of work.
 const followerProcs = 2
+
+const removalPoll = time.Second
 
 // Config describes the nodes to run.
 type Config struct {
@@ -47,6 +52,7 @@ type Config struct {
 	// Catalog is imported once the nodes serve. Without one, a cluster that this run makes up
 	// gets the demo, which therefore never joins a real catalogue.
 	Catalog  *api.Catalog
+	NoDemo   bool // the operator gave a catalogue that has no titles yet
 	Progress func(api.ImportProgress)
 	Imported func(api.ImportResult)
 
@@ -60,9 +66,11 @@ type machine struct {
 	cluster *clusterfile.File
 	members []member.Member // those that run here
 	nodes   *processes
+	serving []Node // those that became ready, and have not been removed since
 }
 
-// Up runs the nodes until ctx ends, and then stops them. It does not restart a node that dies.
+// Up runs the nodes until ctx ends, and then stops them. It also ends once the cluster has removed them all.
+// It does not restart a node that dies.
 func Up(ctx context.Context, cfg Config) error {
 	m := &machine{Config: cfg}
 	var err error
@@ -83,7 +91,7 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := os.Remove(m.path(ManifestName)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if m.Catalog == nil && !exists(m.ClusterFile) {
+	if m.Catalog == nil && !m.NoDemo && !exists(m.ClusterFile) {
 		m.Catalog = &api.Catalog{CSV: []byte(catalog.DemoCSV)}
 	}
 	if err := m.prepare(); err != nil {
@@ -101,8 +109,19 @@ func Up(ctx context.Context, cfg Config) error {
 	if err := m.start(ctx); err != nil && ctx.Err() == nil {
 		return err
 	}
-	<-ctx.Done()
+	m.awaitRemoval(ctx)
 	return nil
+}
+
+// awaitRemoval returns when ctx ends, or once the cluster has removed every node that served here.
+func (m *machine) awaitRemoval(ctx context.Context) {
+	for sleep.For(ctx, removalPoll) {
+		m.serving = slices.DeleteFunc(m.serving, func(node Node) bool { return dirlock.WasRemoved(node.Data) })
+		if len(m.serving) == 0 {
+			fmt.Fprintln(m.Notes, "Every node of this machine has been removed from the cluster.")
+			return
+		}
+	}
 }
 
 // checkStopped keeps Up from meddling with nodes that a supervisor or an operator runs.
@@ -119,6 +138,9 @@ func (m *machine) start(ctx context.Context) error {
 	var manifest Manifest
 	for _, self := range m.members {
 		node := Node{ID: self.ID.String(), Host: self.Host, URL: self.URL, PeerAddr: self.PeerAddr, Data: m.folder(self), Argv: m.argv(self)}
+		if err := dirlock.ForgetRemoval(node.Data); err != nil {
+			return err
+		}
 		if err := m.nodes.start(&node); err != nil {
 			return err
 		}
@@ -137,6 +159,7 @@ func (m *machine) start(ctx context.Context) error {
 	if err := clusterfile.WriteJSON(m.path(ManifestName), manifest); err != nil {
 		return err
 	}
+	m.serving = slices.Clone(manifest.Nodes)
 	m.Ready(manifest, client)
 	if postponed {
 		return m.importAfterRestore(ctx, manifest.Nodes)

@@ -20,6 +20,7 @@ import (
 const (
 	defaultPage = 100
 	maxPage     = 50_000
+	walkBatch   = 1000
 	sealedPoll  = 20 * time.Millisecond
 )
 
@@ -127,13 +128,20 @@ func (h *Handler) titles(r *http.Request) (_ any, err error) {
 			return nil, refusal(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
 		}
 	}
+	state := query.Get("state")
+	if state != "" && !slices.Contains(api.States, state) {
+		return nil, refusal(http.StatusBadRequest, "state must be one of %s", strings.Join(api.States, ", "))
+	}
+	unwanted := func(title api.Title) bool { return state != "" && title.State != state }
 	if err := h.currentUnlessStale(r); err != nil {
 		return nil, err
 	}
 	switch query.Get("health") {
 	case "":
 	case api.Broken:
-		return h.brokenTitles(r.Context())
+		page, err := h.brokenTitles(r.Context())
+		page.Titles = slices.DeleteFunc(page.Titles, unwanted)
+		return page, err
 	default:
 		return nil, refusal(http.StatusBadRequest, "titles can be listed by health=broken alone")
 	}
@@ -141,18 +149,36 @@ func (h *Handler) titles(r *http.Request) (_ any, err error) {
 	if err != nil {
 		return nil, err
 	}
-	titles, err := h.Ledger.TitlesByPopularity(after, limit+1)
-	if err != nil {
-		return nil, err
-	}
+	return h.titlePage(r.Context(), after, limit, unwanted)
+}
+
+// titlePage walks the catalogue from a place until it has a full page, and has seen that another title follows.
+func (h *Handler) titlePage(ctx context.Context, after *media.Title, limit int, unwanted func(api.Title) bool) (api.TitlePage, error) {
 	page := api.TitlePage{Titles: []api.Title{}}
-	if len(titles) > limit {
-		titles, page.Next = titles[:limit], h.cursorOf(titles[limit-1])
+	var lastListed *media.Title
+	for batch := limit + 1; ctx.Err() == nil; batch = walkBatch {
+		titles, err := h.Ledger.TitlesByPopularity(after, batch)
+		if err != nil {
+			return page, err
+		}
+		for _, title := range titles {
+			described := describe(title)
+			if unwanted(described) {
+				continue
+			}
+			if len(page.Titles) == limit {
+				page.Next = h.cursorOf(lastListed)
+				return page, nil
+			}
+			page.Titles = append(page.Titles, described)
+			lastListed = title
+		}
+		if len(titles) < batch {
+			return page, nil
+		}
+		after = titles[batch-1]
 	}
-	for _, title := range titles {
-		page.Titles = append(page.Titles, describe(title))
-	}
-	return page, nil
+	return page, ctx.Err()
 }
 
 // cursorOf holds a title's place in the list, so that the walk goes on there whatever becomes of the title.

@@ -61,6 +61,9 @@ const (
 	Expired   = "expired"
 )
 
+// States lists them all.
+var States = []string{Available, Withdrawn, Embargoed, Expired}
+
 // StateOf is the state of a title at some time.
 func StateOf(a media.Availability, now time.Time) string {
 	switch {
@@ -85,6 +88,8 @@ type Track struct {
 	Language string `json:"language,omitempty"`
 	Name     string `json:"name,omitempty"`
 	Role     string `json:"role,omitempty"`
+	Channels int    `json:"channels,omitempty"` // of audio: 2 for stereo, and 6 for 5.1
+	Codec    string `json:"codec,omitempty"`    // of audio, as in a playlist: mp4a.40.2, ac-3 or ec-3
 	Default  bool   `json:"default,omitempty"`
 	Forced   bool   `json:"forced,omitempty"`
 	Standby  bool   `json:"standby,omitempty"` // it is offered only when slots are short

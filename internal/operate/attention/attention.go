@@ -20,8 +20,8 @@ const (
 
 // List gives one line for each problem, gravest first. With all, it cuts no list of names short.
 //
-// Whatever lets a viewer down shows as a setback, with the words that the viewer got. The other
-// lines give the causes that lie behind those, and what has harmed nobody yet.
+// What is wrong now comes first. The list ends with one line for each setback, which tells of the last minute in
+// the words that its viewers got, and whose cause may have passed.
 func List(c api.Cluster, all bool) []string {
 	problems := []string{}
 	note := func(applies bool, format string, args ...any) {
@@ -39,13 +39,6 @@ func List(c api.Cluster, all bool) []string {
 	note(c.Coordinator != "" && c.Partial != "", "The coordinator did not answer: %s", c.Partial)
 	note(c.Partial != "" && !lost && len(c.Unreached) > 0, "%s can't reach %s.", c.Node, Names(c.Unreached, all))
 	note(c.Unready != "", "%s is not ready: %s", c.Node, c.Unready)
-	for _, s := range c.Setbacks {
-		of := ""
-		if len(s.Titles) > 0 {
-			of = " (" + strings.Join(s.Titles, ", ") + ")"
-		}
-		note(true, "%s in the last minute%s went wrong. The cause at that time: %s.", Count(s.Count, "viewer request"), of, s.Cause)
-	}
 	note(c.Room.Refusal != "", "No new segment can be saved: %s.", c.Room.Refusal)
 	note(c.Room.Closed && c.Room.Refusal == "", "The disks' last room is kept for those who are watching: new viewers of unsaved titles are refused.")
 	note(c.Full, "Viewers need every slot: new viewers of cold titles are refused.")
@@ -81,6 +74,13 @@ func List(c api.Cluster, all bool) []string {
 	note(!all && len(c.Broken) > maxNames, "%d more titles are broken.", len(c.Broken)-maxNames)
 	for _, f := range c.Failures {
 		note(true, "Segment %s fails: %s", f.Segment, f.Reason)
+	}
+	for _, s := range c.Setbacks {
+		of := ""
+		if len(s.Titles) > 0 {
+			of = " (" + strings.Join(s.Titles, ", ") + ")"
+		}
+		note(true, "%s in the last minute%s went wrong. The cause at that time: %s.", Count(s.Count, "viewer request"), of, s.Cause)
 	}
 	return problems
 }

@@ -194,6 +194,9 @@ func trim(cell string) string {
 	return strings.TrimFunc(cell, func(c rune) bool { return unicode.IsSpace(c) || c == '\ufeff' || c == '\u200b' })
 }
 
+// ErrNoTitles is the error of a catalogue that has a good header and nothing else.
+var ErrNoTitles = errors.New("the header has no titles below it")
+
 var sumRow = regexp.MustCompile(`^(?i:(sub)?totals?|sum)$`)
 
 type parser struct {
@@ -228,7 +231,7 @@ func newParser(h *header, body string) (*parser, error) {
 	}
 	switch {
 	case p.rows == 0:
-		return nil, lineError(h.line, errors.New("the header has no titles below it"))
+		return nil, fmt.Errorf("line %d: %w", h.line, ErrNoTitles)
 	case !p.sourced && stray != nil:
 		return nil, lineError(h.line, stray)
 	}

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/encode/packaging"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -127,6 +128,10 @@ func Describe(revision *media.Title) (tracks []api.Track) {
 			Rendition: t.Rendition.String(), Kind: KindNames[t.Rendition.Kind()], ID: string(revision.NameOf(&t)),
 			Language: t.Language, Name: t.Name, Role: roleNames[t.Role], Default: t.Default, Forced: t.Forced,
 			Standby: t.Standby, Copied: t.Copied,
+		}
+		if t.Rendition.Kind() == media.Sound {
+			variant, _ := packaging.CMAF{}.Variant(revision.Plan.OfFile(t.File), t.Rendition) // an unknown recipe tells neither
+			track.Channels, track.Codec = variant.Channels, variant.Codecs
 		}
 		if t.File > 0 {
 			track.Source = source.Redact(revision.Plan.Files[t.File-1].Source.Location)

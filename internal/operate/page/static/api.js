@@ -13,7 +13,7 @@
  * @typedef {{ node: string, coordinator: string, epoch: number, nodes_up: number, leases: number,
  *   under_replicated: number, saved_segments: number, warming: string[], workers: number, fleet: Fleet,
  *   queued: ByClass, claimed: number, nodes: Node[], partial?: string, unreached?: string[],
- *   attention?: string[] }} Cluster
+ *   attention?: string[], setbacks?: { count: number }[] }} Cluster
  * @typedef {{ count: number, p50: number, p99: number }} Percentiles
  * @typedef {{ cold: Percentiles, warm: Percentiles }} StartTimes
  * @typedef {StartTimes & { steps: StartTimes[], step: number, nodes_missing: number }} Starts

@@ -53,9 +53,21 @@ function showStale(reason) {
   document.body.classList.add("stale");
 }
 
+/**
+ * What needs attention, with the headline first. A setback's cause may have passed, so it is never the headline.
+ * @param {Cluster} cluster
+ */
+function problemsOf({ attention = [], setbacks = [] }) {
+  const onlySetbacks = setbacks.length > 0 && setbacks.length === attention.length;
+  if (!onlySetbacks) return attention;
+  const requests = setbacks.reduce((sum, setback) => sum + setback.count, 0);
+  const noun = requests === 1 ? "request" : "requests";
+  return [`No fault is known now, but ${count(requests)} viewer ${noun} went wrong in the last minute.`, ...attention];
+}
+
 /** @param {Cluster} cluster */
 function show(cluster) {
-  const [gravest, ...others] = cluster.attention ?? [];
+  const [gravest, ...others] = problemsOf(cluster);
   say("health", gravest ?? "Healthy", gravest !== undefined);
   const list = find("problems", HTMLUListElement);
   // Left alone, the text can be selected and copied.

@@ -1,0 +1,30 @@
+package attention
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/operate/api"
+)
+
+func TestAnUnfinishedUpgradeShowsWhicheverNodeAnswers(t *testing.T) {
+	for _, answererReads := range []int{4, 5} {
+		c := api.Cluster{Version: 4, NewestVersion: answererReads, Nodes: []api.Node{{Reads: 5}, {Reads: 4}}}
+		c.Coordinator, c.Nodes[0].ID, c.Nodes[1].ID = "n1", "n1", "n2"
+		require.Contains(t, List(c, false), "An upgrade is unfinished. The cluster stays at version 4 until these nodes run the new program: n2.")
+	}
+}
+
+func TestANodeWithoutAReadLeaseClaimsToServeNothing(t *testing.T) {
+	require.Equal(t, []string{"No coordinator: n1 refuses every viewer."}, List(api.Cluster{Node: "n1"}, false))
+	require.Contains(t, List(api.Cluster{Node: "n1", ReadLeaseLeft: 20}, false)[0], "serves saved ones until its read lease runs out in 20s")
+}
+
+func TestPresentTroubleComesBeforeThatOfTheLastMinute(t *testing.T) {
+	c := api.Cluster{Coordinator: "n1", PrewarmPaused: true, Setbacks: []api.Setback{{Cause: "there is no majority", Count: 2}}}
+	require.Equal(t, []string{
+		"Prewarm is paused.",
+		"2 viewer requests in the last minute went wrong. The cause at that time: there is no majority.",
+	}, List(c, false))
+}
