@@ -24,7 +24,21 @@ Cross-signing and the two-step rotation are gone, and a rotation takes one rolli
 - Salted tokens and derived signing keys are still read, and are written while a node of 0.4 remains, since a revocation can't wait for the
   upgrade. `operate/admin/oldtoken.go` and `Keyring.RotateDerived` can go when 0.4's files need not open any more.
 - A member is fully trusted until it is removed. It could commit anything to the ledger before that.
-- A recovery that loses the record of a removal makes that node's certificate good again. Only a rotation ends it then.
+
+## A removal must outlive the ledger
+At first a removal was one ordinary setting. A recovery that lost it made the node's certificate good again, and the next join could get the
+same id. `TestARemovedMachineStaysOutThroughAnyRecovery` loses it in three ways.
+
+| option | why not |
+|---|---|
+| Merge the mark `removed/ID` | The mark comes before the removal, and is taken back if that fails. A merge would have removed a node whose removal was cancelled. |
+| Revoke keys, not ids | The operator's file issues a new key each time that it writes a machine's file, and the cluster never sees those that were not used. |
+| **A further setting, `revoked/ID`, which is a credential** | Chosen. It is written once the node has left, and is never taken back, so the one merge needs no new rule. |
+
+When nothing survives, the operator's file still bounds the ids that have certificates, since each join writes the newest node into it. So
+`wick recover` revokes every id up to that one, except the members'.
+
+A revoked member is removed by the coordinator, and is not simply refused. It may be part of the majority that has to commit its removal.
 
 ## What we got wrong at first
 - **A key for each node, and no more.** A node finds a second process that runs under its id by comparing certificates, and the two now had

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"net/http"
 	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/operate/survey"
 )
@@ -64,6 +66,9 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 		out, nodes := cmd.OutOrStdout(), found.Present()
 		printRemnants(out, found.Nodes)
 		if i := slices.IndexFunc(nodes, func(n *survey.Node) bool { return n.Remains.Ready && n.Remains.AwaitsRestore }); i >= 0 {
+			if err := revokeOthers(ctx, found, nodes[i]); err != nil {
+				return err
+			}
 			if noBackup {
 				return reopen(ctx, out, nodes[i], nodes)
 			}
@@ -103,7 +108,20 @@ func goOn(ctx context.Context, found *survey.Survey, best *survey.Node) error {
 			return err
 		}
 	}
-	return awaitReady(ctx, found.Present())
+	if err := awaitReady(ctx, found.Present()); err != nil {
+		return err
+	}
+	return revokeOthers(ctx, found, best)
+}
+
+// revokeOthers ends the certificates of all nodes that are no members of the recovered cluster.
+func revokeOthers(ctx context.Context, found *survey.Survey, through *survey.Node) error {
+	through.Client.Patience = patience
+	err := through.Client.RevokeOthers(ctx, found.Newest)
+	if api.HasStatus(err, http.StatusUnauthorized) { // release 0.4 lacks the route, and all of its machines have the secret
+		return nil
+	}
+	return err
 }
 
 // reopen returns once every node that is ready serves media.

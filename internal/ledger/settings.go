@@ -12,6 +12,8 @@ const (
 	// RemovedPrefix and a node's id mark it from just before its removal, for good: its id is never
 	// given out again, in case its disk comes back. The value may hold its addresses.
 	RemovedPrefix = "removed/"
+	// RevokedPrefix and a node's id say that no certificate for that id is good any more.
+	RevokedPrefix = "revoked/"
 	// SurvivorsPrefix and a node's id say that the node has copies from a lost ledger, which have no records yet.
 	SurvivorsPrefix = "survivors/"
 	// ProfilePrefix and a name hold a ladder that titles can be imported with.
@@ -29,6 +31,9 @@ func Switch(name string, on bool) Setting {
 	}
 	return Setting{Name: name}
 }
+
+// Revoke is the setting that ends a node's certificates.
+func Revoke(id member.ID) Setting { return Switch(RevokedPrefix+id.String(), true) }
 
 // SettingsUnder is Settings for several prefixes.
 func (l *Ledger) SettingsUnder(prefixes ...string) (settings []Setting) {

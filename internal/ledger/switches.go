@@ -24,14 +24,14 @@ const (
 )
 
 // CredentialPrefixes lists them all.
-var CredentialPrefixes = []string{TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix}
+var CredentialPrefixes = []string{TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix, RevokedPrefix}
 
 func isCredential(name string) bool {
 	return slices.ContainsFunc(CredentialPrefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func isSwitch(name string) bool {
-	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix}
+	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix, RevokedPrefix}
 	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 

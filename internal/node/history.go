@@ -47,10 +47,14 @@ func (n *node) remains() api.Remains {
 		Listening:      time.Since(n.started) < listenFor,
 		Recovering:     n.recovering(),
 		Led:            leader != member.None,
+		Revoked:        n.decisions.Revoked(),
 		New:            n.isNew(),
 	}
 	for _, id := range roster.Removed(n.ledger) {
 		remains.Removed = append(remains.Removed, id.String())
+	}
+	for _, id := range roster.Revoked(n.ledger) {
+		remains.Revoked = append(remains.Revoked, id.String())
 	}
 	return remains
 }

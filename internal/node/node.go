@@ -278,7 +278,7 @@ func (n *node) startWork() {
 	n.welcomeWorkers(renewer.Flawed)
 	n.demand.Remake = n.worker.Remake
 	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
-	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.commit.FinishStaged, n.demand.Run, n.worker.Run, n.mender.Run)
+	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.commit.FinishStaged, n.demand.Run, n.worker.Run, n.mender.Run, n.roster.Run)
 }
 
 // spawn runs each task on a goroutine until the node closes.

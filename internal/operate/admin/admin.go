@@ -165,6 +165,7 @@ func New(cfg Config) *Handler {
 	h.handle("GET "+recoveryPath, h.recoveryState)
 	h.handle("POST "+recoveryPath, h.acceptLoss)
 	h.handle("POST "+foundPath, h.found)
+	h.handle("POST "+revokePath, h.revokeOthers)
 	h.handle("POST "+reopenPath, h.restricts(h.reopen))
 
 	h.mux.Handle("GET /api/debug/pprof/", http.StripPrefix("/api", http.HandlerFunc(pprof.Index)))

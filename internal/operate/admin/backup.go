@@ -44,6 +44,7 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 	result, err := h.receiveBackup(w, r)
 	if err == nil {
+		h.removeRevoked(r.Context())
 		_, err = h.awaitTakedown(r.Context())
 	}
 	if err != nil {

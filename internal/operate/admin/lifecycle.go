@@ -60,6 +60,9 @@ func (h *Handler) removeNode(r *http.Request) (any, error) {
 	if err == nil && forcesRemoval(r) && h.Ledger.Upgraded() {
 		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.addKeyRotation(cmd, api.DefaultKeyGrace) })
 	}
+	if err == nil {
+		h.writeOwnDisk()
+	}
 	return reply, err
 }
 

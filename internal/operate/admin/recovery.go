@@ -1,11 +1,13 @@
 package admin
 
 import (
+	"context"
 	"net/http"
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
@@ -16,10 +18,11 @@ const (
 	recoveryPath = "/api/v1/recovery"
 	foundPath    = recoveryPath + "/found"
 	reopenPath   = recoveryPath + "/reopen"
+	revokePath   = recoveryPath + "/revoke"
 )
 
 func isRecovery(r *http.Request) bool {
-	return slices.Contains([]string{recoveryPath, foundPath, reopenPath}, r.URL.Path)
+	return slices.Contains([]string{recoveryPath, foundPath, reopenPath, revokePath}, r.URL.Path)
 }
 
 func (h *Handler) recoveryState(*http.Request) (any, error) {
@@ -78,4 +81,39 @@ func (h *Handler) reopen(r *http.Request) (any, error) {
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
 	return done{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
+}
+
+// revokeOthers ends the certificates of the nodes that a recovery has left out. No surviving record may
+// say that they were removed, or that their ids were ever given out.
+func (h *Handler) revokeOthers(r *http.Request) (any, error) {
+	var newest api.Member
+	if err := readJSON(r, &newest); err != nil {
+		return nil, err
+	}
+	last, err := clusterfile.ParseMember(newest)
+	if err != nil {
+		return nil, refusal(http.StatusBadRequest, "%v", err)
+	}
+	if err := h.current(r.Context()); err != nil {
+		return nil, err
+	}
+	revocations := roster.RevokeAllBut(h.Ledger, h.Consensus.Members(), last.ID)
+	if len(revocations) == 0 {
+		return done{}, nil
+	}
+	return done{}, h.set(r.Context(), revocations...)
+}
+
+// removeRevoked takes out the members whose removal a backup has brought back. The coordinator would do so a moment later.
+func (h *Handler) removeRevoked(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for _, id := range roster.RevokedAmong(h.Ledger, h.Consensus.Members()) {
+		if id == h.Self { // which has yet to answer
+			continue
+		}
+		if err := h.Roster.Remove(ctx, id, true); err != nil {
+			h.Log.Warn("the backup says that a member was removed, and it can't be taken out yet", "member", id, "error", err)
+		}
+	}
 }

@@ -96,3 +96,8 @@ func (c *Client) AcceptLoss(ctx context.Context, members []Member, othersMayRun 
 func (c *Client) Reopen(ctx context.Context) error {
 	return c.Call(ctx, http.MethodPost, "/api/v1/recovery/reopen", nil, nil)
 }
+
+// RevokeOthers ends the certificate of every id up to that of newest, unless it is a member's. It needs the operator's cluster file.
+func (c *Client) RevokeOthers(ctx context.Context, newest Member) error {
+	return c.Call(ctx, http.MethodPost, "/api/v1/recovery/revoke", newest, nil)
+}

@@ -205,6 +205,7 @@ type Remains struct {
 	MembersVersion uint64   `json:"members_version,omitempty"`
 	Listed         []Member `json:"listed,omitempty"`  // in its cluster file
 	Removed        []string `json:"removed,omitempty"` // as its ledger knows
+	Revoked        []string `json:"revoked,omitempty"` // as its ledger or its disk knows
 	// Its history shares the entries of Parent through Fork.
 	Parent string `json:"parent,omitempty"`
 	Fork   uint64 `json:"fork,omitempty"`

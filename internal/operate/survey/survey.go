@@ -50,6 +50,8 @@ type Survey struct {
 	Nodes []*Node
 	// GivenUp are the nodes that are no members, and were not asked or did not answer. They may hold read leases.
 	GivenUp []string
+	// Newest is the node with the highest id that anyone has heard of.
+	Newest api.Member
 	// named says that the operator has given the members, and so has accounted for every other node.
 	named bool
 }
@@ -89,16 +91,22 @@ func ask(ctx context.Context, file *clusterfile.File, m api.Member) *Node {
 func take(listed []api.Member, choice Choice, ask func(api.Member) *Node) (*Survey, error) {
 	heard := askAll(listed, choice.Without, ask)
 	s := &Survey{named: len(choice.Members) > 0}
+	var revoked []string
 	for _, n := range heard {
 		if !slices.Contains(choice.Without, n.ID) {
 			s.Nodes = append(s.Nodes, n)
 		}
+		if compareIDs(n.ID, s.Newest.ID) > 0 {
+			s.Newest = n.Member
+		}
+		revoked = append(revoked, n.Remains.Revoked...)
 	}
 	slices.SortFunc(s.Nodes, func(a, b *Node) int { return compareIDs(a.ID, b.ID) })
 
 	best := furthest(s.Nodes).Remains
 	wasRemoved := func(id string) bool {
-		return slices.Contains(best.Removed, id) && !slices.Contains(IDs(best.Members), id)
+		hasLeft := slices.Contains(best.Removed, id) && !slices.Contains(IDs(best.Members), id)
+		return hasLeft || slices.Contains(revoked, id)
 	}
 	s.Nodes = slices.DeleteFunc(s.Nodes, func(n *Node) bool { return wasRemoved(n.ID) && !isReady(n) })
 

@@ -12,6 +12,7 @@ import (
 	"hash/crc32"
 	"iter"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -181,6 +182,16 @@ func (f *File) Unmerged(l *ledger.Ledger) bool {
 		f.merged.Store(true)
 	}
 	return !f.merged.Load()
+}
+
+// Revoked lists the ids of the nodes that the file knew to be removed when the node started.
+func (f *File) Revoked() (ids []string) {
+	for name := range f.awaited.Credentials {
+		if id, found := strings.CutPrefix(name, ledger.RevokedPrefix); found {
+			ids = append(ids, id)
+		}
+	}
+	return ids
 }
 
 // source gives all that the file holds.

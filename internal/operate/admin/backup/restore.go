@@ -2,7 +2,10 @@ package backup
 
 import (
 	"errors"
+	"maps"
+	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
@@ -71,6 +74,11 @@ func (b *Backup) Into(c Cluster) (*Restore, error) {
 	c.Key.openSettings(r.Source.Credentials)
 	r.Source.Foreign, r.Source.Awaited = !own, recovering
 	r.Source.Vouched = !stamped && (related || recovering)
+	if !own { // its ids may be those of other machines here, and its authority is not trusted anyway
+		maps.DeleteFunc(r.Source.Credentials, func(name string, _ merge.Value[merge.Secret]) bool {
+			return strings.HasPrefix(name, ledger.RevokedPrefix)
+		})
+	}
 	if !r.Trusted {
 		r.Source.Credentials, r.Result.Foreign = nil, true
 	}
@@ -86,7 +94,10 @@ func (b *Backup) source(key Key, applied bool, sealed *[]string) (source merge.S
 	defer func() { err = errors.Join(err, view.Close()) }()
 	if !applied {
 		source.Trail, source.Heads = view.Trail, []merge.Stamp{view.Head}
-		source.Credentials, err = view.Credentials()
+		if source.Credentials, err = view.Credentials(); err != nil {
+			return source, err
+		}
+		b.addOldRemovals(source.Credentials, view.Head)
 	}
 	source.Walk = func(yield func(merge.Title, error) bool) {
 		err := b.eachTitle(func(title merge.Title) (more bool, err error) {
@@ -104,6 +115,19 @@ func (b *Backup) source(key Key, applied bool, sealed *[]string) (source merge.S
 		}
 	}
 	return source, err
+}
+
+// addOldRemovals revokes the nodes that the backup only marks as removed, as ledgers did up to version 5.
+// A node that is still being drained had not left yet.
+func (b *Backup) addOldRemovals(credentials merge.Credentials, at merge.Stamp) {
+	for _, mark := range b.Settings(ledger.RemovedPrefix) {
+		id, err := member.ParseID(strings.TrimPrefix(mark.Name, ledger.RemovedPrefix))
+		_, draining := b.Setting(ledger.DrainPrefix + id.String())
+		revocation := ledger.Revoke(id)
+		if err == nil && !draining && credentials[revocation.Name] == nil {
+			credentials[revocation.Name] = merge.Decided(at, merge.Secret(revocation.Value))
+		}
+	}
 }
 
 // undecided keeps only a title's revisions, which then give way to the ledger's in everything.

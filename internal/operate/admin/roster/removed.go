@@ -1,18 +1,84 @@
 package roster
 
 import (
+	"context"
+	"slices"
 	"strings"
+	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
+// A removal has three steps: the node is marked, it leaves the membership, and its id is revoked. The mark
+// can be taken back, and is lost with the ledger. The revocation is final. It is a credential, so every
+// disk and backup has it, and a merge brings it back.
+//
+// The coordinator keeps the two in step. It revokes the id of a marked node that has left, as after a removal
+// by an earlier release. It removes a member whose id is revoked, as after a return to older folders.
+
+const reconcileEvery = time.Second
+
 // Removed lists the nodes that have been removed, or are about to be.
-func Removed(l *ledger.Ledger) (ids []member.ID) {
-	for _, setting := range l.Settings(ledger.RemovedPrefix) {
-		if id, err := member.ParseID(strings.TrimPrefix(setting.Name, ledger.RemovedPrefix)); err == nil {
+func Removed(l *ledger.Ledger) []member.ID {
+	ids := append(nodesUnder(l, ledger.RemovedPrefix), Revoked(l)...)
+	slices.Sort(ids)
+	return slices.Compact(ids)
+}
+
+// Revoked lists the ids whose certificates have ended for good.
+func Revoked(l *ledger.Ledger) []member.ID { return nodesUnder(l, ledger.RevokedPrefix) }
+
+// RevokedAmong lists the members whose ids are revoked.
+func RevokedAmong(l *ledger.Ledger, members []member.Member) []member.ID {
+	s := state{members: members}
+	return slices.DeleteFunc(Revoked(l), func(id member.ID) bool { return !s.has(id) })
+}
+
+// RevokeAllBut gives the settings that revoke every id up to the highest, except those of the members.
+func RevokeAllBut(l *ledger.Ledger, members []member.Member, highest member.ID) (settings []ledger.Setting) {
+	s := state{members: members, revoked: Revoked(l)}
+	for id := member.ID(1); id <= highest; id++ {
+		if s.awaitsRevocation(id) {
+			settings = append(settings, ledger.Revoke(id))
+		}
+	}
+	return settings
+}
+
+func (s state) awaitsRevocation(id member.ID) bool {
+	return !s.has(id) && !slices.Contains(s.revoked, id)
+}
+
+// mayFinishRemoval reports whether a node that is marked or revoked has a step left that needs no operator.
+func (s state) mayFinishRemoval(id member.ID) bool {
+	if !s.has(id) {
+		return slices.Contains(s.removed, id) && s.awaitsRevocation(id)
+	}
+	return slices.Contains(s.revoked, id) && s.mayRemove(id, 0, true) == ""
+}
+
+func nodesUnder(l *ledger.Ledger, prefix string) (ids []member.ID) {
+	for _, setting := range l.Settings(prefix) {
+		if id, err := member.ParseID(strings.TrimPrefix(setting.Name, prefix)); err == nil {
 			ids = append(ids, id)
 		}
 	}
 	return ids
+}
+
+// Run finishes removals whenever this node is the coordinator, until ctx ends.
+func (r *Roster) Run(ctx context.Context) {
+	for sleep.For(ctx, reconcileEvery) {
+		if r.View().Coordinator != r.Net.Self() {
+			continue
+		}
+		s := r.state(r.View())
+		for _, id := range s.removed {
+			if s.mayFinishRemoval(id) {
+				_, _ = r.decide(ctx, change{Action: finishRemoval, Member: member.Member{ID: id}}) // tried again in the next round
+			}
+		}
+	}
 }

@@ -82,6 +82,7 @@ const (
 	remove
 	forceRemove
 	stop
+	finishRemoval // only the coordinator asks itself for this
 )
 
 type change struct {
@@ -166,10 +167,7 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 	if view.Coordinator != r.Net.Self() {
 		return outcome{}, fmt.Errorf("%s does not know yet which nodes are up", r.Net.Self())
 	}
-	s := state{
-		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(),
-		stopping: r.stopping(), draining: r.marked(ledger.DrainPrefix), removed: r.marked(ledger.RemovedPrefix), unrecorded: r.marked(ledger.SurvivorsPrefix),
-	}
+	s := r.state(view)
 	id := c.Member.ID
 	switch c.Action {
 	case add:
@@ -200,10 +198,23 @@ func (r *Roster) decide(ctx context.Context, c change) (outcome, error) {
 			return outcome{Refusal: refusal}, nil
 		}
 		return verdict(r.remove(ctx, c, s))
+	case finishRemoval:
+		if !s.mayFinishRemoval(id) {
+			return outcome{}, nil
+		}
+		return verdict(r.remove(ctx, c, s))
 	case stop:
 		return verdict(r.stop(ctx, id))
 	}
 	return outcome{Refusal: errOlderCoordinator}, nil
+}
+
+func (r *Roster) state(view wire.View) state {
+	return state{
+		members: r.Consensus.Members(), up: view.Up, joining: r.Consensus.Joining(), stopping: r.stopping(),
+		draining: nodesUnder(r.Ledger, ledger.DrainPrefix), unrecorded: nodesUnder(r.Ledger, ledger.SurvivorsPrefix),
+		removed: Removed(r.Ledger), revoked: Revoked(r.Ledger),
+	}
 }
 
 // verdict tells a change that must not be made from one that should be asked for again.
@@ -262,7 +273,7 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 			return err
 		}
 	}
-	return r.set(ctx, spent...)
+	return r.set(ctx, append(spent, ledger.Revoke(id))...)
 }
 
 // mark turns switches of the change's node on or off, unless they have been decided otherwise since it was asked for.
@@ -295,13 +306,4 @@ func (r *Roster) unmark(ctx context.Context, name string) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), unmarkPatience)
 	defer cancel()
 	_ = r.set(ctx, ledger.Switch(name, false)) // the caller has the change's own error to report
-}
-
-func (r *Roster) marked(prefix string) (ids []member.ID) {
-	for _, setting := range r.Ledger.Settings(prefix) {
-		if id, err := member.ParseID(strings.TrimPrefix(setting.Name, prefix)); err == nil {
-			ids = append(ids, id)
-		}
-	}
-	return ids
 }

@@ -14,6 +14,7 @@ type state struct {
 	up                member.Set
 	joining, stopping []member.ID // have no vote yet; have leave to stop
 	draining, removed []member.ID
+	revoked           []member.ID // are among the removed too
 	unrecorded        []member.ID // have copies that no drain would move
 }
 
@@ -93,7 +94,7 @@ func (s state) mayRemove(id member.ID, copies uint64, force bool) Refusal {
 	switch {
 	case s.countBut(id, stays) <= s.countBut(id, votes)/2:
 		return refuse("without %s, the nodes that are up would be no majority", id)
-	case force && s.up.Has(id):
+	case force && s.up.Has(id) && !slices.Contains(s.revoked, id):
 		return refuse("%s is up, so its copies can move before it goes: remove it without force", id)
 	case !force && copies > 0:
 		return refuse("%s still holds %d copies: drain it first", id, copies)

@@ -51,7 +51,7 @@ type sighting struct {
 
 // stopping lists the nodes that have leave to stop, and are not back.
 func (r *Roster) stopping() (ids []member.ID) {
-	for _, id := range r.marked(stoppingPrefix) {
+	for _, id := range nodesUnder(r.Ledger, stoppingPrefix) {
 		boot := r.Ledger.Boot(id)
 		if value, _ := r.Ledger.Setting(stoppingPrefix + id.String()); !slices.Equal(value, bootValue(boot)) {
 			continue
