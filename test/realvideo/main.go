@@ -1,13 +1,15 @@
 //go:build linux
 
-// Command realvideo times real video, from outside: cold starts and seeks, and the CPU time of watching
-// and of warming. It scores the picture too. It takes turns among the wick binaries and other HLS servers that it is given.
+// Command realvideo times real video, from outside: cold starts and seeks, the first picture in real players, and the
+// CPU time of watching and of warming. It scores the picture too. It takes turns among the wick binaries and other HLS
+// servers that it is given.
 package main
 
 import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"os/signal"
 	"path/filepath"
@@ -25,25 +27,33 @@ var (
 	folder = pflag.String("folder", "", "the `DIR` that those servers serve")
 	pause  = pflag.Duration("pause", 0, "time after each run on such a server, for its other machines to fall idle")
 	places = pflag.StringSlice("from", []string{"file"}, "where clusters read the source: file, or an HTTP server's time to first byte, such as 100ms")
-	asked  = pflag.StringSlice("cases", []string{"start", "seek"}, "any of start, seek, crowd, titles, watch, warm, read and picture")
+	asked  = pflag.StringSlice("cases", []string{"start", "seek"}, "any of start, seek, crowd, titles, busy, watch, warm, read and picture;\n"+
+		"or hls.js, shaka or dash.js, alone, with -resume, or with -hinted for a resume whose position is in the URL")
 	vmaf   = pflag.String("vmaf", "", "libvmaf's `PROGRAM`, to score the picture by VMAF as well as SSIM")
 	rounds = pflag.Int("rounds", 3, "runs of each case")
 	nodes  = pflag.Int("nodes", 4, "nodes of a cluster")
 	slots  = pflag.Int("slots", 8, "slots a node")
 	pinned = pflag.Bool("pin", false, "give each node as many cores of its own as it has slots")
 	port   = pflag.Int("port", 8400, "first port")
+
+	viewers  = pflag.Int("viewers", 24, "how many watch in the case busy")
+	watchFor = pflag.Duration("watch", 0, "how long a player goes on after its first picture")
+	trace    = pflag.Bool("trace", false, "print each request of a player")
 )
 
 func main() {
 	pflag.Parse()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
+	var err error
 	for _, source := range pflag.Args() {
-		if err := compare(ctx, source); err != nil {
-			fmt.Fprintln(os.Stderr, "realvideo:", err)
-			defer os.Exit(1)
-			return
+		if err == nil {
+			err = compare(ctx, source)
 		}
+	}
+	stop()
+	if err := errors.Join(err, chromium.close()); err != nil {
+		fmt.Fprintln(os.Stderr, "realvideo:", err)
+		os.Exit(1)
 	}
 }
 
@@ -63,6 +73,9 @@ func compare(ctx context.Context, source string) (err error) {
 			return fmt.Errorf("there is no case %q", name)
 		}
 		titles += *rounds * cases[name].titles
+		if name == "busy" {
+			titles += *rounds * *viewers
+		}
 	}
 	var systems []system
 	for _, url := range *servers {
@@ -84,26 +97,44 @@ func compare(ctx context.Context, source string) (err error) {
 		}
 	}
 	for _, name := range timed {
-		figures := make([][]float64, len(systems))
+		runs := make([][][]figure, len(systems))
 		for range *rounds {
 			for i, s := range systems {
-				figure, err := cases[name].run(ctx, s)
+				figures, err := cases[name].run(ctx, s)
 				if err == nil {
 					err = s.settle(ctx)
 				}
 				if err != nil {
 					return fmt.Errorf("%s on system %d: %w", name, i+1, err)
 				}
-				figures[i] = append(figures[i], figure)
+				runs[i] = append(runs[i], figures)
 			}
 		}
-		var row []string
-		for _, f := range figures {
-			row = append(row, fmt.Sprintf("%.3f (%.2f-%.2f)", median(f), slices.Min(f), slices.Max(f)))
+		ratio := median(column(runs[len(runs)-1], 0)) / median(column(runs[0], 0))
+		fmt.Printf("%s %s: ratio %.2f\n", filepath.Base(source), name, ratio)
+		for i := range systems {
+			fmt.Printf("  %d: %s\n", i+1, summarize(runs[i]))
 		}
-		fmt.Printf("%s %s: %s ratio %.2f\n", filepath.Base(source), name, strings.Join(row, " "), median(figures[len(figures)-1])/median(figures[0]))
 	}
 	return nil
+}
+
+// summarize gives the median of each figure, and the range of the first.
+func summarize(runs [][]figure) string {
+	var row []string
+	for n, f := range runs[0] {
+		row = append(row, strings.TrimSpace(fmt.Sprintf("%s %.4g", f.name, math.Round(1000*median(column(runs, n)))/1000)))
+	}
+	row[0] += fmt.Sprintf(" (%.2f-%.2f)", slices.Min(column(runs, 0)), slices.Max(column(runs, 0)))
+	return strings.Join(row, ", ")
+}
+
+// column lists the nth figure of each run.
+func column(runs [][]figure, n int) (values []float64) {
+	for _, figures := range runs {
+		values = append(values, figures[n].value)
+	}
+	return values
 }
 
 func median(figures []float64) float64 { return slices.Sorted(slices.Values(figures))[len(figures)/2] }
