@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -66,7 +67,11 @@ func TestRecoverKnowsTheMembersBetterThanTheClusterFile(t *testing.T) {
 	rig.Await(t, "the survivor notices", func() bool { return !c.Nodes[2].Ready() })
 	require.Contains(t, refused(t, "recover", "--cluster", clusterFile(c)), "go on from the ledger of n3")
 
-	wipe(t, []*rig.Node{removed}, "")
+	removed.Wipe()
+	removed.Start()
+	rig.Await(t, "the removed node answers, or has learnt of its removal again and stopped", func() bool {
+		return removed.Get("/readyz").Err == nil || strings.Count(removed.Log(), "the node's folder can be deleted") > 1
+	})
 	require.NotContains(t, wick(t, "recover", "--accept-loss", "--no-backup", "--cluster", clusterFile(c)), removed.ID)
 	saved.ServedBy(c.Nodes[:3]...)
 }
