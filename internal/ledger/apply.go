@@ -155,7 +155,7 @@ func (t *txn) changeRecords(e *entry, result *Result) (err error) {
 	if result.Adopted, err = judge(e.Adopt, t.adopt); err != nil {
 		return err
 	}
-	if e.old != nil && !t.ledger.Upgraded() {
+	if e.old != nil && !t.ledger.Has(member.Version5) {
 		result.Claims, err = t.judgeOldClaims(e)
 	} else {
 		result.Claims, err = judge(e.Claims, t.claim)

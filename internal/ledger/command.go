@@ -122,7 +122,7 @@ const commandMagic = "wl"
 // plans differ only in length, so each distinct rest of a plan (its shape) is sent once.
 type entry struct {
 	version member.Version
-	old     *oldEntry // nil unless the entry is of an earlier version
+	old     *oldEntry // nil unless the entry is of version 4 or earlier
 
 	Claims   []plainClaim `cbor:"1,keyasint,omitempty"`
 	Moves    []Move       `cbor:"2,keyasint,omitempty"`
@@ -192,8 +192,11 @@ func must[T any](v T, err error) T {
 }
 
 // Encode gives an entry of the newest version, which raises the cluster's to that. A node sends what Ledger.Encode gives.
-func (c Command) Encode() []byte {
-	return append(append([]byte(commandMagic), byte(member.Newest)), must(encoding.Marshal(c.entry()))...)
+func (c Command) Encode() []byte { return encodeEntry(member.Newest, c.entry()) }
+
+func encodeEntry(version member.Version, fields any) []byte {
+	header := append([]byte(commandMagic), byte(version))
+	return append(header, must(encoding.Marshal(fields))...)
 }
 
 func (c Command) entry() *entry {
@@ -257,7 +260,7 @@ func decodeVersion(version member.Version, data []byte) (*entry, error) {
 	switch {
 	case version > member.Newest:
 		return nil, newerVersion(uint64(version))
-	case version < member.Newest:
+	case version < member.Version5:
 		return decodeOldEntry(version, data)
 	}
 	e := &entry{version: version}

@@ -31,7 +31,7 @@ func (c Command) cut() (parts [][]byte) {
 	groups := 2
 	if len(ids) > partTitles {
 		groups = (len(ids) + partTitles - 1) / partTitles
-	} else if data := c.Encode(); len(data) <= partBytes || len(ids) <= 1 {
+	} else if data := encodeEntry(c.Needs(), c.entry()); len(data) <= partBytes || len(ids) <= 1 {
 		return [][]byte{data}
 	}
 	for _, some := range c.deal(ids, groups) {

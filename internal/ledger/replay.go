@@ -56,7 +56,7 @@ func decodeOldEntry(version member.Version, data []byte) (*entry, error) {
 
 // holdsOld reports whether an old entry's own conditions are met.
 func (l *Ledger) holdsOld(old *oldEntry) (bool, error) {
-	if l.Upgraded() { // it was on its way when the version rose, and its sender will work it out again
+	if l.Has(member.Version5) { // it was on its way when the version rose, and its sender will work it out again
 		return old.IsEmpty(), nil
 	}
 	for _, tally := range old.IfSaved {

@@ -11,9 +11,10 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// Until the cluster's version rises, some members run the last release, and would stop at an entry of
-// today's version. So a node then writes the old form, and only what can't wait: records, boots, settings,
-// withdrawals and what is learnt of a source. Any other command fails with ErrUpgrading.
+// Until the cluster's version rises, some members run an older program, and would stop at an entry of
+// today's version. So a node then writes the cluster's version. Under version 4 it writes only what can't wait:
+// records, boots, settings, withdrawals and what is learnt of a source. Under version 5 it writes whatever
+// that version can express. Any other command fails with ErrUpgrading.
 
 // ErrUpgrading refuses a change that has to wait for the end of an upgrade. Nothing was done.
 var ErrUpgrading = errors.New(`the cluster is being upgraded, and until then takes only withdrawals, revocations, restarts, drains and removals: ` +
@@ -25,13 +26,15 @@ const (
 	upgradePoll     = 10 * time.Millisecond
 )
 
-// Upgraded reports whether the cluster has this program's version. Until then, a node sends nothing
-// that the last release would misread.
-func (l *Ledger) Upgraded() bool { return l.Version() == member.Newest }
+// Has reports whether the cluster has reached a version. Until then, a node sends nothing that came with it.
+func (l *Ledger) Has(version member.Version) bool { return l.Version() >= version }
 
-// AwaitUpgraded returns nil once the cluster has this program's version, or soon fails with ErrUpgrading.
-func (l *Ledger) AwaitUpgraded(ctx context.Context) error {
-	for began := time.Now(); !l.Upgraded(); {
+// Upgraded reports whether the cluster has this program's version.
+func (l *Ledger) Upgraded() bool { return l.Has(member.Newest) }
+
+// AwaitVersion returns nil once the cluster has reached a version, or soon fails with ErrUpgrading.
+func (l *Ledger) AwaitVersion(ctx context.Context, version member.Version) error {
+	for began := time.Now(); !l.Has(version); {
 		if time.Since(began) > upgradePatience || !sleep.For(ctx, upgradePoll) {
 			return ErrUpgrading
 		}
@@ -42,21 +45,37 @@ func (l *Ledger) AwaitUpgraded(ctx context.Context) error {
 // Encode gives the bytes of a command that every member can apply, or fails with ErrUpgrading.
 // A command with only records, boots and settings never fails.
 func (l *Ledger) Encode(c Command) ([]byte, error) {
-	if l.Upgraded() {
-		return c.Encode(), nil
+	version := l.Version()
+	if version >= c.Needs() {
+		return encodeEntry(version, c.entry()), nil
+	}
+	if version >= member.Version5 {
+		return nil, ErrUpgrading
 	}
 	old, fits := oldForm(c)
 	if !fits {
 		return nil, ErrUpgrading
 	}
 	// A still older ledger is raised once a majority has noted its boot. No entry may raise it before.
-	version := max(l.Version(), member.Version2)
+	version = max(version, member.Version2)
 	if version < member.Previous {
 		if !old.IsEmpty() || len(old.If) > 0 {
 			return nil, ErrUpgrading
 		}
 	}
-	return append(append([]byte(commandMagic), byte(version)), must(encoding.Marshal(old))...), nil
+	return encodeEntry(version, old), nil
+}
+
+// Needs is the lowest version, from 5 on, whose nodes read the command and those that follow it as this program does.
+func (c Command) Needs() member.Version {
+	version := member.Version5
+	if len(c.Titles) > 0 { // they may have this program's recipe
+		version = member.Version6
+	}
+	for _, next := range c.Then {
+		version = max(version, next.Needs())
+	}
+	return version
 }
 
 // oldForm moves the parts of a command that can't wait into an old entry, and reports whether that left nothing.

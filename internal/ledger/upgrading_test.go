@@ -12,17 +12,13 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func entryOf(version member.Version, fields any) []byte {
-	return append(append([]byte(commandMagic), byte(version)), must(encoding.Marshal(fields))...)
-}
-
 // oldCluster has an earlier version, three nodes that run that release, and "film".
 func oldCluster(t *testing.T, version member.Version) fixture {
 	plan := title("film", 40*time.Second, 5).Plan
 	row := legacy.TitleRow{ID: "film", Frames: take(&plan.Frames)}
 	f := fixture{OpenMemory(), t}
 	changes := legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{must(encoding.Marshal(plan))}}
-	require.Equal(t, 1, f.raw(entryOf(version, oldEntry{Changes: changes, Boots: boots(3), Settings: f.NoteFolder(1, "own", true, 1)})).Added)
+	require.Equal(t, 1, f.raw(encodeEntry(version, oldEntry{Changes: changes, Boots: boots(3), Settings: f.NoteFolder(1, "own", true, 1)})).Added)
 	return f
 }
 
@@ -89,7 +85,7 @@ func TestDuringAnUpgradeASourceCanGetItsDigest(t *testing.T) {
 	plan := sourced("clip", "/a.mp4", "first").Plan
 	plan.Source.Digest = nil
 	row := legacy.TitleRow{ID: "clip", Frames: take(&plan.Frames)}
-	f.raw(entryOf(member.Previous, oldEntry{Changes: legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{must(encoding.Marshal(plan))}}}))
+	f.raw(encodeEntry(member.Previous, oldEntry{Changes: legacy.Changes{Titles: []legacy.TitleRow{row}, Shapes: [][]byte{must(encoding.Marshal(plan))}}}))
 	digested := *plan.Source
 	digested.Digest = []byte{1, 2}
 
@@ -111,4 +107,24 @@ func TestAnOldEntryThatTheRiseOvertakesMeetsNoOldRule(t *testing.T) {
 	require.False(t, f.filmTitle().Withdrawn)
 	require.Equal(t, []Verdict{Accepted}, f.raw(save).Claims)
 	require.True(t, f.Upgraded())
+}
+
+func TestUnderVersion5OnlyNewTitlesWaitForTheUpgrade(t *testing.T) {
+	f := oldCluster(t, member.Previous)
+	f.raw(encodeEntry(member.Version5, Command{}.entry()))
+	for _, withdrawn := range []bool{true, false} {
+		f.send(Command{Edits: []Edit{{ID: "film", Withdrawn: &withdrawn}}})
+		require.Equal(t, withdrawn, f.filmTitle().Withdrawn)
+	}
+	newTitle := Command{Titles: []media.Title{title("new", time.Minute, 1)}}
+	_, err := f.Encode(newTitle)
+	require.ErrorIs(t, err, ErrUpgrading)
+	require.Equal(t, member.Version6, Command{Then: []Command{newTitle}}.Needs())
+
+	for node := member.ID(1); node <= 3; node++ {
+		require.False(t, f.MayRaise(1, threeMembers))
+		f.send(f.NoteBoot(node, 500))
+	}
+	require.True(t, f.MayRaise(1, threeMembers))
+	require.Equal(t, member.Version5, f.Version())
 }

@@ -13,7 +13,7 @@ func TestAnUnknownFieldStopsTheNode(t *testing.T) {
 	shape := must(encoding.Marshal(map[int]any{1: 1, 99: true}))
 	for _, fields := range []map[int]any{{99: true}, {4: []titleRow{{ID: "a", Frames: 1}}, 6: [][]byte{shape}}} {
 		for _, version := range []member.Version{member.Version1, member.Newest} {
-			_, err := OpenMemory().Apply(1, term, entryOf(version, fields))
+			_, err := OpenMemory().Apply(1, term, encodeEntry(version, fields))
 			require.ErrorIs(t, err, ErrNewerFormat)
 		}
 	}

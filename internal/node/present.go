@@ -56,5 +56,5 @@ func (n *node) awaitsRestore() bool { return n.ledger.AwaitsRestore(n.consensus.
 // lacksNote reports whether the ledger has yet to merge the takedowns that the disk had when the node started.
 // A recovery serves nothing anyway, and may have to remove a member before it can merge.
 func (n *node) lacksNote() bool {
-	return n.decisions.Unmerged(n.ledger) && (n.ledger.Upgraded() || !n.awaitsRestore())
+	return n.decisions.Unmerged(n.ledger) && (n.ledger.Has(member.Version5) || !n.awaitsRestore())
 }

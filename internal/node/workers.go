@@ -48,7 +48,7 @@ func (n *node) grantWorker(ctx context.Context, token string) (string, error) {
 	if !n.mayAnswer(ctx, time.Now().Add(tokenPatience)) || n.awaitsRestore() {
 		return "", errCatchingUp
 	}
-	if !n.ledger.Upgraded() {
+	if !n.ledger.Has(member.Version5) {
 		return "", ledger.ErrUpgrading
 	}
 	if grant, known := admin.WorkerGrant(n.ledger, token); known {

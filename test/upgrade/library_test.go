@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -77,7 +78,7 @@ func (l *library) addDecisions(release member.Version) {
 	l.served.crawl(l.t, l.Nodes[2], master("replaced~2"), everything)
 
 	l.Import("id,duration,available_from\nembargoed,4,2999-01-01\n")
-	if release == member.Previous { // first, so that the notes on the disks have it
+	if release >= member.Previous { // first, so that the notes on the disks have it
 		l.Wick("token", "create", "cms")
 	}
 	l.Wick("catalog", "withdraw", "withdrawn")
@@ -111,7 +112,8 @@ func (l *library) isWholeOn(nodes ...*rig.Node) {
 func (l *library) foundEverySavedSegment() {
 	for _, list := range []served{l.served, l.signed} {
 		for at := range list {
-			if path.Ext(at) == ".m4s" {
+			isIFrame := strings.HasPrefix(path.Base(at), "iframe-") // which is never saved
+			if path.Ext(at) == ".m4s" && !isIFrame {
 				assert.Equal(l.t, "warm", own(l.t, l.Nodes[0], at).Header.Get("X-Wick-Start"), at)
 			}
 		}

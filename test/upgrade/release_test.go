@@ -91,6 +91,18 @@ func (s served) unchangedOn(t *testing.T, nodes ...*rig.Node) {
 	}
 }
 
+// trackFiles gives the files of a title's tracks, by their paths without the title's id and the tracks' names.
+func (s served) trackFiles(id string) served {
+	inTrack := regexp.MustCompile(`^/titles/` + id + `(?:~\w+)?/(.+/.+)$`)
+	files := served{}
+	for at, digest := range s {
+		if match := inTrack.FindStringSubmatch(at); match != nil {
+			files[match[1]] = digest
+		}
+	}
+	return files
+}
+
 // firstSegments leaves out all but the first two segments of each track.
 func firstSegments(at string) bool {
 	name := path.Base(at)

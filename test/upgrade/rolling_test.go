@@ -5,7 +5,6 @@ package upgrade
 import (
 	"fmt"
 	"net/http"
-	"path"
 	"strings"
 	"testing"
 
@@ -23,10 +22,16 @@ func (l *library) restartOn(n *rig.Node, program string) {
 	l.Wick("restart", n.ID)
 }
 
-func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
+func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) { rollFrom(t, member.Previous) }
+
+func TestARollingUpgradeFromVersion5ChangesNothingThatWasServed(t *testing.T) {
+	rollFrom(t, member.Version5)
+}
+
+func rollFrom(t *testing.T, from member.Version) {
 	rig.Parallel(t)
-	l, old := newLibrary(t, member.Previous, rig.Options{Nodes: 4}), rig.Release(t, member.Previous)
-	l.addFilm(member.Previous)
+	l, old := newLibrary(t, from, rig.Options{Nodes: 4}), rig.Release(t, from)
+	l.addFilm(from)
 
 	// One node goes there and back, and then the coordinator goes early, so that each program leads the other.
 	coordinator, _ := l.Coordinator()
@@ -48,7 +53,7 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 
 	rig.Install(t, rig.Encoder(t), l.program+"-encoder")
 	for i, step := range steps {
-		require.Equal(t, member.Previous, version(t, step.node), "a node that went back must hold the version down")
+		require.Equal(t, from, version(t, step.node), "a node that went back must hold the version down")
 		l.restartOn(step.node, step.program)
 		for _, id := range []string{"plain", "clip"} {
 			l.served.crawl(t, step.node, master(fmt.Sprint(id, i)), func(at string) bool { return strings.Contains(at, "/360p/") })
@@ -60,16 +65,13 @@ func TestARollingUpgradeChangesNothingThatWasServed(t *testing.T) {
 	audience.Judge()
 	assert.Contains(t, l.Wick("token", "list"), "cms")
 	for i := range steps { // the same file under another id has the same bytes, whoever made them
-		for at, digest := range l.served {
-			if name, isClip := strings.CutPrefix(at, fmt.Sprintf("/titles/clip%d/", i)); isClip {
-				assert.Equal(t, l.served[path.Join("/titles/clip", name)], digest, at)
-			}
-		}
+		assert.Subset(t, l.served.trackFiles("clip"), l.served.trackFiles(fmt.Sprint("clip", i)))
+		assert.Contains(t, l.served.trackFiles(fmt.Sprint("clip", i)), "360p/0.m4s")
 	}
 	assert.Contains(t, l.Import("id,source\nnew,"+l.clip+"\n"), "1 added")
 	served{}.crawl(t, rest[0], master("new"), everything)
 
-	l.Note("the last release starts on a folder of a later version")
+	l.Note("the older program starts on a folder of a later version")
 	late := l.Nodes[3]
 	late.Kill()
 	out, err := rig.Command(old, late.Argv[1:]...).CombinedOutput()

@@ -16,7 +16,7 @@ import (
 )
 
 func eachRelease(t *testing.T, test func(*testing.T, *library)) {
-	for release := member.Version1; release <= member.Previous; release++ {
+	for release := member.Version1; release < member.Newest; release++ {
 		t.Run(fmt.Sprint("0.", release), func(t *testing.T) {
 			rig.Parallel(t)
 			l := newLibrary(t, release, rig.Options{BytesScale: 0.05, Catalog: rig.Titles(1, 4)})

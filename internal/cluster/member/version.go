@@ -11,10 +11,11 @@ const (
 	Version3
 	Version4
 	Version5
+	Version6
 
-	// Previous is the version of the last release, the only one that may run beside this program.
+	// Previous is the version of the last release, the oldest that may run beside this program.
 	// Data of every version is read.
 	Previous = Version4
 	// Newest is the version of this program.
-	Newest = Version5
+	Newest = Version6
 )

@@ -36,7 +36,7 @@ type Consensus interface {
 
 // Ledger is what the coordinator reads of the replicated state.
 type Ledger interface {
-	Upgraded() bool
+	Has(member.Version) bool
 	TicketKey() []byte
 	inbox.Ledger
 	prewarm.Ledger

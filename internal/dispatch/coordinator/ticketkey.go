@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -22,7 +23,7 @@ func (t *term) createTicketKey() {
 			return
 		}
 		pause = upgradePoll
-		if t.Ledger.Upgraded() {
+		if t.Ledger.Has(member.Version5) {
 			key := make([]byte, ticketKeySize)
 			rand.Read(key)
 			t.submit(ledger.CreateTicketKey(key), func(any, error) {}) // the next turn shows whether it worked

@@ -68,13 +68,13 @@ func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result
 		return c.commitWhole(ctx, cmd)
 	}
 	if len(cmd.Then) > 0 {
-		if err := c.ledger.AwaitUpgraded(ctx); err != nil {
+		if err := c.ledger.AwaitVersion(ctx, cmd.Needs()); err != nil {
 			return nil, err
 		}
 	}
 	parts := cmd.Parts()
 	small := len(parts) == 1 && len(parts[0]) <= ledger.MaxPiece
-	if small || !c.ledger.Upgraded() {
+	if small || !c.ledger.Has(cmd.Needs()) {
 		return c.commitWhole(ctx, cmd)
 	}
 	return c.commitStaged(ctx, parts)

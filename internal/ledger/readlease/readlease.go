@@ -113,9 +113,9 @@ func (k *Keeper) decided() member.LogIndex {
 
 // upgrading reports whether some member may run release 0.4, which neither holds nor grants leases.
 // Until the cluster's version rises, a plain barrier renews a lease, and the leader knows of none.
-func (k *Keeper) upgrading() bool { return !k.Ledger.Upgraded() }
+func (k *Keeper) upgrading() bool { return !k.Ledger.Has(member.Version5) }
 
-func (k *Keeper) holdsLeases(id member.ID) bool { return k.Ledger.Reads(id) >= member.Newest }
+func (k *Keeper) holdsLeases(id member.ID) bool { return k.Ledger.Reads(id) >= member.Version5 }
 
 // awaitApplied reports whether the ledger reaches an index before ctx ends.
 func (k *Keeper) awaitApplied(ctx context.Context, index member.LogIndex) bool {

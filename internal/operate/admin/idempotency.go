@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"sync"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
 	"github.com/wick-cluster/wick/internal/media"
@@ -84,7 +85,7 @@ type keptAnswer struct {
 // serveOnce serves a request, or repeats the answer to an earlier one with its Idempotency-Key. The node must be current.
 func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	key := r.Header.Get(api.IdempotencyHeader)
-	if key == "" || onlyReads(r) || !h.Ledger.Upgraded() {
+	if key == "" || onlyReads(r) || !h.Ledger.Has(member.Version5) {
 		h.mux.ServeHTTP(w, r)
 		return
 	}

@@ -57,7 +57,7 @@ func (h *Handler) removeNode(r *http.Request) (any, error) {
 	reply, err := h.changeNode(func(nodes Roster, ctx context.Context, id member.ID) error {
 		return nodes.Remove(ctx, id, forcesRemoval(r))
 	})(r)
-	if err == nil && forcesRemoval(r) && h.Ledger.Upgraded() {
+	if err == nil && forcesRemoval(r) && h.Ledger.Has(member.Version5) {
 		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.addKeyRotation(cmd, api.DefaultKeyGrace) })
 	}
 	if err == nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
@@ -29,7 +30,7 @@ func (h *Handler) merge(ctx context.Context, source merging, plan *backup.Plan, 
 	committed, err := h.submit(ctx, func(cmd *ledger.Command) error {
 		*result = before
 		credentials, err := h.mergeCredentials(cmd, source, plan.Order, result)
-		if err == nil && !h.Ledger.Upgraded() && len(cmd.Settings) == 0 && !plan.ChangesTitles() {
+		if err == nil && !h.Ledger.Has(member.Version5) && len(cmd.Settings) == 0 && !plan.ChangesTitles() {
 			return errNothingToMerge
 		}
 		plan.Stage(cmd, credentials)

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
@@ -85,4 +86,4 @@ func (h *Handler) nextDerivedToken(grace time.Duration) (string, ledger.Setting,
 }
 
 // mustDerive reports whether some node may still run 0.4, which knows no random token or signing key.
-func (h *Handler) mustDerive() bool { return h.Cluster.Shared && !h.Ledger.Upgraded() }
+func (h *Handler) mustDerive() bool { return h.Cluster.Shared && !h.Ledger.Has(member.Version5) }

@@ -21,7 +21,7 @@ import (
 // a node of the last release, which reads a history and an index. That form also serves before any decision.
 func (h *Handler) currentPlace() (string, error) {
 	head, err := h.Ledger.Head()
-	if !h.Ledger.Upgraded() || head.IsZero() {
+	if !h.Ledger.Has(member.Version5) || head.IsZero() {
 		head = merge.Stamp{Stretch: merge.Stretch(h.Consensus.History()), Index: h.Ledger.Applied()}
 	}
 	return head.String(), err

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -170,7 +171,7 @@ func (h *Handler) ensureWrappingKey(ctx context.Context) error {
 	if len(h.Ledger.Settings(ledger.WrappingPrefix)) > 0 {
 		return nil
 	}
-	if err := h.Ledger.AwaitUpgraded(ctx); err != nil { // the last release would not seal it in a backup
+	if err := h.Ledger.AwaitVersion(ctx, member.Version5); err != nil { // the last release would not seal it in a backup
 		return refusal(http.StatusConflict, "%v", err)
 	}
 	return h.set(ctx, drm.NewWrappingKey())

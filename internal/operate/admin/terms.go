@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/serve/signing"
@@ -15,7 +16,7 @@ func (h *Handler) termsOf(ctx context.Context, req api.SignRequest, title *media
 	if terms == (signing.Terms{}) {
 		return terms, nil
 	}
-	if err := h.Ledger.AwaitUpgraded(ctx); err != nil {
+	if err := h.Ledger.AwaitVersion(ctx, member.Version5); err != nil {
 		return terms, refusal(http.StatusConflict, "%v", err)
 	}
 	if terms.MaxHeight == 0 {

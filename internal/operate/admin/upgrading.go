@@ -1,6 +1,10 @@
 package admin
 
-import "net/http"
+import (
+	"net/http"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+)
 
 // takenWhileUpgrading lists the routes, other than reads, that are served before the cluster's version has risen.
 var takenWhileUpgrading = map[string]bool{
@@ -33,7 +37,7 @@ func (h *Handler) checkUpgrade(r *http.Request) error {
 	if route == "" || onlyReads(r) || takenWhileUpgrading[route] {
 		return nil
 	}
-	if err := h.Ledger.AwaitUpgraded(r.Context()); err != nil {
+	if err := h.Ledger.AwaitVersion(r.Context(), member.Newest); err != nil {
 		return refusal(http.StatusConflict, "%v", err)
 	}
 	return nil
