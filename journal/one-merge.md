@@ -23,7 +23,8 @@ Release 0.4 already kept the first nonce of each term, so a stamp is that and an
 - I first dropped another cluster's deletion of a title that the ledger did not have. Restoring that cluster's older backup then played it. The decision is now kept, and an import lifts it.
 - I removed the refusal of another cluster's backup that has other media under an id, since the merge no longer needs it. A test then restored the wrong file, and got 205 titles. The refusal is back, as a guard against that mistake.
 - A tombstone first named all of its revision's tracks. Revisions share tracks, so a disk that was merged before the backup had the current revision's segments erased. It now names only the tracks that went with it, and a merge erases no others.
-- I took ledgers that share a term to agree on it. A snapshot with the coordinator's memory resumes its term, and reuses its indexes. A disk's file now keeps the log's last 32,768 nonces, as a backup does, and one function finds the fork for both. A ledger that has made more decisions than that since the fork can no longer see it. A name for every decision in every stamp would have no such bound, but each ledger would have to keep all of them for ever.
+- I took ledgers that share a term to agree on it. A snapshot with the coordinator's memory resumes its term, and reuses its indexes. A disk's file now keeps the log's last 32,768 nonces, as a backup does, and one function finds the fork for both.
+- I took a fork that could not be seen for none. Once the ledger had made 32,768 more decisions, a disk's takedown counted as seen, and the title played. Counting every doubt as a fork is not enough: a disk or backup of the same log that is merely old would then undo later releases. So from version 6 a ledger keeps eight bytes of every nonce for good, which is 17 MB of keys and values for a million decisions. Doubt counts as a fork only where names are missing: in what earlier versions forgot, and when a disk's log went on for 32,768 decisions without the ledger. The stricter decision then acts.
 
 ## How it is checked
 An oracle numbers the decisions and remembers which ones each came after. The pure join is held against it in 1,500 histories of 60 steps, real ledgers in 400 of 50 steps, and real processes in `test/recovery`. With bare indexes in place of stamps, 19 of 100 histories fail.

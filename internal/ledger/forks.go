@@ -15,7 +15,9 @@ import (
 // indexes. A withdrawal in a backup or on a disk of the lost branch would then pass for one that the ledger
 // has been through.
 //
-// The remembered nonces show such a fork: both logs go on within a term, with different decisions.
+// The nonces show such a fork: both logs go on within a term, with different decisions. So a ledger keeps the
+// first eight bytes of every nonce for good, as the decision's name. Names can still be missing: versions before 6
+// forgot all but the latest, and a disk's file has only those. A term counts as shared only if names prove it.
 
 // Nonces is the end of a log's list of nonces. Of each it has the first eight bytes, as a term's name does.
 type Nonces struct {
@@ -35,76 +37,112 @@ func (n Nonces) Then(later Nonces) Nonces {
 	return Nonces{First: n.First, Names: append(n.Names, later.Names...)}
 }
 
-// Nonces gives those that the ledger remembers, without the first so many of its log.
-func (v *View) Nonces(skipped uint64) (Nonces, error) {
-	nonces := Nonces{First: max(skipped, forgotten(v.nonces))}
-	for count := nonces.First; count < v.nonces; count++ {
-		nonce, _, err := v.db.get(ringKey(count))
-		if err != nil {
-			return Nonces{}, err
-		}
-		nonces.Names = append(nonces.Names, stretchOf(nonce))
-	}
-	return nonces, nil
+// nameKey holds the name of a decision whose nonce has left the ring.
+func nameKey(place uint64) []byte { return binary.BigEndian.AppendUint64([]byte{spaceName}, place) }
+
+// leftRing is how many of a log's nonces are no longer in the ring.
+func leftRing(nonces uint64) uint64 { return max(nonces, remembered) - remembered }
+
+// names reads the names of a log's decisions. It keeps the errors of its reads.
+type names struct {
+	db    reader
+	count uint64 // of the log's decisions
+	err   error
 }
 
-// forgotten is how many of its nonces a ledger no longer remembers.
-func forgotten(nonces uint64) uint64 { return max(nonces, remembered) - remembered }
+// at gives zero for a name that an earlier version forgot.
+func (n *names) at(place uint64) merge.Stretch {
+	key := ringKey(place)
+	if place < leftRing(n.count) {
+		key = nameKey(place)
+	}
+	nonce, _, err := n.db.get(key)
+	n.err = errors.Join(n.err, err)
+	return stretchOf(nonce)
+}
 
-// ForkOf finds the term in which another log forked from this one. The Fork is zero if it did not, or if
-// the two do not both remember the last decision that they share. The ledger must have caught up.
+// forgotten is how many of the first names are missing.
+func (n *names) forgotten() uint64 {
+	return uint64(sort.Search(int(leftRing(n.count)), func(place int) bool { return n.at(uint64(place)) != 0 }))
+}
+
+func (n *names) from(first uint64) (Nonces, error) {
+	nonces := Nonces{First: first}
+	for place := first; place < n.count && n.err == nil; place++ {
+		nonces.Names = append(nonces.Names, n.at(place))
+	}
+	return nonces, n.err
+}
+
+// Nonces gives those that are in the ring, without the first so many of the log.
+func (v *View) Nonces(skipped uint64) (Nonces, error) {
+	log := names{db: v.db, count: v.nonces}
+	return log.from(max(skipped, leftRing(v.nonces)))
+}
+
+// ForkOf finds the term in which another log forked from this one, or may have. The Fork is zero if the other
+// log is shown to agree with this one on every term that both have. The ledger must have caught up.
 func (l *Ledger) ForkOf(nonces Nonces, other merge.State) (merge.Fork, error) {
-	ownNonce, otherNonce, err := l.firstDifference(l.state.Load().nonces, nonces)
-	if otherNonce == 0 || err != nil {
+	next, err := l.firstDifference(nonces)
+	if next.other == 0 || err != nil {
 		return merge.Fork{}, err
 	}
 	own, err := termsOf(l.db)
 	if err != nil {
 		return merge.Fork{}, err
 	}
-	ownTermGoesOn := !own.has(ownNonce)
-	if ownNonce == 0 { // the ledger has decided nothing since, but a merge is about to
+	ownTermGoesOn := !own.has(next.own)
+	if next.own == 0 { // the ledger has decided nothing since, but a merge is about to
 		_, ownTermGoesOn, err = l.db.get(trailKey(member.Epoch(l.lastTerm.Load())))
 	}
 	others := merge.NewOrder(other.Trail).Past(other.Heads...)
-	if !ownTermGoesOn || others[otherNonce] > 0 { // an election lay between, as is usual
+	partedAtElection := !ownTermGoesOn || others[next.other] > 0 // as is usual
+	if partedAtElection && !next.unknown {
 		return merge.Fork{}, err
 	}
 	for _, term := range slices.Backward(own) {
 		if others[term.Stretch] > 0 {
-			return merge.Fork{Shared: term.Stretch, Renamed: otherNonce}, nil
+			return merge.Fork{Shared: term.Stretch, Renamed: next.other}, err
 		}
 	}
-	return merge.Fork{}, nil
+	return merge.Fork{}, err
 }
 
 func (list terms) has(stretch merge.Stretch) bool {
 	return slices.ContainsFunc(list, func(last merge.Stamp) bool { return last.Stretch == stretch })
 }
 
-// firstDifference gives the nonces that follow the last one that two logs are known to share. It gives zero for a log that ends there.
-func (l *Ledger) firstDifference(count uint64, other Nonces) (ownNonce, otherNonce merge.Stretch, err error) {
-	oldest, end := max(forgotten(count), other.First), min(count, other.End())
-	if end <= oldest {
-		return 0, 0, nil
+// difference names the decisions that follow the last one that two logs share. A name is zero for a log that ends there.
+type difference struct {
+	own, other merge.Stretch
+	// unknown says that the names show no shared decision. Other is then made from the other log's last name.
+	unknown bool
+}
+
+func (l *Ledger) firstDifference(other Nonces) (difference, error) {
+	if len(other.Names) == 0 {
+		return difference{}, nil
 	}
-	nonceAt := func(place uint64) merge.Stretch {
-		nonce, _, readErr := l.db.get(ringKey(place))
-		err = errors.Join(err, readErr)
-		return stretchOf(nonce)
-	}
+	own := names{db: l.db, count: l.state.Load().nonces}
+	oldest := max(own.forgotten(), other.First)
+	end := max(oldest, min(own.count, other.End()))
 	shared := sort.Search(int(end-oldest), func(offset int) bool {
 		place := oldest + uint64(offset)
-		return nonceAt(place) != other.Names[place-other.First]
+		return own.at(place) != other.Names[place-other.First]
 	})
-	next := oldest + uint64(shared)
-	if shared == 0 || next == other.End() {
-		return 0, 0, err
+	place := oldest + uint64(shared)
+	var next difference
+	switch {
+	case place == 0: // the logs have nothing in common
+	case shared == 0:
+		next = difference{other: ^other.Names[len(other.Names)-1], unknown: true}
+	case place < other.End():
+		next.other = other.Names[place-other.First]
+		if place < own.count {
+			next.own = own.at(place)
+		}
 	}
-	if next < count {
-		ownNonce = nonceAt(next)
-	}
-	return ownNonce, other.Names[next-other.First], err
+	return next, own.err
 }
 
 // PartFrom renames the term in which this ledger forked from another, if it did. It changes the ledger, so call it only on a backup.
@@ -113,7 +151,8 @@ func (l *Ledger) PartFrom(other *Ledger) error {
 	if err != nil {
 		return err
 	}
-	nonces, err := view.Nonces(0)
+	log := names{db: view.db, count: view.nonces}
+	nonces, err := log.from(log.forgotten())
 	if err := errors.Join(err, view.Close()); err != nil {
 		return err
 	}

@@ -3,6 +3,8 @@ package ledger
 import (
 	"encoding/binary"
 	"errors"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
 // A sender that hears no answer sends its command again, so the log can hold it twice, with other
@@ -39,6 +41,9 @@ func (t *txn) remember(nonce []byte, result *Result) error {
 	oldest, taken, err := t.ledger.db.get(place)
 	if taken {
 		t.batch.remove(nonceKey(oldest))
+	}
+	if taken && t.version >= member.Version6 {
+		t.batch.set(nameKey(t.nonces-remembered), binary.BigEndian.AppendUint64(nil, uint64(stretchOf(oldest))))
 	}
 	t.nonces++
 	t.batch.set(place, nonce)

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
@@ -185,22 +184,42 @@ func TestATakedownOnDiskIsMergedIntoASnapshotThatResumedItsTerm(t *testing.T) {
 	}
 }
 
-// A fork shows only while the ledger still remembers the last decision that both logs share.
-func TestATakedownOnDiskIsMergedHoweverLongAgoTheLogForked(t *testing.T) {
-	const remembered = 32_768
-	lost, store := dated(t, 2), new(decisionstest.Store)
-	resumed := resume(t, lost)
-	decide(t, lost, withdrawFirst(true))
-	require.NoError(t, Open(store, 1).Update(lost))
-
-	for range remembered - 1 {
-		decide(t, resumed, ledger.Command{})
+// goOnForLong makes more decisions than a ledger keeps the results of, or a disk's file the nonces.
+func goOnForLong(t *testing.T, l *ledger.Ledger) {
+	for range 32_768 + 10 {
+		decide(t, l, ledger.Command{})
 	}
-	require.True(t, Open(store, 1).Unmerged(resumed), "just within the limit")
+}
 
-	decide(t, resumed, ledger.Command{})
-	offered := mergeFile(t, store, resumed)
-	known.Bug(t, func(t require.TestingT) { require.True(t, offered, "the takedown counts as already seen") })
+func TestATakedownOnDiskIsMergedHoweverLongAgoTheLogForked(t *testing.T) {
+	for _, wentOn := range []struct{ lost, resumed bool }{{false, true}, {true, false}, {true, true}} {
+		lost, store := dated(t, 2), new(decisionstest.Store)
+		resumed := resume(t, lost)
+		decide(t, lost, withdrawFirst(true))
+		if wentOn.lost {
+			goOnForLong(t, lost)
+		}
+		require.NoError(t, Open(store, 1).Update(lost))
+
+		decide(t, resumed, ledger.Command{})
+		decide(t, resumed, withdrawFirst(false)) // at a higher index than the takedown
+		if wentOn.resumed {
+			goOnForLong(t, resumed)
+		}
+		require.True(t, mergeFile(t, store, resumed), "%+v", wentOn)
+		require.False(t, mergeFile(t, store, resumed), "a second disk with the same file has nothing to add")
+		require.NoError(t, Open(store, 1).Update(resumed))
+		require.True(t, isWithdrawn(t, store), "%+v", wentOn)
+	}
+}
+
+func TestAnOldDiskOfTheSameLogUndoesNoRelease(t *testing.T) {
+	l, store := dated(t, 2), new(decisionstest.Store)
+	decide(t, l, withdrawFirst(true))
+	require.NoError(t, Open(store, 1).Update(l))
+	decide(t, l, withdrawFirst(false))
+	goOnForLong(t, l)
+	require.False(t, mergeFile(t, store, resume(t, l)))
 }
 
 func TestAReleaseOnDiskDoesNotLiftATakedownOfTheResumedTerm(t *testing.T) {
