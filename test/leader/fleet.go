@@ -180,6 +180,7 @@ func (f *fleet) startOrigin(ctx context.Context, id member.ID) error {
 		return err
 	}
 	network.SetMembers(f.members)
+	acknowledgeLog(network)
 	client := demand.New(demand.Config{Net: network, Consensus: f, Ledger: f.library, Log: errorLog})
 	f.network, f.origins = network, append(f.origins, client)
 	go client.Run(ctx)

@@ -27,7 +27,8 @@ var (
 	cold     = flag.Float64("cold", 0.36, "share of viewers who watch unsaved titles; the others watch a saved head")
 	gop      = flag.Duration("gop", 10*time.Second, "time between the sources' keyframes")
 	settle   = flag.Duration("settle", 20*time.Second, "time before the first measurement")
-	window   = flag.Duration("window", 10*time.Second, "length of each measurement")
+	window   = flag.Duration("window", 10*time.Second, "length of the first measurement, and of a profile")
+	recovery = flag.Duration("recovery", time.Minute, "length of the measurement after a fault; it should outlast viewers' buffers")
 	faults   = flag.String("faults", "", "any of premiere, coordinator and workers; join with + for at once, with a comma for in turn")
 	profiles = flag.String("profiles", "", "folder for the leader's CPU profiles")
 )
@@ -59,7 +60,7 @@ func measureAll(ctx context.Context) error {
 		go f.watchAllEvening(ctx)
 	}
 	time.Sleep(*settle)
-	if err := f.measure(ctx, "steady"); err != nil {
+	if err := f.measure(ctx, "steady", *window); err != nil {
 		return err
 	}
 	for step := range strings.FieldsFuncSeq(*faults, func(r rune) bool { return r == ',' }) {
@@ -68,7 +69,7 @@ func measureAll(ctx context.Context) error {
 				return err
 			}
 		}
-		if err := f.measure(ctx, step); err != nil {
+		if err := f.measure(ctx, step, *recovery); err != nil {
 			return err
 		}
 	}
@@ -83,7 +84,9 @@ func (f *fleet) inject(ctx context.Context, fault string) error {
 		}
 	case "coordinator":
 		leader, _ := f.Leader()
-		return f.voters[leader-1].Process.Kill()
+		time.AfterFunc(arriveWithin/2, func() { // in the middle of a premiere
+			_ = f.voters[leader-1].Process.Kill() // the epoch that is printed shows whether it died
+		})
 	case "workers":
 		for _, vanish := range f.workers[:len(f.workers)/2] {
 			go vanish()

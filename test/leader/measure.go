@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -28,6 +29,7 @@ type tally struct {
 
 	mu         sync.Mutex
 	coldStarts []time.Duration
+	slowest    time.Duration // of all starts
 }
 
 func (t *tally) arrived(rungs int) {
@@ -42,6 +44,7 @@ func (t *tally) arrived(rungs int) {
 func (t *tally) started(took time.Duration, cold bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.slowest = max(t.slowest, took)
 	if cold {
 		t.coldStarts = append(t.coldStarts, took)
 	}
@@ -69,10 +72,16 @@ func (t *tally) coldStart(quantile float64) time.Duration {
 	return t.coldStarts[int(quantile*float64(len(t.coldStarts)-1))].Round(time.Millisecond)
 }
 
+func (t *tally) slowestStart() time.Duration {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.slowest.Round(time.Millisecond)
+}
+
 func percent(part, whole int64) float64 { return 100 * float64(part) / float64(max(1, whole)) }
 
-// measure watches for one window, and prints what it saw. The figures of the leader are those of the one that leads at the end.
-func (f *fleet) measure(ctx context.Context, name string) error {
+// measure watches for some time, and prints what it saw. The figures of the leader are those of the one that leads at the end.
+func (f *fleet) measure(ctx context.Context, name string, length time.Duration) error {
 	t := new(tally)
 	f.tally.Store(t)
 	var before [voters]map[string]float64
@@ -81,10 +90,10 @@ func (f *fleet) measure(ctx context.Context, name string) error {
 	}
 	began, ownBefore := time.Now(), ownCPU()
 	var profiling errgroup.Group
-	if *profiles != "" && name == "steady" {
+	if *profiles != "" && !strings.Contains(name, "coordinator") {
 		profiling.Go(func() error { return f.profile(ctx, filepath.Join(*profiles, name+".pprof")) })
 	}
-	time.Sleep(*window)
+	time.Sleep(length)
 	leader, epoch := f.Leader()
 	after, err := bench.Scrape(ctx, http.DefaultClient, f.members[leader-1].URL)
 	seconds := time.Since(began).Seconds()
@@ -93,8 +102,11 @@ func (f *fleet) measure(ctx context.Context, name string) error {
 	fmt.Printf("%s: %.0f saves/s in epoch %d; leader %.2f cores, %.0f MB, queue %.0f%% busy; warm decoders %.1f%%; load %.1f cores\n",
 		name, rate("wick_segments_saved_total"), epoch, rate("process_cpu_seconds_total"), after["process_resident_memory_bytes"]/1e6,
 		100*rate("wick_coordinator_busy_seconds_total"), percent(t.warm.Load(), t.following.Load()), (ownCPU()-ownBefore).Seconds()/seconds)
-	fmt.Printf("  cold starts p50 %v, p99 %v, max %v; of %d arrivals %d refused, %d shortened; %d 503s; stalls %.3f%%\n",
-		t.coldStart(0.5), t.coldStart(0.99), t.coldStart(1), t.arrivals.Load(), t.refused.Load(), t.shortened.Load(), t.errors.Load(),
+	view := f.origins[0].View()
+	fmt.Printf("  cold starts p50 %v, p99 %v; slowest start %v; booked %.0f of %d slots\n",
+		t.coldStart(0.5), t.coldStart(0.99), t.slowestStart(), view.Booked, view.Fleet.Slots)
+	fmt.Printf("  of %d arrivals %d refused, %d shortened; %d 503s; stalls %.3f%%\n",
+		t.arrivals.Load(), t.refused.Load(), t.shortened.Load(), t.errors.Load(),
 		percent(t.stalled.Load(), t.segments.Load()*int64(media.SegmentLength)))
 	return errors.Join(err, profiling.Wait())
 }

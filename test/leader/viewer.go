@@ -4,6 +4,7 @@ import (
 	"context"
 	"hash/maphash"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -22,14 +23,18 @@ const (
 
 var originSeed = maphash.MakeSeed()
 
-// viewer plays one rung and the sound, and never adapts.
+// viewer plays one rung and the sound. It changes its rung only when it is steered.
 type viewer struct {
-	fleet *fleet
-	id    wire.ViewerID
-	title *media.Title
-	rung  media.Rendition
-	next  uint32
-	dry   time.Time // when its buffer runs out; zero until it plays
+	fleet    *fleet
+	id       wire.ViewerID
+	admitted time.Time
+	title    *media.Title
+	rung     media.Rendition // that it wants
+	steered  atomic.Pointer[wire.Cap]
+	polled   time.Time
+	next     uint32
+	dry      time.Time // when its buffer runs out; zero until it plays
+	hint     demand.Hint
 }
 
 func (f *fleet) newViewer(title *media.Title) *viewer {
@@ -37,14 +42,17 @@ func (f *fleet) newViewer(title *media.Title) *viewer {
 	for x := rand.Float64(); v.rung < media.R1080 && x >= v.rung.Share(); v.rung++ {
 		x -= v.rung.Share()
 	}
+	v.steered.Store(&wire.Cap{Viewer: v.id})
 	return v
 }
 
 // watchAllEvening keeps one seat taken. Its first viewer has a full buffer already, so the peak needs no hour to build up.
+// That viewer states its buffer once, in place of the requests from which the coordinator would have worked it out.
 func (f *fleet) watchAllEvening(ctx context.Context) {
 	time.Sleep(rand.N(arriveWithin))
 	v := f.newViewer(f.pick())
 	v.next, v.dry = rand.N[uint32](segments), time.Now().Add(buffer)
+	v.admitted, v.hint = time.Now().Add(-meanPlay), demand.Hint{Buffer: buffer}
 	v.watch(ctx, time.Now())
 	for {
 		v := f.newViewer(f.pick())
@@ -69,6 +77,7 @@ func (v *viewer) arrive(ctx context.Context) {
 		return
 	}
 	v.rung = min(v.rung, media.Rendition(verdict.Rungs-1))
+	v.admitted = began
 	v.watch(ctx, began)
 }
 
@@ -82,8 +91,9 @@ func (v *viewer) play(ctx context.Context, began time.Time) {
 	end := began.Add(time.Duration(rand.ExpFloat64() * float64(meanPlay)))
 	for ; v.next < segments && time.Now().Before(end); v.next++ {
 		sound := v.fetch(ctx, media.Sound.Track(0))
-		coldVideo := <-v.fetch(ctx, v.rung)
+		coldVideo := <-v.fetch(ctx, v.steer(ctx))
 		coldSound := <-sound
+		v.hint = demand.Hint{}
 		now := time.Now()
 		if v.dry.IsZero() {
 			v.dry = now
@@ -96,11 +106,25 @@ func (v *viewer) play(ctx context.Context, began time.Time) {
 	}
 }
 
+// steer gives the rung that the viewer may use, and asks for its next cap if that is due.
+func (v *viewer) steer(ctx context.Context) media.Rendition {
+	present := *v.steered.Load()
+	if time.Since(v.polled) >= wire.PollEvery-download {
+		v.polled = time.Now()
+		origin := v.fleet.origins[rand.N(*origins)]
+		go func() { v.steered.Store(new(origin.Steer(ctx, present, v.admitted))) }()
+	}
+	if present.Capped {
+		return min(v.rung, present.Top)
+	}
+	return v.rung
+}
+
 // fetch asks for the next segment of a track. Once that is saved, the channel says whether it had to wait.
 func (v *viewer) fetch(ctx context.Context, track media.Rendition) <-chan bool {
 	key, waited := v.title.Key(track, v.next), make(chan bool, 1)
 	origin := v.fleet.origins[maphash.Comparable(originSeed, key)%uint64(*origins)]
-	r := demand.Request{Title: v.title, Key: key, Viewer: v.id, Arrived: time.Now()}
+	r := demand.Request{Title: v.title, Key: key, Viewer: v.id, Admitted: v.admitted, Hint: v.hint, Arrived: time.Now()}
 	if v.fleet.saved[key.Title].has(key.Index) {
 		origin.Seen(r)
 		waited <- false

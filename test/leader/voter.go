@@ -70,8 +70,9 @@ func vote(context.Context) error {
 	if err := errors.Join(ledgerErr, err); err != nil {
 		return err
 	}
+	mirrored := &mirror{Network: network, origins: c.Members[voters:]}
 	consensus, err := raft.Start(raft.Config{
-		Self: c.Self, Dir: c.Dir, Seeds: c.Members[:voters], Net: network, Machine: records, Metrics: prometheus.DefaultRegisterer,
+		Self: c.Self, Dir: c.Dir, Seeds: c.Members[:voters], Net: mirrored, Machine: records, Metrics: prometheus.DefaultRegisterer,
 	})
 	if err != nil {
 		return err
@@ -84,7 +85,10 @@ func vote(context.Context) error {
 	})
 
 	outbox := make(chan news, 1024)
-	consensus.OnLeader(func(leader member.ID, epoch member.Epoch) { outbox <- news{Leader: leader, Epoch: epoch} })
+	consensus.OnLeader(func(leader member.ID, epoch member.Epoch) {
+		mirrored.leads.Store(leader == c.Self)
+		outbox <- news{Leader: leader, Epoch: epoch}
+	})
 	records.Watch(func(change ledger.Change) {
 		leader, _ := consensus.Leader()
 		if leader != c.Self && len(change.Saved) > 0 {
