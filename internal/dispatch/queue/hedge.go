@@ -14,6 +14,8 @@ const (
 	hedgeShare = 0.1 // earned by each lease that a viewer needs, and by each tick
 	// sourcePatience is how long a source may be silent before that counts.
 	sourcePatience = time.Second
+	// deafAfter is how long a worker may go on reporting without a lease that it was sent. Its link may work only one way.
+	deafAfter = 3 * wire.ReportEvery
 )
 
 // watch moves the leases of a worker that is gone or faulty, hedges those that make no progress, and ends those that have lapsed.
@@ -54,6 +56,8 @@ func (l *lease) stalled(now time.Time) bool {
 		return true
 	case !l.acked && start:
 		return now.Sub(l.termed) >= ackWithin
+	case !l.acked && l.worker.heard.Sub(l.termed) >= deafAfter:
+		return true
 	case !l.waiting.IsZero(): // one more try shows whether only this node can't reach the source
 		return now.Sub(l.waiting) >= sourcePatience && len(l.job.leases) == 1
 	}

@@ -20,9 +20,14 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 		return
 	}
 	steady := guess // all others wait their turn, however long it takes
-	if j.want.newcomer {
+	// An origin takes this for a newcomer's, even if the queue has guessed that it plays on.
+	followsNothing := a.MayStart() && !a.Follows
+	if j.want.newcomer || followsNothing {
 		steady = 0
 		for _, l := range j.leases { // its steadiest lease speaks for it
+			if l.behindOthers() {
+				l.heldUp = now
+			}
 			if l.worker.usable {
 				steady = max(steady, now.Sub(l.heldUp))
 			}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -108,4 +109,25 @@ func TestASegmentThatFollowsAnotherRequestIsNoNewcomers(t *testing.T) {
 	r.finish(r.holders(first)[0], first, "bytes")
 	r.restate(need(second), 200*time.Millisecond)
 	require.Equal(t, []media.Key{second, second, second}, r.follow, "and once it is saved")
+}
+
+// The queue takes the request for that of the viewer who has just had the segment before. Its origin knows better.
+func TestAStartThatWasTakenForPlayingOnHearsThatItIsHeldUp(t *testing.T) {
+	r := newRig(t, 1, 1)
+	r.ask(1, wire.Ask{Key: key("t", 4), Start: wire.Continues, Ahead: 1})
+	r.ask(1, wire.Ask{Key: key("other", 0), Need: wire.Segment, Start: wire.Starts})
+	r.ask(1, need(key("t", 5)))
+	require.Zero(t, r.restate(need(key("t", 5)), time.Second))
+}
+
+func TestAWatchersLeaseIsHedgedIfItsWorkerReportsButHearsNothing(t *testing.T) {
+	r, k := newRig(t, 3, 8), key("t", 5)
+	r.ask(1, wire.Ask{Key: k, Need: wire.Segment, Start: wire.Continues})
+	deaf := r.holders(k)[0]
+	for range time.Second / queue.TickEvery {
+		clear(r.held[deaf])
+		r.pass(queue.TickEvery)
+	}
+	clear(r.held[deaf])
+	require.Len(t, r.holders(k), 1)
 }
