@@ -8,6 +8,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/sim/model"
 )
 
@@ -52,6 +53,7 @@ func (c *coordinator) Answer(to member.ID, answers wire.Answers, hurry bool) {
 
 func (c *coordinator) Decided(e *queue.Effects, things int) time.Duration {
 	c.minute().Saved += e.Counts.Saved + e.Counts.Rebuilt
+	c.minute().Made += float64(e.Counts.SavedVideo) * media.SegmentLength.Seconds()
 	if c.Now < c.SlowAt {
 		return 0
 	}

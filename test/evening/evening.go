@@ -3,7 +3,7 @@
 //
 // The viewers are those of package bench. The inbox, the queue, admission, the planner, and every node's gate
 // and demand are the real code, which package model drives.
-// Encodes take their list price, the ledger is one table that all nodes
+// Encodes take as long as the stand-in's, the ledger is one table that all nodes
 // see at once, and messages, copies and commits take fixed times.
 package evening
 
@@ -36,6 +36,10 @@ type Config struct {
 	Catalogue []api.Title // the most popular first
 	Slots     float64     // on nodes of about ten, of which there are at least three
 	NoPrewarm bool
+	Prices    media.PriceList // of every title
+	// Sparse is how far segments fall short of the bitrates that playlists declare. Real video does by about 0.15.
+	Sparse  float64
+	Standby []media.Track // rungs that every title has beside its ladder
 	// The shares of viewers who drop their tickets, who obey steering, and who buffer 60 MB as hls.js does.
 	Nameless, Steered, Deep float64
 	CDN                     bool   // holds the Opened segments, so that no node sees requests for them
@@ -56,6 +60,8 @@ type Minute struct {
 	Arrivals        [admission.Whole + 1]int // by their rungs, from the refused with none
 	Got, Wanted     float64                  // bits
 	Played, Stalled float64                  // seconds
+	Made, Fetched   float64                  // seconds of video
+	Lite, Source    float64                  // seconds that were played in those rungs
 	Slots, Busy     float64                  // slot seconds: all, and those for viewers
 	Toiled          float64                  // seconds of the coordinator's
 	Saved           int                      // segments
@@ -77,7 +83,8 @@ func Sum(minutes []Minute) (sum Minute) {
 		sum.Got, sum.Wanted, sum.Played, sum.Stalled = sum.Got+m.Got, sum.Wanted+m.Wanted, sum.Played+m.Played, sum.Stalled+m.Stalled
 		sum.Slots, sum.Busy, sum.Toiled, sum.Saved = sum.Slots+m.Slots, sum.Busy+m.Busy, sum.Toiled+m.Toiled, sum.Saved+m.Saved
 		sum.Cold, sum.Late, sum.LateSeeks = append(sum.Cold, m.Cold...), sum.Late+m.Late, sum.LateSeeks+m.LateSeeks
-		sum.Dropped += m.Dropped
+		sum.Dropped, sum.Made = sum.Dropped+m.Dropped, sum.Made+m.Made
+		sum.Fetched, sum.Lite, sum.Source = sum.Fetched+m.Fetched, sum.Lite+m.Lite, sum.Source+m.Source
 		sum.LateRefusals, sum.Shed, sum.Requests, sum.Slow = sum.LateRefusals+m.LateRefusals, sum.Shed+m.Shed, sum.Requests+m.Requests, sum.Slow+m.Slow
 	}
 	return sum
@@ -126,7 +133,7 @@ func Run(c Config) ([]Minute, error) {
 	}
 	end := c.Ramp + c.Duration
 	w := &world{
-		Config: c, Library: NewLibrary(c.Catalogue), random: rand.New(rand.NewPCG(c.Seed, 0)), Timeline: model.Timeline{Now: -time.Second},
+		Config: c, Library: newLibrary(c.Catalogue, c.Prices, c.Standby), random: rand.New(rand.NewPCG(c.Seed, 0)), Timeline: model.Timeline{Now: -time.Second},
 		alive: max(3, int(c.Slots/10)), minutes: make([]Minute, (end+time.Minute-1)/time.Minute),
 	}
 	for i := range w.alive {

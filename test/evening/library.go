@@ -3,6 +3,7 @@ package evening
 import (
 	"hash/crc32"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -27,18 +28,24 @@ type title struct {
 	id       media.TitleID
 	rank     int
 	segments int
-	saved    [media.Tiers][]bool // nil until a rung has a segment
+	saved    map[media.Rendition][]bool // of the tracks that have a segment
 }
 
 // NewLibrary takes a catalogue whose most popular title is first, and saves nothing.
-func NewLibrary(catalogue []api.Title) *Library {
+func NewLibrary(catalogue []api.Title) *Library { return newLibrary(catalogue, media.PriceList{}, nil) }
+
+func newLibrary(catalogue []api.Title, prices media.PriceList, standby []media.Track) *Library {
 	l := &Library{titles: map[media.TitleID]*title{}, settings: map[string][]byte{}, since: map[media.Key]bool{}}
 	for rank, listed := range catalogue {
 		length := time.Duration(math.Round(listed.Duration)) * time.Second
-		row := &media.Title{ID: media.TitleID(listed.ID), Popularity: listed.Popularity, Plan: media.StandInPlan(length, media.StandIn{Burn: 1, BytesScale: 1})}
+		row := &media.Title{ID: media.TitleID(listed.ID), Popularity: listed.Popularity, Plan: media.StandInPlan(length, media.StandIn{Burn: 1, BytesScale: 1, Prices: prices})}
+		if len(standby) > 0 {
+			row.Plan.Listed = slices.Concat(row.Plan.Tracks(), standby)
+			slices.SortStableFunc(row.Plan.Listed, media.CompareTracks)
+		}
 		listed.Duration, listed.Segments = length.Seconds(), int(row.Plan.Segments())
 		l.Listing, l.rows, l.total = append(l.Listing, listed), append(l.rows, row), l.total+row.Popularity
-		l.titles[row.ID] = &title{id: row.ID, rank: rank, segments: listed.Segments}
+		l.titles[row.ID] = &title{id: row.ID, rank: rank, segments: listed.Segments, saved: map[media.Rendition][]bool{}}
 	}
 	return l
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/standin"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -27,6 +28,8 @@ type node struct {
 	waiting map[int]*viewer // by their numbers
 	remakes map[media.Key][]func()
 	dead    bool
+
+	decoders standin.Decoders
 }
 
 // task is the encode of one part.
@@ -137,7 +140,9 @@ func (n *node) AddHealth(*wire.Report) {} // a node is well or dead
 func (n *node) pace(p gate.Pace) {
 	t := n.tasks[p.Task]
 	if t == nil {
-		t = &task{cost: model.Cost(encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part})}
+		part := encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part}
+		t = &task{cost: model.Cost(part)}
+		t.cost.Price = n.decoders.Make(n.Time(), part, t.cost)
 		n.tasks[p.Task] = t
 	}
 	if t.width > 0 {

@@ -15,7 +15,7 @@ import (
 // The promised times of a start.
 const warmLimit, coldLimit = time.Second, 3 * time.Second
 
-// A viewer plays one visit. Its quality counts when a segment arrives, and not when it plays.
+// A viewer plays one visit.
 type viewer struct {
 	*world
 	bench.Visit
@@ -26,10 +26,11 @@ type viewer struct {
 	deep     bool
 	title    *media.Title
 	node     *node
-	rungs    int
+	ladder   []media.Track // that it was offered
 	wants    media.Rendition
 	next     uint32
 	dry      time.Duration // when the buffer runs out
+	skipped  time.Duration // of its last segment, by starting inside it. It may wait as long for the next.
 
 	leg      int  // the next of its legs
 	starting bool // it has nothing to watch, since began
@@ -86,7 +87,11 @@ func (v *viewer) arrive() {
 		v.hangUp()
 		m := v.minute()
 		m.Arrivals[verdict.Rungs]++
-		if v.rungs = verdict.Rungs; v.rungs > 0 {
+		if verdict.Rungs > 0 {
+			v.ladder = v.title.Plan.Offered(verdict.Rungs)
+			if verdict.Lite {
+				v.ladder = v.title.Plan.Offered(media.LastResort)
+			}
 			v.takeTicket()
 			v.In(approach, v.nextLeg)
 			return
@@ -144,26 +149,34 @@ func (v *viewer) nextLeg() {
 
 func (v *viewer) stall() {
 	if v.dry > 0 && v.next < v.title.Plan.Segments() {
-		v.minute().Stalled += max(0, v.Now-v.dry).Seconds()
+		v.minute().Stalled += max(0, v.Now-v.dry-v.skipped).Seconds()
 	}
 }
 
-var variants = func() (all []abr.Variant) {
-	for _, r := range media.Ladder {
-		all = append(all, abr.Variant{Peak: 1.1 * float64(r.Bitrate()), Average: float64(r.Bitrate())})
-	}
-	return all
-}()
+func variantOf(r media.Rendition) abr.Variant {
+	return abr.Variant{Peak: 1.1 * float64(r.Bitrate()), Average: float64(r.Bitrate())}
+}
 
 func (v *viewer) state() abr.State {
-	usable := min(v.rungs, int(v.wants)+1)
-	if v.cap.Capped {
-		usable = min(usable, int(v.cap.Top)+1)
+	s := abr.State{Line: v.Line * variantOf(v.wants).Peak, Segment: media.SegmentLength, Buffer: max(0, v.dry-v.Now)}
+	for i, rung := range v.ladder {
+		if i > 0 && rung.Rendition.Tier() > v.wants.Tier() {
+			break
+		}
+		s.Variants = append(s.Variants, variantOf(rung.Rendition))
+		if rung.Rendition.Tier() <= media.R720.Tier() {
+			s.Listed = i
+		}
 	}
-	return abr.State{
-		Variants: variants[:usable], Listed: min(int(media.R720), usable-1), Line: v.Line * variants[v.wants].Peak,
-		Segment: media.SegmentLength, Buffer: max(0, v.dry-v.Now),
+	return s
+}
+
+// capped is the rung whose segments the playlist of a chosen one lists.
+func (v *viewer) capped(chosen media.Track) media.Rendition {
+	if v.cap.Capped && !chosen.Copied && chosen.Rendition.Height() > v.cap.Top.Height() {
+		return v.cap.Top
 	}
+	return chosen.Rendition
 }
 
 func (v *viewer) fetch() {
@@ -171,11 +184,12 @@ func (v *viewer) fetch() {
 		return
 	}
 	state := v.state()
-	r := demand.Request{Title: v.title, Key: media.Key{Title: v.title.ID, Rendition: media.Rendition(v.Player.Choose(state)), Index: v.next}}
+	r := demand.Request{Title: v.title, Key: media.Key{Title: v.title.ID, Rendition: v.capped(v.ladder[v.Player.Choose(state)]), Index: v.next}}
 	r.Viewer, r.Admitted = v.ticket, v.admitted
 	if v.CMCD {
 		r.Hint = demand.Hint{Startup: v.starting, Buffer: state.Buffer}
 	}
+	v.requestAudio(r)
 	v.request(r, v.Now)
 	if patience := v.Player.Patience(state); patience > 0 && v.waiter != nil {
 		v.after(patience, func() {
@@ -239,22 +253,59 @@ func (v *viewer) answered(r demand.Request, sent time.Duration, warm bool, err e
 		v.after(time.Second, v.fetch)
 		return
 	}
-	d := abr.Download{Bits: bits(r.Key.Rendition), Sent: v.Time().Add(sent - v.Now), Wait: v.Now - sent}
+	d := abr.Download{Bits: (1 - v.Sparse) * bits(r.Key.Rendition), Sent: v.Time().Add(sent - v.Now), Wait: v.Now - sent}
 	d.Transfer = time.Duration(d.Bits / v.state().Line * float64(time.Second))
 	v.receiving = r
 	v.after(d.Transfer, func() {
 		v.receiving = demand.Request{}
 		v.Player.Loaded(v.state(), d)
 		v.stall()
-		m := v.minute()
-		m.Played, m.Got, m.Wanted = m.Played+media.SegmentLength.Seconds(), m.Got+d.Bits, m.Wanted+bits(v.wants)
-		v.next, v.dry = v.next+1, max(v.dry, v.Now)+media.SegmentLength
+		v.play(r.Key.Rendition)
 		buffer := v.Buffer
 		if v.deep {
-			buffer = time.Duration(8 * 60e6 / d.Bits * float64(media.SegmentLength))
+			buffer = min(10*time.Minute, time.Duration(8*60e6/bits(r.Key.Rendition)*float64(media.SegmentLength)))
 		}
 		v.after(v.dry-buffer-v.Now, v.fetch)
 	})
+}
+
+// play adds a segment to the buffer, and counts as much of it as will be played before the next seek or the end of the visit.
+func (v *viewer) play(got media.Rendition) {
+	v.minute().Fetched += media.SegmentLength.Seconds()
+	v.skipped = 0
+	if v.MidSegment && v.dry == 0 && v.next > 0 {
+		v.skipped = time.Duration(v.random.Int64N(int64(media.SegmentLength)))
+	}
+	from := max(v.dry, v.Now)
+	v.next, v.dry = v.next+1, from+media.SegmentLength-v.skipped
+
+	for i, l := range v.Legs[v.leg-1:] {
+		if i > 0 && !l.Switched {
+			break
+		}
+		begins, ends := max(from, l.From), min(v.dry, l.To, v.Ramp+v.Duration)
+		if ends <= begins {
+			continue
+		}
+		m, seconds := &v.minutes[begins/time.Minute], (ends - begins).Seconds()
+		m.Played += seconds
+		m.Got += seconds * float64(min(got.Bitrate(), l.Rendition.Bitrate()))
+		m.Wanted += seconds * float64(l.Rendition.Bitrate())
+		if got == media.RLite {
+			m.Lite += seconds
+		}
+		if got == media.RSource {
+			m.Source += seconds
+		}
+	}
+}
+
+// requestAudio asks for the audio beside a segment of video. It takes its slots, but nobody waits for it.
+func (v *viewer) requestAudio(r demand.Request) {
+	r.Key.Rendition, r.Arrived = media.Sound.Track(0), v.Time()
+	if v.title.Plan.Has(r.Key) && !v.node.dead {
+		_, _ = v.node.origin.Request(r, func(demand.Outcome, error) {}) // a Library never fails
+	}
 }
 
 func (v *viewer) started(m *Minute, warm bool, err error) {

@@ -26,7 +26,7 @@ const (
 // measuredCost is what the real encoder would tell the scheduler.
 func measuredCost(p encode.Part, price time.Duration) encode.Cost {
 	cost := encode.Cost{Price: price, Serial: 1, Memory: decoderMemory}
-	if p.Key.Rendition.Kind() != media.Video {
+	if p.Key.Rendition.Kind() != media.Video || p.Plan.Track(p.Key.Rendition).Copied {
 		return cost
 	}
 	cost.Serial = 0.1
