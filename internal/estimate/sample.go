@@ -41,12 +41,18 @@ type Costs struct {
 	Length      float64 `json:"length_s"`     // of a title
 }
 
+// liteAtMost tells a lite rung from a second measurement of the ladder's lowest, as a share of that one's cost.
+const liteAtMost = 0.9
+
 // PriceList lets the stand-in encoder imitate the sample.
 func (c *Costs) PriceList() media.PriceList {
 	seconds := func(s float64) time.Duration { return time.Duration(s * float64(time.Second)) }
 	list := media.PriceList{Audio: seconds(c.Audio.CPU), LeadIn: seconds(c.LeadIn)}
 	for tier, cost := range c.Video {
 		list.Video[tier] = max(time.Millisecond, seconds(cost.CPU))
+	}
+	if c.Cheapest.CPU < liteAtMost*c.Video[0].CPU {
+		list.Lite = max(time.Millisecond, seconds(c.Cheapest.CPU))
 	}
 	return list
 }

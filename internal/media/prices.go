@@ -17,6 +17,8 @@ type PriceList struct {
 	LeadIn time.Duration `cbor:"3,keyasint,omitempty" json:"lead_in_ns"`
 	// Scatter is the standard deviation of the logarithm of a segment's true cost over its price.
 	Scatter float64 `cbor:"4,keyasint,omitempty" json:"scatter"`
+	// Lite, if set, gives every title that standby rung.
+	Lite time.Duration `cbor:"5,keyasint,omitempty" json:"lite_ns,omitempty"`
 }
 
 const maxPrice = time.Minute
@@ -24,7 +26,7 @@ const maxPrice = time.Minute
 // ParsePriceList reads a list such as "360p=1.5,480p=1.7,720p=2.1,1080p=3,audio=0.1,lead-in=1,scatter=0.3".
 // Times are in seconds, and only the four rungs are required.
 func ParsePriceList(text string) (l PriceList, _ error) {
-	times := map[string]*time.Duration{"audio": &l.Audio, "lead-in": &l.LeadIn}
+	times := map[string]*time.Duration{"lite": &l.Lite, "audio": &l.Audio, "lead-in": &l.LeadIn}
 	for tier, r := range Ladder {
 		times[r.String()] = &l.Video[tier]
 	}
@@ -38,7 +40,7 @@ func ParsePriceList(text string) (l PriceList, _ error) {
 		case readable && times[name] != nil && value <= maxPrice.Seconds():
 			*times[name] = time.Duration(value * float64(time.Second)).Round(time.Millisecond)
 		default:
-			return PriceList{}, fmt.Errorf("%q is not one of 360p, 480p, 720p, 1080p, audio or lead-in with 0 to 60 seconds, or scatter with 0 to 1", entry)
+			return PriceList{}, fmt.Errorf("%q is not one of 360p, 480p, 720p, 1080p, lite, audio or lead-in with 0 to 60 seconds, or scatter with 0 to 1", entry)
 		}
 	}
 	for tier, r := range Ladder {
@@ -58,6 +60,9 @@ func (l PriceList) String() string {
 	for tier, r := range Ladder {
 		fmt.Fprintf(&text, "%s=%.3f,", r, l.Video[tier].Seconds())
 	}
+	if l.Lite > 0 {
+		fmt.Fprintf(&text, "lite=%.3f,", l.Lite.Seconds())
+	}
 	fmt.Fprintf(&text, "audio=%.3f,lead-in=%.3f,scatter=%g", l.Audio.Seconds(), l.LeadIn.Seconds(), l.Scatter)
 	return text.String()
 }
@@ -72,6 +77,9 @@ func (l PriceList) tracks() (tracks []Track) {
 	}
 	for tier, r := range Ladder {
 		tracks = append(tracks, Track{Rendition: r, Price: l.Video[tier]})
+	}
+	if l.Lite > 0 {
+		tracks = append(tracks, Track{Rendition: RLite, Price: l.Lite, Standby: true})
 	}
 	if l.Audio > 0 {
 		tracks = append(tracks, Track{Rendition: Sound.Track(0), Price: l.Audio, Default: true})

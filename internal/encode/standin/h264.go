@@ -22,6 +22,7 @@ var formats = [...]*format{
 	media.R480:  {width: 854, height: 480, level: 31, cb: 3, cr: 2},
 	media.R720:  {width: 1280, height: 720, level: 31, cb: -2, cr: -3},
 	media.R1080: {width: 1920, height: 1080, level: 40, cb: 3, cr: -2},
+	media.RLite: {width: 640, height: 352, level: 30}, // the least that holds the card
 }
 
 func (f *format) columns() int { return (f.width + 15) / 16 }

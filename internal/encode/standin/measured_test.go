@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/media"
@@ -43,4 +44,18 @@ func TestScatterKeepsTheMeanPrice(t *testing.T) {
 	}
 	assert.InDelta(t, 1, sum/titles, 0.02)
 	assert.InDelta(t, 0.3, math.Sqrt(squares/titles), 0.02)
+}
+
+func TestAPriceForLiteGivesAStandbyRung(t *testing.T) {
+	prices, err := media.ParsePriceList("360p=1,480p=1,720p=1,1080p=1,lite=0.5,audio=0.1")
+	require.NoError(t, err)
+	again, err := media.ParsePriceList(prices.String())
+	require.NoError(t, err)
+	assert.Equal(t, prices, again)
+
+	plan := media.StandInPlan(time.Minute, media.StandIn{Prices: prices, BytesScale: 1})
+	assert.Len(t, plan.Ladder(), 4)
+	assert.Equal(t, media.Track{Rendition: media.RLite, Price: time.Second / 2, Standby: true}, *plan.Cheapest())
+	part := encode.Part{Plan: &plan, Key: media.Key{Title: "a-title-with-two-lines", Rendition: media.RLite}}
+	assert.True(t, isFragment(render(part, 0), sequenceOf(part.Key, 0)))
 }

@@ -97,6 +97,7 @@ var bareBitrates = sync.OnceValue(func() (rates [len(formats)]int) {
 		part := render(encode.Part{Plan: &plan, Key: media.Key{Title: "t00001", Rendition: r}}, 0)
 		rates[r] = int(8 * float64(len(part)) / plan.Time(plan.PartFrames).Seconds())
 	}
+	rates[media.RLite] = rates[media.R360]
 	return rates
 })
 
