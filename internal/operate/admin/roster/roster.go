@@ -273,7 +273,10 @@ func (r *Roster) remove(ctx context.Context, c change, s state) error {
 			return err
 		}
 	}
-	return r.set(ctx, append(spent, ledger.Revoke(id))...)
+	if r.Ledger.Has(member.Version6) { // or else Run does this after the upgrade
+		spent = append(spent, ledger.Revoke(id))
+	}
+	return r.set(ctx, spent...)
 }
 
 // mark turns switches of the change's node on or off, unless they have been decided otherwise since it was asked for.
