@@ -213,6 +213,6 @@ func (r *rotation) finish(ctx context.Context) error {
 	if r.grace > 0 {
 		old = "work until " + time.Now().Add(r.grace).UTC().Format(time.RFC3339)
 	}
-	r.say(`The secret is rotated. The old admin token and signed URLs %s; "wick token show" and "wick keys list --secrets" give the new ones. Workers need new tokens.`, old)
+	r.say(`The secret is rotated. The old admin token and signed URLs %s; "wick token show" and "wick keys list --secrets" give the new ones. Workers that run go on, and those that start from now on need a new token.`, old)
 	return nil
 }

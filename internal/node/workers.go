@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -30,6 +31,12 @@ func (n *node) welcomeWorkers(flawed func(media.TitleID, string)) {
 func (n *node) directory() directory.Directory {
 	d := directory.Directory{History: n.consensus.History(), Members: n.net.Members(), Room: n.demand.Room(), Builds: n.popularBuilds()}
 	d.Coordinator, d.Epoch = n.consensus.Leader()
+	if n.ledger.Has(member.Version6) {
+		d.Authority, d.Authorities = n.net.Authority(), admin.Authorities(n.ledger)
+		if !slices.Contains(d.Authorities, d.Authority) {
+			d.Authorities = slices.Insert(d.Authorities, 0, d.Authority)
+		}
+	}
 	for _, m := range d.Members {
 		if n.demand.Up(m.ID) {
 			d.Up.Add(m.ID)

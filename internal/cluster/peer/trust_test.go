@@ -92,8 +92,8 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	assert.Equal(t, memberRoutes, g.routesOf(g.start(g.secret.Issue(2))))
 	assert.Equal(t, workerRoutes, g.routesOf(g.worker(g.Network)))
 	assert.Equal(t, operatorRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsOperator(ctx, g.secret, g.at) }))
-	assert.Equal(t, strangerRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsStranger(ctx, g.Authority(), g.at) }))
-	assert.Empty(t, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsStranger(ctx, NewSecret().Authority(), g.at) }))
+	assert.Equal(t, strangerRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsStranger(ctx, g.at, g.Authority()) }))
+	assert.Empty(t, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsStranger(ctx, g.at, NewSecret().Authority()) }))
 }
 
 func TestAMembersKeySignsForNoOtherMemberNorTheOperator(t *testing.T) {

@@ -9,6 +9,7 @@ package directory
 
 import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
@@ -24,6 +25,11 @@ type Directory struct {
 	Room     room.Outlook `cbor:"7,keyasint"` // only its sets of nodes that take no copies, or are short of room
 	// Builds lists the encoders that the most popular titles need.
 	Builds []string `cbor:"8,keyasint,omitempty"`
+
+	// Authority has signed this member's certificate. Authorities are all that the member trusts, oldest first:
+	// there are several during "wick secret rotate". Members of version 5 send neither.
+	Authority   peer.Authority   `cbor:"9,keyasint,omitzero"`
+	Authorities []peer.Authority `cbor:"10,keyasint,omitempty"`
 }
 
 // follows reports whether a directory names a coordinator that is no older than another's.

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -72,14 +73,14 @@ func (p *Publisher) enrol(ctx context.Context, a application) (enrolment, error)
 
 // Applicant is a worker that asks for certificates. Its id follows from its key.
 type Applicant struct {
-	Token     string
-	Authority peer.Authority
-	Key       ed25519.PrivateKey
+	Token       string
+	Authorities []peer.Authority // at first only the one that the token names
+	Key         ed25519.PrivateKey
 	// Dial is peer.DialAsStranger, unless a test has no sockets.
-	Dial func(context.Context, peer.Authority, member.Member) (net.Conn, error)
+	Dial func(context.Context, member.Member, ...peer.Authority) (net.Conn, error)
 }
 
-// Enrol trades the token for a certificate. The token is sent only once the member has proved to be of the authority's cluster.
+// Enrol trades the token for a certificate. The token is sent only once the member has shown a certificate from one of the authorities.
 func (a Applicant) Enrol(ctx context.Context, at member.Member) (peer.Credential, *Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, enrolWithin)
 	defer cancel()
@@ -90,7 +91,7 @@ func (a Applicant) Enrol(ctx context.Context, at member.Member) (peer.Credential
 	}
 	transport := http.Transport{
 		DisableKeepAlives: true,
-		DialContext:       func(context.Context, string, string) (net.Conn, error) { return a.Dial(ctx, a.Authority, at) },
+		DialContext:       func(context.Context, string, string) (net.Conn, error) { return a.Dial(ctx, at, a.Authorities...) },
 	}
 	reply, err := transport.RoundTrip(request)
 	if err != nil {
@@ -107,5 +108,6 @@ func (a Applicant) Enrol(ctx context.Context, at member.Member) (peer.Credential
 	if err := codec.NewDecoder(io.LimitReader(reply.Body, maxEnrolment)).Decode(&e); err != nil {
 		return peer.Credential{}, nil, fmt.Errorf("read %s's reply: %w", at.ID, err)
 	}
-	return peer.Credential{Authority: a.Authority, Key: a.Key, Chain: e.Chain}, &e.Directory, nil
+	authority := cmp.Or(e.Directory.Authority, a.Authorities[0])
+	return peer.Credential{Authority: authority, Key: a.Key, Chain: e.Chain}, &e.Directory, nil
 }

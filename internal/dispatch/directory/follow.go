@@ -54,16 +54,32 @@ type Follower struct {
 
 // A feed is one of the members that a worker polls.
 type feed struct {
-	member  member.Member
-	current bool // its last answer named the newest coordinator
+	member    member.Member
+	authority peer.Authority // that it runs under
+	current   bool           // its last answer named the newest coordinator
 }
 
 // Follow returns a Follower that begins with the directory of the worker's enrolment.
 func Follow(c FollowConfig, first *Directory) *Follower {
 	f := &Follower{FollowConfig: c}
-	f.directory.Store(first)
-	c.Net.SetMembers(first.Members)
+	f.adopt(first)
 	return f
+}
+
+// adopt makes a directory the worker's. It came from a member that the worker trusts, so the worker now trusts whom that
+// member does. That carries it through a change of the cluster's authority, and ends its trust in the old one afterwards.
+func (f *Follower) adopt(d *Directory) {
+	f.Net.SetMembers(d.Members)
+	f.Net.SetTrust(peer.Trust{Authorities: d.Authorities})
+	f.directory.Store(d)
+}
+
+// Authorities are those that the worker trusts now, oldest first.
+func (f *Follower) Authorities() []peer.Authority {
+	if trusted := f.directory.Load().Authorities; len(trusted) > 0 {
+		return trusted
+	}
+	return f.Applicant.Authorities
 }
 
 // Leader is the newest coordinator that the worker has heard of.
@@ -167,11 +183,11 @@ func (f *Follower) hear(n int, d *Directory) (current, newEpoch bool) {
 	defer f.mu.Unlock()
 	old := f.directory.Load()
 	f.feeds[n].current = d.follows(old)
+	f.feeds[n].authority = d.Authority
 	if !f.feeds[n].current {
 		return false, false
 	}
-	f.Net.SetMembers(d.Members)
-	f.directory.Store(d)
+	f.adopt(d)
 	return true, d.Epoch > old.Epoch
 }
 
@@ -183,9 +199,12 @@ func (f *Follower) keepCertified(ctx context.Context) error {
 			inTouch = time.Now()
 		}
 		var err error
+		rotated, hasRotated := f.memberOfNewerAuthority()
 		switch {
 		case time.Since(inTouch) >= lostAfter:
 			err = f.renewAnywhere(ctx)
+		case hasRotated:
+			err = f.renew(ctx, rotated)
 		case time.Since(renewed) >= renewEvery, f.signerMayGo():
 			err = f.renewAtSoundMember(ctx)
 		default:
@@ -201,6 +220,20 @@ func (f *Follower) keepCertified(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// memberOfNewerAuthority finds a member that can replace a certificate whose authority is about to end.
+func (f *Follower) memberOfNewerAuthority() (_ member.Member, found bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	trusted := f.Authorities()
+	newest := trusted[len(trusted)-1]
+	for _, feed := range f.feeds {
+		if feed.current && feed.authority == newest && newest != f.Net.Authority() {
+			return feed.member, true
+		}
+	}
+	return member.Member{}, false
 }
 
 // signerMayGo reports whether the certificate had better be replaced, since it ends with its signer's removal.
@@ -242,7 +275,9 @@ func (f *Follower) renewAnywhere(ctx context.Context) error {
 
 func (f *Follower) renew(ctx context.Context, at member.Member) error {
 	known := f.directory.Load()
-	credential, d, err := f.Applicant.Enrol(ctx, at)
+	applicant := f.Applicant
+	applicant.Authorities = f.Authorities()
+	credential, d, err := applicant.Enrol(ctx, at)
 	if err != nil {
 		return err
 	}

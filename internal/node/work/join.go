@@ -39,10 +39,11 @@ func join(ctx context.Context, cfg Config, earlier *session) (*session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("WICK_TOKEN: %w", err)
 	}
-	applicant := directory.Applicant{Token: cfg.Token, Authority: authority, Key: peer.NewKey(), Dial: peer.DialAsStranger}
+	applicant := directory.Applicant{Token: cfg.Token, Authorities: []peer.Authority{authority}, Key: peer.NewKey(), Dial: peer.DialAsStranger}
 	locate := cfg.locate
 	if earlier != nil {
 		locate = earlier.cluster.AnyMember
+		applicant.Authorities = earlier.cluster.Authorities()
 	}
 	complain := rate.Sometimes{Interval: 10 * time.Second}
 	for began := time.Now(); ; {
