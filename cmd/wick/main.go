@@ -46,7 +46,7 @@ takes one value from each line of its variable.`,
 	cobra.EnableCommandSorting = false
 	section("Run", upCommand(), initCommand(), foundCommand(), joinCommand(), nodeCommand(), workCommand(), encodeChildCommand())
 	section("Serve titles", catalogCommand(), profileCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand(), webhookCommand())
-	section("Operate", statusCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
+	section("Operate", statusCommand(), storyCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
 	section("Measure", estimateCommand(), benchCommand(), checkCommand())
 	root.AddCommand(versionCommand())
 	explainArgs(root)

@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/wick-cluster/wick/internal/node"
+	"github.com/wick-cluster/wick/internal/serve/accesslog"
 	"github.com/wick-cluster/wick/internal/serve/origin"
 )
 
@@ -23,6 +24,7 @@ type viewerFlags struct {
 	coldPerTitle, coldPerAddress int
 	connections                  int
 	cacheMiB, replyMiB           int
+	accessLogMiB                 int
 	certFile, keyFile            string
 }
 
@@ -37,6 +39,7 @@ func (f *viewerFlags) add(to *pflag.FlagSet) {
 	to.IntVar(&f.connections, "max-connections", origin.DefaultMaxConnections, "HTTP connections to keep open at once")
 	to.IntVar(&f.cacheMiB, "cache", defaultCacheMiB, "`MiB` of recently used segments to keep in memory")
 	to.IntVar(&f.replyMiB, "reply-memory", origin.DefaultReplyBytes>>20, "`MiB` that segments on their way to viewers can take")
+	to.IntVar(&f.accessLogMiB, "access-log", accesslog.DefaultBytes>>20, "`MiB` of disk for the log of viewers' requests; 0 keeps none")
 }
 
 // configure checks the flags and puts them in cfg.
@@ -52,6 +55,10 @@ func (f *viewerFlags) configure(cfg *node.Config, public bool) error {
 			return fmt.Errorf("--%s is %d, and must be from 1 to %d", name, value, maxLimit)
 		}
 	}
+	if f.accessLogMiB < 0 || f.accessLogMiB > maxLimit {
+		return fmt.Errorf("--access-log is %d, and must be from 0 to %d", f.accessLogMiB, maxLimit)
+	}
+	cfg.AccessLogBytes = int64(f.accessLogMiB) << 20
 	if (f.certFile == "") != (f.keyFile == "") {
 		return errors.New("--tls-cert and --tls-key go together")
 	}

@@ -75,6 +75,8 @@ type Config struct {
 	Connections int // HTTP connections at once
 	CacheBytes  int // of segments in memory
 
+	AccessLogBytes int64 // on the disk; zero keeps no access log
+
 	Repair       repair.Limits
 	PrewarmFloor uint64 // free bytes below which prewarm stops; zero picks a share of the disk
 	Archive      string // s3://BUCKET/PREFIX; without it nothing is evicted

@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/page"
+	"github.com/wick-cluster/wick/internal/operate/story"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/origin"
@@ -26,9 +27,10 @@ const maxScrapes = 8
 func (n *node) routes() http.Handler {
 	history := starts.New(n.net, n.demand.Up)
 	probes := n.probePool()
+	accessLog := n.startAccessLog()
 	media := origin.New(origin.Config{
-		OnUnknown: probes.Missed,
-		Ledger:    n.ledger, Consensus: n.consensus, Present: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder, Stills: n.stills,
+		OnUnknown: probes.Missed, AccessLog: accessLog,
+		Ledger: n.ledger, Consensus: n.consensus, Present: n.mayAnswerViewers, Demand: n.demand, Copies: n.copies, Encoder: n.encoder, Stills: n.stills,
 		Keys: n.signingKeys(), Vault: drm.NewVault(n.ledger), Access: n.Access, Spool: origin.Spool{Dir: n.Dir, Free: n.spare},
 		Limits: n.Limits, OnStart: history.Add, OnSetback: history.AddSetback, Log: n.Log, Metrics: n.metrics,
 	})
@@ -39,7 +41,7 @@ func (n *node) routes() http.Handler {
 	operators := admin.New(admin.Config{
 		Self: n.Self, Cluster: n.Cluster, Ledger: n.ledger, Consensus: n.consensus, Commit: n.commit,
 		Coordinator: n.demand, Sources: probes, List: n.sources.List, Net: n.net, Life: n.life(), Starts: history.Gather, Setbacks: history.GatherSetbacks, Log: n.Log,
-		Roster: n.roster, Suspects: n.suspects.Titles,
+		Roster: n.roster, Suspects: n.suspects.Titles, AccessLogs: story.New(n.net, accessLog),
 		ReadLease: stoppingLease{n.readLease, n.leaving.Load}, MayAnswer: n.mayAnswer,
 		Scratch: filepath.Join(n.Dir, scratchDir), SourcePrefixes: n.SourcePrefixes,
 		EverStored: n.copies.EverStored, ProbeTracks: n.pool.ProbeTracks, Variant: n.encoder.Variant,

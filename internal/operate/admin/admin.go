@@ -22,6 +22,7 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/operate/story"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/storage/decisions"
 )
@@ -69,6 +70,7 @@ type Config struct {
 	Life        context.Context // ends when the node stops
 	Starts      func(context.Context) starts.Summary
 	Setbacks    func(context.Context) starts.Setbacks
+	AccessLogs  *story.Logs
 	Roster      Roster
 	Suspects    func() []media.TitleID // the titles that may have wrong bytes
 	Scratch     string                 // a folder in which to unpack a backup
@@ -136,6 +138,8 @@ func New(cfg Config) *Handler {
 	h.handle("GET /api/v1/profiles", h.profiles)
 	h.handle("GET /api/v1/imports", h.runningImports)
 	h.handle("GET /api/v1/starts", h.starts)
+	h.handle("GET /api/v1/story", h.story)
+	h.handle("GET /api/v1/troubled-viewers", h.troubledViewers)
 	h.handle(signRoute, h.sign)
 	h.handle("GET /api/v1/keys", h.keys)
 	h.handle("POST /api/v1/keys/rotate", h.restricts(h.rotateKeys))

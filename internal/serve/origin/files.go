@@ -96,6 +96,7 @@ func (x *exchange) redirectWith(status int, to string) {
 	x.w.Header().Set("Location", to)
 	x.w.Header()["Cache-Control"] = neverStore
 	limitSendTime(x.w, 0)
+	x.logReply(status)
 	x.w.WriteHeader(status)
 }
 

@@ -21,6 +21,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/accesslog"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/drm"
 	"github.com/wick-cluster/wick/internal/serve/hls"
@@ -84,6 +85,8 @@ type Config struct {
 	Access Access
 	Limits Limits
 	Spool  Spool
+	// AccessLog, if set, gets an entry for each request.
+	AccessLog *accesslog.Log
 	// OnStart, if set, hears how long each start or seek waited for its segment.
 	OnStart func(warm bool, wait time.Duration)
 	// OnSetback, if set, hears of each request that the cluster refused, failed or started late.
@@ -151,6 +154,7 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		x.refuse(err)
 	}
+	x.logRequest()
 }
 
 // exchange is one request that may be answered.
@@ -165,6 +169,7 @@ type exchange struct {
 	title   *media.Title
 	keys    *drm.Set // nil unless the title is protected
 	ticket  signedTicket
+	logged  accesslog.Entry
 	// etagPrefix lets a browser return its ticket.
 	etagPrefix string
 	// byNumber says that the path leads to a Named revision by its number, which another may come to have.

@@ -89,6 +89,7 @@ func (x *exchange) count(refused *refusal, err error) {
 func (x *exchange) refuse(err error) {
 	w, r, refused := x.w, x.r, refusalFor(err)
 	x.count(refused, err)
+	x.logRefusal(refused)
 	if refused == errInternal {
 		x.cfg.Log.Error("request failed", "path", r.URL.Path[max(0, strings.Index(r.URL.Path, hls.Root)):], "error", err)
 	}

@@ -115,6 +115,7 @@ func (x *exchange) send(f file) {
 	h["Accept-Ranges"] = byteRanges
 	h["Content-Length"] = []string{strconv.Itoa(f.body.size())}
 	x.unanswered.remove(x)
+	x.logReply(http.StatusOK)
 	limitSendTime(w, f.body.size())
 
 	if r.Header.Get("Range") == "bytes=-0" { // ServeContent would send a range that ends before it starts
@@ -122,19 +123,23 @@ func (x *exchange) send(f file) {
 	}
 	switch {
 	case r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil:
-		http.ServeContent(uncachedErrors{w}, r, "", time.Time{}, f.body.reader())
+		http.ServeContent(uncachedErrors{w, &x.logged.Status}, r, "", time.Time{}, f.body.reader())
 	case r.Method == http.MethodGet:
 		writeBody(w, r, f.body)
 	}
 }
 
 // uncachedErrors keeps caches from storing the refusals of http.ServeContent.
-type uncachedErrors struct{ http.ResponseWriter }
+type uncachedErrors struct {
+	http.ResponseWriter
+	status *int // is told which it chose
+}
 
 func (w uncachedErrors) WriteHeader(status int) {
 	if status >= http.StatusBadRequest {
 		w.Header()["Cache-Control"] = neverStore
 		w.Header().Del("Content-Length")
 	}
+	*w.status = status
 	w.ResponseWriter.WriteHeader(status)
 }

@@ -46,6 +46,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	d.hint.Probe = x.r.Method == http.MethodHead
 	attempt := x.starts.begin(x.cfg.Limits.viewer(x.r), key, x.arrived)
 	content, release, err := d.obtain(ctx)
+	d.logSegment()
 	if !errors.Is(err, errHandedBack) {
 		x.starts.end(attempt, d.starts, d.warm, err == nil)
 	}
