@@ -31,6 +31,7 @@ var (
 	errCatchingUp = errors.New("catching up with the cluster, so what it knows may be stale")
 	errNoLeader   = errors.New("no coordinator is in reach")
 	errLagging    = errors.New("its ledger lags behind the coordinator's")
+	errAiling     = errors.New("it keeps answering the coordinator late: check its network, CPU and disk")
 	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, and start the node on an empty one")
 	errUnfounded  = errors.New(`it knows no cluster yet: it waits for the other members to call, or for "wick found" if the cluster is new, or for "wick recover" if most folders are lost`)
 )
@@ -72,6 +73,8 @@ func (n *node) unready() error {
 		return errLagging
 	case n.readLease.Left() == 0:
 		return errCatchingUp
+	case n.demand.Room().Ailing.Has(n.Self):
+		return errAiling
 	}
 	return nil
 }

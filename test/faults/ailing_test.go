@@ -4,6 +4,7 @@ package faults_test
 
 import (
 	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -104,4 +105,27 @@ func othersAreUnharmed(t *testing.T, c *rig.Cluster, victim *rig.Node, strike fu
 	_, after := c.Coordinator()
 	audience.Judge()
 	return int(after - before)
+}
+
+func TestAFollowerThatHardlyRunsGetsNoViewersOrCopies(t *testing.T) {
+	rig.Parallel(t)
+	isPassedOver(t, rig.Up(t, fiveNodes), func(n *rig.Node) func() { return n.SlowCPU(5*time.Millisecond, 700*time.Millisecond) })
+}
+
+// isPassedOver lets a follower's fault outlast the checker's excuse, so that a viewer who still started there would be charged.
+func isPassedOver(t *testing.T, c *rig.Cluster, strike func(*rig.Node) (mend func())) {
+	coordinator, _ := c.Coordinator()
+	victim := c.Except(coordinator)[0]
+	audience := c.Watch()
+	mend := strike(victim)
+	time.Sleep(rig.TimeToFindAiling)
+
+	rig.Await(t, "status names the node", func() bool { return strings.Contains(coordinator.Sees(victim).Notice, "answering late") })
+	for key := range c.Save(10, coordinator) {
+		require.NotContains(t, coordinator.Holders(key), victim)
+		require.False(t, victim.Ready())
+	}
+	mend()
+	c.Coordinator()
+	audience.Judge()
 }

@@ -23,8 +23,11 @@ import (
 	"github.com/wick-cluster/wick/test/programs"
 )
 
-// The faults here leave a node half working. The checker is told that it is not up, and so holds
-// only the other nodes to the promised times.
+// The faults here leave a node half working. The cluster needs some seconds of evidence to find that out, and
+// the checker excuses the node for that long. From then on its starts are charged like any other's.
+
+// TimeToFindAiling is that time.
+const TimeToFindAiling = 8 * time.Second
 
 // inOwnNetwork is set for a test process that UpLossy has started.
 const inOwnNetwork = "RIG_IN_OWN_NETWORK"
@@ -76,19 +79,28 @@ func (c *Lossy) Lose(percent int, victims ...*Node) (mend func()) {
 	for _, n := range victims {
 		processes = append(processes, n.Node)
 	}
-	c.stateLoss(true, victims...)
+	end := c.stateAilment(record.CutOff, victims...)
 	require.NoError(c.t, c.filter.Lose(percent, processes...))
 	return func() {
 		require.NoError(c.t, c.filter.Mend())
 		c.Coordinator() // TCP may be far into its back-off
-		c.stateLoss(false, victims...)
+		end()
 	}
 }
 
-// stateLoss tells the checker that some nodes begin or cease to lose packets.
-func (c *Cluster) stateLoss(on bool, victims ...*Node) {
-	for _, n := range victims {
-		c.up.Faults.Set(record.CutOff, n.ID, on)
+// stateAilment excuses some nodes until end is called, or until the cluster must have found them ailing.
+func (c *Cluster) stateAilment(as record.StatedKind, victims ...*Node) (end func()) {
+	state := func(on bool) {
+		for _, n := range victims {
+			c.up.Faults.Set(as, n.ID, on)
+		}
+	}
+	state(true)
+	found := time.AfterFunc(TimeToFindAiling, func() { state(false) })
+	return func() {
+		if found.Stop() {
+			state(false)
+		}
 	}
 }
 
@@ -109,7 +121,7 @@ func (d *Disk) Slow(works, period time.Duration) (mend func()) {
 
 func (n *Node) stutter(works, period time.Duration, halt, resume func()) (mend func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	end := n.cluster.up.Faults.Begin(record.Down, n.ID)
+	end := n.cluster.stateAilment(record.Down, n)
 	var running sync.WaitGroup
 	running.Go(func() {
 		defer end()

@@ -35,6 +35,8 @@ type follower struct {
 	sentAt    time.Time
 	knockedAt time.Time // when it last asked to be readmitted
 
+	health health
+
 	pingedAt time.Time // if it is a juror
 	shutOut  bool      // it says that it can't dial the leader
 
@@ -72,6 +74,9 @@ func (l *leader) onAck(f *follower, m *message) {
 	}
 	l.recount = true
 	f.heardAt, f.stamp, f.applied = l.now, max(f.stamp, m.Stamp), m.Applied
+	if m.Index > 0 { // a follower whose disk is busy first sends an ack without one
+		f.health.noteSynced(l.now, l.timeOf(m.Stamp))
+	}
 	if f.bulk > 0 && f.stamp >= f.bulkStamp {
 		f.bulk, f.bulkUntil, l.sendAt = 0, time.Time{}, l.now
 	}
@@ -110,6 +115,7 @@ func (l *leader) review() {
 			l.needed = min(l.needed, f.match)
 		}
 	}
+	l.examine()
 	l.choosePrompt()
 	l.reroute()
 }

@@ -1,7 +1,6 @@
 package raft
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,18 +11,13 @@ import (
 // followers judge it. Each pings the leader and the other jurors alike, and an answer has to pass the
 // node's links, its goroutine and its disk. The leader is ousted once most of them have found it late,
 // and far later than each other, for as long as it may be silent. That needs nothing of the leader.
+// But the leader sees every node, so a juror abstains if it hears that it is itself the odd one out.
 //
 // The verdict only starts an election, so no mistake here can cost more than time.
 const (
 	jurySize = 5
-	// late is the least wait for an answer that counts against a leader.
-	late = 2 * heartbeat
 	// strandedAfter is the wait by which the transport has gone round a link that is merely dead.
 	strandedAfter = silence + heartbeat
-	// worseBy is how many times longer than the other jurors it must have taken.
-	worseBy = 3
-	// memory is how long a wait is remembered.
-	memory = 2 * time.Second
 	// probation is how long a leader must be on time before earlier verdicts are forgotten.
 	probation = 10 * time.Second
 )
@@ -35,7 +29,8 @@ type jury struct {
 	defendant *pinged
 	jurors    []*pinged // the others
 	own       complaint
-	round     int
+	// The leader's last answer said that it is this juror who is late, just now or again and again.
+	calledLate, calledAiling bool
 
 	dialler     dialler
 	failedDials int // of the leader, in a row
@@ -47,9 +42,8 @@ type jury struct {
 
 // pinged is what a juror knows of the leader or of another juror.
 type pinged struct {
-	id       member.ID
-	answered time.Time                         // when the latest ping that it answered was sent
-	waits    [memory / heartbeat]time.Duration // the longest in each of the last rounds
+	id member.ID
+	response
 	complaint
 }
 
@@ -136,22 +130,6 @@ func (j *jury) find(id member.ID) *pinged {
 	return nil
 }
 
-// wait is the age of the node's oldest unanswered ping. It is zero until it has answered one, which older releases never do.
-func (p *pinged) wait(now time.Time) time.Duration {
-	if p.answered.IsZero() {
-		return 0
-	}
-	return now.Sub(p.answered) - heartbeat
-}
-
-// slowest is the longest wait for the node in memory.
-func (p *pinged) slowest() time.Duration {
-	if p.answered.IsZero() {
-		return math.MaxInt64
-	}
-	return slices.Max(p.waits[:])
-}
-
 // sit sends a round of pings if one is due, and returns when the next will be.
 func (r *replica) sit() time.Time {
 	j := r.jury
@@ -161,9 +139,9 @@ func (r *replica) sit() time.Time {
 	if r.now.Before(j.pingAt) {
 		return j.pingAt
 	}
-	j.round, j.pingAt = (j.round+1)%len(j.defendant.waits), r.now.Add(heartbeat)
+	j.pingAt = r.now.Add(heartbeat)
 	for _, p := range j.all() {
-		p.waits[j.round] = p.wait(r.now)
+		p.beginRound(r.now)
 	}
 	ping := &message{Kind: kindHello, Term: j.term, Stamp: stamp(r.now.Sub(j.began).Microseconds()) + 1}
 	r.judge()
@@ -176,6 +154,9 @@ func (r *replica) sit() time.Time {
 
 func (r *replica) onPing(from member.ID, m *message) {
 	pong := &message{Kind: kindPong, Term: m.Term, Stamp: m.Stamp}
+	if r.leading != nil {
+		pong.Reject, pong.New = r.leading.challenge(from)
+	}
 	if r.writes.backlog() < bulkSize {
 		r.reply(from, pong)
 	} else { // the leader writes a large entry before anyone else does
@@ -191,6 +172,25 @@ func (r *replica) onPing(from member.ID, m *message) {
 	}
 }
 
+// challenge reports whether the leader finds a juror late while most followers are prompt, and whether that one is ailing.
+func (l *leader) challenge(juror member.ID) (isLate, isAiling bool) {
+	f := l.followers[juror]
+	if f == nil {
+		return false, false
+	}
+	wasPaused := l.now.Sub(l.examineAt) > heartbeat // so that every follower is late
+	return !wasPaused && standsOut(f.health.wait(l.now), l.mostWithin), f.health.ailing
+}
+
+// abstains reports whether the wait for the leader is known to lie at this juror's own end. A leader that
+// has since fallen silent may have been wrong about a single delay.
+func (j *jury) abstains(wait time.Duration) bool {
+	if j.calledAiling {
+		return true
+	}
+	return j.calledLate && wait < strandedAfter
+}
+
 func (r *replica) onPong(from member.ID, m *message) {
 	j := r.jury
 	if j == nil || j.term != m.Term || j.term != r.state.Term {
@@ -200,8 +200,9 @@ func (r *replica) onPong(from member.ID, m *message) {
 	if p == nil || sent.Sub(r.now) > time.Millisecond {
 		return
 	}
-	p.waits[j.round] = max(p.waits[j.round], p.wait(r.now))
+	p.noteWait(r.now)
 	if p == j.defendant {
+		j.calledLate, j.calledAiling = m.Reject, m.New
 		r.judge()
 	}
 	p.answered = latest(p.answered, sent)
@@ -216,7 +217,7 @@ func (r *replica) judge() {
 	} else if r.now.Sub(j.lateAt) > probation {
 		r.ousting.inVain = 0
 	}
-	if wait>>r.ousting.inVain < late || r.now.Before(j.excusedUntil) || r.deserted() {
+	if wait>>r.ousting.inVain < late || r.now.Before(j.excusedUntil) || r.deserted() || j.abstains(wait) {
 		return
 	}
 	size, prompt, complaining, since := len(j.jurors)+1, 1, 1, r.now

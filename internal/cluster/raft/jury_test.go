@@ -239,7 +239,7 @@ func TestJurorsBehindOneSlowLinkOustNoSoundLeader(t *testing.T) {
 			s.net.holdUp = func(from, to member.ID) time.Duration { return map[bool]time.Duration{true: late}[crosses(from, to)] }
 		})
 		time.Sleep(memory)
-		known.Bug(t, func(t require.TestingT) { require.Zero(t, s.oustings()) })
+		require.Zero(t, s.oustings())
 	})
 }
 

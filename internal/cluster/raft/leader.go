@@ -32,6 +32,7 @@ type leader struct {
 	line      []*follower // in order of turn
 	builtFor  *membership
 	fanOut
+	examination
 	scratch []uint64
 
 	recount      bool  // an answer has come since the last count
@@ -84,6 +85,7 @@ func (l *leader) end() {
 	l.leading = nil
 	l.cancel()
 	l.confirmed.Store(nil)
+	l.ailing.Store(nil)
 	l.loseLeader()
 	go func() {
 		for _, p := range l.proposals {

@@ -21,7 +21,8 @@ type leadership struct {
 
 // watchers are those who want to know who leads.
 type watchers struct {
-	confirmed atomic.Pointer[time.Time] // on the leader: when a majority last vouched for it
+	confirmed atomic.Pointer[time.Time]  // on the leader: when a majority last vouched for it
+	ailing    atomic.Pointer[member.Set] // on the leader: see Ailing
 
 	watchMu  sync.Mutex
 	onLeader []func(member.ID, member.Epoch)

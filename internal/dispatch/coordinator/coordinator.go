@@ -30,6 +30,7 @@ type Consensus interface {
 	OnLead(func(ctx context.Context, epoch member.Epoch))
 	Submit(epoch member.Epoch, data []byte, done func(result any, err error))
 	QuorumAge() time.Duration
+	Ailing() member.Set
 	Resign(context.Context) error
 	Members() []member.Member
 }

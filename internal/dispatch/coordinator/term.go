@@ -139,6 +139,9 @@ func (t *term) tick(now time.Time) {
 		t.members = members
 		t.queue.SetMembers(members)
 	}
+	if t.Ledger.Has(member.Version6) {
+		t.queue.SetAiling(t.Consensus.Ailing())
+	}
 	t.inbox.Publish(t.queue.Tick(now))
 	t.feeder.setRoom(t.queue)
 }
@@ -164,6 +167,9 @@ func (t *term) submit(command ledger.Command, done func(result any, err error)) 
 // carryOut encodes and sends, on a goroutine of its own.
 func (t *term) carryOut(e queue.Effects) {
 	for _, a := range e.Answers {
+		if a.Message.Unrecorded != nil && !t.Ledger.Has(member.Version6) {
+			a.Message.Unrecorded = nil
+		}
 		t.Net.Send(a.To, peer.Answers, wire.Encode(a.Message))
 	}
 	if batch := e.Commit; batch != nil {

@@ -74,6 +74,7 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 	}
 	if a.Again {
 		q.tellState(now, a, j)
+		q.tellUnrecorded(a.From, j)
 	}
 }
 

@@ -36,6 +36,9 @@ func (q *Queue) SetMembers(members []member.Member) {
 	}
 }
 
+// SetAiling tells the queue which members half work. Starts pass them over, and every node hears of them.
+func (q *Queue) SetAiling(members member.Set) { q.disks.Ailing = members }
+
 func (q *Queue) isMember(id member.ID) bool {
 	_, ok := q.hosts[id]
 	return ok
@@ -61,7 +64,9 @@ func (q *Queue) assessDisks(now time.Time) {
 			nodes = append(nodes, room.Node{ID: h.id, Host: q.hosts[h.id], Disk: h.Disk})
 		}
 	}
+	ailing := q.disks.Ailing
 	q.disks = room.Assess(nodes)
+	q.disks.Ailing = ailing
 	q.admission.Load.NoRoom = q.disks.Closed
 }
 

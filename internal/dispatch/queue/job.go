@@ -10,6 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
 )
 
 // tiers is the size of an array that wire.Tier indexes.
@@ -34,6 +35,8 @@ type job struct {
 	leases  []*lease
 	helper  *lease // makes the second part for leases[0]
 	claimed bool
+	// unrecorded is the claim, if its bytes may be served before it is committed.
+	unrecorded *saved.Claim
 
 	heap     *jobHeap // that it is in
 	heapAt   int

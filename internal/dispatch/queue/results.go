@@ -85,6 +85,7 @@ func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 		q.batch.pending[1] = append(q.batch.pending[1], p)
 	}
 	j.claimed = true
+	j.noteClaim(l, c)
 	q.hurry = q.hurry || j.want.priority.Awaited() && j.want.due.Sub(now) < slack/2
 }
 

@@ -36,7 +36,11 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 	o := wire.Overview{View: q.View(now), Need: q.admission.Need(), Given: q.admission.Given(now)}
 	o.Workers = q.summarizeGuests(now)
 	for _, h := range q.holders {
-		o.Nodes = append(o.Nodes, q.byID[h.id].state(now))
+		node := q.byID[h.id].state(now)
+		if node.Up && q.disks.Ailing.Has(h.id) {
+			node.Notice = cmp.Or(node.Notice, "it keeps answering late, so viewers and copies go elsewhere: check its network, CPU and disk")
+		}
+		o.Nodes = append(o.Nodes, node)
 	}
 	slices.SortFunc(o.Nodes, func(a, b wire.NodeState) int { return cmp.Compare(a.ID, b.ID) })
 	for priority, count := range q.queued {

@@ -64,7 +64,7 @@ func (w *worker) fault(now time.Time) string {
 
 // assess decides whether a worker can be given work, and brings the queue's totals in line.
 func (q *Queue) assess(now time.Time, w *worker) {
-	if now.Sub(w.heard) >= doubtAfter {
+	if now.Sub(w.heard) >= doubtAfter || q.disks.Ailing.Has(w.id) {
 		w.doubted = now
 	}
 	slots, offers := 0, []string(nil)

@@ -179,6 +179,8 @@ type Answers struct {
 	// waited for. A player may ask for several at once, each at another origin.
 	Follow []media.Key `cbor:"7,keyasint,omitempty"`
 	Caps   []Cap       `cbor:"10,keyasint,omitempty"`
+	// Unrecorded lists the restated segments that members have made and stored in this epoch, and that wait for their commit.
+	Unrecorded []saved.Claim `cbor:"50,keyasint,omitempty"`
 }
 
 // SlightHoldUp is the time that a start can lose, and still be counted on to come in time.

@@ -126,10 +126,12 @@ func (s *Service) distance(id member.ID) int {
 		return 3
 	case s.shunned.Has(id):
 		return 2
-	case id != s.cfg.Self:
-		return 1
-	default:
+	case id == s.cfg.Self:
 		return 0
+	case s.cfg.Room().Ailing.Has(id):
+		return 2
+	default:
+		return 1
 	}
 }
 

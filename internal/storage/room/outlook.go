@@ -34,6 +34,8 @@ type Outlook struct {
 	Short member.Set `cbor:"5,keyasint,omitempty"`
 	Roomy member.Set `cbor:"6,keyasint,omitempty"`
 
+	// Ailing nodes keep answering late, for their links, cores or disks. Copies go to others first.
+	Ailing member.Set `cbor:"20,keyasint,omitempty"`
 	// Refusal says why no segment can be saved now, or is empty.
 	Refusal string `cbor:"7,keyasint,omitempty"`
 	// Closed says that new viewers may add no segments, so that those who are watching can finish.

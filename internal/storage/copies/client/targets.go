@@ -41,7 +41,7 @@ func (p *placement) standing(id member.ID) standing {
 	switch {
 	case p.closed(id) || !p.cfg.Up(id):
 		return unfit
-	case p.shunned.Has(id) || p.cfg.Room().Short.Has(id):
+	case p.shunned.Has(id), p.cfg.Room().Ailing.Has(id), p.cfg.Room().Short.Has(id):
 		return doubtful
 	default:
 		return sound
