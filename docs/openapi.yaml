@@ -1,454 +1,847 @@
+# Generated from internal/operate/api. Change that, and run: go test ./test/docs -run OpenAPI -update
 openapi: 3.0.3
 info:
-  title: wick's titles
+  title: wick
   version: "1"
   description: >
-    What a content management system needs. Every node serves it, to the admin token and to tokens
-    from `wick token create`. Fields may be added to any answer. Every change is durable once it is
-    answered, and safe to repeat after a 503. The answer to every GET has the header `Wick-Place`. A change
-    that would release a title, lift or widen its dates, replace or delete its media, or undelete it must send
-    that back, and then undoes nothing that was decided since.
+    Every node serves the whole API. Times are in seconds unless a field's name says otherwise, and fields may be added
+    to any answer. A parameter or a field that a request does not take is refused.
+    Every change is durable once it is answered, and safe to repeat after a 503.
+    The answer to every GET has the header `Wick-Place`. A change that would release a title, lift or widen its dates,
+    replace or delete its media, or undelete it must send that back, and then undoes nothing that was decided since.
+    The URLs that viewers use are in http.md.
 security: [{token: []}]
 paths:
+  /readyz:
+    get:
+      operationId: getReady
+      tags: [Monitoring]
+      summary: Says whether the node has caught up and serves
+      security: []
+      responses:
+        "200": {description: It does., content: {text/plain: {}}}
+        "503": {description: "It does not, for this reason.", content: {text/plain: {}}}
+  /metrics:
+    get:
+      operationId: getMetrics
+      tags: [Monitoring]
+      summary: Gives the node's metrics, for Prometheus
+      security: []
+      responses:
+        "200": {description: OK, content: {text/plain: {}}}
   /api/v1/titles:
     get:
       operationId: listTitles
-      summary: List titles, most popular first
+      tags: [Titles]
+      summary: Lists titles, most popular first
+      description: It takes the admin token, or one with the role `titles`.
       parameters:
         - {name: after, in: query, schema: {type: string}, description: The previous page's `next`.}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50000, default: 100}}
+        - {name: limit, in: query, schema: {type: integer}, description: 'From 1 to 50,000. The default is 100.'}
         - {name: state, in: query, schema: {type: string, enum: [available, withdrawn, embargoed, expired]}, description: List only the titles in this state.}
-        - {name: health, in: query, schema: {type: string, enum: [broken]}, description: List only the revisions whose segments can't be made.}
-        - $ref: "#/components/parameters/stale"
+        - {name: health, in: query, schema: {type: string, enum: [broken]}, description: 'List only the revisions whose segments can''t be made, all on one page.'}
+        - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
       responses:
-        "200":
-          description: One page.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [titles, next]
-                properties:
-                  titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
-                  next: {type: string, description: Empty on the last page. A walk lists once each title that does not change meanwhile.}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/TitlePage'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/search:
     get:
       operationId: searchTitles
-      summary: Find the 50 most popular titles whose name or id holds every word
-      parameters: [{name: q, in: query, schema: {type: string, maxLength: 400}}]
+      tags: [Titles]
+      summary: Finds the 50 most popular titles whose name or id holds every word
+      description: It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: q, in: query, schema: {type: string}, description: Up to 400 characters.}
       responses:
-        "200":
-          description: The titles, and how many match in all.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [titles, matches]
-                properties:
-                  titles: {type: array, items: {$ref: "#/components/schemas/Title"}}
-                  matches: {type: integer}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Found'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/titles/{id}:
-    parameters: [{$ref: "#/components/parameters/id"}]
     get:
       operationId: getTitle
-      summary: See a title's source, tracks, revisions, size and health
+      tags: [Titles]
+      summary: Gives a title's source, tracks, revisions, size and health
+      description: In all paths, a title's id stands for its current revision, and one such as `film~1` names a revision. It takes the admin token, or one with the role `titles`.
       parameters:
-        - {$ref: "#/components/parameters/stale"}
-        - {name: down, in: query, description: "Nodes such as `n2,n3`, for `out_of_reach`.", schema: {type: string}}
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: stale, in: query, schema: {type: integer, enum: [1]}, description: 'Answer from this node''s ledger as it is, with no need of a majority while its read lease lasts.'}
+        - {name: down, in: query, schema: {type: string}, description: 'Nodes such as `n2,n3`, for `out_of_reach`.'}
       responses:
-        "200": {$ref: "#/components/responses/Title"}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Title'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
     put:
       operationId: putTitle
-      parameters: &change
-        - $ref: "#/components/parameters/place"
-        - $ref: "#/components/parameters/idempotencyKey"
-      summary: Add or change a title
-      description: It needs `source`, and answers once that has been probed. With `duration` alone, the admin token makes a stand-in.
-      requestBody: {$ref: "#/components/requestBodies/TitleChange"}
+      tags: [Titles]
+      summary: Adds or changes a title
+      description: It needs `source`, and answers once that has been read, with 201 if the title is new. With `duration` alone, the admin token makes a stand-in. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/TitleChange'}}}}
       responses:
-        "200": {$ref: "#/components/responses/Title"}
-        "201": {$ref: "#/components/responses/Title"}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ChangedTitle'}}}}
+        "201": {description: Created, content: {application/json: {schema: {$ref: '#/components/schemas/ChangedTitle'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
     patch:
       operationId: patchTitle
-      parameters: *change
-      summary: Change a title that exists
-      requestBody: {$ref: "#/components/requestBodies/TitleChange"}
+      tags: [Titles]
+      summary: Changes a title that exists
+      description: During an upgrade it can only take the title down. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/TitleChange'}}}}
       responses:
-        "200": {$ref: "#/components/responses/Title"}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ChangedTitle'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
     delete:
       operationId: deleteTitle
-      parameters: *change
-      summary: Delete a title for good, or one revision that has been replaced
+      tags: [Titles]
+      summary: Deletes a title for good, or one revision that has been replaced
+      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
       responses:
-        "200": {$ref: "#/components/responses/IDs"}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/titles/{id}/tracks:
-    parameters: [{$ref: "#/components/parameters/id"}]
-    post:
-      operationId: addTrack
-      parameters: *change
-      summary: Add subtitles or audio from a file, as a new revision that keeps the other tracks
-      description: It answers once the file has been read. Adding the same file again only sets its labels and its place. A file that can't be read just now gets 424.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [source]
-              additionalProperties: false
-              properties:
-                source: {type: string, description: An absolute path or a URL.}
-                language: &language {type: string, description: "A tag such as `pt-BR`, or `und` for none. A new track needs one, unless its file has one."}
-                name: &trackName {type: string, maxLength: 80, description: "If empty, the track is called after its language and role."}
-                role: &role {type: string, enum: [main, dub, commentary, description, captions]}
-                default: {type: boolean}
-                forced: {type: boolean}
-      responses:
-        "200": {$ref: "#/components/responses/TrackResult"}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/titles/{id}/tracks/{track}:
-    parameters:
-      - {$ref: "#/components/parameters/id"}
-      - {name: track, in: path, required: true, description: "A rendition such as `audio2`, or a language that only one track has.", schema: {type: string}}
-    patch:
-      operationId: setTrack
-      parameters: *change
-      summary: Change a track's labels, as a new revision
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              description: A field that is left out keeps its value.
-              additionalProperties: false
-              properties:
-                language: *language
-                name: *trackName
-                role: *role
-                default: {type: boolean}
-                forced: {type: boolean}
-      responses:
-        "200": {$ref: "#/components/responses/TrackResult"}
-        default: {$ref: "#/components/responses/Refusal"}
-    delete:
-      operationId: removeTrack
-      parameters: *change
-      summary: Take a track out of a title, as a new revision
-      description: It needs `Wick-Place`. The track's bytes go with the last revision that lists it.
-      responses:
-        "200": {$ref: "#/components/responses/TrackResult"}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/titles/{id}/jobs:
-    parameters: [{$ref: "#/components/parameters/id"}]
     get:
       operationId: listJobs
-      summary: List a title's segments that are queued or being encoded
+      tags: [Titles]
+      summary: Lists a title's segments that are queued or being encoded
+      description: It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
       responses:
-        "200":
-          description: The segments.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [jobs]
-                properties:
-                  jobs:
-                    type: array
-                    items:
-                      type: object
-                      required: [rendition, index, class]
-                      properties:
-                        rendition: {type: string}
-                        index: {type: integer}
-                        class: {type: string, example: playback}
-                        node: {type: string, description: Absent while it is queued.}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Jobs'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/segments/{id}/{rendition}/{index}:
     get:
       operationId: getSegment
-      summary: See whether a segment is saved, without starting an encode
-      parameters:
-        - $ref: "#/components/parameters/id"
-        - {name: rendition, in: path, required: true, schema: {type: string, example: 720p}}
-        - {name: index, in: path, required: true, schema: {type: integer, minimum: 0}}
-      responses:
-        "200":
-          description: An unsaved segment has only `saved`, which is then never stale.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [saved]
-                properties:
-                  saved: {type: boolean}
-                  sha256: {type: string}
-                  size: {type: integer}
-                  epoch: {type: integer}
-                  holders: {type: array, items: {type: string}}
-                  archived: {type: boolean, description: The archive has the segment. It may then have no holders.}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/catalog:
-    post:
-      operationId: importCatalog
-      summary: Import a catalogue, and wait for it
-      description: >
-        With `Accept: application/x-ndjson`, the answer is a line with `probed` and `sources` for each
-        source, and then a line with `result` or `failure`.
-      parameters: &importParameters
-        - {name: base, in: query, allowEmptyValue: true, schema: {type: string}, description: The folder in which relative sources lie.}
-        - {name: prefix, in: query, schema: {type: string}, description: An s3 URL whose videos are imported in place of a body.}
-        - {name: profile, in: query, schema: {type: string}, description: "In place of a body, the titles that have an earlier definition of this profile. Each gets the present one."}
-        - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
-        - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
-        - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
-        - {name: reencode, in: query, schema: {type: boolean}, description: "With replace, the same media becomes a new revision too."}
-        - {name: dry_run, in: query, schema: {type: boolean}, description: "Say what would change, and change nothing."}
-        - {name: stage, in: query, schema: {type: boolean}, description: "Like replace, but viewers get no new revision until it is promoted."}
-        - name: Wick-Protect
-          in: header
-          description: Encrypts the titles from their first moment.
-          content: {application/json: {schema: {$ref: "#/components/schemas/Protect"}}}
-        - {name: defaults, in: query, schema: {type: boolean}, description: "Import as `wick up --catalog` does. Known titles keep their names, popularity and dates, and get only a date that they never had."}
-        - $ref: "#/components/parameters/place"
-        - $ref: "#/components/parameters/idempotencyKey"
-      requestBody: {$ref: "#/components/requestBodies/Catalog"}
-      responses:
-        "200":
-          description: What the import did.
-          content:
-            application/json: {schema: {$ref: "#/components/schemas/ImportResult"}}
-            application/x-ndjson: {}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/imports:
-    post:
-      operationId: startImport
-      summary: Import a catalogue in the background
-      description: Whatever is decided about a title after this request stands. The import fails if its token is revoked meanwhile.
-      parameters: *importParameters
-      requestBody: {$ref: "#/components/requestBodies/Catalog"}
-      responses:
-        "202": {$ref: "#/components/responses/Import"}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/imports/{id}:
-    get:
-      operationId: getImport
-      summary: Follow an import through any node
-      description: After a 404, its node has restarted. Start it again, and other nodes keep what they have probed. A node forgets an import that has ended only once later ones, and the titles that their results list, number 1,000,000.
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
-      responses:
-        "200": {$ref: "#/components/responses/Import"}
-        default: {$ref: "#/components/responses/Refusal"}
-    delete:
-      operationId: cancelImport
-      summary: Stop an import
-      description: The titles that have gone in stay. The state is still `running` if the import is committing some, and it ends after that.
-      parameters: [{name: id, in: path, required: true, schema: {type: string}}]
-      responses:
-        "200": {$ref: "#/components/responses/Import"}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/imports/{id}/titles:
-    get:
-      operationId: getImportTitles
-      summary: See how far an import has come with each row that has a source
+      tags: [Titles]
+      summary: Says whether a segment is saved, without starting an encode
+      description: The rendition is like `720p`, and the index counts from 0. It takes the admin token, or one with the role `titles`.
       parameters:
         - {name: id, in: path, required: true, schema: {type: string}}
-        - {name: offset, in: query, schema: {type: integer, minimum: 0, default: 0}}
-        - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 10000, default: 1000}}
+        - {name: rendition, in: path, required: true, schema: {type: string}}
+        - {name: index, in: path, required: true, schema: {type: string}}
       responses:
-        "200":
-          description: The most popular come first.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [titles, total]
-                properties:
-                  total: {type: integer}
-                  titles:
-                    type: array
-                    items:
-                      type: object
-                      required: [id, state]
-                      properties:
-                        id: {type: string}
-                        state:
-                          type: string
-                          enum: [waiting, reading, read, imported, bad, not_imported]
-                          description: A title that is `read` waits to be committed. It is `not_imported` if the import ended first, or was a dry run.
-                        bytes_read: {type: integer}
-                        size: {type: integer, description: "Of its source, once that is being read."}
-                        cause: {type: string, description: Why the row is bad.}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/catalog/withdraw:
-    post:
-      operationId: withdrawTitles
-      parameters: *change
-      summary: Stop titles from playing
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: &allOrNone
-        "200": {$ref: "#/components/responses/IDs"}
-        default: {$ref: "#/components/responses/Refusal"}
-  /api/v1/catalog/release:
-    post:
-      operationId: releaseTitles
-      parameters: *change
-      summary: Let withdrawn titles play again
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: *allOrNone
-  /api/v1/catalog/protect:
-    post:
-      operationId: protectTitles
-      parameters: *change
-      summary: Serve titles only encrypted
-      description: >
-        Every other URL of the titles stops working. A key server that fails gives 424, and nothing is changed.
-        To replace a title's keys needs a place.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              allOf:
-                - $ref: "#/components/schemas/Protect"
-                - {type: object, required: [ids], properties: {ids: {type: array, items: {type: string}, minItems: 1, maxItems: 50000}}}
-      responses: *allOrNone
-  /api/v1/catalog/unprotect:
-    post:
-      operationId: unprotectTitles
-      parameters: *change
-      summary: Serve protected titles in clear again
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: *allOrNone
-  /api/v1/catalog/promote:
-    post:
-      operationId: promoteTitles
-      parameters: *change
-      summary: Give new viewers the staged revisions of up to 500 titles
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: *allOrNone
-  /api/v1/catalog/discard:
-    post:
-      operationId: discardStaged
-      parameters: *change
-      summary: Delete the staged revisions of up to 500 titles
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: *allOrNone
-  /api/v1/catalog/delete:
-    post:
-      operationId: deleteTitles
-      parameters: *change
-      summary: Delete titles, or revisions that have been replaced, for good
-      description: Every id is checked first. However many there are, a failure leaves all of them deleted or none.
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: *allOrNone
-  /api/v1/warm:
-    post:
-      operationId: warmTitles
-      parameters: *change
-      summary: Pin titles at the head of prewarm, in this order
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: *allOrNone
-  /api/v1/warm/cancel:
-    post:
-      operationId: unpinTitles
-      parameters: *change
-      summary: Unpin titles
-      requestBody: {$ref: "#/components/requestBodies/IDs"}
-      responses: *allOrNone
-  /api/v1/catalog/deletions:
-    get:
-      operationId: getDeletions
-      summary: See what is left of deleted titles
-      responses:
-        "200":
-          description: The last copy and record are gone when `revisions` is 0. That leaves out any `lost_folders`, which no wait would clear.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [revisions, nodes]
-                properties:
-                  revisions: {type: integer}
-                  nodes: {type: array, items: {type: string}, description: Those that may still have copies.}
-                  archive: {type: boolean, description: The archive may still have copies.}
-                  working: {type: boolean, description: Absent once all is erased but the `remains`.}
-                  remains:
-                    type: array
-                    description: What could not be erased from each folder of the archive. wick goes on trying.
-                    items:
-                      type: object
-                      required: [folder, objects, reason]
-                      properties:
-                        folder: {type: string}
-                        revisions: {type: array, items: {type: string}, description: Absent if it may be any that was deleted.}
-                        objects: {type: integer, description: "Those that were seen, with their old versions."}
-                        reason: {type: string}
-                  lost_folders:
-                    type: array
-                    description: Folders that a node started without, or that left with a removed node. If they still exist, they may have copies.
-                    items:
-                      type: object
-                      required: [node, reason]
-                      properties:
-                        node: {type: string}
-                        revisions: {type: array, items: {type: string}, description: Absent if it may be any that was deleted.}
-                        reason: {type: string}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Segment'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/place:
     post:
       operationId: takePlace
-      summary: Take a place without reading anything
-      description: It is what the header `Wick-Place` of a read would have.
+      tags: [Titles]
+      summary: Gives what the header `Wick-Place` of a read would have
+      description: It takes the admin token, or one with the role `titles`.
       responses:
-        "200":
-          description: The place.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [place]
-                properties:
-                  place: {type: string}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Place'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/withdraw:
+    post:
+      operationId: withdrawTitles
+      tags: [Many titles at once]
+      summary: Stops titles from playing
+      description: It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/release:
+    post:
+      operationId: releaseTitles
+      tags: [Many titles at once]
+      summary: Lets withdrawn titles play again
+      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/protect:
+    post:
+      operationId: protectTitles
+      tags: [Many titles at once]
+      summary: Serves titles only encrypted
+      description: Every other URL of theirs stops working. A key server that fails gives 424, and nothing is changed. To replace a title's keys needs `Wick-Place`. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ProtectRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/unprotect:
+    post:
+      operationId: unprotectTitles
+      tags: [Many titles at once]
+      summary: Serves protected titles in clear again
+      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/promote:
+    post:
+      operationId: promoteTitles
+      tags: [Many titles at once]
+      summary: Gives new viewers the staged revisions of up to 500 titles
+      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/discard:
+    post:
+      operationId: discardStaged
+      tags: [Many titles at once]
+      summary: Deletes the staged revisions of up to 500 titles
+      description: It needs `Wick-Place`. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/delete:
+    post:
+      operationId: deleteTitles
+      tags: [Many titles at once]
+      summary: Deletes titles, or revisions that have been replaced, for good
+      description: It needs `Wick-Place`. Every id is checked first, and a failure leaves all of them deleted or none. It takes the admin token, or one with the role `titles`. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/IDs'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog/deletions:
+    get:
+      operationId: getDeletions
+      tags: [Many titles at once]
+      summary: Says what is left of deleted titles
+      description: The last copy and record are gone when `revisions` is 0. That leaves out any `lost_folders`, which no wait would clear. It takes the admin token, or one with the role `titles`.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Deleting'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/warm:
+    post:
+      operationId: warmTitles
+      tags: [Many titles at once]
+      summary: Pins up to 10,000 titles at the head of prewarm, in this order
+      description: It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/warm/cancel:
+    post:
+      operationId: unpinTitles
+      tags: [Many titles at once]
+      summary: Takes titles off the head of prewarm
+      description: It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/IDs'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/titles/{id}/tracks:
+    post:
+      operationId: addTrack
+      tags: [Tracks and ladders]
+      summary: Adds subtitles or audio from a file, as a new revision that keeps the other tracks
+      description: It answers once the file has been read. Adding the same file again only sets its labels and its place. A file that can't be read just now gets 424. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/NewTrack'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/TrackResult'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/titles/{id}/tracks/{track}:
+    patch:
+      operationId: setTrack
+      tags: [Tracks and ladders]
+      summary: Changes a track's labels, as a new revision
+      description: The track is a rendition such as `audio2`, or a language that only one track has. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: track, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/TrackLabels'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/TrackResult'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    delete:
+      operationId: removeTrack
+      tags: [Tracks and ladders]
+      summary: Takes a track out of a title, as a new revision
+      description: It needs `Wick-Place`. The track's bytes go with the last revision that lists it. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: track, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/TrackResult'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/profiles:
+    get:
+      operationId: listProfiles
+      tags: [Tracks and ladders]
+      summary: Lists the named ladders
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Profiles'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/profiles/{name}:
+    put:
+      operationId: setProfile
+      tags: [Tracks and ladders]
+      summary: Defines a ladder
+      description: It changes no title until that is imported again. It takes the admin token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ProfileDefinition'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/NamedProfile'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    delete:
+      operationId: deleteProfile
+      tags: [Tracks and ladders]
+      summary: Forgets a ladder
+      description: Its titles keep their tracks. It takes the admin token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/catalog:
+    post:
+      operationId: importCatalog
+      tags: [Imports]
+      summary: Imports a catalogue, and waits for it
+      description: 'With `Accept: application/x-ndjson`, the answer is lines of progress, and then a line with `result` or `failure`. It takes the admin token, or one with the role `titles`.'
+      parameters:
+        - {name: base, in: query, schema: {type: string}, description: The folder in which relative sources lie.}
+        - {name: prefix, in: query, schema: {type: string}, description: An s3 URL whose videos are imported in place of a body.}
+        - {name: profile, in: query, schema: {type: string}, description: 'In place of a body, the titles that have an earlier definition of this profile. Each gets the present one.'}
+        - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
+        - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
+        - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
+        - {name: reencode, in: query, schema: {type: boolean}, description: 'With `replace`, the same media becomes a new revision too.'}
+        - {name: dry_run, in: query, schema: {type: boolean}, description: 'Say what would change, and change nothing.'}
+        - {name: stage, in: query, schema: {type: boolean}, description: 'Like `replace`, but viewers get no new revision until it is promoted.'}
+        - {name: defaults, in: query, schema: {type: boolean}, description: 'Import as `wick up --catalog` does. Known titles keep their names, popularity and dates, and get only a date that they never had.'}
+        - {$ref: '#/components/parameters/protect'}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: false, content: {text/csv: {schema: {type: string, description: A catalogue of up to 32 MiB.}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ImportResult'}}, application/x-ndjson: {schema: {type: string, description: Each line is an ImportEvent.}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/imports:
+    post:
+      operationId: startImport
+      tags: [Imports]
+      summary: Imports a catalogue in the background
+      description: Whatever is decided about a title after this request stands. The import fails if its token is revoked meanwhile. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: base, in: query, schema: {type: string}, description: The folder in which relative sources lie.}
+        - {name: prefix, in: query, schema: {type: string}, description: An s3 URL whose videos are imported in place of a body.}
+        - {name: profile, in: query, schema: {type: string}, description: 'In place of a body, the titles that have an earlier definition of this profile. Each gets the present one.'}
+        - {name: replace, in: query, schema: {type: boolean}, description: Other media under a known id becomes a new revision.}
+        - {name: undelete, in: query, schema: {type: boolean}, description: Deleted ids come back as new revisions.}
+        - {name: skip_bad, in: query, schema: {type: boolean}, description: Import the good rows and list the rest.}
+        - {name: reencode, in: query, schema: {type: boolean}, description: 'With `replace`, the same media becomes a new revision too.'}
+        - {name: dry_run, in: query, schema: {type: boolean}, description: 'Say what would change, and change nothing.'}
+        - {name: stage, in: query, schema: {type: boolean}, description: 'Like `replace`, but viewers get no new revision until it is promoted.'}
+        - {name: defaults, in: query, schema: {type: boolean}, description: 'Import as `wick up --catalog` does. Known titles keep their names, popularity and dates, and get only a date that they never had.'}
+        - {$ref: '#/components/parameters/protect'}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: false, content: {text/csv: {schema: {type: string, description: A catalogue of up to 32 MiB.}}}}
+      responses:
+        "202": {description: Accepted, content: {application/json: {schema: {$ref: '#/components/schemas/Import'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    get:
+      operationId: listImports
+      tags: [Imports]
+      summary: Lists the imports that any node is running
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Imports'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/imports/{id}:
+    get:
+      operationId: getImport
+      tags: [Imports]
+      summary: Follows an import through any node
+      description: 'After a 404, its node has restarted: start it again, and other nodes keep what they have read. A node forgets an import that has ended only once later ones, and the titles that their results list, number 1,000,000. It takes the admin token, or one with the role `titles`.'
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Import'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    delete:
+      operationId: cancelImport
+      tags: [Imports]
+      summary: Stops an import
+      description: The titles that have gone in stay. The state is still `running` if the import is committing some, and it ends after that. It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Import'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/imports/{id}/titles:
+    get:
+      operationId: getImportTitles
+      tags: [Imports]
+      summary: Says how far an import has come with each row that has a source
+      description: It takes the admin token, or one with the role `titles`.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: offset, in: query, schema: {type: integer}, description: How many to skip.}
+        - {name: limit, in: query, schema: {type: integer}, description: 'From 1 to 10,000. The default is 1,000.'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ImportTitles'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/sign:
+    post:
+      operationId: signTitle
+      tags: [Signed URLs]
+      summary: Gives the signed path of a title
+      description: It takes the admin token, or one with the role `sign`.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/SignRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Signed'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/titles/{id}/preview:
+    get:
+      operationId: signForThisNode
+      tags: [Signed URLs]
+      summary: Gives a path that works for 15 minutes, on this node alone
+      description: It needs no majority. It takes the admin token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Signed'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/keys:
+    get:
+      operationId: listKeys
+      tags: [Signed URLs]
+      summary: Lists the signing keys
+      description: It takes the admin token.
+      parameters:
+        - {name: secrets, in: query, schema: {type: integer, enum: [1]}, description: Give their secrets too.}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Keys'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/keys/rotate:
+    post:
+      operationId: rotateKeys
+      tags: [Signed URLs]
+      summary: Brings in a new signing key
+      description: It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: false, content: {application/json: {schema: {$ref: '#/components/schemas/RotateRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/Keys'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/webhooks:
+    get:
+      operationId: listWebhooks
+      tags: [Webhooks]
+      summary: Lists the webhooks, and says why any fails
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Webhooks'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/webhooks/{name}:
+    post:
+      operationId: addWebhook
+      tags: [Webhooks]
+      summary: Has a URL told of changes to titles
+      description: Only this answer has the secret that signs its events. It takes the admin token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/WebhookRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Webhook'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+      callbacks: {event: {$ref: '#/components/callbacks/event'}}
+    delete:
+      operationId: removeWebhook
+      tags: [Webhooks]
+      summary: Ends a webhook, and its undelivered events
+      description: It takes the admin token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/tokens:
+    get:
+      operationId: listTokens
+      tags: [Tokens and the secret]
+      summary: Lists every token but the admin's
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/NamedTokens'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/tokens/{name}:
+    post:
+      operationId: createToken
+      tags: [Tokens and the secret]
+      summary: Makes a token that has one role
+      description: It takes the admin token.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {name: role, in: query, schema: {type: string, enum: [titles, sign, worker]}, description: The default is `titles`.}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Token'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    delete:
+      operationId: revokeToken
+      tags: [Tokens and the secret]
+      summary: Ends a named token, and lists the others
+      description: It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/NamedTokens'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/token/rotate:
+    post:
+      operationId: rotateToken
+      tags: [Tokens and the secret]
+      summary: Gives a new admin token
+      description: It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: false, content: {application/json: {schema: {$ref: '#/components/schemas/RotateRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{$ref: '#/components/schemas/Token'}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/authorities:
+    post:
+      operationId: trustAuthority
+      tags: [Tokens and the secret]
+      summary: Has every node accept the certificates of a further authority
+      description: It is the first step of `wick secret rotate`, and needs the operator's cluster file too. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/AuthorityRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{type: object}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    put:
+      operationId: keepAuthority
+      tags: [Tokens and the secret]
+      summary: Ends all other authorities, and rotates the admin token and the signing keys
+      description: It is the last step of `wick secret rotate`, and needs the operator's cluster file too. It takes the admin token. It answers once the change holds on every node, so allow it a minute.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/AuthorityRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{type: object}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
   /api/v1/status:
     get:
       operationId: getStatus
-      summary: See the cluster as this node knows it
+      tags: [Monitoring]
+      summary: Gives the coordinator, its epoch and a few counts
+      description: It needs no majority while the node's read lease lasts. It takes the admin token, or one with the role `titles`.
       responses:
-        "200":
-          description: It needs no majority while the node's read lease lasts.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [node, coordinator, epoch, nodes_up, nodes, workers, leases, under_replicated]
-                properties:
-                  node: {type: string}
-                  coordinator: {type: string, description: Empty while there is none.}
-                  epoch: {type: integer}
-                  nodes_up: {type: integer}
-                  nodes: {type: integer}
-                  workers: {type: integer, description: Workers that are up. They are not among the nodes.}
-                  leases: {type: integer}
-                  under_replicated: {type: integer}
-        default: {$ref: "#/components/responses/Refusal"}
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Status'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/cluster:
+    get:
+      operationId: getCluster
+      tags: [Monitoring]
+      summary: Gives what `wick status` shows
+      description: It takes the admin token.
+      parameters:
+        - {name: health, in: query, schema: {type: integer, enum: [1]}, description: 'Ask every node, for `setbacks`, `unreached` and `attention`.'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Cluster'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/node:
+    get:
+      operationId: getNode
+      tags: [Monitoring]
+      summary: Describes the node that answers
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Process'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/workers:
+    get:
+      operationId: listWorkers
+      tags: [Monitoring]
+      summary: Lists the workers that are up
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Workers'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/starts:
+    get:
+      operationId: getStarts
+      tags: [Monitoring]
+      summary: Gives the start times of the last five minutes
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Starts'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/story:
+    get:
+      operationId: getStory
+      tags: [Monitoring]
+      summary: Gathers one viewer's requests from all nodes, and says why it waited
+      description: It takes the admin token.
+      parameters:
+        - {name: viewer, in: query, schema: {type: string}, description: 'Its ticket, a URL with that, the id in that, its CMCD session id, or its IP address.'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Story'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/troubled-viewers:
+    get:
+      operationId: listTroubledViewers
+      tags: [Monitoring]
+      summary: Lists the last 100 viewers who were late, stalled or refused
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/TroubledViewers'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/nodes:
+    post:
+      operationId: addNode
+      tags: [Nodes]
+      summary: Adds a member
+      description: Leave its id out, since the cluster gives that. It takes the admin token.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Member'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Member'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/nodes/{id}:
+    delete:
+      operationId: removeNode
+      tags: [Nodes]
+      summary: Removes a member that has been drained
+      description: It takes the admin token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {name: force, in: query, schema: {type: integer, enum: [1]}, description: 'Remove a node that is down, whatever it holds.'}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/nodes/{id}/drain:
+    put:
+      operationId: drainNode
+      tags: [Nodes]
+      summary: Begins to move a node's copies to others
+      description: It takes the admin token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    delete:
+      operationId: undrainNode
+      tags: [Nodes]
+      summary: Puts a node back in service
+      description: It takes the admin token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/nodes/{id}/lost-folders:
+    delete:
+      operationId: forgetLostFolders
+      tags: [Nodes]
+      summary: Takes the operator's word that a node's lost folders are gone for good
+      description: It takes the admin token.
+      parameters:
+        - {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/node/restart:
+    post:
+      operationId: restartNode
+      tags: [Nodes]
+      summary: Restarts the node that answers, and describes the process that ends
+      description: It gives 409 if the others could not commit without it, and 503 if there is no coordinator. It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Process'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/prewarm/pause:
+    post:
+      operationId: pausePrewarm
+      tags: [Nodes]
+      summary: Stops background prewarm
+      description: It takes the admin token.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/prewarm/resume:
+    post:
+      operationId: resumePrewarm
+      tags: [Nodes]
+      summary: Resumes background prewarm
+      description: It takes the admin token.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/read-lease:
+    get:
+      operationId: getReadLease
+      tags: [Nodes]
+      summary: Gives the length of the read lease
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ReadLease'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    put:
+      operationId: setReadLease
+      tags: [Nodes]
+      summary: Sets the length of the read lease
+      description: It answers once no node holds a longer one. It takes the admin token.
+      parameters:
+        - {$ref: '#/components/parameters/place'}
+        - {$ref: '#/components/parameters/idempotencyKey'}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/ReadLease'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/ReadLease'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/ledger:
+    get:
+      operationId: getBackup
+      tags: [Backups and recovery]
+      summary: Gives a backup of the ledger
+      description: It takes the admin token.
+      responses:
+        "200": {description: OK, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: restoreBackup
+      tags: [Backups and recovery]
+      summary: Merges a backup into the ledger
+      description: Only the operator's cluster file opens one. It takes the admin token.
+      requestBody: {required: true, content: {application/octet-stream: {schema: {type: string, format: binary}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/RestoreResult'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/recovery:
+    get:
+      operationId: getRemains
+      tags: [Backups and recovery]
+      summary: Says what the node has of the ledger
+      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Remains'}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+    post:
+      operationId: acceptLoss
+      tags: [Backups and recovery]
+      summary: Has the node recover the cluster without a majority of folders
+      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
+      parameters:
+        - {name: others, in: query, schema: {type: integer, enum: [1]}, description: Nodes that are not among the members may still be running.}
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/MembersRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/recovery/found:
+    post:
+      operationId: foundCluster
+      tags: [Backups and recovery]
+      summary: Has a new node begin a cluster
+      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/MembersRequest'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/recovery/revoke:
+    post:
+      operationId: revokeOthers
+      tags: [Backups and recovery]
+      summary: Ends the certificate of every id up to the given one, unless it is a member's
+      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do.
+      requestBody: {required: true, content: {application/json: {schema: {$ref: '#/components/schemas/Member'}}}}
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {type: object}}}}
+        default: {$ref: '#/components/responses/Refusal'}
+  /api/v1/recovery/reopen:
+    post:
+      operationId: reopen
+      tags: [Backups and recovery]
+      summary: Has a recovered cluster serve media without a backup
+      description: It is for wick's own commands, which call the peer port with the operator's certificate. No token will do. It answers once the change holds on every node, so allow it a minute.
+      responses:
+        "200": {description: OK, content: {application/json: {schema: {allOf: [{type: object}, {$ref: '#/components/schemas/Unconfirmed'}]}}}}
+        default: {$ref: '#/components/responses/Refusal'}
 components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   parameters:
-    id:
-      name: id
-      in: path
-      required: true
-      description: A title's id stands for its current revision. An id such as `film~1` names one revision.
-      schema: {type: string}
     place:
       name: Wick-Place
       in: header
@@ -459,225 +852,317 @@ components:
       in: header
       description: A random name for this change. A repeat with the same token, key and request gets the first answer from any node, and changes nothing.
       schema: {type: string, maxLength: 255}
-    stale:
-      name: stale
-      in: query
-      description: Answer from this node's ledger as it is, with no need of a majority while its read lease lasts.
-      schema: {type: integer, enum: [1]}
-  requestBodies:
-    Catalog:
-      content:
-        text/csv: {schema: {type: string, description: Up to 32 MiB.}}
-    IDs:
-      required: true
-      content:
-        application/json: {schema: {$ref: "#/components/schemas/IDs"}}
-    TitleChange:
-      required: true
-      content:
-        application/json:
-          schema:
-            type: object
-            description: A field that is left out keeps its value.
-            additionalProperties: false
-            properties:
-              name: {type: string}
-              popularity: {type: number, minimum: 0}
-              source: {type: string, description: "An absolute path that every node can read, or an http, https or s3 URL. For a token for titles, it must lie below a `--source-prefix`."}
-              profile: {type: string, description: "The name of its ladder, or `standard`. It needs `source`."}
-              start: {type: number, description: "Seconds of the master to skip. It needs `source`, as do the next two, and 0 removes each."}
-              end: {type: number, description: The time in the master at which the title ends.}
-              loudness: {type: number, example: -23, description: The target in LUFS.}
-              cues: {type: array, items: {type: number}, description: Times in the master for advertisements. An empty list removes them.}
-              layout: {type: string, example: 5.1 stereo, description: "What the source's audio channels are, as in a catalogue. It needs `source`."}
-              duration: {type: number, description: The seconds of a stand-in title.}
-              available_from: {type: string, nullable: true, example: "2031-03-01T20:00:00+01:00", description: null removes the date.}
-              available_until: {type: string, nullable: true, example: "2031-12-31", description: A day alone is the last on which it plays.}
-              withdrawn: {type: boolean}
-              stage: {type: boolean, description: "Like replace, but viewers get no new revision until it is promoted."}
-              protect: {$ref: "#/components/schemas/Protect"}
-              replace: {type: boolean, description: Other media becomes a new revision. Without this it is refused with 409.}
-              reencode: {type: boolean, description: "With replace, the same media becomes a new revision too."}
-              undelete: {type: boolean, description: A deleted id comes back as a new revision. Without this it is refused with 409.}
+    protect:
+      name: Wick-Protect
+      in: header
+      description: Encrypts the titles from their first moment.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Protect'}}}
   responses:
     Refusal:
       description: >
-        400 or 413 for a bad request, 401 for a wrong or revoked token, 403 for a source or a stand-in that the token
-        may not import, 404 for no such title, 409 for a change that is not allowed, 412 for one that lost to a
-        decision after its place, 422 for an `Idempotency-Key` that named another request, 428 for a change that needs a place, 429 from a node whose imports
-        hold as many rows as it allows, and 503 from one that reaches no majority. The last two have `Retry-After`.
-      content:
-        application/json: {schema: {$ref: "#/components/schemas/Refusal"}}
-    Title:
-      description: The title in full. The status is 201 if it is new.
-      content:
-        application/json: {schema: {$ref: "#/components/schemas/Title"}}
-    TrackResult:
-      description: The title's tracks after the change.
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [id, revision, affected, tracks]
-            properties:
-              id: {type: string}
-              revision: {type: integer}
-              unchanged: {type: boolean, description: "The title was as wanted already, so there is no new revision."}
-              affected: {type: array, items: {$ref: "#/components/schemas/Track"}, description: "Those that were added, labelled or removed."}
-              tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
-              notes: {type: array, items: {type: string}}
-    IDs:
-      description: The change was made to all of these. After a 412 it was made to all but the `titles` that this lists, and after any other 4xx to none. After a 503 it may have been made, and is safe to repeat.
-      content:
-        application/json: {schema: {$ref: "#/components/schemas/IDs"}}
-    Import:
-      description: How far the import has come.
-      content:
-        application/json:
-          schema:
-            type: object
-            required: [id, state]
-            properties:
-              id: {type: string}
-              state: {type: string, enum: [running, done, failed, cancelled]}
-              sources: {type: integer}
-              probed: {type: integer, description: "The sources that have been read, or found bad."}
-              imported: {type: integer, description: The rows that are durable.}
-              bad: {type: integer}
-              bytes_read: {type: integer}
-              fraction: {type: number, description: "From 0 to 1. Each source has an equal share, which fills as it is read."}
-              result: {$ref: "#/components/schemas/ImportResult"}
-              failure: {$ref: "#/components/schemas/Refusal"}
+        400 or 413 for a bad request, 401 for a wrong or revoked token, 403 for what the token may not do or import,
+        404 for no such thing, 409 for a change that is not allowed, 412 for one that lost to a decision after its place,
+        422 for an `Idempotency-Key` that named another request, 424 for a file or a key server that failed,
+        428 for a change that needs a place, 429 from a node whose imports hold as many rows as it allows,
+        and 503 from one that reaches no majority. The last two have `Retry-After`.
+      content: {application/json: {schema: {$ref: '#/components/schemas/Error'}}}
+  callbacks:
+    event:
+      '{$request.body#/url}':
+        post:
+          summary: Tells a webhook how a title now stands
+          description: An event may come twice. One that a later state has replaced may not come at all.
+          security: []
+          parameters:
+            - {name: Webhook-Id, in: header, required: true, schema: {type: string}, description: The same for each attempt at one event.}
+            - {name: Webhook-Timestamp, in: header, required: true, schema: {type: integer}, description: The Unix time of this attempt.}
+            - {name: Webhook-Signature, in: header, required: true, schema: {type: string}, description: As Standard Webhooks defines it.}
+          requestBody:
+            required: true
+            content: {application/json: {schema: {$ref: '#/components/schemas/Event'}}}
+          responses:
+            2XX: {description: "The event is delivered, if this comes within 10 s."}
+            default: {description: The event is sent again.}
   schemas:
-    Refusal:
+    AuthorityRequest:
       type: object
-      required: [status, error]
+      description: A step in the rotation of the cluster's secret.
+      required: [authority]
       properties:
-        status: {type: integer}
-        error: {type: string}
-        token_salt: {type: string, description: "May come with a 401, for commands that have the operator's cluster file."}
-        token_sealed: {type: string, description: The same.}
-        token_check: {type: string, description: The same.}
-        titles: {type: array, items: {type: string}, description: "With a 412, the first 10,000 titles that keep what a later decision gave them."}
-        result: {$ref: "#/components/schemas/ImportResult"}
-    IDs:
+        authority: {type: string}
+        grace: {type: number, description: Seconds.}
+    BadRow:
       type: object
-      required: [ids]
+      description: A row that was left out.
+      required: [cause]
       properties:
-        ids: {type: array, minItems: 1, maxItems: 500000, items: {type: string}, description: "Up to 32 MiB. A pin takes 10,000."}
-        unconfirmed: &unconfirmed
-          type: array
-          readOnly: true
-          items: {type: string}
-          description: In the answer to a takedown during an upgrade, the nodes of the last release that have not said that they have it. One that is cut off may still serve the title.
-    Title:
+        line: {type: integer}
+        id: {type: string}
+        cause: {type: string}
+    BrokenTitle:
       type: object
-      description: Lists leave out the fields from `source` to `saved_bytes`.
+      description: A revision, and the lasting fault that a node met in its source.
+      required: [id, node, reason]
+      properties:
+        id: {type: string}
+        node: {type: string}
+        reason: {type: string}
+    ByClass:
+      type: object
+      description: A count for each class of work.
+      required: [playback, lookahead, prewarm]
+      properties:
+        playback: {type: integer}
+        lookahead: {type: integer}
+        prewarm: {type: integer}
+    Change:
+      type: object
+      description: What an import would do to one title.
+      required: [id, outcome]
+      properties:
+        id: {type: string}
+        outcome: {type: string, enum: [added, updated, replaced]}
+    ChangedTitle:
+      type: object
+      description: A title in full, after a change.
       required: [id, revision, name, duration, popularity, segments, segment_duration, state]
       properties:
         id: {type: string}
-        revision: {type: integer, minimum: 1}
+        revision: {type: integer}
         name: {type: string}
         duration: {type: number, description: Seconds.}
         popularity: {type: number}
-        segments: {type: integer, description: In each track.}
-        segment_duration: {type: number}
+        segments: {type: integer, description: In each rendition.}
+        segment_duration: {type: number, description: 'That of every segment but the last, in seconds.'}
         state: {type: string, enum: [available, withdrawn, embargoed, expired]}
         available_from: {type: string, format: date-time}
         available_until: {type: string, format: date-time}
         protected: {type: boolean, description: It plays only encrypted.}
         staged: {type: boolean, description: Only a preview plays this revision.}
         live_revision: {type: integer, description: The one that viewers get while another is staged.}
-        source: {type: string, description: Without its password and query.}
-        source_digested: {type: boolean, description: The source has been read through once.}
+        source: {type: string, description: Without password or query.}
+        source_digested: {type: boolean, description: 'Says that the source has been read through, so that a touch or a move costs nothing.'}
+        layout: {type: string, description: What its import was told of the source's audio channels.}
         profile: {type: string}
-        start: {type: number}
-        end: {type: number}
-        loudness: {type: number}
-        cues: {type: array, items: {type: number}}
-        layout: {type: string, description: What its import was told of the audio channels.}
+        start: {type: number, description: 'Seconds of the master to skip; in a change, this and the next two need a source, and 0 removes each.'}
+        end: {type: number, description: The second of the master at which the title ends.}
+        loudness: {type: number, description: 'The target in LUFS, such as -23.'}
+        cues: {type: array, items: {type: number}, description: 'Seconds of the master, for advertisements; an empty list removes them.'}
         encoder: {type: string}
-        tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
-        keys:
-          type: array
-          items:
-            type: object
-            required: [scheme, tracks, kid, systems]
-            properties:
-              scheme: {type: string, enum: [cbcs, cenc]}
-              tracks: {type: string, enum: [audio, sd, hd]}
-              kid: {type: string}
-              iv: {type: string, description: The constant IV of cbcs.}
-              systems: {type: array, items: {type: string}}
+        tracks: {type: array, items: {$ref: '#/components/schemas/Track'}}
+        keys: {type: array, items: {$ref: '#/components/schemas/KeyInUse'}}
         revisions: {type: array, items: {type: integer}, description: Those that are not deleted.}
-        saved:
-          type: object
-          description: For each track, a character a segment, which is 1 if it is saved.
-          additionalProperties: {type: string, pattern: "^[01]*$"}
-        unconfirmed: *unconfirmed
-        out_of_reach:
-          type: object
-          description: For each track, the saved segments that are not archived, and that only the nodes in `down` hold.
-          additionalProperties: {type: array, items: {type: integer}}
-        saved_segments: {type: integer, default: 0}
-        saved_bytes: {type: integer, format: int64, default: 0, description: Of one copy.}
-        health:
-          type: object
-          required: [state]
-          properties:
-            state:
-              type: string
-              enum: [ok, degraded, broken, unknown]
-              description: A degraded title lacks a second copy of some segments, and a broken one has segments that can't be made.
-            reason: {type: string, description: 'With `ok`, any gaps in the sound that the import missed.'}
-    Protect:
+        saved: {type: object, additionalProperties: {type: string}, description: 'Has, for each rendition, one character a segment: 1 if it is saved, else 0.'}
+        out_of_reach: {type: object, additionalProperties: {type: array, items: {type: integer}}, description: 'Has, for each rendition, the saved segments that only the nodes in the request''s "down" hold.'}
+        saved_segments: {type: integer}
+        saved_bytes: {type: integer, format: int64, description: Of one copy.}
+        health: {$ref: '#/components/schemas/Health'}
+        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it.'}
+    Cluster:
       type: object
-      description: Give either `keys` or `cpix`.
+      description: 'The full picture: the status, and every node.'
+      required: [node, coordinator, epoch, nodes_up, leases, under_replicated, workers, fleet, titles, saved_segments, prewarm_paused, restoring, version, newest_version, warming, profile, queued, claimed, door_closed, ladders, nodes, failures, history, room, read_lease_left]
       properties:
-        keys:
-          type: array
-          items:
-            type: object
-            description: Its values have 32 hexadecimal digits.
-            required: [kid, key]
-            properties:
-              tracks: {type: string, enum: [audio, sd, hd], description: Without this it is for all tracks that have no other key.}
-              kid: {type: string}
-              key: {type: string}
-              iv: {type: string}
-        cpix:
-          type: object
-          description: A key server that speaks SPEKE 2.
-          required: [url]
-          properties:
-            url: {type: string, description: "For a token for titles, it must lie below a `--source-prefix`."}
-            headers: {type: object, additionalProperties: {type: string}}
-            new_keys: {type: boolean, description: Ask even for a title that has keys from the same request.}
-        scheme: {type: string, enum: [cbcs, cenc, both], description: "The default is cbcs. With both, HLS has cbcs and DASH has cenc."}
-        systems:
-          type: array
-          description: The default is all, but without clearkey for a key server.
-          items: {type: string, enum: [widevine, playready, fairplay, clearkey]}
-    Track:
+        node: {type: string}
+        coordinator: {type: string}
+        epoch: {type: integer, format: int64}
+        nodes_up: {type: integer}
+        leases: {type: integer}
+        under_replicated: {type: integer}
+        workers: {type: integer}
+        fleet: {$ref: '#/components/schemas/Fleet'}
+        titles: {type: integer}
+        saved_segments: {type: integer, format: int64}
+        prewarm_paused: {type: boolean}
+        restoring: {type: boolean, description: 'A backup is being merged in, or was cut short.'}
+        recovered: {type: boolean, description: 'Says that the cluster went on after a loss, and `awaits_restore` that it serves no media yet.'}
+        awaits_restore: {type: boolean}
+        disputed: {type: array, items: {type: string}, description: 'Lists up to 1,000 titles that two ledgers decided differently, in an unknown order. The stricter value acts, and the cluster''s own media plays, until an operator decides again.'}
+        half_rotated: {type: boolean, description: 'Says that a rotation of the secret is under way, or was cut short.'}
+        failing_webhooks: {type: array, items: {type: string}, description: Names those that have an event which could not be delivered yet.}
+        removed_with_secret: {type: array, items: {type: string}, description: Lists the removed nodes whose cluster file still has the secret.}
+        blank: {type: boolean, description: Says that this node's ledger is empty.}
+        version: {type: integer, description: That of the formats that the cluster writes. It rises once every node reads a higher one. `newest_version` is the highest that the answering node reads.}
+        newest_version: {type: integer}
+        warming: {type: array, items: {type: string}, description: Lists the titles that are pinned at the head of prewarm and not yet whole.}
+        lost_folders: {type: array, items: {type: string}, description: 'Lists the nodes with a folder that is out of reach, and may have copies of deleted titles.'}
+        deleting: {allOf: [{$ref: '#/components/schemas/Deleting'}], description: 'Set until the last copy and record of every deleted title is gone, but for those.'}
+        profile: {$ref: '#/components/schemas/Profile'}
+        queued: {$ref: '#/components/schemas/ByClass'}
+        claimed: {type: number, description: The share of the live slots that admitted viewers need.}
+        door_closed: {type: boolean, description: Viewers who would add cold work are refused.}
+        ladders: {type: object, additionalProperties: {type: integer}, description: 'Counts the new viewers of about the last minute by the top of their ladder, such as "480p".'}
+        nodes: {type: array, items: {$ref: '#/components/schemas/Node'}}
+        failures: {type: array, items: {$ref: '#/components/schemas/Failure'}}
+        broken: {type: array, items: {$ref: '#/components/schemas/BrokenTitle'}, description: 'Lists the titles whose sources have failed, and are not proved mended.'}
+        suspect: {type: array, items: {type: string}, description: 'Lists the titles that a machine which made wrong bytes worked on, until they are encoded again.'}
+        unready: {type: string, description: '`unready`, `history` and `apart` are the answering node''s, as in Process.'}
+        history: {type: string}
+        apart: {type: array, items: {type: string}}
+        partial: {type: string, description: 'Says why the coordinator''s part (slots, queues, faults, failures) is missing, if it is.'}
+        room: {$ref: '#/components/schemas/Room'}
+        setbacks: {type: array, items: {$ref: '#/components/schemas/Setback'}, description: 'Only /api/v1/cluster?health=1 has these, since it asks every node.'}
+        unreached: {type: array, items: {type: string}, description: Nodes that the answering one can't reach.}
+        attention: {type: array, items: {type: string}, description: 'All that is wrong, gravest first.'}
+        read_lease_left: {type: number, description: The seconds for which the node that answers would go on serving without a majority.}
+    Deleting:
       type: object
-      required: [rendition, kind, id]
+      description: What is left of deleted titles.
+      required: [revisions, nodes]
       properties:
-        id: {type: string, example: film~k3v7q2m4x6b5n7rt, description: The name in the track's URLs. It stays for as long as its bytes do.}
-        source: {type: string, description: "Its file, if that is not the title's own."}
-        rendition: {type: string, example: audio1}
-        kind: {type: string, enum: [video, sound, subtitles]}
-        language: {type: string}
-        name: {type: string}
-        role: {type: string, enum: [commentary, description, captions, dub]}
-        default: {type: boolean}
-        forced: {type: boolean}
-        channels: {type: integer}
-        codec: {type: string}
-        standby: {type: boolean, description: It is offered only when slots are short.}
-        copied: {type: boolean, description: "It is the source's own, and takes no encode."}
+        revisions: {type: integer}
+        nodes: {type: array, items: {type: string}, description: Those that may still have copies.}
+        archive: {type: boolean, description: The archive may still have copies.}
+        working: {type: boolean, description: False once all is erased but the `remains`.}
+        remains: {type: array, items: {$ref: '#/components/schemas/Leftover'}}
+        lost_folders: {type: array, items: {$ref: '#/components/schemas/LostFolder'}, description: 'Given only at /catalog/deletions. The other fields say nothing of these folders, since no wait would end.'}
+    Entry:
+      type: object
+      description: One viewer's request, and one line of the access log. It holds no signature, ticket or query.
+      required: [v, time, node, method, status, wait_ms]
+      properties:
+        v: {type: integer}
+        time: {type: string, format: date-time, description: When the request arrived.}
+        node: {type: string}
+        viewer: {type: string, description: The id inside the viewer's ticket.}
+        session: {type: string, description: The player's CMCD session id.}
+        address: {type: string, description: 'The nearest that is no trusted proxy''s; of IPv6, the /64.'}
+        agent: {type: string, description: 'The User-Agent, only where a title is opened.'}
+        method: {type: string}
+        path: {type: string, description: From /titles/ onward; left out if it is not a path of wick's.}
+        status: {type: integer}
+        bytes: {type: integer, description: The reply's Content-Length.}
+        reason: {type: string, description: 'Why the request was refused, as in the metric wick_origin_refusals_total.'}
+        message: {type: string, description: The refusal in words.}
+        left: {type: boolean, description: The viewer hung up before the reply began.}
+        start: {type: string, description: 'Of a segment: warm if it was saved before the request, and else cold.'}
+        unsaved: {type: boolean, description: The segment was sent before it was saved.}
+        begins: {type: boolean, description: 'Playback begins with this segment, at the start or after a seek.'}
+        starved: {type: boolean, description: The player says that its buffer ran dry since its last request.}
+        buffer_ms: {type: number, description: What the player says that it has left to play.}
+        late: {type: boolean, description: 'Says that a start took longer than promised, or another request longer than the player''s buffer lasts.'}
+        wait_ms: {type: number, description: Until the reply began.}
+        send_ms: {type: number, description: From then until the network had taken all of it.}
+        queue_ms: {type: number, description: How long the segment's encode waited for a slot. That may have begun before the request.}
+        encode_ms: {type: number}
+        copy_ms: {type: number, description: To store the segment on two nodes.}
+        commit_ms: {type: number, description: To record it in the ledger.}
+        fetch_ms: {type: number, description: 'To read it from a disk, another node or the archive.'}
+    Error:
+      type: object
+      description: The body of every refusal.
+      required: [status, error]
+      properties:
+        status: {type: integer}
+        error: {type: string}
+        token_sealed: {type: string, format: byte, description: 'A random token, sealed to the operator.'}
+        token_salt: {type: string, description: Of a token that derives from the secret.}
+        token_check: {type: string, format: byte, description: The start of the token's SHA-256.}
+        titles: {type: array, items: {type: string}, description: 'Comes with a 412, and has the first 10,000 that keep what a later decision gave them.'}
+        result: {allOf: [{$ref: '#/components/schemas/ImportResult'}], description: Comes with a 412 if all the rest of an import went in.}
+    Event:
+      type: object
+      description: The body of a request to a webhook, in the form of Standard Webhooks.
+      required: [type, timestamp, data]
+      properties:
+        type: {type: string, enum: [title.ready, title.broken, title.warm, title.withdrawn, title.gone]}
+        timestamp: {type: string, format: date-time, description: When the coordinator noticed it.}
+        data: {$ref: '#/components/schemas/EventData'}
+    EventData:
+      type: object
+      description: Names the title that an event is about.
+      required: [id]
+      properties:
+        id: {type: string}
+        revision: {type: integer, description: 'Its newest, which may be staged.'}
+        reason: {type: string, description: 'Withdrawn, embargoed or expired; or what is wrong with its source.'}
+    Failure:
+      type: object
+      description: A segment that could not be made.
+      required: [segment, reason, retry_in]
+      properties:
+        segment: {type: string}
+        reason: {type: string}
+        retry_in: {type: number, description: Seconds.}
+    Finding:
+      type: object
+      description: One time that a viewer waited or was refused.
+      required: [time, kind, seconds, cause, text]
+      properties:
+        time: {type: string, format: date-time}
+        kind: {type: string, enum: [start, slow, stall, refusal]}
+        seconds: {type: number}
+        cause: {type: string, description: 'A refusal''s reason, or what took most of the time: admission, queue, encode, copy, commit, fetch, send, unmade (the segment did not come), node (the node itself), or elsewhere (wick answered in time).'}
+        text: {type: string}
+    Fleet:
+      type: object
+      description: Sums up the workers, of which there may be thousands.
+      required: [slots, busy, slots_wanted, out_of_service]
+      properties:
+        slots: {type: integer, description: Of the workers that are in service.}
+        busy: {allOf: [{$ref: '#/components/schemas/ByClass'}], description: Their slots in use.}
+        slots_wanted: {type: integer, description: What members and workers together would need to give every viewer the whole ladder.}
+        out_of_service: {type: integer}
+        examples: {type: array, items: {$ref: '#/components/schemas/Worker'}, description: Up to 64 of those that are out of service.}
+    Found:
+      type: object
+      description: The most popular of the titles that match a search.
+      required: [titles, matches]
+      properties:
+        titles: {type: array, items: {$ref: '#/components/schemas/Title'}}
+        matches: {type: integer}
+    GivenKey:
+      type: object
+      description: A content key that the caller has. Its values are hexadecimal.
+      required: [kid, key]
+      properties:
+        tracks: {type: string, enum: [audio, sd, hd], description: 'Audio, sd or hd. A key without it is for all the tracks that have no other.'}
+        kid: {type: string}
+        key: {type: string}
+        iv: {type: string}
+    Health:
+      type: object
+      description: Says whether a title is known to be in trouble.
+      required: [state]
+      properties:
+        state: {type: string, enum: [ok, degraded, broken, unknown], description: 'A degraded title lacks a second copy of some segments, and a broken one has segments that can''t be made.'}
+        reason: {type: string, description: 'With ok, any gaps in the audio that the import missed.'}
+    IDs:
+      type: object
+      description: Names titles. An id such as film~1 names one revision. A change is made to all of them. After a 412 it was made to all but the titles which that lists, and after any other 4xx to none. After a 503 it may have been made, and is safe to repeat.
+      required: [ids]
+      properties:
+        ids: {type: array, items: {type: string}, description: 'Up to 500,000, in up to 32 MiB.'}
+    Import:
+      type: object
+      description: An import that a node runs, or has run.
+      required: [id, state]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [running, done, failed, cancelled]}
+        sources: {type: integer}
+        probed: {type: integer, description: 'Those that have been read, or found bad.'}
+        imported: {type: integer, description: Those that are durable.}
+        bad: {type: integer}
+        bytes_read: {type: integer, format: int64}
+        fraction: {type: number, description: 'Goes from 0 to 1. Each source has an equal share of it, which fills as that is read.'}
+        result: {$ref: '#/components/schemas/ImportResult'}
+        failure: {$ref: '#/components/schemas/Error'}
+    ImportEvent:
+      type: object
+      description: One line of an import's report. The last has `result` or `failure`.
+      properties:
+        sources: {type: integer}
+        probed: {type: integer, description: 'Those that have been read, or found bad.'}
+        imported: {type: integer, description: Those that are durable.}
+        bad: {type: integer}
+        bytes_read: {type: integer, format: int64}
+        fraction: {type: number, description: 'Goes from 0 to 1. Each source has an equal share of it, which fills as that is read.'}
+        result: {$ref: '#/components/schemas/ImportResult'}
+        failure: {$ref: '#/components/schemas/Error'}
     ImportResult:
       type: object
-      description: Its lists end at 10,000.
+      description: Says what an import did. Its lists end at 10,000.
       required: [added, updated, unchanged, replaced, skipped]
       properties:
         added: {type: integer}
@@ -685,39 +1170,565 @@ components:
         unchanged: {type: integer}
         replaced: {type: integer}
         skipped: {type: integer}
-        unverified: {type: integer, description: Updated or unchanged titles whose sources are not yet known to have the same content.}
-        outdated: {type: integer, description: "Updated and unchanged titles that keep an earlier release's recipe, or that replace left with an older encoder."}
+        left_out: {type: array, items: {$ref: '#/components/schemas/BadRow'}}
+        taken: {type: array, items: {$ref: '#/components/schemas/Taken'}}
+        unverified: {type: integer, description: Counts the updated and unchanged titles whose source may have other content than before.}
+        outdated: {type: integer, description: 'Counts those that keep an earlier release''s recipe, or that a replacement left with an older encoder.'}
         outdated_ids: {type: array, items: {type: string}}
-        overtaken: {type: array, items: {type: string}, description: "Titles that keep a name, popularity or date that was set after the import's place. If the request named that place, the result comes inside a 412."}
-        differing: {type: integer, description: "With defaults, the titles that keep other values than their rows have."}
+        overtaken: {type: array, items: {type: string}, description: 'Has the titles that keep a name, popularity or date that was set after the import''s place.'}
+        differing: {type: integer, description: Counts the titles that an import of defaults left with other values than their rows have.}
         differing_ids: {type: array, items: {type: string}}
-        notes: {type: array, items: {type: string}, description: Columns and files that were passed over.}
-        changes:
-          type: array
-          description: What a dry run would do.
-          items:
-            type: object
-            required: [id, outcome]
-            properties:
-              id: {type: string}
-              outcome: {type: string, enum: [added, updated, replaced]}
-        left_out:
-          type: array
-          items:
-            type: object
-            required: [cause]
-            properties:
-              line: {type: integer}
-              id: {type: string}
-              cause: {type: string}
-        taken:
-          type: array
-          description: What each new revision has of its source.
-          items:
-            type: object
-            required: [id, revision, tracks]
-            properties:
-              id: {type: string}
-              revision: {type: integer}
-              tracks: {type: array, items: {$ref: "#/components/schemas/Track"}}
-              notes: {type: array, items: {type: string}, description: "Which streams were left out, and why."}
+        changes: {type: array, items: {$ref: '#/components/schemas/Change'}, description: Only of a dry run.}
+        notes: {type: array, items: {type: string}, description: Such as which columns or files were passed over.}
+    ImportTitle:
+      type: object
+      description: How far an import has come with one row.
+      required: [id, state]
+      properties:
+        id: {type: string}
+        state: {type: string, enum: [waiting, reading, read, imported, bad, not_imported], description: 'One that is read waits to be committed; one is not_imported if the import ended first, or was a dry run.'}
+        bytes_read: {type: integer, format: int64}
+        size: {type: integer, format: int64, description: 'Of its source, once that is being read.'}
+        cause: {type: string, description: Of a bad row.}
+    ImportTitles:
+      type: object
+      description: A run of an import's titles, in the order in which they are read.
+      required: [titles, total]
+      properties:
+        titles: {type: array, items: {$ref: '#/components/schemas/ImportTitle'}}
+        total: {type: integer}
+    Imports:
+      type: object
+      description: Lists those that are running.
+      required: [imports]
+      properties:
+        imports: {type: array, items: {$ref: '#/components/schemas/Import'}}
+        silent: {type: array, items: {type: string}, description: Names the nodes that did not say which they run.}
+    Job:
+      type: object
+      description: One such segment.
+      required: [rendition, index, class]
+      properties:
+        rendition: {type: string}
+        index: {type: integer}
+        class: {type: string, enum: [playback, lookahead, prewarm]}
+        node: {type: string, description: Empty while it is queued.}
+    Jobs:
+      type: object
+      description: Lists the segments of a title that are queued or being encoded.
+      required: [jobs]
+      properties:
+        jobs: {type: array, items: {$ref: '#/components/schemas/Job'}}
+    Key:
+      type: object
+      description: One signing key.
+      required: [id]
+      properties:
+        id: {type: string}
+        secret: {type: string, description: Hex; only if asked for.}
+        retires: {type: string, format: date-time}
+    KeyInUse:
+      type: object
+      description: What is public about one of a protected title's keys.
+      required: [scheme, tracks, kid, systems]
+      properties:
+        scheme: {type: string, enum: [cbcs, cenc]}
+        tracks: {type: string, enum: [audio, sd, hd]}
+        kid: {type: string}
+        iv: {type: string, description: Only cbcs has a constant one.}
+        systems: {type: array, items: {type: string}}
+    KeyServer:
+      type: object
+      description: Speaks SPEKE 2.
+      required: [url]
+      properties:
+        url: {type: string, description: 'For a token for titles, it must lie below a --source-prefix.'}
+        headers: {type: object, additionalProperties: {type: string}}
+        new_keys: {type: boolean, description: Asks even for a title that already has keys from the same request.}
+    Keys:
+      type: object
+      description: Lists the signing keys that work, the current one first.
+      required: [keys]
+      properties:
+        keys: {type: array, items: {$ref: '#/components/schemas/Key'}}
+    Leftover:
+      type: object
+      description: What could not be erased from one folder of the archive.
+      required: [folder, objects, reason]
+      properties:
+        folder: {type: string}
+        revisions: {type: array, items: {type: string}, description: Left out if it may be any that was deleted.}
+        objects: {type: integer, description: 'Those that were seen, with their old versions.'}
+        reason: {type: string}
+    LostFolder:
+      type: object
+      description: A node's folder that is out of the cluster's reach, and has copies of deleted titles if it still exists.
+      required: [node, reason]
+      properties:
+        node: {type: string}
+        revisions: {type: array, items: {type: string}, description: Left out if it may be any that was deleted.}
+        reason: {type: string}
+    Member:
+      type: object
+      description: Says where a node is.
+      required: [host, url, peer_addr]
+      properties:
+        id: {type: string}
+        host: {type: string}
+        url: {type: string}
+        peer_addr: {type: string}
+    MembersRequest:
+      type: object
+      description: Gives the members with which a cluster is founded or recovered.
+      required: [members]
+      properties:
+        members: {type: array, items: {$ref: '#/components/schemas/Member'}}
+    NamedProfile:
+      type: object
+      description: A ladder with its name, and the count of its titles.
+      required: [name, rungs, titles, outdated]
+      properties:
+        name: {type: string}
+        rungs: {type: array, items: {type: string}, description: 'Such as 720p, 144p:100k:15fps or source.'}
+        stereo_bitrate: {type: string, description: Such as 64k.}
+        pass_ac3: {type: boolean, description: Pass AC-3 and E-AC-3 audio through.}
+        titles: {type: integer}
+        outdated: {type: integer, description: Counts those of its titles that still have an earlier definition.}
+    NamedTokens:
+      type: object
+      description: Lists the tokens that have a name and a role.
+      required: [names, roles]
+      properties:
+        names: {type: array, items: {type: string}}
+        roles: {type: object, additionalProperties: {type: string}, description: By name.}
+    NewTrack:
+      type: object
+      description: A file of subtitles or of audio to add to a title.
+      required: [source]
+      properties:
+        source: {type: string, description: An absolute path or a URL.}
+        language: {type: string, description: 'A tag such as pt-BR, or und for none; a new track needs one, unless its file has one.'}
+        name: {type: string, description: 'Up to 80 characters; if empty, the track is called after its language and role.'}
+        role: {type: string, enum: [main, dub, commentary, description, captions]}
+        default: {type: boolean}
+        forced: {type: boolean}
+    Node:
+      type: object
+      description: A member and its state.
+      required: [host, url, peer_addr, up, slots, busy, copies, reads_version, leases, cost]
+      properties:
+        id: {type: string}
+        host: {type: string}
+        url: {type: string}
+        peer_addr: {type: string}
+        up: {type: boolean}
+        slots: {type: integer}
+        busy: {allOf: [{$ref: '#/components/schemas/ByClass'}], description: Slots in use.}
+        copies: {type: integer, format: int64, description: Saved segments that it holds.}
+        reads_version: {type: integer}
+        draining: {type: boolean}
+        leases: {type: integer}
+        cost: {type: number, description: 'Time that its encodes take, over their list price.'}
+        fault: {type: string, description: Why it gets no work.}
+        notice: {type: string, description: Why it lacks an encoder.}
+        disk_tight: {type: boolean, description: Too full for prewarm.}
+        stored_bytes: {type: integer, format: int64, description: 'Of its copies, spare ones too.'}
+    Percentiles:
+      type: object
+      description: Describes some waits, in seconds.
+      required: [count, p50, p99]
+      properties:
+        count: {type: integer}
+        p50: {type: number}
+        p99: {type: number}
+    Place:
+      type: object
+      description: A point in the order of the cluster's decisions.
+      required: [place]
+      properties:
+        place: {type: string}
+    PriceList:
+      type: object
+      required: [video_ns, audio_ns, lead_in_ns, scatter]
+      properties:
+        video_ns: {type: array, items: {type: integer, format: int64}}
+        audio_ns: {type: integer, format: int64}
+        lead_in_ns: {type: integer, format: int64}
+        scatter: {type: number}
+        lite_ns: {type: integer, format: int64}
+    Process:
+      type: object
+      description: Describes the node that answers.
+      required: [node, version, started, ready, history, authority, authority_on_disk]
+      properties:
+        node: {type: string}
+        version: {type: string}
+        started: {type: string, format: date-time}
+        ready: {type: boolean}
+        unready: {type: string, description: Why it is not ready.}
+        history: {type: string, description: Changes at a founding and at a recovery that accepts a loss.}
+        authority: {type: string, description: 'Has signed the certificate that it runs with, and `authority_on_disk` the one that it would restart with.'}
+        authority_on_disk: {type: string}
+        apart: {type: array, items: {type: string}, description: Lists the nodes that were lately heard to follow another history.}
+    Profile:
+      type: object
+      description: The stand-in encoder's profile.
+      required: [burn, bytes_scale]
+      properties:
+        burn: {type: number}
+        bytes_scale: {type: number}
+        prices: {$ref: '#/components/schemas/PriceList'}
+    ProfileDefinition:
+      type: object
+      description: Says which tracks the titles of a profile get.
+      required: [rungs]
+      properties:
+        rungs: {type: array, items: {type: string}, description: 'Such as 720p, 144p:100k:15fps or source.'}
+        stereo_bitrate: {type: string, description: Such as 64k.}
+        pass_ac3: {type: boolean, description: Pass AC-3 and E-AC-3 audio through.}
+    Profiles:
+      type: object
+      description: Lists the ladders by name.
+      required: [profiles]
+      properties:
+        profiles: {type: array, items: {$ref: '#/components/schemas/NamedProfile'}}
+    Protect:
+      type: object
+      description: Says how to encrypt titles. It has either `keys` or `cpix`.
+      properties:
+        keys: {type: array, items: {$ref: '#/components/schemas/GivenKey'}}
+        cpix: {$ref: '#/components/schemas/KeyServer'}
+        scheme: {type: string, enum: [cbcs, cenc, both], description: 'Cbcs unless it is cenc, or both, which gives HLS the first and DASH the second.'}
+        systems: {type: array, items: {type: string, enum: [widevine, playready, fairplay, clearkey]}, description: '`systems`, unless they are given, are widevine, playready and fairplay, and with `keys` also clearkey.'}
+    ProtectRequest:
+      type: object
+      description: Names the titles to encrypt.
+      required: [ids]
+      properties:
+        ids: {type: array, items: {type: string}, description: 'Up to 50,000.'}
+        keys: {type: array, items: {$ref: '#/components/schemas/GivenKey'}}
+        cpix: {$ref: '#/components/schemas/KeyServer'}
+        scheme: {type: string, enum: [cbcs, cenc, both], description: 'Cbcs unless it is cenc, or both, which gives HLS the first and DASH the second.'}
+        systems: {type: array, items: {type: string, enum: [widevine, playready, fairplay, clearkey]}, description: '`systems`, unless they are given, are widevine, playready and fairplay, and with `keys` also clearkey.'}
+    ReadLease:
+      type: object
+      description: Says how long a node goes on answering after it last reached a majority.
+      required: [length]
+      properties:
+        length: {type: number, description: Seconds.}
+    Remains:
+      type: object
+      description: What one node has of the ledger.
+      required: [node, version, started, ready, history, authority, authority_on_disk, log_index, titles, saved_segments, members]
+      properties:
+        node: {type: string}
+        version: {type: string}
+        started: {type: string, format: date-time}
+        ready: {type: boolean}
+        unready: {type: string, description: Why it is not ready.}
+        history: {type: string, description: Changes at a founding and at a recovery that accepts a loss.}
+        authority: {type: string, description: 'Has signed the certificate that it runs with, and `authority_on_disk` the one that it would restart with.'}
+        authority_on_disk: {type: string}
+        apart: {type: array, items: {type: string}, description: Lists the nodes that were lately heard to follow another history.}
+        log_index: {type: integer, format: int64}
+        titles: {type: integer}
+        saved_segments: {type: integer, format: int64}
+        members: {type: array, items: {$ref: '#/components/schemas/Member'}, description: The newest list that it has heard of.}
+        members_version: {type: integer, format: int64, description: Orders the lists of one history. It is zero if the node knows no cluster.}
+        listed: {type: array, items: {$ref: '#/components/schemas/Member'}, description: In its cluster file.}
+        removed: {type: array, items: {type: string}, description: As its ledger knows.}
+        revoked: {type: array, items: {type: string}, description: As its ledger or its disk knows.}
+        parent: {type: string, description: Its history shares the entries of `parent` through `fork`.}
+        fork: {type: integer, format: int64}
+        listening: {type: boolean, description: 'Says that the node has just started, and may yet hear of more members.'}
+        recovering: {type: boolean, description: 'Says that it has accepted a loss, and `led` that it has a leader.'}
+        led: {type: boolean}
+        new: {type: boolean, description: Says that the node shows no trace of any cluster.}
+        awaits_restore: {type: boolean}
+    RestoreResult:
+      type: object
+      description: Counts what a backup added.
+      required: [titles, segments, present, conflicts]
+      properties:
+        titles: {type: integer}
+        segments: {type: integer}
+        present: {type: integer, description: 'Segments that the cluster had, with the same hash.'}
+        conflicts: {type: integer, description: 'Counts segments that the cluster has saved with another hash, which it keeps.'}
+        sealed: {type: array, items: {type: string}, description: 'Lists the restored titles whose sources need a password or signature that only another cluster file unseals. `restricted` lists the cluster''s titles that the backup withdrew, released, deleted or dated. `left_out` lists those of which it has a revision that the cluster has replaced, or given other media. `revoked` lists the title tokens that the backup had revoked. Each list ends at 1,000.'}
+        restricted: {type: array, items: {type: string}}
+        left_out: {type: array, items: {type: string}}
+        revoked: {type: array, items: {type: string}}
+        lost_tokens: {type: array, items: {type: string}, description: 'Lists the title tokens that only the backup has, and which may have been revoked since.'}
+        unsearched: {type: string, description: 'Says why the archive could not be listed for segments that were evicted after the backup, or why another cluster''s objects could not be copied.'}
+        new_token: {type: boolean, description: And `new_keys` say that the backup had later rotations.}
+        new_keys: {type: boolean}
+        foreign: {type: boolean, description: 'Says that the backup is not known to be this cluster''s, so it deleted and revoked nothing.'}
+        reopened: {type: boolean, description: The cluster had waited for it.}
+    Room:
+      type: object
+      description: What the disks can still take.
+      required: [bytes]
+      properties:
+        bytes: {type: integer, format: int64}
+        lasts: {type: integer, format: int64, description: 'Seconds, at the viewers'' recent pace.'}
+        refusal: {type: string, description: Why no segment can be saved now.}
+        closed: {type: boolean, description: New viewers of unsaved titles are refused.}
+        evicted: {type: integer, format: int64, description: Segments that only the archive holds.}
+        archive_fault: {type: string, description: Why some node can't use the archive.}
+    RotateRequest:
+      type: object
+      description: Asks for a new admin token, or a new signing key.
+      properties:
+        grace: {type: number, description: 'The seconds for which the present one stays good. The default is none for the token, and a day for keys.'}
+    Segment:
+      type: object
+      description: The ledger's word on one segment. An unsaved one has no other field.
+      required: [saved]
+      properties:
+        saved: {type: boolean}
+        sha256: {type: string}
+        size: {type: integer}
+        epoch: {type: integer, format: int64}
+        holders: {type: array, items: {type: string}}
+        archived: {type: boolean, description: 'Says that the archive has the segment, which may then have no holders.'}
+    Setback:
+      type: object
+      description: Counts the viewers' requests of the last minute that were refused, failed or were late, for one cause.
+      required: [cause, count]
+      properties:
+        cause: {type: string}
+        count: {type: integer}
+        titles: {type: array, items: {type: string}, description: The first few.}
+    SignRequest:
+      type: object
+      description: Asks for a title's signed URL. Times are in seconds; zero takes the default.
+      required: [id]
+      properties:
+        id: {type: string}
+        ttl: {type: number, description: The least time for which it works.}
+        window: {type: number, description: What the expiry is rounded up to. It is at most the `ttl` unless it is given.}
+        preview: {type: boolean, description: 'Lets the URL play the title under embargo, and its staged revision.'}
+        max_height: {type: integer, description: Keeps larger pictures from it.}
+    Signed:
+      type: object
+      description: The path of a master playlist, good at every node.
+      required: [path, expires]
+      properties:
+        path: {type: string}
+        expires: {type: string, format: date-time}
+    StartTimes:
+      type: object
+      description: Describes the starts of some period.
+      required: [cold, warm]
+      properties:
+        cold: {$ref: '#/components/schemas/Percentiles'}
+        warm: {$ref: '#/components/schemas/Percentiles'}
+    Starts:
+      type: object
+      description: How long the cluster's recent starts and seeks waited for their first segment.
+      required: [cold, warm, steps, step, nodes_missing]
+      properties:
+        cold: {$ref: '#/components/schemas/Percentiles'}
+        warm: {$ref: '#/components/schemas/Percentiles'}
+        steps: {type: array, items: {$ref: '#/components/schemas/StartTimes'}, description: Oldest first.}
+        step: {type: number, description: Seconds.}
+        nodes_missing: {type: integer}
+    Status:
+      type: object
+      description: The cluster as one node knows it.
+      required: [node, coordinator, epoch, nodes_up, nodes, workers, leases, under_replicated]
+      properties:
+        node: {type: string}
+        coordinator: {type: string, description: Empty while there is none.}
+        epoch: {type: integer, format: int64}
+        nodes_up: {type: integer}
+        nodes: {type: integer}
+        workers: {type: integer, description: 'That are up, and no members.'}
+        leases: {type: integer}
+        under_replicated: {type: integer}
+    Story:
+      type: object
+      description: What all nodes' access logs have of one viewer.
+      required: [requests, findings]
+      properties:
+        requests: {type: array, items: {$ref: '#/components/schemas/Entry'}, description: Oldest first.}
+        findings: {type: array, items: {$ref: '#/components/schemas/Finding'}, description: Oldest first.}
+        gaps: {type: array, items: {type: string}, description: Why requests may be missing.}
+    Taken:
+      type: object
+      description: Says what a new revision has of its source.
+      required: [id, revision, tracks]
+      properties:
+        id: {type: string}
+        revision: {type: integer}
+        tracks: {type: array, items: {$ref: '#/components/schemas/Track'}}
+        notes: {type: array, items: {type: string}, description: 'Such as which streams were left out, and why.'}
+    Title:
+      type: object
+      description: One revision of an entry of the catalogue. Listings leave out the fields from `source` onward.
+      required: [id, revision, name, duration, popularity, segments, segment_duration, state]
+      properties:
+        id: {type: string}
+        revision: {type: integer}
+        name: {type: string}
+        duration: {type: number, description: Seconds.}
+        popularity: {type: number}
+        segments: {type: integer, description: In each rendition.}
+        segment_duration: {type: number, description: 'That of every segment but the last, in seconds.'}
+        state: {type: string, enum: [available, withdrawn, embargoed, expired]}
+        available_from: {type: string, format: date-time}
+        available_until: {type: string, format: date-time}
+        protected: {type: boolean, description: It plays only encrypted.}
+        staged: {type: boolean, description: Only a preview plays this revision.}
+        live_revision: {type: integer, description: The one that viewers get while another is staged.}
+        source: {type: string, description: Without password or query.}
+        source_digested: {type: boolean, description: 'Says that the source has been read through, so that a touch or a move costs nothing.'}
+        layout: {type: string, description: What its import was told of the source's audio channels.}
+        profile: {type: string}
+        start: {type: number, description: 'Seconds of the master to skip; in a change, this and the next two need a source, and 0 removes each.'}
+        end: {type: number, description: The second of the master at which the title ends.}
+        loudness: {type: number, description: 'The target in LUFS, such as -23.'}
+        cues: {type: array, items: {type: number}, description: 'Seconds of the master, for advertisements; an empty list removes them.'}
+        encoder: {type: string}
+        tracks: {type: array, items: {$ref: '#/components/schemas/Track'}}
+        keys: {type: array, items: {$ref: '#/components/schemas/KeyInUse'}}
+        revisions: {type: array, items: {type: integer}, description: Those that are not deleted.}
+        saved: {type: object, additionalProperties: {type: string}, description: 'Has, for each rendition, one character a segment: 1 if it is saved, else 0.'}
+        out_of_reach: {type: object, additionalProperties: {type: array, items: {type: integer}}, description: 'Has, for each rendition, the saved segments that only the nodes in the request''s "down" hold.'}
+        saved_segments: {type: integer}
+        saved_bytes: {type: integer, format: int64, description: Of one copy.}
+        health: {$ref: '#/components/schemas/Health'}
+    TitleChange:
+      type: object
+      description: Adds or changes one title. A field that is left out keeps its value.
+      properties:
+        name: {type: string}
+        popularity: {type: number}
+        source: {type: string, description: 'An absolute path that every node can read, or an http, https or s3 URL. For a token for titles, it must lie below a --source-prefix.'}
+        layout: {type: string, description: 'Of the source''s audio channels, such as "5.1 stereo"; it needs `source`.'}
+        profile: {type: string, description: 'The name of its ladder, or "standard"; it needs `source`.'}
+        start: {type: number, description: 'Seconds of the master to skip; in a change, this and the next two need a source, and 0 removes each.'}
+        end: {type: number, description: The second of the master at which the title ends.}
+        loudness: {type: number, description: 'The target in LUFS, such as -23.'}
+        cues: {type: array, items: {type: number}, description: 'Seconds of the master, for advertisements; an empty list removes them.'}
+        duration: {type: number, description: The seconds of a stand-in title.}
+        available_from: {type: string, nullable: true, description: 'Such as 2031-03-01T20:00:00+01:00; null removes it.'}
+        available_until: {type: string, nullable: true, description: A day alone is the last on which it plays.}
+        withdrawn: {type: boolean}
+        replace: {type: boolean, description: 'Other media becomes a new revision, and is not refused with 409.'}
+        undelete: {type: boolean, description: 'A deleted id comes back as a new revision, and is not refused with 409.'}
+        reencode: {type: boolean, description: 'With `replace`, the same media becomes a new revision too.'}
+        stage: {type: boolean, description: 'Like `replace`, but viewers get no new revision until it is promoted.'}
+        protect: {$ref: '#/components/schemas/Protect'}
+    TitlePage:
+      type: object
+      description: A run of titles, most popular first. A walk lists once each title that does not change meanwhile.
+      required: [titles, next]
+      properties:
+        titles: {type: array, items: {$ref: '#/components/schemas/Title'}}
+        next: {type: string, description: The value of "after" for the next page; empty on the last.}
+    Token:
+      type: object
+      description: Carries a new token.
+      required: [token]
+      properties:
+        token: {type: string}
+    Track:
+      type: object
+      description: One rendition of a title.
+      required: [rendition, kind, id]
+      properties:
+        rendition: {type: string, description: Such as 720p or audio1.}
+        kind: {type: string, enum: [video, sound, subtitles]}
+        id: {type: string, description: The name under which its segments are served and stored. It stays for as long as its bytes do.}
+        source: {type: string, description: 'Its file, if that is not the title''s own. It has no password or query.'}
+        language: {type: string}
+        name: {type: string}
+        role: {type: string, enum: [commentary, description, captions, dub]}
+        channels: {type: integer, description: 'Of audio: 2 for stereo, and 6 for 5.1.'}
+        codec: {type: string, description: 'Of audio, as in a playlist: mp4a.40.2, ac-3 or ec-3.'}
+        default: {type: boolean}
+        forced: {type: boolean}
+        standby: {type: boolean, description: It is offered only when slots are short.}
+        copied: {type: boolean, description: 'It is the source''s own, and takes no encode.'}
+    TrackLabels:
+      type: object
+      description: What a viewer chooses a track by. A field that is left out keeps its value, or the one that the track's file gives.
+      properties:
+        language: {type: string, description: 'A tag such as pt-BR, or und for none; a new track needs one, unless its file has one.'}
+        name: {type: string, description: 'Up to 80 characters; if empty, the track is called after its language and role.'}
+        role: {type: string, enum: [main, dub, commentary, description, captions]}
+        default: {type: boolean}
+        forced: {type: boolean}
+    TrackResult:
+      type: object
+      description: The answer to a change of a title's tracks.
+      required: [id, revision, affected, tracks]
+      properties:
+        id: {type: string}
+        revision: {type: integer}
+        unchanged: {type: boolean, description: 'Says that the title was as wanted already, so there is no new revision.'}
+        affected: {type: array, items: {$ref: '#/components/schemas/Track'}, description: 'The tracks that were added, labelled or removed.'}
+        tracks: {type: array, items: {$ref: '#/components/schemas/Track'}, description: All that the title has now.}
+        notes: {type: array, items: {type: string}}
+    TroubledViewer:
+      type: object
+      description: Counts what went wrong for one viewer.
+      required: [viewer, title, last, late, stalls, refusals]
+      properties:
+        viewer: {type: string, description: 'Its ticket''s id, or else its CMCD session id, or else its address.'}
+        title: {type: string}
+        last: {type: string, format: date-time}
+        late: {type: integer}
+        stalls: {type: integer}
+        refusals: {type: integer}
+    TroubledViewers:
+      type: object
+      description: Lists the viewers who have lately been late, stalled or refused, most recent first.
+      required: [viewers]
+      properties:
+        viewers: {type: array, items: {$ref: '#/components/schemas/TroubledViewer'}}
+        gaps: {type: array, items: {type: string}, description: Why some may be missing.}
+    Unconfirmed:
+      type: object
+      description: Part of the answer to a takedown or a revocation.
+      properties:
+        unconfirmed: {type: array, items: {type: string}, description: 'Lists, during an upgrade, the nodes of the last release that have not said that they have the change. One that is cut off goes on without it.'}
+    Webhook:
+      type: object
+      description: An address that is told of changes to titles.
+      required: [name, url]
+      properties:
+        name: {type: string}
+        url: {type: string, description: Without password or query.}
+        secret: {type: string, description: Only in the answer that adds it.}
+        trouble: {type: string, description: Why an event has not been delivered yet.}
+    WebhookRequest:
+      type: object
+      description: Adds a webhook.
+      required: [url]
+      properties:
+        url: {type: string}
+    Webhooks:
+      type: object
+      description: Lists a cluster's webhooks.
+      required: [webhooks]
+      properties:
+        webhooks: {type: array, items: {$ref: '#/components/schemas/Webhook'}}
+    Worker:
+      type: object
+      description: A process of "wick work".
+      required: [id, host, slots, busy, cost]
+      properties:
+        id: {type: string}
+        host: {type: string}
+        slots: {type: integer}
+        busy: {$ref: '#/components/schemas/ByClass'}
+        cost: {type: number, description: 'Time that its encodes take, over their list price.'}
+        fault: {type: string, description: Why it gets no work.}
+    Workers:
+      type: object
+      description: Lists every worker that is up, in order of host.
+      required: [workers]
+      properties:
+        workers: {type: array, items: {$ref: '#/components/schemas/Worker'}}

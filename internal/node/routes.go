@@ -48,7 +48,7 @@ func (n *node) routes() http.Handler {
 		UnlistedFolder: n.archive.Unlisted, TryArchive: n.archive.Try, Archive: n.archive, Decisions: n.decisions,
 		Remains: n.remains, Process: n.describe, Restart: func() { n.halt(ErrRestart) }, Found: n.found, AcceptLoss: n.acceptLoss,
 	})
-	n.spawn(n.sendWebhooks, operators.DrawFirstKey, operators.KeepDecisions)
+	n.spawn(n.sendWebhooks, operators.Run)
 	mux.Handle("/api/", operators)
 	n.peerAPI.set(operators)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(n.metrics, promhttp.HandlerOpts{

@@ -103,7 +103,7 @@ func TestRotationKeepsTheOldTokenForItsGraceOnly(t *testing.T) {
 	f := newFollower(t)
 	rotate := func(client *api.Client, grace float64) *api.Client {
 		var next api.Token
-		require.NoError(t, client.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{Grace: grace}, &next))
+		require.NoError(t, client.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{Grace: &grace}, &next))
 		derived, err := f.file.CurrentToken(t.Context(), f.url)
 		require.NoError(t, err)
 		require.Equal(t, next.Token, derived)

@@ -38,14 +38,14 @@ type retiring struct {
 	Until time.Time `json:"until"`
 }
 
-func (h *Handler) adminTokens() (adminTokens, error) {
+func (g *guard) adminTokens() (adminTokens, error) {
 	var stored struct {
 		adminTokens
 		tokenSalts
 	}
-	err := readSetting(h.Ledger, tokenSetting, &stored)
+	err := readSetting(g.Ledger, tokenSetting, &stored)
 	if err == nil && len(stored.Hash) != sha256.Size {
-		return stored.hashed(h.Cluster, time.Now()), nil
+		return stored.hashed(g.Cluster, time.Now()), nil
 	}
 	return stored.adminTokens, err
 }
@@ -83,14 +83,14 @@ func earlier(a, b time.Time) time.Time {
 }
 
 // drawToken gives a new admin token, and the setting that makes it the present one.
-func (h *Handler) drawToken(others []retiring) (string, ledger.Setting) {
+func (g *guard) drawToken(others []retiring) (string, ledger.Setting) {
 	random := make([]byte, adminTokenBytes)
 	_, _ = rand.Read(random) // never fails
 	token := hex.EncodeToString(random)
-	return token, adminTokens{Hash: hashOf(token), Sealed: h.Cluster.SealToken(token), Retiring: others}.setting()
+	return token, adminTokens{Hash: hashOf(token), Sealed: g.Cluster.SealToken(token), Retiring: others}.setting()
 }
 
-func (h *Handler) nextToken(grace time.Duration) (string, ledger.Setting, error) {
+func (h *tokenHandler) nextToken(grace time.Duration) (string, ledger.Setting, error) {
 	present, err := h.adminTokens()
 	kept := present.retire(time.Now(), grace)
 	if len(kept) > maxGraced {
@@ -103,28 +103,25 @@ func (h *Handler) nextToken(grace time.Duration) (string, ledger.Setting, error)
 	return token, setting, err
 }
 
-func (h *Handler) rotateToken(r *http.Request) (any, error) {
-	var req api.RotateRequest
-	if err := readJSON(r, &req); err != nil {
-		return nil, err
-	}
-	if req.Grace < 0 || req.Grace > maxTokenGrace.Seconds() {
-		return nil, refusal(http.StatusBadRequest, "the grace must be from 0 to %d days", maxTokenGrace/(24*time.Hour))
+func (h *tokenHandler) rotateToken(r *http.Request, req api.RotateRequest) (api.Token, error) {
+	grace := req.GraceOr(0)
+	if grace < 0 || grace > maxTokenGrace.Seconds() {
+		return api.Token{}, refusal(http.StatusBadRequest, "the grace must be from 0 to %d days", maxTokenGrace/(24*time.Hour))
 	}
 	var reply api.Token
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error { // which rests on the token's setting already
-		token, setting, err := h.nextToken(time.Duration(req.Grace * float64(time.Second)))
+		token, setting, err := h.nextToken(time.Duration(grace * float64(time.Second)))
 		reply.Token = token
 		cmd.Settings = append(cmd.Settings, setting)
 		return err
 	})
 	if err != nil {
-		return nil, err
+		return api.Token{}, err
 	}
 	if result.Repeated {
-		return nil, errSecretLost
+		return api.Token{}, errSecretLost
 	}
-	h.Log.Info("admin token rotated", "grace_seconds", req.Grace)
+	h.Log.Info("admin token rotated", "grace_seconds", grace)
 	return reply, nil
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/serve/signing"
@@ -32,21 +31,28 @@ func Authorities(l *ledger.Ledger) (trusted []peer.Authority) {
 	return trusted
 }
 
-func (h *Handler) readAuthorityRequest(r *http.Request) (req api.AuthorityRequest, err error) {
-	err = cmp.Or(requireOperator(r), h.refuseInDraft("rotates no secret"), readJSON(r, &req))
-	callerOf(r.Context()).keyed = nil // a repeat has other commands, and is harmless
-	return req, err
+// secretHandler takes the cluster through a rotation of its secret.
+type secretHandler struct {
+	*decider
+	signer    *signingHandler
+	takedowns *takedowns
+	tokens    *tokenHandler
 }
 
-func (h *Handler) trustAuthority(r *http.Request) (any, error) {
-	req, err := h.readAuthorityRequest(r)
+func (h *secretHandler) beginRotation(r *http.Request) error {
+	callerOf(r.Context()).keyed = nil // a repeat has other commands, and is harmless
+	return cmp.Or(requireOperator(r), h.refuseInDraft("rotates no secret"))
+}
+
+func (h *secretHandler) trustAuthority(r *http.Request, req api.AuthorityRequest) (api.None, error) {
+	err := h.beginRotation(r)
 	if err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	// Nodes with new files can derive nothing from the old secret, so the ledger must have what is in use.
-	err = h.ensureKey(r.Context(), func(ring signing.Keyring) bool { return !ring.NeedsSharedSecret() })
+	err = h.signer.ensureKey(r.Context(), func(ring signing.Keyring) bool { return !ring.NeedsSharedSecret() })
 	if err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {
 		h.restOn(cmd, AuthoritiesSetting)
@@ -60,30 +66,30 @@ func (h *Handler) trustAuthority(r *http.Request) (any, error) {
 		cmd.Settings = append(cmd.Settings, jsonSetting(AuthoritiesSetting, trusted), tokens.setting())
 		return err
 	})
-	return done{}, err
+	return api.None{}, err
 }
 
-func (h *Handler) keepAuthority(r *http.Request) (any, error) {
-	req, err := h.readAuthorityRequest(r)
+func (h *secretHandler) keepAuthority(r *http.Request, req api.AuthorityRequest) (api.None, error) {
+	err := h.beginRotation(r)
 	grace, badGrace := signedLife("grace", req.Grace)
 	if err := cmp.Or(err, badGrace); err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	if req.Authority != h.Net.Authority() {
-		return nil, refusal(http.StatusConflict, "%s does not run under that authority", h.Self)
+		return api.None{}, refusal(http.StatusConflict, "%s does not run under that authority", h.Self)
 	}
 	if err := h.set(r.Context(), jsonSetting(AuthoritiesSetting, []peer.Authority{req.Authority})); err != nil {
-		return nil, err
+		return api.None{}, err
 	}
-	if _, err := h.awaitTakedown(r.Context()); err != nil {
-		return nil, err
+	if _, err := h.takedowns.awaitTakedown(r.Context()); err != nil {
+		return api.None{}, err
 	}
 	_, err = h.submit(r.Context(), func(cmd *ledger.Command) error {
-		_, token, err := h.nextToken(grace)
+		_, token, err := h.tokens.nextToken(grace)
 		cmd.Settings = append(cmd.Settings, token, ledger.Setting{Name: AuthoritiesSetting})
-		return cmp.Or(err, h.addKeyRotation(cmd, grace))
+		return cmp.Or(err, h.signer.addKeyRotation(cmd, grace))
 	})
-	return done{}, err
+	return api.None{}, err
 }
 
 // secretsPrefix starts the settings by which nodes say whether their cluster file has the secret.
@@ -95,15 +101,4 @@ func SecretNote(node member.ID, file *clusterfile.File) []ledger.Setting {
 		return nil
 	}
 	return []ledger.Setting{{Name: secretsPrefix + node.String(), Value: []byte(file.Secret.Authority().String())}}
-}
-
-// removedWithSecret lists the removed nodes that have run from the operator's present file.
-func (h *Handler) removedWithSecret() (ids []string) {
-	for _, id := range roster.Removed(h.Ledger) {
-		noted, _ := h.Ledger.Setting(secretsPrefix + id.String())
-		if h.Cluster.Shared || string(noted) == h.Net.Authority().String() {
-			ids = append(ids, id.String())
-		}
-	}
-	return ids
 }

@@ -8,17 +8,28 @@ import (
 	"io"
 	"net/http"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
 	"github.com/wick-cluster/wick/internal/operate/admin/backup"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
+// backupHandler makes and restores backups of the ledger.
+type backupHandler struct {
+	*decider
+	merger    *merger
+	takedowns *takedowns
+	restoring sync.Mutex
+}
+
 // sendBackup streams the ledger as of some moment after the request arrived.
-func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
+func (h *backupHandler) sendBackup(w http.ResponseWriter, r *http.Request) {
 	err := h.authorizeAfresh(r)
 	if err == nil {
 		err = cmp.Or(h.refuseInDraft("makes no backup"), h.awaitSealed(r.Context()))
@@ -41,11 +52,11 @@ func (h *Handler) sendBackup(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
+func (h *backupHandler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 	result, err := h.receiveBackup(w, r)
 	if err == nil {
 		h.removeRevoked(r.Context())
-		_, err = h.awaitTakedown(r.Context())
+		_, err = h.takedowns.awaitTakedown(r.Context())
 	}
 	if err != nil {
 		h.refuse(w, r, err)
@@ -55,7 +66,7 @@ func (h *Handler) restoreBackup(w http.ResponseWriter, r *http.Request) {
 }
 
 // receiveBackup takes its turn only once it has the whole backup, so that a stalled upload holds up no other.
-func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.RestoreResult, error) {
+func (h *backupHandler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.RestoreResult, error) {
 	if len(h.backupKey(r).Opens) == 0 {
 		return api.RestoreResult{}, refusal(http.StatusForbidden, "only the operator's cluster file opens a backup: give --cluster")
 	}
@@ -75,8 +86,8 @@ func (h *Handler) receiveBackup(w http.ResponseWriter, r *http.Request) (api.Res
 	return h.mergeBackup(context.WithoutCancel(r.Context()), b) // once begun, it runs to its end
 }
 
-func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (_ api.RestoreResult, err error) {
-	if err := h.mergeDisks(ctx); err != nil {
+func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ api.RestoreResult, err error) {
+	if err := h.merger.mergeDisks(ctx); err != nil {
 		return api.RestoreResult{}, err
 	}
 	restore, err := b.Into(h.asTarget(ctx))
@@ -103,7 +114,7 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (_ api.Rest
 		return *result, err
 	}
 	source := merging{Source: restore.Source, unrecorded: restore.Trusted && restore.Unstamped, stale: true}
-	if err := h.merge(ctx, source, plan, result); err != nil {
+	if err := h.merger.merge(ctx, source, plan, result); err != nil {
 		return *result, err
 	}
 	callerOf(ctx).byFile = true // the merge may have revoked the caller's token, and the rest decides nothing
@@ -131,7 +142,7 @@ func (h *Handler) mergeBackup(ctx context.Context, b *backup.Backup) (_ api.Rest
 }
 
 // abandonRestore lets eviction go on after a restore that failed. It keeps trying, since the cause may be a lost majority.
-func (h *Handler) abandonRestore() {
+func (h *backupHandler) abandonRestore() {
 	abandon := func() error {
 		h.restoring.Lock()
 		defer h.restoring.Unlock()
@@ -145,11 +156,11 @@ func (h *Handler) abandonRestore() {
 	}
 }
 
-func (h *Handler) origin() ledger.Origin {
+func (h *backupHandler) origin() ledger.Origin {
 	return ledger.Origin{Cluster: h.Cluster.Identity().BackupMark, History: h.Consensus.History()}
 }
 
-func (h *Handler) asTarget(ctx context.Context) backup.Cluster {
+func (h *backupHandler) asTarget(ctx context.Context) backup.Cluster {
 	return backup.Cluster{
 		Ledger: h.Ledger, Origin: h.origin(), Key: h.backupKey(callerOf(ctx).Request),
 		Commit: func(cmd ledger.Command) (*ledger.Result, error) {
@@ -162,6 +173,38 @@ func (h *Handler) asTarget(ctx context.Context) backup.Cluster {
 	}
 }
 
-func (h *Handler) backupKey(r *http.Request) backup.Key {
+func (h *backupHandler) backupKey(r *http.Request) backup.Key {
 	return backup.Key{Seals: h.Cluster.Identity().BackupKey, Opens: append(h.Cluster.BackupKeys(), clusterfile.LentBackupKeys(r)...)}
+}
+
+// restoreReadLease takes over a backup's longer lease, unless the ledger has a length of its own.
+// A node that was left out of a recovery may still hold such a lease, and takedowns must wait for it.
+func (h *backupHandler) restoreReadLease(ctx context.Context, backup *ledger.Ledger) error {
+	restored := readlease.Length{Current: readlease.LengthIn(backup).Current}
+	setting := restored.Setting()
+	if restored.Current <= readlease.DefaultLength {
+		return nil
+	}
+	_, err := h.submit(ctx, func(cmd *ledger.Command) error {
+		h.restOn(cmd, setting.Name)
+		if _, isSet := h.Ledger.Setting(setting.Name); !isSet {
+			cmd.Settings = append(cmd.Settings, setting)
+		}
+		return nil
+	})
+	return err
+}
+
+// removeRevoked takes out the members whose removal a backup has brought back. The coordinator would do so a moment later.
+func (h *backupHandler) removeRevoked(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
+	for _, id := range roster.RevokedAmong(h.Ledger, h.Consensus.Members()) {
+		if id == h.Self { // which has yet to answer
+			continue
+		}
+		if err := h.Roster.Remove(ctx, id, true); err != nil {
+			h.Log.Warn("the backup says that a member was removed, and it can't be taken out yet", "member", id, "error", err)
+		}
+	}
 }

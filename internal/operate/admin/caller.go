@@ -43,25 +43,30 @@ func callerOf(ctx context.Context) *caller {
 
 // asCaller makes all that a request changes depend on its caller. A change of the members is no
 // command, so its token is checked before each attempt.
-func (h *Handler) asCaller(w http.ResponseWriter, r *http.Request) *http.Request {
-	c := &caller{Request: r, byFile: isRecovery(r), answer: w.Header()}
+func (g *guard) asCaller(w http.ResponseWriter, r *http.Request) *http.Request {
+	c := &caller{Request: r, byFile: g.operationOf(r).ByClusterFile, answer: w.Header()}
 	return r.WithContext(commit.Provided(withCaller(r.Context(), c), func() error {
-		return cmp.Or(r.Context().Err(), h.checkCaller(c))
+		return cmp.Or(r.Context().Err(), g.checkCaller(c))
 	}))
 }
 
-func (h *Handler) checkCaller(c *caller) error {
+func (g *guard) checkCaller(c *caller) error {
 	if c.byFile {
 		return nil
 	}
-	return h.checkToken(c.Request)
+	return g.checkToken(c.Request)
 }
 
 var errGone = refusal(http.StatusServiceUnavailable, "the client has hung up, so its change was stopped")
 
+// decider commits a request's changes, provided that its token and its place still hold.
+type decider struct {
+	*guard
+}
+
 // restOn makes a command depend on a setting as it is now. Call it before the setting is read.
-func (h *Handler) restOn(cmd *ledger.Command, name string) {
-	value, _ := h.Ledger.Setting(name)
+func (d *decider) restOn(cmd *ledger.Command, name string) {
+	value, _ := d.Ledger.Setting(name)
 	cmd.If = append(cmd.If, ledger.Setting{Name: name, Value: value})
 }
 
@@ -70,14 +75,14 @@ func (h *Handler) restOn(cmd *ledger.Command, name string) {
 //
 // A bare request is held to the ledger that work saw. If another decision gets in between, work runs again,
 // so that it judges by the new values whether the request needs a place.
-func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
+func (d *decider) decide(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
 	var place member.LogIndex
 	if c := callerOf(ctx); c != nil {
 		place = c.place
 	}
 	for {
-		result, err := h.submit(ctx, func(cmd *ledger.Command) error {
-			cmd.Since = cmp.Or(place, h.Ledger.Applied())
+		result, err := d.submit(ctx, func(cmd *ledger.Command) error {
+			cmd.Since = cmp.Or(place, d.Ledger.Applied())
 			return work(cmd)
 		})
 		if err != nil || !result.Overtaken {
@@ -91,8 +96,8 @@ func (h *Handler) decide(ctx context.Context, work func(*ledger.Command) error) 
 
 // commit submits a command that rests on no setting but the caller's token. It is left to the caller to
 // give it a Since, and to look at what lost.
-func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
-	return h.submit(ctx, func(conditional *ledger.Command) error {
+func (d *decider) commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	return d.submit(ctx, func(conditional *ledger.Command) error {
 		cmd.If = conditional.If
 		*conditional = cmd
 		return nil
@@ -100,29 +105,29 @@ func (h *Handler) commit(ctx context.Context, cmd ledger.Command) (*ledger.Resul
 }
 
 // set changes settings.
-func (h *Handler) set(ctx context.Context, settings ...ledger.Setting) error {
-	_, err := h.commit(ctx, ledger.Command{Settings: settings})
+func (d *decider) set(ctx context.Context, settings ...ledger.Setting) error {
+	_, err := d.commit(ctx, ledger.Command{Settings: settings})
 	return err
 }
 
 // submit is the only way in which a request changes the ledger. It has work make a command from a current
 // ledger, and does so again if a setting that the command rests on changes first. When it returns, this
 // node shows the change.
-func (h *Handler) submit(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
+func (d *decider) submit(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
 	for {
-		cmd, err := h.workOut(ctx, work)
+		cmd, err := d.workOut(ctx, work)
 		if err != nil {
 			return nil, err
 		}
-		result, err := h.commitFor(ctx, cmd)
+		result, err := d.commitFor(ctx, cmd)
 		switch {
 		case errors.Is(err, ledger.ErrUpgrading):
 			return nil, refusal(http.StatusConflict, "%v", err)
 		case err != nil:
 			return nil, outcomeUnknown(err)
 		case result.Refused == "":
-			h.logCommand(ctx, cmd, result)
-			_ = h.current(ctx) // the change is durable either way
+			d.logCommand(ctx, cmd, result)
+			_ = d.current(ctx) // the change is durable either way
 			return result, nil
 		case result.Refused == ledger.Unmet:
 		case result.Overtaken:
@@ -136,18 +141,18 @@ func (h *Handler) submit(ctx context.Context, work func(*ledger.Command) error) 
 }
 
 // workOut outwaits an election, since a majority was there when the request was let in.
-func (h *Handler) workOut(ctx context.Context, work func(*ledger.Command) error) (cmd ledger.Command, _ error) {
+func (d *decider) workOut(ctx context.Context, work func(*ledger.Command) error) (cmd ledger.Command, _ error) {
 	if ctx.Err() != nil {
 		return cmd, errGone
 	}
 	catchingUp, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
-	if err := h.Consensus.Barrier(catchingUp); err != nil {
+	if err := d.Consensus.Barrier(catchingUp); err != nil {
 		return cmd, outcomeUnknown(err)
 	}
 	if c := callerOf(ctx); c != nil {
-		h.restOn(&cmd, h.settingOf(bearer(c.Request)))
-		if err := h.checkCaller(c); err != nil {
+		d.restOn(&cmd, d.settingOf(bearer(c.Request)))
+		if err := d.checkCaller(c); err != nil {
 			return cmd, err
 		}
 	}
@@ -156,15 +161,15 @@ func (h *Handler) workOut(ctx context.Context, work func(*ledger.Command) error)
 }
 
 // commitFor commits one of a request's commands, at most once for all of the request's repeats.
-func (h *Handler) commitFor(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+func (d *decider) commitFor(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	ctx = commit.Provided(ctx, ctx.Err) // a further attempt must find its result, even if that revoked the token
 	c := callerOf(ctx)
 	if c == nil || c.keyed == nil {
-		return h.Commit.Commit(ctx, cmd)
+		return d.Commit.Commit(ctx, cmd)
 	}
 	var count func()
 	cmd.Once, count = c.keyed.nextOnce(cmd.TitleIDs())
-	result, err := h.Commit.Commit(ctx, cmd)
+	result, err := d.Commit.Commit(ctx, cmd)
 	if err == nil && result.Refused == "" {
 		count()
 	}

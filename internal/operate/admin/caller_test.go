@@ -43,7 +43,7 @@ func late(deed func(), body string) io.Reader {
 
 func rotate(t *testing.T, c *api.Client, grace float64) string {
 	var next api.Token
-	assert.NoError(t, c.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{Grace: grace}, &next))
+	assert.NoError(t, c.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{Grace: &grace}, &next))
 	return next.Token
 }
 

@@ -36,20 +36,28 @@ var (
 	unpinning   = bulkChange{verb: "unpin", maxTitles: maxPins}
 )
 
-// forEach answers a request that names titles in its path or its body, with the one command that add builds up for them.
-func (h *Handler) forEach(change bulkChange, add func(ctx context.Context, id string, cmd *ledger.Command) error) func(*http.Request) (any, error) {
-	return func(r *http.Request) (any, error) {
-		ctx := r.Context()
-		ids, err := readIDs(r, change.maxTitles)
-		if err != nil {
-			return nil, err
+// changeHandler changes titles: one at a time, or many in one decision.
+type changeHandler struct {
+	*decider
+	contentKeys *contentKeys
+	importing   *importHandler
+	takedowns   *takedowns
+	catalog     *titleHandler
+}
+
+// forEach answers a request that names titles, with the one command that add builds up for them.
+func (h *changeHandler) forEach(change bulkChange, add func(ctx context.Context, id string, cmd *ledger.Command) error) func(*http.Request, api.IDs) (api.IDs, error) {
+	return func(r *http.Request, req api.IDs) (api.IDs, error) {
+		ctx, ids := r.Context(), req.IDs
+		if len(ids) == 0 || len(ids) > change.maxTitles {
+			return api.IDs{}, refusal(http.StatusBadRequest, "name from 1 to %d titles", change.maxTitles)
 		}
 		if change.needsPlace {
 			if err := h.needPlace(ctx, change.verb+" "+describeTitles(ids)); err != nil {
-				return nil, err
+				return api.IDs{}, err
 			}
 		}
-		_, err = h.decide(ctx, func(cmd *ledger.Command) error {
+		_, err := h.decide(ctx, func(cmd *ledger.Command) error {
 			for _, id := range ids {
 				if err := add(ctx, id, cmd); err != nil {
 					return err
@@ -58,30 +66,20 @@ func (h *Handler) forEach(change bulkChange, add func(ctx context.Context, id st
 			return nil
 		})
 		if err != nil {
-			return nil, err
+			return api.IDs{}, err
 		}
 		h.Log.Info("titles changed", "change", change.verb, "count", len(ids), "first", ids[:min(len(ids), 20)])
 		return api.IDs{IDs: ids}, nil
 	}
 }
 
-func readIDs(r *http.Request, limit int) ([]string, error) {
-	if id := r.PathValue("id"); id != "" {
-		return []string{id}, nil
-	}
-	var req api.IDs
-	if err := readJSONUpTo(catalog.MaxBytes, r, &req); err != nil {
-		return nil, err
-	}
-	if len(req.IDs) == 0 || len(req.IDs) > limit {
-		return nil, refusal(http.StatusBadRequest, "name from 1 to %d titles", limit)
-	}
-	return req.IDs, nil
+func (h *changeHandler) deleteOne(r *http.Request) (api.IDs, error) {
+	return h.forEach(deleting, h.deleteTitle)(r, api.IDs{IDs: []string{r.PathValue("id")}})
 }
 
 // pin puts a title at the head of prewarm. Each pin holds its time, so that they are warmed in the order given.
-func (h *Handler) pin(ctx context.Context, id string, cmd *ledger.Command) error {
-	title, err := h.findTitle(ctx, id)
+func (h *changeHandler) pin(ctx context.Context, id string, cmd *ledger.Command) error {
+	title, err := h.catalog.findTitle(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -96,8 +94,8 @@ func (h *Handler) pin(ctx context.Context, id string, cmd *ledger.Command) error
 }
 
 // unpin decides about the revisions that have no pin too, since one may be on its way.
-func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) error {
-	title, err := h.findTitle(ctx, id)
+func (h *changeHandler) unpin(ctx context.Context, id string, cmd *ledger.Command) error {
+	title, err := h.catalog.findTitle(ctx, id)
 	if err != nil {
 		return err
 	}
@@ -108,9 +106,9 @@ func (h *Handler) unpin(ctx context.Context, id string, cmd *ledger.Command) err
 	return nil
 }
 
-func (h *Handler) withdraw(withdrawn bool) func(context.Context, string, *ledger.Command) error {
+func (h *changeHandler) withdraw(withdrawn bool) func(context.Context, string, *ledger.Command) error {
 	return func(ctx context.Context, id string, cmd *ledger.Command) error {
-		title, err := h.findWholeTitle(ctx, id)
+		title, err := h.catalog.findWholeTitle(ctx, id)
 		if err != nil {
 			return err
 		}
@@ -119,16 +117,8 @@ func (h *Handler) withdraw(withdrawn bool) func(context.Context, string, *ledger
 	}
 }
 
-// findWholeTitle is findTitle for a change that holds for all of a title's revisions.
-func (h *Handler) findWholeTitle(ctx context.Context, id string) (*media.Title, error) {
-	if base := media.TitleID(id).Base(); string(base) != id {
-		return nil, refusal(http.StatusBadRequest, "this holds for all of a title's revisions, so name it as %.100q", base)
-	}
-	return h.findTitle(ctx, id)
-}
-
 // deleteTitle is safe to repeat. A repeat is a decision too, which no import that began earlier undoes.
-func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Command) error {
+func (h *changeHandler) deleteTitle(ctx context.Context, id string, cmd *ledger.Command) error {
 	asked := media.TitleID(id)
 	if len(cmd.Delete) == 0 {
 		if err := h.refuseInDraft("deletes nothing"); err != nil {
@@ -136,13 +126,13 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 		}
 		cmd.Settings = append(cmd.Settings, h.Ledger.RetryErasures()...)
 	}
-	title, known, err := h.lookUp(asked)
+	title, known, err := h.catalog.lookUp(asked)
 	if !known && err == nil {
-		if err = h.noTitle(id); !h.wasDeleted(asked) { // a mark needs no barrier beyond the request's own
-			title, err = h.findTitle(ctx, id)
+		if err = h.catalog.noTitle(id); !h.catalog.wasDeleted(asked) { // a mark needs no barrier beyond the request's own
+			title, err = h.catalog.findTitle(ctx, id)
 		}
 	}
-	if api.HasStatus(err, http.StatusNotFound) && (h.wasDeleted(asked) || h.outlived(ctx, asked)) {
+	if api.HasStatus(err, http.StatusNotFound) && (h.catalog.wasDeleted(asked) || h.outlived(ctx, asked)) {
 		cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: asked.At(asked.Revision()), Whole: asked == asked.Base()})
 		return nil
 	} else if err != nil {
@@ -165,7 +155,7 @@ func (h *Handler) deleteTitle(ctx context.Context, id string, cmd *ledger.Comman
 }
 
 // outlived reports whether only a lost ledger knew a title, or a revision that was replaced. A failed read counts as no.
-func (h *Handler) outlived(ctx context.Context, id media.TitleID) bool {
+func (h *changeHandler) outlived(ctx context.Context, id media.TitleID) bool {
 	if id == id.Base() {
 		return h.EverStored != nil && h.EverStored(ctx, id)
 	}
@@ -174,7 +164,7 @@ func (h *Handler) outlived(ctx context.Context, id media.TitleID) bool {
 }
 
 // checkNotLent refuses to delete a revision whose tracks a newer one uses, unless the command deletes that first.
-func (h *Handler) checkNotLent(title *media.Title, cmd *ledger.Command) error {
+func (h *changeHandler) checkNotLent(title *media.Title, cmd *ledger.Command) error {
 	for number := title.ID.Revision() + 1; !title.Plan.Named; number++ {
 		newer, living, err := h.Ledger.Title(title.ID.At(number))
 		if err != nil {
@@ -192,20 +182,20 @@ func (h *Handler) checkNotLent(title *media.Title, cmd *ledger.Command) error {
 }
 
 // putTitle imports one title. With PATCH, the title must exist, and its media may be left out.
-func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
+func (h *changeHandler) putTitle(w http.ResponseWriter, r *http.Request) {
 	added, err := h.changeTitle(r)
-	err = h.onceTheRestHolds(r.Context(), err)
+	err = h.takedowns.onceTheRestHolds(r.Context(), err)
 	if err == nil && h.current(r.Context()) != nil { // its ledger may still show the title as it was
 		err = refusal(http.StatusServiceUnavailable, "the change was made, but %s has yet to catch up with it: it is safe to repeat", h.Self)
 	}
 	var reply any
 	if err == nil {
 		var title api.Title
-		title, err = h.detail(r.Context(), r.PathValue("id"), false, nil)
+		title, err = h.catalog.detail(r.Context(), r.PathValue("id"), false, nil)
 		reply = title
 		restricted := title.State != api.Available || !title.AvailableUntil.IsZero() || title.Protected
 		if err == nil && !added && restricted {
-			reply, err = h.onceItHolds(r.Context(), title)
+			reply, err = h.takedowns.onceItHolds(r.Context(), title)
 		}
 	}
 	switch {
@@ -218,7 +208,7 @@ func (h *Handler) putTitle(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
+func (h *changeHandler) changeTitle(r *http.Request) (added bool, err error) {
 	var change api.TitleChange
 	if err := readJSON(r, &change); err != nil {
 		return false, err
@@ -228,12 +218,12 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 		return false, refusal(http.StatusBadRequest, "%v", err)
 	}
 	hasMedia := row.Source != "" || row.Duration != 0
-	protection, err := h.readProtect(r, change.Protect)
+	protection, err := h.contentKeys.readProtect(r, change.Protect)
 	if err != nil {
 		return false, err
 	}
 	if r.Method == http.MethodPatch {
-		if _, err := h.findTitle(r.Context(), string(row.ID)); err != nil {
+		if _, err := h.catalog.findTitle(r.Context(), string(row.ID)); err != nil {
 			return false, err
 		}
 		if !hasMedia {
@@ -243,14 +233,14 @@ func (h *Handler) changeTitle(r *http.Request) (added bool, err error) {
 	if !hasMedia {
 		return false, refusal(http.StatusBadRequest, `a title needs a "source", or a "duration" for a stand-in`)
 	}
-	im := h.beginImport(r)
+	im := h.importing.beginImport(r)
 	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
 	im.Reencode, im.Stage, im.Protect = change.Reencode, change.Stage, protection
-	result, err := h.runImport(r.Context(), im, func(api.ImportProgress) {})
+	result, err := h.importing.runImport(r.Context(), im, func(api.ImportProgress) {})
 	return result.Added > 0, err
 }
 
-func (h *Handler) editTitles(ctx context.Context, edits ...ledger.Edit) error {
+func (h *changeHandler) editTitles(ctx context.Context, edits ...ledger.Edit) error {
 	_, err := h.decide(ctx, func(cmd *ledger.Command) error {
 		cmd.Edits = edits
 		for _, edit := range edits {
@@ -263,8 +253,8 @@ func (h *Handler) editTitles(ctx context.Context, edits ...ledger.Edit) error {
 	return err
 }
 
-func (h *Handler) checkEdit(ctx context.Context, edit ledger.Edit) error {
-	was, err := h.findTitle(ctx, string(edit.ID))
+func (h *changeHandler) checkEdit(ctx context.Context, edit ledger.Edit) error {
+	was, err := h.catalog.findTitle(ctx, string(edit.ID))
 	if err != nil {
 		return err
 	}

@@ -16,41 +16,41 @@ const (
 )
 
 // logDecision logs a change that was made, unless the node made it by itself.
-func (h *Handler) logDecision(ctx context.Context, details ...any) {
+func (d *decider) logDecision(ctx context.Context, details ...any) {
 	c := callerOf(ctx)
 	if c == nil {
 		return
 	}
-	who := []any{"token", h.nameOf(c), "from", c.RemoteAddr, "request", c.Method + " " + c.URL.Path}
-	h.Log.Info(decisionMessage, append(who, details...)...)
+	who := []any{"token", d.nameOf(c), "from", c.RemoteAddr, "request", c.Method + " " + c.URL.Path}
+	d.Log.Info(decisionMessage, append(who, details...)...)
 }
 
 // logCommand names every title and setting of a command. It leaves their values out, since some are secrets.
-func (h *Handler) logCommand(ctx context.Context, cmd ledger.Command, result *ledger.Result) {
+func (d *decider) logCommand(ctx context.Context, cmd ledger.Command, result *ledger.Result) {
 	if result.Repeated {
 		return
 	}
 	for titles := range slices.Chunk(cmd.TitleIDs(), titlesPerLine) {
-		h.logDecision(ctx, "titles", titles)
+		d.logDecision(ctx, "titles", titles)
 	}
 	var settings []string
 	for _, setting := range cmd.Settings {
 		settings = append(settings, setting.Name)
 	}
 	if len(settings) > 0 && !result.Overtaken {
-		h.logDecision(ctx, "settings", settings)
+		d.logDecision(ctx, "settings", settings)
 	}
 	for titles := range slices.Chunk(result.Lost, titlesPerLine) {
-		h.logDecision(ctx, "overtaken", titles)
+		d.logDecision(ctx, "overtaken", titles)
 	}
 }
 
 // nameOf is the name of a caller's token. The other two names have a space, which no token's can.
-func (h *Handler) nameOf(c *caller) string {
+func (d *decider) nameOf(c *caller) string {
 	if name, isNamed := tokenName(bearer(c.Request)); isNamed {
 		return name
 	}
-	if h.holdsClusterFile(c.Request) {
+	if d.holdsClusterFile(c.Request) {
 		return "cluster file"
 	}
 	return "admin token"

@@ -10,9 +10,14 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-func (h *Handler) deletions(r *http.Request) (any, error) {
+// deletionHandler says what is left of deleted titles.
+type deletionHandler struct {
+	*decider
+}
+
+func (h *deletionHandler) deletions(r *http.Request) (api.Deleting, error) {
 	if err := h.current(r.Context()); err != nil {
-		return nil, err
+		return api.Deleting{}, err
 	}
 	own := h.unlistedFolder()
 	left, err := h.deleting(own)
@@ -24,14 +29,14 @@ func (h *Handler) deletions(r *http.Request) (any, error) {
 		left, err = h.deleting(own)
 	}
 	if err != nil {
-		return nil, err
+		return api.Deleting{}, err
 	}
 	left = cmp.Or(left, &api.Deleting{Nodes: []string{}})
 	left.Lost, err = h.describeLostFolders()
-	return left, err
+	return *left, err
 }
 
-func (h *Handler) unlistedFolder() *ledger.Archive {
+func (h *deletionHandler) unlistedFolder() *ledger.Archive {
 	if h.UnlistedFolder == nil {
 		return nil
 	}
@@ -39,7 +44,7 @@ func (h *Handler) unlistedFolder() *ledger.Archive {
 }
 
 // deleting says what is left of the titles that were deleted, or nil if nothing is. Own is the unlisted folder, if any.
-func (h *Handler) deleting(own *ledger.Archive) (*api.Deleting, error) {
+func (h *deletionHandler) deleting(own *ledger.Archive) (*api.Deleting, error) {
 	deletions, erasing := h.Ledger.Deletions(), h.Ledger.Erasing()
 	left, cleared := &api.Deleting{Nodes: []string{}}, deletions
 	for _, m := range h.Consensus.Members() {

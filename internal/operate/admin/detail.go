@@ -3,6 +3,7 @@ package admin
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"fmt"
 	"maps"
 	"net/http"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/cenc"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/source/renew"
@@ -18,6 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 )
 
 // lastDate is the last moment that RFC 3339 can write. The end of 9999-12-31, which stands for "never", lies just beyond it.
@@ -39,15 +42,15 @@ func describe(title *media.Title) api.Title {
 	return described
 }
 
-func (h *Handler) title(r *http.Request) (any, error) {
+func (h *titleHandler) title(r *http.Request) (api.Title, error) {
 	if err := h.currentUnlessStale(r); err != nil {
-		return nil, err
+		return api.Title{}, err
 	}
 	var down member.Set
 	for name := range strings.FieldsFuncSeq(r.URL.Query().Get("down"), func(r rune) bool { return r == ',' }) {
 		id, err := member.ParseID(name)
 		if err != nil {
-			return nil, refusal(http.StatusBadRequest, "down: %v", err)
+			return api.Title{}, refusal(http.StatusBadRequest, "down: %v", err)
 		}
 		if _, known := h.Net.Member(id); known {
 			down.Add(id)
@@ -57,7 +60,7 @@ func (h *Handler) title(r *http.Request) (any, error) {
 }
 
 // detail describes a title in full. If it may be stale, the coordinator is not asked for its health.
-func (h *Handler) detail(ctx context.Context, id string, stale bool, down member.Set) (reply api.Title, err error) {
+func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down member.Set) (reply api.Title, err error) {
 	title, err := h.findTitle(ctx, id)
 	if err != nil {
 		return reply, err
@@ -116,7 +119,7 @@ func ifSet(value float64) *float64 {
 }
 
 // revisions lists those of a title that are not deleted, even if only a lost ledger knew them.
-func (h *Handler) revisions(id media.TitleID) (numbers []int, err error) {
+func (h *titleHandler) revisions(id media.TitleID) (numbers []int, err error) {
 	current, _, err := h.Ledger.Current(id)
 	for revision := 1; current != nil && revision <= current.ID.Revision(); revision++ {
 		if !h.Ledger.Deleted(id.At(revision)) {
@@ -127,7 +130,7 @@ func (h *Handler) revisions(id media.TitleID) (numbers []int, err error) {
 }
 
 // eachRecord visits the records of a revision's tracks.
-func (h *Handler) eachRecord(title *media.Title, visit func(media.Key, ledger.Record)) error {
+func (h *titleHandler) eachRecord(title *media.Title, visit func(media.Key, ledger.Record)) error {
 	for _, name := range title.Names() {
 		err := h.Ledger.EachRecord(name, func(key media.Key, record ledger.Record) {
 			if track := title.Plan.Track(key.Rendition); track != nil && title.NameOf(track) == name { // tracks may share a name
@@ -141,7 +144,7 @@ func (h *Handler) eachRecord(title *media.Title, visit func(media.Key, ledger.Re
 	return nil
 }
 
-func (h *Handler) health(ctx context.Context, title *media.Title, short int) *api.Health {
+func (h *titleHandler) health(ctx context.Context, title *media.Title, short int) *api.Health {
 	if _, err := h.vault.Unwrap(title.Protection); title.Protection != "" && err != nil {
 		return &api.Health{State: api.Broken, Reason: err.Error()}
 	}
@@ -165,7 +168,7 @@ func (h *Handler) health(ctx context.Context, title *media.Title, short int) *ap
 }
 
 // troubles says of each track whose segments can't be made why that is, by its name.
-func (h *Handler) troubles(ctx context.Context) (map[media.TitleID]string, error) {
+func (h *titleHandler) troubles(ctx context.Context) (map[media.TitleID]string, error) {
 	ctx, cancel := context.WithTimeout(ctx, overviewTimeout)
 	defer cancel()
 	overview, err := h.Coordinator.Overview(ctx)
@@ -183,7 +186,7 @@ func (h *Handler) troubles(ctx context.Context) (map[media.TitleID]string, error
 }
 
 // brokenTitles lists every revision whose segments can't be made.
-func (h *Handler) brokenTitles(ctx context.Context) (api.TitlePage, error) {
+func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) {
 	page := api.TitlePage{Titles: []api.Title{}}
 	troubles, err := h.troubles(ctx)
 	listed := map[media.TitleID]bool{}
@@ -200,4 +203,47 @@ func (h *Handler) brokenTitles(ctx context.Context) (api.TitlePage, error) {
 		}
 	}
 	return page, err
+}
+
+// describeKeys gives what is public about a title's keys. It gives nothing if they can't be read.
+func (h *titleHandler) describeKeys(title *media.Title) (described []api.KeyInUse) {
+	keys, err := h.vault.Unwrap(title.Protection)
+	if err != nil {
+		return nil
+	}
+	for _, set := range keys.Sets {
+		for _, class := range drm.Classes {
+			key := set.Keys[class]
+			inUse := api.KeyInUse{Scheme: string(set.Scheme), Tracks: string(class), KID: hex.EncodeToString(key.Content.ID[:])}
+			if set.Scheme == cenc.CBCS {
+				inUse.IV = hex.EncodeToString(key.Content.IV[:])
+			}
+			for _, signal := range key.Signals {
+				inUse.Systems = append(inUse.Systems, string(signal.System))
+			}
+			described = append(described, inUse)
+		}
+	}
+	return described
+}
+
+func (h *titleHandler) jobs(r *http.Request) (api.Jobs, error) {
+	title, err := h.findTitle(r.Context(), r.PathValue("id"))
+	if err != nil {
+		return api.Jobs{}, err
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), overviewTimeout)
+	defer cancel()
+	jobs, err := h.Coordinator.Jobs(ctx, title.ID)
+	if err != nil {
+		return api.Jobs{}, refusal(http.StatusServiceUnavailable, "the coordinator does not answer: %v", err)
+	}
+	reply := api.Jobs{Jobs: make([]api.Job, len(jobs))}
+	for i, job := range jobs {
+		reply.Jobs[i] = api.Job{Rendition: job.Key.Rendition.String(), Index: int(job.Key.Index), Class: job.Class.String()}
+		if job.Worker != member.None {
+			reply.Jobs[i].Node = job.Worker.String()
+		}
+	}
+	return reply, nil
 }

@@ -26,34 +26,34 @@ const (
 var errLookAgain = errors.New("another node has merged its disk meanwhile")
 
 // takeDiskTurn fails with errLookAgain if another node had the turn, once that is over.
-func (h *Handler) takeDiskTurn(ctx context.Context) (giveBack func(), _ error) {
-	held, _ := h.Ledger.Setting(diskTurn)
-	for began := time.Now(); h.isAnothersTurn(held) && time.Since(began) < longestTurn; {
+func (m *merger) takeDiskTurn(ctx context.Context) (giveBack func(), _ error) {
+	held, _ := m.Ledger.Setting(diskTurn)
+	for began := time.Now(); m.isAnothersTurn(held) && time.Since(began) < longestTurn; {
 		if !sleep.For(ctx, diskRetry) {
 			return nil, ctx.Err()
 		}
-		if now, _ := h.Ledger.Setting(diskTurn); string(now) != string(held) {
+		if now, _ := m.Ledger.Setting(diskTurn); string(now) != string(held) {
 			return nil, errLookAgain
 		}
 	}
-	own := ledger.Setting{Name: diskTurn, Value: fmt.Appendf(nil, "%s %d", h.Self, h.Ledger.Applied())}
-	result, err := h.Commit.Commit(ctx, ledger.Command{If: []ledger.Setting{{Name: diskTurn, Value: held}}, Settings: []ledger.Setting{own}})
+	own := ledger.Setting{Name: diskTurn, Value: fmt.Appendf(nil, "%s %d", m.Self, m.Ledger.Applied())}
+	result, err := m.Commit.Commit(ctx, ledger.Command{If: []ledger.Setting{{Name: diskTurn, Value: held}}, Settings: []ledger.Setting{own}})
 	if err != nil {
 		return nil, err
 	}
 	if result.Refused != "" {
-		if err := h.current(ctx); err != nil {
+		if err := m.current(ctx); err != nil {
 			return nil, err
 		}
-		return h.takeDiskTurn(ctx)
+		return m.takeDiskTurn(ctx)
 	}
 	return func() {
-		_, _ = h.Commit.Commit(ctx, ledger.Command{If: []ledger.Setting{own}, Settings: []ledger.Setting{{Name: diskTurn}}}) // or it runs out
+		_, _ = m.Commit.Commit(ctx, ledger.Command{If: []ledger.Setting{own}, Settings: []ledger.Setting{{Name: diskTurn}}}) // or it runs out
 	}, nil
 }
 
-func (h *Handler) isAnothersTurn(held []byte) bool {
+func (m *merger) isAnothersTurn(held []byte) bool {
 	name, _, _ := strings.Cut(string(held), " ")
 	node, err := member.ParseID(name)
-	return err == nil && node != h.Self && h.Coordinator.View().Up.Has(node)
+	return err == nil && node != m.Self && m.Coordinator.View().Up.Has(node)
 }

@@ -14,12 +14,12 @@ import (
 const maxLostRevisions = 1000
 
 // lostWithDeletions lists the lost folders that some deletion has not reached.
-func (h *Handler) lostWithDeletions() []ledger.LostFolder {
+func (h *deletionHandler) lostWithDeletions() []ledger.LostFolder {
 	deletions := h.Ledger.Deletions()
 	return slices.DeleteFunc(h.Ledger.LostFolders(h.Consensus.Members()), func(f ledger.LostFolder) bool { return f.Cleared >= deletions })
 }
 
-func (h *Handler) describeLostFolders() (described []api.LostFolder, err error) {
+func (h *deletionHandler) describeLostFolders() (described []api.LostFolder, err error) {
 	for _, f := range h.lostWithDeletions() {
 		d := api.LostFolder{Node: f.Node, Reason: "it started without the segments/ that it had before, which may be away or may have been replaced"}
 		if f.Removed {
@@ -44,13 +44,13 @@ func (h *Handler) describeLostFolders() (described []api.LostFolder, err error) 
 }
 
 // forgetLostFolders takes the operator's word that a node's lost folders no longer exist. It is safe to repeat.
-func (h *Handler) forgetLostFolders(r *http.Request) (any, error) {
+func (h *deletionHandler) forgetLostFolders(r *http.Request) (api.None, error) {
 	id := r.PathValue("id")
 	if _, err := member.ParseID(id); err != nil && id != ledger.UnknownFolders {
-		return nil, refusal(http.StatusNotFound, "%v", err)
+		return api.None{}, refusal(http.StatusNotFound, "%v", err)
 	}
 	if err := h.current(r.Context()); err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	var settings []ledger.Setting
 	for _, f := range h.Ledger.LostFolders(h.Consensus.Members()) {
@@ -59,11 +59,11 @@ func (h *Handler) forgetLostFolders(r *http.Request) (any, error) {
 		}
 	}
 	if len(settings) == 0 {
-		return done{}, nil
+		return api.None{}, nil
 	}
 	if err := h.set(r.Context(), settings...); err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	h.Log.Info("an operator said that a node's lost folders are gone", "of", id)
-	return done{}, nil
+	return api.None{}, nil
 }

@@ -8,18 +8,28 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/bucket"
-	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/operate/admin/importer"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
 
+// importHandler runs the imports of catalogues, and answers for those of other nodes.
+type importHandler struct {
+	*decider
+	contentKeys *contentKeys
+	ladders     *profileHandler
+	takedowns   *takedowns
+	importer    *importer.Importer
+	imports     imports
+}
+
 // importCatalog answers with the result, or, if the caller accepts it, with a stream of progress
 // that ends in the result. Probing a library's files can take longer than a proxy waits for a byte.
-func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
+func (h *importHandler) importCatalog(w http.ResponseWriter, r *http.Request) {
 	streams, streaming := r.Header.Get("Accept") == api.ProgressType, false
 	send := func(event api.ImportEvent) {
 		if !streaming {
@@ -49,7 +59,7 @@ func (h *Handler) importCatalog(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (h *Handler) importWhileCallerWaits(w http.ResponseWriter, r *http.Request, progress func(api.ImportProgress)) (api.ImportResult, error) {
+func (h *importHandler) importWhileCallerWaits(w http.ResponseWriter, r *http.Request, progress func(api.ImportProgress)) (api.ImportResult, error) {
 	im, err := h.readImport(w, r)
 	if err != nil {
 		return api.ImportResult{}, err
@@ -63,22 +73,14 @@ func (h *Handler) importWhileCallerWaits(w http.ResponseWriter, r *http.Request,
 
 // beginImport gives an import that keeps to the caller's place, and to what its token allows.
 // A bare one is placed where the ledger is now, and so yields to whatever is decided while it runs.
-func (h *Handler) beginImport(r *http.Request) *importer.Import {
+func (h *importHandler) beginImport(r *http.Request) *importer.Import {
 	im := h.importer.Begin(cmp.Or(callerOf(r.Context()).place, h.Ledger.Applied()))
 	im.Confined = h.confinementOf(r)
 	return im
 }
 
-// confinementOf is where a request's sources must lie. It is nil for the admin token.
-func (h *Handler) confinementOf(r *http.Request) *source.Prefixes {
-	if _, named := tokenName(bearer(r)); named {
-		return &h.SourcePrefixes
-	}
-	return nil
-}
-
 // readImport begins an import of the request's body, or of the prefix of a bucket that it names.
-func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.Import, error) {
+func (h *importHandler) readImport(w http.ResponseWriter, r *http.Request) (*importer.Import, error) {
 	if r.ContentLength > catalog.MaxBytes {
 		return nil, tooLarge(catalog.MaxBytes)
 	}
@@ -92,15 +94,15 @@ func (h *Handler) readImport(w http.ResponseWriter, r *http.Request) (*importer.
 }
 
 // readRows holds the most memory that each step could take before it takes it.
-func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
+func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.Import) (err error) {
 	switches := map[string]*bool{
 		"replace": &im.Replace, "undelete": &im.Undelete, "skip_bad": &im.SkipBad, "reencode": &im.Reencode, "dry_run": &im.DryRun,
 		"defaults": &im.Defaults, "stage": &im.Stage,
 	}
-	if err := readSwitches(r, switches, "base", "prefix", "profile"); err != nil {
-		return err
+	for name, set := range switches {
+		*set, _ = strconv.ParseBool(r.URL.Query().Get(name)) // one that is left out is false
 	}
-	im.Protect, err = h.readProtectHeader(r)
+	im.Protect, err = h.contentKeys.readProtectHeader(r)
 	if err != nil {
 		return err
 	}
@@ -108,7 +110,7 @@ func (h *Handler) readRows(r *http.Request, body io.Reader, im *importer.Import)
 		return refusal(http.StatusBadRequest, "protecting a title is a decision, so an import of defaults can't do it")
 	}
 	if r.URL.Query().Has("profile") {
-		return h.readOutdated(r, im)
+		return h.ladders.readOutdated(r, im)
 	}
 	prefix, size := r.URL.Query().Get("prefix"), max(0, int(r.ContentLength))
 	if im.Base = r.URL.Query().Get("base"); prefix != "" {
@@ -166,7 +168,7 @@ func (b *heldBody) Read(p []byte) (int, error) {
 	return n, cmp.Or(b.im.Hold(0, max(b.stated, b.read)), err)
 }
 
-func (h *Handler) listPrefix(ctx context.Context, prefix string) (catalog.Listing, error) {
+func (h *importHandler) listPrefix(ctx context.Context, prefix string) (catalog.Listing, error) {
 	prefix = strings.TrimSuffix(prefix, "/") + "/"
 	if _, _, err := bucket.Parse(prefix); err != nil {
 		return catalog.Listing{}, err
@@ -179,7 +181,7 @@ func (h *Handler) listPrefix(ctx context.Context, prefix string) (catalog.Listin
 }
 
 // runImport runs an import and ends it. It probes no further once the caller's token is revoked.
-func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress func(api.ImportProgress)) (api.ImportResult, error) {
+func (h *importHandler) runImport(ctx context.Context, im *importer.Import, progress func(api.ImportProgress)) (api.ImportResult, error) {
 	defer im.End()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
@@ -193,7 +195,7 @@ func (h *Handler) runImport(ctx context.Context, im *importer.Import, progress f
 		return result, err
 	}
 	if err == nil && mayTakeDown(im, result) {
-		_, err = h.awaitTakedown(ctx)
+		_, err = h.takedowns.awaitTakedown(ctx)
 	}
 	if went := result.Added + result.Updated + result.Replaced; err != nil && went > 0 {
 		refused := *h.explain(callerOf(ctx).Request, err)

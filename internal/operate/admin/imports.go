@@ -158,7 +158,7 @@ func (s *imports) answer(ctx context.Context, q importQuestion) importAnswer {
 	return importAnswer{j.state(), j.board.Titles(q.Offset, q.Limit)}
 }
 
-func (h *Handler) serveImportsToPeers() {
+func (h *importHandler) serveImportsToPeers() {
 	peer.HandleCall(h.Net, importPath, func(ctx context.Context, _ member.ID, q importQuestion) (importAnswer, error) {
 		return h.imports.answer(ctx, q), nil
 	})
@@ -168,7 +168,7 @@ func (h *Handler) serveImportsToPeers() {
 }
 
 // newJob registers an import, and gives the context in which runJob is to run it.
-func (h *Handler) newJob(ctx context.Context, im *importer.Import, background bool) (context.Context, *job, error) {
+func (h *importHandler) newJob(ctx context.Context, im *importer.Import, background bool) (context.Context, *job, error) {
 	j := &job{id: h.Self.String() + "-" + strings.ToLower(rand.Text()), background: background, board: im.Board, ended: make(chan struct{})}
 	ctx, j.cancel = context.WithCancelCause(ctx)
 	if !h.imports.add(j) {
@@ -179,7 +179,7 @@ func (h *Handler) newJob(ctx context.Context, im *importer.Import, background bo
 	return ctx, j, nil
 }
 
-func (h *Handler) runJob(ctx context.Context, j *job, im *importer.Import, progress func(api.ImportProgress)) (api.ImportResult, error) {
+func (h *importHandler) runJob(ctx context.Context, j *job, im *importer.Import, progress func(api.ImportProgress)) (api.ImportResult, error) {
 	defer j.cancel(nil)
 	result, err := h.runImport(ctx, im, progress)
 	outcome := j.state()
@@ -196,7 +196,7 @@ func (h *Handler) runJob(ctx context.Context, j *job, im *importer.Import, progr
 }
 
 // startImport reads the rows, and imports them after it has answered.
-func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
+func (h *importHandler) startImport(w http.ResponseWriter, r *http.Request) {
 	im, err := h.readImport(w, r)
 	if err != nil {
 		h.refuse(w, r, err)
@@ -220,7 +220,7 @@ func (h *Handler) startImport(w http.ResponseWriter, r *http.Request) {
 }
 
 // askAboutImport puts a question to the node that runs an import.
-func (h *Handler) askAboutImport(ctx context.Context, q importQuestion) (importAnswer, error) {
+func (h *importHandler) askAboutImport(ctx context.Context, q importQuestion) (importAnswer, error) {
 	name, _, _ := strings.Cut(q.ID, "-")
 	node, _ := member.ParseID(name)
 	isMember := slices.ContainsFunc(h.Consensus.Members(), func(m member.Member) bool { return m.ID == node })
@@ -240,31 +240,31 @@ func (h *Handler) askAboutImport(ctx context.Context, q importQuestion) (importA
 	return answer, nil
 }
 
-func (h *Handler) importState(r *http.Request) (any, error) {
+func (h *importHandler) importState(r *http.Request) (api.Import, error) {
 	answer, err := h.askAboutImport(r.Context(), importQuestion{ID: r.PathValue("id")})
 	return answer.State, err
 }
 
-func (h *Handler) cancelImport(r *http.Request) (any, error) {
+func (h *importHandler) cancelImport(r *http.Request) (api.Import, error) {
 	answer, err := h.askAboutImport(r.Context(), importQuestion{ID: r.PathValue("id"), Cancel: true})
 	return answer.State, err
 }
 
-func (h *Handler) importTitles(r *http.Request) (any, error) {
+func (h *importHandler) importTitles(r *http.Request) (api.ImportTitles, error) {
 	offset, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("offset"), "0"))
 	if err != nil || offset < 0 {
-		return nil, refusal(http.StatusBadRequest, `"offset" must be a number from 0 up`)
+		return api.ImportTitles{}, refusal(http.StatusBadRequest, `"offset" must be a number from 0 up`)
 	}
 	limit, err := strconv.Atoi(cmp.Or(r.URL.Query().Get("limit"), "1000"))
 	if err != nil || limit < 1 || limit > maxImportTitles {
-		return nil, refusal(http.StatusBadRequest, `"limit" must be a number from 1 to %d`, maxImportTitles)
+		return api.ImportTitles{}, refusal(http.StatusBadRequest, `"limit" must be a number from 1 to %d`, maxImportTitles)
 	}
 	answer, err := h.askAboutImport(r.Context(), importQuestion{ID: r.PathValue("id"), Offset: offset, Limit: limit})
 	return api.ImportTitles{Titles: append([]api.ImportTitle{}, answer.Titles...), Total: answer.State.Sources}, err
 }
 
 // runningImports asks every node. It is for the admin alone, since an import's id is what lets a token cancel it.
-func (h *Handler) runningImports(r *http.Request) (any, error) {
+func (h *importHandler) runningImports(r *http.Request) (api.Imports, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), importAnswerLimit)
 	defer cancel()
 	members := h.Consensus.Members()

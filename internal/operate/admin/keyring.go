@@ -11,12 +11,12 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-func (h *Handler) keyring() (signing.Keyring, error) {
+func (h *signingHandler) keyring() (signing.Keyring, error) {
 	return signing.NewKeyring(h.Ledger.Settings(signing.SettingPrefix), h.Cluster.SharedDerive())
 }
 
 // keyringFor checks the token after it has read the keys, so that a revoked one never gets those that followed.
-func (h *Handler) keyringFor(r *http.Request) (signing.Keyring, error) {
+func (h *signingHandler) keyringFor(r *http.Request) (signing.Keyring, error) {
 	if err := h.ensureKey(r.Context(), signing.Keyring.CanSign); err != nil {
 		return nil, err
 	}
@@ -31,7 +31,7 @@ func (h *Handler) keyringFor(r *http.Request) (signing.Keyring, error) {
 const drawnSetting = "signing-drawn"
 
 // ensureKey draws a key unless the cluster has one that will do. That shortens no URL's life.
-func (h *Handler) ensureKey(ctx context.Context, willDo func(signing.Keyring) bool) error {
+func (h *signingHandler) ensureKey(ctx context.Context, willDo func(signing.Keyring) bool) error {
 	if ring, err := h.keyring(); err != nil || willDo(ring) {
 		return err
 	}
@@ -51,9 +51,9 @@ func (h *Handler) ensureKey(ctx context.Context, willDo func(signing.Keyring) bo
 // keyCheckEvery is how soon a new cluster gets its signing key.
 const keyCheckEvery = 100 * time.Millisecond
 
-// DrawFirstKey returns once the cluster has a signing key, which the coordinator draws. A request that needs
+// drawFirstKey returns once the cluster has a signing key, which the coordinator draws. A request that needs
 // one would draw it too, but then an earlier backup would lack it, and the page could not play in an outage.
-func (h *Handler) DrawFirstKey(ctx context.Context) {
+func (h *signingHandler) drawFirstKey(ctx context.Context) {
 	for sleep.For(ctx, keyCheckEvery) {
 		if ring, err := h.keyring(); err != nil || ring.CanSign() {
 			return
@@ -65,7 +65,7 @@ func (h *Handler) DrawFirstKey(ctx context.Context) {
 	}
 }
 
-func (h *Handler) addKeyRotation(cmd *ledger.Command, grace time.Duration) error {
+func (h *signingHandler) addKeyRotation(cmd *ledger.Command, grace time.Duration) error {
 	ring, err := h.keyring()
 	if err != nil {
 		return err

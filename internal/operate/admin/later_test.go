@@ -104,7 +104,7 @@ func TestARevokedTokenCommitsNothing(t *testing.T) {
 func TestAnImportOutlivesARotationWithinItsGrace(t *testing.T) {
 	atEachMoment(t, func(t *testing.T, f *follower, meanwhile func(func())) {
 		meanwhile(func() {
-			assert.NoError(t, f.client.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{Grace: 3600}, nil))
+			assert.NoError(t, f.client.Call(t.Context(), http.MethodPost, "/api/v1/token/rotate", api.RotateRequest{Grace: new(3600.0)}, nil))
 		})
 		title, err := f.client.PutTitle(t.Context(), "film", corrected)
 		require.NoError(t, err)

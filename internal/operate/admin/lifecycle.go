@@ -22,16 +22,16 @@ type Roster interface {
 	Stop(ctx context.Context) error
 }
 
-// done is the answer of a change that has nothing to report.
-type done struct{}
+// nodeHandler adds, drains, removes and restarts nodes.
+type nodeHandler struct {
+	*decider
+	merger *merger
+	signer *signingHandler
+}
 
-func (h *Handler) addNode(r *http.Request) (any, error) {
-	var req api.Member
-	if err := readJSON(r, &req); err != nil {
-		return nil, err
-	}
+func (h *nodeHandler) addNode(r *http.Request, req api.Member) (api.Member, error) {
 	if req.ID != "" {
-		return nil, refusal(http.StatusBadRequest, "leave the id out: the cluster gives it")
+		return api.Member{}, refusal(http.StatusBadRequest, "leave the id out: the cluster gives it")
 	}
 	var added member.Member
 	err := h.changeRoster(r, func(ctx context.Context) (err error) {
@@ -42,26 +42,26 @@ func (h *Handler) addNode(r *http.Request) (any, error) {
 }
 
 // changeNode serves a change to the node that the path names.
-func (h *Handler) changeNode(change func(r Roster, ctx context.Context, id member.ID) error) func(*http.Request) (any, error) {
-	return func(r *http.Request) (any, error) {
+func (h *nodeHandler) changeNode(change func(r Roster, ctx context.Context, id member.ID) error) func(*http.Request) (api.None, error) {
+	return func(r *http.Request) (api.None, error) {
 		id, err := member.ParseID(r.PathValue("id"))
 		if err != nil {
-			return nil, refusal(http.StatusNotFound, "%v", err)
+			return api.None{}, refusal(http.StatusNotFound, "%v", err)
 		}
-		return done{}, h.changeRoster(r, func(ctx context.Context) error { return change(h.Roster, ctx, id) })
+		return api.None{}, h.changeRoster(r, func(ctx context.Context) error { return change(h.Roster, ctx, id) })
 	}
 }
 
 // removeNode rotates the signing keys after a forced removal, since the node's ledger has them and is out of the operator's reach.
-func (h *Handler) removeNode(r *http.Request) (any, error) {
+func (h *nodeHandler) removeNode(r *http.Request) (api.None, error) {
 	reply, err := h.changeNode(func(nodes Roster, ctx context.Context, id member.ID) error {
 		return nodes.Remove(ctx, id, forcesRemoval(r))
 	})(r)
 	if err == nil && forcesRemoval(r) && h.Ledger.Has(member.Version5) {
-		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.addKeyRotation(cmd, api.DefaultKeyGrace) })
+		_, err = h.submit(r.Context(), func(cmd *ledger.Command) error { return h.signer.addKeyRotation(cmd, api.DefaultKeyGrace) })
 	}
 	if err == nil {
-		h.writeOwnDisk()
+		h.merger.writeOwnDisk()
 	}
 	return reply, err
 }
@@ -71,7 +71,7 @@ func forcesRemoval(r *http.Request) bool {
 	return r.Method == http.MethodDelete && r.URL.Query().Get("force") == "1"
 }
 
-func (h *Handler) changeRoster(r *http.Request, change func(context.Context) error) error {
+func (h *nodeHandler) changeRoster(r *http.Request, change func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
 	defer cancel()
 	err := change(roster.AskedAt(ctx, callerOf(ctx).place))
@@ -89,13 +89,13 @@ func (h *Handler) changeRoster(r *http.Request, change func(context.Context) err
 	return nil
 }
 
-func (h *Handler) pausePrewarm(paused bool) func(*http.Request) (any, error) {
-	return func(r *http.Request) (any, error) {
+func (h *nodeHandler) pausePrewarm(paused bool) func(*http.Request) (api.None, error) {
+	return func(r *http.Request) (api.None, error) {
 		_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 			cmd.Settings = []ledger.Setting{ledger.Switch(ledger.PrewarmPaused, paused)}
 			return nil
 		})
-		return done{}, err
+		return api.None{}, err
 	}
 }
 
@@ -103,15 +103,15 @@ func (h *Handler) pausePrewarm(paused bool) func(*http.Request) (any, error) {
 const stopTimeout = 20 * time.Second
 
 // restart answers with the process that is about to be replaced, once the cluster can spare it.
-func (h *Handler) restart(r *http.Request) (any, error) {
+func (h *nodeHandler) restart(r *http.Request) (api.Process, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), stopTimeout)
 	defer cancel()
 	err := h.Roster.Stop(ctx)
 	if refused, ok := errors.AsType[roster.Refusal](err); ok {
-		return nil, refusal(http.StatusConflict, "%v", refused)
+		return api.Process{}, refusal(http.StatusConflict, "%v", refused)
 	}
 	if err != nil {
-		return nil, refusal(http.StatusServiceUnavailable, "no coordinator has let the node stop: %v", err)
+		return api.Process{}, refusal(http.StatusServiceUnavailable, "no coordinator has let the node stop: %v", err)
 	}
 	h.logDecision(ctx)
 	h.Restart()

@@ -24,13 +24,19 @@ type merging struct {
 	stale bool
 }
 
+// merger brings into the ledger the decisions that only a backup or a node's disk remembers.
+type merger struct {
+	*decider
+	signer *signingHandler
+}
+
 // merge commits, as one change, all that a source knows of titles and credentials and the ledger lacks.
-func (h *Handler) merge(ctx context.Context, source merging, plan *backup.Plan, result *api.RestoreResult) error {
+func (m *merger) merge(ctx context.Context, source merging, plan *backup.Plan, result *api.RestoreResult) error {
 	before := *result
-	committed, err := h.submit(ctx, func(cmd *ledger.Command) error {
+	committed, err := m.submit(ctx, func(cmd *ledger.Command) error {
 		*result = before
-		credentials, err := h.mergeCredentials(cmd, source, plan.Order, result)
-		if err == nil && !h.Ledger.Has(member.Version5) && len(cmd.Settings) == 0 && !plan.ChangesTitles() {
+		credentials, err := m.mergeCredentials(cmd, source, plan.Order, result)
+		if err == nil && !m.Ledger.Has(member.Version5) && len(cmd.Settings) == 0 && !plan.ChangesTitles() {
 			return errNothingToMerge
 		}
 		plan.Stage(cmd, credentials)
@@ -49,14 +55,14 @@ func (h *Handler) merge(ctx context.Context, source merging, plan *backup.Plan, 
 var errNothingToMerge = errors.New("the ledger has it all")
 
 // mergeCredentials gives the credentials of which the source has news, and puts the settings that act for them in the command.
-func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *merge.Order, result *api.RestoreResult) (merge.Credentials, error) {
-	for _, s := range h.Ledger.Settings(tokenPrefix) { // other nodes may merge their files at once
-		h.restOn(cmd, s.Name)
+func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *merge.Order, result *api.RestoreResult) (merge.Credentials, error) {
+	for _, s := range m.Ledger.Settings(tokenPrefix) { // other nodes may merge their files at once
+		m.restOn(cmd, s.Name)
 	}
 	for name := range source.Credentials {
-		h.restOn(cmd, name)
+		m.restOn(cmd, name)
 	}
-	own, err := h.Ledger.Credentials()
+	own, err := m.Ledger.Credentials()
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +71,7 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 	incoming := source.credentials(own, order)
 	for _, name := range slices.Sorted(maps.Keys(incoming)) {
 		joined := own[name].Join(incoming[name], order)
-		present, _ := h.Ledger.Setting(name)
+		present, _ := m.Ledger.Setting(name)
 		_, token, isNamed := parseNamedSetting(name)
 		setting := ledger.Setting{Name: name, Value: []byte(joined[0].Value)}
 		switch {
@@ -83,7 +89,7 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 			setting.Value = nil
 		case name == tokenSetting && joined.Disputed():
 			// No admin token is known to be the latest, and each may be the one that another was meant to revoke.
-			_, setting = h.drawToken(nil)
+			_, setting = m.drawToken(nil)
 		}
 		if isNamed && present != nil && setting.Value == nil {
 			result.Revoked = append(result.Revoked, token)
@@ -93,7 +99,7 @@ func (h *Handler) mergeCredentials(cmd *ledger.Command, source merging, order *m
 		}
 		news[name], cmd.Settings = joined, append(cmd.Settings, setting)
 	}
-	rotations, err := h.mergeKeys(keys)
+	rotations, err := m.mergeKeys(keys)
 	cmd.Settings, result.NewKeys = append(cmd.Settings, rotations...), len(rotations) > 0
 	return news, err
 }
@@ -117,8 +123,8 @@ func (m merging) credentials(own merge.Credentials, order *merge.Order) merge.Cr
 }
 
 // mergeKeys gives the settings by which the cluster takes in other rotations of the signing keys.
-func (h *Handler) mergeKeys(rotations []ledger.Setting) ([]ledger.Setting, error) {
-	ring, ringErr := h.keyring()
+func (m *merger) mergeKeys(rotations []ledger.Setting) ([]ledger.Setting, error) {
+	ring, ringErr := m.signer.keyring()
 	other, err := signing.NewKeyring(rotations, nil)
 	if err := errors.Join(ringErr, err); err != nil {
 		return nil, err

@@ -78,7 +78,7 @@ func (s tokenSalts) hashed(file *clusterfile.File, now time.Time) adminTokens {
 }
 
 // nextDerivedToken is nextToken for a cluster that is being upgraded.
-func (h *Handler) nextDerivedToken(grace time.Duration) (string, ledger.Setting, error) {
+func (h *tokenHandler) nextDerivedToken(grace time.Duration) (string, ledger.Setting, error) {
 	var salts tokenSalts
 	err := readSetting(h.Ledger, tokenSetting, &salts)
 	next := salts.rotate(time.Now(), grace)
@@ -86,4 +86,4 @@ func (h *Handler) nextDerivedToken(grace time.Duration) (string, ledger.Setting,
 }
 
 // mustDerive reports whether some node may still run 0.4, which knows no random token or signing key.
-func (h *Handler) mustDerive() bool { return h.Cluster.Shared && !h.Ledger.Has(member.Version5) }
+func (v *view) mustDerive() bool { return v.Cluster.Shared && !v.Ledger.Has(member.Version5) }

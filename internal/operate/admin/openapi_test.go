@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -42,32 +40,15 @@ func newCMS(t *testing.T, f *follower) *cms {
 	c.token, err = f.client.CreateToken(t.Context(), "cms", api.RoleTitles)
 	require.NoError(t, err)
 
-	var described []string
-	for path, item := range doc.Paths.Map() {
-		for method, operation := range item.Operations() {
-			described = append(described, method+" "+path)
-			for status, response := range operation.Responses.Map() {
-				closeObjects(response.Value.Content.Get("application/json").Schema)
-				if status != "default" {
-					c.untried[operation.OperationID+" "+status] = true
-				}
+	for _, operation := range api.Operations {
+		require.Contains(t, f.handler.operations, operation.Pattern(), "it has no handler")
+		for status := range doc.Paths.Value(operation.Path).GetOperation(operation.Method).Responses.Map() {
+			if operation.Role == api.RoleTitles && status != "default" {
+				c.untried[operation.ID+" "+status] = true
 			}
 		}
 	}
-	require.ElementsMatch(t, slices.Collect(maps.Keys((&Handler{}).titleRoutes())), described)
 	return c
-}
-
-// closeObjects makes a field that the file does not describe an error.
-func closeObjects(ref *openapi3.SchemaRef) {
-	if ref == nil {
-		return
-	}
-	closeObjects(ref.Value.Items)
-	for _, property := range ref.Value.Properties {
-		ref.Value.AdditionalProperties.Has = new(false)
-		closeObjects(property)
-	}
 }
 
 // call sends "METHOD PATH" with a body of JSON or CSV, and requires a status. It gives the answer's text.
@@ -198,6 +179,50 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	f.change(func() { f.cutOff = true })
 	c.call(503, "GET /titles", "")
 	assert.Empty(t, c.untried)
+}
+
+func TestTheOpenAPIFileDescribesTheAdminsRoutes(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,5\n")
+	c := newCMS(t, f)
+	c.token = f.file.FirstToken()
+	readAll := func() { // an empty list must not be null
+		for _, path := range strings.Fields("cluster node workers profiles imports keys?secrets=1 tokens webhooks read-lease titles/film/preview") {
+			c.call(200, "GET /"+path, "")
+		}
+	}
+	readAll()
+	c.call(200, "PUT /profiles/small", `{"rungs": ["240p"]}`)
+	c.call(200, "POST /webhooks/cms", `{"url": "`+f.url+`"}`)
+	c.call(200, "POST /tokens/signer?role=sign", "")
+	c.call(200, "POST /sign", `{"id": "film", "ttl": 60}`)
+	c.call(200, "POST /keys/rotate", "")
+	c.call(200, "PUT /read-lease", `{"length": 60}`)
+	c.call(200, "POST /prewarm/pause", "")
+	readAll()
+	for _, path := range strings.Fields("profiles/small webhooks/cms tokens/signer nodes/n1/lost-folders") {
+		c.call(200, "DELETE /"+path, "")
+	}
+	c.call(403, "GET /recovery", "")
+	c.call(200, "POST /token/rotate", `{"grace": 5}`)
+}
+
+func TestAQueryThatARouteDoesNotTakeIsRefused(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,5\n")
+	placed, err := f.client.Placed(t.Context())
+	require.NoError(t, err)
+	for line, cause := range map[string]string{
+		"DELETE /titles/film?dry_run=true": "this request takes none",
+		"GET /titles?status=withdrawn":     "this request takes after, limit, state",
+		"GET /titles?limit=1&limit=2":      "twice",
+		"DELETE /nodes/n1?force=yes":       "force must be 1",
+	} {
+		method, path, _ := strings.Cut(line, " ")
+		requireRefusal(t, placed.Call(t.Context(), method, api.Root+path, nil, nil), http.StatusBadRequest, cause)
+	}
+	_, err = f.client.Title(t.Context(), "film")
+	require.NoError(t, err)
 }
 
 func TestATitleTokenManagesNeitherNodesNorKeys(t *testing.T) {

@@ -139,7 +139,7 @@ func TestTwoBareRotationsOfTheKeysFollowEachOther(t *testing.T) {
 	f := newFollower(t)
 	f.onCommit.Store(new(func() { f.mustSend(t, "POST /keys/rotate", `{"grace": 3600}`) }))
 	f.mustSend(t, "POST /keys/rotate", `{"grace": 0}`)
-	ring, err := f.handler.keyring()
+	ring, err := f.handler.signer.keyring()
 	require.NoError(t, err)
 	require.Len(t, ring.Live(time.Now()), 1)
 }

@@ -19,33 +19,33 @@ import (
 
 // currentPlace names the last decision in this node's ledger. During an upgrade the change may go to
 // a node of the last release, which reads a history and an index. That form also serves before any decision.
-func (h *Handler) currentPlace() (string, error) {
-	head, err := h.Ledger.Head()
-	if !h.Ledger.Has(member.Version5) || head.IsZero() {
-		head = merge.Stamp{Stretch: merge.Stretch(h.Consensus.History()), Index: h.Ledger.Applied()}
+func (v *view) currentPlace() (string, error) {
+	head, err := v.Ledger.Head()
+	if !v.Ledger.Has(member.Version5) || head.IsZero() {
+		head = merge.Stamp{Stretch: merge.Stretch(v.Consensus.History()), Index: v.Ledger.Applied()}
 	}
 	return head.String(), err
 }
 
 // tellPlace gives the answer to a read its place. Call it before the ledger is read, so that the place
 // covers nothing that the answer lacks.
-func (h *Handler) tellPlace(c *caller) {
+func (v *view) tellPlace(c *caller) {
 	if !onlyReads(c.Request) {
 		return
 	}
-	if place, err := h.currentPlace(); err == nil {
+	if place, err := v.currentPlace(); err == nil {
 		c.answer.Set(api.PlaceHeader, place)
 	}
 }
 
 // takePlace serves a client that has nothing to read.
-func (h *Handler) takePlace(*http.Request) (any, error) {
-	place, err := h.currentPlace()
+func (v *view) takePlace(*http.Request) (api.Place, error) {
+	place, err := v.currentPlace()
 	return api.Place{Place: place}, err
 }
 
 // readPlace notes the place that a change names. Call it once the node is current.
-func (h *Handler) readPlace(c *caller) error {
+func (v *view) readPlace(c *caller) error {
 	named := c.Header.Get(api.PlaceHeader)
 	if named == "" || onlyReads(c.Request) {
 		return nil
@@ -54,11 +54,11 @@ func (h *Handler) readPlace(c *caller) error {
 	if err != nil || place.Index == 0 {
 		return refusal(http.StatusBadRequest, "%s must be just as an answer to a GET gave it", api.PlaceHeader)
 	}
-	if member.History(place.Stretch) == h.Consensus.History() && place.Index <= h.Ledger.Applied() {
+	if member.History(place.Stretch) == v.Consensus.History() && place.Index <= v.Ledger.Applied() {
 		c.place = place.Index
 		return nil
 	}
-	c.place, err = h.Ledger.Reached(place)
+	c.place, err = v.Ledger.Reached(place)
 	if c.place == 0 && err == nil {
 		return refusal(http.StatusPreconditionFailed,
 			"this %s is from another cluster, or from a ledger that was lost, so nothing was changed: read again, and repeat the change if it is still wanted", api.PlaceHeader)
@@ -67,11 +67,11 @@ func (h *Handler) readPlace(c *caller) error {
 }
 
 // needPlace refuses a request that names no place. The deed is what it would do, such as "release film".
-func (h *Handler) needPlace(ctx context.Context, deed string) error {
+func (v *view) needPlace(ctx context.Context, deed string) error {
 	if c := callerOf(ctx); c == nil || c.place != 0 {
 		return nil
 	}
-	place, err := h.currentPlace()
+	place, err := v.currentPlace()
 	if err != nil {
 		return err
 	}

@@ -15,9 +15,14 @@ import (
 
 const maxProfiles = 100
 
-func (h *Handler) profiles(r *http.Request) (any, error) {
+// profileHandler manages the named ladders.
+type profileHandler struct {
+	*decider
+}
+
+func (h *profileHandler) profiles(r *http.Request) (api.Profiles, error) {
 	if err := h.current(r.Context()); err != nil {
-		return nil, err
+		return api.Profiles{}, err
 	}
 	var defined []profile.Profile
 	for _, setting := range h.Ledger.Settings(ledger.ProfilePrefix) {
@@ -31,7 +36,7 @@ func (h *Handler) profiles(r *http.Request) (any, error) {
 }
 
 // describeProfiles counts the titles of each.
-func (h *Handler) describeProfiles(defined ...profile.Profile) ([]api.NamedProfile, error) {
+func (h *profileHandler) describeProfiles(defined ...profile.Profile) ([]api.NamedProfile, error) {
 	described := make([]api.NamedProfile, len(defined))
 	for i, p := range defined {
 		described[i] = api.NamedProfile{Name: p.Name, ProfileDefinition: api.ProfileDefinition{Rungs: strings.Split(p.Rungs, ","), PassAC3: p.PassAC3}}
@@ -51,18 +56,14 @@ func (h *Handler) describeProfiles(defined ...profile.Profile) ([]api.NamedProfi
 	})
 }
 
-func (h *Handler) setProfile(r *http.Request) (any, error) {
-	var definition api.ProfileDefinition
-	if err := readJSON(r, &definition); err != nil {
-		return nil, err
-	}
+func (h *profileHandler) setProfile(r *http.Request, definition api.ProfileDefinition) (api.NamedProfile, error) {
 	p, err := readProfile(r.PathValue("name"), definition)
 	if err != nil {
-		return nil, refusal(http.StatusBadRequest, "%v", err)
+		return api.NamedProfile{}, refusal(http.StatusBadRequest, "%v", err)
 	}
 	setting, err := importer.ProfileSetting(p)
 	if err != nil {
-		return nil, err
+		return api.NamedProfile{}, err
 	}
 	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
 		_, exists := h.Ledger.Setting(setting.Name)
@@ -73,7 +74,7 @@ func (h *Handler) setProfile(r *http.Request) (any, error) {
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return api.NamedProfile{}, err
 	}
 	h.Log.Info("profile set", "profile", p.Name, "rungs", p.Rungs)
 	described, err := h.describeProfiles(p)
@@ -102,16 +103,16 @@ func readProfile(name string, definition api.ProfileDefinition) (p profile.Profi
 	return p, nil
 }
 
-func (h *Handler) deleteProfile(r *http.Request) (any, error) {
+func (h *profileHandler) deleteProfile(r *http.Request) (api.None, error) {
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: ledger.ProfilePrefix + r.PathValue("name")})
 		_, err := h.findProfile(r.PathValue("name"))
 		return err
 	})
-	return struct{}{}, err
+	return api.None{}, err
 }
 
-func (h *Handler) findProfile(name string) (profile.Profile, error) {
+func (h *profileHandler) findProfile(name string) (profile.Profile, error) {
 	p, defined := importer.FindProfile(h.Ledger, name)
 	if !defined {
 		return p, refusal(http.StatusNotFound, "there is no profile %.60q", name)
@@ -120,7 +121,7 @@ func (h *Handler) findProfile(name string) (profile.Profile, error) {
 }
 
 // readOutdated gives an import, in place of a catalogue, the titles that have an earlier definition of a profile.
-func (h *Handler) readOutdated(r *http.Request, im *importer.Import) error {
+func (h *profileHandler) readOutdated(r *http.Request, im *importer.Import) error {
 	if r.ContentLength > 0 || r.URL.Query().Get("prefix") != "" {
 		return refusal(http.StatusBadRequest, `"profile" takes the place of a catalogue: to give rows a profile, use the column of that name`)
 	}

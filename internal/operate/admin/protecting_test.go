@@ -54,7 +54,7 @@ func TestOnlyTheFirstKeysNeedNoPlace(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, twoTitles)
 	bare := func(how api.Protect) error {
-		return f.client.Call(t.Context(), http.MethodPost, "/api/v1/catalog/protect", api.ProtectTitles{IDs: []string{"a"}, Protect: how}, nil)
+		return f.client.Call(t.Context(), http.MethodPost, "/api/v1/catalog/protect", api.ProtectRequest{IDs: []string{"a"}, Protect: how}, nil)
 	}
 	require.NoError(t, bare(firstKey))
 	require.NoError(t, bare(firstKey), "a repeat")

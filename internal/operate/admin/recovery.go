@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"context"
 	"net/http"
 	"slices"
 
@@ -12,31 +11,23 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
-// recoveryPath takes the operator's certificate in place of the admin token. A node that has lost its ledger
-// does not know which tokens have been revoked, and this call can discard saved segments.
-const (
-	recoveryPath = "/api/v1/recovery"
-	foundPath    = recoveryPath + "/found"
-	reopenPath   = recoveryPath + "/reopen"
-	revokePath   = recoveryPath + "/revoke"
-)
-
-func isRecovery(r *http.Request) bool {
-	return slices.Contains([]string{recoveryPath, foundPath, reopenPath, revokePath}, r.URL.Path)
+// recoveryHandler founds a cluster, and recovers one that has lost its majority.
+//
+// Its routes take the operator's certificate in place of the admin token. A node that has lost its ledger
+// does not know which tokens have been revoked, and a recovery can discard saved segments.
+type recoveryHandler struct {
+	*decider
+	merger *merger
 }
 
-func (h *Handler) recoveryState(*http.Request) (any, error) {
+func (h *recoveryHandler) recoveryState(*http.Request) (api.Remains, error) {
 	remains := h.Remains()
 	remains.AwaitsRestore = h.awaitsRestore()
 	return remains, nil
 }
 
 // readMembers reads the members with which a history is to begin.
-func (h *Handler) readMembers(r *http.Request) ([]member.Member, error) {
-	var req api.MembersRequest
-	if err := readJSON(r, &req); err != nil {
-		return nil, err
-	}
+func (h *recoveryHandler) readMembers(req api.MembersRequest) ([]member.Member, error) {
 	members, err := clusterfile.ParseMembers(req.Members)
 	if err != nil {
 		return nil, refusal(http.StatusBadRequest, "%v", err)
@@ -47,73 +38,55 @@ func (h *Handler) readMembers(r *http.Request) ([]member.Member, error) {
 	return members, nil
 }
 
-func (h *Handler) found(r *http.Request) (any, error) {
-	members, err := h.readMembers(r)
+func (h *recoveryHandler) found(_ *http.Request, req api.MembersRequest) (api.None, error) {
+	members, err := h.readMembers(req)
 	if err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	if !h.Found(members) {
-		return nil, refusal(http.StatusConflict, "%s belongs to a cluster already", h.Self)
+		return api.None{}, refusal(http.StatusConflict, "%s belongs to a cluster already", h.Self)
 	}
-	return done{}, nil
+	return api.None{}, nil
 }
 
-func (h *Handler) acceptLoss(r *http.Request) (any, error) {
-	members, err := h.readMembers(r)
+func (h *recoveryHandler) acceptLoss(r *http.Request, req api.MembersRequest) (api.None, error) {
+	members, err := h.readMembers(req)
 	if err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	if h.Process().Ready {
-		return nil, refusal(http.StatusConflict, "%s is ready, so the cluster needs no recovery", h.Self)
+		return api.None{}, refusal(http.StatusConflict, "%s is ready, so the cluster needs no recovery", h.Self)
 	}
 	next := member.NewHistory(true)
 	if r.URL.Query().Get("others") == "1" {
 		next = next.GivingUpNodes()
 	}
 	h.AcceptLoss(members, next)
-	return done{}, nil
+	return api.None{}, nil
 }
 
 // reopen takes the operator's word that there is no backup to wait for.
-func (h *Handler) reopen(r *http.Request) (any, error) {
-	if err := h.mergeDisks(r.Context()); err != nil {
-		return nil, err
+func (h *recoveryHandler) reopen(r *http.Request) (api.None, error) {
+	if err := h.merger.mergeDisks(r.Context()); err != nil {
+		return api.None{}, err
 	}
 	h.Log.Warn("the operator has no backup, so the cluster serves what its ledger allows")
-	return done{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
+	return api.None{}, h.set(r.Context(), ledger.Reopen(h.Consensus.History()))
 }
 
 // revokeOthers ends the certificates of the nodes that a recovery has left out. No surviving record may
 // say that they were removed, or that their ids were ever given out.
-func (h *Handler) revokeOthers(r *http.Request) (any, error) {
-	var newest api.Member
-	if err := readJSON(r, &newest); err != nil {
-		return nil, err
-	}
+func (h *recoveryHandler) revokeOthers(r *http.Request, newest api.Member) (api.None, error) {
 	last, err := clusterfile.ParseMember(newest)
 	if err != nil {
-		return nil, refusal(http.StatusBadRequest, "%v", err)
+		return api.None{}, refusal(http.StatusBadRequest, "%v", err)
 	}
 	if err := h.current(r.Context()); err != nil {
-		return nil, err
+		return api.None{}, err
 	}
 	revocations := roster.RevokeAllBut(h.Ledger, h.Consensus.Members(), last.ID)
 	if len(revocations) == 0 {
-		return done{}, nil
+		return api.None{}, nil
 	}
-	return done{}, h.set(r.Context(), revocations...)
-}
-
-// removeRevoked takes out the members whose removal a backup has brought back. The coordinator would do so a moment later.
-func (h *Handler) removeRevoked(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	for _, id := range roster.RevokedAmong(h.Ledger, h.Consensus.Members()) {
-		if id == h.Self { // which has yet to answer
-			continue
-		}
-		if err := h.Roster.Remove(ctx, id, true); err != nil {
-			h.Log.Warn("the backup says that a member was removed, and it can't be taken out yet", "member", id, "error", err)
-		}
-	}
+	return api.None{}, h.set(r.Context(), revocations...)
 }

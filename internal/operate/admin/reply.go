@@ -1,11 +1,11 @@
 package admin
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/catalog"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
 
@@ -24,22 +25,22 @@ func refusal(status int, format string, args ...any) *api.Error {
 }
 
 // explain gives the refusal that err is, or logs it and makes it a 500.
-func (h *Handler) explain(r *http.Request, err error) *api.Error {
+func (v *view) explain(r *http.Request, err error) *api.Error {
 	if known, ok := errors.AsType[*api.Error](err); ok {
 		return known
 	}
-	h.Log.Error("API request failed", "route", r.Pattern, "error", err)
+	v.Log.Error("API request failed", "route", r.Pattern, "error", err)
 	return refusal(http.StatusInternalServerError, "%v", err)
 }
 
-func (h *Handler) refuse(w http.ResponseWriter, r *http.Request, err error) {
-	reply := h.explain(r, err)
+func (v *view) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	reply := v.explain(r, err)
 	switch reply.Status {
 	case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 		w.Header().Set("Retry-After", "1")
 	case http.StatusUnauthorized:
 		w.Header().Set("WWW-Authenticate", `Bearer realm="wick"`)
-		if self, ok := h.Cluster.Member(h.Self); ok {
+		if self, ok := v.Cluster.Member(v.Self); ok {
 			w.Header().Set(clusterfile.PeerHeader, self.ID.String()+" "+self.PeerAddr)
 		}
 	}
@@ -59,9 +60,12 @@ func writeJSON(w http.ResponseWriter, status int, reply any) {
 }
 
 // readJSON decodes a request's body. An empty one leaves into as it is.
-func readJSON(r *http.Request, into any) error { return readJSONUpTo(maxRequest, r, into) }
-
-func readJSONUpTo(limit int64, r *http.Request, into any) error {
+func readJSON(r *http.Request, into any) error {
+	limit := int64(maxRequest)
+	switch into.(type) {
+	case *api.IDs, *api.ProtectRequest:
+		limit = catalog.MaxBytes
+	}
 	body := http.MaxBytesReader(nil, r.Body, limit)
 	decoder := json.NewDecoder(body)
 	decoder.DisallowUnknownFields()
@@ -78,24 +82,38 @@ func readJSONUpTo(limit int64, r *http.Request, into any) error {
 	return nil
 }
 
-// readSwitches reads the parameters of a query that are true or false. Any but those and the others is refused,
-// as is one that is malformed or repeated, since it may have been meant to ask for a dry run.
-func readSwitches(r *http.Request, switches map[string]*bool, others ...string) error {
+// checkQuery refuses a parameter that is unknown, malformed or repeated. If it were passed over, a
+// caller could take a whole list for a filtered one, or a deletion for a dry run.
+func checkQuery(r *http.Request, known []api.Parameter) error {
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return refusal(http.StatusBadRequest, "read the query: %v", err)
 	}
+	var names []string
+	for _, parameter := range known {
+		names = append(names, parameter.Name)
+	}
 	for name, values := range query {
-		switch set := switches[name]; {
-		case len(values) > 1:
-			return refusal(http.StatusBadRequest, "the parameter %q is given twice", name)
-		case set != nil:
-			if *set, err = strconv.ParseBool(values[0]); err != nil {
-				return refusal(http.StatusBadRequest, "%s must be true or false", name)
-			}
-		case !slices.Contains(others, name):
-			return refusal(http.StatusBadRequest, "there is no parameter %q: the switches are %s", name, strings.Join(slices.Sorted(maps.Keys(switches)), ", "))
+		at := slices.Index(names, name)
+		if at < 0 {
+			return refusal(http.StatusBadRequest, "there is no parameter %.100q: this request takes %s", name, cmp.Or(strings.Join(names, ", "), "none"))
 		}
+		if len(values) > 1 {
+			return refusal(http.StatusBadRequest, "the parameter %q is given twice", name)
+		}
+		if err := checkValue(known[at], values[0]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkValue(parameter api.Parameter, value string) error {
+	if _, err := strconv.ParseBool(value); parameter.Type == "boolean" && err != nil {
+		return refusal(http.StatusBadRequest, "%s must be true or false", parameter.Name)
+	}
+	if value != "" && parameter.Values != nil && !slices.Contains(parameter.Values, value) {
+		return refusal(http.StatusBadRequest, "%s must be %s", parameter.Name, strings.Join(parameter.Values, " or "))
 	}
 	return nil
 }

@@ -56,7 +56,7 @@ func (f *follower) successor(t *testing.T, entries member.LogIndex) *follower {
 
 func (f *follower) returnsWith(t *testing.T, disk *decisionstest.Store) {
 	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
-	require.NoError(t, f.handler.mergeOwnDisk(t.Context()))
+	require.NoError(t, f.handler.merger.mergeOwnDisk(t.Context()))
 	require.False(t, decisions.Open(disk, 1).Unmerged(f.local))
 }
 
@@ -288,7 +288,7 @@ func TestALargeFileWaitsForAnotherNodesTurnAndThenSendsOnlyWhatIsLeft(t *testing
 	f.mustCommit(t, ledger.Command{Settings: []ledger.Setting{{Name: diskTurn, Value: []byte("n1 1")}}})
 	f.handler.Decisions = decisions.Open(disk.Clone(), 1)
 	before, merged := f.leader.Applied(), make(chan error)
-	go func() { merged <- f.handler.mergeOwnDisk(t.Context()) }()
+	go func() { merged <- f.handler.merger.mergeOwnDisk(t.Context()) }()
 	require.Never(t, func() bool { return f.leader.Applied() != before }, 2*diskRetry, time.Millisecond)
 
 	require.NoError(t, decisions.Open(disk, 1).MergeInto(f.leader, func(source merge.Source, _ bool) error { // as n1 would

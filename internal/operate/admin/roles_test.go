@@ -62,7 +62,7 @@ func TestRolesShareNoName(t *testing.T) {
 	_, err := f.client.CreateToken(t.Context(), "shop", api.RoleTitles)
 	requireRefusal(t, err, http.StatusConflict, "already")
 	_, err = f.client.CreateToken(t.Context(), "root", "admin")
-	requireRefusal(t, err, http.StatusBadRequest, "no role")
+	requireRefusal(t, err, http.StatusBadRequest, "role must be titles or")
 	listed, err := f.client.NamedTokens(t.Context())
 	require.NoError(t, err)
 	require.Equal(t, api.NamedTokens{Names: []string{"cms", "shop"}, Roles: map[string]api.Role{"cms": api.RoleTitles, "shop": api.RoleSign}}, listed)

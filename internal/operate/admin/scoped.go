@@ -21,9 +21,6 @@ import (
 
 const maxNamedTokens = 1000
 
-// signRoute is all that a token for signing may use.
-const signRoute = "POST /api/v1/sign"
-
 func namedSetting(role api.Role, name string) string { return tokenPrefix + string(role) + "/" + name }
 
 // parseNamedSetting reads what namedSetting wrote.
@@ -80,23 +77,29 @@ func GrantHolds(l *ledger.Ledger, grant string) bool {
 func grantFor(name string, hash []byte) string { return fmt.Sprintf("%s.%.8x", name, hash) }
 
 // checkRole lets a named token use only its role's routes.
-func (h *Handler) checkRole(r *http.Request, role api.Role) error {
-	if h.awaitsRestore() { // which may show that it was revoked
+func (g *guard) checkRole(r *http.Request, role api.Role) error {
+	if g.awaitsRestore() { // which may show that it was revoked
 		return refusal(http.StatusServiceUnavailable, "the cluster was recovered, and waits for its backup")
 	}
-	_, route := h.mux.Handler(r)
-	switch {
-	case role == api.RoleTitles && !h.aboutTitles[route]:
+	switch role {
+	case g.operationOf(r).Role:
+		return nil
+	case api.RoleTitles:
 		return refusal(http.StatusForbidden, "this token manages only titles")
-	case role == api.RoleSign && route != signRoute:
+	case api.RoleSign:
 		return refusal(http.StatusForbidden, "this token only signs URLs")
-	case role == api.RoleWorker:
+	default:
 		return refusal(http.StatusForbidden, `this token is only for "wick work"`)
 	}
-	return nil
 }
 
-func (h *Handler) namedTokens() api.NamedTokens {
+// tokenHandler rotates the admin token, and manages the named ones.
+type tokenHandler struct {
+	*decider
+	takedowns *takedowns
+}
+
+func (h *tokenHandler) namedTokens() api.NamedTokens {
 	roles := map[string]api.Role{}
 	for _, setting := range h.Ledger.Settings(tokenPrefix) {
 		if role, name, ok := parseNamedSetting(setting.Name); ok {
@@ -108,10 +111,12 @@ func (h *Handler) namedTokens() api.NamedTokens {
 	return api.NamedTokens{Names: names, Roles: roles}
 }
 
-func (h *Handler) listTokens(*http.Request) (any, error) { return h.namedTokens(), nil }
+func (h *tokenHandler) listTokens(*http.Request) (api.NamedTokens, error) {
+	return h.namedTokens(), nil
+}
 
 // restOnName makes a command depend on which token has a name, and returns that token's role.
-func (h *Handler) restOnName(cmd *ledger.Command, name string) api.Role {
+func (h *tokenHandler) restOnName(cmd *ledger.Command, name string) api.Role {
 	for _, role := range api.Roles {
 		h.restOn(cmd, namedSetting(role, name))
 	}
@@ -119,18 +124,12 @@ func (h *Handler) restOnName(cmd *ledger.Command, name string) api.Role {
 	return role
 }
 
-func (h *Handler) createToken(r *http.Request) (any, error) {
+func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 	name := r.PathValue("name")
 	if catalog.CheckID(name) != nil {
-		return nil, refusal(http.StatusBadRequest, "a token's name has 1 to %d of A-Z, a-z, 0-9, '-', '_' and '.'", catalog.MaxIDLength)
-	}
-	if err := readSwitches(r, nil, "role"); err != nil {
-		return nil, err
+		return api.Token{}, refusal(http.StatusBadRequest, "a token's name has 1 to %d of A-Z, a-z, 0-9, '-', '_' and '.'", catalog.MaxIDLength)
 	}
 	role := cmp.Or(api.Role(r.URL.Query().Get("role")), api.RoleTitles)
-	if !slices.Contains(api.Roles, role) {
-		return nil, refusal(http.StatusBadRequest, "there is no role %.100q: use titles, sign or worker", role)
-	}
 	token := name + "." + rand.Text()
 	if role == api.RoleWorker {
 		token = api.WorkerToken(token, h.Net.Authority())
@@ -146,15 +145,15 @@ func (h *Handler) createToken(r *http.Request) (any, error) {
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return api.Token{}, err
 	}
 	if result.Repeated {
-		return nil, errSecretLost
+		return api.Token{}, errSecretLost
 	}
 	return api.Token{Token: token}, nil
 }
 
-func (h *Handler) revokeToken(r *http.Request) (any, error) {
+func (h *tokenHandler) revokeToken(r *http.Request) (api.NamedTokens, error) {
 	name := r.PathValue("name")
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		role := h.restOnName(cmd, name)
@@ -165,11 +164,11 @@ func (h *Handler) revokeToken(r *http.Request) (any, error) {
 		return nil
 	})
 	if api.HasStatus(err, http.StatusNotFound) { // an earlier attempt may have revoked it, and been cut short while it waited
-		_, waitErr := h.awaitTakedown(r.Context())
-		return nil, cmp.Or(waitErr, err)
+		_, waitErr := h.takedowns.awaitTakedown(r.Context())
+		return api.NamedTokens{}, cmp.Or(waitErr, err)
 	}
 	if err != nil {
-		return nil, err
+		return api.NamedTokens{}, err
 	}
 	return h.namedTokens(), nil
 }

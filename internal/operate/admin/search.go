@@ -41,10 +41,10 @@ type searchEntry struct {
 	text       string // folded
 }
 
-func (s *searcher) search(r *http.Request) (any, error) {
+func (s *searcher) search(r *http.Request) (api.Found, error) {
 	query := r.URL.Query().Get("q")
 	if utf8.RuneCountInString(query) > maxQuery {
-		return nil, refusal(http.StatusBadRequest, "a search is at most %d characters", maxQuery)
+		return api.Found{}, refusal(http.StatusBadRequest, "a search is at most %d characters", maxQuery)
 	}
 	titles, matches, err := s.find(strings.TrimSpace(query))
 	found := api.Found{Titles: []api.Title{}, Matches: matches}

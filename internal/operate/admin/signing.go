@@ -23,33 +23,35 @@ func signedLife(name string, seconds float64) (time.Duration, error) {
 	return time.Duration(seconds * float64(time.Second)), nil
 }
 
-func (h *Handler) sign(r *http.Request) (any, error) {
-	var req api.SignRequest
-	if err := readJSON(r, &req); err != nil {
-		return nil, err
-	}
+// signingHandler signs URLs, and manages the keys for that.
+type signingHandler struct {
+	*decider
+	catalog *titleHandler
+}
+
+func (h *signingHandler) sign(r *http.Request, req api.SignRequest) (api.Signed, error) {
 	ttl, badTTL := signedLife("ttl", req.TTL)
 	window, badWindow := signedLife("window", req.Window)
 	if err := cmp.Or(badTTL, badWindow); err != nil {
-		return nil, err
+		return api.Signed{}, err
 	}
 	ttl = cmp.Or(ttl, api.DefaultSignTTL)
 	window = cmp.Or(window, min(ttl, api.DefaultSignWindow))
 
 	if err := h.current(r.Context()); err != nil { // the body may have come late
-		return nil, err
+		return api.Signed{}, err
 	}
-	title, err := h.findWholeTitle(r.Context(), req.ID)
+	title, err := h.catalog.findWholeTitle(r.Context(), req.ID)
 	if err != nil {
-		return nil, err
+		return api.Signed{}, err
 	}
 	ring, err := h.keyringFor(r)
 	if err != nil {
-		return nil, err
+		return api.Signed{}, err
 	}
 	terms, err := h.termsOf(r.Context(), req, title)
 	if err != nil {
-		return nil, err
+		return api.Signed{}, err
 	}
 	expires := signing.Expiry(time.Now(), ttl, window)
 	return api.Signed{Path: ring.SignWith(terms, title.ID.Base(), expires), Expires: expires.UTC()}, nil
@@ -57,23 +59,23 @@ func (h *Handler) sign(r *http.Request) (any, error) {
 
 // preview signs without a majority, as the page must in an outage. This node may not have heard
 // that the token was revoked, so the URL is brief and works on no other node.
-func (h *Handler) preview(r *http.Request) (any, error) {
-	title, err := h.findTitle(r.Context(), r.PathValue("id"))
+func (h *signingHandler) preview(r *http.Request) (api.Signed, error) {
+	title, err := h.catalog.findTitle(r.Context(), r.PathValue("id"))
 	if err != nil {
-		return nil, err
+		return api.Signed{}, err
 	}
 	ring, err := h.keyringFor(r)
 	if err != nil {
-		return nil, err
+		return api.Signed{}, err
 	}
 	expires := signing.Expiry(time.Now(), previewLife, 0)
 	return api.Signed{Path: signing.Keyring{ring.Local(h.Self)}.SignWith(signing.Terms{Preview: title.Staged}, title.ID, expires), Expires: expires.UTC()}, nil
 }
 
-func (h *Handler) keys(r *http.Request) (any, error) {
+func (h *signingHandler) keys(r *http.Request) (api.Keys, error) {
 	// A token that was revoked while this node lagged must not read the keys that followed.
 	if err := h.current(r.Context()); err != nil {
-		return nil, err
+		return api.Keys{}, err
 	}
 	ring, err := h.keyringFor(r)
 	return liveKeys(ring, r.URL.Query().Get("secrets") == "1"), err
@@ -90,20 +92,16 @@ func liveKeys(ring signing.Keyring, secrets bool) (reply api.Keys) {
 	return reply
 }
 
-func (h *Handler) rotateKeys(r *http.Request) (any, error) {
-	req := api.RotateRequest{Grace: api.DefaultKeyGrace.Seconds()}
-	if err := readJSON(r, &req); err != nil {
-		return nil, err
-	}
-	grace, err := signedLife("grace", req.Grace)
+func (h *signingHandler) rotateKeys(r *http.Request, req api.RotateRequest) (api.Keys, error) {
+	grace, err := signedLife("grace", req.GraceOr(api.DefaultKeyGrace))
 	if err != nil {
-		return nil, err
+		return api.Keys{}, err
 	}
 	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error { return h.addKeyRotation(cmd, grace) })
 	if err != nil {
-		return nil, err
+		return api.Keys{}, err
 	}
-	h.Log.Info("signing key rotated", "grace_seconds", req.Grace)
+	h.Log.Info("signing key rotated", "grace_seconds", grace.Seconds())
 	ring, err := h.keyring()
 	return liveKeys(ring, false), err
 }

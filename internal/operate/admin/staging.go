@@ -19,7 +19,7 @@ var (
 )
 
 // promote gives new viewers a title's newest revision.
-func (h *Handler) promote(ctx context.Context, id string, cmd *ledger.Command) error {
+func (h *changeHandler) promote(ctx context.Context, id string, cmd *ledger.Command) error {
 	staged, err := h.findStaged(ctx, id)
 	if err != nil {
 		return err
@@ -28,7 +28,7 @@ func (h *Handler) promote(ctx context.Context, id string, cmd *ledger.Command) e
 }
 
 // discard goes back to the live revision. The newest is always the current one, so it lists the same tracks again.
-func (h *Handler) discard(ctx context.Context, id string, cmd *ledger.Command) error {
+func (h *changeHandler) discard(ctx context.Context, id string, cmd *ledger.Command) error {
 	staged, err := h.findStaged(ctx, id)
 	if err != nil {
 		return err
@@ -41,7 +41,7 @@ func (h *Handler) discard(ctx context.Context, id string, cmd *ledger.Command) e
 	if !known || isNamedTwice {
 		return err
 	}
-	next, err := h.nextRevision(staged, revise.Again(live))
+	next, err := h.catalog.nextRevision(staged, revise.Again(live))
 	if err != nil {
 		return err
 	}
@@ -49,11 +49,11 @@ func (h *Handler) discard(ctx context.Context, id string, cmd *ledger.Command) e
 	return h.liftHold(cmd, staged, next.ID)
 }
 
-func (h *Handler) findStaged(ctx context.Context, id string) (*media.Title, error) {
+func (h *changeHandler) findStaged(ctx context.Context, id string) (*media.Title, error) {
 	if err := h.refuseInDraft("promotes and discards nothing"); err != nil {
 		return nil, err
 	}
-	title, err := h.findWholeTitle(ctx, id)
+	title, err := h.catalog.findWholeTitle(ctx, id)
 	if err == nil && title.Held == "" {
 		return nil, refusal(http.StatusConflict, "%s has no staged revision", id)
 	}
@@ -62,9 +62,9 @@ func (h *Handler) findStaged(ctx context.Context, id string) (*media.Title, erro
 
 // liftHold makes a revision the one that viewers get. It deletes the other staged ones, which would become public
 // too. It is a decision about the title's media, so an import that was staging another meanwhile is refused.
-func (h *Handler) liftHold(cmd *ledger.Command, staged *media.Title, current media.TitleID) error {
+func (h *changeHandler) liftHold(cmd *ledger.Command, staged *media.Title, current media.TitleID) error {
 	cmd.Edits = append(cmd.Edits, ledger.Edit{ID: current.Base(), Media: current, Held: new(media.TitleID)})
-	living, err := h.revisions(staged.ID)
+	living, err := h.catalog.revisions(staged.ID)
 	for _, number := range living {
 		if liveRevision(staged) < number && number < current.Revision() {
 			cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: current.At(number)})

@@ -14,10 +14,12 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/roster"
 	"github.com/wick-cluster/wick/internal/operate/admin/starts"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/operate/attention"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
+	"github.com/wick-cluster/wick/internal/operate/webhook"
 )
 
 const (
@@ -25,11 +27,17 @@ const (
 	maxDisputed     = 1000
 )
 
-func (h *Handler) status(*http.Request) (any, error) {
+// statusHandler shows the cluster, its workers and its viewers.
+type statusHandler struct {
+	*view
+	leftovers *deletionHandler
+}
+
+func (h *statusHandler) status(*http.Request) (api.Status, error) {
 	return h.statusFrom(h.Coordinator.View()), nil
 }
 
-func (h *Handler) statusFrom(view wire.View) api.Status {
+func (h *statusHandler) statusFrom(view wire.View) api.Status {
 	leader, epoch := h.Consensus.Leader()
 	members := h.Consensus.Members()
 	status := api.Status{
@@ -53,7 +61,7 @@ func (h *Handler) statusFrom(view wire.View) api.Status {
 }
 
 // cluster gives what this node knows even when the coordinator does not answer.
-func (h *Handler) cluster(r *http.Request) (any, error) {
+func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), overviewTimeout)
 	defer cancel()
 	var setbacks starts.Setbacks
@@ -105,17 +113,17 @@ func (h *Handler) cluster(r *http.Request) (any, error) {
 	reply.Apart = slices.DeleteFunc(process.Apart, func(id string) bool {
 		return slices.ContainsFunc(reply.Nodes, func(n api.Node) bool { return n.ID == id && n.Up })
 	})
-	if reply.Deleting, err = h.deleting(h.unlistedFolder()); err != nil {
-		return nil, err
+	if reply.Deleting, err = h.leftovers.deleting(h.leftovers.unlistedFolder()); err != nil {
+		return api.Cluster{}, err
 	}
-	for _, f := range h.lostWithDeletions() {
+	for _, f := range h.leftovers.lostWithDeletions() {
 		if !slices.Contains(reply.LostFolders, f.Node) {
 			reply.LostFolders = append(reply.LostFolders, f.Node)
 		}
 	}
 	disputed, err := h.Ledger.Disputed(maxDisputed)
 	if err != nil {
-		return nil, err
+		return api.Cluster{}, err
 	}
 	for _, id := range disputed {
 		reply.Disputed = append(reply.Disputed, string(id))
@@ -153,7 +161,7 @@ func addHealth(c *api.Cluster, setbacks starts.Setbacks) {
 	c.Attention = attention.List(*c, false)
 }
 
-func (h *Handler) nodes(overview wire.Overview) []api.Node {
+func (h *statusHandler) nodes(overview wire.Overview) []api.Node {
 	states := make(map[member.ID]wire.NodeState, len(overview.Nodes))
 	for _, state := range overview.Nodes {
 		states[state.ID] = state
@@ -177,7 +185,7 @@ func byClass(n wire.ByClass) api.ByClass {
 }
 
 // broken gives one fault for each revision, though several of its tracks may have met it.
-func (h *Handler) broken() (titles []api.BrokenTitle) {
+func (h *statusHandler) broken() (titles []api.BrokenTitle) {
 	named := map[media.TitleID]bool{}
 	for _, f := range renew.Broken(h.Ledger) {
 		revision, listed, _ := h.Ledger.NewestWith(f.Title) // a failed read counts as no
@@ -190,9 +198,30 @@ func (h *Handler) broken() (titles []api.BrokenTitle) {
 }
 
 // spell names a segment for an operator: by its newest revision, and not by its track's hash.
-func (h *Handler) spell(key media.Key) string {
+func (h *statusHandler) spell(key media.Key) string {
 	if revision, listed, _ := h.Ledger.NewestWith(key.Title); listed { // a failed read counts as no
 		key.Title = revision.ID
 	}
 	return key.String()
+}
+
+// removedWithSecret lists the removed nodes that have run from the operator's present file.
+func (h *statusHandler) removedWithSecret() (ids []string) {
+	for _, id := range roster.Removed(h.Ledger) {
+		noted, _ := h.Ledger.Setting(secretsPrefix + id.String())
+		if h.Cluster.Shared || string(noted) == h.Net.Authority().String() {
+			ids = append(ids, id.String())
+		}
+	}
+	return ids
+}
+
+// failingWebhooks lists the names of those that have an event which failed.
+func (h *statusHandler) failingWebhooks() (names []string) {
+	for _, hook := range webhook.All(h.Ledger) {
+		if hook.Trouble(h.Ledger) != "" {
+			names = append(names, hook.Name)
+		}
+	}
+	return names
 }

@@ -11,7 +11,7 @@ import (
 )
 
 // termsOf refuses terms under which a signed URL would not play.
-func (h *Handler) termsOf(ctx context.Context, req api.SignRequest, title *media.Title) (signing.Terms, error) {
+func (h *signingHandler) termsOf(ctx context.Context, req api.SignRequest, title *media.Title) (signing.Terms, error) {
 	terms := signing.Terms{Preview: req.Preview, MaxHeight: req.MaxHeight}
 	if terms == (signing.Terms{}) {
 		return terms, nil

@@ -11,10 +11,10 @@ import (
 	"strings"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/admin/revise"
 	"github.com/wick-cluster/wick/internal/operate/api"
-	"github.com/wick-cluster/wick/internal/sleep"
+	"github.com/wick-cluster/wick/internal/serve/drm"
 )
 
 const (
@@ -24,8 +24,14 @@ const (
 	sealedPoll  = 20 * time.Millisecond
 )
 
+// titleHandler answers questions about titles, and finds titles for the other handlers.
+type titleHandler struct {
+	*view
+	vault *drm.Vault
+}
+
 // lookUp finds a title's current revision, or the one that an id such as film~1 names.
-func (h *Handler) lookUp(id media.TitleID) (*media.Title, bool, error) {
+func (h *titleHandler) lookUp(id media.TitleID) (*media.Title, bool, error) {
 	if id == id.Base() {
 		return h.Ledger.Current(id)
 	}
@@ -33,10 +39,12 @@ func (h *Handler) lookUp(id media.TitleID) (*media.Title, bool, error) {
 }
 
 // wasDeleted says so of an id that lookUp does not find.
-func (h *Handler) wasDeleted(id media.TitleID) bool { return h.Ledger.Deleted(id.At(id.Revision())) }
+func (h *titleHandler) wasDeleted(id media.TitleID) bool {
+	return h.Ledger.Deleted(id.At(id.Revision()))
+}
 
 // findTitle answers 404 only once this node is known to be current.
-func (h *Handler) findTitle(ctx context.Context, id string) (*media.Title, error) {
+func (h *titleHandler) findTitle(ctx context.Context, id string) (*media.Title, error) {
 	title, ok, err := h.lookUp(media.TitleID(id))
 	if ok || err != nil {
 		return title, err
@@ -50,17 +58,17 @@ func (h *Handler) findTitle(ctx context.Context, id string) (*media.Title, error
 	return nil, h.noTitle(id)
 }
 
-func (h *Handler) noTitle(id string) error {
+func (h *titleHandler) noTitle(id string) error {
 	if h.wasDeleted(media.TitleID(id)) {
 		return refusal(http.StatusNotFound, "there is no title %.100q: it was deleted", id)
 	}
 	return refusal(http.StatusNotFound, "there is no title %.100q", id)
 }
 
-func (h *Handler) segment(r *http.Request) (any, error) {
+func (h *titleHandler) segment(r *http.Request) (api.Segment, error) {
 	rendition, err := media.ParseRendition(r.PathValue("rendition"))
 	if err != nil {
-		return nil, refusal(http.StatusNotFound, "%v", err)
+		return api.Segment{}, refusal(http.StatusNotFound, "%v", err)
 	}
 	// Which revision an id means may be stale, and so may the lack of a record. A record that is here
 	// is true for good, if perhaps not its holders, so it is given even without a majority.
@@ -71,14 +79,14 @@ func (h *Handler) segment(r *http.Request) (any, error) {
 		title, known, err = h.Ledger.NewestWith(id)
 	}
 	if !known {
-		return nil, cmp.Or(err, stale, h.noTitle(r.PathValue("id")))
+		return api.Segment{}, cmp.Or(err, stale, h.noTitle(r.PathValue("id")))
 	}
 	if title.Plan.Track(rendition) == nil {
-		return nil, refusal(http.StatusNotFound, "%s has no %s", title.ID, rendition)
+		return api.Segment{}, refusal(http.StatusNotFound, "%s has no %s", title.ID, rendition)
 	}
 	index, err := strconv.ParseUint(r.PathValue("index"), 10, 32)
 	if err != nil || uint32(index) >= title.Plan.Segments() {
-		return nil, refusal(http.StatusNotFound, "%s has segments 0 to %d", title.ID, title.Plan.Segments()-1)
+		return api.Segment{}, refusal(http.StatusNotFound, "%s has segments 0 to %d", title.ID, title.Plan.Segments()-1)
 	}
 	record, saved, err := h.Ledger.Record(title.Key(rendition, uint32(index)))
 	if !saved {
@@ -91,69 +99,32 @@ func (h *Handler) segment(r *http.Request) (any, error) {
 	return reply, nil
 }
 
-func isStale(r *http.Request) bool { return r.URL.Query().Get("stale") == "1" }
-
-// currentUnlessStale is current, unless the caller will take this node's ledger as it is.
-func (h *Handler) currentUnlessStale(r *http.Request) error {
-	if isStale(r) {
-		return nil
-	}
-	if err := h.current(r.Context()); err != nil {
-		return err
-	}
-	if r.PathValue("id") != "" { // one title is never half changed
-		return nil
-	}
-	err := h.awaitSealed(r.Context())
-	h.tellPlace(callerOf(r.Context()))
-	return err
-}
-
-// awaitSealed waits until the large changes that are under way have been applied, so that a list shows all of each.
-func (h *Handler) awaitSealed(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
-	defer cancel()
-	for slices.ContainsFunc(h.Ledger.StagedChanges(), ledger.StagedChange.Sealed) {
-		if !sleep.For(ctx, sealedPoll) {
-			return refusal(http.StatusServiceUnavailable, "a large change of the catalogue is still being applied")
-		}
-	}
-	return nil
-}
-
-func (h *Handler) titles(r *http.Request) (_ any, err error) {
+func (h *titleHandler) titles(r *http.Request) (_ api.TitlePage, err error) {
 	query, limit := r.URL.Query(), defaultPage
 	if text := query.Get("limit"); text != "" {
 		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxPage {
-			return nil, refusal(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
+			return api.TitlePage{}, refusal(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
 		}
 	}
 	state := query.Get("state")
-	if state != "" && !slices.Contains(api.States, state) {
-		return nil, refusal(http.StatusBadRequest, "state must be one of %s", strings.Join(api.States, ", "))
-	}
 	unwanted := func(title api.Title) bool { return state != "" && title.State != state }
 	if err := h.currentUnlessStale(r); err != nil {
-		return nil, err
+		return api.TitlePage{}, err
 	}
-	switch query.Get("health") {
-	case "":
-	case api.Broken:
+	if query.Get("health") == api.Broken {
 		page, err := h.brokenTitles(r.Context())
 		page.Titles = slices.DeleteFunc(page.Titles, unwanted)
 		return page, err
-	default:
-		return nil, refusal(http.StatusBadRequest, "titles can be listed by health=broken alone")
 	}
 	after, err := h.placeOf(r.Context(), query.Get("after"))
 	if err != nil {
-		return nil, err
+		return api.TitlePage{}, err
 	}
 	return h.titlePage(r.Context(), after, limit, unwanted)
 }
 
 // titlePage walks the catalogue from a place until it has a full page, and has seen that another title follows.
-func (h *Handler) titlePage(ctx context.Context, after *media.Title, limit int, unwanted func(api.Title) bool) (api.TitlePage, error) {
+func (h *titleHandler) titlePage(ctx context.Context, after *media.Title, limit int, unwanted func(api.Title) bool) (api.TitlePage, error) {
 	page := api.TitlePage{Titles: []api.Title{}}
 	var lastListed *media.Title
 	for batch := limit + 1; ctx.Err() == nil; batch = walkBatch {
@@ -182,12 +153,12 @@ func (h *Handler) titlePage(ctx context.Context, after *media.Title, limit int, 
 }
 
 // cursorOf holds a title's place in the list, so that the walk goes on there whatever becomes of the title.
-func (h *Handler) cursorOf(title *media.Title) string {
+func (h *titleHandler) cursorOf(title *media.Title) string {
 	return fmt.Sprintf("%s@%x", title.ID, math.Float64bits(title.Popularity))
 }
 
 // placeOf reads a cursor. An id alone stands for that title's present place.
-func (h *Handler) placeOf(ctx context.Context, cursor string) (*media.Title, error) {
+func (h *titleHandler) placeOf(ctx context.Context, cursor string) (*media.Title, error) {
 	if cursor == "" {
 		return nil, nil
 	}
@@ -200,4 +171,27 @@ func (h *Handler) placeOf(ctx context.Context, cursor string) (*media.Title, err
 		return nil, refusal(http.StatusBadRequest, `"after" must be the "next" of a page`)
 	}
 	return &media.Title{ID: media.TitleID(id), Popularity: math.Float64frombits(bits)}, nil
+}
+
+// findWholeTitle is findTitle for a change that holds for all of a title's revisions.
+func (h *titleHandler) findWholeTitle(ctx context.Context, id string) (*media.Title, error) {
+	if base := media.TitleID(id).Base(); string(base) != id {
+		return nil, refusal(http.StatusBadRequest, "this holds for all of a title's revisions, so name it as %.100q", base)
+	}
+	return h.findTitle(ctx, id)
+}
+
+func (h *titleHandler) nextRevision(current *media.Title, plan media.Plan) (*media.Title, error) {
+	standing, err := h.Ledger.Standing(current.ID)
+	if err != nil {
+		return nil, err
+	}
+	if standing.Next.Revision() == 0 {
+		return nil, refusal(http.StatusConflict, "%s has had all of its %d revisions", current.ID.Base(), media.MaxRevision)
+	}
+	if standing.Current == nil || standing.Current.ID != current.ID {
+		return nil, refusal(http.StatusConflict, "%s was changed at the same moment: try again", current.ID.Base())
+	}
+	next := &media.Title{ID: standing.Next, Name: current.Name, Popularity: current.Popularity, Plan: plan}
+	return next, revise.Name(next, h.Ledger, false)
 }

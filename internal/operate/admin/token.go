@@ -7,27 +7,35 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/encode/source"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
+
+// guard decides whether a request's token is good, and what it allows.
+type guard struct {
+	*view
+	operationOf func(*http.Request) *api.Operation
+}
 
 // authorize checks the token. Without a read lease the node can't know whether a token was revoked, so
 // only a caller with the cluster file gets an answer. With one, it may still lack a new token or a revocation
 // that has not returned, so it catches up before any change, and before it refuses.
-func (h *Handler) authorize(r *http.Request) error {
+func (g *guard) authorize(r *http.Request) error {
 	token := bearer(r)
-	if isRecovery(r) {
+	if g.operationOf(r).ByClusterFile {
 		return requireOperator(r)
 	}
-	needsLease := token != "" && !h.holdsClusterFile(r)
-	if needsLease && !h.MayAnswer(r.Context(), time.Now().Add(barrierTimeout)) {
-		return refusal(http.StatusServiceUnavailable, `%s is catching up or reaches no majority, so it can't check tokens: "wick status --cluster FILE" shows what it knows`, h.Self)
+	needsLease := token != "" && !g.holdsClusterFile(r)
+	if needsLease && !g.MayAnswer(r.Context(), time.Now().Add(barrierTimeout)) {
+		return refusal(http.StatusServiceUnavailable, `%s is catching up or reaches no majority, so it can't check tokens: "wick status --cluster FILE" shows what it knows`, g.Self)
 	}
-	err := h.checkToken(r)
+	err := g.checkToken(r)
 	isAnonymous := token == "" && !isOperator(r)
 	mayRead := onlyReads(r) && err == nil
 	if isAnonymous || mayRead {
 		return err
 	}
-	return h.authorizeAfresh(r)
+	return g.authorizeAfresh(r)
 }
 
 // isOperator reports whether a request came to the peer port, under the operator's certificate.
@@ -40,12 +48,12 @@ func requireOperator(r *http.Request) error {
 	return nil
 }
 
-func (h *Handler) holdsClusterFile(r *http.Request) bool { return isOperator(r) || h.Cluster.HeldBy(r) }
+func (g *guard) holdsClusterFile(r *http.Request) bool { return isOperator(r) || g.Cluster.HeldBy(r) }
 
 // settingOf names the setting that says whether a token is good.
-func (h *Handler) settingOf(token string) string {
+func (g *guard) settingOf(token string) string {
 	if name, ok := tokenName(token); ok {
-		role, _ := findNamed(h.Ledger, name)
+		role, _ := findNamed(g.Ledger, name)
 		return namedSetting(role, name)
 	}
 	return tokenSetting
@@ -56,11 +64,11 @@ func onlyReads(r *http.Request) bool {
 }
 
 // authorizeAfresh passes only if the node is current and the token is good.
-func (h *Handler) authorizeAfresh(r *http.Request) error {
-	if err := h.current(r.Context()); err != nil {
+func (g *guard) authorizeAfresh(r *http.Request) error {
+	if err := g.current(r.Context()); err != nil {
 		return err
 	}
-	return h.checkToken(r)
+	return g.checkToken(r)
 }
 
 func bearer(r *http.Request) string {
@@ -72,20 +80,28 @@ func bearer(r *http.Request) string {
 }
 
 // checkToken goes by the ledger as it is. The operator needs no token, but is held to one that it sends.
-func (h *Handler) checkToken(r *http.Request) error {
+func (g *guard) checkToken(r *http.Request) error {
 	token := bearer(r)
-	admin, err := h.adminTokens()
+	admin, err := g.adminTokens()
 	if err != nil {
 		return err
 	}
 	byCertificate := token == "" && isOperator(r)
 	if byCertificate || admin.accepts(token, time.Now()) {
-		return h.checkDraft(r)
+		return g.checkDraft(r)
 	}
-	if role := roleOf(h.Ledger, token); role != "" {
-		return h.checkRole(r, role)
+	if role := roleOf(g.Ledger, token); role != "" {
+		return g.checkRole(r, role)
 	}
 	refused := refusal(http.StatusUnauthorized, "the admin token is missing or wrong")
 	refused.TokenHint = admin.hint()
 	return refused
+}
+
+// confinementOf is where a request's sources must lie. It is nil for the admin token.
+func (g *guard) confinementOf(r *http.Request) *source.Prefixes {
+	if _, named := tokenName(bearer(r)); named {
+		return &g.SourcePrefixes
+	}
+	return nil
 }

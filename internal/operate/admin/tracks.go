@@ -30,29 +30,31 @@ const maxTrackName = 80
 // A trackChange works out the next list of tracks from the current revision, and says which renditions it is about.
 type trackChange func(current *media.Title) (media.Plan, []media.Rendition, error)
 
-func (h *Handler) addTrack(r *http.Request) (any, error) {
-	var request api.NewTrack
-	if err := readJSON(r, &request); err != nil {
-		return nil, err
-	}
+// trackHandler adds, labels and removes the audio and subtitles of titles.
+type trackHandler struct {
+	*decider
+	catalog *titleHandler
+}
+
+func (h *trackHandler) addTrack(r *http.Request, request api.NewTrack) (api.TrackResult, error) {
 	labels, err := readLabels(request.TrackLabels)
 	if err != nil {
-		return nil, err
+		return api.TrackResult{}, err
 	}
 	if err := h.mayImport(r.Context()); err != nil {
-		return nil, err
+		return api.TrackResult{}, err
 	}
-	film, err := h.findWholeTitle(r.Context(), r.PathValue("id"))
+	film, err := h.catalog.findWholeTitle(r.Context(), r.PathValue("id"))
 	if err != nil {
-		return nil, err
+		return api.TrackResult{}, err
 	}
 	probed, notes, err := h.probeTracks(r, &film.Plan, request.Source)
 	if err != nil {
-		return nil, err
+		return api.TrackResult{}, err
 	}
 	lacksLanguage := labels.Language == nil && probed.Listed[0].Language == ""
 	if lacksLanguage && !revise.HasAdded(film, &probed) {
-		return nil, refusal(http.StatusBadRequest, `the file does not say what language it is in: give one, or "und" for none`)
+		return api.TrackResult{}, refusal(http.StatusBadRequest, `the file does not say what language it is in: give one, or "und" for none`)
 	}
 	result, err := h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
 		if current.Plan.Length() != film.Plan.Length() {
@@ -65,7 +67,7 @@ func (h *Handler) addTrack(r *http.Request) (any, error) {
 }
 
 // probeTracks reads a file on this node, and so waits for no import's turn.
-func (h *Handler) probeTracks(r *http.Request, film *media.Plan, location string) (media.Plan, []string, error) {
+func (h *trackHandler) probeTracks(r *http.Request, film *media.Plan, location string) (media.Plan, []string, error) {
 	if !source.IsURL(location) && !filepath.IsAbs(location) {
 		return media.Plan{}, nil, refusal(http.StatusBadRequest, `a track needs a "source" that is an absolute path or a URL`)
 	}
@@ -87,17 +89,13 @@ func (h *Handler) probeTracks(r *http.Request, film *media.Plan, location string
 	return probed, notes, err
 }
 
-func (h *Handler) setTrack(r *http.Request) (any, error) {
-	var request api.TrackLabels
-	if err := readJSON(r, &request); err != nil {
-		return nil, err
-	}
+func (h *trackHandler) setTrack(r *http.Request, request api.TrackLabels) (api.TrackResult, error) {
 	if request == (api.TrackLabels{}) {
-		return nil, refusal(http.StatusBadRequest, "give a language, name, role, default or forced")
+		return api.TrackResult{}, refusal(http.StatusBadRequest, "give a language, name, role, default or forced")
 	}
 	labels, err := readLabels(request)
 	if err != nil {
-		return nil, err
+		return api.TrackResult{}, err
 	}
 	return h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
 		track, err := revise.Find(current, r.PathValue("track"))
@@ -108,9 +106,9 @@ func (h *Handler) setTrack(r *http.Request) (any, error) {
 	})
 }
 
-func (h *Handler) removeTrack(r *http.Request) (any, error) {
+func (h *trackHandler) removeTrack(r *http.Request) (api.TrackResult, error) {
 	if err := h.needPlace(r.Context(), fmt.Sprintf("remove a track of %.100q", r.PathValue("id"))); err != nil {
-		return nil, err
+		return api.TrackResult{}, err
 	}
 	result, err := h.changeTracks(r, func(current *media.Title) (media.Plan, []media.Rendition, error) {
 		track, err := revise.Find(current, r.PathValue("track"))
@@ -127,7 +125,7 @@ func (h *Handler) removeTrack(r *http.Request) (any, error) {
 }
 
 // changeTracks commits a change. If another revision gets in before it, it is worked out again from that one.
-func (h *Handler) changeTracks(r *http.Request, change trackChange) (result api.TrackResult, err error) {
+func (h *trackHandler) changeTracks(r *http.Request, change trackChange) (result api.TrackResult, err error) {
 	ctx := r.Context()
 	if err := h.mayImport(ctx); err != nil {
 		return result, err
@@ -135,7 +133,7 @@ func (h *Handler) changeTracks(r *http.Request, change trackChange) (result api.
 	for {
 		var current *media.Title
 		_, err = h.decide(ctx, func(cmd *ledger.Command) (err error) {
-			if current, err = h.findWholeTitle(ctx, r.PathValue("id")); err != nil {
+			if current, err = h.catalog.findWholeTitle(ctx, r.PathValue("id")); err != nil {
 				return err
 			}
 			result, err = h.planTracks(current, change, cmd)
@@ -154,7 +152,7 @@ func (h *Handler) changeTracks(r *http.Request, change trackChange) (result api.
 	return result, err
 }
 
-func (h *Handler) isReplaced(ctx context.Context, revision *media.Title) bool {
+func (h *trackHandler) isReplaced(ctx context.Context, revision *media.Title) bool {
 	if revision == nil || h.current(ctx) != nil {
 		return false
 	}
@@ -163,7 +161,7 @@ func (h *Handler) isReplaced(ctx context.Context, revision *media.Title) bool {
 }
 
 // planTracks adds to a command the revision that a change calls for, if it calls for one.
-func (h *Handler) planTracks(current *media.Title, change trackChange, cmd *ledger.Command) (api.TrackResult, error) {
+func (h *trackHandler) planTracks(current *media.Title, change trackChange, cmd *ledger.Command) (api.TrackResult, error) {
 	plan, affected, err := change(current)
 	if err != nil {
 		return api.TrackResult{}, refuseTracks(err)
@@ -172,7 +170,7 @@ func (h *Handler) planTracks(current *media.Title, change trackChange, cmd *ledg
 	unchanged := revise.Same(current, &plan)
 	if unchanged {
 		cmd.Relocate = movedFiles(current, &plan)
-	} else if next, err = h.nextRevision(current, plan); err != nil {
+	} else if next, err = h.catalog.nextRevision(current, plan); err != nil {
 		return api.TrackResult{}, err
 	} else {
 		cmd.Titles = []media.Title{*next}
@@ -199,21 +197,6 @@ func refuseTracks(err error) error {
 		return refusal(http.StatusNotFound, "%v", err)
 	}
 	return refusal(http.StatusBadRequest, "%v", err)
-}
-
-func (h *Handler) nextRevision(current *media.Title, plan media.Plan) (*media.Title, error) {
-	standing, err := h.Ledger.Standing(current.ID)
-	if err != nil {
-		return nil, err
-	}
-	if standing.Next.Revision() == 0 {
-		return nil, refusal(http.StatusConflict, "%s has had all of its %d revisions", current.ID.Base(), media.MaxRevision)
-	}
-	if standing.Current == nil || standing.Current.ID != current.ID {
-		return nil, refusal(http.StatusConflict, "%s was changed at the same moment: try again", current.ID.Base())
-	}
-	next := &media.Title{ID: standing.Next, Name: current.Name, Popularity: current.Popularity, Plan: plan}
-	return next, revise.Name(next, h.Ledger, false)
 }
 
 // movedFiles notes where a file that was added again now lies.

@@ -120,7 +120,7 @@ func TestAReencodeIsRefusedIfTheFileOfAnAddedTrackIsGone(t *testing.T) {
 	f := newFollower(t)
 	f.mustImport(t, oneFilm)
 	f.addSubtitles(t, "/library/de.srt", "de")
-	f.handler.importer.ProbeTracks = func(context.Context, *media.Plan, string) (media.Plan, []string, error) {
+	f.handler.importing.importer.ProbeTracks = func(context.Context, *media.Plan, string) (media.Plan, []string, error) {
 		return media.Plan{}, nil, encode.Fault("no such file")
 	}
 	result := f.importWith(t, api.Catalog{Replace: true, Reencode: true, SkipBad: true}, oneFilm)

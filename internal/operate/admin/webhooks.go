@@ -10,9 +10,14 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/webhook"
 )
 
-func (h *Handler) listWebhooks(r *http.Request) (any, error) {
+// webhookHandler manages the webhooks.
+type webhookHandler struct {
+	*decider
+}
+
+func (h *webhookHandler) listWebhooks(r *http.Request) (api.Webhooks, error) {
 	if err := h.current(r.Context()); err != nil {
-		return nil, err
+		return api.Webhooks{}, err
 	}
 	reply := api.Webhooks{Webhooks: []api.Webhook{}}
 	for _, hook := range webhook.All(h.Ledger) {
@@ -21,28 +26,14 @@ func (h *Handler) listWebhooks(r *http.Request) (any, error) {
 	return reply, nil
 }
 
-// failingWebhooks lists the names of those that have an event which failed.
-func (h *Handler) failingWebhooks() (names []string) {
-	for _, hook := range webhook.All(h.Ledger) {
-		if hook.Trouble(h.Ledger) != "" {
-			names = append(names, hook.Name)
-		}
-	}
-	return names
-}
-
-func (h *Handler) addWebhook(r *http.Request) (any, error) {
-	var req api.WebhookRequest
-	if err := readJSON(r, &req); err != nil {
-		return nil, err
-	}
+func (h *webhookHandler) addWebhook(r *http.Request, req api.WebhookRequest) (api.Webhook, error) {
 	name := r.PathValue("name")
 	if catalog.CheckID(name) != nil {
-		return nil, refusal(http.StatusBadRequest, "a webhook's name has 1 to %d of A-Z, a-z, 0-9, '-', '_' and '.'", catalog.MaxIDLength)
+		return api.Webhook{}, refusal(http.StatusBadRequest, "a webhook's name has 1 to %d of A-Z, a-z, 0-9, '-', '_' and '.'", catalog.MaxIDLength)
 	}
 	hook, err := webhook.New(name, req.URL)
 	if err != nil {
-		return nil, refusal(http.StatusBadRequest, "%v", err)
+		return api.Webhook{}, refusal(http.StatusBadRequest, "%v", err)
 	}
 	setting := hook.Setting()
 	result, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
@@ -57,15 +48,15 @@ func (h *Handler) addWebhook(r *http.Request) (any, error) {
 		return nil
 	})
 	if err != nil {
-		return nil, err
+		return api.Webhook{}, err
 	}
 	if result.Repeated {
-		return nil, errSecretLost
+		return api.Webhook{}, errSecretLost
 	}
 	return api.Webhook{Name: name, URL: source.Redact(hook.URL), Secret: hook.Secret()}, nil
 }
 
-func (h *Handler) removeWebhook(r *http.Request) (any, error) {
+func (h *webhookHandler) removeWebhook(r *http.Request) (api.None, error) {
 	name := r.PathValue("name")
 	_, err := h.decide(r.Context(), func(cmd *ledger.Command) error {
 		h.restOn(cmd, ledger.WebhookPrefix+name)
@@ -77,5 +68,5 @@ func (h *Handler) removeWebhook(r *http.Request) (any, error) {
 		}
 		return refusal(http.StatusNotFound, "there is no webhook named %.100q", name)
 	})
-	return done{}, err
+	return api.None{}, err
 }

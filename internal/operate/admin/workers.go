@@ -8,12 +8,12 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-func (h *Handler) workers(r *http.Request) (any, error) {
+func (h *statusHandler) workers(r *http.Request) (api.Workers, error) {
 	ctx, cancel := context.WithTimeout(r.Context(), overviewTimeout)
 	defer cancel()
 	states, err := h.Coordinator.Workers(ctx)
 	if err != nil {
-		return nil, refusal(http.StatusServiceUnavailable, "the coordinator did not answer: %v", err)
+		return api.Workers{}, refusal(http.StatusServiceUnavailable, "the coordinator did not answer: %v", err)
 	}
 	return api.Workers{Workers: describeWorkers(states)}, nil
 }

@@ -15,7 +15,7 @@ type Jobs struct {
 type Job struct {
 	Rendition string `json:"rendition"`
 	Index     int    `json:"index"`
-	Class     string `json:"class"`
+	Class     string `json:"class" enum:"playback,lookahead,prewarm"`
 	Node      string `json:"node,omitempty"` // empty while it is queued
 }
 

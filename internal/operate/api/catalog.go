@@ -7,8 +7,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"net/url"
+	"strconv"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/media"
@@ -24,7 +24,7 @@ type Title struct {
 	Segments   int     `json:"segments"` // in each rendition
 	// SegmentDuration is that of every segment but the last, in seconds.
 	SegmentDuration float64   `json:"segment_duration"`
-	State           string    `json:"state"`
+	State           string    `json:"state" enum:"available,withdrawn,embargoed,expired"`
 	AvailableFrom   time.Time `json:"available_from,omitzero"`
 	AvailableUntil  time.Time `json:"available_until,omitzero"`
 	Protected       bool      `json:"protected,omitempty"` // it plays only encrypted
@@ -53,6 +53,12 @@ type Title struct {
 	Health        *Health             `json:"health,omitempty"`
 }
 
+// ChangedTitle is a title in full, after a change.
+type ChangedTitle struct {
+	Title
+	Unconfirmed
+}
+
 // The states of a title. Only an available one plays.
 const (
 	Available = "available"
@@ -79,15 +85,15 @@ func StateOf(a media.Availability, now time.Time) string {
 
 // Track is one rendition of a title.
 type Track struct {
-	Rendition string `json:"rendition"`
-	Kind      string `json:"kind"` // video, sound or subtitles
+	Rendition string `json:"rendition"` // such as 720p or audio1
+	Kind      string `json:"kind" enum:"video,sound,subtitles"`
 	// ID is the name under which its segments are served and stored. It stays for as long as its bytes do.
 	ID string `json:"id"`
 	// Source is its file, if that is not the title's own. It has no password or query.
 	Source   string `json:"source,omitempty"`
 	Language string `json:"language,omitempty"`
 	Name     string `json:"name,omitempty"`
-	Role     string `json:"role,omitempty"`
+	Role     string `json:"role,omitempty" enum:"commentary,description,captions,dub"`
 	Channels int    `json:"channels,omitempty"` // of audio: 2 for stereo, and 6 for 5.1
 	Codec    string `json:"codec,omitempty"`    // of audio, as in a playlist: mp4a.40.2, ac-3 or ec-3
 	Default  bool   `json:"default,omitempty"`
@@ -98,8 +104,9 @@ type Track struct {
 
 // Health says whether a title is known to be in trouble.
 type Health struct {
-	State  string `json:"state"`
-	Reason string `json:"reason,omitempty"`
+	// A degraded title lacks a second copy of some segments, and a broken one has segments that can't be made.
+	State  string `json:"state" enum:"ok,degraded,broken,unknown"`
+	Reason string `json:"reason,omitempty"` // with ok, any gaps in the audio that the import missed
 }
 
 // The states of Health.
@@ -110,7 +117,7 @@ const (
 	HealthUnknown = "unknown"
 )
 
-// TitlePage is a run of titles, most popular first.
+// TitlePage is a run of titles, most popular first. A walk lists once each title that does not change meanwhile.
 type TitlePage struct {
 	Titles []Title `json:"titles"`
 	Next   string  `json:"next"` // the value of "after" for the next page; empty on the last
@@ -120,27 +127,30 @@ type TitlePage struct {
 type TitleChange struct {
 	Name       *string  `json:"name,omitempty"`
 	Popularity *float64 `json:"popularity,omitempty"`
-	Source     *string  `json:"source,omitempty"`
-	Layout     string   `json:"layout,omitempty"` // of the source's audio channels
-	Profile    string   `json:"profile,omitempty"`
+	// Source is an absolute path that every node can read, or an http, https or s3 URL.
+	// For a token for titles, it must lie below a --source-prefix.
+	Source  *string `json:"source,omitempty"`
+	Layout  string  `json:"layout,omitempty"`  // of the source's audio channels, such as "5.1 stereo"; it needs Source
+	Profile string  `json:"profile,omitempty"` // the name of its ladder, or "standard"; it needs Source
 	Preparation
-	Duration       *float64 `json:"duration,omitempty"` // seconds
-	AvailableFrom  Date     `json:"available_from,omitempty"`
-	AvailableUntil Date     `json:"available_until,omitempty"`
+	Duration       *float64 `json:"duration,omitempty"`        // the seconds of a stand-in title
+	AvailableFrom  Date     `json:"available_from,omitempty"`  // such as 2031-03-01T20:00:00+01:00; null removes it
+	AvailableUntil Date     `json:"available_until,omitempty"` // a day alone is the last on which it plays
 	Withdrawn      *bool    `json:"withdrawn,omitempty"`
-	Replace        bool     `json:"replace,omitempty"`
-	Undelete       bool     `json:"undelete,omitempty"`
-	Reencode       bool     `json:"reencode,omitempty"`
-	Stage          bool     `json:"stage,omitempty"`
+	Replace        bool     `json:"replace,omitempty"`  // other media becomes a new revision, and is not refused with 409
+	Undelete       bool     `json:"undelete,omitempty"` // a deleted id comes back as a new revision, and is not refused with 409
+	Reencode       bool     `json:"reencode,omitempty"` // with Replace, the same media becomes a new revision too
+	Stage          bool     `json:"stage,omitempty"`    // like Replace, but viewers get no new revision until it is promoted
 	Protect        *Protect `json:"protect,omitempty"`
 }
 
 // Preparation is what is done to a title's master. In a change, 0 removes a value.
 type Preparation struct {
-	Start    *float64  `json:"start,omitempty"`    // seconds
-	End      *float64  `json:"end,omitempty"`      // seconds
-	Loudness *float64  `json:"loudness,omitempty"` // LUFS
-	Cues     []float64 `json:"cues,omitzero"`      // seconds; an empty list removes them
+	// Seconds of the master to skip; in a change, this and the next two need a source, and 0 removes each.
+	Start    *float64  `json:"start,omitempty"`
+	End      *float64  `json:"end,omitempty"`      // the second of the master at which the title ends
+	Loudness *float64  `json:"loudness,omitempty"` // the target in LUFS, such as -23
+	Cues     []float64 `json:"cues,omitzero"`      // seconds of the master, for advertisements; an empty list removes them
 }
 
 // Date is a date as a catalogue has it. In JSON, null is the same as "none".
@@ -159,8 +169,11 @@ func (d *Date) UnmarshalJSON(text []byte) error {
 }
 
 // IDs names titles. An id such as film~1 names one revision.
+//
+// A change is made to all of them. After a 412 it was made to all but the titles which that lists, and after any
+// other 4xx to none. After a 503 it may have been made, and is safe to repeat.
 type IDs struct {
-	IDs []string `json:"ids"`
+	IDs []string `json:"ids"` // up to 500,000, in up to 32 MiB
 }
 
 // Catalog is something to import: a catalogue file, or the videos under a prefix of a bucket.
@@ -211,7 +224,7 @@ type ImportResult struct {
 // Change is what an import would do to one title.
 type Change struct {
 	ID      string `json:"id"`
-	Outcome string `json:"outcome"`
+	Outcome string `json:"outcome" enum:"added,updated,replaced"`
 }
 
 // The outcomes of a Change.
@@ -236,58 +249,56 @@ type Taken struct {
 	Notes    []string `json:"notes,omitempty"` // such as which streams were left out, and why
 }
 
-func titlePath(id string) string { return "/api/v1/titles/" + url.PathEscape(id) }
-
 // Title asks for a title and which of its segments are saved.
 func (c *Client) Title(ctx context.Context, id string) (Title, error) {
-	return get[Title](ctx, c, titlePath(id))
+	return GetTitle.at(id).call(ctx, c, None{})
 }
 
 // StaleTitle is Title from the node's own ledger, which may be a little behind. It costs the coordinator nothing.
 func (c *Client) StaleTitle(ctx context.Context, id string) (Title, error) {
-	return get[Title](ctx, c, titlePath(id)+"?stale=1")
+	return GetTitle.at(id).with("stale", "1").call(ctx, c, None{})
 }
 
 // Titles asks for up to limit titles that follow the one named by after, or for the first if it is empty.
 func (c *Client) Titles(ctx context.Context, after string, limit int) (TitlePage, error) {
-	return get[TitlePage](ctx, c, fmt.Sprintf("/api/v1/titles?after=%s&limit=%d", url.QueryEscape(after), limit))
+	return ListTitles.with("after", after).with("limit", strconv.Itoa(limit)).call(ctx, c, None{})
 }
 
 // PutTitle adds or changes a title.
-func (c *Client) PutTitle(ctx context.Context, id string, change TitleChange) (title Title, err error) {
-	err = c.change(ctx, http.MethodPut, titlePath(id), change, &title)
-	return title, err
+func (c *Client) PutTitle(ctx context.Context, id string, change TitleChange) (Title, error) {
+	changed, err := PutTitle.at(id).call(ctx, c, change)
+	return changed.Title, err
 }
 
 // PatchTitle changes a title that exists.
-func (c *Client) PatchTitle(ctx context.Context, id string, change TitleChange) (title Title, err error) {
-	err = c.change(ctx, http.MethodPatch, titlePath(id), change, &title)
-	return title, err
+func (c *Client) PatchTitle(ctx context.Context, id string, change TitleChange) (Title, error) {
+	changed, err := PatchTitle.at(id).call(ctx, c, change)
+	return changed.Title, err
 }
 
 // Warm puts titles at the head of prewarm.
 func (c *Client) Warm(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/warm", IDs{ids}, nil)
+	return WarmTitles.do(ctx, c, IDs{ids})
 }
 
 // CancelWarm undoes Warm.
 func (c *Client) CancelWarm(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/warm/cancel", IDs{ids}, nil)
+	return UnpinTitles.do(ctx, c, IDs{ids})
 }
 
 // Withdraw stops the playing of titles.
 func (c *Client) Withdraw(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/withdraw", IDs{ids}, nil)
+	return WithdrawTitles.do(ctx, c, IDs{ids})
 }
 
 // Release undoes Withdraw.
 func (c *Client) Release(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/release", IDs{ids}, nil)
+	return ReleaseTitles.do(ctx, c, IDs{ids})
 }
 
 // Delete deletes titles, or revisions that were replaced, for good.
 func (c *Client) Delete(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/delete", IDs{ids}, nil)
+	return DeleteTitles.do(ctx, c, IDs{ids})
 }
 
 func (c Catalog) query() string {
@@ -315,7 +326,7 @@ func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(Impo
 	if c, err = c.forChange(ctx); err != nil {
 		return result, err
 	}
-	err = c.protecting(catalog.Protect).exchange(ctx, call{http.MethodPost, "/api/v1/catalog" + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
+	err = c.protecting(catalog.Protect).exchange(ctx, call{ImportCatalog.Method, ImportCatalog.Path + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {
 		for events := json.NewDecoder(body); ; {
 			var event ImportEvent
 			switch err := events.Decode(&event); {

@@ -9,8 +9,8 @@ import (
 	"io"
 	"net"
 	"net/http"
-	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -74,22 +74,22 @@ func (c *Client) Ready(ctx context.Context) error {
 
 // Status asks for the cluster as the node knows it.
 func (c *Client) Status(ctx context.Context) (Status, error) {
-	return get[Status](ctx, c, "/api/v1/status")
+	return GetStatus.call(ctx, c, None{})
 }
 
 // Cluster asks for every node and the coordinator's queues.
 func (c *Client) Cluster(ctx context.Context) (Cluster, error) {
-	return get[Cluster](ctx, c, "/api/v1/cluster")
+	return GetCluster.call(ctx, c, None{})
 }
 
 // Health is Cluster, with what every node's viewers have lately met.
 func (c *Client) Health(ctx context.Context) (Cluster, error) {
-	return get[Cluster](ctx, c, "/api/v1/cluster?health=1")
+	return GetCluster.with("health", "1").call(ctx, c, None{})
 }
 
 // Segment asks whether a segment is saved.
 func (c *Client) Segment(ctx context.Context, id, rendition string, index int) (Segment, error) {
-	return get[Segment](ctx, c, fmt.Sprintf("/api/v1/segments/%s/%s/%d", url.PathEscape(id), url.PathEscape(rendition), index))
+	return GetSegment.at(id, rendition, strconv.Itoa(index)).call(ctx, c, None{})
 }
 
 // Call sends request, unless it is nil, as JSON, and reads the answer into reply, unless it is nil.
@@ -118,7 +118,8 @@ func (c *Client) Call(ctx context.Context, method, path string, request, reply a
 
 // Unconfirmed is part of the answer to a takedown or a revocation.
 type Unconfirmed struct {
-	// Nodes run the last release, and have not said that they have the change. One that is cut off goes on without it.
+	// Nodes lists, during an upgrade, the nodes of the last release that have not said that they have the change.
+	// One that is cut off goes on without it.
 	Nodes []string `json:"unconfirmed,omitempty"`
 }
 
@@ -134,11 +135,6 @@ func (c *Client) into(reply any) func(io.Reader) error {
 		}
 		return nil
 	}
-}
-
-func get[Reply any](ctx context.Context, c *Client, path string) (reply Reply, err error) {
-	err = c.Call(ctx, http.MethodGet, path, nil, &reply)
-	return reply, err
 }
 
 // Content is a request's body, which can be sent more than once.

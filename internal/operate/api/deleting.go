@@ -2,18 +2,17 @@ package api
 
 import (
 	"context"
-	"net/http"
 )
 
 // Deleting is what is left of deleted titles.
 type Deleting struct {
 	Revisions int      `json:"revisions"`
 	Nodes     []string `json:"nodes"`             // those that may still have copies
-	Archive   bool     `json:"archive,omitempty"` // it may too
+	Archive   bool     `json:"archive,omitempty"` // the archive may still have copies
 	// Working is false once all is erased but the Remains.
 	Working bool       `json:"working,omitempty"`
 	Remains []Leftover `json:"remains,omitempty"`
-	// Lost is given only by Deletions. The other fields say nothing of these folders, since no wait would end.
+	// Lost is given only at /catalog/deletions. The other fields say nothing of these folders, since no wait would end.
 	Lost []LostFolder `json:"lost_folders,omitempty"`
 }
 
@@ -36,10 +35,10 @@ type Leftover struct {
 
 // Deletions asks what is left of deleted titles.
 func (c *Client) Deletions(ctx context.Context) (Deleting, error) {
-	return get[Deleting](ctx, c, "/api/v1/catalog/deletions")
+	return GetDeletions.call(ctx, c, None{})
 }
 
 // ForgetLostFolders gives the operator's word that a node's lost folders no longer exist.
 func (c *Client) ForgetLostFolders(ctx context.Context, id string) error {
-	return c.Call(ctx, http.MethodDelete, nodePath(id)+"/lost-folders", nil, nil)
+	return ForgetLostFolders.at(id).do(ctx, c, None{})
 }

@@ -2,9 +2,7 @@ package api
 
 import (
 	"context"
-	"fmt"
-	"net/http"
-	"net/url"
+	"strconv"
 )
 
 // ProgressType is the media type in which an import reports as it goes: one ImportEvent a line.
@@ -39,7 +37,7 @@ func (e ImportEvent) Failure() error {
 // Import is an import that a node runs, or has run.
 type Import struct {
 	ID    string `json:"id"`
-	State string `json:"state"`
+	State string `json:"state" enum:"running,done,failed,cancelled"`
 	ImportEvent
 }
 
@@ -60,8 +58,9 @@ type Imports struct {
 
 // ImportTitle is how far an import has come with one row.
 type ImportTitle struct {
-	ID        string `json:"id"`
-	State     string `json:"state"`
+	ID string `json:"id"`
+	// One that is read waits to be committed; one is not_imported if the import ended first, or was a dry run.
+	State     string `json:"state" enum:"waiting,reading,read,imported,bad,not_imported"`
 	BytesRead int64  `json:"bytes_read,omitempty"`
 	Size      int64  `json:"size,omitempty"`  // of its source, once that is being read
 	Cause     string `json:"cause,omitempty"` // of a bad row
@@ -83,20 +82,17 @@ type ImportTitles struct {
 	Total  int           `json:"total"`
 }
 
-func importPath(id string) string { return "/api/v1/imports/" + url.PathEscape(id) }
-
 // Imports lists the imports that any node is running.
 func (c *Client) Imports(ctx context.Context) (Imports, error) {
-	return get[Imports](ctx, c, "/api/v1/imports")
+	return ListImports.call(ctx, c, None{})
 }
 
 // ImportTitles lists up to limit of an import's titles, after the first so many.
 func (c *Client) ImportTitles(ctx context.Context, id string, offset, limit int) (ImportTitles, error) {
-	return get[ImportTitles](ctx, c, fmt.Sprintf("%s/titles?offset=%d&limit=%d", importPath(id), offset, limit))
+	return GetImportTitles.at(id).with("offset", strconv.Itoa(offset)).with("limit", strconv.Itoa(limit)).call(ctx, c, None{})
 }
 
 // CancelImport stops an import, and says how it ended. The titles that have gone in stay.
-func (c *Client) CancelImport(ctx context.Context, id string) (state Import, err error) {
-	err = c.Call(ctx, http.MethodDelete, importPath(id), nil, &state)
-	return state, err
+func (c *Client) CancelImport(ctx context.Context, id string) (Import, error) {
+	return CancelImport.at(id).call(ctx, c, None{})
 }

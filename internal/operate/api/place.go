@@ -50,8 +50,7 @@ func (c *Client) Placed(ctx context.Context) (*Client, error) {
 	if c.place != "" {
 		return c, nil
 	}
-	var taken Place
-	err := c.Call(ctx, http.MethodPost, "/api/v1/place", nil, &taken)
+	taken, err := TakePlace.call(ctx, c, None{})
 	// A fault of this request, such as its token, is the change's too, which explains it better.
 	if refusal, ok := errors.AsType[*Error](err); ok && refusal.Status/100 == 4 {
 		err = nil
@@ -67,13 +66,4 @@ func (c *Client) forChange(ctx context.Context) (*Client, error) {
 	one := *placed
 	one.idempotencyKey = rand.Text()
 	return &one, err
-}
-
-// change is Call for a decision.
-func (c *Client) change(ctx context.Context, method, path string, request, reply any) error {
-	c, err := c.forChange(ctx)
-	if err != nil {
-		return err
-	}
-	return c.Call(ctx, method, path, request, reply)
 }

@@ -2,18 +2,16 @@ package api
 
 import (
 	"context"
-	"net/http"
-	"net/url"
 )
 
 // ProfileDefinition says which tracks the titles of a profile get.
 type ProfileDefinition struct {
 	Rungs         []string `json:"rungs"`                    // such as 720p, 144p:100k:15fps or source
 	StereoBitrate string   `json:"stereo_bitrate,omitempty"` // such as 64k
-	PassAC3       bool     `json:"pass_ac3,omitempty"`       // and E-AC-3
+	PassAC3       bool     `json:"pass_ac3,omitempty"`       // pass AC-3 and E-AC-3 audio through
 }
 
-// NamedProfile is a named definition.
+// NamedProfile is a ladder with its name, and the count of its titles.
 type NamedProfile struct {
 	Name string `json:"name"`
 	ProfileDefinition
@@ -22,26 +20,22 @@ type NamedProfile struct {
 	Outdated int `json:"outdated"`
 }
 
-// Profiles lists them by name.
+// Profiles lists the ladders by name.
 type Profiles struct {
 	Profiles []NamedProfile `json:"profiles"`
 }
 
-const profilesPath = "/api/v1/profiles"
-
 // Profiles lists all that are defined.
-func (c *Client) Profiles(ctx context.Context) (list Profiles, err error) {
-	err = c.Call(ctx, http.MethodGet, profilesPath, nil, &list)
-	return list, err
+func (c *Client) Profiles(ctx context.Context) (Profiles, error) {
+	return ListProfiles.call(ctx, c, None{})
 }
 
 // SetProfile defines a profile. It changes no title: see Catalog.Profile.
-func (c *Client) SetProfile(ctx context.Context, name string, definition ProfileDefinition) (p NamedProfile, err error) {
-	err = c.change(ctx, http.MethodPut, profilesPath+"/"+url.PathEscape(name), definition, &p)
-	return p, err
+func (c *Client) SetProfile(ctx context.Context, name string, definition ProfileDefinition) (NamedProfile, error) {
+	return SetProfile.at(name).call(ctx, c, definition)
 }
 
 // DeleteProfile forgets a definition. Its titles keep their tracks.
 func (c *Client) DeleteProfile(ctx context.Context, name string) error {
-	return c.change(ctx, http.MethodDelete, profilesPath+"/"+url.PathEscape(name), nil, &struct{}{})
+	return DeleteProfile.at(name).do(ctx, c, None{})
 }

@@ -3,7 +3,6 @@ package api
 import (
 	"context"
 	"encoding/json"
-	"net/http"
 )
 
 // ProtectHeader carries an import's Protect, as JSON. Its body is the catalogue, and proxies log queries.
@@ -14,15 +13,15 @@ type Protect struct {
 	Keys []GivenKey `json:"keys,omitempty"`
 	CPIX *KeyServer `json:"cpix,omitempty"`
 	// Scheme is cbcs unless it is cenc, or both, which gives HLS the first and DASH the second.
-	Scheme string `json:"scheme,omitempty"`
+	Scheme string `json:"scheme,omitempty" enum:"cbcs,cenc,both"`
 	// Systems, unless they are given, are widevine, playready and fairplay, and with Keys also clearkey.
-	Systems []string `json:"systems,omitempty"`
+	Systems []string `json:"systems,omitempty" enum:"widevine,playready,fairplay,clearkey"`
 }
 
 // GivenKey is a content key that the caller has. Its values are hexadecimal.
 type GivenKey struct {
 	// Tracks is audio, sd or hd. A key without it is for all the tracks that have no other.
-	Tracks string `json:"tracks,omitempty"`
+	Tracks string `json:"tracks,omitempty" enum:"audio,sd,hd"`
 	KID    string `json:"kid"`
 	Key    string `json:"key"`
 	IV     string `json:"iv,omitempty"`
@@ -30,22 +29,22 @@ type GivenKey struct {
 
 // KeyServer speaks SPEKE 2.
 type KeyServer struct {
-	URL     string            `json:"url"`
+	URL     string            `json:"url"` // for a token for titles, it must lie below a --source-prefix
 	Headers map[string]string `json:"headers,omitempty"`
 	// NewKeys asks even for a title that already has keys from the same request.
 	NewKeys bool `json:"new_keys,omitempty"`
 }
 
-// ProtectTitles names the titles to encrypt.
-type ProtectTitles struct {
-	IDs []string `json:"ids"`
+// ProtectRequest names the titles to encrypt.
+type ProtectRequest struct {
+	IDs []string `json:"ids"` // up to 50,000
 	Protect
 }
 
 // KeyInUse is what is public about one of a protected title's keys.
 type KeyInUse struct {
-	Scheme  string   `json:"scheme"`
-	Tracks  string   `json:"tracks"`
+	Scheme  string   `json:"scheme" enum:"cbcs,cenc"`
+	Tracks  string   `json:"tracks" enum:"audio,sd,hd"`
 	KID     string   `json:"kid"`
 	IV      string   `json:"iv,omitempty"` // only cbcs has a constant one
 	Systems []string `json:"systems"`
@@ -53,12 +52,12 @@ type KeyInUse struct {
 
 // Protect encrypts titles, and takes their other URLs down.
 func (c *Client) Protect(ctx context.Context, ids []string, how Protect) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/protect", ProtectTitles{ids, how}, nil)
+	return ProtectTitles.do(ctx, c, ProtectRequest{ids, how})
 }
 
 // Unprotect undoes Protect.
 func (c *Client) Unprotect(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/unprotect", IDs{ids}, nil)
+	return UnprotectTitles.do(ctx, c, IDs{ids})
 }
 
 // protecting gives a client whose import encrypts its titles, unless how is nil.

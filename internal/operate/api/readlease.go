@@ -2,11 +2,8 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"time"
 )
-
-const readLeasePath = "/api/v1/read-lease"
 
 // ReadLease says how long a node goes on answering after it last reached a majority.
 type ReadLease struct {
@@ -15,11 +12,11 @@ type ReadLease struct {
 
 // ReadLease asks for the length of the nodes' read leases.
 func (c *Client) ReadLease(ctx context.Context) (time.Duration, error) {
-	lease, err := get[ReadLease](ctx, c, readLeasePath)
+	lease, err := GetReadLease.call(ctx, c, None{})
 	return time.Duration(lease.Length * float64(time.Second)), err
 }
 
 // SetReadLease changes that length. It returns once no node holds a longer lease.
 func (c *Client) SetReadLease(ctx context.Context, length time.Duration) error {
-	return c.change(ctx, http.MethodPut, readLeasePath, ReadLease{Length: length.Seconds()}, nil)
+	return SetReadLease.do(ctx, c, ReadLease{Length: length.Seconds()})
 }

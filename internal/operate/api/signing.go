@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 	"time"
 )
 
@@ -46,21 +45,16 @@ type Key struct {
 }
 
 // Sign asks for a title's signed path.
-func (c *Client) Sign(ctx context.Context, request SignRequest) (signed Signed, err error) {
-	err = c.Call(ctx, http.MethodPost, "/api/v1/sign", request, &signed)
-	return signed, err
+func (c *Client) Sign(ctx context.Context, request SignRequest) (Signed, error) {
+	return SignTitle.call(ctx, c, request)
 }
 
 // Keys asks for the signing keys, with or without their secrets.
 func (c *Client) Keys(ctx context.Context, secrets bool) (Keys, error) {
-	if secrets {
-		return get[Keys](ctx, c, "/api/v1/keys?secrets=1")
-	}
-	return get[Keys](ctx, c, "/api/v1/keys")
+	return ListKeys.with("secrets", ifSet(secrets)).call(ctx, c, None{})
 }
 
 // RotateKeys brings in a new signing key. The present ones work for the grace at most.
-func (c *Client) RotateKeys(ctx context.Context, grace time.Duration) (keys Keys, err error) {
-	err = c.change(ctx, http.MethodPost, "/api/v1/keys/rotate", RotateRequest{Grace: grace.Seconds()}, &keys)
-	return keys, err
+func (c *Client) RotateKeys(ctx context.Context, grace time.Duration) (Keys, error) {
+	return RotateKeys.call(ctx, c, RotateRequest{Grace: new(grace.Seconds())})
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 )
 
 // StagedNote goes with each new revision that viewers don't get yet.
@@ -10,10 +9,10 @@ const StagedNote = `It is staged: see it with "wick sign --preview", and give it
 
 // Promote gives new viewers the staged revisions of titles.
 func (c *Client) Promote(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/promote", IDs{ids}, nil)
+	return PromoteTitles.do(ctx, c, IDs{ids})
 }
 
 // Discard deletes the staged revisions of titles.
 func (c *Client) Discard(ctx context.Context, ids []string) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/catalog/discard", IDs{ids}, nil)
+	return DiscardStaged.do(ctx, c, IDs{ids})
 }

@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/url"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/serve/accesslog"
@@ -40,7 +39,7 @@ type TroubledViewers struct {
 	Gaps    []string         `json:"gaps,omitempty"` // why some may be missing
 }
 
-// TroubledViewer is one of those.
+// TroubledViewer counts what went wrong for one viewer.
 type TroubledViewer struct {
 	Viewer   string    `json:"viewer"` // its ticket's id, or else its CMCD session id, or else its address
 	Title    string    `json:"title"`
@@ -52,10 +51,10 @@ type TroubledViewer struct {
 
 // Story gathers a viewer's requests. The viewer is a ticket, a URL with one, its id, a CMCD session id or an address.
 func (c *Client) Story(ctx context.Context, viewer string) (Story, error) {
-	return get[Story](ctx, c, "/api/v1/story?viewer="+url.QueryEscape(viewer))
+	return GetStory.with("viewer", viewer).call(ctx, c, None{})
 }
 
 // TroubledViewers asks whose story is worth reading.
 func (c *Client) TroubledViewers(ctx context.Context) (TroubledViewers, error) {
-	return get[TroubledViewers](ctx, c, "/api/v1/troubled-viewers")
+	return ListTroubledViewers.call(ctx, c, None{})
 }

@@ -3,8 +3,6 @@ package api
 import (
 	"context"
 	"errors"
-	"net/http"
-	"net/url"
 	"strings"
 	"time"
 
@@ -32,22 +30,19 @@ type NamedTokens struct {
 
 // NamedTokens asks for every token but the admin's.
 func (c *Client) NamedTokens(ctx context.Context) (NamedTokens, error) {
-	return get[NamedTokens](ctx, c, "/api/v1/tokens")
+	return ListTokens.call(ctx, c, None{})
 }
 
 // CreateToken gives a new token with a role.
 func (c *Client) CreateToken(ctx context.Context, name string, role Role) (string, error) {
-	var created Token
-	err := c.change(ctx, http.MethodPost, tokenPath(name)+"?role="+url.QueryEscape(string(role)), nil, &created)
+	created, err := CreateToken.at(name).with("role", string(role)).call(ctx, c, None{})
 	return created.Token, err
 }
 
 // RevokeToken ends a named token.
 func (c *Client) RevokeToken(ctx context.Context, name string) error {
-	return c.change(ctx, http.MethodDelete, tokenPath(name), nil, nil)
+	return RevokeToken.at(name).do(ctx, c, None{})
 }
-
-func tokenPath(name string) string { return "/api/v1/tokens/" + url.PathEscape(name) }
 
 // A worker has no cluster file, so its token ends in the authority by which it knows the members.
 const authorityMark = "~"
@@ -82,10 +77,10 @@ type AuthorityRequest struct {
 
 // TrustAuthority has every node accept the certificates of a further authority.
 func (c *Client) TrustAuthority(ctx context.Context, next peer.Authority) error {
-	return c.change(ctx, http.MethodPost, "/api/v1/authorities", AuthorityRequest{Authority: next}, nil)
+	return TrustAuthority.do(ctx, c, AuthorityRequest{Authority: next})
 }
 
 // KeepAuthority ends all authorities but one, and then rotates the admin token and the signing keys.
 func (c *Client) KeepAuthority(ctx context.Context, only peer.Authority, grace time.Duration) error {
-	return c.change(ctx, http.MethodPut, "/api/v1/authorities", AuthorityRequest{only, grace.Seconds()}, nil)
+	return KeepAuthority.do(ctx, c, AuthorityRequest{only, grace.Seconds()})
 }

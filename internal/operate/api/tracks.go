@@ -3,17 +3,17 @@ package api
 import (
 	"context"
 	"crypto/rand"
-	"net/http"
-	"net/url"
 )
 
-// TrackLabels are what a viewer chooses a track by. A nil field keeps its value, or the one that the track's file gives.
+// TrackLabels are what a viewer chooses a track by. A field that is left out keeps its value, or the one that the track's file gives.
 type TrackLabels struct {
-	Language *string `json:"language,omitempty"` // a BCP 47 tag, a code of three letters, or a language's name
-	Name     *string `json:"name,omitempty"`
-	Role     *string `json:"role,omitempty"` // main, dub, commentary, description or captions
-	Default  *bool   `json:"default,omitempty"`
-	Forced   *bool   `json:"forced,omitempty"`
+	// A tag such as pt-BR, or und for none; a new track needs one, unless its file has one.
+	Language *string `json:"language,omitempty"`
+	// Up to 80 characters; if empty, the track is called after its language and role.
+	Name    *string `json:"name,omitempty"`
+	Role    *string `json:"role,omitempty" enum:"main,dub,commentary,description,captions"`
+	Default *bool   `json:"default,omitempty"`
+	Forced  *bool   `json:"forced,omitempty"`
 }
 
 // NewTrack is a file of subtitles or of audio to add to a title.
@@ -34,24 +34,20 @@ type TrackResult struct {
 	Notes    []string `json:"notes,omitempty"`
 }
 
-func tracksPath(id string) string { return titlePath(id) + "/tracks" }
-
 // AddTrack gives a title the tracks of one more file. It names no place, so that several can be added side by side.
 func (c *Client) AddTrack(ctx context.Context, id string, track NewTrack) (result TrackResult, err error) {
 	one := *c
 	one.idempotencyKey = rand.Text()
-	err = one.Call(ctx, http.MethodPost, tracksPath(id), track, &result)
+	err = one.Call(ctx, AddTrack.Method, AddTrack.at(id).target, track, &result)
 	return result, err
 }
 
 // SetTrack changes the labels of a track, which is named by its rendition or by its language.
-func (c *Client) SetTrack(ctx context.Context, id, track string, labels TrackLabels) (result TrackResult, err error) {
-	err = c.change(ctx, http.MethodPatch, tracksPath(id)+"/"+url.PathEscape(track), labels, &result)
-	return result, err
+func (c *Client) SetTrack(ctx context.Context, id, track string, labels TrackLabels) (TrackResult, error) {
+	return SetTrack.at(id, track).call(ctx, c, labels)
 }
 
 // RemoveTrack takes a track out of a title for new viewers.
-func (c *Client) RemoveTrack(ctx context.Context, id, track string) (result TrackResult, err error) {
-	err = c.change(ctx, http.MethodDelete, tracksPath(id)+"/"+url.PathEscape(track), nil, &result)
-	return result, err
+func (c *Client) RemoveTrack(ctx context.Context, id, track string) (TrackResult, error) {
+	return RemoveTrack.at(id, track).call(ctx, c, None{})
 }

@@ -1,4 +1,4 @@
-// Package api is the operators' HTTP API as its callers see it: the JSON types and a client.
+// Package api is the operators' HTTP API as its callers see it: its routes, their JSON types and a client.
 package api
 
 import (
@@ -138,7 +138,7 @@ type ByClass struct {
 
 // Member says where a node is.
 type Member struct {
-	ID       string `json:"id"`
+	ID       string `json:"id,omitempty"`
 	Host     string `json:"host"`
 	URL      string `json:"url"`
 	PeerAddr string `json:"peer_addr"`
@@ -168,12 +168,21 @@ type Failure struct {
 	RetryIn float64 `json:"retry_in"` // seconds
 }
 
-// RotateRequest asks for a new admin token.
+// RotateRequest asks for a new admin token, or a new signing key.
 type RotateRequest struct {
-	Grace float64 `json:"grace"` // seconds for which the present token stays good
+	// Grace is the seconds for which the present one stays good. The default is none for the token, and a day for keys.
+	Grace *float64 `json:"grace,omitempty"`
 }
 
-// Token carries an admin token.
+// GraceOr gives the grace in seconds.
+func (r RotateRequest) GraceOr(usual time.Duration) float64 {
+	if r.Grace == nil {
+		return usual.Seconds()
+	}
+	return *r.Grace
+}
+
+// Token carries a new token.
 type Token struct {
 	Token string `json:"token"`
 }

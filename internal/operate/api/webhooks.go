@@ -2,8 +2,9 @@ package api
 
 import (
 	"context"
-	"net/http"
-	"net/url"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // Webhook is an address that is told of changes to titles.
@@ -14,7 +15,7 @@ type Webhook struct {
 	Trouble string `json:"trouble,omitempty"` // why an event has not been delivered yet
 }
 
-// Webhooks lists them.
+// Webhooks lists a cluster's webhooks.
 type Webhooks struct {
 	Webhooks []Webhook `json:"webhooks"`
 }
@@ -24,20 +25,31 @@ type WebhookRequest struct {
 	URL string `json:"url"`
 }
 
+// Event is the body of a request to a webhook, in the form of Standard Webhooks.
+type Event struct {
+	Type      string    `json:"type" enum:"title.ready,title.broken,title.warm,title.withdrawn,title.gone"`
+	Timestamp time.Time `json:"timestamp"` // when the coordinator noticed it
+	Data      EventData `json:"data"`
+}
+
+// EventData names the title that an event is about.
+type EventData struct {
+	ID       media.TitleID `json:"id"`
+	Revision int           `json:"revision,omitempty"` // its newest, which may be staged
+	Reason   string        `json:"reason,omitempty"`   // withdrawn, embargoed or expired; or what is wrong with its source
+}
+
 // Webhooks asks for the cluster's webhooks.
 func (c *Client) Webhooks(ctx context.Context) (Webhooks, error) {
-	return get[Webhooks](ctx, c, "/api/v1/webhooks")
+	return ListWebhooks.call(ctx, c, None{})
 }
 
 // AddWebhook gives the new webhook with its secret.
-func (c *Client) AddWebhook(ctx context.Context, name, address string) (added Webhook, err error) {
-	err = c.change(ctx, http.MethodPost, webhookPath(name), WebhookRequest{address}, &added)
-	return added, err
+func (c *Client) AddWebhook(ctx context.Context, name, address string) (Webhook, error) {
+	return AddWebhook.at(name).call(ctx, c, WebhookRequest{address})
 }
 
 // RemoveWebhook ends a webhook, and its undelivered events.
 func (c *Client) RemoveWebhook(ctx context.Context, name string) error {
-	return c.change(ctx, http.MethodDelete, webhookPath(name), nil, nil)
+	return RemoveWebhook.at(name).do(ctx, c, None{})
 }
-
-func webhookPath(name string) string { return "/api/v1/webhooks/" + url.PathEscape(name) }

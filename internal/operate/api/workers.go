@@ -2,7 +2,6 @@ package api
 
 import (
 	"context"
-	"net/http"
 )
 
 // Fleet sums up the workers, of which there may be thousands.
@@ -32,7 +31,6 @@ type Workers struct {
 
 // Workers asks for the list of workers.
 func (c *Client) Workers(ctx context.Context) ([]Worker, error) {
-	var reply Workers
-	err := c.Call(ctx, http.MethodGet, "/api/v1/workers", nil, &reply)
+	reply, err := ListWorkers.call(ctx, c, None{})
 	return reply.Workers, err
 }

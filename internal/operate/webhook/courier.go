@@ -203,7 +203,7 @@ func (c *courier) post(ctx context.Context, round []subject) {
 	failures := make([]error, len(round))
 	var posts sync.WaitGroup
 	for i, s := range round {
-		posts.Go(func() { failures[i] = c.hook.post(ctx, c.Transport, c.told.eventID(s), c.titles.facts[s].event) })
+		posts.Go(func() { failures[i] = c.hook.post(ctx, c.Transport, c.told.eventID(s), c.titles.facts[s].Event) })
 	}
 	posts.Wait()
 	for i, s := range round {

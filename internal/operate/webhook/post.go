@@ -14,26 +14,13 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
 const (
 	postTimeout = 10 * time.Second
 	maxAnswer   = 4 << 10 // that is read, so that the connection can be used again
 )
-
-// event is the body of a request, in the form of Standard Webhooks.
-type event struct {
-	Type      string    `json:"type"`
-	Timestamp time.Time `json:"timestamp"` // when the coordinator noticed it
-	Data      eventData `json:"data"`
-}
-
-type eventData struct {
-	ID       media.TitleID `json:"id"`
-	Revision int           `json:"revision,omitempty"`
-	Reason   string        `json:"reason,omitempty"`
-}
 
 // The types of event.
 const (
@@ -52,7 +39,7 @@ func (h Hook) signature(id, timestamp string, body []byte) string {
 }
 
 // post makes one attempt. It follows no redirect. Its error does not quote the URL, which may have a password.
-func (h Hook) post(ctx context.Context, transport http.RoundTripper, id string, e event) error {
+func (h Hook) post(ctx context.Context, transport http.RoundTripper, id string, e api.Event) error {
 	ctx, cancel := context.WithTimeout(ctx, postTimeout)
 	defer cancel()
 	body, err := json.Marshal(e)

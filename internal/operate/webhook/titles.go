@@ -24,18 +24,18 @@ type subject struct {
 
 // fact is how a subject stands.
 type fact struct {
-	event
+	api.Event
 	// version differs between two facts that each deserve an event, such as two withdrawals with a release between.
 	version uint64
 }
 
-func newFact(kind string, data eventData, decided member.LogIndex) fact {
+func newFact(kind string, data api.EventData, decided member.LogIndex) fact {
 	hash := fnv.New64a()
 	fmt.Fprint(hash, kind, " ", data.Revision, " ", decided)
 	if kind == withdrawn { // a title may pass from its embargo to its expiry with no decision
 		fmt.Fprint(hash, data.Reason)
 	}
-	return fact{event{kind, time.Now().UTC(), data}, hash.Sum64()}
+	return fact{api.Event{Type: kind, Timestamp: time.Now().UTC(), Data: data}, hash.Sum64()}
 }
 
 // titles follows the catalogue. After one walk, it reads only the titles that may have changed.
@@ -170,14 +170,14 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 		return nil, nil
 	}
 	if title == nil {
-		return map[subject]fact{{Title: id}: newFact(gone, eventData{ID: id}, decided.Media)}, nil
+		return map[subject]fact{{Title: id}: newFact(gone, api.EventData{ID: id}, decided.Media)}, nil
 	}
 	if title.From != 0 || title.Until != 0 {
 		t.dates[id] = title.Availability
 	}
 
 	facts := map[subject]fact{}
-	data := eventData{ID: id, Revision: title.ID.Revision()}
+	data := api.EventData{ID: id, Revision: title.ID.Revision()}
 	if standing.Warm && !t.isPinned(title.ID) {
 		saved, savedErr := t.isSaved(title)
 		pinnedAt, err := t.ledger.Switched(ledger.WarmPrefix + string(title.ID))

@@ -23,6 +23,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/source/renew"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -35,9 +36,9 @@ type world struct {
 	takedownTime atomic.Int64
 
 	mu       sync.Mutex
-	status   func(event) int // the receiver's answer; zero is none
-	attempts []string        // their ids
-	heard    []string        // the events that it accepted
+	status   func(api.Event) int // the receiver's answer; zero is none
+	attempts []string            // their ids
+	heard    []string            // the events that it accepted
 }
 
 func simulate(t *testing.T, test func(*testing.T, *world)) {
@@ -95,16 +96,16 @@ func (w *world) set(name string, value []byte) {
 	require.NoError(w.t, err)
 }
 
-func (w *world) answer(status int) { w.answerBy(func(event) int { return status }) }
+func (w *world) answer(status int) { w.answerBy(func(api.Event) int { return status }) }
 
-func (w *world) answerBy(status func(event) int) {
+func (w *world) answerBy(status func(api.Event) int) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.status = status
 }
 
 func (w *world) RoundTrip(r *http.Request) (*http.Response, error) {
-	var e event
+	var e api.Event
 	assert.NoError(w.t, json.NewDecoder(r.Body).Decode(&e))
 	w.mu.Lock()
 	status := w.status(e)
@@ -229,7 +230,7 @@ func TestATakedownIsToldOnlyOnceItHoldsOnEveryNode(t *testing.T) {
 func TestNeitherABacklogNorARefusedEventHoldsUpATakedown(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
 		const titles = 2000
-		w.answerBy(func(e event) int {
+		w.answerBy(func(e api.Event) int {
 			if e.Data.ID == "t0" {
 				return http.StatusBadRequest
 			}
