@@ -20,6 +20,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/standin"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/node"
+	"github.com/wick-cluster/wick/internal/node/encoders"
 	"github.com/wick-cluster/wick/internal/node/logqueue"
 	"github.com/wick-cluster/wick/internal/operate/clusterfile"
 )
@@ -201,6 +202,7 @@ wait for "wick found".`,
 		cfg.StandInChild = []string{executable, childCommand}
 		cfg.Version, cfg.Log = buildVersion(), cfg.Log.With("node", id)
 		surviveClosedPipes()
+		go encoders.GuardContainer(cmd.Context(), cfg.Log)
 		err = node.Run(cmd.Context(), cfg)
 		if log.Flush(); !errors.Is(err, node.ErrRestart) {
 			return err

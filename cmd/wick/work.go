@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/wick-cluster/wick/internal/node/encoders"
 	"github.com/wick-cluster/wick/internal/node/logqueue"
 	"github.com/wick-cluster/wick/internal/node/work"
 )
@@ -74,6 +75,7 @@ The worker reads the titles' sources itself, so it needs the members' mounts and
 		cfg.EncodeMemory, cfg.Encoders, cfg.FFmpeg = int64(shared.memory), shared.encoders, shared.ffmpeg
 		cfg.StandInChild = []string{executable, childCommand}
 		surviveClosedPipes()
+		go encoders.GuardContainer(cmd.Context(), cfg.Log)
 		return work.Run(cmd.Context(), cfg)
 	}
 	return cmd

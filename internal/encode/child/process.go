@@ -27,6 +27,7 @@ type Process struct {
 	said  lastWords
 	ended chan struct{}
 	err   error
+	guard *guarded
 	// lowered says that it was given the lowest priority, and that this node may not raise one.
 	lowered bool
 }
@@ -63,7 +64,7 @@ func startProcess(path string, cmd *exec.Cmd) (*Process, error) {
 			started <- err
 			return
 		}
-		p.Out = outputs[0]
+		p.Out, p.guard = outputs[0], guard(p.cmd.Process)
 		started <- nil
 		p.await(outputs[1])
 	}()
@@ -74,6 +75,7 @@ func (p *Process) await(stderr *os.File) {
 	heard := make(chan error, 1)
 	go func() { heard <- p.said.read(stderr) }()
 	p.err = p.cmd.Wait()
+	p.guard.forget()
 	_ = stderr.SetReadDeadline(time.Now().Add(tick)) // a child of its own may hold the pipe open
 	<-heard
 	stderr.Close()
@@ -98,6 +100,9 @@ func (p *Process) Fail(symptom error) error {
 	}
 	p.Kill()
 	<-p.ended
+	if reason := p.guard.whyKilled(); reason != nil {
+		return fmt.Errorf("%s: %w", p.name, reason)
+	}
 	if said := p.said.String(); said != "" {
 		symptom = errors.New(said)
 	}
@@ -118,6 +123,8 @@ func (p *Process) Resident() int64 { return resident(p.cmd.Process.Pid) }
 // Host runs work while a process is part of the group. If the group ends meanwhile, so does the process.
 func (g *Group) Host(p *Process, work func() error) error {
 	process := p.cmd.Process
+	p.guard.idle.Store(false)
+	defer p.guard.idle.Store(true)
 	g.add(process)
 	spare := context.AfterFunc(g.ctx, p.Kill)
 	err := work()

@@ -56,6 +56,8 @@ func (g *Group) Run(c Command) error {
 	}
 	g.add(cmd.Process)
 	defer g.remove(cmd.Process)
+	guarded := guard(cmd.Process)
+	defer guarded.forget()
 
 	var reading errgroup.Group
 	for i, read := range readers {
@@ -76,6 +78,8 @@ func (g *Group) Run(c Command) error {
 	switch {
 	case g.ctx.Err() != nil:
 		return fmt.Errorf("%s: %w", program, context.Cause(g.ctx))
+	case guarded.whyKilled() != nil:
+		return fmt.Errorf("%s: %w", program, guarded.whyKilled())
 	case exitErr != nil && cmd.ProcessState.Exited() && said.String() != "":
 		return &ExitError{program, said.String()}
 	case readErr != nil:

@@ -2,7 +2,9 @@
 package encoders
 
 import (
+	"cmp"
 	"context"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg"
 	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -32,11 +35,26 @@ func Open(c pool.Config, standIn []string, legacy ffmpeg.Config) (encode.Mux, *p
 // DefaultMemory is the bytes that the encodes of a machine or container may hold, or 0 if its memory is unknown.
 // It is half. The rest is for wick itself and the page cache.
 func DefaultMemory() int64 {
-	memory, _ := memlimit.FromSystem()
-	if limit, err := memlimit.FromCgroup(); err == nil && limit < memory {
-		memory = limit
+	machine, _ := memlimit.FromSystem()
+	return cmp.Or(containerMemory(), int64(machine)) / 2
+}
+
+// containerMemory is the limit of this process's control group, or 0 if it has none below the machine's memory.
+func containerMemory() int64 {
+	machine, _ := memlimit.FromSystem()
+	limit, err := memlimit.FromCgroup()
+	if err != nil || limit >= machine {
+		return 0
 	}
-	return int64(memory / 2)
+	return int64(limit)
+}
+
+// GuardContainer keeps the encoders from getting their whole container killed, until ctx ends.
+// Outside a container it returns at once.
+func GuardContainer(ctx context.Context, log *slog.Logger) {
+	if limit := containerMemory(); limit > 0 {
+		child.GuardMemory(ctx, limit, log)
+	}
 }
 
 // Warm has a pool keep processes ready, as soon as the builds that titles need include one for real video.
