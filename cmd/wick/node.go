@@ -147,14 +147,14 @@ wait for "wick found".`,
 	}
 	flags := cmd.Flags()
 	flags.StringVar(&cfg.ClusterPath, "cluster", "", "cluster `FILE`")
-	flags.StringVar(&id, "id", "", "this node's `ID` in the cluster file, such as n7")
+	flags.StringVar(&id, "id", "", "this node's `ID` in the cluster file, such as n7 (default the only node of a machine's file)")
 	flags.StringVar(&cfg.Dir, "data", "", "this node's folder, `DIR`")
 	flags.IntVar(&cfg.Slots, "slots", 0, "encodes to run at once (default one a core)")
 	flags.IntVar(&cfg.Procs, "procs", 0, "cores for the node's own work, encodes aside, unless it is the coordinator (default all)")
 	flags.StringVar(&listen, "listen", "", "`HOST:PORT` for viewers and operators, in place of the cluster file's and --bind")
 	flags.StringVar(&cfg.PeerListen, "peer-listen", "", "`HOST:PORT` for other nodes, in place of the cluster file's and --bind")
 	shared.add(flags)
-	requireFlags(cmd, "cluster", "id", "data")
+	requireFlags(cmd, "cluster", "data")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !flags.Changed("slots") {
@@ -170,10 +170,13 @@ wait for "wick found".`,
 		if err := shared.configure(&cfg, log); err != nil {
 			return err
 		}
-		if cfg.Self, err = member.ParseID(id); err != nil {
+		if cfg.Cluster, err = clusterfile.Load(cfg.ClusterPath); err != nil {
 			return err
 		}
-		if cfg.Cluster, err = clusterfile.Load(cfg.ClusterPath); err != nil {
+		if id = cmp.Or(id, cfg.Cluster.OnlyNode()); id == "" {
+			return fmt.Errorf("%s is for several nodes: name this one with --id", cfg.ClusterPath)
+		}
+		if cfg.Self, err = member.ParseID(id); err != nil {
 			return err
 		}
 		self, ok := cfg.Cluster.Member(cfg.Self)

@@ -57,6 +57,7 @@ func (n *node) routes() http.Handler {
 		MaxRequestsInFlight: maxScrapes,
 	}))
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { n.serveReady(w, media) })
+	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {}) // for a supervisor, so it needs no majority
 	page.Mount(mux)
 	mux.HandleFunc("/", page.NotFound)
 	return refuseParentSteps(mux)

@@ -23,6 +23,7 @@ func newMonitor(listener net.Listener) *monitor {
 	m := &monitor{server: http.Server{Handler: mux, ReadTimeout: 10 * time.Second}}
 	mux.HandleFunc("GET /metrics", m.serveMetrics)
 	mux.HandleFunc("GET /readyz", m.serveReady)
+	mux.HandleFunc("GET /livez", func(http.ResponseWriter, *http.Request) {})
 	if listener != nil {
 		go func() { _ = m.server.Serve(listener) }() // it ends with close
 	}

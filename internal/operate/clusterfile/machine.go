@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"maps"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -56,6 +57,14 @@ func (f *File) Credential(id member.ID) (peer.Credential, error) {
 		return peer.Credential{}, fmt.Errorf("the cluster file is that of %s, and has no key for %s", f.Machine.Host, id)
 	}
 	return f.Machine.credential(key), nil
+}
+
+// OnlyNode is the id of the one node that the file can run, or "" if it can run several.
+func (f *File) OnlyNode() string {
+	if f.Machine == nil || len(f.Machine.Nodes) != 1 {
+		return ""
+	}
+	return slices.Collect(maps.Keys(f.Machine.Nodes))[0]
 }
 
 // ForMachine issues a machine's file from the operator's.

@@ -117,8 +117,25 @@ func (d *destination) dial(ctx context.Context) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	if tunnel, ok := throughTunnel(d.server, says); ok {
+		if conn, err := d.dialNode(ctx, tunnel); err == nil {
+			d.asked.Store(&tunnel)
+			return conn, nil
+		}
+	}
 	d.asked.Store(&says)
 	return d.dialNode(ctx, says)
+}
+
+// throughTunnel moves a node's peer address to loopback, if its HTTP port was reached there. That is how
+// "ssh -L" and "kubectl port-forward" bring both ports of a node whose own address is out of reach.
+// The handshake still proves which node answers.
+func throughTunnel(server string, node member.Member) (_ member.Member, ok bool) {
+	host, _, _ := net.SplitHostPort(strings.TrimPrefix(server, "http://"))
+	own, port, _ := net.SplitHostPort(node.PeerAddr)
+	onLoopback := host == "localhost" || net.ParseIP(host).IsLoopback()
+	node.PeerAddr = net.JoinHostPort(host, port)
+	return node, onLoopback && host != own
 }
 
 func (d *destination) dialNode(ctx context.Context, node member.Member) (net.Conn, error) {
