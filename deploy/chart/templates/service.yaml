@@ -1,0 +1,12 @@
+{{- $labels := include "wick.labels" (list . "member") -}}
+apiVersion: v1
+kind: Service
+metadata:
+  name: {{ .Release.Name }}
+  labels: {{- nindent 4 $labels }}
+  annotations: {{ toJson .Values.service.annotations }}
+spec:
+  type: {{ .Values.service.type }}
+  selector: {{- nindent 4 $labels }}
+  ports:
+    - {name: http, port: 8400}
