@@ -3,6 +3,7 @@
 package main
 
 import (
+	"debug/elf"
 	"fmt"
 	"os"
 	"os/exec"
@@ -33,6 +34,49 @@ func keep(folder string) error {
 	if folder, err = filepath.Abs(folder); err != nil {
 		return err
 	}
+	if err := os.MkdirAll(folder, 0o755); err != nil {
+		return err
+	}
+	program := filepath.Join(folder, "wick-encoder")
+	if _, err := os.Lstat(program); err == nil {
+		return fmt.Errorf("%s exists, and may be another build: name a new folder", program)
+	}
+	if isStatic(self) {
+		err = copyProgram(self, program)
+	} else {
+		err = copyWithLibraries(self, program)
+	}
+	if err != nil {
+		return err
+	}
+	said, err := exec.Command(program, "build").CombinedOutput()
+	if kept := strings.TrimSpace(string(said)); err != nil || kept != build {
+		return fmt.Errorf("the copy is not the build %s: it says %q", build, kept)
+	}
+	fmt.Printf("Kept %s. Start nodes with --encoder wick-encoder --encoder %s\n", build, program)
+	return nil
+}
+
+// isStatic reports whether a program needs no loader, as that of a release does not.
+func isStatic(path string) bool {
+	file, err := elf.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	return file.Section(".interp") == nil
+}
+
+func copyProgram(from, to string) error {
+	data, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(to, data, 0o755)
+}
+
+// copyWithLibraries writes a launcher at the given path, and all that it runs in the folder lib beside it.
+func copyWithLibraries(self, program string) error {
 	listed, err := exec.Command("ldd", self).Output()
 	if err != nil {
 		return fmt.Errorf("list the libraries with ldd: %w", err)
@@ -45,29 +89,14 @@ func keep(folder string) error {
 			files[name] = line[2]
 		}
 	}
-	if err := os.MkdirAll(folder, 0o755); err != nil {
-		return err
-	}
-	if err := os.Mkdir(filepath.Join(folder, "lib"), 0o755); err != nil { // it must not overwrite another build
+	lib := filepath.Join(filepath.Dir(program), "lib")
+	if err := os.Mkdir(lib, 0o755); err != nil {
 		return err
 	}
 	for name, path := range files {
-		data, err := os.ReadFile(path)
-		if err == nil {
-			err = os.WriteFile(filepath.Join(folder, "lib", name), data, 0o755)
-		}
-		if err != nil {
+		if err := copyProgram(path, filepath.Join(lib, name)); err != nil {
 			return err
 		}
 	}
-	program := filepath.Join(folder, "wick-encoder")
-	if err := os.WriteFile(program, []byte(launcher), 0o755); err != nil {
-		return err
-	}
-	said, err := exec.Command(program, "build").CombinedOutput()
-	if kept := strings.TrimSpace(string(said)); err != nil || kept != build {
-		return fmt.Errorf("the copy is not the build %s: it says %q", build, kept)
-	}
-	fmt.Printf("Kept %s. Start nodes with --encoder wick-encoder --encoder %s\n", build, program)
-	return nil
+	return os.WriteFile(program, []byte(launcher), 0o755)
 }

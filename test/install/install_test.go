@@ -3,15 +3,15 @@
 // Package install installs wick as its users do, and plays a title outside the checkout. It
 // compiles everything afresh, which would starve other tests, so it runs alone:
 //
-//	go test -tags install ./test/install
+//	go test -tags install -timeout 1h ./test/install
+//
+// docs/releases.md lists what it needs.
 package install
 
 import (
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"strings"
 	"syscall"
 	"testing"
@@ -60,22 +60,6 @@ func TestGoInstall(t *testing.T) {
 
 	run(t, rig.Root(), []string{"GOBIN=" + home}, "deploy/install-encoder.sh")
 	playsAFile(t, filepath.Join(home, "wick"))
-}
-
-func TestReleaseArchive(t *testing.T) {
-	repo, home := taggedCopy(t), t.TempDir()
-	run(t, repo, nil, "deploy/release.sh", version, "linux/"+runtime.GOARCH)
-	dist, name := filepath.Join(repo, "dist"), "wick_"+version[1:]+"_linux_"+runtime.GOARCH
-	run(t, dist, nil, "sha256sum", "--check", "wick_"+version[1:]+"_checksums.txt")
-	run(t, home, nil, "tar", "-xzf", filepath.Join(dist, name+".tar.gz"))
-	require.NoError(t, os.RemoveAll(repo))
-	for _, file := range []string{"LICENSE", "THIRD-PARTY-LICENSES", "CHANGELOG.md", "deploy/wick@.service", "docs/operations.md"} {
-		require.FileExists(t, filepath.Join(home, name, file))
-	}
-	playsAColdTitle(t, filepath.Join(home, name, "wick"), "demo-01")
-
-	require.Contains(t, run(t, home, nil, filepath.Join(name, "deploy/install-encoder.sh")), "is ready")
-	playsAFile(t, filepath.Join(home, name, "wick"))
 }
 
 func playsAFile(t *testing.T, wick string) {

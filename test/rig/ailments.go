@@ -43,9 +43,7 @@ type Lossy struct {
 func UpLossy(t *testing.T, o Options, run func(*Lossy)) {
 	t.Helper()
 	need.Program(t, "nft")
-	need.Program(t, "ip")
-	if os.Getenv(inOwnNetwork) == "" {
-		runInOwnNetwork(t)
+	if !InOwnNetwork(t) {
 		return
 	}
 	filter, err := harness.NewFilter()
@@ -54,6 +52,19 @@ func UpLossy(t *testing.T, o Options, run func(*Lossy)) {
 	c := Up(t, o)
 	c.Restart(func() { filter.Enrol(c.up.Nodes) })
 	run(&Lossy{c, filter})
+}
+
+// InOwnNetwork reports whether the test has a network namespace of its own. If not, it first runs the
+// test again in one, and the caller should then return.
+func InOwnNetwork(t *testing.T) bool {
+	t.Helper()
+	ip := need.Program(t, "ip")
+	if os.Getenv(inOwnNetwork) == "" {
+		runInOwnNetwork(t)
+		return false
+	}
+	Run(t, ip, "link", "set", "lo", "up")
+	return true
 }
 
 func runInOwnNetwork(t *testing.T) {

@@ -21,7 +21,7 @@ import (
 const Program = "wick-encoder"
 
 // setUp is what to do about an encoder that is missing or does not start.
-const setUp = "run deploy/install-encoder.sh, from wick's source or its release archive"
+const setUp = "put the release's wick-encoder beside wick, or run deploy/install-encoder.sh in wick's source"
 
 // errMissing says that a program is not there at all.
 var errMissing = errors.New("real video needs the program " + Program + ", which is not installed: " + setUp)

@@ -21,7 +21,11 @@ var Wide = encode.Pace{Width: 4}
 func HasLibraries() bool { return exec.Command("pkg-config", "libavfilter", "x264").Run() == nil }
 
 // BuildEncoder builds wick-encoder into a folder, with any further flags of "go build".
+// If TEST_ENCODER names one, such as a release's, that is tested instead.
 func BuildEncoder(folder string, flags ...string) (path string, _ error) {
+	if given := os.Getenv("TEST_ENCODER"); given != "" {
+		return given, nil
+	}
 	path = filepath.Join(folder, "wick-encoder")
 	cmd := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-tags=libav", "-o", path}, flags,
 		[]string{"github.com/wick-cluster/wick/cmd/wick-encoder"})...)
