@@ -88,10 +88,7 @@ func (e *Encoder) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
 	if t.invalid != nil {
 		return t
 	}
-	t.work, t.price = workOf(p), e.decoders.Make(time.Now(), p, e.Cost(p))
-	if p.Plan.StandIn.Burn < 1 || !p.Plan.StandIn.Prices.Standard() {
-		t.owed = t.price
-	}
+	t.work = workOf(p)
 	return t
 }
 

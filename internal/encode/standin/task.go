@@ -15,13 +15,14 @@ type task struct {
 	encoder *Encoder
 	part    encode.Part
 	work    work
-	price   time.Duration
 	invalid error // why the part can't be encoded
 	done    func([]byte, error)
 
 	mu    sync.Mutex
 	pace  encode.Pace
 	ended bool
+	begun bool
+	price time.Duration
 
 	burnt  progress
 	child  *supervisor // runs the current run; nil when there is none
@@ -51,6 +52,9 @@ func (t *task) SetPace(pace encode.Pace) {
 		t.end(nil, t.invalid)
 		return
 	}
+	if !t.begun {
+		t.begin()
+	}
 	if !t.drawn {
 		child := t.encoder.child(pace.Priority.Background())
 		threads := threadsFor(pace.Width, t.part.Plan.StandIn.Burn)
@@ -64,6 +68,15 @@ func (t *task) SetPace(pace encode.Pace) {
 		t.timer = time.AfterFunc(media.TimeAt(t.owed, pace.Width), t.timeUp)
 	}
 	t.finishIfDue()
+}
+
+// begin prices the part at its first slot, since the part before may have left its decoder only by then.
+func (t *task) begin() {
+	t.begun = true
+	t.price = t.encoder.decoders.Make(time.Now(), t.part, t.encoder.Cost(t.part))
+	if profile := t.part.Plan.StandIn; profile.Burn < 1 || !profile.Prices.Standard() {
+		t.owed = t.price
+	}
 }
 
 // Progress implements encode.Task. The work is as far as the slower of the burn and the clock.
