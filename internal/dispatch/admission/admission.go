@@ -150,7 +150,7 @@ func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 		cost.opening[0], cost.adds[0] = a.LitePrice, a.LitePrice
 	}
 	if v.Refusal != wire.NoRoom {
-		c.shortfall.add(now, cost, v.Rungs)
+		c.shortfall.add(now, cost, v.Rungs, c.slotTime(c.Need()))
 	}
 	if v.Rungs > 0 {
 		c.expect(now, a, cost.opening[v.Rungs-1], cost.adds[v.Rungs-1])

@@ -3,7 +3,7 @@ package admission
 import "time"
 
 const (
-	// wantedMemory is about how long a viewer stays, and so how long the ladder that it was given matters.
+	// wantedMemory is about the longest that the ladder which a viewer was given matters.
 	wantedMemory = 5 * time.Minute
 	// maxShortfall bounds what one figure asks for, since a viewer who was refused comes again and is counted again.
 	maxShortfall = 4
@@ -12,9 +12,16 @@ const (
 // shortfall compares what new viewers would have cost with the whole ladder, and what they cost as they were admitted.
 type shortfall struct{ whole, given tally }
 
-func (s *shortfall) add(now time.Time, c cost, rungs int) {
-	s.whole = tally{s.whole.read(now, wantedMemory) + c.adds[Whole-1].Seconds(), now}
-	s.given = tally{s.given.read(now, wantedMemory), now}
+// add counts a new viewer. Booked is the price of all who are in. If earlier viewers were given more than that
+// between them, the rest have left, and so much of what was withheld is forgotten with them.
+func (s *shortfall) add(now time.Time, c cost, rungs int, booked time.Duration) {
+	whole, given := s.whole.read(now, wantedMemory), s.given.read(now, wantedMemory)
+	if given > booked.Seconds() {
+		whole *= booked.Seconds() / given
+		given = booked.Seconds()
+	}
+	s.whole = tally{whole + c.adds[Whole-1].Seconds(), now}
+	s.given = tally{given, now}
 	if rungs > 0 {
 		s.given.count += c.adds[rungs-1].Seconds()
 	}
