@@ -36,6 +36,7 @@ type Config struct {
 	Catalogue []api.Title // the most popular first
 	Slots     float64     // on nodes of about ten, of which there are at least three
 	NoPrewarm bool
+	Idle      time.Duration   // for which prewarm had every slot before the evening
 	Prices    media.PriceList // of every title
 	// Sparse is how far segments fall short of the bitrates that playlists declare. Real video does by about 0.15.
 	Sparse  float64
@@ -144,6 +145,7 @@ func Run(c Config) ([]Minute, error) {
 			w.Save(media.Key{Title: row.ID, Rendition: media.Ladder[i/c.Opened], Index: i % c.Opened})
 		}
 	}
+	w.prewarmWhileIdle()
 	w.lead(1)
 	for _, row := range w.rows[len(w.rows)-c.Burst:] {
 		visits = append(visits, bench.Visit{Title: row.ID, Player: abr.Fixed{}, Legs: []bench.Leg{{From: c.BurstAt, To: c.BurstAt, Rendition: media.R1080}}})
