@@ -884,6 +884,13 @@ components:
             2XX: {description: "The event is delivered, if this comes within 10 s."}
             default: {description: The event is sent again.}
   schemas:
+    Audience:
+      type: object
+      description: Estimates how many viewers all slots could carry at once, with what is saved now. Each figure is at most MostViewers.
+      required: [whole_ladder, none_refused]
+      properties:
+        whole_ladder: {type: integer}
+        none_refused: {type: integer}
     AuthorityRequest:
       type: object
       description: A step in the rotation of the cluster's secret.
@@ -1104,6 +1111,7 @@ components:
         slots_wanted: {type: integer, description: What members and workers together would need to give every viewer the whole ladder.}
         out_of_service: {type: integer}
         examples: {type: array, items: {$ref: '#/components/schemas/Worker'}, description: Up to 64 of those that are out of service.}
+        carries: {allOf: [{$ref: '#/components/schemas/Audience'}], description: 'Left out while no title plays, and for a few seconds after an election.'}
     Found:
       type: object
       description: The most popular of the titles that match a search.

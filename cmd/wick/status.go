@@ -108,6 +108,9 @@ func printSummary(out io.Writer, c api.Cluster) {
 		if c.Fleet.SlotsWanted > 0 {
 			line("Wanted", "%s, for every viewer to get the whole ladder", count(c.Fleet.SlotsWanted, "slot"))
 		}
+		if c.Fleet.Carries != nil {
+			line("Could carry", "%s", describeAudience(*c.Fleet.Carries))
+		}
 		if room := c.Room; room.Lasts > 0 {
 			line("Room", "%.1f GB for new copies, which lasts %s at the viewers' pace", float64(room.Bytes)/1e9, attention.Span(time.Duration(room.Lasts)*time.Second))
 		} else if room.Bytes > 0 {
@@ -135,6 +138,23 @@ func printSummary(out io.Writer, c api.Cluster) {
 	if !c.Profile.Prices.Standard() {
 		line("Prices", "%s", c.Profile.Prices)
 	}
+}
+
+func describeAudience(a api.Audience) string {
+	about := func(viewers int) string {
+		if viewers >= api.MostViewers {
+			return "any number"
+		}
+		unit := 1
+		for viewers/unit >= 100 { // only two digits mean anything
+			unit *= 10
+		}
+		return fmt.Sprint("about ", viewers/unit*unit)
+	}
+	if a.WholeLadder >= api.MostViewers {
+		return "as many viewers as its network can, since nearly all that they would watch is saved"
+	}
+	return fmt.Sprintf("%s viewers with the whole ladder, or %s with none refused", about(a.WholeLadder), about(a.NoneRefused))
 }
 
 func describeClasses(n api.ByClass) string {

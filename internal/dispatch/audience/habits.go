@@ -118,20 +118,27 @@ func (h *Habits) Profile(segments uint32) Profile {
 	return p
 }
 
+// Requests is how many segments a viewer fetches of one track, in a title of so many.
+func (h *Habits) Requests(segments uint32) (all float64) {
+	for b, demand := range h.Profile(segments) {
+		all += demand * width(b, segments)
+	}
+	return all
+}
+
 // Unsaved is the share of a viewer's requests to one track that will find nothing saved, given which of
 // all its segments are. That is far below the share of unsaved segments once a title's start is saved.
 func (h *Habits) Unsaved(saved []bool) float64 {
-	var missed, all float64
-	counts := countUnsaved(0, saved)
+	var missed float64
+	counts := CountUnsaved(0, saved)
 	for b, demand := range h.Profile(uint32(len(saved))) {
 		missed += demand * counts[b]
-		all += demand * width(b, uint32(len(saved)))
 	}
-	return missed / max(all, math.SmallestNonzeroFloat64)
+	return missed / max(h.Requests(uint32(len(saved))), math.SmallestNonzeroFloat64)
 }
 
-// countUnsaved counts by band, in a stretch that begins at the given index.
-func countUnsaved(first uint32, saved []bool) (counts [bands]float64) {
+// CountUnsaved counts by band, in a stretch that begins at the given index.
+func CountUnsaved(first uint32, saved []bool) (counts [bands]float64) {
 	band, _ := Band(first)
 	for i, is := range saved {
 		if first+uint32(i) == edges[band+1] {

@@ -95,7 +95,7 @@ func (t *Tally) Could(v Visit, track *media.Track, first uint32, saved []bool) {
 		return
 	}
 	profile := assumed(first + uint32(len(saved)))
-	for b, count := range countUnsaved(first, saved) {
+	for b, count := range CountUnsaved(first, saved) {
 		alone := math.Exp(-v.Others * share * profile[b] * t.habits.Reach[b])
 		into.Coming[b] += float32(v.Weight * count * profile[b] * alone)
 	}

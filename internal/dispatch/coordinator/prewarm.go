@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -43,10 +44,20 @@ type batch[T any] struct{ pinned, rest T }
 // feeder passes news from the term to the goroutine that plans prewarm, which reads far too
 // much of the ledger to share the term's.
 type feeder struct {
-	mu    sync.Mutex
-	room  batch[int]
-	heard news
-	needs atomic.Pointer[[]prewarm.Need] // as the planner last listed them
+	mu      sync.Mutex
+	room    batch[int]
+	heard   news
+	needs   atomic.Pointer[[]prewarm.Need] // as the planner last listed them
+	outlook atomic.Pointer[prewarm.Outlook]
+}
+
+func (f *feeder) carries(slots float64) *wire.Audience {
+	outlook := f.outlook.Load()
+	if outlook == nil {
+		return nil
+	}
+	whole := outlook.WholeLadder.Viewers(slots)
+	return &wire.Audience{WholeLadder: whole, NoneRefused: max(whole, outlook.Cheapest.Viewers(slots))}
 }
 
 func (f *feeder) setRoom(q *queue.Queue) {
@@ -88,6 +99,7 @@ func (t *term) feedPrewarm() {
 		if feeds%pinsEvery == 0 {
 			t.unpin(planner.Pin(t.pins()))
 			t.feeder.needs.Store(new(planner.Needs()))
+			t.feeder.outlook.Store(planner.Outlook())
 		}
 		if _, paused := t.Ledger.Setting(ledger.PrewarmPaused); paused || !t.Prewarm {
 			room.rest = 0

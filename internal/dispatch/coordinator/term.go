@@ -203,6 +203,7 @@ func (t *term) overview(now time.Time) wire.Overview {
 	o := t.queue.Overview(now)
 	missing, _ := t.missingBuilds(now)
 	o.Failures = append(missing, o.Failures...)
+	o.Carries = t.feeder.carries(t.queue.ReferenceSlots())
 	reported := o.Nodes
 	o.Nodes = nil
 	for _, m := range t.Consensus.Members() {

@@ -23,7 +23,7 @@ func TestANewCoordinatorCallsNoNodeDownBeforeItCanHaveReported(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c := &Coordinator{Config: Config{Self: 1, Consensus: threeMembers{}}}
 			fresh := &term{
-				Coordinator: c, ctx: t.Context(), events: make(chan func(time.Time)),
+				Coordinator: c, feeder: &feeder{}, ctx: t.Context(), events: make(chan func(time.Time)),
 				queue: queue.New(time.Now(), queue.Config{Self: 1, Epoch: 2, Policy: queue.DefaultPolicy()}),
 			}
 			fresh.queue.SetMembers(c.Consensus.Members())

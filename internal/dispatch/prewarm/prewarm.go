@@ -49,6 +49,7 @@ type Planner struct {
 	learner
 	pins   []*pin
 	ranked ranking
+	sample sampler
 	rests  map[media.TitleID]time.Time // by the catalogue's id
 
 	offers   []offer // oldest first
@@ -89,6 +90,7 @@ func (p *Planner) Next(now time.Time, n int) ([]media.Key, error) {
 		p.study(c)
 		p.wake(now)
 		p.refit(now)
+		p.advanceOutlook(c)
 	}
 	p.check(c)
 	p.advanceRanked(c)

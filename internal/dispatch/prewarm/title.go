@@ -25,6 +25,7 @@ type title struct {
 	media.Availability
 	id       media.TitleID
 	tracks   []track
+	lite     *media.Track  // if it has one, which is never warmed
 	name     media.TitleID // of the tracks that state none
 	segments uint32
 	sourced  bool
@@ -61,7 +62,7 @@ func (t *title) follow(row *media.Title) {
 	t.id, t.segments, t.sourced, t.tracks = row.ID, row.Plan.Segments(), row.Plan.Source != nil, nil
 	tracks := row.Plan.Tracks()
 	t.name = row.NameOf(&tracks[0])
-	t.floored = needsFloor(&row.Plan)
+	t.floored, t.lite = needsFloor(&row.Plan), row.Plan.Track(media.RLite)
 	for i := range tracks {
 		if !tracks[i].Standby {
 			t.tracks = append(t.tracks, track{Track: &tracks[i]})

@@ -90,6 +90,9 @@ func (q *Queue) fleet(now time.Time) wire.Fleet {
 	return f
 }
 
+// ReferenceSlots counts the slots in service, each by how fast it is.
+func (q *Queue) ReferenceSlots() float64 { return q.admission.Load.Slots }
+
 // Guests describes every guest, in order of host.
 func (q *Queue) Guests(now time.Time) (guests []wire.NodeState) {
 	for _, w := range q.workers {

@@ -59,7 +59,12 @@ type Overview struct {
 	Failures []FailedSegment
 	// Given counts the viewers of about the last minute by the rungs that they got, from the refused with none.
 	Given [media.Tiers + 1]float64
+	// Carries is nil until the coordinator has read a sample of the catalogue.
+	Carries *Audience `cbor:",omitempty"`
 }
+
+// Audience is how many viewers the slots could carry at once, with what is saved now.
+type Audience struct{ WholeLadder, NoneRefused int }
 
 // WorkerSummary describes the workers that are no members. There may be thousands, so it names only a few.
 type WorkerSummary struct {

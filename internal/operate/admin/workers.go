@@ -21,7 +21,7 @@ func (h *statusHandler) workers(r *http.Request) (api.Workers, error) {
 func describeFleet(o wire.Overview) api.Fleet {
 	return api.Fleet{
 		Slots: o.View.Fleet.WorkerSlots, SlotsWanted: o.View.Fleet.SlotsWanted, Busy: byClass(o.Workers.Running),
-		OutOfService: o.Workers.OutOfService, Examples: describeWorkers(o.Workers.Examples),
+		OutOfService: o.Workers.OutOfService, Examples: describeWorkers(o.Workers.Examples), Carries: (*api.Audience)(o.Carries),
 	}
 }
 

@@ -12,7 +12,18 @@ type Fleet struct {
 	SlotsWanted  int      `json:"slots_wanted"`
 	OutOfService int      `json:"out_of_service"`
 	Examples     []Worker `json:"examples,omitempty"` // up to 64 of those that are out of service
+	// Carries is left out while no title plays, and for a few seconds after an election.
+	Carries *Audience `json:"carries,omitempty"`
 }
+
+// Audience estimates how many viewers all slots could carry at once, with what is saved now. Each figure is at most MostViewers.
+type Audience struct {
+	WholeLadder int `json:"whole_ladder"`
+	NoneRefused int `json:"none_refused"`
+}
+
+// MostViewers says that slots are no limit.
+const MostViewers = 10_000_000
 
 // Worker is a process of "wick work".
 type Worker struct {
