@@ -80,6 +80,7 @@ third_party_licences() {
 	print_licences "the GNU C Library" /usr/share/doc/libc6
 	print_licences "the image's root certificates" /usr/share/doc/ca-certificates
 	print_licences Go "$(go env GOROOT)"
+	print_licences hls.js internal/operate/page/hls.js
 	CGO_ENABLED=1 go list -tags libav -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/... | sort -u |
 		while read -r module folder; do
 			print_licences "$module" "$folder"

@@ -1099,7 +1099,7 @@ components:
         time: {type: string, format: date-time}
         kind: {type: string, enum: [start, slow, stall, refusal]}
         seconds: {type: number}
-        cause: {type: string, description: 'A refusal''s reason, or what took most of the time: admission, queue, encode, copy, commit, fetch, send, unmade (the segment did not come), node (the node itself), or elsewhere (wick answered in time).'}
+        cause: {type: string, description: 'A refusal''s reason, or what took most of the time: admission, queue, encode, copy, commit, fetch, send, refused (earlier attempts), unmade (the segment did not come), node (the node itself), or elsewhere (wick answered in time).'}
         text: {type: string}
     Fleet:
       type: object

@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { ask, playsPast, shows, state, until, withPage } from "./open.js";
 
-const [player = "", url = "", token = ""] = process.argv.slice(2);
+const [url = "", token = ""] = process.argv.slice(2);
 
-await withPage(player, async (page) => {
+await withPage(async (page) => {
   await page.goto(url);
   for (const wrong of [`“${token}”`, "wrong"]) {
     await page.getByLabel("Admin token").fill(wrong);
@@ -22,6 +22,9 @@ await withPage(player, async (page) => {
   const seek = (time) => page.locator("video").evaluate((video, to) => Reflect.set(video, "currentTime", to), time);
   await page.getByRole("link", { name: "film" }).click();
   await playsPast(page, 0.5);
+  await page.getByLabel("Search titles").focus();
+  for (let tabs = 0; tabs < 3; tabs++) await page.keyboard.press("Tab");
+  assert.equal(await page.evaluate(() => document.activeElement?.id), "video", "the list of titles is one stop");
   await seek(20);
   await playsPast(page, 20.2);
   await quality.selectOption("360p");
@@ -61,6 +64,9 @@ await withPage(player, async (page) => {
     assert.ok(await name.evaluate((e) => e.scrollWidth <= e.clientWidth && e.scrollHeight <= e.clientHeight), "whole");
   }
   assert.ok(await page.evaluate(() => document.documentElement.scrollWidth <= innerWidth), "the page fits a phone");
+  for (const control of await page.locator("input:visible, select:visible, button:visible").all()) {
+    assert.ok(((await control.boundingBox())?.height ?? 0) >= 44, "a finger can hit it");
+  }
   await page.getByRole("button", { name: /^n3 on/ }).click();
   await shows(page, "#node-details", "n3 on");
 });

@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { clickMap, playsPast, shows, state, until, withPage } from "./open.js";
 
-const [player = "", url = "", token = ""] = process.argv.slice(2);
+const [url = "", token = ""] = process.argv.slice(2);
 
-await withPage(player, async (page) => {
+await withPage(async (page) => {
   /**
    * Changes the quality, and does something while that rendition's playlist is on its way.
    * @param {string} quality
@@ -39,12 +39,11 @@ await withPage(player, async (page) => {
   await playsPast(page, 0.5, 480);
   assert.ok((await state(page)).time < 300, "another title plays from its start");
 
-  if (player === "hls.js") return; // it goes to another rendition by itself
-  const playlist = "**/other~*/viewer/360p/index.m3u8*";
-  await page.route(playlist, (route) => route.fulfill({ body: "#EXTM3U\n" }));
+  const playlists = "**/other~*/**/index.m3u8*";
+  await page.route(playlists, (route) => route.fulfill({ body: "not a playlist" }));
   await page.getByLabel("Quality").selectOption("360p");
   await shows(page, "#start", "Can't play");
   for (let tries = 0; tries < 3; tries++) await page.waitForRequest("**/master.m3u8*");
-  await page.unroute(playlist);
+  await page.unroute(playlists);
   await until(page, (now) => now.going && now.height === 360);
 });

@@ -1,12 +1,11 @@
-// An operator plays a film of 240 lines with 5.1 in two languages, at first with no way to the CDN that has hls.js.
+// An operator plays a film of 240 lines with 5.1 in two languages.
 
 import assert from "node:assert/strict";
-import { LIBRARY, playsPast, shows, withPage } from "./open.js";
+import { playsPast, withPage } from "./open.js";
 
 const [url = "", token = ""] = process.argv.slice(2);
 
-await withPage("hls.js", async (page) => {
-  await page.route(LIBRARY, (route) => route.abort(), { times: 1 });
+await withPage(async (page) => {
   await page.goto(`${url}/#token=${token}&title=film`);
   await playsPast(page, 0.5);
 
@@ -38,10 +37,4 @@ await withPage("hls.js", async (page) => {
     time = await page.locator("video").evaluate((video) => Number(Reflect.get(video, "currentTime")));
     await playsPast(page, Math.max(time, 320) + 1);
   }
-});
-
-await withPage("offline", async (page) => {
-  await page.goto(`${url}/#token=${token}&title=film`);
-  await shows(page, "main p:visible", /cdn\.jsdelivr\.net/);
-  assert.ok(await page.getByLabel("Quality").isHidden());
 });

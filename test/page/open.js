@@ -1,18 +1,13 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
-import { readFileSync } from "node:fs";
-import { fileURLToPath } from "node:url";
 import { launch } from "../browser/chromium.js";
-
-export const LIBRARY = "https://cdn.jsdelivr.net/npm/hls.js@*/dist/hls.min.js";
 
 /**
  * Runs a visit to the page, and fails on any script error, dialog or breach of the page's policy.
- * hls.js comes from npm, so the page's integrity hash must match the published package.
- * @param {string} player "native", "hls.js" for a browser with no HLS of its own, or "offline" if the CDN never answers
+ * The browser can reach no other machine.
  * @param {(page: import("playwright-core").Page) => Promise<void>} visit
  */
-export async function withPage(player, visit) {
+export async function withPage(visit) {
   const browser = await launch();
   try {
     const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
@@ -22,26 +17,11 @@ export async function withPage(player, visit) {
     page.on("dialog", (dialog) => faults.push(`dialog: ${dialog.message()}`));
     page.on("console", (line) => /Content Security Policy|integrity/.test(line.text()) && faults.push(line.text()));
 
-    let fetchedLibrary = false;
-    await page.route(LIBRARY, (route) => {
-      if (player === "offline") return;
-      fetchedLibrary = true;
-      const body = readFileSync(fileURLToPath(import.meta.resolve("hls.js/dist/hls.min.js")));
-      return route.fulfill({ body, contentType: "text/javascript", headers: { "Access-Control-Allow-Origin": "*" } });
-    });
-    if (player === "hls.js") {
-      await page.addInitScript(() => {
-        HTMLMediaElement.prototype.canPlayType = () => "";
-      });
-    }
-    const native = await page.evaluate(() => document.createElement("video").canPlayType("application/x-mpegurl"));
-
     await visit(page)
       .catch(async (error) => {
         throw new Error(`the page says: ${await page.locator("#health, #start").allInnerTexts()}`, { cause: error });
       })
       .finally(() => assert.deepEqual(faults, []));
-    assert.equal(fetchedLibrary, player === "hls.js" || (player === "native" && !native));
   } finally {
     await browser.close();
   }
@@ -113,4 +93,4 @@ export const shows = (page, selector, hasText) => page.locator(selector, { hasTe
  * Waits until the player complains no more.
  * @param {import("playwright-core").Page} page
  */
-export const contented = (page) => page.locator("#start", { hasText: "Can't play" }).waitFor({ state: "detached" });
+export const contented = (page) => page.locator("#start.bad").waitFor({ state: "detached" });

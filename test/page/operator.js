@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { clickMap, playsPast, shows, withPage } from "./open.js";
 
-const [player = "", url = "", token = "", coordinator = ""] = process.argv.slice(2);
+const [url = "", token = "", coordinator = ""] = process.argv.slice(2);
 
-await withPage(player, async (page) => {
+await withPage(async (page) => {
   await page.goto(`${url}/#title=t00001`);
   await shows(page, "#start", "signed URLs only");
   await page.goto(`${url}/#token=wrong`);

@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { ask, playsPast, shows, withPage } from "./open.js";
 
-const [player = "", url = "", token = "", otherURL = ""] = process.argv.slice(2);
+const [url = "", token = "", otherURL = ""] = process.argv.slice(2);
 
-await withPage(player, async (page) => {
+await withPage(async (page) => {
   await page.goto(`${url}/#token=${token}`);
   await shows(page, "#health", "Healthy");
 

@@ -9,13 +9,11 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
-	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/videotest"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -24,16 +22,6 @@ func TestMain(m *testing.M) { rig.Main(m) }
 
 // marked has a name that would run a script if the page took it for markup.
 const marked = "id,name,duration\nmarked,<img src=x onerror=alert(1)> Ölüdeniz,600\n"
-
-func eachPlayer(t *testing.T, test func(t *testing.T, player string)) {
-	t.Parallel()
-	for _, player := range []string{"native", "hls.js"} {
-		t.Run(player, func(t *testing.T) {
-			rig.Parallel(t)
-			test(t, player)
-		})
-	}
-}
 
 // direct runs a browser's script, and takes each step that it asks for.
 func direct(t *testing.T, steps map[string]func(), script string, args ...string) {
@@ -53,86 +41,81 @@ func direct(t *testing.T, steps map[string]func(), script string, args ...string
 }
 
 func TestOperator(t *testing.T) {
-	eachPlayer(t, func(t *testing.T, player string) {
-		c := rig.Up(t, rig.Options{Catalog: rig.Titles(40_000, 600), Flags: []string{"--signed"}})
-		c.Wick("catalog", "import", c.WriteFile("marked.csv", marked))
-		coordinator, _ := c.Coordinator()
-		others := c.Except(coordinator)
-		others[1].Kill()
-		rig.Browser(t, "operator.js", player, others[0].URL, c.Token, coordinator.ID)
-	})
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: rig.Titles(40_000, 600), Flags: []string{"--signed"}})
+	c.Wick("catalog", "import", c.WriteFile("marked.csv", marked))
+	coordinator, _ := c.Coordinator()
+	others := c.Except(coordinator)
+	others[1].Kill()
+	rig.Browser(t, "operator.js", others[0].URL, c.Token, coordinator.ID)
 }
 
 func TestLosingAndRegainingTheMajority(t *testing.T) {
-	eachPlayer(t, func(t *testing.T, player string) {
-		c := rig.Up(t, rig.Options{Catalog: "id,duration\nsaved,12\ncold,60\n", Flags: []string{"--signed"}})
-		own, others := c.Nodes[0], c.Nodes[1:]
-		others[1].Kill() // so that the page's node gets a copy of every segment
-		c.Coordinator(own, others[0])
-		c.Wick("warm", "saved", "--wait")
-		others[1].Start()
-		c.Coordinator()
-		direct(t, map[string]func(){
-			"lose the majority":    func() { rig.Kill(others...) },
-			"regain it":            func() { others[0].Start(); others[1].Start() },
-			"kill the page's node": own.Kill,
-		}, "outage.js", player, own.URL, c.Token, others[0].URL)
-	})
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nsaved,12\ncold,60\n", Flags: []string{"--signed"}})
+	own, others := c.Nodes[0], c.Nodes[1:]
+	others[1].Kill() // so that the page's node gets a copy of every segment
+	c.Coordinator(own, others[0])
+	c.Wick("warm", "saved", "--wait")
+	others[1].Start()
+	c.Coordinator()
+	direct(t, map[string]func(){
+		"lose the majority":    func() { rig.Kill(others...) },
+		"regain it":            func() { others[0].Start(); others[1].Start() },
+		"kill the page's node": own.Kill,
+	}, "outage.js", own.URL, c.Token, others[0].URL)
 }
 
 func TestSavedSegmentsOutOfReach(t *testing.T) {
-	eachPlayer(t, func(t *testing.T, player string) {
-		c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,80\n", BytesScale: 0.05, Flags: []string{"--repair-grace", "1h"}})
-		own, others := c.Nodes[0], c.Nodes[1:]
-		others[1].Kill() // so that the page's node gets a copy of the opening
-		c.Coordinator(own, others[0])
-		for _, rung := range media.Ladder {
-			rig.Await(t, "the opening is saved", func() bool { return own.Segment(media.Key{Title: "film", Rendition: rung}).Status == http.StatusOK })
-		}
-		others[1].Start()
-		c.Coordinator()
-		own.Kill() // and none of the rest
-		c.Coordinator(others...)
-		c.Wick("warm", "film", "--wait")
-		own.Start()
-		c.Coordinator()
-		elsewhere := 0
-		for _, rung := range media.Ladder {
-			for index := range uint32(20) {
-				if !slices.Contains(own.Holders(media.Key{Title: "film", Rendition: rung, Index: index}), own) {
-					elsewhere++
-				}
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,80\n", BytesScale: 0.05, Flags: []string{"--repair-grace", "1h"}})
+	own, others := c.Nodes[0], c.Nodes[1:]
+	others[1].Kill() // so that the page's node gets a copy of the opening
+	c.Coordinator(own, others[0])
+	for _, rung := range media.Ladder {
+		rig.Await(t, "the opening is saved", func() bool { return own.Segment(media.Key{Title: "film", Rendition: rung}).Status == http.StatusOK })
+	}
+	others[1].Start()
+	c.Coordinator()
+	own.Kill() // and none of the rest
+	c.Coordinator(others...)
+	c.Wick("warm", "film", "--wait")
+	own.Start()
+	c.Coordinator()
+	elsewhere := 0
+	for _, rung := range media.Ladder {
+		for index := range uint32(20) {
+			if !slices.Contains(own.Holders(media.Key{Title: "film", Rendition: rung, Index: index}), own) {
+				elsewhere++
 			}
 		}
-		direct(t, map[string]func(){
-			"lose the majority": func() { rig.Kill(others...) },
-			"regain it":         func() { others[0].Start(); others[1].Start() },
-		}, "reach.js", player, own.URL, c.Token, fmt.Sprint(elsewhere))
-	})
+	}
+	direct(t, map[string]func(){
+		"lose the majority": func() { rig.Kill(others...) },
+		"regain it":         func() { others[0].Start(); others[1].Start() },
+	}, "reach.js", own.URL, c.Token, fmt.Sprint(elsewhere))
 }
 
 func TestThePageFollowsItsTitle(t *testing.T) {
-	eachPlayer(t, func(t *testing.T, player string) {
-		c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,600\n", BytesScale: 0.05})
-		imports := func(csv string, flags ...string) func() {
-			return func() { c.Wick(append([]string{"catalog", "import", c.WriteFile("change.csv", csv)}, flags...)...) }
-		}
-		direct(t, map[string]func(){
-			"withdraw":         func() { c.Wick("catalog", "withdraw", "film") },
-			"release":          func() { c.Wick("catalog", "release", "film") },
-			"embargo":          imports("id,duration,available_from\nfilm,600,2999-01-01\n"),
-			"lift the embargo": imports("id,duration,available_from\nfilm,600,none\n"),
-			"replace":          imports("id,duration\nfilm,800\n", "--replace"),
-			"delete":           func() { c.Wick("catalog", "delete", "film", "--yes") },
-		}, "states.js", player, c.Nodes[0].URL, c.Token)
-	})
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,600\n", BytesScale: 0.05})
+	imports := func(csv string, flags ...string) func() {
+		return func() { c.Wick(append([]string{"catalog", "import", c.WriteFile("change.csv", csv)}, flags...)...) }
+	}
+	direct(t, map[string]func(){
+		"withdraw":         func() { c.Wick("catalog", "withdraw", "film") },
+		"release":          func() { c.Wick("catalog", "release", "film") },
+		"embargo":          imports("id,duration,available_from\nfilm,600,2999-01-01\n"),
+		"lift the embargo": imports("id,duration,available_from\nfilm,600,none\n"),
+		"replace":          imports("id,duration\nfilm,800\n", "--replace"),
+		"delete":           func() { c.Wick("catalog", "delete", "film", "--yes") },
+	}, "states.js", c.Nodes[0].URL, c.Token)
 }
 
 func TestClicksAndFaultsWhileATitleLoads(t *testing.T) {
-	eachPlayer(t, func(t *testing.T, player string) {
-		c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,1200\nother,1200\n", BytesScale: 0.05})
-		rig.Browser(t, "loading.js", player, c.Nodes[0].URL, c.Token)
-	})
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,1200\nother,1200\n", BytesScale: 0.05})
+	rig.Browser(t, "loading.js", c.Nodes[0].URL, c.Token)
 }
 
 func TestMenusOfASmallFilmWithSurround(t *testing.T) {
@@ -146,12 +129,11 @@ func TestMenusOfASmallFilmWithSurround(t *testing.T) {
 
 func TestControls(t *testing.T) {
 	const series = "The Remarkably Long and Winding History of the Harbour and All Who Sailed from It: Season 12 Episode "
-	eachPlayer(t, func(t *testing.T, player string) {
-		c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,60\n"})
-		direct(t, map[string]func(){"import the episodes": func() {
-			c.Wick("catalog", "import", c.WriteFile("more.csv", "id,name,duration\ne1,"+series+"1,60\ne2,"+series+"2,60\n"))
-		}}, "controls.js", player, c.Nodes[0].URL, c.Token)
-	})
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,60\nsecond,60\nthird,60\n"})
+	direct(t, map[string]func(){"import the episodes": func() {
+		c.Wick("catalog", "import", c.WriteFile("more.csv", "id,name,duration\ne1,"+series+"1,60\ne2,"+series+"2,60\n"))
+	}}, "controls.js", c.Nodes[0].URL, c.Token)
 }
 
 func TestOtherOriginsCannotReadUnsignedMedia(t *testing.T) {
@@ -177,10 +159,8 @@ func TestLanguageAndSubtitles(t *testing.T) {
 	rig.Browser(t, "tracks.js", c.Nodes[0].URL, c.Token)
 }
 
-func TestThePageHasItsMenusWithoutTheCDN(t *testing.T) {
+func TestThePlayersLineTellsTheTruth(t *testing.T) {
 	rig.Parallel(t)
-	c := rig.Up(t, rig.Options{Slots: 2, Catalog: "id,source\nfilm," + rig.Film(t) + "\n"})
-	hasMenus, err := strconv.ParseBool(rig.Browser(t, "offline.js", c.Nodes[0].URL, c.Token))
-	require.NoError(t, err)
-	known.Bug(t, func(t require.TestingT) { require.True(t, hasMenus) })
+	c := rig.Up(t, rig.Options{Catalog: "id,duration\nfilm,600\n", BytesScale: 0.05})
+	rig.Browser(t, "line.js", c.Nodes[0].URL, c.Token)
 }

@@ -3,9 +3,9 @@
 import assert from "node:assert/strict";
 import { ask, contented, playsPast, shows, withPage } from "./open.js";
 
-const [player = "", url = "", token = "", elsewhere = ""] = process.argv.slice(2);
+const [url = "", token = "", elsewhere = ""] = process.argv.slice(2);
 
-await withPage(player, async (page) => {
+await withPage(async (page) => {
   await page.goto(`${url}/#token=${token}`);
   await shows(page, "#figures", "Nodes up3 / 3");
 

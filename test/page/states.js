@@ -3,23 +3,23 @@
 import assert from "node:assert/strict";
 import { ask, clickMap, contented, playsPast, shows, until, withPage } from "./open.js";
 
-const [player = "", url = "", token = ""] = process.argv.slice(2);
+const [url = "", token = ""] = process.argv.slice(2);
 
-await withPage(player, async (page) => {
+await withPage(async (page) => {
   await page.goto(`${url}/#token=${token}&title=film`);
   await playsPast(page, 0.5);
   await shows(page, "#saved-share", "of 600 saved");
   await clickMap(page, 0.5);
   await playsPast(page, 200);
 
-  for (const [step, state, undo] of /** @type {const} */ ([
-    ["withdraw", "withdrawn", "release"],
-    ["embargo", "embargoed", "lift the embargo"],
+  for (const [step, state, why, undo] of /** @type {const} */ ([
+    ["withdraw", "withdrawn", "it is withdrawn", "release"],
+    ["embargo", "embargoed", "it is under embargo until", "lift the embargo"],
   ])) {
     await ask(step);
     await shows(page, "#title-state", state);
     await shows(page, "#titles", state);
-    await shows(page, "#start", "not available now");
+    await shows(page, "#start", `Can't play: ${why}`);
     await until(page, (now) => now.height === 0);
     await ask(undo);
     await shows(page, "#title-state", "available");

@@ -4,7 +4,7 @@ import { playsPast, withPage } from "./open.js";
 
 const [url = "", token = ""] = process.argv.slice(2);
 
-await withPage("hls.js", async (page) => {
+await withPage(async (page) => {
   await page.goto(`${url}/#token=${token}&title=film`);
   await playsPast(page, 0.5);
   for (const choose of [

@@ -5,7 +5,7 @@ import { playsPast, shows, withPage } from "./open.js";
 
 const [url = ""] = process.argv.slice(2);
 
-await withPage("native", async (page) => {
+await withPage(async (page) => {
   await page.goto(`${url}/#title=t00001`);
   await playsPast(page, 1);
   assert.ok(await page.locator("#nodes").isHidden());

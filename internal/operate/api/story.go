@@ -20,7 +20,7 @@ type Finding struct {
 	Kind    string    `json:"kind" enum:"start,slow,stall,refusal"`
 	Seconds float64   `json:"seconds"`
 	// Cause is a refusal's reason, or what took most of the time: admission, queue, encode, copy, commit, fetch, send,
-	// unmade (the segment did not come), node (the node itself), or elsewhere (wick answered in time).
+	// refused (earlier attempts), unmade (the segment did not come), node (the node itself), or elsewhere (wick answered in time).
 	Cause string `json:"cause"`
 	Text  string `json:"text"`
 }

@@ -12,21 +12,23 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-//go:embed static
-var static embed.FS
+// The folder hls.js has that library as its makers publish it on npm, so that the page needs no internet.
+//
+//go:embed static hls.js
+var files embed.FS
 
 // assetRoot starts the path of every file but the page itself.
 const assetRoot = "/page/"
 
-// policy lets the page run its own scripts and the pinned hls.js, and talk to this node alone.
-const policy = "default-src 'none'; script-src 'self' https://cdn.jsdelivr.net/npm/hls.js@1.7.5/dist/hls.min.js; " +
+// policy lets the page run its own scripts, and talk to this node alone.
+const policy = "default-src 'none'; script-src 'self'; " +
 	"style-src 'self'; img-src 'self' data:; connect-src 'self'; media-src 'self' blob: data:; worker-src blob:; " +
 	"base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Mount adds the page to a node's routes.
 func Mount(mux *http.ServeMux) {
 	mux.HandleFunc("GET /{$}", serve)
-	mux.HandleFunc("GET "+assetRoot+"{name}", serve)
+	mux.HandleFunc("GET "+assetRoot+"{name...}", serve)
 }
 
 // NotFound is a 404 that no cache may keep.
@@ -40,8 +42,11 @@ func serve(w http.ResponseWriter, r *http.Request) {
 	if !isAsset {
 		name = "index.html"
 	}
+	if !strings.HasPrefix(name, "hls.js/") {
+		name = "static/" + name
+	}
 	h := w.Header()
-	body, err := static.ReadFile("static/" + name)
+	body, err := files.ReadFile(name)
 	if err != nil {
 		NotFound(w, r)
 		return

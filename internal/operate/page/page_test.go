@@ -3,7 +3,6 @@ package page
 import (
 	"net/http"
 	"net/http/httptest"
-	"regexp"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,7 +26,8 @@ func TestFilesHaveTheirTypes(t *testing.T) {
 	}
 }
 
-func TestPolicyAllowsThePinnedPlayer(t *testing.T) {
-	pinned := regexp.MustCompile(`https://[^"]+`).FindString(get("/page/engines.js").Body.String())
-	require.Contains(t, get("/").Header().Get("Content-Security-Policy"), " "+pinned+";")
+func TestThePlayerComesWithItsLicenceAndNeedsNoOtherSite(t *testing.T) {
+	require.Contains(t, get("/page/hls.js/hls.min.js").Header().Get("Content-Type"), "javascript")
+	require.Contains(t, get("/page/hls.js/LICENSE").Body.String(), "Apache License")
+	require.NotContains(t, get("/").Header().Get("Content-Security-Policy"), "http")
 }

@@ -29,6 +29,9 @@ func stagesOf(r accesslog.Entry, waited time.Duration) []stage {
 	if r.Encode > 0 {
 		rest.words = "before the encode was queued"
 	}
+	if waited > r.Took() {
+		rest = stage{"refused", "in attempts that were refused", waited}
+	}
 	stages := []stage{
 		{"send", "to send it to the player or its CDN", r.Send.Duration()},
 		{"fetch", "to read it from storage", r.Fetch.Duration()},

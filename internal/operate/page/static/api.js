@@ -2,7 +2,8 @@
 
 /**
  * @typedef {{ playback: number, lookahead: number, prewarm: number }} ByClass
- * @typedef {{ id: string, name: string, revision: number, state: string, duration: number, segments: number }} Title
+ * @typedef {{ id: string, name: string, revision: number, state: string, duration: number, segments: number,
+ *   available_from?: string, available_until?: string }} Title
  * @typedef {Title & { segment_duration: number, staged?: boolean, saved: Record<string, string>,
  *   tracks: { id: string, rendition: string, kind: string, standby?: boolean }[],
  *   out_of_reach?: Record<string, number[]> }} SavedTitle

@@ -17,6 +17,22 @@ field.addEventListener("input", () => {
   typing = window.setTimeout(showCatalog, TYPING_PAUSE_MS);
 });
 
+// The list is one stop for the Tab key, and the arrow keys move within it.
+list.addEventListener("keydown", (event) => {
+  const links = [...list.querySelectorAll("a")];
+  const at = links.findIndex((link) => link.matches(":focus"));
+  const to = { ArrowDown: at + 1, ArrowUp: at - 1, Home: 0, End: links.length - 1 }[event.key];
+  if (to === undefined) return;
+  event.preventDefault();
+  links[to]?.focus();
+});
+list.addEventListener("focusin", placeTabStop);
+
+function placeTabStop() {
+  const stop = list.querySelector("a:focus") ?? list.querySelector("a[aria-current]") ?? list.querySelector("a");
+  for (const link of list.querySelectorAll("a")) link.tabIndex = link === stop ? 0 : -1;
+}
+
 /** Each poster is decoded from its source, so only those that come into view are fetched. */
 const posters = new IntersectionObserver((entries) => {
   for (const { target, isIntersecting } of entries) {
@@ -57,6 +73,7 @@ async function showCatalog() {
 export function markChosen(id) {
   chosen = id;
   for (const link of list.querySelectorAll("a")) link.ariaCurrent = link.dataset.id === id ? "true" : null;
+  placeTabStop();
 }
 
 /** @param {import("./api.js").Title} title */

@@ -54,24 +54,24 @@ function showStale(reason) {
 }
 
 /**
- * What needs attention, with the headline first. A setback's cause may have passed, so it is never the headline.
+ * The gravest problem. A setback's cause may have passed, so it is never the headline.
  * @param {Cluster} cluster
  */
-function problemsOf({ attention = [], setbacks = [] }) {
+function headlineOf({ attention = [], setbacks = [] }) {
   const onlySetbacks = setbacks.length > 0 && setbacks.length === attention.length;
-  if (!onlySetbacks) return attention;
+  if (!onlySetbacks) return attention[0] ?? "Healthy";
   const requests = setbacks.reduce((sum, setback) => sum + setback.count, 0);
   const noun = requests === 1 ? "request" : "requests";
-  return [`No fault is known now, but ${count(requests)} viewer ${noun} went wrong in the last minute.`, ...attention];
+  return `No fault is known now, but ${count(requests)} viewer ${noun} went wrong in the last minute.`;
 }
 
 /** @param {Cluster} cluster */
 function show(cluster) {
-  const [gravest, ...others] = problemsOf(cluster);
-  say("health", gravest ?? "Healthy", gravest !== undefined);
+  const problems = cluster.attention ?? [];
+  say("health", headlineOf(cluster), problems.length > 0);
   const list = find("problems", HTMLUListElement);
   // Left alone, the text can be selected and copied.
-  if (list.textContent !== others.join("")) list.replaceChildren(...others.map((words) => make("li", "", words)));
+  if (list.textContent !== problems.join("")) list.replaceChildren(...problems.map((words) => make("li", "", words)));
   say("served-by", `served by ${cluster.node}`);
   const warming = cluster.warming.length > 0 ? `warming ${count(cluster.warming.length)} pinned` : "";
   say("prewarm", warming);

@@ -2,28 +2,28 @@
 // playback, which begins anew at each change of quality and after each failure.
 
 import { Refusal, reasonOf, sign, signedIn, wordsOf } from "./api.js";
-import { attach } from "./engines.js";
-import { qualities, videoName, withoutTickets } from "./playlist.js";
+import { attach, RETRY_MS } from "./engine.js";
+import { qualities, videoNames, withoutTickets } from "./playlist.js";
+import { report, whyClosed } from "./status.js";
 import { useThumbnailsOf } from "./thumbnails.js";
-import { find, say, wait } from "./view.js";
+import { find, wait } from "./view.js";
 
-/** @import { Kind } from "./engines.js" */
+/** @import { Kind } from "./engine.js" */
 
-const RETRY_MS = 2000;
-
-/** It keeps the viewer's place and ladder through a change of quality. Another title ignores it. */
+/** It keeps the viewer's place and ladder when the title is opened again. Another title ignores it. */
 let ticket = "";
 
 const video = find("video", HTMLVideoElement);
 const quality = find("quality", HTMLSelectElement);
 const menus = { sound: find("sound", HTMLSelectElement), subtitles: find("subtitles", HTMLSelectElement) };
-const noMenus = find("no-menus", HTMLElement);
 
 /** Ends with the present playback. */
 let playback = new AbortController();
 let title = "";
-/** The name of the video to which the position belongs, or "" before one has opened. */
-let playing = "";
+/** The names of the video to which the position belongs, by rendition. @type {Map<string, string>} */
+let playing = new Map();
+/** What the viewer was admitted to. A change of quality keeps it. @type {{ url: string, playlist: string } | undefined} */
+let admitted;
 /** The lines of the playlist to which the chosen tracks belong. */
 let choices = "";
 /** Whether the present playback has its playlist. */
@@ -49,8 +49,10 @@ export function play(id) {
   const again = id === title && !video.ended;
   stop();
   kept = { time: again ? kept.time : 0, paused: false, loaded: false };
+  admitted = undefined;
   if (id !== title) {
-    [title, playing] = [id, ""];
+    [title, playing] = [id, new Map()];
+    report({ closed: "" });
     forgetTracks();
   }
   load();
@@ -75,13 +77,18 @@ export function seek(time) {
  * @param {import("./api.js").SavedTitle | undefined} now the title as it stands, if it exists
  */
 export function keepUpWith(now) {
-  const stillPlays = now?.state === "available" && (now.staged || now.tracks.some(({ id }) => id === playing));
-  if (opened && !stillPlays) load();
+  report({ closed: whyClosed(now) });
+  const hasItsVideo = now?.staged || now?.tracks.some(({ id }) => [...playing.values()].includes(id));
+  const stillPlays = now?.state === "available" && hasItsVideo;
+  if (opened && !stillPlays) {
+    admitted = undefined;
+    load();
+  }
 }
 
 function forgetTracks() {
   chosen = {};
-  for (const element of [...Object.values(menus), quality, noMenus]) element.hidden = true;
+  for (const element of [...Object.values(menus), quality]) element.hidden = true;
 }
 
 function stop() {
@@ -98,37 +105,24 @@ async function load(retry) {
   stop();
   playback = new AbortController();
   const { signal } = playback;
-  if (!retry) say("start", "Starting…", false);
-  const troubled = (/** @type {string} */ words) => say("start", words && `Can't play: ${words.trim()}`, words !== "");
+  if (!retry) report({ progress: "Starting…", trouble: "", shortfall: "" });
+  const troubled = (/** @type {string} */ trouble) => report({ trouble });
   const failed = (/** @type {string} */ words) => {
     troubled(words);
+    admitted = undefined;
     setTimeout(() => signal.aborted || load(true), RETRY_MS);
   };
   follow(signal);
   try {
-    const path = signedIn() ? `.${(await sign(title)).path}` : `titles/${encodeURIComponent(title)}/master.m3u8`;
+    const { url, playlist } = admitted ?? (await askForAdmission(signal));
     signal.throwIfAborted();
-    useThumbnailsOf(path);
-    const response = await fetch(`${path}?v=${ticket}`, { signal });
-    if (!response.ok) throw new Refusal(response.status, await wordsOf(response));
-    const playlist = await response.text();
-    ticket = /\?v=([\w-]+)/.exec(playlist)?.[1] ?? "";
-    const where = { video, url: new URL(`?v=${ticket}`, response.url).href, playlist };
-    signal.throwIfAborted();
-    if (where.playlist.includes("\n#EXT-X-SESSION-KEY:"))
-      return troubled("it is protected, and this page has no licence");
-    open(where.url, where.playlist);
-    const hasMenus = await attach({
-      ...where,
-      quality: quality.value,
-      sound: chosen.sound,
-      from: kept.time,
-      signal,
-      troubled,
-      failed,
-      offer,
-    });
-    [quality.hidden, noMenus.hidden] = [!hasMenus, hasMenus];
+    admitted = { url, playlist };
+    if (playlist.includes("\n#EXT-X-SESSION-KEY:")) return troubled("it is protected, and this page has no licence");
+    open(url, playlist);
+    const shows = (/** @type {string} */ rendition) => report({ shortfall: shortfallOf(url, rendition) });
+    const choice = { quality: quality.value, sound: chosen.sound, from: kept.time };
+    attach({ video, url, playlist, ...choice, signal, troubled, failed, shows, offer });
+    quality.hidden = false;
     if (!kept.paused) video.play().catch(() => {}); // if autoplay is off, the viewer presses play
   } catch (error) {
     if (signal.aborted) return;
@@ -137,18 +131,42 @@ async function load(retry) {
   }
 }
 
+/** @param {AbortSignal} signal */
+async function askForAdmission(signal) {
+  const path = signedIn() ? `.${(await sign(title)).path}` : `titles/${encodeURIComponent(title)}/master.m3u8`;
+  signal.throwIfAborted();
+  useThumbnailsOf(path);
+  const response = await fetch(`${path}?v=${ticket}`, { signal });
+  if (!response.ok) throw new Refusal(response.status, await wordsOf(response));
+  const playlist = await response.text();
+  ticket = /\?v=([\w-]+)/.exec(playlist)?.[1] ?? "";
+  return { url: response.url, playlist };
+}
+
+/**
+ * Says so if the cluster gives the viewer less than it would with slots to spare.
+ * @param {string} url of the multivariant playlist, which has another name if its ladder is short
+ * @param {string} rendition that is on the screen
+ */
+function shortfallOf(url, rendition) {
+  const isShort = !new URL(url).pathname.endsWith("/master.m3u8");
+  const asked = isShort ? wanted : quality.value;
+  if (asked && rendition !== asked) return `Slots are short, so ${rendition} plays in place of ${asked}.`;
+  return isShort ? "Slots are short, so the higher qualities are not offered." : "";
+}
+
 /**
  * Takes in a multivariant playlist. Other video plays from its start.
  * @param {string} url
  * @param {string} playlist
  */
 function open(url, playlist) {
-  const name = videoName(url, playlist);
+  const names = videoNames(url, playlist);
   const listedChoices = withoutTickets(playlist.match(/^#EXT-X-MEDIA:.*$/gm)?.join() ?? "");
-  const isOther = playing !== "" && name !== playing;
+  const isOther = [...names].some(([rendition, name]) => playing.has(rendition) && playing.get(rendition) !== name);
   if (isOther) kept.time = 0;
   if (isOther || listedChoices !== choices) forgetTracks();
-  [playing, choices, opened] = [name, listedChoices, true];
+  [playing, choices, opened] = [names, listedChoices, true];
   const options = qualities(playlist).map(({ label, rendition }) => new Option(label, rendition));
   quality.replaceChildren(new Option("Auto", ""), ...options);
   quality.value = options.some(({ value }) => value === wanted) ? wanted : "";
@@ -156,7 +174,7 @@ function open(url, playlist) {
 
 /**
  * Fills the menu of sound or subtitles, and restores the viewer's choice.
- * @type {import("./engines.js").Order["offer"]}
+ * @type {import("./engine.js").Order["offer"]}
  */
 function offer(kind, names, current, choose) {
   const menu = menus[kind];
@@ -180,17 +198,22 @@ function offer(kind, names, current, choose) {
  */
 function follow(signal) {
   let began = performance.now();
+  let seeking = false;
   const elapsed = () => wait((performance.now() - began) / 1000);
   const on = (/** @type {string} */ event, /** @type {() => void} */ handle) =>
     video.addEventListener(event, handle, { signal });
   on("loadeddata", () => {
-    if (!kept.loaded) say("start", `First picture after ${elapsed()}.`, false);
+    if (!kept.loaded) report({ progress: `First picture after ${elapsed()}.`, trouble: "" });
     kept.loaded = true;
   });
   on("seeking", () => {
-    if (kept.loaded) began = performance.now();
+    if (kept.loaded && !seeking) began = performance.now(); // hls.js may move a seek that is under way
+    seeking = true;
   });
-  on("seeked", () => kept.loaded && say("start", `Picture after a seek in ${elapsed()}.`, false));
+  on("seeked", () => {
+    seeking = false;
+    if (kept.loaded) report({ progress: `Picture after a seek in ${elapsed()}.` });
+  });
   on("play", () => {
     kept.paused = false;
   });

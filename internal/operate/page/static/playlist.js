@@ -3,7 +3,7 @@
 import { count } from "./view.js";
 
 /** @param {string} playlist */
-export const listed = (playlist) => playlist.match(/^[^#\s].*$/gm) ?? [];
+const listed = (playlist) => playlist.match(/^[^#\s].*$/gm) ?? [];
 
 /**
  * Whether a URL is that of a rendition's media playlist.
@@ -18,16 +18,19 @@ export const isPlaylistOf = (url, rendition) => new URL(url).pathname.endsWith(`
  */
 export const withoutTickets = (text) => text.replace(/viewer\/(\w+\/index\.m3u8)\?v=[\w-]+/g, "$1");
 
+/** @param {string} url of a media playlist or a segment */
+export const renditionOf = (url) => new URL(url).pathname.split("/").at(-2) ?? "";
+
 /**
- * The name of a title's lowest rung, which every ladder has. It is the same for as long as the video is.
+ * The name of each rendition's track, which is the same for as long as its video is.
  * @param {string} url where the multivariant playlist was found, after any redirect
  * @param {string} playlist
  */
-export function videoName(url, playlist) {
-  const lowest = listed(withoutTickets(playlist))
-    .map((variant) => new URL(variant, url).href)
-    .find((variant) => isPlaylistOf(variant, qualities(playlist)[0]?.rendition));
-  return decodeURIComponent(lowest?.split("/").at(-3) ?? "");
+export function videoNames(url, playlist) {
+  const variants = listed(playlist).map((variant) => new URL(variant, url));
+  const folderOf = (/** @type {URL} */ variant) =>
+    decodeURIComponent(/\/titles\/([^/]+)/.exec(variant.pathname)?.[1] ?? "");
+  return new Map(variants.map((variant) => [renditionOf(variant.href), folderOf(variant)]));
 }
 
 /**
@@ -36,19 +39,20 @@ export function videoName(url, playlist) {
  * @param {string} playlist
  */
 export function qualities(playlist) {
-  const variants = playlist.matchAll(/AVERAGE-BANDWIDTH=(\d+).*RESOLUTION=(\d+)x(\d+).*\n(?:.*\/)?(\d+)p\//g);
+  const variants = playlist.matchAll(
+    /AVERAGE-BANDWIDTH=(\d+).*RESOLUTION=(\d+)x(\d+).*\n(?!#)(?:.*\/)?(\w+)\/index\.m3u8/g,
+  );
   const rungs = Array.from(variants, (match) => {
-    const [, bitrate = 0, width = 0, height = 0, lines = 0] = match.map(Number);
+    const [, bitrate = 0, width = 0, height = 0] = match.map(Number);
+    const rendition = match[4] ?? "";
     const framed = Math.max(Math.min(width, height), Math.round((Math.max(width, height) * 9) / 16));
-    return { lines, bitrate, size: framed < lines - 2 ? framed : lines }; // sizes are rounded to be even
+    const lines = Number.parseInt(rendition, 10) || framed; // "source" and "lite" name no size
+    return { rendition, bitrate, size: framed < lines - 2 ? framed : lines }; // sizes are rounded to be even
   })
-    .filter(({ lines }, at, all) => all.findIndex((rung) => rung.lines === lines) === at)
-    .sort((a, b) => a.lines - b.lines);
-  return rungs.map(({ lines, bitrate, size }) => {
+    .filter(({ rendition }, at, all) => all.findIndex((rung) => rung.rendition === rendition) === at)
+    .sort((a, b) => a.size - b.size || a.bitrate - b.bitrate);
+  return rungs.map(({ rendition, bitrate, size }) => {
     const shared = rungs.filter((rung) => rung.size === size).length > 1;
-    return {
-      rendition: `${lines}p`,
-      label: shared ? `${size}p, ${count(Math.round(bitrate / 1000))} kbit/s` : `${size}p`,
-    };
+    return { rendition, label: shared ? `${size}p, ${count(Math.round(bitrate / 1000))} kbit/s` : `${size}p` };
   });
 }

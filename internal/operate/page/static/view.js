@@ -14,13 +14,14 @@ export function find(id, type) {
 
 /**
  * Changes an element's text only if it differs, so that a screen reader does not repeat it.
+ * A long text is cut short and moves nothing, so the tooltip has all of it.
  * @param {string} id
  * @param {string} text
  * @param {boolean} [bad]
  */
 export function say(id, text, bad) {
   const element = find(id, HTMLElement);
-  if (element.textContent !== text) element.textContent = text;
+  if (element.textContent !== text) element.textContent = element.title = text;
   if (bad !== undefined) element.classList.toggle("bad", bad);
 }
 
