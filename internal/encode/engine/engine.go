@@ -89,6 +89,7 @@ func Serve(conn *wire.Conn) error {
 			return err
 		}
 		runtime.GC() // while no one waits, so that the next job finds the heap small
+		e.trimHeap(&job)
 	}
 }
 
@@ -114,6 +115,21 @@ type engine struct {
 	reelOf  string
 	files   demux.Files
 	filesOf string
+
+	swollen bool // its heap has grown for many threads
+}
+
+// trimHeap gives back the memory of wide jobs, once the process has settled down to narrow ones.
+func (e *engine) trimHeap(job *wire.Job) {
+	if e.reel == nil {
+		return
+	}
+	const narrow = 2
+	wide := job.Width > narrow || e.reel.Threads() > narrow
+	if e.swollen && !wide {
+		libav.TrimHeap()
+	}
+	e.swollen = wide
 }
 
 func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
@@ -152,7 +168,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 			}
 			e.reel, e.reelOf = reel.New(source, r), job.Source
 		}
-		j := picture.Job{Plan: job.Plan, Recipe: r, Width: job.Width}
+		j := picture.Job{Plan: job.Plan, Recipe: r, Width: job.Width, Partial: !job.EndsSegment()}
 		for _, goal := range job.Goals {
 			j.Parts = append(j.Parts, picture.Part{Span: job.Span(goal), Rendition: goal.Rendition})
 		}
@@ -160,6 +176,7 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		for i, samples := range gops {
 			result.Outputs = append(result.Outputs, wire.Output{Rendition: j.Parts[i].Rendition, First: j.Parts[i].Span.First, Samples: samples})
 		}
+		result.KeepsDecoder = e.reel.Threads() > 0
 		span := job.Plan.Segment(job.Index)
 		if from := job.Plan.Time(span.First); e.reel.Blank(r.Origin+from, r.Origin+job.Plan.Time(span.First+span.Count)) {
 			result.Notes = []string{fmt.Sprintf("its picture freezes in the segment at %s, where the file holds only zeros", from.Round(time.Second))}

@@ -38,8 +38,9 @@ const (
 
 // pool is the node's idle processes.
 //
-// A start on many threads takes several times the memory of other work, and touching so many new pages
-// costs as much as the encode. So one process is kept wide: its heap is ready, and only starts may use it.
+// A start on many threads takes several times the memory of other work, and touching so many new pages adds a third to
+// its time. So a process or two are kept wide: the heap is ready, and only starts may use it. If the start's viewer plays
+// on, the process stays with that viewer, since it has the decoder, and a new one takes its place.
 type pool struct {
 	programs []string
 	optional bool // nobody asked for an encoder, so its absence is no fault
@@ -53,7 +54,7 @@ type pool struct {
 	mu       sync.Mutex
 	builds   []string   // the newest of each program, as last seen
 	idle     []*process // the longest idle comes first
-	wide     *process   // idle or not
+	wide     []*process // idle or not
 	isWarm   bool
 	lacking  bool // a spare
 	starting bool
@@ -107,15 +108,21 @@ func (p *pool) do(group *child.Group, build string, s *source.Source, job *wire.
 func (p *pool) take(build string, job *wire.Job, priority media.Priority, wide bool) (best *process) {
 	span, video := frames(job)
 	// The lowest rank wins.
-	const isNext, isWide, ahead, hasFiles, free, inUse, unfit = 0, 1, 2, reach + 3, reach + 4, reach + 5, reach + 6
+	const isWide, isWideInUse, isNext, ahead, hasFiles, free, inUse, unfit = 0, 1, 2, 3, reach + 4, reach + 5, reach + 6, reach + 7
 	rank := func(w *process) uint32 {
+		followsOn := video && w.reel == job.Source && w.next == span.First
+		leavesWideUse := followsOn && w.keepsDecoder && !priority.Background()
 		switch {
-		case !w.has(build), w.Lowered() && !priority.Background(), w == p.wide && !wide, w.ended():
+		case !w.has(build), w.Lowered() && !priority.Background(), w.ended():
 			return unfit
-		case video && w.reel == job.Source && w.next == span.First:
-			return isNext
-		case w == p.wide:
+		case p.isWide(w) && wide && w.keepsDecoder && w.awaits():
+			return isWideInUse
+		case p.isWide(w) && wide:
 			return isWide
+		case p.isWide(w) && !leavesWideUse:
+			return unfit
+		case followsOn:
+			return isNext
 		case video && w.reel == job.Source && w.next <= span.First && span.First-w.next <= reach:
 			return ahead + span.First - w.next
 		case !w.awaits() && !video && w.files == job.Source:
@@ -137,9 +144,18 @@ func (p *pool) take(build string, job *wire.Job, priority media.Priority, wide b
 		if best != nil && rank(best) == unfit {
 			best = nil
 		}
-		p.idle = slices.DeleteFunc(p.idle, func(w *process) bool { return w == best })
+		p.idle = without(p.idle, best)
+		if !wide {
+			p.wide = without(p.wide, best)
+		}
 	})
 	return best
+}
+
+func (p *pool) isWide(w *process) bool { return slices.Contains(p.wide, w) }
+
+func without(all []*process, one *process) []*process {
+	return slices.DeleteFunc(all, func(w *process) bool { return w == one })
 }
 
 // awaits reports whether the process has a decoder that a viewer may come back for.
@@ -149,7 +165,7 @@ func (p *pool) put(w *process, wide bool) {
 	w.since, w.memory = time.Now(), w.Resident()
 	p.change(func() {
 		if p.idle = append(p.idle, w); wide {
-			p.wide = w
+			p.wide = append(p.wide, w)
 		}
 	})
 }
@@ -169,16 +185,14 @@ func (p *pool) change(change func()) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	change()
-	if w := p.wide; w != nil && (w.ended() || !w.has(p.builds[0])) {
-		p.wide = nil
-	}
+	p.wide = slices.DeleteFunc(p.wide, func(w *process) bool { return w.ended() || !w.has(p.builds[0]) })
 	wanted := 0
 	if p.isWarm {
 		wanted = min(spares, 2*p.slots)
 	}
 	for i, w := range slices.Backward(p.idle) {
 		switch {
-		case w == p.wide:
+		case p.isWide(w):
 		case !w.ended() && wanted > 0 && w.has(p.builds[0]) && !w.Lowered() && !w.awaits():
 			wanted--
 		case w.ended() || time.Since(w.since) > linger:
@@ -186,7 +200,7 @@ func (p *pool) change(change func()) {
 		}
 	}
 	for len(p.idle) > 0 && (p.closed || p.held() > p.memory) {
-		p.drop(max(0, slices.IndexFunc(p.idle, func(w *process) bool { return w != p.wide })))
+		p.drop(max(0, slices.IndexFunc(p.idle, func(w *process) bool { return !p.isWide(w) })))
 	}
 	if len(p.idle) > 0 {
 		p.sweep.Reset(linger / 4)
@@ -198,12 +212,16 @@ func (p *pool) change(change func()) {
 	}
 }
 
-func (p *pool) lacksWide() bool { return p.wide == nil && p.slots > 2 && p.memory >= 2*wideMemory }
+// lacksWide reports whether there is room for another wide process. The second is for a start that comes while the
+// first is taken, as by the last seek of a viewer who has sought again.
+func (p *pool) lacksWide() bool {
+	needed := [...]int64{2 * wideMemory, 6 * wideMemory}
+	return p.slots > 2 && len(p.wide) < len(needed) && p.memory >= needed[len(p.wide)]
+}
 
 func (p *pool) drop(i int) {
-	if p.idle[i].Kill(); p.idle[i] == p.wide {
-		p.wide = nil
-	}
+	p.idle[i].Kill()
+	p.wide = without(p.wide, p.idle[i])
 	p.idle = slices.Delete(p.idle, i, i+1)
 }
 

@@ -56,6 +56,8 @@ type process struct {
 	files  string // the source of its other demuxers
 	memory int64
 	since  time.Time
+	// keepsDecoder says that the decoder is known to be fit for the next frame.
+	keepsDecoder bool
 }
 
 // start starts a process, in a sandbox if it is told to, and waits for it to test itself.
@@ -159,6 +161,7 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 	}
 	if span, video := frames(job); video {
 		p.reel, p.next = job.Source, span.First+span.Count
+		p.keepsDecoder = result.KeepsDecoder
 	} else if job.Plan != nil {
 		p.files = job.Source
 	}

@@ -12,6 +12,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -85,6 +86,13 @@ func (j *Job) Span(g Goal) media.Span {
 	return j.Plan.Part(media.Key{Rendition: g.Rendition, Index: j.Index}, g.Part)
 }
 
+// EndsSegment reports whether the goals include the last part of their segment.
+func (j *Job) EndsSegment() bool {
+	return slices.ContainsFunc(j.Goals, func(g Goal) bool {
+		return g.Part == j.Plan.Parts(media.Key{Rendition: g.Rendition, Index: j.Index})-1
+	})
+}
+
 // Message is what an encoder sends. One field is set.
 type Message struct {
 	Hello *Hello `cbor:"1,keyasint,omitempty"`
@@ -115,6 +123,8 @@ type Result struct {
 	Fault bool   `cbor:"2,keyasint,omitempty"` // the error lies in the source
 
 	Outputs []Output `cbor:"3,keyasint,omitempty"` // one for each goal
+	// KeepsDecoder says that the next segment would need no lead-in in this process. Older encoders don't say.
+	KeepsDecoder bool `cbor:"6,keyasint,omitempty"`
 
 	Plan  *media.Plan `cbor:"4,keyasint,omitempty"` // of a probe
 	Notes []string    `cbor:"5,keyasint,omitempty"` // of a probe, or of flaws in a part that the probe missed

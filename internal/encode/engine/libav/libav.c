@@ -68,6 +68,12 @@ void wick_reserve(size_t size) {
 	av_free(heap);
 }
 
+void wick_trim(void) {
+#ifdef __GLIBC__
+	malloc_trim(0);
+#endif
+}
+
 static int on_read(void *handle, uint8_t *buffer, int size) { return goRead((uintptr_t)handle, buffer, size); }
 static int64_t on_seek(void *handle, int64_t offset, int whence) { return goSeek((uintptr_t)handle, offset, whence); }
 

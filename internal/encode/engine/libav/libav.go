@@ -139,3 +139,6 @@ func goLog(watcher C.uintptr_t, line *C.char, grave C.int) {
 		hear(strings.ToValidUTF8(strings.TrimSpace(C.GoString(line)), "?"), grave != 0)
 	}
 }
+
+// TrimHeap gives the heap's free pages back to the system.
+func TrimHeap() { C.wick_trim() }

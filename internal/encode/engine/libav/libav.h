@@ -27,6 +27,7 @@ enum { WICK_AGAIN = AVERROR(EAGAIN), WICK_EOF = AVERROR_EOF, WICK_IO = AVERROR(E
 enum { WICK_KEY = 1, WICK_INTERLACED = 2, WICK_TOP_FIRST = 4 };
 
 void wick_init(void);
+void wick_trim(void);
 void wick_reserve(size_t size);
 void wick_vectors(int on);
 AVIOContext *wick_reader(uintptr_t handle, int buffer_size);

@@ -10,7 +10,6 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
-	"runtime"
 	"slices"
 	"time"
 
@@ -42,6 +41,8 @@ type Job struct {
 	Recipe *recipe.Recipe
 	Parts  []Part
 	Width  int // the slots that it has, which sets its threads and never its bytes
+	// Partial says that another job makes the end of the segment, so none will go on with this one's decoder.
+	Partial bool
 }
 
 // Encode makes a GOP for each of the job's parts. One that comes out over its rung's budget is
@@ -55,8 +56,7 @@ func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 	}
 	mode := reel.Mode{Threads: j.threads().decoder, Hurried: j.threads().leadIn}
 	if j.stopsAtItsEnd() {
-		last := slices.MaxFunc(j.Parts, func(a, b Part) int { return cmp.Compare(a.Span.First, b.Span.First) }).Span
-		defer r.EndAfter(j.due(int(last.First + last.Count)))()
+		defer r.EndAfter(j.due(int(j.end())))()
 	}
 	for pending := slices.Clone(gops); len(pending) > 0; {
 		err := j.try(r, mode, pending)
@@ -129,33 +129,6 @@ func (j *Job) try(r *reel.Reel, mode reel.Mode, gops []*gop) (err error) {
 		err = encodeErr
 	}
 	return err
-}
-
-// stopsAtItsEnd reports whether the decoder is better given up than kept. To give out its last picture, a decoder that is
-// kept must begin one more for each thread. That delays a wide job, and spares the next little if keyframes are frequent.
-func (j *Job) stopsAtItsEnd() bool {
-	p := &j.Recipe.Picture
-	return len(j.Parts) > 0 && j.threads().decoder > 2 && p.GOP <= media.SegmentLength*3/4 && p.Scan != recipe.Telecine
-}
-
-// threads is how many each stage has. More than the slots cost CPU time, since a decoder runs a picture
-// past the end for each. But in a lead-in, every picture that is passed over leaves one idle.
-type threads struct{ decoder, leadIn, filter, fitter, x264 int }
-
-func (j *Job) threads() threads {
-	width := max(1, min(j.Width, runtime.NumCPU()))
-	each := width
-	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Rendition != j.Parts[0].Rendition }) {
-		each = (width + 1) / 2 // the top rung is about half of the work
-	}
-	t := threads{decoder: min(16, width), leadIn: min(16, 2*width), filter: min(4, width), fitter: 1 + each, x264: min(16, max(2, each))}
-	if each <= 2 {
-		t.fitter = 1
-	}
-	if width == 1 {
-		t.leadIn = 1
-	}
-	return t
 }
 
 // due is the time on the pictures' clock by which one must come to be shown in a frame. It lies

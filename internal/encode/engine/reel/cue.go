@@ -28,9 +28,14 @@ const ahead = 700 * time.Millisecond
 // maxStumbles is how many ways in a reel gives up before it takes the stream itself to be damaged.
 const maxStumbles = 3
 
-// Cue gets the reel ready to give a stretch. The mode counts only if that takes a new decoder.
+// Cue gets the reel ready to give a stretch. A decoder that goes on keeps its threads, whatever the mode says.
 func (r *Reel) Cue(s Stretch, mode Mode) error {
 	s.From = min(s.From, r.p.Last)
+	if r.decoder != nil && !mode.Thorough && r.wantsOtherThreads(s, mode) {
+		r.Stop()
+		mode.Hurried = 0
+	}
+	r.cued = s.From
 	if ready, err := r.goOn(s, mode); ready || err != nil {
 		return err
 	}
@@ -95,6 +100,25 @@ func (r *Reel) goOn(s Stretch, mode Mode) (ready bool, _ error) {
 	}
 	_, _, _, err := r.At(s.From)
 	return true, err
+}
+
+// wantsOtherThreads reports whether a new decoder is worth its lead-in, since a decoder can't change its threads.
+// Far too few would hold up a job that is in a hurry. Too many cost CPU time for as long as a viewer watches,
+// so they are given up just after a keyframe.
+func (r *Reel) wantsOtherThreads(s Stretch, mode Mode) bool {
+	if mode.Threads >= 4*r.threads {
+		return true
+	}
+	justPastKeyframe := r.lastKey != libav.Never && r.lastKey > r.cued && r.lastKey <= s.From
+	return r.threads > max(1, mode.Threads) && justPastKeyframe
+}
+
+// Threads counts those of the decoder that a later cue could go on with. It is 0 if there is none.
+func (r *Reel) Threads() int {
+	if r.decoder == nil || len(r.shots) == 0 {
+		return 0
+	}
+	return r.threads
 }
 
 // enter starts a new decoder at the last keyframe before a point, which the file has been sought to.

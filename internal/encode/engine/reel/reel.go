@@ -48,6 +48,8 @@ type Reel struct {
 	threads int
 	queue   []*libav.Packet // read but not yet sent
 	sent    time.Duration   // the latest time of a packet that was
+	lastKey time.Duration   // that of the last keyframe among them
+	cued    time.Duration   // where the last stretch began
 	hurry   time.Duration   // pictures before this time are of no interest
 	entry   time.Duration   // pictures before this time lack what they refer to
 	seam    time.Duration   // the same, in a leg that the reel has come into from another
@@ -100,6 +102,7 @@ func (r *Reel) Stop() {
 	r.unshown, r.seam, r.gradual = nil, libav.Never, false
 	r.packing, r.latest = libav.Packing{}, libav.Never
 	r.disposed, r.beyond, r.cutShort = nil, 0, false
+	r.lastKey = libav.Never
 	r.dropField()
 	r.doubt.clear()
 }
@@ -306,6 +309,9 @@ func (r *Reel) send() error {
 	hurry := p.PTS != libav.Never && p.PTS < r.hurry
 	r.decoder.Hurry(hurry)
 	r.hurried, r.sent = r.hurried || hurry, max(r.sent, r.timeOf(p))
+	if p.Key {
+		r.lastKey = r.timeOf(p)
+	}
 	if p.Hidden && r.codec == "av1" {
 		r.unshown = append(r.unshown, p.PTS)
 	}
