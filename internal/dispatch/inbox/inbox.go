@@ -32,6 +32,7 @@ type Inbox struct {
 	pulse  atomic.Pointer[Pulse]
 
 	playheads playheads
+	guesses   guesses
 
 	mu      sync.Mutex
 	round   Round             // without its asks
@@ -47,6 +48,7 @@ type Round struct {
 	Reports  []Report
 	Arrivals []Arrival
 	Asks     []*Ask
+	Guesses  []Guess
 	Polls    []Poll
 	// Booked is what an origin has said of the last coordinator's bookings.
 	Booked float64
@@ -101,6 +103,10 @@ func (in *Inbox) Put(now time.Time, from member.ID, m *wire.Uplink) (pressing bo
 	in.round.Arrivals = append(in.round.Arrivals, read.Arrivals...)
 	in.round.Booked = max(in.round.Booked, read.Booked)
 	in.round.Polls = append(in.round.Polls, read.Polls...)
+	if len(read.Guesses) > 0 && len(in.round.Guesses) < perRound {
+		in.round.Guesses = append(in.round.Guesses, read.Guesses...)
+		pressing = true
+	}
 	for _, a := range read.Asks {
 		in.putAsk(a)
 		pressing = pressing || a.line() < hint

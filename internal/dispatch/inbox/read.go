@@ -132,6 +132,9 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 	for _, c := range d.Polls {
 		r.Polls = append(r.Polls, Poll{c, from})
 	}
+	for _, g := range d.Guesses {
+		r.Guesses = in.readGuess(now, from, g, r.Guesses)
+	}
 	for i := range d.Requests {
 		r.Asks = in.readRequest(now, from, &d.Requests[i], r.Asks)
 	}

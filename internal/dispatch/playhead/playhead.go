@@ -95,6 +95,12 @@ func (t *Table) Follow(now time.Time, r *wire.Request) Estimate {
 	}
 }
 
+// LastAsked gives the index of a viewer's latest request for a track's kind.
+func (t *Table) LastAsked(now time.Time, viewer wire.ViewerID, track media.Key) (index uint32, known bool) {
+	last, known := t.latest.Get(now, timeline{viewer, track.Title.Base(), track.Rendition.Kind()})
+	return last.index, known
+}
+
 // HangUp takes the end of a request that got no answer. A player does that when it seeks, so whatever it asks for next is a start.
 func (t *Table) HangUp(now time.Time, r *wire.Request) {
 	here := positionOf(r)

@@ -18,6 +18,7 @@ const soundAhead = 3
 
 // ask takes what an origin has said of a segment.
 func (q *Queue) ask(now time.Time, a *inbox.Ask) {
+	q.checkGuess(now, a)
 	switch {
 	case a.Left:
 		q.leave(now, a.From, a.Key)

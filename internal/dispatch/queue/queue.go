@@ -51,8 +51,9 @@ type Queue struct {
 
 	admission *admission.Controller
 	earned    fading.Map[earner, struct{}]
-	allowance time.Duration // slot time for starts that nobody vouches for
-	hasty     [warm + 1]int // counts the starts by their haste, but for none
+	guessed   fading.Map[wire.ViewerID, media.Key] // and not yet asked for
+	allowance time.Duration                        // slot time for starts that nobody vouches for
+	hasty     [warm + 1]int                        // counts the starts by their haste, but for none
 
 	factors    map[track]*factor
 	troubles   map[media.TitleID]*trouble  // by fileOf
@@ -157,6 +158,9 @@ func (q *Queue) Take(now time.Time, r inbox.Round) {
 	}
 	for _, a := range r.Asks {
 		q.ask(now, a)
+	}
+	for _, g := range r.Guesses {
+		q.takeGuess(now, g)
 	}
 	for _, p := range r.Polls {
 		q.steer(now, p)

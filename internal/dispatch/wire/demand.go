@@ -33,6 +33,8 @@ type Demand struct {
 	Polls []Cap `cbor:"11,keyasint,omitempty"`
 	// Booked tells a new coordinator what the last one's View said.
 	Booked float64 `cbor:"12,keyasint,omitempty"`
+	// Guesses are made only for viewers who have tickets.
+	Guesses []Guess `cbor:"30,keyasint,omitempty"`
 }
 
 // PollEvery is how often a player asks for its Cap.

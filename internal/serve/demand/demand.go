@@ -168,13 +168,6 @@ func (c *Client) Opens(r Request) {
 	c.locked(func(time.Time) { c.table.Opens(r, around) })
 }
 
-// Begin is Table.Begin, unless the segment is saved.
-func (c *Client) Begin(r Request) {
-	if _, saved, err := c.Ledger.Record(r.Key); err == nil && !saved {
-		c.locked(func(time.Time) { c.table.Begin(r) })
-	}
-}
-
 // HangUp is Table.HangUp.
 func (c *Client) HangUp(r Request) {
 	c.locked(func(now time.Time) { c.table.HangUp(now, r) })

@@ -102,15 +102,6 @@ func (t *Table) Opens(r Request, s Surroundings) {
 	}
 }
 
-// Begin asks for the segment that a new viewer will probably start with. The guess may be
-// wrong, so it is made only while there is room for all, and lapses unless the request follows.
-func (t *Table) Begin(r Request) {
-	if !t.slotsAreShort() {
-		t.tell(wire.Request{Viewer: r.Viewer, Ask: wire.Ask{Key: r.Key, Need: wire.Segment, Start: wire.Starts}, Stated: true})
-		t.flush(true)
-	}
-}
-
 func (t *Table) slotsAreShort() bool { return t.view.Full || t.view.Ration != nil }
 
 // cannotBeRead reports whether the source of a title's video keeps viewers waiting. One silent file of subtitles,

@@ -187,7 +187,9 @@ func (w *world) HangUp(demand.Request) {}
 
 func (w *world) Opens(demand.Request) {}
 
-func (w *world) Begin(r demand.Request) { w.begun = append(w.begun, r.Key) }
+func (w *world) Guess(r demand.Request) { w.begun = append(w.begun, r.Key) }
+
+func (w *world) GuessRung(r demand.Request) { w.Guess(r) }
 
 func (w *world) TicketKey() []byte { return w.ticketKey }
 

@@ -44,7 +44,7 @@ func (x *exchange) serveOpening() error {
 		tracks.MoveTo(offer.FolderOf(x.title.ID))
 	}
 	if tiers == 0 {
-		x.beginAtPosition(tracks)
+		x.guessFirstSegments(tracks)
 	}
 	if tiers == 0 || x.file.Ticketed {
 		tracks.ListStills() // their names may change, so no lasting playlist has them

@@ -61,6 +61,9 @@ func (x *exchange) serveSegment(key media.Key) error {
 		return err
 	}
 
+	if d.starts {
+		x.guessSecondSegment(key)
+	}
 	total := time.Since(x.arrived)
 	x.metrics.segments[d.warm].Observe(total.Seconds())
 	f, err := x.segmentFile(d.record.Digest, content)

@@ -2,8 +2,6 @@ package origin
 
 import (
 	"cmp"
-	"net/http"
-	"strconv"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -13,9 +11,6 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/offer"
 	"github.com/wick-cluster/wick/internal/serve/ticket"
 )
-
-// positionParameter has the second at which a viewer will begin, in the query of a multivariant playlist or a manifest.
-const positionParameter = "t"
 
 // signedTicket is a viewer's ticket with its text. The zero value stands for none.
 type signedTicket struct {
@@ -79,6 +74,7 @@ func (x *exchange) serveMediaPlaylist() {
 	folder := x.applyCap()
 	if x.ticket.text != "" {
 		x.cfg.Demand.Opens(demand.Request{Title: x.title, Key: x.file.Key, Viewer: x.ticket.Viewer})
+		x.guessChosenRung()
 	}
 	x.sendViewersPlaylist(playlistType, x.timeline().ViewersPlaylist(folder, offer.Query(x.ticket.text)))
 }
@@ -97,25 +93,4 @@ func (x *exchange) returningTicket() signedTicket {
 	_, etag, _ := strings.Cut(x.r.Header.Get("If-None-Match"), `"`)
 	text, _, _ := strings.Cut(etag, ".")
 	return x.checkTicket(text)
-}
-
-// beginAtPosition starts on the first segments of a viewer who was just admitted, if its app has said where it begins.
-// That saves the round trips for a playlist and an init segment. Most players begin with the rung that is listed first.
-func (x *exchange) beginAtPosition(o offer.Offer) {
-	plan := &x.title.Plan
-	seconds, err := strconv.ParseFloat(x.r.URL.Query().Get(positionParameter), 64)
-	inTitle := err == nil && seconds >= 0 && seconds < plan.Length().Seconds()
-	if !inTitle || x.r.Method != http.MethodGet {
-		return
-	}
-	index := uint32(seconds / plan.Time(plan.SegmentFrames).Seconds())
-	begin := func(t offer.Track) {
-		x.cfg.Demand.Begin(demand.Request{Title: x.title, Key: x.title.Key(t.Rendition, index), Viewer: x.ticket.Viewer})
-	}
-	begin(o.Video[hls.FirstListed(o)])
-	for _, t := range o.Sound {
-		if t.Default {
-			begin(t)
-		}
-	}
 }

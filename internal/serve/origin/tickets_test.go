@@ -1,6 +1,7 @@
 package origin
 
 import (
+	"fmt"
 	"net/http"
 	"net/url"
 	"regexp"
@@ -122,6 +123,24 @@ func TestOnlyAnAdmittedViewersPositionBeginsASegment(t *testing.T) {
 	w.refusal = wire.NoSlots
 	w.get(filmsMaster + "?t=80")
 	assert.Equal(t, []media.Key{segment(10)}, w.begun)
+}
+
+func TestAPlayersFirstTwoSegmentsAreGuessed(t *testing.T) {
+	guessedFor := func(agent string) (guessed []string) {
+		w := newWorldWithTickets(t)
+		query := "?v=" + w.get(filmsMaster, "User-Agent", agent).Header().Get(ticket.Header)
+		for _, file := range []string{"viewer/360p/index.m3u8", "360p/0.m4s", "manifest.mpd"} {
+			require.Equal(t, http.StatusOK, w.get("/titles/film/"+file+query+"&CMCD=su", "User-Agent", agent).Code)
+		}
+		for _, key := range w.begun {
+			guessed = append(guessed, fmt.Sprint(key.Rendition, "/", key.Index))
+		}
+		return guessed
+	}
+	synctest.Test(t, func(t *testing.T) {
+		assert.Equal(t, []string{"720p/0", "360p/0", "1080p/1", "480p/0"}, guessedFor("Mozilla/5.0"))
+		assert.Empty(t, guessedFor("curl/8"))
+	})
 }
 
 func TestABrowserIsSentRoundBeforeItIsRefused(t *testing.T) {

@@ -1,0 +1,74 @@
+package inbox
+
+import (
+	"sync"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/dispatch/fading"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// guessesPerViewer is how many segments of video may be guessed for one viewer: its first, that in another rung, and its second.
+const guessesPerViewer = 3
+
+// Guess is a segment that a new viewer will probably ask for.
+type Guess struct {
+	Segment
+	Viewer wire.ViewerID
+	From   member.ID
+}
+
+// guesses keeps the last guess of video for each new viewer. Behind a balancer, no origin sees them all.
+type guesses struct {
+	mu       sync.Mutex
+	byViewer fading.Map[wire.ViewerID, lastGuess]
+}
+
+type lastGuess struct {
+	key   media.Key
+	count int
+}
+
+// readGuess appends a guess, unless it is a repeat or its position is unknown.
+func (in *Inbox) readGuess(now time.Time, from member.ID, g wire.Guess, all []Guess) []Guess {
+	key, isNews := g.Key, true
+	if key.Rendition.Kind() == media.Video {
+		key, isNews = in.locate(now, g)
+	}
+	if !isNews {
+		return all
+	}
+	return append(all, Guess{Segment{key, in.facts(now, key)}, g.Viewer, from})
+}
+
+// locate gives the segment that a guess of video stands for.
+func (in *Inbox) locate(now time.Time, g wire.Guess) (key media.Key, isNews bool) {
+	in.guesses.mu.Lock()
+	defer in.guesses.mu.Unlock()
+	last, guessedBefore := in.guesses.byViewer.Get(now, g.Viewer)
+	key = g.Key
+	if g.RungOnly {
+		asked, hasAsked := in.playheads.lastAsked(now, g.Viewer, key)
+		switch {
+		case hasAsked:
+			key.Index = asked + 1
+		case guessedBefore:
+			key.Index = last.key.Index
+		default:
+			return key, false
+		}
+	}
+	if key == last.key || last.count == guessesPerViewer {
+		return key, false
+	}
+	in.guesses.byViewer.Put(now, g.Viewer, lastGuess{key, last.count + 1})
+	return key, true
+}
+
+func (p *playheads) lastAsked(now time.Time, viewer wire.ViewerID, track media.Key) (index uint32, known bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.table.LastAsked(now, viewer, track)
+}

@@ -1,0 +1,85 @@
+package queue_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+func (r *rig) guess(g wire.Guess) {
+	r.demand(2, &wire.Demand{Guesses: []wire.Guess{g}})
+	r.step()
+}
+
+func (r *rig) isStart(k media.Key) bool {
+	holders := r.holders(k)
+	return len(holders) > 0 && r.held[holders[0]][k].Terms.Priority == media.Start
+}
+
+func inRung(k media.Key, rung media.Rendition) media.Key {
+	k.Rendition = rung
+	return k
+}
+
+func starting(viewer wire.ViewerID, k media.Key) wire.Request {
+	return wire.Request{Viewer: viewer, Ask: wire.Ask{Key: k, Need: wire.Segment, Start: wire.Starts}}
+}
+
+func TestARequestFindsItsGuessUnderWay(t *testing.T) {
+	r, first := newRig(t, 4, 8), key("film", 0)
+	r.guess(wire.Guess{Viewer: 1, Key: first})
+	require.Equal(t, []int{8, 8}, r.widths)
+	r.pass(100 * time.Millisecond)
+	r.request(starting(1, first))
+	require.Equal(t, []int{8, 8}, r.widths, "it needs no further grant")
+	r.finish(r.holders(first)[0], first, "bytes")
+	require.Len(t, r.answers, 1)
+}
+
+func TestAWrongGuessGivesUpItsSlots(t *testing.T) {
+	r, opening, resumed := newRig(t, 2, 8), key("film", 0), key("film", 70)
+	r.guess(wire.Guess{Viewer: 1, Key: opening})
+	r.request(starting(1, resumed))
+	require.False(t, r.isStart(opening))
+	require.Equal(t, []int{8, 8}, []int{r.held[r.holders(resumed)[0]][resumed].Terms.Width, r.widths[len(r.widths)-1]})
+}
+
+func TestAGuessOutlivesARequestForTheSegmentBefore(t *testing.T) {
+	r := newRig(t, 4, 8)
+	r.guess(wire.Guess{Viewer: 1, Key: key("film", 70)})
+	r.request(starting(1, key("film", 69)))
+	require.True(t, r.isStart(key("film", 69)))
+	require.True(t, r.isStart(key("film", 70)))
+}
+
+func TestAChosenRungIsBegunWhereItsViewerIs(t *testing.T) {
+	r, first := newRig(t, 2, 8), key("film", 70)
+	choose := func(rung media.Rendition) {
+		r.guess(wire.Guess{Viewer: 1, Key: inRung(first.At(0), rung), RungOnly: true})
+	}
+	choose(media.R360)
+	require.Empty(t, r.grants, "nobody has said where that is")
+
+	r.guess(wire.Guess{Viewer: 1, Key: inRung(first, media.R720)})
+	choose(media.R1080)
+	require.False(t, r.isStart(inRung(first, media.R720)))
+	require.True(t, r.isStart(first))
+
+	r.request(starting(1, first))
+	r.finish(r.holders(first)[0], first, "bytes")
+	choose(media.R480)
+	require.True(t, r.isStart(inRung(first.At(71), media.R480)))
+	choose(media.R360)
+	require.Empty(t, r.holders(inRung(first.At(71), media.R360)), "one ticket buys only so many guesses")
+}
+
+func TestABusyClusterMakesNoGuess(t *testing.T) {
+	r := newRig(t, 2, 2)
+	r.request(playsOn(2, 50, time.Second), playsOn(3, 50, time.Second))
+	r.guess(wire.Guess{Viewer: 1, Key: key("film", 0)})
+	require.Empty(t, r.holders(key("film", 0)))
+}
