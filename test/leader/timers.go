@@ -109,6 +109,12 @@ func (noCopies) Save(_ context.Context, key media.Key, _ []byte, _ media.Priorit
 	return claim, nil
 }
 
+func (noCopies) LeavePart(context.Context, member.ID, media.Key, int, []byte) error { return nil }
+
+func (noCopies) CollectPart(context.Context, member.ID, media.Key, int) ([]byte, error) {
+	return nil, nil
+}
+
 func (noCopies) SendAhead(member.ID, media.Key, int, []byte) {}
 
 func (noCopies) Tight() bool { return false }

@@ -16,6 +16,7 @@ type Effects struct {
 	Cancel   []TaskID
 	Paces    []Pace // those that give up slots come first
 	Delivers []Deliver
+	Collects []Collect
 	Aheads   []Ahead
 	Saves    []Save
 	Results  []wire.Result // for the coordinator
@@ -40,6 +41,14 @@ type Deliver struct {
 	To     member.ID
 	Key    media.Key
 	Output []byte
+	// ToBeCollected says that To is the start's origin, which keeps the part for a node that can't be called.
+	ToBeCollected bool
+}
+
+// Collect waits at a start's origin for the part that a helper leaves there, and gives it to Arrived.
+type Collect struct {
+	From member.ID
+	Key  media.Key
 }
 
 // Ahead sends a part of a start to its origin, which will get the second copy.

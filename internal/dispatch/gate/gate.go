@@ -24,6 +24,8 @@ type Config struct {
 	Slots  int
 	Memory int64 // bytes; 0 sets no limit
 	Cost   func(encode.Part) encode.Cost
+	// Uncallable says that the node is no member, so that no helper can deliver to it.
+	Uncallable bool
 }
 
 // Gate holds one worker's leases.

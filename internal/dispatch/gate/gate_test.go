@@ -139,6 +139,20 @@ func TestSharedPart(t *testing.T) {
 		require.Equal(t, [][]byte{[]byte("a"), []byte("b")}, save.Parts)
 		require.True(t, save.Helped)
 	})
+	t.Run("goes by way of the origin to a lead that is no member", func(t *testing.T) {
+		const origin = 7
+		helper, help := newGate(10), grant(0, 2, urgent(8))
+		help.For, help.Origin = member.WorkerIDOf([]byte("lead")), origin
+		helper.Encoded(start, obey(t, helper, 1, help).Paces[0].Task, []byte("b"))
+		e := helper.Effects()
+		require.Equal(t, []gate.Deliver{{To: origin, Key: key(0), Output: []byte("b"), ToBeCollected: true}}, e.Delivers)
+		require.Empty(t, e.Aheads)
+
+		g, shared := gate.New(gate.Config{Slots: 10, Cost: cost, Uncallable: true}), grant(0, 1, urgent(8))
+		shared.Shared, shared.Origin = true, origin
+		g.Encoded(start, obey(t, g, 1, shared).Paces[0].Task, []byte("a"))
+		require.Equal(t, []gate.Collect{{From: origin, Key: key(0)}}, g.Effects().Collects)
+	})
 	t.Run("is made here when late", func(t *testing.T) {
 		g, wake := lead()
 		g.Tick(start.Add(wake))

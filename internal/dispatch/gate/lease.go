@@ -37,6 +37,9 @@ type lease struct {
 	// reported says that a report has gone out since its last grant.
 	reported bool
 
+	// firstOrigin is the one on which a lead and its helper agree. A later grant may name another.
+	firstOrigin member.ID
+
 	takeOver time.Time // when to stop waiting for the shared part
 	saving   TaskID
 	result   *wire.Result
@@ -78,8 +81,8 @@ func (l *lease) priority() media.Priority { return l.grant.Terms.Priority }
 
 func (l *lease) answers() bool { return l.grant.For == member.None && !l.local }
 
-// sharedPart is the part that a second node makes, of a segment that has two.
-const sharedPart = 1
+// SharedPart is the part that a second node makes, of a segment that has two.
+const SharedPart = 1
 
 func (l *lease) newerThan(epoch member.Epoch, serial wire.Serial) bool {
 	return l.epoch == epoch && l.grant.Serial > serial
@@ -113,9 +116,9 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 	for i := range l.parts {
 		p := &l.parts[i]
 		if grant.For != member.None {
-			p.ours = i == sharedPart
+			p.ours = i == SharedPart
 		} else {
-			p.ours = p.ours || !grant.Shared || i != sharedPart
+			p.ours = p.ours || !grant.Shared || i != SharedPart
 		}
 	}
 	if l.result != nil {
@@ -126,7 +129,7 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 }
 
 func (g *Gate) add(now time.Time, grant wire.Grant) *lease {
-	l := &lease{grant: grant, granted: now, parts: make([]part, grant.Plan.Parts(grant.Key))}
+	l := &lease{grant: grant, firstOrigin: grant.Origin, granted: now, parts: make([]part, grant.Plan.Parts(grant.Key))}
 	l.cost = g.Cost(encode.Part{Plan: grant.Plan, Key: grant.Key})
 	g.leases = append(g.leases, l)
 	return l
@@ -174,14 +177,25 @@ func (g *Gate) Encoded(now time.Time, task TaskID, output []byte) {
 	}
 	l.parts[number] = part{done: true, output: output}
 	l.price += plan.Price(key.Rendition, plan.Part(key, number))
-	g.sendAhead(l)
 	if l.grant.For != member.None {
-		g.effects.Delivers = append(g.effects.Delivers, Deliver{To: l.grant.For, Key: key, Output: output})
+		g.deliver(l, output)
 		g.drop(l)
 	} else {
+		g.sendAhead(l)
 		g.advance(now, l)
 	}
 	g.schedule(now)
+}
+
+// deliver passes on the part that this node has made for another.
+func (g *Gate) deliver(l *lease, output []byte) {
+	d := Deliver{To: l.grant.For, Key: l.grant.Key, Output: output}
+	if d.To.Role() == member.RoleWorker {
+		d.To, d.ToBeCollected = l.firstOrigin, true
+	} else {
+		g.sendAhead(l)
+	}
+	g.effects.Delivers = append(g.effects.Delivers, d)
 }
 
 // sendAhead gives a start's origin the parts that were made here, unless it holds the lease and so gets them anyway.
@@ -201,13 +215,13 @@ func (g *Gate) sendAhead(l *lease) {
 // Arrived takes the part that another node made for a lease of this one.
 func (g *Gate) Arrived(now time.Time, key media.Key, output []byte) {
 	l := g.find(key)
-	if l == nil || l.grant.For != member.None || len(l.parts) <= sharedPart || l.parts[sharedPart].done {
+	if l == nil || !l.grant.Shared || len(l.parts) <= SharedPart || l.parts[SharedPart].done {
 		return
 	}
 	g.settle(now)
-	l.yielded = l.yielded || l.parts[sharedPart].task != 0
-	g.cancel(&l.parts[sharedPart])
-	l.parts[sharedPart] = part{done: true, sent: true, output: output}
+	l.yielded = l.yielded || l.parts[SharedPart].task != 0
+	g.cancel(&l.parts[SharedPart])
+	l.parts[SharedPart] = part{done: true, sent: true, output: output}
 	l.helped = true
 	g.advance(now, l)
 	g.schedule(now)
@@ -230,6 +244,9 @@ func (g *Gate) advance(now time.Time, l *lease) {
 	if slices.ContainsFunc(l.parts, func(p part) bool { return !p.done }) {
 		wait := l.partnerLag(now) + partnerGrace
 		l.takeOver, g.effects.Wake = now.Add(wait), wait
+		if g.Uncallable {
+			g.effects.Collects = append(g.effects.Collects, Collect{From: l.firstOrigin, Key: l.grant.Key})
+		}
 		return
 	}
 	outputs := make([][]byte, len(l.parts))

@@ -194,10 +194,10 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 	}
 	lead, helper := best[0], best[1]
 	alone := lead
-	if helper != nil && lead.guest() { // a guest can send a part, but can't be sent one
+	if helper != nil && lead.guest() && !helper.guest() { // a part reaches a guest only by way of the origin
 		lead, helper = helper, lead
 	}
-	mayShare := q.policy.Share && helper != nil && !lead.guest() && !best[1].inDoubt(now)
+	mayShare := q.policy.Share && helper != nil && !best[1].inDoubt(now)
 	// Sending a part between two nodes costs about a tenth of a start.
 	others := min(len(q.waiting[media.Start])-1, candidates)
 	if mayShare && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {

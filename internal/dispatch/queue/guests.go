@@ -2,8 +2,8 @@ package queue
 
 // Here a worker is any node that encodes. One that is no member is a guest: the process of "wick work".
 //
-// Guests differ in four ways. They hold no copies. They come and go by the thousand, so one that is gone is
-// forgotten. No node can call them, so none leads a shared start. And they are set up apart from the members, so
+// Guests differ in three ways. They hold no copies. They come and go by the thousand, so one that is gone is
+// forgotten. And they are set up apart from the members, so
 // one may lack a mount or a credential: what a guest could not make goes to a member, whose failure alone counts
 // against the title.
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/gate"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/encode"
@@ -13,10 +12,7 @@ import (
 )
 
 const (
-	partPath = "/v1/worker/part"
-	// deliverWithin bounds the sending of a part. Its receiver makes a late one itself.
-	deliverWithin = 2 * time.Second
-	saveWithin    = 20 * time.Second
+	saveWithin = 20 * time.Second
 	// pollEvery is how often tasks are looked at while a start, which may hold every slot, is among them.
 	pollEvery = 50 * time.Millisecond
 )
@@ -37,6 +33,9 @@ func (w *Worker) carryOut(now time.Time, e gate.Effects) {
 	}
 	for _, d := range e.Delivers {
 		go w.deliver(d)
+	}
+	for _, c := range e.Collects {
+		go w.collect(c)
 	}
 	for _, a := range e.Aheads {
 		w.Copies.SendAhead(a.To, a.Key, a.Part, a.Output)
@@ -112,26 +111,4 @@ func (w *Worker) save(s gate.Save) {
 			w.gate.Saved(now, s.Task, claim)
 		}
 	})
-}
-
-// delivery is a part on its way to the node that holds the segment's lease.
-type delivery struct {
-	_      struct{} `cbor:",toarray"`
-	Key    media.Key
-	Output []byte
-}
-
-func (w *Worker) deliver(d gate.Deliver) {
-	ctx, cancel := context.WithTimeout(w.ctx, deliverWithin)
-	defer cancel()
-	w.Audit.Touched(d.Key.Title)
-	part := delivery{Key: d.Key, Output: d.Output}
-	if err := w.Net.Call(ctx, d.To, partPath, part, &struct{}{}); err != nil {
-		w.Log.Debug("could not deliver a part", "segment", d.Key, "to", d.To, "error", err)
-	}
-}
-
-func (w *Worker) receivePart(_ context.Context, _ member.ID, d delivery) (struct{}, error) {
-	w.event(func(now time.Time) { w.gate.Arrived(now, d.Key, d.Output) })
-	return struct{}{}, nil
 }

@@ -30,6 +30,8 @@ type Leadership interface {
 type Copies interface {
 	Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (saved.Claim, error)
 	SendAhead(to member.ID, key media.Key, part int, output []byte)
+	LeavePart(ctx context.Context, at member.ID, key media.Key, part int, output []byte) error
+	CollectPart(ctx context.Context, from member.ID, key media.Key, part int) ([]byte, error)
 	Tight() bool
 }
 
@@ -78,11 +80,12 @@ type Worker struct {
 // New returns a worker, which takes leases once Run is called.
 func New(c Config) *Worker {
 	w := &Worker{Config: c, tasks: map[gate.TaskID]encode.Task{}, remakes: map[media.Key][]chan<- []byte{}}
-	w.gate = gate.New(gate.Config{Slots: c.Slots, Memory: c.Memory, Cost: c.Encoder.Cost})
+	w.gate = gate.New(gate.Config{Slots: c.Slots, Memory: c.Memory, Cost: c.Encoder.Cost, Uncallable: c.Net.Self().Role() == member.RoleWorker})
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.register()
 	c.Net.Handle(peer.Orders, w.obey)
 	peer.HandleCall(c.Net, partPath, w.receivePart)
+	c.Net.OpenToWorkers("POST " + partPath)
 	return w
 }
 

@@ -93,6 +93,34 @@ func (s *Service) serveAhead(w http.ResponseWriter, r *http.Request) {
 	})
 }
 
+// serveCollect waits for a part, on behalf of a worker that leads its start.
+func (s *Service) serveCollect(w http.ResponseWriter, r *http.Request) {
+	c, mode, ok := parseRequest(w, r)
+	if !ok {
+		return
+	}
+	number, err := strconv.ParseUint(mode, 10, 8)
+	if err != nil {
+		http.Error(w, "a part needs a number", http.StatusBadRequest)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), transfer.AheadLife)
+	defer cancel()
+	var output []byte
+	part := s.aheads.part(c.Key, int(number))
+	select {
+	case <-part.ended:
+		output = part.output
+	case <-ctx.Done():
+	}
+	if output == nil {
+		http.Error(w, errNoParts.Error(), http.StatusNotFound)
+		return
+	}
+	w.Header().Set("Content-Length", strconv.Itoa(len(output)))
+	_, _ = w.Write(output) // the worker makes the part itself if it does not come
+}
+
 func (s *Service) serveJoin(w http.ResponseWriter, r *http.Request) {
 	c, mode, ok := parseRequest(w, r)
 	if !ok {

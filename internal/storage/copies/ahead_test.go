@@ -49,6 +49,22 @@ func TestTheOriginGetsItsCopyWhateverCameAhead(t *testing.T) {
 	}
 }
 
+func TestAPartIsCollectedWhetherItIsLeftBeforeOrAfter(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := copiestest.InMemory(t, "a", "b", "c")
+		for index, delay := range []time.Duration{0, time.Second} {
+			s := copiestest.NewSegment(index, 100)
+			time.AfterFunc(delay, func() { assert.NoError(t, c.Node(1).LeavePart(t.Context(), 2, s.Key, 1, s.Body)) })
+			time.Sleep(500 * time.Millisecond)
+			part, err := c.Node(3).CollectPart(t.Context(), 2, s.Key, 1)
+			require.NoError(t, err)
+			require.Equal(t, s.Body, part)
+		}
+		_, err := c.Node(3).CollectPart(t.Context(), 2, copiestest.NewSegment(2, 100).Key, 1)
+		require.ErrorContains(t, err, "did not come")
+	})
+}
+
 func TestAnOriginThatHasThePartsNeedsOnlyTheName(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, s := copiestest.InMemory(t, "a", "b"), copiestest.NewSegment(0, 100_000)

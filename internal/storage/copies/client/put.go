@@ -71,9 +71,30 @@ func (s *Client) SendAhead(to member.ID, key media.Key, part int, output []byte)
 	go func() {
 		ctx, cancel := context.WithTimeout(s.ctx, transfer.AheadLife)
 		defer cancel()
-		path := transfer.Path(transfer.AheadRoute, disk.Copy{Key: key}, strconv.Itoa(part))
-		if resp, err := s.cfg.Net.Do(ctx, to, http.MethodPut, path, output); err == nil {
-			resp.Body.Close()
-		}
+		_ = s.LeavePart(ctx, to, key, part, output) // the save then sends the whole copy
 	}()
+}
+
+// LeavePart gives a part to another node, which keeps it for transfer.AheadLife.
+func (s *Client) LeavePart(ctx context.Context, at member.ID, key media.Key, part int, output []byte) error {
+	_, err := s.exchangePart(ctx, at, http.MethodPut, key, part, output)
+	return err
+}
+
+// CollectPart waits for a part to be left at another node, and returns it.
+func (s *Client) CollectPart(ctx context.Context, from member.ID, key media.Key, part int) ([]byte, error) {
+	return s.exchangePart(ctx, from, http.MethodGet, key, part, nil)
+}
+
+func (s *Client) exchangePart(ctx context.Context, node member.ID, method string, key media.Key, part int, body []byte) ([]byte, error) {
+	path := transfer.Path(transfer.AheadRoute, disk.Copy{Key: key}, strconv.Itoa(part))
+	resp, err := s.cfg.Net.Do(ctx, node, method, path, body)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return nil, peer.ResponseError(node, resp)
+	}
+	return io.ReadAll(io.LimitReader(resp.Body, disk.MaxSegment))
 }

@@ -17,7 +17,8 @@ const Route = "/copies/v1"
 
 // The parts of a start go to its origin as each is made, from whichever node made it. The save then
 // sends that node only the copy's name. It joins the parts itself, and the digest decides whether
-// they were right. If anything goes wrong, the save sends the whole copy.
+// they were right. If anything goes wrong, the save sends the whole copy. A worker that no node can call
+// also gets its helper's part from there.
 const (
 	AheadRoute = "/copies/v1/ahead" // the name has no digest yet, and the mode is the part's number
 	JoinRoute  = "/copies/v1/join"
