@@ -73,3 +73,9 @@ func (p *Plan) Offered(tiers int) []Track {
 
 // Shortens reports whether so many tiers, or LastResort, give a viewer other rungs than the whole ladder.
 func (p *Plan) Shortens(tiers int) bool { return !slices.Equal(p.Offered(tiers), p.Ladder()) }
+
+// StartsSlowly reports whether a cold seek takes a second or more even on an idle machine, as it does in a 4K master.
+func (p *Plan) StartsSlowly() bool {
+	ladder := p.Ladder()
+	return len(ladder) > 0 && ladder[0].Price >= SegmentLength*3/4
+}

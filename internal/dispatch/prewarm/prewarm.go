@@ -50,6 +50,7 @@ type Planner struct {
 	pins   []*pin
 	ranked ranking
 	sample sampler
+	slow   slowTitles
 	rests  map[media.TitleID]time.Time // by the catalogue's id
 
 	offers   []offer // oldest first
@@ -114,9 +115,7 @@ func (p *Planner) advanceRanked(c *call) {
 			}
 			p.openings -= float64(len(c.keys) - before)
 		case len(p.ranked) > 0 && p.ranked[0].demand > 0:
-			t := p.ranked[0]
-			tracks, end := p.mostWanted(t)
-			p.offer(c, t, tracks, end)
+			p.offerBeyondOpenings(c)
 		case len(p.unopened) > 0:
 			p.openings = 0
 		default:

@@ -48,6 +48,7 @@ func (p *Planner) rank(t *title) {
 	}
 	p.assess(t)
 	heap.Fix(&p.ranked, t.at)
+	p.slow.list(t)
 	if t.demand > 0 && !t.queued && slices.ContainsFunc(t.tracks, func(k track) bool { return k.next < min(Opening, t.segments) }) {
 		p.unopened, t.queued = append(p.unopened, t), true
 	}

@@ -32,6 +32,8 @@ type title struct {
 	floored  bool  // see needsFloor
 	need     *Need // under which it is counted
 
+	startsSlowly, listedAsSlow bool
+
 	demand  float64 // of its most wanted segment that is left
 	at      int     // its place in the ranking
 	queued  bool    // among the unopened
@@ -63,6 +65,7 @@ func (t *title) follow(row *media.Title) {
 	tracks := row.Plan.Tracks()
 	t.name = row.NameOf(&tracks[0])
 	t.floored, t.lite = needsFloor(&row.Plan), row.Plan.Track(media.RLite)
+	t.startsSlowly = row.Plan.StartsSlowly()
 	for i := range tracks {
 		if !tracks[i].Standby {
 			t.tracks = append(t.tracks, track{Track: &tracks[i]})

@@ -25,8 +25,8 @@ func inRung(k media.Key, rung media.Rendition) media.Key {
 	return k
 }
 
-func starting(viewer wire.ViewerID, k media.Key) wire.Request {
-	return wire.Request{Viewer: viewer, Ask: wire.Ask{Key: k, Need: wire.Segment, Start: wire.Starts}}
+func starting(k media.Key) wire.Request {
+	return wire.Request{Viewer: 1, Ask: wire.Ask{Key: k, Need: wire.Segment, Start: wire.Starts}}
 }
 
 func TestARequestFindsItsGuessUnderWay(t *testing.T) {
@@ -34,7 +34,7 @@ func TestARequestFindsItsGuessUnderWay(t *testing.T) {
 	r.guess(wire.Guess{Viewer: 1, Key: first})
 	require.Equal(t, []int{8, 8}, r.widths)
 	r.pass(100 * time.Millisecond)
-	r.request(starting(1, first))
+	r.request(starting(first))
 	require.Equal(t, []int{8, 8}, r.widths, "it needs no further grant")
 	r.finish(r.holders(first)[0], first, "bytes")
 	require.Len(t, r.answers, 1)
@@ -43,7 +43,7 @@ func TestARequestFindsItsGuessUnderWay(t *testing.T) {
 func TestAWrongGuessGivesUpItsSlots(t *testing.T) {
 	r, opening, resumed := newRig(t, 2, 8), key("film", 0), key("film", 70)
 	r.guess(wire.Guess{Viewer: 1, Key: opening})
-	r.request(starting(1, resumed))
+	r.request(starting(resumed))
 	require.False(t, r.isStart(opening))
 	require.Equal(t, []int{8, 8}, []int{r.held[r.holders(resumed)[0]][resumed].Terms.Width, r.widths[len(r.widths)-1]})
 }
@@ -51,7 +51,7 @@ func TestAWrongGuessGivesUpItsSlots(t *testing.T) {
 func TestAGuessOutlivesARequestForTheSegmentBefore(t *testing.T) {
 	r := newRig(t, 4, 8)
 	r.guess(wire.Guess{Viewer: 1, Key: key("film", 70)})
-	r.request(starting(1, key("film", 69)))
+	r.request(starting(key("film", 69)))
 	require.True(t, r.isStart(key("film", 69)))
 	require.True(t, r.isStart(key("film", 70)))
 }
@@ -69,7 +69,7 @@ func TestAChosenRungIsBegunWhereItsViewerIs(t *testing.T) {
 	require.False(t, r.isStart(inRung(first, media.R720)))
 	require.True(t, r.isStart(first))
 
-	r.request(starting(1, first))
+	r.request(starting(first))
 	r.finish(r.holders(first)[0], first, "bytes")
 	choose(media.R480)
 	require.True(t, r.isStart(inRung(first.At(71), media.R480)))

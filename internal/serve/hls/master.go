@@ -107,8 +107,11 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 	return out
 }
 
-// FirstListed is the place of the rung that is listed first. Some players start on that, so it is 720p or the nearest below.
+// FirstListed is the place of the rung that is listed first. Some players start on that, so it is usually 720p or the nearest below.
 func FirstListed(o offer.Offer) (first int) {
+	if o.LowestFirst {
+		return 0
+	}
 	for i, v := range o.Video {
 		if v.Rendition.Tier() <= media.R720.Tier() {
 			first = i

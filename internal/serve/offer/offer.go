@@ -42,6 +42,8 @@ type Offer struct {
 	Ticket string
 	// Steered has that viewer's player poll for its cap. DASH leaves that out, since dash.js fails on a relative URL for it.
 	Steered bool
+	// LowestFirst asks that viewer's player to begin with the lowest rung.
+	LowestFirst bool
 }
 
 // TicketParameter has a viewer's ticket in the query of a URL. Caches ignore queries, so viewers still share segments.

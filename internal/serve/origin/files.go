@@ -44,6 +44,7 @@ func (x *exchange) serveOpening() error {
 		tracks.MoveTo(offer.FolderOf(x.title.ID))
 	}
 	if tiers == 0 {
+		tracks.LowestFirst = x.startsSlowly(tracks)
 		x.guessFirstSegments(tracks)
 	}
 	if tiers == 0 || x.file.Ticketed {

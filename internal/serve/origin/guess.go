@@ -61,6 +61,16 @@ func (x *exchange) firstIndex() (index uint32, known bool) {
 	return uint32(seconds / plan.Time(plan.SegmentFrames).Seconds()), true
 }
 
+// startsSlowly reports whether a viewer's first segment would have to be made from a master that is dear to decode.
+func (x *exchange) startsSlowly(o offer.Offer) bool {
+	index, known := x.firstIndex()
+	if !known || !x.title.Plan.StartsSlowly() {
+		return false
+	}
+	_, saved, err := x.cfg.Ledger.Record(x.title.Key(x.firstRung(o).Rendition, index))
+	return err == nil && !saved
+}
+
 func (x *exchange) firstRung(o offer.Offer) offer.Track {
 	if x.file.Kind != hls.Manifest {
 		return o.Video[hls.FirstListed(o)]
