@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
@@ -11,6 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/wick-cluster/wick/internal/encode/profile"
+	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/estimate"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -25,6 +29,7 @@ func estimateCommand() *cobra.Command {
 	var (
 		viewers, sampleSize, slots int
 		asJSON                     bool
+		ladders                    []string
 	)
 	audience := estimate.Evening()
 	cmd := &cobra.Command{
@@ -32,7 +37,7 @@ func estimateCommand() *cobra.Command {
 		Short: "Measure a sample of your masters, and print the cluster that an audience needs",
 		Long: `Encodes a few segments of some masters on this machine, and works out the nodes, disk and
 bandwidth for the peak of a first evening, when nothing is saved yet. It needs no cluster.
-CATALOGUE is a CSV file or a folder. Run it on the kind of machine that your nodes will be.`,
+CATALOGUE is a CSV file, a folder or s3://BUCKET/PREFIX. Run it on the kind of machine that your nodes will be.`,
 		Example: "  wick estimate films.csv --viewers 25000",
 		Args:    cobra.ExactArgs(1),
 	}
@@ -53,8 +58,12 @@ CATALOGUE is a CSV file or a folder. Run it on the kind of machine that your nod
 		if err != nil {
 			return err
 		}
+		profiles, err := defineProfiles(ladders, rows)
+		if err != nil {
+			return err
+		}
 		progress := func(step string) { fmt.Fprintln(cmd.ErrOrStderr(), step) }
-		costs, err := estimate.Measure(cmd.Context(), estimate.Sample(rows, sampleSize), progress)
+		costs, err := estimate.Measure(cmd.Context(), estimate.Sample(rows, sampleSize), profiles, progress)
 		if err != nil {
 			return err
 		}
@@ -69,6 +78,7 @@ CATALOGUE is a CSV file or a folder. Run it on the kind of machine that your nod
 	flags.IntVar(&viewers, "viewers", 0, "`number` watching at once, at the peak")
 	flags.IntVar(&slots, "slots", 10, "slots on each node")
 	flags.IntVar(&sampleSize, "sample", 8, "masters to measure; each is read whole")
+	flags.StringArrayVar(&ladders, "profile", nil, "define a profile that the catalogue names, as `NAME=RUNGS`, such as cinema=240,720,source")
 	flags.Float64Var(&audience.Zipf, "zipf", audience.Zipf, "exponent of the titles' popularity; a lower one needs more nodes")
 	flags.DurationVar(&audience.Session, "session", audience.Session, "mean length of a session")
 	flags.Float64Var(&audience.Deep, "deep", audience.Deep, "share of viewers who buffer as hls.js ships")
@@ -83,7 +93,9 @@ func readMasters(cmd *cobra.Command, path string) ([]catalog.Row, error) {
 		return nil, err
 	}
 	if in.Prefix != "" {
-		return nil, errors.New("only a cluster can list a bucket: give a CSV file whose sources are in it")
+		if in.CSV, err = listBucket(cmd.Context(), in.Prefix); err != nil {
+			return nil, err
+		}
 	}
 	rows, err := catalog.Parse(bytes.NewReader(in.CSV))
 	for i, row := range rows {
@@ -93,6 +105,41 @@ func readMasters(cmd *cobra.Command, path string) ([]catalog.Row, error) {
 		}
 	}
 	return rows, err
+}
+
+// listBucket gives the catalogue of the videos under a prefix.
+func listBucket(ctx context.Context, prefix string) ([]byte, error) {
+	sources := source.NewLibrary(source.Config{})
+	defer sources.Close()
+	prefix = strings.TrimSuffix(prefix, "/") + "/"
+	locations, err := sources.List(ctx, prefix)
+	if err != nil {
+		return nil, err
+	}
+	listing, err := catalog.FromPrefix(prefix, locations)
+	return listing.CSV, err
+}
+
+// defineProfiles reads the values of --profile, and checks that they define every profile that a row names.
+func defineProfiles(definitions []string, rows []catalog.Row) (map[string]profile.Profile, error) {
+	profiles := map[string]profile.Profile{"": {}, profile.Standard: {}}
+	for _, definition := range definitions {
+		name, rungs, _ := strings.Cut(definition, "=")
+		ladder, err := profile.ParseLadder(rungs)
+		if err := cmp.Or(profile.CheckName(name), err); err != nil {
+			return nil, fmt.Errorf("--profile %.80q: %w", definition, err)
+		}
+		if _, defined := profiles[name]; defined {
+			return nil, fmt.Errorf("--profile: %s is defined already", name)
+		}
+		profiles[name] = profile.Profile{Name: name, Rungs: ladder.String()}
+	}
+	for _, row := range rows {
+		if _, defined := profiles[row.Profile]; !defined {
+			return nil, fmt.Errorf("%s has the profile %s: give its ladder, as in --profile %[2]s=240,720,source", row.ID, row.Profile)
+		}
+	}
+	return profiles, nil
 }
 
 type estimateReport struct {

@@ -52,7 +52,7 @@ func TestASmallCatalogueIsSizedForItsBusiestMinutes(t *testing.T) {
 
 func TestOnlyTitlesWithASourceAreSampled(t *testing.T) {
 	rows := titles(10, time.Hour)
-	_, err := estimate.Measure(t.Context(), estimate.Sample(rows, 5), nil)
+	_, err := estimate.Measure(t.Context(), estimate.Sample(rows, 5), nil, nil)
 	require.ErrorContains(t, err, "no title has a source")
 	rows[3].Source = "/a.mp4"
 	assert.Equal(t, rows[3:4], estimate.Sample(rows, 5))

@@ -15,6 +15,8 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/profile"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/catalog"
@@ -70,7 +72,8 @@ func Sample(rows []catalog.Row, count int) (sample []catalog.Row) {
 
 // Measure probes some masters as an import would, and encodes a few segments from the middle of each.
 // It counts the CPU time of this process and its children, so the process must do nothing else meanwhile.
-func Measure(ctx context.Context, sample []catalog.Row, progress func(step string)) (*Costs, error) {
+// Profiles has the definitions of those that the rows name.
+func Measure(ctx context.Context, sample []catalog.Row, profiles map[string]profile.Profile, progress func(step string)) (*Costs, error) {
 	if len(sample) == 0 {
 		return nil, errors.New("no title has a source to measure")
 	}
@@ -78,7 +81,8 @@ func Measure(ctx context.Context, sample []catalog.Row, progress func(step strin
 	defer m.encoder.Close()
 	progress(fmt.Sprintf("reading %d masters", len(sample)))
 	err := m.eachTitle(ctx, func(ctx context.Context, i int) error {
-		plan, _, err := m.encoder.Probe(ctx, sample[i].Source)
+		options := recipe.Options{Layout: sample[i].Layout, Profile: profiles[sample[i].Profile]}
+		plan, _, err := m.encoder.ProbeWith(ctx, sample[i].Source, options)
 		m.titles[i] = media.Title{ID: sample[i].ID, Plan: plan}
 		return err
 	})
