@@ -31,7 +31,7 @@ func (n *node) checkAddress(ctx context.Context, self member.Member) (held bool,
 // again whenever the node is not ready, since a name may move to another machine.
 func (n *node) watchForTwin(ctx context.Context) {
 	var held member.Member
-	for sleep.For(ctx, twinCheck) {
+	for sleep.UntilTick(ctx, twinCheck) {
 		self, listed := n.net.Member(n.Self)
 		if !listed || self == held && n.unready() == nil {
 			continue

@@ -82,7 +82,7 @@ func (c *Client) step(ctx context.Context, change string, part uint32) (*ledger.
 // whose senders have gone: it finishes those that are sealed, and drops the others.
 func (c *Client) FinishStaged(ctx context.Context) {
 	stalledSince := map[ledger.StagedChange]time.Time{}
-	for sleep.For(ctx, stalledCheck) {
+	for sleep.UntilTick(ctx, stalledCheck) {
 		leader, _ := c.log.Leader()
 		before := stalledSince
 		stalledSince = map[ledger.StagedChange]time.Time{}

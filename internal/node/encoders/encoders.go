@@ -60,7 +60,7 @@ func GuardContainer(ctx context.Context, log *slog.Logger) {
 // Warm has a pool keep processes ready, as soon as the builds that titles need include one for real video.
 func Warm(ctx context.Context, p *pool.Encoder, needed func() []string) {
 	isReal := func(build string) bool { return strings.HasPrefix(build, recipe.BuildPrefix) }
-	for sleep.For(ctx, 200*time.Millisecond) {
+	for sleep.UntilTick(ctx, 250*time.Millisecond) {
 		if slices.ContainsFunc(needed(), isReal) {
 			p.Warm()
 			return

@@ -47,7 +47,7 @@ func (cfg Config) Run(ctx context.Context) {
 	var couriers sync.WaitGroup
 	defer couriers.Wait()
 	running := map[job]context.CancelFunc{}
-	for sleep.For(ctx, lookEvery) {
+	for sleep.UntilTick(ctx, lookEvery) {
 		wanted := map[job]Hook{}
 		if epoch := cfg.Leading(); epoch != 0 {
 			for _, hook := range All(cfg.Ledger) {

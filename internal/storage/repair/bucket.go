@@ -26,7 +26,7 @@ type erasure struct {
 // No folder's trouble holds up another.
 func (s *Service) tendArchive(ctx context.Context) {
 	progress := map[string]erasure{}
-	for rest := s.cfg.Poll; sleep.For(ctx, rest); {
+	for rest := s.cfg.Poll; sleep.UntilTick(ctx, rest); {
 		pic := s.picture.Load()
 		if rest = s.cfg.Poll; pic == nil {
 			continue

@@ -21,7 +21,7 @@ func (s *Service) scrub(ctx context.Context) {
 	for s.scrubOnce(ctx) {
 		// A disk that begins to refuse writes may have lost its copies too.
 		for rested, sound := 0, s.cfg.Store.Health().Fault == ""; rested < restPolls && (!sound || s.cfg.Store.Health().Fault == ""); rested++ {
-			if !sleep.For(ctx, s.cfg.Poll) {
+			if !sleep.UntilTick(ctx, s.cfg.Poll) {
 				return
 			}
 		}

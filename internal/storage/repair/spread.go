@@ -13,7 +13,7 @@ import (
 // large disk the next one is hours away.
 func (s *Service) spreadFresh(ctx context.Context) {
 	fresh := map[disk.Copy]time.Time{}
-	for rest := s.cfg.Poll; sleep.For(ctx, rest); {
+	for rest := s.cfg.Poll; sleep.UntilTick(ctx, rest); {
 		for arrivals := s.cfg.Copies.Fresh(); len(arrivals) > 0 && len(fresh) < copies.MaxFresh; {
 			fresh[<-arrivals] = time.Now()
 		}

@@ -13,7 +13,7 @@ import (
 func (s *Service) watch(ctx context.Context) {
 	downSince := map[member.ID]time.Time{}
 	damaged, crowded := 0, false
-	for ok := true; ok; ok = sleep.For(ctx, s.cfg.Poll) {
+	for ok := true; ok; ok = sleep.UntilTick(ctx, s.cfg.Poll) {
 		pic := s.look(downSince)
 		changed := !pic.equal(s.picture.Load())
 		if changed {

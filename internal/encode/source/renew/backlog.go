@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	changeCheck = 200 * time.Millisecond
+	changeCheck = 250 * time.Millisecond
 	// The backlog is gone through again every so often, since a source may have come back or fallen to this
 	// node. The first few rounds come sooner, since nodes that have just started disagree on who is up.
 	firstRound = time.Second
@@ -100,7 +100,7 @@ func (b *backlog) newRound() {
 func (r *Renewer) digestAll(ctx context.Context) {
 	chores := newBacklog()
 	began, round := time.Now(), firstRound
-	for pause := changeCheck; sleep.For(ctx, pause); {
+	for pause := changeCheck; sleep.UntilTick(ctx, pause); {
 		pause = changeCheck
 		if err := chores.follow(r.cfg.Ledger); err != nil {
 			r.cfg.Log.Warn("can't look for sources that have no digest", "error", err)

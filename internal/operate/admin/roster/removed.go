@@ -70,7 +70,7 @@ func nodesUnder(l *ledger.Ledger, prefix string) (ids []member.ID) {
 
 // Run finishes removals whenever this node is the coordinator, until ctx ends.
 func (r *Roster) Run(ctx context.Context) {
-	for sleep.For(ctx, reconcileEvery) {
+	for sleep.UntilTick(ctx, reconcileEvery) {
 		if r.View().Coordinator != r.Net.Self() || !r.Ledger.Has(member.Version6) {
 			continue
 		}
