@@ -59,13 +59,11 @@ func (k *Keeper) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	tasks.Go(func() { k.keepEndingLeases(ctx) })
-	for {
-		pause := checkEvery
+	for ctx.Err() == nil {
 		if k.renewalIsDue() && k.renew(ctx) != nil {
-			pause = retryAfter
-		}
-		if !sleep.For(ctx, pause) {
-			return
+			sleep.For(ctx, retryAfter)
+		} else {
+			sleep.UntilTick(ctx, checkEvery)
 		}
 	}
 }
@@ -76,7 +74,10 @@ func (k *Keeper) renewalIsDue() bool {
 		return true
 	}
 	_, epoch := k.Consensus.Leader()
-	return epoch != held.epoch || held.age() >= min(renewEvery, k.length().Current/5)
+	period := min(renewEvery, k.length().Current/5)
+	// Each renewal needs a round of messages to a majority. Nodes that renew at the same time by the clock share one.
+	clockHasTicked := !time.Now().Truncate(period).Equal(held.askedAt.Truncate(period))
+	return epoch != held.epoch || held.age() >= period || clockHasTicked
 }
 
 func (k *Keeper) renew(ctx context.Context) error {
