@@ -271,7 +271,7 @@ func (n *node) startWork() {
 	})
 	n.mender = repair.New(repair.Config{
 		Self: n.Self, Net: n.net, Ledger: n.ledger, Store: n.store, Copies: n.copies, Commit: n.commit, Demand: n.demand,
-		Archive: n.archive, Limits: n.Repair, Log: n.Log, Metrics: n.metrics,
+		Archive: n.archive, Limits: n.Repair, SlotsAreShort: n.demand.SlotsAreShort, Log: n.Log, Metrics: n.metrics,
 	})
 	n.worker = worker.New(worker.Config{
 		Slots: n.Slots, Net: n.net, Consensus: n.consensus, Encoder: n.encoder, Copies: n.copies, Holder: n.heartbeat, Audit: n.startAudit(),

@@ -20,6 +20,12 @@ func (c *Client) View() wire.View {
 	return view
 }
 
+// SlotsAreShort reports whether new viewers get short ladders, or none.
+func (c *Client) SlotsAreShort() bool {
+	view := c.View()
+	return view.Full || view.Ration != nil
+}
+
 // UpNodes lists the nodes that are up, or none while this node is out of touch.
 func (c *Client) UpNodes() member.Set { return c.View().Up }
 

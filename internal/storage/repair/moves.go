@@ -25,6 +25,9 @@ const (
 	firstGap   = 4 * entryGap // before any entry has shown what one takes
 	// turnMoves is the most that all nodes' entries hold in one such turn, so that even maxRest leaves the log room.
 	turnMoves = 32 * batchSize
+	// pressedMoves is the most that all nodes commit in a second while slots are short. After a large loss the survivors
+	// have millions to make, each of which every node reads and writes, just when viewers' commits need them all.
+	pressedMoves = 1000
 
 	commitTimeout = 10 * time.Second
 )
@@ -46,9 +49,24 @@ func (r *round) commitMoves(ctx context.Context) {
 		batch, open = r.gather(ctx, rand.N(min(2*rest, maxRest)+1))
 		if began := time.Now(); len(batch) > 0 {
 			r.commitBatch(ctx, batch)
-			rest = live * max(entryGap, restFactor*time.Since(began))
+			rest = live * r.turnOf(batch, time.Since(began))
 		}
 	}
+}
+
+// turnOf is how much of the log's time one node's entry counts for.
+func (s *Service) turnOf(batch []move, took time.Duration) time.Duration {
+	turn := max(entryGap, restFactor*took)
+	if s.cfg.SlotsAreShort == nil || !s.cfg.SlotsAreShort() {
+		return turn
+	}
+	var pressed time.Duration
+	for _, m := range batch {
+		if m.action == replace { // evictions and the like must keep up with viewers
+			pressed += time.Second / pressedMoves
+		}
+	}
+	return max(turn, pressed)
 }
 
 // gather takes moves for the given time. The last ones wait for it too, since all nodes' surveys end together.

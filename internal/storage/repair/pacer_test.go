@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,4 +28,14 @@ func TestASurveysShareOfACore(t *testing.T) {
 			require.InEpsilon(t, tc.share, float64(tc.work)/float64(time.Since(p.began)), 0.05)
 		})
 	}
+}
+
+func TestLostCopiesAreReplacedSlowlyWhileSlotsAreShort(t *testing.T) {
+	short := false
+	s := &Service{cfg: Config{SlotsAreShort: func() bool { return short }}}
+	batchOf := func(a action) []move { return slices.Repeat([]move{{duty: duty{action: a}}}, pressedMoves/2) }
+	require.Equal(t, entryGap, s.turnOf(batchOf(replace), 0))
+	short = true
+	require.Equal(t, time.Second/2, s.turnOf(batchOf(replace), 0))
+	require.Equal(t, entryGap, s.turnOf(batchOf(evict), 0))
 }

@@ -80,6 +80,8 @@ type Config struct {
 	Archive *archive.Archive
 	Commit  Committer
 	Demand  Coordinator
+	// SlotsAreShort, if set, reports whether viewers are getting less than they want.
+	SlotsAreShort func() bool
 
 	Limits
 	SweepAfter time.Duration // how long a copy may wait for its record
