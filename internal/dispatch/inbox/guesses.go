@@ -24,11 +24,23 @@ type Guess struct {
 type guesses struct {
 	mu       sync.Mutex
 	byViewer fading.Map[wire.ViewerID, lastGuess]
+	habits   [256]habit // by the player's hash; one that is rare loses its place
 }
+
+// habit is the rung with which a player's last viewer began. It is believed once the one before began with it too.
+type habit struct {
+	player   uint32
+	rung     media.Rendition
+	repeated bool
+}
+
+func (g *guesses) habitOf(player uint32) *habit { return &g.habits[uint8(player)] }
 
 type lastGuess struct {
 	key   media.Key
 	count int
+	// player is set until the viewer's first request has come.
+	player uint32
 }
 
 // readGuess appends a guess, unless it is a repeat or its position is unknown.
@@ -60,11 +72,43 @@ func (in *Inbox) locate(now time.Time, g wire.Guess) (key media.Key, isNews bool
 			return key, false
 		}
 	}
+	if g.Player != 0 {
+		key, last.player = in.inHabitualRung(now, g), g.Player
+	}
 	if key == last.key || last.count == guessesPerViewer {
 		return key, false
 	}
-	in.guesses.byViewer.Put(now, g.Viewer, lastGuess{key, last.count + 1})
+	in.guesses.byViewer.Put(now, g.Viewer, lastGuess{key, last.count + 1, last.player})
 	return key, true
+}
+
+// inHabitualRung moves a guess to the rung with which its player begins, if that is known and the title has it.
+func (in *Inbox) inHabitualRung(now time.Time, g wire.Guess) media.Key {
+	h, plan := in.guesses.habitOf(g.Player), in.priced(now, g.Key).Plan
+	if h.player != g.Player || !h.repeated || plan == nil {
+		return g.Key
+	}
+	for key := range plan.InEachRung(g.Key) {
+		if key.Rendition == h.rung {
+			return key
+		}
+	}
+	return g.Key
+}
+
+// learn takes a request that starts playback.
+func (g *guesses) learn(now time.Time, r *wire.Request) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	last, _ := g.byViewer.Get(now, r.Viewer)
+	rung := r.Ask.Key.Rendition
+	if last.player == 0 || rung.Kind() != media.Video {
+		return
+	}
+	h := g.habitOf(last.player)
+	*h = habit{player: last.player, rung: rung, repeated: h.player == last.player && h.rung == rung}
+	last.player = 0
+	g.byViewer.Put(now, r.Viewer, last)
 }
 
 func (p *playheads) lastAsked(now time.Time, viewer wire.ViewerID, track media.Key) (index uint32, known bool) {

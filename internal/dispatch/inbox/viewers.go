@@ -37,6 +37,9 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 		return in.readNearing(now, from, r, asks)
 	}
 	estimate := in.playheads.follow(now, r)
+	if estimate.Start != wire.Continues {
+		in.guesses.learn(now, r)
+	}
 	ask := r.Ask
 	ask.Start, ask.Due = estimate.Start, estimate.Buffer
 	view := in.pulse.Load().View

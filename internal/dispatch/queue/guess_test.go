@@ -1,6 +1,7 @@
 package queue_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -75,6 +76,21 @@ func TestAChosenRungIsBegunWhereItsViewerIs(t *testing.T) {
 	require.True(t, r.isStart(inRung(first.At(71), media.R480)))
 	choose(media.R360)
 	require.Empty(t, r.holders(inRung(first.At(71), media.R360)), "one ticket buys only so many guesses")
+}
+
+func TestAPlayerThatKeepsBeginningInAnotherRungIsGuessedThere(t *testing.T) {
+	const player, otherPlayer = 7, 8
+	r := newRig(t, 100, 8)
+	var guessedRight []bool
+	for n, of := range []uint32{player, player, player, otherPlayer} {
+		viewer, wanted := wire.ViewerID(n+1), key(fmt.Sprint("film", n), 0)
+		r.guess(wire.Guess{Viewer: viewer, Key: inRung(wanted, media.R720), Player: of})
+		guessedRight = append(guessedRight, r.isStart(wanted))
+		request := starting(wanted)
+		request.Viewer = viewer
+		r.request(request)
+	}
+	require.Equal(t, []bool{false, false, true, false}, guessedRight)
 }
 
 func TestABusyClusterMakesNoGuess(t *testing.T) {

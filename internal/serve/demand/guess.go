@@ -1,7 +1,6 @@
 package demand
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -11,28 +10,27 @@ import (
 // IsFresh reports whether a viewer who was admitted at some time may still be fetching its first segments.
 func IsFresh(now, admitted time.Time) bool { return now.Sub(admitted) < freshTicket }
 
-// Guess names a segment that a new viewer will probably ask for. The coordinator hears of it if it is
-// unsaved in any rung, since the viewer may yet choose another.
-func (c *Client) Guess(r Request) {
-	unsaved := func(key media.Key) bool {
+// Guess is Table.Guess, unless there is nothing to make in any rung that the viewer may yet choose.
+func (c *Client) Guess(plan *media.Plan, g wire.Guess) {
+	if g.RungOnly || c.lacksAnyRung(plan, g.Key) {
+		c.locked(func(time.Time) { c.table.Guess(g) })
+	}
+}
+
+func (c *Client) lacksAnyRung(plan *media.Plan, segment media.Key) bool {
+	for key := range plan.InEachRung(segment) {
 		saved, err := c.Ledger.Saved(key, 1)
-		return err == nil && !saved[0]
+		if err == nil && !saved[0] && !plan.Track(key.Rendition).Standby {
+			return true
+		}
 	}
-	if slices.ContainsFunc(slices.Collect(r.Title.Plan.InEachRung(r.Key)), unsaved) {
-		c.locked(func(now time.Time) { c.table.Guess(now, r, false) })
-	}
+	return false
 }
 
-// GuessRung says that a new viewer has chosen the rung of a key for whichever segment it needs next.
-func (c *Client) GuessRung(r Request) {
-	c.locked(func(now time.Time) { c.table.Guess(now, r, true) })
-}
-
-// Guess passes a guess on. It may be wrong, so it is made only for a viewer who was just admitted, while there is room for all.
-func (t *Table) Guess(now time.Time, r Request, rungOnly bool) {
-	if t.slotsAreShort() || !IsFresh(now, r.Admitted) {
-		return
+// Guess passes a guess on. It may be wrong, so it is made only while there is room for all.
+func (t *Table) Guess(g wire.Guess) {
+	if !t.slotsAreShort() {
+		t.pending.Guesses = append(t.pending.Guesses, g)
+		t.flush(true)
 	}
-	t.pending.Guesses = append(t.pending.Guesses, wire.Guess{Viewer: r.Viewer, Key: r.Key, RungOnly: rungOnly})
-	t.flush(true)
 }

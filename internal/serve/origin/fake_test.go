@@ -187,9 +187,7 @@ func (w *world) HangUp(demand.Request) {}
 
 func (w *world) Opens(demand.Request) {}
 
-func (w *world) Guess(r demand.Request) { w.begun = append(w.begun, r.Key) }
-
-func (w *world) GuessRung(r demand.Request) { w.Guess(r) }
+func (w *world) Guess(_ *media.Plan, g wire.Guess) { w.begun = append(w.begun, g.Key) }
 
 func (w *world) TicketKey() []byte { return w.ticketKey }
 

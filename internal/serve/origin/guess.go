@@ -3,15 +3,19 @@ package origin
 // An origin guesses which segments a new viewer is about to ask for, so that they are made while its playlists travel:
 //
 //   - At the multivariant playlist or the manifest: the audio, and the rung with which most players begin.
+//     The coordinator learns which apps begin with another.
 //   - At a rung's playlist: the same position in that rung.
 //   - With the first segment: the second in the top rung, to which web players leap if their line is fast.
 
 import (
+	"fmt"
+	"hash/crc32"
 	"net/http"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/serve/hls"
@@ -36,13 +40,17 @@ func fromPlayer(r *http.Request) bool {
 // guessFirstSegments is for a viewer who was just admitted.
 func (x *exchange) guessFirstSegments(o offer.Offer) {
 	index, known := x.firstIndex()
-	if !known || x.r.Method != http.MethodGet {
+	if !known {
 		return
 	}
-	x.guess(x.firstRung(o).Rendition, index)
+	video := wire.Guess{Key: x.title.Key(x.firstRung(o).Rendition, index)}
+	if !o.LowestFirst {
+		video.Player = x.playerHash()
+	}
+	x.guess(video)
 	for _, t := range o.Sound {
 		if t.Default {
-			x.guess(t.Rendition, index)
+			x.guess(wire.Guess{Key: x.title.Key(t.Rendition, index)})
 		}
 	}
 }
@@ -86,14 +94,14 @@ func (x *exchange) firstRung(o offer.Offer) offer.Track {
 
 // guessChosenRung is for the request for a viewer's own media playlist.
 func (x *exchange) guessChosenRung() {
-	if x.file.Key.Rendition.Kind() == media.Video && fromPlayer(x.r) && x.r.Method == http.MethodGet {
-		x.cfg.Demand.GuessRung(x.guessOf(x.file.Key))
+	if x.file.Key.Rendition.Kind() == media.Video && fromPlayer(x.r) {
+		x.guess(wire.Guess{Key: x.file.Key, RungOnly: true})
 	}
 }
 
 // guessSecondSegment is for the reply that starts a viewer's playback. Lookahead makes the next segment in that reply's own rung.
 func (x *exchange) guessSecondSegment(first media.Key) {
-	if first.Rendition.Kind() != media.Video || x.ticket.text == "" || !fromBrowser(x.r) || !demand.IsFresh(x.arrived, x.ticket.Issued) {
+	if first.Rendition.Kind() != media.Video || !fromBrowser(x.r) || !x.isNewViewer() {
 		return
 	}
 	tracks, err := x.offer(0)
@@ -102,14 +110,22 @@ func (x *exchange) guessSecondSegment(first media.Key) {
 	}
 	top := tracks.Video[len(tracks.Video)-1].Rendition
 	if top != first.Rendition {
-		x.guess(top, first.Index+1)
+		x.guess(wire.Guess{Key: x.title.Key(top, first.Index+1)})
 	}
 }
 
-func (x *exchange) guess(rendition media.Rendition, index uint32) {
-	x.cfg.Demand.Guess(x.guessOf(x.title.Key(rendition, index)))
+func (x *exchange) guess(g wire.Guess) {
+	if x.isNewViewer() {
+		g.Viewer = x.ticket.Viewer
+		x.cfg.Demand.Guess(&x.title.Plan, g)
+	}
 }
 
-func (x *exchange) guessOf(key media.Key) demand.Request {
-	return demand.Request{Title: x.title, Key: key, Viewer: x.ticket.Viewer, Admitted: x.ticket.Issued}
+func (x *exchange) isNewViewer() bool {
+	return x.r.Method == http.MethodGet && demand.IsFresh(x.arrived, x.ticket.Issued)
+}
+
+// playerHash is alike for the viewers of one app, in one browser and one format.
+func (x *exchange) playerHash() uint32 {
+	return crc32.ChecksumIEEE(fmt.Append(nil, x.r.UserAgent(), x.r.Header["Origin"], x.file.Kind))
 }

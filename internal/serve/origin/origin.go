@@ -51,8 +51,7 @@ type Demand interface {
 	Steer(ctx context.Context, present wire.Cap, admitted time.Time) wire.Cap
 	Opens(demand.Request)
 	HangUp(demand.Request)
-	Guess(demand.Request)
-	GuessRung(demand.Request)
+	Guess(*media.Plan, wire.Guess)
 	Seen(demand.Request) (starts bool)
 	Await(context.Context, demand.Request) (demand.Outcome, error)
 	Rebuild(ctx context.Context, r demand.Request, failed ledger.Record, p media.Priority) (demand.Outcome, error)

@@ -33,3 +33,16 @@ func TestStandbyRungsAreListedOnlyWhenSlotsAreShort(t *testing.T) {
 	w.lite = true
 	assert.Equal(t, []string{"lite", "source"}, offered())
 }
+
+func TestAColdStartOfADearMasterHasItsLowestRungListedFirst(t *testing.T) {
+	w := newWorldWithTickets(t)
+	plan := &w.titles["film"].Plan
+	plan.Listed = slices.Clone(plan.Tracks())
+	plan.Listed[0].Price = media.SegmentLength
+	listedFirst := func(position string) string {
+		return regexp.MustCompile(`(\w+)/index\.m3u8`).FindStringSubmatch(w.get(filmsMaster + "?t=" + position).Body.String())[1]
+	}
+	w.save(segment(10), 1)
+	assert.Equal(t, "720p", listedFirst("41"))
+	assert.Equal(t, "360p", listedFirst("81"))
+}
