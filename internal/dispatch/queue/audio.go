@@ -4,6 +4,7 @@ package queue
 // the file. A run of audio therefore follows its video's run to the worker that has those bytes already.
 
 import (
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -19,7 +20,7 @@ func (q *Queue) runnerOf(j *job, r run) *worker {
 		return r.worker
 	}
 	video := media.Key{Title: j.key.Title, Rendition: media.Video.Track(0)}
-	for behind := range uint32(soundAhead + 2) {
+	for behind := range uint32(wire.AudioAhead + 2) {
 		for key := range j.plan.InEachRung(video.At(j.key.Index + 1 - behind)) {
 			w := q.runs.at(key).worker
 			if w != nil {

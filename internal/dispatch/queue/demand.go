@@ -12,10 +12,6 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// soundAhead times as much sound as picture is made ahead. A player fetches its first segments of sound
-// in quick succession, and Shaka picks a rendition for the next 20 s by how fast they come.
-const soundAhead = 3
-
 // ask takes what an origin has said of a segment.
 func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	q.checkGuess(now, a)
@@ -120,7 +116,7 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 		ahead.due = now
 	}
 	if kind == media.Sound {
-		depth *= soundAhead
+		depth *= wire.AudioAhead
 	}
 	further := q.spreadDepth(a)
 	for n := range min(depth+further, wire.MaxLookahead) {

@@ -149,12 +149,18 @@ type Ask struct {
 func (a *Ask) MayStart() bool { return a.Start == Unsure || a.Start == Starts }
 
 // CallsForWork reports whether the queue must hear of the request. From most warm hits, nothing follows.
-func (a *Ask) CallsForWork() bool {
-	near := uint8(1)
+func (a *Ask) CallsForWork() bool { return a.Need != Nothing || a.MayStart() || a.NearsUnsaved() }
+
+// AudioAhead times as much audio as video is made ahead. A player fetches its first segments of audio
+// in quick succession, and Shaka picks a rendition for the next 20 s by how fast they come.
+const AudioAhead = 3
+
+// NearsUnsaved reports whether a segment that should be made by now is unsaved.
+func (a *Ask) NearsUnsaved() bool {
 	if a.Key.Rendition.Kind() == media.Sound {
-		near = 0xff
+		return a.Ahead&(1<<AudioAhead-1) != 0
 	}
-	return a.Need != Nothing || a.MayStart() || a.Ahead&near != 0
+	return a.Ahead&1 != 0
 }
 
 // Start says whether a request begins playback. The coordinator decides only what an origin can't.

@@ -106,7 +106,10 @@ func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
 	request := t.follow(now, r, s)
 	t.serve(now, r.Key)
 	t.lost -= t.lost / lostMemory
-	if request.Ask.CallsForWork() || request.In > 0 {
+	// Behind a balancer most hits look like starts. But admission waits only for a ticket's first request.
+	underWay := !r.Admitted.IsZero() && now.Sub(r.Admitted) >= freshTicket
+	mayBeFirst := request.Ask.MayStart() && !underWay
+	if mayBeFirst || request.Ask.NearsUnsaved() || request.In > 0 {
 		t.tell(request)
 	}
 	if request.Ask.Ahead&1 != 0 {
