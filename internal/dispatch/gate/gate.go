@@ -42,6 +42,10 @@ type Gate struct {
 	linger time.Duration                      // as the last orders gave it
 	listed time.Time                          // when a report last had every lease
 	plans  fading.Map[media.Key, *media.Plan] // by the segment that would continue a run
+
+	finished []*lease // extended leases that have been claimed
+	// ordered is when the last orders came, and orphaned when the last of an earlier epoch did.
+	ordered, orphaned time.Time
 }
 
 // New returns a gate that holds no lease.
@@ -58,14 +62,20 @@ func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
 	g.Observe(orders.Epoch)
 	if orders.Epoch > g.obeyed {
 		g.obeyed, g.effects.Report = orders.Epoch, true
-		g.listed = time.Time{}
+		g.listed, g.orphaned = time.Time{}, g.ordered
 	}
-	g.linger = orders.Linger
+	g.linger, g.ordered = orders.Linger, now
 	g.settle(now)
 	for _, r := range orders.Releases {
 		if l := g.find(r.Key); l != nil && !l.newerThan(orders.Epoch, r.Serial) {
 			g.drop(l)
 		}
+	}
+	if orders.AdoptsRuns {
+		g.adoptRuns(now)
+	}
+	for _, e := range orders.Extensions {
+		g.extend(now, e)
 	}
 	for _, grant := range orders.Grants {
 		g.take(now, grant)
@@ -77,6 +87,7 @@ func (g *Gate) Obey(now time.Time, orders wire.Orders) (accepted bool) {
 // Tick restates unanswered claims, and takes over parts that another node is late with.
 func (g *Gate) Tick(now time.Time) {
 	g.settle(now)
+	g.expireExtensions(now)
 	for _, l := range g.leases {
 		if l.result != nil && now.Sub(l.claimed) >= reclaimAfter {
 			g.claim(now, l)
@@ -98,7 +109,12 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 		g.listed = now
 	}
 	r.Slots, r.Held, r.Running = g.Slots, g.held(now, r.Brief), g.Running()
+	r.TakesExtensions, r.Runs = true, g.inheritedRuns()
 	for _, l := range g.leases {
+		if l.extended {
+			r.Extended += l.slotsWanted()
+			continue
+		}
 		l.reported = true
 		switch l.state {
 		case stuck:
@@ -112,14 +128,14 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 	}
 }
 
-// Held lists the leases that this node answers for: not parts made for another node, nor local remakes.
+// Held lists the leases that this node answers for: not extensions, parts made for another node, or local remakes.
 func (g *Gate) Held(now time.Time) []wire.Held { return g.held(now, false) }
 
 func (g *Gate) held(now time.Time, brief bool) []wire.Held {
 	held := make([]wire.Held, 0, len(g.leases))
 	for _, l := range g.leases {
 		leftOut := brief && l.reported && l.epoch == g.epoch
-		if l.answers() && !leftOut {
+		if l.answers() && !l.extended && !leftOut {
 			terms := l.grant.Terms
 			terms.Due = l.due.Sub(now)
 			held = append(held, wire.Held{Key: l.grant.Key, Epoch: l.epoch, Serial: l.grant.Serial, Terms: terms})
@@ -172,6 +188,7 @@ func (g *Gate) find(key media.Key) *lease {
 }
 
 func (g *Gate) drop(l *lease) {
+	l.dropped = true
 	for i := range l.parts {
 		g.cancel(&l.parts[i])
 	}

@@ -40,6 +40,10 @@ type lease struct {
 	// firstOrigin is the one on which a lead and its helper agree. A later grant may name another.
 	firstOrigin member.ID
 
+	extended bool   // it came with an extension, and no grant has taken it over
+	before   *lease // of the segment before an extended one, while that is being encoded
+	dropped  bool
+
 	takeOver time.Time // when to stop waiting for the shared part
 	saving   TaskID
 	result   *wire.Result
@@ -104,6 +108,7 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 		return
 	}
 	g.plans.Put(now, grant.Key.At(grant.Key.Index+1), grant.Plan)
+	g.resume(grant)
 	l := g.find(grant.Key)
 	switch {
 	case l == nil:
@@ -112,7 +117,7 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 		return
 	}
 	l.grant, l.epoch, l.due, l.local = grant, g.epoch, now.Add(grant.Terms.Due), false
-	l.reported = false
+	l.reported, l.extended = false, false
 	for i := range l.parts {
 		p := &l.parts[i]
 		if grant.For != member.None {
@@ -279,11 +284,18 @@ func (g *Gate) Saved(now time.Time, task TaskID, claim saved.Claim) {
 		l.result.Cost = l.work / float64(l.price)
 	}
 	g.claim(now, l)
+	if l.extended {
+		g.finish(l)
+	}
 }
 
 // claim sends a result under the epoch of the lease's latest grant.
 func (g *Gate) claim(now time.Time, l *lease) {
 	l.claimed, l.result.Claim.Epoch = now, l.epoch
+	l.result.Extended = l.extended
+	if l.extended {
+		l.result.Price = l.price
+	}
 	g.effects.Hurry = g.effects.Hurry || l.priority() == media.Start
 	g.effects.Results = append(g.effects.Results, *l.result)
 }
@@ -299,7 +311,7 @@ func (g *Gate) Failed(now time.Time, task TaskID, failure wire.Failure) {
 	if l.answers() {
 		g.effects.Hurry = true
 		g.effects.Results = append(g.effects.Results, wire.Result{
-			Claim: saved.Claim{Key: l.grant.Key, Epoch: l.epoch}, Failure: &failure,
+			Claim: saved.Claim{Key: l.grant.Key, Epoch: l.epoch}, Failure: &failure, Extended: l.extended,
 		})
 	}
 	g.schedule(now)

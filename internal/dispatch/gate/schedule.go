@@ -33,7 +33,9 @@ func (g *Gate) schedule(now time.Time) {
 	d := deal{Gate: g, now: now, free: g.Slots}
 	for _, waiting := range [...]bool{false, true} {
 		for _, l := range g.leases {
-			d.serve(l, waiting)
+			if !l.awaitsDecoder() {
+				d.serve(l, waiting)
+			}
 		}
 	}
 	g.effects.Paces = append(g.effects.Paces, d.grown...)

@@ -95,7 +95,12 @@ func (in *Inbox) Put(now time.Time, from member.ID, m *wire.Uplink) (pressing bo
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	for _, r := range read.Results {
+		if r.Extended { // it is never repeated, and nobody waits for it
+			in.round.Results = append(in.round.Results, r)
+			continue
+		}
 		in.round.Results = replace(in.round.Results, in.results, entry{from: from, key: r.Claim.Key}, r)
+		pressing = true
 	}
 	for _, r := range read.Reports {
 		in.round.Reports = replace(in.round.Reports, in.reports, from, r)
@@ -111,7 +116,8 @@ func (in *Inbox) Put(now time.Time, from member.ID, m *wire.Uplink) (pressing bo
 		in.putAsk(a)
 		pressing = pressing || a.line() < hint
 	}
-	return pressing || len(read.Results)+len(read.Arrivals) > 0 || m.Report != nil && len(m.Report.Stuck)+len(m.Report.Waiting) > 0
+	troubled := m.Report != nil && len(m.Report.Stuck)+len(m.Report.Waiting) > 0
+	return pressing || troubled || len(read.Arrivals) > 0
 }
 
 // replace puts a value in the place of the last one with its key, or else at the end.
@@ -137,7 +143,9 @@ func (in *Inbox) Take(now time.Time) Round {
 		r.Lag = now.Sub(r.Arrivals[0].At)
 	}
 	for _, result := range r.Results {
-		delete(in.results, entry{from: result.From, key: result.Claim.Key})
+		if !result.Extended {
+			delete(in.results, entry{from: result.From, key: result.Claim.Key})
+		}
 	}
 	for _, report := range r.Reports {
 		delete(in.reports, report.From)

@@ -102,6 +102,9 @@ func (in *Inbox) facts(now time.Time, key media.Key) Facts {
 // read adds to a message all that the queue will need to know of the ledger.
 func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 	for _, result := range m.Results {
+		if result.Extended && result.Again && in.isSaved(result.Claim.Key) {
+			continue
+		}
 		read := Result{Result: result, From: from}
 		if result.Failure != nil {
 			read.Plan = in.priced(now, result.Claim.Key).Plan
@@ -145,6 +148,12 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 		}
 	}
 	return r
+}
+
+// isSaved takes a failed read for no.
+func (in *Inbox) isSaved(key media.Key) bool {
+	saved, err := in.ledger.Saved(key, 1)
+	return err == nil && saved[0]
 }
 
 // openings prices a revision's first segments.

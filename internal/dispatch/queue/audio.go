@@ -4,12 +4,22 @@ package queue
 // the file. A run of audio therefore follows its video's run to the worker that has those bytes already.
 
 import (
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // rejoinEvery is how many segments of audio pass between two searches for its video, which may have moved.
 const rejoinEvery = 4
+
+// audioDepth is how many segments of audio are made ahead for each of video. Origins pass on no request until
+// fewer than wire.AudioAhead are left, so a large cluster makes more, and hears of one request in six.
+func (q *Queue) audioDepth(a *inbox.Ask) int {
+	if q.large() && a.Need == wire.Nothing {
+		return wire.MaxLookahead
+	}
+	return wire.AudioAhead
+}
 
 // runnerOf is the worker that should go on with a job's run, or nil.
 func (q *Queue) runnerOf(j *job, r run) *worker {

@@ -116,7 +116,7 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 		ahead.due = now
 	}
 	if kind == media.Sound {
-		depth *= wire.AudioAhead
+		depth *= q.audioDepth(a)
 	}
 	further := q.spreadDepth(a)
 	for n := range min(depth+further, wire.MaxLookahead) {
@@ -127,7 +127,7 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 			if n == 0 && kind == media.Sound && w.priority == media.Start { // it is asked for before the picture comes, which would suspend it
 				next.priority, next.due = w.priority, w.due
 			}
-			q.wish(now, inbox.Segment{Key: key, Facts: a.Next}, next)
+			q.wishAhead(now, inbox.Segment{Key: key, Facts: a.Next}, next)
 		}
 		ahead.haste = none
 	}
@@ -217,6 +217,9 @@ func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
 		if s.Plan == nil || q.record(now, s.Key, s.Facts) != nil {
 			return nil
 		}
+		if w.priority.Background() && q.extendedTo(s.Key) != nil {
+			return nil
+		}
 		if _, failed := q.failure(now, s.Key, s.Plan, w.priority.Background()); failed {
 			return nil
 		}
@@ -239,13 +242,17 @@ func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
 // newJob adds the job of a segment. It is queued once it is ranked.
 func (q *Queue) newJob(key media.Key, f inbox.Facts) *job {
 	q.serial++
-	j := &job{key: key, plan: f.Plan, parts: f.Plan.Parts(key), cost: q.costOf(key, f), order: q.serial}
-	j.factor = q.factorOf(trackOf(f.Plan, key))
+	j := new(q.draftJob(key, f))
+	j.order = q.serial
 	if t := q.troubles[j.file()]; t != nil {
 		j.failedOn = slices.Clone(t.unfit)
 	}
 	q.jobs[key] = j
 	return j
+}
+
+func (q *Queue) draftJob(key media.Key, f inbox.Facts) job {
+	return job{key: key, plan: f.Plan, parts: f.Plan.Parts(key), cost: q.costOf(key, f), factor: q.factorOf(trackOf(f.Plan, key))}
 }
 
 // Prewarm queues work of the priority Pinned or Prewarm, most valuable first.

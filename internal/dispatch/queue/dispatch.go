@@ -58,7 +58,7 @@ func (q *Queue) room(w *worker, tier media.Priority) int {
 		tier == media.Pinned && (q.disks.NoRepair.Has(w.id) || w.report.Tight && len(w.leases) >= 2*room): // some wait to be stored
 		return 0
 	case tier != media.Start, len(q.waiting[media.Start]) > len(q.workers): // a lone start had better wait for the first free slot
-		room += q.overcommit(w)
+		room += q.overcommit(w) + q.backlog(w, tier)
 	}
 	for _, load := range w.load[:tier+1] {
 		room -= load

@@ -18,9 +18,10 @@ type lease struct {
 	shared bool      // a helper makes the second part
 	lead   member.ID // if set, this is the helper's lease, and that node gets its part
 
-	oneSlot bool // its parts are made one after the other
-	tier    media.Priority
-	slots   int // what it adds to the worker's load
+	takenOver bool // from an extension, so its run has moved past it already
+	oneSlot   bool // its parts are made one after the other
+	tier      media.Priority
+	slots     int // what it adds to the worker's load
 
 	born, termed, sent     time.Time
 	stuck, hung, waiting   time.Time // since when its worker has said so
@@ -59,7 +60,9 @@ func (q *Queue) add(now time.Time, l *lease, width int) {
 		q.hedges = min(hedgeBurst, q.hedges+hedgeShare)
 	}
 	q.setTerms(now, l, width)
-	q.extendRun(now, j, l.worker)
+	if !l.takenOver {
+		q.extendRun(now, j, l.worker)
+	}
 }
 
 // lastPartMaker is the worker whose decoder reaches the end of the segment.
@@ -106,12 +109,12 @@ func (q *Queue) occupy(l *lease, slots int) {
 
 func (q *Queue) send(now time.Time, l *lease) {
 	j := l.job
-	l.sent = now
 	o := q.orders(l.worker)
 	o.Grants = append(o.Grants, wire.Grant{
 		Key: j.key, Plan: q.planToSend(l), Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, OneSlot: l.oneSlot,
-		Terms: wire.Terms{Priority: j.want.priority, Due: j.want.due.Sub(now), Width: l.width},
+		Terms: wire.Terms{Priority: j.want.priority, Due: j.want.due.Sub(now), Width: l.width}, TakesOver: l.takenOver,
 	})
+	l.sent = now
 }
 
 // release ends a lease, and that of its helper. The caller decides what becomes of the job.

@@ -102,6 +102,9 @@ func (q *Queue) rank(now time.Time, j *job) {
 		q.probe = q.probe || len(q.proposed) == 0
 	}
 	q.recount(j)
+	if old.due.IsZero() && q.takeOver(now, j) {
+		return
+	}
 	q.enqueue(j)
 	for _, l := range j.leases {
 		width := q.widthOf(now, l)

@@ -16,11 +16,13 @@ type Policy struct {
 	Lookahead int
 	// Hedge gives a job that makes no progress to a second worker as well.
 	Hedge bool
+	// LargeFrom is the number of slots from which runs are leased by extensions. See extension.go.
+	LargeFrom int
 }
 
 // DefaultPolicy is the policy that wick runs with.
 func DefaultPolicy() Policy {
-	return Policy{StartTime: 250 * time.Millisecond, Share: true, Lookahead: 1, Hedge: true}
+	return Policy{StartTime: 250 * time.Millisecond, Share: true, Lookahead: 1, Hedge: true, LargeFrom: 4000}
 }
 
 // Time.

@@ -31,11 +31,11 @@ func (b *Batch) Keys() (keys []media.Key) {
 }
 
 type pending struct {
-	job      *job
-	worker   *worker
-	at       time.Time
-	timing   wire.Timing
-	slotTime time.Duration
+	job             *job // nil for a segment of an extension
+	worker          *worker
+	at              time.Time
+	timing          wire.Timing
+	price, slotTime time.Duration
 }
 
 // result takes a worker's claim or failure.
@@ -45,12 +45,18 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 		return
 	}
 	j, w := q.jobs[r.Claim.Key], q.byID[r.From]
-	if j == nil || w == nil {
+	if w == nil {
 		return
 	}
-	l := j.leaseOn(w)
+	var l *lease
+	if j != nil {
+		l = j.leaseOn(w)
+	}
 	switch {
+	case l == nil && r.Extended:
+		q.extensionResult(now, w, &r.Result)
 	case l == nil:
+	case r.Extended && !l.takenOver: // it is older than the lease
 	case r.Failure != nil:
 		q.fail(now, l, r.Plan, *r.Failure, false)
 	case j.expect != nil && j.expect.Digest != r.Claim.Digest:
@@ -62,7 +68,9 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 		if j.craft() == w.struckAt {
 			w.strikes, w.benchings = nil, 0
 		}
-		q.extendRun(now, j, l.lastPartMaker())
+		if !l.takenOver {
+			q.extendRun(now, j, l.lastPartMaker())
+		}
 		q.vacate(l)
 		q.learn(now, j, w, r.Cost)
 		q.claim(now, l, r.Result)
@@ -74,6 +82,7 @@ func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 	j, c := l.job, r.Claim
 	r.Timing.Queue = max(0, now.Sub(j.asked)-r.Timing.Encode-r.Timing.Copy)
 	p := pending{job: j, worker: l.worker, at: now, timing: r.Timing, slotTime: r.SlotTime}
+	p.price = j.plan.Price(j.key.Rendition, j.plan.Segment(j.key.Index))
 	if l.shared {
 		p.slotTime *= 2
 	}
@@ -125,7 +134,10 @@ func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result, after 
 	}
 	for kind, all := range b.pending {
 		for i, p := range all {
-			if q.jobs[p.job.key] != p.job {
+			if p.job == nil && i < len(verdicts[kind]) {
+				q.judgeExtension(now, p, verdicts[kind][i], after[i])
+			}
+			if p.job == nil || q.jobs[p.job.key] != p.job {
 				continue
 			}
 			p.job.claimed = false
@@ -142,17 +154,11 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 	j := p.job
 	switch {
 	case verdict == ledger.Accepted && j.expect == nil:
-		q.effects.Counts.Saved++
-		if j.key.Rendition.Kind() == media.Video {
-			q.effects.Counts.SavedVideo++
-		}
-		q.effects.Counts.Price[j.began] += j.plan.Price(j.key.Rendition, j.plan.Segment(j.key.Index))
-		q.effects.Counts.SlotTime[j.began] += p.slotTime
+		q.effects.Counts.addSaved(j.key, j.began, p)
 	case verdict == ledger.Accepted:
 		q.effects.Counts.Rebuilt++
 	case verdict == ledger.Conflict:
-		q.effects.Counts.Mismatches++
-		q.alarm(p.worker.id, j.key, "its bytes differ from those recorded first")
+		q.conflict(p.worker, j.key)
 	case verdict == ledger.Duplicate, verdict == ledger.Moved:
 	case verdict == ledger.Unknown:
 		q.settle(j, deleted)
@@ -172,9 +178,27 @@ func (q *Queue) judge(now time.Time, p pending, verdict ledger.Verdict, record *
 		q.remove(j)
 		return
 	}
-	q.made.Put(now, j.key, &made{now, record})
+	q.settleSaved(now, p, record)
+}
+
+func (q *Queue) settleSaved(now time.Time, p pending, record *ledger.Record) {
+	q.made.Put(now, p.job.key, &made{now, record})
 	p.timing.Commit = now.Sub(p.at)
-	q.settle(j, wire.Answer{Record: *record, Timing: p.timing})
+	q.settle(p.job, wire.Answer{Record: *record, Timing: p.timing})
+}
+
+func (q *Queue) conflict(w *worker, key media.Key) {
+	q.effects.Counts.Mismatches++
+	q.alarm(w.id, key, "its bytes differ from those recorded first")
+}
+
+func (c *Counts) addSaved(key media.Key, began wire.Class, p pending) {
+	c.Saved++
+	if key.Rendition.Kind() == media.Video {
+		c.SavedVideo++
+	}
+	c.Price[began] += p.price
+	c.SlotTime[began] += p.slotTime
 }
 
 // made is a segment that was recorded lately.

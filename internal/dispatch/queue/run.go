@@ -3,8 +3,8 @@ package queue
 // An encoder that has made a segment keeps its decoder, which then stands at the next one. Any other encoder must
 // decode from the source's last keyframe, and with long GOPs that lead-in costs half as much again.
 //
-// So a track's consecutive segments form a run, which belongs to one worker and books its price there. Each segment
-// is still a job, ranked by its own deadline. The run decides only when and where that job is leased:
+// So a track's consecutive segments form a run, which belongs to one worker and books its price there. A large
+// cluster leases the run itself (extension.go). For a segment that has a job, the run decides when and where it is leased:
 //
 //   - It waits until the segment before it is encoded.
 //   - It then waits for a slot on the run's worker.
@@ -42,6 +42,8 @@ type run struct {
 	ends   time.Time
 	// ahead says that no request had come for its last segment by the time that was encoded.
 	ahead bool
+	// extended is how many of its last segments were leased by extensions.
+	extended uint32
 }
 
 type runs struct {
@@ -137,6 +139,9 @@ func (q *Queue) breakRun(l *lease) {
 
 // planToSend is nil for the first grant of a lease that continues a guest's run. A member may be of the last release.
 func (q *Queue) planToSend(l *lease) *media.Plan {
+	if l.takenOver && l.sent.IsZero() && l.job.want.priority != media.Start {
+		return nil
+	}
 	j, r := l.job, q.runs.at(l.job.key)
 	if r.worker == l.worker && r.plan == j.plan && l.worker.guest() && j.want.priority != media.Start {
 		return nil
@@ -147,12 +152,12 @@ func (q *Queue) planToSend(l *lease) *media.Plan {
 // fitsOneSlot reports whether a new lease has the time to run on one thread, which saves the cost of passing pictures
 // between cores. The segment should still be saved before it is asked for, or a player would think its line slow.
 func (q *Queue) fitsOneSlot(now time.Time, l *lease) bool {
-	j := l.job
+	return l.width <= 1 && q.hasTimeForOneSlot(now, l.job, l.worker) && q.runs.at(l.job.key).ahead
+}
+
+func (q *Queue) hasTimeForOneSlot(now time.Time, j *job, w *worker) bool {
 	unhurried := j.want.priority == media.Lookahead && j.want.due.Sub(now) > media.SegmentLength
-	if !unhurried || l.width > 1 || j.parts == 1 || !q.runs.at(j.key).ahead {
-		return false
-	}
-	return time.Duration(j.parts)*q.encodeTime(j, l.worker, 1) <= slowestRun
+	return unhurried && j.parts > 1 && time.Duration(j.parts)*q.encodeTime(j, w, 1)+2*q.linger(w) <= slowestRun
 }
 
 // booking is the share of a worker's slots that its runs would take, with one more of some price.

@@ -34,6 +34,9 @@ type worker struct {
 	booked time.Duration // the price of a segment of each of its runs
 	line   jobHeap       // jobs of its runs that wait for a slot
 
+	hasRuns  bool // it has had extensions, so its claims need no job
+	extended int  // the part of its load that they make
+
 	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
 	struckAt     craft           // that of the last of those
 	differed     media.TitleID   // the last for which it made wrong bytes
@@ -72,6 +75,8 @@ func (q *Queue) assess(now time.Time, w *worker) {
 	w.usable = willing && now.Sub(w.heard) < suspectAfter && w.fault(now) == ""
 	if w.usable {
 		slots, offers = w.report.Slots, w.report.Builds
+	} else {
+		q.countExtended(w, 0)
 	}
 	if !slices.Equal(offers, w.offers) {
 		for _, build := range w.offers {
@@ -95,7 +100,8 @@ func (q *Queue) reopen(w *worker) {
 	room := w.report.Slots + q.overcommit(w)
 	for tier, load := range w.load {
 		room -= load
-		q.open[tier].set(w.place, w.usable && room > 0 && (media.Priority(tier) != media.Prewarm || !w.report.Tight))
+		tooTight := media.Priority(tier) == media.Prewarm && w.report.Tight
+		q.open[tier].set(w.place, w.usable && room+q.backlog(w, media.Priority(tier)) > 0 && !tooTight)
 	}
 }
 
@@ -119,6 +125,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 		q.heartbeat(w, r)
 	}
 	q.hearErred(w)
+	q.hearRuns(now, w, r.Report)
 	q.assess(now, w)
 	for _, l := range w.leases {
 		stillAcked := l.acked && r.Brief
@@ -181,7 +188,9 @@ func (q *Queue) adopt(now time.Time, w *worker, held wire.Held, facts inbox.Fact
 		o.Releases = append(o.Releases, wire.Release{Key: held.Key, Serial: q.serial})
 		return
 	}
-	q.grant(now, j, w, max(held.Terms.Width, q.widthAlone(now, j, w)))
+	if j.leaseOn(w) == nil { // or else the new job has taken it over
+		q.grant(now, j, w, max(held.Terms.Width, q.widthAlone(now, j, w)))
+	}
 }
 
 // lease is the one on a whole segment, if the worker has it.

@@ -23,6 +23,10 @@ type Orders struct {
 	// Linger, if set, asks the worker to spare a coordinator that has many. A result that is no start's may wait this
 	// long to share a packet, and reports may be brief. Orders wait half as long.
 	Linger time.Duration `cbor:"20,keyasint,omitempty"`
+	// Extensions go only to a worker that takes them. They are obeyed between the releases and the grants.
+	Extensions []Extension `cbor:"4,keyasint,omitempty"`
+	// AdoptsRuns grants anew all that a report's Runs listed.
+	AdoptsRuns bool `cbor:"5,keyasint,omitempty"`
 }
 
 // Grant gives a worker a lease, or changes the terms of one that it holds.
@@ -31,6 +35,8 @@ type Grant struct {
 	Plan   *media.Plan `cbor:"2,keyasint"` // nil stands for that of the segment before
 	Serial Serial      `cbor:"3,keyasint"`
 	Terms  Terms       `cbor:"4,keyasint"`
+	// TakesOver says that the worker had an Extension for the segment, whose result will do.
+	TakesOver bool `cbor:"15,keyasint,omitempty"`
 	// Origin is the node that will serve the segment, and so the best place for its second copy.
 	Origin member.ID `cbor:"5,keyasint,omitempty"`
 	// Shared says that another node makes the second part and will deliver it.
@@ -59,6 +65,10 @@ type Report struct {
 	Tight   bool     `cbor:"7,keyasint,omitempty"` // its disk is too full for prewarm
 	// Brief says that Held lists only the leases that were granted since the last report.
 	Brief bool `cbor:"40,keyasint,omitempty"`
+	// TakesExtensions is set from version 6 on. Extended is the slots that they ask for.
+	TakesExtensions bool  `cbor:"41,keyasint,omitempty"`
+	Extended        int   `cbor:"42,keyasint,omitempty"`
+	Runs            []Run `cbor:"43,keyasint,omitempty"`
 	// Erred says how the node was found to make wrong bytes, if it was.
 	Erred string `cbor:"30,keyasint,omitempty"`
 	// Only a worker that is no member sends Host, the name of its machine, and Presence.
@@ -108,6 +118,11 @@ type Result struct {
 	Timing Timing  `cbor:"4,keyasint"`
 	// SlotTime is what the lease used of this node's slots.
 	SlotTime time.Duration `cbor:"5,keyasint,omitempty"`
+	// Extended says that the segment came with an Extension. Price is then its list price, and
+	// Again says that an earlier coordinator was sent the claim too.
+	Extended bool          `cbor:"6,keyasint,omitempty"`
+	Price    time.Duration `cbor:"7,keyasint,omitempty"`
+	Again    bool          `cbor:"8,keyasint,omitempty"`
 }
 
 // Failure says why a lease gave no segment.

@@ -35,5 +35,5 @@ func (w *Worker) announce(p wire.Presence) {
 func (w *Worker) idle() bool {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	return len(w.tasks) == 0 && len(w.gate.Held(time.Now())) == 0
+	return len(w.tasks) == 0 && w.gate.Idle()
 }

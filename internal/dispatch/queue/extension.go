@@ -1,0 +1,201 @@
+package queue
+
+// A job costs the queue a place in its heaps, a lease, an acknowledgement and a release. One queue can't afford
+// that for every segment of 100,000 viewers, and most segments need no decision: they continue a run.
+//
+// So in a large cluster a segment has a job only if somebody waits for it, or if it begins a run. Any other
+// lookahead extends its run's lease. The worker's gate then ranks it by its deadline, and its claim goes straight
+// into the batch. The queue remembers only how many of the run's last segments were leased so.
+//
+// An extension is only a saving, so nothing repairs one that is lost, fails or comes late. Its viewer asks
+// for the segment within seconds. That opens a job, which takes the work over where it stands.
+//
+// A small cluster has a job for every segment, so that the queue can move work to any slot that comes free.
+
+import (
+	"time"
+
+	"github.com/wick-cluster/wick/internal/dispatch/inbox"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// gateBacklog is how many parts of viewers' runs may wait at a gate for each of its slots, in a large cluster.
+const gateBacklog = 3
+
+func (q *Queue) large() bool { return q.slots >= q.policy.LargeFrom }
+
+// extends reports whether a worker's runs are leased by extensions.
+func (q *Queue) extends(w *worker) bool { return w.report.TakesExtensions && q.large() }
+
+// backlog is how many more parts of a tier may wait at a worker's gate, since it ranks its own runs.
+func (q *Queue) backlog(w *worker, tier media.Priority) int {
+	if tier != media.Playback || !q.extends(w) {
+		return 0
+	}
+	return gateBacklog * w.report.Slots
+}
+
+// wishAhead is wish for lookahead.
+func (q *Queue) wishAhead(now time.Time, s inbox.Segment, w want) {
+	plain := w.priority == media.Lookahead && w.haste == none && !w.spread
+	keepsDecoder := s.Plan != nil && s.Cost.Memory > 0
+	if plain && keepsDecoder && q.large() && q.jobs[s.Key] == nil && q.extend(now, s, w) {
+		return
+	}
+	q.wish(now, s, w)
+}
+
+// extend leases a segment to its run's worker, and reports false if it needs a job.
+func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
+	r := q.runs.at(s.Key)
+	if r.worker == nil && q.extendedTo(s.Key) != nil {
+		return true
+	}
+	j := q.draftJob(s.Key, s.Facts) // only to price and place the segment
+	j.want = w
+	if q.disks.Refusal != "" || q.troubles[j.file()] != nil || q.record(now, s.Key, s.Facts) != nil {
+		return false
+	}
+	before := q.unfinishedBefore(&j)
+	runner := q.extensionWorker(now, &j, r, before)
+	if runner == nil {
+		return false
+	}
+	e := wire.Extension{Span: wire.Span{First: s.Key, Count: 1}, Due: w.due.Sub(now), Width: q.widthAlone(now, &j, runner), Origin: w.origin}
+	if q.encodeTime(&j, runner, e.Width) > slowestRun {
+		return false
+	}
+	e.OneSlot = before == nil && e.Width == 1 && q.hasTimeForOneSlot(now, &j, runner)
+	if runner != r.worker || j.plan != r.plan {
+		e.Plan = j.plan
+	}
+
+	q.extendRun(now, &j, runner)
+	if j.run == nil {
+		return false
+	}
+	j.run.extended, j.run.ends = 1, now.Add(wire.ExtendedFor)
+	if runner == r.worker {
+		j.run.extended += r.extended
+	}
+	q.sendExtension(runner, e)
+	q.effects.Missed = append(q.effects.Missed, s.Key)
+	return true
+}
+
+// extensionWorker is the one that should go on with a run, or nil if a job must find one.
+func (q *Queue) extensionWorker(now time.Time, j *job, r run, before *job) *worker {
+	w := q.runnerOf(j, r)
+	if w == nil || !j.fits(w, nil) || !q.extends(w) {
+		return nil
+	}
+	if j.key.Rendition.Kind() != media.Video {
+		return w
+	}
+	afterStart := before != nil && before.want.priority == media.Start // its last part may be made anywhere
+	if afterStart || q.room(w, media.Playback) <= 0 {
+		return nil
+	}
+	other := q.betterWorker(now, j, r)
+	if other != nil && q.extends(other) {
+		return other
+	}
+	return w
+}
+
+func (q *Queue) sendExtension(w *worker, e wire.Extension) {
+	w.hasRuns = true
+	o := q.orders(w)
+	last := len(o.Extensions) - 1
+	if last >= 0 && o.Extensions[last].Span.Next() == e.Span.First && e.Plan == nil {
+		o.Extensions[last].Span.Count++
+		return
+	}
+	o.Extensions = append(o.Extensions, e)
+}
+
+// extendedTo gives the usable worker that has lately had an extension for a segment, or nil.
+func (q *Queue) extendedTo(key media.Key) *worker {
+	if !q.large() {
+		return nil
+	}
+	for steps := uint32(1); steps <= wire.MaxLookahead; steps++ {
+		r := q.runs.byNext[key.At(key.Index+steps)]
+		if r != nil && r.extended >= steps && r.worker.usable {
+			return r.worker
+		}
+	}
+	return nil
+}
+
+// takeOver leases a new job to the worker that is making its segment already, if one is.
+func (q *Queue) takeOver(now time.Time, j *job) bool {
+	w := q.extendedTo(j.key)
+	if w == nil || j.expect != nil || !j.fits(w, j.failedOn) {
+		return false
+	}
+	q.add(now, &lease{job: j, worker: w, takenOver: true}, q.widthAlone(now, j, w))
+	return true
+}
+
+// hearRuns takes what a report says of extensions: the slots that they ask for, and those of earlier epochs.
+func (q *Queue) hearRuns(now time.Time, w *worker, r *wire.Report) {
+	q.countExtended(w, r.Extended)
+	if len(r.Runs) == 0 || w.fault(now) != "" {
+		return
+	}
+	w.hasRuns, q.orders(w).AdoptsRuns = true, true
+	for _, held := range r.Runs {
+		next := held.Span.Next()
+		if q.runs.byNext[next] != nil {
+			continue
+		}
+		adopted := &run{next: next, worker: w, ends: now.Add(runIdle), extended: held.Span.Count}
+		if next.Rendition.Kind() == media.Video {
+			adopted.price = held.Price
+		}
+		w.booked += adopted.price
+		q.runs.byNext[next] = adopted
+		q.runs.checks = append(q.runs.checks, check{adopted, now.Add(checkRunEvery)})
+	}
+}
+
+// countExtended sets the part of a worker's load that its extensions make.
+func (q *Queue) countExtended(w *worker, slots int) {
+	w.load[media.Playback] += slots - w.extended
+	q.load[media.Playback] += slots - w.extended
+	w.extended = slots
+}
+
+// extensionResult takes the result of a segment on which its worker has no job's lease.
+func (q *Queue) extensionResult(now time.Time, w *worker, r *wire.Result) {
+	if !w.hasRuns || w.fault(now) != "" {
+		return
+	}
+	if r.Failure != nil { // the job that follows may then go anywhere
+		failed := q.runs.byNext[r.Claim.Key.At(r.Claim.Key.Index+1)]
+		if failed != nil && failed.worker == w {
+			q.runs.end(failed)
+		}
+		return
+	}
+	q.batch.Command.Claims = append(q.batch.Command.Claims, r.Claim)
+	q.batch.pending[0] = append(q.batch.pending[0], pending{worker: w, at: now, timing: r.Timing, price: r.Price, slotTime: r.SlotTime})
+}
+
+// judgeExtension takes the ledger's verdict on such a result. Somebody may have begun to wait for it meanwhile.
+func (q *Queue) judgeExtension(now time.Time, p pending, verdict ledger.Verdict, s inbox.Segment) {
+	if verdict == ledger.Conflict {
+		q.conflict(p.worker, s.Key)
+	}
+	if verdict != ledger.Accepted {
+		return
+	}
+	q.effects.Counts.addSaved(s.Key, wire.Lookahead, p)
+	p.job = q.jobs[s.Key]
+	if p.job != nil && p.job.expect == nil && s.Record != nil {
+		q.settleSaved(now, p, s.Record)
+	}
+}
