@@ -51,7 +51,8 @@ type link struct {
 	queuedBytes int
 	draining    bool
 	linger      *time.Timer // set while the queue waits for company
-	current     *stream     // the one to write on, or nil
+	lingerEnds  time.Time
+	current     *stream // the one to write on, or nil
 	streams     []*stream
 	opened      uint64    // streams so far
 	due         time.Time // when the node should have been heard from, if it should
@@ -96,7 +97,11 @@ func (l *link) send(m message, within, patience time.Duration) {
 	case l.draining:
 	case within == 0:
 		l.startDraining()
+	case l.linger != nil && time.Until(l.lingerEnds) > within:
+		l.lingerEnds = time.Now().Add(within)
+		l.linger.Reset(within)
 	case l.linger == nil:
+		l.lingerEnds = time.Now().Add(within)
 		l.linger = time.AfterFunc(within, func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()

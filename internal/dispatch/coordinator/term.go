@@ -15,7 +15,6 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -100,6 +99,9 @@ func (t *term) run() {
 		ended := time.Now()
 		wake.Reset(min(tick.Sub(ended), cmp.Or(effects.Wake, queue.TickEvery)))
 		t.metrics.busy.Add(ended.Sub(now).Seconds())
+		if !round.More {
+			time.Sleep(t.queue.Pause())
+		}
 	}
 }
 
@@ -170,7 +172,7 @@ func (t *term) carryOut(e queue.Effects) {
 		if a.Message.Unrecorded != nil && !t.Ledger.Has(member.Version6) {
 			a.Message.Unrecorded = nil
 		}
-		t.Net.Send(a.To, peer.Answers, wire.Encode(a.Message))
+		send(t.Net, peer.Answers, a)
 	}
 	if batch := e.Commit; batch != nil {
 		t.submit(batch.Command, func(result any, _ error) {
@@ -182,11 +184,7 @@ func (t *term) carryOut(e queue.Effects) {
 		})
 	}
 	for _, o := range e.Orders {
-		if slices.ContainsFunc(o.Message.Grants, func(g wire.Grant) bool { return g.Terms.Priority == media.Start }) {
-			t.Net.Send(o.To, peer.Orders, wire.Encode(o.Message))
-		} else {
-			t.Net.SendWithin(o.To, peer.Orders, wire.Encode(o.Message), o.Message.Linger/2)
-		}
+		send(t.Net, peer.Orders, o)
 	}
 	for _, a := range e.Alarms {
 		if t.unlogged++; a.Benched || t.alarms.Allow() {
@@ -196,6 +194,14 @@ func (t *term) carryOut(e queue.Effects) {
 	}
 	t.feeder.note(&e)
 	t.metrics.add(e.Counts)
+}
+
+func send[M any](net *peer.Network, ch peer.Channel, m queue.Addressed[M]) {
+	if m.Wait == 0 {
+		net.Send(m.To, ch, wire.Encode(m.Message))
+	} else {
+		net.SendWithin(m.To, ch, wire.Encode(m.Message), m.Wait)
+	}
 }
 
 // overview describes every member, including those that have not reported in this epoch.

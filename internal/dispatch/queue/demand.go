@@ -275,7 +275,8 @@ func (q *Queue) PrewarmRoom(priority media.Priority) int {
 func (q *Queue) settle(j *job, a wire.Answer) {
 	a.Key = j.key
 	for _, origin := range j.waiters {
-		q.answer(origin, a)
+		answers := q.answersWithin(origin, q.answerWait(j))
+		answers.Answers = append(answers.Answers, a)
 	}
 	q.remove(j)
 }

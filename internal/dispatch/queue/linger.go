@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 const (
@@ -24,6 +25,45 @@ func (q *Queue) linger(w *worker) time.Duration {
 		return 0
 	}
 	return min(wire.ReportEvery, time.Duration(q.guestCount())*lingerPerGuest)
+}
+
+// waitOf is how long some orders may wait. Most only extend runs, whose viewers will not ask for seconds.
+func waitOf(o *wire.Orders) time.Duration {
+	wait := max(time.Nanosecond, 2*o.Linger)
+	for _, g := range o.Grants {
+		if g.Terms.Priority == media.Start {
+			return 0
+		}
+		if !g.TakesOver {
+			wait = max(time.Nanosecond, o.Linger/2)
+		}
+	}
+	return wait
+}
+
+// lingered is the longest that a lease's grant may have waited.
+func (q *Queue) lingered(l *lease) time.Duration {
+	if l.job.want.priority == media.Start {
+		return 0
+	}
+	return 2 * q.linger(l.worker)
+}
+
+// answerWait is how long the answer for a job may wait, which is not at all unless its viewers have time.
+func (q *Queue) answerWait(j *job) time.Duration {
+	if q.large() && j.want.due.Sub(q.ticked) > slack {
+		return turn
+	}
+	return 0
+}
+
+// Pause is how long the caller should pause after a round that has left nothing waiting. A large cluster
+// has news every few microseconds, and to wake for each costs more than to hear it.
+func (q *Queue) Pause() time.Duration {
+	if q.large() {
+		return 2 * time.Millisecond
+	}
+	return 0
 }
 
 // overcommit is how many parts may wait on a worker. It covers the slots that come free while messages linger,

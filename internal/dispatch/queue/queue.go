@@ -109,6 +109,8 @@ func (e *Effects) Any() bool {
 type Addressed[M any] struct {
 	To      member.ID
 	Message M
+	// Wait is how long it may wait to share a packet. At 0 it goes at once.
+	Wait time.Duration
 }
 
 // Alarm is something that an operator should hear of.
@@ -219,7 +221,9 @@ func (q *Queue) Step(now time.Time) Effects {
 	q.flush(now)
 	effects := q.effects
 	q.effects = Effects{}
-	for _, o := range effects.Orders {
+	for i := range effects.Orders {
+		o := &effects.Orders[i]
+		o.Wait = waitOf(&o.Message)
 		q.byID[o.To].outbox = 0
 	}
 	for _, a := range effects.Answers {
@@ -231,20 +235,25 @@ func (q *Queue) Step(now time.Time) Effects {
 // orders is the message that the next Step will send to a worker.
 func (q *Queue) orders(w *worker) *wire.Orders {
 	if w.outbox == 0 {
-		q.effects.Orders = append(q.effects.Orders, Addressed[wire.Orders]{w.id, wire.Orders{Epoch: q.epoch, Linger: q.linger(w)}})
+		q.effects.Orders = append(q.effects.Orders, Addressed[wire.Orders]{To: w.id, Message: wire.Orders{Epoch: q.epoch, Linger: q.linger(w)}})
 		w.outbox = len(q.effects.Orders)
 	}
 	return &q.effects.Orders[w.outbox-1].Message
 }
 
-// answers is the message that the next Step will send to an origin.
-func (q *Queue) answers(origin member.ID) *wire.Answers {
+// answers is the message that the next Step will send to an origin, at once.
+func (q *Queue) answers(origin member.ID) *wire.Answers { return q.answersWithin(origin, 0) }
+
+// answersWithin is answers for something that may wait.
+func (q *Queue) answersWithin(origin member.ID, wait time.Duration) *wire.Answers {
 	at, ok := q.answering[origin]
 	if !ok {
 		at, q.answering[origin] = len(q.effects.Answers), len(q.effects.Answers)
-		q.effects.Answers = append(q.effects.Answers, Addressed[wire.Answers]{origin, wire.Answers{Epoch: q.epoch}})
+		q.effects.Answers = append(q.effects.Answers, Addressed[wire.Answers]{origin, wire.Answers{Epoch: q.epoch}, wait})
 	}
-	return &q.effects.Answers[at].Message
+	m := &q.effects.Answers[at]
+	m.Wait = min(m.Wait, wait)
+	return &m.Message
 }
 
 func (q *Queue) answer(origin member.ID, a wire.Answer) {

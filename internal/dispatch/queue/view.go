@@ -20,7 +20,7 @@ func (q *Queue) View(now time.Time) wire.View {
 			v.UnderReplicated += h.UnderReplicated
 		}
 	}
-	v.Fleet = q.fleet(now)
+	v.Fleet, v.Large = q.fleet(now), q.large()
 	q.admission.Describe(&v)
 	return v
 }

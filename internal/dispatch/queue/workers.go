@@ -149,7 +149,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 		if mayBeHeldUp {
 			q.progress(now, l, r.Report)
 		}
-		if !l.acked && r.At.Sub(l.sent) >= ackWithin {
+		if !l.acked && r.At.Sub(l.sent) >= ackWithin+q.lingered(l) {
 			q.send(now, l)
 		}
 	}

@@ -28,6 +28,8 @@ type View struct {
 	// Unbooked is each origin's share of the slot time in one segment's length that is left for new viewers.
 	// A coordinator of release 0.4 sends none.
 	Unbooked *time.Duration `cbor:"12,keyasint,omitempty"`
+	// Large asks origins to send once a tick whatever is in no hurry.
+	Large bool `cbor:"40,keyasint,omitempty"`
 	// Unreadable lists titles whose sources keep viewers waiting.
 	Unreadable []media.TitleID `cbor:"20,keyasint,omitempty"`
 	Fleet      Fleet           `cbor:"30,keyasint,omitzero"`

@@ -73,6 +73,7 @@ type Worker struct {
 	to     wire.Addressee
 	// remakes holds those who wait for a segment's bytes.
 	remakes  map[media.Key][]chan<- []byte
+	results  []wire.Result // that linger
 	polling  bool
 	presence wire.Presence
 }
@@ -171,12 +172,17 @@ func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) 
 	leader, epoch := w.Consensus.Leader()
 	w.gate.Observe(epoch) // a new coordinator needs a whole report
 	leader = w.to.Of(now, leader, epoch)
-	m := wire.Uplink{Results: results}
+	w.results = append(w.results, results...)
+	if !report && !hurry && w.gate.Linger() >= wire.ReportEvery { // they go with the next report
+		return
+	}
+	m := wire.Uplink{Results: w.results}
+	w.results = nil
 	if report && w.builds.tested {
 		m.Report = w.report(now)
 	}
 	switch {
-	case leader == member.None, m.Report == nil && len(results) == 0:
+	case leader == member.None, m.Report == nil && len(m.Results) == 0:
 	case hurry, m.Report != nil && w.gate.Linger() > 0: // the report takes along what has lingered
 		w.Net.Send(leader, peer.Uplink, wire.Encode(m))
 	default:

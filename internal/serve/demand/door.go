@@ -118,7 +118,11 @@ func (t *Table) letIn(now time.Time, a wire.Arrival, wake func(wire.Verdict)) {
 	t.admitted.Put(now, a.Title.Base(), now)
 	a.Number = 0
 	t.pending.Arrivals = append(t.pending.Arrivals, a)
-	t.flush(false)
+	if a.Cold { // its first request, at any origin, should not overtake this
+		t.flush(false)
+	} else {
+		t.post(false)
+	}
 	wake(wire.Verdict{Rungs: admission.Whole})
 }
 

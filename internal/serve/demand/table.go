@@ -51,6 +51,7 @@ type Table struct {
 	heard      time.Time    // when that one last spoke
 	confirmed  time.Time    // when a majority last followed a coordinator that hears this node
 	polls      []poll       // oldest first
+	hits       []hit        // oldest first
 	door
 }
 
@@ -107,15 +108,20 @@ func (t *Table) Seen(now time.Time, r Request, s Surroundings) (starts bool) {
 	t.serve(now, r.Key)
 	t.lost -= t.lost / lostMemory
 	// Behind a balancer most hits look like starts. But admission waits only for a ticket's first request.
-	underWay := !r.Admitted.IsZero() && now.Sub(r.Admitted) >= freshTicket
-	mayBeFirst := request.Ask.MayStart() && !underWay
+	mayBeFirst := request.Ask.MayStart() && !r.underWay(now)
 	if mayBeFirst || request.Ask.NearsUnsaved() || request.In > 0 {
 		t.tell(request)
 	}
 	if request.Ask.Ahead&1 != 0 {
-		t.flush(false)
+		t.keepHit(now, request)
+		t.post(false)
 	}
 	return request.Ask.MayStart()
+}
+
+// underWay reports whether a request's ticket is too old for it to be the first.
+func (r *Request) underWay(now time.Time) bool {
+	return !r.Admitted.IsZero() && now.Sub(r.Admitted) >= freshTicket
 }
 
 // tell adds a request to the next message.
@@ -229,15 +235,18 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		t.waits[ask.Key] = append(t.waits[ask.Key], &wait{ask: ask, viewer: request.Viewer, due: due, stated: now})
 	}
 	w := t.waits[ask.Key][at]
+	// Behind a large cluster's balancer nearly every request looks like a start, and few seeks land just after a saved segment.
+	seemsToPlayOn := t.view.Large && follows && r.underWay(now) && !r.Hint.Startup
+	hurry := starts && !seemsToPlayOn
 	switch {
 	case len(w.waiters) == 0:
-		w.unheard = !t.flush(starts) || t.UnconfirmedFor(now) >= outageAfter
+		w.unheard = !t.post(hurry) || t.UnconfirmedFor(now) >= outageAfter
 	case ask.Start == wire.Probes:
 	case w.ask.Start == wire.Probes, w.due.Sub(due) > time.Second, starts && !w.ask.MayStart():
 		w.ask, w.viewer, w.due = ask, request.Viewer, due
-		t.flush(starts)
+		t.post(hurry)
 	case len(w.waiters) == 1: // a second request shows that the first is not only a download's
-		t.flush(starts)
+		t.post(hurry)
 	}
 	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
 	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
@@ -359,7 +368,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 	if newEpoch || now.Sub(t.beat) > wire.DemandEvery-TickEvery/2 {
 		t.beat, t.pending.Sent = now, max(1, now.Sub(t.born))
 	}
-	if t.pending.Sent > 0 || len(t.pending.Asks)+len(t.pending.Requests) > 0 {
+	if t.pending.Sent > 0 || len(t.pending.Asks)+len(t.pending.Requests)+len(t.pending.Arrivals) > 0 {
 		t.flush(hurry)
 	}
 	for _, waiter := range refused {
@@ -385,6 +394,9 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	}
 	if !current {
 		return false
+	}
+	if m.Epoch > t.epoch {
+		t.repeatHits()
 	}
 	t.heard = now
 	for _, h := range m.HoldUps {

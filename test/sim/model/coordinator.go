@@ -1,7 +1,6 @@
 package model
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -157,13 +156,13 @@ func (c *Coordinator) round() {
 
 func (c *Coordinator) carryOut(e *queue.Effects) {
 	for _, a := range e.Answers {
-		c.host.Answer(a.To, a.Message, true)
+		c.host.Answer(a.To, a.Message, a.Wait == 0)
 	}
 	if e.Commit != nil {
 		c.commit(e.Commit)
 	}
 	for _, o := range e.Orders {
-		c.host.Order(o.To, o.Message, slices.ContainsFunc(o.Message.Grants, isStart))
+		c.host.Order(o.To, o.Message, o.Wait == 0)
 	}
 	for _, v := range e.Admitted {
 		c.Planner.Arrived(c.host.Time(), v.Title, v.Rungs)
@@ -175,8 +174,6 @@ func (c *Coordinator) carryOut(e *queue.Effects) {
 		c.Planner.Rest(rest.Title, rest.Until)
 	}
 }
-
-func isStart(g wire.Grant) bool { return g.Terms.Priority == media.Start }
 
 func (c *Coordinator) commit(batch *queue.Batch) {
 	c.host.Commit(batch, func(result *ledger.Result) {
