@@ -26,7 +26,7 @@ func (m *mirror) Send(to member.ID, ch peer.Channel, msg []byte) {
 	m.Network.Send(to, ch, msg)
 	if m.leads.Load() && to == m.liveFollower() {
 		for _, origin := range m.origins {
-			sendLog(m.Network, origin.ID, origin.ID, msg)
+			sendLog(m.Network, origin.ID, msg, isPrompt(origin.ID, msg))
 		}
 	}
 }
@@ -52,12 +52,18 @@ func (m *mirror) Handle(ch peer.Channel, handle func(from member.ID, msg []byte)
 // acknowledgeLog has an origin answer what is copied to it.
 func acknowledgeLog(network *peer.Network) {
 	ack := make([]byte, 32)
-	network.Handle(peer.Raft, func(from member.ID, _ []byte) { sendLog(network, network.Self(), from, ack) })
+	network.Handle(peer.Raft, func(from member.ID, msg []byte) { sendLog(network, from, ack, isPrompt(network.Self(), msg)) })
 }
 
-// sendLog sends a message to or from an origin, as promptly as that origin follows the log.
-func sendLog(network *peer.Network, origin, to member.ID, msg []byte) {
-	if origin%2 == 0 {
+// isPrompt reports whether an origin gets a message at once. One without entries only tells how far the log
+// is committed, which a large cluster learns with the next.
+func isPrompt(origin member.ID, msg []byte) bool {
+	const withoutEntries = 128 // bytes, at most
+	return origin%2 == 0 && len(msg) > withoutEntries
+}
+
+func sendLog(network *peer.Network, to member.ID, msg []byte, prompt bool) {
+	if prompt {
 		network.Send(to, peer.Raft, msg)
 	} else {
 		network.SendWithin(to, peer.Raft, msg, heartbeat)
