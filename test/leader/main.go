@@ -26,7 +26,7 @@ var (
 	titles   = flag.Int("titles", 200_000, "titles in the catalogue")
 	cold     = flag.Float64("cold", 0.36, "share of viewers who watch unsaved titles; the others watch a saved head")
 	gop      = flag.Duration("gop", 10*time.Second, "time between the sources' keyframes")
-	settle   = flag.Duration("settle", 20*time.Second, "time before the first measurement")
+	settle   = flag.Duration("settle", 40*time.Second, "time before the first measurement")
 	window   = flag.Duration("window", 10*time.Second, "length of the first measurement, and of a profile")
 	recovery = flag.Duration("recovery", time.Minute, "length of the measurement after a fault; it should outlast viewers' buffers")
 	faults   = flag.String("faults", "", "any of premiere, coordinator and workers; join with + for at once, with a comma for in turn")

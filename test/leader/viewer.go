@@ -17,7 +17,8 @@ const (
 	download = 100 * time.Millisecond // of a segment
 	// A viewer plays for meanPlay on average. One in three then seeks, and the others make way for a new one.
 	meanPlay = 200 * time.Second
-	// arriveWithin is the time over which the evening's viewers, or a premiere's, come.
+	// The evening's viewers come over seatWithin, and a premiere's over arriveWithin.
+	seatWithin   = 24 * time.Second
 	arriveWithin = 8 * time.Second
 )
 
@@ -49,7 +50,7 @@ func (f *fleet) newViewer(title *media.Title) *viewer {
 // watchAllEvening keeps one seat taken. Its first viewer has a full buffer already, so the peak needs no hour to build up.
 // That viewer states its buffer once, in place of the requests from which the coordinator would have worked it out.
 func (f *fleet) watchAllEvening(ctx context.Context) {
-	time.Sleep(rand.N(arriveWithin))
+	time.Sleep(rand.N(seatWithin))
 	v := f.newViewer(f.pick())
 	v.next, v.dry = rand.N[uint32](segments), time.Now().Add(buffer)
 	v.admitted, v.hint = time.Now().Add(-meanPlay), demand.Hint{Buffer: buffer}

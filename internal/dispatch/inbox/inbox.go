@@ -52,7 +52,8 @@ type Round struct {
 	Polls    []Poll
 	// Booked is what an origin has said of the last coordinator's bookings.
 	Booked float64
-	// Lag is how long the oldest ask or arrival had waited, whether it is in this round or not.
+	// Lag is how long the oldest ask or arrival had waited, whether it is in this round or not. Admission adds it to
+	// the time of a start, so hints are left out: no start waits behind one.
 	Lag time.Duration
 	// More says that some of those are left.
 	More bool
@@ -158,7 +159,10 @@ func (in *Inbox) Take(now time.Time) Round {
 			}
 			// A viewer whom nobody keeps waiting has said something newer by now.
 			stale := a.Need == wire.Nothing && !a.Left && now.Sub(a.At) > media.SegmentLength
-			if r.Lag = max(r.Lag, now.Sub(a.At)); !stale && len(r.Asks) == perRound {
+			if i != hint {
+				r.Lag = max(r.Lag, now.Sub(a.At))
+			}
+			if !stale && len(r.Asks) == perRound {
 				r.More = true
 				break
 			}
