@@ -37,7 +37,7 @@ var plantedBugs = []struct{ name, file, from, to string }{
 	{"viewers are answered before the record", "dispatch/queue/results.go", "j.claimed = true", "j.claimed = true; for _, o := range j.waiters { q.answer(o, wire.Answer{Key: j.key, Record: ledger.Record{Digest: c.Digest}}) }"},
 	{"a commit of unknown fate is awaited for ever", "dispatch/queue/results.go", "p.job.claimed = false", "p.job.claimed = result == nil"},
 	{"an expired lease's job is dropped", "dispatch/queue/hedge.go", "q.enqueue(l.job)", ""},
-	{"a lost grant is not repeated", "dispatch/queue/workers.go", "!l.acked && r.At.Sub(l.sent) >= ackWithin", "false"},
+	{"a lost grant is not repeated", "dispatch/queue/workers.go", "!l.acked && r.At.Sub(l.sent) >= ackWithin+q.lingered(l)", "false"},
 	{"a released lease still counts as load", "dispatch/queue/lease.go", "q.occupy(l, 0)", ""},
 	{"leases expire after 30 s", "dispatch/queue/policy.go", "1500 * time.Millisecond", "30 * time.Second"},
 }

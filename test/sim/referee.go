@@ -277,7 +277,7 @@ func (r *referee) leftover() string {
 		}
 	}
 	for _, p := range w.processes() {
-		if held := p.worker.Gate.Held(p.Time()); len(held) > 0 || len(p.worker.tasks) > 0 {
+		if held := p.worker.Gate.Held(p.Time()); !p.worker.Gate.Idle() || len(p.worker.tasks) > 0 {
 			return fmt.Sprintf("%v holds %v and has %d tasks", p.id, held, len(p.worker.tasks))
 		}
 		if p.ledger.Applied() < r.ledger.Applied() {

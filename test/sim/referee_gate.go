@@ -12,9 +12,11 @@ import (
 
 // gateWatch is the referee's notes on one gate, taken from what goes in and what comes out.
 type gateWatch struct {
-	fence   member.Epoch
-	granted map[grantID]bool
-	begun   map[media.Key]bool // held leases whose first part has run
+	fence    member.Epoch
+	granted  map[grantID]bool
+	extended []media.Key
+	oneSlot  map[media.Key]bool // leases whose parts were to be made one after the other
+	begun    map[media.Key]bool // held leases whose first part has run
 }
 
 type grantID struct {
@@ -23,7 +25,7 @@ type grantID struct {
 }
 
 func newGateWatch() gateWatch {
-	return gateWatch{granted: map[grantID]bool{}, begun: map[media.Key]bool{}}
+	return gateWatch{granted: map[grantID]bool{}, begun: map[media.Key]bool{}, oneSlot: map[media.Key]bool{}}
 }
 
 // ordered watches a gate obey. Orders from a deposed epoch must leave its leases as they were.
@@ -32,14 +34,39 @@ func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 	if watch.fence = max(watch.fence, p.term, orders.Epoch); orders.Epoch == watch.fence {
 		for _, grant := range orders.Grants {
 			watch.granted[grantID{grant.Key, orders.Epoch}] = true
+			watch.oneSlot[grant.Key] = watch.oneSlot[grant.Key] || grant.OneSlot
 			r.noteGrant(grant.Key)
 		}
+		r.extended(watch, orders)
 		obey()
 		return
 	}
 	before := g.Held(p.Time())
 	if obey(); !slices.Equal(before, g.Held(p.Time())) {
 		r.world.fail(fenced, "%v obeyed epoch %d after it knew of %d", p.id, orders.Epoch, watch.fence)
+	}
+}
+
+// extended notes what a gate is granted by extensions, or by their adoption.
+func (r *referee) extended(watch *gateWatch, orders wire.Orders) {
+	stats := &r.world.stats
+	for _, e := range orders.Extensions {
+		stats.Extensions++
+		for key := e.Span.First; key != e.Span.Next(); key.Index++ {
+			watch.granted[grantID{key, orders.Epoch}] = true
+			watch.extended = append(watch.extended, key)
+		}
+	}
+	for _, grant := range orders.Grants {
+		if grant.TakesOver {
+			stats.TakeOvers++
+		}
+	}
+	if orders.AdoptsRuns {
+		stats.AdoptedRuns++
+		for _, key := range watch.extended {
+			watch.granted[grantID{key, orders.Epoch}] = true
+		}
 	}
 }
 
@@ -75,8 +102,10 @@ func (r *referee) scheduled(p *process, e *gate.Effects) {
 		}
 	}
 	for key := range watch.begun {
-		if _, held := priorities[key]; !held {
+		_, held := priorities[key]
+		if !held && !slices.Contains(watch.extended, key) { // an extension is not listed until it is taken over
 			delete(watch.begun, key)
+			delete(watch.oneSlot, key)
 		}
 	}
 	for _, t := range p.worker.tasks {
@@ -86,6 +115,7 @@ func (r *referee) scheduled(p *process, e *gate.Effects) {
 			w.fail(playbackWins, "%v runs %v, a %v lease, as %v", p.id, t.Key, priorities[t.Key], t.Priority)
 		case t.Width > 0 && !forViewer && !t.waiting:
 			background = &t.Key
+		case t.Part > 0 && watch.oneSlot[t.Key]:
 		case t.Width == 0 && forViewer:
 			waiting = &t.Key
 		}

@@ -26,22 +26,31 @@ import (
 
 // Stats counts what happened in a run, which shows that it tested something.
 type Stats struct {
-	Served, Saved, Rebuilt int
-	Encodes, Suspensions   int
-	SharedParts, Hedges    int
-	Abandoned, Waits       int // requests, and parts that waited for their source
-	Elections, Swept       int
-	StaleOrders            int // grants and releases that workers rejected
-	StaleClaims            int // that the ledger rejected
-	StaleRivals            int // those among them whose bytes differed from the recorded ones
-	BadCopies, Conflicts   int
-	LongestWait            time.Duration // of a viewer, not counting time before the faults stopped
+	Served, Saved, Rebuilt             int
+	Encodes, Suspensions               int
+	SharedParts, Hedges                int
+	Abandoned, Waits                   int // requests, and parts that waited for their source
+	Extensions, TakeOvers, AdoptedRuns int // only in a large cluster
+	Elections, Swept                   int
+	StaleOrders                        int // grants and releases that workers rejected
+	StaleClaims                        int // that the ledger rejected
+	StaleRivals                        int // those among them whose bytes differed from the recorded ones
+	BadCopies, Conflicts               int
+	LongestWait                        time.Duration // of a viewer, not counting time before the faults stopped
 }
 
 // Run plays the cluster and the faults that a seed draws, and returns the first broken promise.
 // If trace is not nil, it gets a line for each step.
-func Run(seed uint64, trace io.Writer) (Stats, error) {
+func Run(seed uint64, trace io.Writer) (Stats, error) { return newWorld(seed, trace).run() }
+
+// RunLarge is Run for a cluster that takes itself for large, and so leases runs by extensions.
+func RunLarge(seed uint64, trace io.Writer) (Stats, error) {
 	w := newWorld(seed, trace)
+	w.large = true
+	return w.run()
+}
+
+func (w *world) run() (Stats, error) {
 	err := w.play(func() {
 		if w.chance(0.2) {
 			w.drawOneFault()
@@ -69,6 +78,7 @@ type world struct {
 	random *rand.Rand
 	trace  io.Writer
 	stats  Stats
+	large  bool
 
 	nodes     []*node
 	catalogue []media.Title
@@ -102,16 +112,23 @@ func (w *world) drawSetup() setup {
 	if w.chance(0.3) {
 		s.policy.Lookahead, s.policy.Share, s.policy.Hedge = w.random.IntN(4), w.chance(0.5), w.chance(0.5)
 	}
+	if w.large {
+		s.policy.LargeFrom = pick(w, 1, len(s.slots)*widest*2/3) // the loss of a node may make it small
+	}
 	return s
 }
 
 // found starts the nodes on a log that holds the catalogue.
 func (w *world) found(s setup) {
 	w.setup, w.referee = s, newReferee(w)
+	prefix := "t"
+	if w.large {
+		prefix = model.Decoded
+	}
 	for i := range s.titles {
 		length := time.Duration(s.segments)*media.SegmentLength - w.between(0, media.SegmentLength-time.Second)
 		w.catalogue = append(w.catalogue, media.Title{
-			ID: media.TitleID(fmt.Sprint("t", i)), Popularity: 1 / float64(i+1), Plan: media.StandInPlan(length, media.StandIn{}),
+			ID: media.TitleID(fmt.Sprint(prefix, i)), Popularity: 1 / float64(i+1), Plan: media.StandInPlan(length, media.StandIn{}),
 		})
 	}
 	for i, slots := range s.slots {

@@ -3,10 +3,12 @@ package sim
 import (
 	"bytes"
 	"flag"
+	"io"
 	"os"
 	"reflect"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -22,9 +24,14 @@ var (
 	enough = flag.Uint64("failures", 5, "stop after so many seeds have failed")
 )
 
-func TestSeeds(t *testing.T) {
+func TestSeeds(t *testing.T) { runSeeds(t, Run, *seeds, "Extensions", "TakeOvers", "AdoptedRuns") }
+
+func TestLargeClusterSeeds(t *testing.T) { runSeeds(t, RunLarge, *seeds/3) }
+
+// runSeeds also checks that all that Stats counts has happened, but for some fields.
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (Stats, error), count uint64, rare ...string) {
 	if *replay != 0 {
-		_, err := Run(*replay, os.Stdout)
+		_, err := run(*replay, os.Stdout)
 		require.NoError(t, err)
 		return
 	}
@@ -37,11 +44,11 @@ func TestSeeds(t *testing.T) {
 	)
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
-			for n := next.Add(1) - 1; n < *seeds && failures.Load() < *enough; n = next.Add(1) - 1 {
-				stats, err := Run(*first+n, nil)
+			for n := next.Add(1) - 1; n < count && failures.Load() < *enough; n = next.Add(1) - 1 {
+				stats, err := run(*first+n, nil)
 				if err != nil {
 					failures.Add(1)
-					t.Errorf("seed %d: %v\nreplay: go test ./test/sim -run TestSeeds -seed %[1]d", *first+n, err)
+					t.Errorf("seed %d: %v\nreplay: go test ./test/sim -run %s -seed %[1]d", *first+n, err, t.Name())
 				}
 				mu.Lock()
 				total.add(stats)
@@ -50,11 +57,11 @@ func TestSeeds(t *testing.T) {
 		})
 	}
 	workers.Wait()
-	t.Logf("%d seeds: %+v", *seeds, total)
+	t.Logf("%d seeds: %+v", count, total)
 	if !t.Failed() {
-		for field, count := range reflect.ValueOf(total).Fields() {
-			rare := field.Name == "StaleRivals" || field.Name == "Conflicts" // about one seed in a thousand
-			assert.True(t, rare || count.Int() > 0, "no run had any %s, so that went untested", field.Name)
+		rare = append(rare, "StaleRivals", "Conflicts") // about one seed in a thousand
+		for field, sum := range reflect.ValueOf(total).Fields() {
+			assert.True(t, slices.Contains(rare, field.Name) || sum.Int() > 0, "no run had any %s, so that went untested", field.Name)
 		}
 	}
 }

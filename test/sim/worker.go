@@ -51,6 +51,9 @@ func describe(orders wire.Orders) string {
 	for _, r := range orders.Releases {
 		text += fmt.Sprintf(" release %v #%d;", r.Key, r.Serial)
 	}
+	for _, e := range orders.Extensions {
+		text += fmt.Sprintf(" extend by %d from %v;", e.Span.Count, e.Span.First)
+	}
 	for _, g := range orders.Grants {
 		text += fmt.Sprintf(" grant %v #%d %v width=%d shared=%v for=%v;",
 			g.Key, g.Serial, g.Terms.Priority, g.Terms.Width, g.Shared, g.For)

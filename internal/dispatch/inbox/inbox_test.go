@@ -95,3 +95,12 @@ func TestHeartbeatsTellOfAQueueThatHangsOrALogThatIsStuckButNotOfABacklog(t *tes
 		require.Equal(t, c.pulse.At.Equal(began), in.Hung(now))
 	}
 }
+
+func TestHintsThatWaitAreNoLagSinceStartsOvertakeThem(t *testing.T) {
+	in, hit := newInbox(t), ask(5, wire.Continues)
+	hit.Need, hit.Ahead = wire.Nothing, 1
+	in.Put(began, 1, asks(hit))
+	r := in.Take(began.Add(2 * time.Second))
+	require.Len(t, r.Asks, 1)
+	require.Zero(t, r.Lag)
+}

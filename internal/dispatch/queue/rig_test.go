@@ -96,6 +96,9 @@ type rig struct {
 	widths   []int // of all grants, those of a single part too
 	answers  []queue.Addressed[wire.Answer]
 	counts   queue.Counts
+
+	oldRelease bool // the workers take no extensions
+	extensions []queue.Addressed[wire.Extension]
 }
 
 func newRig(t testing.TB, nodes, slots int) *rig {
@@ -142,6 +145,7 @@ func (r *rig) report() {
 	defer r.reportGuests()
 	for id := member.ID(1); int(id) < len(r.held); id++ {
 		report := wire.Report{Slots: r.slots, Builds: []string{media.StandInBuild, filmBuild}, Fault: r.fault, Tight: r.tight, Holder: wire.Holder{Disk: r.disk}}
+		report.TakesExtensions = !r.oldRelease
 		for _, held := range r.held[id] {
 			report.Held = append(report.Held, held)
 			if r.hung.Has(id) {
@@ -168,6 +172,9 @@ func (r *rig) step() {
 		require.EqualValues(r, epoch, o.Message.Epoch)
 		for _, release := range o.Message.Releases {
 			delete(r.heldBy(o.To), release.Key)
+		}
+		for _, extension := range o.Message.Extensions {
+			r.extensions = append(r.extensions, queue.Addressed[wire.Extension]{To: o.To, Message: extension})
 		}
 		for _, g := range o.Message.Grants {
 			r.widths = append(r.widths, g.Terms.Width)

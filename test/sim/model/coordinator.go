@@ -1,6 +1,7 @@
 package model
 
 import (
+	"strings"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -8,6 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -59,8 +61,19 @@ func NewCoordinator(host CoordinatorHost, l Ledger, config queue.Config) *Coordi
 	now := host.Time()
 	return &Coordinator{
 		Queue: queue.New(now, config), Planner: prewarm.New(now, l),
-		host: host, epoch: config.Epoch, inbox: inbox.New(now, config.Epoch, l, Cost), nextTick: now, busyUntil: now,
+		host: host, epoch: config.Epoch, inbox: inbox.New(now, config.Epoch, l, costWithDecoders), nextTick: now, busyUntil: now,
 	}
+}
+
+// Decoded begins the id of a stand-in title for which the queue makes runs, as if its encoder kept a decoder.
+const Decoded = "decoded"
+
+func costWithDecoders(p encode.Part) encode.Cost {
+	cost := Cost(p)
+	if strings.HasPrefix(string(p.Key.Title), Decoded) {
+		cost.Memory = 1
+	}
+	return cost
 }
 
 // Begin announces the term to the nodes from 1 to count, and runs the first round.
