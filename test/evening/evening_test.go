@@ -197,7 +197,7 @@ func TestCoordinatorWithThriceTooMuchWorkKeepsItsPaceAndRefusesTheRestInTime(t *
 	for _, m := range minutes[4:] {
 		assert.Greater(t, m.Saved, minutes[3].Saved*3/10)
 	}
-	known.Bug(t, func(t require.TestingT) { assert.Zero(t, all.LateSeeks, "late seeks") })
+	assert.Zero(t, all.LateSeeks, "late seeks")
 	known.Bug(t, func(t require.TestingT) { assert.Less(t, all.Stalls(), 0.005) })
 }
 
