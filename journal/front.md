@@ -22,7 +22,7 @@ cache sits between them, and is skipped while it is down. A node that answers th
 
 Without a majority no node is ready, yet saved segments can be served. A second list of the same
 nodes takes the traffic then. A request that moves there has waited 1.3 s already, and a node would
-hold it for as long again as a new one, so the front refuses it itself 2.7 s after it first arrived.
+hold it for as long again as a new one, so the front tells it how long that was.
 
 With three of seven nodes killed at once, a viewer who was watching was refused. Under a consistent
 hash a retry avoids only the last server, so the request went to and fro between two dead ones before
@@ -42,6 +42,14 @@ I first did that only for segments that the node knew to be saved. With every fa
 sent through the front (`RIG_FRONT=1`), warm starts of 1.4 to 2.2 s remained. A node that is cut off
 does not hear of the segments that are saved meanwhile, so it now hands back any. It keeps a
 request once newer word has come, or a cluster that is merely slow would pass requests round.
+
+## Nothing waits inside the cache
+
+A request that was inside nginx when it froze stayed there for 35 s, since HAProxy could not tell that from a cold request that a node rightly holds. Now a node turns back any request from the cache whose segment is not saved, and the outer pass sends it around. Whatever is left takes milliseconds, so 0.7 s of silence means a frozen cache, and that request goes around too.
+
+HAProxy's timeouts belong to a backend and not to a server, so this needs a third pass, `hits`. Ending the sessions when nginx fails its check was the other way. It was not built, because one failed check would cut every reply under way.
+
+A cold segment now costs one more round trip inside the site, and is kept only from its second request on. The cache no longer spends a connection on each request that waits.
 
 ## Caches behind caches
 

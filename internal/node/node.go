@@ -278,7 +278,7 @@ func (n *node) startWork() {
 		Memory: n.encodeMemory(), Unavailable: n.unavailable, Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
 	n.welcomeWorkers(renewer.Flawed)
-	n.demand.Remake = n.worker.Remake
+	n.demand.MakeLocally = n.worker.MakeLocally
 	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
 	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.commit.FinishStaged, n.demand.Run, n.worker.Run, n.mender.Run, n.roster.Run)
 }

@@ -19,3 +19,5 @@
 - **A regression, partly mended:** An independent test of the core, by a model, put two followers of five behind a link that lost 25 to 40% of its packets. As half of the jury they ousted a sound coordinator once in 70 to 100 s, in 5 of 6 runs, and in none of 6 before this fix. Half of the jury now counts only if it is not all on one host, or is on the leader's (`TestTwoJurorsOnOneLossyHostOustNoSoundLeader`). Where each node has a host of its own, as in `TestCoordinatorThatHalfWorks`, nothing changes.
 - **What is left of it:** Two hosts behind one lossy link still oust a sound leader (`TestTwoJurorsBehindOneLossyLinkOustNoSoundLeader`). Their pings show the same as in `TestALeaderThatHalfOfItsJuryCannotReachGivesWay`, where the leader must go, so no rule that decides by 600 ms passes both. No attempt was made to judge by a longer history. A needless election costs about a second, and the old bug refused starts.
 - **On the way:** The new timing led two of the simulation's 3,000 seeds to old mistakes. A gate that was given several events at once could both cancel a task and start it, which no real worker does to it (`TestATaskThatEndsBeforeItsPaceIsTakenGetsNone`). And the referee took a start that waited in line for one that had its slot, because an attempt 12 s earlier had had one.
+
+What is called open above was taken up later: see [health.md](../health.md).

@@ -8,3 +8,5 @@
 - **Cost:** If no room comes, the 503 is 30 s late, and its reason is `timeout`.
 - **Rejected:** Keeping the failure, and having origins ignore it while the view says that the disks are full. The view can clear before the job moves, so viewers would be refused just as room returns.
 - **Still open:** That last 503 (`TestAViewerWhoIsWatchingOutwaitsDisksThatStayFull`). A 200 means that a segment is saved, nothing can be, and fronts and players end a longer wait themselves. No fix is possible within that promise.
+
+What is called open above was taken up later: see [unsaved-bytes.md](../unsaved-bytes.md).

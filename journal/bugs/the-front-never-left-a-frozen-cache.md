@@ -13,3 +13,5 @@
 **Cost.** None measured.
 
 Requests that reach nginx before the check fails still wait 35 s. HAProxy does not retry a session that it ends itself. This is open, and `TestARequestInsideACacheThatFreezesIsAnsweredInTime` shows it. `on-marked-down shutdown-sessions` was considered and not tried: one failed check marks nginx down, as when it has no connection left, and every reply under way would then be cut.
+
+What is called open above was taken up later: see [front.md](../front.md).

@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 	"github.com/wick-cluster/wick/test/rig"
 )
@@ -25,14 +26,24 @@ const (
 	allowedFor = 2 * time.Second
 )
 
+// around is the X-Cache of a reply that did not pass through the cache.
+const around = ""
+
+// awaitRecorded waits until every node knows that a segment is saved, so that none turns it back from the cache.
+func awaitRecorded(t *testing.T, c *rig.Cluster, key media.Key) {
+	for _, n := range c.Nodes {
+		rig.Await(t, n.ID+" has the record", func() bool { return n.Record(key).Saved })
+	}
+}
+
 func TestBehindTheFront(t *testing.T) {
 	c := rig.Up(t, rig.Options{Flags: []string{"--public"}})
 	edge, rungs := startFront(t, c), c.Folder("t00001")
 
 	// Admission sees every viewer.
-	etag := edge.get(title+"master.m3u8", ok, "MISS").Header.Get("ETag")
-	edge.get(title+"master.m3u8", ok, "MISS")
-	edge.get(title+"master.m3u8", ok, "MISS", "If-None-Match", etag) // a new viewer gets a new ticket
+	etag := edge.get(title+"master.m3u8", ok, around).Header.Get("ETag")
+	edge.get(title+"master.m3u8", ok, around)
+	edge.get(title+"master.m3u8", ok, around, "If-None-Match", etag) // a new viewer gets a new ticket
 
 	// Each encoding of a media playlist is kept, and goes only to those who asked for it.
 	zipped := edge.get(rungs+"720p/index.m3u8", ok, "MISS", "Accept-Encoding", "gzip").Body
@@ -47,6 +58,8 @@ func TestBehindTheFront(t *testing.T) {
 
 	// A segment is kept whole, whatever range or CMCD the first player sent.
 	require.Equal(t, edge.get(rungs+"720p/init.mp4", ok, "MISS").Whole(t), edge.get(rungs+"720p/init.mp4", ok, "HIT").Whole(t))
+	edge.get(rungs+"720p/0.m4s", ok, around).Whole(t) // it has to wait for its encode
+	awaitRecorded(t, c, media.Key{Title: "t00001", Rendition: media.R720})
 	edge.get(rungs+"720p/0.m4s?CMCD=su", http.StatusPartialContent, "MISS", "Range", "bytes=0-")
 	kept := edge.get(rungs+"720p/0.m4s", ok, "HIT")
 	require.Equal(t, c.Nodes[0].Get(rungs+"720p/0.m4s").Whole(t), kept.Whole(t))
@@ -58,7 +71,8 @@ func TestBehindTheFront(t *testing.T) {
 	// A 404 ends with the import.
 	edge.get("/titles/new/360p/0.m4s", http.StatusNotFound, "MISS")
 	c.Wick("catalog", "import", c.WriteFile("new.csv", "id,duration\nnew,8\n"))
-	edge.get("/titles/new/360p/0.m4s", ok, "MISS").Whole(t)
+	edge.get("/titles/new/360p/0.m4s", ok, around).Whole(t)
+	awaitRecorded(t, c, media.Key{Title: "new", Rendition: media.R360})
 
 	// An id may be given to other media one day, so nothing is kept under it.
 	edge.get("/titles/new/360p/0.m4s", ok, "MISS").Whole(t)
@@ -109,7 +123,7 @@ func TestBehindTheFront(t *testing.T) {
 
 	c.Nodes[1].Start()
 	c.Coordinator(c.Nodes[:2]...)
-	edge.get(rungs+"720p/90.m4s", ok, "MISS").Whole(t)
+	edge.get(rungs+"720p/90.m4s", ok, around).Whole(t)
 	edge.get(rungs+"720p/0.m4s", ok, "HIT").Whole(t)
 
 	// The third node is still dead, and now the cache too. No viewer notices.
@@ -139,6 +153,8 @@ func TestSignedURLsAreCachedUntilTheyExpire(t *testing.T) {
 	}
 
 	// Two viewers, whose URLs come from different nodes, share the cache.
+	c.Nodes[0].Get(segmentOf(sign(c.Nodes[0], api.SignRequest{}).Path)).Whole(t)
+	awaitRecorded(t, c, media.Key{Title: "t00001", Rendition: media.R360})
 	const year = 365 * 24 * 3600
 	edge.get(segmentOf(sign(c.Nodes[0], api.SignRequest{Window: year}).Path), ok, "MISS")
 	edge.get(segmentOf(sign(c.Nodes[1], api.SignRequest{Window: year}).Path), ok, "HIT").Whole(t)

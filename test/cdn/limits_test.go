@@ -4,6 +4,7 @@ package cdn
 
 import (
 	"fmt"
+	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -74,11 +75,17 @@ func TestAHeadPassesTheCacheAsAHead(t *testing.T) {
 	require.EqualValues(t, reply.ContentLength, edge.awaitKept(path).Size)
 }
 
-// The rig's nginx has 512 connections, and a request that is held takes two.
+// The rig's nginx has 512 connections, and requests whose headers never end take them all.
 func TestACrowdGoesAroundACacheThatHasNoConnectionLeft(t *testing.T) {
 	c := rig.Up(t, rig.Options{Slots: 1, BytesScale: 0.005, Flags: []string{"--public"}})
 	edge, rungs := startFront(t, c), c.Folder("t00001")
 	edge.Get(rungs + "1080p/init.mp4").Whole(t)
+	for range 600 {
+		conn, err := net.Dial("tcp", strings.TrimPrefix(edge.Cache.URL, "http://"))
+		require.NoError(t, err)
+		defer conn.Close()
+		_, _ = conn.Write([]byte("GET /alive HTTP/1.1\r\n")) // nginx closes the last ones
+	}
 	replies := make(chan rig.Reply, 500)
 	for range cap(replies) {
 		go func() { replies <- edge.Get(rungs + "1080p/7.m4s?CMCD=bl%3D20000") }()

@@ -163,7 +163,7 @@ func (n *node) pace(p gate.Pace) {
 // remake has the node make a lost segment for a start of its own.
 func (n *node) remake(r demand.Request, serve func()) {
 	n.remakes[r.Key] = append(n.remakes[r.Key], serve)
-	n.later(0, func(now time.Time) { n.worker.Gate.Remake(now, r.Key, &r.Title.Plan) })
+	n.later(0, func(now time.Time) { n.worker.Gate.MakeLocally(now, r.Key, &r.Title.Plan, media.Start) })
 }
 
 // die sends the viewers who wait here to other nodes.

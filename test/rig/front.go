@@ -125,7 +125,7 @@ func front(t testing.TB, disk string, nodes []*Node, replacements ...string) *Fr
 		text, err := os.ReadFile(filepath.Join(Root(), "deploy", name))
 		require.NoError(t, err)
 		moved := strings.NewReplacer(
-			":443", loopback(port), "127.0.0.1:8080", loopback(port+1), "127.0.0.1:8081", loopback(port+2),
+			":443", loopback(port), "127.0.0.1:8080", loopback(port+1), "127.0.0.1:8081", loopback(port+2), "127.0.0.1:8082", loopback(port+3),
 			"/var/lib/nginx", dir, "/etc/haproxy/wick.pem", CertificateFile(), "user haproxy", "nbthread 2",
 		).Replace(strings.NewReplacer(replacements...).Replace(string(text)))
 		return regexp.MustCompile(`( *server n\d .*\n)+`).ReplaceAllString(moved, servers.String())

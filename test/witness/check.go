@@ -41,6 +41,7 @@ func check(events []*Event) (*verdict, error) {
 	c.revisions()
 	c.readHistories()
 	c.savedSegments()
+	c.unsavedSegments()
 	c.censuses()
 	c.playlists()
 	c.replies()
@@ -56,7 +57,7 @@ func check(events []*Event) (*verdict, error) {
 // claim returns the hash and size that a reply gives a saved segment.
 func claim(e *Event) (hash string, size int, saved bool) {
 	switch {
-	case e.ok() && e.Kind == Segment:
+	case e.ok() && e.Kind == Segment && !e.unsaved():
 		return e.Hash, e.Length, true
 	case e.ok() && e.Kind == Lookup && e.Answer != nil && e.Answer.Saved:
 		return e.Answer.SHA256, e.Answer.Size, true

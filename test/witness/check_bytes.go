@@ -51,6 +51,21 @@ func (c *checker) savedSegments() {
 	}
 }
 
+// unsavedSegments checks that a viewer got unsaved bytes only after a wait, and that they are those that were saved later.
+func (c *checker) unsavedSegments() {
+	for _, e := range c.events {
+		if e.Kind != Segment || !e.ok() || !e.unsaved() {
+			continue
+		}
+		c.measure("unsaved segment", e.Took)
+		c.expect(StaysSaved, e.Took >= unsavedAfter, "%s did not wait for the save", e)
+		h := c.segments[e.Key]
+		if h != nil {
+			c.expect(SameBytes, e.Hash == h.hash, "%s has %.12s unsaved, but %s has %.12s", e, e.Hash, h.proof, h.hash)
+		}
+	}
+}
+
 // spread reports whether these are two members or more, on two hosts. One host will do if it has a
 // majority of the nodes, because only then can it be the only one live when a segment is saved.
 func (c *checker) spread(holders []string) bool {
@@ -148,7 +163,7 @@ func (c *checker) replies() {
 			continue
 		}
 		caching := "immutable"
-		if e.Code >= 400 || redirects(e) || e.ByID {
+		if e.Code >= 400 || redirects(e) || e.ByID || e.unsaved() {
 			caching = "no-store"
 		} else if e.Kind == Master && admitsOrNames(e) {
 			caching = "no-cache"

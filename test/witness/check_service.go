@@ -11,6 +11,7 @@ import (
 const (
 	coldLimit     = 3 * time.Second
 	warmLimit     = time.Second
+	unsavedAfter  = 2 * time.Second
 	takeoverLimit = 60 * time.Second
 	unreadyLimit  = 1300*time.Millisecond + grain
 	leaseLasts    = 25 * time.Second // a node may answer for at least so long after it has lost its majority
@@ -188,7 +189,7 @@ func (c *checker) epochs() {
 func (c *checker) takeovers() {
 	working, lastViewer := make(track, c.ticks), 0
 	for _, e := range c.events {
-		if e.Kind == Segment && e.ok() && c.segments[e.Key].proof == e && e.Header["X-Wick-Start"] == "cold" {
+		if e.Kind == Segment && e.ok() && !e.unsaved() && c.segments[e.Key].proof == e && e.Header["X-Wick-Start"] == "cold" {
 			working[c.at(e.ended())] = true
 		}
 		if e.Kind == Master && !e.Audit {

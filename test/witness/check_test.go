@@ -1,6 +1,8 @@
 package main
 
 import (
+	"cmp"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -274,6 +276,26 @@ func TestEachBreachIsFoundUnderItsPromiseAlone(t *testing.T) {
 			if v := s.check(t); !slices.Equal(v.broken(), []Promise{p}) {
 				t.Errorf("%s, %s: found %q", p, name, v.breaches)
 			}
+		}
+	}
+}
+
+func TestAnUnsavedSegmentMustBeLateUncacheableAndTheSame(t *testing.T) {
+	for want, spoil := range map[Promise]func(*Event){
+		"":         func(*Event) {},
+		StaysSaved: func(e *Event) { e.Took = second },
+		Caching:    func(e *Event) { e.Header["Cache-Control"] = "immutable" },
+		SameBytes:  func(e *Event) { e.Hash, e.Header["ETag"] = "x", `"x"` },
+	} {
+		s := soundStory()
+		e := *s["cold"]
+		e.Began, e.Took, e.Header = 0, unsavedAfter, maps.Clone(e.Header)
+		e.Header["X-Wick-Saved"], e.Header["Cache-Control"] = "no", "no-store"
+		spoil(&e)
+		s["served unsaved"] = &e
+		broken := s.check(t).broken()
+		if len(broken) > 1 || cmp.Or(broken...) != want {
+			t.Errorf("found %q, and not %q", broken, want)
 		}
 	}
 }

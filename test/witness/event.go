@@ -109,6 +109,9 @@ func (e *Event) ended() Time { return e.Sent + e.Took }
 // ok reports a whole reply with status 200.
 func (e *Event) ok() bool { return e.Code == 200 && e.Err == "" }
 
+// unsaved reports a reply that says that its segment is not saved.
+func (e *Event) unsaved() bool { return e.Header["X-Wick-Saved"] == "no" }
+
 func stamp(t Time) string { return time.Unix(0, int64(t)).UTC().Format("15:04:05.000") }
 
 func (e *Event) String() string {

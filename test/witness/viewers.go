@@ -273,6 +273,9 @@ func (p *player) fetch(s spot, began Time) []byte {
 	if !e.ok() {
 		return nil
 	}
+	if e.unsaved() { // the audit and the requests for parts are for saved segments
+		return nil
+	}
 	p.remember(s)
 	return body
 }

@@ -192,7 +192,7 @@ func TestPartThatAloneNeedsMoreMemoryStillRuns(t *testing.T) {
 func TestRemakeGoesBeforeAColdStart(t *testing.T) {
 	g := newGate(16)
 	obey(t, g, 1, grant(0, 1, urgent(8)))
-	g.Remake(start.Add(100*time.Millisecond), key(1), &plan)
+	g.MakeLocally(start.Add(100*time.Millisecond), key(1), &plan, media.Start)
 	require.Equal(t, [][3]int{{0, 0, 0}, {0, 1, 0}, {1, 0, 8}, {1, 1, 8}}, widths(g.Effects()))
 }
 

@@ -20,8 +20,6 @@ const (
 	partnerGrace = 80 * time.Millisecond
 	// maxPartnerLag bounds how much later the other part is due, so that a start outlives the loss of its maker.
 	maxPartnerLag = 500 * time.Millisecond
-	// maxRemakes is how many remakes fit in a warm start's time. The coordinator finds other nodes for more.
-	maxRemakes = 2
 )
 
 // A lease is encoding until its parts are done, then saving, then holds its result until released.
@@ -138,34 +136,6 @@ func (g *Gate) add(now time.Time, grant wire.Grant) *lease {
 	l.cost = g.Cost(encode.Part{Plan: grant.Plan, Key: grant.Key})
 	g.leases = append(g.leases, l)
 	return l
-}
-
-// Remake encodes a saved segment for a viewer of this node who is starting. That needs no lease, since
-// the recorded hash decides whether the bytes are right. A lease that comes meanwhile takes the work over.
-func (g *Gate) Remake(now time.Time, key media.Key, plan *media.Plan) {
-	remakes := 0
-	for _, l := range g.leases {
-		if l.local {
-			remakes++
-		}
-	}
-	if g.find(key) != nil || remakes >= maxRemakes {
-		return
-	}
-	g.settle(now)
-	l := g.add(now, wire.Grant{Key: key, Plan: plan, Terms: wire.Terms{Priority: media.Start, Width: media.MaxWidth}})
-	l.local, l.due = true, now.Add(-wire.WarmLead)
-	l.makeAll()
-	g.schedule(now)
-}
-
-// Forgo drops a remake that no viewer waits for any more.
-func (g *Gate) Forgo(now time.Time, key media.Key) {
-	if l := g.find(key); l != nil && l.local {
-		g.settle(now)
-		g.drop(l)
-		g.schedule(now)
-	}
 }
 
 // Encoded takes the output of a part.

@@ -35,7 +35,9 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 	}
 	answers := q.answers(a.From)
 	answers.HoldUps = append(answers.HoldUps, wire.HoldUp{Key: j.key, Ago: steady})
-	if a.Start != wire.Continues && (a.Follows || q.followsRequest(now, j)) {
+	follows := a.Start == wire.Continues || a.Follows || q.followsRequest(now, j)
+	follows = q.followsUnsaved(now, j, follows) || follows
+	if follows && a.Start != wire.Continues {
 		answers.Follow = append(answers.Follow, j.key)
 	}
 }

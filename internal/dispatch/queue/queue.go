@@ -45,6 +45,8 @@ type Queue struct {
 	queued  [media.Prewarm + 1]int // in either, by priority
 	swept   int                    // the place in the heap of playback that was last looked at
 	made    fading.Map[media.Key, *made]
+	// watchedUnsaved has the segments that viewers have played on to while the disks took none.
+	watchedUnsaved fading.Map[media.Key, struct{}]
 
 	runs      runs
 	following jobHeap // wait for the segment before them

@@ -83,6 +83,7 @@ func failureOf(err error) wire.Failure {
 // failed gives up a lease. The coordinator, which can tell a repeat from news, logs it as an error.
 func (w *Worker) failed(now time.Time, task gate.TaskID, key media.Key, f wire.Failure) {
 	w.Log.Debug("could not make a segment", "segment", key, "error", f.Reason)
+	w.giveUpLocal(key)
 	w.gate.Failed(now, task, f)
 }
 
@@ -92,7 +93,7 @@ func (w *Worker) save(s gate.Save) {
 		w.event(func(now time.Time) { w.failed(now, s.Task, s.Key, failureOf(err)) })
 		return
 	}
-	w.handOver(s.Key, body)
+	w.handOver(s.Key, body, s.Helped)
 	if s.Local {
 		return
 	}

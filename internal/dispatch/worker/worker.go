@@ -66,21 +66,20 @@ type Worker struct {
 	stop    context.CancelFunc
 	encodes prometheus.Counter
 
-	mu     sync.Mutex
-	gate   *gate.Gate
-	tasks  map[gate.TaskID]encode.Task
-	builds builds
-	to     wire.Addressee
-	// remakes holds those who wait for a segment's bytes.
-	remakes  map[media.Key][]chan<- []byte
+	mu       sync.Mutex
+	gate     *gate.Gate
+	tasks    map[gate.TaskID]encode.Task
+	builds   builds
+	to       wire.Addressee
 	results  []wire.Result // that linger
+	local    map[media.Key]*localWait
 	polling  bool
 	presence wire.Presence
 }
 
 // New returns a worker, which takes leases once Run is called.
 func New(c Config) *Worker {
-	w := &Worker{Config: c, tasks: map[gate.TaskID]encode.Task{}, remakes: map[media.Key][]chan<- []byte{}}
+	w := &Worker{Config: c, tasks: map[gate.TaskID]encode.Task{}, local: map[media.Key]*localWait{}}
 	w.gate = gate.New(gate.Config{Slots: c.Slots, Memory: c.Memory, Cost: c.Encoder.Cost, Uncallable: c.Net.Self().Role() == member.RoleWorker})
 	w.ctx, w.stop = context.WithCancel(context.Background())
 	w.register()
@@ -122,6 +121,7 @@ func (w *Worker) tick() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	now := time.Now()
+	w.resumeLocal(now)
 	w.poll(now)
 	effects := w.gate.Effects()
 	w.carryOut(now, effects)

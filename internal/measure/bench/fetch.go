@@ -63,6 +63,7 @@ type reply struct {
 	size     int64
 	body     []byte
 	cold     bool
+	unsaved  bool
 	timing   record.Timing
 }
 
@@ -243,6 +244,8 @@ func (l *lane) readSegment(q request, resp *http.Response) (r reply, err error) 
 	if etag := resp.Header.Get("Etag"); etag != `"`+r.digest.String()+`"` {
 		return r, l.fault(record.WrongBody, q.path, fmt.Sprintf("%d bytes hash to %s, and the ETag is %.70s", r.size, r.digest, etag))
 	}
+	// A reply that a cache may keep is held to the promises of a saved one, whatever it says.
+	r.unsaved = resp.Header.Get("X-Wick-Saved") == "no" && strings.Contains(resp.Header.Get("Cache-Control"), "no-store")
 	r.cold = resp.Header.Get("X-Wick-Start") != "warm"
 	if timing := resp.Header.Get("Server-Timing"); r.cold || strings.Contains(timing, "encode") { // a saved segment may be encoded again
 		r.timing = parseTiming(timing)

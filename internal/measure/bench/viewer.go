@@ -332,7 +332,9 @@ func (l *lane) fetch(ctx context.Context, t playlist.Track, cmcd string) (got ar
 		Body: record.FingerprintOf(got.digest), Size: uint32(got.size), Millis: uint32(got.length.Milliseconds()),
 		Asked: l.log.at(l.asked), Wait: record.TimeOf(time.Since(l.asked)), Cold: got.cold, Node: l.node.number,
 	}
-	if l.log.segment(s) && got.cold {
+	if got.unsaved {
+		l.log.write(func(r *record.Record) { r.Unsaved = append(r.Unsaved, s) })
+	} else if l.log.segment(s) && got.cold {
 		l.watcher.probe(s.Key, l.node)
 	}
 	return got, nil

@@ -71,7 +71,7 @@ func (j *judge) catalogue() {
 			j.violate(SavedForever, "%s served %s at %s, while it was withdrawn or deleted", j.node(node), key, from)
 		}
 	}
-	for _, s := range j.rec.Segments {
+	for _, s := range slices.Concat(j.rec.Segments, j.rec.Unsaved) {
 		served(s.Key, s.Node, s.Asked, s.Served())
 	}
 	for _, s := range j.rec.Starts {

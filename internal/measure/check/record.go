@@ -30,6 +30,7 @@ func Record(rec *record.Record, opts Options) *Result {
 func (j *judge) record() {
 	rec := j.rec
 	j.bodies()
+	j.unsaved()
 	for _, p := range rec.Probes {
 		if j.namesItsRevision(p.Key, p.At) {
 			j.ledgerEntry(p)

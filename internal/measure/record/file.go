@@ -101,6 +101,9 @@ func (r *Record) inRange() bool {
 	for _, s := range r.Segments {
 		see(s.Node, s.Key.Rendition, true)
 	}
+	for _, s := range r.Unsaved {
+		see(s.Node, s.Key.Rendition, true)
+	}
 	for _, d := range r.Documents {
 		see(d.Node, d.Rendition, d.Kind <= Init)
 	}

@@ -39,6 +39,7 @@ func Merge(parts ...*Record) (*Record, error) {
 func (r *Record) add(p *Record) {
 	r.Starts = append(r.Starts, p.Starts...)
 	r.Segments = append(r.Segments, p.Segments...)
+	r.Unsaved = append(r.Unsaved, p.Unsaved...)
 	r.Documents = append(r.Documents, p.Documents...)
 	r.Faults = append(r.Faults, p.Faults...)
 	r.Probes = append(r.Probes, p.Probes...)
@@ -87,6 +88,7 @@ func (r *Record) sort() {
 		return a.Key == b.Key && a.Body == b.Body && a.Size == b.Size
 	})
 	sortBy(r.Starts, func(s Start) Time { return s.Began })
+	sortBy(r.Unsaved, func(s Segment) Time { return s.Asked })
 	sortBy(r.Documents, func(d Document) Time { return d.Seen })
 	sortBy(r.Faults, func(f Fault) Time { return f.At })
 	sortBy(r.Probes, func(p Probe) Time { return p.At })

@@ -51,6 +51,7 @@ type Record struct {
 	Run       Run
 	Starts    []Start
 	Segments  []Segment
+	Unsaved   []Segment `cbor:",omitempty"` // every reply that was marked so; Segments has the others
 	Documents []Document
 	Faults    []Fault
 	Probes    []Probe

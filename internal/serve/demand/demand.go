@@ -64,13 +64,15 @@ type Visitor struct {
 	Had    int           // the tiers of the ticket with which it returns
 }
 
-// Outcome is a saved segment. Beside an error, only Start is set.
+// Outcome is a segment that can be served. Beside an error, only Start is set.
 type Outcome struct {
 	Record ledger.Record
 	Warm   bool // it was saved before the request came
 	Start  bool // the request began playback, as far as this node can tell
 	Timing wire.Timing
-	Bytes  []byte // of a segment that was rebuilt on this node, in place of a record
+	Bytes  []byte // of a segment that this node has made
+	// Unsaved says that no ledger has the record yet, and that none may ever.
+	Unsaved bool
 }
 
 // Ledger is what the client reads of this node's copy of the replicated state.
@@ -90,9 +92,9 @@ type Config struct {
 	Net       *peer.Network
 	Consensus Leadership
 	Ledger    Ledger
-	// Remake, if set, begins a rebuild on this node ahead of its lease, as worker.Worker.Remake does.
-	Remake func(context.Context, *media.Plan, media.Key) <-chan []byte
-	Log    *slog.Logger
+	// MakeLocally, if set, is worker.Worker.MakeLocally.
+	MakeLocally func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte
+	Log         *slog.Logger
 }
 
 // Client runs a Table for one node's viewers, on the network and the clock.
@@ -143,6 +145,7 @@ func (c *Client) tick(now time.Time) {
 			c.table.Reconnected()
 		}
 	}
+	c.table.SetMembers(c.Net.Self(), len(c.Net.Members()))
 	c.table.Tick(now)
 }
 
@@ -180,11 +183,36 @@ func (c *Client) Seen(r Request) (starts bool) {
 	return starts
 }
 
-// Await returns once a segment that this node's ledger lacks is saved.
+// Await returns once a segment that this node's ledger lacks is saved, or may be served unsaved.
 // Its errors are ErrNoMajority, ErrNoWorker, ErrHeldUp, ErrEncoding, *FailedError and that of ctx.
 func (c *Client) Await(ctx context.Context, r Request) (Outcome, error) {
+	ctx, end := context.WithCancel(ctx)
+	defer end()
 	around := Around(c.Ledger, r, true)
-	return c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter { return c.table.Await(now, r, around, wake) })
+	return c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter {
+		waiter := c.table.Await(now, r, around, wake)
+		waiter.makeLocally = c.localEncode(ctx, r, media.Playback, func(made Outcome) {
+			c.locked(func(now time.Time) { c.table.Made(now, waiter, made) })
+		})
+		return waiter
+	})
+}
+
+// localEncode gives a function whose first call has this node begin to make a request's segment, or nil if it makes none.
+func (c *Client) localEncode(ctx context.Context, r Request, p media.Priority, done func(Outcome)) (begin func()) {
+	if c.MakeLocally == nil {
+		return nil
+	}
+	encode := func() {
+		began := time.Now()
+		select {
+		case bytes := <-c.MakeLocally(ctx, &r.Title.Plan, r.Key, p):
+			record := ledger.Record{Digest: media.Sum(bytes), Size: uint32(len(bytes))}
+			done(Outcome{Record: record, Bytes: bytes, Timing: wire.Timing{Encode: time.Since(began)}})
+		case <-ctx.Done():
+		}
+	}
+	return sync.OnceFunc(func() { go encode() })
 }
 
 // Rebuild returns once a saved segment has other holders than those that failed, or fresh copies.
@@ -192,28 +220,29 @@ func (c *Client) Await(ctx context.Context, r Request) (Outcome, error) {
 //
 // The coordinator may be one of the holders, so a start waits for neither the lease nor the commit:
 // this node begins the job at once, and the recorded hash decides whether its bytes are right.
+// It does the same for a viewer who is watching, while the cluster can't save.
 func (c *Client) Rebuild(ctx context.Context, r Request, failed ledger.Record, p media.Priority) (Outcome, error) {
 	ctx, end := context.WithCancel(ctx)
 	defer end()
-	own := make(chan Outcome, 1)
+	own := make(chan Outcome, 2)
+	check := func(made Outcome) {
+		if made.Record.Digest == failed.Digest {
+			own <- made
+			end()
+		}
+	}
 	var rare bool
 	c.locked(func(time.Time) { rare = c.table.MayRemake() })
-	if p == media.Start && c.Remake != nil && rare {
-		began, made := time.Now(), c.Remake(ctx, &r.Title.Plan, r.Key)
-		go func() {
-			select {
-			case bytes := <-made:
-				if media.Sum(bytes) == failed.Digest {
-					own <- Outcome{Bytes: bytes, Timing: wire.Timing{Encode: time.Since(began)}}
-					end()
-				}
-			case <-ctx.Done():
-			}
-		}()
+	if p == media.Start && c.MakeLocally != nil && rare {
+		c.localEncode(ctx, r, media.Start, check)()
 	}
 	around := Around(c.Ledger, r, true)
 	outcome, err := c.wait(ctx, func(now time.Time, wake func(Outcome, error)) *Waiter {
-		return c.table.Rebuild(now, r, around, failed, p, wake)
+		waiter := c.table.Rebuild(now, r, around, failed, p, wake)
+		if !p.Background() {
+			waiter.makeLocally = c.localEncode(ctx, r, media.Playback, check)
+		}
+		return waiter
 	})
 	if len(own) > 0 {
 		return <-own, nil

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/storage/room"
@@ -95,7 +94,7 @@ func TestStartIsRebuiltWithoutACoordinatorIfTheBytesAreRight(t *testing.T) {
 		r.leader.Store(0)
 		lost.Digest = media.Sum([]byte("right"))
 		for bytes, want := range map[string]error{"right": nil, "wrong": demand.ErrNoMajority} {
-			r.Remake = func(context.Context, *media.Plan, media.Key) <-chan []byte {
+			r.MakeLocally = func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte {
 				made := make(chan []byte, 1)
 				made <- []byte(bytes)
 				return made
@@ -163,11 +162,6 @@ func TestABareMajorityWithOneSlowNodeRefusesNobodyWhoIsWatching(t *testing.T) {
 	require.Equal(t, demand.RefuseAfter, refusedAfter(t, true, 750*time.Millisecond, time.Hour), "any other majority is gone")
 	require.Equal(t, 6500*time.Millisecond, refusedAfter(t, true, 5*time.Second, time.Hour), "the bare one is gone")
 	require.Equal(t, 6500*time.Millisecond, refusedAfter(t, true, time.Hour, time.Hour), "the coordinator stays, with a majority that can't write")
-}
-
-func TestAWatcherIsRefusedInTimeOnceABareMajorityIsLost(t *testing.T) {
-	after := refusedAfter(t, true, 5*time.Second, time.Hour)
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, demand.RefuseAfter, after) })
 }
 
 // refusedAfter gives the time at which a request is refused, if it is, by a coordinator that stays for a while, and is confirmed now and then.

@@ -38,14 +38,3 @@ func TestASeekToJustAfterASavedSegmentIsRefusedInTime(t *testing.T) {
 		require.True(t, answeredInTime(demand.Hint{}, demand.Surroundings{Follows: true}, standsStill))
 	})
 }
-
-// The node that loses packets hears no coordinator for a while, and so can't tell that from an outage.
-func TestAViewerAtTheSlowNodeOfABareMajorityIsNotRefused(t *testing.T) {
-	p, r := newPorch(wire.View{}), request()
-	r.Arrived, r.Hint.Buffer = p.now, 20*time.Second
-	var got error
-	p.Await(p.now, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { got = err })
-	p.pass(time.Second)
-	p.Tick(p.now.Add(2 * time.Second))
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, got) })
-}

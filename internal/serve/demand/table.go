@@ -41,6 +41,9 @@ type Table struct {
 	// send reports false if there is no coordinator. What matters is restated later.
 	send func(d *wire.Demand, hurry bool) bool
 
+	self    member.ID
+	members int
+
 	born, beat time.Time
 	served     fading.Map[media.Key, int] // requests that have not been continued
 	playheads  playhead.Table
@@ -69,6 +72,9 @@ type wait struct {
 	told    time.Time
 	heldUp  time.Time // when the segment's job last was
 	failure error     // which may pass
+
+	unrecorded  *ledger.Record // the segment as it will be recorded, if it waits for its commit
+	madeLocally bool           // this node has begun to make it
 }
 
 // restatedEvery is longer for a viewer who has time. On a busy cluster most of those wait for each segment.
@@ -91,6 +97,12 @@ type Waiter struct {
 	arrived  time.Time
 	joined   time.Time // later, if it was in line for its address's allowance or looked for a copy
 	wake     func(Outcome, error)
+
+	// These are for unsaved bytes. A request gets none unless makeLocally is set, which leads to Table.Made.
+	makeLocally   func()
+	made          Outcome
+	came          time.Time // as arrived, but without the time at the door
+	mayHavePlayed bool      // its ticket is old enough for it to have had such bytes before
 }
 
 // newcomer reports whether a request is known to begin playback, and so may be refused.
@@ -251,6 +263,7 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 	justServed, _ := t.served.Get(now, r.Key.At(r.Key.Index-1))
 	declared := r.Hint.Startup && !r.Hint.Starved && justServed == 0
 	waiter := &Waiter{Starts: starts, declared: declared, follows: follows, skips: r.Hint.Skips, probes: r.Hint.Probe, viewer: request.Viewer, wait: w, arrived: r.Arrived.Add(-timeLostAtTheDoor(r)), joined: now, wake: wake}
+	waiter.came, waiter.mayHavePlayed = r.Arrived, r.Viewer != 0 && r.Arrived.Sub(r.Admitted) >= UnsavedAfter
 	w.waiters = append(w.waiters, waiter)
 	return waiter
 }
@@ -312,7 +325,7 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 	switch {
 	case late < 0:
 		return nil
-	case unconfirmed >= slowestMajority, unconfirmed >= outageAfter && (unwatched || now.Sub(t.heard) >= outageAfter):
+	case unconfirmed >= outageAfter && unwatched, unconfirmed >= outageAfter && !t.epochStands(now):
 		return ErrNoMajority
 	case told && w.failure != nil:
 		return w.failure
@@ -344,7 +357,11 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 	var refused []*Waiter
 	hurry := newEpoch
 	for _, key := range slices.SortedFunc(maps.Keys(t.waits), media.Key.Compare) {
-		for _, w := range t.waits[key] {
+		for _, w := range slices.Clone(t.waits[key]) {
+			askHowItStands := t.relieve(now, w)
+			if len(w.waiters) == 0 {
+				continue
+			}
 			lastCall := false
 			for _, waiter := range w.waiters {
 				if t.refusal(now, waiter) != nil {
@@ -352,7 +369,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 				}
 				lastCall = lastCall || w.stated.Before(waiter.lastCall()) && !now.Before(waiter.lastCall())
 			}
-			if newEpoch || lastCall || w.failure != nil || now.Sub(w.stated) >= w.restatedEvery(now) {
+			if newEpoch || lastCall || askHowItStands || w.failure != nil || now.Sub(w.stated) >= w.restatedEvery(now) {
 				ask := w.ask
 				ask.Again, ask.Due = true, max(0, w.due.Sub(now))
 				t.tell(wire.Request{Viewer: w.viewer, Ask: ask})
@@ -416,6 +433,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	}
 	t.hearVerdicts(now, m.Verdicts)
 	t.hearCaps(m.Caps)
+	t.hearUnrecorded(m.Unrecorded)
 	if m.Epoch > t.epoch {
 		t.epoch, t.pending.Booked = m.Epoch, t.view.Booked
 		t.restate(now, true)

@@ -28,7 +28,7 @@ var (
 	whichSite  = []string{"Origin"}
 	granted    = []string{"true"}
 	whoIsAsker = []string{"Origin, Referer, Sec-Fetch-Site"}
-	exposed    = []string{"CMSD-Dynamic, Content-Range, ETag, Link, Retry-After, Server-Timing, X-Wick-Revision, X-Wick-Start, X-Wick-Ticket"}
+	exposed    = []string{"CMSD-Dynamic, Content-Range, ETag, Link, Retry-After, Server-Timing, X-Wick-Revision, X-Wick-Saved, X-Wick-Start, X-Wick-Ticket"}
 )
 
 // shareWith lets a player on a page of this origin read the reply.

@@ -41,6 +41,8 @@ type world struct {
 	fetchTime  time.Duration
 	lookUpTime time.Duration // if set, a segment that this node lacks turns out to be saved after this long
 	noMajority bool
+	trickles   bool            // a slow read makes progress all the time
+	unsaved    *demand.Outcome // what a request for a cold segment gets, if set
 	refusal    wire.Refusal
 	rungsCut   int
 	lite       bool
@@ -211,6 +213,9 @@ func (w *world) Await(ctx context.Context, r demand.Request) (demand.Outcome, er
 		time.Sleep(demand.RefuseAfter)
 		return demand.Outcome{}, demand.ErrEncoding
 	}
+	if w.unsaved != nil {
+		return *w.unsaved, pause(ctx, demand.UnsavedAfter)
+	}
 	if w.lookUpTime > 0 {
 		return demand.Outcome{Record: w.save(r.Key, 1), Start: r.Hint.Startup}, pause(ctx, w.lookUpTime)
 	}
@@ -254,7 +259,7 @@ func (w *world) Read(ctx context.Context, key media.Key, record ledger.Record, s
 	if record.Holders[0] == w.down {
 		wait += w.silence
 	}
-	if wait > stuckAfter {
+	if wait > stuckAfter && !w.trickles {
 		_ = pause(ctx, stuckAfter)
 		stuck()
 		wait -= stuckAfter

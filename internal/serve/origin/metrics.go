@@ -15,6 +15,7 @@ type metrics struct {
 	segments, starts map[bool]prometheus.Observer
 	abandoned        prometheus.Counter
 	capped           prometheus.Counter
+	unsaved          prometheus.Counter
 	waiting          prometheus.Gauge
 	refusals         *prometheus.CounterVec
 	admitted         []prometheus.Counter // by the top rung of the viewer's ladder
@@ -35,6 +36,9 @@ func newMetrics(registry prometheus.Registerer) *metrics {
 		}),
 		capped: factory.NewCounter(prometheus.CounterOpts{
 			Name: "wick_origin_capped_polls_total", Help: "Answers that held a player to a lower rung. Each such player asks every 4 s.",
+		}),
+		unsaved: factory.NewCounter(prometheus.CounterOpts{
+			Name: "wick_origin_unsaved_total", Help: "Segments that viewers got unsaved, since the disks were full or the majority was slow.",
 		}),
 		waiting: factory.NewGauge(prometheus.GaugeOpts{
 			Name: "wick_origin_waiting_requests", Help: "Requests that wait for an encode.",

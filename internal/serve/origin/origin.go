@@ -1,7 +1,7 @@
 // Package origin answers viewers: playlists at once, and segments as soon as they are saved.
 //
 // It keeps four rules. It answers only while its node holds a read lease. A segment's reply
-// starts only when the whole body is in hand and matches the ledger's hash. A 404 is given only by
+// starts only when the whole body is in hand and matches the ledger's hash, if there is one. A 404 is given only by
 // a node that knows it is current. And once a viewer is admitted, at master.m3u8 or manifest.mpd,
 // load makes a request wait but does not refuse it.
 package origin
@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -107,6 +108,7 @@ type Origin struct {
 	metrics    *metrics
 	starts     *startTimer
 	refusals   *refusalLog
+	slowStarts *rate.Limiter
 
 	stillsInLine *quota[netip.Addr, hls.File]
 	unanswered   unanswered
@@ -127,6 +129,7 @@ func New(cfg Config) *Origin {
 		outbox:     newOutbox(cfg.Limits.outboxBytes(), newSpool(cfg.Spool, spoolFiles())),
 		metrics:    metrics,
 		starts:     &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
+		slowStarts: rate.NewLimiter(1, slowStartBurst),
 		refusals:   &refusalLog{log: cfg.Log, reasons: map[string]logged{}},
 
 		stillsInLine: newQuota[netip.Addr, hls.File](stillsPerAddress),
@@ -135,7 +138,7 @@ func New(cfg Config) *Origin {
 }
 
 func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	x := exchange{Origin: o, w: w, r: r, arrived: time.Now()}
+	x := exchange{Origin: o, w: w, r: r, arrived: arrival(r)}
 	var err error
 	if strings.HasPrefix(r.URL.Path, signing.Root) {
 		o.cfg.Access.shareWithAll(w.Header(), r) // access rests on the URL alone, never on cookies
@@ -154,7 +157,9 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err != nil {
 		x.refuse(err)
 	}
-	x.logRequest()
+	if !errors.Is(err, errNotSaved) { // the same request is about to come again
+		x.logRequest()
+	}
 }
 
 // exchange is one request that may be answered.
@@ -227,7 +232,7 @@ func (x *exchange) authorize() (file hls.File, err error) {
 		if err != nil {
 			return false, err
 		}
-		if file, x.until, err = ring.Check(path, x.arrived); errors.Is(err, signing.ErrUnknownKey) {
+		if file, x.until, err = ring.Check(path, time.Now()); errors.Is(err, signing.ErrUnknownKey) {
 			return false, nil
 		}
 		return true, err

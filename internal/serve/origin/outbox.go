@@ -237,9 +237,8 @@ func (o *outbox) sendAway(p *parcel, q *queue) {
 	go o.evict(p)
 }
 
-// evict frees a parcel's memory. If the disk can't take it, and it has been longer in sending than
-// it takes to play while others wait, it is dropped, and its replies fetch it again when they go on.
-// One in lent room is dropped as soon as a first fetch waits.
+// evict frees a parcel's memory. If the disk can't take it, it is dropped as soon as a first fetch waits, since
+// that may be a start's. Its replies fetch it again when they go on. Among such replies, each has a segment's length in turn.
 func (o *outbox) evict(p *parcel) {
 	defer func() {
 		o.mu.Lock()
@@ -258,7 +257,8 @@ func (o *outbox) evict(p *parcel) {
 		case <-time.After(spoolRetry):
 		}
 		o.mu.Lock()
-		drop := p.queue == &o.lent && o.waiting.Len() > 0 || o.wanted() > 0 && time.Since(p.opened) >= media.SegmentLength
+		turnIsOver := o.resuming.Len() > 0 && time.Since(p.opened) >= media.SegmentLength
+		drop := o.waiting.Len() > 0 || turnIsOver
 		o.mu.Unlock()
 		if drop {
 			p.replace(nil)

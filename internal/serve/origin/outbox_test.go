@@ -12,8 +12,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 func plenty() uint64 { return 1 << 40 }
@@ -95,7 +93,7 @@ func TestWithAFullDiskASlowReaderGivesUpItsMemoryOnlyWhenThatIsNeeded(t *testing
 		requireSegmentOn(t, dawdle(w, p, 1, ""), 1, 0)
 		require.Zero(t, time.Since(began), "the same segment needs no more room")
 		requireSegmentOn(t, dawdle(w, p, 2, ""), 2, 0)
-		require.Equal(t, 4*time.Second, time.Since(began))
+		require.Equal(t, spoolRetry, time.Since(began))
 		requireSegmentOn(t, slow, 1, 0)
 	}, roomForOne(t, noDisk))
 }
@@ -142,7 +140,7 @@ func TestAWarmStartWaitsForNoSlowReaderThoughMemoryAndDiskAreFull(t *testing.T) 
 		took = time.Since(began)
 		requireRest(t, slow, new(bytes.Buffer), 1)
 	}, roomForOne(t, noDisk))
-	known.Bug(t, func(t require.TestingT) { require.LessOrEqual(t, took, time.Second) })
+	require.LessOrEqual(t, took, time.Second)
 }
 
 // noDisk is a disk that takes nothing.

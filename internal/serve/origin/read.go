@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/demand"
@@ -19,8 +20,12 @@ import (
 // Holders are also silent when the cluster is overloaded, and then more encodes would make it worse.
 const rebuildPause = 250 * time.Millisecond
 
-// A start whose record took slowRecord to come, as in a failover, has no time left to find its holders silent.
-const slowRecord = 400 * time.Millisecond
+// A start of a saved segment that has no bytes after slowStart has just the time left for an encode. Its record may
+// have come late, as in a failover, or its bytes may trickle over a bad link.
+const slowStart = 400 * time.Millisecond
+
+// On a node whose own link is full every read trickles, so only a few of those get an encode: so many at once, and one a second.
+const slowStartBurst = 4
 
 // remade is the cause with which an encode ends the read that it has beaten. It has the bytes, or a
 // record with other holders.
@@ -52,15 +57,19 @@ func (d *delivery) fetch(ctx context.Context) (*parcel, error) {
 // read gets a saved segment's bytes, or a remade with other holders. An encode is the source after the last
 // holder: it begins when no holder makes progress, and whichever gives the recorded bytes first wins.
 func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()) (*buffer.Buffer, error) {
+	if d.made != nil {
+		bytes := buffer.Of(d.made)
+		d.cfg.Copies.Remember(d.key, d.record, bytes) // for a reply that has to fetch them again
+		return bytes, nil
+	}
 	race, end := context.WithCancelCause(ctx)
 	defer end(nil)
+	asBegun := *d // the encode may outlive this call
 	encode := sync.OnceFunc(func() {
-		go func(d delivery) { end(d.remake(race, tried)) }(*d)
+		go func() { end(asBegun.remake(race, tried)) }()
 	})
 	stuck := func() { stall(); encode() }
-	if d.hurried {
-		encode()
-	}
+	defer d.hurryStart(encode, end)()
 	bytes, err := d.cfg.Copies.Read(race, d.key, d.record, stuck)
 	if errors.Is(err, copies.ErrUnreachable) {
 		stuck()
@@ -76,6 +85,34 @@ func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()
 		}
 	}
 	return bytes, err
+}
+
+// hurryStart keeps a start from waiting for a slow read, until stop is called. An encode begins beside the
+// read in time. If both are late, a request that can't be a watching viewer's is refused, and the read goes on for its retry.
+func (d *delivery) hurryStart(encode func(), refuse context.CancelCauseFunc) (stop func()) {
+	if !d.starts {
+		return func() {}
+	}
+	left, wasSaved := time.Until(d.arrived.Add(slowStart)), d.making.Encode == 0
+	if wasSaved && left <= 0 {
+		encode()
+	}
+	slow := time.AfterFunc(left, func() {
+		if wasSaved && left > 0 && d.slowStarts.Allow() {
+			encode()
+		}
+	})
+	declared := d.hint.Startup && !d.hint.Starved
+	isNew := declared || d.key.Index == 0
+	grace := time.Until(d.arrived.Add(promised[false] - wire.SlightHoldUp/2))
+	if !isNew || d.hint.Skips || grace < slowStart {
+		return func() { slow.Stop() }
+	}
+	late := time.AfterFunc(grace, func() { refuse(demand.ErrHeldUp) })
+	return func() {
+		slow.Stop()
+		late.Stop()
+	}
 }
 
 // remake returns a remade, or why there is none.

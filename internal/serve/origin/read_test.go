@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
@@ -66,16 +65,16 @@ func TestStartIsRemadeHereWithoutACoordinator(t *testing.T) {
 	})
 }
 
-// Its bytes make progress, so nothing takes their place.
 func TestAWarmStartOverABadLinkIsInTimeOrRefused(t *testing.T) {
-	var took time.Duration
-	inWorld(t, func(_ *testing.T, w *world) {
-		w.fetchTime = 4 * time.Second
-		w.save(segment(3), 1)
+	inWorld(t, func(t *testing.T, w *world) {
+		w.fetchTime, w.trickles, w.remakes = 4*time.Second, true, true
+		require.LessOrEqual(t, timeStart(t, w, "su"), promised[true])
+		require.Equal(t, w.fetchTime, timeStart(t, w, "bl=9000"), "a viewer with a buffer can wait")
+
+		w.encodeTime = time.Minute
 		began := time.Now()
-		w.get(third, "CMCD-Request", "su")
-		took = time.Since(began)
+		requireRefusal(t, http.StatusServiceUnavailable, w.get(third, "CMCD-Request", "su"))
+		require.Less(t, time.Since(began), promised[false])
 		time.Sleep(retryWithin)
 	})
-	known.Bug(t, func(t require.TestingT) { require.LessOrEqual(t, took, promised[true]) })
 }

@@ -69,7 +69,8 @@ func refusalFor(err error) *refusal {
 
 // count notes a refusal. A viewer who left within the promised time was not let down.
 func (x *exchange) count(refused *refusal, err error) {
-	if refused == errHandedBack || x.r.Context().Err() != nil && time.Since(x.arrived) < promised[false] {
+	leftInTime := x.r.Context().Err() != nil && time.Since(x.arrived) < promised[false]
+	if refused.reason == "" || leftInTime {
 		return
 	}
 	x.metrics.refusals.WithLabelValues(refused.reason).Inc()

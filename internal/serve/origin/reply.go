@@ -38,11 +38,12 @@ func answerPreflight(w http.ResponseWriter) {
 }
 
 // caching says what a cache may do with a file.
-type caching bool
+type caching uint8
 
 const (
-	immutable  caching = true
-	revalidate caching = false // so that admission sees every viewer
+	immutable  caching = iota
+	revalidate         // so that admission sees every viewer
+	uncacheable
 )
 
 // header lets no cache serve a signed URL for longer than the origin would.
@@ -50,6 +51,8 @@ func (c caching) header(until time.Time) []string {
 	switch {
 	case c == revalidate:
 		return askFirst
+	case c == uncacheable:
+		return neverStore
 	case until.IsZero():
 		return forAYear
 	default:

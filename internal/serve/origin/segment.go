@@ -26,9 +26,10 @@ type delivery struct {
 	hint demand.Hint
 
 	record   ledger.Record
-	warm     bool // saved before the request arrived
-	starts   bool // the request begins playback
-	hurried  bool // it is a start that waited long for a record that was only looked up
+	warm     bool   // saved before the request arrived
+	starts   bool   // the request begins playback
+	unsaved  bool   // no ledger has the record
+	made     []byte // the unsaved bytes, if this node has made them
 	making   wire.Timing
 	fetching time.Duration
 	resumed  func() // of a reply that fetches again: called when it has room
@@ -38,13 +39,16 @@ func (x *exchange) serveSegment(key media.Key) error {
 	if key.Index >= x.title.Plan.Segments() {
 		return errNoSegment // a plan never changes, so this needs no barrier
 	}
+	if err := x.checkOnlySaved(key); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithDeadline(x.r.Context(), x.arrived.Add(hold))
 	defer cancel()
 
 	d := delivery{exchange: x, key: key, hint: readHint(x.r)}
 	d.hint.Skips = fromFFmpeg(x.r) && !x.comesBack()
 	d.hint.Probe = x.r.Method == http.MethodHead
-	attempt := x.starts.begin(x.cfg.Limits.viewer(x.r), key, x.arrived)
+	attempt := x.starts.begin(x.cfg.Limits.viewer(x.r), key, time.Now())
 	content, release, err := d.obtain(ctx)
 	d.logSegment()
 	if !errors.Is(err, errHandedBack) {
@@ -71,6 +75,9 @@ func (x *exchange) serveSegment(key media.Key) error {
 		return err
 	}
 	d.describe(x.w.Header(), total)
+	if d.unsaved {
+		d.markUnsaved(x.w.Header(), &f)
+	}
 	x.send(f)
 	if x.ticket.Viewer != 0 && x.r.Context().Err() != nil {
 		x.cfg.Demand.HangUp(d.request())
@@ -78,7 +85,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	return nil
 }
 
-// obtain waits until the segment is saved and its checked bytes are in hand.
+// obtain waits until the segment may be served and its checked bytes are in hand.
 func (d *delivery) obtain(ctx context.Context) (b body, release func(), err error) {
 	ctx, done := d.orHandBack(ctx)
 	defer done()
@@ -86,7 +93,7 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 		return body{}, nil, cmp.Or(context.Cause(ctx), err)
 	}
 	began := time.Now()
-	p, err := d.fetch(ctx)
+	p, err := d.fetchLatest(ctx)
 	if d.fetching = time.Since(began); err != nil {
 		return body{}, nil, cmp.Or(context.Cause(ctx), err)
 	}
@@ -109,7 +116,7 @@ func (d *delivery) awaitSaved(ctx context.Context) (err error) {
 	}
 	outcome, err := d.order(ctx, func() (demand.Outcome, error) { return d.cfg.Demand.Await(ctx, d.request()) })
 	d.record, d.making, d.warm, d.starts = outcome.Record, outcome.Timing, outcome.Warm, outcome.Start
-	d.hurried = d.starts && d.making.Encode == 0 && time.Since(d.arrived) >= slowRecord
+	d.unsaved, d.made = outcome.Unsaved, outcome.Bytes
 	return err
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/serve/demand"
 )
 
@@ -132,13 +131,4 @@ func TestFailures(t *testing.T) {
 			require.Equal(t, "text/plain; charset=utf-8", reply.Header().Get("Content-Type"))
 		}
 	})
-}
-
-func TestAViewerWhoIsWatchingOutwaitsDisksThatStayFull(t *testing.T) {
-	var status int
-	inWorld(t, func(_ *testing.T, w *world) {
-		w.encodeTime = time.Minute // until there is room
-		status = w.get(third, "CMCD-Request", "bl=20000").Code
-	})
-	known.Bug(t, func(t require.TestingT) { require.Equal(t, http.StatusOK, status) })
 }

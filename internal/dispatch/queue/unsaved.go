@@ -1,6 +1,8 @@
 package queue
 
 import (
+	"time"
+
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/saved"
 )
@@ -22,4 +24,20 @@ func (q *Queue) tellUnrecorded(origin member.ID, j *job) {
 		answers := q.answers(origin)
 		answers.Unrecorded = append(answers.Unrecorded, *j.unrecorded)
 	}
+}
+
+// followsUnsaved reports whether a viewer may have got the segment before a job's unsaved, while the disks take no
+// copies. Only its origin would know, and the viewer may have gone on to another. playsOn says that this is known anyway.
+func (q *Queue) followsUnsaved(now time.Time, j *job, playsOn bool) (follows bool) {
+	if q.disks.Refusal == "" {
+		return false
+	}
+	for before := range j.plan.InEachRung(j.key.At(j.key.Index - 1)) {
+		_, watched := q.watchedUnsaved.Get(now, before)
+		follows = follows || watched
+	}
+	if follows || playsOn {
+		q.watchedUnsaved.Put(now, j.key, struct{}{})
+	}
+	return follows
 }

@@ -8,18 +8,53 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const (
 	// retriesHeader comes from a front that sends a request to another node on a 425.
 	retriesHeader = "X-Wick-Retries"
+	// waitedHeader has the milliseconds that such a request has spent on other nodes.
+	waitedHeader = "X-Wick-Waited"
+	// mostWaited leaves this node some time to answer, however long that was.
+	mostWaited = demand.RefuseAfter - wire.SlightHoldUp
+	// onlySavedHeader marks a request that came through the front's cache, where none may wait.
+	onlySavedHeader = "X-Wick-Only-Saved"
+
 	handBackAfter = 200 * time.Millisecond
 	// outOfTouch is longer than a node that works goes without word of a majority.
 	outOfTouch = 600 * time.Millisecond
 )
 
-var errHandedBack = &refusal{http.StatusTooEarly, "", "this node may be cut off: ask another", ""}
+// No viewer gets these. The front sends the request again.
+var (
+	errHandedBack = &refusal{http.StatusTooEarly, "", "this node may be cut off: ask another", ""}
+	errNotSaved   = &refusal{http.StatusGatewayTimeout, "", "the segment is not saved: ask again around the cache", ""}
+)
+
+// arrival is when a request reached the front, or else this node. Its deadlines count from then.
+func arrival(r *http.Request) time.Time {
+	waited := r.Header[waitedHeader]
+	if waited == nil {
+		return time.Now()
+	}
+	elsewhere, _ := readMillis(waited[0])
+	return time.Now().Add(-min(elsewhere, mostWaited))
+}
+
+// checkOnlySaved turns back a request that came through the cache, if it would have to wait for an encode.
+func (x *exchange) checkOnlySaved(key media.Key) error {
+	if x.r.Header[onlySavedHeader] == nil {
+		return nil
+	}
+	_, saved, err := x.cfg.Ledger.Record(key)
+	if err == nil && !saved {
+		return errNotSaved
+	}
+	return err
+}
 
 // orHandBack gives a context for getting a segment, which ends if another node would do better. A node
 // that is cut off stays ready for longer than a warm start may take, and may not know that this is one.

@@ -1,0 +1,86 @@
+package worker
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// localWait is the viewers of this node who wait for it to make one segment.
+type localWait struct {
+	waiters []chan<- []byte
+	// persistWith is the segment's plan, if the encode is to begin again when a lease that took it over is released.
+	persistWith *media.Plan
+}
+
+// MakeLocally encodes a segment on this node, without a coordinator. That is for a start that can reach no
+// holder, and for a viewer who is watching while the cluster can't save. The channel gives the bytes, unchecked,
+// if they are made before ctx ends.
+func (w *Worker) MakeLocally(ctx context.Context, plan *media.Plan, key media.Key, priority media.Priority) <-chan []byte {
+	made := make(chan []byte, 1)
+	w.event(func(now time.Time) {
+		if !slices.Contains(w.builds.names, plan.Build) || w.Audit.Erred() != "" {
+			return
+		}
+		if w.local[key] == nil {
+			w.local[key] = &localWait{}
+		}
+		wait := w.local[key]
+		wait.waiters = append(wait.waiters, made)
+		if priority != media.Start {
+			wait.persistWith = plan
+		}
+		w.gate.MakeLocally(now, key, plan, priority)
+	})
+	context.AfterFunc(ctx, func() {
+		w.event(func(now time.Time) { w.leaveLocal(now, key, made) })
+	})
+	return made
+}
+
+func (w *Worker) leaveLocal(now time.Time, key media.Key, made chan<- []byte) {
+	wait := w.local[key]
+	if wait != nil {
+		wait.waiters = slices.DeleteFunc(wait.waiters, func(other chan<- []byte) bool { return other == made })
+	}
+	if wait == nil || len(wait.waiters) == 0 {
+		delete(w.local, key)
+		w.gate.Forgo(now, key)
+	}
+}
+
+// resumeLocal makes sure that the local encodes are still under way.
+func (w *Worker) resumeLocal(now time.Time) {
+	for key, wait := range w.local {
+		if wait.persistWith != nil {
+			w.gate.MakeLocally(now, key, wait.persistWith, media.Playback)
+		}
+	}
+}
+
+// giveUpLocal keeps an encode that has failed from being tried again and again.
+func (w *Worker) giveUpLocal(key media.Key) {
+	wait := w.local[key]
+	if wait != nil {
+		wait.persistWith = nil
+	}
+}
+
+// handOver gives a segment that was just made, under a lease or not, to those who wait in MakeLocally.
+func (w *Worker) handOver(key media.Key, body []byte, helped bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	wait := w.local[key]
+	if wait == nil {
+		return
+	}
+	if helped && wait.persistWith != nil { // no hash will check these bytes, and the helper may be no member
+		return
+	}
+	for _, made := range wait.waiters {
+		made <- body
+	}
+	delete(w.local, key)
+}

@@ -1,0 +1,169 @@
+package demand_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/saved"
+	"github.com/wick-cluster/wick/internal/serve/demand"
+	"github.com/wick-cluster/wick/internal/storage/room"
+)
+
+var (
+	ownBytes = []byte("made here")
+	full     = wire.View{Room: room.Outlook{Refusal: "the disks are full"}}
+)
+
+// withUp is a view of the rig's three nodes.
+func withUp(ids ...member.ID) (v wire.View) {
+	for _, id := range ids {
+		v.Up.Add(id)
+	}
+	return v
+}
+
+// newEncodingRig is a rig whose node makes a segment in half a second.
+func newEncodingRig(t *testing.T, view wire.View) (_ *rig, encodes *atomic.Int32) {
+	r, encodes := newRig(t, view), new(atomic.Int32)
+	r.MakeLocally = func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte {
+		encodes.Add(1)
+		made := make(chan []byte, 1)
+		time.AfterFunc(time.Second/2, func() { made <- ownBytes })
+		return made
+	}
+	time.Sleep(time.Second)
+	return r, encodes
+}
+
+func watching() demand.Request {
+	r := request()
+	r.Hint.Buffer = 20 * time.Second
+	return r
+}
+
+// requireUnsaved requires unsaved bytes, no sooner than they are allowed and before a refusal would be due.
+func requireUnsaved(t *testing.T, r *rig, q demand.Request) demand.Outcome {
+	t.Helper()
+	outcome, err := r.Await(t.Context(), q)
+	require.NoError(t, err)
+	require.True(t, outcome.Unsaved)
+	require.GreaterOrEqual(t, time.Since(q.Arrived), demand.UnsavedAfter)
+	require.LessOrEqual(t, time.Since(q.Arrived), demand.RefuseAfter)
+	return outcome
+}
+
+func TestAViewerWhoIsWatchingOutwaitsDisksThatStayFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, full)
+		outcome := requireUnsaved(t, r, watching())
+		require.Equal(t, ownBytes, outcome.Bytes)
+		require.Equal(t, media.Sum(ownBytes), outcome.Record.Digest)
+
+		fromElsewhere := request()
+		fromElsewhere.Viewer, fromElsewhere.Admitted = 7, time.Now().Add(-time.Minute)
+		requireUnsaved(t, r, fromElsewhere)
+
+		_, err := r.Await(t.Context(), request())
+		require.ErrorIs(t, err, demand.ErrNoWorker, "a newcomer")
+	})
+}
+
+func TestALostSegmentIsMadeOnFullDisksOnlyWithItsRecordedBytes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, full)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		outcome, err := r.Rebuild(ctx, watching(), ledger.Record{Digest: media.Sum(ownBytes)}, media.Playback)
+		require.NoError(t, err)
+		require.Equal(t, ownBytes, outcome.Bytes)
+		require.False(t, outcome.Unsaved)
+
+		_, err = r.Rebuild(ctx, watching(), record, media.Playback)
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+	})
+}
+
+// stall has the coordinator go on answering like this, with no majority behind it.
+func (r *rig) stall(answer wire.Answers) {
+	r.peers.Net(2).Handle(peer.Uplink, func(member.ID, []byte) { r.send(2, answer) })
+}
+
+func TestAWatcherGetsAClaimThatWaitsForItsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.MakeLocally = func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte {
+			assert.Fail(t, "the segment was made twice")
+			return nil
+		}
+		claim := saved.Claim{Key: key, Epoch: 2, Digest: media.Sum(nil), Size: 9, Receipts: []saved.Receipt{{Node: 1}, {Node: 2}}}
+		r.stall(wire.Answers{Unrecorded: []saved.Claim{claim}})
+		want := ledger.Record{Digest: claim.Digest, Size: 9, Epoch: 2, Holders: []member.ID{1, 2}}
+		require.Equal(t, want, requireUnsaved(t, r, watching()).Record)
+	})
+}
+
+func TestADeposedCoordinatorsClaimIsNotServed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2, 3))
+		r.stall(wire.Answers{Unrecorded: []saved.Claim{{Key: key, Epoch: 2, Size: 9}}})
+		time.AfterFunc(time.Second/2, func() { r.leader.Store(3) })
+		time.AfterFunc(5*time.Second, func() { r.send(3, wire.Answers{Answers: []wire.Answer{{Key: key, Record: record}}}) })
+		outcome, err := r.Await(t.Context(), watching())
+		require.NoError(t, err)
+		require.Equal(t, demand.Outcome{Record: record}, outcome)
+	})
+}
+
+func TestAWatcherIsAnsweredInTimeOnceABareMajorityIsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.stall(wire.Answers{})
+		requireUnsaved(t, r, watching())
+		requireUnsaved(t, r, watching())
+
+		time.Sleep(time.Second)
+		last := watching()
+		_, err := r.Await(t.Context(), last)
+		require.ErrorIs(t, err, demand.ErrNoMajority)
+		require.LessOrEqual(t, time.Since(last.Arrived), demand.RefuseAfter+demand.TickEvery)
+	})
+}
+
+func TestAViewerAtTheSlowNodeOfABareMajorityIsNotRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.peers.Partition(1)
+		requireUnsaved(t, r, watching())
+	})
+}
+
+func TestANodeThatTheMajorityCanDoWithoutServesNothingUnsavedBehindACut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2, 3))
+		r.peers.Partition(1)
+		_, err := r.Await(t.Context(), watching())
+		require.ErrorIs(t, err, demand.ErrNoMajority)
+	})
+}
+
+func TestAWatcherWhoOnlyWaitsForASlotCausesNoSecondEncode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, encodes := newEncodingRig(t, withUp(1, 2))
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := r.Await(ctx, watching())
+		require.ErrorIs(t, err, context.DeadlineExceeded)
+		require.Zero(t, encodes.Load())
+	})
+}

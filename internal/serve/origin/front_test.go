@@ -1,0 +1,50 @@
+package origin
+
+import (
+	"io"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/wick-cluster/wick/internal/serve/demand"
+)
+
+func TestAnUnreadyNodeHangsUpOnlyOnWhatTheFrontCanSendElsewhere(t *testing.T) {
+	const fromFront = retriesHeader + ": 425\r\n"
+	inWorld(t, func(t *testing.T, w *world) {
+		p, began := serveOnPipes(t, w, 0), time.Now()
+		_, unsaved := large(2)
+		underWay, held, direct := dawdle(w, p, 1, fromFront), p.dial(getText(unsaved, fromFront)), p.dial(getText(unsaved, ""))
+		synctest.Wait()
+		w.HandBackAll()
+
+		answer, err := io.ReadAll(held)
+		require.NoError(t, err)
+		require.Empty(t, answer)
+		require.Zero(t, time.Since(began))
+		requireSegmentOn(t, underWay, 1, 0)
+		requireSegmentOn(t, direct, 2, 0)
+	})
+}
+
+func TestARequestThroughTheCacheWaitsForNoEncode(t *testing.T) {
+	inWorld(t, func(t *testing.T, w *world) {
+		requireRefusal(t, http.StatusGatewayTimeout, w.get(third, onlySavedHeader, "1"))
+		require.Zero(t, w.orders)
+		w.save(segment(3), 1)
+		requireWhole(t, w.get(third, onlySavedHeader, "1"))
+	})
+}
+
+func TestARefusalCountsTheTimeOnOtherNodes(t *testing.T) {
+	for waited, left := range map[string]time.Duration{"1300": 1200 * time.Millisecond, "99000": 500 * time.Millisecond, "-5": demand.RefuseAfter, "x": demand.RefuseAfter} {
+		inWorld(t, func(t *testing.T, w *world) {
+			w.noMajority = true
+			began := time.Now()
+			requireRefusal(t, http.StatusServiceUnavailable, w.get(third, waitedHeader, waited))
+			require.Equal(t, left, time.Since(began))
+		})
+	}
+}

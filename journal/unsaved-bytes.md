@@ -1,0 +1,38 @@
+# Serving a segment that is not saved
+
+## The problem
+A 200 meant that a segment was saved, which takes two disks and a commit. So a viewer who was watching was dropped whenever either was missing:
+
+| fault | what the viewer got |
+|---|---|
+| Every disk is full. | 503 after 30 s |
+| A bare majority has one slow node. | a stall at most nodes, and 503 at the slow one and from the shipped front |
+| A bare majority is lost. | 503 after 6.5 s |
+
+But a segment can be made again, and its name is a hash of all that makes its bytes. Nothing is lost if a viewer sees it before the ledger does.
+
+## Where the bytes come from
+| source | verdict |
+|---|---|
+| The coordinator goes on leasing, and workers hold the bytes in memory for origins to fetch. | Not built. It needs a second kind of job, memory on every worker, and a coordinator that the slow node can't hear. |
+| The origin makes the segment itself. | Built. It needs no message, so it works on full disks and at the slow node. The code for lost segments already did this. |
+| The origin reads the copies of a claim that waits for its commit. | Built too. A majority is bare just after half of the slots were lost, and that is no time to encode everything twice. |
+
+A local encode ranks behind all leased work for viewers, so it takes only idle slots. On full disks or without a commit, nearly all are.
+
+## Under the current epoch
+A node behind a partition must not go on serving on its own. It can't tell that from its own bad link, except in one case: if the last view had no node to spare, no election can succeed without this node, short of a dead one's return. So a node serves unsaved bytes while it hears its coordinator, or while it is needed, and never for more than 6.5 s after a majority was last confirmed. Any other refuses after 2.5 s, as before. The read lease and takedowns are checked as for every reply.
+
+## Who is watching
+Once a segment is served unsaved, the ledger no longer shows that a request for the next one may be a watcher's. On full disks a ticket that is 2 s old now suffices. For viewers without one, the coordinator remembers which segments were played on to. A newcomer is still refused.
+
+## The front
+While no node was ready, HAProxy refused any request itself after 2.7 s, since a node would have begun its deadline afresh. It now tells the node how long the request has waited, and leaves the answer to it.
+
+## Figures
+Five real nodes, two killed and a third paused, one run: viewers got their segments after 2.09 and 2.12 s at the two other nodes, and after 2.37 s through the shipped front (`TestAViewerPlaysOnWhileABareMajorityStalls`).
+
+## What this gives up
+- On full disks nothing is made ahead, workers that are no members stand idle, and only viewers who ask one node at the same time share an encode. Each segment of real video is decoded from its keyframe. A busy cluster's viewers will stall then, though nobody is dropped before 30 s.
+- Each such segment takes 2 s, so players that adapt go down a rung or two.
+- A node that lacks the title's encoder can only use a claim.
