@@ -247,3 +247,12 @@ func TestRestoreDoesNotOutwaitAPassingFailure(t *testing.T) {
 	table.Hear(r.Arrived, &wire.Answers{Answers: []wire.Answer{{Key: key, Failure: "no source", Retry: true}}})
 	require.ErrorIs(t, failure, demand.ErrNoWorker)
 }
+
+func TestOnlyAnUncappedViewerOfASavedTitlePollsSeldom(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, warm := newRig(t, wire.View{}), &media.Title{ID: "warm", Plan: title.Plan}
+		assert.Greater(t, r.PollEvery(warm, wire.Cap{}), wire.PollEvery)
+		assert.Equal(t, wire.PollEvery, r.PollEvery(warm, wire.Cap{Capped: true}))
+		assert.Equal(t, wire.PollEvery, r.PollEvery(title, wire.Cap{}))
+	})
+}

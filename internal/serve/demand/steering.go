@@ -6,10 +6,14 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
 )
 
 // capWithin is how long a player waits for the coordinator before it is told to keep its cap.
 const capWithin = time.Second
+
+// savedPollEvery is the time between the polls of a viewer whose title is wholly saved.
+const savedPollEvery = 20 * time.Second
 
 // poll is a player that waits to be steered.
 type poll struct {
@@ -60,4 +64,19 @@ func (c *Client) Steer(ctx context.Context, present wire.Cap, admitted time.Time
 	case <-ctx.Done():
 		return present
 	}
+}
+
+// PollEvery is how soon a viewer with a cap should ask for the next one. No cache can answer a poll, and polls
+// are nearly half of all requests. So a viewer whom no cap could make cheaper asks seldom.
+func (c *Client) PollEvery(title *media.Title, told wire.Cap) time.Duration {
+	if told.Capped {
+		return wire.PollEvery
+	}
+	for _, rung := range title.Plan.Ladder() {
+		saved, err := c.Ledger.Saved(title.Key(rung.Rendition, 0), title.Plan.Segments())
+		if err != nil || slices.Contains(saved, false) {
+			return wire.PollEvery
+		}
+	}
+	return savedPollEvery
 }

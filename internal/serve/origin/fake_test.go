@@ -185,6 +185,8 @@ func (w *world) Steer(_ context.Context, present wire.Cap, _ time.Time) wire.Cap
 	return w.cap
 }
 
+func (w *world) PollEvery(*media.Title, wire.Cap) time.Duration { return wire.PollEvery }
+
 func (w *world) HangUp(demand.Request) {}
 
 func (w *world) Opens(demand.Request) {}

@@ -50,6 +50,7 @@ type Demand interface {
 	UnconfirmedFor() time.Duration
 	Admit(context.Context, *media.Title, demand.Visitor) wire.Verdict
 	Steer(ctx context.Context, present wire.Cap, admitted time.Time) wire.Cap
+	PollEvery(title *media.Title, told wire.Cap) time.Duration
 	Opens(demand.Request)
 	HangUp(demand.Request)
 	Guess(*media.Plan, wire.Guess)

@@ -49,7 +49,8 @@ func (x *exchange) serveSteering() error {
 	var next wire.Cap
 	top, kilobits, ttl := "", anyBitrate, withoutTicket
 	if x.ticket.text != "" {
-		next, ttl = x.cfg.Demand.Steer(x.r.Context(), x.capIn(hls.PathwayParameter), x.ticket.Issued), wire.PollEvery
+		next = x.cfg.Demand.Steer(x.r.Context(), x.capIn(hls.PathwayParameter), x.ticket.Issued)
+		ttl = x.cfg.Demand.PollEvery(x.title, next)
 	}
 	if next.Capped {
 		x.metrics.capped.Inc()
