@@ -27,6 +27,22 @@ type Sound struct {
 	Gain float32 `cbor:"5,keyasint,omitempty"`
 	// Dolby is set if the one feed is passed through as it is.
 	Dolby *Dolby `cbor:"6,keyasint,omitempty"`
+	// Copied is set if the one feed's own frames of AAC are served. They are these of the title's.
+	Copied *FrameRange `cbor:"7,keyasint,omitempty"`
+}
+
+// FrameRange is the frames from First up to, but not including, End.
+type FrameRange struct {
+	_          struct{} `cbor:",toarray"`
+	First, End int64
+}
+
+// Contains reports whether a frame is in the range.
+func (r FrameRange) Contains(frame int64) bool { return r.First <= frame && frame < r.End }
+
+// SoundTime is how long so many frames of AAC last.
+func SoundTime(frames int64) time.Duration {
+	return time.Duration(frames*SoundFrame) * time.Millisecond / (SoundRate / 1000)
 }
 
 // Bitrates are those of whole segments, in bits a second.

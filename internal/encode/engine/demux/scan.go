@@ -55,6 +55,7 @@ type Track struct {
 	Start, End time.Duration
 	Longest    time.Duration // of its packets
 	Dolby      Dolby         // only if IsDolby
+	AAC        AAC           // only of AAC
 
 	// The rest is only of video.
 	Pictures []Picture // in the order of decoding
@@ -208,6 +209,9 @@ func (s *Scan) grow(in *libav.Input) {
 
 func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	isIDR := t.Codec == "h264" && t.noteAVC(in, p)
+	if t.Codec == "aac" {
+		t.noteAAC(p)
+	}
 	t.Encrypted = t.Encrypted || p.Encrypted()
 	t.lastPosition = max(t.lastPosition, p.Position)
 	if t.Kind == libav.Video || t.Kind == libav.Audio {

@@ -71,6 +71,7 @@ func finishAudio(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, tracks []
 			return nil, nil, err
 		}
 	}
+	sound.CopyAAC(scan, plan, r, tracks)
 	if err := sound.Measure(scan.Source, plan, r); err != nil {
 		return nil, nil, err
 	}

@@ -29,6 +29,8 @@ type audition struct {
 	metered bool // its channels may be pieces of a mix
 	meters  []meter
 	audible bool
+	// unusual says that a packet failed, or gave anything but a frame like those that wick serves.
+	unusual bool
 
 	codec libav.Stream
 	dual  bool // the last packet said that it holds two programmes
@@ -164,9 +166,11 @@ func (a *audition) take(f *demux.File, p *libav.Packet) error {
 		return nil
 	}
 	before := a.layout
-	if _, err := a.decode(p, a.keep); err != nil {
+	failed, err := a.decode(p, a.keep)
+	if err != nil {
 		return err
 	}
+	a.unusual = a.unusual || failed || a.dual
 	if a.layout != before {
 		// Of all codecs, only AAC may state its layout once and for all in a packet.
 		if a.layout != a.primed && len(a.primers) < recipe.MaxPrimers && len(p.Data()) <= recipe.MaxPrimerBytes && strings.HasPrefix(f.Stream(p.Stream).Codec, "aac") {
@@ -204,6 +208,7 @@ func (a *audition) keep(f *libav.Frame) {
 	if a.dual && f.Channels() == 2 {
 		a.twins.hear(f)
 	}
+	a.unusual = a.unusual || f.Channels() != 2 || f.SampleRate() != recipe.SoundRate || f.Samples() > recipe.SoundFrame
 	a.audible = a.audible || audible(f)
 	a.layout.length += duration(int64(f.Samples()), int64(f.SampleRate()))
 }

@@ -21,17 +21,28 @@ func Measure(source demux.Source, plan *media.Plan, r *recipe.Recipe) error {
 	files := &demux.Files{Source: source}
 	defer files.Close()
 	for n := range r.Sounds {
-		sizes, total := make([]int, plan.Segments()), 0
+		if r.Sounds[n].Measured != nil {
+			continue
+		}
+		sizes := make([]int, plan.Segments())
 		for index := range plan.Segments() {
 			frames, _, err := Encode(files, plan, r, media.Key{Rendition: media.Sound.Track(n), Index: index})
 			if err != nil {
 				return err
 			}
 			sizes[index] = len(fmp4.Fragment(index+1, fmp4.Run{Track: fmp4.SoleTrack, Samples: frames}))
-			total += sizes[index]
 		}
-		peak := plan.Peak(func(index uint32) int { return sizes[index] })
-		r.Sounds[n].Measured = &recipe.Bitrates{Peak: peak, Average: min(peak, int(float64(8*total)/plan.Length().Seconds()))}
+		r.Sounds[n].Measured = bitratesOf(plan, sizes)
 	}
 	return nil
+}
+
+// bitratesOf takes the bytes of each segment.
+func bitratesOf(plan *media.Plan, sizes []int) *recipe.Bitrates {
+	total := 0
+	for _, size := range sizes {
+		total += size
+	}
+	peak := plan.Peak(func(index uint32) int { return sizes[index] })
+	return &recipe.Bitrates{Peak: peak, Average: min(peak, int(float64(8*total)/plan.Length().Seconds()))}
 }

@@ -208,6 +208,9 @@ func (s *stream) learn(files *demux.Files, scan *demux.Scan, found *audition) (g
 	}
 	s.names, s.contents, s.levels, s.feed.Primers = found.richest(), found.contents(), found.levels(), found.primers
 	s.total, s.twins = len(s.names), found.twins
+	if found.unusual {
+		s.AAC = demux.AAC{Unfit: true}
+	}
 	extent := found.extent()
 	gaps = found.missed(extent)
 	s.feed.Start, s.feed.End, s.feed.Gaps = extent.From, extent.To+recipe.Slack, gaps

@@ -38,6 +38,10 @@ func Encode(files *demux.Files, plan *media.Plan, r *recipe.Recipe, key media.Ke
 		frames, err := remux.Dolby(files, plan, r, track, key.Index)
 		return frames, nil, err
 	}
+	if track.Copied != nil {
+		frames, err := remux.AAC(files, plan, r, track, key.Index)
+		return frames, nil, err
+	}
 	first, count := recipe.SoundFrames(plan, key.Index)
 	mixed, gaps, err := render(files, &r.Container, track, windowOf(r, first, count))
 	if err != nil {
