@@ -40,7 +40,7 @@ var names = []struct {
 	{4, nil},
 	{4, []func(io.Writer) error{decoders.SelfTest}},
 	{5, []func(io.Writer) error{decoders.NamedTest, picture.ScalerTest}},
-	{6, nil},
+	{6, []func(io.Writer) error{picture.QuickTest}},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each row of names:

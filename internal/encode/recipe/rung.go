@@ -31,6 +31,8 @@ type Method struct {
 	Copied bool `cbor:"3,keyasint,omitempty"`
 	// References, if set, is how many earlier pictures each may be predicted from, in place of the tuning's number.
 	References int `cbor:"20,keyasint,omitempty"`
+	// Quick has x264 choose each block's coding by a cheaper measure.
+	Quick bool `cbor:"21,keyasint,omitempty"`
 }
 
 // Stride is for how many of the title's frames each of the rung's pictures lasts. A part's last may last fewer.

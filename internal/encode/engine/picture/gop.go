@@ -20,6 +20,7 @@ const (
 	preset   = "veryfast"
 	settings = "me=dia:partitions=i8x8,i4x4:weightp=0:bframes=0:keyint=infinite:scenecut=0:rc-lookahead=0:sync-lookahead=0:" +
 		"dct-decimate=0:chroma-qp-offset=-3:mvrange-thread=56:cpu-independent=1:stitchable=1:sar=1/1"
+	quickSettings = "subme=1:partitions=i8x8" // of recipe.Method.Quick
 )
 
 // tuning is what a recipe.Tuning stands for. None may change once it is released.
@@ -131,6 +132,9 @@ func openX264(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung, finest, th
 	t := tunings[p.Tuning]
 	if rung.Method.References > 0 {
 		t.settings += fmt.Sprint(":ref=", rung.Method.References)
+	}
+	if rung.Method.Quick {
+		t.settings += ":" + quickSettings
 	}
 	return libav.NewX264(rung.Width, rung.Height, preset, fmt.Sprintf("%s:%s:%s:fps=%d/%d:level=%d:qp=%d:threads=%d",
 		settings, t.settings, colour.Labels(p.Output), plan.Timescale, int(plan.FrameTicks)*rung.Stride(), level(rung, plan.FrameRate()/float64(rung.Stride())),

@@ -47,6 +47,16 @@ func ScalerTest(w io.Writer) error {
 	return selfTest(w, recipe.Recipe{Version: 5, Picture: p}, 1, showEach)
 }
 
+// QuickTest is SelfTest for x264 alone, as recipe 6 sets it for large rungs.
+func QuickTest(w io.Writer) error {
+	p := recipe.Picture{Shape: [2]int{testWidth, testHeight}, Output: standard, Tuning: recipe.Even}
+	return selfTest(w, recipe.Recipe{Picture: p, Rungs: testRungs(recipe.Method{Quick: true})}, testPictures, showEach)
+}
+
+func testRungs(method recipe.Method) []recipe.Rung {
+	return []recipe.Rung{{Width: testWidth, Height: testHeight, Quantizer: 24, Method: method}}
+}
+
 func showEach(shots []*reel.Shot, n int, v *view) error {
 	v.Frame = shots[n+1].Frame
 	return nil
@@ -73,7 +83,9 @@ func selfTest(w io.Writer, r recipe.Recipe, frames int, show func(shots []*reel.
 		shots[n+1] = &reel.Shot{Frame: f}
 	}
 	j := &Job{Plan: &media.Plan{Timescale: 50, FrameTicks: 1}, Width: 1, Recipe: &r}
-	j.Recipe.Rungs = []recipe.Rung{{Width: testWidth, Height: testHeight, Quantizer: 24}}
+	if r.Rungs == nil {
+		r.Rungs = testRungs(recipe.Method{})
+	}
 	g := newGOP(j, Part{Span: media.Span{Count: uint32(frames)}})
 	l := newLane(g)
 	var err error

@@ -30,6 +30,7 @@ var (
 	recolouring   = work{pixel: 1.5}
 	copying       = work{bit: 1}
 	encoding      = work{3.5, 25}
+	quickEncoding = work{2.9, 25}
 )
 
 // prices gives the ladder's tracks. A price comes from what the import measured of the source and of
@@ -63,7 +64,11 @@ func decodeTime(t *demux.Track, p *recipe.Picture, f *film, isDecoded func(demux
 func encodePrice(plan *media.Plan, p *recipe.Picture, f *film, rung *recipe.Rung, decode time.Duration, soft bool) time.Duration {
 	rate := plan.FrameRate() / float64(rung.Stride())
 	from, to := float64(f.pixels)*rate, float64(rung.Width*rung.Height)*rate
-	second := float64(decode) + encoding.of(to, float64(rung.Average))
+	x264 := encoding
+	if rung.Method.Quick {
+		x264 = quickEncoding
+	}
+	second := float64(decode) + x264.of(to, float64(rung.Average))
 	if p.Scan != recipe.FramePerPicture {
 		second += deinterlacing.of(float64(f.pixels)*plan.FrameRate(), 0)
 	}

@@ -142,6 +142,7 @@ func (t *trial) tune(tuning recipe.Tuning) (best quantizers) {
 			best[i] = best[i-1] - finer
 		}
 		rung.Method.References = referencesFor(tuning, rung)
+		rung.Method.Quick = mayBeQuick(tuning, rung)
 		if rung.Quantizer = best[i]; t.err == nil {
 			rung.SPS, rung.PPS, t.err = picture.ParameterSets(t.plan, &t.recipe.Picture, rung)
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// This file has two savings that suit only some titles. journal/below-the-floor.md has their figures.
+// This file has savings that suit only some titles. journal/below-the-floor.md has their figures.
 
 // mayGoUnfiltered reports whether a source is scaled down so far that the edges of its blocks vanish by themselves.
 // That spares a sixth of decoding 4K. At a source's own size, the edges would cost up to a fifth more bits.
@@ -27,4 +27,11 @@ func referencesFor(tuning recipe.Tuning, rung *recipe.Rung) int {
 		return 0
 	}
 	return references
+}
+
+// mayBeQuick gives a rung's Method.Quick. That spares a sixth of x264's time at the same bitrate and VMAF, and costs
+// 0.1 dB of SSIM. Below 720p, x264 is too little of a segment's cost for that to pay.
+func mayBeQuick(tuning recipe.Tuning, rung *recipe.Rung) bool {
+	const widescreen720p = 1280 * 528
+	return tuning == recipe.Even && rung.Width*rung.Height >= widescreen720p
 }
