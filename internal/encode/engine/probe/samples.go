@@ -55,22 +55,38 @@ func chooseSamples(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) (s samp
 	s.usual = usual
 	s.blind = s.weights[parts[0]] < 1.5*usual
 
+	// Of the first few parts that would do, the nearest after a keyframe takes the least decoding.
+	quickestOf := func(candidates []media.Span) media.Span {
+		const few = 8
+		leadIn := func(p media.Span) time.Duration {
+			at := r.Origin + plan.Time(p.First) + plan.Time(1)/2
+			return (at - keyBefore(scan.Picture, &r.Picture, at)).Round(time.Second)
+		}
+		return slices.MinFunc(candidates[:min(few, len(candidates))], func(a, b media.Span) int { return cmp.Compare(leadIn(a), leadIn(b)) })
+	}
 	spread := (count + 1) / 2
 	for i := range spread {
 		// A rare, heavy scene must not stand for its whole share of the title, nor must a black card.
 		share := s.parts[len(parts)*(2*i+1)/(2*spread) : len(parts)*(i+1)/spread]
-		s.even = append(s.even, share[max(0, slices.IndexFunc(share, func(p media.Span) bool { return usual/2 <= s.weights[p] && s.weights[p] <= 2*usual }))])
+		isUnusual := func(p media.Span) bool { return s.weights[p] < usual/2 || s.weights[p] > 2*usual }
+		candidates := slices.DeleteFunc(slices.Clone(share), isUnusual)
+		if len(candidates) == 0 {
+			candidates = share
+		}
+		s.even = append(s.even, quickestOf(candidates))
 	}
 	// The heaviest are apt to be of one scene, so each must lie apart from the others.
 	apart := plan.Frames / uint32(8*count)
 	if s.blind {
 		apart = plan.Frames / uint32(count-spread+1)
 	}
-	for _, part := range parts {
-		near := func(other media.Span) bool { return max(part.First, other.First)-min(part.First, other.First) < apart }
-		if len(s.heavy) < count-spread && !slices.Contains(s.even, part) && !slices.ContainsFunc(s.heavy, near) {
-			s.heavy = append(s.heavy, part)
-		}
+	left := slices.DeleteFunc(parts, func(p media.Span) bool { return slices.Contains(s.even, p) })
+	for len(s.heavy) < count-spread && len(left) > 0 {
+		const nearly = 0.9
+		isLighter := func(p media.Span) bool { return s.weights[p] < nearly*s.weights[left[0]] }
+		part := quickestOf(slices.DeleteFunc(slices.Clone(left), isLighter))
+		s.heavy = append(s.heavy, part)
+		left = slices.DeleteFunc(left, func(p media.Span) bool { return max(part.First, p.First)-min(part.First, p.First) < max(1, apart) })
 	}
 	return s
 }

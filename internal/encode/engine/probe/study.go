@@ -296,6 +296,10 @@ func lookIn(mode reel.Mode, pictures *reel.Reel, p *recipe.Picture, at time.Dura
 		if !mayBeInterlaced(g.size) || meter.add(current.Frame) != nil || next == nil || n == motionPictures {
 			break
 		}
+		// Only telecine takes more than one cycle to tell.
+		if g.marked == recipe.AsMarked && !meter.combed && meter.verdict().kind == progressive {
+			break
+		}
 		if _, current, next, err = pictures.At(next.At); err != nil && !errors.Is(err, reel.ErrEmpty) {
 			return g, err
 		}
