@@ -75,7 +75,7 @@ func TestD10ShowsOnlyItsDisplayedArea(t *testing.T) {
 			if rewrapped != "" {
 				videotest.FFmpeg(t, "-i", master, "-c", "copy", master+rewrapped)
 			}
-			plan := probe(t, e, master+rewrapped)
+			plan := probeAllRungs(t, e, master+rewrapped)
 			v, err := e.Variant(plan, media.R1080)
 			require.NoError(t, err)
 			assert.Equal(t, [2]int{width, 576}, [2]int{v.Width, v.Height}, rewrapped)
@@ -92,7 +92,7 @@ func TestEveryFieldIsShownThoughFewDiffer(t *testing.T) {
 	for name, c := range map[string]struct{ from, to, seconds int }{"throughout": {0, 100, 2}, "for a moment": {610, 622, 24}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			plan := probe(t, e, videotest.Make(t, "a.ts", broadcastVideo+fields+"-top 1", fmt.Sprintf(
+			plan := probeAllRungs(t, e, videotest.Make(t, "a.ts", broadcastVideo+fields+"-top 1", fmt.Sprintf(
 				"testsrc2=size=352x240:rate=25:duration=%d,pad=352:288,fps=50[film];color=white:size=16x32:rate=50[box];"+
 					"[film][box]overlay=y=248:x='16*mod(round(50*t),22)':enable='between(n,%d,%d)':shortest=1,tinterlace=interleave_top", c.seconds, c.from, c.to-1)))
 			require.InDelta(t, 50, plan.FrameRate(), 0)

@@ -120,7 +120,7 @@ func TestProbeOutlivesAKilledEncoder(t *testing.T) {
 	t.Parallel()
 	path, encoder := videotest.Ordinary(t, 1), videotest.Tamper(t, program(t))
 	encoder.Misbehave(`if mkdir "$0.once"; then ` + videotest.Crash + "; fi; exit 0")
-	require.Equal(t, probe(t, newEncoder(t), path), probe(t, newEncoder(t, encoder.Path), path))
+	require.Equal(t, probeAllRungs(t, newEncoder(t), path), probeAllRungs(t, newEncoder(t, encoder.Path), path))
 	require.DirExists(t, encoder.Path+".hook.once")
 
 	encoder.Misbehave(videotest.Crash)

@@ -67,7 +67,7 @@ func TestNoSceneLosesItsMotionToTheCadenceOfTheRest(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			plan := probe(t, e, videotest.Make(t, "a.mkv", c.options, c.graph))
+			plan := probeAllRungs(t, e, videotest.Make(t, "a.mkv", c.options, c.graph))
 			require.InDelta(t, c.rate, plan.FrameRate(), 0.01)
 			path, _ := track(t, e, plan, media.R360, 0)
 			assert.InDelta(t, c.moments, movesOf(t, path, 3), 3)
@@ -81,7 +81,7 @@ func TestFilmBesideVideoIsShownInWholeFrames(t *testing.T) {
 	const scene = "nullsrc=size=352x288:rate=%s,trim=end_frame=%d,format=yuv420p,geq=lum='128+60*sin((X+5*N)/4)+30*sin(Y*1.9+N)':cb=128:cr=128"
 	film := fmt.Sprintf(scene, "24000/1001", 96)
 	e := newEncoder(t)
-	plan := probe(t, e, videotest.Make(t, "a.mkv", "-c:v ffv1 -r 30000/1001",
+	plan := probeAllRungs(t, e, videotest.Make(t, "a.mkv", "-c:v ffv1 -r 30000/1001",
 		film+",telecine[a];"+moments("b", "60000/1001", 60)+",tinterlace=interleave_top[b];[a][b]concat,setpts=N*1001/30000/TB,setfield=tff"))
 	require.InDelta(t, 59.94, plan.FrameRate(), 0.01)
 	path, _ := track(t, e, plan, media.R1080, 0)
@@ -108,7 +108,7 @@ func TestFilmWhoseFieldsAreShiftedIsShownWithoutCombs(t *testing.T) {
 		t.Run(delayed, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			plan := probe(t, e, videotest.Make(t, "a.mkv", "-c:v ffv1", moments("a", "25", 25)+",phase="+delayed))
+			plan := probeAllRungs(t, e, videotest.Make(t, "a.mkv", "-c:v ffv1", moments("a", "25", 25)+",phase="+delayed))
 			path, _ := track(t, e, plan, media.R360, 0)
 			// A bar with combs lies in two places, at half of its brightness.
 			rows := videotest.FFmpeg(t, "-i", path, "-vf", "crop=iw:16:0:256,scale=22:1:flags=area", "-pix_fmt", "gray", "-f", "rawvideo", "-")
@@ -135,7 +135,7 @@ func TestAMomentOfVideoInSoftTelecineKeepsItsFields(t *testing.T) {
 	}
 	video := contents(t, videotest.Make(t, "b.m2v", code, moments("b", "60000/1001", 22)+",tinterlace=interleave_top"))
 	e := newEncoder(t)
-	plan := probe(t, e, remuxed(text("c.m2v", string(slices.Concat(film, video, film))), "-fflags +genpts", "d.ts", "")(t))
+	plan := probeAllRungs(t, e, remuxed(text("c.m2v", string(slices.Concat(film, video, film))), "-fflags +genpts", "d.ts", "")(t))
 	require.InDelta(t, 59.94, plan.FrameRate(), 0.01)
 	path, _ := track(t, e, plan, media.R360, 0)
 	assert.InDelta(t, 198, movesOf(t, path, 3), 3)
@@ -144,7 +144,7 @@ func TestAMomentOfVideoInSoftTelecineKeepsItsFields(t *testing.T) {
 func TestAnInterlacedClipInProgressiveH264KeepsItsFields(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, endingIn(fields+"-top 1", "50", ",tinterlace=interleave_top")(t))
+	plan := probeAllRungs(t, e, endingIn(fields+"-top 1", "50", ",tinterlace=interleave_top")(t))
 	require.InDelta(t, 50, plan.FrameRate(), 0)
 	path, _ := track(t, e, plan, media.R360, plan.Segments()-1)
 	assert.InDelta(t, 24, movesOf(t, path, 2), 1)
@@ -152,7 +152,7 @@ func TestAnInterlacedClipInProgressiveH264KeepsItsFields(t *testing.T) {
 
 func TestAShortSceneOfUnmarkedVideoKeepsItsFields(t *testing.T) {
 	t.Parallel()
-	plan := probe(t, newEncoder(t), videotest.Make(t, "a.ts", broadcastVideo+"-g 25",
+	plan := probeAllRungs(t, newEncoder(t), videotest.Make(t, "a.ts", broadcastVideo+"-g 25",
 		"color=size=352x288:rate=25:duration=24[a];"+moments("b", "50", 24)+",tinterlace=interleave_top,setfield=prog,setsar=1[b];[a][b]concat"))
 	assert.InDelta(t, 50, plan.FrameRate(), 0)
 }
@@ -167,12 +167,12 @@ func longWithUnmarkedVideo(t *testing.T, rest string) string {
 
 func TestAShortSceneOfUnmarkedVideoIsFoundInALongTitleByItsBytes(t *testing.T) {
 	t.Parallel()
-	plan := probe(t, newEncoder(t), longWithUnmarkedVideo(t, ""))
+	plan := probeAllRungs(t, newEncoder(t), longWithUnmarkedVideo(t, ""))
 	assert.InDelta(t, 50, plan.FrameRate(), 0)
 }
 
 func TestAShortSceneOfUnmarkedVideoIsFoundAmongHeavierScenes(t *testing.T) {
 	t.Parallel()
-	plan := probe(t, newEncoder(t), longWithUnmarkedVideo(t, ",noise=alls=30:allf=t"))
+	plan := probeAllRungs(t, newEncoder(t), longWithUnmarkedVideo(t, ",noise=alls=30:allf=t"))
 	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 50, plan.FrameRate(), 0) })
 }

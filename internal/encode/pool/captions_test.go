@@ -163,7 +163,7 @@ func TestASignShowsAsOftenAsItIsMeant(t *testing.T) {
 func TestXMLWithOnlyTheFilmsNameIsTakenIfItIsTTML(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, beside(t, map[string]string{".xml": "\uFEFF<?xml version='1.0'?>\n" + imsc(sign)}))
+	plan := probeAllRungs(t, e, beside(t, map[string]string{".xml": "\uFEFF<?xml version='1.0'?>\n" + imsc(sign)}))
 	requireCues(t, e, plan, 0, signCues)
 
 	described, notes, err := e.Probe(t.Context(), beside(t, map[string]string{".xml": "<movie><title>A film</title></movie>"}))

@@ -104,8 +104,8 @@ func TestEncoderReachesNothingButItsPipes(t *testing.T) {
 func TestEncoderMakesTheSameBytesOnAKernelWithoutLandlock(t *testing.T) {
 	t.Parallel()
 	path, usual, old := videotest.Ordinary(t, 1), newEncoder(t), newEncoder(t, preloaded(t, oldKernel))
-	plan := probe(t, usual, path)
-	require.Equal(t, plan, probe(t, old, path))
+	plan := probeAllRungs(t, usual, path)
+	require.Equal(t, plan, probeAllRungs(t, old, path))
 	for _, track := range plan.Tracks() {
 		key := media.Key{Rendition: track.Rendition}
 		require.Equal(t, media.Sum(segment(t, usual, plan, key)), media.Sum(segment(t, old, plan, key)), "%s", key)

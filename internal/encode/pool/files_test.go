@@ -83,7 +83,7 @@ func TestAnotherCopyOfTheFilmGivesItsAudio(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	dubbed := videotest.Make(t, "It.ts", h264+aac+"-metadata:s:a language=fra", picture("96:54", "25", 300), sound(48_000, 12))
-	plan, _ := added(t, e, probe(t, e, muteFilm(t, 12)), dubbed)
+	plan, _ := added(t, e, probeAllRungs(t, e, muteFilm(t, 12)), dubbed)
 	require.Len(t, plan.Tracks(), 1)
 	assert.InDelta(t, 9.5, hear(t, e, plan, 0)[0].Beep(9.1, 9.9), 0.002)
 }

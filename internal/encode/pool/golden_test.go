@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -26,16 +27,27 @@ func TestBytesNeverDependOnTheProcessor(t *testing.T) {
 	}
 }
 
+func TestAQuickRungHasTheSameBytesOnAnyProcessorAndAtAnyWidth(t *testing.T) {
+	t.Parallel()
+	e, scalar := newEncoder(t), newEncoder(t, videotest.Tamper(t, program(t)).Scalar())
+	source := videotest.Make(t, "a.mp4", h264, "testsrc2=size=1280x720:rate=24:duration=0.5,scroll=v=0.03")
+	plan, _ := probeLadder(t, e, source, "720")
+	require.True(t, recipeOf(t, plan).Rungs[0].Method.Quick)
+	key := media.Key{Rendition: media.R720}
+	narrow := videotest.Together(t, e, plan, encode.Pace{Width: 1, Priority: media.Lookahead}, key)[0]
+	assert.Equal(t, media.Sum(narrow), media.Sum(segment(t, scalar, plan, key)))
+}
+
 // An import reads only stretches of a large file that has an index.
 func TestLargeFileIsSampledToTheSameTitle(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	for _, name := range []string{"a.mp4", "a.mkv"} {
 		path := videotest.Make(t, name, h264+"-c:a mp2 -movflags faststart", picture("96:54", "5", 1500), sound(16_000, 300))
-		whole, data := probe(t, e, path), contents(t, path)
+		whole, data := probeAllRungs(t, e, path), contents(t, path)
 		large := written(t, name, data)
 		require.NoError(t, os.Truncate(large, 257<<20))
-		sampled := probe(t, e, large)
+		sampled := probeAllRungs(t, e, large)
 		require.Equal(t, whole.Frames, sampled.Frames)
 		require.Len(t, sampled.Tracks(), len(whole.Tracks()))
 		assert.Equal(t, watch(t, e, whole, media.R360, 73).Frames[0].Number, watch(t, e, sampled, media.R360, 73).Frames[0].Number)

@@ -16,6 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/encode/pool"
+	"github.com/wick-cluster/wick/internal/encode/profile"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/need"
@@ -61,7 +63,18 @@ func newEncoder(t testing.TB, programs ...string) *pool.Encoder {
 	return e
 }
 
+// probe imports a source with only the rung of 360p, which is all that most tests look at.
 func probe(t testing.TB, e *pool.Encoder, location string) *media.Plan {
+	t.Helper()
+	plan, _, err := e.ProbeWith(t.Context(), location, lowestRung)
+	require.NoError(t, err)
+	return &plan
+}
+
+var lowestRung = recipe.Options{Profile: profile.Profile{Rungs: "360p"}}
+
+// probeAllRungs imports a source with the standard ladder.
+func probeAllRungs(t testing.TB, e *pool.Encoder, location string) *media.Plan {
 	t.Helper()
 	plan, _, err := e.Probe(t.Context(), location)
 	require.NoError(t, err)

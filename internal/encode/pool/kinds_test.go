@@ -170,7 +170,7 @@ func TestEachStretchKeepsItsOwnShape(t *testing.T) {
 func TestInterlacingThatBeginsLateIsUndone(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, joined(t, "", picture("512:288", "25", 75),
+	plan := probeAllRungs(t, e, joined(t, "", picture("512:288", "25", 75),
 		fields+"-top 1", picture("512:288", "50", 675)+twoInThree+waves+",tinterlace=interleave_top"))
 	frames := watch(t, e, plan, media.R1080, 0).Frames
 	require.Len(t, frames, 450)
@@ -192,7 +192,7 @@ func TestLadderKeepsToItsLimits(t *testing.T) {
 	} {
 		t.Run(source, func(t *testing.T) {
 			t.Parallel()
-			plan := probe(t, e, videotest.Make(t, "a.mp4", "-c:v libx264 -preset ultrafast -frames:v 3", "testsrc2=rate=30:size="+source))
+			plan := probeAllRungs(t, e, videotest.Make(t, "a.mp4", "-c:v libx264 -preset ultrafast -frames:v 3", "testsrc2=rate=30:size="+source))
 			bandwidth := 0
 			for i, r := range media.Ladder {
 				v, err := e.Variant(plan, r)
@@ -209,7 +209,7 @@ func TestLadderKeepsToItsLimits(t *testing.T) {
 func TestDeclaredPeakIsNearThatOfAScenePastTheOpening(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, videotest.Make(t, "a.mp4", h264, "testsrc2=size=320x180:rate=15:duration=120,noise=alls=12:allf=t:enable='between(t,71,81)'"))
+	plan := probeAllRungs(t, e, videotest.Make(t, "a.mp4", h264, "testsrc2=size=320x180:rate=15:duration=120,noise=alls=12:allf=t:enable='between(t,71,81)'"))
 	for _, r := range []media.Rendition{media.R360, media.R1080} {
 		v, err := e.Variant(plan, r)
 		require.NoError(t, err)

@@ -69,7 +69,7 @@ func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
 		"bass that is not cut off":  master(sine(0.4, 50)+"+"+sine(0.1, 800), monos...),
 		"anything, before a stereo": master(sine(1, 800), stereo),
 	} {
-		plan := probe(t, e, path)
+		plan := probeAllRungs(t, e, path)
 		assert.Len(t, labels(plan, media.Sound), 3, name)
 		assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5, name)
 	}

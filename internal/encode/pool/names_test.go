@@ -33,17 +33,17 @@ func TestACopyOfAFileGivesItsTracksTheSameInputs(t *testing.T) {
 	require.NoError(t, os.WriteFile(copied, contents(t, path), 0o600))
 	require.NoError(t, os.WriteFile(strings.TrimSuffix(copied, filepath.Ext(path))+".en.srt", []byte("1\n00:00:00,100 --> 00:00:00,900\nHello\n"), 0o600))
 
-	first, second := inputsOf(probe(t, newEncoder(t), path)), inputsOf(probe(t, newEncoder(t), copied))
+	first, second := inputsOf(probeAllRungs(t, newEncoder(t), path)), inputsOf(probeAllRungs(t, newEncoder(t), copied))
 	require.NotEmpty(t, second[media.Subtitles.Track(0)])
 	delete(second, media.Subtitles.Track(0))
 	assert.Equal(t, first, second)
-	assert.NotEqual(t, first[media.R360], inputsOf(probe(t, newEncoder(t), videotest.Ordinary(t, 2)))[media.R360])
+	assert.NotEqual(t, first[media.R360], inputsOf(probeAllRungs(t, newEncoder(t), videotest.Ordinary(t, 2)))[media.R360])
 }
 
 func TestATitleOfFiveRungsIsStoredListedAndMade(t *testing.T) {
 	t.Parallel()
 	e, path := newEncoder(t), videotest.Make(t, "a.mp4", h264, picture("854:480", "10", 10))
-	standard := probe(t, e, path)
+	standard := probeAllRungs(t, e, path)
 	plan, _, err := e.ProbeWith(t.Context(), path, recipe.Options{Profile: profile.Profile{Rungs: "240p,360p,480p,720p,1080p"}})
 	require.NoError(t, err)
 	require.NoError(t, plan.CheckTracks())

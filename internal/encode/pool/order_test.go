@@ -354,7 +354,7 @@ func TestAnAVIWhosePaletteASeekWouldLoseIsRefusedWithAdviceThatWorks(t *testing.
 	_, _, err := e.Probe(t.Context(), path)
 	require.ErrorContains(t, err, "ffmpeg -i FILE -map 0 -c copy -c:v ffv1 NEW.mkv")
 	converted := remuxed(func(*testing.T) string { return path }, "", "b.mkv", "-map 0 -c:v ffv1")(t)
-	requireLike(t, e, probe(t, e, converted), moving+",format=gray")
+	requireLike(t, e, probeAllRungs(t, e, converted), moving+",format=gray")
 }
 
 func TestAnAVIInBlackAndWhiteNeedsNoPalette(t *testing.T) {

@@ -43,7 +43,7 @@ func TestZerosAfterAWholeDVAVIOfType1ArePadding(t *testing.T) {
 	t.Parallel()
 	tape := contents(t, videotest.Make(t, "a.dv", "-pix_fmt yuv420p", "color=s=720x576:r=25:d=1"))
 	whole := paddedAVI("iavsdvsd", make([]byte, 32), slices.Collect(slices.Chunk(tape, 144000)), 0)
-	probe(t, newEncoder(t), written(t, "a.avi", whole))
+	probeAllRungs(t, newEncoder(t), written(t, "a.avi", whole))
 	_, _, err := newEncoder(t).Probe(t.Context(), written(t, "b.avi", slices.Concat(whole, make([]byte, 1<<20))))
 	require.NoError(t, err)
 }

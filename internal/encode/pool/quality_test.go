@@ -64,7 +64,7 @@ func parts(t *testing.T, e encode.Encoder, plan *media.Plan, width int, first, e
 func TestPictureIsSteadyAcrossParts(t *testing.T) {
 	t.Parallel()
 	e, source := newEncoder(t), videotest.Make(t, "a.mp4", master, landscape(480, 270, 24, 8))
-	plan := probe(t, e, source)
+	plan := probeAllRungs(t, e, source)
 	require.Equal(t, 2, plan.Parts(media.Key{}))
 	made, _ := track(t, e, plan, media.R360, 0)
 	all := scores(t, made, source)
@@ -83,7 +83,7 @@ func TestHardSceneChangesNoOtherAndIsEncodedOnce(t *testing.T) {
 	t.Parallel()
 	const seconds, lossless = 120, "-c:v libx264 -preset ultrafast -qp 0 -g 15 "
 	e := newEncoder(t)
-	calm := probe(t, e, noisy(t, lossless, seconds, "0"))
+	calm := probeAllRungs(t, e, noisy(t, lossless, seconds, "0"))
 	want := parts(t, e, calm, 2, 0, calm.Segments())
 	for name, c := range map[string]struct {
 		when string
@@ -94,7 +94,7 @@ func TestHardSceneChangesNoOtherAndIsEncodedOnce(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			plan, counted := probe(t, e, noisy(t, lossless, seconds, c.when)), videotest.Tamper(t, program(t))
+			plan, counted := probeAllRungs(t, e, noisy(t, lossless, seconds, c.when)), videotest.Tamper(t, program(t))
 			got := parts(t, newEncoder(t, counted.Path), plan, 2, 0, plan.Segments())
 			assert.Equal(t, 2*len(got), counted.Encodes(), "one for each part")
 			v, err := e.Variant(plan, media.R360)
@@ -114,7 +114,7 @@ func TestCalmFramesBesideAHardSceneKeepTheirQuality(t *testing.T) {
 	var all [2][]float64
 	for i, when := range []string{"0", "gte(n,40)"} {
 		source := noisy(t, "-c:v ffv1", 4, when)
-		made, _ := track(t, e, probe(t, e, source), media.R360, 0)
+		made, _ := track(t, e, probeAllRungs(t, e, source), media.R360, 0)
 		all[i] = scores(t, made, source)
 	}
 	assert.Equal(t, all[0][:40], all[1][:40])
@@ -134,7 +134,7 @@ func TestUnforeseenSceneKeepsToThePeakWithTheSameBytesAtAnyWidth(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e, counted := newEncoder(t), videotest.Tamper(t, program(t))
-			plan := probe(t, e, videotest.Make(t, "a.avi", "-c:v rawvideo", fmt.Sprintf(
+			plan := probeAllRungs(t, e, videotest.Make(t, "a.avi", "-c:v rawvideo", fmt.Sprintf(
 				"color=gray:size=64x288:rate=30:duration=60,noise=c0s=40:c0f=t,drawbox=y=%d:color=gray:t=fill:enable='not(between(t,%g,39.99))'", c.calm, c.from)))
 			require.Empty(t, recipeOf(t, plan).Scenes)
 			body := parts(t, newEncoder(t, counted.Path), plan, 1, 9, 10)[0]
@@ -154,7 +154,7 @@ func TestUnforeseenSceneKeepsToThePeakWithTheSameBytesAtAnyWidth(t *testing.T) {
 func TestNoRungIsWorseThanTheOneBelow(t *testing.T) {
 	t.Parallel()
 	e, source := newEncoder(t), videotest.Make(t, "a.mp4", master, "testsrc=size=1280x720:rate=24:duration=2,gblur=3,format=yuv420p,noise=c0s=14:c0f=t")
-	plan, below := probe(t, e, source), 0.0
+	plan, below := probeAllRungs(t, e, source), 0.0
 	for _, r := range media.Ladder {
 		made, _ := track(t, e, plan, r, 0)
 		score := mean(scores(t, made, source))
@@ -178,7 +178,7 @@ func scrollingCost(t *testing.T, speed, cores string) float64 {
 // costOverMedium gives a rung's bits over those of x264's medium preset at the same score.
 func costOverMedium(t *testing.T, source string, r media.Rendition) float64 {
 	e := newEncoder(t)
-	plan := probe(t, e, source)
+	plan := probeAllRungs(t, e, source)
 	require.InDelta(t, 24, plan.FrameRate(), 0, "scrolling is no interlacing")
 	made, _ := track(t, e, plan, r, 0)
 	point := func(path string) (logBytes, score float64) {
@@ -227,7 +227,7 @@ func TestBlackCardsDoNotMisleadTheDeclaredAverage(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	// The cards cover the middle of each sixth of the title, where samples would fall.
-	plan := probe(t, e, videotest.Make(t, "a.mp4", h264, "testsrc2=size=320x180:rate=10:duration=96,drawbox=c=black:t=fill:enable='between(mod(t,16),7.95,11.95)'"))
+	plan := probeAllRungs(t, e, videotest.Make(t, "a.mp4", h264, "testsrc2=size=320x180:rate=10:duration=96,drawbox=c=black:t=fill:enable='between(mod(t,16),7.95,11.95)'"))
 	v, err := e.Variant(plan, media.R360)
 	require.NoError(t, err)
 	path, _ := track(t, e, plan, media.R360, 0)
@@ -237,7 +237,7 @@ func TestBlackCardsDoNotMisleadTheDeclaredAverage(t *testing.T) {
 func TestSceneThatAMastersBytesHideMayUseItsRungsLimit(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, videotest.Make(t, "a.avi", "-c:v rawvideo", "color=gray:size=320x180:rate=10:duration=60,noise=c0s=30:c0f=t:enable='between(t,36,39.99)'"))
+	plan := probeAllRungs(t, e, videotest.Make(t, "a.avi", "-c:v rawvideo", "color=gray:size=320x180:rate=10:duration=60,noise=c0s=30:c0f=t:enable='between(t,36,39.99)'"))
 	require.Empty(t, recipeOf(t, plan).Scenes, "the samples miss it")
 	limit := media.R360.Bitrate() / 4 // of its pixels
 	assert.GreaterOrEqual(t, recipeOf(t, plan).Rungs[media.R360].Peak, limit)

@@ -112,7 +112,7 @@ func TestTheStandardLadderTakesTheSourceOnlyIfItsBitrateIsNear(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	atQuality := func(crf string) *media.Plan {
-		return probe(t, e, videotest.Make(t, "a.mp4", fixedGOPs+"-crf "+crf, "testsrc2=size=1920x1080:rate=24:duration=2"))
+		return probeAllRungs(t, e, videotest.Make(t, "a.mp4", fixedGOPs+"-crf "+crf, "testsrc2=size=1920x1080:rate=24:duration=2"))
 	}
 	lean, rich := atQuality("32"), atQuality("18")
 	assert.Equal(t, "360p,480p,720p,1080p,lite", namesOf(lean.Rungs()))

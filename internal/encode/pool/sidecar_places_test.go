@@ -102,7 +102,7 @@ func TestATrailerCostsAFilmNoSubtitlesInSilence(t *testing.T) {
 	t.Parallel()
 	e, folder := newEncoder(t), filmWith(t, "English.srt", "Subs/French.srt")
 	location := folder + "/Film.mp4"
-	title := movedTo(probe(t, e, location), location)
+	title := movedTo(probeAllRungs(t, e, location), location)
 	require.Equal(t, []string{"en", "fr"}, languagesOf(&title.Plan))
 	for _, name := range []string{"Trailer.mp4", "Trailer.srt", "It.mp4", "It.srt"} {
 		require.NoError(t, os.WriteFile(folder+"/"+name, []byte(subRip), 0o600))
@@ -211,16 +211,16 @@ func TestSidecarsInABucket(t *testing.T) {
 			assert.ErrorIs(t, err, encode.ErrSourceUnavailable, prefix)
 		}
 		cutOff.Store("none")
-		assert.Equal(t, []string{"en", "fr"}, languagesOf(probe(t, e, location)))
+		assert.Equal(t, []string{"en", "fr"}, languagesOf(probeAllRungs(t, e, location)))
 	})
 	t.Run("a title stays with its version", func(t *testing.T) {
 		require.NoError(t, server.Client.EnableVersioning(t.Context(), buckettest.Bucket))
 		location := server.Put("b/Film.mp4", film)
 		server.Put("b/Film.en.srt", []byte(subRip))
-		title := movedTo(probe(t, e, location), location)
+		title := movedTo(probeAllRungs(t, e, location), location)
 		server.Put("b/Film.en.srt", []byte(otherSubRip))
 		server.Put("b/Film.en.srt", []byte(otherSubRip+"\n"))
 		assert.Equal(t, cuesBySegment, cues(t, e, &title.Plan, 0))
-		assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, probe(t, e, location)), encode.ErrSource, "a replacement must see the new one")
+		assert.ErrorIs(t, e.CheckSidecars(t.Context(), title, probeAllRungs(t, e, location)), encode.ErrSource, "a replacement must see the new one")
 	})
 }

@@ -15,8 +15,8 @@ func TestBytesNeverDependOnPace(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	path := videotest.Make(t, "a.mp4", h264+aac, "testsrc2=size=640x360:rate=30:duration=4", sound(44_100, 4))
-	plan, key := probe(t, e, path), media.Key{Rendition: media.R480}
-	require.Equal(t, plan, probe(t, newEncoder(t), path), "a second import")
+	plan, key := probeAllRungs(t, e, path), media.Key{Rendition: media.R480}
+	require.Equal(t, plan, probeAllRungs(t, newEncoder(t), path), "a second import")
 	want, err := tryPart(e, plan, key, 0)
 	require.NoError(t, err)
 
@@ -41,7 +41,7 @@ func TestBytesNeverDependOnPace(t *testing.T) {
 func TestSuspendedTaskWaitsAndCancelledTaskIsSilent(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, videotest.Ordinary(t, 1))
+	plan := probeAllRungs(t, e, videotest.Ordinary(t, 1))
 	suspended, suspendedDone := videotest.Prepare(e, plan, media.Key{}, 0)
 	suspended.SetPace(videotest.Wide)
 	suspended.SetPace(encode.Pace{})
@@ -62,7 +62,7 @@ func TestNoisyPartKeepsToThePeakBitrate(t *testing.T) {
 	// Every picture of the source has the same size, so nothing leads the import to the noise.
 	path := videotest.Make(t, "a.mov", "-c:v rawvideo -pix_fmt uyvy422",
 		picture("192:108", "10", 1200)+",noise=alls=60:allf=t:enable='between(t,114,118)'")
-	viewing := watch(t, e, probe(t, e, path), media.R360, 28) // which holds each segment to the declared bandwidth
+	viewing := watch(t, e, probeAllRungs(t, e, path), media.R360, 28) // which holds each segment to the declared bandwidth
 	for i, f := range viewing.Frames {
 		require.Equal(t, 1120+i, f.Number)
 	}
@@ -71,7 +71,7 @@ func TestNoisyPartKeepsToThePeakBitrate(t *testing.T) {
 func TestJoinRefusesTheWrongParts(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, videotest.Ordinary(t, 4))
+	plan := probeAllRungs(t, e, videotest.Ordinary(t, 4))
 	first, err := tryPart(e, plan, media.Key{}, 0)
 	require.NoError(t, err)
 	for _, parts := range [][][]byte{{first}, {first, first}, {first, first[:len(first)/2]}} {
@@ -94,7 +94,7 @@ func TestBytesAreTheSameAloneInSequenceAndBesideOtherRungs(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e, warming := newEncoder(t), newEncoder(t)
-			plan := probe(t, e, make(t))
+			plan := probeAllRungs(t, e, make(t))
 			for index := range plan.Segments() {
 				keys := []media.Key{{Rendition: media.R360, Index: index}, {Rendition: media.R1080, Index: index}}
 				beside := videotest.Together(t, warming, plan, encode.Pace{Width: 1, Priority: media.Prewarm}, keys...)
@@ -112,7 +112,7 @@ func TestViewerNeverWaitsForOtherRungs(t *testing.T) {
 	t.Parallel()
 	encoder := videotest.Tamper(t, program(t))
 	e := newEncoder(t, encoder.Path)
-	plan := probe(t, e, videotest.Ordinary(t, 1))
+	plan := probeAllRungs(t, e, videotest.Ordinary(t, 1))
 	want, err := tryPart(e, plan, media.Key{Rendition: media.R480}, 0)
 	require.NoError(t, err)
 

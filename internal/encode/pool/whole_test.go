@@ -52,7 +52,7 @@ func TestClockThatStartsAgainIsRefusedWithAdviceThatWorks(t *testing.T) {
 			repair.Dir = filepath.Dir(path)
 			said, err := repair.CombinedOutput()
 			require.NoError(t, err, "%s", said)
-			plan := probe(t, e, filepath.Join(repair.Dir, advice[len(advice)-1]))
+			plan := probeAllRungs(t, e, filepath.Join(repair.Dir, advice[len(advice)-1]))
 			assert.InDelta(t, 12, plan.Length().Seconds(), 0.2)
 			assert.Len(t, labels(plan, media.Sound), c.sounds)
 		})
@@ -292,7 +292,7 @@ func TestCinemaPackageKeepsItsColours(t *testing.T) {
 func TestAnAVIThatZerosWouldPutOutOfStepIsRefused(t *testing.T) {
 	t.Parallel()
 	path := videotest.Make(t, "a.avi", "-c:v mpeg4 -q:v 2 -bf 2", picture("96:54", "25", 2500)+",noise=alls=20:allf=t")
-	probe(t, newEncoder(t), path)
+	probeAllRungs(t, newEncoder(t), path)
 	data, at := contents(t, path), positions(t, path)
 	clear(data[at[500]:at[525]])
 	_, _, err := newEncoder(t).Probe(t.Context(), written(t, "b.avi", data))

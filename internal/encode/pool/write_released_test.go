@@ -31,7 +31,7 @@ func TestWriteTheNewestRecipesDigests(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(earlier)) {
 		path, err := filepath.Abs(name)
 		require.NoError(t, err)
-		plan := probe(t, e, path)
+		plan := probeAllRungs(t, e, path)
 		title := released{Plan: *plan, Digests: digests(t, e, plan)}
 		title.Plan.Source = &media.Source{Recipe: plan.Source.Recipe}
 		text, err := json.Marshal(title)
