@@ -36,25 +36,42 @@ static inline __attribute__((always_inline)) void narrow(const ScalePlane *to, i
 		for (int x = 0; x < width; x++) ((uint16_t *)row)[x] = clip((int16_t)(from[x] + offset + 4) >> 3, 1023);
 }
 
-// The kernel for any processor leaves its instructions to the compiler.
+// The narrowest kernel uses what every processor of its kind has.
 
+#define LANES 8
+#define TARGET
+#if defined __x86_64__
+#include <immintrin.h>
+
+// SSE2 has no rounding multiplication, so this joins the two halves of the product.
+static inline Eight multiply(Eight a, Eight b) {
+	__m128i high = _mm_mulhi_epi16((__m128i)a, (__m128i)b), low = _mm_mullo_epi16((__m128i)a, (__m128i)b);
+	return (Eight)_mm_add_epi16(_mm_add_epi16(high, high), _mm_avg_epu16(_mm_srli_epi16(low, 14), _mm_setzero_si128()));
+}
+
+#define MULTIPLY multiply
+#define ZIP_LOW(a, b) (Eight) _mm_unpacklo_epi16((__m128i)a, (__m128i)b)
+#define ZIP_HIGH(a, b) (Eight) _mm_unpackhi_epi16((__m128i)a, (__m128i)b)
+#elif defined __aarch64__
+#include <arm_neon.h>
+
+#define MULTIPLY(a, b) (Eight) vqrdmulhq_s16((int16x8_t)a, (int16x8_t)b)
+#define ZIP_LOW(a, b) (Eight) vzip1q_s16((int16x8_t)a, (int16x8_t)b)
+#define ZIP_HIGH(a, b) (Eight) vzip2q_s16((int16x8_t)a, (int16x8_t)b)
+#else
 static inline Eight multiply(Eight a, Eight b) {
 	Eight product;
-#pragma GCC unroll 1 // or it is unrolled before it can be vectorized
 	for (int i = 0; i < 8; i++) product[i] = ((a[i] * b[i] >> 14) + 1) >> 1;
 	return product;
 }
 
-#define LANES 8
-#define TARGET
 #define MULTIPLY multiply
 #define ZIP_LOW(a, b) (Eight){a[0], b[0], a[1], b[1], a[2], b[2], a[3], b[3]}
 #define ZIP_HIGH(a, b) (Eight){a[4], b[4], a[5], b[5], a[6], b[6], a[7], b[7]}
+#endif
 #include "kernel.h"
 
 #ifdef __x86_64__
-#include <immintrin.h>
-
 #define LANES 16
 #define TARGET __attribute__((target("avx2")))
 #define MULTIPLY(a, b) (Vector) _mm256_mulhrs_epi16((__m256i)a, (__m256i)b)

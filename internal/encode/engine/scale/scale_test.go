@@ -3,6 +3,7 @@
 package scale
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -62,6 +63,7 @@ func bicubic(n, from, to int, sample func(int) float64) float64 {
 
 func TestEveryKernelGivesTheSameBytesWithinRoundingOfTheDefinition(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
+	all := sha256.New()
 	for range 400 {
 		from := noise(random, Shape{1 + random.IntN(300), 1 + random.IntN(90), []int{8, 8, 10, 12, 14}[random.IntN(5)]})
 		shape, levels := Shape{1 + random.IntN(150), 1 + random.IntN(70), 8 + 2*random.IntN(2)}, Levels(random.IntN(3))
@@ -73,6 +75,7 @@ func TestEveryKernelGivesTheSameBytesWithinRoundingOfTheDefinition(t *testing.T)
 		}
 		s, to := New(from.Shape, shape, levels), newImage(shape)
 		s.Scale(to.plane(), from.plane())
+		all.Write(to.data)
 		for s.kernel > 8 {
 			s.kernel /= 2
 			again := newImage(shape)
@@ -92,6 +95,7 @@ func TestEveryKernelGivesTheSameBytesWithinRoundingOfTheDefinition(t *testing.T)
 			require.InDelta(t, min(max(0, in8Bits*finer), 256*finer-1), to.at(x, y), 0.5+0.3*finer, "%v to %v", from.Shape, shape)
 		}
 	}
+	require.Equal(t, "e77c1e295a7b2e75", fmt.Sprintf("%.8x", all.Sum(nil)), "the bytes of every kind of processor")
 }
 
 func TestAFlatPictureStaysFlat(t *testing.T) {
