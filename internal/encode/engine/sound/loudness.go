@@ -38,7 +38,11 @@ func SetLoudness(source demux.Source, plan *media.Plan, r *recipe.Recipe, target
 		if math.IsInf(original, -1) { // it is silent
 			continue
 		}
-		reached, decibels := original, 0.0
+		loss, err := compressionLoss(files, plan, r, track)
+		if err != nil {
+			return nil, err
+		}
+		reached, decibels := original-loss, 0.0
 		for try := range tries {
 			if try > 0 && math.Abs(target-reached) <= nearEnough {
 				break
@@ -52,6 +56,7 @@ func SetLoudness(source demux.Source, plan *media.Plan, r *recipe.Recipe, target
 					return nil, err
 				}
 			}
+			reached -= loss
 		}
 		notes = append(notes, fmt.Sprintf("Its audio of %d channels goes from %.1f to %.1f LUFS.", track.Channels(), original, reached))
 	}
@@ -77,8 +82,8 @@ func loudnessOf(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *r
 		if err != nil {
 			return 0, 0, err
 		}
+		mixed = samplesOf(mixed, spareFrames, count)
 		for c := range mixed {
-			mixed[c] = mixed[c][spareFrames*recipe.SoundFrame:][:count*recipe.SoundFrame]
 			peak = max(peak, peakOf(mixed[c]))
 		}
 		meter.add(mixed)
