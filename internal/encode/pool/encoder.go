@@ -14,6 +14,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/layout"
@@ -32,6 +34,8 @@ const (
 	probeBytes = 64 << 30
 	// probeTries is how many processes a probe may lose before the import takes that for its answer.
 	probeTries = 3
+	// probePlaces is more probes than a node ever runs at once.
+	probePlaces = 1 << 20
 )
 
 // Config configures an Encoder.
@@ -58,6 +62,7 @@ type Encoder struct {
 	stills   *pool
 	batches  batches
 	sidecars *sidecars
+	probing  *semaphore.Weighted
 	flawed   func(media.TitleID, string)
 }
 
@@ -67,6 +72,7 @@ func New(config Config) *Encoder {
 	return &Encoder{
 		runner: runner, pool: newPool(config, runner), stills: newPool(config, runner),
 		batches: batches{waiting: map[stretch][]*member{}}, sidecars: newSidecars(), flawed: config.Flawed,
+		probing: semaphore.NewWeighted(probePlaces),
 	}
 }
 
@@ -95,7 +101,7 @@ func (e *Encoder) Probe(ctx context.Context, location string) (plan media.Plan, 
 // ProbeWith is Probe, for a row of a catalogue that says how its source is to be read.
 func (e *Encoder) ProbeWith(ctx context.Context, location string, options recipe.Options) (plan media.Plan, notes []string, err error) {
 	for try := 1; ; try++ {
-		if plan, notes, err = e.probe(ctx, location, options); err == nil {
+		if plan, notes, err = e.probeInTurn(ctx, location, options, try > 1); err == nil {
 			return plan, append(notes, muteNote(&plan)...), nil
 		}
 		if !errors.Is(err, child.ErrKilled) || try == probeTries {
@@ -103,6 +109,19 @@ func (e *Encoder) ProbeWith(ctx context.Context, location string, options recipe
 		}
 		e.pool.log.Warn("an encoder was killed during a probe, which starts over", "source", source.Redact(location))
 	}
+}
+
+// probeInTurn runs a probe beside the others, or alone. One that was killed may have lacked the memory that they held.
+func (e *Encoder) probeInTurn(ctx context.Context, location string, options recipe.Options, alone bool) (media.Plan, []string, error) {
+	places := int64(1)
+	if alone {
+		places = probePlaces
+	}
+	if err := e.probing.Acquire(ctx, places); err != nil {
+		return media.Plan{}, nil, err
+	}
+	defer e.probing.Release(places)
+	return e.probe(ctx, location, options)
 }
 
 func (e *Encoder) probe(ctx context.Context, location string, options recipe.Options) (plan media.Plan, notes []string, err error) {
