@@ -120,6 +120,7 @@ echo "dist/${release}_image.tar"
 
 mkdir -p "$stage/${release}_sources"/{wick,libraries}
 git ls-files -z | xargs -0 cp --parents -t "$stage/${release}_sources/wick"
+go mod vendor -o "$stage/${release}_sources/wick/vendor"
 cp "$cache"/sources/* "$stage/${release}_sources/libraries"
 pack "${release}_sources"
 

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/pool"
 	"github.com/wick-cluster/wick/internal/encode/videotest"
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
@@ -61,6 +62,17 @@ func TestTheReleasesEncoderMakesTheBytesOfEveryRecipe(t *testing.T) {
 				"go", "test", "-count=1", "-timeout=30m", "-tags=libav", "-run=TestReleasedTitlesKeepTheirBytes", "./internal/encode/pool")
 		})
 	}
+}
+
+// The libraries can take a failed allocation for damage, and so make other bytes. The encoder's own malloc notices,
+// but only if the static link has put it before the C library's.
+func TestTheReleasesEncoderNoticesAFailedAllocation(t *testing.T) {
+	program := filepath.Join(unpack(t, "amd64"), "wick-encoder")
+	starved := videotest.Script(t, program+"-starved", fmt.Sprintf(`ulimit -s 1024 -d 300000; GOMAXPROCS=2 exec %q "$@"`, program))
+	encoder := pool.New(pool.Config{Programs: []string{starved}})
+	defer encoder.Close()
+	_, _, err := encoder.Probe(t.Context(), videotest.Make(t, "8k.mp4", "-c:v libx264 -preset ultrafast", "color=s=7680x4320:r=25:d=0.4"))
+	require.ErrorContains(t, err, "the machine is short of memory")
 }
 
 func TestTheReleasesEncoderCanBeKept(t *testing.T) {
