@@ -48,7 +48,7 @@ func (w *world) newNode(id member.ID, slots int) *node {
 	n.worker, n.origin = model.NewWorker(n, slots), model.NewOrigin(n, w.Library)
 	w.every(demand.TickEvery, func() bool {
 		if !n.dead {
-			n.origin.Table.Tick(w.Time())
+			n.origin.Tick()
 		}
 		return !n.dead
 	})

@@ -54,7 +54,7 @@ func (w *world) start(n *node) {
 	n.process = p
 	w.note(n.id, "starts boot %d", p.boot)
 	p.every(wire.ReportEvery, p.tickWorker)
-	p.every(demand.TickEvery, func() { p.origin.Table.Tick(p.Time()) })
+	p.every(demand.TickEvery, p.origin.Tick)
 	p.every(heartbeatEvery, p.noteBoot)
 	p.every(sweepEvery, p.sweep)
 }

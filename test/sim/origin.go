@@ -15,6 +15,9 @@ func (p *process) request(v *viewer) {
 	w := p.world
 	r := demand.Request{Title: v.title, Key: v.key, Arrived: p.Time()}
 	r.Hint.Startup = v.starting && w.chance(0.3) // as a player with CMCD says
+	if w.large {
+		r.Viewer, r.Admitted = wire.ViewerID(1+slices.Index(w.viewers, v)), r.Arrived.Add(v.zapped-w.Now)
+	}
 	reply, err := p.origin.Request(r, p.wake(v, r))
 	w.must(err)
 	if reply.Saved {
@@ -72,6 +75,7 @@ type viewer struct {
 	key      media.Key
 	since    time.Duration // when it began to wait for key
 	leased   bool          // a worker had key then
+	zapped   time.Duration // when it chose its title
 	asks     int
 	starting bool // it has just pressed play or sought
 	unlucky  bool // its request went to the one node at fault
@@ -95,7 +99,7 @@ func (w *world) watching() bool {
 // zap picks something else to watch. The first titles and their openings draw crowds.
 func (v *viewer) zap() {
 	w := v.world
-	v.starting = true
+	v.starting, v.zapped = true, w.Now
 	v.title = &w.catalogue[w.random.IntN(1+w.random.IntN(len(w.catalogue)))]
 	v.key = media.Key{Title: v.title.ID, Rendition: pick(w, media.Ladder...)}
 	if w.chance(0.4) {

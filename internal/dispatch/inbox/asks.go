@@ -22,6 +22,9 @@ type Ask struct {
 	Follows bool
 	// In, if set, says only that a viewer will reach this unsaved segment after so many saved ones.
 	In int
+	// WatchesLog and Waited are those of a wire.Request.
+	WatchesLog bool
+	Waited     time.Duration
 	// Left says only that the origin's viewers have stopped waiting.
 	Left bool
 	// Viewer, if set, is whose ticket the request had.
@@ -78,6 +81,7 @@ func (in *Inbox) putAsk(a *Ask) {
 	}
 	a.At, a.Requests, a.Again = held.At, a.Requests+held.Requests, a.Again && held.Again
 	a.Buffer = min(a.Buffer, held.Buffer)
+	a.WatchesLog, a.Waited = a.WatchesLog && held.WatchesLog, max(a.Waited, held.Waited)
 	a.Sure = a.Sure || held.Sure || a.In < held.In
 	switch was := held.line(); {
 	case a.line() < was:

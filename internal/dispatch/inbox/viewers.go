@@ -47,6 +47,7 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 	mayUseIdleSlots := estimate.Eager && ask.Ahead != 0 && !slotsAreShort
 	if ask.CallsForWork() || mayUseIdleSlots {
 		a := in.readAsk(now, from, ask)
+		a.WatchesLog, a.Waited = r.WatchesLog, r.Waited
 		a.Viewer, a.Buffer, a.Eager = r.Viewer, estimate.Buffer, estimate.Eager
 		if a.Plan != nil {
 			asks = append(asks, a)

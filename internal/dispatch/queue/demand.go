@@ -26,6 +26,7 @@ func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	case a.Need == wire.Nothing:
 		w, playsOn := q.classify(now, a)
 		q.lookAhead(now, a, w, playsOn)
+	case q.leaveToRun(now, a):
 	default:
 		q.request(now, a)
 	}
@@ -59,6 +60,9 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 	default:
 		w, playsOn := q.classify(now, a)
 		j.alone = (first && a.Requests <= 1 || j.alone && a.Again) && a.Start != wire.Starts && (w.by.IsZero() || !playsOn)
+		if a.Waited >= longestWait {
+			w.due = minTime(w.due, now)
+		}
 		if j.request = j.request.and(now, w); first {
 			j.behind, j.requested = time.Time{}, now
 			q.lineUp(now, j)

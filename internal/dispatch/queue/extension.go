@@ -3,12 +3,12 @@ package queue
 // A job costs the queue a place in its heaps, a lease, an acknowledgement and a release. One queue can't afford
 // that for every segment of 100,000 viewers, and most segments need no decision: they continue a run.
 //
-// So in a large cluster a segment has a job only if somebody waits for it, or if it begins a run. Any other
-// lookahead extends its run's lease. The worker's gate then ranks it by its deadline, and its claim goes straight
-// into the batch. The queue remembers only how many of the run's last segments were leased so.
+// So in a large cluster lookahead extends its run's lease. The worker's gate ranks it by its deadline, and its claim
+// goes straight into the batch. The queue remembers only how many of the run's last segments were leased so. A
+// viewer who waits for such a segment is answered by its origin, from the log.
 //
-// An extension is only a saving, so nothing repairs one that is lost, fails or comes late. Its viewer asks
-// for the segment within seconds. That opens a job, which takes the work over where it stands.
+// An extension is only a saving, so nothing repairs one that is lost, fails or comes late. A request that starts
+// playback, has waited long or has little buffer left opens a job, which takes the work over where it stands.
 //
 // A small cluster has a job for every segment, so that the queue can move work to any slot that comes free.
 
@@ -67,7 +67,7 @@ func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
 	if q.encodeTime(&j, runner, e.Width) > slowestRun {
 		return false
 	}
-	e.OneSlot = before == nil && e.Width == 1 && q.hasTimeForOneSlot(now, &j, runner)
+	e.OneSlot = before == nil && !r.awaited && e.Width == 1 && q.hasTimeForOneSlot(now, &j, runner)
 	if runner != r.worker || j.plan != r.plan {
 		e.Plan = j.plan
 	}
@@ -116,15 +116,15 @@ func (q *Queue) sendExtension(w *worker, e wire.Extension) {
 	o.Extensions = append(o.Extensions, e)
 }
 
-// extendedTo gives the usable worker that has lately had an extension for a segment, or nil.
-func (q *Queue) extendedTo(key media.Key) *worker {
+// extendedTo gives the run of a usable worker that has lately been extended to a segment, or nil.
+func (q *Queue) extendedTo(key media.Key) *run {
 	if !q.large() {
 		return nil
 	}
 	for steps := uint32(1); steps <= wire.MaxLookahead; steps++ {
 		r := q.runs.byNext[key.At(key.Index+steps)]
 		if r != nil && r.extended >= steps && r.worker.usable {
-			return r.worker
+			return r
 		}
 	}
 	return nil
@@ -132,11 +132,33 @@ func (q *Queue) extendedTo(key media.Key) *worker {
 
 // takeOver leases a new job to the worker that is making its segment already, if one is.
 func (q *Queue) takeOver(now time.Time, j *job) bool {
-	w := q.extendedTo(j.key)
-	if w == nil || j.expect != nil || !j.fits(w, j.failedOn) {
+	r := q.extendedTo(j.key)
+	if r == nil || j.expect != nil || !j.fits(r.worker, j.failedOn) {
 		return false
 	}
-	q.add(now, &lease{job: j, worker: w, takenOver: true}, q.widthAlone(now, j, w))
+	q.add(now, &lease{job: j, worker: r.worker, takenOver: true}, q.widthAlone(now, j, r.worker))
+	return true
+}
+
+// leaveToRun takes a request that can wait for an extension, and reports false for any other.
+func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
+	// A request is restated every two seconds, so one that is let be has a job before it is pressing.
+	hasTime := a.Waited < longestWait+slack && a.Buffer >= slack+a.Waited
+	playsOn := a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues
+	if !hasTime || !playsOn || q.jobs[a.Key] != nil {
+		return false
+	}
+	if a.Record == nil {
+		r := q.extendedTo(a.Key)
+		if r == nil || r.worker.troubled {
+			return false
+		}
+		r.awaited = !a.Again
+	}
+	if !a.Again {
+		w, _ := q.classify(now, a)
+		q.lookAhead(now, a, w, true)
+	}
 	return true
 }
 

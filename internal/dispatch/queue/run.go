@@ -44,6 +44,7 @@ type run struct {
 	ahead bool
 	// extended is how many of its last segments were leased by extensions.
 	extended uint32
+	awaited  bool // a request waits for the last of those
 }
 
 type runs struct {

@@ -61,6 +61,10 @@ type Request struct {
 	Stated bool `cbor:"4,keyasint,omitempty"`
 	// HungUp says only that the viewer has stopped waiting for the segment.
 	HungUp bool `cbor:"5,keyasint,omitempty"`
+	// WatchesLog says that the request needs no answer: it is not refused for want of one, and its origin will find
+	// the record in its own ledger. Waited is then how long it has waited.
+	WatchesLog bool          `cbor:"11,keyasint,omitempty"`
+	Waited     time.Duration `cbor:"12,keyasint,omitempty"`
 }
 
 // Horizon is how many segments ahead of a viewer an origin looks for work to come.

@@ -11,6 +11,9 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// presumedBuffer is what a new coordinator is told that a viewer holds. Its predecessor knew better.
+const presumedBuffer = 3 * media.SegmentLength
+
 // hit is a warm request that the coordinator was told of.
 type hit struct {
 	wire.Request
@@ -35,11 +38,36 @@ func (t *Table) keepHit(now time.Time, r wire.Request) {
 	}
 }
 
-// repeatHits tells a new coordinator of those that came about since its predecessor was last heard.
-func (t *Table) repeatHits() {
+// greet tells a new coordinator of the hits that came about since its predecessor was last heard.
+func (t *Table) greet(now time.Time) {
+	if t.view.Large {
+		t.succeeded = now
+	}
+	for _, waits := range t.waits {
+		for _, w := range waits {
+			if w.watchesLog && w.ask.MayStart() {
+				w.ask.Start, w.due = wire.Continues, now.Add(presumedBuffer)
+			}
+		}
+	}
 	for _, h := range t.hits {
 		if t.heard.Sub(h.at) < wire.DemandEvery {
+			presumePlayingOn(&h.Request)
 			t.tell(h.Request)
 		}
+	}
+}
+
+// vouchToSuccessor keeps a new coordinator from taking every viewer's next request for a start.
+func (t *Table) vouchToSuccessor(now time.Time, r Request, s Surroundings, request *wire.Request) {
+	mayPlayOn := s.Follows || !s.Cold
+	if mayPlayOn && r.underWay(now) && now.Sub(t.succeeded) < media.SegmentLength {
+		presumePlayingOn(request)
+	}
+}
+
+func presumePlayingOn(r *wire.Request) {
+	if r.Viewer != 0 && !r.Stated && r.Ask.MayStart() {
+		r.Ask.Start, r.Ask.Due = wire.Continues, presumedBuffer
 	}
 }

@@ -146,6 +146,7 @@ func (c *Client) tick(now time.Time) {
 		}
 	}
 	c.table.SetMembers(c.Net.Self(), len(c.Net.Members()))
+	c.table.ReadLog(now, c.Ledger)
 	c.table.Tick(now)
 }
 

@@ -16,10 +16,12 @@ type Surroundings struct {
 	In int
 	// Follows says that the segment before is saved in some rung. It is read only for a segment that must be encoded.
 	Follows bool
+	Cold    bool // the segment must be encoded
 }
 
 // Around reads the surroundings of a request.
 func Around(l Ledger, r Request, cold bool) (s Surroundings) {
+	s.Cold = cold
 	s.Follows = cold && inbox.Follows(l, &r.Title.Plan, r.Key)
 	sight := uint32(wire.MaxLookahead)
 	if r.Key.Rendition.Kind() == media.Video {

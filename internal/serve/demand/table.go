@@ -54,6 +54,7 @@ type Table struct {
 	heard      time.Time    // when that one last spoke
 	confirmed  time.Time    // when a majority last followed a coordinator that hears this node
 	polls      []poll       // oldest first
+	succeeded  time.Time    // when the last coordinator followed another
 	hits       []hit        // oldest first
 	door
 }
@@ -67,6 +68,8 @@ type wait struct {
 	waiters []*Waiter
 	// unheard says that the first ask had no coordinator to go to, so a restatement stands for it.
 	unheard bool
+	// watchesLog says that none of its requests needs an answer from the coordinator.
+	watchesLog bool
 
 	// The coordinator's last word, and when it came.
 	told    time.Time
@@ -207,6 +210,7 @@ func (t *Table) follow(now time.Time, r Request, s Surroundings) wire.Request {
 		}
 		estimate := t.playheads.Follow(now, &request)
 		ask.Start, ask.Due = estimate.Start, estimate.Buffer
+		t.vouchToSuccessor(now, r, s, &request)
 	} else if !request.Stated {
 		ask.Start, ask.Due = t.guess(now, r.Key)
 	}
@@ -238,6 +242,7 @@ func timeLostAtTheDoor(r Request) time.Duration {
 
 // join adds a request to a wait. The coordinator hears at once of a new or more pressing one.
 func (t *Table) join(now time.Time, request wire.Request, r Request, follows bool, wake func(Outcome, error)) *Waiter {
+	request.WatchesLog = t.view.Large && request.Viewer != 0 && request.Ask.Need == wire.Segment && follows && !r.Hint.Startup
 	t.tell(request)
 	ask := request.Ask
 	due, starts := now.Add(ask.Due), ask.MayStart()
@@ -247,9 +252,10 @@ func (t *Table) join(now time.Time, request wire.Request, r Request, follows boo
 		t.waits[ask.Key] = append(t.waits[ask.Key], &wait{ask: ask, viewer: request.Viewer, due: due, stated: now})
 	}
 	w := t.waits[ask.Key][at]
-	// Behind a large cluster's balancer nearly every request looks like a start, and few seeks land just after a saved segment.
-	seemsToPlayOn := t.view.Large && follows && r.underWay(now) && !r.Hint.Startup
+	// Behind a balancer nearly every request looks like a start, and few seeks land just after a saved segment.
+	seemsToPlayOn := request.WatchesLog && r.underWay(now)
 	hurry := starts && !seemsToPlayOn
+	w.watchesLog = request.WatchesLog && !w.needsAnswer()
 	switch {
 	case len(w.waiters) == 0:
 		w.unheard = !t.post(hurry) || t.UnconfirmedFor(now) >= outageAfter
@@ -372,7 +378,7 @@ func (t *Table) restate(now time.Time, newEpoch bool) {
 			if newEpoch || lastCall || askHowItStands || w.failure != nil || now.Sub(w.stated) >= w.restatedEvery(now) {
 				ask := w.ask
 				ask.Again, ask.Due = true, max(0, w.due.Sub(now))
-				t.tell(wire.Request{Viewer: w.viewer, Ask: ask})
+				t.tell(w.restatement(now, ask))
 				w.stated = now
 				if lastCall && ask.MayStart() {
 					hurry = true
@@ -413,7 +419,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 		return false
 	}
 	if m.Epoch > t.epoch {
-		t.repeatHits()
+		t.greet(now)
 	}
 	t.heard = now
 	for _, h := range m.HoldUps {

@@ -80,7 +80,7 @@ func (w *Worker) carryOut(report bool) {
 	}
 }
 
-// Origin drives a demand table. The host ticks the table every demand.TickEvery.
+// Origin drives a demand table. The host calls its Tick every demand.TickEvery.
 type Origin struct {
 	Table  *demand.Table
 	clock  Clock
@@ -91,6 +91,12 @@ type Origin struct {
 func NewOrigin(host WorkerHost, l demand.Ledger) *Origin {
 	send := func(d *wire.Demand, hurry bool) bool { return host.Uplink(&wire.Uplink{Demand: d}, hurry) }
 	return &Origin{Table: demand.NewTable(host.Time(), send), clock: host, ledger: l}
+}
+
+// Tick lets time pass for the table.
+func (o *Origin) Tick() {
+	o.Table.ReadLog(o.clock.Time(), o.ledger)
+	o.Table.Tick(o.clock.Time())
 }
 
 // Reply is what becomes of a request at once.
