@@ -16,9 +16,9 @@ import (
 // import or from its first use after a start. Segments are saved in runs, which makes that
 // small. It is never dropped: read again, it would lack the records that the store is yet to get.
 type coverage struct {
-	tracks   []media.Track
-	segments uint32 // in one rendition
-	runs     []run  // in order, and not touching
+	renditions string // a byte for each track. Nearly every name has one, and such a string takes no memory.
+	segments   uint32 // in one rendition
+	runs       []run  // in order, and not touching
 }
 
 // run is the places from first up to end. The renditions' segments are numbered one after another.
@@ -26,17 +26,19 @@ type run struct{ first, end uint32 }
 
 // newCoverage is the empty coverage of those of a title's tracks that have a name.
 func newCoverage(title *media.Title, name media.TitleID) *coverage {
-	c := &coverage{tracks: title.Plan.Tracks(), segments: title.Plan.Segments()}
-	if !slices.Equal(title.Names(), []media.TitleID{name}) {
-		c.tracks = slices.DeleteFunc(slices.Clone(c.tracks), func(t media.Track) bool { return title.NameOf(&t) != name })
-		c.tracks = slices.Clone(c.tracks) // or it would keep the room of them all
+	var renditions []byte
+	ownsAll := slices.Equal(title.Names(), []media.TitleID{name})
+	for _, t := range title.Plan.Tracks() {
+		if ownsAll || title.NameOf(&t) == name {
+			renditions = append(renditions, byte(t.Rendition))
+		}
 	}
-	return c
+	return &coverage{renditions: string(renditions), segments: title.Plan.Segments()}
 }
 
 // place numbers a segment, and reports whether the title has it.
 func (c *coverage) place(r media.Rendition, index uint32) (uint32, bool) {
-	track := slices.IndexFunc(c.tracks, func(t media.Track) bool { return t.Rendition == r })
+	track := strings.IndexByte(c.renditions, byte(r))
 	return uint32(track)*c.segments + index, track >= 0 && index < c.segments
 }
 

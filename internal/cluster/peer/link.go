@@ -97,17 +97,27 @@ func (l *link) send(m message, within, patience time.Duration) {
 	case l.draining:
 	case within == 0:
 		l.startDraining()
-	case l.linger != nil && time.Until(l.lingerEnds) > within:
-		l.lingerEnds = time.Now().Add(within)
-		l.linger.Reset(within)
 	case l.linger == nil:
-		l.lingerEnds = time.Now().Add(within)
-		l.linger = time.AfterFunc(within, func() {
+		l.lingerEnds = lingerEnd(within)
+		l.linger = time.AfterFunc(time.Until(l.lingerEnds), func() {
 			l.mu.Lock()
 			defer l.mu.Unlock()
 			l.startDraining()
 		})
+	case time.Until(l.lingerEnds) > within:
+		l.lingerEnds = lingerEnd(within)
+		l.linger.Reset(time.Until(l.lingerEnds))
 	}
+}
+
+// lingerEnd shortens a long wait so that it ends with those of other links. To wake a thread for each costs more than its write.
+func lingerEnd(within time.Duration) time.Time {
+	const step = 20 * time.Millisecond
+	end := time.Now().Add(within)
+	if within < maxLinger {
+		return end
+	}
+	return end.Add(-time.Duration(end.UnixNano()) % step)
 }
 
 func (l *link) startDraining() {

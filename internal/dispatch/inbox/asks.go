@@ -66,6 +66,14 @@ func (a *Ask) line() int {
 	return waiting
 }
 
+// pressing reports whether an ask should not wait for the queue's next tick.
+func (a *Ask) pressing() bool {
+	if a.line() == waiting {
+		return !a.WatchesLog
+	}
+	return a.line() == starting
+}
+
 func (in *Inbox) putAsk(a *Ask) {
 	if a.Left {
 		for _, need := range [...]wire.Need{wire.Segment, wire.Rebuild, wire.RebuildLater} {

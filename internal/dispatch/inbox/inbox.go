@@ -115,7 +115,7 @@ func (in *Inbox) Put(now time.Time, from member.ID, m *wire.Uplink) (pressing bo
 	}
 	for _, a := range read.Asks {
 		in.putAsk(a)
-		pressing = pressing || a.line() < hint
+		pressing = pressing || a.pressing()
 	}
 	troubled := m.Report != nil && len(m.Report.Stuck)+len(m.Report.Waiting) > 0
 	return pressing || troubled || len(read.Arrivals) > 0

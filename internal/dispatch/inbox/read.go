@@ -101,6 +101,7 @@ func (in *Inbox) facts(now time.Time, key media.Key) Facts {
 
 // read adds to a message all that the queue will need to know of the ledger.
 func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
+	r.Results = slices.Grow(r.Results, len(m.Results))
 	for _, result := range m.Results {
 		if result.Extended && result.Again && in.isSaved(result.Claim.Key) {
 			continue

@@ -22,7 +22,7 @@ const eagerWithin = media.SegmentLength * 3 / 4
 // Table follows the viewers that it has heard of lately. The zero value is empty.
 type Table struct {
 	// Some clients share one ticket among several players, so a viewer can be at several positions.
-	// All who have no ticket are like one such viewer.
+	// All who have no ticket are like one such viewer. A ticket's latest request is not among the positions.
 	positions fading.Map[position, request]
 	latest    fading.Map[timeline, request]
 }
@@ -60,6 +60,15 @@ func (r request) dueOf(index uint32) time.Time {
 	return r.due.Add(time.Duration(index-r.index) * media.SegmentLength)
 }
 
+// next judges a request for the following segment.
+func (r request) next(now time.Time) request {
+	judged := request{index: r.index + 1, at: now, due: r.dueOf(r.index + 1), eager: now.Sub(r.at) < eagerWithin}
+	if judged.due.Before(now) { // it has stalled or paused
+		judged.due = now
+	}
+	return judged
+}
+
 // Estimate is what is known of a request's viewer.
 type Estimate struct {
 	// Start is wire.Unsure if the table has not heard of the viewer, and the request does not say.
@@ -73,16 +82,30 @@ type Estimate struct {
 // Follow takes a request, and tells a start from playing on.
 func (t *Table) Follow(now time.Time, r *wire.Request) Estimate {
 	here := positionOf(r)
-	judged, known := t.recall(now, here, r.Ask.Again)
+	last, hasLast := t.latest.Get(now, here.timeline)
+	var judged request
+	known := hasLast && !last.hungUp
+	switch { // the first two cases are nearly all requests, and need no other lookup
+	case known && last.index+1 == here.index:
+		judged = last.next(now)
+	case known && last.index == here.index:
+		judged, known = last, !r.Ask.Again
+	case known:
+		t.positions.Put(now, position{here.timeline, last.index}, last)
+		fallthrough
+	default:
+		judged, known = t.recall(now, here, r.Ask.Again)
+	}
 	// An origin may have seen requests that this table has not, so its word that a viewer plays on is taken too.
 	originKnowsBetter := r.Ask.Start == wire.Continues && judged.starts && !judged.afterHangUp
 	if r.Stated || originKnowsBetter {
 		judged.starts = r.Ask.Start == wire.Starts
 		judged.due = now.Add(r.Ask.Due)
 	}
-	t.positions.Put(now, here, judged)
 	if r.Viewer != 0 {
 		t.latest.Put(now, here.timeline, judged)
+	} else {
+		t.positions.Put(now, here, judged)
 	}
 
 	switch {
@@ -123,11 +146,7 @@ func (t *Table) recall(now time.Time, here position, restated bool) (judged requ
 	previous, follows := t.positions.Get(now, before)
 	if follows {
 		t.positions.Delete(before)
-		judged = request{index: here.index, at: now, due: previous.dueOf(here.index), eager: now.Sub(previous.at) < eagerWithin}
-		if judged.due.Before(now) { // it has stalled or paused
-			judged.due = now
-		}
-		return judged, true
+		return previous.next(now), true
 	}
 
 	last, known := t.latest.Get(now, here.timeline)

@@ -26,16 +26,16 @@ func (q *Queue) runnerOf(j *job, r run) *worker {
 	if j.key.Rendition.Kind() != media.Sound || j.cost.Memory == 0 || j.want.priority.Background() {
 		return r.worker
 	}
-	if r.worker != nil && j.key.Index%rejoinEvery != 0 {
+	stays := j.key.Index%rejoinEvery != 0 || r.extended > 0 // each block of extensions is a run of its own
+	if r.worker != nil && stays {
 		return r.worker
 	}
 	video := media.Key{Title: j.key.Title, Rendition: media.Video.Track(0)}
-	for behind := range uint32(wire.AudioAhead + 2) {
-		for key := range j.plan.InEachRung(video.At(j.key.Index + 1 - behind)) {
-			w := q.runs.at(key).worker
-			if w != nil {
-				return w
-			}
+	behind := min(j.key.Index, wire.AudioAhead)
+	for key := range j.plan.InEachRung(video.At(j.key.Index - behind)) {
+		beside := q.runs.find(key, behind+2, nil)
+		if beside != nil {
+			return beside.worker
 		}
 	}
 	return r.worker

@@ -121,13 +121,9 @@ func (q *Queue) extendedTo(key media.Key) *run {
 	if !q.large() {
 		return nil
 	}
-	for steps := uint32(1); steps <= wire.MaxLookahead; steps++ {
-		r := q.runs.byNext[key.At(key.Index+steps)]
-		if r != nil && r.extended >= steps && r.worker.usable {
-			return r
-		}
-	}
-	return nil
+	return q.runs.find(key.At(key.Index+1), wire.MaxLookahead, func(r *run) bool {
+		return r.next.Index-key.Index <= r.extended && r.worker.usable
+	})
 }
 
 // takeOver leases a new job to the worker that is making its segment already, if one is.
@@ -171,7 +167,7 @@ func (q *Queue) hearRuns(now time.Time, w *worker, r *wire.Report) {
 	w.hasRuns, q.orders(w).AdoptsRuns = true, true
 	for _, held := range r.Runs {
 		next := held.Span.Next()
-		if q.runs.byNext[next] != nil {
+		if q.runs.reaching(next) != nil {
 			continue
 		}
 		adopted := &run{next: next, worker: w, ends: now.Add(runIdle), extended: held.Span.Count}
@@ -179,8 +175,7 @@ func (q *Queue) hearRuns(now time.Time, w *worker, r *wire.Report) {
 			adopted.price = held.Price
 		}
 		w.booked += adopted.price
-		q.runs.byNext[next] = adopted
-		q.runs.checks = append(q.runs.checks, check{adopted, now.Add(checkRunEvery)})
+		q.runs.begin(now, adopted)
 	}
 }
 
@@ -197,7 +192,7 @@ func (q *Queue) extensionResult(now time.Time, w *worker, r *wire.Result) {
 		return
 	}
 	if r.Failure != nil { // the job that follows may then go anywhere
-		failed := q.runs.byNext[r.Claim.Key.At(r.Claim.Key.Index+1)]
+		failed := q.runs.reaching(r.Claim.Key.At(r.Claim.Key.Index + 1))
 		if failed != nil && failed.worker == w {
 			q.runs.end(failed)
 		}

@@ -140,7 +140,7 @@ type Counts struct {
 func New(now time.Time, c Config) *Queue {
 	return &Queue{
 		self: c.Self, epoch: c.Epoch, policy: c.Policy, predecessor: c.Predecessor, lastFleet: c.Fleet, admission: admission.New(),
-		runs: runs{byNext: map[media.Key]*run{}},
+		runs: runs{buckets: map[media.Key][]*run{}},
 		jobs: map[media.Key]*job{}, factors: map[track]*factor{}, troubles: map[media.TitleID]*trouble{},
 		unreadable: map[media.TitleID]time.Time{}, byID: map[member.ID]*worker{}, builders: map[string]int{},
 		hosts: map[member.ID]string{}, answering: map[member.ID]int{}, hedges: hedgeBurst, born: now, ticked: now,

@@ -34,59 +34,6 @@ const (
 	bookingGap = 0.1
 )
 
-type run struct {
-	next   media.Key     // the segment that its decoder will stand at
-	worker *worker       // nil once it has ended
-	plan   *media.Plan   // that the worker has been sent
-	price  time.Duration // of each segment; 0 for audio, which is cheap, and in the background
-	ends   time.Time
-	// ahead says that no request had come for its last segment by the time that was encoded.
-	ahead bool
-	// extended is how many of its last segments were leased by extensions.
-	extended uint32
-	awaited  bool // a request waits for the last of those
-}
-
-type runs struct {
-	byNext map[media.Key]*run
-	checks []check // one for each run, oldest first
-}
-
-// check is when a run should next be asked whether it has been idle for too long.
-type check struct {
-	run *run
-	at  time.Time
-}
-
-// at gives the run that has reached a segment, or one with no worker.
-func (rs *runs) at(key media.Key) run {
-	r := rs.byNext[key]
-	if r == nil {
-		return run{}
-	}
-	return *r
-}
-
-func (rs *runs) end(r *run) {
-	if r != nil && r.worker != nil {
-		r.worker.booked -= r.price
-		r.worker = nil
-		delete(rs.byNext, r.next)
-	}
-}
-
-func (rs *runs) expire(now time.Time) {
-	for len(rs.checks) > 0 && now.After(rs.checks[0].at) {
-		r := rs.checks[0].run
-		rs.checks = rs.checks[1:]
-		if now.After(r.ends) {
-			rs.end(r)
-		} else {
-			rs.checks = append(rs.checks, check{r, now.Add(checkRunEvery)})
-		}
-	}
-}
-
 // extendRun notes that a worker's decoder is on its way to the end of a job's segment.
 func (q *Queue) extendRun(now time.Time, j *job, w *worker) {
 	if j.cost.Memory == 0 { // its encoder keeps nothing
@@ -116,18 +63,19 @@ func (j *job) leadsRun() bool {
 
 // advanceRun moves the run that has reached a job past it, or begins one. It gives nil if another decoder has gone on already.
 func (q *Queue) advanceRun(now time.Time, j *job) *run {
-	r, next := q.runs.byNext[j.key], j.key.At(j.key.Index+1)
-	q.runs.end(r)
-	q.runs.end(q.runs.byNext[next])
+	r, next := q.runs.reaching(j.key), j.key.At(j.key.Index+1)
+	q.runs.end(q.runs.reaching(next))
 	after := q.jobs[next]
-	if after != nil && len(after.leases) > 0 {
+	switch {
+	case after != nil && len(after.leases) > 0:
+		q.runs.end(r)
 		return nil
+	case r == nil:
+		r = &run{next: next}
+		q.runs.begin(now, r)
+	default:
+		q.runs.advance(r)
 	}
-	if r == nil {
-		r = new(run)
-		q.runs.checks = append(q.runs.checks, check{r, now.Add(checkRunEvery)})
-	}
-	r.next, q.runs.byNext[next] = next, r
 	return r
 }
 
