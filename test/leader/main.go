@@ -30,7 +30,7 @@ var (
 	window   = flag.Duration("window", 10*time.Second, "length of the first measurement, and of a profile")
 	recovery = flag.Duration("recovery", time.Minute, "length of the measurement after a fault; it should outlast viewers' buffers")
 	faults   = flag.String("faults", "", "any of premiere, coordinator and workers; join with + for at once, with a comma for in turn")
-	profiles = flag.String("profiles", "", "folder for the leader's CPU profiles")
+	profiles = flag.String("profiles", "", "folder for the leader's profiles of CPU and allocations")
 )
 
 func main() {

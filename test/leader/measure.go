@@ -91,7 +91,8 @@ func (f *fleet) measure(ctx context.Context, name string, length time.Duration) 
 	began, ownBefore := time.Now(), ownCPU()
 	var profiling errgroup.Group
 	if *profiles != "" && !strings.Contains(name, "coordinator") {
-		profiling.Go(func() error { return f.profile(ctx, filepath.Join(*profiles, name+".pprof")) })
+		profiling.Go(func() error { return f.profile(ctx, "profile", filepath.Join(*profiles, name+".pprof")) })
+		profiling.Go(func() error { return f.profile(ctx, "allocs", filepath.Join(*profiles, name+"-allocs.pprof")) })
 	}
 	time.Sleep(length)
 	leader, epoch := f.Leader()
@@ -117,9 +118,9 @@ func ownCPU() time.Duration {
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
-func (f *fleet) profile(ctx context.Context, path string) error {
+func (f *fleet) profile(ctx context.Context, kind, path string) error {
 	leader, _ := f.Leader()
-	url := fmt.Sprintf("%s/profile?seconds=%.0f", f.members[leader-1].URL, window.Seconds())
+	url := fmt.Sprintf("%s/%s?seconds=%.0f", f.members[leader-1].URL, kind, window.Seconds())
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err

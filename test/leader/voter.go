@@ -104,6 +104,7 @@ func vote(context.Context) error {
 	mux := http.NewServeMux()
 	mux.Handle("/metrics", promhttp.Handler())
 	mux.HandleFunc("/profile", pprof.Profile)
+	mux.Handle("/allocs", pprof.Handler("allocs"))
 	server := http.Server{Addr: strings.TrimPrefix(self.URL, "http://"), Handler: mux, ReadHeaderTimeout: time.Minute}
 	return server.ListenAndServe()
 }
