@@ -89,6 +89,15 @@ type Claim struct {
 	Checksum media.Checksum `cbor:"-"` // needs version 2, unless it is zero
 }
 
+// Record is what the ledger makes of a claim, if all its receipts are good.
+func (c Claim) Record() Record {
+	r := Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Facts: Facts{Checksum: c.Checksum}}
+	for _, receipt := range c.Receipts {
+		r.Holders = append(r.Holders, receipt.Node)
+	}
+	return r
+}
+
 // plainClaim is a claim as version 1 writes it. One that has a checksum is a pair of the two.
 type plainClaim Claim
 

@@ -178,13 +178,16 @@ func (t *term) carryOut(e queue.Effects) {
 		t.submit(batch.Command, func(result any, _ error) {
 			verdicts, _ := result.(*ledger.Result) // nil after an error
 			go func() {
-				after := t.inbox.Records(time.Now(), batch.Keys())
+				after := t.inbox.Records(time.Now(), batch.KeysOfJobs())
 				t.post(func(now time.Time) { t.queue.Committed(now, batch, verdicts, after) })
 			}()
 		})
 	}
 	for _, o := range e.Orders {
 		send(t.Net, peer.Orders, o)
+	}
+	if len(e.Unread) > 0 {
+		go t.inbox.PutBack(time.Now(), e.Unread) // it may have to read titles from the disk
 	}
 	for _, a := range e.Alarms {
 		if t.unlogged++; a.Benched || t.alarms.Allow() {

@@ -22,6 +22,8 @@ type Ask struct {
 	Follows bool
 	// In, if set, says only that a viewer will reach this unsaved segment after so many saved ones.
 	In int
+	// Unread says that it has no facts.
+	Unread bool
 	// WatchesLog and Waited are those of a wire.Request.
 	WatchesLog bool
 	Waited     time.Duration
@@ -75,6 +77,10 @@ func (a *Ask) pressing() bool {
 }
 
 func (in *Inbox) putAsk(a *Ask) {
+	if a.Unread { // to merge it would cost as much as to hear it
+		in.lines[hint] = append(in.lines[hint], a)
+		return
+	}
 	if a.Left {
 		for _, need := range [...]wire.Need{wire.Segment, wire.Rebuild, wire.RebuildLater} {
 			in.drop(entry{from: a.From, key: a.Key, need: need})

@@ -158,7 +158,8 @@ func (in *Inbox) Take(now time.Time) Round {
 				continue
 			}
 			// A viewer whom nobody keeps waiting has said something newer by now.
-			stale := a.Need == wire.Nothing && !a.Left && now.Sub(a.At) > media.SegmentLength
+			needsNoAnswer := a.Need == wire.Nothing || a.Unread
+			stale := needsNoAnswer && !a.Left && now.Sub(a.At) > media.SegmentLength
 			if i != hint {
 				r.Lag = max(r.Lag, now.Sub(a.At))
 			}
@@ -166,7 +167,10 @@ func (in *Inbox) Take(now time.Time) Round {
 				r.More = true
 				break
 			}
-			if in.drop(a.entry()); !stale {
+			if !a.Unread {
+				in.drop(a.entry())
+			}
+			if !stale {
 				r.Asks = append(r.Asks, a)
 			}
 		}

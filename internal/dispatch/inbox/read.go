@@ -143,7 +143,9 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 		r.Asks = in.readRequest(now, from, &d.Requests[i], r.Asks)
 	}
 	for _, ask := range d.Asks {
-		if a := in.readAsk(now, from, ask); a.Plan != nil {
+		a := newAsk(now, from, ask)
+		in.readFacts(now, a)
+		if a.Plan != nil {
 			in.followNameless(now, a)
 			r.Asks = append(r.Asks, a)
 		}
@@ -183,11 +185,17 @@ func (in *Inbox) readReport(now time.Time, from member.ID, report *wire.Report) 
 	return r
 }
 
-func (in *Inbox) readAsk(now time.Time, from member.ID, ask wire.Ask) *Ask {
+func newAsk(now time.Time, from member.ID, ask wire.Ask) *Ask {
 	a := &Ask{Ask: ask, From: from, At: now}
 	if !ask.Again {
 		a.Requests = 1
 	}
+	return a
+}
+
+func (in *Inbox) readFacts(now time.Time, a *Ask) {
+	ask := a.Ask
+	a.Unread = false
 	if ask.Need == wire.Nothing {
 		a.Facts = in.priced(now, ask.Key)
 	} else {
@@ -203,7 +211,6 @@ func (in *Inbox) readAsk(now time.Time, from member.ID, ask wire.Ask) *Ask {
 		}
 		a.Next = in.pricedBy(now, a.Plan, ask.Key.At(ask.Key.Index+1))
 	}
-	return a
 }
 
 // Follows reports whether the segment before a key is saved in some rung, or may be.

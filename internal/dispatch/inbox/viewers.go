@@ -46,9 +46,14 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 	slotsAreShort := view != nil && view.Ration != nil
 	mayUseIdleSlots := estimate.Eager && ask.Ahead != 0 && !slotsAreShort
 	if ask.CallsForWork() || mayUseIdleSlots {
-		a := in.readAsk(now, from, ask)
+		a := newAsk(now, from, ask)
 		a.WatchesLog, a.Waited = r.WatchesLog, r.Waited
 		a.Viewer, a.Buffer, a.Eager = r.Viewer, estimate.Buffer, estimate.Eager
+		a.Unread = in.mayGoUnread(a)
+		if a.Unread {
+			return append(asks, a)
+		}
+		in.readFacts(now, a)
 		if a.Plan != nil {
 			asks = append(asks, a)
 		}

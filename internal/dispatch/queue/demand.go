@@ -16,6 +16,10 @@ import (
 func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	q.checkGuess(now, a)
 	switch {
+	case a.Unread:
+		if !q.stepRun(now, *a) {
+			q.effects.Unread = append(q.effects.Unread, a)
+		}
 	case a.Left:
 		q.leave(now, a.From, a.Key)
 	case a.In > 0 && a.Start == wire.Probes:

@@ -17,12 +17,20 @@ import (
 
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
 // gateBacklog is how many parts of viewers' runs may wait at a gate for each of its slots, in a large cluster.
 const gateBacklog = 3
+
+// extensionTerms are what a run keeps of its last extension, so that it can repeat that.
+type extensionTerms struct {
+	cost    encode.Cost
+	width   int // 0 if there was none
+	oneSlot bool
+}
 
 func (q *Queue) large() bool { return q.slots >= q.policy.LargeFrom }
 
@@ -55,7 +63,8 @@ func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
 	}
 	j := q.draftJob(s.Key, s.Facts) // only to price and place the segment
 	j.want = w
-	if q.disks.Refusal != "" || q.troubles[j.file()] != nil || q.record(now, s.Key, s.Facts) != nil {
+	justMade := r.worker == nil && q.record(now, s.Key, s.Facts) != nil
+	if justMade || q.disks.Refusal != "" || q.troubles[j.file()] != nil {
 		return false
 	}
 	before := q.unfinishedBefore(&j)
@@ -63,25 +72,22 @@ func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
 	if runner == nil {
 		return false
 	}
-	e := wire.Extension{Span: wire.Span{First: s.Key, Count: 1}, Due: w.due.Sub(now), Width: q.widthAlone(now, &j, runner), Origin: w.origin}
-	if q.encodeTime(&j, runner, e.Width) > slowestRun {
+	terms := extensionTerms{cost: s.Cost, width: q.widthAlone(now, &j, runner)}
+	terms.oneSlot = terms.width == 1 && q.isQuickOnOneSlot(&j, runner)
+	if q.encodeTime(&j, runner, terms.width) > slowestRun {
 		return false
-	}
-	e.OneSlot = before == nil && !r.awaited && e.Width == 1 && q.hasTimeForOneSlot(now, &j, runner)
-	if runner != r.worker || j.plan != r.plan {
-		e.Plan = j.plan
 	}
 
 	q.extendRun(now, &j, runner)
 	if j.run == nil {
 		return false
 	}
-	j.run.extended, j.run.ends = 1, now.Add(wire.ExtendedFor)
+	j.run.terms, j.run.awaited = terms, r.awaited || before != nil
 	if runner == r.worker {
-		j.run.extended += r.extended
+		j.run.extended = r.extended
 	}
-	q.sendExtension(runner, e)
-	q.effects.Missed = append(q.effects.Missed, s.Key)
+	hasPlan := runner == r.worker && j.plan == r.plan
+	q.sendExtension(now, j.run, w, hasPlan)
 	return true
 }
 
@@ -105,9 +111,20 @@ func (q *Queue) extensionWorker(now time.Time, j *job, r run, before *job) *work
 	return w
 }
 
-func (q *Queue) sendExtension(w *worker, e wire.Extension) {
-	w.hasRuns = true
-	o := q.orders(w)
+// sendExtension leases the segment that a run has just been moved past.
+func (q *Queue) sendExtension(now time.Time, r *run, w want, hasPlan bool) {
+	key := r.next.At(r.next.Index - 1)
+	e := wire.Extension{Span: wire.Span{First: key, Count: 1}, Due: w.due.Sub(now), Width: r.terms.width, Origin: w.origin}
+	e.OneSlot = r.terms.oneSlot && !r.awaited && w.unhurried(now)
+	if !hasPlan {
+		e.Plan = r.plan
+	}
+	r.extended++
+	r.ends, r.awaited = now.Add(wire.ExtendedFor), false
+	r.worker.hasRuns = true
+	q.effects.Missed = append(q.effects.Missed, key)
+
+	o := q.orders(r.worker)
 	last := len(o.Extensions) - 1
 	if last >= 0 && o.Extensions[last].Span.Next() == e.Span.First && e.Plan == nil {
 		o.Extensions[last].Span.Count++
@@ -133,28 +150,6 @@ func (q *Queue) takeOver(now time.Time, j *job) bool {
 		return false
 	}
 	q.add(now, &lease{job: j, worker: r.worker, takenOver: true}, q.widthAlone(now, j, r.worker))
-	return true
-}
-
-// leaveToRun takes a request that can wait for an extension, and reports false for any other.
-func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
-	// A request is restated every two seconds, so one that is let be has a job before it is pressing.
-	hasTime := a.Waited < longestWait+slack && a.Buffer >= slack+a.Waited
-	playsOn := a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues
-	if !hasTime || !playsOn || q.jobs[a.Key] != nil {
-		return false
-	}
-	if a.Record == nil {
-		r := q.extendedTo(a.Key)
-		if r == nil || r.worker.troubled {
-			return false
-		}
-		r.awaited = !a.Again
-	}
-	if !a.Again {
-		w, _ := q.classify(now, a)
-		q.lookAhead(now, a, w, true)
-	}
 	return true
 }
 
@@ -203,16 +198,17 @@ func (q *Queue) extensionResult(now time.Time, w *worker, r *wire.Result) {
 }
 
 // judgeExtension takes the ledger's verdict on such a result. Somebody may have begun to wait for it meanwhile.
-func (q *Queue) judgeExtension(now time.Time, p pending, verdict ledger.Verdict, s inbox.Segment) {
+func (q *Queue) judgeExtension(now time.Time, p pending, verdict ledger.Verdict, c *ledger.Claim) {
 	if verdict == ledger.Conflict {
-		q.conflict(p.worker, s.Key)
+		q.conflict(p.worker, c.Key)
 	}
 	if verdict != ledger.Accepted {
 		return
 	}
-	q.effects.Counts.addSaved(s.Key, wire.Lookahead, p)
-	p.job = q.jobs[s.Key]
-	if p.job != nil && p.job.expect == nil && s.Record != nil {
-		q.settleSaved(now, p, s.Record)
+	q.effects.Counts.addSaved(c.Key, wire.Lookahead, p)
+	p.job = q.jobs[c.Key]
+	// Of two receipts both must have been good. With more, the job learns the holders when its worker claims again.
+	if p.job != nil && p.job.expect == nil && len(c.Receipts) == 2 {
+		q.settleSaved(now, p, new(c.Record()))
 	}
 }

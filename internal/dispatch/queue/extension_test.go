@@ -28,7 +28,7 @@ func (r *rig) beginRun(next media.Key) member.ID {
 }
 
 func (r *rig) finishExtension(worker member.ID, key media.Key) {
-	r.result(worker, wire.Result{Claim: ledger.Claim{Key: key, Epoch: epoch}, Extended: true})
+	r.result(worker, wire.Result{Claim: ledger.Claim{Key: key, Epoch: epoch, Receipts: []ledger.Receipt{{Node: 1}, {Node: 2}}}, Extended: true})
 }
 
 func TestLookaheadHasNoJobOnlyIfTheClusterIsLargeAndItsWorkerNew(t *testing.T) {
@@ -112,4 +112,44 @@ func TestALargeClusterLeasesAudioInBlocks(t *testing.T) {
 	last := r.extensions[len(r.extensions)-1]
 	require.Equal(t, runner, last.To)
 	require.Equal(t, wire.Span{First: hit.Key.At(23), Count: 6}, last.Message.Span)
+}
+
+// watch is a request with a ticket, from an origin that watches the log.
+func (r *rig) watch(key media.Key, need wire.Need, buffer, waited time.Duration) {
+	r.inbox.Publish(r.pulse)
+	ask := wire.Ask{Key: key, Need: need, Start: wire.Continues, Due: buffer, Ahead: 1, Again: waited > 0}
+	r.demand(1, &wire.Demand{Requests: []wire.Request{{Viewer: 7, Ask: ask, Stated: true, WatchesLog: true, Waited: waited}}})
+	r.pass(2 * queue.TickEvery)
+}
+
+func TestARequestMovesItsRunOnUnreadUnlessItsWorkerIsGone(t *testing.T) {
+	r, k := newLargeRig(t), key("film", 21)
+	runner := r.beginRun(k)
+	r.watch(k, wire.Nothing, 10*time.Second, 0)
+	require.Equal(t, k.At(22), r.extensions[1].Message.Span.First)
+	require.Zero(t, r.handedBack)
+
+	r.silent.Add(runner)
+	r.pass(time.Second)
+	r.watch(k.At(22), wire.Nothing, 10*time.Second, 0)
+	require.Equal(t, 1, r.handedBack)
+	require.Len(t, r.holders(k.At(23)), 1)
+	require.NotContains(t, r.holders(k.At(23)), runner)
+}
+
+func TestAWaitForARunGetsAJobOnlyOnceItIsPressing(t *testing.T) {
+	for name, c := range map[string]struct {
+		buffer, waited time.Duration
+		jobs           int
+	}{
+		"it has time":          {buffer: 10 * time.Second},
+		"and is restated":      {buffer: 8 * time.Second, waited: 2 * time.Second},
+		"its buffer runs out":  {buffer: 3 * time.Second, waited: 2 * time.Second, jobs: 1},
+		"its player may leave": {buffer: 10 * time.Second, waited: 6 * time.Second, jobs: 1},
+	} {
+		r, k := newLargeRig(t), key("film", 21)
+		r.beginRun(k)
+		r.watch(k, wire.Segment, c.buffer, c.waited)
+		require.Len(t, r.holders(k), c.jobs, name)
+	}
 }

@@ -93,8 +93,9 @@ type Queue struct {
 type Effects struct {
 	Orders   []Addressed[wire.Orders]
 	Answers  []Addressed[wire.Answers]
-	Commit   *Batch      // to propose under this epoch; the answer is Committed
-	Missed   []media.Key // segments that viewers need, and that were neither saved nor queued
+	Commit   *Batch       // to propose under this epoch; the answer is Committed
+	Missed   []media.Key  // segments that viewers need, and that were neither saved nor queued
+	Unread   []*inbox.Ask // for inbox.PutBack
 	Admitted []admission.Viewer
 	Rests    []Rest
 	Alarms   []Alarm
@@ -104,7 +105,7 @@ type Effects struct {
 
 // Any reports whether there is anything to do but wake.
 func (e *Effects) Any() bool {
-	return len(e.Orders)+len(e.Answers)+len(e.Missed)+len(e.Admitted)+len(e.Rests)+len(e.Alarms) > 0 || e.Commit != nil || e.Counts != Counts{}
+	return len(e.Orders)+len(e.Answers)+len(e.Missed)+len(e.Unread)+len(e.Admitted)+len(e.Rests)+len(e.Alarms) > 0 || e.Commit != nil || e.Counts != Counts{}
 }
 
 // Addressed is a message with its receiver.

@@ -20,12 +20,24 @@ type Batch struct {
 }
 
 // Keys lists the segments of the claims, and then those of the moves.
-func (b *Batch) Keys() (keys []media.Key) {
+func (b *Batch) Keys() []media.Key {
+	keys := make([]media.Key, 0, len(b.Command.Claims)+len(b.Command.Moves))
 	for _, c := range b.Command.Claims {
 		keys = append(keys, c.Key)
 	}
 	for _, m := range b.Command.Moves {
 		keys = append(keys, m.Key)
+	}
+	return keys
+}
+
+// KeysOfJobs is Keys, with a zero key for each claim of an extension. Committed needs no record of those.
+func (b *Batch) KeysOfJobs() []media.Key {
+	keys := b.Keys()
+	for i, p := range b.pending[0] {
+		if p.job == nil {
+			keys[i] = media.Key{}
+		}
 	}
 	return keys
 }
@@ -123,9 +135,11 @@ func (q *Queue) propose(now time.Time) {
 	batch.at = now
 	q.effects.Commit, q.proposed = &batch, append(q.proposed, &batch)
 	q.batch, q.hurry, q.probe, q.committed = Batch{}, false, false, now
+	expected := len(batch.Command.Claims) * 5 / 4
+	q.batch.Command.Claims, q.batch.pending[0] = make([]ledger.Claim, 0, expected), make([]pending, 0, expected)
 }
 
-// Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown, and then its facts for the batch's Keys.
+// Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown, and then its facts for the batch's KeysOfJobs.
 func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result, after []inbox.Segment) {
 	q.proposed = slices.DeleteFunc(q.proposed, func(other *Batch) bool { return other == b })
 	var verdicts [2][]ledger.Verdict
@@ -135,7 +149,7 @@ func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result, after 
 	for kind, all := range b.pending {
 		for i, p := range all {
 			if p.job == nil && i < len(verdicts[kind]) {
-				q.judgeExtension(now, p, verdicts[kind][i], after[i])
+				q.judgeExtension(now, p, verdicts[kind][i], &b.Command.Claims[i])
 			}
 			if p.job == nil || q.jobs[p.job.key] != p.job {
 				continue

@@ -97,6 +97,7 @@ type rig struct {
 	answers  []queue.Addressed[wire.Answer]
 	counts   queue.Counts
 
+	handedBack int
 	oldRelease bool // the workers take no extensions
 	extensions []queue.Addressed[wire.Extension]
 }
@@ -185,6 +186,8 @@ func (r *rig) step() {
 		}
 	}
 	r.alarms += len(e.Alarms)
+	r.handedBack += len(e.Unread)
+	r.inbox.PutBack(r.now, e.Unread)
 	for _, m := range e.Answers {
 		r.verdicts = append(r.verdicts, m.Message.Verdicts...)
 		r.holdUps = append(r.holdUps, m.Message.HoldUps...)

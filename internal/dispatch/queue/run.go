@@ -101,12 +101,16 @@ func (q *Queue) planToSend(l *lease) *media.Plan {
 // fitsOneSlot reports whether a new lease has the time to run on one thread, which saves the cost of passing pictures
 // between cores. The segment should still be saved before it is asked for, or a player would think its line slow.
 func (q *Queue) fitsOneSlot(now time.Time, l *lease) bool {
-	return l.width <= 1 && q.hasTimeForOneSlot(now, l.job, l.worker) && q.runs.at(l.job.key).ahead
+	j := l.job
+	return l.width <= 1 && j.want.unhurried(now) && q.runs.at(j.key).ahead && q.isQuickOnOneSlot(j, l.worker)
 }
 
-func (q *Queue) hasTimeForOneSlot(now time.Time, j *job, w *worker) bool {
-	unhurried := j.want.priority == media.Lookahead && j.want.due.Sub(now) > media.SegmentLength
-	return unhurried && j.parts > 1 && time.Duration(j.parts)*q.encodeTime(j, w, 1)+2*q.linger(w) <= slowestRun
+func (w *want) unhurried(now time.Time) bool {
+	return w.priority == media.Lookahead && w.due.Sub(now) > media.SegmentLength
+}
+
+func (q *Queue) isQuickOnOneSlot(j *job, w *worker) bool {
+	return j.parts > 1 && time.Duration(j.parts)*q.encodeTime(j, w, 1)+2*q.linger(w) <= slowestRun
 }
 
 // booking is the share of a worker's slots that its runs would take, with one more of some price.

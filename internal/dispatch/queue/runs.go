@@ -21,7 +21,8 @@ type run struct {
 	ahead bool
 	// extended is how many of its last segments were leased by extensions.
 	extended uint32
-	awaited  bool // a request waits for the last of those
+	terms    extensionTerms // of the last of those
+	awaited  bool           // a request waits for the last of those
 }
 
 type runs struct {

@@ -177,6 +177,7 @@ func (c *Coordinator) carryOut(e *queue.Effects) {
 	for _, o := range e.Orders {
 		c.host.Order(o.To, o.Message, o.Wait == 0)
 	}
+	c.inbox.PutBack(c.host.Time(), e.Unread)
 	for _, v := range e.Admitted {
 		c.Planner.Arrived(c.host.Time(), v.Title, v.Rungs)
 	}
@@ -190,7 +191,7 @@ func (c *Coordinator) carryOut(e *queue.Effects) {
 
 func (c *Coordinator) commit(batch *queue.Batch) {
 	c.host.Commit(batch, func(result *ledger.Result) {
-		after := c.inbox.Look(c.host.Time(), batch.Keys())
+		after := c.inbox.Records(c.host.Time(), batch.KeysOfJobs())
 		c.post(func(now time.Time) int {
 			c.Queue.Committed(now, batch, result, after)
 			return len(after)
