@@ -21,17 +21,28 @@ const keepFinished = media.SegmentLength * 3 / 2
 func (g *Gate) extend(now time.Time, e wire.Extension) {
 	for n := range e.Span.Count {
 		key := e.Span.First.At(e.Span.First.Index + n)
-		if g.find(key) != nil {
+		terms := wire.Terms{Priority: media.Lookahead, Due: e.Due + time.Duration(n)*media.SegmentLength, Width: e.Width}
+		if g.renew(now, key, terms.Due) {
 			continue
 		}
-		terms := wire.Terms{Priority: media.Lookahead, Due: e.Due + time.Duration(n)*media.SegmentLength, Width: e.Width}
 		g.take(now, wire.Grant{Key: key, Plan: e.Plan, Terms: terms, Origin: e.Origin, OneSlot: e.OneSlot})
 		l := g.find(key)
 		if l == nil { // the plan was lost
 			return
 		}
 		l.extended, l.before = true, g.find(key.At(key.Index-1))
+		l.lapses = now.Add(wire.ExtendedFor)
 	}
+}
+
+// renew takes an extension for a segment that the gate has already, and reports whether it has.
+func (g *Gate) renew(now time.Time, key media.Key, due time.Duration) bool {
+	l := g.find(key)
+	if l != nil && l.extended {
+		l.due, l.lapses = now.Add(min(due, l.due.Sub(now))), now.Add(wire.ExtendedFor)
+	}
+	claimOnItsWay := func(done *lease) bool { return done.grant.Key == key && now.Sub(done.claimed) < 4*reclaimAfter }
+	return l != nil || slices.ContainsFunc(g.finished, claimOnItsWay)
 }
 
 // awaitsDecoder reports whether the segment before an extended lease is still being encoded for a viewer.
@@ -79,7 +90,10 @@ func (g *Gate) expireExtensions(now time.Time) {
 	g.finished = slices.DeleteFunc(g.finished, func(l *lease) bool { return now.Sub(l.encoded) > keepFinished })
 	for i := len(g.leases) - 1; i >= 0; i-- {
 		l := g.leases[i]
-		if l.extended && now.Sub(l.granted) > wire.ExtendedFor {
+		if l.before != nil {
+			l.lapses = now.Add(wire.ExtendedFor)
+		}
+		if l.extended && now.After(l.lapses) {
 			g.drop(l)
 		}
 	}

@@ -113,7 +113,6 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 	for _, l := range g.leases {
 		if l.extended {
 			r.Extended += l.slotsWanted()
-			continue
 		}
 		l.reported = true
 		switch l.state {

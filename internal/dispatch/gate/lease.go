@@ -40,6 +40,7 @@ type lease struct {
 
 	extended bool   // it came with an extension, and no grant has taken it over
 	before   *lease // of the segment before an extended one, while that is being encoded
+	lapses   time.Time
 	dropped  bool
 
 	takeOver time.Time // when to stop waiting for the shared part

@@ -167,7 +167,11 @@ func (in *Inbox) openings(now time.Time, id media.TitleID) (segments [media.Tier
 	}
 	for tier := range segments {
 		key := title.Key(title.Plan.RungFor(tier), 0)
-		segments[tier] = Segment{key, in.priced(now, key)}
+		if len(title.Plan.Files) == 0 { // its tracks' own plans would only repeat it
+			segments[tier] = Segment{key, in.pricedBy(now, &title.Plan, key)}
+		} else {
+			segments[tier] = Segment{key, in.priced(now, key)}
+		}
 	}
 	return segments, !slices.ContainsFunc(segments[:], func(s Segment) bool { return s.Plan == nil })
 }

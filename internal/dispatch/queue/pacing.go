@@ -11,25 +11,34 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// awaitsRun reports whether a request for an unsaved segment can wait for an extension, with no job.
-func (q *Queue) awaitsRun(a *inbox.Ask) bool {
+// longestRunWait is when a request gets a job, however much its viewer holds.
+const longestRunWait = 2*longestWait + slack
+
+// awaitRun has a request for an unsaved segment wait for an extension, with no job. It gives nil if it can't.
+func (q *Queue) awaitRun(now time.Time, a *inbox.Ask) *run {
 	// It is restated every two seconds, so it has a job before it is pressing.
-	hasTime := a.Waited < longestWait+slack && a.Buffer >= slack+a.Waited
+	hasTime := a.Waited < longestRunWait && a.Buffer >= slack+min(slack, a.Waited)
 	playsOn := a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues
 	if !hasTime || !playsOn || q.jobs[a.Key] != nil {
-		return false
+		return nil
 	}
 	r := q.extendedTo(a.Key)
 	if r == nil || r.worker.troubled {
-		return false
+		return nil
 	}
 	r.awaited = !a.Again
-	return true
+	if a.Waited >= longestWait { // it becomes due, and is leased again in case that was lost
+		r.ends = now.Add(wire.ExtendedFor)
+		again := wire.Extension{Span: wire.Span{First: a.Key, Count: 1}, Due: longestWait + slack - a.Waited, Width: max(1, r.terms.width), Origin: a.From}
+		o := q.orders(r.worker)
+		o.Extensions = append(o.Extensions, again)
+	}
+	return r
 }
 
 // leaveToRun takes a request that can wait for an extension, and reports false for any other.
 func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
-	if a.Record != nil || !q.awaitsRun(a) {
+	if a.Record != nil || q.awaitRun(now, a) == nil {
 		return false
 	}
 	if !a.Again {
@@ -42,18 +51,25 @@ func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
 // stepRun takes a request that comes without facts, by repeating its run's last extension.
 // It reports false if anything more must be decided.
 func (q *Queue) stepRun(now time.Time, a inbox.Ask) bool {
-	if a.Need != wire.Nothing && !q.awaitsRun(&a) {
-		return false
-	}
-	if a.Again {
-		return true
-	}
 	next := a.Key.At(a.Key.Index + 1)
+	if a.Need != wire.Nothing {
+		awaited := q.awaitRun(now, &a)
+		if awaited == nil || awaited.plan == nil {
+			return false
+		}
+		if a.Waited >= longestWait { // or its booking would lapse
+			a.Facts = awaited.facts()
+			q.admission.Watch(now, q.streamOf(&a, next))
+		}
+		if a.Again {
+			return true
+		}
+	}
 	r := q.runs.reaching(next)
 	if r == nil || !q.mayRepeat(r) || q.spreadDepth(&a) > 0 {
 		return false
 	}
-	a.Facts = inbox.Facts{Plan: r.plan, Cost: r.terms.cost}
+	a.Facts = r.facts()
 	w, _ := q.classify(now, &a)
 	if w.haste != none {
 		return false
@@ -63,6 +79,8 @@ func (q *Queue) stepRun(now time.Time, a inbox.Ask) bool {
 	q.admission.Watch(now, q.streamOf(&a, next))
 	return true
 }
+
+func (r *run) facts() inbox.Facts { return inbox.Facts{Plan: r.plan, Cost: r.terms.cost} }
 
 // mayRepeat reports whether nothing speaks against a run's going on as it last did.
 func (q *Queue) mayRepeat(r *run) bool {

@@ -233,6 +233,10 @@ func (q *Queue) betterWorker(now time.Time, j *job, r run) *worker {
 	if other == nil {
 		return nil
 	}
+	// Any gate of a large cluster has room. If all are busy, a move would only add a lead-in to their work.
+	if q.extends(other) && other.load[media.Playback] >= other.report.Slots {
+		return nil
+	}
 	if w.booking(0) > overbooked && other.booking(r.price) < min(w.booking(0)-bookingGap, w.booking(-r.price/2)) {
 		return other
 	}
