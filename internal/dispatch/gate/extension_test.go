@@ -44,6 +44,7 @@ func TestAnExtensionsSegmentsAreMadeInTurnClaimedOnceAndLapse(t *testing.T) {
 	g.Tick(start.Add(time.Second))
 	require.Empty(t, g.Effects().Results)
 	g.Tick(start.Add(wire.ExtendedFor + time.Second))
+	g.Tick(start.Add(2 * (wire.ExtendedFor + time.Second))) // the third began only then
 	require.True(t, g.Idle())
 }
 

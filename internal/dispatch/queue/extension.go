@@ -23,7 +23,7 @@ import (
 )
 
 // gateBacklog is how many parts of viewers' runs may wait at a gate for each of its slots, in a large cluster.
-const gateBacklog = 3
+const gateBacklog = 8
 
 // extensionTerms are what a run keeps of its last extension, so that it can repeat that.
 type extensionTerms struct {
@@ -58,7 +58,11 @@ func (q *Queue) wishAhead(now time.Time, s inbox.Segment, w want) {
 // extend leases a segment to its run's worker, and reports false if it needs a job.
 func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
 	r := q.runs.at(s.Key)
-	if r.worker == nil && q.extendedTo(s.Key) != nil {
+	passed := q.extendedTo(s.Key)
+	if passed != nil {
+		if passed.viewer != w.viewer {
+			passed.viewer = 0
+		}
 		return true
 	}
 	j := q.draftJob(s.Key, s.Facts) // only to price and place the segment
@@ -120,7 +124,7 @@ func (q *Queue) sendExtension(now time.Time, r *run, w want, hasPlan bool) {
 		e.Plan = r.plan
 	}
 	r.extended++
-	r.ends, r.awaited = now.Add(wire.ExtendedFor), false
+	r.ends, r.viewer, r.awaited = now.Add(wire.ExtendedFor), w.viewer, false
 	r.worker.hasRuns = true
 	q.effects.Missed = append(q.effects.Missed, key)
 

@@ -153,3 +153,17 @@ func TestAWaitForARunGetsAJobOnlyOnceItIsPressing(t *testing.T) {
 		require.Len(t, r.holders(k), c.jobs, name)
 	}
 }
+
+func TestAViewerWhoChangesItsRungEndsItsRunUnlessAnotherSharesThat(t *testing.T) {
+	for _, shared := range []bool{false, true} {
+		r, k := newLargeRig(t), key("film", 21)
+		r.beginRun(k)
+		r.watch(k, wire.Nothing, 10*time.Second, 0)
+		if shared {
+			r.ask(1, hitBefore(k.At(22)))
+		}
+		r.watch(media.Key{Title: k.Title, Rendition: media.R360, Index: 22}, wire.Segment, 10*time.Second, 0)
+		r.ask(1, playOn(k.At(22), time.Second))
+		require.Equal(t, shared, r.grants[len(r.grants)-1].Message.TakesOver)
+	}
+}

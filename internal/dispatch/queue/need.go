@@ -27,7 +27,8 @@ type want struct {
 	due      time.Time
 	until    time.Time // when it lapses; never, in the background
 	origin   member.ID
-	by       time.Time // if set, its viewer has nothing to watch, and must have it by then
+	viewer   wire.ViewerID // of lookahead, if it has a ticket
+	by       time.Time     // if set, its viewer has nothing to watch, and must have it by then
 	haste    haste
 	spread   bool // it is made beside the segment before, on slots that would be idle
 	newcomer bool // its viewer can't be one who is watching

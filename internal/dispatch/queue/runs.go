@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -22,6 +23,7 @@ type run struct {
 	// extended is how many of its last segments were leased by extensions.
 	extended uint32
 	terms    extensionTerms // of the last of those
+	viewer   wire.ViewerID  // that one's only viewer, or 0
 	awaited  bool           // a request waits for the last of those
 }
 

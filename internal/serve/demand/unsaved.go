@@ -6,7 +6,6 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/saved"
 )
 
@@ -43,10 +42,7 @@ func (t *Table) epochStands(now time.Time) bool {
 // hearUnrecorded takes the claims of segments that wait for their commit.
 func (t *Table) hearUnrecorded(claims []saved.Claim) {
 	for _, c := range claims {
-		record := ledger.Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Facts: saved.Facts{Checksum: c.Checksum}}
-		for _, receipt := range c.Receipts {
-			record.Holders = append(record.Holders, receipt.Node)
-		}
+		record := c.Record()
 		for _, w := range t.waits[c.Key] {
 			if w.ask.Need == wire.Segment {
 				w.unrecorded = &record
