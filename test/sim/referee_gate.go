@@ -35,7 +35,9 @@ func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 		for _, grant := range orders.Grants {
 			watch.granted[grantID{grant.Key, orders.Epoch}] = true
 			watch.oneSlot[grant.Key] = watch.oneSlot[grant.Key] || grant.OneSlot
-			r.noteGrant(grant.Key)
+			if !grant.TakesOver { // or else it is the same attempt
+				r.noteGrant(grant.Key)
+			}
 		}
 		r.extended(watch, orders)
 		obey()

@@ -15,6 +15,7 @@ import (
 // ask takes what an origin has said of a segment.
 func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	q.checkGuess(now, a)
+	q.abandonOtherRung(a)
 	switch {
 	case a.Unread:
 		if !q.stepRun(now, *a) {
@@ -118,7 +119,6 @@ func (q *Queue) record(now time.Time, key media.Key, f inbox.Facts) *ledger.Reco
 func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 	ahead := want{priority: media.Lookahead, origin: w.origin, due: w.due, until: now.Add(soon), haste: w.haste}
 	ahead.viewer = a.Viewer
-	q.abandonOtherRung(a)
 	depth, kind := q.policy.Lookahead, a.Key.Rendition.Kind()
 	if !playsOn && a.Need != wire.Nothing {
 		ahead.due = now.Add(guess)

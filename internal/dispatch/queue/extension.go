@@ -7,7 +7,7 @@ package queue
 // goes straight into the batch. The queue remembers only how many of the run's last segments were leased so. A
 // viewer who waits for such a segment is answered by its origin, from the log.
 //
-// An extension is only a saving, so nothing repairs one that is lost, fails or comes late. A request that starts
+// An extension is neither acknowledged nor hedged. A request that starts
 // playback, has waited long or has little buffer left opens a job, which takes the work over where it stands.
 //
 // A small cluster has a job for every segment, so that the queue can move work to any slot that comes free.
@@ -77,7 +77,7 @@ func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
 		return false
 	}
 	terms := extensionTerms{cost: s.Cost, width: q.widthAlone(now, &j, runner)}
-	terms.oneSlot = terms.width == 1 && q.isQuickOnOneSlot(&j, runner)
+	terms.oneSlot = terms.width == 1 && runner == r.worker && q.isQuickOnOneSlot(&j, runner)
 	if q.encodeTime(&j, runner, terms.width) > slowestRun {
 		return false
 	}
@@ -92,16 +92,27 @@ func (q *Queue) extend(now time.Time, s inbox.Segment, w want) bool {
 	}
 	hasPlan := runner == r.worker && j.plan == r.plan
 	q.sendExtension(now, j.run, w, hasPlan)
+	if runner != r.worker { // these terms were for a segment with a lead-in
+		j.run.terms.width = 0
+	}
 	return true
 }
 
-// extensionWorker is the one that should go on with a run, or nil if a job must find one.
+// extensionWorker is the one that should begin or continue a run, or nil if a job must find one.
 func (q *Queue) extensionWorker(now time.Time, j *job, r run, before *job) *worker {
 	w := q.runnerOf(j, r)
-	if w == nil || !j.fits(w, nil) || !q.extends(w) {
+	begins := w == nil || !j.fits(w, nil)
+	if begins && before != nil { // that one's worker will have the decoder
 		return nil
 	}
-	if j.key.Rendition.Kind() != media.Video {
+	if begins {
+		list, _ := q.shortlist(j, nil, false, make([]*worker, 0, candidates))
+		w = q.emptiest(j, list)
+	}
+	if w == nil || !q.extends(w) {
+		return nil
+	}
+	if begins || j.key.Rendition.Kind() != media.Video {
 		return w
 	}
 	afterStart := before != nil && before.want.priority == media.Start // its last part may be made anywhere
@@ -191,7 +202,7 @@ func (q *Queue) extensionResult(now time.Time, w *worker, r *wire.Result) {
 		return
 	}
 	if r.Failure != nil { // the job that follows may then go anywhere
-		failed := q.runs.reaching(r.Claim.Key.At(r.Claim.Key.Index + 1))
+		failed := q.extendedTo(r.Claim.Key)
 		if failed != nil && failed.worker == w {
 			q.runs.end(failed)
 		}

@@ -19,7 +19,7 @@ func newLargeRig(t *testing.T) *rig { return newRig(t, 3, queue.DefaultPolicy().
 // beginRun makes the segment before a key, has a viewer fetch that, and gives its worker.
 func (r *rig) beginRun(next media.Key) member.ID {
 	first := next.At(next.Index - 1)
-	r.ask(1, hitBefore(first))
+	r.ask(1, playOn(first, 20*time.Second))
 	runner := r.holders(first)[0]
 	r.finish(runner, first, "bytes")
 	r.pass(100 * time.Millisecond)
@@ -81,7 +81,7 @@ func TestARequestThatCrossesAnExtensionsClaimIsAnswered(t *testing.T) {
 			r.finishExtension(runner, k)
 		}
 		r.pass(100 * time.Millisecond)
-		require.Len(t, r.answers, 1)
+		require.Equal(t, k, r.answers[len(r.answers)-1].Message.Key)
 		require.Empty(t, r.holders(k))
 	}
 }
@@ -133,8 +133,8 @@ func TestARequestMovesItsRunOnUnreadUnlessItsWorkerIsGone(t *testing.T) {
 	r.pass(time.Second)
 	r.watch(k.At(22), wire.Nothing, 10*time.Second, 0)
 	require.Equal(t, 1, r.handedBack)
-	require.Len(t, r.holders(k.At(23)), 1)
-	require.NotContains(t, r.holders(k.At(23)), runner)
+	require.Equal(t, k.At(23), r.extensions[2].Message.Span.First)
+	require.NotEqual(t, runner, r.extensions[2].To)
 }
 
 func TestAWaitForARunGetsAJobOnlyOnceItIsPressing(t *testing.T) {
@@ -145,7 +145,7 @@ func TestAWaitForARunGetsAJobOnlyOnceItIsPressing(t *testing.T) {
 		"it has time":          {buffer: 10 * time.Second},
 		"and is restated":      {buffer: 8 * time.Second, waited: 2 * time.Second},
 		"its buffer runs out":  {buffer: 3 * time.Second, waited: 2 * time.Second, jobs: 1},
-		"its player may leave": {buffer: 10 * time.Second, waited: 6 * time.Second, jobs: 1},
+		"its player may leave": {buffer: 10 * time.Second, waited: 10 * time.Second, jobs: 1},
 	} {
 		r, k := newLargeRig(t), key("film", 21)
 		r.beginRun(k)

@@ -14,19 +14,24 @@ import (
 // longestRunWait is when a request gets a job, however much its viewer holds.
 const longestRunWait = 2*longestWait + slack
 
-// awaitRun has a request for an unsaved segment wait for an extension, with no job. It gives nil if it can't.
-func (q *Queue) awaitRun(now time.Time, a *inbox.Ask) *run {
+// needsJob reports whether a request for an unsaved segment can't be left to an extension.
+func (q *Queue) needsJob(a *inbox.Ask) bool {
 	// It is restated every two seconds, so it has a job before it is pressing.
 	hasTime := a.Waited < longestRunWait && a.Buffer >= slack+min(slack, a.Waited)
 	playsOn := a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues
-	if !hasTime || !playsOn || q.jobs[a.Key] != nil {
+	return !hasTime || !playsOn || !q.large() || q.jobs[a.Key] != nil
+}
+
+// awaitRun has a request wait for the extension that makes its segment. It gives nil if there is none that will do.
+func (q *Queue) awaitRun(now time.Time, a *inbox.Ask) *run {
+	if q.needsJob(a) {
 		return nil
 	}
 	r := q.extendedTo(a.Key)
 	if r == nil || r.worker.troubled {
 		return nil
 	}
-	r.awaited = !a.Again
+	r.awaited = r.next.Index == a.Key.Index+1
 	if a.Waited >= longestWait { // it becomes due, and is leased again in case that was lost
 		r.ends = now.Add(wire.ExtendedFor)
 		again := wire.Extension{Span: wire.Span{First: a.Key, Count: 1}, Due: longestWait + slack - a.Waited, Width: max(1, r.terms.width), Origin: a.From}
@@ -38,13 +43,17 @@ func (q *Queue) awaitRun(now time.Time, a *inbox.Ask) *run {
 
 // leaveToRun takes a request that can wait for an extension, and reports false for any other.
 func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
-	if a.Record != nil || q.awaitRun(now, a) == nil {
+	if a.Record != nil || q.needsJob(a) {
 		return false
 	}
-	if !a.Again {
-		w, _ := q.classify(now, a)
-		q.lookAhead(now, a, w, true)
+	w, _ := q.classify(now, a)
+	if a.Waited < longestWait && a.Cost.Memory > 0 { // or else an extension may have failed already
+		q.extend(now, inbox.Segment{Key: a.Key, Facts: a.Facts}, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due})
 	}
+	if q.awaitRun(now, a) == nil {
+		return false
+	}
+	q.lookAhead(now, a, w, true)
 	return true
 }
 
@@ -94,7 +103,8 @@ func (q *Queue) mayRepeat(r *run) bool {
 // abandonOtherRung takes back the segment that is being made for a viewer in a rung that it has just left.
 // When all are steered down at once, those would take every slot for seconds.
 func (q *Queue) abandonOtherRung(a *inbox.Ask) {
-	if !q.large() || a.Viewer == 0 || q.runs.reaching(a.Key.At(a.Key.Index+1)) != nil {
+	isRequest := a.Plan != nil && a.In == 0
+	if !q.large() || !isRequest || a.Viewer == 0 || q.runs.reaching(a.Key.At(a.Key.Index+1)) != nil {
 		return
 	}
 	for key := range a.Plan.InEachRung(a.Key) {
