@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net"
@@ -11,14 +12,13 @@ import (
 	"strconv"
 	"syscall"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/wick-cluster/wick/internal/node/dirlock"
+	"github.com/wick-cluster/wick/internal/serve/origin"
 )
 
 // A node restarts in place: it executes its own command line again, and so picks up a new binary at
 // the same path. Its process id stays, so its supervisor notices nothing. Its HTTP socket stays
-// open, so a viewer who connects meanwhile waits a moment and is not refused.
+// open, so a viewer who connects meanwhile waits a moment and is not refused. Open connections pass to the new process too.
 
 // inheritedSocket names the variable that carries the socket's descriptor across the restart.
 const inheritedSocket = "WICK_INHERITED_SOCKET"
@@ -80,11 +80,37 @@ func programPath() (string, error) {
 	return running, nil // whoever starts a process may call it anything
 }
 
-// restartInPlace returns only if it fails.
-func (s socket) restartInPlace(executable string) error {
-	fd, err := unix.Dup(int(s.spare.Fd())) // unlike Go's own descriptors, it outlives exec
-	if err == nil {
-		err = syscall.Exec(executable, os.Args, append(os.Environ(), inheritedSocket+"="+strconv.Itoa(fd)))
+// successor is the process that this one becomes in a restart.
+type successor struct {
+	program string
+	port    socket
+
+	connections []origin.Unfinished
+	scratch     string // a folder for their list
+}
+
+func (s *successor) TakesConnections() bool {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	return exec.CommandContext(ctx, s.program, inheritsCommandName).Run() == nil
+}
+
+func (s *successor) Inherit(connections []origin.Unfinished, dir string) {
+	s.connections, s.scratch = connections, dir
+}
+
+// execute returns only if it fails.
+func (s *successor) execute() error {
+	environment := os.Environ()
+	if len(s.connections) > 0 {
+		connections, err := bequeathConnections(s.connections, s.scratch)
+		if err == nil { // or else their clients connect again, which is better than no node
+			environment = append(environment, connections)
+		}
 	}
-	return fmt.Errorf("restart %s: %w", executable, err)
+	fd, err := bequeath(s.port.spare)
+	if err == nil {
+		err = syscall.Exec(s.program, os.Args, append(environment, inheritedSocket+"="+strconv.Itoa(fd)))
+	}
+	return fmt.Errorf("restart %s: %w", s.program, err)
 }

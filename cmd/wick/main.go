@@ -44,7 +44,7 @@ takes one value from each line of its variable.`,
 		root.AddCommand(commands...)
 	}
 	cobra.EnableCommandSorting = false
-	section("Run", upCommand(), initCommand(), foundCommand(), joinCommand(), nodeCommand(), workCommand(), encodeChildCommand())
+	section("Run", upCommand(), initCommand(), foundCommand(), joinCommand(), nodeCommand(), workCommand(), encodeChildCommand(), inheritsCommand())
 	section("Serve titles", catalogCommand(), profileCommand(), warmCommand(), prewarmCommand(), signCommand(), keysCommand(), webhookCommand())
 	section("Operate", statusCommand(), storyCommand(), drainCommand(), removeCommand(), restartCommand(), leaseCommand(), ledgerCommand(), recoverCommand(), tokenCommand(), secretCommand())
 	section("Measure", estimateCommand(), benchCommand(), checkCommand())

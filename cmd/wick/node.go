@@ -197,7 +197,11 @@ wait for "wick found".`,
 			return err
 		}
 		defer context.AfterFunc(cmd.Context(), func() { _ = port.spare.Close() })()
-		cfg.Listener = port
+		next := &successor{program: path, port: port}
+		cfg.Listener, cfg.Successor = port, next
+		if cfg.Inherited, err = inheritConnections(); err != nil {
+			return err
+		}
 		cfg.PeerListen = cmp.Or(cfg.PeerListen, clusterfile.ListenAddress(self.PeerAddr, shared.bind))
 		cfg.Access.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public)
 		cfg.Access.Local = !shared.viewers.signed && port.onLoopback()
@@ -213,7 +217,7 @@ wait for "wick found".`,
 		if cmd.Context().Err() != nil {
 			return nil
 		}
-		return port.restartInPlace(path)
+		return next.execute()
 	}
 	return cmd
 }

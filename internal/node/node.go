@@ -63,6 +63,9 @@ type Config struct {
 	Listener   net.Listener // for viewers and operators; Run closes it
 	TLS        *tls.Config  // if set, Listener speaks HTTPS too
 	PeerListen string
+	// Inherited are the connections that the process before a restart has left, and Successor gets this one's.
+	Inherited []origin.Unfinished
+	Successor Successor
 
 	Slots   int
 	Prewarm bool
@@ -139,15 +142,21 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	defer cfg.Listener.Close()
 	n := &node{Config: cfg, started: time.Now(), boot: newBoot(), metrics: prometheus.NewRegistry(), halted: make(chan error, 1)}
 	defer func() { err = errors.Join(err, n.close()) }()
+
+	routes := newLateHandler()
+	server := origin.NewServer(answerProbesEarly(routes), origin.ServerConfig{Connections: n.Connections, TLS: n.TLS, Log: n.Log})
+	served := make(chan error, 1)
+	go func() { served <- server.Serve(cfg.Listener) }()
+	defer server.Close()
+	for _, connection := range n.Inherited {
+		go server.TakeOver(connection)
+	}
+
 	if err := n.open(ctx); err != nil {
 		return err
 	}
 	n.startWork()
-
-	server := origin.NewServer(n.routes(), origin.ServerConfig{Connections: n.Connections, TLS: n.TLS, Log: n.Log})
-	served := make(chan error, 1)
-	go func() { served <- server.Serve(cfg.Listener) }()
-	defer server.Close()
+	routes.set(n.routes())
 	n.Log.Info("started", "version", n.Version, "listen", cfg.Listener.Addr().String(), "peer_listen", n.net.Addr(), "slots", n.Slots)
 
 	select {

@@ -77,6 +77,15 @@ func (l *lateHandler) set(handler http.Handler) {
 	close(l.isSet)
 }
 
+func (l *lateHandler) hasHandler() bool {
+	select {
+	case <-l.isSet:
+		return true
+	default:
+		return false
+	}
+}
+
 func (l *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	select {
 	case <-l.isSet:
@@ -84,6 +93,20 @@ func (l *lateHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case <-r.Context().Done():
 		http.Error(w, "the node has not started", http.StatusServiceUnavailable)
 	}
+}
+
+// answerProbesEarly says that the node is alive but not ready, while it opens its folder. A front would take
+// silence for a frozen node, and cut the replies that this process has inherited.
+func answerProbesEarly(routes *lateHandler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.URL.Path == "/readyz" && !routes.hasHandler():
+			sayUnready(w, errCatchingUp)
+		case r.URL.Path == "/livez" && !routes.hasHandler():
+		default:
+			routes.ServeHTTP(w, r)
+		}
+	})
 }
 
 // refuseParentSteps answers 404 to a path of the API that has a "..". A mux would redirect it to the parent, where a
@@ -107,12 +130,17 @@ func (n *node) spare() uint64 {
 }
 
 func (n *node) serveReady(w http.ResponseWriter, media *origin.Origin) {
-	w.Header().Set("Cache-Control", "no-store")
 	if err := n.unready(); err != nil {
 		media.HandBackAll()
-		w.Header().Set("Retry-After", "1")
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		sayUnready(w, err)
 		return
 	}
+	w.Header().Set("Cache-Control", "no-store")
 	fmt.Fprintln(w, "ready")
+}
+
+func sayUnready(w http.ResponseWriter, why error) {
+	w.Header().Set("Cache-Control", "no-store")
+	w.Header().Set("Retry-After", "1")
+	http.Error(w, why.Error(), http.StatusServiceUnavailable)
 }

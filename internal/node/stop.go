@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -18,13 +19,25 @@ const (
 	// lastCall lets connections that were just accepted send their requests, which a server
 	// that is shutting down would drop.
 	lastCall = 50 * time.Millisecond
-	// replyGrace is how long replies that are under way get.
-	replyGrace = 5 * time.Second
+	// replyGrace is how long replies that are under way get when the node stops for good.
+	replyGrace = 10 * time.Second
+	// changeGrace is how long a restart waits for operators' changes, which it can't hand over.
+	changeGrace = 5 * time.Second
+	// handOverWithin bounds the writing of the rests of replies, since new viewers wait meanwhile.
+	handOverWithin = 2 * time.Second
 )
 
 // ErrRestart is Run's result when an operator asked for a restart, or the ledger has to be replaced.
 // The node has stopped, and the caller starts it again.
 var ErrRestart = errors.New("asked to restart")
+
+// Successor is the process that will follow a restart.
+type Successor interface {
+	// TakesConnections reports whether its program can go on with this one's connections. An older release can't.
+	TakesConnections() bool
+	// Inherit gives it those, and a folder that has room for their list.
+	Inherit(connections []origin.Unfinished, dir string)
+}
 
 // halt has Run stop the node for a reason, unless it has one already.
 func (n *node) halt(why error) {
@@ -34,24 +47,55 @@ func (n *node) halt(why error) {
 	}
 }
 
-// leave hands over what it can, so that viewers do not notice the node stop. Through a restart the port
-// stays open, and whoever connects after the listener has closed waits for the last reply.
+// leave stops serving in such a way that viewers do not notice.
 func (n *node) leave(server *origin.Server, why error) {
 	n.Log.Info("stopping")
 	n.leaving.Store(true)
 	n.resign()
-	time.Sleep(notice)
-	if errors.Is(why, ErrRestart) {
-		server.AwaitLull(replyGrace)
+	noticed := time.After(notice)
+	restarts := errors.Is(why, ErrRestart) || errors.Is(why, errNewHistory)
+	handsOver := restarts && n.Successor.TakesConnections()
+	<-noticed
+	if handsOver {
+		n.handOver(server)
+	} else {
+		n.drain(server)
 	}
-	n.resign() // another that stops may have handed over to this one
-	_ = n.Listener.Close()
-	time.Sleep(lastCall)
+}
+
+// handOver leaves the connections to the process that follows a restart.
+func (n *node) handOver(server *origin.Server) {
+	changes, cancel := context.WithTimeout(context.Background(), changeGrace)
+	defer cancel()
+	server.AwaitChanges(changes)
+	n.closePort()
+
+	dir := n.Dir
+	if n.spare() == 0 {
+		dir = os.TempDir()
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), handOverWithin)
+	defer cancel()
+	left := server.HandOver(ctx, dir)
+	n.Log.Info("handing over", "connections", len(left))
+	n.Successor.Inherit(left, dir)
+}
+
+// drain ends the replies that are under way.
+func (n *node) drain(server *origin.Server) {
 	ctx, cancel := context.WithTimeout(context.Background(), replyGrace)
 	defer cancel()
+	server.AwaitReplies(ctx)
+	n.closePort()
+	time.Sleep(lastCall)
 	if server.Shutdown(ctx) != nil {
 		n.Log.Warn("cut off replies that were still under way")
 	}
+}
+
+func (n *node) closePort() {
+	n.resign() // another that stops may have handed over to this one
+	_ = n.Listener.Close()
 }
 
 func (n *node) resign() {

@@ -16,7 +16,7 @@ const stopCheckEvery = time.Second
 var errStopping = errors.New("this node is stopping")
 
 // stoppingLease ends the takedowns that wait for another node's lease once this node stops. They can
-// last for a whole lease, and viewers' new connections would wait behind them. Their clients repeat them.
+// last for a whole lease, and would hold the stop up. Their clients repeat them.
 type stoppingLease struct {
 	*readlease.Keeper
 	isStopping func() bool

@@ -22,7 +22,9 @@
 - **Test:** `TestAReplyUnderWayOutlastsItsNodesReadiness`, `TestAnUnreadyNodeHangsUpOnlyOnWhatTheFrontCanSendElsewhere` and `TestAFailedCheckHangsUpOnTheFrontsRequests`.
 - **Cost:** Behind the new front, a node of 0.3 that turns unready keeps the requests that it holds, unless it hands them back with a 425.
 - **Rejected:** A 425 in place of the hang-up. HAProxy turns that into a final 503 when no node is ready.
-- **Still open:** A node that stops closes its port before its last replies end, and HAProxy takes it for dead (`TestAReplyUnderWayOutlastsItsNodesPort`). A restart first waits up to 5 s for them. No fix was tried, since keeping the port open would slow every stop.
+- **Still open:** A node that stops closes its port before its last replies end, and HAProxy takes it for dead. A restart first waits up to 5 s for them. No fix was tried, since keeping the port open would slow every stop.
 
 ## Later
 A first fetch no longer waits 4 s. On a full disk, any slow reply now gives up its memory within 250 ms when one waits.
+
+A node that stops now keeps its port open until its replies have ended (`TestAReplyUnderWayOutlastsARestartAndAStop`).

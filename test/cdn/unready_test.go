@@ -4,15 +4,17 @@ package cdn
 
 import (
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -57,39 +59,33 @@ func TestAReplyUnderWayOutlastsItsNodesReadiness(t *testing.T) {
 	})
 }
 
-func TestAReplyUnderWayOutlastsItsNodesPort(t *testing.T) {
-	node := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch {
-		case r.URL.Path == "/readyz":
-		case r.Header.Get("X-Wick-Retries") == "":
-			w.WriteHeader(http.StatusServiceUnavailable)
-		default:
-			w.Header().Set("Content-Length", "2")
-			_, _ = w.Write([]byte{1})
-			_ = http.NewResponseController(w).Flush()
-			select {
-			case <-time.After(rig.Patience / 2):
-				_, _ = w.Write([]byte{2})
-			case <-r.Context().Done():
-			}
-		}
-	}))
-	t.Cleanup(node.Close)
-	front := rig.FrontOf(t, node.URL)
-	var cut error
-	rig.Await(t, "a reply begins", func() bool {
-		reply, err := http.Get(front.Balancer + title + "360p/0.m4s")
-		if err != nil {
-			return false
-		}
+// slowReader leaves most of a large reply with its sender until it is read.
+var slowReader = &http.Client{Transport: &http.Transport{DialContext: (&net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+	return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 128<<10) })
+}}).DialContext}}
+
+func TestAReplyUnderWayOutlastsARestartAndAStop(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{BytesScale: 4, Flags: []string{"--public"}})
+	node, key := c.Nodes[0], c.NewTitle()
+	path := rig.Path(key) + "?CMCD=bl%3D20000"
+	front, want := c.Front(node), node.Get(path).Whole(t)
+	outlasts := func(fault func()) {
+		rig.Await(t, "the front is ready", func() bool { return front.Get("/readyz").Status == ok })
+		reply, err := slowReader.Get(front.Balancer + path)
+		require.NoError(t, err)
 		defer reply.Body.Close()
-		if reply.StatusCode == ok {
-			require.NoError(t, node.Listener.Close())
-			_, cut = io.ReadAll(reply.Body)
-		}
-		return reply.StatusCode == ok
+		fault()
+		body, err := io.ReadAll(reply.Body)
+		require.NoError(t, err)
+		require.Equal(t, want, media.Sum(body).String())
+	}
+	outlasts(func() { c.Wick("restart", node.ID) })
+	outlasts(func() {
+		require.NoError(t, syscall.Kill(node.ProcessID(), syscall.SIGTERM))
+		time.Sleep(2 * time.Second) // by when a node without this reply would have closed its port
 	})
-	known.Bug(t, func(t require.TestingT) { require.NoError(t, cut) })
+	rig.Await(t, "the node ends", func() bool { return !node.Running() })
 }
 
 func TestAFailedCheckHangsUpOnTheFrontsRequests(t *testing.T) {

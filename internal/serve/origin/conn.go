@@ -5,6 +5,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,11 +26,13 @@ const (
 // from a large body, which costs a packet and wakes the client for nothing.
 type conn struct {
 	*net.TCPConn
-	open    *atomic.Int64 // counts the server's connections
-	unsent  int           // the limit that the socket has
-	stall   time.Duration // likewise, if it is over stallTimeout
-	joining bool          // the next write is to be held
-	held    []byte
+	open      *atomic.Int64 // counts the server's connections
+	unsent    int           // the limit that the socket has
+	stall     time.Duration // likewise, if it is over stallTimeout
+	joining   bool          // the next write is to be held
+	held      []byte
+	fromFront atomic.Bool
+	succession
 }
 
 type connKey struct{}
@@ -38,21 +41,45 @@ func withConn(ctx context.Context, c net.Conn) context.Context {
 	return context.WithValue(ctx, connKey{}, c)
 }
 
-func (c *conn) Read(p []byte) (int, error) { return quiet.Read(c.TCPConn, p) }
+func (c *conn) Read(p []byte) (n int, err error) {
+	n = c.readInherited(p)
+	if n == 0 {
+		n, err = quiet.Read(c.TCPConn, p)
+	}
+	if n > 0 {
+		c.noteRead()
+	}
+	return n, err
+}
 
 func (c *conn) Write(p []byte) (int, error) {
 	c.takeShare()
-	switch {
-	case c.joining:
+	if c.joining {
 		c.joining, c.held = false, append([]byte(nil), p...)
 		return len(p), nil
-	case c.held == nil:
+	}
+	held := c.held
+	c.held = nil
+	n, err := c.writeBoth(held, p)
+	if n > 0 {
+		c.noteSent()
+	}
+	if err != nil && c.isDiverted() {
+		err = c.keep(slices.Concat(held, p)[n:], err)
+	}
+	if err != nil {
+		return max(0, n-len(held)), err
+	}
+	return len(p), nil
+}
+
+func (c *conn) writeBoth(held, p []byte) (int, error) {
+	if len(held) == 0 {
 		return quiet.Write(c.TCPConn, p)
 	}
-	held, both := len(c.held), net.Buffers{c.held, p}
-	c.held = nil
+	both := net.Buffers{held, p}
 	n, err := both.WriteTo(c.TCPConn)
-	return max(0, int(n)-held), err
+	return int(n), err
 }
 
 // SetWriteDeadline keeps the kernel from giving up on the client any sooner.
@@ -61,7 +88,7 @@ func (c *conn) SetWriteDeadline(at time.Time) error {
 		c.stall = left + time.Second
 		limitStall(c.TCPConn, c.stall)
 	}
-	return c.TCPConn.SetWriteDeadline(at)
+	return c.setDeadline(c.TCPConn.SetWriteDeadline, at)
 }
 
 // takeShare keeps the socket within a factor of two of its share of unsentBudget.
@@ -74,14 +101,21 @@ func (c *conn) takeShare() {
 
 // ReadFrom sends a payload straight from where its bytes are, where the system can.
 func (c *conn) ReadFrom(r io.Reader) (int64, error) {
+	var sent int64
 	if section, ok := r.(*io.SectionReader); ok && sendsDirectly {
 		outer, start, size := section.Outer()
 		if p, ok := outer.(*payload); ok && start+size == p.size {
 			done, _ := section.Seek(0, io.SeekCurrent) // can't fail
-			return p.from(start+done, c.sendParcel)
+			var err error
+			sent, err = p.from(start+done, c.sendParcel)
+			if err == nil || !c.isDiverted() {
+				return sent, err
+			}
+			_, _ = section.Seek(sent, io.SeekCurrent) // Write keeps the rest
 		}
 	}
-	return io.Copy(struct{ io.Writer }{c}, r)
+	copied, err := io.Copy(struct{ io.Writer }{c}, r)
+	return sent + copied, err
 }
 
 // writeBody sends a whole body. It reports no error: a viewer that has gone needs no telling, and

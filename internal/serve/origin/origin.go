@@ -155,6 +155,9 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if err == nil {
 		err = x.serve()
 	}
+	if err != nil && x.leaveToSuccessor() {
+		return
+	}
 	if err != nil {
 		x.refuse(err)
 	}

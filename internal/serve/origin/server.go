@@ -35,8 +35,6 @@ const (
 
 	// firstWord is how long a new connection has to make a request before it counts as idle.
 	firstWord = 250 * time.Millisecond
-	// A reply that has taken slowReply waits for an encode or a slow viewer, and may take seconds more.
-	slowReply = 100 * time.Millisecond
 )
 
 // DefaultMaxConnections is how many HTTP connections a node keeps open at once.
@@ -58,17 +56,18 @@ type ServerConfig struct {
 // Server is an HTTP/1.1 server that bounds its connections, the size of headers, and the patience
 // that it shows to slow clients. When it is full, the connection that has been idle longest gives way.
 type Server struct {
-	http   http.Server
-	tls    *tls.Config
-	most   int64
-	open   atomic.Int64
-	vacant chan struct{} // signals that a connection has closed or become idle
-	closed chan struct{}
+	http    http.Server
+	tls     *tls.Config
+	most    int64
+	open    atomic.Int64
+	vacant  chan struct{} // signals that a connection has closed or become idle
+	closed  chan struct{}
+	stopped chan struct{} // closed once Serve has returned
+	changes atomic.Int64  // requests under way that can't be repeated
 
 	mu     sync.Mutex
-	idle   list.List // of idleConn, oldest first
-	places map[net.Conn]*list.Element
-	active map[net.Conn]time.Time // since when
+	idle   list.List                  // of idleConn, oldest first
+	places map[net.Conn]*list.Element // nil for one that is busy
 }
 
 type idleConn struct {
@@ -82,7 +81,8 @@ func NewServer(handler http.Handler, cfg ServerConfig) *Server {
 	wanted := cmp.Or(cfg.Connections, DefaultMaxConnections)
 	s := &Server{
 		tls: cfg.TLS, most: int64(min(wanted, connectionFiles())),
-		vacant: make(chan struct{}, 1), closed: make(chan struct{}), places: map[net.Conn]*list.Element{}, active: map[net.Conn]time.Time{},
+		vacant: make(chan struct{}, 1), closed: make(chan struct{}), stopped: make(chan struct{}),
+		places: map[net.Conn]*list.Element{},
 	}
 	if s.most < int64(wanted) {
 		cfg.Log.Info("the limit on open files allows fewer connections", "connections", s.most, "files", fileLimit())
@@ -91,7 +91,7 @@ func NewServer(handler http.Handler, cfg ServerConfig) *Server {
 		handler = keepTokensPrivate(handler)
 	}
 	s.http = http.Server{
-		Handler:           s.distrustBodies(handler),
+		Handler:           s.noteRequests(s.distrustBodies(handler)),
 		MaxHeaderBytes:    maxHeaderBytes,
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       bodyTimeout,
@@ -105,28 +105,11 @@ func NewServer(handler http.Handler, cfg ServerConfig) *Server {
 
 // Serve accepts connections until Shutdown or Close, and then returns nil. It is called once.
 func (s *Server) Serve(l net.Listener) error {
+	defer close(s.stopped)
 	if err := s.http.Serve(listener{l, s}); !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil
-}
-
-// AwaitLull serves on for up to some time, until no reply under way has taken long. A Shutdown is then likely to be brief.
-func (s *Server) AwaitLull(within time.Duration) {
-	for end := time.Now().Add(within); s.hasSlowReply() && time.Now().Before(end); {
-		time.Sleep(slowReply / 10)
-	}
-}
-
-func (s *Server) hasSlowReply() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, since := range s.active {
-		if time.Since(since) >= slowReply {
-			return true
-		}
-	}
-	return false
 }
 
 // Shutdown stops accepting, and waits for the replies under way until ctx ends.
@@ -171,10 +154,14 @@ func (l listener) Accept() (net.Conn, error) {
 		limitStall(tcp, stallTimeout)
 		accepted = &conn{TCPConn: tcp, open: &l.server.open}
 	}
-	if l.server.tls != nil {
-		accepted = &eitherConn{Conn: accepted, config: l.server.tls}
+	return l.server.withTLS(accepted), nil
+}
+
+func (s *Server) withTLS(c net.Conn) net.Conn {
+	if s.tls == nil {
+		return c
 	}
-	return accepted, nil
+	return &eitherConn{Conn: c, config: s.tls}
 }
 
 func (l listener) Close() error {
@@ -184,6 +171,9 @@ func (l listener) Close() error {
 
 // track follows a connection. It counts as idle until the whole of a request's header has come.
 func (s *Server) track(c net.Conn, state http.ConnState) {
+	if socket, ok := socketOf(c); ok {
+		socket.setBusy(state != http.StateNew && state != http.StateIdle)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	place, known := s.places[c]
@@ -193,10 +183,9 @@ func (s *Server) track(c net.Conn, state http.ConnState) {
 	if place != nil {
 		s.idle.Remove(place)
 	}
-	delete(s.active, c)
 	switch state {
 	case http.StateActive:
-		s.places[c], s.active[c] = nil, time.Now()
+		s.places[c] = nil
 		return
 	case http.StateNew:
 		s.places[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now().Add(firstWord), unused: true})
@@ -276,8 +265,11 @@ func (s *Server) closeIdle() bool {
 
 // limitSendTime gives the client a fair time to take a reply of the given size.
 func limitSendTime(w http.ResponseWriter, size int) {
-	deadline := time.Now().Add(sendGrace + time.Duration(size)*time.Second/slowestRate)
-	_ = http.NewResponseController(w).SetWriteDeadline(deadline) // fails only where there is no connection
+	_ = http.NewResponseController(w).SetWriteDeadline(sendDeadline(size)) // fails only where there is no connection
+}
+
+func sendDeadline(size int) time.Time {
+	return time.Now().Add(sendGrace + time.Duration(size)*time.Second/slowestRate)
 }
 
 // fileLimit is how many files the process can have open.

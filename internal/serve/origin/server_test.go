@@ -15,8 +15,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/wick-cluster/wick/internal/known"
 )
 
 // pipes is a listener of in-memory connections, which work on a fake clock.
@@ -128,43 +126,5 @@ func TestAnUploadThatIsBeingReadKeepsItsPlace(t *testing.T) {
 		_, err := io.WriteString(upload, "x")
 		require.NoError(t, err)
 		require.Equal(t, http.StatusOK, statusOn(t, upload))
-	})
-}
-
-// shutFor stops a server as a restart does, and says for how long it took no connection.
-func shutFor(t *testing.T, s *Server) time.Duration {
-	s.AwaitLull(5 * time.Second)
-	shut := time.Now()
-	require.NoError(t, s.Shutdown(t.Context()))
-	return time.Since(shut)
-}
-
-func TestARestartKeepsNoStartWaitingForASlowReplyOrASilentConnection(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		w.encodeTime = 4 * time.Second
-		p := serveOnPipes(t, w, 0)
-		slow := p.dial(getText(third, ""))
-		var viewers sync.WaitGroup
-		viewers.Go(func() { assert.Equal(t, http.StatusOK, statusOn(t, slow)) })
-		viewers.Go(func() {
-			time.Sleep(3 * time.Second)
-			assert.Equal(t, http.StatusOK, statusOn(t, p.dial(getText(master, ""))))
-			p.dial("")
-		})
-		time.Sleep(time.Second)
-		require.Less(t, shutFor(t, p.server), 100*time.Millisecond)
-		viewers.Wait()
-	})
-}
-
-func TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause(t *testing.T) {
-	inWorld(t, func(t *testing.T, w *world) {
-		w.encodeTime = 8 * time.Second
-		p := serveOnPipes(t, w, 0)
-		slow := p.dial(getText(third, ""))
-		go func() { _, _ = io.Copy(io.Discard, slow) }()
-		time.Sleep(time.Second)
-		shut := shutFor(t, p.server)
-		known.Bug(t, func(t require.TestingT) { require.Less(t, shut, time.Second) })
 	})
 }

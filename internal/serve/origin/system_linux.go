@@ -44,7 +44,6 @@ func (c *conn) sendParcel(p *parcel, start int64) (int64, error) {
 		return 0, err
 	}
 	header, offset := c.held, start
-	c.held = nil
 	var failure error
 	err = raw.Write(func(socket uintptr) (done bool) {
 		for offset < p.size {
@@ -70,6 +69,10 @@ func (c *conn) sendParcel(p *parcel, start int64) (int64, error) {
 		}
 		return true
 	})
+	if offset > start || len(header) < len(c.held) {
+		c.noteSent()
+	}
+	c.held = header
 	return offset - start, cmp.Or(err, failure)
 }
 

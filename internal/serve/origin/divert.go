@@ -1,0 +1,229 @@
+package origin
+
+import (
+	"errors"
+	"hash/crc32"
+	"net/http"
+	"net/http/httputil"
+	"os"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// This is one connection's side of Server.HandOver. Both of its deadlines are set in the past, so that nothing more
+// passes the socket. net/http takes the failed read for the end of the connection, and cancels the request. A
+// failed write is hidden from it: the bytes are kept. When net/http closes the connection, the socket is kept too.
+
+// estate collects the connections that a process leaves.
+type estate struct {
+	dir string
+
+	mu      sync.Mutex
+	left    []Unfinished
+	settled bool
+}
+
+func (e *estate) add(u Unfinished) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if e.settled {
+		u.Close()
+		return
+	}
+	e.left = append(e.left, u)
+}
+
+func (e *estate) settle() []Unfinished {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	e.settled = true
+	return e.left
+}
+
+// succession is what a connection knows so that it can pass from one process to another.
+type succession struct {
+	mu sync.Mutex
+	// unread has the requests that an earlier process took from the socket, and firstArrived is when.
+	unread       []byte
+	firstArrived time.Time
+
+	// request is the one being answered, for as long as another process could answer it instead.
+	request *http.Request
+	arrived time.Time
+	busy    bool // net/http is not waiting for a request
+	midway  bool // bytes were read since the last request's header ended
+
+	estate *estate // set once the connection is diverted
+	left   Unfinished
+	broken bool // left lacks something
+}
+
+// socketOf finds the socket below a connection of the server.
+func socketOf(connection any) (*conn, bool) {
+	if either, ok := connection.(*eitherConn); ok {
+		connection = either.Conn
+	}
+	c, ok := connection.(*conn)
+	return c, ok
+}
+
+// isRepeatable reports whether a request may be given up and answered afresh.
+func isRepeatable(r *http.Request) bool {
+	onlyReads := r.Method == http.MethodGet || r.Method == http.MethodHead
+	return onlyReads && r.ContentLength == 0
+}
+
+// noteRequests tells each connection which request it is answering, and counts those that can't be repeated.
+func (s *Server) noteRequests(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		c, plain := plainConn(r)
+		if !isRepeatable(r) {
+			s.changes.Add(1)
+			defer s.changes.Add(-1)
+		}
+		if plain {
+			c.begin(r)
+			c.fromFront.Store(r.Header[retriesHeader] != nil)
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+func (c *succession) begin(r *http.Request) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.firstArrived.IsZero() {
+		r.Header.Set(waitedHeader, strconv.FormatInt(time.Since(c.firstArrived).Milliseconds(), 10))
+		c.firstArrived = time.Time{}
+	}
+	c.keepRequest()
+	c.midway = false
+	if isRepeatable(r) {
+		c.request, c.arrived = r, arrival(r)
+	}
+}
+
+// keepRequest leaves the present request to the next process, if none of its reply was sent.
+func (c *succession) keepRequest() {
+	r := c.request
+	c.request = nil
+	if r == nil || c.estate == nil {
+		return
+	}
+	if c.left.Requests == nil {
+		c.left.Arrived = c.arrived
+	}
+	text, _ := httputil.DumpRequest(r, false) // only a body could fail it
+	c.left.Requests = append(c.left.Requests, text...)
+}
+
+func (c *succession) setBusy(busy bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.busy = busy
+}
+
+func (c *succession) isDiverted() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.estate != nil
+}
+
+// readInherited gives bytes that an earlier process has read.
+func (c *succession) readInherited(p []byte) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := copy(p, c.unread)
+	c.unread = c.unread[n:]
+	return n
+}
+
+func (c *succession) noteRead() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.midway = true
+}
+
+// noteSent says that a reply has begun, so that this process must produce all of it.
+func (c *succession) noteSent() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.request = nil
+}
+
+// keep takes the bytes that a write did not send. It returns the write's error, unless that came from the diversion.
+func (c *succession) keep(unsent []byte, failure error) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.estate == nil || !errors.Is(failure, os.ErrDeadlineExceeded) {
+		return failure
+	}
+	if c.request != nil {
+		return nil // the next process will answer it
+	}
+	err := c.appendToRest(unsent)
+	c.broken = c.broken || err != nil
+	return err
+}
+
+func (c *succession) appendToRest(p []byte) (err error) {
+	if c.left.Requests != nil {
+		return errors.New("this reply would overtake those that were left to the next process")
+	}
+	if c.left.Rest == nil {
+		c.left.Rest, err = createUnnamed(c.estate.dir)
+		if err != nil {
+			return err
+		}
+	}
+	c.left.RestSum = crc32.Update(c.left.RestSum, castagnoli, p)
+	_, err = c.left.Rest.Write(p)
+	return err
+}
+
+func (c *conn) divert(to *estate) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.estate = to
+	_ = c.SetDeadline(time.Unix(1, 0)) // fails only if it is closed
+}
+
+// setDeadline calls one of the socket's setters, unless the connection is diverted.
+func (c *conn) setDeadline(set func(time.Time) error, at time.Time) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.estate != nil {
+		return nil
+	}
+	return set(at)
+}
+
+func (c *conn) SetReadDeadline(at time.Time) error {
+	return c.setDeadline(c.TCPConn.SetReadDeadline, at)
+}
+
+// Close leaves a diverted connection to the next process, unless nothing more is owed on it.
+func (c *conn) Close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.estate == nil {
+		return c.TCPConn.Close()
+	}
+	c.keepRequest()
+	left := c.left
+	c.left = Unfinished{}
+	left.Requests = append(left.Requests, c.unread...)
+	awaitsAnswer := left.Requests != nil || !c.busy
+	left.StaysOpen = awaitsAnswer && !c.midway
+	isOwed := left.StaysOpen || left.Rest != nil
+
+	var err error
+	left.Socket, err = c.File()
+	if err == nil && isOwed && !c.broken {
+		c.estate.add(left)
+	} else {
+		left.Close()
+	}
+	return c.TCPConn.Close()
+}

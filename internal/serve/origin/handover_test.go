@@ -1,0 +1,184 @@
+package origin
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"errors"
+	"hash/crc32"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"math/rand/v2"
+
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/storage/buffer"
+)
+
+// port is a socket that one server after another listens on.
+type port struct {
+	t        *testing.T
+	socket   *os.File
+	tls      *tls.Config
+	url      string
+	client   *http.Client
+	listener net.Listener
+	server   *Server
+}
+
+// onEachPort tries plain HTTP without a certificate and with one, and then HTTPS.
+func onEachPort(t *testing.T, test func(*testing.T, *port)) {
+	lender := httptest.NewTLSServer(nil)
+	defer lender.Close()
+	for name, way := range map[string]struct {
+		scheme string
+		tls    *tls.Config
+	}{"plain": {"http", nil}, "plain beside TLS": {"http", lender.TLS}, "TLS": {"https", lender.TLS}} {
+		t.Run(name, func(t *testing.T) {
+			l, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+			require.NoError(t, err)
+			socket, err := l.File()
+			require.NoError(t, errors.Join(err, l.Close()))
+			defer socket.Close()
+			test(t, &port{t: t, socket: socket, tls: way.tls, url: way.scheme + "://" + l.Addr().String(), client: lender.Client()})
+		})
+	}
+}
+
+// restart puts a new server in the place of the last, if there was one. It gives the connections that passed between them.
+func (p *port) restart(handler http.Handler) (left []Unfinished) {
+	if p.server != nil {
+		require.NoError(p.t, p.listener.Close())
+		left = p.server.HandOver(p.t.Context(), p.t.TempDir())
+	}
+	listener, err := net.FileListener(p.socket)
+	require.NoError(p.t, err)
+	server := NewServer(handler, ServerConfig{TLS: p.tls, Log: slog.New(slog.DiscardHandler)})
+	p.listener, p.server = listener, server
+	go func() { _ = server.Serve(listener) }()
+	p.t.Cleanup(func() { _ = server.Close() })
+	for _, connection := range left {
+		go server.TakeOver(connection)
+	}
+	return left
+}
+
+// HandOver has no deadline here, and the client reads nothing meanwhile. So it returns only if it waits for no client.
+func TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause(t *testing.T) {
+	noise := make([]byte, 48<<20) // far more than the sockets hold
+	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
+	onEachPort(t, func(t *testing.T, p *port) {
+		for _, content := range []body{{bytes: noise}, inParcel(heap{buffer.Of(noise)}, len(noise))} {
+			p.restart(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				w.Header().Set("Content-Length", strconv.Itoa(len(noise)))
+				writeBody(w, r, content)
+			}))
+			slow, err := p.client.Get(p.url)
+			require.NoError(t, err)
+			defer slow.Body.Close()
+			got := bytes.NewBuffer(make([]byte, 0, len(noise)+bytes.MinRead))
+			for range 2 {
+				_, err = io.CopyN(got, slow.Body, 100_001)
+				require.NoError(t, err)
+				left := p.restart(http.NotFoundHandler())
+				require.True(t, slices.ContainsFunc(left, func(u Unfinished) bool { return u.Rest != nil }))
+
+				start, err := p.client.Head(p.url)
+				require.NoError(t, err)
+				require.NoError(t, start.Body.Close())
+				require.Equal(t, http.StatusNotFound, start.StatusCode)
+			}
+			_, err = got.ReadFrom(slow.Body)
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(noise, got.Bytes()))
+		}
+	})
+}
+
+// encodingForEver is an origin whose requests for cold segments wait. It says when one has come.
+func encodingForEver(t *testing.T) (_ http.Handler, came chan struct{}) {
+	old, came := newWorld(t), make(chan struct{}, 2)
+	old.encodeTime = time.Hour
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		came <- struct{}{}
+		old.ServeHTTP(w, r)
+	}), came
+}
+
+func TestARequestThatWaitsIsAnsweredByTheNextProcess(t *testing.T) {
+	onEachPort(t, func(t *testing.T, p *port) {
+		old, came := encodingForEver(t)
+		p.restart(old)
+		var viewer sync.WaitGroup
+		defer viewer.Wait()
+		viewer.Go(func() {
+			reply, err := p.client.Get(p.url + third + "?CMCD=su")
+			if !assert.NoError(t, err) {
+				return
+			}
+			defer reply.Body.Close()
+			got, err := io.ReadAll(reply.Body)
+			assert.NoError(t, err)
+			assert.Equal(t, media.Sum(bodyOf(segment(3))), media.Sum(got))
+			assert.Equal(t, "CMCD=su", reply.Request.URL.RawQuery)
+			assert.Equal(t, reply.TLS != nil, reply.Request.Response != nil, "redirected")
+		})
+		<-came
+		p.restart(newWorld(t))
+	})
+}
+
+func TestSilentIdleAndPipelinedConnectionsOutliveARestart(t *testing.T) {
+	onEachPort(t, func(t *testing.T, p *port) {
+		old, came := encodingForEver(t)
+		p.restart(old)
+		send := func(conn net.Conn, text string) net.Conn {
+			_, err := io.WriteString(conn, text)
+			require.NoError(t, err)
+			return conn
+		}
+		dial := func() net.Conn {
+			conn, err := net.Dial("tcp", p.listener.Addr().String())
+			require.NoError(t, err)
+			t.Cleanup(func() { conn.Close() })
+			return conn
+		}
+		silent, idle := dial(), send(dial(), getText(master, ""))
+		require.Equal(t, http.StatusOK, statusOn(t, idle))
+		<-came
+		pipelined := bufio.NewReader(send(dial(), getText(third, "")+getText("/titles/none/master.m3u8", "")))
+		<-came
+
+		require.Len(t, p.restart(newWorld(t)), 3)
+		require.Equal(t, http.StatusOK, statusOn(t, send(silent, getText(master, ""))))
+		require.Equal(t, http.StatusOK, statusOn(t, send(idle, getText(master, ""))))
+		for _, want := range []int{http.StatusOK, http.StatusNotFound} {
+			reply, err := http.ReadResponse(pipelined, nil)
+			require.NoError(t, err)
+			require.NoError(t, reply.Body.Close())
+			require.Equal(t, want, reply.StatusCode)
+		}
+	})
+}
+
+func TestARestThatHasRottedIsNotSent(t *testing.T) {
+	rest, err := createUnnamed(t.TempDir())
+	require.NoError(t, err)
+	defer rest.Close()
+	_, err = rest.WriteString("rot")
+	require.NoError(t, err)
+	_, err = checkedRest(Unfinished{Rest: rest, RestSum: crc32.Checksum([]byte("not"), castagnoli)})
+	require.ErrorIs(t, err, errSpoolRot)
+}
