@@ -4,10 +4,30 @@ package libav
 
 /*
 #include "libav.h"
+#include "turns.h"
 #include <x264.h>
 
-// The name is a macro.
-static x264_t *open_x264(x264_param_t *p) { return x264_encoder_open(p); }
+static x264_t *open_x264(Turns *turns, x264_param_t *p) {
+	wick_enter_turns(turns);
+	x264_t *x264 = x264_encoder_open(p);
+	wick_leave_turns();
+	return x264;
+}
+
+static int encode_x264(Turns *turns, x264_t *x264, x264_nal_t **nals, int *count, x264_picture_t *in) {
+	x264_picture_t out;
+	wick_enter_turns(turns);
+	int result = x264_encoder_encode(x264, nals, count, in, &out);
+	wick_leave_turns();
+	return result;
+}
+
+static void close_x264(Turns *turns, x264_t *x264) {
+	wick_enter_turns(turns);
+	x264_encoder_close(x264);
+	wick_leave_turns();
+	free(turns);
+}
 */
 import "C"
 
@@ -21,11 +41,14 @@ import (
 // X264 encodes 8-bit 4:2:0 pictures as H.264.
 type X264 struct {
 	c     *C.x264_t
+	turns *C.Turns // nil if its threads are real ones
 	count int64
 }
 
 // NewX264 opens an encoder with a preset, and settings written as key=value:key=value.
-func NewX264(width, height int, preset, settings string) (*X264, error) {
+// Every number of threads gives the same bytes.
+func NewX264(width, height, threads int, preset, settings string) (*X264, error) {
+	settings += fmt.Sprint(":threads=", max(2, threads))
 	p := (*C.x264_param_t)(C.malloc(C.sizeof_x264_param_t))
 	defer C.free(unsafe.Pointer(p))
 	C.x264_param_default_preset(p, text(preset), nil)
@@ -37,15 +60,20 @@ func NewX264(width, height int, preset, settings string) (*X264, error) {
 			return nil, fmt.Errorf("x264 does not know %s", setting)
 		}
 	}
-	c := C.open_x264(p)
-	if c == nil {
+	e := &X264{}
+	if threads == 1 {
+		e.turns = C.wick_new_turns()
+	}
+	e.c = C.open_x264(e.turns, p)
+	if e.c == nil {
+		C.free(unsafe.Pointer(e.turns))
 		return nil, fmt.Errorf("x264 does not open at %d×%d", width, height)
 	}
-	return &X264{c: c}, nil
+	return e, nil
 }
 
 // Close frees the encoder.
-func (e *X264) Close() { C.x264_encoder_close(e.c) }
+func (e *X264) Close() { C.close_x264(e.turns, e.c) }
 
 // ParameterSets gives the SPS and the PPS, as bare NAL units.
 func (e *X264) ParameterSets() (sps, pps []byte) {
@@ -81,8 +109,7 @@ func (e *X264) Drain() (slices []byte, err error) {
 func (e *X264) encode(in *C.x264_picture_t) ([]byte, error) {
 	var nals *C.x264_nal_t
 	var count C.int
-	var out C.x264_picture_t
-	if C.x264_encoder_encode(e.c, &nals, &count, in, &out) < 0 {
+	if C.encode_x264(e.turns, e.c, &nals, &count, in) < 0 {
 		return nil, errors.New("x264 failed")
 	}
 	return units(unsafe.Slice(nals, count), C.NAL_SLICE, C.NAL_SLICE_IDR), nil

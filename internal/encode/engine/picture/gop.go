@@ -124,7 +124,7 @@ func (g *gop) durationOf(n int) uint32 {
 	return uint32(frames) * g.job.Plan.FrameTicks
 }
 
-// openX264 opens the encoder. Any number of threads from two up gives the same bytes.
+// openX264 opens the encoder. Any number of threads gives the same bytes.
 func openX264(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung, finest, threads int) (*libav.X264, error) {
 	if p.Steered {
 		threads = min(threads, lag)
@@ -136,14 +136,14 @@ func openX264(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung, finest, th
 	if rung.Method.Quick {
 		t.settings += ":" + quickSettings
 	}
-	return libav.NewX264(rung.Width, rung.Height, preset, fmt.Sprintf("%s:%s:%s:fps=%d/%d:level=%d:qp=%d:threads=%d",
+	return libav.NewX264(rung.Width, rung.Height, threads, preset, fmt.Sprintf("%s:%s:%s:fps=%d/%d:level=%d:qp=%d",
 		settings, t.settings, colour.Labels(p.Output), plan.Timescale, int(plan.FrameTicks)*rung.Stride(), level(rung, plan.FrameRate()/float64(rung.Stride())),
-		min(WorstQuantizer, finest+t.opening), threads))
+		min(WorstQuantizer, finest+t.opening)))
 }
 
 // ParameterSets gives those of a rung, which depend on neither its pictures nor its quantizer.
 func ParameterSets(plan *media.Plan, p *recipe.Picture, rung *recipe.Rung) (sps, pps []byte, err error) {
-	x264, err := openX264(plan, p, rung, rung.Quantizer, 2)
+	x264, err := openX264(plan, p, rung, rung.Quantizer, 1)
 	if err != nil {
 		return nil, nil, err
 	}

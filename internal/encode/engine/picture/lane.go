@@ -10,9 +10,8 @@ import (
 
 // lane carries views to one GOP's encoder, in order, and fits them on the way.
 //
-// With one fitter, put does all the work itself. A picture then stays in one core's cache, and x264's two threads
-// get their pictures a decode apart, so they rarely wait for each other. With more, several views are fitted at once,
-// and a goroutine feeds the encoder.
+// With one fitter, put does all the work itself. A picture then stays in one core's cache. With more, several views
+// are fitted at once, and a goroutine feeds the encoder.
 type lane struct {
 	gop     *gop
 	fitters chan *fitter     // those that are free

@@ -19,7 +19,7 @@ func (j *Job) threads() threads {
 	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Rendition != j.Parts[0].Rendition }) {
 		each = (width + 1) / 2 // the top rung is about half of the work
 	}
-	t := threads{filter: min(4, width), fitter: 1 + each, x264: min(16, max(2, each))}
+	t := threads{filter: min(4, width), fitter: 1 + each, x264: min(16, each)}
 	if each <= 2 {
 		t.fitter = 1
 	}
