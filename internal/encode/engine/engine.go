@@ -89,7 +89,7 @@ func Serve(conn *wire.Conn) error {
 			return err
 		}
 		runtime.GC() // while no one waits, so that the next job finds the heap small
-		e.trimHeap(&job)
+		e.tidyHeap(&job)
 	}
 }
 
@@ -119,8 +119,8 @@ type engine struct {
 	swollen bool // its heap has grown for many threads
 }
 
-// trimHeap gives back the memory of wide jobs, once the process has settled down to narrow ones.
-func (e *engine) trimHeap(job *wire.Job) {
+// tidyHeap gives back the memory of wide jobs once the process has settled down to narrow ones, and speeds up the rest.
+func (e *engine) tidyHeap(job *wire.Job) {
 	if e.reel == nil {
 		return
 	}
@@ -128,6 +128,9 @@ func (e *engine) trimHeap(job *wire.Job) {
 	wide := job.Width > narrow || e.reel.Threads() > narrow
 	if e.swollen && !wide {
 		libav.TrimHeap()
+	}
+	if !wide {
+		go libav.UseHugePages()
 	}
 	e.swollen = wide
 }
