@@ -178,6 +178,7 @@ func TestTheLiteRungHasTheSameBytesByAnyWayIn(t *testing.T) {
 			r, n, err := recipe.OfTrack(plan, media.RLite)
 			require.NoError(t, err)
 			assert.True(t, r.Rungs[n].Method.Sparse)
+			assert.Equal(t, name != "mpeg2.ts", r.Rungs[n].Method.Unfiltered)
 
 			for index := range plan.Segments() {
 				key := media.Key{Rendition: media.RLite, Index: index}
@@ -198,4 +199,18 @@ func TestTheLiteRungHasTheSameBytesByAnyWayIn(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestTheLiteRungKeepsTheLoopFilterOfASourceThatWouldDrift(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	goesUnfiltered := func(quality string) bool {
+		source := videotest.Make(t, "a.mp4", "-c:v libx264 -preset veryfast -bf 3 -b_strategy 0 "+quality, "testsrc2=size=1920x1080:rate=30:duration=2")
+		plan, _ := probeLadder(t, e, source, "720")
+		r, n, err := recipe.OfTrack(plan, media.RLite)
+		require.NoError(t, err)
+		return r.Rungs[n].Method.Unfiltered
+	}
+	assert.True(t, goesUnfiltered("-qp 20"))
+	assert.False(t, goesUnfiltered("-qp 48 -deblock 6:6"))
 }

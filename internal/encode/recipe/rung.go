@@ -33,6 +33,8 @@ type Method struct {
 	References int `cbor:"20,keyasint,omitempty"`
 	// Quick has x264 choose each block's coding by a cheaper measure.
 	Quick bool `cbor:"21,keyasint,omitempty"`
+	// Unfiltered decodes the source with no loop filter at all. Its pictures then drift until the next keyframe.
+	Unfiltered bool `cbor:"22,keyasint,omitempty"`
 }
 
 // Stride is for how many of the title's frames each of the rung's pictures lasts. A part's last may last fewer.

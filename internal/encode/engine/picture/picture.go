@@ -35,7 +35,7 @@ type Part struct {
 	Rendition media.Rendition
 }
 
-// Job is the parts to encode from one decode. Either all of their rungs are sparse, or none is.
+// Job is the parts to encode from one decode. All of their rungs must decode the source alike.
 type Job struct {
 	Plan   *media.Plan
 	Recipe *recipe.Recipe
@@ -49,7 +49,9 @@ type Job struct {
 // made again, coarser.
 func Encode(r *reel.Reel, j Job) ([][]fmp4.Sample, error) {
 	defer libav.Listen(r.Hear)()
-	r.SetSparse(len(j.Parts) > 0 && j.Recipe.Rungs[j.Parts[0].Rendition].Method.Sparse)
+	if len(j.Parts) > 0 {
+		r.DecodeFor(j.Recipe.Rungs[j.Parts[0].Rendition].Method)
+	}
 	gops := make([]*gop, len(j.Parts))
 	for i, part := range j.Parts {
 		gops[i] = newGOP(&j, part)

@@ -19,7 +19,7 @@ import (
 func Stills(r *reel.Reel, j Job, wanted *wire.Stills) (samples []fmp4.Sample, _ error) {
 	defer libav.Listen(r.Hear)()
 	defer r.Stop()
-	r.SetSparse(false)
+	r.DecodeFor(recipe.Method{})
 	rung, isBare := &j.Recipe.Rungs[wanted.Rendition], wanted.Width > 0
 	if isBare {
 		rung = &recipe.Rung{Width: wanted.Width, Height: wanted.Height}

@@ -23,6 +23,8 @@ const (
 	liteCoarser = 2
 	// liteShare is the most of the lowest rung's price at which the rung is worth its judder.
 	liteShare = 0.85
+	// loopFilterShare is by what to divide the time of a decode, to get that of its loop filter.
+	loopFilterShare = 6
 )
 
 // addLite adds the rung if it is cheap enough.
@@ -39,6 +41,10 @@ func (v *video) addLite() (err error) {
 	if p.Clock == recipe.Stamped && p.Scan == recipe.FramePerPicture && p.Fields == recipe.Together {
 		decode = decodeTime(v.scan.Picture, p, v.film, func(coded demux.Picture) bool { return !coded.Disposable })
 		lite.Method.Sparse = decode < p.Decode
+		lite.Method.Unfiltered = v.driftsLittle(lite)
+		if lite.Method.Unfiltered {
+			decode -= decode / loopFilterShare
+		}
 	}
 
 	// Bits grow more slowly than pixels do.

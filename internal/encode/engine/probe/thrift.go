@@ -14,9 +14,10 @@ import (
 func mayGoUnfiltered(codec string, source picture.Look, top recipe.Rung) bool {
 	// Any ladder up to 1080p gets the same answer, so a change among those keeps the rungs that they share.
 	largest := max(top.Width*top.Height, 1920*1080)
-	hasLoopFilter := codec == "h264" || codec == "hevc"
-	return hasLoopFilter && source.Width*source.Height >= 2.9*float64(largest)
+	return hasLoopFilter(codec) && source.Width*source.Height >= 2.9*float64(largest)
 }
+
+func hasLoopFilter(codec string) bool { return codec == "h264" || codec == "hevc" }
 
 // referencesFor gives a rung's Method.References. Text that scrolls by whole lines at 1080p moves by ninths of a line
 // at 480p, and is the same again only nine pictures on. So a small rung of a flat title keeps that many.

@@ -174,6 +174,9 @@ func (r *Reel) startDecoder(stream int) error {
 	if r.p.Unfiltered {
 		options["skip_loop_filter"] = "noref"
 	}
+	if r.unfiltered {
+		options["skip_loop_filter"] = "all"
+	}
 	if r.p.Format != "" {
 		options["pixel_format"] = r.p.Format
 	}

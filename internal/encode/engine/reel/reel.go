@@ -60,6 +60,7 @@ type Reel struct {
 	cutShort bool          // the decoder was then told that the stream has ended
 
 	sparse, thorough bool
+	unfiltered       bool
 	disposed         []time.Duration // pictures that a sparse reel is to drop as they come out
 
 	field      *Shot         // the first of two, which waits for the second
