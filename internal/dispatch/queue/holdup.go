@@ -37,7 +37,9 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 	answers.HoldUps = append(answers.HoldUps, wire.HoldUp{Key: j.key, Ago: steady})
 	follows := a.Start == wire.Continues || a.Follows || q.followsRequest(now, j)
 	follows = q.followsUnsaved(now, j, follows) || follows
-	if follows && a.Start != wire.Continues {
+	// With a ticket, only the coordinator may know that a request plays on: its origin's ledger can lag.
+	originKnows := a.Start == wire.Continues && a.Viewer == 0
+	if follows && !originKnows {
 		answers.Follow = append(answers.Follow, j.key)
 	}
 }

@@ -131,3 +131,12 @@ func TestAWatchersLeaseIsHedgedIfItsWorkerReportsButHearsNothing(t *testing.T) {
 	clear(r.held[deaf])
 	require.Len(t, r.holders(k), 1)
 }
+
+func TestAnOriginIsToldThatATicketPlaysOnThoughItsLedgerLags(t *testing.T) {
+	r, k := newRig(t, 2, 4), key("a", 5)
+	for _, ask := range []wire.Ask{{Key: k.At(4)}, need(k), {Key: k, Need: wire.Segment, Again: true}} {
+		r.demand(1, &wire.Demand{Requests: []wire.Request{{Viewer: 7, Ask: ask}}})
+		r.step()
+	}
+	require.Equal(t, []media.Key{k}, r.follow)
+}
