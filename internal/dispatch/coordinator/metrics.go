@@ -12,11 +12,11 @@ import (
 )
 
 type metrics struct {
-	saved, video, rebuilt, stale, hedges, expired, mismatches, failed prometheus.Counter
-	price, slotTime                                                   [len(wire.Classes)]prometheus.Counter
-	busy                                                              prometheus.Counter
-	worst                                                             *atomic.Pointer[lag]
-	unbuilt                                                           prometheus.Gauge
+	saved, video, rebuilt, stale, extended, hedges, expired, mismatches, failed prometheus.Counter
+	price, slotTime                                                             [len(wire.Classes)]prometheus.Counter
+	busy                                                                        prometheus.Counter
+	worst                                                                       *atomic.Pointer[lag]
+	unbuilt                                                                     prometheus.Gauge
 }
 
 func newMetrics(registry prometheus.Registerer, stale prometheus.Counter) metrics {
@@ -28,6 +28,7 @@ func newMetrics(registry prometheus.Registerer, stale prometheus.Counter) metric
 		saved:      counter("wick_segments_saved_total", "Segments recorded while this node was the coordinator."),
 		video:      counter("wick_video_segments_saved_total", "Those of wick_segments_saved_total that are neither sound nor subtitles."),
 		rebuilt:    counter("wick_segments_rebuilt_total", "Saved segments encoded again because no copy was in reach."),
+		extended:   counter("wick_run_segments_total", "Segments that a large cluster leased as part of a run, with no job."),
 		hedges:     counter("wick_hedges_total", "Jobs that made no progress, and were given to a second worker."),
 		expired:    counter("wick_leases_expired_total", "Leases taken from workers that were silent or faulty."),
 		mismatches: counter("wick_hash_mismatches_total", "Encodes whose bytes differed from the recorded ones."),
@@ -81,6 +82,7 @@ func (m *metrics) add(c queue.Counts) {
 	m.video.Add(float64(c.SavedVideo))
 	m.rebuilt.Add(float64(c.Rebuilt))
 	m.stale.Add(float64(c.Stale))
+	m.extended.Add(float64(c.Extended))
 	m.hedges.Add(float64(c.Hedges))
 	m.expired.Add(float64(c.Expired))
 	m.mismatches.Add(float64(c.Mismatches))

@@ -135,6 +135,7 @@ func (q *Queue) sendExtension(now time.Time, r *run, w want, hasPlan bool) {
 		e.Plan = r.plan
 	}
 	r.extended++
+	q.effects.Counts.Extended++
 	r.ends, r.viewer, r.awaited = now.Add(wire.ExtendedFor), w.viewer, false
 	r.worker.hasRuns = true
 	q.effects.Missed = append(q.effects.Missed, key)

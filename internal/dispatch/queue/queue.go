@@ -132,7 +132,7 @@ type Rest struct {
 
 // Counts are increments of the coordinator's metrics.
 type Counts struct {
-	Saved, SavedVideo, Rebuilt, Stale, Hedges, Expired, Mismatches, Failed int
+	Saved, SavedVideo, Rebuilt, Stale, Extended, Hedges, Expired, Mismatches, Failed int
 	// Price and SlotTime are those of the saved segments, by the class in which their encode began.
 	Price, SlotTime [len(wire.Classes)]time.Duration
 }
