@@ -206,6 +206,7 @@ func (c Command) entry() *entry {
 		If: c.If, Since: c.Since, Orphans: c.Orphans, Merge: c.Merge,
 		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
+	e.Claims, e.Checksums = slices.Grow(e.Claims, len(c.Claims)), slices.Grow(e.Checksums, len(c.Claims))
 	for _, claim := range c.Claims {
 		e.Claims, e.Checksums = append(e.Claims, plainClaim(claim)), append(e.Checksums, claim.Checksum)
 	}

@@ -17,6 +17,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -27,16 +28,24 @@ type tally struct {
 	segments, stalled                    atomic.Int64
 	following, warm                      atomic.Int64 // segments of video that were no starts
 
+	causes sync.Map // of refusals and 503s, as keys
+
 	mu         sync.Mutex
 	coldStarts []time.Duration
 	slowest    time.Duration // of all starts
 }
 
-func (t *tally) arrived(rungs int) {
+func (t *tally) failed(err error) {
+	t.errors.Add(1)
+	t.causes.Store(err.Error(), true)
+}
+
+func (t *tally) arrived(v wire.Verdict) {
 	t.arrivals.Add(1)
-	if rungs == 0 {
+	if v.Rungs == 0 {
 		t.refused.Add(1)
-	} else if rungs < media.Tiers {
+		t.causes.Store(fmt.Sprintf("wire.Refusal(%d)", v.Refusal), true)
+	} else if v.Rungs < media.Tiers {
 		t.shortened.Add(1)
 	}
 }
@@ -109,6 +118,9 @@ func (f *fleet) measure(ctx context.Context, name string, length time.Duration) 
 	fmt.Printf("  of %d arrivals %d refused, %d shortened; %d 503s; stalls %.3f%%\n",
 		t.arrivals.Load(), t.refused.Load(), t.shortened.Load(), t.errors.Load(),
 		percent(t.stalled.Load(), t.segments.Load()*int64(media.SegmentLength)))
+	for cause := range t.causes.Range {
+		fmt.Println("  cause:", cause)
+	}
 	return errors.Join(err, profiling.Wait())
 }
 

@@ -72,7 +72,7 @@ func (f *fleet) watchPremiere(ctx context.Context) {
 func (v *viewer) arrive(ctx context.Context) {
 	began := time.Now()
 	verdict := v.fleet.origins[rand.N(*origins)].Admit(ctx, v.title, demand.Visitor{Viewer: v.id})
-	v.fleet.tally.Load().arrived(verdict.Rungs)
+	v.fleet.tally.Load().arrived(verdict)
 	if verdict.Rungs == 0 {
 		time.Sleep(time.Minute)
 		return
@@ -133,10 +133,11 @@ func (v *viewer) fetch(ctx context.Context, track media.Rendition) <-chan bool {
 	}
 	go func() {
 		for ; ; r.Arrived = time.Now() {
-			if _, err := origin.Await(ctx, r); err == nil {
+			_, err := origin.Await(ctx, r)
+			if err == nil {
 				break
 			}
-			v.fleet.tally.Load().errors.Add(1)
+			v.fleet.tally.Load().failed(err)
 			time.Sleep(time.Second)
 		}
 		waited <- true

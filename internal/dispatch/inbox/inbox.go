@@ -44,7 +44,7 @@ type Inbox struct {
 
 // Round is what the queue takes at once, in the order of the fields: it finishes work before it takes more.
 type Round struct {
-	Results  []Result
+	Results  []*Result
 	Reports  []Report
 	Arrivals []Arrival
 	Asks     []*Ask
@@ -52,8 +52,7 @@ type Round struct {
 	Polls    []Poll
 	// Booked is what an origin has said of the last coordinator's bookings.
 	Booked float64
-	// Lag is how long the oldest ask or arrival had waited, whether it is in this round or not. Admission adds it to
-	// the time of a start, so hints are left out: no start waits behind one.
+	// Lag is how long the oldest ask or arrival had waited, whether it is in this round or not. See Ask.lag.
 	Lag time.Duration
 	// More says that some of those are left.
 	More bool
@@ -160,9 +159,7 @@ func (in *Inbox) Take(now time.Time) Round {
 			// A viewer whom nobody keeps waiting has said something newer by now.
 			needsNoAnswer := a.Need == wire.Nothing || a.Unread
 			stale := needsNoAnswer && !a.Left && now.Sub(a.At) > media.SegmentLength
-			if i != hint {
-				r.Lag = max(r.Lag, now.Sub(a.At))
-			}
+			r.Lag = max(r.Lag, a.lag(now))
 			if !stale && len(r.Asks) == perRound {
 				r.More = true
 				break

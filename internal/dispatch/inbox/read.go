@@ -106,7 +106,7 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 		if result.Extended && result.Again && in.isSaved(result.Claim.Key) {
 			continue
 		}
-		read := Result{Result: result, From: from}
+		read := &Result{Result: result, From: from}
 		if result.Failure != nil {
 			read.Plan = in.priced(now, result.Claim.Key).Plan
 		}

@@ -13,6 +13,30 @@ import (
 // A viewer's request is read all the same at every so many segments, so that its run is priced and placed afresh.
 const readEvery, readEveryWhenShort = 16, 4
 
+const (
+	// A wait is restated every two seconds, so with these bounds it has a job before it is pressing.
+	leastBuffer = 2 * time.Second
+	longestWait = 10 * time.Second
+)
+
+// MayAwaitRun reports whether a request for an unsaved segment can do without a job, if a run is making that.
+func (a *Ask) MayAwaitRun() bool {
+	hasTime := a.Waited < longestWait && a.Buffer >= leastBuffer+min(leastBuffer, a.Waited)
+	return hasTime && a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues
+}
+
+// lag is how long an ask has waited, as far as that should keep new viewers out. No start waits behind
+// a hint, and a new coordinator hears of all who wait for runs at once.
+func (a *Ask) lag(now time.Time) time.Duration {
+	switch {
+	case a.line() == hint:
+		return 0
+	case a.MayAwaitRun():
+		return now.Sub(a.At) - leastBuffer
+	}
+	return now.Sub(a.At)
+}
+
 // mayGoUnread reports whether a request probably continues a run.
 func (in *Inbox) mayGoUnread(a *Ask) bool {
 	view := in.pulse.Load().View
@@ -23,7 +47,7 @@ func (in *Inbox) mayGoUnread(a *Ask) bool {
 	if view.Ration != nil {
 		every = readEveryWhenShort
 	}
-	needsAnswer := a.Need != wire.Nothing && !a.WatchesLog
+	needsAnswer := a.Need != wire.Nothing && !a.MayAwaitRun()
 	isDue := a.Key.Index%every == 0 && !a.Again
 	return a.Start == wire.Continues && a.Ahead&1 != 0 && !needsAnswer && !isDue
 }

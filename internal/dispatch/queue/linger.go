@@ -14,7 +14,7 @@ import (
 const (
 	lingerPerGuest = 200 * time.Microsecond
 	// hurryPerGuest is to guests what hurryPerNode is to members. It adds at most guestsHurry to a start.
-	hurryPerGuest = 10 * time.Microsecond
+	hurryPerGuest = 20 * time.Microsecond
 	guestsHurry   = 20 * time.Millisecond
 )
 

@@ -11,15 +11,9 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// longestRunWait is when a request gets a job, however much its viewer holds.
-const longestRunWait = 2*longestWait + slack
-
 // needsJob reports whether a request for an unsaved segment can't be left to an extension.
 func (q *Queue) needsJob(a *inbox.Ask) bool {
-	// It is restated every two seconds, so it has a job before it is pressing.
-	hasTime := a.Waited < longestRunWait && a.Buffer >= slack+min(slack, a.Waited)
-	playsOn := a.WatchesLog && a.Need == wire.Segment && a.Start == wire.Continues
-	return !hasTime || !playsOn || !q.large() || q.jobs[a.Key] != nil
+	return !a.MayAwaitRun() || !q.large() || q.jobs[a.Key] != nil
 }
 
 // awaitRun has a request wait for the extension that makes its segment. It gives nil if there is none that will do.

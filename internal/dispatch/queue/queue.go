@@ -152,8 +152,8 @@ func New(now time.Time, c Config) *Queue {
 func (q *Queue) Take(now time.Time, r inbox.Round) {
 	q.admission.Load.Lag = r.Lag
 	q.admission.Inherit(now, r.Booked)
-	for i := range r.Results {
-		q.result(now, &r.Results[i])
+	for _, result := range r.Results {
+		q.result(now, result)
 	}
 	for i := range r.Reports {
 		q.report(now, &r.Reports[i])

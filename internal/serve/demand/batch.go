@@ -45,7 +45,7 @@ func (t *Table) greet(now time.Time) {
 	}
 	for _, waits := range t.waits {
 		for _, w := range waits {
-			if w.watchesLog && w.ask.MayStart() {
+			if w.watchesLog && w.ask.MayStart() && !w.waiters[0].leaps {
 				w.ask.Start, w.due = wire.Continues, now.Add(presumedBuffer)
 			}
 		}
@@ -60,8 +60,7 @@ func (t *Table) greet(now time.Time) {
 
 // vouchToSuccessor keeps a new coordinator from taking every viewer's next request for a start.
 func (t *Table) vouchToSuccessor(now time.Time, r Request, s Surroundings, request *wire.Request) {
-	mayPlayOn := s.Follows || !s.Cold
-	if mayPlayOn && r.underWay(now) && now.Sub(t.succeeded) < media.SegmentLength {
+	if !s.Leaps && r.underWay(now) && now.Sub(t.succeeded) < media.SegmentLength {
 		presumePlayingOn(request)
 	}
 }

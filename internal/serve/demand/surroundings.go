@@ -16,12 +16,16 @@ type Surroundings struct {
 	In int
 	// Follows says that the segment before is saved in some rung. It is read only for a segment that must be encoded.
 	Follows bool
-	Cold    bool // the segment must be encoded
+	// Leaps says that neither the segment nor the one before is saved in this rung, as after a seek.
+	Leaps bool
 }
 
 // Around reads the surroundings of a request.
 func Around(l Ledger, r Request, cold bool) (s Surroundings) {
-	s.Cold = cold
+	if cold {
+		before, _ := l.Saved(r.Key.At(max(1, r.Key.Index)-1), 1) // unreadable is not saved
+		s.Leaps = !slices.Contains(before, true)
+	}
 	s.Follows = cold && inbox.Follows(l, &r.Title.Plan, r.Key)
 	sight := uint32(wire.MaxLookahead)
 	if r.Key.Rendition.Kind() == media.Video {

@@ -93,6 +93,7 @@ type Waiter struct {
 	Starts   bool // it begins playback, as far as this node can tell
 	declared bool // its player says so, and not after a stall
 	follows  bool // a viewer may be playing on to its segment
+	leaps    bool // as in Surroundings
 	skips    bool // its player would not ask again
 	probes   bool // it wants only the headers
 	viewer   wire.ViewerID
@@ -158,7 +159,9 @@ func (t *Table) tell(r wire.Request) {
 func (t *Table) Await(now time.Time, r Request, s Surroundings, wake func(Outcome, error)) *Waiter {
 	request := t.follow(now, r, s)
 	request.Ask.Need = wire.Segment
-	return t.join(now, request, r, s.Follows, wake)
+	waiter := t.join(now, request, r, s.Follows, wake)
+	waiter.leaps = s.Leaps
+	return waiter
 }
 
 // Rebuild calls wake once a saved segment has other holders than those that failed, or fresh copies.
