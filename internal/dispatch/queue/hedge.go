@@ -45,7 +45,7 @@ func (q *Queue) watch(now time.Time, w *worker) {
 }
 
 // calm reports whether none of a worker's leases can need a hedge. One may have lapsed, but that can wait.
-func (w *worker) calm() bool { return w.usable && !w.troubled && w.load[media.Start] == 0 }
+func (w *worker) calm() bool { return w.usable && len(w.troubled) == 0 && w.load[media.Start] == 0 }
 
 // stalled is the rule for hedges: a lease gets another beside it when it shows no progress. How long its
 // encode has taken plays no part, since an encode that is only dear would be as dear anywhere.

@@ -4,6 +4,7 @@ package queue
 // the viewer leaves. In a large cluster these are most of what the queue hears, and they open no job.
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
@@ -22,7 +23,7 @@ func (q *Queue) awaitRun(now time.Time, a *inbox.Ask) *run {
 		return nil
 	}
 	r := q.extendedTo(a.Key)
-	if r == nil || r.worker.troubled {
+	if r == nil || slices.Contains(r.worker.troubled, a.Key) {
 		return nil
 	}
 	r.awaited = r.next.Index == a.Key.Index+1

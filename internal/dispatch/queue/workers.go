@@ -28,8 +28,8 @@ type worker struct {
 	doubted   time.Time     // when it last gave cause to think that it half works
 	outbox    int           // position of its pending orders in the effects, counting from 1
 
-	troubled bool      // its last report had leases that are stuck or wait for their source
-	scanned  time.Time // when its leases were last looked over
+	troubled []media.Key // the leases that its last report had as stuck, or waiting for their source
+	scanned  time.Time   // when its leases were last looked over
 
 	booked time.Duration // the price of a segment of each of its runs
 	line   jobHeap       // jobs of its runs that wait for a slot
@@ -142,9 +142,9 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 		}
 	}
 	w.lag -= w.lag / 256 // so that one who was slow is tried again
-	wasTroubled := w.troubled
-	w.troubled = len(r.Stuck)+len(r.Waiting) > 0
-	mayBeHeldUp := wasTroubled || w.troubled || w.load[media.Start]+w.load[media.Playback] >= r.Slots
+	wasTroubled := len(w.troubled) > 0
+	w.troubled = slices.Concat(r.Stuck, r.Waiting)
+	mayBeHeldUp := wasTroubled || len(w.troubled) > 0 || w.load[media.Start]+w.load[media.Playback] >= r.Slots
 	for _, l := range w.leases {
 		if mayBeHeldUp {
 			q.progress(now, l, r.Report)
