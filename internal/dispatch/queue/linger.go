@@ -13,6 +13,7 @@ import (
 
 const (
 	lingerPerGuest = 200 * time.Microsecond
+	longestLinger  = 2 * wire.ReportEvery
 	// hurryPerGuest is to guests what hurryPerNode is to members. It adds at most guestsHurry to a start.
 	hurryPerGuest = 20 * time.Microsecond
 	guestsHurry   = 20 * time.Millisecond
@@ -24,12 +25,12 @@ func (q *Queue) linger(w *worker) time.Duration {
 	if !w.guest() {
 		return 0
 	}
-	return min(wire.ReportEvery, time.Duration(q.guestCount())*lingerPerGuest)
+	return min(longestLinger, time.Duration(q.guestCount())*lingerPerGuest)
 }
 
 // waitOf is how long some orders may wait. Most only extend runs, whose viewers will not ask for seconds.
 func waitOf(o *wire.Orders) time.Duration {
-	wait := max(time.Nanosecond, 2*o.Linger)
+	wait := max(time.Nanosecond, min(2*o.Linger, longestLinger))
 	for _, g := range o.Grants {
 		if g.Terms.Priority == media.Start {
 			return 0
@@ -46,7 +47,7 @@ func (q *Queue) lingered(l *lease) time.Duration {
 	if l.job.want.priority == media.Start {
 		return 0
 	}
-	return 2 * q.linger(l.worker)
+	return min(2*q.linger(l.worker), longestLinger)
 }
 
 // answerWait is how long the answer for a job may wait, which is not at all unless its viewers have time.

@@ -118,6 +118,9 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	}
 	w.report, w.heard = *r.Report, r.At
 	w.report.Held, w.report.Stuck, w.report.Hung, w.report.Waiting = nil, nil, nil, nil
+	if r.Sparse { // so that its silence counts from later
+		w.heard = w.heard.Add(wire.ReportEvery)
+	}
 	if r.Presence == wire.Gone {
 		w.heard = time.Time{}
 	}

@@ -21,7 +21,7 @@ type Orders struct {
 	Grants   []Grant      `cbor:"2,keyasint,omitempty"`
 	Releases []Release    `cbor:"3,keyasint,omitempty"`
 	// Linger, if set, asks the worker to spare a coordinator that has many. A result that is no start's may wait this
-	// long to share a packet, and reports may be brief. Orders wait half as long.
+	// long to share a packet, and reports may be brief.
 	Linger time.Duration `cbor:"20,keyasint,omitempty"`
 	// Extensions go only to a worker that takes them. They are obeyed between the releases and the grants.
 	Extensions []Extension `cbor:"4,keyasint,omitempty"`
@@ -69,6 +69,8 @@ type Report struct {
 	TakesExtensions bool  `cbor:"41,keyasint,omitempty"`
 	Extended        int   `cbor:"42,keyasint,omitempty"`
 	Runs            []Run `cbor:"43,keyasint,omitempty"`
+	// Sparse says that the next report comes one ReportEvery later than usual, since Orders.Linger is that long.
+	Sparse bool `cbor:"44,keyasint,omitempty"`
 	// Erred says how the node was found to make wrong bytes, if it was.
 	Erred string `cbor:"30,keyasint,omitempty"`
 	// Only a worker that is no member sends Host, the name of its machine, and Presence.

@@ -73,6 +73,7 @@ type Worker struct {
 	to       wire.Addressee
 	results  []wire.Result // that linger
 	local    map[media.Key]*localWait
+	ticks    int
 	polling  bool
 	presence wire.Presence
 }
@@ -125,10 +126,15 @@ func (w *Worker) tick() {
 	w.poll(now)
 	effects := w.gate.Effects()
 	w.carryOut(now, effects)
-	if !effects.Report {
+	w.ticks++
+	skipped := w.sparse() && w.ticks%2 == 0
+	if !effects.Report && !skipped {
 		w.tell(now, nil, true, false)
 	}
 }
+
+// sparse reports whether the coordinator has so many workers that each should skip every other report.
+func (w *Worker) sparse() bool { return w.gate.Linger() >= 2*wire.ReportEvery }
 
 // poll tells the gate how its tasks are getting on.
 func (w *Worker) poll(now time.Time) {
@@ -193,6 +199,7 @@ func (w *Worker) tell(now time.Time, results []wire.Result, report, hurry bool) 
 func (w *Worker) report(now time.Time) *wire.Report {
 	r := &wire.Report{Builds: w.builds.names, Tight: w.Copies.Tight(), Erred: w.Audit.Erred(), Host: w.Host, Presence: w.presence}
 	w.gate.Describe(now, r)
+	r.Sparse = w.sparse()
 	if w.Holder != nil {
 		r.Holder = w.Holder()
 	}
