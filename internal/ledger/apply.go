@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
@@ -208,12 +209,19 @@ func (t *txn) writeBoot(node member.ID, b bootEntry) {
 	t.batch.set(bootKey(node), appendNumbers(nil, uint64(b.boot), uint64(b.noted), uint64(b.voided)))
 }
 
+// WebhookStatePrefix starts the settings that say what a webhook was told. They change several times a second, and
+// only their writer reads them. So they do not count as Change.Settings, on which every node rechecks its connections.
+const WebhookStatePrefix = "webhook-state/"
+
 func (t *txn) changeSettings(settings []Setting) {
 	if len(settings) == 0 {
 		return
 	}
-	t.settings, t.change.Settings = maps.Clone(t.settings), true
+	t.settings = maps.Clone(t.settings)
 	for _, s := range settings {
+		if !strings.HasPrefix(s.Name, WebhookStatePrefix) {
+			t.change.Settings = true
+		}
 		if s.Value == nil {
 			delete(t.settings, s.Name)
 			t.batch.remove(settingKey(s.Name))

@@ -2,7 +2,6 @@ package node
 
 import (
 	"context"
-	"net/http"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/webhook"
@@ -11,7 +10,7 @@ import (
 func (n *node) sendWebhooks(ctx context.Context) {
 	webhook.Config{
 		Ledger: n.ledger, Leading: n.servingEpoch, Barrier: n.consensus.Barrier, Commit: n.commit.Commit,
-		AwaitTakedown: n.readLease.AwaitTakedown, Transport: http.DefaultTransport, Log: n.Log,
+		AwaitTakedown: n.readLease.AwaitTakedown, Transport: webhook.NewTransport(), Log: n.Log,
 	}.Run(ctx)
 }
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
@@ -15,9 +16,14 @@ import (
 )
 
 const (
-	// lookEvery is how soon the coordinator notices a change. While events wait, rounds follow each other sooner.
-	lookEvery  = 250 * time.Millisecond
-	roundPause = 50 * time.Millisecond
+	// lookEvery is how soon the coordinator notices a change. A round of events begins no more often than this,
+	// since each costs a commit.
+	lookEvery = 250 * time.Millisecond
+	// A round has up to postsPerRound events. It begins none after roundTime, so that a takedown need not wait long.
+	postsPerRound = 512
+	roundTime     = time.Second
+	// failedPause follows a round that ended for its failures. It spares a receiver that is down.
+	failedPause = 2 * time.Second
 
 	postsAtOnce       = 16
 	settingsPerCommit = 8
@@ -96,9 +102,10 @@ type courier struct {
 	told   *told
 
 	// Takedowns go first, since a purge may hang on one. A subject may be listed twice, or be delivered already.
-	takedowns, others []subject
-	retries           map[subject]retry
-	trouble           string // as the ledger has it
+	// Then come those that a round had no time for.
+	takedowns, unfinished, others []subject
+	retries                       map[subject]retry
+	trouble                       string // as the ledger has it
 }
 
 // retry is an event that has failed.
@@ -119,10 +126,11 @@ func (c *courier) run(ctx context.Context) error {
 		if err := c.save(ctx); err != nil {
 			return err
 		}
-		c.post(ctx, round)
-		pause := lookEvery
-		if len(round) > 0 {
-			pause = roundPause
+		began := time.Now()
+		failures := c.post(ctx, round)
+		pause := time.Until(began.Add(lookEvery))
+		if failures >= postsAtOnce {
+			pause = failedPause
 		}
 		if !sleep.For(ctx, pause) {
 			return ctx.Err()
@@ -179,8 +187,8 @@ func (c *courier) list(s subject) {
 
 // nextRound takes the subjects to post now, and notes their events as begun.
 func (c *courier) nextRound() (round []subject) {
-	for _, waiting := range []*[]subject{&c.takedowns, &c.others} {
-		for len(*waiting) > 0 && len(round) < postsAtOnce {
+	for _, waiting := range []*[]subject{&c.takedowns, &c.unfinished, &c.others} {
+		for len(*waiting) > 0 && len(round) < postsPerRound {
 			s := (*waiting)[0]
 			*waiting = (*waiting)[1:]
 			if !c.isDue(s) {
@@ -199,24 +207,51 @@ func (c *courier) nextRound() (round []subject) {
 	return round
 }
 
-func (c *courier) post(ctx context.Context, round []subject) {
-	failures := make([]error, len(round))
-	var posts sync.WaitGroup
-	for i, s := range round {
-		posts.Go(func() { failures[i] = c.hook.post(ctx, c.Transport, c.told.eventID(s), c.titles.facts[s].Event) })
+// post attempts a round's events until their time is up or too many have failed. It lists the others again.
+func (c *courier) post(ctx context.Context, round []subject) (failures int) {
+	errs, began := make([]error, len(round)), time.Now()
+	var taken, failed atomic.Int64
+	var posters sync.WaitGroup
+	for range min(postsAtOnce, len(round)) {
+		posters.Go(func() {
+			for time.Since(began) < roundTime && failed.Load() < postsAtOnce {
+				i := int(taken.Add(1)) - 1
+				if i >= len(round) {
+					return
+				}
+				errs[i] = c.hook.post(ctx, c.Transport, c.told.eventID(round[i]), c.titles.facts[round[i]].Event)
+				if errs[i] != nil {
+					failed.Add(1)
+				}
+			}
+		})
 	}
-	posts.Wait()
-	for i, s := range round {
-		if failures[i] != nil {
-			pause := min(max(2*c.retries[s].pause, firstRetry), lastRetry)
-			c.retries[s] = retry{time.Now().Add(pause), pause, failures[i]}
-			continue
+	posters.Wait()
+
+	attempted := min(int(taken.Load()), len(round))
+	for i, s := range round[:attempted] {
+		c.noteAttempt(s, errs[i])
+	}
+	for _, s := range round[attempted:] {
+		if c.isTakedown(s) {
+			c.takedowns = append(c.takedowns, s)
+		} else {
+			c.unfinished = append(c.unfinished, s)
 		}
-		sent := c.told.get(s)
-		sent.Delivered = true
-		c.told.set(s, sent)
-		delete(c.retries, s)
 	}
+	return int(failed.Load())
+}
+
+func (c *courier) noteAttempt(s subject, err error) {
+	if err != nil {
+		pause := min(max(2*c.retries[s].pause, firstRetry), lastRetry)
+		c.retries[s] = retry{time.Now().Add(pause), pause, err}
+		return
+	}
+	sent := c.told.get(s)
+	sent.Delivered = true
+	c.told.set(s, sent)
+	delete(c.retries, s)
 }
 
 // save commits what the receiver was told, and whether it is in trouble.

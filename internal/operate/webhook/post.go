@@ -31,6 +31,13 @@ const (
 	warm      = "title.warm"
 )
 
+// NewTransport keeps enough connections open for a round of events.
+func NewTransport() http.RoundTripper {
+	transport := http.DefaultTransport.(*http.Transport).Clone()
+	transport.MaxIdleConnsPerHost = postsAtOnce
+	return transport
+}
+
 func (h Hook) signature(id, timestamp string, body []byte) string {
 	mac := hmac.New(sha256.New, h.Key)
 	mac.Write([]byte(id + "." + timestamp + "."))

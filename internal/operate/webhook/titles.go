@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/fnv"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -46,13 +47,14 @@ type titles struct {
 	walked  bool
 	version uint64 // of the catalogue
 	// A title's facts can also change without the catalogue, if it has a pin, a fault, or a date ahead.
-	pinned []media.TitleID
-	faults map[media.TitleID]string
-	dates  map[media.TitleID]media.Availability
+	pinned  []media.TitleID
+	faults  map[media.TitleID]string
+	dates   map[media.TitleID]media.Date // of each title, the next
+	soonest media.Date                   // none of those is earlier
 }
 
 func newTitles(l *ledger.Ledger) *titles {
-	return &titles{ledger: l, facts: map[subject]fact{}, dates: map[media.TitleID]media.Availability{}}
+	return &titles{ledger: l, facts: map[subject]fact{}, dates: map[media.TitleID]media.Date{}}
 }
 
 // refresh brings the facts up to date, and lists those that are new. After an error it must not be used again.
@@ -138,18 +140,27 @@ func (t *titles) changedFaults() (ids []media.TitleID) {
 }
 
 func (t *titles) passedDates() (ids []media.TitleID) {
-	now := time.Now()
-	for id, availability := range t.dates {
-		known := t.facts[subject{Title: id}]
-		reason := ""
-		if known.Type == withdrawn {
-			reason = known.Data.Reason
-		}
-		if whyNotPlayed(availability, now) != reason {
+	now := media.DateOf(time.Now())
+	if now < t.soonest {
+		return nil
+	}
+	t.soonest = math.MaxInt64
+	for id, date := range t.dates {
+		if date <= now {
 			ids = append(ids, id)
+		} else {
+			t.soonest = min(t.soonest, date)
 		}
 	}
 	return ids
+}
+
+func (t *titles) noteNextDate(title *media.Title, now time.Time) {
+	ahead := slices.DeleteFunc([]media.Date{title.From, title.Until}, func(date media.Date) bool { return date <= media.DateOf(now) })
+	if len(ahead) > 0 {
+		t.dates[title.ID.Base()] = slices.Min(ahead)
+		t.soonest = min(t.soonest, slices.Min(ahead))
+	}
 }
 
 func whyNotPlayed(a media.Availability, now time.Time) string {
@@ -172,9 +183,8 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	if title == nil {
 		return map[subject]fact{{Title: id}: newFact(gone, api.EventData{ID: id}, decided.Media)}, nil
 	}
-	if title.From != 0 || title.Until != 0 {
-		t.dates[id] = title.Availability
-	}
+	now := time.Now()
+	t.noteNextDate(title, now)
 
 	facts := map[subject]fact{}
 	data := api.EventData{ID: id, Revision: title.ID.Revision()}
@@ -193,7 +203,7 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	if fault, isBroken := t.faults[id]; isBroken {
 		kind, data.Reason = broken, fault
 	}
-	if reason := whyNotPlayed(title.Availability, time.Now()); reason != "" {
+	if reason := whyNotPlayed(title.Availability, now); reason != "" {
 		kind, data.Reason = withdrawn, reason
 	}
 	facts[subject{Title: id}] = newFact(kind, data, max(decided.Withdrawn, decided.From, decided.Until, decided.Held))

@@ -29,7 +29,7 @@ const (
 	formatVersion = 1
 	keyBytes      = 32
 	// statePrefix and a hook's id start the settings that the coordinator keeps for that hook.
-	statePrefix = "webhook-state/v1/"
+	statePrefix = ledger.WebhookStatePrefix + "v1/"
 )
 
 // Hook is one receiver. It is stored under ledger.WebhookPrefix and its name.

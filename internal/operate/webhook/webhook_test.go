@@ -276,3 +276,45 @@ func TestTheSignatureIsThatOfStandardWebhooks(t *testing.T) {
 	signature := Hook{Key: key}.signature("msg_p5jXN8AQM9LWM0D4loKWxJek", "1614265330", []byte(`{"test": 2432232314}`))
 	require.Equal(t, "v1,g0hM9SsE+OTPJTGt/tmIKtSyZlE3uFJELVlNIOLJ1OE=", signature)
 }
+
+func (w *world) addMany(count int) {
+	ids := []media.TitleID{"a"}
+	for i := 1; i < count; i++ {
+		ids = append(ids, media.TitleID(fmt.Sprint("t", i)))
+	}
+	w.add(ids...)
+}
+
+func TestABulkImportTakesFewCommitsAndWakesNoOtherNode(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.addMany(5000)
+		before := w.ledger.Applied()
+		w.ledger.Watch(func(c ledger.Change) { assert.False(t, c.Settings) })
+		heard, _ := w.after(4 * time.Second)
+		require.Len(t, heard, 5000)
+		require.Less(t, int(w.ledger.Applied()-before), 100)
+	})
+}
+
+func TestABacklogNeitherFloodsAFailingReceiverNorDelaysATakedown(t *testing.T) {
+	simulate(t, func(t *testing.T, w *world) {
+		w.answer(http.StatusInternalServerError)
+		w.addMany(5000)
+		_, attempts := w.after(time.Minute)
+		require.Less(t, len(attempts), 1000)
+
+		w.answerBy(func(e api.Event) int {
+			if e.Type == withdrawn {
+				return http.StatusOK
+			}
+			return 0
+		})
+		w.after(5 * time.Second)
+		w.withdrawA(true)
+		w.hears(postTimeout+failedPause+time.Second, "a title.withdrawn withdrawn")
+
+		w.answer(http.StatusOK)
+		heard, _ := w.after(2 * time.Minute)
+		require.Len(t, heard, 4999)
+	})
+}
