@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -57,7 +58,7 @@ A plain "wick up" founds its cluster by itself.`,
 		if err := founder.Client.Found(ctx, found.Members...); err != nil {
 			return err
 		}
-		if err := awaitReady(ctx, found.Present()); err != nil {
+		if err := awaitReady(ctx, cmd.ErrOrStderr(), found); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "The cluster is founded, with %s.\n", count(len(found.Members), "node"))
@@ -66,11 +67,11 @@ A plain "wick up" founds its cluster by itself.`,
 	return cmd
 }
 
-func awaitReady(ctx context.Context, nodes []*survey.Node) error {
-	for _, n := range nodes {
-		if err := poll(ctx, func() error { return n.Client.Ready(ctx) }); err != nil {
-			return fmt.Errorf("%s has not caught up: %w", n.ID, err)
-		}
+// awaitReady waits for the nodes that took part, and names any that are left behind.
+func awaitReady(ctx context.Context, notes io.Writer, found *survey.Survey) error {
+	stragglers, err := found.AwaitReady(ctx)
+	for _, line := range stragglers {
+		fmt.Fprintf(notes, "%s. It will join when it can reach the others.\n", printable(line))
 	}
-	return nil
+	return err
 }

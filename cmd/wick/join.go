@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
-	"net/url"
 	"os"
 	"path/filepath"
 	"slices"
@@ -82,7 +80,12 @@ on it. One that was removed joins again, under new ids, once its nodes' folders 
 			if err := file.Save(cfg.ClusterFile); err != nil {
 				return fmt.Errorf("nothing was changed, since the new nodes can't be written into the cluster file; give a copy that is writable: %w", err)
 			}
-			if file.Members, err = enrolAnywhere(cmd, (&remote{server: server, clusterFile: cfg.ClusterFile}).connect, newcomers, replace); err != nil {
+			client, err := (&remote{server: server, clusterFile: cfg.ClusterFile}).connect(cmd.Context())
+			if err != nil {
+				return err
+			}
+			file.Members, err = enrol(cmd, client, newcomers, replace)
+			if err != nil {
 				return err
 			}
 			if err := saveJoined(file, cfg); err != nil {
@@ -138,28 +141,6 @@ func listsAll(file *clusterfile.File, newcomers []member.Member) bool {
 		}
 	}
 	return true
-}
-
-// enrolAnywhere goes on at another node if the one that it asks goes away, as one does that is being removed.
-func enrolAnywhere(cmd *cobra.Command, connect func(context.Context) (*api.Client, error), newcomers []member.Member, dead []string) ([]member.Member, error) {
-	var failure error
-	for asked := map[string]bool{}; ; {
-		client, err := connect(cmd.Context())
-		if err != nil || asked[client.Server()] || failure != nil && !isReady(cmd.Context(), client) {
-			return nil, cmp.Or(failure, err)
-		}
-		members, err := enrol(cmd, client, newcomers, dead)
-		if _, silent := errors.AsType[*url.Error](err); !silent && !api.HasStatus(err, http.StatusServiceUnavailable) {
-			return members, err
-		}
-		asked[client.Server()], failure = true, err
-	}
-}
-
-func isReady(ctx context.Context, client *api.Client) bool {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	return client.Ready(ctx) == nil
 }
 
 // enrol removes the dead nodes, adds the new ones, and gives the members that the cluster then has.

@@ -85,7 +85,7 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 		if len(found.GivenUp) > 0 {
 			fmt.Fprintf(out, "Giving up %s. Takedowns wait until their read leases have run out.\n", names(found.GivenUp, false))
 		}
-		if err := goOn(ctx, found, best); err != nil {
+		if err := goOn(ctx, cmd.ErrOrStderr(), found, best); err != nil {
 			return err
 		}
 		if noBackup {
@@ -101,14 +101,14 @@ and revocations. If there is no backup, say so with --no-backup, now or later.`,
 	return cmd
 }
 
-// goOn returns once every node that takes part is ready. It joins a recovery that is under way.
-func goOn(ctx context.Context, found *survey.Survey, best *survey.Node) error {
+// goOn returns once the nodes that take part are ready. It joins a recovery that is under way.
+func goOn(ctx context.Context, notes io.Writer, found *survey.Survey, best *survey.Node) error {
 	if !found.UnderWay() {
 		if err := best.Client.AcceptLoss(ctx, found.Members, len(found.GivenUp) > 0); err != nil {
 			return err
 		}
 	}
-	if err := awaitReady(ctx, found.Present()); err != nil {
+	if err := awaitReady(ctx, notes, found); err != nil {
 		return err
 	}
 	return revokeOthers(ctx, found, best)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -33,7 +34,7 @@ type remote struct {
 // remoteCommand adds those flags to cmd, and has it run with a client.
 func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []string, client *api.Client) error) *cobra.Command {
 	r := &remote{}
-	cmd.Flags().StringVar(&r.server, "server", "", "`URL` of any node (default "+defaultServer+", or a member of --cluster)")
+	cmd.Flags().StringVar(&r.server, "server", "", "`URL` of any node, or several with commas between (default "+defaultServer+", or a member of --cluster)")
 	cmd.Flags().StringVar(&r.token, "token", "", "admin token; prefer WICK_TOKEN, which other users can't see")
 	cmd.Flags().StringVar(&r.clusterFile, "cluster", "", "cluster `FILE`, in place of --server and --token")
 	cmd.Flags().BoolVar(&r.inClear, "token-in-clear", false, "send the token to other machines over plain HTTP, on a network that you trust")
@@ -60,15 +61,36 @@ func remoteCommand(cmd *cobra.Command, run func(cmd *cobra.Command, args []strin
 	return cmd
 }
 
+// connect gives a client that goes on at another node if its own fails.
 func (r *remote) connect(ctx context.Context) (*api.Client, error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	server, token := r.server, r.token
-	if server != "" {
-		var err error
-		if server, err = serverURL("--server", server); err != nil {
+	var others fallbacks
+	for given := range strings.FieldsFuncSeq(r.server, func(c rune) bool { return c == ',' || c == ' ' }) {
+		server, err := serverURL("--server", given)
+		if err != nil {
 			return nil, err
 		}
+		others.given = append(others.given, strings.TrimRight(server, "/"))
+	}
+	client, err := r.reach(ctx, &others)
+	if err != nil {
+		return nil, err
+	}
+	go others.learn(ctx, client.At(client.Server()))
+	client.Patience = patience
+	client.FailOver(others.find)
+	return client, nil
+}
+
+// reach finds a node that answers. If the operator has named none, it adds the cluster file's to the fallbacks.
+func (r *remote) reach(ctx context.Context, others *fallbacks) (*api.Client, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	server, token := defaultServer, r.token
+	if len(others.given) > 0 {
+		server = others.given[0]
+	}
+	if len(others.given) > 1 {
+		server = cmp.Or(findServer(ctx, others.given...), server)
 	}
 	newClient := api.New
 	if r.inClear {
@@ -80,26 +102,24 @@ func (r *remote) connect(ctx context.Context) (*api.Client, error) {
 			return nil, err
 		}
 		newClient = file.Client
+		if len(others.given) == 0 {
+			server, others.given = findNode(ctx, file), clusterfile.URLs(file.Members)
+		}
 		if server == "" {
-			if server = findNode(ctx, file); server == "" {
-				return nil, errors.New("no node of " + r.clusterFile + " answers")
-			}
+			return nil, errors.New("no node of " + r.clusterFile + " answers")
 		}
 		if token == "" {
-			if token, err = file.CurrentToken(ctx, server); err != nil {
-				return nil, err
-			}
+			token, err = file.CurrentToken(ctx, server)
 		}
-	}
-	if server == "" {
-		server = defaultServer
+		if err != nil {
+			return nil, err
+		}
 	}
 	client := newClient(server, token)
 	// A node that is paused would otherwise hold the command for ever. One that is not ready will do.
 	if silent, ok := errors.AsType[*url.Error](client.Ready(ctx)); ok {
-		return nil, fmt.Errorf("no node answers at %s (see --server): %w", server, silent.Err)
+		return nil, fmt.Errorf("no node answers at %s (see --server): %w", cmp.Or(r.server, server), silent.Err)
 	}
-	client.Patience = patience
 	return client, nil
 }
 

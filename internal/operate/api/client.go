@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -35,7 +36,8 @@ type Client struct {
 
 	server, token         string
 	place, idempotencyKey string
-	protect               string // the value of ProtectHeader
+	protect               string    // the value of ProtectHeader
+	failover              *failover // nil if the client keeps to its node
 }
 
 // New returns a client of the node at the given URL.
@@ -51,15 +53,21 @@ func NewInClear(server, token string) *Client {
 	return client
 }
 
-// At returns a like client of another node.
+// At returns a like client that calls only the given node.
 func (c *Client) At(server string) *Client {
 	other := *c
 	other.server = strings.TrimRight(server, "/")
+	other.failover = nil
 	return &other
 }
 
 // Server is the URL of the node that the client calls.
-func (c *Client) Server() string { return c.server }
+func (c *Client) Server() string {
+	if c.failover != nil {
+		return *c.failover.server.Load()
+	}
+	return c.server
+}
 
 // HasStatus reports whether err is a refusal with the given HTTP status.
 func HasStatus(err error, status int) bool {
@@ -131,7 +139,7 @@ func (c *Client) into(reply any) func(io.Reader) error {
 			return err
 		}
 		if err := json.NewDecoder(body).Decode(reply); err != nil {
-			return fmt.Errorf("read the answer of %s: %w", c.server, err)
+			return fmt.Errorf("read the answer of %s: %w", c.Server(), err)
 		}
 		return nil
 	}
@@ -148,18 +156,33 @@ type call struct {
 	body                           Content
 }
 
-// exchange makes one call, and repeats it while the node answers 503 and patience lasts.
+// exchange makes one call, and repeats it while it gets a 503 and patience lasts. A client that can fail over
+// also repeats one that got no answer, since no other node is ready until they have chosen a new coordinator.
 func (c *Client) exchange(ctx context.Context, call call, read func(io.Reader) error) error {
-	for giveUp := time.Now().Add(c.Patience); ; {
-		err := c.once(ctx, call, read)
-		// net/http repeats no call whose connection was closed between its headers and its body.
-		if cut, ok := errors.AsType[*net.OpError](err); ok && (cut.Op == "write" || cut.Op == "readfrom") {
-			err = c.once(ctx, call, read)
+	const election = 5 * time.Second
+	began := time.Now()
+	var silentSince time.Time
+	for {
+		err := c.anywhere(ctx, call, read)
+		again := HasStatus(err, http.StatusServiceUnavailable) && time.Since(began) < c.Patience
+		if c.failover != nil && isNoAnswer(err) {
+			silentSince = cmp.Or(silentSince, time.Now())
+			began, again = silentSince, time.Since(silentSince) < min(c.Patience, election)
 		}
-		if !HasStatus(err, http.StatusServiceUnavailable) || !time.Now().Before(giveUp) || !sleep.For(ctx, 250*time.Millisecond) {
+		if !again || !sleep.For(ctx, 250*time.Millisecond) {
 			return err
 		}
 	}
+}
+
+func (c *Client) attempt(ctx context.Context, call call, read func(io.Reader) error) error {
+	err := c.once(ctx, call, read)
+	// net/http repeats no call whose connection was closed between its headers and its body.
+	cut, isCut := errors.AsType[*net.OpError](err)
+	if isCut && slices.Contains([]string{"write", "readfrom"}, cut.Op) {
+		return c.once(ctx, call, read)
+	}
+	return err
 }
 
 // StepsUp reports whether a path has a "..", which a server or a front would take for the parent.

@@ -3,9 +3,7 @@ package clusterfile
 import (
 	"context"
 	"errors"
-	"net/http"
 	"slices"
-	"sync"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -29,25 +27,13 @@ func (f *File) FindNode(ctx context.Context) (server string, ready bool) {
 }
 
 func findAmong(ctx context.Context, members []member.Member) (server string, ready bool) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var (
-		probes sync.WaitGroup
-		mu     sync.Mutex
-	)
+	return api.FindReady(ctx, URLs(members))
+}
+
+// URLs lists where members serve viewers and operators.
+func URLs(members []member.Member) (urls []string) {
 	for _, m := range members {
-		probes.Go(func() {
-			err := api.New(m.URL, "").Ready(ctx)
-			mu.Lock()
-			defer mu.Unlock()
-			if !ready && (err == nil || api.HasStatus(err, http.StatusServiceUnavailable)) {
-				server, ready = m.URL, err == nil
-			}
-			if ready {
-				cancel()
-			}
-		})
+		urls = append(urls, m.URL)
 	}
-	probes.Wait()
-	return server, ready
+	return urls
 }

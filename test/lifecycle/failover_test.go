@@ -1,0 +1,30 @@
+//go:build linux && manual
+
+package lifecycle
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/test/rig"
+)
+
+// It takes 40 s, since the recovered cluster outwaits the read lease of the survivor.
+func TestRecoveryGoesOnWithoutASurvivorThatIsCutOff(t *testing.T) {
+	rig.Parallel(t)
+	c := rig.Up(t, rig.Options{Nodes: 5})
+	c.Unbundle(func() {})
+	cut := c.Nodes[4]
+	c.CutOff(cut)
+	c.Coordinator(c.Except(cut)...)
+	saved := c.Save(2, c.Nodes[3])
+	wipe(t, c.Nodes[:3], "")
+	rig.Await(t, "the survivors notice", func() bool { return !c.Nodes[3].Ready() && !cut.Ready() })
+
+	require.Contains(t, c.Operate("recover", "--accept-loss", "--no-backup"), "The cluster serves again.")
+	require.False(t, cut.Ready())
+	c.Heal()
+	rig.Await(t, "the survivor joins", cut.Ready)
+	saved.ServedBy(cut)
+}
