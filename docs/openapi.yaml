@@ -1081,8 +1081,8 @@ components:
       required: [id]
       properties:
         id: {type: string}
-        revision: {type: integer, description: 'Its newest, which may be staged.'}
-        reason: {type: string, description: 'Withdrawn, embargoed or expired; or what is wrong with its source.'}
+        revision: {type: integer, description: 'The one that viewers get; for title.warm, the one that was warmed.'}
+        reason: {type: string, description: 'Withdrawn, embargoed, expired or staged; or what is wrong with its source.'}
     Failure:
       type: object
       description: A segment that could not be made.

@@ -134,10 +134,15 @@ func (h *Handler) Run(ctx context.Context) {
 	tasks.Wait()
 }
 
-// findOperation gives one with no options for a path that is no route, so only the admin token gets further.
+// noRoute is the operation of a request that the API has no route for.
+var noRoute = &api.Operation{Options: api.Options{WhileUpgrading: true}}
+
 func (h *Handler) findOperation(r *http.Request) *api.Operation {
 	_, pattern := h.mux.Handler(r)
-	return cmp.Or(h.operations[pattern], &api.Operation{})
+	if pattern == "" {
+		return noRoute
+	}
+	return cmp.Or(h.operations[pattern], &api.Operation{Method: r.Method}) // Go's profiles are for the admin token
 }
 
 func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -145,14 +150,24 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.Header().Set("Wick-Reads", strconv.Itoa(int(member.Newest))) // the commands of 0.4 import nothing without it
 	r = h.asCaller(w, r)
-	if err := h.authorize(r); err != nil {
+	if err := h.admit(r); err != nil {
 		h.refuse(w, r, err)
-	} else if err := h.checkUpgrade(r); err != nil {
-		h.refuse(w, r, err)
-	} else if err := h.readPlace(callerOf(r.Context())); err != nil {
-		h.refuse(w, r, err)
-	} else {
-		h.tellPlace(callerOf(r.Context()))
-		h.serveOnce(w, r)
+		return
 	}
+	if h.operationOf(r) == noRoute {
+		h.refuseNoRoute(w, r)
+		return
+	}
+	h.tellPlace(callerOf(r.Context()))
+	h.serveOnce(w, r)
+}
+
+func (h *Handler) admit(r *http.Request) error {
+	if err := h.authorize(r); err != nil {
+		return err
+	}
+	if err := h.checkUpgrade(r); err != nil {
+		return err
+	}
+	return h.readPlace(callerOf(r.Context()))
 }

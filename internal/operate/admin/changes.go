@@ -218,6 +218,10 @@ func (h *changeHandler) changeTitle(r *http.Request) (added bool, err error) {
 		return false, refusal(http.StatusBadRequest, "%v", err)
 	}
 	hasMedia := row.Source != "" || row.Duration != 0
+	makesRevision := change.Stage || change.Reencode
+	if makesRevision && !hasMedia {
+		return false, refusal(http.StatusBadRequest, `"stage" and "reencode" need a "source": all else changes at once, in every revision`)
+	}
 	protection, err := h.contentKeys.readProtect(r, change.Protect)
 	if err != nil {
 		return false, err

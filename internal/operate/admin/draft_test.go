@@ -58,7 +58,7 @@ func TestADraftObeysOnlyTheClusterFileAndDestroysNothing(t *testing.T) {
 	ask := func(client *api.Client, request string) error {
 		method, path, _ := strings.Cut(request, " ")
 		var body any
-		if method != http.MethodGet {
+		if strings.HasPrefix(path, "/catalog/") {
 			body = api.IDs{IDs: []string{"a"}}
 		}
 		return client.Call(t.Context(), method, "/api/v1"+path, body, nil)

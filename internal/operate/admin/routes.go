@@ -163,7 +163,7 @@ func (h *Handler) route(operation *api.Operation, answer http.HandlerFunc) {
 
 // serve is serveBody for a request that has no body.
 func serve[Reply any](h *Handler, route api.Route[api.None, Reply], answer func(*http.Request) (Reply, error)) {
-	h.routeJSON(route.Operation, func(r *http.Request) (any, error) { return answer(r) })
+	serveBody(h, route, func(r *http.Request, _ api.None) (Reply, error) { return answer(r) })
 }
 
 // serveBody routes a request in JSON to a function that takes and gives the route's types.

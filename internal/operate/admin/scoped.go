@@ -81,9 +81,11 @@ func (g *guard) checkRole(r *http.Request, role api.Role) error {
 	if g.awaitsRestore() { // which may show that it was revoked
 		return refusal(http.StatusServiceUnavailable, "the cluster was recovered, and waits for its backup")
 	}
-	switch role {
-	case g.operationOf(r).Role:
+	operation := g.operationOf(r)
+	if operation.Role == role || operation == noRoute {
 		return nil
+	}
+	switch role {
 	case api.RoleTitles:
 		return refusal(http.StatusForbidden, "this token manages only titles")
 	case api.RoleSign:

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"encoding/hex"
+	"math"
 	"net/http"
 	"time"
 
@@ -20,7 +21,7 @@ func signedLife(name string, seconds float64) (time.Duration, error) {
 	if seconds < 0 || seconds > maxSignedLife.Seconds() {
 		return 0, refusal(http.StatusBadRequest, "the %s must be from 0 to %d days", name, maxSignedLife/(24*time.Hour))
 	}
-	return time.Duration(seconds * float64(time.Second)), nil
+	return time.Duration(math.Ceil(seconds * float64(time.Second))), nil
 }
 
 // signingHandler signs URLs, and manages the keys for that.

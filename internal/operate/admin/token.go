@@ -94,6 +94,9 @@ func (g *guard) checkToken(r *http.Request) error {
 		return g.checkRole(r, role)
 	}
 	refused := refusal(http.StatusUnauthorized, "the admin token is missing or wrong")
+	if _, isNamed := tokenName(token); isNamed {
+		refused.Message = "the token is wrong, or has been revoked"
+	}
 	refused.TokenHint = admin.hint()
 	return refused
 }

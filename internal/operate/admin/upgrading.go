@@ -9,8 +9,7 @@ import (
 // checkUpgrade refuses a change that has to wait for the end of an upgrade.
 func (h *Handler) checkUpgrade(r *http.Request) error {
 	operation := h.operationOf(r)
-	isNoRoute := operation.ID == ""
-	if isNoRoute || operation.Reads() || operation.WhileUpgrading {
+	if operation.Reads() || operation.WhileUpgrading {
 		return nil
 	}
 	if err := h.Ledger.AwaitVersion(r.Context(), member.Newest); err != nil {

@@ -35,8 +35,8 @@ type Event struct {
 // EventData names the title that an event is about.
 type EventData struct {
 	ID       media.TitleID `json:"id"`
-	Revision int           `json:"revision,omitempty"` // its newest, which may be staged
-	Reason   string        `json:"reason,omitempty"`   // withdrawn, embargoed or expired; or what is wrong with its source
+	Revision int           `json:"revision,omitempty"` // the one that viewers get; for title.warm, the one that was warmed
+	Reason   string        `json:"reason,omitempty"`   // withdrawn, embargoed, expired or staged; or what is wrong with its source
 }
 
 // Webhooks asks for the cluster's webhooks.

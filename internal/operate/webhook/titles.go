@@ -163,9 +163,12 @@ func (t *titles) noteNextDate(title *media.Title, now time.Time) {
 	}
 }
 
-func whyNotPlayed(a media.Availability, now time.Time) string {
-	if state := api.StateOf(a, now); state != api.Available {
+func whyNotPlayed(title *media.Title, now time.Time) string {
+	if state := api.StateOf(title.Availability, now); state != api.Available {
 		return state
+	}
+	if title.Staged && title.Live == "" {
+		return "staged"
 	}
 	return ""
 }
@@ -182,6 +185,13 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	}
 	if title == nil {
 		return map[subject]fact{{Title: id}: newFact(gone, api.EventData{ID: id}, decided.Media)}, nil
+	}
+	if title.Held != "" { // a standing does not say which revision is live
+		held, exists, err := t.ledger.Current(id)
+		if !exists {
+			return nil, err // if it has just been deleted, the next refresh reads it again
+		}
+		title = held
 	}
 	now := time.Now()
 	t.noteNextDate(title, now)
@@ -200,10 +210,13 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 	}
 
 	kind := ready
+	if title.Live != "" { // viewers don't get the staged revision
+		data.Revision = title.Live.Revision()
+	}
 	if fault, isBroken := t.faults[id]; isBroken {
 		kind, data.Reason = broken, fault
 	}
-	if reason := whyNotPlayed(title.Availability, now); reason != "" {
+	if reason := whyNotPlayed(title, now); reason != "" {
 		kind, data.Reason = withdrawn, reason
 	}
 	facts[subject{Title: id}] = newFact(kind, data, max(decided.Withdrawn, decided.From, decided.Until, decided.Held))

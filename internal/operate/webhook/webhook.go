@@ -9,6 +9,7 @@
 package webhook
 
 import (
+	"cmp"
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/base64"
@@ -17,6 +18,7 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -46,6 +48,9 @@ func New(name, address string) (Hook, error) {
 	isWeb := err == nil && slices.Contains([]string{"http", "https"}, parsed.Scheme)
 	if !isWeb || parsed.Hostname() == "" || len(address) > 2048 {
 		return Hook{}, errors.New("a webhook's URL must be like https://cms.example.com/wick, and have at most 2,048 bytes")
+	}
+	if _, err := strconv.ParseUint(cmp.Or(parsed.Port(), "0"), 10, 16); err != nil {
+		return Hook{}, errors.New("the port of a webhook's URL must be at most 65535")
 	}
 	hook := Hook{Name: name, Version: formatVersion, URL: address, Key: make([]byte, keyBytes)}
 	_, _ = rand.Read(hook.Key) // never fails

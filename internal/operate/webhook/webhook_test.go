@@ -229,7 +229,7 @@ func TestATakedownIsToldOnlyOnceItHoldsOnEveryNode(t *testing.T) {
 
 func TestNeitherABacklogNorARefusedEventHoldsUpATakedown(t *testing.T) {
 	simulate(t, func(t *testing.T, w *world) {
-		const titles = 2000
+		const titles = 6000
 		w.answerBy(func(e api.Event) int {
 			if e.Data.ID == "t0" {
 				return http.StatusBadRequest
@@ -316,5 +316,15 @@ func TestABacklogNeitherFloodsAFailingReceiverNorDelaysATakedown(t *testing.T) {
 		w.answer(http.StatusOK)
 		heard, _ := w.after(2 * time.Minute)
 		require.Len(t, heard, 4999)
+	})
+}
+
+func TestATitleThatIsOnlyStagedIsNotReady(t *testing.T) {
+	simulate(t, func(_ *testing.T, w *world) {
+		w.add("a")
+		w.edit(ledger.Edit{ID: "a", Held: new(media.HeldAtNone)})
+		w.hears(time.Second, "a title.withdrawn staged")
+		w.edit(ledger.Edit{ID: "a", Held: new(media.TitleID)})
+		w.hears(time.Second, "a title.ready")
 	})
 }
