@@ -17,7 +17,7 @@ All of FFmpeg's own codecs and filters stay in. A list of those in use would sav
 ## Results
 The first static build had the same name as the dynamic one, and made the recorded bytes of recipes 2 to 6.
 
-I expected arm64 to differ, because gcc and Go both fuse multiplications with additions there. With `-ffp-contract=off` for the libraries, it made every recorded byte under qemu-user. I did not try it without that flag.
+I expected arm64 to differ, because gcc and Go both fuse multiplications with additions there. With `-ffp-contract=off` for the libraries, it made every recorded byte under qemu-user. So did the first segment of all 36 tracks of six further clips, among them 4K HDR, ProRes, interlaced MPEG-2 and 7.1 sound. I did not try it without that flag.
 
 CPU seconds for a segment of a 1080p clip, by `BenchmarkWatching`. The two encoders ran at the same time on a busy machine, six times, and swapped cores each time:
 
@@ -31,7 +31,7 @@ So encodes cost the same, as far as that noise can show, and a process starts 40
 
 ## What a static link changes
 - The encoder defines `malloc` to notice failed allocations, and calls glibc's under another name. In a static link both come from one object, so the linker is told to keep the first definition. A test starves the released program to show that its own is in use.
-- Tests that tamper with the encoder through `LD_PRELOAD` can't reach a static one. They fail with `TEST_ENCODER`, and go on running against the dynamic one.
+- Tests that tamper with the encoder through `LD_PRELOAD` can't reach a static one. With `TEST_ENCODER`, 194 of the encoder pool's tests pass, and the 11 that depend on the dynamic loader fail or hang.
 
 ## The image
 buildah makes it from `scratch`, with no daemon or registry. It was never run: `crun` 1.8 refused the test machine with "cgroups in hybrid mode not supported".
