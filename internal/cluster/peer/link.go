@@ -86,7 +86,7 @@ func (l *link) send(m message, within, patience time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if patience > 0 && l.takesDetours() {
-		l.expect(within + patience)
+		l.expect(within + patience + l.net.lateness.slack())
 	}
 	if len(l.queue) >= maxQueuedMessages || l.queuedBytes+len(m.body) > maxQueuedBytes {
 		return

@@ -54,6 +54,7 @@ type Network struct {
 
 	openings       sync.Map // a set of opening
 	workerChannels [1 << 8]atomic.Bool
+	lateness       lateness
 	tellRemoved    atomic.Pointer[func(member.ID)]
 
 	workerLinks   sync.Mutex // orders a worker's new stream against the end of its last
@@ -107,6 +108,9 @@ func Listen(cfg Config) (*Network, error) {
 		n.spawn(n.accept)
 	}
 	n.spawn(n.retireIdle)
+	if n.self.Role() == member.RoleMember { // only members probe
+		n.spawn(n.measureLateness)
+	}
 	return n, nil
 }
 

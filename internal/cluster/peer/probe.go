@@ -161,7 +161,7 @@ func (l *link) detourWorks(via member.ID, ponged bool, slack time.Duration) bool
 		return false
 	}
 	l.net.sendProbe(via, probe{kind: kindPingFor, node: l.id})
-	giveUp := time.After(probeRounds[1] + slack)
+	giveUp := time.After(probeRounds[1] + slack + l.net.lateness.slack())
 	for reached := false; !reached || !ponged; {
 		select {
 		case a := <-l.answers:
@@ -191,7 +191,7 @@ func (l *link) probe() (a answer, took time.Duration, ok bool) {
 		select {
 		case a = <-l.answers:
 			return a, time.Since(sent), true
-		case <-time.After(wait):
+		case <-time.After(wait + l.net.lateness.slack()):
 		case <-l.net.ctx.Done():
 			return a, 0, false
 		}
@@ -245,7 +245,7 @@ func (l *link) onHostsBut(hosts []string, asked []member.ID) (chosen []member.ID
 // timeHandshake opens a new connection to the node, through a go-between if one is named. It reports how long
 // that took, and whether it got through its handshake in time.
 func (l *link) timeHandshake(ctx context.Context, via member.ID, within time.Duration) (time.Duration, bool) {
-	ctx, cancel := context.WithTimeout(ctx, within)
+	ctx, cancel := context.WithTimeout(ctx, within+l.net.lateness.slack())
 	defer cancel()
 	began := time.Now()
 	conn, err := l.net.open(ctx, l.id, via, protoTunnel)

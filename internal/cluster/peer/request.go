@@ -52,15 +52,17 @@ func (n *Network) Do(ctx context.Context, to member.ID, method, path string, bod
 
 // watch has a node probed for as long as a request to it makes no progress.
 type watch struct {
+	patience time.Duration
+
 	mu    sync.Mutex
 	timer *time.Timer // nil once the request has ended
 }
 
 func watchRequest(l *link) *watch {
-	w := &watch{}
+	w := &watch{patience: requestPatience + l.net.lateness.slack()}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.timer = time.AfterFunc(requestPatience, func() {
+	w.timer = time.AfterFunc(w.patience, func() {
 		l.suspect()
 		w.restart()
 	})
@@ -71,7 +73,7 @@ func (w *watch) restart() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.timer != nil {
-		w.timer.Reset(requestPatience)
+		w.timer.Reset(w.patience)
 	}
 }
 
