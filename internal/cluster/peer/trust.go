@@ -31,6 +31,9 @@ type trustState struct {
 	tls        *tls.Config
 }
 
+// resumedPeers is how many peers a node can dial again without either end checking a signature.
+const resumedPeers = 256
+
 // newTLSConfig suits both ends of a connection.
 func newTLSConfig(authorities []Authority, shown ...tls.Certificate) *tls.Config {
 	roots := poolOf()
@@ -45,7 +48,6 @@ func newTLSConfig(authorities []Authority, shown ...tls.Certificate) *tls.Config
 		ClientAuth:                  tls.VerifyClientCertIfGiven,
 		NextProtos:                  []string{protoMessages, protoHTTP, protoTunnel},
 		CurvePreferences:            []tls.CurveID{tls.X25519},
-		SessionTicketsDisabled:      true,
 		DynamicRecordSizingDisabled: true, // a write for each 16 kB, from the first
 		Time:                        certificateTime,
 	}
@@ -59,7 +61,8 @@ func (n *Network) changeTrust(change func(*trustState)) {
 	next := *n.trust.Load()
 	change(&next)
 	next.tls = newTLSConfig(next.authorities(), next.shown)
-	next.tls.VerifyConnection = n.judgeHandshake
+	next.tls.VerifyConnection = n.judgeHandshake // which judges resumed sessions too
+	next.tls.ClientSessionCache = tls.NewLRUClientSessionCache(resumedPeers)
 	n.trust.Store(&next)
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -188,4 +189,24 @@ func TestAWorkerIsHeardOnOpenChannelsAndForgottenWhenItGoes(t *testing.T) {
 	require.Eventually(t, func() bool { return g.linkIfReachable(worker.self) == nil }, 20*time.Second, time.Millisecond)
 	g.Send(worker.self, Orders, nil)
 	require.Nil(t, g.linkIfReachable(worker.self))
+}
+
+func TestAResumedSessionIsJudgedLikeANewOne(t *testing.T) {
+	g := newGuarded(t)
+	var revoked atomic.Bool
+	g.JudgeGrants(func(string) bool { return !revoked.Load() })
+	worker := g.worker(g.Network)
+	require.Equal(t, workerRoutes, g.routesOf(worker))
+
+	again := func(ctx context.Context) (net.Conn, error) {
+		conn, err := worker.open(ctx, 1, member.None, protoHTTP)
+		if err != nil {
+			return nil, err
+		}
+		assert.True(t, conn.ConnectionState().DidResume || revoked.Load())
+		return newCallConn(conn, 1), nil
+	}
+	assert.Equal(t, workerRoutes, routesOver(again))
+	revoked.Store(true)
+	assert.Empty(t, routesOver(again))
 }
