@@ -23,8 +23,6 @@ const (
 	replyGrace = 10 * time.Second
 	// changeGrace is how long a restart waits for operators' changes, which it can't hand over.
 	changeGrace = 5 * time.Second
-	// handOverWithin bounds the writing of the rests of replies, since new viewers wait meanwhile.
-	handOverWithin = 2 * time.Second
 )
 
 // ErrRestart is Run's result when an operator asked for a restart, or the ledger has to be replaced.
@@ -68,15 +66,12 @@ func (n *node) handOver(server *origin.Server) {
 	changes, cancel := context.WithTimeout(context.Background(), changeGrace)
 	defer cancel()
 	server.AwaitChanges(changes)
-	n.closePort()
 
 	dir := n.Dir
 	if n.spare() == 0 {
 		dir = os.TempDir()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), handOverWithin)
-	defer cancel()
-	left := server.HandOver(ctx, dir)
+	left := server.HandOver(dir, n.closePort)
 	n.Log.Info("handing over", "connections", len(left))
 	n.Successor.Inherit(left, dir)
 }

@@ -78,6 +78,18 @@ func (a *Audience) Withdrawn(id string) (end func()) {
 // Replaced says that from now new viewers must get a revision, such as film~2.
 func (a *Audience) Replaced(revision string) { a.cluster.up.Faults.Begin(record.Replaced, revision) }
 
+// Stop ends the viewers, and gives their record.
+func (a *Audience) Stop() *record.Record {
+	c := a.cluster
+	c.t.Helper()
+	require.NoError(c.t, a.bench.Signal(syscall.SIGINT))
+	Await(c.t, "wick bench ends", a.bench.Ended)
+	require.NoError(c.t, a.bench.Wait(), "wick bench")
+	rec, err := record.Load(a.record)
+	require.NoError(c.t, err)
+	return rec
+}
+
 // Judge lets the viewers play on for a while, stops them, and requires that "wick check" finds
 // every promise kept, in their record and in the cluster as it is now. The flags go to "wick check".
 func (a *Audience) Judge(flags ...string) *record.Record {
@@ -85,11 +97,7 @@ func (a *Audience) Judge(flags ...string) *record.Record {
 	c.t.Helper()
 	calm := time.Now()
 	time.Sleep(leadIn)
-	require.NoError(c.t, a.bench.Signal(syscall.SIGINT))
-	Await(c.t, "wick bench ends", a.bench.Ended)
-	require.NoError(c.t, a.bench.Wait(), "wick bench")
-	rec, err := record.Load(a.record)
-	require.NoError(c.t, err)
+	rec := a.Stop()
 
 	began := time.UnixMicro(rec.Run.Began)
 	c.up.Faults.State(rec)
@@ -106,7 +114,7 @@ func (a *Audience) Judge(flags ...string) *record.Record {
 	// An undecided start may have been late, so a run of them proves nothing.
 	var undecided int
 	if _, count, found := strings.Cut(verdict, "P3 UNDECIDED "); found {
-		_, err = fmt.Sscan(count, &undecided)
+		_, err := fmt.Sscan(count, &undecided)
 		require.NoError(c.t, err)
 	}
 	require.LessOrEqual(c.t, undecided, 3+len(rec.Starts)/20, "undecided starts")

@@ -112,6 +112,14 @@ func (h *health) noteLate(now time.Time) {
 	}
 }
 
+// heedVerdict carries over what a jury has just found of the last leader, so that one more lapse makes it ail.
+func (l *leader) heedVerdict() {
+	ousted := l.followers[l.ousting.leader]
+	if ousted != nil && l.now.Sub(l.ousting.at) < strikeMemory {
+		ousted.health.strikes, ousted.health.lateAt = strikesToAil-1, l.now
+	}
+}
+
 // examine decides once a heartbeat which followers are ailing. It adds none that would make them half of the live nodes.
 func (l *leader) examine() {
 	if l.now.Before(l.examineAt) {

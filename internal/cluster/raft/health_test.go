@@ -100,3 +100,11 @@ func TestJurorsWhoAreKnownToAilOustNoSoundLeader(t *testing.T) {
 		require.Equal(t, 1, s.epochs())
 	})
 }
+
+func TestAnOustedLeaderAilsAtItsNextLapse(t *testing.T) {
+	underLoad(t, []int{3, 5}, func(t *testing.T, s *sim, old member.ID) {
+		s.failover(func() { s.starve(func(*simNode) time.Duration { return 450 * time.Millisecond }, old) })
+		time.Sleep(1500 * time.Millisecond) // too short for four
+		require.True(t, s.node(s.commit(1)).Ailing().Has(old))
+	})
+}

@@ -74,6 +74,7 @@ func (r *replica) lead() {
 	applied := min(r.applied.get(), first-1)
 	r.write(write{then: func() { r.proven.Store(applied) }})
 	l.enlist()
+	l.heedVerdict()
 	r.leading = l
 	r.confirmed.Store(&l.began)
 	r.log.Info("leading", "epoch", epoch, "without_leader", r.now.Sub(r.lostAt))
@@ -104,8 +105,8 @@ func (l *leader) resign(why string) {
 	}
 	var successor *follower
 	for _, f := range l.line {
-		if !isolated && f.votes && l.now.Sub(f.heardAt) < loyalty && (successor == nil || f.next > successor.next ||
-			f.next == successor.next && f.match > successor.match) {
+		fit := !isolated && f.votes && l.now.Sub(f.heardAt) < loyalty
+		if fit && f.outranks(successor) {
 			successor = f
 		}
 	}
@@ -115,6 +116,19 @@ func (l *leader) resign(why string) {
 	}
 	l.broadcast(resignation, nil)
 	l.stepDown(why)
+}
+
+// outranks reports whether a follower would make a better successor than another, which may be nil.
+func (f *follower) outranks(other *follower) bool {
+	switch {
+	case other == nil:
+		return true
+	case f.next != other.next:
+		return f.next > other.next
+	case f.health.ailing != other.health.ailing:
+		return other.health.ailing
+	}
+	return f.match > other.match
 }
 
 func (l *leader) stepDown(why string) {

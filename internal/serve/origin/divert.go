@@ -8,6 +8,7 @@ import (
 	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -51,12 +52,14 @@ type succession struct {
 	// request is the one being answered, for as long as another process could answer it instead.
 	request *http.Request
 	arrived time.Time
-	busy    bool // net/http is not waiting for a request
-	midway  bool // bytes were read since the last request's header ended
+	sending time.Time // since when the present reply is being sent, if it is
+	busy    bool      // net/http is not waiting for a request
+	midway  bool      // bytes were read since the last request's header ended
 
-	estate *estate // set once the connection is diverted
-	left   Unfinished
-	broken bool // left lacks something
+	diverted atomic.Bool // needs no lock, which a disk that hangs may hold
+	estate   *estate
+	left     Unfinished
+	broken   bool // left lacks something
 }
 
 // socketOf finds the socket below a connection of the server.
@@ -121,14 +124,10 @@ func (c *succession) keepRequest() {
 func (c *succession) setBusy(busy bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.busy = busy
+	c.busy, c.sending = busy, time.Time{}
 }
 
-func (c *succession) isDiverted() bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.estate != nil
-}
+func (c *succession) isDiverted() bool { return c.diverted.Load() }
 
 // readInherited gives bytes that an earlier process has read.
 func (c *succession) readInherited(p []byte) int {
@@ -150,6 +149,15 @@ func (c *succession) noteSent() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.request = nil
+	if c.sending.IsZero() {
+		c.sending = time.Now()
+	}
+}
+
+func (c *succession) hasSlowReply() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.busy && !c.sending.IsZero() && time.Since(c.sending) >= slowReply
 }
 
 // keep takes the bytes that a write did not send. It returns the write's error, unless that came from the diversion.
@@ -186,6 +194,7 @@ func (c *conn) divert(to *estate) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.estate = to
+	c.diverted.Store(true)
 	_ = c.SetDeadline(time.Unix(1, 0)) // fails only if it is closed
 }
 

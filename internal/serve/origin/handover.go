@@ -1,17 +1,16 @@
 package origin
 
 import (
-	"context"
 	"errors"
 	"hash/crc32"
 	"io"
+	"maps"
 	"net"
 	"net/http"
 	"os"
+	"slices"
 	"strings"
 	"time"
-
-	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 // A node restarts by executing its program again, since two processes can't hold one folder. If the old process
@@ -24,6 +23,14 @@ import (
 //   - An idle connection simply goes on.
 //
 // The last two are not possible under TLS. There a request is redirected to its own URL, and the connection ends.
+
+const (
+	// slowReply is longer than a reply takes that its client keeps up with.
+	slowReply = 250 * time.Millisecond
+	// These bound the writing of the rests, in case the disk hangs. A connection whose rest is not written by then is lost.
+	slowRestsWithin = 10 * time.Second
+	lastRestsWithin = 2 * time.Second
+)
 
 // Unfinished is a connection that one process leaves to the next.
 type Unfinished struct {
@@ -44,25 +51,51 @@ func (u Unfinished) Close() {
 	_ = u.Rest.Close() // a nil file only returns an error
 }
 
-// HandOver ends the work of a server whose listener was closed, and gives the connections that were open. It waits for
-// no client. The files with the rests of replies are in dir, and have no names. Connections that are not free when ctx ends are lost.
-func (s *Server) HandOver(ctx context.Context, dir string) []Unfinished {
-	<-s.stopped
+// HandOver ends the server's work, and gives the connections that were open. It waits for no client. The files with the
+// rests of replies are in dir, and have no names. closePort must close the server's listener.
+//
+// Nearly all the bytes to be written are slow replies'. Those go first, while new viewers are still served.
+func (s *Server) HandOver(dir string, closePort func()) []Unfinished {
 	to := &estate{dir: dir}
-	s.mu.Lock()
-	for c := range s.places {
-		socket, ok := socketOf(c)
-		if ok {
-			socket.divert(to)
-		}
+	slow := s.divert(to, (*conn).hasSlowReply)
+	isClosed := func(c net.Conn) bool {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		_, open := s.places[c]
+		return !open
 	}
-	s.mu.Unlock()
-	for s.open.Load() > 0 {
-		if !sleep.For(ctx, time.Millisecond) {
-			break
-		}
-	}
+	awaitFor(slowRestsWithin, func() bool {
+		slow = slices.DeleteFunc(slow, isClosed)
+		return len(slow) == 0
+	})
+
+	closePort()
+	<-s.stopped
+	awaitFor(lastRestsWithin, func() bool {
+		s.divert(to, func(c *conn) bool { return !c.isDiverted() })
+		return s.open.Load() == 0
+	})
 	return to.settle()
+}
+
+func (s *Server) divert(to *estate, chosen func(*conn) bool) (diverted []net.Conn) {
+	s.mu.Lock()
+	open := slices.Collect(maps.Keys(s.places))
+	s.mu.Unlock()
+	for _, c := range open {
+		socket, ok := socketOf(c)
+		if ok && chosen(socket) {
+			socket.divert(to)
+			diverted = append(diverted, c)
+		}
+	}
+	return diverted
+}
+
+func awaitFor(most time.Duration, done func() bool) {
+	for end := time.Now().Add(most); !done() && time.Now().Before(end); {
+		time.Sleep(time.Millisecond)
+	}
 }
 
 // TakeOver goes on with a connection that an earlier process has handed over.
@@ -133,11 +166,16 @@ func (l *oneConn) Accept() (net.Conn, error) {
 func (l *oneConn) Close() error   { return nil }
 func (l *oneConn) Addr() net.Addr { return l.addr }
 
+// isHandedOver tells a request that a restart has cancelled from one whose viewer has left.
+func (x *exchange) isHandedOver() bool {
+	c, ok := socketOf(x.r.Context().Value(connKey{}))
+	return ok && c.isDiverted()
+}
+
 // leaveToSuccessor ends a request that has failed because its connection is being handed over, and reports whether
 // that is so. Only a client with TLS sees the redirect.
 func (x *exchange) leaveToSuccessor() bool {
-	c, ok := socketOf(x.r.Context().Value(connKey{}))
-	if !ok || !c.isDiverted() {
+	if !x.isHandedOver() {
 		return false
 	}
 	url := x.r.URL.EscapedPath()

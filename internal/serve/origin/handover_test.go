@@ -60,8 +60,7 @@ func onEachPort(t *testing.T, test func(*testing.T, *port)) {
 // restart puts a new server in the place of the last, if there was one. It gives the connections that passed between them.
 func (p *port) restart(handler http.Handler) (left []Unfinished) {
 	if p.server != nil {
-		require.NoError(p.t, p.listener.Close())
-		left = p.server.HandOver(p.t.Context(), p.t.TempDir())
+		left = p.server.HandOver(p.t.TempDir(), func() { require.NoError(p.t, p.listener.Close()) })
 	}
 	listener, err := net.FileListener(p.socket)
 	require.NoError(p.t, err)
@@ -75,9 +74,9 @@ func (p *port) restart(handler http.Handler) (left []Unfinished) {
 	return left
 }
 
-// HandOver has no deadline here, and the client reads nothing meanwhile. So it returns only if it waits for no client.
+// The client reads nothing during a restart, so its reply is handed over only if nothing waits for it.
 func TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause(t *testing.T) {
-	noise := make([]byte, 48<<20) // far more than the sockets hold
+	noise := make([]byte, 24<<20) // more than the sockets hold
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	onEachPort(t, func(t *testing.T, p *port) {
 		for _, content := range []body{{bytes: noise}, inParcel(heap{buffer.Of(noise)}, len(noise))} {
@@ -89,9 +88,10 @@ func TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause(t *testing.T) {
 			require.NoError(t, err)
 			defer slow.Body.Close()
 			got := bytes.NewBuffer(make([]byte, 0, len(noise)+bytes.MinRead))
-			for range 2 {
+			for _, pause := range []time.Duration{slowReply, 0} {
 				_, err = io.CopyN(got, slow.Body, 100_001)
 				require.NoError(t, err)
+				time.Sleep(pause)
 				left := p.restart(http.NotFoundHandler())
 				require.True(t, slices.ContainsFunc(left, func(u Unfinished) bool { return u.Rest != nil }))
 

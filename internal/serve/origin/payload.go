@@ -25,8 +25,13 @@ func (d *delivery) payloadOf(p *parcel) *payload {
 	return &payload{size: p.size, outbox: d.outbox, parcel: p, again: func(left int64) (*parcel, error) {
 		x := *d.exchange
 		x.arrived = time.Now()
-		ctx, cancel := context.WithCancel(x.r.Context())
+		ctx, cancel := context.WithCancel(context.WithoutCancel(x.r.Context()))
 		defer cancel()
+		defer context.AfterFunc(x.r.Context(), func() {
+			if !x.isHandedOver() { // or else the rest is still wanted
+				cancel()
+			}
+		})()
 		rest := delivery{exchange: &x, key: d.key, record: d.record}
 		rest.resumed = sync.OnceFunc(func() { // room is sure to come, so only the fetch has a time limit
 			limit := time.AfterFunc(hold, cancel)

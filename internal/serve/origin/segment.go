@@ -79,7 +79,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 		d.markUnsaved(x.w.Header(), &f)
 	}
 	x.send(f)
-	if x.ticket.Viewer != 0 && x.r.Context().Err() != nil {
+	if x.ticket.Viewer != 0 && x.r.Context().Err() != nil && !x.isHandedOver() {
 		x.cfg.Demand.HangUp(d.request())
 	}
 	return nil
