@@ -201,13 +201,14 @@ func (c *Client) Await(ctx context.Context, r Request) (Outcome, error) {
 
 // localEncode gives a function whose first call has this node begin to make a request's segment, or nil if it makes none.
 func (c *Client) localEncode(ctx context.Context, r Request, p media.Priority, done func(Outcome)) (begin func()) {
-	if c.MakeLocally == nil {
+	makeLocally := c.MakeLocally
+	if makeLocally == nil {
 		return nil
 	}
 	encode := func() {
 		began := time.Now()
 		select {
-		case bytes := <-c.MakeLocally(ctx, &r.Title.Plan, r.Key, p):
+		case bytes := <-makeLocally(ctx, &r.Title.Plan, r.Key, p):
 			record := ledger.Record{Digest: media.Sum(bytes), Size: uint32(len(bytes))}
 			done(Outcome{Record: record, Bytes: bytes, Timing: wire.Timing{Encode: time.Since(began)}})
 		case <-ctx.Done():
