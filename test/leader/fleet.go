@@ -115,6 +115,9 @@ func (f *fleet) startVoter(c voterConfig) error {
 	}
 	cmd := harness.Command(os.Args[0])
 	cmd.Env, cmd.Stderr = append(os.Environ(), voterSetting+"="+string(setting)), os.Stderr
+	if *threads > 0 {
+		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", *threads))
+	}
 	out, err := cmd.StdoutPipe()
 	if err != nil {
 		return err

@@ -23,6 +23,7 @@ var (
 	workers  = flag.Int("workers", 1000, "workers that are no members")
 	origins  = flag.Int("origins", 64, "members that viewers ask")
 	slots    = flag.Int("slots", 56, "slots of each worker")
+	threads  = flag.Int("threads", 0, "cores that a voter may use; 0 is all")
 	titles   = flag.Int("titles", 200_000, "titles in the catalogue")
 	cold     = flag.Float64("cold", 0.36, "share of viewers who watch unsaved titles; the others watch a saved head")
 	gop      = flag.Duration("gop", 10*time.Second, "time between the sources' keyframes")

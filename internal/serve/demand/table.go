@@ -82,7 +82,8 @@ type wait struct {
 
 // restatedEvery is longer for a viewer who has time. On a busy cluster most of those wait for each segment.
 func (w *wait) restatedEvery(now time.Time) time.Duration {
-	if w.viewer != 0 && w.due.Sub(now) > media.SegmentLength {
+	hasTime := w.viewer != 0 && w.due.Sub(now) > media.SegmentLength
+	if hasTime || w.watchesLog {
 		return lastCallAfter
 	}
 	return restateEvery
