@@ -92,6 +92,8 @@ func (f *File) open(leg int, from int64) error {
 		if from > 0 {
 			file = skipping{f.source, f.marks[0].Position, from}
 		}
+	} else if format == mp4 {
+		file = withoutOtherTracks(file, size, f.streams)
 	}
 	if f.container.Trimmed {
 		options["advanced_editlist"] = "0"

@@ -147,8 +147,6 @@ type skipping struct {
 func (s skipping) ReadAt(p []byte, offset int64) (int, error) {
 	n, err := s.file.ReadAt(p, offset)
 	head := binary.BigEndian.AppendUint64([]byte("\x00\x00\x00\x01free"), uint64(s.to-s.from))
-	if at := s.from - offset; at < int64(n) && at > -int64(len(head)) {
-		copy(p[max(0, at):n], head[max(0, -at):])
-	}
+	overlay(p[:n], s.from-offset, head)
 	return n, err
 }

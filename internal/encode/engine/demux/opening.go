@@ -35,6 +35,10 @@ func (s *Scan) opening() (ranges []recipe.Range) {
 	if guide := f.guide(); s.format == matroska && guide >= 0 {
 		_ = f.SeekTime(guide, s.Picture.Start) // its cues are read at the first seek
 	}
+	if s.format == mp4 { // that demuxer has passed over the tables of the other tracks
+		movie := child(s.Source, box{end: s.Source.Size()}, "moov")
+		r.reads = append(r.reads, recipe.Range{From: movie.start, To: min(movie.end, s.Source.Size())})
+	}
 	slices.SortFunc(r.reads, func(a, b recipe.Range) int { return cmp.Compare(a.From, b.From) })
 	for _, read := range r.reads {
 		if last := len(ranges) - 1; last >= 0 && read.From < ranges[last].To+nearby {
