@@ -121,6 +121,9 @@ func (q *Queue) width(now time.Time, j *job, w *worker) int {
 		return width
 	}
 	least, share := fewest(keepUp), q.spare()/2
+	if j.cost.Memory > 0 && q.admission.Quiet() { // its decoder's threads are fixed once it has begun
+		share = max(share, q.idleSlots()/2)
+	}
 	if j.want.priority == media.Start {
 		least = fewest(scale(max(j.want.by.Sub(now)-q.policy.StartTime, leastEncode), 1/doubt))
 		rivals := q.admission.Expected()

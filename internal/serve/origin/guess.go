@@ -40,7 +40,8 @@ func fromPlayer(r *http.Request) bool {
 // guessFirstSegments is for a viewer who was just admitted.
 func (x *exchange) guessFirstSegments(o offer.Offer) {
 	index, known := x.firstIndex()
-	if !known {
+	tooDearToMiss := x.title.Plan.StartsSlowly() && !x.r.URL.Query().Has(positionParameter)
+	if !known || tooDearToMiss {
 		return
 	}
 	video := wire.Guess{Key: x.title.Key(x.firstRung(o).Rendition, index)}

@@ -45,4 +45,8 @@ func TestAColdStartOfADearMasterHasItsLowestRungListedFirst(t *testing.T) {
 	w.save(segment(10), 1)
 	assert.Equal(t, "720p", listedFirst("41"))
 	assert.Equal(t, "360p", listedFirst("81"))
+
+	w.begun = nil
+	w.get(filmsMaster, "User-Agent", "Mozilla/5.0")
+	assert.Empty(t, w.begun, "a viewer who has given no position may resume")
 }

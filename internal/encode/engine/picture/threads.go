@@ -23,14 +23,11 @@ func (j *Job) threads() threads {
 	if each <= 2 {
 		t.fitter = 1
 	}
-	switch width {
-	case 1:
-		t.decoder, t.leadIn = 1, 1
-	case 2:
-		t.decoder, t.leadIn = 2, 4
-	default: // some threads always wait for the pictures that theirs refer to
+	t.decoder, t.leadIn = width, min(16, 2*width)
+	if width == 1 {
+		t.leadIn = 1
+	} else if width > 2 { // some threads always wait for the pictures that theirs refer to
 		t.decoder = min(16, width*3/2)
-		t.leadIn = t.decoder
 	}
 	return t
 }
