@@ -31,7 +31,7 @@ const (
 	// linger is how long any other process stays, if it has no work.
 	linger = time.Minute
 	// slotMemory is what idle processes may hold for each of the node's slots, and leastMemory in any case.
-	slotMemory, leastMemory = 512 << 20, 2 << 30
+	slotMemory, leastMemory = 640 << 20, 2 << 30
 	// reach is how many frames a decoder may be short of a part, and still be its likeliest way in.
 	reach = 600
 )
@@ -215,7 +215,7 @@ func (p *pool) change(change func()) {
 // lacksWide reports whether there is room for another wide process. The second is for a start that comes while the
 // first is taken, as by the last seek of a viewer who has sought again.
 func (p *pool) lacksWide() bool {
-	needed := [...]int64{2 * wideMemory, 6 * wideMemory}
+	needed := [...]int64{2 * wideMemory, 8 * wideMemory}
 	return p.slots > 2 && len(p.wide) < len(needed) && p.memory >= needed[len(p.wide)]
 }
 
