@@ -4,6 +4,8 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -23,6 +25,8 @@ type batch struct {
 	task    encode.Task
 	members []*member
 	rungs   bool // it makes several
+	// threads is the width with which its process began, or 0 until it has. More slots don't make that process quicker.
+	threads atomic.Int32
 }
 
 // batches is the parts that have been prepared and are not over.
@@ -66,8 +70,8 @@ func (m *member) SetPace(pace encode.Pace) {
 	if m.pace = pace; m.over {
 		return
 	}
-	if b := m.batch; b != nil && b.rungs && pace.Width > 0 && !pace.Priority.Background() {
-		all.waiting[m.stretch] = append(all.waiting[m.stretch], b.release(m.sameTrack)...)
+	if m.batch != nil && (m.waitsForOtherRungs() || m.isQuickerAfresh()) {
+		all.waiting[m.stretch] = append(all.waiting[m.stretch], m.batch.release(m.sameTrack)...)
 	}
 	if m.batch == nil && pace.Width > 0 {
 		m.begin()
@@ -75,6 +79,25 @@ func (m *member) SetPace(pace encode.Pace) {
 	if m.batch != nil {
 		m.batch.pace()
 	}
+}
+
+func (m *member) waitsForOtherRungs() bool {
+	return m.batch.rungs && m.pace.Width > 0 && !m.pace.Priority.Background()
+}
+
+// isQuickerAfresh reports whether a part that has become a start should leave a batch that began on few threads.
+// That happens when a viewer seeks to a segment that was being made ahead.
+func (m *member) isQuickerAfresh() bool {
+	b := m.batch
+	threads, slots := int(b.threads.Load()), m.pace.Width*len(b.members)
+	if m.pace.Priority != media.Start || threads == 0 || threads > narrowWidth || slots <= narrowWidth {
+		return false
+	}
+	cost := m.e.Cost(m.part)
+	cost.Price *= time.Duration(len(b.members))
+	left := (cost.Price - b.task.Progress().Work) / time.Duration(threads)
+	cost.Price += cost.LeadIn / 2
+	return left > cost.Time(slots)
 }
 
 func (m *member) sameTrack(other *member) bool { return other.part.Key == m.part.Key }
@@ -152,11 +175,16 @@ func (m *member) begin() {
 	var goals []wire.Goal
 	for _, other := range b.members {
 		other.batch, b.rungs = b, b.rungs || !m.sameTrack(other)
+		isAboutToBePaced := m.sameTrack(other) && m.pace.Width > 1 && other.pace.Width < m.pace.Width
+		if isAboutToBePaced { // the process may choose its threads before that
+			other.pace = m.pace
+		}
 		if !slices.Contains(goals, other.goal()) {
 			goals = append(goals, other.goal())
 		}
 	}
 	b.task = task.Prepare(e.runner, m.part, func(group *child.Group, s *source.Source) ([]wire.Output, error) {
+		b.threads.Store(int32(group.Pace().Width))
 		return e.make(group, s, m.part, goals)
 	}, func(outputs []wire.Output, err error) {
 		e.batches.mu.Lock()

@@ -24,6 +24,8 @@ const (
 	spares = 4
 	// spareAfter keeps a new spare from taking cores from the start that used up the last.
 	spareAfter = 700 * time.Millisecond
+	// narrowWidth is the most slots that a start may have and not need a wide process.
+	narrowWidth = 2
 	// wideMemory is the heap that a wide process touches beforehand: about that of a start at 1080p.
 	wideMemory = 640 << 20
 	// awaited is how long a decoder waits for its viewer's next segment.
@@ -83,7 +85,7 @@ func newPool(config Config, runner *task.Runner) *pool {
 func (p *pool) do(group *child.Group, build string, s *source.Source, job *wire.Job) (*wire.Result, error) {
 	pace := group.Pace()
 	_, video := frames(job)
-	wide := video && pace.Priority == media.Start && pace.Width > 2
+	wide := video && pace.Priority == media.Start && pace.Width > narrowWidth
 	if job.Width = pace.Width; wide { // it runs unbraked
 		job.Width = max(pace.Width, p.slots)
 	}
@@ -216,7 +218,7 @@ func (p *pool) change(change func()) {
 // first is taken, as by the last seek of a viewer who has sought again.
 func (p *pool) lacksWide() bool {
 	needed := [...]int64{2 * wideMemory, 8 * wideMemory}
-	return p.slots > 2 && len(p.wide) < len(needed) && p.memory >= needed[len(p.wide)]
+	return p.slots > narrowWidth && len(p.wide) < len(needed) && p.memory >= needed[len(p.wide)]
 }
 
 func (p *pool) drop(i int) {

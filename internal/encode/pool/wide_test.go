@@ -36,3 +36,23 @@ func TestAStartsProcessGoesOnWithItsViewerAndIsReplaced(t *testing.T) {
 	}
 	require.Eventually(t, hasWide, time.Minute, 10*time.Millisecond)
 }
+
+func TestAStartDoesNotWaitForTheOneThreadThatBeganItsSegment(t *testing.T) {
+	t.Parallel()
+	encoder := videotest.Tamper(t, program(t))
+	e := newEncoder(t, encoder.Path)
+	plan := probe(t, e, videotest.Ordinary(t, 1))
+	plan.Listed[0].Price = time.Minute
+	want, err := tryPart(e, plan, media.Key{}, 0)
+	require.NoError(t, err)
+
+	encoder.Misbehave(videotest.Hang)
+	before := encoder.Encodes()
+	task, done := videotest.Prepare(e, plan, media.Key{}, 0)
+	task.SetPace(encode.Pace{Width: 1, Priority: media.Lookahead})
+	require.Eventually(t, func() bool { return encoder.Encodes() > before }, time.Minute, 10*time.Millisecond)
+
+	encoder.Misbehave(videotest.Behave)
+	task.SetPace(videotest.Wide)
+	require.Equal(t, videotest.Result{Output: want}, <-done)
+}
