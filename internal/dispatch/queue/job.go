@@ -33,7 +33,8 @@ type job struct {
 
 	waiters []member.ID
 	leases  []*lease
-	helper  *lease // makes the second part for leases[0]
+	middle  []*lease // the other helpers of a fine opening
+	helper  *lease   // makes the second part for leases[0]
 	claimed bool
 	// unrecorded is the claim, if its bytes may be served before it is committed.
 	unrecorded *saved.Claim
