@@ -69,9 +69,6 @@ func (t *Title) commonInputs(purpose string) nameInputs {
 	for _, cue := range p.Cues {
 		in = in.numbers(0, uint64(cue)) // no timescale is 0
 	}
-	if p.FineOpening {
-		in = in.texts("", "fine opening")
-	}
 	return in.numbers(uint64(p.Timescale), uint64(p.FrameTicks), uint64(p.Frames), uint64(p.SegmentFrames), uint64(p.PartFrames))
 }
 

@@ -34,8 +34,6 @@ type Plan struct {
 	SegmentFrames uint32 `cbor:"4,keyasint"` // in every segment but the last, and those beside a cue
 	// PartFrames is the length of a part of video: a run of frames that is encoded alone.
 	PartFrames uint32 `cbor:"5,keyasint"`
-	// FineOpening cuts the first segment's video into parts of half that length, so that more workers can share its start.
-	FineOpening bool `cbor:"30,keyasint,omitempty"`
 	// Build names the encoder version that makes this title's bytes. No other may.
 	Build   string   `cbor:"6,keyasint"`
 	StandIn *StandIn `cbor:"7,keyasint,omitempty"`
@@ -115,19 +113,16 @@ func (p *Plan) Segment(index uint32) Span {
 }
 
 // partFrames is the length of a track's parts. Only video is dear enough to be cut up.
-func (p *Plan) partFrames(key Key) uint32 {
-	switch {
-	case key.Rendition.Kind() != Video:
-		return p.SegmentFrames
-	case key.Index == 0 && p.FineOpening:
-		return p.PartFrames / 2
+func (p *Plan) partFrames(r Rendition) uint32 {
+	if r.Kind() == Video {
+		return p.PartFrames
 	}
-	return p.PartFrames
+	return p.SegmentFrames
 }
 
 // Parts counts the parts of a segment.
 func (p *Plan) Parts(key Key) int {
-	whole, length := p.Segment(key.Index), p.partFrames(key)
+	whole, length := p.Segment(key.Index), p.partFrames(key.Rendition)
 	isLast := whole.First+whole.Count == p.Frames
 	if isLast || whole.Count == p.SegmentFrames {
 		return int((whole.Count + length - 1) / length)
@@ -137,7 +132,7 @@ func (p *Plan) Parts(key Key) int {
 
 // Part gives the frames of one part of a segment.
 func (p *Plan) Part(key Key, part int) Span {
-	whole, length := p.Segment(key.Index), p.partFrames(key)
+	whole, length := p.Segment(key.Index), p.partFrames(key.Rendition)
 	skip := uint32(part) * length
 	if part == p.Parts(key)-1 {
 		length = whole.Count - skip

@@ -40,7 +40,6 @@ type Pace struct {
 type Deliver struct {
 	To     member.ID
 	Key    media.Key
-	Part   int
 	Output []byte
 	// ToBeCollected says that To is the start's origin, which keeps the part for a node that can't be called.
 	ToBeCollected bool
@@ -55,6 +54,7 @@ type Collect struct {
 // Ahead sends a part of a start to its origin, which will get the second copy.
 type Ahead struct {
 	Deliver
+	Part int
 }
 
 // Save joins a segment's parts and stores two copies. The answer is Saved or Failed.

@@ -117,15 +117,13 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 	}
 	l.grant, l.epoch, l.due, l.local = grant, g.epoch, now.Add(grant.Terms.Due), false
 	l.reported, l.extended = false, false
-	first, until := 0, len(l.parts)
-	if grant.For != member.None {
-		first = max(SharedPart, grant.Part)
-	}
-	if grant.Shared || grant.For != member.None {
-		until = max(first+1, grant.Until)
-	}
-	for i := first; i < min(until, len(l.parts)); i++ {
-		l.parts[i].ours = true
+	for i := range l.parts {
+		p := &l.parts[i]
+		if grant.For != member.None {
+			p.ours = i == SharedPart
+		} else {
+			p.ours = p.ours || !grant.Shared || i != SharedPart
+		}
 	}
 	if l.result != nil {
 		g.claim(now, l)
@@ -156,10 +154,8 @@ func (g *Gate) Encoded(now time.Time, task TaskID, output []byte) {
 	l.parts[number] = part{done: true, output: output}
 	l.price += plan.Price(key.Rendition, plan.Part(key, number))
 	if l.grant.For != member.None {
-		g.deliver(l, number, output)
-		if !slices.ContainsFunc(l.parts, func(p part) bool { return p.runnable() }) {
-			g.drop(l)
-		}
+		g.deliver(l, output)
+		g.drop(l)
 	} else {
 		g.sendAhead(l)
 		g.advance(now, l)
@@ -168,8 +164,8 @@ func (g *Gate) Encoded(now time.Time, task TaskID, output []byte) {
 }
 
 // deliver passes on the part that this node has made for another.
-func (g *Gate) deliver(l *lease, number int, output []byte) {
-	d := Deliver{To: l.grant.For, Key: l.grant.Key, Part: number, Output: output}
+func (g *Gate) deliver(l *lease, output []byte) {
+	d := Deliver{To: l.grant.For, Key: l.grant.Key, Output: output}
 	if d.To.Role() == member.RoleWorker {
 		d.To, d.ToBeCollected = l.firstOrigin, true
 	} else {
@@ -187,21 +183,21 @@ func (g *Gate) sendAhead(l *lease) {
 	for i := range l.parts {
 		if p := &l.parts[i]; p.done && !p.sent {
 			p.sent = true
-			g.effects.Aheads = append(g.effects.Aheads, Ahead{Deliver{To: to, Key: l.grant.Key, Part: i, Output: p.output}})
+			g.effects.Aheads = append(g.effects.Aheads, Ahead{Deliver{To: to, Key: l.grant.Key, Output: p.output}, i})
 		}
 	}
 }
 
 // Arrived takes the part that another node made for a lease of this one.
-func (g *Gate) Arrived(now time.Time, key media.Key, number int, output []byte) {
+func (g *Gate) Arrived(now time.Time, key media.Key, output []byte) {
 	l := g.find(key)
-	if l == nil || !l.grant.Shared || number < 0 || len(l.parts) <= number || l.parts[number].done {
+	if l == nil || !l.grant.Shared || len(l.parts) <= SharedPart || l.parts[SharedPart].done {
 		return
 	}
 	g.settle(now)
-	l.yielded = l.yielded || l.parts[number].task != 0
-	g.cancel(&l.parts[number])
-	l.parts[number] = part{done: true, sent: true, output: output}
+	l.yielded = l.yielded || l.parts[SharedPart].task != 0
+	g.cancel(&l.parts[SharedPart])
+	l.parts[SharedPart] = part{done: true, sent: true, output: output}
 	l.helped = true
 	g.advance(now, l)
 	g.schedule(now)
@@ -213,7 +209,7 @@ func (l *lease) partnerLag(now time.Time) time.Duration {
 	if l.cost.Memory == 0 { // it has no decoder
 		return 0
 	}
-	return min(maxPartnerLag, now.Sub(l.began)*time.Duration(len(l.parts))/3)
+	return min(maxPartnerLag, now.Sub(l.began)*2/3)
 }
 
 // advance saves a segment once it has all its parts.

@@ -200,13 +200,8 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 	mayShare := q.policy.Share && helper != nil && !best[1].inDoubt(now)
 	// Sending a part between two nodes costs about a tenth of a start.
 	others := min(len(q.waiting[media.Start])-1, candidates)
-	if mayShare && spare >= 2+others && j.parts%2 == 0 && len(j.leases) == 0 && len(j.failedOn) == 0 {
-		shared := min(q.width(now, j, helper), max(1, 2*min(q.room(lead, media.Start), q.room(helper, media.Start))/j.parts))
-		idle := slices.DeleteFunc(list, func(w *worker) bool { return w.guest() || w.inDoubt(now) || w.load[media.Start] > 0 })
-		if j.parts > 2 && len(idle) >= j.parts+others && q.admission.Quiet() {
-			q.grantEachPart(now, j, idle)
-			return
-		}
+	if mayShare && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {
+		shared := min(q.width(now, j, helper), q.room(lead, media.Start), q.room(helper, media.Start))
 		if q.timeAlone(j, alone, q.width(now, j, alone))-q.encodeTime(j, helper, shared) > q.policy.StartTime/10 {
 			q.grantShared(now, j, lead, helper, shared)
 			return

@@ -33,8 +33,7 @@ type job struct {
 
 	waiters []member.ID
 	leases  []*lease
-	middle  []*lease // the other helpers of a fine opening
-	helper  *lease   // makes the second part for leases[0]
+	helper  *lease // makes the second part for leases[0]
 	claimed bool
 	// unrecorded is the claim, if its bytes may be served before it is committed.
 	unrecorded *saved.Claim

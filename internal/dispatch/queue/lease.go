@@ -11,13 +11,12 @@ import (
 
 // A lease is a worker's right and duty to make a job's segment, or one part of it.
 type lease struct {
-	job         *job
-	worker      *worker
-	serial      wire.Serial
-	width       int
-	part, until int
-	shared      bool      // a helper makes the second part
-	lead        member.ID // if set, this is the helper's lease, and that node gets its part
+	job    *job
+	worker *worker
+	serial wire.Serial
+	width  int
+	shared bool      // a helper makes the second part
+	lead   member.ID // if set, this is the helper's lease, and that node gets its part
 
 	takenOver bool // from an extension, so its run has moved past it already
 	oneSlot   bool // its parts are made one after the other
@@ -39,22 +38,8 @@ func (q *Queue) grant(now time.Time, j *job, w *worker, width int) {
 
 // grantShared leases a job to one worker, and its second part to another.
 func (q *Queue) grantShared(now time.Time, j *job, lead, helper *worker, width int) {
-	q.add(now, &lease{job: j, worker: lead, shared: true, until: j.parts / 2}, width)
-	q.add(now, &lease{job: j, worker: helper, lead: lead.id, part: j.parts / 2, until: j.parts}, width)
-}
-
-// grantEachPart leases each part of a fine opening to a worker of its own.
-func (q *Queue) grantEachPart(now time.Time, j *job, workers []*worker) {
-	for part, w := range workers[:j.parts] {
-		l := &lease{job: j, worker: w, shared: part == 0, part: part, until: part + 1}
-		if part > 0 {
-			l.lead = workers[0].id
-		}
-		if j.helper != nil {
-			j.middle = append(j.middle, j.helper)
-		}
-		q.add(now, l, w.report.Slots)
-	}
+	q.add(now, &lease{job: j, worker: lead, shared: true}, width)
+	q.add(now, &lease{job: j, worker: helper, lead: lead.id}, width)
 }
 
 func (q *Queue) add(now time.Time, l *lease, width int) {
@@ -107,8 +92,6 @@ func (q *Queue) count(l *lease) {
 		slots = 0
 	case !l.shared && l.lead == member.None && !l.oneSlot:
 		slots *= j.parts
-	case l.until > 0:
-		slots *= l.until - l.part
 	}
 	q.occupy(l, slots)
 	q.recount(j)
@@ -128,7 +111,7 @@ func (q *Queue) send(now time.Time, l *lease) {
 	j := l.job
 	o := q.orders(l.worker)
 	o.Grants = append(o.Grants, wire.Grant{
-		Key: j.key, Plan: q.planToSend(l), Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, Part: l.part, Until: l.until, OneSlot: l.oneSlot,
+		Key: j.key, Plan: q.planToSend(l), Serial: l.serial, Origin: j.want.origin, Shared: l.shared, For: l.lead, OneSlot: l.oneSlot,
 		Terms: wire.Terms{Priority: j.want.priority, Due: j.want.due.Sub(now), Width: l.width}, TakesOver: l.takenOver,
 	})
 	l.sent = now
@@ -138,13 +121,7 @@ func (q *Queue) send(now time.Time, l *lease) {
 func (q *Queue) release(l *lease) {
 	j, w := l.job, l.worker
 	if l.lead != member.None {
-		j.middle = slices.DeleteFunc(j.middle, func(other *lease) bool { return other == l })
-		if j.helper == l {
-			j.helper = nil
-			for len(j.middle) > 0 {
-				q.release(j.middle[0])
-			}
-		}
+		j.helper = nil
 	} else {
 		j.leases = slices.DeleteFunc(j.leases, func(other *lease) bool { return other == l })
 		q.leases--

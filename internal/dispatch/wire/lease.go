@@ -43,10 +43,6 @@ type Grant struct {
 	Shared bool `cbor:"6,keyasint,omitempty"`
 	// For, if set, asks only for the second part, to be delivered to that node.
 	For member.ID `cbor:"7,keyasint,omitempty"`
-	// Part is the one that For asks for, if that is not the second.
-	Part int `cbor:"30,keyasint,omitempty"`
-	// Until, if set, is the part after the last that this node makes of a shared segment.
-	Until int `cbor:"31,keyasint,omitempty"`
 	// OneSlot asks for the parts to be made one after the other, which takes longer and less CPU.
 	OneSlot bool `cbor:"20,keyasint,omitempty"`
 }

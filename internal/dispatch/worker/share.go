@@ -22,7 +22,6 @@ const (
 type delivery struct {
 	_      struct{} `cbor:",toarray"`
 	Key    media.Key
-	Part   int
 	Output []byte
 }
 
@@ -32,9 +31,9 @@ func (w *Worker) deliver(d gate.Deliver) {
 	w.Audit.Touched(d.Key.Title)
 	var err error
 	if d.ToBeCollected {
-		err = w.Copies.LeavePart(ctx, d.To, d.Key, d.Part, d.Output)
+		err = w.Copies.LeavePart(ctx, d.To, d.Key, gate.SharedPart, d.Output)
 	} else {
-		err = w.Net.Call(ctx, d.To, partPath, delivery{Key: d.Key, Part: d.Part, Output: d.Output}, &struct{}{})
+		err = w.Net.Call(ctx, d.To, partPath, delivery{Key: d.Key, Output: d.Output}, &struct{}{})
 	}
 	if err != nil {
 		w.Log.Debug("could not deliver a part", "segment", d.Key, "to", d.To, "error", err)
@@ -42,7 +41,7 @@ func (w *Worker) deliver(d gate.Deliver) {
 }
 
 func (w *Worker) receivePart(_ context.Context, _ member.ID, d delivery) (struct{}, error) {
-	w.event(func(now time.Time) { w.gate.Arrived(now, d.Key, d.Part, d.Output) })
+	w.event(func(now time.Time) { w.gate.Arrived(now, d.Key, d.Output) })
 	return struct{}{}, nil
 }
 
@@ -54,5 +53,5 @@ func (w *Worker) collect(c gate.Collect) {
 		w.Log.Debug("could not collect a part", "segment", c.Key, "from", c.From, "error", err)
 		return
 	}
-	w.event(func(now time.Time) { w.gate.Arrived(now, c.Key, gate.SharedPart, output) })
+	w.event(func(now time.Time) { w.gate.Arrived(now, c.Key, output) })
 }

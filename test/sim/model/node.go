@@ -60,7 +60,7 @@ func (w *Worker) carryOut(report bool) {
 	w.host.Encode(&e)
 	for _, part := range e.Delivers {
 		w.host.Visit(part.To, func(to *Worker) {
-			to.Handle(func(now time.Time) { to.Gate.Arrived(now, part.Key, part.Part, part.Output) })
+			to.Handle(func(now time.Time) { to.Gate.Arrived(now, part.Key, part.Output) })
 		})
 	}
 	for _, segment := range e.Saves {

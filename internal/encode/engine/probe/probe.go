@@ -93,7 +93,6 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 		return nil, nil, err
 	}
 	r.Subtitles, plan.Listed = texts, slices.Concat(plan.Listed, soundTracks, textTracks)
-	plan.FineOpening = r.Picture.Steered && 2*plan.PartFrames == plan.SegmentFrames && plan.PartFrames%2 == 0
 	skipInSidecars(r, r.Master.Skipped)
 	plan.Source = &media.Source{}
 	plan.Source.Recipe, err = r.Encode()
