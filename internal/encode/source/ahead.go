@@ -9,6 +9,8 @@ const (
 	// that is used, up to a segment's worth or maxAhead.
 	firstAhead = 8
 	maxAhead   = 48
+	// pathAhead is how many blocks of a path are read ahead. Its reader has room for only a few.
+	pathAhead = callsAFile - 1
 )
 
 // queue is the blocks that a reader will want soon.
@@ -18,25 +20,24 @@ type queue struct {
 	told    map[int64]bool  // for each block that was ever queued, whether by Prefetch
 	waiting []int64
 	readers int
+	toldEnd int64 // for a path, the block after the last range of Prefetch
 }
 
 // Prefetch says that a range will be read, so that all of it is fetched at once. It does not wait.
 func (s *Source) Prefetch(offset, count int64) {
-	if s.ahead == 0 {
-		return
-	}
 	s.queue.mu.Lock()
 	defer s.queue.mu.Unlock()
+	if s.ahead == 0 {
+		s.queue.toldEnd = blocksIn(min(offset+count, s.Size()))
+		return
+	}
 	first := max(0, offset) / blockSize
 	// More than this would push its own start out of the cache.
 	s.enqueue(first, min(blocksIn(offset+count), first+int64(s.cache.capacity/2)), true)
 }
 
 // readAhead guesses what will be read after a block.
-func (s *Source) readAhead(number int64) {
-	if s.ahead == 0 {
-		return
-	}
+func (s *Source) readAhead(k *known, number int64) {
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -48,6 +49,11 @@ func (s *Source) readAhead(number int64) {
 	}
 	q.used[number] = q.used[number-1] + 1
 	switch {
+	case s.ahead == 0:
+		readsEveryBlock := q.used[number] > 1
+		for n := number + 1; readsEveryBlock && n < min(q.toldEnd, number+1+pathAhead); n++ {
+			s.start(k, n)
+		}
 	case q.told[number]:
 	case number == 0:
 		// Opening a file reads its head, and often its tail. A seek may come next, and a server that

@@ -26,7 +26,7 @@ const (
 	// DefaultCacheBytes is the default of Config.CacheBytes.
 	DefaultCacheBytes = 256 << 20
 	// privateBlocks is the cache of a reader that shares none: one of a path, which the kernel caches.
-	privateBlocks = 4
+	privateBlocks = 4 + pathAhead
 	knownFiles    = 1024
 
 	// A store that takes slowBlock for one block of a title is short of bandwidth. Whole files are then read

@@ -83,7 +83,7 @@ func (s *Source) block(number int64) ([]byte, error) {
 		return nil, err
 	}
 	b := s.start(k, number)
-	s.readAhead(number)
+	s.readAhead(k, number)
 	if err := b.await(s.ctx); err != nil {
 		return nil, err
 	}
