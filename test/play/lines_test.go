@@ -3,11 +3,9 @@
 package play_test
 
 import (
-	"flag"
 	"fmt"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"testing"
 
@@ -17,8 +15,6 @@ import (
 	"github.com/wick-cluster/wick/internal/need"
 	"github.com/wick-cluster/wick/test/rig"
 )
-
-var source = flag.String("source", "", "a 1080p file of at least 80 s, for BenchmarkResume")
 
 // climb is what the function of that name in viewings.js gives. Times are seconds from the start.
 type climb struct {
@@ -49,36 +45,6 @@ func TestASixMegabitLineGets1080pOfATitleThatPeaksAtThree(t *testing.T) {
 		t.Run(player, func(t *testing.T) {
 			rig.Parallel(t)
 			t.Logf("%+v", inBrowser[climb](t, 6, "viewings.js", "climb", player, master.URL, 0)) // it fails unless 1080p lasts
-		})
-	}
-}
-
-// BenchmarkResume has each player resume a cold title and a warm one in turn, on a line of 25 Mbit/s.
-// It reports medians, in seconds.
-func BenchmarkResume(b *testing.B) {
-	require.NotEmpty(b, *source, "give -source")
-	c := rig.Up(b, rig.Options{Nodes: 4, Slots: 8, Flags: []string{"--public"}, Catalog: "id,source\nwarm," + *source + "\n"})
-	c.Wick("warm", "warm", "--wait")
-	titles := 0
-	for _, player := range []string{"hls.js", "shaka"} {
-		b.Run(player, func(b *testing.B) {
-			figures := map[string][]float64{}
-			for b.Loop() {
-				titles++
-				cold, from := fmt.Sprint("cold", titles), 5+1.7*float64(titles%8)
-				c.Wick("catalog", "import", c.WriteFile("cold.csv", "id,source\n"+cold+","+*source+"\n"))
-				for kind, id := range map[string]string{"cold": cold, "warm": "warm"} {
-					seen := inBrowser[climb](b, 25, "viewings.js", "climb", player, c.Nodes[0].URL+"/titles/"+id+"/master.m3u8", from)
-					fmt.Fprintf(b.Output(), "%s from %.1f: %+v\n", kind, from, seen)
-					for name, seconds := range map[string]float64{"picture": seen.Picture, "1080p": seen.Settled} {
-						figures[kind+"-"+name] = append(figures[kind+"-"+name], seconds)
-					}
-				}
-			}
-			for name, all := range figures {
-				slices.Sort(all)
-				b.ReportMetric(all[len(all)/2], name)
-			}
 		})
 	}
 }
