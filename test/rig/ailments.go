@@ -43,7 +43,8 @@ type Lossy struct {
 func UpLossy(t *testing.T, o Options, run func(*Lossy)) {
 	t.Helper()
 	need.Program(t, "nft")
-	if !InOwnNetwork(t) {
+	if os.Getenv(inOwnNetwork) == "" {
+		runInOwnNetwork(t)
 		return
 	}
 	filter, err := harness.NewFilter()
