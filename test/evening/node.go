@@ -35,6 +35,7 @@ type node struct {
 // task is the encode of one part.
 type task struct {
 	cost   encode.Cost // its price is what is left
+	begun  bool
 	width  int
 	since  time.Duration
 	serial int // tells its newest timer from the others
@@ -138,12 +139,13 @@ func (n *node) Save(s gate.Save) {
 func (n *node) AddHealth(*wire.Report) {} // a node is well or dead
 
 func (n *node) pace(p gate.Pace) {
-	t := n.tasks[p.Task]
+	t, part := n.tasks[p.Task], encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part}
 	if t == nil {
-		part := encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part}
 		t = &task{cost: model.Cost(part)}
-		t.cost.Price = n.decoders.Make(n.Time(), part, t.cost)
 		n.tasks[p.Task] = t
+	}
+	if !t.begun && p.Width > 0 {
+		t.begun, t.cost.Price = true, n.decoders.Make(n.Time(), part, t.cost)
 	}
 	if t.width > 0 {
 		t.cost.Price -= time.Duration(float64(n.Now-t.since) * t.cost.Speed(t.width))
