@@ -28,13 +28,15 @@ type track struct {
 	build string
 	title media.TitleID
 	kind  media.Kind
+	// Most of what a copy takes is overhead, which says nothing of the title's encodes.
+	copied bool
 }
 
 func trackOf(plan *media.Plan, key media.Key) track {
-	return track{plan.Build, key.Title.Base(), key.Rendition.Kind()}
+	return track{plan.Build, key.Title.Base(), key.Rendition.Kind(), plan.Track(key.Rendition).Copied}
 }
 
-func (t track) usual() track { return track{build: t.build, kind: t.kind} }
+func (t track) usual() track { return track{build: t.build, kind: t.kind, copied: t.copied} }
 
 // factor is what has been learnt of a track's price. Each job points to its own, since it is read many times.
 type factor struct {
