@@ -22,63 +22,114 @@ import (
 // settleTime lets the nodes get their encoders ready.
 const settleTime = 3 * time.Second
 
-// subject is one binary, with a cluster that has imported the library and saved nothing.
+// subject is one binary, with a cluster that has saved nothing.
+//
+// A trial plays about a quarter of the titles, and imports take longer than trials. So the cluster imports a master
+// when a trial first needs it. Each trial's copy lists the others as stand-in titles, which keeps the ranks.
 type subject struct {
 	library   *library
 	dir       string
-	ImportCPU float64 // seconds
+	Imported  map[int]bool // by the titles' numbers
+	ImportCPU float64      // seconds
 }
 
 func (s *subject) path(name string) string { return filepath.Join(s.dir, name) }
 
 // Prewarm is off, since idle slots would soon save much of so small a catalogue.
-func (s *subject) cluster(flags ...string) *harness.Cluster {
-	flags = append(flags, "--prewarm=off", fmt.Sprint("--nodes=", nodes), fmt.Sprint("--slots=", *cores/nodes), fmt.Sprint("--port=", *port))
+func (s *subject) cluster() *harness.Cluster {
+	flags := []string{"--prewarm=off", fmt.Sprint("--nodes=", nodes), fmt.Sprint("--slots=", *cores/nodes), fmt.Sprint("--port=", *port)}
 	return &harness.Cluster{Binary: *binary, Dir: s.path("data"), Log: s.path("up.log"), Flags: flags}
 }
 
-// importLibrary imports the catalogue, unless this binary has before.
-func importLibrary(ctx context.Context, l *library) (*subject, error) {
+// openSubject finds what this binary has imported before, if anything.
+func openSubject(l *library) (*subject, error) {
 	program, programErr := os.ReadFile(*binary)
 	encoder, encoderErr := os.ReadFile(filepath.Join(filepath.Dir(*binary), "wick-encoder"))
 	if err := errors.Join(programErr, encoderErr); err != nil {
 		return nil, err
 	}
-	s := &subject{library: l, dir: filepath.Join(l.dir, fmt.Sprintf("wick-%.12s-port-%d", media.Sum(append(program, encoder...)), *port))}
-	if found, err := load(s.path("import.json"), s); found || err != nil {
-		return s, err
-	}
-	if err := errors.Join(os.RemoveAll(s.dir), os.Mkdir(s.dir, 0o755)); err != nil {
+	s := &subject{library: l, Imported: map[int]bool{}, dir: filepath.Join(l.dir, fmt.Sprintf("wick-%.12s-port-%d", media.Sum(append(program, encoder...)), *port))}
+	if _, err := load(s.path("import.json"), s); err != nil {
 		return nil, err
 	}
-	c := s.cluster("--catalog", l.catalogue())
+	return s, os.MkdirAll(s.path("empty"), 0o700)
+}
+
+// start runs a copy of the empty cluster, which imports some more rows.
+func (s *subject) start(ctx context.Context, rows []byte) (*harness.Cluster, error) {
+	c := s.cluster()
+	if rows != nil {
+		c.Flags = append(c.Flags, "--catalog", s.path("titles.csv"))
+	}
+	err := errors.Join(
+		os.WriteFile(s.path("titles.csv"), append([]byte("id,popularity,source,duration\n"), rows...), 0o600),
+		os.RemoveAll(c.Dir),
+		harness.Run("", "cp", "-a", s.path("empty"), c.Dir),
+	)
+	if err != nil {
+		return c, err
+	}
+	return c, c.Start(ctx)
+}
+
+// importFor imports those of a script's titles that the empty cluster lacks.
+func (s *subject) importFor(ctx context.Context, config bench.Config) error {
+	visits, err := bench.Visits(config, listing())
+	if err != nil {
+		return err
+	}
+	var rows []byte
+	for _, visit := range visits {
+		title, _ := titleNumber(string(visit.Title)) // it is from the listing
+		if !s.Imported[title] {
+			s.Imported[title] = true
+			rows = fmt.Appendf(rows, "t%d,%f,%s,\n", title, popularity(title), s.library.source(title))
+		}
+	}
+	if rows == nil {
+		return nil
+	}
 	before := readCPU()
-	startErr := c.Start(ctx)
-	s.ImportCPU = readCPU().total() - before.total()
+	c, startErr := s.start(ctx, rows)
+	s.ImportCPU += readCPU().total() - before.total()
 	if err := errors.Join(startErr, c.Stop()); err != nil {
-		return nil, err
+		return err
 	}
-	if err := os.Rename(c.Dir, s.path("empty")); err != nil {
-		return nil, err
+	if err := errors.Join(os.RemoveAll(s.path("empty")), os.Rename(c.Dir, s.path("empty"))); err != nil {
+		return err
 	}
-	return s, save(s.path("import.json"), s)
+	return save(s.path("import.json"), s)
+}
+
+// standIns gives the rows of the titles that have not been imported.
+func (s *subject) standIns() (rows []byte) {
+	for title := range *titles {
+		if !s.Imported[title] {
+			rows = fmt.Appendf(rows, "t%d,%f,,%.0f\n", title, popularity(title), titleLength().Seconds())
+		}
+	}
+	return rows
 }
 
 // try plays one audience against a fresh copy of the empty cluster.
 func (s *subject) try(ctx context.Context, audience float64) (_ trial, err error) {
-	c := s.cluster()
-	if err := errors.Join(os.RemoveAll(c.Dir), harness.Run("", "cp", "-a", s.path("empty"), c.Dir)); err != nil {
-		return trial{}, err
+	config := bench.Realistic()
+	config.Viewers, config.Players, config.Seed, config.Zipf = audience, bench.Players(*players), *seed, *zipf
+	config.Ramp, config.Duration, config.Ticketless = *ramp, *duration, *ticketless
+
+	// A master is a few frames longer than its listing says, which may bring one more session into the script.
+	larger := config
+	larger.Viewers *= 1.03
+	if err := s.importFor(ctx, larger); err != nil {
+		return trial{}, fmt.Errorf("import: %w", err)
 	}
+	c, err := s.start(ctx, s.standIns())
 	defer func() { err = errors.Join(err, c.Stop(), os.RemoveAll(c.Dir)) }()
-	if err := c.Start(ctx); err != nil {
+	if err != nil {
 		return trial{}, err
 	}
 	sleep.For(ctx, settleTime)
 
-	config := bench.Realistic()
-	config.Viewers, config.Players, config.Seed, config.Zipf = audience, bench.Mixed, *seed, *zipf
-	config.Ramp, config.Duration = *ramp, *duration
 	if *perViewer { // the cluster then only lists the titles
 		front := newTranscoder(s.library, filepath.Join(c.Dir, "ffmpeg"))
 		defer front.close()
@@ -91,6 +142,12 @@ func (s *subject) try(ctx context.Context, audience float64) (_ trial, err error
 	rec, err := bench.Run(ctx, api.New(c.Nodes[0].URL, c.Token), config)
 	if err := errors.Join(err, ctx.Err()); err != nil {
 		return trial{}, err
+	}
+	for _, start := range rec.Starts {
+		title, _ := titleNumber(string(start.Key.Title))
+		if !s.Imported[title] {
+			return trial{}, fmt.Errorf("a viewer played %s, which is only a stand-in", start.Key.Title)
+		}
 	}
 	return judge(audience, rec, <-used, s.library), nil
 }

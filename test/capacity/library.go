@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
 // Two hundred different films would not fit a test machine. So there are ten masters of 1080p H.264, each a short
@@ -62,7 +63,17 @@ type library struct {
 	Floors []floor // of each master
 }
 
-func (l *library) catalogue() string { return filepath.Join(l.dir, "titles.csv") }
+func titleLength() time.Duration { return max(clipLength, length.Truncate(clipLength)) }
+
+func popularity(title int) float64 { return 1 / float64(title+1) }
+
+// listing is the catalogue as a cluster would give it.
+func listing() (all []api.Title) {
+	for title := range *titles {
+		all = append(all, api.Title{ID: fmt.Sprint("t", title), Duration: titleLength().Seconds(), Segments: int(titleLength() / media.SegmentLength)})
+	}
+	return all
+}
 
 func (l *library) source(title int) string {
 	return filepath.Join(l.dir, fmt.Sprintf("t%d.mp4", title))
@@ -77,7 +88,7 @@ func titleNumber(id string) (number int, _ error) {
 	return number, nil
 }
 
-// makeLibrary makes the masters and the catalogue, unless an earlier call has.
+// makeLibrary makes the masters and their links, unless an earlier call has.
 func makeLibrary(ctx context.Context, dir string) (*library, error) {
 	l, summary := &library{dir: dir, Floors: make([]floor, len(masters))}, filepath.Join(dir, "library.json")
 	if found, err := load(summary, l); found || err != nil {
@@ -96,15 +107,10 @@ func makeLibrary(ctx context.Context, dir string) (*library, error) {
 	if err := all.Wait(); err != nil {
 		return nil, err
 	}
-	csv := []byte("id,popularity,source\n")
 	for title := range *titles {
 		if err := os.Link(filepath.Join(dir, fmt.Sprintf("master%d.mp4", title%len(masters))), l.source(title)); err != nil {
 			return nil, err
 		}
-		csv = fmt.Appendf(csv, "t%d,%f,%s\n", title, 1/float64(title+1), l.source(title))
-	}
-	if err := os.WriteFile(l.catalogue(), csv, 0o600); err != nil {
-		return nil, err
 	}
 	return l, save(summary, l)
 }
@@ -126,7 +132,7 @@ func (l *library) makeMaster(ctx context.Context, number int) error {
 		return err
 	}
 	_, err = l.ffmpeg(ctx, "-f concat -i %s.txt -stream_loop -1 -i footage/%s -map 0:v -map 1:a -c:v copy -af asetpts=N/SR/TB -ar 48000 -ac 2 -b:a 192k "+
-		"-t %.0f -movflags +faststart master%d.mp4", clip, phone, max(clipLength, length.Truncate(clipLength)).Seconds(), number)
+		"-t %.0f -movflags +faststart master%d.mp4", clip, phone, titleLength().Seconds(), number)
 	if err != nil {
 		return err
 	}

@@ -22,27 +22,30 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
+	"github.com/wick-cluster/wick/internal/measure/bench"
 	"github.com/wick-cluster/wick/test/harness"
 )
 
 const nodes = 3
 
 var (
-	binary    = pflag.String("wick", "bin/wick", "the `BINARY` to measure, of release 0.4 or later, with wick-encoder beside it")
-	perViewer = pflag.Bool("ffmpeg", false, "measure one ffmpeg for each viewer instead")
-	workDir   = pflag.String("dir", filepath.Join(os.TempDir(), "wick-capacity"), "the folder that keeps masters, imported clusters and trials")
-	cores     = pflag.Int("cores", 24, "cores for the cluster and the viewers together; a multiple of 3")
-	titles    = pflag.Int("titles", 200, "titles in the catalogue")
-	length    = pflag.Duration("length", 5*time.Minute, "length of a title")
-	aligned   = pflag.Bool("aligned", false, "give the masters fixed GOPs of 2 s, so that a source can be a rung")
-	trials    = pflag.Int("trials", 5, "trials to add to the search; 0 only prepares")
-	viewers   = pflag.Float64Slice("viewers", nil, "the audiences of the first trials (default: one viewer a core)")
-	zipf      = pflag.Float64("zipf", 1, "exponent of the titles' popularity")
-	seed      = pflag.Uint64("seed", 1, "seed of the viewers' script")
-	ramp      = pflag.Duration("ramp", 90*time.Second, "time in which the audience builds up")
-	duration  = pflag.Duration("duration", 150*time.Second, "time measured, after the ramp")
-	port      = pflag.Int("port", 8400, "first port")
-	verbose   = pflag.Bool("verbose", false, "print the whole report of each trial")
+	binary     = pflag.String("wick", "bin/wick", "the `BINARY` to measure, of release 0.4 or later, with wick-encoder beside it")
+	perViewer  = pflag.Bool("ffmpeg", false, "measure one ffmpeg for each viewer instead")
+	workDir    = pflag.String("dir", filepath.Join(os.TempDir(), "wick-capacity"), "the folder that keeps masters, imported clusters and trials")
+	cores      = pflag.Int("cores", 24, "cores for the cluster and the viewers together; a multiple of 3")
+	titles     = pflag.Int("titles", 200, "titles in the catalogue")
+	length     = pflag.Duration("length", 5*time.Minute, "length of a title")
+	aligned    = pflag.Bool("aligned", false, "give the masters fixed GOPs of 2 s, so that a source can be a rung")
+	trials     = pflag.Int("trials", 5, "trials to add to the search; 0 only makes the masters")
+	viewers    = pflag.Float64Slice("viewers", nil, "the audiences of the first trials (default: one viewer a core)")
+	zipf       = pflag.Float64("zipf", 1, "exponent of the titles' popularity")
+	players    = pflag.String("players", string(bench.Mixed), "how viewers choose their rungs: fixed, hls.js, shaka or mixed")
+	ticketless = pflag.Float64("ticketless", bench.Realistic().Ticketless, "share of viewers who carry no ticket and obey no steering")
+	seed       = pflag.Uint64("seed", 1, "seed of the viewers' script")
+	ramp       = pflag.Duration("ramp", 90*time.Second, "time in which the audience builds up")
+	duration   = pflag.Duration("duration", 150*time.Second, "time measured, after the ramp")
+	port       = pflag.Int("port", 8400, "first port")
+	verbose    = pflag.Bool("verbose", false, "print the whole report of each trial")
 )
 
 func main() {
@@ -71,11 +74,10 @@ func run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("make the masters: %w", err)
 	}
-	subject, err := importLibrary(ctx, library)
+	subject, err := openSubject(library)
 	if err != nil {
-		return fmt.Errorf("import: %w", err)
+		return err
 	}
-	fmt.Printf("import: %.1f core-seconds a title\n", subject.ImportCPU/float64(*titles))
 	return search(ctx, subject)
 }
 

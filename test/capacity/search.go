@@ -124,7 +124,8 @@ func (t *trial) String() string {
 
 // search adds trials to those of earlier calls, and prints them all.
 func search(ctx context.Context, s *subject) error {
-	path := s.path(fmt.Sprintf("trials-%d-cores-%s-%s-seed-%d-zipf-%g-ffmpeg-%v.json", *cores, *ramp, *duration, *seed, *zipf, *perViewer))
+	path := s.path(fmt.Sprintf("trials-%d-cores-%s-%s-seed-%d-zipf-%g-ffmpeg-%v-%s-%g.json",
+		*cores, *ramp, *duration, *seed, *zipf, *perViewer, *players, *ticketless))
 	var done []trial
 	if _, err := load(path, &done); err != nil {
 		return err
@@ -143,6 +144,7 @@ func search(ctx context.Context, s *subject) error {
 			return err
 		}
 	}
+	fmt.Printf("import: %.1f core-seconds a title\n", s.ImportCPU/float64(max(1, len(s.Imported))))
 	passed, _ := bounds(done)
 	fmt.Printf("%d cores carried %.1f viewers at the floors of quality\n", *cores, passed.Viewers)
 	return nil
