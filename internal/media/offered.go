@@ -79,3 +79,6 @@ func (p *Plan) StartsSlowly() bool {
 	ladder := p.Ladder()
 	return len(ladder) > 0 && ladder[0].Price >= SegmentLength*3/4
 }
+
+// RungSet is indexed by the renditions of video.
+type RungSet [MaxRungs]bool

@@ -34,7 +34,7 @@ func TestACrawlerCostsASmallClustersViewersNothing(t *testing.T) {
 	require.InDelta(t, 1, evening.Sum(alone).Share(admission.Whole), 0)
 	c.Crawlers = 4
 	all := evening.Sum(play(t, c))
-	known.Bug(t, func(t require.TestingT) { assert.InDelta(t, 1, all.Share(admission.Whole), 0) })
+	assert.InDelta(t, 1, all.Share(admission.Whole), 0)
 	assert.Zero(t, all.Stalled)
 }
 
@@ -78,5 +78,5 @@ func TestATenfoldFloodOfASmallClusterStallsNobody(t *testing.T) {
 		require.NoError(t, err)
 		minutes = append(minutes, more...)
 	}
-	known.Bug(t, func(t require.TestingT) { assert.Less(t, evening.Sum(minutes).Stalls(), 0.001) })
+	assert.Less(t, evening.Sum(minutes).Stalls(), 0.001)
 }

@@ -2,8 +2,9 @@
 // It is pure, like the queue.
 //
 // Each viewer who is in has booked the price of the unsaved segments ahead of it (need.go, viewers.go). As the
-// bookings near the slots, new viewers get shorter ladders (ration.go, ladder.go), and then players that can be
-// steered are moved to cheaper rungs (steering.go). A viewer is refused only if its lowest rung does not fit.
+// bookings near the slots, new viewers get shorter ladders (ration.go, ladder.go), and players that can be steered
+// are moved to cheaper rungs (steering.go), both by one price (limit.go).
+// A viewer is refused only if its lowest rung does not fit.
 //
 // Its first segment must also be made in time, behind the starts that were let in before it, for which it may
 // wait in line (line.go). While there is room for all, origins admit viewers without asking, from a credit.
@@ -33,7 +34,7 @@ type Load struct {
 	LargestHost float64       // the reference slots that the loss of one host would take
 	Lag         time.Duration // that asks wait for the queue itself
 	NoRoom      bool          // the disks have none for new viewers
-	Saturated   bool          // viewers take nearly every slot
+	Saturated   bool          // viewers ask for more than every slot
 }
 
 // Arrival is a new viewer.
@@ -82,7 +83,7 @@ type Controller struct {
 func New() *Controller {
 	return &Controller{
 		expected: expected{byTitle: map[media.TitleID][]*reservation{}, used: 1},
-		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, viewers: newViewers(), ration: ration{limit: 1, most: mostBooked},
+		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, viewers: newViewers(), ration: ration{limit: 1, most: mostBooked, dearness: 1},
 	}
 }
 
@@ -90,10 +91,11 @@ func New() *Controller {
 func (c *Controller) Arrive(now time.Time, a *Arrival) {
 	if a.Had > 0 && a.Number != 0 && c.isBooked(now, a.Viewer) { // it adds nothing
 		c.expect(now, a, 0, 0)
-		lite := a.Had == 1 && c.getsLite(a, c.costOf(now, a))
+		lite := a.Had == 1 && c.getsLite(c.costOf(now, a))
 		c.decided = append(c.decided, Decision{a.Origin, a.Title, wire.Verdict{Number: a.Number, Rungs: a.Had, Lite: lite}})
 		return
 	}
+	c.noteDearness(a)
 	crowd, _ := c.crowds.Get(now, a.Title.Base())
 	crowd.came = crowd.came.plus(now, crowdFor)
 	c.crowds.Put(now, a.Title.Base(), crowd)
@@ -135,7 +137,7 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 	if rungs > 0 {
 		return wire.Verdict{Rungs: rungs}
 	}
-	if c.fitsOnlyAsLite(a, cost) {
+	if c.fitsOnlyAsLite(cost) {
 		return wire.Verdict{Rungs: 1}
 	}
 	return wire.Verdict{Refusal: wire.NoSlots}
@@ -145,9 +147,9 @@ func (c *Controller) give(now time.Time, a *Arrival, v wire.Verdict) {
 	v.Number = a.Number
 	c.given[v.Rungs] = c.given[v.Rungs].plus(now, time.Minute)
 	cost := c.costOf(now, a)
-	v.Lite = v.Rungs == 1 && c.getsLite(a, cost)
+	v.Lite = v.Rungs == 1 && c.getsLite(cost)
 	if v.Lite {
-		cost.opening[0], cost.adds[0] = a.LitePrice, a.LitePrice
+		cost.opening[0], cost.adds[0] = max(cost.lite, cost.opening[0]/2), cost.lite
 	}
 	if v.Refusal != wire.NoRoom {
 		c.shortfall.add(now, cost, v.Rungs, c.slotTime(c.Need()))
@@ -175,8 +177,10 @@ func (c *Controller) Given(now time.Time) (counts [Whole + 1]float64) {
 func (c *Controller) Describe(v *wire.View) {
 	v.Full, v.Credit = c.ration.full, c.credit(v.Up.Len())
 	v.Booked = c.ration.need * c.Load.Slots
-	v.Unbooked = new(c.slotTime(c.ration.most-c.ration.need) / time.Duration(max(1, v.Up.Len())))
-	if c.ration.limit < 1 {
+	// A first segment that would take an origin's share of the slots for long must have its time judged here.
+	const mostOnCredit = 0.25
+	v.Unbooked = new(c.slotTime(min(mostOnCredit, c.ration.most-c.ration.need)) / time.Duration(max(1, v.Up.Len())))
+	if c.ration.short {
 		v.Ration = &wire.Ration{Limit: c.ration.limit}
 	}
 }

@@ -37,11 +37,16 @@ type cost struct {
 	adds    [Whole]time.Duration // for each segment that it fetches
 	alone   [Whole]time.Duration // likewise, if nothing were saved or shared
 	opening [Whole]time.Duration // at most, for its first segment, which may be anywhere and in any rung
+	lite    time.Duration        // what the lite rung adds, or 0 if the title has none
+
+	bitPrice float64
 }
 
 func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
 	crowd, _ := c.crowds.Get(now, a.Title.Base())
 	others := crowd.others(now)
+	cost.lite = scale(a.LitePrice, 1/(1+others))
+	cost.bitPrice = c.bitPrice()
 	for top := range Whole {
 		for r, share := range shares[top][:top+1] {
 			price := float64(a.Prices[r]) / (1 + others*share)
@@ -53,6 +58,18 @@ func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
 		}
 	}
 	return cost
+}
+
+// bitPrice scales the standard one to the titles that viewers come for. So where most of a segment's price is its
+// decoding, and a lower rung saves little, quality gives way late, however fast the machines are.
+func (c *Controller) bitPrice() float64 { return bitPrice * c.ration.dearness }
+
+// noteDearness averages the price of arrivals' lowest rungs over the standard one's.
+func (c *Controller) noteDearness(a *Arrival) {
+	const memory = 64
+	c.ration.arrivals = min(c.ration.arrivals+1, memory)
+	seen := float64(a.Prices[0]) / float64(media.R360.Price())
+	c.ration.dearness += (seen - c.ration.dearness) / float64(c.ration.arrivals)
 }
 
 // rungs is the ladder whose bits are worth the most over their cost, if they are worth limit times their standard
@@ -70,7 +87,7 @@ func (c cost) rungs(limit float64, room time.Duration) (best int) {
 		}
 		worth := 0.0
 		for r, share := range shares[top] {
-			worth += limit * bitPrice * share * float64(media.Ladder[r].Bitrate())
+			worth += limit * c.bitPrice * share * float64(media.Ladder[r].Bitrate())
 		}
 		if g := worth - float64(c.adds[top]); g > gain {
 			best, gain = top+1, g

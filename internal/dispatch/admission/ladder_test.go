@@ -39,6 +39,7 @@ func costAfter(others int, u wire.Unsaved, prices [Whole]time.Duration) cost {
 	for range others + 1 {
 		c.Arrive(began, a)
 	}
+	c.ration.dearness = 1 // the other viewers' titles have the standard prices
 	return c.costOf(began, a)
 }
 

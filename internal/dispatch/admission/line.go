@@ -70,6 +70,12 @@ func (c *Controller) first(now time.Time, a inLine) (v wire.Verdict, ok bool) {
 	if wait > keptBusy/2 && waited < gatherFor { // it may be the first of many
 		return v, false
 	}
+	// Those before it in line have been booked since it was judged.
+	afresh := c.judge(now, a.Arrival)
+	if afresh.Rungs == 0 {
+		return afresh, waited >= Patience(a.Waits)
+	}
+	a.rungs = min(a.rungs, afresh.Rungs)
 	// A viewer's way here is not seen, and is taken to be as long as its way on to the segment.
 	way := c.expected.way
 	width := min(cmp.Or(c.Load.WidestNode, media.MaxWidth), media.MaxWidth)

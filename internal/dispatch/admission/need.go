@@ -24,6 +24,8 @@ type streams struct {
 	least      time.Duration                   // of those that have none of those, at their cheapest rungs
 	spared     time.Duration                   // what steering has taken off their prices
 	unbuffered time.Duration                   // their prices, each as far as its buffer falls short of ample
+	starting   time.Duration                   // the prices of those that have yet to play on
+	steerable  time.Duration                   // what steering could still take off their prices
 
 	// A new coordinator hears of each stream within a segment's length. Until then it counts on what its predecessor had.
 	inherited   float64 // slots
@@ -35,12 +37,16 @@ type Stream struct {
 	Key    media.Key
 	In     int // saved segments that come first
 	Viewer wire.ViewerID
-	Price  time.Duration // of a segment
-	Least  time.Duration // and of one in the cheapest rung
-	Plan   *media.Plan   // if it is of video
-	Buffer time.Duration // that its viewer holds
+	Price  time.Duration  // of a segment
+	Least  time.Duration  // and of one in the cheapest rung
+	Plan   *media.Plan    // if it is of video
+	Buffer time.Duration  // that its viewer holds
+	Starts bool           // its viewer has yet to play on
+	Lost   bool           // its last segment was saved, but had to be made again
+	Stock  *media.RungSet // if it was read, the rungs that are saved ahead
 
-	spared time.Duration
+	spared    time.Duration
+	steerable bool
 }
 
 type stream struct {
@@ -65,6 +71,12 @@ func (s *streams) count(of stream, change int) {
 	missing := max(0, 1-float64(of.Buffer)/float64(AmpleBuffer))
 	s.unbuffered += time.Duration(change) * scale(of.Price, missing)
 	s.least += time.Duration(change) * of.Least
+	if of.Starts {
+		s.starting += time.Duration(change) * of.Price
+	}
+	if of.steerable && !of.shared {
+		s.steerable += time.Duration(change) * (of.Price - of.Least)
+	}
 	if of.Key.Rendition.Kind() != media.Video {
 		return
 	}
@@ -87,6 +99,10 @@ func (c *Controller) Watch(now time.Time, next Stream) {
 	old, known := s.at[next.Key]
 	joins := known && old.Viewer != next.Viewer
 	c.move(now, &next)
+	if next.Price > 0 && next.Plan != nil {
+		audio := audioPrice(next.Plan)
+		next.Price, next.Least = next.Price+audio, next.Least+audio
+	}
 	s.drop(next.Key.At(next.Key.Index - 1))
 	s.drop(next.Key)
 
@@ -94,6 +110,16 @@ func (c *Controller) Watch(now time.Time, next Stream) {
 	s.at[next.Key] = booked
 	s.expires = append(s.expires, expiry{next.Key, booked.until})
 	s.count(booked, 1)
+}
+
+// audioPrice is that of a segment of a title's first track of audio, if it has any.
+func audioPrice(plan *media.Plan) time.Duration {
+	for _, t := range plan.Tracks() {
+		if t.Rendition.Kind() == media.Sound {
+			return t.Price
+		}
+	}
+	return 0
 }
 
 // Near is Watch for a viewer in a saved stretch. Many who fetch a segment never play on, so unless
@@ -143,13 +169,16 @@ func (s *streams) expire(now time.Time) {
 	}
 }
 
-// strain is 0 while all viewers' buffers are ample, and 1 when all are empty.
-func (s *streams) strain() float64 {
-	var all time.Duration
-	for _, price := range s.price {
-		all += price
+// strain is 0 while all viewers' buffers are ample, and 1 when all are empty. A viewer counts as empty while it waits
+// for its first segment, and after that only if it plays on. One of whom a new coordinator has yet to hear does not.
+func (c *Controller) strain() float64 {
+	var heard time.Duration
+	for _, price := range c.streams.price {
+		heard += price
 	}
-	return float64(s.unbuffered) / float64(max(1, all))
+	all := max(1, heard, scale(media.SegmentLength, c.streams.inherited))
+	waiting := min(c.streams.starting, c.Load.Starting)
+	return min(1, float64(c.streams.unbuffered+waiting)/float64(all))
 }
 
 // Need is the share of the slots that the viewers who are in will need at their peak, if no more come.

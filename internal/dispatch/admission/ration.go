@@ -8,24 +8,21 @@ import (
 )
 
 // The bookings are a share of the slots, and so is the most that may be booked. That bound moves with viewers'
-// buffers. A flood of newcomers holds nothing, and needs far more than its price while it fills its buffers. Viewers
-// with ample buffers can bridge a little too much, since some leave all the time. journal/tickets.md has the values that lost.
+// buffers. A newcomer holds nothing, and needs two segments in the time of one. Viewers with ample buffers can
+// bridge a little too much, since some leave all the time. journal/tickets.md has the values that lost.
 const (
-	leastBooked, mostBooked = 0.6, 1.2
-	// Ladders begin to shorten at shortenAt of that bound, and are at their shortest shortenOver later. The few viewers
-	// of a small cluster come and go by chance, so there it begins later, by noise over the root of its slots.
-	shortenAt   = 0.68
-	shortenOver = 0.2
-	noise       = 0.2
+	leastBooked, mostBooked = 0.45, 1.2
 	// AmpleBuffer is the least that counts as ample.
-	AmpleBuffer = 6 * media.SegmentLength
+	AmpleBuffer = 3 * media.SegmentLength
 	// bridged is the most that viewers may need of the slots that survive a host, at their cheapest rungs. With
 	// sessions of five minutes and no newcomers, a buffer of 10 s lasts until enough of them have left.
 	bridged = 1.25
 	// mostWait is how long all slots may need for the pressing requests, whatever is booked. Prices may be wrong.
 	mostWait = 3 * time.Second
-	// saturationMemory is the number of reviews over which saturation is averaged.
-	saturationMemory = 10
+	// These are the numbers of reviews over which averages are taken.
+	saturationMemory, lastingMemory, usualMemory = 10, 100, 200
+	// someSaturation is reached within a third of a second of a flood.
+	someSaturation = 0.25
 	// busyShare is the bookings that keep every slot busy, since viewers also fetch what they never watch.
 	busyShare = 0.85
 	// Below quietShare, the cluster has slots to waste.
@@ -34,12 +31,17 @@ const (
 
 // ration is what new viewers may have, as of the last review.
 type ration struct {
-	need  float64 // the share of the slots that is booked
-	most  float64 // and that may be
-	limit float64
-	full  bool
-	// saturation is the share of the time in which viewers lately took every slot. Otherwise, short buffers are not for want of slots.
-	saturation float64
+	need      float64 // the share of the slots that is booked
+	usualNeed float64 // its average
+	most      float64 // the share that may be booked
+	limit     float64 // for new viewers' ladders; see limit.go
+	short     bool    // some viewers may have to give up quality
+	full      bool
+	// These are the shares of the time in which viewers took every slot, just now and for longer.
+	saturation, lastingSaturation float64
+
+	dearness float64 // the average price of the arrivals' lowest rungs, over the standard one's
+	arrivals int     // in that average
 }
 
 // Wait is how long all slots would take for the requests that wait for one.
@@ -64,8 +66,13 @@ func (c *Controller) Review(now time.Time) {
 		saturated = 1
 	}
 	r.saturation += (saturated - r.saturation) / saturationMemory
-	strain := c.streams.strain() * r.saturation
-	r.most = mostBooked - strain*(mostBooked-leastBooked)
+	r.lastingSaturation += (saturated - r.lastingSaturation) / lastingMemory
+	r.usualNeed += (r.need - r.usualNeed) / usualMemory
+	// Among few viewers, it may be long until the next one leaves.
+	ample := mostBooked - 1/float64(max(4, len(c.streams.at), int(c.Load.Slots)))
+	// While slots idle, short buffers are not for want of them.
+	strain := c.strain() * ramp(r.saturation, 0, someSaturation)
+	r.most = ample - strain*(ample-leastBooked)
 	if !c.survivesAHost() {
 		r.most = min(r.most, busyShare)
 	}
@@ -73,9 +80,14 @@ func (c *Controller) Review(now time.Time) {
 	wait := min(c.Wait(), scale(media.SegmentLength, r.need))
 	r.full = r.need >= c.refuseAt() || wait >= mostWait
 
-	excess := r.need/r.most - shortenAt - noise/math.Sqrt(max(1, c.Load.Slots))
-	r.limit = min(1, max(0, 1-excess/shortenOver))
+	// As far as steering could make room later, new viewers need give up no more than those who are in.
+	firm := r.need - c.share(c.streams.steerable)
+	r.limit = min(c.ladderLimit(firm), c.limitAt(r.need, steerAt))
+	r.short = c.ladderLimit(r.need) < 1
 }
+
+// Tightness is 0 while there are slots to fill every buffer, and 1 once they suffice only for real time.
+func (c *Controller) Tightness() float64 { return ramp(c.ration.need, busyShare, 1) }
 
 // refuseAt is the share of the slots beyond which nobody is admitted. A pause or a restart of a node costs quality, but no viewer.
 func (c *Controller) refuseAt() float64 {

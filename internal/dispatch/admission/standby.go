@@ -7,22 +7,21 @@ import "time"
 // room is kept for it: a cluster that stays full then turns over to lite before it refuses anybody.
 
 // keptForLite is that room, as a share of the slots.
-const keptForLite = 0.12
+const keptForLite = 0.06
 
-// liteSaves reports whether a viewer's title has a lite rung that adds less than its shortest ladder. That ladder
-// may be saved, or shared by a crowd.
-func liteSaves(a *Arrival, shortest time.Duration) bool {
-	return a.LitePrice > 0 && a.LitePrice < shortest
-}
+// liteSaves reports whether a viewer's title has a lite rung that adds less than its shortest ladder.
+// Either may be saved, or shared by a crowd.
+func (c cost) liteSaves() bool { return c.lite > 0 && c.lite < c.adds[0] }
 
 // fitsOnlyAsLite reports whether a viewer for whom no ladder fits can be let in all the same.
-func (c *Controller) fitsOnlyAsLite(a *Arrival, cost cost) bool {
-	return liteSaves(a, cost.adds[0]) && a.LitePrice < c.room()
+func (c *Controller) fitsOnlyAsLite(cost cost) bool {
+	slight := scale(cost.alone[0], SlightShare)
+	return cost.liteSaves() && cost.lite < max(c.room(), slight)
 }
 
 // getsLite reports whether a viewer who is due the shortest ladder gets the lite rung in its place.
-func (c *Controller) getsLite(a *Arrival, cost cost) bool {
-	return liteSaves(a, cost.adds[0]) && c.room() <= cost.adds[0]+c.slotTime(keptForLite)
+func (c *Controller) getsLite(cost cost) bool {
+	return cost.liteSaves() && c.room() <= cost.adds[0]+c.slotTime(keptForLite)
 }
 
 // prefersSource reports whether a viewer who is due the whole ladder gets its title's standby source in place of the

@@ -12,15 +12,14 @@ import (
 // So a new coordinator loses no cap. Bookings follow what viewers fetch and never what they were told,
 // so a player that ignores its cap misleads nobody for longer than obeyWithin.
 const (
-	// Viewers are steered down while the bookings pass steerDownAt of their bound, and up as far as steerUpTo.
-	steerDownAt = 0.88
-	steerUpTo   = 0.78
-	// Up to steerAllAt, only those who cost more than the average viewer are steered down.
-	steerAllAt = 0.95
+	// steerMargin is the share of the slots that must be left over for a viewer to be steered up. Each switch wastes a segment.
+	steerMargin = 0.08
 	// obeyWithin is how long a player may take to change its rung.
 	obeyWithin = 3 * media.SegmentLength
 	// steerWithin is how many saved segments a viewer may have ahead, and still be worth steering down.
 	steerWithin = 2
+	// For lossMemory after a viewer has met a lost segment, lostShare of all that are saved count as lost.
+	lossMemory, lostShare = 30 * time.Second, 0.25
 )
 
 // steering is the moves that players have been told to make, and may yet.
@@ -56,102 +55,120 @@ func (c *Controller) Steer(now time.Time, present wire.Cap) wire.Cap {
 	if !present.Capped && v.told.Capped { // a player need not say
 		present = v.told
 	}
+	v.polls = true
 	v.told = c.nextCap(now, v, present)
 	return v.told
 }
 
+// nextCap gives the highest rung whose bits are worth their price, by the rule that gives new viewers their ladders.
 func (c *Controller) nextCap(now time.Time, v *viewer, present wire.Cap) wire.Cap {
 	need := c.Need() + c.share(c.steering.pending)
-	downAt, upTo := steerDownAt*c.ration.most, steerUpTo*c.ration.most
 	if v.stream.Plan == nil { // it fetches nothing, or only what is saved
-		if need < quietShare {
+		if c.limitAt(need+steerMargin, steerAt) == 1 {
 			return wire.Cap{Viewer: present.Viewer}
 		}
 		return present
 	}
-	if v.move != nil && now.Sub(v.move.at) <= obeyWithin {
+	l := c.ladderOf(now, v, need)
+	movedLately := v.move != nil && now.Sub(v.move.at) <= obeyWithin
+	isMoving := movedLately && v.move.adds != 0
+	if l.watched < 0 || isMoving {
 		return present
 	}
-	if !present.Capped {
+	top := len(l.rungs) - 1
+	from := top
+	if present.Capped {
+		from = max(0, l.find(present.Top))
+	} else {
 		v.uncapped = 0
 	}
-	l := ladderOf(v.stream)
-	if present.Capped && l.find(present.Top) < l.watched { // it does not obey
-		if need < upTo {
-			return wire.Cap{Viewer: present.Viewer}
-		}
-		return present
-	}
 
-	to := l.watched
-	switch {
-	case need > downAt && c.worthSteeringDown(v, need):
-		to = l.below(scale(v.stream.Price, 1/need))
-	case present.Capped && need < upTo:
-		to = min(l.find(present.Top)+1, len(l.rungs)-1)
-		for to < len(l.rungs)-1 && need+c.share(l.price(to+1)-v.stream.Price) < quietShare {
-			to++
-		}
-		if need+c.share(l.price(to)-v.stream.Price) > upTo {
-			return present
-		}
+	to := l.best(from, 0)
+	if l.watched < to && !l.isWorthItsPrice(l.watched, 0) { // a higher rung is free, but the player does not take it
+		to = l.best(l.watched, 0)
 	}
-	if to == l.watched {
-		return present
+	if to == from && !movedLately {
+		to = max(from, l.best(top, steerMargin))
 	}
-	v.uncapped = max(v.uncapped, v.stream.Price)
-	v.move = &move{at: now, adds: l.price(to) - v.stream.Price}
-	c.steering.moves = append(c.steering.moves, v.move)
-	c.steering.pending += v.move.adds
-	if to == len(l.rungs)-1 {
+	stepsDown, stepsUp := to < l.watched && from >= l.watched, to > from && from == l.watched
+	if stepsDown || stepsUp {
+		v.uncapped = max(v.uncapped, v.stream.Price)
+		v.move = &move{at: now, adds: l.costs[to] - l.costs[l.watched]}
+		c.steering.moves = append(c.steering.moves, v.move)
+		c.steering.pending += v.move.adds
+	}
+	if to == top {
 		return wire.Cap{Viewer: present.Viewer}
 	}
 	return wire.Cap{Viewer: present.Viewer, Capped: true, Top: l.rungs[to].Rendition}
 }
 
-// worthSteeringDown leaves alone a viewer whose segments are saved or shared, since another rung would add work.
-func (c *Controller) worthSteeringDown(v *viewer, need float64) bool {
-	if !c.alone(v) || v.stream.In > steerWithin {
-		return false
-	}
-	average := c.streams.price[0] / time.Duration(max(1, len(c.streams.due)))
-	return need > steerAllAt*c.ration.most || v.stream.Price >= average
-}
-
 // ladder is the rungs among which one viewer can be moved, lowest first.
 type ladder struct {
+	*Controller
+	need    float64
 	rungs   []media.Track
-	watched int
-	factor  float64 // what the title really costs, over its list prices
+	costs   [media.MaxRungs]time.Duration // what each adds for a segment
+	watched int                           // -1 for the source, than which nothing is cheaper
 }
 
-func ladderOf(s Stream) ladder {
-	l := ladder{rungs: s.Plan.Ladder()}
+func (c *Controller) ladderOf(now time.Time, v *viewer, need float64) *ladder {
+	s := &v.stream
+	l := &ladder{Controller: c, need: need, rungs: s.Plan.Ladder()}
 	if cheapest := s.Plan.Cheapest(); cheapest.Standby {
 		l.rungs = slices.Concat([]media.Track{*cheapest}, l.rungs)
 	}
-	l.watched = l.find(s.Key.Rendition)
-	l.factor = float64(s.Price) / float64(max(1, s.Plan.Track(s.Key.Rendition).Price))
+	own := s.Plan.Track(s.Key.Rendition)
+	if own.Copied {
+		l.watched = -1
+		return l
+	}
+	l.watched = l.find(own.Rendition)
+	overList := float64(s.Price) / float64(own.Price)
+	meetsLosses := now.Sub(v.lostAt) < lossMemory
+	for i, rung := range l.rungs {
+		free := s.Stock != nil && s.Stock[rung.Rendition]
+		if i == l.watched {
+			free = free || s.Lost || s.In > steerWithin || !c.alone(v)
+		}
+		switch {
+		case !free:
+			l.costs[i] = scale(rung.Price, overList)
+		case meetsLosses:
+			l.costs[i] = scale(rung.Price, overList*lostShare)
+		}
+	}
 	return l
 }
 
-// find gives a rung's place, or the lowest for one that the ladder lacks.
-func (l ladder) find(r media.Rendition) int {
-	return max(0, slices.IndexFunc(l.rungs, func(t media.Track) bool { return t.Rendition == r }))
+// find gives a rung's place, or -1.
+func (l *ladder) find(r media.Rendition) int {
+	return slices.IndexFunc(l.rungs, func(t media.Track) bool { return t.Rendition == r })
 }
 
-func (l ladder) price(rung int) time.Duration { return scale(l.rungs[rung].Price, l.factor) }
+// best is the highest rung up to some top that would be worth its price, if so much more were booked.
+func (l *ladder) best(top int, margin float64) int {
+	for top > 0 && !l.isWorthItsPrice(top, margin) {
+		top--
+	}
+	return top
+}
 
-// below is the highest rung under the watched one that costs no more than a price, or else the cheapest.
-func (l ladder) below(price time.Duration) int {
-	cheapest := l.watched
-	for rung := l.watched - 1; rung >= 0; rung-- {
-		if l.price(rung) <= price {
-			return rung
-		}
-		if l.price(rung) < l.price(cheapest) {
-			cheapest = rung
+// isWorthItsPrice compares a rung with each below it, at the bookings that there would be if the viewer took it.
+func (l *ladder) isWorthItsPrice(rung int, margin float64) bool {
+	need := l.need + margin + l.share(l.costs[rung]-l.costs[l.watched])
+	limit := l.limitAt(need, steerAt)
+	for i, lower := range l.rungs[:rung] {
+		saving := l.costs[rung] - l.costs[i]
+		bits := l.rungs[rung].Rendition.Bitrate() - lower.Rendition.Bitrate()
+		lastResort := l.watched <= 1 && need > l.ration.most-keptForLite/2
+		switch {
+		case saving <= 0:
+		case lower.Standby && lastResort:
+			return false
+		case !lower.Standby && limit < 1 && float64(saving) > limit*l.bitPrice()*float64(bits):
+			return false
 		}
 	}
-	return cheapest
+	return true
 }

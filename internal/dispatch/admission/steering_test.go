@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/media"
@@ -83,4 +84,31 @@ func TestACrowdThatSharesARungIsNotSplit(t *testing.T) {
 	p.together = true
 	p.Watch(began.Add(time.Minute), Stream{Key: media.Key{Title: "dear"}, Price: 8 * time.Second})
 	assert.Zero(t, p.play(5))
+}
+
+// steerOne gives the cap of a viewer of 1080p at real prices, once others have long kept a share of the slots booked.
+func steerOne(t *testing.T, booked float64, own Stream) wire.Cap {
+	prices, err := media.ParsePriceList("360p=1.5,480p=1.7,720p=2,1080p=2.6,lite=0.8")
+	require.NoError(t, err)
+	c, plan := withSlots(1000), media.StandInPlan(time.Hour, media.StandIn{Prices: prices})
+	c.Load.Saturated = true
+	c.noteDearness(&Arrival{Prices: prices.Video})
+	c.Watch(began, Stream{Key: media.Key{Title: "others"}, Price: c.slotTime(booked), Buffer: AmpleBuffer})
+	own.Key, own.Viewer, own.Plan, own.Price = media.Key{Title: "t", Rendition: media.R1080}, 1, &plan, prices.Video[media.R1080]
+	c.Watch(began, own)
+	for range 5 * lastingMemory {
+		c.Review(began)
+	}
+	return c.Steer(began, wire.Cap{Viewer: 1})
+}
+
+func TestTheStepsThatSaveMostAreTakenFirst(t *testing.T) {
+	assert.False(t, steerOne(t, 0.92, Stream{}).Capped, "every rung must decode the source")
+	assert.Equal(t, media.R720, steerOne(t, 0.92, Stream{Stock: &media.RungSet{media.R720: true}}).Top, "720p is saved")
+	assert.False(t, steerOne(t, 0.6, Stream{Stock: &media.RungSet{media.R720: true}}).Capped, "there is room")
+	assert.Equal(t, wire.Cap{Viewer: 1, Capped: true, Top: media.R360}, steerOne(t, 1.5, Stream{}), "lite comes only after that")
+}
+
+func TestAViewerKeepsASavedRungOfWhichSomeSegmentsAreLost(t *testing.T) {
+	assert.False(t, steerOne(t, 1.5, Stream{Lost: true}).Capped)
 }

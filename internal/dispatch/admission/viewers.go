@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/fading"
@@ -28,6 +29,8 @@ type viewer struct {
 	move     *move  // the last that it was told to make
 	told     wire.Cap
 	uncapped time.Duration // its price before it was steered down
+	lostAt   time.Time     // when it last met a lost segment
+	polls    bool          // it has asked to be steered
 }
 
 // viewer finds or adds a viewer, and remembers it for a while longer.
@@ -89,6 +92,12 @@ func (c *Controller) move(now time.Time, next *Stream) {
 		c.steering.settle(v.move)
 	}
 	next.spared = max(0, v.uncapped-next.Price)
+	next.Stock = cmp.Or(next.Stock, v.stream.Stock)
+	if next.Lost {
+		v.lostAt = now
+	}
+	overCap := v.told.Capped && next.Key.Rendition.Height() > v.told.Top.Height()
+	next.steerable = v.polls && !overCap
 	v.stream = *next
 }
 

@@ -35,6 +35,8 @@ type Ask struct {
 	Buffer time.Duration
 	// Eager says that the viewer fetches faster than it plays.
 	Eager bool
+	// Stock, if it was read, is the rungs that are saved ahead of the viewer.
+	Stock *media.RungSet
 
 	gone bool
 }

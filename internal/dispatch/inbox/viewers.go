@@ -42,9 +42,7 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 	}
 	ask := r.Ask
 	ask.Start, ask.Due = estimate.Start, estimate.Buffer
-	view := in.pulse.Load().View
-	slotsAreShort := view != nil && view.Ration != nil
-	mayUseIdleSlots := estimate.Eager && ask.Ahead != 0 && !slotsAreShort
+	mayUseIdleSlots := estimate.Eager && ask.Ahead != 0 && !in.slotsAreShort()
 	if ask.CallsForWork() || mayUseIdleSlots {
 		a := newAsk(now, from, ask)
 		a.WatchesLog, a.Waited = r.WatchesLog, r.Waited
@@ -55,6 +53,7 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 		}
 		in.readFacts(now, a)
 		if a.Plan != nil {
+			a.Stock = in.readStock(a.Plan, a.Key)
 			asks = append(asks, a)
 		}
 	}
@@ -71,7 +70,8 @@ func (in *Inbox) readNearing(now time.Time, from member.ID, r *wire.Request, ask
 	if facts.Plan == nil {
 		return asks
 	}
-	return append(asks, &Ask{Ask: wire.Ask{Key: unsaved, Start: r.Ask.Start}, Facts: facts, From: from, At: now, In: r.In, Sure: true, Viewer: r.Viewer})
+	stock := in.readStock(facts.Plan, r.Ask.Key)
+	return append(asks, &Ask{Ask: wire.Ask{Key: unsaved, Start: r.Ask.Start}, Facts: facts, From: from, At: now, In: r.In, Sure: true, Viewer: r.Viewer, Stock: stock})
 }
 
 // Poll is a player that asks to be steered. Its Cap is the one that it has.

@@ -57,8 +57,13 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 		q.rank(now, j)
 	case a.Again && known && !first:
 		j.request.until = now.Add(waitedFor)
-		if now.Sub(j.requested) >= longestWait && a.Start != wire.Probes {
-			j.request.due = minTime(j.request.due, j.requested.Add(longestWait+slack))
+		due, pressing := q.dueAfter(now.Sub(j.requested))
+		if j.request.newcomer && a.Viewer == 0 { // it may be a crawler's, and its origin refuses it in time
+			pressing = now.Sub(j.requested) >= longestWait
+			due = longestWait + slack
+		}
+		if pressing && a.Start != wire.Probes {
+			j.request.due = minTime(j.request.due, j.requested.Add(due))
 		}
 		q.rank(now, j)
 		q.watchOn(now, a, j)
@@ -141,7 +146,8 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 		}
 		ahead.haste = none
 	}
-	if a.Ahead&1 != 0 || a.Need == wire.Rebuild {
+	needsNext := a.Ahead&1 != 0 || a.Need == wire.Rebuild
+	if needsNext && kind == media.Video { // audio is booked with its video
 		stream := q.streamOf(a, a.Key.At(a.Key.Index+1))
 		if !playsOn {
 			stream.Price, stream.Least = 0, 0
@@ -170,15 +176,16 @@ func (q *Queue) idleSlots() int {
 
 // streamOf describes to admission an ask's viewer, on its way to an unsaved segment.
 func (q *Queue) streamOf(a *inbox.Ask, unsaved media.Key) admission.Stream {
-	s := admission.Stream{Key: unsaved, In: a.In, Viewer: a.Viewer, Price: q.segmentPrice(a.Key, a.Facts)}
-	s.Least, s.Buffer = s.Price, a.Buffer
-	if a.Viewer == 0 { // such viewers are not ranked by their buffers, so some run dry well before the rest
+	s := admission.Stream{Key: unsaved, In: a.In, Viewer: a.Viewer, Price: q.segmentPrice(a.Key, a.Facts), Stock: a.Stock}
+	s.Least, s.Buffer, s.Lost = s.Price, a.Buffer, a.Need == wire.Rebuild
+	if a.Viewer == 0 { // such viewers are hardly ranked by their buffers, so some run dry well before the rest
 		s.Buffer /= 2
 	}
 	// A viewer who finds its segment made, and is in no hurry, holds all that it wants.
 	content := a.Need == wire.Nothing && !a.Eager
-	// Many who start never play on, so their empty buffers say nothing yet.
-	if content || a.Start != wire.Continues {
+	// Many who start never play on, so admission counts their empty buffers only while they wait.
+	s.Starts = a.Start != wire.Continues
+	if content || s.Starts {
 		s.Buffer = admission.AmpleBuffer
 	}
 	if own := a.Plan.Track(a.Key.Rendition); own.Rendition.Kind() == media.Video && own.Price > 0 {
@@ -192,7 +199,8 @@ func (q *Queue) streamOf(a *inbox.Ask, unsaved media.Key) admission.Stream {
 func (q *Queue) watchOn(now time.Time, a *inbox.Ask, j *job) {
 	next := j.key.At(j.key.Index + 1)
 	watches := a.Viewer != 0 || j.want.believed(now)
-	if watches && j.want.by.IsZero() && q.jobs[next] != nil {
+	needsNext := a.Ahead&1 != 0 || a.Need == wire.Rebuild
+	if watches && needsNext && j.want.by.IsZero() && j.key.Rendition.Kind() == media.Video {
 		q.admission.Watch(now, q.streamOf(a, next))
 	}
 }

@@ -27,9 +27,10 @@ func (q *Queue) awaitRun(now time.Time, a *inbox.Ask) *run {
 		return nil
 	}
 	r.awaited = r.next.Index == a.Key.Index+1
-	if a.Waited >= longestWait { // it becomes due, and is leased again in case that was lost
+	due, pressing := q.dueAfter(a.Waited)
+	if pressing { // it becomes due, and is leased again in case that was lost
 		r.ends = now.Add(wire.ExtendedFor)
-		again := wire.Extension{Span: wire.Span{First: a.Key, Count: 1}, Due: longestWait + slack - a.Waited, Width: max(1, r.terms.width), Origin: a.From}
+		again := wire.Extension{Span: wire.Span{First: a.Key, Count: 1}, Due: due - a.Waited, Width: max(1, r.terms.width), Origin: a.From}
 		o := q.orders(r.worker)
 		o.Extensions = append(o.Extensions, again)
 	}

@@ -18,22 +18,9 @@ const (
 	allowedBurst              = time.Second
 	// A request that continues is due after slack, unless its viewer's buffer is known.
 	slack = 2 * time.Second
-	// longestWait is when a request becomes due whatever its viewer seems to hold. hls.js gives up after 10 s.
-	longestWait = 4 * time.Second
 	// briefAbsence is how long a silent node's slots still count against refusing a viewer.
 	briefAbsence = 4 * time.Second
-	// namelessDoubt is how much of a buffer is not counted on if it was worked out without a ticket. Such requests
-	// are matched only by their positions, so this exceeds what an ordinary player holds.
-	namelessDoubt = 40 * time.Second
 )
-
-// sureBuffer is how long an ask's viewer can be counted on to play without the segment.
-func sureBuffer(a *inbox.Ask) time.Duration {
-	if a.Viewer == 0 {
-		return max(0, a.Buffer-namelessDoubt)
-	}
-	return a.Buffer
-}
 
 // earner is those who earn starts together: a title's viewers who have tickets, or those who have none.
 // So a crawler spends nothing that the former have earned, and a new coordinator need not know each of them.
@@ -58,12 +45,17 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 		}
 		return w, true
 	}
-	continues, patience := a.Start == wire.Continues, min(a.Due, slack)
+	continues, patience := a.Start == wire.Continues, q.patience(a)
 	if a.Start == wire.Unsure {
 		// It may be a seek that landed on a stream, so the guess is made only while it is harmless.
 		inRung, awaited := q.admission.Awaits(a.Key)
-		if continues = awaited && q.admission.Wait() < slack; inRung {
-			patience = slack
+		harmlessWait := slack
+		if a.Need == wire.Segment && !a.Follows { // its origin will refuse it if it is held up
+			harmlessWait = wire.SlightHoldUp
+		}
+		continues = awaited && q.admission.Wait() < harmlessWait
+		if inRung {
+			patience = max(patience, slack)
 		}
 	}
 	came, admitted := q.firstRequest(now, a, continues)
@@ -72,7 +64,10 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	}
 	if continues && !admitted {
 		q.earned.Put(now, earnerOf(a), struct{}{})
-		w.due = w.due.Add(max(patience, sureBuffer(a)))
+		w.due = w.due.Add(patience)
+		if a.Plan.Track(a.Key.Rendition).Copied { // it takes no time, and a player that waits for it steps down to an encode
+			w.due = now.Add(-soon)
+		}
 		// A viewer who has paused seems to hold nothing, but does not hurry.
 		nearlyDry := a.Start == wire.Continues && a.Due < slack
 		hurries := a.Viewer == 0 || a.Eager
@@ -197,7 +192,7 @@ func (q *Queue) steer(now time.Time, p inbox.Poll) {
 // reviewAdmission tells admission how the slots stand, and has it judge afresh what new viewers may have.
 func (q *Queue) reviewAdmission(now time.Time) {
 	load := &q.admission.Load
-	load.Saturated = q.idleSlots() <= q.slots/10
+	load.Saturated = q.idleSlots() < -q.slots/4
 	load.LargestHost, load.WidestNode, load.Absent = 0, 0, 0
 	if unheard := len(q.hosts) - len(q.workers); unheard > 0 && now.Sub(q.born) < briefAbsence {
 		load.Absent = load.Slots * float64(unheard) / float64(len(q.workers))

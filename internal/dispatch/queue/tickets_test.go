@@ -94,3 +94,15 @@ func TestBookingsSurviveAChangeOfCoordinator(t *testing.T) {
 	r.pass(media.SegmentLength)
 	require.Equal(t, wire.Admitted, r.verdictOn(wire.Arrival{Title: "t2"}).Refusal, "once none of those viewers has shown up")
 }
+
+func TestAViewerWithQualityToLoseGoesFirstUnlessSlotsAreTight(t *testing.T) {
+	for booked, first := range map[float64]media.TitleID{0: "t1", 2: "t2"} {
+		r := newRig(t, 1, 1)
+		r.demand(1, &wire.Demand{Booked: booked})
+		r.pass(200 * time.Millisecond)
+		high, low := playsOn(1, 50, 28*time.Second), playsOn(2, 50, 20*time.Second)
+		low.Ask.Key.Rendition = media.R360
+		r.request(low, high)
+		require.Equal(t, first, r.finishAll()[0].Title)
+	}
+}

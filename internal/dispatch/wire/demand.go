@@ -93,7 +93,7 @@ type Arrival struct {
 	Viewer ViewerID `cbor:"8,keyasint,omitempty"`
 	// Had is the tiers of the ticket with which the viewer returns, as after a reload.
 	Had int `cbor:"9,keyasint,omitempty"`
-	// LiteShare is the price of the title's lite rung over that of its lowest tier, or 0 if it has none.
+	// LiteShare is the price of the title's lite rung, as far as it is unsaved, over that of its lowest tier, or 0 if it has none.
 	LiteShare float64 `cbor:"19,keyasint,omitempty"`
 	// HasSource says that the title has its source on standby, which any short ladder includes.
 	HasSource bool `cbor:"20,keyasint,omitempty"`

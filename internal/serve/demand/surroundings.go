@@ -50,6 +50,11 @@ func ArrivalAt(l Ledger, title *media.Title, habits *audience.Habits) wire.Arriv
 	a.HasSource = source != nil && source.Standby
 	if lite := title.Plan.Track(media.RLite); lite != nil {
 		a.LiteShare = float64(lite.Price) / float64(title.Plan.Track(title.Plan.RungFor(0)).Price)
+		saved, _ := l.Saved(title.Key(media.RLite, 0), title.Plan.Segments()) // unreadable is not saved
+		if slices.Contains(saved, true) {
+			const least = 0.01 // 0 would say that there is no such rung
+			a.LiteShare *= max(least, habits.Unsaved(saved))
+		}
 	}
 	for tier := range a.Unsaved {
 		saved, err := l.Saved(title.Key(title.Plan.RungFor(tier), 0), title.Plan.Segments())
