@@ -54,6 +54,11 @@ func eveningKill(o *setup) {
 	o.add(episode{"the coordinator killed", faultAt + 25*time.Second, killCoordinator, []goal{noRefusal, noStartLate, quickStarts, loopBusyAtMost(50)}})
 }
 
+func eveningAndLoss(o *setup) {
+	evening(o)
+	o.add(episode{"half of the nodes lost", 3 * time.Minute, loseHalf, append([]goal{stallsUnder(0.1), survivorsAreBusy}, overloadGoals...)})
+}
+
 // mishaps are what a cluster at 80% load should take without a refusal.
 func mishaps(o *setup) {
 	unfolded(o)

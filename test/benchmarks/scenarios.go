@@ -42,8 +42,8 @@ var scenarios = []scenario{
 			evening(o)
 			o.Premiere.Viewers = 3000
 		}, premiereGoals...), premiereAndPause},
-	{"evening-kill-half", "fleet", "That evening, with all but a bare majority of the nodes killed at its peak",
-		with(evening, survivorsCarry, quickStarts), playing(killHalf)},
+	{"evening-kill-half", "fleet", "That evening, and then three minutes with all but a bare majority of the nodes killed",
+		with(eveningAndLoss, eveningGoals...), playing(eachEpisode)},
 	{"evening-workers", "fleet", "An evening on 5 members and 200 workers. The coordinator is killed, and then half of the workers",
 		with(eveningOfWorkers, noRefusal, stallsUnder(0.1)), playing(eachEpisode)},
 	{"workers-join", "fleet", "How long 1,000 workers that start at once take to get work, and then what they cost while idle",
