@@ -18,7 +18,9 @@ Only the last was built. A request copies its entry into a bounded queue, and on
 |---|---|
 | all the work for one entry, down to the file (`BenchmarkLog`) | 2.2 µs |
 | a search for two names (`BenchmarkSearch`) | 780 MB/s, so a third of a second for a full log |
-ENDTOEND
+| the log's share of a node's CPU profile, serving one warm segment of 400 kB | 1.6%, of which 0.75% is on the request's goroutine |
+
+Timing whole runs with and without the log showed only a busy machine's noise: 183, 220 and 275 µs a request with it, and 226, 211 and 213 without.
 
 A hand-written encoder would save perhaps 1.5 µs. We kept `encoding/json`, so that one struct defines the line, the API's answer
 and its schema. A search looks for `"viewer":"ID"` in the raw line, which no client's text can imitate, since its quotes are escaped.
