@@ -28,6 +28,7 @@ and its schema. A search looks for `"viewer":"ID"` in the raw line, which no cli
 ## What the first stories got wrong
 - A segment's stages can add up to more than the viewer's wait, since its encode may have begun earlier. The wait is now counted backward from the reply.
 - On a full cluster a viewer waited 1.1 s at `master.m3u8`, and the story said nothing, since it looked only at segments.
+- With no word of a player's buffer, any wait of over 4 s counted as late. Under load that listed a viewer who had 19 s left to play. A story now works out when each segment is due.
 - After an outage, a start of 8.6 s was put down to the time "before the encode was queued". It had gone in two refused attempts.
 - A viewer who is refused for an expired signature has a ticket that was never checked. The log takes the id from it all the same, since that refusal is the one that somebody will ask about.
 

@@ -32,7 +32,9 @@ const (
 // A request that a player makes ahead of time may take long and trouble nobody, and is passed over.
 func Explain(requests []accesslog.Entry) []api.Finding {
 	findings := refusals(requests)
+	playing := playbacks{}
 	for i, r := range requests {
+		overdue := playing.overdue(r)
 		earlier := requests[max(0, i-lookBack):i]
 		if r.Starved && !r.Begins {
 			findings = append(findings, stall(r, earlier))
@@ -46,6 +48,8 @@ func Explain(requests []accesslog.Entry) []api.Finding {
 			findings = append(findings, opening(r))
 		case r.Late:
 			findings = append(findings, slow(r))
+		case r.Buffer == 0 && overdue >= noticeable:
+			findings = append(findings, probablyLate(r, overdue))
 		}
 	}
 	slices.SortStableFunc(findings, func(a, b api.Finding) int { return a.Time.Compare(b.Time) })
@@ -85,13 +89,19 @@ func opening(r accesslog.Entry) api.Finding {
 }
 
 func slow(r accesslog.Entry) api.Finding {
-	against := "longer than a segment plays"
+	text := fmt.Sprintf("%s took %s", fileOf(r), span(r.Took()))
 	if r.Buffer > 0 {
-		against = "and the player had " + span(r.Buffer.Duration()) + " left"
+		text += ", and the player had " + span(r.Buffer.Duration()) + " left"
 	}
 	cause, words := whereTheTimeWent(r, r.Took())
-	text := fmt.Sprintf("%s took %s, %s: %s.", fileOf(r), span(r.Took()), against, words)
+	text += ": " + words + "."
 	return api.Finding{Time: r.Time, Kind: api.FoundSlow, Seconds: r.Took().Seconds(), Cause: cause, Text: text}
+}
+
+func probablyLate(r accesslog.Entry, overdue time.Duration) api.Finding {
+	found := slow(r)
+	found.Text += " Unless the viewer had paused, it came about " + span(overdue) + " too late."
+	return found
 }
 
 // stall blames the slowest of the requests that ended just before the player's report.

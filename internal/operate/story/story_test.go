@@ -31,6 +31,19 @@ func TestExplain(t *testing.T) {
 		"a wait that the buffer covers is no finding": {
 			requests: []entry{at(0, "720p/5.m4s", entry{Start: "cold", Buffer: 20000, Wait: 6000, Queue: 5000, Encode: 1000})},
 		},
+		"without a stated buffer, a wait counts by when its segment would play": {
+			[]entry{
+				at(0, "720p/10.m4s", entry{Start: "warm", Begins: true}),
+				at(1, "720p/15.m4s", entry{Start: "cold", Wait: 15000, Queue: 14000, Encode: 1000}),
+				at(16, "720p/16.m4s", entry{Start: "cold", Wait: 11000, Queue: 10000, Encode: 1000}),
+				at(27, "720p/17.m4s", entry{Start: "cold", Wait: 3000, Queue: 2000, Encode: 1000}),
+				at(500, "720p/18.m4s", entry{Start: "warm", Wait: 2}),
+			},
+			[]string{
+				"node: A warm start at 720p/10.m4s took 0 ms: it was answered at once.",
+				"queue: 720p/16.m4s took 11.0 s: 10.0 s waiting for a free slot. Unless the viewer had paused, it came about 3.0 s too late.",
+			},
+		},
 		"a wait for admission": {
 			[]entry{at(0, "master.m3u8", entry{Wait: 1100})},
 			[]string{"admission: The viewer waited 1.1 s to be admitted at master.m3u8."},

@@ -1,13 +1,11 @@
 package origin
 
 import (
-	"cmp"
 	"net/http"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/serve/accesslog"
 	"github.com/wick-cluster/wick/internal/serve/hls"
 	"github.com/wick-cluster/wick/internal/serve/offer"
@@ -48,7 +46,7 @@ func (x *exchange) logRequest() {
 	}
 	e, reply, took := &x.logged, x.w.Header(), time.Since(x.arrived)
 	e.Time, e.Send = x.arrived, accesslog.MillisOf(took-e.Wait.Duration())
-	e.Late = took > x.timeAllowed()
+	e.Late = x.isLate(took)
 	e.Method, e.Path = accesslog.Clip(x.r.Method), accesslog.Clip(x.unsignedPath())
 	e.Viewer, e.Session = x.viewerName(), accesslog.Clip(readSession(x.r))
 	if address := x.cfg.Limits.viewer(x.r); address.IsValid() {
@@ -64,13 +62,15 @@ func (x *exchange) logRequest() {
 	x.cfg.AccessLog.Add(e)
 }
 
-// timeAllowed is how long the request can take before its viewer is let down. A player that
-// does not state its buffer is taken to have one segment.
-func (x *exchange) timeAllowed() time.Duration {
-	if x.logged.Begins {
-		return promised[x.logged.Start == temperature(true)]
+// isLate reports whether a request is known to have let its viewer down. A player that does not
+// state its buffer may have asked for a segment minutes ahead.
+func (x *exchange) isLate(took time.Duration) bool {
+	e := &x.logged
+	isSegment := e.Start != ""
+	if e.Begins || !isSegment {
+		return took > promised[e.Start == temperature(true)]
 	}
-	return cmp.Or(x.logged.Buffer.Duration(), media.SegmentLength)
+	return e.Buffer > 0 && took > e.Buffer.Duration()
 }
 
 // unsignedPath is empty for a path that wick can't read, since a signature might be anywhere in that.
