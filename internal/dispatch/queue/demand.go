@@ -15,7 +15,7 @@ import (
 // ask takes what an origin has said of a segment.
 func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	q.checkGuess(now, a)
-	q.abandonOtherRung(a)
+	q.followSwitch(now, a)
 	switch {
 	case a.Unread:
 		if !q.stepRun(now, *a) {

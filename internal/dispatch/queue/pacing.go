@@ -95,20 +95,3 @@ func (q *Queue) mayRepeat(r *run) bool {
 	inTrouble := len(q.troubles) > 0 && q.troubles[fileOf(r.plan, r.next)] != nil
 	return !inTrouble && r.worker.usable && q.extends(r.worker) && q.room(r.worker, media.Playback) > 0
 }
-
-// abandonOtherRung takes back the segment that is being made for a viewer in a rung that it has just left.
-// When all are steered down at once, those would take every slot for seconds.
-func (q *Queue) abandonOtherRung(a *inbox.Ask) {
-	isRequest := a.Plan != nil && a.In == 0
-	if !q.large() || !isRequest || a.Viewer == 0 || q.runs.reaching(a.Key.At(a.Key.Index+1)) != nil {
-		return
-	}
-	for key := range a.Plan.InEachRung(a.Key) {
-		r := q.extendedTo(key)
-		if key != a.Key && r != nil && r.viewer == a.Viewer && !r.awaited && q.jobs[key] == nil {
-			o := q.orders(r.worker)
-			o.Releases = append(o.Releases, wire.Release{Key: key, Serial: q.serial})
-			q.runs.end(r)
-		}
-	}
-}
