@@ -38,6 +38,8 @@ type Config struct {
 	NoPrewarm bool
 	Idle      time.Duration   // for which prewarm had every slot before the evening
 	Prices    media.PriceList // of every title
+	// Threading is how much more a segment costs if its parts begin together. Real video does by about 0.15.
+	Threading float64
 	// Sparse is how far segments fall short of the bitrates that playlists declare. Real video does by about 0.15.
 	Sparse  float64
 	Standby []media.Track // rungs that every title has beside its ladder

@@ -117,7 +117,8 @@ func (n *node) Encode(e *gate.Effects) {
 		delete(n.tasks, id)
 	}
 	for _, p := range e.Paces {
-		n.pace(p)
+		beside := func(other gate.Pace) bool { return other.Key == p.Key && other.Part != p.Part && other.Width > 0 }
+		n.pace(p, slices.ContainsFunc(e.Paces, beside))
 	}
 }
 
@@ -138,7 +139,7 @@ func (n *node) Save(s gate.Save) {
 
 func (n *node) AddHealth(*wire.Report) {} // a node is well or dead
 
-func (n *node) pace(p gate.Pace) {
+func (n *node) pace(p gate.Pace, besideOtherPart bool) {
 	t, part := n.tasks[p.Task], encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part}
 	if t == nil {
 		t = &task{cost: model.Cost(part)}
@@ -146,6 +147,9 @@ func (n *node) pace(p gate.Pace) {
 	}
 	if !t.begun && p.Width > 0 {
 		t.begun, t.cost.Price = true, n.decoders.Make(n.Time(), part, t.cost)
+		if besideOtherPart {
+			t.cost.Price += time.Duration(n.Threading * float64(t.cost.Price))
+		}
 	}
 	if t.width > 0 {
 		t.cost.Price -= time.Duration(float64(n.Now-t.since) * t.cost.Speed(t.width))

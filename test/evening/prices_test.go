@@ -14,10 +14,11 @@ import (
 
 // realVideo is an empty cluster of 96 slots whose titles cost what 1080p masters do, and whose viewers share nothing.
 func realVideo(t *testing.T, viewers float64, players bench.Players) evening.Config {
-	prices, err := media.ParsePriceList("360p=1.45,480p=1.6,720p=1.95,1080p=2.6,audio=0.1,lite=0.85,lead-in=1.2,scatter=0.3")
+	prices, err := media.ParsePriceList("360p=1.3,480p=1.45,720p=1.75,1080p=2.35,audio=0.03,lite=0.85,lead-in=1.2,scatter=0.3")
 	require.NoError(t, err)
 	c := small()
 	c.Slots, c.NoPrewarm, c.Prices, c.Sparse = 96, true, prices, 0.15
+	c.Threading = 0.15
 	c.Viewers, c.Players, c.Zipf = viewers, players, 0
 	c.Deep, c.Steered, c.Nameless, c.MidSegment = 0.25, 1, 0.1, true
 	c.Rise, c.Ramp, c.Duration = 0, 2*time.Minute, 3*time.Minute
@@ -36,13 +37,13 @@ func atTheFloors(t *testing.T, c evening.Config) evening.Minute {
 }
 
 func TestBuffersGiveWayBeforeQualityThatSavesLittle(t *testing.T) {
-	window := atTheFloors(t, realVideo(t, 155, bench.Fixed))
-	assert.Greater(t, window.Played/window.Slots, 1.65)
+	window := atTheFloors(t, realVideo(t, 170, bench.Fixed))
+	assert.Greater(t, window.Played/window.Slots, 1.8)
 }
 
 func TestPlayersThatAdaptKeepTheirRungsOnABusyCluster(t *testing.T) {
-	window := atTheFloors(t, realVideo(t, 138, bench.Mixed))
-	assert.Greater(t, window.Played/window.Slots, 1.5)
+	window := atTheFloors(t, realVideo(t, 152, bench.Mixed))
+	assert.Greater(t, window.Played/window.Slots, 1.65)
 }
 
 func TestPlayersThatTakeTheSourceStayOnItWhileEncodesQueue(t *testing.T) {

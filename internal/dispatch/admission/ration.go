@@ -86,6 +86,9 @@ func (c *Controller) Review(now time.Time) {
 	r.short = c.ladderLimit(r.need) < 1
 }
 
+// Queueing reports whether viewers' work has mostly had to wait for slots in the last seconds.
+func (c *Controller) Queueing() bool { return c.ration.lastingSaturation > queueSaturation }
+
 // Tightness is 0 while there are slots to fill every buffer, and 1 once they suffice only for real time.
 func (c *Controller) Tightness() float64 { return ramp(c.ration.need, busyShare, 1) }
 

@@ -123,7 +123,7 @@ func (q *Queue) record(now time.Time, key media.Key, f inbox.Facts) *ledger.Reco
 // price on one that it did not admit until it does. The work is a guess, too, until it has been served.
 func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 	ahead := want{priority: media.Lookahead, origin: w.origin, due: w.due, until: now.Add(soon), haste: w.haste}
-	ahead.viewer = a.Viewer
+	ahead.viewer, ahead.buffered = a.Viewer, w.buffered
 	depth, kind := q.policy.Lookahead, a.Key.Rendition.Kind()
 	if !playsOn && a.Need != wire.Nothing {
 		ahead.due = now.Add(guess)

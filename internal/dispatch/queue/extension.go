@@ -130,7 +130,9 @@ func (q *Queue) extensionWorker(now time.Time, j *job, r run, before *job) *work
 func (q *Queue) sendExtension(now time.Time, r *run, w want, hasPlan bool) {
 	key := r.next.At(r.next.Index - 1)
 	e := wire.Extension{Span: wire.Span{First: key, Count: 1}, Due: w.due.Sub(now), Width: r.terms.width, Origin: w.origin}
-	e.OneSlot = r.terms.oneSlot && !r.awaited && w.unhurried(now)
+	isAhead := !r.awaited && w.unhurried(now)
+	hasTime := isAhead || q.waitsAnyway(&w)
+	e.OneSlot = r.terms.oneSlot && hasTime
 	if !hasPlan {
 		e.Plan = r.plan
 	}

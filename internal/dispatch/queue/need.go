@@ -30,6 +30,7 @@ type want struct {
 	viewer   wire.ViewerID // of lookahead, if it has a ticket
 	by       time.Time     // if set, its viewer has nothing to watch, and must have it by then
 	haste    haste
+	buffered bool // its viewer holds enough to wait for a slower encode
 	spread   bool // it is made beside the segment before, on slots that would be idle
 	newcomer bool // its viewer can't be one who is watching
 }

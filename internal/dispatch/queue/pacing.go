@@ -44,7 +44,7 @@ func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
 	}
 	w, _ := q.classify(now, a)
 	if a.Waited < longestWait && a.Cost.Memory > 0 { // or else an extension may have failed already
-		q.extend(now, inbox.Segment{Key: a.Key, Facts: a.Facts}, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due})
+		q.extend(now, inbox.Segment{Key: a.Key, Facts: a.Facts}, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due, buffered: w.buffered})
 	}
 	if q.awaitRun(now, a) == nil {
 		return false
@@ -80,7 +80,7 @@ func (q *Queue) stepRun(now time.Time, a inbox.Ask) bool {
 		return false
 	}
 	q.runs.advance(r)
-	q.sendExtension(now, r, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due.Add(media.SegmentLength)}, true)
+	q.sendExtension(now, r, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due.Add(media.SegmentLength), buffered: w.buffered}, true)
 	q.admission.Watch(now, q.streamOf(&a, next))
 	return true
 }

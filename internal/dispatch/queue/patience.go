@@ -18,6 +18,8 @@ import (
 const (
 	// deepBuffer is more than an ordinary player holds. A viewer who has that waits behind all who have less.
 	deepBuffer = 36 * time.Second
+	// oneSlotBuffer is the least with which a viewer can wait for an encode on one slot.
+	oneSlotBuffer = 6 * time.Second
 	// Requests without a ticket are matched only by their positions, so just this share of an ordinary buffer is counted on.
 	namelessTrust = 0.25
 	// A request that has waited this long becomes pressing, whatever its viewer holds. Apple's player is reported to give

@@ -100,10 +100,16 @@ func (q *Queue) planToSend(l *lease) *media.Plan {
 
 // fitsOneSlot reports whether a new lease has the time to run on one thread, which saves the cost of passing pictures
 // between cores. The segment should still be saved before it is asked for, or a player would think its line slow.
+// That is moot once requests queue.
 func (q *Queue) fitsOneSlot(now time.Time, l *lease) bool {
 	j := l.job
-	return l.width <= 1 && j.want.unhurried(now) && q.runs.at(j.key).ahead && q.isQuickOnOneSlot(j, l.worker)
+	isAhead := j.want.unhurried(now) && q.runs.at(j.key).ahead
+	hasTime := isAhead || q.waitsAnyway(&j.want)
+	return hasTime && j.cost.Memory > 0 && l.width <= 1 && q.isQuickOnOneSlot(j, l.worker)
 }
+
+// waitsAnyway reports whether a viewer can afford a slower encode, and would gain as much from a shorter queue.
+func (q *Queue) waitsAnyway(w *want) bool { return w.buffered && q.admission.Queueing() }
 
 func (w *want) unhurried(now time.Time) bool {
 	return w.priority == media.Lookahead && w.due.Sub(now) > media.SegmentLength

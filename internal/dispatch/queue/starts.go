@@ -65,6 +65,7 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	if continues && !admitted {
 		q.earned.Put(now, earnerOf(a), struct{}{})
 		w.due = w.due.Add(patience)
+		w.buffered = sureBuffer(a) >= oneSlotBuffer
 		if a.Plan.Track(a.Key.Rendition).Copied { // it takes no time, and a player that waits for it steps down to an encode
 			w.due = now.Add(-soon)
 		}
@@ -192,7 +193,8 @@ func (q *Queue) steer(now time.Time, p inbox.Poll) {
 // reviewAdmission tells admission how the slots stand, and has it judge afresh what new viewers may have.
 func (q *Queue) reviewAdmission(now time.Time) {
 	load := &q.admission.Load
-	load.Saturated = q.idleSlots() < -q.slots/4
+	asked := q.load[media.Start] + q.load[media.Playback] + q.queued[media.Start] + q.queued[media.Playback] + q.queued[media.Lookahead]
+	load.Saturated = asked > q.slots*5/4
 	load.LargestHost, load.WidestNode, load.Absent = 0, 0, 0
 	if unheard := len(q.hosts) - len(q.workers); unheard > 0 && now.Sub(q.born) < briefAbsence {
 		load.Absent = load.Slots * float64(unheard) / float64(len(q.workers))
