@@ -19,7 +19,7 @@ const (
 
 // viewerFlags are a node's flags on who may watch, and what a viewer may cost.
 type viewerFlags struct {
-	signed                       bool
+	signed, ticketlessLast       bool
 	origins, proxies             []string
 	coldPerTitle, coldPerAddress int
 	connections                  int
@@ -36,6 +36,7 @@ func (f *viewerFlags) add(to *pflag.FlagSet) {
 	to.StringVar(&f.keyFile, "tls-key", "", "PEM `FILE` with the key of --tls-cert")
 	to.IntVar(&f.coldPerTitle, "cold-per-title", origin.DefaultColdPerTitle, "encodes of one title that an address can wait for at once")
 	to.IntVar(&f.coldPerAddress, "cold-per-address", origin.DefaultColdPerAddress, "encodes in all that an address can wait for at once")
+	to.BoolVar(&f.ticketlessLast, "ticketless-last", false, "encode for requests without a viewer's ticket only when no viewer needs the slots")
 	to.IntVar(&f.connections, "max-connections", origin.DefaultMaxConnections, "HTTP connections to keep open at once")
 	to.IntVar(&f.cacheMiB, "cache", defaultCacheMiB, "`MiB` of recently used segments to keep in memory")
 	to.IntVar(&f.replyMiB, "reply-memory", origin.DefaultReplyBytes>>20, "`MiB` that segments on their way to viewers can take")
@@ -70,6 +71,7 @@ func (f *viewerFlags) configure(cfg *node.Config, public bool) error {
 	}
 	cfg.Connections, cfg.CacheBytes = f.connections, f.cacheMiB<<20
 	cfg.Limits = origin.Limits{ColdPerTitle: f.coldPerTitle, ColdPerAddress: f.coldPerAddress, ReplyBytes: int64(f.replyMiB) << 20}
+	cfg.Limits.TicketlessLast = f.ticketlessLast
 	for _, text := range f.origins {
 		site, ok := origin.ParseOrigin(text)
 		if !ok {

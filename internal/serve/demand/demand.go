@@ -43,7 +43,7 @@ type Hint struct {
 	Deadline    time.Duration
 	Buffer      time.Duration
 	HasDeadline bool
-	Probe       bool // it wants only the headers
+	Probe       bool // nobody is known to watch it, as with a HEAD
 	Skips       bool // it would go on without a segment that was refused
 }
 

@@ -17,6 +17,10 @@ type Limits struct {
 	ColdPerAddress int
 	// ReplyBytes is how much memory the segments that are being sent can take.
 	ReplyBytes int64
+	// TicketlessLast ranks requests without a ticket behind all viewers, so that a crawler takes nothing from them.
+	// It is off, since a real client that drops its ticket would stall on a busy cluster. Turn it on once
+	// all of yours carry theirs. See journal/tickets.md.
+	TicketlessLast bool
 	// TrustedProxies are believed when they name a viewer in X-Forwarded-For.
 	TrustedProxies []netip.Prefix
 }

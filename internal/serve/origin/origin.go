@@ -109,6 +109,7 @@ type Origin struct {
 	metrics    *metrics
 	starts     *startTimer
 	refusals   *refusalLog
+	unshared   *unsharedWatch
 	slowStarts *rate.Limiter
 
 	stillsInLine *quota[netip.Addr, hls.File]
@@ -129,6 +130,7 @@ func New(cfg Config) *Origin {
 		allowance:  newAllowance(cfg.Limits),
 		outbox:     newOutbox(cfg.Limits.outboxBytes(), newSpool(cfg.Spool, spoolFiles())),
 		metrics:    metrics,
+		unshared:   newUnsharedWatch(cfg),
 		starts:     &startTimer{metrics: metrics, hear: cfg.OnStart, late: cfg.OnSetback, failed: map[startKey][]*attempt{}},
 		slowStarts: rate.NewLimiter(1, slowStartBurst),
 		refusals:   &refusalLog{log: cfg.Log, reasons: map[string]logged{}},

@@ -47,7 +47,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 
 	d := delivery{exchange: x, key: key, hint: readHint(x.r)}
 	d.hint.Skips = fromFFmpeg(x.r) && !x.comesBack()
-	d.hint.Probe = x.r.Method == http.MethodHead
+	d.hint.Probe = x.r.Method == http.MethodHead || x.ranksLast()
 	attempt := x.starts.begin(x.cfg.Limits.viewer(x.r), key, time.Now())
 	content, release, err := d.obtain(ctx)
 	d.logSegment()
@@ -68,6 +68,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	if d.starts {
 		x.guessSecondSegment(key)
 	}
+	x.unshared.note(x.r, key, x.ticket.Viewer)
 	total := time.Since(x.arrived)
 	x.metrics.segments[d.warm].Observe(total.Seconds())
 	f, err := x.segmentFile(d.record.Digest, content)

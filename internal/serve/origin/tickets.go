@@ -27,6 +27,11 @@ func (x *exchange) checkTicket(text string) signedTicket {
 	return signedTicket{t, text}
 }
 
+// ranksLast reports whether a request waits behind all viewers for lack of a ticket.
+func (x *exchange) ranksLast() bool {
+	return x.cfg.Limits.TicketlessLast && x.ticket.Viewer == 0 && x.cfg.Ledger.TicketKey() != nil
+}
+
 // admit asks whether a new viewer may begin, and gives the tiers of its ladder. The viewer
 // also gets a ticket, unless the cluster has no key for those yet.
 func (x *exchange) admit() (tiers int, err error) {

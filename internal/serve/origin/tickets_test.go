@@ -9,6 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -176,4 +177,49 @@ func TestFFmpegsStartWhoseOwnEncodeIsSlowIsAnsweredInTimeAndNeverRefused(t *test
 		}
 		assert.Equal(t, bodyOf(segment(7)), w.get(at, "User-Agent", "Lavf/59").Body.Bytes())
 	})
+}
+
+func TestACDNThatKeysOnTheTicketIsNoticed(t *testing.T) {
+	for name, c := range map[string]struct {
+		via     func(viewer int) string
+		gap     time.Duration
+		noticed bool
+	}{
+		"one edge":     {func(int) string { return "1.1 edge" }, time.Minute, true},
+		"many edges":   {func(viewer int) string { return fmt.Sprint("1.1 edge", viewer) }, time.Minute, false},
+		"no proxy":     {func(int) string { return "" }, time.Minute, false},
+		"a crowd":      {func(int) string { return "1.1 edge" }, time.Second, false},
+		"rare viewers": {func(int) string { return "1.1 edge" }, time.Hour, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			w := newWorldWithTickets(t)
+			for viewer := range 6 {
+				require.Equal(t, http.StatusOK, w.get(w.firstEntry(t, w.firstEntry(t, filmsMaster)), "Via", c.via(viewer)).Code)
+				time.Sleep(c.gap)
+			}
+			assert.Equal(t, c.noticed, testutil.ToFloat64(w.unshared.count) > 0, name)
+		})
+	}
+}
+
+// hintRecorder notes whether each request ranks behind all viewers.
+type hintRecorder struct {
+	Demand
+	last *[]bool
+}
+
+func (h hintRecorder) Seen(r demand.Request) bool {
+	*h.last = append(*h.last, r.Hint.Probe)
+	return h.Demand.Seen(r)
+}
+
+func TestAnOperatorCanRankRequestsWithoutATicketLast(t *testing.T) {
+	var last []bool
+	w := newWorld(t, func(c *Config) { c.Limits.TicketlessLast, c.Demand = true, hintRecorder{c.Demand, &last} })
+	w.save(segment(0), 1)
+	w.get("/titles/film/720p/0.m4s") // the cluster gives no tickets yet
+	w.ticketKey = []byte("key")
+	w.get(w.firstEntry(t, w.firstEntry(t, filmsMaster)))
+	assert.Equal(t, http.StatusOK, w.get("/titles/film/720p/0.m4s").Code)
+	assert.Equal(t, []bool{false, false, true}, last)
 }
