@@ -80,3 +80,20 @@ func TestATenfoldFloodOfASmallClusterStallsNobody(t *testing.T) {
 	}
 	assert.Less(t, evening.Sum(minutes).Stalls(), 0.001)
 }
+
+func TestAFloodOfRealVideoOnNodesOfOneSlotHarmsNobodyWhoIsLetIn(t *testing.T) {
+	c := realVideo(t, 30, bench.Fixed)
+	c.Slots, c.Steered, c.Ramp, c.Duration = 3, 0, 30*time.Second, 90*time.Second
+	var minutes []evening.Minute
+	for c.Seed = 1; c.Seed <= 30; c.Seed++ {
+		more, err := evening.Run(c)
+		require.NoError(t, err)
+		minutes = append(minutes, more...)
+	}
+	all := evening.Sum(minutes)
+	assert.Less(t, all.Stalls(), 0.02)
+	known.Bug(t, func(t require.TestingT) {
+		assert.Zero(t, all.Late+all.Dropped, "first segments that were late or refused")
+		assert.Less(t, all.Stalls(), 0.001)
+	})
+}
