@@ -58,7 +58,7 @@ func (x *exchange) logRequest() {
 	if length := reply["Content-Length"]; len(length) > 0 {
 		e.Bytes, _ = strconv.Atoi(length[0]) // this node wrote it
 	}
-	e.Unsaved = len(reply["X-Wick-Saved"]) > 0
+	e.Unsaved = len(reply[savedHeader]) > 0
 	x.cfg.AccessLog.Add(e)
 }
 
