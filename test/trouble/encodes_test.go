@@ -97,7 +97,8 @@ func TestEncodesKeepWithinANodesMemory(t *testing.T) {
 	replies := rig.BeginAll(keys, c.Nodes...)
 	rig.Await(t, "an encode begins", func() bool { return encoder.Encodes() > imported })
 	time.Sleep(time.Second) // half of what each takes
-	assert.LessOrEqual(t, encoder.Encodes()-imported, len(c.Nodes))
+	// A node ends an encode to make room for an earlier start, so more than that may have begun.
+	assert.LessOrEqual(t, encoder.Lasting(500*time.Millisecond), len(c.Nodes))
 	encoder.Misbehave(videotest.Behave)
 	for _, reply := range replies {
 		(<-reply).Whole(t)

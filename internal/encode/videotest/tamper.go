@@ -5,8 +5,11 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -118,7 +121,7 @@ func (e Tampered) Scalar() string {
 // Misbehave has every encode from now on do something, in running processes too. They still pass their own test.
 func (e Tampered) Misbehave(code string) {
 	const testHeight = 196
-	Script(e.t, e.Path+".hook", fmt.Sprintf("(($1 == %d)) && exit\n: >\"$0.run$$\"\n%s", testHeight, code))
+	Script(e.t, e.Path+".hook", fmt.Sprintf("(($1 == %d)) && exit\nprintf $ENCODER >\"$0.run$$\"\n%s", testHeight, code))
 }
 
 // Upgrade has processes that start from now on load an x264 that makes other bytes. The script stays as it was.
@@ -127,8 +130,25 @@ func (e Tampered) Upgrade() {
 }
 
 // Encodes counts those that have begun so far.
-func (e Tampered) Encodes() int {
+func (e Tampered) Encodes() int { return len(e.runs()) }
+
+// Lasting counts the encodes that have begun so far, and whose processes are still there some time later.
+func (e Tampered) Lasting(d time.Duration) (count int) {
+	runs := e.runs()
+	time.Sleep(d)
+	for _, run := range runs {
+		text, err := os.ReadFile(run)
+		require.NoError(e.t, err)
+		pid, err := strconv.Atoi(string(text))
+		if err == nil && syscall.Kill(pid, 0) == nil {
+			count++
+		}
+	}
+	return count
+}
+
+func (e Tampered) runs() []string {
 	runs, err := filepath.Glob(e.Path + ".hook.run*")
 	require.NoError(e.t, err)
-	return len(runs)
+	return runs
 }
