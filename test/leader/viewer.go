@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	buffer   = 30 * time.Second
-	download = 100 * time.Millisecond // of a segment
+	buffer    = 30 * time.Second
+	download  = 100 * time.Millisecond // of a segment
+	leastSeek = 8                      // segments, either way; a shorter seek may land in the buffer
 	// A viewer plays for meanPlay on average. One in three then seeks, and the others make way for a new one.
 	meanPlay = 200 * time.Second
 	// The evening's viewers come over seatWithin, and a premiere's over arriveWithin.
@@ -84,7 +85,7 @@ func (v *viewer) arrive(ctx context.Context) {
 
 func (v *viewer) watch(ctx context.Context, began time.Time) {
 	for v.play(ctx, began); rand.N(3) == 0; v.play(ctx, time.Now()) {
-		v.next, v.dry = rand.N[uint32](segments), time.Time{}
+		v.next, v.dry = (v.next+leastSeek+rand.N[uint32](segments-2*leastSeek))%segments, time.Time{}
 	}
 }
 

@@ -53,7 +53,8 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 		if a.Need == wire.Segment && !a.Follows { // its origin will refuse it if it is held up
 			harmlessWait = wire.SlightHoldUp
 		}
-		continues = awaited && q.admission.Wait() < harmlessWait
+		gatesHaveBacklog := q.large() && q.admission.Load.Saturated // which Wait does not count
+		continues = awaited && q.admission.Wait() < harmlessWait && !gatesHaveBacklog
 		if inRung {
 			patience = max(patience, slack)
 		}
