@@ -42,3 +42,10 @@ A fixed limit on a sync or an apply would depose a leader whenever a shared disk
 Random faults on five machines cut two of them from two others, while the fifth saw all. The leader kept its majority, as Raft intends, and six nodes refused every cold request for as long as the cut lasted.
 
 The first cure was in consensus. A follower that heard a leaderless node told the leader, which had it ping everyone, and handed over if it reached more nodes. In simulated time, over 90 seeds of 3 to 50 nodes, that took 1.2 to 1.6 s, and it did nothing for a ring in which nobody reaches more. It was removed (commit `45c6820`) once the network itself [went round a dead link](transport.md), which serves every kind of message and needs no election.
+
+## A storm of elections
+With 64 members, 1,000 workers and about 45,000 viewers on real machines, one ousting was followed by 28 leaders in 50 s. Twenty-one stepped down by themselves, most within 1.5 s, because no majority answered. Each had just been hit by every worker's handshake and every origin's waits. The jury already backed off after a verdict in vain, but the leader's own rule did not.
+
+Now, once two leaders in a row have been ousted or gone unanswered within 4 s of taking office, a leader and its jury both wait 5 s, until 30 s have passed without such a failure. In simulation, with each new leader deaf for its first 3 s, the storm never ended before, and now ends with the third successor at the latest (`TestLeadersThatAreSwampedAsTheyTakeOfficeEndTheirStorm`).
+
+To begin after one short term would end it a second sooner. But a second fault that followed a first would then cost up to 5 s. As it is, that cost falls only on the 30 s after a storm. A leader that is really cut off in that time may also give its own viewers unsaved segments for some seconds after another was elected.

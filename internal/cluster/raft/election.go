@@ -33,6 +33,7 @@ type election struct {
 	jury    *jury // nil unless it is on one
 	seated  seating
 	ousting ousting
+	storm   storm
 }
 
 // campaign is one attempt to be elected: pre-votes first, and then votes.
@@ -85,6 +86,7 @@ func (r *replica) follow(leader member.ID) {
 		// The line is new with each term. Its first moments are busy enough without greetings.
 		r.greetAt = r.now.Add(time.Second + time.Duration(min(r.turn(), standbys))*2*heartbeat)
 	}
+	r.storm.noteLeader(r.now, r.state.Term)
 	r.empanel(leader)
 	r.setLeader(leader, r.state.Term)
 }
@@ -309,6 +311,7 @@ func (r *replica) onResign(m *message) {
 	if m.Term == r.state.Term && r.leading == nil && !r.deserted() {
 		r.loseLeader()
 		if r.expect(m.Node); m.Node == member.None {
+			r.storm.noteFailure(r.now, m.Term)
 			r.queueAfter(nobody, 0)
 		}
 	}

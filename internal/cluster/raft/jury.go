@@ -220,6 +220,9 @@ func (r *replica) judge() {
 	if wait>>r.ousting.inVain < late || r.now.Before(j.excusedUntil) || r.deserted() || j.abstains(wait) {
 		return
 	}
+	if r.storm.rages(r.now) && wait < bareIsolation {
+		return
+	}
 	size, prompt, complaining, since := len(j.jurors)+1, 1, 1, r.now
 	// Jurors who share a host share a link, whose trouble looks just like the leader's.
 	host := r.membership().host
@@ -259,6 +262,7 @@ func (r *replica) onVerdict(m *message) {
 	} else {
 		r.onResign(m)
 	}
+	r.storm.noteFailure(r.now, m.Term)
 	r.ousting = ousting{term: m.Term, leader: m.Nodes[0], at: r.now, inVain: m.Turn}
 }
 

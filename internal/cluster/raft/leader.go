@@ -75,6 +75,7 @@ func (r *replica) lead() {
 	r.write(write{then: func() { r.proven.Store(applied) }})
 	l.enlist()
 	l.heedVerdict()
+	r.storm.noteLeader(r.now, r.state.Term)
 	r.leading = l
 	r.confirmed.Store(&l.began)
 	r.log.Info("leading", "epoch", epoch, "without_leader", r.now.Sub(r.lostAt))
@@ -102,6 +103,7 @@ func (l *leader) resign(why string) {
 	isolated := l.now.Sub(l.timeOf(l.vouched)) > isolation
 	if isolated {
 		l.failedAt = l.now
+		l.storm.noteFailure(l.now, l.state.Term)
 	}
 	var successor *follower
 	for _, f := range l.line {
@@ -300,11 +302,14 @@ func (l *leader) unfit() string {
 
 // isolated reports whether a majority has not answered for too long. If it was a bare one, any successor
 // would need the very node that is late, or this one, so the leader waits for longer, unless a
-// node waits for the roll call that it is in the way of.
+// node waits for the roll call that it is in the way of. It waits as long in a storm of elections.
 func (l *leader) isolated() bool {
 	vouchedAt := l.timeOf(l.vouched)
 	if alone := l.now.Sub(vouchedAt); alone <= isolation || alone > bareIsolation {
 		return alone > isolation
+	}
+	if l.storm.rages(l.now) {
+		return false
 	}
 	returns := func(f *follower) bool { return f.knocks(l.now) }
 	around := func(f *follower) bool { return vouchedAt.Sub(f.heardAt) < syncPatience }
