@@ -19,13 +19,13 @@ func (j *Job) threads() threads {
 	if slices.ContainsFunc(j.Parts, func(p Part) bool { return p.Rendition != j.Parts[0].Rendition }) {
 		each = (width + 1) / 2 // the top rung is about half of the work
 	}
-	t := threads{filter: min(4, width), fitter: 1 + each, x264: min(16, each)}
+	t := threads{filter: min(4, width), fitter: 1 + each, x264: min(16, max(2, each))}
 	if each <= 2 {
 		t.fitter = 1
 	}
 	t.decoder, t.leadIn = width, min(16, 2*width)
 	if width == 1 {
-		t.leadIn = 1
+		t.leadIn, t.x264 = 1, 1
 	} else if width > 2 { // some threads always wait for the pictures that theirs refer to
 		t.decoder = min(16, width*3/2)
 	}
