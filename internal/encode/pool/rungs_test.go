@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -170,6 +171,7 @@ func TestTheLiteRungHasTheSameBytesByAnyWayIn(t *testing.T) {
 		"open.mkv":   fixedGOPs + "-g 41 -x264-params open-gop=1",
 		"hevc.mp4":   "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=41:bframes=3:b-adapt=0",
 		"mpeg2.ts":   "-c:v mpeg2video -g 15 -bf 2",
+		"prores.mov": "-c:v prores_aw -profile:v 0",
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -178,7 +180,7 @@ func TestTheLiteRungHasTheSameBytesByAnyWayIn(t *testing.T) {
 			r, n, err := recipe.OfTrack(plan, media.RLite)
 			require.NoError(t, err)
 			assert.True(t, r.Rungs[n].Method.Sparse)
-			assert.Equal(t, name != "mpeg2.ts", r.Rungs[n].Method.Unfiltered)
+			assert.Equal(t, strings.Contains(options, "libx26"), r.Rungs[n].Method.Unfiltered)
 
 			for index := range plan.Segments() {
 				key := media.Key{Rendition: media.RLite, Index: index}
@@ -213,4 +215,19 @@ func TestTheLiteRungKeepsTheLoopFilterOfASourceThatWouldDrift(t *testing.T) {
 	}
 	assert.True(t, goesUnfiltered("-qp 20"))
 	assert.False(t, goesUnfiltered("-qp 48 -deblock 6:6"))
+}
+
+func TestTheLiteRungOfProResMayBeginOnAPictureThatItLeavesOut(t *testing.T) {
+	t.Parallel()
+	e := newEncoder(t)
+	source := videotest.Make(t, "a.mov", "-c:v prores_aw -profile:v 0", picture("1920:1080", "25", 102))
+	options := recipe.Options{Profile: profile.Profile{Rungs: "720"}, Preparation: recipe.Preparation{Start: time.Second / 25}}
+	plan, _, err := e.ProbeWith(t.Context(), source, options)
+	require.NoError(t, err)
+	path, _ := track(t, e, &plan, media.RLite, 0)
+	frames := videotest.Watch(t, path).Frames
+	require.Len(t, frames, 51)
+	for i, frame := range frames {
+		require.Equal(t, 2*i, frame.Number)
+	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
@@ -40,6 +41,9 @@ func (v *video) addLite() (err error) {
 	// A picture can be left out only if each has a time of its own, and none is woven with its neighbours.
 	if p.Clock == recipe.Stamped && p.Scan == recipe.FramePerPicture && p.Fields == recipe.Together {
 		decode = decodeTime(v.scan.Picture, p, v.film, func(coded demux.Picture) bool { return !coded.Disposable })
+		if reel.IsIntraOnly(v.scan.Picture.Codec) && p.Regular && p.GOP < 2*p.Step {
+			decode /= time.Duration(lite.Stride())
+		}
 		lite.Method.Sparse = decode < p.Decode
 		lite.Method.Unfiltered = v.driftsLittle(lite)
 		if lite.Method.Unfiltered {

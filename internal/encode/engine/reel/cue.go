@@ -174,7 +174,7 @@ func (r *Reel) startDecoder(stream int) error {
 	if r.p.Unfiltered {
 		options["skip_loop_filter"] = "noref"
 	}
-	if r.unfiltered {
+	if r.shortcuts.Unfiltered {
 		options["skip_loop_filter"] = "all"
 	}
 	if r.p.Format != "" {

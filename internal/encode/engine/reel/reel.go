@@ -59,9 +59,9 @@ type Reel struct {
 	beyond   int           // the packets after that which were sent
 	cutShort bool          // the decoder was then told that the stream has ended
 
-	sparse, thorough bool
-	unfiltered       bool
-	disposed         []time.Duration // pictures that a sparse reel is to drop as they come out
+	shortcuts recipe.Method // only what bears on decoding
+	thorough  bool
+	disposed  []time.Duration // pictures that a sparse reel is to drop as they come out
 
 	field      *Shot         // the first of two, which waits for the second
 	latest     time.Duration // of the last picture or field that was taken

@@ -3,6 +3,8 @@
 package reel
 
 import (
+	"slices"
+
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -11,18 +13,24 @@ import (
 // A sparse reel gives only the pictures that others refer to. Each packet says that of itself, so the pictures are
 // the same by any way in. The rest are usually kept from the decoder, which is the saving. A thorough reel decodes
 // them too and drops them afterwards, so a false alarm of damage changes no picture.
+//
+// Where every picture stands alone, as in ProRes, it gives as many as its rung shows, chosen by their times.
 
 // DecodeFor has the reel take a rung's shortcuts, and no others, from its next cue on.
 func (r *Reel) DecodeFor(method recipe.Method) {
-	if method.Sparse != r.sparse || method.Unfiltered != r.unfiltered {
+	shortcuts := recipe.Method{Sparse: method.Sparse, Unfiltered: method.Unfiltered}
+	if method.Sparse {
+		shortcuts.Every = method.Every
+	}
+	if shortcuts != r.shortcuts {
 		r.Stop()
 	}
-	r.sparse, r.unfiltered = method.Sparse, method.Unfiltered
+	r.shortcuts = shortcuts
 }
 
 // withholds reports whether the decoder is not to get a packet.
 func (r *Reel) withholds(p *libav.Packet) bool {
-	if !r.sparse || !demux.Disposable(r.codec, p.Data()) {
+	if !r.shortcuts.Sparse || !r.canDoWithout(p) {
 		return false
 	}
 	if r.thorough {
@@ -31,4 +39,17 @@ func (r *Reel) withholds(p *libav.Packet) bool {
 	}
 	r.hurried = true
 	return true
+}
+
+func (r *Reel) canDoWithout(p *libav.Packet) bool {
+	if !IsIntraOnly(r.codec) {
+		return demux.Disposable(r.codec, p.Data())
+	}
+	number := int((p.PTS - r.p.First).Round(r.p.Step) / r.p.Step)
+	return number%max(1, r.shortcuts.Every) != 0
+}
+
+// IsIntraOnly reports whether no picture of a codec ever refers to another.
+func IsIntraOnly(codec string) bool {
+	return slices.Contains([]string{"prores", "dnxhd", "jpeg2000", "v210"}, codec)
 }
