@@ -122,6 +122,8 @@ func (q *Queue) flush(now time.Time) {
 	gap := q.hurriedGap()
 	if !q.hurry {
 		gap = min(turn, 10*time.Millisecond+16*gap)
+	} else if len(q.proposed) > 0 { // more entries would only slow a log that is slow already
+		gap = min(turn, 5*gap)
 	}
 	if wait := gap - now.Sub(q.committed); wait > 0 {
 		q.effects.Wake = wait
