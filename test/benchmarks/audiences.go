@@ -14,6 +14,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/measure/bench"
+	"github.com/wick-cluster/wick/internal/media"
 	model "github.com/wick-cluster/wick/test/evening"
 )
 
@@ -53,15 +54,34 @@ func trySizes(_ context.Context, o setup) error {
 	return simulate(o, sizes)
 }
 
+// tryRealPrices plays the evening at --prices, from empty and after idle hours.
+func tryRealPrices(_ context.Context, o setup) error {
+	var runs []variation
+	for _, times := range []float64{1, 1.1, 1.25, 1.5} {
+		runs = append(runs, variation{fmt.Sprintf("%.0f%% of the nodes, empty", 100*times), func(c *model.Config) { c.Slots *= times }})
+	}
+	for _, hours := range []time.Duration{1, 3, 12} {
+		runs = append(runs, variation{fmt.Sprintf("after %d idle hours", hours), func(c *model.Config) { c.Idle = hours * time.Hour }})
+	}
+	return simulate(o, runs)
+}
+
 // simulate plays variations of the evening in package evening's model.
 func simulate(o setup, variations []variation) error {
 	listing := model.NewLibrary(catalogue(o.titles)).Listing
+	var prices media.PriceList
+	if o.prices != "" {
+		var err error
+		if prices, err = media.ParsePriceList(o.prices); err != nil {
+			return err
+		}
+	}
 	rows := make([]string, len(variations))
 	var runs errgroup.Group
 	runs.SetLimit(max(1, runtime.NumCPU()/2))
 	for i, a := range variations {
 		runs.Go(func() error {
-			c := model.Config{Config: o.Config, Catalogue: listing, Slots: float64(o.nodes * o.slots)}
+			c := model.Config{Config: o.Config, Catalogue: listing, Slots: float64(o.nodes * o.slots), Prices: prices, Steered: 1 - o.Ticketless}
 			a.change(&c)
 			minutes, err := model.Run(c)
 			if err != nil {

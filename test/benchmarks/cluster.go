@@ -185,6 +185,9 @@ func (o *setup) shape() []string {
 		return []string{"--cluster", o.clusterFile, "--host", o.host}
 	}
 	flags := []string{fmt.Sprint("--nodes=", o.nodes), fmt.Sprint("--port=", o.port), fmt.Sprint("--burn=", o.burn), fmt.Sprint("--bytes-scale=", o.bytesScale)}
+	if o.prices != "" {
+		flags = append(flags, "--prices="+o.prices)
+	}
 	if o.hosts > 0 {
 		flags = append(flags, fmt.Sprint("--hosts=", min(o.hosts, o.nodes)))
 	}

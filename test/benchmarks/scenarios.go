@@ -67,6 +67,7 @@ var scenarios = []scenario{
 		with(mishaps, allGetTheWholeLadder, noRefusal, quickStarts), playing(eachEpisode)},
 	{"audiences", "fleet", "The evening with many audiences, on a simulated clock", evening, tryAudiences},
 	{"sizes", "fleet", "The evening on fewer and more nodes, in the same model", evening, trySizes},
+	{"real-prices", "fleet", "The evening at --prices in the same model, from empty and after idle hours", evening, tryRealPrices},
 	{"planner", "fleet", "Slot time and disk that prewarm takes until the peak offers 80% (--loads), on a simulated clock",
 		func(o *setup) {
 			o.Viewers, o.Load, o.Fold, o.loads = 12.5*float64(o.nodes*o.slots), 0, 0, []float64{0.8}

@@ -25,6 +25,7 @@ type setup struct {
 
 	tier, wick, data, keep, prewarm string
 	nodes, slots, titles, port      int
+	prices                          string
 	burn, bytesScale                float64
 	filter                          *harness.Filter // see losing
 	workers, workerSlots            int
@@ -85,6 +86,7 @@ func (o *setup) addFlags(f *pflag.FlagSet) {
 	f.IntVar(&o.titles, "titles", o.titles, "titles in the catalogue")
 	f.Float64Var(&o.burn, "burn", o.burn, "as for wick up")
 	f.Float64Var(&o.bytesScale, "bytes-scale", o.bytesScale, "as for wick up")
+	f.StringVar(&o.prices, "prices", o.prices, "as for wick up")
 	f.StringVar(&o.prewarm, "prewarm", o.prewarm, "on or off")
 	f.IntVar(&o.port, "port", o.port, "first port")
 	f.StringSliceVar(&o.upFlags, "up", o.upFlags, "further `FLAGS` for wick up")
