@@ -96,3 +96,13 @@ func TestAFloodOfRealVideoOnNodesOfOneSlotHarmsNobodyWhoIsLetIn(t *testing.T) {
 		assert.Less(t, all.Stalls(), 0.001)
 	})
 }
+
+// The loss takes both copies of a quarter of what was saved, and the survivors must make that too.
+func TestTheLossOfHalfOfAFullClusterStallsNobody(t *testing.T) {
+	c := small()
+	c.Slots, c.Viewers, c.Steered, c.Rise, c.Duration = 40, 330, 1, 8*time.Minute, 12*time.Minute
+	c.FaultAt, c.Lost = 9*time.Minute, 0.5
+	after := evening.Sum(play(t, c)[9:])
+	assert.Zero(t, after.Shed, "refused watchers")
+	known.Bug(t, func(t require.TestingT) { assert.Less(t, after.Stalls(), 0.001) })
+}
