@@ -122,7 +122,7 @@ func (w *world) drawSetup() setup {
 func (w *world) found(s setup) {
 	w.setup, w.referee = s, newReferee(w)
 	prefix := "t"
-	if w.large {
+	if w.large && w.chance(0.5) {
 		prefix = model.Decoded
 	}
 	for i := range s.titles {

@@ -48,8 +48,7 @@ func (q *Queue) backlog(w *worker, tier media.Priority) int {
 // wishAhead is wish for lookahead.
 func (q *Queue) wishAhead(now time.Time, s inbox.Segment, w want) {
 	plain := w.priority == media.Lookahead && w.haste == none && !w.spread
-	keepsDecoder := s.Plan != nil && s.Cost.Memory > 0
-	if plain && keepsDecoder && q.large() && q.jobs[s.Key] == nil && q.extend(now, s, w) {
+	if plain && s.Plan != nil && q.large() && q.jobs[s.Key] == nil && q.extend(now, s, w) {
 		return
 	}
 	q.wish(now, s, w)

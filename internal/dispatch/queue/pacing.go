@@ -43,7 +43,7 @@ func (q *Queue) leaveToRun(now time.Time, a *inbox.Ask) bool {
 		return false
 	}
 	w, _ := q.classify(now, a)
-	if a.Waited < longestWait && a.Cost.Memory > 0 { // or else an extension may have failed already
+	if a.Waited < longestWait { // or else an extension may have failed already
 		q.extend(now, inbox.Segment{Key: a.Key, Facts: a.Facts}, want{priority: media.Lookahead, origin: a.From, viewer: a.Viewer, due: w.due, buffered: w.buffered})
 	}
 	if q.awaitRun(now, a) == nil {

@@ -36,7 +36,8 @@ const (
 
 // extendRun notes that a worker's decoder is on its way to the end of a job's segment.
 func (q *Queue) extendRun(now time.Time, j *job, w *worker) {
-	if j.cost.Memory == 0 { // its encoder keeps nothing
+	sparesJobs := q.large() && !j.want.priority.Background()
+	if j.cost.Memory == 0 && !sparesJobs { // its encoder keeps nothing
 		return
 	}
 	if !j.leadsRun() {
