@@ -15,7 +15,8 @@ export async function downAndUp(name, url, lines, crowd) {
   let fetched = { height: 0, index: 0 };
   new PerformanceObserver((list) => {
     for (const entry of list.getEntries()) {
-      const [, height, index] = /(\d+)p\/(\d+)\.m4s/.exec(entry.name) ?? [];
+      const path = entry.name.replace("/lite/", "/360p/"); // it has that height
+      const [, height, index] = /(\d+)p\/(\d+)\.m4s/.exec(path) ?? [];
       if (height) fetched = { height: Number(height), index: Number(index) };
     }
   }).observe({ type: "resource" });
