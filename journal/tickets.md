@@ -56,3 +56,8 @@ In Chromium, one run each, with no stall: hls.js went down in 4.9 s and came bac
 
 ## Real video
 One run, on a machine with a load average of 80: 30 viewers of 1080p masters on three nodes of one slot. Those let in stalled for 1.1% of their time, and the slots were 99% busy. Some of the first burst took 3.4 s to start or were refused their first segment, and the longest wait was 10.4 s. It needs repeating on a quiet machine.
+
+## Ranking requests without a ticket last
+`--ticketless-last` treats them like a `HEAD`: no booking, no lookahead, and a deadline after all viewers'. It is off, since a client that drops its ticket would stall on a busy cluster. Without it, four crawlers on 12 simulated slots cost viewers 0.001% of stalls and no ladder, so few should need it. Its own gain was not measured.
+
+[Later changes](buffers-before-quality.md) replaced the bound on bookings and the ranking by buffer.
