@@ -381,3 +381,18 @@ func TestWhatALaterBackupLacks(t *testing.T) {
 		}
 	}
 }
+
+func TestARestoreRevokesTheNodesThatItsOwnClusterRemoved(t *testing.T) {
+	mark := func(name string) ledger.Setting { return ledger.Setting{Name: name, Value: []byte{1}} }
+	lost := newCluster(t, time.Minute).must(t, ledger.Command{Settings: []ledger.Setting{
+		ledger.Revoke(4),
+		mark(ledger.RemovedPrefix + "n5"), // all that version 5 kept
+		mark(ledger.RemovedPrefix + "n6"), mark(ledger.DrainPrefix + "n6"),
+	}})
+	own := lost.recovered(t, nil).restoreFrom(t, read(t, lost.backUp(t)), keyOf(1)).Source.Credentials
+	require.Contains(t, own, ledger.Revoke(4).Name)
+	require.Contains(t, own, ledger.Revoke(5).Name)
+	require.NotContains(t, own, ledger.Revoke(6).Name, "it was still handing its copies over")
+	other := empty().restoreFrom(t, read(t, lost.backUp(t)), keyOf(1)).Source.Credentials
+	require.Empty(t, other, "these ids are other machines there")
+}
