@@ -63,4 +63,4 @@ Importing a five-minute title took both binaries the same: 19 to 21 core-seconds
 - `--ffmpeg` had one trial, so its own limit is not known.
 
 ## The estimate
-`wick estimate` multiplies measured costs by the segments that the same viewers are first to ask for. Running the scheduler's simulation instead takes about 11 minutes for 25,000 viewers. Its allowance of 10% for lead-in and unfetched lookahead was a guess, of which the trials above explain 6 points. It has not been held against a real run. On a busy machine it twice put 360p above 480p, by 10 and 20%, so it needs an idle one.
+`wick estimate` multiplies measured costs by the segments that the same viewers are first to ask for. Running the scheduler's simulation instead takes about 11 minutes for 25,000 viewers. Its allowance of 10% for lead-in and unfetched lookahead was a guess, of which the trials above explain 6 points. Held against [128 cores of real video](separate-machines.md), its price of a segment was within 10% (4.6 s against 5.0), but it gave 76 busy slots where 101 were, at 83% of the wanted bitrate. Its viewers keep their rungs, and real players change them, which takes new decoders and strands lookahead. So the slots for full quality now have a factor of 1.35, which is a fit to that one run. On a busy machine it twice put 360p above 480p, by 10 and 20%, so it needs an idle one.

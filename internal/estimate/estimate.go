@@ -26,6 +26,8 @@ const (
 
 	// overhead allows for the lead-in of starts and seeks, and for lookahead that nobody fetches.
 	overhead = 1.1
+	// switching allows for players that change their rung. It is fitted to a real run: see journal/capacity.md.
+	switching = 1.35
 	// fullAt is the share of the slots above which wick shortens ladders.
 	fullAt = 0.85
 
@@ -88,7 +90,7 @@ func For(audience bench.Config, rows []catalog.Row, costs *Costs, slotsANode int
 		watched.add(r.Share(), costs.Video[tier])
 		e.SourceBits += fresh.video[tier] * 8 * costs.SourceBytes
 	}
-	e.FullQuality = fleetFor(made.CPU, slotsANode)
+	e.FullQuality = fleetFor(switching*made.CPU, slotsANode)
 	e.NoRefusal = fleetFor(min(made.CPU, fresh.places*(costs.Cheapest.CPU+costs.Audio.CPU)), slotsANode)
 	e.ViewerBits = audience.Viewers * 8 * watched.Bytes / media.SegmentLength.Seconds()
 	places := e.Hours * float64(time.Hour/media.SegmentLength)

@@ -31,9 +31,9 @@ func TestViewersWhoShareNothingEachNeedTheirOwnEncodes(t *testing.T) {
 	audience.Viewers, audience.Zipf, audience.Resume, audience.Deep, audience.Buffer = 1000, 0, 1, 0, 0
 	e, err := estimate.For(audience, titles(10_000, 10*time.Hour), costs(), 10)
 	require.NoError(t, err)
-	assert.InEpsilon(t, 550, e.FullQuality.BusyCores, 0.05)
+	assert.InEpsilon(t, 742, e.FullQuality.BusyCores, 0.05)
 	assert.InEpsilon(t, 275, e.NoRefusal.BusyCores, 0.05)
-	assert.InDelta(t, 66, e.FullQuality.Nodes, 3)
+	assert.InDelta(t, 89, e.FullQuality.Nodes, 3)
 	assert.InEpsilon(t, 8e9, e.SourceBits, 0.05)
 	assert.InEpsilon(t, 2e9, e.ViewerBits, 0.001)
 	assert.InEpsilon(t, 200_000, e.AllCoreHours, 0.001)
