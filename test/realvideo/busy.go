@@ -40,12 +40,13 @@ func busy(ctx context.Context, s system) ([]figure, error) {
 	began := time.Now()
 	before, err := c.cpu()
 	var seconds []float64
+	var lowered float64
 	for n := 0; n < busyStarts && err == nil; n++ {
 		sleep.For(ctx, busyGap)
-		var one []figure
-		one, err = starts(1, 1, n%2*seekTo)(ctx, s)
-		if err == nil {
-			seconds = append(seconds, one[0].value)
+		took, asWanted, startErr := timeStart(ctx, c, n%2*seekTo)
+		seconds, err = append(seconds, took.Seconds()), startErr
+		if !asWanted {
+			lowered++
 		}
 	}
 	after, afterErr := c.cpu()
@@ -54,11 +55,21 @@ func busy(ctx context.Context, s system) ([]figure, error) {
 	if err := errors.Join(err, afterErr, audience.Wait()); err != nil {
 		return nil, err
 	}
-	return []figure{{"slowest", slices.Max(seconds)}, {"median", median(seconds)}, {"share of cores in use", used}}, nil
+	return []figure{{"slowest", slices.Max(seconds)}, {"median", median(seconds)}, {"share of cores in use", used}, {"below 1080p", lowered}}, nil
+}
+
+func timeStart(ctx context.Context, c *cluster, index int) (took time.Duration, asWanted bool, _ error) {
+	url, _ := c.fresh(ctx)
+	began := time.Now()
+	v, asWanted, err := openOrLower(ctx, url, 1080)
+	if err == nil {
+		_, err = v.fetch(ctx, index)
+	}
+	return time.Since(began), asWanted, err
 }
 
 func watchUntilCancelled(ctx context.Context, url string, height int) error {
-	v, err := open(ctx, url, height)
+	v, _, err := openOrLower(ctx, url, height)
 	if err == nil {
 		err = v.play(ctx)
 	}

@@ -61,20 +61,31 @@ func getFile(ctx context.Context, base *url.URL, reference string) (file, error)
 }
 
 // open reads the playlists of the variant of a height.
-func open(ctx context.Context, master string, height int) (v viewer, _ error) {
+func open(ctx context.Context, master string, height int) (viewer, error) {
+	v, asWanted, err := openOrLower(ctx, master, height)
+	if err == nil && !asWanted {
+		return nil, fmt.Errorf("%s offers no %dp", master, height)
+	}
+	return v, err
+}
+
+// openOrLower is open, but takes the best variant of a ladder that lacks the height.
+func openOrLower(ctx context.Context, master string, height int) (v viewer, asWanted bool, _ error) {
 	body, base, err := get(ctx, &url.URL{}, master)
 	var list playlist.Multivariant
 	if err == nil {
 		err = list.Unmarshal(body)
 	}
 	if err != nil {
-		return nil, err
+		return nil, false, err
 	}
+	slices.SortStableFunc(list.Variants, func(a, b *playlist.MultivariantVariant) int { return a.Bandwidth - b.Bandwidth })
 	i := slices.IndexFunc(list.Variants, func(v *playlist.MultivariantVariant) bool {
 		return strings.Contains(v.URI, fmt.Sprint(height, "p")) || strings.HasSuffix(v.Resolution, fmt.Sprint("x", height))
 	})
-	if i < 0 {
-		return nil, fmt.Errorf("%s offers no %dp", master, height)
+	asWanted = i >= 0
+	if !asWanted {
+		i = len(list.Variants) - 1
 	}
 	references := []string{list.Variants[i].URI}
 	for _, r := range list.Renditions {
@@ -85,11 +96,11 @@ func open(ctx context.Context, master string, height int) (v viewer, _ error) {
 	for _, reference := range references {
 		t, err := openTrack(ctx, base, reference)
 		if err != nil {
-			return nil, err
+			return nil, false, err
 		}
 		v = append(v, t)
 	}
-	return v, nil
+	return v, asWanted, nil
 }
 
 func openTrack(ctx context.Context, base *url.URL, reference string) (track, error) {
