@@ -47,7 +47,6 @@ func computing() []call {
 		getpid getppid gettid getpgrp getuid geteuid getgid getegid getpriority getrlimit getrusage getcpu
 		getrandom sysinfo uname`)
 	list = append(list, calls("kill tgkill", equals(0, os.Getpid()))...)
-	list = append(list, calls("sched_setaffinity", equals(0, 0))...) // of the calling thread
 	for _, command := range []int{unix.F_GETFD, unix.F_SETFD, unix.F_GETFL, unix.F_SETFL, unix.F_DUPFD, unix.F_DUPFD_CLOEXEC} {
 		list = append(list, calls("fcntl", equals(1, command))...)
 	}

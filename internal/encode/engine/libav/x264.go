@@ -62,10 +62,9 @@ func NewX264(width, height, threads int, preset, settings string) (*X264, error)
 	}
 	e := &X264{}
 	if threads == 1 {
-		OnThisCore(func() { e.c = C.open_x264(nil, p) })
-	} else {
-		e.c = C.open_x264(nil, p)
+		e.turns = C.wick_new_turns()
 	}
+	e.c = C.open_x264(e.turns, p)
 	if e.c == nil {
 		C.free(unsafe.Pointer(e.turns))
 		return nil, fmt.Errorf("x264 does not open at %d×%d", width, height)
