@@ -1,7 +1,7 @@
 //go:build libav
 
 // x264 makes other bytes on one thread than on several, and a start needs several. So even a job of one slot must
-// open it with two. As real threads they cost a tenth of a segment's CPU, in wake-ups and in pictures that cross cores.
+// open it with two. As real threads they cost up to 7% of a segment's CPU, in wake-ups and in pictures that cross cores.
 //
 // Here such threads take turns on the thread that calls x264. This program stands between the libraries and three
 // functions of pthreads. While a thread is within a Turns:

@@ -31,7 +31,7 @@ func referencesFor(tuning recipe.Tuning, rung *recipe.Rung) int {
 }
 
 // mayBeQuick gives a rung's Method.Quick. That spares a sixth of x264's time at the same bitrate and VMAF, and costs
-// 0.1 dB of SSIM. Below 720p, x264 is too little of a segment's cost for that to pay.
+// 0.1 to 0.3 dB of SSIM. Below 720p, x264 is too little of a segment's cost for that to pay.
 func mayBeQuick(tuning recipe.Tuning, rung *recipe.Rung) bool {
 	const widescreen720p = 1280 * 528
 	return tuning == recipe.Even && rung.Width*rung.Height >= widescreen720p

@@ -13,7 +13,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Many sources already have the stereo that wick would make. To copy its frames takes a twentieth of the time of an
+// Many sources already have the stereo that wick would make. To copy its frames takes a tenth of the time of an
 // encode, and loses no quality. See journal/copied-audio.md.
 
 // The average bitrates, with their boxes, between which a stream is near enough to an encode's.
