@@ -24,7 +24,45 @@ One thread used to mean the careful decoder, which tells of no gaps in HEVC. The
 ## Why x264 keeps two threads
 It makes other bytes on one thread than on several, and a start needs several. Its source shows two causes: the range of downward vectors, and a skip that is refused near the bottom edge. With `mvrange=40`, and the last row of blocks as a slice of its own, one and three threads gave the same bytes in all eight trials. But the slice costs 0.2 to 1.8% in bits, and the range 6% on a fast clip at 1080p.
 
-Pinning gains as much for no bits, but I gave each encoder its core by hand. A node does not know which cores other programs use. That is the next thing to try.
+Pinning gains as much for no bits, but I gave each encoder its core by hand. A node does not know which cores other programs use.
+
+## Two threads that take turns
+24 encoders ran on 24 cores, on eight clips and four rungs. Cells are seconds for a segment in three runs. The machine got about 10% quicker as they went on.
+
+| | CPU | wall |
+|---|---|---|
+| two real threads | 2.56, 2.39, 2.45 | 2.54, 2.36, 2.35 |
+| not kept: x264's threads pinned to the core where it opens (f1693279) | 2.58, 2.56, 2.41 | 2.63, 2.61, 2.46 |
+| not kept: the whole job pinned there | 2.58, 2.50, 2.14 | 2.70, 2.52, 2.33 |
+| one thread, with its other bytes | 2.45, 2.34, 2.06 | 2.50, 2.39, 2.10 |
+| two real threads, and huge pages | 2.55, 2.20, 2.25 | 2.53, 2.18, 2.22 |
+| one thread, and huge pages | 2.40, 2.21, 2.12 | 2.45, 2.25, 2.16 |
+| not kept: and no blanking of new pictures | 2.28, 2.25, 2.06 | 2.32, 2.28, 2.08 |
+| not kept: or no loop filter where nothing refers to a picture | 2.29, 2.14, 2.08 | 2.34, 2.17, 2.11 |
+
+Pinned jobs waited longer than they ran, probably because two chose one core. So the aim was one thread's 7%, with two threads' bytes. `engine/libav/turns.c` makes x264's two threads coroutines of the caller. Any order of threads gives the same bytes, so every recipe gains. The price is that wick-encoder replaces three functions of pthreads, and that a job of one slot no longer borrows an idle core.
+
+Huge pages were off because fresh ones slow a start. The heap now moves into them after a narrow job, while nobody waits.
+
+The run that was to time the coroutines on 24 cores passed its time limit. These are from four cores of a busy machine, as the mean of four clips, each a median of eight in turns.
+
+| CPU seconds | 480p | 720p | 1080p |
+|---|---|---|---|
+| before | 1.61 | 1.91 | 2.73 |
+| **now** | 1.57 | 1.76 | 2.29 |
+| now, with real threads | 1.56 | 1.74 | 2.38 |
+| now, without huge pages | 1.56 | 1.77 | 2.37 |
+| now, without [the quicker x264](quick-x264.md) | 1.53 | 1.85 | 2.53 |
+
+Here the coroutines and the pages each gain 3 to 4% at 1080p, and nothing clear of the noise below it. Two other such runs gave the coroutines −3 to +7%.
+
+The last row of the first table would suit only rungs that are scaled down, for 2% of the mix. Prewarm would then decode everything twice.
+
+## Compilers
+Decoding is now 54% of a cluster's CPU, and about half of that is CABAC. Four clips took 0.73 s with Debian's libavcodec. They took 0.70 with the release's hardening, without it, and with a profile, and 0.69 for x86-64-v3. No flag was changed.
+
+## What is left over the floor
+Ten viewers of one minute each cost 1.40 and 1.41 times the floor, where 0c8a41c3 cost 1.65. The codecs have 86% of that, the kernel 6%, and the nodes' own code 1.5%. A log of the jobs shows the rest. A start costs about 1.6 segments. An idle cluster then gives a new viewer two to four slots for its next six segments or so, which cost up to a fifth more. The change to one thread decodes a lead-in again. Changing decoders exactly at a keyframe would spare that, and was not built.
 
 ## A start
 These are milliseconds for 1080p in the encoder alone, on eight idle cores, as medians of seven in turns. The seek lies 8 s past a keyframe.

@@ -23,7 +23,7 @@ The scaler filters down, transposes a band, and filters down again, so one kerne
 
 Alone it took a whole 720p segment from 3.93 s to 3.59. On six kinds of filmed picture at 480p and 720p (grain, a dark scene, water, leaves, a still camera and a cartoon), bits moved by at most 1.1%, and the worst frame's SSIM by at most 0.02 dB. The water and leaves are photographs under a moving displacement. VMAF was not at hand.
 
-**The cost:** an x86 processor without AVX2 is slower than with swscale. ARM gets the plain C, and has been neither run nor timed. RGB and other layouts still go through swscale.
+**The cost:** an x86 processor without AVX2 was slower than with swscale. Vector code for SSE2 later halved its time, from 0.41, 0.58 and 0.64 s to 0.21, 0.26 and 0.36, where AVX2 took 0.06 to 0.10. The code for NEON gives the same bytes under QEMU, and has not been timed. RGB and other layouts still go through swscale.
 
 ## The tone map
 | | 1080p24 |
