@@ -12,7 +12,7 @@ These are CPU seconds for a segment of 1080p H.264 at 8 Mbit/s, in single runs o
 The goal was 0.85 with audio and the nodes' own work, and it is missed. In a profile of a cluster that made only this rung, libavcodec took 60%, the kernel 15%, x264 7%, scaling 4%, and the blanking of new frames 3%. To skip the loop filter would save about 0.12 more, but a prototype drifted by up to 4.8 dB with it, so each title would need a test.
 
 ## Recipe 6
-The import now decodes one second both ways, and leaves out the loop filter if the drift should stay above 38 dB until the next keyframe. On fourteen clips, the squared error grew a little faster than time at worst, and usually slower. A scene that the import did not see can drift further. [Audio is copied](copied-audio.md) where it can be.
+The import now decodes one second both ways, and leaves out the loop filter if the drift should stay above 38 dB until the next keyframe. On fourteen clips, the squared error grew twice as fast as time at worst, and usually no faster. A scene that the import did not see can drift further. [Audio is copied](copied-audio.md) where it can be.
 
 These are CPU seconds for the encoder alone, on a quiet machine, as medians of five. Audio adds 0.01.
 
@@ -27,7 +27,7 @@ These are CPU seconds for the encoder alone, on a quiet machine, as medians of f
 | bird, 25 fps, 4 Mbit/s | 0.67 | 0.75 | 0.61 | 0.92 |
 | bird, 25 fps, 6 Mbit/s | 0.88 | 0.76 | 0.64 | 0.73 |
 
-All eight passed the test. The rung took 1 to 10% more bits, and lost at most 0.06 dB of mean SSIM. The nodes' share was not measured again.
+All eight passed the test. The rung took up to 10% more bits, and lost at most 0.06 dB of mean SSIM. The nodes' share was not measured again.
 
 ProRes had no lite rung, since it saved too little. Where each picture stands alone, the rung now decodes only those that it shows. It took 1.15 s in one run, against 2.6 for 360p and 1.75 for a plain decode.
 
