@@ -18,6 +18,8 @@ const (
 	obeyWithin = 3 * media.SegmentLength
 	// steerWithin is how many saved segments a viewer may have ahead, and still be worth steering down.
 	steerWithin = 2
+	// stockMemory is how long the rungs that were saved ahead of a viewer are taken to be so still.
+	stockMemory = 5 * media.SegmentLength
 	// For lossMemory after a viewer has met a lost segment, lostShare of all that are saved count as lost.
 	lossMemory, lostShare = 30 * time.Second, 0.25
 )

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/fading"
@@ -29,6 +28,7 @@ type viewer struct {
 	move     *move  // the last that it was told to make
 	told     wire.Cap
 	uncapped time.Duration // its price before it was steered down
+	stockAt  time.Time     // when its stream's Stock was read
 	lostAt   time.Time     // when it last met a lost segment
 	polls    bool          // it has asked to be steered
 }
@@ -92,7 +92,11 @@ func (c *Controller) move(now time.Time, next *Stream) {
 		c.steering.settle(v.move)
 	}
 	next.spared = max(0, v.uncapped-next.Price)
-	next.Stock = cmp.Or(next.Stock, v.stream.Stock)
+	if next.Stock != nil {
+		v.stockAt = now
+	} else if now.Sub(v.stockAt) < stockMemory && !next.Starts {
+		next.Stock = v.stream.Stock
+	}
 	if next.Lost {
 		v.lostAt = now
 	}
