@@ -94,7 +94,11 @@ func (c *Controller) Tightness() float64 { return ramp(c.ration.need, busyShare,
 
 // refuseAt is the share of the slots beyond which nobody is admitted. A pause or a restart of a node costs quality, but no viewer.
 func (c *Controller) refuseAt() float64 {
-	return c.ration.most * (1 + c.Load.Absent/max(1, c.Load.Slots))
+	most := c.ration.most
+	if c.streams.inherited > 0 { // a new coordinator hears first of the viewers who wait, so it knows only the emptiest buffers
+		most = max(most, 1)
+	}
+	return most * (1 + c.Load.Absent/max(1, c.Load.Slots))
 }
 
 // survivesAHost reports whether the viewers who are in could all play on without the largest host.
