@@ -54,6 +54,7 @@ func (c *conn) Read(p []byte) (n int, err error) {
 
 func (c *conn) Write(p []byte) (int, error) {
 	c.takeShare()
+	c.noteSending()
 	if c.joining {
 		c.joining, c.held = false, append([]byte(nil), p...)
 		return len(p), nil

@@ -18,7 +18,8 @@ import (
 
 // estate collects the connections that a process leaves.
 type estate struct {
-	dir string
+	dir   string
+	turns turns
 
 	mu      sync.Mutex
 	left    []Unfinished
@@ -149,6 +150,12 @@ func (c *succession) noteSent() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.request = nil
+}
+
+// noteSending comes before each write, which may wait for the client.
+func (c *succession) noteSending() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
 	if c.sending.IsZero() {
 		c.sending = time.Now()
 	}
@@ -185,6 +192,7 @@ func (c *succession) appendToRest(p []byte) (err error) {
 			return err
 		}
 	}
+	defer c.estate.turns.take()()
 	c.left.RestSum = crc32.Update(c.left.RestSum, castagnoli, p)
 	_, err = c.left.Rest.Write(p)
 	return err

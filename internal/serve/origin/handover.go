@@ -30,7 +30,17 @@ const (
 	// These bound the writing of the rests, in case the disk hangs. A connection whose rest is not written by then is lost.
 	slowRestsWithin = 10 * time.Second
 	lastRestsWithin = 2 * time.Second
+	// restsAtOnce are written or checked at a time. Hundreds would leave new viewers no core.
+	restsAtOnce = 2
 )
+
+// turns limits how many do a thing at once.
+type turns chan struct{}
+
+func (t turns) take() (end func()) {
+	t <- struct{}{}
+	return func() { <-t }
+}
 
 // Unfinished is a connection that one process leaves to the next.
 type Unfinished struct {
@@ -56,7 +66,7 @@ func (u Unfinished) Close() {
 //
 // Nearly all the bytes to be written are slow replies'. Those go first, while new viewers are still served.
 func (s *Server) HandOver(dir string, closePort func()) []Unfinished {
-	to := &estate{dir: dir}
+	to := &estate{dir: dir, turns: s.restTurns}
 	slow := s.divert(to, (*conn).hasSlowReply)
 	isClosed := func(c net.Conn) bool {
 		s.mu.Lock()
@@ -122,7 +132,9 @@ func (s *Server) sendRest(c *conn, u Unfinished) (goesOn bool) {
 	s.track(c, http.StateNew)
 	s.track(c, http.StateActive)
 	defer s.track(c, http.StateClosed)
+	endTurn := s.restTurns.take()
 	rest, err := checkedRest(u)
+	endTurn()
 	if err == nil {
 		_ = c.SetWriteDeadline(sendDeadline(int(rest.Size()))) // the write fails too
 		_, err = io.Copy(c, rest)

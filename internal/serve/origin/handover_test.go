@@ -15,6 +15,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -36,6 +37,7 @@ type port struct {
 	client   *http.Client
 	listener net.Listener
 	server   *Server
+	onClose  func() // is called as the port closes, if it is set
 }
 
 // onEachPort tries plain HTTP without a certificate and with one, and then HTTPS.
@@ -60,7 +62,12 @@ func onEachPort(t *testing.T, test func(*testing.T, *port)) {
 // restart puts a new server in the place of the last, if there was one. It gives the connections that passed between them.
 func (p *port) restart(handler http.Handler) (left []Unfinished) {
 	if p.server != nil {
-		left = p.server.HandOver(p.t.TempDir(), func() { require.NoError(p.t, p.listener.Close()) })
+		left = p.server.HandOver(p.t.TempDir(), func() {
+			if p.onClose != nil {
+				p.onClose()
+			}
+			require.NoError(p.t, p.listener.Close())
+		})
 	}
 	listener, err := net.FileListener(p.socket)
 	require.NoError(p.t, err)
@@ -80,10 +87,13 @@ func TestARestartKeepsNoStartWaitingThoughSlowRepliesNeverPause(t *testing.T) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
 	onEachPort(t, func(t *testing.T, p *port) {
 		for _, content := range []body{{bytes: noise}, inParcel(heap{buffer.Of(noise)}, len(noise))} {
+			var written atomic.Bool
 			p.restart(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				defer written.Store(true)
 				w.Header().Set("Content-Length", strconv.Itoa(len(noise)))
 				writeBody(w, r, content)
 			}))
+			p.onClose = func() { require.True(t, written.Load(), "new viewers would wait for the slow reply to be written") }
 			slow, err := p.client.Get(p.url)
 			require.NoError(t, err)
 			defer slow.Body.Close()

@@ -56,14 +56,15 @@ type ServerConfig struct {
 // Server is an HTTP/1.1 server that bounds its connections, the size of headers, and the patience
 // that it shows to slow clients. When it is full, the connection that has been idle longest gives way.
 type Server struct {
-	http    http.Server
-	tls     *tls.Config
-	most    int64
-	open    atomic.Int64
-	vacant  chan struct{} // signals that a connection has closed or become idle
-	closed  chan struct{}
-	stopped chan struct{} // closed once Serve has returned
-	changes atomic.Int64  // requests under way that can't be repeated
+	http      http.Server
+	tls       *tls.Config
+	most      int64
+	open      atomic.Int64
+	vacant    chan struct{} // signals that a connection has closed or become idle
+	closed    chan struct{}
+	stopped   chan struct{} // closed once Serve has returned
+	changes   atomic.Int64  // requests under way that can't be repeated
+	restTurns turns
 
 	mu     sync.Mutex
 	idle   list.List                  // of idleConn, oldest first
@@ -81,7 +82,7 @@ func NewServer(handler http.Handler, cfg ServerConfig) *Server {
 	wanted := cmp.Or(cfg.Connections, DefaultMaxConnections)
 	s := &Server{
 		tls: cfg.TLS, most: int64(min(wanted, connectionFiles())),
-		vacant: make(chan struct{}, 1), closed: make(chan struct{}), stopped: make(chan struct{}),
+		vacant: make(chan struct{}, 1), closed: make(chan struct{}), stopped: make(chan struct{}), restTurns: make(turns, restsAtOnce),
 		places: map[net.Conn]*list.Element{},
 	}
 	if s.most < int64(wanted) {
