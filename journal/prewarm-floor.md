@@ -27,3 +27,23 @@ The weight is 1. It cuts refusals by half to 93%, and costs 8 to 10 points of bi
 The worse runs are those with nobody to save. At 650 viewers after twelve hours, nobody was refused either way, and the floor still cost 9 points. At 200 viewers, cold starts rose from 148 to 199. The planner can't tell those cases apart, since an idle cluster does not know its audience. A weight that follows the last peak's refusals was not tried.
 
 Warming a whole title now decodes it twice, which adds about 25% at these prices. `wick warm` still makes all rungs together, and so do the openings. The floor is the lowest ordinary rung, and not `lite`, which no viewer gets while there is room.
+
+## 25,000 viewers at measured prices
+The goals were at most 0.1% refused from empty on 220 nodes of 10 slots, and none refused with 75% of the bitrate on 200 nodes after twelve idle hours. The prices are what `wick estimate` measured for 1080p masters on a busy machine. These are single runs of the model at a twentieth of the size, with fewer viewers to make up for the shorter tail of titles. No real processes have run them.
+
+```sh
+go run ./test/benchmarks real-prices --scale 0.05 --viewers 915 --seed 1 \
+  --prices 360p=2.13,480p=2.15,720p=2.6,1080p=3.5,lite=1.23,audio=0.03,lead-in=0.7,scatter=0.2
+```
+
+| nodes | idle hours | refused | bitrate |
+|---|---|---|---|
+| 200 | 0 | 25.5% | 11% |
+| 220 | 0 | **20.1%** | 12% |
+| 250 | 0 | 12.3% | |
+| 300 | 0 | 4.2% | |
+| 200 | 1 | 7.5% | 43% |
+| 200 | 3 | 0.9% | 65% |
+| 200 | 12 | none | 94% |
+
+So the second goal is met, and the first is out of any scheduler's reach. If everybody got `lite` and nothing were wasted, this evening would need 234 nodes for each second that `lite` and its audio cost, which is 295 here. With cheaper prices, of 0.75 s for `lite` and 1.4 to 2.6 s for the others, 220 nodes refused 0.9% and 200 nodes 2.9%.
