@@ -164,6 +164,9 @@ func (l *lane) try(ctx context.Context, q request) (reply, error) {
 	}
 	defer release()
 	defer resp.Body.Close()
+	if ctx.Err() != nil { // HAProxy answers a viewer who hangs up with 400, which can come before the socket has closed
+		return reply{}, ctx.Err()
+	}
 	l.node.answered()
 	switch {
 	case resp.StatusCode == http.StatusFound && q.admission:
