@@ -148,9 +148,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(cfg.Listener) }()
 	defer server.Close()
-	for _, connection := range n.Inherited {
-		go server.TakeOver(connection)
-	}
+	server.TakeOver(n.Inherited)
 
 	if err := n.open(ctx); err != nil {
 		return err

@@ -108,11 +108,19 @@ func awaitFor(most time.Duration, done func() bool) {
 	}
 }
 
-// TakeOver goes on with a connection that an earlier process has handed over.
-func (s *Server) TakeOver(u Unfinished) {
+// TakeOver goes on, in the background, with the connections that an earlier process has handed over.
+func (s *Server) TakeOver(connections []Unfinished) {
+	for _, u := range connections {
+		s.open.Add(1) // so that a HandOver waits while the connection passes from one step to the next
+		go func() {
+			defer s.open.Add(-1)
+			s.resume(u)
+		}()
+	}
+}
+
+func (s *Server) resume(u Unfinished) {
 	defer u.Rest.Close()
-	s.open.Add(1) // so that a HandOver waits while the connection passes from one step to the next
-	defer s.open.Add(-1)
 	inherited, err := net.FileConn(u.Socket)
 	_ = u.Socket.Close()
 	tcp, ok := inherited.(*net.TCPConn)
@@ -143,8 +151,19 @@ func (s *Server) sendRest(c *conn, u Unfinished) (goesOn bool) {
 		_ = c.SetWriteDeadline(time.Time{})
 		return true
 	}
+	if err == nil && !c.isDiverted() {
+		awaitClientsClose(c, sendDeadline(int(rest.Size())))
+	}
 	_ = c.Close()
 	return false
+}
+
+// awaitClientsClose ends the sending half, and reads until the client ends its own. To close a socket that
+// has unread input, such as a pipelined request, would reset it and drop the end of the reply.
+func awaitClientsClose(c *conn, until time.Time) {
+	_ = c.CloseWrite()
+	_ = c.SetReadDeadline(until)
+	_, _ = io.Copy(io.Discard, struct{ io.Reader }{c})
 }
 
 func checkedRest(u Unfinished) (*io.SectionReader, error) {

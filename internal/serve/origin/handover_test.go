@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,6 +45,11 @@ type port struct {
 func onEachPort(t *testing.T, test func(*testing.T, *port)) {
 	lender := httptest.NewTLSServer(nil)
 	defer lender.Close()
+	// Left to itself, the kernel may take a whole reply for a client that reads nothing.
+	smallBuffer := &net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { _ = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, 256<<10) })
+	}}
+	lender.Client().Transport.(*http.Transport).DialContext = smallBuffer.DialContext
 	for name, way := range map[string]struct {
 		scheme string
 		tls    *tls.Config
@@ -75,9 +81,7 @@ func (p *port) restart(handler http.Handler) (left []Unfinished) {
 	p.listener, p.server = listener, server
 	go func() { _ = server.Serve(listener) }()
 	p.t.Cleanup(func() { _ = server.Close() })
-	for _, connection := range left {
-		go server.TakeOver(connection)
-	}
+	server.TakeOver(left)
 	return left
 }
 
@@ -191,4 +195,27 @@ func TestARestThatHasRottedIsNotSent(t *testing.T) {
 	require.NoError(t, err)
 	_, err = checkedRest(Unfinished{Rest: rest, RestSum: crc32.Checksum([]byte("not"), castagnoli)})
 	require.ErrorIs(t, err, errSpoolRot)
+}
+
+func TestAReplyIsWholeThoughItsClientHasSentMore(t *testing.T) {
+	content := make([]byte, 24<<20)
+	onEachPort(t, func(t *testing.T, p *port) {
+		p.restart(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Content-Length", strconv.Itoa(len(content)))
+			writeBody(w, r, body{bytes: content})
+		}))
+		conn, err := p.client.Transport.(*http.Transport).DialContext(t.Context(), "tcp", p.listener.Addr().String())
+		require.NoError(t, err)
+		defer conn.Close()
+		_, err = io.WriteString(conn, getText("/", "Connection: close\r\n"))
+		require.NoError(t, err)
+		reply := begun(t, conn)
+		_, err = io.WriteString(conn, getText("/", ""))
+		require.NoError(t, err)
+
+		p.restart(http.NotFoundHandler())
+		size, err := io.Copy(io.Discard, reply)
+		require.NoError(t, err)
+		require.EqualValues(t, len(content), size)
+	})
 }
