@@ -23,7 +23,10 @@ Commit 14686109 cuts each segment into four parts, and leases a start's to four 
 ## Why it lost
 I expected 2 to 4% more bits. But a keyframe is dear wherever the picture is detailed and calm, and every viewer would pay for those in every segment, to spare 130 ms once on an idle cluster. In a seek, each further worker also decodes the same lead-in. It was not timed under load.
 
-Cutting only a title's first segment in four would avoid most of the bits. That was not built. Its extra keyframes would either raise the `BANDWIDTH` of the whole rung or make the opening coarser, and prewarm makes openings first anyway.
+## Only the first segment in four
+That avoids most of the bits. Commit 9edcc517 has it. On four idle nodes of eight cores, a 1080p start took 327 ms (290 to 390) against 398 (320 to 540), as medians of seven in turns.
+
+It lost too. Only a title's first viewer gains those 71 ms, and only if prewarm has not been there, which makes openings first. [A guess](guessing-starts.md) already hides most of that encode from a player. But every viewer fetches the extra keyframes: by the table above, 4 to 70 ms more for 1.3 MB at 25 Mbit/s, and longer on a slower line. They would also raise the `BANDWIDTH` of the whole rung, or make the opening coarser. It was not timed under load, where four idle nodes are rare.
 
 ## The wait for the second part
 A worker waited 80 ms for its partner's part, and then made it too. But the partner may have to decode its way through the first part. The wait is now longer by two thirds of the time that the first took, up to 500 ms. A start whose partner has died pays that much more.
