@@ -117,7 +117,7 @@ func (r *referee) scheduled(p *process, e *gate.Effects) {
 			w.fail(playbackWins, "%v runs %v, a %v lease, as %v", p.id, t.Key, priorities[t.Key], t.Priority)
 		case t.Width > 0 && !forViewer && !t.waiting:
 			background = &t.Key
-		case t.Part > 0 && watch.oneSlot[t.Key]:
+		case watch.oneSlot[t.Key] && p.hasTask(t.Key, t.Part-1): // it waits for that part, and not for a slot
 		case t.Width == 0 && forViewer:
 			waiting = &t.Key
 		}
@@ -125,6 +125,16 @@ func (r *referee) scheduled(p *process, e *gate.Effects) {
 	if waiting != nil && background != nil {
 		w.fail(playbackWins, "%v runs %v while %v waits", p.id, *background, *waiting)
 	}
+}
+
+// hasTask reports whether a part has been begun on this node, and is not done.
+func (p *process) hasTask(key media.Key, part int) bool {
+	for _, t := range p.worker.tasks {
+		if t.Key == key && t.Part == part {
+			return true
+		}
+	}
+	return false
 }
 
 func (r *referee) joined(p *process, s gate.Save) {
