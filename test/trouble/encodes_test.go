@@ -91,11 +91,11 @@ func TestEncodesKeepWithinANodesMemory(t *testing.T) {
 	c := rig.Up(t, rig.Options{Slots: 8, Flags: []string{"--encoder", encoder.Path, "--encode-memory", "1"}})
 	audience := c.Watch(quarterLoad...)
 	keys := films(t, c, 4)
-	imported := encoder.Encodes()
+	encoder.ForgetEncodes() // the import's process may live on, idle
 
 	encoder.Misbehave(videotest.Toil)
 	replies := rig.BeginAll(keys, c.Nodes...)
-	rig.Await(t, "an encode begins", func() bool { return encoder.Encodes() > imported })
+	rig.Await(t, "an encode begins", func() bool { return encoder.Encodes() > 0 })
 	time.Sleep(time.Second) // half of what each takes
 	// A node ends an encode to make room for an earlier start, so more than that may have begun.
 	assert.LessOrEqual(t, encoder.Lasting(500*time.Millisecond), len(c.Nodes))

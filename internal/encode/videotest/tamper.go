@@ -132,6 +132,13 @@ func (e Tampered) Upgrade() {
 // Encodes counts those that have begun so far.
 func (e Tampered) Encodes() int { return len(e.runs()) }
 
+// ForgetEncodes leaves those that have begun so far out of later counts.
+func (e Tampered) ForgetEncodes() {
+	for _, run := range e.runs() {
+		require.NoError(e.t, os.Remove(run))
+	}
+}
+
 // Lasting counts the encodes that have begun so far, and whose processes are still there some time later.
 func (e Tampered) Lasting(d time.Duration) (count int) {
 	runs := e.runs()
