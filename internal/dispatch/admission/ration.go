@@ -77,7 +77,7 @@ func (c *Controller) Review(now time.Time) {
 		r.most = min(r.most, busyShare)
 	}
 	// A viewer waits for one segment at a time. Any more is a burst of starts, which passes.
-	wait := min(c.Wait(), scale(media.SegmentLength, r.need))
+	wait := scale(min(c.Wait(), scale(media.SegmentLength, r.need)), 1/c.withAbsent())
 	r.full = r.need >= c.refuseAt() || wait >= mostWait
 
 	// As far as steering could make room later, new viewers need give up no more than those who are in.
@@ -98,8 +98,11 @@ func (c *Controller) refuseAt() float64 {
 	if c.streams.inherited > 0 { // a new coordinator hears first of the viewers who wait, so it knows only the emptiest buffers
 		most = max(most, 1)
 	}
-	return most * (1 + c.Load.Absent/max(1, c.Load.Slots))
+	return most * c.withAbsent()
 }
+
+// withAbsent is the slots that there are with those that have just gone silent, over those without.
+func (c *Controller) withAbsent() float64 { return 1 + c.Load.Absent/max(1, c.Load.Slots) }
 
 // survivesAHost reports whether the viewers who are in could all play on without the largest host.
 // One that has half of the slots is no part that a cluster can do without.
