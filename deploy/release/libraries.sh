@@ -3,7 +3,7 @@
 #
 # x264 and the audio codecs compute in floating point, so another compiler or other flags may change
 # a segment's bytes. These are Debian 12's compiler and flags. After any change, run
-# "go test -tags install ./test/install", which checks the bytes of every released recipe.
+# "go test -tags install,manual ./test/install", which checks the bytes of every released recipe.
 #
 # Usage: deploy/release/libraries.sh SOURCES TRIPLET PREFIX
 set -euo pipefail

@@ -1,11 +1,11 @@
 //go:build linux && install
 
-// Package install installs wick as its users do, and plays a title outside the checkout. It
-// compiles everything afresh, which would starve other tests, so it runs alone:
+// Package install installs wick as its users do, and plays a title outside the checkout.
+// The tests of a release download and compile its libraries, so they run only by hand:
 //
-//	go test -tags install -timeout 1h ./test/install
+//	go test -tags install,manual -timeout 1h ./test/install
 //
-// docs/releases.md lists what it needs.
+// docs/releases.md lists what they need.
 package install
 
 import (

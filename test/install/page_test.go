@@ -1,4 +1,4 @@
-//go:build linux && install
+//go:build linux && install && manual
 
 package install
 
