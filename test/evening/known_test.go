@@ -38,6 +38,24 @@ func TestACrawlerCostsASmallClustersViewersNothing(t *testing.T) {
 	assert.Zero(t, all.Stalled)
 }
 
+// On these evenings, some viewers get short ladders even without a crawler.
+func TestACrawlerShortensNoMoreLaddersWhileSlotsAreShort(t *testing.T) {
+	c := offering(t, rigid(12), 0.7)
+	wholeLadders := func(crawlers int) float64 {
+		c.Crawlers = crawlers
+		minutes, err := evening.Run(c)
+		require.NoError(t, err)
+		return evening.Sum(minutes).Share(admission.Whole)
+	}
+	const evenings = 8
+	var lost float64
+	for c.Seed = 2; c.Seed < 2+evenings; c.Seed++ {
+		lost += (wholeLadders(0) - wholeLadders(4)) / evenings
+	}
+	t.Logf("the crawlers cost %.1f%% of viewers their whole ladder", 100*lost)
+	known.Bug(t, func(t require.TestingT) { assert.LessOrEqual(t, lost, 0.0) })
+}
+
 func TestTheLossOfTwoNodesOfFiveStallsNobody(t *testing.T) {
 	c := rigid(50)
 	c.FaultAt, c.Lost = 2*time.Minute, 0.4
