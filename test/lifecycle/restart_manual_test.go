@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/measure/record"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 	"github.com/wick-cluster/wick/test/rig"
@@ -104,6 +105,7 @@ func TestRestartsAtThePeak(t *testing.T) {
 		})
 	}
 	time.Sleep(15 * time.Second)
+	viewers.NoRoom() // a fifth of the slots is away, so ladders may be short
 	began := time.Now()
 	c.Wick("restart")
 	took := time.Since(began)
@@ -112,5 +114,9 @@ func TestRestartsAtThePeak(t *testing.T) {
 	t.Logf("RESULT the restart took %v; warm starts %v; cold starts %v; %d slow replies were whole and %d cut",
 		took.Round(100*time.Millisecond), warm, cold, whole.Load(), cut.Load())
 	t.Logf("the log of %s:\n%s", c.Nodes[1], c.Nodes[1].Log())
-	viewers.Judge()
+	for _, s := range viewers.Judge().Starts {
+		if s.Outcome == record.TurnedAway {
+			t.Errorf("a viewer was turned away at %s", s.Began)
+		}
+	}
 }
