@@ -49,7 +49,7 @@ A request that was inside nginx when it froze stayed there for 35 s, since HAPro
 
 HAProxy's timeouts belong to a backend and not to a server, so this needs a third pass, `hits`. Ending the sessions when nginx fails its check was the other way. It was not built, because one failed check would cut every reply under way.
 
-A cold segment now costs one more round trip inside the site, and is kept only from its second request on. The cache no longer spends a connection on each request that waits.
+A cold segment now costs one more round trip inside the site, and is kept only from its second request on. What the third pass costs a hit in CPU was not measured. The cache no longer spends a connection on each request that waits.
 
 ## Caches behind caches
 

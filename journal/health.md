@@ -10,7 +10,7 @@ A node that loses a quarter of its packets, hardly gets a core or has a stutteri
 | Count TCP's retransmissions. | Not built. It says nothing of the CPU or the disk. |
 | **The leader times the acks that followers send anyway.** | Built. An ack with an index has passed the link, Raft's goroutine and the log's disk, as the jury's pings of the leader have. Both now share one type and one threshold. |
 
-The leader names the *ailing* nodes in its view. Such a node is unready, gets copies and reads only after the others, and is passed over for starts. As a juror it abstains.
+The leader names the *ailing* nodes in its view. Such a node is unready, gets copies and reads only after the others, and is passed over for starts. As a juror it abstains. A new leader begins with no such list, except that one whom a jury has just ousted ails at its next lapse.
 
 ## What went wrong first
 The first rule counted late answers: four in 8 s. It passed in simulation, where a lost packet stalls a link for at most 1.4 s. Real TCP backs off for longer, and a node that is silent for 3 s gives only one late answer. In two real runs the node was found after 2.7 and 10 s, and in both it was let off again while it still lost packets. One start took 1.9 s. Now a long lapse counts twice, and only time without any lapse counts towards recovery.

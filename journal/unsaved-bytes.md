@@ -32,6 +32,17 @@ While no node was ready, HAProxy refused any request itself after 2.7 s, since a
 ## Figures
 Five real nodes, two killed and a third paused, one run: viewers got their segments after 2.09 and 2.12 s at the two other nodes, and after 2.37 s through the shipped front (`TestAViewerPlaysOnWhileABareMajorityStalls`).
 
+`go test -tags manual ./test/faults -run WatchersOf` plays standard viewers with 8 s buffers on five nodes, with the stand-in encoder. The fault lasts 45 s. Old (0c8a41c3) and new ran side by side on four cores of a busy machine, twice.
+
+| fault | | stalled | 503s to watchers | requests that waited over 3 s | unsaved segments |
+|---|---|---|---|---|---|
+| every disk is full | old | 651 of 1,487 s in both | 16, 16 | 29, 29 | |
+| | new | 0 | 0 | 0 | 212, 212 |
+| three of five are up, and one runs for 0.2 s in 4 | old | 0.07, 0.06 of 3,220 s | 0 | 96, 91 | |
+| | new | 0 | 0 | 23, 23 | 65, 60 |
+
+So the gain is on full disks. Against stalls of 4 s, buffers had already done most of the work. The long waits that remain are probably those at the stopped node itself.
+
 ## What this gives up
 - On full disks nothing is made ahead, workers that are no members stand idle, and only viewers who ask one node at the same time share an encode. Each segment of real video is decoded from its keyframe. A busy cluster's viewers will stall then, though nobody is dropped before 30 s.
 - Each such segment takes 2 s, so players that adapt go down a rung or two.
