@@ -53,6 +53,7 @@ type Table struct {
 	view       *wire.View   // its last
 	heard      time.Time    // when that one last spoke
 	confirmed  time.Time    // when a majority last followed a coordinator that hears this node
+	bareSince  time.Time    // zero while more nodes are up than a majority needs
 	polls      []poll       // oldest first
 	succeeded  time.Time    // when the last coordinator followed another
 	hits       []hit        // oldest first
@@ -335,7 +336,7 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 	switch {
 	case late < 0:
 		return nil
-	case unconfirmed >= outageAfter && unwatched, unconfirmed >= outageAfter && !t.epochStands(now):
+	case unconfirmed >= outageAfter && unwatched, unconfirmed >= outageAfter && !t.mayHaveMajority(now):
 		return ErrNoMajority
 	case told && w.failure != nil:
 		return w.failure
@@ -450,6 +451,7 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	}
 	if m.View != nil {
 		t.view, t.spent = m.View, 0
+		t.noteSpareNodes(now)
 	}
 	return true
 }

@@ -167,3 +167,42 @@ func TestAWatcherWhoOnlyWaitsForASlotCausesNoSecondEncode(t *testing.T) {
 		require.Zero(t, encodes.Load())
 	})
 }
+
+// After a storm of elections, a leader that is cut off stays in office for 5 s. The nodes on its side still
+// hear it, and its view shrinks to them, while the other side elects a successor.
+func TestACutOffCoordinatorThatStaysInOfficeLetsNothingUnsavedBeServed(t *testing.T) {
+	for came := -time.Second; came <= 4*time.Second; came += demand.TickEvery {
+		cut := time.Now()
+		born := cut.Add(-time.Minute)
+		table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
+		table.SetMembers(1, 5)
+		var waiter *demand.Waiter
+		var refusal error
+		for since := -2 * time.Second; since <= 10*time.Second; since += demand.TickEvery {
+			now := cut.Add(since)
+			view := withUp(1, 2, 3, 4, 5)
+			switch {
+			case since >= 1500*time.Millisecond:
+				view = withUp(1, 2)
+			case since >= 1300*time.Millisecond: // their last reports came at different times
+				view = withUp(1, 2, 3)
+			}
+			if since <= 5*time.Second {
+				table.Hear(now, &wire.Answers{Epoch: 2, View: &view, Confirmed: cut.Sub(born) + min(since, 0)})
+			}
+			if since == came {
+				r := watching()
+				r.Arrived = now
+				waiter = table.Await(now, r, demand.Surroundings{}, func(outcome demand.Outcome, err error) {
+					require.False(t, outcome.Unsaved, "a request that came %v after the cut", came)
+					refusal = err
+				})
+			}
+			if since == came+demand.UnsavedAfter {
+				table.Made(now, waiter, demand.Outcome{Bytes: ownBytes, Record: ledger.Record{Size: 9}})
+			}
+			table.Tick(now)
+		}
+		require.ErrorIs(t, refusal, demand.ErrNoMajority)
+	}
+}
