@@ -55,7 +55,7 @@ func deleteCommand() *cobra.Command {
 		Short: "Delete titles and their bytes",
 		Long: `Delete titles for good, with every copy of their segments. Neither repair nor a restored backup
 brings them back. Their sources are not touched. "wick status" shows the deletion until the last copy is gone.
-docs/known-issues.md lists the cases in which a copy or a title outlives it.
+docs/takedown.md lists the cases in which a copy or a title outlives it.
 
 No deletion reaches a folder that a node started without, or that left with a node that was removed
 while down. So --wait fails until that folder is back, or you say with --folders-gone that it is no more.

@@ -71,7 +71,7 @@ With --cluster and --host, start this machine's nodes of a cluster that "wick in
 Such a cluster begins only with "wick found".`,
 		Example: `  wick up
   wick up --nodes 200 --slots 10 --burn 0.002 --bytes-scale 0.005 --catalog titles.csv
-  wick up --cluster wick.cluster --host alpha --data /var/lib/wick`,
+  wick up --cluster wick.alpha.cluster --host alpha --data /var/lib/wick`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()

@@ -74,8 +74,9 @@ func (m *machine) explainWait() {
 leave this running and run "wick recover --cluster %s". To begin again, stop it and delete %s.
 `, kept, len(m.members), m.ClusterFile, m.Dir)
 	case kept == 0 && !m.Joined:
-		fmt.Fprint(m.Notes, `This machine is empty, so it waits for the cluster to call. If the cluster is new, start every
-machine, and then run "wick found --cluster FILE" once, with the operator's file.
+		fmt.Fprint(m.Notes, `This machine is empty, so it waits for the cluster to call. A machine that "wick join" added
+needs nothing more. Only if the whole cluster is new, start every machine, and then run
+"wick found --cluster FILE" once, with the operator's file.
 `)
 	}
 }
