@@ -51,7 +51,7 @@ Attention:
   n4, n61: takes no work: the disk is full
   n9: draining
   n151, n152, n153, n154, n155, n156, n157, n158 and 42 more: down
-  Short of a copy: 9000 segments.
+  Short of a copy: up to 9000 segments.
   Segment t9/720p/3 fails: the source has  [2Jchanged
 
 HOST   UP     SLOTS  PLAYBACK  LOOKAHEAD  PREWARM  COPIES
@@ -85,4 +85,10 @@ func TestRestartTakesTheCoordinatorLastAndSkipsTheDead(t *testing.T) {
 	require.Equal(t, "n7", order[149].ID)
 	_, err = restartOrder(troubledFleet(), []string{"n1", "n200"})
 	require.ErrorContains(t, err, "n200")
+}
+
+func TestStatusCountsNoMoreSegmentsShortOfACopyThanAreSaved(t *testing.T) {
+	fleet := troubledFleet()
+	fleet.SavedSegments, fleet.UnderReplicated = 60, 53+23 // the copies of two wiped nodes
+	require.Contains(t, showStatus(t, fleet), "Short of a copy: up to 60 segments.")
 }

@@ -50,7 +50,7 @@ func List(c api.Cluster, all bool) []string {
 		note(true, "%s", line)
 	}
 	note(len(c.Suspect) > 0, "These titles may have wrong bytes: %s. Import them again with --replace --reencode.", Names(c.Suspect, all))
-	note(c.UnderReplicated > 0, "Short of a copy: %s.", Count(c.UnderReplicated, "segment"))
+	note(c.UnderReplicated > 0, "Short of a copy: up to %s.", Count(shortOfACopy(c), "segment"))
 	note(c.Room.ArchiveFault != "", "The archive fails on %s", c.Room.ArchiveFault)
 	if c.Deleting != nil {
 		for _, r := range c.Deleting.Remains {
@@ -173,4 +173,13 @@ func newestVersion(c api.Cluster) int {
 		newest = max(newest, n.Reads)
 	}
 	return newest
+}
+
+// shortOfACopy is the most segments that can lack a copy. Each node counts its own losses, so their sum
+// has a segment twice if both of its holders lost it.
+func shortOfACopy(c api.Cluster) int {
+	if c.SavedSegments == 0 { // this node's ledger has yet to catch up
+		return c.UnderReplicated
+	}
+	return min(c.UnderReplicated, int(c.SavedSegments))
 }
