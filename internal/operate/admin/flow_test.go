@@ -19,8 +19,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -283,6 +285,18 @@ func TestAFailureOfWickItselfIsBlamedOnNoRow(t *testing.T) {
 		require.True(t, api.HasStatus(err, status), "%v", err)
 		require.NotContains(t, err.Error(), "line ")
 	}
+}
+
+func TestASourceThatNeverFitsInMemoryIsSkipped(t *testing.T) {
+	f := newFollower(t)
+	f.client.Patience = 0
+	f.reading.gate("slow") <- fmt.Errorf("%w at 3500 MiB, because the container's 4096 MiB of memory were nearly used up", child.ErrKilled)
+	_, err := f.beginImport(t, api.Catalog{SkipBad: true}, rowsOf("slow", "other"))()
+	hasTheOther := f.has(t, "other")
+	known.Bug(t, func(t require.TestingT) {
+		require.NoError(t, err)
+		require.True(t, hasTheOther)
+	})
 }
 
 func TestAFileInAnotherLibraryTakesNoTitlesIDByItsPath(t *testing.T) {
