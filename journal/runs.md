@@ -8,7 +8,7 @@ There were two more causes. After a start on two workers, the next segment went 
 ## The options
 | option | result |
 |---|---|
-| One lease for a whole run. Origins learn its worker from the log and pace it, and the queue hears only claims. | Not built. A worker has no port for an origin to reach, and tickets bring every request to the coordinator anyway. Failures, hedges and adoption would each need a second form. It may still be what [the coordinator](saturated-leader.md) needs. |
+| One lease for a whole run. Origins learn its worker from the log and pace it, and the queue hears only claims. | Not built. A worker has no port for an origin to reach, and tickets bring every request to the coordinator anyway. Failures, hedges and adoption would each need a second form. Large clusters later got [another form of it](leasing-runs.md). |
 | **A job and a lease for each segment, and a run that decides where and when** | Chosen. A run books its price on its worker. Its jobs wait there, unless they would be late or the worker is overbooked. |
 
 ## What it gains

@@ -28,7 +28,7 @@ Profiles say more. Parsing recipes was 9 to 13% of the leader. Finding a job's r
 ## What is left
 The second row's profile is flat. Of its 6 cores, the queue takes 1.0, Go's scheduler 0.85, links 0.8, the collector 0.6, decoding 0.5, titles and prices 0.4, and following playheads 0.4. Most of the queue's 35 µs for a saved segment seem to be cache misses in maps.
 
-I expected batching to bring the leader near one core. It can't while every request and every segment passes through the queue. The next steps would be one job for several segments of audio, which is half of all saves, and then one lease for a run.
+I expected batching to bring the leader near one core. It can't while every request and every segment passes through the queue. The next steps would be one job for several segments of audio, which is half of all saves, and then [one lease for a run](leasing-runs.md).
 
 A duplicate claim still reads the store. Every claim needs a job, and the queue drops a repeat before it reaches the log, so I left that alone.
 
