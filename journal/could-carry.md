@@ -26,3 +26,6 @@ So the first figure is 10 to 25% low, which is its margin of 15%. Nothing was tu
 It overshot after a shortage, because it remembered short ladders for five minutes. It now also forgets them as fast as the bookings show that their viewers have left.
 
 200 viewers with sessions of a minute came to 24 slots, and 110 more slots joined after 100 s. By the price list they need 81. From then on the gauge read 78 to 99 before the change, and 72 to 85 after it, in one run each.
+
+## Against real runs
+Before the emulated first evening, status said 7,600 viewers with the whole ladder. Ladders were first shortened between 8,400 and 10,900. On 128 cores of real video with 600 short titles it said 1,100, where about 80 kept the floors of quality. Those came in 45 s and not in 20 minutes, which matters much for so small a catalogue. But `wick estimate` allows for that, and needs 89 slots for 85 viewers. So the figure was probably several times too high. It takes the prices in the titles' plans, and that cluster had not yet encoded for anybody. The cause has not been found.

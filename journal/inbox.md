@@ -40,7 +40,7 @@ The ledger also answers "not saved" from the coverage that it already kept for A
 - **Bounding the orders of a round** cured two starts that were refused, in time, just as the slowing began. It cost a fifth of the saves, because fewer orders share a message, so it is not kept.
 
 ## On the fleet
-These are 200 emulated nodes on fourteen machines. [Performance](../docs/performance.md#the-first-evening-on-03) has the whole evening. A first run squeezed the rise into 9 minutes, which is harder. Its leader took 1.08 cores at about 17,000 viewers:
+These are 200 emulated nodes on fourteen machines. [The figures of 0.3](third-release-figures.md) have the whole evening. A first run squeezed the rise into 9 minutes, which is harder. Its leader took 1.08 cores at about 17,000 viewers:
 
 | | cores |
 |---|---|

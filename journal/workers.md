@@ -42,7 +42,7 @@ Thirty slots on a quiet machine of 32 cores, with 1080p sources and more demand 
 So a worker's core makes as much as a member's. Starts are slower, probably because two workers can't share one. In both clusters a quarter to a half of the starts failed, and `wick check` called P2 and P3 broken. A smaller run showed why: `wick bench` then rejected one source's short ladder as a bad playlist. The counts of viewers are therefore a comparison, and no capacity.
 
 ### `wick_slots_wanted`
-200 viewers with sessions of a minute came to 24 slots. By the price list they need 81, with 15% to spare. The gauge said 92 to 95 while nearly all got 360p. A script then started workers to match it, and every later viewer got the whole ladder. The gauge rose to 127, and was still 107 three minutes on. It overshoots since it remembers the short ladders for five minutes, which is the length of a usual session.
+200 viewers with sessions of a minute came to 24 slots. By the price list they need 81, with 15% to spare. The gauge said 92 to 95 while nearly all got 360p. A script then started workers to match it, and every later viewer got the whole ladder. The gauge rose to 127, and was still 107 three minutes on. It overshoots since it remembers the short ladders for five minutes, which is the length of a usual session. That has [since been mended](could-carry.md#wick_slots_wanted).
 
 ## Open questions
 - Only separate machines can show what 4,000 workers cost 64 members in connections. Each worker comes to hold one to every member.
