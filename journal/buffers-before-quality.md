@@ -22,7 +22,7 @@ The next rows have the quicker encoder's prices, and a cost of 15% for a second 
 | all of the above, and a switch takes back its lookahead | 45.7 | 53.3 | 38.6 | 41.1 |
 | and one slot a segment while requests queue | 47.0 | 57.9 | 41.2 | 45.8 |
 
-Taking back the lookahead gave adapting players 1 to 4 points of bitrate by itself, and cost fixed ones 2 in one scenario. [Measuring the viewers](capacity.md) has the real runs.
+Taking back the lookahead gave adapting players 1 to 4 points of bitrate by itself, and cost fixed ones 2 in one scenario. [Measuring the viewers](capacity.md) has the real runs, which do not yet confirm these gains.
 
 ## What was wrong with the calculation
 - **A wait costs quality too.** The only way to keep a player from filling its buffer is to answer slowly, and it takes that for a slow line. In the model, Shaka leaves its rung below about 1.4 times the pace of play. Fixed players came down to 1.11 to 1.14 fetched over watched, but adapting ones hardly below 1.2. Most of the lost bitrate was their own stepping down, with 94% of ladders still whole.

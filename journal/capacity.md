@@ -9,7 +9,7 @@ A count of viewers means little alone, since any cluster carries more at 360p. S
 | question | choice | why |
 |---|---|---|
 | 200 different files? | Ten masters, each linked under twenty ids. | 200 files of five minutes take 60 GB. No two titles share a segment, but they share the page cache, so reading sources is flattered. |
-| Import for every trial? | Once for each binary. A trial starts from a copy of the stopped cluster. | Two such imports side by side took nearly five minutes on 30 cores. |
+| Import for every trial? | Only the titles that a trial plays, once for each binary. The others are listed as stand-ins. | Importing all took nearly five minutes on 30 cores. A first trial now needs half a minute. |
 | Prewarm? | Off. | Idle slots would soon save much of so small a catalogue. |
 | The source as a rung? | Not unless `--aligned` is given. | No GOP of the default masters divides a segment. |
 | Which habits become the default? | Those of `wick bench`, but not of `bench.Standard`. | Fault tests and the older scenarios keep their workloads. |
@@ -55,6 +55,28 @@ A second run had the same settings, on a machine whose plain decode took 1.38 s.
 0.4 passed no trial here, so this run shows a gain of at least 1.2 times. Against its 22.2 of the first run, the gain is 1.35. The goal was 2.
 
 Importing a five-minute title took both binaries the same: 19 to 21 core-seconds.
+
+### With buffers giving way first
+Two more runs had the same settings, after [those changes](buffers-before-quality.md). The draft of e4031d8f had the new price and deadlines. 17a3b2d3 adds one slot a segment, the taking back of lookahead, and recipe 6's quicker encoder. No start was late, and only the last row refused anybody: four viewers.
+
+| plain decode | binary | viewers | verdict | bitrate | lite | stalls | cores busy | fetched over watched | CPU |
+|---|---|---|---|---|---|---|---|---|---|
+| 1.0 s | 0.4 | 17.2 | passes | 86% | | 0 | 90% | 1.58 | 3.07 s |
+| | 0.4, fixed players | 20.6 | passes | 85% | | 0 | 95% | 1.64 | 2.70 s |
+| | the draft | 29.3 | passes | 78% | 0 | 0 | 91% | 1.32 | 2.40 s |
+| | the draft | 33.9 | passes | 70% | 0 | 0 | 91% | 1.27 | 2.13 s |
+| | the draft, fixed players | 35.7 | fails | 62% | 4% | 0.02% | 93% | 1.23 | 2.31 s |
+| 1.4 s | 0.4 | 20.5 | passes | 79% | | 0 | 95% | 1.43 | 3.08 s |
+| | 0.4 | 23.4 | fails | 48% | | 0.17% | 93% | 1.48 | 3.02 s |
+| | 17a3b2d3 | 38.7 | fails | 50% | 5% | 0 | 94% | 1.33 | 2.00 s |
+| | 17a3b2d3 | 44.5 | fails | 37% | 11% | 0 | 91% | 1.27 | 2.17 s |
+| | 17a3b2d3, `--aligned` | 77.1 | fails | 40% | 56% | 0.08% | 87% | 1.35 | |
+
+I chose the second run's audiences by the model and the first machine, and got a slower one. So 17a3b2d3 has no trial that passed. A line through its two reaches 70% at about 30 viewers, against 21 for 0.4. b6140392 had carried 30 to 31 on a machine as slow, and had 63% at 33 where that line has 61%. The curve need not be straight. But **these runs do not confirm the model's gain** at the floors, and the next run should try 30 to 35.
+
+In the aligned trial the source had 18% of the play time, where it once had 5 to 8%. The model gives 30%, but its sources all have 8 Mbit/s, and these have up to 15.
+
+Beside that trial, six other cores were flooded with a script for 100 fixed players. Eleven played at once, 72% of the time on the lite rung. No start was late, stalls were 0.10%, and the cores were 86% busy.
 
 ## What went wrong
 - x264's floor is FFmpeg's time at CRF 23, with ten masters being timed at once. At 27.7 viewers it came to 1.37 s, which with the decode is more than wick used. So it is a yardstick for the machine's speed, and no lower bound.
