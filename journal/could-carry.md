@@ -28,4 +28,7 @@ It overshot after a shortage, because it remembered short ladders for five minut
 200 viewers with sessions of a minute came to 24 slots, and 110 more slots joined after 100 s. By the price list they need 81. From then on the gauge read 78 to 99 before the change, and 72 to 85 after it, in one run each.
 
 ## Against real runs
-Before the emulated first evening, status said 7,600 viewers with the whole ladder. Ladders were first shortened between 8,400 and 10,900. On 128 cores of real video with 600 short titles it said 1,100, where about 80 kept the floors of quality. Those came in 45 s and not in 20 minutes, which matters much for so small a catalogue. But `wick estimate` allows for that, and needs 89 slots for 85 viewers. So the figure was probably several times too high. It takes the prices in the titles' plans, and that cluster had not yet encoded for anybody. The cause has not been found.
+Before the emulated first evening, status said 7,600 viewers with the whole ladder. Ladders were first shortened between 8,400 and 10,900. On 128 cores of real video with 600 short titles it said 1,100, where about 80 kept the floors of quality. Two things explain that.
+
+- **Those viewers came in 45 s.** Given 20 minutes, the model carries 400 on that catalogue with the whole ladder, at the prices that `wick estimate` measured there. So the line now names its 20 minutes.
+- **The prices were too low.** Given the measured ones, the same calculation says 271. Status takes those in the titles' plans, which are for a reference core, and a node counts as such until it has encoded. It also ignores what the queue has learnt of each title's price. Neither is mended.

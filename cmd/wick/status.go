@@ -154,7 +154,7 @@ func describeAudience(a api.Audience) string {
 	if a.WholeLadder >= api.MostViewers {
 		return "as many viewers as its network can, since nearly all that they would watch is saved"
 	}
-	return fmt.Sprintf("%s viewers with the whole ladder, or %s with none refused", about(a.WholeLadder), about(a.NoneRefused))
+	return fmt.Sprintf("%s viewers with the whole ladder, or %s with none refused, if they come over 20 minutes", about(a.WholeLadder), about(a.NoneRefused))
 }
 
 func describeClasses(n api.ByClass) string {
