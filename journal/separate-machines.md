@@ -30,6 +30,15 @@ Ten machines ran 100 workers each. They had all joined 1.6 s after their start, 
 |---|---|
 | four members a machine, at real prices and with audio | It was fine up to about 40,000 viewers. Then came 28 leaders in 50 s, and 1,791 detours around paths that were alive. Since then a jury waits longer for each further leader, and [a starved node waits longer for its peers](short-of-cpu.md). |
 | the same with the standard stand-in, and a lease for each segment | Nobody was refused up to about 78,000 viewers. Then the queue's goroutine was full, and the coordinator lost office. |
+| two members a machine, with leases of runs, at commit fb5afb73 | Nobody was refused up to about 120,000 viewers, or 66,000 requests a second. Then the coordinator lost office, and the epoch went from 3 to 9 in 45 s. One generator of eight counted 48,891 replies of 503 to those watching. |
+
+| viewers in that last run | the coordinator's cores | its queue is busy | cold p50, on one generator |
+|---|---|---|---|
+| 56,000 | 2.5 | 45% | 480 ms |
+| 84,000 | 2.9 | 62% | 540 ms |
+| 118,000 | 3.1 | 93% | 550 to 810 ms |
+
+The queue is nearly three times as busy as in `test/leader`, although half of the starts were cold here and the cores are slower. The generators ran up to a second late, which is in those times. A premiere of 15,000 came during the elections, and that generator's share of it all missed. The coordinator that took over after a kill at 425 s kept office, also when half of the workers were killed, and turned some new viewers away.
 
 ## The first evening
 [Performance](../docs/performance.md#the-first-evening-on-05) has the second run. The first squeezed the rise into 7 minutes, on ten machines of 8 cores, with earlier admission.

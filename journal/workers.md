@@ -24,7 +24,7 @@ These are single runs on a machine that was busy with other work, unless said ot
 
 | run | result |
 |---|---|
-| `benchmarks workers-join`: 1,000 processes and 5 members on 32 shared cores, without `wick-encoder` | All had taken work after 6.7 s, where the goal is 5. Each took 108 ms of CPU by then, so the machine was probably the limit. |
+| `benchmarks workers-join`: 1,000 processes and 5 members on 32 shared cores, without `wick-encoder` | All had taken work after 6.7 s, where the goal is 5. Each took 108 ms of CPU by then, so the machine was probably the limit. On [ten machines](separate-machines.md#64-members-and-1000-workers), all had joined after 1.7 s. |
 | the same with 125 on 4 cores | 2.5 s; 24 s with `wick-encoder`; 49 s when ffmpeg was tested too |
 | an idle worker | 0.6 to 1% of a core, and about 1% more for the test of `wick-encoder`. It has 11 MB of private memory with its stand-in encoder, and 74 MB resident. Encoders that are kept ready for real video come on top. |
 | 5 members with 1,000 idle workers | 0.97 cores between them |
