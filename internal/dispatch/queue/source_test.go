@@ -12,6 +12,7 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -156,4 +157,14 @@ func TestViewerOfASourceWithNoBufferGetsIdleSlots(t *testing.T) {
 		r.ask(1, wire.Ask{Key: key("film", 5), Need: wire.Segment, Start: wire.Continues, Due: due})
 		require.Equal(t, want, r.grants[len(r.grants)-1].Message.Terms.Width, due)
 	}
+}
+
+// Status divides the reference slots by the prices in the titles' plans, to say how many viewers they could carry.
+func TestStatusCountsFewerViewersWhenEveryEncodeIsDear(t *testing.T) {
+	const slots, dear = 8, 2.5
+	r := newRig(t, 1, slots)
+	for i := range uint32(20) {
+		r.made(key("film", i), dear)
+	}
+	known.Bug(t, func(t require.TestingT) { require.InEpsilon(t, slots/dear, r.ReferenceSlots(), 0.25) })
 }
