@@ -114,7 +114,7 @@ func (f *fleet) startVoter(c voterConfig) error {
 		return err
 	}
 	cmd := harness.Command(os.Args[0])
-	cmd.Env, cmd.Stderr = append(os.Environ(), voterSetting+"="+string(setting)), os.Stderr
+	cmd.Env, cmd.Stderr = append(os.Environ(), usualRuntime(), voterSetting+"="+string(setting)), os.Stderr
 	if *threads > 0 {
 		cmd.Env = append(cmd.Env, fmt.Sprint("GOMAXPROCS=", *threads))
 	}

@@ -46,6 +46,9 @@ func main() {
 }
 
 func measureAll(ctx context.Context) error {
+	if err := keepStacks(); err != nil {
+		return err
+	}
 	debug.SetGCPercent(400) // the load must not be what runs out of CPU
 	dir, err := os.MkdirTemp("", "wick-leader")
 	if err != nil {

@@ -25,6 +25,7 @@ import (
 // tally is what viewers and encoders met during one measurement.
 type tally struct {
 	arrivals, refused, shortened, errors atomic.Int64
+	interrupted                          atomic.Int64 // errors of viewers who were watching
 	segments, stalled                    atomic.Int64
 	following, warm                      atomic.Int64 // segments of video that were no starts
 
@@ -35,8 +36,11 @@ type tally struct {
 	slowest    time.Duration // of all starts
 }
 
-func (t *tally) failed(err error) {
+func (t *tally) failed(err error, watching bool) {
 	t.errors.Add(1)
+	if watching {
+		t.interrupted.Add(1)
+	}
 	t.causes.Store(err.Error(), true)
 }
 
@@ -103,7 +107,7 @@ func (f *fleet) measure(ctx context.Context, name string, length time.Duration) 
 		profiling.Go(func() error { return f.profile(ctx, "profile", filepath.Join(*profiles, name+".pprof")) })
 		profiling.Go(func() error { return f.profile(ctx, "allocs", filepath.Join(*profiles, name+"-allocs.pprof")) })
 	}
-	time.Sleep(length)
+	paused, unconfirmed := f.watchPauses(length)
 	leader, epoch := f.Leader()
 	after, err := bench.Scrape(ctx, http.DefaultClient, f.members[leader-1].URL)
 	seconds := time.Since(began).Seconds()
@@ -115,9 +119,10 @@ func (f *fleet) measure(ctx context.Context, name string, length time.Duration) 
 	view := f.origins[0].View()
 	fmt.Printf("  cold starts p50 %v, p99 %v; slowest start %v; booked %.0f of %d slots\n",
 		t.coldStart(0.5), t.coldStart(0.99), t.slowestStart(), view.Booked, view.Fleet.Slots)
-	fmt.Printf("  of %d arrivals %d refused, %d shortened; %d 503s; stalls %.3f%%\n",
-		t.arrivals.Load(), t.refused.Load(), t.shortened.Load(), t.errors.Load(),
+	fmt.Printf("  of %d arrivals %d refused, %d shortened; %d 503s, %d of them to viewers who were watching; stalls %.3f%%\n",
+		t.arrivals.Load(), t.refused.Load(), t.shortened.Load(), t.errors.Load(), t.interrupted.Load(),
 		percent(t.stalled.Load(), t.segments.Load()*int64(media.SegmentLength)))
+	fmt.Printf("  an origin went unconfirmed for up to %v; the load paused for up to %v\n", unconfirmed, paused)
 	for cause := range t.causes.Range {
 		fmt.Println("  cause:", cause)
 	}

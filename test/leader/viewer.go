@@ -132,13 +132,14 @@ func (v *viewer) fetch(ctx context.Context, track media.Rendition) <-chan bool {
 		waited <- false
 		return waited
 	}
+	watching := !v.dry.IsZero()
 	go func() {
 		for ; ; r.Arrived = time.Now() {
 			_, err := origin.Await(ctx, r)
 			if err == nil {
 				break
 			}
-			v.fleet.tally.Load().failed(err)
+			v.fleet.tally.Load().failed(err, watching)
 			time.Sleep(time.Second)
 		}
 		waited <- true
