@@ -57,6 +57,7 @@ type Table struct {
 	polls      []poll       // oldest first
 	succeeded  time.Time    // when the last coordinator followed another
 	hits       []hit        // oldest first
+	pauses     pauses
 	door
 }
 
@@ -336,7 +337,7 @@ func (t *Table) refusal(now time.Time, waiter *Waiter) error {
 	switch {
 	case late < 0:
 		return nil
-	case unconfirmed >= outageAfter && unwatched, unconfirmed >= outageAfter && !t.mayHaveMajority(now):
+	case unconfirmed >= outageAfter && unwatched, t.majorityIsGone(now):
 		return ErrNoMajority
 	case told && w.failure != nil:
 		return w.failure
@@ -365,6 +366,7 @@ func (t *Table) Reconnected() {
 }
 
 func (t *Table) restate(now time.Time, newEpoch bool) {
+	t.pauses.noteTick(now)
 	var refused []*Waiter
 	hurry := newEpoch
 	for _, key := range slices.SortedFunc(maps.Keys(t.waits), media.Key.Compare) {

@@ -1,0 +1,47 @@
+package demand_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/serve/demand"
+)
+
+// pauseWithRequest has a request wait at a node that then stands still, and ticks before it reads its link.
+func pauseWithRequest(hint demand.Hint, pause time.Duration) (p *porch, answer *error) {
+	p, answer = newPorch(wire.View{}), new(error)
+	r := request()
+	r.Arrived, r.Hint = p.now, hint
+	p.Await(p.now, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { *answer = err })
+	p.pass(time.Second)
+	p.now = p.now.Add(pause)
+	p.Tick(p.now)
+	return p, answer
+}
+
+func TestANodesOwnPauseRefusesNobodyWhoIsWatching(t *testing.T) {
+	for _, pause := range []time.Duration{1500 * time.Millisecond, 3 * time.Second, 20 * time.Second} {
+		p, answer := pauseWithRequest(watching().Hint, pause)
+		p.pass(5 * time.Second)
+		require.NoError(t, *answer, "after %v", pause)
+	}
+}
+
+func TestANodeThatPausedStillRefusesAStartAtOnce(t *testing.T) {
+	_, answer := pauseWithRequest(demand.Hint{Startup: true}, 2*time.Second)
+	require.Error(t, *answer)
+}
+
+func TestANodeThatPausedStillNoticesAnOutage(t *testing.T) {
+	for _, tickEvery := range []time.Duration{demand.TickEvery, 2 * time.Second} {
+		p, answer := pauseWithRequest(watching().Hint, 3*time.Second)
+		for end := p.now.Add(1500 * time.Millisecond); p.now.Before(end); {
+			p.now = p.now.Add(tickEvery)
+			p.Tick(p.now)
+		}
+		require.ErrorIs(t, *answer, demand.ErrNoMajority, "with a tick every %v", tickEvery)
+	}
+}
