@@ -50,6 +50,23 @@ With 4,000 workers and 12,000 viewers, a report every 400 ms in place of 200 too
 ## Refusals with idle slots
 One earlier run refused a quarter of its viewers with half of the slots idle. The same happened here, and the cause was in admission's input. It adds twice the queue's lag to a start's forecast, and that lag included hints, which starts overtake and which may wait for 4 s (cb78e44). The earlier run itself was not repeated.
 
+## Origins that lost a majority which was there
+After the loss of half of the workers, one run gave 23,048 503s for want of a majority, though every voter was up. To find out why, each message got the time of its sending, and each process printed every second its longest delays: on links, in handlers, in the log, in the ledger and of a plain timer. The runs below used 28 cores of a 32-core virtual machine, whose host withheld 19 to 135 CPU seconds from each.
+
+The first such run gave 6,923 503s to viewers who were watching, all within one second. The coordinator was well throughout. Its majority was at most 0.10 s old, its oldest proposal 0.26 s, and its queue's last tick 0.11 s. It took at most 0.09 s over a message, and no write of the log took 30 ms. What stood still was the load's process, which holds every origin. Each of its pauses fell on one of its garbage collections. Those shrink the stacks of 125,000 goroutines, and most cores were idle meanwhile, so they probably waited for a lock of the runtime.
+
+| half of the workers vanish | a collection of the load | longest unconfirmed | 503s to viewers who were watching | to starts |
+|---|---|---|---|---|
+| traced | 0.8 to 1.9 s | 2.6 s | 6,923 | 23 |
+| the same program, with `GODEBUG=gcshrinkstackoff=1` | 0.2 to 0.7 s | 1.0 s | none | 3 |
+| not traced, with that setting for the load alone; three runs | not measured | 0.5, 1.1 and 0.7 s | none | 2, 4 and 1 |
+
+So the benchmark now gives its load that setting, and prints its own pauses. Its viewers and their requests are the same.
+
+The pause was the benchmark's, but the refusals were a bug of the origin. One that stood still for 1.5 s, and then ticked before it read its link, took its own pause for the coordinator's silence. A real node can pause too. It now leaves its latest pause of a second or more out of that silence, for viewers who may be watching. Starts are refused as promptly as before. Only unit tests show this change, since all the runs above were made without it. A node that keeps ticking, but does not get to read its link for 1.5 s, still can't tell that from a cut. Nor can one that pauses twice without reading.
+
+The suspects had been the closing of 500 links, the disk, and heartbeats behind other messages. The trace cleared them all, for these runs. The run with 23,048 was on another machine and had no trace.
+
 ## Wrong guesses
 - I expected it to be enough that lookahead has no job. But about a quarter of requests wait, since a new viewer fills its buffer faster than one encoder works, and after any stall all do.
 - I first leased runs only for encoders that keep a decoder. A run on separate machines used stand-in titles, and so filled the old queue at 78,000 viewers.
@@ -58,7 +75,7 @@ One earlier run refused a quarter of its viewers with half of the slots idle. Th
 - The coordinator told an origin that a request plays on only if it was unsure itself. With tickets it is sure, and an origin whose ledger lagged refused the viewer. The simulator found that once it had tickets.
 
 ## What is left
-- **Origins sometimes go 2.5 s without a confirmed majority,** and then refuse viewers who are watching. On the quiet machine that gave 23,048 503s after the loss of half of the workers, with the queue 44% busy. The cause is not known. It may be the log's or the ledger's disk, an origin's link that is read too slowly, or the benchmark, whose one process holds every origin and worker. The same loss gave none in three runs of 20,000 viewers.
+- The benchmark's load still pauses for up to 0.8 s, which probably adds to its slowest starts. Several load processes would end that. The run of 250,000 viewers had twice the goroutines, and was not repeated, so some of its 503s may be the load's too.
 - **One core was not reached.** In a profile of 3.0 cores, links took 0.5, the queue 0.47, the collector 0.46, Go's scheduler 0.38, the inbox 0.27, decoding 0.21 and the ledger 0.22. Most of what remains goes by packets and by claims. Fewer of both would take one claim for a block of audio, relays for the log, and members that gather their workers' reports.
 - **A cold p99 of 0.4 s is out of a scheduler's reach at these prices.** A 1080p seek takes 0.63 s to encode, in two parts of eight slots. At 20,000 viewers the p99 was 0.66 s.
 - Audio is made up to 32 s ahead of its video, so a worker may read those bytes of a remote source twice. That was not measured.
