@@ -21,9 +21,9 @@ But a segment can be made again, and its name is a hash of all that makes its by
 A local encode ranks behind all leased work for viewers, so it takes only idle slots. On full disks or without a commit, nearly all are.
 
 ## Under the current epoch
-A node behind a partition must not go on serving on its own. It can't tell that from its own bad link, except in one case: if the last view had no node to spare, no election can succeed without this node, short of a dead one's return. So a node serves unsaved bytes within 1 s of a majority's last confirmation. If that majority was bare, it goes on for up to 6.5 s, while it hears its coordinator or is needed. The read lease and takedowns are checked as for every reply.
+A node behind a partition must not go on serving on its own. It can't tell that from its own bad link, except in one case: if the last view had no node to spare, no election can succeed without this node, short of a dead one's return. So a node serves unsaved bytes while it hears its coordinator, or while it is needed, and never for more than 6.5 s after a majority was last confirmed. Any other refuses after 2.5 s, as before. The read lease and takedowns are checked as for every reply.
 
-At first it was enough to hear the coordinator. But after [a storm of elections](elections.md#a-storm-of-elections), one that is cut off stays in office for 5 s, and its view shrinks until it looks like a bare majority's. The stricter rule has a price. An origin is not told whether a majority is out of reach or only can't write, so if there are nodes to spare and most of their logs stall, viewers wait.
+A coordinator that is cut off after [a storm of elections](elections.md#a-storm-of-elections) is still heard for 5 s. Commit 83e0a51f closed that gap, by asking for a majority's confirmation within 1 s. It was reverted when `TestCommitsRecoverAfterEveryTimeout` failed: with every disk frozen, a start was neither served nor refused for 3.1 s, until 6.5 s after the freeze. An origin can't tell a majority that is out of reach from one that can't write, so a whole fix must have the coordinator say which it is.
 
 ## Who is watching
 Once a segment is served unsaved, the ledger no longer shows that a request for the next one may be a watcher's. On full disks a ticket that is 2 s old now suffices. For viewers without one, the coordinator remembers which segments were played on to. A newcomer is still refused.

@@ -30,5 +30,5 @@ func (p *pauses) after(at time.Time) time.Duration {
 // majorityIsGone reports whether this node has listened for a majority in vain, so that nobody should wait for one.
 func (t *Table) majorityIsGone(now time.Time) bool {
 	listened := t.UnconfirmedFor(now) - t.pauses.after(t.confirmed)
-	return listened >= outageAfter && !t.mayHaveMajority(now)
+	return listened >= outageAfter && !t.epochStands(now)
 }

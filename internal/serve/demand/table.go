@@ -53,7 +53,6 @@ type Table struct {
 	view       *wire.View   // its last
 	heard      time.Time    // when that one last spoke
 	confirmed  time.Time    // when a majority last followed a coordinator that hears this node
-	bareSince  time.Time    // zero while more nodes are up than a majority needs
 	polls      []poll       // oldest first
 	succeeded  time.Time    // when the last coordinator followed another
 	hits       []hit        // oldest first
@@ -453,7 +452,6 @@ func (t *Table) Hear(now time.Time, m *wire.Answers) (current bool) {
 	}
 	if m.View != nil {
 		t.view, t.spent = m.View, 0
-		t.noteSpareNodes(now)
 	}
 	return true
 }

@@ -27,31 +27,10 @@ const (
 // SetMembers tells the table which node it is on, and how many the cluster has.
 func (t *Table) SetMembers(self member.ID, members int) { t.self, t.members = self, members }
 
-// epochStands reports whether no other coordinator can have been elected. To hear the last one is no proof, since
-// one that is cut off may stay in office for seconds. So a majority must have followed it lately, unless that
-// majority was bare, and so left no other to elect anybody.
-func (t *Table) epochStands(now time.Time) bool {
-	if t.UnconfirmedFor(now) < slowMajority {
-		return true
-	}
-	// A cut shrinks the view too, but later than this, since a silent node stays in it for over a second.
-	wasBare := !t.bareSince.IsZero() && t.bareSince.Sub(t.confirmed) < slowMajority
-	return wasBare && t.mayHaveMajority(now)
-}
-
-// noteSpareNodes keeps the time since which the views have had no more nodes up than a majority.
-func (t *Table) noteSpareNodes(now time.Time) {
-	if t.view.Up.Len() > t.members/2+1 {
-		t.bareSince = time.Time{}
-	} else if t.bareSince.IsZero() {
-		t.bareSince = now
-	}
-}
-
-// mayHaveMajority reports whether the last coordinator that this node heard is still worth waiting for. A coordinator
-// that has lost its majority falls silent. But if the majority needs this very node, then nobody else can have been
+// epochStands reports whether the last coordinator that this node heard may still have its majority. A coordinator
+// that has lost it falls silent. But if the majority needs this very node, then nobody else can have been
 // elected, and the silence may be only this node's own bad link.
-func (t *Table) mayHaveMajority(now time.Time) bool {
+func (t *Table) epochStands(now time.Time) bool {
 	if t.UnconfirmedFor(now) >= slowestMajority {
 		return false
 	}
