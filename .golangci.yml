@@ -7,6 +7,10 @@ linters:
       forbid:
         - {pattern: 'ForTest(ing)?$', msg: "a library keeps such a name for its own tests"}
         - {pattern: '^cbor\.(Unmarshal|NewDecoder)$', msg: "decode with internal/codec, which takes text in any encoding"}
+    gocritic:
+      enabled-checks: [ruleguard]
+      settings:
+        ruleguard: {rules: '${base-path}/test/lint/rules.go', failOn: all}
   exclusions:
     presets: [std-error-handling]
     rules:

@@ -313,7 +313,7 @@ paths:
       operationId: listProfiles
       tags: [Tracks and ladders]
       summary: Lists the named ladders
-      description: It takes the admin token.
+      description: It takes the admin token, or one with the role `titles`.
       responses:
         "200": {description: OK, content: {application/json: {schema: {$ref: '#/components/schemas/Profiles'}}}}
         default: {$ref: '#/components/responses/Refusal'}

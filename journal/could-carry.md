@@ -31,4 +31,4 @@ It overshot after a shortage, because it remembered short ladders for five minut
 Before the emulated first evening, status said 7,600 viewers with the whole ladder. Ladders were first shortened between 8,400 and 10,900. On 128 cores of real video with 600 short titles it said 1,100, where about 80 kept the floors of quality. Two things explain that.
 
 - **Those viewers came in 45 s.** Given 20 minutes, the model carries 400 on that catalogue with the whole ladder, at the prices that `wick estimate` measured there. So the line now names its 20 minutes.
-- **The prices were too low.** Given the measured ones, the same calculation says 271. Status takes those in the titles' plans, which are for a reference core, and a node counts as such until it has encoded. It also ignores what the queue has learnt of each title's price. Neither is mended.
+- **The prices were too low.** Given the measured ones, the same calculation says 271. Status took those in the titles' plans, which are for a reference core. The queue now averages how long its last encodes of video took over those prices, and status divides the slots by that. A unit test checks this, and the run on 128 cores was not repeated. A new coordinator goes by the plans until its first encode of video.

@@ -48,4 +48,4 @@ With 64 members, 1,000 workers and about 45,000 viewers on real machines, one ou
 
 Now, once two leaders in a row have been ousted or gone unanswered within 4 s of taking office, a leader and its jury both wait 5 s, until 30 s have passed without such a failure. In simulation, with each new leader deaf for its first 3 s, the storm never ended before, and now ends with the third successor at the latest (`TestLeadersThatAreSwampedAsTheyTakeOfficeEndTheirStorm`).
 
-To begin after one short term would end it a second sooner. But a second fault that followed a first would then cost up to 5 s. As it is, that cost falls only on the 30 s after a storm. A leader that is really cut off in that time may also give its own viewers unsaved segments for some seconds after another was elected.
+To begin after one short term would end it a second sooner. But a second fault that followed a first would then cost up to 5 s. As it is, that cost falls only on the 30 s after a storm. This patience does not extend to [unsaved segments](unsaved-bytes.md#under-the-current-epoch).

@@ -39,6 +39,11 @@ A resume with no `?t=` gains nothing for its first picture, since no request bef
 ## What it costs
 One ticket buys at most three guesses of video, and only while under half of the slots are booked and half are idle. A browser that does not begin in the top rung always leaves one second segment unfetched: the guess, or the lookahead. A wrong opening is saved, so it is made only once. By calculation that is about 1.5 segments in a session of 75, or under 2% of the slots. It was not measured under load, since `wick bench` is no browser and causes no guess.
 
+## Why Shaka is still late
+I had blamed its rung, which takes two viewers to learn. A trace on idle cores showed another cause. When the browser estimates a slow line, Shaka fetches its first segment in 720p, which the guess has ready. It then measures the line, and at 400 ms asks for the *same* segment in 1080p. The guess was the *next* one, so Shaka waits 0.36 s for a whole encode. That is all of its lag behind a warm start.
+
+I tried learning the second rung as the player's habit. It worked in simulation. With Chromium on four shared cores, Shaka's choice differed from one viewing to the next, and nothing was gained. It was not tried on idle cores, and was not kept.
+
 ## Not built
 - Shaka waits a round trip for the thumbnails' playlist, cold or warm.
 - Making the second segment beside the first, and not after it, would hide it better. It needs a lead-in of its own, and on one machine it slows the first.

@@ -1,4 +1,4 @@
-# A quicker x264 for the large rungs
+# A quicker x264 for the large rungs: built, and withdrawn
 
 ## The problem
 x264 is a third of a watched segment's CPU, and half at 1080p. Its profile is flat, so only its settings can help. A change could cost the worst frame 1 VMAF point, and add 3% to the bits.
@@ -36,5 +36,19 @@ These are five of the capacity benchmark's kinds of master and a dark scene, whi
 
 Heavy grain takes up to 23% fewer bits at the same quantizer. So a title at its rung's limit may now get a finer one. One such clip went from 3.4 to 4.3 Mbit/s.
 
+## Why it was withdrawn
+Speed must not cost picture quality, and these settings broke both limits. Since commit dc783d95, imports no longer choose them. Titles that have them keep their bytes. Dropping only the 4×4 blocks would keep 1 to 2% of the CPU, which is not worth a new recipe.
+
+I then compared the first segment of 16 clips, in four rungs, with release 0.4's. Four clips were new, though cut from the same footage.
+
+| change from 0.4 | bits | mean SSIM, dB | worst frame, dB |
+|---|---|---|---|
+| 14 clips | −1.5 to +1.4% | −0.04 at worst | −0.02 at worst |
+| two clips of the bird | −1 to **+4.7%** | −0.04 to +0.11 | **−0.48** to +0.64 |
+
+I had expected no difference. But imports now [prefer samples near a keyframe](import-cpu.md), which changes a rung's budget, and so which scenes are made coarser. With 0.4's choice of samples, 15 of those clips had 0.4's very bytes at 1080p, and bits within 1% below it. The worst frame of one 720p rung still lost 0.4 dB. An import took about 0.3 core-seconds more.
+
 ## A still camera: still not mended
 I thought that its bits went on coding the background again. So I had x264 skip each block that had hardly changed since it was last coded. That saved 2.5% at 480p and 5% at 1080p, and cost 0.09 and 0.18 dB, which is no better than a coarser quantizer. `subme=6` with small partitions saved 9% and gained 0.1 dB, for 2.7 times x264's CPU. Neither was kept.
+
+`TestAStillCameraTakesFewBits` shows the problem on a generated scene, which takes 3.6 times the bits of x264 medium.

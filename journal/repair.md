@@ -48,4 +48,4 @@ On nine nodes profiled during the repair, applying moves took 6% of their CPU an
 | A restored backup could name holders that no longer had a segment, and the true copies were swept as surplus. | The record was trusted about other nodes' disks. | A surplus copy goes only when both holders say that they have theirs. |
 | A hung disk's copies counted as live for ever. | "Up" meant that the node reported. | A disk that has hung for 5 s is as good as down. |
 
-The fixed limit on moves became a share of the log: after each batch of 512, a node rests three times as long as its commit took, for every live node. In `BenchmarkLoseAPartner` that is what I expect bounds tiny copies, though I did not profile it. Real ones are bound by a node writing one background copy at a time. In three alternating runs, one at a time gave 173, 136 and 182 MB/s, and four gave 335, 428 and 397. At first I kept one, because the same disk syncs the log and the viewers' copies, and four would take all of a slow disk's time. The choice was false: a node now takes four only while its last background write was brisk and no viewer's copy has come for a second. An idle disk is then repaired at its own pace, and a busy or slow one as before. [Performance](../docs/performance.md#storage-on-02) has the figures.
+The fixed limit on moves became a share of the log: after each batch of 512, a node rests three times as long as its commit took, for every live node. In `BenchmarkLoseAPartner` that is what I expect bounds tiny copies, though I did not profile it. Real ones are bound by a node writing one background copy at a time. In three alternating runs, one at a time gave 173, 136 and 182 MB/s, and four gave 335, 428 and 397. At first I kept one, because the same disk syncs the log and the viewers' copies, and four would take all of a slow disk's time. The choice was false: a node now takes four only while its last background write was brisk and no viewer's copy has come for a second. An idle disk is then repaired at its own pace, and a busy or slow one as before. [Performance](older-figures.md#storage-on-02) has the figures.

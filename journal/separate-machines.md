@@ -10,7 +10,7 @@ All figures below are single runs on virtual machines whose hosts were shared.
 ## Real video on 128 cores
 The 600 titles are links to four-minute loops of a few clips, with a tone for sound. Every machine had its own copy, in the page cache. Prewarm was off, and each trial began from a copy of the imported cluster. The import took 182 s, and 344 s the second time, when it ended with one machine working and fifteen idle.
 
-[Performance](../docs/performance.md#real-video-on-sixteen-machines-on-05) has the later runs. These are of commit 6687f80e.
+[Performance](../docs/performance.md#real-video-on-sixteen-machines) has the later runs. These are of commit 6687f80e.
 
 | viewers | bitrate | stalls | turned away |
 |---|---|---|---|
@@ -41,7 +41,7 @@ Ten machines ran 100 workers each. They had all joined 1.6 s after their start, 
 The queue is nearly three times as busy as in `test/leader`, although half of the starts were cold here and the cores are slower. The generators ran up to a second late, which is in those times. A premiere of 15,000 came during the elections, and that generator's share of it all missed. The coordinator that took over after a kill at 425 s kept office, also when half of the workers were killed, and turned some new viewers away.
 
 ## The first evening
-[Performance](../docs/performance.md#the-first-evening-on-05) has the second run. The first squeezed the rise into 7 minutes, on ten machines of 8 cores, with earlier admission.
+[Performance](../docs/performance.md#25000-viewers) has the second run. The first squeezed the rise into 7 minutes, on ten machines of 8 cores, with earlier admission.
 
 | | first run | second run |
 |---|---|---|

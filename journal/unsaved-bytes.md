@@ -23,7 +23,9 @@ A local encode ranks behind all leased work for viewers, so it takes only idle s
 ## Under the current epoch
 A node behind a partition must not go on serving on its own. It can't tell that from its own bad link, except in one case: if the last view had no node to spare, no election can succeed without this node, short of a dead one's return. So a node serves unsaved bytes while it hears its coordinator, or while it is needed, and never for more than 6.5 s after a majority was last confirmed. Any other refuses after 2.5 s, as before. The read lease and takedowns are checked as for every reply.
 
-A coordinator that is cut off after [a storm of elections](elections.md#a-storm-of-elections) is still heard for 5 s. Commit 83e0a51f closed that gap, by asking for a majority's confirmation within 1 s. It was reverted when `TestCommitsRecoverAfterEveryTimeout` failed: with every disk frozen, a start was neither served nor refused for 3.1 s, until 6.5 s after the freeze. An origin can't tell a majority that is out of reach from one that can't write, so a whole fix must have the coordinator say which it is.
+A coordinator that is cut off after [a storm of elections](elections.md#a-storm-of-elections) is still heard for 5 s. Commit 83e0a51f closed that gap, by asking for a majority's confirmation within 1 s. It was reverted when `TestCommitsRecoverAfterEveryTimeout` failed: with every disk frozen, a start was neither served nor refused for 3.1 s, until 6.5 s after the freeze. An origin could not tell a majority that is out of reach from one that can't write.
+
+So the answer to a heartbeat now has two times: when a majority last answered, and when it could last commit. Unsaved bytes need the first to be under 1 s old, or the majority to have been bare before it fell silent. A node of an older release ignores the new time, and under its coordinator the stricter rule holds.
 
 ## Who is watching
 Once a segment is served unsaved, the ledger no longer shows that a request for the next one may be a watcher's. On full disks a ticket that is 2 s old now suffices. For viewers without one, the coordinator remembers which segments were played on to. A newcomer is still refused.

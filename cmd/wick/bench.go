@@ -97,8 +97,11 @@ func (f *benchFlags) apply(cmd *cobra.Command, c *bench.Config) error {
 	}
 	if unix, err := strconv.ParseInt(f.startAt, 10, 64); err == nil {
 		c.StartAt = time.Unix(unix, 0)
-	} else if c.StartAt, err = time.Parse(time.RFC3339, f.startAt); err != nil && f.startAt != "" {
-		return fmt.Errorf("--start-at %q is neither Unix seconds nor like 2030-01-02T20:00:00Z", f.startAt)
+	} else {
+		c.StartAt, err = time.Parse(time.RFC3339, f.startAt)
+		if err != nil && f.startAt != "" {
+			return fmt.Errorf("--start-at %q is neither Unix seconds nor like 2030-01-02T20:00:00Z", f.startAt)
+		}
 	}
 	if !cmd.Flags().Changed("seed") {
 		if c.Shards > 1 {
@@ -116,17 +119,18 @@ func (f *benchFlags) apply(cmd *cobra.Command, c *bench.Config) error {
 func runBench(cmd *cobra.Command, client *api.Client, c bench.Config, f *benchFlags) error {
 	path := cmp.Or(f.out, fmt.Sprintf("wick-bench-%d-%d.rec", c.Seed, c.Shard))
 	// A bad path should fail now, not after the run; and a failed run should leave an older record alone.
-	draft := path + ".partial"
-	if err := os.WriteFile(draft, nil, 0o666); err != nil {
+	partial := path + ".partial"
+	if err := os.WriteFile(partial, nil, 0o666); err != nil {
 		return fmt.Errorf("can't write the record: %w", err)
 	}
-	defer os.Remove(draft)
+	defer os.Remove(partial)
 	rec, err := bench.Run(cmd.Context(), client, c)
 	if err != nil {
 		return err
 	}
-	if err = rec.Save(draft); err == nil {
-		err = os.Rename(draft, path)
+	err = rec.Save(partial)
+	if err == nil {
+		err = os.Rename(partial, path)
 	}
 	if err == nil {
 		c.Progress("wrote " + path)

@@ -97,7 +97,8 @@ func readCatalog(ctx context.Context, path string, stdin io.Reader, skipBad bool
 		return catalogInput{Catalog: api.Catalog{Prefix: path}, listed: true}, err
 	}
 	text := stdin
-	if in.listed = isFolder(path); in.listed {
+	in.listed = isFolder(path)
+	if in.listed {
 		listing, err := catalog.FromFolder(path)
 		if err != nil {
 			return in, err

@@ -47,8 +47,11 @@ The exit status is 1 if a promise was broken.`,
 		var result *check.Result
 		if offline {
 			result = check.Record(rec, opts)
-		} else if result, err = check.Audit(cmd.Context(), client, rec, opts); err != nil {
-			return fmt.Errorf("%w (--offline checks the record alone)", err)
+		} else {
+			result, err = check.Audit(cmd.Context(), client, rec, opts)
+			if err != nil {
+				return fmt.Errorf("%w (--offline checks the record alone)", err)
+			}
 		}
 		if err := printFigures(cmd, result, asJSON); err != nil || result.OK() {
 			return err
@@ -94,7 +97,8 @@ func parseStated(kind record.StatedKind, list string) (all []record.Stated, err 
 		if !ok || fromErr != nil || toErr != nil || to < from {
 			return nil, fmt.Errorf("%q is not of the form %s", text, example)
 		}
-		if s.From, s.To = record.TimeOf(from), record.TimeOf(to); right == "" {
+		s.From, s.To = record.TimeOf(from), record.TimeOf(to)
+		if right == "" {
 			s.To = record.Forever
 		}
 		all = append(all, s)

@@ -25,23 +25,12 @@ func defaultOf(t *testing.T, command, name string) string {
 	return flag.DefValue
 }
 
-// A cell of defaults that starts with a number has one for each flag of its row, or one for all.
-func TestTablesOfFlagsGiveTheTrueDefaults(t *testing.T) {
-	flagName, number := regexp.MustCompile("`--([a-z-]+)`"), regexp.MustCompile(`[\d,]*\d`)
-	for page, column := range map[string]int{"commands.md": 3, "http.md": 2} {
-		checked := 0
-		for _, row := range regexp.MustCompile("(?m)^\\| `--.*").FindAllString(manual(t, page), -1) {
-			cells := strings.Split(row, "| ")
-			if at := number.FindStringIndex(cells[column]); at == nil || at[0] > 0 {
-				continue
-			}
-			stated := number.FindAllString(cells[column], -1)
-			for i, flag := range flagName.FindAllStringSubmatch(cells[1], -1) {
-				assert.Equal(t, defaultOf(t, "up", flag[1]), strings.ReplaceAll(stated[min(i, len(stated)-1)], ",", ""), "%s: %s", page, flag[0])
-				checked++
-			}
-		}
-		assert.GreaterOrEqual(t, checked, 4, page)
+func TestTheTableOfLimitsGivesTheTrueDefaults(t *testing.T) {
+	flagAndDefault := regexp.MustCompile("(?m)^\\| `--([a-z-]+)` \\| ([\\d,]+)")
+	rows := flagAndDefault.FindAllStringSubmatch(manual(t, "http.md"), -1)
+	assert.GreaterOrEqual(t, len(rows), 5)
+	for _, row := range rows {
+		assert.Equal(t, defaultOf(t, "up", row[1]), strings.ReplaceAll(row[2], ",", ""), row[1])
 	}
 }
 

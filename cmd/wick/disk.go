@@ -40,7 +40,8 @@ func (l *archiveLocation) Type() string   { return "URL" }
 func (l *archiveLocation) String() string { return string(*l) }
 
 func (l *archiveLocation) Set(text string) error {
-	if *l = archiveLocation(text); text == "" {
+	*l = archiveLocation(text)
+	if text == "" {
 		return nil
 	}
 	return archive.Check(text)

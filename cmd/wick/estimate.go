@@ -93,7 +93,8 @@ func readMasters(cmd *cobra.Command, path string) ([]catalog.Row, error) {
 		return nil, err
 	}
 	if in.Prefix != "" {
-		if in.CSV, err = listBucket(cmd.Context(), in.Prefix); err != nil {
+		in.CSV, err = listBucket(cmd.Context(), in.Prefix)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -53,18 +53,18 @@ func TestACommandGoesOnAtAnotherNodeIfItsOwnFails(t *testing.T) {
 				firstKey.CompareAndSwap(nil, r.Header.Get(api.IdempotencyHeader))
 				fail(w, r)
 			})
-			sound := fakeNode(t, func(w http.ResponseWriter, r *http.Request) {
+			healthy := fakeNode(t, func(w http.ResponseWriter, r *http.Request) {
 				if r.Method == http.MethodPost {
 					assert.Equal(t, []any{firstKey.Load(), "here"}, []any{r.Header.Get(api.IdempotencyHeader), r.Header.Get(api.PlaceHeader)})
 				}
 				fmt.Fprint(w, `{"result": {"added": 2}}`)
 			})
 			client := api.New(failing, "token")
-			client.FailOver((&fallbacks{given: []string{failing, sound}}).find)
+			client.FailOver((&fallbacks{given: []string{failing, healthy}}).find)
 			result, err := client.Import(t.Context(), api.Catalog{CSV: []byte("rows")}, nil)
 			require.NoError(t, err)
 			require.Equal(t, 2, result.Added)
-			require.Equal(t, sound, client.Server())
+			require.Equal(t, healthy, client.Server())
 		})
 	}
 }

@@ -39,7 +39,8 @@ only the keys of that machine's nodes. Copy each to its machine, and run
 	addProfileFlags(flags, &file.Profile)
 
 	cmd.RunE = func(cmd *cobra.Command, machines []string) (err error) {
-		if file.Members, err = clusterfile.OnMachines(machines, nodesEach, port); err != nil {
+		file.Members, err = clusterfile.OnMachines(machines, nodesEach, port)
+		if err != nil {
 			return err
 		}
 		paths := []string{path}

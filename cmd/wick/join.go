@@ -169,7 +169,8 @@ func enrol(cmd *cobra.Command, client *api.Client, newcomers []member.Member, de
 func membersOf(cluster api.Cluster) (members []member.Member, err error) {
 	members = make([]member.Member, len(cluster.Nodes))
 	for i, n := range cluster.Nodes {
-		if members[i], err = clusterfile.ParseMember(n.Member); err != nil {
+		members[i], err = clusterfile.ParseMember(n.Member)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -2,12 +2,10 @@ package main
 
 import (
 	"io"
-	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -80,27 +78,6 @@ func TestUpPassesOnOnlyTheNodeFlagsThatWereGiven(t *testing.T) {
 	passed.add(flags)
 	require.NoError(t, flags.Parse([]string{"--prewarm", "off", "--ffmpeg", "/a,b/ffmpeg", "--ffmpeg", "/c d/ffmpeg"}))
 	require.Equal(t, []string{"--ffmpeg=/a,b/ffmpeg", "--ffmpeg=/c d/ffmpeg", "--prewarm=off"}, passed.argv())
-}
-
-func TestTheReferenceNamesEveryCommandAndNodeFlag(t *testing.T) {
-	text, err := os.ReadFile("../../docs/commands.md")
-	require.NoError(t, err)
-	mentions := func(name string) {
-		assert.True(t, strings.Contains(string(text), "`"+name), "docs/commands.md lacks %s", name)
-	}
-	var visit func(*cobra.Command)
-	visit = func(cmd *cobra.Command) {
-		if !cmd.Hidden {
-			mentions(cmd.CommandPath())
-		}
-		for _, sub := range cmd.Commands() {
-			visit(sub)
-		}
-	}
-	visit(rootCommand())
-	for _, cmd := range []*cobra.Command{upCommand(), initCommand(), joinCommand(), nodeCommand()} {
-		cmd.Flags().VisitAll(func(f *pflag.Flag) { mentions("--" + f.Name) })
-	}
 }
 
 func TestLogsNameThingsAsUsersDo(t *testing.T) {

@@ -98,7 +98,8 @@ func (f *nodeFlags) configure(cfg *node.Config, log io.Writer) (err error) {
 	if err := cfg.SourcePrefixes.Check(); err != nil {
 		return fmt.Errorf("--source-prefix %w", err)
 	}
-	if cfg.Log, err = f.logger(log); err != nil {
+	cfg.Log, err = f.logger(log)
+	if err != nil {
 		return err
 	}
 	return f.viewers.configure(cfg, f.public)
@@ -170,13 +171,16 @@ wait for "wick found".`,
 		if err := shared.configure(&cfg, log); err != nil {
 			return err
 		}
-		if cfg.Cluster, err = clusterfile.Load(cfg.ClusterPath); err != nil {
+		cfg.Cluster, err = clusterfile.Load(cfg.ClusterPath)
+		if err != nil {
 			return err
 		}
-		if id = cmp.Or(id, cfg.Cluster.OnlyNode()); id == "" {
+		id = cmp.Or(id, cfg.Cluster.OnlyNode())
+		if id == "" {
 			return fmt.Errorf("%s is for several nodes: name this one with --id", cfg.ClusterPath)
 		}
-		if cfg.Self, err = member.ParseID(id); err != nil {
+		cfg.Self, err = member.ParseID(id)
+		if err != nil {
 			return err
 		}
 		self, ok := cfg.Cluster.Member(cfg.Self)
@@ -199,11 +203,13 @@ wait for "wick found".`,
 		defer context.AfterFunc(cmd.Context(), func() { _ = port.spare.Close() })()
 		next := &successor{program: path, port: port}
 		cfg.Listener, cfg.Successor = port, next
-		if cfg.Inherited, err = inheritConnections(); err != nil {
+		cfg.Inherited, err = inheritConnections()
+		if err != nil {
 			return err
 		}
 		cfg.PeerListen = cmp.Or(cfg.PeerListen, clusterfile.ListenAddress(self.PeerAddr, shared.bind))
-		cfg.Access.Public = !shared.viewers.signed && (shared.public || cfg.Cluster.Public)
+		public := shared.public || cfg.Cluster.Public
+		cfg.Access.Public = !shared.viewers.signed && public
 		cfg.Access.Local = !shared.viewers.signed && port.onLoopback()
 		shared.disk.apply(&cfg)
 		cfg.StandInChild = []string{executable, childCommand}
@@ -211,7 +217,8 @@ wait for "wick found".`,
 		surviveClosedPipes()
 		go encoders.GuardContainer(cmd.Context(), cfg.Log)
 		err = node.Run(cmd.Context(), cfg)
-		if log.Flush(); !errors.Is(err, node.ErrRestart) {
+		log.Flush()
+		if !errors.Is(err, node.ErrRestart) {
 			return err
 		}
 		if cmd.Context().Err() != nil {

@@ -24,6 +24,7 @@ type progress struct {
 	open     bool // the bar's line has not been ended
 	finished bool // the last state has been drawn
 	lastLine time.Time
+	lastText string
 }
 
 func newProgress(out io.Writer, unit string) *progress {
@@ -45,8 +46,9 @@ func (p *progress) draw(fraction float64, text string, last bool) {
 	}
 	p.finished = last
 	if !p.terminal {
-		if last || time.Since(p.lastLine) >= lineEvery {
-			p.lastLine = time.Now()
+		isDue := last || time.Since(p.lastLine) >= lineEvery
+		if isDue && text != p.lastText {
+			p.lastLine, p.lastText = time.Now(), text
 			fmt.Fprintln(p.out, text)
 		}
 		return

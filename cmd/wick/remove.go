@@ -60,7 +60,8 @@ Its certificate ends with it. A forced removal also rotates the signing keys, wh
 			return err
 		}
 		// All rounds share one place, so a cancellation of the drain stops the removal too.
-		if client, err = client.Placed(cmd.Context()); err != nil {
+		client, err = client.Placed(cmd.Context())
+		if err != nil {
 			return err
 		}
 		asked := len(ids)
@@ -80,7 +81,8 @@ Its certificate ends with it. A forced removal also rotates the signing keys, wh
 				}
 			}
 			for ; len(ids) > 0; ids = ids[1:] {
-				if err = client.RemoveNode(cmd.Context(), ids[0], force); err != nil {
+				err = client.RemoveNode(cmd.Context(), ids[0], force)
+				if err != nil {
 					break
 				}
 				fmt.Fprintf(cmd.OutOrStdout(), "Removed %s.\n", ids[0])
@@ -151,7 +153,8 @@ func drain(cmd *cobra.Command, client *api.Client, ids []string) error {
 				copies, leases = copies+int(n.Copies), leases+n.Leases
 			}
 		}
-		if most = max(most, copies); copies == 0 && leases == 0 && cluster.Partial == "" {
+		most = max(most, copies)
+		if copies == 0 && leases == 0 && cluster.Partial == "" {
 			bar.show(most, most)
 			return nil
 		}

@@ -92,8 +92,9 @@ func restartOrder(c api.Cluster, ids []string) (order []api.Node, err error) {
 	}
 	var last []api.Node
 	for _, n := range c.Nodes {
+		chosen := len(ids) == 0 || slices.Contains(ids, n.ID)
 		switch {
-		case !n.Up || (len(ids) > 0 && !slices.Contains(ids, n.ID)):
+		case !n.Up || !chosen:
 		case n.ID == c.Coordinator:
 			last = append(last, n)
 		default:
@@ -111,14 +112,19 @@ func restartNode(ctx context.Context, node *api.Client, id string) (api.Process,
 	}
 	var process api.Process
 	err = poll(ctx, func() (err error) {
-		if process, err = node.Process(ctx); err != nil {
+		process, err = node.Process(ctx)
+		if err != nil {
 			return err
 		}
 		if !process.Ready || process.Started.Equal(old.Started) {
 			return errors.New("it is not ready again")
 		}
 		cluster, err := node.Cluster(ctx)
-		if err == nil && !slices.ContainsFunc(cluster.Nodes, func(n api.Node) bool { return n.ID == id && n.Up && (n.Fault == "" || n.Draining) }) {
+		takesWork := func(n api.Node) bool {
+			healthy := n.Fault == "" || n.Draining
+			return n.ID == id && n.Up && healthy
+		}
+		if err == nil && !slices.ContainsFunc(cluster.Nodes, takesWork) {
 			err = errors.New("it takes no work")
 		}
 		return err
@@ -132,7 +138,8 @@ func awaitSpare(ctx context.Context, node *api.Client) error {
 	var status api.Status
 	for giveUp := time.Now().Add(news); ; {
 		err := poll(ctx, func() (err error) {
-			if status, err = node.Status(ctx); err == nil && status.Coordinator == "" {
+			status, err = node.Status(ctx)
+			if err == nil && status.Coordinator == "" {
 				err = errors.New("it knows no coordinator")
 			}
 			return err

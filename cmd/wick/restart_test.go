@@ -21,7 +21,8 @@ func TestRestartPassesOverNoNodeThatOnlySeemedDown(t *testing.T) {
 	view := func() api.Cluster {
 		c := api.Cluster{Coordinator: "n1", Version: int(member.Newest)}
 		for i, n := range nodes {
-			n.Up = i < 2 || i == 2 && restarts[1].Load() > 0 // n3 is heard from late, and n4 is dead
+			heardLate := i == 2 && restarts[1].Load() > 0
+			n.Up = i < 2 || heardLate // n3 is heard from late, and n4 is dead
 			c.Nodes = append(c.Nodes, n)
 		}
 		return c

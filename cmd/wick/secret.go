@@ -67,10 +67,12 @@ func (r *rotation) say(format string, args ...any) {
 
 // check fails, before anything is changed, unless the upgrade is finished and a node can be spared.
 func (r *rotation) check(ctx context.Context) (err error) {
-	if r.file, err = clusterfile.LoadOperators(r.path); err != nil {
+	r.file, err = clusterfile.LoadOperators(r.path)
+	if err != nil {
 		return err
 	}
-	if r.client, err = (&remote{clusterFile: r.path}).connect(ctx); err != nil {
+	r.client, err = (&remote{clusterFile: r.path}).connect(ctx)
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, r.timeout)
@@ -93,7 +95,8 @@ func (r *rotation) issue(ctx context.Context) error {
 	}
 	next := *r.file
 	next.Secrets = r.file.Rotated()
-	if next.Members, err = membersOf(cluster); err != nil {
+	next.Members, err = membersOf(cluster)
+	if err != nil {
 		return err
 	}
 	if err := r.client.TrustAuthority(ctx, next.Secret.Authority()); err != nil {

@@ -78,7 +78,8 @@ An ID such as film~1 deletes only that revision, which must have been replaced.`
 		ids, noun := distinct(ids), "title"
 		awaited, last := ids, ""
 		if old {
-			if ids, last, err = oldRevisions(cmd.Context(), client, ids, cmd.ErrOrStderr()); err != nil {
+			ids, last, err = oldRevisions(cmd.Context(), client, ids, cmd.ErrOrStderr())
+			if err != nil {
 				return err
 			}
 			for i, id := range awaited { // with the revisions that an earlier run deleted
@@ -143,7 +144,9 @@ func awaitDeletion(cmd *cobra.Command, client *api.Client, ids []string) error {
 		if err != nil {
 			return err
 		}
-		if left.Revisions == 0 && !left.Archive || len(left.Remains) > 0 && !left.Working {
+		erased := left.Revisions == 0 && !left.Archive
+		stuck := len(left.Remains) > 0 && !left.Working
+		if erased || stuck {
 			return reportRemains(cmd, left, ids)
 		}
 		if state := describeDeleting(&left, false); state != said {

@@ -48,7 +48,8 @@ Its times count from the film's start. Adding the same file again only sets its 
 	return remoteCommand(cmd, func(cmd *cobra.Command, args []string, client *api.Client) (err error) {
 		track := api.NewTrack{Source: args[1], TrackLabels: labels()}
 		if !source.IsURL(track.Source) {
-			if track.Source, err = filepath.Abs(track.Source); err != nil {
+			track.Source, err = filepath.Abs(track.Source)
+			if err != nil {
 				return err
 			}
 		}

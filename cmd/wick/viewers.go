@@ -65,7 +65,8 @@ func (f *viewerFlags) configure(cfg *node.Config, public bool) error {
 	}
 	if f.certFile != "" {
 		var err error
-		if cfg.TLS, err = origin.LoadCertificate(f.certFile, f.keyFile, cfg.Log); err != nil {
+		cfg.TLS, err = origin.LoadCertificate(f.certFile, f.keyFile, cfg.Log)
+		if err != nil {
 			return err
 		}
 	}

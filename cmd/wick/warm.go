@@ -77,7 +77,8 @@ func awaitWarm(ctx context.Context, client *api.Client, ids []string, bar *progr
 				if err != nil {
 					return err
 				}
-				if t = (tally{}); title.State == api.Withdrawn || title.State == api.Expired {
+				t = (tally{})
+				if title.State == api.Withdrawn || title.State == api.Expired {
 					return fmt.Errorf("%s is %s", id, title.State)
 				}
 				if title.Health != nil && title.Health.State == api.Broken {

@@ -47,13 +47,15 @@ The worker reads the titles' sources itself, so it needs the members' mounts and
 			return err
 		}
 		for i, given := range cfg.Join {
-			if cfg.Join[i], err = serverURL("--join", given); err != nil {
+			cfg.Join[i], err = serverURL("--join", given)
+			if err != nil {
 				return err
 			}
 		}
 		log := logqueue.New(cmd.ErrOrStderr(), func(lines int) { cfg.Log.Warn(droppedLines, "lines", lines) })
 		defer log.Flush()
-		if cfg.Log, err = shared.logger(log); err != nil {
+		cfg.Log, err = shared.logger(log)
+		if err != nil {
 			return err
 		}
 		executable, err := os.Executable()
@@ -67,7 +69,8 @@ The worker reads the titles' sources itself, so it needs the members' mounts and
 			}
 		}
 		if listen != "" {
-			if cfg.Listener, err = net.Listen("tcp", listen); err != nil {
+			cfg.Listener, err = net.Listen("tcp", listen)
+			if err != nil {
 				return err
 			}
 		}

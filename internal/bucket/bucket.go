@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -33,7 +34,7 @@ func FromEnvironment() (*minio.Client, error) {
 		return nil, err
 	}
 	endpoint, err := url.Parse(cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com"))
-	if err != nil || endpoint.Scheme != "http" && endpoint.Scheme != "https" || strings.Trim(endpoint.Path, "/") != "" {
+	if err != nil || !slices.Contains([]string{"http", "https"}, endpoint.Scheme) || strings.Trim(endpoint.Path, "/") != "" {
 		return nil, errors.New("the node's AWS_ENDPOINT_URL must be like https://s3.example.com, with no path")
 	}
 	region := cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")) // if empty, each bucket is asked for its own

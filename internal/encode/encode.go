@@ -1,4 +1,19 @@
-// Package encode is the contract between workers and encoders.
+// Package encode is the contract between workers and encoders. A worker has an Encoder prepare a Task for
+// one Part of a segment, and sets the task's Pace to run or suspend it. A Packager joins the finished
+// parts.
+//
+// A part's bytes depend only on the title's id and plan. That is what lets any node make a lost segment
+// again, and check it against the recorded hash.
+//
+// Real video passes through these packages:
+//
+//   - pool runs in the node, and hands parts to wick-encoder processes by the protocol in package wire.
+//   - source reads the media file for those processes, which are sandboxed and can open nothing.
+//   - engine is the inside of such a process. It demuxes, decodes, scales and encodes.
+//   - recipe holds the choices that the import made, which the engine must follow.
+//   - packaging puts the encoded samples in fragmented MP4.
+//
+// Package standin serves titles that have no source, and package ffmpeg those of wick's first release.
 package encode
 
 import (

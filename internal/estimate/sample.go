@@ -100,7 +100,7 @@ func Measure(ctx context.Context, sample []catalog.Row, profiles map[string]prof
 		measure(r.String(), &costs.Video[tier], video(func(p *media.Plan) *media.Track { return p.Track(p.RungFor(tier)) }))
 	}
 	measure("the cheapest rung", &costs.Cheapest, video((*media.Plan).Cheapest))
-	measure("audio", &costs.Audio, func(p *media.Plan) *media.Track { return p.Track(media.Sound.Track(0)) })
+	measure("audio", &costs.Audio, func(p *media.Plan) *media.Track { return p.Track(media.Audio.Track(0)) })
 	return costs, err
 }
 

@@ -153,7 +153,8 @@ func (t *txn) run(e *entry, result *Result) (err error) {
 }
 
 func (t *txn) changeRecords(e *entry, result *Result) (err error) {
-	if result.Adopted, err = judge(e.Adopt, t.adopt); err != nil {
+	result.Adopted, err = judge(e.Adopt, t.adopt)
+	if err != nil {
 		return err
 	}
 	if e.old != nil && !t.ledger.Has(member.Version5) {
@@ -164,7 +165,8 @@ func (t *txn) changeRecords(e *entry, result *Result) (err error) {
 	if err != nil {
 		return err
 	}
-	if result.Moves, err = judge(e.Moves, t.move); err != nil {
+	result.Moves, err = judge(e.Moves, t.move)
+	if err != nil {
 		return err
 	}
 	result.Evicted, err = judge(e.Evict, t.evict)
@@ -186,7 +188,8 @@ func judge[T any](requests []T, rule func(*T) (Verdict, error)) ([]Verdict, erro
 func (t *txn) noteBoots(notes []BootNote) {
 	for _, n := range notes {
 		last := t.boots[n.Node]
-		if n.Node != member.None && n.Boot != last.boot && (n.Seen == 0 || n.Seen >= last.noted) {
+		upToDate := n.Seen == 0 || n.Seen >= last.noted
+		if n.Node != member.None && n.Boot != last.boot && upToDate {
 			t.writeBoot(n.Node, bootEntry{boot: n.Boot, noted: t.applied})
 		}
 	}
@@ -242,13 +245,14 @@ func (l *Ledger) holds(e *entry) (bool, error) {
 	return l.state.Load().meets(e.If), nil
 }
 
-// claim is the rule that makes a segment saved. The epoch is checked here, against the term in
-// which the entry was committed, because nowhere else can the check and the write be one step.
+// claim is the rule that makes a segment saved. It accepts a claim only if the claim's epoch is the Raft
+// term of its entry, which shuts out work that a deposed coordinator ordered. The check is made here
+// because only here are the check and the write one atomic step.
 func (t *txn) claim(c *plainClaim) (Verdict, error) {
 	if c.Epoch != t.term {
 		return StaleEpoch, nil
 	}
-	holders := t.addVouched(make([]member.ID, 0, minCopies), c.Receipts)
+	holders := t.addHoldersWithReceipts(make([]member.ID, 0, minCopies), c.Receipts)
 	return t.create(c.Key, Record{Digest: c.Digest, Size: c.Size, Epoch: c.Epoch, Holders: holders, Facts: Facts{Checksum: c.Checksum}})
 }
 
@@ -300,7 +304,7 @@ func (t *txn) move(m *Move) (Verdict, error) {
 		return verdict, err
 	}
 	kept := slices.DeleteFunc(slices.Clone(r.Holders), func(n member.ID) bool { return !slices.Contains(m.Keep, n) })
-	holders := t.addVouched(kept, m.Add)
+	holders := t.addHoldersWithReceipts(kept, m.Add)
 	if len(holders) < minCopies || !containsAll(r.Holders, m.Keep) {
 		return BadCopies, nil
 	}
@@ -337,8 +341,8 @@ func (t *txn) deleted(id media.TitleID) bool {
 	return erasing
 }
 
-// addVouched adds to holders each further node that has a good receipt.
-func (t *txn) addVouched(holders []member.ID, receipts []Receipt) []member.ID {
+// addHoldersWithReceipts adds to holders each further node that has a good receipt.
+func (t *txn) addHoldersWithReceipts(holders []member.ID, receipts []Receipt) []member.ID {
 	for _, r := range receipts {
 		current, noted := t.boots[r.Node]
 		expired := t.applied > r.Until || current.voided >= r.Until

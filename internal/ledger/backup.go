@@ -77,14 +77,16 @@ type sealer struct {
 
 func (s *sealer) next() (key, value []byte, ok bool) {
 	if !s.past {
-		if key, value, ok = s.cursor.next(); ok && key[0] < spaceTitle {
+		key, value, ok = s.cursor.next()
+		if ok && key[0] < spaceTitle {
 			return key, value, true
 		} else if ok && key[0] == spaceTitle {
 			value, s.err = s.rewrite(media.TitleID(key[1:]), value)
 			return key, value, s.err == nil
 		}
 		s.waiting = append(s.waiting, pair{[]byte{spaceOrigin}, must(encoding.Marshal(s.origin))})
-		if s.past, s.ended = true, !ok; ok {
+		s.past, s.ended = true, !ok
+		if ok {
 			s.waiting = append(s.waiting, copyPair(key, value))
 		}
 	}

@@ -19,7 +19,7 @@ const (
 	fleetTitles = 40_000
 )
 
-// audience makes claims as a fleet does: many viewers, each working through a stretch of a title.
+// audience makes claims as a fleet does: many viewers, each working through a term ID of a title.
 type audience struct {
 	random    *rand.Rand
 	titles    int
@@ -42,7 +42,8 @@ func (a *audience) batch(size int) []byte {
 	claims := make([]Claim, size)
 	for i := range claims {
 		at := &a.playheads[a.random.IntN(len(a.playheads))]
-		if at.Index++; a.random.IntN(75) == 0 {
+		at.Index++
+		if a.random.IntN(75) == 0 {
 			*at = a.start()
 		}
 		holder := member.ID(1 + a.random.IntN(fleetNodes-1))

@@ -32,7 +32,7 @@ func (*unread) UnmarshalCBOR([]byte) error { return nil }
 
 var firstListing = listing{Revision: 1}
 
-// reader is the store, or a draft over it.
+// reader is the store, or a catalogTxn over it.
 type reader interface {
 	get(key []byte) (value []byte, ok bool, err error)
 }
@@ -62,9 +62,9 @@ func refuse(id media.TitleID, why error) error {
 	return refusal{fmt.Errorf("title %.80q: %w", id, why), id.Base()}
 }
 
-// draft is an entry's change of the catalogue, which is made whole or not at all. Its rules read
-// what they wrote earlier.
-type draft struct {
+// catalogTxn collects one entry's changes of the catalogue, so that they are made all together or not at
+// all. A read through it sees its own earlier writes.
+type catalogTxn struct {
 	*txn
 	written  map[string][]byte           // nil for a key that was removed
 	coverage map[media.TitleID]*coverage // nil for a title that was deleted
@@ -72,12 +72,12 @@ type draft struct {
 	stored   reader
 	since    member.LogIndex
 	defaults bool
-	// skipped has the titles that the entry leaves alone, and refused those that a rule has refused in this draft.
+	// skipped has the titles that the entry leaves alone, and refused those that a rule has refused in this catalogTxn.
 	skipped, refused map[media.TitleID]bool
 	lenient          bool // a refusal is noted, and the rules go on with the next title
 }
 
-func (d *draft) get(key []byte) ([]byte, bool, error) {
+func (d *catalogTxn) get(key []byte) ([]byte, bool, error) {
 	if value, ok := d.written[string(key)]; ok {
 		return value, value != nil, nil
 	}
@@ -85,27 +85,28 @@ func (d *draft) get(key []byte) ([]byte, bool, error) {
 }
 
 // set takes over the value.
-func (d *draft) set(key, value []byte) {
+func (d *catalogTxn) set(key, value []byte) {
 	d.written[string(key)] = value
 	d.batch.set(key, value)
 }
 
-func (d *draft) remove(key []byte) {
+func (d *catalogTxn) remove(key []byte) {
 	d.written[string(key)] = nil
 	d.batch.remove(key)
 }
 
-// changeCatalog must be the first to write to the batch, which a refusal throws away.
+// changeCatalog applies an entry's changes of the catalogue. It must run before anything else writes to the
+// batch, because a refusal throws the batch away.
 func (t *txn) changeCatalog(e *entry, result *Result) error {
 	if !e.changesCatalog() {
 		return nil
 	}
 	skipped := map[media.TitleID]bool{}
-	d, err := t.draft(e, skipped, result)
+	d, err := t.attempt(e, skipped, result)
 	for err == nil && len(d.refused) > 0 { // their rules may have written half of a change, so begin again without them
 		maps.Copy(skipped, d.refused)
 		*result, t.batch = Result{}, t.ledger.newBatch(importSize(e))
-		d, err = t.draft(e, skipped, result)
+		d, err = t.attempt(e, skipped, result)
 	}
 	if refused, ok := errors.AsType[refusal](err); ok {
 		return t.refuseEntry(refused, result)
@@ -123,13 +124,13 @@ func (t *txn) changeCatalog(e *entry, result *Result) error {
 	return nil
 }
 
-// draft runs an entry's rules on a copy of the transaction.
-func (t *txn) draft(e *entry, skipped map[media.TitleID]bool, result *Result) (*draft, error) {
+// attempt runs an entry's rules on a copy of the transaction.
+func (t *txn) attempt(e *entry, skipped map[media.TitleID]bool, result *Result) (*catalogTxn, error) {
 	stored, err := newSweep(t.ledger.db)
 	if err != nil {
 		return nil, err
 	}
-	d := &draft{
+	d := &catalogTxn{
 		txn: new(*t), written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
 		added: make(map[media.TitleID]bool, len(e.Titles)), stored: stored, since: e.Since, defaults: e.Defaults,
 		skipped: skipped, refused: map[media.TitleID]bool{}, lenient: e.afterSeal(),
@@ -150,7 +151,7 @@ func (t *txn) refuseEntry(refused refusal, result *Result) error {
 }
 
 // forTitle runs a rule that changes one title, unless the entry leaves that title alone.
-func (d *draft) forTitle(id media.TitleID, rule func() error) error {
+func (d *catalogTxn) forTitle(id media.TitleID, rule func() error) error {
 	if d.skipped[id.Base()] || d.refused[id.Base()] {
 		return nil
 	}
@@ -163,7 +164,7 @@ func (d *draft) forTitle(id media.TitleID, rule func() error) error {
 	return err
 }
 
-func (d *draft) run(e *entry, result *Result) (err error) {
+func (d *catalogTxn) run(e *entry, result *Result) (err error) {
 	if err := d.importTitles(e, result); err != nil {
 		return err
 	}
@@ -172,13 +173,14 @@ func (d *draft) run(e *entry, result *Result) (err error) {
 			return err
 		}
 	}
-	if result.Relocated, err = judge(e.Relocate, d.relocateOrSkip); err != nil {
+	result.Relocated, err = judge(e.Relocate, d.relocateOrSkip)
+	if err != nil {
 		return err
 	}
 	if err := d.deleteTitles(e.Delete, result); err != nil {
 		return err
 	}
-	if err := d.buryOrphans(e.Orphans); err != nil {
+	if err := d.deleteOrphanTracks(e.Orphans); err != nil {
 		return err
 	}
 	return d.merge(e.Merge, result)
@@ -186,7 +188,7 @@ func (d *draft) run(e *entry, result *Result) (err error) {
 
 // relocateOrSkip leaves out all that an import says of a title whose source can't be moved. The
 // import then looks at that source again, and meets no decision of its own when it comes back.
-func (d *draft) relocateOrSkip(r *Relocation) (Verdict, error) {
+func (d *catalogTxn) relocateOrSkip(r *Relocation) (Verdict, error) {
 	if d.skipped[r.ID.Base()] {
 		return Moved, nil
 	}
@@ -198,13 +200,13 @@ func (d *draft) relocateOrSkip(r *Relocation) (Verdict, error) {
 }
 
 // writeTitle stores a revision. If it is the current one, the caller ranks it.
-func (d *draft) writeTitle(id media.TitleID, t *storedTitle) {
+func (d *catalogTxn) writeTitle(id media.TitleID, t *storedTitle) {
 	d.set(idKey(spaceTitle, id), appendTitle(make([]byte, 0, 24+len(t.name)+len(t.shape)), t))
 	d.change.Titles = append(d.change.Titles, id)
 }
 
 // writeListing changes what is read of every revision.
-func (d *draft) writeListing(id media.TitleID, l listing) {
+func (d *catalogTxn) writeListing(id media.TitleID, l listing) {
 	d.set(idKey(spaceListing, id.Base()), must(encoding.Marshal(l)))
 	d.endDispute(id, l.Decided)
 	for revision := 1; revision <= l.Revision; revision++ {
@@ -213,14 +215,14 @@ func (d *draft) writeListing(id media.TitleID, l listing) {
 }
 
 // rank and unrank keep the order of popularity and the totals, which have only current revisions.
-func (d *draft) rank(id media.TitleID, popularity float64) {
+func (d *catalogTxn) rank(id media.TitleID, popularity float64) {
 	d.key = appendRankKey(d.key[:0], popularity, id)
 	d.batch.set(d.key, nil)
 	d.popularity += popularity
 	d.titles++
 }
 
-func (d *draft) unrank(id media.TitleID, popularity float64) {
+func (d *catalogTxn) unrank(id media.TitleID, popularity float64) {
 	d.key = appendRankKey(d.key[:0], popularity, id)
 	d.batch.remove(d.key)
 	d.popularity = max(0, d.popularity-popularity)

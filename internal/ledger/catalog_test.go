@@ -35,9 +35,9 @@ func (f fixture) ranked() (ids []media.TitleID) {
 }
 
 func (f fixture) next(id media.TitleID) media.TitleID {
-	standings, err := f.Standings([]media.TitleID{id})
+	titleStates, err := f.TitleStates([]media.TitleID{id})
 	require.NoError(f.t, err)
-	return standings[0].Next
+	return titleStates[0].Next
 }
 
 // copied checks that a snapshot carries all of the ledger's state.

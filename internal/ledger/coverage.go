@@ -76,8 +76,8 @@ type coverages struct {
 	titles map[media.TitleID]*coverage
 }
 
-// mark sets saved[i] if the segment i places after first has a record, and reports whether it knows the title.
-func (cs *coverages) mark(first media.Key, saved []bool) (known bool) {
+// fillSaved sets saved[i] if the segment i places after first has a record, and reports whether it knows the title.
+func (cs *coverages) fillSaved(first media.Key, saved []bool) (known bool) {
 	cs.mu.RLock()
 	defer cs.mu.RUnlock()
 	c := cs.titles[first.Title]
@@ -107,7 +107,8 @@ func (cs *coverages) add(c *coverage, place uint32) {
 func (cs *coverages) set(id media.TitleID, c *coverage) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
-	if cs.titles[id] = c; c == nil {
+	cs.titles[id] = c
+	if c == nil {
 		delete(cs.titles, id)
 	}
 }

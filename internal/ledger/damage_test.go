@@ -24,7 +24,8 @@ func harmed(t *testing.T, pattern string, harm func([]byte) []byte) (dir string)
 	require.Len(t, paths, 1)
 	data, err := os.ReadFile(paths[0])
 	require.NoError(t, err)
-	if data = harm(data); data == nil {
+	data = harm(data)
+	if data == nil {
 		require.NoError(t, os.Remove(paths[0]))
 	} else {
 		require.NoError(t, os.WriteFile(paths[0], data, 0o600))

@@ -9,7 +9,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A change may reach the log long after its client asked for it: an import probes for hours, and a cut can hold
+// A change may reach the log long after its client asked for it: an import probes for hours, and a partition can hold
 // any request up. So each title keeps, for each of its values, the index of the entry that last decided it.
 // A command says by its Since how far its client had seen, and writes no value that was decided after that.
 
@@ -81,7 +81,7 @@ func noteValue[T any](last *member.LogIndex, given *T, index member.LogIndex) {
 }
 
 // unseen reports whether an earlier entry decided something after the place that the command names.
-func (d *draft) unseen(decided member.LogIndex) bool {
+func (d *catalogTxn) unseen(decided member.LogIndex) bool {
 	return d.since != 0 && decided > d.since && decided != d.applied
 }
 
@@ -101,8 +101,8 @@ func (s *state) meets(conditions []Setting) bool {
 	return !slices.ContainsFunc(conditions, func(c Setting) bool { return !bytes.Equal(s.settings[c.Name], c.Value) })
 }
 
-// Standing is all that an import needs to know of one id of the catalogue.
-type Standing struct {
+// TitleState is all that an import needs to know of one id of the catalogue.
+type TitleState struct {
 	Current *media.Title // nil if the id was never used, or is deleted
 	// Next is the id under which new media would be imported. It is the catalogue's own only if that was never used.
 	Next      media.TitleID
@@ -115,34 +115,35 @@ type Standing struct {
 	Availability media.Availability
 }
 
-// Standings looks ids up, past the cache of titles. That is quickest if they are in order. A change that
+// TitleStates looks ids up, past the cache of titles. That is quickest if they are in order. A change that
 // is applied meanwhile may show in part, but a title that is not deleted never looks so.
-func (l *Ledger) Standings(ids []media.TitleID) (_ []Standing, err error) {
+func (l *Ledger) TitleStates(ids []media.TitleID) (_ []TitleState, err error) {
 	db, err := newSweep(l.db)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, db.close()) }()
-	standings := make([]Standing, len(ids))
+	titleStates := make([]TitleState, len(ids))
 	for i, id := range ids {
-		if standings[i], err = standingOf(db, id); err != nil {
+		titleStates[i], err = titleStateOf(db, id)
+		if err != nil {
 			return nil, err
 		}
 	}
-	return standings, nil
+	return titleStates, nil
 }
 
-// Standing is Standings for one title.
-func (l *Ledger) Standing(id media.TitleID) (Standing, error) {
-	return standingOf(l.db, id.Base())
+// TitleState is Standings for one title.
+func (l *Ledger) TitleState(id media.TitleID) (TitleState, error) {
+	return titleStateOf(l.db, id.Base())
 }
 
-func standingOf(db reader, id media.TitleID) (s Standing, err error) {
+func titleStateOf(db reader, id media.TitleID) (s TitleState, err error) {
 	listed, err := listingOf(db, id)
 	if err != nil {
 		return s, err
 	}
-	s = Standing{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Warm: listed.Warm, Decided: listed.Decided, Availability: listed.Availability}
+	s = TitleState{Next: id.At(listed.Revision + 1), HadSource: listed.HadSource, Warm: listed.Warm, Decided: listed.Decided, Availability: listed.Availability}
 	stored, used, err := storedTitleOf(db, id.At(listed.Revision))
 	if !used && err == nil && listed != firstListing {
 		s.Availability, err = afterUndeletion(db, id)
@@ -150,7 +151,8 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 	if used {
 		s.Current, err = stored.title(id.At(listed.Revision), listed)
 	} else if err == nil && listed.Revision == 1 {
-		if used, err = isDeleted(db, id.Base()); !used {
+		used, err = isDeleted(db, id.Base())
+		if !used {
 			s.Next = id.Base()
 		}
 	}
@@ -160,7 +162,8 @@ func standingOf(db reader, id media.TitleID) (s Standing, err error) {
 		s.Ended = merged.At.Media != listed.Decided.Media
 	}
 	for deleted := true; deleted && err == nil; { // a merge may have brought the tombstone of a later revision
-		if deleted, err = isDeleted(db, s.Next); deleted {
+		deleted, err = isDeleted(db, s.Next)
+		if deleted {
 			s.Next = id.At(s.Next.Revision() + 1)
 		}
 	}

@@ -11,9 +11,10 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A deletion is one small step: it drops the revision's plan and leaves a mark that lasts for ever,
-// so that its id never gets other media, and nothing brings it back. From then on its records are
-// hidden. There can be millions, so later commands erase them, a few thousand at a time.
+// A revision can have millions of records, which are too many to remove in one entry. So a deletion has two
+// phases. The first drops the revision's plan and writes a deletion marker under its id. The marker hides
+// the records at once, and keeps the id from being given to other media. Later commands then erase the
+// hidden records, a few thousand at a time.
 
 // eraseStep is the most records that one command erases. It is part of the replicated rules.
 const eraseStep = 2048
@@ -25,7 +26,7 @@ type Deletion struct {
 	Whole bool          `cbor:"2,keyasint,omitempty"`
 }
 
-func (d *draft) deleteTitles(deletions []Deletion, result *Result) error {
+func (d *catalogTxn) deleteTitles(deletions []Deletion, result *Result) error {
 	if len(deletions) > 0 {
 		d.erasing = maps.Clone(d.erasing)
 	}
@@ -38,7 +39,7 @@ func (d *draft) deleteTitles(deletions []Deletion, result *Result) error {
 	return nil
 }
 
-func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
+func (d *catalogTxn) deleteTitle(deletion Deletion, result *Result) error {
 	id := deletion.ID
 	if err := checkID(id); err != nil {
 		return refuse(id, err)
@@ -58,7 +59,7 @@ func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
 			l.Revision = id.Revision()
 			d.writeListing(id, l)
 		}
-		return d.bury(id)
+		return d.deleteRevisionAndTracks(id)
 	case listed && d.unseen(l.Decided.Last()):
 		result.lose(id)
 		return nil
@@ -73,13 +74,13 @@ func (d *draft) deleteTitle(deletion Deletion, result *Result) error {
 	l.Availability, l.Warm = media.Availability{Withdrawn: true, Protection: l.Availability.Protection}, false
 	d.writeListing(id, l)
 	for revision := l.Revision; revision >= 1 && err == nil; revision-- { // a revision may lend tracks to later ones
-		err = d.bury(id.At(revision))
+		err = d.deleteRevisionAndTracks(id.At(revision))
 	}
 	return err
 }
 
-// bury deletes a revision, and the tracks that only it lists.
-func (d *draft) bury(id media.TitleID) error {
+// deleteRevisionAndTracks deletes a revision, and the tracks that only it lists.
+func (d *catalogTxn) deleteRevisionAndTracks(id media.TitleID) error {
 	stored, known, err := storedTitleOf(d, id)
 	if err != nil {
 		return err
@@ -95,11 +96,11 @@ func (d *draft) bury(id media.TitleID) error {
 	if err := d.addTombstone(merge.Tombstone{Content: revision.Content(), ID: id, Tracks: names}); err != nil {
 		return err
 	}
-	return d.buryTracks(names)
+	return d.deleteUnlistedTracks(names)
 }
 
 // removeRevision drops a revision's plan and marks its id, unless that is done already or it lends its tracks.
-func (d *draft) removeRevision(id media.TitleID) (removed bool, _ error) {
+func (d *catalogTxn) removeRevision(id media.TitleID) (removed bool, _ error) {
 	if deleted, err := isDeleted(d, id); deleted || err != nil {
 		return false, err
 	}
@@ -200,7 +201,7 @@ func (l *Ledger) AllDeleted() (ids []media.TitleID, err error) {
 
 // EachDeleted visits every deleted revision in order of id, with the value that its deletion gave Deletions.
 func (l *Ledger) EachDeleted(visit func(id media.TitleID, serial uint64)) error {
-	return l.eachMark(func(id media.TitleID, serial uint64) {
+	return l.eachDeletionMarker(func(id media.TitleID, serial uint64) {
 		if !id.Hashed() {
 			visit(id, serial)
 		}

@@ -10,7 +10,7 @@ import (
 // The stricter value acts meanwhile. The dispute holds the index at which each such value was merged,
 // and ends when an operator has decided them all.
 
-func (d *draft) noteDispute(title merge.Title, at Decisions) {
+func (d *catalogTxn) noteDispute(title merge.Title, at Decisions) {
 	dispute := Decisions{
 		Media: indexIf(title.CurrentDisputed(), at.Media), Withdrawn: indexIf(title.AccessDisputed(), at.Withdrawn),
 		From: indexIf(title.From.Disputed(), at.From), Until: indexIf(title.Until.Disputed(), at.Until),
@@ -29,7 +29,7 @@ func indexIf(disputed bool, at member.LogIndex) member.LogIndex {
 }
 
 // endDispute follows each change of a listing.
-func (d *draft) endDispute(id media.TitleID, at Decisions) {
+func (d *catalogTxn) endDispute(id media.TitleID, at Decisions) {
 	key := idKey(spaceDisputed, id.Base())
 	dispute, disputed, _ := lookup(d, key, decodeAs[Decisions]) // a store that fails stops the entry when it is closed
 	stillOpen := stillMerged(dispute.Media, at.Media) || stillMerged(dispute.Withdrawn, at.Withdrawn) ||

@@ -48,7 +48,7 @@ var (
 	errMeanwhile = errors.New("another import changed it at the same moment: import it again")
 )
 
-func (d *draft) edit(e Edit, result *Result) error {
+func (d *catalogTxn) edit(e Edit, result *Result) error {
 	before, err := listingOf(d, e.ID)
 	if err != nil {
 		return err
@@ -103,7 +103,7 @@ func (d *draft) edit(e Edit, result *Result) error {
 }
 
 // describe gives a revision a name and a popularity, and reports whether they are new to it.
-func (d *draft) describe(id media.TitleID, was *storedTitle, name string, popularity float64, current bool) bool {
+func (d *catalogTxn) describe(id media.TitleID, was *storedTitle, name string, popularity float64, current bool) bool {
 	if was.name == name && was.popularity == popularity {
 		return false
 	}
@@ -135,7 +135,7 @@ func (r Relocation) withoutRecipes() Relocation {
 }
 
 // relocate is a decision only if it comes from an operator, whose command has a Since.
-func (d *draft) relocate(r *Relocation) (Verdict, error) {
+func (d *catalogTxn) relocate(r *Relocation) (Verdict, error) {
 	title, known, err := readAny(d, r.ID)
 	if !known || title.Plan.Source == nil {
 		return Unknown, err

@@ -54,7 +54,8 @@ func (c *changeLog) add(version uint64, ids []media.TitleID) {
 func (l *Ledger) ChangedSince(version uint64) (ids []media.TitleID, now uint64, ok bool) {
 	c := &l.changes
 	c.mu.Lock()
-	if now, ok = c.newest, c.oldest <= version && version <= c.newest; ok {
+	now, ok = c.newest, c.oldest <= version && version <= c.newest
+	if ok {
 		for _, change := range c.changes[sort.Search(len(c.changes), func(i int) bool { return c.changes[i].version > version }):] {
 			ids = append(ids, change.id)
 		}
@@ -97,13 +98,15 @@ func (f *Follower) Next(c Catalogue, limit int) (news News, err error) {
 	if !next.walking && len(next.changed) == 0 {
 		var known bool
 		next.changed, next.version, known = c.ChangedSince(f.version)
-		if f.version == 0 && next.version > 0 || !known {
+		firstLook := f.version == 0 && next.version > 0
+		if firstLook || !known {
 			next, news.WalkBegan = Follower{version: next.version, walking: true}, true
 		}
 		news.UpToDate = !next.walking && len(next.changed) == 0
 	}
 	if next.walking {
-		if news.Titles, err = c.TitlesByPopularity(next.after, limit); len(news.Titles) == limit {
+		news.Titles, err = c.TitlesByPopularity(next.after, limit)
+		if len(news.Titles) == limit {
 			next.after = news.Titles[limit-1]
 		} else {
 			next.walking, news.WalkEnded = false, true
@@ -111,7 +114,8 @@ func (f *Follower) Next(c Catalogue, limit int) (news News, err error) {
 	}
 	for ; len(next.changed) > 0 && len(news.Titles)+len(news.Gone) < limit && err == nil; next.changed = next.changed[1:] {
 		var title *media.Title
-		if title, _, err = c.Current(next.changed[0]); title != nil {
+		title, _, err = c.Current(next.changed[0])
+		if title != nil {
 			news.Titles = append(news.Titles, title)
 		} else {
 			news.Gone = append(news.Gone, next.changed[0].Base())

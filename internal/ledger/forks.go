@@ -23,7 +23,7 @@ import (
 type Nonces struct {
 	_     struct{} `cbor:",toarray"`
 	First uint64   // how many came before these
-	Names []merge.Stretch
+	Names []merge.TermID
 }
 
 // End is how many nonces the log has had.
@@ -51,14 +51,14 @@ type names struct {
 }
 
 // at gives zero for a name that an earlier version forgot.
-func (n *names) at(place uint64) merge.Stretch {
+func (n *names) at(place uint64) merge.TermID {
 	key := ringKey(place)
 	if place < leftRing(n.count) {
 		key = nameKey(place)
 	}
 	nonce, _, err := n.db.get(key)
 	n.err = errors.Join(n.err, err)
-	return stretchOf(nonce)
+	return termIDOf(nonce)
 }
 
 // forgotten is how many of the first names are missing.
@@ -101,20 +101,20 @@ func (l *Ledger) ForkOf(nonces Nonces, other merge.State) (merge.Fork, error) {
 		return merge.Fork{}, err
 	}
 	for _, term := range slices.Backward(own) {
-		if others[term.Stretch] > 0 {
-			return merge.Fork{Shared: term.Stretch, Renamed: next.other}, err
+		if others[term.TermID] > 0 {
+			return merge.Fork{Shared: term.TermID, Renamed: next.other}, err
 		}
 	}
 	return merge.Fork{}, err
 }
 
-func (list terms) has(stretch merge.Stretch) bool {
-	return slices.ContainsFunc(list, func(last merge.Stamp) bool { return last.Stretch == stretch })
+func (list terms) has(termID merge.TermID) bool {
+	return slices.ContainsFunc(list, func(last merge.Stamp) bool { return last.TermID == termID })
 }
 
 // difference names the decisions that follow the last one that two logs share. A name is zero for a log that ends there.
 type difference struct {
-	own, other merge.Stretch
+	own, other merge.TermID
 	// unknown says that the names show no shared decision. Other is then made from the other log's last name.
 	unknown bool
 }
@@ -164,7 +164,7 @@ func (l *Ledger) PartFrom(other *Ledger) error {
 	err = each(l.db, []byte{spaceTrail}, []byte{spaceTrail + 1}, func(key, value []byte) (bool, error) {
 		f := fields{rest: value}
 		last := f.number()
-		if stretchOf(f.rest) == fork.Shared {
+		if termIDOf(f.rest) == fork.Shared {
 			b.set(key, binary.BigEndian.AppendUint64(appendNumbers(nil, last), uint64(fork.Renamed)))
 		}
 		return true, f.err

@@ -5,7 +5,9 @@ import "github.com/wick-cluster/wick/internal/cluster/member"
 // reopened names the last recovered history whose operator has restored a backup, or said that there is none.
 const reopened = "reopened"
 
-// AwaitsRestore reports whether the ledger, as part of a history, may lack restrictions that a backup has.
+// AwaitsRestore reports whether the cluster is in recovery mode: its history began with a forced recovery,
+// and the operator has neither restored a backup nor said that there is none. Until then the ledger may
+// lack takedowns and revocations.
 func (l *Ledger) AwaitsRestore(h member.History) bool {
 	if !h.Recovered() {
 		return false

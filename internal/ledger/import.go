@@ -31,7 +31,7 @@ func importSize(e *entry) (size int) {
 	return min(size, 64<<20)
 }
 
-func (d *draft) importTitles(e *entry, result *Result) error {
+func (d *catalogTxn) importTitles(e *entry, result *Result) error {
 	plans := make([]*media.Plan, len(e.Shapes))
 	edited := map[media.TitleID]bool{}
 	for i := range e.Edits {
@@ -54,7 +54,7 @@ func (d *draft) importTitles(e *entry, result *Result) error {
 }
 
 // importTitle is told whether an edit has the row as its Media.
-func (d *draft) importTitle(row *titleRow, shape []byte, plan *media.Plan, edited bool, result *Result) error {
+func (d *catalogTxn) importTitle(row *titleRow, shape []byte, plan *media.Plan, edited bool, result *Result) error {
 	was, known, err := storedTitleOf(d, row.ID)
 	if err != nil {
 		return err
@@ -83,7 +83,7 @@ func (d *draft) importTitle(row *titleRow, shape []byte, plan *media.Plan, edite
 }
 
 // addRevision makes a revision the current one, unless there is a newer, as when a backup is merged in.
-func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bool, listed listing) error {
+func (d *catalogTxn) addRevision(id media.TitleID, t *storedTitle, sourced, edited bool, listed listing) error {
 	if d.unseen(listed.Decided.Media) {
 		return refuse(id.Base(), ErrOvertaken)
 	}
@@ -110,14 +110,16 @@ func (d *draft) addRevision(id media.TitleID, t *storedTitle, sourced, edited bo
 	returns := !replaces && listed != firstListing && id.Revision() >= listed.Revision
 	if returns {
 		wasWithdrawn := listed.Availability.Withdrawn
-		if listed.Availability, err = afterUndeletion(d, id); err != nil {
+		listed.Availability, err = afterUndeletion(d, id)
+		if err != nil {
 			return err
 		}
 		if wasWithdrawn && !listed.Availability.Withdrawn { // only a deletion had withdrawn it
 			listed.Decided.Withdrawn = d.applied
 		}
 	}
-	if d.writeTitle(id, t); id.Revision() < listed.Revision {
+	d.writeTitle(id, t)
+	if id.Revision() < listed.Revision {
 		return nil
 	}
 	d.rank(id, t.popularity)

@@ -1,3 +1,23 @@
+// Package ledger is the state machine that Raft replicates. It holds the catalogue of titles, the cluster's
+// settings, and a record of each saved segment: its hash, and the nodes that hold a copy.
+//
+// Every node has a whole replica, in Pebble. To change it, a node sends a Command through package commit,
+// and every replica then runs that command in Apply. Three invariants hold:
+//
+//   - Replicas that have applied the same entries have the same content.
+//   - A segment's first hash is final. Only its holders may change.
+//   - A worker's claim is recorded only with valid receipts from two nodes, and only in the Raft term of
+//     its lease.
+//
+// Where to read:
+//
+//   - command.go and apply.go: what an entry can say, and how a segment comes to be saved.
+//   - read.go and titles.go: lookups. recent.go and coverage.go keep the common ones off the disk.
+//   - catalog.go, import.go, edit.go, tracks.go and delete.go: the rules of the catalogue.
+//   - decided.go, nonces.go, idempotent.go and staged.go: commands that are late, repeated or too large for
+//     one entry.
+//   - trail.go, stamps.go, forks.go and merging.go: joining a backup with the ledger after a recovery.
+//   - schema.go and store.go: the keys and values. version.go and replay.go: entries of older releases.
 package ledger
 
 import (
@@ -85,7 +105,8 @@ func load(fs vfs.FS, dir string, log *slog.Logger) (*Ledger, error) {
 	if !hasRoom(fs, dir, roomToOpen) {
 		log.Error("the disk is full; keeping the ledger's changes in memory until it has room")
 		var err error
-		if memory, err = newOverlay(fs, dir); err != nil {
+		memory, err = newOverlay(fs, dir)
+		if err != nil {
 			return nil, err
 		}
 		fs = memory

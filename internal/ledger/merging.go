@@ -35,7 +35,7 @@ type mergedCredential struct {
 func mergedCredentialKey(name string) []byte { return append([]byte{spaceMerged, 0}, name...) }
 
 // merge takes in a piece. The settings that act for its credentials must be among the command's own.
-func (d *draft) merge(piece *merge.State, result *Result) error {
+func (d *catalogTxn) merge(piece *merge.State, result *Result) error {
 	if piece == nil {
 		return nil
 	}
@@ -67,7 +67,7 @@ func (d *draft) merge(piece *merge.State, result *Result) error {
 	return nil
 }
 
-func (d *draft) mergeTitle(incoming merge.Title, list terms, order *merge.Order, result *Result) error {
+func (d *catalogTxn) mergeTitle(incoming merge.Title, list terms, order *merge.Order, result *Result) error {
 	id := incoming.ID
 	if err := checkID(id); err != nil || id != id.Base() {
 		return refuse(id, errNoTitle)
@@ -83,8 +83,8 @@ func (d *draft) mergeTitle(incoming merge.Title, list terms, order *merge.Order,
 	if Same(joined, own.Title) {
 		return nil
 	}
-	m := &titleMerge{draft: d, own: own, joined: joined, listing: own.listing, current: own.current}
-	for _, step := range []func() error{m.bury, m.relocate, m.addRevisions, m.buryTracks, m.describe} {
+	m := &titleMerge{catalogTxn: d, own: own, joined: joined, listing: own.listing, current: own.current}
+	for _, step := range []func() error{m.applyTombstones, m.relocate, m.addRevisions, m.deleteUnlistedTracks, m.describe} {
 		if err := step(); err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (d *draft) mergeTitle(incoming merge.Title, list terms, order *merge.Order,
 
 // titleMerge brings the store from what the ledger had of a title to what the join gave.
 type titleMerge struct {
-	*draft
+	*catalogTxn
 	own        *titleView
 	joined     merge.Title
 	listing    listing      // as it will be
@@ -105,10 +105,10 @@ type titleMerge struct {
 	renumbered bool
 }
 
-// bury deletes the revisions that new tombstones name.
-func (m *titleMerge) bury() error {
+// applyTombstones deletes the revisions that new tombstones name.
+func (m *titleMerge) applyTombstones() error {
 	for _, revision := range slices.Backward(m.own.Revisions) { // a revision may lend tracks to later ones
-		if !m.joined.Buried(revision.Content) {
+		if !m.joined.HasTombstone(revision.Content) {
 			continue
 		}
 		if m.current != nil && m.current.ID == revision.ID {
@@ -126,16 +126,16 @@ func (m *titleMerge) bury() error {
 		if err := m.addTombstone(stone); err != nil {
 			return err
 		}
-		if err := m.markUnknown(stone.ID); err != nil {
+		if err := m.markUnknownDeleted(stone.ID); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// buryTracks has the disks erase the tracks that tombstones name, and no living revision lists. A deleted revision's
+// deleteUnlistedTracks has the disks erase the tracks that tombstones name, and no living revision lists. A deleted revision's
 // other tracks stay, though this ledger may not know the revision that kept them: its backup may be yet to come.
-func (m *titleMerge) buryTracks() error {
+func (m *titleMerge) deleteUnlistedTracks() error {
 	var names []media.TitleID
 	for _, stone := range m.joined.Tombstones {
 		for _, name := range stone.Tracks {
@@ -144,7 +144,7 @@ func (m *titleMerge) buryTracks() error {
 			}
 		}
 	}
-	return m.buryStrays(names)
+	return m.deleteUnknownTracks(names)
 }
 
 // relocate takes a later word on where a revision's source lies.
@@ -182,7 +182,7 @@ func (m *titleMerge) describe() error {
 	if err := checkPopularity(popularity); err != nil {
 		return refuse(m.own.ID, err)
 	}
-	m.draft.describe(m.current.ID, &stored, m.joined.Name.Prefer(stored.name), popularity, true)
+	m.catalogTxn.describe(m.current.ID, &stored, m.joined.Name.Prefer(stored.name), popularity, true)
 	return nil
 }
 

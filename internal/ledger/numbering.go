@@ -165,7 +165,7 @@ func (m *titleMerge) makeRoom(id media.TitleID, movable bool) (int, error) {
 var errNoNumber = errors.New("it has too many revisions")
 
 // storeRevision checks a revision as an import does, and writes it.
-func (d *draft) storeRevision(title *media.Title) error {
+func (d *catalogTxn) storeRevision(title *media.Title) error {
 	row := new(entry)
 	row.Titles, row.Shapes = packTitles([]media.Title{*title})
 	if _, err := checkRow(row, 0, make([]*media.Plan, 1)); err != nil {
@@ -178,7 +178,7 @@ func (d *draft) storeRevision(title *media.Title) error {
 	return nil
 }
 
-func (d *draft) writeRevision(title *media.Title) {
+func (d *catalogTxn) writeRevision(title *media.Title) {
 	rows, shapes := packTitles([]media.Title{*title})
 	d.writeTitle(title.ID, &storedTitle{title.Popularity, rows[0].Frames, title.Name, shapes[0]})
 }

@@ -29,7 +29,7 @@ func (l *Ledger) termsOrStandIn() (terms, error) {
 		sum := media.Sum(fmt.Append(nil, s.boots, s.tally))
 		nonce = sum[:]
 	}
-	return terms{{Stretch: stretchOf(nonce), Index: max(1, l.Applied())}}, err
+	return terms{{TermID: termIDOf(nonce), Index: max(1, l.Applied())}}, err
 }
 
 // lastNonce is nil if there was none, as in release 0.1.
@@ -62,7 +62,7 @@ func (l *Ledger) SharesLogWith(other *Ledger) (shares bool, err error) {
 	if err := errors.Join(ownErr, theirErr); err != nil {
 		return false, err
 	}
-	if len(own) > 0 && len(theirs) > 0 && own[0].Stretch == theirs[0].Stretch {
+	if len(own) > 0 && len(theirs) > 0 && own[0].TermID == theirs[0].TermID {
 		return true, nil
 	}
 	err = each(other.db, []byte{spaceResult}, []byte{spaceResult + 1}, func(key, _ []byte) (more bool, err error) {
@@ -84,10 +84,10 @@ func oldLinks(l *Ledger, list terms) (trail merge.Trail) {
 	return trail
 }
 
-// oldStamp takes a stretch as release 0.4 wrote it: the whole nonce, in hexadecimal.
-func oldStamp(stretch string, index member.LogIndex) merge.Stamp {
-	nonce, _ := hex.DecodeString(stretch)
-	return merge.Stamp{Stretch: stretchOf(nonce), Index: index}
+// oldStamp takes a term ID as release 0.4 wrote it: the whole nonce, in hexadecimal.
+func oldStamp(termID string, index member.LogIndex) merge.Stamp {
+	nonce, _ := hex.DecodeString(termID)
+	return merge.Stamp{TermID: termIDOf(nonce), Index: index}
 }
 
 // oldCredentialIndexes reads the settings "decided/NAME", which hold the index just before a credential's last decision.

@@ -45,7 +45,8 @@ type overlay struct {
 func newOverlay(disk vfs.FS, dir string) (*overlay, error) {
 	o := &overlay{MemFS: vfs.NewMem(), disk: disk, dir: dir, tables: map[string]bool{}}
 	names, err := disk.List(dir)
-	if err = errors.Join(err, o.MkdirAll(dir, 0o700)); err != nil {
+	err = errors.Join(err, o.MkdirAll(dir, 0o700))
+	if err != nil {
 		return nil, err
 	}
 	for _, name := range names {
@@ -65,7 +66,8 @@ func (o *overlay) mirror(path string) error {
 		return err
 	}
 	defer to.Close()
-	if o.tables[path] = strings.HasSuffix(path, ".sst"); o.tables[path] {
+	o.tables[path] = strings.HasSuffix(path, ".sst")
+	if o.tables[path] {
 		return nil
 	}
 	from, err := o.disk.Open(path)

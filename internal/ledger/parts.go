@@ -19,14 +19,14 @@ const (
 func (c Command) Parts() [][]byte {
 	then := c.Then
 	c.Then = nil
-	parts := c.cut()
+	parts := c.split()
 	for _, next := range then {
 		parts = append(parts, next.Parts()...)
 	}
 	return parts
 }
 
-func (c Command) cut() (parts [][]byte) {
+func (c Command) split() (parts [][]byte) {
 	ids := c.TitleIDs()
 	groups := 2
 	if len(ids) > partTitles {
@@ -34,8 +34,8 @@ func (c Command) cut() (parts [][]byte) {
 	} else if data := encodeEntry(c.Needs(), c.entry()); len(data) <= partBytes || len(ids) <= 1 {
 		return [][]byte{data}
 	}
-	for _, some := range c.deal(ids, groups) {
-		parts = append(parts, some.cut()...)
+	for _, some := range c.distribute(ids, groups) {
+		parts = append(parts, some.split()...)
 	}
 	return parts
 }
@@ -59,16 +59,16 @@ func (c Command) TitleIDs() []media.TitleID {
 	return slices.Compact(ids)
 }
 
-// deal shares a command's titles out among so many commands, in runs of ids.
-func (c Command) deal(ids []media.TitleID, groups int) []Command {
+// distribute shares a command's titles out among so many commands, in runs of ids.
+func (c Command) distribute(ids []media.TitleID, groups int) []Command {
 	var bounds []media.TitleID // the first id of each group but the first
 	for group := 1; group < groups; group++ {
 		bounds = append(bounds, ids[group*len(ids)/groups])
 	}
-	titles := cutAt(bounds, c.Titles, func(t media.Title) media.TitleID { return t.ID })
-	edits := cutAt(bounds, c.Edits, func(e Edit) media.TitleID { return e.ID })
-	relocations := cutAt(bounds, c.Relocate, func(r Relocation) media.TitleID { return r.ID })
-	deletions := cutAt(bounds, c.Delete, func(d Deletion) media.TitleID { return d.ID })
+	titles := splitAt(bounds, c.Titles, func(t media.Title) media.TitleID { return t.ID })
+	edits := splitAt(bounds, c.Edits, func(e Edit) media.TitleID { return e.ID })
+	relocations := splitAt(bounds, c.Relocate, func(r Relocation) media.TitleID { return r.ID })
+	deletions := splitAt(bounds, c.Delete, func(d Deletion) media.TitleID { return d.ID })
 
 	commands := slices.Repeat([]Command{{Since: c.Since, Defaults: c.Defaults}}, groups)
 	commands[0] = c
@@ -79,8 +79,8 @@ func (c Command) deal(ids []media.TitleID, groups int) []Command {
 	return commands
 }
 
-// cutAt orders rows by title, and cuts them before each bound. It copies none that are in order already.
-func cutAt[Row any](bounds []media.TitleID, rows []Row, idOf func(Row) media.TitleID) (runs [][]Row) {
+// splitAt orders rows by title, and cuts them before each bound. It copies none that are in order already.
+func splitAt[Row any](bounds []media.TitleID, rows []Row, idOf func(Row) media.TitleID) (runs [][]Row) {
 	byTitle := func(a, b Row) int { return cmp.Compare(idOf(a).Base(), idOf(b).Base()) }
 	if !slices.IsSortedFunc(rows, byTitle) {
 		rows = slices.SortedStableFunc(slices.Values(rows), byTitle)

@@ -76,7 +76,8 @@ func openPebble(fs vfs.FS, dir string, log *slog.Logger, alarm *damageAlarm) (*p
 
 	s := &pebbleStore{options: options, seal: seal, staging: fs.PathJoin(dir, "staging"), closing: make(chan struct{})}
 	var err error
-	if s.db, err = pebble.Open(dir, options); err != nil {
+	s.db, err = pebble.Open(dir, options)
+	if err != nil {
 		return nil, err
 	}
 	seal.allowed.Store(true)
@@ -192,7 +193,8 @@ func (c *pebbleCursor) next() (key, value []byte, ok bool) {
 }
 
 func (c *pebbleCursor) seek(key []byte) ([]byte, bool, error) {
-	if c.started = true; !c.it.SeekGE(key) || !bytes.Equal(c.it.Key(), key) {
+	c.started = true
+	if !c.it.SeekGE(key) || !bytes.Equal(c.it.Key(), key) {
 		return nil, false, c.it.Error()
 	}
 	value, err := c.it.ValueAndErr()
@@ -278,7 +280,8 @@ func (w *tableWriter) put(key, value []byte) error {
 	if err := w.current.Set(key, value); err != nil {
 		return err
 	}
-	if w.size += len(key) + len(value); w.size >= restoreTableBytes {
+	w.size += len(key) + len(value)
+	if w.size >= restoreTableBytes {
 		return w.finish()
 	}
 	return nil

@@ -59,7 +59,10 @@ func (l *Ledger) Settings(prefix string) []Setting {
 // Record looks up a segment.
 func (l *Ledger) Record(key media.Key) (Record, bool, error) {
 	var saved [1]bool
-	if l.hidden(key.Title) || l.coverage.mark(key, saved[:]) && !saved[0] {
+	if l.hidden(key.Title) {
+		return Record{}, false, nil
+	}
+	if l.coverage.fillSaved(key, saved[:]) && !saved[0] {
 		return Record{}, false, nil
 	}
 	if r, ok := l.recent.get(key); ok {
@@ -82,14 +85,14 @@ func lookup[T any](db reader, key []byte, parse func([]byte) (T, error)) (v T, o
 // Saved says which of count segments, from first onward, have a record.
 func (l *Ledger) Saved(first media.Key, count uint32) ([]bool, error) {
 	saved := make([]bool, count)
-	if l.hidden(first.Title) || l.coverage.mark(first, saved) {
+	if l.hidden(first.Title) || l.coverage.fillSaved(first, saved) {
 		return saved, nil
 	}
 	if l.writing.TryLock() { // a reader never waits for the log
 		_, _ = l.coverageOf(first.Title) // it is for the next call, and the read below meets any error too
 		l.writing.Unlock()
 	}
-	l.recent.mark(first, saved)
+	l.recent.fillSaved(first, saved)
 	end := first.At(first.Index + min(count, math.MaxUint32-first.Index))
 	err := l.eachStored(first, end, func(_ media.Rendition, index uint32) { saved[index-first.Index] = true })
 	if err != nil {

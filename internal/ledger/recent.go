@@ -30,8 +30,8 @@ func (r *recent) get(key media.Key) (Record, bool) {
 	return record, ok
 }
 
-// mark sets saved[i] if the segment i places after first is here.
-func (r *recent) mark(first media.Key, saved []bool) {
+// fillSaved sets saved[i] if the segment i places after first is here.
+func (r *recent) fillSaved(first media.Key, saved []bool) {
 	r.mu.RLock()
 	defer r.mu.RUnlock()
 	for i := range saved {

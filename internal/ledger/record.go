@@ -1,4 +1,3 @@
-// Package ledger is the replicated, write-once record of titles and saved segments.
 package ledger
 
 import (

@@ -158,10 +158,10 @@ func (t *txn) writeOld(writes []legacy.Write) {
 }
 
 // decideOldSwitches gives an entry's settings, less the switches that were decided after its Since.
-func (t *txn) decideOldSwitches(old *oldEntry, result *Result) (standing []Setting, _ error) {
+func (t *txn) decideOldSwitches(old *oldEntry, result *Result) (titleState []Setting, _ error) {
 	for _, s := range old.Settings {
 		if !legacy.IsSwitch(s.Name) {
-			standing = append(standing, s)
+			titleState = append(titleState, s)
 			continue
 		}
 		key := append([]byte{legacy.SpaceSwitch}, s.Name...)
@@ -173,12 +173,12 @@ func (t *txn) decideOldSwitches(old *oldEntry, result *Result) (standing []Setti
 		isOn, turnsOn := len(t.settings[s.Name]) > 0, len(s.Value) > 0
 		if lastDecided <= old.Since {
 			t.batch.set(key, appendNumbers(nil, uint64(t.applied)))
-			standing = append(standing, s)
+			titleState = append(titleState, s)
 		} else if isOn != turnsOn {
 			result.Overtaken, result.OldLostSwitches = true, append(result.OldLostSwitches, s)
 		}
 	}
-	return standing, nil
+	return titleState, nil
 }
 
 // judgeOldClaims is judge for the claims of an old entry, which may say which file they were made from.

@@ -92,7 +92,10 @@ func (r *snapshotReader) nextFrame() {
 		if key, value, ok := r.pairs.next(); ok {
 			frame = appendNumbers(frame, uint64(len(key)), uint64(len(value)))
 			frame = append(append(frame, key...), value...)
-		} else if r.err = r.release(); r.err != nil {
+			continue
+		}
+		r.err = r.release()
+		if r.err != nil {
 			return
 		}
 	}
@@ -183,7 +186,8 @@ func readSnapshot(r io.Reader, visit func(key, value []byte) error) error {
 		if err != nil {
 			return err
 		}
-		if sum = crc32.Update(sum, castagnoli, frame[:size]); sum != binary.BigEndian.Uint32(frame[size:]) {
+		sum = crc32.Update(sum, castagnoli, frame[:size])
+		if sum != binary.BigEndian.Uint32(frame[size:]) {
 			return errDamaged
 		}
 		if size == 0 {

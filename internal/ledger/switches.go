@@ -101,7 +101,7 @@ func (t *txn) noteSwitched(name string) {
 }
 
 // unpin takes away a revision's pin, if it has one.
-func (d *draft) unpin(id media.TitleID) {
+func (d *catalogTxn) unpin(id media.TitleID) {
 	name := WarmPrefix + string(id)
 	if _, pinned := d.settings[name]; pinned {
 		d.pins = append(d.pins, Setting{Name: name})
@@ -109,7 +109,7 @@ func (d *draft) unpin(id media.TitleID) {
 }
 
 // unpinWithdrawn unpins a title. It decides about the current revision's pin even if that has none, since one may be on its way.
-func (d *draft) unpinWithdrawn(current media.TitleID) {
+func (d *catalogTxn) unpinWithdrawn(current media.TitleID) {
 	for revision := 1; revision <= current.Revision(); revision++ {
 		d.unpin(current.At(revision))
 	}
@@ -117,7 +117,7 @@ func (d *draft) unpinWithdrawn(current media.TitleID) {
 }
 
 // movePin pins a new revision in place of those before it. It goes ahead of the pins that operators have set.
-func (d *draft) movePin(current media.TitleID) {
+func (d *catalogTxn) movePin(current media.TitleID) {
 	for revision := 1; revision < current.Revision(); revision++ {
 		d.unpin(current.At(revision))
 	}

@@ -102,8 +102,10 @@ func (l *Ledger) Title(id media.TitleID) (*media.Title, bool, error) {
 
 // Current looks up the newest revision of a title.
 func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
-	if t, ok, err := l.Title(id.Base()); err != nil || ok && !t.Replaced {
+	if t, ok, err := l.Title(id.Base()); err != nil {
 		return t, ok, err
+	} else if ok && !t.Replaced {
+		return t, true, nil
 	}
 	listed, err := listingOf(l.db, id)
 	if err != nil {
@@ -189,7 +191,8 @@ func (l *Ledger) titlePage(lo []byte, prefixLen, limit int) (page []*media.Title
 		}
 		t, ok, err := l.readTitle(media.TitleID(key[prefixLen:]))
 		// A title that has left this place meanwhile would send the walk on from its new one.
-		if ok && (lo[0] != spaceRank || bytes.Equal(key, appendRankKey(nil, t.Popularity, t.ID))) {
+		moved := ok && lo[0] == spaceRank && !bytes.Equal(key, appendRankKey(nil, t.Popularity, t.ID))
+		if ok && !moved {
 			page = append(page, t)
 		}
 		return len(page) < limit, err

@@ -7,9 +7,11 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A deleted revision leaves two things for ever. The marks on its id and on its tracks' names tell this
-// ledger's nodes what to refuse and erase. Its tombstone names its content, and is what other ledgers
-// hear: they may have given the same id to another film.
+// A deleted revision leaves two kinds of trace, for two readers:
+//
+//   - Deletion markers, under its id and its tracks' names, tell this ledger's nodes what to refuse and erase.
+//   - A tombstone tells other ledgers of the deletion in a merge. It names the revision by its content,
+//     because another ledger may have given the same id to a different film.
 
 func storedTombstones(db reader, id media.TitleID) ([]merge.Tombstone, error) {
 	stones, _, err := lookup(db, idKey(spaceTombstones, id.Base()), decodeAs[[]merge.Tombstone])
@@ -30,7 +32,7 @@ func tombstonesOf(db reader, id media.TitleID, l listing) ([]merge.Tombstone, er
 	return merge.JoinTombstones(stones), err
 }
 
-func (d *draft) addTombstone(stone merge.Tombstone) error {
+func (d *catalogTxn) addTombstone(stone merge.Tombstone) error {
 	stones, err := storedTombstones(d, stone.ID)
 	if err != nil {
 		return err
@@ -40,8 +42,8 @@ func (d *draft) addTombstone(stone merge.Tombstone) error {
 	return nil
 }
 
-// markUnknown marks the id of a revision that only another ledger had, unless it is a living one's.
-func (d *draft) markUnknown(id media.TitleID) error {
+// markUnknownDeleted marks the id of a revision that only another ledger had, unless it is a living one's.
+func (d *catalogTxn) markUnknownDeleted(id media.TitleID) error {
 	if err := checkID(id); err != nil {
 		return refuse(id, err)
 	}

@@ -95,7 +95,7 @@ func unlisted(db reader, names []media.TitleID, passOver media.TitleID) ([]media
 //
 // An import salts a name that was deleted, but a merge may bring a living revision that lists one. The same name
 // has the same bytes, so the track lives again.
-func (d *draft) addTracks(revision *media.Title) error {
+func (d *catalogTxn) addTracks(revision *media.Title) error {
 	names, err := unlisted(d, revision.Names(), "")
 	if err != nil {
 		return err
@@ -120,7 +120,7 @@ func (d *draft) addTracks(revision *media.Title) error {
 	return nil
 }
 
-func (d *draft) revive(name media.TitleID) error {
+func (d *catalogTxn) revive(name media.TitleID) error {
 	if !name.Hashed() || d.deletions == 0 {
 		return nil
 	}
@@ -138,8 +138,8 @@ func lends(db reader, id media.TitleID) (bool, error) {
 	return len(free) == 0, err
 }
 
-// buryTracks marks those of one title's names that no living revision lists. They count as part of the last deletion.
-func (d *draft) buryTracks(names []media.TitleID) error {
+// deleteUnlistedTracks marks those of one title's names that no living revision lists. They count as part of the last deletion.
+func (d *catalogTxn) deleteUnlistedTracks(names []media.TitleID) error {
 	names, err := d.buriable(names)
 	for _, name := range names {
 		d.markDeleted(name)
@@ -147,8 +147,8 @@ func (d *draft) buryTracks(names []media.TitleID) error {
 	return err
 }
 
-// buryStrays is buryTracks for names that no revision of this ledger had. They count as a deletion of their own.
-func (d *draft) buryStrays(names []media.TitleID) error {
+// deleteUnknownTracks is deleteUnlistedTracks for names that no revision of this ledger had. They count as a deletion of their own.
+func (d *catalogTxn) deleteUnknownTracks(names []media.TitleID) error {
 	names, err := d.buriable(names)
 	if len(names) > 0 {
 		d.deletions++
@@ -159,7 +159,7 @@ func (d *draft) buryStrays(names []media.TitleID) error {
 	return err
 }
 
-func (d *draft) buriable(names []media.TitleID) (buriable []media.TitleID, _ error) {
+func (d *catalogTxn) buriable(names []media.TitleID) (buriable []media.TitleID, _ error) {
 	names, err := unlisted(d, names, "")
 	if err != nil {
 		return nil, err
@@ -178,7 +178,7 @@ func (d *draft) buriable(names []media.TitleID) (buriable []media.TitleID, _ err
 }
 
 // markDeleted hides the records under an id or a name, and has them and their copies erased.
-func (d *draft) markDeleted(id media.TitleID) {
+func (d *catalogTxn) markDeleted(id media.TitleID) {
 	d.set(idKey(spaceDeleted, id), appendNumbers(nil, d.deletions))
 	d.batch.set([]byte{spaceCounts}, d.encodeCounts())
 	d.batch.set(idKey(spaceErasing, id), nil)
@@ -186,15 +186,15 @@ func (d *draft) markDeleted(id media.TitleID) {
 	d.change.Deleted = true
 }
 
-// buryOrphans marks the tracks that only a lost ledger knew, of titles that an operator has deleted whole.
-func (d *draft) buryOrphans(names []media.TitleID) error {
+// deleteOrphanTracks marks the tracks that only a lost ledger knew, of titles that an operator has deleted whole.
+func (d *catalogTxn) deleteOrphanTracks(names []media.TitleID) error {
 	if len(names) > 0 {
 		d.erasing = maps.Clone(d.erasing)
 	}
 	for _, name := range names {
-		standing, err := standingOf(d, name.Base())
-		if err == nil && standing.Ended {
-			err = d.buryStrays([]media.TitleID{name})
+		titleState, err := titleStateOf(d, name.Base())
+		if err == nil && titleState.Ended {
+			err = d.deleteUnknownTracks([]media.TitleID{name})
 		}
 		if err != nil {
 			return err
@@ -205,14 +205,14 @@ func (d *draft) buryOrphans(names []media.TitleID) error {
 
 // EachDeletedTrack visits every hashed name that is marked as deleted, with the value that its deletion gave Deletions.
 func (l *Ledger) EachDeletedTrack(visit func(name media.TitleID, serial uint64)) error {
-	return l.eachMark(func(id media.TitleID, serial uint64) {
+	return l.eachDeletionMarker(func(id media.TitleID, serial uint64) {
 		if id.Hashed() {
 			visit(id, serial)
 		}
 	})
 }
 
-func (l *Ledger) eachMark(visit func(id media.TitleID, serial uint64)) error {
+func (l *Ledger) eachDeletionMarker(visit func(id media.TitleID, serial uint64)) error {
 	err := each(l.db, []byte{spaceDeleted}, []byte{spaceDeleted + 1}, func(key, value []byte) (bool, error) {
 		f := fields{rest: value}
 		visit(media.TitleID(key[1:]), f.number())
@@ -235,7 +235,7 @@ func sameRecord(a, b *media.Source) bool {
 
 // moveFile gives a file its new record in every revision of a title that has the old one. Revisions share tracks,
 // and so must agree on where those come from.
-func (d *draft) moveFile(id media.TitleID, from, to media.Source) error {
+func (d *catalogTxn) moveFile(id media.TitleID, from, to media.Source) error {
 	var moved []*media.Title
 	err := eachLiving(d, id, func(revision *media.Title) bool {
 		sources := revision.Plan.Sources()

@@ -8,9 +8,13 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// A ledger keeps, for ever, the first nonce of each term and the index of its last one. Nonces are random, and every
-// decision has one. A term has one leader, so two ledgers in which a term begins alike agree for as far as both have
-// followed it. Stamps are made from this list.
+// Two logs can have different entries under the same term and index, for example after all nodes were put
+// back to disk snapshots. Term numbers alone therefore can't show that two ledgers share a past.
+//
+// Every decision by an operator carries a random nonce, so the first nonce in a term identifies that term.
+// The trail is the permanent list of terms, each with its first nonce and the index of its last. A term has
+// one leader, so two ledgers whose term begins with the same nonce agree for as far as both have followed
+// it. forks.go deals with the one exception.
 
 func trailKey(term member.Epoch) []byte {
 	return binary.BigEndian.AppendUint64([]byte{spaceTrail}, uint64(term))
@@ -52,6 +56,9 @@ func (l *Ledger) Contradicts(footprint []byte) bool {
 		return false
 	}
 	value, _, err := l.db.get(footprint[:keySize])
+	if err != nil {
+		return false
+	}
 	own := fields{rest: value}
-	return err == nil && (own.number() < through || !bytes.Equal(own.rest, theirs.rest))
+	return own.number() < through || !bytes.Equal(own.rest, theirs.rest)
 }

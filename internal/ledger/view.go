@@ -30,17 +30,21 @@ func (l *Ledger) View() (_ *View, err error) {
 	defer l.writing.Unlock()
 	s := l.state.Load()
 	v := &View{CatalogVersion: s.catalogVersion, nonces: s.nonces, settings: s.settings}
-	if v.terms, err = l.termsOrStandIn(); err != nil {
+	v.terms, err = l.termsOrStandIn()
+	if err != nil {
 		return nil, err
 	}
-	if v.Trail, err = l.trailOf(v.terms); err != nil {
+	v.Trail, err = l.trailOf(v.terms)
+	if err != nil {
 		return nil, err
 	}
 	v.Head = v.terms.head()
-	if v.db, err = newSweep(l.db); err != nil {
+	v.db, err = newSweep(l.db)
+	if err != nil {
 		return nil, err
 	}
-	if v.walks, err = newSweep(l.db); err != nil {
+	v.walks, err = newSweep(l.db)
+	if err != nil {
 		return nil, errors.Join(err, v.db.close())
 	}
 	return v, nil

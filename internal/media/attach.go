@@ -18,7 +18,8 @@ func (p *Plan) Attach(other *Plan) (added []Rendition, err error) {
 	next.Listed = slices.Clone(p.Tracks())
 	for _, track := range other.Listed {
 		track.File, track.Nth = uint8(len(next.Files)), uint8(track.InRecipe().Number()+1)
-		if track.Rendition, err = next.FreeRendition(track.Rendition.Kind()); err != nil {
+		track.Rendition, err = next.FreeRendition(track.Rendition.Kind())
+		if err != nil {
 			return nil, err
 		}
 		next.Listed, added = append(next.Listed, track), append(added, track.Rendition)

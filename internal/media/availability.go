@@ -34,12 +34,14 @@ type Protection string
 
 // Plays reports whether viewers may have the title now.
 func (a Availability) Plays(now time.Time) bool {
-	return a.Warmable(now) && (a.From == 0 || DateOf(now) >= a.From)
+	embargoed := a.From != 0 && DateOf(now) < a.From
+	return a.Warmable(now) && !embargoed
 }
 
 // Warmable reports whether the title plays now, or will when its embargo ends.
 func (a Availability) Warmable(now time.Time) bool {
-	return !a.Withdrawn && (a.Until == 0 || DateOf(now) < a.Until)
+	expired := a.Until != 0 && DateOf(now) >= a.Until
+	return !a.Withdrawn && !expired
 }
 
 // ErrCrossed refuses dates that leave a title no time to play.
@@ -48,7 +50,8 @@ var ErrCrossed = errors.New("its available_until is not after its available_from
 // Crosses reports whether these are new dates that leave no time to play. A title that has such dates
 // already can still be changed in other ways.
 func (a Availability) Crosses(was Availability) bool {
-	return a.From != 0 && a.Until != 0 && a.Until <= a.From && (a.From != was.From || a.Until != was.Until)
+	changed := a.From != was.From || a.Until != was.Until
+	return changed && a.From != 0 && a.Until != 0 && a.Until <= a.From
 }
 
 // IsRetired reports whether no new viewer will get a revision: it has been replaced, and the title is not held at it.

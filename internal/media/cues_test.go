@@ -34,7 +34,7 @@ func TestEachCueBeginsASegmentAndEveryFrameIsInOnePart(t *testing.T) {
 				require.Equal(t, next, plan.Part(key, n).First)
 				next += plan.Part(key, n).Count
 			}
-			require.Equal(t, plan.Segment(index), plan.Part(media.Key{Rendition: media.Sound.Track(0), Index: index}, 0))
+			require.Equal(t, plan.Segment(index), plan.Part(media.Key{Rendition: media.Audio.Track(0), Index: index}, 0))
 		}
 		require.Equal(t, plan.Frames, next)
 		require.True(t, slices.Equal(plan.Cues, marked))

@@ -1,4 +1,8 @@
-// Package media defines titles, their tracks, the quality ladder, segment keys and digests.
+// Package media has the types by which all other packages speak of titles and segments.
+//
+// A Title is one revision of an entry in the catalogue. Its Plan, which the import fixes, gives its tracks
+// and the boundaries of its segments. A Rendition picks one Track of the plan: a rung of the video ladder,
+// an audio track or subtitles. A Key names one segment of one track, and a Digest is the hash of its bytes.
 package media
 
 import "time"

@@ -15,7 +15,7 @@ func TestStandbyRungsAreOfferedOnlyWhenSlotsAreShort(t *testing.T) {
 		low, high,
 		{Rendition: media.RLite, Price: 1, Standby: true},
 		{Rendition: media.RSource, Price: 1, Standby: true, Copied: true},
-		{Rendition: media.Sound.Track(0), Price: 1},
+		{Rendition: media.Audio.Track(0), Price: 1},
 	}}
 	offered := func(tiers int) (names []string) {
 		for _, rung := range plan.Offered(tiers) {

@@ -82,7 +82,7 @@ func (l PriceList) tracks() (tracks []Track) {
 		tracks = append(tracks, Track{Rendition: RLite, Price: l.Lite, Standby: true})
 	}
 	if l.Audio > 0 {
-		tracks = append(tracks, Track{Rendition: Sound.Track(0), Price: l.Audio, Default: true})
+		tracks = append(tracks, Track{Rendition: Audio.Track(0), Price: l.Audio, Default: true})
 	}
 	return tracks
 }

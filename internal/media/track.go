@@ -21,15 +21,15 @@ type Kind uint8
 // The kinds of track.
 const (
 	Video Kind = iota
-	Sound
+	Audio
 	Subtitles
 )
 
-// MaxTracks is how many tracks of sound, and how many of subtitles, a title can have.
+// MaxTracks is how many audio tracks, and how many of subtitles, a title can have.
 const MaxTracks = 64
 
 // prefixes start the names of the tracks that are not video.
-var prefixes = [...]string{Sound: "audio", Subtitles: "subtitles"}
+var prefixes = [...]string{Audio: "audio", Subtitles: "subtitles"}
 
 // Track is the nth track of a kind, counting from 0.
 func (k Kind) Track(n int) Rendition { return Rendition(int(k)*MaxTracks + n) }
@@ -42,7 +42,7 @@ func (r Rendition) Number() int { return int(r % MaxTracks) }
 
 // Valid reports whether any title can have this track.
 func (r Rendition) Valid() bool {
-	return int(r) < len(rungs) || r.Kind() == Sound || r.Kind() == Subtitles
+	return int(r) < len(rungs) || r.Kind() == Audio || r.Kind() == Subtitles
 }
 
 // String is a name such as 720p, audio1 or subtitles2.
@@ -63,7 +63,7 @@ func ParseRendition(s string) (Rendition, error) {
 			return Rendition(r), nil
 		}
 	}
-	for _, kind := range []Kind{Sound, Subtitles} {
+	for _, kind := range []Kind{Audio, Subtitles} {
 		digits, _ := strings.CutPrefix(s, prefixes[kind])
 		if n, err := strconv.Atoi(digits); err == nil && n >= 1 && n <= MaxTracks && kind.Track(n-1).String() == s {
 			return kind.Track(n - 1), nil
@@ -110,7 +110,7 @@ func (t *Track) InRecipe() Rendition {
 	return t.Rendition.Kind().Track(int(t.Nth) - 1)
 }
 
-// Role says whom a track of sound or subtitles is for.
+// Role says whom an audio track or subtitles is for.
 type Role uint8
 
 // The roles.
@@ -190,7 +190,7 @@ type Variant struct {
 
 	Width, Height int     // of video
 	FrameRate     float64 // of video
-	Channels      int     // of sound
+	Channels      int     // of audio
 
 	Edition Edition
 }

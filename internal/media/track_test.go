@@ -14,7 +14,7 @@ func TestEachRenditionHasOneName(t *testing.T) {
 		parsed, err := ParseRendition(r.String())
 		assert.Equal(t, r.Valid(), err == nil && parsed == r, "%s", r)
 	}
-	assert.Equal(t, "audio1", Sound.Track(0).String())
+	assert.Equal(t, "audio1", Audio.Track(0).String())
 	assert.Equal(t, "subtitles64", Subtitles.Track(MaxTracks-1).String())
 	for _, name := range []string{"audio0", "audio01", "audio+1", "audio65", "1", "subtitles"} {
 		_, err := ParseRendition(name)
@@ -23,16 +23,16 @@ func TestEachRenditionHasOneName(t *testing.T) {
 }
 
 func TestTracksOfAPlan(t *testing.T) {
-	plan, sound := StandInPlan(10*time.Second, StandIn{}), Key{Rendition: Sound.Track(0)}
+	plan, audio := StandInPlan(10*time.Second, StandIn{}), Key{Rendition: Audio.Track(0)}
 	require.Len(t, plan.Tracks(), len(Ladder))
-	assert.False(t, plan.Has(sound))
+	assert.False(t, plan.Has(audio))
 
-	plan.Listed = append(append(plan.Listed, plan.Tracks()...), Track{Rendition: sound.Rendition, Price: time.Second})
+	plan.Listed = append(append(plan.Listed, plan.Tracks()...), Track{Rendition: audio.Rendition, Price: time.Second})
 	require.NoError(t, plan.CheckTracks())
-	assert.True(t, plan.Has(sound.At(2)))
-	assert.False(t, plan.Has(sound.At(3)))
-	assert.Equal(t, 1, plan.Parts(sound))
-	assert.Equal(t, time.Second/2, plan.Price(sound.Rendition, plan.Part(sound.At(2), 0)))
+	assert.True(t, plan.Has(audio.At(2)))
+	assert.False(t, plan.Has(audio.At(3)))
+	assert.Equal(t, 1, plan.Parts(audio))
+	assert.Equal(t, time.Second/2, plan.Price(audio.Rendition, plan.Part(audio.At(2), 0)))
 
 	assert.Len(t, plan.Ladder(), len(Ladder))
 

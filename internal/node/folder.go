@@ -45,7 +45,11 @@ func (n *node) markFolder() error {
 func markOf(dir, own string) (mark string, _ error) {
 	entries, err := os.ReadDir(dir)
 	for _, entry := range entries {
-		if name := entry.Name(); len(name) == len(own) && strings.HasPrefix(name, markPrefix) && (mark == "" || name != own) {
+		name := entry.Name()
+		if len(name) != len(own) || !strings.HasPrefix(name, markPrefix) {
+			continue
+		}
+		if mark == "" || name != own {
 			mark = name
 		}
 	}

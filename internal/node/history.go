@@ -17,7 +17,7 @@ import (
 // a history. That node stops, amends its log, and starts again.
 
 // listenFor is how long a running member may need to reach a node that has just started. It outlasts
-// a dial that was lost, and the pause between two campaigns or roll calls.
+// a dial that was lost, and the pause between two campaigns or restart handshakes.
 const listenFor = 3 * time.Second
 
 var errNewHistory = errors.New("asked to begin a history")
@@ -67,10 +67,7 @@ func (n *node) isNew() bool {
 
 // diskIsNew reports whether the segments' disk has no copies, and no decisions that a new cluster would undo.
 func (n *node) diskIsNew() bool {
-	for range n.store.All() {
-		return false
-	}
-	return !provenance.Open(n.store, nil, nil).Remembers() && decisions.Empty(n.store)
+	return n.store.Empty() && !provenance.Open(n.store, nil, nil).Remembers() && decisions.Empty(n.store)
 }
 
 func (n *node) recovering() bool {

@@ -1,4 +1,15 @@
-// Package node wires the parts of one node together, and starts and stops them in order.
+// Package node wires the parts of one member together, and starts and stops them in order.
+//
+// Run is the whole life of a node:
+//
+//  1. It listens at once, so that a restart drops no connection. Requests wait until there are routes.
+//  2. open locks the folder, opens the ledger and the store of copies, and starts consensus.
+//  3. startWork starts the encoders, the worker, the coordinator and repair.
+//  4. routes builds the handlers for viewers and operators. The node is ready once it has caught up (ready.go).
+//  5. leave resigns as coordinator, and finishes or hands over the replies under way (stop.go).
+//
+// The parts are then closed in the reverse order. Package work is the same for a worker that is not a member, and
+// package local starts many nodes on one machine.
 package node
 
 import (
@@ -114,7 +125,7 @@ type node struct {
 	copies    *copies.Service
 	sources   *source.Library
 	pool      *pool.Encoder
-	mender    *repair.Service
+	repairer  *repair.Service
 	worker    *worker.Worker
 	roster    *roster.Roster
 	suspects  *suspects.List
@@ -207,18 +218,21 @@ func (n *node) open(ctx context.Context) error {
 		return err
 	}
 
-	if n.ledger, err = n.openLedger(); err != nil {
+	n.ledger, err = n.openLedger()
+	if err != nil {
 		return err
 	}
 	n.onClose(n.ledger.Close)
 
-	if n.store, err = disk.Open(disk.Config{Dir: filepath.Join(n.Dir, segmentsDir), PrewarmFloor: n.PrewarmFloor, Log: n.Log}); err != nil {
+	n.store, err = disk.Open(disk.Config{Dir: filepath.Join(n.Dir, segmentsDir), PrewarmFloor: n.PrewarmFloor, Log: n.Log})
+	if err != nil {
 		return err
 	}
 	n.folder, n.beganEmpty = n.store.Name(), n.store.Empty()
 
 	n.peerAPI = newLateHandler()
-	if n.net, err = peer.Listen(peer.Config{Credential: credential, Operator: n.peerAPI, Listen: n.PeerListen, Log: n.Log}); err != nil {
+	n.net, err = peer.Listen(peer.Config{Credential: credential, Operator: n.peerAPI, Listen: n.PeerListen, Log: n.Log})
+	if err != nil {
 		return err
 	}
 	n.onClose(n.net.Close)
@@ -258,7 +272,7 @@ func (n *node) startWork() {
 		},
 
 		Self: n.Self, Boot: n.boot, Store: n.store, Net: n.net, Ledger: n.ledger,
-		History: n.consensus.History, Up: n.demand.Up, Room: n.demand.Room, LedgerStands: n.standstill.holds,
+		History: n.consensus.History, Up: n.demand.Up, Room: n.demand.Room, LedgerStalled: n.standstill.holds,
 		CacheBytes: n.CacheBytes, Log: n.Log, Metrics: n.metrics,
 	})
 	n.onClose(func() error {
@@ -276,7 +290,7 @@ func (n *node) startWork() {
 		Self: n.Self, Net: n.net, Consensus: n.consensus, Ledger: n.ledger, Cost: n.encoder.Cost, Prewarm: n.Prewarm, Fleet: n.demand.Fleet,
 		Log: n.Log, Metrics: n.metrics, StaleEpoch: staleEpoch,
 	})
-	n.mender = repair.New(repair.Config{
+	n.repairer = repair.New(repair.Config{
 		Self: n.Self, Net: n.net, Ledger: n.ledger, Store: n.store, Copies: n.copies, Commit: n.commit, Demand: n.demand,
 		Archive: n.archive, Limits: n.Repair, SlotsAreShort: n.demand.SlotsAreShort, Log: n.Log, Metrics: n.metrics,
 	})
@@ -286,8 +300,12 @@ func (n *node) startWork() {
 	})
 	n.welcomeWorkers(renewer.Flawed)
 	n.demand.MakeLocally = n.worker.MakeLocally
-	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.mender.Emptied})
-	n.spawn(n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom, n.keepVersionUp, n.keepErasing, n.commit.FinishStaged, n.demand.Run, n.worker.Run, n.mender.Run, n.roster.Run)
+	n.roster = roster.New(roster.Config{Net: n.net, Consensus: n.consensus, Commit: n.commit, Ledger: n.ledger, View: n.demand.View, Emptied: n.repairer.Emptied})
+	n.spawn(
+		n.warmEncoders, n.keepBootNoted, n.watchForTwin, n.watchForStandstill, n.awaitRoom,
+		n.keepVersionUp, n.keepErasing, n.commit.FinishStaged,
+		n.demand.Run, n.worker.Run, n.repairer.Run, n.roster.Run,
+	)
 }
 
 // spawn runs each task on a goroutine until the node closes.
@@ -302,6 +320,21 @@ func (n *node) spawn(tasks ...func(context.Context)) {
 		running.Wait()
 		return nil
 	})
+}
+
+// watchLedger gives a channel that is ready after each change that matters. Changes that come before it is read
+// count as one.
+func (n *node) watchLedger(matters func(ledger.Change) bool) <-chan struct{} {
+	changed := make(chan struct{}, 1)
+	n.ledger.Watch(func(change ledger.Change) {
+		if matters(change) {
+			select {
+			case changed <- struct{}{}:
+			default:
+			}
+		}
+	})
+	return changed
 }
 
 func (n *node) onClose(f func() error) { n.closers = append(n.closers, f) }

@@ -15,6 +15,10 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
+// A node is ready when a balancer should send it viewers, which is what /readyz answers. It draws a random boot
+// number at each start, and is not ready before it has committed that to the ledger and applied it. That proves
+// that it has caught up, and ends the receipts that it gave before the restart.
+
 const (
 	// electionGrace keeps a node ready through most elections, which every node sees at once. It
 	// leaves a viewer of a node that is cut off the time to start on another.
@@ -31,7 +35,7 @@ var (
 	errCatchingUp = errors.New("catching up with the cluster, so what it knows may be stale")
 	errNoLeader   = errors.New("no coordinator is in reach")
 	errLagging    = errors.New("its ledger lags behind the coordinator's")
-	errAiling     = errors.New("it keeps answering the coordinator late: check its network, CPU and disk")
+	errDegraded   = errors.New("it keeps answering the coordinator late: check its network, CPU and disk")
 	errSuperseded = errors.New("the cluster went on from another history than this folder's: keep a copy of the folder, and start the node on an empty one")
 	errUnfounded  = errors.New(`it knows no cluster yet: it waits for the other members to call, or for "wick found" if the cluster is new, or for "wick recover" if most folders are lost`)
 )
@@ -51,7 +55,7 @@ func (n *node) unavailable() string {
 
 // heartbeat describes the node as a holder of copies.
 func (n *node) heartbeat() wire.Holder {
-	return wire.Holder{Disk: n.copies.Disk(), UnderReplicated: n.mender.UnderReplicated()}
+	return wire.Holder{Disk: n.copies.Disk(), UnderReplicated: n.repairer.UnderReplicated()}
 }
 
 // unready says why the node should get no viewers, or nil if it should.
@@ -65,7 +69,7 @@ func (n *node) unready() error {
 		return errSuperseded
 	case !n.consensus.Founded():
 		return errUnfounded
-	case !n.noted.Load() || n.lacksNote():
+	case !n.noted.Load() || n.lacksTakedowns():
 		return errCatchingUp
 	case n.demand.UnconfirmedFor() > electionGrace:
 		return errNoLeader
@@ -73,8 +77,8 @@ func (n *node) unready() error {
 		return errLagging
 	case n.readLease.Left() == 0:
 		return errCatchingUp
-	case n.demand.Room().Ailing.Has(n.Self):
-		return errAiling
+	case n.demand.Room().Degraded.Has(n.Self):
+		return errDegraded
 	}
 	return nil
 }
@@ -101,15 +105,7 @@ func newBoot() member.Boot {
 // may have been wiped or rolled back since. If another boot displaces it, a second process has
 // voted and taken copies in this node's name. That is a rollback too, so the node starts again.
 func (n *node) keepBootNoted(ctx context.Context) {
-	changed := make(chan struct{}, 1)
-	n.ledger.Watch(func(change ledger.Change) {
-		if change.Boots || change.Restored {
-			select {
-			case changed <- struct{}{}:
-			default:
-			}
-		}
-	})
+	changed := n.watchLedger(func(c ledger.Change) bool { return c.Boots || c.Restored })
 	select {
 	case <-n.consensus.Ready():
 	case <-ctx.Done():

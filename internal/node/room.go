@@ -9,15 +9,16 @@ import (
 
 const (
 	roomCheck = 2 * time.Second
-	// leavePatience is how long a node asks for leave. A bare majority never gives it, and memory would not last for ever.
-	leavePatience = time.Minute
+	// permissionPatience is how long a node asks for permission to stop. A bare majority never gives it, and the ledger
+	// can't stay in memory for ever.
+	permissionPatience = time.Minute
 )
 
 // awaitRoom restarts a node that started on a full disk, once its ledger can be kept there again.
 func (n *node) awaitRoom(ctx context.Context) {
 	for n.ledger.InMemory() && sleep.For(ctx, roomCheck) {
 		if n.ledger.MayReturnToDisk() {
-			n.awaitLeave(ctx)
+			n.awaitPermissionToStop(ctx)
 			if ctx.Err() == nil {
 				n.Log.Info("the disk has room for the ledger; starting again")
 				n.halt(ErrRestart)
@@ -27,9 +28,9 @@ func (n *node) awaitRoom(ctx context.Context) {
 	}
 }
 
-// awaitLeave waits until the cluster can spare this node, since those that share a disk all find room at once.
-func (n *node) awaitLeave(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, leavePatience)
+// awaitPermissionToStop waits until the cluster can spare this node, since those that share a disk all find room at once.
+func (n *node) awaitPermissionToStop(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, permissionPatience)
 	defer cancel()
 	for n.roster.Stop(ctx) != nil {
 		if !sleep.For(ctx, roomCheck) {

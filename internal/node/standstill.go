@@ -15,8 +15,9 @@ const (
 	standstillLooks = 20
 )
 
-// standstill tells a ledger that has stopped, while the cluster goes on, from one that is idle, slow or cut off.
-// Only a holder acts for its segments, by its own ledger, so the others must then count the node out.
+// standstill detects a ledger that has stopped applying entries while the cluster goes on, as opposed to one that
+// is idle, slow or partitioned. A node repairs its segments by its own ledger. If that has stopped, the others must
+// treat the node's copies as lost, or nobody would repair them.
 type standstill struct {
 	applied member.LogIndex
 	looks   atomic.Int64

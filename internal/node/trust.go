@@ -11,15 +11,7 @@ import (
 
 // followTrust has the network judge certificates by the ledger, now and after each change.
 func (n *node) followTrust() {
-	changed := make(chan struct{}, 1)
-	n.ledger.Watch(func(change ledger.Change) {
-		if change.Settings || change.Restored {
-			select {
-			case changed <- struct{}{}:
-			default:
-			}
-		}
-	})
+	changed := n.watchLedger(func(c ledger.Change) bool { return c.Settings || c.Restored })
 	n.net.JudgeGrants(func(grant string) bool { return admin.GrantHolds(n.ledger, grant) })
 	n.net.SetTrust(n.trust())
 	n.spawn(func(ctx context.Context) {

@@ -21,7 +21,8 @@ var errTwin = errors.New("another process runs as this node")
 func (n *node) checkAddress(ctx context.Context, self member.Member) (held bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, twinCheck)
 	defer cancel()
-	if held, err = n.net.HoldsAddress(ctx, self); err == nil && !held {
+	held, err = n.net.HoldsAddress(ctx, self)
+	if err == nil && !held {
 		return false, fmt.Errorf(`%w: %s answers at %s; stop it first, or add a node with "wick join"`, errTwin, n.Self, self.PeerAddr)
 	}
 	return held, nil
@@ -33,7 +34,10 @@ func (n *node) watchForTwin(ctx context.Context) {
 	var held member.Member
 	for sleep.UntilTick(ctx, twinCheck) {
 		self, listed := n.net.Member(n.Self)
-		if !listed || self == held && n.unready() == nil {
+		if !listed {
+			continue
+		}
+		if self == held && n.unready() == nil {
 			continue
 		}
 		switch ok, err := n.checkAddress(ctx, self); {

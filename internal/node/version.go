@@ -19,15 +19,7 @@ const (
 
 // keepVersionUp has the coordinator raise the cluster's version once every member reads a higher one.
 func (n *node) keepVersionUp(ctx context.Context) {
-	changed := make(chan struct{}, 1)
-	n.ledger.Watch(func(change ledger.Change) {
-		if change.Settings {
-			select {
-			case changed <- struct{}{}:
-			default:
-			}
-		}
-	})
+	changed := n.watchLedger(func(c ledger.Change) bool { return c.Settings })
 	var logged member.Version
 	tooOldSince := time.Now()
 	for tick := time.Tick(versionCheck); ; {

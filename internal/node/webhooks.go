@@ -17,7 +17,7 @@ func (n *node) sendWebhooks(ctx context.Context) {
 // servingEpoch is the epoch in which this node leads, or zero if it does not, or if its ledger may lack takedowns.
 func (n *node) servingEpoch() member.Epoch {
 	leader, epoch := n.consensus.Leader()
-	if leader != n.Self || n.awaitsRestore() || n.lacksNote() {
+	if leader != n.Self || n.awaitsRestore() || n.lacksTakedowns() {
 		return 0
 	}
 	return epoch

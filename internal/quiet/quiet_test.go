@@ -48,7 +48,8 @@ func TestBytesCrossAFullSocketWhole(t *testing.T) {
 	var got []byte
 	for p := make([]byte, 1000); ; {
 		n, err := read(far, p)
-		if got = append(got, p[:n]...); err != nil {
+		got = append(got, p[:n]...)
+		if err != nil {
 			require.Equal(t, io.EOF, err)
 			break
 		}

@@ -23,7 +23,9 @@ func read(c *net.TCPConn, p []byte) (int, error) {
 func write(c *net.TCPConn, p []byte) (int, error) {
 	raw, err := c.SyscallConn()
 	t := transfer{call: syscall.SYS_WRITE, rest: p}
-	if err == nil && raw.Write(t.try) == nil && (len(t.rest) == 0 || t.errno != 0) {
+	tried := err == nil && raw.Write(t.try) == nil
+	finished := len(t.rest) == 0 || t.errno != 0
+	if tried && finished {
 		return len(p) - len(t.rest), t.failure("write", c)
 	}
 	n, err := c.Write(t.rest)

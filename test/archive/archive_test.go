@@ -158,7 +158,7 @@ func (e *evening) loseBucket(how string, fault buckettest.Fault) {
 	over := time.After(outage)
 	e.Note("evicted segments started in %v", e.start(keys))
 	<-over
-	e.bucket.Fail(buckettest.Sound)
+	e.bucket.Fail(buckettest.Healthy)
 	rig.Await(e.t, "the archive works again", func() bool { return e.Metric("wick_archive_writable") == 3 })
 	time.Sleep(rig.ColdLimit)
 }
@@ -293,7 +293,7 @@ func TestAnArchiveOutlivesTheLedgerAndEndsWithItsTitles(t *testing.T) {
 	absent.Start()
 	rig.Await(t, "only the archive may have copies", func() bool { return strings.Contains(e.Wick("status"), "copies may be left in the archive") })
 	rig.Await(t, "status names the outage", func() bool { return strings.Contains(e.Wick("status"), "The archive fails on") })
-	e.bucket.Fail(buckettest.Sound)
+	e.bucket.Fail(buckettest.Healthy)
 	rig.Await(t, "the last copy is gone", func() bool { return e.cluster().Deleting == nil })
 
 	left := slices.Collect(maps.Keys(e.objects()))

@@ -135,7 +135,7 @@ func TestGoneMeansGone(t *testing.T) {
 	require.NoError(t, s.bucket.Client.EnableVersioning(t.Context(), buckettest.Bucket))
 	s.stock(second, "t00005", "t00005", "t00006")
 	s.fails("t00006", "may keep old versions")
-	s.bucket.Fail(buckettest.Sound)
+	s.bucket.Fail(buckettest.Healthy)
 	s.erases("t00005")
 	s.erases("t00006")
 	assert.Equal(t, []string{"t00009"}, s.stocked())

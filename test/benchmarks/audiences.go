@@ -72,7 +72,8 @@ func simulate(o setup, variations []variation) error {
 	var prices media.PriceList
 	if o.prices != "" {
 		var err error
-		if prices, err = media.ParsePriceList(o.prices); err != nil {
+		prices, err = media.ParsePriceList(o.prices)
+		if err != nil {
 			return err
 		}
 	}

@@ -26,7 +26,8 @@ func losing(percent int) func(context.Context, setup) error {
 		if _, err := exec.LookPath("nft"); err != nil {
 			return fmt.Errorf("%w (Debian has it in nftables)", err)
 		}
-		if o.filter, err = harness.NewFilter(); errors.Is(err, harness.ErrSharedNetwork) {
+		o.filter, err = harness.NewFilter()
+		if errors.Is(err, harness.ErrSharedNetwork) {
 			return againInOwnNetwork(ctx, o)
 		} else if err != nil {
 			return err

@@ -29,7 +29,8 @@ func (c *cluster) choose(ctx context.Context, o setup, window time.Time) (coordi
 	if err := sleepUntil(ctx, at.Add(-time.Second)); err != nil {
 		return coordinator, nil, err
 	}
-	if coordinator, err = c.coordinator(ctx); err != nil {
+	coordinator, err = c.coordinator(ctx)
+	if err != nil {
 		return coordinator, nil, err
 	}
 	// Machines that disagree on the coordinator still agree on the order of the rest.

@@ -68,7 +68,8 @@ func noneLate(name string, counts func(record.Start) bool) goal {
 			if !rec.Run.Window.Has(s.Began) || !counts(s) {
 				continue
 			}
-			if all++; s.Outcome == record.Refused || s.Outcome == record.Failed {
+			all++
+			if s.Outcome == record.Refused || s.Outcome == record.Failed {
 				lost++
 			}
 		}
@@ -76,7 +77,8 @@ func noneLate(name string, counts func(record.Start) bool) goal {
 			if !counts(s) {
 				continue
 			}
-			if late++; s.Took > slowest.Took {
+			late++
+			if s.Took > slowest.Took {
 				slowest = s
 			}
 		}

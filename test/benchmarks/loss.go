@@ -77,7 +77,8 @@ func tryFilter() error {
 // playWithLoss plays episodes of which one is losePackets. A cluster on one machine gets a network of its own.
 func playWithLoss(ctx context.Context, o setup) error {
 	err := tryFilter()
-	if o.filters = err == nil; err != nil {
+	o.filters = err == nil
+	if err != nil {
 		o.printf("left out   the packet loss, since %v", err)
 	} else if o.clusterFile == "" {
 		if _, err := harness.NewFilter(); errors.Is(err, harness.ErrSharedNetwork) {

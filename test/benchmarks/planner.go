@@ -94,7 +94,8 @@ func planEvening(ctx context.Context, o setup) error {
 	var full time.Duration
 	for err == nil && f.elapsed < evening.Duration {
 		before := f.prewarmed
-		if err = errors.Join(ctx.Err(), f.step()); f.prewarmed > before {
+		err = errors.Join(ctx.Err(), f.step())
+		if f.prewarmed > before {
 			full = f.elapsed
 		}
 	}
@@ -138,7 +139,8 @@ func (f *idealFleet) now() time.Time { return time.Unix(0, 0).Add(f.elapsed) }
 
 // step plays one second.
 func (f *idealFleet) step() error {
-	if f.elapsed += time.Second; f.elapsed-f.elected >= electEvery {
+	f.elapsed += time.Second
+	if f.elapsed-f.elected >= electEvery {
 		f.planner, f.elected = prewarm.New(f.now(), f.Library), f.elapsed
 	}
 	f.Set(f.planner.Keep(f.now()))
@@ -165,14 +167,16 @@ func (f *idealFleet) step() error {
 func (f *idealFleet) watch() (spent float64) {
 	for ; len(f.coming) > 0 && f.coming[0].At <= f.elapsed; f.coming = f.coming[1:] {
 		play := f.coming[0]
-		if f.playing = append(f.playing, play); play.Arrives {
+		f.playing = append(f.playing, play)
+		if play.Arrives {
 			f.planner.Arrived(f.now(), play.First.Title, len(media.Ladder))
 		}
 	}
 	for i := range f.playing {
 		for p := &f.playing[i]; p.Segments > 0 && p.At-p.Lead <= f.elapsed; p.Segments-- {
 			if key := p.First; !f.Has(key) {
-				if f.planner.Missed(key); f.viewersSave {
+				f.planner.Missed(key)
+				if f.viewersSave {
 					spent += f.save(key)
 				}
 			}

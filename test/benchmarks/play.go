@@ -40,7 +40,8 @@ func playOn(ctx context.Context, o setup, during event, lend func(use func(*clus
 	)
 	err := lend(func(c *cluster) (err error) {
 		var eventErr error // a failed event does not cost the record
-		if rec, usage, eventErr = c.watch(ctx, o, during); rec == nil || ctx.Err() != nil {
+		rec, usage, eventErr = c.watch(ctx, o, during)
+		if rec == nil || ctx.Err() != nil {
 			return eventErr
 		}
 		c.Faults.State(rec)
@@ -56,7 +57,8 @@ func playOn(ctx context.Context, o setup, during event, lend func(use func(*clus
 		if len(o.viewerHosts) > 0 { // it fetches real bytes, within realAuditTime
 			opts.Sample = 1 + 1000/o.Shards
 		}
-		if verdict, err = check.Audit(ctx, c.api, rec, opts); err != nil {
+		verdict, err = check.Audit(ctx, c.api, rec, opts)
+		if err != nil {
 			verdict = check.Record(rec, opts)
 		}
 		if o.Shards > 1 && len(c.Nodes) > 0 { // the other machines' audits need this one's nodes
@@ -82,7 +84,8 @@ func (c *cluster) watch(ctx context.Context, o setup, during event) (rec *record
 	if o.opened && o.Shard == 0 {
 		c.awaitEveryOpening(ctx, o)
 	}
-	holdsPrewarm := (o.startsEmpty || o.opened) && o.Shard == 0 // so that it gets no head start
+	fixedStart := o.startsEmpty || o.opened
+	holdsPrewarm := fixedStart && o.Shard == 0 // so that it gets no head start
 	if holdsPrewarm {
 		if err := c.api.PausePrewarm(ctx, true); err != nil {
 			return nil, "", err
@@ -109,7 +112,8 @@ func (c *cluster) watch(ctx context.Context, o setup, during event) (rec *record
 			beside.Go(func() error { return during(besideCtx, o, c, window) })
 		}
 	}
-	if rec, err = bench.Run(runCtx, client, o.Config); err != nil {
+	rec, err = bench.Run(runCtx, client, o.Config)
+	if err != nil {
 		cancel()
 	}
 	if besideErr := beside.Wait(); !errors.Is(besideErr, context.Canceled) {

@@ -60,7 +60,8 @@ func playReal(ctx context.Context, o setup) error {
 	if len(o.viewerHosts) == 0 {
 		return errors.New("this scenario needs --cluster, and --viewer-hosts that are not in it")
 	}
-	if o.Premiere.At = o.Duration - o.episodesTake(); o.Shard < 0 {
+	o.Premiere.At = o.Duration - o.episodesTake()
+	if o.Shard < 0 {
 		return serveReal(ctx, o)
 	}
 	c := &cluster{}

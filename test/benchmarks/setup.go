@@ -159,7 +159,8 @@ func resolve(s scenario, asked *setup, given *pflag.FlagSet) (setup, error) {
 	if o.Duration < risen+o.episodesTake() {
 		return o, fmt.Errorf("--duration includes the rise of %s and the episodes, which take %s", risen, o.episodesTake())
 	}
-	if err = cmp.Or(err, o.takeShard()); o.derive != nil {
+	err = cmp.Or(err, o.takeShard())
+	if o.derive != nil {
 		o.derive(&o)
 	}
 	return o, err

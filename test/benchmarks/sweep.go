@@ -76,7 +76,8 @@ func readPoints(in io.Reader) ([]point, error) {
 	for _, row := range cells {
 		var numbers [6]float64
 		for i := range numbers {
-			if numbers[i], err = strconv.ParseFloat(row[i], 64); err != nil || numbers[i] < 0 || math.IsNaN(numbers[i]) {
+			numbers[i], err = strconv.ParseFloat(row[i], 64)
+			if err != nil || numbers[i] < 0 || math.IsNaN(numbers[i]) {
 				return nil, fmt.Errorf("%q is not a figure", row[i])
 			}
 		}

@@ -156,7 +156,8 @@ func loseHolders(ctx context.Context, o setup, c *cluster, window time.Time) err
 		began := time.Now()
 		err = c.client(c.members[stranger].URL).Call(ctx, http.MethodGet, path, nil, nil)
 		times = append(times, time.Since(began).Round(time.Millisecond))
-		if paused.Wait(); err != nil {
+		paused.Wait()
+		if err != nil {
 			return err
 		}
 	}

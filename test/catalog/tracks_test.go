@@ -39,7 +39,7 @@ func TestATitleGetsAndLosesTracksAndEncodesNothingTwice(t *testing.T) {
 	library, late := t.TempDir(), t.TempDir()
 	rows := "id,source\nfilm," + put(t, filepath.Join(library, "film.mp4"), film(t, 3)) + "\n"
 	subtitles(t, filepath.Join(library, "film.en.srt"), "Hello")
-	dub := put(t, filepath.Join(late, "fr.wav"), read(t, videotest.Make(t, "fr.wav", "", videotest.Sound(48_000, 3))))
+	dub := put(t, filepath.Join(late, "fr.wav"), read(t, videotest.Make(t, "fr.wav", "", videotest.Audio(48_000, 3))))
 	c := rig.Up(t, rig.Options{Slots: 2, Catalog: rows})
 	n := c.Nodes[0]
 	c.Wick("warm", "film", "--wait")

@@ -196,7 +196,8 @@ func sickDisk(t *testing.T, cause string, sicken func(*rig.Disk) (cure func())) 
 			cure := sicken(disks[victim])
 			rig.Await(t, "the fault shows", func() bool {
 				state := rest[0].Sees(victim)
-				return strings.Contains(state.Fault, cause) || (state.ID != "" && !state.Up)
+				down := state.ID != "" && !state.Up
+				return strings.Contains(state.Fault, cause) || down
 			})
 			keys := c.NewTitles(8)
 			for i, reply := range rig.BeginAll(keys, rest...) {
@@ -207,7 +208,8 @@ func sickDisk(t *testing.T, cause string, sicken func(*rig.Disk) (cure func())) 
 			time.Sleep(rig.ColdLimit)
 
 			c.Note("cured")
-			if cure(); !victim.Running() {
+			cure()
+			if !victim.Running() {
 				c.Note("%s had stopped", victim)
 				victim.Start()
 			}

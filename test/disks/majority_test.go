@@ -41,7 +41,8 @@ func TestASecondNodeOfThreeRestartsOnlyOnceTheFirstIsBack(t *testing.T) {
 	coordinator, _ := c.Coordinator()
 	old, err := coordinator.API.Restart(t.Context())
 	require.NoError(t, err)
-	if _, err = c.Except(coordinator)[0].API.Restart(t.Context()); err != nil {
+	_, err = c.Except(coordinator)[0].API.Restart(t.Context())
+	if err != nil {
 		requireNoMajority(t, err)
 		return
 	}

@@ -19,7 +19,8 @@ var repository = os.DirFS("../..")
 func matches(t *testing.T, suffix, pattern string) map[string][]string {
 	found, expression := map[string][]string{}, regexp.MustCompile(pattern)
 	require.NoError(t, fs.WalkDir(repository, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() && (name == "node_modules" || name == ".git" || name == "wick-data") {
+		foreign := name == "node_modules" || name == ".git" || name == "wick-data"
+		if err == nil && entry.IsDir() && foreign {
 			return fs.SkipDir
 		}
 		if err != nil || !strings.HasSuffix(name, suffix) {

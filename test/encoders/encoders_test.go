@@ -128,7 +128,7 @@ func TestFaultsWithEveryTrackOfAFilm(t *testing.T) {
 	s := newStudio(t, 5)
 	s.Wick("catalog", "import", s.WriteFile("film.csv", "id,source\nfilm,"+rig.Film(t)+"\n"))
 	audience, saved := s.watch(), rig.Saved{}
-	tracks := []media.Rendition{media.R360, media.Sound.Track(0), media.Sound.Track(1), media.Subtitles.Track(0), media.Subtitles.Track(1)}
+	tracks := []media.Rendition{media.R360, media.Audio.Track(0), media.Audio.Track(1), media.Subtitles.Track(0), media.Subtitles.Track(1)}
 	// during makes one segment of every track, and meanwhile lets a fault befall the coordinator.
 	during := func(index uint32, fault func(*rig.Node)) *rig.Node {
 		coordinator, _ := s.Coordinator()

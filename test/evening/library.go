@@ -62,7 +62,8 @@ func (l *Library) Save(key media.Key) {
 	if t.saved[key.Rendition] == nil {
 		t.saved[key.Rendition] = make([]bool, t.segments)
 	}
-	if t.saved[key.Rendition][key.Index] = true; l.lost > 0 {
+	t.saved[key.Rendition][key.Index] = true
+	if l.lost > 0 {
 		l.since[key] = true
 	}
 }

@@ -154,7 +154,8 @@ func (n *node) pace(p gate.Pace, besideOtherPart bool) {
 	if t.width > 0 {
 		t.cost.Price -= time.Duration(float64(n.Now-t.since) * t.cost.Speed(t.width))
 	}
-	if t.width, t.since, t.serial = p.Width, n.Now, t.serial+1; p.Width == 0 {
+	t.width, t.since, t.serial = p.Width, n.Now, t.serial+1
+	if p.Width == 0 {
 		return
 	}
 	serial := t.serial

@@ -51,7 +51,8 @@ func (w *world) newViewer(visit bench.Visit) *viewer {
 
 // ask begins a request, at another node if its own has died.
 func (v *viewer) ask(retry func()) {
-	if v.hangUp(); v.node.dead {
+	v.hangUp()
+	if v.node.dead {
 		v.node = v.anyNode()
 	}
 	v.retry, v.node.waiting[v.number] = retry, v
@@ -136,11 +137,13 @@ func (v *viewer) nextLeg() {
 		return
 	}
 	v.stall()
-	if v.hangUp(); v.leg == len(v.Legs) {
+	v.hangUp()
+	if v.leg == len(v.Legs) {
 		return
 	}
 	l := v.Legs[v.leg]
-	if v.seeks = v.leg > 0; v.seeks {
+	v.seeks = v.leg > 0
+	if v.seeks {
 		v.began = v.Now
 	}
 	v.leg, v.wants, v.next, v.starting, v.dry = v.leg+1, l.Rendition, uint32(l.First), true, 0
@@ -227,7 +230,7 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 	if reply.Start {
 		priority = media.Start
 	}
-	if reply.Start && origin.Table.MayRemake() {
+	if reply.Start && origin.Table.MayRebuildLocally() {
 		turn := v.turn
 		v.node.remake(r, func() {
 			if turn == v.turn {
@@ -241,7 +244,8 @@ func (v *viewer) request(r demand.Request, sent time.Duration) {
 func (v *viewer) answered(r demand.Request, sent time.Duration, warm bool, err error) {
 	v.hangUp()
 	m := v.minute()
-	if m.Requests++; v.Now-sent > coldLimit {
+	m.Requests++
+	if v.Now-sent > coldLimit {
 		m.Slow++
 	}
 	if v.starting {
@@ -302,7 +306,7 @@ func (v *viewer) play(got media.Rendition) {
 
 // requestAudio asks for the audio beside a segment of video. It takes its slots, but nobody waits for it.
 func (v *viewer) requestAudio(r demand.Request) {
-	r.Key.Rendition, r.Arrived = media.Sound.Track(0), v.Time()
+	r.Key.Rendition, r.Arrived = media.Audio.Track(0), v.Time()
 	if v.title.Plan.Has(r.Key) && !v.node.dead {
 		_, _ = v.node.origin.Request(r, func(demand.Outcome, error) {}) // a Library never fails
 	}

@@ -76,7 +76,8 @@ func (x *trial) mendAfter(length time.Duration) {
 		x.Heal()
 	}
 	for _, n := range x.Nodes {
-		if n.Resume(); !n.Running() {
+		n.Resume()
+		if !n.Running() {
 			n.Start()
 		}
 	}

@@ -54,7 +54,8 @@ func (c *Cluster) Start(ctx context.Context) (err error) {
 	cmd := Command(c.Binary, slices.Concat([]string{"up", "--data", c.Dir}, c.Flags)...)
 	cmd.Env = append(cmd.Env, c.Env...)
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGTERM // so that it stops its nodes
-	if c.up, err = Start(cmd, c.Log); err != nil {
+	c.up, err = Start(cmd, c.Log)
+	if err != nil {
 		return err
 	}
 	if c.Found != "" {

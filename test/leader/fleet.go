@@ -53,7 +53,8 @@ func startFleet(ctx context.Context, dir string) (f *fleet, err error) {
 	f = &fleet{secret: peer.NewSecret()}
 	f.leader.Store(new(news))
 	f.tally.Store(new(tally))
-	if f.library, err = newLibrary(); err != nil {
+	f.library, err = newLibrary()
+	if err != nil {
 		return f, err
 	}
 	if err := f.listMembers(); err != nil {

@@ -54,7 +54,7 @@ func filmPlan() (*media.Plan, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Picture.GOP, r.Picture.Decode = *gop, 390*time.Millisecond
+	r.Video.GOP, r.Video.Decode = *gop, 390*time.Millisecond
 	plan.Frames, plan.Named = segments*plan.SegmentFrames, true
 	plan.Source.Digest = append([]byte{1}, make([]byte, 512)...)
 	for i, price := range prices {

@@ -92,14 +92,14 @@ func (v *viewer) watch(ctx context.Context, began time.Time) {
 func (v *viewer) play(ctx context.Context, began time.Time) {
 	end := began.Add(time.Duration(rand.ExpFloat64() * float64(meanPlay)))
 	for ; v.next < segments && time.Now().Before(end); v.next++ {
-		sound := v.fetch(ctx, media.Sound.Track(0))
+		audio := v.fetch(ctx, media.Audio.Track(0))
 		coldVideo := <-v.fetch(ctx, v.steer(ctx))
-		coldSound := <-sound
+		coldAudio := <-audio
 		v.hint = demand.Hint{}
 		now := time.Now()
 		if v.dry.IsZero() {
 			v.dry = now
-			v.fleet.tally.Load().started(now.Sub(began), coldVideo || coldSound)
+			v.fleet.tally.Load().started(now.Sub(began), coldVideo || coldAudio)
 		}
 		stall := max(0, now.Sub(v.dry))
 		v.fleet.tally.Load().played(stall)

@@ -110,7 +110,8 @@ func TestDeadWorkersJobMovesAmidElections(t *testing.T) {
 		c.CutOff(coordinator)
 		coordinator, epoch = successor(t, c.Except(coordinator, worker), epoch)
 		coordinator.Begin(rig.Path(key))
-		if time.Sleep(700 * time.Millisecond); coordinator.Record(key).Saved {
+		time.Sleep(700 * time.Millisecond)
+		if coordinator.Record(key).Saved {
 			break
 		}
 	}
@@ -175,7 +176,8 @@ func TestWinLoseAndWinAgain(t *testing.T) {
 	for won := (map[*rig.Node]bool{}); ; won[coordinator] = true {
 		c.CutOff(coordinator)
 		coordinator, epoch = successor(t, c.Except(coordinator), epoch)
-		if c.Note("%s won epoch %d", coordinator, epoch); won[coordinator] {
+		c.Note("%s won epoch %d", coordinator, epoch)
+		if won[coordinator] {
 			break
 		}
 	}

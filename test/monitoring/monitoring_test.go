@@ -36,7 +36,7 @@ func TestMetrics(t *testing.T) {
 	promtool := need.Program(t, "promtool")
 	c := rig.Up(t, rig.Options{})
 	c.Save(6).ServedBy(c.Nodes...)
-	rules, page := read(t, "deploy/alerts.yml"), read(t, "docs/monitoring.md")
+	rules, page := read(t, "deploy/alerts.yml"), read(t, "docs/metrics.md")
 	for _, n := range c.Nodes {
 		metrics := string(n.Get("/metrics").Body)
 		lint := rig.Command(promtool, "check", "metrics")
@@ -55,7 +55,7 @@ func TestMetrics(t *testing.T) {
 		assert.Contains(t, metrics, `wick_origin_start_seconds_bucket{start="cold",le="3"}`)
 		assert.Contains(t, metrics, `wick_origin_start_seconds_bucket{start="warm",le="1"}`)
 		for _, name := range captures(`(?m)^# TYPE (wick_\w+)`, metrics) {
-			assert.True(t, strings.Contains(page, "`"+name), "docs/monitoring.md lacks %s", name)
+			assert.True(t, strings.Contains(page, "`"+name), "docs/metrics.md lacks %s", name)
 		}
 	}
 }

@@ -113,7 +113,8 @@ func awaitQuiet() {
 	}
 	for {
 		before := used()
-		if time.Sleep(time.Second); used()-before < 20*time.Millisecond {
+		time.Sleep(time.Second)
+		if used()-before < 20*time.Millisecond {
 			return
 		}
 	}
@@ -121,7 +122,8 @@ func awaitQuiet() {
 
 // build gives the folder of a ledger that holds the history. With -keep it is written only once.
 func (h *history) build(t testing.TB) (dir string, l *ledger.Ledger) {
-	if dir = *keep; dir == "" {
+	dir = *keep
+	if dir == "" {
 		dir = t.TempDir()
 	}
 	dir = filepath.Join(dir, fmt.Sprintf("%d-%d", h.titles, h.records))

@@ -32,7 +32,8 @@ var crowdClient = &http.Client{Timeout: rig.Patience, Transport: &http.Transport
 func hash(url string) (h hashed) {
 	began := time.Now()
 	response, err := crowdClient.Get(url)
-	if h.URL, h.Err = url, err; err != nil {
+	h.URL, h.Err = url, err
+	if err != nil {
 		return h
 	}
 	defer response.Body.Close()

@@ -19,7 +19,7 @@ import (
 
 func TestPlayersScrubACappedPreview(t *testing.T) {
 	rig.Parallel(t)
-	source := videotest.Make(t, "film.mp4", "-c:v libx264 -preset ultrafast -g 50", videotest.Picture("1280:720", "25", 25*30))
+	source := videotest.Make(t, "film.mp4", "-c:v libx264 -preset ultrafast -g 50", videotest.Video("1280:720", "25", 25*30))
 	c := rig.Up(t, rig.Options{Slots: 2, Flags: []string{"--signed"}, Catalog: "id,source,available_from\nfilm," + source + ",2999-01-01\n"})
 	master := strings.TrimSpace(c.Wick("sign", "film", "--preview", "--max-height", "480"))
 	folder := strings.TrimSuffix(master, "master.m3u8")

@@ -52,3 +52,27 @@ export async function waitAtTheDoor(name, url, crowd) {
   const { video, until } = await start(name, url, 0, true);
   return until(() => video.currentTime > 0.1);
 }
+
+/**
+ * Plays several titles while nodes are killed and started again. Gives the position that each has reached.
+ * @param {string} name of the player
+ * @param {string[]} urls
+ * @param {string} faults the URL under which "kill" ends some nodes, and "start" brings them back
+ */
+export async function outliveNodes(name, urls, faults) {
+  /** @type {Awaited<ReturnType<typeof start>>[]} */
+  const viewers = [];
+  const allReach = (/** @type {number} */ seconds) =>
+    Promise.all(viewers.map(({ video, until }) => until(() => video.currentTime > seconds)));
+  for (const url of urls) {
+    viewers.push(await start(name, url, 0, true));
+    await allReach(2);
+  }
+
+  await fetch(`${faults}/kill`, { mode: "no-cors" });
+  await allReach(25);
+  await allReach(50);
+  await fetch(`${faults}/start`, { mode: "no-cors" });
+  await allReach(70);
+  return viewers.map(({ video }) => video.currentTime);
+}

@@ -101,3 +101,34 @@ func TestPlayersOutwaitAFullCluster(t *testing.T) {
 		})
 	}
 }
+
+// No title is saved, so the surviving nodes must encode all that the players fetch.
+func TestRealPlayersWhenNodesAreLost(t *testing.T) {
+	const viewers = 3
+	for _, way := range ways {
+		t.Run(way[0]+" "+way[1], func(t *testing.T) {
+			c := rig.Up(t, rig.Options{Nodes: 5, Slots: 1, Flags: []string{"--public"}, Catalog: rig.Titles(viewers, 600)})
+			var urls []string
+			for i := range viewers {
+				urls = append(urls, fmt.Sprintf("%s/titles/t%05d/%s", c.Nodes[0].URL, i+1, way[1]))
+			}
+
+			lost := c.Nodes[3:]
+			mux := http.NewServeMux()
+			mux.HandleFunc("/kill", func(http.ResponseWriter, *http.Request) { rig.Kill(lost...) })
+			mux.HandleFunc("/start", func(http.ResponseWriter, *http.Request) {
+				for _, node := range lost {
+					node.Start()
+				}
+			})
+			faults := httptest.NewServer(mux)
+			defer faults.Close()
+
+			positions := inBrowser[[]float64](t, 0, "steering.js", "outliveNodes", way[0], urls, faults.URL)
+			assert.Len(t, positions, viewers)
+			for _, seconds := range positions {
+				assert.Greater(t, seconds, 70.0)
+			}
+		})
+	}
+}

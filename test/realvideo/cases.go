@@ -50,7 +50,8 @@ func starts(titles, viewers, index int) func(context.Context, system) ([]figure,
 		urls := make([]string, titles)
 		for i := range urls {
 			var err error
-			if urls[i], err = s.fresh(ctx); err != nil {
+			urls[i], err = s.fresh(ctx)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -59,7 +59,8 @@ func main() {
 
 // compare prints each case's median and range on each system, and the last median over the first.
 func compare(ctx context.Context, source string) (err error) {
-	if source, err = filepath.Abs(source); err != nil {
+	source, err = filepath.Abs(source)
+	if err != nil {
 		return err
 	}
 	timed := slices.DeleteFunc(slices.Clone(*asked), func(name string) bool { return name == "picture" })

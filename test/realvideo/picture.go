@@ -140,7 +140,8 @@ func (s *scored) probe(ctx context.Context) error {
 	err = json.Unmarshal(out, &found)
 	s.width, s.height, s.rate, s.frames = found.Streams[0].Width, found.Streams[0].Height, found.Streams[0].Rate, len(found.Packets)
 	for n, p := range found.Packets {
-		if s.bytes += p.Size; n > 0 && strings.HasPrefix(p.Flags, "K") {
+		s.bytes += p.Size
+		if n > 0 && strings.HasPrefix(p.Flags, "K") {
 			s.keyframes = append(s.keyframes, n)
 		}
 	}
@@ -175,7 +176,8 @@ func (s *scored) score(ctx context.Context, reference string) error {
 	var found struct {
 		Frames []struct{ Metrics struct{ VMAF float64 } }
 	}
-	if log, err = os.ReadFile(s.path + ".json"); err != nil {
+	log, err = os.ReadFile(s.path + ".json")
+	if err != nil {
 		return err
 	}
 	err = json.Unmarshal(log, &found)

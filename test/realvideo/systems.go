@@ -40,7 +40,8 @@ type cluster struct {
 
 func startCluster(ctx context.Context, binary string, port int, source, place string, titles int) (c *cluster, err error) {
 	c = &cluster{Cluster: &harness.Cluster{Binary: binary}}
-	if c.dir, err = os.MkdirTemp("", "wick-realvideo-"); err != nil {
+	c.dir, err = os.MkdirTemp("", "wick-realvideo-")
+	if err != nil {
 		return c, err
 	}
 	info, err := os.Stat(source)
@@ -103,7 +104,8 @@ func (c *cluster) each(visit func(node int, p procfs.ProcStat)) error {
 	for _, p := range all {
 		stat, err := p.Stat()
 		for i, n := range c.Nodes {
-			if err == nil && (stat.PID == n.ProcessID() || stat.PPID == n.ProcessID()) {
+			belongs := stat.PID == n.ProcessID() || stat.PPID == n.ProcessID()
+			if err == nil && belongs {
 				visit(i, stat)
 			}
 		}
@@ -133,7 +135,8 @@ func awaitIdle(ctx context.Context, cpu func() (float64, error)) error {
 		if err != nil || now-before < look.Seconds()/2 {
 			return err
 		}
-		if before = now; !sleep.For(ctx, look) {
+		before = now
+		if !sleep.For(ctx, look) {
 			return ctx.Err()
 		}
 	}

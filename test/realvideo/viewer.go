@@ -54,7 +54,8 @@ func getFile(ctx context.Context, base *url.URL, reference string) (file, error)
 	}
 	defer reply.Body.Close()
 	body, err := io.ReadAll(reply.Body)
-	if err == nil && (reply.StatusCode != http.StatusOK || len(body) == 0) {
+	served := reply.StatusCode == http.StatusOK && len(body) > 0
+	if err == nil && !served {
 		err = fmt.Errorf("%s: %s: %.200s", at, reply.Status, body)
 	}
 	return file{body, reply.Request.URL, reply.Header}, err

@@ -105,7 +105,9 @@ func (a *Audience) Judge(flags ...string) *record.Record {
 	c.t.Logf("stated: %v", rec.Stated)
 	c.t.Logf("the viewers began at %s", began.Format(time.StampMilli))
 	for _, s := range rec.Starts {
-		if took := s.Took.Duration(); took > ColdLimit || !rec.WasCold(&s) && took > WarmLimit {
+		took := s.Took.Duration()
+		slowForWarm := !rec.WasCold(&s) && took > WarmLimit
+		if took > ColdLimit || slowForWarm {
 			c.t.Logf("%s a slow start: %+v", began.Add(s.Began.Duration()).Format(time.StampMilli), s)
 		}
 	}

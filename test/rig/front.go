@@ -96,11 +96,15 @@ func (c *Cluster) FrontWith(old, replacement string) *Front {
 	return front(c.t, "", c.Nodes, old, replacement)
 }
 
-// FrontOf is Front, before one server that is no node.
-func FrontOf(t testing.TB, url string) *Front {
-	mock := &Node{Node: &harness.Node{}}
-	mock.ID, mock.URL = "n1", url
-	return front(t, "", []*Node{mock})
+// FrontOf is Front, before servers that are no nodes. It calls them n1, n2 and so on.
+func FrontOf(t testing.TB, urls ...string) *Front {
+	var mocks []*Node
+	for i, url := range urls {
+		mock := &Node{Node: &harness.Node{}}
+		mock.ID, mock.URL = fmt.Sprint("n", i+1), url
+		mocks = append(mocks, mock)
+	}
+	return front(t, "", mocks)
 }
 
 // FrontOnDisk is Front, with the cache on a disk of a given size, such as "64m". It needs root.

@@ -152,7 +152,7 @@ func (s Scrape) Metric(series string) (sum float64) {
 	t.Helper()
 	found := false
 	for line := range strings.Lines(s.text) {
-		if rest, ok := strings.CutPrefix(line, series); ok && (rest[0] == ' ' || rest[0] == '{') {
+		if rest, ok := strings.CutPrefix(line, series); ok && strings.ContainsAny(rest[:1], " {") {
 			value, err := strconv.ParseFloat(strings.TrimSpace(rest[strings.LastIndexByte(rest, ' '):]), 64)
 			require.NoError(t, err)
 			sum, found = sum+value, true

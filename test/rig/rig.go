@@ -42,7 +42,8 @@ func Main(m *testing.M) {
 		panic(err)
 	}
 	var err error
-	if scratch, err = os.MkdirTemp("", "wick-rig-"); err != nil {
+	scratch, err = os.MkdirTemp("", "wick-rig-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(scratch)

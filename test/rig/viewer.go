@@ -107,7 +107,8 @@ func (n *Node) Prepare(path string, replies chan<- Reply) (send func()) {
 		defer conn.Close()
 		r := Reply{URL: n.URL + path}
 		var response *http.Response
-		if response, r.Err = http.ReadResponse(bufio.NewReader(conn), request); r.Err == nil {
+		response, r.Err = http.ReadResponse(bufio.NewReader(conn), request)
+		if r.Err == nil {
 			r.read(response, false)
 		}
 		replies <- r

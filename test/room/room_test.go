@@ -200,7 +200,8 @@ func TestNodesThatStartedOnAFullDiskRestartInTurn(t *testing.T) {
 	count := func() (left, back int) {
 		for _, n := range c.Nodes {
 			if _, since, found := strings.Cut(n.Log(), "the disk has room for the ledger"); found {
-				if left++; isReady.MatchString(since) {
+				left++
+				if isReady.MatchString(since) {
 					back++
 				}
 			}

@@ -69,7 +69,7 @@ func (p *process) store(id copyID) (ledger.Receipt, bool) {
 	if w := p.world; w.Now < w.calm && w.chance(w.briefReceipts) {
 		lasts = member.LogIndex(1 + w.random.IntN(4))
 	}
-	return p.sweeper().Vouch(id.name(), p.ledger.Applied()+lasts), true
+	return p.sweeper().IssueReceipt(id.name(), p.ledger.Applied()+lasts), true
 }
 
 func (p *process) sweeper() *sweeper {
@@ -97,7 +97,8 @@ func (p *process) Save(s gate.Save) {
 				if to != p || over {
 					return
 				}
-				if receipts = append(receipts, receipt); len(receipts) == 2 {
+				receipts = append(receipts, receipt)
+				if len(receipts) == 2 {
 					over = true
 					w.note(p.id, "has copies of %v %.6v: %v", s.Key, id.digest, receipts)
 					p.worker.Handle(func(now time.Time) {
@@ -121,7 +122,8 @@ func (p *process) Save(s gate.Save) {
 			})
 			return
 		}
-		for next == member.None || next == p.id || len(receipts) > 0 && next == receipts[0].Node {
+		holdsFirstCopy := func(id member.ID) bool { return len(receipts) > 0 && id == receipts[0].Node }
+		for next == member.None || next == p.id || holdsFirstCopy(next) {
 			next = pick(w, w.nodes...).id
 		}
 		ask(next)

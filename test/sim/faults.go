@@ -115,7 +115,11 @@ func pause(w *world, n *node, length time.Duration) func() {
 func cutOff(w *world, n *node, _ time.Duration) func() {
 	in, out := w.chance(0.7), w.chance(0.7)
 	w.note(n.id, "FAULT is cut off: in=%v out=%v", in, out)
-	return w.cut(func(from, to member.ID) bool { return in && to == n.id || out && from == n.id })
+	return w.cut(func(from, to member.ID) bool {
+		losesIncoming := in && to == n.id
+		losesOutgoing := out && from == n.id
+		return losesIncoming || losesOutgoing
+	})
 }
 
 func split(w *world, _ *node, _ time.Duration) func() {

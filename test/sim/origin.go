@@ -109,7 +109,8 @@ func (v *viewer) zap() {
 
 func (v *viewer) want() {
 	w := v.world
-	if v.done = w.Now > w.calm+watchAfterCalm; v.done {
+	v.done = w.Now > w.calm+watchAfterCalm
+	if v.done {
 		return
 	}
 	v.since, v.unlucky = w.Now, false
@@ -170,7 +171,8 @@ func (v *viewer) moveOn() {
 	w := v.world
 	v.asks++
 	v.starting = false
-	if v.key.Index++; v.key.Index == v.title.Plan.Segments() || w.chance(0.2) {
+	v.key.Index++
+	if v.key.Index == v.title.Plan.Segments() || w.chance(0.2) {
 		v.zap()
 	}
 	w.In(pick(w, 10*time.Millisecond, time.Second, media.SegmentLength), v.want)

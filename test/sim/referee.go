@@ -111,7 +111,9 @@ func (r *referee) accept(key media.Key, digest media.Digest) {
 	w := r.world
 	record, _, err := r.ledger.Record(key)
 	w.must(err)
-	if first, saved := r.records[key]; record.Digest != digest || saved && first.Digest != digest {
+	first, saved := r.records[key]
+	changed := saved && first.Digest != digest
+	if record.Digest != digest || changed {
 		w.fail(oneHash, "%v was recorded as %.6v, and now has copies of %.6v", key, first.Digest, digest)
 	}
 	if len(slices.Compact(slices.Sorted(slices.Values(record.Holders)))) < 2 {
@@ -259,7 +261,8 @@ func (r *referee) refused(v *viewer, reason string) {
 	case demand.ErrEncoding.Error():
 		excused = r.isEncodedLate(v)
 	}
-	if w.Now > w.calm && !excused && (!w.sick || w.Now > w.calm+failuresLast) {
+	failuresOver := !w.sick || w.Now > w.calm+failuresLast
+	if w.Now > w.calm && !excused && failuresOver {
 		w.fail(answered, "a viewer of %v was refused after the faults ended: %s", v.key, reason)
 	}
 }
@@ -308,7 +311,8 @@ func (r *referee) probeCapacity() {
 	leader.Prewarm(keys)
 	w.RunUntil(w.Now + 100*time.Millisecond)
 	for _, state := range states {
-		if p := w.node(state.ID).process; p != nil && (!benched(state) || !w.corrupted) {
+		rightlyIdle := benched(state) && w.corrupted
+		if p := w.node(state.ID).process; p != nil && !rightlyIdle {
 			if running := p.worker.Gate.Running()[wire.Prewarm]; running != p.slots {
 				w.fail(fullStrength, "%v runs %d parts on %d slots: %+v", p.id, running, p.slots, state)
 			}

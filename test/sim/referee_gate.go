@@ -31,7 +31,8 @@ func newGateWatch() gateWatch {
 // ordered watches a gate obey. Orders from a deposed epoch must leave its leases as they were.
 func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 	watch, g := &p.worker.watch, p.worker.Gate
-	if watch.fence = max(watch.fence, p.term, orders.Epoch); orders.Epoch == watch.fence {
+	watch.fence = max(watch.fence, p.term, orders.Epoch)
+	if orders.Epoch == watch.fence {
 		for _, grant := range orders.Grants {
 			watch.granted[grantID{grant.Key, orders.Epoch}] = true
 			watch.oneSlot[grant.Key] = watch.oneSlot[grant.Key] || grant.OneSlot
@@ -44,7 +45,8 @@ func (r *referee) ordered(p *process, orders wire.Orders, obey func()) {
 		return
 	}
 	before := g.Held(p.Time())
-	if obey(); !slices.Equal(before, g.Held(p.Time())) {
+	obey()
+	if !slices.Equal(before, g.Held(p.Time())) {
 		r.world.fail(fenced, "%v obeyed epoch %d after it knew of %d", p.id, orders.Epoch, watch.fence)
 	}
 }
@@ -99,7 +101,8 @@ func (r *referee) scheduled(p *process, e *gate.Effects) {
 	priorities := map[media.Key]media.Priority{}
 	var waiting, background *media.Key
 	for _, held := range p.worker.Gate.Held(p.Time()) {
-		if priorities[held.Key] = held.Terms.Priority; held.Terms.Priority <= media.Lookahead && !watch.begun[held.Key] {
+		priorities[held.Key] = held.Terms.Priority
+		if held.Terms.Priority <= media.Lookahead && !watch.begun[held.Key] {
 			waiting = new(held.Key)
 		}
 	}

@@ -152,7 +152,8 @@ func (w *world) finish() {
 	for limit := w.Now + drainWithin; ; {
 		// A backlog may take a small cluster long, but it must keep shrinking.
 		saved := w.stats.Saved
-		if w.RunUntil(w.Now + 500*time.Millisecond); w.stats.Saved > saved {
+		w.RunUntil(w.Now + 500*time.Millisecond)
+		if w.stats.Saved > saved {
 			limit = w.Now + drainWithin
 		}
 		if left := w.referee.leftover(); left == "" {

@@ -121,7 +121,9 @@ func (p *process) setPace(pace gate.Pace) {
 	w := p.world
 	w.note(p.id, "runs %v part %d on %d slots", pace.Key, pace.Part, pace.Width)
 	i := slices.IndexFunc(p.worker.tasks, func(t *task) bool { return t.Task == pace.Task })
-	w.referee.noteSlots(pace, i < 0 && pace.Part == 0 || i >= 0 && p.worker.tasks[i].Width == 0)
+	begins := i < 0 && pace.Part == 0
+	resumes := i >= 0 && p.worker.tasks[i].Width == 0
+	w.referee.noteSlots(pace, begins || resumes)
 	if i < 0 {
 		work := time.Duration(float64(model.Cost(encode.Part{Plan: pace.Plan, Key: pace.Key, Number: pace.Part}).Price) * p.slowness)
 		i, p.worker.tasks = len(p.worker.tasks), append(p.worker.tasks, &task{left: work, total: work})

@@ -119,7 +119,8 @@ func TestFileThatOneNodeCanReadBlamesItsTitle(t *testing.T) {
 	c.Unbundle(func() {
 		for _, n := range c.Nodes {
 			folder := filepath.Dir(put(t, t.TempDir()+"/notes.txt", nil)) // or it would pass for a share that is not mounted
-			if n.Argv = append([]string{"env", "-C", folder}, n.Argv...); n == reader {
+			n.Argv = append([]string{"env", "-C", folder}, n.Argv...)
+			if n == reader {
 				put(t, folder+"/film.mp4", content)
 			}
 		}
@@ -168,7 +169,7 @@ func TestImportNamesAGapInALargeFile(t *testing.T) {
 	rig.Encoder(t)
 	// The sound has noise from 18.5 s to 19.5 s.
 	path := videotest.Make(t, "film.mp4", `-c:v libx264 -preset ultrafast -g 5 -ac 2 -c:a mp2 -movflags faststart -bsf:a noise=amount=between(n\,771\,812)`,
-		videotest.Picture("96:54", "5", 310), videotest.Sound(48_000, 62))
+		videotest.Video("96:54", "5", 310), videotest.Audio(48_000, 62))
 	require.NoError(t, os.Truncate(path, 1<<30))
 	c := rig.Up(t, rig.Options{Slots: 4})
 	said, err := c.Try("catalog", "import", catalogue(c, map[string]string{"film": path}))

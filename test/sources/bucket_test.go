@@ -38,7 +38,8 @@ func newBucket(t testing.TB, films int, content []byte) (*buckettest.Server, *so
 		puts.Go(func() (err error) {
 			for range 50 { // it turns writes away while it adds volumes
 				key := fmt.Sprintf("films/film%d.mp4", i)
-				if _, err = server.Client.PutObject(t.Context(), buckettest.Bucket, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{}); err == nil {
+				_, err = server.Client.PutObject(t.Context(), buckettest.Bucket, key, bytes.NewReader(content), int64(len(content)), minio.PutObjectOptions{})
+				if err == nil {
 					break
 				}
 				time.Sleep(200 * time.Millisecond)

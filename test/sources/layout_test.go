@@ -23,7 +23,7 @@ func TestALayoutSaysWhatAMastersChannelsAre(t *testing.T) {
 		tones = append(tones, fmt.Sprintf("0.1*sin(2*PI*%d*t)", 400+130*c))
 	}
 	path := videotest.Make(t, "master.mxf", "-c:v mpeg2video -c:a pcm_s24le",
-		videotest.Picture("96:54", "25", 50), "aevalsrc='"+strings.Join(tones, "|")+"':s=48000:d=2")
+		videotest.Video("96:54", "25", 50), "aevalsrc='"+strings.Join(tones, "|")+"':s=48000:d=2")
 	c := rig.Up(t, rig.Options{Slots: 1})
 	n := c.Nodes[0]
 	rows := func(layout string) string {

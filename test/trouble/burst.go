@@ -66,8 +66,11 @@ func (s *Start) play(ctx context.Context, url string) (turnedAway bool, err erro
 			}
 			best := list.Variants[len(list.Variants)-1].Video
 			uri, s.Rendition = best.URI, best.Rendition
-		} else if uri = string(firstEntry.Find(body)); uri == "" {
-			return false, fmt.Errorf("%s lists no segment", url)
+		} else {
+			uri = string(firstEntry.Find(body))
+			if uri == "" {
+				return false, fmt.Errorf("%s lists no segment", url)
+			}
 		}
 		next, err := response.Request.URL.Parse(uri)
 		if err != nil {

@@ -138,7 +138,8 @@ func TestBurstOf120ColdStarts(t *testing.T) {
 	played := map[media.Rendition]int{}
 	for _, start := range trouble.Burst(t.Context(), target) {
 		require.NoError(t, start.Err)
-		if slowest = max(slowest, start.Took); start.Took > rig.ColdLimit {
+		slowest = max(slowest, start.Took)
+		if start.Took > rig.ColdLimit {
 			late++
 		}
 		if !start.TurnedAway {

@@ -87,7 +87,8 @@ func insisting(ctx context.Context, n *rig.Node, key media.Key) <-chan []rig.Rep
 func requireInTimeOrRefused(t *testing.T, replies []rig.Reply) (took time.Duration) {
 	t.Helper()
 	for i, reply := range replies {
-		if took += reply.Took; i < len(replies)-1 {
+		took += reply.Took
+		if i < len(replies)-1 {
 			reply.Refused(t)
 		} else {
 			reply.Within(t, rig.ColdLimit).Whole(t)

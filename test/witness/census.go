@@ -65,7 +65,8 @@ func searchBucket(out *journal, name, address string) error {
 			NextContinuationToken string
 		}
 		listing, err := download(address + "?" + query.Encode())
-		if err = cmp.Or(err, xml.Unmarshal(listing, &page)); err != nil {
+		err = cmp.Or(err, xml.Unmarshal(listing, &page))
+		if err != nil {
 			return err
 		}
 		for _, key := range page.Keys {

@@ -32,7 +32,8 @@ func (c *checker) savedSegments() {
 			c.expect(StaysSaved, saved, "%s says unsaved after %s", e, h.proof)
 		}
 		if e.Kind == Lookup && saved {
-			archived := e.Answer.Archived && (inBucket[short(hash)] || c.catalogue.missing(e.Key, c.time(c.ticks), Delete))
+			accountedFor := inBucket[short(hash)] || c.catalogue.missing(e.Key, c.time(c.ticks), Delete)
+			archived := e.Answer.Archived && accountedFor
 			c.expect(TwoHolders, archived || c.spread(e.Answer.Holders), "%s names %v", e, e.Answer.Holders)
 			if len(e.Answer.Holders) == 0 {
 				c.measure("lookup: only in the archive", e.Took)
@@ -44,7 +45,8 @@ func (c *checker) savedSegments() {
 		if e.Audit && !e.ok() && !redirects(e) {
 			c.expect(StillServed, false, "%s", e)
 		}
-		audited[e.Key] = audited[e.Key] || e.Audit && e.Kind == Segment && saved
+		audits := e.Audit && e.Kind == Segment && saved
+		audited[e.Key] = audited[e.Key] || audits
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.segments)) {
 		c.expect(StillServed, audited[key] || c.catalogue.missing(key, c.time(c.ticks), Stop, Delete), "%s was not served in the audit", key)
@@ -81,7 +83,8 @@ func (c *checker) spread(holders []string) bool {
 			there++
 		}
 	}
-	return len(nodes) >= 2 && (len(hosts) >= 2 || 2*there > len(c.nodes))
+	spreadOverHosts := len(hosts) >= 2 || 2*there > len(c.nodes)
+	return len(nodes) >= 2 && spreadOverHosts
 }
 
 // censuses looks on the disks for every segment that was saved before each census began, and for none that was deleted.
@@ -116,7 +119,8 @@ func (c *checker) censuses() {
 func (c *checker) playlists() {
 	first := map[string]*Event{}
 	for _, e := range c.events {
-		if !e.ok() || e.Kind != Master && e.Kind != Playlist && e.Kind != Init {
+		isDocument := e.Kind == Master || e.Kind == Playlist || e.Kind == Init
+		if !e.ok() || !isDocument {
 			continue
 		}
 		which := e.Path + " " + e.Header[revisionHeader] // a title's own playlist is that of its newest revision

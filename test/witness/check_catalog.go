@@ -58,15 +58,18 @@ func subjectOf(e *Event) string {
 func (c catalogue) absence(subject string, from, to Time, deeds ...Deed) (may, must bool) {
 	edits := c[base(subject)]
 	for i, begun := range edits {
-		if !slices.Contains(deeds, begun.Deed) || begun.Subject != subject && begun.Subject != base(subject) {
+		concernsSubject := begun.Subject == subject || begun.Subject == base(subject)
+		if !slices.Contains(deeds, begun.Deed) || !concernsSubject {
 			continue
 		}
 		ended := edit{tried: never, confirmed: never}
 		if at := slices.IndexFunc(edits[i:], func(e edit) bool { return e.Deed == Resume }); at >= 0 && begun.Deed == Stop {
 			ended = edits[i+at]
 		}
-		may = may || begun.tried <= to && from <= ended.confirmed
-		must = must || begun.confirmed+reachLimit <= from && to < ended.tried
+		overlaps := begun.tried <= to && from <= ended.confirmed
+		covers := begun.confirmed+reachLimit <= from && to < ended.tried
+		may = may || overlaps
+		must = must || covers
 	}
 	return may, must
 }
@@ -111,7 +114,9 @@ func (c *checker) absences() {
 			c.expect(Caching, strings.Contains(e.Header["Cache-Control"], "no-store"), "%s lacks no-store", e)
 		}
 		unsaved := e.Kind == Lookup && e.Answer != nil && !e.Answer.Saved // it was deleted in mid-request
-		return may && (!served || unsaved) || e.Kind == Glance
+		absent := !served || unsaved
+		excused := may && absent
+		return excused || e.Kind == Glance
 	})
 }
 
@@ -120,7 +125,8 @@ func (c *checker) absences() {
 func (c *checker) revisions() {
 	for _, e := range c.events {
 		id := subjectOf(e)
-		if e.Kind != Master || id != base(id) || !e.ok() && !redirects(e) {
+		answered := e.ok() || redirects(e)
+		if e.Kind != Master || id != base(id) || !answered {
 			continue
 		}
 		led, oldest, newest := id, 1, 1

@@ -35,7 +35,8 @@ func (c *checker) service() {
 		if !isMedia(e) || e.Code == 404 || e.Code == 410 {
 			continue
 		}
-		served := e.Err == "" && (e.Code == 200 || e.Code == 206 || e.Code == 304 || redirects(e))
+		goodStatus := e.Code == 200 || e.Code == 206 || e.Code == 304 || redirects(e)
+		served := e.Err == "" && goodStatus
 		began := cmp.Or(e.Began, e.Sent)
 		mayShorten := e.Kind == Master && wholeLadder(e) && full(began, e.ended())
 		switch sound := c.always(c.sound[e.Node], began, e.ended()); {
@@ -66,8 +67,10 @@ func (c *checker) starts() {
 	var order []start
 	parts := map[start][]*Event{}
 	for _, e := range c.events {
-		if s := (start{e.Began, e.Node}); e.Began != 0 && e.Kind == Segment && !e.Audit && (e.ok() || e.Took > coldLimit) {
-			if parts[s] = append(parts[s], e); len(parts[s]) == 1 {
+		servedOrLate := e.ok() || e.Took > coldLimit
+		if s := (start{e.Began, e.Node}); e.Began != 0 && e.Kind == Segment && !e.Audit && servedOrLate {
+			parts[s] = append(parts[s], e)
+			if len(parts[s]) == 1 {
 				order = append(order, s)
 			}
 		}
@@ -89,11 +92,13 @@ func (c *checker) startTime(parts []*Event) {
 		}
 		// The label tells of the segment's request. The save may have come while the playlists loaded.
 		labelled := part.ok() && part.Header["X-Wick-Start"] == "warm" && max(h.lastCold, h.unsaved) < e.Began
-		warm = warm && (c.savedBy(part.Key, e.Began) || labelled)
+		wasSaved := c.savedBy(part.Key, e.Began) || labelled
+		warm = warm && wasSaved
 		cold, seenSaved = cold || h.unsaved >= e.Began, max(seenSaved, h.proof.ended())
 	}
 	promise, limit, took := ColdInTime, coldLimit, e.ended()-e.Began
-	if warm || !cold && e.ended()-seenSaved > warmLimit {
+	lateAfterSave := !cold && e.ended()-seenSaved > warmLimit
+	if warm || lateAfterSave {
 		promise, limit = WarmInTime, warmLimit
 	}
 	// A fault that comes after a start's time is up excuses nothing.
@@ -115,7 +120,8 @@ func (c *checker) withoutMajority(e *Event, served bool) {
 		from += tick
 	}
 	if waited := e.ended() - from; !served || !c.ever(c.sound[e.Node], from, from+coldLimit) {
-		c.expect(Refusals, (served || e.Code == 503) && waited <= coldLimit, "%s", e)
+		answered := served || e.Code == 503
+		c.expect(Refusals, answered && waited <= coldLimit, "%s", e)
 		if !served {
 			c.measure("refusal", waited)
 		}
@@ -156,7 +162,9 @@ func (c *checker) epochs() {
 		if e.Kind != Status || !e.ok() || e.Answer == nil || e.Answer.Coordinator == "" {
 			continue
 		}
-		if first := coordinators[e.Answer.Epoch]; first == nil || first.Answer.Coordinator == e.Answer.Coordinator && e.ended() < first.ended() {
+		first := coordinators[e.Answer.Epoch]
+		seenEarlier := first != nil && first.Answer.Coordinator == e.Answer.Coordinator && e.ended() < first.ended()
+		if first == nil || seenEarlier {
 			coordinators[e.Answer.Epoch] = e
 		}
 		first, before := coordinators[e.Answer.Epoch], cmp.Or(last[e.Node], e)

@@ -65,9 +65,10 @@ func soundStory() story {
 		s[n] = &Event{Kind: Member, Node: n, Host: "h" + n[1:]}
 		for at := Time(0); at < 120*second; at += second {
 			probe := &Event{Kind: Ready, Node: n, Sent: at, Code: 200}
+			unready := n == "n1" && at > 20*second && at <= 30*second
 			if dead := at > 40*second && at < 45*second; dead && n != "n3" {
 				probe.Code = 0
-			} else if dead || n == "n1" && at > 20*second && at <= 30*second {
+			} else if dead || unready {
 				probe.Code = 503
 			}
 			s[n+" at "+at.String()] = probe

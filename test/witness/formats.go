@@ -115,7 +115,8 @@ func carve(file []byte) []string {
 		from += skip
 		begin := from - 4
 		for end, pairs := begin, 0; pairs < 2; pairs++ {
-			if end = boxEnd(file, boxEnd(file, end, "moof"), "mdat"); end < 0 {
+			end = boxEnd(file, boxEnd(file, end, "moof"), "mdat")
+			if end < 0 {
 				break
 			}
 			hashes = append(hashes, hashOf(file[begin:end]))

@@ -106,7 +106,8 @@ func (t *timeline) readProbes(events []*Event) (ready map[string]track) {
 			if away[e.Node] || e.Code == 0 {
 				t.set(t.alive[e.Node], answered[e.Node], e.ended(), false)
 			}
-			if away[e.Node] = e.Code == 0; e.Code != 0 {
+			away[e.Node] = e.Code == 0
+			if e.Code != 0 {
 				answered[e.Node] = e.Sent
 			} else {
 				answered[e.Node] = e.ended()
@@ -137,7 +138,9 @@ func (t *timeline) since(ready, state map[string]track) map[string]track {
 	out := t.tracks(false)
 	for n, k := range out {
 		for i := range k {
-			k[i] = state[n][i] && (ready[n][i] || i > 0 && k[i-1])
+			heldBefore := i > 0 && k[i-1]
+			hasBeenReady := ready[n][i] || heldBefore
+			k[i] = state[n][i] && hasBeenReady
 		}
 	}
 	return out

@@ -23,7 +23,7 @@ type Fault int32
 
 // The faults. Garbling, Dropping and TimingOut spare what lies in a folder whose name starts with a dot.
 const (
-	Sound       Fault = iota
+	Healthy     Fault = iota
 	Refusing          // it answers 503
 	Hanging           // it answers nothing until the fault ends
 	Garbling          // it flips a bit of what is read
@@ -92,13 +92,16 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 			refuse(w, http.StatusNotImplemented, minio.NotImplemented, "Not implemented")
 		case f.has(Locking) && r.Method == http.MethodPut && r.Header.Get("Content-MD5") == "":
 			refuse(w, http.StatusBadRequest, "InvalidRequest", "Content-MD5 is required")
-		case suffers(r, TimingOut, http.MethodPut) && f.fault.CompareAndSwap(int32(TimingOut), int32(Sound)):
+		case suffers(r, TimingOut, http.MethodPut) && f.fault.CompareAndSwap(int32(TimingOut), int32(Healthy)):
 			_, _ = io.Copy(io.Discard, r.Body) // the sender notices if this fails
 			w.WriteHeader(http.StatusGatewayTimeout)
 		case f.has(Refusing):
 			w.WriteHeader(http.StatusServiceUnavailable)
-		case f.has(Denying), f.has(Keeping) && (r.Method == http.MethodDelete || r.URL.Query().Has("delete")),
-			(f.has(Secretive) || f.has(Suspended)) && aboutVersions:
+		case f.has(Denying),
+			f.has(Keeping) && r.Method == http.MethodDelete,
+			f.has(Keeping) && r.URL.Query().Has("delete"),
+			f.has(Secretive) && aboutVersions,
+			f.has(Suspended) && aboutVersions:
 			refuse(w, http.StatusForbidden, minio.AccessDenied, "Access Denied")
 		case !strings.HasPrefix(r.URL.Path, "/"+Bucket): // SeaweedFS would make it
 			refuse(w, http.StatusNotFound, minio.NoSuchBucket, "The specified bucket does not exist")
@@ -109,7 +112,7 @@ func (s *Server) Front(t testing.TB, latency time.Duration) *Front {
 		}
 	}))
 	t.Cleanup(func() {
-		f.Fail(Sound)
+		f.Fail(Healthy)
 		server.Close()
 	})
 	f.URL = server.URL

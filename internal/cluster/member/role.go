@@ -14,10 +14,10 @@ type Role uint8
 
 // The roles.
 const (
-	RoleStranger Role = iota // has no id
-	RoleWorker               // only encodes
-	RoleMember               // votes, keeps copies and serves viewers
-	RoleOperator             // a command that has the cluster's secret
+	RoleAnonymous Role = iota // has no id
+	RoleWorker                // only encodes
+	RoleMember                // votes, keeps copies and serves viewers
+	RoleOperator              // a command that has the cluster's secret
 )
 
 // Operator is the ID under which commands call nodes. Members have lower ids, and workers higher ones.
@@ -34,7 +34,7 @@ const (
 func (id ID) Role() Role {
 	switch {
 	case id == None:
-		return RoleStranger
+		return RoleAnonymous
 	case id < Operator:
 		return RoleMember
 	case id == Operator:

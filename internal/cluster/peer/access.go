@@ -14,15 +14,15 @@ import (
 //	member     every channel                 all but OperatorRoot
 //	operator   none                          only OperatorRoot
 //	worker     see OpenChannelToWorkers      see OpenToWorkers
-//	stranger   none; but see HandleRemoved   see OpenToStrangers
+//	anonymous  none; but see HandleRemoved   see OpenToAnyone
 
 // OperatorRoot starts the paths that are the operator's alone.
 const OperatorRoot = "/api/"
 
-// Anybody can be a stranger, so a stranger's connection is brief and its request small.
+// Anybody can connect without a certificate, so such a connection is brief and its request small.
 const (
-	strangerTime    = 10 * time.Second
-	maxStrangerBody = 64 << 10
+	anonymousTime    = 10 * time.Second
+	maxAnonymousBody = 64 << 10
 )
 
 // opening is a route that a role may use.
@@ -39,11 +39,11 @@ func (n *Network) OpenToWorkers(patterns ...string) {
 	}
 }
 
-// OpenToStrangers lets anybody use routes of the Mux: a caller with no certificate, a node that was removed, or a worker.
-func (n *Network) OpenToStrangers(patterns ...string) {
+// OpenToAnyone lets anybody use routes of the Mux: a caller with no certificate, a node that was removed, or a worker.
+func (n *Network) OpenToAnyone(patterns ...string) {
 	n.OpenToWorkers(patterns...)
 	for _, pattern := range patterns {
-		n.openings.Store(opening{member.RoleStranger, pattern}, true)
+		n.openings.Store(opening{member.RoleAnonymous, pattern}, true)
 	}
 }
 
@@ -98,8 +98,8 @@ func (n *Network) serveHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "the caller's certificate gives no right to this", http.StatusForbidden)
 		return
 	}
-	if role == member.RoleStranger {
-		r.Body = http.MaxBytesReader(w, r.Body, maxStrangerBody)
+	if role == member.RoleAnonymous {
+		r.Body = http.MaxBytesReader(w, r.Body, maxAnonymousBody)
 	}
 	n.calls.mux.ServeHTTP(w, r)
 }

@@ -42,7 +42,8 @@ func (b *batcher) gather(write func() (int, error)) (int, error) {
 
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.batch = nil; err == nil {
+	b.batch = nil
+	if err == nil {
 		err = batch.Flush()
 	}
 	batch.Reset(nil)

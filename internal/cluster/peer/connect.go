@@ -166,7 +166,7 @@ func (n *Network) admit(raw net.Conn, s *socket) error {
 		return fmt.Errorf("%s asked for protocol %q", from, proto)
 	}
 	if from == member.None {
-		timer := time.AfterFunc(strangerTime, func() { s.Close() })
+		timer := time.AfterFunc(anonymousTime, func() { s.Close() })
 		context.AfterFunc(s.open, func() { timer.Stop() })
 	}
 	setAckTimeout(raw, ackTimeoutFor(proto))

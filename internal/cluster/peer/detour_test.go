@@ -93,7 +93,8 @@ func (w *wire) awaitLink() {
 
 func (w *wire) Read(p []byte) (int, error) {
 	n, err := w.Conn.Read(p)
-	if w.awaitLink(); w.closed.Load() {
+	w.awaitLink()
+	if w.closed.Load() {
 		return 0, net.ErrClosed
 	}
 	return n, err

@@ -151,7 +151,7 @@ func (n *Network) CertifyWorker(w Worker, key ed25519.PublicKey) ([][]byte, erro
 	return append([][]byte{sign(terms, key, n.self.String(), own.Key).Raw}, own.Chain...), nil
 }
 
-// identity is what a chain says about its holder. The zero value is a stranger's.
+// identity is what a chain says about its holder. The zero value is an anonymous caller's.
 type identity struct {
 	id        member.ID
 	authority Authority

@@ -110,7 +110,8 @@ func (l *link) send(m message, within, patience time.Duration) {
 	}
 }
 
-// lingerEnd shortens a long wait so that it ends with those of other links. To wake a thread for each costs more than its write.
+// lingerEnd shortens a long wait so that it ends with those of other links. To wake a thread for each costs more
+// than its write.
 func lingerEnd(within time.Duration) time.Time {
 	const step = 20 * time.Millisecond
 	end := time.Now().Add(within)
@@ -180,8 +181,10 @@ func (l *link) write(batch []message) error {
 	if err != nil {
 		return err
 	}
-	if err = s.write(batch); errors.Is(err, errRetired) { // nothing was written
-		if s, err = l.connect(); err == nil {
+	err = s.write(batch)
+	if errors.Is(err, errRetired) { // nothing was written
+		s, err = l.connect()
+		if err == nil {
 			err = s.write(batch)
 		}
 	}
@@ -282,7 +285,8 @@ func (n *Network) checkIdle() {
 		if idle == 0 {
 			continue
 		}
-		if spare++; spare > spareStreams || idle >= maxIdleChecks {
+		spare++
+		if spare > spareStreams || idle >= maxIdleChecks {
 			n.spawn(s.retire)
 		}
 	}

@@ -1,8 +1,13 @@
-// Package peer connects the nodes of a cluster over mutual TLS, on one port a node.
+// Package peer connects the nodes of a cluster over mutual TLS, on one port for each node.
 //
-// Two kinds of traffic share the port but never a connection, so that a segment in transit
-// can't delay a heartbeat: one-way messages (Send), and HTTP for calls and bulk (Do, Call).
-// Both go round a dead link through a third node.
+// Two kinds of traffic share the port. One-way messages (Send) are small, arrive in order and may be dropped. HTTP
+// (Do, Call) carries calls and segments. The two never share a connection, so a segment in transit can't delay a
+// heartbeat. If the direct path between two members dies, both kinds take a detour through a third node.
+//
+//	who is calling, and what it may do   identity.go, trust.go, access.go
+//	messages                             message.go, link.go, stream.go
+//	HTTP                                 request.go, call.go, http.go
+//	detours                              probe.go, detour.go, tunnel.go
 package peer
 
 import (

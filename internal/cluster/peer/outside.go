@@ -15,9 +15,9 @@ func DialAsOperator(ctx context.Context, secret Secret, to member.Member, others
 	return dialMux(ctx, newTLSConfig(append([]Authority{secret.Authority()}, others...), shown), to)
 }
 
-// DialAsStranger opens a connection to a node's Mux without a certificate. The node must prove that one
+// DialAnonymously opens a connection to a node's Mux without a certificate. The node must prove that one
 // of the authorities has signed for it. It closes the connection after a few seconds.
-func DialAsStranger(ctx context.Context, to member.Member, authorities ...Authority) (net.Conn, error) {
+func DialAnonymously(ctx context.Context, to member.Member, authorities ...Authority) (net.Conn, error) {
 	return dialMux(ctx, newTLSConfig(authorities), to)
 }
 

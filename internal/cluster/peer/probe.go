@@ -10,10 +10,11 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// A node that stays silent to those who wait for it is probed: first by a ping, and then by pings
-// that other nodes pass on. If only those are answered, the node is well and the path to it is dead.
-// A node that is paused, overloaded or lost answers neither, and so costs a few small messages and
-// no handshake of its own.
+// When a peer is silent, either the peer is in trouble or only the path to it is. This file tells the two apart. It
+// pings the peer directly, and then asks third nodes, the go-betweens, to ping it too. If only their pings are
+// answered, the peer is well and the direct path is dead, so the link takes a detour through a go-between
+// (detour.go). A peer that is paused, overloaded or lost answers neither kind, and costs only a few small messages.
+
 const (
 	// How long a node may be silent after a Send, a SendSoon and a request. The first two
 	// outlast the gaps in Raft's traffic and in the coordinator's.
@@ -94,7 +95,8 @@ func (l *link) expect(within time.Duration) {
 	if !l.due.IsZero() && l.due.Before(due) {
 		return
 	}
-	if l.due = due; l.overdue == nil {
+	l.due = due
+	if l.overdue == nil {
 		l.overdue = time.AfterFunc(within, func() {
 			l.heard()
 			l.suspect()
@@ -131,6 +133,7 @@ func (l *link) suspect() {
 	})
 }
 
+// findPath probes the node, and moves the link to the direct path or to a detour according to the answers.
 func (l *link) findPath() {
 	began, from := time.Now(), l.path()
 	a, took, ok := l.probe()
@@ -138,7 +141,9 @@ func (l *link) findPath() {
 	case !ok:
 		l.futile++
 		l.reroute(from, member.None, began)
-	case a.pong && (a.via == member.None || a.via == from.via), l.detourWorks(from.via, a.pong, 3*took):
+	case a.pong && a.via == member.None,
+		a.pong && a.via == from.via,
+		l.detourWorks(from.via, a.pong, 3*took):
 		l.futile = 0
 	default:
 		// One lost packet or one large message can hold a pong up. A new connection is behind neither.
@@ -165,7 +170,11 @@ func (l *link) detourWorks(via member.ID, ponged bool, slack time.Duration) bool
 	for reached := false; !reached || !ponged; {
 		select {
 		case a := <-l.answers:
-			ponged, reached = ponged || a.pong, reached || !a.pong && a.via == via
+			if a.pong {
+				ponged = true
+			} else if a.via == via {
+				reached = true
+			}
 		case <-giveUp:
 			return false
 		case <-l.net.ctx.Done():
@@ -204,7 +213,9 @@ func (l *link) ponged() (works bool) {
 	for {
 		select {
 		case a := <-l.answers:
-			works = works || a.pong && a.via == member.None
+			if a.pong && a.via == member.None {
+				works = true
+			}
 		default:
 			return works
 		}
@@ -235,7 +246,8 @@ func (l *link) onHostsBut(hosts []string, asked []member.ID) (chosen []member.ID
 	}
 	members := n.Members()
 	for _, i := range rand.New(rand.NewPCG(uint64(n.self), l.futile)).Perm(len(members)) {
-		if consider(members[i]); len(chosen) == goBetweensAtOnce {
+		consider(members[i])
+		if len(chosen) == goBetweensAtOnce {
 			break
 		}
 	}

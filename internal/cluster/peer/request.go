@@ -15,9 +15,9 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// Do makes a request to a node's Mux; path may end in a query. Only ctx bounds the wait for a node
-// that is up but stuck. If the way to the node changes before it answers, or a connection from the
-// pool turns out to be dead, as after a power cut, any request but a POST is made again. The caller closes the response's body.
+// Do makes a request to a node's Mux; path may end in a query. Only ctx bounds the wait for a node that is up but
+// stuck. If the way to the node changes before it answers, or a connection from the pool turns out to be dead, as
+// after a power cut, any request but a POST is made again. The caller closes the response's body.
 func (n *Network) Do(ctx context.Context, to member.ID, method, path string, body []byte) (*http.Response, error) {
 	if n.ctx.Err() != nil {
 		return nil, net.ErrClosed
@@ -43,7 +43,8 @@ func (n *Network) Do(ctx context.Context, to member.ID, method, path string, bod
 			resp.Body = watchedBody{resp.Body, watch}
 			return resp, nil
 		}
-		if way == l.path() && !pooled.Load() || method == http.MethodPost || ctx.Err() != nil {
+		mayWorkNow := way != l.path() || pooled.Load()
+		if !mayWorkNow || method == http.MethodPost || ctx.Err() != nil {
 			watch.stop()
 			return nil, fmt.Errorf("reach %s: %w", to, err)
 		}

@@ -18,7 +18,7 @@ import (
 type Trust struct {
 	// Authorities are trusted beside the credential's own, while the cluster moves from one to another.
 	Authorities []Authority
-	// Removed nodes have a stranger's rights, once they have left the address book too.
+	// Removed nodes have an anonymous caller's rights, once they have left the address book too.
 	Removed member.Set
 }
 
@@ -113,7 +113,7 @@ func (n *Network) wasRemoved(id member.ID) bool {
 // roleOf is the role whose rights an id has now.
 func (n *Network) roleOf(id member.ID) member.Role {
 	if n.wasRemoved(id) {
-		return member.RoleStranger
+		return member.RoleAnonymous
 	}
 	return id.Role()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -15,10 +16,10 @@ import (
 )
 
 var (
-	memberRoutes   = []string{"/members", "/workers", "/strangers"}
-	workerRoutes   = []string{"/workers", "/strangers"}
-	strangerRoutes = []string{"/strangers"}
-	operatorRoutes = []string{"/api/status"}
+	memberRoutes    = []string{"/members", "/workers", "/strangers"}
+	workerRoutes    = []string{"/workers", "/strangers"}
+	anonymousRoutes = []string{"/strangers"}
+	operatorRoutes  = []string{"/api/status"}
 )
 
 // guarded is n1, with a route for each role.
@@ -37,7 +38,7 @@ func newGuarded(t *testing.T) *guarded {
 		g.Mux().HandleFunc(route, func(http.ResponseWriter, *http.Request) {})
 	}
 	g.OpenToWorkers("/workers")
-	g.OpenToStrangers("/strangers")
+	g.OpenToAnyone("/strangers")
 	return g
 }
 
@@ -93,8 +94,10 @@ func TestEachRoleReachesOnlyItsRoutes(t *testing.T) {
 	assert.Equal(t, memberRoutes, g.routesOf(g.start(g.secret.Issue(2))))
 	assert.Equal(t, workerRoutes, g.routesOf(g.worker(g.Network)))
 	assert.Equal(t, operatorRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsOperator(ctx, g.secret, g.at) }))
-	assert.Equal(t, strangerRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsStranger(ctx, g.at, g.Authority()) }))
-	assert.Empty(t, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAsStranger(ctx, g.at, NewSecret().Authority()) }))
+	assert.Equal(t, anonymousRoutes, routesOver(func(ctx context.Context) (net.Conn, error) { return DialAnonymously(ctx, g.at, g.Authority()) }))
+	assert.Empty(t, routesOver(func(ctx context.Context) (net.Conn, error) {
+		return DialAnonymously(ctx, g.at, NewSecret().Authority())
+	}))
 }
 
 func TestAMembersKeySignsForNoOtherMemberNorTheOperator(t *testing.T) {
@@ -137,7 +140,7 @@ func TestARemovedNodeAndItsWorkersLoseTheirRights(t *testing.T) {
 	require.Equal(t, workerRoutes, g.routesOf(worker))
 
 	g.SetMembers([]member.Member{g.at})
-	require.Equal(t, strangerRoutes, g.routesOf(leaver))
+	require.Equal(t, anonymousRoutes, g.routesOf(leaver))
 	require.Eventually(t, func() bool { return len(g.routesOf(worker)) == 0 }, 20*time.Second, time.Millisecond)
 	require.NoError(t, worker.Renew(g.certify(g.Network, worker.self, time.Hour)))
 	require.Equal(t, workerRoutes, g.routesOf(worker))
@@ -170,6 +173,27 @@ func TestAnotherAuthorityCountsOnlyWhileItIsTrusted(t *testing.T) {
 	require.Equal(t, memberRoutes, g.routesOf(other))
 	g.SetTrust(Trust{})
 	require.Empty(t, g.routesOf(other), "not even on the connection that it had")
+}
+
+// Certificates are not secret: the holder of an old secret may have seen new ones in handshakes.
+func TestADroppedSecretLetsNobodyInEvenWithACertificateThatWasSeen(t *testing.T) {
+	g := newGuarded(t)
+	current, dropped := g.secret.Issue(2), NewSecret().Issue(2)
+	routesWith := func(shown Credential) []string {
+		caller := g.start(current) // it trusts n1, so only n1 can refuse the connection
+		caller.changeTrust(func(t *trustState) { t.shown = shown.forProcess(2) })
+		return g.routesOf(caller)
+	}
+
+	for name, chain := range map[string][][]byte{
+		"its own certificate":        dropped.Chain,
+		"the one that it saw":        current.Chain,
+		"its own, and then that one": slices.Concat(dropped.Chain, current.Chain),
+		"that one, and then its own": slices.Concat(current.Chain, dropped.Chain),
+	} {
+		assert.Empty(t, routesWith(Credential{Key: dropped.Key, Chain: chain}), name)
+	}
+	assert.Equal(t, memberRoutes, routesWith(current))
 }
 
 func TestAWorkerIsHeardOnOpenChannelsAndForgottenWhenItGoes(t *testing.T) {

@@ -8,6 +8,10 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
+// A barrier makes a read linearizable, in the way of Raft's ReadIndex. The node asks the leader for its commit
+// index. The leader answers once a majority has confirmed that it still leads, and the node then waits until it has
+// applied that index.
+
 // reads are the node's calls to Barrier. Those that arrive while one question to the leader is
 // open share the next.
 type reads struct {
@@ -84,25 +88,25 @@ func (r *replica) onReadAt(m *message) {
 	}
 }
 
-// question is a node's wish for the commit index. It is answered once a majority has
+// readRequest is a node's wish for the commit index. It is answered once a majority has
 // acknowledged a message sent after it came, which proves that no other node led by then.
-type question struct {
+type readRequest struct {
 	from  member.ID
 	nonce uint64
 	came  stamp
 }
 
 func (l *leader) onRead(from member.ID, nonce uint64) {
-	l.questions = append(l.questions, question{from, nonce, l.stamp()})
+	l.readRequests = append(l.readRequests, readRequest{from, nonce, l.stamp()})
 }
 
-func (l *leader) answerQuestions() {
+func (l *leader) answerReads() {
 	if l.state.Commit < l.firstIndex {
 		return
 	}
-	for len(l.questions) > 0 && l.questions[0].came < l.vouched {
-		q := l.questions[0]
-		l.questions = l.questions[1:]
+	for len(l.readRequests) > 0 && l.readRequests[0].came < l.quorumStamp {
+		q := l.readRequests[0]
+		l.readRequests = l.readRequests[1:]
 		answer := &message{Kind: kindReadAt, Nonce: q.nonce, Index: l.state.Commit}
 		if q.from == l.self {
 			l.onReadAt(answer)

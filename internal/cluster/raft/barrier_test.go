@@ -14,7 +14,7 @@ import (
 
 // passesBarrier is what a node needs for a read lease.
 func passesBarrier(n *simNode) bool {
-	ctx, cancel := context.WithTimeout(context.Background(), 5*rollCallGrace)
+	ctx, cancel := context.WithTimeout(context.Background(), 5*handshakeGrace)
 	defer cancel()
 	return n.Barrier(ctx) == nil
 }
@@ -26,12 +26,12 @@ func TestAnAnswerFromBeforeACutConfirmsNobodysLog(t *testing.T) {
 		s.crash(1, 3, 4, 5)
 		time.Sleep(2 * bareIsolation)
 		s.start(1)
-		time.Sleep(5 * rollCallGrace)
+		time.Sleep(5 * handshakeGrace)
 		s.partition(1, 3)
 		s.start(4, 5)
 		s.commit(1)
 		s.start(3)
-		time.Sleep(5 * rollCallGrace)
+		time.Sleep(5 * handshakeGrace)
 		require.False(t, passesBarrier(s.node(1)))
 		require.False(t, passesBarrier(s.node(3)))
 	})
@@ -59,7 +59,7 @@ func (s *sim) returnWithTheRemoved(joining int, removed ...member.ID) {
 	s.start(1)
 	s.seeds = oldFile
 	s.start(removed...)
-	time.Sleep(10 * rollCallGrace)
+	time.Sleep(10 * handshakeGrace)
 }
 
 func TestARemovedNodeConfirmsNoOldFolderWhoseFileNamesItsSuccessor(t *testing.T) {

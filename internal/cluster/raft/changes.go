@@ -146,12 +146,12 @@ func (l *leader) proposeMembership(members []member.Member, joining []member.ID,
 	return nil
 }
 
-// givenUp lists the strangers that a recovery went on without, until a membership says so.
+// givenUp lists the unknown peers that a recovery went on without, until a membership says so.
 func (l *leader) givenUp() []member.ID {
 	if h := l.History(); !h.Recovered() || l.membership().History == h {
 		return nil
 	}
-	return l.strangers()
+	return l.unknownPeers()
 }
 
 // promote gives a vote to one joining member that has caught up.

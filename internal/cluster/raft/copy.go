@@ -33,20 +33,20 @@ type copyRequest struct {
 	After     wal.Position   `cbor:"1,keyasint"` // the asker's last committed entry
 	Through   uint64         `cbor:"2,keyasint"` // the source must have committed this much
 	History   member.History `cbor:"3,keyasint,omitempty"`
-	Best      wal.Position   `cbor:"4,keyasint,omitzero"`  // a roll call's best log, which it wants whether committed or not
-	Fence     uint64         `cbor:"5,keyasint,omitempty"` // that call's term
+	Best      wal.Position   `cbor:"4,keyasint,omitzero"`  // a restart handshake's best log, which it wants whether committed or not
+	Fence     uint64         `cbor:"5,keyasint,omitempty"` // that handshake's term
 	Sample    sample         `cbor:"6,keyasint,omitzero"`  // of the asker's committed entries, to be compared
 	Footprint []byte         `cbor:"7,keyasint,omitempty"` // of its state machine, likewise
 }
 
 type frame struct {
-	Membership *membership  `cbor:"1,keyasint,omitempty"` // after the chunks
-	Snapshot   bool         `cbor:"2,keyasint,omitempty"` // chunks follow, until a frame has none
-	Chunk      []byte       `cbor:"3,keyasint,omitempty"`
-	At         wal.Position `cbor:"4,keyasint,omitzero"` // before Entries; after the chunks, the snapshot's
-	Entries    []wal.Entry  `cbor:"5,keyasint,omitempty"`
-	End        bool         `cbor:"6,keyasint,omitempty"`
-	Unsettled  bool         `cbor:"7,keyasint,omitempty"` // Entries end the best log, and may not be committed
+	Membership  *membership  `cbor:"1,keyasint,omitempty"` // after the chunks
+	Snapshot    bool         `cbor:"2,keyasint,omitempty"` // chunks follow, until a frame has none
+	Chunk       []byte       `cbor:"3,keyasint,omitempty"`
+	At          wal.Position `cbor:"4,keyasint,omitzero"` // before Entries; after the chunks, the snapshot's
+	Entries     []wal.Entry  `cbor:"5,keyasint,omitempty"`
+	End         bool         `cbor:"6,keyasint,omitempty"`
+	Uncommitted bool         `cbor:"7,keyasint,omitempty"` // Entries end the best log, and may not be committed
 }
 
 // copyFrom commits and applies the log through at least the given index, from the first source
@@ -80,7 +80,8 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 	}
 	// A snapshot must not take the state machine back.
 	want.Through, want.History = max(want.Through, n.applied.get()), n.History()
-	// The holder of a roll call's best log speaks for no leader, so it is trusted unless no name tells histories apart.
+	// The holder of a restart handshake's best log speaks for no leader, so it is trusted unless no name tells
+	// histories apart.
 	if want.Best.Index == 0 || n.History() == member.Unnamed {
 		want.Sample, want.Footprint = n.ownSample(), n.machine.Footprint()
 	}
@@ -107,7 +108,8 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 	next := func() (f frame, err error) {
 		watchdog.Reset(copyPatience / 3)
 		defer watchdog.Stop()
-		if err = decoder.Decode(&f); errors.Is(err, io.EOF) {
+		err = decoder.Decode(&f)
+		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
 		}
 		if err == nil && f.Membership != nil {
@@ -121,8 +123,8 @@ func (n *Node) copyOnce(source member.ID, want copyRequest) error {
 		case err != nil || f.End:
 		case f.Snapshot:
 			err = n.restore(source, &chunkReader{next: next})
-		case f.Unsettled:
-			err = n.takeUnsettled(f.At, f.Entries)
+		case f.Uncommitted:
+			err = n.takeUncommitted(f.At, f.Entries)
 		case len(f.Entries) > 0:
 			err = n.takeEntries(f.At, f.Entries)
 		}
@@ -142,7 +144,8 @@ func (n *Node) restore(source member.ID, chunks *chunkReader) error {
 	if err != nil {
 		return fmt.Errorf("restore a snapshot: %w", err)
 	}
-	if _, err = io.Copy(io.Discard, chunks); err == nil {
+	_, err = io.Copy(io.Discard, chunks)
+	if err == nil {
 		n.adopt(chunks.end.Membership)
 	}
 	n.applied.set(uint64(index))
@@ -187,9 +190,9 @@ func (n *Node) takeEntries(prev wal.Position, entries []wal.Entry) error {
 	return errors.Join(n.writeAndWait(b), n.awaitApplier())
 }
 
-// takeUnsettled makes the log the best log. The node is fenced, so it acknowledges these entries to no
+// takeUncommitted makes the log the best log. The node is fenced, so it acknowledges these entries to no
 // leader, and whatever they replace is in a less up-to-date log and so was never committed.
-func (n *Node) takeUnsettled(prev wal.Position, entries []wal.Entry) error {
+func (n *Node) takeUncommitted(prev wal.Position, entries []wal.Entry) error {
 	if _, last := n.disk.Bounds(); !last.Before(n.bestLog) {
 		return nil
 	}
@@ -226,7 +229,8 @@ func (c *chunkReader) Read(p []byte) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		if c.chunk = f.Chunk; len(f.Chunk) == 0 {
+		c.chunk = f.Chunk
+		if len(f.Chunk) == 0 {
 			c.end = &f
 		}
 	}

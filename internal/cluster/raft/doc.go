@@ -1,14 +1,28 @@
 // Package raft runs Raft on every node of a cluster, and owns the cluster's membership.
 //
-// go.etcd.io/raft keeps the rules of terms, votes and log matching. It is shown a group of two, this
-// node and "the quorum" (see replica.go), because its cost for each answer grows with the number
-// of voters. Counting answers, timing elections and sending entries are done here.
+// Every node votes, and there may be a thousand. go.etcd.io/raft ("the library") keeps the rules of terms, votes
+// and log matching, but its cost for each message grows with the number of voters. So it is shown a group of only
+// two: this node, and "the quorum", which stands for a majority. This package counts the real answers, times
+// elections and sends entries.
 //
-// A node alternates between two phases on one goroutine. While it rejoins (rejoin.go) it takes no
-// part in Raft, because its disk may be empty or older than what it once promised. As a replica it
-// leaves the log to a writer and an applier, so that heartbeats wait for neither.
+// # A node's life
 //
-// Safety rests on one assumption beyond Raft's: nodes that are silent and nodes whose disks went
-// back in time are together fewer than a majority. Once that fails, an operator may accept the loss
-// (found.go), which begins a new history (history.go).
+// One goroutine (Node.live) alternates between two phases. As a rejoiner, the node takes no part in Raft, because
+// its disk may be empty, or older than what it once promised. As a replica, it follows, campaigns or leads. A
+// writer and an applier run beside it, so heartbeats wait for neither the disk nor the state machine.
+//
+// Safety rests on one assumption beyond Raft's own: the nodes that are silent and the nodes whose disks went back
+// in time are together fewer than a majority. If that fails, an operator may accept the loss, which begins a new
+// history.
+//
+// # Where to read
+//
+//	the API                    node.go, leadership.go, barrier.go, changes.go
+//	driving the library        replica.go, follow.go, tail.go, writer.go, applier.go
+//	elections                  election.go, standby.go, storm.go
+//	leading                    leader.go, fanout.go, pace.go, relay.go
+//	slow nodes                 health.go, leadercheck.go, dialcheck.go
+//	restarts and catching up   rejoin.go, readmit.go, handshake.go, copy.go
+//	lost and outdated disks    found.go, history.go, stale.go, diverge.go
+//	every timeout              timing.go
 package raft

@@ -24,16 +24,16 @@ type election struct {
 	standAt   time.Time
 	greetAt   time.Time
 
-	waitsFor    member.ID // the candidate that this node last queued behind
-	unheard     bool      // nobody answered its last request
-	failedAt    time.Time // when a majority last failed to answer it; zero since it last had a leader
-	scouting    bool      // it has asked the standbys, and stands at standAt unless they object
-	canvassedAt time.Time // when it last queued behind a candidate
+	waitsFor       member.ID // the candidate that this node last queued behind
+	unheard        bool      // nobody answered its last request
+	failedAt       time.Time // when a majority last failed to answer it; zero since it last had a leader
+	scouting       bool      // it has asked the standbys, and stands at standAt unless they object
+	queuedBehindAt time.Time // when it last queued behind a candidate
 
-	jury    *jury // nil unless it is on one
-	seated  seating
-	ousting ousting
-	storm   storm
+	leaderCheck *leaderCheck // nil unless this node is a monitor
+	chosen      monitorChoice
+	ousting     ousting
+	storm       storm
 }
 
 // campaign is one attempt to be elected: pre-votes first, and then votes.
@@ -87,7 +87,7 @@ func (r *replica) follow(leader member.ID) {
 		r.greetAt = r.now.Add(time.Second + time.Duration(min(r.turn(), standbys))*2*heartbeat)
 	}
 	r.storm.noteLeader(r.now, r.state.Term)
-	r.empanel(leader)
+	r.chooseMonitors(leader)
 	r.setLeader(leader, r.state.Term)
 }
 
@@ -114,6 +114,8 @@ func (r *replica) overslept() {
 	}
 }
 
+// actInElection gives up a silent leader, stands when this node's turn has come, and repeats or ends its campaign.
+// It returns when it should be called again.
 func (r *replica) actInElection() time.Time {
 	if r.leading != nil {
 		return r.now.Add(time.Hour)
@@ -145,7 +147,7 @@ func (r *replica) actInElection() time.Time {
 		r.queueBehind(c.request.Turn)
 		return r.standAt
 	case !r.now.Before(c.resendAt):
-		r.canvass()
+		r.requestVotes()
 	}
 	if c.better != member.None {
 		return c.handOffAt
@@ -156,9 +158,12 @@ func (r *replica) actInElection() time.Time {
 // fit reports whether the node would make a good leader. After a while any leader is better than none.
 func (r *replica) fit() bool {
 	stuck := max(r.writes.busyFor(), r.tasks.busyFor()) > stall/2
-	return r.membership().votes(r.self) && !r.tail.last().Before(r.bestLog) && (!stuck || r.now.Sub(r.lostAt) > 3*stall)
+	anyLeaderWillDo := r.now.Sub(r.lostAt) > 3*stall
+	healthyEnough := !stuck || anyLeaderWillDo
+	return r.membership().votes(r.self) && !r.tail.last().Before(r.bestLog) && healthyEnough
 }
 
+// stand makes this node a candidate, if it is fit to lead. It begins with a round of pre-votes.
 func (r *replica) stand(turn int) {
 	r.queueBehind(turn)
 	if !r.fit() {
@@ -167,7 +172,7 @@ func (r *replica) stand(turn int) {
 	r.metrics.campaigns.Inc()
 	r.log.Debug("standing", "epoch", r.state.Term+1, "turn", turn, "own_turn", r.turn(), "last", r.tail.last().Index)
 	_ = r.raft.Campaign() // it fails for no reason that applies here
-	r.settle()
+	r.processReady()
 	r.open(&message{Kind: kindPreVote, Term: r.state.Term + 1, At: r.tail.last(), Turn: turn}, r.patience())
 	r.count(r.self)
 }
@@ -175,18 +180,20 @@ func (r *replica) stand(turn int) {
 func (r *replica) open(request *message, life time.Duration) {
 	request.Index = r.membership().version()
 	r.campaign = &campaign{request: request, answered: map[member.ID]bool{}, endsAt: r.now.Add(life)}
-	r.canvass()
+	r.requestVotes()
 }
 
-// canvass asks the voters that have not answered.
-func (r *replica) canvass() {
+// requestVotes asks the voters that have not answered.
+func (r *replica) requestVotes() {
 	c, membership := r.campaign, r.membership()
 	c.resendAt = r.now.Add(heartbeat)
-	c.request.Reject = (r.unheard || !r.failedAt.IsZero()) && c.request.Kind == kindPreVote
+	tooFewAnswer := r.unheard || !r.failedAt.IsZero()
+	c.request.Reject = tooFewAnswer && c.request.Kind == kindPreVote
 	r.unheard = len(c.answered) <= 1
 	r.broadcast(c.request, func(id member.ID) bool { return !c.answered[id] && membership.votes(id) })
 }
 
+// onCandidate answers a request for a pre-vote or a vote.
 func (r *replica) onCandidate(from member.ID, m *message) {
 	outdated := m.Index < r.membership().version()
 	if outdated {
@@ -227,20 +234,34 @@ func (r *replica) makeWay(from member.ID, m *message, granted bool) {
 		return
 	}
 	// Of two nodes that ask for pre-votes at once, the one that should win goes on.
-	if c := r.campaign; c != nil && c.request.Kind == kindPreVote && granted &&
-		(c.request.At != m.At || m.Turn < c.request.Turn || m.Turn == c.request.Turn && from < r.self) {
+	if granted && r.yieldsPreVote(from, m) {
 		r.campaign = nil
 	}
-	if m.Kind == kindPreVote && r.waitsFor == from && r.now.Sub(r.canvassedAt) < r.patience() {
+	if m.Kind == kindPreVote && r.waitsFor == from && r.now.Sub(r.queuedBehindAt) < r.patience() {
 		return // it repeats itself, which earns it no more time
 	}
 	r.queueBehind(m.Turn)
-	r.canvassedAt = r.now
+	r.queuedBehindAt = r.now
 	if m.Kind == kindPreVote {
 		r.waitsFor = from
 	}
 }
 
+// yieldsPreVote reports whether this node is asking for pre-votes, and should stop for a rival to whom it has granted one.
+func (r *replica) yieldsPreVote(rival member.ID, m *message) bool {
+	c := r.campaign
+	switch {
+	case c == nil || c.request.Kind != kindPreVote:
+		return false
+	case c.request.At != m.At: // the grant shows that the rival's log is the better one
+		return true
+	case m.Turn != c.request.Turn:
+		return m.Turn < c.request.Turn
+	}
+	return rival < r.self
+}
+
+// onBallot handles a voter's answer to this node's campaign.
 func (r *replica) onBallot(from member.ID, m *message) {
 	r.unheard = false
 	if m.Reject {
@@ -255,8 +276,9 @@ func (r *replica) onBallot(from member.ID, m *message) {
 		r.count(from)
 	case m.Reject && c.request.At.Before(m.At):
 		c.answered[from] = true
-		if c.request.Kind == kindPreVote && !r.sharesTheTrouble(from) && (c.betterLog.Before(m.At) ||
-			c.betterLog == m.At && shuffle(r.state.Term, from) < shuffle(r.state.Term, c.better)) {
+		winsTie := c.betterLog == m.At && shuffle(r.state.Term, from) < shuffle(r.state.Term, c.better)
+		bestSoFar := c.betterLog.Before(m.At) || winsTie
+		if c.request.Kind == kindPreVote && !r.sharesTheTrouble(from) && bestSoFar {
 			if c.better == member.None {
 				c.handOffAt = r.now.Add(turnGap)
 			}
@@ -308,9 +330,10 @@ func (r *replica) onHandOff(m *message) {
 }
 
 func (r *replica) onResign(m *message) {
-	if m.Term == r.state.Term && r.leading == nil && !r.deserted() {
+	if m.Term == r.state.Term && r.leading == nil && !r.leaderWasOusted() {
 		r.loseLeader()
-		if r.expect(m.Node); m.Node == member.None {
+		r.expect(m.Node)
+		if m.Node == member.None {
 			r.storm.noteFailure(r.now, m.Term)
 			r.queueAfter(nobody, 0)
 		}

@@ -217,7 +217,8 @@ func TestNodesThatMissHeartbeatsDoNotCampaignWhileTheStandbysHearTheLeader(t *te
 		line := leader.membership().line(uint64(epoch))
 		starved := without(without(line[standbys:], leader.self), 1)[:15] // n1 stood at the start
 		s.cut(func(from, to member.ID) bool {
-			return slices.Contains(starved, to) && (from == leader.self || !slices.Contains(line[:standbys], from))
+			fromStandby := from != leader.self && slices.Contains(line[:standbys], from)
+			return slices.Contains(starved, to) && !fromStandby
 		})
 		s.stopRelaying(leader.self)
 		time.Sleep(10 * time.Second)

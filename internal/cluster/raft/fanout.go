@@ -7,6 +7,11 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
+// This file sends the leader's entries and heartbeats to its followers, of which there may be a thousand. The
+// leader does not react to each acknowledgement. It goes over all followers in one sweep when something is due, and
+// encodes each distinct append only once. pace.go chooses the followers that get entries at once, and relay.go
+// those that are reached through another node.
+
 const (
 	// window is how many bytes of entries a follower may have unacknowledged, short of one entry.
 	window = 1 << 20
@@ -29,15 +34,15 @@ type follower struct {
 	told    uint64 // the commit index that it can have learned
 	wants   uint64 // it waits for this commit index, in Barrier or to give a copy
 
-	stamp     stamp // the latest that it echoed
-	rewoundAt stamp // refusals of appends sent before this are stale
-	heardAt   time.Time
-	sentAt    time.Time
-	knockedAt time.Time // when it last asked to be readmitted
+	stamp          stamp // the latest that it echoed
+	rewoundAt      stamp // refusals of appends sent before this are stale
+	heardAt        time.Time
+	sentAt         time.Time
+	readmitAskedAt time.Time // when it last asked to be readmitted
 
 	health health
 
-	pingedAt time.Time // if it is a juror
+	pingedAt time.Time // if it is a monitor
 	shutOut  bool      // it says that it can't dial the leader
 
 	prompt      bool          // it gets entries at once, not with its next heartbeat
@@ -51,7 +56,7 @@ type follower struct {
 
 func (f *follower) answers(now time.Time) bool { return now.Sub(f.heardAt) < silence }
 
-func (f *follower) knocks(now time.Time) bool { return now.Sub(f.knockedAt) < silence }
+func (f *follower) awaitsReadmission(now time.Time) bool { return now.Sub(f.readmitAskedAt) < silence }
 
 // fanOut is the leader's state for sending. Acks come by the thousand and seldom make anything
 // due, so the followers are gone through only at sendAt, or when the log has moved.
@@ -133,7 +138,7 @@ type sweep struct {
 func (l *leader) replicate() time.Time {
 	log := span{l.state.Commit, l.tail.last().Index}
 	probeAt := l.now.Add(time.Hour)
-	if n := len(l.questions); n > 0 && l.questions[n-1].came > l.probedAt {
+	if n := len(l.readRequests); n > 0 && l.readRequests[n-1].came > l.probedAt {
 		// Rounds for barriers are spaced by their cost.
 		probeAt = l.timeOf(l.probedAt).Add(time.Duration(len(l.line)) * 100 * time.Microsecond)
 	}
@@ -171,17 +176,20 @@ func (l *leader) replicateTo(g *group, w *sweep) {
 		direct := g.direct(f, l.now)
 		s := l.unsent(f)
 		size := l.tail.bytes(s.after, s.through)
-		if size >= bulkSize && w.budget <= 0 && (direct || relayed[s] == nil) {
+		ownLink := direct || relayed[s] == nil // this copy would take the leader's own bandwidth
+		if size >= bulkSize && w.budget <= 0 && ownLink {
 			s.through, size = s.after, 0
 		}
 		commit := min(l.state.Commit, s.through)
-		due := beat && l.now.Sub(f.sentAt) > heartbeat/2 ||
-			s.through > s.after && (f.prompt || w.overdue) ||
-			f.prompt && w.probe ||
-			f.told < commit && (l.small() || f.told < f.wants)
-		if due {
+		getsEntriesNow := f.prompt || w.overdue
+		getsCommitNow := l.small() || f.told < f.wants
+		heartbeatDue := beat && l.now.Sub(f.sentAt) > heartbeat/2
+		entriesDue := s.through > s.after && getsEntriesNow
+		probeDue := f.prompt && w.probe
+		commitDue := f.told < commit && getsCommitNow
+		if heartbeatDue || entriesDue || probeDue || commitDue {
 			if size >= bulkSize {
-				l.announceBulk(f, s, w, direct || relayed[s] == nil)
+				l.announceBulk(f, s, w, ownLink)
 			}
 			if direct {
 				l.sendBytes(f.id, l.encodeAppend(s, w))
@@ -207,8 +215,12 @@ func (l *leader) replicateTo(g *group, w *sweep) {
 // full window, needs more than the tail has, or has stopped answering.
 func (l *leader) unsent(f *follower) span {
 	after := max(f.next-1, l.tail.base.Index)
-	if f.next <= l.tail.base.Index || after == l.tail.last().Index || l.tail.bytes(max(f.match, f.from), after) >= window ||
-		!f.answers(l.now) && l.now.Sub(l.began) >= silence {
+	if f.next <= l.tail.base.Index || after == l.tail.last().Index {
+		return span{after, after}
+	}
+	windowIsFull := l.tail.bytes(max(f.match, f.from), after) >= window
+	silent := !f.answers(l.now) && l.now.Sub(l.began) >= silence
+	if windowIsFull || silent {
 		return span{after, after}
 	}
 	return span{after, l.tail.reach(after, window)}

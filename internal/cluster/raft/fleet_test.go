@@ -145,7 +145,8 @@ func submitOpenLoop(n *Node, o order) []time.Duration {
 		next = next.Add(o.Gap)
 		pending.Add(1)
 		n.Submit(epoch, data, func(_ any, err error) {
-			if latencies[i] = time.Since(began); err != nil {
+			latencies[i] = time.Since(began)
+			if err != nil {
 				latencies[i] = time.Minute
 			}
 			pending.Done()
@@ -252,7 +253,8 @@ func (f *fleet) measure(name string, o order, wait time.Duration) {
 		}
 		for id, n := range f.nodes {
 			r := <-n.reports
-			if all.CPU += r.CPU; id == f.leader {
+			all.CPU += r.CPU
+			if id == f.leader {
 				leader = r
 			}
 		}

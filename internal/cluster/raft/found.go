@@ -11,9 +11,10 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
 )
 
-// No node begins a history by itself, since an empty folder looks the same in a new cluster and in one
-// that has lost it. An operator founds a cluster (Found), or accepts a loss (AcceptLoss). Either is done to the
-// folder of one stopped node. It draws the history's name, and gives a roll call leave to go on without witnesses.
+// No node begins a history by itself, because an empty folder looks the same in a new cluster as in one that has
+// lost its disks. An operator either founds a cluster (Found) or accepts a loss (AcceptLoss). Both work on the
+// folder of one stopped node. They give the new history a name and set State.Forced, which lets the next restart
+// handshake succeed without enough intact logs.
 
 // ErrFounded means that a folder already holds a log.
 var ErrFounded = errors.New("the folder already belongs to a cluster")
@@ -52,7 +53,7 @@ func firstBatch(self member.ID, members []member.Member, applied uint64) (b wal.
 	if !founders.has(self) {
 		return b, fmt.Errorf("%s is not among the members", self)
 	}
-	b = wal.Batch{State: wal.State{Self: self, Term: 1, Witness: true}, Membership: founders.encode()}
+	b = wal.Batch{State: wal.State{Self: self, Term: 1, Intact: true}, Membership: founders.encode()}
 	if applied > 0 {
 		// Every term that led wrote an entry, so this one most likely follows all that were applied.
 		b.State.Term, b.State.Commit, b.State.Forced = applied+recoveryLeap, applied, true
@@ -75,13 +76,15 @@ func acceptLoss(fs vfs.FS, dir string, self member.ID, members []member.Member, 
 		b.State = log.State()
 		lost := len(log.Membership()) == 0
 		if lost {
-			if b, err = firstBatch(self, members, applied); err != nil {
+			b, err = firstBatch(self, members, applied)
+			if err != nil {
 				return b, err
 			}
 		}
 		fork := max(applied, b.State.Commit)
 		if !lost {
-			if b.Membership, err = membersAtFork(log.Membership(), members, fork); err != nil {
+			b.Membership, err = membersAtFork(log.Membership(), members, fork)
+			if err != nil {
 				return b, err
 			}
 		}

@@ -68,7 +68,8 @@ func TestARecoveryTakesTheMembersThatItIsGiven(t *testing.T) {
 	})
 }
 
-// wipeFoundersOutOfReach starts the first three nodes on empty folders, with a file that lists only them, and cut off from the rest.
+// wipeFoundersOutOfReach starts the first three nodes on empty folders, with a file that lists only them, and cut
+// off from the rest.
 func (s *sim) wipeFoundersOutOfReach() (founders []member.ID) {
 	founders = []member.ID{1, 2, 3}
 	s.crash(founders...)

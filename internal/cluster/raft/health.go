@@ -8,13 +8,15 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// A node may half work: it loses packets, hardly gets a core, or has a disk that keeps stalling. It is
-// heard often enough to count as up, and yet it makes its viewers late.
+// This file is the leader's health check of its followers. A node may lose packets, hardly get a core, or have a
+// disk that keeps stalling. It is heard often enough to count as up, and yet it makes its viewers late. The leader
+// marks such a node as degraded, and the cluster then sends viewers and copies elsewhere.
 //
-// One measure covers all three causes. It is the wait for an answer that has passed the node's links,
-// its goroutine and its log's disk. The leader takes it of every follower, from the acks that they send
-// anyway, and a jury of followers takes it of the leader (jury.go). A wait counts against a node only
-// if it is far longer than those for most others, so trouble that all nodes share blames none.
+// One measure covers all three causes: the wait for an answer that has passed the node's links, its Raft goroutine
+// and its log's disk. The leader gets it from the acknowledgements that followers send anyway. Monitors judge the
+// leader by the same measure (leadercheck.go). A wait counts against a node only if it is far longer than the waits
+// for most others, so trouble that all nodes share blames none of them.
+
 const (
 	// late is the least wait for an answer that counts against a node.
 	late = 2 * heartbeat
@@ -23,12 +25,12 @@ const (
 	// memory is how long a wait is remembered.
 	memory = 2 * time.Second
 
-	// A follower gets a strike for each lapse, and another if that lasts as long as a stall. With strikesToAil
-	// of them it is ailing, so a single pause or restart never makes it so.
-	strikesToAil = 4
+	// A follower gets a strike for each lapse, and another if that lasts as long as a stall. With strikesToDegrade
+	// of them it is degraded, so a single pause or restart never makes it so.
+	strikesToDegrade = 4
 	// strikeMemory is how long it must be on time to be rid of fewer.
 	strikeMemory = 3 * time.Second
-	// recovery is how long an ailing follower must be on time. It outlasts the good spells of a lossy link.
+	// recovery is how long a degraded follower must be on time. It outlasts the good spells of a lossy link.
 	recovery = 5 * time.Second
 )
 
@@ -70,10 +72,10 @@ func standsOut(wait, typical time.Duration) bool { return wait >= late && typica
 // health is what a leader has found of a follower.
 type health struct {
 	response
-	lapse   lapse // the latest
-	lateAt  time.Time
-	strikes int
-	ailing  bool
+	lapse    lapse // the latest
+	lateAt   time.Time
+	strikes  int
+	degraded bool
 }
 
 // A lapse is a time in which a follower is late. All that was sent before its end is late for the same cause.
@@ -82,7 +84,7 @@ type lapse struct {
 	ended      time.Time
 }
 
-// examination is the leader's side of that.
+// examination is what the leader keeps between rounds of the health check.
 type examination struct {
 	examineAt time.Time
 	// Half of the live followers have lately answered within halfWithin, and most within mostWithin.
@@ -112,21 +114,21 @@ func (h *health) noteLate(now time.Time) {
 	}
 }
 
-// heedVerdict carries over what a jury has just found of the last leader, so that one more lapse makes it ail.
-func (l *leader) heedVerdict() {
+// heedOusting gives strikes to a leader that was just ousted, so that one more lapse marks it as degraded.
+func (l *leader) heedOusting() {
 	ousted := l.followers[l.ousting.leader]
 	if ousted != nil && l.now.Sub(l.ousting.at) < strikeMemory {
-		ousted.health.strikes, ousted.health.lateAt = strikesToAil-1, l.now
+		ousted.health.strikes, ousted.health.lateAt = strikesToDegrade-1, l.now
 	}
 }
 
-// examine decides once a heartbeat which followers are ailing. It adds none that would make them half of the live nodes.
+// examine decides once a heartbeat which followers are degraded. It adds none that would make them half of the live nodes.
 func (l *leader) examine() {
 	if l.now.Before(l.examineAt) {
 		return
 	}
 	l.examineAt = l.now.Add(heartbeat)
-	live, ailing := l.compareFollowers()
+	live, degraded := l.compareFollowers()
 	var found member.Set
 	for _, f := range l.line {
 		h := &f.health
@@ -135,26 +137,26 @@ func (l *leader) examine() {
 		}
 		onTime := l.now.Sub(h.lateAt)
 		switch {
-		case h.ailing && onTime >= recovery:
-			h.ailing, h.strikes = false, 0
+		case h.degraded && onTime >= recovery:
+			h.degraded, h.strikes = false, 0
 			l.log.Info("a node has stopped answering late", "follower", f.id)
-		case h.ailing:
+		case h.degraded:
 		case onTime >= strikeMemory:
 			h.strikes = 0
-		case h.strikes >= strikesToAil && ailing < live/2:
-			h.ailing = true
-			ailing++
+		case h.strikes >= strikesToDegrade && degraded < live/2:
+			h.degraded = true
+			degraded++
 			l.log.Warn("a node keeps answering late, so viewers and copies go elsewhere", "follower", f.id, "wait", h.slowest())
 		}
-		if h.ailing {
+		if h.degraded {
 			found.Add(f.id)
 		}
 	}
-	l.ailing.Store(&found)
+	l.degraded.Store(&found)
 }
 
 // compareFollowers begins a round. It finds the typical waits for the live followers, and counts those.
-func (l *leader) compareFollowers() (live, ailing int) {
+func (l *leader) compareFollowers() (live, degraded int) {
 	slowest := make([]time.Duration, 0, len(l.line))
 	for _, f := range l.line {
 		f.health.beginRound(l.now)
@@ -162,8 +164,8 @@ func (l *leader) compareFollowers() (live, ailing int) {
 			continue
 		}
 		slowest = append(slowest, f.health.slowest())
-		if f.health.ailing {
-			ailing++
+		if f.health.degraded {
+			degraded++
 		}
 	}
 	l.halfWithin, l.mostWithin = math.MaxInt64, math.MaxInt64
@@ -172,12 +174,12 @@ func (l *leader) compareFollowers() (live, ailing int) {
 		slices.Sort(slowest)
 		l.halfWithin, l.mostWithin = slowest[(len(slowest)-1)/2], slowest[len(slowest)/2]
 	}
-	return len(slowest), ailing
+	return len(slowest), degraded
 }
 
-// Ailing lists the followers that keep answering late. It is empty on a node that does not lead.
-func (n *Node) Ailing() member.Set {
-	found := n.ailing.Load()
+// Degraded lists the followers that keep answering late. It is empty on a node that does not lead.
+func (n *Node) Degraded() member.Set {
+	found := n.degraded.Load()
 	if found == nil {
 		return nil
 	}

@@ -35,19 +35,19 @@ func TestAFollowerThatHalfWorksAilsUntilItHasRecovered(t *testing.T) {
 			underLoad(t, []int{3, 5, 18}, func(t *testing.T, s *sim, id member.ID) {
 				leader, victim := s.node(id), without(s.all(), id)[0]
 				mend, struck := strike(s, victim), time.Now()
-				for !leader.Ailing().Has(victim) {
+				for !leader.Degraded().Has(victim) {
 					require.Less(t, time.Since(struck), probation)
 					time.Sleep(heartbeat)
 				}
 				t.Log("found in ms:", time.Since(struck).Milliseconds())
 				for range probation / heartbeat {
 					time.Sleep(heartbeat)
-					require.True(t, leader.Ailing().Has(victim))
-					require.Equal(t, 1, leader.Ailing().Len())
+					require.True(t, leader.Degraded().Has(victim))
+					require.Equal(t, 1, leader.Degraded().Len())
 				}
 				mend()
 				time.Sleep(recovery + memory)
-				require.Zero(t, leader.Ailing().Len())
+				require.Zero(t, leader.Degraded().Len())
 			})
 		})
 	}
@@ -69,7 +69,7 @@ func TestNoFollowerAilsForOnePauseOrForWhatAllShare(t *testing.T) {
 				trouble(s, without(s.all(), leader)[0])
 				for range probation / heartbeat {
 					time.Sleep(heartbeat)
-					require.Zero(t, s.node(leader).Ailing().Len())
+					require.Zero(t, s.node(leader).Degraded().Len())
 				}
 			})
 		})
@@ -91,7 +91,7 @@ func TestJurorsWhoAreKnownToAilOustNoSoundLeader(t *testing.T) {
 		}
 		holdUp(func() time.Duration { return loyalty })
 		time.Sleep(recovery)
-		require.Equal(t, 2, s.node(leader).Ailing().Len())
+		require.Equal(t, 2, s.node(leader).Degraded().Len())
 
 		end := time.Now().Add(memory)
 		holdUp(func() time.Duration { return max(0, time.Until(end)) })
@@ -105,6 +105,6 @@ func TestAnOustedLeaderAilsAtItsNextLapse(t *testing.T) {
 	underLoad(t, []int{3, 5}, func(t *testing.T, s *sim, old member.ID) {
 		s.failover(func() { s.starve(func(*simNode) time.Duration { return 450 * time.Millisecond }, old) })
 		time.Sleep(1500 * time.Millisecond) // too short for four
-		require.True(t, s.node(s.commit(1)).Ailing().Has(old))
+		require.True(t, s.node(s.commit(1)).Degraded().Has(old))
 	})
 }

@@ -14,9 +14,13 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// Two histories of one cluster can agree in every index and term, so Raft would take the one for
-// an old copy of the other. Every message therefore names its sender's history, and a node drops
-// those of any other. It changes its own only if that costs it nothing that it has committed.
+// A history is one line of the log. It begins when an operator founds a cluster, or forces a recovery. Two
+// histories of one cluster can have different entries under the same index and term, and Raft would take the one
+// for an old copy of the other.
+//
+// Every message therefore names its sender's history, and a node drops the messages of any other. A node changes
+// its own history only if it loses no committed entry by that: either its log is empty, or the other history is a
+// recovery that branched off after all that the node has committed.
 
 // lineage is a history, and where it branched off another.
 type lineage struct {
@@ -118,14 +122,19 @@ func (n *Node) blank() bool {
 // that kept all its committed entries.
 func (n *Node) accepts(from member.ID, m *message) bool {
 	own, theirs := n.History(), m.Lineage
-	ok := theirs.ID == own || m.Kind == kindWho && m.Index == 0 // whoever has no membership may ask for one
+	asksForFirstMembership := m.Kind == kindWho && m.Index == 0
+	ok := theirs.ID == own || asksForFirstMembership
 	if theirs.ID != own && theirs.Parent == own && theirs.Fork >= max(n.state.Commit, n.applied.get(), 1) {
-		if ok = n.setLineage(theirs); ok {
+		ok = n.setLineage(theirs)
+		if ok {
 			n.outdateMembership(theirs.Fork)
 		}
 	}
-	if !ok && (m.Kind == kindKnown && m.Membership == nil || n.blank()) {
-		return false // one of the two may have no history at all
+	if !ok {
+		senderMayBeBlank := m.Kind == kindKnown && m.Membership == nil
+		if senderMayBeBlank || n.blank() {
+			return false // this shows no split, since one of the two may have no history at all
+		}
 	}
 	if n.split.note(from, !ok) {
 		n.log.Warn("a node follows another history of this cluster, and is ignored",
@@ -137,16 +146,18 @@ func (n *Node) accepts(from member.ID, m *message) bool {
 	return ok
 }
 
-// mayDefect reports whether a node that rejoins should take up the history of a message. One that
+// maySwitchHistory reports whether a node that rejoins should take up the history of a message. One that
 // is blank has no stake in its own, and a founder has none against a leader.
-func (v *rejoiner) mayDefect(m *message) bool {
-	informed := m.Kind == kindAppend || !v.state.Witness && (m.Kind == kindRollCall || m.Membership != nil)
+func (v *rejoiner) maySwitchHistory(m *message) bool {
+	namesACluster := m.Kind == kindHandshake || m.Membership != nil
+	convincesNonFounder := !v.state.Intact && namesACluster
+	informed := m.Kind == kindAppend || convincesNonFounder
 	return m.Lineage.ID != v.History() && informed && v.now.Sub(v.leaderAt) >= silence && v.blank()
 }
 
-// defect leaves the node's history, and all that the node was in it.
-func (v *rejoiner) defect(to lineage) {
-	v.state.Witness, v.state.Forced = false, false
+// switchHistory leaves the node's history, and all that the node was in it.
+func (v *rejoiner) switchHistory(to lineage) {
+	v.state.Intact, v.state.Forced = false, false
 	v.members.Store(&membership{})
 	v.net.SetMembers(v.seeds)
 	v.holdOff(loyalty)
@@ -155,8 +166,8 @@ func (v *rejoiner) defect(to lineage) {
 	}
 }
 
-// splitMemory outlasts the longest pause between two roll calls of a node that waits.
-const splitMemory = 5 * rollCallGrace
+// splitMemory outlasts the longest pause between two restart handshakes of a node that waits.
+const splitMemory = 5 * handshakeGrace
 
 // split is what a node has heard of other histories.
 type split struct {
@@ -175,7 +186,8 @@ func (s *split) note(id member.ID, apart bool) (news bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	news = apart && time.Since(s.heardAt[id]) > splitMemory
-	if delete(s.heardAt, id); apart {
+	delete(s.heardAt, id)
+	if apart {
 		s.heardAt[id] = time.Now()
 	}
 	s.any.Store(len(s.heardAt) > 0)

@@ -43,7 +43,7 @@ func simulateFounding(t *testing.T, seed uint64, size int, test func(s *sim)) {
 		s.wipe(s.all()...)
 		for _, id := range s.pick(size, s.all()) {
 			s.start(id)
-			s.sleepUpTo(3 * rollCallGrace)
+			s.sleepUpTo(3 * handshakeGrace)
 		}
 		require.Zero(t, s.epochs(), "founded without an operator")
 		s.found(s.pick(1, s.all())[0])

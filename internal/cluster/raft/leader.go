@@ -36,8 +36,8 @@ type leader struct {
 	scratch []uint64
 
 	recount      bool  // an answer has come since the last count
-	vouched      stamp // a majority has answered a message that was sent at or after it
-	questions    []question
+	quorumStamp  stamp // a majority has answered a message that was sent at or after it
+	readRequests []readRequest
 	returning    map[member.ID]*message
 	needed       uint64 // followers that answer need the entries after this
 	checkAt      time.Time
@@ -73,8 +73,8 @@ func (r *replica) lead() {
 	// machine applied, so it can give snapshots to the very nodes that it needs to commit anything.
 	applied := min(r.applied.get(), first-1)
 	r.write(write{then: func() { r.proven.Store(applied) }})
-	l.enlist()
-	l.heedVerdict()
+	l.updateFollowers()
+	l.heedOusting()
 	r.storm.noteLeader(r.now, r.state.Term)
 	r.leading = l
 	r.confirmed.Store(&l.began)
@@ -87,7 +87,7 @@ func (l *leader) end() {
 	l.leading = nil
 	l.cancel()
 	l.confirmed.Store(nil)
-	l.ailing.Store(nil)
+	l.degraded.Store(nil)
 	l.loseLeader()
 	go func() {
 		for _, p := range l.proposals {
@@ -100,7 +100,7 @@ func (l *leader) end() {
 // the others need not wait out a silence.
 func (l *leader) resign(why string) {
 	// Without a majority, those who still answer share this node's trouble and make poor successors.
-	isolated := l.now.Sub(l.timeOf(l.vouched)) > isolation
+	isolated := l.now.Sub(l.timeOf(l.quorumStamp)) > isolation
 	if isolated {
 		l.failedAt = l.now
 		l.storm.noteFailure(l.now, l.state.Term)
@@ -127,8 +127,8 @@ func (f *follower) outranks(other *follower) bool {
 		return true
 	case f.next != other.next:
 		return f.next > other.next
-	case f.health.ailing != other.health.ailing:
-		return other.health.ailing
+	case f.health.degraded != other.health.degraded:
+		return other.health.degraded
 	}
 	return f.match > other.match
 }
@@ -142,8 +142,8 @@ func (l *leader) stepDown(why string) {
 	l.queueBehind(l.turn())
 }
 
-// enlist brings the followers into line with the membership.
-func (l *leader) enlist() {
+// updateFollowers brings the followers into line with the membership.
+func (l *leader) updateFollowers() {
 	r, old := l.membership(), l.followers
 	if r == l.builtFor {
 		return
@@ -183,7 +183,7 @@ func (l *leader) propose(data []byte, done func(any, error)) error {
 	if err := l.raft.Propose(data); err != nil {
 		return ErrNotLeader
 	}
-	l.settle()
+	l.processReady()
 	if done != nil {
 		l.proposals[l.tail.last().Index] = proposal{done, l.now}
 	}
@@ -210,7 +210,7 @@ func (l *leader) handle(from member.ID, m *message) {
 	case m.Kind == kindRead:
 		l.onRead(from, m.Nonce)
 	case m.Kind == kindReadmit:
-		l.returning[from], f.knockedAt = m, l.now
+		l.returning[from], f.readmitAskedAt = m, l.now
 	}
 }
 
@@ -220,7 +220,7 @@ func (l *leader) act() time.Time {
 	}
 	if l.recount || len(l.line) == 0 {
 		l.count()
-		l.enlist()
+		l.updateFollowers()
 	}
 	if !l.now.Before(l.checkAt) {
 		if why := l.unfit(); why != "" {
@@ -237,7 +237,7 @@ func (l *leader) act() time.Time {
 			l.call(0, func(*replica) { l.durable, l.recount = last, true })
 		}})
 	}
-	l.answerQuestions()
+	l.answerReads()
 	return earliest(l.checkAt, l.replicate())
 }
 
@@ -269,9 +269,9 @@ func (l *leader) count() {
 			l.fromQuorum(pb.MsgAppResp, l.state.Term, synced)
 		}
 	}
-	if vouched := stamp(l.majorityHas(uint64(l.vouched), uint64(l.stamp()), func(f *follower) uint64 { return uint64(f.stamp) })); vouched > l.vouched {
-		l.vouched = vouched
-		l.confirmed.Store(new(l.timeOf(vouched)))
+	if quorumStamp := stamp(l.majorityHas(uint64(l.quorumStamp), uint64(l.stamp()), func(f *follower) uint64 { return uint64(f.stamp) })); quorumStamp > l.quorumStamp {
+		l.quorumStamp = quorumStamp
+		l.confirmed.Store(new(l.timeOf(quorumStamp)))
 	}
 }
 
@@ -280,7 +280,7 @@ func (l *leader) excuse(until time.Time) { l.excusedUntil = latest(l.excusedUnti
 // unfit says why the node should stop leading, if it should.
 func (l *leader) unfit() string {
 	l.count()
-	l.enlist()
+	l.updateFollowers()
 	applied := l.applied.get()
 	slack := allowance(l.tail.bytes(min(applied, l.durable), math.MaxUint64))
 	slowDisk := l.slowDisk.lasted(l.now, l.durable, l.state.Commit)
@@ -302,18 +302,18 @@ func (l *leader) unfit() string {
 
 // isolated reports whether a majority has not answered for too long. If it was a bare one, any successor
 // would need the very node that is late, or this one, so the leader waits for longer, unless a
-// node waits for the roll call that it is in the way of. It waits as long in a storm of elections.
+// node waits for the restart handshake that it is in the way of. It waits as long in a storm of elections.
 func (l *leader) isolated() bool {
-	vouchedAt := l.timeOf(l.vouched)
-	if alone := l.now.Sub(vouchedAt); alone <= isolation || alone > bareIsolation {
+	quorumAt := l.timeOf(l.quorumStamp)
+	if alone := l.now.Sub(quorumAt); alone <= isolation || alone > bareIsolation {
 		return alone > isolation
 	}
-	if l.storm.rages(l.now) {
+	if l.storm.ongoing(l.now) {
 		return false
 	}
-	returns := func(f *follower) bool { return f.knocks(l.now) }
-	around := func(f *follower) bool { return vouchedAt.Sub(f.heardAt) < syncPatience }
-	return l.vouched == 0 || l.countVoters(l.builtFor, returns) > 0 || l.countVoters(l.builtFor, around) > l.builtFor.majority()
+	returns := func(f *follower) bool { return f.awaitsReadmission(l.now) }
+	around := func(f *follower) bool { return quorumAt.Sub(f.heardAt) < syncPatience }
+	return l.quorumStamp == 0 || l.countVoters(l.builtFor, returns) > 0 || l.countVoters(l.builtFor, around) > l.builtFor.majority()
 }
 
 // lag times how long this node takes to reach an index that a majority has reached. A stall that

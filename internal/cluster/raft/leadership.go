@@ -22,7 +22,7 @@ type leadership struct {
 // watchers are those who want to know who leads.
 type watchers struct {
 	confirmed atomic.Pointer[time.Time]  // on the leader: when a majority last vouched for it
-	ailing    atomic.Pointer[member.Set] // on the leader: see Ailing
+	degraded  atomic.Pointer[member.Set] // on the leader: see Degraded
 
 	watchMu  sync.Mutex
 	onLeader []func(member.ID, member.Epoch)

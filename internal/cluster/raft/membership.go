@@ -24,7 +24,7 @@ type membership struct {
 	// The term and the history of the entry that set it. Both are zero for the founders, and from older releases.
 	Term    uint64         `cbor:"4,keyasint,omitempty"`
 	History member.History `cbor:"5,keyasint,omitempty"`
-	Highest member.ID      `cbor:"6,keyasint,omitempty"` // of the members before, so that a removed one is no stranger
+	Highest member.ID      `cbor:"6,keyasint,omitempty"` // of the members before, so that a removed one is not taken for an unknown peer
 }
 
 func newMembership(index uint64, members []member.Member, joining []member.ID) (*membership, error) {
@@ -127,7 +127,8 @@ func (r *membership) meets(other *membership) bool {
 // madeIn reports whether the index and term are known to be those of a history. A recovery may
 // take over a membership without the entry that set it.
 func (r *membership) madeIn(h member.History) bool {
-	return r.History == h || r.Term == 0 && !h.Recovered()
+	undated := r.Term == 0 && !h.Recovered()
+	return r.History == h || undated
 }
 
 // turn is a node's place in the line of candidates that forms when a term's leader is lost. The

@@ -22,7 +22,7 @@ const (
 	kindAppend     kind = iota + 1 // At (before Entries), Entries, Index (commit), Applied, Stamp, Nonce (the membership's version); a heartbeat if empty
 	kindAck                        // Index (matched), Stamp, Applied; or Reject and At (a hint); Node (the leader) if relayed
 	kindBehind                     // Index (to copy through), Nodes (to copy from), At (needless for a log that has it)
-	kindResign                     // Node (the successor); in a verdict also Nodes (the leader) and Turn (verdicts in vain)
+	kindResign                     // Node (the successor); in an ousting also Nodes (the leader) and Turn (oustings in vain)
 	kindPreVote                    // At (the candidate's last), Turn, Index (of its membership), Reject (too few answer it)
 	kindPreVoted                   // Reject, At (the voter's last)
 	kindVote                       // as kindPreVote
@@ -34,10 +34,10 @@ const (
 	kindReadmitted                 // Nonce, Index (to copy through), Nodes, Membership
 	kindWho                        // Index (of the asker's membership)
 	kindKnown                      // Node (the leader), Membership, Reject (the receiver was removed)
-	kindRollCall                   // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), New (it knows a busy answer)
-	kindPresent                    // Nonce, Round, Stamp (echoed for a convener of release 0.4), At, Boot, Witness, Forced, Index, Membership, Reject (its disk is busy)
+	kindHandshake                  // Nonce (the call), Round, Index (of the membership), Reject (nobody answers), New (it knows a busy answer)
+	kindPresent                    // Nonce, Round, Stamp (echoed for a convener of release 0.4), At, Boot, Intact, Forced, Index, Membership, Reject (its disk is busy)
 	kindVerdict                    // Boot, At (the best log), Node (its holder), Size (how many answered), Forced, New (copy that log, since the convener can't), Membership
-	kindHello                      // keeps a connection open; with a Stamp it is a juror's ping, Reject its complaint, and New says that it can't dial the leader
+	kindHello                      // keeps a connection open; with a Stamp it is a monitor's ping, Reject its complaint, and New says that it can't dial the leader
 	kindBulk                       // Size (of the next append, which may take a while to arrive)
 	kindRelay                      // Parcels, Nodes (to pass them to)
 	kindParcels                    // Parcels
@@ -64,7 +64,7 @@ type message struct {
 	Nonce      uint64      `cbor:"13,keyasint,omitempty"`
 	Round      round       `cbor:"14,keyasint,omitempty"`
 	Boot       uint64      `cbor:"15,keyasint,omitempty"`
-	Witness    bool        `cbor:"16,keyasint,omitempty"`
+	Intact     bool        `cbor:"16,keyasint,omitempty"`
 	Forced     bool        `cbor:"17,keyasint,omitempty"`
 	Membership *membership `cbor:"18,keyasint,omitempty"`
 	Parcels    []parcel    `cbor:"19,keyasint,omitempty"`
@@ -95,7 +95,8 @@ func decodeMessage(data []byte) (*message, error) {
 		return nil, fmt.Errorf("unknown kind of message %d", m.Kind)
 	case m.Term == 0 && m.Kind <= kindHandOff:
 		return nil, errors.New("the message has no term")
-	case !wal.Follow(m.At, m.Entries) || len(m.Entries) > 0 && m.Entries[len(m.Entries)-1].Term > m.Term:
+	case !wal.Follow(m.At, m.Entries),
+		len(m.Entries) > 0 && m.Entries[len(m.Entries)-1].Term > m.Term:
 		return nil, errors.New("the message's entries are out of order")
 	case m.Turn < 0:
 		return nil, errors.New("the message has a negative turn")

@@ -140,7 +140,7 @@ type Node struct {
 	storedMembership *membership
 	boot             uint64       // drawn anew each time that the node rejoins
 	bestLog          wal.Position // see onVerdict
-	unled            int          // roll calls in a row whose best log brought no leader
+	vainHandshakes   int          // restart handshakes in a row whose best log brought no leader
 	anchor           *membership  // the latest that the log has committed, as of the last news
 	toldBy           member.ID    // whom to ask next for a snapshot with the membership beyond
 	agreed           leadership   // see agrees
@@ -204,9 +204,12 @@ func (n *Node) load() (err error) {
 	n.currentAt.Store(never)
 	n.compactAt.Store(int64(n.limits.log + rand.IntN(n.limits.log)))
 	n.storedMembership = &membership{}
-	// A blank node that is no witness learns the membership afresh, since it may have changed its history.
-	if data := n.disk.Membership(); len(data) > 0 && (n.state.Witness || n.state.Forced || !n.blank()) {
-		if n.storedMembership, err = decodeMembership(data); err != nil {
+	// A node with an empty log that is not known to be intact learns the membership afresh, since it may have
+	// changed its history.
+	trustsStored := n.state.Intact || n.state.Forced || !n.blank()
+	if data := n.disk.Membership(); len(data) > 0 && trustsStored {
+		n.storedMembership, err = decodeMembership(data)
+		if err != nil {
 			return err
 		}
 	}
@@ -258,7 +261,8 @@ func (n *Node) live() error {
 	first, err := n.rejoin()
 	for err == nil {
 		var behind *message
-		if behind, err = n.runReplica(first); err != nil {
+		behind, err = n.runReplica(first)
+		if err != nil {
 			break
 		}
 		if behind == nil {

@@ -23,8 +23,9 @@ func smooth(average *time.Duration, sample time.Duration) { *average += (sample 
 // choosePrompt picks the followers that are sent entries at once.
 func (l *leader) choosePrompt() {
 	cost := func(f *follower) time.Duration {
+		fellBehind := f.prompt && f.match < l.reviewed
 		switch {
-		case !f.votes || !f.answers(l.now) || f.prompt && f.match < l.reviewed:
+		case !f.votes || !f.answers(l.now) || fellBehind:
 			return time.Hour
 		case f.standby: // it should have the longest log when its turn comes
 			return f.delay / 2

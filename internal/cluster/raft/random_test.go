@@ -60,7 +60,12 @@ func (s *sim) randomFault() {
 		s.partition(append(s.pick(s.rng.IntN(len(s.members)), s.all()), id)...)
 	case kind == 2:
 		deaf := s.rng.IntN(2) == 0
-		s.cut(func(from, to member.ID) bool { return deaf && to == id || !deaf && from == id })
+		s.cut(func(from, to member.ID) bool {
+			if deaf {
+				return to == id
+			}
+			return from == id
+		})
 	case kind == 3:
 		links := s.rng.Uint64() & s.rng.Uint64()
 		s.cut(func(from, to member.ID) bool { return links>>((from*8+to)%64)&1 == 1 })
@@ -131,14 +136,15 @@ func TestRandomRollbacks(t *testing.T) {
 				}
 				s.crash(victims...)
 				for _, id := range victims {
-					if s.disks[id] = old[id]; s.rng.IntN(3) == 0 {
+					s.disks[id] = old[id]
+					if s.rng.IntN(3) == 0 {
 						s.wipe(id)
 					}
 				}
 				// The nodes that know the least are back first, and get a head start.
 				s.partition(slices.Concat(victims, unaware)...)
 				s.start(slices.Concat(victims, unaware)...)
-				s.sleepUpTo(rollCallGrace / 2)
+				s.sleepUpTo(handshakeGrace / 2)
 				s.heal()
 				s.converge()
 				time.Sleep(time.Second) // until what they caught up on is synced

@@ -36,7 +36,8 @@ func (l *leader) sources(asker member.ID, through uint64) (ids []member.ID) {
 			continue
 		}
 		f.wants, l.sendAt = max(f.wants, through), l.now
-		if ids = append(ids, f.id); len(ids) == maxSources {
+		ids = append(ids, f.id)
+		if len(ids) == maxSources {
 			break
 		}
 	}

@@ -16,7 +16,7 @@ import (
 //
 //   - A leader readmits it (leader.readmit). It copies the log through the readmitting entry, and takes
 //     the leader's term with its vote spent.
-//   - Without a leader, a roll call (rollcall.go) gives it a verdict.
+//   - Without a leader, a restart handshake (handshake.go) gives it a verdict.
 
 // replay applies what the log knows to be committed.
 func (n *Node) replay() error {
@@ -25,7 +25,7 @@ func (n *Node) replay() error {
 	if base, _ := n.disk.Bounds(); min(n.applied.get(), n.state.Commit) < base.Index {
 		n.log.Warn("the log does not reach back to the state machine; copying both from a peer",
 			"applied", n.applied.get(), "log_starts_after", base.Index)
-		n.state.Commit, n.state.Witness = 0, false
+		n.state.Commit, n.state.Intact = 0, false
 		b := n.batch()
 		b.Reset = true
 		return n.writeAndWait(b)
@@ -58,7 +58,7 @@ type rejoiner struct {
 	leaderAt  time.Time
 	askAt     time.Time
 	conveneAt time.Time
-	rollCall  *rollCall
+	handshake *handshake
 	began     time.Time
 	warnAt    time.Time
 
@@ -74,7 +74,7 @@ func (n *Node) rejoin() (first member.ID, err error) {
 		return member.None, err
 	}
 	v := &rejoiner{Node: n, now: time.Now()}
-	v.began, v.warnAt = v.now, v.now.Add(5*rollCallGrace)
+	v.began, v.warnAt = v.now, v.now.Add(5*handshakeGrace)
 	v.holdOff(loyalty)
 	if r := n.membership(); len(r.Members) == 1 {
 		v.conveneAt = v.now
@@ -94,7 +94,8 @@ func (n *Node) rejoin() (first member.ID, err error) {
 			}
 		}
 		n.inbox.done()
-		if v.now = time.Now(); !v.done {
+		v.now = time.Now()
+		if !v.done {
 			timer.set(v.act())
 		}
 	}
@@ -110,10 +111,10 @@ func (v *rejoiner) warns() bool {
 	return true
 }
 
-// holdOff puts off this node's own roll call. Nodes convene in order of id.
+// holdOff puts off this node's own restart handshake. Nodes convene in order of id.
 func (v *rejoiner) holdOff(d time.Duration) {
 	place, _ := v.membership().find(v.self)
-	v.rollCall, v.conveneAt = nil, v.now.Add(d+time.Duration(place)*turnGap)
+	v.handshake, v.conveneAt = nil, v.now.Add(d+time.Duration(place)*turnGap)
 }
 
 func (v *rejoiner) handle(from member.ID, m *message) {
@@ -121,13 +122,13 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 		return
 	}
 	v.askCandidate(from, m)
-	if v.mayDefect(m) {
-		v.defect(m.Lineage)
+	if v.maySwitchHistory(m) {
+		v.switchHistory(m.Lineage)
 	}
 	if !v.accepts(from, m) {
 		return
 	}
-	if v.learn(from, m.Membership) && v.rollCall != nil {
+	if v.learn(from, m.Membership) && v.handshake != nil {
 		v.holdOff(0)
 	}
 	// On an empty folder, a node can't tell from the members alone whether it was removed or is about to be added.
@@ -135,7 +136,7 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 		v.stop(ErrRemoved)
 		return
 	}
-	if m.Kind == kindRollCall {
+	if m.Kind == kindHandshake {
 		v.yieldTo(from, m)
 	}
 	if v.outOfStep() || v.asksFor(from, m) {
@@ -156,13 +157,13 @@ func (v *rejoiner) handle(from member.ID, m *message) {
 		if m.Nonce == v.boot && v.membership().known() {
 			v.onReadmitted(from, m)
 		}
-	case kindRollCall:
-		v.answerRollCall(from, m, v.boot)
+	case kindHandshake:
+		v.answerHandshake(from, m, v.boot)
 	case kindPresent:
 		v.onPresent(from, m)
 	case kindVerdict:
 		if v.mayTake(m) {
-			v.onVerdict(m, m.New || v.unled > 0)
+			v.onVerdict(m, m.New || v.vainHandshakes > 0)
 		}
 	default:
 	}
@@ -191,7 +192,7 @@ func (v *rejoiner) heardOf(leader member.ID) {
 func (v *rejoiner) act() time.Time {
 	if v.outOfStep() {
 		if !v.diverged.Load() && !v.now.Before(v.askAt) {
-			v.leap()
+			v.copyNewest()
 			v.now = time.Now()
 			v.holdOff(loyalty)
 		}
@@ -207,15 +208,15 @@ func (v *rejoiner) act() time.Time {
 	if !v.membership().has(v.self) {
 		return v.askAt
 	}
-	if v.rollCall == nil && !v.now.Before(v.conveneAt) {
+	if v.handshake == nil && !v.now.Before(v.conveneAt) {
 		if v.diskBusy() || v.unreadable() {
 			v.holdOff(loyalty)
 		} else {
 			v.convene()
 		}
 	}
-	if v.rollCall != nil {
-		return earliest(v.askAt, v.actInRollCall())
+	if v.handshake != nil {
+		return earliest(v.askAt, v.actInHandshake())
 	}
 	return earliest(v.askAt, v.conveneAt)
 }
@@ -228,7 +229,7 @@ func (v *rejoiner) ask() {
 	case v.now.Sub(v.leaderAt) < silence:
 		v.send(v.leaderID, &message{Kind: kindWho, Index: version})
 	case len(members) > 0 && !v.membership().has(v.self):
-		// A member hears from the leader or a roll call without asking.
+		// A member hears from the leader or a restart handshake without asking.
 		v.send(members[rand.IntN(len(members))].ID, &message{Kind: kindWho, Index: version})
 	}
 	if !v.membership().has(v.self) && v.warns() {
@@ -247,7 +248,8 @@ func (v *rejoiner) onReadmitted(leader member.ID, m *message) {
 		return
 	}
 	err := v.copyFrom(m.Nodes, m.Index)
-	if v.now = time.Now(); err != nil {
+	v.now = time.Now()
+	if err != nil {
 		if v.ctx.Err() == nil {
 			v.log.Warn("can't catch up", "error", err)
 		}
@@ -256,13 +258,13 @@ func (v *rejoiner) onReadmitted(leader member.ID, m *message) {
 		return
 	}
 	v.spendVote(m.Term, leader)
-	v.state.Witness, v.state.Forced = true, false
+	v.state.Intact, v.state.Forced = true, false
 	v.write(write{batch: v.batch()})
 	v.done, v.first, v.agreed = true, leader, leadership{leader, member.Epoch(m.Term)}
 	v.log.Info("readmitted", "leader", leader, "epoch", m.Term, "index", v.state.Commit)
 }
 
-// onVerdict takes the result of a roll call. The node may have acknowledged entries that it now
+// onVerdict takes the result of a restart handshake. The node may have acknowledged entries that it now
 // lacks, all of them within the best log. So it refuses its vote to any log that is less up to date, its
 // own included, and the next leader brings it the entries. A node that fetches them at once can stand
 // itself, should their holder be slow or die.
@@ -283,7 +285,7 @@ func (v *rejoiner) onVerdict(m *message, fetch bool) {
 		}
 	}
 	if _, last := v.disk.Bounds(); !last.Before(v.bestLog) {
-		v.state.Witness = true
+		v.state.Intact = true
 	}
 	if v.state != v.disk.State() {
 		v.write(write{batch: v.batch()})

@@ -44,7 +44,7 @@ func TestAnOldDiskDoesNotElectANodeThatMissedACommit(t *testing.T) {
 			s.disks[forgetful] = old
 			s.cut(nil)
 			s.start(forgetful, unaware)
-			time.Sleep(rollCallGrace - resend)
+			time.Sleep(handshakeGrace - resend)
 			s.start(witness)
 			s.converge()
 			require.Subset(t, s.node(unaware).disk.machine.commands(), want)
@@ -156,7 +156,7 @@ func TestARollCallEndsTheOldTermAndSpendsTheVote(t *testing.T) {
 		s.partition(leader)
 		s.crash(others[0])
 		s.start(others[0])
-		time.Sleep(2 * rollCallGrace)
+		time.Sleep(2 * handshakeGrace)
 		for _, id := range others {
 			require.Equal(t, uint64(epoch)+1, s.node(id).Node.disk.State().Term)
 		}
@@ -373,7 +373,7 @@ func TestANodeStopsIfNoLogHasWhatItApplied(t *testing.T) {
 			d.machine.history = &history{entries: slices.Clone(d.machine.entries)}
 		}
 		s.start(s.all()...)
-		time.Sleep(2 * rollCallGrace)
+		time.Sleep(2 * handshakeGrace)
 		require.Len(t, s.node(id).Failed(), 1)
 		require.ErrorContains(t, <-s.node(id).Failed(), "too many nodes lost data")
 	})
@@ -425,7 +425,7 @@ func TestALargeClusterStartsWithFewMessages(t *testing.T) {
 func TestANodeThatCanNotHearDoesNotHoldUpARestart(t *testing.T) {
 	simulate(t, 1, 3, func(s *sim) {
 		s.cut(func(_, to member.ID) bool { return to == 1 })
-		require.Less(t, s.failover(func() { s.start(s.all()...) }), 2*rollCallGrace)
+		require.Less(t, s.failover(func() { s.start(s.all()...) }), 2*handshakeGrace)
 	})
 }
 

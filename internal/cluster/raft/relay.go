@@ -51,7 +51,8 @@ func (l *leader) regroup() {
 		if len(l.groups) > 0 {
 			size = len(l.groups[len(l.groups)-1].followers)
 		}
-		if size == maxGroup || size >= minGroup && m.Host != members[i-1].Host {
+		nextHost := len(l.groups) > 0 && size >= minGroup && m.Host != members[i-1].Host
+		if size == maxGroup || nextHost {
 			l.groups = append(l.groups, &group{host: m.Host})
 		}
 		g := l.groups[len(l.groups)-1]
@@ -125,7 +126,11 @@ func (n *Node) passOn(leader member.ID, m *message) {
 }
 
 func (n *Node) unwrap(via member.ID, p parcel) {
-	if m := n.decode(p.From, p.Data); m != nil && (m.Kind == kindAppend || m.Kind == kindAck) {
+	m := n.decode(p.From, p.Data)
+	if m == nil {
+		return
+	}
+	if m.Kind == kindAppend || m.Kind == kindAck {
 		n.post(event{from: p.From, via: via, message: m}, len(p.Data))
 	}
 }

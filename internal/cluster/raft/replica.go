@@ -13,6 +13,11 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/raft/wal"
 )
 
+// This file drives the etcd/raft library. The library is never ticked and sends nothing itself. The replica gives
+// it one message at a time (step), and then copies its new state to the tail, the writer and the applier
+// (processReady). When this package has counted a majority of votes or acknowledgements, it tells the library in
+// one message from "the quorum" (fromQuorum).
+
 // quorumID is the library's only peer. It votes for this node when a majority has, and
 // acknowledges an entry when a majority has synced it. This node's own vote and own sync are
 // counted into that majority here, so the library may treat its storage as instant: nothing that
@@ -78,16 +83,16 @@ func (n *Node) runReplica(first member.ID) (behind *message, err error) {
 }
 
 // mustRejoin reports whether the node has waited long enough for a candidate with the best log. Only
-// a new roll call may settle for another, and to the others that is as if the node had restarted.
+// a new restart handshake may settle for another, and to the others that is as if the node had restarted.
 func (r *replica) mustRejoin() bool {
 	if leader, _ := r.Leader(); leader != member.None {
-		r.unled = 0
+		r.vainHandshakes = 0
 		return false
 	}
-	if !r.tail.last().Before(r.bestLog) || r.now.Sub(r.lostAt) < syncPatience<<min(r.unled, 3) {
+	if !r.tail.last().Before(r.bestLog) || r.now.Sub(r.lostAt) < syncPatience<<min(r.vainHandshakes, 3) {
 		return false
 	}
-	r.unled++
+	r.vainHandshakes++
 	r.log.Info("no node with the best log leads; calling the roll again", "best_log", r.bestLog.Index)
 	return true
 }
@@ -130,7 +135,8 @@ const reloadedEntries = 256
 
 func (r *replica) handle(e event) {
 	from, m := e.from, e.message
-	if (m.Kind == kindAppend || m.Kind == kindBulk) && m.Term == r.state.Term && r.deserted() {
+	replicates := m.Kind == kindAppend || m.Kind == kindBulk
+	if replicates && m.Term == r.state.Term && r.leaderWasOusted() {
 		return
 	}
 	switch m.Kind {
@@ -142,8 +148,8 @@ func (r *replica) handle(e event) {
 		if m.Term == r.state.Term {
 			r.follow(from)
 			r.bulkUntil = r.now.Add(allowance(m.Size))
-			if r.jury != nil {
-				r.jury.excusedUntil = latest(r.jury.excusedUntil, r.bulkUntil)
+			if r.leaderCheck != nil {
+				r.leaderCheck.excusedUntil = latest(r.leaderCheck.excusedUntil, r.bulkUntil)
 			}
 		}
 	case kindBehind:
@@ -152,7 +158,7 @@ func (r *replica) handle(e event) {
 		}
 	case kindResign:
 		if len(m.Nodes) > 0 {
-			r.onVerdict(m)
+			r.onOusting(m)
 		} else {
 			r.onResign(m)
 		}
@@ -178,8 +184,8 @@ func (r *replica) handle(e event) {
 		if r.learn(from, m.Membership) {
 			r.write(write{batch: r.batch()})
 		}
-	case kindRollCall:
-		r.onRollCall(from, m)
+	case kindHandshake:
+		r.onHandshake(from, m)
 	case kindAck:
 		r.raiseTerm(m.Term)
 		fallthrough
@@ -192,7 +198,7 @@ func (r *replica) handle(e event) {
 
 // act does whatever is due, and returns when something next will be.
 func (r *replica) act() time.Time {
-	next := r.sit()
+	next := r.checkLeader()
 	next = earliest(next, earliest(r.actInElection(), r.askForReads()))
 	r.measureLag()
 	keep := min(r.applied.get(), r.state.Commit)
@@ -210,7 +216,7 @@ func (r *replica) act() time.Time {
 // to the sender, if any.
 func (r *replica) step(m *pb.Message) *pb.Message {
 	_ = r.raft.Step(m) // it refuses only proposals and unknown senders
-	return r.settle()
+	return r.processReady()
 }
 
 // fromQuorum tells the library what a majority has said.
@@ -225,15 +231,16 @@ func (r *replica) raiseTerm(term uint64) {
 	}
 }
 
-// settle mirrors the library's changes in the tail, the writer and the applier.
-func (r *replica) settle() (answer *pb.Message) {
+// processReady mirrors the library's changes in the tail, the writer and the applier.
+func (r *replica) processReady() (answer *pb.Message) {
 	for r.raft.HasReady() {
 		ready := r.raft.Ready()
 		before := r.state
 		if hard := ready.HardState; !etcdraft.IsEmptyHardState(hard) {
 			r.state.Term, r.state.Vote, r.state.Commit = hard.GetTerm(), member.ID(hard.GetVote()), hard.GetCommit()
 		}
-		if r.leading != nil && (r.state.Term != before.Term || ready.SoftState != nil) {
+		termOrRoleChanged := r.state.Term != before.Term || ready.SoftState != nil
+		if r.leading != nil && termOrRoleChanged {
 			r.leading.end()
 		}
 		if r.state.Term != before.Term {
@@ -245,7 +252,7 @@ func (r *replica) settle() (answer *pb.Message) {
 		if len(entries) > 0 {
 			prev = r.tail.at(entries[0].Index - 1)
 			r.tail.add(entries, r.now)
-			r.state.Witness = r.state.Witness || !r.tail.last().Before(r.bestLog)
+			r.state.Intact = r.state.Intact || !r.tail.last().Before(r.bestLog)
 		}
 		mustStore := r.commit(before.Commit) || ready.MustSync
 		if mustStore {

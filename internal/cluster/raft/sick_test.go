@@ -119,7 +119,10 @@ func TestTheHolderOfTheLongestLogMayDieAfterTheRollCall(t *testing.T) {
 			holder, others := s.outrun()
 			called := false
 			s.net.change(func() {
-				s.net.cut = func(from, to member.ID) bool { return called && (from == holder || to == holder) }
+				s.net.cut = func(from, to member.ID) bool {
+					involvesHolder := from == holder || to == holder
+					return called && involvesHolder
+				}
 				s.net.drop = func(m *message) bool {
 					called = called || m.Kind == kindVerdict
 					return false
@@ -170,7 +173,8 @@ func TestRandomRollbacksBesideSickDisks(t *testing.T) {
 				s.crash(s.all()...)
 				s.cut(nil)
 				for _, id := range victims {
-					if s.disks[id] = old[id]; s.rng.IntN(3) == 0 {
+					s.disks[id] = old[id]
+					if s.rng.IntN(3) == 0 {
 						s.wipe(id)
 					}
 				}
@@ -179,7 +183,7 @@ func TestRandomRollbacksBesideSickDisks(t *testing.T) {
 				}
 				for range 3 {
 					s.start(s.all()...)
-					s.sleepUpTo(2 * rollCallGrace)
+					s.sleepUpTo(2 * handshakeGrace)
 					s.crash(s.pick(1, victims)...)
 				}
 				s.heal()
@@ -257,7 +261,7 @@ func TestABareMajorityIsBackSoonAfterARestart(t *testing.T) {
 		others := s.pick(len(s.members)-1, without(s.all(), leader))
 		s.crash(others[1 : 1+len(s.members)/2]...)
 		time.Sleep(2 * syncPatience)
-		require.Less(t, s.failover(func() { s.crash(others[0]); s.start(others[0]) }), isolation+2*rollCallGrace)
+		require.Less(t, s.failover(func() { s.crash(others[0]); s.start(others[0]) }), isolation+2*handshakeGrace)
 	})
 }
 

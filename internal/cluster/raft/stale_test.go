@@ -128,7 +128,8 @@ func (s *sim) splitOff(commits int) {
 	s.history = &history{}
 	for _, id := range founders {
 		m := s.disks[id].machine
-		if m.history = s.history; len(m.entries) > s.history.len() {
+		m.history = s.history
+		if len(m.entries) > s.history.len() {
 			s.history.entries = slices.Clone(m.entries)
 		}
 	}
@@ -164,7 +165,7 @@ func TestASplitEndsWithTheOlderSideKeepingWhatItHas(t *testing.T) {
 			}
 			s.heal()
 			for range 2 { // it lasts through a restart
-				time.Sleep(5 * rollCallGrace)
+				time.Sleep(5 * handshakeGrace)
 				for _, id := range founders {
 					require.True(t, s.node(id).Superseded())
 					require.Equal(t, kept, s.node(id).disk.machine.commands()[:len(kept)])
@@ -195,7 +196,7 @@ func (s *sim) splitBriefly() (confirmed []string) {
 		m.mu.Unlock()
 	}
 	s.heal()
-	time.Sleep(5 * rollCallGrace)
+	time.Sleep(5 * handshakeGrace)
 	return confirmed
 }
 

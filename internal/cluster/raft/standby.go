@@ -15,13 +15,13 @@ const (
 	greeting = 10 * time.Second
 )
 
-// greet keeps a standby's or a juror's connections open.
+// greet keeps a standby's or a monitor's connections open.
 func (r *replica) greet() {
 	if r.now.Before(r.greetAt) {
 		return
 	}
 	r.greetAt = r.now.Add(greeting)
-	if r.turn() < standbys || r.jury != nil {
+	if r.turn() < standbys || r.leaderCheck != nil {
 		r.broadcast(&message{Kind: kindHello}, nil)
 	}
 }
@@ -40,7 +40,7 @@ func (r *replica) takeTurn() {
 }
 
 func (r *replica) onScout(from member.ID) {
-	needless := r.loyal() || r.campaign != nil || r.now.Sub(r.canvassedAt) < r.patience()/2
+	needless := r.loyal() || r.campaign != nil || r.now.Sub(r.queuedBehindAt) < r.patience()/2
 	r.send(from, &message{Kind: kindScouted, Reject: needless})
 }
 

@@ -32,7 +32,8 @@ func (s *storm) noteLeader(now time.Time, term uint64) {
 	}
 }
 
-// noteFailure takes the end of a leader that was ousted, or that no majority answered. One that died is no sign of a storm.
+// noteFailure takes the end of a leader that was ousted, or that no majority answered. One that died is no sign of
+// a storm.
 func (s *storm) noteFailure(now time.Time, term uint64) {
 	if term != s.term || term == s.failed {
 		return
@@ -42,12 +43,12 @@ func (s *storm) noteFailure(now time.Time, term uint64) {
 	}
 	if now.Sub(s.began) < shortTerm {
 		s.inARow++
-	} else if !s.rages(now) {
+	} else if !s.ongoing(now) {
 		s.inARow = 0
 	}
 	s.failed, s.failedAt = term, now
 }
 
-func (s *storm) rages(now time.Time) bool {
+func (s *storm) ongoing(now time.Time) bool {
 	return s.inARow >= stormAfter && now.Sub(s.failedAt) < stormMemory
 }

@@ -40,7 +40,8 @@ func (t *tail) addedAt(index uint64) time.Time { return t.marks[index-t.base.Ind
 // bytes is the size of the entries after one index and through another, as far as the tail has them.
 func (t *tail) bytes(after, through uint64) int {
 	offset := func(index uint64) int {
-		if index = min(index, t.last().Index); index <= t.base.Index {
+		index = min(index, t.last().Index)
+		if index <= t.base.Index {
 			return t.baseOffset
 		}
 		return t.marks[index-t.base.Index-1].offset

@@ -2,7 +2,7 @@ package raft
 
 import "time"
 
-// The clocks of the protocol. Only campaignLife < rollCallGrace matters to safety.
+// The clocks of the protocol. Only campaignLife < handshakeGrace matters to safety.
 const (
 	// heartbeat is the longest that a leader leaves a follower without a message.
 	heartbeat = 100 * time.Millisecond
@@ -15,12 +15,12 @@ const (
 	isolation = 750 * time.Millisecond
 	// bareIsolation is the same, if no more than a majority were answering before.
 	bareIsolation = 5 * time.Second
-	// turnGap separates the turns of candidates, and of conveners of a roll call.
+	// turnGap separates the turns of candidates, and of conveners of a restart handshake.
 	turnGap = 30 * time.Millisecond
 	// campaignLife is how long a candidate keeps votes. A voter that restarts may have forgotten one.
 	campaignLife = 1500 * time.Millisecond
-	// rollCallGrace is how long a roll call waits for absent nodes after its last new answer.
-	rollCallGrace = 2 * time.Second
+	// handshakeGrace is how long a restart handshake waits for absent nodes after its last new answer.
+	handshakeGrace = 2 * time.Second
 	// redial is how long a running leader may take to reach a node that has just started, if a dial was lost.
 	redial = 1500 * time.Millisecond
 	// resend is the pause before a question that went unanswered is asked again.

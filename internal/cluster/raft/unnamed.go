@@ -13,9 +13,10 @@ import (
 // Release 0.1 gave histories no names. Two of its foundings from one cluster file can therefore agree in every
 // index and term, and Raft would join their logs. So a node of an unnamed history has its committed entries
 // compared with the cluster's before it takes part: by a leader that readmits it, as every node does, and also after
-// a roll call.
+// a restart handshake.
 
-// sharesBestLog reports whether the holder of a verdict's best log has confirmed that it has this node's committed entries.
+// sharesBestLog reports whether the holder of a verdict's best log has confirmed that it has this node's committed
+// entries.
 func (v *rejoiner) sharesBestLog(verdict *message) bool {
 	if verdict.Node == v.self || v.blank() {
 		return true

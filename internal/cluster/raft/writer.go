@@ -11,6 +11,10 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
+// One goroutine writes the log, so that a slow disk delays no heartbeat. Raft requires that a vote or an
+// acknowledgement leaves a node only once the state behind it is durable. Such replies therefore go through the
+// writer's queue, and are sent when all the writes before them have been synced.
+
 // write is a change to the log on disk, and what may happen only once it and all earlier
 // changes are durable. Each part is optional.
 type write struct {
@@ -102,7 +106,8 @@ func (n *Node) runWriter() {
 		}
 		n.writes.done()
 		for i, w := range writes {
-			if w.reply != nil && !n.fencedOff(w.reply) && (i+1 == len(writes) || !supersedes(writes[i+1], w)) {
+			superseded := w.reply != nil && i+1 < len(writes) && supersedes(writes[i+1], w)
+			if w.reply != nil && !n.fencedOff(w.reply) && !superseded {
 				n.send(w.to, w.reply)
 			}
 			if w.then != nil {

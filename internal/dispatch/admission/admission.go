@@ -1,13 +1,15 @@
-// Package admission decides which new viewers the cluster takes, and which rungs each viewer may use.
-// It is pure, like the queue.
+// Package admission decides which new viewers the cluster takes, and which rungs each viewer may use. Like the
+// queue, it is a pure state machine. Its aim is that overload first costs quality, then turns new viewers away, and
+// never stalls those who are watching.
 //
-// Each viewer who is in has booked the price of the unsaved segments ahead of it (need.go, viewers.go). As the
-// bookings near the slots, new viewers get shorter ladders (ration.go, ladder.go), and players that can be steered
-// are moved to cheaper rungs (steering.go), both by one price (limit.go).
-// A viewer is refused only if its lowest rung does not fit.
+// A segment's price is the time that one reference slot takes to encode it. Each viewer books the price of the
+// unsaved segments ahead of it (need.go, viewers.go), and budget.go says what share of the slots may be booked. As
+// the bookings near that, new viewers get shorter ladders (ladder.go), and players that can be steered are moved to
+// cheaper rungs (steering.go). Both go by one measure of what a bit is worth (limit.go). A viewer is refused only
+// if its lowest rung does not fit.
 //
-// Its first segment must also be made in time, behind the starts that were let in before it, for which it may
-// wait in line (line.go). While there is room for all, origins admit viewers without asking, from a credit.
+// A new viewer's first segment must also be made in time, behind the starts that were let in before it. It may wait
+// in line for that (line.go). While there is room for all, origins admit viewers without asking, from a credit.
 package admission
 
 import (
@@ -72,7 +74,7 @@ type Controller struct {
 	streams  streams
 	viewers  viewers
 	steering steering
-	ration   ration
+	budget   budget
 	crowds   fading.Map[media.TitleID, crowd]
 	given    [Whole + 1]tally // arrivals, by their rungs
 
@@ -83,7 +85,7 @@ type Controller struct {
 func New() *Controller {
 	return &Controller{
 		expected: expected{byTitle: map[media.TitleID][]*reservation{}, used: 1},
-		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, viewers: newViewers(), ration: ration{limit: 1, most: mostBooked, dearness: 1},
+		streams:  streams{at: map[media.Key]stream{}, due: map[moment]int{}}, viewers: newViewers(), budget: budget{limit: 1, most: mostBooked, dearness: 1},
 	}
 }
 
@@ -130,7 +132,7 @@ func (c *Controller) judge(now time.Time, a *Arrival) wire.Verdict {
 		return wire.Verdict{Refusal: wire.NoRoom}
 	}
 	cost := c.costOf(now, a)
-	rungs := cost.rungs(c.ration.limit, c.room())
+	rungs := cost.rungs(c.budget.limit, c.room())
 	if rungs == Whole && c.prefersSource(now, a, cost) {
 		rungs--
 	}
@@ -175,13 +177,13 @@ func (c *Controller) Given(now time.Time) (counts [Whole + 1]float64) {
 
 // Describe adds to a view what origins need to admit viewers.
 func (c *Controller) Describe(v *wire.View) {
-	v.Full, v.Credit = c.ration.full, c.credit(v.Up.Len())
-	v.Booked = c.ration.need * c.Load.Slots
+	v.Full, v.Credit = c.budget.full, c.credit(v.Up.Len())
+	v.Booked = c.budget.need * c.Load.Slots
 	// A first segment that would take an origin's share of the slots for long must have its time judged here.
 	const mostOnCredit = 0.25
-	v.Unbooked = new(c.slotTime(min(mostOnCredit, c.ration.most-c.ration.need)) / time.Duration(max(1, v.Up.Len())))
-	if c.ration.short {
-		v.Ration = &wire.Ration{Limit: c.ration.limit}
+	v.Unbooked = new(c.slotTime(min(mostOnCredit, c.budget.most-c.budget.need)) / time.Duration(max(1, v.Up.Len())))
+	if c.budget.short {
+		v.BitrateCap = &wire.BitrateCap{Limit: c.budget.limit}
 	}
 }
 

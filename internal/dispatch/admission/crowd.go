@@ -22,7 +22,7 @@ func (c crowd) others(now time.Time) float64 {
 	return max(0, c.came.read(now, crowdFor)-1) * together / (together + c.apart.read(now, freshFor))
 }
 
-// begin notes the first segment of a viewer who was admitted. Nothing is known of who else is in a saved stretch.
+// begin notes the first segment of a viewer who was admitted. Nothing is known of who else is playing saved segments.
 func (c *Controller) begin(now time.Time, key media.Key, warm bool) {
 	crowd, _ := c.crowds.Get(now, key.Title.Base())
 	_, behind := c.Awaits(key)

@@ -62,14 +62,14 @@ func (c *Controller) costOf(now time.Time, a *Arrival) (cost cost) {
 
 // bitPrice scales the standard one to the titles that viewers come for. So where most of a segment's price is its
 // decoding, and a lower rung saves little, quality gives way late, however fast the machines are.
-func (c *Controller) bitPrice() float64 { return bitPrice * c.ration.dearness }
+func (c *Controller) bitPrice() float64 { return bitPrice * c.budget.dearness }
 
 // noteDearness averages the price of arrivals' lowest rungs over the standard one's.
 func (c *Controller) noteDearness(a *Arrival) {
 	const memory = 64
-	c.ration.arrivals = min(c.ration.arrivals+1, memory)
+	c.budget.arrivals = min(c.budget.arrivals+1, memory)
 	seen := float64(a.Prices[0]) / float64(media.R360.Price())
-	c.ration.dearness += (seen - c.ration.dearness) / float64(c.ration.arrivals)
+	c.budget.dearness += (seen - c.budget.dearness) / float64(c.budget.arrivals)
 }
 
 // rungs is the ladder whose bits are worth the most over their cost, if they are worth limit times their standard

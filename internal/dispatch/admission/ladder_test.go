@@ -39,7 +39,7 @@ func costAfter(others int, u wire.Unsaved, prices [Whole]time.Duration) cost {
 	for range others + 1 {
 		c.Arrive(began, a)
 	}
-	c.ration.dearness = 1 // the other viewers' titles have the standard prices
+	c.budget.dearness = 1 // the other viewers' titles have the standard prices
 	return c.costOf(began, a)
 }
 
@@ -120,7 +120,8 @@ func (r rush) play(t *testing.T, c *Controller) (counts [Whole + 1]int, slowest 
 		for _, d := range c.Decide(now) {
 			require.Less(t, waited(d), within)
 			decided++
-			if counts[d.Verdict.Rungs]++; d.Verdict.Rungs > 0 {
+			counts[d.Verdict.Rungs]++
+			if d.Verdict.Rungs > 0 {
 				asks[now.Add(r.way)] = append(asks[now.Add(r.way)], d)
 			}
 		}
@@ -172,7 +173,7 @@ func TestBurstIsInTimeWhenTheForecastIsWrong(t *testing.T) {
 
 func TestEvenTheFirstOfACrowdGetsTheWholeLadder(t *testing.T) {
 	c := withSlots(2000)
-	c.ration.limit = 0.4
+	c.budget.limit = 0.4
 	counts, slowest := rush{titles: append(slices.Repeat([]media.TitleID{"premiere"}, 300), "other"), gap: 3 * time.Millisecond}.play(t, c)
 	assert.LessOrEqual(t, slowest, wire.AnswerWithin)
 	assert.Equal(t, [Whole + 1]int{1: 1, Whole: 300}, counts)
@@ -206,7 +207,7 @@ func TestViewersWhoResumeOneTitleAtPlacesOfTheirOwnAreNoCrowd(t *testing.T) {
 		c, late := withSlots(12), 0
 		for i := range uint32(320) {
 			now := began.Add(time.Duration(i) * 100 * time.Millisecond)
-			c.ration.full = i >= 20
+			c.budget.full = i >= 20
 			c.Arrive(now, &Arrival{Arrival: wire.Arrival{Title: "t", Number: 1, Unsaved: unsaved(0, 0, 0, 0), Cold: true}, At: now, Prices: listed})
 			if c.Decide(now.Add(gatherFor))[0].Verdict.Rungs == 0 {
 				continue
@@ -214,7 +215,7 @@ func TestViewersWhoResumeOneTitleAtPlacesOfTheirOwnAreNoCrowd(t *testing.T) {
 			key := media.Key{Title: "t", Index: 1 + i*apart}
 			c.Admitted(now, 0, key, 1, false, false)
 			c.Watch(now, Stream{Key: key.At(key.Index + 1), Price: listed[0]})
-			if c.ration.full {
+			if c.budget.full {
 				late++
 			}
 		}

@@ -32,17 +32,17 @@ const (
 
 // limitAt is the limit when some share of the slots is booked, for a second stage that begins at lateAt.
 func (c *Controller) limitAt(need, lateAt float64) float64 {
-	queueing := ramp(need, queueFrom, queueTo) * ramp(c.ration.lastingSaturation, queueSaturation, 1)
+	queueing := ramp(need, queueFrom, queueTo) * ramp(c.budget.lastingSaturation, queueSaturation, 1)
 	first := 1 - queueing*(1-queueLimit)
 
-	past := need/c.ration.most - lateAt
+	past := need/c.budget.most - lateAt
 	second := 1 - (1-lateLimit)*ramp(past, -lateLead, 0) - lateLimit*ramp(past, 0, lateOver)
 	return min(first, max(0, second))
 }
 
 // ladderLimit is the limit for new viewers, if none of some bookings could be steered down.
 func (c *Controller) ladderLimit(need float64) float64 {
-	rise := min(mostRise, riseWeight*max(0, c.ration.need-c.ration.usualNeed)) * c.ration.saturation
+	rise := min(mostRise, riseWeight*max(0, c.budget.need-c.budget.usualNeed)) * c.budget.saturation
 	return c.limitAt(need+rise, shortenAt+noise/math.Sqrt(max(1, c.Load.Slots)))
 }
 

@@ -89,11 +89,17 @@ func (c *Controller) first(now time.Time, a inLine) (v wire.Verdict, ok bool) {
 		return a.Waits && c.Load.Idle > startSlots*c.expected.count && 2*(way+c.Load.Lag)+waited+opening[rungs-1]/startSlots <= wire.AnswerWithin
 	}
 	// Each gets the ladder with which all who wait would fit. On a quiet cluster, even one that alone takes too long goes in.
-	for v.Rungs = a.rungs; v.Rungs > 1 && !fits(v.Rungs, len(c.lines[0])+len(c.lines[1])) && (fits(1, 0) || atOnce(1)); {
+	waiting := len(c.lines[0]) + len(c.lines[1])
+	shorteningHelps := fits(1, 0) || atOnce(1)
+	v.Rungs = a.rungs
+	for v.Rungs > 1 && shorteningHelps && !fits(v.Rungs, waiting) {
 		v.Rungs--
 	}
 	quiet, last := wait <= keptBusy+opening[v.Rungs-1]/2, waited >= Patience(a.Waits)
-	if atOnce(v.Rungs) || fits(v.Rungs, 1) && (quiet || last || !a.Waits) || wait <= keptBusy && waited < warmPatience {
+	gainsNothingByWaiting := quiet || last || !a.Waits
+	inTime := gainsNothingByWaiting && fits(v.Rungs, 1)
+	noBacklog := wait <= keptBusy && waited < warmPatience
+	if atOnce(v.Rungs) || inTime || noBacklog {
 		return v, true
 	}
 	return wire.Verdict{Refusal: wire.NoSlots}, last
@@ -159,7 +165,8 @@ func (e *expected) expire(now time.Time) {
 			r.asked = true // too late, if it does
 			e.end(r, 0)
 		}
-		if e.byTitle[r.title] = e.byTitle[r.title][1:]; len(e.byTitle[r.title]) == 0 {
+		e.byTitle[r.title] = e.byTitle[r.title][1:]
+		if len(e.byTitle[r.title]) == 0 {
 			delete(e.byTitle, r.title)
 		}
 	}
@@ -168,17 +175,19 @@ func (e *expected) expire(now time.Time) {
 // Expected counts the admitted viewers who have yet to ask for a first segment that may be cold.
 func (c *Controller) Expected() int { return c.expected.count }
 
-// Admitted takes some requests for a segment that have no ticket. It reports whether one is that of a viewer who was admitted
-// just now, and when that viewer came. Requests that seem to continue count only at the viewer's own origin.
-// A warm one needs nothing, so it only frees the slot time: the viewer's true request may yet come.
+// Admitted takes some requests for a segment that have no ticket. It reports whether one is that of a viewer who
+// was admitted just now, and when that viewer came. Requests that seem to continue count only at the viewer's own
+// origin. A warm one needs nothing, so it only frees the slot time: the viewer's true request may yet come.
 func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, requests int, continues, warm bool) (came time.Time, ok bool) {
 	for _, r := range c.expected.byTitle[key.Title.Base()] {
 		place, free := &r.elsewhere, !continues && r.here.Title == ""
 		if r.origin == origin {
 			place, free = &r.here, true
 		}
-		if requests > 0 && free && place.Title == "" && (!warm || !r.asked) {
-			if requests--; !warm {
+		freedAlready := warm && r.asked
+		if requests > 0 && free && place.Title == "" && !freedAlready {
+			requests--
+			if !warm {
 				*place = key
 			}
 			if !r.asked {
@@ -186,7 +195,8 @@ func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, re
 				c.expected.hear(now, r)
 			}
 		}
-		if (r.here == key || r.elsewhere == key) && !ok {
+		matches := r.here == key || r.elsewhere == key
+		if matches && !ok {
 			came, ok = r.came, true
 		}
 	}
@@ -194,7 +204,8 @@ func (c *Controller) Admitted(now time.Time, origin member.ID, key media.Key, re
 }
 
 func (e *expected) hear(now time.Time, r *reservation) {
-	if r.asked = true; r.waits {
+	r.asked = true
+	if r.waits {
 		e.way += (min(now.Sub(r.given), ExpectFor/2) - e.way) / 8
 	}
 	e.end(r, 1)

@@ -14,8 +14,8 @@ const (
 	stays = 150
 )
 
-// streams is the work that viewers who are watching will cause. Each is known by the first unsaved segment
-// ahead of it, so viewers who share an encode count once, and one in a saved stretch counts before it gets there.
+// streams is the work that viewers who are watching will cause. Each is known by the first unsaved segment ahead of
+// it, so viewers who share an encode count once, and one who is playing saved segments counts before it gets there.
 type streams struct {
 	at         map[media.Key]stream
 	due        map[moment]int                  // counts the streams that are about to ask for video
@@ -115,14 +115,14 @@ func (c *Controller) Watch(now time.Time, next Stream) {
 // audioPrice is that of a segment of a title's first track of audio, if it has any.
 func audioPrice(plan *media.Plan) time.Duration {
 	for _, t := range plan.Tracks() {
-		if t.Rendition.Kind() == media.Sound {
+		if t.Rendition.Kind() == media.Audio {
 			return t.Price
 		}
 	}
 	return 0
 }
 
-// Near is Watch for a viewer in a saved stretch. Many who fetch a segment never play on, so unless
+// Near is Watch for a viewer who has saved segments ahead. Many who fetch a segment never play on, so unless
 // its origin is sure of it, it costs nothing until it has come nearer.
 func (c *Controller) Near(now time.Time, next Stream, sure bool) {
 	if old := c.streams.at[next.Key]; !sure && old.Price == 0 && old.In <= next.In {

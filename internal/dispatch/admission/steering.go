@@ -12,7 +12,8 @@ import (
 // So a new coordinator loses no cap. Bookings follow what viewers fetch and never what they were told,
 // so a player that ignores its cap misleads nobody for longer than obeyWithin.
 const (
-	// steerMargin is the share of the slots that must be left over for a viewer to be steered up. Each switch wastes a segment.
+	// steerMargin is the share of the slots that must be left over for a viewer to be steered up. Each switch wastes a
+	// segment.
 	steerMargin = 0.08
 	// obeyWithin is how long a player may take to change its rung.
 	obeyWithin = 3 * media.SegmentLength
@@ -163,7 +164,7 @@ func (l *ladder) isWorthItsPrice(rung int, margin float64) bool {
 	for i, lower := range l.rungs[:rung] {
 		saving := l.costs[rung] - l.costs[i]
 		bits := l.rungs[rung].Rendition.Bitrate() - lower.Rendition.Bitrate()
-		lastResort := l.watched <= 1 && need > l.ration.most-keptForLite/2
+		lastResort := l.watched <= 1 && need > l.budget.most-keptForLite/2
 		switch {
 		case saving <= 0:
 		case lower.Standby && lastResort:

@@ -111,7 +111,8 @@ func (c *Controller) alone(v *viewer) bool {
 	return booked && !s.shared && s.Viewer == v.stream.Viewer
 }
 
-// Opens books a viewer who has just been admitted and has fetched a rung's playlist, for as long as that rung's opening lasts.
+// Opens books a viewer who has just been admitted and has fetched a rung's playlist, for as long as that rung's
+// opening lasts.
 func (c *Controller) Opens(now time.Time, s Stream) {
 	v, known := c.viewers.byID.Get(now, s.Viewer)
 	if !known || v.admitted == nil {

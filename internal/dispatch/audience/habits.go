@@ -137,7 +137,7 @@ func (h *Habits) Unsaved(saved []bool) float64 {
 	return missed / max(h.Requests(uint32(len(saved))), math.SmallestNonzeroFloat64)
 }
 
-// CountUnsaved counts by band, in a stretch that begins at the given index.
+// CountUnsaved counts by band, among consecutive segments that begin at the given index.
 func CountUnsaved(first uint32, saved []bool) (counts [bands]float64) {
 	band, _ := Band(first)
 	for i, is := range saved {
@@ -162,7 +162,7 @@ type Sort struct {
 
 // SortOf gives the sort of a track that is not video.
 func SortOf(t *media.Track) Sort {
-	return Sort{Kind: t.Rendition.Kind(), Language: t.Language, Role: t.Role, Chosen: t.Default || t.Forced || t.Rendition == media.Sound.Track(0)}
+	return Sort{Kind: t.Rendition.Kind(), Language: t.Language, Role: t.Role, Chosen: t.Default || t.Forced || t.Rendition == media.Audio.Track(0)}
 }
 
 // Takes is the share of viewers who take a sort of track.

@@ -20,7 +20,8 @@ func TestAFilmsFirstMinutesTakeHalfOfItsRequests(t *testing.T) {
 	h, saved := audience.Assumed(), make([]bool, 1350)
 	assert.InDelta(t, 1, h.Unsaved(saved), 1e-9)
 	for i := range saved {
-		if saved[i] = true; i == 150 {
+		saved[i] = true
+		if i == 150 {
 			assert.InDelta(t, 0.5, h.Unsaved(saved), 0.05)
 		}
 	}
@@ -34,7 +35,7 @@ func TestAShortLaddersTopRungTakesThoseWhoWantMore(t *testing.T) {
 
 func TestHabitsAreReadFromTheLedgerOrAssumed(t *testing.T) {
 	h := audience.Assumed()
-	h.Mix, h.Tracks = [...]float64{1, 0, 0, 0}, map[audience.Sort]float64{{Kind: media.Sound, Language: "cy"}: 0.5}
+	h.Mix, h.Tracks = [...]float64{1, 0, 0, 0}, map[audience.Sort]float64{{Kind: media.Audio, Language: "cy"}: 0.5}
 	assert.Equal(t, h, audience.ReadHabits(settings{audience.HabitsSetting: h.Encode()}))
 	assert.Equal(t, audience.Assumed(), audience.ReadHabits(settings{}))
 	assert.Equal(t, audience.Assumed(), audience.ReadHabits(settings{audience.HabitsSetting: []byte("rot")}))

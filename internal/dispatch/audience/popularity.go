@@ -204,13 +204,13 @@ func (p *Popularity) judge(now time.Time, in *Interest) (odds [factors]float64) 
 // trend gives a title's share of the recent arrivals in place of its usual one, if that is too high for luck to
 // explain in any title of the catalogue.
 func (p *Popularity) trend(now time.Time, in *Interest, usual float64) float64 {
-	const doubt = 4 // nats
+	const margin = 4 // nats
 	n := in.Recent.At(now)
 	if n <= 1 {
 		return usual
 	}
 	all := p.Recent.At(now)
-	if expected := usual * all; n > expected && n*math.Log(n/expected)-(n-expected) > math.Log(max(1, p.titles))+doubt {
+	if expected := usual * all; n > expected && n*math.Log(n/expected)-(n-expected) > math.Log(max(1, p.titles))+margin {
 		return n / all
 	}
 	return usual

@@ -143,7 +143,8 @@ func (t *Tally) Fit(now time.Time) {
 	for sort, side := range t.Sides {
 		h.Tracks[sort] = (float64(side.Misses) + trust*sort.assumed()) / (side.Chances.expected(h) + trust)
 	}
-	if t.habits = h; weight > remembered {
+	t.habits = h
+	if weight > remembered {
 		t.fade(float32(remembered / weight))
 	}
 }

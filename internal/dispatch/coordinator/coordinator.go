@@ -1,4 +1,8 @@
-// Package coordinator runs the queue on whichever node leads, for as long as it does.
+// Package coordinator runs the scheduler on whichever node leads Raft, for as long as it does.
+//
+// Packages queue and admission make the decisions, and have no goroutines, clock or network. This package supplies
+// those. For each epoch it starts a term (term.go), whose one goroutine takes rounds from the inbox and steps the
+// queue. Other goroutines send the queue's messages, commit its claims and plan prewarm.
 package coordinator
 
 import (
@@ -30,7 +34,7 @@ type Consensus interface {
 	OnLead(func(ctx context.Context, epoch member.Epoch))
 	Submit(epoch member.Epoch, data []byte, done func(result any, err error))
 	QuorumAge() time.Duration
-	Ailing() member.Set
+	Degraded() member.Set
 	Resign(context.Context) error
 	Members() []member.Member
 }
@@ -105,7 +109,7 @@ func (c *Coordinator) lead(ctx context.Context, epoch member.Epoch) {
 	c.Log.Info("no longer the coordinator", "epoch", epoch)
 }
 
-// receive does all that needs no decision on the sender's connection, which keeps it off the term's one goroutine.
+// receive runs on the sender's connection. It answers a heartbeat at once, and leaves the rest of a demand to its reader.
 func (c *Coordinator) receive(from member.ID, data []byte) {
 	t := c.term.Load()
 	if t == nil {
@@ -119,6 +123,13 @@ func (c *Coordinator) receive(from member.ID, data []byte) {
 	now := time.Now()
 	if m.Demand != nil && m.Demand.Sent > 0 {
 		c.Net.SendSoon(from, peer.Answers, wire.Encode(t.inbox.Heartbeat(now, m.Demand, c.Consensus.QuorumAge())))
+	}
+	if m.Demand != nil {
+		t.readers.add(t.ctx, unreadDemand{from: from, arrived: now, demand: m.Demand})
+		m.Demand = nil
+	}
+	if m.Report == nil && len(m.Results) == 0 {
+		return
 	}
 	if m.Report != nil && from == c.Self {
 		m.Report.Slots = max(0, m.Report.Slots-len(c.Net.Members())/nodesPerSlot)

@@ -106,7 +106,8 @@ func (t *term) feedPrewarm() {
 		}
 		pinned, pinErr := planner.NextPinned(time.Now(), room.pinned)
 		rest, err := planner.Next(time.Now(), room.rest)
-		if err = errors.Join(pinErr, err); err != nil {
+		err = errors.Join(pinErr, err)
+		if err != nil {
 			t.Log.Warn("could not plan prewarm", "error", err)
 		}
 		if len(pinned)+len(rest) > 0 {

@@ -30,6 +30,7 @@ type term struct {
 	*Coordinator
 	ctx     context.Context
 	epoch   member.Epoch
+	readers demandReaders
 	inbox   *inbox.Inbox
 	mail    chan struct{} // says that the inbox has something that should not wait for a tick
 	events  chan func(now time.Time)
@@ -48,8 +49,8 @@ func newTerm(ctx context.Context, c *Coordinator, epoch member.Epoch) *term {
 	return &term{
 		Coordinator: c, ctx: ctx, epoch: epoch, inbox: inbox.New(now, epoch, c.Ledger, c.Cost), mail: make(chan struct{}, 1),
 		events: make(chan func(time.Time), 64), outbox: make(chan queue.Effects, 64),
-		queue:  queue.New(now, queue.Config{Self: c.Self, Epoch: epoch, Policy: queue.DefaultPolicy(), Fleet: c.Fleet(), Predecessor: member.ID(c.predecessor.Swap(0))}),
-		feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(10*time.Second), 20),
+		queue:   queue.New(now, queue.Config{Self: c.Self, Epoch: epoch, Policy: queue.DefaultPolicy(), Fleet: c.Fleet(), Predecessor: member.ID(c.predecessor.Swap(0))}),
+		readers: newDemandReaders(), feeder: &feeder{}, alarms: rate.NewLimiter(rate.Every(10*time.Second), 20),
 	}
 }
 
@@ -60,6 +61,7 @@ func (t *term) run() {
 	wg.Go(t.feedPrewarm)
 	wg.Go(t.listBuilds)
 	wg.Go(t.watchdog)
+	wg.Go(func() { t.readers.run(t.ctx, t.readDemand) })
 	wg.Go(t.createTicketKey)
 	wg.Go(func() {
 		for effects := range t.outbox {
@@ -84,7 +86,8 @@ func (t *term) run() {
 			(<-t.events)(time.Now())
 		}
 		round := t.inbox.Take(now)
-		if t.queue.Take(now, round); round.More {
+		t.queue.Take(now, round)
+		if round.More {
 			t.wake()
 		}
 		t.metrics.lagged(now, round.Lag)
@@ -102,6 +105,12 @@ func (t *term) run() {
 		if !round.More {
 			time.Sleep(t.queue.Pause())
 		}
+	}
+}
+
+func (t *term) readDemand(m unreadDemand) {
+	if t.inbox.Put(m.arrived, m.from, &wire.Uplink{Demand: m.demand}) {
+		t.wake()
 	}
 }
 
@@ -142,7 +151,7 @@ func (t *term) tick(now time.Time) {
 		t.queue.SetMembers(members)
 	}
 	if t.Ledger.Has(member.Version6) {
-		t.queue.SetAiling(t.Consensus.Ailing())
+		t.queue.SetDegraded(t.Consensus.Degraded())
 	}
 	t.inbox.Publish(t.queue.Tick(now))
 	t.feeder.setRoom(t.queue)
@@ -190,7 +199,8 @@ func (t *term) carryOut(e queue.Effects) {
 		go t.inbox.PutBack(time.Now(), e.Unread) // it may have to read titles from the disk
 	}
 	for _, a := range e.Alarms {
-		if t.unlogged++; a.Benched || t.alarms.Allow() {
+		t.unlogged++
+		if a.Benched || t.alarms.Allow() {
 			t.Log.Error("a segment went wrong", "worker", a.Node, "segment", a.Key, "reason", a.Reason, "others_not_logged", t.unlogged-1)
 			t.unlogged = 0
 		}

@@ -13,7 +13,8 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/room"
 )
 
-// Directory is the cluster as one member knows it. It has only what seldom changes, since each change goes to every worker.
+// Directory is the cluster as one member knows it. It has only what seldom changes, since each change goes to every
+// worker.
 type Directory struct {
 	History     member.History  `cbor:"1,keyasint"`
 	Epoch       member.Epoch    `cbor:"2,keyasint"`

@@ -76,11 +76,12 @@ type Applicant struct {
 	Token       string
 	Authorities []peer.Authority // at first only the one that the token names
 	Key         ed25519.PrivateKey
-	// Dial is peer.DialAsStranger, unless a test has no sockets.
+	// Dial is peer.DialAnonymously, unless a test has no sockets.
 	Dial func(context.Context, member.Member, ...peer.Authority) (net.Conn, error)
 }
 
-// Enrol trades the token for a certificate. The token is sent only once the member has shown a certificate from one of the authorities.
+// Enrol trades the token for a certificate. The token is sent only once the member has shown a certificate from one
+// of the authorities.
 func (a Applicant) Enrol(ctx context.Context, at member.Member) (peer.Credential, *Directory, error) {
 	ctx, cancel := context.WithTimeout(ctx, enrolWithin)
 	defer cancel()

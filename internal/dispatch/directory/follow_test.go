@@ -41,7 +41,7 @@ func start(t *testing.T) *cluster {
 	for _, m := range c.Members() {
 		directory.Publish(c.Net(m.ID), func() directory.Directory { return c.beliefOf(m.ID) }, c.grant)
 	}
-	applicant := directory.Applicant{Authorities: []peer.Authority{c.Net(1).Authority()}, Key: peer.NewKey(), Dial: c.dialAsStranger}
+	applicant := directory.Applicant{Authorities: []peer.Authority{c.Net(1).Authority()}, Key: peer.NewKey(), Dial: c.dialAnonymously}
 	credential, first, err := applicant.Enrol(t.Context(), c.Members()[0])
 	require.NoError(t, err)
 	c.worker = directory.Follow(directory.FollowConfig{
@@ -53,7 +53,7 @@ func start(t *testing.T) *cluster {
 	return c
 }
 
-func (c *cluster) dialAsStranger(_ context.Context, to member.Member, _ ...peer.Authority) (net.Conn, error) {
+func (c *cluster) dialAnonymously(_ context.Context, to member.Member, _ ...peer.Authority) (net.Conn, error) {
 	near, far := net.Pipe()
 	go func() {
 		defer far.Close()

@@ -47,7 +47,7 @@ func Publish(net *peer.Network, read func() Directory, grant func(ctx context.Co
 	p := &Publisher{net: net, read: read, grant: grant, changed: make(chan struct{})}
 	p.latest.Edition = edition(time.Now().UnixNano()) // so that no number of an earlier process comes again
 	net.Mux().HandleFunc("POST "+enrolPath, p.serveEnrol)
-	net.OpenToStrangers("POST " + enrolPath)
+	net.OpenToAnyone("POST " + enrolPath)
 	peer.HandleCall(net, pollPath, p.poll)
 	net.OpenToWorkers("POST " + pollPath)
 	return p

@@ -19,7 +19,8 @@ type Map[K comparable, V any] struct {
 // Get looks a key up.
 func (m *Map[K, V]) Get(now time.Time, key K) (value V, ok bool) {
 	m.turn(now)
-	if value, ok = m.recent[key]; !ok {
+	value, ok = m.recent[key]
+	if !ok {
 		value, ok = m.older[key]
 	}
 	return value, ok
@@ -42,7 +43,8 @@ func (m *Map[K, V]) turn(now time.Time) {
 		m.older, m.recent, m.turned = nil, map[K]V{}, now
 	} else if age >= Memory {
 		clear(m.older)
-		if m.older, m.recent, m.turned = m.recent, m.older, now; m.recent == nil {
+		m.older, m.recent, m.turned = m.recent, m.older, now
+		if m.recent == nil {
 			m.recent = map[K]V{}
 		}
 	}

@@ -1,7 +1,12 @@
 // Package gate decides, on one worker, which leases run on which slots.
 //
-// It is a pure state machine: its caller gives it events with the time, and carries out Effects.
-// It keeps these invariants after every event:
+// The coordinator leases a worker more than it has slots for, so that no slot idles during a round trip. A segment
+// is encoded in one or two parts, and a part's width is the number of slots that it uses. After each event the gate
+// deals out the slots again in order of urgency (schedule.go), and suspends the parts that get none. So a start
+// begins at once, even on a node that is busy with prewarm.
+//
+// It is a pure state machine: its caller gives it events with the time, and carries out Effects. It keeps these
+// invariants after every event:
 //   - No order of an epoch below the highest seen has any effect.
 //   - Running parts never use more slots than the node has. One that waits for its source uses none.
 //   - Parts, suspended ones too, never hold more memory than the node has for them, unless one alone does.
@@ -117,7 +122,8 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 		l.reported = true
 		switch l.state {
 		case stuck:
-			if r.Stuck = append(r.Stuck, l.grant.Key); l.hung() {
+			r.Stuck = append(r.Stuck, l.grant.Key)
+			if l.hung() {
 				r.Hung = append(r.Hung, l.grant.Key)
 			}
 		case waiting:
@@ -127,7 +133,7 @@ func (g *Gate) Describe(now time.Time, r *wire.Report) {
 	}
 }
 
-// Held lists the leases that this node answers for: not extensions, parts made for another node, or local remakes.
+// Held lists the leases that this node answers for: not extensions, parts made for another node, or local encodes.
 func (g *Gate) Held(now time.Time) []wire.Held { return g.held(now, false) }
 
 func (g *Gate) held(now time.Time, brief bool) []wire.Held {

@@ -55,6 +55,7 @@ type lease struct {
 	yielded                 bool          // it ran in the background, so work says nothing of its cost
 }
 
+// part is the state of one part of a lease's segment.
 type part struct {
 	ours     bool // this node is to make it
 	done     bool
@@ -82,6 +83,8 @@ func (p *part) slots() int {
 
 func (l *lease) priority() media.Priority { return l.grant.Terms.Priority }
 
+// answers reports whether the coordinator expects a result from this node. It expects none for a helper's part, or
+// for a local encode.
 func (l *lease) answers() bool { return l.grant.For == member.None && !l.local }
 
 // SharedPart is the part that a second node makes, of a segment that has two.
@@ -129,7 +132,9 @@ func (g *Gate) take(now time.Time, grant wire.Grant) {
 		g.claim(now, l)
 	}
 	// The coordinator hedges a start that is not acknowledged.
-	g.effects.Report = g.effects.Report || l.priority() == media.Start && l.answers()
+	if l.priority() == media.Start && l.answers() {
+		g.effects.Report = true
+	}
 }
 
 func (g *Gate) add(now time.Time, grant wire.Grant) *lease {

@@ -46,7 +46,12 @@ func (g *Gate) Progressed(now time.Time, task TaskID, progress encode.Progress) 
 
 // Starting reports whether a start has slots, or is being saved.
 func (g *Gate) Starting() bool {
-	return slices.ContainsFunc(g.leases, func(l *lease) bool { return l.priority() == media.Start && (l.running() || l.saving != 0) })
+	return slices.ContainsFunc(g.leases, func(l *lease) bool {
+		if l.priority() != media.Start {
+			return false
+		}
+		return l.running() || l.saving != 0
+	})
 }
 
 func (l *lease) savePatience() time.Duration {
@@ -72,8 +77,9 @@ func (g *Gate) assess(now time.Time) {
 	blocked := false
 	for _, l := range g.leases {
 		was := l.state
-		switch hung := slices.ContainsFunc(l.parts, func(p part) bool { return p.slots() > 0 && p.polled.Sub(p.moved) >= stuckAfter }); {
-		case hung:
+		crawling := slices.ContainsFunc(l.parts, func(p part) bool { return p.slots() > 0 && p.polled.Sub(p.moved) >= stuckAfter })
+		switch {
+		case crawling:
 			l.state, blocked = stuck, true
 		case l.saving != 0 && now.Sub(l.encoded) >= l.savePatience():
 			l.state = stuck
@@ -86,6 +92,8 @@ func (g *Gate) assess(now time.Time) {
 		default:
 			l.state = moving
 		}
-		g.effects.Report = g.effects.Report || l.state != was && l.priority().Awaited()
+		if l.state != was && l.priority().Awaited() {
+			g.effects.Report = true
+		}
 	}
 }

@@ -66,7 +66,8 @@ func (d *deal) serve(l *lease, waiting bool) {
 		case l.grant.OneSlot && i > 0 && l.parts[i-1].runnable():
 			width = 0
 		}
-		if (width > 0 || p.task != 0) && !d.hold(l) {
+		needsMemory := width > 0 || p.task != 0
+		if needsMemory && !d.hold(l) {
 			d.cancel(p)
 			continue
 		}

@@ -41,7 +41,7 @@ type Ask struct {
 	gone bool
 }
 
-// entry is what the inbox holds only one of.
+// entry is the key under which asks are merged, and results replace each other.
 type entry struct {
 	from          member.ID
 	key           media.Key
@@ -78,6 +78,9 @@ func (a *Ask) pressing() bool {
 	return a.line() == starting
 }
 
+// putAsk puts an ask in line. If the same origin's ask for that segment is still there, the two are merged into one
+// that is as old as the older and as urgent as the more urgent. An origin's leaving and its asking cancel each
+// other.
 func (in *Inbox) putAsk(a *Ask) {
 	if a.Unread { // to merge it would cost as much as to hear it
 		in.lines[hint] = append(in.lines[hint], a)
@@ -92,10 +95,13 @@ func (in *Inbox) putAsk(a *Ask) {
 	}
 	held := in.asks[a.entry()]
 	if held == nil {
-		in.asks[a.entry()], in.lines[a.line()] = a, append(in.lines[a.line()], a)
+		in.asks[a.entry()] = a
+		in.lines[a.line()] = append(in.lines[a.line()], a)
 		return
 	}
-	a.At, a.Requests, a.Again = held.At, a.Requests+held.Requests, a.Again && held.Again
+	a.At = held.At
+	a.Requests += held.Requests
+	a.Again = a.Again && held.Again
 	a.Buffer = min(a.Buffer, held.Buffer)
 	a.WatchesLog, a.Waited = a.WatchesLog && held.WatchesLog, max(a.Waited, held.Waited)
 	a.Sure = a.Sure || held.Sure || a.In < held.In

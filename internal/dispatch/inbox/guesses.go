@@ -10,7 +10,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// guessesPerViewer is how many segments of video may be guessed for one viewer: its first, that in another rung, and its second.
+// guessesPerViewer is how many segments of video may be guessed for one viewer: its first, that in another rung,
+// and its second.
 const guessesPerViewer = 3
 
 // Guess is a segment that a new viewer will probably ask for.

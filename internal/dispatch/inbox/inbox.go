@@ -1,9 +1,13 @@
-// Package inbox stands between the nodes and the coordinator's queue, so that a queue which falls behind
-// is given no more to do for that.
+// Package inbox stands between the nodes and the coordinator's queue. The queue runs on one goroutine. If messages
+// waited for it in a plain channel, a queue that fell behind would get ever more restatements to read, and never
+// catch up.
 //
-// It holds state, not events: each worker's latest report, one result for each lease, and one ask for each
-// segment that an origin wants. Whatever needs no decision is done by the goroutine that brings a message:
-// it reads the ledger and prices, which the queue never does, and answers heartbeats.
+// So the inbox holds state, not events: each worker's latest report, one result for each lease, and one ask for
+// each segment that an origin wants. A newer message replaces an older one, or is merged with it. The queue takes a
+// bounded Round at a time, with the most urgent asks first.
+//
+// Whatever needs no decision is done by the goroutine that brings a message. It answers heartbeats, and reads the
+// Facts of each segment from the ledger, so that the queue never waits for a disk.
 package inbox
 
 import (
@@ -36,7 +40,7 @@ type Inbox struct {
 
 	mu      sync.Mutex
 	round   Round             // without its asks
-	reports map[member.ID]int // places in the round
+	reports map[member.ID]int // indexes in the round
 	results map[entry]int
 	asks    map[entry]*Ask
 	lines   [hint + 1][]*Ask // oldest first, with asks that were taken or withdrawn
@@ -80,13 +84,14 @@ func (in *Inbox) Publish(p Pulse) { in.pulse.Store(&p) }
 func (in *Inbox) Hung(now time.Time) bool { return now.Sub(in.pulse.Load().At) >= HungAfter }
 
 // Heartbeat answers a demand that calls for a view. quorumAge is the time since a majority last followed this
-// coordinator. A majority that can't write, or whose queue hangs, is of no use to a viewer, and counts as none.
+// coordinator. If that majority can't write, or the queue hangs, nothing can be saved, so it is not confirmed.
 func (in *Inbox) Heartbeat(now time.Time, d *wire.Demand, quorumAge time.Duration) wire.Answers {
 	p := in.pulse.Load()
+	unconfirmed := max(quorumAge, now.Sub(p.At))
 	if !p.Proposed.IsZero() {
-		quorumAge = max(quorumAge, now.Sub(p.Proposed))
+		unconfirmed = max(unconfirmed, now.Sub(p.Proposed))
 	}
-	return wire.Answers{Epoch: in.epoch, View: p.View, Confirmed: max(1, d.Sent-max(quorumAge, now.Sub(p.At)))}
+	return wire.Answers{Epoch: in.epoch, View: p.View, Confirmed: max(1, d.Sent-unconfirmed), Followed: max(1, d.Sent-quorumAge)}
 }
 
 // Put takes a node's message, and reports whether any of it should not wait for the queue's next tick.
@@ -121,12 +126,12 @@ func (in *Inbox) Put(now time.Time, from member.ID, m *wire.Uplink) (pressing bo
 }
 
 // replace puts a value in the place of the last one with its key, or else at the end.
-func replace[K comparable, V any](all []V, places map[K]int, key K, value V) []V {
-	if at, ok := places[key]; ok {
+func replace[K comparable, V any](all []V, indexes map[K]int, key K, value V) []V {
+	if at, ok := indexes[key]; ok {
 		all[at] = value
 		return all
 	}
-	places[key] = len(all)
+	indexes[key] = len(all)
 	return append(all, value)
 }
 

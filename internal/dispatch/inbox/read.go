@@ -146,7 +146,7 @@ func (in *Inbox) read(now time.Time, from member.ID, m *wire.Uplink) (r Round) {
 		a := newAsk(now, from, ask)
 		in.readFacts(now, a)
 		if a.Plan != nil {
-			in.followNameless(now, a)
+			in.followTicketless(now, a)
 			r.Asks = append(r.Asks, a)
 		}
 	}

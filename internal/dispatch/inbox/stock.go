@@ -30,5 +30,5 @@ func (in *Inbox) readStock(plan *media.Plan, asked media.Key) *media.RungSet {
 
 func (in *Inbox) slotsAreShort() bool {
 	view := in.pulse.Load().View
-	return view != nil && view.Ration != nil
+	return view != nil && view.BitrateCap != nil
 }

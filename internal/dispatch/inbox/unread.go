@@ -44,7 +44,7 @@ func (in *Inbox) mayGoUnread(a *Ask) bool {
 		return false
 	}
 	every := uint32(readEvery)
-	if view.Ration != nil {
+	if view.BitrateCap != nil {
 		every = readEveryWhenShort
 	}
 	needsAnswer := a.Need != wire.Nothing && !a.MayAwaitRun()

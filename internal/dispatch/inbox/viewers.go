@@ -60,7 +60,8 @@ func (in *Inbox) readRequest(now time.Time, from member.ID, r *wire.Request, ask
 	return in.readNearing(now, from, r, asks)
 }
 
-// readNearing appends the unsaved segment that a viewer in a saved stretch will reach, if there is one in sight.
+// readNearing appends the unsaved segment that a viewer will reach after the saved ones ahead of it, if there is
+// one in sight.
 func (in *Inbox) readNearing(now time.Time, from member.ID, r *wire.Request, asks []*Ask) []*Ask {
 	if r.In <= 0 {
 		return asks
@@ -80,8 +81,8 @@ type Poll struct {
 	From member.ID
 }
 
-// followNameless estimates the buffer behind a request without a ticket, from whoever asked for the segments before.
-func (in *Inbox) followNameless(now time.Time, a *Ask) {
+// followTicketless estimates the buffer behind a request without a ticket, from whoever asked for the segments before.
+func (in *Inbox) followTicketless(now time.Time, a *Ask) {
 	if a.Start == wire.Probes || a.Need == wire.RebuildLater {
 		return
 	}

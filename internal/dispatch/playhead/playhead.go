@@ -124,7 +124,8 @@ func (t *Table) LastAsked(now time.Time, viewer wire.ViewerID, track media.Key) 
 	return last.index, known
 }
 
-// HangUp takes the end of a request that got no answer. A player does that when it seeks, so whatever it asks for next is a start.
+// HangUp takes the end of a request that got no answer. A player does that when it seeks, so whatever it asks for
+// next is a start.
 func (t *Table) HangUp(now time.Time, r *wire.Request) {
 	here := positionOf(r)
 	t.positions.Delete(here)

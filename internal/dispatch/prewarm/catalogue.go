@@ -45,7 +45,8 @@ func (k *catalogue) pause() time.Duration { return time.Duration(len(k.titles)) 
 // list reads the next page of the catalogue or of its changes, if there is one to read.
 func (p *Planner) list(c *call) {
 	var news ledger.News
-	if news, c.err = p.follower.Next(p.ledger, pageSize); c.err != nil || news.UpToDate {
+	news, c.err = p.follower.Next(p.ledger, pageSize)
+	if c.err != nil || news.UpToDate {
 		return
 	}
 	if news.WalkBegan {
@@ -104,11 +105,13 @@ func warmable(row *media.Title, now time.Time) bool {
 // countBuild counts a title for its row's build, or for none if it has no row.
 func (k *catalogue) countBuild(t *title, row *media.Title) {
 	if was := t.need; was != nil {
-		if was.Titles--; was.Example.Base() == t.id.Base() {
+		was.Titles--
+		if was.Example.Base() == t.id.Base() {
 			was.Example = ""
 		}
 	}
-	if t.need = nil; row == nil {
+	t.need = nil
+	if row == nil {
 		return
 	}
 	if k.builds[row.Plan.Build] == nil {
@@ -139,7 +142,8 @@ func (p *Planner) refresh(c *call, t *title) bool {
 		return false
 	}
 	row, ok, err := p.ledger.Current(t.id)
-	if c.looks += readCost; err != nil {
+	c.looks += readCost
+	if err != nil {
 		c.err = err
 		return false
 	}

@@ -87,8 +87,10 @@ func (p *Planner) study(c *call) {
 // refit ranks all titles by what has been learnt, if that is due.
 func (p *Planner) refit(now time.Time) {
 	since, evidence := now.Sub(p.fitted), p.popularity.Arrivals()
-	eager := evidence > 0 && (p.fits < firstFits || float64(p.news) >= math.Ceil(newsShare*evidence))
-	if since < p.pause() || since < refitEvery && !eager {
+	worthRefitting := p.fits < firstFits || float64(p.news) >= math.Ceil(newsShare*evidence)
+	eager := evidence > 0 && worthRefitting
+	due := eager || since >= refitEvery
+	if since < p.pause() || !due {
 		return
 	}
 	p.fitted, p.news, p.fits = now, 0, p.fits+1

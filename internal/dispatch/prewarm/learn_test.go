@@ -100,7 +100,7 @@ func TestANewTitleIsNotJudgedByTheViewersBeforeIt(t *testing.T) {
 }
 
 func TestSoundAndSubtitlesAreWarmedByTheirDemand(t *testing.T) {
-	english, welsh, subtitles := media.Sound.Track(0), media.Sound.Track(1), media.Subtitles.Track(0)
+	english, welsh, subtitles := media.Audio.Track(0), media.Audio.Track(1), media.Subtitles.Track(0)
 	l := newLibrary(t, 300, 100, sourced, func(row *media.Title) {
 		row.Plan.Listed = append(slices.Clone(row.Plan.Tracks()),
 			media.Track{Rendition: english, Price: time.Millisecond, Language: "en", Default: true},

@@ -75,7 +75,8 @@ func (l *library) offered(n int, pinned bool) (keys []media.Key) {
 	for range 100 {
 		more, err := next(l.now, n-len(keys))
 		require.NoError(l.t, err)
-		if keys = append(keys, more...); len(keys) >= n {
+		keys = append(keys, more...)
+		if len(keys) >= n {
 			break
 		}
 	}

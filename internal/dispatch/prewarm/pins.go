@@ -30,7 +30,9 @@ func (p *Planner) Pin(ids []media.TitleID) (done []media.TitleID) {
 		if k == nil {
 			k = &pin{name: id}
 		}
-		if p.pins = append(p.pins, k); k.deleted || !k.ended.IsZero() && !k.missed {
+		p.pins = append(p.pins, k)
+		whollySaved := !k.ended.IsZero() && !k.missed
+		if k.deleted || whollySaved {
 			done = append(done, id)
 		}
 	}
@@ -41,7 +43,8 @@ func (p *Planner) Pin(ids []media.TitleID) (done []media.TitleID) {
 func (p *Planner) NextPinned(now time.Time, n int) ([]media.Key, error) {
 	c := &call{now: now, room: n}
 	for _, k := range p.pins {
-		if c.more() && (k.ended.IsZero() || now.Sub(k.ended) >= repeatPinAfter) {
+		due := k.ended.IsZero() || now.Sub(k.ended) >= repeatPinAfter
+		if c.more() && due {
 			p.advancePin(c, k)
 		}
 	}
@@ -51,7 +54,8 @@ func (p *Planner) NextPinned(now time.Time, n int) ([]media.Key, error) {
 // advancePin goes on with a pass over a pinned title's newest revision, or begins another.
 func (p *Planner) advancePin(c *call, k *pin) {
 	row, ok, err := p.ledger.Current(k.name)
-	if c.looks, c.err = c.looks+readCost, err; err != nil {
+	c.looks, c.err = c.looks+readCost, err
+	if err != nil {
 		return
 	}
 	if !k.ended.IsZero() {
@@ -61,7 +65,8 @@ func (p *Planner) advancePin(c *call, k *pin) {
 	if ok {
 		k.follow(row)
 	}
-	if k.deleted = !ok; k.deleted || !row.Warmable(c.now) || p.resting(&k.title) {
+	k.deleted = !ok
+	if k.deleted || !row.Warmable(c.now) || p.resting(&k.title) {
 		k.missed, k.ended = true, c.now
 		return
 	}
@@ -69,7 +74,8 @@ func (p *Planner) advancePin(c *call, k *pin) {
 	for c.more() && k.reached(tracks) < k.segments {
 		k.advance(c, p.ledger, tracks, k.segments)
 	}
-	if k.missed = k.missed || len(c.keys) > before; k.reached(tracks) == k.segments {
+	k.missed = k.missed || len(c.keys) > before
+	if k.reached(tracks) == k.segments {
 		k.ended = c.now
 	}
 }

@@ -1,10 +1,13 @@
-// Package prewarm ranks the segments that nobody has asked for yet. It is pure.
+// Package prewarm chooses the segments that idle slots should encode before anybody asks for them. The Planner is a
+// pure state machine, which the coordinator asks for more whenever its queue has room.
 //
-// Pinned titles come first. The rest go by the requests that each segment can expect, since a segment that is made
-// early saves its price if anybody asks for it. Beside that, a share of the work goes to every title's opening.
+// Titles that an operator has pinned come first (pins.go). Other segments rank by the requests that each can expect
+// from the next viewer, which the planner learns from viewers so far (learn.go, rank.go). So the first minutes of
+// many titles come before the end of any. A share of the work also goes to the opening of every title, and another
+// to the titles in which a cold seek is slow (slow.go).
 //
-// Where a title's lowest rung is dear, every viewer counts as wanting it. That rung then runs ahead of the others, as a
-// floor under the catalogue on which nobody need be refused.
+// Where a title's lowest rung is dear, every viewer counts as wanting it. That rung is then saved well ahead of the
+// others, so that a full cluster can still admit the title's viewers to it.
 package prewarm
 
 import (
@@ -152,7 +155,8 @@ func (p *Planner) wake(now time.Time) {
 	}
 	slices.Sort(woken) // so that a simulation repeats
 	for _, id := range woken {
-		if delete(p.rests, id); p.titles[id] != nil {
+		delete(p.rests, id)
+		if p.titles[id] != nil {
 			p.rank(p.titles[id])
 		}
 	}

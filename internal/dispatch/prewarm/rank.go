@@ -22,7 +22,10 @@ type ranking []*title
 func (r ranking) Len() int { return len(r) }
 
 func (r ranking) Less(i, j int) bool {
-	return r[i].demand > r[j].demand || r[i].demand == r[j].demand && r[i].id < r[j].id
+	if r[i].demand != r[j].demand {
+		return r[i].demand > r[j].demand
+	}
+	return r[i].id < r[j].id
 }
 
 func (r ranking) Swap(i, j int) {
@@ -55,7 +58,8 @@ func (p *Planner) rank(t *title) {
 }
 
 func (p *Planner) assess(t *title) {
-	if t.demand = 0; !t.Withdrawn && !p.resting(t) {
+	t.demand = 0
+	if !t.Withdrawn && !p.resting(t) {
 		p.eachDemand(t, func(_ *track, demand float64) { t.demand = max(t.demand, demand) })
 	}
 }

@@ -1,8 +1,8 @@
 package prewarm
 
-// A cold seek in a 4K master takes seconds on any number of cores, since it must decode from the last keyframe. Only saving
-// the whole title cures that. It is worth less for each core-second than the segments in most demand, so such titles
-// get a fixed share of the work, the most popular first. One decode serves all of their rungs.
+// A cold seek in a 4K master takes seconds on any number of cores, since it must decode from the last keyframe.
+// Only saving the whole title cures that. It is worth less for each core-second than the segments in most demand,
+// so such titles get a fixed share of the work, the most popular first. One decode serves all of their rungs.
 
 import (
 	"cmp"

@@ -10,9 +10,9 @@ import (
 )
 
 const (
-	// stretch is how many segments of a track are read at once, and readCost what a read costs besides.
-	stretch  = 64
-	readCost = 16
+	// segmentsPerRead is how many segments of a track are read at once, and readCost what a read costs besides.
+	segmentsPerRead = 64
+	readCost        = 16
 	// checkAfter is how long an offer has to be saved before it counts as dropped.
 	checkAfter = time.Minute
 	// A title whose work is dropped again and again rests for twice as long each time, up to about an hour.
@@ -58,7 +58,8 @@ type offer struct {
 
 // follow makes t a title's revision, from the beginning if that is another one.
 func (t *title) follow(row *media.Title) {
-	if t.Availability = row.Availability; t.id == row.ID {
+	t.Availability = row.Availability
+	if t.id == row.ID {
 		return
 	}
 	t.id, t.segments, t.sourced, t.tracks = row.ID, row.Plan.Segments(), row.Plan.Source != nil, nil
@@ -113,14 +114,15 @@ func (t *title) reached(tracks []*track) uint32 {
 	return first
 }
 
-// advance reads the next stretch of some tracks, and adds to the call their unsaved segments before end. Those of
-// one index stay together, so that they can share the decoding of their source.
+// advance reads which of the next segments of some tracks are saved, and adds to the call their unsaved segments
+// before end. Those of one index stay together, so that they can share the decoding of their source.
 func (t *title) advance(c *call, l Ledger, tracks []*track, end uint32) {
 	first := t.reached(tracks)
-	count := min(stretch, t.segments-first)
+	count := min(segmentsPerRead, t.segments-first)
 	saved := make([][]bool, len(tracks))
 	for i, k := range tracks {
-		if saved[i], c.err = l.Saved(t.key(k, first), count); c.err != nil {
+		saved[i], c.err = l.Saved(t.key(k, first), count)
+		if c.err != nil {
 			return
 		}
 		c.looks += readCost + int(count)
@@ -128,10 +130,14 @@ func (t *title) advance(c *call, l Ledger, tracks []*track, end uint32) {
 	for index := first; index < first+count; index++ {
 		takes := index < end && len(c.keys) < c.room
 		for i, k := range tracks {
-			if k.next != index || !saved[i][index-first] && !takes {
+			if k.next != index {
 				continue
 			}
-			if k.next++; !saved[i][index-first] {
+			if !saved[i][index-first] && !takes {
+				continue
+			}
+			k.next++
+			if !saved[i][index-first] {
 				c.keys = append(c.keys, t.key(k, index))
 			}
 		}
@@ -169,10 +175,12 @@ func (p *Planner) check(c *call) {
 			continue
 		}
 		var saved []bool
-		if saved, c.err = p.ledger.Saved(o.first, o.count); c.err != nil {
+		saved, c.err = p.ledger.Saved(o.first, o.count)
+		if c.err != nil {
 			return
 		}
-		if c.looks += readCost + len(saved); !slices.Contains(saved, false) {
+		c.looks += readCost + len(saved)
+		if !slices.Contains(saved, false) {
 			t.drops = 0
 			continue
 		}

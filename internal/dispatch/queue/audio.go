@@ -23,7 +23,7 @@ func (q *Queue) audioDepth(a *inbox.Ask) int {
 
 // runnerOf is the worker that should go on with a job's run, or nil.
 func (q *Queue) runnerOf(j *job, r run) *worker {
-	if j.key.Rendition.Kind() != media.Sound || j.cost.Memory == 0 || j.want.priority.Background() {
+	if j.key.Rendition.Kind() != media.Audio || j.cost.Memory == 0 || j.want.priority.Background() {
 		return r.worker
 	}
 	stays := j.key.Index%rejoinEvery != 0 || r.extended > 0 // each block of extensions is a run of its own

@@ -19,7 +19,8 @@ func BenchmarkBurst(b *testing.B) {
 		each := func(demand func(viewer int, id media.TitleID) wire.Demand) {
 			for v := range viewers {
 				d := demand(v, media.TitleID(fmt.Sprint("t", v)))
-				if r.demand(member.ID(1+v%nodes), &d); v%20 == 0 {
+				r.demand(member.ID(1+v%nodes), &d)
+				if v%20 == 0 {
 					r.step()
 				}
 			}

@@ -9,9 +9,10 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// An encode takes its encoder's price, times a factor for the title, times a factor for the worker.
-// Both factors are learnt from results, the title's only as far as its price is unsure. A title that has had
-// no result yet has the usual factor of its build's titles.
+// The scheduler must predict how long an encode will take, to choose how many slots it gets. The encoder gives a
+// list price, which is the time on one reference slot. The prediction is that price times two factors, one for the
+// title and one for the worker. Both are learnt from results, but the title's only as far as the encoder is unsure
+// of its price. A title that has had no result yet takes the usual factor of its build's titles.
 
 const (
 	// keepUp is how long a part may take while a viewer plays it. It has room to
@@ -86,6 +87,7 @@ func (q *Queue) learn(now time.Time, j *job, w *worker, overList float64) {
 	if !(overList > 0) || j.cost.Price <= 0 {
 		return
 	}
+	q.learnPlanError(j, w, overList)
 	seen := overList * float64(j.plan.Price(j.key.Rendition, j.plan.Part(j.key, 0))) / float64(j.cost.Price) / w.factor
 	surprise, factor := seen/j.factor.value(), j.cost.Sure+(1-j.cost.Sure)*seen
 	first := factor != 1 && j.factor.learnt == 0
@@ -104,6 +106,18 @@ func (q *Queue) learn(now time.Time, j *job, w *worker, overList float64) {
 	}
 }
 
+// learnPlanError notes how far the price in a title's plan was from the time that an encode of video took.
+func (q *Queue) learnPlanError(j *job, w *worker, overList float64) {
+	t := trackOf(j.plan, j.key)
+	if t.kind == media.Video && !t.copied {
+		q.overPlan = blend(q.overPlan, overList/w.factor, 1.0/16)
+	}
+}
+
+// ReferenceSlots is the work that the slots in service get through in a second, at the prices in the titles' plans.
+// Until a segment of video has been encoded, it takes those prices to be right.
+func (q *Queue) ReferenceSlots() float64 { return q.admission.Load.Slots / cmp.Or(q.overPlan, 1) }
+
 // blend moves an average, which is 0 until it has a value, towards a new one.
 func blend(average, value, weight float64) float64 {
 	return value + (cmp.Or(average, value)-value)*(1-weight)
@@ -115,7 +129,7 @@ func (q *Queue) width(now time.Time, j *job, w *worker) int {
 	if j.want.priority.Background() || j.cost.Serial >= 1 {
 		return 1
 	}
-	slowness, doubt := j.factor.value()*w.factor, 2-j.cost.Sure
+	slowness, margin := j.factor.value()*w.factor, 2-j.cost.Sure
 	fewest := func(within time.Duration) (width int) {
 		for width = 1; width < media.MaxWidth && scale(j.cost.Time(width), slowness) > within; {
 			width++
@@ -127,20 +141,20 @@ func (q *Queue) width(now time.Time, j *job, w *worker) int {
 		share = max(share, q.idleSlots()/2)
 	}
 	if j.want.priority == media.Start {
-		least = fewest(scale(max(j.want.by.Sub(now)-q.policy.StartTime, leastEncode), 1/doubt))
+		least = fewest(scale(max(j.want.by.Sub(now)-q.policy.StartTime, leastEncode), 1/margin))
 		rivals := q.admission.Expected()
-		if j.want.haste == warm {
+		if j.want.urgency == warmStart {
 			rivals = 0
 		}
-		for _, count := range q.hasty[max(allowed, j.want.haste):] {
+		for _, count := range q.startsByUrgency[max(mayBeUrgent, j.want.urgency):] {
 			rivals += count
 		}
 		share = max(q.slots/2, min(q.slots, smallCluster)) / max(1, rivals)
 	}
-	if j.want.haste == none {
+	if j.want.urgency == notUrgent {
 		return least
 	}
-	return max(least, min(fewest(scale(q.policy.StartTime, 1/doubt)), share/j.parts))
+	return max(least, min(fewest(scale(q.policy.StartTime, 1/margin)), share/j.parts))
 }
 
 // widthAlone is the width of a job's parts when one worker makes them all.

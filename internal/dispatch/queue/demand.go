@@ -12,7 +12,10 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// ask takes what an origin has said of a segment.
+// This file turns what origins ask for into jobs. A request for an unsaved segment opens that segment's job or
+// joins it. Any request, even for a saved segment, also wishes for the segment after it, which is called lookahead.
+
+// ask handles one ask from an origin.
 func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 	q.checkGuess(now, a)
 	q.followSwitch(now, a)
@@ -41,7 +44,8 @@ func (q *Queue) ask(now time.Time, a *inbox.Ask) {
 func (q *Queue) request(now time.Time, a *inbox.Ask) {
 	j, answer, ok := q.jobFor(now, a)
 	if ok {
-		if q.answer(a.From, answer); a.Need == wire.Segment && !a.Again && answer.Failure == "" {
+		q.answer(a.From, answer)
+		if a.Need == wire.Segment && !a.Again && answer.Failure == "" {
 			a.Need = wire.Nothing
 			q.ask(now, a)
 		}
@@ -51,9 +55,10 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 	if !known {
 		j.waiters = append(j.waiters, a.From)
 	}
-	switch first := !j.request.live(now); {
+	first := !j.request.live(now)
+	switch {
 	case a.Need == wire.RebuildLater:
-		j.background = j.background.and(now, want{priority: media.Restore, due: now})
+		j.background = j.background.merge(now, want{priority: media.Restore, due: now})
 		q.rank(now, j)
 	case a.Again && known && !first:
 		j.request.until = now.Add(waitedFor)
@@ -69,11 +74,16 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 		q.watchOn(now, a, j)
 	default:
 		w, playsOn := q.classify(now, a)
-		j.alone = (first && a.Requests <= 1 || j.alone && a.Again) && a.Start != wire.Starts && (w.by.IsZero() || !playsOn)
+		firstAndOnly := first && a.Requests <= 1
+		restatesTheOnly := j.alone && a.Again
+		onlyRequest := firstAndOnly || restatesTheOnly
+		trustedStart := !w.by.IsZero() && playsOn
+		j.alone = onlyRequest && a.Start != wire.Starts && !trustedStart
 		if a.Waited >= longestWait {
 			w.due = minTime(w.due, now)
 		}
-		if j.request = j.request.and(now, w); first {
+		j.request = j.request.merge(now, w)
+		if first {
 			j.behind, j.requested = time.Time{}, now
 			q.lineUp(now, j)
 		} else {
@@ -91,11 +101,15 @@ func (q *Queue) request(now time.Time, a *inbox.Ask) {
 
 // jobFor finds or opens the job that an ask must wait for, unless there is an answer already.
 func (q *Queue) jobFor(now time.Time, a *inbox.Ask) (j *job, answer wire.Answer, answered bool) {
-	if j = q.jobs[a.Key]; j != nil && (j.expect == nil || a.Need != wire.Segment) {
+	j = q.jobs[a.Key]
+	// A job that replaces lost copies does not hold up an origin that has yet to try the recorded holders.
+	recordWillDo := j != nil && j.expect != nil && a.Need == wire.Segment
+	if j != nil && !recordWillDo {
 		return j, answer, false
 	}
 	record := q.record(now, a.Key, a.Facts)
-	if record != nil && (a.Need == wire.Segment || !slices.Equal(record.Holders, a.Holders)) {
+	holdersFailed := record != nil && a.Need != wire.Segment && slices.Equal(record.Holders, a.Holders)
+	if record != nil && !holdersFailed {
 		return nil, wire.Answer{Key: a.Key, Record: *record, Warm: !a.Again && a.Record != nil, Age: q.age(now, a.Key)}, true
 	}
 	if j != nil {
@@ -105,7 +119,8 @@ func (q *Queue) jobFor(now time.Time, a *inbox.Ask) (j *job, answer wire.Answer,
 		return nil, failure, true
 	}
 	j = q.newJob(a.Key, a.Facts)
-	if j.expect = record; record == nil && a.Start != wire.Probes {
+	j.expect = record
+	if record == nil && a.Start != wire.Probes {
 		q.effects.Missed = append(q.effects.Missed, a.Key)
 	}
 	return j, answer, false
@@ -119,18 +134,19 @@ func (q *Queue) record(now time.Time, key media.Key, f inbox.Facts) *ledger.Reco
 	return f.Record
 }
 
-// lookAhead wishes for the segments after a request's. Many who start never play on, so admission puts no
-// price on one that it did not admit until it does. The work is a guess, too, until it has been served.
+// lookAhead wishes for the segments after a request's, and books its viewer with admission. w is the want of the
+// request itself. Many who start never play on, so unless playsOn is set the viewer is booked at no price, and its
+// lookahead ranks last while it still waits for this segment.
 func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
-	ahead := want{priority: media.Lookahead, origin: w.origin, due: w.due, until: now.Add(soon), haste: w.haste}
+	ahead := want{priority: media.Lookahead, origin: w.origin, due: w.due, until: now.Add(soon), urgency: w.urgency}
 	ahead.viewer, ahead.buffered = a.Viewer, w.buffered
 	depth, kind := q.policy.Lookahead, a.Key.Rendition.Kind()
 	if !playsOn && a.Need != wire.Nothing {
-		ahead.due = now.Add(guess)
+		ahead.due = now.Add(speculative)
 	} else if kind != media.Video {
 		ahead.due = now
 	}
-	if kind == media.Sound {
+	if kind == media.Audio {
 		depth *= q.audioDepth(a)
 	}
 	further := q.spreadDepth(a)
@@ -139,12 +155,12 @@ func (q *Queue) lookAhead(now time.Time, a *inbox.Ask, w want, playsOn bool) {
 		ahead.due = ahead.due.Add(media.SegmentLength)
 		if key := a.Key.At(a.Key.Index + uint32(n) + 1); a.Ahead&(1<<n) != 0 && a.Plan.Has(key) {
 			next := ahead
-			if n == 0 && kind == media.Sound && w.priority == media.Start { // it is asked for before the picture comes, which would suspend it
+			if n == 0 && kind == media.Audio && w.priority == media.Start { // it is asked for before the video comes, which would suspend it
 				next.priority, next.due = w.priority, w.due
 			}
 			q.wishAhead(now, inbox.Segment{Key: key, Facts: a.Next}, next)
 		}
-		ahead.haste = none
+		ahead.urgency = notUrgent
 	}
 	needsNext := a.Ahead&1 != 0 || a.Need == wire.Rebuild
 	if needsNext && kind == media.Video { // audio is booked with its video
@@ -212,14 +228,15 @@ func (q *Queue) leave(now time.Time, origin member.ID, key media.Key) {
 	if j == nil || !slices.Contains(j.waiters, origin) {
 		return
 	}
-	if j.waiters = slices.DeleteFunc(j.waiters, func(id member.ID) bool { return id == origin }); len(j.waiters) > 0 {
+	j.waiters = slices.DeleteFunc(j.waiters, func(id member.ID) bool { return id == origin })
+	if len(j.waiters) > 0 {
 		return
 	}
 	if !j.request.live(now) { // only repair waited, and its job keeps its rank
 		return
 	}
 	j.request = want{}
-	j.ahead = want{priority: media.Lookahead, origin: origin, due: now.Add(guess), until: now.Add(min(now.Sub(j.asked), waitedFor))}
+	j.ahead = want{priority: media.Lookahead, origin: origin, due: now.Add(speculative), until: now.Add(min(now.Sub(j.asked), waitedFor))}
 	q.rank(now, j)
 	q.admission.Leave(key.At(key.Index + 1))
 	if next := q.jobs[key.At(key.Index+1)]; next != nil {
@@ -241,17 +258,18 @@ func (q *Queue) wish(now time.Time, s inbox.Segment, w want) *job {
 		if _, failed := q.failure(now, s.Key, s.Plan, w.priority.Background()); failed {
 			return nil
 		}
-		if j = q.newJob(s.Key, s.Facts); !w.priority.Background() {
+		j = q.newJob(s.Key, s.Facts)
+		if !w.priority.Background() {
 			q.effects.Missed = append(q.effects.Missed, s.Key)
 		}
 	}
 	switch {
 	case w.priority.Background():
-		j.background = j.background.and(now, w)
+		j.background = j.background.merge(now, w)
 	case w.priority.Awaited():
-		j.request = j.request.and(now, w)
+		j.request = j.request.merge(now, w)
 	default:
-		j.ahead = j.ahead.and(now, w)
+		j.ahead = j.ahead.merge(now, w)
 	}
 	q.rank(now, j)
 	return j

@@ -8,6 +8,10 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// This file chooses the worker for a job. There may be thousands, so it never compares them all. It takes a
+// shortlist of a few that have room, going round the workers in turn. A start goes to the one that would finish it
+// first, and any other job to the emptiest. A job that continues a run stays with the run's worker (run.go).
+
 // dispatch leases jobs in order of need while workers have room. Room is judged for each tier as if
 // the lower tiers were not there, because a worker's gate suspends them.
 func (q *Queue) dispatch(now time.Time) {
@@ -53,9 +57,11 @@ func (q *Queue) offer(now time.Time, j *job) bool {
 // room is how many more slots a worker can be asked for in a tier.
 func (q *Queue) room(w *worker, tier media.Priority) int {
 	room := w.report.Slots
+	storesLag := w.report.Tight && len(w.leases) >= 2*room // some of its segments wait to be stored
 	switch {
 	case tier == media.Prewarm && w.report.Tight,
-		tier == media.Pinned && (q.disks.NoRepair.Has(w.id) || w.report.Tight && len(w.leases) >= 2*room): // some wait to be stored
+		tier == media.Pinned && q.disks.NoRepair.Has(w.id),
+		tier == media.Pinned && storesLag:
 		return 0
 	case tier != media.Start, len(q.waiting[media.Start]) > len(q.workers): // a lone start had better wait for the first free slot
 		room += q.overcommit(w) + q.backlog(w, tier)
@@ -66,8 +72,8 @@ func (q *Queue) room(w *worker, tier media.Priority) int {
 	return room
 }
 
-// slight reports whether a job is the sound or subtitles of a start. It is over so soon that it needs
-// no room, and takes none from the picture.
+// slight reports whether a job is the audio or subtitles of a start. It is over so soon that it needs
+// no room, and takes none from the video.
 func (j *job) slight() bool {
 	return j.want.priority == media.Start && j.key.Rendition.Kind() != media.Video
 }
@@ -88,7 +94,8 @@ func (j *job) fits(w *worker, avoid []*worker) bool {
 	if w.guest() && !j.takesGuests() {
 		return false
 	}
-	return w.usable && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && (j.helper == nil || j.helper.worker != w)
+	helps := j.helper != nil && j.helper.worker == w
+	return w.usable && w.builds(j) && !slices.Contains(avoid, w) && j.leaseOn(w) == nil && !helps
 }
 
 // shortlist finds a few workers that have room for a job, or any few if it needs none. It also reports
@@ -97,7 +104,8 @@ func (q *Queue) shortlist(j *job, avoid []*worker, anyhow bool, list []*worker) 
 	tier := j.want.tier()
 	for at := range q.open[tier].from(q.cursor, len(q.workers), anyhow) {
 		if w := q.workers[at]; anyhow || q.room(w, tier) > 0 {
-			if room = true; j.fits(w, avoid) {
+			room = true
+			if j.fits(w, avoid) {
 				list = append(list, w)
 			}
 		}
@@ -169,8 +177,8 @@ func (q *Queue) favourite(j *job) *worker {
 	return nil
 }
 
-// placeStart follows the rule of the earliest finish. A start goes to the worker that would end it
-// first, and to the best two if that gains more than the second is worth to other starts.
+// placeStart gives a start to the worker that would finish it first. It shares the start's two parts between the
+// best two workers, if that is clearly quicker and leaves enough workers for the other starts that wait.
 func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 	var best [2]*worker
 	var finish [2]time.Duration
@@ -182,7 +190,7 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 		// Among workers about as quick, take the one where the fewest other viewers' parts must wait.
 		end := q.timeAlone(j, w, width) + w.lag + time.Duration(w.load[media.Playback]+2*w.load[media.Start])*2*time.Millisecond
 		end += scale(q.policy.StartTime, w.booking(0)) // a run will follow the start
-		if w.inDoubt(now) {
+		if w.unreliable(now) {
 			end += wire.SlightHoldUp
 		}
 		switch {
@@ -197,7 +205,7 @@ func (q *Queue) placeStart(now time.Time, j *job, list []*worker) {
 	if helper != nil && lead.guest() && !helper.guest() { // a part reaches a guest only by way of the origin
 		lead, helper = helper, lead
 	}
-	mayShare := q.policy.Share && helper != nil && !best[1].inDoubt(now)
+	mayShare := q.policy.Share && helper != nil && !best[1].unreliable(now)
 	// Sending a part between two nodes costs about a tenth of a start.
 	others := min(len(q.waiting[media.Start])-1, candidates)
 	if mayShare && spare >= 2+others && j.parts == 2 && len(j.leases) == 0 && len(j.failedOn) == 0 {

@@ -47,7 +47,7 @@ func (q *Queue) backlog(w *worker, tier media.Priority) int {
 
 // wishAhead is wish for lookahead.
 func (q *Queue) wishAhead(now time.Time, s inbox.Segment, w want) {
-	plain := w.priority == media.Lookahead && w.haste == none && !w.spread
+	plain := w.priority == media.Lookahead && w.urgency == notUrgent && !w.spread
 	if plain && s.Plan != nil && q.large() && q.jobs[s.Key] == nil && q.extend(now, s, w) {
 		return
 	}

@@ -106,7 +106,7 @@ func TestAClaimWithNoJobIsTakenOnlyFromAWorkerThatHasRuns(t *testing.T) {
 func TestALargeClusterLeasesAudioInBlocks(t *testing.T) {
 	r, video := newLargeRig(t), key("film-dubbed", 21)
 	runner := r.beginRun(video)
-	hit := hitBefore(media.Key{Title: video.Title, Rendition: media.Sound.Track(0), Index: 21})
+	hit := hitBefore(media.Key{Title: video.Title, Rendition: media.Audio.Track(0), Index: 21})
 	hit.Ahead = 0b1111_1100
 	r.ask(1, hit)
 	last := r.extensions[len(r.extensions)-1]

@@ -8,8 +8,17 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
+
+// When an encode fails, the fault may lie with the title's source, with the worker, or with neither for long. One
+// failure can't tell which, so the job moves to another worker, and the outcome decides:
+//   - If another worker succeeds, those that failed are to blame. They are kept from that title, and are taken out
+//     of service ("benched") if that happens with several titles.
+//   - If every attempt fails, the title is to blame. The segment fails for a while, and the title's background work
+//     rests.
+//   - A source that does not answer, or disks that take no copy, use up no attempts.
 
 // fileOf stands for the file that a segment is made of, by the name of the first track that its plan lists.
 // Faults lie in files, so the tracks of one share their troubles.
@@ -20,7 +29,8 @@ func fileOf(plan *media.Plan, key media.Key) media.TitleID {
 func (j *job) file() media.TitleID { return fileOf(j.plan, j.key) }
 
 // trouble is a title's file that lately gave no segment, here or there. It gets no background work for a time that
-// doubles with each failure. Viewers may still ask, since a fault may lie in one stretch, and any success ends the rest.
+// doubles with each failure. Viewers may still ask, since a fault may lie in one part of the file, and any success
+// ends the rest.
 type trouble struct {
 	source *media.Source // the trouble ends if it moves
 	last   failure       // its until is the end of the rest
@@ -85,7 +95,8 @@ func (q *Queue) resting(now time.Time, key media.Key, plan *media.Plan) (a wire.
 // backOff rests a title. Failures that come during a rest are of the same fault, and don't lengthen it.
 func (q *Queue) backOff(now time.Time, j *job, a wire.Answer, least time.Duration) {
 	t := q.troubleOf(now, j)
-	if t.last.answer = a; !now.Before(t.last.until) {
+	t.last.answer = a
+	if !now.Before(t.last.until) {
 		t.rest = min(max(least, 2*t.rest), longestRest)
 		t.last.until = now.Add(t.rest)
 		q.effects.Rests = append(q.effects.Rests, Rest{a.Key.Title, t.last.until})
@@ -163,14 +174,22 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 			return
 		}
 	}
+	q.retryOrGiveUp(now, l, f, again)
+}
+
+// retryOrGiveUp decides what becomes of the job of a lease that has failed. again says that its worker had failed
+// it before.
+func (q *Queue) retryOrGiveUp(now time.Time, l *lease, f wire.Failure, again bool) {
+	j := l.job
 	limit := attempts
 	if f.Crashed { // one mishap can end the encoders of several nodes in turn
 		limit *= 2
 	}
 	// A saved segment is not lost while a holder or the archive may come back.
-	kept := j.expect != nil && (j.expect.Facts.Archived || slices.ContainsFunc(j.expect.Holders, q.isMember))
+	kept := j.expect != nil && q.mayComeBack(j.expect)
 	// A lost segment that no disk will take is no better off for being encoded again at once.
-	passes := f.Unavailable || f.NoCopies && j.want.priority == media.Restore
+	noRoomToRestore := f.NoCopies && j.want.priority == media.Restore
+	passes := f.Unavailable || noRoomToRestore
 	// A crash, as for want of memory, says nothing against the source.
 	answer := wire.Answer{Key: j.key, Failure: f.Reason, Retry: passes || kept || f.Crashed}
 	if passes {
@@ -194,13 +213,19 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 	}
 }
 
-// A craft is what a worker may be broken at. It may have several encoders, and one may still make sound, but no picture.
-type craft struct {
+// mayComeBack reports whether the archive, or a holder that is still a member, may yet give a saved segment.
+func (q *Queue) mayComeBack(record *ledger.Record) bool {
+	return record.Facts.Archived || slices.ContainsFunc(record.Holders, q.isMember)
+}
+
+// A capability is one encoder build with one kind of media. A worker may be broken for one and not for another, such as
+// for video but not for audio.
+type capability struct {
 	build string
 	kind  media.Kind
 }
 
-func (j *job) craft() craft { return craft{j.plan.Build, j.key.Rendition.Kind()} }
+func (j *job) capability() capability { return capability{j.plan.Build, j.key.Rendition.Kind()} }
 
 // blame keeps a title from the workers that failed where another succeeded. One title may be at fault itself, so
 // a worker is taken out of service only if its encoder goes wrong on several. The next tick moves its leases.
@@ -225,7 +250,7 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 		t := q.troubleOf(now, j)
 		t.unfit = append(slices.DeleteFunc(t.unfit, func(other *worker) bool { return other == w || other == winner }), w)
 		if s.broke && !slices.Contains(w.strikes, id) {
-			w.strikes, w.struckAt = append(w.strikes, id), j.craft()
+			w.strikes, w.struckAt = append(w.strikes, id), j.capability()
 		}
 		switch {
 		case s.mismatch && w.differed != "" && w.differed != id:

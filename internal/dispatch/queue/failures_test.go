@@ -46,7 +46,8 @@ func TestALostSegmentThatNoDiskTakesIsEncodedEverLessOften(t *testing.T) {
 	r, k := newRig(t, 3, 8), key("t", 5)
 	ask := r.lose(k, wire.RebuildLater)
 	for range 60 {
-		if r.ask(1, ask); len(r.holders(k)) > 0 {
+		r.ask(1, ask)
+		if len(r.holders(k)) > 0 {
 			r.fail(k, wire.Failure{Reason: "too few nodes can take a copy", NoCopies: true})
 		}
 		r.pass(time.Second)

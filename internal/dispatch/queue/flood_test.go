@@ -111,7 +111,7 @@ func TestFetchesOfSavedOpeningsShortenNoLadderUntilTheyPlayOn(t *testing.T) {
 			r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", i), 0), Start: start, Ahead: 1})
 		}
 		r.pass(time.Second)
-		require.Equal(t, whole, r.View(r.now).Ration == nil)
+		require.Equal(t, whole, r.View(r.now).BitrateCap == nil)
 	}
 }
 
@@ -122,7 +122,7 @@ func TestFetchesInSavedStretchesShortenNoLadderUntilTheyComeNearer(t *testing.T)
 			r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: key(fmt.Sprint("t", i), 6), In: in}}})
 		}
 		r.pass(time.Second)
-		require.Equal(t, in == 5, r.View(r.now).Ration == nil)
+		require.Equal(t, in == 5, r.View(r.now).BitrateCap == nil)
 	}
 }
 
@@ -133,7 +133,7 @@ func TestViewersWhoFillTheirBuffersWithinOneMessageCount(t *testing.T) {
 		r.demand(1, &wire.Demand{Nearing: []wire.Nearing{{Key: k, In: 9}, {Key: k, In: 8}}})
 	}
 	r.pass(time.Second)
-	require.NotNil(t, r.View(r.now).Ration)
+	require.NotNil(t, r.View(r.now).BitrateCap)
 }
 
 func TestWorkersThatAreStillCatchingUpShortenNoLadder(t *testing.T) {

@@ -1,8 +1,9 @@
 package queue
 
-// A player asks for its first segment two to four round trips after it was admitted, and often changes rung for the second.
-// Origins guess both segments, and a cluster with slots to spare begins each as a start. A guess is not booked, and has
-// no lookahead. One that proves wrong gives way if its slots are needed, and is saved only if there is time for that.
+// A player asks for its first segment two to four round trips after it was admitted, and often changes rung for the
+// second. Origins guess both segments, and a cluster with slots to spare begins each as a start. A guess is not
+// booked, and has no lookahead. One that proves wrong gives way if its slots are needed, and is saved only if there
+// is time for that.
 
 import (
 	"time"
@@ -18,7 +19,7 @@ func (q *Queue) takeGuess(now time.Time, g inbox.Guess) {
 	isVideo := g.Key.Rendition.Kind() == media.Video
 	if isVideo {
 		q.dropGuess(now, g.Viewer)
-		start.due, start.by, start.haste = now, now.Add(wire.AnswerWithin), vouched
+		start.due, start.by, start.urgency = now, now.Add(wire.AnswerWithin), coldStart
 	}
 	lacksSlots := isVideo && q.idleSlots()-media.MaxWidth*len(q.waiting[media.Start]) < (q.slots+1)/2
 	if lacksSlots || !q.admission.Quiet() {
@@ -63,11 +64,11 @@ func (q *Queue) dropGuess(now time.Time, viewer wire.ViewerID) {
 	}
 	roomForAnother := q.idleSlots() >= j.parts*media.MaxWidth
 	if roomForAnother { // so nothing is gained by throwing away what its helper has done
-		j.request.haste = none
+		j.request.urgency = notUrgent
 		q.rank(now, j)
 		return
 	}
-	leftover := want{priority: media.Lookahead, origin: j.want.origin, due: now.Add(guess), until: now.Add(soon)}
-	j.request, j.ahead = want{}, j.ahead.and(now, leftover)
+	leftover := want{priority: media.Lookahead, origin: j.want.origin, due: now.Add(speculative), until: now.Add(soon)}
+	j.request, j.ahead = want{}, j.ahead.merge(now, leftover)
 	q.rank(now, j)
 }

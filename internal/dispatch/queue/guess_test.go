@@ -11,7 +11,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func (r *rig) guess(g wire.Guess) {
+func (r *rig) speculative(g wire.Guess) {
 	r.demand(2, &wire.Demand{Guesses: []wire.Guess{g}})
 	r.step()
 }
@@ -32,7 +32,7 @@ func starting(k media.Key) wire.Request {
 
 func TestARequestFindsItsGuessUnderWay(t *testing.T) {
 	r, first := newRig(t, 4, 8), key("film", 0)
-	r.guess(wire.Guess{Viewer: 1, Key: first})
+	r.speculative(wire.Guess{Viewer: 1, Key: first})
 	require.Equal(t, []int{8, 8}, r.widths)
 	r.pass(100 * time.Millisecond)
 	r.request(starting(first))
@@ -43,7 +43,7 @@ func TestARequestFindsItsGuessUnderWay(t *testing.T) {
 
 func TestAWrongGuessGivesUpItsSlots(t *testing.T) {
 	r, opening, resumed := newRig(t, 2, 8), key("film", 0), key("film", 70)
-	r.guess(wire.Guess{Viewer: 1, Key: opening})
+	r.speculative(wire.Guess{Viewer: 1, Key: opening})
 	r.request(starting(resumed))
 	require.False(t, r.isStart(opening))
 	require.Equal(t, []int{8, 8}, []int{r.held[r.holders(resumed)[0]][resumed].Terms.Width, r.widths[len(r.widths)-1]})
@@ -51,7 +51,7 @@ func TestAWrongGuessGivesUpItsSlots(t *testing.T) {
 
 func TestAGuessOutlivesARequestForTheSegmentBefore(t *testing.T) {
 	r := newRig(t, 4, 8)
-	r.guess(wire.Guess{Viewer: 1, Key: key("film", 70)})
+	r.speculative(wire.Guess{Viewer: 1, Key: key("film", 70)})
 	r.request(starting(key("film", 69)))
 	require.True(t, r.isStart(key("film", 69)))
 	require.True(t, r.isStart(key("film", 70)))
@@ -60,12 +60,12 @@ func TestAGuessOutlivesARequestForTheSegmentBefore(t *testing.T) {
 func TestAChosenRungIsBegunWhereItsViewerIs(t *testing.T) {
 	r, first := newRig(t, 2, 8), key("film", 70)
 	choose := func(rung media.Rendition) {
-		r.guess(wire.Guess{Viewer: 1, Key: inRung(first.At(0), rung), RungOnly: true})
+		r.speculative(wire.Guess{Viewer: 1, Key: inRung(first.At(0), rung), RungOnly: true})
 	}
 	choose(media.R360)
 	require.Empty(t, r.grants, "nobody has said where that is")
 
-	r.guess(wire.Guess{Viewer: 1, Key: inRung(first, media.R720)})
+	r.speculative(wire.Guess{Viewer: 1, Key: inRung(first, media.R720)})
 	choose(media.R1080)
 	require.False(t, r.isStart(inRung(first, media.R720)))
 	require.True(t, r.isStart(first))
@@ -84,7 +84,7 @@ func TestAPlayerThatKeepsBeginningInAnotherRungIsGuessedThere(t *testing.T) {
 	var guessedRight []bool
 	for n, of := range []uint32{player, player, player, otherPlayer} {
 		viewer, wanted := wire.ViewerID(n+1), key(fmt.Sprint("film", n), 0)
-		r.guess(wire.Guess{Viewer: viewer, Key: inRung(wanted, media.R720), Player: of})
+		r.speculative(wire.Guess{Viewer: viewer, Key: inRung(wanted, media.R720), Player: of})
 		guessedRight = append(guessedRight, r.isStart(wanted))
 		request := starting(wanted)
 		request.Viewer = viewer
@@ -96,6 +96,6 @@ func TestAPlayerThatKeepsBeginningInAnotherRungIsGuessedThere(t *testing.T) {
 func TestABusyClusterMakesNoGuess(t *testing.T) {
 	r := newRig(t, 2, 2)
 	r.request(playsOn(2, 50, time.Second), playsOn(3, 50, time.Second))
-	r.guess(wire.Guess{Viewer: 1, Key: key("film", 0)})
+	r.speculative(wire.Guess{Viewer: 1, Key: key("film", 0)})
 	require.Empty(t, r.holders(key("film", 0)))
 }

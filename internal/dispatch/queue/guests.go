@@ -1,12 +1,5 @@
 package queue
 
-// Here a worker is any node that encodes. One that is no member is a guest: the process of "wick work".
-//
-// Guests differ in three ways. They hold no copies. They come and go by the thousand, so one that is gone is
-// forgotten. And they are set up apart from the members, so
-// one may lack a mount or a credential: what a guest could not make goes to a member, whose failure alone counts
-// against the title.
-
 import (
 	"cmp"
 	"math"
@@ -16,6 +9,13 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 )
+
+// In this package a worker is any node that encodes. One that is not a member, and so runs "wick work", is called a
+// guest. Guests differ from members in three ways:
+//   - They hold no copies.
+//   - They come and go by the thousand, so one that is gone is forgotten.
+//   - They are set up apart from the members, so one may lack a mount or a credential. What a guest could not make
+//     therefore goes to a member, and only a member's failure counts against the title.
 
 const (
 	// maxExamples is how many of the guests that are out of service an overview names.
@@ -44,15 +44,15 @@ func (q *Queue) forgetGuests(now time.Time) {
 	}
 }
 
-// forget gives a worker's place to the last one.
+// forget removes a worker. The last one takes its index.
 func (q *Queue) forget(w *worker) {
 	end := len(q.workers) - 1
 	last := q.workers[end]
 	for tier := range q.open {
 		q.open[tier].set(end, false)
 	}
-	last.place = w.place
-	q.workers[last.place] = last
+	last.index = w.index
+	q.workers[last.index] = last
 	q.workers = slices.Delete(q.workers, end, end+1)
 	q.cursor = min(q.cursor, end)
 	q.reopen(last)
@@ -89,9 +89,6 @@ func (q *Queue) fleet(now time.Time) wire.Fleet {
 	}
 	return f
 }
-
-// ReferenceSlots counts the slots in service, each by how fast it is.
-func (q *Queue) ReferenceSlots() float64 { return q.admission.Load.Slots }
 
 // Guests describes every guest, in order of host.
 func (q *Queue) Guests(now time.Time) (guests []wire.NodeState) {

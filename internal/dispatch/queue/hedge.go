@@ -8,6 +8,10 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// A hedge is a second lease on the same job, at another worker. It is given when a viewer waits and the first lease
+// shows no progress. The first is left running, and whichever claims the segment first wins. Hedges come out of a
+// budget, so that they can't double the work of a cluster that is merely overloaded.
+
 const (
 	// Where every machine is overloaded, every lease looks stuck, and hedges would only add to that.
 	hedgeBurst = 64
@@ -18,7 +22,8 @@ const (
 	deafAfter = 3 * wire.ReportEvery
 )
 
-// watch moves the leases of a worker that is gone or faulty, hedges those that make no progress, and ends those that have lapsed.
+// watch moves the leases of a worker that is gone or faulty, hedges those that make no progress, and ends those
+// that have lapsed.
 func (q *Queue) watch(now time.Time, w *worker) {
 	q.assess(now, w)
 	q.reviewLine(w)
@@ -52,7 +57,7 @@ func (w *worker) calm() bool { return w.usable && len(w.troubled) == 0 && w.load
 func (l *lease) stalled(now time.Time) bool {
 	start := l.job.want.priority == media.Start
 	switch {
-	case !l.worker.usable, start && !l.worker.doubted.Before(l.born):
+	case !l.worker.usable, start && !l.worker.falteredAt.Before(l.born):
 		return true
 	case !l.acked && start:
 		return now.Sub(l.termed) >= ackWithin
@@ -60,8 +65,10 @@ func (l *lease) stalled(now time.Time) bool {
 		return true
 	case !l.waiting.IsZero(): // one more try shows whether only this node can't reach the source
 		return now.Sub(l.waiting) >= sourcePatience && len(l.job.leases) == 1
+	case l.stuck.IsZero():
+		return false
 	}
-	return !l.stuck.IsZero() && (start || now.Sub(l.stuck) >= wire.SlightHoldUp)
+	return start || now.Sub(l.stuck) >= wire.SlightHoldUp
 }
 
 func (l *lease) mayHedge(now time.Time) bool {
@@ -73,15 +80,16 @@ func (l *lease) mayHedge(now time.Time) bool {
 
 func (q *Queue) hedge(now time.Time, l *lease) {
 	j := l.job
-	if l.tried = now; q.disks.Refusal != "" {
+	l.tried = now
+	if q.disks.Refusal != "" {
 		return
 	}
 	if j.want.priority == media.Start && l.waiting.IsZero() {
-		if l.worker.doubted.Before(l.born) { // or else the doubt would feed on itself
-			l.worker.doubted = now
+		if l.worker.falteredAt.Before(l.born) { // or else each hedge would be the cause of the next
+			l.worker.falteredAt = now
 		}
-		j.request.hasten()
-		j.want.hasten()
+		j.request.raiseUrgency()
+		j.want.raiseUrgency()
 		q.recount(j)
 	}
 	if l.shared && j.helper != nil && !l.stuck.IsZero() {

@@ -36,8 +36,8 @@ func (q *Queue) SetMembers(members []member.Member) {
 	}
 }
 
-// SetAiling tells the queue which members half work. Starts pass them over, and every node hears of them.
-func (q *Queue) SetAiling(members member.Set) { q.disks.Ailing = members }
+// SetDegraded tells the queue which members keep answering late. Starts pass them over, and every node hears of them.
+func (q *Queue) SetDegraded(members member.Set) { q.disks.Degraded = members }
 
 func (q *Queue) isMember(id member.ID) bool {
 	_, ok := q.hosts[id]
@@ -64,9 +64,9 @@ func (q *Queue) assessDisks(now time.Time) {
 			nodes = append(nodes, room.Node{ID: h.id, Host: q.hosts[h.id], Disk: h.Disk})
 		}
 	}
-	ailing := q.disks.Ailing
+	degraded := q.disks.Degraded
 	q.disks = room.Assess(nodes)
-	q.disks.Ailing = ailing
+	q.disks.Degraded = degraded
 	q.admission.Load.NoRoom = q.disks.Closed
 }
 

@@ -10,8 +10,9 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Whatever keeps a newcomer waiting is a hold-up, but for its own encode. Its origin refuses it at its
-// deadline, and waits for the last moment only if it hears that there was none.
+// An origin refuses a new viewer's request at its deadline. But it waits a little longer if the segment is being
+// encoded and nothing else has delayed it. Any other delay, such as a queue, a hung worker or a silent source, is
+// called a hold-up. This file tracks hold-ups, and tells an origin of them when it restates an ask.
 
 // tellState answers a restated ask.
 func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
@@ -19,7 +20,7 @@ func (q *Queue) tellState(now time.Time, a *inbox.Ask, j *job) {
 		q.answer(a.From, q.whyUnserved(now, j))
 		return
 	}
-	steady := guess // all others wait their turn, however long it takes
+	steady := speculative // all others wait their turn, however long it takes
 	// An origin takes this for a newcomer's, even if the queue has guessed that it plays on.
 	followsNothing := a.MayStart() && !a.Follows
 	if j.want.newcomer || followsNothing {
@@ -79,7 +80,11 @@ func (q *Queue) noteHoldUp(now time.Time, l *lease) {
 func (l *lease) behindOthers() bool {
 	taken := 0
 	for _, other := range l.worker.leases {
-		if other != l && !other.encoded && (other.tier == media.Start || other.tier == media.Playback && !other.job.want.due.After(l.job.want.due)) {
+		if other == l || other.encoded {
+			continue
+		}
+		dueSooner := other.tier == media.Playback && !other.job.want.due.After(l.job.want.due)
+		if other.tier == media.Start || dueSooner {
 			taken += other.slots
 		}
 	}

@@ -54,7 +54,7 @@ type job struct {
 // counted is what a job adds to the queue's running totals.
 type counted struct {
 	starting, awaited time.Duration
-	claim             haste
+	claim             urgency
 }
 
 func (j *job) leaseOn(w *worker) *lease {
@@ -67,9 +67,10 @@ func (j *job) leaseOn(w *worker) *lease {
 // recount brings the totals in line with a job. A start counts until it is saved, unless it waits for its source.
 func (q *Queue) recount(j *job) {
 	var c counted
-	waitsForSource := j.heap == &q.parked || len(j.leases) > 0 && !j.leases[len(j.leases)-1].waiting.IsZero()
+	lastLeaseWaits := len(j.leases) > 0 && !j.leases[len(j.leases)-1].waiting.IsZero()
+	waitsForSource := j.heap == &q.parked || lastLeaseWaits
 	if j.want.priority == media.Start && !j.want.due.IsZero() && !j.slight() && !waitsForSource {
-		c.starting, c.claim = q.price(j), j.want.haste
+		c.starting, c.claim = q.price(j), j.want.urgency
 	}
 	waitsForSlots := j.heap != nil && j.heap != &q.parked && j.heap != &q.following
 	if waitsForSlots && j.want.believed(q.ticked) && j.want.priority.Awaited() {
@@ -77,8 +78,8 @@ func (q *Queue) recount(j *job) {
 	}
 	q.admission.Load.Starting += c.starting - j.starting
 	q.admission.Load.Awaited += c.awaited - j.awaited
-	q.hasty[j.claim]--
-	q.hasty[c.claim]++
+	q.startsByUrgency[j.claim]--
+	q.startsByUrgency[c.claim]++
 	j.counted = c
 }
 
@@ -139,7 +140,8 @@ func (q *Queue) unpark(now time.Time, from *jobHeap) {
 func (q *Queue) sweep(now time.Time) {
 	waiting := &q.waiting[media.Playback]
 	for range min(len(*waiting), candidates+len(q.workers)/candidates) {
-		if q.swept++; q.swept >= len(*waiting) {
+		q.swept++
+		if q.swept >= len(*waiting) {
 			q.swept = 0
 		}
 		if j := (*waiting)[q.swept]; !j.want.live(now) {

@@ -8,17 +8,23 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// guess is the deadline of work that no viewer is known to need. It comes after all that one does.
-const guess = 10 * time.Minute
+// A job ranks by a want, which is a priority and a deadline. A segment may be wanted for three reasons at once: a
+// viewer waits for it, a viewer will soon ask for it, or prewarm or repair would like it. The job keeps one want
+// for each reason, and ranks by the most urgent that is still live. Viewers' wants lapse unless they are renewed,
+// so a job sinks or ends by itself when its viewer has gone.
 
-// haste is a claim to slots for being quicker than the deadline. A start shares them only with those whose claim is as good.
-type haste uint8
+// guess is the deadline of work that no viewer is known to need. It comes after all that one does.
+const speculative = 10 * time.Minute
+
+// urgency says how much right a job has to extra slots, so that it ends sooner than its deadline requires. A start
+// shares the extra slots only with starts that have at least as much.
+type urgency uint8
 
 const (
-	none    haste = iota
-	allowed       // nobody vouches for its viewer
-	vouched
-	warm // it was promised in a third of the time
+	notUrgent   urgency = iota
+	mayBeUrgent         // a start from an unknown client, or playback that is about to stall
+	coldStart           // a start that was admitted or earned
+	warmStart           // a start that rebuilds a saved segment, and so was promised in a third of the time
 )
 
 // want is how badly a segment is needed. The zero value has lapsed.
@@ -29,7 +35,7 @@ type want struct {
 	origin   member.ID
 	viewer   wire.ViewerID // of lookahead, if it has a ticket
 	by       time.Time     // if set, its viewer has nothing to watch, and must have it by then
-	haste    haste
+	urgency  urgency
 	buffered bool // its viewer holds enough to wait for a slower encode
 	spread   bool // it is made beside the segment before, on slots that would be idle
 	newcomer bool // its viewer can't be one who is watching
@@ -44,18 +50,20 @@ func (w *want) believed(now time.Time) bool {
 	return !w.priority.Background() && w.due.Sub(now) <= soon
 }
 
-// hasten is for a start that a fault has held up. On the fewest slots, it would have no time left for another.
-func (w *want) hasten() { w.haste = max(w.haste, allowed) }
+// raiseUrgency is for a start that a fault has held up. On the fewest slots, it would have no time left for another.
+func (w *want) raiseUrgency() { w.urgency = max(w.urgency, mayBeUrgent) }
 
-// and is the want that satisfies both.
-func (w want) and(now time.Time, other want) want {
+// merge gives the want that satisfies both. It ranks as the more urgent one, and lasts as long as either.
+func (w want) merge(now time.Time, other want) want {
 	if !w.live(now) {
 		return other
 	}
-	if other.priority < w.priority || other.priority == w.priority && other.due.Before(w.due) {
+	dueSooner := other.priority == w.priority && other.due.Before(w.due)
+	if other.priority < w.priority || dueSooner {
 		w, other = other, w
 	}
-	if w.haste, w.newcomer = max(w.haste, other.haste), w.newcomer || other.newcomer; other.until.After(w.until) {
+	w.urgency, w.newcomer = max(w.urgency, other.urgency), w.newcomer || other.newcomer
+	if other.until.After(w.until) {
 		w.until = other.until
 	}
 	return w
@@ -83,7 +91,8 @@ func (n *needs) first(now time.Time) want {
 	return n.request
 }
 
-// rank brings a job in line with its needs, up or down. It never starts a second encode.
+// rank moves a job up or down to match its most urgent want, and removes it if none is live. A lease that is under
+// way gets new terms, so this never starts a second encode.
 func (q *Queue) rank(now time.Time, j *job) {
 	old, w := j.want, j.first(now)
 	switch {
@@ -92,7 +101,7 @@ func (q *Queue) rank(now time.Time, j *job) {
 			q.remove(j)
 		}
 		return
-	case !old.due.IsZero() && w.priority == old.priority && w.haste == old.haste && old.due.Sub(w.due).Abs() < time.Second:
+	case !old.due.IsZero() && w.priority == old.priority && w.urgency == old.urgency && old.due.Sub(w.due).Abs() < time.Second:
 		w.due = old.due
 		j.want = w
 		return
@@ -120,8 +129,9 @@ func (q *Queue) rank(now time.Time, j *job) {
 	}
 }
 
-// lineUp ranks a run of requests for consecutive segments in the order of play, in whatever order and at
-// whichever origins they came. A download thus counts as one viewer with a long buffer.
+// lineUp gives requests for three or more consecutive segments deadlines that are a segment's length apart, in
+// whatever order and at whichever origins they came. So a download that asks for a hundred segments at once ranks
+// like one viewer with a long buffer.
 func (q *Queue) lineUp(now time.Time, j *job) {
 	awaited := func(of *job, step int) *job {
 		if j := q.jobs[of.key.At(of.key.Index+uint32(step))]; j != nil && j.request.live(now) {
@@ -132,9 +142,10 @@ func (q *Queue) lineUp(now time.Time, j *job) {
 	for steps := 0; j != nil; j, steps = awaited(j, 1), steps+1 {
 		was := j.want.due
 		if before := awaited(j, -1); before != nil && awaited(j, -2) != nil {
-			j.behind = minTime(before.want.due.Add(media.SegmentLength), now.Add(guess))
+			j.behind = minTime(before.want.due.Add(media.SegmentLength), now.Add(speculative))
 		}
-		if q.rank(now, j); steps >= 2 && j.want.due.Equal(was) {
+		q.rank(now, j)
+		if steps >= 2 && j.want.due.Equal(was) {
 			return
 		}
 	}

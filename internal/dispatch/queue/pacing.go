@@ -76,7 +76,7 @@ func (q *Queue) stepRun(now time.Time, a inbox.Ask) bool {
 	}
 	a.Facts = r.facts()
 	w, _ := q.classify(now, &a)
-	if w.haste != none {
+	if w.urgency != notUrgent {
 		return false
 	}
 	q.runs.advance(r)

@@ -21,7 +21,7 @@ const (
 	// oneSlotBuffer is the least with which a viewer can wait for an encode on one slot.
 	oneSlotBuffer = 6 * time.Second
 	// Requests without a ticket are matched only by their positions, so just this share of an ordinary buffer is counted on.
-	namelessTrust = 0.25
+	ticketlessTrust = 0.25
 	// A request that has waited this long becomes pressing, whatever its viewer holds. Apple's player is reported to give
 	// up after 4 s. With tight slots even real time means such waits, and what counts is hls.js's limit of 10 s.
 	longWait, longestWait = 2 * time.Second, 4 * time.Second
@@ -56,9 +56,9 @@ func sureBuffer(a *inbox.Ask) time.Duration {
 	if a.Viewer != 0 {
 		return a.Buffer
 	}
-	beyondDoubt := max(0, a.Buffer-deepBuffer)
+	certain := max(0, a.Buffer-deepBuffer)
 	if a.Start != wire.Continues {
-		return beyondDoubt
+		return certain
 	}
-	return max(beyondDoubt, scale(a.Buffer, namelessTrust))
+	return max(certain, scale(a.Buffer, ticketlessTrust))
 }

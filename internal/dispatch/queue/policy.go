@@ -42,11 +42,11 @@ const (
 
 // Workers.
 const (
-	ackWithin    = 150 * time.Millisecond  // a worker answers orders, unless they were lost
-	doubtAfter   = 400 * time.Millisecond  // of silence, a worker has missed a report
-	doubtFor     = 5 * time.Second         // outlasts the good spells of a node that half works
-	suspectAfter = 600 * time.Millisecond  // of silence, a worker gets no new lease
-	expireAfter  = 1500 * time.Millisecond // of silence, it loses those that it has
+	ackWithin     = 150 * time.Millisecond  // a worker answers orders, unless they were lost
+	falterAfter   = 400 * time.Millisecond  // of silence, a worker has missed a report
+	unreliableFor = 5 * time.Second         // outlasts the good spells of a node that half works
+	suspectAfter  = 600 * time.Millisecond  // of silence, a worker gets no new lease
+	expireAfter   = 1500 * time.Millisecond // of silence, it loses those that it has
 	// overcommit is how many parts may wait on a worker, so that no slot idles for a round trip.
 	// Round trips are longer in a large cluster, where messages wait to share packets.
 	overcommit         = 2

@@ -1,10 +1,23 @@
-// Package queue is the coordinator's mind: one job a segment, leased to workers in order of need.
+// Package queue is the coordinator's scheduler. It keeps one job for each segment that must be made, and leases
+// jobs to workers in order of need.
 //
-// It is a pure state machine that lives for one epoch. Its caller gives it rounds from the inbox with the
-// time, then calls Step and carries out the Effects. It holds nothing that a successor can't learn again
-// from workers' reports and origins' demand, and nothing here is trusted: the ledger decides what is saved.
+// It is a pure state machine that lives for one epoch. Its caller gives it rounds from the inbox with the time
+// (Take), then calls Step and carries out the Effects. It keeps three invariants:
+//   - It holds nothing that a successor can't learn again from workers' reports and origins' demand.
+//   - Nothing here decides what is saved. Only the ledger does, so a mistake costs time and no data.
+//   - The cost of an event does not grow with the backlog, or falling behind would feed on itself.
 //
-// What an event costs it must not grow with the backlog, or falling behind would feed on itself.
+// # The life of a job
+//
+//  1. An origin's ask opens the job (demand.go). The request is classified as a start or as playing on (starts.go),
+//     which gives the job a priority and a deadline (need.go).
+//  2. The job waits in its tier's heap (job.go) until a worker has room (dispatch.go). Its price decides how many
+//     slots it gets (cost.go). Consecutive segments stay on one worker, as a run (run.go).
+//  3. The worker renews its lease (lease.go) with each report (workers.go). A lease that makes no progress gets a
+//     second beside it (hedge.go), and one that fails moves to another worker (failures.go).
+//  4. The worker's claim is committed in a batch, and the origins that wait are answered (results.go).
+//
+// A large cluster skips most of this for segments that only continue a run (extension.go).
 package queue
 
 import (
@@ -43,7 +56,7 @@ type Queue struct {
 	waiting [tiers]jobHeap
 	parked  jobHeap                // no worker could take them just now
 	queued  [media.Prewarm + 1]int // in either, by priority
-	swept   int                    // the place in the heap of playback that was last looked at
+	swept   int                    // the index in the heap of playback that was last looked at
 	made    fading.Map[media.Key, *made]
 	// watchedUnsaved has the segments that viewers have played on to while the disks took none.
 	watchedUnsaved fading.Map[media.Key, struct{}]
@@ -51,31 +64,32 @@ type Queue struct {
 	runs      runs
 	following jobHeap // wait for the segment before them
 
-	admission *admission.Controller
-	earned    fading.Map[earner, struct{}]
-	guessed   fading.Map[wire.ViewerID, media.Key] // and not yet asked for
-	allowance time.Duration                        // slot time for starts that nobody vouches for
-	hasty     [warm + 1]int                        // counts the starts by their haste, but for none
+	admission       *admission.Controller
+	earned          fading.Map[earner, struct{}]
+	guessed         fading.Map[wire.ViewerID, media.Key] // and not yet asked for
+	allowance       time.Duration                        // slot time for starts that nobody vouches for
+	startsByUrgency [warmStart + 1]int                   // counts the starts by their urgency, but for none
 
 	factors    map[track]*factor
+	overPlan   float64                     // what encodes of video take on a reference slot, over their plans' prices
 	troubles   map[media.TitleID]*trouble  // by fileOf
 	unreadable map[media.TitleID]time.Time // when a lease last waited for the source
 
-	workers  []*worker // in order of first report, so that every walk is repeatable
-	byID     map[member.ID]*worker
-	open     [tiers]places // of the workers that may have room
-	cursor   int           // the place at which the next search for room begins
-	erred    []*worker     // those that made wrong bytes, in the order in which they said so
-	builders map[string]int
-	hosts    map[member.ID]string // of every member
-	slots    int                  // of the workers that are usable
-	load     [tiers]int           // slots that leases ask for
-	holders  []*holder            // the members that have been heard in this epoch
-	disks    room.Outlook
-	view     *wire.View // as of the last tick; nil until it can be believed
-	serial   wire.Serial
-	leases   int
-	hedges   float64 // that may still be spent
+	workers    []*worker // in order of first report, so that every walk is repeatable
+	byID       map[member.ID]*worker
+	open       [tiers]bitset // of the workers that may have room
+	cursor     int           // the index at which the next search for room begins
+	wrongBytes []*worker     // those that made wrong bytes, in the order in which they said so
+	builders   map[string]int
+	hosts      map[member.ID]string // of every member
+	slots      int                  // of the workers that are usable
+	load       [tiers]int           // slots that leases ask for
+	holders    []*holder            // the members that have been heard in this epoch
+	disks      room.Outlook
+	view       *wire.View // as of the last tick; nil until it can be believed
+	serial     wire.Serial
+	leases     int
+	hedges     float64 // that may still be spent
 
 	batch     Batch
 	hurry     bool // a start waits for the batch
@@ -86,7 +100,7 @@ type Queue struct {
 	ticks                  int
 	born, ticked, forgiven time.Time
 	effects                Effects
-	answering              map[member.ID]int // places in the effects' answers
+	answering              map[member.ID]int // bitset in the effects' answers
 }
 
 // Effects are what the caller must do.
@@ -193,11 +207,12 @@ func (q *Queue) Tick(now time.Time) inbox.Pulse {
 	q.sweep(now)
 	if q.ticks%ticksPerTurn == 0 {
 		q.forgive(now)
-		q.reviewErred(now)
+		q.reviewWrongBytes(now)
 		q.forgetGuests(now)
 		q.assessDisks(now)
 		// Work that waits through an outage says nothing of how many viewers the slots can carry.
-		if q.slots > 0 && q.guestsBack(now) && (len(q.proposed) == 0 || now.Sub(q.proposed[0].at) < expireAfter) {
+		logIsStuck := len(q.proposed) > 0 && now.Sub(q.proposed[0].at) >= expireAfter
+		if q.slots > 0 && q.guestsBack(now) && !logIsStuck {
 			q.reviewAdmission(now)
 		}
 	}

@@ -181,7 +181,7 @@ func TestFullCluster(t *testing.T) {
 	watch(13, wire.Nothing)
 	require.False(t, r.View(r.now).Full, "8 slots carry 16 viewers of 1080p")
 	watch(20, wire.Nothing)
-	require.NotNil(t, r.View(r.now).Ration)
+	require.NotNil(t, r.View(r.now).BitrateCap)
 	watch(20, wire.Segment)
 	require.True(t, r.View(r.now).Full)
 
@@ -235,7 +235,7 @@ func TestSourcesThatOnlyOneNodeCanReadTakeNoWorkerOutOfService(t *testing.T) {
 }
 
 func TestASoundEncoderDoesNotHideABrokenOne(t *testing.T) {
-	for _, working := range []media.Key{key("t", 0), {Title: "film-dubbed", Rendition: media.Sound.Track(0)}} {
+	for _, working := range []media.Key{key("t", 0), {Title: "film-dubbed", Rendition: media.Audio.Track(0)}} {
 		r := newRig(t, 2, 4)
 		for index := range uint32(3) {
 			other, film := working.At(index*10), key(fmt.Sprint("film", index), 0)
@@ -302,7 +302,7 @@ func TestJobOutlivesOneCrashOnEachNodeButNotTwo(t *testing.T) {
 
 func TestSavedVideoIsCountedApartFromSound(t *testing.T) {
 	r := newRig(t, 2, 4)
-	for _, k := range []media.Key{key("film", 0), {Title: "film-dubbed", Rendition: media.Sound.Track(0)}} {
+	for _, k := range []media.Key{key("film", 0), {Title: "film-dubbed", Rendition: media.Audio.Track(0)}} {
 		r.ask(1, need(k))
 		r.finish(r.holders(k)[0], k, "bytes")
 	}

@@ -12,6 +12,11 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// A worker that has stored two copies of a segment sends a claim. The segment is saved only once the ledger has
+// accepted that. Each log entry costs every node a disk sync, so claims are collected in a Batch, which is proposed
+// at once only if a viewer is waiting. A job keeps its lease until the ledger's verdict comes. So if an entry is
+// lost, the worker simply claims again.
+
 // Batch is the claims and moves of one log entry.
 type Batch struct {
 	Command ledger.Command
@@ -77,7 +82,7 @@ func (q *Queue) result(now time.Time, r *inbox.Result) {
 			Reason: fmt.Sprintf("a re-encode gave %s, but %s is recorded", r.Claim.Digest, j.expect.Digest),
 		}, true)
 	case !j.claimed:
-		if j.craft() == w.struckAt {
+		if j.capability() == w.struckAt {
 			w.strikes, w.benchings = nil, 0
 		}
 		if !l.takenOver {
@@ -107,7 +112,9 @@ func (q *Queue) claim(now time.Time, l *lease, r wire.Result) {
 	}
 	j.claimed = true
 	j.noteClaim(l, c)
-	q.hurry = q.hurry || j.want.priority.Awaited() && j.want.due.Sub(now) < slack/2
+	if j.want.priority.Awaited() && j.want.due.Sub(now) < slack/2 {
+		q.hurry = true
+	}
 }
 
 // flush proposes the batch: at once if a viewer is waiting to watch, else when it has had time to fill.
@@ -141,7 +148,8 @@ func (q *Queue) propose(now time.Time) {
 	q.batch.Command.Claims, q.batch.pending[0] = make([]ledger.Claim, 0, expected), make([]pending, 0, expected)
 }
 
-// Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown, and then its facts for the batch's KeysOfJobs.
+// Committed takes the ledger's verdicts on a batch, or nil if its fate is unknown, and then its facts for the
+// batch's KeysOfJobs.
 func (q *Queue) Committed(now time.Time, b *Batch, result *ledger.Result, after []inbox.Segment) {
 	q.proposed = slices.DeleteFunc(q.proposed, func(other *Batch) bool { return other == b })
 	var verdicts [2][]ledger.Verdict

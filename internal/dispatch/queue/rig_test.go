@@ -35,7 +35,7 @@ func (b books) Title(id media.TitleID) (*media.Title, bool, error) {
 		title.Plan.StandIn, title.Plan.Source, title.Plan.Build = nil, &media.Source{Location: b[whereabouts].Digest.String()}, filmBuild
 	}
 	if strings.HasSuffix(string(id), "dubbed") {
-		title.Plan.Listed = append(slices.Clone(plan.Tracks()), media.Track{Rendition: media.Sound.Track(0), Price: 50 * time.Millisecond})
+		title.Plan.Listed = append(slices.Clone(plan.Tracks()), media.Track{Rendition: media.Audio.Track(0), Price: 50 * time.Millisecond})
 	}
 	_, deleted := b[media.Key{Title: "deleted " + id}]
 	return title, !deleted, nil
@@ -73,29 +73,29 @@ func cost(p encode.Part) encode.Cost {
 type rig struct {
 	testing.TB
 	*queue.Queue
-	inbox    *inbox.Inbox
-	pulse    inbox.Pulse
-	now      time.Time
-	books    books
-	slots    int
-	held     []map[media.Key]wire.Held // by node
-	guests   []*guest
-	silent   member.Set
-	erred    member.Set
-	fault    string
-	disk     room.Disk
-	tight    bool
-	hung     member.Set    // all their leases are stuck
-	stalled  media.TitleID // its leases wait for their source
-	verdicts []wire.Verdict
-	crawling bool // but still get some CPU time
-	holdUps  []wire.HoldUp
-	follow   []media.Key
-	alarms   int
-	grants   []queue.Addressed[wire.Grant]
-	widths   []int // of all grants, those of a single part too
-	answers  []queue.Addressed[wire.Answer]
-	counts   queue.Counts
+	inbox      *inbox.Inbox
+	pulse      inbox.Pulse
+	now        time.Time
+	books      books
+	slots      int
+	held       []map[media.Key]wire.Held // by node
+	guests     []*guest
+	silent     member.Set
+	wrongBytes member.Set
+	fault      string
+	disk       room.Disk
+	tight      bool
+	hung       member.Set    // all their leases are stuck
+	stalled    media.TitleID // its leases wait for their source
+	verdicts   []wire.Verdict
+	crawling   bool // but still get some CPU time
+	holdUps    []wire.HoldUp
+	follow     []media.Key
+	alarms     int
+	grants     []queue.Addressed[wire.Grant]
+	widths     []int // of all grants, those of a single part too
+	answers    []queue.Addressed[wire.Answer]
+	counts     queue.Counts
 
 	handedBack int
 	oldRelease bool // the workers take no extensions
@@ -150,14 +150,15 @@ func (r *rig) report() {
 		for _, held := range r.held[id] {
 			report.Held = append(report.Held, held)
 			if r.hung.Has(id) {
-				if report.Stuck = append(report.Stuck, held.Key); !r.crawling {
+				report.Stuck = append(report.Stuck, held.Key)
+				if !r.crawling {
 					report.Hung = report.Stuck
 				}
 			} else if held.Key.Title == r.stalled {
 				report.Waiting = append(report.Waiting, held.Key)
 			}
 		}
-		if r.erred.Has(id) {
+		if r.wrongBytes.Has(id) {
 			report.Erred = "it made wrong bytes"
 		}
 		if !r.silent.Has(id) {

@@ -62,7 +62,8 @@ func (j *job) leadsRun() bool {
 	return j.run != nil && j.run.worker != nil && j.run.next.Index == j.key.Index+1
 }
 
-// advanceRun moves the run that has reached a job past it, or begins one. It gives nil if another decoder has gone on already.
+// advanceRun moves the run that has reached a job past it, or begins one. It gives nil if another decoder has gone
+// on already.
 func (q *Queue) advanceRun(now time.Time, j *job) *run {
 	r, next := q.runs.reaching(j.key), j.key.At(j.key.Index+1)
 	q.runs.end(q.runs.reaching(next))
@@ -99,7 +100,7 @@ func (q *Queue) planToSend(l *lease) *media.Plan {
 	return j.plan
 }
 
-// fitsOneSlot reports whether a new lease has the time to run on one thread, which saves the cost of passing pictures
+// fitsOneSlot reports whether a new lease has the time to run on one thread, which saves the cost of passing frames
 // between cores. The segment should still be saved before it is asked for, or a player would think its line slow.
 // That is moot once requests queue.
 func (q *Queue) fitsOneSlot(now time.Time, l *lease) bool {
@@ -148,7 +149,7 @@ func (q *Queue) unfinishedBefore(j *job) *job {
 // gainsByWaiting reports whether a job is cheaper once the one before it is done. Audio has no lead-in, but
 // several of its segments at once would each take a process, and leave no spare one for a start.
 func (j *job) gainsByWaiting() bool {
-	audioAhead := j.key.Rendition.Kind() == media.Sound && j.want.priority == media.Lookahead && j.cost.Memory > 0
+	audioAhead := j.key.Rendition.Kind() == media.Audio && j.want.priority == media.Lookahead && j.cost.Memory > 0
 	return audioAhead || j.cost.LeadIn > 0
 }
 

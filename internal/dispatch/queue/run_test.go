@@ -122,14 +122,14 @@ func TestARunThatIsAheadOfItsViewerTakesOneSlotUntilItIsAskedFor(t *testing.T) {
 
 func TestAudioIsMadeBesideItsVideo(t *testing.T) {
 	r, video := newRig(t, 4, 2), key("film-dubbed", 20)
-	audio := media.Key{Title: video.Title, Rendition: media.Sound.Track(0), Index: 22}
+	audio := media.Key{Title: video.Title, Rendition: media.Audio.Track(0), Index: 22}
 	r.ask(1, hitBefore(video))
 	r.ask(1, hitBefore(audio))
 	require.Equal(t, r.holders(video), r.holders(audio))
 }
 
 func TestAudioIsMadeAheadOneSegmentAtATime(t *testing.T) {
-	r, audio := newRig(t, 1, 8), media.Key{Title: "film-dubbed", Rendition: media.Sound.Track(0), Index: 21}
+	r, audio := newRig(t, 1, 8), media.Key{Title: "film-dubbed", Rendition: media.Audio.Track(0), Index: 21}
 	hit := hitBefore(audio)
 	hit.Ahead = 0xff
 	r.ask(1, hit)
@@ -141,7 +141,7 @@ func TestAudioIsMadeAheadOneSegmentAtATime(t *testing.T) {
 func TestStartsOfAudioAreSpreadOverTheWorkers(t *testing.T) {
 	r := newRig(t, 4, 4)
 	for index := range uint32(4) {
-		r.ask(1, need(media.Key{Title: "film-dubbed", Rendition: media.Sound.Track(0), Index: 10 * index}))
+		r.ask(1, need(media.Key{Title: "film-dubbed", Rendition: media.Audio.Track(0), Index: 10 * index}))
 	}
 	for _, held := range r.held[1:] {
 		require.Len(t, held, 1)

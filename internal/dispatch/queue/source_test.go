@@ -12,7 +12,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -71,7 +70,7 @@ func TestSegmentGetsSlotsForItsLeadIn(t *testing.T) {
 }
 
 func TestSoundIsMadeFurtherAheadThanPicture(t *testing.T) {
-	r, picture, sound := newRig(t, 4, 8), key("dubbed", 5), media.Key{Title: "dubbed", Rendition: media.Sound.Track(0), Index: 5}
+	r, picture, sound := newRig(t, 4, 8), key("dubbed", 5), media.Key{Title: "dubbed", Rendition: media.Audio.Track(0), Index: 5}
 	r.ask(1, wire.Ask{Key: picture, Need: wire.Segment, Ahead: 0xff}, wire.Ask{Key: sound, Need: wire.Segment, Ahead: 0xff})
 	var leased []media.Key
 	for _, g := range r.grants {
@@ -140,7 +139,7 @@ func TestFullClusterKeepsViewersWithTheirDecoders(t *testing.T) {
 }
 
 func TestSoundThatSeemsToContinueGoesBeforeABacklogOfPictures(t *testing.T) {
-	r, sound := newRig(t, 1, 2), media.Key{Title: "dubbed", Rendition: media.Sound.Track(0), Index: 7}
+	r, sound := newRig(t, 1, 2), media.Key{Title: "dubbed", Rendition: media.Audio.Track(0), Index: 7}
 	for v := range 10 {
 		r.ask(1, wire.Ask{Key: key(fmt.Sprint("t", v), 5), Need: wire.Segment, Start: wire.Continues})
 	}
@@ -166,5 +165,5 @@ func TestStatusCountsFewerViewersWhenEveryEncodeIsDear(t *testing.T) {
 	for i := range uint32(20) {
 		r.made(key("film", i), dear)
 	}
-	known.Bug(t, func(t require.TestingT) { require.InEpsilon(t, slots/dear, r.ReferenceSlots(), 0.25) })
+	require.InEpsilon(t, slots/dear, r.ReferenceSlots(), 0.25)
 }

@@ -9,9 +9,16 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// Starts go before all other work, so something must bound them. Admission bounds new viewers. A viewer opens
-// a title or plays on before it seeks, which a crawler does not, so each of those earns the title one start.
-// All others draw on one allowance.
+// A start is a request from a viewer who has nothing to watch: it has just opened a title, or has sought. Starts go
+// before all other work. So their number must be bounded, or a crawler that fetches random segments would starve
+// every viewer. A request ranks as a start only if one of these holds:
+//   - It is the first request of a viewer whom admission has just let in.
+//   - Its title has earned a start. A viewer opens a title or plays on before it seeks, and a crawler does neither,
+//     so each of those earns one.
+//   - The cluster is idle, or the allowance covers its price. That is a token bucket which unbooked slots fill.
+//
+// Any other ranks as ordinary playback.
+
 const (
 	// The allowance grows by the share of the slots that is not booked, within these bounds, up to allowedBurst of them all.
 	leastAllowed, mostAllowed = 0.05, 1.0 / 3
@@ -22,8 +29,9 @@ const (
 	briefAbsence = 4 * time.Second
 )
 
-// earner is those who earn starts together: a title's viewers who have tickets, or those who have none.
-// So a crawler spends nothing that the former have earned, and a new coordinator need not know each of them.
+// earner is a group of viewers who earn starts together: those of one title who have tickets, or those who have
+// none. So a crawler can't spend what viewers with tickets have earned, and a new coordinator need not know each
+// viewer.
 type earner struct {
 	title    media.TitleID
 	ticketed bool
@@ -35,17 +43,32 @@ func earnerOf(a *inbox.Ask) earner { return earner{a.Key.Title.Base(), a.Viewer 
 func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 	w = want{priority: media.Playback, origin: a.From, due: a.At, until: now.Add(waitedFor)}
 	if a.Start == wire.Probes {
-		w.due = now.Add(guess)
+		w.due = now.Add(speculative)
 		return w, false
 	}
 	if a.Key.Rendition.Kind() != media.Video {
-		// It comes with a picture, is far cheaper, and must not wait for it.
-		if w.due = now.Add(-soon); a.Start != wire.Continues {
+		// Audio and subtitles are far cheaper than the video that they go with, and must not wait for it.
+		w.due = now.Add(-soon)
+		if a.Start != wire.Continues {
 			w.priority, w.newcomer = media.Start, !a.Follows
 		}
 		return w, true
 	}
-	continues, patience := a.Start == wire.Continues, q.patience(a)
+	continues, patience := q.seemsToContinue(a)
+	came, admitted := q.firstRequest(now, a, continues)
+	if !admitted {
+		came = a.At
+	}
+	if continues && !admitted {
+		q.earned.Put(now, earnerOf(a), struct{}{})
+		return asPlayback(now, a, w, patience), true
+	}
+	return q.asStart(now, a, w, came, admitted), admitted || a.Viewer != 0
+}
+
+// seemsToContinue reports whether a request for video is from a viewer who is watching, and how long it can wait if so.
+func (q *Queue) seemsToContinue(a *inbox.Ask) (continues bool, patience time.Duration) {
+	continues, patience = a.Start == wire.Continues, q.patience(a)
 	if a.Start == wire.Unsure {
 		// It may be a seek that landed on a stream, so the guess is made only while it is harmless.
 		inRung, awaited := q.admission.Awaits(a.Key)
@@ -59,40 +82,47 @@ func (q *Queue) classify(now time.Time, a *inbox.Ask) (w want, playsOn bool) {
 			patience = max(patience, slack)
 		}
 	}
-	came, admitted := q.firstRequest(now, a, continues)
-	if !admitted {
-		came = a.At
+	return continues, patience
+}
+
+// asPlayback completes the want of a request whose viewer is watching.
+func asPlayback(now time.Time, a *inbox.Ask, w want, patience time.Duration) want {
+	w.due = w.due.Add(patience)
+	w.buffered = sureBuffer(a) >= oneSlotBuffer
+	if a.Plan.Track(a.Key.Rendition).Copied { // it takes no time, and a player that waits for it steps down to an encode
+		w.due = now.Add(-soon)
 	}
-	if continues && !admitted {
-		q.earned.Put(now, earnerOf(a), struct{}{})
-		w.due = w.due.Add(patience)
-		w.buffered = sureBuffer(a) >= oneSlotBuffer
-		if a.Plan.Track(a.Key.Rendition).Copied { // it takes no time, and a player that waits for it steps down to an encode
-			w.due = now.Add(-soon)
-		}
-		// A viewer who has paused seems to hold nothing, but does not hurry.
-		nearlyDry := a.Start == wire.Continues && a.Due < slack
-		hurries := a.Viewer == 0 || a.Eager
-		if nearlyDry && hurries {
-			w.haste = allowed
-		}
-		// A rebuild may be a seek's that landed on a stream, and that was promised in a second.
-		if a.Need == wire.Rebuild {
-			w.haste = allowed
-		}
-		return w, true
+	// A viewer who has paused seems to hold nothing, but does not hurry.
+	nearlyDry := a.Start == wire.Continues && a.Due < slack
+	hurries := a.Viewer == 0 || a.Eager
+	if nearlyDry && hurries {
+		w.urgency = mayBeUrgent
 	}
-	w.by, w.haste, w.newcomer = came.Add(wire.AnswerWithin), vouched, admitted || a.Start == wire.Starts || !a.Follows
-	if a.Need != wire.Nothing && (admitted || q.vouch(now, a, &w)) {
+	// A rebuild may be a seek's that landed on a stream, and that was promised in a second.
+	if a.Need == wire.Rebuild {
+		w.urgency = mayBeUrgent
+	}
+	return w
+}
+
+// asStart completes the want of a request whose viewer has had nothing to watch since it came.
+func (q *Queue) asStart(now time.Time, a *inbox.Ask, w want, came time.Time, admitted bool) want {
+	w.by, w.urgency = came.Add(wire.AnswerWithin), coldStart
+	w.newcomer = admitted || a.Start == wire.Starts || !a.Follows
+	goesFirst := a.Need != wire.Nothing
+	if goesFirst && !admitted {
+		goesFirst = q.payForStart(now, a, &w)
+	}
+	if goesFirst {
 		w.priority = media.Start
 		if a.Again && w.newcomer { // it was asked of another coordinator, or lost on its way, so less time is left than it seems
-			w.hasten()
+			w.raiseUrgency()
 		}
 	}
 	if a.Need == wire.Rebuild && w.priority == media.Start {
-		w.due, w.by, w.haste = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warm
+		w.due, w.by, w.urgency = w.due.Add(-wire.WarmLead), w.by.Add(-wire.WarmLead), warmStart
 	}
-	return w, admitted || a.Viewer != 0
+	return w
 }
 
 // firstRequest reports whether an ask is the first of a viewer who was admitted just now, and when that viewer came.
@@ -108,12 +138,15 @@ func (q *Queue) firstRequest(now time.Time, a *inbox.Ask, continues bool) (came 
 	}
 }
 
-// vouch reports whether a start that was not admitted goes first. The top third of the allowance buys width, dearly.
-// The last third is kept from those who may only have moved here, as thousands do when nodes are lost.
-// A viewer with a ticket may overdraw it, so a crawler that has used it up delays no seek.
-func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
+// payForStart reports whether a request that was not admitted may rank as a start, and takes its price from the allowance
+// if need be. It sets the want's urgency, and may put off its deadline.
+//
+// While the allowance is over two thirds full, a start gets extra slots and pays for them. The last third is kept
+// for requests that are surely starts. Others may only have moved to a new origin, as thousands do when nodes are
+// lost. A viewer with a ticket may overdraw the allowance, so a crawler that has used it up delays no seek.
+func (q *Queue) payForStart(now time.Time, a *inbox.Ask, w *want) bool {
 	if j := q.jobs[a.Key]; j != nil && j.want.live(now) && j.want.priority == media.Start { // it is paid for
-		w.haste = j.want.haste
+		w.urgency = j.want.urgency
 		return true
 	}
 	if _, earned := q.earned.Get(now, earnerOf(a)); earned {
@@ -121,12 +154,13 @@ func (q *Queue) vouch(now time.Time, a *inbox.Ask, w *want) bool {
 		return true
 	}
 	price := q.segmentPrice(a.Key, a.Facts)
-	switch w.haste = allowed; {
+	w.urgency = mayBeUrgent
+	switch {
 	case q.spare() > 0:
 	case q.allowance > q.allowed()*2/3:
 		q.allowance -= media.MaxWidth * price
 	case q.allowance > q.allowed()/3, q.allowance > 0 && w.newcomer, q.allowance > -q.allowed() && w.newcomer && a.Viewer != 0:
-		q.allowance, w.haste = q.allowance-price, none
+		q.allowance, w.urgency = q.allowance-price, notUrgent
 	case w.newcomer && a.Viewer == 0:
 		w.due = w.due.Add(q.crawlerDelay())
 		return false
@@ -171,7 +205,8 @@ func (q *Queue) arrive(now time.Time, a inbox.Arrival) {
 
 // admit passes on admission's verdicts.
 func (q *Queue) admit(now time.Time) {
-	if q.admission.Load.Idle = q.slots - q.load[media.Start]; len(q.waiting[media.Start]) > 0 {
+	q.admission.Load.Idle = q.slots - q.load[media.Start]
+	if len(q.waiting[media.Start]) > 0 {
 		q.admission.Load.Idle = 0
 	}
 	for _, d := range q.admission.Decide(now) {

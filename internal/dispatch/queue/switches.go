@@ -1,7 +1,7 @@
 package queue
 
 // A busy cluster's viewers change rungs often, by themselves or because they are steered. The segment that was
-// ordered ahead in the old rung is then of no use. But its decoder is, since all rungs decode the same pictures.
+// ordered ahead in the old rung is then of no use. But its decoder is, since all rungs decode the same frames.
 
 import (
 	"time"

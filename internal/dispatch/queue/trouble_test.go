@@ -167,7 +167,7 @@ func TestViewerWhoIsWatchingDoesNotWaitOutAFloodOfStarts(t *testing.T) {
 
 func TestSoundOfAStartTakesNoSlotFromItsPicture(t *testing.T) {
 	alone, dubbed := newRig(t, 1, 8), newRig(t, 1, 8)
-	picture, sound := key("dubbed", 0), media.Key{Title: "dubbed", Rendition: media.Sound.Track(0)}
+	picture, sound := key("dubbed", 0), media.Key{Title: "dubbed", Rendition: media.Audio.Track(0)}
 	alone.ask(1, need(picture))
 	dubbed.ask(1, need(sound), need(picture))
 	require.Equal(t, alone.held[1][picture].Terms, dubbed.held[1][picture].Terms)

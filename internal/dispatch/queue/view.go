@@ -37,7 +37,7 @@ func (q *Queue) Overview(now time.Time) wire.Overview {
 	o.Workers = q.summarizeGuests(now)
 	for _, h := range q.holders {
 		node := q.byID[h.id].state(now)
-		if node.Up && q.disks.Ailing.Has(h.id) {
+		if node.Up && q.disks.Degraded.Has(h.id) {
 			node.Notice = cmp.Or(node.Notice, "it keeps answering late, so viewers and copies go elsewhere: check its network, CPU and disk")
 		}
 		o.Nodes = append(o.Nodes, node)

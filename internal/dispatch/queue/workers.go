@@ -10,23 +10,24 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
+// worker is what the queue knows of one node that encodes.
 type worker struct {
-	usable    bool
-	counted   int      // its share of the queue's slots
-	worth     float64  // and of its reference slots
-	offers    []string // the builds that it is counted for
-	id        member.ID
-	place     int     // among the queue's workers
-	forgotten bool    // and its place is another's
-	holder    *holder // nil for a guest
-	report    wire.Report
-	heard     time.Time
-	leases    []*lease
-	load      [tiers]int    // slots that its leases ask for
-	factor    float64       // time that its encodes take, over their price
-	lag       time.Duration // that it takes to acknowledge a start
-	doubted   time.Time     // when it last gave cause to think that it half works
-	outbox    int           // position of its pending orders in the effects, counting from 1
+	usable     bool
+	counted    int      // its share of the queue's slots
+	worth      float64  // and of its reference slots
+	offers     []string // the builds that it is counted for
+	id         member.ID
+	index      int     // among the queue's workers
+	forgotten  bool    // and its index is another's
+	holder     *holder // nil for a guest
+	report     wire.Report
+	heard      time.Time
+	leases     []*lease
+	load       [tiers]int    // slots that its leases ask for
+	factor     float64       // time that its encodes take, over their price
+	lag        time.Duration // that it takes to acknowledge a start
+	falteredAt time.Time     // when it last gave cause to think that it half works
+	outbox     int           // position of its pending orders in the effects, counting from 1
 
 	troubled []media.Key // the leases that its last report had as stuck, or waiting for their source
 	scanned  time.Time   // when its leases were last looked over
@@ -38,19 +39,20 @@ type worker struct {
 	extended int  // the part of its load that they make
 
 	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
-	struckAt     craft           // that of the last of those
+	struckAt     capability      // that of the last of those
 	differed     media.TitleID   // the last for which it made wrong bytes
 	benchedUntil time.Time
 	benchedFor   string
 	benchings    int  // in a row, for breaking down
-	dismissed    bool // for wrong bytes: see erred.go
+	dismissed    bool // for wrong bytes: see wrongbytes.go
 }
 
 func (w *worker) up(now time.Time) bool { return now.Sub(w.heard) < expireAfter }
 
-// inDoubt reports whether a worker has lately been silent, let a lease stall, or lost the office of coordinator.
-// One that loses packets or hardly runs is heard often enough to stay usable, and is the emptiest of all.
-func (w *worker) inDoubt(now time.Time) bool { return now.Sub(w.doubted) < doubtFor }
+// unreliable reports whether a worker has lately been silent, let a lease stall, or been deposed as coordinator.
+// Starts avoid such a worker. One that loses packets or hardly runs is heard often enough to stay usable, and would
+// otherwise attract them by being the emptiest.
+func (w *worker) unreliable(now time.Time) bool { return now.Sub(w.falteredAt) < unreliableFor }
 
 // fault says why a worker that is up gets no work.
 func (w *worker) fault(now time.Time) string {
@@ -67,8 +69,8 @@ func (w *worker) fault(now time.Time) string {
 
 // assess decides whether a worker can be given work, and brings the queue's totals in line.
 func (q *Queue) assess(now time.Time, w *worker) {
-	if now.Sub(w.heard) >= doubtAfter || q.disks.Ailing.Has(w.id) {
-		w.doubted = now
+	if now.Sub(w.heard) >= falterAfter || q.disks.Degraded.Has(w.id) {
+		w.falteredAt = now
 	}
 	slots, offers := 0, []string(nil)
 	willing := w.report.Slots > 0 && w.report.Presence == wire.Staying
@@ -101,7 +103,7 @@ func (q *Queue) reopen(w *worker) {
 	for tier, load := range w.load {
 		room -= load
 		tooTight := media.Priority(tier) == media.Prewarm && w.report.Tight
-		q.open[tier].set(w.place, w.usable && room+q.backlog(w, media.Priority(tier)) > 0 && !tooTight)
+		q.open[tier].set(w.index, w.usable && room+q.backlog(w, media.Priority(tier)) > 0 && !tooTight)
 	}
 }
 
@@ -109,11 +111,11 @@ func (q *Queue) reopen(w *worker) {
 func (q *Queue) report(now time.Time, r *inbox.Report) {
 	w := q.byID[r.From]
 	if w == nil {
-		w = &worker{id: r.From, place: len(q.workers), factor: 1}
+		w = &worker{id: r.From, index: len(q.workers), factor: 1}
 		q.byID[r.From], q.workers = w, append(q.workers, w)
 		q.allowance += allowedBurst * time.Duration(r.Slots)
 		if w.id == q.predecessor {
-			w.doubted = now
+			w.falteredAt = now
 		}
 	}
 	w.report, w.heard = *r.Report, r.At
@@ -127,7 +129,7 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 	if !w.guest() {
 		q.heartbeat(w, r)
 	}
-	q.hearErred(w)
+	q.hearWrongBytes(w)
 	q.hearRuns(now, w, r.Report)
 	q.assess(now, w)
 	for _, l := range w.leases {
@@ -162,7 +164,8 @@ func (q *Queue) report(now time.Time, r *inbox.Report) {
 func (q *Queue) progress(now time.Time, l *lease, r *wire.Report) {
 	since := func(at *time.Time, keys []media.Key) (changed bool) {
 		is := slices.Contains(keys, l.job.key)
-		if changed = is == at.IsZero(); changed && is {
+		changed = is == at.IsZero()
+		if changed && is {
 			*at = now
 		} else if changed {
 			*at = time.Time{}

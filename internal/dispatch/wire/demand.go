@@ -93,7 +93,8 @@ type Arrival struct {
 	Viewer ViewerID `cbor:"8,keyasint,omitempty"`
 	// Had is the tiers of the ticket with which the viewer returns, as after a reload.
 	Had int `cbor:"9,keyasint,omitempty"`
-	// LiteShare is the price of the title's lite rung, as far as it is unsaved, over that of its lowest tier, or 0 if it has none.
+	// LiteShare is the price of the title's lite rung, as far as it is unsaved, over that of its lowest tier, or 0 if
+	// it has none.
 	LiteShare float64 `cbor:"19,keyasint,omitempty"`
 	// HasSource says that the title has its source on standby, which any short ladder includes.
 	HasSource bool `cbor:"20,keyasint,omitempty"`
@@ -134,7 +135,8 @@ const (
 	RebuildLater             // as Rebuild, but no viewer waits
 )
 
-// Ask is one request for a segment.
+// Ask is one request for a segment. An origin sends it even for a segment that is saved, if the coordinator should
+// count the viewer or encode the segments after it.
 type Ask struct {
 	_    struct{} `cbor:",toarray"`
 	Key  media.Key
@@ -161,7 +163,7 @@ const AudioAhead = 3
 
 // NearsUnsaved reports whether a segment that should be made by now is unsaved.
 func (a *Ask) NearsUnsaved() bool {
-	if a.Key.Rendition.Kind() == media.Sound {
+	if a.Key.Rendition.Kind() == media.Audio {
 		return a.Ahead&(1<<AudioAhead-1) != 0
 	}
 	return a.Ahead&1 != 0
@@ -183,7 +185,7 @@ type Answers struct {
 	Epoch   member.Epoch `cbor:"1,keyasint"`
 	Answers []Answer     `cbor:"2,keyasint,omitempty"`
 	View    *View        `cbor:"3,keyasint,omitempty"`
-	// Confirmed is a time, on the origin's clock, after which a majority followed the coordinator.
+	// Confirmed is a time, on the origin's clock, after which a majority followed the coordinator, and could commit.
 	Confirmed time.Duration `cbor:"4,keyasint,omitempty"`
 	Verdicts  []Verdict     `cbor:"5,keyasint,omitempty"`
 	HoldUps   []HoldUp      `cbor:"6,keyasint,omitempty"`
@@ -193,6 +195,8 @@ type Answers struct {
 	Caps   []Cap       `cbor:"10,keyasint,omitempty"`
 	// Unrecorded lists the restated segments that members have made and stored in this epoch, and that wait for their commit.
 	Unrecorded []saved.Claim `cbor:"50,keyasint,omitempty"`
+	// Followed is like Confirmed, but also counts a majority that answers and can't write.
+	Followed time.Duration `cbor:"51,keyasint,omitempty"`
 }
 
 // SlightHoldUp is the time that a start can lose, and still be counted on to come in time.

@@ -9,6 +9,7 @@ type Guess struct {
 	Key    media.Key `cbor:"2,keyasint"`
 	// RungOnly says that the key's index means nothing. The viewer has chosen this rung for whatever it needs next.
 	RungOnly bool `cbor:"3,keyasint,omitempty"`
-	// Player, if set, says that the key's rung is only the usual one. It is a hash that viewers of one app and one format share.
+	// Player, if set, says that the key's rung is only the usual one. It is a hash that viewers of one app and one
+	// format share.
 	Player uint32 `cbor:"4,keyasint,omitempty"`
 }

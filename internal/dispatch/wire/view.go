@@ -21,8 +21,8 @@ type View struct {
 	// until the next view. It is 0 while viewers wait in line.
 	Credit time.Duration `cbor:"8,keyasint"`
 	Room   room.Outlook  `cbor:"9,keyasint"`
-	// Ration is set while slots are too short for everybody to get the whole ladder.
-	Ration *Ration `cbor:"10,keyasint,omitempty"`
+	// BitrateCap is set while slots are too short for everybody to get the whole ladder.
+	BitrateCap *BitrateCap `cbor:"10,keyasint,omitempty"`
 	// Booked is the reference slots that the admitted viewers need.
 	Booked float64 `cbor:"11,keyasint,omitempty"`
 	// Unbooked is each origin's share of the slot time in one segment's length that is left for new viewers.
@@ -44,8 +44,8 @@ type Fleet struct {
 	SlotsWanted int `cbor:"4,keyasint,omitempty"`
 }
 
-// Ration says how short new viewers' ladders are.
-type Ration struct {
+// BitrateCap says how short new viewers' ladders are.
+type BitrateCap struct {
 	// Limit is the most that a viewer may add for a rung's bits, over their price in the standard list.
 	Limit float64 `cbor:"2,keyasint"`
 }

@@ -1,7 +1,13 @@
 // Package wire defines the messages between the coordinator, workers and origins.
 //
-// Any of them may be lost, late or repeated. Workers and origins therefore restate all that they
-// hold or want a few times a second, and every message is safe to handle twice.
+//	origin to coordinator   Demand           the segments that viewers wait for, and new viewers
+//	coordinator to origin   Answers          records, verdicts on new viewers, and the View
+//	coordinator to worker   Orders           grants and releases of leases
+//	worker to coordinator   Report, Result   the leases that it holds, and how each ended
+//
+// Any of them may be lost, late or repeated. Workers and origins therefore keep restating all that they hold or
+// want, and every message is safe to handle twice. The coordinator's messages carry its epoch, so that a deposed
+// one can be ignored.
 package wire
 
 import (

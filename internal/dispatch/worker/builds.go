@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
@@ -12,6 +13,9 @@ const (
 	testEvery   = 30 * time.Second
 	retestAfter = 3 * time.Second // while no encoder works
 	testWithin  = 20 * time.Second
+	// testUnusedEvery is for a node that makes only stand-in segments. A test takes most of a CPU second,
+	// and hundreds of such nodes may share a machine.
+	testUnusedEvery = 10 * time.Minute
 )
 
 // builds is the outcome of the encoders' last test of themselves.
@@ -38,11 +42,43 @@ func (w *Worker) testEncoder() {
 			w.builds = next
 			w.tell(now, nil, true, false)
 		})
-		wait := testEvery
-		if len(names) == 0 {
-			wait = retestAfter
+		w.awaitNextTest(next)
+	}
+}
+
+// workload says which kinds of title a node has encoded since it started.
+type workload struct{ standIn, realVideo bool }
+
+func (l *workload) add(plan *media.Plan) {
+	if plan.Build == media.StandInBuild {
+		l.standIn = true
+	} else {
+		l.realVideo = true
+	}
+}
+
+func (b builds) nextTestAfter(l workload) time.Duration {
+	hasRealEncoder := slices.ContainsFunc(b.names, func(name string) bool { return name != media.StandInBuild })
+	onlyStandIns := l.standIn && !l.realVideo
+	switch {
+	case len(b.names) == 0:
+		return retestAfter
+	case onlyStandIns && hasRealEncoder && b.problem == "":
+		return testUnusedEvery
+	}
+	return testEvery
+}
+
+// awaitNextTest looks at the workload now and then, since real video shortens the wait.
+func (w *Worker) awaitNextTest(last builds) {
+	began := time.Now()
+	for sleep.For(w.ctx, retestAfter) {
+		w.mu.Lock()
+		wait := last.nextTestAfter(w.workload)
+		w.mu.Unlock()
+		if time.Since(began) >= wait {
+			return
 		}
-		sleep.For(w.ctx, wait)
 	}
 }
 

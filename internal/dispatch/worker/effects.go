@@ -61,6 +61,7 @@ func (w *Worker) carryOut(now time.Time, e gate.Effects) {
 
 func (w *Worker) task(p gate.Pace) encode.Task {
 	if w.tasks[p.Task] == nil {
+		w.workload.add(p.Plan)
 		w.tasks[p.Task] = w.Encoder.Prepare(encode.Part{Plan: p.Plan, Key: p.Key, Number: p.Part}, func(output []byte, err error) {
 			w.event(func(now time.Time) {
 				delete(w.tasks, p.Task)

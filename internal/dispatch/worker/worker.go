@@ -1,4 +1,9 @@
-// Package worker runs one node's leases: it does what the gate decides, with real encoders and disks.
+// Package worker carries out one node's leases, with real encoders and disks.
+//
+// Package gate decides which part runs on which slots. The Worker gives it each event under one lock, such as
+// orders from the coordinator or the end of an encode, and then carries out the gate's effects (effects.go). It
+// starts, suspends and cancels encodes, joins a segment's parts, stores two copies, and sends the claim. It also
+// reports to the coordinator several times a second, which renews its leases.
 package worker
 
 import (
@@ -70,6 +75,7 @@ type Worker struct {
 	gate     *gate.Gate
 	tasks    map[gate.TaskID]encode.Task
 	builds   builds
+	workload workload
 	to       wire.Addressee
 	results  []wire.Result // that linger
 	local    map[media.Key]*localWait

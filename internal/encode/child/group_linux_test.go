@@ -152,7 +152,8 @@ func TestChildDiesWithItsParent(t *testing.T) {
 	require.NoError(t, parent.Start())
 	var pid int
 	require.NoError(t, Lines(output, func(line string) (err error) {
-		if pid, err = strconv.Atoi(line); err != nil {
+		pid, err = strconv.Atoi(line)
+		if err != nil {
 			return err
 		}
 		return parent.Process.Kill()

@@ -3,6 +3,7 @@ package child
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -84,4 +85,15 @@ func TestACommandIsKilledBeforeTheContainerIsFull(t *testing.T) {
 		Stdout: func(r io.Reader) error { return Lines(r, func(string) error { return nil }) },
 	})
 	require.ErrorIs(t, err, ErrKilled)
+}
+
+func TestOnlyAProcessThatHeldMuchMemoryIsBlamedForBeingKilled(t *testing.T) {
+	for mib, isTooLarge := range map[int]bool{10: false, 1100: true} {
+		p := startHoarder(t)
+		require.NoError(t, takeMemory(p, mib))
+		p.Kill()
+		err := p.Fail(io.EOF)
+		require.ErrorIs(t, err, ErrKilled)
+		require.Equal(t, isTooLarge, errors.Is(err, ErrTooLarge), "at %d MiB: %v", mib, err)
+	}
 }

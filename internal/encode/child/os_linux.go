@@ -66,3 +66,15 @@ func ownPriority() int {
 	}
 	return 20 - inverted // as the system call, unlike the C function, reports it
 }
+
+// peakMemory is the most bytes that an ended child held, or 0 if that is unknown. A child inherits
+// its parent's peak, so only a larger figure is its own.
+func peakMemory(ended *os.ProcessState) int64 {
+	usage, ok := ended.SysUsage().(*syscall.Rusage)
+	var parent syscall.Rusage
+	err := syscall.Getrusage(syscall.RUSAGE_SELF, &parent)
+	if !ok || err != nil || usage.Maxrss <= parent.Maxrss {
+		return 0
+	}
+	return usage.Maxrss << 10
+}

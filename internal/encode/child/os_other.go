@@ -27,3 +27,5 @@ func ownPriority() int {
 	priority, _ := syscall.Getpriority(syscall.PRIO_PROCESS, 0) // 0 on failure
 	return priority
 }
+
+func peakMemory(*os.ProcessState) int64 { return 0 }

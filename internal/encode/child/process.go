@@ -18,6 +18,13 @@ import (
 // whatever the process was doing.
 var ErrKilled = errors.New("killed")
 
+// ErrTooLarge comes with ErrKilled if the process had held over largeProcess bytes. The shortage
+// was then of its own making, whereas a small process may be killed for any reason.
+var ErrTooLarge = errors.New("it takes more memory than the node has free")
+
+// largeProcess is the memory that the manual tells operators to allow for each core.
+const largeProcess = 1 << 30
+
 // Process is a child that outlives tasks. It works in one group after another.
 type Process struct {
 	In, Out *os.File // its standard input and output
@@ -100,6 +107,15 @@ func (p *Process) Fail(symptom error) error {
 	}
 	p.Kill()
 	<-p.ended
+	err := p.causeOfEnd(symptom)
+	if errors.Is(err, ErrKilled) && peakMemory(p.cmd.ProcessState) > largeProcess {
+		return fmt.Errorf("%w: %w", ErrTooLarge, err)
+	}
+	return err
+}
+
+// causeOfEnd prefers what the memory guard or the process itself said to the symptom.
+func (p *Process) causeOfEnd(symptom error) error {
 	if reason := p.guard.whyKilled(); reason != nil {
 		return fmt.Errorf("%s: %w", p.name, reason)
 	}

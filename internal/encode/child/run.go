@@ -137,7 +137,8 @@ func (w *lastWords) read(r io.Reader) error {
 		if w.hear != nil {
 			w.hear(line)
 		}
-		if line = strings.TrimSpace(line); line != "" {
+		line = strings.TrimSpace(line)
+		if line != "" {
 			w.lines = append(w.lines[max(0, len(w.lines)-2):], line)
 		}
 		return nil

@@ -2,6 +2,14 @@
 
 // Package engine is the inside of wick-encoder: a process that makes one part after another for its
 // node, and keeps its memory, its demuxers and its decoder between them.
+//
+// At import, package probe examines a source and writes its recipe. To make a part of video, package demux
+// reads the packets, package decode turns them into pictures, and package video scales and encodes those.
+// Packages audio, subtitles and remux make the other kinds of track. All calls to FFmpeg's libraries and
+// x264 go through package libav.
+//
+// In these packages a picture is one image of the source, and a title's frame is one image of the output.
+// They need not match one to one, as when the source is interlaced or has another rate.
 package engine
 
 import (
@@ -15,15 +23,15 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/audio"
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/decoders"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
 	"github.com/wick-cluster/wick/internal/encode/engine/probe"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/engine/remux"
-	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/encode/wire"
 	"github.com/wick-cluster/wick/internal/media"
@@ -35,16 +43,16 @@ var names = []struct {
 	version int
 	tests   []func(io.Writer) error
 }{
-	{2, []func(io.Writer) error{picture.SelfTest, sound.SelfTest}},
-	{3, []func(io.Writer) error{picture.TuningTest, subtitles.SelfTest}},
+	{2, []func(io.Writer) error{video.SelfTest, audio.SelfTest}},
+	{3, []func(io.Writer) error{video.TuningTest, subtitles.SelfTest}},
 	{4, nil},
 	{4, []func(io.Writer) error{decoders.SelfTest}},
-	{5, []func(io.Writer) error{decoders.NamedTest, picture.ScalerTest}},
-	{6, []func(io.Writer) error{picture.QuickTest}},
+	{5, []func(io.Writer) error{decoders.NamedTest, video.ScalerTest}},
+	{6, []func(io.Writer) error{video.QuickTest}},
 }
 
 // Builds names this program with the libraries that it has loaded, once for each row of names:
-// by its version, FFmpeg's release, and what it makes of fixed pictures and sound.
+// by its version, FFmpeg's release, and what it makes of fixed pictures and audio.
 func Builds() (builds []string, _ error) {
 	if err := decoders.Check(); err != nil {
 		return nil, err
@@ -111,21 +119,21 @@ type engine struct {
 	conn    *wire.Conn
 	reading sync.Mutex
 
-	reel    *reel.Reel
-	reelOf  string
-	files   demux.Files
-	filesOf string
+	decoder   *decode.Decoder
+	decoderOf string
+	files     demux.Files
+	filesOf   string
 
 	swollen bool // its heap has grown for many threads
 }
 
 // tidyHeap gives back the memory of wide jobs once the process has settled down to narrow ones, and speeds up the rest.
 func (e *engine) tidyHeap(job *wire.Job) {
-	if e.reel == nil {
+	if e.decoder == nil {
 		return
 	}
 	const narrow = 2
-	wide := job.Width > narrow || e.reel.Threads() > narrow
+	wide := job.Width > narrow || e.decoder.Threads() > narrow
 	if e.swollen && !wide {
 		libav.TrimHeap()
 	}
@@ -165,23 +173,23 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 	key := media.Key{Rendition: job.Goals[0].Rendition, Index: job.Index}
 	isVideo := key.Rendition.Kind() == media.Video
 	if isVideo && !r.Rungs[key.Rendition].Method.Copied {
-		if e.reelOf != job.Source {
-			if e.reel != nil {
-				go e.reel.Close() // the job need not wait for that
+		if e.decoderOf != job.Source {
+			if e.decoder != nil {
+				go e.decoder.Close() // the job need not wait for that
 			}
-			e.reel, e.reelOf = reel.New(source, r), job.Source
+			e.decoder, e.decoderOf = decode.New(source, r), job.Source
 		}
-		j := picture.Job{Plan: job.Plan, Recipe: r, Width: job.Width, Partial: !job.EndsSegment()}
+		j := video.Job{Plan: job.Plan, Recipe: r, Width: job.Width, Partial: !job.EndsSegment()}
 		for _, goal := range job.Goals {
-			j.Parts = append(j.Parts, picture.Part{Span: job.Span(goal), Rendition: goal.Rendition})
+			j.Parts = append(j.Parts, video.Part{Span: job.Span(goal), Rendition: goal.Rendition})
 		}
-		gops, err := picture.Encode(e.reel, j)
+		gops, err := video.Encode(e.decoder, j)
 		for i, samples := range gops {
 			result.Outputs = append(result.Outputs, wire.Output{Rendition: j.Parts[i].Rendition, First: j.Parts[i].Span.First, Samples: samples})
 		}
-		result.KeepsDecoder = e.reel.Threads() > 0
+		result.KeepsDecoder = e.decoder.Threads() > 0
 		span := job.Plan.Segment(job.Index)
-		if from := job.Plan.Time(span.First); e.reel.Blank(r.Origin+from, r.Origin+job.Plan.Time(span.First+span.Count)) {
+		if from := job.Plan.Time(span.First); e.decoder.Blank(r.Origin+from, r.Origin+job.Plan.Time(span.First+span.Count)) {
 			result.Notes = []string{fmt.Sprintf("its picture freezes in the segment at %s, where the file holds only zeros", from.Round(time.Second))}
 		}
 		return result, err
@@ -196,8 +204,8 @@ func (e *engine) do(job *wire.Job) (result wire.Result, err error) {
 		return result, err
 	}
 	out := wire.Output{Rendition: key.Rendition, First: job.Span(job.Goals[0]).First}
-	if key.Rendition.Kind() == media.Sound {
-		out.Samples, result.Notes, err = sound.Encode(&e.files, job.Plan, r, key)
+	if key.Rendition.Kind() == media.Audio {
+		out.Samples, result.Notes, err = audio.Encode(&e.files, job.Plan, r, key)
 	} else {
 		out.Text, result.Cues, err = subtitles.Encode(&e.files, r, job)
 	}

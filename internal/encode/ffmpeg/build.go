@@ -18,11 +18,11 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/audio"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/flv"
-	"github.com/wick-cluster/wick/internal/encode/ffmpeg/picture"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/recipe"
-	"github.com/wick-cluster/wick/internal/encode/ffmpeg/sound"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/tool"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/video"
 )
 
 // install is one ffmpeg on this node.
@@ -42,13 +42,18 @@ func (in *install) tool(group *child.Group) tool.Tool { return tool.Tool{Path: i
 
 // test names the program's build. No lock is held meanwhile, since the group may be suspended.
 func (in *install) test(group *child.Group) (build string, err error) {
-	if _, err = exec.LookPath(in.name); err != nil {
+	_, err = exec.LookPath(in.name)
+	if err != nil {
 		err = fmt.Errorf("titles from wick's first release need the ffmpeg that they were imported with: %w", err)
-	} else if build, err = selfTest(in.tool(group)); group.Context().Err() != nil {
-		return "", context.Cause(group.Context())
-	} else if err != nil {
-		// Not wrapped, since no source is to blame.
-		err = fmt.Errorf("%s failed its test encode: %s", in.name, err.Error())
+	} else {
+		build, err = selfTest(in.tool(group))
+		if group.Context().Err() != nil {
+			return "", context.Cause(group.Context())
+		}
+		if err != nil {
+			// Not wrapped, since no source is to blame.
+			err = fmt.Errorf("%s failed its test encode: %s", in.name, err.Error())
+		}
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
@@ -78,11 +83,11 @@ func (in *install) is(group *child.Group, want string) error {
 // but not with a fix.
 var release = regexp.MustCompile(`Lavf(\d+\.\d+)`)
 
-// selfTest names a build by its release and by what it makes of a fixed picture and sound.
+// selfTest names a build by its release and by what it makes of a fixed video and audio.
 func selfTest(t tool.Tool) (string, error) {
 	var written, packets [2]bytes.Buffer
 	var testing errgroup.Group
-	for i, args := range [][]string{picture.SelfTest(), sound.SelfTest()} {
+	for i, args := range [][]string{video.SelfTest(), audio.SelfTest()} {
 		testing.Go(func() error {
 			return t.FFmpeg(child.Command{Args: args, Stdout: func(r io.Reader) error {
 				for packet, err := range flv.Packets(io.TeeReader(io.LimitReader(r, 1<<20), &written[i])) {

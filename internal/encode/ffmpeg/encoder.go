@@ -1,7 +1,7 @@
 // Package ffmpeg makes the segments of titles that wick's first release imported, with the ffmpeg
 // command and libx264. It plans no new ones, and nothing that affects its bytes may change.
 //
-// The picture package makes a closed GOP, and the sound package, with a segment's first part, all its audio.
+// The video package makes a closed GOP, and the audio package, with a segment's first part, all its audio.
 // ffmpeg only decodes and encodes. Times and boxes are wick's own, so an init segment needs no process.
 package ffmpeg
 

@@ -9,10 +9,10 @@ import (
 	"github.com/wick-cluster/wick/internal/codec"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
-	"github.com/wick-cluster/wick/internal/encode/ffmpeg/picture"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/audio"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/recipe"
-	"github.com/wick-cluster/wick/internal/encode/ffmpeg/sound"
 	"github.com/wick-cluster/wick/internal/encode/ffmpeg/tool"
+	"github.com/wick-cluster/wick/internal/encode/ffmpeg/video"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/media"
@@ -22,7 +22,7 @@ import (
 type output struct {
 	Version        int
 	First          uint32 // the part's first frame
-	Picture, Sound []fmp4.Sample
+	Picture, Audio []fmp4.Sample
 }
 
 func (e *Encoder) encodePart(group *child.Group, p encode.Part, s *source.Source) ([]byte, error) {
@@ -39,19 +39,19 @@ func (e *Encoder) encodePart(group *child.Group, p encode.Part, s *source.Source
 	out := output{Version: recipe.Version, First: span.First}
 	err = e.with(group, p.Plan.Build, func(t tool.Tool) error {
 		t.URL = url
-		var soundErr, pictureErr error
-		var sounding sync.WaitGroup
-		// The first part takes the sound, since the second often has further to decode from a keyframe.
-		if r.Sound != nil && p.Number == 0 {
-			first, count := sound.Frames(p.Plan, p.Key.Index)
-			sounding.Go(func() { out.Sound, soundErr = sound.Encode(t, r, first, count) })
+		var audioErr, videoErr error
+		var encodingAudio sync.WaitGroup
+		// The first part takes the audio, since the second often has further to decode from a keyframe.
+		if r.Audio != nil && p.Number == 0 {
+			first, count := audio.Frames(p.Plan, p.Key.Index)
+			encodingAudio.Go(func() { out.Audio, audioErr = audio.Encode(t, r, first, count) })
 		}
-		out.Picture, pictureErr = picture.Encode(t, picture.Job{Plan: p.Plan, Recipe: r, Rendition: p.Key.Rendition, Span: span})
-		sounding.Wait()
-		if pictureErr != nil {
-			return pictureErr
+		out.Picture, videoErr = video.Encode(t, video.Job{Plan: p.Plan, Recipe: r, Rendition: p.Key.Rendition, Span: span})
+		encodingAudio.Wait()
+		if videoErr != nil {
+			return videoErr
 		}
-		return soundErr
+		return audioErr
 	})
 	if err != nil {
 		return nil, err
@@ -59,7 +59,7 @@ func (e *Encoder) encodePart(group *child.Group, p encode.Part, s *source.Source
 	return cbor.Marshal(out)
 }
 
-// Join implements encode.Encoder. A segment is one fragment that holds picture and sound.
+// Join implements encode.Encoder. A segment is one fragment that holds video and audio.
 func (e *Encoder) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error) {
 	r, err := recipe.Of(plan)
 	if err != nil {
@@ -68,8 +68,8 @@ func (e *Encoder) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte,
 	if len(parts) != plan.Parts(key) {
 		return nil, fmt.Errorf("%s has %d parts, not %d", key, plan.Parts(key), len(parts))
 	}
-	video := fmp4.Run{Track: fmp4.VideoTrack, Start: uint64(plan.Segment(key.Index).First) * uint64(plan.FrameTicks)}
-	audio := fmp4.Run{Track: fmp4.AudioTrack, Start: sound.Start(plan, key.Index)}
+	videoData := fmp4.Run{Track: fmp4.VideoTrack, Start: uint64(plan.Segment(key.Index).First) * uint64(plan.FrameTicks)}
+	audioData := fmp4.Run{Track: fmp4.AudioTrack, Start: audio.Start(plan, key.Index)}
 	for i, part := range parts {
 		var out output
 		if err := codec.Unmarshal(part, &out); err != nil {
@@ -78,56 +78,56 @@ func (e *Encoder) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte,
 		if out.Version != recipe.Version || plan.Part(key, i) != (media.Span{First: out.First, Count: uint32(len(out.Picture))}) {
 			return nil, fmt.Errorf("part %d of %s holds other frames", i, key)
 		}
-		video.Samples, audio.Samples = append(video.Samples, out.Picture...), append(audio.Samples, out.Sound...)
+		videoData.Samples, audioData.Samples = append(videoData.Samples, out.Picture...), append(audioData.Samples, out.Audio...)
 	}
-	if r.Sound == nil {
-		return fmp4.Fragment(key.Index+1, video), nil
+	if r.Audio == nil {
+		return fmp4.Fragment(key.Index+1, videoData), nil
 	}
-	if _, count := sound.Frames(plan, key.Index); int64(len(audio.Samples)) != count {
+	if _, count := audio.Frames(plan, key.Index); int64(len(audioData.Samples)) != count {
 		return nil, fmt.Errorf("%s lacks some of its sound", key)
 	}
-	return fmp4.Fragment(key.Index+1, video, audio), nil
+	return fmp4.Fragment(key.Index+1, videoData, audioData), nil
 }
 
 // Init implements encode.Encoder.
 func (e *Encoder) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
-	video, audio, err := tracks(plan, r)
+	videoData, audioData, err := tracks(plan, r)
 	if err != nil {
 		return nil, err
 	}
-	return fmp4.Init(video, audio), nil
+	return fmp4.Init(videoData, audioData), nil
 }
 
 // Variant implements encode.Encoder.
 func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
-	const boxBitrate = 16_000 // the sample tables, at 60 frames a second with sound
-	video, audio, err := tracks(plan, r)
+	const boxBitrate = 16_000 // the sample tables, at 60 frames a second with audio
+	videoData, audioData, err := tracks(plan, r)
 	if err != nil {
 		return media.Variant{}, err
 	}
 	v := media.Variant{
-		Width: video.Width, Height: video.Height, Codecs: video.Codec(), Timescale: plan.Timescale, FrameRate: plan.FrameRate(),
-		Bandwidth: picture.PeakBitrate(plan, r) + boxBitrate, AverageBandwidth: picture.Bitrate(plan, r),
+		Width: videoData.Width, Height: videoData.Height, Codecs: videoData.Codec(), Timescale: plan.Timescale, FrameRate: plan.FrameRate(),
+		Bandwidth: video.PeakBitrate(plan, r) + boxBitrate, AverageBandwidth: video.Bitrate(plan, r),
 	}
-	if audio != nil {
-		v.Codecs += "," + audio.Codec()
-		v.Bandwidth += sound.Bitrate * 5 / 4
-		v.AverageBandwidth += sound.Bitrate
+	if audioData != nil {
+		v.Codecs += "," + audioData.Codec()
+		v.Bandwidth += audio.Bitrate * 5 / 4
+		v.AverageBandwidth += audio.Bitrate
 	}
 	return v, nil
 }
 
-func tracks(plan *media.Plan, rendition media.Rendition) (video fmp4.Video, audio *fmp4.Audio, _ error) {
+func tracks(plan *media.Plan, rendition media.Rendition) (videoData fmp4.Video, audioData *fmp4.Audio, _ error) {
 	r, err := recipe.Of(plan)
 	if err != nil {
-		return video, nil, err
+		return videoData, nil, err
 	}
-	if r.Sound != nil {
-		audio = &sound.Track
+	if r.Audio != nil {
+		audioData = &audio.Track
 	}
 	rung := r.Rungs[rendition]
 	return fmp4.Video{
 		Width: rung.Width, Height: rung.Height, SPS: rung.SPS, PPS: rung.PPS,
 		Timescale: plan.Timescale,
-	}, audio, nil
+	}, audioData, nil
 }

@@ -70,7 +70,7 @@ func header(brands string, tracks ...track) []byte {
 	return w.buf
 }
 
-// track is what differs between the trak boxes of picture and sound.
+// track is what differs between the trak boxes of video and audio.
 type track struct {
 	id            Track
 	handler       string

@@ -16,7 +16,7 @@ type dolby struct {
 }
 
 func (d dolby) header() fmp4.Dolby {
-	return fmp4.Dolby{Enhanced: d.Enhanced, Rate: recipe.SoundRate, Channels: uint16(d.Channels), Config: d.Config}
+	return fmp4.Dolby{Enhanced: d.Enhanced, Rate: recipe.AudioRate, Channels: uint16(d.Channels), Config: d.Config}
 }
 
 func (d dolby) init() []byte { return d.header().CMAF() }
@@ -26,7 +26,7 @@ func (d dolby) variant() media.Variant {
 		_, count := d.Frames(d.plan, index)
 		return int(count)*len(d.Silence) + fmp4.Overhead(int(count))
 	})
-	return media.Variant{Codecs: d.header().Codec(), Bandwidth: peak, AverageBandwidth: peak, Timescale: recipe.SoundRate, Channels: d.Channels}
+	return media.Variant{Codecs: d.header().Codec(), Bandwidth: peak, AverageBandwidth: peak, Timescale: recipe.AudioRate, Channels: d.Channels}
 }
 
 func (d dolby) join(key media.Key, parts []wire.Output) ([]byte, error) {

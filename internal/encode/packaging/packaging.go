@@ -31,11 +31,11 @@ func trackOf(plan *media.Plan, rendition media.Rendition) (track, error) {
 	switch rendition.Kind() {
 	case media.Video:
 		return video{plan, &r.Rungs[n], r.Edition}, nil
-	case media.Sound:
-		if passed := r.Sounds[n].Dolby; passed != nil {
+	case media.Audio:
+		if passed := r.AudioTracks[n].Dolby; passed != nil {
 			return dolby{plan, passed}, nil
 		}
-		return audio{plan, &r.Sounds[n], r.Rules().Ending}, nil
+		return audio{plan, &r.AudioTracks[n], r.Rules().Ending}, nil
 	default:
 		return subtitles{}, nil
 	}

@@ -32,11 +32,11 @@ type batch struct {
 // batches is the parts that have been prepared and are not over.
 type batches struct {
 	mu      sync.Mutex
-	waiting map[stretch][]*member // in no batch
+	waiting map[segmentID][]*member // in no batch
 }
 
-// stretch is a segment of all renditions.
-type stretch struct {
+// segmentID is a segment of all renditions.
+type segmentID struct {
 	source string
 	index  uint32
 }
@@ -45,7 +45,7 @@ type stretch struct {
 type member struct {
 	e       *Encoder
 	part    encode.Part
-	stretch stretch
+	segment segmentID
 	done    func([]byte, error)
 
 	pace  encode.Pace
@@ -55,10 +55,10 @@ type member struct {
 
 // Prepare implements encode.Encoder.
 func (e *Encoder) Prepare(p encode.Part, done func([]byte, error)) encode.Task {
-	m := &member{e: e, part: p, stretch: stretch{identity(p), p.Key.Index}, done: done}
+	m := &member{e: e, part: p, segment: segmentID{identity(p), p.Key.Index}, done: done}
 	e.batches.mu.Lock()
 	defer e.batches.mu.Unlock()
-	e.batches.waiting[m.stretch] = append(e.batches.waiting[m.stretch], m)
+	e.batches.waiting[m.segment] = append(e.batches.waiting[m.segment], m)
 	return m
 }
 
@@ -67,11 +67,13 @@ func (m *member) SetPace(pace encode.Pace) {
 	all := &m.e.batches
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	if m.pace = pace; m.over {
+	m.pace = pace
+	if m.over {
 		return
 	}
-	if m.batch != nil && (m.waitsForOtherRungs() || m.isQuickerAfresh()) {
-		all.waiting[m.stretch] = append(all.waiting[m.stretch], m.batch.release(m.sameTrack)...)
+	shouldLeave := func() bool { return m.waitsForOtherRungs() || m.isQuickerAfresh() }
+	if m.batch != nil && shouldLeave() {
+		all.waiting[m.segment] = append(all.waiting[m.segment], m.batch.release(m.sameTrack)...)
 	}
 	if m.batch == nil && pace.Width > 0 {
 		m.begin()
@@ -117,15 +119,17 @@ func (m *member) Cancel() {
 	m.e.batches.mu.Lock()
 	defer m.e.batches.mu.Unlock()
 	is := func(other *member) bool { return other == m }
-	if m.over = true; m.batch != nil {
+	m.over = true
+	if m.batch != nil {
 		m.batch.release(is)
 	} else {
-		m.e.batches.take(m.stretch, is)
+		m.e.batches.take(m.segment, is)
 	}
 }
 
-func (all *batches) take(s stretch, wanted func(*member) bool) (taken []*member) {
-	if taken, all.waiting[s] = split(all.waiting[s], wanted); len(all.waiting[s]) == 0 {
+func (all *batches) take(s segmentID, wanted func(*member) bool) (taken []*member) {
+	taken, all.waiting[s] = split(all.waiting[s], wanted)
+	if len(all.waiting[s]) == 0 {
 		delete(all.waiting, s)
 	}
 	return taken
@@ -169,8 +173,11 @@ func (b *batch) pace() {
 // begin gives the member a batch, which is still suspended.
 func (m *member) begin() {
 	e, b := m.e, &batch{}
-	b.members = e.batches.take(m.stretch, func(other *member) bool {
-		return m.sameTrack(other) || m.pace.Priority.Background() && m.sharesDecode() && other.sharesDecode()
+	b.members = e.batches.take(m.segment, func(other *member) bool {
+		if m.sameTrack(other) {
+			return true
+		}
+		return m.pace.Priority.Background() && m.sharesDecode() && other.sharesDecode()
 	})
 	var goals []wire.Goal
 	for _, other := range b.members {

@@ -15,7 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// legs is a broadcast with 5.76 s made by each of the options, which is a whole number of pictures and of frames of sound.
+// legs is a broadcast with 5.76 s made by each of the options, which is a whole number of pictures and of frames of audio.
 func legs(options ...string) func(*testing.T) string {
 	const pictures, seconds = 144, 5.76
 	return func(t *testing.T) string {
@@ -24,7 +24,7 @@ func legs(options ...string) func(*testing.T) string {
 			own = strings.Replace(own, afresh, fmt.Sprint("-output_ts_offset ", 10-float64(i)*seconds, " "), 1)
 			all = append(all, contents(t, videotest.Make(t, "a.ts", "-copyts -output_ts_offset 10 -mpegts_flags initial_discontinuity "+own,
 				picture("320:180", "25", (i+1)*pictures)+fmt.Sprint(",trim=start_frame=", i*pictures),
-				sound(48_000, float64(i+1)*seconds)+fmt.Sprint(",atrim=start=", float64(i)*seconds)))...)
+				audio(48_000, float64(i+1)*seconds)+fmt.Sprint(",atrim=start=", float64(i)*seconds)))...)
 		}
 		return written(t, "legs.ts", all)
 	}
@@ -58,7 +58,7 @@ func TestALegHasTheSameBytesHoweverItIsReached(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	plan := probe(t, e, legs(older, modern+moved, older)(t))
-	for _, r := range []media.Rendition{media.R360, media.Sound.Track(0)} {
+	for _, r := range []media.Rendition{media.R360, media.Audio.Track(0)} {
 		backwards, _ := track(t, e, plan, r, 0)
 		assert.True(t, bytes.HasSuffix(contents(t, backwards), inOrder(t, newEncoder(t), plan, r)), "%s", r)
 	}

@@ -180,9 +180,9 @@ func TestAnEncoderThatDecodesDifferentlyMakesNoSegment(t *testing.T) {
 
 func TestADecoderThatErrsOnlyBeyondItsSamplesMakesNoSegment(t *testing.T) {
 	t.Parallel()
-	sound := newEncoder(t)
-	plan := probe(t, sound, videotest.Ordinary(t, 1))
-	right, err := tryPart(sound, plan, media.Key{}, 0)
+	audio := newEncoder(t)
+	plan := probe(t, audio, videotest.Ordinary(t, 1))
+	right, err := tryPart(audio, plan, media.Key{}, 0)
 	require.NoError(t, err)
 	other, err := tryPart(barred(t, "h264", 100), plan, media.Key{}, 0)
 	known.Bug(t, func(t require.TestingT) { require.True(t, err != nil || bytes.Equal(right, other)) })

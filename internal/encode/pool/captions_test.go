@@ -65,7 +65,7 @@ func TestForcedCuesOfAFileBecomeOneForcedTrack(t *testing.T) {
 
 func TestForcedCuesOfAStreamBecomeAForcedTrack(t *testing.T) {
 	t.Parallel()
-	film := videotest.Make(t, "a.mp4", h264, reel)
+	film := videotest.Make(t, "a.mp4", h264, decoder)
 	// FFmpeg writes no such marks, so each takes the place of something as long.
 	replaced := func(data []byte, old, mark string) []byte {
 		require.Contains(t, string(data), old)

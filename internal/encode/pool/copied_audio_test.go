@@ -16,13 +16,13 @@ import (
 // withAAC is 9.5 s of video, with 9 s of beeps over enough noise to fill any bitrate.
 func withAAC(t *testing.T, name, options string) string {
 	const noise = ",aeval='val(0)+random(0)/400|val(0)+random(1)/400':c=stereo"
-	return videotest.Make(t, name, h264+"-c:a aac -b:a 192k "+options, picture("160:90", "10", 95), sound(48000, 9)+noise)
+	return videotest.Make(t, name, h264+"-c:a aac -b:a 192k "+options, picture("160:90", "10", 95), audio(48000, 9)+noise)
 }
 
 func isCopied(t *testing.T, plan *media.Plan) bool {
 	r, err := recipe.Of(plan)
 	require.NoError(t, err)
-	return r.Sounds[0].Copied != nil
+	return r.AudioTracks[0].Copied != nil
 }
 
 func TestStereoAACIsServedFrameForFrame(t *testing.T) {
@@ -36,12 +36,12 @@ func TestStereoAACIsServedFrameForFrame(t *testing.T) {
 		plan, _ := probePrepared(t, e, source, recipe.Preparation{})
 		require.True(t, isCopied(t, plan), name)
 
-		path, _ := track(t, e, plan, media.Sound.Track(0), 0)
+		path, _ := track(t, e, plan, media.Audio.Track(0), 0)
 		const priming = 1536
 		assert.True(t, bytes.Contains(frames(path), frames(source)[priming:]), name)
 		heard := listenTo(t, path)
 		assert.InDelta(t, 8.5, heard.Beep(8.2, 8.9), 0.003, name)
-		assert.InDelta(t, 9.5, heard.SoundAt+float64(len(heard.Sound))/videotest.Rate, 0.022, "silence fills the rest of %s", name)
+		assert.InDelta(t, 9.5, heard.AudioAt+float64(len(heard.Audio))/videotest.Rate, 0.022, "silence fills the rest of %s", name)
 	}
 }
 

@@ -18,7 +18,7 @@ func (e *Encoder) Cost(p encode.Part) (c encode.Cost) {
 	switch {
 	case err != nil: // the part fails at once
 	case p.Key.Rendition.Kind() == media.Video && !r.Rungs[n].Method.Copied:
-		c = videoCost(&r.Picture, &r.Rungs[n], p.Plan.Time(span.First))
+		c = videoCost(&r.Video, &r.Rungs[n], p.Plan.Time(span.First))
 	default:
 		c = encode.Cost{Serial: 1, Memory: processMemory}
 	}
@@ -27,7 +27,7 @@ func (e *Encoder) Cost(p encode.Part) (c encode.Cost) {
 }
 
 // videoCost is that of a part that starts at some time, but for its price.
-func videoCost(picture *recipe.Picture, rung *recipe.Rung, at time.Duration) encode.Cost {
+func videoCost(picture *recipe.Video, rung *recipe.Rung, at time.Duration) encode.Cost {
 	// A decoder holds about so many pictures, and x264 so many bytes for each pixel, with the threads of one slot.
 	const pictures, x264 = 20, 40
 	// The keyframe may be a whole GOP away, but about half of the pictures on the way are passed over.

@@ -30,7 +30,7 @@ func recipeForCost(plan *media.Plan, rendition media.Rendition) (_ *recipe.Recip
 	if err != nil {
 		return nil, 0, err
 	}
-	r = &recipe.Recipe{Version: r.Version, Picture: r.Picture, Rungs: r.Rungs}
+	r = &recipe.Recipe{Version: r.Version, Video: r.Video, Rungs: r.Rungs}
 	costRecipes.Add(hash, r)
 	return r, n, nil
 }

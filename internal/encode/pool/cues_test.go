@@ -114,7 +114,7 @@ func TestEveryCueIsInEverySegmentThatItOverlaps(t *testing.T) {
 
 func TestAZeroEndsTheTextOfACue(t *testing.T) {
 	t.Parallel()
-	film, e := videotest.Make(t, "a.mp4", h264, reel), newEncoder(t)
+	film, e := videotest.Make(t, "a.mp4", h264, decoder), newEncoder(t)
 	text := saved(t, []cue.Cue{{Start: time.Second, End: 2 * time.Second, Payload: "Said@stale"}})
 	for _, codec := range []string{"srt", "ass", "webvtt"} {
 		data := bytes.Replace(contents(t, muxed(t, "a.mkv", "-c:s "+codec, film, text)), []byte("Said@"), []byte("Said\x00"), 1)
@@ -162,7 +162,7 @@ func TestKaraokeInMatroskaBecomesLines(t *testing.T) {
 			script += fmt.Sprintf("Dialogue: 0,0:00:"+times+`,Song,,0,0,0,fx,{\pos(%d,280)}%s`+"\n", 3+3*i, 100+30*i, syllable)
 		}
 	}
-	film, e := videotest.Make(t, "film.mp4", "-c:v libx264 -preset ultrafast -g 25", reel), newEncoder(t)
+	film, e := videotest.Make(t, "film.mp4", "-c:v libx264 -preset ultrafast -g 25", decoder), newEncoder(t)
 	for _, path := range []string{muxed(t, "a.mkv", "", film, written(t, "a.ass", []byte(script))), mkvmerge(t, film, written(t, "a.ass", []byte(script)))} {
 		requireCues(t, e, probe(t, e, path), 0, []cue.Cue{{Start: time.Second, End: 12 * time.Second, Payload: "kimi no"}})
 	}
@@ -170,11 +170,11 @@ func TestKaraokeInMatroskaBecomesLines(t *testing.T) {
 
 func TestWhatContainersSayOfATrack(t *testing.T) {
 	t.Parallel()
-	film, e := videotest.Make(t, "film.mov", h264+"-c:a pcm_s16le", reel, sound(48_000, 13)), newEncoder(t)
+	film, e := videotest.Make(t, "film.mov", h264+"-c:a pcm_s16le", decoder, audio(48_000, 13)), newEncoder(t)
 	want := []cue.Cue{{Start: time.Second, End: 5 * time.Second, Settings: "line:0", Payload: "Olá\n<i>você</i>"}}
 	plan := probe(t, e, mkvmerge(t, "--language", "1:es-419", film, "--language", "0:pt-BR", "--forced-display-flag", "0", "--default-track-flag", "0:no", saved(t, want)))
 	assert.Equal(t, []media.Track{{Language: "pt-BR", Name: "português (forced)", Forced: true}}, labels(plan, media.Subtitles))
-	assert.Equal(t, "es-419", labels(plan, media.Sound)[0].Language)
+	assert.Equal(t, "es-419", labels(plan, media.Audio)[0].Language)
 	requireCues(t, e, plan, 0, want)
 
 	text := saved(t, want)
@@ -295,7 +295,7 @@ func TestLiveCaptionsAreTheSameFromWhereverTheyAreRead(t *testing.T) {
 func TestCueThatATrimCutsInto(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	data := contents(t, subtitled(t, "a.mp4", h264+"-map 1 -c:s mov_text -video_track_timescale 1000 -time_base:s 1:1000", reel, subRip))
+	data := contents(t, subtitled(t, "a.mp4", h264+"-map 1 -c:s mov_text -video_track_timescale 1000 -time_base:s 1:1000", decoder, subRip))
 	for _, list := range bytes.Split(data, []byte("elst"))[1:] { // each has one edit: its length, and where it starts
 		binary.BigEndian.PutUint32(list[8:], binary.BigEndian.Uint32(list[8:])-4000)
 		binary.BigEndian.PutUint32(list[12:], binary.BigEndian.Uint32(list[12:])+4000)
@@ -310,7 +310,7 @@ const scenarist = "Scenarist_SCC V1.0\n\n00:00:01:00\t9420 9420 94e0 94e0 c8e9 9
 func TestTrackOfClosedCaptionsInQuickTime(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, muxed(t, "a.mov", "-metadata:s:s language=eng -copyts", videotest.Make(t, "a.mp4", h264, reel), written(t, "a.scc", []byte(scenarist))))
+	plan := probe(t, e, muxed(t, "a.mov", "-metadata:s:s language=eng -copyts", videotest.Make(t, "a.mp4", h264, decoder), written(t, "a.scc", []byte(scenarist))))
 	assert.Equal(t, []media.Track{{Language: "en", Name: "English (SDH)", Role: media.Captions}}, labels(plan, media.Subtitles))
 	requireCues(t, e, plan, 0, []cue.Cue{{Start: time.Second, End: 9 * time.Second, Payload: "Hi"}})
 }

@@ -19,8 +19,8 @@ import (
 // attachDubs adds the tracks of a film's companion files of audio to its plan, and names those that it leaves out.
 // A fault that may pass fails the import.
 func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *media.Plan, files []recipe.Sidecar) (notes []string, _ error) {
-	isSound := func(t media.Track) bool { return t.Rendition.Kind() == media.Sound }
-	wasMute := !slices.ContainsFunc(film.Tracks(), isSound)
+	isAudio := func(t media.Track) bool { return t.Rendition.Kind() == media.Audio }
+	wasMute := !slices.ContainsFunc(film.Tracks(), isAudio)
 	if len(files) > media.MaxTracks {
 		notes = append(notes, fmt.Sprintf("Audio files from %s on are left out: wick looks at %d at most.", files[media.MaxTracks], media.MaxTracks))
 		files = files[:media.MaxTracks]
@@ -44,10 +44,10 @@ func (e *Encoder) attachDubs(ctx context.Context, group *child.Group, film *medi
 		}
 		notes = append(append(notes, fmt.Sprintf("Took the audio file %s.", file)), said...)
 	}
-	if first := slices.IndexFunc(film.Listed, isSound); wasMute && first >= 0 {
+	if first := slices.IndexFunc(film.Listed, isAudio); wasMute && first >= 0 {
 		main := film.Listed[first]
 		for i, t := range film.Listed { // its stereo, and any 5.1
-			if isSound(t) && t.File == main.File && t.Name == main.Name {
+			if isAudio(t) && t.File == main.File && t.Name == main.Name {
 				film.Listed[i].Default = true
 			}
 		}

@@ -71,7 +71,7 @@ func New(config Config) *Encoder {
 	runner := task.NewRunner(config.Sources)
 	return &Encoder{
 		runner: runner, pool: newPool(config, runner), stills: newPool(config, runner),
-		batches: batches{waiting: map[stretch][]*member{}}, sidecars: newSidecars(), flawed: config.Flawed,
+		batches: batches{waiting: map[segmentID][]*member{}}, sidecars: newSidecars(), flawed: config.Flawed,
 		probing: semaphore.NewWeighted(probePlaces),
 	}
 }
@@ -101,8 +101,9 @@ func (e *Encoder) Probe(ctx context.Context, location string) (plan media.Plan, 
 // ProbeWith is Probe, for a row of a catalogue that says how its source is to be read.
 func (e *Encoder) ProbeWith(ctx context.Context, location string, options recipe.Options) (plan media.Plan, notes []string, err error) {
 	for try := 1; ; try++ {
-		if plan, notes, err = e.probeInTurn(ctx, location, options, try > 1); err == nil {
-			return plan, append(notes, muteNote(&plan)...), nil
+		plan, notes, err = e.probeInTurn(ctx, location, options, try > 1)
+		if err == nil {
+			return plan, append(notes, noAudioNote(&plan)...), nil
 		}
 		if !errors.Is(err, child.ErrKilled) || try == probeTries {
 			return media.Plan{}, nil, fmt.Errorf("%s: %w", source.Redact(location), err)
@@ -142,10 +143,12 @@ func (e *Encoder) probe(ctx context.Context, location string, options recipe.Opt
 			result, err = e.pool.do(group, build, s, &wire.Job{Sidecars: sidecars, Options: options, Reads: recipe.Version, Thorough: true})
 			return err
 		})
-		if err = cmp.Or(s.Err(), err); err != nil {
+		err = cmp.Or(s.Err(), err)
+		if err != nil {
 			return err
 		}
-		if plan, err = finishPlan(result, build, s); err != nil {
+		plan, err = finishPlan(result, build, s)
+		if err != nil {
 			return err
 		}
 		if stated, _ := layout.Parse(options.Layout); stated.Mute { // the encoder has checked it
@@ -158,9 +161,9 @@ func (e *Encoder) probe(ctx context.Context, location string, options recipe.Opt
 	return plan, notes, err
 }
 
-// muteNote names a title that has no audio, since that may lie in a file that the import did not find.
-func muteNote(plan *media.Plan) []string {
-	if slices.ContainsFunc(plan.Tracks(), func(t media.Track) bool { return t.Rendition.Kind() == media.Sound }) {
+// noAudioNote names a title that has no audio, since that may lie in a file that the import did not find.
+func noAudioNote(plan *media.Plan) []string {
+	if slices.ContainsFunc(plan.Tracks(), func(t media.Track) bool { return t.Rendition.Kind() == media.Audio }) {
 		return nil
 	}
 	return []string{`It plays with no sound. If its audio is a file of its own, add that with "wick catalog track add".`}

@@ -8,7 +8,7 @@ func (e *Encoder) Idle() (wide, used int) {
 		if e.pool.isWide(w) {
 			wide++
 		}
-		if w.reel != "" {
+		if w.decoder != "" {
 			used++
 		}
 	}

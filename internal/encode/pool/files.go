@@ -99,7 +99,7 @@ func withoutLocations(plan *media.Plan) *media.Plan {
 	return &bare
 }
 
-// readText reads so many bytes at most of a source that is itself a file of subtitles.
+// readText reads so many bytes at most of a source that is itself a subtitle file.
 func readText(s *source.Source, most int64) (source.Text, error) {
 	data, err := io.ReadAll(io.NewSectionReader(s, 0, min(most, s.Size())))
 	return source.Text{Data: data, Size: s.Size()}, cmp.Or(s.Err(), err)

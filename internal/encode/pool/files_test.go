@@ -51,7 +51,7 @@ func TestAudioOfAnyFormatIsInStepAndTheSameFromAnyPoint(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			plan, notes := added(t, e, film, videotest.Make(t, name, c.options+" -ac 2", sound(c.rate, seconds)))
+			plan, notes := added(t, e, film, videotest.Make(t, name, c.options+" -ac 2", audio(c.rate, seconds)))
 			assert.Equal(t, "[]", notes)
 			heard := hear(t, e, plan, 0)[0]
 			for _, beep := range []float64{0.5, 4.5, 15.5, 35.5} {
@@ -59,7 +59,7 @@ func TestAudioOfAnyFormatIsInStepAndTheSameFromAnyPoint(t *testing.T) {
 			}
 			cold := newEncoder(t)
 			for _, index := range []uint32{7, 3} {
-				key := media.Key{Rendition: media.Sound.Track(0), Index: index}
+				key := media.Key{Rendition: media.Audio.Track(0), Index: index}
 				assert.Equal(t, media.Sum(segment(t, e, plan, key)), media.Sum(segment(t, cold, plan, key)), key)
 			}
 		})
@@ -71,18 +71,18 @@ func TestAudioOfAnotherLengthIsCutOrFilledAndNamed(t *testing.T) {
 	e := newEncoder(t)
 	film := probe(t, e, muteFilm(t, 12))
 	for _, seconds := range []float64{3, 20} {
-		plan, notes := added(t, e, film, videotest.Make(t, "Film.de.commentary.ac3", "-ac 6", sound(48_000, seconds)))
+		plan, notes := added(t, e, film, videotest.Make(t, "Film.de.commentary.ac3", "-ac 6", audio(48_000, seconds)))
 		assert.Contains(t, notes, fmt.Sprintf("lasts %gs, and the film 12s", seconds))
 		commentary := media.Track{Language: "de", Name: "commentary", Role: media.Commentary}
-		assert.Equal(t, []media.Track{commentary, commentary}, labels(plan, media.Sound), "stereo and 5.1")
-		segment(t, e, plan, media.Key{Rendition: media.Sound.Track(1), Index: 2})
+		assert.Equal(t, []media.Track{commentary, commentary}, labels(plan, media.Audio), "stereo and 5.1")
+		segment(t, e, plan, media.Key{Rendition: media.Audio.Track(1), Index: 2})
 	}
 }
 
 func TestAnotherCopyOfTheFilmGivesItsAudio(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	dubbed := videotest.Make(t, "It.ts", h264+aac+"-metadata:s:a language=fra", picture("96:54", "25", 300), sound(48_000, 12))
+	dubbed := videotest.Make(t, "It.ts", h264+aac+"-metadata:s:a language=fra", picture("96:54", "25", 300), audio(48_000, 12))
 	plan, _ := added(t, e, probeAllRungs(t, e, muteFilm(t, 12)), dubbed)
 	require.Len(t, plan.Tracks(), 1)
 	assert.InDelta(t, 9.5, hear(t, e, plan, 0)[0].Beep(9.1, 9.9), 0.002)
@@ -108,7 +108,7 @@ func TestAFileThatGivesNoTrackSaysWhy(t *testing.T) {
 	t.Parallel()
 	e, video := newEncoder(t), muteFilm(t, 12)
 	film := probe(t, e, video)
-	holed := contents(t, videotest.Make(t, "a.ac3", "", sound(48_000, 12)))
+	holed := contents(t, videotest.Make(t, "a.ac3", "", audio(48_000, 12)))
 	clear(holed[len(holed)/2:][:len(holed)/10])
 	for location, cause := range map[string]string{
 		video:                                    "it has no audio",
@@ -128,7 +128,7 @@ func withAudio(t *testing.T, e *pool.Encoder, film string, seconds map[string]fl
 	for name, length := range seconds {
 		path := filepath.Join(filepath.Dir(film), name)
 		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
-		require.NoError(t, os.Rename(videotest.Make(t, "a"+filepath.Ext(name), "", sound(48_000, length)), path))
+		require.NoError(t, os.Rename(videotest.Make(t, "a"+filepath.Ext(name), "", audio(48_000, length)), path))
 	}
 	plan, notes, err := e.Probe(t.Context(), film)
 	require.NoError(t, err)
@@ -138,7 +138,7 @@ func withAudio(t *testing.T, e *pool.Encoder, film string, seconds map[string]fl
 func TestDubsBesideAFilmAreTakenOrNamed(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	film := videotest.Make(t, "Film.mp4", h264+aac+"-metadata:s:a language=eng", picture("96:54", "25", 150), sound(48_000, 6))
+	film := videotest.Make(t, "Film.mp4", h264+aac+"-metadata:s:a language=eng", picture("96:54", "25", 150), audio(48_000, 6))
 	leftOut := map[string]string{
 		"Film.es.wav": "another version", "Film.wav": "no language", "Film.Lt.wav": "one channel", "Film.Rt.wav": "one channel",
 		"Film.it DELAY -120ms.ac3": "a delay", "Film 2.nl.ac3": "another film's",
@@ -154,7 +154,7 @@ func TestDubsBesideAFilmAreTakenOrNamed(t *testing.T) {
 	}
 	var heard []string
 	for _, track := range plan.Tracks() {
-		if track.Rendition.Kind() == media.Sound {
+		if track.Rendition.Kind() == media.Audio {
 			heard = append(heard, fmt.Sprint(track.Language, " ", track.Default))
 			segment(t, e, plan.OfFile(track.File), media.Key{Rendition: track.Rendition, Index: 1})
 		}
@@ -177,5 +177,5 @@ func TestAMuteFilmTakesTheAudioBesideItAsItsDefault(t *testing.T) {
 	plan, notes := withAudio(t, newEncoder(t), muteFilm(t, 6), map[string]float64{"Film.wav": 6})
 	assert.Contains(t, notes, `Took the audio file "*.wav".`)
 	assert.NotContains(t, notes, "no sound")
-	assert.True(t, plan.Track(media.Sound.Track(0)).Default)
+	assert.True(t, plan.Track(media.Audio.Track(0)).Default)
 }

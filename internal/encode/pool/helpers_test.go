@@ -27,7 +27,8 @@ var scratch string
 
 func TestMain(m *testing.M) {
 	var err error
-	if scratch, err = os.MkdirTemp("", "wick-pool-"); err != nil {
+	scratch, err = os.MkdirTemp("", "wick-pool-")
+	if err != nil {
 		panic(err)
 	}
 	defer os.RemoveAll(scratch)
@@ -149,16 +150,16 @@ func checkCMAF(t *testing.T, data []byte, segments int) {
 	}
 }
 
-// watch decodes a rung from a segment on. From the start, it has the first track of sound too.
+// watch decodes a rung from a segment on. From the start, it has the first audio track too.
 func watch(t *testing.T, e *pool.Encoder, plan *media.Plan, r media.Rendition, first uint32) videotest.Viewing {
 	t.Helper()
 	path, peak := track(t, e, plan, r, first)
-	var sounds []string
-	if sound := media.Sound.Track(0); first == 0 && plan.Track(sound) != nil {
-		path, _ := track(t, e, plan, sound, 0)
-		sounds = append(sounds, path)
+	var audioTracks []string
+	if audio := media.Audio.Track(0); first == 0 && plan.Track(audio) != nil {
+		path, _ := track(t, e, plan, audio, 0)
+		audioTracks = append(audioTracks, path)
 	}
-	viewing := videotest.Watch(t, path, sounds...)
+	viewing := videotest.Watch(t, path, audioTracks...)
 	variant, err := e.Variant(plan, r)
 	require.NoError(t, err)
 	if first == 0 { // a title with no detail at all is declared at a few kilobits a second more

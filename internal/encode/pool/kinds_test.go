@@ -89,10 +89,10 @@ var kinds = []specimen{
 	},
 	{
 		name: "10-bit H.264 with B-frames in MXF", rate: 25, frames: 225,
-		make: file("a.mxf", h264+"-g 50 -b_strategy 0 -pix_fmt yuv422p10le -c:a pcm_s24le", picture("320:180", "25", 225), sound(48_000, 9)),
+		make: file("a.mxf", h264+"-g 50 -b_strategy 0 -pix_fmt yuv422p10le -c:a pcm_s24le", picture("320:180", "25", 225), audio(48_000, 9)),
 	},
 
-	{name: "Matroska with no index", frames: 270, make: file("a.mkv", h264+aac+"-live 1", picture("320:180", "30", 270), sound(48_000, 9))},
+	{name: "Matroska with no index", frames: 270, make: file("a.mkv", h264+aac+"-live 1", picture("320:180", "30", 270), audio(48_000, 9))},
 	{
 		name: "MP4 in fragments, as a recorder writes it", frames: 270, mute: true,
 		make: file("a.mp4", h264+"-movflags frag_keyframe+empty_moov+default_base_moof+skip_trailer", picture("320:180", "30", 270)),
@@ -107,7 +107,7 @@ func noSyncTable(codec string) func(*testing.T) string {
 	}
 }
 
-// twoProgrammes lists the other programme's sound, which is silence, before the film's.
+// twoProgrammes lists the other programme's audio, which is silence, before the film's.
 func twoProgrammes(t *testing.T) string {
 	return videotest.Make(t, "a.ts", "-map 0 -map 1 -map 2 -map 3 -program st=0:st=1 -program st=2:st=3 -c:a mp2 "+h264,
 		"color=size=160x90:rate=30:duration=4.5", "anullsrc=duration=4.5", small, tone)

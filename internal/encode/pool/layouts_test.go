@@ -23,7 +23,7 @@ import (
 func assertTracks(t *testing.T, e *pool.Encoder, plan *media.Plan, want string) {
 	t.Helper()
 	tracks := strings.Fields(want)
-	require.Len(t, labels(plan, media.Sound), len(tracks))
+	require.Len(t, labels(plan, media.Audio), len(tracks))
 	for n, places := range tracks {
 		for out, heard := range hear(t, e, plan, n) {
 			for c, place := range places {
@@ -40,7 +40,7 @@ func assertTracks(t *testing.T, e *pool.Encoder, plan *media.Plan, want string) 
 }
 
 func spokenIn(plan *media.Plan) (languages []string) {
-	for _, track := range labels(plan, media.Sound) {
+	for _, track := range labels(plan, media.Audio) {
 		languages = append(languages, track.Language)
 	}
 	return languages
@@ -98,7 +98,7 @@ func TestALayoutOverrulesTheFile(t *testing.T) {
 
 	plan, notes, err := e.ProbeWith(t.Context(), path, recipe.Options{Layout: "none"})
 	require.NoError(t, err)
-	assert.Empty(t, labels(&plan, media.Sound))
+	assert.Empty(t, labels(&plan, media.Audio))
 	assert.Contains(t, fmt.Sprint(notes), "no sound")
 
 	_, _, err = e.ProbeWith(t.Context(), path, recipe.Options{Layout: "5.1"})
@@ -144,16 +144,16 @@ func TestBothProgrammesShareTheStereoBetweenThem(t *testing.T) {
 	assertTracks(t, e, plan, "LR LR")
 	for n := range 2 {
 		for _, side := range hear(t, e, plan, n) {
-			side.Sound = side.Sound[2*videotest.Rate:]
+			side.Audio = side.Audio[2*videotest.Rate:]
 			assert.Greater(t, strength(side, pitch(n))/quiet, 0.9)
 			assert.Less(t, strength(side, pitch(1-n))/quiet, 0.05)
 		}
 	}
 }
 
-func withPicture(t *testing.T, sound, name string) string {
+func withPicture(t *testing.T, audio, name string) string {
 	path := written(t, name, nil)
-	videotest.FFmpeg(t, "-f", "lavfi", "-i", picture("96:54", "25", 112), "-i", sound, "-c:v", "mpeg2video", "-c:a", "copy", path)
+	videotest.FFmpeg(t, "-f", "lavfi", "-i", picture("96:54", "25", 112), "-i", audio, "-c:v", "mpeg2video", "-c:a", "copy", path)
 	return path
 }
 

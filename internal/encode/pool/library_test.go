@@ -32,7 +32,7 @@ type specimen struct {
 	number func(frame int) int // of the picture that a frame shows: its own
 	mute   bool
 	left   string     // why the import left something out
-	sound  [2]float64 // when the tone plays: throughout
+	audio  [2]float64 // when the tone plays: throughout
 	// rungs has every rendition checked, over the last segment.
 	rungs bool
 	// colours has the bands checked; nil compares them with the pattern's.
@@ -45,11 +45,11 @@ const (
 )
 
 var (
-	picture = videotest.Picture
-	sound   = videotest.Sound
+	picture = videotest.Video
+	audio   = videotest.Audio
 	// A source of the usual values.
 	small = picture("320:180", "30", 135)
-	tone  = sound(48_000, 4.5)
+	tone  = audio(48_000, 4.5)
 )
 
 func file(name, options string, graphs ...string) func(*testing.T) string {
@@ -94,15 +94,15 @@ const hevc = "-c:v libx265 -preset ultrafast -x265-params log-level=none:pools=1
 var library = []specimen{
 	{
 		name: "1080p with a pure tone", height: 1080, rungs: true, frames: 129,
-		make: file("a.mp4", "-c:v libx264 -preset ultrafast"+aac, picture("1920:1080", "30", 129), sound(48_000, 4.3)),
+		make: file("a.mp4", "-c:v libx264 -preset ultrafast"+aac, picture("1920:1080", "30", 129), audio(48_000, 4.3)),
 	},
 	{
 		name: "23.976 fps for 12.012 s at 44.1 kHz", rate: 24000.0 / 1001, frames: 288,
-		make: file("a.mp4", h264+aac, picture("320:180", "24000/1001", 288), sound(44_100, 12.012)),
+		make: file("a.mp4", h264+aac, picture("320:180", "24000/1001", 288), audio(44_100, 12.012)),
 	},
 	{
 		name: "12 s and one frame", frames: 361,
-		make: file("a.mp4", h264+aac, picture("320:180", "30", 361), sound(48_000, 361.0/30)),
+		make: file("a.mp4", h264+aac, picture("320:180", "30", 361), audio(48_000, 361.0/30)),
 	},
 	{
 		name: "59.94 fps", rate: 60000.0 / 1001, frames: 270,
@@ -114,7 +114,7 @@ var library = []specimen{
 	},
 	{
 		name: "Matroska whose clock starts at 7.3 s", frames: 255,
-		make: file("a.mkv", h264+aac+"-output_ts_offset 7.3", picture("320:180", "30", 255), sound(44_100, 8.5)),
+		make: file("a.mkv", h264+aac+"-output_ts_offset 7.3", picture("320:180", "30", 255), audio(44_100, 8.5)),
 	},
 	{
 		name: "variable frame rate with a still across a join", frames: 210,
@@ -128,7 +128,7 @@ var library = []specimen{
 			return frame
 		},
 		make: file("a.mp4", h264+aac+"-fps_mode vfr",
-			picture("320:180", "30", 210)+",select='if(lt(n,60),not(mod(n,3)),not(between(n,101,189)))'", sound(48_000, 7)),
+			picture("320:180", "30", 210)+",select='if(lt(n,60),not(mod(n,3)),not(between(n,101,189)))'", audio(48_000, 7)),
 	},
 	{
 		name: "a phone's rotation flag", height: 320, shape: 9.0 / 16, rungs: true,
@@ -147,12 +147,12 @@ var library = []specimen{
 	{name: "no sound", mute: true, make: file("a.mp4", h264, small)},
 	{name: "AC-3 5.1 with side channels", make: file("a.mkv", h264+"-c:a ac3", small, tone+",pan=5.1(side)|FC=c0")},
 	{
-		name: "sound that ends early", frames: 270, sound: [2]float64{0, 3},
-		make: file("a.mkv", h264+aac, picture("320:180", "30", 270), sound(48_000, 3)),
+		name: "sound that ends early", frames: 270, audio: [2]float64{0, 3},
+		make: file("a.mkv", h264+aac, picture("320:180", "30", 270), audio(48_000, 3)),
 	},
 	{
 		name: "MPEG-TS from one hour with 10 s GOPs", frames: 390,
-		make: file("a.ts", h264+"-g 300 -sc_threshold 0"+aac+"-output_ts_offset 3600", picture("320:180", "30", 390), sound(48_000, 13)),
+		make: file("a.ts", h264+"-g 300 -sc_threshold 0"+aac+"-output_ts_offset 3600", picture("320:180", "30", 390), audio(48_000, 13)),
 	},
 
 	{
@@ -160,16 +160,16 @@ var library = []specimen{
 		make: file("a.ts", h264+"-c:a mp2 -output_ts_offset 95440", small, tone),
 	},
 	{
-		name: "sound that starts late", sound: [2]float64{2, 4.5},
+		name: "sound that starts late", audio: [2]float64{2, 4.5},
 		make: file("a.mkv", h264+"-c:a libvorbis -copyts", small, tone+",atrim=start=2"),
 	},
 	{
 		name: "sound that starts early and ends late", frames: 195, number: func(frame int) int { return min(max(frame, 30), 104) },
-		make: file("a.mkv", h264+"-c:a flac -fps_mode passthrough -copyts", picture("320:180", "30", 105)+",trim=start_frame=30", sound(48_000, 6.5)),
+		make: file("a.mkv", h264+"-c:a flac -fps_mode passthrough -copyts", picture("320:180", "30", 105)+",trim=start_frame=30", audio(48_000, 6.5)),
 	},
 	{
 		name: "an MP4 trimmed by an edit list", number: func(frame int) int { return frame + 30 },
-		make: remuxed(file("a.mp4", h264+aac, picture("320:180", "30", 165), sound(48_000, 5.5)), "-ss 1", "b.mp4", ""),
+		make: remuxed(file("a.mp4", h264+aac, picture("320:180", "30", 165), audio(48_000, 5.5)), "-ss 1", "b.mp4", ""),
 	},
 	{name: "open GOPs", make: file("a.mp4", h264+"-x264-params open-gop=1:keyint=31:b-adapt=0:scenecut=0"+aac, small, tone)},
 	{name: "intra refresh", make: file("a.ts", h264+"-g 20 -intra-refresh 1"+aac, small, tone)},
@@ -179,12 +179,12 @@ var library = []specimen{
 		make: file("a.vob", "-c:v mpeg2video -q:v 2 -bf 2 -vf setfield=tff -flags +ildct+ilme -aspect 4:3 -c:a ac3",
 			picture("352:288", "50", 339)+",select='lt(mod(n,3),2)',setpts=N,tinterlace=interleave_top", tone),
 	},
-	{name: "MPEG-4 and MP3 in AVI", make: file("a.avi", "-c:v mpeg4 -q:v 2 -bf 2 -c:a libmp3lame", small, sound(44_100, 4.5))},
+	{name: "MPEG-4 and MP3 in AVI", make: file("a.avi", "-c:v mpeg4 -q:v 2 -bf 2 -c:a libmp3lame", small, audio(44_100, 4.5))},
 	{name: "H.264 with B-frames in AVI", make: file("a.avi", h264+"-c:a pcm_s16le", small, tone)},
 	{name: "a recording that starts in mid-GOP", frames: 165, number: func(frame int) int { return max(frame+30, 75) }, make: tunedIn},
 	{name: "VP9 and Opus in WebM", make: file("a.webm", "-c:v libvpx-vp9 -deadline realtime -cpu-used 8 -g 50 -c:a libopus", small, tone)},
 	{name: "TrueHD in Matroska", make: file("a.mkv", h264+"-c:a truehd -strict -2 -ac 2", small, tone)},
-	{name: "full-range Motion JPEG with 8 kHz PCM", make: file("a.mov", "-c:v mjpeg -q:v 2 -c:a pcm_s16le", small, sound(8000, 4.5))},
+	{name: "full-range Motion JPEG with 8 kHz PCM", make: file("a.mov", "-c:v mjpeg -q:v 2 -c:a pcm_s16le", small, audio(8000, 4.5))},
 	{
 		name: "a wide screen at 1 fps", height: 200, rate: 1, frames: 9, shape: 2.4, mute: true, rungs: true,
 		make: file("a.mp4", h264, picture("480:200", "1", 9)),
@@ -215,15 +215,15 @@ func crowded(t *testing.T) string {
 // broadcast changes after 2.88 s, which is a whole number of both pictures and AC-3 frames.
 func broadcast(t *testing.T) string {
 	const options = h264 + "-bf 0 -c:a ac3 -copyts -output_ts_offset 10 -mpegts_flags initial_discontinuity"
-	first := videotest.Make(t, "a.ts", options, picture("320:180", "25", 72), sound(48_000, 2.88))
+	first := videotest.Make(t, "a.ts", options, picture("320:180", "25", 72), audio(48_000, 2.88))
 	second := videotest.Make(t, "b.ts", options,
-		picture("640:360", "25", 200)+",trim=start_frame=72", sound(48_000, 8)+",atrim=start=2.88,pan=5.1|FC=c0")
+		picture("640:360", "25", 200)+",trim=start_frame=72", audio(48_000, 8)+",atrim=start=2.88,pan=5.1|FC=c0")
 	return written(t, "c.ts", append(contents(t, first), contents(t, second)...))
 }
 
 // tunedIn lacks its first second. Its first picture that decodes is number 75.
 func tunedIn(t *testing.T) string {
-	whole := file("a.ts", h264+"-bf 0 -sc_threshold 0 -c:a s302m -strict -2 -ac 2", picture("320:180", "30", 195), sound(48_000, 6.5))
+	whole := file("a.ts", h264+"-bf 0 -sc_threshold 0 -c:a s302m -strict -2 -ac 2", picture("320:180", "30", 195), audio(48_000, 6.5))
 	return remuxed(whole, "", "b.ts", "-copyinkf -ss 1")(t)
 }
 
@@ -254,10 +254,10 @@ func TestLibrary(t *testing.T) {
 			require.InDelta(t, s.rate, float64(plan.Timescale)/float64(plan.FrameTicks), 1e-9)
 			require.EqualValues(t, s.frames, plan.Frames)
 
-			assert.Equal(t, s.mute, plan.Track(media.Sound.Track(0)) == nil)
+			assert.Equal(t, s.mute, plan.Track(media.Audio.Track(0)) == nil)
 			whole := watch(t, e, plan, media.R360, 0)
 			s.checkPicture(t, whole, media.R360, 0)
-			s.checkSound(t, whole, plan)
+			s.checkAudio(t, whole, plan)
 			if s.rungs {
 				last := plan.Segments() - 1
 				for _, r := range media.Ladder[1:] {
@@ -270,14 +270,14 @@ func TestLibrary(t *testing.T) {
 
 // checkRecipeSize matters because the recipe goes into every lease.
 func checkRecipeSize(t *testing.T, plan *media.Plan) {
-	if legs := len(recipeOf(t, plan).Container.Legs); legs > 0 { // each has a few seconds of index too
+	if legs := len(recipeOf(t, plan).Container.PIDRanges); legs > 0 { // each has a few seconds of index too
 		assert.Less(t, len(plan.Source.Recipe), 450+30*legs)
 		return
 	}
 	r, err := recipe.Of(plan)
 	require.NoError(t, err)
-	assert.Less(t, len(plan.Source.Recipe), 400+50*max(1, len(r.Sounds)))
-	r.Sounds, r.Subtitles = nil, nil
+	assert.Less(t, len(plan.Source.Recipe), 400+50*max(1, len(r.AudioTracks)))
+	r.AudioTracks, r.Subtitles = nil, nil
 	bare, err := r.Encode()
 	require.NoError(t, err)
 	assert.Less(t, len(bare), 400, "without its tracks of sound and subtitles")
@@ -286,7 +286,7 @@ func checkRecipeSize(t *testing.T, plan *media.Plan) {
 func (s *specimen) fill() {
 	s.rate, s.frames = cmp.Or(s.rate, 30), cmp.Or(s.frames, 135)
 	s.shape, s.height = cmp.Or(s.shape, 16.0/9), cmp.Or(s.height, 180)
-	s.sound[1] = cmp.Or(s.sound[1], float64(s.frames)/s.rate)
+	s.audio[1] = cmp.Or(s.audio[1], float64(s.frames)/s.rate)
 	if s.number == nil {
 		s.number = func(frame int) int { return frame }
 	}
@@ -306,14 +306,14 @@ func (s *specimen) checkPicture(t *testing.T, v videotest.Viewing, r media.Rendi
 	s.colours(t, v.Frames[len(v.Frames)-1])
 }
 
-func (s *specimen) checkSound(t *testing.T, v videotest.Viewing, plan *media.Plan) {
+func (s *specimen) checkAudio(t *testing.T, v videotest.Viewing, plan *media.Plan) {
 	if s.mute {
-		assert.Empty(t, v.Sound)
+		assert.Empty(t, v.Audio)
 		return
 	}
-	assert.Zero(t, v.SoundAt)
-	assert.InDelta(t, plan.Length().Seconds(), float64(len(v.Sound))/videotest.Rate, 0.045)
-	from, to := s.sound[0], s.sound[1]
+	assert.Zero(t, v.AudioAt)
+	assert.InDelta(t, plan.Length().Seconds(), float64(len(v.Audio))/videotest.Rate, 0.045)
+	from, to := s.audio[0], s.audio[1]
 	for beep := math.Ceil(from) + 0.5; beep < to-0.1; beep++ {
 		assert.InDelta(t, beep, v.Beep(beep-0.4, beep+0.4), 0.045, "sound against picture")
 	}

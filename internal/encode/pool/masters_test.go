@@ -70,7 +70,7 @@ func TestMasterKeepsItsDialogueWhateverItsSubwoofersChannelHolds(t *testing.T) {
 		"anything, before a stereo": master(sine(1, 800), stereo),
 	} {
 		plan := probeAllRungs(t, e, path)
-		assert.Len(t, labels(plan, media.Sound), 3, name)
+		assert.Len(t, labels(plan, media.Audio), 3, name)
 		assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5, name)
 	}
 	_, _, err := e.Probe(t.Context(), master(sine(1, 800), monos...))
@@ -92,14 +92,15 @@ func TestTitlesOutweighEveryGuessAtAMix(t *testing.T) {
 		for n, title := range strings.Fields(titles) {
 			channels := make([]string, s.width)
 			for c := range channels {
-				if channels[c] = fmt.Sprintf("0.1*sin(2*PI*%d*t)", 400+100*n); n*s.width+c == 3 {
+				channels[c] = fmt.Sprintf("0.1*sin(2*PI*%d*t)", 400+100*n)
+				if n*s.width+c == 3 {
 					channels[c] = "0.001*sin(2*PI*50*t)" // an LFE, or the hum of the mains
 				}
 			}
 			graphs = append(graphs, fmt.Sprintf("aevalsrc='%s':s=48000:d=4.5", strings.Join(channels, "|")))
 			options += fmt.Sprintf(" -map %d -metadata:s:a:%d title=%s", n+1, n, title)
 		}
-		assert.Len(t, labels(probe(t, e, videotest.Make(t, "a.mkv", options, graphs...)), media.Sound), s.tracks, titles)
+		assert.Len(t, labels(probe(t, e, videotest.Make(t, "a.mkv", options, graphs...)), media.Audio), s.tracks, titles)
 	}
 }
 
@@ -129,7 +130,7 @@ func TestAMixKeepsWhatItsChannelsTitlesSayOfIt(t *testing.T) {
 	} {
 		var names []string
 		plan := probe(t, e, titled(t, 1, titles))
-		for _, track := range labels(plan, media.Sound) {
+		for _, track := range labels(plan, media.Audio) {
 			names = append(names, track.Name)
 		}
 		assert.Equal(t, want, names, titles)
@@ -159,7 +160,9 @@ func TestAMonoTrackIsNoCentreOfTheStereoBesideIt(t *testing.T) {
 		left := hear(t, e, probe(t, e, titledIn(t, "alac", 1, titles)), 0)[0]
 		for c, place := range want {
 			gain := strength(left, pitch(c)) / quiet
-			assert.True(t, place == ' ' || place == '.' && gain < 0.05 || place != '.' && gain > 0.3, "%s: stream %d is at %.2f", titles, c, gain)
+			rightlySilent := place == '.' && gain < 0.05
+			rightlyHeard := place != '.' && gain > 0.3
+			assert.True(t, place == ' ' || rightlySilent || rightlyHeard, "%s: stream %d is at %.2f", titles, c, gain)
 		}
 	}
 }
@@ -175,9 +178,9 @@ func TestADubForBrazilIsNoBackChannel(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	plan := probe(t, e, titled(t, 1, "L|R|C|LFE|Ls|Rs|pt-BR"))
-	require.Len(t, labels(plan, media.Sound), 3)
+	require.Len(t, labels(plan, media.Audio), 3)
 	assert.Less(t, strength(hear(t, e, plan, 0)[1], pitch(6))/quiet, 0.05)
-	assert.Len(t, labels(probe(t, e, titledIn(t, "alac", 1, "L|R|pt-BR")), media.Sound), 2)
+	assert.Len(t, labels(probe(t, e, titledIn(t, "alac", 1, "L|R|pt-BR")), media.Audio), 2)
 }
 
 func TestEightTitledStreamsAreOneMixOf7point1(t *testing.T) {
@@ -190,7 +193,7 @@ func TestEightTitledStreamsAreOneMixOf7point1(t *testing.T) {
 		"Left|Right|Center|LFE|Left Surround|Right Surround|Left Rear Surround|Right Rear Surround",
 	} {
 		plan := probe(t, e, titled(t, 1, titles))
-		require.Len(t, labels(plan, media.Sound), 2, titles)
+		require.Len(t, labels(plan, media.Audio), 2, titles)
 		surround := hear(t, e, plan, 1)
 		for c := 4; c < 8; c++ {
 			assert.Greater(t, strength(surround[4+c%2], pitch(c))/quiet, 0.5, "%s: stream %d", titles, c)
@@ -212,14 +215,14 @@ func TestAnUnknownNameOfAChannelCostsNoSpeech(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
 			plan := probe(t, e, titled(t, width, titles))
-			require.Len(t, labels(plan, media.Sound), 2)
+			require.Len(t, labels(plan, media.Audio), 2)
 			assert.Greater(t, strength(hear(t, e, plan, 0)[0], pitch(2))/quiet, 0.5)
 			for c, heard := range hear(t, e, plan, 1) {
 				assert.InDelta(t, 1, strength(heard, pitch(c))/quiet, 0.15, "channel %d", c)
 			}
 		})
 	}
-	assert.Len(t, labels(probe(t, newEncoder(t), titled(t, 1, "L|R|C|Interpreter|Floor|Timecode")), media.Sound), 4, "nothing says 5.1")
+	assert.Len(t, labels(probe(t, newEncoder(t), titled(t, 1, "L|R|C|Interpreter|Floor|Timecode")), media.Audio), 4, "nothing says 5.1")
 }
 
 func TestDataInPlaceOfSamplesIsLeftOut(t *testing.T) {
@@ -232,10 +235,10 @@ func TestDataInPlaceOfSamplesIsLeftOut(t *testing.T) {
 	plan, notes, err := e.Probe(t.Context(), path)
 	require.NoError(t, err)
 	assert.Equal(t, 2, strings.Count(fmt.Sprint(notes), "is left out: it holds data"), notes)
-	require.Len(t, labels(&plan, media.Sound), 1)
+	require.Len(t, labels(&plan, media.Audio), 1)
 	for side, heard := range hear(t, e, &plan, 0) {
 		assert.InDelta(t, 1, strength(heard, pitch(side))/quiet, 0.1)
-		assert.Less(t, slices.Max(heard.Sound), 1.5*quiet)
+		assert.Less(t, slices.Max(heard.Audio), 1.5*quiet)
 	}
 }
 
@@ -243,8 +246,8 @@ func TestHandlerNamesOneOfSeveralTracksOfSound(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	assert.Equal(t, []media.Track{{Default: true}, {Name: "Commentary", Role: media.Commentary}},
-		labels(probe(t, e, mix("a.mp4", h264+aac+"-metadata:s:a:1 handler_name=Commentary", "FL+FR", "FL+FR")(t)), media.Sound))
-	assert.Equal(t, []media.Track{{Default: true}}, labels(probe(t, e, mix("a.mp4", h264+aac+"-metadata:s:a handler_name=Camera", "FL+FR")(t)), media.Sound))
+		labels(probe(t, e, mix("a.mp4", h264+aac+"-metadata:s:a:1 handler_name=Commentary", "FL+FR", "FL+FR")(t)), media.Audio))
+	assert.Equal(t, []media.Track{{Default: true}}, labels(probe(t, e, mix("a.mp4", h264+aac+"-metadata:s:a handler_name=Camera", "FL+FR")(t)), media.Audio))
 }
 
 // dash.js stops at the manifest's end. If the media goes on, the page never hears that it has ended.
@@ -252,8 +255,8 @@ func TestSoundEndsWithThePicture(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	for _, frames := range []int{100, 112} {
-		plan := probe(t, e, videotest.Make(t, "a.mp4", h264+aac, picture("96:54", "25", frames), sound(48_000, float64(frames)/25)))
-		path, _ := track(t, e, plan, media.Sound.Track(0), 0)
+		plan := probe(t, e, videotest.Make(t, "a.mp4", h264+aac, picture("96:54", "25", frames), audio(48_000, float64(frames)/25)))
+		path, _ := track(t, e, plan, media.Audio.Track(0), 0)
 		runs, err := mp4.ExtractBoxWithPayload(strings.NewReader(string(contents(t, path))), nil, mp4.BoxPath{mp4.BoxTypeMoof(), mp4.BoxTypeTraf(), mp4.BoxTypeTrun()})
 		require.NoError(t, err)
 		samples := 0

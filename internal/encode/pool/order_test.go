@@ -71,11 +71,12 @@ func spliced(t *testing.T, extension, options string) (first, second string) {
 		videotest.Make(t, "b."+extension, options+" -output_ts_offset 4", moving+",trim=start=4,setpts=PTS-STARTPTS")
 }
 
-// flashTags lists those of sound and of video, but for the end of a sequence.
+// flashTags lists those of audio and of video, but for the end of a sequence.
 func flashTags(file []byte) (tags [][]byte) {
 	for rest := file[13:]; len(rest) > 0; {
 		size := 15 + int(binary.BigEndian.Uint32(rest)&0xffffff)
-		if (rest[0] == 8 || rest[0] == 9) && rest[12] != 2 {
+		isMedia := rest[0] == 8 || rest[0] == 9
+		if isMedia && rest[12] != 2 {
 			tags = append(tags, rest[:size])
 		}
 		rest = rest[size:]
@@ -316,7 +317,7 @@ func TestSoundSourceIsEncodedOnceAfterASeek(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			counted := videotest.Tamper(t, program(t))
-			plan, e := probe(t, newEncoder(t), videotest.Make(t, name, options, moving, sound(48_000, 12))), newEncoder(t, counted.Path)
+			plan, e := probe(t, newEncoder(t), videotest.Make(t, name, options, moving, audio(48_000, 12))), newEncoder(t, counted.Path)
 			for _, index := range []uint32{1, 2, 0} {
 				segment(t, e, plan, media.Key{Index: index})
 			}
@@ -366,12 +367,12 @@ func TestALargeSourceGoesUnfilteredAndKeepsItsBytesInAnyOrder(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	large := probe(t, e, videotest.Make(t, "a.mp4", "-c:v libx264 -preset ultrafast", "testsrc2=s=3840x2160:r=24,trim=end_frame=2"))
-	require.True(t, recipeOf(t, large).Picture.Unfiltered)
+	require.True(t, recipeOf(t, large).Video.Unfiltered)
 	for _, options := range []string{"-c:v libx264 -preset veryfast -g 72", "-c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=72"} {
 		plan := probe(t, e, videotest.Make(t, "a.mp4", options, moving+",trim=end=8"))
 		filtered, r := segment(t, e, plan, media.Key{}), recipeOf(t, plan)
-		require.False(t, r.Picture.Unfiltered)
-		r.Picture.Unfiltered = true
+		require.False(t, r.Video.Unfiltered)
+		r.Video.Unfiltered = true
 		var err error
 		plan.Source.Recipe, err = r.Encode()
 		require.NoError(t, err)

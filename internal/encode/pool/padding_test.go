@@ -65,7 +65,7 @@ func TestDroppedFramesOfAPaddedAVIAreNotTakenForZeros(t *testing.T) {
 
 func TestAnAVIWithZerosAndNoIndexIsRefused(t *testing.T) {
 	t.Parallel()
-	path := videotest.Make(t, "a.avi", "-c:v mpeg4 -q:v 2 -c:a mp2", picture("96:54", "25", 2500)+",noise=alls=20:allf=t", sound(48_000, 100))
+	path := videotest.Make(t, "a.avi", "-c:v mpeg4 -q:v 2 -c:a mp2", picture("96:54", "25", 2500)+",noise=alls=20:allf=t", audio(48_000, 100))
 	at := positions(t, path)
 	for name, statesLength := range map[string]bool{"its index was cut off": true, "it was never closed": false} {
 		t.Run(name, func(t *testing.T) {

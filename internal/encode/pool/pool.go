@@ -20,7 +20,7 @@ import (
 )
 
 const (
-	// spares is how many narrow processes a warm pool keeps free: enough for a start's sound and the segments ahead of it.
+	// spares is how many narrow processes a warm pool keeps free: enough for a start's audio and the segments ahead of it.
 	spares = 4
 	// spareAfter keeps a new spare from taking cores from the start that used up the last.
 	spareAfter = 700 * time.Millisecond
@@ -28,14 +28,14 @@ const (
 	narrowWidth = 2
 	// wideMemory is the heap that a wide process touches beforehand: about that of a start at 1080p.
 	wideMemory = 640 << 20
-	// awaited is how long a decoder waits for its viewer's next segment.
-	awaited = 10 * time.Second
+	// decoderKeptFor is how long a decoder waits for its viewer's next segment.
+	decoderKeptFor = 10 * time.Second
 	// linger is how long any other process stays, if it has no work.
 	linger = time.Minute
 	// slotMemory is what idle processes may hold for each of the node's slots, and leastMemory in any case.
 	slotMemory, leastMemory = 640 << 20, 2 << 30
-	// reach is how many frames a decoder may be short of a part, and still be its likeliest way in.
-	reach = 600
+	// maxFramesBehind is how many frames a decoder may be short of a part, and still be its likeliest way in.
+	maxFramesBehind = 600
 )
 
 // pool is the node's idle processes.
@@ -86,13 +86,15 @@ func (p *pool) do(group *child.Group, build string, s *source.Source, job *wire.
 	pace := group.Pace()
 	_, video := frames(job)
 	wide := video && pace.Priority == media.Start && pace.Width > narrowWidth
-	if job.Width = pace.Width; wide { // it runs unbraked
+	job.Width = pace.Width
+	if wide { // it runs unbraked
 		job.Width = max(pace.Width, p.slots)
 	}
 	worker := p.take(build, job, pace.Priority, wide)
 	if worker == nil {
 		var err error
-		if worker, err = p.startBuild(group, build); err != nil {
+		worker, err = p.startBuild(group, build)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -110,9 +112,9 @@ func (p *pool) do(group *child.Group, build string, s *source.Source, job *wire.
 func (p *pool) take(build string, job *wire.Job, priority media.Priority, wide bool) (best *process) {
 	span, video := frames(job)
 	// The lowest rank wins.
-	const isWide, isWideInUse, isNext, ahead, hasFiles, free, inUse, unfit = 0, 1, 2, 3, reach + 4, reach + 5, reach + 6, reach + 7
+	const isWide, isWideInUse, isNext, ahead, hasFiles, free, inUse, unfit = 0, 1, 2, 3, maxFramesBehind + 4, maxFramesBehind + 5, maxFramesBehind + 6, maxFramesBehind + 7
 	rank := func(w *process) uint32 {
-		followsOn := video && w.reel == job.Source && w.next == span.First
+		followsOn := video && w.decoder == job.Source && w.next == span.First
 		leavesWideUse := followsOn && w.keepsDecoder && !priority.Background()
 		switch {
 		case !w.has(build), w.Lowered() && !priority.Background(), w.ended():
@@ -125,7 +127,7 @@ func (p *pool) take(build string, job *wire.Job, priority media.Priority, wide b
 			return unfit
 		case followsOn:
 			return isNext
-		case video && w.reel == job.Source && w.next <= span.First && span.First-w.next <= reach:
+		case video && w.decoder == job.Source && w.next <= span.First && span.First-w.next <= maxFramesBehind:
 			return ahead + span.First - w.next
 		case !w.awaits() && !video && w.files == job.Source:
 			return hasFiles
@@ -139,7 +141,8 @@ func (p *pool) take(build string, job *wire.Job, priority media.Priority, wide b
 	p.change(func() {
 		// Of those that are alike, the last used has its memory at hand, and the first the least to lose.
 		for _, w := range p.idle {
-			if best == nil || rank(w) < rank(best) || rank(w) == rank(best) && rank(w) != inUse {
+			winsTie := best != nil && rank(w) == rank(best) && rank(w) != inUse
+			if best == nil || rank(w) < rank(best) || winsTie {
 				best = w
 			}
 		}
@@ -161,12 +164,13 @@ func without(all []*process, one *process) []*process {
 }
 
 // awaits reports whether the process has a decoder that a viewer may come back for.
-func (w *process) awaits() bool { return w.reel != "" && time.Since(w.since) < awaited }
+func (w *process) awaits() bool { return w.decoder != "" && time.Since(w.since) < decoderKeptFor }
 
 func (p *pool) put(w *process, wide bool) {
 	w.since, w.memory = time.Now(), w.Resident()
 	p.change(func() {
-		if p.idle = append(p.idle, w); wide {
+		p.idle = append(p.idle, w)
+		if wide {
 			p.wide = append(p.wide, w)
 		}
 	})
@@ -201,13 +205,16 @@ func (p *pool) change(change func()) {
 			p.drop(i)
 		}
 	}
-	for len(p.idle) > 0 && (p.closed || p.held() > p.memory) {
+	mustShrink := func() bool { return p.closed || p.held() > p.memory }
+	for len(p.idle) > 0 && mustShrink() {
 		p.drop(max(0, slices.IndexFunc(p.idle, func(w *process) bool { return !p.isWide(w) })))
 	}
 	if len(p.idle) > 0 {
 		p.sweep.Reset(linger / 4)
 	}
-	p.lacking = (wanted > 0 && !p.crowded() || p.lacksWide()) && p.isWarm && p.builds[0] != "" && !p.closed
+	lacksSpare := wanted > 0 && !p.crowded()
+	lacksAny := lacksSpare || p.lacksWide()
+	p.lacking = lacksAny && p.isWarm && p.builds[0] != "" && !p.closed
 	if p.lacking && !p.starting {
 		p.starting = true
 		go p.startSpares()

@@ -37,10 +37,10 @@ func probePrepared(t *testing.T, e *pool.Encoder, path string, preparation recip
 func listenTo(t *testing.T, path string) (heard videotest.Viewing) {
 	start := videotest.Probe(t, "-show_entries", "stream=start_time", "-of", "default=nw=1:nk=1", path)
 	var err error
-	heard.SoundAt, err = strconv.ParseFloat(strings.TrimSpace(start), 64)
+	heard.AudioAt, err = strconv.ParseFloat(strings.TrimSpace(start), 64)
 	require.NoError(t, err)
 	for sample := range slices.Chunk(videotest.FFmpeg(t, "-xerror", "-i", path, "-af", "pan=mono|c0=c0", "-f", "s16le", "-"), 2) {
-		heard.Sound = append(heard.Sound, float64(int16(binary.LittleEndian.Uint16(sample)))/(1<<15))
+		heard.Audio = append(heard.Audio, float64(int16(binary.LittleEndian.Uint16(sample)))/(1<<15))
 	}
 	return heard
 }
@@ -51,9 +51,9 @@ func TestAC3IsPassedThroughFrameForFrame(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			source := videotest.Make(t, name, h264+"-c:a "+codec, picture("160:90", "24000/1001", 310), sound(48000, 10)+",pan=5.1(side)|FL=c0")
+			source := videotest.Make(t, name, h264+"-c:a "+codec, picture("160:90", "24000/1001", 310), audio(48000, 10)+",pan=5.1(side)|FL=c0")
 			plan, notes := probePrepared(t, e, source, recipe.Preparation{})
-			passed := media.Sound.Track(2)
+			passed := media.Audio.Track(2)
 			require.NotNil(t, plan.Track(passed), notes)
 
 			path, _ := track(t, e, plan, passed, 0)
@@ -65,7 +65,7 @@ func TestAC3IsPassedThroughFrameForFrame(t *testing.T) {
 
 			heard := listenTo(t, path)
 			assert.InDelta(t, 8.5, heard.Beep(8.2, 8.9), 0.012)
-			assert.InDelta(t, plan.Length().Seconds(), heard.SoundAt+float64(len(heard.Sound))/videotest.Rate, 0.033, "silence fills the rest")
+			assert.InDelta(t, plan.Length().Seconds(), heard.AudioAt+float64(len(heard.Audio))/videotest.Rate, 0.033, "silence fills the rest")
 
 			tracks, err := offer.Of(&media.Title{Plan: *plan}, e, 0)
 			require.NoError(t, err)
@@ -77,7 +77,7 @@ func TestAC3IsPassedThroughFrameForFrame(t *testing.T) {
 func TestATrimmedTitleHasAllItsTracksInStep(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	source := videotest.Make(t, "a.mp4", fixedGOPs+"-c:a aac", picture("160:90", "24", 336), sound(48000, 14))
+	source := videotest.Make(t, "a.mp4", fixedGOPs+"-c:a aac", picture("160:90", "24", 336), audio(48000, 14))
 	sidecar := strings.TrimSuffix(source, "mp4") + "en.srt"
 	require.NoError(t, os.WriteFile(sidecar, []byte("1\n00:00:01,000 --> 00:00:02,000\nSlate\n\n2\n00:00:06,000 --> 00:00:07,000\nHello\n"), 0o600))
 	plan, _ := probePrepared(t, e, source, recipe.Preparation{Start: 5250 * time.Millisecond, End: 11 * time.Second})
@@ -94,10 +94,10 @@ func TestATrimmedTitleHasAllItsTracksInStep(t *testing.T) {
 		assert.Contains(t, text, "00:00.750 --> ")
 		assert.NotContains(t, text, "Slate")
 	}
-	dub, _, err := e.ProbeTracks(t.Context(), plan, videotest.Make(t, "dub.wav", "", sound(48000, 14)))
+	dub, _, err := e.ProbeTracks(t.Context(), plan, videotest.Make(t, "dub.wav", "", audio(48000, 14)))
 	require.NoError(t, err)
 	video, _ := track(t, e, plan, media.R144, 0)
-	dubbed, _ := track(t, e, &dub, media.Sound.Track(0), 0)
+	dubbed, _ := track(t, e, &dub, media.Audio.Track(0), 0)
 	assert.InDelta(t, 4.25, videotest.Watch(t, video, dubbed).Beep(4, 4.8), 0.003)
 
 	t.Log("a trim between GOPs keeps the source as a rung")
@@ -115,7 +115,7 @@ func TestATrimmedTitleHasAllItsTracksInStep(t *testing.T) {
 func TestACueLosesNoPictureAndNoSample(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	source := videotest.Make(t, "a.mp4", fixedGOPs+"-c:a aac", picture("160:90", "24", 528), sound(48000, 22))
+	source := videotest.Make(t, "a.mp4", fixedGOPs+"-c:a aac", picture("160:90", "24", 528), audio(48000, 22))
 	plan, notes := probePrepared(t, e, source, recipe.Preparation{Cues: "0s 5.75s 14.125s"})
 	assert.Equal(t, []uint32{138, 339}, []uint32{plan.Segment(1).First, plan.Segment(4).First})
 	assert.Contains(t, notes, "has none at 5.75s")

@@ -51,11 +51,11 @@ type process struct {
 	confined bool
 
 	// What it keeps, and since when it has been idle.
-	reel   string // the source of its decoder
-	next   uint32 // the frame that the decoder has come to
-	files  string // the source of its other demuxers
-	memory int64
-	since  time.Time
+	decoder string // the source of its decoder
+	next    uint32 // the frame that the decoder has come to
+	files   string // the source of its other demuxers
+	memory  int64
+	since   time.Time
 	// keepsDecoder says that the decoder is known to be fit for the next frame.
 	keepsDecoder bool
 }
@@ -82,7 +82,8 @@ func start(group *child.Group, name string, inSandbox bool) (*process, error) {
 		}
 		return nil
 	})
-	if err == nil && (greeting.Hello == nil || greeting.Hello.Version != wire.Version) {
+	compatible := err == nil && greeting.Hello != nil && greeting.Hello.Version == wire.Version
+	if err == nil && !compatible {
 		err = fmt.Errorf("%s is no encoder for this version of wick", path)
 	}
 	if err != nil {
@@ -129,7 +130,8 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 		err, read := p.conn.Send(job), false
 		for err == nil && result == nil {
 			var m wire.Message
-			switch err = p.conn.Receive(&m); {
+			err = p.conn.Receive(&m)
+			switch {
 			case err != nil:
 			case m.Read != nil:
 				p.buffer, err = p.conn.Answer(s, *m.Read, p.buffer)
@@ -137,7 +139,8 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 			case m.Prefetch != nil:
 				s.Prefetch(m.Prefetch.Offset, m.Prefetch.Length)
 			}
-			if result = m.Done; result != nil && !read { // a source that has gone fails alike in every process
+			result = m.Done
+			if result != nil && !read { // a source that has gone fails alike in every process
 				_, _ = s.ReadAt(make([]byte, 1), 0)
 			}
 			if s.Err() != nil { // libav would take it for the end of the file
@@ -160,7 +163,7 @@ func (p *process) do(group *child.Group, s *source.Source, job *wire.Job) (resul
 		return nil, errors.New(result.Error)
 	}
 	if span, video := frames(job); video {
-		p.reel, p.next = job.Source, span.First+span.Count
+		p.decoder, p.next = job.Source, span.First+span.Count
 		p.keepsDecoder = result.KeepsDecoder
 	} else if job.Plan != nil {
 		p.files = job.Source

@@ -223,6 +223,18 @@ func TestEveryPageOfScrollingTextTakesFewBits(t *testing.T) {
 	known.Bug(t, func(t require.TestingT) { assert.Less(t, cost, 1.5) })
 }
 
+// Each part begins with a keyframe, which codes the whole background again.
+func TestAStillCameraTakesFewBits(t *testing.T) {
+	t.Parallel()
+	const (
+		background = "color=gray:size=480x270:rate=24,trim=end_frame=1,noise=c0s=70,gblur=1.2,loop=-1:1,setpts=N"
+		passerBy   = "testsrc2=size=48x96:rate=24"
+	)
+	scene := background + "[back];" + passerBy + "[front];[back][front]overlay=x=2*n:y=100,trim=end_frame=192"
+	cost := costOverMedium(t, videotest.Make(t, "a.mp4", master, scene), media.R360)
+	known.Bug(t, func(t require.TestingT) { assert.Less(t, cost, 1.5) })
+}
+
 func TestBlackCardsDoNotMisleadTheDeclaredAverage(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)

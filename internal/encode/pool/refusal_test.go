@@ -162,7 +162,7 @@ func TestSourceOverHTTP(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	// Noise makes the file span several blocks.
-	path := videotest.Make(t, "a.mp4", "-c:v libx264 -preset ultrafast -g 30 -b:v 6M"+aac, picture("320:180", "30", 270)+",noise=alls=30:allf=t", sound(48_000, 9))
+	path := videotest.Make(t, "a.mp4", "-c:v libx264 -preset ultrafast -g 30 -b:v 6M"+aac, picture("320:180", "30", 270)+",noise=alls=30:allf=t", audio(48_000, 9))
 	var failFrom atomic.Int64
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		var first int64

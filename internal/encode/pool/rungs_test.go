@@ -56,7 +56,7 @@ func TestTheSourceRungHasTheSourcesPicturesAtTheTitlesTimes(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			source := videotest.Make(t, name, fixedGOPs+"-c:a aac "+options, picture("320:180", "24000/1001", 230), sound(48000, 10.3))
+			source := videotest.Make(t, name, fixedGOPs+"-c:a aac "+options, picture("320:180", "24000/1001", 230), audio(48000, 10.3))
 			plan, notes := probeLadder(t, e, source, "144,source")
 			require.Equal(t, "144p,source", namesOf(plan.Rungs()), notes)
 

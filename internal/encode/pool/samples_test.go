@@ -28,13 +28,13 @@ import (
 var samples = flag.String("samples", "", "a `folder` of media files for TestAgainstFFmpeg")
 
 // TestAgainstFFmpeg holds what wick makes of each file against the ffmpeg command's own decode of it:
-// the shape, each frame and its time, the sound and the subtitles. A refusal is only logged.
+// the shape, each frame and its time, the audio and the subtitles. A refusal is only logged.
 func TestAgainstFFmpeg(t *testing.T) {
 	t.Parallel()
 	paths, err := filepath.Glob(filepath.Join(*samples, "*"))
 	require.NoError(t, err)
 	if *samples == "" {
-		paths = []string{videotest.Make(t, "a.mkv", h264+aac, "testsrc2=size=320x180:rate=25:duration=5", sound(44_100, 5))}
+		paths = []string{videotest.Make(t, "a.mkv", h264+aac, "testsrc2=size=320x180:rate=25:duration=5", audio(44_100, 5))}
 	}
 	for _, path := range paths {
 		t.Run(filepath.Base(path), func(t *testing.T) {
@@ -52,10 +52,10 @@ func TestAgainstFFmpeg(t *testing.T) {
 			made, _ := track(t, e, &plan, media.R360, 0)
 			require.True(t, bytes.HasSuffix(contents(t, made), inOrder(t, newEncoder(t), &plan, media.R360)), "the bytes in sequence")
 			turns := comparePictures(t, &plan, r, path, made, strings.Contains(notes[0], "converted"))
-			for n, s := range r.Sounds {
-				made, _ := track(t, e, &plan, media.Sound.Track(n), 0)
-				require.True(t, bytes.HasSuffix(contents(t, made), inOrder(t, e, &plan, media.Sound.Track(n))), "the sound's bytes in sequence")
-				compareSound(t, r, s.Feeds[0].Stream, path, made, turns)
+			for n, s := range r.AudioTracks {
+				made, _ := track(t, e, &plan, media.Audio.Track(n), 0)
+				require.True(t, bytes.HasSuffix(contents(t, made), inOrder(t, e, &plan, media.Audio.Track(n))), "the sound's bytes in sequence")
+				compareAudio(t, r, s.Feeds[0].Stream, path, made, turns)
 			}
 			for n, s := range r.Subtitles {
 				if s.Sidecar == "" {
@@ -139,7 +139,7 @@ func mapOf(c *recipe.Container, s recipe.Stream) string {
 }
 
 func comparePictures(t *testing.T, plan *media.Plan, r *recipe.Recipe, source, made string, converted bool) (turns float64) {
-	want, wantShape := thumbnails(t, source, mapOf(&r.Container, r.Container.Picture))
+	want, wantShape := thumbnails(t, source, mapOf(&r.Container, r.Container.Video))
 	got, _ := thumbnails(t, made, "0:0")
 	require.NotEmpty(t, want, "ffmpeg decodes nothing")
 	require.Len(t, got, int(plan.Frames))
@@ -148,7 +148,7 @@ func comparePictures(t *testing.T, plan *media.Plan, r *recipe.Recipe, source, m
 	}
 	const turn = (1 << 33) / 90_000.0 // of MPEG's clock, which ffmpeg may count from below zero
 	turns = turn * math.Round((want[0].at-r.Origin.Seconds())/turn)
-	origin, frame := (r.Origin+r.Picture.Lag).Seconds()+turns, 1/plan.FrameRate()
+	origin, frame := (r.Origin+r.Video.Lag).Seconds()+turns, 1/plan.FrameRate()
 	first := want[0].at
 	if r.Container.Format == "mov" { // an edit list hides what comes before
 		first = max(0, first)
@@ -158,8 +158,8 @@ func comparePictures(t *testing.T, plan *media.Plan, r *recipe.Recipe, source, m
 	due := func(at float64) int {
 		return max(0, sort.Search(len(want), func(i int) bool { return want[i].at > at })-1)
 	}
-	allowed := 0.12                                            // coarse coding gives up to 0.1, and another picture 0.2 or more
-	if r.Picture.Scan != recipe.FramePerPicture || converted { // the reference is neither deinterlaced nor tone-mapped
+	allowed := 0.12                                          // coarse coding gives up to 0.1, and another picture 0.2 or more
+	if r.Video.Scan != recipe.FramePerPicture || converted { // the reference is neither deinterlaced nor tone-mapped
 		allowed = 0.3
 	}
 	var wrong []string
@@ -194,7 +194,7 @@ func loudness(t *testing.T, path, stream string, origin float64) (levels []float
 	return levels
 }
 
-func compareSound(t *testing.T, r *recipe.Recipe, stream recipe.Stream, source, made string, turns float64) {
+func compareAudio(t *testing.T, r *recipe.Recipe, stream recipe.Stream, source, made string, turns float64) {
 	want := loudness(t, source, mapOf(&r.Container, stream), r.Origin.Seconds()+turns)
 	got := loudness(t, made, "0:0", 0)
 	require.NotEmpty(t, want, "ffmpeg hears nothing")

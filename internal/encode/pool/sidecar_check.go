@@ -15,7 +15,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// CheckSidecars fails with encode.ErrSource unless each of a title's tracks of subtitles can be made from a
+// CheckSidecars fails with encode.ErrSource unless each of a title's subtitle tracks can be made from a
 // file near its source. Given the plan of a new probe of that source, it also fails if the probe took
 // other files, or if the cues or the language of one have changed.
 func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed *media.Plan) error {
@@ -53,7 +53,7 @@ func (e *Encoder) CheckSidecars(ctx context.Context, title *media.Title, probed 
 			p := encode.Part{Key: media.Key{Title: title.ID, Rendition: f.rendition}, Plan: &title.Plan}
 			job := jobFor(p, []wire.Goal{goalOf(p)})
 			if probed != nil {
-				_, err = e.cut(group, s, p, *job, source.Place{Name: f.Sidecar})
+				_, err = e.cut(group, s, p, *job, source.SidecarLocation{Name: f.Sidecar})
 			} else {
 				_, err = e.do(group, s, p, job)
 			}

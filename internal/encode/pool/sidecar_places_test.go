@@ -28,7 +28,7 @@ var otherSubRip = strings.Replace(subRip, "00:00:0", "00:00:1", 2)
 
 // filmWith writes Film.mp4 with sidecars, and gives its folder.
 func filmWith(t *testing.T, sidecars ...string) string {
-	folder := filepath.Dir(written(t, "Film.mp4", contents(t, videotest.Make(t, "a.mp4", h264, reel))))
+	folder := filepath.Dir(written(t, "Film.mp4", contents(t, videotest.Make(t, "a.mp4", h264, decoder))))
 	for _, name := range sidecars {
 		require.NoError(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, name)), 0o700))
 		require.NoError(t, os.WriteFile(filepath.Join(folder, name), []byte(subRip), 0o600))
@@ -199,7 +199,7 @@ func TestSidecarsInABucket(t *testing.T) {
 	}))
 	defer front.Close()
 	t.Setenv("AWS_ENDPOINT_URL_S3", front.URL)
-	e, film := newEncoder(t), contents(t, videotest.Make(t, "a.mp4", h264, reel))
+	e, film := newEncoder(t), contents(t, videotest.Make(t, "a.mp4", h264, decoder))
 
 	t.Run("a listing that breaks off fails the probe", func(t *testing.T) {
 		location := server.Put("a/Film.mp4", film)

@@ -44,7 +44,7 @@ func (t turns) enter(ctx context.Context) (leave func(), _ error) {
 	}
 }
 
-// sidecars bounds what large files of subtitles take of a node.
+// sidecars bounds what large subtitle files take of a node.
 type sidecars struct {
 	imports, parses turns
 
@@ -55,7 +55,7 @@ type sidecars struct {
 
 type parsedKey struct {
 	source, version string
-	place           source.Place
+	place           source.SidecarLocation
 	rendition       media.Rendition
 }
 
@@ -105,12 +105,12 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 	}
 	track := &r.Subtitles[n]
 	if track.Format == recipe.WholeFile {
-		return e.cut(group, s, p, *job, source.Place{})
+		return e.cut(group, s, p, *job, source.SidecarLocation{})
 	}
 	if track.Sidecar == "" {
 		return e.pool.do(group, p.Plan.Build, s, job)
 	}
-	result, err := e.cut(group, s, p, *job, source.Place{Name: track.Sidecar})
+	result, err := e.cut(group, s, p, *job, source.SidecarLocation{Name: track.Sidecar})
 	if !errors.Is(err, encode.ErrSource) {
 		return result, err
 	}
@@ -126,7 +126,7 @@ func (e *Encoder) do(group *child.Group, s *source.Source, p encode.Part, job *w
 
 // cut makes a segment from a sidecar, and fails with encode.ErrSource unless that has the track's cues.
 // A place with no name is the source itself.
-func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job wire.Job, place source.Place) (result *wire.Result, err error) {
+func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job wire.Job, place source.SidecarLocation) (result *wire.Result, err error) {
 	ask := func(group *child.Group, text source.Text) (*wire.Result, error) {
 		job.Sidecars = []recipe.Sidecar{{Name: place.Name, Text: text.Data}}
 		return e.pool.do(group, p.Plan.Build, s, &job)
@@ -157,10 +157,12 @@ func (e *Encoder) cut(group *child.Group, s *source.Source, p encode.Part, job w
 				return err
 			}
 			defer leave()
-			if whole, ok = e.sidecars.get(key); ok {
+			whole, ok = e.sidecars.get(key)
+			if ok {
 				return nil
 			}
-			if text, err = read(maxSidecar); err != nil {
+			text, err = read(maxSidecar)
+			if err != nil {
 				return err
 			}
 			// In a group of its own, nothing can suspend it while others wait for their turn.

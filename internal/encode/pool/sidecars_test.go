@@ -27,7 +27,7 @@ import (
 func TestSidecarsInOtherPlacesAndNames(t *testing.T) {
 	server := buckettest.Start(t)
 	server.Setenv()
-	film, e := contents(t, videotest.Make(t, "a.mp4", h264, reel)), newEncoder(t)
+	film, e := contents(t, videotest.Make(t, "a.mp4", h264, decoder)), newEncoder(t)
 	for name, c := range map[string]struct{ files, languages, leftOut string }{
 		"among other films": {
 			files: "Film-en.srt|Film - French.srt|film.it.srt|Film (de).srt|Subs/Film.es.srt|Subs/Film/2_Dutch.srt|subtitles/Film_pt_BR.srt|" +

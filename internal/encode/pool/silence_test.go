@@ -24,7 +24,7 @@ import (
 func requireNoSilence(t *testing.T, v videotest.Viewing, from, to float64) {
 	t.Helper()
 	for at := from; at < to; at += 0.01 {
-		require.Greater(t, slices.Max(v.Sound[int(at*videotest.Rate):][:videotest.Rate/100]), 0.02, "silence at %.2f s", at)
+		require.Greater(t, slices.Max(v.Audio[int(at*videotest.Rate):][:videotest.Rate/100]), 0.02, "silence at %.2f s", at)
 	}
 }
 
@@ -35,7 +35,7 @@ func TestAParserThatLosesItsWayAfterASeekLosesNoSound(t *testing.T) {
 	e := newEncoder(t)
 	plan := probe(t, e, videotest.Make(t, "a.mpg", mpeg2+"-ac 2 -c:a mp2", "testsrc2=s=320x180:r=25:d=48", "sine=1000:r=48000:d=48"))
 	requireNoSilence(t, hear(t, e, plan, 0)[0], 0.1, 47.9)
-	requireSameBytes(t, e, plan, media.Sound.Track(0))
+	requireSameBytes(t, e, plan, media.Audio.Track(0))
 }
 
 // sampledPlan is the plan that releases up to 0.4 made of a large file whose samples showed nothing unusual.
@@ -44,9 +44,9 @@ func sampledPlan(t *testing.T, e *pool.Encoder, path string) *media.Plan {
 	r, err := recipe.Of(plan)
 	require.NoError(t, err)
 	r.Container.Scanned, r.Container.Headers, r.Container.Repeated = false, nil, true
-	for _, sound := range r.Sounds {
-		for i := range sound.Feeds {
-			sound.Feeds[i].Start, sound.Feeds[i].End, sound.Feeds[i].Gaps = 0, 0, nil
+	for _, audio := range r.AudioTracks {
+		for i := range audio.Feeds {
+			audio.Feeds[i].Start, audio.Feeds[i].End, audio.Feeds[i].Gaps = 0, 0, nil
 		}
 	}
 	plan.Source.Recipe, err = r.Encode()
@@ -78,11 +78,11 @@ func large(t *testing.T, path string) string {
 	return path
 }
 
-// spoilt is a film of 62 s whose packets of sound hold noise between two times.
+// spoilt is a film of 62 s whose packets of audio hold noise between two times.
 func spoilt(t *testing.T, name, codec string, from, to float64) string {
 	const packets = 48_000.0 / 1152 // in a second
 	return videotest.Make(t, name, fmt.Sprintf(`%s -g 5 -ac 2 -c:a %s -frame_size 1152 -movflags faststart -bsf:a noise=amount=between(n\,%g\,%g)`,
-		h264, codec, from*packets, to*packets), picture("96:54", "5", 310), sound(48_000, 62))
+		h264, codec, from*packets, to*packets), picture("96:54", "5", 310), audio(48_000, 62))
 }
 
 func TestImportNamesTheSoundThatDoesNotDecode(t *testing.T) {
@@ -109,7 +109,7 @@ func TestImportNamesTheSoundThatDoesNotDecode(t *testing.T) {
 func TestImportNamesAGapAnywhereInAShortLargeFile(t *testing.T) {
 	t.Parallel()
 	path := videotest.Make(t, "a.mp4", h264+` -g 5 -ac 2 -c:a mp2 -movflags faststart -bsf:a noise=amount=between(n\,115\,130)`,
-		picture("96:54", "5", 160), sound(48_000, 32))
+		picture("96:54", "5", 160), audio(48_000, 32))
 	e := newEncoder(t)
 	plan, notes, err := e.Probe(t.Context(), large(t, path))
 	require.NoError(t, err)
@@ -121,7 +121,7 @@ func TestImportNamesAGapAnywhereInAShortLargeFile(t *testing.T) {
 func TestSoundIsTheSameWhateverItsEncoderReadBefore(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan, key := probe(t, e, spoilt(t, "a.mp4", "mp2", 2.75, 3.1)), media.Key{Rendition: media.Sound.Track(0)}
+	plan, key := probe(t, e, spoilt(t, "a.mp4", "mp2", 2.75, 3.1)), media.Key{Rendition: media.Audio.Track(0)}
 	first := media.Sum(segment(t, e, plan, key.At(6)))
 	segment(t, e, plan, key.At(0))
 	assert.Equal(t, first, media.Sum(segment(t, e, plan, key.At(6))))
@@ -130,7 +130,7 @@ func TestSoundIsTheSameWhateverItsEncoderReadBefore(t *testing.T) {
 func TestFilmPlaysOnThroughDamageThatAnEarlierReleaseDidNotFind(t *testing.T) {
 	t.Parallel()
 	zeroed := func(t *testing.T) string { // from about 18.5 s to 19.5 s
-		data := contents(t, videotest.Make(t, "a.mkv", h264+"-g 5 -c:a ac3", picture("96:54", "5", 310), sound(48_000, 62)))
+		data := contents(t, videotest.Make(t, "a.mkv", h264+"-g 5 -c:a ac3", picture("96:54", "5", 310), audio(48_000, 62)))
 		clear(data[len(data)*185/620 : len(data)*195/620])
 		return written(t, "b.mkv", data)
 	}
@@ -143,7 +143,7 @@ func TestFilmPlaysOnThroughDamageThatAnEarlierReleaseDidNotFind(t *testing.T) {
 			var log bytes.Buffer
 			e := pool.New(pool.Config{Programs: []string{program(t)}, Log: slog.New(slog.NewTextHandler(&log, nil))})
 			defer e.Close()
-			plan, key := sampledPlan(t, e, source(t)), media.Key{Rendition: media.Sound.Track(0)}
+			plan, key := sampledPlan(t, e, source(t)), media.Key{Rendition: media.Audio.Track(0)}
 			first := segment(t, e, plan, key.At(4))
 			assert.Regexp(t, `does not decode for [\d.]+m?s at 18\.\d+s`, log.String())
 			heard := hear(t, e, plan, 0)[0]
@@ -184,7 +184,7 @@ func TestSurroundThatBeginsLateIsOffered(t *testing.T) {
 		t.Run(s.codec+" in "+s.name, func(t *testing.T) {
 			t.Parallel()
 			var stream []byte
-			for _, graph := range []string{sound(48_000, 8) + ",pan=stereo|FL=c0", sound(48_000, float64(s.seconds-8)) + ",pan=5.1(side)|SR=c0"} {
+			for _, graph := range []string{audio(48_000, 8) + ",pan=stereo|FL=c0", audio(48_000, float64(s.seconds-8)) + ",pan=5.1(side)|SR=c0"} {
 				stream = append(stream, contents(t, videotest.Make(t, "a."+s.codec, "", graph))...)
 			}
 			path := filepath.Join(t.TempDir(), s.name)
@@ -223,7 +223,7 @@ func TestMonoMixesAreTracksOfTheirOwn(t *testing.T) {
 			plan, notes, err := e.Probe(t.Context(), mix(s.file, pcm+s.options, slices.Repeat([]string{"FC"}, s.count)...)(t))
 			require.NoError(t, err)
 			assert.Contains(t, fmt.Sprint(notes), "are each a track")
-			require.Len(t, labels(&plan, media.Sound), s.count)
+			require.Len(t, labels(&plan, media.Audio), s.count)
 			for n := range s.count {
 				for _, side := range hear(t, e, &plan, n) {
 					assert.InDelta(t, 1, strength(side, pitch(n))/quiet, 0.1)
@@ -240,7 +240,7 @@ func TestSoundDeclaresItsPeakWithinATenth(t *testing.T) {
 		graph   string
 		seconds int
 	}{
-		"a short title's tone":    {sound(48_000, 13) + ",pan=5.1|FC=c0", 13},
+		"a short title's tone":    {audio(48_000, 13) + ",pan=5.1|FC=c0", 13},
 		"a short title's silence": {"anullsrc=r=48000:d=13", 13},
 		"a longer title's noise":  {"anoisesrc=c=pink:seed=1:d=40", 40},
 	} {
@@ -248,9 +248,9 @@ func TestSoundDeclaresItsPeakWithinATenth(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
 			plan := probe(t, e, videotest.Make(t, "a.mkv", h264+"-c:a flac", picture("96:54", "5", 5*s.seconds), s.graph))
-			for n := range labels(plan, media.Sound) {
-				_, peak := track(t, e, plan, media.Sound.Track(n), 0)
-				variant, err := e.Variant(plan, media.Sound.Track(n))
+			for n := range labels(plan, media.Audio) {
+				_, peak := track(t, e, plan, media.Audio.Track(n), 0)
+				variant, err := e.Variant(plan, media.Audio.Track(n))
 				require.NoError(t, err)
 				assert.InEpsilon(t, peak, variant.Bandwidth, 0.1)
 			}
@@ -261,12 +261,12 @@ func TestSoundDeclaresItsPeakWithinATenth(t *testing.T) {
 func TestEachStreamOfSoundIsFollowedAcrossAChangeOfPIDAndCodec(t *testing.T) {
 	t.Parallel()
 	const options = h264 + "-bf 0 -map 0 -map 1 -map 1 -metadata:s:1 language=eng -metadata:s:2 language=fra -copyts -output_ts_offset 10 "
-	first := videotest.Make(t, "a.ts", options+"-c:a mp2", picture("96:54", "25", 144), sound(48_000, 5.76))
+	first := videotest.Make(t, "a.ts", options+"-c:a mp2", picture("96:54", "25", 144), audio(48_000, 5.76))
 	second := videotest.Make(t, "b.ts", options+"-c:a:0 mp2 -c:a:1 ac3 -streamid 2:300",
-		picture("96:54", "25", 325)+",trim=start_frame=144", sound(48_000, 13)+",atrim=start=5.76")
+		picture("96:54", "25", 325)+",trim=start_frame=144", audio(48_000, 13)+",atrim=start=5.76")
 	e := newEncoder(t)
 	plan := probe(t, e, written(t, "c.ts", append(contents(t, first), contents(t, second)...)))
-	require.Len(t, labels(plan, media.Sound), 2)
+	require.Len(t, labels(plan, media.Audio), 2)
 	for n := range 2 {
 		heard := hear(t, e, plan, n)[0]
 		requireTone(t, heard, 0, 5.7)

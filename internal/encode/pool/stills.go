@@ -31,7 +31,7 @@ func (e *Encoder) Pictures(ctx context.Context, s encode.Stills, size image.Poin
 		if len(planes) != size.X*size.Y*3/2 {
 			return nil, errors.New("the encoder gave a still of another size")
 		}
-		pictures = append(pictures, toRGB(planes, size, r.Picture.Output))
+		pictures = append(pictures, toRGB(planes, size, r.Video.Output))
 	}
 	return pictures, err
 }

@@ -31,7 +31,7 @@ func TestStillsShowTheirFramesOrTheKeyframesBefore(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := newEncoder(t)
-			plan := probeAllRungs(t, e, videotest.Make(t, name, c.options, videotest.Picture(c.size, "25", 100)))
+			plan := probeAllRungs(t, e, videotest.Make(t, name, c.options, videotest.Video(c.size, "25", 100)))
 			pictures := func(exact bool, frames ...uint32) []image.Image {
 				wanted := stillsOf(plan, frames...)
 				wanted.Exact = exact
@@ -55,7 +55,7 @@ func TestStillsShowTheirFramesOrTheKeyframesBefore(t *testing.T) {
 func TestIFramesDecodeWithTheirRungsInitSegmentAndKeepToTheirSize(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probeAllRungs(t, e, videotest.Make(t, "film.mp4", "-c:v libx264 -g 75 -sc_threshold 0", videotest.Picture("640:360", "30", 180)))
+	plan := probeAllRungs(t, e, videotest.Make(t, "film.mp4", "-c:v libx264 -g 75 -sc_threshold 0", videotest.Video("640:360", "30", 180)))
 	roomy, err := e.IFrames(t.Context(), stillsOf(plan, 100), 1<<20)
 	require.NoError(t, err)
 	limit := len(roomy[0]) - 1

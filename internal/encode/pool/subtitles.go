@@ -27,7 +27,7 @@ const (
 
 const gzipMagic = "\x1f\x8b"
 
-// withSidecars reads the files of subtitles near a source, and passes them to use with its files of audio. The notes name those that
+// withSidecars reads the subtitle files near a source, and passes them to use with its files of audio. The notes name those that
 // it never can. A fault that may pass fails the import, so that no track is left out by chance.
 func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func(subtitles, audio []recipe.Sidecar) error) (notes []string, _ error) {
 	found, err := s.Companions()
@@ -45,7 +45,7 @@ func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func(su
 	}
 	sizes, causes := map[string]int64{}, map[string]string{}
 	read := func(sidecar recipe.Sidecar, most int64) (source.Text, error) {
-		text, err := s.Sidecar(source.Place{Name: sidecar.Name}, most)
+		text, err := s.Sidecar(source.SidecarLocation{Name: sidecar.Name}, most)
 		if errors.Is(err, encode.ErrSource) {
 			causes[sidecar.Name], err = fmt.Sprintf("%v, so %s", err, source.Unread), nil
 		} else if bytes.HasPrefix(text.Data, []byte(gzipMagic)) {
@@ -59,7 +59,8 @@ func (e *Encoder) withSidecars(group *child.Group, s *source.Source, use func(su
 			continue
 		}
 		head, err := read(sidecar, 1)
-		if sizes[sidecar.Name] = head.Size; err != nil {
+		sizes[sidecar.Name] = head.Size
+		if err != nil {
 			return nil, err
 		}
 	}

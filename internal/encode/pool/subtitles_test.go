@@ -26,7 +26,7 @@ const (
 
 var cuesBySegment = []string{opening + long, long, long, closing}
 
-// cues gives the cues in each segment of the nth track of subtitles.
+// cues gives the cues in each segment of the nth subtitle track.
 func cues(t *testing.T, e *pool.Encoder, plan *media.Plan, n int) (segments []string) {
 	t.Helper()
 	for index := range plan.Segments() {
@@ -59,7 +59,7 @@ func TestEmbeddedSubtitlesBecomeWebVTT(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			e := newEncoder(t)
-			plan := probe(t, e, subtitled(t, s[0], h264+"-map 1 "+s[1], reel, subRip))
+			plan := probe(t, e, subtitled(t, s[0], h264+"-map 1 "+s[1], decoder, subRip))
 			assert.Equal(t, cuesBySegment, cues(t, e, plan, 0))
 			requireSameBytes(t, e, plan, media.Subtitles.Track(0))
 		})
@@ -71,7 +71,7 @@ func TestCuesInFragmentsShowUntilTheNext(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	unbroken := strings.NewReplacer("02,000", "03,000", "09,250", "12,200", "02.000", "03.000", "09.250", "12.200")
-	plan := probe(t, e, subtitled(t, "a.mp4", h264+"-map 1 -c:s mov_text -movflags frag_keyframe+delay_moov", reel, unbroken.Replace(subRip)))
+	plan := probe(t, e, subtitled(t, "a.mp4", h264+"-map 1 -c:s mov_text -movflags frag_keyframe+delay_moov", decoder, unbroken.Replace(subRip)))
 	assert.Equal(t, unbroken.Replace(strings.Join([]string{opening + long, long, long, long + closing}, "|")), strings.Join(cues(t, e, plan, 0), "|"))
 }
 
@@ -88,7 +88,7 @@ func TestEmbeddedSubtitlesKeepTheirFlags(t *testing.T) {
 	t.Parallel()
 	plan := probe(t, newEncoder(t), subtitled(t, "a.mkv", h264+`-map 1 -map 1 -map 1 -map 1 -c:s copy -default_mode passthrough
 		-metadata:s:s language=eng -disposition:s:0 0 -disposition:s:1 forced+default -disposition:s:2 hearing_impaired
-		-metadata:s:s:3 language=spa -metadata:s:s:3 title=Forced -disposition:s:3 default`, reel, subRip))
+		-metadata:s:s:3 language=spa -metadata:s:s:3 title=Forced -disposition:s:3 default`, decoder, subRip))
 	assert.Equal(t, []media.Track{
 		{Language: "en", Name: "English"},
 		{Language: "en", Name: "English (forced)", Forced: true, Default: true},
@@ -99,7 +99,7 @@ func TestEmbeddedSubtitlesKeepTheirFlags(t *testing.T) {
 
 // beside writes files beside a new film, each named with a suffix in place of its extension.
 func beside(t *testing.T, files map[string]string) (film string) {
-	film = videotest.Make(t, "The Film (2024).mp4", h264, reel)
+	film = videotest.Make(t, "The Film (2024).mp4", h264, decoder)
 	for suffix, text := range files {
 		require.NoError(t, os.WriteFile(strings.TrimSuffix(film, ".mp4")+suffix, []byte(text), 0o600))
 	}
@@ -152,7 +152,7 @@ func TestSidecarMayBeSavedAgainButNotChanged(t *testing.T) {
 
 func TestSubtitlesThatArePicturesAreLeftOutByName(t *testing.T) {
 	t.Parallel()
-	pictures := renamed(func(t *testing.T) string { return subtitled(t, "a.mkv", h264+"-map 1 -c:s ass", reel, subRip) }, "b.mkv", "S_TEXT/ASS", "S_HDMV/PGS")
+	pictures := renamed(func(t *testing.T) string { return subtitled(t, "a.mkv", h264+"-map 1 -c:s ass", decoder, subRip) }, "b.mkv", "S_TEXT/ASS", "S_HDMV/PGS")
 	plan, notes, err := newEncoder(t).Probe(t.Context(), pictures(t))
 	require.NoError(t, err)
 	assert.Empty(t, labels(&plan, media.Subtitles))

@@ -14,7 +14,7 @@ import (
 func TestBytesNeverDependOnPace(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	path := videotest.Make(t, "a.mp4", h264+aac, "testsrc2=size=640x360:rate=30:duration=4", sound(44_100, 4))
+	path := videotest.Make(t, "a.mp4", h264+aac, "testsrc2=size=640x360:rate=30:duration=4", audio(44_100, 4))
 	plan, key := probeAllRungs(t, e, path), media.Key{Rendition: media.R480}
 	require.Equal(t, plan, probeAllRungs(t, newEncoder(t), path), "a second import")
 	want, err := tryPart(e, plan, key, 0)

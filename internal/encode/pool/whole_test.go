@@ -25,10 +25,10 @@ func TestClockThatStartsAgainIsRefusedWithAdviceThatWorks(t *testing.T) {
 	t.Parallel()
 	const both = " -map 0 -map 1 -map 1"
 	for name, c := range map[string]struct {
-		options string
-		body    string // the bytes at which a second recording is appended from
-		back    int
-		sounds  int // after the command, if it gives one
+		options     string
+		body        string // the bytes at which a second recording is appended from
+		back        int
+		audioTracks int // after the command, if it gives one
 	}{
 		"a.ts":  {h264 + "-c:a ac3" + both, "", 0, 2},
 		"a.vob": {mpeg2 + "-bf 2 -c:a pcm_dvd -ac 2" + both, "", 0, 2},
@@ -39,13 +39,14 @@ func TestClockThatStartsAgainIsRefusedWithAdviceThatWorks(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			data := contents(t, videotest.Make(t, name, c.options, picture("96:54", "25", 150), sound(48_000, 6)))
+			data := contents(t, videotest.Make(t, name, c.options, picture("96:54", "25", 150), audio(48_000, 6)))
 			e, path := newEncoder(t), written(t, name, slices.Concat(data, data[bytes.Index(data, []byte(c.body))-c.back:]))
 			_, _, err := e.Probe(t.Context(), path)
 			require.ErrorIs(t, err, encode.ErrSource)
 			require.ErrorContains(t, err, "its clock jumps")
 			advice := strings.Fields(strings.Replace(regexp.MustCompile(`ffmpeg .*NEW\.\w+`).FindString(err.Error()), "FILE", name, 1))
-			if require.Equal(t, c.sounds > 0, len(advice) > 0); c.sounds == 0 {
+			require.Equal(t, c.audioTracks > 0, len(advice) > 0)
+			if c.audioTracks == 0 {
 				return
 			}
 			repair := exec.CommandContext(t.Context(), advice[0], advice[1:]...)
@@ -54,7 +55,7 @@ func TestClockThatStartsAgainIsRefusedWithAdviceThatWorks(t *testing.T) {
 			require.NoError(t, err, "%s", said)
 			plan := probeAllRungs(t, e, filepath.Join(repair.Dir, advice[len(advice)-1]))
 			assert.InDelta(t, 12, plan.Length().Seconds(), 0.2)
-			assert.Len(t, labels(plan, media.Sound), c.sounds)
+			assert.Len(t, labels(plan, media.Audio), c.audioTracks)
 		})
 	}
 }
@@ -67,7 +68,7 @@ func TestZerosInPlaceOfTheFilmAreRefusedAtItsEndAndNamedInItsMiddle(t *testing.T
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			e, data := newEncoder(t), contents(t, videotest.Make(t, name, options+" -g 12", "testsrc2=s=160x90:r=25:d=12", sound(48_000, 12)))
+			e, data := newEncoder(t), contents(t, videotest.Make(t, name, options+" -g 12", "testsrc2=s=160x90:r=25:d=12", audio(48_000, 12)))
 			zeroed := func(from, to int) string {
 				own := bytes.Clone(data)
 				clear(own[len(own)*from/10 : len(own)*to/10])
@@ -98,7 +99,7 @@ func TestCueThatOutlastsTheFilmIsNoSignOfTruncation(t *testing.T) {
 func TestSmallPicturesInAProgramStreamKeepTheirRate(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
-	plan := probe(t, e, videotest.Make(t, "a.mpg", h264+"-threads 1 -g 50 -c:a mp2 -f vob", picture("320:180", "25", 250)+",noise=alls=3:allf=t", sound(48_000, 10)))
+	plan := probe(t, e, videotest.Make(t, "a.mpg", h264+"-threads 1 -g 50 -c:a mp2 -f vob", picture("320:180", "25", 250)+",noise=alls=3:allf=t", audio(48_000, 10)))
 	require.InDelta(t, 25, plan.FrameRate(), 0)
 	for n, f := range watch(t, e, plan, media.R360, 0).Frames[:250] {
 		require.Equal(t, n, f.Number)
@@ -110,7 +111,7 @@ func TestCountedPicturesAreInStepWithTheirSound(t *testing.T) {
 	t.Parallel()
 	e := newEncoder(t)
 	beep := func(name, format string) float64 {
-		plan := probe(t, e, videotest.Make(t, name, "-c:v libx264 -preset veryfast -threads 1 -bf 2 -c:a mp2 -f "+format, picture("96:54", "10", 60), sound(48_000, 6)))
+		plan := probe(t, e, videotest.Make(t, name, "-c:v libx264 -preset veryfast -threads 1 -bf 2 -c:a mp2 -f "+format, picture("96:54", "10", 60), audio(48_000, 6)))
 		r, err := recipe.Of(plan)
 		require.NoError(t, err)
 		require.Equal(t, format == "vob", r.Container.Counted != 0)
@@ -207,7 +208,7 @@ func TestTinyPicturesOfAProgramStreamAreInPlaceAndInStepFromAnyPoint(t *testing.
 		t.Run(codec, func(t *testing.T) {
 			t.Parallel()
 			data := contents(t, videotest.Make(t, "a.mpg", "-threads 1 -c:a mp2 -b:a 32k -bf 0 -q:v 31 -s 160x96 -c:v "+codec,
-				picture("320:180", "25", 200)+",noise=alls=6:allf=t", sound(48_000, 8)))
+				picture("320:180", "25", 200)+",noise=alls=6:allf=t", audio(48_000, 8)))
 			e := newEncoder(t)
 			plan := probe(t, e, written(t, "b.mpg", data[packets*2048:]))
 			requireAnyOrder(t, e, plan)
@@ -346,10 +347,10 @@ func TestSilenceBetweenPicturesIsNoHole(t *testing.T) {
 
 func TestAWildPacketHidesNoTruncation(t *testing.T) {
 	t.Parallel()
-	file := contents(t, videotest.Make(t, "a.flv", h264+aac, moving, sound(48_000, 12)))
+	file := contents(t, videotest.Make(t, "a.flv", h264+aac, moving, audio(48_000, 12)))
 	tags := flashTags(file)
 	last := len(tags) / 3
-	for tags[last][0] != 8 { // one of sound
+	for tags[last][0] != 8 { // one of audio
 		last++
 	}
 	tags[last][7] = 0x40 // the top of its time

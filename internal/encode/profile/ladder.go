@@ -66,7 +66,8 @@ func (l Ladder) checkCaps() error {
 
 func parseRung(word string) (rung Rung, err error) {
 	parts := strings.Split(word, ":")
-	if rung.Rendition, err = parseHeight(parts[0]); err != nil {
+	rung.Rendition, err = parseHeight(parts[0])
+	if err != nil {
 		return rung, err
 	}
 	if rung.Rendition == media.RSource && len(parts) > 1 {

@@ -35,7 +35,7 @@ func HashInputs(plan *media.Plan) error {
 	return nil
 }
 
-// FromSidecar reports whether a track is made of a file of subtitles beside the source, and not of the source itself.
+// FromSidecar reports whether a track is made of a subtitle file beside the source, and not of the source itself.
 func (r *Recipe) FromSidecar(track *media.Track) bool {
 	return track.Rendition.Kind() == media.Subtitles && r.Subtitles[track.InRecipe().Number()].Sidecar != ""
 }
@@ -43,17 +43,17 @@ func (r *Recipe) FromSidecar(track *media.Track) bool {
 // only is the part of the recipe on which one track's bytes depend.
 func (r *Recipe) only(track media.Rendition) *Recipe {
 	own, n := *r, track.Number()
-	own.Container.Opening, own.Picture = nil, Picture{}
+	own.Container.Opening, own.Video = nil, Video{}
 	own.Master, own.Options = Master{}, Options{} // what those do to a track is in its own part
-	own.Rungs, own.Scenes, own.Soft, own.Sounds, own.Subtitles = nil, nil, nil, nil, nil
+	own.Rungs, own.Scenes, own.SoftenedRungs, own.AudioTracks, own.Subtitles = nil, nil, nil, nil, nil
 	switch track.Kind() {
-	case media.Sound:
-		own.Sounds = r.Sounds[n : n+1]
+	case media.Audio:
+		own.AudioTracks = r.AudioTracks[n : n+1]
 	case media.Subtitles:
 		own.Subtitles = r.Subtitles[n : n+1]
 	case media.Video:
-		own.Picture = r.Picture
-		own.Picture.Bytes, own.Picture.Decode = 0, 0
+		own.Video = r.Video
+		own.Video.Bytes, own.Video.Decode = 0, 0
 		own.Rungs = []Rung{r.Rungs[n]}
 		if sieve := r.Sieve(track); sieve != nil {
 			own.Rungs = append(own.Rungs, Rung{Width: sieve.Width, Height: sieve.Height})
@@ -68,7 +68,7 @@ func (r *Recipe) only(track media.Rendition) *Recipe {
 
 // Sieve is the smaller rung through whose size a soft rung's pictures pass. It is nil for any other rung.
 func (r *Recipe) Sieve(rung media.Rendition) (sieve *Rung) {
-	if !slices.Contains(r.Soft, rung) {
+	if !slices.Contains(r.SoftenedRungs, rung) {
 		return nil
 	}
 	for i, lower := range r.Rungs[:rung] {

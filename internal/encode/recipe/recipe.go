@@ -35,17 +35,17 @@ type Recipe struct {
 	Version   int           `cbor:"1,keyasint"`
 	Container Container     `cbor:"2,keyasint"`
 	Origin    time.Duration `cbor:"3,keyasint,omitempty"` // when the title starts
-	Picture   Picture       `cbor:"4,keyasint"`
+	Video     Video         `cbor:"4,keyasint"`
 
 	// A track's InRecipe says which of these makes it. A file that is not a title's master may have no rungs.
-	Rungs     []Rung      `cbor:"5,keyasint"` // the ladder from its lowest, then any standby rungs
-	Sounds    []Sound     `cbor:"6,keyasint,omitempty"`
-	Subtitles []Subtitles `cbor:"7,keyasint,omitempty"`
+	Rungs       []Rung      `cbor:"5,keyasint"` // the ladder from its lowest, then any standby rungs
+	AudioTracks []Audio     `cbor:"6,keyasint,omitempty"`
+	Subtitles   []Subtitles `cbor:"7,keyasint,omitempty"`
 
 	Scenes []Scene `cbor:"8,keyasint,omitempty"` // none overlaps another
-	// Soft lists the rungs whose pictures are scaled to the next smaller size and back, to take out grain.
-	Soft    []media.Rendition `cbor:"9,keyasint,omitempty"`
-	Edition media.Edition     `cbor:"10,keyasint,omitempty"` // of its playlists
+	// SoftenedRungs lists the rungs whose pictures are scaled to the next smaller size and back, to take out grain.
+	SoftenedRungs []media.Rendition `cbor:"9,keyasint,omitempty"`
+	Edition       media.Edition     `cbor:"10,keyasint,omitempty"` // of its playlists
 
 	Options Options `cbor:"30,keyasint,omitzero"`
 	Master  Master  `cbor:"40,keyasint,omitzero"`
@@ -76,10 +76,10 @@ func Of(plan *media.Plan) (*Recipe, error) {
 			return nil, errors.New("the title's recipe lacks parameter sets")
 		}
 	}
-	if r.Picture.Tuning > Scrolling || slices.ContainsFunc(r.Scenes, func(s Scene) bool { return len(s.Steps) != len(r.Rungs) }) {
+	if r.Video.Tuning > Scrolling || slices.ContainsFunc(r.Scenes, func(s Scene) bool { return len(s.Steps) != len(r.Rungs) }) {
 		return nil, errors.New("the title's recipe has an unknown tuning or scene")
 	}
-	counts := [...]int{media.Video: len(r.Rungs), media.Sound: len(r.Sounds), media.Subtitles: len(r.Subtitles)}
+	counts := [...]int{media.Video: len(r.Rungs), media.Audio: len(r.AudioTracks), media.Subtitles: len(r.Subtitles)}
 	for _, t := range plan.Tracks() {
 		if t.File == 0 && t.InRecipe().Number() >= counts[t.Rendition.Kind()] {
 			return nil, errors.New("the title's recipe does not match its tracks")
@@ -127,5 +127,6 @@ const BuildPrefix = "libav/"
 func Outdated(build string) bool {
 	var version int
 	_, err := fmt.Sscanf(build, BuildPrefix+"%d/", &version)
-	return err == nil && version < Version || strings.HasPrefix(build, encode.FFmpegPrefix)
+	olderRecipe := err == nil && version < Version
+	return olderRecipe || strings.HasPrefix(build, encode.FFmpegPrefix)
 }

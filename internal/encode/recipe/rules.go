@@ -56,7 +56,7 @@ const (
 	ComposedCues
 )
 
-// Ending says how long the last frame of sound lasts.
+// Ending says how long the last frame of audio lasts.
 type Ending uint8
 
 // The endings.

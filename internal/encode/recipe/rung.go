@@ -31,7 +31,9 @@ type Method struct {
 	Copied bool `cbor:"3,keyasint,omitempty"`
 	// References, if set, is how many earlier pictures each may be predicted from, in place of the tuning's number.
 	References int `cbor:"20,keyasint,omitempty"`
-	// Quick has x264 choose each block's coding by a cheaper measure.
+	// Quick has x264 choose each block's coding by a cheaper measure, which saves about 6% of a cluster's CPU time.
+	// It also lowers SSIM by 0.1 to 0.3 dB, so no import sets it any longer. Titles that have it keep it, since their
+	// bytes must not change. See journal/quick-x264.md.
 	Quick bool `cbor:"21,keyasint,omitempty"`
 	// Unfiltered decodes the source with no loop filter at all. Its pictures then drift until the next keyframe.
 	Unfiltered bool `cbor:"22,keyasint,omitempty"`

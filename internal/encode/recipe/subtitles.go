@@ -8,7 +8,7 @@ import (
 	"time"
 )
 
-// Subtitles says how to make one track of subtitles, of a stream or of a file beside the source.
+// Subtitles says how to make one subtitle track, of a stream or of a file beside the source.
 type Subtitles struct {
 	Stream Stream `cbor:"1,keyasint"`
 	// Longest is how far before a segment recipe 2 searches a stream for cues that still show.
@@ -39,7 +39,7 @@ type Subtitles struct {
 	Height int `cbor:"41,keyasint,omitempty"`
 }
 
-// WholeFile is the Format of subtitles whose source is itself a file of subtitles.
+// WholeFile is the Format of subtitles whose source is itself a subtitle file.
 const WholeFile = "file"
 
 // Master describes a title's video as its source has it. Subtitles that are added later are fitted to it.
@@ -93,7 +93,7 @@ func (runs Runs) List() (list []Run) {
 	return list
 }
 
-// Sidecar is a file of subtitles or audio near a source.
+// Sidecar is a subtitle file or audio near a source.
 type Sidecar struct {
 	// Name is what the file's name has in place of the source's extension, such as ".en.srt". If it has
 	// a slash, it is the file's path from the source's folder instead.

@@ -37,7 +37,7 @@ func (s *Source) Prefetch(offset, count int64) {
 }
 
 // readAhead guesses what will be read after a block.
-func (s *Source) readAhead(k *known, number int64) {
+func (s *Source) readAhead(k *knownSource, number int64) {
 	q := &s.queue
 	q.mu.Lock()
 	defer q.mu.Unlock()

@@ -109,7 +109,7 @@ func (c counted) ReadAt(p []byte, at int64) (int, error) {
 
 func TestBlockOfALargeFileIsProvedByItself(t *testing.T) {
 	p, c := newPath(t), peertest.New(t, 2)
-	require.NoError(t, os.Truncate(p.name, 520*mib)) // nine blocks to a stretch
+	require.NoError(t, os.Truncate(p.name, 520*mib)) // nine blocks to an extent
 	var read atomic.Int64
 	node := func(id member.ID, sums string) *source.Library {
 		l := libraryWith(t, source.Config{

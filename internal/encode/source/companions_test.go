@@ -27,7 +27,7 @@ func companionsOf(t *testing.T, film string, others ...string) source.Companions
 	found, err := s.Companions()
 	require.NoError(t, err)
 	for _, sidecar := range found.Subtitles.Own {
-		_, err := s.Sidecar(source.Place{Name: sidecar.Name}, 1)
+		_, err := s.Sidecar(source.SidecarLocation{Name: sidecar.Name}, 1)
 		require.NoError(t, err)
 	}
 	return found

@@ -24,7 +24,8 @@ var ErrOutside = errors.New("a token for titles may import only from below the n
 // Check says what is wrong with any of the prefixes.
 func (p Prefixes) Check() error {
 	for _, prefix := range p {
-		if _, ok := placeOf(prefix); !ok || Redact(prefix) != prefix && strings.ContainsAny(prefix, "@?") {
+		holdsSecret := Redact(prefix) != prefix && strings.ContainsAny(prefix, "@?")
+		if _, ok := placeOf(prefix); !ok || holdsSecret {
 			return fmt.Errorf(`%q is not a folder: give an absolute path, or an http, https or s3 URL, with no "..", password or query`, Redact(prefix))
 		}
 	}
@@ -36,7 +37,8 @@ func (p Prefixes) Allow(location string) error {
 	at, ok := placeOf(location)
 	if !ok || !slices.ContainsFunc(p, func(prefix string) bool {
 		folder, ok := placeOf(prefix)
-		below := len(at) > len(folder) || len(at) == len(folder) && strings.HasSuffix(location, "/")
+		isFolderItself := len(at) == len(folder) && strings.HasSuffix(location, "/")
+		below := len(at) > len(folder) || isFolderItself
 		return ok && below && slices.Equal(folder, at[:len(folder)])
 	}) {
 		return ErrOutside
@@ -55,12 +57,13 @@ func placeOf(location string) (place []string, ok bool) {
 		store, path = bucket.Scheme+name, key
 	default:
 		u, err := url.Parse(location)
-		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		if err != nil || !isHTTP(u) || u.Host == "" {
 			return nil, false
 		}
 		store, path = u.Scheme+"://"+strings.ToLower(u.Host), strings.TrimPrefix(u.Path, "/")
 	}
-	if place = []string{store}; path != "" {
+	place = []string{store}
+	if path != "" {
 		place = append(place, strings.Split(strings.TrimSuffix(path, "/"), "/")...)
 	}
 	return place, !climbs(path)

@@ -82,9 +82,9 @@ func TestLinksAreFollowedOnlyBelowAPrefix(t *testing.T) {
 
 	film, err := examine("film.mp4")
 	require.NoError(t, err)
-	_, err = film.Sidecar(source.Place{Name: ".de.srt"}, 100)
+	_, err = film.Sidecar(source.SidecarLocation{Name: ".de.srt"}, 100)
 	assert.NoError(t, err)
-	_, err = film.Sidecar(source.Place{Name: ".en.srt"}, 100)
+	_, err = film.Sidecar(source.SidecarLocation{Name: ".en.srt"}, 100)
 	assert.ErrorIs(t, err, source.ErrOutside)
 	_, err = film.Sidecars()
 	assert.NoError(t, err)
@@ -149,7 +149,7 @@ func TestLinkThatIsSwappedInAfterTheImportIsNotFollowed(t *testing.T) {
 	for name, record := range map[string]media.Source{"imported": first, "repeated by the admin": again.Record, "repeated by a token": adopted.Record, "renewed": renewed} {
 		_, err = readAll(open(t, l, record))
 		assert.ErrorIs(t, err, source.ErrOutside, name)
-		_, err = open(t, l, record).Sidecar(source.Place{Name: "./leak.srt"}, 100)
+		_, err = open(t, l, record).Sidecar(source.SidecarLocation{Name: "./leak.srt"}, 100)
 		assert.ErrorIs(t, err, source.ErrOutside, name)
 		_, err = open(t, l, record).Sidecars()
 		assert.ErrorIs(t, err, source.ErrOutside, name)

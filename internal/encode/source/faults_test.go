@@ -109,7 +109,8 @@ func TestAPageOfMaintenanceIsNoChangeOfTheFile(t *testing.T) {
 			record := examine(t, server.url)
 			var requests atomic.Int64
 			server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
-				return (r.URL.Path == "/soon.html" || requests.Add(1) <= 3) && fault(w, r)
+				faulty := r.URL.Path == "/soon.html" || requests.Add(1) <= 3
+				return faulty && fault(w, r)
 			})
 			got := make([]byte, 1)
 			_, err := open(t, newLibrary(t), record).ReadAt(got, offset)
@@ -154,10 +155,12 @@ func TestWholeFileIsTakenForARangeThatCoversIt(t *testing.T) {
 		server.put(small)
 		server.intercept(func(w http.ResponseWriter, r *http.Request) bool {
 			var first, last int
-			if _, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last); first > 0 || last < len(small)-1 {
+			_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+			if first > 0 || last < len(small)-1 {
 				return false
 			}
-			if w.Header().Set("ETag", server.tag); statesLength {
+			w.Header().Set("ETag", server.tag)
+			if statesLength {
 				w.Header().Set("Content-Length", fmt.Sprint(len(small)))
 			}
 			_, _ = w.Write(small)

@@ -56,7 +56,8 @@ func (f file) readNow(offset, count int64) (piece, error) {
 		return piece{}, err
 	}
 	after, err := versionOf(opened)
-	if err == nil && (after.mark != before.mark || after.size != before.size) {
+	changed := after.validator != before.validator || after.size != before.size
+	if err == nil && changed {
 		err = errors.New("the file is being written")
 	}
 	return piece{data: data, version: before}, err
@@ -78,7 +79,7 @@ func versionOf(f File) (version, error) {
 	// A program can set the modification time back, but not the time of the last change.
 	changed := changeTime(info)
 	v := version{size: info.Size(), stamp: "modified " + info.ModTime().UTC().Format(time.RFC3339Nano)}
-	v.mark = v.stamp + strconv.FormatInt(changed.UnixNano(), 10)
+	v.validator = v.stamp + strconv.FormatInt(changed.UnixNano(), 10)
 	tick := 20 * time.Millisecond
 	if changed.Nanosecond() == 0 {
 		tick = 2 * time.Second // as on FAT

@@ -14,8 +14,8 @@ import (
 
 var errUnsteady = passing("the file changed while it was being read")
 
-// found is a file as it is now.
-type found struct {
+// foundFile is a file as it is now.
+type foundFile struct {
 	location string
 	within   Prefixes
 	store    store
@@ -27,9 +27,11 @@ type found struct {
 }
 
 // marked reports whether the store will say so when the file is no longer this version.
-func (f *found) marked() bool { return f.steady && f.version.mark != "" && f.version.young == 0 }
+func (f *foundFile) marked() bool {
+	return f.steady && f.version.validator != "" && f.version.young == 0
+}
 
-func (f *found) record(recipe []byte) media.Source {
+func (f *foundFile) record(recipe []byte) media.Source {
 	record := media.Source{Location: f.location, Fingerprint: f.String(), Recipe: recipe, Within: f.within}
 	if f.digest != nil {
 		record.Digest = f.digest.encode()
@@ -44,7 +46,7 @@ func (f *found) record(recipe []byte) media.Source {
 }
 
 // find looks at whatever is at a location now.
-func (l *Library) find(ctx context.Context, location string) (*found, error) {
+func (l *Library) find(ctx context.Context, location string) (*foundFile, error) {
 	within := confinedTo(ctx)
 	at, err := l.storeAt(location, within)
 	if err != nil {
@@ -57,7 +59,7 @@ func (l *Library) find(ctx context.Context, location string) (*found, error) {
 	return f, err
 }
 
-func findIn(ctx context.Context, at store, location string, within Prefixes) (*found, error) {
+func findIn(ctx context.Context, at store, location string, within Prefixes) (*foundFile, error) {
 	head, err := fetch(ctx, at, 0, 1)
 	if err == nil && head.young > 0 && sleep.For(ctx, head.young) {
 		head, err = fetch(ctx, at, 0, 1)
@@ -68,7 +70,7 @@ func findIn(ctx context.Context, at store, location string, within Prefixes) (*f
 	if head.size == 0 {
 		return nil, lasting("the file is empty")
 	}
-	f := &found{location: location, within: within, store: at}
+	f := &foundFile{location: location, within: within, store: at}
 	f.fingerprint, f.version, f.steady, err = takeFingerprint(ctx, at, head.size)
 	if f.steady {
 		f.version, f.steady = common(f.version, head.version)

@@ -22,10 +22,10 @@ import (
 
 const mib = 1 << 20
 
-// content has three stretches. Nothing may change it.
+// content has three extents. Nothing may change it.
 var content = noise(9*mib + 12345)
 
-// unsampled is in the first stretch, and in none of a fingerprint's samples.
+// unsampled is in the first extent, and in none of a fingerprint's samples.
 const unsampled = 2*mib + 77
 
 func noise(size int) []byte {

@@ -57,7 +57,8 @@ func (r remote) read(ctx context.Context, offset, count int64, silence time.Dura
 	p, err := r.request(ctx, offset, count, silence)
 	for got := int64(len(p.data)); err == nil && got < min(count, p.size-offset); got = int64(len(p.data)) {
 		var more piece
-		if more, err = r.request(ctx, offset+got, count-got, silence); err != nil {
+		more, err = r.request(ctx, offset+got, count-got, silence)
+		if err != nil {
 			break
 		}
 		v, steady := common(p.version, more.version)
@@ -167,7 +168,8 @@ func temporary(status int) bool {
 // whole takes a reply with all of a file, which a server may send if the range covers it.
 func whole(reply *http.Response, body io.Reader, offset, count int64) (piece, error) {
 	errNoRanges := lasting("%w does not serve byte ranges", errMisfit)
-	if reply.ContentLength > count || offset > 0 && reply.ContentLength != 0 {
+	ignoresOffset := offset > 0 && reply.ContentLength != 0
+	if reply.ContentLength > count || ignoresOffset {
 		return piece{}, errNoRanges
 	}
 	data, err := io.ReadAll(io.LimitReader(body, count+1))
@@ -246,11 +248,11 @@ func (r refusal) blame() error {
 
 func versionIn(header http.Header, size int64) version {
 	tag, modified := header.Get("ETag"), header.Get("Last-Modified")
-	v := version{size: size, stamp: "undated", mark: tag + modified}
+	v := version{size: size, stamp: "undated", validator: tag + modified}
 	if !strings.HasPrefix(tag, "W/") {
 		v.tag = tag
 	} else if modified == "" {
-		v.mark = "" // a weak tag may outlive an edit
+		v.validator = "" // a weak tag may outlive an edit
 	}
 	if id := header.Get("X-Amz-Version-Id"); len(id) <= maxVersionID {
 		v.id = id

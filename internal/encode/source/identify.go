@@ -58,7 +58,7 @@ func (l *Library) Examine(ctx context.Context, location string) (*Source, error)
 }
 
 // readWhole gives a file its digest. It fails with ErrChanged if a digest is wanted and the file has another.
-func (l *Library) readWhole(ctx context.Context, f *found, wanted digest) error {
+func (l *Library) readWhole(ctx context.Context, f *foundFile, wanted digest) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	err := l.newPass(ctx, f).finish(wanted)
@@ -168,7 +168,7 @@ func (l *Library) Reread(ctx context.Context, old *media.Source) (media.Source, 
 	}
 	f.adoption = k.adoption
 	if k.state() == Undigested && !k.recorded(f.version) {
-		f.adoption = fmt.Sprintf("%x", hashOf(f.version.mark+old.Location+old.Fingerprint))
+		f.adoption = fmt.Sprintf("%x", hashOf(f.version.validator+old.Location+old.Fingerprint))
 	}
 	if err := l.readWhole(ctx, f, k.digest); err != nil {
 		return media.Source{}, err
@@ -183,11 +183,11 @@ func (l *Library) Version(ctx context.Context, record *media.Source) (string, er
 	if err != nil || !f.marked() {
 		return "", err
 	}
-	return f.location + " " + f.version.mark, nil
+	return f.location + " " + f.version.validator, nil
 }
 
 // findAgain finds the file that a title's reads would, if its size and samples are the record's.
-func (l *Library) findAgain(ctx context.Context, old *media.Source) (*found, *known, error) {
+func (l *Library) findAgain(ctx context.Context, old *media.Source) (*foundFile, *knownSource, error) {
 	k, err := l.recall(old)
 	if err != nil {
 		return nil, nil, err

@@ -25,24 +25,24 @@ func hashSamples(samples [3]piece) string {
 
 const (
 	digestVersion = 1
-	maxStretches  = 64
-	minStretch    = 4 // blocks
+	maxExtents    = 64
+	minExtent     = 4 // blocks
 )
 
-// digest vouches for every byte of a file. It has a hash for each stretch, so that a read need not
+// digest vouches for every byte of a file. It has a hash for each extent, so that a read need not
 // wait for the whole file to be checked. The hashes guard against accidents, not forgery: whoever
 // can write a source can also have it imported.
-type digest []uint64 // each a hash of a stretch's blocks' hashes
+type digest []uint64 // each a hash of an extent's blocks' hashes
 
-// stretchOf is the number of blocks in each stretch of a file.
-func stretchOf(size int64) int64 {
-	return max(minStretch, (blocksIn(size)+maxStretches-1)/maxStretches)
+// extentOf is the number of blocks in each extent of a file.
+func extentOf(size int64) int64 {
+	return max(minExtent, (blocksIn(size)+maxExtents-1)/maxExtents)
 }
 
 // noVersion is the mark of an Undigested source that has moved. No version of the file matches it.
 const noVersion = 1
 
-func hashMark(v version) uint64 { return hashOf(v.mark) }
+func hashMark(v version) uint64 { return hashOf(v.validator) }
 
 func hashOf(mark string) uint64 {
 	if mark == "" {
@@ -58,7 +58,7 @@ func appendSums(data []byte, sums ...uint64) []byte {
 	return data
 }
 
-func hashStretch(blocks []uint64) uint64 { return xxhash.Sum64(appendSums(nil, blocks...)) }
+func hashExtent(blocks []uint64) uint64 { return xxhash.Sum64(appendSums(nil, blocks...)) }
 
 func (d digest) encode() []byte { return appendSums([]byte{digestVersion}, d...) }
 
@@ -67,8 +67,8 @@ func parseDigest(data []byte, size int64) (d digest, _ error) {
 	if len(data) == 0 {
 		return nil, nil
 	}
-	stretch := stretchOf(size)
-	if count := (blocksIn(size) + stretch - 1) / stretch; data[0] != digestVersion || int64(len(data)) != 1+8*count {
+	extent := extentOf(size)
+	if count := (blocksIn(size) + extent - 1) / extent; data[0] != digestVersion || int64(len(data)) != 1+8*count {
 		return nil, fmt.Errorf("the source's digest has version %d and %d bytes, which this wick can't read", data[0], len(data))
 	}
 	for data = data[1:]; len(data) > 0; data = data[8:] {

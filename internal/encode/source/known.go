@@ -10,8 +10,8 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// known is a source as the ledger has it, with the hashes of its blocks that this node has so far.
-type known struct {
+// knownSource is a source as the ledger has it, with the hashes of its blocks that this node has so far.
+type knownSource struct {
 	record media.Source
 	store  store
 	fingerprint
@@ -20,21 +20,23 @@ type known struct {
 	// serial names its blocks in caches. It is replaced to disown them.
 	serial atomic.Uint64
 
-	finding singleflight.Group // of sums, by stretch
+	finding singleflight.Group // of sums, by extent
 	mu      sync.Mutex
-	sums    map[int64][]uint64 // the hashes of the blocks of each stretch that has matched the digest
+	sums    map[int64][]uint64 // the hashes of the blocks of each extent that has matched the digest
 }
 
 var serials atomic.Uint64
 
-func (l *Library) newKnown(record media.Source) (k *known, err error) {
+func (l *Library) newKnown(record media.Source) (k *knownSource, err error) {
 	record.Recipe = nil
-	k = &known{record: record, sums: map[int64][]uint64{}}
+	k = &knownSource{record: record, sums: map[int64][]uint64{}}
 	k.serial.Store(serials.Add(1))
-	if k.fingerprint, err = parseFingerprint(record.Fingerprint); err != nil {
+	k.fingerprint, err = parseFingerprint(record.Fingerprint)
+	if err != nil {
 		return nil, err
 	}
-	if k.digest, err = parseDigest(record.Digest, k.size); err != nil {
+	k.digest, err = parseDigest(record.Digest, k.size)
+	if err != nil {
 		return nil, err
 	}
 	k.store, err = l.storeAt(record.Location, record.Within)
@@ -45,7 +47,7 @@ func (l *Library) newKnown(record media.Source) (k *known, err error) {
 	return k, err
 }
 
-func (k *known) state() State {
+func (k *knownSource) state() State {
 	switch {
 	case k.digest == nil:
 		return Undigested
@@ -56,7 +58,7 @@ func (k *known) state() State {
 }
 
 // fetch reads some blocks in a row from the store. They have yet to be checked against their hashes.
-func (k *known) fetch(ctx context.Context, first, count int64) (piece, error) {
+func (k *knownSource) fetch(ctx context.Context, first, count int64) (piece, error) {
 	p, err := fetch(ctx, proven{k.store}, first*blockSize, count*blockSize)
 	if err != nil {
 		return piece{}, err
@@ -65,7 +67,7 @@ func (k *known) fetch(ctx context.Context, first, count int64) (piece, error) {
 }
 
 // recorded reports whether the record was made of this very version, as far as the store can say.
-func (k *known) recorded(v version) bool {
+func (k *knownSource) recorded(v version) bool {
 	switch {
 	case v.size != k.size:
 		return false

@@ -1,10 +1,14 @@
 // Package source reads media files, from a path, an HTTP server or a bucket, and knows them by their content.
 //
-// An import reads the whole file and hashes each block. A later read gives only blocks that match their
-// hashes, or fails. It never holds its caller past the caller's
-// context, whatever a server or a mount does. A decoder never sees a source's location: it reads
-// through this package, so it can open nothing else, and a failed read, which it would take for
-// the end of the file, is seen here.
+// A segment may be encoded long after its title's import, when the file could have been replaced. So an
+// import reads the whole file and hashes each block, and a later read gives only blocks that match, or
+// fails. The blocks' hashes are too many for the ledger. It keeps a digest, with one hash for each of up to
+// 64 extents of the file (identity.go), and nodes keep the blocks' hashes on their disks (sums.go).
+//
+// A read returns when its context ends, whatever a server or a mount does.
+//
+// A decoder never learns a source's location, and reads only through this package. A decoder would take a
+// failed read for the end of the file, so callers must check Source.Err before they use its output.
 package source
 
 import (
@@ -75,7 +79,7 @@ type Library struct {
 	stop context.CancelFunc
 
 	mu    sync.Mutex
-	known *lru.Cache[identity, *known]
+	known *lru.Cache[identity, *knownSource]
 }
 
 // NewLibrary returns a Library. It reads nothing yet.
@@ -88,7 +92,7 @@ func NewLibrary(config Config) *Library {
 		config:      config, client: newClient(), mounts: newMounts(), shelf: shelf(config.Sums),
 		cache: newCache(max(privateBlocks, cmp.Or(config.CacheBytes, DefaultCacheBytes)/blockSize)),
 	}
-	l.known, _ = lru.New[identity, *known](knownFiles) // only a size below 1 fails
+	l.known, _ = lru.New[identity, *knownSource](knownFiles) // only a size below 1 fails
 	l.ctx, l.stop = context.WithCancel(context.Background())
 	if config.Nodes != nil {
 		config.Nodes.Net.Mux().HandleFunc("PUT "+blockPath, l.serveBlock)
@@ -111,7 +115,8 @@ func (l *Library) Open(ctx context.Context, title media.TitleID, plan *media.Pla
 		return nil, err
 	}
 	s := l.newSource(ctx, k, newCache(privateBlocks))
-	if s.title = title; IsURL(k.record.Location) {
+	s.title = title
+	if IsURL(k.record.Location) {
 		segment := k.size / int64(max(1, plan.Segments()))
 		s.cache, s.ahead = l.cache, min(blocksIn(segment*5/4)+1, maxAhead, int64(l.cache.capacity/4))
 	}
@@ -119,7 +124,7 @@ func (l *Library) Open(ctx context.Context, title media.TitleID, plan *media.Pla
 }
 
 // fetchBlock reads a block of a title from its store.
-func (l *Library) fetchBlock(ctx context.Context, k *known, number int64) (piece, error) {
+func (l *Library) fetchBlock(ctx context.Context, k *knownSource, number int64) (piece, error) {
 	slow := time.AfterFunc(slowBlock, func() { l.slowRead.Store(time.Now().UnixNano()) })
 	defer slow.Stop()
 	return k.fetch(ctx, number, 1)
@@ -133,7 +138,7 @@ type identity struct {
 }
 
 // recall gives what the node has learnt about a source so far.
-func (l *Library) recall(record *media.Source) (*known, error) {
+func (l *Library) recall(record *media.Source) (*knownSource, error) {
 	key := identity{record.Location, record.Fingerprint, string(record.Digest), record.Version, strings.Join(record.Within, "\x00"), record.Mark}
 	l.mu.Lock()
 	defer l.mu.Unlock()

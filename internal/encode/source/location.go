@@ -69,14 +69,19 @@ func (l *Library) storeAt(location string, within Prefixes) (store, error) {
 	}
 	if strings.HasPrefix(location, bucket.Scheme) {
 		o, err := l.objectAt(location)
-		if err == nil && (o.key == "" || strings.HasSuffix(o.key, "/")) {
+		if err != nil {
+			return o, err
+		}
+		if o.key == "" || strings.HasSuffix(o.key, "/") {
 			err = lasting("it is a prefix, not a file")
 		}
 		return o, err
 	}
 	u, err := url.Parse(location)
-	if err != nil || u.Scheme != "http" && u.Scheme != "https" {
+	if err != nil || !isHTTP(u) {
 		return nil, lasting("only http and https URLs and s3 locations are read")
 	}
 	return remote{l.client, location, within}, nil
 }
+
+func isHTTP(u *url.URL) bool { return u.Scheme == "http" || u.Scheme == "https" }

@@ -74,7 +74,8 @@ func (m *mounts) enter(ctx context.Context, path string) (leave func()) {
 		m.mu.Lock()
 		defer m.mu.Unlock()
 		m.byRoot[root]--
-		if m.files[path]--; m.files[path] == 0 {
+		m.files[path]--
+		if m.files[path] == 0 {
 			delete(m.files, path)
 		}
 		close(m.freed)
@@ -88,7 +89,8 @@ func (m *mounts) rootOf(path string) (root string) {
 		m.points, m.listed = mountPoints(), time.Now()
 	}
 	for _, point := range m.points {
-		if rest, ok := strings.CutPrefix(path, point); ok && len(point) > len(root) && (rest == "" || rest[0] == '/') {
+		contains := path == point || strings.HasPrefix(path, point+"/")
+		if contains && len(point) > len(root) {
 			root = point
 		}
 	}

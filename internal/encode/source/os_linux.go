@@ -17,7 +17,10 @@ func changeTime(info fs.FileInfo) time.Time {
 func unchangedSinceMade(path string) bool {
 	var stat unix.Statx_t
 	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME|unix.STATX_MTIME, &stat)
-	return err == nil && stat.Mask&unix.STATX_BTIME != 0 && (stat.Mtime == stat.Btime || stat.Mtime.Sec < stat.Btime.Sec)
+	if err != nil || stat.Mask&unix.STATX_BTIME == 0 {
+		return false
+	}
+	return stat.Mtime == stat.Btime || stat.Mtime.Sec < stat.Btime.Sec
 }
 
 // mountPoints asks the kernel's table, which answers even for a mount that hangs.

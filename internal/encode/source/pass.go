@@ -25,7 +25,7 @@ const (
 type pass struct {
 	library *Library
 	ctx     context.Context
-	file    *found
+	file    *foundFile
 	cache   *cache // of ranges
 	hashed  atomic.Int64
 	mixed   atomic.Bool // a server has given several versions, as mirrors do
@@ -36,7 +36,7 @@ type pass struct {
 }
 
 // newPass begins a pass, which counts in Progress until ctx ends.
-func (l *Library) newPass(ctx context.Context, f *found) *pass {
+func (l *Library) newPass(ctx context.Context, f *foundFile) *pass {
 	p := &pass{library: l, ctx: ctx, file: f, cache: newRangeCache(f), sums: map[int64][]uint64{}, runs: map[int64]int64{}}
 	p.mixed.Store(!f.steady)
 	l.passes.Store(p, nil)
@@ -45,7 +45,7 @@ func (l *Library) newPass(ctx context.Context, f *found) *pass {
 }
 
 // newRangeCache holds about 100 MiB of a URL. The kernel caches a path, so that needs only a third.
-func newRangeCache(f *found) *cache {
+func newRangeCache(f *foundFile) *cache {
 	if IsURL(f.location) {
 		return newCache(2 * rangesAhead)
 	}
@@ -151,11 +151,11 @@ func (p *pass) sumsOf(index int64) []uint64 {
 }
 
 // finish reads the ranges that nobody has asked for, and gives the file its digest. If a digest is wanted, it
-// stops at the first stretch that differs.
+// stops at the first extent that differs.
 func (p *pass) finish(wanted digest) error {
 	var made digest
 	var all []uint64
-	length := int(stretchOf(p.file.size))
+	length := int(extentOf(p.file.size))
 	err := p.sweep(func(index int64) bool { return p.sumsOf(index) == nil }, func(index int64) error {
 		all = append(all, p.sumsOf(index)...)
 		last := index == p.ranges()-1
@@ -163,7 +163,7 @@ func (p *pass) finish(wanted digest) error {
 			if len(rest) < length && !last {
 				break
 			}
-			sum := hashStretch(rest[:min(length, len(rest))])
+			sum := hashExtent(rest[:min(length, len(rest))])
 			if wanted != nil && wanted[len(made)] != sum {
 				return p.file.differsIn(int64(len(made)))
 			}

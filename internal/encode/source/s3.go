@@ -45,7 +45,8 @@ func (s *signer) get() (_ *minio.Client, err error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.client == nil {
-		if s.client, err = bucket.FromEnvironment(); err != nil {
+		s.client, err = bucket.FromEnvironment()
+		if err != nil {
 			return nil, unauthorized("%w", err)
 		}
 	}
@@ -95,7 +96,8 @@ type object struct {
 }
 
 func (l *Library) objectAt(location string) (o object, err error) {
-	if o.bucket, o.key, err = bucket.Parse(location); err != nil {
+	o.bucket, o.key, err = bucket.Parse(location)
+	if err != nil {
 		return o, lasting("%w", err)
 	}
 	o.s3, o.client, o.superseded = &l.s3, l.client, new(atomic.Bool)
@@ -115,7 +117,8 @@ func (o object) read(ctx context.Context, offset, count int64, silence time.Dura
 	}
 	old, oldErr := o.get(ctx, url.Values{"versionId": {o.version}}, offset, count, silence)
 	gone := errors.Is(oldErr, encode.ErrSource)
-	switch o.superseded.Store(!gone); {
+	o.superseded.Store(!gone)
+	switch {
 	case !gone:
 		return old, oldErr
 	case p.data == nil && err == nil: // the key was not asked
@@ -130,8 +133,13 @@ func (o object) readUnversioned(ctx context.Context, offset, count int64, silenc
 	isImported := func(p piece) bool { return p.size == o.imported.size && p.stamp == o.imported.stamp }
 	p, err := o.get(ctx, nil, offset, count, silence)
 	var r refusal
-	overwritten := errors.Is(err, errMisfit) || err == nil && !isImported(p) && (p.id != "" && p.id != "null" || len(p.data) == 0)
-	if deleted := errors.As(err, &r) && r.Code == minio.NoSuchKey; o.imported.size == 0 || !overwritten && !deleted {
+	versioned := p.id != "" && p.id != "null"
+	mayHaveOlder := versioned || len(p.data) == 0
+	superseded := err == nil && !isImported(p) && mayHaveOlder
+	overwritten := errors.Is(err, errMisfit) || superseded
+	deleted := errors.As(err, &r) && r.Code == minio.NoSuchKey
+	gone := overwritten || deleted
+	if o.imported.size == 0 || !gone {
 		return p, err
 	}
 	switch old, oldErr := o.get(ctx, url.Values{"versionId": {"null"}}, offset, count, silence); {
@@ -168,7 +176,8 @@ func (o object) each(ctx context.Context, listing minio.ListObjectsOptions, visi
 	}
 	count, bytes := 0, 0
 	for found := range s3.ListObjectsIter(ctx, o.bucket, listing) {
-		switch count, bytes = count+1, bytes+len(found.Key); {
+		count, bytes = count+1, bytes+len(found.Key)
+		switch {
 		case found.Err != nil:
 			return o.s3.blame(found.Err)
 		case count > maxListed || bytes > maxListedBytes:

@@ -45,7 +45,7 @@ func TestBucket(t *testing.T) {
 		sidecars, err := s.Sidecars()
 		require.NoError(t, err)
 		require.Equal(t, []recipe.Sidecar{{Name: ".en.srt", Remark: ".en"}}, sidecars)
-		text, err := s.Sidecar(source.Place{Name: ".en.srt"}, 100)
+		text, err := s.Sidecar(source.SidecarLocation{Name: ".en.srt"}, 100)
 		require.NoError(t, err)
 		require.Equal(t, "text", string(text.Data))
 
@@ -251,7 +251,7 @@ func TestASidecarsEarlierVersionMayBeListedAsTheLatest(t *testing.T) {
 	})
 	places, err := s.OtherPlaces("Subs/film.srt")
 	require.NoError(t, err)
-	require.Contains(t, places, source.Place{Name: "Subs/film.srt", Version: "null"})
+	require.Contains(t, places, source.SidecarLocation{Name: "Subs/film.srt", Version: "null"})
 }
 
 func TestASidecarThatBeginsWithACommentIsNoWebPage(t *testing.T) {
@@ -262,7 +262,7 @@ func TestASidecarThatBeginsWithACommentIsNoWebPage(t *testing.T) {
 		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(ttml))
 		return true
 	})
-	text, err := s.Sidecar(source.Place{Name: ".en.ttml"}, 100)
+	text, err := s.Sidecar(source.SidecarLocation{Name: ".en.ttml"}, 100)
 	require.NoError(t, err)
 	require.Equal(t, ttml, string(text.Data))
 }
@@ -276,9 +276,9 @@ func TestSidecarsOfAPath(t *testing.T) {
 	sidecars, err := s.Sidecars()
 	require.NoError(t, err)
 	require.Equal(t, []recipe.Sidecar{{Name: ".de.forced.ASS", Remark: ".de.forced"}, {Name: ".srt"}}, sidecars)
-	text, err := s.Sidecar(source.Place{Name: ".srt"}, 100)
+	text, err := s.Sidecar(source.SidecarLocation{Name: ".srt"}, 100)
 	require.NoError(t, err)
 	require.Equal(t, "film.srt", string(text.Data))
-	_, err = s.Sidecar(source.Place{Name: ".fr.srt"}, 100)
+	_, err = s.Sidecar(source.SidecarLocation{Name: ".fr.srt"}, 100)
 	require.ErrorIs(t, err, encode.ErrSource)
 }

@@ -35,7 +35,7 @@ type blockRequest struct {
 }
 
 // ownerOf gives the other node that reads a block, if there is one.
-func (l *Library) ownerOf(k *known, number int64) (_ member.ID, other bool) {
+func (l *Library) ownerOf(k *knownSource, number int64) (_ member.ID, other bool) {
 	nodes := l.config.Nodes
 	if nodes == nil {
 		return member.None, false
@@ -45,7 +45,7 @@ func (l *Library) ownerOf(k *known, number int64) (_ member.ID, other bool) {
 }
 
 // shared gives a block of a source on the network.
-func (l *Library) shared(k *known, number int64) *block {
+func (l *Library) shared(k *knownSource, number int64) *block {
 	owner, other := l.ownerOf(k, number)
 	if !other {
 		return l.own(k, number)
@@ -63,13 +63,13 @@ func (l *Library) shared(k *known, number int64) *block {
 
 // own gives a block that this node reads from the store. The read outlives whoever began it, since
 // others may come to wait for it.
-func (l *Library) own(k *known, number int64) *block {
+func (l *Library) own(k *knownSource, number int64) *block {
 	return l.cache.start(blockKey{k.serial.Load(), number, fromStore}, func() (piece, error) {
 		return l.fetchBlock(l.ctx, k, number)
 	})
 }
 
-func (l *Library) askFor(owner member.ID, k *known, number int64) ([]byte, error) {
+func (l *Library) askFor(owner member.ID, k *knownSource, number int64) ([]byte, error) {
 	request, err := cbor.Marshal(blockRequest{k.record, number})
 	if err != nil {
 		return nil, err
@@ -101,7 +101,7 @@ func (l *Library) askFor(owner member.ID, k *known, number int64) ([]byte, error
 // serveBlock answers with a whole block, or with nothing.
 func (l *Library) serveBlock(w http.ResponseWriter, r *http.Request) {
 	var req blockRequest
-	var k *known
+	var k *knownSource
 	body, err := io.ReadAll(io.LimitReader(r.Body, maxBlockRequest))
 	if err == nil {
 		err = codec.Unmarshal(body, &req)

@@ -146,7 +146,7 @@ func (s *search) holdsTTML(name string) bool {
 	if s.failed != nil || !strings.EqualFold(path.Ext(name), ".xml") {
 		return false
 	}
-	head, err := s.source.Sidecar(Place{Name: name}, opening)
+	head, err := s.source.Sidecar(SidecarLocation{Name: name}, opening)
 	if err != nil && !errors.Is(err, encode.ErrSource) {
 		s.failed = fmt.Errorf("read %q: %w", name, err)
 	}

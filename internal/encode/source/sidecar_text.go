@@ -23,15 +23,15 @@ type Text struct {
 	Version string
 }
 
-// Place is where a sidecar may lie.
-type Place struct {
+// SidecarLocation is where a sidecar may lie.
+type SidecarLocation struct {
 	Name    string // as recipe.Sidecar has it
 	Version string // an earlier one that a bucket keeps, or empty for the present one
 }
 
 // Sidecar reads so many bytes of one of the source's sidecars at most. Whether it is still the one that was
 // imported is for the caller to check.
-func (s *Source) Sidecar(place Place, most int64) (Text, error) {
+func (s *Source) Sidecar(place SidecarLocation, most int64) (Text, error) {
 	defer s.waits.begin()()
 	at, err := s.sidecarAt(place.Name)
 	if err != nil {
@@ -44,13 +44,15 @@ func (s *Source) Sidecar(place Place, most int64) (Text, error) {
 	p, err := fetch(s.ctx, at, 0, most)
 	t := Text{Data: p.data, Size: p.size}
 	if p.young == 0 {
-		t.Version = p.mark
+		t.Version = p.validator
 	}
 	return t, err
 }
 
 func (s *Source) sidecarAt(name string) (store, error) {
-	if !subtitleFiles.has(name) || strings.Contains(name, "/") && !filepath.IsLocal(name) { // an encoder wrote the name into the recipe
+	// An encoder wrote the name into the recipe, so it is not trusted.
+	leavesFolder := strings.Contains(name, "/") && !filepath.IsLocal(name)
+	if !subtitleFiles.has(name) || leavesFolder {
 		return nil, lasting("%.100q is no name of a file of subtitles", name)
 	}
 	return s.library.storeAt(Beside(s.known.record.Location, name), s.known.record.Within)
@@ -61,7 +63,7 @@ const maxEarlierVersions = 100
 
 // OtherPlaces lists where a sidecar may be that is no longer under its name: beside the source, if it was
 // renamed with that, and among a bucket's earlier versions. It fails only for a fault that may pass.
-func (s *Source) OtherPlaces(name string) (places []Place, err error) {
+func (s *Source) OtherPlaces(name string) (places []SidecarLocation, err error) {
 	defer s.waits.begin()()
 	if beside(name) {
 		present, err := s.Sidecars()
@@ -70,7 +72,7 @@ func (s *Source) OtherPlaces(name string) (places []Place, err error) {
 		}
 		for _, other := range present {
 			if other.Name != name && beside(other.Name) && strings.EqualFold(path.Ext(other.Name), path.Ext(name)) && endAlike(other.Name, name) {
-				places = append(places, Place{Name: other.Name})
+				places = append(places, SidecarLocation{Name: other.Name})
 			}
 		}
 	}
@@ -81,7 +83,7 @@ func (s *Source) OtherPlaces(name string) (places []Place, err error) {
 	}
 	versions, err := o.earlierVersions(s.ctx)
 	for _, version := range versions {
-		places = append(places, Place{name, version})
+		places = append(places, SidecarLocation{name, version})
 	}
 	if errors.Is(err, encode.ErrSource) {
 		err = nil
@@ -95,7 +97,8 @@ func beside(name string) bool { return !strings.Contains(strings.TrimPrefix(name
 // endAlike reports whether one name of a sidecar is the other, but for the film's name before it.
 func endAlike(a, b string) bool {
 	a, b = folded(a), folded(b)
-	return strings.HasSuffix(a, b) || strings.HasSuffix(b, a) || strings.HasPrefix(a, "./") && strings.HasPrefix(b, "./")
+	bothRelative := strings.HasPrefix(a, "./") && strings.HasPrefix(b, "./")
+	return strings.HasSuffix(a, b) || strings.HasSuffix(b, a) || bothRelative
 }
 
 // earlierVersions lists those of the key, from the newest.

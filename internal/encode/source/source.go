@@ -18,7 +18,7 @@ import (
 // Source is an open media file. Its methods may be called concurrently.
 type Source struct {
 	library *Library
-	known   *known
+	known   *knownSource
 	pass    *pass // through which an import reads
 	cache   *cache
 	ahead   int64         // the most blocks that are read ahead unasked
@@ -31,13 +31,13 @@ type Source struct {
 	queue queue
 
 	// digested gives what is known of the source once that has a digest.
-	digested func() (*known, error)
+	digested func() (*knownSource, error)
 
 	mu     sync.Mutex
 	failed error
 }
 
-func (l *Library) newSource(ctx context.Context, k *known, c *cache) *Source {
+func (l *Library) newSource(ctx context.Context, k *knownSource, c *cache) *Source {
 	s := &Source{library: l, known: k, cache: c}
 	s.ctx, s.close = context.WithCancel(ctx)
 	s.digested = sync.OnceValues(s.awaitDigest)
@@ -101,12 +101,12 @@ func (s *Source) block(number int64) ([]byte, error) {
 		return nil, err
 	}
 	if xxhash.Sum64(fresh.data) != want {
-		return nil, k.differsIn(number / stretchOf(k.size))
+		return nil, k.differsIn(number / extentOf(k.size))
 	}
 	return fresh.data, nil
 }
 
-func (s *Source) start(k *known, number int64) *block {
+func (s *Source) start(k *knownSource, number int64) *block {
 	return s.library.readBlock(s.ctx, s.cache, k, number)
 }
 
@@ -114,7 +114,7 @@ func (s *Source) start(k *known, number int64) *block {
 var ErrUndigested = errors.New("an earlier release imported it without a digest, so it is being read whole first")
 
 // awaitDigest waits for an Undigested source's digest for as long as a read waits for a slow store.
-func (s *Source) awaitDigest() (*known, error) {
+func (s *Source) awaitDigest() (*knownSource, error) {
 	if s.known.state() != Undigested {
 		return s.known, nil
 	}

@@ -85,7 +85,7 @@ func (f fingerprint) sameSamples(now fingerprint) error {
 	return nil
 }
 
-func (f fingerprint) differsIn(stretch int64) error {
-	length := stretchOf(f.size) * blockSize
-	return changed("it differs between bytes %d and %d", stretch*length, min((stretch+1)*length, f.size))
+func (f fingerprint) differsIn(extent int64) error {
+	length := extentOf(f.size) * blockSize
+	return changed("it differs between bytes %d and %d", extent*length, min((extent+1)*length, f.size))
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 )
 
-// A digest has one hash for each stretch, since it must fit in the ledger. To hold a single block to it takes the
-// hashes of all the stretch's blocks: its sums. Whoever has read a stretch keeps them on its disk, and gives them
+// A digest has one hash for each extent, since it must fit in the ledger. To hold a single block to it takes the
+// hashes of all the extent's blocks: its sums. Whoever has read an extent keeps them on its disk, and gives them
 // to the others. They are believed only if they add up to the digest, and any that are lost can be read again.
 
 const (
@@ -26,8 +26,8 @@ const (
 
 	// spareCopies is how many other nodes are given the sums of a file that has been read through.
 	spareCopies = 2
-	// shortStretch is the most blocks that are quickly read for their sums.
-	shortStretch = 8
+	// shortExtent is the most blocks that are quickly read for their sums.
+	shortExtent = 8
 )
 
 // run is the sums of some blocks in a row, or a request for them.
@@ -40,17 +40,17 @@ type run struct {
 
 func (d digest) name() uint64 { return xxhash.Sum64(d.encode()) }
 
-// runOf asks for a stretch's sums.
-func (k *known) runOf(stretch int64) run {
-	length := stretchOf(k.size)
-	return run{File: k.digest.name(), First: stretch * length, Count: min(length, blocksIn(k.size)-stretch*length)}
+// runOf asks for an extent's sums.
+func (k *knownSource) runOf(extent int64) run {
+	length := extentOf(k.size)
+	return run{File: k.digest.name(), First: extent * length, Count: min(length, blocksIn(k.size)-extent*length)}
 }
 
 // shelf is a folder with a file of sums for each digest. With no name, it keeps nothing.
 type shelf string
 
 func (s shelf) open(r run, flags int) (*os.File, error) {
-	if s == "" || r.First < 0 || r.First > blocksIn(maxSize) || r.Count < 0 || r.Count > stretchOf(maxSize) {
+	if s == "" || r.First < 0 || r.First > blocksIn(maxSize) || r.Count < 0 || r.Count > extentOf(maxSize) {
 		return nil, errors.New("no such sums are kept")
 	}
 	if flags&os.O_CREATE != 0 {
@@ -93,13 +93,13 @@ func (l *Library) serveSums(net *peer.Network) {
 }
 
 // shelve keeps the sums of a file that was read through. It passes on those that would take long to read again.
-func (l *Library) shelve(f *found) {
+func (l *Library) shelve(f *foundFile) {
 	if f.digest == nil {
 		return
 	}
 	all := run{File: f.digest.name(), Sums: f.sums}
 	l.shelf.put(all)
-	if others := l.others(); stretchOf(f.size) > shortStretch {
+	if others := l.others(); extentOf(f.size) > shortExtent {
 		for i := range min(spareCopies, len(others)) {
 			go func() {
 				ctx, cancel := context.WithTimeout(l.ctx, patience)
@@ -110,13 +110,13 @@ func (l *Library) shelve(f *found) {
 	}
 }
 
-// sumOf gives a block's hash. If no node has its stretch's sums, that takes a reading of the stretch, which goes
+// sumOf gives a block's hash. If no node has its extent's sums, that takes a reading of the extent, which goes
 // on for the next caller if this one gives up.
-func (l *Library) sumOf(ctx context.Context, k *known, number int64) (uint64, error) {
-	length := stretchOf(k.size)
-	stretch := number / length
-	if k.sumsOf(stretch) == nil {
-		found := k.finding.DoChan(strconv.FormatInt(stretch, 10), func() (any, error) { return nil, l.findSums(k, stretch) })
+func (l *Library) sumOf(ctx context.Context, k *knownSource, number int64) (uint64, error) {
+	length := extentOf(k.size)
+	extent := number / length
+	if k.sumsOf(extent) == nil {
+		found := k.finding.DoChan(strconv.FormatInt(extent, 10), func() (any, error) { return nil, l.findSums(k, extent) })
 		select {
 		case result := <-found:
 			if result.Err != nil {
@@ -126,51 +126,52 @@ func (l *Library) sumOf(ctx context.Context, k *known, number int64) (uint64, er
 			return 0, ctx.Err()
 		}
 	}
-	return k.sumsOf(stretch)[number%length], nil
+	return k.sumsOf(extent)[number%length], nil
 }
 
-// findSums has k adopt a stretch's sums: this node's, another's, or else those of a new reading.
-func (l *Library) findSums(k *known, stretch int64) error {
-	wanted := k.runOf(stretch)
-	if k.adopt(stretch, l.shelf.get(wanted)) {
+// findSums has k adopt an extent's sums: this node's, another's, or else those of a new reading.
+func (l *Library) findSums(k *knownSource, extent int64) error {
+	wanted := k.runOf(extent)
+	if k.adopt(extent, l.shelf.get(wanted)) {
 		return nil
 	}
 	var sums []uint64
 	if l.config.Members != nil {
-		sums = l.askMemberForSums(sumsSearch{wanted, k.digest[stretch]})
+		sums = l.askMemberForSums(sumsSearch{wanted, k.digest[extent]})
 	} else {
-		sums = l.askOthersForSums(sumsSearch{wanted, k.digest[stretch]})
+		sums = l.askOthersForSums(sumsSearch{wanted, k.digest[extent]})
 	}
-	// A short stretch of a URL first goes through the shared cache, since a viewer wants it next. That may hold
+	// A short extent of a URL first goes through the shared cache, since a viewer wants it next. That may hold
 	// blocks from before the file was put right, so only the store has the last word.
 	caches := []*cache{newCache(1)}
-	if IsURL(k.record.Location) && wanted.Count <= shortStretch {
+	if IsURL(k.record.Location) && wanted.Count <= shortExtent {
 		caches = []*cache{l.cache, caches[0]}
 	}
 	for _, c := range caches {
-		if k.adopt(stretch, sums) {
+		if k.adopt(extent, sums) {
 			break
 		}
 		var err error
-		if sums, err = l.readSums(c, k, wanted); err != nil {
+		sums, err = l.readSums(c, k, wanted)
+		if err != nil {
 			return err
 		}
 	}
-	if !k.adopt(stretch, sums) {
-		return k.differsIn(stretch)
+	if !k.adopt(extent, sums) {
+		return k.differsIn(extent)
 	}
 	l.shelf.put(run{File: wanted.File, First: wanted.First, Sums: sums})
 	return nil
 }
 
-// A sumsSearch is for the sums of one stretch.
+// A sumsSearch is for the sums of one extent.
 type sumsSearch struct {
 	Run  run    `cbor:"1,keyasint"`
-	Hash uint64 `cbor:"2,keyasint"` // of the stretch, from the digest
+	Hash uint64 `cbor:"2,keyasint"` // of the extent, from the digest
 }
 
 func (s sumsSearch) endsAt(sums []uint64) bool {
-	return int64(len(sums)) == s.Run.Count && hashStretch(sums) == s.Hash
+	return int64(len(sums)) == s.Run.Count && hashExtent(sums) == s.Hash
 }
 
 func (l *Library) askOthersForSums(s sumsSearch) []uint64 {
@@ -184,7 +185,7 @@ func (l *Library) askOthersForSums(s sumsSearch) []uint64 {
 }
 
 // readSums hashes a run's blocks.
-func (l *Library) readSums(blocks *cache, k *known, r run) ([]uint64, error) {
+func (l *Library) readSums(blocks *cache, k *knownSource, r run) ([]uint64, error) {
 	sums := make([]uint64, r.Count)
 	err := inParallel(l.ctx, r.First, r.First+r.Count, func(ctx context.Context, number int64) error {
 		b := l.readBlock(ctx, blocks, k, number)
@@ -198,7 +199,7 @@ func (l *Library) readSums(blocks *cache, k *known, r run) ([]uint64, error) {
 }
 
 // readBlock gives a block through the node's shared cache, or through a private one, whose reads end with ctx.
-func (l *Library) readBlock(ctx context.Context, c *cache, k *known, number int64) *block {
+func (l *Library) readBlock(ctx context.Context, c *cache, k *knownSource, number int64) *block {
 	if c == l.cache {
 		return l.shared(k, number)
 	}
@@ -206,20 +207,20 @@ func (l *Library) readBlock(ctx context.Context, c *cache, k *known, number int6
 	return c.start(key, func() (piece, error) { return l.fetchBlock(ctx, k, number) })
 }
 
-func (k *known) sumsOf(stretch int64) []uint64 {
+func (k *knownSource) sumsOf(extent int64) []uint64 {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	return k.sums[stretch]
+	return k.sums[extent]
 }
 
-// adopt remembers a stretch's sums, if they add up to the digest.
-func (k *known) adopt(stretch int64, sums []uint64) bool {
-	wanted := sumsSearch{k.runOf(stretch), k.digest[stretch]}
+// adopt remembers an extent's sums, if they add up to the digest.
+func (k *knownSource) adopt(extent int64, sums []uint64) bool {
+	wanted := sumsSearch{k.runOf(extent), k.digest[extent]}
 	if !wanted.endsAt(sums) {
 		return false
 	}
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	k.sums[stretch] = sums
+	k.sums[extent] = sums
 	return true
 }

@@ -7,11 +7,11 @@ import "time"
 type version struct {
 	size  int64
 	stamp string // the modification time or the ETag, as a fingerprint has it
-	// mark should change whenever the content does. It is empty if the store offers nothing of the kind.
-	mark string
-	// tag is a strong ETag. It is the mark of a file whose mirrors were seen to agree on nothing else.
+	// validator should change whenever the content does. It is empty if the store offers nothing of the kind.
+	validator string
+	// tag is a strong ETag. It is the validator of a file whose mirrors were seen to agree on nothing else.
 	tag string
-	// young is set while the file could still be written without changing its mark, since the
+	// young is set while the file could still be written without changing its validator, since the
 	// store's clock has not ticked yet. It is the length of a tick.
 	young time.Duration
 	// id, if a bucket gives one, still leads to this version once the key is overwritten.
@@ -20,14 +20,16 @@ type version struct {
 
 // covers reports whether a later read has met this version again.
 func (v version) covers(later version) bool {
-	return v.size == later.size && (v.mark == later.mark || v.mark != "" && v.mark == later.tag)
+	matchesTag := v.validator != "" && v.validator == later.tag
+	same := v.validator == later.validator || matchesTag
+	return v.size == later.size && same
 }
 
 // common gives the version that covers some reads which were made together, if there is one.
 func common(v version, others ...version) (_ version, steady bool) {
 	for _, other := range others {
 		if !v.covers(other) && v.tag != "" && v.young+other.young == 0 {
-			v.mark = v.tag
+			v.validator = v.tag
 		}
 		if !v.covers(other) {
 			return v, false

@@ -1,7 +1,7 @@
 package source
 
 // A worker reads sources itself, but it was not there when they were hashed. If each of thousands asked every
-// member for a stretch's sums, as members do, the asking would outweigh the work. So it asks the one member
+// member for an extent's sums, as members do, the asking would outweigh the work. So it asks the one member
 // that owns the file's name, which asks the others once and keeps the answer.
 
 import (
@@ -27,7 +27,7 @@ func (l *Library) askMemberForSums(s sumsSearch) (sums []uint64) {
 	ctx, cancel := context.WithTimeout(l.ctx, l.peerPatience())
 	defer cancel()
 	owner := l.config.Members.Owner(sumsName(s.Run.File))
-	_ = l.config.Members.Net.Call(ctx, owner, searchPath, s, &sums) // without them, the stretch is read
+	_ = l.config.Members.Net.Call(ctx, owner, searchPath, s, &sums) // without them, the extent is read
 	return sums
 }
 

@@ -16,7 +16,8 @@ type bitWriter struct {
 // u writes value in width bits, at most 32.
 func (w *bitWriter) u(width uint, value uint32) {
 	w.pending = w.pending<<width | uint64(value)
-	if w.count += width; w.count >= 32 {
+	w.count += width
+	if w.count >= 32 {
 		w.count -= 32
 		w.bytes = binary.BigEndian.AppendUint32(w.bytes, uint32(w.pending>>w.count))
 	}

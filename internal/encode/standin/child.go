@@ -119,7 +119,8 @@ func (b *burner) take(r *run) (chunk uint64, ok bool) {
 		r.next++
 		return r.next - 1, true
 	}
-	if r.busy--; r.busy == 0 {
+	r.busy--
+	if r.busy == 0 {
 		delete(b.runs, r.Run)
 		b.send(report{Run: r.Run, Last: 1, Progress: r.done})
 	}

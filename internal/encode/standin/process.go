@@ -126,7 +126,8 @@ func (s *supervisor) live(p *process, killed <-chan struct{}) error {
 	_ = cmd.Process.Kill() // it may have exited already
 	exit := cmd.Wait()
 	pipes.Wait()
-	if exit != nil && (errors.Is(readErr, io.EOF) || errors.Is(readErr, os.ErrClosed)) {
+	pipeClosed := errors.Is(readErr, io.EOF) || errors.Is(readErr, os.ErrClosed)
+	if exit != nil && pipeClosed {
 		return exit
 	}
 	return readErr

@@ -14,7 +14,7 @@ import (
 // render makes a part: one closed GOP in one fragment, padded to the bitrate with noise that the
 // burn's result seeds.
 func render(p encode.Part, result uint64) []byte {
-	if p.Key.Rendition.Kind() == media.Sound {
+	if p.Key.Rendition.Kind() == media.Audio {
 		return renderAudio(p)
 	}
 	span := p.Plan.Part(p.Key, p.Number)

@@ -51,7 +51,7 @@ func (e *Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, e
 	if err := checkPlan(plan, r); err != nil {
 		return media.Variant{}, err
 	}
-	if r.Kind() == media.Sound {
+	if r.Kind() == media.Audio {
 		return audioVariant(), nil
 	}
 	f := formats[r]
@@ -67,7 +67,7 @@ func (e *Encoder) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
 	if err := checkPlan(plan, r); err != nil {
 		return nil, err
 	}
-	if r.Kind() == media.Sound {
+	if r.Kind() == media.Audio {
 		return audioHeader.CMAF(), nil
 	}
 	return fmp4.Init(formats[r].track(plan), nil), nil

@@ -40,7 +40,8 @@ func (t *task) SetPace(pace encode.Pace) {
 	pace.Width = min(max(pace.Width, 0), media.MaxWidth)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.ended || pace.Width == t.pace.Width && pace.Priority.Background() == t.pace.Priority.Background() {
+	unchanged := pace.Width == t.pace.Width && pace.Priority.Background() == t.pace.Priority.Background()
+	if t.ended || unchanged {
 		return
 	}
 	t.halt()

@@ -107,7 +107,8 @@ func (r *Runner) Test(ctx context.Context, test func(*child.Group) ([]string, er
 	})
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.builds, r.tested = builds, time.Now(); err != nil {
+	r.builds, r.tested = builds, time.Now()
+	if err != nil {
 		r.builds = nil
 	}
 	return builds, err

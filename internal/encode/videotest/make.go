@@ -1,6 +1,6 @@
 // Package videotest makes video files for tests, and reads back what a decoder sees in them.
 //
-// The picture has three bands: its own number in binary, a grey, and a colour. The sound is a
+// The picture has three bands: its own number in binary, a grey, and a colour. The audio is a
 // pure tone with a beep at half past each second.
 package videotest
 
@@ -17,7 +17,7 @@ import (
 	"github.com/wick-cluster/wick/internal/need"
 )
 
-// Tone is the sound's frequency. A segment holds no whole number of its cycles.
+// Tone is the audio's frequency. A segment holds no whole number of its cycles.
 const Tone = 441.3
 
 // The bands' colours, as 8-bit RGB.
@@ -28,9 +28,9 @@ var (
 
 const bits = 12
 
-// Picture is a filter graph that draws numbered pictures, in BT.709 unless they are small. The
+// Video is a filter graph that draws numbered pictures, in BT.709 unless they are small. The
 // size is like 640:360.
-func Picture(size, rate string, frames int) string {
+func Video(size, rate string, frames int) string {
 	matrix := "bt601"
 	if width := strings.Index(size, ":"); width >= 4 {
 		matrix = "bt709"
@@ -47,8 +47,8 @@ func Pattern(rate string, frames int) string {
 		2*bits, rate, frames, band(0), band(1), band(2))
 }
 
-// Sound is a filter graph that plays the tone and the beeps in mono.
-func Sound(rate int, seconds float64) string {
+// Audio is a filter graph that plays the tone and the beeps in mono.
+func Audio(rate int, seconds float64) string {
 	return fmt.Sprintf("aevalsrc='0.2*sin(2*PI*%g*t)+0.6*between(mod(t,1),0.5,0.55)*sin(2*PI*2000*t)':s=%d,atrim=end=%g",
 		Tone, rate, seconds)
 }
@@ -70,7 +70,7 @@ func Make(t testing.TB, name, options string, graphs ...string) string {
 func Ordinary(t testing.TB, seconds int) string {
 	t.Helper()
 	return Make(t, "ordinary.mp4", "-c:v libx264 -preset veryfast -g 75 -c:a aac -movflags faststart",
-		Picture("640:360", "30", 30*seconds), Sound(48_000, float64(seconds)))
+		Video("640:360", "30", 30*seconds), Audio(48_000, float64(seconds)))
 }
 
 // FFmpeg runs ffmpeg, which must not complain, and returns its output.

@@ -26,14 +26,14 @@ type Frame struct {
 type Viewing struct {
 	Frames        []Frame
 	Width, Height int
-	SoundAt       float64   // of the first sample, in seconds
-	Sound         []float64 // the left channel
+	AudioAt       float64   // of the first sample, in seconds
+	Audio         []float64 // the left channel
 }
 
-// Watch decodes a file, or a playlist's URL, which must have no flaw. The sound may come from a second one.
-func Watch(t testing.TB, input string, sound ...string) Viewing {
+// Watch decodes a file, or a playlist's URL, which must have no flaw. The audio may come from a second one.
+func Watch(t testing.TB, input string, audio ...string) Viewing {
 	t.Helper()
-	heard := append(sound, input)[0]
+	heard := append(audio, input)[0]
 	const columns, rows = 3 * bits, 9 // each cell is read at its centre
 	dir := t.TempDir()
 	index, pixels, samples := filepath.Join(dir, "index"), filepath.Join(dir, "pixels"), filepath.Join(dir, "samples")
@@ -42,7 +42,7 @@ func Watch(t testing.TB, input string, sound ...string) Viewing {
 		"-map", "0:v:0", "-fps_mode", "passthrough", "-vf", fmt.Sprintf("scale=%d:%d:flags=area+full_chroma_int", columns, rows),
 		"-pix_fmt", "rgb24", "-f", "rawvideo", pixels)
 	var v Viewing
-	times, hasSound := v.readIndex(t, string(read(t, index)))
+	times, hasAudio := v.readIndex(t, string(read(t, index)))
 	rgb := read(t, pixels)
 	require.Len(t, times, len(rgb)/(columns*rows*3), "packets, against decoded pictures")
 	for i, at := range times {
@@ -58,18 +58,18 @@ func Watch(t testing.TB, input string, sound ...string) Viewing {
 		}
 		v.Frames = append(v.Frames, f)
 	}
-	if hasSound {
+	if hasAudio {
 		FFmpeg(t, "-xerror", "-i", heard, "-map", "0:a:0", "-af", "pan=mono|c0=c0", "-f", "s16le", samples)
 		pcm := read(t, samples)
 		for i := 0; i < len(pcm); i += 2 {
-			v.Sound = append(v.Sound, float64(int16(pcm[i])|int16(pcm[i+1])<<8)/(1<<15))
+			v.Audio = append(v.Audio, float64(int16(pcm[i])|int16(pcm[i+1])<<8)/(1<<15))
 		}
 	}
 	return v
 }
 
 // readIndex returns the pictures' times. Audio packets must follow each other exactly.
-func (v *Viewing) readIndex(t testing.TB, index string) (times []float64, hasSound bool) {
+func (v *Viewing) readIndex(t testing.TB, index string) (times []float64, hasAudio bool) {
 	var scale [2]float64
 	var nextSample int64
 	for line := range strings.Lines(index) {
@@ -83,14 +83,14 @@ func (v *Viewing) readIndex(t testing.TB, index string) (times []float64, hasSou
 		case n < 3:
 		case stream == 0:
 			times = append(times, float64(pts)/scale[0])
-		case hasSound:
+		case hasAudio:
 			require.Equal(t, nextSample, pts, "the time of an AAC frame")
 			nextSample += 1024
 		default:
-			hasSound, v.SoundAt, nextSample = true, float64(pts)/scale[1], pts+1024
+			hasAudio, v.AudioAt, nextSample = true, float64(pts)/scale[1], pts+1024
 		}
 	}
-	return times, hasSound
+	return times, hasAudio
 }
 
 func read(t testing.TB, path string) []byte {
@@ -100,21 +100,21 @@ func read(t testing.TB, path string) []byte {
 }
 
 func (v Viewing) between(from, to float64) []float64 {
-	clamp := func(at float64) int { return max(0, min(len(v.Sound), int((at-v.SoundAt)*Rate))) }
-	return v.Sound[clamp(from):clamp(to)]
+	clamp := func(at float64) int { return max(0, min(len(v.Audio), int((at-v.AudioAt)*Rate))) }
+	return v.Audio[clamp(from):clamp(to)]
 }
 
-// Tone fits one unbroken tone to a stretch of sound. It returns the tone's amplitude, and the
+// Tone fits one unbroken tone to a stretch of audio. It returns the tone's amplitude, and the
 // largest difference of any sample from it.
 func (v Viewing) Tone(from, to float64) (amplitude, worst float64) {
-	sound := v.between(from, to)
+	audio := v.between(from, to)
 	var ss, cc, sc, xs, xc float64
-	for i, x := range sound {
+	for i, x := range audio {
 		s, c := math.Sincos(2 * math.Pi * Tone * float64(i) / Rate)
 		ss, cc, sc, xs, xc = ss+s*s, cc+c*c, sc+s*c, xs+x*s, xc+x*c
 	}
 	a, b := (xs*cc-xc*sc)/(ss*cc-sc*sc), (xc*ss-xs*sc)/(ss*cc-sc*sc)
-	for i, x := range sound {
+	for i, x := range audio {
 		s, c := math.Sincos(2 * math.Pi * Tone * float64(i) / Rate)
 		worst = max(worst, math.Abs(x-a*s-b*c))
 	}
@@ -123,7 +123,7 @@ func (v Viewing) Tone(from, to float64) (amplitude, worst float64) {
 
 // Beep is when the loudest sound of a stretch begins, in seconds.
 func (v Viewing) Beep(from, to float64) float64 {
-	sound := v.between(from, to)
-	loudest := slices.Max(sound)
-	return max(from, v.SoundAt) + float64(slices.IndexFunc(sound, func(x float64) bool { return math.Abs(x) > loudest*0.6 }))/Rate
+	audio := v.between(from, to)
+	loudest := slices.Max(audio)
+	return max(from, v.AudioAt) + float64(slices.IndexFunc(audio, func(x float64) bool { return math.Abs(x) > loudest*0.6 }))/Rate
 }

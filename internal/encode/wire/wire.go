@@ -41,10 +41,10 @@ type Job struct {
 
 	Plan  *media.Plan `cbor:"4,keyasint,omitempty"` // of its source, it has only the recipe
 	Index uint32      `cbor:"5,keyasint,omitempty"`
-	// Goals are the parts to make: one of sound or subtitles, or any of video, from one decode.
+	// Goals are the parts to make: one of audio or subtitles, or any of video, from one decode.
 	Goals []Goal `cbor:"7,keyasint,omitempty"`
 
-	// Sidecars are all the files of subtitles beside the source for a probe, and else the track's own.
+	// Sidecars are all the subtitle files beside the source for a probe, and else the track's own.
 	Sidecars []recipe.Sidecar `cbor:"8,keyasint,omitempty"`
 	// Whole asks for all the cues of a sidecar's track, as well as the segment.
 	Whole bool `cbor:"20,keyasint,omitempty"`

@@ -42,8 +42,8 @@ const (
 	moved    Relocated = 6
 )
 
-// draft is a change of the catalogue under way. Its rules read what they wrote earlier.
-type draft struct {
+// catalogTxn is a change of the catalogue under way. Its rules read what they wrote earlier.
+type catalogTxn struct {
 	Effect
 	read    Reader
 	written map[string][]byte // nil for a key that was removed
@@ -64,7 +64,7 @@ func refuse(id media.TitleID, why error) error {
 
 // ChangeCatalog works out what the entry at an index does, in a cluster of a version.
 func ChangeCatalog(stored Reader, version member.Version, index member.LogIndex, totals Totals, c *Changes) (Effect, error) {
-	d := &draft{Effect: Effect{Totals: totals}, written: map[string][]byte{}, version: version, index: index, since: c.Since, prerelease: c.Prerelease}
+	d := &catalogTxn{Effect: Effect{Totals: totals}, written: map[string][]byte{}, version: version, index: index, since: c.Since, prerelease: c.Prerelease}
 	if version >= member.Version3 {
 		d.decided = cmp.Or(c.Decided, index)
 	}
@@ -85,7 +85,7 @@ func ChangeCatalog(stored Reader, version member.Version, index member.LogIndex,
 	return Effect{Refused: refused.Error()}, nil
 }
 
-func (d *draft) run(c *Changes) error {
+func (d *catalogTxn) run(c *Changes) error {
 	if err := d.importTitles(c); err != nil {
 		return err
 	}
@@ -109,22 +109,22 @@ func (d *draft) run(c *Changes) error {
 	return nil
 }
 
-func (d *draft) set(key, value []byte) {
+func (d *catalogTxn) set(key, value []byte) {
 	d.written[string(key)] = value
 	d.Writes = append(d.Writes, Write{Key: key, Value: value})
 }
 
-func (d *draft) remove(key []byte) {
+func (d *catalogTxn) remove(key []byte) {
 	d.written[string(key)] = nil
 	d.Writes = append(d.Writes, Write{Key: key, Remove: true})
 }
 
-func (d *draft) writeTitle(id media.TitleID, t title) {
+func (d *catalogTxn) writeTitle(id media.TitleID, t title) {
 	d.set(keyOf(SpaceTitle, id), t.encode())
 	d.Changed = append(d.Changed, id)
 }
 
-func (d *draft) writeListing(id media.TitleID, l Listing) {
+func (d *catalogTxn) writeListing(id media.TitleID, l Listing) {
 	d.set(keyOf(SpaceListing, id.Base()), encode(l))
 	for revision := 1; revision <= l.Revision; revision++ {
 		d.Changed = append(d.Changed, id.At(revision))
@@ -132,13 +132,13 @@ func (d *draft) writeListing(id media.TitleID, l Listing) {
 }
 
 // rank and unrank keep the order of popularity and the totals, which have only current revisions.
-func (d *draft) rank(id media.TitleID, popularity float64) {
+func (d *catalogTxn) rank(id media.TitleID, popularity float64) {
 	d.Writes = append(d.Writes, Write{Key: rankKey(popularity, id)})
 	d.Totals.Popularity += popularity
 	d.Totals.Titles++
 }
 
-func (d *draft) unrank(id media.TitleID, popularity float64) {
+func (d *catalogTxn) unrank(id media.TitleID, popularity float64) {
 	d.Writes = append(d.Writes, Write{Key: rankKey(popularity, id), Remove: true})
 	d.Totals.Popularity = max(0, d.Totals.Popularity-popularity)
 	d.Totals.Titles--
@@ -171,7 +171,8 @@ func Spend(read Reader, news []Spent) (writes []Write, err error) {
 		id := spent.ID.Base()
 		list, changed := lists[id]
 		if !changed {
-			if list, err = read.spent(id); err != nil {
+			list, err = read.spent(id)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-func (d *draft) deleteTitle(deletion Deletion) error {
+func (d *catalogTxn) deleteTitle(deletion Deletion) error {
 	id := deletion.ID
 	if err := checkID(id); err != nil {
 		return refuse(id, err)
@@ -43,7 +43,7 @@ func (d *draft) deleteTitle(deletion Deletion) error {
 	return d.deleteAllRevisions(id, listing)
 }
 
-func (d *draft) deleteAllRevisions(id media.TitleID, listing Listing) error {
+func (d *catalogTxn) deleteAllRevisions(id media.TitleID, listing Listing) error {
 	spent, err := d.read.spent(id)
 	if err != nil {
 		return err
@@ -64,7 +64,7 @@ func (d *draft) deleteAllRevisions(id media.TitleID, listing Listing) error {
 }
 
 // bury replaces a revision with its tombstone.
-func (d *draft) bury(id media.TitleID) error {
+func (d *catalogTxn) bury(id media.TitleID) error {
 	deleted, err := d.read.isDeleted(id)
 	if deleted || err != nil {
 		return err

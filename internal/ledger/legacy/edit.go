@@ -64,7 +64,7 @@ func (d *Decisions) indexes() [5]*member.LogIndex {
 	return [...]*member.LogIndex{&d.Name, &d.Popularity, &d.Withdrawn, &d.From, &d.Until}
 }
 
-func (d *draft) edit(e Edit) error {
+func (d *catalogTxn) edit(e Edit) error {
 	before, err := d.read.listing(e.ID)
 	if err != nil {
 		return err
@@ -127,7 +127,7 @@ func (d *draft) edit(e Edit) error {
 }
 
 // decide notes an edit's decisions in the listing, and gives the edit less the values that were decided later.
-func (d *draft) decide(l *Listing, e Edit) Edit {
+func (d *catalogTxn) decide(l *Listing, e Edit) Edit {
 	last := l.Decided
 	if e.Media != "" { // an import goes by where each value was asked for
 		for i, at := range last.indexes() {
@@ -175,7 +175,7 @@ func (q Quote[T]) after(edited *T, next Quote[T], own T, at member.LogIndex) Quo
 	next.Own, next.Decided = own, at
 	var unset T
 	holds := q.Place != Place{} && own != unset
-	follows := q.Place.Stretch == next.Place.Stretch && q.Place.Index <= next.Place.Index
+	follows := q.Place.TermID == next.Place.TermID && q.Place.Index <= next.Place.Index
 	if holds && follows {
 		next.Own, next.Decided = q.Own, q.Decided
 	}

@@ -68,7 +68,7 @@ func checkRow(c *Changes, i int, plans []*plan) error {
 	return nil
 }
 
-func (d *draft) importTitles(c *Changes) error {
+func (d *catalogTxn) importTitles(c *Changes) error {
 	plans := make([]*plan, len(c.Shapes))
 	edited := map[media.TitleID]bool{}
 	for _, edit := range c.Edits {
@@ -87,7 +87,7 @@ func (d *draft) importTitles(c *Changes) error {
 }
 
 // importTitle is told whether an edit has the revision as its Media.
-func (d *draft) importTitle(id media.TitleID, imported title, hasSource, edited bool) error {
+func (d *catalogTxn) importTitle(id media.TitleID, imported title, hasSource, edited bool) error {
 	was, known, err := d.read.title(id)
 	if err != nil {
 		return err
@@ -111,7 +111,7 @@ func (d *draft) importTitle(id media.TitleID, imported title, hasSource, edited 
 }
 
 // addRevision makes a revision the current one, unless there is a newer.
-func (d *draft) addRevision(id media.TitleID, t title, hasSource, edited bool, listing Listing) error {
+func (d *catalogTxn) addRevision(id media.TitleID, t title, hasSource, edited bool, listing Listing) error {
 	if listing.Decided.Media > d.decided {
 		return refuse(id.Base(), errOvertaken)
 	}
@@ -142,7 +142,7 @@ func (d *draft) addRevision(id media.TitleID, t title, hasSource, edited bool, l
 }
 
 // takeOver gives a new revision what it inherits from the one that was current.
-func (d *draft) takeOver(previousID media.TitleID, t *title, edited bool, listing *Listing) error {
+func (d *catalogTxn) takeOver(previousID media.TitleID, t *title, edited bool, listing *Listing) error {
 	previous, known, err := d.read.title(previousID)
 	if err != nil {
 		return err
@@ -165,7 +165,7 @@ func (d *draft) takeOver(previousID media.TitleID, t *title, edited bool, listin
 }
 
 // afterDeletion is the availability that a deleted title keeps for its next revision.
-func (d *draft) afterDeletion(l Listing) Availability {
+func (d *catalogTxn) afterDeletion(l Listing) Availability {
 	if d.version < member.Version4 {
 		return Availability{}
 	}
@@ -173,7 +173,7 @@ func (d *draft) afterDeletion(l Listing) Availability {
 }
 
 // describe gives a revision a name and a popularity, and reports whether they are new to it.
-func (d *draft) describe(id media.TitleID, t title, name string, popularity float64, current bool) bool {
+func (d *catalogTxn) describe(id media.TitleID, t title, name string, popularity float64, current bool) bool {
 	if t.name == name && t.popularity == popularity {
 		return false
 	}
@@ -187,7 +187,7 @@ func (d *draft) describe(id media.TitleID, t title, name string, popularity floa
 }
 
 // relocate is a decision only if it comes from an import, which says when it was decided.
-func (d *draft) relocate(r Relocation, decided member.LogIndex) (Relocated, error) {
+func (d *catalogTxn) relocate(r Relocation, decided member.LogIndex) (Relocated, error) {
 	stored, known, err := d.read.title(r.ID)
 	if !known {
 		return unknown, err

@@ -85,8 +85,8 @@ type Quote[T comparable] struct {
 
 // Place is an index in the log whose trail has a term of this name.
 type Place struct {
-	Stretch string          `cbor:"1,keyasint"`
-	Index   member.LogIndex `cbor:"2,keyasint"`
+	TermID string          `cbor:"1,keyasint"`
+	Index  member.LogIndex `cbor:"2,keyasint"`
 }
 
 func (read Reader) listing(id media.TitleID) (Listing, error) {

@@ -2,17 +2,17 @@ package merge
 
 import "slices"
 
-// Fork says that two logs went on within one term, with different decisions under the same indexes. The stamps
-// of one of them then get another stretch, which leaves them in no order with the other's, so the stricter of two acts.
-// The zero Fork changes nothing.
+// Fork says that two logs went on within one term, with different decisions under the same indexes. It
+// gives one log's stamps a new term ID from that point. Neither branch then counts as later than the other,
+// so where they disagree the stricter decision applies. The zero Fork changes nothing.
 type Fork struct {
-	Shared  Stretch
-	Renamed Stretch
+	Shared  TermID
+	Renamed TermID
 }
 
 func (f Fork) stamp(s Stamp) Stamp {
-	if s.Stretch == f.Shared {
-		s.Stretch = f.Renamed
+	if s.TermID == f.Shared {
+		s.TermID = f.Renamed
 	}
 	return s
 }

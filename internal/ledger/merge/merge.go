@@ -164,7 +164,7 @@ func (t Title) Join(other Title, order *Order) Title {
 		return cmp.Or(cmp.Compare(a.ID.Revision(), b.ID.Revision()), cmp.Compare(a.Content, b.Content))
 	})
 	for _, r := range revisions {
-		if joined.Buried(r.Content) {
+		if joined.HasTombstone(r.Content) {
 			continue
 		}
 		i := slices.IndexFunc(joined.Revisions, func(kept Revision) bool { return kept.Content == r.Content })
@@ -224,8 +224,8 @@ func (t Title) Unnamed(id media.TitleID) bool {
 	return slices.ContainsFunc(t.Tombstones, Tombstone{ID: id}.Equal)
 }
 
-// Buried reports whether a tombstone names a revision.
-func (t Title) Buried(content Content) bool {
+// HasTombstone reports whether a tombstone names a revision.
+func (t Title) HasTombstone(content Content) bool {
 	return slices.ContainsFunc(t.Tombstones, func(stone Tombstone) bool { return stone.Content == content })
 }
 
@@ -257,6 +257,6 @@ func (t Title) AccessDisputed() bool { return t.Access.Has(Open) && t.Access.Dis
 
 // CurrentDisputed reports whether two logs have each chosen another revision, and both are living.
 func (t Title) CurrentDisputed() bool {
-	living := slices.DeleteFunc(slices.Clone(t.Current), func(d Decision[Content]) bool { return t.Buried(d.Value) })
+	living := slices.DeleteFunc(slices.Clone(t.Current), func(d Decision[Content]) bool { return t.HasTombstone(d.Value) })
 	return living.Disputed()
 }

@@ -67,18 +67,18 @@ type world struct {
 	live   replica
 	now    Stamp
 	copies []replica
-	// reuseStretch plants a bug: a ledger that is rolled back goes on as bare indexes would.
-	reuseStretch bool
+	// reuseTermID plants a bug: a ledger that is rolled back goes on as bare indexes would.
+	reuseTermID bool
 }
 
 func (w *world) pick() replica { return w.copies[w.random.IntN(len(w.copies))] }
 
 func (w *world) newTerm() {
-	if w.reuseStretch && len(w.live.Heads) > 0 {
+	if w.reuseTermID && len(w.live.Heads) > 0 {
 		w.now = w.live.Heads[0]
 		return
 	}
-	w.now = Stamp{Stretch: Stretch(w.random.Uint64()), Index: member.LogIndex(w.random.IntN(20))}
+	w.now = Stamp{TermID: TermID(w.random.Uint64()), Index: member.LogIndex(w.random.IntN(20))}
 }
 
 func (w *world) decide() {
@@ -87,7 +87,7 @@ func (w *world) decide() {
 	e := event{kind: eventKind(w.random.IntN(int(eventKinds))), title: media.TitleID(fmt.Sprint("t", w.random.IntN(3))), after: w.live.after}
 	change := State{Heads: []Stamp{w.now}}
 	for _, head := range w.live.Heads {
-		if head.Stretch != w.now.Stretch {
+		if head.TermID != w.now.TermID {
 			change.Trail = append(change.Trail, Link{From: w.now, After: head})
 		}
 	}
@@ -228,7 +228,7 @@ func TestTheOracleCatchesStampsThatAreBareIndexes(t *testing.T) {
 	caught := 0
 	for seed := range uint64(100) {
 		w := newWorld(seed)
-		w.reuseStretch = true
+		w.reuseTermID = true
 		for range steps {
 			w.step()
 			if !maps.Equal(w.expected(), w.actual()) {
@@ -241,7 +241,7 @@ func TestTheOracleCatchesStampsThatAreBareIndexes(t *testing.T) {
 }
 
 func TestTheStricterOfTwoSurvivorsActs(t *testing.T) {
-	here, there := Stamp{Stretch: 1, Index: 9}, Stamp{Stretch: 2, Index: 5}
+	here, there := Stamp{TermID: 1, Index: 9}, Stamp{TermID: 2, Index: 5}
 	open := Title{Access: Decided(here, Open), From: Decided(here, media.Date(10)), Until: Decided(here, media.Date(0))}
 	strict := Title{Access: Decided(there, Withdrawn), From: Decided(there, media.Date(20)), Until: Decided(there, media.Date(30))}
 
@@ -255,7 +255,7 @@ func TestTheStricterOfTwoSurvivorsActs(t *testing.T) {
 }
 
 func FuzzParseStamp(f *testing.F) {
-	f.Add(Stamp{Stretch: 0xabc, Index: 17}.String())
+	f.Add(Stamp{TermID: 0xabc, Index: 17}.String())
 	f.Add("-")
 	f.Fuzz(func(t *testing.T, text string) {
 		stamp, err := ParseStamp(text)

@@ -18,39 +18,39 @@ import (
 // decision follows another only if the links lead from the first to the second. Every link is true
 // in real time, so a missing link can leave two decisions unordered, but can never swap them.
 
-// Stretch names one term of one log. A term has one leader, so ledgers that share a stretch agree
+// TermID names one term of one log. A term has one leader, so ledgers that share a term ID agree
 // on it for as far as both have followed it.
-type Stretch uint64
+type TermID uint64
 
 // Stamp is a point in a log. The zero Stamp comes before all others.
 type Stamp struct {
-	_       struct{} `cbor:",toarray"`
-	Stretch Stretch
-	Index   member.LogIndex
+	_      struct{} `cbor:",toarray"`
+	TermID TermID
+	Index  member.LogIndex
 }
 
 // IsZero reports whether the stamp is of no decision.
 func (s Stamp) IsZero() bool { return s == Stamp{} }
 
-func (s Stamp) String() string { return fmt.Sprintf("%016x-%d", uint64(s.Stretch), s.Index) }
+func (s Stamp) String() string { return fmt.Sprintf("%016x-%d", uint64(s.TermID), s.Index) }
 
 // ParseStamp reads what String wrote.
 func ParseStamp(text string) (Stamp, error) {
 	name, number, _ := strings.Cut(text, "-")
-	stretch, stretchErr := strconv.ParseUint(name, 16, 64)
+	termID, termIDErr := strconv.ParseUint(name, 16, 64)
 	index, indexErr := strconv.ParseUint(number, 10, 64)
-	if stretchErr != nil || indexErr != nil {
+	if termIDErr != nil || indexErr != nil {
 		return Stamp{}, fmt.Errorf("%.60q is not a place in the log", text)
 	}
-	return Stamp{Stretch: Stretch(stretch), Index: member.LogIndex(index)}, nil
+	return Stamp{TermID: TermID(termID), Index: member.LogIndex(index)}, nil
 }
 
 // compareStamps keeps lists in a fixed order. It says nothing about time.
 func compareStamps(a, b Stamp) int {
-	return cmp.Or(cmp.Compare(a.Stretch, b.Stretch), cmp.Compare(a.Index, b.Index))
+	return cmp.Or(cmp.Compare(a.TermID, b.TermID), cmp.Compare(a.Index, b.Index))
 }
 
-// Link says that the decisions of a stretch, from one of them onwards, came after another point.
+// Link says that the decisions of a term ID, from one of them onwards, came after another point.
 type Link struct {
 	_     struct{} `cbor:",toarray"`
 	From  Stamp
@@ -80,11 +80,11 @@ func (t Trail) Without(other Trail) Trail {
 	return slices.DeleteFunc(slices.Clone(t), func(link Link) bool { return known[link] })
 }
 
-// Clock is the past of some point: how far it had followed each stretch.
-type Clock map[Stretch]member.LogIndex
+// Clock is the past of some point: how far it had followed each term ID.
+type Clock map[TermID]member.LogIndex
 
 // Covers reports whether a stamp is that point, or came before it.
-func (c Clock) Covers(s Stamp) bool { return s.Index <= c[s.Stretch] }
+func (c Clock) Covers(s Stamp) bool { return s.Index <= c[s.TermID] }
 
 // CoversAll is Covers for several stamps.
 func (c Clock) CoversAll(stamps []Stamp) bool {
@@ -93,7 +93,7 @@ func (c Clock) CoversAll(stamps []Stamp) bool {
 
 // Order compares stamps by a trail. It is not safe for concurrent use.
 type Order struct {
-	links  map[Stretch][]Link
+	links  map[TermID][]Link
 	clocks map[Stamp]Clock // by the last link at or before a stamp, since all up to the next have one past
 }
 
@@ -102,9 +102,9 @@ const cachedClocks = 512
 
 // NewOrder prepares a trail for comparisons.
 func NewOrder(trail Trail) *Order {
-	o := &Order{links: map[Stretch][]Link{}, clocks: map[Stamp]Clock{}}
+	o := &Order{links: map[TermID][]Link{}, clocks: map[Stamp]Clock{}}
 	for _, link := range trail {
-		o.links[link.From.Stretch] = append(o.links[link.From.Stretch], link)
+		o.links[link.From.TermID] = append(o.links[link.From.TermID], link)
 	}
 	return o
 }
@@ -118,8 +118,8 @@ func (o *Order) Past(stamps ...Stamp) Clock {
 		if past.Covers(next) {
 			continue
 		}
-		past[next.Stretch] = next.Index
-		for _, link := range o.links[next.Stretch] {
+		past[next.TermID] = next.Index
+		for _, link := range o.links[next.TermID] {
 			if link.From.Index <= next.Index {
 				pending = append(pending, link.After)
 			}
@@ -130,14 +130,14 @@ func (o *Order) Past(stamps ...Stamp) Clock {
 
 // Follows reports whether one decision is known to have been made after another.
 func (o *Order) Follows(later, earlier Stamp) bool {
-	if later.Stretch == earlier.Stretch {
+	if later.TermID == earlier.TermID {
 		return later.Index > earlier.Index
 	}
 	if earlier.IsZero() {
 		return true
 	}
-	key := Stamp{Stretch: later.Stretch, Index: 1}
-	for _, link := range o.links[later.Stretch] {
+	key := Stamp{TermID: later.TermID, Index: 1}
+	for _, link := range o.links[later.TermID] {
 		if link.From.Index <= later.Index {
 			key.Index = max(key.Index, link.From.Index)
 		}

@@ -59,7 +59,7 @@ func New(cfg Config, net *peer.Network) *Keeper {
 		}
 		return struct{}{}, k.takeBack(ctx, from)
 	})
-	net.OpenToStrangers("POST " + takeBackPath) // a node that was removed does so as it stops
+	net.OpenToAnyone("POST " + takeBackPath) // a node that was removed does so as it stops
 	peer.HandleCall(net, listPath, func(ctx context.Context, _ member.ID, _ struct{}) (leaseList, error) {
 		return k.listLeases(ctx)
 	})

@@ -126,7 +126,8 @@ func (n *backend) due(now time.Time) bool {
 	}
 	due := n.suspect || n.silences > 0 || n.unreachable || n.out.Load()
 	for f := range n.flights {
-		if due = due || now.Sub(f.sent) >= suspectAfter; due {
+		due = due || now.Sub(f.sent) >= suspectAfter
+		if due {
 			break
 		}
 	}
@@ -147,7 +148,12 @@ func (b *balancer) check(ctx context.Context, n *backend) {
 	timedOut := errors.Is(err, context.DeadlineExceeded)
 	dead := err != nil && !unready && !timedOut
 	silent := timedOut && !n.heardSince(sent.Add(-suspectAfter))
-	out := dead || (err != nil && n.out.Load()) || ((unready || silent) && b.other(n).ready(ctx) == nil)
+	stillOut := err != nil && n.out.Load()
+	out := dead || stillOut
+	suspect := unready || silent
+	if !out && suspect {
+		out = b.other(n).ready(ctx) == nil // only if another node does better
+	}
 	if ctx.Err() != nil {
 		return
 	}
@@ -155,16 +161,21 @@ func (b *balancer) check(ctx context.Context, n *backend) {
 	defer n.mu.Unlock()
 	n.checking = false
 	// A request that chose the node just before it left the rotation is moved by the next check.
-	if was := n.out.Swap(out); out && (!was || !b.other(n).out.Load()) {
+	wasOut := n.out.Swap(out)
+	nowhereToGo := out && wasOut && b.other(n).out.Load()
+	if out && !nowhereToGo {
 		for f := range n.flights {
 			f.abort()
 		}
 	}
-	if n.silences++; !silent {
+	n.silences++
+	if !silent {
 		n.silences = 0
 	}
 	// The record calls a node unreachable only on firmer evidence.
-	if unreachable := dead || n.silences >= silencesToBeGone || (err != nil && n.unreachable); unreachable != n.unreachable {
+	stillUnreachable := err != nil && n.unreachable
+	unreachable := dead || n.silences >= silencesToBeGone || stillUnreachable
+	if unreachable != n.unreachable {
 		n.unreachable = unreachable
 		b.log.health(n.number, !unreachable)
 	}

@@ -3,6 +3,10 @@
 // The load is open loop: a seed fixes when every viewer arrives, seeks, switches and leaves, and a slow
 // cluster moves none of those moments. Between them a viewer is a player: it fetches one segment at a
 // time until its buffer is full.
+//
+// Run, in run.go, is the entry point. script.go draws all sessions from the seed, and viewer.go plays each
+// one. watcher.go reads the cluster's status and metrics meanwhile. logbook.go collects what they saw in a
+// record.Record, from which report.go works out the figures and package check judges the promises.
 package bench
 
 import (
@@ -129,7 +133,8 @@ func (c *Config) Validate() error {
 	need(within(c.Load, 10), "the load must be 0 to 10, where 0.8 means 80%%")
 	need(c.Fold >= 0 && c.Head >= 0, "the fold and the head can't be negative")
 	need(c.Fold > 0 || c.Head == 0, "a head needs a fold of at least one title")
-	need(c.Viewers == 0 || c.Load == 0 || (c.Fold > 0 && c.Head == 0),
+	solvesForHead := c.Fold > 0 && c.Head == 0
+	need(c.Viewers == 0 || c.Load == 0 || solvesForHead,
 		"with both viewers and a load, the warm head is solved for: give a fold and no head")
 	need(c.Duration > 0 && c.Ramp >= 0 && c.Ramp+c.Duration <= 24*time.Hour, "the duration must be above 0 and, with the ramp, at most a day")
 	need(c.Session >= time.Second, "sessions must last at least 1s")
@@ -145,9 +150,10 @@ func (c *Config) Validate() error {
 	need(within(c.Ticketless, 1), "the share of viewers without a ticket must be 0 to 1")
 	need(within(c.Resume, 1), "the share that resumes must be 0 to 1")
 	need(within(c.Seeks, 100) && within(c.Switches, 100), "seeks and switches must be 0 to 100 a session")
-	need(c.Premiere.Viewers == 0 || (c.Premiere.At >= 0 && c.Premiere.Over >= 0 && c.Premiere.At+c.Premiere.Over <= c.Duration),
-		"the premiere's crowd must arrive within the duration")
-	need(c.Flood == 0 || (c.FloodOver >= 0 && c.FloodOver < c.Duration), "the flood must arrive within the duration")
+	premiereFits := c.Premiere.At >= 0 && c.Premiere.Over >= 0 && c.Premiere.At+c.Premiere.Over <= c.Duration
+	need(c.Premiere.Viewers == 0 || premiereFits, "the premiere's crowd must arrive within the duration")
+	floodFits := c.FloodOver >= 0 && c.FloodOver < c.Duration
+	need(c.Flood == 0 || floodFits, "the flood must arrive within the duration")
 	need(c.Shard >= 0 && c.Shard < c.Shards, "the shard must be i/n with i from 0 to n-1")
 	need(c.Shards <= 1 || !c.StartAt.IsZero(), "shards need a common start time")
 	return errors.Join(problems...)

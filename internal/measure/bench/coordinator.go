@@ -104,9 +104,9 @@ func CoordinatorIn(r *record.Record, i record.Interval) *Coordinator {
 		return nil
 	}
 	c.Nodes, c.Cores, loop.Busy = slices.Compact(c.Nodes), ratio(c.Cores, c.Seconds), busyShare(steps)
-	const stretch = 10 // readings
-	for from := range max(1, len(steps)-stretch+1) {
-		loop.Busiest = max(loop.Busiest, busyShare(steps[from:min(len(steps), from+stretch)]))
+	const window = 10 // readings
+	for from := range max(1, len(steps)-window+1) {
+		loop.Busiest = max(loop.Busiest, busyShare(steps[from:min(len(steps), from+window)]))
 	}
 	return &c
 }

@@ -134,7 +134,8 @@ func (l *lane) open(ctx context.Context, t playlist.Track) (document, error) {
 		return document{}, err
 	}
 	initAt := list.resolve(list.Init)
-	if got, err = l.get(ctx, request{path: initAt}); err != nil {
+	got, err = l.get(ctx, request{path: initAt})
+	if err != nil {
 		return document{}, err
 	}
 	initAt, _, _ = strings.Cut(initAt, "?")
@@ -151,7 +152,8 @@ func (l *lane) read(got reply, at *url.URL, steered string, kind record.Document
 	list, known := l.playlists.Get(parsed{got.digest, kind})
 	if !known {
 		var err error
-		if list, err = playlist.Parse(got.body, kind); err != nil {
+		list, err = playlist.Parse(got.body, kind)
+		if err != nil {
 			return document{}, l.fault(record.BadPlaylist, at.Path, err.Error())
 		}
 		l.playlists.Add(parsed{got.digest, kind}, list)

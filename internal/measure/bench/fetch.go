@@ -107,7 +107,8 @@ func (l *lane) get(ctx context.Context, q request) (reply, error) {
 // ask asks the viewer's node, and moves to another if that one is dead, silent or refuses.
 func (l *lane) ask(ctx context.Context, q request) (_ reply, refusals int64, _ error) {
 	for tries := 0; ; tries++ {
-		if l.balancer.front == nil && (tries > 0 || l.node.out.Load()) {
+		mustMove := func() bool { return tries > 0 || l.node.out.Load() }
+		if l.balancer.front == nil && mustMove() {
 			l.node = l.balancer.other(l.node)
 		}
 		sent := l.log.now()
@@ -237,7 +238,8 @@ func (l *lane) readSegment(q request, resp *http.Response) (r reply, err error) 
 	buffer := buffers.Get().(*[64 << 10]byte)
 	defer buffers.Put(buffer)
 	hash := sha256.New()
-	if r.size, err = io.CopyBuffer(hash, resp.Body, buffer[:]); err != nil {
+	r.size, err = io.CopyBuffer(hash, resp.Body, buffer[:])
+	if err != nil {
 		return r, err
 	}
 	hash.Sum(r.digest[:0])

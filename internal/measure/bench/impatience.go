@@ -17,7 +17,8 @@ var errGaveUp = errors.New("given up after " + giveUpAfter.String())
 // choose gives the player's choice or, if that was dropped, the nearest rung below it or else above it.
 func (v *viewer) choose(choice int) (variant playlist.Variant) {
 	for rung, each := range v.master.Variants {
-		if !slices.Contains(v.dropped, each.Video) && (rung <= choice || variant.Video.URI == "") {
+		nearer := rung <= choice || variant.Video.URI == ""
+		if nearer && !slices.Contains(v.dropped, each.Video) {
 			variant = each
 		}
 	}

@@ -21,7 +21,8 @@ func oneViewer(t *testing.T, impatient float64, held string) (*record.Record, Wa
 	c.Viewers, c.Session, c.Switches, c.Ramp, c.Duration = 0, time.Hour, 0, 0, 12*time.Second
 	c.Impatient, c.Mix, c.Premiere = impatient, [4]float64{media.R480: 1}, Premiere{Viewers: 1, Title: "t0"}
 	short := masters(func(w http.ResponseWriter, id, file string) bool {
-		return file == entryFile && redirect(w, "short.m3u8", "no-store") || send(w, benchtest.Master(id, 2, false))
+		redirected := file == entryFile && redirect(w, "short.m3u8", "no-store")
+		return redirected || send(w, benchtest.Master(id, 2, false))
 	})
 	rec := runAgainst(t, c, func(node int, w http.ResponseWriter, r *http.Request) bool {
 		if strings.Contains(r.URL.Path, held) {

@@ -77,7 +77,8 @@ func (l *logbook) health(node uint32, up bool) {
 func (l *logbook) fault(f record.Fault) {
 	f.At = l.now()
 	l.write(func(r *record.Record) {
-		if l.faults[f.Kind]++; l.faults[f.Kind] <= maxFaults {
+		l.faults[f.Kind]++
+		if l.faults[f.Kind] <= maxFaults {
 			r.Faults = append(r.Faults, f)
 		}
 	})

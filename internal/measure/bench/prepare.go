@@ -37,7 +37,8 @@ const (
 func awaitSlots(ctx context.Context, client *api.Client) (api.Cluster, error) {
 	for giveUp := time.Now().Add(30 * time.Second); ; {
 		cluster, err := client.Cluster(ctx)
-		if err != nil || (cluster.Partial == "" && liveSlots(cluster) > 0) {
+		ready := cluster.Partial == "" && liveSlots(cluster) > 0
+		if err != nil || ready {
 			return cluster, err
 		}
 		if time.Now().After(giveUp) || !sleep.For(ctx, 200*time.Millisecond) {
@@ -62,7 +63,8 @@ func titleOf(t api.Title) title {
 
 // plays reports whether viewers may watch a title from now until a time. A release without takedowns gives no state.
 func plays(t api.Title, until time.Time) bool {
-	return cmp.Or(t.State, api.Available) == api.Available && (t.AvailableUntil.IsZero() || t.AvailableUntil.After(until))
+	lasts := t.AvailableUntil.IsZero() || t.AvailableUntil.After(until)
+	return cmp.Or(t.State, api.Available) == api.Available && lasts
 }
 
 // readCatalogue lists up to limit of the titles that play throughout a run, most popular first.
@@ -79,7 +81,8 @@ func readCatalogue(ctx context.Context, client *api.Client, c *Config, limit int
 				titles = append(titles, titleOf(t))
 			}
 		}
-		if after = page.Next; after == "" || len(titles) == limit {
+		after = page.Next
+		if after == "" || len(titles) == limit {
 			break
 		}
 	}

@@ -56,7 +56,8 @@ func Run(ctx context.Context, client *api.Client, c Config) (*record.Record, err
 	ctx, abort := context.WithCancelCause(ctx)
 	defer abort(nil)
 	r.client.Transport = &signed.Transport{Next: r.client.Transport, Signer: func() *api.Client { return r.balancer.other(nil).api }, Rejected: abort}
-	if r.playlists, err = lru.New[parsed, *playlist.Playlist](cachedPlaylists); err != nil {
+	r.playlists, err = lru.New[parsed, *playlist.Playlist](cachedPlaylists)
+	if err != nil {
 		return nil, err
 	}
 	if c.Shards > 1 {
@@ -197,7 +198,8 @@ func (r *run) play(ctx context.Context, sessions []*session, slots int) (*record
 	if importErr != nil {
 		return nil, importErr
 	}
-	if shard.CutShort = ctx.Err() != nil; shard.CutShort {
+	shard.CutShort = ctx.Err() != nil
+	if shard.CutShort {
 		r.endWindow(<-interrupted)
 	}
 	if r.clocks != nil {

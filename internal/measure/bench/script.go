@@ -29,12 +29,13 @@ func (t *title) price(r media.Rendition, index int) float64 {
 
 func listPrice(r media.Rendition, length time.Duration) float64 {
 	if r.Kind() != media.Video {
-		return 0 // the price list has no sound
+		return 0 // the price list has no audio
 	}
 	return r.Price().Seconds() * length.Seconds() / media.SegmentLength.Seconds()
 }
 
-// A leg is a stretch of a session in one rendition with no seek. Times count from the run's beginning.
+// A leg is a part of a session that stays in one rendition and has no seek. Times count from the run's
+// beginning.
 type leg struct {
 	from, to  time.Duration
 	rendition media.Rendition

@@ -101,7 +101,8 @@ func TestARiseGrowsTheAudienceEvenlyAndHoldsIt(t *testing.T) {
 func TestMisrankedTitlesChangePlaces(t *testing.T) {
 	moved, seen := 0, map[media.TitleID]bool{}
 	for rank, title := range testScript(1000, func(c *Config) { c.Misranked = 0.3 }).titles {
-		if seen[title.id] = true; title.id != media.TitleID(fmt.Sprint("t", rank)) {
+		seen[title.id] = true
+		if title.id != media.TitleID(fmt.Sprint("t", rank)) {
 			moved++
 		}
 	}
@@ -188,7 +189,8 @@ func TestAFloodTakesThePlaceOfLaterArrivals(t *testing.T) {
 	for v := range newScript(&c, titles, nil).sessions() {
 		newcomer := v.legs[0].from >= c.Ramp
 		require.Equal(t, newcomer, v.audience == record.Crowd)
-		if all++; newcomer {
+		all++
+		if newcomer {
 			flooded[v.title] = true
 			assert.Zero(t, v.legs[0].first)
 		}

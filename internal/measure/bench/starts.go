@@ -112,7 +112,8 @@ func (t *tally) add(r *record.Record, s *record.Start) {
 		t.failed++
 	}
 	if s.Audience == record.Crowd {
-		if t.crowd = append(t.crowd, took); cold {
+		t.crowd = append(t.crowd, took)
+		if cold {
 			t.coldCrowd = append(t.coldCrowd, took)
 		}
 		return

@@ -22,7 +22,7 @@ type viewer struct {
 	*run
 	*session
 	player       abr.Player
-	video, sound lane
+	video, audio lane
 	buffer       buffer
 
 	master   document
@@ -58,7 +58,7 @@ type lane struct {
 func (r *run) newViewer(s *session) *viewer {
 	v := &viewer{run: r, session: s, player: r.script.Players.new(s.number), revision: s.title.id, buffer: buffer{log: r.log}}
 	node := cmp.Or(r.balancer.front, r.balancer.backends[int(s.node)%len(r.balancer.backends)])
-	for _, l := range []*lane{&v.video, &v.sound} {
+	for _, l := range []*lane{&v.video, &v.audio} {
 		*l = lane{viewer: v, node: node, tracks: map[string]document{}}
 	}
 	return v
@@ -96,7 +96,7 @@ func (v *viewer) miss(legs []leg) {
 	}
 }
 
-// start plays a start, resume or seek up to its first segment and that one's sound. It outlasts the
+// start plays a start, resume or seek up to its first segment and that one's audio. It outlasts the
 // viewer's scripted stay if need be, because cutting it short would hide the slowest starts.
 func (v *viewer) start(ctx context.Context, l *leg, seek bool) bool {
 	for {
@@ -122,9 +122,10 @@ func (v *viewer) start(ctx context.Context, l *leg, seek bool) bool {
 
 func (v *viewer) tryStart(ctx context.Context, l *leg, seek bool) (s record.Start, got arrival, err error) {
 	began, turnedAway := time.Now(), false
-	v.next, v.video.moves, v.sound.moves, v.video.tries, v.sound.tries = l.first, 0, 0, nil, nil
+	v.next, v.video.moves, v.audio.moves, v.video.tries, v.audio.tries = l.first, 0, 0, nil, nil
 	s = record.Start{Wanted: l.rendition, Audience: v.audience, Seek: seek, Began: v.log.at(began)}
-	if s.Key.Rendition = l.rendition; seek {
+	s.Key.Rendition = l.rendition
+	if seek {
 		v.stage = seeking
 	}
 	if v.master.Playlist == nil {
@@ -133,10 +134,11 @@ func (v *viewer) tryStart(ctx context.Context, l *leg, seek bool) (s record.Star
 	}
 	for again := err == nil; again; {
 		variant := v.choose(v.player.Choose(v.state(l)))
-		s.Key.Rendition, s.Sound, s.Rungs = variant.Video.Rendition, variant.Sound.Rendition, uint8(v.master.tiers())
+		s.Key.Rendition, s.Sound, s.Rungs = variant.Video.Rendition, variant.Audio.Rendition, uint8(v.master.tiers())
 		s.Key.Title, s.Key.Index = v.revision, uint32(v.next)
 		defer v.watcher.lookUp(s, v.video.node)()
-		if got, err = v.download(ctx, variant, "su"); !got.sent.IsZero() {
+		got, err = v.download(ctx, variant, "su")
+		if !got.sent.IsZero() {
 			s.Lead = record.TimeOf(got.sent.Sub(began))
 			s.Key.Rendition = got.rendition
 		}
@@ -147,9 +149,9 @@ func (v *viewer) tryStart(ctx context.Context, l *leg, seek bool) (s record.Star
 	}
 	s.Key.Title, s.Key.Index = v.revision, uint32(v.next)
 	s.Took, s.Cold, s.Timing = record.TimeOf(time.Since(began)), got.cold, got.timing
-	s.Moves, s.Node = uint8(min(v.video.moves+v.sound.moves, 255)), v.video.node.number
+	s.Moves, s.Node = uint8(min(v.video.moves+v.audio.moves, 255)), v.video.node.number
 	if s.Moves > 0 || s.Took.Duration() > time.Second {
-		s.Tries = slices.Concat(v.video.tries, v.sound.tries)
+		s.Tries = slices.Concat(v.video.tries, v.audio.tries)
 	}
 	switch _, refused := errors.AsType[refusal](err); {
 	case refused && turnedAway:
@@ -170,7 +172,7 @@ func (v *viewer) watch(ctx context.Context, l *leg, dropsBuffer bool) (left erro
 	defer cancel()
 	v.stage = watching
 	for left == nil && v.more() && v.sleepUntil(legCtx, v.buffer.dry.Add(-v.script.bufferOf(v.number, v.chosen))) {
-		v.video.tries, v.sound.tries = v.video.tries[:0], v.sound.tries[:0]
+		v.video.tries, v.audio.tries = v.video.tries[:0], v.audio.tries[:0]
 		err := v.fetchNext(legCtx, l)
 		if err != nil && legCtx.Err() == nil && !errors.Is(err, errWrong) {
 			_ = v.video.fault(record.Shed, media.Key{Title: v.revision, Rendition: l.rendition, Index: uint32(v.next)}.String(), err.Error())
@@ -185,7 +187,8 @@ func (v *viewer) watch(ctx context.Context, l *leg, dropsBuffer bool) (left erro
 	<-legCtx.Done()
 	now := time.Now()
 	v.buffer.viewing.Watched += v.log.window.Overlap(v.log.at(from), v.log.at(now))
-	if left = cmp.Or(left, ctx.Err()); dropsBuffer || left != nil {
+	left = cmp.Or(left, ctx.Err())
+	if dropsBuffer || left != nil {
 		if v.more() {
 			v.buffer.stallUntil(now, l.rendition)
 		}
@@ -274,15 +277,15 @@ type arrival struct {
 	sent      time.Time
 }
 
-// download fetches the next segment of a variant, and its sound beside it.
+// download fetches the next segment of a variant, and its audio beside it.
 func (v *viewer) download(ctx context.Context, variant playlist.Variant, cmcd string) (arrival, error) {
-	var sound arrival
-	var soundErr error
+	var audio arrival
+	var audioErr error
 	var beside sync.WaitGroup
 	v.chosen = variant.Video.Rendition
-	if variant.Sound.URI != "" {
-		v.sound.node = v.video.node
-		beside.Go(func() { sound, soundErr = v.sound.fetch(ctx, variant.Sound, cmcd) })
+	if variant.Audio.URI != "" {
+		v.audio.node = v.video.node
+		beside.Go(func() { audio, audioErr = v.audio.fetch(ctx, variant.Audio, cmcd) })
 	}
 	got, err := v.video.fetch(ctx, variant.Video, cmcd)
 	beside.Wait()
@@ -290,18 +293,20 @@ func (v *viewer) download(ctx context.Context, variant playlist.Variant, cmcd st
 		v.next = got.index
 	}
 	if !got.cold {
-		got.timing = cmp.Or(got.timing, sound.timing)
+		got.timing = cmp.Or(got.timing, audio.timing)
 	}
-	got.size, got.cold = got.size+sound.size, got.cold || sound.cold
-	return got, cmp.Or(err, soundErr)
+	got.size, got.cold = got.size+audio.size, got.cold || audio.cold
+	return got, cmp.Or(err, audioErr)
 }
 
-// receive takes a segment over the viewer's line and into the buffer. Viewers who don't adapt have no line.
+// receive waits for as long as a segment takes over the viewer's simulated network line, and then adds it
+// to the buffer. Only viewers who adapt their rendition have such a line.
 func (v *viewer) receive(ctx context.Context, l *leg, got arrival, skipped time.Duration) bool {
 	if v.script.Players != Fixed {
 		state := v.state(l)
 		d := abr.Download{Bits: 8 * float64(got.size), Sent: got.sent, Wait: time.Since(got.sent)}
-		if d.Transfer = seconds(d.Bits / state.Line); !sleep.For(ctx, d.Transfer) {
+		d.Transfer = seconds(d.Bits / state.Line)
+		if !sleep.For(ctx, d.Transfer) {
 			return false
 		}
 		v.player.Loaded(state, d)
@@ -324,7 +329,8 @@ func (l *lane) fetch(ctx context.Context, t playlist.Track, cmcd string) (got ar
 	l.asked = time.Now()
 	got = arrival{rendition: list.RenditionOr(t.Rendition), index: min(l.next, list.Len()-1), sent: l.asked}
 	got.length = list.Duration(got.index)
-	if got.reply, err = l.get(ctx, request{path: list.resolve(list.URI(got.index)), segment: true, cmcd: cmcd}); err != nil {
+	got.reply, err = l.get(ctx, request{path: list.resolve(list.URI(got.index)), segment: true, cmcd: cmcd})
+	if err != nil {
 		return got, err
 	}
 	s := record.Segment{

@@ -86,25 +86,25 @@ func TestWrongRedirectsAndLaddersBreakTheirPromise(t *testing.T) {
 func TestAStartLastsUntilItsSoundHasCome(t *testing.T) {
 	t.Parallel()
 	const slow = 300 * time.Millisecond
-	withSound := masters(func(w http.ResponseWriter, id, _ string) bool { return send(w, benchtest.Master(id, 4, true)) })
+	withAudio := masters(func(w http.ResponseWriter, id, _ string) bool { return send(w, benchtest.Master(id, 4, true)) })
 	rec := runAgainst(t, shortRun(), func(node int, w http.ResponseWriter, r *http.Request) bool {
 		if benchtest.IsSegment(r) && strings.Contains(r.URL.Path, "/audio1/") {
 			time.Sleep(slow)
 		}
-		return withSound(node, w, r)
+		return withAudio(node, w, r)
 	})
 	assert.Empty(t, check.Record(rec, unhurried).Broken())
 	require.NotEmpty(t, rec.Starts)
 	for _, s := range rec.Starts {
 		assert.GreaterOrEqual(t, s.Took.Duration(), slow)
-		sound := rec.Find(media.Key{Title: s.Key.Title, Rendition: s.Sound, Index: s.Key.Index})
-		require.NotNil(t, sound)
-		assert.Equal(t, media.Sound, sound.Key.Rendition.Kind())
+		audio := rec.Find(media.Key{Title: s.Key.Title, Rendition: s.Sound, Index: s.Key.Index})
+		require.NotNil(t, audio)
+		assert.Equal(t, media.Audio, audio.Key.Rendition.Kind())
 	}
 	rec.Run.Window.To += 60 * second // takes in the segments that a starved machine made late
 	load := Summarize(rec).FetchedLoad
 	assert.Positive(t, load)
-	rec.Segments = slices.DeleteFunc(rec.Segments, func(s record.Segment) bool { return s.Key.Rendition.Kind() == media.Sound })
+	rec.Segments = slices.DeleteFunc(rec.Segments, func(s record.Segment) bool { return s.Key.Rendition.Kind() == media.Audio })
 	assert.Equal(t, load, Summarize(rec).FetchedLoad, "sound has no list price")
 }
 

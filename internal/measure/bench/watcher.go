@@ -24,6 +24,8 @@ const (
 	probeRate   = 50 // a second
 	lookUpAfter = 50 * time.Millisecond
 	lookUpRate  = 500 // a second
+
+	lookUpAgainAfter = 200 * time.Millisecond
 )
 
 // A watcher reads the operators' API during a run.
@@ -64,26 +66,39 @@ func (w *watcher) probe(key media.Key, n *backend) {
 // lookUp asks another node whether a start's segments are saved, if the start is not over soon after it began.
 // That is the checker's evidence that a start was cold. Call over when it is.
 func (w *watcher) lookUp(s record.Start, serving *backend) (over func()) {
+	underWay, end := context.WithCancel(w.ctx)
 	w.tasks.Add(1)
 	timer := time.AfterFunc(lookUpAfter-(w.log.now()-s.Began).Duration(), func() {
 		defer w.tasks.Done()
 		if !w.lookups.Allow() {
 			return
 		}
-		n := w.balancer.other(serving)
 		for _, key := range s.Keys() {
-			w.ask(func(ctx context.Context) {
-				asked := w.log.now()
-				if said, err := n.api.Segment(ctx, string(key.Title), key.Rendition.String(), int(key.Index)); err == nil {
-					l := record.Lookup{Key: key, Asked: asked, Answered: w.log.now(), Node: n.number, Saved: said.Saved}
-					w.log.write(func(r *record.Record) { r.Lookups = append(r.Lookups, l) })
-				}
-			})
+			w.tasks.Go(func() { w.lookUpUntilAnswered(underWay, key, serving) })
 		}
 	})
 	return func() {
+		end()
 		if timer.Stop() {
 			w.tasks.Done()
+		}
+	}
+}
+
+// lookUpUntilAnswered asks again while the start is under way, since the fault that delays it may also fail a lookup.
+func (w *watcher) lookUpUntilAnswered(underWay context.Context, key media.Key, serving *backend) {
+	for {
+		n, asked := w.balancer.other(serving), w.log.now()
+		ctx, cancel := context.WithTimeout(w.ctx, askTimeout)
+		said, err := n.api.Segment(ctx, string(key.Title), key.Rendition.String(), int(key.Index))
+		cancel()
+		if err == nil {
+			l := record.Lookup{Key: key, Asked: asked, Answered: w.log.now(), Node: n.number, Saved: said.Saved}
+			w.log.write(func(r *record.Record) { r.Lookups = append(r.Lookups, l) })
+			return
+		}
+		if !sleep.For(underWay, lookUpAgainAfter) || !w.lookups.Allow() {
+			return
 		}
 	}
 }
@@ -155,7 +170,9 @@ func growth(before, after map[string]float64) map[string]float64 {
 	}
 	restarted := false
 	for name, value := range after {
-		restarted = restarted || (strings.Contains(name, "_total") && value < before[name])
+		if strings.Contains(name, "_total") && value < before[name] {
+			restarted = true
+		}
 	}
 	for name := range after {
 		if !restarted {

@@ -194,7 +194,8 @@ func (a *auditor) fetch(ctx context.Context, node string, key media.Key) (record
 	if int(key.Index) >= list.Len() {
 		return 0, fmt.Errorf("%w: its playlist has %d segments", errNotServed, list.Len())
 	}
-	if at, err = at.Parse(list.URI(int(key.Index))); err != nil {
+	at, err = at.Parse(list.URI(int(key.Index)))
+	if err != nil {
 		return 0, fmt.Errorf("%w: %w", errNotServed, err)
 	}
 	at.Scheme, at.Host = base.Scheme, base.Host

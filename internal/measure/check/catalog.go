@@ -101,7 +101,8 @@ func (a *auditor) stillAbsent(ctx context.Context) error {
 				return err
 			}
 			at.Path = path
-			if err = a.get(ctx, at, io.Discard); err != nil && !errors.Is(err, errNotServed) {
+			err = a.get(ctx, at, io.Discard)
+			if err != nil && !errors.Is(err, errNotServed) {
 				return err
 			}
 			if a.expect(SavedForever, err != nil) {

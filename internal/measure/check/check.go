@@ -88,14 +88,16 @@ func (r *Result) expect(p Promise, held bool) (broken bool) {
 
 func (r *Result) violate(p Promise, format string, args ...any) {
 	f := r.Of(p)
-	if f.Violations++; len(f.Examples) < maxExamples {
+	f.Violations++
+	if len(f.Examples) < maxExamples {
 		f.Examples = append(f.Examples, printable(fmt.Sprintf(format, args...)))
 	}
 }
 
 func (r *Result) doubt(p Promise, format string, args ...any) {
 	f := r.Of(p)
-	if f.Undecided++; f.Undecided <= maxExamples {
+	f.Undecided++
+	if f.Undecided <= maxExamples {
 		r.note(format, args...)
 	}
 }

@@ -21,8 +21,8 @@ const second = 1_000_000
 
 var key = media.Key{Title: "t", Rendition: media.R720}
 
-// sound is a record that keeps every promise, some narrowly. The coordinator changes at 10 s.
-func sound() *record.Record {
+// flawless is a record that keeps every promise, some narrowly. The coordinator changes at 10 s.
+func flawless() *record.Record {
 	return &record.Record{
 		Run: record.Run{Nodes: []record.Node{{ID: "n1", Host: "a"}, {ID: "n2", Host: "b"}, {ID: "n3", Host: "a"}}},
 		Starts: []record.Start{
@@ -74,7 +74,7 @@ func fault(kind record.FaultKind) func(*record.Record) {
 }
 
 func judged(t *testing.T, opts Options, changes ...func(*record.Record)) *Result {
-	r := sound()
+	r := flawless()
 	for _, change := range changes {
 		change(r)
 	}

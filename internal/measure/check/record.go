@@ -102,7 +102,8 @@ func (j *judge) bodies() {
 // ledgerEntry checks what a node said of a segment after it had been served.
 func (j *judge) ledgerEntry(p record.Probe) {
 	served := j.rec.Find(p.Key)
-	if served == nil || !p.Saved && j.withdrawn(p.Key.Title, p.At, p.At) {
+	excused := !p.Saved && j.withdrawn(p.Key.Title, p.At, p.At)
+	if served == nil || excused {
 		return
 	}
 	holders := slices.Compact(slices.Sorted(slices.Values(p.Holders)))
@@ -191,7 +192,13 @@ func (j *judge) faults() {
 	}
 	for _, f := range j.rec.Faults {
 		rule := faultRules[f.Kind]
-		excused := f.Kind == record.Shed && touches(j.outages(), f.Since, f.At) || f.Kind == record.NotFound && j.mayBeMissing(&f)
+		excused := false
+		switch f.Kind {
+		case record.Shed:
+			excused = touches(j.outages(), f.Since, f.At)
+		case record.NotFound:
+			excused = j.mayBeMissing(&f)
+		}
 		if j.expect(rule.breaks, excused) {
 			j.violate(rule.breaks, "%s gave %s at %s: %s: %s", j.node(f.Node), rule.what, f.At, f.Path, f.Detail)
 		}
@@ -232,7 +239,8 @@ func (j *judge) unserved() (gaps []record.Interval) {
 		}
 	}
 	for _, s := range j.rec.Starts {
-		if (s.Outcome == record.Refused || s.Outcome == record.Failed) && !j.withdrawn(s.Key.Title, s.Began, s.Began+s.Took) {
+		unserved := s.Outcome == record.Refused || s.Outcome == record.Failed
+		if unserved && !j.withdrawn(s.Key.Title, s.Began, s.Began+s.Took) {
 			waits = append(waits, wait{record.Interval{From: s.Began, To: s.Began + s.Took}, false})
 		}
 	}
@@ -250,7 +258,8 @@ func (j *judge) unserved() (gaps []record.Interval) {
 		}
 		gap := &gaps[len(gaps)-1]
 		gap.From, gap.To = max(lastServed, min(gap.From, w.From)), w.To
-		if open = !w.served; w.served {
+		open = !w.served
+		if w.served {
 			lastServed = w.To
 		}
 	}

@@ -33,8 +33,12 @@ func (j *judge) staleLookups() {
 			stale, open := false, false
 			for _, seen := range sightings[l.Key] {
 				since, measured := record.Elapsed(seen.by, seen.at, shard, l.Asked)
-				stale = stale || measured && since.From >= 0
-				open = open || measured && since.To >= 0 || !measured && seen.at <= l.Asked
+				if measured {
+					stale = stale || since.From >= 0
+					open = open || since.To >= 0
+				} else {
+					open = open || seen.at <= l.Asked
+				}
 			}
 			if j.expect(SavedForever, !stale) {
 				j.violate(SavedForever, "%s had been seen saved, and %s said at %s that it is not", l.Key, j.node(l.Node), l.Asked)

@@ -24,7 +24,7 @@ func (m machine) shard(number int) *record.Record {
 			record.Reading{Sent: m.clock(tick - m.roundTrip), Received: m.clock(tick), Date: tick - second},
 			record.Reading{Sent: m.clock(tick), Received: m.clock(tick + m.roundTrip), Date: tick})
 	}
-	return &record.Record{Run: sound().Run, Shards: []record.Shard{{Number: number, Clocks: []record.Clock{clock}}}}
+	return &record.Record{Run: flawless().Run, Shards: []record.Shard{{Number: number, Clocks: []record.Clock{clock}}}}
 }
 
 // verdict has one machine get a segment at 50 s, and another be told some time later that it is unsaved.

@@ -28,7 +28,8 @@ func Merge(parts ...*Record) (*Record, error) {
 			seen[s.Number] = true
 		}
 		all.add(p)
-		if all.Parts = append(all.Parts, p.Parts...); p.Parts == nil && len(parts) > 1 {
+		all.Parts = append(all.Parts, p.Parts...)
+		if p.Parts == nil && len(parts) > 1 {
 			all.Parts = append(all.Parts, p)
 		}
 	}
@@ -123,7 +124,7 @@ func (r *Record) WasCold(s *Start) bool {
 
 // Keys names the segment of a start, and its sound if it has any.
 func (s *Start) Keys() []media.Key {
-	if s.Sound.Kind() != media.Sound {
+	if s.Sound.Kind() != media.Audio {
 		return []media.Key{s.Key}
 	}
 	return []media.Key{s.Key, {Title: s.Key.Title, Rendition: s.Sound, Index: s.Key.Index}}
@@ -131,7 +132,9 @@ func (s *Start) Keys() []media.Key {
 
 func (r *Record) wasUnsaved(s *Start, key media.Key) bool {
 	first := r.Find(key)
-	if first != nil && first.Served() <= s.Began || r.Cluster != nil && r.Cluster.SavedBefore.Has(key) {
+	servedEarlier := first != nil && first.Served() <= s.Began
+	savedBeforeRun := r.Cluster != nil && r.Cluster.SavedBefore.Has(key)
+	if servedEarlier || savedBeforeRun {
 		return false
 	}
 	return first == nil || first.Cold || s.Cold || s.Moves > 0 || s.Outcome != Played || r.frontMayHaveMoved(s)
@@ -143,6 +146,8 @@ func (r *Record) frontMayHaveMoved(s *Start) bool {
 	from, to := s.Began, s.Began+s.Took
 	return r.Run.Front != "" && slices.ContainsFunc(r.Stated, func(f Stated) bool {
 		throughout := f.From < from && to < f.To
-		return (f.Kind == Down && !throughout || f.Kind == CutOff) && f.Overlap(from, to) > 0
+		wentDown := f.Kind == Down && !throughout
+		disturbs := wentDown || f.Kind == CutOff
+		return disturbs && f.Overlap(from, to) > 0
 	})
 }

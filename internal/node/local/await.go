@@ -62,14 +62,15 @@ func (m *machine) awaitNodes(ctx context.Context, manifest *Manifest) (*api.Clie
 }
 
 // serves checks that a node is ready and that the coordinator has heard from as many nodes as run
-// here. Only a node of this cluster takes the token, so a stranger on the port is not mistaken for it.
+// here. Only a node of this cluster takes the token, so another program on the port is not mistaken for it.
 func (m *machine) serves(ctx context.Context, node Node, running int) (token string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
 	if err := api.New(node.URL, "").Ready(ctx); err != nil || m.cluster.Machine != nil {
 		return "", err
 	}
-	if token, err = m.cluster.CurrentToken(ctx, node.URL); err != nil {
+	token, err = m.cluster.CurrentToken(ctx, node.URL)
+	if err != nil {
 		return "", err
 	}
 	client := m.cluster.Client(node.URL, token)

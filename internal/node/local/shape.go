@@ -35,7 +35,8 @@ func (m *machine) describeCluster() (err error) {
 	if m.ClusterFile == "" {
 		m.ClusterFile = m.path(ClusterFileName)
 	}
-	if m.ClusterFile, err = filepath.Abs(m.ClusterFile); err != nil {
+	m.ClusterFile, err = filepath.Abs(m.ClusterFile)
+	if err != nil {
 		return err
 	}
 	if m.Host == "" && !exists(m.ClusterFile) {
@@ -43,7 +44,11 @@ func (m *machine) describeCluster() (err error) {
 			return fmt.Errorf("%s is gone, and with it this cluster's secret: put it back, or delete %s to begin again", m.ClusterFile, m.Dir)
 		}
 		m.cluster, err = m.Shape.newCluster()
-	} else if m.cluster, err = clusterfile.Load(m.ClusterFile); err == nil {
+	} else {
+		m.cluster, err = clusterfile.Load(m.ClusterFile)
+		if err != nil {
+			return err
+		}
 		err = m.Shape.matches(m.cluster, m.ClusterFile)
 	}
 	if err != nil {

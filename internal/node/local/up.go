@@ -74,7 +74,8 @@ type machine struct {
 func Up(ctx context.Context, cfg Config) error {
 	m := &machine{Config: cfg}
 	var err error
-	if m.Dir, err = filepath.Abs(m.Dir); err != nil {
+	m.Dir, err = filepath.Abs(m.Dir)
+	if err != nil {
 		return err
 	}
 	if err := m.describeCluster(); err != nil {

@@ -66,7 +66,8 @@ func (q *Queue) take() (lines [][]byte, lost int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	lines, lost = q.lines, q.lost
-	if q.lines, q.size, q.lost = nil, 0, 0; len(lines) == 0 {
+	q.lines, q.size, q.lost = nil, 0, 0
+	if len(lines) == 0 {
 		close(q.drained)
 		q.drained = nil
 	}

@@ -39,7 +39,7 @@ func join(ctx context.Context, cfg Config, earlier *session) (*session, error) {
 	if err != nil {
 		return nil, fmt.Errorf("WICK_TOKEN: %w", err)
 	}
-	applicant := directory.Applicant{Token: cfg.Token, Authorities: []peer.Authority{authority}, Key: peer.NewKey(), Dial: peer.DialAsStranger}
+	applicant := directory.Applicant{Token: cfg.Token, Authorities: []peer.Authority{authority}, Key: peer.NewKey(), Dial: peer.DialAnonymously}
 	locate := cfg.locate
 	if earlier != nil {
 		locate = earlier.cluster.AnyMember

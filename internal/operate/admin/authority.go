@@ -41,7 +41,7 @@ type secretHandler struct {
 
 func (h *secretHandler) beginRotation(r *http.Request) error {
 	callerOf(r.Context()).keyed = nil // a repeat has other commands, and is harmless
-	return cmp.Or(requireOperator(r), h.refuseInDraft("rotates no secret"))
+	return cmp.Or(requireOperator(r), h.refuseInRecoveryMode("rotates no secret"))
 }
 
 func (h *secretHandler) trustAuthority(r *http.Request, req api.AuthorityRequest) (api.None, error) {

@@ -32,7 +32,7 @@ type backupHandler struct {
 func (h *backupHandler) sendBackup(w http.ResponseWriter, r *http.Request) {
 	err := h.authorizeAfresh(r)
 	if err == nil {
-		err = cmp.Or(h.refuseInDraft("makes no backup"), h.awaitSealed(r.Context()))
+		err = cmp.Or(h.refuseInRecoveryMode("makes no backup"), h.awaitSealed(r.Context()))
 	}
 	if err != nil {
 		h.refuse(w, r, err)
@@ -123,7 +123,8 @@ func (h *backupHandler) mergeBackup(ctx context.Context, b *backup.Backup) (_ ap
 			return *result, err
 		}
 	}
-	if result.LeftOut, err = plan.LeftOut(h.Ledger); err != nil {
+	result.LeftOut, err = plan.LeftOut(h.Ledger)
+	if err != nil {
 		return *result, err
 	}
 	if err := restore.Records(); err != nil {

@@ -37,8 +37,8 @@ func (m meanwhile) Read([]byte) (int, error) {
 	return 0, io.EOF
 }
 
-func late(deed func(), body string) io.Reader {
-	return io.MultiReader(meanwhile(deed), strings.NewReader(body))
+func late(action func(), body string) io.Reader {
+	return io.MultiReader(meanwhile(action), strings.NewReader(body))
 }
 
 func rotate(t *testing.T, c *api.Client, grace float64) string {
@@ -174,7 +174,8 @@ func TestABulkWithdrawalIsNotStarvedByChangesOfItsTitles(t *testing.T) {
 	var overtake func()
 	overtake = func() {
 		assert.NoError(t, f.client.Withdraw(t.Context(), []string{"a"}))
-		if overtakes++; overtakes < 5 {
+		overtakes++
+		if overtakes < 5 {
 			f.onCommit.Store(&overtake)
 		}
 	}

@@ -121,18 +121,20 @@ func (h *changeHandler) withdraw(withdrawn bool) func(context.Context, string, *
 func (h *changeHandler) deleteTitle(ctx context.Context, id string, cmd *ledger.Command) error {
 	asked := media.TitleID(id)
 	if len(cmd.Delete) == 0 {
-		if err := h.refuseInDraft("deletes nothing"); err != nil {
+		if err := h.refuseInRecoveryMode("deletes nothing"); err != nil {
 			return err
 		}
 		cmd.Settings = append(cmd.Settings, h.Ledger.RetryErasures()...)
 	}
 	title, known, err := h.catalog.lookUp(asked)
 	if !known && err == nil {
-		if err = h.catalog.noTitle(id); !h.catalog.wasDeleted(asked) { // a mark needs no barrier beyond the request's own
+		err = h.catalog.noTitle(id)
+		if !h.catalog.wasDeleted(asked) { // a mark needs no barrier beyond the request's own
 			title, err = h.catalog.findTitle(ctx, id)
 		}
 	}
-	if api.HasStatus(err, http.StatusNotFound) && (h.catalog.wasDeleted(asked) || h.outlived(ctx, asked)) {
+	onceExisted := func() bool { return h.catalog.wasDeleted(asked) || h.outlived(ctx, asked) }
+	if api.HasStatus(err, http.StatusNotFound) && onceExisted() {
 		cmd.Delete = append(cmd.Delete, ledger.Deletion{ID: asked.At(asked.Revision()), Whole: asked == asked.Base()})
 		return nil
 	} else if err != nil {
@@ -267,8 +269,8 @@ func (h *changeHandler) checkEdit(ctx context.Context, edit ledger.Edit) error {
 	if title.Crosses(was.Availability) {
 		return refusal(http.StatusConflict, "%v", media.ErrCrossed)
 	}
-	if deed := importer.Loosening(edit.ID, was.Availability, title.Availability); deed != "" {
-		return h.needPlace(ctx, deed)
+	if action := importer.Loosening(edit.ID, was.Availability, title.Availability); action != "" {
+		return h.needPlace(ctx, action)
 	}
 	return nil
 }
@@ -276,14 +278,17 @@ func (h *changeHandler) checkEdit(ctx context.Context, edit ledger.Edit) error {
 // rowOf holds a title that came as JSON to the rules of a catalogue's row.
 func rowOf(id string, c *api.TitleChange) (row catalog.Row, err error) {
 	row.ID = media.TitleID(id)
-	if row.HasName = c.Name != nil; row.HasName {
+	row.HasName = c.Name != nil
+	if row.HasName {
 		row.Name = *c.Name
 	}
-	if row.HasPopularity = c.Popularity != nil; row.HasPopularity {
+	row.HasPopularity = c.Popularity != nil
+	if row.HasPopularity {
 		row.Popularity = *c.Popularity
 	}
 	if c.Source != nil {
-		if row.Source = *c.Source; row.Source == "" {
+		row.Source = *c.Source
+		if row.Source == "" {
 			return row, errors.New(`its "source" is empty: give it, or leave it out`)
 		}
 	}
@@ -291,11 +296,13 @@ func rowOf(id string, c *api.TitleChange) (row catalog.Row, err error) {
 	start, badStart := momentOf("start", c.Start)
 	end, badEnd := momentOf("end", c.End)
 	row.Preparation = catalog.Preparation{Start: start, End: end, Loudness: c.Loudness}
-	if row.Cues, err = cuesOf(c.Cues); err != nil {
+	row.Cues, err = cuesOf(c.Cues)
+	if err != nil {
 		return row, err
 	}
 	if c.Duration != nil {
-		if row.Duration, err = catalog.Duration(*c.Duration); err != nil {
+		row.Duration, err = catalog.Duration(*c.Duration)
+		if err != nil {
 			return row, fmt.Errorf("its duration %w", err)
 		}
 	}

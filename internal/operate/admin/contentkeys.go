@@ -70,7 +70,7 @@ func (k *contentKeys) keysFor(ctx context.Context, request *protect.Request, ids
 	if len(ids) > maxProtected {
 		return nil, refusal(http.StatusBadRequest, "one request protects %d titles at most", maxProtected)
 	}
-	standings, err := k.Ledger.Standings(ids)
+	titleStates, err := k.Ledger.TitleStates(ids)
 	if err == nil && !dryRun {
 		err = k.ensureWrappingKey(ctx)
 	}
@@ -81,7 +81,7 @@ func (k *contentKeys) keysFor(ctx context.Context, request *protect.Request, ids
 	fetching, ctx := errgroup.WithContext(ctx)
 	fetching.SetLimit(keyFetchers)
 	for i, id := range ids {
-		wrapped[i] = standings[i].Availability.Protection
+		wrapped[i] = titleStates[i].Availability.Protection
 		present, unreadable := k.vault.Unwrap(wrapped[i])
 		switch {
 		case unreadable == nil && request.IsMetBy(id, present):

@@ -63,7 +63,8 @@ func (h *deletionHandler) deleting(own *ledger.Archive) (*api.Deleting, error) {
 		if a.Clean() >= deletions {
 			continue
 		}
-		if left.Archive = true; !a.Left.Holds(deletions) || a.Left.Titles == nil {
+		left.Archive = true
+		if !a.Left.Holds(deletions) || a.Left.Titles == nil {
 			cleared = min(cleared, a.Clean())
 		}
 		if !a.Left.Holds(deletions) {

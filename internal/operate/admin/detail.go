@@ -78,7 +78,8 @@ func (h *titleHandler) detail(ctx context.Context, id string, stale bool, down m
 			reply.Cues = append(reply.Cues, cue.Seconds())
 		}
 	}
-	if reply.Revisions, err = h.revisions(title.ID); err != nil {
+	reply.Revisions, err = h.revisions(title.ID)
+	if err != nil {
 		return reply, err
 	}
 

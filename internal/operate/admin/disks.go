@@ -49,7 +49,8 @@ func (m *merger) keepDecisions(ctx context.Context) {
 		err := m.Decisions.Update(m.Ledger) // the disk reports its own faults
 		rest := min(diskRest*time.Since(began), time.Second)
 		if errors.Is(err, decisions.ErrUnmerged) || m.Decisions.Unmerged(m.Ledger) {
-			if err = m.mergeOwnDisk(ctx); err == nil {
+			err = m.mergeOwnDisk(ctx)
+			if err == nil {
 				continue
 			}
 		}
@@ -123,7 +124,8 @@ func (m *merger) mergeFile(ctx context.Context, file merging) error {
 		}
 		defer giveBack()
 		if m.Ledger.CatalogVersion() != catalog { // a whole turn may have passed during the comparison
-			if plan, err = backup.Compare(m.Ledger, file.Source); err != nil {
+			plan, err = backup.Compare(m.Ledger, file.Source)
+			if err != nil {
 				return err
 			}
 		}

@@ -22,7 +22,6 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/encode/task"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
@@ -274,7 +273,8 @@ func TestACancelledImportKeepsWhatWentInAndAddsNoMore(t *testing.T) {
 
 func TestAFailureOfWickItselfIsBlamedOnNoRow(t *testing.T) {
 	for failure, status := range map[error]int{
-		task.ErrClosed: http.StatusServiceUnavailable,
+		task.ErrClosed:  http.StatusServiceUnavailable,
+		child.ErrKilled: http.StatusServiceUnavailable,
 		fmt.Errorf("wick-encoder: %w", context.Canceled): http.StatusServiceUnavailable,
 		errors.New("the machine is short of memory"):     http.StatusInternalServerError,
 	} {
@@ -290,13 +290,10 @@ func TestAFailureOfWickItselfIsBlamedOnNoRow(t *testing.T) {
 func TestASourceThatNeverFitsInMemoryIsSkipped(t *testing.T) {
 	f := newFollower(t)
 	f.client.Patience = 0
-	f.reading.gate("slow") <- fmt.Errorf("%w at 3500 MiB, because the container's 4096 MiB of memory were nearly used up", child.ErrKilled)
+	f.reading.gate("slow") <- fmt.Errorf("%w: %w at 3500 MiB", child.ErrTooLarge, child.ErrKilled)
 	_, err := f.beginImport(t, api.Catalog{SkipBad: true}, rowsOf("slow", "other"))()
-	hasTheOther := f.has(t, "other")
-	known.Bug(t, func(t require.TestingT) {
-		require.NoError(t, err)
-		require.True(t, hasTheOther)
-	})
+	require.NoError(t, err)
+	require.True(t, f.has(t, "other"))
 }
 
 func TestAFileInAnotherLibraryTakesNoTitlesIDByItsPath(t *testing.T) {

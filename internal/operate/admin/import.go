@@ -113,7 +113,8 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 		return h.ladders.readOutdated(r, im)
 	}
 	prefix, size := r.URL.Query().Get("prefix"), max(0, int(r.ContentLength))
-	if im.Base = r.URL.Query().Get("base"); prefix != "" {
+	im.Base = r.URL.Query().Get("base")
+	if prefix != "" {
 		size = catalog.MaxBytes
 	}
 	if prefix != "" && im.Confined != nil {
@@ -142,7 +143,8 @@ func (h *importHandler) readRows(r *http.Request, body io.Reader, im *importer.I
 	if err := im.Hold(catalog.MostRows(text), len(text)); err != nil {
 		return err
 	}
-	if im.Catalogue, err = catalog.Read(bytes.NewReader(text)); err != nil {
+	im.Catalogue, err = catalog.Read(bytes.NewReader(text))
+	if err != nil {
 		return refusal(http.StatusBadRequest, "%v", err)
 	}
 	for i := 0; prefix != "" && i < len(im.Rows); i++ {

@@ -43,7 +43,7 @@ func (h *signingHandler) ensureKey(ctx context.Context, willDo func(signing.Keyr
 		}
 		drawn := ring.Rotate(time.Now(), 2*maxSignedLife)
 		cmd.Settings = append(cmd.Settings, drawn[0], ledger.Setting{Name: drawnSetting, Value: []byte(drawn[0].Name)})
-		return h.refuseInDraft("has no signing key")
+		return h.refuseInRecoveryMode("has no signing key")
 	})
 	return err
 }

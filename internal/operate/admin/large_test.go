@@ -55,7 +55,8 @@ func TestALargeImportThatIsCutShortChangesAllOrNothing(t *testing.T) {
 		f, sent := newFollower(t), 0
 		synctest.Test(t, func(t *testing.T) {
 			f.tap(func() error {
-				if sent++; sent > entries {
+				sent++
+				if sent > entries {
 					return errCutOff
 				}
 				return nil
@@ -96,9 +97,9 @@ func TestAListShowsAllOfALargeImportOrNone(t *testing.T) {
 func (f *follower) onceSealed(do func()) {
 	f.tap(func() error {
 		if staged := f.leader.StagedChanges(); do != nil && len(staged) > 0 && staged[0].Sealed() {
-			deed := do
+			action := do
 			do = nil
-			deed()
+			action()
 		}
 		return nil
 	})

@@ -24,7 +24,7 @@ func atEachMoment(t *testing.T, test func(t *testing.T, f *follower, meanwhile f
 			f.mustImport(t, "id,source\nfilm,film.mp4\n")
 			f.change(func() { f.fingerprint = "corrected" })
 			hook := map[string]*atomic.Pointer[func()]{"probe": &f.onProbe, "commit": &f.onCommit}[moment]
-			test(t, f, func(deed func()) { hook.Store(&deed) })
+			test(t, f, func(action func()) { hook.Store(&action) })
 			require.Nil(t, hook.Load(), "the moment came")
 		})
 	}

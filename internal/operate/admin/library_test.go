@@ -75,7 +75,8 @@ func TestAFileThatWasTakenDownGetsNoSecondID(t *testing.T) {
 			for _, title := range page.Titles {
 				ids = append(ids, title.ID)
 			}
-			if require.NoError(t, f.client.Withdraw(t.Context(), ids)); deleted {
+			require.NoError(t, f.client.Withdraw(t.Context(), ids))
+			if deleted {
 				require.NoError(t, f.client.Delete(t.Context(), ids))
 				assert.Zero(t, importFolder(c.after).Added, name)
 				continue
@@ -146,7 +147,8 @@ func TestAnImportKeepsADigestThatCameWhileItRan(t *testing.T) {
 				return *title.Plan.Source
 			}
 			digested, hook := record(), &f.onCommit
-			if digested.Digest = []byte("12345678"); whileProbing {
+			digested.Digest = []byte("12345678")
+			if whileProbing {
 				hook = &f.onProbe
 			}
 			hook.Store(new(func() {

@@ -85,7 +85,7 @@ func (m *merger) mergeCredentials(cmd *ledger.Command, source merging, order *me
 		case isNamed && source.stale && string(setting.Value) != string(present) && !joined.Has(""):
 			result.LostTokens = append(result.LostTokens, token)
 			setting.Value, joined = nil, joined.Join(merge.Decided(joined[0].Stamp, merge.Secret("")), order)
-		case isNamed && (joined.Disputed() || joined.Has("")):
+		case isNamed && joined.Disputed(), isNamed && joined.Has(""):
 			setting.Value = nil
 		case name == tokenSetting && joined.Disputed():
 			// No admin token is known to be the latest, and each may be the one that another was meant to revoke.

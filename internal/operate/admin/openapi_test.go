@@ -175,6 +175,7 @@ func TestTheOpenAPIFileDescribesTheServer(t *testing.T) {
 	}
 	c.call(200, "GET /status", "")
 	c.call(200, "POST /place", "")
+	c.call(200, "GET /profiles", "")
 
 	f.change(func() { f.cutOff = true })
 	c.call(503, "GET /titles", "")

@@ -123,7 +123,8 @@ func TestNoPinOutlastsAWithdrawalThatRacesWithIt(t *testing.T) {
 	for _, race := range [][2]string{{pin, withdraw}, {withdraw, pin}} {
 		for _, pinned := range []bool{false, true} {
 			f := newFollower(t)
-			if f.mustImport(t, "id,duration\nfilm,10\n"); pinned {
+			f.mustImport(t, "id,duration\nfilm,10\n")
+			if pinned {
 				f.mustSend(t, pin, film)
 			}
 			synctest.Test(t, func(t *testing.T) {

@@ -10,19 +10,20 @@ import (
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
-// Nothing in a request shows its age. It may have lain in a socket for as long as a link was down, while its
-// client gave up and decided otherwise elsewhere. So a change may name a place: the last decision that its
-// client can have seen. The ledger then writes no value that was decided after that place.
+// A request can be delayed by a partition while its client gives up and decides otherwise through another
+// node. If a late "release film" then undid a newer "withdraw film", a takedown would be lost. So a change
+// may carry a place, which is the position in the log of the last decision that its client can have seen.
+// It works like If-Match: the ledger overwrites no value that was decided after that position.
 //
-// A change that loosens a restriction or destroys something must name one. Any other may come bare,
-// since the worst that it can do by coming late is to be too strict, or to bring back an old name.
+// A change that loosens a restriction or destroys something must carry a place. Any other may omit it,
+// since the worst that it can do by arriving late is to be too strict, or to bring back an old name.
 
 // currentPlace names the last decision in this node's ledger. During an upgrade the change may go to
 // a node of the last release, which reads a history and an index. That form also serves before any decision.
 func (v *view) currentPlace() (string, error) {
 	head, err := v.Ledger.Head()
 	if !v.Ledger.Has(member.Version5) || head.IsZero() {
-		head = merge.Stamp{Stretch: merge.Stretch(v.Consensus.History()), Index: v.Ledger.Applied()}
+		head = merge.Stamp{TermID: merge.TermID(v.Consensus.History()), Index: v.Ledger.Applied()}
 	}
 	return head.String(), err
 }
@@ -54,7 +55,7 @@ func (v *view) readPlace(c *caller) error {
 	if err != nil || place.Index == 0 {
 		return refusal(http.StatusBadRequest, "%s must be just as an answer to a GET gave it", api.PlaceHeader)
 	}
-	if member.History(place.Stretch) == v.Consensus.History() && place.Index <= v.Ledger.Applied() {
+	if member.History(place.TermID) == v.Consensus.History() && place.Index <= v.Ledger.Applied() {
 		c.place = place.Index
 		return nil
 	}
@@ -67,7 +68,7 @@ func (v *view) readPlace(c *caller) error {
 }
 
 // needPlace refuses a request that names no place. The deed is what it would do, such as "release film".
-func (v *view) needPlace(ctx context.Context, deed string) error {
+func (v *view) needPlace(ctx context.Context, action string) error {
 	if c := callerOf(ctx); c == nil || c.place != 0 {
 		return nil
 	}
@@ -76,7 +77,7 @@ func (v *view) needPlace(ctx context.Context, deed string) error {
 		return err
 	}
 	return refusal(http.StatusPreconditionRequired, "this would %s, so it must name what it saw, or it could arrive late and undo a later decision. "+
-		"Every answer to a GET has the header %s. Send that back with the change, as in: curl -H '%s: %s' ...", deed, api.PlaceHeader, api.PlaceHeader, place)
+		"Every answer to a GET has the header %s. Send that back with the change, as in: curl -H '%s: %s' ...", action, api.PlaceHeader, api.PlaceHeader, place)
 }
 
 // describeTitles names the first of some titles, for needPlace.

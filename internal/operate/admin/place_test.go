@@ -54,31 +54,31 @@ func (f *follower) decisions(t *testing.T) []any {
 	return []any{title, f.leader.Settings("")}
 }
 
-type deed func(context.Context, *api.Client) error
+type action func(context.Context, *api.Client) error
 
-func toFilm(do func(*api.Client, context.Context, []string) error) deed {
+func toFilm(do func(*api.Client, context.Context, []string) error) action {
 	return func(ctx context.Context, c *api.Client) error { return do(c, ctx, []string{"film"}) }
 }
 
-func importing(csv string) deed {
+func importing(csv string) action {
 	return func(ctx context.Context, c *api.Client) error {
 		_, err := c.Import(ctx, api.Catalog{CSV: []byte(csv), Undelete: true, Replace: true}, nil)
 		return err
 	}
 }
 
-func until(date api.Date) deed {
+func until(date api.Date) action {
 	return func(ctx context.Context, c *api.Client) error {
 		_, err := c.PatchTitle(ctx, "film", api.TitleChange{AvailableUntil: date})
 		return err
 	}
 }
 
-func pausing(paused bool) deed {
+func pausing(paused bool) action {
 	return func(ctx context.Context, c *api.Client) error { return c.PausePrewarm(ctx, paused) }
 }
 
-func rotating[T any](rotate func(*api.Client, context.Context, time.Duration) (T, error), grace time.Duration) deed {
+func rotating[T any](rotate func(*api.Client, context.Context, time.Duration) (T, error), grace time.Duration) action {
 	return func(ctx context.Context, c *api.Client) error {
 		_, err := rotate(c, ctx, grace)
 		return err
@@ -94,28 +94,29 @@ func revokeToken(ctx context.Context, c *api.Client) error { return c.RevokeToke
 
 // contraries has changes, each with what might come before it, and with decisions that it would undo.
 var contraries = map[string]struct {
-	before, change deed
-	later          []deed
+	before, change action
+	later          []action
 }{
-	"release":  {toFilm((*api.Client).Withdraw), toFilm((*api.Client).Release), []deed{toFilm((*api.Client).Withdraw)}},
-	"withdraw": {nil, toFilm((*api.Client).Withdraw), []deed{toFilm((*api.Client).Release)}},
-	"delete":   {nil, toFilm((*api.Client).Delete), []deed{toFilm((*api.Client).Delete), importing("id,duration\nfilm,20\n")}},
-	"edit":     {nil, until("2999-01-01"), []deed{until("2020-01-01")}},
-	"import":   {nil, importing("id,duration,available_until\nfilm,10,2999-01-01\n"), []deed{until("2020-01-01")}},
-	"pin":      {nil, toFilm((*api.Client).Warm), []deed{toFilm((*api.Client).CancelWarm)}},
-	"pause":    {nil, pausing(true), []deed{pausing(false)}},
-	"keys":     {nil, rotating((*api.Client).RotateKeys, 0), []deed{rotating((*api.Client).RotateKeys, time.Hour)}},
-	"token":    {nil, rotating((*api.Client).RotateToken, time.Minute), []deed{rotating((*api.Client).RotateToken, time.Hour)}},
-	"create":   {nil, createToken, []deed{createToken, revokeToken}},
-	"revoke":   {createToken, revokeToken, []deed{revokeToken, createToken}},
+	"release":  {toFilm((*api.Client).Withdraw), toFilm((*api.Client).Release), []action{toFilm((*api.Client).Withdraw)}},
+	"withdraw": {nil, toFilm((*api.Client).Withdraw), []action{toFilm((*api.Client).Release)}},
+	"delete":   {nil, toFilm((*api.Client).Delete), []action{toFilm((*api.Client).Delete), importing("id,duration\nfilm,20\n")}},
+	"edit":     {nil, until("2999-01-01"), []action{until("2020-01-01")}},
+	"import":   {nil, importing("id,duration,available_until\nfilm,10,2999-01-01\n"), []action{until("2020-01-01")}},
+	"pin":      {nil, toFilm((*api.Client).Warm), []action{toFilm((*api.Client).CancelWarm)}},
+	"pause":    {nil, pausing(true), []action{pausing(false)}},
+	"keys":     {nil, rotating((*api.Client).RotateKeys, 0), []action{rotating((*api.Client).RotateKeys, time.Hour)}},
+	"token":    {nil, rotating((*api.Client).RotateToken, time.Minute), []action{rotating((*api.Client).RotateToken, time.Hour)}},
+	"create":   {nil, createToken, []action{createToken, revokeToken}},
+	"revoke":   {createToken, revokeToken, []action{revokeToken, createToken}},
 }
 
 // forEachContrary runs a test that must call later once, and requires that what this decides stands.
-func forEachContrary(t *testing.T, test func(t *testing.T, f *follower, change deed, later func())) {
+func forEachContrary(t *testing.T, test func(t *testing.T, f *follower, change action, later func())) {
 	for name, c := range contraries {
 		t.Run(name, func(t *testing.T) {
 			f := newFollower(t)
-			if f.mustImport(t, "id,duration\nfilm,10\n"); c.before != nil {
+			f.mustImport(t, "id,duration\nfilm,10\n")
+			if c.before != nil {
 				require.NoError(t, c.before(t.Context(), f.client))
 			}
 			var want []any
@@ -134,7 +135,7 @@ func forEachContrary(t *testing.T, test func(t *testing.T, f *follower, change d
 
 // No time passes, and no hang-up ever arrives.
 func TestACommandsRequestThatIsDeliveredAfterItGaveUpUndoesNothing(t *testing.T) {
-	forEachContrary(t, func(t *testing.T, f *follower, change deed, later func()) {
+	forEachContrary(t, func(t *testing.T, f *follower, change action, later func()) {
 		var held *http.Request
 		require.Error(t, change(t.Context(), f.command(func(r *http.Request) (*http.Response, error) {
 			held = r
@@ -166,10 +167,11 @@ func TestALateWithdrawalSparesATitleThatWasDeletedAndImportedAgain(t *testing.T)
 }
 
 func TestACommandThatIsOvertakenOnItsWayToTheLogIsNotMadeAgain(t *testing.T) {
-	forEachContrary(t, func(t *testing.T, f *follower, change deed, later func()) {
+	forEachContrary(t, func(t *testing.T, f *follower, change action, later func()) {
 		sent := 0
 		_ = change(t.Context(), f.command(func(r *http.Request) (*http.Response, error) {
-			if sent++; sent == 1 {
+			sent++
+			if sent == 1 {
 				f.onCommit.Store(&later)
 			}
 			return f.deliver(r)
@@ -179,10 +181,11 @@ func TestACommandThatIsOvertakenOnItsWayToTheLogIsNotMadeAgain(t *testing.T) {
 }
 
 func TestACommandsRepeatAfterA503UndoesNothing(t *testing.T) {
-	forEachContrary(t, func(t *testing.T, f *follower, change deed, later func()) {
+	forEachContrary(t, func(t *testing.T, f *follower, change action, later func()) {
 		sent := 0
 		_ = change(t.Context(), f.command(func(r *http.Request) (*http.Response, error) {
-			if sent++; sent > 1 {
+			sent++
+			if sent > 1 {
 				return f.deliver(r)
 			}
 			later()
@@ -217,7 +220,7 @@ func TestACommandSaysThatItWasOvertaken(t *testing.T) {
 }
 
 func TestACommandsTakedownDoesNotYieldToAPin(t *testing.T) {
-	for _, takeDown := range []deed{toFilm((*api.Client).Withdraw), toFilm((*api.Client).Delete)} {
+	for _, takeDown := range []action{toFilm((*api.Client).Withdraw), toFilm((*api.Client).Delete)} {
 		f := newFollower(t)
 		f.mustImport(t, "id,duration\nfilm,10\n")
 		synctest.Test(t, func(t *testing.T) {

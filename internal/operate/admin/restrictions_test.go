@@ -61,9 +61,9 @@ func (f *follower) returnsWith(t *testing.T, disk *decisionstest.Store) {
 }
 
 func (f *follower) availability(t *testing.T, id media.TitleID) media.Availability {
-	standing, err := f.leader.Standing(id)
+	titleState, err := f.leader.TitleState(id)
 	require.NoError(t, err)
-	return standing.Availability
+	return titleState.Availability
 }
 
 func (f *follower) tokens(t *testing.T, method, name string) {
@@ -197,13 +197,15 @@ func TestARestoreOrdersABackupAgainstTheDecisionThatANoteHad(t *testing.T) {
 				lost.decides(t)
 				snapshot := lost.leader.Applied()
 				lost.mustImport(t, "id,duration\na,8\n")
-				if lost.decides(t, c.first...); !importedLater {
+				lost.decides(t, c.first...)
+				if !importedLater {
 					snapshot = lost.leader.Applied()
 				}
 				var notes []*decisionstest.Store
 				var backup *io.SectionReader
 				for i, edit := range c.lost {
-					if lost.decides(t, edit); i+1 == c.backup {
+					lost.decides(t, edit)
+					if i+1 == c.backup {
 						backup = lost.backUp(t)
 					}
 					if slices.Contains(c.notes, i+1) {

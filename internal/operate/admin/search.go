@@ -91,7 +91,8 @@ func (s *searcher) match(query string) (best []media.TitleID, matches int, err e
 		if slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(entry.text, word) }) {
 			continue
 		}
-		if matches++; len(best) < searchResults || order(id, best[searchResults-1]) < 0 {
+		matches++
+		if len(best) < searchResults || order(id, best[searchResults-1]) < 0 {
 			at, _ := slices.BinarySearchFunc(best, id, order)
 			best = slices.Insert(best[:min(len(best), searchResults-1)], at, id)
 		}

@@ -50,7 +50,7 @@ func (h *changeHandler) discard(ctx context.Context, id string, cmd *ledger.Comm
 }
 
 func (h *changeHandler) findStaged(ctx context.Context, id string) (*media.Title, error) {
-	if err := h.refuseInDraft("promotes and discards nothing"); err != nil {
+	if err := h.refuseInRecoveryMode("promotes and discards nothing"); err != nil {
 		return nil, err
 	}
 	title, err := h.catalog.findWholeTitle(ctx, id)

@@ -113,7 +113,8 @@ func (h *statusHandler) cluster(r *http.Request) (api.Cluster, error) {
 	reply.Apart = slices.DeleteFunc(process.Apart, func(id string) bool {
 		return slices.ContainsFunc(reply.Nodes, func(n api.Node) bool { return n.ID == id && n.Up })
 	})
-	if reply.Deleting, err = h.leftovers.deleting(h.leftovers.unlistedFolder()); err != nil {
+	reply.Deleting, err = h.leftovers.deleting(h.leftovers.unlistedFolder())
+	if err != nil {
 		return api.Cluster{}, err
 	}
 	for _, f := range h.leftovers.lostWithDeletions() {

@@ -52,7 +52,8 @@ func (h *titleHandler) findTitle(ctx context.Context, id string) (*media.Title, 
 	if err := h.current(ctx); err != nil {
 		return nil, err
 	}
-	if title, ok, err = h.lookUp(media.TitleID(id)); ok || err != nil {
+	title, ok, err = h.lookUp(media.TitleID(id))
+	if ok || err != nil {
 		return title, err
 	}
 	return nil, h.noTitle(id)
@@ -102,7 +103,8 @@ func (h *titleHandler) segment(r *http.Request) (api.Segment, error) {
 func (h *titleHandler) titles(r *http.Request) (_ api.TitlePage, err error) {
 	query, limit := r.URL.Query(), defaultPage
 	if text := query.Get("limit"); text != "" {
-		if limit, err = strconv.Atoi(text); err != nil || limit < 1 || limit > maxPage {
+		limit, err = strconv.Atoi(text)
+		if err != nil || limit < 1 || limit > maxPage {
 			return api.TitlePage{}, refusal(http.StatusBadRequest, "limit must be from 1 to %d", maxPage)
 		}
 	}
@@ -182,16 +184,16 @@ func (h *titleHandler) findWholeTitle(ctx context.Context, id string) (*media.Ti
 }
 
 func (h *titleHandler) nextRevision(current *media.Title, plan media.Plan) (*media.Title, error) {
-	standing, err := h.Ledger.Standing(current.ID)
+	titleState, err := h.Ledger.TitleState(current.ID)
 	if err != nil {
 		return nil, err
 	}
-	if standing.Next.Revision() == 0 {
+	if titleState.Next.Revision() == 0 {
 		return nil, refusal(http.StatusConflict, "%s has had all of its %d revisions", current.ID.Base(), media.MaxRevision)
 	}
-	if standing.Current == nil || standing.Current.ID != current.ID {
+	if titleState.Current == nil || titleState.Current.ID != current.ID {
 		return nil, refusal(http.StatusConflict, "%s was changed at the same moment: try again", current.ID.Base())
 	}
-	next := &media.Title{ID: standing.Next, Name: current.Name, Popularity: current.Popularity, Plan: plan}
+	next := &media.Title{ID: titleState.Next, Name: current.Name, Popularity: current.Popularity, Plan: plan}
 	return next, revise.Name(next, h.Ledger, false)
 }

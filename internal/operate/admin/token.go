@@ -88,7 +88,7 @@ func (g *guard) checkToken(r *http.Request) error {
 	}
 	byCertificate := token == "" && isOperator(r)
 	if byCertificate || admin.accepts(token, time.Now()) {
-		return g.checkDraft(r)
+		return g.checkRecoveryMode(r)
 	}
 	if role := roleOf(g.Ledger, token); role != "" {
 		return g.checkRole(r, role)

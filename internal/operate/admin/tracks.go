@@ -117,8 +117,8 @@ func (h *trackHandler) removeTrack(r *http.Request) (api.TrackResult, error) {
 		}
 		return revise.Remove(current, track)
 	})
-	isSound := func(t api.Track) bool { return t.Kind == importer.KindNames[media.Sound] }
-	if slices.ContainsFunc(result.Affected, isSound) && !slices.ContainsFunc(result.Tracks, isSound) {
+	isAudio := func(t api.Track) bool { return t.Kind == importer.KindNames[media.Audio] }
+	if slices.ContainsFunc(result.Affected, isAudio) && !slices.ContainsFunc(result.Tracks, isAudio) {
 		result.Notes = append(result.Notes, "The title now has no audio.")
 	}
 	return result, err
@@ -133,7 +133,8 @@ func (h *trackHandler) changeTracks(r *http.Request, change trackChange) (result
 	for {
 		var current *media.Title
 		_, err = h.decide(ctx, func(cmd *ledger.Command) (err error) {
-			if current, err = h.catalog.findWholeTitle(ctx, r.PathValue("id")); err != nil {
+			current, err = h.catalog.findWholeTitle(ctx, r.PathValue("id"))
+			if err != nil {
 				return err
 			}
 			result, err = h.planTracks(current, change, cmd)
@@ -170,9 +171,11 @@ func (h *trackHandler) planTracks(current *media.Title, change trackChange, cmd 
 	unchanged := revise.Same(current, &plan)
 	if unchanged {
 		cmd.Relocate = movedFiles(current, &plan)
-	} else if next, err = h.catalog.nextRevision(current, plan); err != nil {
-		return api.TrackResult{}, err
 	} else {
+		next, err = h.catalog.nextRevision(current, plan)
+		if err != nil {
+			return api.TrackResult{}, err
+		}
 		cmd.Titles = []media.Title{*next}
 	}
 	cmd.Edits = []ledger.Edit{{ID: next.ID.Base(), Media: next.ID}}

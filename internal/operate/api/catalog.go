@@ -323,7 +323,8 @@ func (c Catalog) query() string {
 // Import adds or updates titles. It calls progress, which may be nil, as sources are probed.
 // A value that is set while it runs stands, and is no error: the result names its title.
 func (c *Client) Import(ctx context.Context, catalog Catalog, progress func(ImportProgress)) (result ImportResult, err error) {
-	if c, err = c.forChange(ctx); err != nil {
+	c, err = c.forChange(ctx)
+	if err != nil {
 		return result, err
 	}
 	err = c.protecting(catalog.Protect).exchange(ctx, call{ImportCatalog.Method, ImportCatalog.Path + catalog.query(), "text/csv", ProgressType, bytes.NewReader(catalog.CSV)}, func(body io.Reader) error {

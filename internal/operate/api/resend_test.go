@@ -14,7 +14,8 @@ import (
 type closing struct{ times int }
 
 func (c *closing) RoundTrip(*http.Request) (*http.Response, error) {
-	if c.times--; c.times >= 0 {
+	c.times--
+	if c.times >= 0 {
 		return nil, &net.OpError{Op: "readfrom", Err: &net.OpError{Op: "write", Err: net.ErrClosed}}
 	}
 	return &http.Response{StatusCode: http.StatusOK, Body: http.NoBody}, nil

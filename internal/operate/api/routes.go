@@ -78,7 +78,7 @@ var (
 	// with the last revision that lists it.
 	RemoveTrack = route[None, TrackResult]("removeTrack", "DELETE /titles/{id}/tracks/{track}", changesTitles)
 	// ListProfiles lists the named ladders.
-	ListProfiles = route[None, Profiles]("listProfiles", "GET /profiles", Options{})
+	ListProfiles = route[None, Profiles]("listProfiles", "GET /profiles", Options{Role: RoleTitles})
 	// SetProfile defines a ladder. It changes no title until that is imported again.
 	SetProfile = route[ProfileDefinition, NamedProfile]("setProfile", "PUT /profiles/{name}", Options{Decides: true})
 	// DeleteProfile forgets a ladder. Its titles keep their tracks.

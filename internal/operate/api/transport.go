@@ -26,7 +26,9 @@ var (
 
 // refuseRemote sees the address that a name resolved to, before any packet is sent.
 func refuseRemote(_, address string, _ syscall.RawConn) error {
-	if to, err := netip.ParseAddrPort(address); err != nil || !to.Addr().IsLoopback() && !to.Addr().IsUnspecified() {
+	to, err := netip.ParseAddrPort(address)
+	local := to.Addr().IsLoopback() || to.Addr().IsUnspecified()
+	if err != nil || !local {
 		return ErrInClear
 	}
 	return nil
@@ -69,5 +71,8 @@ func (Transport) CloseIdleConnections() {
 
 func namesLoopback(host string) bool {
 	addr, err := netip.ParseAddr(host)
-	return err == nil && addr.IsLoopback() || strings.EqualFold(host, "localhost")
+	if err != nil {
+		return strings.EqualFold(host, "localhost")
+	}
+	return addr.IsLoopback()
 }

@@ -159,8 +159,9 @@ func CheckID(id string) error {
 		return errors.New("the id is empty")
 	}
 	for i, c := range id {
+		inWord := unicode.IsLetter(c) || unicode.IsDigit(c) || c == '_'
 		switch {
-		case c < unicode.MaxASCII && (unicode.IsLetter(c) || unicode.IsDigit(c) || c == '_'):
+		case c < unicode.MaxASCII && inWord:
 		case c != '-' && c != '.':
 			return fmt.Errorf("id %s holds %q: ids go in URLs, so use only A-Z, a-z, 0-9, '-', '_' and '.'", quote(id), c)
 		case i == 0:

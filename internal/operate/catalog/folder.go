@@ -51,7 +51,8 @@ func FromPrefix(prefix string, locations []string) (Listing, error) {
 		}
 		taken := source.IsVideo(name)
 		for end := 1; taken && end <= len(name); end++ {
-			taken = end < len(name) && name[end] != '/' || !left.over(name[:end])
+			withinElement := end < len(name) && name[end] != '/'
+			taken = withinElement || !left.over(name[:end])
 		}
 		if taken {
 			videos = append(videos, video{paths: []string{name}})

@@ -66,7 +66,8 @@ func findHeader(text string) (*header, string, error) {
 		}
 		for _, separator := range separators {
 			h := readHeader(line, number, separator)
-			if h.has(columnID) && (h.has(columnDuration) || h.has(columnSource)) {
+			describesMedia := h.has(columnDuration) || h.has(columnSource)
+			if h.has(columnID) && describesMedia {
 				if err := h.check(); err != nil {
 					return nil, "", lineError(number, err)
 				}
@@ -76,7 +77,8 @@ func findHeader(text string) (*header, string, error) {
 				closest = h
 			}
 		}
-		if tried++; tried > headerSearch {
+		tried++
+		if tried > headerSearch {
 			break
 		}
 	}
@@ -90,7 +92,8 @@ func readHeader(line string, number int, separator rune) *header {
 	h := &header{line: number, separator: separator}
 	h.cells, _ = newReader(strings.NewReader(line), separator).Read() // a line that isn't CSV is just not the header
 	for i, cell := range h.cells {
-		if h.cells[i] = strings.ToLower(trim(cell)); h.cells[i] != "" {
+		h.cells[i] = strings.ToLower(trim(cell))
+		if h.cells[i] != "" {
 			h.width = i + 1
 		}
 	}
@@ -140,7 +143,8 @@ func (h *header) check() error {
 			switch spelled := underscores.Replace(cell); {
 			case spelled == name && i != h.place[c]:
 				return fmt.Errorf("the header has two %q columns", name)
-			case !h.has(column(c)) && (oneSlipApart(spelled, name) || slices.Contains(lookalikes[c], spelled)):
+			case h.has(column(c)):
+			case oneSlipApart(spelled, name) || slices.Contains(lookalikes[c], spelled):
 				return fmt.Errorf("the header has a column %s: if it means %q, spell it so, and otherwise rename it", quote(cell), name)
 			}
 		}
@@ -172,5 +176,7 @@ func oneSlipApart(a, b string) bool {
 		a, b = a[1:], b[1:]
 	}
 	swapped := len(a) > 1 && len(b) > 1 && a[0] == b[1] && a[1] == b[0] && a[2:] == b[2:]
-	return swapped || (a != "" && a[1:] == b) || (b != "" && b[1:] == a)
+	added := a != "" && a[1:] == b
+	dropped := b != "" && b[1:] == a
+	return swapped || added || dropped
 }

@@ -50,18 +50,21 @@ func namingOf(root, relative string) Naming {
 func (r *Row) Namings() (namings []Naming) {
 	at, root := len(r.Source), ""
 	for range maxDepth {
-		if at = strings.LastIndexByte(r.Source[:at], '/'); at < 0 {
+		at = strings.LastIndexByte(r.Source[:at], '/')
+		if at < 0 {
 			break
 		}
 		own := namingOf(r.Source[:at+1], r.Source[at+1:])
-		if r.ID == own.Hashed || r.ID == own.Plain && r.Name == trim(nameOf(own.Path)) {
+		hasPlainID := r.ID == own.Plain && r.Name == trim(nameOf(own.Path))
+		if r.ID == own.Hashed || hasPlainID {
 			namings, root = slices.Insert(namings, 0, own), r.Source[:at+1]
 		}
 	}
 	unsure := len(namings) > 1
 	for other := range strings.SplitSeq(r.OtherPaths, betweenPaths) {
 		if root != "" && other != "" && len(namings) <= maxOtherPaths {
-			if namings = append(namings, namingOf(root, other)); unsure {
+			namings = append(namings, namingOf(root, other))
+			if unsure {
 				namings[len(namings)-1].Source = r.Source // which is the same file, and surely there
 			}
 		}
@@ -93,7 +96,8 @@ func idsFor(videos []video) []media.TitleID {
 	}
 	ids := make([]media.TitleID, len(videos))
 	for i, n := range namings {
-		if ids[i] = n.Plain; n.Plain == "" || owners[n.Plain] == several {
+		ids[i] = n.Plain
+		if n.Plain == "" || owners[n.Plain] == several {
 			ids[i] = n.Hashed
 		}
 	}

@@ -34,10 +34,12 @@ func readings(cell string) (underPoint, underComma float64, fits decimalMark) {
 		return float64(n), float64(n), point | comma
 	}
 	var ok bool
-	if underPoint, ok = read(cell, pointNumber, '.'); ok {
+	underPoint, ok = read(cell, pointNumber, '.')
+	if ok {
 		fits |= point
 	}
-	if underComma, ok = read(cell, commaNumber, ','); ok {
+	underComma, ok = read(cell, commaNumber, ',')
+	if ok {
 		fits |= comma
 	}
 	return underPoint, underComma, fits
@@ -128,7 +130,8 @@ func Duration(seconds float64) (time.Duration, error) {
 
 func (m decimalMark) seconds(cell string) (seconds float64, err error) {
 	if !strings.Contains(cell, ":") {
-		if seconds, err = m.number(cell); !errors.Is(err, errNotNumber) {
+		seconds, err = m.number(cell)
+		if !errors.Is(err, errNotNumber) {
 			return seconds, err
 		}
 	}

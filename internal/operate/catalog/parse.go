@@ -24,7 +24,8 @@ import (
 // Parse reads a whole catalogue. It gives every row or none; bad rows come back as an *Error.
 func Parse(r io.Reader) ([]Row, error) {
 	c, err := Read(r)
-	if err = cmp.Or(err, Refuse(c.Bad)); err != nil {
+	err = cmp.Or(err, Refuse(c.Bad))
+	if err != nil {
 		return nil, err
 	}
 	return c.Rows, nil
@@ -74,7 +75,8 @@ func readText(r io.Reader) (string, error) {
 	text := strings.ReplaceAll(strings.ReplaceAll(raw.String(), "\r\n", "\n"), "\r", "\n")
 	line := 0
 	for content := range strings.Lines(text) {
-		switch line++; {
+		line++
+		switch {
 		case !utf8.ValidString(content) || strings.IndexByte(content, 0) >= 0:
 			return "", lineError(line, errors.New(`this is not UTF-8 text: save the file as "CSV UTF-8"`))
 		case len(content) > MaxRowBytes:
@@ -174,7 +176,8 @@ func (h *header) holdsRow(lines string) bool {
 }
 
 func (h *header) skips(cells []string) bool {
-	if !slices.ContainsFunc(cells[1:], filled) && (cells[0] == "" || cells[0][0] == '#') {
+	blankOrComment := cells[0] == "" || cells[0][0] == '#'
+	if blankOrComment && !slices.ContainsFunc(cells[1:], filled) {
 		return true
 	}
 	return slices.EqualFunc(cells, h.cells, strings.EqualFold)
@@ -213,7 +216,8 @@ func newParser(h *header, body string) (*parser, error) {
 	p := &parser{header: h, firstSeen: map[media.TitleID]int{}}
 	var stray error
 	for rec := range h.records(body) {
-		if p.rows++; p.rows > MaxTitles {
+		p.rows++
+		if p.rows > MaxTitles {
 			return nil, lineError(rec.line, fmt.Errorf("one file may hold %d titles at most: split it", MaxTitles))
 		}
 		if errors.Is(rec.err, errLongRow) {
@@ -285,7 +289,8 @@ func (p *parser) fill(row *Row, cells []string) (err error) {
 		return errNoSource
 	}
 	if cell := p.cell(cells, columnDuration); cell != "" {
-		if row.Duration, err = p.decimal.duration(cell); err != nil {
+		row.Duration, err = p.decimal.duration(cell)
+		if err != nil {
 			return fmt.Errorf("duration %s %w", quote(cell), err)
 		}
 	} else if row.Source == "" {
@@ -293,14 +298,17 @@ func (p *parser) fill(row *Row, cells []string) (err error) {
 	}
 	if cell := p.cell(cells, columnPopularity); cell != "" {
 		row.HasPopularity = true
-		if row.Popularity, err = p.decimal.popularity(cell); err != nil {
+		row.Popularity, err = p.decimal.popularity(cell)
+		if err != nil {
 			return fmt.Errorf("popularity %s %w", quote(cell), err)
 		}
 	}
-	if row.Preparation, err = p.preparation(cells); err != nil {
+	row.Preparation, err = p.preparation(cells)
+	if err != nil {
 		return err
 	}
-	if row.From, err = p.date(cells, columnFrom, ParseFrom); err != nil {
+	row.From, err = p.date(cells, columnFrom, ParseFrom)
+	if err != nil {
 		return err
 	}
 	row.Until, err = p.date(cells, columnUntil, ParseUntil)

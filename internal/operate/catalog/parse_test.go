@@ -159,10 +159,12 @@ func FuzzParse(f *testing.F) {
 		records := [][]string{{"source", "popularity", "duration", "id", "name"}}
 		for i, r := range rows {
 			require.NoError(t, CheckID(string(r.ID)))
-			require.True(t, r.Duration <= MaxDuration && (r.Duration > 0 || r.Source != ""), r.Duration)
+			require.LessOrEqual(t, r.Duration, MaxDuration)
+			require.True(t, r.Duration > 0 || r.Source != "", r.Duration)
 			require.True(t, r.Popularity >= 0 && r.Popularity <= MaxPopularity, r.Popularity)
 			record := []string{r.Source, "", "", "x" + strconv.Itoa(i), r.Name}
-			if rows[i].ID = media.TitleID(record[3]); r.HasPopularity {
+			rows[i].ID = media.TitleID(record[3])
+			if r.HasPopularity {
 				record[1] = strconv.FormatFloat(r.Popularity, 'f', -1, 64)
 			}
 			if r.Duration > 0 {

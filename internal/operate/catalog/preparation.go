@@ -41,13 +41,16 @@ func (p Preparation) check(hasSource bool) error {
 }
 
 func (p *parser) preparation(cells []string) (prepared Preparation, err error) {
-	if prepared.Start, err = p.decimal.moment("start", p.cell(cells, columnStart)); err != nil {
+	prepared.Start, err = p.decimal.moment("start", p.cell(cells, columnStart))
+	if err != nil {
 		return prepared, err
 	}
-	if prepared.End, err = p.decimal.moment("end", p.cell(cells, columnEnd)); err != nil {
+	prepared.End, err = p.decimal.moment("end", p.cell(cells, columnEnd))
+	if err != nil {
 		return prepared, err
 	}
-	if prepared.Cues, err = parseCues(fromText(p.cell(cells, columnCues))); err != nil {
+	prepared.Cues, err = parseCues(fromText(p.cell(cells, columnCues)))
+	if err != nil {
 		return prepared, err
 	}
 	prepared.Loudness, err = parseLoudness(fromText(p.cell(cells, columnLoudness)))

@@ -32,7 +32,8 @@ func (h *header) strayPath(cells []string) error {
 		file, _, _ := strings.Cut(strings.ToLower(cell), "?")
 		named := slices.ContainsFunc(strings.FieldsFunc(h.cells[i], func(c rune) bool { return !unicode.IsLetter(c) }),
 			func(word string) bool { return slices.Contains(sourceWords, word) })
-		if source.IsVideo(file) || strings.HasPrefix(file, "s3://") || named && strings.ContainsAny(file, `/\`) && !slices.Contains(otherExtensions, path.Ext(file)) {
+		namedPath := named && strings.ContainsAny(file, `/\`) && !slices.Contains(otherExtensions, path.Ext(file))
+		if source.IsVideo(file) || strings.HasPrefix(file, "s3://") || namedPath {
 			return fmt.Errorf(`the column %s holds paths, but no title has a "source": name that column "source", or remove it to make stand-in titles`, quote(h.cells[i]))
 		}
 	}

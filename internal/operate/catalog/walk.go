@@ -124,7 +124,8 @@ func placesFrom(place string) (places []string) {
 			next = filepath.Dir(place) + "/" + next // a ".." after a link must not be cleaned away
 		}
 		folder, name := filepath.Split(next)
-		if folder, err = filepath.EvalSymlinks(folder); err != nil {
+		folder, err = filepath.EvalSymlinks(folder)
+		if err != nil {
 			break
 		}
 		place = filepath.Join(folder, name)

@@ -178,7 +178,8 @@ func DescribeAll(members []member.Member) (listed []api.Member) {
 func ParseMembers(listed []api.Member) (members []member.Member, err error) {
 	members = make([]member.Member, len(listed))
 	for i, m := range listed {
-		if members[i], err = ParseMember(m); err != nil {
+		members[i], err = ParseMember(m)
+		if err != nil {
 			return nil, err
 		}
 	}

@@ -67,7 +67,8 @@ func OnMachine(host, address string, nodes, firstPort int) ([]member.Member, err
 // machine often resolves its own name to loopback. A bind that is not empty overrides both.
 func ListenAddress(advertised, bind string) string {
 	host, port, _ := net.SplitHostPort(advertised)
-	if bind != "" || (host != "localhost" && net.ParseIP(host) == nil) {
+	isDNSName := host != "localhost" && net.ParseIP(host) == nil
+	if bind != "" || isDNSName {
 		host = bind
 	}
 	return net.JoinHostPort(host, port)

@@ -174,13 +174,13 @@ func whyNotPlayed(title *media.Title, now time.Time) string {
 }
 
 func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
-	standing, err := t.ledger.Standing(id)
+	titleState, err := t.ledger.TitleState(id)
 	if err != nil {
 		return nil, err
 	}
 	delete(t.dates, id)
-	title, decided := standing.Current, standing.Decided
-	if standing.Next == id { // it was never imported
+	title, decided := titleState.Current, titleState.Decided
+	if titleState.Next == id { // it was never imported
 		return nil, nil
 	}
 	if title == nil {
@@ -198,7 +198,7 @@ func (t *titles) read(id media.TitleID) (map[subject]fact, error) {
 
 	facts := map[subject]fact{}
 	data := api.EventData{ID: id, Revision: title.ID.Revision()}
-	if standing.Warm && !t.isPinned(title.ID) {
+	if titleState.Warm && !t.isPinned(title.ID) {
 		saved, savedErr := t.isSaved(title)
 		pinnedAt, err := t.ledger.Switched(ledger.WarmPrefix + string(title.ID))
 		if err := errors.Join(savedErr, err); err != nil {

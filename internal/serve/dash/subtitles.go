@@ -78,7 +78,8 @@ func (b *boxed) boxes(sample int) iter.Seq[[]byte] {
 		from, empty := b.cuts[sample], true
 		for i := range b.cues {
 			if c := &b.cues[i]; c.start <= from && from < c.end {
-				if empty = false; !yield(c.box) {
+				empty = false
+				if !yield(c.box) {
 					return
 				}
 			}
@@ -103,7 +104,8 @@ func (b *boxed) ReadAt(p []byte, offset int64) (n int, _ error) {
 		for box := range b.boxes(sample) {
 			passed := min(skip, int64(len(box)))
 			skip -= passed
-			if n += copy(p[n:], box[passed:]); n == len(p) {
+			n += copy(p[n:], box[passed:])
+			if n == len(p) {
 				break
 			}
 		}
@@ -121,7 +123,8 @@ func readCues(text string) (cues []timedCue, err error) {
 		start, rest, _ := strings.Cut(timing, " --> ")
 		end, settings, _ := strings.Cut(rest, " ")
 		c := timedCue{box: fmp4.CuesSample(0, []fmp4.Cue{{Settings: settings, Payload: payload}}).Data}
-		if c.start, err = millis(start); err == nil {
+		c.start, err = millis(start)
+		if err == nil {
 			c.end, err = millis(end)
 		}
 		if err != nil {

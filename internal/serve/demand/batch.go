@@ -38,8 +38,8 @@ func (t *Table) keepHit(now time.Time, r wire.Request) {
 	}
 }
 
-// greet tells a new coordinator of the hits that came about since its predecessor was last heard.
-func (t *Table) greet(now time.Time) {
+// briefSuccessor tells a new coordinator of the hits that came about since its predecessor was last heard.
+func (t *Table) briefSuccessor(now time.Time) {
 	if t.view.Large {
 		t.succeeded = now
 	}
@@ -58,8 +58,8 @@ func (t *Table) greet(now time.Time) {
 	}
 }
 
-// vouchToSuccessor keeps a new coordinator from taking every viewer's next request for a start.
-func (t *Table) vouchToSuccessor(now time.Time, r Request, s Surroundings, request *wire.Request) {
+// markUnderWay keeps a new coordinator from taking every viewer's next request for a start.
+func (t *Table) markUnderWay(now time.Time, r Request, s Surroundings, request *wire.Request) {
 	if !s.Leaps && r.underWay(now) && now.Sub(t.succeeded) < media.SegmentLength {
 		presumePlayingOn(request)
 	}

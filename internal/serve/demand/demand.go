@@ -1,5 +1,12 @@
-// Package demand is an origin's line to the coordinator. It asks for each unsaved segment once,
-// however many viewers wait, and keeps asking whoever is coordinator until it has an answer.
+// Package demand is how an origin talks to the coordinator. It asks for each unsaved segment once, however many
+// viewers wait for it, and keeps asking whichever node is the coordinator until it has an answer. It also admits
+// new viewers, and decides when a request that waits is refused.
+//
+// Table holds the rules. It is a pure state machine, so the simulator can run it. Client wraps one Table with a
+// lock, the clock and the network, and gives package origin calls that block.
+//
+// Read table.go first, and then request.go (a request begins to wait), answers.go (the coordinator answers) and
+// deadline.go (it does not). New viewers are in admission.go.
 package demand
 
 import (
@@ -25,7 +32,8 @@ var ErrNoMajority = errors.New("no majority of nodes is reachable")
 // ErrNoWorker means that no node can make a segment just now, for a cause that may pass.
 var ErrNoWorker = errors.New("no worker is in service")
 
-// ErrHeldUp means that something else than its own encode has kept a start from coming in time. Its segment is still being made.
+// ErrHeldUp means that something else than its own encode has kept a start from coming in time. Its segment is
+// still being made.
 var ErrHeldUp = errors.New("the start was held up")
 
 // ErrEncoding means that a start's own encode takes too long for it to come in time. The encode goes on.
@@ -234,7 +242,7 @@ func (c *Client) Rebuild(ctx context.Context, r Request, failed ledger.Record, p
 		}
 	}
 	var rare bool
-	c.locked(func(time.Time) { rare = c.table.MayRemake() })
+	c.locked(func(time.Time) { rare = c.table.MayRebuildLocally() })
 	if p == media.Start && c.MakeLocally != nil && rare {
 		c.localEncode(ctx, r, media.Start, check)()
 	}
@@ -296,7 +304,8 @@ func (c *Client) send(d *wire.Demand, hurry bool) bool {
 		send = c.Net.Send
 	}
 	leader, epoch := c.Consensus.Leader()
-	if leader = c.to.Of(time.Now(), leader, epoch); leader != member.None {
+	leader = c.to.Of(time.Now(), leader, epoch)
+	if leader != member.None {
 		send(leader, peer.Uplink, wire.Encode(wire.Uplink{Demand: d}))
 	}
 	return leader != member.None

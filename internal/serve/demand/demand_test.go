@@ -225,7 +225,8 @@ func TestEachRequestOutwaitsAPassingFailureByItself(t *testing.T) {
 				if passes && waited > time.Second {
 					answer = wire.Answer{Key: key, Record: record}
 				}
-				if table.Tick(now); asked {
+				table.Tick(now)
+				if asked {
 					asked = false
 					table.Hear(now, &wire.Answers{Answers: []wire.Answer{answer}})
 				}

@@ -122,7 +122,7 @@ func TestAWaitIsRestatedEachSecondAndOnceMoreForItsDeadline(t *testing.T) {
 
 func TestASeekToALostSegmentIsRefusedIfItIsHeldUp(t *testing.T) {
 	for follows, want := range map[bool]error{false: demand.ErrHeldUp, true: nil} {
-		p, r := newPorch(wire.View{}), request()
+		p, r := newAdmissionRig(wire.View{}), request()
 		r.Arrived = p.now
 		var got error
 		p.Rebuild(p.now, r, demand.Surroundings{Follows: follows}, record, media.Start, func(_ demand.Outcome, err error) { got = err })
@@ -143,7 +143,7 @@ func TestAStartAtANodeThatGetsNoCPUIsRefusedOnceItRuns(t *testing.T) {
 		"a player that skips":                 {hint: demand.Hint{Skips: true}},
 		"a request that waited for allowance": {inLine: 3 * time.Second},
 	} {
-		p, r := newPorch(wire.View{}), request()
+		p, r := newAdmissionRig(wire.View{}), request()
 		r.Arrived, r.Hint = p.now.Add(-c.inLine), c.hint
 		var got error
 		p.Await(p.now, r, demand.Surroundings{Follows: c.follows}, func(_ demand.Outcome, err error) { got = err })
@@ -164,7 +164,8 @@ func TestABareMajorityWithOneSlowNodeRefusesNobodyWhoIsWatching(t *testing.T) {
 	require.Equal(t, 6500*time.Millisecond, refusedAfter(t, true, time.Hour, time.Hour), "the coordinator stays, with a majority that can't write")
 }
 
-// refusedAfter gives the time at which a request is refused, if it is, by a coordinator that stays for a while, and is confirmed now and then.
+// refusedAfter gives the time at which a request is refused, if it is, by a coordinator that stays for a while, and
+// is confirmed now and then.
 func refusedAfter(t *testing.T, follows bool, stays, confirmedEvery time.Duration) (after time.Duration) {
 	r, born := request(), time.Now().Add(-time.Minute)
 	table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
@@ -184,7 +185,7 @@ func refusedAfter(t *testing.T, follows bool, stays, confirmedEvery time.Duratio
 }
 
 func TestFullDisksRefuseARequestForHeadersAlone(t *testing.T) {
-	p, r := newPorch(wire.View{Room: room.Outlook{Refusal: "the disks are full"}}), request()
+	p, r := newAdmissionRig(wire.View{Room: room.Outlook{Refusal: "the disks are full"}}), request()
 	r.Arrived, r.Hint.Probe = p.now, true
 	var got error
 	p.Await(p.now, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { got = err })
@@ -194,7 +195,7 @@ func TestFullDisksRefuseARequestForHeadersAlone(t *testing.T) {
 
 func TestFullDisksRefuseOnlyANewcomerAndAreGivenAsTheReason(t *testing.T) {
 	for follows, want := range map[bool]error{false: demand.ErrNoWorker, true: nil} {
-		p, r := newPorch(wire.View{Room: room.Outlook{Refusal: "the disks are full"}}), request()
+		p, r := newAdmissionRig(wire.View{Room: room.Outlook{Refusal: "the disks are full"}}), request()
 		r.Arrived = p.now
 		var got error
 		p.Await(p.now, r, demand.Surroundings{Follows: follows}, func(_ demand.Outcome, err error) { got = err })

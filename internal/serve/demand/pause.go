@@ -26,9 +26,3 @@ func (p *pauses) noteTick(now time.Time) {
 func (p *pauses) after(at time.Time) time.Duration {
 	return max(0, min(p.ended.Sub(p.began), p.ended.Sub(at)))
 }
-
-// majorityIsGone reports whether this node has listened for a majority in vain, so that nobody should wait for one.
-func (t *Table) majorityIsGone(now time.Time) bool {
-	listened := t.UnconfirmedFor(now) - t.pauses.after(t.confirmed)
-	return listened >= outageAfter && !t.epochStands(now)
-}

@@ -11,8 +11,8 @@ import (
 )
 
 // pauseWithRequest has a request wait at a node that then stands still, and ticks before it reads its link.
-func pauseWithRequest(hint demand.Hint, pause time.Duration) (p *porch, answer *error) {
-	p, answer = newPorch(wire.View{}), new(error)
+func pauseWithRequest(hint demand.Hint, pause time.Duration) (p *admissionRig, answer *error) {
+	p, answer = newAdmissionRig(wire.View{}), new(error)
 	r := request()
 	r.Arrived, r.Hint = p.now, hint
 	p.Await(p.now, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { *answer = err })
@@ -38,7 +38,7 @@ func TestANodeThatPausedStillRefusesAStartAtOnce(t *testing.T) {
 func TestANodeThatPausedStillNoticesAnOutage(t *testing.T) {
 	for _, tickEvery := range []time.Duration{demand.TickEvery, 2 * time.Second} {
 		p, answer := pauseWithRequest(watching().Hint, 3*time.Second)
-		for end := p.now.Add(1500 * time.Millisecond); p.now.Before(end); {
+		for end := p.now.Add(demand.RefuseAfter); p.now.Before(end); {
 			p.now = p.now.Add(tickEvery)
 			p.Tick(p.now)
 		}

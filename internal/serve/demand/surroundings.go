@@ -12,7 +12,7 @@ import (
 // Surroundings is what this node's ledger says of the segments around a request's.
 type Surroundings struct {
 	Ahead uint8 // has bit n set if the segment n+1 places on is not saved
-	// In is how many saved segments of picture come before the next unsaved one, if any do and that is within sight.
+	// In is how many saved segments of video come before the next unsaved one, if any do and that is within sight.
 	In int
 	// Follows says that the segment before is saved in some rung. It is read only for a segment that must be encoded.
 	Follows bool
@@ -62,7 +62,8 @@ func ArrivalAt(l Ledger, title *media.Title, habits *audience.Habits) wire.Arriv
 			a.Unsaved[tier], a.Cold = 1, true
 			continue
 		}
-		if a.Waits, a.Cold = false, a.Cold || !saved[0]; slices.Contains(saved, false) {
+		a.Waits, a.Cold = false, a.Cold || !saved[0]
+		if slices.Contains(saved, false) {
 			a.Unsaved[tier] = habits.Unsaved(saved)
 		}
 	}

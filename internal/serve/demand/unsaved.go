@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/saved"
 )
@@ -22,22 +21,13 @@ const (
 	UnsavedAfter = 2 * time.Second
 	// slowMajority is how long a commit may take before this node prepares to do without. It outlasts most elections.
 	slowMajority = time.Second
+	// clusterClaimQuestions bounds the waits that all origins together restate early in one tick, in the hope of a claim.
+	// Commits may be slow because the coordinator is overloaded, and a question for every wait would keep it so.
+	clusterClaimQuestions = 128
 )
 
-// SetMembers tells the table which node it is on, and how many the cluster has.
-func (t *Table) SetMembers(self member.ID, members int) { t.self, t.members = self, members }
-
-// epochStands reports whether the last coordinator that this node heard may still have its majority. A coordinator
-// that has lost it falls silent. But if the majority needs this very node, then nobody else can have been
-// elected, and the silence may be only this node's own bad link.
-func (t *Table) epochStands(now time.Time) bool {
-	if t.UnconfirmedFor(now) >= slowestMajority {
-		return false
-	}
-	isNeeded := t.view.Up.Has(t.self) && t.view.Up.Len() <= t.members/2+1
-	wasMissed := t.view.Up.Len() > 0 && t.view.Up.Len() <= t.members/2
-	return now.Sub(t.heard) < outageAfter || isNeeded || wasMissed
-}
+// claimQuestionsPerTick is this node's share of clusterClaimQuestions.
+func (t *Table) claimQuestionsPerTick() int { return max(1, clusterClaimQuestions/max(1, t.members)) }
 
 // hearUnrecorded takes the claims of segments that wait for their commit.
 func (t *Table) hearUnrecorded(claims []saved.Claim) {
@@ -54,8 +44,8 @@ func (t *Table) hearUnrecorded(claims []saved.Claim) {
 // hasClaim reports whether the present coordinator has told of a wait's claim.
 func (t *Table) hasClaim(w *wait) bool { return w.unrecorded != nil && w.unrecorded.Epoch == t.epoch }
 
-// relieve applies the rule to the requests of a wait. It reports whether the coordinator should be asked how their job stands.
-func (t *Table) relieve(now time.Time, w *wait) (ask bool) {
+// offerUnsaved applies the rule to the requests of a wait. It reports whether the coordinator should be asked how their job stands.
+func (t *Table) offerUnsaved(now time.Time, w *wait) (ask bool) {
 	noRoom, slow := t.view.Room.Refusal != "", t.UnconfirmedFor(now) >= slowMajority
 	if !noRoom && !slow && w.unrecorded == nil && !w.madeLocally {
 		return false
@@ -68,11 +58,14 @@ func (t *Table) relieve(now time.Time, w *wait) (ask bool) {
 		if noRoom && waiter.mayHavePlayed {
 			waiter.follows = true
 		}
-		if waiter.probes || waiter.newcomer() || !t.epochStands(now) {
+		mayBeWatching := waiter.mayHavePlayed && !waiter.declared
+		isNew := waiter.newcomer() && !mayBeWatching
+		if waiter.probes || isNew || !t.epochStands(now) {
 			continue
 		}
 		commitIsLate := slow && now.Sub(waiter.came) >= slowMajority
-		if (noRoom || commitIsLate) && !t.hasClaim(w) {
+		cannotSave := noRoom || commitIsLate
+		if cannotSave && !t.hasClaim(w) {
 			w.madeLocally = true
 			waiter.makeLocally()
 		}

@@ -13,7 +13,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/saved"
@@ -114,6 +113,19 @@ func TestAWatcherGetsAClaimThatWaitsForItsCommit(t *testing.T) {
 	})
 }
 
+func TestAWatcherOutwaitsAnAmpleMajorityThatAnswersButCanNotWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2, 3))
+		r.peers.Net(2).Handle(peer.Uplink, func(_ member.ID, data []byte) {
+			var m wire.Uplink
+			assert.NoError(t, wire.Decode(data, &m))
+			r.send(2, wire.Answers{Followed: m.Demand.Sent})
+		})
+		requireUnsaved(t, r, watching())
+		requireUnsaved(t, r, watching())
+	})
+}
+
 func TestADeposedCoordinatorsClaimIsNotServed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		r, _ := newEncodingRig(t, withUp(1, 2, 3))
@@ -172,10 +184,6 @@ func TestAWatcherWhoOnlyWaitsForASlotCausesNoSecondEncode(t *testing.T) {
 // After a storm of elections, a leader that is cut off stays in office for 5 s. The nodes on its side still
 // hear it, and its view shrinks to them, while the other side elects a successor.
 func TestACutOffCoordinatorThatStaysInOfficeLetsNothingUnsavedBeServed(t *testing.T) {
-	known.Bug(t, refusesOnceCutOff)
-}
-
-func refusesOnceCutOff(t require.TestingT) {
 	for came := -time.Second; came <= 4*time.Second; came += demand.TickEvery {
 		cut := time.Now()
 		born := cut.Add(-time.Minute)

@@ -23,7 +23,7 @@ func (c *Client) View() wire.View {
 // SlotsAreShort reports whether new viewers get short ladders, or none.
 func (c *Client) SlotsAreShort() bool {
 	view := c.View()
-	return view.Full || view.Ration != nil
+	return view.Full || view.BitrateCap != nil
 }
 
 // UpNodes lists the nodes that are up, or none while this node is out of touch.
@@ -49,7 +49,8 @@ func (c *Client) UnconfirmedFor() time.Duration {
 // Room is what was last heard of the cluster's disks.
 func (c *Client) Room() room.Outlook { return c.view.Load().Room }
 
-// Fleet is what was last heard of the cluster's slots. It stands through an election, so that no autoscaler takes that for a lull.
+// Fleet is what was last heard of the cluster's slots. It stands through an election, so that no autoscaler takes
+// that for a lull.
 func (c *Client) Fleet() wire.Fleet { return c.view.Load().Fleet }
 
 // Workers asks the coordinator about every worker that is no member.

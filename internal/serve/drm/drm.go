@@ -75,7 +75,7 @@ func (s *Set) KeyOf(r media.Rendition) *Key {
 	switch {
 	case s == nil || r.Kind() == media.Subtitles:
 		return nil
-	case r.Kind() == media.Sound:
+	case r.Kind() == media.Audio:
 		return s.Keys[Audio]
 	case r.Height() <= MaxSDHeight:
 		return s.Keys[SD]

@@ -107,7 +107,8 @@ func appendVariants(out []byte, o offer.Offer, sound group) []byte {
 	return out
 }
 
-// FirstListed is the place of the rung that is listed first. Some players start on that, so it is usually 720p or the nearest below.
+// FirstListed is the place of the rung that is listed first. Some players start on that, so it is usually 720p or
+// the nearest below.
 func FirstListed(o offer.Offer) (first int) {
 	if o.LowestFirst {
 		return 0
@@ -173,7 +174,9 @@ func automatic(tracks []offer.Track, at int) bool {
 	}
 	for i, other := range tracks {
 		alike := other.Language == t.Language && other.Role == t.Role && other.Forced == t.Forced
-		if alike && (other.Default || other.Channels < t.Channels || other.Channels == t.Channels && i < at) {
+		winsTie := other.Channels == t.Channels && i < at
+		preferred := other.Default || other.Channels < t.Channels || winsTie
+		if alike && preferred {
 			return false
 		}
 	}

@@ -67,7 +67,8 @@ type File struct {
 	// lowest tiers of video. With 0 it has the whole ladder, and is where a viewer begins.
 	// It may also be media.LastResort.
 	Rungs int
-	// Based makes a Manifest one whose URLs name its revision's folder. It has a name of its own, so that no URL's text changes.
+	// Based makes a Manifest one whose URLs name its revision's folder. It has a name of its own, so that no URL's text
+	// changes.
 	Based bool
 	// KeyTag names the keys of a protected title. It follows the name of the title's folder.
 	KeyTag string
@@ -114,7 +115,8 @@ func ParsePath(path string) (File, bool) {
 	rest, f.Ticketed = strings.CutPrefix(rest, viewerFolder)
 	rendition, name, _ := strings.Cut(rest, "/")
 	var err error
-	if f.Key.Rendition, err = media.ParseRendition(rendition); err != nil {
+	f.Key.Rendition, err = media.ParseRendition(rendition)
+	if err != nil {
 		return File{}, false
 	}
 	switch name {
@@ -193,7 +195,8 @@ func (f File) Name() string {
 }
 
 func appendSegmentName(out []byte, index uint32, text bool) []byte {
-	if out = strconv.AppendUint(out, uint64(index), 10); text {
+	out = strconv.AppendUint(out, uint64(index), 10)
+	if text {
 		return append(out, vttSuffix...)
 	}
 	return append(out, boxSuffix...)

@@ -18,7 +18,7 @@ import (
 const header = "#EXTM3U\n#EXT-X-VERSION:6\n#EXT-X-INDEPENDENT-SEGMENTS\n"
 
 // Timeline is all that a media playlist depends on. Titles with equal timelines share one
-// playlist, as do a title's renditions of picture and sound.
+// playlist, as do a title's renditions of video and audio.
 type Timeline struct {
 	timescale, frameTicks, frames, segmentFrames uint32
 	text                                         bool // its segments are WebVTT, which needs no init segment

@@ -63,7 +63,7 @@ func Query(ticket string) string {
 	return "?" + TicketParameter + "=" + ticket
 }
 
-// Encoder describes the tracks of picture and sound.
+// Encoder describes the tracks of video and audio.
 type Encoder interface {
 	Variant(*media.Plan, media.Rendition) (media.Variant, error)
 }
@@ -77,11 +77,12 @@ func FolderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id
 func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
 	plan := &title.Plan
 	o.Plan = plan
-	lists := [...]*[]Track{media.Video: &o.Video, media.Sound: &o.Sound, media.Subtitles: &o.Subtitles}
+	lists := [...]*[]Track{media.Video: &o.Video, media.Audio: &o.Sound, media.Subtitles: &o.Subtitles}
 	for _, listed := range slices.Concat(plan.Offered(tiers), plan.Tracks()[len(plan.Rungs()):]) {
 		t, kind := Track{Track: listed}, listed.Rendition.Kind()
 		if kind != media.Subtitles {
-			if t.Variant, err = encoder.Variant(plan.OfFile(t.File), t.Rendition); err != nil {
+			t.Variant, err = encoder.Variant(plan.OfFile(t.File), t.Rendition)
+			if err != nil {
 				return o, fmt.Errorf("describe %s: %w", t.Rendition, err)
 			}
 		}
@@ -96,7 +97,8 @@ func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
 	}
 	name(o.Sound, "Sound")
 	name(o.Subtitles, "Subtitles")
-	if o.Edition = o.Video[0].Edition; o.Edition != media.OneGroup {
+	o.Edition = o.Video[0].Edition
+	if o.Edition != media.OneGroup {
 		for _, tracks := range [][]Track{o.Sound, o.Subtitles} {
 			for i := range tracks {
 				tracks[i].Language = cmp.Or(tracks[i].Language, "und")

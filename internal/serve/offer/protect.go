@@ -41,5 +41,5 @@ func (t *Track) overhead(scheme cenc.Scheme) int {
 	if t.Rendition.Kind() == media.Video {
 		return 8 * scheme.Overhead(int(math.Ceil(t.FrameRate)), 1)
 	}
-	return 8 * scheme.Overhead(recipe.SoundRate/recipe.SoundFrame+1, 0)
+	return 8 * scheme.Overhead(recipe.AudioRate/recipe.AudioFrame+1, 0)
 }

@@ -32,7 +32,7 @@ type conn struct {
 	joining   bool          // the next write is to be held
 	held      []byte
 	fromFront atomic.Bool
-	succession
+	handoverState
 }
 
 type connKey struct{}

@@ -17,7 +17,7 @@ import (
 // failed write is hidden from it: the bytes are kept. When net/http closes the connection, the socket is kept too.
 
 // estate collects the connections that a process leaves.
-type estate struct {
+type handover struct {
 	dir   string
 	turns turns
 
@@ -26,7 +26,7 @@ type estate struct {
 	settled bool
 }
 
-func (e *estate) add(u Unfinished) {
+func (e *handover) add(u Unfinished) {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	if e.settled {
@@ -36,15 +36,15 @@ func (e *estate) add(u Unfinished) {
 	e.left = append(e.left, u)
 }
 
-func (e *estate) settle() []Unfinished {
+func (e *handover) settle() []Unfinished {
 	e.mu.Lock()
 	defer e.mu.Unlock()
 	e.settled = true
 	return e.left
 }
 
-// succession is what a connection knows so that it can pass from one process to another.
-type succession struct {
+// handoverState is what a connection knows so that it can pass from one process to another.
+type handoverState struct {
 	mu sync.Mutex
 	// unread has the requests that an earlier process took from the socket, and firstArrived is when.
 	unread       []byte
@@ -58,7 +58,7 @@ type succession struct {
 	midway  bool      // bytes were read since the last request's header ended
 
 	diverted atomic.Bool // needs no lock, which a disk that hangs may hold
-	estate   *estate
+	handover *handover
 	left     Unfinished
 	broken   bool // left lacks something
 }
@@ -94,7 +94,7 @@ func (s *Server) noteRequests(next http.Handler) http.Handler {
 	})
 }
 
-func (c *succession) begin(r *http.Request) {
+func (c *handoverState) begin(r *http.Request) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if !c.firstArrived.IsZero() {
@@ -109,10 +109,10 @@ func (c *succession) begin(r *http.Request) {
 }
 
 // keepRequest leaves the present request to the next process, if none of its reply was sent.
-func (c *succession) keepRequest() {
+func (c *handoverState) keepRequest() {
 	r := c.request
 	c.request = nil
-	if r == nil || c.estate == nil {
+	if r == nil || c.handover == nil {
 		return
 	}
 	if c.left.Requests == nil {
@@ -122,16 +122,16 @@ func (c *succession) keepRequest() {
 	c.left.Requests = append(c.left.Requests, text...)
 }
 
-func (c *succession) setBusy(busy bool) {
+func (c *handoverState) setBusy(busy bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.busy, c.sending = busy, time.Time{}
 }
 
-func (c *succession) isDiverted() bool { return c.diverted.Load() }
+func (c *handoverState) isDiverted() bool { return c.diverted.Load() }
 
 // readInherited gives bytes that an earlier process has read.
-func (c *succession) readInherited(p []byte) int {
+func (c *handoverState) readInherited(p []byte) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	n := copy(p, c.unread)
@@ -139,21 +139,21 @@ func (c *succession) readInherited(p []byte) int {
 	return n
 }
 
-func (c *succession) noteRead() {
+func (c *handoverState) noteRead() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.midway = true
 }
 
 // noteSent says that a reply has begun, so that this process must produce all of it.
-func (c *succession) noteSent() {
+func (c *handoverState) noteSent() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.request = nil
 }
 
 // noteSending comes before each write, which may wait for the client.
-func (c *succession) noteSending() {
+func (c *handoverState) noteSending() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.sending.IsZero() {
@@ -161,17 +161,17 @@ func (c *succession) noteSending() {
 	}
 }
 
-func (c *succession) hasSlowReply() bool {
+func (c *handoverState) hasSlowReply() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.busy && !c.sending.IsZero() && time.Since(c.sending) >= slowReply
 }
 
 // keep takes the bytes that a write did not send. It returns the write's error, unless that came from the diversion.
-func (c *succession) keep(unsent []byte, failure error) error {
+func (c *handoverState) keep(unsent []byte, failure error) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.estate == nil || !errors.Is(failure, os.ErrDeadlineExceeded) {
+	if c.handover == nil || !errors.Is(failure, os.ErrDeadlineExceeded) {
 		return failure
 	}
 	if c.request != nil {
@@ -182,26 +182,26 @@ func (c *succession) keep(unsent []byte, failure error) error {
 	return err
 }
 
-func (c *succession) appendToRest(p []byte) (err error) {
+func (c *handoverState) appendToRest(p []byte) (err error) {
 	if c.left.Requests != nil {
 		return errors.New("this reply would overtake those that were left to the next process")
 	}
 	if c.left.Rest == nil {
-		c.left.Rest, err = createUnnamed(c.estate.dir)
+		c.left.Rest, err = createUnnamed(c.handover.dir)
 		if err != nil {
 			return err
 		}
 	}
-	defer c.estate.turns.take()()
+	defer c.handover.turns.take()()
 	c.left.RestSum = crc32.Update(c.left.RestSum, castagnoli, p)
 	_, err = c.left.Rest.Write(p)
 	return err
 }
 
-func (c *conn) divert(to *estate) {
+func (c *conn) divert(to *handover) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.estate = to
+	c.handover = to
 	c.diverted.Store(true)
 	_ = c.SetDeadline(time.Unix(1, 0)) // fails only if it is closed
 }
@@ -210,7 +210,7 @@ func (c *conn) divert(to *estate) {
 func (c *conn) setDeadline(set func(time.Time) error, at time.Time) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.estate != nil {
+	if c.handover != nil {
 		return nil
 	}
 	return set(at)
@@ -224,7 +224,7 @@ func (c *conn) SetReadDeadline(at time.Time) error {
 func (c *conn) Close() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.estate == nil {
+	if c.handover == nil {
 		return c.TCPConn.Close()
 	}
 	c.keepRequest()
@@ -238,7 +238,7 @@ func (c *conn) Close() error {
 	var err error
 	left.Socket, err = c.File()
 	if err == nil && isOwed && !c.broken {
-		c.estate.add(left)
+		c.handover.add(left)
 	} else {
 		left.Close()
 	}

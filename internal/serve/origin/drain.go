@@ -27,7 +27,7 @@ func (s *Server) AwaitChanges(ctx context.Context) {
 // of each such connection, and waits for the front to close the other, which it does once it has read all.
 func (s *Server) AwaitReplies(ctx context.Context) {
 	s.mu.Lock()
-	open := slices.Collect(maps.Keys(s.places))
+	open := slices.Collect(maps.Keys(s.conns))
 	s.mu.Unlock()
 	for {
 		open = slices.DeleteFunc(open, s.letGo)
@@ -41,8 +41,8 @@ func (s *Server) AwaitReplies(ctx context.Context) {
 func (s *Server) letGo(c net.Conn) (done bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	place, open := s.places[c]
-	if place == nil {
+	element, open := s.conns[c]
+	if element == nil {
 		return !open
 	}
 	socket, ok := socketOf(c)

@@ -77,7 +77,7 @@ func newWorld(t testing.TB, adjust ...func(*Config)) *world {
 	w.addTitle("film")
 	w.addTitle("other")
 	cfg := Config{
-		Ledger: w, Consensus: w, Present: w.present, Demand: w, Copies: w, Encoder: w, Access: Access{Public: true}, Metrics: w.registry,
+		Ledger: w, Consensus: w, AwaitReadLease: w.present, Demand: w, Copies: w, Encoder: w, Access: Access{Public: true}, Metrics: w.registry,
 		Keys: func() (signing.Keyring, error) { return w.ring, nil },
 		Log:  slog.New(slog.NewTextHandler(t.Output(), nil)),
 	}

@@ -13,11 +13,14 @@ import (
 	"github.com/wick-cluster/wick/internal/serve/offer"
 )
 
-// serveOpening serves a multivariant playlist or a DASH manifest. The one with the whole ladder is
-// where viewers are admitted. A short ladder's is for those who were, so caches may keep it unless it has a ticket.
-func (x *exchange) serveOpening() error {
+// serveMultivariant serves a multivariant playlist or a DASH manifest.
+//
+// A path that asks for the whole ladder (Rungs is 0) is where new viewers are admitted. One who is admitted to only
+// the lower rungs is redirected to a path that names their number. That path asks admission nothing, so caches may
+// keep its reply unless it carries a ticket.
+func (x *exchange) serveMultivariant() error {
 	if !x.title.Plan.Named && x.title.ID != x.file.Key.Title { // its playlists work only in its own folder
-		x.redirect(x.openingOf(x.title.ID) + offer.Query(x.ticket.text))
+		x.redirect(x.multivariantOf(x.title.ID) + offer.Query(x.ticket.text))
 		return nil
 	}
 	tiers := x.file.Rungs
@@ -79,7 +82,7 @@ func (x *exchange) lastingFolder() string {
 	return offer.Tagged(offer.FolderOf(name), x.keys)
 }
 
-// shortLadder is the relative URL of the requested opening with only so many tiers of video.
+// shortLadder is the relative URL of the requested playlist or manifest, with only so many tiers of video.
 func (x *exchange) shortLadder(tiers int) string {
 	file := hls.File{Kind: x.file.Kind, Rungs: tiers, Ticketed: x.ticket.text != ""}
 	query := offer.Query(x.ticket.text)
@@ -109,7 +112,10 @@ func (x *exchange) serveInit() (err error) {
 	rendition := x.file.Key.Rendition
 	if rendition.Kind() == media.Subtitles {
 		init = dash.SubtitlesInit()
-	} else if init, err = x.cfg.Encoder.Init(&x.title.Plan, rendition); err != nil {
+	} else {
+		init, err = x.cfg.Encoder.Init(&x.title.Plan, rendition)
+	}
+	if err != nil {
 		return fmt.Errorf("write the init segment: %w", err)
 	}
 	x.send(newFile(mp4Types[rendition.Kind()], immutable, init))

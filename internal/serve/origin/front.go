@@ -13,6 +13,10 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
+// The front is the load balancer and cache that wick ships configurations for. It can send a request to another
+// node, which a viewer's player would not do. So a node that seems to be cut off from the cluster hands the front's
+// requests back, rather than let them time out. The headers below are the protocol between the two.
+
 const (
 	// retriesHeader comes from a front that sends a request to another node on a 425.
 	retriesHeader = "X-Wick-Retries"
@@ -56,8 +60,9 @@ func (x *exchange) checkOnlySaved(key media.Key) error {
 	return err
 }
 
-// orHandBack gives a context for getting a segment, which ends if another node would do better. A node
-// that is cut off stays ready for longer than a warm start may take, and may not know that this is one.
+// orHandBack gives a context for getting a segment. If the request came from the front, the context ends with
+// errHandedBack once this node seems to be cut off. Waiting for the node to turn unready would take longer than a
+// warm start may.
 func (x *exchange) orHandBack(ctx context.Context) (_ context.Context, done func()) {
 	if x.r.Header[retriesHeader] == nil {
 		return ctx, func() {}

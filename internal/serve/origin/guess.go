@@ -100,7 +100,8 @@ func (x *exchange) guessChosenRung() {
 	}
 }
 
-// guessSecondSegment is for the reply that starts a viewer's playback. Lookahead makes the next segment in that reply's own rung.
+// guessSecondSegment is for the reply that starts a viewer's playback. Lookahead makes the next segment in that
+// reply's own rung.
 func (x *exchange) guessSecondSegment(first media.Key) {
 	if first.Rendition.Kind() != media.Video || !fromBrowser(x.r) || !x.isNewViewer() {
 		return

@@ -66,12 +66,12 @@ func (u Unfinished) Close() {
 //
 // Nearly all the bytes to be written are slow replies'. Those go first, while new viewers are still served.
 func (s *Server) HandOver(dir string, closePort func()) []Unfinished {
-	to := &estate{dir: dir, turns: s.restTurns}
+	to := &handover{dir: dir, turns: s.restTurns}
 	slow := s.divert(to, (*conn).hasSlowReply)
 	isClosed := func(c net.Conn) bool {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		_, open := s.places[c]
+		_, open := s.conns[c]
 		return !open
 	}
 	awaitFor(slowRestsWithin, func() bool {
@@ -88,9 +88,9 @@ func (s *Server) HandOver(dir string, closePort func()) []Unfinished {
 	return to.settle()
 }
 
-func (s *Server) divert(to *estate, chosen func(*conn) bool) (diverted []net.Conn) {
+func (s *Server) divert(to *handover, chosen func(*conn) bool) (diverted []net.Conn) {
 	s.mu.Lock()
-	open := slices.Collect(maps.Keys(s.places))
+	open := slices.Collect(maps.Keys(s.conns))
 	s.mu.Unlock()
 	for _, c := range open {
 		socket, ok := socketOf(c)

@@ -1,9 +1,25 @@
-// Package origin answers viewers: playlists at once, and segments as soon as they are saved.
+// Package origin is the HTTP server that viewers use. It answers playlists at once, and segments as soon as they
+// are saved. Every member of a cluster runs one.
 //
-// It keeps four rules. It answers only while its node holds a read lease. A segment's reply
-// starts only when the whole body is in hand and matches the ledger's hash, if there is one. A 404 is given only by
-// a node that knows it is current. And once a viewer is admitted, at master.m3u8 or manifest.mpd,
-// load makes a request wait but does not refuse it.
+// It keeps four rules:
+//   - It answers only while its node holds a read lease, so that a takedown reaches every viewer.
+//   - A segment's reply starts only when the whole body is in hand and matches the ledger's hash, if there is one.
+//   - It gives a 404 only after it has confirmed that its ledger is current.
+//   - Once a viewer is admitted, at master.m3u8 or manifest.mpd, and is watching, load makes its requests wait but
+//     does not refuse them.
+//
+// # The path of a request
+//
+// Origin.ServeHTTP makes an exchange, which holds one request's state. It checks access (access.go), and finds the
+// title and the track (title.go, track.go). A multivariant playlist admits the viewer and gives it a ticket
+// (files.go, tickets.go). A request for a segment becomes a delivery (segment.go), which takes these steps:
+//
+//  1. It finds the segment's record in the ledger, or has package demand order an encode.
+//  2. It reads the bytes from a holder (read.go), and encrypts them if the title has keys.
+//  3. It keeps them in the outbox (outbox.go) while the reply is sent (reply.go).
+//
+// Any error becomes a refusal (refusal.go). Server (server.go) owns the connections, and passes them to the next
+// process when the node restarts (handover.go).
 package origin
 
 import (
@@ -73,13 +89,13 @@ type Encoder interface {
 
 // Config wires an Origin.
 type Config struct {
-	Ledger    Ledger
-	Consensus Consensus
-	Present   Present
-	Demand    Demand
-	Copies    Copies
-	Encoder   Encoder
-	Stills    *stills.Maker
+	Ledger         Ledger
+	Consensus      Consensus
+	AwaitReadLease AwaitReadLease
+	Demand         Demand
+	Copies         Copies
+	Encoder        Encoder
+	Stills         *stills.Maker
 	// Keys gives the keys of signed URLs, as signing.Follow does.
 	Keys func() (signing.Keyring, error)
 	// Vault reads the keys of protected titles.
@@ -212,7 +228,7 @@ func (x *exchange) serve() error {
 	}
 	switch file.Kind {
 	case hls.MasterPlaylist, hls.Manifest:
-		return x.serveOpening()
+		return x.serveMultivariant()
 	case hls.MediaPlaylist:
 		x.serveMediaPlaylist()
 		return nil
@@ -238,7 +254,8 @@ func (x *exchange) authorize() (file hls.File, err error) {
 		if err != nil {
 			return false, err
 		}
-		if file, x.until, err = ring.Check(path, time.Now()); errors.Is(err, signing.ErrUnknownKey) {
+		file, x.until, err = ring.Check(path, time.Now())
+		if errors.Is(err, signing.ErrUnknownKey) {
 			return false, nil
 		}
 		return true, err

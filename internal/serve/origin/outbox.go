@@ -12,6 +12,19 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/buffer"
 )
 
+// A segment is checked against its hash before its first byte is sent, so every reply begins with a whole segment
+// in memory. Thousands of slow viewers would then exhaust a node's memory. The outbox bounds it, without making a
+// new viewer wait for a slow one.
+//
+// The replies for one segment share a parcel, which usually moves through these queues:
+//
+//	waiting    until there is room for its bytes
+//	filling    while they are fetched
+//	held       in memory, while replies send them
+//	leaving    while they are written to the spool, on disk
+//
+// A parcel that is in the spool is in no queue, and takes no memory.
+
 const (
 	// quickReply is how long a reply may keep its segment in memory once half of the room is taken.
 	quickReply = time.Second
@@ -63,10 +76,10 @@ type parcel struct {
 	closed   chan struct{} // closed once it has no user
 
 	// The outbox's lock guards these.
-	users  int
-	opened time.Time
-	queue  *queue
-	place  *list.Element
+	users   int
+	opened  time.Time
+	queue   *queue
+	element *list.Element
 
 	mu      sync.RWMutex
 	content content // nil before it is filled, and if it is dropped
@@ -95,8 +108,9 @@ func newOutbox(limit int64, spool *spool) *outbox {
 	return &outbox{limit: limit, spool: spool, open: map[media.Digest]*parcel{}}
 }
 
-// get returns a segment's parcel, which the caller closes. Unless another reply has filled it, get
-// waits for room and then calls fill, which gives the room back by stall if no bytes are coming.
+// get returns a segment's parcel, which the caller must close. Unless another reply has filled it, get waits for
+// room and then calls fill. If no bytes are coming, fill calls stall, so that others can use the room meanwhile.
+// again says that the reply has begun already, and has lost its first parcel.
 func (o *outbox) get(ctx context.Context, digest media.Digest, size int64, again bool, fill func(stall func()) (content, error)) (*parcel, error) {
 	p := o.join(digest, size, again)
 	select {
@@ -160,7 +174,7 @@ func (o *outbox) join(digest media.Digest, size int64, again bool) *parcel {
 		case &o.refilling:
 			p.moveTo(&o.filling)
 		case &o.held:
-			o.held.MoveToBack(p.place)
+			o.held.MoveToBack(p.element)
 		}
 	}
 	o.balance()
@@ -206,7 +220,9 @@ func (o *outbox) balance() {
 	}
 	for o.resuming.Len() > 0 {
 		p := o.resuming.first()
-		if o.refilling.Len()+o.lent.Len() > 0 && (o.waiting.Len() > 0 || !o.fits(p)) {
+		mayExceedLimit := o.refilling.Len()+o.lent.Len() == 0
+		roomIsUnwanted := o.waiting.Len() == 0 && o.fits(p)
+		if !mayExceedLimit && !roomIsUnwanted {
 			break
 		}
 		p.moveTo(&o.refilling)
@@ -215,7 +231,8 @@ func (o *outbox) balance() {
 	for o.held.Len() > 0 {
 		p := o.held.first()
 		needed := o.wanted() > 0 && o.wanted()+o.filling.bytes+o.held.bytes > o.limit
-		if !needed && (o.held.bytes <= o.limit/2 || time.Since(p.opened) < quickReply) {
+		overstays := o.held.bytes > o.limit/2 && time.Since(p.opened) >= quickReply
+		if !needed && !overstays {
 			break
 		}
 		o.sendAway(p, &o.leaving)
@@ -238,7 +255,8 @@ func (o *outbox) sendAway(p *parcel, q *queue) {
 }
 
 // evict frees a parcel's memory. If the disk can't take it, it is dropped as soon as a first fetch waits, since
-// that may be a start's. Its replies fetch it again when they go on. Among such replies, each has a segment's length in turn.
+// that may be a start's. Its replies fetch it again when they go on. Among such replies, each has a segment's
+// length in turn.
 func (o *outbox) evict(p *parcel) {
 	defer func() {
 		o.mu.Lock()
@@ -269,11 +287,12 @@ func (o *outbox) evict(p *parcel) {
 
 func (p *parcel) moveTo(q *queue) {
 	if p.queue != nil {
-		p.queue.Remove(p.place)
+		p.queue.Remove(p.element)
 		p.queue.bytes -= p.size
 	}
-	if p.queue = q; q != nil {
-		p.place = q.PushBack(p)
+	p.queue = q
+	if q != nil {
+		p.element = q.PushBack(p)
 		q.bytes += p.size
 	}
 }
@@ -295,7 +314,8 @@ func (p *parcel) replace(c content) {
 	p.content = c
 	select {
 	case <-p.closed:
-		if p.content = nil; c != nil {
+		p.content = nil
+		if c != nil {
 			c.release()
 		}
 	default:

@@ -48,11 +48,13 @@ func (l *payload) from(start int64, use func(p *parcel, offset int64) (int64, er
 	defer l.mu.Unlock()
 	for l.parcel != nil {
 		n, err := use(l.parcel, start+taken)
-		if taken += n; !errors.Is(err, errDropped) && !errors.Is(err, errSpoolRot) {
+		taken += n
+		if !errors.Is(err, errDropped) && !errors.Is(err, errSpoolRot) {
 			return taken, err
 		}
 		l.outbox.close(l.parcel)
-		if l.parcel, err = l.again(l.size - start - taken); err != nil {
+		l.parcel, err = l.again(l.size - start - taken)
+		if err != nil {
 			return taken, err
 		}
 	}

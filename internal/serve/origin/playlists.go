@@ -26,7 +26,8 @@ func newPlaylists() *playlists {
 	return &playlists{zipped: zipped}
 }
 
-// sendPlaylist answers with a playlist that all viewers share, in the encoding that suits the request. Equal keys stand for equal texts.
+// sendPlaylist answers with a playlist that all viewers share, in the encoding that suits the request. Equal keys
+// stand for equal texts.
 func (x *exchange) sendPlaylist(contentType []string, key any, write func() []byte) {
 	if !x.chooseGzip() {
 		x.send(newFile(contentType, immutable, write()))

@@ -55,7 +55,8 @@ func (q *quota[Owner, Item]) take(ctx context.Context, owner Owner, item Item, w
 	return func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if a.sharers[item]--; a.sharers[item] == 0 {
+		a.sharers[item]--
+		if a.sharers[item] == 0 {
 			delete(a.sharers, item)
 			a.room.Release(weight)
 		}
@@ -64,7 +65,8 @@ func (q *quota[Owner, Item]) take(ctx context.Context, owner Owner, item Item, w
 }
 
 func (q *quota[Owner, Item]) drop(owner Owner, a *account[Item]) {
-	if a.users--; a.users == 0 {
+	a.users--
+	if a.users == 0 {
 		delete(q.accounts, owner)
 	}
 }

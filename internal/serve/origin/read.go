@@ -16,6 +16,10 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/copies"
 )
 
+// This file gets the bytes of a segment that has a record. Its holders may be dead or slow, and a viewer can't wait
+// to find out which. But encoding is deterministic, so the segment can be rebuilt. When no holder makes progress, a
+// rebuild starts beside the read, and the first to give bytes with the recorded hash wins.
+
 // rebuildPause is how long a request waits before it orders an encode, unless it is a start's first.
 // Holders are also silent when the cluster is overloaded, and then more encodes would make it worse.
 const rebuildPause = 250 * time.Millisecond
@@ -24,14 +28,15 @@ const rebuildPause = 250 * time.Millisecond
 // have come late, as in a failover, or its bytes may trickle over a bad link.
 const slowStart = 400 * time.Millisecond
 
-// On a node whose own link is full every read trickles, so only a few of those get an encode: so many at once, and one a second.
+// On a node whose own link is full every read trickles, so only a few of those get an encode: so many at once, and
+// one a second.
 const slowStartBurst = 4
 
-// remade is the cause with which an encode ends the read that it has beaten. It has the bytes, or a
-// record with other holders.
-type remade struct{ demand.Outcome }
+// rebuilt is the error with which a rebuild cancels a read that it has beaten. It carries either the bytes, or a
+// record with other holders to read from.
+type rebuilt struct{ demand.Outcome }
 
-func (remade) Error() string { return "the segment was encoded again" }
+func (rebuilt) Error() string { return "the segment was encoded again" }
 
 // fetch puts a saved segment in the outbox. Each record that it tries waits for room of its own.
 func (d *delivery) fetch(ctx context.Context) (*parcel, error) {
@@ -46,7 +51,7 @@ func (d *delivery) fetch(ctx context.Context) (*parcel, error) {
 			}
 			return heap{bytes}, err
 		})
-		moved, ok := errors.AsType[remade](err)
+		moved, ok := errors.AsType[rebuilt](err)
 		if !ok {
 			return p, err
 		}
@@ -54,8 +59,8 @@ func (d *delivery) fetch(ctx context.Context) (*parcel, error) {
 	}
 }
 
-// read gets a saved segment's bytes, or a remade with other holders. An encode is the source after the last
-// holder: it begins when no holder makes progress, and whichever gives the recorded bytes first wins.
+// read races a read of the record's holders against a rebuild. If the rebuild wins with new holders, the error is a
+// rebuilt, and the caller tries those. tried lists the records that were read so far.
 func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()) (*buffer.Buffer, error) {
 	if d.made != nil {
 		bytes := buffer.Of(d.made)
@@ -66,7 +71,7 @@ func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()
 	defer end(nil)
 	asBegun := *d // the encode may outlive this call
 	encode := sync.OnceFunc(func() {
-		go func() { end(asBegun.remake(race, tried)) }()
+		go func() { end(asBegun.rebuild(race, tried)) }()
 	})
 	stuck := func() { stall(); encode() }
 	defer d.hurryStart(encode, end)()
@@ -78,8 +83,9 @@ func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()
 	if err != nil && race.Err() != nil {
 		err = context.Cause(race)
 	}
-	if won, ok := errors.AsType[remade](err); ok {
-		if d.making = won.Timing; won.Bytes != nil {
+	if won, ok := errors.AsType[rebuilt](err); ok {
+		d.making = won.Timing
+		if won.Bytes != nil {
 			bytes, err = buffer.Of(won.Bytes), nil
 			d.cfg.Copies.Remember(d.key, d.record, bytes)
 		}
@@ -87,8 +93,9 @@ func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()
 	return bytes, err
 }
 
-// hurryStart keeps a start from waiting for a slow read, until stop is called. An encode begins beside the
-// read in time. If both are late, a request that can't be a watching viewer's is refused, and the read goes on for its retry.
+// hurryStart sets a start's two timers, which run until stop is called. The first begins a rebuild beside a slow
+// read. The second refuses a new viewer just before the promised time. The read then goes on, for the viewer's
+// retry.
 func (d *delivery) hurryStart(encode func(), refuse context.CancelCauseFunc) (stop func()) {
 	if !d.starts {
 		return func() {}
@@ -115,14 +122,16 @@ func (d *delivery) hurryStart(encode func(), refuse context.CancelCauseFunc) (st
 	}
 }
 
-// remake returns a remade, or why there is none.
-func (d *delivery) remake(ctx context.Context, tried []ledger.Record) error {
+// rebuild has a segment made again. It always returns an error: a rebuilt after success, and otherwise the cause.
+func (d *delivery) rebuild(ctx context.Context, tried []ledger.Record) error {
 	// Repair may have moved the copies since the record was read.
 	latest, found, _ := d.cfg.Ledger.Record(d.key) // if it can't be read, the coordinator's can
-	if found && latest.Digest == d.record.Digest && !slices.ContainsFunc(tried, func(r ledger.Record) bool { return slices.Equal(r.Holders, latest.Holders) }) {
-		return remade{demand.Outcome{Record: latest}}
+	sameHolders := func(r ledger.Record) bool { return slices.Equal(r.Holders, latest.Holders) }
+	if found && latest.Digest == d.record.Digest && !slices.ContainsFunc(tried, sameHolders) {
+		return rebuilt{demand.Outcome{Record: latest}}
 	}
-	if (!d.starts || len(tried) > 1) && !sleep.For(ctx, rebuildPause) {
+	urgent := d.starts && len(tried) <= 1
+	if !urgent && !sleep.For(ctx, rebuildPause) {
 		return ctx.Err()
 	}
 	priority := media.Playback
@@ -134,5 +143,5 @@ func (d *delivery) remake(ctx context.Context, tried []ledger.Record) error {
 		sleep.For(ctx, demand.RefuseAfter-time.Since(d.arrived)) // a holder may yet answer
 		return err
 	}
-	return remade{outcome}
+	return rebuilt{outcome}
 }

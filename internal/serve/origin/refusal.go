@@ -100,7 +100,7 @@ func (x *exchange) refuse(err error) {
 	if refused.retryAfter != "" {
 		w.Header().Set("Retry-After", refused.retryAfter)
 	}
-	if x.sendRound(refused) {
+	if x.redirectToRetry(refused) {
 		return
 	}
 	w.Header()["Cache-Control"] = neverStore

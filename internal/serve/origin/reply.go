@@ -15,7 +15,7 @@ var (
 	playlistType = []string{"application/vnd.apple.mpegurl"}
 	manifestType = []string{"application/dash+xml"}
 	textType     = []string{"text/vtt; charset=utf-8"}
-	mp4Types     = [...][]string{media.Video: {"video/mp4"}, media.Sound: {"audio/mp4"}, media.Subtitles: {"application/mp4"}}
+	mp4Types     = [...][]string{media.Video: {"video/mp4"}, media.Audio: {"audio/mp4"}, media.Subtitles: {"application/mp4"}}
 	noSniffing   = []string{"nosniff"}
 
 	forAYear = []string{"public, max-age=31536000, immutable"}

@@ -19,7 +19,7 @@ import (
 // segment or banning its rendition, so waiting is better for as long as they will.
 const hold = 30 * time.Second
 
-// delivery is one request's way to its segment.
+// delivery is the state of one request for a segment.
 type delivery struct {
 	*exchange
 	key  media.Key
@@ -35,6 +35,8 @@ type delivery struct {
 	resumed  func() // of a reply that fetches again: called when it has room
 }
 
+// serveSegment waits for a segment and sends it. The wait may be long, so it checks again afterwards that the title
+// still plays.
 func (x *exchange) serveSegment(key media.Key) error {
 	if key.Index >= x.title.Plan.Segments() {
 		return errNoSegment // a plan never changes, so this needs no barrier
@@ -46,7 +48,7 @@ func (x *exchange) serveSegment(key media.Key) error {
 	defer cancel()
 
 	d := delivery{exchange: x, key: key, hint: readHint(x.r)}
-	d.hint.Skips = fromFFmpeg(x.r) && !x.comesBack()
+	d.hint.Skips = fromFFmpeg(x.r) && !x.retriesByRedirect()
 	d.hint.Probe = x.r.Method == http.MethodHead || x.ranksLast()
 	attempt := x.starts.begin(x.cfg.Limits.viewer(x.r), key, time.Now())
 	content, release, err := d.obtain(ctx)
@@ -61,7 +63,8 @@ func (x *exchange) serveSegment(key media.Key) error {
 		_ = x.cfg.Consensus.Barrier(briefly)
 		cancel()
 	}
-	if err := cmp.Or(x.stillPlays(err != nil || d.starts), err); err != nil {
+	mustAnswerNow := err != nil || d.starts
+	if err := cmp.Or(x.stillPlays(mustAnswerNow), err); err != nil {
 		return err
 	}
 
@@ -95,7 +98,8 @@ func (d *delivery) obtain(ctx context.Context) (b body, release func(), err erro
 	}
 	began := time.Now()
 	p, err := d.fetchLatest(ctx)
-	if d.fetching = time.Since(began); err != nil {
+	d.fetching = time.Since(began)
+	if err != nil {
 		return body{}, nil, cmp.Or(context.Cause(ctx), err)
 	}
 	b.payload = d.payloadOf(p)
@@ -108,7 +112,8 @@ func (d *delivery) request() demand.Request {
 
 // awaitSaved finds the segment's record, and waits for one if there is none.
 func (d *delivery) awaitSaved(ctx context.Context) (err error) {
-	if d.record, d.warm, err = d.cfg.Ledger.Record(d.key); err != nil {
+	d.record, d.warm, err = d.cfg.Ledger.Record(d.key)
+	if err != nil {
 		return err
 	}
 	if d.warm {

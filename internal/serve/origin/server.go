@@ -66,9 +66,9 @@ type Server struct {
 	changes   atomic.Int64  // requests under way that can't be repeated
 	restTurns turns
 
-	mu     sync.Mutex
-	idle   list.List                  // of idleConn, oldest first
-	places map[net.Conn]*list.Element // nil for one that is busy
+	mu    sync.Mutex
+	idle  list.List                  // of idleConn, oldest first
+	conns map[net.Conn]*list.Element // nil for one that is busy
 }
 
 type idleConn struct {
@@ -83,7 +83,7 @@ func NewServer(handler http.Handler, cfg ServerConfig) *Server {
 	s := &Server{
 		tls: cfg.TLS, most: int64(min(wanted, connectionFiles())),
 		vacant: make(chan struct{}, 1), closed: make(chan struct{}), stopped: make(chan struct{}), restTurns: make(turns, restsAtOnce),
-		places: map[net.Conn]*list.Element{},
+		conns: map[net.Conn]*list.Element{},
 	}
 	if s.most < int64(wanted) {
 		cfg.Log.Info("the limit on open files allows fewer connections", "connections", s.most, "files", fileLimit())
@@ -123,8 +123,8 @@ func (s *Server) Shutdown(ctx context.Context) error {
 func (s *Server) closeUnused() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for place := s.idle.Front(); place != nil; place = place.Next() {
-		if idle := place.Value.(idleConn); idle.unused {
+	for element := s.idle.Front(); element != nil; element = element.Next() {
+		if idle := element.Value.(idleConn); idle.unused {
 			_ = idle.Close()
 		}
 	}
@@ -133,7 +133,7 @@ func (s *Server) closeUnused() {
 // Close ends every connection at once.
 func (s *Server) Close() error { return s.http.Close() }
 
-// listener makes a connection wait for a place.
+// listener holds a new connection back while the server has all that it may keep open.
 type listener struct {
 	net.Listener
 	server *Server
@@ -141,13 +141,13 @@ type listener struct {
 
 func (l listener) Accept() (net.Conn, error) {
 	accepted, err := l.Listener.Accept()
-	for (errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)) && l.server.closeIdle() {
+	for outOfFiles(err) && l.server.closeIdle() {
 		accepted, err = l.Listener.Accept()
 	}
 	if err != nil {
 		return nil, err
 	}
-	if !l.server.awaitPlace() {
+	if !l.server.awaitVacancy() {
 		_ = accepted.Close()
 		return nil, net.ErrClosed
 	}
@@ -156,6 +156,10 @@ func (l listener) Accept() (net.Conn, error) {
 		accepted = &conn{TCPConn: tcp, open: &l.server.open}
 	}
 	return l.server.withTLS(accepted), nil
+}
+
+func outOfFiles(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE)
 }
 
 func (s *Server) withTLS(c net.Conn) net.Conn {
@@ -177,26 +181,26 @@ func (s *Server) track(c net.Conn, state http.ConnState) {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	place, known := s.places[c]
+	element, known := s.conns[c]
 	if !known && state != http.StateNew {
 		return // it has given way
 	}
-	if place != nil {
-		s.idle.Remove(place)
+	if element != nil {
+		s.idle.Remove(element)
 	}
 	switch state {
 	case http.StateActive:
-		s.places[c] = nil
+		s.conns[c] = nil
 		return
 	case http.StateNew:
-		s.places[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now().Add(firstWord), unused: true})
+		s.conns[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now().Add(firstWord), unused: true})
 		s.open.Add(1)
 	case stateDistrusted:
-		s.places[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now().Add(firstWord)})
+		s.conns[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now().Add(firstWord)})
 	case http.StateIdle:
-		s.places[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now()})
+		s.conns[c] = s.idle.PushBack(idleConn{Conn: c, from: time.Now()})
 	default:
-		delete(s.places, c)
+		delete(s.conns, c)
 		s.open.Add(-1)
 	}
 	select {
@@ -233,7 +237,7 @@ func (b wantedBody) Read(p []byte) (int, error) {
 	return b.ReadCloser.Read(p)
 }
 
-func (s *Server) awaitPlace() bool {
+func (s *Server) awaitVacancy() bool {
 	for s.open.Load() >= s.most && !s.closeIdle() {
 		select {
 		case <-s.vacant:
@@ -250,13 +254,13 @@ func (s *Server) closeIdle() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	for place := s.idle.Front(); place != nil; place = place.Next() {
-		idle := place.Value.(idleConn)
+	for element := s.idle.Front(); element != nil; element = element.Next() {
+		idle := element.Value.(idleConn)
 		if idle.from.After(now) {
 			continue
 		}
-		s.idle.Remove(place)
-		delete(s.places, idle.Conn)
+		s.idle.Remove(element)
+		delete(s.conns, idle.Conn)
 		s.open.Add(-1)
 		_ = idle.Close()
 		return true

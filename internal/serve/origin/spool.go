@@ -75,7 +75,8 @@ func (s *spool) write(from io.ReaderAt, size int64) (content, error) {
 }
 
 func (e *spooled) fill(from io.ReaderAt) (err error) {
-	if e.file, err = createUnnamed(e.spool.Dir); err != nil {
+	e.file, err = createUnnamed(e.spool.Dir)
+	if err != nil {
 		return err
 	}
 	buffer := buffers.Get().(*[8 * blockSize]byte)

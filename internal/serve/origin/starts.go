@@ -21,7 +21,7 @@ const (
 var promised = map[bool]time.Duration{true: time.Second, false: 3 * time.Second}
 
 // startTimer times each start once: from its first request, through any retries, until it gets
-// its segment or its viewer gives up. A start is its picture's, so that it counts once.
+// its segment or its viewer gives up. Only video is timed, so that audio does not count it twice.
 type startTimer struct {
 	metrics *metrics
 	hear    func(warm bool, wait time.Duration)
@@ -61,7 +61,8 @@ func (s *startTimer) begin(viewer netip.Addr, key media.Key, now time.Time) atte
 
 // end takes a request's outcome. starts says whether it looked like the beginning of playback.
 func (s *startTimer) end(a attempt, starts, warm, served bool) {
-	if !starts && !a.retry || a.key.kind != media.Video {
+	belongsToStart := starts || a.retry
+	if !belongsToStart || a.key.kind != media.Video {
 		return
 	}
 	a.cold = a.cold || !warm

@@ -118,7 +118,8 @@ func (x *exchange) serveRungsStills() (err error) {
 	return nil
 }
 
-// hasStill reports whether a rung has the requested file. A JPEG can't be encrypted, so a protected title has only small ones.
+// hasStill reports whether a rung has the requested file. A JPEG can't be encrypted, so a protected title has only
+// small ones.
 func (x *exchange) hasStill(rung stills.Rung) bool {
 	plan, index := &x.title.Plan, x.file.Key.Index
 	switch x.file.Kind {

@@ -36,8 +36,12 @@ func (x *exchange) findTitle() error {
 	if err != nil {
 		return err
 	}
-	if until := x.title.Until; until != 0 && (x.until.IsZero() || until.Time().Before(x.until)) {
-		x.until = until.Time()
+	if x.title.Until == 0 {
+		return nil
+	}
+	expires := x.title.Until.Time()
+	if x.until.IsZero() || expires.Before(x.until) {
+		x.until = expires
 	}
 	return nil
 }
@@ -45,14 +49,14 @@ func (x *exchange) findTitle() error {
 // lastLook is how long a request that has waited once may wait for its node to catch up.
 const lastLook = 500 * time.Millisecond
 
-// stillPlays refuses a title that was withdrawn, deleted or given other keys while the request waited. A start, and a
-// request that is refused anyway, have a time by which they are due, and wait no longer.
+// stillPlays refuses a title that was withdrawn, deleted or given other keys while the request waited. If the node
+// has lost its read lease, it waits for lastLook. With due set, it waits until the request's own deadline instead.
 func (x *exchange) stillPlays(due bool) error {
 	until := time.Now().Add(lastLook)
 	if due {
 		until = x.arrived.Add(demand.RefuseAfter)
 	}
-	found, err := x.atPresent(until, func() (bool, error) {
+	found, err := x.underReadLease(until, func() (bool, error) {
 		title, found, err := x.cfg.Ledger.Title(x.title.ID)
 		return found && x.mayPlay(title) && title.Protection == x.title.Protection, err
 	})
@@ -62,9 +66,9 @@ func (x *exchange) stillPlays(due bool) error {
 	return err
 }
 
-// openingOf is the relative URL of the requested opening in another revision. A manifest that is reached
+// multivariantOf is the relative URL of the requested playlist or manifest in another revision. A manifest that is reached
 // from another folder must name its own.
-func (x *exchange) openingOf(id media.TitleID) string {
+func (x *exchange) multivariantOf(id media.TitleID) string {
 	file := x.file
 	file.Based = file.Kind == hls.Manifest
 	return offer.FolderOf(id) + file.Name()

@@ -141,7 +141,7 @@ func TestANodeThatFallsBehindDuringARequestStillRefusesInTime(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
 		w := newWorld(t, func(c *Config) {
-			c.Present = func(_ context.Context, until time.Time) error {
+			c.AwaitReadLease = func(_ context.Context, until time.Time) error {
 				if time.Since(began) < time.Second {
 					return nil
 				}

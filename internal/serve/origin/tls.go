@@ -67,7 +67,8 @@ func (c *eitherConn) open() io.ReadWriter {
 		var head [1]byte
 		n, _ := c.Conn.Read(head[:]) // the next read meets an error again
 		plain := peeked{c.Conn, io.MultiReader(bytes.NewReader(head[:n]), c.Conn)}
-		if c.stream = plain; head[0] == tlsHandshake {
+		c.stream = plain
+		if head[0] == tlsHandshake {
 			c.stream = tls.Server(plain, c.config)
 		}
 	})

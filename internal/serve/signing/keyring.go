@@ -48,7 +48,8 @@ type Key struct {
 var revoked = time.Unix(0, 0).UTC()
 
 func (k Key) retired(now time.Time) bool {
-	return k.Retires.Equal(revoked) || !k.Retires.IsZero() && !now.Before(k.Retires)
+	expired := !k.Retires.IsZero() && !now.Before(k.Retires)
+	return k.Retires.Equal(revoked) || expired
 }
 
 // rotation is a key's setting. Each

@@ -217,7 +217,8 @@ func (a *Archive) getFrom(ctx context.Context, folders []string, c disk.Copy, si
 		if Lost(failure) && minio.ToErrorResponse(err).Code == minio.NoSuchBucket { // it was removed, since the endpoint works
 			continue
 		}
-		if failure == nil || Lost(failure) && !Lost(err) { // a folder that fails may still have it
+		mayStillExist := Lost(failure) && !Lost(err) // a folder that fails may still have it
+		if failure == nil || mayStillExist {
 			failure = err
 		}
 	}
@@ -271,7 +272,8 @@ func (a *Archive) Probe(ctx context.Context) {
 			_, err := a.client()
 			a.report(ctx, err)
 		case slices.Contains(a.folders(), a.Folder()):
-			if n++; n%soundProbes == 1 || a.fault.Load() != nil {
+			n++
+			if n%soundProbes == 1 || a.fault.Load() != nil {
 				_ = a.Try(ctx) // which reports a fault
 			}
 		}

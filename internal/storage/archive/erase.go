@@ -119,7 +119,8 @@ func (a *Archive) visit(ctx context.Context, folder ledger.Archive) (v *visit, e
 	v.ctx, v.fail = context.WithCancelCause(ctx)
 	v.watchdog = time.AfterFunc(longestSilence, func() { v.fail(errSilent) })
 	var err error
-	if v.client, v.bucket, v.key, err = a.locate(folder.Folder); err != nil {
+	v.client, v.bucket, v.key, err = a.locate(folder.Folder)
+	if err != nil {
 		v.fail(err)
 	}
 	v.versioned = sync.OnceValues(func() (bool, error) {
@@ -140,15 +141,18 @@ func (a *Archive) visit(ctx context.Context, folder ledger.Archive) (v *visit, e
 // list yields what a listing has, and sets failure if that is not all.
 func (v *visit) list(options minio.ListObjectsOptions, failure *error) iter.Seq[minio.ObjectInfo] {
 	return func(yield func(minio.ObjectInfo) bool) {
-		if *failure = context.Cause(v.ctx); *failure != nil {
+		*failure = context.Cause(v.ctx)
+		if *failure != nil {
 			return
 		}
 		for found := range v.client.ListObjectsIter(v.ctx, v.bucket, options) {
-			if *failure = found.Err; *failure != nil || !v.watchdog.Reset(longestSilence) || !yield(found) {
+			*failure = found.Err
+			if *failure != nil || !v.watchdog.Reset(longestSilence) || !yield(found) {
 				break
 			}
 		}
-		if *failure = cmp.Or(context.Cause(v.ctx), *failure); *failure == nil {
+		*failure = cmp.Or(context.Cause(v.ctx), *failure)
+		if *failure == nil {
 			v.watchdog.Reset(longestSilence)
 		} else if minio.ToErrorResponse(*failure).StatusCode != http.StatusForbidden {
 			v.fail(*failure)
@@ -206,7 +210,8 @@ func (v *visit) listCurrent(prefix string) (current []bucket.Version, err error)
 
 // listAll fails if it can't be sure that it has seen everything.
 func (v *visit) listAll(prefix string) (found contents, err error) {
-	if found.current, err = v.listCurrent(prefix); err != nil {
+	found.current, err = v.listCurrent(prefix)
+	if err != nil {
 		return found, fmt.Errorf("it can't be listed: %w", err)
 	}
 	found.versions, err = bucket.ListVersions(v.ctx, v.client.Client, v.bucket, prefix, v.heard)
@@ -216,7 +221,8 @@ func (v *visit) listAll(prefix string) (found contents, err error) {
 	return found, fmt.Errorf("the bucket may keep old versions, and they can't be listed: %w", cmp.Or(context.Cause(v.ctx), err))
 }
 
-// provesNoVersions reports whether a bucket that refused to list versions has none. A failure that may pass proves nothing.
+// provesNoVersions reports whether a bucket that refused to list versions has none. A failure that may pass proves
+// nothing.
 func (v *visit) provesNoVersions(refusal error) bool {
 	switch minio.ToErrorResponse(refusal).StatusCode {
 	case http.StatusNotImplemented:

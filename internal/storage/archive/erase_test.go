@@ -19,7 +19,7 @@ func TestAnErasureLeavesNoVersionOrSaysSo(t *testing.T) {
 		fault     buckettest.Fault
 		listsThem bool
 	}{
-		"amazon":    {buckettest.Sound, true},
+		"amazon":    {buckettest.Healthy, true},
 		"google":    {buckettest.Google, true},
 		"secretive": {buckettest.Secretive, false},
 		"suspended": {buckettest.Suspended, false},

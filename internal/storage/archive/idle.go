@@ -75,7 +75,8 @@ func (u *uses) set(t tag, at moment) {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.last[t] = at; at == 0 {
+	u.last[t] = at
+	if at == 0 {
 		delete(u.last, t)
 	}
 }
@@ -89,7 +90,8 @@ func (a *Archive) Forget(c disk.Copy) { a.uses.set(tagOf(c), 0) }
 // KeepUses writes down when the copies were last used, now and then and when ctx ends.
 func (a *Archive) KeepUses(ctx context.Context) {
 	for running := a.uses != nil; running; {
-		if running = sleep.For(ctx, saveEvery); a.cfg.Store.Stalled() {
+		running = sleep.For(ctx, saveEvery)
+		if a.cfg.Store.Stalled() {
 			continue
 		}
 		if err := a.cfg.Store.WriteNote(usesNote, a.uses.encode()); err != nil {
@@ -102,7 +104,8 @@ func (a *Archive) KeepUses(ctx context.Context) {
 func (a *Archive) serveIdle(_ context.Context, _ member.ID, tags []tag) ([]int64, error) {
 	ages, present := make([]int64, len(tags)), now()
 	for i, t := range tags {
-		if ages[i] = -1; a.uses.at(t) != 0 {
+		ages[i] = -1
+		if a.uses.at(t) != 0 {
 			ages[i] = max(0, int64(present)-int64(a.uses.at(t)))
 		}
 	}
@@ -129,7 +132,8 @@ func (a *Archive) Idlest(limit int) *Idlest { return &Idlest{archive: a, limit: 
 // Offer adds a copy, with the live node that has the other, or None.
 func (s *Idlest) Offer(c disk.Copy, size uint32, partner member.ID) {
 	u := s.archive.uses
-	if s.candidates = append(s.candidates, candidate{c, size, partner, cmp.Or(u.at(tagOf(c)), u.unknown)}); len(s.candidates) == 2*s.limit {
+	s.candidates = append(s.candidates, candidate{c, size, partner, cmp.Or(u.at(tagOf(c)), u.unknown)})
+	if len(s.candidates) == 2*s.limit {
 		s.trim()
 	}
 }

@@ -32,7 +32,8 @@ func (a *Archive) List(ctx context.Context, folder ledger.Archive, wanted func(m
 		if other != nil || found.Key != objectOf(v.key, c) || !wanted(c.Key) {
 			continue
 		}
-		if pending = append(pending, c); len(pending) == looksAtOnce {
+		pending = append(pending, c)
+		if len(pending) == looksAtOnce {
 			if more, err := v.describe(pending, visit); !more {
 				return err
 			}

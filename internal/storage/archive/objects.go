@@ -36,7 +36,8 @@ func titleIn(folder string, id media.TitleID) string {
 func objectOf(folder string, c disk.Copy) string { return titleIn(folder, c.Key.Title) + c.String() }
 
 func (a *Archive) locate(location string) (client minio.Core, name, key string, err error) {
-	if client.Client, err = a.client(); err == nil {
+	client.Client, err = a.client()
+	if err == nil {
 		name, key, err = bucket.Parse(location)
 	}
 	return client, name, key, err

@@ -53,7 +53,8 @@ func loadUploads(store *disk.Store) *uploads {
 func (u *uploads) count(id media.TitleID, by int) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.running[id] += by; u.running[id] == 0 {
+	u.running[id] += by
+	if u.running[id] == 0 {
 		delete(u.running, id)
 	}
 }

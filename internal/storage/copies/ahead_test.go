@@ -88,7 +88,8 @@ func TestAnOriginGetsTheWholeCopyOnlyIfItCanNotJoin(t *testing.T) {
 				assert.NoError(t, cbor.NewEncoder(w).Encode(ledger.Receipt{Node: 2}))
 			}
 			mux := c.Peers.Restart(2).Mux()
-			if mux.HandleFunc("PUT /copies/v1", take); joins {
+			mux.HandleFunc("PUT /copies/v1", take)
+			if joins {
 				mux.HandleFunc("PUT /copies/v1/join", take)
 			}
 			require.Eventually(t, func() bool {

@@ -11,8 +11,10 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// A holder sends one segment to fanOut nodes in a crowdWindow, and has each of those pass it on to
-// fanOut more. Below minReferred bytes, the detour costs more than the segment.
+// At a premiere, every node asks the same two holders for the same segment at once. The holders spread that load
+// over a tree. Each sends the segment to the first fanOut nodes that ask within a crowdWindow, and refers later
+// ones to those, fanOut to each. Below minReferred bytes, a referral costs more than sending the segment.
+
 const (
 	fanOut      = 4
 	crowdWindow = 2 * time.Second
@@ -53,7 +55,8 @@ func (cs *crowds) refer(name disk.Copy, size int, asker member.ID) member.ID {
 		return member.None
 	}
 	place := len(c.askers)
-	if c.askers = append(c.askers, asker); place < fanOut {
+	c.askers = append(c.askers, asker)
+	if place < fanOut {
 		return member.None
 	}
 	return c.askers[place/fanOut-1]

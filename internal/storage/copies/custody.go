@@ -6,12 +6,14 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// Custody keeps the promise behind a receipt: while the ledger could accept the receipt, or
-// names this node as a holder, the copy is not deleted. It is pure, and lasts for one boot.
+// Custody keeps the promise behind a receipt: a copy is not deleted while the ledger could accept its receipt, or
+// names this node as its holder. It is a pure state machine, and lasts for one boot.
 //
-// A sweep first condemns copies and learns the highest Until issued so far. Later receipts
-// have a higher one and pardon their copy. Once this node has applied the entry that voids
-// the earlier receipts, a copy that is still condemned and unrecorded can never be recorded.
+// The danger is a worker that gets a receipt, pauses, and claims the segment after the copy has been swept. To
+// prevent that, each receipt carries a number, Until, which never falls. A sweep first condemns its copies and
+// notes the highest Until so far. It then commits a void for that number, after which the ledger refuses all of
+// those receipts. A later receipt has a higher number, and takes its copy off the condemned list. So once this node
+// has applied the void, a copy that is still condemned and has no record can never get one.
 type Custody struct {
 	Node member.ID
 	Boot member.Boot
@@ -21,8 +23,8 @@ type Custody struct {
 	condemned map[disk.Copy]struct{}
 }
 
-// Vouch gives a receipt, good at least until the given entry, for a copy that has just been synced.
-func (k *Custody) Vouch(c disk.Copy, until member.LogIndex) ledger.Receipt {
+// IssueReceipt gives a receipt, good at least until the given entry, for a copy that has just been synced.
+func (k *Custody) IssueReceipt(c disk.Copy, until member.LogIndex) ledger.Receipt {
 	delete(k.condemned, c)
 	k.issued = max(k.issued, k.voiding+1, until)
 	return ledger.Receipt{Node: k.Node, Boot: k.Boot, Until: k.issued}

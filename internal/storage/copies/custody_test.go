@@ -59,7 +59,8 @@ func TestInNoOrderDoesTheSweepTakeARecordedCopy(t *testing.T) {
 			}
 			_, owed, err := n.Owes(s.Copy)
 			require.NoError(t, err)
-			if _, err = n.Store.Get(s.Copy); owed {
+			_, err = n.Store.Get(s.Copy)
+			if owed {
 				require.NoError(t, err, order)
 				recorded++
 			} else {

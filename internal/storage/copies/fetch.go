@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/storage/buffer"
@@ -28,6 +30,9 @@ const (
 
 // ErrUnreachable means that no holder can give a saved segment now.
 var ErrUnreachable = errors.New("no copy is within reach")
+
+// ErrLostByHolder comes with ErrUnreachable if another node has answered that it has no such copy.
+var ErrLostByHolder = errors.New("a holder has lost its copy")
 
 // Read returns a saved segment's bytes, checked against the record, from memory, this node's
 // disk, a holder or the archive. Concurrent calls share one read. The caller releases the bytes, and must not modify them.
@@ -85,7 +90,7 @@ type search struct {
 	untried []source
 	pending []source
 	results chan reading
-	failure error // the first
+	failure error // a holder's lost copy, or else the first
 	began   time.Time
 	asked   time.Time    // the last source
 	heard   atomic.Int64 // when, since began, a source was last asked or sent something
@@ -128,7 +133,7 @@ func (s *Service) distance(id member.ID) int {
 		return 2
 	case id == s.cfg.Self:
 		return 0
-	case s.cfg.Room().Ailing.Has(id):
+	case s.cfg.Room().Degraded.Has(id):
 		return 2
 	default:
 		return 1
@@ -147,7 +152,8 @@ func (q *search) run(ctx context.Context, stuck chan struct{}) (*buffer.Buffer, 
 		wait := giveUpAfter - q.silence()
 		switch {
 		case len(q.untried) > 0:
-			if wait = q.untilHedge(); wait == 0 {
+			wait = q.untilHedge()
+			if wait == 0 {
 				q.askNext(ctx)
 				continue
 			}
@@ -157,7 +163,8 @@ func (q *search) run(ctx context.Context, stuck chan struct{}) (*buffer.Buffer, 
 			}
 			return nil, fmt.Errorf("fetch %s: %w (%w)", q.name.Key, ErrUnreachable, cmp.Or(q.failure, errSilent))
 		case stuck != nil:
-			if wait = q.untilHedge(); wait == 0 {
+			wait = q.untilHedge()
+			if wait == 0 {
 				q.shun(q.pending)
 				close(stuck)
 				stuck = nil
@@ -243,12 +250,16 @@ func (q *search) accept(r reading) bool {
 	case errors.As(r.err, &referred) && r.mode == transfer.ModeOrRefer:
 		q.untried = slices.Insert(q.untried, 0, source{referred.to, transfer.ModeReferred}, source{r.node, transfer.ModeDirect})
 		return false
+	case isNotFound(r.err):
+		q.failure = fmt.Errorf("%w: %w", ErrLostByHolder, r.err)
+		return false
 	case r.err != nil:
 		q.failure = cmp.Or(q.failure, r.err)
 		return false
 	}
 	// A shunned archive gets less time than a sound one may need, so each read would shun it again.
-	if q.shun(outrun); r.source == theArchive {
+	q.shun(outrun)
+	if r.source == theArchive {
 		q.shunned.Forgive(r.node)
 	}
 	if !q.priority.Background() {
@@ -256,6 +267,11 @@ func (q *search) accept(r reading) bool {
 		q.metrics.fetches.WithLabelValues(r.label(q.cfg.Self)).Inc()
 	}
 	return true
+}
+
+func isNotFound(err error) bool {
+	remote, ok := errors.AsType[*peer.RemoteError](err)
+	return ok && remote.Status == http.StatusNotFound
 }
 
 func (s source) label(self member.ID) string {

@@ -34,8 +34,8 @@ type holding struct {
 // may yet be recorded, and this one's can't be.
 func (s *Service) Ready() bool { return s.cfg.Ledger.Boot(s.cfg.Self) == s.cfg.Boot }
 
-// Hold syncs a copy to this node's disk in the background, in place of any damaged one, and
-// vouches for it.
+// Hold syncs a copy to this node's disk at background priority, in place of any damaged one, and gives a receipt
+// for it.
 func (s *Service) Hold(ctx context.Context, c disk.Copy, body []byte) (ledger.Receipt, error) {
 	return s.hold(ctx, c, body, media.Restore)
 }
@@ -53,7 +53,7 @@ func (s *Service) hold(ctx context.Context, c disk.Copy, body []byte, p media.Pr
 		}
 	}
 	err = s.traffic.Write(ctx, p, len(body), func() error {
-		receipt, err = s.writeAndVouch(c, body)
+		receipt, err = s.writeWithReceipt(c, body)
 		return err
 	})
 	if err == nil && !p.Background() {
@@ -72,7 +72,7 @@ const MaxFresh = 4096
 // Fresh gives the copies that this node has stored for viewers, whose saves may have settled for one host.
 func (s *Service) Fresh() <-chan disk.Copy { return s.fresh }
 
-func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error) {
+func (s *Service) writeWithReceipt(c disk.Copy, body []byte) (ledger.Receipt, error) {
 	h := &s.holding
 	h.locks[c.Digest[0]].RLock()
 	defer h.locks[c.Digest[0]].RUnlock()
@@ -94,7 +94,7 @@ func (s *Service) writeAndVouch(c disk.Copy, body []byte) (ledger.Receipt, error
 
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return h.custody.Vouch(c, s.cfg.Ledger.Applied()+receiptLife), nil
+	return h.custody.IssueReceipt(c, s.cfg.Ledger.Applied()+receiptLife), nil
 }
 
 // AwaitWrites returns once this node's disk can get nothing more of a title that it knows to be deleted,
@@ -130,7 +130,7 @@ func (s *Service) Judge(c disk.Copy) (ledger.Record, Verdict, error) {
 		return r, Surplus, nil
 	case s.cfg.Ledger.Deleted(c.Key.Title):
 		return r, Deleted, nil
-	case err != nil || s.Provenance.Doubts(c.Key.Title): // asked last, since the history changes before the records do
+	case err != nil || s.Provenance.IsUnproven(c.Key.Title): // asked last, since the history changes before the records do
 		return r, Unproven, err
 	default:
 		return r, Unsaved, nil
@@ -159,7 +159,8 @@ func (s *Service) Sweep(c disk.Copy, as Verdict) (bool, error) {
 	h.mu.Lock()
 	released := h.custody.Released(c, s.cfg.Ledger.Boot(s.cfg.Self), s.cfg.Ledger.Voided(s.cfg.Self))
 	h.mu.Unlock()
-	if !released || (as != Surplus && as != Unsaved) {
+	deletable := as == Surplus || as == Unsaved
+	if !released || !deletable {
 		return false, nil
 	}
 	// The record is read last: only after the void is its silence final.

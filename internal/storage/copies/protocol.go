@@ -123,7 +123,8 @@ func (s *Service) serveGet(w http.ResponseWriter, r *http.Request) {
 	begun := false
 	err := s.find(r.Context(), c, media.Checksum(quick), mode, func(piece []byte, size int) bool {
 		if !begun {
-			if begun = true; mode == transfer.ModeOrRefer && s.refer(w, c, size, peer.Caller(r)) {
+			begun = true
+			if mode == transfer.ModeOrRefer && s.refer(w, c, size, peer.Caller(r)) {
 				return false
 			}
 			w.Header().Set("Content-Length", strconv.Itoa(size))
@@ -158,7 +159,8 @@ func (s *Service) find(ctx context.Context, c disk.Copy, quick media.Checksum, m
 	var body *buffer.Buffer
 	if mode == transfer.ModeReferred { // before the cache, which a flight fills before it lands
 		if f := s.flights.board(c); f != nil {
-			if body, err = f.wait(ctx, nil); err != nil {
+			body, err = f.wait(ctx, nil)
+			if err != nil {
 				return err
 			}
 		}

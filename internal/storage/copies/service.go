@@ -1,5 +1,10 @@
-// Package copies holds a member's copies of segments, and gets a segment back from wherever it is.
-// Package client puts them there.
+// Package copies is a member's part in storing segments. Each saved segment has copies on two nodes, its holders,
+// and a record in the ledger that names them.
+//
+// As a holder, a Service syncs a copy to its disk and gives a receipt for it (hold.go, custody.go). As a reader, it
+// gets a segment from memory, its own disk, another holder or the archive, and checks it against the record
+// (fetch.go). protocol.go has the requests between nodes. Package client chooses the holders of a new segment, and
+// package repair replaces lost copies.
 package copies
 
 import (
@@ -49,8 +54,8 @@ type Config struct {
 	Room       func() room.Outlook
 	Archive    Archive // may be nil
 	CacheBytes int     // of segments in memory; zero is 64 MiB
-	// LedgerStands, if set, reports whether this node's ledger has stopped while the cluster goes on.
-	LedgerStands func() bool
+	// LedgerStalled, if set, reports whether this node's ledger has stopped while the cluster goes on.
+	LedgerStalled func() bool
 	// Join makes a segment of its parts, as the encoder does.
 	Join    func(*media.Plan, media.Key, [][]byte) ([]byte, error)
 	Log     *slog.Logger

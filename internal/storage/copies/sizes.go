@@ -28,7 +28,8 @@ func (s *Service) Sizes(ctx context.Context, node member.ID, of []disk.Copy) (si
 	}
 	ctx, cancel := context.WithTimeout(ctx, giveUpAfter)
 	defer cancel()
-	if err = s.cfg.Net.Call(ctx, node, sizesPath, names, &sizes); err == nil && len(sizes) != len(of) {
+	err = s.cfg.Net.Call(ctx, node, sizesPath, names, &sizes)
+	if err == nil && len(sizes) != len(of) {
 		err = errors.New("a list of sizes has the wrong length")
 	}
 	return sizes, err

@@ -22,7 +22,7 @@ var errTight = errors.New("the disk's room is kept for more urgent copies")
 // Disk describes this node's disk. It never blocks.
 func (s *Service) Disk() room.Disk {
 	d := s.cfg.Store.Health()
-	if !d.Stalled && s.cfg.LedgerStands != nil && s.cfg.LedgerStands() { // the node can do nothing for its copies
+	if !d.Stalled && s.cfg.LedgerStalled != nil && s.cfg.LedgerStalled() { // the node can do nothing for its copies
 		d.Stalled, d.Fault = true, strings.TrimPrefix(d.Fault+", and its ledger stands still", ", and ")
 	}
 	d.Growth, d.Burst = s.growth.add(0), s.growth.isBurst()

@@ -13,9 +13,12 @@ import (
 	"github.com/wick-cluster/wick/internal/sleep"
 )
 
-// A copy that outlived its ledger must get its record back before its segment is saved again, perhaps
-// with other bytes. So a node that has such copies keeps a setting in the ledger, with the version of
-// the catalogue for which it has recorded all that it can, and saves wait while a live node's is behind.
+// A survivor is a copy whose record was lost with its ledger. It must get its record back before its segment is
+// saved again, perhaps with other bytes than viewers and caches already have.
+//
+// So a node that has survivors keeps a setting in the ledger. It holds the version of the catalogue for which the
+// node has recorded all that it can. New saves wait while any live node's setting is behind the catalogue.
+
 const survivorsPoll = 10 * time.Millisecond
 
 // SurvivorsSetting says that this node has recorded its survivors for so many versions of the
@@ -42,7 +45,9 @@ func (s *Service) BeginRecording() (end func()) {
 
 // recorder gives a live node that may still record a survivor, or None.
 func (s *Service) recorder() member.ID {
-	if h := s.announced.Load(); (h == nil || *h != s.History()) && s.Ready() && len(s.Provenance.Survivors()) > 0 {
+	history := s.announced.Load()
+	announced := history != nil && *history == s.History()
+	if !announced && s.Ready() && len(s.Provenance.Survivors()) > 0 {
 		return s.cfg.Self
 	}
 	version := s.cfg.Ledger.CatalogVersion()

@@ -1,10 +1,13 @@
-// Package decisions keeps a node's file of takedowns beside its copies, where it outlives every ledger.
+// Package decisions keeps a file of takedowns beside a node's copies, where it outlives every ledger.
 //
-// The file is a series of frames, each a merge.State with the restrictions, tombstones and credentials that
-// changed since the frame before. Joined, they give all that the ledger had at the last frame's head. It has no
-// rules of its own: a ledger that has not been through its heads merges it like a backup.
+// A cluster that is recovered from an old ledger or backup would otherwise serve titles again that had been
+// withdrawn or deleted since, and accept revoked tokens. So each node writes those decisions to this file too. At
+// its start, it checks that its ledger has all that the file has. If not, it merges the file like a backup, before
+// it serves.
 //
-// The file is rewritten only from a ledger that has all of it, so no rewrite loses a decision.
+// The file is a series of frames. Each is a merge.State with the restrictions, tombstones and credentials that
+// changed since the frame before, and a head, which says how far the log had come. The file is rewritten only from
+// a ledger that has all of it, so no rewrite loses a decision.
 package decisions
 
 import (

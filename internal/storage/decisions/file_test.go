@@ -102,7 +102,8 @@ func TestATornAppendLosesNothingBeforeOrAfterIt(t *testing.T) {
 		require.ErrorIs(t, f.Update(l), syscall.ENOSPC)
 		require.True(t, isWithdrawn(t, store))
 
-		if store.Fault = nil; restarts {
+		store.Fault = nil
+		if restarts {
 			f = Open(store, 1)
 		}
 		require.NoError(t, f.Update(l))

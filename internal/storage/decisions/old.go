@@ -58,7 +58,7 @@ func readOldNotes(store Store) (frame, error) {
 // headOfList stamps a list of deleted revisions. It has no place in any log, so it counts as a log of its own.
 func headOfList(list []byte) merge.Stamp {
 	sum := media.Sum(list)
-	return merge.Stamp{Stretch: merge.Stretch(binary.BigEndian.Uint64(sum[:])), Index: unplaced}
+	return merge.Stamp{TermID: merge.TermID(binary.BigEndian.Uint64(sum[:])), Index: unplaced}
 }
 
 // passOldDeletions drops the head of the old list if the ledger has all its deletions, as after an ordinary upgrade.

@@ -33,7 +33,8 @@ func (p *packs) compact(waste float64, watch func(func() error) error, rest func
 func (p *packs) sparse(k *pack, waste float64) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return k.live == 0 && k.arriving == 0 || float64(k.used-k.live) > waste*float64(k.used)
+	empty := k.live == 0 && k.arriving == 0
+	return empty || float64(k.used-k.live) > waste*float64(k.used)
 }
 
 // residents lists the copies in a sealed pack once the last has arrived, and reports false if the pack has been dropped.
@@ -77,7 +78,7 @@ func (p *packs) evacuate(k *pack) error {
 		err := p.append(data, func(to *pack, start int32) {
 			for c, e := range moved {
 				if p.index[c].pack == k { // not removed or rewritten meanwhile
-					p.set(c, place{to, e.shifted(start)})
+					p.set(c, packedAt{to, e.shifted(start)})
 				}
 			}
 		})

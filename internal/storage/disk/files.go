@@ -60,10 +60,12 @@ func (f *files) write(dir, name string, body []byte) error {
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(body, 0); err == nil { // unlike Write, it may not modify body
+	_, err = file.WriteAt(body, 0)
+	if err == nil { // unlike Write, it may not modify body
 		err = file.Sync()
 	}
-	if err = cmp.Or(err, file.Close()); err == nil {
+	err = cmp.Or(err, file.Close())
+	if err == nil {
 		err = f.disk.Rename(temp, filepath.Join(dir, name))
 	}
 	if err != nil {

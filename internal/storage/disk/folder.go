@@ -23,7 +23,8 @@ const nameNote = "name.1"
 func (s *Store) Name() string {
 	seed, err := s.ReadNote(nameNote)
 	if len(seed) == 0 {
-		if seed = []byte(rand.Text()); err == nil {
+		seed = []byte(rand.Text())
+		if err == nil {
 			err = s.WriteNote(nameNote, seed)
 		}
 	}
@@ -56,7 +57,8 @@ func (f *folder) check() (err error) {
 		}
 		_ = f.held.Close() // it was only looked at
 	}
-	if f.held, err = f.disk.OpenDir(f.path); errors.Is(err, os.ErrNotExist) {
+	f.held, err = f.disk.OpenDir(f.path)
+	if errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	return err

@@ -30,7 +30,8 @@ func Inspect(dir string) ([]Location, error) {
 	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
 		if c, parseErr := ParseCopy(filepath.Base(path)); err == nil && parseErr == nil {
 			var info fs.FileInfo
-			if info, err = entry.Info(); err == nil {
+			info, err = entry.Info()
+			if err == nil {
 				all = append(all, Location{c, path, 0, info.Size()})
 			}
 		}

@@ -43,7 +43,7 @@ type packs struct {
 	compacting sync.Mutex
 
 	mu      sync.Mutex // never held during I/O
-	index   map[Copy]place
+	index   map[Copy]packedAt
 	all     map[string]*pack // by path
 	settled *sync.Cond       // when an append has ended
 	used    int64
@@ -55,14 +55,15 @@ type pack struct {
 	arriving   int   // appends that are written and not yet in the index
 }
 
-type place struct {
+// packedAt says where a packed copy lies.
+type packedAt struct {
 	pack *pack
 	extent
 }
 
 // openPacks skips what it can't read: repair finds those copies missing, and replaces them.
 func openPacks(d disk, dir string, log *slog.Logger) (*packs, error) {
-	p := &packs{disk: d, dir: dir, index: map[Copy]place{}, all: map[string]*pack{}}
+	p := &packs{disk: d, dir: dir, index: map[Copy]packedAt{}, all: map[string]*pack{}}
 	p.settled = sync.NewCond(&p.mu)
 	if _, err := d.list(dir); err != nil {
 		return nil, err
@@ -110,7 +111,7 @@ func (p *packs) load(k *pack) error {
 	defer p.mu.Unlock()
 	for c, e := range entries(data) {
 		if at, known := p.index[c]; !known || at.pack == k {
-			p.set(c, place{k, e})
+			p.set(c, packedAt{k, e})
 		}
 		k.used = e.end()
 	}
@@ -121,7 +122,7 @@ func (p *packs) load(k *pack) error {
 }
 
 // set and unset need mu.
-func (p *packs) set(c Copy, at place) {
+func (p *packs) set(c Copy, at packedAt) {
 	p.unset(c)
 	c.Key.Title = media.TitleID(strings.Clone(string(c.Key.Title))) // or it pins the text that it was parsed from
 	p.index[c] = at
@@ -141,7 +142,7 @@ func (p *packs) takes(size int) bool {
 	return size <= maxPacked && p.used < packedLimit
 }
 
-func (p *packs) find(c Copy) (place, bool) {
+func (p *packs) find(c Copy) (packedAt, bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	at, ok := p.index[c]
@@ -177,7 +178,7 @@ func (p *packs) get(c Copy) ([]byte, bool, error) {
 
 func (p *packs) put(c Copy, body []byte) error {
 	data, e := appendEntry(nil, c, body)
-	index := func(k *pack, start int32) { p.set(c, place{k, e.shifted(start)}) }
+	index := func(k *pack, start int32) { p.set(c, packedAt{k, e.shifted(start)}) }
 	err := p.append(data, index)
 	if errors.Is(err, fs.ErrNotExist) { // the pack was deleted under us
 		err = p.append(data, index)
@@ -191,7 +192,8 @@ func (p *packs) append(data []byte, index func(k *pack, start int32)) error {
 	if err != nil {
 		return err
 	}
-	if err = w.sync(start + int32(len(data))); err != nil {
+	err = w.sync(start + int32(len(data)))
+	if err != nil {
 		p.seal(k)
 	}
 	p.mu.Lock()
@@ -213,13 +215,15 @@ func (p *packs) write(data []byte) (k *pack, w *packWriter, start int32, err err
 	if p.active == nil {
 		path := filepath.Join(p.dir, fmt.Sprintf("%012d%s", p.next, packSuffix))
 		p.next++
-		if p.writer, err = createPack(p.disk, path); err != nil {
+		p.writer, err = createPack(p.disk, path)
+		if err != nil {
 			return nil, nil, 0, err
 		}
 		p.active = &pack{path: path}
 	}
 	k, w = p.active, p.writer
-	if start, err = w.write(data); err != nil {
+	start, err = w.write(data)
+	if err != nil {
 		p.closeActive()
 	}
 	p.mu.Lock()

@@ -63,7 +63,8 @@ func (w *packWriter) sync(through int32) error {
 	defer w.syncing.Unlock()
 	if w.synced < through && w.err == nil {
 		written := w.written.Load()
-		if w.err = cmp.Or(w.file.SyncData(), w.checkInPlace(written)); w.err == nil {
+		w.err = cmp.Or(w.file.SyncData(), w.checkInPlace(written))
+		if w.err == nil {
 			w.synced = written
 		}
 	}

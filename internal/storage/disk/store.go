@@ -73,7 +73,8 @@ func Open(cfg Config) (*Store, error) {
 	if err := s.folder.check(); err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
-	if s.packs, err = openPacks(s.disk, filepath.Join(root, packsDir), s.log); err != nil {
+	s.packs, err = openPacks(s.disk, filepath.Join(root, packsDir), s.log)
+	if err != nil {
 		return nil, fmt.Errorf("open store: %w", err)
 	}
 	s.files = newFiles(s.disk, root)
@@ -118,7 +119,8 @@ func (s *Store) Get(c Copy) ([]byte, error) {
 func (s *Store) Read(c Copy, quick media.Checksum) (body *buffer.Buffer, err error) {
 	err = s.monitor.watch(func() error {
 		small, packed, err := s.packs.get(c)
-		if body = buffer.Of(small); !packed {
+		body = buffer.Of(small)
+		if !packed {
 			body, err = s.disk.readBuffer(s.files.path(c))
 		}
 		return err

@@ -212,7 +212,8 @@ func TestCompactionRacesWithEverythingElse(t *testing.T) {
 			for i := range 480 {
 				c, body := segment("film", fmt.Sprint(w, "/", i, strings.Repeat(".", 15_000)))
 				assert.NoError(t, s.Put(c, body))
-				if kept[w] = append(kept[w], c); i%4 != 0 {
+				kept[w] = append(kept[w], c)
+				if i%4 != 0 {
 					assert.NoError(t, s.Remove(kept[w][0]))
 					kept[w] = kept[w][1:]
 				}

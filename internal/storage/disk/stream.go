@@ -41,7 +41,8 @@ func (s *Store) streamFile(path string, size int, quick media.Checksum, send fun
 		if err := s.monitor.watch(func() error { return readFull(file, piece, int64(at)) }); err != nil {
 			return err
 		}
-		if sum.Add(piece); at+len(piece) == size && sum.Checksum() != quick {
+		sum.Add(piece)
+		if at+len(piece) == size && sum.Checksum() != quick {
 			return ErrCorrupt
 		}
 		if !send(piece, size) {

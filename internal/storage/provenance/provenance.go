@@ -1,10 +1,13 @@
 // Package provenance remembers, beside a node's copies, under which history and plan they were made.
 //
-// A ledger's silence proves that a copy was never saved only if the copy was written in that ledger's
-// history. When the history changes, every title on the disk is therefore in doubt, and stays so
-// until all its copies have records. A copy that is in doubt is never deleted for lack of a record.
-// It may be recorded again under its name. A track from release 0.4 or older has only its revision's id for a name,
-// which may have stood for other content, so its copies are recorded only under the plan that they were made by.
+// Repair deletes a copy that has no record, since it was never saved. But after a recovery the ledger may simply
+// have lost the record, and the copy may be the last one. A missing record proves something only if the copy was
+// written in the ledger's own history. So when the history changes, every title on the disk becomes unproven, and
+// stays so until all of its copies have records. A copy of an unproven title is never deleted for lack of a record.
+//
+// Such a copy may be recorded again under its name, which is a hash of all that makes its bytes. A track from
+// release 0.4 or older has only its revision's id for a name, which may have stood for other content. So its copies
+// are recorded only under the plan that they were made by.
 package provenance
 
 import (
@@ -32,11 +35,11 @@ const (
 	named = "named" // in place of a digest: the name stands for its plan
 )
 
-// mark says that all copies were written under History, except those of the titles in doubt.
+// mark says that all copies were written under History, except those of the unproven titles.
 type mark struct {
-	History member.History         `cbor:"1,keyasint"`
-	All     bool                   `cbor:"2,keyasint,omitempty"` // every title is in doubt
-	Doubted map[media.TitleID]bool `cbor:"3,keyasint,omitempty"`
+	History  member.History         `cbor:"1,keyasint"`
+	All      bool                   `cbor:"2,keyasint,omitempty"` // every title is unproven
+	Unproven map[media.TitleID]bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Catalog is what a Book reads of the ledger.
@@ -63,7 +66,7 @@ type plan struct {
 	checked uint64 // the catalogue's version when it was last compared, or zero
 }
 
-// Open reads a store's notes. Any that is missing or damaged leaves more in doubt, never less.
+// Open reads a store's notes. Any that is missing or damaged leaves more unproven, never less.
 func Open(store *disk.Store, catalog Catalog, history func() member.History) *Book {
 	b := &Book{store: store, catalog: catalog, history: history, plans: map[media.TitleID]plan{}}
 	if m := new(mark); b.readChecked(historyNote, m) {
@@ -86,22 +89,22 @@ func (b *Book) current() (m mark, written bool) {
 	return *b.mark, true
 }
 
-func (m mark) doubts(id media.TitleID) bool { return m.All || m.Doubted[id] }
+func (m mark) isUnproven(id media.TitleID) bool { return m.All || m.Unproven[id] }
 
-// Doubts reports whether a title may have copies here from an earlier history.
-func (b *Book) Doubts(id media.TitleID) bool {
+// IsUnproven reports whether a title may have copies here from an earlier history.
+func (b *Book) IsUnproven(id media.TitleID) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	m, _ := b.current()
-	return m.doubts(id)
+	return m.isUnproven(id)
 }
 
-// Survivors lists the titles in doubt whose copies were all made by one known plan.
+// Survivors lists the unproven titles whose copies were all made by one known plan.
 func (b *Book) Survivors() (ids []media.TitleID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	m, _ := b.current()
-	candidates := maps.Keys(m.Doubted)
+	candidates := maps.Keys(m.Unproven)
 	if m.All {
 		candidates = maps.Keys(b.plans)
 	}
@@ -140,7 +143,8 @@ func (b *Book) Note(id media.TitleID) error {
 	_, written := b.current()
 	was := b.plans[id]
 	b.mu.Unlock()
-	if written && (was.digest == named || was.checked == version) {
+	planIsNoted := was.digest == named || was.checked == version
+	if written && planIsNoted {
 		return nil
 	}
 
@@ -153,7 +157,7 @@ func (b *Book) Note(id media.TitleID) error {
 	b.mu.Lock()
 	was = b.plans[id]
 	b.mu.Unlock()
-	digest, err := b.digestOf(id, was.digest, m.doubts(id))
+	digest, err := b.digestOf(id, was.digest, m.isUnproven(id))
 	if digest == "" {
 		return err
 	}
@@ -169,7 +173,7 @@ func (b *Book) Note(id media.TitleID) error {
 }
 
 // digestOf is what to note of a name's plan. It is empty if this replica lags: a survey will then note the title.
-func (b *Book) digestOf(id media.TitleID, noted string, doubted bool) (string, error) {
+func (b *Book) digestOf(id media.TitleID, noted string, unproven bool) (string, error) {
 	if id.Hashed() {
 		return named, nil
 	}
@@ -177,9 +181,10 @@ func (b *Book) digestOf(id media.TitleID, noted string, doubted bool) (string, e
 	switch {
 	case err != nil:
 		return "", err
-	case known && (!doubted || ledger.PlanDigest(title.Plan) == noted):
+	case known && !unproven,
+		known && ledger.PlanDigest(title.Plan) == noted:
 		return ledger.PlanDigest(title.Plan), nil
-	case doubted:
+	case unproven:
 		return mixed, nil
 	}
 	return "", nil
@@ -224,7 +229,7 @@ func (b *Book) writeChecked(name string, value any) error {
 }
 
 // Review begins a walk over the whole store. If that completes, the caller passes to done the titles
-// in doubt that still have a copy without a record, and the doubt is lifted from all others.
+// that still have an unproven copy, and all others count as proven from then on.
 func (b *Book) Review() (done func(unrecorded map[media.TitleID]bool) error) {
 	history := b.history()
 	return func(unrecorded map[media.TitleID]bool) error {
@@ -233,10 +238,11 @@ func (b *Book) Review() (done func(unrecorded map[media.TitleID]bool) error) {
 		b.mu.Lock()
 		m, _ := b.current()
 		b.mu.Unlock()
-		if m.History != history || !m.All && maps.Equal(m.Doubted, unrecorded) {
+		unchanged := !m.All && maps.Equal(m.Unproven, unrecorded)
+		if m.History != history || unchanged {
 			return nil
 		}
-		return b.write(mark{History: history, Doubted: unrecorded})
+		return b.write(mark{History: history, Unproven: unrecorded})
 	}
 }
 

@@ -38,7 +38,7 @@ func (s *Service) mustEvict() bool {
 }
 
 // partner is the live node that has the other copy, or None.
-func (p *picture) partner(holders []member.ID) member.ID {
+func (p *clusterView) partner(holders []member.ID) member.ID {
 	if at := slices.IndexFunc(holders, func(id member.ID) bool { return id != p.self && p.up.Has(id) }); at >= 0 {
 		return holders[at]
 	}
@@ -123,7 +123,7 @@ func (r *round) evict(ctx context.Context, t task) error {
 }
 
 func (r *round) leaveToArchive(t task, record ledger.Record) {
-	r.moves <- move{duty{evict, t.lost}, ledger.Move{Key: t.Key, Digest: t.Digest, From: record.Holders}}
+	r.moves <- move{duty{action: evict, lost: t.lost}, ledger.Move{Key: t.Key, Digest: t.Digest, From: record.Holders}}
 }
 
 // recallWatched brings back the evicted segments that this node's viewers ask for.
@@ -135,13 +135,13 @@ func (s *Service) recallWatched(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		pic := s.picture.Load()
-		for ; pic == nil; pic = s.picture.Load() {
+		view := s.clusterView.Load()
+		for ; view == nil; view = s.clusterView.Load() {
 			if !sleep.For(ctx, s.cfg.Poll) {
 				return
 			}
 		}
-		r, seen, end := s.newRound(pic), map[disk.Copy]bool{}, time.After(recallPolls*s.cfg.Poll)
+		r, seen, end := s.newRound(view), map[disk.Copy]bool{}, time.After(recallPolls*s.cfg.Poll)
 		r.run(ctx, ctx, func() {
 			for {
 				if !seen[c] {
@@ -173,5 +173,5 @@ func (r *round) recall(ctx context.Context, t task) error {
 	if err != nil {
 		return err
 	}
-	return r.replicate(ctx, t, body, client.Homes{Here: true})
+	return r.replicate(ctx, t, body, client.Targets{Here: true})
 }

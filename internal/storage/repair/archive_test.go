@@ -85,7 +85,8 @@ func newArchived(t *testing.T, server *buckettest.Server) archived {
 
 // moveTo starts the nodes with an archive under the prefix, or with none.
 func (c archived) moveTo(prefix string) {
-	if c.Location = ""; prefix != "" {
+	c.Location = ""
+	if prefix != "" {
 		c.Location = "s3://" + buckettest.Bucket + "/" + prefix
 	}
 	for _, stop := range c.stops {
@@ -140,7 +141,8 @@ func (c archived) recallAll() {
 	giveUp := time.Now().Add(patience)
 	for i, s := range c.segments {
 		for polls := 1; c.Record(s).Evicted() && time.Now().Before(giveUp); polls++ {
-			if time.Sleep(poll); polls%400 == 0 {
+			time.Sleep(poll)
+			if polls%400 == 0 {
 				c.watch(member.ID(1+i%3), s)
 			}
 		}
@@ -185,7 +187,7 @@ func staysUntilReadBack(t *testing.T, c archived) {
 		require.Eventually(t, func() bool { c.Assess(); return strings.Contains(c.Room().ArchiveFault, "read back") }, patience, poll)
 		never(t, func() bool { return c.Ledger.Evicted() > 0 || c.swept() > 0 }, 300*poll)
 	}
-	c.bucket.Fail(buckettest.Sound)
+	c.bucket.Fail(buckettest.Healthy)
 	c.evictAll()
 	c.recallAll()
 }
@@ -238,7 +240,7 @@ func silentBucket(t *testing.T, c archived) {
 	require.ErrorIs(t, err, copies.ErrUnreachable)
 
 	c.bucket.Fail(buckettest.Hanging)
-	body, err := c.Node(1).Read(t.Context(), s.Key, c.Record(s), func() { c.bucket.Fail(buckettest.Sound) })
+	body, err := c.Node(1).Read(t.Context(), s.Key, c.Record(s), func() { c.bucket.Fail(buckettest.Healthy) })
 	require.NoError(t, err, "the read listens on beside the encode")
 	require.Equal(t, s.Body, body.Bytes())
 }
@@ -257,7 +259,7 @@ func deletionReachesTheBucket(t *testing.T, c archived) {
 	c.bucket.Fail(buckettest.Refusing)
 	c.deleteTitle()
 	require.Eventually(t, func() bool { return c.Node(2).Store.Empty() && c.Node(3).Store.Empty() }, patience, poll)
-	c.bucket.Fail(buckettest.Sound)
+	c.bucket.Fail(buckettest.Healthy)
 	require.Eventually(t, func() bool { return len(c.objects()) == 0 }, patience, 10*poll)
 	require.False(t, c.cleared(), "n1 may be in the middle of an upload")
 
@@ -396,7 +398,7 @@ func earlierLocationFails(t *testing.T, c archived) {
 	c.Assess()
 	require.Contains(t, c.Room().ArchiveFault, "n1: read from "+first)
 
-	c.bucket.Fail(buckettest.Sound)
+	c.bucket.Fail(buckettest.Healthy)
 	require.Eventually(t, func() bool { _, err := c.Node(1).Archive.Get(t.Context(), s.Copy, size, nil); return err == nil }, patience, poll)
 	c.Assess()
 	require.Empty(t, c.Room().ArchiveFault)
@@ -436,7 +438,7 @@ func unansweredUpload(t *testing.T, c archived) {
 	brief, cancel := context.WithTimeout(t.Context(), 10*poll)
 	defer cancel()
 	require.Error(t, c.Node(1).Archive.Put(brief, s.Copy, s.Body))
-	c.bucket.Fail(buckettest.Sound)
+	c.bucket.Fail(buckettest.Healthy)
 	c.deleteTitle()
 	c.awaitCleared(2)
 	c.awaitCleared(3)
@@ -452,7 +454,7 @@ func TestAnUnansweredUploadIsAwaitedAfterARestart(t *testing.T) {
 	brief, cancel := context.WithTimeout(t.Context(), 10*poll)
 	defer cancel()
 	require.Error(t, c.Node(1).Archive.Put(brief, s.Copy, s.Body))
-	c.bucket.Fail(buckettest.Sound)
+	c.bucket.Fail(buckettest.Healthy)
 	c.moveTo(t.Name())
 	c.deleteTitle()
 	require.ErrorContains(t, c.Node(1).Archive.AwaitUploads(), "may still store it")

@@ -27,14 +27,15 @@ type erasure struct {
 func (s *Service) tendArchive(ctx context.Context) {
 	progress := map[string]erasure{}
 	for rest := s.cfg.Poll; sleep.UntilTick(ctx, rest); {
-		pic := s.picture.Load()
-		if rest = s.cfg.Poll; pic == nil {
+		view := s.clusterView.Load()
+		rest = s.cfg.Poll
+		if view == nil {
 			continue
 		}
 		err := s.listFolders(ctx)
 		for _, a := range s.cfg.Ledger.Archives() {
-			if e := progress[a.Folder]; pic.keeper() == pic.self {
-				err = cmp.Or(s.eraseArchived(ctx, pic, a, &e), err)
+			if e := progress[a.Folder]; view.keeper() == view.self {
+				err = cmp.Or(s.eraseArchived(ctx, view, a, &e), err)
 				progress[a.Folder] = e
 			}
 		}
@@ -75,17 +76,19 @@ func (s *Service) listFolder(ctx context.Context, folder string) error {
 
 // eraseArchived goes over each deleted title twice: at once, and again when every node has said that
 // it is clear of the title, and so uploads no more of it. It tells the ledger what it could not erase.
-func (s *Service) eraseArchived(ctx context.Context, pic *picture, a ledger.Archive, e *erasure) error {
+func (s *Service) eraseArchived(ctx context.Context, view *clusterView, a ledger.Archive, e *erasure) error {
 	deletions := s.cfg.Ledger.Deletions()
 	settled, done := deletions, a.Clean()
-	for _, m := range pic.members {
+	for _, m := range view.members {
 		settled = min(settled, s.cfg.Ledger.Cleared(m.ID))
 	}
 	if settled <= done {
 		done = max(done, e.begun)
 	}
 	early := settled < deletions
-	if done >= deletions || a.Left.Holds(deletions) && (early || !a.Left.Early) && time.Now().Before(e.retryAt) {
+	secondPassIsDue := a.Left.Early && !early
+	backsOff := a.Left.Holds(deletions) && !secondPassIsDue && time.Now().Before(e.retryAt)
+	if done >= deletions || backsOff {
 		return nil
 	}
 	erasures, err := s.erasuresSince(done, a.Folder)
@@ -104,7 +107,8 @@ func (s *Service) eraseArchived(ctx context.Context, pic *picture, a ledger.Arch
 	if ctx.Err() != nil {
 		return ctx.Err()
 	}
-	if left.Through, left.Clean, left.Asked = deletions, a.Clean(), a.Left.Asked; left.Reason != "" {
+	left.Through, left.Clean, left.Asked = deletions, a.Clean(), a.Left.Asked
+	if left.Reason != "" {
 		left.Early = early
 		e.retryAt = time.Now().Add(retryShare * max(s.cfg.Poll, time.Since(began)))
 		if left.Reason != a.Left.Reason {
@@ -112,12 +116,14 @@ func (s *Service) eraseArchived(ctx context.Context, pic *picture, a ledger.Arch
 		}
 		return s.set(ctx, left.Setting(a.Folder))
 	}
-	if left.Clean = max(left.Clean, settled); a.Cleared != ledger.Borrowed {
+	left.Clean = max(left.Clean, settled)
+	if a.Cleared != ledger.Borrowed {
 		if err := s.set(ctx, ledger.Archive{Folder: a.Folder, Cleared: left.Clean}.Setting()); err != nil {
 			return err
 		}
 	}
-	if err = s.set(ctx, left.Setting(a.Folder)); err == nil {
+	err = s.set(ctx, left.Setting(a.Folder))
+	if err == nil {
 		e.begun = deletions
 	}
 	return err
@@ -146,9 +152,9 @@ func (s *Service) erasuresSince(done uint64, folder string) (erasures []archive.
 	if err != nil {
 		return nil, err
 	}
-	standings, err := s.cfg.Ledger.Standings(ids)
-	for i, standing := range standings {
-		last := standing.Ended && standing.Next.Revision() == ids[i].Revision()+1 && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
+	states, err := s.cfg.Ledger.TitleStates(ids)
+	for i, state := range states {
+		last := state.Ended && state.Next.Revision() == ids[i].Revision()+1 && !s.cfg.Ledger.AwaitsRestore(s.cfg.Copies.History())
 		erasures = append(erasures, archive.Erasure{ID: ids[i], Later: last && !s.cfg.Archive.InUse(folder)})
 	}
 	if err != nil {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/wick-cluster/wick/internal/known"
 	"github.com/wick-cluster/wick/internal/storage/disk/disktest"
 )
 
@@ -19,7 +18,9 @@ func TestASegmentThatBothHoldersLostCountsOnce(t *testing.T) {
 		c.Restart(2, disktest.NewDisk())
 		c.startAll()
 		time.Sleep(time.Second)
-		require.GreaterOrEqual(t, c.reported(), len(c.segments))
-		known.Bug(t, func(t require.TestingT) { require.Equal(t, len(c.segments), c.reported()) })
+		for range 20 { // through several surveys
+			require.Equal(t, len(c.segments), c.reported())
+			time.Sleep(3 * poll)
+		}
 	})
 }

@@ -220,7 +220,7 @@ func TestANodeThatIsBeingRemovedIsEmptiedOnlyWithNoByteLeftAndStaysSo(t *testing
 func TestANodeWhoseLedgerStandsStillIsDrainedByTheOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, "a", "b", "c")
-		c.Node(3).LedgerStands.Store(true)
+		c.Node(3).LedgerStalled.Store(true)
 		c.Assess()
 		c.Drain(3)
 		c.start(1) // and not the last node, which never learns of its drain

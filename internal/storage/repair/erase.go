@@ -30,7 +30,8 @@ func (s *Service) eraseDeleted(ctx context.Context) {
 		if s.cfg.Copies.Ready() {
 			boots = nil
 		}
-		if s.cfg.Copies.Ready() && (found || n > s.cfg.Ledger.Cleared(s.cfg.Self)) {
+		hasWork := found || n > s.cfg.Ledger.Cleared(s.cfg.Self)
+		if s.cfg.Copies.Ready() && hasWork {
 			if err := s.erase(ctx, n); err != nil && ctx.Err() == nil {
 				s.log.Warn("could not erase the copies of deleted titles yet", "error", err)
 			}
@@ -62,7 +63,8 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 			s.cfg.Archive.Forget(c)
 			erased++
 		}
-		if failure = cmp.Or(failure, err); !pacer.step(ctx) {
+		failure = cmp.Or(failure, err)
+		if !pacer.step(ctx) {
 			return ctx.Err()
 		}
 	}
@@ -77,7 +79,8 @@ func (s *Service) erase(ctx context.Context, deletions uint64) error {
 		err = nil
 	}
 	// The folder may have gone away during the walk.
-	if err = cmp.Or(failure, err, s.cfg.Store.Rediscover()); err != nil || deletions <= s.cfg.Ledger.Cleared(s.cfg.Self) {
+	err = cmp.Or(failure, err, s.cfg.Store.Rediscover())
+	if err != nil || deletions <= s.cfg.Ledger.Cleared(s.cfg.Self) {
 		return err
 	}
 	if err := s.cfg.Archive.AwaitUploads(); err != nil {

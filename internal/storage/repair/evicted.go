@@ -21,9 +21,9 @@ const (
 	lookupCharge = 512 << 10
 	readFraction = 32
 
-	// placeNote names the last object that was looked at, since a pass can outlast many processes.
-	placeNote  = "scrubbed.1"
-	placeEvery = 5 * time.Minute
+	// cursorNote names the last object that was looked at, since a pass can outlast many processes.
+	cursorNote  = "scrubbed.1"
+	cursorEvery = 5 * time.Minute
 
 	mendsAtOnce = 4
 	// restoreTimeout ends the wait for an encode. The next pass asks again.
@@ -48,12 +48,13 @@ func (s *Service) scrubTime(bytes int) time.Duration {
 func (s *Service) scrubArchive(ctx context.Context) {
 	a := &archiveScrubber{Service: s, notedAt: time.Now(), rest: s.scrubTime(lookupCharge), complain: rate.Sometimes{Interval: time.Minute}}
 	a.mending.SetLimit(mendsAtOnce)
-	note, _ := s.cfg.Store.ReadNote(placeNote) // without it, a new pass begins
+	note, _ := s.cfg.Store.ReadNote(cursorNote) // without it, a new pass begins
 	if c, err := disk.ParseCopy(string(note)); err == nil {
 		a.after = &c.Key
 	}
 	for rest := s.restAfter(0); sleep.For(ctx, rest); {
-		if rest = s.restAfter(0); a.due() {
+		rest = s.restAfter(0)
+		if a.due() {
 			a.pass(ctx)
 			rest = s.restAfter(int(s.cfg.Ledger.Records()) / recordsPerLookup)
 		}
@@ -62,15 +63,19 @@ func (s *Service) scrubArchive(ctx context.Context) {
 
 // due waits for a restore, and until the cluster has taken back those of a backup's folders that are its own.
 func (a *archiveScrubber) due() bool {
-	pic := a.picture.Load()
-	return pic != nil && pic.keeper() == pic.self && !pic.restoring && a.cfg.Ledger.Evicted() > 0 &&
+	view := a.clusterView.Load()
+	return view != nil && view.keeper() == view.self && !view.restoring && a.cfg.Ledger.Evicted() > 0 &&
 		a.cfg.Archive.Writable() && !slices.ContainsFunc(a.cfg.Ledger.Archives(), a.mayTakeOver)
 }
 
 func (a *archiveScrubber) pass(ctx context.Context) {
 	pacer, whole := newPacer(1), true
 	err := a.cfg.Ledger.Scan(a.after, func(key media.Key, record ledger.Record) bool {
-		if whole = pacer.step(ctx) && (!record.Evicted() || a.due()); whole && record.Evicted() {
+		whole = pacer.step(ctx)
+		if whole && record.Evicted() {
+			whole = a.due()
+		}
+		if whole && record.Evicted() {
 			pacer.excuse(func() { a.visit(ctx, disk.Copy{Key: key, Digest: record.Digest}, record.Size) })
 		}
 		return whole
@@ -95,7 +100,8 @@ func (a *archiveScrubber) visit(ctx context.Context, c disk.Copy, size uint32) {
 		sound = a.cfg.Archive.Confirm(ctx, c, size) == nil
 		a.readAt = time.Now().Add(a.scrubTime(int(size)) * readFraction)
 	}
-	if a.rest = a.scrubTime(lookupCharge); !sound {
+	a.rest = a.scrubTime(lookupCharge)
+	if !sound {
 		a.rest = 0
 		a.mending.Go(func() error {
 			if err := a.mend(ctx, c); err != nil && ctx.Err() == nil {
@@ -105,13 +111,15 @@ func (a *archiveScrubber) visit(ctx context.Context, c disk.Copy, size uint32) {
 			return nil
 		})
 	}
-	if a.after = &c.Key; time.Since(a.notedAt) > placeEvery {
+	a.after = &c.Key
+	if time.Since(a.notedAt) > cursorEvery {
 		a.notedAt = time.Now()
-		_ = a.cfg.Store.WriteNote(placeNote, []byte(c.String())) // without it, some objects are looked at sooner
+		_ = a.cfg.Store.WriteNote(cursorNote, []byte(c.String())) // without it, some objects are looked at sooner
 	}
 }
 
-// mend copies a segment from a borrowed folder to this node's. If the bucket answers that it has none, it is encoded again.
+// mend copies a segment from a borrowed folder to this node's. If the bucket answers that it has none, it is
+// encoded again.
 func (a *archiveScrubber) mend(ctx context.Context, c disk.Copy) error {
 	record, _, err := a.cfg.Ledger.Record(c.Key)
 	if !record.Evicted() {

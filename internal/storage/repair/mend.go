@@ -40,7 +40,7 @@ type task struct {
 // there is one, and playback, to which every transfer yields.
 type round struct {
 	*Service
-	pic      *picture
+	view     *clusterView
 	flow     *rate.Limiter // kibibytes
 	shedding int           // tasks of that kind
 
@@ -52,14 +52,15 @@ type round struct {
 	tasks, mended, failed atomic.Int64
 	evicted               atomic.Int64          // of the mended
 	regained              atomic.Int64          // of the copies that this disk had lost
-	scanned               atomic.Int64          // records, in search of orphans
+	sharedLossesFound     atomic.Int64          // this round's count of Service.sharedLosses
+	scanned               atomic.Int64          // records, in search of segments with no live holder
 	failing               atomic.Int64          // failures since the last success
 	onlyEncodes           atomic.Bool           // all its other work is done
 	failure, trouble      atomic.Pointer[error] // the first of a task, and of the survey
 }
 
-func (s *Service) newRound(pic *picture) *round {
-	r := &round{Service: s, pic: pic, flow: rate.NewLimiter(rate.Inf, 0), toCopy: make(chan task), moves: make(chan move, pic.movesInEntry())}
+func (s *Service) newRound(view *clusterView) *round {
+	r := &round{Service: s, view: view, flow: rate.NewLimiter(rate.Inf, 0), toCopy: make(chan task), moves: make(chan move, view.movesInEntry())}
 	r.toEncode = make(chan task, min(maxReencodes, s.cfg.Ledger.Records()+1))
 	if s.cfg.Rate > 0 {
 		r.flow = rate.NewLimiter(rate.Limit(s.cfg.Rate)/1024, disk.MaxSegment/1024)
@@ -85,8 +86,8 @@ func (r *round) run(ctx, working context.Context, find func()) {
 	}
 	work(&copying, transfers, r.toCopy, r.transfer)
 	width := reencodes
-	if r.pic.keeper() == r.pic.self {
-		width = max(reencodes, 2*r.pic.up.Len())
+	if r.view.keeper() == r.view.self {
+		width = max(reencodes, 2*r.view.up.Len())
 	}
 	work(&encoding, width, r.toEncode, r.reencode) // beside the transfers, since it waits for slots and not for disks
 
@@ -126,6 +127,10 @@ func (r *round) succeed(d duty) {
 		r.regained.Add(1)
 		r.lost.Add(-1)
 	}
+	if d.lostByBoth {
+		r.sharedLossesFound.Add(-1)
+		r.sharedLosses.Add(-1)
+	}
 }
 
 func (r *round) fail(ctx context.Context, err error) {
@@ -152,7 +157,7 @@ func (r *round) transfer(ctx context.Context, t task) error {
 		return r.recall(ctx, t)
 	}
 	record, mine, err := r.cfg.Copies.Owes(t.Copy)
-	if !mine || r.pic.judge(record.Holders, t.action != refetch).action != t.action {
+	if !mine || r.view.judge(record.Holders, t.action != refetch).action != t.action {
 		return err
 	}
 	// Not the limiter's Wait, which fails early if the round ends first.
@@ -161,36 +166,45 @@ func (r *round) transfer(ctx context.Context, t task) error {
 	}
 	body, err := r.cfg.Copies.FetchInBackground(ctx, t.Key, record)
 	if errors.Is(err, copies.ErrUnreachable) {
+		// Of two holders that have both lost a segment, the one with the lower id counts it.
+		partnerCounts := errors.Is(err, copies.ErrLostByHolder) && r.cfg.Self != slices.Min(record.Holders)
+		if t.lost && partnerCounts {
+			t.lostByBoth = true
+			r.noteSharedLoss()
+		}
 		t.action = reencode
 		r.submit(ctx, t)
 		return nil
 	} else if err != nil {
 		return err
 	}
-	return r.place(ctx, t, record, body)
+	return r.storeOrReplicate(ctx, t, record, body)
 }
 
-// place does a task for a segment that names this node as a holder, once its bytes are in hand.
-func (r *round) place(ctx context.Context, t task, record ledger.Record, body []byte) error {
-	if (t.action == refetch || t.action == reencode) && !r.pic.draining.Has(r.pic.self) {
+// storeOrReplicate does a task for a segment that names this node as a holder, once its bytes are in hand.
+func (r *round) storeOrReplicate(ctx context.Context, t task, record ledger.Record, body []byte) error {
+	lacksCopy := t.action == refetch || t.action == reencode
+	if lacksCopy && !r.view.draining.Has(r.view.self) {
 		if _, err := r.cfg.Copies.Hold(ctx, t.Copy, body); err == nil {
 			r.succeed(t.duty)
 			return nil
 		} // and otherwise this disk is in no state to be a holder
 	}
 
-	t.from, t.keep = record.Holders, slices.DeleteFunc(slices.Clone(record.Holders), func(id member.ID) bool {
-		return r.pic.gone(id) || (id == r.pic.self && t.action != replace)
+	t.from = record.Holders
+	t.keep = slices.DeleteFunc(slices.Clone(record.Holders), func(id member.ID) bool {
+		handsOn := id == r.view.self && t.action != replace
+		return r.view.gone(id) || handsOn
 	})
-	homes := client.Homes{Apart: t.action == spread || t.action == shed}
+	targets := client.Targets{Apart: t.action == spread || t.action == shed}
 	if t.action == shed {
-		homes.Among = r.pic.roomy
+		targets.Among = r.view.roomy
 	}
-	return r.replicate(ctx, t, body, homes)
+	return r.replicate(ctx, t, body, targets)
 }
 
-func (r *round) replicate(ctx context.Context, t task, body []byte, homes client.Homes) error {
-	receipts, err := r.cfg.Copies.Replicate(ctx, t.Copy, body, t.keep, homes)
+func (r *round) replicate(ctx context.Context, t task, body []byte, targets client.Targets) error {
+	receipts, err := r.cfg.Copies.Replicate(ctx, t.Copy, body, t.keep, targets)
 	if err != nil {
 		r.failing.Add(1)
 		return err
@@ -202,14 +216,14 @@ func (r *round) replicate(ctx context.Context, t task, body []byte, homes client
 
 func (r *round) reencode(ctx context.Context, t task) error {
 	record, _, err := r.cfg.Ledger.Record(t.Key)
-	if err != nil || record.Evicted() || slices.ContainsFunc(record.Holders, r.pic.away.Has) {
+	if err != nil || record.Evicted() || slices.ContainsFunc(record.Holders, r.view.away.Has) {
 		return err
 	}
 	// A holder may have come back, or a viewer's request may have had it encoded meanwhile, or left it in memory.
-	if slices.ContainsFunc(record.Holders, r.pic.up.Has) {
+	if slices.ContainsFunc(record.Holders, r.view.up.Has) {
 		body, err := r.cfg.Copies.FetchInBackground(ctx, t.Key, record)
-		if err == nil && slices.Contains(record.Holders, r.pic.self) {
-			return r.place(ctx, t, record, body)
+		if err == nil && slices.Contains(record.Holders, r.view.self) {
+			return r.storeOrReplicate(ctx, t, record, body)
 		} else if !errors.Is(err, copies.ErrUnreachable) {
 			return err
 		}

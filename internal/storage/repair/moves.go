@@ -39,11 +39,11 @@ type move struct {
 }
 
 // movesInEntry is the most that one of this node's entries holds.
-func (p *picture) movesInEntry() int { return min(batchSize, turnMoves/max(1, p.up.Len())) }
+func (p *clusterView) movesInEntry() int { return min(batchSize, turnMoves/max(1, p.up.Len())) }
 
 // commitMoves batches the round's moves until the channel closes.
 func (r *round) commitMoves(ctx context.Context) {
-	live := time.Duration(r.pic.up.Len())
+	live := time.Duration(r.view.up.Len())
 	for rest, open := live*firstGap, true; open; {
 		var batch []move
 		batch, open = r.gather(ctx, rand.N(min(2*rest, maxRest)+1))

@@ -25,8 +25,8 @@ func (s *Service) reportOrphans(ctx context.Context) error {
 		if l.Deleted(name) {
 			return false
 		}
-		standing, err := l.Standing(name)
-		return err == nil && standing.Ended
+		state, err := l.TitleState(name)
+		return err == nil && state.Ended
 	}
 	stored := s.cfg.Copies.Provenance.Stored(func(id media.TitleID) bool { return deleted[id] })
 	orphans := slices.DeleteFunc(stored, func(name media.TitleID) bool { return !isOrphan(name) })

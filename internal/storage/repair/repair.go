@@ -1,8 +1,21 @@
-// Package repair keeps every saved segment on two sound disks or in the archive, and nothing else on any.
+// Package repair keeps every saved segment on two sound disks or in the archive, and removes the copies that
+// nothing needs.
 //
-// No node directs it. Each one surveys its own disk against its replica of the ledger, and
-// mends what falls to it by the rules in rules.go. Two nodes that disagree about who is up may
-// both act, which wastes a copy at worst: a change of holders is a compare-and-swap.
+// No node directs it. Each one compares its own disk with its replica of the ledger, which is called a survey, and
+// mends what falls to it by the rules in rules.go. Two nodes that disagree about who is up may both act. That
+// wastes a copy at worst, because a change of holders is a compare-and-swap in the ledger. One node, the keeper,
+// also looks after the archive and the segments that have no live holder.
+//
+// Service.Run runs these jobs side by side:
+//
+//	survey the disk, and mend what is amiss      survey.go, mend.go, moves.go
+//	follow who is up, and who has room           watch.go
+//	read copies back to find rot                 scrub.go, evicted.go
+//	delete copies that no record names           sweep.go, surplus.go
+//	erase deleted titles                         erase.go, orphans.go, bucket.go
+//	move idle segments to the archive, and back  room.go, archive.go
+//	separate two copies that share a host        spread.go
+//	record copies that outlived their ledger     survivors.go
 package repair
 
 import (
@@ -99,19 +112,20 @@ type Service struct {
 	scrubbed prometheus.Counter
 	swept    prometheus.Counter
 
-	picture    atomic.Pointer[picture] // nil while this node can't tell who is up
-	wake       chan struct{}           // calls for a survey
-	lost       atomic.Int64            // copies that this node owes and lacks
-	orphans    atomic.Pointer[orphanCount]
-	unproven   atomic.Int64
-	wiped      atomic.Bool // the disk was empty at the start, and no survey has finished
-	toSweep    chan []stray
-	toErase    chan struct{}
-	toMakeRoom chan struct{}
-	crowding   crowding
-	sweeping   atomic.Bool
-	walked     atomic.Bool // to the end of the disk, which tells the store how much it holds
-	lastLost   int         // as the last survey found
+	clusterView  atomic.Pointer[clusterView] // nil while this node can't tell who is up
+	wake         chan struct{}               // calls for a survey
+	lost         atomic.Int64                // copies that this node owes and lacks
+	sharedLosses atomic.Int64                // those of them that the other holder lacks too, and counts
+	unheld       atomic.Pointer[unheldCount]
+	unproven     atomic.Int64
+	wiped        atomic.Bool // the disk was empty at the start, and no survey has finished
+	toSweep      chan []stray
+	toErase      chan struct{}
+	toMakeRoom   chan struct{}
+	crowding     crowding
+	sweeping     atomic.Bool
+	walked       atomic.Bool // to the end of the disk, which tells the store how much it holds
+	lastLost     int         // as the last survey found
 }
 
 // New prepares a service. Nothing happens until Run.
@@ -181,25 +195,29 @@ func (s *Service) Run(ctx context.Context) {
 		case <-s.wake: // this survey answers it too
 		default:
 		}
-		pic := s.picture.Load()
-		if pic == nil {
+		view := s.clusterView.Load()
+		if view == nil {
 			inventoried = time.Time{} // another process may have taken copies in this node's name
 			continue
 		}
 		// What was shed frees no room until it is swept, so nothing more is shed before that.
 		exact := time.Since(inventoried) > inventoryEvery
-		v, complete := s.surveyAndMend(ctx, pic, exact, !justShed && !s.sweeping.Load())
+		v, complete := s.surveyAndMend(ctx, view, exact, !justShed && !s.sweeping.Load())
 		if exact && complete {
 			inventoried = time.Now()
 		}
-		justShed = v.shedding > 0 || justShed && !complete
+		if v.shedding > 0 {
+			justShed = true
+		} else if complete {
+			justShed = false
+		}
 
 		lookups := v.cost()
-		switch absent, _ := s.absentCopies(pic); {
+		switch absent, _ := s.absentCopies(view); {
 		case v.mended.Load() > 0:
 			retry = s.cfg.Poll
 			rest.Reset(retry)
-		case v.tasks.Load() > 0 || s.lost.Load() > 0 || absent > 0 || pic.short || !complete:
+		case v.tasks.Load() > 0 || s.lost.Load() > 0 || absent > 0 || view.short || !complete:
 			retry = s.backOff(retry)
 			rest.Reset(max(retry, s.cfg.Poll*time.Duration(lookups/retryLookups)))
 		default:
@@ -219,13 +237,13 @@ func (s *Service) restAfter(lookups int) time.Duration {
 	return s.cfg.Poll * time.Duration(max(restPolls, lookups/restLookups))
 }
 
-// surveyAndMend stops early when the picture changes, since other segments may then be in more danger.
+// surveyAndMend stops early when the view of the cluster changes, since other segments may then be in more danger.
 // Its encodes wait for slots, which can take hours, so they hold up no survey that is called for or due.
 // Their jobs go on, and the next survey waits for them again.
-func (s *Service) surveyAndMend(ctx context.Context, pic *picture, exact, mayShed bool) (v *surveyor, complete bool) {
+func (s *Service) surveyAndMend(ctx context.Context, view *clusterView, exact, mayShed bool) (v *surveyor, complete bool) {
 	working, stop := context.WithCancel(ctx)
 	defer stop()
-	v = s.newSurveyor(pic)
+	v = s.newSurveyor(view)
 	go func() {
 		for busy := time.Now(); sleep.For(working, s.cfg.Poll); {
 			if !v.onlyEncodes.Load() {
@@ -233,7 +251,7 @@ func (s *Service) surveyAndMend(ctx context.Context, pic *picture, exact, mayShe
 			} else if len(s.wake) > 0 || time.Since(busy) > s.restAfter(v.cost()) {
 				stop()
 			}
-			if s.picture.Load() != pic {
+			if s.clusterView.Load() != view {
 				stop()
 			}
 		}
@@ -243,10 +261,12 @@ func (s *Service) surveyAndMend(ctx context.Context, pic *picture, exact, mayShe
 	}
 	v.run(ctx, working, func() {
 		v.survey(working, exact)
-		if complete = working.Err() == nil; complete {
+		complete = working.Err() == nil
+		if complete {
 			v.publish()
 		}
 	})
+	s.sharedLosses.Store(v.sharedLossesFound.Load())
 	return v, v.report(ctx) && complete
 }
 
@@ -281,7 +301,7 @@ func (v *surveyor) publish() {
 }
 
 func (v *surveyor) handToSweep() {
-	if len(v.strays) > 0 && !v.pic.restoring && v.sweeping.CompareAndSwap(false, true) {
+	if len(v.strays) > 0 && !v.view.restoring && v.sweeping.CompareAndSwap(false, true) {
 		v.toSweep <- v.strays
 	}
 }

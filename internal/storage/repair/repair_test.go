@@ -110,7 +110,8 @@ func (l line) Restore(ctx context.Context, _ *media.Title, key media.Key) error 
 	if l.noEncoder {
 		return errors.New("no node has the build")
 	}
-	if l.asked.Store(key.Index, true); l.noSlots {
+	l.asked.Store(key.Index, true)
+	if l.noSlots {
 		<-ctx.Done()
 		return ctx.Err()
 	}
@@ -168,7 +169,8 @@ func (c *cluster) awaitTidiness(id member.ID) {
 			stored++
 		}
 		packed := slices.ContainsFunc(c.Node(id).Disk.Files(), func(file string) bool { return strings.HasSuffix(file, ".pack") })
-		return stored == c.Ledger.Held(id) && (stored > 0 || !packed)
+		emptyPackIsLeft := stored == 0 && packed
+		return stored == c.Ledger.Held(id) && !emptyPackIsLeft
 	}, patience, poll)
 }
 

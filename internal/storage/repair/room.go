@@ -11,8 +11,14 @@ import (
 // mustMakeRoom reports whether evictions or sweeps can't wait for the next survey. Before the first
 // walk has ended, a node that evicts can't tell.
 func (s *Service) mustMakeRoom() bool {
-	pic := s.picture.Load()
-	return pic != nil && !pic.restoring && (pic.short || s.mustEvict() || !s.walked.Load() && s.cfg.Archive.Writable())
+	view := s.clusterView.Load()
+	if view == nil || view.restoring {
+		return false
+	}
+	if view.short || s.mustEvict() {
+		return true
+	}
+	return !s.walked.Load() && s.cfg.Archive.Writable()
 }
 
 // makeRoom evicts and sweeps for as long as the disk is crowded. It walks the disk by itself, since a
@@ -28,13 +34,15 @@ func (s *Service) makeRoom(ctx context.Context) {
 			return
 		}
 		s.awaitTurn(ctx)
-		pic := s.picture.Load()
-		if again = time.After(s.cfg.Poll); pic == nil || !s.mustMakeRoom() {
+		view := s.clusterView.Load()
+		again = time.After(s.cfg.Poll)
+		if view == nil || !s.mustMakeRoom() {
 			continue
 		}
-		v := s.newSurveyor(pic)
+		v := s.newSurveyor(view)
 		v.run(ctx, ctx, func() { v.findRoom(ctx) })
-		if v.report(ctx); v.evicted.Load() > 0 {
+		v.report(ctx)
+		if v.evicted.Load() > 0 {
 			retry = s.cfg.Poll
 		} else {
 			retry = min(2*retry, restPolls*s.cfg.Poll/4)
@@ -47,10 +55,11 @@ func (s *Service) makeRoom(ctx context.Context) {
 func (v *surveyor) findRoom(ctx context.Context) {
 	began, idlest, evicts := time.Now(), v.cfg.Archive.Idlest(maxStrays), v.mustEvict()
 	v.walk(ctx, func(c found) {
+		isStray := c.verdict == copies.Surplus || c.verdict == copies.Unsaved
 		switch {
 		case c.verdict == copies.Owed && evicts:
-			idlest.Offer(c.Copy, c.record.Size, v.pic.partner(c.record.Holders))
-		case (c.verdict == copies.Surplus || c.verdict == copies.Unsaved) && len(v.strays) < maxStrays:
+			idlest.Offer(c.Copy, c.record.Size, v.view.partner(c.record.Holders))
+		case isStray && len(v.strays) < maxStrays:
 			v.strays = append(v.strays, stray{c.Copy, c.verdict})
 		}
 	})

@@ -8,10 +8,12 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 )
 
-// picture is the cluster as one node sees it. It is never modified.
-// A node whose disk hangs is not up.
-// A node that is neither up nor away is gone: removed, or down and either draining or past the grace.
-type picture struct {
+// clusterView is the cluster as one node sees it. It is never modified. Each node is in one of three states:
+//   - It is up if it answers, and its disk does not hang.
+//   - It is away if it has been down for less than the grace period. Its copies still count.
+//   - Otherwise it is gone, and its copies are replaced. A removed node, or a draining one that is down, gets no
+//     grace.
+type clusterView struct {
 	self               member.ID
 	members            []member.Member // in order of id
 	up, away, draining member.Set
@@ -21,7 +23,7 @@ type picture struct {
 	restoring          bool       // so that the end of a restore brings a survey
 }
 
-func (p *picture) equal(q *picture) bool {
+func (p *clusterView) equal(q *clusterView) bool {
 	if p == nil || q == nil {
 		return p == q
 	}
@@ -30,9 +32,9 @@ func (p *picture) equal(q *picture) bool {
 		bytes.Equal(p.sick, q.sick) && bytes.Equal(p.tight, q.tight) && bytes.Equal(p.roomy, q.roomy)
 }
 
-func (p *picture) gone(id member.ID) bool { return !p.up.Has(id) && !p.away.Has(id) }
+func (p *clusterView) gone(id member.ID) bool { return !p.up.Has(id) && !p.away.Has(id) }
 
-func (p *picture) host(id member.ID) string {
+func (p *clusterView) host(id member.ID) string {
 	i, ok := slices.BinarySearchFunc(p.members, id, func(m member.Member, id member.ID) int { return cmp.Compare(m.ID, id) })
 	if !ok {
 		return ""
@@ -42,7 +44,7 @@ func (p *picture) host(id member.ID) string {
 
 // keeper is the one node that looks after the segments which have no live holder. It goes by
 // its own ledger, so it is a sick node only if all are.
-func (p *picture) keeper() (keeper member.ID) {
+func (p *clusterView) keeper() (keeper member.ID) {
 	for _, m := range slices.Backward(p.members) {
 		if p.up.Has(m.ID) && !p.sick.Has(m.ID) {
 			return m.ID
@@ -55,15 +57,19 @@ func (p *picture) keeper() (keeper member.ID) {
 
 // hasRoom reports whether a node besides the holders could take a copy, off this node's host if
 // that is asked for.
-func (p *picture) hasRoom(holders []member.ID, elsewhere bool) bool {
+func (p *clusterView) hasRoom(holders []member.ID, elsewhere bool) bool {
 	home := p.host(p.self)
 	return slices.ContainsFunc(p.members, func(m member.Member) bool {
-		return p.up.Has(m.ID) && !p.draining.Has(m.ID) && !p.tight.Has(m.ID) && !slices.Contains(holders, m.ID) && (!elsewhere || m.Host != home)
+		if elsewhere && m.Host == home {
+			return false
+		}
+		takesCopies := p.up.Has(m.ID) && !p.draining.Has(m.ID) && !p.tight.Has(m.ID)
+		return takesCopies && !slices.Contains(holders, m.ID)
 	})
 }
 
 // canShed reports whether a roomy node could share a segment with its other holder.
-func (p *picture) canShed(partner member.ID) bool {
+func (p *clusterView) canShed(partner member.ID) bool {
 	return slices.ContainsFunc(p.members, func(m member.Member) bool {
 		return p.roomy.Has(m.ID) && !p.draining.Has(m.ID) && m.Host != p.host(partner)
 	})
@@ -94,12 +100,13 @@ func (a action) String() string {
 
 // duty is what one segment means for one node.
 type duty struct {
-	action action
-	lost   bool // this node lacks its copy, and the keeper does not count the segment
+	action     action
+	lost       bool // this node lacks its copy, and the keeper does not count the segment
+	lostByBoth bool // so does the other holder, which counts the segment
 }
 
 // judge gives this node's duty to a segment. sound says that it has a good copy of its own.
-func (p *picture) judge(holders []member.ID, sound bool) duty {
+func (p *clusterView) judge(holders []member.ID, sound bool) duty {
 	var mine bool
 	var up, away int // of the other holders
 	var partner member.ID
@@ -115,23 +122,24 @@ func (p *picture) judge(holders []member.ID, sound bool) duty {
 	}
 	switch {
 	case len(holders) == 0: // it was evicted
-		return duty{nothing, false}
-	case !mine && (up > 0 || p.keeper() != p.self):
-		return duty{nothing, false}
+		return duty{action: nothing}
+	case !mine && up > 0, // a live holder sees to it
+		!mine && p.keeper() != p.self:
+		return duty{action: nothing}
 	case !mine || !sound:
-		return duty{recovery(up, away), mine && up > 0}
+		return duty{action: recovery(up, away), lost: mine && up > 0}
 	case up == 0 && away == 0 && p.hasRoom(holders, false):
-		return duty{replace, false}
+		return duty{action: replace}
 	case up == 0:
-		return duty{nothing, false}
+		return duty{action: nothing}
 	case p.draining.Has(p.self) && p.hasRoom(holders, false):
-		return duty{drain, false}
+		return duty{action: drain}
 	case up == 1 && p.self < partner && p.host(partner) == p.host(p.self) && p.hasRoom(holders, true):
-		return duty{spread, false}
+		return duty{action: spread}
 	case p.short && p.canShed(partner):
-		return duty{shed, false}
+		return duty{action: shed}
 	default:
-		return duty{nothing, false}
+		return duty{action: nothing}
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 func TestOneLiveNodeCountsEachShortSegment(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		const nodes = 6
-		var pic picture
+		var view clusterView
 		for id := member.ID(1); id <= nodes; id++ {
 			state := rapid.SampledFrom([]string{"up", "up", "draining", "away", "gone", "removed"}).Draw(t, id.String())
 			if id == 3 {
@@ -23,14 +23,14 @@ func TestOneLiveNodeCountsEachShortSegment(t *testing.T) {
 			case "removed":
 				continue
 			case "draining":
-				pic.draining.Add(id)
-				pic.up.Add(id)
+				view.draining.Add(id)
+				view.up.Add(id)
 			case "up":
-				pic.up.Add(id)
+				view.up.Add(id)
 			case "away":
-				pic.away.Add(id)
+				view.away.Add(id)
 			}
-			pic.members = append(pic.members, member.Member{ID: id, Host: fmt.Sprint(id % 2)})
+			view.members = append(view.members, member.Member{ID: id, Host: fmt.Sprint(id % 2)})
 		}
 		holders := rapid.Permutation([]member.ID{1, 2, 3, 4, 5, 6}).Draw(t, "holders")[:2]
 		damaged := rapid.SampledFrom([]member.ID{member.None, holders[0]}).Draw(t, "damaged")
@@ -38,11 +38,13 @@ func TestOneLiveNodeCountsEachShortSegment(t *testing.T) {
 		var sound, counted int
 		var actions []action
 		for id := member.ID(1); id <= nodes; id++ {
-			if pic.self = id; !pic.up.Has(id) {
+			view.self = id
+			if !view.up.Has(id) {
 				continue
 			}
-			has := (id == holders[0] || id == holders[1]) && id != damaged
-			d := pic.judge(holders, has)
+			isHolder := id == holders[0] || id == holders[1]
+			has := isHolder && id != damaged
+			d := view.judge(holders, has)
 			if has {
 				sound++
 			}
@@ -51,11 +53,11 @@ func TestOneLiveNodeCountsEachShortSegment(t *testing.T) {
 			}
 			actions = append(actions, d.action)
 		}
-		if !pic.up.Has(holders[0]) || !pic.up.Has(holders[1]) {
+		if !view.up.Has(holders[0]) || !view.up.Has(holders[1]) {
 			counted++ // by the keeper
 		}
 		require.Equal(t, min(1, 2-sound), counted)
-		waiting := pic.away.Has(holders[0]) || pic.away.Has(holders[1])
+		waiting := view.away.Has(holders[0]) || view.away.Has(holders[1])
 		if sound == 0 && !waiting {
 			require.Contains(t, actions, reencode)
 		} else {

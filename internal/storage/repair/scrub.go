@@ -20,7 +20,11 @@ const alarmedPace = 10
 func (s *Service) scrub(ctx context.Context) {
 	for s.scrubOnce(ctx) {
 		// A disk that begins to refuse writes may have lost its copies too.
-		for rested, sound := 0, s.cfg.Store.Health().Fault == ""; rested < restPolls && (!sound || s.cfg.Store.Health().Fault == ""); rested++ {
+		wasSound := s.cfg.Store.Health().Fault == ""
+		for range restPolls {
+			if wasSound && s.cfg.Store.Health().Fault != "" {
+				break
+			}
 			if !sleep.UntilTick(ctx, s.cfg.Poll) {
 				return
 			}

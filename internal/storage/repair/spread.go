@@ -17,15 +17,16 @@ func (s *Service) spreadFresh(ctx context.Context) {
 		for arrivals := s.cfg.Copies.Fresh(); len(arrivals) > 0 && len(fresh) < copies.MaxFresh; {
 			fresh[<-arrivals] = time.Now()
 		}
-		pic := s.picture.Load()
-		if pic == nil {
+		view := s.clusterView.Load()
+		if view == nil {
 			continue
 		}
-		tasks, before := s.toSpread(pic, fresh), rest
-		if rest = s.cfg.Poll; len(tasks) == 0 {
+		tasks, before := s.toSpread(view, fresh), rest
+		rest = s.cfg.Poll
+		if len(tasks) == 0 {
 			continue
 		}
-		r := s.newRound(pic)
+		r := s.newRound(view)
 		r.run(ctx, ctx, func() {
 			for _, t := range tasks {
 				r.submit(ctx, t)
@@ -38,10 +39,10 @@ func (s *Service) spreadFresh(ctx context.Context) {
 }
 
 // toSpread also forgets the copies that are where they should be, or that no record has come to name.
-func (s *Service) toSpread(pic *picture, fresh map[disk.Copy]time.Time) (tasks []task) {
+func (s *Service) toSpread(view *clusterView, fresh map[disk.Copy]time.Time) (tasks []task) {
 	for c, stored := range fresh {
 		record, mine, _ := s.cfg.Copies.Owes(c) // a survey reports a ledger that can't be read
-		if d := pic.judge(record.Holders, true); mine && d.action == spread {
+		if d := view.judge(record.Holders, true); mine && d.action == spread {
 			tasks = append(tasks, task{Copy: c, duty: d})
 		} else if mine || time.Since(stored) > s.cfg.SweepAfter {
 			delete(fresh, c)

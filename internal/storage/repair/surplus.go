@@ -33,11 +33,11 @@ func (c *spareCopy) held() bool { return len(c.have) == len(c.Holders) }
 type question func(context.Context, member.ID, []disk.Copy) ([]uint32, error)
 
 // askHolders leaves out the copies that are no longer surplus, and those that have a silent holder.
-func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.Copy, ask question) map[disk.Copy]*spareCopy {
+func (s *Service) askHolders(ctx context.Context, view *clusterView, surplus []disk.Copy, ask question) map[disk.Copy]*spareCopy {
 	answers, byHolder := map[disk.Copy]*spareCopy{}, map[member.ID][]disk.Copy{}
 	for _, c := range surplus {
 		r, verdict, _ := s.cfg.Copies.Judge(c) // after an error, it is not Surplus
-		if verdict == copies.Surplus && !slices.ContainsFunc(r.Holders, pic.away.Has) {
+		if verdict == copies.Surplus && !slices.ContainsFunc(r.Holders, view.away.Has) {
 			answers[c] = &spareCopy{Record: r}
 			for _, id := range r.Holders {
 				byHolder[id] = append(byHolder[id], c)
@@ -47,7 +47,7 @@ func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.C
 	var mu sync.Mutex
 	var asking sync.WaitGroup // side by side, so that no answer grows old while another holder is silent
 	for id, asked := range byHolder {
-		if pic.gone(id) {
+		if view.gone(id) {
 			continue
 		}
 		asking.Go(func() {
@@ -70,7 +70,7 @@ func (s *Service) askHolders(ctx context.Context, pic *picture, surplus []disk.C
 // confirmSurplus leaves to the sweep the copies whose holders have theirs. If one lacks it or is gone,
 // this node takes its place. If one is silent, the copy stays.
 func (v *surveyor) confirmSurplus(ctx context.Context) {
-	for c, answer := range v.askHolders(ctx, v.pic, v.surplus, v.cfg.Copies.Sizes) {
+	for c, answer := range v.askHolders(ctx, v.view, v.surplus, v.cfg.Copies.Sizes) {
 		if answer.held() {
 			v.strays = append(v.strays, stray{c, copies.Surplus})
 		} else {
@@ -87,20 +87,24 @@ func (s *Service) proveSpare(ctx context.Context, strays []stray) (spare []stray
 	for _, c := range strays {
 		if c.verdict != copies.Surplus {
 			spare = append(spare, c)
-		} else if surplus = append(surplus, c.Copy); s.isEvicted(c.Copy) {
+			continue
+		}
+		surplus = append(surplus, c.Copy)
+		if s.isEvicted(c.Copy) {
 			evicted = append(evicted, c.Copy)
 		}
 	}
-	pic := s.picture.Load()
-	if pic == nil {
+	view := s.clusterView.Load()
+	if view == nil {
 		return spare, nil
 	}
-	read := s.askHolders(ctx, pic, surplus, s.cfg.Copies.CheckedSizes)
+	read := s.askHolders(ctx, view, surplus, s.cfg.Copies.CheckedSizes)
 	archived := s.askArchive(ctx, evicted)
-	if pic = s.picture.Load(); pic == nil {
+	view = s.clusterView.Load()
+	if view == nil {
 		return spare, nil
 	}
-	for c, answer := range s.askHolders(ctx, pic, slices.Collect(maps.Keys(read)), s.cfg.Copies.Sizes) {
+	for c, answer := range s.askHolders(ctx, view, slices.Collect(maps.Keys(read)), s.cfg.Copies.Sizes) {
 		given, asked := archived[c]
 		switch {
 		case answer.Evicted() && !asked, !slices.Equal(answer.Holders, read[c].Holders): // it was moved just now
@@ -136,23 +140,28 @@ func (s *Service) askArchive(ctx context.Context, evicted []disk.Copy) map[disk.
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if archived[c] = err == nil; err == nil || errors.Is(err, disk.ErrMissing) {
+		archived[c] = err == nil
+		if err == nil || errors.Is(err, disk.ErrMissing) {
 			failing = 0
 			silence.Reset(archiveSilence)
-		} else if failing++; failing >= hopeless {
+			return
+		}
+		failing++
+		if failing >= hopeless {
 			giveUp()
 		}
 	})
 	return archived
 }
 
-// reinstateEvicted gives holders again to the evicted segments whose copies a sweep kept. The next survey sees to the others.
+// reinstateEvicted gives holders again to the evicted segments whose copies a sweep kept. The next survey sees to
+// the others.
 func (s *Service) reinstateEvicted(ctx context.Context, kept []disk.Copy) {
-	pic, needed := s.picture.Load(), slices.DeleteFunc(slices.Clone(kept), func(c disk.Copy) bool { return !s.isEvicted(c) })
-	if len(needed) == 0 || pic == nil || ctx.Err() != nil {
+	view, needed := s.clusterView.Load(), slices.DeleteFunc(slices.Clone(kept), func(c disk.Copy) bool { return !s.isEvicted(c) })
+	if len(needed) == 0 || view == nil || ctx.Err() != nil {
 		return
 	}
-	r := s.newRound(pic)
+	r := s.newRound(view)
 	r.run(ctx, ctx, func() {
 		for _, c := range needed {
 			r.submit(ctx, task{Copy: c, duty: duty{action: reinstate}})
@@ -161,11 +170,11 @@ func (s *Service) reinstateEvicted(ctx context.Context, kept []disk.Copy) {
 	s.log.Warn("kept copies of evicted segments that the archive did not give back", "copies", len(needed), "recorded_again", r.mended.Load())
 }
 
-// reinstate makes a surplus copy count again.
+// reinstate makes this node a holder again, with a surplus copy that it has kept.
 func (r *round) reinstate(ctx context.Context, t task) error {
 	body, err := r.cfg.Store.Get(t.Copy)
 	if err != nil {
 		return nil // it is of no use, and goes once the holders have theirs
 	}
-	return r.replicate(ctx, t, body, client.Homes{Here: true})
+	return r.replicate(ctx, t, body, client.Targets{Here: true})
 }

@@ -30,25 +30,26 @@ type surveyor struct {
 	lostHere   int                    // copies that it counted as lost
 	strays     []stray                // for the sweep
 	surplus    []disk.Copy            // whose holders are yet to be asked
-	unrecorded map[media.TitleID]bool // the titles of copies that are in doubt
+	unrecorded map[media.TitleID]bool // the titles of copies that are unproven
 	unproven   int                    // and how many such copies there are
 }
 
-func (s *Service) newSurveyor(pic *picture) *surveyor {
-	return &surveyor{round: s.newRound(pic), pacer: newPacer(pic.up.Len()), damaged: map[disk.Copy]bool{}, unrecorded: map[media.TitleID]bool{}}
+func (s *Service) newSurveyor(view *clusterView) *surveyor {
+	return &surveyor{round: s.newRound(view), pacer: newPacer(view.up.Len()), damaged: map[disk.Copy]bool{}, unrecorded: map[media.TitleID]bool{}}
 }
 
 // cost is that of a survey that has ended, in lookups.
 func (v *surveyor) cost() int { return v.lookups + int(v.scanned.Load())/recordsPerLookup }
 
-// survey holds the disk against the ledger. The disk is the index of what this node holds, so it
-// reads the whole ledger only if the two counts differ, or to look for segments that have no live
-// holder. With exact set, counts that moved during the walk are not trusted to agree.
+// survey compares the disk with the ledger. It walks the disk and looks each copy up, which can't show a copy that
+// is missing. So it also scans the whole ledger, but only if that counts more copies here than the walk found. With
+// exact set, it also does so if the counts changed during the walk. The keeper scans for segments that have no live
+// holder, too.
 func (v *surveyor) survey(ctx context.Context, exact bool) {
 	var scanning sync.WaitGroup
 	defer scanning.Wait()
-	if absent, largest := v.absentCopies(v.pic); absent > largest && v.pic.keeper() == v.pic.self {
-		scanning.Go(func() { v.findOrphans(ctx) })
+	if absent, largest := v.absentCopies(v.view); absent > largest && v.view.keeper() == v.view.self {
+		scanning.Go(func() { v.findUnheld(ctx) })
 	}
 
 	_ = v.cfg.Store.Rediscover() // the copies in a pack that can't be read show as missing
@@ -58,19 +59,21 @@ func (v *surveyor) survey(ctx context.Context, exact bool) {
 	sound := v.walkDisk(ctx)
 	accounted := sound + uint64(len(v.damaged))
 	steady := accounted == before && before == v.cfg.Ledger.Held(v.cfg.Self)
-	if ctx.Err() != nil || accounted >= before && (steady || !exact) {
+	countsAreTrusted := steady || !exact
+	noneIsMissing := accounted >= before && countsAreTrusted
+	if ctx.Err() != nil || noneIsMissing {
 		return
 	}
 	if accounted < before && before <= v.cfg.Ledger.Held(v.cfg.Self) { // an estimate, since the scan takes as long as the mending
 		v.lost.Store(int64(before-sound) - v.regained.Load())
 		v.wiped.Store(false)
 	}
-	v.takeStock(ctx)
+	v.findMissing(ctx)
 }
 
 // assign hands a copy to the round, if anything is to be done for it.
 func (v *surveyor) assign(ctx context.Context, c disk.Copy, r ledger.Record, sound bool) {
-	d := v.pic.judge(r.Holders, sound)
+	d := v.view.judge(r.Holders, sound)
 	if d.lost {
 		v.lostHere++
 	}
@@ -111,13 +114,15 @@ func (v *surveyor) walk(ctx context.Context, visit func(found)) (whole bool) {
 	var bytes uint64
 	whole = true
 	for c, err := range v.cfg.Store.All() {
-		if v.lookups++; !v.pacer.step(ctx) {
+		v.lookups++
+		if !v.pacer.step(ctx) {
 			return false
 		}
 		if unlisted, ok := errors.AsType[*disk.UnlistedError](err); ok {
 			v.unlisted = append(v.unlisted, unlisted)
 		}
-		if whole = v.check(err) && whole; err != nil {
+		whole = v.check(err) && whole
+		if err != nil {
 			continue
 		}
 		r, verdict, err := v.cfg.Copies.Judge(c)
@@ -161,7 +166,8 @@ func (v *surveyor) walkDisk(ctx context.Context) (sound uint64) {
 		case c.verdict == copies.Unsaved:
 			v.strays = append(v.strays, stray{c.Copy, c.verdict})
 		default:
-			if v.surplus = append(v.surplus, c.Copy); len(v.surplus) == batchSize {
+			v.surplus = append(v.surplus, c.Copy)
+			if len(v.surplus) == batchSize {
 				v.confirmSurplus(ctx)
 			}
 		}
@@ -179,9 +185,9 @@ func (v *surveyor) walkDisk(ctx context.Context) (sound uint64) {
 	return sound
 }
 
-// takeStock finds the copies that the ledger names and the walk did not meet: those that this disk
+// findMissing finds the copies that the ledger names and the walk did not meet: those that this disk
 // lacks, and those in a folder that can't be listed.
-func (v *surveyor) takeStock(ctx context.Context) {
+func (v *surveyor) findMissing(ctx context.Context) {
 	scanned := 0
 	v.check(v.cfg.Ledger.Scan(nil, func(key media.Key, r ledger.Record) bool {
 		if c := (disk.Copy{Key: key, Digest: r.Digest}); slices.Contains(r.Holders, v.cfg.Self) && !v.damaged[c] {
@@ -196,13 +202,13 @@ func (v *surveyor) takeStock(ctx context.Context) {
 	v.lookups += scanned / recordsPerLookup
 }
 
-// findOrphans counts the segments that have no live holder, and has those made again whose holders are gone.
-func (r *round) findOrphans(ctx context.Context) {
-	pacer, count := newPacer(1), &orphanCount{up: r.pic.up} // no other node does this
+// findUnheld counts the segments that have no live holder, and has those made again whose holders are gone.
+func (r *round) findUnheld(ctx context.Context) {
+	pacer, count := newPacer(1), &unheldCount{up: r.view.up} // no other node does this
 	r.check(r.cfg.Ledger.Scan(nil, func(key media.Key, record ledger.Record) bool {
-		if !record.Evicted() && !slices.ContainsFunc(record.Holders, r.pic.up.Has) {
+		if !record.Evicted() && !slices.ContainsFunc(record.Holders, r.view.up.Has) {
 			count.segments++
-			if d := r.pic.judge(record.Holders, false); d.action != nothing {
+			if d := r.view.judge(record.Holders, false); d.action != nothing {
 				r.submit(ctx, task{Copy: disk.Copy{Key: key, Digest: record.Digest}, duty: d})
 			}
 		}
@@ -210,6 +216,6 @@ func (r *round) findOrphans(ctx context.Context) {
 	}))
 	r.scanned.Store(int64(r.cfg.Ledger.Records()))
 	if ctx.Err() == nil {
-		r.orphans.Store(count)
+		r.unheld.Store(count)
 	}
 }

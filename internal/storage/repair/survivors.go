@@ -72,7 +72,8 @@ func (r *recorder) catchUp(ctx context.Context) error {
 		}
 		defer r.cfg.Copies.BeginRecording()()
 	}
-	if fresh || len(titles) > 0 && time.Now().After(r.retryAt) {
+	retryIsDue := len(titles) > 0 && time.Now().After(r.retryAt)
+	if fresh || retryIsDue {
 		if err := r.recordAll(ctx, titles); err != nil {
 			return err
 		}
@@ -110,13 +111,15 @@ func (r *recorder) recordAll(ctx context.Context, titles map[media.TitleID]bool)
 		return err
 	}
 	for c, err := range r.cfg.Store.All() {
-		if trouble = cmp.Or(trouble, err); err != nil || !titles[c.Key.Title] {
+		trouble = cmp.Or(trouble, err)
+		if err != nil || !titles[c.Key.Title] {
 			continue
 		}
 		if _, saved, err := r.cfg.Ledger.Record(c.Key); saved || err != nil {
 			continue
 		}
-		if batch = append(batch, c); len(batch) == batchSize {
+		batch = append(batch, c)
+		if len(batch) == batchSize {
 			if err := flush(); err != nil {
 				return err
 			}
@@ -165,7 +168,7 @@ func (r *recorder) pair(ctx context.Context, batch []disk.Copy) (adoptions []led
 		body, err := r.cfg.Store.Get(c)
 		var receipts []ledger.Receipt
 		if err == nil {
-			receipts, err = r.cfg.Copies.Replicate(ctx, c, body, []member.ID{r.cfg.Self}, client.Homes{})
+			receipts, err = r.cfg.Copies.Replicate(ctx, c, body, []member.ID{r.cfg.Self}, client.Targets{})
 		}
 		if err != nil {
 			trouble = cmp.Or(trouble, fmt.Errorf("copy %s: %w", c.Key, err))

@@ -11,8 +11,17 @@ import (
 	"github.com/wick-cluster/wick/internal/storage/disk"
 )
 
-// hastyPolls replaces SweepAfter on a node that is running out of room, or is being emptied.
-const hastyPolls = 2
+// A sweep deletes strays, which are copies that no record names. They are left by the losers of a hedge, by leases
+// of a deposed coordinator, and by moves to other nodes. But a copy also has no record while its claim is on the
+// way to the log, and a paused worker may send that claim at any later time. So a sweep takes these steps:
+//
+//  1. It condemns the copies, and waits a while. The wait only spares honest claims a retry.
+//  2. It commits a void, after which the ledger refuses this node's earlier receipts (copies.Custody).
+//  3. It asks the recorded holders, if there are any, to read their own copies (surplus.go).
+//  4. It deletes each copy that is still condemned, and that still no record names.
+
+// earlyPolls replaces SweepAfter on a node that is running out of room, or is being emptied.
+const earlyPolls = 2
 
 // stray is a copy that may be deleted, and the reason.
 type stray struct {
@@ -20,9 +29,7 @@ type stray struct {
 	verdict copies.Verdict
 }
 
-// sweep deletes the losers of a hedge, the work of a deposed lease, and what was moved away.
-// The wait only spares honest claims a retry. Safety comes from the void, as copies.Custody
-// explains, and holds however long a worker is paused.
+// sweep deletes the strays that surveys hand to it, until ctx ends.
 func (s *Service) sweep(ctx context.Context) {
 	for {
 		select {
@@ -33,7 +40,7 @@ func (s *Service) sweep(ctx context.Context) {
 			}
 			s.reinstateEvicted(ctx, needed)
 			s.sweeping.Store(false)
-			if len(strays) >= maxStrays || len(needed) > 0 || s.inHaste() {
+			if len(strays) >= maxStrays || len(needed) > 0 || s.sweepsEarly() {
 				signal(s.wake)
 				signal(s.toMakeRoom)
 			}
@@ -43,9 +50,11 @@ func (s *Service) sweep(ctx context.Context) {
 	}
 }
 
-func (s *Service) inHaste() bool {
-	pic := s.picture.Load()
-	return pic != nil && (pic.short || pic.draining.Has(pic.self)) || s.excess() > 0
+func (s *Service) sweepsEarly() bool {
+	view := s.clusterView.Load()
+	short := view != nil && view.short
+	draining := view != nil && view.draining.Has(view.self)
+	return short || draining || s.excess() > 0
 }
 
 // sweepAway returns the copies that must stay, since their holders or the archive did not show theirs.
@@ -56,8 +65,11 @@ func (s *Service) sweepAway(ctx context.Context, strays []stray) (needed []disk.
 	}
 	void, began := s.cfg.Copies.Condemn(names), time.Now()
 	defer s.cfg.Copies.Condemn(nil)
-	hasty := hastyPolls * max(s.cfg.Poll, time.Duration(len(s.cfg.Net.Members()))*entryGap) // which outlasts a batch of moves
-	for time.Since(began) < s.cfg.SweepAfter && (!s.inHaste() || time.Since(began) < hasty) {
+	hasty := earlyPolls * max(s.cfg.Poll, time.Duration(len(s.cfg.Net.Members()))*entryGap) // which outlasts a batch of moves
+	for time.Since(began) < s.cfg.SweepAfter {
+		if s.sweepsEarly() && time.Since(began) >= hasty {
+			break
+		}
 		if !sleep.For(ctx, s.cfg.Poll) {
 			return nil, nil
 		}
@@ -79,7 +91,8 @@ func (s *Service) sweepAway(ctx context.Context, strays []stray) (needed []disk.
 			break
 		}
 		spare, kept := s.proveSpare(ctx, batch)
-		if needed = append(needed, kept...); ctx.Err() != nil {
+		needed = append(needed, kept...)
+		if ctx.Err() != nil {
 			break
 		}
 		if err := s.deleteAll(spare); err != nil {

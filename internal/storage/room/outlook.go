@@ -34,8 +34,8 @@ type Outlook struct {
 	Short member.Set `cbor:"5,keyasint,omitempty"`
 	Roomy member.Set `cbor:"6,keyasint,omitempty"`
 
-	// Ailing nodes keep answering late, for their links, cores or disks. Copies go to others first.
-	Ailing member.Set `cbor:"20,keyasint,omitempty"`
+	// Degraded nodes keep answering late, for their links, cores or disks. Copies go to others first.
+	Degraded member.Set `cbor:"20,keyasint,omitempty"`
 	// Refusal says why no segment can be saved now, or is empty.
 	Refusal string `cbor:"7,keyasint,omitempty"`
 	// Closed says that new viewers may add no segments, so that those who are watching can finish.
@@ -84,7 +84,8 @@ func Assess(nodes []Node) Outlook {
 	if able := len(nodes) - len(sick); able < 2 && len(sick) > 0 {
 		o.Refusal = fmt.Sprintf("a segment needs two nodes to store it, and %d can (%s: %s)", able, sick[0].ID, sick[0].Fault)
 	}
-	o.Closed = o.Refusal != "" || open < 2 && open < len(nodes)
+	tooFewOpen := open < 2 && open < len(nodes)
+	o.Closed = o.Refusal != "" || tooFewOpen
 
 	volumes := group(nodes)
 	safe := survivesLargestLoss(nodes, volumes)
@@ -100,7 +101,8 @@ func Assess(nodes []Node) Outlook {
 				o.Sharers[n.ID] = len(v.nodes)
 			}
 			n.Stored = v.Stored
-			if o.NoRepair.Has(n.ID) || !n.TakesPrewarm() || (!safe && n.PrewarmFloor == 0) {
+			keptForRepair := !safe && n.PrewarmFloor == 0
+			if o.NoRepair.Has(n.ID) || !n.TakesPrewarm() || keptForRepair {
 				o.NoPrewarm.Add(n.ID)
 			}
 		}
@@ -148,7 +150,8 @@ func survivesLargestLoss(nodes []Node, volumes []*volume) bool {
 			loss[domain(n)] += n.Stored
 			shared = shared || domain(n) != domain(v.nodes[0])
 		}
-		if spare += v.spare(); !shared {
+		spare += v.spare()
+		if !shared {
 			loss[domain(v.nodes[0])] += v.spare()
 		}
 	}

@@ -1,7 +1,9 @@
-// Package room works out, from what each node says of its disk, who may store what.
+// Package room decides which nodes may store which kinds of copies, so that background work never fills a disk that
+// viewers need. Each node describes its Disk in its heartbeat. The coordinator calls Assess, and sends every node
+// the resulting Outlook.
 //
-// A disk's free space is spent in this order, from the bottom: a reserve for the ledger, then
-// playback's share, then repair's. Prewarm gets only some of what lies above those.
+// As a disk fills, prewarm stops first, then repair, and last the copies for viewers. What is left then is a
+// reserve for the ledger.
 package room
 
 // Disk is what one node says of the disk that holds its copies. The zero value is a sound disk of
@@ -48,7 +50,10 @@ func (d Disk) Full() bool { return d.Free < d.reserve() }
 // takesViewers reports whether the disk has room beyond what those who are watching may yet need:
 // an hour at their recent pace, but no more than half of playback's share.
 func (d Disk) takesViewers() bool {
-	return d.Fault == "" && (d.Total == 0 || d.room() >= min(d.PlaybackShare()/2, d.Growth*hour))
+	if d.Fault != "" {
+		return false
+	}
+	return d.Total == 0 || d.room() >= min(d.PlaybackShare()/2, d.Growth*hour)
 }
 
 // TakesRepair reports whether the disk has room beyond playback's.

@@ -43,21 +43,21 @@ func folderOf(t *testing.T, files, changed map[string][]byte) *vfs.MemFS {
 	return mem
 }
 
-// opened gives where a log ends, and whether it is a witness. Opening it again changes neither.
-func opened(t *testing.T, fs vfs.FS) (last uint64, witness bool) {
+// opened gives where a log ends, and whether it is intact. Opening it again changes neither.
+func opened(t *testing.T, fs vfs.FS) (last uint64, intact bool) {
 	for again := range 2 {
 		l, err := Open(fs, "/", 2<<10)
 		require.NoError(t, err)
 		_, end := l.Bounds()
 		if again == 1 {
 			require.Equal(t, last, end.Index)
-			require.Equal(t, witness, l.State().Witness)
+			require.Equal(t, intact, l.State().Intact)
 		}
-		last, witness = end.Index, l.State().Witness
+		last, intact = end.Index, l.State().Intact
 		readAll(t, l)
 		require.NoError(t, l.Close())
 	}
-	return last, witness
+	return last, intact
 }
 
 func overwritten(data []byte, at int, with []byte) []byte {
@@ -81,8 +81,8 @@ func TestNoDamageLeavesAWitnessThatLacksEntries(t *testing.T) {
 			damages = append(damages, overwritten(data, at, []byte{data[at] ^ 4}))
 		}
 		for i, damaged := range damages {
-			last, witness := opened(t, folderOf(t, files, map[string][]byte{name: damaged}))
-			require.True(t, last == 60 || !witness, "%s, damage %d: a witness ends at entry %d", name, i, last)
+			last, intact := opened(t, folderOf(t, files, map[string][]byte{name: damaged}))
+			require.True(t, last == 60 || !intact, "%s, damage %d: an intact log ends at entry %d", name, i, last)
 		}
 	}
 }
@@ -95,8 +95,8 @@ func TestDamageBeforeAGoodRecordIsRotWhateverTheExtentSays(t *testing.T) {
 		name := filepath.Base(path)
 		data := files[name]
 		for at := 0; at+2*sector < recordsEnd(t, name, data); at += sector / 4 {
-			last, witness := opened(t, folderOf(t, files, map[string][]byte{name: overwritten(data, at, make([]byte, sector)), "extent": nil}))
-			require.False(t, witness, "%s, zeros at %d: a witness ends at entry %d", name, at, last)
+			last, intact := opened(t, folderOf(t, files, map[string][]byte{name: overwritten(data, at, make([]byte, sector)), "extent": nil}))
+			require.False(t, intact, "%s, zeros at %d: an intact log ends at entry %d", name, at, last)
 		}
 	}
 }
@@ -117,7 +117,7 @@ func TestRotInTheLastRecordsIsNoTornWrite(t *testing.T) {
 		require.NoError(t, err)
 		for index := uint64(1); index <= 20; index++ {
 			entry := Entry{Index: index, Term: 1, Data: slices.Repeat([]byte{'x'}, size)}
-			require.NoError(t, l.Write(Batch{State: State{Witness: true}, Prev: Position{Index: index - 1, Term: min(index-1, 1)}, Entries: []Entry{entry}}))
+			require.NoError(t, l.Write(Batch{State: State{Intact: true}, Prev: Position{Index: index - 1, Term: min(index-1, 1)}, Entries: []Entry{entry}}))
 			current := l.current()
 			for _, length := range []int{1, 100, sector, block} {
 				cut := mem.CrashClone(vfs.CrashCloneCfg{})
@@ -125,8 +125,8 @@ func TestRotInTheLastRecordsIsNoTornWrite(t *testing.T) {
 				require.NoError(t, err)
 				require.NoError(t, fill(file, max(current.size-length, fileHeader), current.size))
 				require.NoError(t, file.Close())
-				last, witness := opened(t, cut)
-				require.True(t, last == index || !witness, "%d bytes rotted, and a witness ends at entry %d of %d", length, last, index)
+				last, intact := opened(t, cut)
+				require.True(t, last == index || !intact, "%d bytes rotted, and an intact log ends at entry %d of %d", length, last, index)
 			}
 		}
 		require.NoError(t, l.Close())
@@ -153,8 +153,8 @@ func TestATornTailIsNoRot(t *testing.T) {
 					copy(torn[at:min(at+sector, len(torn))], after[at:])
 				}
 			}
-			last, witness := opened(t, folderOf(t, before, map[string][]byte{name: torn}))
-			require.True(t, witness)
+			last, intact := opened(t, folderOf(t, before, map[string][]byte{name: torn}))
+			require.True(t, intact)
 			require.GreaterOrEqual(t, last, next-1)
 		}
 	}
@@ -172,10 +172,11 @@ func TestACrashWhileRotIsCutOffLeavesNoWitness(t *testing.T) {
 			}
 			return nil
 		})), "/", 2<<10)
-		if done = err == nil; done {
+		done = err == nil
+		if done {
 			require.NoError(t, l.Close())
 		}
-		_, witness := opened(t, mem)
-		require.False(t, witness, "after %d steps", steps)
+		_, intact := opened(t, mem)
+		require.False(t, intact, "after %d steps", steps)
 	}
 }

@@ -22,7 +22,10 @@ const extentSize = 20
 var endless = extent{segment: math.MaxUint64}
 
 func (e extent) before(other extent) bool {
-	return e.segment < other.segment || e.segment == other.segment && e.size < other.size
+	if e.segment != other.segment {
+		return e.segment < other.segment
+	}
+	return e.size < other.size
 }
 
 // end is the extent of the log's good records.
@@ -33,7 +36,8 @@ func (l *Log) end() extent {
 
 // openExtent gives zero for a file that is new or damaged.
 func (l *Log) openExtent() (e extent, err error) {
-	if l.extent, err = l.fs.OpenReadWrite(l.fs.PathJoin(l.dir, extentName), vfs.WriteCategoryUnspecified); err != nil {
+	l.extent, err = l.fs.OpenReadWrite(l.fs.PathJoin(l.dir, extentName), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return e, err
 	}
 	data := make([]byte, extentSize)

@@ -21,7 +21,7 @@ var errGap = errors.New("a segment does not follow the one before it")
 
 // Open reads the log in dir, which may be missing or empty, and locks it. Its files hold between
 // one and two times segmentSize. If the log has rotted, Open keeps what precedes the damage and
-// clears State.Witness.
+// clears State.Intact.
 func Open(fs vfs.FS, dir string, segmentSize int) (*Log, error) {
 	if err := fs.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
@@ -52,7 +52,8 @@ func (l *Log) load() error {
 	unused, rotten := slices.Clone(numbers[:first]), false
 	for _, number := range numbers[first:] {
 		if !rotten {
-			if rotten, err = l.loadSegment(number); err != nil {
+			rotten, err = l.loadSegment(number)
+			if err != nil {
 				return err
 			}
 		}
@@ -65,7 +66,8 @@ func (l *Log) load() error {
 	if err != nil {
 		return err
 	}
-	if l.rotted = rotten || l.end().before(reached); l.rotted {
+	l.rotted = rotten || l.end().before(reached)
+	if l.rotted {
 		// The steps below remove the evidence, and a crash may come between them.
 		if err := l.syncExtent(endless); err != nil {
 			return err
@@ -88,7 +90,7 @@ func (l *Log) load() error {
 		return err
 	}
 	if state := l.state; len(l.segments) > 0 {
-		state.Witness = false
+		state.Intact = false
 		if err := l.Write(Batch{State: state}); err != nil {
 			return err
 		}
@@ -132,7 +134,8 @@ func (l *Log) loadSegment(number uint64) (rotten bool, err error) {
 // cache of a process that died before its sync, so it is synced now.
 func (l *Log) reopen() (err error) {
 	current := l.current()
-	if l.file, err = l.fs.OpenReadWrite(l.path(current.number), vfs.WriteCategoryUnspecified); err != nil {
+	l.file, err = l.fs.OpenReadWrite(l.path(current.number), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return err
 	}
 	if l.rotted { // good records beyond the damage must not come back to life
@@ -235,7 +238,8 @@ func (l *Log) prepare(number uint64, size int) spare {
 	if err != nil {
 		return spare{err: err}
 	}
-	if err = fill(file, 0, size); err == nil {
+	err = fill(file, 0, size)
+	if err == nil {
 		err = errors.Join(file.Sync(), l.syncDir(l.dir))
 	}
 	if err == nil && number == 1 {

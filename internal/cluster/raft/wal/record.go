@@ -21,7 +21,10 @@ type Position struct {
 
 // Before reports whether a log that ends at p is less up to date than one that ends at q.
 func (p Position) Before(q Position) bool {
-	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+	if p.Term != q.Term {
+		return p.Term < q.Term
+	}
+	return p.Index < q.Index
 }
 
 // Entry is one entry of the log. Its data is shared and never modified.
@@ -52,9 +55,10 @@ type State struct {
 	Term   uint64    `cbor:"2,keyasint"`
 	Vote   member.ID `cbor:"3,keyasint"`
 	Commit uint64    `cbor:"4,keyasint"`
-	// Witness is set while the log is believed to hold all that the node ever acknowledged.
-	Witness bool `cbor:"5,keyasint,omitempty"`
-	// Forced is an operator's leave to go on with too few witnesses.
+	// Intact is set while the log is believed to hold all that the node ever acknowledged.
+	Intact bool `cbor:"5,keyasint,omitempty"`
+	// Forced means that an operator has founded or recovered the cluster here, so a restart handshake may go on with
+	// too few intact logs.
 	Forced bool `cbor:"6,keyasint,omitempty"`
 }
 

@@ -84,7 +84,8 @@ func (l *Log) mend(segment uint64, data []byte) (rotten bool, err error) {
 	}
 	writes := shadows(segment, data, end)
 	for at := range writes {
-		if at > end && (writes[end] == nil || at > end+len(writes[end])) {
+		// A write that began beyond the end of the one that can be restored proves that others are missing.
+		if at > end+len(writes[end]) {
 			return true, nil
 		}
 	}
@@ -100,7 +101,8 @@ func (l *Log) mend(segment uint64, data []byte) (rotten bool, err error) {
 		return false, err
 	}
 	_, err = file.WriteAt(slices.Clone(data[from:end]), int64(from))
-	if err = errors.Join(err, file.SyncData(), file.Close()); err != nil {
+	err = errors.Join(err, file.SyncData(), file.Close())
+	if err != nil {
 		return false, fmt.Errorf("mend the last record: %w", err)
 	}
 	return false, nil

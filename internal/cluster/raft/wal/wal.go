@@ -131,7 +131,8 @@ func (l *Log) Write(batches ...Batch) error {
 	if err == nil {
 		err = l.file.SyncData()
 	}
-	if l.unsure = err != nil; l.unsure {
+	l.unsure = err != nil
+	if l.unsure {
 		return fmt.Errorf("write the log: %w", err)
 	}
 	// An extent that is short only hides rot, which is no reason to refuse a write.
@@ -237,7 +238,8 @@ func (l *Log) Compact(through uint64, keep int) error {
 	// The last segment that holds anything carries the state.
 	for l.pins == 0 && len(l.segments) > 1 && l.segments[1].size > 0 {
 		s := l.segments[0]
-		if size -= s.size; size < keep || s.highest > min(through, l.state.Commit) {
+		size -= s.size
+		if size < keep || s.highest > min(through, l.state.Commit) {
 			break
 		}
 		l.outline.dropThrough(s.highest)

@@ -97,7 +97,7 @@ func TestAWriteSurvivesWholeOrNotAtAll(t *testing.T) {
 			require.NoError(t, err)
 			return l
 		}
-		l, want, compacted := open(), model{state: State{Self: 1, Term: 1, Witness: true}}, uint64(0)
+		l, want, compacted := open(), model{state: State{Self: 1, Term: 1, Intact: true}}, uint64(0)
 		require.NoError(t, l.Write(Batch{State: want.state}))
 		for range 150 {
 			b, next := want.change(rng)
@@ -108,7 +108,8 @@ func TestAWriteSurvivesWholeOrNotAtAll(t *testing.T) {
 			case then == 0:
 				require.NoError(t, l.Close())
 				mem = mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rng.IntN(101), RNG: rand.New(rand.NewPCG(rng.Uint64(), 0))})
-				if l = open(); err != nil && want.matches(t, l, compacted) {
+				l = open()
+				if err != nil && want.matches(t, l, compacted) {
 					continue
 				}
 			case err != nil:
@@ -132,7 +133,7 @@ func written(t *testing.T) (dir string, files []string) {
 	require.NoError(t, err)
 	for i := range uint64(60) {
 		require.NoError(t, l.Write(Batch{
-			State:   State{Self: 1, Term: 1, Commit: i, Witness: true},
+			State:   State{Self: 1, Term: 1, Commit: i, Intact: true},
 			Prev:    Position{Index: i, Term: min(i, 1)},
 			Entries: []Entry{{Index: i + 1, Term: 1, Data: fmt.Appendf(nil, "entry %03d %200s", i+1, "")}},
 		}))
@@ -163,7 +164,7 @@ func TestRotCostsTheLogItsStandingAsAWitness(t *testing.T) {
 		for range 2 {
 			l, err := Open(vfs.Default, dir, 2<<10)
 			require.NoError(t, err)
-			require.False(t, l.State().Witness)
+			require.False(t, l.State().Intact)
 			require.Len(t, readAll(t, l), rotten-1)
 			require.NoError(t, l.Close())
 		}

@@ -52,13 +52,15 @@ func Resolve(own, container recipe.Colour, width, height int) recipe.Colour {
 	}
 	c := recipe.Colour{Transfer: first(own.Transfer, container.Transfer, bt709), Primaries: first(own.Primaries, container.Primaries)}
 	guess := bt601
+	isHDR := c.Transfer == pq || c.Transfer == hlg
 	switch {
-	case c.Primaries == bt2020, c.Primaries == 0 && (c.Transfer == pq || c.Transfer == hlg):
+	case c.Primaries == bt2020, c.Primaries == 0 && isHDR:
 		guess = bt2020
 	case width >= 1280 || height > 576:
 		guess = bt709
 	}
-	switch c.Matrix = first(own.Matrix, container.Matrix, guess); c.Matrix {
+	c.Matrix = first(own.Matrix, container.Matrix, guess)
+	switch c.Matrix {
 	case fcc, bt601PAL:
 		c.Matrix = bt601
 	case bt2020Constant:

@@ -25,7 +25,8 @@ func rows(script, kind, usual string) iter.Seq[row] {
 		columns := strings.Split(usual, ",")
 		for line := range strings.Lines(script) {
 			word, rest, _ := strings.Cut(strings.TrimSpace(line), ":")
-			switch word = strings.ToLower(word); {
+			word = strings.ToLower(word)
+			switch {
 			case strings.HasPrefix(word, "["):
 				columns = strings.Split(usual, ",")
 			case word == "format":
@@ -35,7 +36,8 @@ func rows(script, kind, usual string) iter.Seq[row] {
 				for i, cell := range strings.SplitN(rest, ",", len(columns)) {
 					r[strings.TrimSpace(columns[i])] = strings.TrimSpace(cell)
 				}
-				if r[wholeLine] = line; !yield(r) {
+				r[wholeLine] = line
+				if !yield(r) {
 					return
 				}
 			}
@@ -51,7 +53,8 @@ func StylesIn(script string) Styles {
 		var s style
 		s.face.set("i", r["italic"] != "" && r["italic"] != "0")
 		s.face.set("u", r["underline"] != "" && r["underline"] != "0")
-		if s.place, _ = strconv.Atoi(r["alignment"]); old {
+		s.place, _ = strconv.Atoi(r["alignment"])
+		if old {
 			s.place = keypad(s.place)
 		}
 		styles[r["name"]] = s

@@ -30,7 +30,7 @@ type Track struct {
 // ForcedPart is the Part of a track that repeats those cues of a file that are marked as forced.
 const ForcedPart = "forced"
 
-// Film is what a file of subtitles may leave to the video that it is for. A field is 0 if it is unknown.
+// Film is what a subtitle file may leave to the video that it is for. A field is 0 if it is unknown.
 type Film struct {
 	FrameRate     float64
 	Width, Height int

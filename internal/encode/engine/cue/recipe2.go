@@ -39,7 +39,8 @@ func parseTimed2(text string) (cues []Cue, _ error) {
 	lines, web := strings.Split(text, "\n"), strings.HasPrefix(text, "WEBVTT")
 	var starts []int
 	for i := range lines {
-		if lines[i] = strings.TrimSpace(lines[i]); !strings.Contains(lines[i], ">") {
+		lines[i] = strings.TrimSpace(lines[i])
+		if !strings.Contains(lines[i], ">") {
 			continue
 		}
 		if m := timing2.FindStringSubmatch(lines[i]); m != nil {

@@ -34,7 +34,8 @@ func parseSAMI(text string) (tracks []Track) {
 	at, class, inStyle := time.Duration(-1), "", false
 	current := func() *writer {
 		m := moment{slices.IndexFunc(tracks, func(t Track) bool { return t.Part == class }), at}
-		if at < 0 || m.class < 0 && len(tracks) == mostClasses {
+		tooManyClasses := m.class < 0 && len(tracks) == mostClasses
+		if at < 0 || tooManyClasses {
 			return &writer{}
 		}
 		if m.class < 0 {
@@ -85,7 +86,8 @@ func parseSAMI(text string) (tracks []Track) {
 	slices.SortFunc(moments, func(a, b moment) int { return cmp.Or(a.class-b.class, cmp.Compare(a.at, b.at)) })
 	for i, m := range moments {
 		c := writers[m].cue()
-		if c.Start, c.End = m.at, m.at+Unended; i+1 < len(moments) && moments[i+1].class == m.class {
+		c.Start, c.End = m.at, m.at+Unended
+		if i+1 < len(moments) && moments[i+1].class == m.class {
 			c.End = moments[i+1].at
 		}
 		tracks[m.class].Cues = append(tracks[m.class].Cues, c)

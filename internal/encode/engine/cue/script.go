@@ -165,7 +165,8 @@ func (s *Script) Arrange(events []Event, take func(members []int, cues []Cue)) e
 		}
 		cues := []Cue{whole}
 		if !alike {
-			if cues = s.lines(events, members, &room); room < 0 {
+			cues = s.lines(events, members, &room)
+			if room < 0 {
 				return fmt.Errorf("its karaoke comes to more than %d MiB of text", maxText>>20)
 			}
 		}
@@ -191,7 +192,8 @@ func (s *Script) lines(events []Event, members []int, room *int) (cues []Cue) {
 	settings, _, _ := strings.Cut(events[members[0]].Settings, "align:")
 	showing := map[syllable]int{}
 	for i, c := range changes[:len(changes)-1] {
-		if showing[c.syllable] += c.by; showing[c.syllable] == 0 {
+		showing[c.syllable] += c.by
+		if showing[c.syllable] == 0 {
 			delete(showing, c.syllable)
 		}
 		if end := changes[i+1].at; end > c.at && *room >= 0 {
@@ -225,7 +227,8 @@ func (s *Script) join(showing map[syllable]int, typed bool) string {
 	at := strings.Index(s.lyrics, strings.Join(kept, ""))
 	for i, text := range kept {
 		first, _ := utf8.DecodeRuneInString(text)
-		space := spaced[i] || !typed && !unicode.In(first, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lm)
+		impliesSpace := !typed && !unicode.In(first, unicode.Han, unicode.Hiragana, unicode.Katakana, unicode.Thai, unicode.Lm)
+		space := spaced[i] || impliesSpace
 		if at >= 0 {
 			space, at = s.wordStarts[at], at+len(text)
 		}

@@ -15,7 +15,8 @@ const faceTags = "biu"
 // set turns the style with the given letter on or off. Any other letter means nothing.
 func (f *face) set(letter string, on bool) {
 	if n := strings.Index(faceTags, letter); n >= 0 && len(letter) == 1 {
-		if *f &^= 1 << n; on {
+		*f &^= 1 << n
+		if on {
 			*f |= 1 << n
 		}
 	}
@@ -158,7 +159,8 @@ func (w *writer) tag(name string, opens bool) {
 func SubRip(text string) Cue {
 	var w writer
 	scan(text, subRipMarkup, func(s string) {
-		if s = subRipCodes.Replace(s); strings.Contains(s, "&") {
+		s = subRipCodes.Replace(s)
+		if strings.Contains(s, "&") {
 			s = entity.ReplaceAllStringFunc(s, html.UnescapeString)
 		}
 		w.text(s)

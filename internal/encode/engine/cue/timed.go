@@ -53,7 +53,11 @@ func parseTimed(text string) (t Track) {
 // timesIn reads a line of times, with the settings after them.
 func timesIn(line string) (Cue, bool) {
 	m := timing.FindStringSubmatch(line)
-	if m == nil || (m[2] == "→" || strings.Count(m[2], "-") == 1) && strings.Count(m[1], ":") < 2 { // as in a timetable
+	if m == nil {
+		return Cue{}, false
+	}
+	shortArrow := m[2] == "→" || strings.Count(m[2], "-") == 1
+	if shortArrow && strings.Count(m[1], ":") < 2 { // text such as "10:15 -> 11:30" in a timetable
 		return Cue{}, false
 	}
 	start, hasStart := looseClock(m[1])
@@ -71,7 +75,10 @@ func ownLines(body []string, last bool) []string {
 		if strings.TrimSpace(line) != "" {
 			continue
 		}
-		if rest := body[i+1:]; line == "" || len(rest) == 1 && !last || len(rest) > 0 && aside.MatchString(strings.TrimSpace(rest[0])) {
+		rest := body[i+1:]
+		beforeNextID := len(rest) == 1 && !last
+		beforeAside := len(rest) > 0 && aside.MatchString(strings.TrimSpace(rest[0]))
+		if line == "" || beforeNextID || beforeAside {
 			return body[:i]
 		}
 	}
@@ -88,7 +95,8 @@ func withoutCounter(body []string, last bool) []string {
 	if last || end < 0 || strings.Trim(body[end], "0123456789") != "" {
 		return body
 	}
-	if end == len(body)-1 || end > 0 && body[end-1] == "" {
+	afterBlankLine := end > 0 && body[end-1] == ""
+	if end == len(body)-1 || afterBlankLine {
 		return body[:end]
 	}
 	return body

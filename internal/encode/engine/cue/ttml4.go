@@ -94,7 +94,8 @@ func (t *ttml) open(token xml.StartElement) (err error) {
 	}
 	parent := t.path[len(t.path)-1]
 	e := parent
-	switch e.name = token.Name.Local; e.name {
+	e.name = token.Name.Local
+	switch e.name {
 	case "tt":
 		t.clocks(own)
 	case "head", "metadata", "desc", "title":
@@ -102,7 +103,8 @@ func (t *ttml) open(token xml.StartElement) (err error) {
 	case "region":
 		t.lent[own["id"]], t.region = all, all
 	case "style":
-		if t.lent[own["id"]] = all; parent.name == "region" {
+		t.lent[own["id"]] = all
+		if parent.name == "region" {
 			maps.Copy(t.region, all)
 		}
 	case "p":
@@ -136,7 +138,8 @@ func (t *ttml) clocks(own map[string]string) {
 	times, over, _ := strings.Cut(own["frameRateMultiplier"], " ")
 	slower := number(over, 1) / number(times, 1)
 	t.frame, t.stretch = slower/number(own["frameRate"], 30), 1
-	if t.tick = 1 / number(own["tickRate"], 1); own["tickRate"] == "" && own["frameRate"] != "" {
+	t.tick = 1 / number(own["tickRate"], 1)
+	if own["tickRate"] == "" && own["frameRate"] != "" {
 		t.tick = t.frame / number(own["subFrameRate"], 1)
 	}
 	// A timecode that drops no frames counts whole frames a second, and so runs slow.

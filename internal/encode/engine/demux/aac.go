@@ -28,10 +28,10 @@ func (t *Track) noteAAC(p *libav.Packet) {
 	}
 	due := p.Time()
 	if len(a.Sizes) > 0 {
-		due = t.Start + recipe.SoundTime(int64(len(a.Sizes)))
+		due = t.Start + recipe.AudioTime(int64(len(a.Sizes)))
 	}
 	isOnTime := !p.Hidden && p.Time() != libav.Never && (p.Time()-due).Abs() <= AACTolerance
-	isStereo := bytes.HasPrefix(t.Extradata, new(recipe.Sound).Config()) && len(p.NewHeader()) == 0
+	isStereo := bytes.HasPrefix(t.Extradata, new(recipe.Audio).Config()) && len(p.NewHeader()) == 0
 	if a.Unfit || !isOnTime || !isStereo || len(p.Data()) == 0 || len(p.Data()) > largestFrame {
 		*a = AAC{Unfit: true}
 		return

@@ -49,19 +49,20 @@ func ExamineAudio(source Source) (s *Scan, origin time.Duration, _ error) {
 	_ = in.Examine() // as for a film
 	s.grow(in)
 	if slices.ContainsFunc(s.Tracks, (*Track).isFilm) {
-		if s, err = Examine(source, Alone); err != nil {
+		s, err = Examine(source, Alone)
+		if err != nil {
 			return nil, 0, err
 		}
-		return s, s.Picture.Start, nil
+		return s, s.Video.Start, nil
 	}
 	if err := s.readAudio(in); err != nil {
 		return nil, 0, err
 	}
 	switch { // in any other container, a late start is meant
 	case streamed(s.format):
-		origin = s.Picture.Start
+		origin = s.Video.Start
 	case isElementary(s.format):
-		origin = in.StartTime(s.Picture.Index)
+		origin = in.StartTime(s.Video.Index)
 	}
 	return s, origin, nil
 }
@@ -79,9 +80,9 @@ func (s *Scan) readAudio(in *libav.Input) error {
 	if first < 0 {
 		return encode.Fault("it has no audio")
 	}
-	s.Picture = s.Tracks[first]
+	s.Video = s.Tracks[first]
 	s.Beside = slices.Delete(slices.Clone(s.Tracks), first, first+1)
-	s.Container = recipe.Container{Format: s.format, Picture: Name(s.Picture.Stream), Start: s.Picture.Start, Scanned: true}
+	s.Container = recipe.Container{Format: s.format, Video: Name(s.Video.Stream), Start: s.Video.Start, Scanned: true}
 	if err := s.completeAudio(in, layout); err != nil {
 		return err
 	}
@@ -104,18 +105,18 @@ func (t *Track) isFilm() bool { return t.Kind == libav.Video && !t.Disposition.H
 // noteAudio lists a packet of a file with no video as a place to seek to.
 func (s *Scan) noteAudio(t *Track, p *libav.Packet) {
 	if p.Key && p.Position >= 0 {
-		t.Keys = append(t.Keys, recipe.Mark{At: p.Time(), Position: p.Position})
+		t.Keys = append(t.Keys, recipe.Keyframe{At: p.Time(), Position: p.Position})
 	}
 	// A parser passes over zeros by making them part of a frame. No frame has as many of its own.
 	const mostPadding = 4096
 	if isElementary(s.format) && len(p.Data()) > mostPadding && bytes.Contains(p.Data(), make([]byte, mostPadding)) {
-		t.Holes = append(t.Holes, recipe.Stretch{From: p.Time(), To: p.Time() + p.Duration})
+		t.Holes = append(t.Holes, recipe.TimeRange{From: p.Time(), To: p.Time() + p.Duration})
 	}
 }
 
 // completeAudio says why a file with no video is not one whole recording.
 func (s *Scan) completeAudio(in *libav.Input, layout mp4Layout) error {
-	t := s.Picture
+	t := s.Video
 	if len(t.Holes) > 0 && t.Holes[0].To < t.End {
 		return encode.Fault("it holds zeros in place of audio at %s, which would put the rest out of step: copy it again",
 			(t.Holes[0].From - t.Start).Round(100*time.Millisecond))
@@ -127,6 +128,6 @@ func (s *Scan) completeAudio(in *libav.Input, layout mp4Layout) error {
 // indexFrames marks frames whose time is a whole millisecond. An index keeps no finer times, and after a seek
 // the demuxer counts on from the mark's.
 func (s *Scan) indexFrames() {
-	exact := slices.DeleteFunc(s.Picture.Keys, func(m recipe.Mark) bool { return m.At%time.Millisecond != 0 })
+	exact := slices.DeleteFunc(s.Video.Keys, func(m recipe.Keyframe) bool { return m.At%time.Millisecond != 0 })
 	s.Container.Index = recipe.NewIndex(exact)
 }

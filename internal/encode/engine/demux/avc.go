@@ -172,7 +172,7 @@ func avcRole(header byte) role {
 }
 
 // hevcRole goes by what a picture's own temporal layer needs. If a higher layer refers to it, the decoder says
-// that it lacks a picture, and the reel then decodes them all.
+// that it lacks a picture, and the decoder then decodes them all.
 func hevcRole(header byte) role {
 	const lastOrdinarySlice, lastParameterSet, endOfSequence, endOfStream = 14, 34, 36, 37
 	kind := header >> 1

@@ -91,10 +91,10 @@ func (s *Scan) inStep() error {
 	lost := s.lostToBreaks()
 	if lost >= noticed {
 		return encode.Fault("it holds zeros in place of pictures at %s, which would put the rest of an AVI out of step: copy it again",
-			(s.breaks.at - s.Picture.Start).Round(100*time.Millisecond))
+			(s.breaks.at - s.Video.Start).Round(100*time.Millisecond))
 	}
-	if lost > s.Picture.Longest/2 {
-		s.Picture.Holes = append(s.Picture.Holes, recipe.Stretch{From: s.breaks.at, To: s.breaks.at + lost})
+	if lost > s.Video.Longest/2 {
+		s.Video.Holes = append(s.Video.Holes, recipe.TimeRange{From: s.breaks.at, To: s.breaks.at + lost})
 	}
 	return nil
 }
@@ -104,13 +104,13 @@ func (s *Scan) inStep() error {
 func (s *Scan) lostToBreaks() (lost time.Duration) {
 	const largestSector = 4096
 	isLong := s.breaks.longest >= largestSector
-	if s.Picture.Stated == 0 {
+	if s.Video.Stated == 0 {
 		if !isLong {
 			return 0
 		}
-		return time.Duration(float64(s.Picture.End) * float64(s.breaks.total) / float64(max(1, s.taken)))
+		return time.Duration(float64(s.Video.End) * float64(s.breaks.total) / float64(max(1, s.taken)))
 	}
-	lost = s.Picture.Stated - s.Picture.End
+	lost = s.Video.Stated - s.Video.End
 	for _, t := range s.Tracks {
 		if t.Kind == libav.Audio && isLong { // whose stated length is often a little wrong
 			lost = max(lost, t.Stated-t.End)

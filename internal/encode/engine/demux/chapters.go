@@ -61,7 +61,7 @@ func (s *Scan) checkEditions() error {
 			own = append(own, c)
 		}
 	}
-	if len(chapters) > 0 && !playsThrough(own, s.Picture.Start, s.Picture.End) {
+	if len(chapters) > 0 && !playsThrough(own, s.Video.Start, s.Video.End) {
 		return encode.Fault(`its ordered chapters play another cut than is stored (%s): make that cut a file of its own, `+
 			`or have it play as stored with mkvpropedit FILE --chapters ""`, describe(chapters))
 	}
@@ -74,7 +74,7 @@ func (s *Scan) checkEditions() error {
 
 // playsThrough reports whether chapters follow each other from one time to another.
 func playsThrough(chapters []chapter, start, end time.Duration) bool {
-	const slack = 250 * time.Millisecond // a chapter may end at the start of its last frame, or with the sound
+	const slack = 250 * time.Millisecond // a chapter may end at the start of its last frame, or with the audio
 	reached, open := start, false
 	for i, c := range chapters {
 		skips := c.from > reached+slack && !open

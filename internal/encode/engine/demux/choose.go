@@ -42,13 +42,14 @@ func (s *Scan) choose(in *libav.Input) error {
 		film := t.Packets >= (most+9)/10 && t.latest-t.Start >= longest/2
 		return []int{one(film), one(t.playable() == nil), one(t.Disposition.Has(libav.Default)), t.Width * t.Height}
 	}
-	s.Picture = slices.MaxFunc(videos, func(a, b *Track) int { return slices.Compare(rank(a), rank(b)) })
+	s.Video = slices.MaxFunc(videos, func(a, b *Track) int { return slices.Compare(rank(a), rank(b)) })
 
-	own := slices.IndexFunc(programs, func(streams []int) bool { return slices.Contains(streams, s.Picture.Index) })
+	own := slices.IndexFunc(programs, func(streams []int) bool { return slices.Contains(streams, s.Video.Index) })
 	s.Beside = slices.DeleteFunc(slices.Clone(s.Tracks), func(t *Track) bool {
-		return t == s.Picture || own >= 0 && !slices.Contains(programs[own], t.Index)
+		inOtherProgram := own >= 0 && !slices.Contains(programs[own], t.Index)
+		return t == s.Video || inOtherProgram
 	})
-	return s.Picture.playable()
+	return s.Video.playable()
 }
 
 // refresh takes in what the demuxer has learnt of its streams while it read them.
@@ -68,7 +69,7 @@ func one(b bool) int {
 	return 0
 }
 
-// playable says why a stream of video is not.
+// playable says why a video stream is not.
 func (t *Track) playable() error {
 	switch {
 	case t.Encrypted:
@@ -97,7 +98,7 @@ func blanking(p *Track) int {
 // frame learns what the container says of the picture's edges and shape. Only some releases of
 // libavformat tell of cropping, so that is read here.
 func (s *Scan) frame(layout mp4Layout) {
-	p := s.Picture
+	p := s.Video
 	if p.Codec == "jpeg2000" && SecondField(p.Opening) >= 0 { // its decoder gave the size of one field
 		p.Height *= 2
 	}

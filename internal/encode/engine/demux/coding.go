@@ -22,8 +22,10 @@ func (t *Track) Layered() bool {
 		case len(unit) < 2:
 		case t.Codec == "h264" && unit[0]&0x1f == sliceExtension:
 			return true
-		case t.Codec == "hevc" && unit[0]>>1 < firstNonSlice && (unit[0]&1 != 0 || unit[1]>>3 != 0):
-			return true
+		case t.Codec == "hevc" && unit[0]>>1 < firstNonSlice:
+			if layer := (unit[0]&1)<<5 | unit[1]>>3; layer != 0 {
+				return true
+			}
 		}
 	}
 	return false
@@ -47,7 +49,8 @@ func (t *Track) noteEncode(p *libav.Packet) {
 		framePacking               = 45 // a type of SEI
 	)
 	isHEVC := t.Codec == "hevc"
-	if (t.Codec != "h264" && !isHEVC) || len(t.Encodes) == maxEncodes {
+	hasSEI := t.Codec == "h264" || isHEVC
+	if !hasSEI || len(t.Encodes) == maxEncodes {
 		return
 	}
 	sps, sei, header := byte(h264SPS), byte(h264SEI), 1

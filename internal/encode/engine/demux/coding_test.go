@@ -30,7 +30,7 @@ func FuzzCheckEditions(f *testing.F) {
 	f.Add([]byte(ebml(idSegment, chapters)))
 	f.Add([]byte(ebml(idSegment, head, ebml(idCluster), chapters)))
 	f.Fuzz(func(t *testing.T, file []byte) {
-		s := &Scan{Source: inMemory{bytes.NewReader(file)}, format: matroska, Picture: &Track{End: time.Minute}}
+		s := &Scan{Source: inMemory{bytes.NewReader(file)}, format: matroska, Video: &Track{End: time.Minute}}
 		if err := s.checkEditions(); err != nil {
 			require.ErrorContains(t, err, "ordered chapters")
 		}
@@ -45,7 +45,8 @@ func FuzzPackets(f *testing.F) {
 			(&Track{Stream: libav.Stream{Codec: codec}, Opening: packet}).Layered()
 		}
 		at := SecondField(packet)
-		require.True(t, at == -1 || (at > 0 && at < len(packet)))
+		inside := at > 0 && at < len(packet)
+		require.True(t, at == -1 || inside)
 	})
 }
 

@@ -16,7 +16,7 @@ import (
 
 // count gives the film's pictures times in their order of decoding, if those of the demuxer can't be trusted.
 func (s *Scan) count() {
-	t := s.Picture
+	t := s.Video
 	if s.format != program || t.FrameRate.Num == 0 || t.Pictures[0].DTS == libav.Never {
 		return
 	}
@@ -53,20 +53,20 @@ func (t *Track) isMPEG() bool { return t.Codec == "mpeg1video" || t.Codec == "mp
 // timeByCount gives each picture a time a step after the last. The count begins when the first picture is shown,
 // so it is ahead of the file's times by the decoder's delay.
 func (s *Scan) timeByCount(fit timing) {
-	t := s.Picture
+	t := s.Video
 	due := fit.start - fit.step
-	var keys []recipe.Mark
+	var keys []recipe.Keyframe
 	for n, p := range t.Pictures {
 		due = fit.start + pastPause(due+fit.step-fit.start, fit.pauses)
 		if p.Key && max(p.PTS, p.DTS) != libav.Never {
-			keys = append(keys, recipe.Mark{At: due, Position: t.Keys[len(keys)].Position})
+			keys = append(keys, recipe.Keyframe{At: due, Position: t.Keys[len(keys)].Position})
 		}
 		t.Pictures[n].PTS, t.Pictures[n].DTS = libav.Never, due
 	}
 	// A reader knows a mark's keyframe as the first to reach its position.
-	t.Keys = slices.CompactFunc(keys, func(a, b recipe.Mark) bool { return a.Position == b.Position })
+	t.Keys = slices.CompactFunc(keys, func(a, b recipe.Keyframe) bool { return a.Position == b.Position })
 	t.Start, t.latest, t.End = fit.start, due, due+fit.step
-	s.Container.Counted, s.Container.Pauses, s.Container.Cut = fit.step, fit.pauses, nil
+	s.Container.Counted, s.Container.Pauses, s.Container.MidPictureStart = fit.step, fit.pauses, nil
 }
 
 // fillTimes has each picture without a time follow the one before it.
@@ -93,8 +93,13 @@ type counter struct {
 func (f *File) count(p *libav.Packet) bool {
 	c, step := &f.counter, f.container.Counted
 	c.reached = max(c.reached, p.Position)
-	c.running = c.running || p.Time() != libav.Never && (c.opening || p.Key && c.reached >= c.mark)
-	if p.PTS, p.DTS = libav.Never, libav.Never; c.running {
+	atIndexedKeyframe := p.Key && c.reached >= c.mark
+	mayBegin := c.opening || atIndexedKeyframe
+	if mayBegin && p.Time() != libav.Never {
+		c.running = true
+	}
+	p.PTS, p.DTS = libav.Never, libav.Never
+	if c.running {
 		at := pastPause(c.from.Round(step), f.container.Pauses)
 		p.DTS, c.from = f.container.Start+at, at+step
 	}
@@ -107,7 +112,7 @@ func (f *File) count(p *libav.Packet) bool {
 // countBack gives the first pictures of a film that was cut their times.
 func (s *Scan) countBack() {
 	const span = 12 // pictures, which evens out repeated fields
-	t := s.Picture
+	t := s.Video
 	sure := t.Pictures[t.guessed:]
 	if t.guessed < 2 || len(sure) < 2 || !t.isMPEG() {
 		return
@@ -116,21 +121,23 @@ func (s *Scan) countBack() {
 	if sure[0].DTS == libav.Never || sure[n].DTS <= sure[0].DTS || sure[n].DTS > sure[0].DTS+time.Second {
 		return
 	}
-	cut := &recipe.Cut{Pictures: t.guessed, Step: (sure[n].DTS - sure[0].DTS) / time.Duration(n)}
+	cut := &recipe.MidPictureStart{Pictures: t.guessed, Step: (sure[n].DTS - sure[0].DTS) / time.Duration(n)}
 	cut.First = sure[0].DTS - time.Duration(cut.Pictures)*cut.Step
 	keys := t.Keys
 	for i := range t.Pictures[:t.guessed] {
 		p := &t.Pictures[i]
-		if p.PTS, p.DTS = retimed(cut, i, p.PTS); p.Key {
+		p.PTS, p.DTS = retimed(cut, i, p.PTS)
+		if p.Key {
 			keys[0].At, keys = p.DTS, keys[1:]
 		}
 	}
-	t.Start, s.Container.Cut = cut.First, cut
+	t.Start, s.Container.MidPictureStart = cut.First, cut
 }
 
 // retimed gives the times of the nth picture after a cut. Only one that is shown as it is decoded has had a PTS.
-func retimed(cut *recipe.Cut, n int, had time.Duration) (pts, dts time.Duration) {
-	if dts = cut.First + time.Duration(n)*cut.Step; had == libav.Never {
+func retimed(cut *recipe.MidPictureStart, n int, had time.Duration) (pts, dts time.Duration) {
+	dts = cut.First + time.Duration(n)*cut.Step
+	if had == libav.Never {
 		return libav.Never, dts
 	}
 	return dts, dts
@@ -138,7 +145,7 @@ func retimed(cut *recipe.Cut, n int, had time.Duration) (pts, dts time.Duration)
 
 // countBack gives a picture its time, if it is among the first after a cut.
 func (f *File) countBack(p *libav.Packet) {
-	if c, cut := &f.counter, f.container.Cut; cut != nil && c.opening && c.retimed < cut.Pictures && p.Time() != libav.Never {
+	if c, cut := &f.counter, f.container.MidPictureStart; cut != nil && c.opening && c.retimed < cut.Pictures && p.Time() != libav.Never {
 		p.PTS, p.DTS = retimed(cut, c.retimed, p.PTS)
 		c.retimed++
 	}

@@ -48,7 +48,7 @@ func (s *Scan) Trimmed(stream int) bool {
 // come before any reading, since a demuxer rewrites its index as it reads.
 func (f *File) Listed(stream recipe.Stream) []recipe.Run {
 	picture := f.guide()
-	if f.listed == nil && f.container.Format == matroska && len(f.marks) == 0 && picture >= 0 {
+	if f.listed == nil && f.container.Format == matroska && len(f.keyframes) == 0 && picture >= 0 {
 		f.listed = map[recipe.Stream][]recipe.Run{}
 		if start, _ := f.Seek(f.container.Start + 1); start { // the index is read at the first seek
 			return nil
@@ -89,7 +89,8 @@ func Captions(p *libav.Packet) (triplets []byte, some bool) {
 		}
 		before := rest[:at]
 		rest = rest[at+5:]
-		if (bytes.HasSuffix(before, []byte("\xb5\x00\x31")) || bytes.HasSuffix(before, []byte("\x00\x01\xb2"))) && len(rest) > 2 {
+		isUserData := bytes.HasSuffix(before, []byte("\xb5\x00\x31")) || bytes.HasSuffix(before, []byte("\x00\x01\xb2"))
+		if isUserData && len(rest) > 2 {
 			triplets = append(triplets, rest[2:][:3*min(int(rest[0]&0x1f), (len(rest)-2)/3)]...)
 		}
 	}

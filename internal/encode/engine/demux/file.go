@@ -1,7 +1,13 @@
 //go:build libav
 
-// Package demux finds its way about a container. Examine reads one at import, and File then
-// reads any stretch of it alone.
+// Package demux reads packets from a container, starting at any time in it.
+//
+// A segment must get the same packets on any node, without reading the file from its start. But a container
+// may have no index, its clock may wrap, and a seek may land late. So the work has two halves. At import,
+// Examine scans the file, and what a later reader needs goes into a recipe.Container. For each segment, a
+// File uses that to seek, and Approach tries earlier points whenever a seek lands too late.
+//
+// A leg is a range of a transport stream in which one PID carries a stream. See recipe.PIDRange.
 package demux
 
 import (
@@ -53,12 +59,12 @@ type File struct {
 
 	source    Source
 	container *recipe.Container
-	marks     []recipe.Mark
+	keyframes []recipe.Keyframe
 	streams   []recipe.Stream
 	listed    map[recipe.Stream][]recipe.Run
 
-	legs []recipe.Leg // of the first stream
-	leg  int          // the one that is open
+	legs []recipe.PIDRange // of the first stream
+	leg  int               // the one that is open
 
 	opened []coding // of each of the streams, before anything was read
 
@@ -72,7 +78,7 @@ type File struct {
 // Open opens a source at its start. Of MP4 and Matroska it reads only the header, so it knows no
 // more of a stream than the header says.
 func Open(source Source, c *recipe.Container, streams ...recipe.Stream) (*File, error) {
-	f := &File{source: source, container: c, marks: c.Index.Marks(), streams: streams, legs: legsOf(c, cmp.Or(streams...))}
+	f := &File{source: source, container: c, keyframes: c.Index.Keyframes(), streams: streams, legs: legsOf(c, cmp.Or(streams...))}
 	for _, r := range c.Opening {
 		source.Prefetch(r.From, r.To-r.From)
 	}
@@ -87,10 +93,10 @@ func (f *File) open(leg int, from int64) error {
 	size := cmp.Or(f.legs[leg].To, f.source.Size()) - f.legs[leg].From
 	var file io.ReaderAt = io.NewSectionReader(f.source, f.legs[leg].From, size)
 	format, options := f.container.Format, allowAudio(options())
-	if format == mp4 && len(f.marks) > 0 {
+	if format == mp4 && len(f.keyframes) > 0 {
 		options["fflags"] = "+ignidx" // or it would read every fragment's header first
 		if from > 0 {
-			file = skipping{f.source, f.marks[0].Position, from}
+			file = skipping{f.source, f.keyframes[0].Position, from}
 		}
 	} else if format == mp4 {
 		file = withoutOtherTracks(file, size, f.streams)
@@ -119,9 +125,9 @@ func (f *File) open(leg int, from int64) error {
 		}
 	}
 	takesMarks := format == matroska || format == flash || isElementary(format)
-	if picture := f.find(f.container.Picture); takesMarks && picture >= 0 {
-		for _, m := range f.marks {
-			in.AddEntry(picture, m.At, m.Position)
+	if isVideo := f.find(f.container.Video); takesMarks && isVideo >= 0 {
+		for _, m := range f.keyframes {
+			in.AddEntry(isVideo, m.At, m.Position)
 		}
 	}
 	return nil
@@ -175,32 +181,35 @@ func (f *File) next(limit time.Duration, onward bool) (*libav.Packet, error) {
 	for {
 		p, err := read(f.Input)
 		if errors.Is(err, io.EOF) && onward {
-			if err = f.NextLeg(); err == nil {
+			err = f.NextLeg()
+			if err == nil {
 				continue
 			}
 		}
 		if err != nil {
 			return nil, err
 		}
-		wanted, picture := f.Which(p.Stream) >= 0, f.is(p.Stream, f.container.Picture)
-		f.inspect(p, wanted && picture)
-		if streamed(f.container.Format) && (wanted || picture) {
+		wanted, isVideo := f.Which(p.Stream) >= 0, f.is(p.Stream, f.container.Video)
+		f.inspect(p, wanted && isVideo)
+		needsTime := wanted || isVideo
+		if streamed(f.container.Format) && needsTime {
 			shift := f.legs[f.leg].Shift
 			p.PTS, p.DTS = shifted(p.PTS, shift), shifted(p.DTS, shift)
 			unwrap(p, &f.near)
 		}
-		if picture {
+		if isVideo {
 			f.countBack(p)
 		}
-		if picture && f.container.Counted != 0 {
+		if isVideo && f.container.Counted != 0 {
 			wanted = f.count(p) && wanted
 		}
-		if wanted && (p.Position >= f.from || p.Position < 0) {
+		tooEarly := p.Position >= 0 && p.Position < f.from
+		if wanted && !tooEarly {
 			f.head(p)
 			return p, nil
 		}
 		p.Free()
-		if picture && p.Time() >= limit {
+		if isVideo && p.Time() >= limit {
 			return nil, io.EOF
 		}
 	}
@@ -239,18 +248,19 @@ func (f *File) Rewind() error {
 // Seek goes to a point at or before a time, as well as the container knows, and reports whether
 // that is the start of the file. It may land late: see Approach.
 func (f *File) Seek(to time.Duration) (start bool, err error) {
-	mark := sort.Search(len(f.marks), func(i int) bool { return f.marks[i].At > to }) - 1
+	keyframe := sort.Search(len(f.keyframes), func(i int) bool { return f.keyframes[i].At > to }) - 1
+	seeksByIndex := len(f.keyframes) > 0 || f.container.Counted != 0
 	switch format := f.container.Format; {
-	case to <= f.container.Start || (len(f.marks) > 0 || f.container.Counted != 0) && mark <= 0:
+	case to <= f.container.Start, seeksByIndex && keyframe <= 0:
 		return true, f.Rewind()
-	case len(f.marks) > 0 && format == mp4:
-		return false, f.open(0, f.marks[mark].Position)
-	case len(f.marks) > 0 && streamed(format):
-		sought := f.marks[mark]
+	case len(f.keyframes) > 0 && format == mp4:
+		return false, f.open(0, f.keyframes[keyframe].Position)
+	case len(f.keyframes) > 0 && streamed(format):
+		sought := f.keyframes[keyframe]
 		if f.container.Counted != 0 {
-			mark--
+			keyframe--
 		}
-		err = f.seekByte(f.marks[mark].Position)
+		err = f.seekByte(f.keyframes[keyframe].Position)
 		f.fresh, f.near, f.counter = false, sought.At, counter{from: sought.At - f.container.Start, mark: sought.Position}
 	default:
 		f.fresh, f.near, f.passed, err = false, to, nil, f.SeekTime(f.guide(), to)
@@ -266,7 +276,7 @@ func (f *File) guide() int {
 	if f.container.Format == mp4 {
 		return f.find(f.streams[0])
 	}
-	return f.find(f.container.Picture)
+	return f.find(f.container.Video)
 }
 
 // ErrLate says that a seek landed after what it sought.
@@ -288,8 +298,8 @@ func (f *File) Approach(point time.Duration, read func(point time.Duration, star
 
 // Expect has the source fetch, all at once, the bytes that lie between two times.
 func (f *File) Expect(from, to time.Duration) {
-	count, entry := len(f.marks), func(i int) libav.Entry {
-		return libav.Entry{At: f.marks[i].At, Position: f.marks[i].Position, Key: true}
+	count, entry := len(f.keyframes), func(i int) libav.Entry {
+		return libav.Entry{At: f.keyframes[i].At, Position: f.keyframes[i].Position, Key: true}
 	}
 	if guide := f.guide(); count == 0 && guide >= 0 {
 		count, entry = f.Entries(guide), func(i int) libav.Entry { return f.Entry(guide, i) }

@@ -8,7 +8,7 @@ import (
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
-// maxKept is enough for a viewer's sound and subtitles, and for another's.
+// maxKept is enough for a viewer's audio and subtitles, and for another's.
 const maxKept = 4
 
 // Files keeps the demuxers that were last used on one source, since opening a long film reads its whole index.
@@ -47,11 +47,13 @@ func (fs *Files) Open(c *recipe.Container, streams ...recipe.Stream) (f *File, e
 		}
 	}
 	if f == nil {
-		if f, err = Open(fs.Source, c, streams...); err != nil {
+		f, err = Open(fs.Source, c, streams...)
+		if err != nil {
 			return nil, err
 		}
 	}
-	if fs.kept = append(fs.kept, f); len(fs.kept) > maxKept {
+	fs.kept = append(fs.kept, f)
+	if len(fs.kept) > maxKept {
 		fs.kept[0].Close()
 		fs.kept = fs.kept[1:]
 	}

@@ -32,7 +32,7 @@ func Alone([]*Track) []Follower { return nil }
 // Followed reports whether a follower got the same packets of a track as a File now would.
 func (s *Scan) Followed(t *Track) bool {
 	ownHeader := func(h recipe.Header) bool { return h.Stream == Name(t.Stream) }
-	return len(s.Container.Legs) == 0 && !slices.ContainsFunc(s.Container.Headers, ownHeader)
+	return len(s.Container.PIDRanges) == 0 && !slices.ContainsFunc(s.Container.Headers, ownHeader)
 }
 
 // readWith reads every packet, with followers beside it. The demuxer must read through scanner.

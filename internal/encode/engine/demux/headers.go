@@ -93,7 +93,7 @@ func parameterSets(codec string, header, packet []byte) (sets []byte, novel bool
 func (s *Scan) listHeaders() error {
 	const positionSize = 9
 	all, size := &s.Container.Headers, 0
-	for _, t := range append([]*Track{s.Picture}, s.Beside...) {
+	for _, t := range append([]*Track{s.Video}, s.Beside...) {
 		for _, c := range t.heading.changes {
 			i := slices.IndexFunc(*all, func(h recipe.Header) bool {
 				return h.Stream == Name(t.Stream) && h.InBand == c.inBand && bytes.Equal(h.Data, c.data)
@@ -102,7 +102,8 @@ func (s *Scan) listHeaders() error {
 				i, size = len(*all), size+len(c.data)
 				*all = append(*all, recipe.Header{Stream: Name(t.Stream), InBand: c.inBand, Data: c.data})
 			}
-			if (*all)[i].From, size = append((*all)[i].From, c.from), size+positionSize; size > recipe.MaxHeaderBytes {
+			(*all)[i].From, size = append((*all)[i].From, c.from), size+positionSize
+			if size > recipe.MaxHeaderBytes {
 				return encode.Fault("the settings of its codec change too often to follow: encode it anew, as one piece")
 			}
 		}
@@ -139,7 +140,7 @@ func (f *File) Lead(key *libav.Packet) error {
 	if sets, _ := parameterSets(stream.Codec, stream.Extradata, key.Data()); sets != nil {
 		return nil
 	}
-	earlier, err := Open(f.source, f.container, f.container.Picture)
+	earlier, err := Open(f.source, f.container, f.container.Video)
 	if err != nil {
 		return err
 	}
@@ -157,7 +158,8 @@ func (f *File) Lead(key *libav.Packet) error {
 				key.Lead = sets
 			}
 			p.Free()
-			if unread = min(unread, p.Position); p.Position >= end {
+			unread = min(unread, p.Position)
+			if p.Position >= end {
 				break
 			}
 		}

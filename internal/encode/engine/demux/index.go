@@ -20,7 +20,8 @@ type rationed struct {
 }
 
 func (r *rationed) ReadAt(p []byte, offset int64) (int, error) {
-	if r.left -= int64(len(p)); r.left < 0 {
+	r.left -= int64(len(p))
+	if r.left < 0 {
 		return 0, io.ErrUnexpectedEOF
 	}
 	return r.Source.ReadAt(p, offset)
@@ -34,7 +35,7 @@ func (s *Scan) hasIndex(picture *Track, length time.Duration) bool {
 	}
 	// A demuxer that finds no index reads on to make one, so it is given only so much to read.
 	source := &rationed{Source: s.Source, left: min(s.Source.Size()/2, maxIndexBytes)}
-	f, err := Open(source, &recipe.Container{Format: s.format, Picture: Name(picture.Stream)})
+	f, err := Open(source, &recipe.Container{Format: s.format, Video: Name(picture.Stream)})
 	if err != nil {
 		return false
 	}
@@ -50,17 +51,17 @@ func (s *Scan) hasIndex(picture *Track, length time.Duration) bool {
 
 // index makes an index for a container that lacks one.
 func (s *Scan) index(in *libav.Input, layout mp4Layout) {
-	p := s.Picture
+	p := s.Video
 	switch {
 	case streamed(s.format):
 		s.Container.Index = recipe.NewIndex(p.Keys)
 	case len(layout.fragments) > 0:
 		s.indexFragments(layout)
 	case !s.hasIndex(p, p.End-p.Start):
-		var marks []recipe.Mark // as the demuxer has noted them on its way
+		var marks []recipe.Keyframe // as the demuxer has noted them on its way
 		for n := range in.Entries(p.Index) {
 			if e := in.Entry(p.Index, n); e.Key {
-				marks = append(marks, recipe.Mark{At: e.At, Position: e.Position})
+				marks = append(marks, recipe.Keyframe{At: e.At, Position: e.Position})
 			}
 		}
 		s.Container.Index = recipe.NewIndex(marks)
@@ -70,19 +71,19 @@ func (s *Scan) index(in *libav.Input, layout mp4Layout) {
 // indexFragments marks the fragments of an MP4. Some have no times of their own, and can only be
 // placed by adding up all before them. So each mark is tried, and if one fails there is no index.
 func (s *Scan) indexFragments(layout mp4Layout) {
-	marks := []recipe.Mark{{At: s.Picture.Start, Position: layout.fragments[0]}}
+	marks := []recipe.Keyframe{{At: s.Video.Start, Position: layout.fragments[0]}}
 	times := map[int64]time.Duration{}
-	for _, key := range s.Picture.Keys {
-		marks, times[key.Position] = append(marks, recipe.Mark{At: key.At, Position: layout.fragmentOf(key.Position)}), key.At
+	for _, key := range s.Video.Keys {
+		marks, times[key.Position] = append(marks, recipe.Keyframe{At: key.At, Position: layout.fragmentOf(key.Position)}), key.At
 	}
 	c := s.Container
 	c.Index = recipe.NewIndex(marks)
-	f, err := Open(s.Source, &c, c.Picture)
+	f, err := Open(s.Source, &c, c.Video)
 	if err != nil {
 		return
 	}
 	defer f.Close()
-	for _, m := range f.marks {
+	for _, m := range f.keyframes {
 		if _, err := f.Seek(m.At); err != nil {
 			return
 		}
@@ -92,7 +93,8 @@ func (s *Scan) indexFragments(layout mp4Layout) {
 				return
 			}
 			p.Free()
-			if key = p.Key && !p.Hidden; key && p.Time() != times[p.Position] {
+			key = p.Key && !p.Hidden
+			if key && p.Time() != times[p.Position] {
 				return
 			}
 		}

@@ -36,7 +36,8 @@ func (t *Track) extend(at, length time.Duration) {
 	}
 	r := &t.runs[len(t.runs)-1]
 	r.last, r.pictures[1], r.keys[1], t.previous = t.lastPosition, len(t.Pictures), len(t.Keys), at
-	if r.start = min(r.start, at); at >= r.latest {
+	r.start = min(r.start, at)
+	if at >= r.latest {
 		r.latest, r.end = at, at+length
 	}
 }
@@ -49,7 +50,7 @@ const maxRuns = 100_000
 func (s *Scan) join() (owners map[int]int) {
 	owners = map[int]int{}
 	byPosition := func(a, b run) int { return cmp.Compare(a.first, b.first) }
-	tracks := slices.DeleteFunc(slices.Clone(s.Tracks), func(t *Track) bool { return t.Packets == 0 || t.Kind != libav.Video && t.Kind != libav.Audio })
+	tracks := slices.DeleteFunc(slices.Clone(s.Tracks), func(t *Track) bool { return t.Packets == 0 || !t.isVideoOrAudio() })
 	var joined [][]run
 	for i, t := range tracks {
 		if _, taken := owners[t.Index]; taken {
@@ -61,7 +62,10 @@ func (s *Scan) join() (owners map[int]int) {
 		slices.SortStableFunc(later, func(a, b *Track) int { return alike(b) - alike(a) })
 		runs := t.runs
 		for _, heir := range later {
-			if _, taken := owners[heir.Index]; taken || heir.Kind != t.Kind || alike(heir) == 0 && t.Kind == libav.Audio && hasTwin(tracks, heir) {
+			if _, taken := owners[heir.Index]; taken || heir.Kind != t.Kind {
+				continue
+			}
+			if alike(heir) == 0 && t.Kind == libav.Audio && hasTwin(tracks, heir) {
 				continue
 			}
 			if both := slices.SortedFunc(slices.Values(slices.Concat(runs, heir.runs)), byPosition); takeTurns(both) {
@@ -83,8 +87,8 @@ func (s *Scan) join() (owners map[int]int) {
 			after, _ := slices.BinarySearchFunc(film, (runs[i].first+runs[i].last)/2, func(r run, at int64) int { return cmp.Compare(r.first, at) })
 			runs[i].shift = film[max(0, after-1)].shift
 		}
-		if legs := t.legs(runs); len(legs) > 1 && len(legs) <= recipe.MaxLegs {
-			s.Container.Legs = append(s.Container.Legs, legs...)
+		if legs := t.legs(runs); len(legs) > 1 && len(legs) <= recipe.MaxPIDRanges {
+			s.Container.PIDRanges = append(s.Container.PIDRanges, legs...)
 			t.absorb(runs)
 		}
 	}
@@ -96,13 +100,14 @@ func (s *Scan) join() (owners map[int]int) {
 func mendClock(runs []run) {
 	for i := 1; i < len(runs); i++ {
 		r, before := &runs[i], runs[i-1]
-		if r.shift = before.shift; r.track != before.track && jumps(before.end, r.start) {
+		r.shift = before.shift
+		if r.track != before.track && jumps(before.end, r.start) {
 			r.shift += before.end - r.start
 		}
 	}
 }
 
-// hasTwin reports whether an earlier stream of sound has the same language.
+// hasTwin reports whether an earlier audio stream has the same language.
 func hasTwin(tracks []*Track, t *Track) bool {
 	return slices.ContainsFunc(tracks, func(other *Track) bool {
 		return other.Index < t.Index && other.Kind == t.Kind && other.Metadata["language"] == t.Metadata["language"]
@@ -118,16 +123,17 @@ func takeTurns(runs []run) bool {
 		}
 		turns += one(r.track != runs[i].track)
 	}
-	return turns < recipe.MaxLegs
+	return turns < recipe.MaxPIDRanges
 }
 
 // legs lists those of some runs, which are in order.
-func (t *Track) legs(runs []run) []recipe.Leg {
-	legs := []recipe.Leg{{Of: t.ID, ID: runs[0].track.ID, Shift: runs[0].shift}}
+func (t *Track) legs(runs []run) []recipe.PIDRange {
+	legs := []recipe.PIDRange{{Of: t.ID, ID: runs[0].track.ID, Shift: runs[0].shift}}
 	for i, r := range runs[1:] {
-		leg := recipe.Leg{Of: t.ID, ID: r.track.ID, From: runs[i].last, Shift: r.shift}
+		leg := recipe.PIDRange{Of: t.ID, ID: r.track.ID, From: runs[i].last, Shift: r.shift}
 		if r.track == runs[i].track {
-			if leg.From = r.first; r.shift == runs[i].shift {
+			leg.From = r.first
+			if r.shift == runs[i].shift {
 				continue
 			}
 		}
@@ -149,9 +155,10 @@ func (t *Track) absorb(runs []run) {
 			all.Pictures = append(all.Pictures, p)
 		}
 		for _, key := range own.Keys[r.keys[0]:r.keys[1]] {
-			all.Keys = append(all.Keys, recipe.Mark{At: key.At + r.shift, Position: key.Position})
+			all.Keys = append(all.Keys, recipe.Keyframe{At: key.At + r.shift, Position: key.Position})
 		}
-		if all.Start = min(all.Start, r.start+r.shift); r.latest+r.shift >= all.latest {
+		all.Start = min(all.Start, r.start+r.shift)
+		if r.latest+r.shift >= all.latest {
 			all.latest, all.End = r.latest+r.shift, r.end+r.shift
 		}
 		if own != t && r.first == own.runs[0].first {
@@ -177,7 +184,7 @@ func shifted(at, by time.Duration) time.Duration {
 // goes on taking it for that, and so would lose the rest of the film without a word.
 func (s *Scan) reused(in *libav.Input) error {
 	const tail = 4 << 20
-	from := max(s.Picture.runs[len(s.Picture.runs)-1].last, s.Source.Size()-tail)
+	from := max(s.Video.runs[len(s.Video.runs)-1].last, s.Source.Size()-tail)
 	from += (s.Source.Size() - from) / 2 // past the old tables
 	end, err := libav.Open(io.NewSectionReader(s.Source, from, tail), s.Source.Size()-from, transport, options())
 	if err != nil {

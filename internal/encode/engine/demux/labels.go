@@ -20,10 +20,11 @@ const (
 
 // label adds what a container says of its streams, and libavformat does not tell.
 func (s *Scan) label(in *libav.Input, layout mp4Layout) {
-	s.Timecode = cmp.Or(s.Picture.Metadata["timecode"], in.Metadata()["timecode"])
+	s.Timecode = cmp.Or(s.Video.Metadata["timecode"], in.Metadata()["timecode"])
 	handlers := map[string]bool{}
 	for _, t := range s.Tracks {
-		if s.Timecode = cmp.Or(s.Timecode, t.Metadata["timecode"]); t.Kind == libav.Audio {
+		s.Timecode = cmp.Or(s.Timecode, t.Metadata["timecode"])
+		if t.Kind == libav.Audio {
 			handlers[t.Metadata["handler_name"]] = true
 		}
 	}
@@ -66,7 +67,7 @@ func matroskaTracks(source Source) (entries []box) {
 var toolsName = regexp.MustCompile(`(?i)handle|core media|iso ?media|gpac|bento4|l-smash|lavf|apple|produced by|[#@:/\\]|\.\w{3}$|` +
 	`^\W*((mp4|timed|media|track|text|sound|audio|subtitles?|sbtl|subt)[\W\d]*)*$`)
 
-// labelMP4 believes the name of a handler of sound only if the file has others, since cameras put their own on theirs.
+// labelMP4 believes the name of a handler of audio only if the file has others, since cameras put their own on theirs.
 func labelMP4(file io.ReaderAt, track box, s *libav.Stream, others bool) {
 	const fullHeader, listHeader, entryHeader = 4, 8, 8
 	language := child(file, track, "mdia", "elng")
@@ -74,7 +75,8 @@ func labelMP4(file io.ReaderAt, track box, s *libav.Stream, others bool) {
 	if tag := textOf(file, language); tag != "" && tag != "und" {
 		s.Metadata["language"] = tag
 	}
-	if name := s.Metadata["handler_name"]; (others || s.Kind != libav.Audio) && s.Metadata["name"] == "" && !toolsName.MatchString(name) {
+	mayUseHandler := others || s.Kind != libav.Audio
+	if name := s.Metadata["handler_name"]; mayUseHandler && s.Metadata["name"] == "" && !toolsName.MatchString(name) {
 		s.Metadata["name"] = name
 	}
 	extras := child(file, track, "udta")

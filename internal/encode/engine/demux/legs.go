@@ -13,11 +13,11 @@ import (
 // tables first, and gives up the packets that it holds at the leg's end.
 
 // legsOf lists a stream's legs. Most have one, which is the whole file.
-func legsOf(c *recipe.Container, s recipe.Stream) []recipe.Leg {
-	if legs := slices.DeleteFunc(slices.Clone(c.Legs), func(l recipe.Leg) bool { return l.Of != s.ID }); len(legs) > 0 {
+func legsOf(c *recipe.Container, s recipe.Stream) []recipe.PIDRange {
+	if legs := slices.DeleteFunc(slices.Clone(c.PIDRanges), func(l recipe.PIDRange) bool { return l.Of != s.ID }); len(legs) > 0 {
 		return legs
 	}
-	return []recipe.Leg{{Of: s.ID, ID: s.ID}}
+	return []recipe.PIDRange{{Of: s.ID, ID: s.ID}}
 }
 
 // carries reports whether a PID is that of a stream, in the leg that is open.
@@ -25,7 +25,7 @@ func (f *File) carries(id int, s recipe.Stream) bool {
 	if leg := f.legs[f.leg]; leg.Of == s.ID {
 		return id == leg.ID
 	}
-	return id == s.ID || slices.ContainsFunc(f.container.Legs, func(l recipe.Leg) bool { return l.Of == s.ID && l.ID == id })
+	return id == s.ID || slices.ContainsFunc(f.container.PIDRanges, func(l recipe.PIDRange) bool { return l.Of == s.ID && l.ID == id })
 }
 
 // Leg counts the changes of PID before the last packet. A new leg may need a new decoder.
@@ -44,7 +44,7 @@ func (f *File) NextLeg() error {
 
 // seekByte goes to a position in a stream's leg.
 func (f *File) seekByte(position int64) error {
-	if leg := slices.IndexFunc(f.legs, func(l recipe.Leg) bool { return l.To == 0 || position < l.To }); leg != f.leg {
+	if leg := slices.IndexFunc(f.legs, func(l recipe.PIDRange) bool { return l.To == 0 || position < l.To }); leg != f.leg {
 		if err := f.open(leg, 0); err != nil {
 			return err
 		}

@@ -13,7 +13,7 @@ type Load struct {
 
 // weigh lists the film's bytes, a packet at a time.
 func (s *Scan) weigh() {
-	for _, picture := range s.Picture.Pictures {
+	for _, picture := range s.Video.Pictures {
 		s.Loads = append(s.Loads, Load{max(picture.PTS, picture.DTS), picture.Size, picture.Key})
 	}
 }

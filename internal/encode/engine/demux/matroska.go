@@ -86,7 +86,8 @@ func matroskaCrop(source Source, nth int) (c recipe.Crop, width, height int) {
 		if track.name != idTrackEntry || video.name == "" {
 			continue
 		}
-		if nth--; nth >= 0 {
+		nth--
+		if nth >= 0 {
 			continue
 		}
 		for b := range elements(source, video) {

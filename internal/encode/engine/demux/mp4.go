@@ -74,7 +74,8 @@ func readMP4(source Source) (l mp4Layout) {
 		case "moof":
 			l.fragments = append(l.fragments, b.start)
 		}
-		l.cut = len(l.fragments) > 0 && b.end > source.Size() && (b.name == "moof" || b.name == "mdat")
+		inFragment := b.name == "moof" || b.name == "mdat"
+		l.cut = len(l.fragments) > 0 && b.end > source.Size() && inFragment
 	}
 	return l
 }

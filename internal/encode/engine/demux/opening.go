@@ -27,13 +27,13 @@ func (r *recorder) ReadAt(p []byte, offset int64) (int, error) {
 // another, which from a store on the network would take a round trip each.
 func (s *Scan) opening() (ranges []recipe.Range) {
 	r := &recorder{Source: s.Source}
-	f, err := Open(r, &s.Container, s.Container.Picture)
+	f, err := Open(r, &s.Container, s.Container.Video)
 	if err != nil {
 		return nil
 	}
 	defer f.Close()
 	if guide := f.guide(); s.format == matroska && guide >= 0 {
-		_ = f.SeekTime(guide, s.Picture.Start) // its cues are read at the first seek
+		_ = f.SeekTime(guide, s.Video.Start) // its cues are read at the first seek
 	}
 	if s.format == mp4 { // that demuxer has passed over the tables of the other tracks
 		movie := child(s.Source, box{end: s.Source.Size()}, "moov")

@@ -18,7 +18,7 @@ import (
 // timing is a count of pictures that stops at each pause.
 type timing struct {
 	start, step time.Duration
-	pauses      []recipe.Stretch // since the start
+	pauses      []recipe.TimeRange // since the start
 }
 
 // sighting is the origin that the nth picture's time implies.
@@ -42,24 +42,24 @@ func (t *Track) fitCount(step time.Duration) (_ timing, ok bool) {
 			delay = step // a decoder of MPEG holds back one picture, if any
 		}
 	}
-	stretches := [][]sighting{all}
-	for i := 0; i < len(stretches); {
-		stretch := stretches[i]
+	ranges := [][]sighting{all}
+	for i := 0; i < len(ranges); {
+		stretch := ranges[i]
 		switch {
 		case keepsToCount(stretch, step):
 			i++
-		case len(stretches) > recipe.MaxPauses:
+		case len(ranges) > recipe.MaxPauses:
 			return timing{}, false
 		default:
 			at := likeliestPause(stretch)
-			stretches = slices.Replace(stretches, i, i+1, stretch[:at], stretch[at:])
+			ranges = slices.Replace(ranges, i, i+1, stretch[:at], stretch[at:])
 		}
 	}
 
-	first := usualOrigin(stretches[0])
+	first := usualOrigin(ranges[0])
 	fit := timing{start: first + delay, step: step}
 	var paused time.Duration
-	for _, stretch := range stretches[1:] {
+	for _, stretch := range ranges[1:] {
 		length := (usualOrigin(stretch) - first).Round(step) - paused
 		if length == 0 {
 			continue
@@ -69,7 +69,7 @@ func (t *Track) fitCount(step time.Duration) (_ timing, ok bool) {
 		if length < 0 || tooSoon {
 			return timing{}, false
 		}
-		fit.pauses = append(fit.pauses, recipe.Stretch{From: from, To: from + length})
+		fit.pauses = append(fit.pauses, recipe.TimeRange{From: from, To: from + length})
 		paused += length
 	}
 	return fit, true
@@ -128,7 +128,7 @@ func likeliestPause(stretch []sighting) (at int) {
 }
 
 // pastPause gives the end of the pause that begins at a time of the count, or else that time.
-func pastPause(at time.Duration, pauses []recipe.Stretch) time.Duration {
+func pastPause(at time.Duration, pauses []recipe.TimeRange) time.Duration {
 	for _, pause := range pauses {
 		if pause.From == at {
 			return pause.To

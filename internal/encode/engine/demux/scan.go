@@ -24,7 +24,7 @@ type Scan struct {
 	Source    Source
 	Container recipe.Container
 	Tracks    []*Track // all streams, by their index
-	Picture   *Track   // the film
+	Video     *Track   // the film
 	// Beside lists the other streams of the film's programme.
 	Beside []*Track
 
@@ -63,13 +63,13 @@ type Track struct {
 	Matrices []int  // of H.273, as its encodes and its description in MP4 state them
 	AVC      AVC    // only of H.264
 	Opening  []byte // the first keyframe
-	Keys     []recipe.Mark
+	Keys     []recipe.Keyframe
 	GOP      time.Duration // the longest time between keyframes
 
-	Holes []recipe.Stretch // where the file has zeros in place of pictures
+	Holes []recipe.TimeRange // where the file has zeros in place of pictures
 
-	Interlaced []recipe.Stretch // where pictures of MPEG-2 are marked so
-	Captioned  bool             // its packets carry closed captions
+	Interlaced []recipe.TimeRange // where pictures of MPEG-2 are marked so
+	Captioned  bool               // its packets carry closed captions
 
 	latest, near, lastKey time.Duration
 	lastPosition          int64
@@ -125,12 +125,12 @@ func Examine(source Source, follow Follow) (*Scan, error) {
 	if err := s.choose(in); err != nil {
 		return nil, err
 	}
-	if s.Picture.Index < len(declared) {
-		s.Declared = declared[s.Picture.Index]
+	if s.Video.Index < len(declared) {
+		s.Declared = declared[s.Video.Index]
 	}
 	s.countBack()
 	s.count()
-	s.Container.Format, s.Container.Picture, s.Container.Start = s.format, Name(s.Picture.Stream), s.Picture.Start
+	s.Container.Format, s.Container.Video, s.Container.Start = s.format, Name(s.Video.Stream), s.Video.Start
 	s.Container.Scanned = true
 	if err := s.complete(in, layout); err != nil {
 		return nil, err
@@ -245,7 +245,8 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	if s.format == transport {
 		defer t.extend(at, p.Duration)
 	}
-	if t.Packets++; t.Packets == 1 {
+	t.Packets++
+	if t.Packets == 1 {
 		t.Start, t.latest = at, at
 	}
 	t.Start, t.Longest, t.furthest = min(t.Start, at), max(t.Longest, p.Duration), max(t.furthest, at+p.Duration)
@@ -268,7 +269,10 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	if !t.Captioned {
 		_, t.Captioned = Captions(p)
 	}
-	if s.format == program && t.guessed == len(t.Pictures) && (t.guessed == 0 && !p.Key || t.guessed > 0 && p.Position < 0) {
+	opensWithoutKeyframe := t.guessed == 0 && !p.Key
+	continuesUnplaced := t.guessed > 0 && p.Position < 0
+	timeIsGuessed := opensWithoutKeyframe || continuesUnplaced
+	if s.format == program && t.guessed == len(t.Pictures) && timeIsGuessed {
 		t.guessed++
 	}
 	t.Pictures = append(t.Pictures, Picture{p.PTS, p.DTS, len(p.Data()), p.Key, isIDR, Disposable(t.Codec, p.Data())})
@@ -277,7 +281,7 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 	}
 	if p.Key {
 		t.noteEncode(p)
-		t.lastKey, t.Keys = at, append(t.Keys, recipe.Mark{At: at, Position: t.lastPosition})
+		t.lastKey, t.Keys = at, append(t.Keys, recipe.Keyframe{At: at, Position: t.lastPosition})
 	}
 }
 
@@ -285,7 +289,8 @@ func (s *Scan) add(in *libav.Input, t *Track, p *libav.Packet) {
 func (t *Track) noteFields(p *libav.Packet) {
 	const extension, ofPicture, progressive = "\x00\x00\x01\xb5", 8, 0x80
 	for rest, found := p.Data(), t.Codec == "mpeg2video"; found; {
-		if _, rest, found = bytes.Cut(rest, []byte(extension)); len(rest) < 5 || rest[0]>>4 != ofPicture {
+		_, rest, found = bytes.Cut(rest, []byte(extension))
+		if len(rest) < 5 || rest[0]>>4 != ofPicture {
 			continue
 		}
 		if rest[4]&progressive != 0 {
@@ -295,7 +300,7 @@ func (t *Track) noteFields(p *libav.Packet) {
 		if last >= 0 && (at-t.Interlaced[last].To).Abs() < time.Second {
 			t.Interlaced[last].To = max(t.Interlaced[last].To, at)
 		} else {
-			t.Interlaced = append(t.Interlaced, recipe.Stretch{From: at, To: at})
+			t.Interlaced = append(t.Interlaced, recipe.TimeRange{From: at, To: at})
 		}
 		return
 	}

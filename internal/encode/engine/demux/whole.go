@@ -18,12 +18,12 @@ import (
 func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
 	promised := in.Duration()
 	if s.format == avi { // libavformat shortens the duration of a truncated one to match
-		promised = s.Picture.Stated
+		promised = s.Video.Stated
 	}
-	start, end := time.Duration(0), s.Picture.End
+	start, end := time.Duration(0), s.Video.End
 	for _, t := range s.Tracks {
 		// Damage can pass for a packet with any time, which says nothing of where the data ends.
-		if wild := promised + time.Hour; t.Packets > 0 && t.End < s.Picture.End+wild && t.Start > s.Picture.Start-wild {
+		if wild := promised + time.Hour; t.Packets > 0 && t.End < s.Video.End+wild && t.Start > s.Video.Start-wild {
 			start, end = min(start, t.Start), max(end, t.End)
 		}
 		if t.Kind == libav.Subtitles { // a cue may outlast all that follow it
@@ -43,17 +43,19 @@ func (s *Scan) complete(in *libav.Input, layout mp4Layout) error {
 		cut = segmentOf(s.Source).end > s.Source.Size()
 	}
 	switch {
-	case s.Picture.setBack > 0:
-		return s.rejoin(s.Picture.setBack)
+	case s.Video.setBack > 0:
+		return s.rejoin(s.Video.setBack)
 	case cut || short:
 		return encode.Fault("truncated: its data ends at %s, before the end that it states", (end - start).Round(100*time.Millisecond))
 	}
 	return cmp.Or(s.finished(promised > 0 && s.format != ogg), s.inStep())
 }
 
+func (t *Track) isVideoOrAudio() bool { return t.Kind == libav.Video || t.Kind == libav.Audio }
+
 // overruns reports whether a stream's index lists data past the end of the file.
 func (s *Scan) overruns(in *libav.Input, t *Track) bool {
-	if in.Entries(t.Index) == 0 || t.Kind != libav.Video && t.Kind != libav.Audio {
+	if in.Entries(t.Index) == 0 || !t.isVideoOrAudio() {
 		return false
 	}
 	last := in.Entry(t.Index, in.Entries(t.Index)-1)
@@ -65,7 +67,7 @@ func jumps(from, to time.Duration) bool { return to < from-time.Second || to > f
 // continuous says why the film of a file with no index is not on one clock.
 func (s *Scan) continuous() error {
 	last := libav.Never
-	for _, p := range s.Picture.Pictures {
+	for _, p := range s.Video.Pictures {
 		if p.DTS == libav.Never {
 			continue
 		}
@@ -90,19 +92,19 @@ func (s *Scan) rejoin(by time.Duration) error {
 	return encode.Fault(cause+"remux it with %s", command)
 }
 
-// Remux is a command that copies the file's picture and all of its sound to a new one, on one clock.
-func (s *Scan) Remux(convertSound bool) string {
-	if s.format == flash && !convertSound {
+// Remux is a command that copies the file's picture and all of its audio to a new one, on one clock.
+func (s *Scan) Remux(convertAudio bool) string {
+	if s.format == flash && !convertAudio {
 		return "ffmpeg -f live_flv -i FILE -c copy NEW.flv"
 	}
 	maps, codecs := "-map 0:v", "-c copy"
 	for _, t := range s.Tracks {
 		if t.Kind == libav.Audio {
 			maps = "-map 0:v -map 0:a"
-			convertSound = convertSound || slices.Contains([]string{"pcm_dvd", "pcm_bluray", "s302m", "aac_latm"}, t.Codec) // Matroska has no place for them
+			convertAudio = convertAudio || slices.Contains([]string{"pcm_dvd", "pcm_bluray", "s302m", "aac_latm"}, t.Codec) // Matroska has no place for them
 		}
 	}
-	if convertSound {
+	if convertAudio {
 		codecs = "-c:v copy -c:a flac"
 	}
 	if s.format == matroska {
@@ -116,7 +118,7 @@ func (s *Scan) Remux(convertSound bool) string {
 
 // finished says if the file's end was never written. Zeros after a length that it has stated, and kept to, are padding.
 func (s *Scan) finished(stated bool) error {
-	p, size := s.Picture, s.Source.Size()
+	p, size := s.Video, s.Source.Size()
 	if s.format == avi {
 		size = s.endOfRIFF()
 	}
@@ -125,7 +127,10 @@ func (s *Scan) finished(stated bool) error {
 		end, blank = p.Holes[n-1].From, true
 	}
 	if !stated {
-		blank = blank || size-s.reached > max(32<<10, size/200) && s.blank(s.reached, size)
+		longTail := size-s.reached > max(32<<10, size/200)
+		if !blank && longTail {
+			blank = s.blank(s.reached, size)
+		}
 	}
 	if blank {
 		return encode.Fault("it is unfinished: from %s on it holds only zeros", (end - p.Start).Round(100*time.Millisecond))
@@ -157,7 +162,7 @@ func (s *Scan) inspect(t *Track, p *libav.Packet) {
 	if !last.valid {
 		t.inspected.at = at
 	}
-	hole, skipped := recipe.Stretch{From: at, To: at + p.Duration}, p.Position-last.position
+	hole, skipped := recipe.TimeRange{From: at, To: at + p.Duration}, p.Position-last.position
 	leapt := func() bool {
 		isSparse := last.valid && last.position >= 0 && skipped > 2*(s.taken-last.taken)
 		return isSparse && s.blank(last.position, p.Position) && !s.isVoid(last.position, p.Position)
@@ -173,7 +178,7 @@ func (s *Scan) inspect(t *Track, p *libav.Packet) {
 		return
 	}
 	if n := len(t.Holes); n > 0 && hole.From <= t.Holes[n-1].To+pause {
-		t.Holes[n-1] = recipe.Stretch{From: min(hole.From, t.Holes[n-1].From), To: max(hole.To, t.Holes[n-1].To)}
+		t.Holes[n-1] = recipe.TimeRange{From: min(hole.From, t.Holes[n-1].From), To: max(hole.To, t.Holes[n-1].To)}
 	} else {
 		t.Holes = append(t.Holes, hole)
 	}
@@ -220,18 +225,19 @@ func (f *File) inspect(p *libav.Packet, picture bool) {
 		if !picture || !sampled {
 			return
 		}
-		f.passed = &Scan{Source: f.source, format: f.container.Format, listsAll: f.container.Format == mp4, Picture: &Track{Stream: f.Stream(p.Stream)}}
+		f.passed = &Scan{Source: f.source, format: f.container.Format, listsAll: f.container.Format == mp4, Video: &Track{Stream: f.Stream(p.Stream)}}
 	}
-	if f.passed.taken += int64(len(p.Data())); !picture || p.Time() == libav.Never || p.Hidden {
+	f.passed.taken += int64(len(p.Data()))
+	if !picture || p.Time() == libav.Never || p.Hidden {
 		return
 	}
-	f.passed.inspect(f.passed.Picture, p)
+	f.passed.inspect(f.passed.Video, p)
 }
 
 // Holes lists those that the file has read through since it last sought.
-func (f *File) Holes() []recipe.Stretch {
+func (f *File) Holes() []recipe.TimeRange {
 	if f.passed == nil {
 		return nil
 	}
-	return f.passed.Picture.Holes
+	return f.passed.Video.Holes
 }

@@ -18,7 +18,8 @@ func (g *Greyer) Of(f *libav.Frame, width int) (_ *libav.Frame, err error) {
 	from := f.Geometry()
 	if to := (libav.Geometry{Width: min(from.Width, width), Height: from.Height, Format: libav.YUV420}); g.scaler == nil || from != g.from || to != g.to {
 		g.Close()
-		if g.scaler, err = libav.NewScaler(from, false, 1, to); err != nil {
+		g.scaler, err = libav.NewScaler(from, false, 1, to)
+		if err != nil {
 			return nil, encode.Fault("%w", err)
 		}
 		g.from, g.to = from, to

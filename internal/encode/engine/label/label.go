@@ -37,7 +37,8 @@ func Language(text string) string {
 	}
 	for _, tag := range display.Supported.Tags() {
 		base, _ := tag.Base()
-		if text != "" && (strings.EqualFold(text, display.English.Languages().Name(base)) || strings.EqualFold(text, display.Self.Name(base))) {
+		matches := strings.EqualFold(text, display.English.Languages().Name(base)) || strings.EqualFold(text, display.Self.Name(base))
+		if text != "" && matches {
 			return base.String()
 		}
 	}
@@ -58,12 +59,15 @@ var roleNames = map[media.Role]string{media.Commentary: "commentary", media.Desc
 // Complete fills in a track from what a file says of it. The track has the file's flags already.
 func Complete(t *media.Track, kind media.Kind, code, title string) {
 	t.Language, t.Name = Language(code), clean(title)
-	t.Forced = kind == media.Subtitles && (t.Forced || forced.MatchString(title) && !notForced.MatchString(title))
+	if forced.MatchString(title) && !notForced.MatchString(title) {
+		t.Forced = true
+	}
+	t.Forced = t.Forced && kind == media.Subtitles
 	switch {
 	case t.Role != media.Main:
 	case commentary.MatchString(title):
 		t.Role = media.Commentary
-	case kind == media.Sound && description.MatchString(title):
+	case kind == media.Audio && description.MatchString(title):
 		t.Role = media.Description
 	case kind == media.Subtitles && captions.MatchString(title):
 		t.Role = media.Captions

@@ -80,8 +80,7 @@ func (n *naming) take(word string, at int, remark string) bool {
 		n.hi++
 	case varieties[lower] != "":
 		n.Language, n.variety = cmp.Or(n.Language, Language(word)), varieties[lower]
-	// In ".en.fr" and "en - fr" there are two languages, but not in "pt_br" or ".pt.BR".
-	case n.Language != "" && regionOrKind.MatchString(word) && at <= n.ends+2 && (word != lower || at == n.ends+1 && (remark[n.ends] != '.' || lower == "br")):
+	case n.Language != "" && continuesTag(remark, word, at, n.ends):
 		n.Language, n.ends = n.Language+"-"+word, at+len(word)
 	case strings.Trim(lower, "0123456789") == "" || lower == "nonforced" || lower == "notforced" || lower == "full" || lower == "orig":
 	case n.Language == "" && Language(word) != "":
@@ -93,7 +92,7 @@ func (n *naming) take(word string, at int, remark string) bool {
 }
 
 // NotClearlyOwn is why a file is left out that may belong to another film.
-const NotClearlyOwn = "it may be another film's: give it this one's name, and then a dot and its language"
+const NotClearlyOwn = "it may be another film's: put it beside this one, with the same name and then a dot and its language"
 
 var numbered = regexp.MustCompile(`^\W*\d`)
 
@@ -103,4 +102,19 @@ func MayBeAnothers(remark string, doubtful bool) bool {
 	named := Named(remark)
 	isClear := named.Name == "" && named != media.Track{} && !numbered.MatchString(remark)
 	return doubtful && !isClear
+}
+
+// continuesTag reports whether the word at an offset of a remark is the region or script of the language
+// tag that ends at tagEnd. It is in "pt_br" and ".pt.BR", whereas ".en.fr" and "en - fr" name two languages.
+func continuesTag(remark, word string, at, tagEnd int) bool {
+	if !regionOrKind.MatchString(word) || at > tagEnd+2 {
+		return false
+	}
+	if word != strings.ToLower(word) {
+		return true
+	}
+	if at != tagEnd+1 {
+		return false
+	}
+	return remark[tagEnd] != '.' || word == "br"
 }

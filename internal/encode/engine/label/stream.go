@@ -20,7 +20,7 @@ func Of(s *libav.Stream, kind media.Kind) media.Track {
 		t.Role = media.Description
 	case kind == media.Subtitles && s.Disposition.Has(libav.HearingImpaired|libav.Captions):
 		t.Role = media.Captions
-	case kind == media.Sound && s.Disposition.Has(libav.Dub):
+	case kind == media.Audio && s.Disposition.Has(libav.Dub):
 		t.Role = media.Dub
 	}
 	Complete(&t, kind, s.Metadata["language"], cmp.Or(s.Metadata["title"], s.Metadata["name"]))

@@ -47,7 +47,8 @@ func toFloats[T uint8 | int16 | int32 | int64 | float32 | float64](to []float32,
 	const loudest = 16 // damaged data can decode to anything, and an encoder refuses what is no number
 	from := unsafe.Slice((*T)(data), len(to)*step)
 	for i := range to {
-		if to[i] = (float32(from[first+i*step]) - zero) / full; !(to[i] > -loudest && to[i] < loudest) {
+		to[i] = (float32(from[first+i*step]) - zero) / full
+		if !(to[i] > -loudest && to[i] < loudest) {
 			to[i] = 0
 		}
 	}

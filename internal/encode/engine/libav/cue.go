@@ -71,10 +71,10 @@ func (d *TextDecoder) Decode(data []byte) (event string, ok bool) {
 	return C.GoString(C.event_of(&s)), true
 }
 
-// textFormats are the files of subtitles that FFmpeg reads for wick. None refers to other files.
+// textFormats are the subtitle files that FFmpeg reads for wick. None refers to other files.
 const textFormats = "scc,mcc,microdvd,subviewer,subviewer1,mpl2,stl"
 
-// OpenText opens a file of subtitles. Its content decides its format.
+// OpenText opens a subtitle file. Its content decides its format.
 func OpenText(file string, options Options) (*Input, error) {
 	options["format_whitelist"] = textFormats
 	return Open(strings.NewReader(file), int64(len(file)), "", options)

@@ -12,7 +12,7 @@ import (
 	"runtime/cgo"
 )
 
-// Decoder decodes the pictures or the sound of one stream.
+// Decoder decodes the pictures or the audio of one stream.
 type Decoder struct {
 	c       *C.AVCodecContext
 	watch   cgo.Handle
@@ -77,7 +77,8 @@ func freeCodec(c *C.AVCodecContext) { C.wick_close(c) }
 
 // Close frees the decoder.
 func (d *Decoder) Close() {
-	if freeCodec(d.c); d.watch != 0 {
+	freeCodec(d.c)
+	if d.watch != 0 {
 		d.watch.Delete()
 	}
 }
@@ -90,7 +91,7 @@ func (d *Decoder) Send(p *Packet) error {
 	if p.c.size == 0 { // it would pass for the end
 		return nil
 	}
-	if p.Header != nil && (!bytes.Equal(p.Header, d.header) || len(p.NewHeader()) > 0) {
+	if p.Header != nil && d.needsHeaderOf(p) {
 		if err := p.tell(); err != nil {
 			return err
 		}
@@ -117,7 +118,8 @@ func (d *Decoder) Decode(p *Packet, take func(*Frame)) error {
 	err := d.Send(p)
 	for err == nil {
 		var f *Frame
-		if f, err = d.Receive(); err == nil {
+		f, err = d.Receive()
+		if err == nil {
 			take(f)
 		}
 	}
@@ -141,4 +143,9 @@ func (d *Decoder) Reordering() int { return int(d.c.has_b_frames) }
 // SetReordering tells the decoders of a stream beforehand, so that they lose no picture in learning it.
 func (in *Input) SetReordering(stream, pictures int) {
 	in.stream(stream).codecpar.video_delay = C.int(pictures)
+}
+
+// needsHeaderOf reports whether a packet's codec header must be passed to the decoder along with it.
+func (d *Decoder) needsHeaderOf(p *Packet) bool {
+	return !bytes.Equal(p.Header, d.header) || len(p.NewHeader()) > 0
 }

@@ -110,7 +110,7 @@ func (g Geometry) Bytes() int {
 	return int(C.av_image_get_buffer_size(int32(g.Format), C.int(g.Width), C.int(g.Height), 1))
 }
 
-// Frame is a picture, or a run of sound.
+// Frame is a picture, or a run of audio.
 type Frame struct{ c *C.AVFrame }
 
 func newFrame() *Frame { return &Frame{C.av_frame_alloc()} }

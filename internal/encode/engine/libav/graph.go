@@ -17,7 +17,7 @@ type Graph struct {
 }
 
 // NewGraph makes filters, written as for ffmpeg's -vf or -af, for frames like the given one. The
-// times of pictures count pictures, and those of sound count samples. So many threads may share a picture.
+// times of pictures count pictures, and those of audio count samples. So many threads may share a picture.
 func NewGraph(like *Frame, filters string, threads int) (*Graph, error) {
 	var chain string
 	if g := like.Geometry(); g.Width > 0 {
@@ -59,7 +59,8 @@ func (g *Graph) Filter(f *Frame) (frames []*Frame, err error) {
 	code := C.av_buffersrc_add_frame_flags(g.source, f.c, C.AV_BUFFERSRC_FLAG_KEEP_REF)
 	for code >= 0 {
 		out := newFrame()
-		if code = C.av_buffersink_get_frame(g.sink, out.c); code < 0 {
+		code = C.av_buffersink_get_frame(g.sink, out.c)
+		if code < 0 {
 			out.Free()
 		} else {
 			frames = append(frames, out)

@@ -138,7 +138,8 @@ func (in *Input) Read() (*Packet, error) {
 	c := C.av_packet_alloc()
 	var complaints C.int
 	code := C.wick_read(in.format, c, &complaints)
-	if complaints > 0 || code < 0 && code != C.WICK_EOF || c.flags&C.AV_PKT_FLAG_CORRUPT != 0 {
+	failed := code < 0 && code != C.WICK_EOF
+	if complaints > 0 || failed || c.flags&C.AV_PKT_FLAG_CORRUPT != 0 {
 		in.flaws++
 	}
 	if err := check(code); err != nil {

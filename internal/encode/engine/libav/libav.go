@@ -52,7 +52,7 @@ func Reserve(bytes int) { C.wick_reserve(C.size_t(bytes)) }
 func Starved() bool { return C.wick_starved() != 0 }
 
 // Portable turns off vector code for whatever is opened until restore is called. Code that works
-// in floating point, as that of sound does, rounds differently on each kind of processor otherwise.
+// in floating point, as that of audio does, rounds differently on each kind of processor otherwise.
 func Portable() (restore func()) {
 	C.wick_vectors(0)
 	return func() { C.wick_vectors(1) }

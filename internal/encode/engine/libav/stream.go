@@ -105,7 +105,8 @@ func (in *Input) Stream(n int) Stream {
 	}
 	s.Matrix = turningOf(unsafe.Pointer(C.wick_side_data(c, C.AV_PKT_DATA_DISPLAYMATRIX)))
 	if d := (*C.AVDOVIDecoderConfigurationRecord)(unsafe.Pointer(C.wick_side_data(c, C.AV_PKT_DATA_DOVI_CONF))); d != nil {
-		s.DolbyOnly = (d.dv_profile == 5 || d.dv_profile == 10) && d.dv_bl_signal_compatibility_id == 0
+		mayLackBase := d.dv_profile == 5 || d.dv_profile == 10
+		s.DolbyOnly = mayLackBase && d.dv_bl_signal_compatibility_id == 0
 	}
 	return s
 }
@@ -116,7 +117,8 @@ func (in *Input) Metadata() map[string]string { return metadata(in.format.metada
 func metadata(d *C.AVDictionary) map[string]string {
 	all := map[string]string{}
 	for e := (*C.AVDictionaryEntry)(nil); ; {
-		if e = C.av_dict_get(d, text(""), e, C.AV_DICT_IGNORE_SUFFIX); e == nil {
+		e = C.av_dict_get(d, text(""), e, C.AV_DICT_IGNORE_SUFFIX)
+		if e == nil {
 			return all
 		}
 		all[strings.ToLower(C.GoString(e.key))] = C.GoString(e.value)

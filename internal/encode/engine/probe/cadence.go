@@ -8,10 +8,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/fields"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -23,7 +23,7 @@ import (
 const searchPixels = 3e9
 
 // cadence decides what becomes of interlaced pictures, and with that the title's rate.
-func (f *film) cadence(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, glimpses []glimpse) error {
+func (f *film) cadence(pictures *decode.Decoder, t *demux.Track, p *recipe.Video, glimpses []glimpse) error {
 	count := func(is func(g glimpse) bool) int { return count(glimpses, is) }
 	isCombed := func(g glimpse) bool { return g.motion.kind >= interlaced }
 	isMarked := func(g glimpse) bool { return g.marked != recipe.AsMarked }
@@ -52,7 +52,8 @@ func (f *film) cadence(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, g
 	// Television has no other rates, so a single glimpse at another is more likely to be mistaken.
 	television := f.rate.value() > 24.9 && f.rate.value() < 30.1
 	mostlyMismarked := mismarked >= min(2, len(glimpses)) && mismarked > 3*(whole+combed-mismarked)
-	if mostlyMismarked || (unmarked > 0 && television) {
+	unmarkedTelevision := unmarked > 0 && television
+	if mostlyMismarked || unmarkedTelevision {
 		p.Order = order
 	}
 	markedWhole := count(func(g glimpse) bool { return isMarked(g) && g.motion.kind == progressive })
@@ -80,7 +81,7 @@ func (f *film) cadence(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, g
 }
 
 // showFields gives the title a frame for each field.
-func (f *film) showFields(t *demux.Track, p *recipe.Picture) {
+func (f *film) showFields(t *demux.Track, p *recipe.Video) {
 	p.Scan = recipe.FramePerField
 	// Film whose fields a player is told to repeat comes at its own rate, but the video in it does not.
 	if math.Abs(f.rate.value()-24) < 0.1 && t.FrameRate.Value() > 29 {
@@ -92,20 +93,20 @@ func (f *film) showFields(t *demux.Track, p *recipe.Picture) {
 }
 
 // suspects are the stretches in which pictures may be marked as interlaced. Only MPEG-2 says so in each packet.
-func suspects(t *demux.Track, p *recipe.Picture, marked bool) (all []recipe.Stretch) {
+func suspects(t *demux.Track, p *recipe.Video, marked bool) (all []recipe.TimeRange) {
 	if t.Codec != "mpeg2video" && marked {
-		return []recipe.Stretch{{From: p.First, To: p.Last}}
+		return []recipe.TimeRange{{From: p.First, To: p.Last}}
 	}
 	for _, s := range t.Interlaced { // the times are those of decoding
-		all = append(all, recipe.Stretch{From: max(p.First, s.From), To: min(p.Last, s.To+motionPictures*p.Step)})
+		all = append(all, recipe.TimeRange{From: max(p.First, s.From), To: min(p.Last, s.To+motionPictures*p.Step)})
 	}
 	return all
 }
 
 // mayHaveCombs reports whether any marked picture in some stretches has fields from two moments, if only in a
 // corner. If they last longer than the budget, it may.
-func mayHaveCombs(pictures *reel.Reel, stretches []recipe.Stretch, budget time.Duration) (bool, error) {
-	for _, s := range stretches {
+func mayHaveCombs(pictures *decode.Decoder, ranges []recipe.TimeRange, budget time.Duration) (bool, error) {
+	for _, s := range ranges {
 		budget -= s.To - s.From
 	}
 	if budget < 0 {
@@ -113,7 +114,7 @@ func mayHaveCombs(pictures *reel.Reel, stretches []recipe.Stretch, budget time.D
 	}
 	var grey fields.Greyer
 	defer grey.Close()
-	for _, s := range stretches {
+	for _, s := range ranges {
 		for shot, err := range shots(pictures, s) {
 			if err != nil {
 				return false, err
@@ -136,9 +137,9 @@ func mayHaveCombs(pictures *reel.Reel, stretches []recipe.Stretch, budget time.D
 }
 
 // shots lists the pictures of a stretch. Each is valid until the next.
-func shots(pictures *reel.Reel, s recipe.Stretch) iter.Seq2[*reel.Shot, error] {
-	return func(yield func(*reel.Shot, error) bool) {
-		if err := pictures.Cue(reel.Stretch{From: s.From, To: s.To}, reel.Careful); err != nil {
+func shots(pictures *decode.Decoder, s recipe.TimeRange) iter.Seq2[*decode.Picture, error] {
+	return func(yield func(*decode.Picture, error) bool) {
+		if err := pictures.Cue(decode.Window{From: s.From, To: s.To}, decode.Careful); err != nil {
 			yield(nil, err)
 			return
 		}
@@ -159,7 +160,7 @@ type step struct {
 }
 
 // onlyTelecine reports whether all of a title is film in 3:2, so that dropping a picture in five loses none.
-func onlyTelecine(pictures *reel.Reel, p *recipe.Picture, order recipe.FieldOrder) (bool, error) {
+func onlyTelecine(pictures *decode.Decoder, p *recipe.Video, order recipe.FieldOrder) (bool, error) {
 	const (
 		window   = 8                     // pictures. A field repeats twice in five, but an edit may remove a repeat.
 		filmStep = 37 * time.Millisecond // a picture that lasts longer has a field that the player repeats
@@ -170,7 +171,7 @@ func onlyTelecine(pictures *reel.Reel, p *recipe.Picture, order recipe.FieldOrde
 	defer func() { last.Free() }()
 	var lastAt time.Duration
 	var steps []step
-	for shot, err := range shots(pictures, recipe.Stretch{From: p.First, To: p.Last}) {
+	for shot, err := range shots(pictures, recipe.TimeRange{From: p.First, To: p.Last}) {
 		if err != nil {
 			return false, err
 		}

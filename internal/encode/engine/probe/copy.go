@@ -22,10 +22,10 @@ import (
 
 // copiedRung describes the source's pictures as a rung, or says why they can't be one.
 func copiedRung(t *demux.Track, plan *media.Plan, r *recipe.Recipe, f *film) (recipe.Rung, error) {
-	if err := checkPlayable(t, &r.Picture, f); err != nil {
+	if err := checkPlayable(t, &r.Video, f); err != nil {
 		return recipe.Rung{}, err
 	}
-	skipped := int(-remux.FrameAt(plan, r, r.Picture.First))
+	skipped := int(-remux.FrameAt(plan, r, r.Video.First))
 	if skipped < 0 || skipped >= len(t.Pictures) {
 		return recipe.Rung{}, errors.New("it has no picture where the title starts")
 	}
@@ -50,7 +50,7 @@ func copiedRung(t *demux.Track, plan *media.Plan, r *recipe.Recipe, f *film) (re
 }
 
 // checkPlayable says why players would not show the stream as the encoded rungs show it.
-func checkPlayable(t *demux.Track, p *recipe.Picture, f *film) error {
+func checkPlayable(t *demux.Track, p *recipe.Video, f *film) error {
 	avc := &t.AVC
 	switch {
 	case t.Codec != "h264":
@@ -61,7 +61,7 @@ func checkPlayable(t *demux.Track, p *recipe.Picture, f *film) error {
 		return errors.New("it is not 8-bit 4:2:0 of limited range, in the Baseline, Main or High profile")
 	case !avc.Progressive || p.Scan != recipe.FramePerPicture:
 		return errors.New("it is interlaced")
-	case f.look.Width != float64(t.Width) || f.look.Height != float64(t.Height) || p.Turn != 0 || p.PixelShape[0] != 0:
+	case f.look.Width != float64(t.Width) || f.look.Height != float64(t.Height) || p.Orientation != 0 || p.PixelShape[0] != 0:
 		return errors.New("it must be cropped, stretched or turned")
 	case !colour.Alike(f.look.System, p.Output) || !playersKnowMatrix(t, p):
 		return errors.New("its colours must be converted or labelled")
@@ -80,7 +80,7 @@ func isUsualProfile(sps []byte) bool {
 func levelOf(sps []byte) byte { return sps[3] }
 
 // playersKnowMatrix reports whether the stream states its colour matrix, or has the one that its size suggests.
-func playersKnowMatrix(t *demux.Track, p *recipe.Picture) bool {
+func playersKnowMatrix(t *demux.Track, p *recipe.Video) bool {
 	guessed := colour.Resolve(recipe.Colour{}, recipe.Colour{}, t.Width, t.Height)
 	return t.AVC.StatesMatrix || guessed.Matrix == p.Output.Matrix
 }
@@ -89,7 +89,7 @@ func playersKnowMatrix(t *demux.Track, p *recipe.Picture) bool {
 func checkAligned(pictures []demux.Picture, plan *media.Plan, r *recipe.Recipe) error {
 	// Pictures that are decoded early lie a tick apart, so a frame needs room for a segment's worth.
 	hasFineClock := plan.FrameTicks > 2*plan.SegmentFrames
-	if r.Picture.Clock != recipe.Stamped || r.Picture.Every > 1 || !hasFineClock {
+	if r.Video.Clock != recipe.Stamped || r.Video.Every > 1 || !hasFineClock {
 		return errors.New("its frame rate is not the title's")
 	}
 	if len(pictures) <= int(plan.Segment(plan.Segments()-1).First) {

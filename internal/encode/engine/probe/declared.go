@@ -11,10 +11,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/colour"
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -24,8 +24,8 @@ import (
 // source with its cause. What the title can't show, though its picture is right, becomes a remark.
 
 // chooseDecoding reads the first packet for what libavcodec's usual decoder would get wrong.
-func (f *film) chooseDecoding(scan *demux.Scan, p *recipe.Picture) error {
-	t := scan.Picture
+func (f *film) chooseDecoding(scan *demux.Scan, p *recipe.Video) error {
+	t := scan.Video
 	switch t.Codec {
 	case "jpeg2000":
 		return chooseJPEG2000(scan, p)
@@ -61,14 +61,14 @@ func (f *film) remark(format string, values ...any) {
 // narrowestField is the least width over height of a picture that can only be a field. One of 4:3 has 2.67.
 const narrowestField = 2.45
 
-// weaveFields has the reel pair the pictures of HEVC that are marked as fields. Encoders are also given whole
+// weaveFields has the decoder pair the pictures of HEVC that are marked as fields. Encoders are also given whole
 // frames and told to mark them so. Those come fewer than 48 times a second, and have a frame's shape.
-func weaveFields(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
+func weaveFields(pictures *decode.Decoder, t *demux.Track, p *recipe.Video) error {
 	const slowestFields = time.Second / 47
 	if t.Codec != "hevc" {
 		return nil
 	}
-	if err := pictures.Cue(reel.Stretch{From: p.First, To: p.First}, reel.Careful); err != nil {
+	if err := pictures.Cue(decode.Window{From: p.First, To: p.First}, decode.Careful); err != nil {
 		return err
 	}
 	_, first, second, err := pictures.At(p.First)
@@ -76,7 +76,7 @@ func weaveFields(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
 		return err
 	}
 	marked, top := first.Fields()
-	look := picture.LookOf(first.Frame, p)
+	look := video.LookOf(first.Frame, p)
 	shapedAsField := marked && look.Width > narrowestField*look.Height
 	if p.Step > slowestFields && !shapedAsField {
 		return nil
@@ -95,8 +95,8 @@ func weaveFields(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
 }
 
 // holdToDeclared checks some glimpses, of which the first is of the opening. It updates their looks.
-func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Picture, all []glimpse) error {
-	t, first := scan.Picture, all[0]
+func (f *film) holdToDeclared(scan *demux.Scan, p *recipe.Video, all []glimpse) error {
+	t, first := scan.Video, all[0]
 	for _, g := range all {
 		if err := checkColours(t, g); err != nil {
 			return err
@@ -161,7 +161,7 @@ func rangeOf(scan *demux.Scan, first glimpse) recipe.Levels {
 	case own.FullRange:
 	case scan.Declared.Colour.FullRange && !colour.Labelled(own.Matrix): // a decoder that finds no labels says limited
 		return recipe.FullRange
-	case first.size.Format.Grey() && slices.Contains([]string{"hevc", "av1"}, scan.Picture.Codec): // which always state a range
+	case first.size.Format.Grey() && slices.Contains([]string{"hevc", "av1"}, scan.Video.Codec): // which always state a range
 		return recipe.LimitedGrey
 	}
 	return recipe.AsLabelled
@@ -182,7 +182,8 @@ func checkColours(t *demux.Track, g glimpse) error {
 	hinted := inAV1 || slices.Contains(dolbyEntries, t.Tag)
 	// A base layer that others can show says what its colours are.
 	unlabelled := g.labels.Colour.FullRange && !colour.Labelled(g.labels.Colour.Matrix)
-	if g.dolbyOnly || (hinted && unlabelled) {
+	seemsDolbyOnly := hinted && unlabelled
+	if g.dolbyOnly || seemsDolbyOnly {
 		return demux.ErrDolbyOnly
 	}
 	if g.size.Format.XYZ() {
@@ -207,7 +208,7 @@ func checkMatrices(t *demux.Track) error {
 }
 
 // checkSize compares the pictures' size with the container's.
-func (f *film) checkSize(scan *demux.Scan, p *recipe.Picture, glimpses []glimpse) error {
+func (f *film) checkSize(scan *demux.Scan, p *recipe.Video, glimpses []glimpse) error {
 	const padding = 32 // of a codec's blocks, or of blanking
 	width, height := scan.Declared.Width, scan.Declared.Height
 	near := func(a, b int) bool { return max(a-b, b-a) <= padding }
@@ -221,7 +222,7 @@ func (f *film) checkSize(scan *demux.Scan, p *recipe.Picture, glimpses []glimpse
 		f.remark("Its container declares %d×%d, but its pictures are %d×%d: check its shape.", width, height, got.Width, got.Height)
 		return nil
 	}
-	if f.rate.value() > 47 || doubled(scan.Picture) {
+	if f.rate.value() > 47 || doubled(scan.Video) {
 		return encode.Fault("its container declares %d×%d, but each packet holds one field of %d×%d, in a way that wick can't pair",
 			width, height, got.Width, got.Height)
 	}
@@ -239,7 +240,7 @@ func doubled(t *demux.Track) bool {
 }
 
 // stretch multiplies the width of a title's pixels by a fraction.
-func stretch(p *recipe.Picture, like glimpse, above, below int) {
+func stretch(p *recipe.Video, like glimpse, above, below int) {
 	if p.PixelShape[0] == 0 {
 		p.PixelShape = [2]int{max(1, like.labels.PixelShape.Num), max(1, like.labels.PixelShape.Den)}
 	}

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -22,8 +22,8 @@ const (
 )
 
 // driftsLittle reports whether a rung may do without the source's loop filter.
-func (v *video) driftsLittle(rung recipe.Rung) bool {
-	t, p := v.scan.Picture, &v.recipe.Picture
+func (v *videoStream) driftsLittle(rung recipe.Rung) bool {
+	t, p := v.scan.Video, &v.recipe.Video
 	if !hasLoopFilter(t.Codec) {
 		return false
 	}
@@ -41,8 +41,8 @@ func (v *video) driftsLittle(rung recipe.Rung) bool {
 		return false
 	}
 
-	pictures := reel.New(v.scan.Source, v.recipe)
+	pictures := decode.New(v.scan.Source, v.recipe)
 	defer pictures.Close()
-	drift, known := picture.Drift(pictures, v.recipe, rung, at)
+	drift, known := video.Drift(pictures, v.recipe, rung, at)
 	return known && drift*max(1, p.GOP.Seconds()/(at-from).Seconds()) <= mostDrift
 }

@@ -29,7 +29,8 @@ func isFlat(f *libav.Frame) (bool, error) {
 				samples := f.Row(0, y+line)[x:][:block]
 				low, high = min(low, slices.Min(samples)), max(high, slices.Max(samples))
 			}
-			switch all++; {
+			all++
+			switch {
 			case high-low <= faint:
 				plain++
 			case high-low < sharp:

@@ -7,10 +7,10 @@ import (
 	"fmt"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/fields"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -43,8 +43,8 @@ func readCodestream(packet []byte) (c codestream) {
 }
 
 // chooseJPEG2000 allows for what FFmpeg's own decoder of it does not know.
-func chooseJPEG2000(scan *demux.Scan, p *recipe.Picture) error {
-	t := scan.Picture
+func chooseJPEG2000(scan *demux.Scan, p *recipe.Video) error {
+	t := scan.Video
 	header := readCodestream(t.Opening)
 	// Before FFmpeg 6.1 its own decoder gives grey. Later releases drop libopenjpeg's.
 	if header.highThroughput && libav.HasDecoder("libopenjpeg") {
@@ -73,14 +73,14 @@ func chooseJPEG2000(scan *demux.Scan, p *recipe.Picture) error {
 
 // checkYCbCr takes back the recipe's Format unless the pictures bear it out. Most containers declare nothing, and
 // FFmpeg's muxer of MXF declares YCbCr whatever it is given.
-func checkYCbCr(pictures *reel.Reel, t *demux.Track, p *recipe.Picture) error {
+func checkYCbCr(pictures *decode.Decoder, t *demux.Track, p *recipe.Video) error {
 	if p.Format == "" {
 		return nil
 	}
 	var grey fields.Greyer
 	defer grey.Close()
 	for _, at := range glimpseTimes(t, p, maxGlimpses) {
-		if err := pictures.Cue(reel.Stretch{From: at, To: at}, reel.Careful); err != nil {
+		if err := pictures.Cue(decode.Window{From: at, To: at}, decode.Careful); err != nil {
 			return err
 		}
 		_, current, _, err := pictures.At(at)

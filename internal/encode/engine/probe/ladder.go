@@ -9,7 +9,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
@@ -25,8 +25,8 @@ const (
 	worthSparing = 600 * time.Millisecond
 )
 
-// video is a title's rungs while they are planned. The nth track is that of the recipe's nth rung.
-type video struct {
+// videoStream is a title's rungs while they are planned. The nth track is that of the recipe's nth rung.
+type videoStream struct {
 	scan   *demux.Scan
 	plan   *media.Plan
 	recipe *recipe.Recipe
@@ -42,7 +42,7 @@ func planVideo(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 	}
 	isStandard := r.Options.Profile.Rungs == ""
 	_, wantsSource := ladder.Find(media.RSource)
-	copied, copyErr := copiedRung(scan.Picture, plan, r, f)
+	copied, copyErr := copiedRung(scan.Video, plan, r, f)
 	if wantsSource {
 		ladder = ladder[:len(ladder)-1]
 	}
@@ -52,9 +52,10 @@ func planVideo(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 	}
 	ladder = withoutOversized(ladder, f.look)
 
-	v := &video{scan: scan, plan: plan, recipe: r, film: f}
+	v := &videoStream{scan: scan, plan: plan, recipe: r, film: f}
 	if len(ladder) > 0 {
-		if v.tracks, err = planRungs(scan, plan, r, f, ladder); err != nil {
+		v.tracks, err = planRungs(scan, plan, r, f, ladder)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -74,7 +75,7 @@ func planVideo(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film) ([
 }
 
 // holdsFullSize reports whether no rung would show the source larger.
-func holdsFullSize(source picture.Look, r media.Rendition) bool {
+func holdsFullSize(source video.Look, r media.Rendition) bool {
 	width, height := fit(source, r)
 	fullWidth, fullHeight := fit(source, media.R2160)
 	return width == fullWidth && height == fullHeight
@@ -82,7 +83,7 @@ func holdsFullSize(source picture.Look, r media.Rendition) bool {
 
 // withoutOversized drops each rung above 1080p that would be no larger than the one below. A lower rung that the
 // source can't fill stays, and gets more bits instead.
-func withoutOversized(ladder profile.Ladder, source picture.Look) profile.Ladder {
+func withoutOversized(ladder profile.Ladder, source video.Look) profile.Ladder {
 	for i := 1; i < len(ladder); i++ {
 		if ladder[i].Rendition.Height() > media.R1080.Height() && holdsFullSize(source, ladder[i-1].Rendition) {
 			return ladder[:i]
@@ -92,7 +93,7 @@ func withoutOversized(ladder profile.Ladder, source picture.Look) profile.Ladder
 }
 
 // withFullSize adds a rung that shows the source at its full size, unless the ladder has one.
-func withFullSize(ladder profile.Ladder, source picture.Look) profile.Ladder {
+func withFullSize(ladder profile.Ladder, source video.Look) profile.Ladder {
 	if len(ladder) > 0 && holdsFullSize(source, ladder[len(ladder)-1].Rendition) {
 		return ladder
 	}
@@ -105,7 +106,7 @@ func withFullSize(ladder profile.Ladder, source picture.Look) profile.Ladder {
 }
 
 // offerCopy puts the source in the place of the standard ladder's top rung if it is much like that, or else on standby.
-func (v *video) offerCopy(copied recipe.Rung) {
+func (v *videoStream) offerCopy(copied recipe.Rung) {
 	const usualLevel = 42 // which every player of 1080p has
 	last := len(v.tracks) - 1
 	top := v.recipe.Rungs[last]
@@ -123,17 +124,17 @@ func (v *video) offerCopy(copied recipe.Rung) {
 	}
 }
 
-func (v *video) dropTop() {
+func (v *videoStream) dropTop() {
 	last := len(v.tracks) - 1
 	v.tracks, v.recipe.Rungs = v.tracks[:last], v.recipe.Rungs[:last]
-	v.recipe.Soft = slices.DeleteFunc(v.recipe.Soft, func(r media.Rendition) bool { return r.Number() == last })
+	v.recipe.SoftenedRungs = slices.DeleteFunc(v.recipe.SoftenedRungs, func(r media.Rendition) bool { return r.Number() == last })
 	for i := range v.recipe.Scenes {
 		scene := &v.recipe.Scenes[i]
 		scene.Steps = scene.Steps[:last]
 	}
 }
 
-func (v *video) addCopy(copied recipe.Rung, track media.Track) {
+func (v *videoStream) addCopy(copied recipe.Rung, track media.Track) {
 	for _, lower := range v.recipe.Rungs { // players rank variants by their peaks
 		copied.Peak = max(copied.Peak, lower.Peak+1000)
 	}
@@ -147,7 +148,7 @@ func (v *video) addCopy(copied recipe.Rung, track media.Track) {
 }
 
 // add lists one more rung. In hard scenes, it is as much coarser as the lowest.
-func (v *video) add(rung recipe.Rung, track media.Track) {
+func (v *videoStream) add(rung recipe.Rung, track media.Track) {
 	v.recipe.Rungs = append(v.recipe.Rungs, rung)
 	track.Nth = uint8(len(v.recipe.Rungs))
 	v.tracks = append(v.tracks, track)

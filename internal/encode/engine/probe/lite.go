@@ -6,9 +6,9 @@ import (
 	"math"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
@@ -29,31 +29,31 @@ const (
 )
 
 // addLite adds the rung if it is cheap enough.
-func (v *video) addLite() (err error) {
-	lowest, p := v.recipe.Rungs[0], &v.recipe.Picture
-	lite := recipe.Rung{Width: lowest.Width, Height: lowest.Height, Quantizer: min(picture.WorstQuantizer, lowest.Quantizer+liteCoarser)}
+func (v *videoStream) addLite() (err error) {
+	lowest, p := v.recipe.Rungs[0], &v.recipe.Video
+	lite := recipe.Rung{Width: lowest.Width, Height: lowest.Height, Quantizer: min(video.WorstQuantizer, lowest.Quantizer+liteCoarser)}
 	if v.tracks[0].Rendition.Height() > media.R360.Height() {
 		lite.Width, lite.Height = fit(v.film.look, media.R360)
 	}
 	lite.Method.Every = strideFor(v.plan, liteFrameRate)
 
-	decode := p.Decode
+	decodeCost := p.Decode
 	// A picture can be left out only if each has a time of its own, and none is woven with its neighbours.
 	if p.Clock == recipe.Stamped && p.Scan == recipe.FramePerPicture && p.Fields == recipe.Together {
-		decode = decodeTime(v.scan.Picture, p, v.film, func(coded demux.Picture) bool { return !coded.Disposable })
-		if reel.IsIntraOnly(v.scan.Picture.Codec) && p.Regular && p.GOP < 2*p.Step {
-			decode /= time.Duration(lite.Stride())
+		decodeCost = decodeTime(v.scan.Video, p, v.film, func(coded demux.Picture) bool { return !coded.Disposable })
+		if decode.IsIntraOnly(v.scan.Video.Codec) && p.Regular && p.GOP < 2*p.Step {
+			decodeCost /= time.Duration(lite.Stride())
 		}
-		lite.Method.Sparse = decode < p.Decode
+		lite.Method.Sparse = decodeCost < p.Decode
 		lite.Method.Unfiltered = v.driftsLittle(lite)
 		if lite.Method.Unfiltered {
-			decode -= decode / loopFilterShare
+			decodeCost -= decodeCost / loopFilterShare
 		}
 	}
 
 	// Bits grow more slowly than pixels do.
 	smaller := math.Pow(float64(lite.Width*lite.Height)/float64(lowest.Width*lowest.Height), 0.75)
-	lite.Budget = max(int(smaller*float64(lowest.Budget)), picture.LeastBudget(v.plan, &lite))
+	lite.Budget = max(int(smaller*float64(lowest.Budget)), video.LeastBudget(v.plan, &lite))
 	// A title's last part has no budget, but is smaller than the lowest rung's.
 	lite.Peak = max(int(smaller*float64(lowest.Peak)), v.plan.Peak(func(index uint32) int {
 		frames := int(v.plan.Segment(index).Count)
@@ -61,11 +61,12 @@ func (v *video) addLite() (err error) {
 	}))
 	lite.Average = int(0.7 * smaller * float64(lowest.Average))
 
-	price := encodePrice(v.plan, p, v.film, &lite, decode, false)
+	price := encodePrice(v.plan, p, v.film, &lite, decodeCost, false)
 	if price > time.Duration(liteShare*float64(v.tracks[0].Price)) {
 		return nil
 	}
-	if lite.SPS, lite.PPS, err = picture.ParameterSets(v.plan, p, &lite); err != nil {
+	lite.SPS, lite.PPS, err = video.ParameterSets(v.plan, p, &lite)
+	if err != nil {
 		return err
 	}
 	v.add(lite, media.Track{Rendition: media.RLite, Price: price, Standby: true})

@@ -65,7 +65,8 @@ func (m *motionMeter) add(f *libav.Frame) error {
 	m.combed = m.combed || fields.Weave{Top: now, Bottom: now}.HasComb()
 	last := m.last
 	defer last.Free()
-	if m.last = now; last == nil {
+	m.last = now
+	if last == nil {
 		return nil
 	}
 	row := func(f *libav.Frame, y int) []byte { return f.Row(0, y)[:g.Width] }

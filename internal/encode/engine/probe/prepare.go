@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/audio"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
-	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -50,7 +50,7 @@ func placeCues(plan *media.Plan, r *recipe.Recipe, f *film) error {
 	return plan.CheckCues()
 }
 
-// skipInSidecars has files of subtitles, whose times are the whole master's, begin where the title does.
+// skipInSidecars has subtitle files, whose times are the whole master's, begin where the title does.
 func skipInSidecars(r *recipe.Recipe, skipped time.Duration) {
 	for i := range r.Subtitles {
 		if track := &r.Subtitles[i]; track.Sidecar != "" || track.Format == recipe.WholeFile {
@@ -61,23 +61,24 @@ func skipInSidecars(r *recipe.Recipe, skipped time.Duration) {
 
 // finishAudio gives a recipe's audio the bitrate, the loudness and the further tracks that its options ask for.
 func finishAudio(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, tracks []media.Track) (_ []media.Track, notes []string, err error) {
-	for i := range r.Sounds {
-		if !r.Sounds[i].Surround {
-			r.Sounds[i].ChosenBitrate = r.Options.Profile.StereoBitrate
+	for i := range r.AudioTracks {
+		if !r.AudioTracks[i].Surround {
+			r.AudioTracks[i].ChosenBitrate = r.Options.Profile.StereoBitrate
 		}
 	}
 	if target := r.Options.Preparation.Loudness; target != 0 {
-		if notes, err = sound.SetLoudness(scan.Source, plan, r, target); err != nil {
+		notes, err = audio.SetLoudness(scan.Source, plan, r, target)
+		if err != nil {
 			return nil, nil, err
 		}
 	}
-	sound.CopyAAC(scan, plan, r, tracks)
-	if err := sound.Measure(scan.Source, plan, r); err != nil {
+	audio.CopyAAC(scan, plan, r, tracks)
+	if err := audio.Measure(scan.Source, plan, r); err != nil {
 		return nil, nil, err
 	}
 	if !r.Options.Profile.PassAC3 {
 		return tracks, notes, nil
 	}
-	tracks, leftOut := sound.PassDolby(scan, r, tracks)
+	tracks, leftOut := audio.PassDolby(scan, r, tracks)
 	return tracks, append(notes, leftOut...), nil
 }

@@ -30,23 +30,22 @@ var (
 	recolouring   = work{pixel: 1.5}
 	copying       = work{bit: 1}
 	encoding      = work{3.5, 25}
-	quickEncoding = work{2.9, 25}
 )
 
 // prices gives the ladder's tracks. A price comes from what the import measured of the source and of
 // its samples, in pixels and bits. A clock would tell more of the importing node and its load than of the title.
 func prices(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, ladder profile.Ladder) (tracks []media.Track) {
-	p := &r.Picture
-	p.Decode = decodeTime(scan.Picture, p, f, func(demux.Picture) bool { return true })
+	p := &r.Video
+	p.Decode = decodeTime(scan.Video, p, f, func(demux.Picture) bool { return true })
 	for i := range r.Rungs {
-		price := encodePrice(plan, p, f, &r.Rungs[i], p.Decode, slices.Contains(r.Soft, media.Video.Track(i)))
+		price := encodePrice(plan, p, f, &r.Rungs[i], p.Decode, slices.Contains(r.SoftenedRungs, media.Video.Track(i)))
 		tracks = append(tracks, media.Track{Rendition: ladder[i].Rendition, Nth: uint8(i + 1), Price: price})
 	}
 	return tracks
 }
 
 // decodeTime is the CPU time to decode some of the pictures of an average second.
-func decodeTime(t *demux.Track, p *recipe.Picture, f *film, isDecoded func(demux.Picture) bool) time.Duration {
+func decodeTime(t *demux.Track, p *recipe.Video, f *film, isDecoded func(demux.Picture) bool) time.Duration {
 	decode, known := decoding[t.Codec]
 	if !known {
 		decode = otherDecoding
@@ -61,14 +60,10 @@ func decodeTime(t *demux.Track, p *recipe.Picture, f *film, isDecoded func(demux
 }
 
 // encodePrice is that of a rung, given the time to decode a second for it.
-func encodePrice(plan *media.Plan, p *recipe.Picture, f *film, rung *recipe.Rung, decode time.Duration, soft bool) time.Duration {
+func encodePrice(plan *media.Plan, p *recipe.Video, f *film, rung *recipe.Rung, decode time.Duration, soft bool) time.Duration {
 	rate := plan.FrameRate() / float64(rung.Stride())
 	from, to := float64(f.pixels)*rate, float64(rung.Width*rung.Height)*rate
-	x264 := encoding
-	if rung.Method.Quick {
-		x264 = quickEncoding
-	}
-	second := float64(decode) + x264.of(to, float64(rung.Average))
+	second := float64(decode) + encoding.of(to, float64(rung.Average))
 	if p.Scan != recipe.FramePerPicture {
 		second += deinterlacing.of(float64(f.pixels)*plan.FrameRate(), 0)
 	}

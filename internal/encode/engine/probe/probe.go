@@ -2,6 +2,17 @@
 
 // Package probe examines a source and plans its title. The same file and build always give the
 // same plan.
+//
+// Plan goes through these steps, and writes what each finds into the title's recipe:
+//
+//  1. It scans the container, and decodes the audio meanwhile.
+//  2. It decodes a few pictures at each of several points, called glimpses, to learn the video's shape, colours
+//     and interlacing (study.go).
+//  3. It decides which audio and subtitle tracks the title has, and where its segments begin.
+//  4. It encodes samples, to find the finest quantizer at which each rung keeps to its bitrate (trial.go,
+//
+// rungs.go).
+//  5. It estimates the CPU time of each rung, which the scheduler calls its price (price.go).
 package probe
 
 import (
@@ -13,16 +24,17 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/audio"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// overhang is how far sound may reach beyond the picture and be cut. Past it, a picture is held.
+// overhang is how far the audio may reach beyond the video and simply be cut off. If it reaches further,
+// the first or last picture is held for as long.
 const overhang = 90 * time.Millisecond
 
 // Plan examines a source. The plan has no build, and of its source only the recipe. The notes say
@@ -32,8 +44,8 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, encode.Fault("its layout %w", err)
 	}
-	var hearing sound.Hearing
-	scan, err := demux.Examine(source, hearing.Follow)
+	var analyser audio.Analyser
+	scan, err := demux.Examine(source, analyser.Follow)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -42,26 +54,26 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err != nil {
 		return nil, nil, err
 	}
-	sounds, soundTracks, soundStart, soundEnd, soundNotes, err := sound.Plan(scan, &hearing, stated)
+	audioRecipes, audioTracks, audioStart, audioEnd, trackNotes, err := audio.Plan(scan, &analyser, stated)
 	if err != nil {
 		return nil, nil, err
 	}
-	r.Sounds, plan = sounds, clock(film.rate)
-	r.Origin = r.Picture.First - r.Picture.Lag
-	end := film.end - r.Picture.Lag
-	if len(sounds) > 0 {
-		if early := r.Origin - soundStart; early > overhang {
+	r.AudioTracks, plan = audioRecipes, clock(film.rate)
+	r.Origin = r.Video.First - r.Video.Lag
+	end := film.end - r.Video.Lag
+	if len(audioRecipes) > 0 {
+		if early := r.Origin - audioStart; early > overhang {
 			r.Origin -= plan.Time(uint32(film.frames(min(early, media.MaxLength))))
 		}
-		if soundEnd > end+overhang {
-			end = soundEnd
+		if audioEnd > end+overhang {
+			end = audioEnd
 		}
 	}
 	if length := end - r.Origin; length > media.MaxLength {
 		return nil, nil, encode.Fault("it plays for %s, and the limit is %s", length.Round(time.Second), media.MaxLength)
 	}
-	every := time.Duration(max(1, r.Picture.Every))
-	lastFrame := film.frames(r.Picture.Last - r.Picture.Lag - r.Origin - plan.Time(1)*(every-1)/(2*every))
+	every := time.Duration(max(1, r.Video.Every))
+	lastFrame := film.frames(r.Video.Last - r.Video.Lag - r.Origin - plan.Time(1)*(every-1)/(2*every))
 	plan.Frames = uint32(max(lastFrame+1, film.frames(end-r.Origin)))
 	r.Master = subtitles.MasterOf(scan)
 	if err := trim(plan, r, film); err != nil {
@@ -88,15 +100,15 @@ func Plan(source demux.Source, sidecars []recipe.Sidecar, options recipe.Options
 	if err := cmp.Or(err, surveying.Wait()); err != nil {
 		return nil, nil, err
 	}
-	soundTracks, audioNotes, err := finishAudio(scan, plan, r, soundTracks)
+	audioTracks, audioNotes, err := finishAudio(scan, plan, r, audioTracks)
 	if err != nil {
 		return nil, nil, err
 	}
-	r.Subtitles, plan.Listed = texts, slices.Concat(plan.Listed, soundTracks, textTracks)
+	r.Subtitles, plan.Listed = texts, slices.Concat(plan.Listed, audioTracks, textTracks)
 	skipInSidecars(r, r.Master.Skipped)
 	plan.Source = &media.Source{}
 	plan.Source.Recipe, err = r.Encode()
-	return plan, slices.Concat(pictureNotes(scan, plan, r, film), soundNotes, audioNotes, textNotes), err
+	return plan, slices.Concat(videoNotes(scan, plan, r, film), trackNotes, audioNotes, textNotes), err
 }
 
 // clock cuts a title at the given rate into parts and segments, as near their nominal length as whole frames allow.
@@ -111,7 +123,7 @@ func clock(r rate) *media.Plan {
 
 // showTimes lists when pictures are shown, in order, given the first that decodes. Where the container
 // keeps only decode times, as AVI does, a decoder shows each picture a fixed time after its own.
-func showTimes(t *demux.Track, p *recipe.Picture) []time.Duration {
+func showTimes(t *demux.Track, p *recipe.Video) []time.Duration {
 	times := []time.Duration{p.First}
 	var shift time.Duration
 	for i, picture := range t.Pictures {

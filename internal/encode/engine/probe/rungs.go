@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/fmp4"
 	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -31,9 +31,9 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, la
 		r.Rungs[i].Width, r.Rungs[i].Height = fit(f.look, rung.Rendition)
 		r.Rungs[i].Method.Every = strideFor(plan, rung.MaxFrameRate)
 	}
-	r.Picture.Unfiltered = mayGoUnfiltered(scan.Picture.Codec, f.look, r.Rungs[len(r.Rungs)-1])
+	r.Video.Unfiltered = mayGoUnfiltered(scan.Video.Codec, f.look, r.Rungs[len(r.Rungs)-1])
 	t := newTrial(scan, plan, r, ladder)
-	defer t.reel.Close()
+	defer t.decoder.Close()
 	s := chooseSamples(scan, plan, r)
 	tuning := recipe.Even
 	if f.flat {
@@ -53,10 +53,11 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, la
 	t.settle(s.even, best, t.all)
 	t.keepOrder(s.even, best)
 	measured := t.findScenes(s)
-	if t.encode(s.short, t.all); t.err != nil {
+	t.encode(s.short, t.all)
+	if t.err != nil {
 		return nil, t.err
 	}
-	r.Picture.Steered = len(measured) < len(s.parts)
+	r.Video.Steered = len(measured) < len(s.parts)
 	for i, rendition := range t.all {
 		t.declare(rendition, s, measured)
 		if i > 0 { // players tell variants apart by their peaks
@@ -68,16 +69,16 @@ func planRungs(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, f *film, la
 
 // fit is the largest picture of a source's shape that fits in a rung's 16:9 frame, and is no larger
 // than the source. The frame stands upright if the source does.
-func fit(source picture.Look, r media.Rendition) (width, height int) {
+func fit(source video.Look, r media.Rendition) (width, height int) {
 	const least = 16
 	full := float64(r.Height())
 	short, long := min(source.Width, source.Height), max(source.Width, source.Height)
-	scale := min(1, full/short, float64(picture.Even(full*16/9))/long)
+	scale := min(1, full/short, float64(video.Even(full*16/9))/long)
 	if short < least { // few decoders take less
 		scale = min(2*least/short, full/long)
 	}
 	size := func(whole float64) int {
-		return max(least, min(picture.Even(whole*scale), int(whole*max(1, scale)+0.7)&^1))
+		return max(least, min(video.Even(whole*scale), int(whole*max(1, scale)+0.7)&^1))
 	}
 	return size(source.Width), size(source.Height)
 }
@@ -135,16 +136,17 @@ func (t *trial) ceiling(r media.Rendition) float64 {
 
 // tune gives the recipe a tuning, and each rung its best quantizer in that.
 func (t *trial) tune(tuning recipe.Tuning) (best quantizers) {
-	t.recipe.Picture.Tuning = tuning
+	t.recipe.Video.Tuning = tuning
 	for i := range t.recipe.Rungs {
 		rung, below := &t.recipe.Rungs[i], &t.recipe.Rungs[max(0, i-1)]
-		if best[i] = bestQuantizer[tuning]; i > 0 && rung.Width == below.Width && rung.Height == below.Height {
+		best[i] = bestQuantizer[tuning]
+		if i > 0 && rung.Width == below.Width && rung.Height == below.Height {
 			best[i] = best[i-1] - finer
 		}
 		rung.Method.References = referencesFor(tuning, rung)
-		rung.Method.Quick = mayBeQuick(tuning, rung)
-		if rung.Quantizer = best[i]; t.err == nil {
-			rung.SPS, rung.PPS, t.err = picture.ParameterSets(t.plan, &t.recipe.Picture, rung)
+		rung.Quantizer = best[i]
+		if t.err == nil {
+			rung.SPS, rung.PPS, t.err = video.ParameterSets(t.plan, &t.recipe.Video, rung)
 		}
 	}
 	return best
@@ -202,7 +204,7 @@ func (t *trial) keepOrder(spans []media.Span, best quantizers) {
 		larger := float64(rung.Width*rung.Height) / float64(below.Width*below.Height)
 		coarse := func() bool { return t.err == nil && rung.Quantizer > below.Quantizer+int(2*math.Log2(larger)) }
 		if coarse() && rung.Width == rungs[t.top()].Width && rung.Width > rungs[0].Width && t.grainy(spans, r) {
-			t.recipe.Soft = append(t.recipe.Soft, r)
+			t.recipe.SoftenedRungs = append(t.recipe.SoftenedRungs, r)
 			t.settle(spans, best, []media.Rendition{r})
 		}
 		const finerStep = 1.5 // more than a step adds
@@ -233,7 +235,7 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 	for _, span := range measured {
 		highest = max(highest, t.bitrate(span, r))
 	}
-	if t.recipe.Picture.Steered {
+	if t.recipe.Video.Steered {
 		if s.blind { // a harder stretch may lie anywhere, and be the harder the more the samples differ
 			height := t.ladder[r].Rendition.Height()
 			area := float64(rung.Width*rung.Height) / (float64(height*height) * 16 / 9)
@@ -246,12 +248,12 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		}
 		highest *= margin
 	}
-	rung.Budget = max(int(highest/8/plan.FrameRate())+1, picture.LeastBudget(plan, rung))
+	rung.Budget = max(int(highest/8/plan.FrameRate())+1, video.LeastBudget(plan, rung))
 
 	size := func(index uint32) (bytes int) {
 		key := media.Key{Rendition: r, Index: index}
 		for n := range plan.Parts(key) {
-			if span := plan.Part(key, n); t.recipe.Picture.Steered && !slices.Contains(s.short, span) {
+			if span := plan.Part(key, n); t.recipe.Video.Steered && !slices.Contains(s.short, span) {
 				bytes += rung.Budget * int(span.Count)
 			} else if span.Count >= plan.PartFrames {
 				bytes += min(t.bytes(span, r), rung.Budget*int(span.Count))
@@ -262,7 +264,7 @@ func (t *trial) declare(r media.Rendition, s samples, measured []media.Span) {
 		return bytes + t.boxes(r, plan.Segment(index).Count)
 	}
 	rung.Peak = plan.Peak(size)
-	least := picture.LeastBudget(plan, rung)
+	least := video.LeastBudget(plan, rung)
 	for float64(rung.Peak) > t.maxPeak(r) && rung.Budget > least {
 		rung.Budget = max(least, rung.Budget*98/100)
 		rung.Peak = plan.Peak(size)
@@ -277,8 +279,10 @@ func (t *trial) average(r media.Rendition, s samples, measured []media.Span, mea
 		bitrate := mean
 		if slices.Contains(measured, span) {
 			bitrate = t.bitrate(span, r)
-		} else if ratio := s.weights[span] / max(1, s.usual); s.usual > 0 && (ratio < 0.5 || ratio > 2) {
-			bitrate = min(highest, mean*ratio)
+		} else if s.usual > 0 {
+			if ratio := s.weights[span] / max(1, s.usual); ratio < 0.5 || ratio > 2 {
+				bitrate = min(highest, mean*ratio)
+			}
 		}
 		average += bitrate / float64(len(s.parts))
 	}

@@ -60,7 +60,7 @@ func chooseSamples(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) (s samp
 		const few = 8
 		leadIn := func(p media.Span) time.Duration {
 			at := r.Origin + plan.Time(p.First) + plan.Time(1)/2
-			return (at - keyBefore(scan.Picture, &r.Picture, at)).Round(time.Second)
+			return (at - keyBefore(scan.Video, &r.Video, at)).Round(time.Second)
 		}
 		return slices.MinFunc(candidates[:min(few, len(candidates))], func(a, b media.Span) int { return cmp.Compare(leadIn(a), leadIn(b)) })
 	}
@@ -96,7 +96,7 @@ func chooseSamples(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe) (s samp
 func weigh(scan *demux.Scan, r *recipe.Recipe, parts []media.Span, plan *media.Plan) map[media.Span]float64 {
 	weights := make(map[media.Span]float64, len(parts))
 	for _, load := range scan.Loads {
-		if load.Key && r.Picture.GOP > time.Second {
+		if load.Key && r.Video.GOP > time.Second {
 			continue
 		}
 		if load.At < r.Origin {

@@ -5,7 +5,7 @@ package probe
 import (
 	"slices"
 
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -27,7 +27,8 @@ func (t *trial) findScenes(s samples) (measured []media.Span) {
 	var lightest hardPart
 	for given := len(queue); len(queue) > 0 && t.err == nil; queue = queue[1:] {
 		span := queue[0]
-		if slices.Contains(measured, span) || len(measured) >= given && len(t.recipe.Scenes) >= maxHard {
+		enough := len(measured) >= given && len(t.recipe.Scenes) >= maxHard
+		if slices.Contains(measured, span) || enough {
 			continue
 		}
 		measured, left = append(measured, span), slices.DeleteFunc(left, func(p media.Span) bool { return p == span })
@@ -35,7 +36,8 @@ func (t *trial) findScenes(s samples) (measured []media.Span) {
 		if !hard {
 			continue
 		}
-		if part.weight = s.weights[span]; lightest.steps == nil || part.weight < lightest.weight {
+		part.weight = s.weights[span]
+		if lightest.steps == nil || part.weight < lightest.weight {
 			lightest = part
 		}
 		i := slices.Index(s.parts, span)
@@ -62,7 +64,8 @@ func (t *trial) tame(span media.Span, limit limits) (part hardPart, hard bool) {
 	t.encode([]media.Span{span}, t.all)
 	first, end := int(span.Count), 0
 	for _, r := range t.all {
-		if part.over[r] = float64(t.bytes(span, r)) / limit[r] / float64(span.Count); part.over[r] <= 1 {
+		part.over[r] = float64(t.bytes(span, r)) / limit[r] / float64(span.Count)
+		if part.over[r] <= 1 {
 			continue
 		}
 		for n, size := range t.sizesOf(span, r) {
@@ -111,8 +114,9 @@ func (t *trial) infer(known hardPart, parts []media.Span, weights map[media.Span
 	for _, span := range parts {
 		steps := make([]uint8, len(t.all))
 		for r, over := range known.over[:len(steps)] {
-			if over *= weights[span] / max(1, known.weight); over > 1 {
-				steps[r] = uint8(min(int(known.steps[r])+picture.Steps(over/known.over[r]), 1+picture.Steps(over), picture.WorstQuantizer))
+			over *= weights[span] / max(1, known.weight)
+			if over > 1 {
+				steps[r] = uint8(min(int(known.steps[r])+video.Steps(over/known.over[r]), 1+video.Steps(over), video.WorstQuantizer))
 			}
 		}
 		if slices.Max(steps) == 0 || len(t.recipe.Scenes) == recipe.MaxScenes {

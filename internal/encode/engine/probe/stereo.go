@@ -13,7 +13,7 @@ import (
 )
 
 // chooseEye has stereoscopic video show its left eye's view, in that view's own shape.
-func (f *film) chooseEye(t *demux.Track, p *recipe.Picture, glimpses []glimpse) error {
+func (f *film) chooseEye(t *demux.Track, p *recipe.Video, glimpses []glimpse) error {
 	packing, err := packingOf(t, glimpses)
 	if err != nil {
 		return err
@@ -43,7 +43,7 @@ func (f *film) chooseEye(t *demux.Track, p *recipe.Picture, glimpses []glimpse) 
 		narrowest = 0.9
 	}
 	upright := *p
-	upright.Turn = 0
+	upright.Orientation = 0
 	switch view := glimpses[0].labels.Look(&upright); {
 	case view.Width < narrowest*view.Height:
 		stretch(p, glimpses[0], 2, 1)

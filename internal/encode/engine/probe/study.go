@@ -11,10 +11,10 @@ import (
 
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/engine/colour"
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -25,7 +25,7 @@ const maxGlimpses = 10
 type film struct {
 	rate   rate
 	end    time.Duration   // of its last picture
-	look   picture.Look    // of most of it, at its largest
+	look   video.Look      // of most of it, at its largest
 	mixed  bool            // some of it has another shape
 	flat   bool            // most of it is like a drawing or text
 	pixels int             // of its largest picture
@@ -42,8 +42,8 @@ const faintest = 0.25
 
 // glimpse is what a few pictures in a row tell.
 type glimpse struct {
-	labels picture.Labels
-	look   picture.Look
+	labels video.Labels
+	look   video.Look
 	size   libav.Geometry
 	marked recipe.FieldOrder // if they are marked as interlaced
 	motion motion
@@ -67,37 +67,40 @@ var steady = []string{
 
 // study fills in the recipe's picture.
 func study(scan *demux.Scan, r *recipe.Recipe) (*film, error) {
-	t, p, labels := scan.Picture, &r.Picture, scan.Declared.Colour
-	*p = recipe.Picture{
+	t, p, labels := scan.Video, &r.Video, scan.Declared.Colour
+	*p = recipe.Video{
 		Last: math.MaxInt64, GOP: t.GOP, Reordering: t.Reordering, Crop: scan.Crop,
 		Step:    time.Duration(float64(time.Second) / cmp.Or(t.FrameRate.Value(), 25)),
 		Assumed: recipe.Colour{Matrix: labels.Matrix, Primaries: labels.Primaries, Transfer: labels.Transfer},
-		Clock:   clockOf(scan), Afresh: !slices.Contains(steady, t.Codec) || doublesBack(t),
+		Clock:   clockOf(scan), NeedsFreshDecoder: !slices.Contains(steady, t.Codec) || doublesBack(t),
 	}
 	var err error
-	if p.Turn, err = turnOf(t.Matrix); err != nil {
+	p.Orientation, err = orientationOf(t.Matrix)
+	if err != nil {
 		return nil, err
 	}
 	f := &film{}
 	if err := f.chooseDecoding(scan, p); err != nil {
 		return nil, err
 	}
-	pictures := reel.New(scan.Source, r)
+	pictures := decode.New(scan.Source, r)
 	defer pictures.Close()
 	err = opening(pictures, scan, p)
-	if complaint := pictures.Unsupported(); complaint != "" && errors.Is(err, reel.ErrEmpty) {
+	if complaint := pictures.Unsupported(); complaint != "" && errors.Is(err, decode.ErrEmpty) {
 		return nil, lacksFeature(t, complaint)
 	} else if err != nil {
 		return nil, err
 	}
 
 	times := showTimes(t, p)
-	if f.rate, p.Every = chooseRate(times, rate{int64(t.FrameRate.Num), int64(t.FrameRate.Den)}); p.Every == 1 {
+	f.rate, p.Every = chooseRate(times, rate{int64(t.FrameRate.Num), int64(t.FrameRate.Den)})
+	if p.Every == 1 {
 		p.Every = 0
 	}
 	p.Last, p.Step = times[len(times)-1], time.Duration(float64(time.Second)/f.rate.value())/time.Duration(max(1, p.Every))
 	p.Regular = regular(times, p.Step)
-	if f.end = t.End; p.Clock != recipe.Stamped || f.end <= p.Last {
+	f.end = t.End
+	if p.Clock != recipe.Stamped || f.end <= p.Last {
 		f.end = p.Last + p.Step
 	}
 	if r.Container.Format == "avi" || p.Clock == recipe.Unstamped {
@@ -148,7 +151,7 @@ func clockOf(scan *demux.Scan) recipe.Clock {
 	if scan.Container.Counted != 0 {
 		return recipe.Unstamped
 	}
-	if scan.Container.Format == "avi" || slices.ContainsFunc(scan.Picture.Pictures, func(p demux.Picture) bool { return p.PTS == libav.Never }) {
+	if scan.Container.Format == "avi" || slices.ContainsFunc(scan.Video.Pictures, func(p demux.Picture) bool { return p.PTS == libav.Never }) {
 		return recipe.PartStamped
 	}
 	return recipe.Stamped
@@ -156,11 +159,11 @@ func clockOf(scan *demux.Scan) recipe.Clock {
 
 // doublesBack reports whether a stream covers some time twice, as at a splice.
 func doublesBack(t *demux.Track) bool {
-	return !slices.IsSortedFunc(t.Keys, func(a, b recipe.Mark) int { return cmp.Compare(a.At, b.At) })
+	return !slices.IsSortedFunc(t.Keys, func(a, b recipe.Keyframe) int { return cmp.Compare(a.At, b.At) })
 }
 
-// turnOf reads a display matrix, which puts the pixel at (x, y) at (ax + cy, bx + dy).
-func turnOf(matrix [4]int32) (turn recipe.Turn, _ error) {
+// orientationOf reads a display matrix, which puts the pixel at (x, y) at (ax + cy, bx + dy).
+func orientationOf(matrix [4]int32) (turn recipe.Orientation, _ error) {
 	a, b, c, d := float64(matrix[0]), float64(matrix[1]), float64(matrix[2]), float64(matrix[3])
 	if min(math.Abs(a), math.Abs(b)) > 0.03*max(math.Abs(a), math.Abs(b)) {
 		return 0, encode.Fault("it is to be shown turned by %.0f°, and wick turns pictures only by right angles", math.Atan2(b, a)*180/math.Pi)
@@ -179,10 +182,10 @@ func turnOf(matrix [4]int32) (turn recipe.Turn, _ error) {
 
 // opening decodes the first pictures. It learns when the first is shown, how far the decoder lags,
 // and whether the container's times and shape can be trusted.
-func opening(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture) error {
+func opening(pictures *decode.Decoder, scan *demux.Scan, p *recipe.Video) error {
 	const count = 16
 	start := scan.Container.Start
-	if err := pictures.Cue(reel.Stretch{From: start, To: start}, reel.Careful); err != nil {
+	if err := pictures.Cue(decode.Window{From: start, To: start}, decode.Careful); err != nil {
 		return err
 	}
 	_, first, next, err := pictures.At(libav.Never)
@@ -190,15 +193,17 @@ func opening(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture) error {
 		return err
 	}
 	const threeColours = 12 // bytes; a decoder assumes black and white
-	if t := scan.Picture; first.Geometry().Format.Paletted() && t.Codec == "rawvideo" && scan.Container.Format == "avi" && len(t.Extradata) >= threeColours {
+	if t := scan.Video; first.Geometry().Format.Paletted() && t.Codec == "rawvideo" && scan.Container.Format == "avi" && len(t.Extradata) >= threeColours {
 		// Only the file's first packet has the palette.
 		return encode.Fault("it has uncompressed pictures with a palette: convert it with ffmpeg -i FILE -map 0 -c copy -c:v ffv1 NEW.mkv")
 	}
-	if p.First = first.At; first.Geometry().Format.XYZ() {
+	p.First = first.At
+	if first.Geometry().Format.XYZ() {
 		p.Assumed = colour.OfXYZ
 	}
-	if scan.Picture.Matrix == [4]int32{} { // the codec may say it instead
-		if p.Turn, err = turnOf(first.Matrix()); err != nil {
+	if scan.Video.Matrix == [4]int32{} { // the codec may say it instead
+		p.Orientation, err = orientationOf(first.Matrix())
+		if err != nil {
 			return err
 		}
 	}
@@ -215,7 +220,7 @@ func opening(pictures *reel.Reel, scan *demux.Scan, p *recipe.Picture) error {
 		p.Reordering = lag
 		pictures.Stop()
 		return opening(pictures, scan, p)
-	case p.Clock == recipe.Stamped && lag > 0 && pictures.Disordered() && inDecodeOrder(scan.Picture):
+	case p.Clock == recipe.Stamped && lag > 0 && pictures.Disordered() && inDecodeOrder(scan.Video):
 		p.Clock = recipe.Unstamped
 		pictures.Stop()
 		return opening(pictures, scan, p)
@@ -229,13 +234,15 @@ func inDecodeOrder(t *demux.Track) bool {
 }
 
 // glimpseTimes spreads times through a film. They lie just after keyframes, if it has enough.
-func glimpseTimes(t *demux.Track, p *recipe.Picture, most int) (times []time.Duration) {
+func glimpseTimes(t *demux.Track, p *recipe.Video, most int) (times []time.Duration) {
 	length := p.Last - p.First
 	count := min(time.Duration(most), 1+length/time.Second)
 	for i := range count {
 		at := p.First + length/(2*count)*(2*i+1)
-		k, _ := slices.BinarySearchFunc(t.Keys, at, func(m recipe.Mark, at time.Duration) int { return cmp.Compare(m.At, at+1) })
-		if at -= 8 * p.Step; k > 0 && (len(t.Keys) > 2 || length > time.Minute) {
+		k, _ := slices.BinarySearchFunc(t.Keys, at, func(m recipe.Keyframe, at time.Duration) int { return cmp.Compare(m.At, at+1) })
+		at -= 8 * p.Step
+		snapsToKeyframe := len(t.Keys) > 2 || length > time.Minute
+		if k > 0 && snapsToKeyframe {
 			at = t.Keys[k-1].At + p.Lag
 		}
 		times = append(times, max(p.First, at))
@@ -244,7 +251,7 @@ func glimpseTimes(t *demux.Track, p *recipe.Picture, most int) (times []time.Dur
 }
 
 // joins lists where each encode after the first begins.
-func joins(t *demux.Track, p *recipe.Picture) (times []time.Duration) {
+func joins(t *demux.Track, p *recipe.Video) (times []time.Duration) {
 	for _, e := range t.Encodes[min(1, len(t.Encodes)):] {
 		// A decoder may lag, and the picture that is due must be one of the new encode's.
 		times = append(times, max(p.First, e.At+time.Duration(p.Reordering)*p.Step))
@@ -253,36 +260,37 @@ func joins(t *demux.Track, p *recipe.Picture) (times []time.Duration) {
 }
 
 // look decodes a few pictures from a time on.
-func look(pictures *reel.Reel, p *recipe.Picture, at time.Duration) (glimpse, error) {
+func look(pictures *decode.Decoder, p *recipe.Video, at time.Duration) (glimpse, error) {
 	pictures.Stop()
-	g, err := lookIn(reel.Mode{Threads: width, Thorough: true}, pictures, p, at)
+	g, err := lookIn(decode.Mode{Threads: width, Thorough: true}, pictures, p, at)
 	if err == nil && !pictures.Damaged() {
 		return g, nil
 	}
 	pictures.Forget() // threads race in how they hide damage
-	return lookIn(reel.Careful, pictures, p, at)
+	return lookIn(decode.Careful, pictures, p, at)
 }
 
-func lookIn(mode reel.Mode, pictures *reel.Reel, p *recipe.Picture, at time.Duration) (g glimpse, _ error) {
-	if err := pictures.Cue(reel.Stretch{From: at, To: at + motionPictures*p.Step}, mode); err != nil {
+func lookIn(mode decode.Mode, pictures *decode.Decoder, p *recipe.Video, at time.Duration) (g glimpse, _ error) {
+	if err := pictures.Cue(decode.Window{From: at, To: at + motionPictures*p.Step}, mode); err != nil {
 		return g, err
 	}
 	_, current, next, err := pictures.At(at)
 	if err != nil {
 		return g, err
 	}
-	g.labels = picture.LabelsOf(current.Frame)
+	g.labels = video.LabelsOf(current.Frame)
 	g.look, g.size = g.labels.Look(p), current.Geometry()
 	g.packing, g.dolbyOnly, g.unsupported = pictures.Packing(), current.DolbyOnly(), pictures.Unsupported()
 	if g.size.Format.Alpha() {
 		_, highest := current.Opacity()
-		g.transparent, g.visible = picture.Transparent(current.Frame), highest > faintest
+		g.transparent, g.visible = video.Transparent(current.Frame), highest > faintest
 	}
 	if current.LimitedRGB() {
 		const mostOvershoot = 0.01
 		g.limitedRGB, g.overflows = true, current.BeyondLimitedRange() > mostOvershoot
 	}
-	if g.flat, err = isFlat(current.Frame); err != nil {
+	g.flat, err = isFlat(current.Frame)
+	if err != nil {
 		return g, err
 	}
 	var meter motionMeter
@@ -300,22 +308,24 @@ func lookIn(mode reel.Mode, pictures *reel.Reel, p *recipe.Picture, at time.Dura
 		if g.marked == recipe.AsMarked && !meter.combed && meter.verdict().kind == progressive {
 			break
 		}
-		if _, current, next, err = pictures.At(next.At); err != nil && !errors.Is(err, reel.ErrEmpty) {
+		_, current, next, err = pictures.At(next.At)
+		if err != nil && !errors.Is(err, decode.ErrEmpty) {
 			return g, err
 		}
 	}
 	// Text that scrolls can move as fields do, so it takes a comb to overrule the marks.
-	if g.motion = meter.verdict(); g.motion.kind == interlaced && g.marked == recipe.AsMarked && !meter.combed {
+	g.motion = meter.verdict()
+	if g.motion.kind == interlaced && g.marked == recipe.AsMarked && !meter.combed {
 		g.motion.kind = unsure
 	}
 	return g, nil
 }
 
 // frame gives the title the shape and the colours that most of it has.
-func (f *film) frame(glimpses []glimpse, p *recipe.Picture) {
+func (f *film) frame(glimpses []glimpse, p *recipe.Video) {
 	shape := func(g glimpse) float64 { return g.look.Width / g.look.Height }
 	share := func(g glimpse) int {
-		return count(glimpses, func(other glimpse) bool { return picture.SameShape(shape(g), shape(other)) })
+		return count(glimpses, func(other glimpse) bool { return video.SameShape(shape(g), shape(other)) })
 	}
 	best := slices.MaxFunc(glimpses, func(a, b glimpse) int {
 		return cmp.Or(cmp.Compare(share(a), share(b)), cmp.Compare(a.look.Width*a.look.Height, b.look.Width*b.look.Height))

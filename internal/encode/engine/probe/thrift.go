@@ -3,7 +3,7 @@
 package probe
 
 import (
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 )
 
@@ -11,7 +11,7 @@ import (
 
 // mayGoUnfiltered reports whether a source is scaled down so far that the edges of its blocks vanish by themselves.
 // That spares a sixth of decoding 4K. At a source's own size, the edges would cost up to a fifth more bits.
-func mayGoUnfiltered(codec string, source picture.Look, top recipe.Rung) bool {
+func mayGoUnfiltered(codec string, source video.Look, top recipe.Rung) bool {
 	// Any ladder up to 1080p gets the same answer, so a change among those keeps the rungs that they share.
 	largest := max(top.Width*top.Height, 1920*1080)
 	return hasLoopFilter(codec) && source.Width*source.Height >= 2.9*float64(largest)
@@ -28,11 +28,4 @@ func referencesFor(tuning recipe.Tuning, rung *recipe.Rung) int {
 		return 0
 	}
 	return references
-}
-
-// mayBeQuick gives a rung's Method.Quick. That spares a sixth of x264's time at the same bitrate and VMAF, and costs
-// 0.1 to 0.3 dB of SSIM. Below 720p, x264 is too little of a segment's cost for that to pay.
-func mayBeQuick(tuning recipe.Tuning, rung *recipe.Rung) bool {
-	const widescreen720p = 1280 * 528
-	return tuning == recipe.Even && rung.Width*rung.Height >= widescreen720p
 }

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/encode"
+	"github.com/wick-cluster/wick/internal/encode/engine/audio"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/label"
-	"github.com/wick-cluster/wick/internal/encode/engine/sound"
 	"github.com/wick-cluster/wick/internal/encode/engine/subtitles"
 	"github.com/wick-cluster/wick/internal/encode/layout"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
@@ -67,14 +67,14 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	} else if err != nil {
 		return nil, err
 	}
-	sounds, tracks, _, end, notes, err := sound.Plan(scan, &sound.Hearing{}, layout.Layout{})
+	audioTracks, tracks, _, end, notes, err := audio.Plan(scan, &audio.Analyser{}, layout.Layout{})
 	if err != nil {
 		return nil, err
 	}
-	if len(sounds) == 0 {
+	if len(audioTracks) == 0 {
 		return nil, encode.Fault("it has no audio")
 	}
-	r.Container, r.Sounds, r.Origin = scan.Container, sounds, origin+masterOf(addition.Film).Skipped
+	r.Container, r.AudioTracks, r.Origin = scan.Container, audioTracks, origin+masterOf(addition.Film).Skipped
 
 	length, wanted := end-origin, recipe.MasterLength(addition.Film)
 	lengths := fmt.Sprintf("lasts %s, and the film %s", length.Round(100*time.Millisecond), wanted.Round(100*time.Millisecond))
@@ -84,22 +84,22 @@ func planAudio(source demux.Source, addition *wire.Addition, plan *media.Plan, r
 	case difference > time.Second:
 		notes = append(notes, fmt.Sprintf("Audio file %s %s. It is cut or filled with silence at its end.", addition.File, lengths))
 	}
-	tracks, audioNotes, err := finishAudio(scan, plan, r, labelled(tracks, sounds, addition.File.Remark))
+	tracks, audioNotes, err := finishAudio(scan, plan, r, labelled(tracks, audioTracks, addition.File.Remark))
 	plan.Listed = tracks
 	return append(notes, audioNotes...), err
 }
 
 // labelled lets a file's name overrule its tags, which programs fill in without asking, unless it has several
 // programmes. None of its tracks is the film's default.
-func labelled(tracks []media.Track, sounds []recipe.Sound, remark string) []media.Track {
+func labelled(tracks []media.Track, audioTracks []recipe.Audio, remark string) []media.Track {
 	named := label.Named(remark)
-	isOneProgramme := !slices.ContainsFunc(sounds[1:], func(s recipe.Sound) bool { return !s.Surround })
+	isOneProgramme := !slices.ContainsFunc(audioTracks[1:], func(s recipe.Audio) bool { return !s.Surround })
 	for i := range tracks {
 		t := &tracks[i]
 		t.Default = false
 		saysSomething := named.Language != "" || named.Name != ""
 		if saysSomething && isOneProgramme {
-			label.Complete(t, media.Sound, cmp.Or(named.Language, t.Language), named.Name)
+			label.Complete(t, media.Audio, cmp.Or(named.Language, t.Language), named.Name)
 		}
 	}
 	return tracks

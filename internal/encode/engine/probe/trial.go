@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
-	"github.com/wick-cluster/wick/internal/encode/engine/picture"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
+	"github.com/wick-cluster/wick/internal/encode/engine/video"
 	"github.com/wick-cluster/wick/internal/encode/profile"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
@@ -24,17 +24,17 @@ type quantizers [media.MaxRungs]int
 // trial encodes samples of a title, as its recipe stands. After a failure it encodes no more, and all sizes are zero.
 // Like the engine, it knows a rung by its place in the recipe.
 type trial struct {
-	plan   *media.Plan
-	recipe *recipe.Recipe
-	ladder profile.Ladder    // what the rung in each place is to be
-	all    []media.Rendition // the places
-	reel   *reel.Reel
-	sizes  map[string][]int // of each frame of a part
-	err    error
+	plan    *media.Plan
+	recipe  *recipe.Recipe
+	ladder  profile.Ladder    // what the rung in each place is to be
+	all     []media.Rendition // the places
+	decoder *decode.Decoder
+	sizes   map[string][]int // of each frame of a part
+	err     error
 }
 
 func newTrial(scan *demux.Scan, plan *media.Plan, r *recipe.Recipe, ladder profile.Ladder) *trial {
-	t := &trial{plan: plan, recipe: r, ladder: ladder, reel: reel.New(scan.Source, r), sizes: map[string][]int{}}
+	t := &trial{plan: plan, recipe: r, ladder: ladder, decoder: decode.New(scan.Source, r), sizes: map[string][]int{}}
 	for n := range ladder {
 		t.all = append(t.all, media.Video.Track(n))
 	}
@@ -46,22 +46,22 @@ func (t *trial) top() media.Rendition { return t.all[len(t.all)-1] }
 
 // key is the same for two encodes only if their bytes are.
 func (t *trial) key(span media.Span, r media.Rendition) string {
-	return fmt.Sprint(span, r, t.recipe.Picture.Tuning, slices.Contains(t.recipe.Soft, r), picture.Quantizers(t.recipe, picture.Part{Span: span, Rendition: r}))
+	return fmt.Sprint(span, r, t.recipe.Video.Tuning, slices.Contains(t.recipe.SoftenedRungs, r), video.Quantizers(t.recipe, video.Part{Span: span, Rendition: r}))
 }
 
 // encode learns the sizes of some parts.
 func (t *trial) encode(spans []media.Span, renditions []media.Rendition) {
 	for _, span := range spans {
-		job := picture.Job{Plan: t.plan, Recipe: t.recipe, Width: width}
+		job := video.Job{Plan: t.plan, Recipe: t.recipe, Width: width}
 		for _, r := range renditions {
 			if t.sizesOf(span, r) == nil {
-				job.Parts = append(job.Parts, picture.Part{Span: span, Rendition: r})
+				job.Parts = append(job.Parts, video.Part{Span: span, Rendition: r})
 			}
 		}
 		if t.err != nil {
 			return
 		}
-		gops, err := picture.Encode(t.reel, job)
+		gops, err := video.Encode(t.decoder, job)
 		t.err = err
 		for i, gop := range gops {
 			key := t.key(span, job.Parts[i].Rendition)
@@ -114,7 +114,7 @@ func (t *trial) search(
 	// The answer lies between these. The coarsest must do, whether it fits or not.
 	finest, coarsest, now := best, quantizers{}, start
 	for r := range coarsest {
-		coarsest[r] = picture.WorstQuantizer
+		coarsest[r] = video.WorstQuantizer
 	}
 	for pending := slices.Clone(rungs); len(pending) > 0 && t.err == nil; {
 		for _, r := range pending {
@@ -124,7 +124,7 @@ func (t *trial) search(
 		pending = slices.DeleteFunc(pending, func(r media.Rendition) bool {
 			// Grain falls away faster than detail does, so a guess goes only half of the way.
 			ratio, tried := over(r), now[r]
-			leap := max(1, picture.Steps(math.Max(ratio, 1/max(ratio, 0.01)))/2)
+			leap := max(1, video.Steps(math.Max(ratio, 1/max(ratio, 0.01)))/2)
 			if ratio > 1 {
 				finest[r], now[r] = min(tried+1, coarsest[r]), tried+leap
 			} else {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/encode/engine/decode"
 	"github.com/wick-cluster/wick/internal/encode/engine/demux"
 	"github.com/wick-cluster/wick/internal/encode/engine/libav"
-	"github.com/wick-cluster/wick/internal/encode/engine/reel"
 	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/media"
 )
@@ -27,7 +27,7 @@ const (
 )
 
 // findUnmarkedVideo gives the field order of an interlaced scene, or AsMarked if it finds none.
-func findUnmarkedVideo(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, pixels int) (recipe.FieldOrder, error) {
+func findUnmarkedVideo(pictures *decode.Decoder, t *demux.Track, p *recipe.Video, pixels int) (recipe.FieldOrder, error) {
 	pictures.Forget()
 	for _, run := range heaviestRuns(t, p, p.Step*time.Duration(unmarkedPixels/pixels)) {
 		found, err := motionIn(pictures, run)
@@ -39,15 +39,15 @@ func findUnmarkedVideo(pictures *reel.Reel, t *demux.Track, p *recipe.Picture, p
 }
 
 // heaviestRuns lists, in order, as many as a decoder can reach and decode within so much play time.
-func heaviestRuns(t *demux.Track, p *recipe.Picture, budget time.Duration) (chosen []recipe.Stretch) {
+func heaviestRuns(t *demux.Track, p *recipe.Video, budget time.Duration) (chosen []recipe.TimeRange) {
 	type run struct {
-		recipe.Stretch
+		recipe.TimeRange
 		bytes int
 	}
 	length := runPictures * p.Step
 	var runs []run
 	for from := p.First; from < min(p.Last, p.First+media.MaxLength); from += length {
-		runs = append(runs, run{Stretch: recipe.Stretch{From: from + p.Step/4, To: from + length - p.Step/2}})
+		runs = append(runs, run{TimeRange: recipe.TimeRange{From: from + p.Step/4, To: from + length - p.Step/2}})
 	}
 	for _, picture := range t.Pictures {
 		at := max(picture.PTS, picture.DTS)
@@ -67,16 +67,16 @@ func heaviestRuns(t *demux.Track, p *recipe.Picture, budget time.Duration) (chos
 		if cost <= budget {
 			budget -= cost
 			decoded[key] += cost
-			chosen = append(chosen, r.Stretch)
+			chosen = append(chosen, r.TimeRange)
 		}
 	}
-	slices.SortFunc(chosen, func(a, b recipe.Stretch) int { return cmp.Compare(a.From, b.From) })
+	slices.SortFunc(chosen, func(a, b recipe.TimeRange) int { return cmp.Compare(a.From, b.From) })
 	return chosen
 }
 
 // keyBefore is the time of the last keyframe by a time, or else that of the first picture.
-func keyBefore(t *demux.Track, p *recipe.Picture, at time.Duration) time.Duration {
-	after, _ := slices.BinarySearchFunc(t.Keys, at+1, func(m recipe.Mark, at time.Duration) int { return cmp.Compare(m.At, at) })
+func keyBefore(t *demux.Track, p *recipe.Video, at time.Duration) time.Duration {
+	after, _ := slices.BinarySearchFunc(t.Keys, at+1, func(m recipe.Keyframe, at time.Duration) int { return cmp.Compare(m.At, at) })
 	if after == 0 {
 		return p.First
 	}
@@ -84,7 +84,7 @@ func keyBefore(t *demux.Track, p *recipe.Picture, at time.Duration) time.Duratio
 }
 
 // motionIn judges a run of pictures. As in a glimpse, it takes a comb to overrule their marks.
-func motionIn(pictures *reel.Reel, run recipe.Stretch) (motion, error) {
+func motionIn(pictures *decode.Decoder, run recipe.TimeRange) (motion, error) {
 	var meter motionMeter
 	defer meter.close()
 	var size libav.Geometry

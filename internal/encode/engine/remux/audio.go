@@ -17,10 +17,10 @@ import (
 )
 
 // Dolby gives the source's frames of AC-3 or E-AC-3 for a segment, with silence where it has none.
-func Dolby(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.Sound, index uint32) ([]fmp4.Sample, error) {
+func Dolby(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.Audio, index uint32) ([]fmp4.Sample, error) {
 	dolby := track.Dolby
 	first, count := dolby.Frames(plan, index)
-	from := r.Origin + time.Duration(dolby.Phase)*time.Second/recipe.SoundRate + time.Duration(first)*demux.DolbyFrameTime
+	from := r.Origin + time.Duration(dolby.Phase)*time.Second/recipe.AudioRate + time.Duration(first)*demux.DolbyFrameTime
 	isWhole := func(frame []byte) bool {
 		_, whole := demux.ReadDolby(frame)
 		return whole && len(frame) == len(dolby.Silence)
@@ -43,9 +43,9 @@ func Dolby(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe
 const SilentAAC = "\x21\x10\x04\x60\x8c\x1c"
 
 // AAC gives the source's frames of stereo for a segment, with silence before its first and after its last.
-func AAC(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.Sound, index uint32) ([]fmp4.Sample, error) {
-	first, count := recipe.SoundFrames(plan, index)
-	frames, err := findFrames(files, r, track, grid{from: r.Origin + recipe.SoundTime(first), step: recipe.SoundTime(1), count: count})
+func AAC(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.Audio, index uint32) ([]fmp4.Sample, error) {
+	first, count := recipe.AudioFrames(plan, index)
+	frames, err := findFrames(files, r, track, grid{from: r.Origin + recipe.AudioTime(first), step: recipe.AudioTime(1), count: count})
 	if err != nil {
 		return nil, err
 	}
@@ -56,9 +56,9 @@ func AAC(files *demux.Files, plan *media.Plan, r *recipe.Recipe, track *recipe.S
 		case !track.Copied.Contains(number):
 			frame = []byte(SilentAAC)
 		case frame == nil:
-			return nil, encode.Fault("its sound at %s is not where the import found it", recipe.SoundTime(number).Round(time.Second))
+			return nil, encode.Fault("its sound at %s is not where the import found it", recipe.AudioTime(number).Round(time.Second))
 		}
-		samples = append(samples, fmp4.Sample{Data: frame, Duration: recipe.SoundFrame, Sync: true})
+		samples = append(samples, fmp4.Sample{Data: frame, Duration: recipe.AudioFrame, Sync: true})
 	}
 	return samples, nil
 }
@@ -71,7 +71,7 @@ type grid struct {
 }
 
 // findFrames gives a track's frames on a grid. One that the source lacks is nil.
-func findFrames(files *demux.Files, r *recipe.Recipe, track *recipe.Sound, g grid) ([][]byte, error) {
+func findFrames(files *demux.Files, r *recipe.Recipe, track *recipe.Audio, g grid) ([][]byte, error) {
 	file, err := files.Open(&r.Container, track.Feeds[0].Stream)
 	if err != nil {
 		return nil, encode.Fault("it does not open: %w", err)

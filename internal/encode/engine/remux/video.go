@@ -31,7 +31,7 @@ type coded struct {
 // Video gives the source's pictures for a segment, in the order of decoding. The import has checked that an IDR
 // picture begins each segment, and that each frame has one picture, until the video ends.
 func Video(files *demux.Files, plan *media.Plan, r *recipe.Recipe, index uint32) ([]fmp4.Sample, error) {
-	file, err := files.Open(&r.Container, r.Container.Picture)
+	file, err := files.Open(&r.Container, r.Container.Video)
 	if err != nil {
 		return nil, encode.Fault("it does not open: %w", err)
 	}
@@ -55,7 +55,7 @@ func Video(files *demux.Files, plan *media.Plan, r *recipe.Recipe, index uint32)
 // readSegment reads on to a segment's first picture, and then to its last.
 func readSegment(file *demux.File, plan *media.Plan, r *recipe.Recipe, span media.Span) (pictures []coded, _ error) {
 	first := int64(span.First)
-	final := FrameAt(plan, r, r.Picture.Last) - first
+	final := FrameAt(plan, r, r.Video.Last) - first
 	count := min(int64(span.Count), final+1)
 	for int64(len(pictures)) < count {
 		packet, err := file.Next()

@@ -49,10 +49,10 @@ func (p pair) command() byte {
 
 // captions decodes CEA-608.
 type captions struct {
-	inPicture bool
-	pairs     []pair
-	held      []pair        // of a picture whose time is not yet known
-	counted   time.Duration // the step between pictures, if they are timed by their count
+	inVideo bool
+	pairs   []pair
+	held    []pair        // of a picture whose time is not yet known
+	counted time.Duration // the step between pictures, if they are timed by their count
 	// repeatWithin is how soon a sign must follow itself to be only a repeat. If it is 0, any that follows itself is.
 	repeatWithin time.Duration
 	others       bool // there are captions of another kind
@@ -60,10 +60,12 @@ type captions struct {
 
 func (d *captions) add(p *libav.Packet, place int64) {
 	triplets := p.Data()
-	if d.inPicture {
+	if d.inVideo {
 		var some bool
 		triplets, some = demux.Captions(p)
-		d.others = d.others || some && len(triplets) == 0
+		if some && len(triplets) == 0 {
+			d.others = true
+		}
 	}
 	pts, dts := d.timesOf(p)
 	// MPEG-PS may not say when a picture is shown that others refer to. It is when the next such is decoded.
@@ -133,7 +135,10 @@ func (d *captions) channel(part string) (pairs []pair) {
 			own = p.hi >= 0x10 && p.hi>>3&1 == number%2
 			p.hi &^= 8
 		}
-		if c := p.command(); own && (c == load || c >= rollUp2 && c <= textResume && c != rollUp4+1) {
+		c := p.command()
+		setsOtherMode := c >= rollUp2 && c <= textResume && c != rollUp4+1
+		setsMode := c == load || setsOtherMode
+		if own && setsMode {
 			text = c >= textRestart
 		}
 		if own && !text {
@@ -225,7 +230,7 @@ func draw(pairs []pair) (screens []screen, _ error) {
 			loading, rows = -1, nil
 		case c == erase:
 			rows = rows[max(0, len(rows)-1):]
-		case c >= rollUp2 && c <= rollUp4 || c == paint:
+		case c >= rollUp2 && c <= rollUp4, c == paint:
 			loading, rows = -1, append(rows[max(0, len(rows)-mostRows+1):], i)
 		case loading < 0:
 			loading = i

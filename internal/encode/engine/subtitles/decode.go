@@ -25,7 +25,7 @@ const (
 	boxedWebVTT    = "wvtt"
 	timedXML       = "ttml"
 	closedCaptions = "eia_608"
-	inPicture      = "a53" // closed captions in the packets of video
+	inVideo        = "a53" // closed captions in the packets of video
 )
 
 // formatOf is empty for a stream that is not of a known kind of text.
@@ -62,8 +62,8 @@ type decoder interface {
 
 func newDecoder(c *recipe.Container, track *recipe.Subtitles, rule recipe.Cues, s libav.Stream) decoder {
 	switch track.Format {
-	case closedCaptions, inPicture:
-		d := &captions{inPicture: track.Format == inPicture}
+	case closedCaptions, inVideo:
+		d := &captions{inVideo: track.Format == inVideo}
 		if rule >= recipe.ComposedCues {
 			d.repeatWithin = repeatWindow(track.FrameRate)
 			d.counted = c.Counted
@@ -121,7 +121,8 @@ func (d *texts) keep(part string, events []cue.Event, start, end time.Duration, 
 		if d.format != timedXML { // whose cues have times of their own, within those of their packet
 			e.Start, e.End = start, end
 		}
-		if e.Start, e.End = max(e.Start, start), min(e.End, end); e.Payload != "" && e.End > e.Start {
+		e.Start, e.End = max(e.Start, start), min(e.End, end)
+		if e.Payload != "" && e.End > e.Start {
 			const overhead = 200
 			d.events, d.places, d.bytes = append(d.events, e), append(d.places, [2]int64{place, place}), d.bytes+overhead+len(e.Payload)
 			d.partOf = append(d.partOf, part)
@@ -212,7 +213,8 @@ func (d *texts) gap(ended bool) {
 }
 
 func (d *texts) cues(part string, ended bool, take func(found)) error {
-	if d.gap(ended); d.format == ass {
+	d.gap(ended)
+	if d.format == ass {
 		return d.script.Arrange(d.events, func(members []int, cues []cue.Cue) {
 			f := found{cues, d.places[members[0]][0], d.places[members[0]][1]}
 			for _, i := range members {

@@ -23,7 +23,7 @@ func filmOf(track *recipe.Subtitles) cue.Film {
 	return cue.Film{FrameRate: track.FrameRate, Width: track.Width, Height: track.Height}
 }
 
-// parse reads a file of subtitles, which gives at least one track or an error.
+// parse reads a subtitle file, which gives at least one track or an error.
 func parse(data []byte, film cue.Film, rule recipe.Cues) ([]cue.Track, error) {
 	tracks, err := parseAny(data, film, rule)
 	if err == nil && len(tracks) == 0 {
@@ -75,7 +75,8 @@ func demuxed(text string, frameRate float64) ([]cue.Track, error) {
 	d := &captions{}
 	var decoder *libav.TextDecoder
 	if codec := in.Stream(0).Codec; codec != closedCaptions {
-		if decoder, err = libav.NewTextDecoder(codec, nil); err != nil {
+		decoder, err = libav.NewTextDecoder(codec, nil)
+		if err != nil {
 			return nil, err
 		}
 		defer decoder.Close()
@@ -92,7 +93,8 @@ func demuxed(text string, frameRate float64) ([]cue.Track, error) {
 		}
 		p.Free()
 	}
-	if cues = cue.Visible(cues); len(cues) > 0 {
+	cues = cue.Visible(cues)
+	if len(cues) > 0 {
 		return []cue.Track{{Cues: cues}}, nil
 	}
 	if nonDrop.MatchString(text) { // FFmpeg takes its seconds for true ones

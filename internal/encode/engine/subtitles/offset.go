@@ -31,9 +31,11 @@ func offsetOf(t cue.Track, film Film, forced bool) (offset time.Duration, note [
 	stated := timeOf(own)
 	// Many files count from zero whatever the timecode, so they must fit worse without it.
 	late, gains := opensLate(t.Cues, film, 0), shown(stated) > shown(0)
-	fits := gains || late && shown(stated) > 0 && shown(stated) == shown(0)
+	fitsAsWell := late && shown(stated) > 0 && shown(stated) == shown(0)
+	fits := gains || fitsAsWell
 	if t.Pace == 0 { // plain times seldom follow a timecode
-		fits = gains && (late || 4*shown(0) < 3*shown(stated)) &&
+		clearlyOffset := late || 4*shown(0) < 3*shown(stated)
+		fits = gains && clearlyOffset &&
 			!slices.ContainsFunc(t.Cues, func(c cue.Cue) bool { return c.End > time.Second/2 && c.End < stated })
 	}
 	if known && stated > 0 && fits {

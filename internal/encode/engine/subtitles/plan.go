@@ -35,7 +35,7 @@ type candidate struct {
 	runs   []recipe.Run
 }
 
-// Film is what a file of subtitles is fitted to.
+// Film is what a subtitle file is fitted to.
 type Film struct {
 	recipe.Master
 	Length time.Duration
@@ -43,24 +43,24 @@ type Film struct {
 
 // MasterOf describes the video of a source.
 func MasterOf(scan *demux.Scan) recipe.Master {
-	p := scan.Picture
+	p := scan.Video
 	return recipe.Master{FrameRate: p.FrameRate.Value(), Width: p.Width, Height: p.Height, Timecode: scan.Timecode}
 }
 
-// Plan lists a source's tracks of subtitles, and says what it left out.
+// Plan lists a source's subtitle tracks, and says what it left out.
 func Plan(scan *demux.Scan, sidecars []recipe.Sidecar, rule recipe.Cues) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
 	candidates, err := embedded(scan, rule)
 	if err != nil {
 		return nil, nil, nil, err
 	}
 	for _, s := range sidecars {
-		candidates = append(candidates, beside(s, Film{MasterOf(scan), scan.Picture.End - scan.Picture.Start}, rule)...)
+		candidates = append(candidates, beside(s, Film{MasterOf(scan), scan.Video.End - scan.Video.Start}, rule)...)
 	}
 	recipes, tracks, notes = choose(candidates)
 	return recipes, tracks, notes, nil
 }
 
-// PlanFile lists the tracks of a file of subtitles that is itself a source. It fails if there are none.
+// PlanFile lists the tracks of a subtitle file that is itself a source. It fails if there are none.
 func PlanFile(file recipe.Sidecar, film Film) (recipes []recipe.Subtitles, tracks []media.Track, notes []string, _ error) {
 	candidates := beside(file, film, recipe.ComposedCues)
 	recipes, tracks, notes = choose(candidates)
@@ -122,10 +122,10 @@ func embedded(scan *demux.Scan, rule recipe.Cues) (candidates []candidate, _ err
 		}
 		candidates = append(candidates, c)
 	}
-	if p := scan.Picture; p.Captioned {
+	if p := scan.Video; p.Captioned {
 		c := candidate{
 			mention: fmt.Sprintf("data in stream %d (closed captions)", p.Index), stream: &libav.Stream{Index: len(scan.Tracks)},
-			recipe: recipe.Subtitles{Stream: scan.Container.Picture, Format: inPicture},
+			recipe: recipe.Subtitles{Stream: scan.Container.Video, Format: inVideo},
 		}
 		untimed := slices.ContainsFunc(p.Pictures, func(p demux.Picture) bool { return p.PTS == libav.Never })
 		if untimed && p.Reordering > 0 && p.Codec != "mpeg2video" {
@@ -172,7 +172,8 @@ func trackOf(s *libav.Stream, r *recipe.Subtitles) media.Track {
 	if r.Part != "CC1" {
 		language = ""
 	}
-	if label.Complete(&t, media.Subtitles, language, ""); t.Language == "" {
+	label.Complete(&t, media.Subtitles, language, "")
+	if t.Language == "" {
 		t.Name = r.Part
 	}
 	return t
@@ -203,14 +204,16 @@ func beside(s recipe.Sidecar, film Film, rule recipe.Cues) (candidates []candida
 		c.recipe.Sum, c.recipe.Part, c.recipe.Offset = sum(t.Cues), t.Part, offset
 		if len(t.Unread) > 0 {
 			fault := fmt.Sprintf("the times on line %d are not like 00:01:02,500 --> 00:01:04,000", t.Unread[0])
-			if c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault)); len(t.Cues) == 0 {
+			c.flaws = append(c.flaws, fmt.Sprintf("lacks %d of its cues: %s", len(t.Unread), fault))
+			if len(t.Cues) == 0 {
 				c.cause = fault
 			}
 		}
 		if c.cause == "" && !named.Forced && opensLate(t.Cues, film, offset) {
 			c.flaws = append(c.flaws, fmt.Sprintf("shows nothing in the first %s: its times must count from the title's start", opening(film).Round(time.Second)))
 		}
-		if c.track = named; strings.HasPrefix(t.Part, "CC") {
+		c.track = named
+		if strings.HasPrefix(t.Part, "CC") {
 			c.track.Role = media.Captions
 		}
 		// Programs write a language into a file without asking, so its name knows better, unless it has several.
@@ -243,7 +246,8 @@ func crowded(cues []cue.Cue) []string {
 	}
 	showing := 0
 	for _, segment := range slices.Sorted(maps.Keys(changes)) {
-		if showing += changes[segment]; showing > cue.MaxSegment {
+		showing += changes[segment]
+		if showing > cue.MaxSegment {
 			at := time.Duration(segment) * media.SegmentLength
 			return []string{fmt.Sprintf("has more than the %d KiB of text that a segment holds, first at %s, and the rest is left out", cue.MaxSegment>>10, at)}
 		}

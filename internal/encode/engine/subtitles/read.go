@@ -21,7 +21,7 @@ func guideOf(c *recipe.Container, track *recipe.Subtitles) recipe.Stream {
 	if demux.SeeksByAnyStream(c) {
 		return track.Stream
 	}
-	return c.Picture
+	return c.Video
 }
 
 func openedFor(c *recipe.Container, track *recipe.Subtitles) *recipe.Container {
@@ -33,7 +33,7 @@ func openedFor(c *recipe.Container, track *recipe.Subtitles) *recipe.Container {
 // inOrder reports whether the container's index alone finds a track's cues: they lie in packets that
 // follow each other in time, and need no other.
 func inOrder(c *recipe.Container, track *recipe.Subtitles) bool {
-	return demux.SeeksByAnyStream(c) && track.Format != closedCaptions && track.Format != inPicture
+	return demux.SeeksByAnyStream(c) && track.Format != closedCaptions && track.Format != inVideo
 }
 
 // walk passes the packets of a file's streams to take, from where the file is, until that returns false.
@@ -74,10 +74,10 @@ func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, rule
 		})
 	}
 	r := reader{file: f, container: c, track: track, rule: rule, own: len(streams) - 1, inOrder: inOrder(c, track)}
-	stateful := track.Format == closedCaptions || track.Format == inPicture
-	runs = stretches(runs, stateful)
+	stateful := track.Format == closedCaptions || track.Format == inVideo
+	runs = joinRuns(runs, stateful)
 	for _, run := range runs {
-		if len(streams) > 1 || track.Format == inPicture {
+		if len(streams) > 1 || track.Format == inVideo {
 			f.Expect(timeOf(run.First), timeOf(min(run.Last, run.First+time.Minute.Milliseconds())))
 		}
 	}
@@ -91,7 +91,9 @@ func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, rule
 	}
 	err = r.decoder.cues(track.Part, r.ended, func(f found) {
 		// What a decoder of captions draws before it has heard enough, or once it hears no more, is not to be shown.
-		if start := f.run().From; !stateful || start >= runs[0].From && start < runs[0].To {
+		start := f.run().From
+		inFirstRun := stateful && start >= runs[0].From && start < runs[0].To
+		if !stateful || inFirstRun {
 			cues = append(cues, f.cues...)
 		}
 	})
@@ -104,11 +106,14 @@ func read(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, rule
 // timeOf is the latest time that has a place.
 func timeOf(place int64) time.Duration { return time.Duration(place+1)*time.Millisecond - 1 }
 
-// stretches puts runs in the order of the file, and joins those that overlap there, or all of them.
-func stretches(runs []recipe.Run, all bool) (joined []recipe.Run) {
+// joinRuns puts runs in the order of the file, and joins those that overlap there, or all of them.
+func joinRuns(runs []recipe.Run, all bool) (joined []recipe.Run) {
 	slices.SortFunc(runs, func(a, b recipe.Run) int { return cmp.Compare(a.First, b.First) })
 	for _, r := range runs {
-		if last := len(joined) - 1; last >= 0 && (all || r.First-1 <= joined[last].Last) {
+		last := len(joined) - 1
+		touchesLast := last >= 0 && r.First-1 <= joined[last].Last
+		joins := all || touchesLast
+		if last >= 0 && joins {
 			joined[last] = union(joined[last], r)
 		} else {
 			joined = append(joined, r)
@@ -140,7 +145,8 @@ func (r *reader) read(run recipe.Run) error {
 			if !early && place != r.file.Start() {
 				early, late = true, place > run.First
 			}
-			if stream == r.own && early && !late && (r.inOrder || place >= run.First) {
+			inRun := r.inOrder || place >= run.First
+			if stream == r.own && early && !late && inRun {
 				if r.decoder == nil {
 					r.decoder = newDecoder(r.container, r.track, r.rule, r.file.Stream(p.Stream))
 				}
@@ -149,7 +155,8 @@ func (r *reader) read(run recipe.Run) error {
 			}
 			return !late && place <= run.Last
 		})
-		if err == nil && (late || !early) {
+		missedStart := late || !early
+		if err == nil && missedStart {
 			return demux.ErrLate
 		}
 		r.ended = r.ended || ended

@@ -39,7 +39,7 @@ func reader2(s libav.Stream) func(*libav.Packet) cue.Cue {
 // read2 gives a stream's cues that start between two times. A stream has too few to show where a seek
 // has landed, so the picture is read beside it, unless an index lists every cue.
 func read2(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, from, to time.Duration) (cues []cue.Cue, _ error) {
-	streams, listed := []recipe.Stream{track.Stream, c.Picture}, c.Format == "mov" && len(c.Index) == 0
+	streams, listed := []recipe.Stream{track.Stream, c.Video}, c.Format == "mov" && len(c.Index) == 0
 	if listed {
 		streams = streams[:1]
 	}
@@ -79,10 +79,10 @@ func read2(files *demux.Files, c *recipe.Container, track *recipe.Subtitles, fro
 			}
 			p.Free()
 			switch {
-			case at == libav.Never || own && !listed:
+			case at == libav.Never, own && !listed:
 			case !early && at > from-skew:
 				return demux.ErrLate
-			case at > to+skew && (!open || at > cues[len(cues)-1].End+skew):
+			case at > to+skew && !open, at > to+skew && at > cues[len(cues)-1].End+skew:
 				return nil
 			default:
 				early = true

@@ -1,6 +1,6 @@
 //go:build libav
 
-// Package subtitles makes a title's tracks of subtitles, of the text that is in its source or beside it.
+// Package subtitles makes a title's subtitle tracks, of the text that is in its source or beside it.
 //
 // A segment has every cue that overlaps it, wherever in the source that lies. So an import reads each
 // stream through, and the recipe says where to find the cues that the container's index does not lead to.
@@ -27,7 +27,8 @@ func Encode(files *demux.Files, r *recipe.Recipe, job *wire.Job) (segment []byte
 	from, to := job.Plan.Time(span.First), job.Plan.Time(span.First+span.Count)
 	var cues []cue.Cue
 	if len(job.Sidecars) > 0 {
-		if cues = sidecarCues(r.Rules().Cues, track, job.Sidecars[0].Text); sum(cues) != track.Sum {
+		cues = sidecarCues(r.Rules().Cues, track, job.Sidecars[0].Text)
+		if sum(cues) != track.Sum {
 			return nil, nil, encode.Fault("the %s file beside it has changed since it was imported", track.Sidecar)
 		}
 		cues = shifted(cues, track.Offset)
@@ -54,7 +55,8 @@ func shifted(cues []cue.Cue, offset time.Duration) (later []cue.Cue) {
 		return cues
 	}
 	for _, c := range cues {
-		if c.Start, c.End = max(0, c.Start-offset), c.End-offset; c.End > 0 {
+		c.Start, c.End = max(0, c.Start-offset), c.End-offset
+		if c.End > 0 {
 			later = append(later, c)
 		}
 	}

@@ -87,7 +87,8 @@ func tracksOf(scan *demux.Scan, whole candidate, d decoder, listed []recipe.Run)
 		} else if len(cues) == 0 {
 			continue
 		}
-		if c.runs = unlisted(c.runs, listed); inOrder(&scan.Container, &c.recipe) {
+		c.runs = unlisted(c.runs, listed)
+		if inOrder(&scan.Container, &c.recipe) {
 			c.runs, c.recipe.Final = nil, libav.Never
 		}
 		c.recipe.Part, c.flaws, c.sum = part, crowded(cues), sum(cues)

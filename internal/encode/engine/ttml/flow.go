@@ -202,7 +202,8 @@ func (f *flow) draw(path []*node, region *node, during interval) {
 	for _, n := range path {
 		var own styles
 		var shows bool
-		if c, own, shows = d.enter(n, c); !shows {
+		c, own, shows = d.enter(n, c)
+		if !shows {
 			return
 		}
 		// In TTML 2, and in many conversions of CEA-608, a block of content moves its region.
@@ -213,11 +214,13 @@ func (f *flow) draw(path []*node, region *node, during interval) {
 
 	block := f.screen.place(area, c.look, d.all)
 	block.Start, block.End = during.start, during.end
-	if block.Payload = cue.Payload(d.all); block.Payload != "" {
+	block.Payload = cue.Payload(d.all)
+	if block.Payload != "" {
 		f.all = append(f.all, block)
 		f.languages[c.language] += len(block.Payload)
 	}
-	if block.Payload = cue.Payload(d.forced); block.Payload != "" {
+	block.Payload = cue.Payload(d.forced)
+	if block.Payload != "" {
 		f.forced = append(f.forced, block)
 	}
 	const perBlock = 100 // steps, which bounds their memory

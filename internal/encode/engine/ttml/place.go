@@ -68,7 +68,8 @@ func (s screen) pair(text string) (lengths [2]float64, ok bool) {
 		return lengths, false
 	}
 	for axis, word := range words {
-		if lengths[axis], ok = s.percent(word, axis); !ok {
+		lengths[axis], ok = s.percent(word, axis)
+		if !ok {
 			return [2]float64{}, false
 		}
 	}

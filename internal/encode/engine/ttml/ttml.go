@@ -62,12 +62,14 @@ func Parse(text string, film cue.Film) ([]cue.Track, error) {
 		whole.Notes = append(whole.Notes, fmt.Sprintf("has much text in %.40q beside that in %.40q, and shows both: give each language a file of its own",
 			others[0], whole.Language))
 	}
-	if whole.Cues, err = cue.Compose(f.all); err != nil {
+	whole.Cues, err = cue.Compose(f.all)
+	if err != nil {
 		return nil, err
 	}
 	forced := whole
 	forced.Part, forced.Notes = cue.ForcedPart, nil
-	if forced.Cues, err = cue.Compose(f.forced); err != nil {
+	forced.Cues, err = cue.Compose(f.forced)
+	if err != nil {
 		return nil, err
 	}
 	switch {

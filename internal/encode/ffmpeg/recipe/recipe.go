@@ -1,5 +1,5 @@
-// Package recipe holds what an import learns about a source, so that any node can make any part
-// of the title alone. All its times are on the source's own clock.
+// Package recipe is version 1 of the recipe: what wick's first release learned about a source at import. It
+// is frozen, and package encode/recipe has the later versions. All its times are on the source's own clock.
 package recipe
 
 import (
@@ -20,14 +20,14 @@ type Recipe struct {
 	Version int           `cbor:"1,keyasint"`
 	Format  string        `cbor:"2,keyasint"`           // ffmpeg's name for the container
 	Origin  time.Duration `cbor:"3,keyasint,omitempty"` // when the title's first frame is shown
-	Picture Picture       `cbor:"4,keyasint"`
-	Sound   *Sound        `cbor:"5,keyasint,omitempty"`
+	Video   Video         `cbor:"4,keyasint"`
+	Audio   *Audio        `cbor:"5,keyasint,omitempty"`
 
 	Rungs [4]Rung `cbor:"6,keyasint"` // release 0.1 had only the standard ladder
 }
 
-// Picture describes the source's video stream.
-type Picture struct {
+// Video describes the source's video stream.
+type Video struct {
 	Stream int           `cbor:"1,keyasint,omitempty"`
 	First  time.Duration `cbor:"2,keyasint,omitempty"` // the first picture that decodes
 	Last   time.Duration `cbor:"3,keyasint"`
@@ -65,8 +65,8 @@ const (
 	HLG
 )
 
-// Sound describes the source's chosen audio stream.
-type Sound struct {
+// Audio describes the source's chosen audio stream.
+type Audio struct {
 	Stream int           `cbor:"1,keyasint,omitempty"`
 	Rate   int           `cbor:"2,keyasint"` // samples a second
 	Start  time.Duration `cbor:"3,keyasint,omitempty"`
@@ -74,7 +74,7 @@ type Sound struct {
 	// The codec's frames end at sample Phase + n × Grid, whatever the container's rounded times say.
 	Grid  int64 `cbor:"5,keyasint"`
 	Phase int64 `cbor:"6,keyasint,omitempty"`
-	// Lag is by how much the video decoder makes pictures late, and the sound must be late too.
+	// Lag is by how much the video decoder makes pictures late, and the audio must be late too.
 	Lag time.Duration `cbor:"7,keyasint,omitempty"`
 }
 
@@ -103,7 +103,8 @@ func Of(plan *media.Plan) (*Recipe, error) {
 			return nil, errors.New("the title's recipe lacks parameter sets")
 		}
 	}
-	if r.Sound != nil && (r.Sound.Rate <= 0 || r.Sound.Grid <= 0) {
+	hasRate := r.Audio != nil && r.Audio.Rate > 0 && r.Audio.Grid > 0
+	if r.Audio != nil && !hasRate {
 		return nil, errors.New("the title's recipe lacks a sample rate")
 	}
 	return &r, nil

@@ -52,7 +52,8 @@ func newBacklog() *backlog {
 
 func (b *backlog) follow(c catalogue) error {
 	ids, now, known := c.ChangedSince(b.version)
-	if !known || b.version == 0 && now > 0 {
+	firstLook := b.version == 0 && now > 0
+	if !known || firstLook {
 		ids = nil
 		*b = *newBacklog()
 		if err := c.EachTitle(func(t *media.Title) bool { b.add(t); return true }); err != nil {
@@ -64,7 +65,8 @@ func (b *backlog) follow(c catalogue) error {
 		if err != nil {
 			return err
 		}
-		if b.remove(id); exists {
+		b.remove(id)
+		if exists {
 			b.add(title)
 		}
 	}
@@ -107,7 +109,8 @@ func (r *Renewer) digestAll(ctx context.Context) {
 			pause = retryAfter
 			continue
 		}
-		if time.Since(began) > round && (round < roundEvery || chores.untried.Len() == 0) {
+		mayBeginRound := round < roundEvery || chores.untried.Len() == 0
+		if time.Since(began) > round && mayBeginRound {
 			began, round = time.Now(), min(2*round, roundEvery)
 			chores.newRound()
 		}

@@ -49,7 +49,9 @@ type Fault struct {
 // tracks that no current revision lists.
 func Broken(l *ledger.Ledger) (faults []Fault) {
 	for _, f := range faultsIn(l) {
-		if title, exists, err := l.NewestWith(f.Title); err != nil || exists && !title.IsRetired() {
+		title, exists, err := l.NewestWith(f.Title)
+		inUse := err == nil && exists && !title.IsRetired()
+		if err != nil || inUse {
 			faults = append(faults, f)
 		}
 	}
@@ -157,14 +159,17 @@ func (r *Renewer) watchBroken(ctx context.Context) {
 		before := vigils
 		vigils = map[media.TitleID]*vigil{}
 		for _, f := range faultsIn(r.cfg.Ledger) {
-			if f.Node != self && (r.cfg.Nodes.Up(f.Node) || r.cfg.Nodes.Owner(string(f.Title)) != self) {
+			standsIn := f.Node != self && !r.cfg.Nodes.Up(f.Node) && r.cfg.Nodes.Owner(string(f.Title)) == self
+			if f.Node != self && !standsIn {
 				continue
 			}
 			v, place := before[f.Title], r.placeOf(f.Title)
-			if v == nil || v.place != place && !v.busy {
+			moved := v != nil && v.place != place && !v.busy
+			if v == nil || moved {
 				v = &vigil{place: place, since: time.Now()}
 			}
-			if vigils[f.Title] = v; v.busy || busy == checksAtOnce || time.Now().Before(v.due) {
+			vigils[f.Title] = v
+			if v.busy || busy == checksAtOnce || time.Now().Before(v.due) {
 				continue
 			}
 			v.busy, busy = true, busy+1

@@ -42,7 +42,8 @@ func (p *hlsJS) Choose(s State) int {
 		p.rung, p.prior = s.Listed, s.Variants[s.Listed].Peak
 	default:
 		// It first looks for a rung that comes before the buffer is empty, and then accepts a short stall.
-		if p.rung = p.best(s, 0); p.rung < 0 {
+		p.rung = p.best(s, 0)
+		if p.rung < 0 {
 			p.rung = max(0, p.best(s, s.Segment))
 		}
 	}
@@ -74,7 +75,8 @@ func (p *hlsJS) Patience(s State) time.Duration {
 	}
 	needs := p.loadTime(s, s.Variants[p.rung].Average, p.line.or(p.prior))
 	patience := max(s.Segment/2, s.Buffer-time.Duration(needs*float64(time.Second)))
-	if s.Buffer -= patience; p.fallback(s) == 0 {
+	s.Buffer -= patience
+	if p.fallback(s) == 0 {
 		return 0
 	}
 	return patience

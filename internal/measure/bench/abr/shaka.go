@@ -46,7 +46,8 @@ func (p *shaka) Loaded(s State, d Download) {
 	for range samples {
 		took += d.Transfer / time.Duration(samples)
 		p.line.add(d.Bits/float64(samples), took)
-		if now, took = now.Add(took), 0; now.Sub(p.chosen) >= shakaSwitchInterval {
+		now, took = now.Add(took), 0
+		if now.Sub(p.chosen) >= shakaSwitchInterval {
 			p.rung, p.chosen = p.best(s), now
 		}
 	}

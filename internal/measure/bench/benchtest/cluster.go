@@ -89,11 +89,11 @@ func keyOf(r *http.Request) media.Key {
 	return media.Key{Title: media.TitleID(r.PathValue("id")), Rendition: rendition, Index: uint32(index)}
 }
 
-// Master is a title's multivariant playlist, with so many of the lowest rungs and perhaps a track of sound.
+// Master is a title's multivariant playlist, with so many of the lowest rungs and perhaps an audio track.
 // Its bitrates are about those of the imitation's bodies.
-func Master(id string, rungs int, sound bool) string {
+func Master(id string, rungs int, audio bool) string {
 	text, group := "#EXTM3U\n", ""
-	if sound {
+	if audio {
 		text, group = text+`#EXT-X-MEDIA:TYPE=AUDIO,GROUP-ID="a",NAME="a",URI="../../v/`+id+`/audio1/list"`+"\n", `,AUDIO="a"`
 	}
 	for _, r := range media.Ladder[:rungs] {

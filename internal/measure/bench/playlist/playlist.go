@@ -38,9 +38,9 @@ type Playlist struct {
 	entries []entry
 }
 
-// Variant is one rung, with the sound that a viewer gets who does not choose.
+// Variant is one rung, with the audio that a viewer gets who does not choose.
 type Variant struct {
-	Video, Sound  Track // Sound has no URI if the video's segments hold it, or there is none
+	Video, Audio  Track // Sound has no URI if the video's segments hold it, or there is none
 	Peak, Average int   // bits a second
 }
 
@@ -101,7 +101,8 @@ func unpack(body []byte) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if body, err = io.ReadAll(io.LimitReader(packed, MaxSize+1)); err != nil {
+		body, err = io.ReadAll(io.LimitReader(packed, MaxSize+1))
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -131,13 +132,13 @@ func (p *Playlist) readVariants(body []byte) error {
 		if err != nil {
 			return err
 		}
-		sound, err := defaultSound(list.Renditions, listed.Audio)
+		audio, err := defaultAudio(list.Renditions, listed.Audio)
 		if err != nil {
 			return err
 		}
-		p.Variants = append(p.Variants, Variant{video, sound, listed.Bandwidth, *cmp.Or(listed.AverageBandwidth, &listed.Bandwidth)})
+		p.Variants = append(p.Variants, Variant{video, audio, listed.Bandwidth, *cmp.Or(listed.AverageBandwidth, &listed.Bandwidth)})
 	}
-	// A rung is listed once for each group of sound tracks. The first is kept.
+	// A rung is listed once for each group of audio tracks. The first is kept.
 	first := p.Variants[0].Video.Rendition
 	slices.SortStableFunc(p.Variants, func(a, b Variant) int { return cmp.Compare(a.Video.Rendition.Height(), b.Video.Rendition.Height()) })
 	p.Variants = slices.CompactFunc(p.Variants, func(a, b Variant) bool { return a.Video.Rendition == b.Video.Rendition })
@@ -169,13 +170,15 @@ func (p *Playlist) RenditionOr(asked media.Rendition) media.Rendition {
 	return listed.Rendition
 }
 
-func defaultSound(renditions []*hls.MultivariantRendition, group string) (Track, error) {
+func defaultAudio(renditions []*hls.MultivariantRendition, group string) (Track, error) {
 	if group == "" {
 		return Track{}, nil
 	}
 	var chosen *hls.MultivariantRendition
 	for _, r := range renditions {
-		if r.Type == hls.MultivariantRenditionTypeAudio && r.GroupID == group && (chosen == nil || r.Default && !chosen.Default) {
+		firstDefault := chosen != nil && r.Default && !chosen.Default
+		better := chosen == nil || firstDefault
+		if r.Type == hls.MultivariantRenditionTypeAudio && r.GroupID == group && better {
 			chosen = r
 		}
 	}
@@ -185,7 +188,7 @@ func defaultSound(renditions []*hls.MultivariantRendition, group string) (Track,
 	if chosen.URI == nil {
 		return Track{}, nil
 	}
-	return trackAt(*chosen.URI, media.Sound)
+	return trackAt(*chosen.URI, media.Audio)
 }
 
 func (p *Playlist) readSegments(body []byte) error {

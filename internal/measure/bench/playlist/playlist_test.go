@@ -43,7 +43,7 @@ func TestParse(t *testing.T) {
 	require.NoError(t, err)
 	assert.Equal(t, []Variant{
 		{Video: Track{media.R360, "360p/i"}, Peak: 10, Average: 10},
-		{Video: Track{media.R480, "480p/i?sig=a"}, Sound: Track{media.Sound.Track(1), "audio2/i"}, Peak: 20, Average: 15},
+		{Video: Track{media.R480, "480p/i?sig=a"}, Audio: Track{media.Audio.Track(1), "audio2/i"}, Peak: 20, Average: 15},
 	}, master.Variants)
 	assert.Equal(t, 1, master.Listed)
 

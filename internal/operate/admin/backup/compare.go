@@ -79,7 +79,8 @@ func (b *Backup) lackedSegments(earlier *Backup) (lacked int, err error) {
 		if want.Title != title {
 			title, deleted = want.Title, b.Deleted(want.Title)
 		}
-		if !deleted && (!more || key != want || record.Digest != had.Digest) {
+		held := more && key == want && record.Digest == had.Digest
+		if !deleted && !held {
 			lacked++
 		}
 		return true

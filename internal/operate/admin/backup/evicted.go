@@ -45,7 +45,8 @@ func (r *Restore) search(ctx context.Context, archive Archive, folder ledger.Arc
 	return r.adopt(func(visit func(ledger.Adoption) bool) (err error) {
 		listErr := archive.List(ctx, folder, r.lacks, func(o ledger.Object) bool {
 			var title *media.Title
-			if title, _, err = r.into.Ledger.Title(o.Key.Title); title == nil || !fits(title, o) {
+			title, _, err = r.into.Ledger.Title(o.Key.Title)
+			if title == nil || !fits(title, o) {
 				return err == nil
 			}
 			err = r.borrow(folder) // a folder that gave nothing leaves no trace

@@ -44,8 +44,8 @@ func Compare(l *ledger.Ledger, source merge.Source) (_ *Plan, err error) {
 	defer func() { err = errors.Join(err, view.Close()) }()
 	order := merge.NewOrder(view.Trail.Union(source.Trail))
 	p := &Plan{Order: order, source: source, links: source.Trail.Without(view.Trail), titles: map[media.TitleID]merge.Title{}, past: order.Past(source.Heads...)}
-	for stretch := range order.Past(view.Head) {
-		p.related = p.related || p.past[stretch] > 0
+	for termID := range order.Past(view.Head) {
+		p.related = p.related || p.past[termID] > 0
 	}
 	for incoming, err := range source.Walk {
 		if err != nil {
@@ -109,7 +109,8 @@ func (p *Plan) name(stone merge.Tombstone, own merge.Title) (_ merge.Tombstone, 
 	revision := own.Revisions[i]
 	known := slices.ContainsFunc(revision.Plan, func(d merge.Decision[merge.Plan]) bool { return p.related && p.past.Covers(d.Stamp) })
 	stone.Content, stone.Tracks = revision.Content, []media.TitleID{revision.ID}
-	return stone, !isNamed(revision) && (known || p.source.Vouched)
+	sourceKnewIt := known || p.source.Vouched
+	return stone, !isNamed(revision) && sourceKnewIt
 }
 
 // isNamed reports whether a revision is from after release 0.4.
@@ -137,7 +138,7 @@ func (p *Plan) count(own, incoming merge.Title) {
 	}
 	shared := func(r merge.Revision) bool {
 		_, living := incoming.Living(r.Content)
-		return living || incoming.Buried(r.Content) || incoming.Unnamed(r.ID)
+		return living || incoming.HasTombstone(r.Content) || incoming.Unnamed(r.ID)
 	}
 	if len(incoming.Revisions) > 0 && !slices.ContainsFunc(own.Revisions, shared) {
 		p.Unrelated = own.ID

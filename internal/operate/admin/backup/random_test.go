@@ -54,18 +54,18 @@ func (s *story) say(format string, args ...any) {
 func (s *story) decide() {
 	title := storyTitles[s.random.IntN(len(storyTitles))]
 	id := media.TitleID(title)
-	standing, err := s.live.Standing(id)
+	titleState, err := s.live.TitleState(id)
 	require.NoError(s.t, err)
 	choice := s.random.IntN(6)
 	switch {
-	case standing.Current == nil || choice == 0:
+	case titleState.Current == nil || choice == 0:
 		s.films++
-		s.say("import film %d as %s", s.films, standing.Next)
+		s.say("import film %d as %s", s.films, titleState.Next)
 		plan := media.StandInPlan(time.Duration(s.films)*time.Second, media.StandIn{Burn: 1, BytesScale: 1})
 		plan.Named = true
-		s.live.must(s.t, ledger.Command{Titles: []media.Title{{ID: standing.Next, Plan: plan}}, Edits: []ledger.Edit{{ID: id, Media: standing.Next}}})
+		s.live.must(s.t, ledger.Command{Titles: []media.Title{{ID: titleState.Next, Plan: plan}}, Edits: []ledger.Edit{{ID: id, Media: titleState.Next}}})
 		s.knows = s.knows.Decide(mergetest.Import, title, s.films)
-		if undeletes := standing.Current == nil && standing.Next != id; undeletes && !s.knows.Stands(mergetest.Withdraw, title) {
+		if undeletes := titleState.Current == nil && titleState.Next != id; undeletes && !s.knows.Stands(mergetest.Withdraw, title) {
 			s.access(title, false)
 		}
 	case choice <= 3:

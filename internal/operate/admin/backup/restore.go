@@ -68,12 +68,14 @@ func (b *Backup) Into(c Cluster) (*Restore, error) {
 		}
 		r.Trusted = true
 	}
-	if r.Source, err = b.source(c.Key, applied, &r.Result.Sealed); err != nil {
+	r.Source, err = b.source(c.Key, applied, &r.Result.Sealed)
+	if err != nil {
 		return nil, err
 	}
 	c.Key.openSettings(r.Source.Credentials)
 	r.Source.Foreign, r.Source.Awaited = !own, recovering
-	r.Source.Vouched = !stamped && (related || recovering)
+	trusted := related || recovering
+	r.Source.Vouched = !stamped && trusted
 	if !own { // its ids may be those of other machines here, and its authority is not trusted anyway
 		maps.DeleteFunc(r.Source.Credentials, func(name string, _ merge.Value[merge.Secret]) bool {
 			return strings.HasPrefix(name, ledger.RevokedPrefix)
@@ -94,7 +96,8 @@ func (b *Backup) source(key Key, applied bool, sealed *[]string) (source merge.S
 	defer func() { err = errors.Join(err, view.Close()) }()
 	if !applied {
 		source.Trail, source.Heads = view.Trail, []merge.Stamp{view.Head}
-		if source.Credentials, err = view.Credentials(); err != nil {
+		source.Credentials, err = view.Credentials()
+		if err != nil {
 			return source, err
 		}
 		b.addOldRemovals(source.Credentials, view.Head)
@@ -181,7 +184,10 @@ func (r *Restore) eachRecord(visit func(ledger.Adoption) bool) (err error) {
 			name = key.Title
 			clashes, err = r.clashes(name)
 		}
-		return err == nil && (clashes || visit(ledger.Adoption{Key: key, Record: record}))
+		if err != nil {
+			return false
+		}
+		return clashes || visit(ledger.Adoption{Key: key, Record: record})
 	})
 	return errors.Join(err, scanErr)
 }
@@ -252,7 +258,8 @@ func (r *Restore) adopt(walk func(visit func(ledger.Adoption) bool) error) (err 
 		return nil
 	}
 	scanErr := walk(func(a ledger.Adoption) bool {
-		if pending = append(pending, a); len(pending) == batch {
+		pending = append(pending, a)
+		if len(pending) == batch {
 			err = flush()
 		}
 		return err == nil

@@ -24,7 +24,8 @@ type Key struct {
 
 // Seal is a ledger.Seal.
 func (k Key) Seal(id media.TitleID, location string) (shown string, sealed []byte) {
-	if shown = source.Redact(location); shown == location {
+	shown = source.Redact(location)
+	if shown == location {
 		return shown, nil
 	}
 	return shown, k.Seals.Seal(string(id), []byte(location))

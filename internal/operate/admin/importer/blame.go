@@ -26,6 +26,9 @@ func fromSources(err error) error {
 	if err == nil || isAny(err, encode.ErrSource, encode.ErrSourceUnavailable, source.ErrChanged, source.ErrOutside) {
 		return err
 	}
+	if errors.Is(err, child.ErrTooLarge) { // the prober has already tried it with no other source beside it
+		return err
+	}
 	return ownError{err}
 }
 

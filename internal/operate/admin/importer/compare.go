@@ -33,8 +33,8 @@ type change struct {
 	api.ImportResult
 	bad    []catalog.Problem
 	status int // with which to refuse them
-	// deed is the first thing that the change would do for which it needs a place.
-	deed string
+	// action is the first thing that the change would do for which it needs a place.
+	action string
 	// counters has, for each of the edits, the count that its row went into.
 	counters []*int
 	// skipped has the titles that the ledger left alone, since they changed after they were compared.
@@ -109,25 +109,25 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 		for i := range some {
 			ids[i] = some[i].ID
 		}
-		standings, err := r.Ledger.Standings(ids)
+		titleStates, err := r.Ledger.TitleStates(ids)
 		if err != nil {
 			return nil, err
 		}
 		for i := range some {
-			r.judge(c, some[i], &standings[i])
+			r.judge(c, some[i], &titleStates[i])
 		}
 		rest = time.Since(began)
 	}
 	return c, nil
 }
 
-func (r *Import) judge(c *change, f finding, standing *ledger.Standing) {
+func (r *Import) judge(c *change, f finding, titleState *ledger.TitleState) {
 	if f.Source == "" {
 		f.plan = new(media.StandInPlan(f.Duration, r.Profile))
 	}
 	cause := f.err
 	if cause == nil {
-		cause = r.decide(c, &f, standing)
+		cause = r.decide(c, &f, titleState)
 	}
 	switch {
 	case cause == nil:
@@ -141,28 +141,30 @@ func (r *Import) judge(c *change, f finding, standing *ledger.Standing) {
 }
 
 // decide adds a row's part to a change, or says why it can't.
-func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error {
-	old, next := standing.Current, standing.Next
+func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) error {
+	old, next := titleState.Current, titleState.Next
 	var was media.Title
 	if old != nil {
 		was = *old
 	}
-	if f.Source == "" && (was.Plan.Source != nil || standing.HadSource && r.Undelete) {
+	undeletesRealTitle := titleState.HadSource && r.Undelete
+	needsSource := was.Plan.Source != nil || undeletesRealTitle
+	if f.Source == "" && needsSource {
 		return errLacksSource
 	}
-	was.Availability = standing.Availability
-	overtaken := r.unseen(standing.Decided.Media)
+	was.Availability = titleState.Availability
+	overtaken := r.unseen(titleState.Decided.Media)
 	title, edit := was, r.editOf(f.Row)
 	if r.Defaults {
-		c.keepDefaults(&edit, standing)
+		c.keepDefaults(&edit, titleState)
 	}
-	lost := edit.Yield(&title, standing.Decided, r.unseen)
+	lost := edit.Yield(&title, titleState.Decided, r.unseen)
 	edit.Apply(&title)
 	if title.Crosses(was.Availability) {
 		return media.ErrCrossed
 	}
 	noteValues := func() {
-		c.deed = cmp.Or(c.deed, Loosening(f.ID, was.Availability, title.Availability))
+		c.action = cmp.Or(c.action, Loosening(f.ID, was.Availability, title.Availability))
 		if lost {
 			c.Overtaken = append(c.Overtaken, string(f.ID))
 		}
@@ -195,16 +197,16 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 		return err
 	}
 	c.Titles = append(c.Titles, title)
-	edit.Held = r.holdOf(standing)
+	edit.Held = r.holdOf(titleState)
 	if edit.Held != nil {
 		notes = append(notes, api.StagedNote)
 	}
 	switch {
 	case old != nil:
-		c.deed = cmp.Or(c.deed, fmt.Sprintf("replace the media of %q", f.ID))
+		c.action = cmp.Or(c.action, fmt.Sprintf("replace the media of %q", f.ID))
 		r.add(c, &c.Replaced, edit, next)
-	case standing.Next != f.ID:
-		c.deed = cmp.Or(c.deed, fmt.Sprintf("undelete %q", f.ID))
+	case titleState.Next != f.ID:
+		c.action = cmp.Or(c.action, fmt.Sprintf("undelete %q", f.ID))
 		r.add(c, &c.Added, edit, next)
 	default:
 		r.add(c, &c.Added, edit, next)
@@ -217,16 +219,16 @@ func (r *Import) decide(c *change, f *finding, standing *ledger.Standing) error 
 }
 
 // holdOf gives the hold that keeps a title's next revision from viewers, or nil if they are to get it.
-func (r *Import) holdOf(standing *ledger.Standing) *media.TitleID {
+func (r *Import) holdOf(titleState *ledger.TitleState) *media.TitleID {
 	switch {
-	case standing.Availability.Held != "": // decided again, so that no earlier promotion reaches this revision
-		return &standing.Availability.Held
+	case titleState.Availability.Held != "": // decided again, so that no earlier promotion reaches this revision
+		return &titleState.Availability.Held
 	case !r.Stage:
 		return nil
-	case standing.Current == nil:
+	case titleState.Current == nil:
 		return new(media.HeldAtNone)
 	}
-	return new(standing.Current.Content())
+	return new(titleState.Current.Content())
 }
 
 // unseen reports whether something was decided after the import's place.
@@ -277,7 +279,10 @@ func (f *finding) difference(old *media.Title) (string, error) {
 
 // update brings a title up to date with a row that has the same media.
 func (r *Import) update(c *change, f *finding, old, title *media.Title, edit ledger.Edit, overtaken bool) {
-	moved := !overtaken && f.comparedTo == old.ID && (!reflect.DeepEqual(f.same, f.seen) || f.same.Location != old.Plan.Source.Location)
+	moved := false
+	if !overtaken && f.comparedTo == old.ID {
+		moved = !reflect.DeepEqual(f.same, f.seen) || f.same.Location != old.Plan.Source.Location
+	}
 	if moved {
 		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, From: f.seen, To: *f.same})
 		c.Relocate = append(c.Relocate, f.movedWith...)

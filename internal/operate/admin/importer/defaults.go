@@ -10,16 +10,16 @@ import (
 // that a title never had. It counts the titles that differ in other ways, so that the operator hears of them.
 
 // keepDefaults takes out of a row's edit all that would change a value which the title has.
-func (c *change) keepDefaults(edit *ledger.Edit, standing *ledger.Standing) {
+func (c *change) keepDefaults(edit *ledger.Edit, titleState *ledger.TitleState) {
 	given := *edit
-	edit.From = ifNeverSet(edit.From, standing.Availability.From, standing.Decided.From != 0)
-	edit.Until = ifNeverSet(edit.Until, standing.Availability.Until, standing.Decided.Until != 0)
-	if standing.Current == nil {
+	edit.From = ifNeverSet(edit.From, titleState.Availability.From, titleState.Decided.From != 0)
+	edit.Until = ifNeverSet(edit.Until, titleState.Availability.Until, titleState.Decided.Until != 0)
+	if titleState.Current == nil {
 		return
 	}
 	edit.Name, edit.Popularity = nil, nil
 
-	wanted, kept := *standing.Current, *standing.Current
+	wanted, kept := *titleState.Current, *titleState.Current
 	given.Apply(&wanted)
 	edit.Apply(&kept)
 	if wanted.Name != kept.Name || wanted.Popularity != kept.Popularity || wanted.Availability != kept.Availability {

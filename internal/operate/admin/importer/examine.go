@@ -109,14 +109,14 @@ func (r *Import) glance(ctx context.Context, f *finding) error {
 	if err != nil {
 		return err
 	}
-	standings, err := r.Ledger.Standings([]media.TitleID{f.ID})
+	titleStates, err := r.Ledger.TitleStates([]media.TitleID{f.ID})
 	if err != nil {
 		return ownError{err}
 	}
-	if !r.mayRevise(f.ID, &standings[0]) {
+	if !r.mayRevise(f.ID, &titleStates[0]) {
 		return r.look(ctx, f)
 	}
-	if _, err := r.profileFor(f.Row, optionsOf(standings[0].Current).Profile); err != nil {
+	if _, err := r.profileFor(f.Row, optionsOf(titleStates[0].Current).Profile); err != nil {
 		return err
 	}
 	if err := r.Sources.Glance(ctx, location, nil); err != nil {
@@ -127,11 +127,11 @@ func (r *Import) glance(ctx context.Context, f *finding) error {
 }
 
 // mayRevise reports whether the import may give an id a new revision, or its first.
-func (r *Import) mayRevise(id media.TitleID, standing *ledger.Standing) bool {
-	if standing.Current != nil {
+func (r *Import) mayRevise(id media.TitleID, titleState *ledger.TitleState) bool {
+	if titleState.Current != nil {
 		return r.Replace
 	}
-	return standing.Next == id || r.Undelete
+	return titleState.Next == id || r.Undelete
 }
 
 // look probes a source only if it may become a new revision.
@@ -141,12 +141,12 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 		return err
 	}
 	r.Board.begin(f.ID, location)
-	standings, err := r.Ledger.Standings([]media.TitleID{f.ID})
+	titleStates, err := r.Ledger.TitleStates([]media.TitleID{f.ID})
 	if err != nil {
 		return ownError{err}
 	}
-	f.isNew = standings[0].Current == nil && standings[0].Next == f.ID
-	old := standings[0].Current
+	f.isNew = titleStates[0].Current == nil && titleStates[0].Next == f.ID
+	old := titleStates[0].Current
 	if old != nil && old.Plan.Source != nil {
 		f.comparedTo, f.seen = old.ID, old.Plan.Source
 		if r.onlyProfile && len(f.seen.Within) > 0 { // nobody has named the file anew, so it gains no rights
@@ -174,7 +174,7 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if err != nil {
 		return err
 	}
-	if !r.mayRevise(f.ID, &standings[0]) {
+	if !r.mayRevise(f.ID, &titleStates[0]) {
 		return r.checkMove(ctx, f, old)
 	}
 	plan, notes, err := r.Sources.ProbeWith(ctx, location, options)
@@ -186,7 +186,8 @@ func (r *Import) look(ctx context.Context, f *finding) error {
 	if err := plan.CheckTracks(); err != nil {
 		return err
 	}
-	if old != nil && (r.Reencode || f.redoesFiles) {
+	probesAgain := r.Reencode || f.redoesFiles
+	if old != nil && probesAgain {
 		return r.probeAdded(ctx, f, old)
 	}
 	if f.same == nil || f.relaid || f.reprofiled || f.reprepared {

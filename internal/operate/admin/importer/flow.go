@@ -57,7 +57,8 @@ func (r *Import) runSources(ctx context.Context) error {
 	var held []finding
 	if !r.SkipBad && len(unread) > 1 {
 		var err error
-		if held, unread, err = r.checkFirst(ctx, unread); err != nil {
+		held, unread, err = r.checkFirst(ctx, unread)
+		if err != nil {
 			return err
 		}
 	}

@@ -91,19 +91,20 @@ func (r *Import) earlierName(ctx context.Context, listed media.TitleID, namings 
 		if n.Plain != "" {
 			ids = append(ids, n.Plain)
 		}
-		standings, err := r.Ledger.Standings(ids)
+		titleStates, err := r.Ledger.TitleStates(ids)
 		if err != nil {
 			return nil, err
 		}
 		for i, id := range ids {
-			standing := &standings[i]
-			deleted := standing.Current == nil && standing.Next != id
-			found := &earlier{n, id, deleted, deleted || standing.Current != nil && standing.Current.Availability != media.Availability{}, nil}
-			known := deleted || standing.Current != nil
+			titleState := &titleStates[i]
+			deleted := titleState.Current == nil && titleState.Next != id
+			restricted := titleState.Current != nil && titleState.Current.Availability != media.Availability{}
+			found := &earlier{n, id, deleted, deleted || restricted, nil}
+			known := deleted || titleState.Current != nil
 			sure := id == n.Hashed && known
 			if !sure {
 				atStake := id != listed || len(namings) > 1
-				sure = r.liesAt(ctx, standing, n, atStake)
+				sure = r.liesAt(ctx, titleState, n, atStake)
 			}
 			switch {
 			case sure && first == nil:
@@ -122,11 +123,11 @@ func (r *Import) earlierName(ctx context.Context, listed media.TitleID, namings 
 //
 // A path that only ends alike may also be another library's. Where the file's id is at stake, it is taken for that
 // if the title's own file is still in its place, and the listed one is plainly another.
-func (r *Import) liesAt(ctx context.Context, standing *ledger.Standing, n catalog.Naming, atStake bool) bool {
-	if standing.Current == nil || standing.Current.Plan.Source == nil {
+func (r *Import) liesAt(ctx context.Context, titleState *ledger.TitleState, n catalog.Naming, atStake bool) bool {
+	if titleState.Current == nil || titleState.Current.Plan.Source == nil {
 		return false
 	}
-	own := standing.Current.Plan.Source
+	own := titleState.Current.Plan.Source
 	location, err := r.locate(&catalog.Row{Source: n.Source})
 	if own.Location == location {
 		return true

@@ -1,8 +1,11 @@
 // Package importer turns a catalogue's rows into changes of the ledger.
 //
-// An import has a place in the log, which is where its client last read or where it began. It then looks at the
-// rows' sources, which can take hours, and only then compares what it found with the ledger. Whatever was
-// decided after its place stands.
+// An import first examines the rows' sources, which can take hours (examine.go). It then compares what it
+// found with the ledger (compare.go), and commits the difference.
+//
+// An operator may change a title meanwhile, and the import must not undo that. So an import has a place:
+// the position in the log at which its client last read, or else at which it began. It overwrites no value
+// that was decided after that position.
 package importer
 
 import (
@@ -65,10 +68,13 @@ type Importer struct {
 	// Commit fails with a status of 409 or 412 if the ledger refuses.
 	Commit func(context.Context, ledger.Command) (*ledger.Result, error)
 	// NeedPlace fails if the request names no place. It is told what the request would do.
-	NeedPlace func(ctx context.Context, deed string) error
+	NeedPlace func(ctx context.Context, action string) error
 
 	mu   sync.Mutex
 	held int // rows, by all imports under way
+	// isFrugal says that paceCollector has replaced usualGCPercent.
+	isFrugal       bool
+	usualGCPercent int
 }
 
 // Request is what to import, and how.
@@ -186,7 +192,8 @@ func (r *Import) take(ctx context.Context, findings []finding) error {
 		if err := r.Current(ctx); err != nil {
 			return err
 		}
-		if findings, err = r.examine(ctx, rows); err != nil {
+		findings, err = r.examine(ctx, rows)
+		if err != nil {
 			return err
 		}
 	}
@@ -242,8 +249,8 @@ func (r *Import) check(ctx context.Context, c *change) error {
 	if len(c.bad) > 0 && !r.SkipBad {
 		return c.refuseBad()
 	}
-	if c.deed != "" && !r.DryRun {
-		if err := r.NeedPlace(ctx, c.deed); err != nil {
+	if c.action != "" && !r.DryRun {
+		if err := r.NeedPlace(ctx, c.action); err != nil {
 			return err
 		}
 	}

@@ -3,6 +3,7 @@ package importer
 import (
 	"fmt"
 	"net/http"
+	"runtime/debug"
 
 	"github.com/wick-cluster/wick/internal/operate/catalog"
 )
@@ -14,6 +15,10 @@ const (
 	MaxTitles = 1_000_000
 	// rowBytes of a catalogue's text count as one row.
 	rowBytes = 64
+	// manyRows take about 100 MiB until their import ends.
+	manyRows = 100_000
+	// frugalGCPercent is how far the heap may grow between two collections while imports hold manyRows.
+	frugalGCPercent = 20
 )
 
 // Hold takes the import's share of the node's memory, in place of what it held before, or refuses at once.
@@ -26,7 +31,23 @@ func (r *Import) Hold(rows, bytes int) error {
 			fmt.Errorf("this node's other imports hold %d rows, and its limit is %d at once: repeat this one when they have ended", others, MaxHeld))
 	}
 	r.held, r.holds = r.held-r.holds+rows, rows
+	r.paceCollector()
 	return nil
+}
+
+// paceCollector has Go collect garbage sooner while imports hold many rows. By default the heap
+// doubles between collections, so the rows would cost the node twice their size.
+func (im *Importer) paceCollector() {
+	holdsMany := im.held >= manyRows
+	if holdsMany == im.isFrugal {
+		return
+	}
+	im.isFrugal = holdsMany
+	if holdsMany {
+		im.usualGCPercent = debug.SetGCPercent(frugalGCPercent)
+	} else {
+		debug.SetGCPercent(im.usualGCPercent)
+	}
 }
 
 // End gives the import's share back.

@@ -35,23 +35,23 @@ func (r *Import) checkPlaceEarly(ctx context.Context) error {
 		for i := range rows {
 			ids[i] = rows[i].ID
 		}
-		standings, err := r.Ledger.Standings(ids)
+		titleStates, err := r.Ledger.TitleStates(ids)
 		if err != nil {
 			return err
 		}
-		for i, standing := range standings {
-			title, edit := media.Title{Availability: standing.Availability}, r.editOf(&rows[i])
-			edit.Yield(&title, standing.Decided, r.unseen)
+		for i, titleState := range titleStates {
+			title, edit := media.Title{Availability: titleState.Availability}, r.editOf(&rows[i])
+			edit.Yield(&title, titleState.Decided, r.unseen)
 			edit.Apply(&title)
-			deed := Loosening(ids[i], standing.Availability, title.Availability)
-			switch known := standing.Current != nil; {
+			action := Loosening(ids[i], titleState.Availability, title.Availability)
+			switch known := titleState.Current != nil; {
 			case known && r.Reencode:
-				deed = fmt.Sprintf("replace the media of %q", ids[i])
-			case !known && standing.Next != ids[i] && r.Undelete:
-				deed = fmt.Sprintf("undelete %q", ids[i])
+				action = fmt.Sprintf("replace the media of %q", ids[i])
+			case !known && titleState.Next != ids[i] && r.Undelete:
+				action = fmt.Sprintf("undelete %q", ids[i])
 			}
-			if deed != "" {
-				return r.NeedPlace(ctx, deed)
+			if action != "" {
+				return r.NeedPlace(ctx, action)
 			}
 		}
 	}

@@ -106,7 +106,7 @@ func folderOf(location string) string {
 }
 
 // KindNames are the API's names of the kinds of track.
-var KindNames = [...]string{media.Video: "video", media.Sound: "sound", media.Subtitles: "subtitles"}
+var KindNames = [...]string{media.Video: "video", media.Audio: "sound", media.Subtitles: "subtitles"}
 
 // roleNames are those of the roles. The main one goes without.
 var roleNames = map[media.Role]string{media.Commentary: "commentary", media.Description: "description", media.Captions: "captions", media.Dub: "dub"}
@@ -129,7 +129,7 @@ func Describe(revision *media.Title) (tracks []api.Track) {
 			Language: t.Language, Name: t.Name, Role: roleNames[t.Role], Default: t.Default, Forced: t.Forced,
 			Standby: t.Standby, Copied: t.Copied,
 		}
-		if t.Rendition.Kind() == media.Sound {
+		if t.Rendition.Kind() == media.Audio {
 			variant, _ := packaging.CMAF{}.Variant(revision.Plan.OfFile(t.File), t.Rendition) // an unknown recipe tells neither
 			track.Channels, track.Codec = variant.Channels, variant.Codecs
 		}

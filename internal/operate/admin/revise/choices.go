@@ -9,7 +9,7 @@ import (
 )
 
 // An operator labels a track, or removes it, for what it is and not for its bytes. So those choices must outlast a
-// new probe that makes other bytes of it, as after a re-encode or a corrected file of subtitles.
+// new probe that makes other bytes of it, as after a re-encode or a corrected subtitle file.
 //
 // A track is recognised by its origin: the name of its file beside the master, or its streams in the master.
 // Streams can be compared only if the master is the same. Where a choice can't be kept, the import says so.
@@ -31,9 +31,9 @@ func streamsOf(r *recipe.Recipe, track media.Rendition) string {
 		subtitles := r.Subtitles[track.Number()]
 		return fmt.Sprint("/subtitles ", subtitles.Stream, subtitles.Part)
 	}
-	sound := r.Sounds[track.Number()]
-	streams := fmt.Sprint("/audio ", sound.Surround, sound.Dolby != nil)
-	for _, feed := range sound.Feeds {
+	audio := r.AudioTracks[track.Number()]
+	streams := fmt.Sprint("/audio ", audio.Surround, audio.Dolby != nil)
+	for _, feed := range audio.Feeds {
 		var unused []int
 		for channel, speaker := range feed.Speakers {
 			if speaker == 0 {
@@ -53,8 +53,8 @@ func (l *list) removedFromMaster() (origins []string) {
 	if r == nil {
 		return nil
 	}
-	for n := range r.Sounds {
-		origins = append(origins, streamsOf(r, media.Sound.Track(n)))
+	for n := range r.AudioTracks {
+		origins = append(origins, streamsOf(r, media.Audio.Track(n)))
 	}
 	for n, subtitles := range r.Subtitles {
 		if subtitles.Sidecar == "" {

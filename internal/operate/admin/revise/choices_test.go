@@ -23,12 +23,12 @@ func delivery(t *testing.T, master, dub string, dubsParts ...string) media.Plan 
 // edited has lost the master's first mix, and has an operator's labels on every other track.
 func edited(t *testing.T) *media.Title {
 	film := after(t, nil, delivery(t, "a", "fr", "stereo"))
-	plan, _, err := revise.Remove(film, media.Sound.Track(0))
+	plan, _, err := revise.Remove(film, media.Audio.Track(0))
 	require.NoError(t, err)
 	film = after(t, film, plan)
 	for track, labels := range map[media.Rendition]revise.Labels{
-		media.Sound.Track(2):     {Name: new("Original"), Default: new(true)},
-		media.Sound.Track(3):     {Name: new("VF")},
+		media.Audio.Track(2):     {Name: new("Original"), Default: new(true)},
+		media.Audio.Track(3):     {Name: new("VF")},
 		media.Subtitles.Track(0): {Name: new("SDH")},
 	} {
 		plan, _, err = revise.Set(film, track, labels)

@@ -56,7 +56,7 @@ func Find(title *media.Title, text string) (media.Rendition, error) {
 // Add lists the tracks of one more file, as a probe of it found them. If the title has that file already, its
 // tracks only get the labels and the file's new place, so that adding it twice is harmless.
 func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, added []media.Rendition, _ error) {
-	if strings.HasPrefix(old.Plan.Build, encode.FFmpegPrefix) && probed.Listed[0].Rendition.Kind() == media.Sound {
+	if strings.HasPrefix(old.Plan.Build, encode.FFmpegPrefix) && probed.Listed[0].Rendition.Kind() == media.Audio {
 		return media.Plan{}, nil, errors.New("release 0.1 put this title's audio inside its video, so players could not choose: import it with --replace --reencode first")
 	}
 	l := listOf(old)
@@ -74,7 +74,8 @@ func Add(old *media.Title, probed *media.Plan, given Labels) (_ media.Plan, adde
 		file.Source.Recipe = recipe
 	} else {
 		var err error
-		if added, err = plan.Attach(probed); err != nil {
+		added, err = plan.Attach(probed)
+		if err != nil {
 			return plan, nil, err
 		}
 		plan.Files[len(plan.Files)-1].Added = true
@@ -210,9 +211,9 @@ func (given Labels) check(kind media.Kind) error {
 	role := media.Main
 	assign(&role, given.Role)
 	switch {
-	case kind == media.Sound && given.Forced != nil && *given.Forced:
+	case kind == media.Audio && given.Forced != nil && *given.Forced:
 		return errors.New("only subtitles can be forced")
-	case kind == media.Sound && role == media.Captions:
+	case kind == media.Audio && role == media.Captions:
 		return errors.New("only subtitles can be captions")
 	case kind == media.Subtitles && role == media.Dub:
 		return errors.New("only audio can be a dub")
@@ -228,7 +229,8 @@ func (given Labels) putOn(t *media.Track) {
 	assign(&t.Role, given.Role)
 	assign(&t.Default, given.Default)
 	assign(&t.Forced, given.Forced)
-	if t.Name == "" || (wasUsual && given.Name == nil) {
+	staysUsual := wasUsual && given.Name == nil
+	if t.Name == "" || staysUsual {
 		t.Name = usualName(*t)
 	}
 	t.Labelled = true

@@ -18,7 +18,7 @@ const sameCut = time.Second
 // Evidence is what an import has learnt by comparing a title's files with those that it finds now.
 type Evidence struct {
 	SameMaster   bool
-	SameSidecars bool // the files of subtitles beside it have the same cues too
+	SameSidecars bool // the subtitle files beside it have the same cues too
 	Reencode     bool // no track is to keep its name
 	// Added has a new probe of each of the AddedFiles, for a re-encode or other options.
 	Added []media.Plan
@@ -54,7 +54,8 @@ func Replace(old *media.Title, probed media.Plan, known Evidence) (_ media.Plan,
 		notes = lostChoices
 		r.take(nil, func(e entry) bool { return e.file == nil })
 	}
-	if r.keepsNames && (known.SameMaster || sameDigest(old.Plan.Source, probed.Source)) {
+	sameMaster := func() bool { return known.SameMaster || sameDigest(old.Plan.Source, probed.Source) }
+	if r.keepsNames && sameMaster() {
 		r.keepRungs()
 	}
 	for i := range probed.Files {
@@ -99,7 +100,8 @@ func (r *replacement) keepMaster(sameSidecars bool) {
 	r.next.base = master
 	for _, e := range r.was.tracks {
 		isMasters := e.file == nil || e.Rendition.Kind() == media.Video
-		if isMasters && (sameSidecars || !r.was.isSidecar(e)) {
+		outdated := isMasters && !sameSidecars && r.was.isSidecar(e)
+		if isMasters && !outdated {
 			r.next.tracks = append(r.next.tracks, e)
 		}
 	}

@@ -125,11 +125,11 @@ func (l *list) recipeOf(e entry) *recipe.Recipe {
 
 // isSurround reports whether a track is the 5.1 of the mix whose stereo is listed before it.
 func (l *list) isSurround(e entry) bool {
-	if e.Rendition.Kind() != media.Sound {
+	if e.Rendition.Kind() != media.Audio {
 		return false
 	}
 	r := l.recipeOf(e)
-	return r != nil && r.Sounds[e.InRecipe().Number()].Surround
+	return r != nil && r.AudioTracks[e.InRecipe().Number()].Surround
 }
 
 // labels are what a viewer chooses a track by.

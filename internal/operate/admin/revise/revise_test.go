@@ -28,9 +28,9 @@ func probe(t require.TestingT, location, content string, parts ...string) media.
 			track.Rendition, track.Nth = media.R720, 1
 			r.Rungs = append(r.Rungs, recipe.Rung{SPS: make([]byte, 4), PPS: []byte{1}})
 		case "stereo", "5.1":
-			track.Rendition = media.Sound.Track(len(r.Sounds))
-			feed := recipe.Feed{Stream: recipe.Stream{Index: len(r.Sounds)}}
-			r.Sounds = append(r.Sounds, recipe.Sound{Feeds: []recipe.Feed{feed}, Surround: part == "5.1"})
+			track.Rendition = media.Audio.Track(len(r.AudioTracks))
+			feed := recipe.Feed{Stream: recipe.Stream{Index: len(r.AudioTracks)}}
+			r.AudioTracks = append(r.AudioTracks, recipe.Audio{Feeds: []recipe.Feed{feed}, Surround: part == "5.1"})
 		default:
 			track.Rendition, track.Name = media.Subtitles.Track(len(r.Subtitles)), part
 			r.Subtitles = append(r.Subtitles, recipe.Subtitles{Sidecar: part})
@@ -69,7 +69,7 @@ func renditions(plan media.Plan) string {
 
 func TestAMixsSurroundFollowsItsStereo(t *testing.T) {
 	film := after(t, nil, probe(t, "/film.mkv", "a", "720p", "stereo", "stereo", "5.1"))
-	stereo, surround := media.Sound.Track(1), media.Sound.Track(2)
+	stereo, surround := media.Audio.Track(1), media.Audio.Track(2)
 
 	plan, changed, err := revise.Set(film, surround, revise.Labels{Language: new("fr"), Default: new(true)})
 	require.NoError(t, err)

@@ -13,9 +13,9 @@ type Encoder struct{ Edition media.Edition }
 // Variant implements offer.Encoder.
 func (e Encoder) Variant(plan *media.Plan, r media.Rendition) (media.Variant, error) {
 	switch {
-	case r == media.Sound.Track(1):
+	case r == media.Audio.Track(1):
 		return media.Variant{Codecs: "mp4a.40.2", Bandwidth: 400, AverageBandwidth: 300, Timescale: 48000, Channels: 6}, nil
-	case r.Kind() == media.Sound:
+	case r.Kind() == media.Audio:
 		return media.Variant{Codecs: "mp4a.40.2", Bandwidth: 200, AverageBandwidth: 100, Timescale: 48000, Channels: 2}, nil
 	}
 	v := media.Variant{Codecs: "avc1.640028", Width: 2 * r.Height(), Height: r.Height(), Bandwidth: 2000 * r.Height(), AverageBandwidth: 1000 * r.Height(), Edition: e.Edition}
@@ -31,7 +31,7 @@ func Film(sound, subtitles []media.Track) *media.Plan {
 	listed := append([]media.Track(nil), plan.Tracks()...)
 	for i, tracks := range [][]media.Track{sound, subtitles} {
 		for n, t := range tracks {
-			t.Rendition, t.Price = (media.Sound + media.Kind(i)).Track(n), time.Millisecond
+			t.Rendition, t.Price = (media.Audio + media.Kind(i)).Track(n), time.Millisecond
 			listed = append(listed, t)
 		}
 	}

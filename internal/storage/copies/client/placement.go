@@ -23,13 +23,15 @@ const (
 	giveUpOnHost = 2 * time.Second
 	// The view of who is up lags, most of all just after a start or an election. So before two
 	// copies share a host, one node that is said to be down elsewhere gets this long to answer.
-	benefitOfDoubt = 100 * time.Millisecond
+	unfitPatience = 100 * time.Millisecond
 
 	maxAttempts = 8 // at once
 	putTimeout  = 20 * time.Second
 )
 
-// placement is one search for the homes of a segment's copies.
+// placement is one search for two nodes that will hold a segment. It starts with two attempts. It replaces an
+// attempt that fails, and adds a hedge beside one that is slow. It ends as soon as two nodes on different hosts
+// have given receipts, or two on one host when no other host is worth waiting for.
 type placement struct {
 	*Client
 	name     disk.Copy
@@ -37,16 +39,16 @@ type placement struct {
 	priority media.Priority
 	among    member.Set // if set, the only nodes allowed
 	first    []member.ID
-	worst    standing
+	worst    fitness
 	spread   bool // fail rather than put both copies on one host
 
-	tried   member.Set
-	doubted bool      // a node that is said to be down has been tried
-	pending []attempt // oldest first
-	held    []attempt
-	results chan attempt
-	failure error // the first
-	deleted bool  // a node has said that the title was deleted
+	tried      member.Set
+	triedUnfit bool      // a node that is said to be down has been tried
+	pending    []attempt // oldest first
+	held       []attempt
+	results    chan attempt
+	failure    error // the first
+	deleted    bool  // a node has said that the title was deleted
 }
 
 type attempt struct {
@@ -89,7 +91,8 @@ func (p *placement) run(ctx context.Context) ([]saved.Receipt, error) {
 			var wait time.Duration
 			if width < maxAttempts && p.underWay() >= width {
 				down := slices.ContainsFunc(p.pending, func(a attempt) bool { return !p.cfg.Up(a.node.ID) })
-				if wait = p.puts.Wait(p.priority, least, time.Since(widened), down); wait == 0 {
+				wait = p.puts.Wait(p.priority, least, time.Since(widened), down)
+				if wait == 0 {
 					p.cfg.Metrics.SaveHedges.Inc()
 					width, widened = width+1, time.Now()
 				}
@@ -124,15 +127,15 @@ func (p *placement) awaitsOtherThan(host string) bool {
 		switch waited := time.Since(a.began); {
 		case a.node.Host == host:
 			return false
-		case p.standing(a.node.ID) == unfit:
-			return waited < benefitOfDoubt
+		case p.fitness(a.node.ID) == unfit:
+			return waited < unfitPatience
 		default:
 			return p.priority.Background() || waited < giveUpOnHost
 		}
 	})
 }
 
-// The cost of a home is its standing, or one of these if that is unfit, plus sameHost.
+// The cost of a node is its fitness, or one of these if that is unfit, plus sameHost.
 const (
 	perhapsUp  = 2
 	sameHost   = 3
@@ -140,14 +143,14 @@ const (
 )
 
 func (p *placement) cost(m member.Member, host string) (cost int, allowed bool) {
-	standing := p.standing(m.ID)
+	fitness := p.fitness(m.ID)
 	if p.priority.Background() && p.closed(m.ID) {
 		return 0, false
 	}
 	switch {
-	case standing != unfit:
-		cost = int(standing)
-	case !p.doubted && !p.closed(m.ID) && !p.shunned.Has(m.ID):
+	case fitness != unfit:
+		cost = int(fitness)
+	case !p.triedUnfit && !p.closed(m.ID) && !p.shunned.Has(m.ID):
 		cost = perhapsUp
 	default:
 		cost = lastResort
@@ -155,17 +158,21 @@ func (p *placement) cost(m member.Member, host string) (cost int, allowed bool) 
 	if m.Host == host {
 		cost += sameHost
 	}
-	return cost, standing <= p.worst && (m.Host != host || !p.spread) && (p.among == nil || p.among.Has(m.ID))
+	wrongHost := p.spread && m.Host == host
+	eligible := p.among == nil || p.among.Has(m.ID)
+	return cost, fitness <= p.worst && !wrongHost && eligible
 }
 
 // pick chooses the best node not yet tried, and says whether it is better than any on the given host.
 func (p *placement) pick(host string) (best member.Member, apart, found bool) {
 	bestCost := 0
-	p.tour(p.first, func(m member.Member) bool {
+	p.visitByPreference(p.first, func(m member.Member) bool {
 		if p.tried.Has(m.ID) {
 			return true
 		}
-		if cost, allowed := p.cost(m, host); allowed && (!found || cost < bestCost) {
+		cost, allowed := p.cost(m, host)
+		cheapest := !found || cost < bestCost
+		if allowed && cheapest {
 			best, bestCost, found = m, cost, true
 		}
 		return !found || bestCost > 0
@@ -182,12 +189,15 @@ func (p *placement) launch(ctx context.Context) bool {
 		host = p.pending[0].node.Host
 	}
 	node, apart, found := p.pick(host)
-	if !found || (!apart && p.awaitsOtherThan(host)) {
+	if !found {
+		return false
+	}
+	if !apart && p.awaitsOtherThan(host) {
 		return false
 	}
 	a := attempt{node: node, began: time.Now()}
 	p.tried.Add(node.ID)
-	p.doubted = p.doubted || p.standing(node.ID) == unfit
+	p.triedUnfit = p.triedUnfit || p.fitness(node.ID) == unfit
 	p.pending = append(p.pending, a)
 	go func() {
 		a.receipt, a.err = p.put(ctx, node.ID, p.name, p.body, p.priority)

@@ -21,11 +21,12 @@ const (
 // ErrNoRoom means that too few nodes took a copy.
 var ErrNoRoom = errors.New("too few nodes can take a copy")
 
-// Save syncs two copies on two hosts, and returns the claim that they support, without its epoch.
-// One stays here, if this node holds copies. The other goes where it will be asked for: to its viewer's origin, or to the
-// segment's home if it has no viewer, or one who follows the homes. Save goes around nodes that are
-// slow, full or dead, this one included. The copies share a host only when no node of another can
-// take one. body must not be modified afterwards.
+// Save syncs two copies on two hosts, and returns the claim that they support, without its epoch. body must not be
+// modified afterwards.
+//
+// One copy stays here, if this node holds copies. The other goes where it will be asked for. That is its viewer's
+// origin, or else the segment's home, which is the node that the balancer will ask. Save goes around nodes that are
+// slow, full or dead, this one included. The copies share a host only when no node of another host can take one.
 func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority media.Priority, origin member.ID) (claim saved.Claim, err error) {
 	claim = saved.Claim{Key: key, Digest: media.Sum(body), Size: uint32(len(body)), Checksum: media.ChecksumOf(body)}
 	first := s.FirstChoices(key, priority, origin)
@@ -33,7 +34,8 @@ func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority 
 	for {
 		p := placement{Client: s, name: disk.Copy{Key: key, Digest: claim.Digest}, body: body, priority: priority, first: first, worst: unfit}
 		p.spread = priority >= media.Pinned && s.twoHostsUp() // prewarm can wait for room there
-		if claim.Receipts, err = p.run(ctx); err == nil && !priority.Background() {
+		claim.Receipts, err = p.run(ctx)
+		if err == nil && !priority.Background() {
 			s.cfg.Metrics.SaveSeconds.Observe(time.Since(start).Seconds())
 		}
 		if !errors.Is(err, ErrNoRoom) {
@@ -52,7 +54,9 @@ func (s *Client) Save(ctx context.Context, key media.Key, body []byte, priority 
 
 // FirstChoices lists the nodes that a save tries before any other.
 func (s *Client) FirstChoices(key media.Key, priority media.Priority, origin member.ID) []member.ID {
-	if origin == member.None || priority == media.Lookahead && origin == s.HomeOf(key.At(key.Index-1).String()) {
+	// If the viewer got the segment before from its home, the balancer will send this request to its home too.
+	followsHomes := origin != member.None && priority == media.Lookahead && origin == s.HomeOf(key.At(key.Index-1).String())
+	if origin == member.None || followsHomes {
 		return []member.ID{s.HomeOf(key.String()), s.cfg.Self} // so that it has its copy even if they share a host
 	}
 	if s.cfg.Own == nil {
@@ -61,8 +65,8 @@ func (s *Client) FirstChoices(key media.Key, priority media.Priority, origin mem
 	return []member.ID{s.cfg.Self, origin}
 }
 
-// Homes says where Replicate may put a copy.
-type Homes struct {
+// Targets says where Replicate may put a copy.
+type Targets struct {
 	Apart bool       // fail rather than leave both copies on one host
 	Among member.Set // if set, no other node
 	Here  bool       // this node comes first
@@ -70,9 +74,10 @@ type Homes struct {
 
 // Replicate makes, in the background, the copies that a segment lacks beside those on keep,
 // and returns their receipts.
-func (s *Client) Replicate(ctx context.Context, c disk.Copy, body []byte, keep []member.ID, homes Homes) ([]saved.Receipt, error) {
-	p := placement{Client: s, name: c, body: body, priority: media.Restore, worst: doubtful, spread: homes.Apart, among: homes.Among}
-	if p.first = []member.ID{s.HomeOf(c.Key.String())}; homes.Here {
+func (s *Client) Replicate(ctx context.Context, c disk.Copy, body []byte, keep []member.ID, targets Targets) ([]saved.Receipt, error) {
+	p := placement{Client: s, name: c, body: body, priority: media.Restore, worst: unreliable, spread: targets.Apart, among: targets.Among}
+	p.first = []member.ID{s.HomeOf(c.Key.String())}
+	if targets.Here {
 		p.first = []member.ID{s.cfg.Self}
 	}
 	for _, id := range keep {

@@ -14,13 +14,13 @@ import (
 // warm and their number flat as the cluster grows; many share the work of repair.
 const partners = 16
 
-// standing ranks a node as a home for a new copy. Lower is better.
-type standing int
+// fitness ranks a node as a target for a new copy. Lower is better.
+type fitness int
 
 const (
-	sound    standing = iota
-	doubtful          // up, but lately slow or failing, or running out of room
-	unfit             // down or closed: a last resort, and only for a first save
+	sound      fitness = iota
+	unreliable         // up, but lately slow or failing, or running out of room
+	unfit              // down or closed: a last resort, and only for a first save
 )
 
 // closed reports whether a node is draining, or is said to have no room for this copy.
@@ -37,12 +37,12 @@ func (p *placement) closed(id member.ID) bool {
 	}
 }
 
-func (p *placement) standing(id member.ID) standing {
+func (p *placement) fitness(id member.ID) fitness {
 	switch {
 	case p.closed(id) || !p.cfg.Up(id):
 		return unfit
-	case p.shunned.Has(id), p.cfg.Room().Ailing.Has(id), p.cfg.Room().Short.Has(id):
-		return doubtful
+	case p.shunned.Has(id), p.cfg.Room().Degraded.Has(id), p.cfg.Room().Short.Has(id):
+		return unreliable
 	default:
 		return sound
 	}
@@ -83,7 +83,7 @@ func (s *Client) twoHostsUp() bool {
 func (s *Client) Peers() iter.Seq[member.ID] {
 	return func(yield func(member.ID) bool) {
 		var seen member.Set
-		s.tour(nil, func(m member.Member) bool {
+		s.visitByPreference(nil, func(m member.Member) bool {
 			skip := m.ID == s.cfg.Self || seen.Has(m.ID) || !s.cfg.Up(m.ID)
 			seen.Add(m.ID)
 			return skip || yield(m.ID)
@@ -91,9 +91,9 @@ func (s *Client) Peers() iter.Seq[member.ID] {
 	}
 }
 
-// tour visits the members in this node's order of preference, until visit returns false:
+// visitByPreference visits the members in this node's order of preference, until visit returns false:
 // first the given ones, then its partners on other hosts in random order, then all.
-func (s *Client) tour(first []member.ID, visit func(member.Member) bool) {
+func (s *Client) visitByPreference(first []member.ID, visit func(member.Member) bool) {
 	for _, id := range first {
 		if m, ok := s.cfg.Net.Member(id); ok && !visit(m) {
 			return

@@ -58,7 +58,7 @@ type Cluster struct {
 
 // Node is one boot of a node.
 type Node struct {
-	LedgerStands atomic.Bool
+	LedgerStalled atomic.Bool
 
 	*copies.Service
 	Disk    *disktest.Disk
@@ -67,13 +67,7 @@ type Node struct {
 	Metrics *prometheus.Registry
 }
 
-// New starts one node for each host label.
-func New(t testing.TB, hosts ...string) *Cluster {
-	t.Helper()
-	return start(t, peertest.New(t, len(hosts)), hosts)
-}
-
-// InMemory is New without sockets, for a test that runs in testing/synctest.
+// InMemory starts one node for each host label. It uses no sockets, for a test that runs in testing/synctest.
 func InMemory(t testing.TB, hosts ...string) *Cluster {
 	t.Helper()
 	return start(t, peertest.InMemory(t, len(hosts)), hosts)
@@ -153,7 +147,7 @@ func (c *Cluster) Restart(id member.ID, device *disktest.Disk) {
 	})
 	n.Service = copies.New(copies.Config{
 		Self: id, Boot: boot, Store: files, Net: net, Ledger: c.Ledger,
-		History: c.History, Up: c.Up, Room: c.Room, LedgerStands: n.LedgerStands.Load, Archive: n.Archive, Metrics: n.Metrics,
+		History: c.History, Up: c.Up, Room: c.Room, LedgerStalled: n.LedgerStalled.Load, Archive: n.Archive, Metrics: n.Metrics,
 		Join: func(_ *media.Plan, _ media.Key, parts [][]byte) ([]byte, error) { return bytes.Join(parts, nil), nil },
 	})
 	c.t.Cleanup(n.Close)

@@ -77,11 +77,16 @@ func (h *Hedger) Wait(p media.Priority, least, idle time.Duration, suspect bool)
 		return soonest - idle
 	case suspect && idle >= delay, p.Background(), idle >= overdue:
 		return 0
-	case (p == media.Start || h.budget.Tokens() > hedgeBurst/2) && h.budget.Allow():
+	case h.maySpend(p) && h.budget.Allow():
 		return 0
 	default:
 		return min(soonest, overdue-idle)
 	}
+}
+
+// maySpend keeps the last half of the budget for starts.
+func (h *Hedger) maySpend(p media.Priority) bool {
+	return p == media.Start || h.budget.Tokens() > hedgeBurst/2
 }
 
 // Allow spends a hedge from the budget, if one is left.

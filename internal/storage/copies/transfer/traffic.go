@@ -113,7 +113,8 @@ func (p *Traffic) BeginSave(ctx context.Context, background bool) (end func(), e
 // Behind reports whether background segments are made faster than they can be stored.
 func (p *Traffic) Behind() bool {
 	noRoom := p.noRoom.Load()
-	return p.backlog.Load() > 2*backgroundSaves || (noRoom != nil && time.Since(*noRoom) < noRoomPause)
+	latelyFoundNoRoom := noRoom != nil && time.Since(*noRoom) < noRoomPause
+	return p.backlog.Load() > 2*backgroundSaves || latelyFoundNoRoom
 }
 
 // NoteNoRoom says that too few nodes would take a copy.
@@ -152,7 +153,8 @@ func (p *Traffic) awaitTurn(ctx context.Context, priority media.Priority) (token
 
 func (p *Traffic) calm() bool {
 	last := p.lastPlayback.Load()
-	return p.brisk.Load() && (last == nil || time.Since(*last) > calmAfter)
+	noRecentPlayback := last == nil || time.Since(*last) > calmAfter
+	return p.brisk.Load() && noRecentPlayback
 }
 
 // AtRate is how long so many bytes take.

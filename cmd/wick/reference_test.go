@@ -1,0 +1,127 @@
+package main
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/wick-cluster/wick/test/docs/generated"
+)
+
+// pagesOfCommands says which page explains a command, and with it the commands below that have no entry.
+var pagesOfCommands = map[string]string{
+	"wick up":                "install.md",
+	"wick init":              "operations.md",
+	"wick found":             "operations.md",
+	"wick join":              "machines.md",
+	"wick work":              "workers.md",
+	"wick catalog":           "catalog.md",
+	"wick catalog imports":   "imports.md",
+	"wick catalog track":     "tracks.md",
+	"wick catalog protect":   "drm.md",
+	"wick catalog unprotect": "drm.md",
+	"wick catalog promote":   "previews.md",
+	"wick catalog discard":   "previews.md",
+	"wick catalog withdraw":  "takedown.md",
+	"wick catalog release":   "takedown.md",
+	"wick catalog delete":    "takedown.md",
+	"wick profile":           "ladders.md",
+	"wick warm":              "concepts.md#encode-a-title-in-advance",
+	"wick sign":              "http.md#sign-urls",
+	"wick keys":              "http.md#sign-urls",
+	"wick webhook":           "webhooks.md",
+	"wick status":            "monitoring.md",
+	"wick story":             "access-log.md",
+	"wick drain":             "machines.md",
+	"wick remove":            "machines.md",
+	"wick restart":           "operations.md#restart",
+	"wick lease":             "outages.md",
+	"wick ledger":            "backup.md",
+	"wick recover":           "recovery.md",
+	"wick token":             "tokens.md",
+	"wick token rotate":      "keys.md",
+	"wick secret":            "keys.md",
+	"wick estimate":          "sizing.md",
+	"wick bench":             "bench.md",
+	"wick check":             "bench.md",
+}
+
+func TestTheReferenceOfCommandsIsCurrent(t *testing.T) {
+	var text strings.Builder
+	root := rootCommand()
+	for _, section := range append(root.Groups(), &cobra.Group{Title: "Other"}) {
+		fmt.Fprintf(&text, "\n## %s\n| command | what it does | its own flags |\n|---|---|---|\n", strings.TrimSuffix(section.Title, ":"))
+		for _, cmd := range root.Commands() {
+			if cmd.GroupID == section.ID && !cmd.Hidden {
+				writeCommandRows(&text, cmd)
+			}
+		}
+	}
+	text.WriteString("\n## Flags of `wick up`\n| flag | meaning |\n|---|---|\n")
+	for line := range strings.Lines(upCommand().Flags().FlagUsages()) {
+		flag, meaning, _ := strings.Cut(strings.TrimSpace(line), "  ")
+		writeRow(&text, "`"+flag+"`", strings.TrimSpace(meaning))
+	}
+	generated.Check(t, "../../docs/commands.md", "./cmd/wick", text.String())
+}
+
+// writeCommandRows writes a row for a command, unless it only holds others, and then rows for those.
+func writeCommandRows(text *strings.Builder, cmd *cobra.Command) {
+	onlyHoldsOthers := cmd.HasSubCommands() && !cmd.HasLocalFlags()
+	if !onlyHoldsOthers {
+		usage := "`" + cmd.Parent().CommandPath() + " " + cmd.Use + "`"
+		page := pageOfCommand(cmd)
+		if page != "" {
+			usage = fmt.Sprintf("[%s](%s)", usage, page)
+		}
+		writeRow(text, usage, cmd.Short, ownFlags(cmd))
+	}
+	for _, sub := range cmd.Commands() {
+		writeCommandRows(text, sub)
+	}
+}
+
+func pageOfCommand(cmd *cobra.Command) string {
+	page := pagesOfCommands[cmd.CommandPath()]
+	if page == "" && cmd.HasParent() {
+		return pageOfCommand(cmd.Parent())
+	}
+	return page
+}
+
+// ownFlags lists a command's flags, without the sets that the page explains once for all commands.
+func ownFlags(cmd *cobra.Command) string {
+	if cmd.Name() == "up" {
+		return "[below](#flags-of-wick-up)"
+	}
+	var names, shared []string
+	if cmd.Flag("token-in-clear") != nil {
+		shared = []string{"cluster", "server", "token", "token-in-clear"}
+	}
+	runsNodes := cmd.Flag("archive") != nil
+	if runsNodes {
+		ofNodes := pflag.NewFlagSet("node", pflag.ContinueOnError)
+		new(nodeFlags).add(ofNodes)
+		ofNodes.VisitAll(func(f *pflag.Flag) { shared = append(shared, f.Name) })
+	}
+	cmd.LocalFlags().VisitAll(func(f *pflag.Flag) {
+		if !f.Hidden && !slices.Contains(shared, f.Name) {
+			names = append(names, "`--"+f.Name+"`")
+		}
+	})
+	if runsNodes {
+		names = append(names, "and a node's settings, as for `wick up`")
+	}
+	return strings.Join(names, ", ")
+}
+
+func writeRow(text *strings.Builder, cells ...string) {
+	for _, cell := range cells {
+		text.WriteString("| " + strings.ReplaceAll(cell, "|", `\|`) + " ")
+	}
+	text.WriteString("|\n")
+}

@@ -1,0 +1,55 @@
+//go:build libav
+
+package decode
+
+import (
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/encode/engine/demux"
+	"github.com/wick-cluster/wick/internal/encode/engine/libav"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
+)
+
+// A sparse decoder gives only the pictures that others refer to. Each packet says that of itself, so the pictures are
+// the same by any way in. The rest are usually kept from the decoder, which is the saving. A thorough decoder decodes
+// them too and drops them afterwards, so a false alarm of damage changes no picture.
+//
+// Where every picture stands alone, as in ProRes, it gives as many as its rung shows, chosen by their times.
+
+// DecodeFor has the decoder take a rung's shortcuts, and no others, from its next cue on.
+func (r *Decoder) DecodeFor(method recipe.Method) {
+	shortcuts := recipe.Method{Sparse: method.Sparse, Unfiltered: method.Unfiltered}
+	if method.Sparse {
+		shortcuts.Every = method.Every
+	}
+	if shortcuts != r.shortcuts {
+		r.Stop()
+	}
+	r.shortcuts = shortcuts
+}
+
+// withholds reports whether the decoder is not to get a packet.
+func (r *Decoder) withholds(p *libav.Packet) bool {
+	if !r.shortcuts.Sparse || !r.canDoWithout(p) {
+		return false
+	}
+	if r.thorough {
+		r.disposed = append(r.disposed, p.PTS)
+		return false
+	}
+	r.skippedPictures = true
+	return true
+}
+
+func (r *Decoder) canDoWithout(p *libav.Packet) bool {
+	if !IsIntraOnly(r.codec) {
+		return demux.Disposable(r.codec, p.Data())
+	}
+	number := int((p.PTS - r.p.First).Round(r.p.Step) / r.p.Step)
+	return number%max(1, r.shortcuts.Every) != 0
+}
+
+// IsIntraOnly reports whether no picture of a codec ever refers to another.
+func IsIntraOnly(codec string) bool {
+	return slices.Contains([]string{"prores", "dnxhd", "jpeg2000", "v210"}, codec)
+}

@@ -1,0 +1,68 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/ledger/readlease"
+	"github.com/wick-cluster/wick/internal/operate/admin"
+	"github.com/wick-cluster/wick/internal/serve/origin"
+	"github.com/wick-cluster/wick/internal/sleep"
+)
+
+// A node answers viewers and checks tokens from its own ledger, which must not lack a takedown or a revocation that
+// the operator was told is in force. So it answers only while all of these hold:
+//   - It has a read lease. A takedown waits for every node that has one.
+//   - Its ledger has merged the file of takedowns that its disk had at the start (storage/decisions).
+//   - The cluster has not gone on in another history.
+//
+// Viewers also get nothing while a recovered cluster waits for its backup.
+
+// mergePoll is how often a request that waits looks whether the ledger has merged the disk's takedowns.
+const mergePoll = 5 * time.Millisecond
+
+func (n *node) holdReadLease() {
+	credentials := append([]string{admin.AuthoritiesSetting}, ledger.CredentialPrefixes...)
+	n.readLease = readlease.New(readlease.Config{Self: n.Self, Consensus: n.consensus, Ledger: n.ledger, Commit: n.commit.Commit, Credentials: credentials}, n.net)
+	n.spawn(n.readLease.Run)
+}
+
+// mayAnswer reports whether the node may answer from its ledger. It waits for that until the given time.
+func (n *node) mayAnswer(ctx context.Context, until time.Time) bool {
+	for n.lacksTakedowns() {
+		if time.Now().After(until) || !sleep.For(ctx, mergePoll) {
+			return false
+		}
+	}
+	return n.readLease.Await(ctx, until) && !n.consensus.Superseded()
+}
+
+// mayAnswerViewers is the origin's AwaitReadLease.
+func (n *node) mayAnswerViewers(ctx context.Context, until time.Time) error {
+	if n.consensus.Superseded() {
+		return origin.ErrSuperseded
+	}
+	if !n.mayAnswer(ctx, until) {
+		if leader, _ := n.consensus.Leader(); leader == member.None {
+			return origin.ErrNoMajority
+		}
+		return origin.ErrCatchingUp
+	}
+	if n.awaitsRestore() {
+		return origin.ErrAwaitsRestore
+	}
+	return nil
+}
+
+func (n *node) awaitsRestore() bool { return n.ledger.AwaitsRestore(n.consensus.History()) }
+
+// lacksTakedowns reports whether the ledger has yet to merge the takedowns that the disk had when the node started.
+// A recovery serves nothing anyway, and may have to remove a member before it can merge.
+func (n *node) lacksTakedowns() bool {
+	if !n.decisions.Unmerged(n.ledger) {
+		return false
+	}
+	return n.ledger.Has(member.Version5) || !n.awaitsRestore()
+}

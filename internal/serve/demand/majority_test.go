@@ -1,0 +1,79 @@
+package demand_test
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/dispatch/wire"
+	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/demand"
+)
+
+func TestAWatcherIsRefusedOnlyAfterAWholeDeadlineOfSilence(t *testing.T) {
+	r := watching()
+	born, lastHeard := r.Arrived.Add(-time.Minute), r.Arrived.Add(5*time.Second)
+	table := demand.NewTable(born, func(*wire.Demand, bool) bool { return true })
+	var refusal error
+	table.Await(r.Arrived, r, demand.Surroundings{}, func(_ demand.Outcome, err error) { refusal = err })
+	now := r.Arrived
+	for refusal == nil && now.Sub(r.Arrived) < time.Minute {
+		now = now.Add(demand.TickEvery)
+		if !now.After(lastHeard) {
+			table.Hear(now, &wire.Answers{Confirmed: now.Sub(born)})
+		}
+		table.Tick(now)
+	}
+	require.ErrorIs(t, refusal, demand.ErrNoMajority)
+	require.Equal(t, demand.RefuseAfter, now.Sub(lastHeard))
+}
+
+func TestAViewerWhoseLastSegmentCameUnsavedFromAnotherNodePlaysOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.stall(wire.Answers{})
+		next := request()
+		next.Viewer, next.Admitted = 7, time.Now().Add(-time.Minute)
+		requireUnsaved(t, r, next)
+	})
+}
+
+func TestSlowCommitsBringTheCoordinatorFewMoreAsks(t *testing.T) {
+	const waits, seconds = 7000, 5
+	synctest.Test(t, func(t *testing.T) {
+		r, _ := newEncodingRig(t, withUp(1, 2))
+		r.MakeLocally = func(context.Context, *media.Plan, media.Key, media.Priority) <-chan []byte { return nil }
+		var restated atomic.Int64
+		r.peers.Net(2).Handle(peer.Uplink, func(_ member.ID, data []byte) {
+			var m wire.Uplink
+			assert.NoError(t, wire.Decode(data, &m))
+			for _, ask := range m.Demand.Asks {
+				if ask.Again {
+					restated.Add(1)
+				}
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
+		defer cancel()
+		var viewers sync.WaitGroup
+		for i := range waits {
+			viewers.Go(func() {
+				q := watching()
+				q.Key.Title = media.TitleID(strconv.Itoa(i))
+				_, err := r.Await(ctx, q)
+				assert.ErrorIs(t, err, context.DeadlineExceeded)
+			})
+		}
+		viewers.Wait()
+		require.Less(t, restated.Load(), int64(1.3*waits*seconds), "each wait is restated once a second anyway")
+	})
+}

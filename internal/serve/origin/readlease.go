@@ -1,0 +1,57 @@
+package origin
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/wick-cluster/wick/internal/serve/demand"
+)
+
+// A node answers viewers from its own copy of the ledger, which may lag. The two kinds of stale answer are
+// prevented in different ways. A read lease keeps the node from serving a title that was taken down, and costs a
+// request nothing. A barrier keeps it from denying a title that was just imported, and is paid for only after a
+// miss.
+
+// AwaitReadLease returns once the node holds a read lease, and so may answer viewers from its ledger. If it has
+// none by the given time, it fails with one of the errors below.
+type AwaitReadLease func(ctx context.Context, until time.Time) error
+
+// The reasons for which a node may not answer.
+var (
+	ErrCatchingUp    error = &refusal{http.StatusServiceUnavailable, "catching_up", "this node is catching up with the cluster", "1"}
+	ErrNoMajority    error = errNoMajority
+	ErrSuperseded    error = &refusal{http.StatusServiceUnavailable, "superseded", "this node is out of service", "1"}
+	ErrAwaitsRestore error = &refusal{http.StatusServiceUnavailable, "awaits_restore", "the cluster was recovered, and waits for its backup; wick status has the cause", "10"}
+)
+
+// search looks for something in the local ledger.
+type search func() (found bool, err error)
+
+// underReadLease searches the ledger once the node holds a read lease. Every check of a title or a key goes through it.
+func (x *exchange) underReadLease(until time.Time, look search) (found bool, err error) {
+	if err := x.cfg.AwaitReadLease(x.r.Context(), until); err != nil {
+		return false, err
+	}
+	return look()
+}
+
+// lookUp returns missing if a search finds nothing. The ledger may be behind an import or a new
+// key, so a miss counts only after a barrier.
+func (x *exchange) lookUp(missing error, look search) error {
+	until := x.arrived.Add(demand.RefuseAfter)
+	if found, err := x.underReadLease(until, look); found || err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(x.r.Context(), until)
+	defer cancel()
+	current := x.cfg.Consensus.Barrier(ctx) == nil
+	switch found, err := x.underReadLease(until, look); {
+	case found || err != nil:
+		return err
+	case current:
+		return missing
+	default:
+		return errNoMajority
+	}
+}
