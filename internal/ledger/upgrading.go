@@ -13,7 +13,7 @@ import (
 
 // Until the cluster's version rises, some members run an older program, and would stop at an entry of
 // today's version. So a node then writes the cluster's version. Under version 4 it writes only what can't wait:
-// records, boots, settings, withdrawals and what is learnt of a source. Under version 5 it writes whatever
+// records, boots, settings, withdrawals and what is learnt of a source. Under a later one it writes whatever
 // that version can express. Any other command fails with ErrUpgrading.
 
 // ErrUpgrading refuses a change that has to wait for the end of an upgrade. Nothing was done.
@@ -70,7 +70,7 @@ func (l *Ledger) Encode(c Command) ([]byte, error) {
 func (c Command) Needs() member.Version {
 	version := member.Version5
 	if len(c.Titles) > 0 { // they may have this program's recipe
-		version = member.Version6
+		version = member.Version7
 	}
 	for _, next := range c.Then {
 		version = max(version, next.Needs())

@@ -28,6 +28,10 @@ func TestARollingUpgradeFromVersion5ChangesNothingThatWasServed(t *testing.T) {
 	rollFrom(t, member.Version5)
 }
 
+func TestARollingUpgradeFromVersion6ChangesNothingThatWasServed(t *testing.T) {
+	rollFrom(t, member.Version6)
+}
+
 func rollFrom(t *testing.T, from member.Version) {
 	rig.Parallel(t)
 	l, old := newLibrary(t, from, rig.Options{Nodes: 4}), rig.Release(t, from)

@@ -12,10 +12,11 @@ const (
 	Version4
 	Version5
 	Version6
+	Version7
 
-	// Previous is the version of the last release, the oldest that may run beside this program.
+	// Previous is the version of 0.4, the oldest that may run beside this program.
 	// Data of every version is read.
 	Previous = Version4
 	// Newest is the version of this program.
-	Newest = Version6
+	Newest = Version7
 )
