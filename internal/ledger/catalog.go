@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/ledger/merge"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -69,6 +70,10 @@ type catalogTxn struct {
 	written  map[string][]byte           // nil for a key that was removed
 	coverage map[media.TitleID]*coverage // nil for a title that was deleted
 	added    map[media.TitleID]bool      // revisions
+	uses     map[media.TitleID]trackUses // by the catalogue's id
+	// newTombstones waits for the last deletion, since all of a title's tombstones are stored as one value.
+	newTombstones map[media.TitleID][]merge.Tombstone
+
 	stored   reader
 	since    member.LogIndex
 	defaults bool
@@ -133,6 +138,7 @@ func (t *txn) attempt(e *entry, skipped map[media.TitleID]bool, result *Result) 
 	d := &catalogTxn{
 		txn: new(*t), written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
 		added: make(map[media.TitleID]bool, len(e.Titles)), stored: stored, since: e.Since, defaults: e.Defaults,
+		uses: map[media.TitleID]trackUses{}, newTombstones: map[media.TitleID][]merge.Tombstone{},
 		skipped: skipped, refused: map[media.TitleID]bool{}, lenient: e.afterSeal(),
 	}
 	err = d.run(e, result)
@@ -173,7 +179,7 @@ func (d *catalogTxn) run(e *entry, result *Result) (err error) {
 			return err
 		}
 	}
-	result.Relocated, err = judge(e.Relocate, d.relocateOrSkip)
+	result.Relocated, err = d.relocateAll(e.Relocate)
 	if err != nil {
 		return err
 	}
@@ -186,21 +192,9 @@ func (d *catalogTxn) run(e *entry, result *Result) (err error) {
 	return d.merge(e.Merge, result)
 }
 
-// relocateOrSkip leaves out all that an import says of a title whose source can't be moved. The
-// import then looks at that source again, and meets no decision of its own when it comes back.
-func (d *catalogTxn) relocateOrSkip(r *Relocation) (Verdict, error) {
-	if d.skipped[r.ID.Base()] {
-		return Moved, nil
-	}
-	verdict, err := d.relocate(r)
-	if verdict == Moved && d.since != 0 {
-		d.refused[r.ID.Base()] = true
-	}
-	return verdict, err
-}
-
 // writeTitle stores a revision. If it is the current one, the caller ranks it.
 func (d *catalogTxn) writeTitle(id media.TitleID, t *storedTitle) {
+	delete(d.uses, id.Base())
 	d.set(idKey(spaceTitle, id), appendTitle(make([]byte, 0, 24+len(t.name)+len(t.shape)), t))
 	d.change.Titles = append(d.change.Titles, id)
 }

@@ -36,6 +36,11 @@ func (d *catalogTxn) deleteTitles(deletions []Deletion, result *Result) error {
 			return err
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(d.newTombstones)) {
+		if err := d.addTombstones(id, d.newTombstones[id]...); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -81,38 +86,46 @@ func (d *catalogTxn) deleteTitle(deletion Deletion, result *Result) error {
 
 // deleteRevisionAndTracks deletes a revision, and the tracks that only it lists.
 func (d *catalogTxn) deleteRevisionAndTracks(id media.TitleID) error {
-	stored, known, err := storedTitleOf(d, id)
+	revision, err := d.removeRevision(id)
+	if revision == nil {
+		return err
+	}
+	uses, err := d.usesOf(id)
 	if err != nil {
 		return err
 	}
-	if removed, err := d.removeRevision(id); !removed || !known {
-		return err
-	}
-	revision, _ := stored.title(id, firstListing) // it has been parsed before
-	names, err := unlisted(d, revision.Names(), "")
-	if err != nil {
-		return err
-	}
-	if err := d.addTombstone(merge.Tombstone{Content: revision.Content(), ID: id, Tracks: names}); err != nil {
-		return err
-	}
+	names := slices.DeleteFunc(revision.Names(), func(name media.TitleID) bool { return uses[name] > 0 })
+	d.newTombstones[id.Base()] = append(d.newTombstones[id.Base()], merge.Tombstone{Content: revision.Content(), ID: id, Tracks: names})
 	return d.deleteUnlistedTracks(names)
 }
 
-// removeRevision drops a revision's plan and marks its id, unless that is done already or it lends its tracks.
-func (d *catalogTxn) removeRevision(id media.TitleID) (removed bool, _ error) {
+// removeRevision drops a revision's plan and marks its id, unless that is done already. It gives the
+// revision if it removed a living one.
+//
+// The tracks of a revision from release 0.4 or older have its id for their name, and can't be erased apart
+// from each other. So it stays for as long as a newer one lists any of them.
+func (d *catalogTxn) removeRevision(id media.TitleID) (removed *media.Title, _ error) {
 	if deleted, err := isDeleted(d, id); deleted || err != nil {
-		return false, err
+		return nil, err
 	}
-	if lent, err := lends(d, id); lent || err != nil {
-		return false, err
+	uses, err := d.usesOf(id)
+	if uses[id] > 0 || err != nil {
+		return nil, err
+	}
+	stored, living, err := storedTitleOf(d, id)
+	if err != nil {
+		return nil, err
+	}
+	if living {
+		removed, _ = stored.title(id, firstListing) // it has been parsed before
+		uses.count(removed, -1)
 	}
 	d.remove(idKey(spaceTitle, id))
 	d.unpin(id)
 	d.deletions++
 	d.markDeleted(id)
 	d.change.Titles = append(d.change.Titles, id)
-	return true, nil
+	return removed, nil
 }
 
 func isDeleted(db reader, id media.TitleID) (bool, error) {

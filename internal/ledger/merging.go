@@ -123,7 +123,7 @@ func (m *titleMerge) applyTombstones() error {
 		if slices.ContainsFunc(m.own.Tombstones, func(own merge.Tombstone) bool { return own.Equal(stone) && slices.Equal(own.Tracks, stone.Tracks) }) {
 			continue
 		}
-		if err := m.addTombstone(stone); err != nil {
+		if err := m.addTombstones(stone.ID, stone); err != nil {
 			return err
 		}
 		if err := m.markUnknownDeleted(stone.ID); err != nil {
@@ -160,10 +160,13 @@ func (m *titleMerge) relocate() error {
 			return refuse(was.ID, err)
 		}
 		old, moved := from.Sources(), to.Sources()
-		for i := range min(len(old), len(moved)) {
-			if err := m.moveFile(was.ID, *old[i], *moved[i]); err != nil {
-				return err
+		err = m.moveFiles(was.ID, func(title *lineage) {
+			for i := range min(len(old), len(moved)) {
+				title.move(*old[i], *moved[i])
 			}
+		})
+		if err != nil {
+			return err
 		}
 	}
 	return nil

@@ -2,40 +2,107 @@ package ledger
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"sort"
 
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A part takes one entry to apply, during which no node records a save. These bounds keep that to some tens of milliseconds.
+// A part takes one entry to apply, during which no node records a save. These bounds keep that to some tens of
+// milliseconds. A part with only one title may pass them.
 const (
 	partTitles = 2000
-	partBytes  = 4 * MaxPiece // unless it has only one title
+	partBytes  = 4 * MaxPiece
+	partWeight = 8 << 20
+)
+
+// A title's weight is the work of changing it, which its rows don't show: a deletion of a few bytes has the
+// rules decode every revision. It is counted in stored bytes.
+const (
+	// numberWeight is for each revision that a title ever had, which any change passes over.
+	numberWeight = 64
+	// decodeWeight is for each living revision that is decoded, beside its bytes.
+	decodeWeight = 3 << 10
 )
 
 // Parts cuts a command into encoded ones that do the same when they are applied in order. The first has the
 // conditions, and all that is about no title. All that the command says of one title is in one part.
-func (c Command) Parts() [][]byte {
-	then := c.Then
-	c.Then = nil
-	parts := c.split()
-	for _, next := range then {
-		parts = append(parts, next.Parts()...)
+func (l *Ledger) Parts(c Command) ([][]byte, error) {
+	then := take(&c.Then)
+	weights, err := l.weigh(c)
+	if err != nil {
+		return nil, err
 	}
-	return parts
+	parts := c.split(weights)
+	for _, next := range then {
+		more, err := l.Parts(next)
+		if err != nil {
+			return nil, err
+		}
+		parts = append(parts, more...)
+	}
+	return parts, nil
 }
 
-func (c Command) split() (parts [][]byte) {
+// weigh gives the weights of a command's titles. It leaves out those so light that partTitles of them fit in a part.
+func (l *Ledger) weigh(c Command) (_ map[media.TitleID]int, err error) {
 	ids := c.TitleIDs()
-	groups := 2
-	if len(ids) > partTitles {
-		groups = (len(ids) + partTitles - 1) / partTitles
-	} else if data := encodeEntry(c.Needs(), c.entry()); len(data) <= partBytes || len(ids) <= 1 {
-		return [][]byte{data}
+	if len(ids) <= 1 {
+		return nil, nil
+	}
+	db, err := newSweep(l.db)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, db.close()) }()
+	decoded := Command{Titles: c.Titles, Relocate: c.Relocate, Delete: c.Delete}.TitleIDs()
+	weights := map[media.TitleID]int{}
+	for _, id := range ids {
+		_, isDecoded := slices.BinarySearch(decoded, id)
+		weight, err := weightOf(db, id, isDecoded)
+		if err != nil {
+			return nil, err
+		}
+		if weight > partWeight/partTitles {
+			weights[id] = weight
+		}
+	}
+	return weights, nil
+}
+
+func weightOf(db reader, id media.TitleID, isDecoded bool) (int, error) {
+	listed, err := listingOf(db, id)
+	weight := numberWeight * listed.Revision
+	if !isDecoded || err != nil {
+		return weight, err
+	}
+	for number := 1; number <= listed.Revision; number++ {
+		stored, living, err := db.get(idKey(spaceTitle, id.At(number)))
+		if err != nil {
+			return 0, err
+		}
+		if living {
+			weight += decodeWeight + len(stored)
+		}
+	}
+	return weight, nil
+}
+
+func (c Command) split(weights map[media.TitleID]int) (parts [][]byte) {
+	ids, weight := c.TitleIDs(), 0
+	for _, id := range ids {
+		weight += weights[id]
+	}
+	groups := max(1+(len(ids)-1)/partTitles, min(1+weight/partWeight, len(ids)))
+	if groups == 1 {
+		if data := encodeEntry(c.Needs(), c.entry()); len(data) <= partBytes || len(ids) <= 1 {
+			return [][]byte{data}
+		}
+		groups = 2
 	}
 	for _, some := range c.distribute(ids, groups) {
-		parts = append(parts, some.split()...)
+		parts = append(parts, some.split(weights)...)
 	}
 	return parts
 }

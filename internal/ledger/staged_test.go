@@ -12,7 +12,8 @@ import (
 
 // stage sends each part as one piece, and gives the seal.
 func (f fixture) stage(name string, c Command) Step {
-	parts := c.Parts()
+	parts, err := f.Parts(c)
+	require.NoError(f.t, err)
 	for i, part := range parts {
 		f.run(Command{Piece: &Piece{Change: name, Part: uint32(i), Data: part}})
 	}

@@ -32,13 +32,13 @@ func tombstonesOf(db reader, id media.TitleID, l listing) ([]merge.Tombstone, er
 	return merge.JoinTombstones(stones), err
 }
 
-func (d *catalogTxn) addTombstone(stone merge.Tombstone) error {
-	stones, err := storedTombstones(d, stone.ID)
+func (d *catalogTxn) addTombstones(id media.TitleID, added ...merge.Tombstone) error {
+	stones, err := storedTombstones(d, id)
 	if err != nil {
 		return err
 	}
-	d.set(idKey(spaceTombstones, stone.ID.Base()), must(encoding.Marshal(merge.JoinTombstones(stones, stone))))
-	d.change.Titles = append(d.change.Titles, stone.ID)
+	d.set(idKey(spaceTombstones, id.Base()), must(encoding.Marshal(merge.JoinTombstones(stones, added...))))
+	d.change.Titles = append(d.change.Titles, id)
 	return nil
 }
 

@@ -75,17 +75,15 @@ func trackNamed(revision *media.Title, name media.TitleID) *media.Track {
 	return nil
 }
 
-// unlisted keeps those of one title's names that no living revision lists, but for the one that is passed over.
-func unlisted(db reader, names []media.TitleID, passOver media.TitleID) ([]media.TitleID, error) {
+// unlisted keeps those of one title's names that no living revision lists.
+func unlisted(db reader, names []media.TitleID) ([]media.TitleID, error) {
 	if len(names) == 0 {
 		return nil, nil
 	}
 	left := slices.Clone(names)
 	err := eachLiving(db, names[0], func(revision *media.Title) bool {
-		if revision.ID != passOver {
-			listed := revision.Names()
-			left = slices.DeleteFunc(left, func(name media.TitleID) bool { return slices.Contains(listed, name) })
-		}
+		listed := revision.Names()
+		left = slices.DeleteFunc(left, func(name media.TitleID) bool { return slices.Contains(listed, name) })
 		return len(left) > 0
 	})
 	return left, err
@@ -96,7 +94,7 @@ func unlisted(db reader, names []media.TitleID, passOver media.TitleID) ([]media
 // An import salts a name that was deleted, but a merge may bring a living revision that lists one. The same name
 // has the same bytes, so the track lives again.
 func (d *catalogTxn) addTracks(revision *media.Title) error {
-	names, err := unlisted(d, revision.Names(), "")
+	names, err := unlisted(d, revision.Names())
 	if err != nil {
 		return err
 	}
@@ -131,13 +129,6 @@ func (d *catalogTxn) revive(name media.TitleID) error {
 	return err
 }
 
-// lends reports whether a newer revision lists tracks whose name is this revision's id. Only one from release 0.4
-// or older has such tracks. They can't be erased apart from each other, so it stays for as long as any is in use.
-func lends(db reader, id media.TitleID) (bool, error) {
-	free, err := unlisted(db, []media.TitleID{id}, id)
-	return len(free) == 0, err
-}
-
 // deleteUnlistedTracks marks those of one title's names that no living revision lists. They count as part of the last deletion.
 func (d *catalogTxn) deleteUnlistedTracks(names []media.TitleID) error {
 	names, err := d.buriable(names)
@@ -160,17 +151,14 @@ func (d *catalogTxn) deleteUnknownTracks(names []media.TitleID) error {
 }
 
 func (d *catalogTxn) buriable(names []media.TitleID) (buriable []media.TitleID, _ error) {
-	names, err := unlisted(d, names, "")
-	if err != nil {
-		return nil, err
-	}
 	for _, name := range names {
+		uses, usesErr := d.usesOf(name)
 		_, isRevision, titleErr := storedTitleOf(d, name)
 		deleted, err := isDeleted(d, name)
-		if err := errors.Join(titleErr, err); err != nil {
+		if err := errors.Join(usesErr, titleErr, err); err != nil {
 			return nil, err
 		}
-		if !isRevision && !deleted {
+		if uses[name] == 0 && !isRevision && !deleted {
 			buriable = append(buriable, name)
 		}
 	}
@@ -230,29 +218,7 @@ func sameRecord(a, b *media.Source) bool {
 		s.Recipe = nil
 		return must(encoding.Marshal(s))
 	}
-	return bytes.Equal(encode(*a), encode(*b))
-}
-
-// moveFile gives a file its new record in every revision of a title that has the old one. Revisions share tracks,
-// and so must agree on where those come from.
-func (d *catalogTxn) moveFile(id media.TitleID, from, to media.Source) error {
-	var moved []*media.Title
-	err := eachLiving(d, id, func(revision *media.Title) bool {
-		sources := revision.Plan.Sources()
-		sources = slices.DeleteFunc(sources, func(s *media.Source) bool { return !sameRecord(s, &from) })
-		for _, source := range sources { // the revision was decoded for this call alone
-			to.Recipe = source.Recipe
-			*source = to
-		}
-		if len(sources) > 0 {
-			moved = append(moved, revision)
-		}
-		return true
-	})
-	for _, revision := range moved {
-		d.writeRevision(revision)
-	}
-	return err
+	return a.Location == b.Location && bytes.Equal(encode(*a), encode(*b))
 }
 
 // checkFiles makes sure that each track's file is there, and that its name is one of this title's.

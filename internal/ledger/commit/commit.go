@@ -72,7 +72,10 @@ func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result
 			return nil, err
 		}
 	}
-	parts := cmd.Parts()
+	parts, err := c.ledger.Parts(cmd)
+	if err != nil {
+		return nil, err
+	}
 	small := len(parts) == 1 && len(parts[0]) <= ledger.MaxPiece
 	if small || !c.ledger.Has(cmd.Needs()) {
 		return c.commitWhole(ctx, cmd)

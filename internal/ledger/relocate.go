@@ -1,0 +1,81 @@
+package ledger
+
+import (
+	"slices"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Relocation says where the source of a revision, or of the track with a name, now is, and how to know it.
+// The sender has made sure that the content is the same. The recipe stays, whatever To has.
+type Relocation struct {
+	ID media.TitleID `cbor:"1,keyasint"`
+	// From, if set, is what the source must still be. Otherwise the verdict is Moved.
+	From *media.Source `cbor:"2,keyasint,omitempty"`
+	To   media.Source  `cbor:"3,keyasint"`
+}
+
+// withoutRecipes keeps what can be large, and is not read, out of the log.
+func (r Relocation) withoutRecipes() Relocation {
+	r.To.Recipe = nil
+	if r.From != nil {
+		from := *r.From
+		from.Recipe, r.From = nil, &from
+	}
+	return r
+}
+
+// relocateAll takes each run of relocations that are of one title together.
+func (d *catalogTxn) relocateAll(relocations []Relocation) (verdicts []Verdict, _ error) {
+	for len(relocations) > 0 {
+		id := relocations[0].ID.Base()
+		end := slices.IndexFunc(relocations, func(r Relocation) bool { return r.ID.Base() != id })
+		if end < 0 {
+			end = len(relocations)
+		}
+		some, err := d.relocate(id, relocations[:end])
+		if err != nil {
+			return nil, err
+		}
+		verdicts, relocations = append(verdicts, some...), relocations[end:]
+	}
+	return verdicts, nil
+}
+
+// relocate moves files of one title. That is a decision only if it comes from an operator, whose command has
+// a Since. If one of its files can't be moved, all that such a command says of the title is left out.
+func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdicts []Verdict, _ error) {
+	if d.skipped[id] {
+		return slices.Repeat([]Verdict{Moved}, len(relocations)), nil
+	}
+	listed, err := listingOf(d, id)
+	if err != nil {
+		return nil, err
+	}
+	overtaken := d.unseen(listed.Decided.Media)
+	err = d.moveFiles(id, func(title *lineage) {
+		for _, r := range relocations {
+			source := title.sourceOf(r.ID)
+			switch {
+			case source == nil:
+				verdicts = append(verdicts, Unknown)
+			case overtaken, r.From != nil && !sameRecord(r.From, source):
+				verdicts = append(verdicts, Moved)
+			default:
+				verdicts = append(verdicts, Accepted)
+				title.move(*source, r.To)
+			}
+		}
+	})
+	if d.since == 0 {
+		return verdicts, err
+	}
+	if slices.Contains(verdicts, Moved) {
+		d.refused[id] = true
+	}
+	if slices.Contains(verdicts, Accepted) && !d.defaults {
+		listed.Decided.Media = d.applied
+		d.writeListing(id, listed)
+	}
+	return verdicts, err
+}
