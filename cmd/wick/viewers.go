@@ -29,9 +29,9 @@ type viewerFlags struct {
 }
 
 func (f *viewerFlags) add(to *pflag.FlagSet) {
-	to.BoolVar(&f.signed, "signed", false, "serve signed URLs only, even on loopback, as behind a proxy on this machine")
+	to.BoolVar(&f.signed, "signed", false, "serve signed URLs only, even to programs on this machine")
 	to.StringSliceVar(&f.origins, "allow-origin", nil, "let pages at these `ORIGINS`, such as http://localhost:3000, send cookies, and on loopback fetch unsigned URLs")
-	to.StringSliceVar(&f.proxies, "trusted-proxy", nil, "believe X-Forwarded-For from these `NETWORKS`, such as 10.0.0.0/8")
+	to.StringSliceVar(&f.proxies, "trusted-proxy", nil, "believe X-Forwarded-For from these `NETWORKS`, such as 10.0.0.0/8, and never take them for local programs")
 	to.StringVar(&f.certFile, "tls-cert", "", "serve HTTPS too on the HTTP port, with the certificate chain in this PEM `FILE`")
 	to.StringVar(&f.keyFile, "tls-key", "", "PEM `FILE` with the key of --tls-cert")
 	to.IntVar(&f.coldPerTitle, "cold-per-title", origin.DefaultColdPerTitle, "encodes of one title that an address can wait for at once")

@@ -34,8 +34,10 @@ type line struct {
 }
 
 func newLine(node *url.URL) *line {
+	// With no X-Forwarded-For, the node serves unsigned URLs.
+	asLocalProgram := func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = node.Scheme, node.Host }
 	l := &line{
-		node:    httputil.NewSingleHostReverseProxy(&url.URL{Scheme: node.Scheme, Host: node.Host}),
+		node:    &httputil.ReverseProxy{Rewrite: asLocalProgram},
 		limiter: rate.NewLimiter(bytesPerSecond, burstBytes),
 		began:   sync.OnceValue(time.Now),
 	}

@@ -14,7 +14,8 @@ type Access struct {
 	// Public lets everybody.
 	Public bool
 	// Local lets programs on this machine and the node's own page, for a node that listens on
-	// loopback. A browser there also runs other sites' pages, and those are kept out.
+	// loopback. A browser there also runs other sites' pages, and a proxy there asks for other machines.
+	// Both are kept out.
 	Local bool
 	// Origins, such as https://dev.example:8443, are as welcome as the node's own under Local.
 	// Their pages may always send credentials, which a front may ask for.
@@ -57,7 +58,7 @@ func (a Access) shareWithAll(h http.Header, r *http.Request) {
 }
 
 // check judges a request for an unsigned URL, and sets the headers that hold a browser to the answer.
-func (a Access) check(h http.Header, r *http.Request) error {
+func (a Access) check(h http.Header, r *http.Request, limits Limits) error {
 	if a.Public || !a.Local {
 		a.shareWithAll(h, r)
 		if a.Public {
@@ -66,7 +67,10 @@ func (a Access) check(h http.Header, r *http.Request) error {
 		return errUnsigned
 	}
 	h["Vary"] = whoIsAsker
-	if !a.knowsHost(r.Host) { // a site can point its own name at loopback
+	if cameByProxy(r, limits) {
+		return errProxied
+	}
+	if !namesLoopback(r.Host) { // a site can point its own name at loopback
 		return errForeign
 	}
 	// A video element names its page only as the referrer.
@@ -86,19 +90,27 @@ func (a Access) check(h http.Header, r *http.Request) error {
 	return nil
 }
 
-// knowsHost reports whether a Host header names loopback, or the host of an allowed origin.
-func (a Access) knowsHost(host string) bool {
-	name := hostName(host)
-	if addr, err := netip.ParseAddr(name); err == nil && addr.IsLoopback() {
-		return true
+// proxyHeaders are added by proxies and CDNs, as are all that begin with X-Forwarded-.
+var proxyHeaders = []string{"Forwarded", "Via", "Cdn-Loop", "X-Real-Ip", "X-Client-Ip", "True-Client-Ip", "Cf-Connecting-Ip"}
+
+// cameByProxy reports whether anything suggests that a proxy has passed the request on. A local program that
+// shares a trusted proxy's address can't be told from it, and so counts too.
+func cameByProxy(r *http.Request, limits Limits) bool {
+	for name := range r.Header {
+		if strings.HasPrefix(name, "X-Forwarded-") || slices.Contains(proxyHeaders, name) {
+			return true
+		}
 	}
-	return name == "" || name == "localhost" || slices.ContainsFunc(a.Origins, func(origin string) bool {
-		_, allowed, _ := strings.Cut(origin, "://")
-		return hostName(allowed) == name
-	})
+	// A bare proxy_pass of nginx adds no header, but speaks HTTP/1.0, which no player does.
+	return !r.ProtoAtLeast(1, 1) || limits.trusts(sender(r))
 }
 
-func hostName(host string) string { return strings.ToLower((&url.URL{Host: host}).Hostname()) }
+// namesLoopback reads a Host header.
+func namesLoopback(host string) bool {
+	name := (&url.URL{Host: host}).Hostname()
+	addr, _ := netip.ParseAddr(name) // the zero address is not loopback
+	return addr.IsLoopback() || strings.EqualFold(name, "localhost")
+}
 
 func originOf(page string) string {
 	u, err := url.Parse(page)

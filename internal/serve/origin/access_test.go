@@ -2,6 +2,7 @@ package origin
 
 import (
 	"net/http"
+	"net/netip"
 	"testing"
 	"time"
 
@@ -17,22 +18,26 @@ func TestUnsignedMediaOnLoopback(t *testing.T) {
 		served   bool
 		readable string
 	}{
-		"a program":                {own, nil, true, ""},
-		"by name":                  {"LocalHost:8400", nil, true, ""},
-		"by IPv6":                  {"[::1]:8400", nil, true, ""},
-		"the address bar":          {own, []string{"Sec-Fetch-Site", "none"}, true, ""},
-		"the node's page":          {own, []string{"Sec-Fetch-Site", "same-origin", "Origin", "http://" + own}, true, ""},
-		"an allowed page":          {own, []string{"Sec-Fetch-Site", "cross-site", "Origin", allowed}, true, allowed},
-		"an allowed page's video":  {own, []string{"Sec-Fetch-Site", "cross-site", "Referer", allowed + "/a"}, true, allowed},
-		"an allowed proxy":         {"dev.example", nil, true, ""},
-		"another page":             {own, []string{"Origin", "https://other.example"}, false, ""},
-		"a page on another port":   {own, []string{"Origin", "http://127.0.0.1:3000"}, false, ""},
-		"a sandboxed page":         {own, []string{"Origin", "null", "Referer", allowed}, false, ""},
-		"another page's video":     {own, []string{"Sec-Fetch-Site", "cross-site"}, false, ""},
-		"a neighbour's video":      {own, []string{"Sec-Fetch-Site", "same-site"}, false, ""},
-		"a name that was rebound":  {"other.example:8400", []string{"Sec-Fetch-Site", "same-origin"}, false, ""},
-		"a name that begins alike": {"localhost.other.example", nil, false, ""},
-		"the unspecified address":  {"0.0.0.0:8400", nil, false, ""},
+		"a program":                     {own, nil, true, ""},
+		"by name":                       {"LocalHost:8400", nil, true, ""},
+		"by IPv6":                       {"[::1]:8400", nil, true, ""},
+		"the address bar":               {own, []string{"Sec-Fetch-Site", "none"}, true, ""},
+		"the node's page":               {own, []string{"Sec-Fetch-Site", "same-origin", "Origin", "http://" + own}, true, ""},
+		"an allowed page":               {own, []string{"Sec-Fetch-Site", "cross-site", "Origin", allowed}, true, allowed},
+		"an allowed page's video":       {own, []string{"Sec-Fetch-Site", "cross-site", "Referer", allowed + "/a"}, true, allowed},
+		"an allowed page's proxy":       {"dev.example", nil, false, ""},
+		"a proxy that names its viewer": {own, []string{"X-Forwarded-For", "192.0.2.1"}, false, ""},
+		"a proxy that names its scheme": {own, []string{"X-Forwarded-Proto", "https"}, false, ""},
+		"a proxy that names itself":     {own, []string{"Via", "1.1 edge", "Origin", allowed}, false, ""},
+		"a standard proxy":              {own, []string{"Forwarded", "for=192.0.2.1"}, false, ""},
+		"another page":                  {own, []string{"Origin", "https://other.example"}, false, ""},
+		"a page on another port":        {own, []string{"Origin", "http://127.0.0.1:3000"}, false, ""},
+		"a sandboxed page":              {own, []string{"Origin", "null", "Referer", allowed}, false, ""},
+		"another page's video":          {own, []string{"Sec-Fetch-Site", "cross-site"}, false, ""},
+		"a neighbour's video":           {own, []string{"Sec-Fetch-Site", "same-site"}, false, ""},
+		"a name that was rebound":       {"other.example:8400", []string{"Sec-Fetch-Site", "same-origin"}, false, ""},
+		"a name that begins alike":      {"localhost.other.example", nil, false, ""},
+		"the unspecified address":       {"0.0.0.0:8400", nil, false, ""},
 	} {
 		for path, status := range map[string]int{master: http.StatusOK, "/titles/none/master.m3u8": http.StatusNotFound} {
 			r := request(http.MethodGet, path, c.header...)
@@ -49,6 +54,23 @@ func TestUnsignedMediaOnLoopback(t *testing.T) {
 		}
 	}
 	requireWhole(t, w.get(w.ring.Sign("film", time.Now().Add(time.Hour)), "Origin", "https://other.example"))
+}
+
+func TestAProxyThatAddsNoHeaderIsNotLocal(t *testing.T) {
+	for name, c := range map[string]struct {
+		trusted []netip.Prefix
+		minor   int
+	}{
+		"it speaks HTTP/1.0":      {nil, 0},
+		"the node was told of it": {[]netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}, 1},
+	} {
+		w := newWorld(t, func(cfg *Config) { cfg.Access, cfg.Limits.TrustedProxies = Access{Local: true}, c.trusted })
+		for path, status := range map[string]int{master: http.StatusForbidden, w.ring.Sign("film", time.Now().Add(time.Hour)): http.StatusOK} {
+			r := request(http.MethodGet, path)
+			r.Host, r.RemoteAddr, r.ProtoMinor = "127.0.0.1:8400", "127.0.0.1:50000", c.minor
+			require.Equal(t, status, w.do(r).Code, name)
+		}
+	}
 }
 
 func TestParseOrigin(t *testing.T) {

@@ -47,8 +47,7 @@ func (l Limits) outboxBytes() int64 { return l.ReplyBytes / 4 }
 // viewer is the address that a request is charged to: the nearest one that is not a trusted proxy.
 // A subscriber has a whole IPv6 /64, so that counts as one address.
 func (l Limits) viewer(r *http.Request) netip.Addr {
-	remote, _ := netip.ParseAddrPort(r.RemoteAddr)
-	addr := remote.Addr().Unmap()
+	addr := sender(r)
 	for hops := strings.Join(r.Header["X-Forwarded-For"], ","); l.trusts(addr); {
 		comma := strings.LastIndexByte(hops, ',')
 		previous, err := parseHop(strings.TrimSpace(hops[comma+1:]))
@@ -61,6 +60,12 @@ func (l Limits) viewer(r *http.Request) netip.Addr {
 		return netip.PrefixFrom(addr, 64).Masked().Addr()
 	}
 	return addr
+}
+
+// sender is the address at the other end of a request's connection.
+func sender(r *http.Request) netip.Addr {
+	remote, _ := netip.ParseAddrPort(r.RemoteAddr)
+	return remote.Addr().Unmap()
 }
 
 // parseHop reads one entry of X-Forwarded-For. Some proxies add the viewer's port.

@@ -162,7 +162,7 @@ func (o *Origin) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if strings.HasPrefix(r.URL.Path, signing.Root) {
 		o.cfg.Access.shareWithAll(w.Header(), r) // access rests on the URL alone, never on cookies
 	} else {
-		err = o.cfg.Access.check(w.Header(), r)
+		err = o.cfg.Access.check(w.Header(), r, o.cfg.Limits)
 	}
 	if r.Method == http.MethodOptions {
 		answerPreflight(w)

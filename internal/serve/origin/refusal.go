@@ -27,6 +27,7 @@ var (
 	errMethod     = &refusal{http.StatusMethodNotAllowed, "bad_method", "use GET or HEAD", ""}
 	errUnsigned   = &refusal{http.StatusForbidden, "forbidden", "this node serves signed URLs only: see wick sign, or start it with --public", ""}
 	errForeign    = &refusal{http.StatusForbidden, "forbidden", "this node serves unsigned URLs only to its own machine and page: see wick sign, or start it with --allow-origin or --public", ""}
+	errProxied    = &refusal{http.StatusForbidden, "forbidden", "this request may have come through a proxy, so it needs a signed URL: see wick sign, or start the node with --public", ""}
 	errNoPath     = &refusal{http.StatusNotFound, "not_found", "no such path: start at /titles/{id}/master.m3u8", ""}
 	errNoTitle    = &refusal{http.StatusNotFound, "not_found", "no such title, or it is not available now", ""}
 	errNoTrack    = &refusal{http.StatusNotFound, "not_found", "the title has no such rendition", ""}
