@@ -10,13 +10,24 @@ import (
 	"github.com/spf13/pflag"
 )
 
+func variableOf(flag string) string {
+	return "WICK_" + strings.ToUpper(strings.ReplaceAll(flag, "-", "_"))
+}
+
 // flagsFromEnvironment sets each flag that the command line left out from its WICK_ variable.
 // A flag that can be repeated takes one value a line.
+//
+// An empty variable is the empty flag, and not an absent one. It mostly comes from a mistake such as
+// WICK_KEY="$UNSET", where to go on without the flag would publish a title in clear.
 func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 	flags.VisitAll(func(f *pflag.Flag) {
-		name := "WICK_" + strings.ToUpper(strings.ReplaceAll(f.Name, "-", "_"))
-		value := os.Getenv(name)
-		if f.Changed || value == "" || f.Name == "help" || f.Name == "version" {
+		name := variableOf(f.Name)
+		value, isSet := os.LookupEnv(name)
+		if f.Changed || !isSet || f.Name == "help" || f.Name == "version" {
+			return
+		}
+		// An exported token may have been replaced since, while a cluster file always gives the present one.
+		if f.Name == "token" && hasClusterFile(flags) {
 			return
 		}
 		// Kubernetes gives every pod beside a Service named wick a WICK_PORT of tcp://10.0.0.1:8400.
@@ -24,8 +35,9 @@ func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 			return
 		}
 		values := []string{value}
-		if _, repeats := f.Value.(pflag.SliceValue); repeats { // a path or a URL may have any other separator in it
-			values = strings.FieldsFunc(value, func(c rune) bool { return c == '\n' })
+		lines := strings.FieldsFunc(value, func(c rune) bool { return c == '\n' }) // a path or a URL may have any other separator in it
+		if _, repeats := f.Value.(pflag.SliceValue); repeats && len(lines) > 0 {
+			values = lines
 		}
 		for _, value := range values {
 			if bad := flags.Set(f.Name, value); bad != nil {
@@ -34,6 +46,17 @@ func flagsFromEnvironment(flags *pflag.FlagSet) (err error) {
 		}
 	})
 	return err
+}
+
+func hasClusterFile(flags *pflag.FlagSet) bool {
+	file := flags.Lookup("cluster")
+	if file == nil {
+		return false
+	}
+	if file.Changed {
+		return file.Value.String() != ""
+	}
+	return os.Getenv(variableOf(file.Name)) != ""
 }
 
 // onOff is a flag whose values are "on" and "off".

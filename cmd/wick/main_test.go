@@ -2,10 +2,13 @@ package main
 
 import (
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -70,6 +73,49 @@ func TestFlagsComeFromTheEnvironmentUnlessGiven(t *testing.T) {
 
 	t.Setenv("WICK_SLOTS", "many")
 	require.ErrorContains(t, flagsFromEnvironment(flags), "WICK_SLOTS")
+}
+
+func TestAnEmptyVariableIsRefusedAsTheEmptyFlagIs(t *testing.T) {
+	node := httptest.NewServer(http.NotFoundHandler())
+	defer node.Close()
+	for flag, command := range map[string]string{"key": "catalog protect film", "max-height": "sign film", "grace": "keys rotate", "stage": "catalog import a.csv"} {
+		t.Run(flag, func(t *testing.T) {
+			args := append(strings.Fields(command), "--server", node.URL)
+			_, want := execute(append(args, "--"+flag+"=")...)
+			require.Error(t, want)
+			cause, _, _ := strings.Cut(want.Error(), " (see")
+			t.Setenv(variableOf(flag), "")
+			_, err := execute(args...)
+			require.ErrorContains(t, err, cause)
+		})
+	}
+}
+
+func TestAnEmptyVariableNeverMeansInClear(t *testing.T) {
+	for _, c := range [][2]string{{"WICK_KEY", ""}, {"WICK_KEY", "\n"}, {"WICK_CPIX", ""}} {
+		t.Run(c[0], func(t *testing.T) {
+			t.Setenv(c[0], c[1])
+			protect := addProtectFlags(&cobra.Command{})
+			require.NoError(t, flagsFromEnvironment(protect.cmd.Flags()))
+			how, err := protect.read()
+			require.False(t, how == nil && err == nil, "the import would go on in clear")
+		})
+	}
+}
+
+func TestAClusterFileBeatsAnExportedToken(t *testing.T) {
+	t.Setenv("WICK_TOKEN", "exported")
+	tokenWith := func(args ...string) string {
+		flags := statusCommand().Flags()
+		require.NoError(t, flags.Parse(args))
+		require.NoError(t, flagsFromEnvironment(flags))
+		return flags.Lookup("token").Value.String()
+	}
+	assert.Equal(t, "exported", tokenWith())
+	assert.Empty(t, tokenWith("--cluster", "wick.cluster"))
+	t.Setenv("WICK_CLUSTER", "wick.cluster")
+	assert.Empty(t, tokenWith())
+	assert.Equal(t, "typed", tokenWith("--token", "typed"))
 }
 
 func TestUpPassesOnOnlyTheNodeFlagsThatWereGiven(t *testing.T) {
