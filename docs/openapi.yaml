@@ -1513,9 +1513,9 @@ components:
       required: [id]
       properties:
         id: {type: string}
-        ttl: {type: number, description: The least time for which it works.}
+        ttl: {type: number, description: 'The least time for which it works, unless the token retires sooner.'}
         window: {type: number, description: What the expiry is rounded up to. It is at most the `ttl` unless it is given.}
-        preview: {type: boolean, description: 'Lets the URL play the title under embargo, and its staged revision.'}
+        preview: {type: boolean, description: 'Lets the URL play the title under embargo, and its staged revision. It takes the admin token.'}
         max_height: {type: integer, description: Keeps larger pictures from it.}
     Signed:
       type: object

@@ -8,7 +8,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -53,9 +52,18 @@ func (g *guard) adminTokens() (adminTokens, error) {
 func (t adminTokens) setting() ledger.Setting { return jsonSetting(tokenSetting, t) }
 
 func (t adminTokens) accepts(token string, now time.Time) bool {
+	return subtle.ConstantTimeCompare(t.Hash, hashOf(token)) == 1 || now.Before(t.graceEnd(token))
+}
+
+// graceEnd is zero for any token but a replaced one.
+func (t adminTokens) graceEnd(token string) (end time.Time) {
 	hash := hashOf(token)
-	isInGrace := func(r retiring) bool { return now.Before(r.Until) && subtle.ConstantTimeCompare(r.Hash, hash) == 1 }
-	return subtle.ConstantTimeCompare(t.Hash, hash) == 1 || slices.ContainsFunc(t.Retiring, isInGrace)
+	for _, r := range t.Retiring {
+		if subtle.ConstantTimeCompare(r.Hash, hash) == 1 && r.Until.After(end) {
+			end = r.Until
+		}
+	}
+	return end
 }
 
 func (t adminTokens) hint() api.TokenHint {

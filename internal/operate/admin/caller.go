@@ -54,7 +54,7 @@ func (g *guard) checkCaller(c *caller) error {
 	if c.byFile {
 		return nil
 	}
-	return g.checkToken(c.Request)
+	return cmp.Or(g.checkToken(c.Request), g.checkRetiring(c.Request))
 }
 
 var errGone = refusal(http.StatusServiceUnavailable, "the client has hung up, so its change was stopped")

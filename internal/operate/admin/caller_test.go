@@ -93,13 +93,13 @@ func TestOfTwoCreationsOfOneTokenOneIsRefused(t *testing.T) {
 func TestASecondRotationKeepsTheFirstOnesGraceUnlessItGivesNone(t *testing.T) {
 	f := newFollower(t)
 	tokens := []string{f.client.Token()}
-	for range 3 {
-		tokens = append(tokens, rotate(t, f.client, 3600))
+	for i := range 3 {
+		tokens = append(tokens, rotate(t, api.New(f.url, tokens[i]), 3600))
 	}
 	for _, token := range tokens {
 		require.True(t, f.honours(t, token))
 	}
-	rotate(t, f.client, 0)
+	rotate(t, api.New(f.url, tokens[3]), 0)
 	for _, token := range tokens {
 		require.False(t, f.honours(t, token))
 	}

@@ -47,7 +47,7 @@ func TestATokenOfTheLastReleaseKeepsItsGraceAfterARandomOne(t *testing.T) {
 	salts := tokenSalts{}.rotate(time.Now(), time.Hour)
 	_, err := f.Commit(t.Context(), ledger.Command{Settings: []ledger.Setting{salts.setting()}})
 	require.NoError(t, err)
-	random, err := f.client.RotateToken(t.Context(), time.Hour)
+	random, err := api.New(f.url, clusterfile.DerivedToken(f.file.Secret, salts.Current)).RotateToken(t.Context(), time.Hour)
 	require.NoError(t, err)
 
 	f.onItsOwnFile()

@@ -25,6 +25,8 @@ func TestATokenForSigningOnlySigns(t *testing.T) {
 	shop := f.withToken(t, "shop", api.RoleSign)
 	_, err := shop.Sign(t.Context(), api.SignRequest{ID: "a"})
 	require.NoError(t, err)
+	_, err = shop.Sign(t.Context(), api.SignRequest{ID: "a", Preview: true})
+	requireRefusal(t, err, http.StatusForbidden, "preview")
 	_, err = shop.Keys(t.Context(), true)
 	requireRefusal(t, err, http.StatusForbidden, "only signs")
 	requireRefusal(t, shop.Withdraw(t.Context(), []string{"a"}), http.StatusForbidden, "only signs")

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"net/http"
 	"net/http/pprof"
 
@@ -153,7 +154,7 @@ func (h *Handler) routeCluster() {
 func (h *Handler) route(operation *api.Operation, answer http.HandlerFunc) {
 	h.operations[operation.Pattern()] = operation
 	h.mux.HandleFunc(operation.Pattern(), func(w http.ResponseWriter, r *http.Request) {
-		if err := checkQuery(r, operation.Query); err != nil {
+		if err := cmp.Or(checkQuery(r, operation.Query), h.checkRetiring(r)); err != nil {
 			h.refuse(w, r, err)
 			return
 		}

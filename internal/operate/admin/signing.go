@@ -31,6 +31,10 @@ type signingHandler struct {
 }
 
 func (h *signingHandler) sign(r *http.Request, req api.SignRequest) (api.Signed, error) {
+	// A shop that passes on its customers' wishes must not be able to open what is under embargo.
+	if _, named := tokenName(bearer(r)); named && req.Preview {
+		return api.Signed{}, refusal(http.StatusForbidden, "only the admin token signs a preview, since that plays what is staged or under embargo")
+	}
 	ttl, badTTL := signedLife("ttl", req.TTL)
 	window, badWindow := signedLife("window", req.Window)
 	if err := cmp.Or(badTTL, badWindow); err != nil {
@@ -54,7 +58,10 @@ func (h *signingHandler) sign(r *http.Request, req api.SignRequest) (api.Signed,
 	if err != nil {
 		return api.Signed{}, err
 	}
-	expires := signing.Expiry(time.Now(), ttl, window)
+	expires, err := h.withinGrace(r, signing.Expiry(time.Now(), ttl, window))
+	if err != nil {
+		return api.Signed{}, err
+	}
 	return api.Signed{Path: ring.SignWith(terms, title.ID.Base(), expires), Expires: expires.UTC()}, nil
 }
 
@@ -69,7 +76,10 @@ func (h *signingHandler) preview(r *http.Request) (api.Signed, error) {
 	if err != nil {
 		return api.Signed{}, err
 	}
-	expires := signing.Expiry(time.Now(), previewLife, 0)
+	expires, err := h.withinGrace(r, signing.Expiry(time.Now(), previewLife, 0))
+	if err != nil {
+		return api.Signed{}, err
+	}
 	return api.Signed{Path: signing.Keyring{ring.Local(h.Self)}.SignWith(signing.Terms{Preview: title.Staged}, title.ID, expires), Expires: expires.UTC()}, nil
 }
 
@@ -79,8 +89,10 @@ func (h *signingHandler) keys(r *http.Request) (api.Keys, error) {
 		return api.Keys{}, err
 	}
 	ring, err := h.keyringFor(r)
-	return liveKeys(ring, r.URL.Query().Get("secrets") == "1"), err
+	return liveKeys(ring, asksForSecrets(r)), err
 }
+
+func asksForSecrets(r *http.Request) bool { return r.URL.Query().Get("secrets") == "1" }
 
 func liveKeys(ring signing.Keyring, secrets bool) (reply api.Keys) {
 	for _, key := range ring.Live(time.Now()) {

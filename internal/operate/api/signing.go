@@ -17,10 +17,10 @@ const DefaultKeyGrace = 24 * time.Hour
 // SignRequest asks for a title's signed URL. Times are in seconds; zero takes the default.
 type SignRequest struct {
 	ID  string  `json:"id"`
-	TTL float64 `json:"ttl,omitempty"` // the least time for which it works
+	TTL float64 `json:"ttl,omitempty"` // the least time for which it works, unless the token retires sooner
 	// Window is what the expiry is rounded up to. It is at most the TTL unless it is given.
 	Window float64 `json:"window,omitempty"`
-	// Preview lets the URL play the title under embargo, and its staged revision.
+	// Preview lets the URL play the title under embargo, and its staged revision. It takes the admin token.
 	Preview bool `json:"preview,omitempty"`
 	// MaxHeight keeps larger pictures from it.
 	MaxHeight int `json:"max_height,omitempty"`
