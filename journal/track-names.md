@@ -1,41 +1,22 @@
-# A track is named by what makes its bytes
+# What a track's name leads to
 
 ## The problem
-Up to release 0.4, URLs, records and copies went by a revision's number, as in `film~2/720p/0.m4s`. That had two costs.
+A segment's key has only its track's name. The ledger answered that with the plan of the track's file, taken from the newest revision that listed it. Seven reproduced bugs had one of two causes: the newest revision may be staged, and one file may hold only a part of the ladder.
 
-A cluster that lost its ledger could give the number to other media, while caches kept the old bytes for a year. The
-disks therefore remembered which plan each number had had, and told the next ledger. Three tests that were expected to
-fail showed what that missed: every disk lost, an import that came before the disks had spoken, and archived objects with
-no label.
+## Which revision
+| option | outcome |
+|---|---|
+| The live one, or else the newest. | A viewer who finishes a replaced revision would read a staged file, once the old master is staged again. |
+| The live one, then the newest that has aired, then a staged one. | Chosen for viewers and encoders. |
+| The same for faults. | A track of a retired and of the staged revision would count as unused, and its fault would be dropped. So operators get the live one, then the newest. |
 
-And a revision owned its segments. One late subtitle made a new revision, so the whole film was probed and encoded again,
-to the same hashes.
+## Which plan
+| option | outcome |
+|---|---|
+| The revision's whole plan, from which each caller of an encoder takes the file's. | Not built. A caller that forgot would encode from the wrong file, and wrong bytes are saved for good. |
+| The same, with a type of its own for a file's plan. | Not built. It is the cleanest, but the encoders name the type about 140 times, and the queue would carry two plans for each job, since it needs both the source and the ladder. |
+| The file's plan, with a pointer to the whole. | Chosen. `Ladder`, `Rungs`, `Cheapest` and `InEachRung` follow the pointer, so no caller can get half a ladder, and none can get the wrong source. The pointer is not sent to workers, which ask for no ladder. |
 
-## The options
-| option | what changes | why not |
-|---|---|---|
-| A name field in every key | the formats of records, copies, objects and all messages | An upgrade would need two forms of each. |
-| One name for all tracks of a file | nothing stored | A ladder could not gain a rung and keep the others, nor a master a sidecar. |
-| A ledger entry for each track, with a count of its revisions | five or more entries a title, each with the recipe | 500,000 titles would become millions, and every merge would have to keep the counts right. |
-| The name takes the place of the revision's id in a key | nothing stored | We built this. |
+The first guess was that every caller of `InEachRung` wants the whole ladder. Two in the queue don't: they look for the rungs that share one decode, which are those of one file.
 
-With the last, an old title is just one whose tracks share the name `film`, so its keys and URLs need no conversion. A name
-begins with its title's id, so the ledger finds a track by reading that title's few revisions. There is no index and no count.
-
-We also weighed giving revisions hashed ids. That would have spared a merge any renumbering, but operators and the API
-speak of "revision 2". So the number stays as an ordinal that no key or cacheable URL has, and the content has a hash beside it.
-
-## What we got wrong
-- We first meant to call every track of audio `audio1` in its URL, since its name tells it apart. But the API looks segments
-  up by rendition, so a track would have had two. A track now keeps its rendition for life, and `Nth` leads to its recipe.
-- We meant the salt to be a counter, so that a lost ledger would find even an undeleted title's copies. A ledger that returns from
-  a snapshot would then count to a name whose tombstone is still on the disks, and lose the new import. It is random.
-- Without the remembered numbers, a deletion no longer reached copies that only a lost ledger knew. A node now reports such
-  names when it erases a title that is deleted whole.
-- The shipped cache asked for `360p/index.m3u8` beside any file to learn whether it may still serve that. A track's folder has
-  only its own rendition, so the cache now asks for the track's own playlist.
-
-## What it costs
-- A stand-in's rungs share one name that is computed and not stored, so a catalogue of stand-ins is no larger than before.
-- Each change of a track stores the title's plan again, until its old revisions are deleted.
-- A revision from 0.4 can't be deleted while a newer one uses any of its tracks, since they share one name.
+A track is now taken from the cached revision, so the cache no longer compares plans in order to share their memory.

@@ -124,8 +124,8 @@ func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
 	if c := l.coverage.titles[id]; c != nil {
 		return c, nil
 	}
-	title, known, err := l.readTitle(id)
-	if !known {
+	title, err := readOwner(l.db, id)
+	if title == nil {
 		return nil, err
 	}
 	c := newCoverage(title, id)
@@ -140,4 +140,19 @@ func (l *Ledger) coverageOf(id media.TitleID) (*coverage, error) {
 	}
 	l.coverage.set(media.TitleID(strings.Clone(string(id))), c)
 	return c, nil
+}
+
+// readOwner gives some revision that has an id or a hashed name, or nil. Commands rest on it, so it reads no cache.
+func readOwner(db reader, id media.TitleID) (owner *media.Title, err error) {
+	if !id.Hashed() {
+		owner, _, err = readRevision(db, id)
+		return owner, err
+	}
+	err = eachLiving(db, id, func(revision *media.Title) bool {
+		if hasName(revision, id) {
+			owner = revision
+		}
+		return owner == nil
+	})
+	return owner, err
 }

@@ -3,8 +3,6 @@ package ledger
 import (
 	"bytes"
 	"fmt"
-	"reflect"
-	"slices"
 	"strings"
 	"sync"
 
@@ -47,20 +45,7 @@ func (c *titleCache) add(id media.TitleID, t *media.Title, changes uint64) {
 		found = map[media.TitleID]*media.Title{}
 		c.titles.Add(id.Base(), found)
 	}
-	for _, other := range found { // a title's tracks would each hold a copy of one plan
-		sharePlan(&t.Plan, &other.Plan)
-	}
 	found[id] = t
-}
-
-// sharePlan has a plan use the memory of another, where they are alike.
-func sharePlan(plan, with *media.Plan) {
-	if slices.Equal(plan.Listed, with.Listed) {
-		plan.Listed = with.Listed
-	}
-	if reflect.DeepEqual(plan.Source, with.Source) {
-		plan.Source = with.Source
-	}
 }
 
 // forget follows a change in the store.
@@ -115,7 +100,10 @@ func (l *Ledger) Current(id media.TitleID) (*media.Title, bool, error) {
 }
 
 func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
-	title, known, err := readAny(l.db, id)
+	if id.Hashed() {
+		return l.readNamed(id)
+	}
+	title, known, err := readRevision(l.db, id)
 	if !known || title.Held == "" {
 		return title, known, err
 	}
@@ -123,10 +111,7 @@ func (l *Ledger) readTitle(id media.TitleID) (*media.Title, bool, error) {
 	return title, err == nil, err
 }
 
-func readAny(db reader, id media.TitleID) (*media.Title, bool, error) {
-	if id.Hashed() {
-		return readNamed(db, id)
-	}
+func readRevision(db reader, id media.TitleID) (*media.Title, bool, error) {
 	stored, ok, err := storedTitleOf(db, id)
 	if !ok {
 		return nil, false, err

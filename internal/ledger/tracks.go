@@ -41,30 +41,6 @@ func eachLiving(db reader, id media.TitleID, visit func(*media.Title) bool) erro
 	return nil
 }
 
-// readNamed finds the revision that has a hashed name, or else the track, as the newest revision that lists it has it.
-func readNamed(db reader, name media.TitleID) (found *media.Title, ok bool, _ error) {
-	err := eachLiving(db, name, func(revision *media.Title) bool {
-		if track := trackNamed(revision, name); track != nil {
-			found = revision.OfTrack(track)
-		} else if revision.Plan.Named && revision.Content() == name {
-			found = revision
-		}
-		return found == nil
-	})
-	return found, found != nil && err == nil, err
-}
-
-// NewestWith finds the newest revision that lists a track.
-func (l *Ledger) NewestWith(name media.TitleID) (found *media.Title, ok bool, _ error) {
-	err := eachLiving(l.db, name, func(revision *media.Title) bool {
-		if trackNamed(revision, name) != nil {
-			found = revision
-		}
-		return found == nil
-	})
-	return found, found != nil, err
-}
-
 func trackNamed(revision *media.Title, name media.TitleID) *media.Track {
 	tracks := revision.Plan.Tracks()
 	for i := range tracks {

@@ -1,6 +1,7 @@
 package media
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/base32"
 	"encoding/binary"
@@ -92,7 +93,7 @@ func (t *Title) NameOf(track *Track) TitleID {
 
 // Key names a segment of one of the revision's tracks.
 func (t *Title) Key(r Rendition, index uint32) Key {
-	return Key{Title: t.NameOf(t.Plan.Track(r)), Rendition: r, Index: index}
+	return Key{Title: t.NameOf(t.Plan.Whole().Track(r)), Rendition: r, Index: index}
 }
 
 // Names lists the names of the revision's tracks, each once.
@@ -137,13 +138,14 @@ func (p *Plan) BuildOf(track *Track) string {
 	return p.Files[track.File-1].Build
 }
 
-// OfFile is the plan that an encoder needs for the tracks of one file: it has that file as its only source.
+// OfFile is the plan that an encoder needs for the tracks of one file: it has that file as its only source, and
+// lists only those tracks. A ladder may be spread over several files, so all that asks for rungs goes by Whole.
 func (p *Plan) OfFile(file uint8) *Plan {
 	if len(p.Files) == 0 {
 		return p
 	}
 	own := *p
-	own.Files, own.Listed = nil, nil
+	own.Files, own.Listed, own.whole = nil, nil, p
 	if file > 0 {
 		own.Build, own.Source, own.StandIn = p.Files[file-1].Build, &p.Files[file-1].Source, nil
 	}
@@ -156,21 +158,28 @@ func (p *Plan) OfFile(file uint8) *Plan {
 	return &own
 }
 
+// Whole is the revision's plan, even if this one is that of a single file.
+func (p *Plan) Whole() *Plan { return cmp.Or(p.whole, p) }
+
 // OfTrack is what a key with the name of one of the revision's tracks leads to: the plan of that track's file.
-func (t *Title) OfTrack(track *Track) *Title {
-	own := *t
-	own.ID, own.Plan = t.NameOf(track), *t.Plan.OfFile(track.File)
+func (t *Title) OfTrack(r Rendition) *Title {
+	own, whole := *t, t.Plan.Whole()
+	track := whole.Track(r)
+	own.ID, own.Plan = t.NameOf(track), *whole.OfFile(track.File)
 	return &own
 }
 
-// InEachRung yields a segment of video in every rung of the plan. A segment of another track has only itself.
-func (p *Plan) InEachRung(key Key) iter.Seq[Key] {
+// InEachRung yields a segment of video in every rung of the revision. A segment of another track has only itself.
+func (p *Plan) InEachRung(key Key) iter.Seq[Key] { return p.Whole().InEachListedRung(key) }
+
+// InEachListedRung is InEachRung within the plan of one file, whose rungs can share a decode.
+func (p *Plan) InEachListedRung(key Key) iter.Seq[Key] {
 	return func(yield func(Key) bool) {
 		if key.Rendition.Kind() != Video {
 			yield(key)
 			return
 		}
-		for _, rung := range p.Rungs() {
+		for _, rung := range p.listedRungs() {
 			other := Key{Title: rung.ID, Rendition: rung.Rendition, Index: key.Index}
 			if rung.ID == "" { // the rungs share a name
 				other.Title = key.Title

@@ -12,13 +12,15 @@ import "slices"
 const LastResort = -1
 
 // Rungs lists all of the title's video: its ladder, and then its standby rungs.
-func (p *Plan) Rungs() []Track {
+func (p *Plan) Rungs() []Track { return p.Whole().listedRungs() }
+
+func (p *Plan) listedRungs() []Track {
 	return before(p.Tracks(), func(t Track) bool { return t.Rendition.Kind() != Video })
 }
 
 // Ladder lists the rungs that are offered while there is room, lowest first.
 func (p *Plan) Ladder() []Track {
-	return before(p.Tracks(), func(t Track) bool { return t.Standby || t.Rendition.Kind() != Video })
+	return before(p.Whole().Tracks(), func(t Track) bool { return t.Standby || t.Rendition.Kind() != Video })
 }
 
 func before(tracks []Track, ends func(Track) bool) []Track {
@@ -46,11 +48,11 @@ func (p *Plan) RungFor(tier int) Rendition {
 
 // Cheapest is the rung that costs least among those that any viewer's network can take.
 func (p *Plan) Cheapest() *Track {
-	lite := p.Track(RLite)
+	lite := p.Whole().Track(RLite)
 	if lite != nil {
 		return lite
 	}
-	return &p.Tracks()[0]
+	return &p.Whole().Tracks()[0]
 }
 
 // Offered lists the rungs of a playlist, lowest first. It takes a number of tiers, 0 for all, or LastResort.

@@ -51,6 +51,9 @@ type Plan struct {
 	Unwanted []string `cbor:"13,keyasint,omitempty"`
 	// Cues are the frames, in order, before which advertisements may go. See cues.go.
 	Cues []uint32 `cbor:"20,keyasint,omitempty"`
+
+	// whole is the plan from which OfFile took this one.
+	whole *Plan
 }
 
 // File is a further source of tracks, with the encoder version that follows its recipe.

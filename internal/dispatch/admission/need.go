@@ -114,7 +114,7 @@ func (c *Controller) Watch(now time.Time, next Stream) {
 
 // audioPrice is that of a segment of a title's first track of audio, if it has any.
 func audioPrice(plan *media.Plan) time.Duration {
-	for _, t := range plan.Tracks() {
+	for _, t := range plan.Whole().Tracks() {
 		if t.Rendition.Kind() == media.Audio {
 			return t.Price
 		}

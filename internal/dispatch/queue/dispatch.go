@@ -168,7 +168,7 @@ func (q *Queue) favourite(j *job) *worker {
 	}
 	// In the background, one decode serves all the rungs of a segment that a worker has, with or without slots.
 	if tier.Background() && j.cost.Memory > 0 && j.key.Rendition.Kind() == media.Video {
-		for key := range j.plan.InEachRung(j.key) {
+		for key := range j.plan.InEachListedRung(j.key) {
 			if other := q.jobs[key]; other != nil && len(other.leases) > 0 && other.want.priority.Background() {
 				return other.leases[0].worker
 			}

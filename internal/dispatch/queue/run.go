@@ -130,7 +130,7 @@ func (w *worker) booking(more time.Duration) float64 {
 // In the background that is every rung. A viewer never waits for another rung.
 func (j *job) sharingDecode(index uint32) []media.Key {
 	if j.want.priority.Background() {
-		return slices.Collect(j.plan.InEachRung(j.key.At(index)))
+		return slices.Collect(j.plan.InEachListedRung(j.key.At(index)))
 	}
 	return []media.Key{j.key.At(index)}
 }

@@ -192,7 +192,7 @@ func (h *titleHandler) brokenTitles(ctx context.Context) (api.TitlePage, error) 
 	troubles, err := h.troubles(ctx)
 	listed := map[media.TitleID]bool{}
 	for _, name := range slices.Sorted(maps.Keys(troubles)) {
-		title, exists, err := h.Ledger.NewestWith(name)
+		title, exists, err := h.Ledger.RevisionWith(name)
 		if err != nil {
 			return page, err
 		}

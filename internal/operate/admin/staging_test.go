@@ -98,7 +98,7 @@ func TestTheLiveRevisionIsWatchedOverUntilThePromotion(t *testing.T) {
 	f.mustImport(t, oneFilm)
 	track := media.TitleID(f.mustTitle(t, "film").Tracks[0].ID)
 	isRetired := func() bool {
-		revision, _, err := f.leader.NewestWith(track)
+		revision, _, err := f.leader.RevisionWith(track)
 		require.NoError(t, err)
 		return revision.IsRetired()
 	}

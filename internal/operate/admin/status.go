@@ -189,7 +189,7 @@ func byClass(n wire.ByClass) api.ByClass {
 func (h *statusHandler) broken() (titles []api.BrokenTitle) {
 	named := map[media.TitleID]bool{}
 	for _, f := range renew.Broken(h.Ledger) {
-		revision, listed, _ := h.Ledger.NewestWith(f.Title) // a failed read counts as no
+		revision, listed, _ := h.Ledger.RevisionWith(f.Title) // a failed read counts as no
 		if listed && !named[revision.ID] {
 			named[revision.ID] = true
 			titles = append(titles, api.BrokenTitle{ID: string(revision.ID), Node: f.Node.String(), Reason: f.Reason})
@@ -200,7 +200,7 @@ func (h *statusHandler) broken() (titles []api.BrokenTitle) {
 
 // spell names a segment for an operator: by its newest revision, and not by its track's hash.
 func (h *statusHandler) spell(key media.Key) string {
-	if revision, listed, _ := h.Ledger.NewestWith(key.Title); listed { // a failed read counts as no
+	if revision, listed, _ := h.Ledger.RevisionWith(key.Title); listed { // a failed read counts as no
 		key.Title = revision.ID
 	}
 	return key.String()

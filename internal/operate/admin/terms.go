@@ -22,6 +22,13 @@ func (h *signingHandler) termsOf(ctx context.Context, req api.SignRequest, title
 	if terms.MaxHeight == 0 {
 		return terms, nil
 	}
+	if !terms.Preview && title.Live != "" {
+		live, err := h.catalog.findTitle(ctx, title.Live.Exact())
+		if err != nil {
+			return terms, err
+		}
+		title = live
+	}
 	rung := title.Plan.Ladder()[0]
 	lowest, err := h.Variant(title.Plan.OfFile(rung.File), rung.Rendition)
 	if err == nil && !terms.Allows(lowest.Width, lowest.Height) {

@@ -77,7 +77,7 @@ func (h *titleHandler) segment(r *http.Request) (api.Segment, error) {
 	id := media.TitleID(r.PathValue("id"))
 	title, known, err := h.lookUp(id)
 	if id.Hashed() { // as a playlist names it
-		title, known, err = h.Ledger.NewestWith(id)
+		title, known, err = h.Ledger.RevisionWith(id)
 	}
 	if !known {
 		return api.Segment{}, cmp.Or(err, stale, h.noTitle(r.PathValue("id")))

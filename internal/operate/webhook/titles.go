@@ -125,6 +125,10 @@ func (t *titles) changedFaults() (ids []media.TitleID) {
 	before := t.faults
 	t.faults = map[media.TitleID]string{}
 	for _, fault := range renew.Broken(t.ledger) {
+		revision, listed, _ := t.ledger.RevisionWith(fault.Title) // after a failed read, the fault counts
+		if listed && revision.Staged {                            // no viewer meets it
+			continue
+		}
 		id := fault.Title.Base()
 		t.faults[id] = fault.Reason
 		if _, known := before[id]; !known {

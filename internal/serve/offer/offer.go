@@ -75,7 +75,7 @@ func FolderOf(id media.TitleID) string { return "../" + url.PathEscape(string(id
 
 // Of lists a revision's tracks with the video that media.Plan.Offered gives for some tiers.
 func Of(title *media.Title, encoder Encoder, tiers int) (o Offer, err error) {
-	plan := &title.Plan
+	plan := title.Plan.Whole()
 	o.Plan = plan
 	lists := [...]*[]Track{media.Video: &o.Video, media.Audio: &o.Sound, media.Subtitles: &o.Subtitles}
 	for _, listed := range slices.Concat(plan.Offered(tiers), plan.Tracks()[len(plan.Rungs()):]) {

@@ -119,7 +119,7 @@ func (x *exchange) guessSecondSegment(first media.Key) {
 func (x *exchange) guess(g wire.Guess) {
 	if x.isNewViewer() {
 		g.Viewer = x.ticket.Viewer
-		x.cfg.Demand.Guess(&x.title.Plan, g)
+		x.cfg.Demand.Guess(x.title.Plan.Whole(), g)
 	}
 }
 

@@ -85,13 +85,14 @@ func peakUpTo(o offer.Offer, top media.Rendition) int {
 // It gives the URL of that rung's folder, relative to the playlist.
 func (x *exchange) applyCap() (folder string) {
 	asked, limit := x.title.Plan.Track(x.file.Key.Rendition), x.capIn(hls.TopParameter)
-	top := x.title.Plan.Track(limit.Top)
+	top := x.title.Plan.Whole().Track(limit.Top)
 	if !limit.Capped || top == nil || asked.Rendition.Kind() != media.Video {
 		return hls.SegmentFolder(asked.Rendition)
 	}
 	if asked.Copied || asked.Rendition.Height() <= top.Rendition.Height() {
 		return hls.SegmentFolder(asked.Rendition)
 	}
+	x.title = x.title.OfTrack(top.Rendition)
 	x.file.Key = x.title.Key(top.Rendition, 0)
 	return "../../" + offer.Tagged(offer.FolderOf(x.file.Key.Title), x.keys) + top.Rendition.String() + "/"
 }

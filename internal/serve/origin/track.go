@@ -21,7 +21,7 @@ func (x *exchange) findFile() error {
 		return errNoTrack
 	}
 	if x.byNumber {
-		x.title = x.title.OfTrack(track)
+		x.title = x.title.OfTrack(track.Rendition)
 		x.file.Key.Title = x.title.ID
 	} else if x.title.NameOf(track) != id {
 		return errNoTrack

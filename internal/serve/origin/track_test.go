@@ -11,13 +11,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/serve/ticket"
 )
 
 // addNamed adds a stand-in as this release imports it, and the names that the ledger would find it by.
 func (w *world) addNamed(id media.TitleID, length time.Duration) *media.Title {
 	title := &media.Title{ID: id, Plan: media.StandInPlan(length, media.StandIn{})}
 	title.Plan.Named = true
-	track := title.OfTrack(title.Plan.Track(media.R720))
+	track := title.OfTrack(media.R720)
 	w.titles[id], w.titles[title.Content()], w.titles[track.ID] = title, title, track
 	return title
 }
@@ -65,4 +66,31 @@ func TestAShortLadderLiesUnderItsRevisionsContent(t *testing.T) {
 			require.NotContains(t, reply.Body.String(), "1080p")
 		}
 	})
+}
+
+// addSpread adds a film whose 720p has a file of its own, as a rung has that outlasts a change of profile.
+func (w *world) addSpread() *media.Title {
+	film := &media.Title{ID: "film", Plan: media.StandInPlan(time.Minute, media.StandIn{})}
+	film.Plan.Named, film.Plan.Files = true, make([]media.File, 1)
+	film.Plan.Listed = []media.Track{{Rendition: media.R360}, {Rendition: media.R720, File: 1}}
+	for i := range film.Plan.Listed {
+		film.Plan.Listed[i].ID = film.NewName(&film.Plan.Listed[i], "")
+	}
+	for _, track := range film.Plan.Listed {
+		w.titles[track.ID] = film.OfTrack(track.Rendition)
+	}
+	w.titles["film"] = film
+	return film
+}
+
+func TestAViewerIsSteeredAndGuessedAcrossFiles(t *testing.T) {
+	w := newWorldWithTickets(t)
+	film := w.addSpread()
+	low, high := film.Key(media.R360, 0), film.Key(media.R720, 1)
+	query := "?v=" + w.get(filmsMaster).Header().Get(ticket.Header)
+
+	first := w.firstEntry(t, "/titles/"+string(high.Title)+"/viewer/720p/index.m3u8"+query+"&top=360p")
+	require.Equal(t, "/titles/"+string(low.Title)+"/360p/0.m4s"+query, first)
+	require.Equal(t, http.StatusOK, w.get(first+"&CMCD=su", "User-Agent", "Mozilla/5.0").Code)
+	require.Equal(t, []media.Key{high}, w.begun)
 }

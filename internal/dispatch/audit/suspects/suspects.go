@@ -27,7 +27,7 @@ const (
 type Ledger interface {
 	Settings(prefix string) []ledger.Setting
 	CatalogVersion() uint64
-	NewestWith(media.TitleID) (*media.Title, bool, error)
+	RevisionWith(media.TitleID) (*media.Title, bool, error)
 }
 
 // List reads and adds to the suspects.
@@ -88,7 +88,7 @@ func (l *List) read() reading {
 
 // plays reports whether a title's current revision lists a track, or may.
 func (l *List) plays(name media.TitleID) bool {
-	revision, listed, err := l.Ledger.NewestWith(name)
+	revision, listed, err := l.Ledger.RevisionWith(name)
 	if err != nil {
 		return true
 	}

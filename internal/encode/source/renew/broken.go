@@ -49,7 +49,7 @@ type Fault struct {
 // tracks that no current revision lists.
 func Broken(l *ledger.Ledger) (faults []Fault) {
 	for _, f := range faultsIn(l) {
-		title, exists, err := l.NewestWith(f.Title)
+		title, exists, err := l.RevisionWith(f.Title)
 		inUse := err == nil && exists && !title.IsRetired()
 		if err != nil || inUse {
 			faults = append(faults, f)
@@ -234,6 +234,6 @@ func (r *Renewer) proveMended(ctx context.Context, f Fault) error {
 
 // isCurrent reports whether a title's current revision lists a track.
 func (r *Renewer) isCurrent(name media.TitleID) bool {
-	revision, listed, _ := r.cfg.Ledger.NewestWith(name) // a failed read counts as no
+	revision, listed, _ := r.cfg.Ledger.RevisionWith(name) // a failed read counts as no
 	return listed && !revision.IsRetired()
 }

@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"cmp"
+
+	"github.com/wick-cluster/wick/internal/media"
+)
+
+// Several revisions of a title may list one track, each with a ladder of its own and its own place for the file.
+// A request has only the track's name, so the ledger must choose. It takes the live revision if that lists the
+// track. So staging a revision changes nothing for viewers: neither the file that their segments are made from,
+// nor the rungs that they are steered to.
+
+// readNamed finds the revision that has a hashed name, or else the track. It goes by a staged revision only if no
+// other has the name.
+func (l *Ledger) readNamed(name media.TitleID) (*media.Title, bool, error) {
+	revision, err := l.chooseRevision(name, func(t *media.Title) bool { return !t.Staged })
+	if revision == nil {
+		return nil, false, err
+	}
+	if track := trackNamed(revision, name); track != nil {
+		return revision.OfTrack(track.Rendition), true, nil
+	}
+	return revision, true, nil
+}
+
+// RevisionWith finds the revision under which an operator hears of a track. That is a retired one only if no other
+// lists the track.
+func (l *Ledger) RevisionWith(name media.TitleID) (*media.Title, bool, error) {
+	revision, err := l.chooseRevision(name, func(t *media.Title) bool { return !t.IsRetired() })
+	if revision == nil || trackNamed(revision, name) == nil {
+		return nil, false, err
+	}
+	return revision, true, nil
+}
+
+// chooseRevision picks among the revisions that have a name, or a track with it: the live one, or else the newest
+// that is preferred, or else the newest. It gives nil if there is none.
+func (l *Ledger) chooseRevision(name media.TitleID, isPreferred func(*media.Title) bool) (*media.Title, error) {
+	listed, err := listingOf(l.db, name)
+	if err != nil {
+		return nil, err
+	}
+	var preferred, newest *media.Title
+	for number := listed.Revision; number >= 1; number-- {
+		revision, living, err := l.Title(name.At(number))
+		if err != nil {
+			return nil, err
+		}
+		if !living || !hasName(revision, name) {
+			continue
+		}
+		if isLive := !revision.Staged && !revision.IsRetired(); isLive {
+			return revision, nil
+		}
+		if isPreferred(revision) {
+			preferred = cmp.Or(preferred, revision)
+		}
+		newest = cmp.Or(newest, revision)
+	}
+	return cmp.Or(preferred, newest), nil
+}
+
+func hasName(revision *media.Title, name media.TitleID) bool {
+	if trackNamed(revision, name) != nil {
+		return true
+	}
+	return revision.Plan.Named && revision.Content() == name
+}
