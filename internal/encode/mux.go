@@ -4,7 +4,9 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -39,14 +41,20 @@ func (m Mux) Init(plan *media.Plan, r media.Rendition) ([]byte, error) {
 }
 
 // Cost implements Encoder.
-func (m Mux) Cost(p Part) Cost { return m.of(p.Plan).Cost(p) }
+func (m Mux) Cost(p Part) Cost {
+	cost, err := contain.Get(func() (Cost, error) { return m.of(p.Plan).Cost(p), nil })
+	if err != nil { // a cost only guides the scheduler, so a rough one will do
+		return Cost{Price: time.Second, Serial: 1}
+	}
+	return cost
+}
 
 // Prepare implements Encoder.
 func (m Mux) Prepare(p Part, done func([]byte, error)) Task { return m.of(p.Plan).Prepare(p, done) }
 
 // Join implements Encoder.
 func (m Mux) Join(plan *media.Plan, key media.Key, parts [][]byte) ([]byte, error) {
-	return m.of(plan).Join(plan, key, parts)
+	return contain.Get(func() ([]byte, error) { return m.of(plan).Join(plan, key, parts) })
 }
 
 // Builds implements Encoder.

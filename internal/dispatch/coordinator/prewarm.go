@@ -9,12 +9,14 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/dispatch/admission"
 	"github.com/wick-cluster/wick/internal/dispatch/prewarm"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
+	"github.com/wick-cluster/wick/internal/sleep"
 )
 
 const pinsEvery = 5 // feeds
@@ -93,27 +95,37 @@ func (t *term) feedPrewarm() {
 			return
 		case <-ticker.C:
 		}
-		heard, room := t.feeder.take()
-		heard.tell(time.Now(), planner)
-		t.set(planner.Keep(time.Now()))
-		if feeds%pinsEvery == 0 {
-			t.unpin(planner.Pin(t.pins()))
-			t.feeder.needs.Store(new(planner.Needs()))
-			t.feeder.outlook.Store(planner.Outlook())
-		}
-		if _, paused := t.Ledger.Setting(ledger.PrewarmPaused); paused || !t.Prewarm {
-			room.rest = 0
-		}
-		pinned, pinErr := planner.NextPinned(time.Now(), room.pinned)
-		rest, err := planner.Next(time.Now(), room.rest)
-		err = errors.Join(pinErr, err)
-		if err != nil {
+		err := contain.Run(func() error { return t.feed(planner, feeds%pinsEvery == 0) })
+		if errors.Is(err, contain.ErrPanic) {
+			var title media.TitleID
+			planner, title = planner.Replacement(time.Now())
+			t.Log.Error("prewarm begins again without a title", "title", title, "error", err)
+			sleep.For(t.ctx, time.Second) // in case every title fails
+		} else if err != nil {
 			t.Log.Warn("could not plan prewarm", "error", err)
 		}
-		if len(pinned)+len(rest) > 0 {
-			t.offer(batch[[]media.Key]{pinned, rest})
-		}
 	}
+}
+
+// feed tells the planner what has happened, and gives the queue what it has room for.
+func (t *term) feed(planner *prewarm.Planner, withPins bool) error {
+	heard, room := t.feeder.take()
+	heard.tell(time.Now(), planner)
+	t.set(planner.Keep(time.Now()))
+	if withPins {
+		t.unpin(planner.Pin(t.pins()))
+		t.feeder.needs.Store(new(planner.Needs()))
+		t.feeder.outlook.Store(planner.Outlook())
+	}
+	if _, paused := t.Ledger.Setting(ledger.PrewarmPaused); paused || !t.Prewarm {
+		room.rest = 0
+	}
+	pinned, pinErr := planner.NextPinned(time.Now(), room.pinned)
+	rest, err := planner.Next(time.Now(), room.rest)
+	if len(pinned)+len(rest) > 0 {
+		t.offer(batch[[]media.Key]{pinned, rest})
+	}
+	return errors.Join(pinErr, err)
 }
 
 // offer returns once the queue has the keys, so that the next figure for its room counts them.

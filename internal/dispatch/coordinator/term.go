@@ -11,6 +11,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/cluster/peer"
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/dispatch/inbox"
 	"github.com/wick-cluster/wick/internal/dispatch/queue"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
@@ -69,6 +70,14 @@ func (t *term) run() {
 		}
 	})
 	t.announce()
+	// After a panic the queue gives no more signs of life, so the watchdog hands the cluster to another node.
+	if err := contain.Run(func() error { t.schedule(); return nil }); err != nil {
+		t.Log.Error("the coordinator's queue has failed", "error", err)
+	}
+}
+
+// schedule steps the queue until the term ends.
+func (t *term) schedule() {
 	wake := time.NewTimer(0)
 	defer wake.Stop()
 	for tick := time.Now(); ; {

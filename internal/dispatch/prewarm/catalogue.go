@@ -55,7 +55,9 @@ func (p *Planner) list(c *call) {
 	weight := p.ledger.TotalPopularity()
 	p.popularity.Catalogue(p.ledger.TitleCount(), weight)
 	for _, row := range news.Titles {
-		p.enter(c.now, row)
+		if !p.givenUp[row.ID.Base()] {
+			p.enter(c.now, row)
+		}
 	}
 	if news.WalkEnded {
 		p.listed = true
@@ -83,6 +85,7 @@ func (p *Planner) list(c *call) {
 
 // enter takes a row of the catalogue.
 func (p *Planner) enter(now time.Time, row *media.Title) *title {
+	p.atWork = row.ID
 	t := p.titles[row.ID.Base()]
 	if t == nil {
 		t = &title{}

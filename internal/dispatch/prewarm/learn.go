@@ -43,7 +43,7 @@ func (p *Planner) Arrived(now time.Time, id media.TitleID, rungs int) {
 	t := p.titles[id.Base()]
 	if t == nil {
 		row, ok, _ := p.ledger.Current(id) // a viewer who can't be counted costs nothing
-		if !ok {
+		if !ok || p.givenUp[id.Base()] {
 			return
 		}
 		t = p.enter(now, row)
@@ -71,6 +71,7 @@ func (p *Planner) study(c *call) {
 	count := min(studied, len(p.visits))
 	for i := range count {
 		v := p.visits[i*len(p.visits)/count]
+		p.atWork = v.title.id
 		v.Weight = float64(len(p.visits)) / float64(count)
 		for _, k := range v.title.tracks {
 			saved, err := p.ledger.Saved(v.title.key(&k, k.next), v.title.segments-k.next)

@@ -145,6 +145,7 @@ func (p *Planner) drawSample(now time.Time) {
 }
 
 func (p *Planner) addToOutlook(t *title) error {
+	p.atWork = t.id
 	outlook, habits := &p.sample.next, p.tally.Habits()
 	profile, tracks := habits.Profile(t.segments), t.allTracks()
 	if t.lite != nil {

@@ -44,7 +44,8 @@ func (p *Planner) NextPinned(now time.Time, n int) ([]media.Key, error) {
 	c := &call{now: now, room: n}
 	for _, k := range p.pins {
 		due := k.ended.IsZero() || now.Sub(k.ended) >= repeatPinAfter
-		if c.more() && due {
+		if c.more() && due && !p.givenUp[k.name.Base()] {
+			p.atWork = k.name
 			p.advancePin(c, k)
 		}
 	}

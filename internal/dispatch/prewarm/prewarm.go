@@ -60,6 +60,9 @@ type Planner struct {
 	offered  audience.Recent
 	openings float64 // segments that openings are owed
 	reviewed time.Time
+
+	atWork  media.TitleID          // the title that it last worked on
+	givenUp map[media.TitleID]bool // by the catalogue's id
 }
 
 // call is one call to Next or NextPinned.
@@ -77,11 +80,20 @@ func (c *call) more() bool { return c.err == nil && len(c.keys) < c.room && c.lo
 func New(now time.Time, l Ledger) *Planner {
 	return &Planner{
 		ledger: l, rests: map[media.TitleID]time.Time{}, catalogue: catalogue{titles: map[media.TitleID]*title{}, builds: map[string]*Need{}},
+		givenUp: map[media.TitleID]bool{},
 		learner: learner{
 			popularity: audience.NewPopularity(now, l), tally: audience.NewTally(now, l),
 			profiles: map[uint32]*audience.Profile{}, kept: now,
 		},
 	}
+}
+
+// Replacement takes over from a planner that has panicked. It leaves out the title at which that happened.
+func (p *Planner) Replacement(now time.Time) (next *Planner, without media.TitleID) {
+	next, without = New(now, p.ledger), p.atWork.Base()
+	next.givenUp = p.givenUp
+	next.givenUp[without] = true
+	return next, without
 }
 
 // Next returns about n segments to warm, or fewer if it has none or must look further.

@@ -58,7 +58,7 @@ func (p *Planner) rank(t *title) {
 }
 
 func (p *Planner) assess(t *title) {
-	t.demand = 0
+	p.atWork, t.demand = t.id, 0
 	if !t.Withdrawn && !p.resting(t) {
 		p.eachDemand(t, func(_ *track, demand float64) { t.demand = max(t.demand, demand) })
 	}

@@ -146,6 +146,7 @@ func (t *title) advance(c *call, l Ledger, tracks []*track, end uint32) {
 
 // offer advances a title of the catalogue if it may still be warmed, and reports whether there is more before end.
 func (p *Planner) offer(c *call, t *title, tracks []*track, end uint32) (more bool) {
+	p.atWork = t.id
 	defer p.rank(t)
 	pass := t.pass
 	if !p.refresh(c, t) || t.pass != pass || p.resting(t) {
@@ -171,6 +172,7 @@ func (p *Planner) offer(c *call, t *title, tracks []*track, end uint32) (more bo
 func (p *Planner) check(c *call) {
 	for ; c.more() && len(p.offers) > 0 && c.now.Sub(p.offers[0].at) >= checkAfter; p.offers = p.offers[1:] {
 		o, t := p.offers[0], p.offers[0].title
+		p.atWork = t.id
 		if o.pass != t.pass {
 			continue
 		}

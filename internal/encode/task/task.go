@@ -11,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/child"
 	"github.com/wick-cluster/wick/internal/encode/source"
@@ -165,7 +166,7 @@ func (t *task[T]) start(pace encode.Pace) {
 	go func() {
 		var output []T
 		if err == nil {
-			output, err = t.work(group, s)
+			output, err = contain.Get(func() ([]T, error) { return t.work(group, s) })
 			err = cmp.Or(s.Err(), err)
 			if err != nil && errors.Is(context.Cause(group.Context()), child.ErrTimeLimit) && s.Waited() > partLimit/2 {
 				err = fmt.Errorf("%w: it is too slow: a part waited %s for it", encode.ErrSourceUnavailable, s.Waited().Round(time.Second))

@@ -44,3 +44,19 @@ func TestSlowSourceIsNotBlamedOnTheEncoder(t *testing.T) {
 		require.ErrorContains(t, err, "too slow")
 	})
 }
+
+func TestWorkThatPanicsFailsOnlyItsPart(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "film.mp4")
+	require.NoError(t, os.WriteFile(path, []byte("film"), 0o600))
+	runner := task.NewRunner(nil)
+	defer runner.Close()
+	s, err := runner.Sources.Examine(t.Context(), path)
+	require.NoError(t, err)
+	defer s.Close()
+
+	done := make(chan error)
+	work := func(*child.Group, *source.Source) ([]int, error) { panic("an odd recipe") }
+	part := encode.Part{Plan: &media.Plan{Source: new(s.Record())}}
+	task.Prepare(runner, part, work, func(_ []int, err error) { done <- err }).SetPace(encode.Pace{Width: 1})
+	require.ErrorContains(t, <-done, "an odd recipe")
+}

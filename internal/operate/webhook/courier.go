@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/sleep"
 )
@@ -85,7 +86,7 @@ func (cfg Config) keepDelivering(ctx context.Context, hook Hook) {
 				Config: cfg, hook: hook, titles: newTitles(cfg.Ledger), told: loadTold(cfg.Ledger, hook),
 				retries: map[subject]retry{}, trouble: hook.Trouble(cfg.Ledger),
 			}
-			err = c.run(ctx)
+			err = contain.Run(func() error { return c.run(ctx) })
 		}
 		if !sleep.For(ctx, firstRetry) {
 			return

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/dispatch/wire"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -71,7 +72,7 @@ func (d *delivery) read(ctx context.Context, tried []ledger.Record, stall func()
 	defer end(nil)
 	asBegun := *d // the encode may outlive this call
 	encode := sync.OnceFunc(func() {
-		go func() { end(asBegun.rebuild(race, tried)) }()
+		go func() { end(contain.Run(func() error { return asBegun.rebuild(race, tried) })) }()
 	})
 	stuck := func() { stall(); encode() }
 	defer d.hurryStart(encode, end)()

@@ -7,6 +7,8 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/wick-cluster/wick/internal/contain"
 )
 
 // cacheBytes holds the thumbnails of about ten films.
@@ -88,7 +90,7 @@ func (c *cache) run(wanted context.Context, name string, j *job, work func(conte
 	if !j.begun {
 		return
 	}
-	j.bytes, j.err = work(wanted)
+	j.bytes, j.err = contain.Get(func() ([]byte, error) { return work(wanted) })
 
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"strings"
 
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/sleep"
@@ -41,7 +42,7 @@ func (r *Renewer) auditOwed(ctx context.Context) error {
 	for _, setting := range r.cfg.Ledger.Settings(unauditedPrefix) {
 		id := strings.TrimPrefix(setting.Name, unauditedPrefix)
 		if r.cfg.Nodes.Owner(id) == r.cfg.Nodes.Net.Self() {
-			failures = append(failures, r.audit(ctx, media.TitleID(id)))
+			failures = append(failures, contain.Run(func() error { return r.audit(ctx, media.TitleID(id)) }))
 		}
 	}
 	return errors.Join(failures...)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/codec"
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/media"
@@ -202,7 +203,8 @@ func (r *Renewer) placeOf(id media.TitleID) string {
 
 // check forgets a fault that is mended, or no longer matters.
 func (r *Renewer) check(ctx context.Context, f Fault) {
-	if r.placeOf(f.Title) != "" && r.proveMended(ctx, f) != nil {
+	prove := func() error { return r.proveMended(ctx, f) }
+	if r.placeOf(f.Title) != "" && contain.Run(prove) != nil {
 		return
 	}
 	if _, err := r.commit(ctx, ledger.Command{Settings: []ledger.Setting{{Name: brokenPrefix + string(f.Title)}}}); err == nil {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/wick-cluster/wick/internal/cluster/rendezvous"
+	"github.com/wick-cluster/wick/internal/contain"
 	"github.com/wick-cluster/wick/internal/encode"
 	"github.com/wick-cluster/wick/internal/encode/source"
 	"github.com/wick-cluster/wick/internal/ledger"
@@ -81,7 +82,7 @@ func (r *Renewer) digest(ctx context.Context, id media.TitleID, priority media.P
 		if title.Plan.Source.Digest != nil {
 			return *title.Plan.Source, nil
 		}
-		return r.reread(r.ctx, title, priority)
+		return contain.Get(func() (media.Source, error) { return r.reread(r.ctx, title, priority) })
 	})
 	select {
 	case result := <-reading:
