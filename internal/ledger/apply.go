@@ -242,7 +242,8 @@ func (l *Ledger) holds(e *entry) (bool, error) {
 			return false, err
 		}
 	}
-	return l.state.Load().meets(e.If), nil
+	isReached := func(c Count) bool { return len(l.Settings(c.Prefix)) >= c.Settings }
+	return l.state.Load().meets(e.If) && !slices.ContainsFunc(e.IfFewer, isReached), nil
 }
 
 // claim is the rule that makes a segment saved. It accepts a claim only if the claim's epoch is the Raft

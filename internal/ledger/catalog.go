@@ -77,6 +77,7 @@ type catalogTxn struct {
 	stored   reader
 	since    member.LogIndex
 	defaults bool
+	requires Requirement
 	// skipped has the titles that the entry leaves alone, and refused those that a rule has refused in this catalogTxn.
 	skipped, refused map[media.TitleID]bool
 	lenient          bool // a refusal is noted, and the rules go on with the next title
@@ -106,7 +107,15 @@ func (t *txn) changeCatalog(e *entry, result *Result) error {
 	if !e.changesCatalog() {
 		return nil
 	}
-	skipped := map[media.TitleID]bool{}
+	skipped, err := t.overtakenTitles(e)
+	if err != nil {
+		return err
+	}
+	if e.failsRequirement(skipped) {
+		lost := slices.Sorted(maps.Keys(skipped))
+		*result = Result{Refused: refuse(lost[0], ErrOvertaken).Error(), Overtaken: true, Lost: lost}
+		return nil
+	}
 	d, err := t.attempt(e, skipped, result)
 	for err == nil && len(d.refused) > 0 { // their rules may have written half of a change, so begin again without them
 		maps.Copy(skipped, d.refused)
@@ -137,7 +146,7 @@ func (t *txn) attempt(e *entry, skipped map[media.TitleID]bool, result *Result) 
 	}
 	d := &catalogTxn{
 		txn: new(*t), written: make(map[string][]byte, len(e.Titles)), coverage: make(map[media.TitleID]*coverage, len(e.Titles)),
-		added: make(map[media.TitleID]bool, len(e.Titles)), stored: stored, since: e.Since, defaults: e.Defaults,
+		added: make(map[media.TitleID]bool, len(e.Titles)), stored: stored, since: e.Since, defaults: e.Defaults, requires: e.Requires,
 		uses: map[media.TitleID]trackUses{}, newTombstones: map[media.TitleID][]merge.Tombstone{},
 		skipped: skipped, refused: map[media.TitleID]bool{}, lenient: e.afterSeal(),
 	}

@@ -17,7 +17,8 @@ import (
 
 // Command is one entry of the log. Titles, Edits, Relocate and Delete change the catalogue, in that
 // order and all or none. Then come erasures, boots, voids, settings, adoptions, claims, moves and
-// evictions, each seeing those before it. A refused part does not hold back the others.
+// evictions, each seeing those before it. A refused part does not hold back the others, but an operator's
+// settings are refused together with its titles.
 type Command struct {
 	Claims   []Claim         `cbor:"1,keyasint,omitempty"`
 	Moves    []Move          `cbor:"2,keyasint,omitempty"`
@@ -35,10 +36,14 @@ type Command struct {
 	// Since, if set, is the last index that the command's author can have seen. No value of a title, and no
 	// switch, that was decided after it is written, and no title that has such a value is deleted whole.
 	Since member.LogIndex `cbor:"31,keyasint,omitempty"`
+	// Requires says which losses refuse the whole command. See place.go.
+	Requires Requirement `cbor:"80,keyasint,omitempty"`
 	// Defaults says that the edits and relocations are no decisions. Any decision counts as later.
 	Defaults bool `cbor:"60,keyasint,omitempty"`
 	// If has the whole command refused as Unmet, unless these settings have these values.
 	If []Setting `cbor:"15,keyasint,omitempty"`
+	// IfFewer does the same, unless each of these prefixes begins the names of fewer than so many settings.
+	IfFewer []Count `cbor:"81,keyasint,omitempty"`
 	// Orphans are the names of tracks that a disk has stored and the ledger does not know. Those of titles that are
 	// deleted whole are marked as deleted too.
 	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
@@ -88,6 +93,13 @@ type Setting struct {
 	Value []byte
 }
 
+// Count is a number of settings whose names begin alike.
+type Count struct {
+	_        struct{} `cbor:",toarray"`
+	Prefix   string
+	Settings int
+}
+
 // Result is what a command did.
 type Result struct {
 	Claims  []Verdict `cbor:"1,keyasint,omitempty"` // one for each claim
@@ -104,8 +116,8 @@ type Result struct {
 	Overtaken bool `cbor:"30,keyasint,omitempty"`
 	// Lost has the titles of which something lost. It is empty if that was a switch.
 	Lost []media.TitleID `cbor:"60,keyasint,omitempty"`
-	// Skipped has the titles that were left alone, since they changed while the command was on its way. Only an
-	// import's relocations, and the parts of a large change after its first, skip a title in place of a refusal.
+	// Skipped has the titles that were left wholly alone, since they changed while the command was on its way.
+	// Its sender must try those again, or say that they were not changed.
 	Skipped []media.TitleID `cbor:"61,keyasint,omitempty"`
 
 	Answer []byte `cbor:"62,keyasint,omitempty"`
@@ -147,6 +159,8 @@ type entry struct {
 	Orphans []media.TitleID `cbor:"70,keyasint,omitempty"`
 
 	Since    member.LogIndex `cbor:"32,keyasint,omitempty"`
+	Requires Requirement     `cbor:"80,keyasint,omitempty"`
+	IfFewer  []Count         `cbor:"81,keyasint,omitempty"`
 	Defaults bool            `cbor:"60,keyasint,omitempty"`
 	Once     []byte          `cbor:"61,keyasint,omitempty"`
 	Answer   []byte          `cbor:"62,keyasint,omitempty"`
@@ -203,7 +217,7 @@ func (c Command) entry() *entry {
 	e := &entry{
 		Moves: c.Moves, Boots: c.Boots, Voids: c.Voids, Settings: c.Settings, Adopt: c.Adopt,
 		Edits: c.Edits, Delete: c.Delete, Erase: c.Erase, Nonce: c.Nonce, Evict: c.Evict,
-		If: c.If, Since: c.Since, Orphans: c.Orphans, Merge: c.Merge,
+		If: c.If, IfFewer: c.IfFewer, Since: c.Since, Requires: c.Requires, Orphans: c.Orphans, Merge: c.Merge,
 		Defaults: c.Defaults, Once: c.Once, Answer: c.Answer, Piece: c.Piece, Step: c.Step, Drop: c.Drop,
 	}
 	e.Claims, e.Checksums = slices.Grow(e.Claims, len(c.Claims)), slices.Grow(e.Checksums, len(c.Claims))

@@ -47,12 +47,12 @@ func TestADeletionDecidesEveryValueAndYieldsToAny(t *testing.T) {
 		deletion := []Deletion{{ID: "film", Whole: true}}
 		early := f.Applied()
 		f.run(Command{Edits: []Edit{{ID: "film", Until: new(media.Date(1))}}})
-		require.Equal(t, []media.TitleID{"film"}, f.run(Command{Since: early, Delete: deletion}).Lost)
+		require.Equal(t, []media.TitleID{"film"}, f.run(Command{Since: early, Delete: deletion}).Unmade())
 		require.Equal(t, 1, f.TitleCount())
 
 		seen := f.Applied()
-		require.Empty(t, f.run(Command{Since: seen, Delete: deletion}).Lost)
-		require.Empty(t, f.run(Command{Since: seen, Delete: deletion}).Lost, "a repeat agrees")
+		require.Empty(t, f.run(Command{Since: seen, Delete: deletion}).Unmade())
+		require.Empty(t, f.run(Command{Since: seen, Delete: deletion}).Unmade(), "a repeat agrees")
 		again := title("film~2", time.Minute, 1)
 		f.run(Command{Titles: []media.Title{again}})
 		f.run(Command{Since: seen, Edits: []Edit{{

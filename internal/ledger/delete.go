@@ -65,10 +65,10 @@ func (d *catalogTxn) deleteTitle(deletion Deletion, result *Result) error {
 			d.writeListing(id, l)
 		}
 		return d.deleteRevisionAndTracks(id)
-	case listed && d.unseen(l.Decided.Last()):
+	case listed && d.yieldsAlone(l.Decided.Last()):
 		result.lose(id)
 		return nil
-	case d.unseen(l.Decided.Last()): // a later deletion got there first
+	case !listed && d.unseen(l.Decided.Last()): // a later deletion got there first
 		return nil
 	case listed:
 		d.unrank(id.At(l.Revision), current.popularity)

@@ -73,6 +73,9 @@ func (d *catalogTxn) edit(e Edit, result *Result) error {
 
 	title := media.Title{Name: stored.name, Popularity: stored.popularity, Availability: before.Availability}
 	if e.Yield(&title, before.Decided, d.unseen) {
+		if d.requires == Everything {
+			return refuse(e.ID, ErrOvertaken)
+		}
 		result.lose(e.ID)
 	}
 	if !d.defaults {

@@ -84,7 +84,7 @@ func (d *catalogTxn) importTitle(row *titleRow, shape []byte, plan *media.Plan, 
 
 // addRevision makes a revision the current one, unless there is a newer, as when a backup is merged in.
 func (d *catalogTxn) addRevision(id media.TitleID, t *storedTitle, sourced, edited bool, listed listing) error {
-	if d.unseen(listed.Decided.Media) {
+	if d.yieldsAlone(listed.Decided.Media) {
 		return refuse(id.Base(), ErrOvertaken)
 	}
 	if d.deletions > 0 {

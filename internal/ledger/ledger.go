@@ -14,8 +14,8 @@
 //   - command.go and apply.go: what an entry can say, and how a segment comes to be saved.
 //   - read.go and titles.go: lookups. recent.go and coverage.go keep the common ones off the disk.
 //   - catalog.go, import.go, edit.go, tracks.go and delete.go: the rules of the catalogue.
-//   - decided.go, nonces.go, idempotent.go and staged.go: commands that are late, repeated or too large for
-//     one entry.
+//   - decided.go, place.go, nonces.go, idempotent.go and staged.go: commands that are late, repeated or too
+//     large for one entry.
 //   - trail.go, stamps.go, forks.go and merging.go: joining a backup with the ledger after a recovery.
 //   - schema.go and store.go: the keys and values. version.go and replay.go: entries of older releases.
 package ledger

@@ -126,6 +126,19 @@ func (c Command) TitleIDs() []media.TitleID {
 	return slices.Compact(ids)
 }
 
+// KeepTitles drops what the command says of all titles but some, which are given in order.
+func (c *Command) KeepTitles(ids []media.TitleID) {
+	isOther := func(id media.TitleID) bool {
+		_, kept := slices.BinarySearch(ids, id.Base())
+		return !kept && id != ""
+	}
+	c.Titles = slices.DeleteFunc(slices.Clone(c.Titles), func(t media.Title) bool { return isOther(t.ID) })
+	c.Edits = slices.DeleteFunc(slices.Clone(c.Edits), func(e Edit) bool { return isOther(e.ID) })
+	c.Relocate = slices.DeleteFunc(slices.Clone(c.Relocate), func(r Relocation) bool { return isOther(r.ID) })
+	c.Delete = slices.DeleteFunc(slices.Clone(c.Delete), func(d Deletion) bool { return isOther(d.ID) })
+	c.Settings = slices.DeleteFunc(slices.Clone(c.Settings), func(s Setting) bool { return isOther(pinnedBy(s)) })
+}
+
 // distribute shares a command's titles out among so many commands, in runs of ids.
 func (c Command) distribute(ids []media.TitleID, groups int) []Command {
 	var bounds []media.TitleID // the first id of each group but the first
@@ -136,12 +149,14 @@ func (c Command) distribute(ids []media.TitleID, groups int) []Command {
 	edits := splitAt(bounds, c.Edits, func(e Edit) media.TitleID { return e.ID })
 	relocations := splitAt(bounds, c.Relocate, func(r Relocation) media.TitleID { return r.ID })
 	deletions := splitAt(bounds, c.Delete, func(d Deletion) media.TitleID { return d.ID })
+	settings := splitAt(bounds, c.Settings, pinnedBy)
 
-	commands := slices.Repeat([]Command{{Since: c.Since, Defaults: c.Defaults}}, groups)
+	commands := slices.Repeat([]Command{{Since: c.Since, Requires: c.Requires, Defaults: c.Defaults}}, groups)
 	commands[0] = c
 	for i := range commands {
 		to := &commands[i]
 		to.Titles, to.Edits, to.Relocate, to.Delete = titles[i], edits[i], relocations[i], deletions[i]
+		to.Settings = settings[i]
 	}
 	return commands
 }

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/media"
 )
 
@@ -52,7 +53,7 @@ func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdi
 	if err != nil {
 		return nil, err
 	}
-	overtaken := d.unseen(listed.Decided.Media)
+	overtaken := d.yieldsAlone(listed.Decided.Media)
 	err = d.moveFiles(id, func(title *lineage) {
 		for _, r := range relocations {
 			source := title.sourceOf(r.ID)
@@ -70,7 +71,8 @@ func (d *catalogTxn) relocate(id media.TitleID, relocations []Relocation) (verdi
 	if d.since == 0 {
 		return verdicts, err
 	}
-	if slices.Contains(verdicts, Moved) {
+	isGone := slices.Contains(verdicts, Unknown) && d.version >= member.Version7
+	if isGone || slices.Contains(verdicts, Moved) {
 		d.refused[id] = true
 	}
 	if slices.Contains(verdicts, Accepted) && !d.defaults {

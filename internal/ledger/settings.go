@@ -20,6 +20,8 @@ const (
 	ProfilePrefix = "profile/v1/"
 	// PrewarmPaused stops background prewarm.
 	PrewarmPaused = "prewarm-paused"
+	// ReadLease holds the length of read leases.
+	ReadLease = "read-lease/v1"
 	// Restoring is there while a backup is being merged in, so the ledger may lack records of copies on disk.
 	Restoring = "restoring"
 )

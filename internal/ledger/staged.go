@@ -19,7 +19,7 @@ import (
 //
 // The seal is the commit point: an unsealed change has no effect, and a sealed one is never dropped.
 // So a later part is never refused. If another decision has got in its way, the ledger leaves that
-// title alone and lists it as lost.
+// title alone and lists it as skipped.
 
 // MaxPiece is the most bytes of a command that one entry carries.
 const MaxPiece = 256 << 10

@@ -10,7 +10,7 @@ import (
 	"github.com/wick-cluster/wick/internal/media"
 )
 
-// A switch is a setting that an operator decides: a pin, a drain, a pause of prewarm or a credential. Its value
+// A switch is a setting that an operator decides: a pin, a profile, a drain or a credential, for example. Its value
 // can't show that it was decided again, so, as for a title's values, the ledger keeps the index of its last decision.
 
 // The settings that say which tokens and signing keys are good begin with these.
@@ -32,7 +32,7 @@ func isCredential(name string) bool {
 
 func isSwitch(name string) bool {
 	prefixes := []string{WarmPrefix, ProfilePrefix, DrainPrefix, RemovedPrefix, PrewarmPaused, TokenPrefix, SigningPrefix, WrappingPrefix, WebhookPrefix, RevokedPrefix}
-	return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	return name == ReadLease || slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
 }
 
 func switchKey(name string) []byte { return append([]byte{spaceSwitch}, name...) }
@@ -47,35 +47,49 @@ func (l *Ledger) Switched(name string) (member.LogIndex, error) {
 	return at, err
 }
 
-// decideSwitches gives an entry's settings, less the switches that were decided after its Since. What a node
-// does to a switch by itself has no Since and is no decision, as when it unpins a title that is saved.
+// decideSwitches gives those of an entry's settings that are to be written. They were worked out together, so
+// if one is a switch that was decided otherwise after the entry's Since, none is. What a node does to a switch
+// by itself has no Since and is no decision, as when it unpins a title that is saved.
 func (t *txn) decideSwitches(e *entry, result *Result) (settings []Setting, _ error) {
-	if e.old != nil {
+	switch {
+	case e.old != nil:
 		return e.Settings, nil
+	case t.version < member.Version7:
+		return t.decideEachSwitch(e, result)
+	case e.Since != 0 && result.Refused != "":
+		return nil, nil
 	}
 	for _, s := range e.Settings {
-		if !isSwitch(s.Name) {
-			settings = append(settings, s)
+		if _, isLeftAlone := slices.BinarySearch(result.Skipped, pinnedBy(s).Base()); isLeftAlone {
 			continue
 		}
-		last, err := t.ledger.Switched(decidedTogether(s.Name))
-		if err != nil {
+		unseen, err := t.switchedAfter(s.Name, e.Since)
+		switch {
+		case err != nil:
 			return nil, err
+		case !unseen:
+			settings = append(settings, s)
+		case !t.agrees(s):
+			result.Overtaken = true
+			return nil, nil
 		}
-		if e.Since != 0 && last > e.Since {
-			result.Overtaken = result.Overtaken || !t.agrees(s)
-			if isCredential(s.Name) { // the entry's other settings were worked out with it
-				return nil, nil
-			}
-			continue
-		}
-		if e.Since != 0 || isCredential(s.Name) {
+	}
+	for _, s := range settings {
+		isDecision := e.Since != 0 && isSwitch(s.Name)
+		if isDecision || isCredential(s.Name) {
 			t.noteSwitched(s.Name)
 			t.noteSwitched(decidedTogether(s.Name))
 		}
-		settings = append(settings, s)
 	}
 	return settings, nil
+}
+
+func (t *txn) switchedAfter(name string, since member.LogIndex) (bool, error) {
+	if since == 0 || !isSwitch(name) {
+		return false, nil
+	}
+	last, err := t.ledger.Switched(decidedTogether(name))
+	return last > since, err
 }
 
 // decidedTogether names the switch that a setting belongs to. Each rotation of the signing keys
@@ -90,10 +104,18 @@ func decidedTogether(name string) string {
 // agrees reports whether a switch stands as a setting would have it. Two pins agree, whatever their times.
 func (t *txn) agrees(s Setting) bool {
 	present := t.settings[s.Name]
-	if isCredential(s.Name) {
-		return bytes.Equal(present, s.Value)
+	if pinnedBy(s) != "" {
+		return (len(present) > 0) == (len(s.Value) > 0)
 	}
-	return (len(present) > 0) == (len(s.Value) > 0)
+	return bytes.Equal(present, s.Value)
+}
+
+// pinnedBy is the revision that a setting pins or unpins. It is empty for any other setting.
+func pinnedBy(s Setting) media.TitleID {
+	if id, isPin := strings.CutPrefix(s.Name, WarmPrefix); isPin {
+		return media.TitleID(id)
+	}
+	return ""
 }
 
 func (t *txn) noteSwitched(name string) {

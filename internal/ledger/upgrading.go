@@ -72,6 +72,9 @@ func (c Command) Needs() member.Version {
 	if len(c.Titles) > 0 { // they may have this program's recipe
 		version = member.Version7
 	}
+	if c.Requires != 0 || len(c.IfFewer) > 0 {
+		version = member.Version7
+	}
 	for _, next := range c.Then {
 		version = max(version, next.Needs())
 	}

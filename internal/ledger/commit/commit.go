@@ -64,6 +64,15 @@ func New(log Consensus, net *peer.Network, l *ledger.Ledger) *Client {
 //
 // A command that must wait for the end of an upgrade fails with ledger.ErrUpgrading.
 func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	result, err := c.commitAnySize(ctx, cmd)
+	wasStaged := err == nil && result.Repeated && cmd.Answer == nil && result.Answer != nil
+	if wasStaged {
+		return c.finishEarlier(ctx, result)
+	}
+	return result, err
+}
+
+func (c *Client) commitAnySize(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	if cmd.Repeatable() {
 		return c.commitWhole(ctx, cmd)
 	}
@@ -72,7 +81,11 @@ func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result
 			return nil, err
 		}
 	}
-	parts, err := c.ledger.Parts(cmd)
+	staged, name := cmd, rand.Text()
+	if cmd.Once != nil {
+		staged.Answer = []byte(name) // for finishEarlier
+	}
+	parts, err := c.ledger.Parts(staged)
 	if err != nil {
 		return nil, err
 	}
@@ -80,7 +93,7 @@ func (c *Client) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result
 	if small || !c.ledger.Has(cmd.Needs()) {
 		return c.commitWhole(ctx, cmd)
 	}
-	return c.commitStaged(ctx, parts)
+	return c.commitStaged(ctx, name, cmd.Once, parts)
 }
 
 func (c *Client) commitWhole(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {

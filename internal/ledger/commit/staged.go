@@ -2,7 +2,6 @@ package commit
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,10 +23,12 @@ const (
 	stepTimeout = 10 * time.Second
 )
 
+var errSealed = errors.New("the change is sealed, and the coordinator will finish it")
+
 // commitStaged sends a change in pieces, seals it and applies its parts. See the ledger's staged.go.
 // One entry is under way at a time, so a save waits behind one piece or one part at most.
-func (c *Client) commitStaged(ctx context.Context, parts [][]byte) (*ledger.Result, error) {
-	seal := ledger.Step{Change: rand.Text(), Parts: uint32(len(parts))}
+func (c *Client) commitStaged(ctx context.Context, name string, once []byte, parts [][]byte) (*ledger.Result, error) {
+	seal := ledger.Step{Change: name, Parts: uint32(len(parts))}
 	for part, data := range parts {
 		for number, some := range slices.Collect(slices.Chunk(data, ledger.MaxPiece)) {
 			piece := ledger.Piece{Change: seal.Change, Part: uint32(part), Number: uint32(number), Data: some}
@@ -37,9 +38,17 @@ func (c *Client) commitStaged(ctx context.Context, parts [][]byte) (*ledger.Resu
 			seal.Pieces++
 		}
 	}
-	total, err := c.commitWhole(ctx, seal.Command())
+	sealing := seal.Command()
+	if once != nil { // only this node sends the seal, so that needs no key of its own
+		sealing.Once = once
+	}
+	total, err := c.commitWhole(ctx, sealing)
 	if err != nil {
 		return nil, err
+	}
+	if total.Repeated {
+		_, _ = c.commitWhole(ctx, ledger.Command{Drop: name}) // or else the coordinator drops it
+		return total, nil
 	}
 	if total.Refused == ledger.NotStaged {
 		return nil, errors.New(total.Refused)
@@ -52,11 +61,27 @@ func (c *Client) commitStaged(ctx context.Context, parts [][]byte) (*ledger.Resu
 	for part := uint32(1); part < seal.Parts; part++ {
 		result, err := c.step(ctx, seal.Change, part)
 		if err != nil {
-			return nil, fmt.Errorf("the change is sealed, and the coordinator will finish it: %w", err)
+			return nil, fmt.Errorf("%w: %w", errSealed, err)
 		}
 		total.Add(result)
 	}
 	return total, nil
+}
+
+// finishEarlier completes the result of a large change that an earlier command with the same key sealed. The
+// seal's result names that change. A step that was taken before gives its result again, and one past the last is refused.
+func (c *Client) finishEarlier(ctx context.Context, total *ledger.Result) (*ledger.Result, error) {
+	ctx = Provided(ctx, nil)
+	for part := uint32(1); ; part++ {
+		result, err := c.step(ctx, string(total.Answer), part)
+		if err != nil {
+			return nil, fmt.Errorf("%w: %w", errSealed, err)
+		}
+		if result.Refused == ledger.NotStaged {
+			return total, nil
+		}
+		total.Add(result)
+	}
 }
 
 // stage rests after a piece. That is committed once a majority has it, while the leader is still sending it to

@@ -14,9 +14,6 @@ const (
 	MaxLength     = 24 * time.Hour
 )
 
-// lengthSetting holds a Length as JSON.
-const lengthSetting = "read-lease/v1"
-
 // Length is how long read leases last. It is in the ledger, so that all nodes agree.
 //
 // A node that is cut off does not hear that the length was reduced, and keeps its longer lease. So a
@@ -30,7 +27,7 @@ type Length struct {
 // LengthIn reads the length from a ledger.
 func LengthIn(l *ledger.Ledger) Length {
 	length := Length{Current: DefaultLength}
-	value, isSet := l.Setting(lengthSetting)
+	value, isSet := l.Setting(ledger.ReadLease)
 	if isSet {
 		_ = json.Unmarshal(value, &length) // only Setting writes it
 	}
@@ -51,5 +48,5 @@ func (l Length) ChangedTo(next time.Duration) Length {
 // Setting is the length as the ledger stores it.
 func (l Length) Setting() ledger.Setting {
 	value, _ := json.Marshal(l) // two integers can't fail
-	return ledger.Setting{Name: lengthSetting, Value: value}
+	return ledger.Setting{Name: ledger.ReadLease, Value: value}
 }

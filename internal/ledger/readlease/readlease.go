@@ -79,7 +79,7 @@ func newKeeper(cfg Config, dial func(member.ID) remote) *Keeper {
 }
 
 func (k *Keeper) followDecisions() {
-	prefixes := append([]string{lengthSetting}, k.Credentials...)
+	prefixes := append([]string{ledger.ReadLease}, k.Credentials...)
 	settings := k.Ledger.SettingsUnder(prefixes...)
 	k.Ledger.Watch(func(change ledger.Change) {
 		decides := change.Catalog || change.Restored

@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -70,28 +72,92 @@ func (d *decider) restOn(cmd *ledger.Command, name string) {
 	cmd.If = append(cmd.If, ledger.Setting{Name: name, Value: value})
 }
 
-// decide makes an operator's decision. The command that work builds is held to the request's place, and
-// gets 412 for whatever was decided after that.
-//
-// A bare request is held to the ledger that work saw. If another decision gets in between, work runs again,
-// so that it judges by the new values whether the request needs a place.
-func (d *decider) decide(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
-	var place member.LogIndex
-	if c := callerOf(ctx); c != nil {
-		place = c.place
+// restOnRoom makes a command depend on there being room for one more setting of a kind, and reports whether
+// there is now. Those under the prefix that do not count towards the limit must not come and go.
+func (d *decider) restOnRoom(cmd *ledger.Command, prefix string, limit int, counts func(ledger.Setting) bool) bool {
+	present := d.Ledger.Settings(prefix)
+	for _, setting := range present {
+		if !counts(setting) {
+			limit++
+		}
 	}
+	if d.Ledger.Has(member.Version7) {
+		cmd.IfFewer = append(cmd.IfFewer, ledger.Count{Prefix: prefix, Settings: limit})
+	}
+	return len(present) < limit
+}
+
+func anySetting(ledger.Setting) bool { return true }
+
+// decide makes an operator's decision, and succeeds only if all of it was made. The command that work builds is
+// held to the request's place, and gets 412 for whatever was decided after that.
+func (d *decider) decide(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
+	c := callerOf(ctx)
+	if c == nil || c.place == 0 {
+		return d.decideBare(ctx, work)
+	}
+	result, err := d.submit(ctx, func(cmd *ledger.Command) error {
+		cmd.Since = c.place
+		return d.unlessRepeated(ctx, cmd, work(cmd))
+	})
+	if err == nil && !isWhole(result) {
+		return result, api.Overtaken(result.Unmade())
+	}
+	return result, err
+}
+
+// decideBare holds a request with no place to the ledger that work saw. If another decision gets in between, the
+// ledger refuses the command whole. Work then runs again, and judges by the new values whether a place is needed.
+//
+// Only a large change can lose a title after it has changed others. It is then made again for that title alone,
+// since a value that is written twice could undo what another caller set in between.
+func (d *decider) decideBare(ctx context.Context, work func(*ledger.Command) error) (*ledger.Result, error) {
+	var unmade []media.TitleID
 	for {
 		result, err := d.submit(ctx, func(cmd *ledger.Command) error {
-			cmd.Since = cmp.Or(place, d.Ledger.Applied())
-			return work(cmd)
+			cmd.Since = d.Ledger.Applied()
+			if d.Ledger.Has(member.Version7) {
+				cmd.Requires = ledger.Everything
+			}
+			err := work(cmd)
+			if len(unmade) > 0 {
+				cmd.KeepTitles(unmade)
+			}
+			return d.unlessRepeated(ctx, cmd, err)
 		})
-		if err != nil || !result.Overtaken {
+		switch {
+		case api.HasStatus(err, http.StatusPreconditionFailed):
+		case len(unmade) > 0 && isRefusedByState(err):
+			return nil, api.Overtaken(unmade)
+		case err != nil || isWhole(result):
 			return result, err
-		}
-		if place != 0 {
-			return result, api.Overtaken(result.Lost)
+		default:
+			unmade = result.Unmade()
 		}
 	}
+}
+
+func isWhole(result *ledger.Result) bool { return !result.Overtaken && len(result.Skipped) == 0 }
+
+// isRefusedByState reports whether a change does not fit the ledger as that is now.
+func isRefusedByState(err error) bool {
+	statuses := []int{http.StatusNotFound, http.StatusConflict, http.StatusPreconditionRequired}
+	return slices.ContainsFunc(statuses, func(status int) bool { return api.HasStatus(err, status) })
+}
+
+// unlessRepeated passes on the refusal of a change of titles, unless an earlier attempt under the request's key has
+// made it. A promotion, for one, finds nothing staged the second time. The command then only fetches the first result.
+func (d *decider) unlessRepeated(ctx context.Context, cmd *ledger.Command, refused error) error {
+	c := callerOf(ctx)
+	if c == nil || c.keyed == nil || !isRefusedByState(refused) {
+		return refused
+	}
+	once, _ := c.keyed.nextOnce(ofTitles)
+	if _, made, err := d.Ledger.ResultOf(once); !made {
+		return cmp.Or(err, refused)
+	}
+	*cmd = ledger.Command{Once: []byte(ofTitles)}
+	return nil
 }
 
 // commit submits a command that rests on no setting but the caller's token. It is left to the caller to
@@ -160,15 +226,24 @@ func (d *decider) workOut(ctx context.Context, work func(*ledger.Command) error)
 	return cmd, err
 }
 
-// commitFor commits one of a request's commands, at most once for all of the request's repeats.
+// ofTitles is the subject of a command that changes titles, and names no subject of its own.
+const ofTitles = "titles"
+
+// commitFor commits one of a request's commands, at most once for all of the request's repeats. A request whose
+// commands come in any order, as an import's do, names the subject of each in its Once.
 func (d *decider) commitFor(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
 	ctx = commit.Provided(ctx, ctx.Err) // a further attempt must find its result, even if that revoked the token
 	c := callerOf(ctx)
 	if c == nil || c.keyed == nil {
+		cmd.Once = nil
 		return d.Commit.Commit(ctx, cmd)
 	}
+	subject := string(cmd.Once)
+	if subject == "" && len(cmd.Edits)+len(cmd.Delete) > 0 {
+		subject = ofTitles
+	}
 	var count func()
-	cmd.Once, count = c.keyed.nextOnce(cmd.TitleIDs())
+	cmd.Once, count = c.keyed.nextOnce(subject)
 	result, err := d.Commit.Commit(ctx, cmd)
 	if err == nil && result.Refused == "" {
 		count()

@@ -242,8 +242,26 @@ func (h *changeHandler) changeTitle(r *http.Request) (added bool, err error) {
 	im := h.importing.beginImport(r)
 	im.Rows, im.Replace, im.Undelete, im.Withdrawn = []catalog.Row{row}, change.Replace, change.Undelete, change.Withdrawn
 	im.Reencode, im.Stage, im.Protect = change.Reencode, change.Stage, protection
+	before := h.locationOf(row.ID)
 	result, err := h.importing.runImport(r.Context(), im, func(api.ImportProgress) {})
-	return result.Added > 0, err
+	// An import names a move that lost to a change of tracks, but this answer has no room for that. Only a request
+	// with no place gets here, so the move is made again, unless another request has decided where the source is.
+	added, moves := result.Added > 0, row.Source != "" && row.Source != before
+	for moves && err == nil && len(result.Overtaken) > 0 && h.locationOf(row.ID) == before {
+		im = h.importing.beginImport(r)
+		im.Rows = []catalog.Row{{ID: row.ID, Source: row.Source}}
+		result, err = h.importing.runImport(r.Context(), im, func(api.ImportProgress) {})
+	}
+	return added, err
+}
+
+// locationOf is where a title's source lies. It is empty if there is none, or the read fails.
+func (h *changeHandler) locationOf(id media.TitleID) string {
+	title, known, _ := h.catalog.lookUp(id)
+	if !known || title.Plan.Source == nil {
+		return ""
+	}
+	return title.Plan.Source.Location
 }
 
 func (h *changeHandler) editTitles(ctx context.Context, edits ...ledger.Edit) error {

@@ -19,7 +19,6 @@ import (
 	"github.com/wick-cluster/wick/internal/cluster/member"
 	"github.com/wick-cluster/wick/internal/ledger"
 	"github.com/wick-cluster/wick/internal/ledger/commit"
-	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
 )
 
@@ -47,10 +46,12 @@ var (
 // keyedRequest is a request that has an Idempotency-Key.
 type keyedRequest struct {
 	secret  []byte    // only a client with the same token and key can derive it
-	content hash.Hash // of the method, the URL and as much of the body as has been read
+	content hash.Hash // of the method, the URL, its keys and as much of the body as has been read
+	// onAnswer, if set, is told whether the caller gets this attempt's answer, and not that of one which ran beside it.
+	onAnswer func(own bool)
 
 	mu sync.Mutex
-	// applied counts the request's commands so far, by which titles they name. Those of an import come in any order.
+	// applied counts the request's commands so far, by their subject.
 	applied map[string]int
 }
 
@@ -60,9 +61,8 @@ func (k *keyedRequest) derive(purpose ...any) []byte {
 	return mac.Sum(nil)
 }
 
-// nextOnce gives the Once for the next command about some titles, and a function that counts that command.
-func (k *keyedRequest) nextOnce(titles []media.TitleID) (once []byte, count func()) {
-	about := string(k.derive("titles", titles))
+// nextOnce gives the Once for the next command about a subject, and a function that counts that command.
+func (k *keyedRequest) nextOnce(about string) (once []byte, count func()) {
 	count = func() {
 		k.mu.Lock()
 		defer k.mu.Unlock()
@@ -96,6 +96,9 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	secret := sha256.Sum256([]byte(bearer(r) + "\n" + key))
 	k := &keyedRequest{secret: secret[:], content: sha256.New(), applied: map[string]int{}}
 	fmt.Fprintln(k.content, r.Method, r.URL.RequestURI())
+	for _, keys := range r.Header.Values(api.ProtectHeader) {
+		fmt.Fprintln(k.content, api.ProtectHeader, keys)
+	}
 	r.Body = hashedBody{io.TeeReader(r.Body, k.content), r.Body}
 	callerOf(r.Context()).keyed = k
 
@@ -111,6 +114,9 @@ func (h *Handler) serveOnce(w http.ResponseWriter, r *http.Request) {
 	}
 	// Two attempts may have run side by side. Both then give the answer that was kept first.
 	first, found = h.findAnswer(k)
+	if k.onAnswer != nil {
+		k.onAnswer(!found || first.Body == held.body.String())
+	}
 	if found && !held.begun {
 		h.repeatAnswer(w, r, k, first)
 		return

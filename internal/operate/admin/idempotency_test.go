@@ -6,7 +6,10 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -126,4 +129,56 @@ func TestTheLedgerHoldsNoKeptTokenInClear(t *testing.T) {
 	stored, err := io.ReadAll(snapshot)
 	require.NoError(t, err)
 	require.NotContains(t, string(stored), strings.TrimPrefix(token, "cms."))
+}
+
+func TestAKeyThatWasUsedWithoutProtectionRefusesARequestWithIt(t *testing.T) {
+	f := newFollower(t)
+	const route, csv = "POST /catalog", "id,duration\nfilm,10\n"
+	keys := strings.Replace(protectWith("1"), `"ids": ["film"], `, "", 1)
+	require.Equal(t, http.StatusOK, f.sendWith(t, route, csv, api.IdempotencyHeader, "one").Code)
+	require.Equal(t, http.StatusUnprocessableEntity, f.sendWith(t, route, csv, api.IdempotencyHeader, "one", api.ProtectHeader, keys).Code)
+}
+
+func TestARepeatedImportTakesAFileThatWasDeliveredAnew(t *testing.T) {
+	f := newFollower(t)
+	f.handler.Commit = diesBeforeItAnswers{f}
+	for i, master := range []string{"first", "second"} {
+		f.change(func() { f.fingerprint = master })
+		reply := f.sendWith(t, "POST /catalog?base=/library&replace=true", oneFilm, api.IdempotencyHeader, "one", api.PlaceHeader, f.place(t))
+		require.Equal(t, http.StatusOK, reply.Code)
+		require.Equal(t, i+1, f.mustTitle(t, "film").Revision)
+	}
+}
+
+// beforeItAnswers does something once, just before an answer is kept.
+type beforeItAnswers struct {
+	Committer
+	do atomic.Pointer[func()]
+}
+
+func (b *beforeItAnswers) Commit(ctx context.Context, cmd ledger.Command) (*ledger.Result, error) {
+	if cmd.Answer != nil {
+		runOnce(&b.do)
+	}
+	return b.Committer.Commit(ctx, cmd)
+}
+
+func TestTwoAttemptsAtOnceStartOneImport(t *testing.T) {
+	f := newFollower(t)
+	synctest.Test(t, func(t *testing.T) {
+		var ids []string
+		place := f.place(t)
+		start := func() {
+			reply := f.sendWith(t, "POST /imports?base=/library&replace=true", oneFilm, api.IdempotencyHeader, "one", api.PlaceHeader, place)
+			ids = append(ids, reply.Header().Get("Location"))
+		}
+		slow := &beforeItAnswers{Committer: f}
+		slow.do.Store(&start)
+		f.handler.Commit, f.handler.Life = slow, t.Context()
+		start()
+		time.Sleep(time.Minute)
+		require.Equal(t, ids[0], ids[1])
+		require.Contains(t, f.send(t, "GET "+strings.TrimPrefix(ids[0], "/api/v1"), "").Body.String(), `"added":1`)
+	})
+	require.Equal(t, 1, f.probes)
 }

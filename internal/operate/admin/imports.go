@@ -214,7 +214,21 @@ func (h *importHandler) startImport(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	started := j.state()
-	go func() { _, _ = h.runJob(ctx, j, im, func(api.ImportProgress) {}) }() // the job keeps its outcome
+	start := func(isAnnounced bool) {
+		if isAnnounced {
+			go func() { _, _ = h.runJob(ctx, j, im, func(api.ImportProgress) {}) }() // the job keeps its outcome
+			return
+		}
+		j.cancel(nil)
+		im.End()
+		h.imports.end(j, api.Import{ID: j.id, State: api.ImportCancelled})
+	}
+	// Of two attempts with one key, the caller hears the id of one, and so could never cancel the other.
+	if keyed := callerOf(ctx).keyed; keyed != nil {
+		keyed.onAnswer = start
+	} else {
+		start(true)
+	}
 	w.Header().Set("Location", "/api/v1/imports/"+j.id)
 	writeJSON(w, http.StatusAccepted, started)
 }

@@ -147,3 +147,55 @@ func TestTheRestOfALargeDeletionSparesWhatWasImportedAgain(t *testing.T) {
 	require.Equal(t, http.StatusPreconditionFailed, repeat.Code)
 	require.Equal(t, 2, f.leader.TitleCount())
 }
+
+func TestALargeChangeIsMadeOnceWhicheverStepItsNodeDiesAt(t *testing.T) {
+	csv, ids := manyTitles(2001)
+	all, ends := `{"ids": ["`+strings.Join(ids, `", "`)+`"]}`, []string{ids[0], ids[2000]}
+	const entries = 4 // two pieces and two steps
+	for survives := range entries + 1 {
+		f, sent := newFollower(t), 0
+		f.mustImport(t, csv)
+		synctest.Test(t, func(t *testing.T) {
+			withdraw := func() int { return f.sendWith(t, "POST /catalog/withdraw", all, api.IdempotencyHeader, "one").Code }
+			f.tap(func() error {
+				sent++
+				if sent > survives {
+					return errCutOff
+				}
+				return nil
+			})
+			withdraw()
+			sent = -100 // the repeat goes to a node that lives
+			released := 0
+			for _, id := range ends {
+				if strings.Contains(f.send(t, "GET /titles/"+id, "").Body.String(), `"state":"withdrawn"`) {
+					released++
+					require.Equal(t, http.StatusOK, f.sendAt(t, f.place(t), "PATCH /titles/"+id, `{"withdrawn": false}`).Code)
+				}
+			}
+			require.Equal(t, max(0, survives-2), released)
+			require.Equal(t, http.StatusOK, withdraw())
+			available := strings.Count(f.send(t, "GET /titles?state=available&stale=1", "").Body.String(), `"revision"`)
+			require.Equal(t, released, available, "after %d entries", survives)
+		})
+	}
+}
+
+func TestALargeChangeWithNoPlaceIsMadeAgainOnlyWhereItLost(t *testing.T) {
+	csv, ids := manyTitles(2001)
+	f := newFollower(t)
+	f.mustImport(t, csv)
+	f.onceSealed(func() { assert.NoError(t, f.client.Release(t.Context(), []string{ids[0], ids[2000]})) })
+	f.mustSend(t, "POST /catalog/withdraw", `{"ids": ["`+strings.Join(ids, `", "`)+`"]}`)
+	require.Equal(t, api.Available, f.mustTitle(t, ids[0]).State, "its release saw the withdrawal")
+	require.Equal(t, api.Withdrawn, f.mustTitle(t, ids[2000]).State)
+}
+
+func TestALargeChangeNamesATitleThatALaterPartLeftAlone(t *testing.T) {
+	csv, ids := manyTitles(2001)
+	f := newFollower(t)
+	f.mustImport(t, csv)
+	f.onceSealed(func() { assert.NoError(t, f.client.Delete(t.Context(), ids[2000:])) })
+	requireLost(t, f.client.Warm(t.Context(), ids), ids[2000])
+	require.Len(t, f.leader.Settings(ledger.WarmPrefix), 2000)
+}

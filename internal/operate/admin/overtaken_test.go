@@ -14,8 +14,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/internal/ledger"
+	"github.com/wick-cluster/wick/internal/media"
 	"github.com/wick-cluster/wick/internal/operate/api"
+	"github.com/wick-cluster/wick/internal/operate/webhook"
 )
 
 func (f *follower) send(t *testing.T, route, body string) *httptest.ResponseRecorder {
@@ -167,4 +170,77 @@ func TestARepeatedDeletionTakesNoRoundTripForEachTitle(t *testing.T) {
 			require.Less(t, time.Since(began), time.Second)
 		}
 	})
+}
+
+func TestNobodySeesHalfOfABareChange(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, "id,duration\nfilm,10\n")
+	f.onCommit.Store(new(func() {
+		f.mustSend(t, "PATCH /titles/film", `{"popularity": 1}`)
+		f.onCommit.Store(new(func() { assert.Empty(t, f.mustTitle(t, "film").Name, "between its two attempts") }))
+	}))
+	f.mustSend(t, "PATCH /titles/film", `{"name": "New", "popularity": 2}`)
+	require.Nil(t, f.onCommit.Load(), "it had a second attempt")
+}
+
+func TestAChangeOfTracksFailsNoImportOfTheSameMaster(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.onProbe.Store(new(func() { f.addSubtitles(t, "/subtitles/de.srt", "de") }))
+	result := f.mustImport(t, "id,source,name\nfilm,film.mp4,Renamed\nnew,new.mp4,\n")
+	require.Equal(t, []int{1, 1, 2}, []int{result.Added, result.Updated, f.mustTitle(t, "film").Revision})
+}
+
+func TestAnImportThatTurnsOutToNeedAPlaceHasChangedNothing(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	f.change(func() { f.fingerprint = "corrected" })
+	synctest.Test(t, func(t *testing.T) {
+		f.handler.importing.importer.Sources = slowToRead{f, "/library/film.mp4"}
+		reply := f.send(t, "POST /catalog?base=/library&replace=true", "id,source\nfilm,film.mp4\nnew,new.mp4\n")
+		require.Equal(t, http.StatusPreconditionRequired, reply.Code)
+	})
+	require.Equal(t, 1, f.leader.TitleCount())
+}
+
+// slowToRead takes a minute to probe one file.
+type slowToRead struct {
+	*follower
+	location string
+}
+
+func (s slowToRead) ProbeWith(ctx context.Context, location string, options recipe.Options) (media.Plan, []string, error) {
+	if location == s.location {
+		time.Sleep(time.Minute)
+	}
+	return s.follower.ProbeWith(ctx, location, options)
+}
+
+func TestTwoAdditionsAtOncePassNoLimit(t *testing.T) {
+	for _, kind := range []struct {
+		route, body string
+		limit       int
+	}{
+		{"POST /webhooks/", `{"url": "https://cms.example"}`, webhook.MaxHooks},
+		{"PUT /profiles/", `{"rungs": ["360p"]}`, maxProfiles},
+		{"POST /tokens/", "", maxNamedTokens},
+	} {
+		f := newFollower(t)
+		token, err := f.client.RotateToken(t.Context(), 0) // which gives the admin token a setting that must not count
+		require.NoError(t, err)
+		f.client = api.New(f.url, token)
+		for i := range kind.limit - 1 {
+			f.mustSend(t, fmt.Sprint(kind.route, "n", i), kind.body)
+		}
+		f.onCommit.Store(new(func() { f.mustSend(t, kind.route+"last", kind.body) }))
+		assert.Equal(t, http.StatusConflict, f.send(t, kind.route+"extra", kind.body).Code, kind.route)
+	}
+}
+
+func TestADeletionDoesNotYieldToLaterKeys(t *testing.T) {
+	f := newFollower(t)
+	f.mustImport(t, oneFilm)
+	place := f.place(t)
+	f.mustSend(t, "POST /catalog/protect", protectWith("1"))
+	require.Equal(t, http.StatusOK, f.sendAt(t, place, "DELETE /titles/film", "").Code)
 }

@@ -66,8 +66,9 @@ func (h *profileHandler) setProfile(r *http.Request, definition api.ProfileDefin
 		return api.NamedProfile{}, err
 	}
 	_, err = h.decide(r.Context(), func(cmd *ledger.Command) error {
+		h.restOn(cmd, setting.Name)
 		_, exists := h.Ledger.Setting(setting.Name)
-		if !exists && len(h.Ledger.Settings(ledger.ProfilePrefix)) >= maxProfiles {
+		if !exists && !h.restOnRoom(cmd, ledger.ProfilePrefix, maxProfiles, anySetting) {
 			return refusal(http.StatusConflict, "a cluster can have %d profiles: delete one first", maxProfiles)
 		}
 		cmd.Settings = append(cmd.Settings, setting)

@@ -24,8 +24,9 @@ func (h *changeHandler) protectTitles(r *http.Request, asked api.ProtectRequest)
 	}
 	var edits []ledger.Edit
 	for _, id := range asked.IDs {
-		if _, err := h.catalog.findWholeTitle(ctx, id); err != nil {
-			return api.IDs{}, err
+		if _, unknown := h.catalog.findWholeTitle(ctx, id); unknown != nil {
+			_, err := h.decide(ctx, func(*ledger.Command) error { return unknown }) // which succeeds for a repeat
+			return api.IDs{IDs: asked.IDs}, err
 		}
 		edits = append(edits, ledger.Edit{ID: media.TitleID(id)})
 	}

@@ -30,6 +30,11 @@ func parseNamedSetting(setting string) (role api.Role, name string, ok bool) {
 	return api.Role(before), name, isToken && hasRole
 }
 
+func isNamedToken(setting ledger.Setting) bool {
+	_, _, named := parseNamedSetting(setting.Name)
+	return named
+}
+
 // tokenName tells a named token by its form: the admin's has no dot.
 func tokenName(token string) (name string, ok bool) {
 	dot := strings.LastIndexByte(token, '.')
@@ -113,7 +118,10 @@ func (h *tokenHandler) namedTokens() api.NamedTokens {
 	return api.NamedTokens{Names: names, Roles: roles}
 }
 
-func (h *tokenHandler) listTokens(*http.Request) (api.NamedTokens, error) {
+func (h *tokenHandler) listTokens(r *http.Request) (api.NamedTokens, error) {
+	if err := h.current(r.Context()); err != nil {
+		return api.NamedTokens{}, err
+	}
 	return h.namedTokens(), nil
 }
 
@@ -140,7 +148,7 @@ func (h *tokenHandler) createToken(r *http.Request) (api.Token, error) {
 		if h.restOnName(cmd, name) != "" {
 			return refusal(http.StatusConflict, "there is a token named %q already: revoke it first", name)
 		}
-		if len(h.namedTokens().Names) >= maxNamedTokens {
+		if !h.restOnRoom(cmd, tokenPrefix, maxNamedTokens, isNamedToken) {
 			return refusal(http.StatusConflict, "there are %d tokens already: revoke one first", maxNamedTokens)
 		}
 		cmd.Settings = append(cmd.Settings, ledger.Setting{Name: namedSetting(role, name), Value: hashOf(token)})

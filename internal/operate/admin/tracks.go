@@ -132,7 +132,8 @@ func (h *trackHandler) changeTracks(r *http.Request, change trackChange) (result
 	}
 	for {
 		var current *media.Title
-		_, err = h.decide(ctx, func(cmd *ledger.Command) (err error) {
+		var decided *ledger.Result
+		decided, err = h.decide(ctx, func(cmd *ledger.Command) (err error) {
 			current, err = h.catalog.findWholeTitle(ctx, r.PathValue("id"))
 			if err != nil {
 				return err
@@ -140,6 +141,9 @@ func (h *trackHandler) changeTracks(r *http.Request, change trackChange) (result
 			result, err = h.planTracks(current, change, cmd)
 			return err
 		})
+		if err == nil && decided.Repeated {
+			return h.presentTracks(ctx, r.PathValue("id"), result.Affected)
+		}
 		if !api.HasStatus(err, http.StatusConflict) || !h.isReplaced(ctx, current) {
 			break
 		}
@@ -151,6 +155,16 @@ func (h *trackHandler) changeTracks(r *http.Request, change trackChange) (result
 		h.Log.Info("tracks changed", "title", result.ID, "revision", result.Revision, "method", r.Method)
 	}
 	return result, err
+}
+
+// presentTracks answers a repeat of a change that was made. The revision that the repeat worked out never was.
+func (h *trackHandler) presentTracks(ctx context.Context, id string, affected []api.Track) (api.TrackResult, error) {
+	title, err := h.catalog.findWholeTitle(ctx, id)
+	if err != nil {
+		return api.TrackResult{}, err
+	}
+	affected = append([]api.Track{}, affected...) // never null
+	return api.TrackResult{ID: id, Revision: title.ID.Revision(), Unchanged: true, Affected: affected, Tracks: importer.Describe(title)}, nil
 }
 
 func (h *trackHandler) isReplaced(ctx context.Context, revision *media.Title) bool {

@@ -41,7 +41,7 @@ func (h *webhookHandler) addWebhook(r *http.Request, req api.WebhookRequest) (ap
 		if _, taken := h.Ledger.Setting(setting.Name); taken {
 			return refusal(http.StatusConflict, "there is a webhook named %q already: remove it first", name)
 		}
-		if len(webhook.All(h.Ledger)) >= webhook.MaxHooks {
+		if !h.restOnRoom(cmd, ledger.WebhookPrefix, webhook.MaxHooks, anySetting) {
 			return refusal(http.StatusConflict, "there are %d webhooks already: remove one first", webhook.MaxHooks)
 		}
 		cmd.Settings = append(cmd.Settings, setting)

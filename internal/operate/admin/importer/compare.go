@@ -1,6 +1,7 @@
 package importer
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -122,6 +123,9 @@ func (r *Import) compare(ctx context.Context, findings []finding) (*change, erro
 }
 
 func (r *Import) judge(c *change, f finding, titleState *ledger.TitleState) {
+	if f.sawSourceOf(titleState.Current) {
+		f.comparedTo = titleState.Current.ID
+	}
 	if f.Source == "" {
 		f.plan = new(media.StandInPlan(f.Duration, r.Profile))
 	}
@@ -218,6 +222,24 @@ func (r *Import) decide(c *change, f *finding, titleState *ledger.TitleState) er
 	return nil
 }
 
+// sawSourceOf reports whether a revision has the master that the row was compared with, planned in the same way.
+// It may be a later one, which a change of tracks has made meanwhile.
+func (f *finding) sawSourceOf(revision *media.Title) bool {
+	if f.seen == nil || revision == nil || revision.Plan.Source == nil {
+		return false
+	}
+	return f.seen.SameContent(revision.Plan.Source) && bytes.Equal(f.seen.Recipe, revision.Plan.Source.Recipe)
+}
+
+// liesElsewhere reports whether a row that has a revision's media names another location for it.
+func (f *finding) liesElsewhere(revision *media.Title) bool {
+	found := f.same
+	if found == nil && f.plan != nil {
+		found = f.plan.Source
+	}
+	return found != nil && found.Location != revision.Plan.Source.Location
+}
+
 // holdOf gives the hold that keeps a title's next revision from viewers, or nil if they are to get it.
 func (r *Import) holdOf(titleState *ledger.TitleState) *media.TitleID {
 	switch {
@@ -282,6 +304,9 @@ func (r *Import) update(c *change, f *finding, old, title *media.Title, edit led
 	moved := false
 	if !overtaken && f.comparedTo == old.ID {
 		moved = !reflect.DeepEqual(f.same, f.seen) || f.same.Location != old.Plan.Source.Location
+	}
+	if overtaken && !r.Defaults && f.liesElsewhere(old) {
+		c.Overtaken = append(c.Overtaken, string(f.ID))
 	}
 	if moved {
 		c.Relocate = append(c.Relocate, ledger.Relocation{ID: old.ID, From: f.seen, To: *f.same})

@@ -169,7 +169,7 @@ func (r *Import) refuseUnfinished(ctx context.Context, findings []finding, unrea
 }
 
 func (r *Import) commitsEarly(f finding) bool {
-	if r.DryRun {
+	if r.DryRun || r.mayLackPlace { // a 428 says that nothing was changed
 		return false
 	}
 	return r.SkipBad || f.isNew

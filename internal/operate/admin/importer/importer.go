@@ -11,6 +11,7 @@ package importer
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/http"
@@ -104,8 +105,10 @@ type Import struct {
 	place       member.LogIndex
 	holds       int  // rows
 	onlyProfile bool // it may change nothing else of a title's media
-	total       api.ImportResult
-	keys        Keys
+	// mayLackPlace says that it has no place, and needs one if a known title's file turns out to hold other media.
+	mayLackPlace bool
+	total        api.ImportResult
+	keys         Keys
 
 	Board     *Board
 	reporting sync.Mutex
@@ -231,7 +234,10 @@ func (r *Import) commit(ctx context.Context, findings []finding) (*change, error
 		if r.DryRun || changesNothing {
 			return c, nil
 		}
-		c.Since, c.Defaults = r.place, r.Defaults
+		c.Since, c.Defaults, c.Once = r.place, r.Defaults, r.subjectOf(c, findings)
+		if r.Ledger.Has(member.Version7) { // a revision that loses is a bad row, which may refuse the others
+			c.Requires = ledger.EveryRevision
+		}
 		result, err := r.Commit(ctx, c.Command)
 		if err == nil {
 			c.settle(result)
@@ -242,6 +248,27 @@ func (r *Import) commit(ctx context.Context, findings []finding) (*change, error
 			return nil, err
 		}
 	}
+}
+
+// subjectOf names a change by what its rows were found to hold. The ledger makes each only once for all repeats of
+// a request, and a repeat that finds other media in a file is another change. The findings are in order of id.
+func (r *Import) subjectOf(c *change, findings []finding) []byte {
+	subject, edits := sha256.New(), c.Edits
+	for i := range findings {
+		f := &findings[i]
+		if len(edits) == 0 || edits[0].ID != f.ID {
+			continue
+		}
+		edits = edits[1:]
+		fmt.Fprintln(subject, f.ID)
+		if !r.Replace || f.plan == nil || f.plan.Source == nil { // only with Replace does a repeat read the file again
+			continue
+		}
+		for _, track := range f.plan.Listed {
+			fmt.Fprintln(subject, track.Inputs)
+		}
+	}
+	return subject.Sum(nil)
 }
 
 // check refuses a change that must not go in.

@@ -47,6 +47,8 @@ func (r *Import) checkPlaceEarly(ctx context.Context) error {
 			switch known := titleState.Current != nil; {
 			case known && r.Reencode:
 				action = fmt.Sprintf("replace the media of %q", ids[i])
+			case known && r.Replace:
+				r.mayLackPlace = true
 			case !known && titleState.Next != ids[i] && r.Undelete:
 				action = fmt.Sprintf("undelete %q", ids[i])
 			}
