@@ -128,9 +128,10 @@ const keepsFailing = "its encoder keeps failing: "
 // A suspect is a worker that did not make a job's segment. If another then does, it is unfit for that title.
 type suspect struct {
 	worker   *worker
-	reason   string // what is said of it if this takes it out of service
-	broke    bool   // its encoder crashed, hung or crawled, and did not blame the source
-	mismatch bool   // it made bytes other than those recorded
+	began    time.Time // its lease
+	reason   string    // what is said of it if this takes it out of service
+	broke    bool      // its encoder crashed, hung or crawled, and did not blame the source
+	mismatch bool      // it made bytes other than those recorded
 }
 
 // fail ends a lease that gave no segment. The job moves to another worker until its attempts run out.
@@ -163,9 +164,9 @@ func (q *Queue) fail(now time.Time, l *lease, plan *media.Plan, f wire.Failure, 
 	switch {
 	case f.NoCopies, sharedMismatch:
 	case w.guest(): // it may be the only one that can't read the source
-		j.suspects = append(j.suspects, suspect{w, "it keeps failing where members succeed: " + f.Reason, !mismatch, mismatch})
+		j.suspects = append(j.suspects, suspect{w, l.born, "it keeps failing where members succeed: " + f.Reason, !mismatch, mismatch})
 	case !f.Unavailable:
-		j.suspects = append(j.suspects, suspect{w, keepsFailing + f.Reason, f.Crashed, mismatch})
+		j.suspects = append(j.suspects, suspect{w, l.born, keepsFailing + f.Reason, f.Crashed, mismatch})
 	}
 	if w.guest() {
 		q.turnToMembers(j)
@@ -228,18 +229,19 @@ type capability struct {
 func (j *job) capability() capability { return capability{j.plan.Build, j.key.Rendition.Kind()} }
 
 // blame keeps a title from the workers that failed where another succeeded. One title may be at fault itself, so
-// a worker is taken out of service only if its encoder goes wrong on several. The next tick moves its leases.
+// a worker is taken out of service only if its encoder goes wrong on several, one after another: a single stall or
+// crash hits every lease that it holds, and is one strike. The next tick moves its leases.
 func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 	for _, l := range j.leases {
 		if l.hedged && !l.stuck.IsZero() {
-			s := suspect{worker: l.worker, reason: keepsFailing + "it hangs", broke: true}
+			s := suspect{worker: l.worker, began: l.born, reason: keepsFailing + "it hangs", broke: true}
 			if l.hung.IsZero() {
 				s.reason = "its work keeps falling behind: its cores may be busy, or its disk or links slow"
 			}
 			j.suspects = append(j.suspects, s)
 		}
 		if l.hedged && !l.waiting.IsZero() && l.worker.guest() {
-			j.suspects = append(j.suspects, suspect{worker: l.worker, reason: "sources that members can read do not answer it", broke: true})
+			j.suspects = append(j.suspects, suspect{worker: l.worker, began: l.born, reason: "sources that members can read do not answer it", broke: true})
 		}
 	}
 	for _, s := range j.suspects {
@@ -249,8 +251,9 @@ func (q *Queue) blame(now time.Time, j *job, winner *worker) {
 		}
 		t := q.troubleOf(now, j)
 		t.unfit = append(slices.DeleteFunc(t.unfit, func(other *worker) bool { return other == w || other == winner }), w)
-		if s.broke && !slices.Contains(w.strikes, id) {
-			w.strikes, w.struckAt = append(w.strikes, id), j.capability()
+		newMishap := !s.began.Before(w.lastStruck)
+		if s.broke && newMishap && !slices.Contains(w.strikes, id) {
+			w.strikes, w.struckAt, w.lastStruck = append(w.strikes, id), j.capability(), now
 		}
 		switch {
 		case s.mismatch && w.differed != "" && w.differed != id:

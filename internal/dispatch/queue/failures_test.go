@@ -1,6 +1,7 @@
 package queue_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -53,4 +54,27 @@ func TestALostSegmentThatNoDiskTakesIsEncodedEverLessOften(t *testing.T) {
 		r.pass(time.Second)
 	}
 	require.InDelta(t, 5, len(r.grants), 1)
+}
+
+func TestOneStallThatHoldsUpManyTitlesTakesNoWorkerOutOfService(t *testing.T) {
+	r := newRig(t, 2, 64)
+	r.crawling = true
+	var keys []media.Key
+	var needs []wire.Ask
+	for index := range 8 {
+		keys = append(keys, key(fmt.Sprint("t", index), 0))
+		needs = append(needs, need(keys[index]))
+	}
+	r.ask(1, needs...)
+	r.hung.Add(1)
+	r.pass(time.Second)
+	overtaken := 0
+	for _, k := range keys {
+		if len(r.holders(k)) == 2 {
+			overtaken++
+		}
+		r.finish(2, k, "bytes")
+	}
+	require.GreaterOrEqual(t, overtaken, 3)
+	require.Empty(t, r.Overview(r.now).Nodes[0].Fault)
 }

@@ -40,7 +40,8 @@ type worker struct {
 
 	strikes      []media.TitleID // on which its encoder broke down in a row, and another worker's did not
 	struckAt     capability      // that of the last of those
-	differed     media.TitleID   // the last for which it made wrong bytes
+	lastStruck   time.Time
+	differed     media.TitleID // the last for which it made wrong bytes
 	benchedUntil time.Time
 	benchedFor   string
 	benchings    int  // in a row, for breaking down
