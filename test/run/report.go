@@ -79,12 +79,12 @@ func (r *report) conclude(took time.Duration) error {
 		tests += len(ended.job.tests)
 		if ended.failure != "" {
 			failures++
-			// A CI service may keep only the end of the output, so the cause is repeated here.
-			fmt.Printf("\nFAILED %s: %s\n%s  %s\n", ended.job.name, ended.failure, ended.firstError(), ended.conditions)
+			fmt.Printf("\nFAILED %s: %s\n  %s\n", ended.job.name, ended.failure, ended.conditions)
 		}
 	}
 	fmt.Printf("\n%d tests in %d jobs took %v.\n", tests, len(r.results), took.Round(time.Second))
 	if failures > 0 {
+		r.printCauses()
 		return fmt.Errorf("%d jobs failed", failures)
 	}
 	mustRunAll := os.Getenv("CI") != "" && len(r.host.cores) >= fullMachine
@@ -93,4 +93,16 @@ func (r *report) conclude(took time.Duration) error {
 	}
 	fmt.Println("PASS")
 	return nil
+}
+
+// printCauses ends the output with each failed assertion, since a CI service may keep only its last lines.
+func (r *report) printCauses() {
+	for _, ended := range r.results {
+		if ended.failure == "" {
+			continue
+		}
+		for _, cause := range causes(ended.evidence()) {
+			fmt.Printf("%s: %s\n", ended.job.name, cause)
+		}
+	}
 }

@@ -101,13 +101,3 @@ func (r *result) evidence() string {
 		return endings[topLevel] != "PASS"
 	}), "")
 }
-
-// firstError is the few lines of the evidence that begin at its first failed assertion, panic or data race.
-func (r *result) firstError() string {
-	const mostLines = 16
-	lines := strings.SplitAfter(r.evidence(), "\n")
-	first := max(0, slices.IndexFunc(lines, errorLine.MatchString))
-	return strings.Join(lines[first:min(len(lines), first+mostLines)], "")
-}
-
-var errorLine = regexp.MustCompile(`Error Trace:|^panic: |DATA RACE`)

@@ -124,3 +124,14 @@ func TestAChangeAffectsItsImportersAndTheTestsThatRunItsProgram(t *testing.T) {
 	assert.Empty(t, affected("docs/testing.md"))
 	assert.Len(t, affected("go.mod"), len(packages))
 }
+
+func TestEachFailedAssertionTakesOneLine(t *testing.T) {
+	failed := "    a_test.go:7: \n        \tError Trace:\t/src/rig.go:120\n        \t            \t\t\t\t/src/a_test.go:7\n" +
+		"        \tError:      \tShould be true\n        \tTest:       \tTestA/old\n        \tMessages:   \tgave up\n"
+	other := "    a_test.go:9: \n        \tError Trace:\t/src/a_test.go:9\n" +
+		"        \tError:      \tNot equal: \n        \t            \texpected: 1\n        \tTest:       \tTestA\n"
+	logged := "    a_test.go:11: got 2\n"
+	assert.Equal(t, []string{"old rig.go:120 a_test.go:7: Should be true gave up", "a_test.go:9: Not equal: expected: 1", "panic: oops"},
+		causes(failed+failed+logged+other+"panic: oops\n"))
+	assert.Equal(t, []string{"a_test.go:11: got 2"}, causes(logged))
+}
