@@ -8,6 +8,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -125,12 +128,31 @@ func TestFileThatOneNodeCanReadBlamesItsTitle(t *testing.T) {
 			}
 		}
 	})
-	c.Wick("catalog", "import", catalogue(c, map[string]string{"private": "/proc/self/cwd/film.mp4", "shared": put(t, t.TempDir()+"/film.mp4", content)}))
-	for index := range uint32(8) {
+	const own = "/proc/self/cwd/film.mp4"
+	c.Wick("catalog", "import", catalogue(c, map[string]string{"private": own, "crowded": own, "shared": put(t, t.TempDir()+"/film.mp4", content)}))
+	awaitBlame := func(id string) {
+		rig.Await(t, "status names "+id+" and a node", func() bool { return says(c, "Title "+id+" is broken, as n[23] found.*no such file") })
+	}
+	const segments = 8
+	for index := range uint32(segments) {
 		want := play(t, reader, segment("shared", index)).Whole(t)
 		assert.Equal(t, want, play(t, c.Nodes[index%3], segment("private", index)).Whole(t))
 	}
-	rig.Await(t, "status names the title and a node", func() bool { return says(c, "Title private is broken, as n[23] found.*no such file") })
+	// One viewer's segments may all go to the reader, and then nothing has failed.
+	if slices.ContainsFunc(c.Nodes, func(n *rig.Node) bool { return strings.Contains(n.Log(), "no such file") }) {
+		awaitBlame("private")
+	}
+
+	c.Note("more viewers start at once than the reader has slots")
+	var viewers sync.WaitGroup
+	for index := range uint32(segments) {
+		viewers.Go(func() { c.Nodes[index%3].Segment(segment("crowded", index)) })
+	}
+	viewers.Wait()
+	for index := range uint32(segments) {
+		assert.Equal(t, play(t, reader, segment("shared", index)).Whole(t), play(t, c.Nodes[index%3], segment("crowded", index)).Whole(t))
+	}
+	awaitBlame("crowded")
 	for _, n := range c.Nodes {
 		assert.Empty(t, reader.Sees(n).Fault, n.ID)
 	}
