@@ -18,10 +18,16 @@ import (
 // Clip makes an ordinary MP4 of a moving test pattern and a tone, and gives its path.
 func Clip(t testing.TB, size string, seconds int) string {
 	t.Helper()
+	return ClipAtRate(t, size, seconds, 24)
+}
+
+// ClipAtRate is Clip with so many frames a second.
+func ClipAtRate(t testing.TB, size string, seconds, rate int) string {
+	t.Helper()
 	Encoder(t)
 	path := filepath.Join(t.TempDir(), "clip.mp4")
 	Run(t, need.Program(t, "ffmpeg"), "-v", "error",
-		"-f", "lavfi", "-i", "testsrc2=rate=24:size="+size, "-f", "lavfi", "-i", "sine=frequency=440:sample_rate=48000",
+		"-f", "lavfi", "-i", fmt.Sprintf("testsrc2=rate=%d:size=%s", rate, size), "-f", "lavfi", "-i", "sine=frequency=440:sample_rate=48000",
 		"-t", fmt.Sprint(seconds), "-c:v", "libx264", "-preset", "ultrafast", "-g", "48", "-pix_fmt", "yuv420p", "-c:a", "aac", path)
 	return path
 }

@@ -24,6 +24,7 @@ type library struct {
 	t       *testing.T
 	program string // what the nodes run when they start
 	clip    string
+	recipe  int // of its titles
 
 	served    served // under plain URLs
 	signed    served
@@ -31,7 +32,7 @@ type library struct {
 }
 
 func newLibrary(t *testing.T, release member.Version, options rig.Options) *library {
-	l := &library{t: t, program: filepath.Join(t.TempDir(), "wick"), clip: rig.Clip(t, "256x144", 6), served: served{}, signed: served{}}
+	l := &library{t: t, program: filepath.Join(t.TempDir(), "wick"), recipe: int(release), clip: clipFor(t, release), served: served{}, signed: served{}}
 	old := rig.Release(t, release)
 	rig.Install(t, old, l.program)
 	if release > member.Version1 { // which encoded with ffmpeg
@@ -50,6 +51,15 @@ func newLibrary(t *testing.T, release member.Version, options rig.Options) *libr
 		l.addDecisions(release)
 	}
 	return l
+}
+
+// clipFor is a source whose every segment is made long before a start would be refused. The first release enlarges
+// any source to 1080p, which takes 2 s a segment at 24 frames a second, so its clip has fewer.
+func clipFor(t *testing.T, release member.Version) string {
+	if release == member.Version1 {
+		return rig.ClipAtRate(t, "256x144", 6, 5)
+	}
+	return rig.Clip(t, "256x144", 6)
 }
 
 // addFilm adds a title with two languages and subtitles, which takes a while.

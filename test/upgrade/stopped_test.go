@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/wick-cluster/wick/internal/cluster/member"
+	"github.com/wick-cluster/wick/internal/encode/recipe"
 	"github.com/wick-cluster/wick/test/rig"
 )
 
@@ -40,7 +41,9 @@ func TestTheFoldersOfEveryReleaseOpenWhole(t *testing.T) {
 
 		l.addSubtitlesToClip()
 		l.loseEveryCopy()
-		l.reencodeClip()
+		if l.recipe < recipe.Version {
+			l.reencodeClip()
+		}
 	})
 }
 
