@@ -19,7 +19,7 @@ type Test interface {
 
 // Bug runs the assertions that would hold without the bug, and fails the test if they all do.
 // Set the scene before the call, so that a fault there is not taken for the bug.
-// docs/known-issues.md must name the test.
+// The README's known issues must name the test.
 func Bug(t Test, right func(t require.TestingT)) {
 	t.Helper()
 	var seen failures
@@ -27,7 +27,7 @@ func Bug(t Test, right func(t require.TestingT)) {
 	running.Go(func() { right(&seen) }) // FailNow ends its goroutine
 	running.Wait()
 	if len(seen.messages) == 0 {
-		t.Errorf("the known bug is gone: make this an ordinary test, and take it out of docs/known-issues.md")
+		t.Errorf("the known bug is gone: make this an ordinary test, and take it out of the README's known issues")
 		return
 	}
 	t.Logf("failed as expected:%s", strings.Join(seen.messages, "\n"))
